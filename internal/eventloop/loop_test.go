@@ -1,0 +1,32 @@
+package eventloop
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestCallbacksRunInOrderAndCancelPreventsTimer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop := New()
+		var events []string
+		record := func(event string) func() { return func() { events = append(events, event) } }
+		loop.Run(func() {
+			loop.After(2*time.Second, record("timer"))
+			loop.After(time.Second, record("canceled"))()
+			loop.Go(func() { time.Sleep(time.Second) }, record("done"))
+			loop.Post(record("first"))
+			loop.Post(record("second"))
+		})
+		time.Sleep(3 * time.Second)
+		loop.Post(record("before stop"))
+		loop.Stop()
+		loop.Post(record("after stop"))
+		synctest.Wait()
+		expected := []string{"first", "second", "done", "timer", "before stop"}
+		if !slices.Equal(events, expected) {
+			t.Errorf("events = %q, expected %q", events, expected)
+		}
+	})
+}

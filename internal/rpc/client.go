@@ -1,0 +1,82 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+)
+
+const reconnectInterval = 200 * time.Millisecond
+
+// Dialer creates the clients of one process, which adapt their batching to their total load.
+type Dialer struct {
+	tlsConfig *tls.Config
+	pacer     pacer
+}
+
+// NewDialer returns a Dialer whose clients authenticate with tlsConfig. Unless tlsConfig sets
+// ServerName, they expect the host of their address in the server's certificate.
+func NewDialer(tlsConfig *tls.Config) *Dialer { return &Dialer{tlsConfig: tlsConfig} }
+
+// Client is a Caller for one node. It reconnects in the background. After a failure, calls fail
+// at once with ErrUnavailable until the node answers again.
+type Client struct {
+	dialer *Dialer
+	close  context.CancelCauseFunc
+
+	mutex   sync.Mutex
+	address string
+	session *session // never nil; a failed one refuses calls with the cause of its failure
+}
+
+// Dial returns a client for address without waiting for the connection.
+func (d *Dialer) Dial(address string) *Client {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	c := &Client{dialer: d, close: cancel, address: address, session: newSession(ctx, address, &d.pacer)}
+	go c.maintainSession(ctx, c.session)
+	return c
+}
+
+func (c *Client) maintainSession(ctx context.Context, next *session) {
+	for {
+		next.run(c.dialer.tlsConfig, func() {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.session = next
+		})
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(reconnectInterval):
+		}
+		c.mutex.Lock()
+		next = newSession(ctx, c.address, &c.dialer.pacer)
+		c.mutex.Unlock()
+	}
+}
+
+// Send implements Caller.
+func (c *Client) Send(method uint16, request []byte, timeout time.Duration, done func([]byte, error)) {
+	c.mutex.Lock()
+	current := c.session
+	c.mutex.Unlock()
+	if err := current.send(method, request, timeout, done); err != nil && done != nil {
+		done(nil, err)
+	}
+}
+
+// SetAddress directs the client to the node's new address.
+func (c *Client) SetAddress(address string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if address != c.address {
+		c.address = address
+		c.session.cancel(fmt.Errorf("node moved to %s", address))
+	}
+}
+
+// Close fails all pending and later calls.
+func (c *Client) Close() { c.close(net.ErrClosed) }

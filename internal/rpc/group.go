@@ -1,0 +1,76 @@
+package rpc
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"heliotrope.example/mtca/internal/eventloop"
+)
+
+const (
+	// maxAttemptTimeout exceeds every long poll, so only a stalled node reaches it.
+	maxAttemptTimeout = 3 * time.Second
+	// retryDelay separates two passes over the members of a group.
+	retryDelay = 100 * time.Millisecond
+)
+
+// GroupCaller is a Caller for the leader of a Raft group, or for any one of several equivalent
+// nodes. It repeats a request after ErrNotLeader and ErrUnavailable until the timeout, so
+// requests must be idempotent. It does not support one-way requests.
+type GroupCaller struct {
+	loop      eventloop.Loop
+	members   []Caller
+	preferred atomic.Int64 // the index of the member that receives the next attempt
+}
+
+// NewGroupCaller returns a caller for members, in which replica number n has index n-1.
+func NewGroupCaller(loop eventloop.Loop, members []Caller) *GroupCaller {
+	return &GroupCaller{loop: loop, members: members}
+}
+
+type groupCall struct {
+	group        *GroupCaller
+	method       uint16
+	request      []byte
+	deadline     time.Duration
+	done         func([]byte, error)
+	member       int64
+	attemptCount int
+}
+
+// Send implements Caller.
+func (g *GroupCaller) Send(method uint16, request []byte, timeout time.Duration, done func([]byte, error)) {
+	call := &groupCall{group: g, method: method, request: request, deadline: g.loop.Monotonic() + timeout, done: done}
+	call.startAttempt()
+}
+
+func (c *groupCall) startAttempt() {
+	c.attemptCount++
+	c.member = c.group.preferred.Load()
+	timeout := min(c.deadline-c.group.loop.Monotonic(), maxAttemptTimeout)
+	c.group.members[c.member].Send(c.method, c.request, timeout, c.finishAttempt)
+}
+
+func (c *groupCall) finishAttempt(reply []byte, err error) {
+	if err == nil || !errors.Is(err, ErrNotLeader) && !errors.Is(err, ErrUnavailable) {
+		c.done(reply, err)
+		return
+	}
+	memberCount := len(c.group.members)
+	next := (c.member + 1) % int64(memberCount)
+	if hint, _ := errors.AsType[NotLeaderError](err); hint.LeaderID >= 1 && hint.LeaderID <= uint64(memberCount) {
+		next = int64(hint.LeaderID - 1)
+	}
+	c.group.preferred.CompareAndSwap(c.member, next)
+
+	switch remaining := c.deadline - c.group.loop.Monotonic(); {
+	case remaining <= 0 || remaining <= retryDelay && c.attemptCount%memberCount == 0:
+		c.done(nil, fmt.Errorf("%w after %d attempts: %s", ErrUnavailable, c.attemptCount, err.Error()))
+	case c.attemptCount%memberCount == 0:
+		c.group.loop.After(retryDelay, c.startAttempt)
+	default:
+		c.startAttempt()
+	}
+}

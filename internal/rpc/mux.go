@@ -1,0 +1,75 @@
+package rpc
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Role is the organizational unit of a node's internal TLS certificate.
+type Role string
+
+// The roles that make or answer calls. Mirrors speak only the C2SP protocols.
+const (
+	RoleFrontend    Role = "frontend"
+	RoleShard       Role = "shard"
+	RoleSequencer   Role = "sequencer"
+	RoleReader      Role = "reader"
+	RolePerspective Role = "perspective"
+)
+
+type route struct {
+	name    string
+	callers []Role
+	handle  func(request []byte, done func([]byte, error))
+}
+
+// Mux authorizes requests and routes them to the handlers of their methods.
+type Mux struct {
+	mutex  sync.RWMutex
+	routes map[uint16]route
+}
+
+// NewMux returns a Mux without handlers.
+func NewMux() *Mux { return &Mux{routes: make(map[uint16]route)} }
+
+func (m *Mux) register(method uint16, added route) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if existing, found := m.routes[method]; found && existing.name != added.name {
+		panic(fmt.Sprintf("methods %s and %s share ID %d", existing.name, added.name, method))
+	}
+	m.routes[method] = added
+}
+
+// Dispatch passes a request from a node with the role caller to its handler.
+func (m *Mux) Dispatch(caller Role, method uint16, request []byte, done func([]byte, error)) {
+	m.mutex.RLock()
+	target, found := m.routes[method]
+	m.mutex.RUnlock()
+	switch {
+	case !found: // The node is starting, or it runs an older version than its peers.
+		done(nil, fmt.Errorf("%w: no handler for method %d", ErrUnavailable, method))
+	case !slices.Contains(target.callers, caller):
+		done(nil, fmt.Errorf("%w: role %q may not call %s", ErrRejected, caller, target.name))
+	default:
+		target.handle(request, done)
+	}
+}
+
+// LocalCaller calls the handlers of Mux in the same process, without a timeout.
+type LocalCaller struct {
+	Mux  *Mux
+	Role Role
+}
+
+// Send implements Caller.
+func (c LocalCaller) Send(method uint16, request []byte, _ time.Duration, done func([]byte, error)) {
+	if done == nil {
+		done = discardReply
+	}
+	c.Mux.Dispatch(c.Role, method, request, done)
+}
+
+func discardReply([]byte, error) {}

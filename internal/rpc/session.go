@@ -1,0 +1,185 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+)
+
+const (
+	maxPendingCalls = 1 << 17
+	connectTimeout  = 3 * time.Second
+	// While a session awaits an answer, it checks timeouts and the peer's liveness this often.
+	checkInterval = 100 * time.Millisecond
+	// A peer that sends no byte is probed after probeAfterChecks checks, and given up after
+	// failAfterChecks. Counting checks instead of time tolerates a pause of the own process.
+	probeAfterChecks = 2
+	failAfterChecks  = 12
+)
+
+type pendingCall struct {
+	deadline time.Time
+	done     func([]byte, error)
+}
+
+// session is one connection of a Client, with the calls that await a reply on it.
+type session struct {
+	address  string
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
+	requests *batcher
+	received atomic.Bool // bytes arrived since the last check
+
+	mutex        sync.Mutex
+	pending      map[uint64]pendingCall
+	lastID       uint64
+	checking     bool // a check is scheduled
+	silentChecks int
+	failure      error // once set, pending stays empty
+}
+
+func newSession(ctx context.Context, address string, pacer *pacer) *session {
+	s := &session{address: address, requests: newBatcher(pacer), pending: make(map[uint64]pendingCall)}
+	s.ctx, s.cancel = context.WithCancelCause(ctx)
+	return s
+}
+
+// send queues a call. If it returns an error, it does not call done.
+func (s *session) send(method uint16, request []byte, timeout time.Duration, done func([]byte, error)) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.failure != nil {
+		return s.failure
+	}
+	var id uint64
+	if done != nil {
+		s.lastID++
+		id = s.lastID
+	}
+	if len(s.pending) >= maxPendingCalls || !s.requests.add(record{id, method, request}) {
+		return fmt.Errorf("%w: request queue for %s is full", ErrOverloaded, s.address)
+	}
+	if done != nil {
+		s.pending[id] = pendingCall{time.Now().Add(timeout), done}
+	}
+	if !s.checking {
+		s.checking = true
+		time.AfterFunc(checkInterval, s.checkProgress)
+	}
+	return nil
+}
+
+// checkProgress fails calls past their deadline, and the session if the peer is silent.
+func (s *session) checkProgress() {
+	now := time.Now()
+	var expired []pendingCall
+	s.mutex.Lock()
+	for id, call := range s.pending {
+		if now.After(call.deadline) {
+			expired = append(expired, call)
+			delete(s.pending, id)
+		}
+	}
+	s.silentChecks++
+	if s.received.Swap(false) {
+		s.silentChecks = 0
+	}
+	switch s.silentChecks {
+	case probeAfterChecks:
+		s.requests.add(record{tag: methodProbe})
+	case failAfterChecks:
+		s.cancel(fmt.Errorf("no response for %v", failAfterChecks*checkInterval))
+	}
+	s.checking = s.failure == nil && (len(s.pending) > 0 || s.silentChecks > 0)
+	if s.checking {
+		time.AfterFunc(checkInterval, s.checkProgress)
+	}
+	s.mutex.Unlock()
+	for _, call := range expired {
+		call.done(nil, fmt.Errorf("%w: call to %s timed out", ErrUnavailable, s.address))
+	}
+}
+
+// run connects, calls connected, exchanges frames until the session fails, and then fails all
+// pending calls.
+func (s *session) run(tlsConfig *tls.Config, connected func()) {
+	s.cancel(s.exchangeFrames(tlsConfig, connected))
+	failure := fmt.Errorf("%w: %s: %w", ErrUnavailable, s.address, context.Cause(s.ctx))
+	s.mutex.Lock()
+	pending := s.pending
+	s.pending, s.failure = nil, failure
+	s.mutex.Unlock()
+	for _, call := range pending {
+		call.done(nil, failure)
+	}
+}
+
+func (s *session) exchangeFrames(tlsConfig *tls.Config, connected func()) error {
+	connection, err := grpc.NewClient("passthrough:///"+s.address,
+		grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)),
+		grpc.WithContextDialer(s.dial),
+		grpc.WithStaticStreamWindowSize(windowBytes),
+		grpc.WithStaticConnWindowSize(windowBytes),
+		grpc.WithDisableRetry(),
+	)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = connection.Close() }()
+
+	timer := time.AfterFunc(connectTimeout, func() { s.cancel(fmt.Errorf("no connection within %v", connectTimeout)) })
+	defer timer.Stop()
+	description := describeStream(nil)
+	stream, err := connection.NewStream(s.ctx, &description, "/"+serviceName+"/"+streamName,
+		grpc.ForceCodecV2(frameCodec{}), grpc.MaxCallRecvMsgSize(maxQueuedBytes))
+	if err != nil {
+		return err
+	}
+	if _, err := stream.Header(); err != nil {
+		return err
+	}
+	timer.Stop()
+	connected()
+	// A send error also ends the stream, whose receiving side then reports the cause.
+	go func() { _ = s.requests.run(s.ctx, stream.SendMsg) }()
+	return receiveRecords(stream.RecvMsg, s.completeCall)
+}
+
+func (s *session) completeCall(reply record) {
+	s.mutex.Lock()
+	call, found := s.pending[reply.id]
+	delete(s.pending, reply.id)
+	s.mutex.Unlock()
+	if found {
+		call.done(decodeReply(reply))
+	}
+}
+
+func (s *session) dial(ctx context.Context, address string) (net.Conn, error) {
+	connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return observedConn{connection, &s.received}, nil
+}
+
+// observedConn notes every read, so that a large frame on a slow link counts as progress.
+type observedConn struct {
+	net.Conn
+	received *atomic.Bool
+}
+
+func (c observedConn) Read(buffer []byte) (int, error) {
+	size, err := c.Conn.Read(buffer)
+	if size > 0 {
+		c.received.Store(true)
+	}
+	return size, err
+}
