@@ -1,0 +1,56 @@
+// Command mtca runs and operates Heliotrope, a Merkle Tree Certificate authority, and verifies its certificates.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// Exit codes of every command.
+const (
+	exitFailure = 1
+	exitUsage   = 2
+)
+
+// commandLine lists the commands. Each has its own file, with a Run method that may take a context.Context, which
+// SIGINT and SIGTERM cancel, and a Help method that returns examples.
+type commandLine struct {
+	Version versionCommand `cmd:"" help:"Print the version."`
+}
+
+// usageError marks an error in the arguments of a command, which exits with exitUsage.
+type usageError struct{ error }
+
+func main() {
+	os.Exit(runCommand(os.Args[1:]))
+}
+
+// runCommand runs the command that arguments select and returns its exit code.
+func runCommand(arguments []string) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	parser := kong.Must(&commandLine{},
+		kong.Name("mtca"),
+		kong.Description("Heliotrope, a certificate authority for Merkle Tree Certificates."),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.BindTo(ctx, (*context.Context)(nil)))
+	command, err := parser.Parse(arguments)
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "mtca: %v\nRun \"mtca --help\" for usage.\n", err)
+		return exitUsage
+	}
+	if err := command.Run(); err != nil {
+		fmt.Fprintf(os.Stderr, "mtca: %v\n", err)
+		if errors.As(err, &usageError{}) {
+			return exitUsage
+		}
+		return exitFailure
+	}
+	return 0
+}
