@@ -1,0 +1,37 @@
+package mtc
+
+import (
+	"fmt"
+	"math"
+)
+
+// Limits of issuance logs (Section 5.2).
+const (
+	MaxLogNumber = math.MaxUint16
+	MaxTreeSize  = 1<<indexBits - 1
+
+	indexBits = 48
+)
+
+// Serial is a certificate serial number: log_number << 48 | index (Section 6.2).
+type Serial uint64
+
+// NewSerial returns the serial number of an entry. index is at most MaxTreeSize.
+func NewSerial(logNumber uint16, index uint64) Serial {
+	return Serial(uint64(logNumber)<<indexBits | index)
+}
+
+// LogNumber returns the number of the log that holds the entry.
+func (s Serial) LogNumber() uint16 {
+	return uint16(s >> indexBits)
+}
+
+// Index returns the index of the entry in its log.
+func (s Serial) Index() uint64 {
+	return uint64(s) & MaxTreeSize
+}
+
+// Describe formats the serial number as "log 1 index 42".
+func (s Serial) Describe() string {
+	return fmt.Sprintf("log %d index %d", s.LogNumber(), s.Index())
+}
