@@ -1,0 +1,183 @@
+// Package acmeclient is an RFC 8555 client with the extensions for Merkle Tree Certificates
+// (draft-ietf-plants-merkle-tree-certs-09, Section 9). "mtca request" and the load generator share it.
+package acmeclient
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json/v2"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"heliotrope.example/mtca/internal/acme"
+)
+
+const (
+	// minRetryDelay separates two polls or retries when Retry-After is absent or shorter.
+	minRetryDelay = 250 * time.Millisecond
+	// A request is repeated at once up to this often, after badNonce and after a lost connection.
+	maxNonceRetries      = 10
+	maxConnectionRetries = 3
+)
+
+// Client sends requests, one at a time, for any number of accounts. It is not safe for concurrent
+// use. An error that the server reported wraps an *acme.Problem.
+type Client struct {
+	Transport Transport
+	Directory *acme.Directory
+	// Retry makes a request continue, until its context ends, after status 429, a 5xx status or
+	// repeated connection failures. It observes Retry-After.
+	Retry bool
+	// OnRetry, if set, is told about each failure that Retry does not return.
+	OnRetry func(err error, delay time.Duration)
+
+	nonce   string // unused, or empty
+	encoder jwsEncoder
+}
+
+// ConnectionError reports that a request got no response. The server may have processed it.
+type ConnectionError struct {
+	URL string
+	Err error
+}
+
+func (e *ConnectionError) Error() string { return fmt.Sprintf("request to %s: %v", e.URL, e.Err) }
+func (e *ConnectionError) Unwrap() error { return e.Err }
+
+// FetchDirectory sets c.Directory from directoryURL.
+func (c *Client) FetchDirectory(ctx context.Context, directoryURL string) error {
+	response, err := c.repeatRequest(ctx, func() (*Response, error) {
+		return c.sendRequest(ctx, Request{Method: http.MethodGet, URL: directoryURL})
+	})
+	if err != nil {
+		return fmt.Errorf("fetch directory: %w", err)
+	}
+	var directory acme.Directory
+	if err := json.Unmarshal(response.Body, &directory); err != nil || directory.NewOrder == "" {
+		return fmt.Errorf("%s is not an ACME directory: its content starts with %.80q", directoryURL, response.Body)
+	}
+	c.Directory = &directory
+	return nil
+}
+
+// Register creates the account, or finds the existing one with the same key, and sets account.URL.
+// It reports whether the account is new.
+func (c *Client) Register(ctx context.Context, account *Account, request acme.AccountRequest) (created bool, err error) {
+	response, err := c.Post(ctx, account, c.Directory.NewAccount, request, nil)
+	if err != nil {
+		return false, fmt.Errorf("register account: %w", err)
+	}
+	if account.URL = resolveReference(c.Directory.NewAccount, response.Location); account.URL == "" {
+		return false, errors.New("register account: response has no Location")
+	}
+	return response.StatusCode == http.StatusCreated, nil
+}
+
+// Post sends payload as JSON, or a POST-as-GET request if it is nil, and decodes the response into
+// result unless that is nil. The response is valid until the next request.
+func (c *Client) Post(ctx context.Context, account *Account, url string, payload, result any) (*Response, error) {
+	var encoded []byte
+	if payload != nil {
+		var err error
+		if encoded, err = json.Marshal(payload); err != nil {
+			return nil, err
+		}
+	}
+	response, err := c.postSigned(ctx, account, url, "", encoded)
+	if err == nil && result != nil {
+		if err := json.Unmarshal(response.Body, result); err != nil {
+			return nil, fmt.Errorf("decode response of %s: %w", url, err)
+		}
+	}
+	return response, err
+}
+
+func (c *Client) postSigned(ctx context.Context, account *Account, url, accept string, payload []byte) (*Response, error) {
+	return c.repeatRequest(ctx, func() (*Response, error) {
+		if c.nonce == "" {
+			response, err := c.sendRequest(ctx, Request{Method: http.MethodHead, URL: c.Directory.NewNonce})
+			if err != nil {
+				return response, err
+			}
+			if c.nonce == "" {
+				return nil, fmt.Errorf("response of %s has no Replay-Nonce", c.Directory.NewNonce)
+			}
+		}
+		body, err := c.encoder.encodeJWS(account, url, c.nonce, payload)
+		if err != nil {
+			return nil, err
+		}
+		c.nonce = ""
+		return c.sendRequest(ctx, Request{Method: http.MethodPost, URL: url, Accept: accept, Body: body})
+	})
+}
+
+// sendRequest keeps the response's nonce. For an error status it returns the response and a problem.
+func (c *Client) sendRequest(ctx context.Context, request Request) (*Response, error) {
+	response, err := c.Transport.RoundTrip(ctx, request)
+	if err != nil {
+		return nil, &ConnectionError{URL: request.URL, Err: err}
+	}
+	c.nonce = response.Nonce
+	if response.StatusCode < http.StatusMultipleChoices {
+		return response, nil
+	}
+	var problem acme.Problem
+	if json.Unmarshal(response.Body, &problem) != nil || problem.Type == "" {
+		problem = acme.Problem{
+			Type:   acme.ProblemType(fmt.Sprintf("HTTP %d", response.StatusCode)),
+			Detail: fmt.Sprintf("%s returned %.200q", request.URL, response.Body),
+		}
+	}
+	return response, problem.WithStatus(response.StatusCode)
+}
+
+// repeatRequest calls attempt until it succeeds or fails in a way that a repetition cannot change.
+func (c *Client) repeatRequest(ctx context.Context, attempt func() (*Response, error)) (*Response, error) {
+	var nonceRetries, connectionRetries int
+	for {
+		response, err := attempt()
+		if err == nil {
+			return response, nil
+		}
+		_, connectionFailed := errors.AsType[*ConnectionError](err)
+		_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+		problem, isProblem := errors.AsType[*acme.Problem](err)
+		delay := minRetryDelay
+		switch {
+		case ctx.Err() != nil || untrusted:
+			return nil, err
+		case isProblem && problem.Type == acme.BadNonce && nonceRetries < maxNonceRetries:
+			nonceRetries++
+			continue
+		case connectionFailed && connectionRetries < maxConnectionRetries:
+			connectionRetries++
+			continue
+		case c.Retry && isProblem && (problem.Status == http.StatusTooManyRequests || problem.Status >= http.StatusInternalServerError):
+			nonceRetries, delay = 0, response.parseRetryAfter()
+		case !c.Retry || !connectionFailed:
+			return nil, err
+		}
+		if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) < delay {
+			return nil, err
+		}
+		if c.OnRetry != nil {
+			c.OnRetry(err, delay)
+		}
+		if Sleep(ctx, delay) != nil {
+			return nil, err
+		}
+	}
+}
+
+// Sleep waits for delay. It returns the context's error if the context ends first.
+func Sleep(ctx context.Context, delay time.Duration) error {
+	select {
+	case <-time.After(delay):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,176 @@
+package acmeclient
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"heliotrope.example/mtca/internal/acme"
+)
+
+// Order is the last known state of an order.
+type Order struct {
+	acme.Order
+	URL string
+}
+
+// Solver provisions challenge responses.
+type Solver interface {
+	// ChallengeType returns the one type that the solver answers.
+	ChallengeType() acme.ChallengeType
+	// Present returns once a validator can read the response. The client calls cleanUp afterwards.
+	Present(ctx context.Context, identifier acme.Identifier, token, keyAuthorization string) (cleanUp func(), err error)
+}
+
+// CreateOrder sends newOrder (RFC 8555, Section 7.4).
+func (c *Client) CreateOrder(ctx context.Context, account *Account, request acme.OrderRequest) (*Order, error) {
+	order := new(Order)
+	response, err := c.Post(ctx, account, c.Directory.NewOrder, &request, &order.Order)
+	if err != nil {
+		return nil, fmt.Errorf("create order: %w", err)
+	}
+	if order.URL = resolveReference(c.Directory.NewOrder, response.Location); order.URL == "" {
+		return nil, errors.New("create order: response has no Location")
+	}
+	return order, nil
+}
+
+// Authorize completes the pending authorizations of order, one after another.
+func (c *Client) Authorize(ctx context.Context, account *Account, order *Order, solver Solver) error {
+	if order.Status != acme.StatusPending {
+		return nil
+	}
+	for _, url := range order.Authorizations {
+		var authorization acme.Authorization
+		if _, err := c.Post(ctx, account, url, nil, &authorization); err != nil {
+			return fmt.Errorf("fetch authorization: %w", err)
+		}
+		if err := c.completeAuthorization(ctx, account, url, &authorization, solver); err != nil {
+			return fmt.Errorf("validate %s: %w", authorization.Identifier.Value, err)
+		}
+	}
+	return nil
+}
+
+func (c *Client) completeAuthorization(ctx context.Context, account *Account, url string, authorization *acme.Authorization, solver Solver) error {
+	if authorization.Status != acme.StatusPending {
+		return checkAuthorization(authorization)
+	}
+	index := slices.IndexFunc(authorization.Challenges, func(challenge acme.Challenge) bool {
+		return challenge.Type == solver.ChallengeType()
+	})
+	if index < 0 {
+		return fmt.Errorf("server offers no %s challenge", solver.ChallengeType())
+	}
+	challenge := &authorization.Challenges[index]
+	cleanUp, err := solver.Present(ctx, authorization.Identifier, challenge.Token, account.KeyAuthorization(challenge.Token))
+	if err != nil {
+		return err
+	}
+	defer cleanUp()
+
+	response, err := c.Post(ctx, account, challenge.URL, struct{}{}, challenge)
+	if err != nil {
+		return err
+	}
+	if challenge.Status == acme.StatusValid || challenge.Status == acme.StatusInvalid {
+		authorization.Status = challenge.Status
+	}
+	for authorization.Status == acme.StatusPending {
+		if response, err = c.pollAgain(ctx, account, url, response, authorization); err != nil {
+			return err
+		}
+	}
+	return checkAuthorization(authorization)
+}
+
+// checkAuthorization returns nil for a valid authorization, and otherwise the cause.
+func checkAuthorization(authorization *acme.Authorization) error {
+	if authorization.Status == acme.StatusValid {
+		return nil
+	}
+	for _, challenge := range authorization.Challenges {
+		if challenge.Error != nil {
+			return &InvalidError{Object: "authorization", Status: authorization.Status, Problem: challenge.Error}
+		}
+	}
+	return &InvalidError{Object: "authorization", Status: authorization.Status}
+}
+
+// InvalidError reports that an authorization or order reached a final status other than valid.
+type InvalidError struct {
+	Object  string
+	Status  acme.Status
+	Problem *acme.Problem // nil if the server gave no cause
+}
+
+func (e *InvalidError) Error() string {
+	if e.Problem == nil {
+		return fmt.Sprintf("%s has status %q", e.Object, e.Status)
+	}
+	return fmt.Sprintf("%s has status %q: %v", e.Object, e.Status, e.Problem)
+}
+
+// Finalize submits the DER certificate request and waits until order is valid.
+func (c *Client) Finalize(ctx context.Context, account *Account, order *Order, csr []byte) error {
+	request := acme.FinalizeRequest{CSR: base64.RawURLEncoding.EncodeToString(csr)}
+	response, err := c.Post(ctx, account, order.Finalize, &request, &order.Order)
+	if problem, ok := errors.AsType[*acme.Problem](err); ok && problem.Type == acme.OrderNotReady {
+		// An earlier attempt whose response was lost may have finalized the order, or the order's
+		// status may follow its authorizations' after a delay.
+		response, err = c.Post(ctx, account, order.URL, nil, &order.Order)
+		for err == nil && order.Status == acme.StatusPending {
+			response, err = c.pollAgain(ctx, account, order.URL, response, &order.Order)
+		}
+		if err == nil && order.Status == acme.StatusReady {
+			response, err = c.Post(ctx, account, order.Finalize, &request, &order.Order)
+		}
+	}
+	for err == nil && order.Status == acme.StatusProcessing {
+		response, err = c.pollAgain(ctx, account, order.URL, response, &order.Order)
+	}
+	if err == nil && order.Status != acme.StatusValid {
+		err = &InvalidError{Object: "order", Status: order.Status, Problem: order.Error}
+	}
+	if err != nil {
+		return fmt.Errorf("finalize order: %w", err)
+	}
+	return nil
+}
+
+// pollAgain waits as long as the previous response asks, and then reads url into result.
+func (c *Client) pollAgain(ctx context.Context, account *Account, url string, previous *Response, result any) (*Response, error) {
+	if err := Sleep(ctx, previous.parseRetryAfter()); err != nil {
+		return nil, err
+	}
+	return c.Post(ctx, account, url, nil, result)
+}
+
+// Download is the response of a certificate URL.
+type Download struct {
+	// PEM is valid until the client's next request. It is nil if the certificate is not ready.
+	PEM []byte
+	// RetryAfter is the server's estimate of when the certificate will be ready.
+	RetryAfter time.Duration
+	// OptionalAlternateURL, if not empty, will serve the landmark-relative certificate.
+	OptionalAlternateURL string
+}
+
+// DownloadCertificate fetches an order's certificate URL or an optional alternate in mediaType.
+func (c *Client) DownloadCertificate(ctx context.Context, account *Account, url, mediaType string) (Download, error) {
+	response, err := c.postSigned(ctx, account, url, mediaType, nil)
+	if err != nil {
+		return Download{}, fmt.Errorf("download certificate: %w", err)
+	}
+	if response.StatusCode == http.StatusAccepted {
+		return Download{RetryAfter: response.parseRetryAfter()}, nil
+	}
+	if len(response.Body) == 0 {
+		return Download{}, fmt.Errorf("download certificate: %s returned status %d without a body", url, response.StatusCode)
+	}
+	return Download{PEM: response.Body, OptionalAlternateURL: response.findLink(url, "acme-optional-alternate")}, nil
+}

@@ -1,0 +1,67 @@
+// Package testkey derives deterministic, INSECURE signing keys for simulated subscribers.
+//
+// A verifier does the same work for these keys as for real ones, but ECDSA and RSA signatures cost
+// the signer 20 to 100 times less, because ECDSA nonces repeat and RSA moduli have 64-bit factors.
+// Anyone can recover such a private key. Only mtca-sim may import this package.
+package testkey
+
+import (
+	"crypto"
+	"crypto/elliptic"
+	"crypto/mldsa"
+	"fmt"
+	"sync"
+)
+
+// Type names a key algorithm and size.
+type Type string
+
+// Key types.
+const (
+	P256    Type = "p256"
+	P384    Type = "p384"
+	RSA2048 Type = "rsa2048"
+	RSA3072 Type = "rsa3072"
+	RSA4096 Type = "rsa4096"
+	MLDSA44 Type = "mldsa44"
+	MLDSA65 Type = "mldsa65"
+	MLDSA87 Type = "mldsa87"
+)
+
+// Factory holds the tables that its keys share. It is safe for concurrent use.
+type Factory struct {
+	p256, p384 func() *nonceTable
+	primes     func() []rsaPrime
+}
+
+// NewFactory returns a Factory that computes each table on first use.
+func NewFactory() *Factory {
+	return &Factory{
+		p256:   sync.OnceValue(func() *nonceTable { return newNonceTable(elliptic.P256()) }),
+		p384:   sync.OnceValue(func() *nonceTable { return newNonceTable(elliptic.P384()) }),
+		primes: sync.OnceValue(findPrimes),
+	}
+}
+
+// DeriveKey returns the key of keyType that seed determines.
+func (f *Factory) DeriveKey(keyType Type, seed [32]byte) (crypto.Signer, error) {
+	switch keyType {
+	case P256:
+		return deriveECDSAKey(f.p256(), seed)
+	case P384:
+		return deriveECDSAKey(f.p384(), seed)
+	case RSA2048:
+		return deriveRSAKey(f.primes(), 2048, seed), nil
+	case RSA3072:
+		return deriveRSAKey(f.primes(), 3072, seed), nil
+	case RSA4096:
+		return deriveRSAKey(f.primes(), 4096, seed), nil
+	case MLDSA44:
+		return mldsa.NewPrivateKey(mldsa.MLDSA44(), seed[:])
+	case MLDSA65:
+		return mldsa.NewPrivateKey(mldsa.MLDSA65(), seed[:])
+	case MLDSA87:
+		return mldsa.NewPrivateKey(mldsa.MLDSA87(), seed[:])
+	}
+	return nil, fmt.Errorf("unknown key type %q", keyType)
+}
