@@ -1,0 +1,208 @@
+// Package testdns is the DNS server of development clusters, tests and load tests. It acts as a
+// recursive resolver for names under .test and refuses all others. Every name has a default address,
+// and records can be changed through Go methods or over HTTP.
+package testdns
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/miekg/dns"
+	"golang.org/x/net/ipv4"
+	"golang.org/x/net/netutil"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	batchSize          = 64
+	socketBufferSize   = 4 << 20
+	maxTCPConnections  = 1024
+	tcpIdleTimeout     = 10 * time.Second
+	listenAttemptCount = 20
+)
+
+// Config holds the settings of a Server. The zero value serves on a free loopback port.
+type Config struct {
+	// Address is the HOST:PORT for UDP and TCP. The default is 127.0.0.1:0.
+	Address string
+	// DefaultAddress is the address of every name without an A or AAAA record. The default is 127.0.0.1.
+	DefaultAddress netip.Addr
+	// SocketCount is the number of UDP sockets, each served by one goroutine. The default is 1.
+	SocketCount int
+}
+
+// Server is a running DNS server. Its methods are safe for concurrent use.
+type Server struct {
+	zone
+	defaultRecord record
+	queryCount    atomic.Uint64
+
+	listener net.Listener
+	sockets  []*net.UDPConn
+	cancel   context.CancelFunc
+	workers  sync.WaitGroup
+}
+
+// Start starts a server.
+func Start(config Config) (*Server, error) {
+	address := cmp.Or(config.DefaultAddress, netip.AddrFrom4([4]byte{127, 0, 0, 1})).Unmap()
+	s := &Server{defaultRecord: record{recordType: dns.TypeA, data: address.AsSlice()}}
+	if address.Is6() {
+		s.defaultRecord.recordType = dns.TypeAAAA
+	}
+	s.records, s.failures = make(map[string][]record), make(map[string]failure)
+
+	// A TCP port that the kernel chose may be in use for UDP.
+	var err error
+	for range listenAttemptCount {
+		if err = s.listen(cmp.Or(config.Address, "127.0.0.1:0"), max(config.SocketCount, 1)); !errors.Is(err, syscall.EADDRINUSE) {
+			break
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("starting the test DNS server: %w", err)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	s.cancel = cancel
+	s.workers.Go(func() { s.acceptTCP(ctx) })
+	for _, socket := range s.sockets {
+		s.workers.Go(func() { s.serveUDP(socket) })
+	}
+	return s, nil
+}
+
+// listen binds TCP first and exclusively, so that two servers never share a UDP port.
+func (s *Server) listen(address string, socketCount int) error {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
+	s.listener, s.sockets = netutil.LimitListener(listener, maxTCPConnections), nil
+	config := net.ListenConfig{Control: func(_, _ string, conn syscall.RawConn) error {
+		var optionErr error
+		err := conn.Control(func(descriptor uintptr) {
+			optionErr = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
+		})
+		return errors.Join(err, optionErr)
+	}}
+	for range socketCount {
+		conn, err := config.ListenPacket(context.Background(), "udp", s.Address())
+		if err != nil {
+			return errors.Join(err, s.closeSockets())
+		}
+		socket := conn.(*net.UDPConn)
+		s.sockets = append(s.sockets, socket)
+		if err := socket.SetReadBuffer(socketBufferSize); err != nil {
+			return errors.Join(err, s.closeSockets())
+		}
+	}
+	return nil
+}
+
+// Address returns the HOST:PORT of the server.
+func (s *Server) Address() string {
+	return s.listener.Addr().String()
+}
+
+// QueryCount returns the number of queries received so far.
+func (s *Server) QueryCount() uint64 {
+	return s.queryCount.Load()
+}
+
+// Close stops the server and waits for its goroutines.
+func (s *Server) Close() error {
+	s.cancel()
+	err := s.closeSockets()
+	s.workers.Wait()
+	return err
+}
+
+func (s *Server) closeSockets() error {
+	err := s.listener.Close()
+	for _, socket := range s.sockets {
+		err = errors.Join(err, socket.Close())
+	}
+	return err
+}
+
+func (s *Server) serveUDP(socket *net.UDPConn) {
+	conn := ipv4.NewPacketConn(socket)
+	queries, responses := make([]ipv4.Message, batchSize), make([]ipv4.Message, batchSize)
+	for index := range batchSize {
+		queries[index].Buffers = [][]byte{make([]byte, maxPlainUDPSize)}
+		responses[index].Buffers = [][]byte{make([]byte, maxEDNSUDPSize)}
+	}
+	for {
+		queryCount, err := conn.ReadBatch(queries, 0)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			continue
+		}
+		s.queryCount.Add(uint64(queryCount))
+		responseCount := 0
+		for _, query := range queries[:queryCount] {
+			response := &responses[responseCount]
+			response.Addr = query.Addr
+			response.Buffers[0] = s.buildResponse(response.Buffers[0], query.Buffers[0][:query.N], false)
+			if len(response.Buffers[0]) > 0 {
+				responseCount++
+			}
+		}
+		for unsent := responses[:responseCount]; len(unsent) > 0; {
+			// A response that cannot be sent is skipped; the client retransmits its query.
+			sentCount, _ := conn.WriteBatch(unsent, 0)
+			unsent = unsent[max(sentCount, 1):]
+		}
+	}
+}
+
+func (s *Server) acceptTCP(ctx context.Context) {
+	for {
+		conn, err := s.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			continue
+		}
+		s.workers.Go(func() {
+			defer conn.Close()
+			defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+			for s.answerTCPQuery(conn) == nil {
+			}
+		})
+	}
+}
+
+func (s *Server) answerTCPQuery(conn net.Conn) error {
+	if err := conn.SetDeadline(time.Now().Add(tcpIdleTimeout)); err != nil {
+		return err
+	}
+	var length [2]byte
+	if _, err := io.ReadFull(conn, length[:]); err != nil {
+		return err
+	}
+	query := make([]byte, binary.BigEndian.Uint16(length[:]))
+	if _, err := io.ReadFull(conn, query); err != nil {
+		return err
+	}
+	s.queryCount.Add(1)
+	response := s.buildResponse(nil, query, true)
+	if len(response) == 0 {
+		return nil
+	}
+	_, err := conn.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(response))), response...))
+	return err
+}

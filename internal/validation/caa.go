@@ -1,0 +1,118 @@
+package validation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/validation/resolver"
+)
+
+// CheckCAA checks the CAA records of every DNS name in names, for the account at accountURL. It
+// returns evidence for DecodeEvidence, or a problem with one subproblem for each name that failed.
+// A lookup error forbids issuance.
+func (v *Validator) CheckCAA(ctx context.Context, accountURL string, names []CAAName) ([]byte, *acme.Problem) {
+	if !v.caaSlots.TryAcquire(1) {
+		return nil, newLocalFailure("%d CAA checks are already in progress", v.config.MaxConcurrent)
+	}
+	defer v.caaSlots.Release(1)
+	evidence := newEvidence(MethodCAA)
+	problem := v.checkCAANames(ctx, accountURL, names, &evidence)
+	return concludeCheck(ctx, &evidence, problem)
+}
+
+func (v *Validator) checkCAANames(ctx context.Context, accountURL string, names []CAAName, evidence *Evidence) *acme.Problem {
+	search := caaSearch{indexes: make(map[string]int)}
+	for _, name := range names {
+		if name.Identifier.Type == acme.IdentifierDNS {
+			base, _ := name.Identifier.SplitWildcard()
+			search.addName(base.Value)
+		}
+	}
+	search.lookups = v.resolver.Start(ctx, search.questions...)
+	defer search.lookups.Close()
+
+	var problems []*acme.Problem
+	for _, name := range names {
+		if name.Identifier.Type != acme.IdentifierDNS {
+			continue
+		}
+		problem := v.checkCAAName(&search, accountURL, name, evidence)
+		if IsLocalFailure(problem) {
+			return problem
+		}
+		if problem != nil {
+			problem.Identifier = new(name.Identifier)
+			problems = append(problems, problem)
+		}
+	}
+	return acme.CombineProblems(problems)
+}
+
+func (v *Validator) checkCAAName(search *caaSearch, accountURL string, name CAAName, evidence *Evidence) *acme.Problem {
+	base, wildcard := name.Identifier.SplitWildcard()
+	owner, answer, err := search.findRelevantSet(base.Value)
+	if err != nil {
+		return newNetworkProblem(acme.DNS, err, "looking up the CAA records of %s", owner)
+	}
+	if len(answer.CAA) == 0 {
+		return nil
+	}
+	issuance := caaIssuance{identities: v.config.CAAIdentities, accountURL: accountURL, method: name.Type, wildcard: wildcard}
+	if err := issuance.checkRecords(answer.CAA); err != nil {
+		return acme.NewProblem(acme.CAA, "the CAA records of %s forbid issuance for %s: %v", owner, name.Identifier.Value, err)
+	}
+	if !slices.ContainsFunc(evidence.RecordSets, func(set RecordSet) bool { return set.Name == owner }) {
+		evidence.RecordSets = append(evidence.RecordSets, describeCAASet(owner, answer))
+	}
+	return nil
+}
+
+func describeCAASet(owner string, answer resolver.Answer) RecordSet {
+	set := RecordSet{Name: owner, Authenticated: answer.Authenticated}
+	for index, record := range answer.CAA {
+		if index == maxEvidenceRecordCount {
+			set.Records = append(set.Records, fmt.Sprintf("; and %d more", len(answer.CAA)-index))
+			break
+		}
+		set.Records = append(set.Records, truncateText(fmt.Sprintf("%d %s %q", record.Flags, record.Tag, record.Value)))
+	}
+	return set
+}
+
+// caaSearch looks up the names of an order and all their ancestors at once, each one time.
+type caaSearch struct {
+	questions []resolver.Question
+	indexes   map[string]int // index in questions, by name
+	lookups   *resolver.Lookups
+}
+
+func (s *caaSearch) addName(name string) {
+	for ; name != ""; _, name, _ = strings.Cut(name, ".") {
+		if _, found := s.indexes[name]; found {
+			return
+		}
+		s.indexes[name] = len(s.questions)
+		s.questions = append(s.questions, resolver.Question{Name: name, Type: resolver.TypeCAA})
+	}
+}
+
+// findRelevantSet returns the closest name at or above name that has CAA records or whose lookup
+// failed (RFC 8659, Section 3). The resolver follows aliases.
+func (s *caaSearch) findRelevantSet(name string) (owner string, answer resolver.Answer, err error) {
+	for ; name != ""; _, name, _ = strings.Cut(name, ".") {
+		answer, err := s.lookups.Wait(s.indexes[name])
+		// The global DNS has no "test" zone (RFC 6761, Section 6.2), so a resolver that serves only
+		// the names below it may refuse the apex.
+		if name == "test" && errors.Is(err, resolver.ErrRefused) {
+			break
+		}
+		if err != nil || len(answer.CAA) > 0 {
+			return name, answer, err
+		}
+	}
+	return "", resolver.Answer{}, nil
+}

@@ -1,0 +1,132 @@
+package validation
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"os"
+	"syscall"
+	"time"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/ipfilter"
+	"heliotrope.example/mtca/internal/validation/resolver"
+)
+
+// errNoLocalPort reports that this machine has no free ephemeral port.
+var errNoLocalPort = errors.New("no local TCP port is free")
+
+// subscriberConn is a connection whose I/O ends at the response timeout or when its context ends.
+type subscriberConn struct {
+	net.Conn
+	address     netip.AddrPort
+	stopWatcher func() bool
+}
+
+func (c *subscriberConn) Close() error {
+	c.stopWatcher()
+	return c.Conn.Close()
+}
+
+// connect opens a TCP connection to host, a DNS name or an IP address. It tries one IPv6 address
+// and then one IPv4 address. It is the only caller of Config.Dial, and passes it only addresses
+// that findAddresses checked, so a changed DNS answer cannot bypass the filter.
+func (v *Validator) connect(ctx context.Context, host string, port int) (*subscriberConn, *acme.Problem) {
+	addresses, problem := v.findAddresses(ctx, host)
+	for _, address := range addresses {
+		target := netip.AddrPortFrom(address, uint16(port))
+		conn, err := v.dialAddress(ctx, target)
+		if err == nil {
+			return conn, nil
+		}
+		problem = newNetworkProblem(acme.Connection, err, "connecting to %s at %s", host, target)
+	}
+	return nil, problem
+}
+
+func (v *Validator) dialAddress(ctx context.Context, address netip.AddrPort) (*subscriberConn, error) {
+	dialCtx, cancel := context.WithTimeout(ctx, v.config.ResponseTimeout)
+	defer cancel()
+	conn, err := v.config.Dial(dialCtx, address)
+	if err != nil {
+		return nil, err
+	}
+	if err := conn.SetDeadline(time.Now().Add(v.config.ResponseTimeout)); err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	return &subscriberConn{Conn: conn, address: address, stopWatcher: stop}, nil
+}
+
+// findAddresses returns the first permitted address of each family, IPv6 first, or a problem.
+func (v *Validator) findAddresses(ctx context.Context, host string) ([]netip.Addr, *acme.Problem) {
+	if address, err := netip.ParseAddr(host); err == nil {
+		if err := ipfilter.Check(address, v.config.AllowedRanges); err != nil {
+			return nil, acme.NewProblem(acme.Connection, "refusing to connect: %v", err)
+		}
+		return []netip.Addr{address.Unmap()}, nil
+	}
+
+	lookups := v.resolver.Start(ctx, resolver.Question{Name: host, Type: resolver.TypeAAAA}, resolver.Question{Name: host, Type: resolver.TypeA})
+	defer lookups.Close()
+	var addresses []netip.Addr
+	var problem *acme.Problem
+	for index := range 2 {
+		answer, err := lookups.Wait(index)
+		if err != nil && !IsLocalFailure(problem) {
+			problem = newNetworkProblem(acme.DNS, err, "looking up the addresses of %s", host)
+		}
+		for _, address := range answer.Addresses {
+			err := ipfilter.Check(address, v.config.AllowedRanges)
+			if err == nil {
+				addresses = append(addresses, address.Unmap())
+				break
+			}
+			if problem == nil {
+				problem = acme.NewProblem(acme.DNS, "%s has no usable A or AAAA record: %v", host, err)
+			}
+		}
+	}
+	switch {
+	case len(addresses) > 0 && !IsLocalFailure(problem):
+		return addresses, nil
+	case problem != nil:
+		return nil, problem
+	default:
+		return nil, acme.NewProblem(acme.DNS, "%s has no A or AAAA record", host)
+	}
+}
+
+// dialTCP opens a connection that closes with a reset. TIME_WAIT would otherwise limit each pair of
+// addresses to about 470 connections a second.
+func dialTCP(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
+	dialer := net.Dialer{KeepAlive: -1}
+	conn, err := dialer.DialTCP(ctx, "tcp", netip.AddrPort{}, address)
+	if err != nil {
+		// For IPv6 the same error number means that this machine has no IPv6 address.
+		if errors.Is(err, syscall.EADDRNOTAVAIL) && address.Addr().Is4() {
+			return nil, errNoLocalPort
+		}
+		return nil, err
+	}
+	if err := conn.SetLinger(0); err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	return conn, nil
+}
+
+// describeNetworkError words err for a subscriber, without the CA's local addresses.
+func describeNetworkError(err error) string {
+	if errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded) {
+		return "timeout (a firewall may be dropping the packets)"
+	}
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return "the connection closed before the response was complete"
+	}
+	if operationError, ok := errors.AsType[*net.OpError](err); ok {
+		err = operationError.Err
+	}
+	return truncateText(err.Error())
+}

@@ -1,0 +1,48 @@
+package validation
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/base32"
+	"encoding/base64"
+	"slices"
+	"strings"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/validation/resolver"
+)
+
+// validateDNS performs dns-01 (RFC 8555, Section 8.4) or dns-account-01.
+func (v *Validator) validateDNS(ctx context.Context, request *Request, evidence *Evidence) *acme.Problem {
+	base, _ := request.Identifier.SplitWildcard()
+	name := "_acme-challenge." + base.Value
+	if request.Type == acme.ChallengeDNSAccount01 {
+		name = deriveAccountLabel(request.AccountURL) + "." + name
+	}
+	lookups := v.resolver.Start(ctx, resolver.Question{Name: name, Type: resolver.TypeTXT})
+	defer lookups.Close()
+	answer, err := lookups.Wait(0)
+	if err != nil {
+		return newNetworkProblem(acme.DNS, err, "looking up the TXT records of %s", name)
+	}
+
+	digest := sha256.Sum256([]byte(request.KeyAuthorization))
+	expected := base64.RawURLEncoding.EncodeToString(digest[:])
+	switch {
+	case answer.NameError:
+		return acme.NewProblem(acme.DNS, "looking up the TXT records of %s: the name does not exist (NXDOMAIN)", name)
+	case len(answer.Texts) == 0:
+		return acme.NewProblem(acme.Unauthorized, "%s has no TXT record, expected %q", name, expected)
+	case !slices.Contains(answer.Texts, expected):
+		return acme.NewProblem(acme.Unauthorized, "%s has the TXT record %q and %d others, expected %q",
+			name, truncateText(answer.Texts[0]), len(answer.Texts)-1, expected)
+	}
+	evidence.RecordSets = []RecordSet{{Name: name, Records: []string{expected}, Authenticated: answer.Authenticated}}
+	return nil
+}
+
+// deriveAccountLabel returns the label of draft-ietf-acme-dns-account-label, Section 3.2.
+func deriveAccountLabel(accountURL string) string {
+	digest := sha256.Sum256([]byte(accountURL))
+	return "_" + strings.ToLower(base32.StdEncoding.EncodeToString(digest[:10]))
+}

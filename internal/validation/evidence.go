@@ -1,0 +1,48 @@
+package validation
+
+import (
+	"fmt"
+	"time"
+)
+
+// MethodCAA is the Method of the evidence that CheckCAA returns.
+const MethodCAA = "caa"
+
+const (
+	evidenceVersion = 1
+	// Subscribers control the recorded text, and every replica stores it, so it is bounded.
+	maxEvidenceTextSize    = 256
+	maxEvidenceRecordCount = 8
+)
+
+func newEvidence(method string) Evidence {
+	return Evidence{Version: evidenceVersion, Time: time.Now().Unix(), Method: method}
+}
+
+func (e *Evidence) encode() []byte {
+	encoded, err := e.MarshalMsg(nil)
+	if err != nil {
+		panic(err) // Evidence has no field whose encoding can fail.
+	}
+	return encoded
+}
+
+// DecodeEvidence parses the evidence that Validate or CheckCAA returned.
+func DecodeEvidence(encoded []byte) (*Evidence, error) {
+	var evidence Evidence
+	if _, err := evidence.UnmarshalMsg(encoded); err != nil {
+		return nil, fmt.Errorf("decoding validation evidence: %w", err)
+	}
+	if evidence.Version != evidenceVersion {
+		return nil, fmt.Errorf("validation evidence has version %d, expected %d", evidence.Version, evidenceVersion)
+	}
+	return &evidence, nil
+}
+
+// truncateText shortens subscriber-controlled text for evidence and problem details.
+func truncateText(text string) string {
+	if len(text) <= maxEvidenceTextSize {
+		return text
+	}
+	return text[:maxEvidenceTextSize] + "..."
+}

@@ -1,0 +1,171 @@
+package validation
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"heliotrope.example/mtca/internal/acme"
+)
+
+const (
+	challengePathPrefix = "/.well-known/acme-challenge/"
+	userAgent           = "Heliotrope validation (mtca)"
+
+	maxRedirectCount   = 10
+	maxRedirectURLSize = 2000
+	// maxResponseSize bounds all bytes of one response, its header and interim responses included.
+	maxResponseSize = 64 << 10
+	// maxBodySize leaves room for white space after a key authorization of 87 bytes.
+	maxBodySize = 1024
+	// redirectTimeoutFactor times the response timeout is the age at which a validation stops
+	// following redirects.
+	redirectTimeoutFactor = 3
+)
+
+// httpResponse is the part of a response that validation needs.
+type httpResponse struct {
+	status   int
+	location string
+	body     string // read only with status 200; at most maxBodySize+1 bytes
+}
+
+// validateHTTP performs http-01 (RFC 8555, Section 8.3; Baseline Requirements, Section 3.2.2.4.19).
+func (v *Validator) validateHTTP(ctx context.Context, request *Request, evidence *Evidence) *acme.Problem {
+	target := &url.URL{Scheme: "http", Host: request.Identifier.Value, Path: challengePathPrefix + request.Token}
+	if strings.Contains(target.Host, ":") {
+		target.Host = "[" + target.Host + "]"
+	}
+	port := v.config.HTTPPort
+	start := time.Now()
+	for redirectCount := 0; ; redirectCount++ {
+		response, problem := v.fetchURL(ctx, target, port, evidence)
+		if problem != nil {
+			return problem
+		}
+		if !isPermittedRedirect(response.status) {
+			return checkChallengeResponse(target, response, request.KeyAuthorization)
+		}
+		if redirectCount == maxRedirectCount {
+			return acme.NewProblem(acme.Connection, "fetching %s: more than %d redirects", target, maxRedirectCount)
+		}
+		if limit := redirectTimeoutFactor * v.config.ResponseTimeout; time.Since(start) > limit {
+			return acme.NewProblem(acme.Connection, "fetching %s: redirects took longer than %s", target, limit)
+		}
+		next, nextPort, err := v.resolveRedirect(target, response.location)
+		if err != nil {
+			return acme.NewProblem(acme.Connection, "fetching %s: invalid redirect to %q: %v", target, truncateText(response.location), err)
+		}
+		target, port = next, nextPort
+	}
+}
+
+// isPermittedRedirect reports whether the Baseline Requirements allow following status.
+func isPermittedRedirect(status int) bool {
+	return status == http.StatusMovedPermanently || status == http.StatusFound ||
+		status == http.StatusTemporaryRedirect || status == http.StatusPermanentRedirect
+}
+
+func checkChallengeResponse(target *url.URL, response httpResponse, keyAuthorization string) *acme.Problem {
+	switch {
+	case response.status != http.StatusOK:
+		return acme.NewProblem(acme.Unauthorized, "%s answered with HTTP status %d, expected 200", target, response.status)
+	case len(response.body) > maxBodySize:
+		return acme.NewProblem(acme.Unauthorized, "%s answered with more than %d bytes, expected the key authorization", target, maxBodySize)
+	case strings.TrimRight(response.body, " \t\r\n") != keyAuthorization:
+		return acme.NewProblem(acme.Unauthorized, "%s answered with %q, expected the key authorization %q",
+			target, truncateText(response.body), keyAuthorization)
+	}
+	return nil
+}
+
+// resolveRedirect returns the URL and the port that a Location header names.
+func (v *Validator) resolveRedirect(base *url.URL, location string) (*url.URL, int, error) {
+	if location == "" || len(location) > maxRedirectURLSize {
+		return nil, 0, fmt.Errorf("the Location header has %d bytes, expected 1 to %d", len(location), maxRedirectURLSize)
+	}
+	target, err := base.Parse(location)
+	if err != nil {
+		return nil, 0, fmt.Errorf("not a URL: %s", truncateText(err.Error()))
+	}
+	var port int
+	switch target.Scheme {
+	case "http":
+		port = v.config.HTTPPort
+	case "https":
+		port = v.config.TLSPort
+	default:
+		return nil, 0, fmt.Errorf("scheme %q is not http or https", target.Scheme)
+	}
+	if text := target.Port(); text != "" {
+		port, err = strconv.Atoi(text)
+		if err != nil || port != v.config.HTTPPort && port != v.config.TLSPort {
+			return nil, 0, fmt.Errorf("port %s is not %d or %d", text, v.config.HTTPPort, v.config.TLSPort)
+		}
+	}
+	if target.Hostname() == "" {
+		return nil, 0, fmt.Errorf("host %q has no name", target.Host)
+	}
+	target.Host = strings.ToLower(target.Host)
+	target.User = nil
+	target.RawQuery = strings.ReplaceAll(target.RawQuery, " ", "%20")
+	return target, port, nil
+}
+
+// fetchURL sends one GET request on a new connection.
+func (v *Validator) fetchURL(ctx context.Context, target *url.URL, port int, evidence *Evidence) (httpResponse, *acme.Problem) {
+	host := strings.TrimSuffix(target.Hostname(), ".")
+	conn, problem := v.connect(ctx, host, port)
+	if problem != nil {
+		return httpResponse{}, problem
+	}
+	defer conn.Close()
+	record := Connection{Address: conn.address.String()}
+	if len(evidence.Connections) > 0 {
+		record.RedirectURL = truncateText(target.String())
+	}
+	evidence.Connections = append(evidence.Connections, record)
+
+	var stream net.Conn = conn
+	if target.Scheme == "https" {
+		// The subscriber may not have a valid certificate yet; the key authorization is the proof.
+		stream = tls.Client(conn, &tls.Config{ServerName: host, InsecureSkipVerify: true, MinVersion: tls.VersionTLS12}) //nolint:gosec
+	}
+	response, err := exchangeHTTP(stream, target)
+	if err != nil {
+		return httpResponse{}, newNetworkProblem(acme.Connection, err, "fetching %s from %s", target, conn.address)
+	}
+	return response, nil
+}
+
+func exchangeHTTP(stream io.ReadWriter, target *url.URL) (httpResponse, error) {
+	request := http.Request{Method: http.MethodGet, URL: target, Close: true, Header: http.Header{"User-Agent": {userAgent}, "Accept": {"*/*"}}}
+	if err := request.Write(stream); err != nil {
+		return httpResponse{}, err
+	}
+	reader := bufio.NewReader(io.LimitReader(stream, maxResponseSize))
+	for {
+		response, err := http.ReadResponse(reader, &request) //nolint:bodyclose // The caller closes the connection.
+		if err != nil {
+			return httpResponse{}, err
+		}
+		if response.StatusCode/100 == 1 {
+			continue
+		}
+		result := httpResponse{status: response.StatusCode, location: response.Header.Get("Location")}
+		if result.status != http.StatusOK {
+			return result, nil
+		}
+		body, err := io.ReadAll(io.LimitReader(response.Body, maxBodySize+1))
+		result.body = string(body)
+		return result, err
+	}
+}

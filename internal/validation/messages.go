@@ -1,0 +1,53 @@
+package validation
+
+import "heliotrope.example/mtca/internal/acme"
+
+//go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false
+//msgp:vartuple Request CAAName Evidence Connection RecordSet
+
+// Request describes one challenge.
+type Request struct {
+	// Identifier is normalized, and may be a wildcard name.
+	Identifier       acme.Identifier
+	Type             acme.ChallengeType
+	Token            string
+	KeyAuthorization string
+	AccountURL       string
+}
+
+// CAAName is an identifier of an order and the method that validated it.
+type CAAName struct {
+	Identifier acme.Identifier
+	Type       acme.ChallengeType
+}
+
+// Evidence records a successful validation or CAA check.
+type Evidence struct {
+	Version uint8 `json:"version"`
+	// Time is the start of the check, in Unix seconds.
+	Time int64 `json:"time"`
+	// Method is a challenge type or MethodCAA.
+	Method string `json:"method"`
+	// Identifier is empty for a CAA check, which covers every DNS name of its certificate.
+	Identifier  string       `json:"identifier,omitempty"`
+	Connections []Connection `json:"connections,omitempty"`
+	// RecordSets holds the matching TXT record, or each relevant CAA record set that exists.
+	RecordSets []RecordSet `json:"record_sets,omitempty"`
+	// Perspectives names the remote perspectives that corroborated the result.
+	Perspectives []string `json:"perspectives,omitempty"`
+}
+
+// Connection is one connection to the subscriber.
+type Connection struct {
+	Address string `json:"address"`
+	// RedirectURL is empty for the first connection.
+	RedirectURL string `json:"redirect_url,omitempty"`
+}
+
+// RecordSet holds DNS records of one name, in presentation format.
+type RecordSet struct {
+	Name    string   `json:"name"`
+	Records []string `json:"records"`
+	// Authenticated is true if the resolver validated the answer with DNSSEC.
+	Authenticated bool `json:"dnssec"`
+}

@@ -1,0 +1,149 @@
+package resolver
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"strings"
+
+	"golang.org/x/net/dns/dnsmessage"
+)
+
+// The record types that validation looks up.
+const (
+	TypeA    = dnsmessage.TypeA
+	TypeAAAA = dnsmessage.TypeAAAA
+	TypeTXT  = dnsmessage.TypeTXT
+	TypeCAA  = dnsmessage.Type(257)
+)
+
+// maxUDPSize is the advertised EDNS payload size. It avoids IP fragmentation.
+const maxUDPSize = 1232
+
+var (
+	// ErrRefused reports the response code REFUSED.
+	ErrRefused = errors.New("the resolver refused the query (REFUSED)")
+
+	errServerFailure = errors.New("the resolver reported SERVFAIL; check the domain's name servers and DNSSEC signatures")
+	errTruncated     = errors.New("the response is truncated")
+	errUnrelated     = errors.New("the response does not match the query")
+)
+
+// Question is a name, without the final dot, and a record type.
+type Question struct {
+	Name string
+	Type dnsmessage.Type
+}
+
+// Answer holds the records of the question's type, at the end of any chain of aliases.
+type Answer struct {
+	Addresses []netip.Addr
+	// Texts holds one element per TXT record, the concatenation of its strings.
+	Texts []string
+	CAA   []CAA
+	// NameError is true for NXDOMAIN.
+	NameError bool
+	// Authenticated is the AD bit: the resolver validated the answer with DNSSEC.
+	Authenticated bool
+}
+
+// CAA is a CAA record (RFC 8659, Section 4.1).
+type CAA struct {
+	Flags      uint8
+	Tag, Value string
+}
+
+// packQuery encodes a recursive query. CD is clear, so that the resolver validates, and AD is set,
+// so that it reports the result (RFC 6840, Section 5.7).
+func packQuery(id uint16, question Question) ([]byte, error) {
+	name, err := dnsmessage.NewName(question.Name + ".")
+	if err != nil {
+		return nil, fmt.Errorf("invalid name: %w", err)
+	}
+	var options dnsmessage.ResourceHeader
+	if err := options.SetEDNS0(maxUDPSize, dnsmessage.RCodeSuccess, false); err != nil {
+		return nil, err
+	}
+	message := dnsmessage.Message{
+		Header:      dnsmessage.Header{ID: id, RecursionDesired: true, AuthenticData: true},
+		Questions:   []dnsmessage.Question{{Name: name, Type: question.Type, Class: dnsmessage.ClassINET}},
+		Additionals: []dnsmessage.Resource{{Header: options, Body: &dnsmessage.OPTResource{}}},
+	}
+	return message.Pack()
+}
+
+// parseResponse returns errUnrelated for a message that is not the response to this query, and
+// errTruncated if the query must be repeated over TCP.
+func parseResponse(message []byte, id uint16, question Question) (Answer, error) {
+	var parser dnsmessage.Parser
+	header, err := parser.Start(message)
+	if err != nil || !header.Response || header.ID != id {
+		return Answer{}, errUnrelated
+	}
+	echoed, err := parser.Question()
+	if err != nil || echoed.Type != question.Type || !strings.EqualFold(echoed.Name.String(), question.Name+".") {
+		return Answer{}, errUnrelated
+	}
+	if header.Truncated {
+		return Answer{}, errTruncated
+	}
+	switch header.RCode {
+	case dnsmessage.RCodeSuccess, dnsmessage.RCodeNameError:
+	case dnsmessage.RCodeServerFailure:
+		return Answer{}, errServerFailure
+	case dnsmessage.RCodeRefused:
+		return Answer{}, ErrRefused
+	default:
+		return Answer{}, fmt.Errorf("the resolver reported response code %d", header.RCode)
+	}
+	answer := Answer{NameError: header.RCode == dnsmessage.RCodeNameError, Authenticated: header.AuthenticData}
+	if err := answer.parseRecords(&parser, question.Type); err != nil {
+		return Answer{}, fmt.Errorf("malformed response: %w", err)
+	}
+	return answer, nil
+}
+
+func (a *Answer) parseRecords(parser *dnsmessage.Parser, recordType dnsmessage.Type) error {
+	if err := parser.SkipAllQuestions(); err != nil {
+		return err
+	}
+	for {
+		header, err := parser.AnswerHeader()
+		switch {
+		case errors.Is(err, dnsmessage.ErrSectionDone):
+			return nil
+		case err != nil:
+		case header.Type == recordType && header.Class == dnsmessage.ClassINET:
+			err = a.parseRecord(parser, recordType)
+		default:
+			err = parser.SkipAnswer()
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (a *Answer) parseRecord(parser *dnsmessage.Parser, recordType dnsmessage.Type) error {
+	if recordType == TypeTXT {
+		record, err := parser.TXTResource()
+		a.Texts = append(a.Texts, strings.Join(record.TXT, ""))
+		return err
+	}
+	record, err := parser.UnknownResource()
+	if err != nil {
+		return err
+	}
+	data := record.Data
+	switch {
+	case recordType == TypeA && len(data) == 4, recordType == TypeAAAA && len(data) == 16:
+		address, _ := netip.AddrFromSlice(data)
+		a.Addresses = append(a.Addresses, address)
+	case recordType == TypeCAA && len(data) >= 2 && data[1] > 0 && int(data[1]) <= len(data)-2:
+		tagEnd := 2 + int(data[1])
+		a.CAA = append(a.CAA, CAA{Flags: data[0], Tag: string(data[2:tagEnd]), Value: string(data[tagEnd:])})
+	default:
+		return fmt.Errorf("record of type %d has invalid data %.32x", recordType, data)
+	}
+	return nil
+}

@@ -1,0 +1,119 @@
+// Package validation checks control of identifiers (RFC 8555, Section 8; RFC 8737; RFC 8738;
+// draft-ietf-acme-dns-account-label) and CAA records (RFC 8659; RFC 8657).
+package validation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"syscall"
+
+	"golang.org/x/sync/semaphore"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/validation/resolver"
+)
+
+// Validator validates challenges and checks CAA records. It is safe for concurrent use.
+type Validator struct {
+	config   Config
+	resolver *resolver.Client
+	// The limits are separate so that unresponsive subscribers cannot block finalization.
+	validationSlots, caaSlots *semaphore.Weighted
+}
+
+// New returns a Validator. Close releases its resources.
+func New(config Config) (*Validator, error) {
+	if err := config.Check(); err != nil {
+		return nil, fmt.Errorf("validation: %w", err)
+	}
+	config = config.WithDefaults()
+	client, err := resolver.New(config.Resolvers, config.ResponseTimeout)
+	if err != nil {
+		return nil, fmt.Errorf("validation: %w", err)
+	}
+	return &Validator{
+		config:          config,
+		resolver:        client,
+		validationSlots: semaphore.NewWeighted(int64(config.MaxConcurrent)),
+		caaSlots:        semaphore.NewWeighted(int64(config.MaxConcurrent)),
+	}, nil
+}
+
+// Close ends the DNS lookups in progress. Later calls of the Validator report a local failure.
+func (v *Validator) Close() {
+	v.resolver.Close()
+}
+
+// ChallengeTypes returns the methods that can validate identifier.
+func ChallengeTypes(identifier acme.Identifier) []acme.ChallengeType {
+	if identifier.Type == acme.IdentifierIP {
+		return []acme.ChallengeType{acme.ChallengeHTTP01, acme.ChallengeTLSALPN01}
+	}
+	if _, wildcard := identifier.SplitWildcard(); wildcard {
+		return []acme.ChallengeType{acme.ChallengeDNS01, acme.ChallengeDNSAccount01}
+	}
+	return []acme.ChallengeType{acme.ChallengeHTTP01, acme.ChallengeDNS01, acme.ChallengeTLSALPN01, acme.ChallengeDNSAccount01}
+}
+
+// Validate performs one challenge. It returns evidence for DecodeEvidence, or a problem. A problem
+// for which IsLocalFailure is true says nothing about the subscriber, and the call can be repeated.
+func (v *Validator) Validate(ctx context.Context, request Request) ([]byte, *acme.Problem) {
+	if !slices.Contains(ChallengeTypes(request.Identifier), request.Type) {
+		return nil, acme.NewProblem(acme.Malformed, "challenge type %q cannot validate %q", request.Type, request.Identifier.Value)
+	}
+	if !v.validationSlots.TryAcquire(1) {
+		return nil, newLocalFailure("%d validations are already in progress", v.config.MaxConcurrent)
+	}
+	defer v.validationSlots.Release(1)
+
+	evidence := newEvidence(string(request.Type))
+	evidence.Identifier = request.Identifier.Value
+	var problem *acme.Problem
+	switch request.Type {
+	case acme.ChallengeHTTP01:
+		problem = v.validateHTTP(ctx, &request, &evidence)
+	case acme.ChallengeTLSALPN01:
+		problem = v.validateTLSALPN(ctx, &request, &evidence)
+	case acme.ChallengeDNS01, acme.ChallengeDNSAccount01:
+		problem = v.validateDNS(ctx, &request, &evidence)
+	}
+	return concludeCheck(ctx, &evidence, problem)
+}
+
+// concludeCheck returns the result of a check. A check that ctx interrupted is a local failure.
+func concludeCheck(ctx context.Context, evidence *Evidence, problem *acme.Problem) ([]byte, *acme.Problem) {
+	switch {
+	case problem == nil:
+		return evidence.encode(), nil
+	case ctx.Err() != nil:
+		return nil, newLocalFailure("the check was interrupted: %v", ctx.Err())
+	default:
+		return nil, problem
+	}
+}
+
+// IsLocalFailure reports whether problem is the CA's own failure, after which a challenge or an
+// order stays open.
+func IsLocalFailure(problem *acme.Problem) bool {
+	return problem != nil && problem.Type == acme.ServerInternal
+}
+
+func newLocalFailure(format string, arguments ...any) *acme.Problem {
+	problem := acme.NewProblem(acme.ServerInternal, format, arguments...).WithStatus(http.StatusServiceUnavailable)
+	problem.RetryAfterSeconds = 1
+	return problem
+}
+
+// newNetworkProblem returns a problem of problemType, or a local failure if err is this machine's fault.
+func newNetworkProblem(problemType acme.ProblemType, err error, format string, arguments ...any) *acme.Problem {
+	operation := fmt.Sprintf(format, arguments...)
+	for _, local := range []error{resolver.ErrUnavailable, errNoLocalPort, syscall.EMFILE, syscall.ENFILE, syscall.ENOBUFS, syscall.ENOMEM} {
+		if errors.Is(err, local) {
+			return newLocalFailure("%s: %v", operation, local)
+		}
+	}
+	return acme.NewProblem(problemType, "%s: %s", operation, describeNetworkError(err))
+}
