@@ -1,0 +1,67 @@
+package shardapi
+
+import (
+	"crypto/sha256"
+	"time"
+
+	"heliotrope.example/mtca/internal/rpc"
+)
+
+//msgp:vartuple Account KeyClaim AccountRequest AccountReply KeyRequest ClaimRequest
+
+// AccountLease is how long a frontend may authenticate requests with an account that it read,
+// counted from the start of the read. A shard withholds a changed key or a deactivation for longer.
+const AccountLease = 2 * time.Second
+
+// Account is a stored ACME account.
+type Account struct {
+	ID AccountID
+	// Version counts the updates. It orders a key change against the reclaiming of the new key.
+	Version     uint64
+	Key         []byte // the JWK in the canonical form of RFC 7638
+	Deactivated bool
+	Contact     []string
+	TermsAgreed bool
+	// ExternalBinding is the JWS of RFC 8555, Section 7.3.4, if there was one.
+	ExternalBinding []byte
+	CreatedAt       int64 // Unix seconds
+}
+
+// Thumbprint returns the thumbprint of the account's key.
+func (a *Account) Thumbprint() Thumbprint { return sha256.Sum256(a.Key) }
+
+// KeyClaim is the key index entry of one key, on the shard that the thumbprint selects. It counts
+// only while the account has that key. The zero value means that the key is unclaimed.
+type KeyClaim struct {
+	Account AccountID
+	// Version is the only version of the account that may change to this key under this claim.
+	Version uint64
+}
+
+// AccountRequest names an account.
+type AccountRequest struct{ ID AccountID }
+
+// AccountReply holds the current state of an account, or nil if it does not exist.
+type AccountReply struct{ Account *Account }
+
+// KeyRequest names a key.
+type KeyRequest struct{ Thumbprint Thumbprint }
+
+// ClaimRequest replaces the claim Previous by Claim. If that succeeds and NewAccount is set, it
+// creates that account in the same step.
+type ClaimRequest struct {
+	Thumbprint Thumbprint
+	Previous   KeyClaim
+	Claim      KeyClaim
+	NewAccount *Account
+}
+
+// The account calls. All are linearizable and idempotent.
+var (
+	GetAccount = rpc.NewMethod[AccountRequest, AccountReply](400, "shard.GetAccount", rpc.RoleFrontend)
+	// UpdateAccount stores the account with the next version if its Version is current.
+	UpdateAccount = rpc.NewMethod[Account, AccountReply](401, "shard.UpdateAccount", rpc.RoleFrontend)
+	GetKeyClaim   = rpc.NewMethod[KeyRequest, KeyClaim](402, "shard.GetKeyClaim", rpc.RoleFrontend)
+	// ClaimKey returns the claim that holds afterwards.
+	ClaimKey = rpc.NewMethod[ClaimRequest, KeyClaim](403, "shard.ClaimKey", rpc.RoleFrontend)
+)

@@ -1,0 +1,102 @@
+package shardapi
+
+import (
+	"time"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/rpc"
+)
+
+//msgp:vartuple CreateOrderRequest OrderRequest OrderReply AuthorizationReply ValidationRequest FinalizeRequest
+//msgp:vartuple IssuanceReply ListOrdersRequest ListOrdersReply ControlRequest ControlReply
+
+// MaxWait is the longest time for which a shard holds a reply until the order is certified.
+const MaxWait = 2 * time.Second
+
+// CreateOrderRequest stores an order. An order with Replaces must be on the shard of Replaced.
+type CreateOrderRequest struct {
+	Order Order
+	// Replaced is the order of the certificate that Order.Replaces names.
+	Replaced *OrderID
+}
+
+// OrderRequest reads an order.
+type OrderRequest struct {
+	ID OrderID
+	// WaitMilliseconds holds the reply while the order's entry awaits certification.
+	WaitMilliseconds uint16
+	// WithIssuance adds the issuance record of a valid order.
+	WithIssuance bool
+}
+
+// OrderReply holds the state of an order, or nil if it does not exist.
+type OrderReply struct {
+	State    *OrderState
+	Issuance *Issuance
+}
+
+// AuthorizationReply holds one authorization. Order lacks Identifiers and Reused, and is nil if
+// the authorization does not exist.
+type AuthorizationReply struct {
+	Order      *Order
+	Identifier acme.Identifier
+	Validation Validation
+}
+
+// ValidationRequest moves an authorization to a later stage. The first result wins.
+type ValidationRequest struct {
+	ID         AuthorizationID
+	Validation Validation
+	Evidence   []byte `msg:",zerocopy"`
+}
+
+// FinalizeRequest moves a ready order to a later stage. The first public key wins.
+type FinalizeRequest struct {
+	Stage FinalizationStage
+	// Issuance needs Order and PublicKeyInfo in every stage. FinalizationSequenced adds the entry
+	// and the CAA result; the shard sets the rest.
+	Issuance         Issuance
+	Problem          *acme.Problem // in FinalizationFailed
+	WaitMilliseconds uint16
+}
+
+// IssuanceReply holds an issuance record, or nil if it does not exist.
+type IssuanceReply struct{ Issuance *Issuance }
+
+// ListOrdersRequest asks for the orders of Account with IDs above After.
+type ListOrdersRequest struct {
+	Account AccountID
+	After   OrderID
+}
+
+// ListOrdersReply holds one page of orders that are not invalid. Last is the next request's
+// After, or nil at the end.
+type ListOrdersReply struct {
+	Orders []OrderID
+	Last   *OrderID
+}
+
+// ControlRequest asks what Account has proven about Identifiers.
+type ControlRequest struct {
+	Account     AccountID
+	Identifiers []acme.Identifier
+}
+
+// ControlReply holds for each identifier the time of its latest successful validation within
+// OrderRetention, in Unix seconds, or 0. A deactivated authorization does not count.
+type ControlReply struct{ Times []int64 }
+
+// The order calls. All are linearizable and idempotent, and a write returns the resulting state.
+var (
+	// CreateOrder returns no state if another order that is not invalid replaces the same
+	// certificate, and rpc.ErrOverloaded while issuance is stalled.
+	CreateOrder      = rpc.NewMethod[CreateOrderRequest, OrderReply](410, "shard.CreateOrder", rpc.RoleFrontend)
+	GetOrder         = rpc.NewMethod[OrderRequest, OrderReply](411, "shard.GetOrder", rpc.RoleFrontend)
+	GetAuthorization = rpc.NewMethod[AuthorizationID, AuthorizationReply](412, "shard.GetAuthorization", rpc.RoleFrontend)
+	RecordValidation = rpc.NewMethod[ValidationRequest, AuthorizationReply](413, "shard.RecordValidation", rpc.RoleFrontend)
+	// FinalizeOrder returns rpc.ErrOverloaded while the backlog of uncertified entries is full.
+	FinalizeOrder = rpc.NewMethod[FinalizeRequest, OrderReply](414, "shard.FinalizeOrder", rpc.RoleFrontend)
+	GetIssuance   = rpc.NewMethod[Position, IssuanceReply](415, "shard.GetIssuance", rpc.RoleFrontend, rpc.RoleSequencer)
+	ListOrders    = rpc.NewMethod[ListOrdersRequest, ListOrdersReply](416, "shard.ListOrders", rpc.RoleFrontend)
+	GetControl    = rpc.NewMethod[ControlRequest, ControlReply](417, "shard.GetControl", rpc.RoleFrontend)
+)

@@ -1,0 +1,195 @@
+package shardapi
+
+import (
+	"time"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/mtc"
+)
+
+//msgp:replace mtc.Hash with:[32]byte
+//msgp:replace mtc.Serial with:uint64
+//msgp:replace acme.ChallengeType with:string
+//msgp:vartuple Order AuthorizationID Validation Position Finalization OrderState Issuance Evidence
+
+const (
+	// OrderLifetime is the time from newOrder within which an order must be finalized.
+	OrderLifetime = 24 * time.Hour
+	// ReusePeriod is the time from a validation within which new orders reuse it.
+	ReusePeriod = 7 * time.Hour
+	// ValidationLifetime is the time from a validation within which its entry must be logged.
+	ValidationLifetime = 8 * time.Hour
+	// OrderRetention outlasts the order and its certificate. The order is deleted afterwards.
+	OrderRetention = 10 * 24 * time.Hour
+)
+
+// Order is the immutable part of an order.
+type Order struct {
+	ID          OrderID
+	Account     AccountID
+	Identifiers []acme.Identifier
+	// TokenSeed is the random value from which the challenge tokens are derived.
+	TokenSeed [16]byte
+	// Reused is empty, or holds for each identifier the authorization of an earlier order on the
+	// same shard, or the zero value. The shard sets it.
+	Reused  []AuthorizationID
+	Profile string
+	// Replaces is the RFC 9773 identifier of the certificate that this order renews.
+	Replaces string
+}
+
+// AuthorizationID names the authorization that an order created for one of its identifiers.
+type AuthorizationID struct {
+	Order OrderID
+	Index uint8
+}
+
+// AuthorizationID returns the authorization, own or reused, of the identifier at index.
+func (o *Order) AuthorizationID(index int) AuthorizationID {
+	if index < len(o.Reused) && o.Reused[index] != (AuthorizationID{}) {
+		return o.Reused[index]
+	}
+	return AuthorizationID{Order: o.ID, Index: uint8(index)}
+}
+
+// Expiry returns the end of the order's lifetime.
+func (o *Order) Expiry() time.Time { return o.ID.CreatedAt().Add(OrderLifetime).Truncate(time.Second) }
+
+// ValidationStage is the progress of an authorization.
+type ValidationStage uint8
+
+// An authorization moves only to a later stage.
+const (
+	ValidationPending ValidationStage = iota
+	// ValidationStarted is stored only for a slow validation, so that any frontend resumes it.
+	ValidationStarted
+	ValidationSucceeded
+	ValidationFailed
+	ValidationDeactivated
+)
+
+// Validation is the mutable part of an authorization.
+type Validation struct {
+	Stage   ValidationStage
+	Type    acme.ChallengeType
+	Time    int64 // Unix seconds at the start of the successful validation, or 0
+	Problem *acme.Problem
+}
+
+// Expiry returns when the authorization ends. order is the order that created it.
+func (v *Validation) Expiry(order *Order) time.Time {
+	if v.Time != 0 {
+		return time.Unix(v.Time, 0).Add(ValidationLifetime)
+	}
+	return order.Expiry()
+}
+
+// Status returns the status of the authorization (RFC 8555, Section 7.1.6).
+func (v *Validation) Status(order *Order, now time.Time) acme.Status {
+	switch {
+	case v.Stage == ValidationFailed:
+		return acme.StatusInvalid
+	case v.Stage == ValidationDeactivated:
+		return acme.StatusDeactivated
+	case now.After(v.Expiry(order)):
+		return acme.StatusExpired
+	case v.Stage == ValidationSucceeded:
+		return acme.StatusValid
+	}
+	return acme.StatusPending
+}
+
+// Position is the index of a finalized entry in the stream from its shard to the sequencer.
+type Position struct {
+	Epoch    uint16
+	Sequence uint64
+}
+
+// FinalizationStage is the progress of an order after a finalize request.
+type FinalizationStage uint8
+
+// An order moves only to a later stage.
+const (
+	FinalizationNone FinalizationStage = iota
+	// FinalizationStarted is stored only for a slow CAA check, so that any frontend resumes it.
+	FinalizationStarted
+	FinalizationSequenced
+	FinalizationFailed
+)
+
+// Finalization is the state of an order after a finalize request.
+type Finalization struct {
+	Stage         FinalizationStage
+	PublicKeyInfo []byte        // in FinalizationStarted
+	Position      Position      // in FinalizationSequenced
+	Problem       *acme.Problem // in FinalizationFailed
+}
+
+// OrderState is all that determines the status of an order.
+type OrderState struct {
+	Order        Order
+	Validations  []Validation // by identifier, reused ones included
+	Finalization Finalization
+	// Serial is nonzero once a committed batch record certifies the order's entry.
+	Serial mtc.Serial
+}
+
+// Status returns the status of the order (RFC 8555, Section 7.1.6).
+func (s *OrderState) Status(now time.Time) acme.Status {
+	switch {
+	case s.Finalization.Stage == FinalizationFailed:
+		return acme.StatusInvalid
+	case s.Serial != 0:
+		return acme.StatusValid
+	case s.Finalization.Stage == FinalizationSequenced:
+		return acme.StatusProcessing
+	case now.After(s.Order.Expiry()):
+		return acme.StatusInvalid
+	}
+	status := acme.StatusReady
+	if s.Finalization.Stage == FinalizationStarted {
+		status = acme.StatusProcessing
+	}
+	for i := range s.Validations {
+		switch s.Validations[i].Status(&s.Order, now) {
+		case acme.StatusValid:
+		case acme.StatusPending:
+			status = acme.StatusPending
+		default:
+			return acme.StatusInvalid
+		}
+	}
+	return status
+}
+
+// Expiry returns the time after which the order cannot be finalized.
+func (s *OrderState) Expiry() time.Time {
+	expiry := s.Order.Expiry()
+	for i := range s.Validations {
+		if candidate := s.Validations[i].Expiry(&s.Order); candidate.Before(expiry) {
+			expiry = candidate
+		}
+	}
+	return expiry
+}
+
+// Evidence documents the validation of one identifier.
+type Evidence struct {
+	Type   acme.ChallengeType
+	Time   int64  // Unix seconds
+	Detail []byte // as package validation encodes it
+}
+
+// Issuance is the record of a finalized entry. It outlives its order.
+type Issuance struct {
+	Entry    []byte   `msg:",zerocopy"`
+	LeafHash mtc.Hash // as the frontend computed it
+	// Deadline is when the oldest validation or the CAA check expires, in Unix seconds.
+	Deadline      int64
+	PublicKeyInfo []byte `msg:",zerocopy"`
+	Order         OrderID
+	Account       AccountID
+	CAATime       int64      // Unix seconds
+	CAAEvidence   []byte     `msg:",zerocopy"`
+	Validations   []Evidence // by identifier
+}
