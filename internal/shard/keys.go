@@ -1,0 +1,115 @@
+package shard
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/tinylib/msgp/msgp"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+)
+
+// The first byte of a key selects its table. Every table that expires starts with a time or a
+// sequence number, so expiry is a range delete.
+const (
+	tableMetadata      = 'm' // -> metadata
+	tableAccounts      = 'a' // account ID -> Account
+	tableKeyClaims     = 'k' // thumbprint -> KeyClaim
+	tableOrders        = 'o' // order ID, part -> see the parts below
+	tableIssuances     = 'i' // position -> Issuance
+	tableSpans         = 's' // last position -> span
+	tableControl       = 'c' // day, hash of account and identifier -> AuthorizationID
+	tableAccountOrders = 'l' // day, account ID, order ID -> nothing
+)
+
+// The parts of an order are separate keys, so that no write grows with the number of names.
+const (
+	partOrder        = 0 // -> Order
+	partValidation   = 1 // identifier index -> validationRecord
+	partFinalization = 2 // -> Finalization
+	partReplacement  = 3 // -> the ID of the order that renews this one
+)
+
+const orderKeySize = 1 + len(shardapi.OrderID{}) + 1
+
+func makeMetadataKey() []byte { return []byte{tableMetadata} }
+
+func makeAccountKey(id shardapi.AccountID) []byte { return append([]byte{tableAccounts}, id[:]...) }
+
+func makeClaimKey(thumbprint shardapi.Thumbprint) []byte {
+	return append([]byte{tableKeyClaims}, thumbprint[:]...)
+}
+
+func makeOrderKey(id shardapi.OrderID, part byte) []byte {
+	key := make([]byte, 0, orderKeySize+1)
+	return append(append(append(key, tableOrders), id[:]...), part)
+}
+
+func makeValidationKey(id shardapi.AuthorizationID) []byte {
+	return append(makeOrderKey(id.Order, partValidation), id.Index)
+}
+
+func makePositionKey(table byte, epoch uint16, sequence uint64) []byte {
+	key := append(make([]byte, 0, 11), table)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(key, epoch), sequence)
+}
+
+func toDay(t time.Time) uint32 { return uint32(max(t.Unix(), 0) / (24 * 60 * 60)) }
+
+func makeDayKey(table byte, day uint32) []byte {
+	return binary.BigEndian.AppendUint32(append(make([]byte, 0, 33), table), day)
+}
+
+// makeControlKey truncates the hash, so the reader must compare account and identifier.
+func makeControlKey(day uint32, account shardapi.AccountID, identifier acme.Identifier) []byte {
+	var buffer [280]byte
+	hash := sha256.Sum256(append(append(buffer[:0], account[:]...), identifier.Value...))
+	return append(makeDayKey(tableControl, day), hash[:12]...)
+}
+
+func makeAccountOrderKey(day uint32, account shardapi.AccountID, order shardapi.OrderID) []byte {
+	return append(append(makeDayKey(tableAccountOrders, day), account[:]...), order[:]...)
+}
+
+// getRecord returns the record at key, or nil.
+func getRecord[T any, P rpc.Message[T]](reader pebble.Reader, key []byte) (*T, error) {
+	value, closer, err := reader.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	// Records may alias their encoding, which Pebble reuses after Close.
+	record, err := rpc.Decode[T, P](append([]byte(nil), value...))
+	return record, errors.Join(err, closer.Close())
+}
+
+// scanRange calls visit with the keys in [lower, upper) in order, until it returns false or an
+// error. key and value are valid only during the call.
+func scanRange(reader pebble.Reader, lower, upper []byte, visit func(key, value []byte) (bool, error)) error {
+	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return err
+	}
+	for more := iterator.First(); more; more = more && err == nil && iterator.Next() {
+		var value []byte
+		if value, err = iterator.ValueAndErr(); err == nil {
+			more, err = visit(iterator.Key(), value)
+		}
+	}
+	return errors.Join(err, iterator.Close())
+}
+
+// putRecord adds a write of record to batch.
+func (s *state) putRecord(batch *pebble.Batch, key []byte, record msgp.Marshaler) (err error) {
+	if s.scratch, err = record.MarshalMsg(s.scratch[:0]); err != nil {
+		return err
+	}
+	return batch.Set(key, s.scratch, nil)
+}

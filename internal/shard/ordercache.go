@@ -1,0 +1,99 @@
+package shard
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"heliotrope.example/mtca/internal/shard/shardapi"
+)
+
+// maxCachedIdentifiers covers several seconds of orders at a shard's highest rate.
+const maxCachedIdentifiers = 1 << 16
+
+// storedOrder is the decoded form of all the keys of one order.
+type storedOrder struct {
+	order shardapi.Order
+	// validations is indexed by identifier. The element of a reused authorization is unused.
+	validations  []validationRecord
+	finalization shardapi.Finalization
+	replacement  shardapi.OrderID
+}
+
+// orderCache holds recently used orders, so that an order in progress costs no database read.
+// Whoever changes a storedOrder writes the same change to the database, and loads no other
+// order in between. The contents never influence the result of a command.
+type orderCache struct {
+	orders          map[shardapi.OrderID]*storedOrder
+	queue           []shardapi.OrderID // the keys of orders, oldest insertion first
+	identifierCount int
+	// Every stored order with an ID above highestUncached is in orders.
+	highestUncached shardapi.OrderID
+}
+
+// reset empties the cache.
+func (c *orderCache) reset(reader pebble.Reader) error {
+	*c = orderCache{orders: make(map[shardapi.OrderID]*storedOrder)}
+	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: []byte{tableOrders}, UpperBound: []byte{tableOrders + 1}})
+	if err != nil {
+		return err
+	}
+	if iterator.Last() {
+		c.highestUncached = shardapi.OrderID(iterator.Key()[1:])
+	}
+	return iterator.Close()
+}
+
+func (c *orderCache) insert(stored *storedOrder) {
+	c.identifierCount += len(stored.validations)
+	for c.identifierCount > maxCachedIdentifiers {
+		oldest := c.queue[0]
+		c.queue = c.queue[1:]
+		c.identifierCount -= len(c.orders[oldest].validations)
+		delete(c.orders, oldest)
+		if bytes.Compare(oldest[:], c.highestUncached[:]) > 0 {
+			c.highestUncached = oldest
+		}
+	}
+	c.orders[stored.order.ID] = stored
+	c.queue = append(c.queue, stored.order.ID)
+}
+
+// get returns the order with id, or nil.
+func (c *orderCache) get(reader pebble.Reader, id shardapi.OrderID) (*storedOrder, error) {
+	if stored := c.orders[id]; stored != nil || bytes.Compare(id[:], c.highestUncached[:]) > 0 {
+		return stored, nil
+	}
+	var stored storedOrder
+	err := scanRange(reader, makeOrderKey(id, partOrder), makeOrderKey(id, 0xff), func(key, value []byte) (bool, error) {
+		return true, stored.decodePart(key[orderKeySize-1:], value)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("reading order %v: %w", id, err)
+	}
+	if stored.validations == nil {
+		return nil, nil
+	}
+	c.insert(&stored)
+	return &stored, nil
+}
+
+func (o *storedOrder) decodePart(keySuffix, value []byte) (err error) {
+	switch keySuffix[0] {
+	case partOrder:
+		_, err = o.order.UnmarshalMsg(value)
+		o.validations = make([]validationRecord, len(o.order.Identifiers))
+	case partValidation:
+		if int(keySuffix[1]) >= len(o.validations) {
+			return errors.New("validation has no identifier")
+		}
+		_, err = o.validations[keySuffix[1]].UnmarshalMsg(value)
+	case partFinalization:
+		_, err = o.finalization.UnmarshalMsg(value)
+	case partReplacement:
+		_, err = o.replacement.UnmarshalMsg(value)
+	}
+	return err
+}

@@ -1,0 +1,57 @@
+package shard
+
+import (
+	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/mtc"
+)
+
+//go:generate go tool msgp -file records.go -o messages_gen.go -io=false -tests=false -unexported
+//msgp:replace mtc.Serial with:uint64
+//msgp:vartuple metadata stream span validationRecord certifiedCommand epochCommand expireCommand
+
+// formatVersion is the version of the keys and records of a shard.
+const formatVersion = 1
+
+type metadata struct {
+	Version uint8
+	// Streams holds one stream per epoch, oldest first. New entries join the last one.
+	Streams []stream
+	// ExpiryClock is the time, in Unix seconds, by which old records are deleted. It starts at
+	// the first order and follows the leader's clock at a bounded rate.
+	ExpiryClock int64
+}
+
+// stream is the sequence of entries that one epoch sends to the sequencer.
+type stream struct {
+	Epoch uint16
+	// Certified <= Next. The entries in [Certified, Next) are the backlog.
+	Certified uint64
+	Next      uint64
+}
+
+// span maps Count consecutive sequence numbers to consecutive serial numbers.
+type span struct {
+	FirstSequence uint64
+	Count         uint64
+	FirstSerial   mtc.Serial
+	Time          int64 // of the certification, in Unix seconds
+}
+
+type validationRecord struct {
+	Validation shardapi.Validation
+	Evidence   []byte
+}
+
+// certifiedCommand records the sequencer's result for the oldest entries of a backlog.
+type certifiedCommand struct {
+	Epoch uint16
+	Spans []span
+	// Rejected lists the orders whose leaf is not the entry that the shard sent.
+	Rejected []shardapi.OrderID
+}
+
+// epochCommand starts a new stream, because a rollback may have reused sequence numbers.
+type epochCommand struct{ Epoch uint16 }
+
+// expireCommand deletes the records that are past their retention.
+type expireCommand struct{ IssuanceRetentionSeconds int64 }

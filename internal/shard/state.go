@@ -1,0 +1,100 @@
+package shard
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/tinylib/msgp/msgp"
+
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+)
+
+// A command is its kind, the leader's time in Unix seconds (8 bytes), and a message. Stored Raft
+// logs contain these numbers.
+const (
+	commandClaimKey         = 1
+	commandUpdateAccount    = 2
+	commandCreateOrder      = 3
+	commandRecordValidation = 4
+	commandFinalizeOrder    = 5
+	commandCertified        = 6
+	commandStartEpoch       = 7
+	commandExpire           = 8
+
+	commandHeaderSize = 1 + 8
+)
+
+func encodeCommand(kind byte, now time.Time, message msgp.MarshalSizer) ([]byte, error) {
+	command := append(make([]byte, 0, commandHeaderSize+message.Msgsize()), kind)
+	return message.MarshalMsg(binary.BigEndian.AppendUint64(command, uint64(now.Unix())))
+}
+
+// state is the deterministic state machine of a shard. Every command is idempotent, and one whose
+// precondition does not hold has no effect.
+type state struct {
+	shard    uint16
+	metadata metadata // equal to the stored record
+	orders   orderCache
+	scratch  []byte
+
+	// onAccountRestricted is called when an account's key changes or the account is deactivated.
+	onAccountRestricted func(shardapi.AccountID)
+}
+
+func (s *state) load(reader pebble.Reader) error {
+	stored, err := getRecord[metadata](reader, makeMetadataKey())
+	switch {
+	case err != nil:
+		return err
+	case stored == nil:
+		s.metadata = metadata{Version: formatVersion, Streams: []stream{{}}}
+	case stored.Version != formatVersion:
+		return fmt.Errorf("shard state has format version %d, expected %d", stored.Version, formatVersion)
+	default:
+		s.metadata = *stored
+	}
+	return s.orders.reset(reader)
+}
+
+func (s *state) putMetadata(batch *pebble.Batch) error {
+	return s.putRecord(batch, makeMetadataKey(), &s.metadata)
+}
+
+func (s *state) apply(batch *pebble.Batch, command []byte) error {
+	if len(command) < commandHeaderSize {
+		return fmt.Errorf("command has %d bytes, expected at least %d", len(command), commandHeaderSize)
+	}
+	switch kind := command[0]; kind {
+	case commandClaimKey:
+		return applyMessage(batch, command, s.claimKey)
+	case commandUpdateAccount:
+		return applyMessage(batch, command, s.updateAccount)
+	case commandCreateOrder:
+		return applyMessage(batch, command, s.createOrder)
+	case commandRecordValidation:
+		return applyMessage(batch, command, s.recordValidation)
+	case commandFinalizeOrder:
+		return applyMessage(batch, command, s.finalizeOrder)
+	case commandCertified:
+		return applyMessage(batch, command, s.recordCertified)
+	case commandStartEpoch:
+		return applyMessage(batch, command, s.startEpoch)
+	case commandExpire:
+		return applyMessage(batch, command, s.expireRecords)
+	default:
+		return fmt.Errorf("command kind %d is unknown to this version", kind)
+	}
+}
+
+func applyMessage[T any, P rpc.Message[T]](
+	batch *pebble.Batch, command []byte, apply func(*pebble.Batch, time.Time, *T) error,
+) error {
+	message, err := rpc.Decode[T, P](command[commandHeaderSize:])
+	if err != nil {
+		return err
+	}
+	return apply(batch, time.Unix(int64(binary.BigEndian.Uint64(command[1:])), 0), message)
+}

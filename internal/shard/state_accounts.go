@@ -1,0 +1,51 @@
+package shard
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"heliotrope.example/mtca/internal/shard/shardapi"
+)
+
+func getAccount(reader pebble.Reader, id shardapi.AccountID) (*shardapi.Account, error) {
+	return getRecord[shardapi.Account](reader, makeAccountKey(id))
+}
+
+// getKeyClaim returns the zero claim for an unclaimed key.
+func getKeyClaim(reader pebble.Reader, thumbprint shardapi.Thumbprint) (*shardapi.KeyClaim, error) {
+	claim, err := getRecord[shardapi.KeyClaim](reader, makeClaimKey(thumbprint))
+	if claim == nil {
+		claim = new(shardapi.KeyClaim)
+	}
+	return claim, err
+}
+
+func (s *state) claimKey(batch *pebble.Batch, _ time.Time, request *shardapi.ClaimRequest) error {
+	current, err := getKeyClaim(batch, request.Thumbprint)
+	if err != nil || *current != request.Previous {
+		return err
+	}
+	if account := request.NewAccount; account != nil {
+		if existing, err := getAccount(batch, account.ID); err != nil || existing != nil {
+			return err
+		}
+		if err := s.putRecord(batch, makeAccountKey(account.ID), account); err != nil {
+			return err
+		}
+	}
+	return s.putRecord(batch, makeClaimKey(request.Thumbprint), &request.Claim)
+}
+
+func (s *state) updateAccount(batch *pebble.Batch, _ time.Time, account *shardapi.Account) error {
+	current, err := getAccount(batch, account.ID)
+	if err != nil || current == nil || current.Version != account.Version {
+		return err
+	}
+	if account.Deactivated != current.Deactivated || !bytes.Equal(account.Key, current.Key) {
+		s.onAccountRestricted(account.ID)
+	}
+	account.Version++
+	return s.putRecord(batch, makeAccountKey(account.ID), account)
+}

@@ -1,0 +1,148 @@
+package shard
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/mtc"
+)
+
+// findStream returns the stream of epoch, or nil.
+func (s *state) findStream(epoch uint16) *stream {
+	index := slices.IndexFunc(s.metadata.Streams, func(candidate stream) bool { return candidate.Epoch == epoch })
+	if index < 0 {
+		return nil
+	}
+	return &s.metadata.Streams[index]
+}
+
+// findBacklog returns the oldest stream with uncertified entries, or an empty one.
+func (s *state) findBacklog() stream {
+	for _, candidate := range s.metadata.Streams {
+		if candidate.Certified < candidate.Next {
+			return candidate
+		}
+	}
+	return stream{}
+}
+
+// countEntries returns the numbers of finalized and of certified entries over all epochs.
+func (s *state) countEntries() (finalized, certified uint64) {
+	for _, counted := range s.metadata.Streams {
+		finalized += counted.Next
+		certified += counted.Certified
+	}
+	return finalized, certified
+}
+
+func (s *state) isCertified(position shardapi.Position) bool {
+	return position.Sequence < s.findStream(position.Epoch).Certified
+}
+
+// appendIssuance completes issuance from its order and appends it to the current stream.
+func (s *state) appendIssuance(batch *pebble.Batch, issuance *shardapi.Issuance) (shardapi.Position, error) {
+	stored, err := s.orders.get(batch, issuance.Order)
+	if err != nil {
+		return shardapi.Position{}, err
+	}
+	issuance.Account = stored.order.Account
+	issuance.Validations = make([]shardapi.Evidence, len(stored.validations))
+	oldest := issuance.CAATime
+	for i := range issuance.Validations {
+		record, err := s.getValidation(batch, stored, i)
+		if err != nil {
+			return shardapi.Position{}, err
+		}
+		issuance.Validations[i] = shardapi.Evidence{Type: record.Validation.Type, Time: record.Validation.Time, Detail: record.Evidence}
+		oldest = min(oldest, record.Validation.Time)
+	}
+	issuance.Deadline = time.Unix(oldest, 0).Add(shardapi.ValidationLifetime).Unix()
+
+	current := &s.metadata.Streams[len(s.metadata.Streams)-1]
+	position := shardapi.Position{Epoch: current.Epoch, Sequence: current.Next}
+	current.Next++
+	if err := s.putRecord(batch, makePositionKey(tableIssuances, position.Epoch, position.Sequence), issuance); err != nil {
+		return position, err
+	}
+	return position, s.putMetadata(batch)
+}
+
+func getIssuance(reader pebble.Reader, position shardapi.Position) (*shardapi.Issuance, error) {
+	return getRecord[shardapi.Issuance](reader, makePositionKey(tableIssuances, position.Epoch, position.Sequence))
+}
+
+// scanIssuances calls visit with the records of epoch in [start, end) until it returns false.
+// The record is valid only during the call.
+func scanIssuances(reader pebble.Reader, epoch uint16, start, end uint64, visit func(*shardapi.Issuance) bool) error {
+	var issuance shardapi.Issuance
+	lower, upper := makePositionKey(tableIssuances, epoch, start), makePositionKey(tableIssuances, epoch, end)
+	return scanRange(reader, lower, upper, func(_, value []byte) (bool, error) {
+		_, err := issuance.UnmarshalMsg(value)
+		return err == nil && visit(&issuance), err
+	})
+}
+
+// scanSpans calls visit with the spans of epoch from the one that contains start, until it
+// returns false.
+func scanSpans(reader pebble.Reader, epoch uint16, start uint64, visit func(span) bool) error {
+	lower, upper := makePositionKey(tableSpans, epoch, start), makePositionKey(tableSpans, epoch, math.MaxUint64)
+	return scanRange(reader, lower, upper, func(_, value []byte) (bool, error) {
+		var visited span
+		_, err := visited.UnmarshalMsg(value)
+		return err == nil && visit(visited), err
+	})
+}
+
+// findSerial returns the serial number of the entry at position, or 0 before its certification.
+func (s *state) findSerial(reader pebble.Reader, position shardapi.Position) (mtc.Serial, error) {
+	if !s.isCertified(position) {
+		return 0, nil
+	}
+	var found span
+	err := scanSpans(reader, position.Epoch, position.Sequence, func(first span) bool {
+		found = first
+		return false
+	})
+	offset := position.Sequence - found.FirstSequence
+	if err == nil && offset >= found.Count {
+		err = fmt.Errorf("certified position %+v has no span", position)
+	}
+	return found.FirstSerial + mtc.Serial(offset), err
+}
+
+// recordCertified makes orders valid (I4). A command that does not start at the stream's
+// certified position is a duplicate.
+func (s *state) recordCertified(batch *pebble.Batch, now time.Time, command *certifiedCommand) error {
+	certified := s.findStream(command.Epoch)
+	if certified == nil || len(command.Spans) == 0 || command.Spans[0].FirstSequence != certified.Certified {
+		return nil
+	}
+	for _, added := range command.Spans {
+		added.Time = now.Unix()
+		certified.Certified += added.Count
+		if err := s.putRecord(batch, makePositionKey(tableSpans, command.Epoch, certified.Certified-1), &added); err != nil {
+			return err
+		}
+	}
+	for _, id := range command.Rejected {
+		problem := acme.NewProblem(acme.ServerInternal, "the entry was not logged before its validation expired; place a new order")
+		if err := s.setFinalization(batch, id, shardapi.Finalization{Stage: shardapi.FinalizationFailed, Problem: problem}); err != nil {
+			return err
+		}
+	}
+	return s.putMetadata(batch)
+}
+
+func (s *state) startEpoch(batch *pebble.Batch, _ time.Time, command *epochCommand) error {
+	if s.findStream(command.Epoch) != nil {
+		return nil
+	}
+	s.metadata.Streams = append(s.metadata.Streams, stream{Epoch: command.Epoch})
+	return s.putMetadata(batch)
+}
