@@ -21,6 +21,8 @@ const (
 // commandLine lists the commands. Each has its own file, with a Run method that may take a context.Context, which
 // SIGINT and SIGTERM cancel, and a Help method that returns examples.
 type commandLine struct {
+	Serve   serveCommand   `cmd:"" help:"Run one node of a cluster."`
+	Admin   adminCommand   `cmd:"" help:"Operate on a running node."`
 	Version versionCommand `cmd:"" help:"Print the version."`
 }
 

@@ -1,0 +1,84 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"heliotrope.example/mtca/internal/admin"
+	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/secretfile"
+)
+
+// adminCommand lists the operations on one node.
+type adminCommand struct {
+	Reload        reloadCommand        `cmd:"" help:"Make a node read its configuration and TLS certificates again."`
+	OverrideFloor overrideFloorCommand `cmd:"" help:"Let a restarted replica or mirror continue without proof that its disk is current."`
+}
+
+func (adminCommand) Help() string {
+	return `Run these commands on the node's own machine, as a user who can read its admin token.
+
+Example:
+  mtca admin reload --config /etc/mtca/frontend-1/node.toml`
+}
+
+// nodeFlags selects the node of an admin command.
+type nodeFlags struct {
+	Config string `required:"" placeholder:"FILE" help:"The node file of the node."`
+}
+
+// callOperation runs operation on the running node that flags select.
+func callOperation[Request, Reply any](
+	ctx context.Context, flags nodeFlags, operation admin.Operation[Request, Reply], request *Request,
+) (*Reply, error) {
+	settings, err := config.LoadNode(flags.Config)
+	if err != nil {
+		return nil, err
+	}
+	token, err := secretfile.ReadToken(settings.Files.AdminToken)
+	if err != nil {
+		return nil, err
+	}
+	return operation.Call(ctx, &admin.Client{URL: settings.GetStatusBaseURL(), Token: token}, request)
+}
+
+type reloadCommand struct{ nodeFlags }
+
+func (c *reloadCommand) Run(ctx context.Context) error {
+	reply, err := callOperation(ctx, c.nodeFlags, nodeapi.Reload, &admin.Empty{})
+	if err != nil {
+		return err
+	}
+	fmt.Println("Reloaded.")
+	if len(reply.RestartKeys) > 0 {
+		fmt.Printf("These changed keys take effect at the next restart: %s\n", strings.Join(reply.RestartKeys, ", "))
+	}
+	return nil
+}
+
+type overrideFloorCommand struct {
+	nodeFlags
+	AcceptDataLoss bool `help:"Confirm that whatever only the unreachable nodes hold may be lost."`
+}
+
+func (overrideFloorCommand) Help() string {
+	return `A restarted node cannot tell whether its disk is old, so it waits for its peers. Use this command only when
+those peers are lost for good, and read docs/runbook.md first.
+
+Example:
+  mtca admin override-floor --config /etc/mtca/shard-1-2/node.toml --accept-data-loss`
+}
+
+func (c *overrideFloorCommand) Run(ctx context.Context) error {
+	if !c.AcceptDataLoss {
+		return usageError{errors.New("override-floor can lose acknowledged writes; confirm it with --accept-data-loss")}
+	}
+	if _, err := callOperation(ctx, c.nodeFlags, nodeapi.OverrideFloor, &admin.Empty{}); err != nil {
+		return err
+	}
+	fmt.Println("The node no longer waits for its peers.")
+	return nil
+}

@@ -1,0 +1,122 @@
+// Package admin carries the operations of `mtca admin` to a running node. They are served under /admin/ on the
+// node's status address, and accepted only from the node's own machine and with the token in the node's directory.
+package admin
+
+import (
+	"bytes"
+	"context"
+	"crypto/subtle"
+	"encoding/json/v2"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"strings"
+)
+
+// PathPrefix starts the path of every operation.
+const PathPrefix = "/admin/"
+
+const (
+	maxRequestBytes = 16 << 20
+	maxErrorBytes   = 64 << 10
+)
+
+// Operation is a typed procedure, named by its value. Requests and replies are JSON.
+type Operation[Request, Reply any] string
+
+// Empty is the request or reply of an operation that has no fields.
+type Empty struct{}
+
+// Server authenticates requests and routes them to the handlers of their operations.
+type Server struct {
+	token  string
+	logger *slog.Logger
+	mux    http.ServeMux
+}
+
+// NewServer returns a server without operations that accepts token.
+func NewServer(token string, logger *slog.Logger) *Server {
+	server := &Server{token: token, logger: logger}
+	server.mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+		name := strings.TrimPrefix(request.URL.Path, PathPrefix)
+		http.Error(writer, fmt.Sprintf("this node has no operation %q: it is starting, or has another role", name), http.StatusNotFound)
+	})
+	return server
+}
+
+func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	switch {
+	case !isFromSameMachine(request):
+		http.Error(writer, "admin operations are accepted from the node's own machine only", http.StatusForbidden)
+	case subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+s.token)) != 1:
+		http.Error(writer, "the admin token is missing or belongs to another node", http.StatusUnauthorized)
+	default:
+		s.mux.ServeHTTP(writer, request)
+	}
+}
+
+func isFromSameMachine(request *http.Request) bool {
+	remote, err := netip.ParseAddrPort(request.RemoteAddr)
+	local, isTCP := request.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
+	return err == nil && isTCP && (remote.Addr().IsLoopback() || remote.Addr().Unmap() == local.AddrPort().Addr().Unmap())
+}
+
+// Handle registers handler, which may block. The operator sees the text of its error.
+func (o Operation[Request, Reply]) Handle(server *Server, handler func(context.Context, *Request) (*Reply, error)) {
+	server.mux.HandleFunc("POST "+PathPrefix+string(o), func(writer http.ResponseWriter, httpRequest *http.Request) {
+		var request Request
+		body := http.MaxBytesReader(writer, httpRequest.Body, maxRequestBytes)
+		if err := json.UnmarshalRead(body, &request, json.RejectUnknownMembers(true)); err != nil {
+			http.Error(writer, err.Error(), http.StatusBadRequest)
+			return
+		}
+		reply, err := handler(httpRequest.Context(), &request)
+		server.logger.Info("admin operation", "operation", string(o), "request", request, "error", err)
+		if err != nil {
+			http.Error(writer, err.Error(), http.StatusConflict)
+			return
+		}
+		writer.Header().Set("Content-Type", "application/json")
+		if err := json.MarshalWrite(writer, reply); err != nil {
+			server.logger.Warn("writing the admin reply failed", "operation", string(o), "error", err)
+		}
+	})
+}
+
+// Client calls the operations of one node.
+type Client struct {
+	// URL is the base URL of the node's status address.
+	URL   string
+	Token string
+}
+
+// Call runs the operation on the node of client.
+func (o Operation[Request, Reply]) Call(ctx context.Context, client *Client, request *Request) (*Reply, error) {
+	body, err := json.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, client.URL+PathPrefix+string(o), bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	httpRequest.Header.Set("Authorization", "Bearer "+client.Token)
+	// Unlike the default transport, this one never sends the token to a proxy.
+	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(httpRequest)
+	if err != nil {
+		return nil, fmt.Errorf("%s: no answer from the node at %s: %w", string(o), client.URL, err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
+		return nil, fmt.Errorf("%s: %s", string(o), bytes.TrimSpace(message))
+	}
+	reply := new(Reply)
+	if err := json.UnmarshalRead(response.Body, reply); err != nil {
+		return nil, fmt.Errorf("%s: reading the reply: %w", string(o), err)
+	}
+	return reply, nil
+}

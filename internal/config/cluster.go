@@ -1,0 +1,142 @@
+package config
+
+import (
+	"fmt"
+	"time"
+
+	"heliotrope.example/mtca/mtc"
+)
+
+// Cluster is the cluster file: the topology of a CA and the settings that all of its nodes share.
+type Cluster struct {
+	Version      int        `toml:"version" comment:"Format version of this file."`
+	Development  bool       `toml:"development,omitempty" comment:"Set by mtca dev: issue for names under .test, with rate limits that a load test does not reach."`
+	CA           CA         `toml:"ca"`
+	ACME         ACME       `toml:"acme"`
+	Log          Log        `toml:"log"`
+	Validation   Validation `toml:"validation"`
+	Sequencer    Sequencer  `toml:"sequencer"`
+	Frontends    []Machine  `toml:"frontends" comment:"Frontends serve ACME. Nodes are named by position (frontend-1, ...): only append to each list."`
+	Shards       []Shard    `toml:"shards" comment:"Each shard is a Raft group that stores accounts and orders."`
+	Readers      []Machine  `toml:"readers" comment:"Readers serve the log, landmarks, CRLs and proofs."`
+	Perspectives []Machine  `toml:"perspectives,omitempty" comment:"Remote perspectives repeat each validation from another network."`
+	Mirrors      []Mirror   `toml:"mirrors" comment:"Mirrors copy, check and cosign the log. One with a public_key and no public_listen belongs to another operator."`
+}
+
+// CA holds the identity of the CA.
+type CA struct {
+	ID                mtc.TrustAnchorID `toml:"id" comment:"Trust anchor ID of the CA: your private enterprise number and at least one more arc. Fixed by mtca init."`
+	SignatureScheme   mtc.Scheme        `toml:"signature_scheme" comment:"ml-dsa-44, or ed25519-padded, which only mtca mirrors accept. Fixed by mtca init."`
+	MirrorQuorum      int               `toml:"mirror_quorum" comment:"Number of mirrors that must cosign before a certificate is issued: more than half of them."`
+	AccountShardCount int               `toml:"account_shard_count" comment:"Accounts are stored on the first account_shard_count shards. Fixed by mtca init, where 0 means all."`
+}
+
+// Log says where the public reads the log.
+type Log struct {
+	URL          string   `toml:"url" comment:"Public base URL of the readers. Log number N is served at URL/N."`
+	FallbackURLs []string `toml:"fallback_urls" comment:"Base URLs of single readers, which a restarted mirror tries when url does not answer."`
+}
+
+// Machine is the location of one node.
+type Machine struct {
+	// Address is where other nodes connect. Its host is in the node's internal TLS certificate.
+	Address string `toml:"address"`
+	// PublicListen and StatusListen, if set, replace the defaults that `mtca init` writes to the node file.
+	PublicListen string `toml:"public_listen,omitempty"`
+	StatusListen string `toml:"status_listen,omitempty"`
+}
+
+// Shard is one Raft group of the shard role.
+type Shard struct {
+	Replicas []Machine `toml:"replicas"`
+}
+
+// Mirror is one cosigning mirror.
+type Mirror struct {
+	ID mtc.TrustAnchorID `toml:"id"`
+	// URL is the prefix of both the submission and the monitoring endpoints (tlog-mirror).
+	URL string `toml:"url"`
+	// PublicKey is empty only in the input of `mtca init`, which then generates a key.
+	PublicKey PublicKey `toml:"public_key,omitempty"`
+	// PublicListen is set exactly when the CA's operator runs the mirror, and `mtca init` writes its directory.
+	PublicListen string `toml:"public_listen,omitempty"`
+	StatusListen string `toml:"status_listen,omitempty"`
+}
+
+// NewCluster returns a cluster that holds the default of every setting, and no nodes.
+func NewCluster() *Cluster {
+	return &Cluster{
+		Version:    FormatVersion,
+		CA:         CA{SignatureScheme: mtc.SchemeMLDSA44, MirrorQuorum: 3},
+		Validation: Validation{HTTP01Port: 80},
+		Sequencer:  Sequencer{LogNumber: 1, LandmarkInterval: Duration{time.Hour}},
+	}
+}
+
+// LoadCluster reads and checks the cluster file at path.
+func LoadCluster(path string) (*Cluster, error) {
+	cluster := NewCluster()
+	return cluster, cluster.Merge(path)
+}
+
+// Merge replaces the settings of c with those in the file at path, and checks the result.
+func (c *Cluster) Merge(path string) error { return readDocument(path, c) }
+
+// Check reports all invalid values of c.
+func (c *Cluster) Check() error {
+	var problems checker
+	c.check(&problems)
+	return problems.getError()
+}
+
+// Marshal returns the text of the cluster file, with comments.
+func (c *Cluster) Marshal() ([]byte, error) {
+	return marshalDocument("# Cluster file of a Heliotrope CA. Every node holds the same copy. See docs/configuration.md.\n\n", c)
+}
+
+// GetLogURL returns the tlog-tiles prefix of the current log.
+func (c *Cluster) GetLogURL() string { return fmt.Sprintf("%s/%d", c.Log.URL, c.Sequencer.LogNumber) }
+
+// GetLogOrigin returns the checkpoint origin of the current log.
+func (c *Cluster) GetLogOrigin() string { return mtc.LogOrigin(c.CA.ID, c.Sequencer.LogNumber) }
+
+// GetMirrorLogURL returns the tlog-tiles prefix of the copy of the current log on mirror.
+func (c *Cluster) GetMirrorLogURL(mirror Mirror) string {
+	return mirror.URL + "/" + mtc.OriginHash(c.GetLogOrigin())
+}
+
+func (c *Cluster) check(problems *checker) {
+	problems.require(c.Version == FormatVersion, "version", c.Version, fmt.Sprint(FormatVersion))
+	problems.require(c.CA.ID != "", "ca.id", "", `a trust anchor ID such as "32473.1"`)
+	problems.require(c.CA.SignatureScheme == mtc.SchemeMLDSA44 || c.CA.SignatureScheme == mtc.SchemeEd25519Padded,
+		"ca.signature_scheme", string(c.CA.SignatureScheme), `"ml-dsa-44" or "ed25519-padded"`)
+	requireRange(problems, "ca.account_shard_count", c.CA.AccountShardCount, 0, len(c.Shards))
+	problems.requireURL("log.url", c.Log.URL, "http", "https")
+	for index, url := range c.Log.FallbackURLs {
+		problems.requireURL(fmt.Sprintf("log.fallback_urls[%d]", index+1), url, "http", "https")
+	}
+	c.ACME.check(problems)
+	c.Validation.check(problems)
+	c.Sequencer.check(problems)
+	c.checkMembers(problems)
+	c.checkMirrors(problems)
+}
+
+func (c *Cluster) checkMirrors(problems *checker) {
+	problems.require(len(c.Mirrors)/2 < c.CA.MirrorQuorum && c.CA.MirrorQuorum <= len(c.Mirrors),
+		"ca.mirror_quorum", c.CA.MirrorQuorum, fmt.Sprintf("more than half and at most all of the %d mirrors", len(c.Mirrors)))
+	ids := map[mtc.TrustAnchorID]bool{"": true, c.CA.ID: true}
+	urls, publicKeys := map[string]bool{}, map[string]bool{}
+	for index, mirror := range c.Mirrors {
+		key := fmt.Sprintf("mirrors[%d]", index+1)
+		problems.require(!ids[mirror.ID], key+".id", mirror.ID, "a trust anchor ID that neither the CA nor another mirror has")
+		problems.requireURL(key+".url", mirror.URL, "http", "https")
+		problems.require(!urls[mirror.URL], key+".url", mirror.URL, "a URL that no other mirror has")
+		if mirror.PublicKey == "" && mirror.PublicListen == "" {
+			problems.add("%s: expected public_key for another operator's mirror, or public_listen for your own", key)
+		} else if mirror.PublicKey != "" && publicKeys[string(mirror.PublicKey)] {
+			problems.add("%s.public_key: another mirror has the same key", key)
+		}
+		ids[mirror.ID], urls[mirror.URL], publicKeys[string(mirror.PublicKey)] = true, true, true
+	}
+}

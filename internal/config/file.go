@@ -1,0 +1,93 @@
+// Package config reads, checks and writes the two TOML files of a node: the cluster file, which all nodes of a CA
+// share, and the node file. The comment tag of each field is its documentation in the files that `mtca init` writes.
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"reflect"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// FormatVersion is the value of the version key of both files.
+const FormatVersion = 1
+
+// Duration is a time.Duration in Go's syntax, such as "1h30m".
+type Duration struct{ time.Duration }
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) (err error) {
+	d.Duration, err = time.ParseDuration(string(text))
+	return err
+}
+
+// document is a pointer to the struct of a whole file.
+type document interface{ check(*checker) }
+
+// readDocument decodes the file at path over the values that target holds. It reports all unknown keys and invalid
+// values together.
+func readDocument(path string, target document) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := parseDocument(text, target); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+func parseDocument(text []byte, target document) error {
+	text = bytes.TrimPrefix(text, []byte("\uFEFF"))
+	var problems checker
+	var unknownKeys *toml.StrictMissingError
+	var syntaxError *toml.DecodeError
+	switch err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target); {
+	case errors.As(err, &unknownKeys):
+		for _, unknown := range unknownKeys.Errors {
+			line, _ := unknown.Position()
+			problems.add("line %d: unknown key %s", line, strings.Join(unknown.Key(), "."))
+		}
+	case errors.As(err, &syntaxError):
+		line, _ := syntaxError.Position()
+		return fmt.Errorf("line %d: %w\n%s", line, err, syntaxError.String())
+	case err != nil:
+		return err
+	}
+	target.check(&problems)
+	return problems.getError()
+}
+
+func marshalDocument(header string, source document) ([]byte, error) {
+	text, err := toml.Marshal(source)
+	return append([]byte(header), text...), err
+}
+
+// ListChangedKeys returns the keys whose values differ between two clusters or two nodes, such as "acme.url".
+// An array counts as one key.
+func ListChangedKeys[T Cluster | Node](before, after *T) []string {
+	return appendChangedKeys(nil, "", reflect.ValueOf(*before), reflect.ValueOf(*after))
+}
+
+func appendChangedKeys(keys []string, prefix string, before, after reflect.Value) []string {
+	for index := range before.NumField() {
+		field := before.Type().Field(index)
+		name, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
+		switch {
+		case name == "" || name == "-":
+		case field.Type.Kind() == reflect.Struct && field.Type != reflect.TypeFor[Duration]():
+			keys = appendChangedKeys(keys, prefix+name+".", before.Field(index), after.Field(index))
+		case !reflect.DeepEqual(before.Field(index).Interface(), after.Field(index).Interface()):
+			keys = append(keys, prefix+name)
+		}
+	}
+	return keys
+}

@@ -1,0 +1,39 @@
+package config
+
+import (
+	"fmt"
+
+	"heliotrope.example/mtca/mtc"
+)
+
+// MirrorSettings is the part of a node file that only a mirror has. A mirror reads no cluster file, so that another
+// operator can run it.
+type MirrorSettings struct {
+	ID        mtc.TrustAnchorID `toml:"id" comment:"Cosigner ID of this mirror."`
+	PublicKey PublicKey         `toml:"public_key" comment:"The public key that CAs and clients know. The mirror does not start with another signing key."`
+	CAs       []MirroredCA      `toml:"cas" comment:"The CAs whose logs this mirror accepts."`
+}
+
+// MirroredCA is one CA whose logs a mirror copies.
+type MirroredCA struct {
+	CertificateFile string   `toml:"certificate_file" comment:"The CA certificate, which gives the CA's ID and key."`
+	URLs            []string `toml:"urls" comment:"Base URLs of the CA's readers, which serve log number N at URL/N. A restarted mirror asks them for the sealed size."`
+	PeerURLs        []string `toml:"peer_urls" comment:"Base URLs of the CA's other mirrors, whose checkpoints a restarted mirror compares with its own."`
+}
+
+func (m *MirrorSettings) check(problems *checker) {
+	problems.require(m.ID != "", "mirror.id", "", `a trust anchor ID such as "32473.2.1"`)
+	problems.require(m.PublicKey != "", "mirror.public_key", "", "a base64 SubjectPublicKeyInfo")
+	requireRange(problems, "number of mirror.cas", len(m.CAs), 1, maxListLength)
+	for index, ca := range m.CAs {
+		key := fmt.Sprintf("mirror.cas[%d]", index+1)
+		problems.require(ca.CertificateFile != "", key+".certificate_file", "", "a path")
+		problems.require(len(ca.URLs) > 0, key+".urls", ca.URLs, "at least one URL")
+		for _, url := range ca.URLs {
+			problems.requireURL(key+".urls", url, "http", "https")
+		}
+		for _, url := range ca.PeerURLs {
+			problems.requireURL(key+".peer_urls", url, "http", "https")
+		}
+	}
+}

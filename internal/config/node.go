@@ -1,0 +1,171 @@
+package config
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"slices"
+)
+
+// DefaultStatusListen keeps the status, metrics, profiling and admin endpoints off the network.
+const DefaultStatusListen = "127.0.0.1:7401"
+
+// Node is the node file: what is particular to one process. After LoadNode, its paths are absolute.
+type Node struct {
+	Version       int             `toml:"version" comment:"Format version of this file."`
+	Name          string          `toml:"name" comment:"Name of this node. Except for a mirror, it selects the node's entry in the cluster file."`
+	Role          Role            `toml:"role" comment:"frontend, shard, sequencer, reader, perspective or mirror."`
+	DataDirectory string          `toml:"data_dir" comment:"Holds all state of the node and none of its keys. The node creates it."`
+	LogLevel      slog.Level      `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR. The log goes to standard error, one JSON object per line."`
+	GCHeadroomMiB int             `toml:"gc_headroom_mib" comment:"The heap grows by its live size plus this many MiB between garbage collections. More saves CPU."`
+	Listen        Listen          `toml:"listen"`
+	Files         Files           `toml:"files" comment:"A relative path starts at the directory of this file."`
+	Mirror        *MirrorSettings `toml:"mirror,omitempty"`
+
+	// Cluster is the content of Files.Cluster, and Member this node's entry in it. A mirror has no Cluster.
+	Cluster *Cluster `toml:"-"`
+	Member  Member   `toml:"-"`
+}
+
+// Listen holds the addresses that a node listens on.
+type Listen struct {
+	Public   string `toml:"public,omitempty" comment:"Subscribers, clients and monitors connect here."`
+	Internal string `toml:"internal,omitempty" comment:"Other nodes of the cluster connect here, with mutual TLS."`
+	Status   string `toml:"status" comment:"Plain HTTP without authentication: /status, /metrics and /debug/pprof/. Never make it public."`
+}
+
+// Files names the other files of a node.
+type Files struct {
+	Cluster             string `toml:"cluster,omitempty" comment:"The cluster file."`
+	Trust               string `toml:"trust,omitempty" comment:"The CA certificate and the mirror policy, as relying parties have them."`
+	SigningKey          string `toml:"signing_key,omitempty" comment:"The PKCS #8 key that signs checkpoints and subtrees. Only its owner may be able to read it."`
+	InternalRoots       string `toml:"internal_roots,omitempty" comment:"Root certificates of internal TLS."`
+	InternalCertificate string `toml:"internal_certificate,omitempty" comment:"This node's internal TLS certificate, whose organizational unit is its role."`
+	InternalKey         string `toml:"internal_key,omitempty" comment:"The key of internal_certificate."`
+	PublicCertificate   string `toml:"public_certificate,omitempty" comment:"TLS certificate chain of listen.public. Readers and mirrors serve plain HTTP without one."`
+	PublicKey           string `toml:"public_key,omitempty" comment:"The key of public_certificate."`
+	AdminToken          string `toml:"admin_token" comment:"The secret that mtca admin presents. It is accepted from this machine only."`
+}
+
+// NewNode returns a node file that holds the defaults.
+func NewNode() *Node {
+	return &Node{Version: FormatVersion, DataDirectory: "data", GCHeadroomMiB: 64, Listen: Listen{Status: DefaultStatusListen}}
+}
+
+// LoadNode reads and checks the node file at path and the cluster file that it names.
+func LoadNode(path string) (*Node, error) {
+	node := NewNode()
+	if err := readDocument(path, node); err != nil {
+		return nil, err
+	}
+	directory, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	node.resolvePaths(directory)
+	if node.Role == RoleMirror {
+		node.Member = Member{Name: node.Name, Role: RoleMirror}
+		return node, nil
+	}
+	if node.Cluster, err = LoadCluster(node.Files.Cluster); err != nil {
+		return nil, err
+	}
+	var problems checker
+	node.Member, _ = node.Cluster.FindMember(node.Name)
+	problems.require(node.Member.Role == node.Role, "name", node.Name, fmt.Sprintf("a %s of the cluster file", node.Role))
+	problems.require(node.Cluster.CA.AccountShardCount > 0, "ca.account_shard_count", 0, "the value that mtca init wrote")
+	for index, mirror := range node.Cluster.Mirrors {
+		problems.require(mirror.PublicKey != "", fmt.Sprintf("mirrors[%d].public_key", index+1), "", "the value that mtca init wrote")
+	}
+	if err := problems.getError(); err != nil {
+		return nil, fmt.Errorf("%s with %s: %w", path, node.Files.Cluster, err)
+	}
+	return node, nil
+}
+
+// Marshal returns the text of the node file, with comments.
+func (n *Node) Marshal() ([]byte, error) {
+	header := "# Node file of %s. Start the node with: mtca serve --config THIS_FILE. See docs/configuration.md.\n\n"
+	return marshalDocument(fmt.Sprintf(header, n.Name), n)
+}
+
+// GetStatusBaseURL returns the URL at which this machine reaches the node's status address.
+func (n *Node) GetStatusBaseURL() string {
+	host, port, _ := net.SplitHostPort(n.Listen.Status)
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host = "127.0.0.1"
+	}
+	return "http://" + net.JoinHostPort(host, port)
+}
+
+func (n *Node) resolvePaths(directory string) {
+	files := &n.Files
+	paths := []*string{
+		&n.DataDirectory, &files.Cluster, &files.Trust, &files.SigningKey, &files.InternalRoots,
+		&files.InternalCertificate, &files.InternalKey, &files.PublicCertificate, &files.PublicKey, &files.AdminToken,
+	}
+	if n.Mirror != nil {
+		for index := range n.Mirror.CAs {
+			paths = append(paths, &n.Mirror.CAs[index].CertificateFile)
+		}
+	}
+	for _, path := range paths {
+		if *path != "" && !filepath.IsAbs(*path) {
+			*path = filepath.Join(directory, *path)
+		}
+	}
+}
+
+func (n *Node) check(problems *checker) {
+	problems.require(n.Version == FormatVersion, "version", n.Version, fmt.Sprint(FormatVersion))
+	problems.require(hostNamePattern.MatchString(n.Name), "name", n.Name, "letters, digits, hyphens and dots")
+	problems.require(n.DataDirectory != "", "data_dir", "", "a path")
+	requireRange(problems, "gc_headroom_mib", n.GCHeadroomMiB, 0, 16384)
+	problems.requireListenAddress("listen.status", n.Listen.Status)
+	roles := []Role{RoleFrontend, RoleShard, RoleSequencer, RoleReader, RolePerspective, RoleMirror}
+	if !slices.Contains(roles, n.Role) {
+		problems.require(false, "role", string(n.Role), fmt.Sprint("one of ", roles))
+		return
+	}
+	n.checkRoleKeys(problems)
+	if n.Listen.Public != "" {
+		problems.requireListenAddress("listen.public", n.Listen.Public)
+	}
+	if n.Listen.Internal != "" {
+		problems.requireListenAddress("listen.internal", n.Listen.Internal)
+	}
+	if (n.Mirror != nil) != (n.Role == RoleMirror) {
+		problems.add("role = %q: expected a [mirror] table exactly when the role is mirror", n.Role)
+	} else if n.Mirror != nil {
+		n.Mirror.check(problems)
+	}
+}
+
+// checkRoleKeys checks that exactly the keys that the role uses have values.
+func (n *Node) checkRoleKeys(problems *checker) {
+	internal := n.Role != RoleMirror
+	publicTLS := n.Role == RoleFrontend || n.Role.HasPublicListener() && n.Files.PublicCertificate+n.Files.PublicKey != ""
+	for _, setting := range []struct {
+		key, value string
+		used       bool
+	}{
+		{"listen.public", n.Listen.Public, n.Role.HasPublicListener()},
+		{"listen.internal", n.Listen.Internal, internal},
+		{"files.cluster", n.Files.Cluster, internal},
+		{"files.trust", n.Files.Trust, internal},
+		{"files.signing_key", n.Files.SigningKey, n.Role == RoleSequencer || n.Role == RoleMirror},
+		{"files.internal_roots", n.Files.InternalRoots, internal},
+		{"files.internal_certificate", n.Files.InternalCertificate, internal},
+		{"files.internal_key", n.Files.InternalKey, internal},
+		{"files.public_certificate", n.Files.PublicCertificate, publicTLS},
+		{"files.public_key", n.Files.PublicKey, publicTLS},
+		{"files.admin_token", n.Files.AdminToken, true},
+	} {
+		expected := "no value"
+		if setting.used {
+			expected = "a value"
+		}
+		problems.require(setting.used == (setting.value != ""), setting.key, setting.value, expected+" for the role "+string(n.Role))
+	}
+}

@@ -1,0 +1,22 @@
+package config
+
+import "fmt"
+
+// CheckSuccessor reports the differences from previous that stored accounts, orders or log entries do not allow.
+func (c *Cluster) CheckSuccessor(previous *Cluster) error {
+	var problems checker
+	requireUnchanged := func(key string, value, previousValue any) {
+		problems.require(value == previousValue, key, value, fmt.Sprintf("%v, because it cannot change", previousValue))
+	}
+	requireUnchanged("ca.id", c.CA.ID, previous.CA.ID)
+	requireUnchanged("ca.signature_scheme", string(c.CA.SignatureScheme), string(previous.CA.SignatureScheme))
+	requireUnchanged("ca.account_shard_count", c.CA.AccountShardCount, previous.CA.AccountShardCount)
+	requireUnchanged("number of sequencer.replicas", len(c.Sequencer.Replicas), len(previous.Sequencer.Replicas))
+	problems.require(len(c.Shards) >= len(previous.Shards), "number of shards", len(c.Shards),
+		fmt.Sprintf("at least %d, because each shard holds issuance records", len(previous.Shards)))
+	for index := range min(len(c.Shards), len(previous.Shards)) {
+		requireUnchanged(fmt.Sprintf("number of shards[%d].replicas", index+1),
+			len(c.Shards[index].Replicas), len(previous.Shards[index].Replicas))
+	}
+	return problems.getError()
+}

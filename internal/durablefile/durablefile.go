@@ -1,0 +1,38 @@
+// Package durablefile replaces small files atomically and durably.
+package durablefile
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// TemporaryPrefix starts the name of the file that a crash during Write can leave behind.
+const TemporaryPrefix = ".incomplete-"
+
+// Write replaces the file at path. Concurrent readers, and a reader after a crash, see the old or the new content.
+func Write(path string, content []byte, mode fs.FileMode) error {
+	directory := filepath.Dir(path)
+	file, err := os.CreateTemp(directory, TemporaryPrefix)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return SyncDirectory(directory)
+}
+
+// SyncDirectory makes the names in the directory at path durable.
+func SyncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

@@ -1,0 +1,130 @@
+package node
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/secretfile"
+	"heliotrope.example/mtca/mtc"
+)
+
+// keys is the checked content of the key and certificate files of a node. A field that the role does not use is zero.
+type keys struct {
+	// signer is the CA's on a sequencer, and the mirror's on a mirror.
+	signer            *mtc.Signer
+	publicCertificate *tls.Certificate
+
+	// identity is the public key of the CA, or of a mirror.
+	identity            config.PublicKey
+	internalCertificate *tls.Certificate
+	internalRoots       *x509.CertPool
+	adminToken          string
+}
+
+// loadKeys reads all files that settings names, and reports the problems of all of them together.
+func loadKeys(settings *config.Node) (*keys, error) {
+	loaded := &keys{}
+	var problems []error
+	load := func(key, path string, read func() error) {
+		if path == "" {
+			return
+		}
+		if err := read(); err != nil {
+			problems = append(problems, fmt.Errorf("files.%s: %w", key, err))
+		}
+	}
+	files := settings.Files
+	if settings.Mirror != nil {
+		loaded.identity = settings.Mirror.PublicKey
+	}
+	load("signing_key", files.SigningKey, func() error { return loaded.loadSigner(settings) })
+	load("internal_certificate", files.InternalCertificate, func() error { return loaded.loadInternalTLS(settings) })
+	load("public_certificate", files.PublicCertificate, func() (err error) {
+		loaded.publicCertificate, err = secretfile.ReadKeyPair(files.PublicCertificate, files.PublicKey)
+		return err
+	})
+	load("admin_token", files.AdminToken, func() (err error) {
+		loaded.adminToken, err = secretfile.ReadToken(files.AdminToken)
+		return err
+	})
+	return loaded, errors.Join(problems...)
+}
+
+func (k *keys) loadSigner(settings *config.Node) error {
+	path := settings.Files.SigningKey
+	key, err := secretfile.ReadPrivateKey(path)
+	if err != nil {
+		return err
+	}
+	publicKey, err := config.NewPublicKey(key.Public())
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	var id mtc.TrustAnchorID
+	var source string
+	if settings.Mirror != nil {
+		id, source = settings.Mirror.ID, "mirror.public_key"
+	} else {
+		id, source = settings.Cluster.CA.ID, "the CA certificate in "+settings.Files.Trust
+	}
+	if k.identity != "" && publicKey != k.identity {
+		return fmt.Errorf("%s is not the key of cosigner %s: it does not match %s", path, id, source)
+	}
+	k.signer, err = mtc.NewSigner(id, key)
+	return err
+}
+
+func (k *keys) loadInternalTLS(settings *config.Node) (err error) {
+	files := settings.Files
+	if k.internalCertificate, err = secretfile.ReadKeyPair(files.InternalCertificate, files.InternalKey); err != nil {
+		return err
+	}
+	roots, err := os.ReadFile(files.InternalRoots)
+	if err != nil {
+		return err
+	}
+	k.internalRoots = x509.NewCertPool()
+	if !k.internalRoots.AppendCertsFromPEM(roots) {
+		return fmt.Errorf("%s holds no PEM certificate", files.InternalRoots)
+	}
+	leaf := k.internalCertificate.Leaf
+	if _, err := leaf.Verify(x509.VerifyOptions{Roots: k.internalRoots, DNSName: settings.Member.GetHost()}); err != nil {
+		return fmt.Errorf("checking %s against %s: %w", files.InternalCertificate, files.InternalRoots, err)
+	}
+	if units := leaf.Subject.OrganizationalUnit; !slices.Equal(units, []string{string(settings.Role)}) {
+		return fmt.Errorf("%s is a certificate for the role %q, expected %q", files.InternalCertificate, units, settings.Role)
+	}
+	return nil
+}
+
+// newInternalTLSConfig returns the configuration of both ends of a connection between nodes.
+func (k *keys) newInternalTLSConfig() *tls.Config {
+	if k.internalCertificate == nil {
+		return nil
+	}
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		Certificates:           []tls.Certificate{*k.internalCertificate},
+		RootCAs:                k.internalRoots,
+		ClientCAs:              k.internalRoots,
+		ClientAuth:             tls.RequireAndVerifyClientCert,
+		SessionTicketsDisabled: true,
+	}
+}
+
+// getEarliestExpiry requires at least one TLS certificate.
+func (k *keys) getEarliestExpiry() time.Time {
+	var expiries []time.Time
+	for _, certificate := range []*tls.Certificate{k.internalCertificate, k.publicCertificate} {
+		if certificate != nil {
+			expiries = append(expiries, certificate.Leaf.NotAfter)
+		}
+	}
+	return slices.MinFunc(expiries, time.Time.Compare)
+}

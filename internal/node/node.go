@@ -1,0 +1,172 @@
+// Package node runs one process of a cluster. It prepares what all roles share (keys, listeners, the data directory,
+// RPC, status and signals) and wires the configured role to it.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"os/signal"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"heliotrope.example/mtca/internal/admin"
+	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/eventloop"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/telemetry"
+)
+
+// drainTimeout exceeds the longest time for which a frontend holds a request.
+const drainTimeout = 8 * time.Second
+
+// node is what a role starts from.
+type node struct {
+	config    *config.Node // as read at start; config.DataDirectory exists and is locked
+	keys      *keys        // as read at start
+	logger    *slog.Logger
+	registry  *prometheus.Registry
+	loop      *eventloop.Runner
+	mux       *rpc.Mux
+	admin     *admin.Server
+	statusMux *http.ServeMux
+	// publicListener is nil if the role has none. It does no TLS: see newPublicTLSConfig and servePublic.
+	publicListener net.Listener
+
+	configPath       string
+	logLevel         slog.LevelVar
+	statusListener   net.Listener
+	internalListener net.Listener
+	publicServer     *http.Server // set by servePublic
+	peers            peerSet
+	failures         chan error
+
+	reloadMutex   sync.Mutex
+	currentConfig atomic.Pointer[config.Node] // as of the last reload
+	currentKeys   atomic.Pointer[keys]        // as of the last reload
+	role          atomic.Pointer[role]        // nil until the role has started
+	stopping      atomic.Bool
+}
+
+// Serve runs the node that the file at configPath describes until ctx is done. It checks the configuration, the keys,
+// the ports and the owner of the data directory before it changes anything on disk.
+func Serve(ctx context.Context, configPath string) error {
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	defer signal.Stop(hangups)
+
+	n, err := newNode(configPath)
+	if err != nil {
+		return err
+	}
+	closeListeners, err := n.openListeners()
+	defer closeListeners()
+	if err != nil {
+		return err
+	}
+	lock, err := claimDataDirectory(n.config.DataDirectory, newOwner(n.config, n.keys))
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+
+	// The collector counts this untouched, pointer-free block as live, which adds its size to the heap goal at no
+	// cost in resident memory. Without it a node with a small live heap collects many times per second.
+	ballast := make([]byte, n.config.GCHeadroomMiB<<20)
+	defer runtime.KeepAlive(ballast)
+	return n.run(ctx, hangups)
+}
+
+func newNode(configPath string) (*node, error) {
+	settings, err := config.LoadNode(configPath)
+	if err != nil {
+		return nil, err
+	}
+	nodeKeys, err := loadKeys(settings)
+	if err != nil {
+		return nil, err
+	}
+	n := &node{
+		config: settings, keys: nodeKeys, configPath: configPath,
+		registry: telemetry.NewRegistry(), mux: rpc.NewMux(), failures: make(chan error, 1),
+	}
+	n.currentConfig.Store(settings)
+	n.currentKeys.Store(nodeKeys)
+	n.logLevel.Set(settings.LogLevel)
+	n.logger = telemetry.NewLogger(os.Stderr, &n.logLevel).With("node", settings.Name)
+	n.admin = admin.NewServer(nodeKeys.adminToken, n.logger)
+	n.statusMux = telemetry.NewMux(n.registry)
+	n.peers.dialer = rpc.NewDialer(n.newInternalClientTLSConfig())
+	return n, nil
+}
+
+func (n *node) run(ctx context.Context, hangups <-chan os.Signal) error {
+	n.loop = eventloop.New()
+	defer n.loop.Stop()
+	defer n.peers.close()
+	defer n.serveStatus().Close()
+
+	started, err := n.startRole()
+	if err != nil {
+		return fmt.Errorf("starting %s: %w", n.config.Name, err)
+	}
+	n.role.Store(started)
+	n.registerOperations(started)
+	stopRPC := n.serveInternal()
+	n.logger.Info("node started", "role", n.config.Role, "version", telemetry.GetVersion(),
+		"status_url", n.config.GetStatusBaseURL()+"/status")
+
+	err = n.waitForStop(ctx, hangups)
+	n.logger.Info("node stopping", "error", err)
+	n.stopping.Store(true)
+	n.drain(started)
+	stopRPC()
+	return errors.Join(err, started.close())
+}
+
+func (n *node) waitForStop(ctx context.Context, hangups <-chan os.Signal) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case err := <-n.failures:
+			return err
+		case <-hangups:
+			if _, err := n.reload(); err != nil {
+				n.logger.Error("reload failed; the previous configuration stays in effect", "error", err)
+			}
+		}
+	}
+}
+
+func (n *node) drain(started *role) {
+	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+	defer cancel()
+	if started.drain != nil {
+		started.drain(ctx)
+	}
+	if n.publicServer != nil {
+		n.stopPublic(ctx)
+	}
+}
+
+// runServer calls serve on a new goroutine. If it fails for a reason other than shutdown, the process exits.
+func (n *node) runServer(name string, serve func() error) {
+	go func() {
+		if err := serve(); err != nil && !n.stopping.Load() {
+			select {
+			case n.failures <- fmt.Errorf("%s server: %w", name, err):
+			default:
+			}
+		}
+	}()
+}

@@ -1,0 +1,73 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"heliotrope.example/mtca/internal/admin"
+	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/node/nodeapi"
+)
+
+// isReloadable reports whether a change of key takes effect without a restart.
+func isReloadable(key string) bool {
+	switch key {
+	case "log_level", "files.internal_roots", "files.internal_certificate", "files.internal_key",
+		"files.public_certificate", "files.public_key",
+		"frontends", "shards", "readers", "sequencer.replicas":
+		return true
+	}
+	return false
+}
+
+func (n *node) registerOperations(started *role) {
+	nodeapi.Reload.Handle(n.admin, func(context.Context, *admin.Empty) (*nodeapi.ReloadReply, error) { return n.reload() })
+	if started.overrideFloor != nil {
+		nodeapi.OverrideFloor.Handle(n.admin, func(context.Context, *admin.Empty) (*admin.Empty, error) {
+			return &admin.Empty{}, started.overrideFloor()
+		})
+	}
+}
+
+// reload reads the configuration and the keys again. After an error, nothing has changed.
+func (n *node) reload() (*nodeapi.ReloadReply, error) {
+	n.reloadMutex.Lock()
+	defer n.reloadMutex.Unlock()
+	settings, err := config.LoadNode(n.configPath)
+	if err != nil {
+		return nil, err
+	}
+	nodeKeys, err := loadKeys(settings)
+	if err != nil {
+		return nil, err
+	}
+	if before, after := newOwner(n.config, n.keys), newOwner(settings, nodeKeys); before != after {
+		return nil, fmt.Errorf("%s now describes %s, but this process is %s", n.configPath, after, before)
+	}
+	if (nodeKeys.publicCertificate == nil) != (n.keys.publicCertificate == nil) {
+		return nil, errors.New("files.public_certificate: switching between HTTP and HTTPS needs a restart")
+	}
+	changedKeys := config.ListChangedKeys(n.config, settings)
+	if settings.Cluster != nil {
+		if err := settings.Cluster.CheckSuccessor(n.currentConfig.Load().Cluster); err != nil {
+			return nil, err
+		}
+		changedKeys = append(changedKeys, config.ListChangedKeys(n.config.Cluster, settings.Cluster)...)
+	}
+	if started := n.role.Load(); started.reload != nil {
+		if err := started.reload(settings); err != nil {
+			return nil, err
+		}
+	}
+	n.currentConfig.Store(settings)
+	n.currentKeys.Store(nodeKeys)
+	n.logLevel.Set(settings.LogLevel)
+	if settings.Cluster != nil {
+		n.peers.updateAddresses(settings.Cluster)
+	}
+	reply := &nodeapi.ReloadReply{RestartKeys: slices.DeleteFunc(changedKeys, isReloadable)}
+	n.logger.Info("configuration reloaded", "restart_keys", reply.RestartKeys)
+	return reply, nil
+}

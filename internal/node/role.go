@@ -1,0 +1,32 @@
+package node
+
+import (
+	"context"
+	"fmt"
+
+	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/node/nodeapi"
+)
+
+// role connects a running role to its process. getStatus and close are required. No function is called on the event
+// loop, and the loop runs until close has returned.
+type role struct {
+	// getStatus must not wait for the disk, the network or the event loop.
+	getStatus func() nodeapi.RoleStatus
+	// drain hands over leadership and finishes accepted requests, until ctx is done. Peers can still call the node.
+	drain func(ctx context.Context)
+	// close releases the role's resources. No more calls of peers arrive.
+	close func() error
+	// reload applies the keys in reloadableKeys. Clients from getCaller follow changed addresses by themselves.
+	reload func(*config.Node) error
+	// overrideFloor lifts the wait that follows a restart.
+	overrideFloor func() error
+}
+
+// startRole starts the configured role. A role that waits for its peers returns at once, and reports that it is not ready.
+func (n *node) startRole() (*role, error) {
+	switch n.config.Role {
+	default:
+		return nil, fmt.Errorf("role %q is not supported", n.config.Role)
+	}
+}

@@ -1,0 +1,65 @@
+package node
+
+import (
+	"encoding/json/jsontext"
+	"encoding/json/v2"
+	"net/http"
+	"os"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"heliotrope.example/mtca/internal/admin"
+	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/telemetry"
+)
+
+func (n *node) getStatus() nodeapi.Status {
+	status := nodeapi.Status{
+		Name: n.config.Name, Role: n.config.Role, Group: n.config.Member.Group,
+		Version: telemetry.GetVersion(), PID: os.Getpid(), RoleStatus: nodeapi.RoleStatus{Reason: "starting"},
+	}
+	if started := n.role.Load(); started != nil {
+		status.RoleStatus = started.getStatus()
+	}
+	if n.stopping.Load() {
+		status.Ready, status.Reason = false, "stopping"
+	}
+	return status
+}
+
+// serveStatus starts the server of the status address.
+func (n *node) serveStatus() *http.Server {
+	n.registerMetrics()
+	n.statusMux.Handle("POST "+admin.PathPrefix, n.admin)
+	n.statusMux.HandleFunc("GET /status", func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Type", "application/json")
+		err := json.MarshalWrite(writer, n.getStatus(), jsontext.WithIndent("  "), jsontext.AllowInvalidUTF8(true))
+		if err != nil {
+			n.logger.Warn("writing the status failed", "error", err)
+		}
+	})
+	// Load balancers and orchestrators read the status code, which /status does not vary.
+	n.statusMux.HandleFunc("GET /ready", func(writer http.ResponseWriter, _ *http.Request) {
+		if status := n.getStatus(); !status.Ready {
+			http.Error(writer, status.Reason, http.StatusServiceUnavailable)
+		}
+	})
+	server := n.newHTTPServer(n.statusMux)
+	n.runServer("status", func() error { return server.Serve(n.statusListener) })
+	return server
+}
+
+func (n *node) registerMetrics() {
+	labels := prometheus.Labels{"node": n.config.Name, "role": string(n.config.Role), "group": n.config.Member.Group}
+	register := func(name, help string, getValue func() float64) {
+		promauto.With(n.registry).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, getValue)
+	}
+	toNumber := map[bool]float64{true: 1}
+	register("mtca_node_ready", "1 while the node does its job.", func() float64 { return toNumber[n.getStatus().Ready] })
+	register("mtca_node_leader", "1 while the node leads its Raft group.", func() float64 { return toNumber[n.getStatus().Leader] })
+	if n.keys.internalCertificate != nil || n.keys.publicCertificate != nil {
+		register("mtca_node_tls_expiry_timestamp_seconds", "Earliest expiry of the node's TLS certificates.",
+			func() float64 { return float64(n.currentKeys.Load().getEarliestExpiry().Unix()) })
+	}
+}

@@ -1,0 +1,85 @@
+// Package secretfile reads and encodes private keys and tokens, in files that only their owner may access.
+package secretfile
+
+import (
+	"crypto"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+)
+
+// Mode is the permission of every secret file.
+const Mode fs.FileMode = 0o600
+
+// Read returns the content of the file at path, unless the group or others have access to it.
+func Read(path string) ([]byte, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	if mode := info.Mode().Perm(); mode&0o077 != 0 {
+		return nil, fmt.Errorf("%s has mode %04o, which gives other users access to a secret; run: chmod 600 %[1]s", path, mode)
+	}
+	return os.ReadFile(path)
+}
+
+// ReadToken returns the text of the file at path without surrounding white space.
+func ReadToken(path string) (string, error) {
+	const minimumLength = 16
+	content, err := Read(path)
+	token := strings.TrimSpace(string(content))
+	if err == nil && len(token) < minimumLength {
+		err = fmt.Errorf("%s holds %d characters, expected a token of at least %d", path, len(token), minimumLength)
+	}
+	return token, err
+}
+
+// ReadPrivateKey returns the PKCS #8 key in the file at path, which is PEM or DER.
+func ReadPrivateKey(path string) (crypto.Signer, error) {
+	der, err := Read(path)
+	if err != nil {
+		return nil, err
+	}
+	if block, _ := pem.Decode(der); block != nil {
+		if block.Type != "PRIVATE KEY" {
+			return nil, fmt.Errorf("%s holds a PEM block of type %q, expected PRIVATE KEY", path, block.Type)
+		}
+		der = block.Bytes
+	}
+	key, err := x509.ParsePKCS8PrivateKey(der)
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a PKCS #8 private key: %w", path, err)
+	}
+	signer, ok := key.(crypto.Signer)
+	if !ok {
+		return nil, fmt.Errorf("%s holds a key of type %T, which cannot sign", path, key)
+	}
+	return signer, nil
+}
+
+// MarshalPrivateKey returns key as PKCS #8 in PEM.
+func MarshalPrivateKey(key crypto.Signer) ([]byte, error) {
+	der, err := x509.MarshalPKCS8PrivateKey(key)
+	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), err
+}
+
+// ReadKeyPair returns a TLS certificate chain with its key.
+func ReadKeyPair(certificatePath, keyPath string) (*tls.Certificate, error) {
+	certificate, err := os.ReadFile(certificatePath)
+	if err != nil {
+		return nil, err
+	}
+	key, err := Read(keyPath)
+	if err != nil {
+		return nil, err
+	}
+	pair, err := tls.X509KeyPair(certificate, key)
+	if err != nil {
+		return nil, fmt.Errorf("%s and %s: %w", certificatePath, keyPath, err)
+	}
+	return &pair, nil
+}
