@@ -83,7 +83,7 @@ func (id TrustAnchorID) CosignerName() string {
 // Compare orders IDs as the cosignatures of a proof are ordered: by length, then
 // by bytes (Section 6.2).
 func (id TrustAnchorID) Compare(other TrustAnchorID) int {
-	return cmp.Or(cmp.Compare(len(id), len(other)), cmp.Compare(id, other))
+	return compareEncodings(string(id), string(other))
 }
 
 // MarshalText implements encoding.TextMarshaler.
@@ -99,8 +99,14 @@ func (id *TrustAnchorID) UnmarshalText(text []byte) (err error) {
 
 func (id TrustAnchorID) decodeComponents() (components []uint64, ok bool) {
 	for rest := string(id); rest != ""; {
+		var encoded string
+		encoded, rest = cutComponent(rest)
 		var component uint64
-		if component, rest, ok = cutBase128(rest); !ok {
+		for _, digit := range []byte(encoded) {
+			component = component<<7 | uint64(digit&0x7f)
+		}
+		// A malformed or overflowing component has a different encoding.
+		if string(appendBase128(nil, component)) != encoded {
 			return nil, false
 		}
 		components = append(components, component)
@@ -118,18 +124,21 @@ func appendBase128(dst []byte, value uint64) []byte {
 	return append(dst, byte(value)&0x7f)
 }
 
-// cutBase128 decodes the minimally encoded OID component at the start of input.
-func cutBase128(input string) (value uint64, rest string, ok bool) {
-	for i := range len(input) {
-		if (i == 0 && input[i] == 0x80) || value>>(64-7) != 0 {
-			break
-		}
-		value = value<<7 | uint64(input[i]&0x7f)
+// cutComponent splits off an encoded OID component of any size. Both results are
+// empty if input does not begin with a minimally encoded component.
+func cutComponent(input string) (component, rest string) {
+	for i := 0; i < len(input) && input[0] != 0x80; i++ {
 		if input[i]&0x80 == 0 {
-			return value, input[i+1:], true
+			return input[:i+1], input[i+1:]
 		}
 	}
-	return 0, "", false
+	return "", ""
+}
+
+// compareEncodings orders byte strings by length, then lexicographically. For
+// encoded OID components, this is numeric order.
+func compareEncodings(a, b string) int {
+	return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b))
 }
 
 // LandmarkID returns the trust anchor ID of one landmark (Section 8.2).

@@ -30,12 +30,8 @@ func ProveInclusion(r HashReader, s Subtree, index uint64) ([]Hash, error) {
 // implies (Section 4.3.2). The caller compares it with a trusted hash. It does
 // not allocate for a well-formed proof.
 func EvaluateInclusionProof(s Subtree, index uint64, leafHash Hash, proof []Hash) (Hash, error) {
-	if err := checkIndex(s, index); err != nil {
+	if err := checkInclusionProofShape(s, index, len(proof)); err != nil {
 		return Hash{}, err
-	}
-	if expected := countInclusionHashes(s, index); len(proof) != expected {
-		return Hash{}, fmt.Errorf("inclusion proof of index %d in subtree %v has %d hashes, expected %d",
-			index, s, len(proof), expected)
 	}
 	offset, innerLength := index-s.Start, countInnerHashes(s, index)
 	hash := leafHash
@@ -47,6 +43,16 @@ func EvaluateInclusionProof(s Subtree, index uint64, leafHash Hash, proof []Hash
 		}
 	}
 	return hash, nil
+}
+
+func checkInclusionProofShape(s Subtree, index uint64, hashCount int) error {
+	if err := checkIndex(s, index); err != nil {
+		return err
+	}
+	if expected := countInclusionHashes(s, index); hashCount != expected {
+		return fmt.Errorf("inclusion proof of index %d in subtree %v has %d hashes, expected %d", index, s, hashCount, expected)
+	}
+	return nil
 }
 
 func checkIndex(s Subtree, index uint64) error {

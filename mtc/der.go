@@ -1,0 +1,87 @@
+package mtc
+
+import (
+	"math/bits"
+	"time"
+
+	"golang.org/x/crypto/cryptobyte"
+	"golang.org/x/crypto/cryptobyte/asn1"
+)
+
+// The encoders of entries and certificates append DER directly, because
+// cryptobyte.Builder allocates for each nested element.
+
+const (
+	tagRelativeOID = asn1.Tag(13)
+
+	// Context-specific fields of a TBSCertificate.
+	tagVersion         = asn1.Tag(0xa0)
+	tagIssuerUniqueID  = asn1.Tag(0x81)
+	tagSubjectUniqueID = asn1.Tag(0x82)
+	tagExtensions      = asn1.Tag(0xa3)
+
+	// derVersion3 is "version [0] EXPLICIT INTEGER 2".
+	derVersion3 = "\xa0\x03\x02\x01\x02"
+)
+
+// getElementSize returns the size of a DER element with length contents octets.
+func getElementSize(length int) int {
+	if length < 0x80 {
+		return 2 + length
+	}
+	return 2 + (bits.Len(uint(length))+7)/8 + length
+}
+
+// appendHeader appends the identifier and length octets of a DER element.
+func appendHeader(dst []byte, tag asn1.Tag, length int) []byte {
+	if length < 0x80 {
+		return append(dst, byte(tag), byte(length))
+	}
+	octetCount := (bits.Len(uint(length)) + 7) / 8
+	return appendUint(append(dst, byte(tag), 0x80|byte(octetCount)), uint64(length), octetCount)
+}
+
+func appendElement(dst []byte, tag asn1.Tag, contents []byte) []byte {
+	return append(appendHeader(dst, tag, len(contents)), contents...)
+}
+
+// appendUint appends value as a big-endian integer of octetCount bytes.
+func appendUint(dst []byte, value uint64, octetCount int) []byte {
+	for i := octetCount - 1; i >= 0; i-- {
+		dst = append(dst, byte(value>>(8*i)))
+	}
+	return dst
+}
+
+// appendValidity appends a Validity, in whole seconds.
+func appendValidity(dst []byte, notBefore, notAfter time.Time) []byte {
+	var buffer [64]byte
+	return appendElement(dst, asn1.SEQUENCE, appendTime(appendTime(buffer[:0], notBefore), notAfter))
+}
+
+// appendTime appends a Time in the form that RFC 5280, Section 4.1.2.5 requires.
+func appendTime(dst []byte, t time.Time) []byte {
+	t = t.UTC()
+	tag, layout := asn1.UTCTime, "060102150405Z"
+	if year := t.Year(); year < 1950 || year > 2049 {
+		tag, layout = asn1.GeneralizedTime, "20060102150405Z"
+	}
+	return t.AppendFormat(appendHeader(dst, tag, len(layout)), layout)
+}
+
+func readTime(input *cryptobyte.String, t *time.Time) bool {
+	if input.PeekASN1Tag(asn1.UTCTime) {
+		return input.ReadASN1UTCTime(t)
+	}
+	return input.ReadASN1GeneralizedTime(t)
+}
+
+// readSequenceElement reads a SEQUENCE, including its header.
+func readSequenceElement(input *cryptobyte.String, element *[]byte) bool {
+	return input.ReadASN1Element((*cryptobyte.String)(element), asn1.SEQUENCE)
+}
+
+// readOptionalElement reads an element, including its header, if it has the tag.
+func readOptionalElement(input *cryptobyte.String, element *[]byte, tag asn1.Tag) bool {
+	return !input.PeekASN1Tag(tag) || input.ReadASN1Element((*cryptobyte.String)(element), tag)
+}
