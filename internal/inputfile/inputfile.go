@@ -1,0 +1,79 @@
+// Package inputfile reads the small files that users pass to commands, in the
+// forms in which editors and other tools save them.
+package inputfile
+
+import (
+	"bytes"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"golang.org/x/crypto/cryptobyte"
+	"golang.org/x/crypto/cryptobyte/asn1"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// MaxSize is the limit on the size of an input file.
+const MaxSize = 64 << 20
+
+// Read returns the contents of a file of at most MaxSize bytes.
+func Read(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, MaxSize+1))
+	if len(data) > MaxSize {
+		return nil, fmt.Errorf("%s is larger than the limit of %d bytes", path, MaxSize)
+	}
+	return data, err
+}
+
+// Load reads a file and parses it. Errors name the file.
+func Load[T any](path string, parse func(data []byte) (T, error)) (value T, err error) {
+	data, err := Read(path)
+	if err != nil {
+		return value, err
+	}
+	if value, err = parse(data); err != nil {
+		return value, fmt.Errorf("%s: %w", path, err)
+	}
+	return value, nil
+}
+
+// DecodeText returns data as UTF-8 without a byte order mark.
+func DecodeText(data []byte) ([]byte, error) {
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	return text, err
+}
+
+// DecodeBlocks returns the PEM blocks in data and ignores the text around them.
+// If data is one DER SEQUENCE, the result is one block of type derType.
+func DecodeBlocks(data []byte, derType string) ([]*pem.Block, error) {
+	if input := cryptobyte.String(data); input.SkipASN1(asn1.SEQUENCE) && input.Empty() {
+		return []*pem.Block{{Type: derType, Bytes: data}}, nil
+	}
+	text, err := DecodeText(data)
+	if err != nil {
+		return nil, err
+	}
+	// pem.Decode skips a damaged block, so give it one block at a time. This also
+	// accepts files that were concatenated without a final newline.
+	const marker = "-----BEGIN "
+	var blocks []*pem.Block
+	for _, part := range bytes.Split(text, []byte(marker))[1:] {
+		block, _ := pem.Decode(append([]byte(marker), part...))
+		if block == nil {
+			return nil, fmt.Errorf("PEM block %d is truncated or has invalid base64", len(blocks)+1)
+		}
+		blocks = append(blocks, block)
+	}
+	if len(blocks) == 0 {
+		return nil, errors.New("input has no PEM block and is not a complete DER value")
+	}
+	return blocks, nil
+}

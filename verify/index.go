@@ -1,0 +1,78 @@
+package verify
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+
+	"heliotrope.example/mtca/mtc"
+)
+
+// snapshotIndex is the immutable lookup form of a Snapshot.
+type snapshotIndex struct {
+	subtrees map[subtreeKey]TrustedSubtree
+	// revoked is sorted and disjoint.
+	revoked []RevokedRange
+	// latestLandmarks maps a log number to its highest landmark number.
+	latestLandmarks map[uint16]uint64
+}
+
+type subtreeKey struct {
+	logNumber uint16
+	subtree   mtc.Subtree
+}
+
+func indexSnapshot(snapshot *Snapshot) (*snapshotIndex, error) {
+	if snapshot.Version < 0 || snapshot.Version > SnapshotVersion {
+		return nil, fmt.Errorf("snapshot has version %d, the newest supported version is %d", snapshot.Version, SnapshotVersion)
+	}
+	index := &snapshotIndex{
+		subtrees:        make(map[subtreeKey]TrustedSubtree, len(snapshot.Subtrees)),
+		latestLandmarks: make(map[uint16]uint64),
+	}
+	for i, trusted := range snapshot.Subtrees {
+		key := subtreeKey{trusted.LogNumber, trusted.Subtree()}
+		if trusted.LogNumber == 0 || !key.subtree.IsValid() || trusted.End > mtc.MaxTreeSize || trusted.Hash == (mtc.Hash{}) {
+			return nil, fmt.Errorf("snapshot subtree %d needs a positive log number, a valid interval and a hash, but has %d, %v and %v",
+				i+1, trusted.LogNumber, key.subtree, trusted.Hash)
+		}
+		if other, found := index.subtrees[key]; found && other.Hash != trusted.Hash {
+			return nil, fmt.Errorf("snapshot has two hashes for subtree %v of log %d", key.subtree, trusted.LogNumber)
+		}
+		index.subtrees[key] = trusted
+		index.latestLandmarks[trusted.LogNumber] = max(index.latestLandmarks[trusted.LogNumber], trusted.Landmark)
+	}
+	for i, revoked := range snapshot.Revoked {
+		if revoked.LogNumber == 0 || revoked.Start >= revoked.End {
+			return nil, fmt.Errorf("snapshot revoked range %d needs a positive log number and start < end, but has %+v", i+1, revoked)
+		}
+	}
+	index.revoked = MergeRevokedRanges(snapshot.Revoked)
+	return index, nil
+}
+
+func (x *snapshotIndex) isRevoked(serial mtc.Serial) bool {
+	logNumber, index := serial.LogNumber(), serial.Index()
+	i := sort.Search(len(x.revoked), func(i int) bool {
+		return cmp.Or(cmp.Compare(x.revoked[i].LogNumber, logNumber), cmp.Compare(x.revoked[i].End, index)) > 0
+	})
+	return i < len(x.revoked) && x.revoked[i].LogNumber == logNumber && x.revoked[i].Start <= index
+}
+
+// MergeRevokedRanges returns the union of ranges as a new sorted list in which no
+// two ranges overlap or are adjacent.
+func MergeRevokedRanges(ranges []RevokedRange) []RevokedRange {
+	sorted := slices.SortedFunc(slices.Values(ranges), func(a, b RevokedRange) int {
+		return cmp.Or(cmp.Compare(a.LogNumber, b.LogNumber), cmp.Compare(a.Start, b.Start))
+	})
+	merged := sorted[:0]
+	for _, next := range sorted {
+		if last := len(merged) - 1; last >= 0 && merged[last].LogNumber == next.LogNumber && next.Start <= merged[last].End {
+			merged[last].End = max(merged[last].End, next.End)
+		} else {
+			merged = append(merged, next)
+		}
+	}
+	return merged
+}

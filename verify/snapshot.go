@@ -1,0 +1,77 @@
+package verify
+
+import (
+	"errors"
+	"fmt"
+
+	"heliotrope.example/mtca/internal/inputfile"
+	"heliotrope.example/mtca/mtc"
+)
+
+// SnapshotVersion is the version of the snapshot format that this package writes.
+const SnapshotVersion = 1
+
+// Snapshot is what a relying party learned from a CA's logs at its last update.
+// Its contents are trusted without further checks. Only Subtrees is required.
+type Snapshot struct {
+	Version int               `json:"version,omitzero"`
+	CAID    mtc.TrustAnchorID `json:"ca_id,omitzero"`
+	// Logs holds the newest verified state of each log, by increasing log number.
+	Logs     []LogState       `json:"logs,omitempty"`
+	Subtrees []TrustedSubtree `json:"subtrees"`
+	Revoked  []RevokedRange   `json:"revoked,omitempty"`
+}
+
+// LogState is a verified checkpoint. The next update must extend it.
+type LogState struct {
+	LogNumber uint16   `json:"log_number"`
+	Size      uint64   `json:"size"`
+	Root      mtc.Hash `json:"root"`
+}
+
+// TrustedSubtree is a landmark subtree that is consistent with a checkpoint
+// signed by the CA and a quorum of mirrors (Section 7.4).
+type TrustedSubtree struct {
+	LogNumber uint16   `json:"log_number"`
+	Landmark  uint64   `json:"landmark"`
+	Start     uint64   `json:"start"`
+	End       uint64   `json:"end"`
+	Hash      mtc.Hash `json:"hash"`
+}
+
+// Subtree returns the interval [Start, End).
+func (t TrustedSubtree) Subtree() mtc.Subtree {
+	return mtc.Subtree{Start: t.Start, End: t.End}
+}
+
+// RevokedRange revokes the entries [Start, End) of one log (Section 7.5).
+type RevokedRange struct {
+	LogNumber uint16 `json:"log_number"`
+	Start     uint64 `json:"start"`
+	End       uint64 `json:"end"`
+}
+
+// ParseSnapshot decodes and checks a snapshot file. It ignores unknown members.
+func ParseSnapshot(data []byte) (*Snapshot, error) {
+	var snapshot Snapshot
+	if err := unmarshalJSON(data, &snapshot); err != nil {
+		return nil, fmt.Errorf("snapshot: %w", err)
+	}
+	if snapshot.Subtrees == nil {
+		return nil, errors.New(`snapshot has no "subtrees"`)
+	}
+	if _, err := indexSnapshot(&snapshot); err != nil {
+		return nil, err
+	}
+	return &snapshot, nil
+}
+
+// LoadSnapshot reads a file with ParseSnapshot.
+func LoadSnapshot(path string) (*Snapshot, error) {
+	return inputfile.Load(path, ParseSnapshot)
+}
+
+// Marshal returns the contents of a snapshot file.
+func (s *Snapshot) Marshal() ([]byte, error) {
+	return marshalJSON(s)
+}

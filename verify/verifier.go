@@ -1,0 +1,169 @@
+package verify
+
+import (
+	"bytes"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"heliotrope.example/mtca/mtc"
+)
+
+// Every error of Verify wraps one of these.
+var (
+	ErrMalformed = errors.New("malformed certificate")
+	ErrUntrusted = errors.New("not trusted")
+	ErrRevoked   = errors.New("revoked")
+	ErrValidity  = errors.New("outside the validity period")
+	ErrUsage     = errors.New("not a TLS server certificate")
+	ErrName      = errors.New("name mismatch")
+
+	// ErrUnknownLandmark wraps ErrUntrusted. The certificate has no cosignatures
+	// and needs a newer snapshot; its standalone form does not.
+	ErrUnknownLandmark = fmt.Errorf("%w: unknown landmark", ErrUntrusted)
+)
+
+// Verifier verifies the TLS server certificates of one CA. It is immutable and
+// safe for concurrent use.
+type Verifier struct {
+	policy   *Policy
+	snapshot *snapshotIndex
+}
+
+// Options holds the parameters of one verification.
+type Options struct {
+	// Time is the time at which the certificate must be valid. Zero means now.
+	Time time.Time
+	// Name is a DNS name, in any case and in Unicode or ASCII form, or an IP
+	// address. The certificate must be valid for it. Empty skips this check.
+	Name string
+}
+
+// Result describes a valid certificate.
+type Result struct {
+	// Certificate aliases the DER input.
+	Certificate *x509.Certificate
+	Serial      mtc.Serial
+	LeafHash    mtc.Hash
+	Subtree     mtc.Subtree
+	SubtreeHash mtc.Hash
+	// LandmarkRelative is true if the snapshot holds the subtree, as part of
+	// landmark number Landmark. Otherwise Mirrors lists the quorum whose
+	// cosignatures were verified.
+	LandmarkRelative bool
+	Landmark         uint64
+	Mirrors          []mtc.TrustAnchorID
+}
+
+// NewVerifier returns a verifier for a trust configuration. Without a snapshot
+// it accepts only standalone certificates.
+func NewVerifier(trust *Trust, snapshot *Snapshot) (*Verifier, error) {
+	policy, err := NewPolicy(trust)
+	if err != nil {
+		return nil, err
+	}
+	return policy.NewVerifier(snapshot)
+}
+
+// NewVerifier returns a verifier for a snapshot, which may be nil. Verifiers of
+// one Policy share its keys and its cache of verified cosignatures.
+func (p *Policy) NewVerifier(snapshot *Snapshot) (*Verifier, error) {
+	if snapshot == nil {
+		snapshot = &Snapshot{}
+	}
+	if snapshot.CAID != "" && snapshot.CAID != p.ca.ID {
+		return nil, fmt.Errorf("snapshot belongs to CA %v, but the trusted CA is %v", snapshot.CAID, p.ca.ID)
+	}
+	index, err := indexSnapshot(snapshot)
+	if err != nil {
+		return nil, err
+	}
+	return &Verifier{p, index}, nil
+}
+
+// Policy returns the verifier's cosigner policy.
+func (v *Verifier) Policy() *Policy { return v.policy }
+
+// TrustAnchorIDs returns the IDs that a TLS client requests in its trust_anchors
+// extension: the newest landmark group of each log, or the CA ID if the snapshot
+// has no landmark (Section 8.2.1).
+func (v *Verifier) TrustAnchorIDs() []mtc.TrustAnchorID {
+	var ids []mtc.TrustAnchorID
+	for _, logNumber := range slices.Sorted(maps.Keys(v.snapshot.latestLandmarks)) {
+		ids = append(ids, mtc.LandmarkGroupID(v.policy.ca.ID, logNumber, v.snapshot.latestLandmarks[logNumber]))
+	}
+	if len(ids) == 0 {
+		ids = append(ids, v.policy.ca.ID)
+	}
+	return ids
+}
+
+// Verify checks a DER certificate: its proof and cosignatures (Section 7.2),
+// revocation, validity period, key usage, critical extensions and name.
+func (v *Verifier) Verify(der []byte, options Options) (*Result, error) {
+	certificate, err := mtc.ParseCertificate(der)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	result := &Result{Serial: certificate.Serial, LeafHash: mtc.HashLeaf(certificate.Entry), Subtree: certificate.Proof.Subtree}
+	if result.Certificate, err = x509.ParseCertificate(der); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	if !bytes.Equal(result.Certificate.RawIssuer, v.policy.issuerName) {
+		return nil, fmt.Errorf("%w: the issuer is %s, not CA %v", ErrUntrusted, describeIssuer(result.Certificate), v.policy.ca.ID)
+	}
+	if err := v.checkSerial(result.Serial); err != nil {
+		return nil, err
+	}
+	if err := v.verifyProof(&certificate.Proof, result); err != nil {
+		return nil, err
+	}
+	if err := checkProfile(result.Certificate, v.policy.ca, options); err != nil {
+		return nil, err
+	}
+	return result, nil
+}
+
+func describeIssuer(certificate *x509.Certificate) string {
+	if id, err := mtc.ParseIssuerName(certificate.RawIssuer); err == nil {
+		return id.String()
+	}
+	return fmt.Sprintf("%q", certificate.Issuer)
+}
+
+func (v *Verifier) checkSerial(serial mtc.Serial) error {
+	if ca := v.policy.ca; serial < ca.MinSerial || serial > ca.MaxSerial {
+		return fmt.Errorf("%w: %s is outside the CA certificate's range, %s to %s",
+			ErrRevoked, serial.Describe(), ca.MinSerial.Describe(), ca.MaxSerial.Describe())
+	}
+	if v.snapshot.isRevoked(serial) {
+		return fmt.Errorf("%w: %s is in a revoked range of the snapshot", ErrRevoked, serial.Describe())
+	}
+	return nil
+}
+
+// verifyProof performs steps 10 to 12 of Section 7.2 and completes result.
+func (v *Verifier) verifyProof(proof *mtc.Proof, result *Result) (err error) {
+	result.SubtreeHash, err = mtc.EvaluateInclusionProof(proof.Subtree, result.Serial.Index(), result.LeafHash, proof.InclusionProof)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	logNumber := result.Serial.LogNumber()
+	if trusted, found := v.snapshot.subtrees[subtreeKey{logNumber, proof.Subtree}]; found {
+		if result.SubtreeHash != trusted.Hash {
+			return fmt.Errorf("%w: the proof gives hash %v for subtree %v, but landmark %d has %v",
+				ErrUntrusted, result.SubtreeHash, proof.Subtree, trusted.Landmark, trusted.Hash)
+		}
+		result.LandmarkRelative, result.Landmark = true, trusted.Landmark
+		return nil
+	}
+	if len(proof.Cosignatures) == 0 {
+		return fmt.Errorf("%w: the certificate has no cosignatures, and subtree %v of log %d is not in the snapshot; "+
+			"update the snapshot or use the standalone certificate", ErrUnknownLandmark, proof.Subtree, logNumber)
+	}
+	result.Mirrors, err = v.policy.verifySubtree(logNumber, proof, result.SubtreeHash)
+	return err
+}
