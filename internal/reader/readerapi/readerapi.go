@@ -1,0 +1,91 @@
+// Package readerapi declares the RPC methods of readers. All readers are equivalent; one that is
+// catching up or lags behind returns rpc.ErrUnavailable, and the caller tries another.
+package readerapi
+
+import (
+	"time"
+
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/mtc"
+)
+
+//go:generate go tool msgp -file . -o messages_gen.go -io=false -tests=false -unexported
+//msgp:vartuple subtree ProveReply LandmarkProof StatusRequest SerialStatus BlockedKeysRequest BlockedKeys
+//msgp:replace mtc.Hash with:[32]byte
+//msgp:replace mtc.Serial with:uint64
+//msgp:replace mtc.Subtree with:subtree
+
+// subtree has the fields of mtc.Subtree, for which the generator writes encoders.
+type subtree struct{ Start, End uint64 }
+
+// WaitTimeout is how long a reader waits for a serial number or event that it has not copied yet.
+const WaitTimeout = time.Second
+
+var (
+	// Prove returns the inclusion proof of an entry in the subtree that certified it. It returns
+	// rpc.ErrRejected once the entry has expired and its batch record is deleted.
+	Prove = rpc.NewMethod[SerialRequest, ProveReply](300, "reader.Prove", rpc.RoleFrontend)
+	// GetBatch returns the record that certified an entry.
+	GetBatch = rpc.NewMethod[SerialRequest, BatchRecord](301, "reader.GetBatch", rpc.RoleFrontend)
+	// ProveLandmark returns the inclusion proof of an entry in its landmark subtree.
+	ProveLandmark = rpc.NewMethod[SerialRequest, LandmarkProof](302, "reader.ProveLandmark", rpc.RoleFrontend)
+	// GetStatus returns the revocation status and renewal window override of a serial number.
+	GetStatus = rpc.NewMethod[StatusRequest, SerialStatus](303, "reader.GetStatus", rpc.RoleFrontend, rpc.RoleSequencer)
+	// ListBlockedKeys returns compromised keys. The reply is empty after sequencerapi.LongPollTimeout.
+	ListBlockedKeys = rpc.NewMethod[BlockedKeysRequest, BlockedKeys](304, "reader.ListBlockedKeys", rpc.RoleFrontend)
+	// GetStoredHead returns the head on the reader's disk, also while the reader catches up.
+	GetStoredHead = rpc.NewMethod[rpc.Empty, sequencerapi.Head](305, "reader.GetStoredHead", rpc.RoleSequencer)
+)
+
+//msgp:ignore SerialRequest BatchRecord
+
+// Messages shared with the sequencer.
+type (
+	SerialRequest = sequencerapi.SerialRequest
+	BatchRecord   = sequencerapi.BatchRecord
+)
+
+// ProveReply is an inclusion proof.
+type ProveReply struct {
+	Subtree mtc.Subtree
+	Proof   []mtc.Hash
+}
+
+// LandmarkProof is an inclusion proof in a landmark subtree, or the time until the next landmark.
+type LandmarkProof struct {
+	Ready             bool
+	RetryAfterSeconds int    // if not Ready; at least 1, without jitter
+	Landmark          uint64 // the landmark number
+	Subtree           mtc.Subtree
+	SubtreeHash       mtc.Hash
+	Proof             []mtc.Hash
+}
+
+// StatusRequest names a serial number. The reply reflects at least the events below MinEvent,
+// which may be 0.
+type StatusRequest struct {
+	Serial   mtc.Serial
+	MinEvent sequencerapi.EventPosition
+}
+
+// SerialStatus is what has happened to a certificate since its issuance.
+type SerialStatus struct {
+	Revoked       bool  // individually or by a range
+	Reason        int   // a CRLReason; 0 for a range
+	RevokedAt     int64 // Unix seconds
+	RenewalWindow *sequencerapi.RenewalWindow
+}
+
+// BlockedKeysRequest asks for the keys blocked at or after Start, which is 0 or a reply's Next.
+type BlockedKeysRequest struct {
+	Start sequencerapi.EventPosition
+	Wait  bool // wait for a key if there is none
+}
+
+// BlockedKeys holds SHA-256 hashes of SubjectPublicKeyInfo structures. An empty list means that
+// the caller has every key.
+type BlockedKeys struct {
+	Hashes []mtc.Hash
+	Next   sequencerapi.EventPosition
+}

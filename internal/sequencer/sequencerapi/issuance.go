@@ -1,0 +1,134 @@
+// Package sequencerapi declares the sequencer's RPC methods and the records that it publishes.
+// Every method is idempotent. Unless its comment says otherwise, only the leader answers it.
+package sequencerapi
+
+import (
+	"time"
+
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/mtc"
+)
+
+//go:generate go tool msgp -file . -o messages_gen.go -io=false -tests=false -unexported
+//msgp:vartuple Run RunEntry SubmitReply AwaitCertifiedRequest AwaitCertifiedReply Span SerialRequest
+//msgp:vartuple Location BatchRecord SignedSubtree IndexRange subtree cosignature
+//msgp:replace mtc.Hash with:[32]byte
+//msgp:replace mtc.Serial with:uint64
+//msgp:replace mtc.TrustAnchorID with:string
+//msgp:replace mtc.Subtree with:subtree
+//msgp:replace mtc.Cosignature with:cosignature
+
+// Types with the same fields as those of package mtc, for which the generator writes encoders.
+type (
+	subtree     struct{ Start, End uint64 }
+	cosignature struct {
+		CosignerID mtc.TrustAnchorID
+		Signature  []byte
+	}
+)
+
+const (
+	// LongPollTimeout is the longest time for which a method waits for a change.
+	LongPollTimeout = 2 * time.Second
+	// MaxRunEntries and MaxRunBytes bound the number and total size of the entries of one Run.
+	MaxRunEntries = 16384
+	MaxRunBytes   = 4 << 20
+)
+
+var (
+	// Submit appends the entries of a run that are not in the log yet, and replies after the commit.
+	// It returns rpc.ErrOverloaded while the sequencer accepts no runs.
+	Submit = rpc.NewMethod[Run, SubmitReply](200, "sequencer.Submit", rpc.RoleShard)
+	// AwaitCertified reports the outcome of submitted entries once it is final. The reply is empty
+	// after LongPollTimeout.
+	AwaitCertified = rpc.NewMethod[AwaitCertifiedRequest, AwaitCertifiedReply](201, "sequencer.AwaitCertified", rpc.RoleShard)
+	// LocateSerial finds the shard and sequence number of a log entry.
+	LocateSerial = rpc.NewMethod[SerialRequest, Location](202, "sequencer.LocateSerial", rpc.RoleFrontend, rpc.RoleShard, rpc.RoleSequencer)
+)
+
+// Run is a list of entries with consecutive sequence numbers, which start at 0 for each
+// combination of Shard and Epoch.
+type Run struct {
+	Shard, Epoch  uint16
+	FirstSequence uint64
+	Entries       []RunEntry
+}
+
+// RunEntry is the log entry of one finalized order. The log receives a null entry instead if
+// Deadline has passed, LeafHash is not the hash of Entry, or the certificate key is blocked.
+type RunEntry struct {
+	Entry    []byte `msg:",zerocopy"`
+	LeafHash mtc.Hash
+	Deadline int64 // Unix seconds; the earliest expiry of the order's validation and CAA results
+}
+
+// SubmitReply carries the sequence number that the next new entry must have. If it is below the
+// run's FirstSequence, nothing was appended and the shard must send again from NextSequence.
+// That includes acknowledged entries, after an operator has restored the sequencer.
+type SubmitReply struct {
+	NextSequence uint64
+}
+
+// AwaitCertifiedRequest names the first entry whose outcome the shard does not know.
+type AwaitCertifiedRequest struct {
+	Shard, Epoch  uint16
+	FirstSequence uint64
+}
+
+// AwaitCertifiedReply holds spans with consecutive sequence numbers from FirstSequence.
+type AwaitCertifiedReply struct {
+	Spans []Span
+}
+
+// Span is the outcome of entries with consecutive sequence and serial numbers. An order is valid
+// exactly if its leaf hash equals the one here. An entry that a move to the next log abandoned
+// has the zero hash.
+type Span struct {
+	FirstSequence uint64
+	FirstSerial   mtc.Serial
+	LeafHashes    []mtc.Hash
+}
+
+// SerialRequest names a log entry.
+type SerialRequest struct {
+	Serial mtc.Serial
+}
+
+// Location is the origin of a log entry.
+type Location struct {
+	Found        bool
+	Shard, Epoch uint16
+	Sequence     uint64
+}
+
+// BatchRecord certifies the entries in [Start, End) of a log. The records of a log are contiguous.
+type BatchRecord struct {
+	LogNumber  uint16
+	Start, End uint64
+	Subtrees   [2]SignedSubtree // mtc.CoverInterval(Start, End)
+	Ranges     []IndexRange     // the origins of the entries, from which a restore rebuilds high-water marks
+}
+
+// SignedSubtree is a subtree with the cosignatures of the CA and a quorum of mirrors, in the
+// order that a certificate requires. An empty subtree has none.
+type SignedSubtree struct {
+	Subtree      mtc.Subtree
+	Hash         mtc.Hash
+	Cosignatures []mtc.Cosignature
+}
+
+// SelectSubtree returns the subtree that certifies index, which must be in [Start, End).
+func (r *BatchRecord) SelectSubtree(index uint64) *SignedSubtree {
+	if index < r.Subtrees[0].Subtree.End {
+		return &r.Subtrees[0]
+	}
+	return &r.Subtrees[1]
+}
+
+// IndexRange maps Count consecutive sequence numbers of a shard to consecutive serial numbers.
+type IndexRange struct {
+	Shard, Epoch  uint16
+	FirstSequence uint64
+	FirstSerial   mtc.Serial // 0 if the entries were lost in a rollback
+	Count         uint64
+}

@@ -1,0 +1,137 @@
+package sequencerapi
+
+import (
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/mtc"
+)
+
+//msgp:vartuple HeadRequest Head LogHead SealedSizeRequest SealedSizeReply CRLRequest CRLReply
+//msgp:vartuple EntriesRequest EntriesReply BatchesRequest BatchList Event LandmarkRecord BlockedKey
+//msgp:vartuple EventsRequest EventList
+
+var (
+	// GetHead returns what readers may publish.
+	GetHead = rpc.NewMethod[HeadRequest, Head](210, "sequencer.GetHead", rpc.RoleReader, rpc.RoleSequencer)
+	// GetSealedSize is a linearizable read of the largest tree size that the CA may have signed.
+	GetSealedSize = rpc.NewMethod[SealedSizeRequest, SealedSizeReply](211, "sequencer.GetSealedSize", rpc.RoleReader)
+	// FetchCRL returns a part of a signed CRL.
+	FetchCRL = rpc.NewMethod[CRLRequest, CRLReply](212, "sequencer.FetchCRL", rpc.RoleReader)
+
+	// FetchEntries returns log entries. Every sequencer replica and reader answers it, and the
+	// other fetch methods, from its own disk.
+	FetchEntries = rpc.NewMethod[EntriesRequest, EntriesReply](213, "sequencer.FetchEntries", rpc.RoleSequencer, rpc.RoleReader)
+	// FetchBatches returns batch records.
+	FetchBatches = rpc.NewMethod[BatchesRequest, BatchList](214, "sequencer.FetchBatches", rpc.RoleSequencer, rpc.RoleReader)
+	// FetchEvents returns events.
+	FetchEvents = rpc.NewMethod[EventsRequest, EventList](215, "sequencer.FetchEvents", rpc.RoleReader, rpc.RoleSequencer)
+)
+
+// HeadRequest asks for a head other than the one with Version, for up to LongPollTimeout.
+// Version 0 makes the read linearizable and immediate.
+type HeadRequest struct {
+	Version uint64
+}
+
+// Head describes the committed state that readers publish.
+type Head struct {
+	Version          uint64    // positive; changes whenever another field does
+	Logs             []LogHead // log number n has index n-1; the last one is the current log
+	NextEvent        EventPosition
+	CRLNumber        uint64 // of the CRLs that FetchCRL returns; 0 until they are signed
+	LandmarkInterval int64  // nanoseconds
+}
+
+// LogHead is the certified part of one log.
+type LogHead struct {
+	Size       uint64
+	Root       mtc.Hash
+	Checkpoint []byte // the note for Size with the CA's and a mirror quorum's signatures; empty at size 0
+	// Every entry below ExpiredSize has expired, so its batch record and revocation may be deleted.
+	ExpiredSize uint64
+}
+
+// SealedSizeRequest names a log.
+type SealedSizeRequest struct {
+	LogNumber uint16
+}
+
+// SealedSizeReply holds 0 for a log without a seal.
+type SealedSizeReply struct {
+	Size uint64
+}
+
+// CRLRequest asks for the DER bytes from Offset of one partition's CRL with Number.
+type CRLRequest struct {
+	Number    uint64
+	Partition uint8
+	Offset    uint64
+}
+
+// CRLReply holds at least one byte of a CRL of Size bytes.
+type CRLReply struct {
+	Size uint64
+	Data []byte
+}
+
+// EntriesRequest asks for entries from Start of the tree with TreeSize entries.
+type EntriesRequest struct {
+	LogNumber       uint16
+	Start, TreeSize uint64
+}
+
+// EntriesReply holds at least one entry, and the consistency proof from the tree that ends with
+// the last of them to the requested tree.
+type EntriesReply struct {
+	Entries [][]byte `msg:",zerocopy"`
+	Proof   []mtc.Hash
+}
+
+// BatchesRequest asks for records from the one that contains index Start to the one that ends at End.
+type BatchesRequest struct {
+	LogNumber  uint16
+	Start, End uint64
+}
+
+// BatchList holds consecutive batch records.
+type BatchList struct {
+	Records []BatchRecord
+}
+
+// EventPosition orders events. Its high 16 bits are the log number that was current, so that
+// positions are not reused after a rollback that ends in a move to the next log.
+type EventPosition uint64
+
+// Event is a committed change that is not a log entry. Exactly one of its pointers is set.
+type Event struct {
+	Position      EventPosition
+	Landmark      *LandmarkRecord
+	Revocation    *Revocation
+	BlockedKey    *BlockedKey
+	RevokedRange  *RevokedRange
+	RenewalWindow *RenewalWindow
+}
+
+// LandmarkRecord is a landmark with the hashes of its two subtrees.
+type LandmarkRecord struct {
+	LogNumber     uint16
+	Number, Size  uint64
+	Expiry        int64 // Unix seconds
+	SubtreeHashes [2]mtc.Hash
+	AllocatedAt   int64 // Unix nanoseconds
+}
+
+// BlockedKey is a compromised public key.
+type BlockedKey struct {
+	Hash mtc.Hash // SHA-256 of the SubjectPublicKeyInfo
+}
+
+// EventsRequest asks for events with positions in [Start, End).
+type EventsRequest struct {
+	Start, End EventPosition
+}
+
+// EventList holds all retained events from the requested start to Next.
+type EventList struct {
+	Events []Event
+	Next   EventPosition
+}

@@ -1,0 +1,77 @@
+package sequencerapi
+
+import (
+	"fmt"
+	"time"
+
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/mtc"
+)
+
+//msgp:vartuple RevokeRequest RevokeReply Revocation RevokedRange RenewalWindow
+
+// Revoke revokes one certificate and replies after the commit. The caller has authorized the request.
+var Revoke = rpc.NewMethod[RevokeRequest, RevokeReply](203, "sequencer.Revoke", rpc.RoleFrontend, rpc.RoleSequencer)
+
+// ReasonKeyCompromise is the CRLReason of a compromised key (RFC 5280, Section 5.3.1).
+const ReasonKeyCompromise = 1
+
+// RevokeRequest names a certificate. The sequencer reads its expiry and key hash from the log.
+type RevokeRequest struct {
+	Serial mtc.Serial
+	Reason int // a CRLReason
+	// BlockKey states that the certificate's key is proven to be compromised; Reason must be
+	// ReasonKeyCompromise. The sequencer then logs no further entry with that key and revokes
+	// every other unexpired certificate that has it.
+	BlockKey bool
+	// RequestID is random. It distinguishes a retransmission from a second request.
+	RequestID uint64
+}
+
+// RevokeReply reports the outcome of a revocation.
+type RevokeReply struct {
+	// AlreadyRevoked is true if another request had revoked the certificate and this one changed
+	// nothing. A later ReasonKeyCompromise replaces any other reason.
+	AlreadyRevoked bool
+	// NextEvent is a position after the revocation and the blocked key. A reader that has reached
+	// it reports both.
+	NextEvent EventPosition
+}
+
+// Revocation is the record of one revoked certificate.
+type Revocation struct {
+	Serial    mtc.Serial
+	Reason    int
+	RevokedAt int64 // Unix seconds
+	NotAfter  int64 // Unix seconds
+	RequestID uint64
+}
+
+// RevokedRange revokes the serial numbers in [Start, End) (draft-ietf-plants-merkle-tree-certs-09,
+// Section 7.5).
+type RevokedRange struct {
+	Start, End mtc.Serial
+	RevokedAt  int64 // Unix seconds
+}
+
+// RenewalWindow replaces the suggested renewal window (RFC 9773, Section 4.2) of the serial numbers
+// in [Start, End). Of two that overlap, the later one applies.
+type RenewalWindow struct {
+	Start, End             mtc.Serial
+	WindowStart, WindowEnd int64 // Unix seconds
+	ExplanationURL         string
+}
+
+// CRLPartitionCount is the number of CRLs that together list every revoked certificate.
+const CRLPartitionCount = 16
+
+// SelectCRLPartition returns the partition of a certificate. It depends on the expiry because a
+// certificate's serial number is unknown when its log entry is built.
+func SelectCRLPartition(notAfter time.Time) int {
+	return int(uint64(notAfter.Unix()) / 3600 % CRLPartitionCount)
+}
+
+// FormatCRLURL returns the distribution point of a partition under a CA prefix URL.
+func FormatCRLURL(prefixURL string, partition int) string {
+	return fmt.Sprintf("%s/crl/%d.crl", prefixURL, partition)
+}
