@@ -1,0 +1,122 @@
+package tilestore
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"sync"
+
+	"github.com/klauspost/compress/gzip"
+)
+
+const (
+	// MaxEntrySize is the largest entry that a bundle's 16-bit length prefix can describe.
+	MaxEntrySize = math.MaxUint16
+	// MaxBundleSize bounds an entry bundle, compressed or not: it leaves room for the framing
+	// that gzip adds to incompressible entries.
+	MaxBundleSize = TileWidth*(2+MaxEntrySize) + 1<<16
+
+	// See journal/tile-store-compression.md.
+	compressionLevel = gzip.BestSpeed
+)
+
+var (
+	gzipWriters = sync.Pool{New: func() any {
+		writer, _ := gzip.NewWriterLevel(nil, compressionLevel) // fails only for an invalid level
+		return writer
+	}}
+	gzipReaders = sync.Pool{New: func() any { return new(gzip.Reader) }}
+)
+
+// EncodeBundle appends entries to destination as an entry bundle (tlog-tiles, "Log entries").
+// No entry may exceed MaxEntrySize.
+func EncodeBundle(destination []byte, entries [][]byte) []byte {
+	for _, entry := range entries {
+		destination = binary.BigEndian.AppendUint16(destination, uint16(len(entry)))
+		destination = append(destination, entry...)
+	}
+	return destination
+}
+
+// ParseBundle splits an uncompressed bundle of exactly entryCount entries. The entries alias data.
+func ParseBundle(data []byte, entryCount int) ([][]byte, error) {
+	entries := make([][]byte, entryCount)
+	for i := range entries {
+		if len(data) < 2 || len(data)-2 < int(binary.BigEndian.Uint16(data)) {
+			return nil, fmt.Errorf("entry bundle ends in entry %d of %d", i, entryCount)
+		}
+		end := 2 + int(binary.BigEndian.Uint16(data))
+		entries[i], data = data[2:end:end], data[end:]
+	}
+	if len(data) != 0 {
+		return nil, fmt.Errorf("entry bundle has %d bytes after its %d entries", len(data), entryCount)
+	}
+	return entries, nil
+}
+
+// AppendGzipMember appends data to destination as one gzip member. A concatenation of members is
+// a gzip stream (RFC 1952, section 2.2), so they can surround the results of ReadBundle.
+func AppendGzipMember(destination, data []byte) []byte {
+	buffer := bytes.NewBuffer(destination)
+	writer := gzipWriters.Get().(*gzip.Writer)
+	defer gzipWriters.Put(writer)
+	writer.Reset(buffer)
+	_, _ = writer.Write(data) // writes to a bytes.Buffer do not fail
+	_ = writer.Close()
+	return buffer.Bytes()
+}
+
+// DecompressBundle returns the contents of a gzip stream, up to MaxBundleSize bytes.
+func DecompressBundle(compressed []byte) ([]byte, error) {
+	reader := gzipReaders.Get().(*gzip.Reader)
+	defer gzipReaders.Put(reader)
+	if err := reader.Reset(bytes.NewBuffer(compressed)); err != nil {
+		return nil, fmt.Errorf("decompress entry bundle: %w", err)
+	}
+	// The last field of a member is its uncompressed size. It is only a hint for the allocation.
+	sizeHint := min(int(binary.LittleEndian.Uint32(compressed[len(compressed)-4:])), 16*len(compressed))
+	buffer := bytes.NewBuffer(make([]byte, 0, sizeHint+bytes.MinRead))
+	if _, err := buffer.ReadFrom(io.LimitReader(reader, MaxBundleSize+1)); err != nil {
+		return nil, fmt.Errorf("decompress entry bundle: %w", err)
+	}
+	if buffer.Len() > MaxBundleSize {
+		return nil, errors.New("decompress entry bundle: larger than any valid bundle")
+	}
+	return buffer.Bytes(), nil
+}
+
+// DecodeBundle returns the TileWidth entries of a compressed full bundle.
+func DecodeBundle(compressed []byte) ([][]byte, error) {
+	data, err := DecompressBundle(compressed)
+	if err != nil {
+		return nil, err
+	}
+	return ParseBundle(data, TileWidth)
+}
+
+// memoryBundle is a full bundle that is compressed once, by the first caller that needs it.
+type memoryBundle struct {
+	mutex      sync.Mutex
+	raw        []byte // exactly one of raw and compressed is not nil
+	compressed []byte
+}
+
+func (b *memoryBundle) compress() []byte {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.compressed == nil {
+		b.compressed = AppendGzipMember(make([]byte, 0, len(b.raw)/3), b.raw)
+		b.raw = nil
+	}
+	return b.compressed
+}
+
+// getContents returns the bundle in the one form that it currently has.
+func (b *memoryBundle) getContents() (raw, compressed []byte) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.raw, b.compressed
+}

@@ -1,0 +1,161 @@
+package tilestore
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// getSyncSizes returns sizes that cover each kind of write: partial and full tile records, and
+// one and several completed segments, with and without a tail.
+func getSyncSizes() []uint64 { return []uint64{3, 200, 600, 1024, 1030, 1100, 3200, 3300} }
+
+func TestCrashAtEveryOperationKeepsSynchronizedEntries(t *testing.T) {
+	log, fs, random := newReferenceLog(3400), vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 0))
+	var syncedSize uint64
+	checkCrash := func(errorfs.Op) error {
+		for _, percent := range []int{0, 50, 100} {
+			clone := fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random})
+			store := openStore(t, getTestOptions(clone))
+			if store.Size() < syncedSize {
+				t.Fatalf("size is %d after a crash, %d were synchronized", store.Size(), syncedSize)
+			}
+			requireNoError(t, errors.Join(log.compare(store), log.appendTo(store, 3400), store.Sync()))
+			store = openStore(t, getTestOptions(clone.CrashClone(vfs.CrashCloneCfg{})))
+			if err := log.compare(store); err != nil || store.Size() != 3400 {
+				t.Fatalf("size is %d after a second crash, error %v", store.Size(), err)
+			}
+		}
+		return nil
+	}
+	store, err := Open(getTestOptions(errorfs.Wrap(fs, errorfs.InjectorFunc(checkCrash))))
+	requireNoError(t, err)
+	for _, size := range getSyncSizes() {
+		requireNoError(t, errors.Join(log.appendTo(store, size), store.Sync()))
+		syncedSize = size
+	}
+	requireNoError(t, checkCrash(errorfs.Op{}))
+}
+
+// Every operation fails in turn, and so does the first attempt to recover.
+func TestFailedWriteIsStickyUntilRecover(t *testing.T) {
+	log := newReferenceLog(3400)
+	for failingOperation, hasFailed := 0, true; hasFailed; failingOperation++ {
+		fs, countdown := vfs.NewCrashableMem(), -1
+		store := openStore(t, getTestOptions(errorfs.Wrap(fs, errorfs.InjectorFunc(func(errorfs.Op) error {
+			if countdown--; countdown == -1 {
+				return errorfs.ErrInjected
+			}
+			return nil
+		}))))
+		countdown, hasFailed = failingOperation, false
+		for _, size := range getSyncSizes() {
+			requireNoError(t, log.appendTo(store, size))
+			if store.Sync() != nil {
+				hasFailed, countdown = true, failingOperation%3
+				for _, err := range []error{store.Sync(), log.appendTo(store, size+1), store.Recover(), store.Sync()} {
+					if !errors.Is(err, errorfs.ErrInjected) {
+						t.Fatalf("operation %d failed, and a later write returned %v", failingOperation, err)
+					}
+				}
+				requireNoError(t, errors.Join(log.compare(store), store.Recover()))
+			}
+			recovered := openStore(t, getTestOptions(fs.CrashClone(vfs.CrashCloneCfg{})))
+			if recovered.Size() != size {
+				t.Fatalf("operation %d failed: size is %d after a crash, expected %d", failingOperation, recovered.Size(), size)
+			}
+		}
+		countdown = -1
+		requireNoError(t, log.compare(store))
+	}
+}
+
+func TestSyncAfterOpenCoversEntriesOfKilledProcess(t *testing.T) {
+	log, fs, dropSync := newReferenceLog(300), vfs.NewCrashableMem(), false
+	killed := openStore(t, getTestOptions(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if dropSync && op.Kind == errorfs.OpFileSyncData {
+			return errorfs.ErrInjected
+		}
+		return nil
+	}))))
+	requireNoError(t, errors.Join(killed.Sync(), log.appendTo(killed, 300)))
+	if dropSync = true; killed.Sync() == nil {
+		t.Fatal("Sync succeeded without fsync")
+	}
+	requireNoError(t, openStore(t, getTestOptions(fs)).Sync())
+	if size := openStore(t, getTestOptions(fs.CrashClone(vfs.CrashCloneCfg{}))).Size(); size != 300 {
+		t.Errorf("size is %d after power loss, expected 300", size)
+	}
+}
+
+func TestDamagedSegmentIsDetectedAndRepaired(t *testing.T) {
+	log, fs := newReferenceLog(3*testSegmentSize), vfs.NewMem()
+	createStore(t, getTestOptions(fs), log)
+	path := getSegmentPath(1)
+	original := readTestFile(t, fs, path)
+	damages := []func(){
+		func() { requireNoError(t, fs.Remove(fs.PathJoin(testDirectory, path))) },
+		func() { writeTestFile(t, fs, path, original[:len(original)-1]) },
+		func() { writeTestFile(t, fs, path, readTestFile(t, fs, getSegmentPath(2))) },
+	}
+	for offset := 0; offset < len(original); offset += 1 + min(offset, 211) {
+		damages = append(damages, func() { flipBit(t, fs, path, offset) })
+	}
+	for i, damage := range damages {
+		damage()
+		store := openStore(t, getTestOptions(fs))
+		if err := log.compare(store); !errors.Is(err, ErrCorrupt) || !slices.Equal(store.CorruptSegments(), []uint64{1}) {
+			t.Fatalf("damage %d: error is %v, corrupt segments are %v", i, err, store.CorruptSegments())
+		}
+		requireNoError(t, store.RepairSegment(1, log.readBundle))
+		if err := log.compare(store); err != nil || len(store.CorruptSegments()) != 0 {
+			t.Fatalf("damage %d: after repair the error is %v, corrupt segments are %v", i, err, store.CorruptSegments())
+		}
+	}
+}
+
+func TestRepairRejectsOtherEntries(t *testing.T) {
+	log := newReferenceLog(2 * testSegmentSize)
+	store := createStore(t, getTestOptions(vfs.NewMem()), log)
+	err := store.RepairSegment(0, func(tileIndex uint64) ([]byte, error) { return log.readBundle(tileIndex + 1) })
+	if !errors.Is(err, ErrConflict) {
+		t.Errorf("error is %v, expected ErrConflict", err)
+	}
+	requireNoError(t, log.compare(store))
+}
+
+func TestDamagedTailOrRootsLeavesValidPrefix(t *testing.T) {
+	const size = 2*testSegmentSize + 300
+	log, fs := newReferenceLog(size), vfs.NewMem()
+	createStore(t, getTestOptions(fs), log)
+	for name, minimumSize := range map[string]uint64{tailName: 2 * testSegmentSize, rootsName: size} {
+		for offset := 0; offset < len(readTestFile(t, fs, name)); offset += 1 + offset/16 {
+			flipBit(t, fs, name, offset)
+			store := openStore(t, getTestOptions(fs))
+			if err := log.compare(store); err != nil || store.Size() < minimumSize {
+				t.Fatalf("%s, offset %d: size is %d, error %v", name, offset, store.Size(), err)
+			}
+			requireNoError(t, errors.Join(log.appendTo(store, size), store.Sync()))
+		}
+	}
+}
+
+func TestOpenRejectsDamagedOrNewerManifest(t *testing.T) {
+	fs := vfs.NewMem()
+	openStore(t, getTestOptions(fs))
+	newer := readTestFile(t, fs, manifestName)[:manifestSize-checksumSize]
+	flipBit(t, fs, manifestName, len(manifestMagic)+1)
+	if _, err := Open(getTestOptions(fs)); !errors.Is(err, ErrCorrupt) {
+		t.Errorf("error is %v, expected ErrCorrupt", err)
+	}
+	newer[len(manifestMagic)]++
+	writeTestFile(t, fs, manifestName, appendChecksum(newer, 0, 0))
+	if _, err := Open(getTestOptions(fs)); err == nil || !strings.Contains(err.Error(), "format version is 2") {
+		t.Errorf("error is %v, expected one that names the version", err)
+	}
+}

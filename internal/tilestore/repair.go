@@ -1,0 +1,62 @@
+package tilestore
+
+import "fmt"
+
+// BundleSource returns a full entry bundle as a gzip stream, like Store.ReadBundle.
+type BundleSource func(tileIndex uint64) (compressed []byte, err error)
+
+// CorruptSegments returns the sealed segments in which a read found damage that is not repaired.
+func (s *Store) CorruptSegments() []uint64 {
+	s.mutex.RLock()
+	start, end := s.minimumIndex>>s.height, s.sealedCount
+	s.mutex.RUnlock()
+	var numbers []uint64
+	for _, number := range s.files.listCorrupt() {
+		if start <= number && number < end {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers
+}
+
+// RepairSegment writes the file of a sealed segment again, from the entries of source. The source
+// need not be trusted: entries that do not hash to the segment's root give ErrConflict.
+func (s *Store) RepairSegment(number uint64, source BundleSource) error {
+	roots := s.SegmentRoots()
+	if number >= uint64(len(roots)) {
+		return fmt.Errorf("%w: segment %d, %d are sealed", ErrOutOfRange, number, len(roots))
+	}
+	segment, err := rebuildSegment(number, s.height, source)
+	if err != nil {
+		return fmt.Errorf("repair segment %d: %w", number, err)
+	}
+	if root := segment.getRoot(); root != roots[number] {
+		return fmt.Errorf("%w: source gives segment %d the root %x, not %x", ErrConflict, number, root[:], roots[number][:])
+	}
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	// Recovery: a crash leaves the damaged file or the new one.
+	return s.runWrite(func() error {
+		if err := s.files.write(segment); err != nil {
+			return err
+		}
+		return s.files.syncDirectory()
+	})
+}
+
+// rebuildSegment hashes the entries of a complete segment.
+func rebuildSegment(number uint64, height int, source BundleSource) (*memorySegment, error) {
+	segment := newMemorySegment(number, height)
+	for tileIndex := number << (height - TileHeight); !segment.isComplete(); tileIndex++ {
+		compressed, err := source(tileIndex)
+		if err != nil {
+			return nil, err
+		}
+		entries, err := DecodeBundle(compressed)
+		if err != nil {
+			return nil, fmt.Errorf("tile %d: %w", tileIndex, err)
+		}
+		segment.completeTile(compressed, HashEntries(entries))
+	}
+	return segment, nil
+}

@@ -1,0 +1,104 @@
+package tilestore
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heliotrope.example/mtca/mtc"
+)
+
+const (
+	rootsName      = "roots"
+	rootRecordSize = hashSize + checksumSize
+)
+
+// rootsFile is an array of checksummed segment roots. It spares Open a read of every segment, and
+// is the only record of pruned segments.
+type rootsFile struct {
+	directory  directory
+	file       vfs.File // nil until the first write
+	validCount int      // leading records that need no write
+}
+
+// write stores the roots from validCount on, without synchronizing them.
+func (r *rootsFile) write(roots []mtc.Hash) (err error) {
+	if r.file == nil {
+		if r.file, err = r.directory.fs.OpenReadWrite(r.directory.join(rootsName), writeCategory); err != nil {
+			r.file = nil
+			return err
+		}
+	}
+	var records []byte
+	for number := r.validCount; number < len(roots); number++ {
+		records = appendChecksum(append(records, roots[number][:]...), len(records), seedRootChecksum(number))
+	}
+	if _, err := r.file.WriteAt(records, int64(r.validCount*rootRecordSize)); err != nil {
+		return err
+	}
+	r.validCount = len(roots)
+	return nil
+}
+
+func (r *rootsFile) close() error {
+	if r.file == nil {
+		return nil
+	}
+	file := r.file
+	r.file = nil
+	return file.Close()
+}
+
+func seedRootChecksum(number int) uint32 { return uint32(number) }
+
+// parseRootRecord returns the root of a segment if data holds an intact record of it.
+func parseRootRecord(data []byte, number int) (mtc.Hash, bool) {
+	if len(data) < (number+1)*rootRecordSize {
+		return mtc.Hash{}, false
+	}
+	root, ok := verifyChecksum(data[number*rootRecordSize:][:rootRecordSize], seedRootChecksum(number))
+	return mtc.Hash(root), ok
+}
+
+// recoverRoots loads the roots of the sealed segments. A root whose record is missing or damaged
+// comes from the segment's header. The first segment with neither ends the sealed part of the log.
+func (s *Store) recoverRoots() error {
+	data, err := s.directory.readFile(rootsName)
+	if err != nil {
+		return err
+	}
+	s.roots = &rootsFile{directory: s.directory}
+	roots := make([]mtc.Hash, 0, len(data)/rootRecordSize)
+	for {
+		root, ok := parseRootRecord(data, len(roots))
+		if ok && s.roots.validCount == len(roots) {
+			s.roots.validCount++
+		}
+		if !ok {
+			root, err = readSegmentRoot(s.files, segmentLayout{s.height}, uint64(len(roots)))
+			if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrCorrupt) {
+				break
+			} else if err != nil {
+				return err
+			}
+		}
+		roots = append(roots, root)
+	}
+	s.upper.appendLeaves(roots...)
+	s.sealedCount = uint64(len(roots))
+	s.size = s.sealedCount << s.height
+	if s.size < s.minimumIndex {
+		return fmt.Errorf("%w: the root of pruned segment %d is missing or damaged", ErrCorrupt, len(roots))
+	}
+	return nil
+}
+
+// SegmentRoots returns the root of each sealed segment, pruned ones included. The caller must not
+// modify the result.
+func (s *Store) SegmentRoots() []mtc.Hash {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.upper.levels[0][:s.sealedCount:s.sealedCount]
+}

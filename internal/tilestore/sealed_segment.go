@@ -1,0 +1,162 @@
+package tilestore
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"heliotrope.example/mtca/mtc"
+)
+
+// sealedSegment reads and verifies the blocks of one segment file. Tiles and leaves are numbered
+// from the start of the segment.
+type sealedSegment struct {
+	files  *segmentFiles
+	layout segmentLayout
+	number uint64
+	root   mtc.Hash
+}
+
+func (s sealedSegment) readAt(buffer []byte, offset int64) error {
+	err := s.files.readAt(s.number, buffer, offset)
+	if errors.Is(err, fs.ErrNotExist) {
+		return s.files.reportMissing(s.number)
+	}
+	return err
+}
+
+// verifyBlock returns the contents of a block that was read at offset.
+func (s sealedSegment) verifyBlock(block []byte, offset int64) ([]byte, error) {
+	contents, ok := verifyChecksum(block, seedBlockChecksum(s.root, offset))
+	if !ok {
+		return nil, s.files.reportCorrupt(s.number, fmt.Sprintf("the block at offset %d fails its checksum", offset))
+	}
+	return contents, nil
+}
+
+func (s sealedSegment) readBlock(offset int64, size int) ([]byte, error) {
+	block := make([]byte, size)
+	if err := s.readAt(block, offset); err != nil {
+		return nil, err
+	}
+	return s.verifyBlock(block, offset)
+}
+
+// parseSegmentHeader returns the concatenated tile roots of an intact header of the given segment.
+func parseSegmentHeader(header []byte, layout segmentLayout, number uint64) ([]byte, bool) {
+	body, ok := verifyChecksum(header, 0)
+	tileRoots, hasPrefix := bytes.CutPrefix(body, layout.appendHeaderPrefix(nil, number))
+	return tileRoots, ok && hasPrefix
+}
+
+// readSegmentRoot computes the root of a segment from the header of its file.
+func readSegmentRoot(files *segmentFiles, layout segmentLayout, number uint64) (mtc.Hash, error) {
+	header := make([]byte, layout.headerSize())
+	if err := files.readAt(number, header, 0); err != nil {
+		return mtc.Hash{}, err
+	}
+	tileRoots, ok := parseSegmentHeader(header, layout, number)
+	if !ok {
+		return mtc.Hash{}, &CorruptSegmentError{number, "the header fails its checksum"}
+	}
+	return hashPerfectTree(tileRoots), nil
+}
+
+// readTileRoots returns the root of each tile.
+func (s sealedSegment) readTileRoots() ([]mtc.Hash, error) {
+	header := make([]byte, s.layout.headerSize())
+	if err := s.readAt(header, 0); err != nil {
+		return nil, err
+	}
+	tileRoots, ok := parseSegmentHeader(header, s.layout, s.number)
+	if !ok || hashPerfectTree(tileRoots) != s.root {
+		return nil, s.files.reportCorrupt(s.number, "the header fails its checksum or has another root")
+	}
+	return SplitHashes(make([]mtc.Hash, 0, s.layout.tileCount()), tileRoots), nil
+}
+
+// readLeafHashes returns the TileWidth leaf hashes of a tile.
+func (s sealedSegment) readLeafHashes(tile int) ([]mtc.Hash, error) {
+	record, recordOffset := make([]byte, s.layout.tileRecordSize()), s.layout.locateTile(tile)
+	if err := s.readAt(record, int64(recordOffset)); err != nil {
+		return nil, err
+	}
+	hashes := make([]mtc.Hash, 0, TileWidth)
+	for block := range blocksPerTile {
+		offset := s.layout.locateLeafBlock(block)
+		contents, err := s.verifyBlock(record[offset:][:leafBlockSize], int64(recordOffset+offset))
+		if err != nil {
+			return nil, err
+		}
+		hashes = SplitHashes(hashes, contents)
+	}
+	return hashes, nil
+}
+
+// readBundle returns the compressed bundle of a tile.
+func (s sealedSegment) readBundle(tile int) ([]byte, error) {
+	indexBlock, err := s.readBlock(int64(s.layout.locateTile(tile)+indexBlockOffset), s.layout.indexBlockSize())
+	if err != nil {
+		return nil, err
+	}
+	location := indexBlock[len(indexBlock)-bundleLocationSize:]
+	offset, length := int64(binary.BigEndian.Uint64(location)), binary.BigEndian.Uint32(location[8:])
+	if offset < 0 || length > MaxBundleSize {
+		return nil, s.files.reportCorrupt(s.number, fmt.Sprintf("tile %d has a bundle of %d bytes at offset %d", tile, length, offset))
+	}
+	return s.readBlock(offset, int(length)+checksumSize)
+}
+
+// readEntries returns the TileWidth entries of a tile.
+func (s sealedSegment) readEntries(tile int) ([][]byte, error) {
+	compressed, err := s.readBundle(tile)
+	if err != nil {
+		return nil, err
+	}
+	entries, err := DecodeBundle(compressed)
+	if err != nil {
+		return nil, s.files.reportCorrupt(s.number, fmt.Sprintf("tile %d: %v", tile, err))
+	}
+	return entries, nil
+}
+
+// leafPath holds the two blocks that determine the path from one leaf to its segment's root.
+type leafPath struct {
+	leaf       int
+	leafBlock  []byte // aliases buffer
+	indexBlock []byte // aliases buffer
+	buffer     [indexBlockOffset + maxIndexBlockSize]byte
+}
+
+// readPath fills path for a leaf, with one read.
+func (s sealedSegment) readPath(path *leafPath, leaf int) (err error) {
+	recordOffset := s.layout.locateTile(leaf / TileWidth)
+	leafOffset := recordOffset + s.layout.locateLeafBlock(leaf%TileWidth/blockWidth)
+	indexOffset, indexSize := recordOffset+indexBlockOffset, s.layout.indexBlockSize()
+	start, end := min(leafOffset, indexOffset), max(leafOffset+leafBlockSize, indexOffset+indexSize)
+	data := path.buffer[:end-start]
+	if err := s.readAt(data, int64(start)); err != nil {
+		return err
+	}
+	path.leaf = leaf
+	if path.leafBlock, err = s.verifyBlock(data[leafOffset-start:][:leafBlockSize], int64(leafOffset)); err != nil {
+		return err
+	}
+	path.indexBlock, err = s.verifyBlock(data[indexOffset-start:][:indexSize], int64(indexOffset))
+	return err
+}
+
+// hashSibling returns the hash of the sibling of the leaf's ancestor at level.
+func (p *leafPath) hashSibling(level int) mtc.Hash {
+	if level >= TileHeight {
+		return mtc.Hash(p.indexBlock[blockHashesSize+(level-TileHeight)*hashSize:])
+	}
+	block, position := p.leafBlock, p.leaf%blockWidth
+	if level >= blockHeight {
+		block, position, level = p.indexBlock, p.leaf%TileWidth/blockWidth, level-blockHeight
+	}
+	size := hashSize << level
+	return hashPerfectTree(block[(position>>level^1)*size:][:size])
+}

@@ -1,0 +1,100 @@
+package tilestore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// Sync makes every entry that was appended before the call durable. It costs one fsync unless a
+// segment was completed. After an error every write fails until Recover or Open succeeds.
+func (s *Store) Sync() error {
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	return s.runWrite(s.writeUnsynced)
+}
+
+// Recover is Sync for a store whose write has failed, for example on a full disk. It relies on no
+// file that the failure may have affected: it writes the unsealed entries, which are all still in
+// memory, to new files. On success the store accepts writes again and has lost nothing.
+func (s *Store) Recover() error {
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	if err := s.Err(); errors.Is(err, ErrClosed) {
+		return err
+	}
+	_ = s.tail.close() // the file is about to be replaced
+	s.tail, s.roots.validCount = nil, 0
+	s.setFailure(s.describeWriteError(s.writeUnsynced()))
+	return s.Err()
+}
+
+func (s *Store) describeWriteError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("write to tile store %s: %w", s.directory.path, err)
+}
+
+// runWrite calls write unless an earlier write failed, and records its failure. The caller holds
+// syncMutex.
+func (s *Store) runWrite(write func() error) error {
+	if err := s.Err(); err != nil {
+		return err
+	}
+	if err := write(); err != nil {
+		s.setFailure(s.describeWriteError(err))
+	}
+	return s.Err()
+}
+
+func (s *Store) writeUnsynced() error {
+	s.unsyncedBytes.Store(0)
+	complete, last := s.collectUnsealed()
+	if len(complete) == 0 && s.tail != nil {
+		return s.tail.appendRecords(last)
+	}
+	// The first Sync after Open also comes here. What Open read may have been only in the page
+	// cache, even marked clean by a failed fsync, so the tail is written again in a new file.
+	if err := s.sealSegments(complete); err != nil {
+		return err
+	}
+	err := s.tail.close()
+	s.tail = nil
+	if err == nil {
+		s.tail, err = replaceTail(s.directory, last)
+	}
+	return err
+}
+
+// collectUnsealed returns the complete segments that have no file, and the entries after them.
+func (s *Store) collectUnsealed() (complete []*memorySegment, last segmentSnapshot) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	complete = slices.Clone(s.unsealed)
+	if s.size%s.SegmentSize() == 0 {
+		return complete, segmentSnapshot{firstIndex: s.size}
+	}
+	return complete[:len(complete)-1], complete[len(complete)-1].takeSnapshot()
+}
+
+// sealSegments writes the files of complete segments and releases their memory.
+//
+// Recovery: a segment is durable once its directory is synchronized. Its root record is written
+// only then and is not synchronized, because recoverRoots reads a missing root from the segment.
+// Until replaceTail, the old tail file starts below the sealed size, and replayTail ignores it.
+func (s *Store) sealSegments(segments []*memorySegment) error {
+	for _, segment := range segments {
+		if err := s.files.write(segment); err != nil {
+			return err
+		}
+	}
+	if err := s.files.syncDirectory(); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	s.sealedCount += uint64(len(segments))
+	s.unsealed = slices.Delete(s.unsealed, 0, len(segments))
+	s.mutex.Unlock()
+	return s.roots.write(s.SegmentRoots())
+}

@@ -1,0 +1,151 @@
+package tilestore
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heliotrope.example/mtca/mtc"
+)
+
+const (
+	tailName       = "tail"
+	tailHeaderSize = 8 + 2 + 4 // first index, entry count, bundle length
+)
+
+// tailRecord holds entries of one tile. A record of TileWidth entries has a compressed bundle and
+// supersedes the tile's earlier records. Any other has an uncompressed bundle and leaves the tile
+// partial.
+type tailRecord struct {
+	firstIndex uint64
+	leafHashes []mtc.Hash
+	bundle     []byte
+}
+
+func (r tailRecord) appendTo(data []byte) []byte {
+	start := len(data)
+	data = binary.BigEndian.AppendUint64(data, r.firstIndex)
+	data = binary.BigEndian.AppendUint16(data, uint16(len(r.leafHashes)))
+	data = binary.BigEndian.AppendUint32(data, uint32(len(r.bundle)))
+	data = append(AppendHashes(data, r.leafHashes), r.bundle...)
+	return appendChecksum(data, start, 0)
+}
+
+// parseTailRecord returns the record at the start of data and its length, or 0 if it is not intact.
+func parseTailRecord(data []byte) (tailRecord, int) {
+	if len(data) < tailHeaderSize {
+		return tailRecord{}, 0
+	}
+	bundleOffset := tailHeaderSize + hashSize*int(binary.BigEndian.Uint16(data[8:]))
+	length := int64(bundleOffset) + int64(binary.BigEndian.Uint32(data[10:])) + checksumSize
+	if length > int64(len(data)) {
+		return tailRecord{}, 0
+	}
+	body, ok := verifyChecksum(data[:length], 0)
+	if !ok {
+		return tailRecord{}, 0
+	}
+	return tailRecord{
+		firstIndex: binary.BigEndian.Uint64(body),
+		leafHashes: SplitHashes(nil, body[tailHeaderSize:bundleOffset]),
+		bundle:     body[bundleOffset:],
+	}, int(length)
+}
+
+// replayTail appends the longest run of intact records that continues the sealed segments.
+func (s *Store) replayTail() error {
+	data, err := s.directory.readFile(tailName)
+	for len(data) > 0 && err == nil {
+		record, length := parseTailRecord(data)
+		if length == 0 || !s.replayRecord(record) {
+			s.logger.Warn("ignoring the end of the tile store's tail file: it is incomplete, damaged or superseded",
+				"directory", s.directory.path, "size", s.size, "ignored_bytes", len(data))
+			break
+		}
+		data = data[length:]
+	}
+	return err
+}
+
+// replayRecord applies record if it continues the log.
+func (s *Store) replayRecord(record tailRecord) bool {
+	count, width := len(record.leafHashes), s.size%TileWidth
+	if count == TileWidth && record.firstIndex == s.size-width && len(record.bundle) > 0 {
+		s.extendLog(func(m *memorySegment) { m.completeTile(bytes.Clone(record.bundle), record.leafHashes) })
+		return true
+	}
+	if count == 0 || int(width)+count >= TileWidth || record.firstIndex != s.size {
+		return false
+	}
+	entries, err := ParseBundle(record.bundle, count)
+	if err == nil {
+		s.extendLog(func(m *memorySegment) { m.appendEntries(entries, record.leafHashes) })
+	}
+	return err == nil
+}
+
+// tailWriter appends to the tail file of one segment.
+type tailWriter struct {
+	file         vfs.File
+	entryCount   int    // entries of the segment that the file holds
+	partialBytes int    // length of the bundle of the last entryCount%TileWidth of them
+	buffer       []byte // reused between writes
+}
+
+// replaceTail starts a tail file that holds segment.
+//
+// Recovery: a crash leaves the old tail file or the new one, and each holds every synchronized
+// entry that is not in a durable segment file.
+func replaceTail(d directory, segment segmentSnapshot) (*tailWriter, error) {
+	t := &tailWriter{}
+	file, err := d.replaceFile(tailName, func(w io.Writer) error { return t.writeRecords(w, segment) })
+	if err != nil {
+		return nil, err
+	}
+	t.file = file
+	return t, d.sync()
+}
+
+// appendRecords makes the entries of segment durable.
+//
+// Recovery: replayTail stops at the first incomplete record, which follows all synchronized ones.
+func (t *tailWriter) appendRecords(segment segmentSnapshot) error {
+	if len(segment.leaves) == t.entryCount {
+		return nil
+	}
+	if err := t.writeRecords(t.file, segment); err != nil {
+		return err
+	}
+	return t.file.SyncData()
+}
+
+// writeRecords writes the entries of segment from entryCount on.
+func (t *tailWriter) writeRecords(w io.Writer, segment segmentSnapshot) error {
+	data := t.buffer[:0]
+	appendRecord := func(start, end int, bundle []byte) {
+		data = tailRecord{segment.firstIndex + uint64(start), segment.leaves[start:end], bundle}.appendTo(data)
+		t.entryCount = end
+	}
+	firstTile := t.entryCount / TileWidth
+	compressBundles(segment.bundles[firstTile:])
+	for tile := firstTile; tile < len(segment.bundles); tile++ {
+		appendRecord(tile*TileWidth, (tile+1)*TileWidth, segment.bundles[tile].compress())
+		t.partialBytes = 0
+	}
+	if t.entryCount < len(segment.leaves) {
+		appendRecord(t.entryCount, len(segment.leaves), segment.partial[t.partialBytes:])
+		t.partialBytes = len(segment.partial)
+	}
+	t.buffer = data
+	_, err := w.Write(data)
+	return err
+}
+
+func (t *tailWriter) close() error {
+	if t == nil {
+		return nil
+	}
+	return t.file.Close()
+}

@@ -1,0 +1,168 @@
+// Package tilehttp serves and fetches the tiles of a log over HTTP (c2sp.org/tlog-tiles).
+package tilehttp
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"runtime"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/mtc"
+)
+
+const (
+	// maxWaitingRequests and readSlotTimeout bound the queue for the store.
+	maxWaitingRequests = 4096
+	readSlotTimeout    = 2 * time.Second
+	// maxResponseBytes and writeTimeout bound the memory that slow clients hold, and for how long.
+	maxResponseBytes = 128 << 20
+	writeTimeout     = 30 * time.Second
+)
+
+var errOverloaded = errors.New("too many tile requests")
+
+type handler struct {
+	store         *tilestore.Store
+	publishedSize func() uint64
+
+	waitingRequests *semaphore.Weighted
+	// readSlots bounds the CPU and disk that requests use. No slot is held during a network write.
+	readSlots     *semaphore.Weighted
+	responseBytes *semaphore.Weighted
+}
+
+// NewHandler returns a handler for paths that start with /tile/; the caller strips the log's
+// prefix. It serves the tiles of every tree size up to publishedSize, which is called concurrently.
+func NewHandler(store *tilestore.Store, publishedSize func() uint64) http.Handler {
+	return &handler{
+		store:           store,
+		publishedSize:   publishedSize,
+		waitingRequests: semaphore.NewWeighted(maxWaitingRequests),
+		readSlots:       semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2))),
+		responseBytes:   semaphore.NewWeighted(maxResponseBytes),
+	}
+}
+
+func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Access-Control-Allow-Origin", "*")
+	if r.Method != http.MethodGet && r.Method != http.MethodHead {
+		w.Header().Set("Allow", "GET, HEAD")
+		writeError(w, http.StatusMethodNotAllowed, "tiles are read with GET or HEAD")
+		return
+	}
+	tile, ok := ParsePath(r.URL.Path)
+	if !ok {
+		writeError(w, http.StatusNotFound, "not a tile path")
+		return
+	}
+	if size := h.publishedSize(); !tile.isInTree(size) {
+		writeError(w, http.StatusNotFound, "the tile is beyond the tree of size "+strconv.FormatUint(size, 10))
+		return
+	}
+	useGzip := tile.Level == EntriesLevel && acceptsGzip(r.Header)
+	body, err := h.readWithinLimits(r.Context(), tile, useGzip)
+	if err != nil {
+		writeReadError(w, err)
+		return
+	}
+	defer h.responseBytes.Release(int64(len(body)))
+
+	header := w.Header()
+	header.Set("Content-Type", "application/octet-stream")
+	header.Set("Content-Length", strconv.Itoa(len(body)))
+	header.Set("Cache-Control", "public, max-age=31536000, immutable")
+	if tile.Level == EntriesLevel {
+		header.Set("Vary", "Accept-Encoding")
+	}
+	if useGzip {
+		header.Set("Content-Encoding", "gzip")
+	}
+	// A ResponseWriter without a connection has no deadline, and a client that left needs no reply.
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout))
+	_, _ = w.Write(body)
+}
+
+// readWithinLimits returns a response body whose length the caller releases from responseBytes.
+func (h *handler) readWithinLimits(ctx context.Context, tile Tile, useGzip bool) ([]byte, error) {
+	if !h.acquireReadSlot(ctx) {
+		return nil, errOverloaded
+	}
+	defer h.readSlots.Release(1)
+	body, err := h.readTile(tile, useGzip)
+	if err == nil && !h.responseBytes.TryAcquire(int64(len(body))) {
+		return nil, errOverloaded
+	}
+	return body, err
+}
+
+func (h *handler) acquireReadSlot(ctx context.Context) bool {
+	if h.readSlots.TryAcquire(1) {
+		return true
+	}
+	if !h.waitingRequests.TryAcquire(1) {
+		return false
+	}
+	defer h.waitingRequests.Release(1)
+	ctx, cancel := context.WithTimeout(ctx, readSlotTimeout)
+	defer cancel()
+	return h.readSlots.Acquire(ctx, 1) == nil
+}
+
+func (h *handler) readTile(tile Tile, useGzip bool) ([]byte, error) {
+	start := tile.Index * tilestore.TileWidth
+	end := start + uint64(tile.Width)
+	if tile.Level != EntriesLevel {
+		hashes, err := h.store.ReadTileHashes(tile.Level, start, end)
+		return tilestore.AppendHashes(make([]byte, 0, mtc.HashSize*len(hashes)), hashes), err
+	}
+	if useGzip && tile.Width == tilestore.TileWidth {
+		return h.store.ReadBundle(tile.Index)
+	}
+	entries, err := h.store.ReadEntries(start, end)
+	if err != nil {
+		return nil, err
+	}
+	bundle := tilestore.EncodeBundle(nil, entries)
+	if useGzip {
+		return tilestore.AppendGzipMember(nil, bundle), nil
+	}
+	return bundle, nil
+}
+
+// acceptsGzip reports whether Accept-Encoding lists gzip with a weight above zero (RFC 9110,
+// section 12.5.3).
+func acceptsGzip(header http.Header) bool {
+	for coding := range strings.SplitSeq(strings.ToLower(strings.Join(header.Values("Accept-Encoding"), ",")), ",") {
+		name, weight, hasWeight := strings.Cut(coding, ";")
+		if strings.TrimSpace(name) == "gzip" {
+			return !hasWeight || strings.Trim(weight, " \tq=0.") != ""
+		}
+	}
+	return false
+}
+
+// writeReadError does not disclose the error's text, which can name files and storage endpoints.
+func writeReadError(w http.ResponseWriter, err error) {
+	if errors.Is(err, tilestore.ErrPruned) {
+		writeError(w, http.StatusGone, "the tile is below the log's minimum index")
+		return
+	}
+	message := "the tile cannot be read from storage"
+	if errors.Is(err, errOverloaded) {
+		message = err.Error()
+	}
+	w.Header().Set("Retry-After", "1")
+	writeError(w, http.StatusServiceUnavailable, message)
+}
+
+// writeError sends an error that no cache may keep: a missing tile can exist a moment later.
+func writeError(w http.ResponseWriter, status int, message string) {
+	w.Header().Set("Cache-Control", "no-store")
+	http.Error(w, message, status)
+}
