@@ -1,6 +1,7 @@
 package mtc
 
 import (
+	"errors"
 	"math/bits"
 	"time"
 
@@ -69,11 +70,47 @@ func appendTime(dst []byte, t time.Time) []byte {
 	return t.AppendFormat(appendHeader(dst, tag, len(layout)), layout)
 }
 
-func readTime(input *cryptobyte.String, t *time.Time) bool {
-	if input.PeekASN1Tag(asn1.UTCTime) {
-		return input.ReadASN1UTCTime(t)
+// parseValidity decodes a Validity element.
+func parseValidity(input cryptobyte.String) (notBefore, notAfter time.Time, err error) {
+	if !input.ReadASN1(&input, asn1.SEQUENCE) || !readTime(&input, &notBefore) || !readTime(&input, &notAfter) || !input.Empty() {
+		return time.Time{}, time.Time{}, errors.New("malformed validity period")
 	}
-	return input.ReadASN1GeneralizedTime(t)
+	return notBefore, notAfter, nil
+}
+
+// readTime reads a Time in the forms of RFC 5280. The sequencer and monitors read
+// the times of every entry, and cryptobyte's time parsers allocate.
+func readTime(input *cryptobyte.String, t *time.Time) bool {
+	var text cryptobyte.String
+	var tag asn1.Tag
+	if !input.ReadAnyASN1(&text, &tag) {
+		return false
+	}
+	var fields [7]int // century, year, month, day, hour, minute, second
+	encodedFields := fields[:]
+	if tag == asn1.UTCTime {
+		encodedFields = fields[1:]
+	} else if tag != asn1.GeneralizedTime {
+		return false
+	}
+	if len(text) != 2*len(encodedFields)+1 || text[len(text)-1] != 'Z' {
+		return false
+	}
+	for i := range encodedFields {
+		tens, units := text[2*i]-'0', text[2*i+1]-'0'
+		if tens > 9 || units > 9 {
+			return false
+		}
+		encodedFields[i] = int(10*tens + units)
+	}
+	if tag == asn1.UTCTime {
+		fields[0] = 20 - fields[1]/50
+	}
+	month, day, hour, minute, second := time.Month(fields[2]), fields[3], fields[4], fields[5], fields[6]
+	*t = time.Date(100*fields[0]+fields[1], month, day, hour, minute, second, 0, time.UTC)
+	// time.Date carries an out-of-range field into the next one.
+	_, normalizedMonth, normalizedDay := t.Date()
+	return normalizedMonth == month && normalizedDay == day && minute < 60 && second < 60
 }
 
 // readSequenceElement reads a SEQUENCE, including its header.

@@ -102,10 +102,8 @@ func ParseEntry(entry []byte) (*TBSEntry, error) {
 		PublicKeyAlgorithm: fields.publicKeyAlgorithm,
 		PublicKeyInfoHash:  fields.publicKeyInfoHash,
 	}
-	validity := cryptobyte.String(fields.validity)
-	if !validity.ReadASN1(&validity, asn1.SEQUENCE) ||
-		!readTime(&validity, &parsed.NotBefore) || !readTime(&validity, &parsed.NotAfter) || !validity.Empty() {
-		return nil, errors.New("log entry has a malformed validity period")
+	if parsed.NotBefore, parsed.NotAfter, err = parseValidity(fields.validity); err != nil {
+		return nil, err
 	}
 	trailer, extensions := cryptobyte.String(fields.trailer), cryptobyte.String(nil)
 	var hasExtensions bool
@@ -115,6 +113,21 @@ func ParseEntry(entry []byte) (*TBSEntry, error) {
 		return nil, errors.New("log entry has malformed fields after the public key hash")
 	}
 	return parsed, nil
+}
+
+// SummarizeEntry returns the notAfter time, in seconds since the epoch, and the
+// public key hash of an entry. For a null_entry it returns ErrNullEntry. Unlike
+// ParseEntry, it does not allocate.
+func SummarizeEntry(entry []byte) (notAfter int64, publicKeyInfoHash Hash, err error) {
+	fields, err := splitEntry(entry)
+	if err != nil {
+		return 0, Hash{}, err
+	}
+	_, expiry, err := parseValidity(fields.validity)
+	if err != nil {
+		return 0, Hash{}, err
+	}
+	return expiry.Unix(), fields.publicKeyInfoHash, nil
 }
 
 // entryFields holds the encoded fields of a tbs_cert_entry. They alias the input.

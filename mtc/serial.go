@@ -35,3 +35,16 @@ func (s Serial) Index() uint64 {
 func (s Serial) Describe() string {
 	return fmt.Sprintf("log %d index %d", s.LogNumber(), s.Index())
 }
+
+// SerialRange is the half-open interval [Start, End) of serial numbers.
+type SerialRange struct {
+	Start Serial `json:"start"`
+	End   Serial `json:"end"`
+}
+
+// RevokedRangeList is the JSON document at "<log URL>/revoked-ranges". It lists
+// the revoked serial numbers of all logs of a CA (Section 7.5). The draft defines
+// no format for this list.
+type RevokedRangeList struct {
+	Ranges []SerialRange `json:"revoked_ranges"`
+}
