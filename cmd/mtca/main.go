@@ -23,6 +23,7 @@ const (
 type commandLine struct {
 	Serve   serveCommand   `cmd:"" help:"Run one node of a cluster."`
 	Admin   adminCommand   `cmd:"" help:"Operate on a running node."`
+	Verify  verifyCommand  `cmd:"" help:"Verify certificates offline."`
 	Version versionCommand `cmd:"" help:"Print the version."`
 }
 

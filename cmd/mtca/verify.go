@@ -1,0 +1,158 @@
+package main
+
+import (
+	"encoding/json/jsontext"
+	"encoding/json/v2"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"heliotrope.example/mtca/internal/inputfile"
+	"heliotrope.example/mtca/verify"
+)
+
+type verifyCommand struct {
+	trustFlag
+	Snapshot     string    `placeholder:"FILE" help:"Snapshot from \"mtca snapshot\". Landmark-relative certificates and revocation checks need one."`
+	At           time.Time `placeholder:"RFC3339" help:"Time at which the certificates must be valid. Default: now."`
+	Name         string    `placeholder:"DNSNAME" help:"DNS name or IP address for which the certificates must be valid."`
+	JSON         bool      `help:"Print one JSON object per certificate."`
+	Certificates []string  `arg:"" name:"CERT.pem" help:"Certificate files, in PEM or DER."`
+}
+
+func (*verifyCommand) Help() string {
+	return `Works offline and prints one line per certificate. Exits with 0 if all are valid, 1 if one is not, and 2 on a usage error.
+
+Examples:
+
+	mtca verify --trust trust.json --name example.test standalone.pem
+	mtca verify --trust trust.json --snapshot snapshot.json landmark.pem`
+}
+
+// trustFlag is the --trust flag of the relying party's commands.
+type trustFlag struct {
+	Trust string `required:"" placeholder:"FILE" help:"Trust configuration: the CA certificate, the mirrors and their quorum."`
+}
+
+func (f trustFlag) loadPolicy() (*verify.Policy, error) {
+	trust, err := verify.LoadTrust(f.Trust)
+	if err != nil {
+		return nil, usageError{err}
+	}
+	return verify.NewPolicy(trust)
+}
+
+// verdict is the output of verifyCommand for one certificate.
+type verdict struct {
+	File  string `json:"file"`
+	Valid bool   `json:"valid"`
+	Error string `json:"error,omitempty"`
+
+	Form      string    `json:"form,omitempty"`
+	LogNumber uint16    `json:"log_number,omitzero"`
+	Index     *uint64   `json:"index,omitempty"`
+	NotAfter  time.Time `json:"not_after,omitzero"`
+	detail    string
+}
+
+func (c *verifyCommand) Run() error {
+	verifier, err := c.loadVerifier()
+	if err != nil {
+		return err
+	}
+	var certificateCount, invalidCount int
+	for _, path := range c.Certificates {
+		for _, verdict := range c.verifyFile(verifier, path) {
+			if certificateCount++; !verdict.Valid {
+				invalidCount++
+			}
+			if err := c.printVerdict(verdict); err != nil {
+				return err
+			}
+		}
+	}
+	if invalidCount > 0 {
+		return fmt.Errorf("%d of %d certificates failed verification", invalidCount, certificateCount)
+	}
+	return nil
+}
+
+func (c *verifyCommand) loadVerifier() (*verify.Verifier, error) {
+	policy, err := c.loadPolicy()
+	if err != nil {
+		return nil, err
+	}
+	var snapshot *verify.Snapshot
+	if c.Snapshot != "" {
+		if snapshot, err = verify.LoadSnapshot(c.Snapshot); err != nil {
+			return nil, usageError{err}
+		}
+	}
+	verifier, err := policy.NewVerifier(snapshot)
+	if err != nil {
+		return nil, usageError{err}
+	}
+	return verifier, nil
+}
+
+func (c *verifyCommand) verifyFile(verifier *verify.Verifier, path string) []verdict {
+	data, err := inputfile.Read(path)
+	if err != nil {
+		return []verdict{{File: path, Error: err.Error()}}
+	}
+	certificates, err := verify.DecodeCertificates(data)
+	if err != nil {
+		return []verdict{{File: path, Error: err.Error()}}
+	}
+	var verdicts []verdict
+	for _, der := range certificates {
+		result, err := verifier.Verify(der, verify.Options{Time: c.At, Name: c.Name})
+		if err != nil {
+			verdicts = append(verdicts, verdict{File: path, Error: err.Error()})
+			continue
+		}
+		valid := verdict{
+			File: path, Valid: true, Form: "standalone", detail: fmt.Sprintf("cosigned by the CA and mirrors %v", result.Mirrors),
+			LogNumber: result.Serial.LogNumber(), Index: new(result.Serial.Index()), NotAfter: result.Certificate.NotAfter,
+		}
+		if result.LandmarkRelative {
+			valid.Form, valid.detail = "landmark-relative", fmt.Sprintf("in landmark %d", result.Landmark)
+		}
+		verdicts = append(verdicts, valid)
+	}
+	return verdicts
+}
+
+func (c *verifyCommand) printVerdict(v verdict) (err error) {
+	switch {
+	case c.JSON:
+		return printJSONLine(v)
+	case v.Valid:
+		_, err = fmt.Printf("%s: valid: log %d index %d, %s, expires %s\n",
+			escapeText(v.File), v.LogNumber, *v.Index, v.detail, v.NotAfter.Format(time.RFC3339))
+	default:
+		_, err = fmt.Printf("%s: invalid: %s\n", escapeText(v.File), escapeText(v.Error))
+	}
+	return err
+}
+
+// printJSONLine prints value as one line of JSON.
+func printJSONLine(value any) error {
+	line, err := json.Marshal(value, jsontext.AllowInvalidUTF8(true))
+	if err != nil {
+		return err
+	}
+	_, err = os.Stdout.Write(append(line, '\n'))
+	return err
+}
+
+// escapeText quotes text that could break a line or control a terminal, such as a name in an untrusted certificate.
+func escapeText(text string) string {
+	if !utf8.ValidString(text) || strings.ContainsFunc(text, func(r rune) bool { return !strconv.IsPrint(r) }) {
+		return strconv.Quote(text)
+	}
+	return text
+}
