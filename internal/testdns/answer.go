@@ -53,8 +53,8 @@ func parseQuestion(name, query []byte) (_ []byte, end int) {
 }
 
 // buildResponse overwrites buffer with the response to query. An empty result means no response.
-func (s *Server) buildResponse(buffer, query []byte, overTCP bool) []byte {
-	var nameBuffer [maxNameSize]byte
+// nameBuffer is scratch space.
+func (s *Server) buildResponse(buffer, nameBuffer, query []byte, overTCP bool) []byte {
 	name, end := parseQuestion(nameBuffer[:0], query)
 	if end == 0 {
 		return buffer[:0]
@@ -97,7 +97,7 @@ func (s *Server) appendAnswers(response, name []byte, recordType uint16) (_ []by
 		}
 		alias := findAlias(records)
 		if alias == nil || recordType == dns.TypeCNAME {
-			return s.appendRecords(response, ownerOffset, records, recordType), dns.RcodeSuccess
+			return s.appendRecords(response, name, ownerOffset, records, recordType), dns.RcodeSuccess
 		}
 		response = appendRecord(response, ownerOffset, alias)
 		ownerOffset = len(response) - len(alias.data)
@@ -116,7 +116,7 @@ func findAlias(records []record) *record {
 }
 
 // appendRecords appends the records of recordType. A name without address records has the default.
-func (s *Server) appendRecords(response []byte, ownerOffset int, records []record, recordType uint16) []byte {
+func (s *Server) appendRecords(response, name []byte, ownerOffset int, records []record, recordType uint16) []byte {
 	hasAddress := false
 	for index := range records {
 		record := &records[index]
@@ -125,8 +125,12 @@ func (s *Server) appendRecords(response []byte, ownerOffset int, records []recor
 			response = appendRecord(response, ownerOffset, record)
 		}
 	}
-	if !hasAddress && s.defaultRecord.recordType == recordType {
-		response = appendRecord(response, ownerOffset, &s.defaultRecord)
+	if hasAddress || recordType != dns.TypeA && recordType != dns.TypeAAAA {
+		return response
+	}
+	if address := s.resolveAddress(name); address.IsValid() && address.Is4() == (recordType == dns.TypeA) {
+		data := address.As16()
+		response = appendRecord(response, ownerOffset, &record{recordType: recordType, data: data[len(data)-address.BitLen()/8:]})
 	}
 	return response
 }

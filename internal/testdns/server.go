@@ -17,7 +17,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/miekg/dns"
 	"golang.org/x/net/ipv4"
 	"golang.org/x/net/netutil"
 	"golang.org/x/sys/unix"
@@ -37,6 +36,9 @@ type Config struct {
 	Address string
 	// DefaultAddress is the address of every name without an A or AAAA record. The default is 127.0.0.1.
 	DefaultAddress netip.Addr
+	// ResolveAddress, if set, replaces DefaultAddress; it returns the zero value for no address. It
+	// is called concurrently, with a lower-case name without the final dot, which it must not keep.
+	ResolveAddress func(name []byte) netip.Addr
 	// SocketCount is the number of UDP sockets, each served by one goroutine. The default is 1.
 	SocketCount int
 }
@@ -44,8 +46,8 @@ type Config struct {
 // Server is a running DNS server. Its methods are safe for concurrent use.
 type Server struct {
 	zone
-	defaultRecord record
-	queryCount    atomic.Uint64
+	resolveAddress func(name []byte) netip.Addr
+	queryCount     atomic.Uint64
 
 	listener net.Listener
 	sockets  []*net.UDPConn
@@ -55,10 +57,10 @@ type Server struct {
 
 // Start starts a server.
 func Start(config Config) (*Server, error) {
-	address := cmp.Or(config.DefaultAddress, netip.AddrFrom4([4]byte{127, 0, 0, 1})).Unmap()
-	s := &Server{defaultRecord: record{recordType: dns.TypeA, data: address.AsSlice()}}
-	if address.Is6() {
-		s.defaultRecord.recordType = dns.TypeAAAA
+	s := &Server{resolveAddress: config.ResolveAddress}
+	if s.resolveAddress == nil {
+		address := cmp.Or(config.DefaultAddress, netip.AddrFrom4([4]byte{127, 0, 0, 1}))
+		s.resolveAddress = func([]byte) netip.Addr { return address }
 	}
 	s.records, s.failures = make(map[string][]record), make(map[string]failure)
 
@@ -137,6 +139,7 @@ func (s *Server) closeSockets() error {
 
 func (s *Server) serveUDP(socket *net.UDPConn) {
 	conn := ipv4.NewPacketConn(socket)
+	nameBuffer := make([]byte, maxNameSize)
 	queries, responses := make([]ipv4.Message, batchSize), make([]ipv4.Message, batchSize)
 	for index := range batchSize {
 		queries[index].Buffers = [][]byte{make([]byte, maxPlainUDPSize)}
@@ -155,7 +158,7 @@ func (s *Server) serveUDP(socket *net.UDPConn) {
 		for _, query := range queries[:queryCount] {
 			response := &responses[responseCount]
 			response.Addr = query.Addr
-			response.Buffers[0] = s.buildResponse(response.Buffers[0], query.Buffers[0][:query.N], false)
+			response.Buffers[0] = s.buildResponse(response.Buffers[0], nameBuffer, query.Buffers[0][:query.N], false)
 			if len(response.Buffers[0]) > 0 {
 				responseCount++
 			}
@@ -199,7 +202,7 @@ func (s *Server) answerTCPQuery(conn net.Conn) error {
 		return err
 	}
 	s.queryCount.Add(1)
-	response := s.buildResponse(nil, query, true)
+	response := s.buildResponse(nil, nil, query, true)
 	if len(response) == 0 {
 		return nil
 	}

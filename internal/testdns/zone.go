@@ -54,6 +54,9 @@ func parseRecord(recordType, data string) (record, error) {
 	if _, err := parseType(recordType); err != nil {
 		return record{}, err
 	}
+	if data == "" {
+		return record{}, fmt.Errorf("invalid %s data: it is empty", recordType)
+	}
 	parsed, err := dns.NewRR(". 0 IN " + recordType + " " + data)
 	if err != nil {
 		return record{}, fmt.Errorf("invalid %s data %q: %w", recordType, data, err)

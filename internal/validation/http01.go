@@ -137,7 +137,7 @@ func (v *Validator) fetchURL(ctx context.Context, target *url.URL, port int, evi
 	var stream net.Conn = conn
 	if target.Scheme == "https" {
 		// The subscriber may not have a valid certificate yet; the key authorization is the proof.
-		stream = tls.Client(conn, &tls.Config{ServerName: host, InsecureSkipVerify: true, MinVersion: tls.VersionTLS12}) //nolint:gosec
+		stream = tls.Client(conn, &tls.Config{ServerName: host, InsecureSkipVerify: true, MinVersion: tls.VersionTLS12})
 	}
 	response, err := exchangeHTTP(stream, target)
 	if err != nil {
@@ -151,9 +151,17 @@ func exchangeHTTP(stream io.ReadWriter, target *url.URL) (httpResponse, error) {
 	if err := request.Write(stream); err != nil {
 		return httpResponse{}, err
 	}
-	reader := bufio.NewReader(io.LimitReader(stream, maxResponseSize))
+	limited := &io.LimitedReader{R: stream, N: maxResponseSize}
+	response, err := readResponse(bufio.NewReader(limited))
+	if limited.N == 0 {
+		return httpResponse{}, fmt.Errorf("the response has more than %d bytes", maxResponseSize)
+	}
+	return response, err
+}
+
+func readResponse(reader *bufio.Reader) (httpResponse, error) {
 	for {
-		response, err := http.ReadResponse(reader, &request) //nolint:bodyclose // The caller closes the connection.
+		response, err := http.ReadResponse(reader, nil) //nolint:bodyclose // The caller closes the connection.
 		if err != nil {
 			return httpResponse{}, err
 		}

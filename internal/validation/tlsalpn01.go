@@ -50,7 +50,7 @@ func (v *Validator) validateTLSALPN(ctx context.Context, request *Request, evide
 		ServerName:         serverName,
 		NextProtos:         []string{alpnProtocol},
 		MinVersion:         tls.VersionTLS12, // RFC 8737, Section 4
-		InsecureSkipVerify: true,             //nolint:gosec // checkChallengeCertificate checks the self-signed certificate.
+		InsecureSkipVerify: true,             // checkChallengeCertificate checks the self-signed certificate.
 	})
 	if err := client.HandshakeContext(ctx); err != nil {
 		return newNetworkProblem(acme.TLS, err, "TLS handshake with %s at %s", host, conn.address)

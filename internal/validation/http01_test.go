@@ -1,0 +1,166 @@
+package validation
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"heliotrope.example/mtca/internal/acme"
+)
+
+// serveResponse answers every request with the same bytes.
+func serveResponse(t testing.TB, response string) int {
+	return serveConnections(t, func(conn net.Conn) {
+		if _, err := http.ReadRequest(bufio.NewReader(conn)); err == nil {
+			_, _ = io.WriteString(conn, response)
+		}
+	})
+}
+
+func formatResponse(status int, body string) string {
+	return fmt.Sprintf("HTTP/1.1 %d Status\r\nContent-Length: %d\r\n\r\n%s", status, len(body), body)
+}
+
+func TestHTTPResponses(t *testing.T) {
+	for name, test := range map[string]struct {
+		response string
+		expected acme.ProblemType
+		detail   string
+	}{
+		"exact":           {response: formatResponse(200, testKeyAuthorization)},
+		"trailing space":  {response: formatResponse(200, testKeyAuthorization+" \r\n")},
+		"until close":     {response: "HTTP/1.0 200 OK\r\n\r\n" + testKeyAuthorization},
+		"chunked":         {response: fmt.Sprintf("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", len(testKeyAuthorization), testKeyAuthorization)},
+		"interim":         {response: "HTTP/1.1 103 Early Hints\r\n\r\n" + formatResponse(200, testKeyAuthorization)},
+		"large header":    {response: "HTTP/1.1 200 OK\r\nA: " + strings.Repeat("a", 20000) + "\r\n\r\n" + testKeyAuthorization},
+		"leading space":   {formatResponse(200, " "+testKeyAuthorization), acme.Unauthorized, "expected the key authorization"},
+		"extra text":      {formatResponse(200, testKeyAuthorization+"x"), acme.Unauthorized, "expected the key authorization"},
+		"token only":      {formatResponse(200, testToken), acme.Unauthorized, "expected the key authorization"},
+		"status 404":      {formatResponse(404, testKeyAuthorization), acme.Unauthorized, "status 404"},
+		"status 303":      {"HTTP/1.1 303 See Other\r\nLocation: /a\r\n\r\n", acme.Unauthorized, "status 303"},
+		"oversized body":  {formatResponse(200, testKeyAuthorization+strings.Repeat(" ", 2000)), acme.Unauthorized, "more than 1024 bytes"},
+		"endless header":  {"HTTP/1.1 200 OK\r\nA: " + strings.Repeat("a", 100000) + "\r\n\r\n" + testKeyAuthorization, acme.Connection, "more than 65536 bytes"},
+		"incomplete body": {"HTTP/1.1 200 OK\r\nContent-Length: 100\r\n\r\n" + testKeyAuthorization, acme.Connection, "closed"},
+		"not HTTP":        {"SSH-2.0-OpenSSH\r\n\r\n", acme.Connection, "malformed"},
+		"no location":     {"HTTP/1.1 302 Found\r\n\r\n", acme.Connection, "Location"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, problem := newFixture(t, Config{HTTPPort: serveResponse(t, test.response)}).validate(acme.ChallengeHTTP01, "a.test")
+			checkProblem(t, problem, test.expected, test.detail)
+		})
+	}
+}
+
+func TestHTTPRequestAndEvidence(t *testing.T) {
+	for _, identifier := range []string{"www.a.test", "127.0.0.1"} {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.Method == http.MethodGet && request.Host == identifier && request.RequestURI == challengePathPrefix+testToken {
+				_, _ = io.WriteString(writer, testKeyAuthorization)
+			}
+		}))
+		defer server.Close()
+		encoded, problem := newFixture(t, Config{HTTPPort: getPort(server.Listener)}).validate(acme.ChallengeHTTP01, identifier)
+		checkProblem(t, problem, "", "")
+		evidence := mustDecodeEvidence(t, encoded)
+		if evidence.Method != "http-01" || evidence.Identifier != identifier || len(evidence.Connections) != 1 ||
+			evidence.Connections[0] != (Connection{Address: server.Listener.Addr().String()}) {
+			t.Errorf("incorrect evidence %+v", evidence)
+		}
+	}
+}
+
+func TestHTTPRedirects(t *testing.T) {
+	var location string
+	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		remaining, err := strconv.Atoi(request.URL.Path[1:])
+		switch {
+		case err != nil:
+			writer.Header().Set("Location", location)
+			writer.WriteHeader(http.StatusMovedPermanently)
+		case remaining > 0:
+			http.Redirect(writer, request, fmt.Sprint("/", remaining-1), []int{302, 307, 308}[remaining%3])
+		default:
+			_, _ = io.WriteString(writer, testKeyAuthorization)
+		}
+	})
+	plain, secure := httptest.NewServer(handler), httptest.NewTLSServer(handler)
+	defer plain.Close()
+	defer secure.Close()
+	fixture := newFixture(t, Config{HTTPPort: getPort(plain.Listener), TLSPort: getPort(secure.Listener)})
+	for _, test := range []struct{ location, detail string }{
+		{"/0", ""}, {"/9", ""}, {"/0?a=b c", ""}, {"http://B.test./0", ""}, {"https://b.test/1", ""}, {secure.URL + "/0", ""},
+		{"/10", "more than 10 redirects"},
+		{"/loop", "more than 10 redirects"},
+		{"ftp://b.test/0", `scheme "ftp"`},
+		{"http://b.test:0/0", "port 0"},
+		{"http:///0", "no name"},
+		{"/" + strings.Repeat("a", 2000), "2001 bytes"},
+	} {
+		location = test.location
+		encoded, problem := fixture.validate(acme.ChallengeHTTP01, "a.test")
+		if test.detail != "" {
+			checkProblem(t, problem, acme.Connection, test.detail)
+			continue
+		}
+		checkProblem(t, problem, "", "")
+		if connections := mustDecodeEvidence(t, encoded).Connections; !strings.Contains(connections[len(connections)-1].RedirectURL, "/0") {
+			t.Errorf("redirect to %s: the evidence %+v lacks the final URL", location, connections)
+		}
+	}
+}
+
+func TestHTTPAddressLookupFailures(t *testing.T) {
+	fixture := newFixture(t, Config{HTTPPort: serveResponse(t, formatResponse(200, testKeyAuthorization))})
+	fixture.dns.SetFailure("absent.test", 0, dns.RcodeNameError)
+	fixture.dns.SetFailure("broken.test", 0, dns.RcodeServerFailure)
+	fixture.dns.SetFailure("broken-aaaa.test", dns.TypeAAAA, dns.RcodeServerFailure)
+	_, problem := fixture.validate(acme.ChallengeHTTP01, "absent.test")
+	checkProblem(t, problem, acme.DNS, "no A or AAAA record")
+	_, problem = fixture.validate(acme.ChallengeHTTP01, "broken.test")
+	checkProblem(t, problem, acme.DNS, "SERVFAIL")
+	_, problem = fixture.validate(acme.ChallengeHTTP01, "broken-aaaa.test")
+	checkProblem(t, problem, "", "")
+	_, problem = fixture.validate(acme.ChallengeHTTP01, "*.a.test")
+	checkProblem(t, problem, acme.Malformed, "cannot validate")
+}
+
+func TestHTTPTimeout(t *testing.T) {
+	port := serveConnections(t, func(conn net.Conn) { _, _ = io.Copy(io.Discard, conn) })
+	_, problem := newFixture(t, Config{HTTPPort: port, ResponseTimeout: time.Second}).validate(acme.ChallengeHTTP01, "127.0.0.1")
+	checkProblem(t, problem, acme.Connection, "timeout")
+}
+
+func TestOverloadAndCancellationAreLocalFailures(t *testing.T) {
+	connected := make(chan struct{})
+	port := serveConnections(t, func(conn net.Conn) {
+		close(connected)
+		_, _ = io.Copy(io.Discard, conn)
+	})
+	fixture := newFixture(t, Config{HTTPPort: port, MaxConcurrent: 1, ResponseTimeout: time.Hour})
+	ctx, cancel := context.WithCancel(t.Context())
+	result := make(chan *acme.Problem)
+	go func() {
+		_, problem := fixture.Validate(ctx, newRequest(acme.ChallengeHTTP01, "a.test"))
+		result <- problem
+	}()
+	<-connected
+	_, problem := fixture.validate(acme.ChallengeHTTP01, "b.test")
+	checkProblem(t, problem, acme.ServerInternal, "already in progress")
+	if problem.Status != http.StatusServiceUnavailable {
+		t.Errorf("status %d, expected 503", problem.Status)
+	}
+	_, problem = fixture.checkCAA("a.test")
+	checkProblem(t, problem, "", "")
+	cancel()
+	checkProblem(t, <-result, acme.ServerInternal, "interrupted")
+}
