@@ -1,0 +1,120 @@
+package profile
+
+import (
+	"bufio"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"net/netip"
+	"os"
+	"slices"
+	"strings"
+
+	"golang.org/x/net/idna"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+var errBlocked = errors.New("the CA's policy forbids this identifier")
+
+// nameBlocklist holds blocked domains and address ranges.
+type nameBlocklist struct {
+	domains map[string]bool
+	// parents holds the parent of each domain, whose wildcard would match that domain.
+	parents  map[string]bool
+	prefixes []netip.Prefix
+}
+
+func newNameBlocklist() *nameBlocklist {
+	return &nameBlocklist{domains: make(map[string]bool), parents: make(map[string]bool)}
+}
+
+func (b *nameBlocklist) addEntry(entry string) error {
+	if address, err := netip.ParseAddr(entry); err == nil {
+		b.prefixes = append(b.prefixes, netip.PrefixFrom(address.Unmap(), address.Unmap().BitLen()))
+		return nil
+	}
+	if prefix, err := netip.ParsePrefix(entry); err == nil && !prefix.Addr().Is4In6() {
+		b.prefixes = append(b.prefixes, prefix)
+		return nil
+	}
+	domain, err := idna.Lookup.ToASCII(strings.Trim(strings.TrimPrefix(entry, "*."), "."))
+	if err == nil {
+		err = checkNameSyntax(domain)
+	}
+	if err != nil {
+		return fmt.Errorf("%q is not a domain name, an IP address or an IP range: %w", entry, err)
+	}
+	_, parent, _ := strings.Cut(domain, ".")
+	b.domains[domain], b.parents[parent] = true, true
+	return nil
+}
+
+func (b *nameBlocklist) containsName(name string, wildcard bool) bool {
+	if wildcard && b.parents[name] {
+		return true
+	}
+	for ; name != ""; _, name, _ = strings.Cut(name, ".") {
+		if b.domains[name] {
+			return true
+		}
+	}
+	return false
+}
+
+func (b *nameBlocklist) containsAddress(address netip.Addr) bool {
+	return slices.ContainsFunc(b.prefixes, func(prefix netip.Prefix) bool { return prefix.Contains(address) })
+}
+
+// keyBlocklist holds the SHA-256 hashes of blocked SubjectPublicKeyInfo structures.
+type keyBlocklist map[[sha256.Size]byte]bool
+
+func (b keyBlocklist) addEntry(entry string) error {
+	decode := base64.StdEncoding.DecodeString
+	if len(entry) == hex.EncodedLen(sha256.Size) {
+		decode = hex.DecodeString
+	}
+	hash, err := decode(entry)
+	if err != nil || len(hash) != sha256.Size {
+		return fmt.Errorf("%q is not a SHA-256 hash in hexadecimal or base64", entry)
+	}
+	b[[sha256.Size]byte(hash)] = true
+	return nil
+}
+
+// readListFile passes each entry of the file at path to addEntry. An empty path is an empty list.
+func readListFile(path string, addEntry func(string) error) error {
+	if path == "" {
+		return nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := readList(file, addEntry); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// readList reads one entry a line. It skips empty lines and comments, which start with '#'.
+func readList(reader io.Reader, addEntry func(string) error) error {
+	scanner := bufio.NewScanner(transform.NewReader(reader, unicode.BOMOverride(transform.Nop)))
+	for lineNumber := 1; scanner.Scan(); lineNumber++ {
+		entry, comment, _ := strings.Cut(scanner.Text(), "#")
+		if strings.Contains(strings.TrimSpace(comment), "\r") {
+			return fmt.Errorf("line %d: lines must end with LF or CRLF, not CR alone", lineNumber)
+		}
+		if entry = strings.TrimSpace(entry); entry == "" {
+			continue
+		}
+		if err := addEntry(entry); err != nil {
+			return fmt.Errorf("line %d: %w", lineNumber, err)
+		}
+	}
+	return scanner.Err()
+}

@@ -1,0 +1,92 @@
+package profile
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"net/netip"
+	"net/url"
+	"slices"
+	"time"
+
+	"heliotrope.example/mtca/mtc"
+)
+
+const (
+	// MaxLifetime is the longest validity period, both ends included, that Chrome's policy allows.
+	MaxLifetime = 7 * 24 * time.Hour
+	minLifetime = 6 * time.Hour
+	// backdate is how far notBefore precedes issuance, for clients whose clocks are slow.
+	backdate = time.Hour
+	// MaxIdentifierCount is the largest number of identifiers in a certificate.
+	MaxIdentifierCount = 100
+)
+
+// Config holds the issuance policy. Only CAID is required.
+type Config struct {
+	AllowedSuffixes  []string           `toml:"allowed_suffixes" comment:"If not empty, issue only for names below these suffixes, such as \"test\". If empty, issue for every name below a public suffix."`
+	BlockedNamesFile string             `toml:"blocked_names_file" comment:"File of domain names (with their subdomains) and IP ranges to refuse, one on each line."`
+	BlockedKeysFile  string             `toml:"blocked_keys_file" comment:"File of keys to refuse: the SHA-256 of one SubjectPublicKeyInfo on each line, in hexadecimal or base64."`
+	DefaultProfile   string             `toml:"default_profile" comment:"Profile of an order that names none."`
+	Profiles         map[string]Profile `toml:"profiles" comment:"ACME profiles by name."`
+
+	// CAID gives the issuer name and the authority key identifier.
+	CAID mtc.TrustAnchorID `toml:"-"`
+	// AllowedRanges lists the reserved ranges whose addresses may be certified: those that
+	// validation may connect to.
+	AllowedRanges []netip.Prefix `toml:"-"`
+	// CACertificateURL serves the CA certificate in DER. If it is empty, certificates lack the
+	// authority information access extension, which the Baseline Requirements demand.
+	CACertificateURL string `toml:"-"`
+	// CRLURL returns the CRL distribution point of a certificate. If it is nil, certificates have none.
+	CRLURL func(notAfter time.Time) string `toml:"-"`
+}
+
+// Profile is one choice that an order can make (draft-ietf-acme-profiles).
+type Profile struct {
+	Description   string `toml:"description" comment:"Text or URL that the ACME directory shows."`
+	LifetimeHours int    `toml:"lifetime_hours" comment:"Validity period, 6 to 168 hours."`
+}
+
+func (p Profile) getLifetime() time.Duration {
+	return time.Duration(p.LifetimeHours) * time.Hour
+}
+
+// WithDefaults returns c with the built-in profiles, unless it has its own.
+func (c Config) WithDefaults() Config {
+	if len(c.Profiles) == 0 {
+		c.Profiles = map[string]Profile{
+			"standard": {Description: "TLS server certificate, valid for 7 days", LifetimeHours: 168},
+			"short":    {Description: "TLS server certificate, valid for 2 days", LifetimeHours: 48},
+		}
+	}
+	if c.DefaultProfile == "" {
+		c.DefaultProfile = "standard"
+	}
+	return c
+}
+
+// Check reports every invalid setting of the configuration file. It performs no I/O.
+func (c *Config) Check() error {
+	config := c.WithDefaults()
+	var errs []error
+	if _, found := config.Profiles[config.DefaultProfile]; !found {
+		errs = append(errs, fmt.Errorf("default_profile %q is not in profiles", config.DefaultProfile))
+	}
+	for _, name := range slices.Sorted(maps.Keys(config.Profiles)) {
+		if hours := config.Profiles[name].LifetimeHours; hours < int(minLifetime.Hours()) || hours > int(MaxLifetime.Hours()) {
+			errs = append(errs, fmt.Errorf("profiles.%s: lifetime_hours is %d, expected %.0f to %.0f", name, hours, minLifetime.Hours(), MaxLifetime.Hours()))
+		}
+	}
+	for _, suffix := range config.AllowedSuffixes {
+		if err := checkNameSyntax(suffix); err != nil {
+			errs = append(errs, fmt.Errorf("allowed_suffixes: %q is not a lower-case domain name: %w", suffix, err))
+		}
+	}
+	if config.CACertificateURL != "" {
+		if parsed, err := url.Parse(config.CACertificateURL); err != nil || parsed.Host == "" {
+			errs = append(errs, fmt.Errorf("the CA certificate URL %q is not an absolute URL", config.CACertificateURL))
+		}
+	}
+	return errors.Join(errs...)
+}

@@ -1,0 +1,214 @@
+package profile
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/weppos/publicsuffix-go/publicsuffix"
+	"golang.org/x/net/idna"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/ipfilter"
+)
+
+const (
+	maxNameSize  = 253
+	maxLabelSize = 63
+)
+
+// unsupportedDomains are in the public suffix list, but the Baseline Requirements forbid reverse
+// zones (Section 4.2.2) and give .onion its own validation methods (Appendix B).
+var unsupportedDomains = []string{"arpa", "onion"}
+
+// CheckIdentifiers applies the identifier policy to the identifiers of a new order. It returns them
+// normalized, sorted and without duplicates. An empty profileName selects the default profile.
+func (p *Policy) CheckIdentifiers(profileName string, identifiers []acme.Identifier) ([]acme.Identifier, *acme.Problem) {
+	if _, err := p.findProfile(profileName); err != nil {
+		return nil, acme.NewProblem(acme.InvalidProfile, "%v", err)
+	}
+	normalized := NormalizeIdentifiers(identifiers)
+	if len(normalized) == 0 || len(normalized) > MaxIdentifierCount {
+		return nil, acme.NewProblem(acme.Malformed, "the order has %d identifiers, expected 1 to %d", len(normalized), MaxIdentifierCount)
+	}
+	if problem := p.checkEachIdentifier(normalized); problem != nil {
+		return nil, problem
+	}
+	return normalized, nil
+}
+
+func (p *Policy) checkEachIdentifier(identifiers []acme.Identifier) *acme.Problem {
+	var problems []*acme.Problem
+	for _, identifier := range identifiers {
+		if problem := p.checkIdentifier(identifier); problem != nil {
+			problem.Identifier = new(identifier)
+			problems = append(problems, problem)
+		}
+	}
+	return acme.CombineProblems(problems)
+}
+
+// NormalizeIdentifiers returns a sorted copy without duplicates, with DNS names in lower case.
+func NormalizeIdentifiers(identifiers []acme.Identifier) []acme.Identifier {
+	normalized := slices.Clone(identifiers)
+	for index, identifier := range normalized {
+		// Unicode case mapping would turn characters such as the Kelvin sign into ASCII letters.
+		if identifier.Type == acme.IdentifierDNS && isASCII(identifier.Value) {
+			normalized[index].Value = strings.ToLower(identifier.Value)
+		}
+	}
+	slices.SortFunc(normalized, func(a, b acme.Identifier) int {
+		return cmp.Or(cmp.Compare(a.Type, b.Type), cmp.Compare(a.Value, b.Value))
+	})
+	return slices.Compact(normalized)
+}
+
+func (p *Policy) checkIdentifier(identifier acme.Identifier) *acme.Problem {
+	var err error
+	switch identifier.Type {
+	case acme.IdentifierDNS:
+		err = p.checkName(identifier.Value)
+	case acme.IdentifierIP:
+		err = p.checkAddress(identifier.Value)
+	default:
+		return acme.NewProblem(acme.UnsupportedIdentifier, "identifier type %.64q is not supported; use \"dns\" or \"ip\"", identifier.Type)
+	}
+	if err != nil {
+		return acme.NewProblem(acme.RejectedIdentifier, "cannot issue for %.256q: %v", identifier.Value, err)
+	}
+	return nil
+}
+
+func (p *Policy) checkName(name string) error {
+	if len(name) > maxNameSize {
+		return fmt.Errorf("the name has %d bytes, more than %d", len(name), maxNameSize)
+	}
+	base, wildcard := strings.CutPrefix(name, "*.")
+	if err := checkNameSyntax(base); err != nil {
+		return err
+	}
+	if err := p.checkSuffix(base); err != nil {
+		return err
+	}
+	if p.blockedNames.containsName(base, wildcard) {
+		return errBlocked
+	}
+	return nil
+}
+
+// checkSuffix requires name to be strictly below an allowed or an ICANN public suffix (Baseline
+// Requirements, Sections 3.2.2.6 and 4.2.2).
+func (p *Policy) checkSuffix(name string) error {
+	if len(p.config.AllowedSuffixes) > 0 {
+		if !slices.ContainsFunc(p.config.AllowedSuffixes, func(suffix string) bool { return isSubdomain(name, suffix) }) {
+			return fmt.Errorf("this CA issues only for names below .%s", strings.Join(p.config.AllowedSuffixes, ", ."))
+		}
+		return nil
+	}
+	topLevelDomain := name[strings.LastIndexByte(name, '.')+1:]
+	if slices.Contains(unsupportedDomains, topLevelDomain) {
+		return fmt.Errorf("names below .%s are not supported", topLevelDomain)
+	}
+	rule := publicsuffix.DefaultList.Find(name, &publicsuffix.FindOptions{IgnorePrivate: true})
+	if rule == nil {
+		return errors.New("the name does not end with a public suffix")
+	}
+	if rule.Decompose(name)[1] == "" {
+		return errors.New("the name is a public suffix")
+	}
+	return nil
+}
+
+func isSubdomain(name, parent string) bool {
+	prefix, found := strings.CutSuffix(name, parent)
+	return found && strings.HasSuffix(prefix, ".")
+}
+
+// checkNameSyntax accepts lower-case host names in the preferred name syntax (RFC 1034, Section 3.5).
+func checkNameSyntax(name string) error {
+	if !isASCII(name) {
+		if encoded, err := idna.Lookup.ToASCII(name); err == nil {
+			return fmt.Errorf("an internationalized name must use A-labels (RFC 8555, Section 7.1.4): %q", encoded)
+		}
+		return errors.New("the name is not a valid internationalized name")
+	}
+	if strings.HasSuffix(name, ".") {
+		return errors.New("the name ends with a dot")
+	}
+	if lastLabel := name[strings.LastIndexByte(name, '.')+1:]; strings.Contains(name, ":") || lastLabel != "" && strings.Trim(lastLabel, "0123456789") == "" {
+		return errors.New("the name has a colon or ends with a number; an IP address needs the identifier type \"ip\"")
+	}
+	for label := range strings.SplitSeq(name, ".") {
+		if err := checkLabel(label); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkLabel(label string) error {
+	if len(label) == 0 || len(label) > maxLabelSize {
+		return fmt.Errorf("a label has %d bytes, expected 1 to %d", len(label), maxLabelSize)
+	}
+	for _, character := range []byte(label) {
+		if character == '*' {
+			return errors.New("a wildcard must be the whole first label")
+		}
+		if (character < 'a' || character > 'z') && (character < '0' || character > '9') && character != '-' {
+			return fmt.Errorf("the name contains the invalid character %q", character)
+		}
+	}
+	if label[0] == '-' || label[len(label)-1] == '-' {
+		return fmt.Errorf("label %q starts or ends with a hyphen", label)
+	}
+	if len(label) < 4 || label[2:4] != "--" {
+		return nil
+	}
+	if label[:2] != "xn" {
+		return fmt.Errorf("label %q is reserved: it has hyphens in positions 3 and 4 (RFC 5890, Section 2.3.1)", label)
+	}
+	if encoded, err := idna.Registration.ToASCII(label); err != nil || encoded != label {
+		return fmt.Errorf("label %q is not a valid A-label (RFC 5890, Section 2.3.2.1)", label)
+	}
+	return nil
+}
+
+func (p *Policy) checkAddress(text string) error {
+	address, err := netip.ParseAddr(text)
+	if err != nil {
+		return errors.New("the value is not an IP address")
+	}
+	if canonical := address.Unmap().String(); canonical != text {
+		return fmt.Errorf("the address must be written as %q (RFC 8738, Section 3)", canonical)
+	}
+	if err := ipfilter.Check(address, p.config.AllowedRanges); err != nil {
+		return err
+	}
+	if p.blockedNames.containsAddress(address) {
+		return errBlocked
+	}
+	return nil
+}
+
+func isASCII(text string) bool {
+	for _, character := range []byte(text) {
+		if character >= utf8.RuneSelf {
+			return false
+		}
+	}
+	return true
+}
+
+// FindRegisteredDomain returns the name one label below the public suffix of name, private suffixes
+// included, for rate limits. A name that is itself a public suffix is returned unchanged.
+func FindRegisteredDomain(name string) string {
+	name = strings.TrimPrefix(name, "*.")
+	if domain, err := publicsuffix.Domain(name); err == nil {
+		return domain
+	}
+	return name
+}

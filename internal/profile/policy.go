@@ -1,0 +1,70 @@
+// Package profile decides what the CA certifies: which identifiers and keys it accepts, and the
+// contents of a certificate (Chrome Quantum-resistant Root Program Policy, Section 2.4.3.2; Baseline
+// Requirements, Section 7.1.2.7).
+package profile
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"heliotrope.example/mtca/mtc"
+)
+
+// Policy is immutable and safe for concurrent use.
+type Policy struct {
+	config       Config
+	blockedNames *nameBlocklist
+	blockedKeys  keyBlocklist
+	issuer       []byte
+	// constantExtensions holds the encoded extensions that are the same in every certificate.
+	constantExtensions []byte
+}
+
+// New reads the blocklist files and returns the policy.
+func New(config Config) (*Policy, error) {
+	if err := config.Check(); err != nil {
+		return nil, fmt.Errorf("issuance policy: %w", err)
+	}
+	if config.CAID == "" {
+		return nil, errors.New("issuance policy: the CA ID is empty")
+	}
+	p := &Policy{
+		config:             config.WithDefaults(),
+		blockedNames:       newNameBlocklist(),
+		blockedKeys:        make(keyBlocklist),
+		issuer:             mtc.MarshalIssuerName(config.CAID),
+		constantExtensions: marshalConstantExtensions(&config),
+	}
+	if err := readListFile(config.BlockedNamesFile, p.blockedNames.addEntry); err != nil {
+		return nil, fmt.Errorf("blocked_names_file: %w", err)
+	}
+	if err := readListFile(config.BlockedKeysFile, p.blockedKeys.addEntry); err != nil {
+		return nil, fmt.Errorf("blocked_keys_file: %w", err)
+	}
+	return p, nil
+}
+
+// Profiles returns the description of each profile by name, for the ACME directory.
+func (p *Policy) Profiles() map[string]string {
+	descriptions := make(map[string]string, len(p.config.Profiles))
+	for name, profile := range p.config.Profiles {
+		descriptions[name] = profile.Description
+	}
+	return descriptions
+}
+
+// DefaultProfile returns the name of the profile that an empty name selects.
+func (p *Policy) DefaultProfile() string {
+	return p.config.DefaultProfile
+}
+
+func (p *Policy) findProfile(name string) (Profile, error) {
+	profile, found := p.config.Profiles[cmp.Or(name, p.config.DefaultProfile)]
+	if !found {
+		return Profile{}, fmt.Errorf("profile %.64q does not exist; the profiles are %q", name, slices.Sorted(maps.Keys(p.config.Profiles)))
+	}
+	return profile, nil
+}

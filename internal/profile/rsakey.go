@@ -1,0 +1,122 @@
+package profile
+
+import (
+	"crypto/rsa"
+	"errors"
+	"fmt"
+	"math/big"
+	"math/bits"
+	"sync"
+)
+
+// Limits of the Baseline Requirements, Sections 6.1.1.3, 6.1.5 and 6.1.6.
+const (
+	minRSABits       = 2048
+	maxRSABits       = 4096
+	rsaExponent      = 65537
+	smallPrimeBound  = 752
+	fermatRoundCount = 100
+	// maxROCAPrime is the largest prime of the fingerprint of CVE-2017-15361 for keys of 2,048 bits
+	// and more: both factors are powers of 65537 modulo every prime up to it.
+	maxROCAPrime = 701
+)
+
+// smallPrime holds what the modulus checks need to know about the residues modulo one prime.
+type smallPrime struct {
+	value    uint
+	isSquare []bool
+	isPower  []bool // of 65537
+}
+
+// primeGroup holds primes whose product fits in a word, so that one pass reduces a number by all.
+type primeGroup struct {
+	product uint
+	primes  []smallPrime
+}
+
+var getPrimeGroups = sync.OnceValue(func() []primeGroup {
+	groups := []primeGroup{{product: 1}}
+	for value := uint(2); value < smallPrimeBound; value++ {
+		if !big.NewInt(int64(value)).ProbablyPrime(0) {
+			continue
+		}
+		prime := smallPrime{value: value, isSquare: make([]bool, value), isPower: make([]bool, value)}
+		power := uint(1)
+		for root := range value {
+			prime.isSquare[root*root%value], prime.isPower[power] = true, true
+			power = power * rsaExponent % value
+		}
+		if overflow, _ := bits.Mul(groups[len(groups)-1].product, value); overflow != 0 {
+			groups = append(groups, primeGroup{product: 1})
+		}
+		group := &groups[len(groups)-1]
+		group.product *= value
+		group.primes = append(group.primes, prime)
+	}
+	return groups
+})
+
+func (g *primeGroup) reduce(number *big.Int) (remainder uint) {
+	words := number.Bits()
+	for index := len(words) - 1; index >= 0; index-- {
+		_, remainder = bits.Div(remainder, uint(words[index]), g.product)
+	}
+	return remainder
+}
+
+func checkRSAKey(key *rsa.PublicKey) error {
+	if size := key.N.BitLen(); size < minRSABits || size > maxRSABits || size%8 != 0 {
+		return fmt.Errorf("the RSA modulus has %d bits, expected a multiple of 8 from %d to %d", size, minRSABits, maxRSABits)
+	}
+	if key.E != rsaExponent {
+		return fmt.Errorf("the RSA exponent is %d, expected %d", key.E, rsaExponent)
+	}
+	hasROCAFingerprint := true
+	for _, group := range getPrimeGroups() {
+		remainder := group.reduce(key.N)
+		for _, prime := range group.primes {
+			residue := remainder % prime.value
+			if residue == 0 {
+				return fmt.Errorf("the RSA modulus is divisible by %d", prime.value)
+			}
+			hasROCAFingerprint = hasROCAFingerprint && (prime.value > maxROCAPrime || prime.isPower[residue])
+		}
+	}
+	if hasROCAFingerprint {
+		return errors.New("the RSA key has the ROCA weakness (CVE-2017-15361)")
+	}
+	if hasCloseFactors(key.N) {
+		return errors.New("the RSA modulus can be factored with Fermat's method, because its factors are too close")
+	}
+	return nil
+}
+
+// hasCloseFactors reports whether a*a - modulus is a square for one of the first values of a from
+// the square root of modulus. Residues modulo small primes exclude nearly every candidate.
+func hasCloseFactors(modulus *big.Int) bool {
+	root := new(big.Int).Sqrt(modulus)
+	var excluded [fermatRoundCount + 1]bool
+	for _, group := range getPrimeGroups()[:3] {
+		rootRemainder, modulusRemainder := group.reduce(root), group.reduce(modulus)
+		for offset := range excluded {
+			for index := 0; index < len(group.primes) && !excluded[offset]; index++ {
+				prime := &group.primes[index]
+				a := rootRemainder%prime.value + uint(offset)
+				excluded[offset] = !prime.isSquare[(a*a+prime.value-modulusRemainder%prime.value)%prime.value]
+			}
+		}
+	}
+	for offset, isExcluded := range excluded {
+		if isExcluded {
+			continue
+		}
+		difference := new(big.Int).Add(root, big.NewInt(int64(offset)))
+		if difference.Mul(difference, difference).Sub(difference, modulus).Sign() < 0 {
+			continue
+		}
+		if b := new(big.Int).Sqrt(difference); b.Mul(b, b).Cmp(difference) == 0 {
+			return true
+		}
+	}
+	return false
+}
