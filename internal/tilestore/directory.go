@@ -82,6 +82,18 @@ func (d directory) readFile(name string) ([]byte, error) {
 	return data, errors.Join(err, file.Close())
 }
 
+// writeFile atomically and durably replaces the named file.
+func (d directory) writeFile(name string, data []byte) error {
+	file, err := d.replaceFile(name, func(w io.Writer) error {
+		_, err := w.Write(data)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Close(), d.sync())
+}
+
 // replaceFile atomically gives the named file the contents that write produces, and returns the
 // file, still open. The replacement is durable after sync.
 func (d directory) replaceFile(name string, write func(io.Writer) error) (vfs.File, error) {

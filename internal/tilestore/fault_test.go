@@ -148,7 +148,7 @@ func TestDamagedTailOrRootsLeavesValidPrefix(t *testing.T) {
 func TestOpenRejectsDamagedOrNewerManifest(t *testing.T) {
 	fs := vfs.NewMem()
 	openStore(t, getTestOptions(fs))
-	newer := readTestFile(t, fs, manifestName)[:manifestSize-checksumSize]
+	newer := readTestFile(t, fs, manifestName)[:len(manifestMagic)+2]
 	flipBit(t, fs, manifestName, len(manifestMagic)+1)
 	if _, err := Open(getTestOptions(fs)); !errors.Is(err, ErrCorrupt) {
 		t.Errorf("error is %v, expected ErrCorrupt", err)

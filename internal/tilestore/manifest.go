@@ -1,11 +1,10 @@
 package tilestore
 
 import (
-	"encoding/binary"
-	"errors"
+	"bytes"
 	"fmt"
-	"io"
-	"strings"
+
+	"heliotrope.example/mtca/mtc"
 )
 
 const (
@@ -13,30 +12,33 @@ const (
 	manifestMagic = "MTCATILE"
 	// formatVersion covers the manifest, the roots file, the tail file and segment files.
 	formatVersion = 1
-	manifestSize  = len(manifestMagic) + 1 + 1 + 8 + checksumSize
 )
 
 // manifest holds the properties of a store that its other files do not imply.
 type manifest struct {
 	segmentHeight int
-	minimumIndex  uint64
+	prunedRoots   []mtc.Hash // of the segments below the minimum index
 }
 
 func (m manifest) marshal() []byte {
 	data := append([]byte(manifestMagic), formatVersion, byte(m.segmentHeight))
-	return appendChecksum(binary.BigEndian.AppendUint64(data, m.minimumIndex), 0, 0)
+	return appendChecksum(AppendHashes(data, m.prunedRoots), 0, 0)
 }
 
 func parseManifest(data []byte) (manifest, error) {
 	body, ok := verifyChecksum(data, 0)
-	if !ok || len(data) < manifestSize || !strings.HasPrefix(string(body), manifestMagic) {
+	body, hasMagic := bytes.CutPrefix(body, []byte(manifestMagic))
+	if !ok || !hasMagic || len(body) < 2 {
 		return manifest{}, fmt.Errorf("%w: the manifest fails its checksum", ErrCorrupt)
 	}
-	body = body[len(manifestMagic):]
-	if body[0] != formatVersion || len(data) != manifestSize {
-		return manifest{}, fmt.Errorf("format version is %d, this program reads version %d", body[0], formatVersion)
+	version, height, roots := body[0], body[1], body[2:]
+	if version != formatVersion {
+		return manifest{}, fmt.Errorf("format version is %d, this program reads version %d", version, formatVersion)
 	}
-	m := manifest{segmentHeight: int(body[1]), minimumIndex: binary.BigEndian.Uint64(body[2:])}
+	if len(roots)%hashSize != 0 {
+		return manifest{}, fmt.Errorf("%w: the manifest has %d bytes of segment roots", ErrCorrupt, len(roots))
+	}
+	m := manifest{int(height), SplitHashes(make([]mtc.Hash, 0, len(roots)/hashSize), roots)}
 	return m, m.validate()
 }
 
@@ -48,16 +50,7 @@ func (m manifest) validate() error {
 }
 
 // write durably replaces the manifest. Recovery: a crash leaves the old or the new one.
-func (m manifest) write(d directory) error {
-	file, err := d.replaceFile(manifestName, func(w io.Writer) error {
-		_, err := w.Write(m.marshal())
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Close(), d.sync())
-}
+func (m manifest) write(d directory) error { return d.writeFile(manifestName, m.marshal()) }
 
 // loadManifest reads the manifest, or creates a store with segments of newSegmentHeight.
 func loadManifest(d directory, newSegmentHeight int) (manifest, error) {

@@ -1,22 +1,20 @@
 package tilestore
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+var errInvalidBundle = errors.New("invalid entry bundle")
 
 // BundleSource returns a full entry bundle as a gzip stream, like Store.ReadBundle.
 type BundleSource func(tileIndex uint64) (compressed []byte, err error)
 
 // CorruptSegments returns the sealed segments in which a read found damage that is not repaired.
 func (s *Store) CorruptSegments() []uint64 {
-	s.mutex.RLock()
-	start, end := s.minimumIndex>>s.height, s.sealedCount
-	s.mutex.RUnlock()
-	var numbers []uint64
-	for _, number := range s.files.listCorrupt() {
-		if start <= number && number < end {
-			numbers = append(numbers, number)
-		}
-	}
-	return numbers
+	start, end := s.getSealedRange()
+	return slices.DeleteFunc(s.files.listCorrupt(), func(number uint64) bool { return number < start || number >= end })
 }
 
 // RepairSegment writes the file of a sealed segment again, from the entries of source. The source
@@ -54,7 +52,7 @@ func rebuildSegment(number uint64, height int, source BundleSource) (*memorySegm
 		}
 		entries, err := DecodeBundle(compressed)
 		if err != nil {
-			return nil, fmt.Errorf("tile %d: %w", tileIndex, err)
+			return nil, fmt.Errorf("%w %d: %w", errInvalidBundle, tileIndex, err)
 		}
 		segment.completeTile(compressed, HashEntries(entries))
 	}

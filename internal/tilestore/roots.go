@@ -2,7 +2,6 @@ package tilestore
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,12 +14,13 @@ const (
 	rootRecordSize = hashSize + checksumSize
 )
 
-// rootsFile is an array of checksummed segment roots. It spares Open a read of every segment, and
-// is the only record of pruned segments.
+// rootsFile is an array of checksummed segment roots. It spares Open a read of every segment.
+// The records of pruned segments are unused: the manifest holds those roots.
 type rootsFile struct {
 	directory  directory
 	file       vfs.File // nil until the first write
 	validCount int      // leading records that need no write
+	hasSynced  bool
 }
 
 // write stores the roots from validCount on, without synchronizing them.
@@ -40,6 +40,15 @@ func (r *rootsFile) write(roots []mtc.Hash) (err error) {
 	}
 	r.validCount = len(roots)
 	return nil
+}
+
+// sync is write, made durable.
+func (r *rootsFile) sync(roots []mtc.Hash) error {
+	if err := r.write(roots); err != nil {
+		return err
+	}
+	r.hasSynced = true
+	return errors.Join(r.file.SyncData(), r.directory.sync())
 }
 
 func (r *rootsFile) close() error {
@@ -64,20 +73,24 @@ func parseRootRecord(data []byte, number int) (mtc.Hash, bool) {
 
 // recoverRoots loads the roots of the sealed segments. A root whose record is missing or damaged
 // comes from the segment's header. The first segment with neither ends the sealed part of the log.
-func (s *Store) recoverRoots() error {
+func (s *Store) recoverRoots(prunedRoots []mtc.Hash) error {
 	data, err := s.directory.readFile(rootsName)
 	if err != nil {
 		return err
 	}
-	s.roots = &rootsFile{directory: s.directory}
-	roots := make([]mtc.Hash, 0, len(data)/rootRecordSize)
+	s.roots = &rootsFile{directory: s.directory, validCount: len(prunedRoots)}
+	roots := prunedRoots
 	for {
 		root, ok := parseRootRecord(data, len(roots))
 		if ok && s.roots.validCount == len(roots) {
 			s.roots.validCount++
 		}
 		if !ok {
-			root, err = readSegmentRoot(s.files, segmentLayout{s.height}, uint64(len(roots)))
+			read := s.files.readLocal
+			if len(roots) < len(data)/rootRecordSize { // a segment without a record was never archived
+				read = s.files.readAt
+			}
+			root, err = readSegmentRoot(read, segmentLayout{s.height}, uint64(len(roots)))
 			if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrCorrupt) {
 				break
 			} else if err != nil {
@@ -89,9 +102,7 @@ func (s *Store) recoverRoots() error {
 	s.upper.appendLeaves(roots...)
 	s.sealedCount = uint64(len(roots))
 	s.size = s.sealedCount << s.height
-	if s.size < s.minimumIndex {
-		return fmt.Errorf("%w: the root of pruned segment %d is missing or damaged", ErrCorrupt, len(roots))
-	}
+	s.setPrunedCount(uint64(len(prunedRoots)))
 	return nil
 }
 

@@ -52,9 +52,9 @@ func parseSegmentHeader(header []byte, layout segmentLayout, number uint64) ([]b
 }
 
 // readSegmentRoot computes the root of a segment from the header of its file.
-func readSegmentRoot(files *segmentFiles, layout segmentLayout, number uint64) (mtc.Hash, error) {
+func readSegmentRoot(readAt func(uint64, []byte, int64) error, layout segmentLayout, number uint64) (mtc.Hash, error) {
 	header := make([]byte, layout.headerSize())
-	if err := files.readAt(number, header, 0); err != nil {
+	if err := readAt(number, header, 0); err != nil {
 		return mtc.Hash{}, err
 	}
 	tileRoots, ok := parseSegmentHeader(header, layout, number)

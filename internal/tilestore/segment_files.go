@@ -1,19 +1,25 @@
 package tilestore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
 	segmentsDirectoryName = "segments"
+	segmentSuffix         = ".seg"
 	// maxCorruptSegments bounds the list of segments that wait for repair. Reads report the rest again.
 	maxCorruptSegments = 1024
 )
@@ -21,10 +27,12 @@ const (
 // segmentFiles is the directory of sealed segments, with a bounded cache of open files.
 type segmentFiles struct {
 	directory directory
+	archive   Archive // nil if every segment is local
 	// slots is direct-mapped by segment number, so consecutive segments never evict each other.
 	slots       []fileSlot
 	isClosed    atomic.Bool
 	prunedCount atomic.Uint64 // files of lower numbers may have been removed
+	firstLocal  atomic.Uint64 // lower numbers are archived, as of the last Offload
 
 	corruptMutex sync.Mutex
 	corrupt      map[uint64]struct{}
@@ -37,20 +45,42 @@ type fileSlot struct {
 	file   vfs.File // nil if the slot is empty
 }
 
-func newSegmentFiles(storeDirectory directory, openFileLimit int) *segmentFiles {
+func newSegmentFiles(storeDirectory directory, openFileLimit int, archive Archive) *segmentFiles {
 	return &segmentFiles{
 		directory: storeDirectory.getChild(segmentsDirectoryName),
+		archive:   archive,
 		slots:     make([]fileSlot, max(1, openFileLimit)),
 		corrupt:   make(map[uint64]struct{}),
 	}
 }
 
-func formatSegmentName(number uint64) string { return fmt.Sprintf("%012d.seg", number) }
+func formatSegmentName(number uint64) string { return fmt.Sprintf("%013d%s", number, segmentSuffix) }
 
 func (f *segmentFiles) getSlot(number uint64) *fileSlot { return &f.slots[number%uint64(len(f.slots))] }
 
-// readAt fills buffer from the file of a segment.
+// list returns the numbers of the local segments in order.
+func (f *segmentFiles) list() ([]uint64, error) {
+	names, err := f.directory.fs.List(f.directory.path)
+	var numbers []uint64
+	for _, name := range names {
+		if number, err := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 10, 64); err == nil && name == formatSegmentName(number) {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, err
+}
+
+// readAt fills buffer from a segment's local file or, if it has none, from the archive.
 func (f *segmentFiles) readAt(number uint64, buffer []byte, offset int64) error {
+	err := f.readLocal(number, buffer, offset)
+	if f.archive != nil && errors.Is(err, fs.ErrNotExist) {
+		return f.describeReadError(number, f.archive.ReadAt(formatSegmentName(number), buffer, offset))
+	}
+	return err
+}
+
+func (f *segmentFiles) readLocal(number uint64, buffer []byte, offset int64) error {
 	slot := f.getSlot(number)
 	slot.mutex.RLock()
 	if slot.file != nil && slot.number == number {
@@ -67,10 +97,20 @@ func (f *segmentFiles) readAt(number uint64, buffer []byte, offset int64) error 
 	if count == len(buffer) {
 		return nil
 	}
-	if err == nil || errors.Is(err, io.EOF) {
-		return f.reportCorrupt(number, fmt.Sprintf("the file ends before offset %d", offset+int64(len(buffer))))
+	return f.describeReadError(number, cmp.Or(err, io.EOF))
+}
+
+func (f *segmentFiles) describeReadError(number uint64, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, io.EOF):
+		return f.reportCorrupt(number, "the file is truncated")
+	case errors.Is(err, syscall.EIO):
+		return f.reportCorrupt(number, err.Error())
+	default:
+		return fmt.Errorf("read segment %d: %w", number, err)
 	}
-	return fmt.Errorf("read segment %d: %w", number, err)
 }
 
 func (f *segmentFiles) openInSlot(slot *fileSlot, number uint64) error {
@@ -120,6 +160,11 @@ func (f *segmentFiles) write(segment *memorySegment) error {
 	defer f.corruptMutex.Unlock()
 	delete(f.corrupt, segment.number)
 	return err
+}
+
+// remove deletes the local file of a segment.
+func (f *segmentFiles) remove(number uint64) error {
+	return errors.Join(f.directory.fs.Remove(f.directory.join(formatSegmentName(number))), f.evict(number))
 }
 
 func (f *segmentFiles) syncDirectory() error { return f.directory.sync() }

@@ -39,6 +39,8 @@ type Options struct {
 	SegmentHeight int
 	// OpenFileLimit bounds the segment files that stay open. The default is 4,096.
 	OpenFileLimit int
+	// Archive, if not nil, receives the segments that Offload moves, and serves reads of them.
+	Archive Archive
 	// Logger, if not nil, reports data that recovery discards.
 	Logger *slog.Logger
 }
@@ -83,13 +85,12 @@ func Open(options Options) (*Store, error) {
 		return nil, fmt.Errorf("open tile store %s: %w", options.Directory, err)
 	}
 	s := &Store{
-		directory:    directory,
-		height:       manifest.segmentHeight,
-		minimumIndex: manifest.minimumIndex,
-		files:        newSegmentFiles(directory, cmp.Or(options.OpenFileLimit, defaultOpenFileLimit)),
-		logger:       cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		directory: directory,
+		height:    manifest.segmentHeight,
+		files:     newSegmentFiles(directory, cmp.Or(options.OpenFileLimit, defaultOpenFileLimit), options.Archive),
+		logger:    cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 	}
-	if err = s.recoverRoots(); err == nil {
+	if err = s.recoverRoots(manifest.prunedRoots); err == nil {
 		err = s.replayTail()
 	}
 	if err != nil {
@@ -103,9 +104,7 @@ func (s *Store) Close() error {
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
 	s.setFailure(ErrClosed)
-	err := errors.Join(s.tail.close(), s.roots.close(), s.files.close())
-	s.tail = nil
-	return err
+	return errors.Join(s.closeTail(), s.roots.close(), s.files.close())
 }
 
 // Size returns the number of appended entries, synchronized or not.
@@ -159,6 +158,13 @@ func (s *Store) locateSegment(index uint64) (segmentView, error) {
 		return segmentView{isSealed: true, sealed: s.describeSealed(number)}, nil
 	}
 	return segmentView{memory: s.unsealed[number-s.sealedCount].takeSnapshot()}, nil
+}
+
+// getSealedRange returns the numbers of the sealed segments that are not pruned.
+func (s *Store) getSealedRange() (start, end uint64) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.minimumIndex >> s.height, s.sealedCount
 }
 
 // checkIndex reports whether the entry at index is readable. The caller holds mutex.

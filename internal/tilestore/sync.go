@@ -23,8 +23,8 @@ func (s *Store) Recover() error {
 	if err := s.Err(); errors.Is(err, ErrClosed) {
 		return err
 	}
-	_ = s.tail.close() // the file is about to be replaced
-	s.tail, s.roots.validCount = nil, 0
+	_ = s.closeTail() // the file is about to be replaced
+	s.roots.validCount = int(s.MinimumIndex() >> s.height)
 	s.setFailure(s.describeWriteError(s.writeUnsynced()))
 	return s.Err()
 }
@@ -59,8 +59,7 @@ func (s *Store) writeUnsynced() error {
 	if err := s.sealSegments(complete); err != nil {
 		return err
 	}
-	err := s.tail.close()
-	s.tail = nil
+	err := s.closeTail()
 	if err == nil {
 		s.tail, err = replaceTail(s.directory, last)
 	}

@@ -143,9 +143,11 @@ func (t *tailWriter) writeRecords(w io.Writer, segment segmentSnapshot) error {
 	return err
 }
 
-func (t *tailWriter) close() error {
-	if t == nil {
+// closeTail makes the next Sync start a new tail file. The caller holds syncMutex.
+func (s *Store) closeTail() error {
+	tail := s.tail
+	if s.tail = nil; tail == nil {
 		return nil
 	}
-	return t.file.Close()
+	return tail.file.Close()
 }

@@ -17,9 +17,7 @@ import (
 )
 
 const (
-	// maxWaitingRequests and readSlotTimeout bound the queue for the store.
-	maxWaitingRequests = 4096
-	readSlotTimeout    = 2 * time.Second
+	maxArchiveReads = 32
 	// maxResponseBytes and writeTimeout bound the memory that slow clients hold, and for how long.
 	maxResponseBytes = 128 << 20
 	writeTimeout     = 30 * time.Second
@@ -31,21 +29,21 @@ type handler struct {
 	store         *tilestore.Store
 	publishedSize func() uint64
 
-	waitingRequests *semaphore.Weighted
-	// readSlots bounds the CPU and disk that requests use. No slot is held during a network write.
-	readSlots     *semaphore.Weighted
-	responseBytes *semaphore.Weighted
+	// The limiters bound the CPU and disk that requests use, and are released before a response is
+	// written. A slow archive has its own, so that it cannot delay reads of recent tiles.
+	localReads, archiveReads readLimiter
+	responseBytes            *semaphore.Weighted
 }
 
 // NewHandler returns a handler for paths that start with /tile/; the caller strips the log's
 // prefix. It serves the tiles of every tree size up to publishedSize, which is called concurrently.
 func NewHandler(store *tilestore.Store, publishedSize func() uint64) http.Handler {
 	return &handler{
-		store:           store,
-		publishedSize:   publishedSize,
-		waitingRequests: semaphore.NewWeighted(maxWaitingRequests),
-		readSlots:       semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2))),
-		responseBytes:   semaphore.NewWeighted(maxResponseBytes),
+		store:         store,
+		publishedSize: publishedSize,
+		localReads:    newReadLimiter(max(2, runtime.GOMAXPROCS(0)/2)),
+		archiveReads:  newReadLimiter(maxArchiveReads),
+		responseBytes: semaphore.NewWeighted(maxResponseBytes),
 	}
 }
 
@@ -90,28 +88,19 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // readWithinLimits returns a response body whose length the caller releases from responseBytes.
 func (h *handler) readWithinLimits(ctx context.Context, tile Tile, useGzip bool) ([]byte, error) {
-	if !h.acquireReadSlot(ctx) {
+	limiter := h.localReads
+	if tile.Level < 2 && h.store.IsArchived(tile.getStartIndex()) { // higher levels are in memory
+		limiter = h.archiveReads
+	}
+	if !limiter.acquire(ctx) {
 		return nil, errOverloaded
 	}
-	defer h.readSlots.Release(1)
+	defer limiter.release()
 	body, err := h.readTile(tile, useGzip)
 	if err == nil && !h.responseBytes.TryAcquire(int64(len(body))) {
 		return nil, errOverloaded
 	}
 	return body, err
-}
-
-func (h *handler) acquireReadSlot(ctx context.Context) bool {
-	if h.readSlots.TryAcquire(1) {
-		return true
-	}
-	if !h.waitingRequests.TryAcquire(1) {
-		return false
-	}
-	defer h.waitingRequests.Release(1)
-	ctx, cancel := context.WithTimeout(ctx, readSlotTimeout)
-	defer cancel()
-	return h.readSlots.Acquire(ctx, 1) == nil
 }
 
 func (h *handler) readTile(tile Tile, useGzip bool) ([]byte, error) {

@@ -47,6 +47,11 @@ func ParsePath(path string) (Tile, bool) {
 	return tile, err == nil && parsed.N >= 0 && tile.Level <= maxLevel && tile.Path() == path
 }
 
+// getStartIndex returns the index of the first entry that the tile spans.
+func (t Tile) getStartIndex() uint64 {
+	return t.Index << ((max(t.Level, 0) + 1) * tilestore.TileHeight)
+}
+
 // isInTree reports whether a tree of the given size has all hashes or entries of the tile.
 func (t Tile) isInTree(size uint64) bool {
 	count := size >> (max(t.Level, 0) * tilestore.TileHeight)

@@ -1,0 +1,105 @@
+package tilestore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// uploadConcurrency bounds the segments that Offload holds in memory and uploads at once.
+const uploadConcurrency = 4
+
+// Archive is remote storage for the sealed segments of one store. Its methods are called
+// concurrently, and each returns within a bounded time.
+type Archive interface {
+	// Put atomically creates or replaces an object. The object is durable when Put returns nil.
+	Put(ctx context.Context, name string, data []byte) error
+	// ReadAt fills buffer. It returns fs.ErrNotExist for a missing object and io.EOF for one
+	// that is too short; any other error is temporary.
+	ReadAt(name string, buffer []byte, offset int64) error
+	// RemoveBefore deletes every object whose name sorts before name.
+	RemoveBefore(ctx context.Context, name string) error
+}
+
+// Offload moves the oldest sealed segments to Options.Archive until the local ones take at most
+// localBytes. A segment that fails verification stays, and is listed in CorruptSegments. Offload
+// must not run concurrently with itself, Prune or RepairSegment.
+func (s *Store) Offload(ctx context.Context, localBytes int64) error {
+	if s.files.archive == nil {
+		return errors.New("the tile store has no archive")
+	}
+	numbers, firstLocal, err := s.selectForOffload(localBytes)
+	if err != nil {
+		return err
+	}
+	if len(numbers) > 0 {
+		// Recovery: Open does not consult the archive for the end of the log, so the root record
+		// of a segment is durable before its local file is removed.
+		if err := s.syncRoots(); err != nil {
+			return err
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(uploadConcurrency)
+	for _, number := range numbers {
+		group.Go(func() error { return s.offloadSegment(ctx, number) })
+	}
+	s.files.firstLocal.Store(firstLocal)
+	return group.Wait()
+}
+
+// IsArchived reports whether a read of the entry at index is expected to go to the archive.
+func (s *Store) IsArchived(index uint64) bool { return index>>s.height < s.files.firstLocal.Load() }
+
+// selectForOffload returns the local segments that exceed the limit, and the first that stays.
+func (s *Store) selectForOffload(localBytes int64) (numbers []uint64, firstLocal uint64, err error) {
+	start, end := s.getSealedRange()
+	if numbers, err = s.files.list(); err != nil {
+		return nil, 0, err
+	}
+	numbers = slices.DeleteFunc(numbers, func(number uint64) bool { return number < start || number >= end })
+	for firstLocal = end; len(numbers) > 0; numbers = numbers[:len(numbers)-1] {
+		newest := numbers[len(numbers)-1]
+		info, err := s.directory.fs.Stat(s.files.directory.join(formatSegmentName(newest)))
+		if err != nil {
+			return nil, 0, err
+		}
+		if localBytes -= info.Size(); localBytes < 0 {
+			break
+		}
+		firstLocal = newest
+	}
+	return numbers, firstLocal, nil
+}
+
+func (s *Store) syncRoots() error {
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	return s.runWrite(func() error {
+		// Open may have read records that a failed fsync left only in the page cache.
+		if !s.roots.hasSynced {
+			s.roots.validCount = int(s.MinimumIndex() >> s.height)
+		}
+		return s.roots.sync(s.SegmentRoots())
+	})
+}
+
+func (s *Store) offloadSegment(ctx context.Context, number uint64) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	data, err := s.readVerifiedSegment(number)
+	if errors.Is(err, ErrCorrupt) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := s.files.archive.Put(ctx, formatSegmentName(number), data); err != nil {
+		return fmt.Errorf("archive segment %d: %w", number, err)
+	}
+	// Recovery: if the removal is lost, the next Offload uploads the same bytes again.
+	return s.files.remove(number)
+}

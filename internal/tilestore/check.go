@@ -1,0 +1,93 @@
+package tilestore
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"heliotrope.example/mtca/mtc"
+)
+
+// Check recomputes every hash from the unpruned entries, on all cores, and compares it with what
+// is stored. It returns the damaged segments in order, and calls reportProgress, one call at a
+// time, with the number of entries checked so far.
+func (s *Store) Check(ctx context.Context, reportProgress func(entryCount uint64)) ([]*CorruptSegmentError, error) {
+	start, end := s.getSealedRange()
+	var (
+		mutex        sync.Mutex
+		damaged      []*CorruptSegmentError
+		checkedCount uint64
+	)
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for number := start; number < end && groupContext.Err() == nil; number++ {
+		group.Go(func() error {
+			_, err := s.readVerifiedSegment(number)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if corrupt, ok := errors.AsType[*CorruptSegmentError](err); ok {
+				damaged, err = append(damaged, corrupt), nil
+			}
+			checkedCount += s.SegmentSize()
+			reportProgress(checkedCount)
+			return err
+		})
+	}
+	err := cmp.Or(group.Wait(), ctx.Err())
+	if err == nil {
+		err = s.checkLeafHashes(end<<s.height, s.Size())
+	}
+	slices.SortFunc(damaged, func(a, b *CorruptSegmentError) int { return cmp.Compare(a.Number, b.Number) })
+	return damaged, err
+}
+
+// readVerifiedSegment returns the file of a sealed segment, after checking that it is, byte for
+// byte, what its bundles produce, and that they hash to the segment's root.
+func (s *Store) readVerifiedSegment(number uint64) ([]byte, error) {
+	view, err := s.locateSegment(number << s.height)
+	if err != nil {
+		return nil, err
+	}
+	sealed := view.sealed
+	segment, err := rebuildSegment(number, s.height, func(tileIndex uint64) ([]byte, error) {
+		return sealed.readBundle(int(tileIndex) % sealed.layout.tileCount())
+	})
+	if errors.Is(err, errInvalidBundle) || err == nil && segment.getRoot() != sealed.root {
+		return nil, s.files.reportCorrupt(number, "the entries do not hash to the segment's root")
+	} else if err != nil {
+		return nil, err
+	}
+	var expected bytes.Buffer
+	if err := encodeSegment(&expected, segment); err != nil {
+		return nil, err
+	}
+	stored := make([]byte, sealed.layout.locateTile(sealed.layout.tileCount())) // readBundle has checked the rest
+	if err := sealed.readAt(stored, 0); err != nil {
+		return nil, err
+	}
+	if !bytes.HasPrefix(expected.Bytes(), stored) {
+		return nil, s.files.reportCorrupt(number, "the stored hashes differ from those of the entries")
+	}
+	return expected.Bytes(), nil
+}
+
+func (s *Store) checkLeafHashes(start, end uint64) error {
+	entries, err := s.ReadEntries(start, end)
+	if err != nil {
+		return err
+	}
+	hashes, err := s.ReadLeafHashes(start, end)
+	for i, hash := range hashes {
+		if hash != mtc.HashLeaf(entries[i]) {
+			return fmt.Errorf("%w: entry %d does not match its leaf hash", ErrCorrupt, start+uint64(i))
+		}
+	}
+	return err
+}

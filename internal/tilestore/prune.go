@@ -1,0 +1,97 @@
+package tilestore
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"heliotrope.example/mtca/mtc"
+)
+
+// Prune raises the minimum index (tlog-tiles, "Pruning") to index, rounded down to the end of a
+// sealed segment, and deletes the segments below the minimum index, archived ones included. Their
+// roots remain, and so does every tile of the levels above them.
+func (s *Store) Prune(ctx context.Context, index uint64) error {
+	if err := s.raiseMinimumIndex(index); err != nil {
+		return err
+	}
+	return s.files.removePruned(ctx)
+}
+
+func (s *Store) raiseMinimumIndex(index uint64) error {
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	roots := s.SegmentRoots()
+	prunedCount := min(index>>s.height, uint64(len(roots)))
+	if prunedCount<<s.height <= s.MinimumIndex() {
+		return nil
+	}
+	return s.runWrite(func() error {
+		// Recovery: the manifest is durable before a file is removed. The next Prune removes the
+		// files that a crash leaves behind.
+		if err := (manifest{s.height, roots[:prunedCount]}).write(s.directory); err != nil {
+			return err
+		}
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.setPrunedCount(prunedCount)
+		return nil
+	})
+}
+
+// SkipTo lets a store join a pruned log. segmentRoots are the roots of the log's first segments,
+// which the caller trusts. The store's size and minimum index durably become their end, which must
+// exceed Size. It returns ErrConflict if a complete segment of the store has another root.
+func (s *Store) SkipTo(segmentRoots []mtc.Hash) error {
+	s.appendMutex.Lock()
+	defer s.appendMutex.Unlock()
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	count := uint64(len(segmentRoots))
+	if size := s.Size(); count<<s.height <= size {
+		return fmt.Errorf("cannot skip to index %d, the size is %d", count<<s.height, size)
+	}
+	known := s.upper.levels[0] // changes only under appendMutex
+	if !slices.Equal(known, segmentRoots[:len(known)]) {
+		return fmt.Errorf("%w: the first %d segment roots differ", ErrConflict, len(known))
+	}
+	return s.runWrite(func() error {
+		// Recovery: the manifest alone defines the new state. replayTail ignores the old tail file.
+		if err := (manifest{s.height, segmentRoots}).write(s.directory); err != nil {
+			return err
+		}
+		s.mutex.Lock()
+		s.upper.appendLeaves(segmentRoots[len(known):]...)
+		s.unsealed, s.sealedCount, s.size = nil, count, count<<s.height
+		s.setPrunedCount(count)
+		s.mutex.Unlock()
+		s.roots.validCount = len(segmentRoots)
+		if err := s.closeTail(); err != nil {
+			return err
+		}
+		return s.files.removeLocalPruned()
+	})
+}
+
+// setPrunedCount sets the minimum index. The caller holds mutex.
+func (s *Store) setPrunedCount(count uint64) {
+	s.minimumIndex = count << s.height
+	s.files.prunedCount.Store(count)
+}
+
+func (f *segmentFiles) removePruned(ctx context.Context) error {
+	if err := f.removeLocalPruned(); err != nil || f.archive == nil {
+		return err
+	}
+	return f.archive.RemoveBefore(ctx, formatSegmentName(f.prunedCount.Load()))
+}
+
+func (f *segmentFiles) removeLocalPruned() error {
+	numbers, err := f.list()
+	for _, number := range numbers {
+		if err == nil && number < f.prunedCount.Load() {
+			err = f.remove(number)
+		}
+	}
+	return err
+}

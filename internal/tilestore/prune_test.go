@@ -1,0 +1,211 @@
+package tilestore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"heliotrope.example/mtca/mtc"
+)
+
+// memoryArchive is an Archive whose calls fail while err is set.
+type memoryArchive struct {
+	mutex   sync.Mutex
+	objects map[string][]byte
+	err     error
+}
+
+func (a *memoryArchive) Put(_ context.Context, name string, data []byte) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.err == nil {
+		a.objects[name] = bytes.Clone(data)
+	}
+	return a.err
+}
+
+func (a *memoryArchive) ReadAt(name string, buffer []byte, offset int64) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.err == nil && a.objects[name] == nil {
+		return fs.ErrNotExist
+	}
+	_, err := bytes.NewReader(a.objects[name]).ReadAt(buffer, offset)
+	if a.err != nil {
+		return a.err
+	}
+	return err
+}
+
+func (a *memoryArchive) RemoveBefore(_ context.Context, name string) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	maps.DeleteFunc(a.objects, func(key string, _ []byte) bool { return key < name })
+	return nil
+}
+
+func getArchiveOptions(fs vfs.FS) (Options, *memoryArchive) {
+	options, archive := getTestOptions(fs), &memoryArchive{objects: map[string][]byte{}}
+	options.Archive = archive
+	return options, archive
+}
+
+func requireLocalSegments(t *testing.T, store *Store, expected ...uint64) {
+	t.Helper()
+	if numbers, err := store.files.list(); err != nil || !slices.Equal(numbers, expected) {
+		t.Fatalf("local segments are %v, expected %v, error %v", numbers, expected, err)
+	}
+}
+
+func TestPruneKeepsWhatLaterEntriesNeed(t *testing.T) {
+	const size = 5*testSegmentSize + 100
+	log, options := newReferenceLog(size), getTestOptions(vfs.NewMem())
+	store := createStore(t, options, log)
+	requireNoError(t, store.Prune(t.Context(), 3*testSegmentSize+500))
+	requireNoError(t, store.Prune(t.Context(), testSegmentSize))
+	for _, store := range []*Store{store, openStore(t, options)} {
+		requireLocalSegments(t, store, 3, 4)
+		requireNoError(t, errors.Join(log.compare(store), store.Append(0, log.entries, log.levels[0])))
+		_, entriesErr := store.ReadEntries(3*testSegmentSize-1, size)
+		_, proofErr := store.ProveInclusion(mtc.Subtree{End: size}, 3*testSegmentSize-1)
+		if store.MinimumIndex() != 3*testSegmentSize || !errors.Is(entriesErr, ErrPruned) || !errors.Is(proofErr, ErrPruned) {
+			t.Errorf("minimum index is %d, errors are %v and %v", store.MinimumIndex(), entriesErr, proofErr)
+		}
+		for oldSize := store.MinimumIndex(); oldSize <= size; oldSize += 128 {
+			proof, err := store.ProveConsistency(mtc.Subtree{End: oldSize}, size)
+			if expected, _ := mtc.ProveConsistency(log, mtc.Subtree{End: oldSize}, size); err != nil || !slices.Equal(proof, expected) {
+				t.Errorf("consistency proof from size %d is wrong, error %v", oldSize, err)
+			}
+		}
+	}
+}
+
+func TestSkipToRejectsAnotherLogOrASmallerSize(t *testing.T) {
+	log := newReferenceLog(4 * testSegmentSize)
+	store, roots := openStore(t, getTestOptions(vfs.NewMem())), log.levels[testSegmentHeight]
+	requireNoError(t, log.appendTo(store, testSegmentSize+1))
+	if err := store.SkipTo(roots[1:]); !errors.Is(err, ErrConflict) {
+		t.Errorf("error is %v, expected ErrConflict", err)
+	}
+	if store.SkipTo(roots[:1]) == nil || store.Size() != testSegmentSize+1 {
+		t.Errorf("SkipTo a smaller size succeeded or changed the size to %d", store.Size())
+	}
+}
+
+func TestCrashDuringSkipOffloadAndPruneLosesNothing(t *testing.T) {
+	const size = 6*testSegmentSize + 10
+	log, fs, random := newReferenceLog(size), vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 0))
+	options, _ := getArchiveOptions(fs)
+	var syncedSize uint64
+	var mutex sync.Mutex
+	recoveryOptions := options
+	options.FS = errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsRead {
+			return nil
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		recoveryOptions.FS = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random})
+		store, err := Open(recoveryOptions)
+		if err == nil && store.Size() < syncedSize {
+			t.Errorf("size is %d after a crash, %d were synchronized", store.Size(), syncedSize)
+		}
+		if err == nil {
+			err = log.compare(store)
+		}
+		return err
+	}))
+	store := openStore(t, options)
+	requireNoError(t, errors.Join(log.appendTo(store, testSegmentSize+300), store.Sync(), store.SkipTo(log.levels[testSegmentHeight][:2])))
+	syncedSize = 2 * testSegmentSize
+	requireNoError(t, errors.Join(log.appendTo(store, size), store.Sync()))
+	syncedSize = size
+	requireLocalSegments(t, store, 2, 3, 4, 5)
+	requireNoError(t, errors.Join(store.Offload(t.Context(), 0), store.files.syncDirectory(), store.Prune(t.Context(), 4*testSegmentSize)))
+	requireNoError(t, errors.Join(store.directory.sync(), log.compare(store)))
+}
+
+func TestOffloadKeepsNewestSegmentsLocal(t *testing.T) {
+	log, fs := newReferenceLog(5*testSegmentSize+100), vfs.NewMem()
+	options, archive := getArchiveOptions(fs)
+	store := createStore(t, options, log)
+	localBytes := int64(len(readTestFile(t, fs, getSegmentPath(4)))) * 5 / 2
+
+	archive.err = errors.New("unavailable")
+	if store.Offload(t.Context(), localBytes) == nil {
+		t.Error("Offload succeeded without an archive")
+	}
+	requireLocalSegments(t, store, 0, 1, 2, 3, 4)
+
+	archive.err = nil
+	flipBit(t, fs, getSegmentPath(1), 2000)
+	store = openStore(t, options)
+	requireNoError(t, store.Offload(t.Context(), localBytes))
+	requireLocalSegments(t, store, 1, 3, 4)
+	requireNoError(t, errors.Join(store.RepairSegment(store.CorruptSegments()[0], log.readBundle), store.Offload(t.Context(), localBytes)))
+	requireLocalSegments(t, store, 3, 4)
+	if !store.IsArchived(3*testSegmentSize-1) || store.IsArchived(3*testSegmentSize) {
+		t.Error("IsArchived does not change at segment 3")
+	}
+
+	archive.err = errors.New("unavailable")
+	store = openStore(t, options)
+	if _, err := store.ReadEntries(0, 1); !errors.Is(err, archive.err) || len(store.CorruptSegments()) != 0 {
+		t.Errorf("error is %v and corrupt segments are %v during an outage", err, store.CorruptSegments())
+	}
+	archive.err = nil
+	flipBit(t, fs, rootsName, rootRecordSize)
+	store = openStore(t, options)
+	requireNoError(t, errors.Join(log.compare(store), store.Prune(t.Context(), 2*testSegmentSize)))
+	if store.Size() != 5*testSegmentSize+100 || len(archive.objects) != 1 {
+		t.Errorf("size is %d and the archive has %d objects", store.Size(), len(archive.objects))
+	}
+}
+
+func TestCheckFindsDamageAndWrongLeafHashes(t *testing.T) {
+	const size = 4*testSegmentSize + 10
+	log, fs := newReferenceLog(size), vfs.NewMem()
+	var checkedCount uint64
+	check := func(store *Store) (numbers []uint64, err error) {
+		damaged, err := store.Check(t.Context(), func(entryCount uint64) { checkedCount = entryCount })
+		for _, segment := range damaged {
+			numbers = append(numbers, segment.Number)
+		}
+		return numbers, err
+	}
+	if damaged, err := check(createStore(t, getTestOptions(vfs.NewMem()), log)); err != nil || damaged != nil || checkedCount != size-10 {
+		t.Fatalf("intact store: damaged segments %v, %d entries checked, error %v", damaged, checkedCount, err)
+	}
+	log.levels[0][5][0] ^= 1
+	log.levels[0][size-1][0] ^= 1
+	createStore(t, getTestOptions(fs), log)
+	flipBit(t, fs, getSegmentPath(1), 500)
+	flipBit(t, fs, getSegmentPath(3), len(readTestFile(t, fs, getSegmentPath(3)))-10)
+	if damaged, err := check(openStore(t, getTestOptions(fs))); !errors.Is(err, ErrCorrupt) || !slices.Equal(damaged, []uint64{0, 1, 3}) {
+		t.Errorf("damaged segments are %v, error %v", damaged, err)
+	}
+}
+
+func TestCloneIsIndependentOfItsSource(t *testing.T) {
+	log, fs := newReferenceLog(4*testSegmentSize), vfs.NewMem()
+	source := openStore(t, getTestOptions(fs))
+	requireNoError(t, errors.Join(log.appendTo(source, 2*testSegmentSize+5), source.Sync(), Clone(fs, testDirectory, "copy")))
+	if Clone(fs, testDirectory, "copy") == nil {
+		t.Error("Clone replaced an existing store")
+	}
+	clone := openStore(t, Options{FS: fs, Directory: "copy"})
+	if clone.Size() != source.Size() {
+		t.Fatalf("the clone has size %d, expected %d", clone.Size(), source.Size())
+	}
+	requireNoError(t, errors.Join(log.appendTo(clone, 4*testSegmentSize), clone.Sync(), log.compare(clone), clone.Prune(t.Context(), clone.Size())))
+	requireNoError(t, log.compare(openStore(t, getTestOptions(fs))))
+}
