@@ -1,0 +1,95 @@
+package raftgroup
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"heliotrope.example/mtca/internal/rpc"
+)
+
+// applyEntries handles a MsgStorageApply, whose entries are committed and durable in the log.
+func (s *session) applyEntries(m *raftpb.Message) {
+	for _, entry := range m.GetEntries() {
+		results, err := s.applyEntry(entry)
+		if err != nil {
+			s.fail(fmt.Errorf("applying entry %v: %w", getPosition(entry), err))
+			return
+		}
+		if s.completePending(results); s.detached {
+			return
+		}
+	}
+	s.deliverResponses(m)
+}
+
+func (s *session) applyEntry(entry *raftpb.Entry) (results []any, err error) {
+	kind, payload, err := parseEntry(entry.GetData())
+	if err != nil {
+		return nil, err
+	}
+	batch := s.state.db.NewIndexedBatch()
+	defer batch.Close()
+	applied := s.applied
+	applied.Position = getPosition(entry)
+	switch kind {
+	case entryEmpty:
+	case entryCommands:
+		results, err = s.applyCommands(batch, payload)
+		// A replica that applies commands is past whatever made it reopen its disk.
+		s.replica.reopenDelay = 0
+	case entryOverride:
+		err = s.applyOverride(batch, payload, &applied)
+	default:
+		err = fmt.Errorf("entry kind %d needs a newer version of this program", kind)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := batch.Set([]byte(appliedKey), rpc.Encode(&applied), nil); err != nil {
+		return nil, err
+	}
+	// The batch becomes durable with a later flush. After a crash, disk.open finds the applied
+	// record of the last flush and Raft hands out the entries after it again.
+	if err := batch.Commit(pebble.NoSync); err != nil {
+		return nil, err
+	}
+	s.applied = applied
+	return results, nil
+}
+
+func (s *session) applyCommands(batch *pebble.Batch, payload []byte) (results []any, err error) {
+	commandCount := 0
+	for ; len(payload) > 0; commandCount++ {
+		var command []byte
+		if command, payload, err = cutCommand(payload); err != nil {
+			return nil, err
+		}
+		result, err := s.config.StateMachine.Apply(batch, command)
+		if err != nil {
+			return nil, err
+		}
+		if s.detached {
+			return nil, errNotOpen // Apply called Halt.
+		}
+		if s.leaderTerm != 0 {
+			results = append(results, result)
+		}
+	}
+	s.replica.metrics.commands.Add(float64(commandCount))
+	return results, nil
+}
+
+func (s *session) applyOverride(batch *pebble.Batch, payload []byte, applied *appliedRecord) error {
+	number, _ := binary.Uvarint(payload)
+	if number <= applied.Override {
+		return nil // Two successive leaders proposed the same override.
+	}
+	applied.Override = number
+	if observer, ok := s.config.StateMachine.(OverrideObserver); ok {
+		return observer.ApplyOverride(batch)
+	}
+	return nil
+}

@@ -1,0 +1,130 @@
+// Package raftgroup replicates a state machine with go.etcd.io/raft/v3 and keeps its state in
+// Pebble. Unlike plain Raft, it stays safe when a replica returns with an old or empty disk.
+// docs/replication.md describes the protocol.
+package raftgroup
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"heliotrope.example/mtca/internal/eventloop"
+	"heliotrope.example/mtca/internal/rpc"
+)
+
+// StateMachine is the replicated application. Its methods run on the loop. It owns the keys whose
+// first byte is at least 0x20. An error from a method has the effect of Replica.Halt.
+type StateMachine interface {
+	// Load rebuilds everything that the state machine keeps in memory, and reopens its external
+	// state. It is called at start, after each recovery and after a snapshot is installed.
+	Load(state pebble.Reader) error
+	// Apply executes a committed command. The batch is indexed, and shared by the commands of one
+	// Raft entry. Apply may keep command but must not modify it. After Load, commands that were
+	// applied before may be applied again, to the state that preceded them.
+	Apply(batch *pebble.Batch, command []byte) (result any, err error)
+	// SetLeader reports whether Propose and Read are available. A leader has applied every command
+	// committed before its term.
+	SetLeader(leader bool)
+}
+
+// OverrideObserver is implemented by a StateMachine that must know when committed commands may
+// have been lost.
+type OverrideObserver interface {
+	// ApplyOverride is applied at the same log position on all replicas, after OverrideFloor and
+	// before any command of a leader that was elected with its help.
+	ApplyOverride(batch *pebble.Batch) error
+}
+
+// ExternalState is implemented by a StateMachine that keeps data outside the state database. That
+// data may be ahead of the database after Load, so Apply must write it idempotently.
+type ExternalState interface {
+	// SyncExternal makes the effects of all completed Apply calls durable. It runs off the loop,
+	// possibly concurrently with the other methods, before the applied index becomes durable.
+	SyncExternal() error
+	// FetchExternal brings the external state up to the state in snapshot, verifies and
+	// synchronizes it, and then calls done on the loop. The replica sourceID, unless 0, has the data.
+	// No Apply runs meanwhile. Snapshot is valid during the call only. Load or DiscardExternal
+	// cancels the fetch. After an error the replica tries again with a newer snapshot.
+	FetchExternal(sourceID uint64, snapshot pebble.Reader, done func(error))
+	// DiscardExternal deletes the external state, on the loop. Load follows.
+	DiscardExternal() error
+}
+
+// The classes of errors from which a replica recovers without an operator.
+var (
+	// ErrCorrupt marks damaged local data. The replica discards its disk and rejoins, once the
+	// other replicas have proven that they can commit without it.
+	ErrCorrupt = errors.New("local data is corrupt")
+	// ErrStorage marks a failed disk operation. The replica reopens its disk until that succeeds.
+	// An error that wraps a system call error belongs to this class too.
+	ErrStorage = errors.New("storage failure")
+	// ErrExternalBehind, from Load at start, says that the external state lacks data that the state
+	// database refers to. The replica calls FetchExternal with sourceID 0 and then Load again.
+	ErrExternalBehind = errors.New("external state is behind the state database")
+)
+
+// Config configures a replica.
+type Config struct {
+	Loop eventloop.Loop
+	FS   vfs.FS
+	// Directory holds the Raft log and the state database, and nothing else.
+	Directory string
+	// Group names the group in messages and on disk, so that groups cannot be mixed up.
+	Group string
+	// ID is the replica number, from 1.
+	ID uint64
+	// Peers holds the other replicas by number. An entry for ID itself is ignored.
+	Peers        map[uint64]rpc.Caller
+	Mux          *rpc.Mux
+	StateMachine StateMachine
+	Logger       *slog.Logger
+	// Registerer may be nil.
+	Registerer prometheus.Registerer
+	// Random supplies election jitter. It may be nil.
+	Random *rand.Rand
+	// TunePebble, unless it is nil, adjusts the options of the state database.
+	TunePebble func(*pebble.Options)
+	Limits     Limits
+}
+
+// Limits are the sizes and delays of a replica. A zero field has its default.
+type Limits struct {
+	// MaxLinger is the longest interval between Raft entries under load (default 10 ms).
+	MaxLinger time.Duration
+	// SegmentBytes is the size at which the log starts a new file (default 16 MiB).
+	SegmentBytes int64
+	// RetainedLogBytes of log stay available to lagging replicas (default 256 MiB).
+	RetainedLogBytes int64
+	// SnapshotChunkBytes is the size of one piece of a snapshot transfer (default 1 MiB).
+	SnapshotChunkBytes int
+}
+
+func (c Config) applyDefaults() Config {
+	c.Limits = Limits{
+		MaxLinger:          cmp.Or(c.Limits.MaxLinger, 10*time.Millisecond),
+		SegmentBytes:       cmp.Or(c.Limits.SegmentBytes, 16<<20),
+		RetainedLogBytes:   cmp.Or(c.Limits.RetainedLogBytes, 256<<20),
+		SnapshotChunkBytes: cmp.Or(c.Limits.SnapshotChunkBytes, 1<<20),
+	}
+	if c.Random == nil {
+		c.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	}
+	return c
+}
+
+func (c Config) validate() error {
+	if c.Loop == nil || c.FS == nil || c.Directory == "" || c.Mux == nil || c.StateMachine == nil || c.Logger == nil {
+		return errors.New("raftgroup: Config needs Loop, FS, Directory, Mux, StateMachine and Logger")
+	}
+	if _, found := c.Peers[0]; found || c.ID == 0 {
+		return fmt.Errorf("raftgroup: group %q has a replica with ID 0; replica numbers start at 1", c.Group)
+	}
+	return nil
+}

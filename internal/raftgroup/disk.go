@@ -1,0 +1,226 @@
+package raftgroup
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+)
+
+const (
+	// formatVersion covers the layout of the directory, log records and the applied record.
+	formatVersion        = 1
+	stateMarkerName      = "state"
+	stateMarkerFormat    = "v%d-%d" // format version, generation
+	stateDirectoryPrefix = "state-"
+)
+
+// disk owns the files of a session. Its methods run off the loop. The directory holds log/, one
+// state-<generation>/ per state database, and a marker file whose name selects the current one.
+type disk struct {
+	config *Config
+	fence  *fence
+	marker *atomicfs.Marker
+	writer *logWriter
+
+	mutex          sync.Mutex
+	stores         []*stateStore // all that are open
+	lastGeneration uint64
+}
+
+type diskContents struct {
+	state     *stateStore
+	applied   appliedRecord
+	log       *logStore
+	hardState hardState
+}
+
+func (d *disk) open() (*diskContents, error) {
+	fs := d.config.FS
+	d.writer = &logWriter{
+		fs: fs, directory: fs.PathJoin(d.config.Directory, "log"), segmentBytes: d.config.Limits.SegmentBytes,
+		readFiles: make(map[uint64]vfs.File),
+	}
+	if err := createDirectory(fs, d.writer.directory); err != nil {
+		return nil, err
+	}
+	state, err := d.openCurrentState()
+	if err != nil {
+		return nil, err
+	}
+	applied, err := state.readFlushedRecord()
+	if err != nil {
+		return nil, err
+	}
+	if applied.Group != d.config.Group {
+		return nil, fmt.Errorf("%s belongs to group %q, not %q", d.config.Directory, applied.Group, d.config.Group)
+	}
+	log, err := d.openLog(applied.Position)
+	if err != nil {
+		return nil, err
+	}
+	contents := &diskContents{state, applied, log, d.writer.hardState}
+	contents.hardState.Term = max(contents.hardState.Term, log.getLast().Term)
+	return contents, nil
+}
+
+func createDirectory(fs vfs.FS, path string) error {
+	parent := fs.PathDir(path)
+	if _, err := fs.Stat(parent); err != nil && parent != path {
+		if err := createDirectory(fs, parent); err != nil {
+			return err
+		}
+	}
+	if err := fs.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return syncDirectory(fs, parent)
+}
+
+func (d *disk) openCurrentState() (*stateStore, error) {
+	fs := d.config.FS
+	marker, value, err := atomicfs.LocateMarker(fs, d.config.Directory, stateMarkerName)
+	if err != nil {
+		return nil, err
+	}
+	d.marker = marker
+	if value != "" {
+		var version int
+		if _, err := fmt.Sscanf(value, stateMarkerFormat, &version, &d.lastGeneration); err != nil || version != formatVersion {
+			return nil, fmt.Errorf("%s has format %q; this program reads version %d", d.config.Directory, value, formatVersion)
+		}
+	}
+	// The marker must be durable before the directory that its predecessor names is deleted.
+	if err := syncDirectory(fs, d.config.Directory); err != nil {
+		return nil, err
+	}
+	names, err := fs.List(d.config.Directory)
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		path := fs.PathJoin(d.config.Directory, name)
+		if strings.HasPrefix(name, stateDirectoryPrefix) && path != d.getStatePath(d.lastGeneration) {
+			if err := fs.RemoveAll(path); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if value != "" {
+		return d.openState(d.lastGeneration, false)
+	}
+	state, err := d.createState()
+	if err != nil {
+		return nil, err
+	}
+	return state, d.selectState(state)
+}
+
+// openLog returns a log that contains or directly follows the applied position.
+func (d *disk) openLog(applied position) (*logStore, error) {
+	log, err := d.writer.replay()
+	if err != nil {
+		return nil, err
+	}
+	if log.base.Index > applied.Index {
+		return nil, fmt.Errorf("%w: the log starts after %v, but the state ends at %v", ErrCorrupt, log.base, applied)
+	}
+	if term, err := log.Term(applied.Index); err != nil || term != applied.Term {
+		// The disk is empty, its log was cut, or a crash interrupted the installation of a snapshot.
+		if err := d.writer.startSegment(applied, true); err != nil {
+			return nil, err
+		}
+		log.applyChanges(d.writer.takeChanges())
+	}
+	return log, nil
+}
+
+func (d *disk) getStatePath(generation uint64) string {
+	return d.config.FS.PathJoin(d.config.Directory, fmt.Sprint(stateDirectoryPrefix, generation))
+}
+
+func (d *disk) createState() (*stateStore, error) {
+	d.mutex.Lock()
+	d.lastGeneration++
+	generation := d.lastGeneration
+	d.mutex.Unlock()
+	if err := createDirectory(d.config.FS, d.getStatePath(generation)); err != nil {
+		return nil, err
+	}
+	return d.openState(generation, true)
+}
+
+func (d *disk) openState(generation uint64, create bool) (*stateStore, error) {
+	state, err := openStateStore(d.config, d.fence, d.getStatePath(generation), create)
+	if err != nil {
+		return nil, err
+	}
+	state.generation = generation
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.stores = append(d.stores, state)
+	return state, nil
+}
+
+// selectState atomically makes a flushed database the current one. Before that, open deletes it
+// after a crash; afterwards, open deletes its predecessor and openLog discards a conflicting log.
+func (d *disk) selectState(state *stateStore) (err error) {
+	defer func() {
+		if value := recover(); value != nil { // Move panics when it cannot synchronize the directory.
+			err = fmt.Errorf("%w: %v", ErrStorage, value)
+		}
+	}()
+	return d.marker.Move(fmt.Sprintf(stateMarkerFormat, formatVersion, state.generation))
+}
+
+func (d *disk) removeState(state *stateStore) error {
+	d.mutex.Lock()
+	d.stores = slices.DeleteFunc(d.stores, func(other *stateStore) bool { return other == state })
+	d.mutex.Unlock()
+	return errors.Join(state.close(), d.config.FS.RemoveAll(d.getStatePath(state.generation)))
+}
+
+// write makes requests durable with one fsync of the log.
+func (d *disk) write(requests []writeRequest) ([]logChange, error) {
+	w := d.writer
+	if w.size >= w.segmentBytes {
+		if err := w.startSegment(w.last, false); err != nil {
+			return nil, err
+		}
+	}
+	for _, request := range requests {
+		if request.install != nil {
+			if err := d.selectState(request.install.state); err != nil {
+				return nil, err
+			}
+			if err := w.startSegment(request.install.applied.Position, true); err != nil {
+				return nil, err
+			}
+		}
+		if request.hardState != nil {
+			w.addHardState(*request.hardState)
+		}
+		for _, entry := range request.entries {
+			w.addEntry(entry)
+		}
+	}
+	return w.takeChanges(), w.sync()
+}
+
+func (d *disk) close() (err error) {
+	for _, state := range d.stores {
+		err = errors.Join(err, state.close())
+	}
+	if d.marker != nil {
+		err = errors.Join(err, d.marker.Close())
+	}
+	if d.writer != nil {
+		err = errors.Join(err, d.writer.close())
+	}
+	return err
+}

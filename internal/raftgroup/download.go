@@ -1,0 +1,204 @@
+package raftgroup
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"heliotrope.example/mtca/internal/rpc"
+)
+
+const (
+	chunkTimeout     = 10 * time.Second
+	maxChunkAttempts = 5
+)
+
+// download copies a snapshot into a new state database, beside the current one. Raft learns of
+// it only when it is complete and durable. At most two chunks are in memory.
+type download struct {
+	id         uint64
+	sourceID   uint64
+	sourceTerm uint64
+	state      *stateStore // nil while it is being created
+	applied    appliedRecord
+
+	writing  bool
+	received *chunk // waits for the previous chunk to be written
+	complete bool
+	// accepted means that Raft has restored the snapshot, and its installation is queued.
+	accepted bool
+}
+
+// admitDuringDownload handles MsgSnap, and keeps Raft from applying entries during a download.
+func (s *session) admitDuringDownload(m *raftpb.Message) bool {
+	d := s.download
+	if m.GetType() == raftpb.MsgSnap {
+		s.offerSnapshot(m)
+		return false
+	}
+	if d == nil || d.accepted {
+		return true
+	}
+	switch m.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		if d.complete && !s.writes.busy && m.GetTerm() >= max(d.sourceTerm, s.hardState.Term) {
+			s.restoreSnapshot(m)
+			return true
+		}
+		m.Commit = nil
+		return m.GetType() == raftpb.MsgHeartbeat
+	default:
+		return m.GetType() != raftpb.MsgTimeoutNow
+	}
+}
+
+// offerSnapshot starts a download, unless the offer is a delayed one.
+func (s *session) offerSnapshot(m *raftpb.Message) {
+	status := s.node.BasicStatus()
+	if s.download != nil || m.GetTerm() != status.GetTerm() || m.GetFrom() != status.Lead ||
+		status.GetCommit() > s.applied.Position.Index || m.GetIndex() <= s.applied.Position.Index {
+		return
+	}
+	d := &download{id: s.config.Random.Uint64(), sourceID: m.GetFrom()}
+	s.download = d
+	s.config.Logger.Info("copying a snapshot", "source", d.sourceID)
+	var state *stateStore
+	s.runWork(func() (err error) {
+		state, err = s.disk.createState()
+		return err
+	}, func() {
+		if s.download != d {
+			s.removeState(state)
+			return
+		}
+		d.state = state
+		s.requestChunk(d, nil, 1)
+	})
+}
+
+func (s *session) requestChunk(d *download, startKey []byte, attempt int) {
+	request := &chunkRequest{s.replica.makeAddress(d.sourceID), d.id, startKey}
+	methodReadChunk.Go(s.config.Peers[d.sourceID], request, chunkTimeout, func(received *chunk, err error) {
+		if err == nil && received.Checksum != computeChecksum(received.Batch, received.NextKey) {
+			err = errors.New("chunk fails its checksum")
+		}
+		s.post(func() {
+			switch {
+			case s.download != d:
+			case err == nil:
+				d.received = received
+				s.writeChunk(d)
+			case attempt < maxChunkAttempts && !errors.Is(err, rpc.ErrRejected) && s.isPeerActive(d.sourceID):
+				s.after(tickInterval, func() { s.requestChunk(d, startKey, attempt+1) })
+			default:
+				s.failDownload(err)
+			}
+		})
+	})
+}
+
+func (s *session) writeChunk(d *download) {
+	received := d.received
+	if s.download != d || d.writing || received == nil {
+		return
+	}
+	d.writing, d.received, d.sourceTerm = true, nil, received.SourceTerm
+	isLast := len(received.NextKey) == 0
+	if !isLast {
+		s.requestChunk(d, received.NextKey, 1)
+	}
+	var applied appliedRecord
+	s.runWork(func() (err error) {
+		if err = d.state.writeBatch(received.Batch); err == nil && isLast {
+			if err = d.state.flush(); err == nil {
+				applied, err = d.state.readFlushedRecord()
+			}
+		}
+		if errors.Is(err, errNotOpen) {
+			return nil // The download was aborted.
+		}
+		return err
+	}, func() {
+		d.writing, d.applied = false, applied
+		if isLast && s.download == d {
+			s.fetchExternalState(d)
+		}
+		s.writeChunk(d)
+	})
+}
+
+func (s *stateStore) writeBatch(representation []byte) error {
+	return s.guard.run(func() error {
+		var batch pebble.Batch
+		if err := batch.SetRepr(representation); err != nil {
+			return err
+		}
+		return s.db.Apply(&batch, pebble.NoSync)
+	})
+}
+
+func (s *session) fetchExternalState(d *download) {
+	external, ok := s.config.StateMachine.(ExternalState)
+	if !ok {
+		d.complete = true
+		return
+	}
+	external.FetchExternal(d.sourceID, d.state.db, func(err error) {
+		s.post(func() {
+			switch {
+			case s.download != d:
+			case err == nil:
+				d.complete = true
+			case isCorruption(err) || isTransient(err):
+				s.fail(err)
+			default:
+				s.failDownload(fmt.Errorf("fetching external state: %w", err))
+			}
+		})
+	})
+}
+
+// restoreSnapshot steps the snapshot as if the sender of m had sent it. That leader's log contains
+// it, because its term is no lower than one in which the snapshot was known to be committed.
+func (s *session) restoreSnapshot(m *raftpb.Message) {
+	d := s.download
+	p := d.applied.Position
+	term, err := s.log.Term(p.Index)
+	if p.Index <= s.applied.Position.Index || err == nil && term == p.Term {
+		s.abortDownload() // The log has the snapshot's entries after all.
+		return
+	}
+	s.step(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: m.From, To: m.To, Term: m.Term, Snapshot: s.describeSnapshot(p)})
+	d.accepted = true
+}
+
+// switchState continues with an installed snapshot.
+func (s *session) switchState(d *download) (ok bool) {
+	for _, id := range s.replica.peerIDs {
+		s.closeExport(id)
+	}
+	s.removeState(s.state)
+	s.state, s.applied, s.download = d.state, d.applied, nil
+	s.replica.metrics.snapshots.Inc()
+	s.config.Logger.Info("installed a snapshot", "position", s.applied.Position)
+	return s.checkLoad(s.config.StateMachine.Load(s.state.db))
+}
+
+func (s *session) failDownload(err error) {
+	s.config.Logger.Warn("copying a snapshot failed", "source", s.download.sourceID, "error", err)
+	s.abortDownload()
+}
+
+func (s *session) abortDownload() {
+	if d := s.download; d != nil && d.state != nil {
+		s.removeState(d.state)
+	}
+	s.download = nil
+}
+
+func (s *session) removeState(state *stateStore) {
+	s.runWork(func() error { return s.disk.removeState(state) }, func() {})
+}

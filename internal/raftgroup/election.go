@@ -1,0 +1,187 @@
+package raftgroup
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"heliotrope.example/mtca/internal/rpc"
+)
+
+const (
+	// A follower supports other candidates after leaseTicks without a message from its leader, and
+	// campaigns after electionTicks plus up to jitterTicks.
+	leaseTicks    = 7
+	electionTicks = 8
+	jitterTicks   = 3
+	// A pre-vote changes no state, so it is repeated sooner.
+	preVoteTicks = 2
+	// A leader steps down when a period of checkQuorumTicks passes without a quorum's answers.
+	checkQuorumTicks = 8
+	// A leader applies only its own durable entries, so it hands over when its disk stalls.
+	stalledWriteTimeout = 1500 * time.Millisecond
+
+	maxMessageBytes  = 1 << 20
+	maxInFlightBytes = 16 << 20
+	maxInFlightCount = 1024
+)
+
+// electionState replaces Raft's election timer, whose jitter cannot be seeded. Only a leader
+// ticks its RawNode.
+type electionState struct {
+	silentTicks  int
+	timeoutTicks int
+	// leaderlessTerms counts the terms since a leader was known. It lengthens the timeout, so that
+	// an election ends even if disks are slower than electionTicks.
+	leaderlessTerms int
+}
+
+func (s *session) startNode() {
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                        s.config.ID,
+		ElectionTick:              checkQuorumTicks,
+		HeartbeatTick:             1,
+		Storage:                   raftStorage{s.log, s},
+		Applied:                   s.applied.Position.Index,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxMessageBytes,
+		MaxInflightMsgs:           maxInFlightCount,
+		MaxInflightBytes:          maxInFlightBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		Logger:                    newRaftLogger(s.config.Logger),
+	})
+	if err != nil {
+		s.fail(err)
+		return
+	}
+	s.node = node
+	s.checkFloor()
+	s.resetElectionTimer(preVoteTicks)
+}
+
+func (s *session) resetElectionTimer(tickCount int) {
+	s.election.silentTicks, s.election.timeoutTicks = 0, tickCount+s.config.Random.IntN(jitterTicks+1)
+}
+
+func (s *session) tickElection() {
+	if s.leaderTerm != 0 {
+		s.node.Tick()
+		if s.writes.busy && s.config.Loop.Monotonic()-s.writes.startTime > stalledWriteTimeout {
+			s.transferLeadership()
+		}
+		return
+	}
+	s.election.silentTicks++
+	if s.election.silentTicks == leaseTicks {
+		s.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
+	}
+	if s.election.silentTicks >= s.election.timeoutTicks {
+		s.campaign()
+	}
+}
+
+func (s *session) campaign() {
+	if s.restart.atFloor && (s.download == nil || s.download.complete) {
+		s.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
+		s.step(&raftpb.Message{Type: raftpb.MsgHup.Enum()})
+		s.resetElectionTimer(preVoteTicks)
+	}
+}
+
+func (s *session) stepPeerMessage(m *raftpb.Message) {
+	switch m.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		if m.GetTerm() >= s.hardState.Term {
+			s.resetElectionTimer(electionTicks)
+		}
+	case raftpb.MsgPreVote:
+		if m.GetFrom() == s.leaderID && m.GetTerm() > s.hardState.Term {
+			s.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()}) // The leader has stepped down.
+		}
+	default:
+	}
+	s.step(m)
+	if s.leaderTerm != 0 && m.GetType() == raftpb.MsgAppResp && m.GetTerm() > s.leaderTerm {
+		s.campaign() // A replica has joined in a higher term (restart rule, step 2).
+	}
+}
+
+// observeTerm gives the election of a new term time to finish.
+func (s *session) observeTerm() {
+	s.resetElectionTimer(electionTicks << min(s.election.leaderlessTerms/2, 2))
+	s.election.leaderlessTerms++
+}
+
+// observeRole follows Raft's view of the leader.
+func (s *session) observeRole(state *raft.SoftState) {
+	if state != nil && state.Lead != s.leaderID {
+		s.leaderID = state.Lead
+		s.config.Logger.Info("leader changed", "leader", s.leaderID, "term", s.hardState.Term)
+	}
+	if s.leaderID != raft.None {
+		s.election.leaderlessTerms = 0
+	}
+	var leaderTerm uint64
+	if s.leaderID == s.config.ID {
+		leaderTerm = s.hardState.Term
+	}
+	if leaderTerm != s.leaderTerm {
+		s.leaderTerm = leaderTerm
+		s.resetElectionTimer(electionTicks)
+		s.failPending()
+		s.setServing(false)
+		if leaderTerm != 0 {
+			s.abortDownload()
+		}
+	}
+}
+
+func (s *session) updateServing() {
+	overridePending := s.hardState.Override > s.applied.Override
+	if s.leaderTerm != 0 && overridePending {
+		s.proposeOverride()
+	}
+	s.setServing(s.leaderTerm != 0 && s.applied.Position.Term == s.leaderTerm && !overridePending)
+}
+
+func (s *session) setServing(serving bool) {
+	if serving != s.serving {
+		s.serving = serving
+		if !s.detached {
+			s.replica.setStatus(s.computeStatus())
+		}
+		s.config.StateMachine.SetLeader(serving)
+	}
+}
+
+func (s *session) makeNotLeaderError() error {
+	if s.leaderID == s.config.ID {
+		return rpc.NotLeaderError{}
+	}
+	return rpc.NotLeaderError{LeaderID: s.leaderID}
+}
+
+func (s *session) transferLeadership() {
+	if s.leaderTerm == 0 {
+		return
+	}
+	s.flushProposals()
+	var targetID, targetMatch uint64
+	s.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id != s.config.ID && s.isPeerActive(id) && progress.Match > targetMatch {
+			targetID, targetMatch = id, progress.Match
+		}
+	})
+	if targetID != raft.None {
+		s.node.TransferLeader(targetID)
+	}
+}
+
+// isPeerActive reports whether a peer has answered one of the last few heartbeats.
+func (s *session) isPeerActive(id uint64) bool {
+	return s.config.Loop.Monotonic()-s.lastHeard[id] < 4*tickInterval
+}

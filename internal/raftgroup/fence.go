@@ -1,0 +1,131 @@
+package raftgroup
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// fence is the file system that Pebble sees. Pebble answers a write error by ending the process,
+// or by retrying forever while writers block. So the first error trips the fence, which then drops
+// all writes and reports them as successful. The disk stays as a crash would have left it, and the
+// database can be closed and opened again. Nothing counts as durable unless getError returns nil
+// afterwards.
+type fence struct {
+	vfs.FS
+	cause  atomic.Pointer[error]
+	onTrip func(error)
+}
+
+func newFence(fs vfs.FS, onTrip func(error)) *fence { return &fence{FS: fs, onTrip: onTrip} }
+
+func (f *fence) trip(cause error) {
+	if f.cause.CompareAndSwap(nil, &cause) {
+		f.onTrip(cause)
+	}
+}
+
+func (f *fence) getError() error {
+	if cause := f.cause.Load(); cause != nil {
+		return *cause
+	}
+	return nil
+}
+
+// attempt runs write unless the fence has tripped, and hides its error.
+func (f *fence) attempt(write func() error) error {
+	if f.getError() == nil {
+		if err := write(); err != nil {
+			f.trip(fmt.Errorf("%w: %w", ErrStorage, err))
+		}
+	}
+	return nil
+}
+
+func (f *fence) openForWriting(open func() (vfs.File, error)) (vfs.File, error) {
+	result := &fencedFile{File: vfs.NewMemFile(nil), fence: f}
+	return result, f.attempt(func() error {
+		file, err := open()
+		if err == nil {
+			result.File = file
+		}
+		return err
+	})
+}
+
+func (f *fence) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return f.openForWriting(func() (vfs.File, error) { return f.FS.Create(name, category) })
+}
+
+func (f *fence) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return f.openForWriting(func() (vfs.File, error) { return f.FS.OpenReadWrite(name, category, options...) })
+}
+
+func (f *fence) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return f.openForWriting(func() (vfs.File, error) { return f.FS.ReuseForWrite(oldName, newName, category) })
+}
+
+func (f *fence) OpenDir(name string) (vfs.File, error) {
+	return f.openForWriting(func() (vfs.File, error) { return f.FS.OpenDir(name) })
+}
+
+func (f *fence) Link(oldName, newName string) error {
+	return f.attempt(func() error { return f.FS.Link(oldName, newName) })
+}
+
+func (f *fence) Rename(oldName, newName string) error {
+	return f.attempt(func() error { return f.FS.Rename(oldName, newName) })
+}
+
+func (f *fence) Remove(name string) error {
+	return f.attempt(func() error {
+		if err := f.FS.Remove(name); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return nil
+	})
+}
+
+func (f *fence) RemoveAll(name string) error {
+	return f.attempt(func() error { return f.FS.RemoveAll(name) })
+}
+
+func (f *fence) Unwrap() vfs.FS { return f.FS }
+
+type fencedFile struct {
+	vfs.File
+	fence *fence
+}
+
+func (f *fencedFile) Write(data []byte) (int, error) {
+	return len(data), f.fence.attempt(func() error {
+		_, err := f.File.Write(data)
+		return err
+	})
+}
+
+func (f *fencedFile) WriteAt(data []byte, offset int64) (int, error) {
+	return len(data), f.fence.attempt(func() error {
+		_, err := f.File.WriteAt(data, offset)
+		return err
+	})
+}
+
+func (f *fencedFile) Sync() error     { return f.fence.attempt(f.File.Sync) }
+func (f *fencedFile) SyncData() error { return f.fence.attempt(f.File.SyncData) }
+
+func (f *fencedFile) SyncTo(length int64) (fullSync bool, err error) {
+	err = f.fence.attempt(func() (err error) {
+		fullSync, err = f.File.SyncTo(length)
+		return err
+	})
+	return fullSync, err
+}
+
+func (f *fencedFile) Close() error {
+	err := f.File.Close()
+	return f.fence.attempt(func() error { return err })
+}

@@ -1,0 +1,93 @@
+package raftgroup
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// A log record is the length of its body (4 bytes), the body's CRC-32C (4) and the body: a kind
+// (1), three numbers (8 each) and data. Integers are little-endian.
+const (
+	recordPrefixBytes = 8
+	recordHeaderBytes = recordPrefixBytes + 1 + 3*8
+)
+
+type recordKind byte
+
+const (
+	recordSegment   recordKind = iota + 1 // term and index of segment.previous, segment.reset
+	recordHardState                       // term, vote, override
+	recordEntry                           // term, index, 0; the entry's data
+)
+
+type logRecord struct {
+	kind    recordKind
+	numbers [3]uint64
+	data    []byte
+}
+
+// hardState is what a replica must remember besides its entries.
+type hardState struct {
+	Term, Vote uint64
+	// Override is the number of the latest known operator override, or 0.
+	Override uint64
+}
+
+// segment is one file of the log: a recordSegment, a recordHardState and any further records.
+// An entry record replaces all earlier entries with the same or a higher index.
+type segment struct {
+	number uint64
+	// previous was the end of the log when the segment was started.
+	previous position
+	// reset means that a snapshot at previous replaced all earlier entries.
+	reset bool
+	file  vfs.File // for reading
+	size  int64    // up to the last entry; belongs to the loop
+}
+
+func appendRecord(dst []byte, record logRecord) []byte {
+	start := len(dst)
+	dst = append(dst, 0, 0, 0, 0, 0, 0, 0, 0, byte(record.kind))
+	for _, number := range record.numbers {
+		dst = binary.LittleEndian.AppendUint64(dst, number)
+	}
+	dst = append(dst, record.data...)
+	body := dst[start+recordPrefixBytes:]
+	binary.LittleEndian.PutUint32(dst[start:], uint32(len(body)))
+	binary.LittleEndian.PutUint32(dst[start+4:], computeChecksum(body))
+	return dst
+}
+
+// parseRecord returns the record at the start of encoded and its size, or 0 if it is damaged.
+func parseRecord(encoded []byte) (record logRecord, size int) {
+	if len(encoded) < recordHeaderBytes {
+		return record, 0
+	}
+	end := recordPrefixBytes + uint64(binary.LittleEndian.Uint32(encoded))
+	if end < recordHeaderBytes || end > uint64(len(encoded)) ||
+		binary.LittleEndian.Uint32(encoded[4:]) != computeChecksum(encoded[recordPrefixBytes:end]) {
+		return record, 0
+	}
+	record = logRecord{kind: recordKind(encoded[recordPrefixBytes]), data: encoded[recordHeaderBytes:end:end]}
+	for i := range record.numbers {
+		record.numbers[i] = binary.LittleEndian.Uint64(encoded[recordPrefixBytes+1+8*i:])
+	}
+	return record, int(end)
+}
+
+func (r *logRecord) getPosition() position { return position{r.numbers[0], r.numbers[1]} }
+
+func (s *segment) readEntry(offset int64, size int) (*raftpb.Entry, error) {
+	encoded := make([]byte, size)
+	if _, err := s.file.ReadAt(encoded, offset); err != nil {
+		return nil, fmt.Errorf("%w: log segment %d, offset %d: %w", ErrStorage, s.number, offset, err)
+	}
+	record, parsedSize := parseRecord(encoded)
+	if parsedSize != size {
+		return nil, fmt.Errorf("%w: log segment %d fails its checksum at offset %d", ErrCorrupt, s.number, offset)
+	}
+	return makeEntry(record.getPosition(), record.data), nil
+}

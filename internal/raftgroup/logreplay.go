@@ -1,0 +1,134 @@
+package raftgroup
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// replay reads the log's files and prepares w to continue the last one.
+func (w *logWriter) replay() (*logStore, error) {
+	numbers, err := w.listSegments()
+	if err != nil {
+		return nil, err
+	}
+	log := &logStore{}
+	var tail []byte
+	for i, number := range numbers {
+		contents, err := readFile(w.fs, w.getSegmentPath(number))
+		if err != nil {
+			return nil, err
+		}
+		validBytes, err := w.replaySegment(log, number, contents)
+		switch {
+		case err != nil:
+			return nil, fmt.Errorf("%w: %s: %w", ErrCorrupt, w.getSegmentPath(number), err)
+		case i < len(numbers)-1 && (validBytes < len(contents) || validBytes == 0):
+			return nil, fmt.Errorf("%w: %s fails its checksum at offset %d", ErrCorrupt, w.getSegmentPath(number), validBytes)
+		case validBytes > 0:
+			// Damage in the last file is a torn write, or else leaves an old disk, which is safe too.
+			tail = contents[:validBytes]
+		}
+	}
+	if tail == nil {
+		w.active = &segment{}
+		return log, nil
+	}
+	w.active, w.last = log.segments[len(log.segments)-1], log.getLast()
+	if err := w.rewriteTail(tail); err != nil {
+		return nil, err
+	}
+	for _, s := range log.segments {
+		if err := w.openForReading(s); err != nil {
+			return nil, err
+		}
+	}
+	return log, nil
+}
+
+// listSegments returns the last consecutive segment numbers, and deletes the segments before a gap.
+func (w *logWriter) listSegments() (numbers []uint64, err error) {
+	names, err := w.fs.List(w.directory)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		if number, err := strconv.ParseUint(strings.TrimSuffix(name, ".log"), 10, 64); err == nil {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	first := max(len(numbers)-1, 0)
+	for first > 0 && numbers[first-1] == numbers[first]-1 {
+		first--
+	}
+	for _, number := range numbers[:first] {
+		if err := w.fs.Remove(w.getSegmentPath(number)); err != nil {
+			return nil, err
+		}
+	}
+	return numbers[first:], nil
+}
+
+// replaySegment adds the undamaged records at the start of contents to log, and returns their size.
+func (w *logWriter) replaySegment(log *logStore, number uint64, contents []byte) (offset int, err error) {
+	header, offset := parseRecord(contents)
+	if offset == 0 {
+		return 0, nil
+	}
+	if second, _ := parseRecord(contents[offset:]); second.kind != recordHardState {
+		return 0, nil
+	}
+	s := &segment{number: number, previous: header.getPosition(), reset: header.numbers[2] != 0}
+	if header.kind != recordSegment || !s.reset && len(log.segments) > 0 && s.previous != log.getLast() {
+		return 0, fmt.Errorf("segment continues from %v, but the log ends at %v", s.previous, log.getLast())
+	}
+	log.applyChange(logChange{location: entryLocation{segment: s, size: offset}})
+	for {
+		record, size := parseRecord(contents[offset:])
+		switch p := record.getPosition(); {
+		case size == 0:
+			return offset, nil
+		case record.kind == recordHardState:
+			w.hardState = hardState{record.numbers[0], record.numbers[1], record.numbers[2]}
+		case record.kind == recordEntry && p.Index > 0 && p.Index-1 <= log.getLast().Index:
+			log.applyChange(logChange{p.Index, entryLocation{term: p.Term, segment: s, offset: int64(offset), size: size}})
+		default:
+			return 0, fmt.Errorf("record of kind %d for %v follows %v", record.kind, p, log.getLast())
+		}
+		offset += size
+	}
+}
+
+// rewriteTail replaces the last segment with a synchronized copy of its valid part. After a failed
+// fsync the page cache may hold data that no later fsync of the same file would write. A crash
+// before the rename leaves the old file.
+func (w *logWriter) rewriteTail(contents []byte) (err error) {
+	temporaryPath := w.fs.PathJoin(w.directory, "tail.tmp")
+	if w.file, err = w.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified); err != nil {
+		return err
+	}
+	w.buffer = contents
+	err = w.sync()
+	if w.buffer = nil; err != nil {
+		return errors.Join(err, w.fs.Remove(temporaryPath))
+	}
+	if err := w.fs.Rename(temporaryPath, w.getSegmentPath(w.active.number)); err != nil {
+		return err
+	}
+	return syncDirectory(w.fs, w.directory)
+}
+
+func readFile(fs vfs.FS, path string) ([]byte, error) {
+	file, err := fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
+}

@@ -1,0 +1,97 @@
+package raftgroup
+
+import (
+	"cmp"
+	"fmt"
+
+	"heliotrope.example/mtca/internal/rpc"
+)
+
+//go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
+//msgp:vartuple position address envelope message wireEntry report chunkRequest chunk appliedRecord
+
+var (
+	methodStep      = rpc.NewMethod[envelope, rpc.Empty](100, "raftgroup.Step", rpc.RoleShard, rpc.RoleSequencer)
+	methodReport    = rpc.NewMethod[address, report](101, "raftgroup.Report", rpc.RoleShard, rpc.RoleSequencer)
+	methodRejoin    = rpc.NewMethod[address, report](102, "raftgroup.Rejoin", rpc.RoleShard, rpc.RoleSequencer)
+	methodReadChunk = rpc.NewMethod[chunkRequest, chunk](103, "raftgroup.ReadChunk", rpc.RoleShard, rpc.RoleSequencer)
+)
+
+// position identifies a log entry.
+type position struct {
+	Term  uint64
+	Index uint64
+}
+
+// compare orders the ends of two logs by how up to date they are (Raft paper, Section 5.4.1).
+func (p position) compare(other position) int {
+	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
+}
+
+func (p position) String() string { return fmt.Sprintf("(term %d, index %d)", p.Term, p.Index) }
+
+type address struct {
+	Group string
+	From  uint64
+	To    uint64
+}
+
+// envelope carries Raft messages, one way.
+type envelope struct {
+	Address address
+	// Override is the sender's hardState.Override.
+	Override uint64
+	Messages []message
+}
+
+// message holds the fields of raftpb.Message that a group with static membership uses.
+type message struct {
+	Type       int32
+	Term       uint64
+	LogTerm    uint64
+	Index      uint64
+	Commit     uint64
+	Reject     bool
+	RejectHint uint64
+	Context    []byte
+	Entries    []wireEntry // consecutive from Index+1
+}
+
+type wireEntry struct {
+	Term uint64
+	Data []byte
+}
+
+// report is a replica's answer to one that restarted.
+type report struct {
+	Term uint64
+	Last position
+}
+
+// chunkRequest asks for a part of a snapshot. Repeating it gives the same answer.
+type chunkRequest struct {
+	Address address
+	// DownloadID is chosen at random for each transfer.
+	DownloadID uint64
+	// StartKey is empty in the first request, which creates the snapshot.
+	StartKey []byte
+}
+
+type chunk struct {
+	// SourceTerm is the sender's term when it created the snapshot.
+	SourceTerm uint64
+	// Batch is the representation of a Pebble batch.
+	Batch []byte `msg:",zerocopy"`
+	// NextKey is empty in the last chunk.
+	NextKey []byte
+	// Checksum is the CRC-32C of Batch and NextKey.
+	Checksum uint32
+}
+
+// appliedRecord is stored in the state database, in the same batch as the commands it covers.
+type appliedRecord struct {
+	Group    string
+	Position position
+	// Override is the highest override number in an applied entry.
+	Override uint64
+}

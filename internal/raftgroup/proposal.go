@@ -1,0 +1,223 @@
+package raftgroup
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"heliotrope.example/mtca/internal/rpc"
+)
+
+const (
+	// MaxCommandBytes is the largest command that Propose accepts.
+	MaxCommandBytes = 8 << 20
+	// An entry is proposed without further linger when it reaches fullEntryBytes.
+	fullEntryBytes = 512 << 10
+	// Propose and Read fail with rpc.ErrOverloaded while this much is unanswered.
+	maxPendingBytes = 64 << 20
+	maxPendingCount = 1 << 17
+	// After a batch of n requests, the next one waits n times lingerPerRequest, up to MaxLinger.
+	// Batches therefore grow once requests arrive faster than one per lingerPerRequest.
+	lingerPerRequest = time.Millisecond
+)
+
+// pendingEntry holds the callers that wait for one log index to be applied.
+type pendingEntry struct {
+	index     uint64
+	byteCount int
+	commands  []func(any, error)
+	// reads arrived before the entry was proposed, so its commit confirms the leader for them too.
+	reads []func(error)
+}
+
+// proposalQueue holds the unanswered requests of the current leader term, each list in order.
+type proposalQueue struct {
+	open           pendingEntry // not yet given to Raft
+	data           []byte       // the entry for open.commands
+	flushScheduled bool
+	nextFlushTime  time.Duration
+
+	proposed         []*pendingEntry
+	unconfirmedReads []*pendingEntry // index numbers the ReadIndex request
+	confirmedReads   []*pendingEntry
+	lastReadNumber   uint64
+	proposedOverride uint64
+
+	pendingCount, pendingBytes int
+}
+
+func (s *session) enqueueCommand(command []byte, done func(any, error)) error {
+	queue := &s.proposals
+	if len(command) > MaxCommandBytes {
+		return fmt.Errorf("%w: command of %d bytes exceeds the limit of %d", rpc.ErrRejected, len(command), MaxCommandBytes)
+	}
+	if err := s.admitRequest(); err != nil {
+		return err
+	}
+	if len(queue.open.commands) == 0 {
+		queue.data = startEntry(queue.data, entryCommands)
+	}
+	queue.data = appendCommand(queue.data, command)
+	queue.open.commands = append(queue.open.commands, done)
+	queue.open.byteCount += len(command)
+	queue.pendingBytes += len(command)
+	if len(queue.data) >= fullEntryBytes {
+		s.flushProposals()
+		s.post(func() {}) // Hands the entry to the log and the followers.
+	}
+	return nil
+}
+
+func (s *session) enqueueRead(done func(error)) error {
+	if err := s.admitRequest(); err != nil {
+		return err
+	}
+	s.proposals.open.reads = append(s.proposals.open.reads, done)
+	return nil
+}
+
+func (s *session) admitRequest() error {
+	queue := &s.proposals
+	if queue.pendingCount >= maxPendingCount || queue.pendingBytes >= maxPendingBytes {
+		return fmt.Errorf("%w: %d requests with %d bytes await the group", rpc.ErrOverloaded, queue.pendingCount, queue.pendingBytes)
+	}
+	queue.pendingCount++
+	if queue.flushScheduled {
+		return nil
+	}
+	queue.flushScheduled = true
+	flush := func() {
+		queue.flushScheduled = false
+		s.flushProposals()
+	}
+	if delay := queue.nextFlushTime - s.config.Loop.Monotonic(); delay > 0 {
+		s.after(delay, flush)
+	} else {
+		s.post(flush)
+	}
+	return nil
+}
+
+// flushProposals turns the open requests into one Raft entry or, without commands, one ReadIndex.
+func (s *session) flushProposals() {
+	queue := &s.proposals
+	requestCount := queue.open.countRequests()
+	if requestCount == 0 {
+		return
+	}
+	pending := new(queue.open)
+	queue.open = pendingEntry{}
+	queue.pendingCount -= requestCount
+	queue.pendingBytes -= pending.byteCount
+	queue.nextFlushTime = s.config.Loop.Monotonic() + min(time.Duration(requestCount)*lingerPerRequest, s.config.Limits.MaxLinger)
+	if len(pending.commands) > 0 {
+		s.proposeEntry(queue.data, pending)
+		return
+	}
+	queue.lastReadNumber++
+	pending.index = queue.lastReadNumber
+	queue.unconfirmedReads = append(queue.unconfirmedReads, pending)
+	queue.account(pending, +1)
+	s.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, pending.index))
+}
+
+func (p *pendingEntry) countRequests() int { return len(p.commands) + len(p.reads) }
+
+func (q *proposalQueue) account(pending *pendingEntry, sign int) {
+	q.pendingCount += sign * pending.countRequests()
+	q.pendingBytes += sign * pending.byteCount
+}
+
+// proposeEntry appends data, which Raft copies, to the leader's log.
+func (s *session) proposeEntry(data []byte, pending *pendingEntry) (accepted bool) {
+	if s.node.Propose(finishEntry(data)) != nil { // Leadership is being transferred.
+		s.failRequests(pending, s.makeNotLeaderError())
+		return false
+	}
+	s.last = position{s.leaderTerm, s.last.Index + 1}
+	pending.index = s.last.Index
+	s.proposals.proposed = append(s.proposals.proposed, pending)
+	s.proposals.account(pending, +1)
+	s.replica.metrics.entries.Inc()
+	return true
+}
+
+func (s *session) confirmReads(states []raft.ReadState) {
+	queue := &s.proposals
+	for _, state := range states {
+		if len(queue.unconfirmedReads) > 0 && queue.unconfirmedReads[0].index == binary.LittleEndian.Uint64(state.RequestCtx) {
+			pending := popPending(&queue.unconfirmedReads)
+			pending.index = state.Index
+			queue.confirmedReads = append(queue.confirmedReads, pending)
+		}
+	}
+	s.completeReads()
+}
+
+func (s *session) completeReads() {
+	queue := &s.proposals
+	for len(queue.confirmedReads) > 0 && queue.confirmedReads[0].index <= s.applied.Position.Index {
+		s.completeRequests(popPending(&queue.confirmedReads), nil)
+	}
+}
+
+// completePending answers the requests that waited for the entry just applied.
+func (s *session) completePending(results []any) {
+	queue := &s.proposals
+	if len(queue.proposed) > 0 && queue.proposed[0].index == s.applied.Position.Index {
+		s.completeRequests(popPending(&queue.proposed), results)
+	}
+	s.completeReads()
+}
+
+func (s *session) completeRequests(pending *pendingEntry, results []any) {
+	s.proposals.account(pending, -1)
+	// If a callback halts the replica or panics, the remaining callers must not read State.
+	defer func() { s.failRequests(pending, errLeadershipLost) }()
+	for i := 0; len(pending.commands) > 0 && !s.detached; i++ {
+		done := pending.commands[0]
+		pending.commands = pending.commands[1:]
+		done(results[i], nil)
+	}
+	for len(pending.reads) > 0 && !s.detached {
+		done := pending.reads[0]
+		pending.reads = pending.reads[1:]
+		done(nil)
+	}
+}
+
+func popPending(list *[]*pendingEntry) *pendingEntry {
+	first := (*list)[0]
+	(*list)[0], *list = nil, (*list)[1:]
+	return first
+}
+
+// failPending ends the requests of a leader term.
+func (s *session) failPending() {
+	queue := s.proposals
+	s.proposals = proposalQueue{lastReadNumber: queue.lastReadNumber}
+	for _, list := range [][]*pendingEntry{queue.confirmedReads, queue.unconfirmedReads, queue.proposed} {
+		for _, pending := range list {
+			s.failRequests(pending, errLeadershipLost)
+		}
+	}
+	s.failRequests(&queue.open, s.makeNotLeaderError())
+}
+
+// failRequests answers commands with commandError. A read had no effect and belongs to the leader.
+func (s *session) failRequests(pending *pendingEntry, commandError error) {
+	if pending.countRequests() == 0 {
+		return
+	}
+	readError := s.makeNotLeaderError()
+	s.config.Loop.Post(func() {
+		for _, done := range pending.commands {
+			done(nil, commandError)
+		}
+		for _, done := range pending.reads {
+			done(readError)
+		}
+	})
+}

@@ -1,0 +1,129 @@
+package raftgroup
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// processReady does what Raft asks for, with asynchronous storage writes: the loop never waits
+// for the log, and a leader sends entries while it writes them.
+func (s *session) processReady() {
+	for s.node != nil && !s.detached {
+		if s.updateServing(); s.detached {
+			return
+		}
+		if !s.node.HasReady() {
+			return
+		}
+		ready := s.node.Ready()
+		var toApply *raftpb.Message
+		for _, m := range ready.Messages {
+			switch m.GetTo() {
+			case raft.LocalAppendThread:
+				s.acceptAppend(m)
+			case raft.LocalApplyThread:
+				toApply = m
+			default:
+				s.send(m)
+			}
+		}
+		s.observeRole(ready.SoftState)
+		s.confirmReads(ready.ReadStates)
+		if toApply != nil {
+			// A separate event, so that a long backlog does not delay heartbeats. Raft hands out no
+			// more than maxMessageBytes of entries until they are applied.
+			s.post(func() { s.applyEntries(toApply) })
+		}
+	}
+}
+
+// writeRequest is one step of the log's history. The fields take effect in this order.
+type writeRequest struct {
+	install   *download
+	hardState *hardState
+	entries   []*raftpb.Entry
+	// done, unless it is nil, runs once this request and all earlier ones are durable.
+	done func()
+}
+
+func (w *writeRequest) needsDisk() bool {
+	return w.install != nil || len(w.entries) > 0 || w.hardState != nil
+}
+
+// writeQueue groups the requests that arrive during one fsync into the next. maxInFlightBytes
+// bounds it on a follower, and maxPendingBytes on a leader.
+type writeQueue struct {
+	requests  []writeRequest
+	busy      bool
+	startTime time.Duration
+}
+
+func (s *session) acceptAppend(m *raftpb.Message) {
+	request := writeRequest{entries: m.GetEntries(), done: func() { s.deliverResponses(m) }}
+	// The commit index is not stored: a restarted replica learns it from the leader.
+	if m.Term != nil && (m.GetTerm() != s.hardState.Term || m.GetVote() != s.hardState.Vote) {
+		s.hardState.Term, s.hardState.Vote = m.GetTerm(), m.GetVote()
+		request.hardState = new(s.hardState)
+		s.observeTerm()
+	}
+	if m.GetSnapshot() != nil {
+		request.install = s.download
+		s.last = s.download.applied.Position
+	}
+	if len(request.entries) > 0 {
+		s.last = getPosition(request.entries[len(request.entries)-1])
+	}
+	s.checkFloor()
+	s.enqueueWrite(request)
+}
+
+func (s *session) deliverResponses(m *raftpb.Message) {
+	for _, response := range m.GetResponses() {
+		if response.GetTo() == s.config.ID {
+			s.step(response)
+		} else {
+			s.send(response)
+		}
+	}
+}
+
+func (s *session) enqueueWrite(request writeRequest) {
+	s.writes.requests = append(s.writes.requests, request)
+	s.startWrite()
+}
+
+func (s *session) startWrite() {
+	queue := &s.writes
+	if queue.busy {
+		return
+	}
+	for len(queue.requests) > 0 && !queue.requests[0].needsDisk() {
+		queue.requests[0].done()
+		queue.requests = queue.requests[1:]
+	}
+	requests := queue.requests
+	if len(requests) == 0 {
+		return
+	}
+	*queue = writeQueue{busy: true, startTime: s.config.Loop.Monotonic()}
+	var changes []logChange
+	s.runWork(func() (err error) {
+		changes, err = s.disk.write(requests)
+		return err
+	}, func() {
+		s.replica.metrics.writeSeconds.Observe((s.config.Loop.Monotonic() - queue.startTime).Seconds())
+		s.log.applyChanges(changes)
+		for _, request := range requests {
+			if request.install != nil && !s.switchState(request.install) {
+				return
+			}
+			if request.done != nil {
+				request.done()
+			}
+		}
+		queue.busy = false
+		s.startWrite()
+	})
+}

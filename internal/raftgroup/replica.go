@@ -1,0 +1,203 @@
+package raftgroup
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"heliotrope.example/mtca/internal/rpc"
+)
+
+var (
+	// errLeadershipLost fails a command that the next leader may still commit.
+	errLeadershipLost = fmt.Errorf("%w: leadership was lost before the command committed", rpc.ErrUnavailable)
+	errNotOpen        = fmt.Errorf("%w: the replica's storage is not open", rpc.ErrUnavailable)
+)
+
+// Status describes a replica.
+type Status struct {
+	// Ready means that the replica is at its floor and has applied an entry of the current leader.
+	Ready bool
+	// Leader means that the replica accepts Propose and Read.
+	Leader bool
+	// LeaderID is 0 while no leader is known.
+	LeaderID uint64
+	Term     uint64
+	Applied  uint64
+	// Reason says why Ready is false.
+	Reason string
+}
+
+// Replica is one member of a group. Status and Close may be called from any goroutine, and all
+// other methods only on the loop.
+type Replica struct {
+	config  Config
+	peerIDs []uint64 // sorted, without config.ID
+	metrics *metrics
+
+	session *session // nil after a failure, until the next attempt to open the disk
+	// releasing is the failed session while its files are being closed.
+	releasing         *session
+	stopped           bool
+	corrupt           bool // the disk is unusable and awaits deletion
+	overrideRequested bool // OverrideFloor was called while session could not act on it
+	reopenDelay       time.Duration
+
+	statusMutex sync.Mutex
+	status      Status
+}
+
+// Start returns a replica that opens its disk and joins its group in the background. The state
+// machine is first called from a later callback of the loop, so a caller that runs on the loop can
+// store the result before then.
+func Start(config Config) (*Replica, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	r := &Replica{config: config.applyDefaults(), status: Status{Reason: "opening storage"}}
+	r.peerIDs = slices.DeleteFunc(slices.Sorted(maps.Keys(config.Peers)), func(id uint64) bool { return id == config.ID })
+	r.metrics = newMetrics(config.Registerer, r.Status)
+	r.registerHandlers()
+	config.Loop.Post(r.openSession)
+	return r, nil
+}
+
+// Propose replicates a copy of command, and calls done on the loop, never before it returns. On
+// success done receives the result of Apply, and State includes the command. Commands are applied
+// in the order of the calls. After rpc.ErrNotLeader, rpc.ErrOverloaded or rpc.ErrRejected (more
+// than MaxCommandBytes) the command has no effect; after rpc.ErrUnavailable it may still commit.
+func (r *Replica) Propose(command []byte, done func(result any, err error)) {
+	err := r.checkLeader()
+	if err == nil {
+		err = r.session.enqueueCommand(command, done)
+	}
+	if err != nil {
+		r.config.Loop.Post(func() { done(nil, err) })
+	}
+}
+
+// Read calls done on the loop, never before it returns. If the error is nil, State then includes
+// every command that was committed before the call.
+func (r *Replica) Read(done func(error)) {
+	err := r.checkLeader()
+	if err == nil {
+		err = r.session.enqueueRead(done)
+	}
+	if err != nil {
+		r.config.Loop.Post(func() { done(err) })
+	}
+}
+
+func (r *Replica) checkLeader() error {
+	switch {
+	case r.session == nil:
+		return rpc.NotLeaderError{}
+	case !r.session.serving:
+		return r.session.makeNotLeaderError()
+	}
+	return nil
+}
+
+// State returns the applied state. The reader and its iterators are valid until the current
+// callback returns. While the disk is not open, every read fails with rpc.ErrUnavailable.
+func (r *Replica) State() pebble.Reader {
+	if r.session == nil || !r.session.opened {
+		return unavailableReader{}
+	}
+	return r.session.state.db
+}
+
+// Halt takes the replica out of its group and reports err in Status. It recovers from ErrCorrupt
+// and ErrStorage; any other error needs a restart of the process.
+func (r *Replica) Halt(err error) {
+	if r.session != nil {
+		r.session.fail(err)
+	}
+}
+
+// TransferLeadership asks the most up-to-date follower to take over, if this replica leads.
+func (r *Replica) TransferLeadership() {
+	if s := r.session; s != nil {
+		s.post(s.transferLeadership)
+	}
+}
+
+// OverrideFloor is the operator's statement that the replicas that do not answer are lost. The
+// replica stops waiting for them, and for a healthy group before it discards a corrupt disk.
+// Commands that only they hold are lost; see OverrideObserver.
+func (r *Replica) OverrideFloor() {
+	r.config.Logger.Warn("the operator overrides the restart rule")
+	r.overrideRequested = true
+}
+
+// Status returns the replica's current status.
+func (r *Replica) Status() Status {
+	r.statusMutex.Lock()
+	defer r.statusMutex.Unlock()
+	return r.status
+}
+
+func (r *Replica) setStatus(status Status) {
+	r.statusMutex.Lock()
+	defer r.statusMutex.Unlock()
+	r.status = status
+}
+
+// Stop ends the replica and closes its files. It blocks until disk operations in progress end.
+func (r *Replica) Stop() {
+	r.stopped = true
+	if s := r.session; s != nil {
+		r.session, r.releasing = nil, s
+		s.detach()
+	}
+	if r.releasing != nil {
+		r.releasing.release()
+	}
+	r.setStatus(Status{Reason: "stopped"})
+}
+
+// Close hands over leadership, flushes the state database to shorten the next start, and stops
+// the replica. The loop must be running, and Close must not be called on it.
+func (r *Replica) Close() error {
+	result := make(chan error, 1)
+	deadline := r.config.Loop.Monotonic() + checkQuorumTicks*tickInterval
+	var stopAfterTransfer func()
+	stopAfterTransfer = func() {
+		s := r.session
+		if s != nil && s.leaderTerm != 0 && len(r.peerIDs) > 0 && r.config.Loop.Monotonic() < deadline {
+			r.config.Loop.After(tickInterval/10, stopAfterTransfer)
+			return
+		}
+		var err error
+		if s != nil && s.opened {
+			err = s.state.flush()
+		}
+		r.Stop()
+		result <- err
+	}
+	r.config.Loop.Post(func() {
+		r.TransferLeadership()
+		stopAfterTransfer()
+	})
+	return <-result
+}
+
+type unavailableReader struct{}
+
+func (unavailableReader) Get([]byte) ([]byte, io.Closer, error) { return nil, nil, errNotOpen }
+
+func (unavailableReader) NewIter(*pebble.IterOptions) (*pebble.Iterator, error) {
+	return nil, errNotOpen
+}
+
+func (unavailableReader) NewIterWithContext(context.Context, *pebble.IterOptions) (*pebble.Iterator, error) {
+	return nil, errNotOpen
+}
+
+func (unavailableReader) Close() error { return nil }

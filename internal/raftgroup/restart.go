@@ -1,0 +1,193 @@
+package raftgroup
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// restartRule keeps a replica whose disk may be old or empty from contradicting its past votes
+// and acknowledgments (I7):
+//
+//  1. It processes no Raft message until all other replicas have reported their logs, or a leader
+//     has committed a fresh entry without it. The highest position is its floor.
+//  2. It joins in a term above every reported one, which voids its old votes and the leader's
+//     record of its log.
+//  3. Until its log reaches the floor, it neither campaigns nor votes for a candidate below it.
+type restartRule struct {
+	// queries holds the current round. Each round starts after the session did, so its reports
+	// cover everything that the replica acknowledged before.
+	queries  map[uint64]*peerQuery
+	hasFloor bool
+	floor    position // only decreases
+	atFloor  bool     // only becomes true
+	// overridden makes a round complete without the peers that fail to answer.
+	overridden bool
+}
+
+type peerQuery struct {
+	inFlight bool
+	err      error   // of the last attempt
+	report   *report // nil until an attempt succeeds
+}
+
+func (s *session) tickRestartRule() {
+	rule := &s.restart
+	if s.replica.overrideRequested {
+		s.replica.overrideRequested, rule.overridden, rule.queries = false, true, nil
+		if rule.hasFloor {
+			s.adoptOverride(s.makeOverrideNumber())
+		}
+	}
+	if rule.atFloor {
+		return
+	}
+	if rule.queries == nil {
+		rule.queries = make(map[uint64]*peerQuery)
+		for _, id := range s.replica.peerIDs {
+			rule.queries[id] = &peerQuery{}
+		}
+	}
+	for _, id := range s.replica.peerIDs {
+		switch query := rule.queries[id]; {
+		case query.inFlight:
+		case query.report == nil:
+			s.queryPeer(id, query)
+		case !rule.hasFloor:
+			s.requestRejoinEntry(id, query)
+		}
+	}
+	s.finishRound()
+}
+
+func (s *session) queryPeer(id uint64, query *peerQuery) {
+	query.inFlight = true
+	methodReport.Go(s.config.Peers[id], new(s.replica.makeAddress(id)), callTimeout, func(answer *report, err error) {
+		s.post(func() {
+			if err != nil && query.err == nil {
+				s.config.Logger.Info("replica does not report its log", "replica", id, "error", err)
+			}
+			*query = peerQuery{err: err, report: answer}
+			s.finishRound()
+		})
+	})
+}
+
+func (s *session) listSilentPeers() []uint64 {
+	return slices.DeleteFunc(slices.Clone(s.replica.peerIDs), func(id uint64) bool {
+		return s.restart.queries[id] != nil && s.restart.queries[id].report != nil
+	})
+}
+
+func (s *session) finishRound() {
+	if s.restart.queries == nil {
+		return
+	}
+	var highest report
+	for _, query := range s.restart.queries {
+		if query.report == nil {
+			if !s.restart.overridden || query.err == nil {
+				return
+			}
+			continue
+		}
+		highest.Term = max(highest.Term, query.report.Term)
+		if query.report.Last.compare(highest.Last) > 0 {
+			highest.Last = query.report.Last
+		}
+	}
+	s.setFloor(&highest)
+}
+
+// requestRejoinEntry asks a peer that answers, in case it leads, to stand in for those that do not.
+func (s *session) requestRejoinEntry(id uint64, query *peerQuery) {
+	query.inFlight = true
+	methodRejoin.Go(s.config.Peers[id], new(s.replica.makeAddress(id)), callTimeout, func(answer *report, err error) {
+		s.post(func() {
+			query.inFlight = false
+			// Once the replica has joined, its own acknowledgment may have committed the entry.
+			if err == nil && !s.restart.hasFloor {
+				s.setFloor(answer)
+			}
+		})
+	})
+}
+
+func (s *session) setFloor(highest *report) {
+	rule := &s.restart
+	rule.queries = nil
+	if rule.hasFloor {
+		// The only holder of an uncommitted floor may have lost it since.
+		if highest.Last.compare(rule.floor) < 0 {
+			rule.floor = highest.Last
+		}
+		return
+	}
+	rule.hasFloor, rule.floor = true, highest.Last
+	s.hardState.Term, s.hardState.Vote = max(s.hardState.Term, highest.Term)+1, raft.None
+	if rule.overridden {
+		s.hardState.Override = s.makeOverrideNumber()
+	}
+	s.config.Logger.Info("joining the group", "term", s.hardState.Term, "last", s.last, "floor", rule.floor)
+	s.enqueueWrite(writeRequest{hardState: new(s.hardState), done: s.startNode})
+}
+
+func (s *session) checkFloor() {
+	if rule := &s.restart; !rule.atFloor && s.last.compare(rule.floor) >= 0 {
+		rule.atFloor, rule.queries = true, nil
+	}
+}
+
+func (s *session) admitBelowFloor(m *raftpb.Message) bool {
+	if s.restart.atFloor {
+		return true
+	}
+	switch m.GetType() {
+	case raftpb.MsgTimeoutNow:
+		return false
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		return position{m.GetLogTerm(), m.GetIndex()}.compare(s.restart.floor) >= 0
+	default:
+		return true
+	}
+}
+
+// makeReport includes entries that are not yet durable here, because the restarted replica may
+// have acknowledged them.
+func (s *session) makeReport() *report { return &report{Term: s.hardState.Term, Last: s.last} }
+
+func (s *session) commitRejoinEntry(reply func(*report, error)) {
+	if s.leaderTerm == 0 {
+		reply(nil, s.makeNotLeaderError())
+		return
+	}
+	committed := &report{Term: s.leaderTerm, Last: position{s.leaderTerm, s.last.Index + 1}}
+	s.proposeEntry(startEntry(nil, entryEmpty), &pendingEntry{reads: []func(error){func(err error) { reply(committed, err) }}})
+}
+
+// makeOverrideNumber returns a number above those of all earlier overrides. Terms supply that
+// order even to a replica whose disk is empty.
+func (s *session) makeOverrideNumber() uint64 {
+	return max(s.hardState.Term, s.hardState.Override, s.applied.Override) + 1
+}
+
+// adoptOverride records an override durably, before any later vote or acknowledgment is sent.
+// Every message carries the number, so a leader that depends on the overridden replica, directly
+// or not, learns it and commits an entryOverride before it serves.
+func (s *session) adoptOverride(number uint64) {
+	if number > s.hardState.Override {
+		s.hardState.Override = number
+		s.enqueueWrite(writeRequest{hardState: new(s.hardState)})
+	}
+}
+
+func (s *session) proposeOverride() {
+	if s.proposals.proposedOverride >= s.hardState.Override {
+		return
+	}
+	if s.proposeEntry(binary.AppendUvarint(startEntry(nil, entryOverride), s.hardState.Override), &pendingEntry{}) {
+		s.proposals.proposedOverride = s.hardState.Override
+	}
+}

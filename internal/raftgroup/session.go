@@ -1,0 +1,234 @@
+package raftgroup
+
+import (
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
+
+const (
+	// tickInterval is also the heartbeat interval. Timeouts count ticks, not time, so a replica
+	// that was starved of CPU does not blame its leader.
+	tickInterval = 100 * time.Millisecond
+	callTimeout  = time.Second
+)
+
+// session is the life of a replica from opening its disk to the next failure. Its fields belong
+// to the loop unless their comment says otherwise.
+type session struct {
+	replica *Replica
+	config  *Config
+
+	opened   bool // disk, state and log are set
+	loaded   bool // the state machine's Load has succeeded
+	detached bool // no callback of the session runs any more
+	// guard covers all work off the loop, so that release can wait for it.
+	guard workGuard
+	fence *fence
+	disk  *disk
+	state *stateStore
+	log   *logStore
+
+	node      *raft.RawNode // nil until the restart rule lets the replica join
+	hardState hardState     // may be ahead of the disk; nothing that depends on it is sent until it is not
+	// last is the end of the log, including entries that are not yet durable.
+	last    position
+	applied appliedRecord
+
+	restart    restartRule
+	election   electionState
+	writes     writeQueue
+	proposals  proposalQueue
+	outbox     map[uint64][]message
+	lastHeard  map[uint64]time.Duration
+	download   *download
+	exports    map[uint64]*export // by the ID of the receiving replica
+	compacting bool
+
+	leaderID   uint64
+	leaderTerm uint64 // the current term while Raft considers this replica the leader, else 0
+	serving    bool   // the argument of the last SetLeader call
+}
+
+func (r *Replica) openSession() {
+	if r.stopped {
+		return
+	}
+	s := &session{
+		replica: r, config: &r.config,
+		outbox: make(map[uint64][]message), lastHeard: make(map[uint64]time.Duration), exports: make(map[uint64]*export),
+	}
+	s.fence = newFence(r.config.FS, func(err error) { s.post(func() { s.fail(err) }) })
+	s.disk = &disk{config: s.config, fence: s.fence}
+	r.session = s
+	var contents *diskContents
+	s.runWork(func() (err error) {
+		contents, err = s.disk.open()
+		return err
+	}, func() {
+		s.state, s.log, s.applied = contents.state, contents.log, contents.applied
+		s.hardState, s.last = contents.hardState, contents.log.getLast()
+		s.opened = true
+		s.startStateMachine()
+	})
+}
+
+// startStateMachine loads the state machine, after it has repaired its external state if need be.
+func (s *session) startStateMachine() {
+	err := s.config.StateMachine.Load(s.state.db)
+	external, ok := s.config.StateMachine.(ExternalState)
+	if !ok || !errors.Is(err, ErrExternalBehind) {
+		if s.loaded = s.checkLoad(err); s.loaded {
+			s.tick()
+		}
+		return
+	}
+	s.config.Logger.Warn("repairing external state", "error", err)
+	external.FetchExternal(raft.None, s.state.db, func(err error) {
+		if isCorruption(err) || isTransient(err) {
+			s.fail(err)
+		}
+		s.after(minReopenDelay, s.startStateMachine)
+	})
+}
+
+func (s *session) checkLoad(err error) (ok bool) {
+	if err != nil {
+		s.fail(fmt.Errorf("loading the state at index %d: %w", s.applied.Position.Index, err))
+	}
+	return !s.detached
+}
+
+func (s *session) tick() {
+	s.after(tickInterval, s.tick)
+	s.tickRestartRule()
+	if s.node != nil {
+		s.tickElection()
+		s.expireExports()
+		s.compactLog()
+	}
+}
+
+// run executes one event of the session and then everything that Raft asks for as a result.
+func (s *session) run(event func()) {
+	if s.detached {
+		return
+	}
+	defer func() {
+		if value := recover(); value != nil {
+			s.fail(s.convertPanic(value))
+		}
+	}()
+	event()
+	s.processReady()
+	if !s.detached {
+		s.flushOutbox()
+		s.replica.setStatus(s.computeStatus())
+	}
+}
+
+func (s *session) convertPanic(value any) error {
+	err, ok := value.(error)
+	if ok && (isCorruption(err) || isTransient(err)) {
+		return err // Raft panics with the errors of its Storage.
+	}
+	s.config.Logger.Error("recovered from a panic", "panic", value, "stack", string(debug.Stack()))
+	return fmt.Errorf("%w: %v", errPanic, value)
+}
+
+// post schedules event from any goroutine.
+func (s *session) post(event func()) { s.config.Loop.Post(func() { s.run(event) }) }
+
+func (s *session) after(delay time.Duration, event func()) {
+	s.config.Loop.After(delay, func() { s.run(event) })
+}
+
+// runWork runs work off the loop, and then done on it. An error from work fails the session.
+func (s *session) runWork(work func() error, done func()) {
+	var err error
+	s.config.Loop.Go(func() {
+		defer func() {
+			if value := recover(); value != nil {
+				err = s.convertPanic(value)
+			}
+		}()
+		err = s.guard.run(work)
+	}, func() {
+		if err != nil {
+			s.fail(err)
+		}
+		s.run(done)
+	})
+}
+
+func (s *session) computeStatus() Status {
+	status := Status{Leader: s.serving, LeaderID: s.leaderID, Term: s.hardState.Term, Applied: s.applied.Position.Index}
+	switch {
+	case !s.opened:
+		status.Reason = "opening storage"
+	case !s.loaded:
+		status.Reason = "copying missing data from other replicas"
+	case s.node == nil:
+		status.Reason = fmt.Sprintf("waiting for replicas %v to report their logs", s.listSilentPeers())
+	case s.download != nil:
+		status.Reason = fmt.Sprintf("copying a snapshot from replica %d", s.download.sourceID)
+	case !s.restart.atFloor:
+		status.Reason = fmt.Sprintf("catching up from %v to the floor %v", s.last, s.restart.floor)
+	case s.leaderID == raft.None:
+		status.Reason = "no leader"
+	case s.applied.Position.Term != s.hardState.Term || s.leaderTerm != 0 && !s.serving:
+		status.Reason = "applying the log"
+	default:
+		status.Ready = true
+	}
+	return status
+}
+
+// detach stops the session's callbacks and fails what waits for it.
+func (s *session) detach() {
+	s.detached = true
+	s.leaderID = raft.None
+	s.failPending()
+	s.setServing(false)
+}
+
+// release closes the files of a detached session. It may block, and may be called repeatedly.
+func (s *session) release() {
+	s.guard.close(func() {
+		for _, e := range s.exports {
+			e.close()
+		}
+		if err := s.disk.close(); err != nil {
+			s.config.Logger.Warn("closing storage", "error", err)
+		}
+	})
+}
+
+// workGuard lets work off the loop use a resource that another goroutine may close.
+type workGuard struct {
+	mutex  sync.RWMutex
+	closed bool
+}
+
+func (g *workGuard) run(work func() error) error {
+	g.mutex.RLock()
+	defer g.mutex.RUnlock()
+	if g.closed {
+		return errNotOpen
+	}
+	return work()
+}
+
+// close waits for work in progress, refuses later work, and calls release the first time.
+func (g *workGuard) close(release func()) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if !g.closed {
+		g.closed = true
+		release()
+	}
+}

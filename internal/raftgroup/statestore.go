@@ -1,0 +1,122 @@
+package raftgroup
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"heliotrope.example/mtca/internal/rpc"
+)
+
+const appliedKey = "\x01applied"
+
+// stateStore is a state database. It has no write-ahead log, because the Raft log is one.
+type stateStore struct {
+	db         *pebble.DB
+	group      string
+	generation uint64
+	fence      *fence
+	// guard covers the uses of db off the loop.
+	guard workGuard
+}
+
+func makePebbleOptions(config *Config, fence *fence) *pebble.Options {
+	options := &pebble.Options{
+		// Memtables count against the cache, so CacheSize bounds the memory of the database.
+		CacheSize:                   256 << 20,
+		MemTableSize:                32 << 20,
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       4,
+		// A write stall would block the loop; a compaction backlog only slows reads.
+		L0StopWritesThreshold:      1000,
+		LBaseMaxBytes:              256 << 20,
+		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 2 },
+		MaxOpenFiles:               4000,
+	}
+	options.TargetFileSizes[0] = 8 << 20
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // The other levels inherit it.
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	options.Experimental.ReadSamplingMultiplier = -1 // Reads do not trigger compactions.
+	if config.TunePebble != nil {
+		config.TunePebble(options)
+	}
+
+	options.FS = fence
+	options.DisableWAL = true
+	options.FormatMajorVersion = pebble.FormatTableFormatV6
+	options.Logger = pebbleLogger{config.Logger, fence}
+	options.EventListener = &pebble.EventListener{
+		BackgroundError: func(err error) { fence.trip(fmt.Errorf("%w: %w", ErrStorage, err)) },
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			fence.trip(fmt.Errorf("%w: %s: %w", ErrCorrupt, info.Path, info.Details))
+		},
+	}
+	if external, ok := config.StateMachine.(ExternalState); ok {
+		// A flush creates its tables after its memtables have become immutable, and before the
+		// manifest makes their applied record durable. A tripped fence drops that manifest write.
+		options.EventListener.TableCreated = func(info pebble.TableCreateInfo) {
+			if info.Reason == "flushing" && fence.getError() == nil {
+				if err := external.SyncExternal(); err != nil {
+					fence.trip(fmt.Errorf("%w: synchronizing external state: %w", ErrStorage, err))
+				}
+			}
+		}
+	}
+	return options
+}
+
+func openStateStore(config *Config, fence *fence, path string, create bool) (*stateStore, error) {
+	options := makePebbleOptions(config, fence)
+	options.ErrorIfNotExists = !create
+	db, err := pebble.Open(path, options)
+	if fenceErr := fence.getError(); fenceErr != nil {
+		if err == nil {
+			err = db.Close()
+		}
+		config.Logger.Debug("abandoning the state database", "error", err)
+		return nil, fenceErr
+	}
+	if err != nil {
+		if !isTransient(err) || errors.Is(err, fs.ErrNotExist) {
+			// Pebble does not mark every missing or unparsable file as corruption.
+			return nil, fmt.Errorf("%w: opening %s: %w", ErrCorrupt, path, err)
+		}
+		return nil, err
+	}
+	return &stateStore{db: db, group: config.Group, fence: fence}, nil
+}
+
+// flush makes all applied entries durable.
+func (s *stateStore) flush() error {
+	return s.guard.run(func() error { return errors.Join(s.db.Flush(), s.fence.getError()) })
+}
+
+// readFlushedRecord returns the applied record that a crash would leave.
+func (s *stateStore) readFlushedRecord() (appliedRecord, error) {
+	// Every replica starts from the same empty snapshot.
+	record := &appliedRecord{Group: s.group, Position: position{Term: 1, Index: 1}}
+	err := s.guard.run(func() error {
+		iterator, err := s.db.NewIter(&pebble.IterOptions{
+			LowerBound: []byte(appliedKey), UpperBound: []byte(appliedKey + "\x00"), OnlyReadGuaranteedDurable: true,
+		})
+		if err != nil {
+			return err
+		}
+		if iterator.First() {
+			record, err = rpc.Decode[appliedRecord](iterator.Value())
+		}
+		return errors.Join(err, iterator.Close(), s.fence.getError())
+	})
+	if err != nil {
+		return appliedRecord{}, err
+	}
+	return *record, nil
+}
+
+func (s *stateStore) close() (err error) {
+	s.guard.close(func() { err = s.db.Close() })
+	return err
+}

@@ -1,0 +1,139 @@
+package raftgroup
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"heliotrope.example/mtca/internal/rpc"
+)
+
+func (r *Replica) registerHandlers() {
+	methodStep.Handle(r.config.Mux, func(request *envelope, _ func(*rpc.Empty, error)) {
+		r.dispatch(request.Address, func(s *session) { s.receive(request) }, func(error) {})
+	})
+	methodReport.Handle(r.config.Mux, func(request *address, reply func(*report, error)) {
+		r.dispatch(*request, func(s *session) { reply(s.makeReport(), nil) }, func(err error) {
+			if r.corrupt && r.checkAddress(*request) == nil {
+				reply(&report{}, nil) // The disk is as good as empty, and the others must not wait for it.
+				return
+			}
+			reply(nil, err)
+		})
+	})
+	methodRejoin.Handle(r.config.Mux, func(request *address, reply func(*report, error)) {
+		r.dispatch(*request, func(s *session) { s.commitRejoinEntry(reply) }, func(err error) { reply(nil, err) })
+	})
+	methodReadChunk.Handle(r.config.Mux, func(request *chunkRequest, reply func(*chunk, error)) {
+		r.dispatch(request.Address, func(s *session) { s.serveChunk(request, reply) }, func(err error) { reply(nil, err) })
+	})
+}
+
+// dispatch calls either handle or refuse, on the loop.
+func (r *Replica) dispatch(source address, handle func(*session), refuse func(error)) {
+	r.config.Loop.Post(func() {
+		if err := r.checkAddress(source); err != nil {
+			refuse(err)
+		} else if s := r.session; s == nil || !s.opened {
+			refuse(errNotOpen)
+		} else {
+			s.run(func() { handle(s) })
+		}
+	})
+}
+
+func (r *Replica) makeAddress(to uint64) address {
+	return address{Group: r.config.Group, From: r.config.ID, To: to}
+}
+
+func (r *Replica) checkAddress(a address) error {
+	if a.Group != r.config.Group || a.To != r.config.ID || !slices.Contains(r.peerIDs, a.From) {
+		return fmt.Errorf("%w: a request from replica %d to replica %d of group %q reached replica %d of group %q",
+			rpc.ErrRejected, a.From, a.To, a.Group, r.config.ID, r.config.Group)
+	}
+	return nil
+}
+
+func (s *session) receive(received *envelope) {
+	if s.node == nil {
+		return // Restart rule, step 1.
+	}
+	s.lastHeard[received.Address.From] = s.config.Loop.Monotonic()
+	s.adoptOverride(received.Override)
+	for i := range received.Messages {
+		m, err := decodeMessage(&received.Messages[i], received.Address)
+		if err != nil {
+			s.config.Logger.Warn("dropping a Raft message", "from", received.Address.From, "error", err)
+			continue
+		}
+		if s.admitBelowFloor(m) && s.admitDuringDownload(m) {
+			s.stepPeerMessage(m)
+			s.processReady() // Each message is judged by the state that the previous one left.
+		}
+		if s.detached {
+			return
+		}
+	}
+}
+
+// step passes a message to Raft, which returns errors only for messages that it ignores.
+func (s *session) step(m *raftpb.Message) {
+	if err := s.node.Step(m); err != nil {
+		s.config.Logger.Debug("Raft ignored a message", "type", m.GetType(), "error", err)
+	}
+}
+
+// send queues a message until flushOutbox.
+func (s *session) send(m *raftpb.Message) {
+	if m.GetType() == raftpb.MsgSnap {
+		// The message only tells the follower to start a download. Reporting a failure makes Raft
+		// repeat it after each heartbeat, until the follower acknowledges the snapshot.
+		s.node.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
+		m.Index = m.GetSnapshot().GetMetadata().Index
+	}
+	s.outbox[m.GetTo()] = append(s.outbox[m.GetTo()], encodeMessage(m))
+}
+
+func (s *session) flushOutbox() {
+	for _, id := range s.replica.peerIDs {
+		if messages := s.outbox[id]; len(messages) > 0 {
+			methodStep.Notify(s.config.Peers[id], &envelope{s.replica.makeAddress(id), s.hardState.Override, messages})
+			clear(messages)
+			s.outbox[id] = messages[:0]
+		}
+	}
+}
+
+func encodeMessage(m *raftpb.Message) message {
+	encoded := message{
+		Type: int32(m.GetType()), Term: m.GetTerm(), LogTerm: m.GetLogTerm(), Index: m.GetIndex(), Commit: m.GetCommit(),
+		Reject: m.GetReject(), RejectHint: m.GetRejectHint(), Context: m.GetContext(),
+		Entries: make([]wireEntry, len(m.GetEntries())),
+	}
+	for i, entry := range m.GetEntries() {
+		encoded.Entries[i] = wireEntry{entry.GetTerm(), entry.GetData()}
+	}
+	return encoded
+}
+
+func decodeMessage(m *message, source address) (*raftpb.Message, error) {
+	decoded := &raftpb.Message{
+		Type: raftpb.MessageType(m.Type).Enum(), From: &source.From, To: &source.To, Term: &m.Term, LogTerm: &m.LogTerm,
+		Index: &m.Index, Commit: &m.Commit, Reject: &m.Reject, RejectHint: &m.RejectHint, Context: m.Context,
+	}
+	for i, entry := range m.Entries {
+		if _, _, err := parseEntry(entry.Data); err != nil {
+			return nil, err
+		}
+		decoded.Entries = append(decoded.Entries, makeEntry(position{entry.Term, m.Index + 1 + uint64(i)}, entry.Data))
+	}
+	return decoded, nil
+}
+
+func makeEntry(p position, data []byte) *raftpb.Entry {
+	return &raftpb.Entry{Term: &p.Term, Index: &p.Index, Data: data}
+}
+
+func getPosition(entry *raftpb.Entry) position { return position{entry.GetTerm(), entry.GetIndex()} }
