@@ -1,0 +1,126 @@
+package mirrorapi
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"iter"
+	"math"
+	"slices"
+
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/mtc"
+)
+
+// PackageWidth is the number of entries in a full entry package, and its alignment. A package is
+// an entry bundle (tilestore.EncodeBundle) followed by a proof (AppendProof).
+const PackageWidth = tilestore.TileWidth
+
+const maxTicketSize = math.MaxUint16
+
+// UploadHeader starts the body of add-entries (tlog-mirror, Request Body).
+type UploadHeader struct {
+	Origin     string // at most 255 bytes
+	Start, End uint64 // upload_start <= upload_end
+	Ticket     []byte // at most 65,535 bytes
+}
+
+// Marshal encodes the header.
+func (h *UploadHeader) Marshal() []byte {
+	encoded := append([]byte{byte(len(h.Origin))}, h.Origin...)
+	encoded = binary.BigEndian.AppendUint64(encoded, h.Start)
+	encoded = binary.BigEndian.AppendUint64(encoded, h.End)
+	encoded = binary.BigEndian.AppendUint16(encoded, uint16(len(h.Ticket)))
+	return append(encoded, h.Ticket...)
+}
+
+// ReadUploadHeader reads exactly the header from body.
+func ReadUploadHeader(body io.Reader) (*UploadHeader, error) {
+	originSize, err := appendRead(nil, body, 1)
+	if err != nil {
+		return nil, fmt.Errorf("read log_origin_size: %w", err)
+	}
+	origin, err := appendRead(nil, body, int(originSize[0]))
+	if err != nil {
+		return nil, fmt.Errorf("read log_origin of %d bytes: %w", originSize[0], err)
+	}
+	fields, err := appendRead(nil, body, 8+8+2)
+	if err != nil {
+		return nil, fmt.Errorf("read upload_start, upload_end and ticket_size: %w", err)
+	}
+	header := &UploadHeader{Origin: string(origin), Start: binary.BigEndian.Uint64(fields), End: binary.BigEndian.Uint64(fields[8:])}
+	if header.Start > header.End {
+		return nil, fmt.Errorf("upload_start %d exceeds upload_end %d", header.Start, header.End)
+	}
+	ticketSize := int(binary.BigEndian.Uint16(fields[16:]))
+	if header.Ticket, err = appendRead(nil, body, ticketSize); err != nil {
+		return nil, fmt.Errorf("read ticket of %d bytes: %w", ticketSize, err)
+	}
+	return header, nil
+}
+
+// PackageRange is the position of one entry package.
+type PackageRange struct {
+	// Subtree is what the package's proof covers. It starts at a multiple of PackageWidth.
+	Subtree mtc.Subtree
+	// FirstIndex is the package's first entry; only in the first package can it exceed Subtree.Start.
+	FirstIndex uint64
+}
+
+// EntryCount returns the number of entries that the package carries.
+func (p PackageRange) EntryCount() int { return int(p.Subtree.End - p.FirstIndex) }
+
+// Packages iterates over the canonical sequence of entry packages for the header.
+func (h *UploadHeader) Packages() iter.Seq[PackageRange] {
+	return func(yield func(PackageRange) bool) {
+		for index := h.Start; index < h.End; {
+			start := index - index%PackageWidth
+			subtree := mtc.Subtree{Start: start, End: start + min(PackageWidth, h.End-start)}
+			if !yield(PackageRange{Subtree: subtree, FirstIndex: index}) {
+				return
+			}
+			index = subtree.End
+		}
+	}
+}
+
+// AppendProof appends the subtree consistency proof that ends a package.
+func AppendProof(dst []byte, proof []mtc.Hash) []byte {
+	return tilestore.AppendHashes(append(dst, byte(len(proof))), proof)
+}
+
+// ReadProof reads exactly the proof of a package from body.
+func ReadProof(body io.Reader) ([]mtc.Hash, error) {
+	count, err := appendRead(nil, body, 1)
+	if err != nil {
+		return nil, fmt.Errorf("read num_hashes: %w", err)
+	}
+	if count[0] > MaxProofLength {
+		return nil, fmt.Errorf("num_hashes is %d, limit is %d", count[0], MaxProofLength)
+	}
+	hashes, err := appendRead(nil, body, int(count[0])*mtc.HashSize)
+	if err != nil {
+		return nil, fmt.Errorf("read %d proof hashes: %w", count[0], err)
+	}
+	return tilestore.SplitHashes(make([]mtc.Hash, 0, count[0]), hashes), nil
+}
+
+// ReadBundle reads exactly the entries of a package from body and appends them, still
+// length-prefixed, to dst. A full package has at most 16 MiB.
+func ReadBundle(dst []byte, body io.Reader, entryCount int) (_ []byte, err error) {
+	for index := range entryCount {
+		if dst, err = appendRead(dst, body, 2); err == nil {
+			dst, err = appendRead(dst, body, int(binary.BigEndian.Uint16(dst[len(dst)-2:])))
+		}
+		if err != nil {
+			return nil, fmt.Errorf("read entry %d of %d: %w", index+1, entryCount, err)
+		}
+	}
+	return dst, nil
+}
+
+func appendRead(dst []byte, source io.Reader, size int) ([]byte, error) {
+	dst = slices.Grow(dst, size)
+	count, err := io.ReadFull(source, dst[len(dst):len(dst)+size])
+	return dst[:len(dst)+count], err
+}

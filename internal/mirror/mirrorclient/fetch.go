@@ -1,0 +1,81 @@
+package mirrorclient
+
+import (
+	"fmt"
+	"net/http"
+	"time"
+
+	"heliotrope.example/mtca/internal/eventloop"
+	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/internal/tilestore/tilehttp"
+	"heliotrope.example/mtca/mtc"
+)
+
+// fetchTimeout is short because restarts and failovers wait for these requests.
+const fetchTimeout = 2 * time.Second
+
+// FetchCheckpoint gets <logPath>/checkpoint and calls done on the loop. logPath is
+// "/"+mtc.OriginHash(origin) on a mirror. A 404 means "no checkpoint yet" and gives (nil, nil).
+// Otherwise the checkpoint has the given origin and a verified signature of logVerifier.
+func FetchCheckpoint(loop eventloop.Loop, transport Transport, logPath, origin string, logVerifier *mtc.Verifier, done func(*mtc.SignedCheckpoint, error)) {
+	request := &Request{Path: logPath + mirrorapi.PathCheckpoint, Timeout: fetchTimeout}
+	exchange(loop, transport, request, func(response *Response) (*mtc.SignedCheckpoint, error) {
+		if response.StatusCode == http.StatusNotFound {
+			return nil, nil
+		}
+		if response.StatusCode != http.StatusOK {
+			return nil, response.newStatusError()
+		}
+		checkpoint, err := mtc.ParseSignedCheckpoint(response.Body)
+		if err != nil {
+			return nil, err
+		}
+		if checkpoint.Origin != origin {
+			return nil, fmt.Errorf("checkpoint has origin %q, expected %q", checkpoint.Origin, origin)
+		}
+		if _, err := logVerifier.VerifyCheckpoint(checkpoint); err != nil {
+			return nil, err
+		}
+		return checkpoint, nil
+	}, done)
+}
+
+// FetchSealedSize gets <logPath>/sealed-size from an mtca reader and calls done on the loop.
+func FetchSealedSize(loop eventloop.Loop, transport Transport, logPath string, done func(uint64, error)) {
+	request := &Request{Path: logPath + mirrorapi.PathSealedSize, Timeout: fetchTimeout}
+	exchange(loop, transport, request, func(response *Response) (uint64, error) {
+		if response.StatusCode != http.StatusOK {
+			return 0, response.newStatusError()
+		}
+		return mirrorapi.ParseSize(response.Body)
+	}, done)
+}
+
+// FetchBundle gets a full entry bundle below logPath and calls done on the loop with its gzip
+// encoding, the form that tilestore.BundleSource returns. The caller verifies the entries.
+func FetchBundle(loop eventloop.Loop, transport Transport, logPath string, tileIndex uint64, done func([]byte, error)) {
+	tile := tilehttp.Tile{Level: tilehttp.EntriesLevel, Index: tileIndex, Width: tilestore.TileWidth}
+	request := &Request{Path: logPath + tile.Path(), Timeout: requestTimeout, ResponseLimit: tilestore.MaxBundleSize}
+	exchange(loop, transport, request, func(response *Response) ([]byte, error) {
+		if response.StatusCode != http.StatusOK {
+			return nil, response.newStatusError()
+		}
+		return tilestore.AppendGzipMember(nil, response.Body), nil
+	}, done)
+}
+
+// exchange sends request, runs decode off the loop, and then done on the loop.
+func exchange[T any](loop eventloop.Loop, transport Transport, request *Request, decode func(*Response) (T, error), done func(T, error)) {
+	transport.Send(request, func(response *Response, err error) {
+		var result T
+		loop.Go(func() {
+			if err == nil {
+				result, err = decode(response)
+			}
+			if err != nil {
+				err = fmt.Errorf("%s: %w", request.Path, err)
+			}
+		}, func() { done(result, err) })
+	})
+}

@@ -1,0 +1,146 @@
+package mirrorclient
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+
+	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/mtc"
+)
+
+// The functions in this file encode requests and check responses. They do so off the loop, where
+// only the immutable u.config may be used.
+
+// postText builds a text body off the loop and exchanges it.
+func postText[T any](u *Uploader, path string, build func() ([]byte, error), decode func(*Response) (T, error), done func(T, error)) {
+	request := &Request{Path: path, Timeout: requestTimeout}
+	var err error
+	u.config.Loop.Go(func() { request.Body, err = build() }, func() {
+		switch {
+		case u.stopped:
+		case err != nil:
+			var zero T
+			done(zero, fmt.Errorf("build %s request: %w", path, err))
+		default:
+			exchange(u.config.Loop, u.config.Transport, request, decode, done)
+		}
+	})
+}
+
+// requestAddCheckpoint passes done the mirror's pending size after a 409, and nil after a 200.
+func (u *Uploader) requestAddCheckpoint(target *Target, oldSize uint64, done func(conflictSize *uint64, err error)) {
+	postText(u, mirrorapi.PathAddCheckpoint, func() (body []byte, err error) {
+		request := mirrorapi.AddCheckpointRequest{OldSize: oldSize, Checkpoint: target.Checkpoint}
+		if oldSize > 0 {
+			// For a subtree that starts at 0, this is the consistency proof of RFC 6962.
+			request.Proof, err = u.config.Store.ProveConsistency(mtc.Subtree{End: oldSize}, target.Checkpoint.Size)
+		}
+		return request.Marshal(), err
+	}, func(response *Response) (*uint64, error) {
+		switch response.StatusCode {
+		case http.StatusOK:
+			return nil, nil
+		case http.StatusConflict:
+			size, err := mirrorapi.ParseSize(response.Body)
+			return &size, err
+		default:
+			return nil, response.newStatusError()
+		}
+	}, done)
+}
+
+// uploadReply is a response to add-entries from which the upload can continue.
+type uploadReply struct {
+	signature mtc.NoteSignature     // 200
+	info      *mirrorapi.MirrorInfo // 202 and 409
+	accepted  bool                  // 202
+	tooLarge  bool                  // 413
+}
+
+func (u *Uploader) requestAddEntries(target *Target, header mirrorapi.UploadHeader, packageLimit int, done func(uploadReply, error)) {
+	request := &Request{Path: mirrorapi.PathAddEntries, Timeout: requestTimeout, WriteBody: func(body io.Writer) error {
+		return writeUpload(body, u.config.Store, &header, packageLimit)
+	}}
+	exchange(u.config.Loop, u.config.Transport, request, func(response *Response) (reply uploadReply, err error) {
+		switch response.StatusCode {
+		case http.StatusOK:
+			cosigned := &mtc.SignedCheckpoint{Checkpoint: target.Checkpoint.Checkpoint}
+			if cosigned.Signatures, err = mtc.ParseNoteSignatures(response.Body); err == nil {
+				reply.signature, err = u.config.Verifier.VerifyCheckpoint(cosigned)
+			}
+		case http.StatusAccepted, http.StatusConflict:
+			reply.accepted = response.StatusCode == http.StatusAccepted
+			reply.info, err = mirrorapi.ParseMirrorInfo(response.Body)
+		case http.StatusRequestEntityTooLarge:
+			reply.tooLarge = true
+		default:
+			err = response.newStatusError()
+		}
+		return reply, err
+	}, done)
+}
+
+// writeUpload writes the header and at most packageLimit packages, holding one at a time. The body
+// is a sequence of gzip members (RFC 1952, section 2.2), so that a full bundle goes out as it is
+// stored: it is compressed once, however many mirrors receive it.
+func writeUpload(body io.Writer, store *tilestore.Store, header *mirrorapi.UploadHeader, packageLimit int) error {
+	buffer := tilestore.AppendGzipMember(nil, header.Marshal())
+	if _, err := body.Write(buffer); err != nil {
+		return err
+	}
+	for position := range header.Packages() {
+		if packageLimit--; packageLimit < 0 {
+			break
+		}
+		proof, err := store.ProveConsistency(position.Subtree, header.End)
+		if err != nil {
+			return err
+		}
+		if buffer, err = appendCompressedBundle(buffer[:0], store, position); err != nil {
+			return err
+		}
+		buffer = tilestore.AppendGzipMember(buffer, mirrorapi.AppendProof(nil, proof))
+		if _, err := body.Write(buffer); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func appendCompressedBundle(dst []byte, store *tilestore.Store, position mirrorapi.PackageRange) ([]byte, error) {
+	if position.EntryCount() == mirrorapi.PackageWidth {
+		bundle, err := store.ReadBundle(position.FirstIndex / mirrorapi.PackageWidth)
+		return append(dst, bundle...), err
+	}
+	entries, err := store.ReadEntries(position.FirstIndex, position.Subtree.End)
+	if err != nil {
+		return nil, err
+	}
+	return tilestore.AppendGzipMember(dst, tilestore.EncodeBundle(nil, entries)), nil
+}
+
+// requestSubtreeSignature passes done the mirror's verified cosignature, or nil for an empty subtree.
+func (u *Uploader) requestSubtreeSignature(reference *mtc.SignedCheckpoint, subtree mtc.Subtree, done func([]byte, error)) {
+	if subtree.Size() == 0 {
+		done(nil, nil)
+		return
+	}
+	request := mirrorapi.SignSubtreeRequest{Subtree: subtree, Checkpoint: reference}
+	postText(u, mirrorapi.PathSignSubtree, func() (body []byte, err error) {
+		if request.Hash, err = u.config.Store.HashSubtree(subtree); err == nil {
+			request.Proof, err = u.config.Store.ProveConsistency(subtree, reference.Size)
+		}
+		return request.Marshal(), err
+	}, func(response *Response) ([]byte, error) {
+		if response.StatusCode != http.StatusOK {
+			return nil, response.newStatusError()
+		}
+		signature, err := mirrorapi.ParseSubtreeSignature(response.Body)
+		if err != nil {
+			return nil, err
+		}
+		return signature, u.config.Verifier.VerifySubtree(u.config.Origin, subtree, request.Hash, signature)
+	}, done)
+}

@@ -1,0 +1,157 @@
+package mirrorclient
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+)
+
+// Transport sends HTTP requests to one URL prefix.
+type Transport interface {
+	// Send never blocks. It calls done exactly once, on any goroutine, possibly before it
+	// returns. An error means that no complete response arrived; the request may have had effect.
+	Send(request *Request, done func(*Response, error))
+}
+
+// Request is a GET request, or a POST request if it has a Body or WriteBody.
+type Request struct {
+	Path string // below the transport's prefix, with a leading slash
+	Body []byte // plain text
+	// WriteBody streams a gzip-encoded binary body. It may block, so transports call it off the
+	// loop, at most once. It only reads the tile store.
+	WriteBody func(io.Writer) error
+	// Timeout bounds the time without progress: between writes of the body, and from the last
+	// write to the end of the response.
+	Timeout time.Duration
+	// ResponseLimit bounds the response body. Zero means mirrorapi.MaxTextSize.
+	ResponseLimit int64
+}
+
+// NewHTTPRequest builds the net/http form of r. stream supplies the output of r.WriteBody, if set.
+func (r *Request) NewHTTPRequest(ctx context.Context, prefix string, stream io.Reader) (*http.Request, error) {
+	method, body, header := http.MethodGet, io.Reader(nil), http.Header{}
+	switch {
+	case r.WriteBody != nil:
+		method, body = http.MethodPost, stream
+		header.Set("Content-Type", mirrorapi.ContentTypeEntries)
+		header.Set("Content-Encoding", "gzip")
+	case r.Body != nil:
+		method, body = http.MethodPost, bytes.NewReader(r.Body)
+		header.Set("Content-Type", mirrorapi.ContentTypeText)
+	default:
+		header.Set("Cache-Control", "no-cache") // a cached checkpoint would hide a rollback
+	}
+	request, err := http.NewRequestWithContext(ctx, method, prefix+r.Path, body)
+	if err != nil {
+		return nil, err
+	}
+	request.Header = header
+	return request, nil
+}
+
+// Response is a complete HTTP response.
+type Response struct {
+	StatusCode int
+	Body       []byte
+}
+
+func (r *Response) newStatusError() error {
+	return fmt.Errorf("status %d: %.200q", r.StatusCode, bytes.TrimSpace(r.Body))
+}
+
+const (
+	// connectTimeout is short, so that SYN backoff does not delay recovery after a partition.
+	connectTimeout = 3 * time.Second
+	// idleTimeout is below that of common servers, so that requests rarely meet a closing connection.
+	idleTimeout      = 10 * time.Second
+	streamBufferSize = 32 << 10
+)
+
+// HTTPTransport is the Transport of a real process. It verifies HTTPS servers against the
+// system's roots.
+type HTTPTransport struct {
+	prefix    string
+	transport *http.Transport
+}
+
+// NewHTTPTransport returns a transport to an http or https URL prefix.
+func NewHTTPTransport(prefix string) *HTTPTransport {
+	// HTTP/2 stays off: a timeout then closes the connection, so a dead one is never reused.
+	return &HTTPTransport{prefix: strings.TrimSuffix(prefix, "/"), transport: &http.Transport{
+		DialContext:     (&net.Dialer{Timeout: connectTimeout}).DialContext,
+		IdleConnTimeout: idleTimeout,
+		WriteBufferSize: 2 * streamBufferSize,
+	}}
+}
+
+// Send implements Transport.
+func (t *HTTPTransport) Send(request *Request, done func(*Response, error)) {
+	go func() { done(t.roundTrip(request)) }()
+}
+
+func (t *HTTPTransport) roundTrip(request *Request) (*Response, error) {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	defer cancel(nil)
+	timer := time.AfterFunc(request.Timeout, func() { cancel(fmt.Errorf("no progress for %v", request.Timeout)) })
+	defer timer.Stop()
+
+	var stream io.Reader
+	if request.WriteBody != nil {
+		var stop func()
+		stream, stop = startBodyStream(request.WriteBody, func() { timer.Reset(request.Timeout) })
+		defer stop()
+	}
+	httpRequest, err := request.NewHTTPRequest(ctx, t.prefix, stream)
+	if err != nil {
+		return nil, err
+	}
+	response, err := t.transport.RoundTrip(httpRequest)
+	if err != nil {
+		return nil, fmt.Errorf("%s %s: %w", httpRequest.Method, httpRequest.URL.Redacted(), err)
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, cmp.Or(request.ResponseLimit, mirrorapi.MaxTextSize)))
+	if err != nil {
+		return nil, fmt.Errorf("read response of %s: %w", httpRequest.URL.Redacted(), err)
+	}
+	return &Response{StatusCode: response.StatusCode, Body: body}, nil
+}
+
+// startBodyStream runs writeBody on its own goroutine. stop ends that goroutine and waits for it,
+// because a mirror may respond before it has read the body.
+func startBodyStream(writeBody func(io.Writer) error, onProgress func()) (stream io.Reader, stop func()) {
+	reader, writer := io.Pipe()
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		buffered := bufio.NewWriterSize(progressWriter{writer, onProgress}, streamBufferSize)
+		err := writeBody(buffered)
+		if err == nil {
+			err = buffered.Flush()
+		}
+		writer.CloseWithError(err)
+	}()
+	return reader, func() {
+		_ = reader.Close() // closing a pipe cannot fail
+		<-finished
+	}
+}
+
+type progressWriter struct {
+	writer     io.Writer
+	onProgress func()
+}
+
+func (w progressWriter) Write(data []byte) (int, error) {
+	defer w.onProgress()
+	return w.writer.Write(data)
+}

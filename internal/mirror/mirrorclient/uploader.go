@@ -1,0 +1,266 @@
+// Package mirrorclient is the CA's side of c2sp.org/tlog-mirror: one upload loop per mirror, and
+// the requests with which restarted nodes detect a rollback.
+package mirrorclient
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"time"
+
+	"heliotrope.example/mtca/internal/eventloop"
+	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/mtc"
+)
+
+const (
+	requestTimeout = 15 * time.Second
+	minRetryDelay  = 25 * time.Millisecond
+	maxRetryDelay  = time.Second
+	// probeInterval is how often an idle uploader checks that the mirror still has the log.
+	probeInterval = 2 * time.Second
+	// maxPackageCount bounds one add-entries request. After a 413 the bound drops to the
+	// recommendation of tlog-mirror, and is then halved by each further 413.
+	maxPackageCount         = 1024
+	recommendedPackageCount = 32
+	// maxConflictCount is how many 409 responses are followed at once between two successes.
+	maxConflictCount = 4
+	// unknownCursor makes the next add-entries request empty, so that the mirror reports its
+	// next entry without either side wasting an upload.
+	unknownCursor = math.MaxUint64
+)
+
+// Config configures an Uploader.
+type Config struct {
+	Loop       eventloop.Loop
+	Transport  Transport     // to the mirror's submission prefix
+	Verifier   *mtc.Verifier // the mirror's cosigner
+	Origin     string
+	Store      *tilestore.Store // holds every entry of every target
+	OnCosigned func(Result)     // runs on the loop, once per target, only while it is the newest
+	Logger     *slog.Logger
+}
+
+// Target is what a mirror is asked to store and cosign.
+type Target struct {
+	Checkpoint *mtc.SignedCheckpoint // signed by the CA; never modified afterwards
+	Subtrees   [2]mtc.Subtree
+}
+
+// Result holds a mirror's verified cosignatures for a Target.
+type Result struct {
+	Size                uint64
+	Subtrees            [2]mtc.Subtree
+	CheckpointSignature mtc.NoteSignature
+	SubtreeSignatures   [2][]byte // nil for an empty subtree, which no certificate uses
+}
+
+// Status describes a mirror as its uploader last saw it.
+type Status struct {
+	CosignedSize uint64 // size of the checkpoint that the mirror last cosigned
+	// Excluded is set while the mirror claims a checkpoint beyond the newest target. The claim
+	// is unsigned, so it affects this mirror only.
+	Excluded     bool
+	Error        string // why the last attempt failed; empty after a success
+	FailureCount uint64 // failed attempts since the start
+}
+
+// Uploader keeps one mirror up to date with the newest target. It holds no queue, only a cursor
+// into the tile store, so a slow mirror costs constant memory. Its methods run on the loop.
+//
+// One attempt is add-checkpoint, add-entries until the mirror cosigns, and sign-subtree. A new
+// target never cancels an attempt, because a slow mirror would then never finish one.
+type Uploader struct {
+	config Config
+	status Status
+
+	target   *Target // the newest; nil before the first
+	reported *Target // the last one passed to OnCosigned
+
+	// What is known of the mirror. Every 409 corrects it, backwards too.
+	pendingSize  uint64
+	cursor       uint64 // the mirror's next entry, or unknownCursor
+	ticket       []byte // for an upload to pendingSize
+	packageLimit int
+
+	conflictCount int
+	retryDelay    time.Duration
+	idle          bool   // up to date, with only the probe timer running
+	cancelTimer   func() // of the last retry or probe timer
+	stopped       bool
+}
+
+// NewUploader returns an uploader that sends nothing until SetTarget.
+func NewUploader(config Config) *Uploader {
+	return &Uploader{
+		config: config, cursor: unknownCursor, packageLimit: maxPackageCount,
+		retryDelay: minRetryDelay, idle: true, cancelTimer: func() {},
+	}
+}
+
+// SetTarget replaces the target. Sizes must not decrease.
+func (u *Uploader) SetTarget(target Target) {
+	u.target = &target
+	if u.idle && !u.stopped {
+		u.cancelTimer()
+		u.startAttempt()
+	}
+}
+
+// Stop ends the loop: no new request starts and OnCosigned is not called again.
+func (u *Uploader) Stop() {
+	u.stopped = true
+	u.cancelTimer()
+}
+
+// Status returns the mirror's state.
+func (u *Uploader) Status() Status { return u.status }
+
+// startAttempt sends add-checkpoint for the newest target.
+func (u *Uploader) startAttempt() {
+	u.idle = false
+	target := u.target
+	u.requestAddCheckpoint(target, u.pendingSize, guard(u, func(conflictSize *uint64) {
+		if conflictSize != nil {
+			u.cursor = unknownCursor
+			u.adoptPendingSize(*conflictSize)
+			return
+		}
+		u.status.Excluded = false
+		u.pendingSize, u.ticket = target.Checkpoint.Size, nil
+		u.uploadEntries(target)
+	}))
+}
+
+// adoptPendingSize starts again from the pending checkpoint that a 409 response named.
+func (u *Uploader) adoptPendingSize(size uint64) {
+	if logSize := u.target.Checkpoint.Size; size > logSize {
+		if !u.status.Excluded {
+			u.config.Logger.Error("mirror excluded: it claims a checkpoint beyond the log", "mirror_size", size, "log_size", logSize)
+		}
+		u.status.Excluded = true
+		u.retryLater(fmt.Errorf("mirror claims pending size %d, beyond log size %d", size, logSize))
+		return
+	}
+	u.pendingSize = size
+	u.followConflict(u.startAttempt)
+}
+
+// followConflict calls next, unless the mirror keeps answering without making progress.
+func (u *Uploader) followConflict(next func()) {
+	if u.conflictCount++; u.conflictCount > maxConflictCount {
+		u.retryLater(fmt.Errorf("no progress after %d corrections by the mirror", maxConflictCount))
+		return
+	}
+	next()
+}
+
+// uploadEntries sends one add-entries request from the cursor. With nothing left to send it is a
+// probe, which succeeds only if the mirror has all entries.
+func (u *Uploader) uploadEntries(target *Target) {
+	size := target.Checkpoint.Size
+	header := mirrorapi.UploadHeader{Origin: u.config.Origin, Start: min(u.cursor, size), End: size, Ticket: u.ticket}
+	u.requestAddEntries(target, header, u.packageLimit, guard(u, func(reply uploadReply) {
+		switch {
+		case reply.tooLarge:
+			u.packageLimit = max(1, min(recommendedPackageCount, u.packageLimit/2))
+			u.cursor = unknownCursor
+			u.followConflict(func() { u.uploadEntries(target) })
+		case reply.info != nil:
+			u.resumeUpload(target, header.Start, reply)
+		default:
+			u.cursor, u.status.CosignedSize = size, size
+			u.signSubtrees(target, reply.signature)
+		}
+	}))
+}
+
+// resumeUpload follows a 202 or 409 response to a request that began at start.
+func (u *Uploader) resumeUpload(target *Target, start uint64, reply uploadReply) {
+	u.cursor, u.ticket = reply.info.NextEntry, reply.info.Ticket
+	switch {
+	case reply.info.PendingSize != target.Checkpoint.Size:
+		u.adoptPendingSize(reply.info.PendingSize)
+	case reply.accepted && u.cursor > start:
+		u.conflictCount = 0
+		u.uploadEntries(target)
+	default:
+		u.followConflict(func() { u.uploadEntries(target) })
+	}
+}
+
+// signSubtrees requests both subtree cosignatures in parallel, if they are still of use.
+func (u *Uploader) signSubtrees(target *Target, checkpointSignature mtc.NoteSignature) {
+	if target != u.target || target == u.reported {
+		u.finishAttempt()
+		return
+	}
+	result := Result{Size: target.Checkpoint.Size, Subtrees: target.Subtrees, CheckpointSignature: checkpointSignature}
+	reference := &mtc.SignedCheckpoint{Checkpoint: target.Checkpoint.Checkpoint, Signatures: []mtc.NoteSignature{checkpointSignature}}
+	remaining := len(target.Subtrees)
+	var failure error
+	for index, subtree := range target.Subtrees {
+		u.requestSubtreeSignature(reference, subtree, func(signature []byte, err error) {
+			result.SubtreeSignatures[index], failure = signature, errors.Join(failure, err)
+			if remaining--; remaining == 0 {
+				guard(u, func(result Result) { u.report(target, result) })(result, failure)
+			}
+		})
+	}
+}
+
+func (u *Uploader) report(target *Target, result Result) {
+	if target == u.target {
+		u.reported = target
+		u.config.OnCosigned(result) // may call SetTarget or Stop
+	}
+	if !u.stopped {
+		u.finishAttempt()
+	}
+}
+
+// finishAttempt continues with a newer target, or else probes periodically, so that a mirror that
+// restarts with an old or empty disk catches up while the log is idle.
+func (u *Uploader) finishAttempt() {
+	if u.status.Error != "" {
+		u.config.Logger.Info("mirror recovered", "size", u.status.CosignedSize)
+	}
+	u.status.Error, u.conflictCount, u.retryDelay = "", 0, minRetryDelay
+	if u.target != u.reported {
+		u.startAttempt()
+		return
+	}
+	u.idle = true
+	u.cancelTimer = u.config.Loop.After(probeInterval, func() {
+		u.idle = false
+		u.uploadEntries(u.target)
+	})
+}
+
+// retryLater starts again at add-checkpoint, with the then newest target, after a backoff.
+func (u *Uploader) retryLater(err error) {
+	if u.status.Error == "" {
+		u.config.Logger.Warn("upload to mirror failed; retrying", "error", err)
+	}
+	u.status.Error = err.Error()
+	u.status.FailureCount++
+	u.cursor, u.conflictCount = unknownCursor, 0
+	u.cancelTimer = u.config.Loop.After(u.retryDelay, u.startAttempt)
+	u.retryDelay = min(2*u.retryDelay, maxRetryDelay)
+}
+
+// guard returns a completion callback that does nothing after Stop, retries after an error, and
+// otherwise calls next.
+func guard[T any](u *Uploader, next func(T)) func(T, error) {
+	return func(value T, err error) {
+		switch {
+		case u.stopped:
+		case err != nil:
+			u.retryLater(err)
+		default:
+			next(value)
+		}
+	}
+}
