@@ -4,23 +4,26 @@ import (
 	"fmt"
 	"time"
 
+	"heliotrope.example/mtca/internal/profile"
+	"heliotrope.example/mtca/internal/validation"
 	"heliotrope.example/mtca/mtc"
 )
 
 // Cluster is the cluster file: the topology of a CA and the settings that all of its nodes share.
 type Cluster struct {
-	Version      int        `toml:"version" comment:"Format version of this file."`
-	Development  bool       `toml:"development,omitempty" comment:"Set by mtca dev: issue for names under .test, with rate limits that a load test does not reach."`
-	CA           CA         `toml:"ca"`
-	ACME         ACME       `toml:"acme"`
-	Log          Log        `toml:"log"`
-	Validation   Validation `toml:"validation"`
-	Sequencer    Sequencer  `toml:"sequencer"`
-	Frontends    []Machine  `toml:"frontends" comment:"Frontends serve ACME. Nodes are named by position (frontend-1, ...): only append to each list."`
-	Shards       []Shard    `toml:"shards" comment:"Each shard is a Raft group that stores accounts and orders."`
-	Readers      []Machine  `toml:"readers" comment:"Readers serve the log, landmarks, CRLs and proofs."`
-	Perspectives []Machine  `toml:"perspectives,omitempty" comment:"Remote perspectives repeat each validation from another network."`
-	Mirrors      []Mirror   `toml:"mirrors" comment:"Mirrors copy, check and cosign the log. One with a public_key and no public_listen belongs to another operator."`
+	Version      int            `toml:"version" comment:"Format version of this file."`
+	Development  bool           `toml:"development,omitempty" comment:"Set by mtca dev: issue for names under .test, with rate limits that a load test does not reach."`
+	CA           CA             `toml:"ca"`
+	ACME         ACME           `toml:"acme"`
+	Log          Log            `toml:"log"`
+	Validation   Validation     `toml:"validation"`
+	Policy       profile.Config `toml:"policy"`
+	Sequencer    Sequencer      `toml:"sequencer"`
+	Frontends    []Machine      `toml:"frontends" comment:"Frontends serve ACME. Nodes are named by position (frontend-1, ...): only append to each list."`
+	Shards       []Shard        `toml:"shards" comment:"Each shard is a Raft group that stores accounts and orders."`
+	Readers      []Machine      `toml:"readers" comment:"Readers serve the log, landmarks, CRLs and proofs."`
+	Perspectives []Perspective  `toml:"perspectives,omitempty" comment:"Remote perspectives repeat each validation from another network."`
+	Mirrors      []Mirror       `toml:"mirrors" comment:"Mirrors copy, check and cosign the log. One with a public_key and no public_listen belongs to another operator."`
 }
 
 // CA holds the identity of the CA.
@@ -68,7 +71,7 @@ func NewCluster() *Cluster {
 	return &Cluster{
 		Version:    FormatVersion,
 		CA:         CA{SignatureScheme: mtc.SchemeMLDSA44, MirrorQuorum: 3},
-		Validation: Validation{HTTP01Port: 80},
+		Validation: Validation{HTTP01Port: validation.DefaultHTTPPort, TLSPort: validation.DefaultTLSPort, MaxConcurrent: validation.DefaultMaxConcurrent},
 		Sequencer:  Sequencer{LogNumber: 1, LandmarkInterval: Duration{time.Hour}},
 	}
 }
@@ -117,6 +120,8 @@ func (c *Cluster) check(problems *checker) {
 	}
 	c.ACME.check(problems)
 	c.Validation.check(problems)
+	c.checkPolicy(problems)
+	c.checkPerspectives(problems)
 	c.Sequencer.check(problems)
 	c.checkMembers(problems)
 	c.checkMirrors(problems)

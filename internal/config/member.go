@@ -70,7 +70,11 @@ func (c *Cluster) ListRole(role Role) []Member {
 	case RoleReader:
 		return listMembers(role, "reader", "", "readers", c.Readers)
 	case RolePerspective:
-		return listMembers(role, "perspective", "", "perspectives", c.Perspectives)
+		var machines []Machine
+		for _, perspective := range c.Perspectives {
+			machines = append(machines, perspective.Machine)
+		}
+		return listMembers(role, "perspective", "", "perspectives", machines)
 	case RoleShard:
 		for shardIndex := range c.Shards {
 			members = append(members, c.ListShardReplicas(shardIndex)...)

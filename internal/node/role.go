@@ -26,6 +26,8 @@ type role struct {
 // startRole starts the configured role. A role that waits for its peers returns at once, and reports that it is not ready.
 func (n *node) startRole() (*role, error) {
 	switch n.config.Role {
+	case config.RolePerspective:
+		return n.startPerspective()
 	default:
 		return nil, fmt.Errorf("role %q is not supported", n.config.Role)
 	}

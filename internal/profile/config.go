@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"net/netip"
-	"net/url"
 	"slices"
 	"time"
 
@@ -25,10 +24,10 @@ const (
 // Config holds the issuance policy. Only CAID is required.
 type Config struct {
 	AllowedSuffixes  []string           `toml:"allowed_suffixes" comment:"If not empty, issue only for names below these suffixes, such as \"test\". If empty, issue for every name below a public suffix."`
-	BlockedNamesFile string             `toml:"blocked_names_file" comment:"File of domain names (with their subdomains) and IP ranges to refuse, one on each line."`
+	BlockedNamesFile string             `toml:"blocked_names_file" comment:"File of domain names (with their subdomains) and IP ranges to refuse, one on each line. A relative path starts at the directory of this file."`
 	BlockedKeysFile  string             `toml:"blocked_keys_file" comment:"File of keys to refuse: the SHA-256 of one SubjectPublicKeyInfo on each line, in hexadecimal or base64."`
-	DefaultProfile   string             `toml:"default_profile" comment:"Profile of an order that names none."`
-	Profiles         map[string]Profile `toml:"profiles" comment:"ACME profiles by name."`
+	DefaultProfile   string             `toml:"default_profile" comment:"Profile of an order that names none. If empty, \"standard\"."`
+	Profiles         map[string]Profile `toml:"profiles" comment:"ACME profiles by name, each with description and lifetime_hours. If empty, \"standard\" (168 hours) and \"short\" (48)."`
 
 	// CAID gives the issuer name and the authority key identifier.
 	CAID mtc.TrustAnchorID `toml:"-"`
@@ -52,8 +51,8 @@ func (p Profile) getLifetime() time.Duration {
 	return time.Duration(p.LifetimeHours) * time.Hour
 }
 
-// WithDefaults returns c with the built-in profiles, unless it has its own.
-func (c Config) WithDefaults() Config {
+// withDefaults returns c with the built-in profiles, unless it has its own.
+func (c Config) withDefaults() Config {
 	if len(c.Profiles) == 0 {
 		c.Profiles = map[string]Profile{
 			"standard": {Description: "TLS server certificate, valid for 7 days", LifetimeHours: 168},
@@ -68,7 +67,7 @@ func (c Config) WithDefaults() Config {
 
 // Check reports every invalid setting of the configuration file. It performs no I/O.
 func (c *Config) Check() error {
-	config := c.WithDefaults()
+	config := c.withDefaults()
 	var errs []error
 	if _, found := config.Profiles[config.DefaultProfile]; !found {
 		errs = append(errs, fmt.Errorf("default_profile %q is not in profiles", config.DefaultProfile))
@@ -81,11 +80,6 @@ func (c *Config) Check() error {
 	for _, suffix := range config.AllowedSuffixes {
 		if err := checkNameSyntax(suffix); err != nil {
 			errs = append(errs, fmt.Errorf("allowed_suffixes: %q is not a lower-case domain name: %w", suffix, err))
-		}
-	}
-	if config.CACertificateURL != "" {
-		if parsed, err := url.Parse(config.CACertificateURL); err != nil || parsed.Host == "" {
-			errs = append(errs, fmt.Errorf("the CA certificate URL %q is not an absolute URL", config.CACertificateURL))
 		}
 	}
 	return errors.Join(errs...)

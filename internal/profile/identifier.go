@@ -94,7 +94,7 @@ func (p *Policy) checkName(name string) error {
 	if err := p.checkSuffix(base); err != nil {
 		return err
 	}
-	if p.blockedNames.containsName(base, wildcard) {
+	if p.blocklists.Load().names.containsName(base, wildcard) {
 		return errBlocked
 	}
 	return nil
@@ -188,7 +188,7 @@ func (p *Policy) checkAddress(text string) error {
 	if err := ipfilter.Check(address, p.config.AllowedRanges); err != nil {
 		return err
 	}
-	if p.blockedNames.containsAddress(address) {
+	if p.blocklists.Load().names.containsAddress(address) {
 		return errBlocked
 	}
 	return nil

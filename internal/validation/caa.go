@@ -15,13 +15,13 @@ import (
 // returns evidence for DecodeEvidence, or a problem with one subproblem for each name that failed.
 // A lookup error forbids issuance.
 func (v *Validator) CheckCAA(ctx context.Context, accountURL string, names []CAAName) ([]byte, *acme.Problem) {
-	if !v.caaSlots.TryAcquire(1) {
-		return nil, newLocalFailure("%d CAA checks are already in progress", v.config.MaxConcurrent)
-	}
-	defer v.caaSlots.Release(1)
 	evidence := newEvidence(MethodCAA)
-	problem := v.checkCAANames(ctx, accountURL, names, &evidence)
-	return concludeCheck(ctx, &evidence, problem)
+	return v.runCheck(ctx, v.caaSlots, &evidence, func() *acme.Problem {
+		if problem := v.checkCAANames(ctx, accountURL, names, &evidence); problem != nil || len(v.config.Perspectives) == 0 {
+			return problem
+		}
+		return corroborate(ctx, v, checkCAAMethod, &CAARequest{AccountURL: accountURL, Names: names}, &evidence)
+	})
 }
 
 func (v *Validator) checkCAANames(ctx context.Context, accountURL string, names []CAAName, evidence *Evidence) *acme.Problem {

@@ -19,6 +19,13 @@ func newEvidence(method string) Evidence {
 	return Evidence{Version: evidenceVersion, Time: time.Now().Unix(), Method: method}
 }
 
+func (e *Evidence) recordQuorum(corroborating []Perspective, perspectiveCount int) {
+	e.PerspectiveCount = perspectiveCount
+	for _, perspective := range corroborating {
+		e.Perspectives = append(e.Perspectives, perspective.Name)
+	}
+}
+
 func (e *Evidence) encode() []byte {
 	encoded, err := e.MarshalMsg(nil)
 	if err != nil {

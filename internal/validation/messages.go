@@ -3,7 +3,7 @@ package validation
 import "heliotrope.example/mtca/internal/acme"
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false
-//msgp:vartuple Request CAAName Evidence Connection RecordSet
+//msgp:vartuple Request CAAName CAARequest Verdict Evidence Connection RecordSet
 
 // Request describes one challenge.
 type Request struct {
@@ -21,6 +21,18 @@ type CAAName struct {
 	Type       acme.ChallengeType
 }
 
+// CAARequest asks a perspective for a CAA check.
+type CAARequest struct {
+	AccountURL string
+	Names      []CAAName
+}
+
+// Verdict is a perspective's reply. Corroborated is explicit so that an empty reply permits nothing.
+type Verdict struct {
+	Corroborated bool
+	Problem      *acme.Problem
+}
+
 // Evidence records a successful validation or CAA check.
 type Evidence struct {
 	Version uint8 `json:"version"`
@@ -33,8 +45,9 @@ type Evidence struct {
 	Connections []Connection `json:"connections,omitempty"`
 	// RecordSets holds the matching TXT record, or each relevant CAA record set that exists.
 	RecordSets []RecordSet `json:"record_sets,omitempty"`
-	// Perspectives names the remote perspectives that corroborated the result.
-	Perspectives []string `json:"perspectives,omitempty"`
+	// Perspectives names the remote perspectives that formed the quorum, of PerspectiveCount asked.
+	Perspectives     []string `json:"perspectives,omitempty"`
+	PerspectiveCount int      `json:"perspective_count,omitzero"`
 }
 
 // Connection is one connection to the subscriber.

@@ -4,6 +4,7 @@ package validation
 
 import (
 	"github.com/tinylib/msgp/msgp"
+	"heliotrope.example/mtca/internal/acme"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -68,6 +69,115 @@ func (z *CAAName) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *CAARequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.AccountURL)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Names)))
+	for za0001 := range z.Names {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Names[za0001].Identifier.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Names", za0001, "Identifier")
+			return
+		}
+		o, err = z.Names[za0001].Type.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Names", za0001, "Type")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CAARequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.AccountURL, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AccountURL")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Names")
+			return
+		}
+		if cap(z.Names) >= int(zb0002) {
+			z.Names = (z.Names)[:zb0002]
+		} else {
+			z.Names = make([]CAAName, zb0002)
+		}
+		for za0001 := range z.Names {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Names", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Names[za0001].Identifier.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Names", za0001, "Identifier")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Names[za0001].Type.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Names", za0001, "Type")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CAARequest) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.AccountURL) + msgp.ArrayHeaderSize
+	for za0001 := range z.Names {
+		s += 1 + z.Names[za0001].Identifier.Msgsize() + z.Names[za0001].Type.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Connection) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -123,8 +233,8 @@ func (z Connection) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Evidence) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint8(o, z.Version)
 	o = msgp.AppendInt64(o, z.Time)
 	o = msgp.AppendString(o, z.Method)
@@ -148,6 +258,7 @@ func (z *Evidence) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0003 := range z.Perspectives {
 		o = msgp.AppendString(o, z.Perspectives[za0003])
 	}
+	o = msgp.AppendInt(o, z.PerspectiveCount)
 	return
 }
 
@@ -281,6 +392,14 @@ func (z *Evidence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.PerspectiveCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PerspectiveCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -307,6 +426,7 @@ func (z *Evidence) Msgsize() (s int) {
 	for za0003 := range z.Perspectives {
 		s += msgp.StringPrefixSize + len(z.Perspectives[za0003])
 	}
+	s += msgp.IntSize
 	return
 }
 
@@ -477,5 +597,82 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Request) Msgsize() (s int) {
 	s = 1 + z.Identifier.Msgsize() + z.Type.Msgsize() + msgp.StringPrefixSize + len(z.Token) + msgp.StringPrefixSize + len(z.KeyAuthorization) + msgp.StringPrefixSize + len(z.AccountURL)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBool(o, z.Corroborated)
+	if z.Problem == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Problem.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Problem")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Corroborated, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Corroborated")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Problem = nil
+		} else {
+			if z.Problem == nil {
+				z.Problem = new(acme.Problem)
+			}
+			bts, err = z.Problem.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Problem")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Verdict) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize
+	if z.Problem == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Problem.Msgsize()
+	}
 	return
 }

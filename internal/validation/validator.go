@@ -20,16 +20,17 @@ import (
 type Validator struct {
 	config   Config
 	resolver *resolver.Client
+	metrics  metrics
 	// The limits are separate so that unresponsive subscribers cannot block finalization.
 	validationSlots, caaSlots *semaphore.Weighted
 }
 
 // New returns a Validator. Close releases its resources.
 func New(config Config) (*Validator, error) {
-	if err := config.Check(); err != nil {
-		return nil, fmt.Errorf("validation: %w", err)
+	if len(config.Perspectives) > 0 && !hasQuorum(config.Perspectives, len(config.Perspectives)) {
+		return nil, errors.New("validation: the remote perspectives must lie in the regions of at least 2 registries")
 	}
-	config = config.WithDefaults()
+	config.setDefaults()
 	client, err := resolver.New(config.Resolvers, config.ResponseTimeout)
 	if err != nil {
 		return nil, fmt.Errorf("validation: %w", err)
@@ -37,6 +38,7 @@ func New(config Config) (*Validator, error) {
 	return &Validator{
 		config:          config,
 		resolver:        client,
+		metrics:         newMetrics(config.Registerer),
 		validationSlots: semaphore.NewWeighted(int64(config.MaxConcurrent)),
 		caaSlots:        semaphore.NewWeighted(int64(config.MaxConcurrent)),
 	}, nil
@@ -64,28 +66,36 @@ func (v *Validator) Validate(ctx context.Context, request Request) ([]byte, *acm
 	if !slices.Contains(ChallengeTypes(request.Identifier), request.Type) {
 		return nil, acme.NewProblem(acme.Malformed, "challenge type %q cannot validate %q", request.Type, request.Identifier.Value)
 	}
-	if !v.validationSlots.TryAcquire(1) {
-		return nil, newLocalFailure("%d validations are already in progress", v.config.MaxConcurrent)
-	}
-	defer v.validationSlots.Release(1)
-
 	evidence := newEvidence(string(request.Type))
 	evidence.Identifier = request.Identifier.Value
-	var problem *acme.Problem
-	switch request.Type {
-	case acme.ChallengeHTTP01:
-		problem = v.validateHTTP(ctx, &request, &evidence)
-	case acme.ChallengeTLSALPN01:
-		problem = v.validateTLSALPN(ctx, &request, &evidence)
-	case acme.ChallengeDNS01, acme.ChallengeDNSAccount01:
-		problem = v.validateDNS(ctx, &request, &evidence)
-	}
-	return concludeCheck(ctx, &evidence, problem)
+	return v.runCheck(ctx, v.validationSlots, &evidence, func() *acme.Problem {
+		if problem := v.validateLocally(ctx, &request, &evidence); problem != nil || len(v.config.Perspectives) == 0 {
+			return problem
+		}
+		return corroborate(ctx, v, validateMethod, new(request), &evidence)
+	})
 }
 
-// concludeCheck returns the result of a check. A check that ctx interrupted is a local failure.
-func concludeCheck(ctx context.Context, evidence *Evidence, problem *acme.Problem) ([]byte, *acme.Problem) {
-	switch {
+func (v *Validator) validateLocally(ctx context.Context, request *Request, evidence *Evidence) *acme.Problem {
+	switch request.Type {
+	case acme.ChallengeHTTP01:
+		return v.validateHTTP(ctx, request, evidence)
+	case acme.ChallengeTLSALPN01:
+		return v.validateTLSALPN(ctx, request, evidence)
+	default:
+		return v.validateDNS(ctx, request, evidence)
+	}
+}
+
+// runCheck calls check, which fills in evidence, in one of slots. A check that ctx interrupted is a
+// local failure.
+func (v *Validator) runCheck(ctx context.Context, slots *semaphore.Weighted, evidence *Evidence, check func() *acme.Problem) (_ []byte, problem *acme.Problem) {
+	defer func() { v.metrics.countCheck(evidence.Method, problem) }()
+	if !slots.TryAcquire(1) {
+		return nil, newLocalFailure("%d checks are already in progress", v.config.MaxConcurrent)
+	}
+	defer slots.Release(1)
+	switch problem = check(); {
 	case problem == nil:
 		return evidence.encode(), nil
 	case ctx.Err() != nil:

@@ -1,0 +1,74 @@
+package node
+
+import (
+	"path/filepath"
+	"time"
+
+	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/profile"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/validation"
+)
+
+func (n *node) newValidationConfig() validation.Config {
+	cluster := n.config.Cluster
+	return validation.Config{
+		Resolvers:     cluster.Validation.Resolvers,
+		CAAIdentities: []string{cluster.ACME.CAAIdentity},
+		AllowedRanges: cluster.Validation.AllowedRanges,
+		HTTPPort:      cluster.Validation.HTTP01Port,
+		TLSPort:       cluster.Validation.TLSPort,
+		MaxConcurrent: cluster.Validation.MaxConcurrent,
+		Logger:        n.logger,
+		Registerer:    n.registry,
+	}
+}
+
+// newValidator returns a frontend's validator, which consults every perspective of the cluster file.
+func (n *node) newValidator() (*validation.Validator, error) {
+	settings := n.newValidationConfig()
+	for index, member := range n.config.Cluster.ListRole(config.RolePerspective) {
+		settings.Perspectives = append(settings.Perspectives, validation.Perspective{
+			Name: member.Name, Registry: n.config.Cluster.Perspectives[index].Registry, Caller: n.getCaller(member),
+		})
+	}
+	return validation.New(settings)
+}
+
+func (n *node) startPerspective() (*role, error) {
+	settings := n.newValidationConfig()
+	settings.Resolvers = n.config.Cluster.Perspectives[n.config.Member.Number-1].Resolvers
+	validator, err := validation.New(settings)
+	if err != nil {
+		return nil, err
+	}
+	validator.ServePerspective(n.mux)
+	return &role{
+		getStatus: func() nodeapi.RoleStatus { return nodeapi.RoleStatus{Ready: true} },
+		close:     func() error { validator.Close(); return nil },
+	}, nil
+}
+
+// newPolicy returns a frontend's issuance policy.
+func (n *node) newPolicy() (*profile.Policy, error) {
+	cluster := n.config.Cluster
+	settings := cluster.Policy
+	settings.CAID = cluster.CA.ID
+	settings.AllowedRanges = cluster.Validation.AllowedRanges
+	settings.CACertificateURL = cluster.Log.URL + "/ca.der"
+	var crlURLs [sequencerapi.CRLPartitionCount]string
+	for partition := range crlURLs {
+		crlURLs[partition] = sequencerapi.FormatCRLURL(cluster.Log.URL, partition)
+	}
+	settings.CRLURL = func(notAfter time.Time) string { return crlURLs[sequencerapi.SelectCRLPartition(notAfter)] }
+	if cluster.Development && len(settings.AllowedSuffixes) == 0 {
+		settings.AllowedSuffixes = []string{"test"}
+	}
+	for _, path := range []*string{&settings.BlockedNamesFile, &settings.BlockedKeysFile} {
+		if *path != "" && !filepath.IsAbs(*path) {
+			*path = filepath.Join(filepath.Dir(n.config.Files.Cluster), *path)
+		}
+	}
+	return profile.New(settings)
+}
