@@ -7,8 +7,6 @@ import (
 
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
-	"heliotrope.example/mtca/internal/tilestore"
-	"heliotrope.example/mtca/internal/tilestore/tilehttp"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -49,19 +47,6 @@ func FetchSealedSize(loop eventloop.Loop, transport Transport, logPath string, d
 			return 0, response.newStatusError()
 		}
 		return mirrorapi.ParseSize(response.Body)
-	}, done)
-}
-
-// FetchBundle gets a full entry bundle below logPath and calls done on the loop with its gzip
-// encoding, the form that tilestore.BundleSource returns. The caller verifies the entries.
-func FetchBundle(loop eventloop.Loop, transport Transport, logPath string, tileIndex uint64, done func([]byte, error)) {
-	tile := tilehttp.Tile{Level: tilehttp.EntriesLevel, Index: tileIndex, Width: tilestore.TileWidth}
-	request := &Request{Path: logPath + tile.Path(), Timeout: requestTimeout, ResponseLimit: tilestore.MaxBundleSize}
-	exchange(loop, transport, request, func(response *Response) ([]byte, error) {
-		if response.StatusCode != http.StatusOK {
-			return nil, response.newStatusError()
-		}
-		return tilestore.AppendGzipMember(nil, response.Body), nil
 	}, done)
 }
 

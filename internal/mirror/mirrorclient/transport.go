@@ -3,7 +3,6 @@ package mirrorclient
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -32,8 +31,6 @@ type Request struct {
 	// Timeout bounds the time without progress: between writes of the body, and from the last
 	// write to the end of the response.
 	Timeout time.Duration
-	// ResponseLimit bounds the response body. Zero means mirrorapi.MaxTextSize.
-	ResponseLimit int64
 }
 
 // NewHTTPRequest builds the net/http form of r. stream supplies the output of r.WriteBody, if set.
@@ -61,7 +58,7 @@ func (r *Request) NewHTTPRequest(ctx context.Context, prefix string, stream io.R
 // Response is a complete HTTP response.
 type Response struct {
 	StatusCode int
-	Body       []byte
+	Body       []byte // at most mirrorapi.MaxTextSize bytes
 }
 
 func (r *Response) newStatusError() error {
@@ -119,7 +116,7 @@ func (t *HTTPTransport) roundTrip(request *Request) (*Response, error) {
 		return nil, fmt.Errorf("%s %s: %w", httpRequest.Method, httpRequest.URL.Redacted(), err)
 	}
 	defer response.Body.Close()
-	body, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, cmp.Or(request.ResponseLimit, mirrorapi.MaxTextSize)))
+	body, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, mirrorapi.MaxTextSize))
 	if err != nil {
 		return nil, fmt.Errorf("read response of %s: %w", httpRequest.URL.Redacted(), err)
 	}

@@ -1,0 +1,172 @@
+package mirror
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+
+	"github.com/klauspost/compress/gzip"
+
+	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/mtc"
+)
+
+const (
+	readBufferSize = 32 << 10
+	// maxMemberSize bounds a gzip member that is kept, both compressed and decompressed.
+	maxMemberSize = 1 << 20
+)
+
+// entryPackage is a package that is not yet authenticated. It is valid until the next read.
+type entryPackage struct {
+	entries [][]byte
+	proof   []mtc.Hash
+	// compressedBundle, if not nil, is a gzip member that holds exactly the 256 entries.
+	compressedBundle []byte
+}
+
+// uploadBody is the decoded body of add-entries. It decompresses only as far as it is read, so
+// the work that an unauthenticated client can cause ends with its first package.
+//
+// Compression would cost the mirror more than everything else. So when a full bundle arrives as
+// a gzip member of its own, as mirrorclient sends it, that member is stored as it is.
+type uploadBody struct {
+	source   *bufio.Reader  // reads from recorder
+	recorder memberRecorder // the compressed bytes of the current member
+	member   *gzip.Reader   // nil if the body is not compressed
+	inMember bool           // member has not reached its end
+	err      error          // ends the body once decoded is empty
+
+	decoded bytes.Buffer // decompressed, but not yet read
+	bundle  []byte       // reused between packages
+}
+
+func newUploadBody(body io.Reader, contentEncoding string) (*uploadBody, error) {
+	b := &uploadBody{recorder: memberRecorder{source: body}}
+	b.source = bufio.NewReaderSize(&b.recorder, readBufferSize)
+	switch strings.ToLower(contentEncoding) {
+	case "", "identity":
+	case "gzip", "x-gzip":
+		b.member = new(gzip.Reader)
+	default:
+		return nil, newStatusError(http.StatusUnsupportedMediaType, "Content-Encoding %.40q is not supported, expected gzip or none", contentEncoding)
+	}
+	return b, nil
+}
+
+// Read implements io.Reader.
+func (b *uploadBody) Read(destination []byte) (int, error) {
+	if b.member == nil {
+		return b.source.Read(destination)
+	}
+	for b.decoded.Len() == 0 {
+		if b.err != nil {
+			return 0, b.err
+		}
+		b.decodeMore()
+	}
+	return b.decoded.Read(destination)
+}
+
+// decodeMore appends the next available part of one member to decoded.
+func (b *uploadBody) decodeMore() {
+	if b.err != nil {
+		return
+	}
+	if !b.inMember {
+		b.recorder.restart(b.source)
+		if b.err = b.member.Reset(b.source); b.err != nil {
+			return
+		}
+		b.member.Multistream(false)
+		b.inMember = true
+	}
+	b.decoded.Grow(readBufferSize)
+	available := b.decoded.AvailableBuffer()
+	count, err := b.member.Read(available[:cap(available)])
+	b.decoded.Write(available[:count])
+	if errors.Is(err, io.EOF) {
+		b.inMember = false
+	} else {
+		b.err = err
+	}
+}
+
+// readPackage reads the next package, which has entryCount entries.
+func (b *uploadBody) readPackage(entryCount int) (_ *entryPackage, err error) {
+	var received entryPackage
+	if b.member != nil && entryCount == mirrorapi.PackageWidth {
+		b.readBundleMember(&received)
+	}
+	if received.entries == nil {
+		if b.bundle, err = mirrorapi.ReadBundle(b.bundle[:0], b, entryCount); err != nil {
+			return nil, err
+		}
+		if received.entries, err = tilestore.ParseBundle(b.bundle, entryCount); err != nil {
+			return nil, err
+		}
+	}
+	received.proof, err = mirrorapi.ReadProof(b)
+	return &received, err
+}
+
+// readBundleMember fills received if the next member holds exactly a full bundle. Otherwise what
+// it has decoded remains for Read.
+func (b *uploadBody) readBundleMember(received *entryPackage) {
+	if b.inMember && b.decoded.Len() == 0 {
+		b.decodeMore() // may find the end of the previous member
+	}
+	if b.inMember || b.decoded.Len() > 0 {
+		return
+	}
+	for isFirst := true; isFirst || b.inMember; isFirst = false {
+		if b.decodeMore(); b.err != nil || b.decoded.Len() > maxMemberSize {
+			return
+		}
+	}
+	compressed := b.recorder.getRecorded(b.source)
+	// Anyone can upload, and monitors receive these bytes: they may carry no optional header
+	// field, and must be smaller than the entries.
+	const flagsOffset = 3
+	if compressed == nil || compressed[flagsOffset] != 0 || len(compressed) >= b.decoded.Len() {
+		return
+	}
+	b.bundle = append(b.bundle[:0], b.decoded.Bytes()...)
+	if entries, err := tilestore.ParseBundle(b.bundle, mirrorapi.PackageWidth); err == nil {
+		received.entries, received.compressedBundle = entries, bytes.Clone(compressed)
+		b.decoded.Reset()
+	}
+}
+
+// memberRecorder keeps what a bufio.Reader reads from it, up to about maxMemberSize bytes.
+type memberRecorder struct {
+	source      io.Reader
+	recorded    []byte
+	isRecording bool
+}
+
+func (r *memberRecorder) Read(destination []byte) (int, error) {
+	count, err := r.source.Read(destination)
+	if r.isRecording = r.isRecording && len(r.recorded) < maxMemberSize; r.isRecording {
+		r.recorded = append(r.recorded, destination[:count]...)
+	}
+	return count, err
+}
+
+// restart begins a recording at the current position of buffered.
+func (r *memberRecorder) restart(buffered *bufio.Reader) {
+	unread, _ := buffered.Peek(buffered.Buffered()) // peeking at buffered bytes cannot fail
+	r.recorded, r.isRecording = append(r.recorded[:0], unread...), true
+}
+
+// getRecorded returns what was consumed from buffered since restart, or nil if that was too much.
+func (r *memberRecorder) getRecorded(buffered *bufio.Reader) []byte {
+	if !r.isRecording {
+		return nil
+	}
+	return r.recorded[:len(r.recorded)-buffered.Buffered()]
+}

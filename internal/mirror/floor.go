@@ -1,0 +1,132 @@
+package mirror
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/mtc"
+)
+
+const (
+	minFloorRetryDelay = 50 * time.Millisecond
+	maxFloorRetryDelay = 500 * time.Millisecond
+	// floorWarningAttempt is the failed query that is logged; earlier ones are normal at start-up.
+	floorWarningAttempt = 20
+)
+
+var errFloorUnknown = errors.New("waiting for the log's operator to report its size")
+
+// floor is what a restarted mirror must hold before it signs. It has only ever signed checkpoints
+// that the log signed first, so a size that is read after the restart covers all of them.
+type floor struct {
+	size        uint64
+	checkpoints []mtc.Checkpoint // signed by the log and published by others; none exceeds size
+}
+
+func (f *floor) addCheckpoint(checkpoint *mtc.SignedCheckpoint) {
+	if checkpoint != nil && checkpoint.Size > 0 {
+		f.size, f.checkpoints = max(f.size, checkpoint.Size), append(f.checkpoints, checkpoint.Checkpoint)
+	}
+}
+
+// check returns nil if the first size entries of storage reach the floor.
+func (f *floor) check(storage *storage, size uint64) error {
+	if f == nil {
+		return errFloorUnknown
+	}
+	if size < f.size {
+		return fmt.Errorf("the mirror has size %d, below its floor of %d", size, f.size)
+	}
+	for _, checkpoint := range f.checkpoints {
+		if err := checkRoot(storage.store, checkpoint); errors.Is(err, tilestore.ErrConflict) {
+			return fmt.Errorf("the log has signed another branch, which a peer holds: %w", err)
+		} else if err != nil {
+			return fmt.Errorf("the stored root of size %d is unreadable", checkpoint.Size)
+		}
+	}
+	return nil
+}
+
+// queryFloor asks the log's sources in turn until one answers. It runs on the loop.
+func (l *mirroredLog) queryFloor(attempt int) {
+	if l.view.Load().floorError == nil {
+		return // overridden or closed
+	}
+	var result floor
+	onAnswer := func(err error) {
+		if err == nil {
+			l.queryPeers(&result)
+			return
+		}
+		if attempt == floorWarningAttempt {
+			l.logger.Warn("cannot determine the floor; retrying", "error", err)
+		}
+		l.config.Loop.After(min(minFloorRetryDelay*time.Duration(1+attempt), maxFloorRetryDelay), func() { l.queryFloor(attempt + 1) })
+	}
+	source := l.Sources[attempt%len(l.Sources)]
+	if l.FloorFromCheckpoint {
+		mirrorclient.FetchCheckpoint(l.config.Loop, source, l.SourcePath, l.Origin, l.Verifier, func(checkpoint *mtc.SignedCheckpoint, err error) {
+			result.addCheckpoint(checkpoint)
+			onAnswer(err)
+		})
+		return
+	}
+	mirrorclient.FetchSealedSize(l.config.Loop, source, l.SourcePath, func(size uint64, err error) {
+		result.size = size
+		onAnswer(err)
+	})
+}
+
+// queryPeers completes result with the checkpoints of the peers that answer. They guard against a
+// log that was rolled back together with this mirror.
+func (l *mirroredLog) queryPeers(result *floor) {
+	remaining := len(l.Peers) + 1
+	finishOne := func() {
+		if remaining--; remaining == 0 {
+			l.config.Loop.Go(func() { l.setFloor(result) }, func() {})
+		}
+	}
+	for _, peer := range l.Peers {
+		mirrorclient.FetchCheckpoint(l.config.Loop, peer, l.path, l.Origin, l.Verifier, func(checkpoint *mtc.SignedCheckpoint, err error) {
+			if err == nil {
+				result.addCheckpoint(checkpoint)
+			}
+			finishOne()
+		})
+	}
+	finishOne()
+}
+
+func (l *mirroredLog) setFloor(floor *floor) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.floor = floor
+	view := *l.view.Load()
+	l.updateFloorStatusAtCosigned(&view)
+	l.view.Store(&view)
+}
+
+// updateFloorStatusAtCosigned checks the floor against what the mirror has already cosigned. The
+// caller holds mutex.
+func (l *mirroredLog) updateFloorStatusAtCosigned(view *logView) {
+	if view.isIncomplete || !view.isLoaded {
+		l.updateFloorStatus(view, 0)
+	} else {
+		l.updateFloorStatus(view, view.getCosignedSize())
+	}
+}
+
+// updateFloorStatus checks the floor against the first size entries. The caller holds mutex.
+func (l *mirroredLog) updateFloorStatus(view *logView, size uint64) {
+	previous := view.floorError
+	if previous == nil {
+		return
+	}
+	view.floorError = l.floor.check(view.storage, size)
+	if errors.Is(view.floorError, tilestore.ErrConflict) && !errors.Is(previous, tilestore.ErrConflict) {
+		l.logger.Error("not cosigning", "error", view.floorError)
+	}
+}

@@ -1,0 +1,129 @@
+package mirror
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+)
+
+const (
+	// clientTimeout bounds the transfer of a text body, of one entry package, and of a response.
+	clientTimeout = 30 * time.Second
+	// faultLogInterval keeps retrying clients from filling the log.
+	faultLogInterval = 10 * time.Second
+)
+
+// statusError is a refusal whose message may be shown to the client. Any other error is a fault of
+// the mirror: it is logged, and the client gets a plain 503.
+type statusError struct {
+	statusCode int
+	message    string
+}
+
+func (e *statusError) Error() string { return e.message }
+
+func newStatusError(statusCode int, format string, arguments ...any) error {
+	return &statusError{statusCode, fmt.Sprintf(format, arguments...)}
+}
+
+// response is the result of a handler.
+type response struct {
+	statusCode  int
+	contentType string
+	body        []byte
+}
+
+func newTextResponse(body []byte) response {
+	return response{http.StatusOK, mirrorapi.ContentTypeText, body}
+}
+
+func newErrorResponse(err error) response {
+	refusal, found := errors.AsType[*statusError](err)
+	if !found {
+		refusal = &statusError{http.StatusServiceUnavailable, "the mirror's storage is unavailable"}
+	}
+	return response{refusal.statusCode, mirrorapi.ContentTypeText, []byte(refusal.message + "\n")}
+}
+
+// route registers handler, which may set headers on its writer but must not write to it.
+func (m *Mirror) route(method, prefix, endpoint string, handler func(http.ResponseWriter, *http.Request) (response, error)) {
+	m.mux.HandleFunc(method+" "+prefix+endpoint, func(writer http.ResponseWriter, request *http.Request) {
+		result, err := handler(writer, request)
+		if err != nil {
+			if _, isRefusal := errors.AsType[*statusError](err); !isRefusal {
+				m.faultLogLimiter.Do(func() { m.config.Logger.Warn("request failed", "endpoint", endpoint, "error", err) })
+			}
+			result = newErrorResponse(err)
+		}
+		m.metrics.requests.WithLabelValues(endpoint, strconv.Itoa(result.statusCode)).Inc()
+		writeResponse(writer, result)
+	})
+}
+
+func writeResponse(writer http.ResponseWriter, result response) {
+	header := writer.Header()
+	header.Set("Content-Type", result.contentType)
+	header.Set("Content-Length", strconv.Itoa(len(result.body)))
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Cache-Control", "no-store")
+	if result.statusCode == http.StatusServiceUnavailable || result.statusCode == http.StatusTooManyRequests {
+		header.Set("Retry-After", "1")
+	}
+	// A writer without a connection has no deadline, and a client that left needs no response.
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(clientTimeout))
+	writer.WriteHeader(result.statusCode)
+	_, _ = writer.Write(result.body)
+}
+
+// setReadTimeout sets a socket deadline, so it uses the real clock.
+func setReadTimeout(writer http.ResponseWriter, timeout time.Duration) {
+	_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(timeout)) // fails only without a connection
+}
+
+// parseTextBody reads a request body within the limits of size and time, and decodes it.
+func parseTextBody[T any](writer http.ResponseWriter, request *http.Request, parse func([]byte) (*T, error)) (*T, error) {
+	setReadTimeout(writer, clientTimeout)
+	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, mirrorapi.MaxTextSize))
+	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
+		return nil, newStatusError(http.StatusRequestEntityTooLarge, "request body exceeds %d bytes", mirrorapi.MaxTextSize)
+	} else if err != nil {
+		return nil, newStatusError(http.StatusBadRequest, "read request body: %v", err)
+	}
+	parsed, err := parse(body)
+	if err != nil {
+		return nil, newStatusError(http.StatusBadRequest, "malformed request: %v", err)
+	}
+	return parsed, nil
+}
+
+// handleCheckpoint serves the mirror checkpoint with the log's signature and the mirror's.
+func (l *mirroredLog) handleCheckpoint(writer http.ResponseWriter, _ *http.Request) (response, error) {
+	writer.Header().Set("Access-Control-Allow-Origin", "*")
+	view := l.view.Load()
+	if err := view.checkCurrent(); err != nil {
+		return response{}, err
+	}
+	if view.cosigned == nil {
+		return response{}, newStatusError(http.StatusNotFound, "the mirror has cosigned no checkpoint of this log")
+	}
+	return newTextResponse(view.cosigned.note), nil
+}
+
+// serveTile serves tiles even below the floor: they never change, so an old disk has none wrong.
+func (l *mirroredLog) serveTile(writer http.ResponseWriter, request *http.Request) {
+	view := l.view.Load()
+	if view.storage != nil {
+		view.storage.tiles.ServeHTTP(writer, request)
+		return
+	}
+	err := view.checkCurrent()
+	if err == nil {
+		err = newStatusError(http.StatusNotFound, "the mirror has no entries of this log")
+	}
+	writeResponse(writer, newErrorResponse(err))
+}

@@ -1,0 +1,232 @@
+package mirror
+
+import (
+	"errors"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/mtc"
+)
+
+var (
+	errNotLoaded = errors.New("storage is not open yet")
+	errClosed    = errors.New("the mirror is shutting down")
+)
+
+// mirroredLog is the copy of one log.
+type mirroredLog struct {
+	LogConfig
+	config    *Config
+	path      string // "/<origin hash>", on this mirror and its peers
+	directory string
+	logger    *slog.Logger
+
+	// view is replaced only under mutex, and read without it, so reads never wait for the disk.
+	view atomic.Pointer[logView]
+
+	// mutex serializes writes. It is never held while waiting for a client.
+	mutex     sync.Mutex
+	stateFile *stateFile // guarded by mutex
+	floor     *floor     // guarded by mutex; nil until known
+
+	isRecovering bool // used on the loop only
+}
+
+// logView is an immutable snapshot of a log's state.
+type logView struct {
+	// isLoaded is false while the state on disk is unknown; failure then says why.
+	isLoaded bool
+	storage  *storage // nil until the first checkpoint
+
+	// These two survive a restart. cosigned is a prefix of pending; either may be nil.
+	pending  *mtc.SignedCheckpoint // carries only the log's signature
+	cosigned *cosignedCheckpoint
+
+	isIncomplete bool  // the store has lost entries of cosigned, and awaits their upload
+	floorError   error // why the mirror is below its floor; once nil it stays nil
+	failure      error // a storage error that recoverStorage has not yet overcome
+}
+
+// storage is an open tile store. Its identity marks a period in which all pending checkpoints
+// and stored entries are consistent: an upload or ticket from another period is refused.
+type storage struct {
+	store     *tilestore.Store
+	tiles     http.Handler
+	ticketKey ticketKey
+}
+
+func newMirroredLog(config *Config, logConfig LogConfig) *mirroredLog {
+	originHash := mtc.OriginHash(logConfig.Origin)
+	l := &mirroredLog{
+		LogConfig: logConfig,
+		config:    config,
+		path:      "/" + originHash,
+		directory: config.FS.PathJoin(config.Directory, originHash),
+		logger:    config.Logger.With("origin", logConfig.Origin),
+	}
+	l.view.Store(&logView{floorError: errFloorUnknown, failure: errNotLoaded})
+	return l
+}
+
+// beginWrite locks the log and returns a copy of its view, unless its storage cannot be written.
+// After a nil error the caller calls endWrite.
+func (l *mirroredLog) beginWrite() (logView, error) {
+	l.mutex.Lock()
+	view := l.view.Load()
+	if view.failure != nil {
+		l.mutex.Unlock()
+	}
+	return *view, view.failure
+}
+
+func (l *mirroredLog) endWrite() { l.mutex.Unlock() }
+
+// saveView makes the checkpoints of view durable and then current. The caller holds mutex.
+func (l *mirroredLog) saveView(view logView) error {
+	if view.storage == nil {
+		store, err := l.openStore()
+		if err != nil {
+			return l.recordFailure(err)
+		}
+		current := *l.view.Load()
+		current.storage = l.newStorage(store)
+		l.view.Store(&current)
+		view.storage = current.storage
+	}
+	state := durableState{pending: view.pending}
+	if view.cosigned != nil {
+		state.cosigned = view.cosigned.SignedCheckpoint
+	}
+	if err := l.stateFile.write(state); err != nil {
+		return l.recordFailure(err)
+	}
+	l.view.Store(&view)
+	return nil
+}
+
+// recordFailure stops writes and signatures until recoverStorage succeeds, and returns err. The
+// caller holds mutex.
+func (l *mirroredLog) recordFailure(err error) error {
+	view := *l.view.Load()
+	if view.failure == nil || view.failure.Error() != err.Error() {
+		l.logger.Error("storage failed; not cosigning until it recovers", "error", err)
+	}
+	view.failure = err
+	l.view.Store(&view)
+	return err
+}
+
+// discardPending makes the mirror checkpoint the pending one. Entries beyond it may belong to the
+// abandoned branch, and a store cannot be shortened, so a store that has any is replaced.
+func (l *mirroredLog) discardPending() error {
+	view, err := l.beginWrite()
+	if err != nil {
+		return err
+	}
+	defer l.endWrite()
+	if view.storage == nil {
+		return nil
+	}
+	view.pending, view.storage = nil, l.newStorage(view.storage.store)
+	if view.cosigned != nil {
+		view.pending = view.cosigned.withoutCosignature()
+	}
+	// Recovery: after a crash the operator repeats the operation.
+	if err := l.saveView(view); err != nil || view.storage.store.Size() <= view.getCosignedSize() {
+		return err
+	}
+	_ = l.replaceStore(view, errors.New("the operator discarded its pending entries")) // always an error for uploads
+	return l.view.Load().failure
+}
+
+func (l *mirroredLog) close() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if storage := l.view.Swap(&logView{failure: errClosed}).storage; storage != nil {
+		return storage.store.Close()
+	}
+	return nil
+}
+
+func (l *mirroredLog) getStatus() LogStatus {
+	view := l.view.Load()
+	status := LogStatus{Origin: l.Origin, CosignedSize: view.getCosignedSize(), PendingSize: view.getPendingSize()}
+	if view.storage != nil {
+		status.NextEntry = view.storage.store.Size()
+	}
+	if err := view.checkCosigning(); err != nil {
+		status.Reason = err.Error()
+	}
+	return status
+}
+
+func (v *logView) getPendingSize() uint64 {
+	if v.pending == nil {
+		return 0
+	}
+	return v.pending.Size
+}
+
+func (v *logView) getCosignedSize() uint64 {
+	if v.cosigned == nil {
+		return 0
+	}
+	return v.cosigned.Size
+}
+
+func (v *logView) checkLoaded() error {
+	if !v.isLoaded {
+		return v.failure
+	}
+	return nil
+}
+
+// checkCurrent returns nil if cosigned is the latest checkpoint that the mirror has ever signed,
+// and the mirror holds its entries.
+func (v *logView) checkCurrent() error {
+	switch {
+	case !v.isLoaded:
+		return v.failure
+	case v.floorError != nil:
+		return newStatusError(http.StatusServiceUnavailable, "catching up after a restart: %v", v.floorError)
+	case v.isIncomplete:
+		return newStatusError(http.StatusServiceUnavailable, "catching up after damage to storage: %d of %d entries are present",
+			v.storage.store.Size(), v.cosigned.Size)
+	}
+	return nil
+}
+
+// checkCosigning returns nil if the mirror may sign.
+func (v *logView) checkCosigning() error {
+	if v.failure != nil {
+		return v.failure
+	}
+	if v.storage != nil {
+		if numbers := v.storage.store.CorruptSegments(); len(numbers) > 0 {
+			return newStatusError(http.StatusServiceUnavailable, "repairing %d damaged segments, from number %d", len(numbers), numbers[0])
+		}
+	}
+	return v.checkCurrent()
+}
+
+// findCheckpoint returns the checkpoint that upload_end refers to, or nil if it is not acceptable.
+func (v *logView) findCheckpoint(uploadEnd uint64, ticket []byte) *mtc.SignedCheckpoint {
+	if uploadEnd == v.pending.Size {
+		return v.pending
+	}
+	if v.cosigned != nil && uploadEnd == v.cosigned.Size {
+		return v.cosigned.withoutCosignature()
+	}
+	if past := v.storage.ticketKey.open(ticket); past != nil && past.Size == uploadEnd && uploadEnd >= v.getCosignedSize() {
+		return past
+	}
+	return nil
+}
+
+// acceptsUpload reports whether checkpoint, found while storage was current, can still be cosigned.
+func (v *logView) acceptsUpload(storage *storage, checkpoint *mtc.SignedCheckpoint) bool {
+	return v.storage == storage && checkpoint.Size >= v.getCosignedSize()
+}

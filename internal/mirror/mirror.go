@@ -1,0 +1,198 @@
+// Package mirror is a cosigning mirror (c2sp.org/tlog-mirror): it checks, stores, cosigns and
+// serves copies of transparency logs.
+//
+// A mirror signs only what it has verified and synchronized to disk. After a restart it cannot
+// tell whether that disk is old, so it signs nothing until it holds everything that it may have
+// signed before (floor.go).
+package mirror
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"heliotrope.example/mtca/internal/eventloop"
+	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/mtc"
+)
+
+// recoveryInterval is how often the mirror looks for storage that needs recovery.
+const recoveryInterval = time.Second
+
+// Config configures a Mirror.
+type Config struct {
+	// Loop supplies the clock, and runs the floor queries and the recovery of storage.
+	Loop       eventloop.Loop
+	FS         vfs.FS
+	Directory  string
+	Signer     *mtc.Signer
+	Logs       []LogConfig
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer // may be nil
+}
+
+// LogConfig describes one log that the mirror accepts. A log that is never used has no files.
+type LogConfig struct {
+	Origin   string
+	Verifier *mtc.Verifier // the log's key
+	// Sources, at least one, serve the log itself below SourcePath, such as "/1".
+	Sources    []mirrorclient.Transport
+	SourcePath string
+	// FloorFromCheckpoint is for a log whose sources have no /sealed-size.
+	FloorFromCheckpoint bool
+	// Peers are the monitoring prefixes of the log's other mirrors.
+	Peers []mirrorclient.Transport
+	// StoreOptions configures the tile store, except for its FS, Directory and Logger.
+	StoreOptions tilestore.Options
+}
+
+// Mirror is the http.Handler of the submission and monitoring prefix. Handlers may block on the
+// disk and start no goroutine that outlives them. All methods are safe for concurrent use.
+type Mirror struct {
+	config  Config
+	logs    []*mirroredLog // in the order of config.Logs
+	mux     http.ServeMux
+	metrics *metrics
+
+	uploads         uploadTracker
+	subtreeLimiter  *rate.Limiter
+	faultLogLimiter rate.Sometimes
+}
+
+// New opens the logs that config.Directory holds and starts to determine their floors. A log
+// whose storage fails is retried in the background, and Status gives the reason.
+func New(config Config) (*Mirror, error) {
+	m := &Mirror{config: config, subtreeLimiter: rate.NewLimiter(subtreeSigningRate, subtreeSigningRate)}
+	m.faultLogLimiter.Interval = faultLogInterval
+	for _, logConfig := range config.Logs {
+		if _, err := m.findLog(logConfig.Origin); err == nil {
+			return nil, fmt.Errorf("log %q is configured twice", logConfig.Origin)
+		}
+		if len(logConfig.Sources) == 0 {
+			return nil, fmt.Errorf("log %q has no source to ask for its size", logConfig.Origin)
+		}
+		m.logs = append(m.logs, newMirroredLog(&m.config, logConfig))
+	}
+	m.metrics = newMetrics(config.Registerer, m.logs)
+	m.route(http.MethodPost, "", mirrorapi.PathAddCheckpoint, m.handleAddCheckpoint)
+	m.route(http.MethodPost, "", mirrorapi.PathAddEntries, m.handleAddEntries)
+	m.route(http.MethodPost, "", mirrorapi.PathSignSubtree, m.handleSignSubtree)
+	for _, log := range m.logs {
+		m.route(http.MethodGet, log.path, mirrorapi.PathCheckpoint, log.handleCheckpoint)
+		m.mux.Handle(log.path+"/tile/", http.StripPrefix(log.path, http.HandlerFunc(log.serveTile)))
+		log.recoverStorage()
+	}
+	config.Loop.Post(func() {
+		for _, log := range m.logs {
+			log.queryFloor(0)
+		}
+		m.runRecovery()
+	})
+	return m, nil
+}
+
+// ServeHTTP implements http.Handler.
+func (m *Mirror) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	m.mux.ServeHTTP(writer, request)
+}
+
+// runRecovery runs on the loop until the loop stops.
+func (m *Mirror) runRecovery() {
+	for _, log := range m.logs {
+		log.startRecovery()
+	}
+	m.config.Loop.After(recoveryInterval, m.runRecovery)
+}
+
+// Close releases the mirror's files. Later requests get 503.
+func (m *Mirror) Close() error {
+	var err error
+	for _, log := range m.logs {
+		err = errors.Join(err, log.close())
+	}
+	return err
+}
+
+// Status is the state of a mirror.
+type Status struct {
+	Ready  bool        `json:"ready"`            // every log is
+	Reason string      `json:"reason,omitempty"` // of the first log that is not ready
+	Logs   []LogStatus `json:"logs"`
+}
+
+// LogStatus is the state of one log.
+type LogStatus struct {
+	Origin       string `json:"origin"`
+	Reason       string `json:"reason,omitempty"` // why the mirror does not cosign; empty if it does
+	CosignedSize uint64 `json:"cosigned_size"`
+	PendingSize  uint64 `json:"pending_size"`
+	NextEntry    uint64 `json:"next_entry"`
+}
+
+// Status returns the state of the mirror without waiting for the disk.
+func (m *Mirror) Status() Status {
+	status := Status{Ready: true}
+	for _, log := range m.logs {
+		logStatus := log.getStatus()
+		if status.Ready && logStatus.Reason != "" {
+			status.Ready, status.Reason = false, logStatus.Origin+": "+logStatus.Reason
+		}
+		status.Logs = append(status.Logs, logStatus)
+	}
+	return status
+}
+
+// OverrideFloor lets the mirror cosign a log without having reached its floor, until the next
+// restart. The operator vouches that the disk holds everything that the mirror has signed.
+func (m *Mirror) OverrideFloor(origin string) (LogStatus, error) {
+	log, err := m.findLog(origin)
+	if err != nil {
+		return LogStatus{}, err
+	}
+	log.setFloor(&floor{})
+	return log.getStatus(), nil
+}
+
+// DiscardPending returns a log to its last cosigned checkpoint, so that the mirror accepts another
+// branch from there on. It is always safe: the mirror has signed nothing beyond that checkpoint.
+func (m *Mirror) DiscardPending(origin string) (LogStatus, error) {
+	log, err := m.findLog(origin)
+	if err != nil {
+		return LogStatus{}, err
+	}
+	err = log.discardPending()
+	return log.getStatus(), err
+}
+
+// GetStore returns the tile store of a log, or nil while it has none, for the repair of damaged
+// segments. The mirror cosigns nothing while one is known, and may close and replace the store.
+func (m *Mirror) GetStore(origin string) *tilestore.Store {
+	if log, err := m.findLog(origin); err == nil {
+		if storage := log.view.Load().storage; storage != nil {
+			return storage.store
+		}
+	}
+	return nil
+}
+
+func (m *Mirror) findLog(origin string) (*mirroredLog, error) {
+	index := slices.IndexFunc(m.logs, func(log *mirroredLog) bool { return log.Origin == origin })
+	if index < 0 {
+		return nil, newStatusError(http.StatusNotFound, "unknown log origin %.255q", origin)
+	}
+	return m.logs[index], nil
+}
+
+// GetStoreDirectory returns the directory of a log's tile store within a mirror's directory.
+func GetStoreDirectory(fs vfs.FS, mirrorDirectory, origin string) string {
+	return fs.PathJoin(mirrorDirectory, mtc.OriginHash(origin), storeName)
+}

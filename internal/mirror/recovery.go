@@ -1,0 +1,156 @@
+package mirror
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/internal/tilestore/tilehttp"
+)
+
+const (
+	storeName = "tiles"
+	// discardedStoreName holds the last store that was replaced, for the operator to examine.
+	discardedStoreName = "tiles.discarded"
+)
+
+// startRecovery retries storage that has failed. It runs on the loop.
+func (l *mirroredLog) startRecovery() {
+	if l.view.Load().failure != nil && !l.isRecovering {
+		l.isRecovering = true
+		l.config.Loop.Go(l.recoverStorage, func() { l.isRecovering = false })
+	}
+}
+
+// recoverStorage loads the log if need be, and makes all of its state durable. Nothing that was
+// written before a failure or a restart is assumed to have reached the disk.
+func (l *mirroredLog) recoverStorage() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	view := *l.view.Load()
+	if view.failure == nil || errors.Is(view.failure, errClosed) {
+		return
+	}
+	previousFailure := view.failure
+	if !view.isLoaded {
+		if err := l.load(&view); err != nil {
+			_ = l.recordFailure(err)
+			return
+		}
+		l.updateFloorStatusAtCosigned(&view)
+		loaded := view
+		l.view.Store(&loaded) // reads work even if the writes below fail
+	}
+	view.failure = nil
+	if view.storage == nil {
+		l.view.Store(&view)
+	} else if err := view.storage.store.Recover(); err != nil {
+		_ = l.recordFailure(err)
+		return
+	} else if l.saveView(view) != nil {
+		return
+	}
+	if !errors.Is(previousFailure, errNotLoaded) {
+		l.logger.Info("storage recovered")
+	}
+}
+
+// load reads the log's directory, if it exists, into view. The state file is read only once:
+// afterwards memory is the better copy, and an older state would not be covered by the floor.
+func (l *mirroredLog) load(view *logView) (err error) {
+	stateFile := l.stateFile
+	if stateFile == nil {
+		if stateFile, err = l.readState(view); err != nil {
+			return err
+		}
+	}
+	if _, err := l.config.FS.Stat(l.directory); view.pending != nil || !errors.Is(err, fs.ErrNotExist) {
+		store, err := l.openVerifiedStore(view.cosigned)
+		if err != nil {
+			return err
+		}
+		view.storage, view.isIncomplete = l.newStorage(store), store.Size() < view.getCosignedSize()
+	}
+	l.stateFile, view.isLoaded = stateFile, true
+	return nil
+}
+
+func (l *mirroredLog) readState(view *logView) (*stateFile, error) {
+	stateFile, state, err := openStateFile(l.config.FS, l.directory, l.logger)
+	if err != nil {
+		return nil, err
+	}
+	view.pending = state.pending
+	if state.cosigned != nil {
+		if _, err := l.config.Signer.Verifier().VerifyCheckpoint(state.cosigned); err != nil {
+			return nil, fmt.Errorf("directory %s belongs to a mirror with another ID or key: %w", l.directory, err)
+		}
+		view.cosigned = newCosignedCheckpoint(state.cosigned)
+	}
+	return stateFile, nil
+}
+
+// openVerifiedStore opens the store, or an empty one if it is corrupt or contradicts cosigned.
+func (l *mirroredLog) openVerifiedStore(cosigned *cosignedCheckpoint) (*tilestore.Store, error) {
+	store, err := l.openStore()
+	if err == nil && cosigned != nil && store.Size() >= cosigned.Size {
+		// A damaged segment is repaired later, and blocks signatures until then.
+		if err = checkRoot(store, cosigned.Checkpoint); len(store.CorruptSegments()) > 0 {
+			return store, nil
+		} else if err != nil {
+			_ = store.Close() // nothing was written
+		}
+	}
+	if !errors.Is(err, tilestore.ErrCorrupt) && !errors.Is(err, tilestore.ErrConflict) {
+		return store, err
+	}
+	if err := l.discardStore(err); err != nil {
+		return nil, err
+	}
+	return l.openStore()
+}
+
+func (l *mirroredLog) openStore() (*tilestore.Store, error) {
+	options := l.StoreOptions
+	options.FS, options.Logger = l.config.FS, l.logger
+	options.Directory = GetStoreDirectory(l.config.FS, l.config.Directory, l.Origin)
+	return tilestore.Open(options)
+}
+
+func (l *mirroredLog) newStorage(store *tilestore.Store) *storage {
+	publishedSize := func() uint64 { return min(l.view.Load().getCosignedSize(), store.Size()) }
+	return &storage{store: store, tiles: tilehttp.NewHandler(store, publishedSize), ticketKey: newTicketKey()}
+}
+
+// discardStore moves the closed store out of the way. Both checkpoints remain, so the mirror
+// accepts only the same log again, and signs nothing until it has all of it.
+//
+// Recovery: if a crash undoes the rename, the same damage is found again.
+func (l *mirroredLog) discardStore(cause error) error {
+	fileSystem := l.config.FS
+	discarded := fileSystem.PathJoin(l.directory, discardedStoreName)
+	l.logger.Error("replacing the tile store with an empty one; the CA will upload the log again", "error", cause, "moved_to", discarded)
+	if err := fileSystem.RemoveAll(discarded); err != nil {
+		return err
+	}
+	return fileSystem.Rename(fileSystem.PathJoin(l.directory, storeName), discarded)
+}
+
+// replaceStore discards the store of view and loads an empty one. It returns the error for the
+// upload in progress. The caller holds mutex.
+func (l *mirroredLog) replaceStore(view logView, cause error) error {
+	_ = view.storage.store.Close() // its contents no longer matter
+	view.isLoaded, view.storage = false, nil
+	err := l.discardStore(cause)
+	if err == nil {
+		err = l.load(&view)
+	}
+	if err != nil {
+		view.failure = errNotLoaded
+		l.view.Store(&view)
+		return l.recordFailure(err)
+	}
+	l.view.Store(&view)
+	return errSuperseded
+}
