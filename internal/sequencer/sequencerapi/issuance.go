@@ -129,6 +129,6 @@ func (r *BatchRecord) SelectSubtree(index uint64) *SignedSubtree {
 type IndexRange struct {
 	Shard, Epoch  uint16
 	FirstSequence uint64
-	FirstSerial   mtc.Serial // 0 if the entries were lost in a rollback
+	FirstSerial   mtc.Serial
 	Count         uint64
 }

@@ -555,13 +555,19 @@ func (z *EntriesReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
-	for za0001 := range z.Entries {
-		o = msgp.AppendBytes(o, z.Entries[za0001])
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Tiles)))
+	for za0001 := range z.Tiles {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendBytes(o, z.Tiles[za0001].Bundle)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Tiles[za0001].Entries)))
+		for za0002 := range z.Tiles[za0001].Entries {
+			o = msgp.AppendBytes(o, z.Tiles[za0001].Entries[za0002])
+		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Proof)))
-	for za0002 := range z.Proof {
-		o = msgp.AppendBytes(o, (z.Proof[za0002])[:])
+	for za0003 := range z.Proof {
+		o = msgp.AppendBytes(o, (z.Proof[za0003])[:])
 	}
 	return
 }
@@ -578,39 +584,78 @@ func (z *EntriesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Entries")
+			err = msgp.WrapError(err, "Tiles")
 			return
 		}
-		if cap(z.Entries) >= int(zb0002) {
-			z.Entries = (z.Entries)[:zb0002]
+		if cap(z.Tiles) >= int(zb0002) {
+			z.Tiles = (z.Tiles)[:zb0002]
 		} else {
-			z.Entries = make([][]byte, zb0002)
+			z.Tiles = make([]EntryTile, zb0002)
 		}
-		for za0001 := range z.Entries {
-			z.Entries[za0001], bts, err = msgp.ReadBytesZC(bts)
+		for za0001 := range z.Tiles {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Entries", za0001)
+				err = msgp.WrapError(err, "Tiles", za0001)
 				return
+			}
+			for zb0003 > 0 {
+				z.Tiles[za0001].Bundle, bts, err = msgp.ReadBytesZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Tiles", za0001, "Bundle")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Tiles", za0001, "Entries")
+					return
+				}
+				if cap(z.Tiles[za0001].Entries) >= int(zb0004) {
+					z.Tiles[za0001].Entries = (z.Tiles[za0001].Entries)[:zb0004]
+				} else {
+					z.Tiles[za0001].Entries = make([][]byte, zb0004)
+				}
+				for za0002 := range z.Tiles[za0001].Entries {
+					z.Tiles[za0001].Entries[za0002], bts, err = msgp.ReadBytesZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Tiles", za0001, "Entries", za0002)
+						return
+					}
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Proof")
 			return
 		}
-		if cap(z.Proof) >= int(zb0003) {
-			z.Proof = (z.Proof)[:zb0003]
+		if cap(z.Proof) >= int(zb0005) {
+			z.Proof = (z.Proof)[:zb0005]
 		} else {
-			z.Proof = make([]mtc.Hash, zb0003)
+			z.Proof = make([]mtc.Hash, zb0005)
 		}
-		for za0002 := range z.Proof {
-			bts, err = msgp.ReadExactBytes(bts, (z.Proof[za0002])[:])
+		for za0003 := range z.Proof {
+			bts, err = msgp.ReadExactBytes(bts, (z.Proof[za0003])[:])
 			if err != nil {
-				err = msgp.WrapError(err, "Proof", za0002)
+				err = msgp.WrapError(err, "Proof", za0003)
 				return
 			}
 		}
@@ -632,8 +677,11 @@ func (z *EntriesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *EntriesReply) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Entries {
-		s += msgp.BytesPrefixSize + len(z.Entries[za0001])
+	for za0001 := range z.Tiles {
+		s += 1 + msgp.BytesPrefixSize + len(z.Tiles[za0001].Bundle) + msgp.ArrayHeaderSize
+		for za0002 := range z.Tiles[za0001].Entries {
+			s += msgp.BytesPrefixSize + len(z.Tiles[za0001].Entries[za0002])
+		}
 	}
 	s += msgp.ArrayHeaderSize + (len(z.Proof) * (32 * (msgp.ByteSize)))
 	return
@@ -698,6 +746,78 @@ func (z *EntriesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z EntriesRequest) Msgsize() (s int) {
 	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *EntryTile) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, z.Bundle)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
+	for za0001 := range z.Entries {
+		o = msgp.AppendBytes(o, z.Entries[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *EntryTile) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Bundle, bts, err = msgp.ReadBytesZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bundle")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Entries")
+			return
+		}
+		if cap(z.Entries) >= int(zb0002) {
+			z.Entries = (z.Entries)[:zb0002]
+		} else {
+			z.Entries = make([][]byte, zb0002)
+		}
+		for za0001 := range z.Entries {
+			z.Entries[za0001], bts, err = msgp.ReadBytesZC(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Entries", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *EntryTile) Msgsize() (s int) {
+	s = 1 + msgp.BytesPrefixSize + len(z.Bundle) + msgp.ArrayHeaderSize
+	for za0001 := range z.Entries {
+		s += msgp.BytesPrefixSize + len(z.Entries[za0001])
+	}
 	return
 }
 

@@ -6,7 +6,7 @@ import (
 )
 
 //msgp:vartuple HeadRequest Head LogHead SealedSizeRequest SealedSizeReply CRLRequest CRLReply
-//msgp:vartuple EntriesRequest EntriesReply BatchesRequest BatchList Event LandmarkRecord BlockedKey
+//msgp:vartuple EntriesRequest EntriesReply EntryTile BatchesRequest BatchList Event LandmarkRecord BlockedKey
 //msgp:vartuple EventsRequest EventList
 
 var (
@@ -82,8 +82,15 @@ type EntriesRequest struct {
 // EntriesReply holds at least one entry, and the consistency proof from the tree that ends with
 // the last of them to the requested tree.
 type EntriesReply struct {
+	Tiles []EntryTile
+	Proof []mtc.Hash
+}
+
+// EntryTile holds the requested entries of one tile: a full tile as it is stored, so that neither
+// side compresses it again, and a partial one as a list.
+type EntryTile struct {
+	Bundle  []byte   `msg:",zerocopy"`
 	Entries [][]byte `msg:",zerocopy"`
-	Proof   []mtc.Hash
 }
 
 // BatchesRequest asks for records from the one that contains index Start to the one that ends at End.

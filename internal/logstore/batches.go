@@ -1,0 +1,281 @@
+package logstore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/tilestore"
+)
+
+const (
+	// recordsPerFile makes files of about 20 MB, the unit of deletion and of the start-up scan.
+	recordsPerFile  = 1024
+	batchFileSuffix = ".batches"
+)
+
+// ErrNoBatch reports an index whose batch record is deleted or not yet stored.
+var ErrNoBatch = errors.New("no batch record")
+
+// BatchStore holds the contiguous batch records of one log in append-only files, each named after
+// its first index. It is safe for concurrent use.
+type BatchStore struct {
+	fs        vfs.FS
+	directory string
+
+	writeMutex sync.Mutex // serializes changes; taken before mutex
+	tail       vfs.File   // the last file, open for writing
+	dirty      bool       // tail has unsynchronized writes
+	failure    error      // a failed fsync, after which the kernel may have dropped the writes
+
+	mutex   sync.RWMutex
+	files   []*batchFile // ascending and never empty; only the last one grows
+	damaged *batchFile   // a file in which a read found damage, or nil
+}
+
+type batchFile struct {
+	start  uint64
+	frames []frame // nil until first use, except in the last file
+}
+
+func openBatchStore(fs vfs.FS, directory string) (*BatchStore, error) {
+	s := &BatchStore{fs: fs, directory: directory}
+	names, err := fs.List(directory)
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		if digits, found := strings.CutSuffix(name, batchFileSuffix); found {
+			start, err := strconv.ParseUint(digits, 10, 64)
+			if err != nil {
+				return nil, fmt.Errorf("unexpected file %s in %s", name, directory)
+			}
+			s.files = append(s.files, &batchFile{start: start})
+		}
+	}
+	if len(s.files) == 0 {
+		return s, s.startFile(0)
+	}
+	return s, s.recoverTail()
+}
+
+// recoverTail opens the last file and drops its records from the first damaged one. Later appends
+// overwrite them.
+func (s *BatchStore) recoverTail() error {
+	last := s.files[len(s.files)-1]
+	file, err := s.fs.OpenReadWrite(s.formatPath(last.start), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	s.tail, s.dirty = file, true
+	frames, err := scanFrames(file, last.start)
+	if errors.Is(err, tilestore.ErrCorrupt) {
+		return s.startFile(last.start)
+	} else if err != nil {
+		return err
+	}
+	for i, candidate := range frames {
+		if _, err := candidate.readPayload(file); errors.Is(err, tilestore.ErrCorrupt) {
+			frames = frames[:i]
+			break
+		} else if err != nil {
+			return err
+		}
+	}
+	last.frames = frames
+	return nil
+}
+
+func (s *BatchStore) formatPath(start uint64) string {
+	return s.fs.PathJoin(s.directory, fmt.Sprintf("%015d%s", start, batchFileSuffix))
+}
+
+// startFile makes an empty file for records from index start the last one, replacing a file with
+// the same start. After a crash, recoverTail finds the file, and rewrites it if it has no magic.
+func (s *BatchStore) startFile(start uint64) error {
+	file, err := s.fs.Create(s.formatPath(start), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt([]byte(batchFileMagic), 0)
+	if err = errors.Join(err, syncDirectory(s.fs, s.directory)); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	if s.tail != nil {
+		_ = s.tail.Close() // It is synchronized or being discarded.
+	}
+	s.tail, s.dirty = file, true
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.files = slices.DeleteFunc(s.files, func(file *batchFile) bool { return file.start == start })
+	s.files = append(s.files, &batchFile{start: start, frames: []frame{}})
+	return nil
+}
+
+// End returns the end index of the last record.
+func (s *BatchStore) End() uint64 {
+	end, _, _ := s.describeTail()
+	return end
+}
+
+func (s *BatchStore) describeTail() (end uint64, nextOffset int64, recordCount int) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	last := s.files[len(s.files)-1]
+	if len(last.frames) == 0 {
+		return last.start, int64(len(batchFileMagic)), 0
+	}
+	newest := last.frames[len(last.frames)-1]
+	return newest.end, newest.nextOffset(), len(last.frames)
+}
+
+// Append stores record, which is durable after Sync. It ignores a record below End, so a replay
+// after a crash is harmless.
+func (s *BatchStore) Append(record *sequencerapi.BatchRecord) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	end, offset, recordCount := s.describeTail()
+	if record.End <= end {
+		return nil
+	}
+	if record.Start != end {
+		return fmt.Errorf("batch record [%d, %d) does not follow the stored records, which end at %d", record.Start, record.End, end)
+	}
+	if recordCount >= recordsPerFile {
+		// Only the last file may have a torn tail, so the previous one is made durable first.
+		if err := s.syncTail(); err != nil {
+			return err
+		}
+		if err := s.startFile(end); err != nil {
+			return err
+		}
+		offset = int64(len(batchFileMagic))
+	}
+	s.dirty = true
+	added, err := writeFrame(s.tail, offset, record)
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	last := s.files[len(s.files)-1]
+	last.frames = append(last.frames, added)
+	return nil
+}
+
+// Sync makes all appended records durable.
+func (s *BatchStore) Sync() error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	return s.syncTail()
+}
+
+func (s *BatchStore) syncTail() error {
+	if s.dirty && s.failure == nil {
+		s.dirty, s.failure = false, s.tail.Sync()
+	}
+	return s.failure
+}
+
+// FindInterval returns the start and end index of the record that contains index, usually without
+// reading the disk.
+func (s *BatchStore) FindInterval(index uint64) (start, end uint64, err error) {
+	source, found, err := s.findFrame(index)
+	return found.start, found.end, s.recordDamage(source, err)
+}
+
+// Read returns the record that contains index.
+func (s *BatchStore) Read(index uint64) (*sequencerapi.BatchRecord, error) {
+	source, found, err := s.findFrame(index)
+	if err != nil {
+		return nil, s.recordDamage(source, err)
+	}
+	file, err := s.fs.Open(s.formatPath(source.start))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	payload, err := found.readPayload(file)
+	if err != nil {
+		return nil, s.recordDamage(source, err)
+	}
+	return rpc.Decode[sequencerapi.BatchRecord](payload)
+}
+
+func (s *BatchStore) findFrame(index uint64) (source *batchFile, found frame, err error) {
+	s.mutex.RLock()
+	position := sort.Search(len(s.files), func(i int) bool { return s.files[i].start > index }) - 1
+	if position < 0 {
+		s.mutex.RUnlock()
+		return nil, frame{}, fmt.Errorf("%w: index %d has expired", ErrNoBatch, index)
+	}
+	source, frames, isLast := s.files[position], s.files[position].frames, position == len(s.files)-1
+	s.mutex.RUnlock()
+	if frames == nil {
+		if frames, err = s.indexFile(source); err != nil {
+			return source, frame{}, err
+		}
+	}
+	switch i := sort.Search(len(frames), func(i int) bool { return frames[i].end > index }); {
+	case i < len(frames):
+		return source, frames[i], nil
+	case isLast:
+		return source, frame{}, fmt.Errorf("%w: index %d is not certified", ErrNoBatch, index)
+	default:
+		return source, frame{}, fmt.Errorf("%w: %s ends before index %d", tilestore.ErrCorrupt, s.formatPath(source.start), index)
+	}
+}
+
+func (s *BatchStore) indexFile(target *batchFile) ([]frame, error) {
+	file, err := s.fs.Open(s.formatPath(target.start))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	frames, err := scanFrames(file, target.start)
+	if err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	target.frames = frames
+	return frames, nil
+}
+
+// DeleteBefore deletes the files whose records all end at or before index, which must be the
+// boundary of a record. If index is beyond End, the next record starts there.
+func (s *BatchStore) DeleteBefore(index uint64) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if index > s.End() {
+		if err := s.startFile(index); err != nil {
+			return err
+		}
+	}
+	// A file that reappears after a crash is deleted by the next call.
+	for len(s.files) > 1 && s.files[1].start <= index {
+		expired := s.files[0]
+		s.mutex.Lock()
+		s.files = s.files[1:]
+		s.mutex.Unlock()
+		if err := s.fs.Remove(s.formatPath(expired.start)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *BatchStore) close() error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	return s.tail.Close()
+}

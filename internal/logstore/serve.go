@@ -1,0 +1,100 @@
+package logstore
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"heliotrope.example/mtca/internal/eventloop"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/mtc"
+)
+
+const (
+	// A reply ends with the tile or record that reaches one of these bounds.
+	maxReplyEntries = 1 << 16
+	maxReplyBytes   = 4 << 20
+	// maxConcurrentFetches is far above the number of readers and replicas, each of which fetches
+	// sequentially.
+	maxConcurrentFetches = 64
+)
+
+// Serve answers FetchEntries and FetchBatches, off the loop, from the store that getStore returns.
+// getStore is called on any goroutine and returns nil while the node has no usable store.
+func Serve(mux *rpc.Mux, loop eventloop.Loop, getStore func() *Store) {
+	server := &fetchServer{loop: loop, getStore: getStore}
+	sequencerapi.FetchEntries.Handle(mux, func(request *sequencerapi.EntriesRequest, reply func(*sequencerapi.EntriesReply, error)) {
+		serveFetch(server, request.LogNumber, reply, func(log *Log) (*sequencerapi.EntriesReply, error) { return log.readEntries(request) })
+	})
+	sequencerapi.FetchBatches.Handle(mux, func(request *sequencerapi.BatchesRequest, reply func(*sequencerapi.BatchList, error)) {
+		serveFetch(server, request.LogNumber, reply, func(log *Log) (*sequencerapi.BatchList, error) { return log.readBatches(request) })
+	})
+}
+
+type fetchServer struct {
+	loop        eventloop.Loop
+	getStore    func() *Store
+	activeCount atomic.Int32
+}
+
+// serveFetch reports every failure as rpc.ErrUnavailable, because another node may have the data.
+func serveFetch[Reply any](s *fetchServer, logNumber uint16, reply func(*Reply, error), read func(*Log) (*Reply, error)) {
+	store := s.getStore()
+	if store == nil || store.GetLog(logNumber) == nil {
+		reply(nil, fmt.Errorf("%w: log %d is not open", rpc.ErrUnavailable, logNumber))
+		return
+	}
+	if s.activeCount.Add(1) > maxConcurrentFetches {
+		s.activeCount.Add(-1)
+		reply(nil, fmt.Errorf("%w: %d fetches are in progress", rpc.ErrUnavailable, maxConcurrentFetches))
+		return
+	}
+	s.loop.Go(func() {
+		defer s.activeCount.Add(-1)
+		result, err := read(store.GetLog(logNumber))
+		if err != nil {
+			err = fmt.Errorf("%w: reading log %d: %w", rpc.ErrUnavailable, logNumber, err)
+		}
+		reply(result, err)
+	}, func() {})
+}
+
+func (l *Log) readEntries(request *sequencerapi.EntriesRequest) (*sequencerapi.EntriesReply, error) {
+	if size := l.Tiles.Size(); request.Start >= request.TreeSize || request.TreeSize > size {
+		return nil, fmt.Errorf("entries [%d, %d) are not in the tree of size %d", request.Start, request.TreeSize, size)
+	}
+	reply := &sequencerapi.EntriesReply{}
+	end := request.Start
+	var err error
+	for byteCount := 0; end < request.TreeSize && end-request.Start < maxReplyEntries && byteCount < maxReplyBytes; {
+		start := end
+		end = min(start-start%tilestore.TileWidth+tilestore.TileWidth, request.TreeSize)
+		var tile sequencerapi.EntryTile
+		if end-start == tilestore.TileWidth {
+			tile.Bundle, err = l.Tiles.ReadBundle(start / tilestore.TileWidth)
+		} else {
+			tile.Entries, err = l.Tiles.ReadEntries(start, end)
+		}
+		if err != nil {
+			return nil, err
+		}
+		reply.Tiles = append(reply.Tiles, tile)
+		byteCount += tile.Msgsize()
+	}
+	reply.Proof, err = l.Tiles.ProveConsistency(mtc.Subtree{End: end}, request.TreeSize)
+	return reply, err
+}
+
+func (l *Log) readBatches(request *sequencerapi.BatchesRequest) (*sequencerapi.BatchList, error) {
+	reply := &sequencerapi.BatchList{}
+	for index, byteCount := request.Start, 0; index < request.End && byteCount < maxReplyBytes; {
+		record, err := l.Batches.Read(index)
+		if err != nil {
+			return nil, err
+		}
+		reply.Records = append(reply.Records, *record)
+		index, byteCount = record.End, byteCount+record.Msgsize()
+	}
+	return reply, nil
+}

@@ -1,0 +1,190 @@
+// Package logstore holds what both sequencer replicas and readers store: the entries and batch
+// records of each log, and the events (landmarks and revocations). It also copies and repairs
+// them over RPC, verifying everything before it is stored.
+package logstore
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/mtc"
+)
+
+// Options configures Open.
+type Options struct {
+	// Tiles is the template for the tile store of each log. Its Directory is the store's root, in
+	// which log number n has the directories log-n/tiles and log-n/batches.
+	Tiles  tilestore.Options
+	Logger *slog.Logger
+}
+
+// Store is the logs of one CA. It is safe for concurrent use.
+type Store struct {
+	options Options
+
+	mutex sync.RWMutex
+	logs  []*Log // log number n has index n-1
+}
+
+// Log is one issuance log.
+type Log struct {
+	Number  uint16
+	Tiles   *tilestore.Store
+	Batches *BatchStore
+}
+
+// Open opens the logs that exist in the store's directory.
+func Open(options Options) (*Store, error) {
+	s := &Store{options: options}
+	fs, root := options.Tiles.FS, options.Tiles.Directory
+	if err := createDirectory(fs, root); err != nil {
+		return nil, err
+	}
+	names, err := fs.List(root)
+	for number := uint16(1); err == nil && slices.Contains(names, formatLogDirectory(number)); number++ {
+		_, err = s.OpenLog(number)
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+func formatLogDirectory(number uint16) string { return "log-" + strconv.Itoa(int(number)) }
+
+// GetLog returns the log with number, or nil if it is not open.
+func (s *Store) GetLog(number uint16) *Log {
+	if logs := s.listLogs(); number >= 1 && int(number) <= len(logs) {
+		return logs[number-1]
+	}
+	return nil
+}
+
+func (s *Store) listLogs() []*Log {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.logs
+}
+
+// OpenLog returns the log with number, after creating it and all earlier ones if necessary.
+func (s *Store) OpenLog(number uint16) (*Log, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for len(s.logs) < int(number) {
+		log, err := s.openLog(uint16(len(s.logs) + 1))
+		if err != nil {
+			return nil, fmt.Errorf("opening log %d: %w", len(s.logs)+1, err)
+		}
+		s.logs = append(s.logs, log)
+	}
+	return s.logs[number-1], nil
+}
+
+func (s *Store) openLog(number uint16) (*Log, error) {
+	fs := s.options.Tiles.FS
+	directory := fs.PathJoin(s.options.Tiles.Directory, formatLogDirectory(number))
+	batchDirectory := fs.PathJoin(directory, "batches")
+	if err := errors.Join(createDirectory(fs, directory), createDirectory(fs, batchDirectory)); err != nil {
+		return nil, err
+	}
+	tiles, err := s.openTiles(fs.PathJoin(directory, "tiles"))
+	if err != nil {
+		return nil, err
+	}
+	batches, err := openBatchStore(fs, batchDirectory)
+	if err != nil {
+		return nil, errors.Join(err, tiles.Close())
+	}
+	return &Log{Number: number, Tiles: tiles, Batches: batches}, nil
+}
+
+// openTiles replaces a tile store that is too damaged to open by an empty one, which the owner
+// fills from its peers. The damaged files stay on disk, in case no peer has the log.
+func (s *Store) openTiles(directory string) (*tilestore.Store, error) {
+	options := s.options.Tiles
+	options.Directory, options.Logger = directory, s.options.Logger
+	tiles, err := tilestore.Open(options)
+	if !errors.Is(err, tilestore.ErrCorrupt) {
+		return tiles, err
+	}
+	damagedDirectory := directory + ".damaged"
+	s.options.Logger.Error("replacing a corrupt tile store by an empty one", "moved_to", damagedDirectory, "error", err)
+	if err := options.FS.RemoveAll(damagedDirectory); err != nil {
+		return nil, err
+	}
+	if err := options.FS.Rename(directory, damagedDirectory); err != nil {
+		return nil, err
+	}
+	return tilestore.Open(options)
+}
+
+// Sync makes all entries and batch records durable. After an error the store must be opened again.
+func (s *Store) Sync() error {
+	for _, log := range s.listLogs() {
+		if err := errors.Join(log.Tiles.Sync(), log.Batches.Sync()); err != nil {
+			return fmt.Errorf("synchronizing log %d: %w", log.Number, err)
+		}
+	}
+	return nil
+}
+
+// Close releases all files. It does not call Sync.
+func (s *Store) Close() error {
+	var err error
+	for _, log := range s.listLogs() {
+		err = errors.Join(err, log.Tiles.Close(), log.Batches.close())
+	}
+	return err
+}
+
+// VerifyRoot checks the root of the first size entries. A mismatch is tilestore.ErrConflict.
+func (l *Log) VerifyRoot(size uint64, expected mtc.Hash) error {
+	return l.verifySubtree(mtc.Subtree{End: size}, expected)
+}
+
+// VerifyInterval checks the hashes of the two subtrees that cover [start, end).
+func (l *Log) VerifyInterval(start, end uint64, expected [2]mtc.Hash) error {
+	left, right := mtc.CoverInterval(start, end)
+	return errors.Join(l.verifySubtree(left, expected[0]), l.verifySubtree(right, expected[1]))
+}
+
+func (l *Log) verifySubtree(subtree mtc.Subtree, expected mtc.Hash) error {
+	hash, err := l.Tiles.HashSubtree(subtree)
+	if err == nil && hash != expected {
+		err = fmt.Errorf("%w: subtree %v of log %d has the hash %v, expected %v", tilestore.ErrConflict, subtree, l.Number, hash, expected)
+	}
+	return err
+}
+
+// VerifyBatch checks that record's subtrees cover its interval and are part of the log.
+func (l *Log) VerifyBatch(record *sequencerapi.BatchRecord) error {
+	left, right := mtc.CoverInterval(min(record.Start, record.End), record.End)
+	if record.LogNumber != l.Number || record.Start >= record.End || record.Subtrees[0].Subtree != left || record.Subtrees[1].Subtree != right {
+		return fmt.Errorf("%w: batch record [%d, %d) of log %d is malformed", tilestore.ErrConflict, record.Start, record.End, record.LogNumber)
+	}
+	return l.VerifyInterval(record.Start, record.End, [2]mtc.Hash{record.Subtrees[0].Hash, record.Subtrees[1].Hash})
+}
+
+// createDirectory durably creates a directory whose parent exists.
+func createDirectory(fs vfs.FS, path string) error {
+	if err := fs.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return syncDirectory(fs, fs.PathDir(path))
+}
+
+func syncDirectory(fs vfs.FS, path string) error {
+	directory, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
