@@ -14,8 +14,9 @@ import (
 
 // adminCommand lists the operations on one node.
 type adminCommand struct {
-	Reload        reloadCommand        `cmd:"" help:"Make a node read its configuration and TLS certificates again."`
-	OverrideFloor overrideFloorCommand `cmd:"" help:"Let a restarted replica or mirror continue without proof that its disk is current."`
+	Reload         reloadCommand         `cmd:"" help:"Make a node read its configuration and TLS certificates again."`
+	OverrideFloor  overrideFloorCommand  `cmd:"" help:"Let a restarted replica or mirror continue without proof that its disk is current."`
+	DiscardPending discardPendingCommand `cmd:"" help:"Return a mirror that is locked onto an abandoned branch to its last cosigned checkpoint."`
 }
 
 func (adminCommand) Help() string {

@@ -2,6 +2,7 @@ package config
 
 import (
 	"fmt"
+	"slices"
 
 	"heliotrope.example/mtca/mtc"
 )
@@ -16,9 +17,27 @@ type MirrorSettings struct {
 
 // MirroredCA is one CA whose logs a mirror copies.
 type MirroredCA struct {
-	CertificateFile string   `toml:"certificate_file" comment:"The CA certificate, which gives the CA's ID and key."`
-	URLs            []string `toml:"urls" comment:"Base URLs of the CA's readers, which serve log number N at URL/N. A restarted mirror asks them for the sealed size."`
-	PeerURLs        []string `toml:"peer_urls" comment:"Base URLs of the CA's other mirrors, whose checkpoints a restarted mirror compares with its own."`
+	CertificateFile     string   `toml:"certificate_file" comment:"The CA certificate, which gives the CA's ID and key."`
+	URLs                []string `toml:"urls" comment:"Base URLs of the CA's readers, which serve log number N at URL/N. A restarted mirror asks them for the sealed size."`
+	PeerURLs            []string `toml:"peer_urls" comment:"Base URLs of the CA's other mirrors, whose checkpoints a restarted mirror compares with its own."`
+	LogNumbers          []uint16 `toml:"log_numbers" comment:"The log numbers to accept, at most 16. Empty means the first 16 that the CA certificate allows."`
+	FloorFromCheckpoint bool     `toml:"floor_from_checkpoint" comment:"Set for a CA that does not run mtca: a restarted mirror then asks urls for /checkpoint instead of /sealed-size."`
+}
+
+// maxMirroredLogs bounds the logs of one CA. A restarted mirror asks for the size of each.
+const maxMirroredLogs = 16
+
+// ListLogNumbers returns the log numbers that the mirror accepts from ca.
+func (m *MirroredCA) ListLogNumbers(ca *mtc.CA) []uint16 {
+	if len(m.LogNumbers) > 0 {
+		return m.LogNumbers
+	}
+	var numbers []uint16
+	first := int(max(1, ca.MinSerial.LogNumber()))
+	for number := first; number <= int(ca.MaxSerial.LogNumber()) && len(numbers) < maxMirroredLogs; number++ {
+		numbers = append(numbers, uint16(number))
+	}
+	return numbers
 }
 
 func (m *MirrorSettings) check(problems *checker) {
@@ -29,6 +48,9 @@ func (m *MirrorSettings) check(problems *checker) {
 		key := fmt.Sprintf("mirror.cas[%d]", index+1)
 		problems.require(ca.CertificateFile != "", key+".certificate_file", "", "a path")
 		problems.require(len(ca.URLs) > 0, key+".urls", ca.URLs, "at least one URL")
+		distinct := slices.Compact(slices.Sorted(slices.Values(ca.LogNumbers)))
+		problems.require(len(distinct) == len(ca.LogNumbers) && len(distinct) <= maxMirroredLogs && !slices.Contains(distinct, 0),
+			key+".log_numbers", ca.LogNumbers, fmt.Sprintf("at most %d different numbers from 1", maxMirroredLogs))
 		for _, url := range ca.URLs {
 			problems.requireURL(key+".urls", url, "http", "https")
 		}

@@ -124,8 +124,8 @@ func (m *Mirror) Close() error {
 
 // Status is the state of a mirror.
 type Status struct {
-	Ready  bool        `json:"ready"`            // every log is
-	Reason string      `json:"reason,omitempty"` // of the first log that is not ready
+	Ready  bool        `json:"-"` // every log is
+	Reason string      `json:"-"` // of the first log that is not ready
 	Logs   []LogStatus `json:"logs"`
 }
 
@@ -149,28 +149,6 @@ func (m *Mirror) Status() Status {
 		status.Logs = append(status.Logs, logStatus)
 	}
 	return status
-}
-
-// OverrideFloor lets the mirror cosign a log without having reached its floor, until the next
-// restart. The operator vouches that the disk holds everything that the mirror has signed.
-func (m *Mirror) OverrideFloor(origin string) (LogStatus, error) {
-	log, err := m.findLog(origin)
-	if err != nil {
-		return LogStatus{}, err
-	}
-	log.setFloor(&floor{})
-	return log.getStatus(), nil
-}
-
-// DiscardPending returns a log to its last cosigned checkpoint, so that the mirror accepts another
-// branch from there on. It is always safe: the mirror has signed nothing beyond that checkpoint.
-func (m *Mirror) DiscardPending(origin string) (LogStatus, error) {
-	log, err := m.findLog(origin)
-	if err != nil {
-		return LogStatus{}, err
-	}
-	err = log.discardPending()
-	return log.getStatus(), err
 }
 
 // GetStore returns the tile store of a log, or nil while it has none, for the repair of damaged

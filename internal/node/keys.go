@@ -19,6 +19,7 @@ type keys struct {
 	// signer is the CA's on a sequencer, and the mirror's on a mirror.
 	signer            *mtc.Signer
 	publicCertificate *tls.Certificate
+	mirroredCAs       []*mtc.CA // in the order of mirror.cas
 
 	// identity is the public key of the CA, or of a mirror.
 	identity            config.PublicKey
@@ -41,7 +42,10 @@ func loadKeys(settings *config.Node) (*keys, error) {
 	}
 	files := settings.Files
 	if settings.Mirror != nil {
+		var err error
 		loaded.identity = settings.Mirror.PublicKey
+		loaded.mirroredCAs, err = loadMirroredCAs(settings.Mirror)
+		problems = append(problems, err)
 	}
 	load("signing_key", files.SigningKey, func() error { return loaded.loadSigner(settings) })
 	load("internal_certificate", files.InternalCertificate, func() error { return loaded.loadInternalTLS(settings) })

@@ -28,6 +28,8 @@ func (n *node) startRole() (*role, error) {
 	switch n.config.Role {
 	case config.RolePerspective:
 		return n.startPerspective()
+	case config.RoleMirror:
+		return n.startMirror()
 	default:
 		return nil, fmt.Errorf("role %q is not supported", n.config.Role)
 	}
