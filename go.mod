@@ -71,4 +71,7 @@ require (
 	pgregory.net/rapid v1.3.0 // indirect
 )
 
-tool github.com/tinylib/msgp
+tool (
+	github.com/tinylib/msgp
+	heliotrope.example/mtca/cmd/mtca
+)

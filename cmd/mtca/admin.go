@@ -15,6 +15,7 @@ import (
 // adminCommand lists the operations on one node.
 type adminCommand struct {
 	Reload         reloadCommand         `cmd:"" help:"Make a node read its configuration and TLS certificates again."`
+	RotateTLS      rotateTLSCommand      `cmd:"" name:"rotate-tls" help:"Replace the internal TLS certificates in the output directory of mtca init."`
 	OverrideFloor  overrideFloorCommand  `cmd:"" help:"Let a restarted replica or mirror continue without proof that its disk is current."`
 	DiscardPending discardPendingCommand `cmd:"" help:"Return a mirror that is locked onto an abandoned branch to its last cosigned checkpoint."`
 }

@@ -21,7 +21,10 @@ const (
 // commandLine lists the commands. Each has its own file, with a Run method that may take a context.Context, which
 // SIGINT and SIGTERM cancel, and a Help method that returns examples.
 type commandLine struct {
+	Dev     devCommand     `cmd:"" help:"Run a whole cluster on this machine, for development and tests."`
+	Init    initCommand    `cmd:"" help:"Generate the keys and configuration of every node from a cluster file."`
 	Serve   serveCommand   `cmd:"" help:"Run one node of a cluster."`
+	Status  statusCommand  `cmd:"" help:"Show the state of every node."`
 	Admin   adminCommand   `cmd:"" help:"Operate on a running node."`
 	Verify  verifyCommand  `cmd:"" help:"Verify certificates offline."`
 	Version versionCommand `cmd:"" help:"Print the version."`

@@ -8,9 +8,6 @@ import (
 	"slices"
 )
 
-// DefaultStatusListen keeps the status, metrics, profiling and admin endpoints off the network.
-const DefaultStatusListen = "127.0.0.1:7401"
-
 // Node is the node file: what is particular to one process. After LoadNode, its paths are absolute.
 type Node struct {
 	Version       int             `toml:"version" comment:"Format version of this file."`
@@ -50,7 +47,7 @@ type Files struct {
 
 // NewNode returns a node file that holds the defaults.
 func NewNode() *Node {
-	return &Node{Version: FormatVersion, DataDirectory: "data", GCHeadroomMiB: 64, Listen: Listen{Status: DefaultStatusListen}}
+	return &Node{Version: FormatVersion, DataDirectory: "data", GCHeadroomMiB: 64}
 }
 
 // LoadNode reads and checks the node file at path and the cluster file that it names.

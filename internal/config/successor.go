@@ -1,6 +1,11 @@
 package config
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+
+	"heliotrope.example/mtca/verify"
+)
 
 // CheckSuccessor reports the differences from previous that stored accounts, orders or log entries do not allow.
 func (c *Cluster) CheckSuccessor(previous *Cluster) error {
@@ -17,6 +22,25 @@ func (c *Cluster) CheckSuccessor(previous *Cluster) error {
 	for index := range min(len(c.Shards), len(previous.Shards)) {
 		requireUnchanged(fmt.Sprintf("number of shards[%d].replicas", index+1),
 			len(c.Shards[index].Replicas), len(previous.Shards[index].Replicas))
+	}
+	return problems.getError()
+}
+
+// CheckTrust reports the settings under which the CA would issue a certificate that relying parties with trust reject.
+func (c *Cluster) CheckTrust(trust *verify.Trust) error {
+	policy, err := verify.NewPolicy(trust)
+	if err != nil {
+		return err
+	}
+	var problems checker
+	problems.require(c.CA.ID == policy.CA().ID, "ca.id", c.CA.ID, policy.CA().ID.String()+", as in the CA certificate")
+	problems.require(c.CA.MirrorQuorum >= trust.Quorum, "ca.mirror_quorum", c.CA.MirrorQuorum,
+		fmt.Sprintf("at least %d, which relying parties require", trust.Quorum))
+	for index, mirror := range c.Mirrors {
+		trusted := slices.ContainsFunc(trust.Cosigners, func(cosigner verify.Cosigner) bool {
+			return cosigner.ID == mirror.ID && string(cosigner.PublicKey) == string(mirror.PublicKey)
+		})
+		problems.require(trusted, fmt.Sprintf("mirrors[%d].id", index+1), mirror.ID, "a cosigner that relying parties trust, with the same public key")
 	}
 	return problems.getError()
 }

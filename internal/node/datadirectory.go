@@ -5,14 +5,15 @@ import (
 	"encoding/json/v2"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
 
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/durablefile"
+	"heliotrope.example/mtca/internal/exclusive"
 )
 
 const (
@@ -39,27 +40,19 @@ func (o owner) String() string { return fmt.Sprintf("%s %q of key %s", o.Role, o
 
 // claimDataDirectory creates the directory at path if need be, locks it until the result is closed, and checks that
 // it is empty or belongs to expected.
-func claimDataDirectory(path string, expected owner) (*os.File, error) {
+func claimDataDirectory(path string, expected owner) (io.Closer, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, fmt.Errorf("data_dir: %w", err)
 	}
-	directory, err := os.Open(path)
+	lock, err := exclusive.LockDirectory(path)
 	if err != nil {
 		return nil, fmt.Errorf("data_dir: %w", err)
 	}
-	err = retryWhileBusy(syscall.EWOULDBLOCK, func() error {
-		return syscall.Flock(int(directory.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
-	})
-	if errors.Is(err, syscall.EWOULDBLOCK) {
-		err = errors.New("is locked by another running process")
-	} else if err == nil {
-		err = checkOwner(path, expected)
+	if err := checkOwner(path, expected); err != nil {
+		lock.Close()
+		return nil, fmt.Errorf("data_dir %s: %w", path, err)
 	}
-	if err != nil {
-		directory.Close()
-		return nil, fmt.Errorf("data directory %s: %w", path, err)
-	}
-	return directory, nil
+	return lock, nil
 }
 
 func checkOwner(path string, expected owner) error {

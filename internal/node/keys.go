@@ -12,6 +12,7 @@ import (
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/secretfile"
 	"heliotrope.example/mtca/mtc"
+	"heliotrope.example/mtca/verify"
 )
 
 // keys is the checked content of the key and certificate files of a node. A field that the role does not use is zero.
@@ -19,7 +20,10 @@ type keys struct {
 	// signer is the CA's on a sequencer, and the mirror's on a mirror.
 	signer            *mtc.Signer
 	publicCertificate *tls.Certificate
-	mirroredCAs       []*mtc.CA // in the order of mirror.cas
+	// trust is what relying parties have; policy is its parsed form, with the CA certificate.
+	trust       *verify.Trust
+	policy      *verify.Policy
+	mirroredCAs []*mtc.CA // in the order of mirror.cas
 
 	// identity is the public key of the CA, or of a mirror.
 	identity            config.PublicKey
@@ -47,6 +51,7 @@ func loadKeys(settings *config.Node) (*keys, error) {
 		loaded.mirroredCAs, err = loadMirroredCAs(settings.Mirror)
 		problems = append(problems, err)
 	}
+	load("trust", files.Trust, func() error { return loaded.loadTrust(settings) })
 	load("signing_key", files.SigningKey, func() error { return loaded.loadSigner(settings) })
 	load("internal_certificate", files.InternalCertificate, func() error { return loaded.loadInternalTLS(settings) })
 	load("public_certificate", files.PublicCertificate, func() (err error) {
@@ -58,6 +63,20 @@ func loadKeys(settings *config.Node) (*keys, error) {
 		return err
 	})
 	return loaded, errors.Join(problems...)
+}
+
+func (k *keys) loadTrust(settings *config.Node) (err error) {
+	if k.trust, err = verify.LoadTrust(settings.Files.Trust); err != nil {
+		return err
+	}
+	if err := settings.Cluster.CheckTrust(k.trust); err != nil {
+		return fmt.Errorf("%s does not match %s: %w", settings.Files.Trust, settings.Files.Cluster, err)
+	}
+	if k.policy, err = verify.NewPolicy(k.trust); err != nil {
+		return err
+	}
+	k.identity, err = config.NewPublicKey(k.policy.CA().PublicKey)
+	return err
 }
 
 func (k *keys) loadSigner(settings *config.Node) error {

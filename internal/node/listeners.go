@@ -3,34 +3,18 @@ package node
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
-	"syscall"
 	"time"
 
+	"heliotrope.example/mtca/internal/exclusive"
 	"heliotrope.example/mtca/internal/rpc"
 )
 
-const (
-	// releaseTimeout is how long a node waits for its killed predecessor to release a port or the data directory.
-	releaseTimeout = time.Second
-	// publicShutdownTimeout is how long requests to a stopping reader or mirror may continue. Their clients retry.
-	publicShutdownTimeout = time.Second
-)
-
-// retryWhileBusy calls acquire until it returns something other than busy, or releaseTimeout has passed.
-func retryWhileBusy(busy syscall.Errno, acquire func() error) error {
-	deadline := time.Now().Add(releaseTimeout)
-	for {
-		if err := acquire(); !errors.Is(err, busy) || time.Now().After(deadline) {
-			return err
-		}
-		time.Sleep(20 * time.Millisecond)
-	}
-}
+// publicShutdownTimeout is how long requests to a stopping reader or mirror may continue. Their clients retry.
+const publicShutdownTimeout = time.Second
 
 // openListeners binds all ports of the node. The caller must call closeAll, after an error too.
 func (n *node) openListeners() (closeAll func(), err error) {
@@ -39,10 +23,7 @@ func (n *node) openListeners() (closeAll func(), err error) {
 		if address == "" || err != nil {
 			return nil
 		}
-		if err = retryWhileBusy(syscall.EADDRINUSE, func() (err error) {
-			listener, err = net.Listen("tcp", address)
-			return err
-		}); err != nil {
+		if listener, err = exclusive.Listen(address); err != nil {
 			err = fmt.Errorf("%s: %s = %q: %w", n.configPath, key, address, err)
 			return nil
 		}
@@ -64,6 +45,7 @@ func (n *node) serveInternal() (stop func()) {
 	if n.internalListener == nil {
 		return func() {}
 	}
+	n.registerStatusMethod()
 	server := rpc.NewServer(n.mux, n.newInternalServerTLSConfig())
 	n.runServer("internal", func() error { return server.Serve(n.internalListener) })
 	return server.Close

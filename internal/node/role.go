@@ -17,7 +17,7 @@ type role struct {
 	drain func(ctx context.Context)
 	// close releases the role's resources. No more calls of peers arrive.
 	close func() error
-	// reload applies the keys in reloadableKeys. Clients from getCaller follow changed addresses by themselves.
+	// reload applies the keys for which isReloadable is true. Clients from getCaller follow changed addresses by themselves.
 	reload func(*config.Node) error
 	// overrideFloor lifts the wait that follows a restart.
 	overrideFloor func() error

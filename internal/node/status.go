@@ -5,12 +5,16 @@ import (
 	"encoding/json/v2"
 	"net/http"
 	"os"
+	"slices"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"heliotrope.example/mtca/internal/admin"
+	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/telemetry"
 )
 
@@ -33,11 +37,10 @@ func (n *node) serveStatus() *http.Server {
 	n.registerMetrics()
 	n.statusMux.Handle("POST "+admin.PathPrefix, n.admin)
 	n.statusMux.HandleFunc("GET /status", func(writer http.ResponseWriter, _ *http.Request) {
-		writer.Header().Set("Content-Type", "application/json")
-		err := json.MarshalWrite(writer, n.getStatus(), jsontext.WithIndent("  "), jsontext.AllowInvalidUTF8(true))
-		if err != nil {
-			n.logger.Warn("writing the status failed", "error", err)
-		}
+		n.writeJSON(writer, n.getStatus())
+	})
+	n.statusMux.HandleFunc("GET /cluster", func(writer http.ResponseWriter, _ *http.Request) {
+		n.writeJSON(writer, n.collectClusterStatus())
 	})
 	// Load balancers and orchestrators read the status code, which /status does not vary.
 	n.statusMux.HandleFunc("GET /ready", func(writer http.ResponseWriter, _ *http.Request) {
@@ -48,6 +51,45 @@ func (n *node) serveStatus() *http.Server {
 	server := n.newHTTPServer(n.statusMux)
 	n.runServer("status", func() error { return server.Serve(n.statusListener) })
 	return server
+}
+
+func (n *node) writeJSON(writer http.ResponseWriter, value any) {
+	writer.Header().Set("Content-Type", "application/json")
+	if err := json.MarshalWrite(writer, value, jsontext.WithIndent("  "), jsontext.AllowInvalidUTF8(true)); err != nil {
+		n.logger.Warn("writing the status failed", "error", err)
+	}
+}
+
+func (n *node) registerStatusMethod() {
+	nodeapi.GetStatus.Handle(n.mux, func(_ *rpc.Empty, reply func(*nodeapi.EncodedStatus, error)) {
+		document, err := json.Marshal(n.getStatus(), jsontext.AllowInvalidUTF8(true))
+		reply(&nodeapi.EncodedStatus{JSON: document}, err)
+	})
+}
+
+// collectClusterStatus returns the status of every node that has an internal address; on a mirror, only its own.
+func (n *node) collectClusterStatus() []nodeapi.Status {
+	cluster := n.currentConfig.Load().Cluster
+	if cluster == nil {
+		return []nodeapi.Status{n.getStatus()}
+	}
+	members := slices.DeleteFunc(cluster.ListMembers(), func(member config.Member) bool { return member.Address == "" })
+	statuses := make([]nodeapi.Status, len(members))
+	var calls sync.WaitGroup
+	for index, member := range members {
+		calls.Go(func() {
+			statuses[index] = nodeapi.Status{Name: member.Name, Role: member.Role, Group: member.Group}
+			reply, err := nodeapi.GetStatus.Call(n.getCaller(member), &rpc.Empty{}, nodeapi.StatusTimeout)
+			if err == nil {
+				err = json.Unmarshal(reply.JSON, &statuses[index])
+			}
+			if err != nil {
+				statuses[index].Reason = err.Error()
+			}
+		})
+	}
+	calls.Wait()
+	return statuses
 }
 
 func (n *node) registerMetrics() {

@@ -4,15 +4,22 @@ package nodeapi
 import (
 	"context"
 	"encoding/json/v2"
+	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
+	"slices"
+	"time"
 
 	"heliotrope.example/mtca/internal/admin"
 	"heliotrope.example/mtca/internal/config"
 )
 
-const maxStatusBytes = 1 << 20
+// StatusTimeout is the time after which a node counts as unreachable.
+const StatusTimeout = 2 * time.Second
+
+const maxStatusBytes = 16 << 20
 
 // Status is the JSON document at /status.
 type Status struct {
@@ -37,23 +44,54 @@ type RoleStatus struct {
 
 // FetchStatus returns the document at statusURL.
 func FetchStatus(ctx context.Context, statusURL string) (*Status, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, statusURL, nil)
+	var status Status
+	return &status, fetchJSON(ctx, statusURL, StatusTimeout, &status)
+}
+
+// FetchClusterStatus returns the status of all nodes but the mirrors, as the node at baseURL sees them.
+func FetchClusterStatus(ctx context.Context, baseURL string) ([]Status, error) {
+	var statuses []Status
+	err := fetchJSON(ctx, baseURL+"/cluster", 2*StatusTimeout, &statuses)
+	return statuses, err
+}
+
+func fetchJSON(ctx context.Context, url string, timeout time.Duration, target any) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("GET %s: %s", statusURL, response.Status)
+		return fmt.Errorf("GET %s: %s", url, response.Status)
 	}
-	var status Status
-	if err := json.UnmarshalRead(io.LimitReader(response.Body, maxStatusBytes), &status); err != nil {
-		return nil, fmt.Errorf("GET %s: %w", statusURL, err)
+	if err := json.UnmarshalRead(io.LimitReader(response.Body, maxStatusBytes), target); err != nil {
+		return fmt.Errorf("GET %s: %w", url, err)
 	}
-	return &status, nil
+	return nil
+}
+
+// CheckReady returns nil if all nodes are ready and each Raft group has a leader. Otherwise it lists what is missing.
+func CheckReady(statuses []Status) error {
+	var problems []error
+	hasLeader := map[string]bool{}
+	for _, status := range statuses {
+		if !status.Ready {
+			problems = append(problems, fmt.Errorf("%s is not ready: %s", status.Name, status.Reason))
+		}
+		hasLeader[status.Group] = hasLeader[status.Group] || status.Leader
+	}
+	for _, group := range slices.Sorted(maps.Keys(hasLeader)) {
+		if group != "" && !hasLeader[group] {
+			problems = append(problems, fmt.Errorf("the group %s has no leader", group))
+		}
+	}
+	return errors.Join(problems...)
 }
 
 // The admin operations of every role.

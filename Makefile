@@ -1,0 +1,53 @@
+# Go 1.21 or later downloads this toolchain by itself. crypto/mldsa needs Go 1.27.
+export GOTOOLCHAIN := go1.27.3
+
+GO ?= go
+GOLANGCI_LINT ?= $(GO) run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+VERSION ?= $(shell git describe --always --dirty 2>/dev/null || echo unknown)
+PLATFORMS ?= linux/amd64 linux/arm64 darwin/arm64
+# Settings of `make run`.
+DATA_DIR ?= dev-data
+BASE_PORT ?= 14000
+HTTP01_PORT ?= 5002
+
+.PHONY: build run test test-short test-race lint check-generated check-tidy check-vulnerabilities dist clean help
+
+build: ## Write bin/mtca and bin/mtca-sim.
+	CGO_ENABLED=0 $(GO) build -o bin/ ./cmd/...
+
+run: build ## Start a local cluster, obtain and verify a certificate, and run until Ctrl-C.
+	@exec scripts/run-demo.sh bin/mtca '$(DATA_DIR)' $(BASE_PORT) $(HTTP01_PORT)
+
+# -count=1, because the test cache does not know the programs that the end-to-end tests start.
+test: ## Run every test.
+	$(GO) test -count=1 -timeout 60m ./...
+
+test-short: ## Run the tests that start no cluster.
+	$(GO) test -short ./...
+
+test-race: ## Run the tests that start no cluster under the race detector, which needs a C compiler.
+	$(GO) test -short -race -timeout 30m ./...
+
+lint: ## Run go vet and golangci-lint.
+	$(GO) vet ./...
+	$(GOLANGCI_LINT) run ./...
+
+check-generated: ## Fail if a generated file differs from what its generator writes.
+	@before=$$(git ls-files -z '*_gen.go' | xargs -0 cksum) && $(GO) generate ./... >/dev/null && \
+	test "$$before" = "$$(git ls-files -z '*_gen.go' | xargs -0 cksum)" || \
+	{ echo "go generate changed files; commit the result"; exit 1; }
+
+check-tidy: ## Fail if go mod tidy would change a file.
+	$(GO) mod tidy -diff
+
+check-vulnerabilities: ## Run govulncheck, which needs access to vuln.go.dev.
+	$(GO) run golang.org/x/vuln/cmd/govulncheck@latest ./...
+
+dist: ## Write static release archives and their checksums to dist/.
+	GO='$(GO)' scripts/build-dist.sh '$(VERSION)' $(PLATFORMS)
+
+clean: ## Delete bin/ and dist/.
+	rm -rf bin dist
+
+help: ## List the targets.
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-22s %s\n", $$1, $$2 }' Makefile

@@ -1,0 +1,134 @@
+package devcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	startTimeout = 60 * time.Second
+	// stopTimeout exceeds the time that a node takes to drain, and that the supervisor takes to stop its nodes.
+	stopTimeout = 15 * time.Second
+)
+
+// Child is an `mtca dev` process that this process started, with the means to kill, pause and restart its nodes.
+// Its methods are safe for concurrent use on different nodes.
+type Child struct {
+	// Endpoints is as of the start: the PID of a restarted node is in its status.
+	Endpoints  *Endpoints
+	Supervisor *Process
+
+	mutex     sync.Mutex
+	restarted map[string]*Process // by node name
+}
+
+// StartChild runs `program dev --data-dir directory flags...` and waits until the cluster can issue.
+func StartChild(ctx context.Context, program, directory string, flags ...string) (*Child, error) {
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return nil, err
+	}
+	endpointsPath, logPath := filepath.Join(directory, EndpointsFile), filepath.Join(directory, "dev.log")
+	stale, _ := os.Stat(endpointsPath) // A killed supervisor leaves the file behind.
+	supervisor, err := StartProcess(append([]string{program, "dev", "--data-dir", directory}, flags...), logPath)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	for {
+		current, err := os.Stat(endpointsPath)
+		if err == nil && (stale == nil || !current.ModTime().Equal(stale.ModTime())) {
+			var endpoints *Endpoints
+			if endpoints, err = ReadEndpoints(endpointsPath); err == nil {
+				return &Child{Endpoints: endpoints, Supervisor: supervisor, restarted: map[string]*Process{}}, nil
+			}
+		}
+		if err == nil || errors.Is(err, fs.ErrNotExist) {
+			select {
+			case <-time.After(pollInterval):
+				continue
+			case <-supervisor.Exited:
+				err = errors.New(supervisor.GetState().String())
+			case <-ctx.Done():
+				err = ctx.Err()
+			}
+		}
+		supervisor.Stop(stopTimeout)
+		return nil, fmt.Errorf("mtca dev did not start (%w). The end of %s:\n%s", err, logPath, ReadLogTail(logPath, 25))
+	}
+}
+
+// SignalNode sends signal to the current process of node.
+func (c *Child) SignalNode(node Node, signal syscall.Signal) error {
+	if process := c.getRestarted(node); process != nil {
+		process.Signal(signal)
+		return nil
+	}
+	if node.PID == 0 {
+		return fmt.Errorf("%s has not been started", node.Name)
+	}
+	if err := syscall.Kill(node.PID, signal); err != nil && !errors.Is(err, syscall.ESRCH) {
+		return fmt.Errorf("sending %v to %s: %w", signal, node.Name, err)
+	}
+	return nil
+}
+
+// StopNode sends signal to the current process of node and waits until it has exited.
+func (c *Child) StopNode(node Node, signal syscall.Signal) error {
+	if err := c.SignalNode(node, signal); err != nil {
+		return err
+	}
+	for deadline := time.Now().Add(stopTimeout); c.isRunning(node); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			return fmt.Errorf("%s still runs %v after the signal %q", node.Name, stopTimeout, signal)
+		}
+	}
+	return nil
+}
+
+// StartNode runs the command of node, which is stopped or new. It does not wait until the node is ready.
+func (c *Child) StartNode(node Node) error {
+	if c.isRunning(node) {
+		return fmt.Errorf("%s is still running", node.Name)
+	}
+	process, err := StartProcess(node.Command, node.LogFile)
+	if err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.restarted[node.Name] = process
+	return nil
+}
+
+func (c *Child) getRestarted(node Node) *Process {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.restarted[node.Name]
+}
+
+func (c *Child) isRunning(node Node) bool {
+	if process := c.getRestarted(node); process != nil {
+		return process.GetState() == nil
+	}
+	return node.PID != 0 && syscall.Kill(node.PID, 0) == nil
+}
+
+// Stop stops the supervisor and all nodes, and waits for them.
+func (c *Child) Stop() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var stops sync.WaitGroup
+	stops.Go(func() { c.Supervisor.Stop(stopTimeout) })
+	for _, process := range c.restarted {
+		stops.Go(func() { process.Stop(nodeStopTimeout) })
+	}
+	stops.Wait()
+}

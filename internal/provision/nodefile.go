@@ -1,0 +1,77 @@
+package provision
+
+import (
+	"cmp"
+	"net"
+	"net/url"
+	"strconv"
+
+	"heliotrope.example/mtca/internal/config"
+)
+
+// statusPortOffset separates the default status ports of nodes that share a machine.
+const statusPortOffset = 1000
+
+// getPublicURL returns the URL at which the public reaches member, or nil if it has no public listener.
+func getPublicURL(cluster *config.Cluster, member config.Member) *url.URL {
+	var text string
+	switch member.Role {
+	case config.RoleFrontend:
+		text = cluster.ACME.URL
+	case config.RoleReader:
+		text = cluster.Log.URL
+	case config.RoleMirror:
+		text = cluster.Mirrors[member.Number-1].URL
+	default:
+		return nil
+	}
+	parsed, _ := url.Parse(text) // The cluster is checked.
+	return parsed
+}
+
+// describeNode returns the node file of member.
+func describeNode(cluster *config.Cluster, member config.Member) *config.Node {
+	node := config.NewNode()
+	node.Name, node.Role, node.Files.AdminToken = member.Name, member.Role, adminTokenFile
+	if publicURL := getPublicURL(cluster, member); publicURL != nil {
+		defaultPort := "80"
+		if publicURL.Scheme == "https" {
+			defaultPort = "443"
+			node.Files.PublicCertificate, node.Files.PublicKey = publicCertificateFile, publicKeyFile
+		}
+		node.Listen.Public = cmp.Or(member.PublicListen, ":"+cmp.Or(publicURL.Port(), defaultPort))
+	}
+	if member.Role == config.RoleMirror || member.Role == config.RoleSequencer {
+		node.Files.SigningKey = signingKeyFile
+	}
+	if member.Role == config.RoleMirror {
+		node.Mirror = describeMirror(cluster, cluster.Mirrors[member.Number-1])
+	} else {
+		node.Files.Cluster, node.Files.Trust, node.Files.InternalRoots = clusterFile, TrustFile, internalRootsFile
+		node.Files.InternalCertificate, node.Files.InternalKey = internalCertificateFile, internalKeyFile
+		node.Listen.Internal = member.Address
+		if host, port, _ := net.SplitHostPort(member.Address); net.ParseIP(host) == nil {
+			node.Listen.Internal = ":" + port // A host name often resolves to loopback on its own machine.
+		}
+	}
+	_, portText, _ := net.SplitHostPort(cmp.Or(node.Listen.Internal, node.Listen.Public))
+	port, _ := strconv.Atoi(portText)
+	if port += statusPortOffset; port > 65535 {
+		port -= 2 * statusPortOffset
+	}
+	node.Listen.Status = cmp.Or(member.StatusListen, "127.0.0.1:"+strconv.Itoa(port))
+	return node
+}
+
+func describeMirror(cluster *config.Cluster, mirror config.Mirror) *config.MirrorSettings {
+	ca := config.MirroredCA{
+		CertificateFile: CACertificateFile,
+		URLs:            append([]string{cluster.Log.URL}, cluster.Log.FallbackURLs...),
+	}
+	for _, peer := range cluster.Mirrors {
+		if peer.ID != mirror.ID {
+			ca.PeerURLs = append(ca.PeerURLs, peer.URL)
+		}
+	}
+	return &config.MirrorSettings{ID: mirror.ID, PublicKey: mirror.PublicKey, CAs: []config.MirroredCA{ca}}
+}

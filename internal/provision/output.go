@@ -1,0 +1,74 @@
+package provision
+
+import (
+	"bytes"
+	"crypto"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"heliotrope.example/mtca/internal/durablefile"
+	"heliotrope.example/mtca/internal/secretfile"
+)
+
+type outputFile struct {
+	path    string // relative to the output directory
+	content []byte
+	mode    fs.FileMode
+	// replaces permits an existing file at path.
+	replaces bool
+}
+
+// output collects files in memory, so that an error in preparing any of them leaves the directory unchanged.
+type output struct {
+	directory string
+	files     []outputFile
+	// replacing is the value of outputFile.replaces for the files that are added next.
+	replacing bool
+}
+
+func (o *output) addPublic(path string, content []byte) {
+	o.files = append(o.files, outputFile{path, content, 0o644, o.replacing})
+}
+
+func (o *output) addSecret(path string, content []byte) {
+	o.files = append(o.files, outputFile{path, content, secretfile.Mode, o.replacing})
+}
+
+func (o *output) addKey(path string, key crypto.Signer) error {
+	content, err := secretfile.MarshalPrivateKey(key)
+	o.addSecret(path, content)
+	return err
+}
+
+func (o *output) getPath(path string) string { return filepath.Join(o.directory, path) }
+
+// write writes the files in the order in which they were added, and returns the paths of those that changed.
+func (o *output) write() ([]string, error) {
+	for _, file := range o.files {
+		if _, err := os.Lstat(o.getPath(file.path)); err == nil && !file.replaces {
+			return nil, fmt.Errorf("%s already exists; nothing was written", o.getPath(file.path))
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	var changed []string
+	for _, file := range o.files {
+		path := o.getPath(file.path)
+		if existing, err := os.ReadFile(path); err == nil && bytes.Equal(existing, file.content) {
+			continue
+		}
+		if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+			return nil, err
+		}
+		if err := durablefile.Write(path, file.content, file.mode); err != nil {
+			return nil, err
+		}
+		changed = append(changed, file.path)
+	}
+	slices.Sort(changed)
+	return changed, durablefile.SyncDirectory(o.directory)
+}

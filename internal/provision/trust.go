@@ -1,0 +1,38 @@
+package provision
+
+import (
+	"crypto"
+	"path/filepath"
+	"time"
+
+	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/mtc"
+	"heliotrope.example/mtca/verify"
+)
+
+const caLifetime = 10 * 365 * 24 * time.Hour
+
+// createTrust returns the CA certificate for caKey with the mirror policy of cluster.
+func createTrust(cluster *config.Cluster, caKey crypto.Signer) (*verify.Trust, error) {
+	now := time.Now().Truncate(time.Second)
+	certificate, err := mtc.CreateCACertificate(mtc.CA{
+		ID: cluster.CA.ID, PublicKey: caKey.Public(), PrefixURLs: []string{cluster.Log.URL},
+		NotBefore: now.Add(-24 * time.Hour), NotAfter: now.Add(caLifetime),
+	})
+	if err != nil {
+		return nil, err
+	}
+	trust := &verify.Trust{CACertificate: string(encodeCertificate(certificate)), Quorum: cluster.CA.MirrorQuorum}
+	for _, mirror := range cluster.Mirrors {
+		trust.Cosigners = append(trust.Cosigners, verify.Cosigner{ID: mirror.ID, PublicKey: []byte(mirror.PublicKey), URL: mirror.URL})
+	}
+	_, err = verify.NewPolicy(trust)
+	return trust, err
+}
+
+// addTrust adds the trust configuration to the directory at path.
+func (p *provisioner) addTrust(path string) error {
+	text, err := p.trust.Marshal()
+	p.addPublic(filepath.Join(path, TrustFile), text)
+	return err
+}

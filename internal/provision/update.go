@@ -1,0 +1,131 @@
+package provision
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"reflect"
+
+	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/secretfile"
+)
+
+// Update applies a changed cluster file to the directory that Create wrote. It writes the directories of new nodes,
+// every node's copy of the cluster file and, for a node that moved, its node file and internal certificate. It never
+// replaces a signing key. It returns the paths that changed, relative to directory.
+func Update(cluster *config.Cluster, directory string) ([]string, error) {
+	p, err := openProvisioner(directory)
+	if err != nil {
+		return nil, err
+	}
+	previous := p.cluster
+	p.cluster = cluster
+	inheritFixedValues(cluster, previous)
+	if err := errors.Join(cluster.CheckSuccessor(previous), cluster.CheckTrust(p.trust)); err != nil {
+		return nil, err
+	}
+	for _, member := range cluster.ListMembers() {
+		if previousMember, found := previous.FindMember(member.Name); found {
+			err = p.updateNode(member, previousMember, previous)
+		} else if member.Role == config.RoleMirror {
+			err = fmt.Errorf("mirrors[%d].public_listen: the key of this mirror belongs to another operator", member.Number)
+		} else {
+			err = p.addNode(member)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return p.finish()
+}
+
+// inheritFixedValues completes cluster as Create completed previous.
+func inheritFixedValues(cluster, previous *config.Cluster) {
+	cluster.CA.AccountShardCount = cmp.Or(cluster.CA.AccountShardCount, previous.CA.AccountShardCount)
+	for index := range cluster.Mirrors {
+		mirror := &cluster.Mirrors[index]
+		for _, previousMirror := range previous.Mirrors {
+			if mirror.ID == previousMirror.ID {
+				mirror.PublicKey = cmp.Or(mirror.PublicKey, previousMirror.PublicKey)
+			}
+		}
+	}
+}
+
+func (p *provisioner) updateNode(member, previousMember config.Member, previous *config.Cluster) error {
+	if member.GetHost() != previousMember.GetHost() {
+		if err := p.addInternalCertificate(member); err != nil {
+			return err
+		}
+	}
+	node, previousNode := describeNode(p.cluster, member), describeNode(previous, previousMember)
+	if node.Files.PublicCertificate != previousNode.Files.PublicCertificate {
+		if err := p.addPublicCertificate(member); err != nil {
+			return err
+		}
+	}
+	if reflect.DeepEqual(node, previousNode) {
+		return nil // This keeps the operator's edits.
+	}
+	return p.addNodeFile(member)
+}
+
+// RotationStep is one step of replacing the internal TLS certificates. After each, the operator copies the changed
+// files to all nodes and reloads them, so that every node accepts every other node's certificate throughout.
+type RotationStep string
+
+const (
+	// AddRoot creates a new root, which all nodes trust beside the earlier ones.
+	AddRoot RotationStep = "add-root"
+	// RenewCertificates gives every node a new key and a certificate from the newest root.
+	RenewCertificates RotationStep = "renew"
+	// RetireRoots removes all roots but the newest.
+	RetireRoots RotationStep = "retire-roots"
+)
+
+// RotateInternalTLS performs step in directory and returns the paths that changed, relative to directory.
+func RotateInternalTLS(directory string, step RotationStep) ([]string, error) {
+	p, err := openProvisioner(directory)
+	if err != nil {
+		return nil, err
+	}
+	switch step {
+	case AddRoot:
+		if err := p.addInternalRoot(); err != nil {
+			return nil, err
+		}
+	case RetireRoots:
+		p.internalRoots = encodeCertificate(p.internalRoot.certificate.Raw)
+		p.addPublic(rootsRecordFile, p.internalRoots)
+	}
+	for _, member := range p.cluster.ListMembers() {
+		if member.Role == config.RoleMirror {
+			continue
+		}
+		p.addPublic(filepath.Join(member.Name, internalRootsFile), p.internalRoots)
+		switch step {
+		case RenewCertificates:
+			err = p.addInternalCertificate(member)
+		case RetireRoots:
+			err = p.checkRenewed(member)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return p.write()
+}
+
+// checkRenewed checks that the newest root issued the internal certificate of member.
+func (p *provisioner) checkRenewed(member config.Member) error {
+	path := p.getPath(filepath.Join(member.Name, internalCertificateFile))
+	pair, err := secretfile.ReadKeyPair(path, p.getPath(filepath.Join(member.Name, internalKeyFile)))
+	if err != nil {
+		return err
+	}
+	if pair.Leaf.CheckSignatureFrom(p.internalRoot.certificate) != nil {
+		return fmt.Errorf("%s depends on a root that would be retired; run the step %s first", path, RenewCertificates)
+	}
+	return nil
+}
