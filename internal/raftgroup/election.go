@@ -77,7 +77,7 @@ func (s *session) tickElection() {
 	}
 	s.election.silentTicks++
 	if s.election.silentTicks == leaseTicks {
-		s.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
+		s.logIgnored(s.node.ForgetLeader())
 	}
 	if s.election.silentTicks >= s.election.timeoutTicks {
 		s.campaign()
@@ -86,8 +86,7 @@ func (s *session) tickElection() {
 
 func (s *session) campaign() {
 	if s.restart.atFloor && (s.download == nil || s.download.complete) {
-		s.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
-		s.step(&raftpb.Message{Type: raftpb.MsgHup.Enum()})
+		s.logIgnored(s.node.Campaign())
 		s.resetElectionTimer(preVoteTicks)
 	}
 }
@@ -100,7 +99,7 @@ func (s *session) stepPeerMessage(m *raftpb.Message) {
 		}
 	case raftpb.MsgPreVote:
 		if m.GetFrom() == s.leaderID && m.GetTerm() > s.hardState.Term {
-			s.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()}) // The leader has stepped down.
+			s.logIgnored(s.node.ForgetLeader()) // The leader has stepped down.
 		}
 	default:
 	}

@@ -78,10 +78,12 @@ func (s *session) receive(received *envelope) {
 	}
 }
 
-// step passes a message to Raft, which returns errors only for messages that it ignores.
-func (s *session) step(m *raftpb.Message) {
-	if err := s.node.Step(m); err != nil {
-		s.config.Logger.Debug("Raft ignored a message", "type", m.GetType(), "error", err)
+func (s *session) step(m *raftpb.Message) { s.logIgnored(s.node.Step(m)) }
+
+// logIgnored takes the result of a RawNode method, which fails only for input that Raft ignores.
+func (s *session) logIgnored(err error) {
+	if err != nil {
+		s.config.Logger.Warn("Raft ignored a message", "error", err)
 	}
 }
 

@@ -1,0 +1,142 @@
+package raftgroup
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sim/simenv"
+)
+
+func (g *testGroup) waitForHalt(member *testMember) {
+	g.t.Helper()
+	g.waitUntil(5*time.Second, "the replica halts", func() bool { return strings.HasPrefix(member.replica.Status().Reason, "halted") })
+}
+
+func TestReplicaRecoversFromFullDisk(t *testing.T) {
+	g := startTestGroup(t, 3)
+	leader, _ := g.splitRoles()
+	leader.Disk.Intercept = simenv.FailWhenFull
+	checkError(t, g.awaitOutcome(g.propose(leader, "unknown outcome")), rpc.ErrUnavailable)
+	g.waitForHalt(leader)
+	_, _, err := leader.replica.State().Get([]byte("c"))
+	checkError(t, err, rpc.ErrUnavailable)
+	g.commit(200)
+	leader.Disk.Intercept = nil
+	g.checkConvergence()
+}
+
+// TestFaultAtEveryDiskOperation takes a replica through its first start, a snapshot, appends and
+// log compaction, once for each fault at each operation.
+func TestFaultAtEveryDiskOperation(t *testing.T) {
+	faults := map[string]func(*testGroup, *testMember) (func(), error){
+		"error":             func(*testGroup, *testMember) (func(), error) { return nil, syscall.EIO },
+		"power loss before": func(g *testGroup, m *testMember) (func(), error) { m.CutPower(); g.After(0, m.Start); return nil, nil },
+		"power loss after": func(g *testGroup, m *testMember) (func(), error) {
+			return func() { m.CutPower(); g.After(0, m.Start) }, nil
+		},
+	}
+	for name, inject := range faults {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for faultIndex, reached := 0, true; reached; faultIndex++ {
+				t.Run(fmt.Sprint(faultIndex), func(t *testing.T) {
+					g := newTestGroup(t, 3)
+					g.commandPadding = 400
+					g.startAll()
+					g.commit(12)
+					g.Run(time.Second)
+					_, followers := g.splitRoles()
+					member, operationCount := followers[0], 0
+					member.restartWithDisk(simenv.NewDisk())
+					member.Disk.Intercept = func(simenv.Operation, string) (func(), error) {
+						if operationCount++; operationCount == faultIndex+1 {
+							return inject(g, member)
+						}
+						return nil, nil
+					}
+					g.checkConvergence()
+					g.commit(12)
+					g.Run(time.Second)
+					g.checkConvergence()
+					reached = operationCount > faultIndex
+					member.Disk.Intercept = nil
+					member.CutPower()
+					g.startAll()
+				})
+				reached = reached && !t.Failed()
+			}
+		})
+	}
+}
+
+func TestFlippedBitInAnyFileIsRepaired(t *testing.T) {
+	g := startTestGroup(t, 3)
+	g.commit(150)
+	g.Run(time.Second)
+	member := g.members[0]
+	backup := member.Disk.Clone()
+	for _, name := range backup.ListFiles() {
+		for range 4 {
+			damaged := backup.Clone()
+			damaged.FlipBit(name, g.Random.Int())
+			member.restartWithDisk(damaged)
+			g.checkConvergence()
+		}
+	}
+}
+
+func TestCorruptionOnAllReplicasDeletesNothing(t *testing.T) {
+	g := startTestGroup(t, 3)
+	g.commit(3)
+	g.checkConvergence()
+	for _, member := range g.members {
+		member.replica.Halt(ErrCorrupt)
+	}
+	g.Run(time.Minute)
+	for _, member := range g.members {
+		g.waitForHalt(member)
+		member.Kill()
+	}
+	g.startAll()
+}
+
+func TestUnclassifiedErrorHaltsPermanently(t *testing.T) {
+	g := startTestGroup(t, 3)
+	leader, followers := g.splitRoles()
+	followers[0].list.applyError = errors.New("root mismatch")
+	checkError(t, g.awaitOutcome(g.propose(leader, "fail")), nil)
+	g.Run(time.Minute)
+	if status := followers[0].replica.Status(); status.Ready || !strings.Contains(status.Reason, "root mismatch") {
+		t.Errorf("status = %+v, expected a halt with its cause", status)
+	}
+	g.commit(1)
+}
+
+func TestPanicInCallbackReopensTheReplica(t *testing.T) {
+	g := startTestGroup(t, 3)
+	leader, _ := g.splitRoles()
+	leader.replica.Propose([]byte("panic"), func(any, error) { panic("assertion") })
+	checkError(t, g.awaitOutcome(g.propose(leader, "same entry")), rpc.ErrUnavailable)
+	g.waitForHalt(leader)
+	g.checkConvergence()
+}
+
+func TestNewerFormatIsRefusedAndKept(t *testing.T) {
+	g := startTestGroup(t, 3)
+	member := g.members[0]
+	if err := member.Process().FS.Rename("/data/raft/marker.state.000001.v1-1", "/data/raft/marker.state.000001.v2-1"); err != nil {
+		t.Fatal(err)
+	}
+	member.restartWithDisk(member.Disk)
+	g.Run(time.Minute)
+	hasLog := slices.ContainsFunc(member.Disk.ListFiles(), func(name string) bool { return strings.HasPrefix(name, "/data/raft/log/") })
+	if reason := member.replica.Status().Reason; !strings.Contains(reason, `format "v2-1"`) || !hasLog {
+		t.Errorf("reason = %q, log kept = %v; expected a halt that names the format", reason, hasLog)
+	}
+}

@@ -1,0 +1,163 @@
+package simenv
+
+import (
+	"container/heap"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heliotrope.example/mtca/internal/rpc"
+)
+
+// Machine has a disk and a clock, and runs at most one process.
+type Machine struct {
+	Name string
+	Disk *Disk
+	// ClockOffset is added to the wall clock of its processes.
+	ClockOffset time.Duration
+	// WorkLatency is the longest delay before, and again after, the work of Process.Go.
+	WorkLatency time.Duration
+
+	world   *World
+	role    rpc.Role
+	program func(*Process) (stop func())
+	process *Process // the latest, which may be dead
+}
+
+// AddMachine adds a machine with an empty disk. Each Start calls program, whose result, unless it
+// is nil, releases the resources of the process after its death.
+func (w *World) AddMachine(name string, role rpc.Role, program func(*Process) (stop func())) *Machine {
+	m := &Machine{Name: name, Disk: NewDisk(), WorkLatency: time.Millisecond, world: w, role: role, program: program}
+	w.machines = append(w.machines, m)
+	return m
+}
+
+// Process returns the running process, or nil.
+func (m *Machine) Process() *Process {
+	if m.process == nil || !m.process.IsAlive() {
+		return nil
+	}
+	return m.process
+}
+
+// Start starts a process, unless one is running.
+func (m *Machine) Start() {
+	if m.Process() != nil {
+		return
+	}
+	m.releaseProcess()
+	p := &Process{
+		FS: m.Disk.mount(), Mux: rpc.NewMux(), Random: rand.New(rand.NewPCG(m.world.Random.Uint64(), 0)),
+		Logger: slog.New(m.world.logHandler).With("machine", m.Name), machine: m,
+	}
+	m.process = p
+	p.stop = m.program(p)
+}
+
+// Kill ends the process at once, even in the middle of a callback: the rest of that callback can
+// neither write nor send. Unsynchronized writes survive.
+func (m *Machine) Kill() {
+	if p := m.process; p != nil {
+		p.dead.Store(true)
+		m.Disk.unmount()
+	}
+}
+
+// CutPower is Kill, and loses a random part of the unsynchronized writes.
+func (m *Machine) CutPower() {
+	m.Kill()
+	m.Disk.loseUnsynchronizedWrites(m.world.Random.Uint64())
+}
+
+func (m *Machine) releaseProcess() {
+	if p := m.process; p != nil && p.stop != nil {
+		p.stop()
+	}
+	m.process = nil
+}
+
+// Pause holds all events of the process, as SIGSTOP does.
+func (m *Machine) Pause() {
+	if p := m.Process(); p != nil {
+		p.paused = true
+	}
+}
+
+// Resume ends a Pause.
+func (m *Machine) Resume() {
+	p := m.Process()
+	if p == nil {
+		return
+	}
+	m.world.mutex.Lock()
+	defer m.world.mutex.Unlock()
+	for _, e := range p.heldEvents {
+		heap.Push(&m.world.events, e)
+	}
+	p.paused, p.heldEvents = false, nil
+}
+
+// Process is one run of a machine's program. It implements eventloop.Loop.
+type Process struct {
+	FS     vfs.FS
+	Mux    *rpc.Mux
+	Random *rand.Rand
+	Logger *slog.Logger
+
+	machine    *Machine
+	stop       func()
+	dead       atomic.Bool
+	paused     bool
+	heldEvents []*event
+}
+
+// IsAlive reports whether the process has not been killed.
+func (p *Process) IsAlive() bool { return !p.dead.Load() }
+
+// IsPaused reports whether the process is paused.
+func (p *Process) IsPaused() bool { return p.paused }
+
+// Now implements eventloop.Loop.
+func (p *Process) Now() time.Time { return p.machine.world.Now().Add(p.machine.ClockOffset) }
+
+// Monotonic implements eventloop.Loop.
+func (p *Process) Monotonic() time.Duration { return p.machine.world.Elapsed() }
+
+// Post implements eventloop.Loop.
+func (p *Process) Post(callback func()) { p.After(0, callback) }
+
+// After implements eventloop.Loop.
+func (p *Process) After(delay time.Duration, callback func()) (cancel func()) {
+	if !p.IsAlive() {
+		return func() {}
+	}
+	e := p.machine.world.schedule(p, delay, callback)
+	return func() { e.callback = nil }
+}
+
+// Go implements eventloop.Loop. The work runs as one event, and must not wait for another.
+func (p *Process) Go(work, done func()) {
+	if !p.IsAlive() {
+		return
+	}
+	world, latency := p.machine.world, p.machine.WorkLatency
+	doneDelay := world.DrawDuration(latency)
+	p.After(world.DrawDuration(latency), func() {
+		work()
+		p.After(doneDelay, done)
+	})
+}
+
+// TunePebble makes a small database that writes only while its caller waits for it.
+func TunePebble(options *pebble.Options) {
+	options.CacheSize = 8 << 20
+	options.MemTableSize = 2 << 20
+	options.MaxOpenFiles = 100
+	options.DisableAutomaticCompactions = true
+	options.DisableTableStats = true
+	options.Experimental.FileCacheShards = 1
+}
