@@ -122,6 +122,7 @@ func (s *session) setFloor(highest *report) {
 		// The only holder of an uncommitted floor may have lost it since.
 		if highest.Last.compare(rule.floor) < 0 {
 			rule.floor = highest.Last
+			s.checkFloor()
 		}
 		return
 	}
