@@ -28,10 +28,10 @@ type Cluster struct {
 
 // CA holds the identity of the CA.
 type CA struct {
-	ID                mtc.TrustAnchorID `toml:"id" comment:"Trust anchor ID of the CA: your private enterprise number and at least one more arc. Fixed by mtca init."`
-	SignatureScheme   mtc.Scheme        `toml:"signature_scheme" comment:"ml-dsa-44, or ed25519-padded, which only mtca mirrors accept. Fixed by mtca init."`
-	MirrorQuorum      int               `toml:"mirror_quorum" comment:"Number of mirrors that must cosign before a certificate is issued: more than half of them."`
-	AccountShardCount int               `toml:"account_shard_count" comment:"Accounts are stored on the first account_shard_count shards. Fixed by mtca init, where 0 means all."`
+	ID                ID         `toml:"id" comment:"Trust anchor ID of the CA: your private enterprise number and at least one more arc. Fixed by mtca init."`
+	SignatureScheme   mtc.Scheme `toml:"signature_scheme" comment:"ml-dsa-44, or ed25519-padded, which only mtca mirrors accept. Fixed by mtca init."`
+	MirrorQuorum      int        `toml:"mirror_quorum" comment:"Number of mirrors that must cosign before a certificate is issued: more than half of them."`
+	AccountShardCount int        `toml:"account_shard_count" comment:"Accounts are stored on the first account_shard_count shards. Fixed by mtca init, where 0 means all."`
 }
 
 // Log says where the public reads the log.
@@ -56,7 +56,7 @@ type Shard struct {
 
 // Mirror is one cosigning mirror.
 type Mirror struct {
-	ID mtc.TrustAnchorID `toml:"id"`
+	ID ID `toml:"id"`
 	// URL is the prefix of both the submission and the monitoring endpoints (tlog-mirror).
 	URL string `toml:"url"`
 	// PublicKey is empty only in the input of `mtca init`, which then generates a key.
@@ -101,7 +101,9 @@ func (c *Cluster) Marshal() ([]byte, error) {
 func (c *Cluster) GetLogURL() string { return fmt.Sprintf("%s/%d", c.Log.URL, c.Sequencer.LogNumber) }
 
 // GetLogOrigin returns the checkpoint origin of the current log.
-func (c *Cluster) GetLogOrigin() string { return mtc.LogOrigin(c.CA.ID, c.Sequencer.LogNumber) }
+func (c *Cluster) GetLogOrigin() string {
+	return mtc.LogOrigin(c.CA.ID.TrustAnchorID, c.Sequencer.LogNumber)
+}
 
 // GetMirrorLogURL returns the tlog-tiles prefix of the copy of the current log on mirror.
 func (c *Cluster) GetMirrorLogURL(mirror Mirror) string {
@@ -110,7 +112,7 @@ func (c *Cluster) GetMirrorLogURL(mirror Mirror) string {
 
 func (c *Cluster) check(problems *checker) {
 	problems.require(c.Version == FormatVersion, "version", c.Version, fmt.Sprint(FormatVersion))
-	problems.require(c.CA.ID != "", "ca.id", "", `a trust anchor ID such as "32473.1"`)
+	checkCosigner(problems, "ca", c.CA.ID, "")
 	problems.require(c.CA.SignatureScheme == mtc.SchemeMLDSA44 || c.CA.SignatureScheme == mtc.SchemeEd25519Padded,
 		"ca.signature_scheme", string(c.CA.SignatureScheme), `"ml-dsa-44" or "ed25519-padded"`)
 	requireRange(problems, "ca.account_shard_count", c.CA.AccountShardCount, 0, len(c.Shards))
@@ -130,10 +132,11 @@ func (c *Cluster) check(problems *checker) {
 func (c *Cluster) checkMirrors(problems *checker) {
 	problems.require(len(c.Mirrors)/2 < c.CA.MirrorQuorum && c.CA.MirrorQuorum <= len(c.Mirrors),
 		"ca.mirror_quorum", c.CA.MirrorQuorum, fmt.Sprintf("more than half and at most all of the %d mirrors", len(c.Mirrors)))
-	ids := map[mtc.TrustAnchorID]bool{"": true, c.CA.ID: true}
+	ids := map[ID]bool{c.CA.ID: true}
 	urls, publicKeys := map[string]bool{}, map[string]bool{}
 	for index, mirror := range c.Mirrors {
 		key := fmt.Sprintf("mirrors[%d]", index+1)
+		checkCosigner(problems, key, mirror.ID, mirror.PublicKey)
 		problems.require(!ids[mirror.ID], key+".id", mirror.ID, "a trust anchor ID that neither the CA nor another mirror has")
 		problems.requireURL(key+".url", mirror.URL, "http", "https")
 		problems.require(!urls[mirror.URL], key+".url", mirror.URL, "a URL that no other mirror has")

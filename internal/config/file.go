@@ -83,7 +83,7 @@ func appendChangedKeys(keys []string, prefix string, before, after reflect.Value
 		name, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
 		switch {
 		case name == "" || name == "-":
-		case field.Type.Kind() == reflect.Struct && field.Type != reflect.TypeFor[Duration]():
+		case field.Type.Kind() == reflect.Struct && !field.Type.Implements(reflect.TypeFor[fmt.Stringer]()):
 			keys = appendChangedKeys(keys, prefix+name+".", before.Field(index), after.Field(index))
 		case !reflect.DeepEqual(before.Field(index).Interface(), after.Field(index).Interface()):
 			keys = append(keys, prefix+name)

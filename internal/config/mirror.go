@@ -10,9 +10,9 @@ import (
 // MirrorSettings is the part of a node file that only a mirror has. A mirror reads no cluster file, so that another
 // operator can run it.
 type MirrorSettings struct {
-	ID        mtc.TrustAnchorID `toml:"id" comment:"Cosigner ID of this mirror."`
-	PublicKey PublicKey         `toml:"public_key" comment:"The public key that CAs and clients know. The mirror does not start with another signing key."`
-	CAs       []MirroredCA      `toml:"cas" comment:"The CAs whose logs this mirror accepts."`
+	ID        ID           `toml:"id" comment:"Cosigner ID of this mirror."`
+	PublicKey PublicKey    `toml:"public_key" comment:"The public key that CAs and clients know. The mirror does not start with another signing key."`
+	CAs       []MirroredCA `toml:"cas" comment:"The CAs whose logs this mirror accepts."`
 }
 
 // MirroredCA is one CA whose logs a mirror copies.
@@ -41,7 +41,7 @@ func (m *MirroredCA) ListLogNumbers(ca *mtc.CA) []uint16 {
 }
 
 func (m *MirrorSettings) check(problems *checker) {
-	problems.require(m.ID != "", "mirror.id", "", `a trust anchor ID such as "32473.2.1"`)
+	checkCosigner(problems, "mirror", m.ID, m.PublicKey)
 	problems.require(m.PublicKey != "", "mirror.public_key", "", "a base64 SubjectPublicKeyInfo")
 	requireRange(problems, "number of mirror.cas", len(m.CAs), 1, maxListLength)
 	for index, ca := range m.CAs {

@@ -33,12 +33,12 @@ func (c *Cluster) CheckTrust(trust *verify.Trust) error {
 		return err
 	}
 	var problems checker
-	problems.require(c.CA.ID == policy.CA().ID, "ca.id", c.CA.ID, policy.CA().ID.String()+", as in the CA certificate")
+	problems.require(c.CA.ID.TrustAnchorID == policy.CA().ID, "ca.id", c.CA.ID, policy.CA().ID.String()+", as in the CA certificate")
 	problems.require(c.CA.MirrorQuorum >= trust.Quorum, "ca.mirror_quorum", c.CA.MirrorQuorum,
 		fmt.Sprintf("at least %d, which relying parties require", trust.Quorum))
 	for index, mirror := range c.Mirrors {
 		trusted := slices.ContainsFunc(trust.Cosigners, func(cosigner verify.Cosigner) bool {
-			return cosigner.ID == mirror.ID && string(cosigner.PublicKey) == string(mirror.PublicKey)
+			return cosigner.ID == mirror.ID.TrustAnchorID && slices.Equal(cosigner.PublicKey, mirror.PublicKey.DER())
 		})
 		problems.require(trusted, fmt.Sprintf("mirrors[%d].id", index+1), mirror.ID, "a cosigner that relying parties trust, with the same public key")
 	}

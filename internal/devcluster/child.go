@@ -35,7 +35,6 @@ func StartChild(ctx context.Context, program, directory string, flags ...string)
 		return nil, err
 	}
 	endpointsPath, logPath := filepath.Join(directory, EndpointsFile), filepath.Join(directory, "dev.log")
-	stale, _ := os.Stat(endpointsPath) // A killed supervisor leaves the file behind.
 	supervisor, err := StartProcess(append([]string{program, "dev", "--data-dir", directory}, flags...), logPath)
 	if err != nil {
 		return nil, err
@@ -43,12 +42,10 @@ func StartChild(ctx context.Context, program, directory string, flags ...string)
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	for {
-		current, err := os.Stat(endpointsPath)
-		if err == nil && (stale == nil || !current.ModTime().Equal(stale.ModTime())) {
-			var endpoints *Endpoints
-			if endpoints, err = ReadEndpoints(endpointsPath); err == nil {
-				return &Child{Endpoints: endpoints, Supervisor: supervisor, restarted: map[string]*Process{}}, nil
-			}
+		// A killed supervisor leaves its file behind.
+		endpoints, err := ReadEndpoints(endpointsPath)
+		if err == nil && endpoints.SupervisorPID == supervisor.PID() {
+			return &Child{Endpoints: endpoints, Supervisor: supervisor, restarted: map[string]*Process{}}, nil
 		}
 		if err == nil || errors.Is(err, fs.ErrNotExist) {
 			select {

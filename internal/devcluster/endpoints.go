@@ -34,6 +34,7 @@ type Endpoints struct {
 	Resolver      string   `json:"resolver"`
 	// DNSControlURL is for testdns.ControlClient. It is empty if the cluster uses another resolver.
 	DNSControlURL string   `json:"dns_control_url,omitempty"`
+	SupervisorPID int      `json:"supervisor_pid"`
 	MirrorQuorum  int      `json:"mirror_quorum"`
 	Mirrors       []Mirror `json:"mirrors"`
 	Nodes         []Node   `json:"nodes"`
@@ -114,7 +115,7 @@ func DescribeCluster(cluster *config.Cluster, directory, program string) (*Endpo
 				fmt.Sprintf("http://%s/%d", settings.Listen.Public, cluster.Sequencer.LogNumber))
 		case config.RoleMirror:
 			mirror := cluster.Mirrors[member.Number-1]
-			endpoints.Mirrors = append(endpoints.Mirrors, Mirror{mirror.ID, member.Name, mirror.PublicKey, cluster.GetMirrorLogURL(mirror)})
+			endpoints.Mirrors = append(endpoints.Mirrors, Mirror{mirror.ID.TrustAnchorID, member.Name, mirror.PublicKey, cluster.GetMirrorLogURL(mirror)})
 		}
 	}
 	return endpoints, nil

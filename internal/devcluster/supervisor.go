@@ -56,6 +56,7 @@ func Run(ctx context.Context, options Options, output io.Writer) (err error) {
 	if err != nil {
 		return err
 	}
+	endpoints.SupervisorPID = os.Getpid()
 	if options.Resolver == "" {
 		stopDNS, err := startDNS(&options)
 		if err != nil {

@@ -98,7 +98,7 @@ func (o *Options) Check() error {
 func (o *Options) buildCluster(previous *config.Cluster) (*config.Cluster, error) {
 	cluster := config.NewCluster()
 	cluster.Development = true
-	cluster.CA.ID, _ = mtc.ParseTrustAnchorID("32473.1") // 32473 is the enterprise number for documentation (RFC 5612).
+	cluster.CA.ID.TrustAnchorID, _ = mtc.ParseTrustAnchorID("32473.1") // 32473 is the enterprise number for documentation (RFC 5612).
 	cluster.CA.SignatureScheme = cmp.Or(o.SignatureScheme, previous.CA.SignatureScheme)
 	cluster.ACME.URL = fmt.Sprintf("https://localhost:%d", o.BasePort+frontendPortOffset)
 	cluster.ACME.CAAIdentity = "heliotrope.test"
@@ -135,7 +135,7 @@ func (o *Options) addNodes(cluster *config.Cluster, frontendCount, shardCount in
 	for index := range mirrorCount {
 		address := o.getAddress(mirrorPortOffset + index)
 		cluster.Mirrors = append(cluster.Mirrors, config.Mirror{
-			ID: mirrorOperatorID.Child(uint64(index + 1)), URL: "http://" + address,
+			ID: config.ID{TrustAnchorID: mirrorOperatorID.Child(uint64(index + 1))}, URL: "http://" + address,
 			PublicListen: address, StatusListen: o.getAddress(statusPortOffset + mirrorSlot + index),
 		})
 	}

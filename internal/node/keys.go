@@ -89,7 +89,7 @@ func (k *keys) loadSigner(settings *config.Node) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	var id mtc.TrustAnchorID
+	var id config.ID
 	var source string
 	if settings.Mirror != nil {
 		id, source = settings.Mirror.ID, "mirror.public_key"
@@ -99,7 +99,7 @@ func (k *keys) loadSigner(settings *config.Node) error {
 	if k.identity != "" && publicKey != k.identity {
 		return fmt.Errorf("%s is not the key of cosigner %s: it does not match %s", path, id, source)
 	}
-	k.signer, err = mtc.NewSigner(id, key)
+	k.signer, err = mtc.NewSigner(id.TrustAnchorID, key)
 	return err
 }
 

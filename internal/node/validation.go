@@ -54,7 +54,7 @@ func (n *node) startPerspective() (*role, error) {
 func (n *node) newPolicy() (*profile.Policy, error) {
 	cluster := n.config.Cluster
 	settings := cluster.Policy
-	settings.CAID = cluster.CA.ID
+	settings.CAID = cluster.CA.ID.TrustAnchorID
 	settings.AllowedRanges = cluster.Validation.AllowedRanges
 	settings.CACertificateURL = cluster.Log.URL + "/ca.der"
 	var crlURLs [sequencerapi.CRLPartitionCount]string

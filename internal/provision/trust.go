@@ -16,7 +16,7 @@ const caLifetime = 10 * 365 * 24 * time.Hour
 func createTrust(cluster *config.Cluster, caKey crypto.Signer) (*verify.Trust, error) {
 	now := time.Now().Truncate(time.Second)
 	certificate, err := mtc.CreateCACertificate(mtc.CA{
-		ID: cluster.CA.ID, PublicKey: caKey.Public(), PrefixURLs: []string{cluster.Log.URL},
+		ID: cluster.CA.ID.TrustAnchorID, PublicKey: caKey.Public(), PrefixURLs: []string{cluster.Log.URL},
 		NotBefore: now.Add(-24 * time.Hour), NotAfter: now.Add(caLifetime),
 	})
 	if err != nil {
@@ -24,7 +24,7 @@ func createTrust(cluster *config.Cluster, caKey crypto.Signer) (*verify.Trust, e
 	}
 	trust := &verify.Trust{CACertificate: string(encodeCertificate(certificate)), Quorum: cluster.CA.MirrorQuorum}
 	for _, mirror := range cluster.Mirrors {
-		trust.Cosigners = append(trust.Cosigners, verify.Cosigner{ID: mirror.ID, PublicKey: []byte(mirror.PublicKey), URL: mirror.URL})
+		trust.Cosigners = append(trust.Cosigners, verify.Cosigner{ID: mirror.ID.TrustAnchorID, PublicKey: mirror.PublicKey.DER(), URL: mirror.URL})
 	}
 	_, err = verify.NewPolicy(trust)
 	return trust, err
