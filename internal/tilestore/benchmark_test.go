@@ -1,0 +1,165 @@
+package tilestore_test
+
+import (
+	"errors"
+	"math/rand/v2"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/mod/sumdb/tlog"
+
+	"heliotrope.example/mtca/internal/sim/loggen"
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/mtc"
+)
+
+// largeLogVariable names the directory of a log from `mtca-sim generate-log`.
+const largeLogVariable = "MTCA_BENCHMARK_LOG"
+
+func checkNoError(b *testing.B, err error) {
+	if err != nil {
+		b.Helper()
+		b.Fatal(err)
+	}
+}
+
+func openBenchmarkStore(b *testing.B, fs vfs.FS, directory string) *tilestore.Store {
+	store, err := tilestore.Open(tilestore.Options{FS: fs, Directory: directory})
+	checkNoError(b, err)
+	b.Cleanup(func() { _ = store.Close() })
+	return store
+}
+
+func newEntrySource(b *testing.B, size uint64) *loggen.EntrySource {
+	caID, _ := mtc.ParseTrustAnchorID("32473.1")
+	source, err := loggen.NewEntrySource(caID, size, time.Now())
+	checkNoError(b, err)
+	return source
+}
+
+// runOnLogs runs a benchmark on a log of a million entries, and on the large log if there is one.
+func runOnLogs(b *testing.B, run func(b *testing.B, directory string)) {
+	const size = 1_000_000
+	directory, job := b.TempDir(), loggen.Job{Source: newEntrySource(b, size), Size: size, KeepCount: size}
+	checkNoError(b, job.Run(b.Context(), openBenchmarkStore(b, vfs.Default, directory)))
+	b.Run("log=million", func(b *testing.B) { run(b, directory) })
+	if large := os.Getenv(largeLogVariable); large != "" {
+		b.Run("log=large", func(b *testing.B) { run(b, large) })
+	}
+}
+
+// proveFunc returns the inclusion proof of an entry in the whole tree.
+type proveFunc func(index uint64) ([]mtc.Hash, error)
+
+func newStoreProver(store *tilestore.Store) proveFunc {
+	return func(index uint64) ([]mtc.Hash, error) {
+		return store.ProveInclusion(mtc.Subtree{End: store.Size()}, index)
+	}
+}
+
+// measureProofs times proofs at random unpruned indexes, and then verifies up to 1,000 of them.
+func measureProofs(b *testing.B, store *tilestore.Store, prove proveFunc) {
+	start, tree, samples := store.MinimumIndex(), mtc.Subtree{End: store.Size()}, map[uint64][]mtc.Hash{}
+	for b.Loop() {
+		index := start + rand.Uint64N(tree.End-start)
+		proof, err := prove(index)
+		checkNoError(b, err)
+		if len(samples) < 1000 {
+			samples[index] = proof
+		}
+	}
+	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "proofs/s")
+	root, err := store.Root(tree.End)
+	checkNoError(b, err)
+	for index, proof := range samples {
+		entries, err := store.ReadEntries(index, index+1)
+		checkNoError(b, err)
+		if hash, err := mtc.EvaluateInclusionProof(tree, index, mtc.HashLeaf(entries[0]), proof); err != nil || hash != root {
+			b.Fatalf("the proof of index %d is wrong, error %v", index, err)
+		}
+	}
+}
+
+func BenchmarkProveInclusion(b *testing.B) {
+	runOnLogs(b, func(b *testing.B, directory string) {
+		store := openBenchmarkStore(b, vfs.Default, directory)
+		b.Run("store", func(b *testing.B) { measureProofs(b, store, newStoreProver(store)) })
+		b.Run("TileHashReader", func(b *testing.B) {
+			root, err := store.Root(store.Size())
+			checkNoError(b, err)
+			tree := tlog.Tree{N: int64(store.Size()), Hash: tlog.Hash(root)}
+			reader := tlog.TileHashReader(tree, tileReader{store})
+			measureProofs(b, store, func(index uint64) ([]mtc.Hash, error) {
+				hashes, err := tlog.ProveRecord(tree.N, int64(index), reader)
+				proof := make([]mtc.Hash, len(hashes))
+				for i, hash := range hashes {
+					proof[i] = mtc.Hash(hash)
+				}
+				return proof, err
+			})
+		})
+	})
+}
+
+// tileReader gives package tlog the tiles of a store.
+type tileReader struct{ store *tilestore.Store }
+
+func (tileReader) Height() int                     { return tilestore.TileHeight }
+func (tileReader) SaveTiles([]tlog.Tile, [][]byte) {}
+
+func (r tileReader) ReadTiles(tiles []tlog.Tile) ([][]byte, error) {
+	data := make([][]byte, len(tiles))
+	for i, tile := range tiles {
+		start := uint64(tile.N) * tilestore.TileWidth
+		hashes, err := r.store.ReadTileHashes(tile.L, start, start+uint64(tile.W))
+		if err != nil {
+			return nil, err
+		}
+		data[i] = tilestore.AppendHashes(make([]byte, 0, tile.W*mtc.HashSize), hashes)
+	}
+	return data, nil
+}
+
+func BenchmarkOpen(b *testing.B) {
+	runOnLogs(b, func(b *testing.B, directory string) {
+		for b.Loop() {
+			store, err := tilestore.Open(tilestore.Options{FS: vfs.Default, Directory: directory})
+			checkNoError(b, err)
+			checkNoError(b, store.Close())
+		}
+	})
+}
+
+// BenchmarkAppend appends and synchronizes what 250 ms at 500,000 entries per second bring.
+func BenchmarkAppend(b *testing.B) {
+	const batchSize = 488 * tilestore.TileWidth
+	entries := newEntrySource(b, batchSize).Generate(&loggen.EntryBuffer{}, 0, batchSize)
+	hashes := tilestore.HashEntries(entries)
+	var bundles [][]byte
+	for start := 0; start < batchSize; start += tilestore.TileWidth {
+		bundles = append(bundles, tilestore.AppendGzipMember(nil, tilestore.EncodeBundle(nil, entries[start:][:tilestore.TileWidth])))
+	}
+	run := func(name string, appendBatch func(*tilestore.Store) error) {
+		b.Run(name, func(b *testing.B) {
+			store := openBenchmarkStore(b, vfs.Default, b.TempDir())
+			var appendDuration time.Duration
+			for b.Loop() {
+				startTime := time.Now()
+				checkNoError(b, appendBatch(store))
+				appendDuration += time.Since(startTime)
+				checkNoError(b, store.Sync())
+			}
+			b.ReportMetric(float64(appendDuration.Nanoseconds())/float64(store.Size()), "append-ns/entry")
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(store.Size()), "total-ns/entry")
+		})
+	}
+	run("entries", func(store *tilestore.Store) error { return store.Append(store.Size(), entries, hashes) })
+	run("bundles", func(store *tilestore.Store) (err error) {
+		for tile, bundle := range bundles {
+			err = errors.Join(err, store.AppendBundle(store.Size(), bundle, hashes[tile*tilestore.TileWidth:][:tilestore.TileWidth]))
+		}
+		return err
+	})
+}

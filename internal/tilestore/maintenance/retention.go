@@ -1,0 +1,94 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/mtc"
+)
+
+// maxPrunedPerRun bounds the segments that one Run reads for pruning, to a few seconds of work.
+const maxPrunedPerRun = 64
+
+// segmentExpiry is the latest notAfter, in Unix seconds, of the segment that ends at end.
+type segmentExpiry struct {
+	end      uint64
+	notAfter int64
+}
+
+// pruneSegments prunes the oldest segments while all of their entries are past the retention period.
+func (m *Maintainer) pruneSegments(ctx context.Context, now time.Time, publishedSize uint64) error {
+	if m.Policy.Retention == 0 {
+		return nil
+	}
+	index, err := m.findMinimumIndex(ctx, now, min(publishedSize, m.Store.Size()))
+	if index == m.prunedIndex {
+		return err
+	}
+	if index > m.Store.MinimumIndex() {
+		m.Logger.Info("pruning expired entries", "minimum_index", index)
+	}
+	if pruneErr := m.Store.Prune(ctx, index); pruneErr != nil {
+		return errors.Join(err, pruneErr)
+	}
+	m.prunedIndex = index
+	return err
+}
+
+// findMinimumIndex returns an index that the retention policy permits, also with an error.
+func (m *Maintainer) findMinimumIndex(ctx context.Context, now time.Time, size uint64) (uint64, error) {
+	index, segmentSize := m.Store.MinimumIndex(), m.Store.SegmentSize()
+	limit := min(size, m.getSealedSize(), index+maxPrunedPerRun*segmentSize)
+	for ; index+segmentSize <= limit && ctx.Err() == nil; index += segmentSize {
+		if m.expiry.end != index+segmentSize {
+			notAfter, err := readLatestExpiry(m.Store, index, index+segmentSize)
+			if err != nil {
+				return index, err
+			}
+			m.expiry = segmentExpiry{index + segmentSize, notAfter}
+		}
+		deadline := time.Unix(m.expiry.notAfter, 0).Add(m.Policy.Retention)
+		if !now.After(deadline) {
+			break
+		}
+		// Deletion is irreversible, so the log itself must show that this much time has passed:
+		// a local clock that is set far ahead prunes nothing.
+		if logTime, err := readLogTime(m.Store, size); err != nil || !logTime.After(deadline) {
+			return index, err
+		}
+	}
+	return index, nil
+}
+
+// readLatestExpiry returns the latest notAfter of the full tiles [start, end), or 0 if all entries are null.
+func readLatestExpiry(store *tilestore.Store, start, end uint64) (latest int64, err error) {
+	for ; start < end; start += tilestore.TileWidth {
+		entries, err := store.ReadEntries(start, start+tilestore.TileWidth)
+		if err != nil {
+			return 0, err
+		}
+		for i, entry := range entries {
+			notAfter, _, err := mtc.SummarizeEntry(entry)
+			if err != nil && !errors.Is(err, mtc.ErrNullEntry) {
+				return 0, fmt.Errorf("entry %d has no known expiry and cannot be pruned: %w", start+uint64(i), err)
+			}
+			latest = max(latest, notAfter)
+		}
+	}
+	return latest, nil
+}
+
+// readLogTime returns the earliest notBefore among the last entries below size, so that one
+// postdated entry does not advance it. It is the zero time if none is a certificate.
+func readLogTime(store *tilestore.Store, size uint64) (earliest time.Time, err error) {
+	entries, err := store.ReadEntries(size-tilestore.TileWidth, size)
+	for _, entry := range entries {
+		if fields, err := mtc.ParseEntry(entry); err == nil && (earliest.IsZero() || fields.NotBefore.Before(earliest)) {
+			earliest = fields.NotBefore
+		}
+	}
+	return earliest, err
+}

@@ -1,0 +1,154 @@
+// Package s3archive keeps the sealed segments of a tile store in S3-compatible object storage.
+package s3archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/url"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+const (
+	readTimeout   = 10 * time.Second
+	writeTimeout  = 5 * time.Minute
+	attemptCount  = 3
+	cacheItemSize = 128 // approximate memory of a cached range, beyond its bytes
+)
+
+// Config locates a bucket. The credentials are the only ones used.
+type Config struct {
+	// Endpoint is an http or https URL without a path.
+	Endpoint        string
+	Region          string
+	Bucket          string
+	AccessKeyID     string
+	SecretAccessKey string
+	// CacheBytes bounds the memory for ranges that were read recently.
+	CacheBytes uint64
+}
+
+// Bucket is a client that the archives of one process share.
+type Bucket struct {
+	client *minio.Core
+	name   string
+	cache  *otter.Cache[objectRange, []byte]
+}
+
+type objectRange struct {
+	key    string
+	offset int64
+	length int
+}
+
+// NewBucket makes no request, so a node can start while its object storage is unavailable.
+func NewBucket(config Config) (*Bucket, error) {
+	endpoint, err := url.Parse(config.Endpoint)
+	if err != nil {
+		return nil, err
+	}
+	client, err := minio.NewCore(endpoint.Host, &minio.Options{
+		Creds:      credentials.NewStaticV4(config.AccessKeyID, config.SecretAccessKey, ""),
+		Secure:     endpoint.Scheme != "http",
+		Region:     config.Region,
+		MaxRetries: attemptCount,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("object storage endpoint %q: %w", config.Endpoint, err)
+	}
+	cache, err := otter.New(&otter.Options[objectRange, []byte]{
+		MaximumWeight: max(1, config.CacheBytes),
+		Weigher:       func(_ objectRange, data []byte) uint32 { return uint32(cacheItemSize + len(data)) },
+	})
+	return &Bucket{client: client, name: config.Bucket, cache: cache}, err
+}
+
+// Archive is a tilestore.Archive of the objects below one key prefix, which no other store may use.
+type Archive struct {
+	bucket *Bucket
+	prefix string
+}
+
+// NewArchive returns the archive of the objects whose keys start with prefix and a slash.
+func (b *Bucket) NewArchive(prefix string) *Archive { return &Archive{b, prefix + "/"} }
+
+// Put uploads an object in one request, with a digest that the server checks.
+func (a *Archive) Put(ctx context.Context, name string, data []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	key := a.prefix + name
+	_, err := a.bucket.client.Client.PutObject(ctx, a.bucket.name, key, bytes.NewReader(data), int64(len(data)),
+		minio.PutObjectOptions{ContentType: "application/octet-stream", SendContentMd5: true, DisableMultipart: true})
+	for cached := range a.bucket.cache.Keys() { // a repaired segment replaces a damaged object
+		if cached.key == key {
+			a.bucket.cache.Invalidate(cached)
+		}
+	}
+	return a.bucket.describeError("write", key, err)
+}
+
+// ReadAt makes at most one range request, which concurrent reads of the same range share.
+func (a *Archive) ReadAt(name string, buffer []byte, offset int64) error {
+	data, err := a.bucket.cache.Get(context.Background(), objectRange{a.prefix + name, offset, len(buffer)},
+		otter.LoaderFunc[objectRange, []byte](a.bucket.fetchRange))
+	copy(buffer, data)
+	return err
+}
+
+func (b *Bucket) fetchRange(ctx context.Context, requested objectRange) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	var options minio.GetObjectOptions
+	if err := options.SetRange(requested.offset, requested.offset+int64(requested.length)-1); err != nil {
+		return nil, err
+	}
+	body, info, _, err := b.client.GetObject(ctx, b.name, requested.key, options)
+	switch code := minio.ToErrorResponse(err).Code; {
+	case code == minio.NoSuchKey:
+		return nil, b.describeError("read", requested.key, fs.ErrNotExist)
+	case code == minio.InvalidRange:
+		return nil, b.describeError("read", requested.key, io.EOF)
+	case err != nil:
+		// The cause is not wrapped: a closed connection's io.EOF would mean a truncated object.
+		return nil, b.describeError("read", requested.key, errors.New(err.Error()))
+	}
+	defer body.Close()
+	if info.Size >= 0 && info.Size < int64(requested.length) {
+		return nil, b.describeError("read", requested.key, io.EOF)
+	}
+	data := make([]byte, requested.length)
+	if _, err := io.ReadFull(body, data); err != nil {
+		return nil, b.describeError("read", requested.key, errors.New(err.Error()))
+	}
+	return data, nil
+}
+
+// RemoveBefore relies on S3 listing keys in ascending order.
+func (a *Archive) RemoveBefore(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	client := a.bucket.client.Client
+	for object := range client.ListObjectsIter(ctx, a.bucket.name, minio.ListObjectsOptions{Prefix: a.prefix}) {
+		if object.Err != nil || object.Key >= a.prefix+name {
+			return a.bucket.describeError("list", a.prefix, object.Err)
+		}
+		if err := client.RemoveObject(ctx, a.bucket.name, object.Key, minio.RemoveObjectOptions{}); err != nil {
+			return a.bucket.describeError("remove", object.Key, err)
+		}
+	}
+	return ctx.Err()
+}
+
+func (b *Bucket) describeError(operation, key string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s s3://%s/%s: %w", operation, b.name, key, err)
+}

@@ -1,0 +1,112 @@
+package s3archive_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/minio/minio-go/v7"
+
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/internal/tilestore/s3archive"
+	"heliotrope.example/mtca/internal/tilestore/s3archive/s3test"
+	"heliotrope.example/mtca/internal/tilestore/storetest"
+)
+
+func newArchive(t *testing.T, config s3archive.Config, prefix string) *s3archive.Archive {
+	t.Helper()
+	config.CacheBytes = 1 << 20
+	bucket, err := s3archive.NewBucket(config)
+	requireNoError(t, err)
+	return bucket.NewArchive(prefix)
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestSeaweedFS(t *testing.T) {
+	server := s3test.Start(t)
+	t.Run("read errors", func(t *testing.T) { testReadErrors(t, server) })
+	t.Run("offload, repair and prune", func(t *testing.T) { testStore(t, server) })
+	t.Run("outage", func(t *testing.T) { testOutage(t, server) }) // stops the server
+}
+
+func testReadErrors(t *testing.T, server *s3test.Server) {
+	archive, buffer := newArchive(t, server.Config, "errors"), make([]byte, 4)
+	requireNoError(t, errors.Join(archive.Put(t.Context(), "a", []byte("0123456789")), archive.ReadAt("a", buffer, 6)))
+	if string(buffer) != "6789" {
+		t.Errorf("read %q, expected 6789", buffer)
+	}
+	for _, offset := range []int64{7, 10, 100} {
+		if err := archive.ReadAt("a", buffer, offset); !errors.Is(err, io.EOF) {
+			t.Errorf("read at offset %d: error is %v, expected io.EOF", offset, err)
+		}
+	}
+	if err := archive.ReadAt("b", buffer, 0); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("error is %v, expected fs.ErrNotExist", err)
+	}
+	config := server.Config
+	config.SecretAccessKey = "wrong"
+	denied := newArchive(t, config, "errors")
+	for _, err := range []error{denied.ReadAt("a", buffer, 0), denied.Put(t.Context(), "a", buffer), denied.RemoveBefore(t.Context(), "b")} {
+		if err == nil || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
+			t.Errorf("error with a wrong secret is %v, expected a temporary one", err)
+		}
+	}
+}
+
+func testStore(t *testing.T, server *s3test.Server) {
+	entries, fileSystem := storetest.NewEntries(t, 5*tilestore.TileWidth+7), vfs.NewMem()
+	store := storetest.Create(t, tilestore.Options{FS: fileSystem, Archive: newArchive(t, server.Config, "node/1")}, entries)
+	requireNoError(t, newArchive(t, server.Config, "node/10").Put(t.Context(), "0", []byte("of another store")))
+	requireNoError(t, store.Offload(t.Context(), 0))
+	keys := server.ListKeys(t, "node/1/")
+	if local, _ := fileSystem.List(storetest.Directory + "/segments"); len(local) != 0 || len(keys) != 5 {
+		t.Fatalf("local files are %v and objects are %v", local, keys)
+	}
+
+	_, err := server.Client.PutObject(t.Context(), server.Config.Bucket, keys[3], bytes.NewReader(make([]byte, 1<<16)), 1<<16, minio.PutObjectOptions{})
+	requireNoError(t, err)
+	if _, err := store.ReadEntries(0, store.Size()); !errors.Is(err, tilestore.ErrCorrupt) {
+		t.Fatalf("error is %v after an object was damaged, expected ErrCorrupt", err)
+	}
+	requireNoError(t, store.RepairSegment(3, storetest.Create(t, tilestore.Options{}, entries).ReadBundle))
+	requireNoError(t, store.Offload(t.Context(), 0))
+	storetest.RequireEntries(t, store, entries)
+
+	requireNoError(t, store.Prune(t.Context(), 2*tilestore.TileWidth))
+	if remaining := server.ListKeys(t, "node/"); !slices.Equal(remaining, append(keys[2:], "node/10/0")) {
+		t.Errorf("objects after pruning are %v", remaining)
+	}
+	if damaged, err := store.Check(t.Context(), func(uint64) {}); damaged != nil || err != nil {
+		t.Errorf("damaged segments are %v, error %v", damaged, err)
+	}
+}
+
+func testOutage(t *testing.T, server *s3test.Server) {
+	entries := storetest.NewEntries(t, 3*tilestore.TileWidth)
+	store := storetest.Create(t, tilestore.Options{Archive: newArchive(t, server.Config, "outage")}, entries[:2*tilestore.TileWidth])
+	requireNoError(t, store.Offload(t.Context(), 0))
+	_, err := store.ReadBundle(0)
+	requireNoError(t, errors.Join(err, server.Process.Kill()))
+	_, _ = server.Process.Wait()
+
+	added := entries[store.Size():]
+	requireNoError(t, errors.Join(store.Append(store.Size(), added, tilestore.HashEntries(added)), store.Sync()))
+	if store.Offload(t.Context(), 0) == nil {
+		t.Error("Offload succeeded during an outage")
+	}
+	for tileIndex, isReadable := range []bool{true /* cached */, false, true /* local */} {
+		if _, err := store.ReadBundle(uint64(tileIndex)); (err == nil) != isReadable || errors.Is(err, tilestore.ErrCorrupt) {
+			t.Errorf("bundle %d: error is %v", tileIndex, err)
+		}
+	}
+}

@@ -1,0 +1,195 @@
+package tilehttp
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"filippo.io/torchwood"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/mod/sumdb/tlog"
+	"golang.org/x/sync/semaphore"
+
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/internal/tilestore/storetest"
+	"heliotrope.example/mtca/mtc"
+)
+
+func sendRequest(handler http.Handler, method, path, acceptEncoding string) *httptest.ResponseRecorder {
+	request, response := httptest.NewRequest(method, path, nil), httptest.NewRecorder()
+	request.Header.Set("Accept-Encoding", acceptEncoding)
+	handler.ServeHTTP(response, request)
+	return response
+}
+
+func startServer(t *testing.T, store *tilestore.Store) *httptest.Server {
+	server := httptest.NewServer(NewHandler(store, store.Size))
+	t.Cleanup(server.Close)
+	return server
+}
+
+func TestIndependentClientReadsEveryPublishedSize(t *testing.T) {
+	entries := storetest.NewEntries(t, 70_000)
+	hashes := tilestore.HashEntries(entries)
+	server := startServer(t, storetest.Create(t, tilestore.Options{SegmentHeight: tilestore.DefaultSegmentHeight}, entries))
+	fetcher, err := torchwood.NewTileFetcher(server.URL, torchwood.WithHTTPClient(server.Client()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, size := range []int64{1, 255, 256, 257, 65_535, 65_536, 65_537, 70_000} {
+		client, err := torchwood.NewClient(fetcher)
+		if err != nil {
+			t.Fatal(err)
+		}
+		next := max(0, size-5000)
+		for index, entry := range client.AllEntries(t.Context(), tlog.Tree{N: size, Hash: tlog.Hash(mtc.HashLeaves(hashes[:size]))}, next) {
+			if index != next || !bytes.Equal(entry, entries[index]) {
+				t.Fatalf("size %d: entry %d is wrong", size, index)
+			}
+			next++
+		}
+		if client.Err() != nil || next != size {
+			t.Errorf("size %d: read up to %d, error %v", size, next, client.Err())
+		}
+	}
+}
+
+func TestStatusAndCacheHeaders(t *testing.T) {
+	fs := vfs.NewMem()
+	store := storetest.Create(t, tilestore.Options{FS: fs}, storetest.NewEntries(t, 1100))
+	if err := errors.Join(store.Prune(t.Context(), 256), fs.Remove(storetest.Directory+"/segments/0000000000001.seg")); err != nil {
+		t.Fatal(err)
+	}
+	handler := NewHandler(store, func() uint64 { return 1000 })
+	for status, paths := range map[int][]string{
+		http.StatusOK:                 {"/tile/0/002", "/tile/0/002.p/1", "/tile/0/003.p/232", "/tile/1/000.p/3", "/tile/entries/002", "/tile/entries/003.p/232"},
+		http.StatusGone:               {"/tile/0/000", "/tile/entries/000", "/tile/entries/000.p/5"},
+		http.StatusServiceUnavailable: {"/tile/0/001", "/tile/entries/001"},
+		http.StatusNotFound: {
+			"/tile/0/003", "/tile/0/003.p/233", "/tile/entries/003", "/tile/1/000.p/4", "/tile/2/000.p/1", "/tile/63/000.p/1", "/tile/64/000",
+			"/tile/0/x072/x057/x594/x037/x927/938", "/tile/0/x018/x446/x744/x073/x709/x551/618", "/tile/0/2", "/tile/00/002", "/tile/0/x000/002",
+			"/tile/0/002.p/0", "/tile/0/002.p/256", "/tile/0/002.p/01", "/tile/0/002/", "/tile/data/002", "/tile/-1/002", "/tile/8/0/002", "/tile/", "/",
+		},
+	} {
+		expectedCacheControl := "no-store"
+		if status == http.StatusOK {
+			expectedCacheControl = "public, max-age=31536000, immutable"
+		}
+		for _, path := range paths {
+			response := sendRequest(handler, http.MethodGet, path, "gzip")
+			if cacheControl := response.Header().Get("Cache-Control"); response.Code != status || cacheControl != expectedCacheControl {
+				t.Errorf("%s: status is %d with Cache-Control %q, expected %d", path, response.Code, cacheControl, status)
+			}
+		}
+	}
+	if status := sendRequest(handler, http.MethodPost, "/tile/0/002", "").Code; status != http.StatusMethodNotAllowed {
+		t.Errorf("POST has status %d", status)
+	}
+}
+
+func TestBundleEncodingFollowsAcceptEncoding(t *testing.T) {
+	entries := storetest.NewEntries(t, 256)
+	store := storetest.Create(t, tilestore.Options{}, entries)
+	for acceptEncoding, isGzip := range map[string]bool{
+		"": false, "identity": false, "br": false, "gzip;q=0": false, "gzip; q=0.000, br": false,
+		"gzip": true, "br, GZip": true, "identity, gzip;q=0.01": true, "gzip;q=1.0": true,
+	} {
+		for path, width := range map[string]int{"/tile/entries/000": 256, "/tile/entries/000.p/9": 9} {
+			response := sendRequest(NewHandler(store, store.Size), http.MethodGet, path, acceptEncoding)
+			body := response.Body.Bytes()
+			if isGzip {
+				body, _ = tilestore.DecompressBundle(body)
+			}
+			if (response.Header().Get("Content-Encoding") == "gzip") != isGzip || response.Header().Get("Vary") != "Accept-Encoding" ||
+				!bytes.Equal(body, tilestore.EncodeBundle(nil, entries[:width])) {
+				t.Errorf("%s with Accept-Encoding %q: wrong body or headers %v", path, acceptEncoding, response.Header())
+			}
+		}
+	}
+}
+
+// stalledWriter is a client that does not read its response until resume is closed.
+type stalledWriter struct {
+	http.ResponseWriter
+	resume chan struct{}
+}
+
+func (w stalledWriter) Write(data []byte) (int, error) {
+	<-w.resume
+	return io.Discard.Write(data)
+}
+
+func TestSlowClientsHoldOnlyBoundedMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stalledCount, tileSize = 100, 8192
+		store := storetest.Create(t, tilestore.Options{}, storetest.NewEntries(t, 256))
+		h, resume := NewHandler(store, store.Size).(*handler), make(chan struct{})
+		h.responseBytes = semaphore.NewWeighted(stalledCount*tileSize + 100)
+		var group sync.WaitGroup
+		for range stalledCount {
+			group.Go(func() {
+				h.ServeHTTP(stalledWriter{httptest.NewRecorder(), resume}, httptest.NewRequest(http.MethodGet, "/tile/0/000", nil))
+			})
+		}
+		synctest.Wait()
+		statuses := []int{sendRequest(h, http.MethodGet, "/tile/0/000.p/1", "").Code, sendRequest(h, http.MethodGet, "/tile/0/000", "").Code}
+		close(resume)
+		group.Wait()
+		statuses = append(statuses, sendRequest(h, http.MethodGet, "/tile/0/000", "").Code)
+		if expected := []int{http.StatusOK, http.StatusServiceUnavailable, http.StatusOK}; !slices.Equal(statuses, expected) {
+			t.Errorf("statuses are %v, expected %v", statuses, expected)
+		}
+	})
+}
+
+func TestRequestIsRefusedWhileStoreIsBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := storetest.Create(t, tilestore.Options{}, storetest.NewEntries(t, 1))
+		h := NewHandler(store, store.Size).(*handler)
+		h.localReads = newReadLimiter(1)
+		h.localReads.acquire(t.Context())
+		response := sendRequest(h, http.MethodGet, "/tile/0/000.p/1", "")
+		if response.Code != http.StatusServiceUnavailable || response.Header().Get("Retry-After") == "" {
+			t.Errorf("status is %d with headers %v", response.Code, response.Header())
+		}
+	})
+}
+
+func TestFetchSegmentRootsAuthenticatesThem(t *testing.T) {
+	store := storetest.Create(t, tilestore.Options{}, storetest.NewEntries(t, 132_000))
+	server := startServer(t, store)
+	client := Client{server.Client(), server.URL}
+	for _, height := range []int{8, 16} {
+		for _, size := range []uint64{0, 5, 256, 65_536, 65_537, 65_792, 132_000} {
+			root, _ := store.Root(size)
+			expected, _ := store.ReadTileHashes(height/8, 0, size>>height)
+			if roots, err := client.FetchSegmentRoots(t.Context(), mtc.Checkpoint{Size: size, Root: root}, height); err != nil || !slices.Equal(roots, expected) {
+				t.Errorf("height %d, size %d: %d roots, error %v", height, size, len(roots), err)
+			}
+			if _, err := client.FetchSegmentRoots(t.Context(), mtc.Checkpoint{Size: size}, height); err == nil {
+				t.Errorf("height %d, size %d: a wrong root was accepted", height, size)
+			}
+		}
+	}
+}
+
+func FuzzParsePath(f *testing.F) {
+	f.Add("/tile/0/x001/x234/067.p/8")
+	f.Add("/tile/entries/000")
+	f.Fuzz(func(t *testing.T, path string) {
+		tile, ok := ParsePath(path)
+		if !ok {
+			return
+		}
+		expected := "/" + torchwood.TilePath(tlog.Tile{H: 8, L: tile.Level, N: int64(tile.Index), W: tile.Width})
+		if path != expected || tile.Width < 1 || tile.Width > tilestore.TileWidth || tile.isInTree(0) {
+			t.Errorf("%q parsed as %+v", path, tile)
+		}
+	})
+}
