@@ -26,6 +26,7 @@ type commandLine struct {
 	Serve   serveCommand   `cmd:"" help:"Run one node of a cluster."`
 	Status  statusCommand  `cmd:"" help:"Show the state of every node."`
 	Admin   adminCommand   `cmd:"" help:"Operate on a running node."`
+	Request requestCommand `cmd:"" help:"Obtain a certificate from an ACME server."`
 	Verify  verifyCommand  `cmd:"" help:"Verify certificates offline."`
 	Version versionCommand `cmd:"" help:"Print the version."`
 }

@@ -49,7 +49,7 @@ func (e *ConnectionError) Unwrap() error { return e.Err }
 // FetchDirectory sets c.Directory from directoryURL.
 func (c *Client) FetchDirectory(ctx context.Context, directoryURL string) error {
 	response, err := c.repeatRequest(ctx, func() (*Response, error) {
-		return c.sendRequest(ctx, Request{Method: http.MethodGet, URL: directoryURL})
+		return c.SendRequest(ctx, Request{Method: http.MethodGet, URL: directoryURL})
 	})
 	if err != nil {
 		return fmt.Errorf("fetch directory: %w", err)
@@ -96,26 +96,32 @@ func (c *Client) Post(ctx context.Context, account *Account, url string, payload
 
 func (c *Client) postSigned(ctx context.Context, account *Account, url, accept string, payload []byte) (*Response, error) {
 	return c.repeatRequest(ctx, func() (*Response, error) {
-		if c.nonce == "" {
-			response, err := c.sendRequest(ctx, Request{Method: http.MethodHead, URL: c.Directory.NewNonce})
-			if err != nil {
-				return response, err
-			}
-			if c.nonce == "" {
-				return nil, fmt.Errorf("response of %s has no Replay-Nonce", c.Directory.NewNonce)
-			}
-		}
-		body, err := c.encoder.encodeJWS(account, url, c.nonce, payload)
+		request, _, err := c.SignRequest(ctx, account, url, payload)
 		if err != nil {
 			return nil, err
 		}
-		c.nonce = ""
-		return c.sendRequest(ctx, Request{Method: http.MethodPost, URL: url, Accept: accept, Body: body})
+		request.Accept = accept
+		return c.SendRequest(ctx, request)
 	})
 }
 
-// sendRequest keeps the response's nonce. For an error status it returns the response and a problem.
-func (c *Client) sendRequest(ctx context.Context, request Request) (*Response, error) {
+// SignRequest returns a POST request, valid until the next call, and the nonce that it uses.
+func (c *Client) SignRequest(ctx context.Context, account *Account, url string, payload []byte) (request Request, nonce string, err error) {
+	if c.nonce == "" {
+		if _, err := c.SendRequest(ctx, Request{Method: http.MethodHead, URL: c.Directory.NewNonce}); err != nil {
+			return Request{}, "", err
+		}
+		if c.nonce == "" {
+			return Request{}, "", fmt.Errorf("response of %s has no Replay-Nonce", c.Directory.NewNonce)
+		}
+	}
+	nonce, c.nonce = c.nonce, ""
+	body, err := c.encoder.encodeJWS(account, url, nonce, payload)
+	return Request{Method: http.MethodPost, URL: url, Body: body}, nonce, err
+}
+
+// SendRequest sends request once and keeps the response's nonce. An error status is an *acme.Problem.
+func (c *Client) SendRequest(ctx context.Context, request Request) (*Response, error) {
 	response, err := c.Transport.RoundTrip(ctx, request)
 	if err != nil {
 		return nil, &ConnectionError{URL: request.URL, Err: err}
@@ -131,7 +137,8 @@ func (c *Client) sendRequest(ctx context.Context, request Request) (*Response, e
 			Detail: fmt.Sprintf("%s returned %.200q", request.URL, response.Body),
 		}
 	}
-	return response, problem.WithStatus(response.StatusCode)
+	problem.RetryAfterSeconds = int(response.parseRetryAfter() / time.Second)
+	return nil, problem.WithStatus(response.StatusCode)
 }
 
 // repeatRequest calls attempt until it succeeds or fails in a way that a repetition cannot change.
@@ -156,7 +163,7 @@ func (c *Client) repeatRequest(ctx context.Context, attempt func() (*Response, e
 			connectionRetries++
 			continue
 		case c.Retry && isProblem && (problem.Status == http.StatusTooManyRequests || problem.Status >= http.StatusInternalServerError):
-			nonceRetries, delay = 0, response.parseRetryAfter()
+			nonceRetries, delay = 0, max(time.Duration(problem.RetryAfterSeconds)*time.Second, delay)
 		case !c.Retry || !connectionFailed:
 			return nil, err
 		}

@@ -7,28 +7,25 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
 )
 
+const base64URLAlphabet = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_"
+
 // Order is the last known state of an order.
 type Order struct {
 	acme.Order
 	URL string
-}
 
-// Solver provisions challenge responses.
-type Solver interface {
-	// ChallengeType returns the one type that the solver answers.
-	ChallengeType() acme.ChallengeType
-	// Present returns once a validator can read the response. The client calls cleanUp afterwards.
-	Present(ctx context.Context, identifier acme.Identifier, token, keyAuthorization string) (cleanUp func(), err error)
+	requested []acme.Identifier
 }
 
 // CreateOrder sends newOrder (RFC 8555, Section 7.4).
 func (c *Client) CreateOrder(ctx context.Context, account *Account, request acme.OrderRequest) (*Order, error) {
-	order := new(Order)
+	order := &Order{requested: request.Identifiers}
 	response, err := c.Post(ctx, account, c.Directory.NewOrder, &request, &order.Order)
 	if err != nil {
 		return nil, fmt.Errorf("create order: %w", err)
@@ -49,6 +46,13 @@ func (c *Client) Authorize(ctx context.Context, account *Account, order *Order, 
 		if _, err := c.Post(ctx, account, url, nil, &authorization); err != nil {
 			return fmt.Errorf("fetch authorization: %w", err)
 		}
+		// Solvers put the identifier into commands and DNS updates, so the server must not choose it.
+		if !slices.ContainsFunc(order.requested, func(identifier acme.Identifier) bool {
+			base, _ := identifier.SplitWildcard()
+			return base == authorization.Identifier
+		}) {
+			return fmt.Errorf("authorization %s is for %q, which the order does not name", url, authorization.Identifier.Value)
+		}
 		if err := c.completeAuthorization(ctx, account, url, &authorization, solver); err != nil {
 			return fmt.Errorf("validate %s: %w", authorization.Identifier.Value, err)
 		}
@@ -67,6 +71,9 @@ func (c *Client) completeAuthorization(ctx context.Context, account *Account, ur
 		return fmt.Errorf("server offers no %s challenge", solver.ChallengeType())
 	}
 	challenge := &authorization.Challenges[index]
+	if challenge.Token == "" || strings.Trim(challenge.Token, base64URLAlphabet) != "" {
+		return fmt.Errorf("challenge token %q is not base64url", challenge.Token)
+	}
 	cleanUp, err := solver.Present(ctx, authorization.Identifier, challenge.Token, account.KeyAuthorization(challenge.Token))
 	if err != nil {
 		return err
@@ -115,10 +122,15 @@ func (e *InvalidError) Error() string {
 	return fmt.Sprintf("%s has status %q: %v", e.Object, e.Status, e.Problem)
 }
 
+// NewFinalizeRequest returns the payload for a DER certificate request.
+func NewFinalizeRequest(csr []byte) *acme.FinalizeRequest {
+	return &acme.FinalizeRequest{CSR: base64.RawURLEncoding.EncodeToString(csr)}
+}
+
 // Finalize submits the DER certificate request and waits until order is valid.
 func (c *Client) Finalize(ctx context.Context, account *Account, order *Order, csr []byte) error {
-	request := acme.FinalizeRequest{CSR: base64.RawURLEncoding.EncodeToString(csr)}
-	response, err := c.Post(ctx, account, order.Finalize, &request, &order.Order)
+	request := NewFinalizeRequest(csr)
+	response, err := c.Post(ctx, account, order.Finalize, request, &order.Order)
 	if problem, ok := errors.AsType[*acme.Problem](err); ok && problem.Type == acme.OrderNotReady {
 		// An earlier attempt whose response was lost may have finalized the order, or the order's
 		// status may follow its authorizations' after a delay.
@@ -127,7 +139,7 @@ func (c *Client) Finalize(ctx context.Context, account *Account, order *Order, c
 			response, err = c.pollAgain(ctx, account, order.URL, response, &order.Order)
 		}
 		if err == nil && order.Status == acme.StatusReady {
-			response, err = c.Post(ctx, account, order.Finalize, &request, &order.Order)
+			response, err = c.Post(ctx, account, order.Finalize, request, &order.Order)
 		}
 	}
 	for err == nil && order.Status == acme.StatusProcessing {

@@ -3,12 +3,9 @@ package acmeclient
 import (
 	"bytes"
 	"context"
-	"crypto/x509"
-	"fmt"
 	"io"
 	"net/http"
 	"net/url"
-	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -86,22 +83,6 @@ func (t HTTPTransport) RoundTrip(ctx context.Context, request Request) (*Respons
 		Links:      httpResponse.Header.Values("Link"),
 		Body:       body,
 	}, nil
-}
-
-// ReadTLSRoots returns the PEM certificates at path, or nil (the system's roots) if path is empty.
-func ReadTLSRoots(path string) (*x509.CertPool, error) {
-	if path == "" {
-		return nil, nil
-	}
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(bytes.TrimPrefix(text, []byte("\ufeff"))) {
-		return nil, fmt.Errorf("%s contains no PEM certificate", path)
-	}
-	return roots, nil
 }
 
 // parseRetryAfter returns the delay that the server asks for (RFC 9110, Section 10.2.3), and at least

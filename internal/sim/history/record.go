@@ -146,7 +146,7 @@ const (
 )
 
 // AccountOperation is a request about an account. Every registration is recorded. Only probe accounts,
-// which appear in no Order record, are deactivated; afterwards they send each action to each frontend.
+// which appear in no Order record, are deactivated; afterwards they send requests to several frontends.
 type AccountOperation struct {
 	Account uint64
 	Action  AccountAction

@@ -2,8 +2,8 @@ package loggen
 
 import (
 	"bytes"
-	"encoding/binary"
 	"crypto/x509"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"

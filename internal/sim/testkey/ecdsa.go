@@ -4,6 +4,7 @@ import (
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
+	"crypto/sha256"
 	"encoding/binary"
 	"io"
 	"math/big"
@@ -25,40 +26,41 @@ type nonceTable struct {
 func newNonceTable(curve elliptic.Curve) *nonceTable {
 	table := &nonceTable{curve: curve, order: curve.Params().N}
 	for index := range table.nonces {
-		var seed [32]byte
-		binary.BigEndian.PutUint64(seed[:], uint64(index))
-		k, err := deriveECDSAKey(table, seed)
+		k, key, err := table.deriveKeyPair(sha256.Sum256(binary.BigEndian.AppendUint16(nil, uint16(index))))
 		if err != nil {
 			panic(err) // The seeds are constants.
 		}
-		point, err := k.publicKey.Bytes()
+		point, err := key.PublicKey.Bytes()
 		if err != nil {
 			panic(err)
 		}
 		nonce := &table.nonces[index]
 		nonce.r.SetBytes(point[1:1+len(point)/2]).Mod(&nonce.r, table.order)
-		nonce.kInverse.ModInverse(&k.scalar, table.order)
+		nonce.kInverse.ModInverse(k, table.order)
 	}
 	return table
 }
 
+func (t *nonceTable) deriveKeyPair(seed [32]byte) (*big.Int, *ecdsa.PrivateKey, error) {
+	// The scalar is in [2^255, 2^255 + 2^254), which is below the order of both curves.
+	seed[0] = seed[0]&0x3f | 0x80
+	scalar := new(big.Int).SetBytes(seed[:])
+	key, err := ecdsa.ParseRawPrivateKey(t.curve, scalar.FillBytes(make([]byte, t.order.BitLen()/8)))
+	return scalar, key, err
+}
+
 type ecdsaKey struct {
 	table     *nonceTable
-	scalar    big.Int
+	scalar    *big.Int
 	publicKey *ecdsa.PublicKey
 }
 
-func deriveECDSAKey(table *nonceTable, seed [32]byte) (*ecdsaKey, error) {
-	key := &ecdsaKey{table: table}
-	// The scalar is in [2^255, 2^255 + 2^254), which is below the order of both curves.
-	seed[0] = seed[0]&0x3f | 0x80
-	key.scalar.SetBytes(seed[:])
-	privateKey, err := ecdsa.ParseRawPrivateKey(table.curve, key.scalar.FillBytes(make([]byte, table.order.BitLen()/8)))
-	if err != nil {
-		return nil, err
+func (f *Factory) deriveECDSAKey(table *nonceTable, seed [32]byte) (crypto.Signer, error) {
+	scalar, key, err := table.deriveKeyPair(seed)
+	if err != nil || f.StandardECDSA {
+		return key, err
 	}
-	key.publicKey = &privateKey.PublicKey
-	return key, nil
+	return &ecdsaKey{table: table, scalar: scalar, publicKey: &key.PublicKey}, nil
 }
 
 func (k *ecdsaKey) Public() crypto.PublicKey { return k.publicKey }
@@ -68,7 +70,7 @@ func (k *ecdsaKey) Public() crypto.PublicKey { return k.publicKey }
 func (k *ecdsaKey) Sign(_ io.Reader, digest []byte, _ crypto.SignerOpts) ([]byte, error) {
 	nonce := &k.table.nonces[binary.BigEndian.Uint16(digest)%nonceCount]
 	var sum, s big.Int
-	sum.Mul(&nonce.r, &k.scalar).Add(&sum, s.SetBytes(digest))
+	sum.Mul(&nonce.r, k.scalar).Add(&sum, s.SetBytes(digest))
 	s.Mul(&sum, &nonce.kInverse)
 	sum.QuoRem(&s, k.table.order, &s)
 

@@ -30,6 +30,9 @@ const (
 
 // Factory holds the tables that its keys share. It is safe for concurrent use.
 type Factory struct {
+	// StandardECDSA makes the same ECDSA keys sign through crypto/ecdsa, with unique nonces.
+	StandardECDSA bool
+
 	p256, p384 func() *nonceTable
 	primes     func() []rsaPrime
 }
@@ -47,9 +50,9 @@ func NewFactory() *Factory {
 func (f *Factory) DeriveKey(keyType Type, seed [32]byte) (crypto.Signer, error) {
 	switch keyType {
 	case P256:
-		return deriveECDSAKey(f.p256(), seed)
+		return f.deriveECDSAKey(f.p256(), seed)
 	case P384:
-		return deriveECDSAKey(f.p384(), seed)
+		return f.deriveECDSAKey(f.p384(), seed)
 	case RSA2048:
 		return deriveRSAKey(f.primes(), 2048, seed), nil
 	case RSA3072:

@@ -21,6 +21,7 @@ func deriveKey(t testing.TB, factory *Factory, keyType Type, index int) crypto.S
 
 func TestStandardLibraryAcceptsCSRs(t *testing.T) {
 	factory, otherFactory := NewFactory(), NewFactory()
+	otherFactory.StandardECDSA = true
 	names := []string{"a.test", "www.a.test"}
 	modulusBits := map[Type]int{RSA2048: 2048, RSA3072: 3072, RSA4096: 4096}
 	for _, keyType := range []Type{P256, P384, RSA2048, RSA3072, RSA4096, MLDSA44, MLDSA65, MLDSA87} {

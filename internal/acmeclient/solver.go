@@ -1,0 +1,112 @@
+package acmeclient
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"heliotrope.example/mtca/internal/acme"
+)
+
+// HTTP01PathPrefix precedes the token in the path of an http-01 response (RFC 8555, Section 8.3).
+const HTTP01PathPrefix = "/.well-known/acme-challenge/"
+
+// cleanUpTimeout bounds a DNS hook's removal of a record, which runs even after cancellation.
+const cleanUpTimeout = time.Minute
+
+// Solver provisions challenge responses.
+type Solver interface {
+	// ChallengeType returns the one type that the solver answers.
+	ChallengeType() acme.ChallengeType
+	// Present returns once a validator can read the response. The client calls cleanUp afterwards.
+	// identifier is one of the order's, without a wildcard label, and token is base64url.
+	Present(ctx context.Context, identifier acme.Identifier, token, keyAuthorization string) (cleanUp func(), err error)
+}
+
+// ListenerSolver answers http-01 on Address, which it binds only during a challenge.
+type ListenerSolver struct {
+	Address string
+}
+
+// ChallengeType implements Solver.
+func (ListenerSolver) ChallengeType() acme.ChallengeType { return acme.ChallengeHTTP01 }
+
+// Present implements Solver.
+func (s ListenerSolver) Present(_ context.Context, _ acme.Identifier, token, keyAuthorization string) (func(), error) {
+	listener, err := net.Listen("tcp", s.Address)
+	if err != nil {
+		return nil, fmt.Errorf("answer http-01: %w", err)
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET "+HTTP01PathPrefix+token, func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(writer, keyAuthorization)
+	})
+	server := &http.Server{Handler: mux, ReadTimeout: 10 * time.Second}
+	stopped := make(chan error)
+	go func() { stopped <- server.Serve(listener) }()
+	return func() {
+		server.Close()
+		<-stopped
+	}, nil
+}
+
+// WebrootSolver answers http-01 with a file below Directory, which a running web server serves.
+type WebrootSolver struct {
+	Directory string
+}
+
+// ChallengeType implements Solver.
+func (WebrootSolver) ChallengeType() acme.ChallengeType { return acme.ChallengeHTTP01 }
+
+// Present implements Solver.
+func (s WebrootSolver) Present(_ context.Context, _ acme.Identifier, token, keyAuthorization string) (func(), error) {
+	path := filepath.Join(s.Directory, HTTP01PathPrefix, token)
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return nil, err
+	}
+	return func() { os.Remove(path) }, os.WriteFile(path, []byte(keyAuthorization), 0o644)
+}
+
+// DNSSolver answers dns-01 (RFC 8555, Section 8.4).
+type DNSSolver struct {
+	// ChangeRecord performs action, "add" or "remove", on one TXT record, and returns once it is visible.
+	ChangeRecord func(ctx context.Context, action, name, value string) error
+	// Output receives a warning if a record cannot be removed.
+	Output io.Writer
+}
+
+// NewHookSolver returns a solver that runs "program add|remove NAME VALUE", without a shell.
+func NewHookSolver(program string, output io.Writer) DNSSolver {
+	return DNSSolver{Output: output, ChangeRecord: func(ctx context.Context, action, name, value string) error {
+		command := exec.CommandContext(ctx, program, action, name, value)
+		command.Stdout, command.Stderr = output, output
+		if err := command.Run(); err != nil {
+			return fmt.Errorf("run %s: %w", command, err)
+		}
+		return nil
+	}}
+}
+
+// ChallengeType implements Solver.
+func (DNSSolver) ChallengeType() acme.ChallengeType { return acme.ChallengeDNS01 }
+
+// Present implements Solver.
+func (s DNSSolver) Present(ctx context.Context, identifier acme.Identifier, _, keyAuthorization string) (func(), error) {
+	digest := sha256.Sum256([]byte(keyAuthorization))
+	name, value := "_acme-challenge."+identifier.Value, base64.RawURLEncoding.EncodeToString(digest[:])
+	return func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanUpTimeout)
+		defer cancel()
+		if err := s.ChangeRecord(ctx, "remove", name, value); err != nil {
+			fmt.Fprintf(s.Output, "warning: the TXT record at %s was not removed: %v\n", name, err)
+		}
+	}, s.ChangeRecord(ctx, "add", name, value)
+}

@@ -1,0 +1,257 @@
+// Package certrequest implements "mtca request": it obtains a certificate and keeps both of its
+// forms up to date in a directory.
+package certrequest
+
+import (
+	"context"
+	"crypto"
+	"crypto/rand"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/durablefile"
+	"heliotrope.example/mtca/internal/inputfile"
+	"heliotrope.example/mtca/verify"
+)
+
+// acceptedMediaTypes prefers the form with trust anchor IDs, by which a TLS server selects a certificate.
+const acceptedMediaTypes = acme.MediaTypeChainWithProperties + ", " + acme.MediaTypeChain + ";q=0.5"
+
+// Config is the input of Run.
+type Config struct {
+	DirectoryURL string
+	Transport    acmeclient.Transport
+	Solver       acmeclient.Solver
+	// Names is a result of NormalizeNames.
+	Names   []string
+	Profile string
+	Contact []string
+	// AgreeToTerms is required by a server that has terms of service.
+	AgreeToTerms bool
+
+	AccountKeyPath  string
+	OutputDirectory string
+	// KeyType applies to a new certificate key. Empty means p256, or any type for an existing key.
+	KeyType string
+	// Verifier, if not nil, must accept the standalone certificate before it is saved.
+	Verifier *verify.Verifier
+	// Force replaces a certificate that is not due for renewal.
+	Force bool
+	// Wait makes Run return only when it has the landmark-relative certificate.
+	Wait bool
+	// Timeout bounds the work, not counting waits for a landmark.
+	Timeout time.Duration
+	// Output receives progress messages.
+	Output io.Writer
+}
+
+type requester struct {
+	Config
+	client        acmeclient.Client
+	account       *acmeclient.Account
+	key           crypto.Signer
+	publicKeyInfo []byte
+}
+
+// Run obtains a certificate unless the saved one is current, and then its landmark-relative form if
+// that is available.
+func Run(ctx context.Context, config Config) error {
+	r := &requester{Config: config}
+	r.Names = slices.Compact(slices.Sorted(slices.Values(config.Names)))
+	r.client = acmeclient.Client{Transport: config.Transport, OnRetry: func(err error, delay time.Duration) {
+		fmt.Fprintf(config.Output, "Retrying in %v: %v\n", delay, err)
+	}}
+	orderCtx, cancel := context.WithTimeout(ctx, config.Timeout)
+	defer cancel()
+	if err := r.connect(orderCtx); err != nil {
+		return err
+	}
+	state, err := r.readCurrentState()
+	if err != nil {
+		return err
+	}
+	if state == nil {
+		if state, err = r.obtainCertificate(orderCtx); err != nil {
+			return err
+		}
+	}
+	return r.obtainLandmarkCertificate(ctx, state)
+}
+
+// connect loads or creates both keys and registers the account.
+func (r *requester) connect(ctx context.Context) error {
+	// An unreachable directory is more often a wrong URL than an outage, so retries start after it.
+	if err := r.client.FetchDirectory(ctx, r.DirectoryURL); err != nil {
+		return err
+	}
+	r.client.Retry = true
+	if terms := r.client.Directory.Meta.TermsOfService; terms != "" && !r.AgreeToTerms {
+		return fmt.Errorf("the server has terms of service at %q; pass --agree-to-terms to accept them", terms)
+	}
+	accountKey, err := loadOrCreateKey(r.AccountKeyPath, "")
+	if err != nil {
+		return fmt.Errorf("account key: %w", err)
+	}
+	if r.account, err = acmeclient.NewAccount(accountKey); err != nil {
+		return fmt.Errorf("%s: %w", r.AccountKeyPath, err)
+	}
+	if r.key, err = loadOrCreateKey(r.findPath(KeyFile), r.KeyType); err != nil {
+		return fmt.Errorf("certificate key: %w", err)
+	}
+	if r.publicKeyInfo, err = x509.MarshalPKIXPublicKey(r.key.Public()); err != nil {
+		return err
+	}
+	_, err = r.client.Register(ctx, r.account, acme.AccountRequest{Contact: r.Contact, TermsOfServiceAgreed: r.AgreeToTerms})
+	return err
+}
+
+func (r *requester) findPath(file string) string { return filepath.Join(r.OutputDirectory, file) }
+
+// readCurrentState returns nil if a new certificate is needed. It refuses to replace a certificate
+// for other names without Force.
+func (r *requester) readCurrentState() (*orderState, error) {
+	path := r.findPath(StandaloneFile)
+	certificates, err := inputfile.Load(path, acmeclient.ParseCertificates)
+	if r.Force || errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("%w; pass --force to replace it", err)
+	}
+	leaf := certificates[0]
+	if err := acmeclient.CheckCertificate(leaf, r.Names, leaf.RawSubjectPublicKeyInfo); err != nil {
+		return nil, fmt.Errorf("%s: %w; pass --force to replace it, or another --out", path, err)
+	}
+	state, err := readOrderState(r.findPath(orderFile))
+	if err != nil {
+		return nil, fmt.Errorf("%w; pass --force to obtain a new certificate", err)
+	}
+	renewalTime := leaf.NotBefore.Add(leaf.NotAfter.Sub(leaf.NotBefore) / 2)
+	if state != r.describeOrder(leaf, state.LandmarkURL) || time.Now().After(renewalTime) ||
+		acmeclient.CheckCertificate(leaf, r.Names, r.publicKeyInfo) != nil {
+		return nil, nil
+	}
+	fmt.Fprintf(r.Output, "%s is current; a run after %s renews it, and --force does so now.\n", path, renewalTime.Format(time.RFC3339))
+	return &state, nil
+}
+
+func (r *requester) describeOrder(leaf *x509.Certificate, landmarkURL string) orderState {
+	return orderState{Version: orderVersion, AccountURL: r.account.URL, Profile: r.Profile, Serial: leaf.SerialNumber.Text(16), LandmarkURL: landmarkURL}
+}
+
+func (r *requester) obtainCertificate(ctx context.Context) (*orderState, error) {
+	request := acme.OrderRequest{Profile: r.Profile}
+	var template x509.CertificateRequest
+	for _, name := range r.Names {
+		identifier := acme.Identifier{Type: acme.IdentifierDNS, Value: name}
+		if address := net.ParseIP(name); address != nil {
+			identifier.Type, template.IPAddresses = acme.IdentifierIP, append(template.IPAddresses, address)
+		} else {
+			template.DNSNames = append(template.DNSNames, name)
+		}
+		request.Identifiers = append(request.Identifiers, identifier)
+	}
+	csr, err := x509.CreateCertificateRequest(rand.Reader, &template, r.key)
+	if err != nil {
+		return nil, fmt.Errorf("create certificate request: %w", err)
+	}
+	order, err := r.client.CreateOrder(ctx, r.account, request)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.client.Authorize(ctx, r.account, order, r.Solver); err != nil {
+		return nil, err
+	}
+	if err := r.client.Finalize(ctx, r.account, order, csr); err != nil {
+		return nil, err
+	}
+	download, err := r.client.DownloadCertificate(ctx, r.account, order.Certificate, acceptedMediaTypes)
+	if err != nil {
+		return nil, err
+	}
+	leaf, err := r.checkDownload(download.PEM)
+	if err == nil && r.Verifier != nil {
+		_, err = r.Verifier.Verify(leaf.Raw, verify.Options{})
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s returned a bad certificate: %w", order.Certificate, err)
+	}
+	state := r.describeOrder(leaf, download.OptionalAlternateURL)
+	if err := saveStandaloneCertificate(r.OutputDirectory, download.PEM, state); err != nil {
+		return nil, err
+	}
+	fmt.Fprintf(r.Output, "Saved the standalone certificate (%d bytes, valid until %s) in %s; its key is in %s.\n",
+		len(leaf.Raw), leaf.NotAfter.Format(time.RFC3339), r.findPath(StandaloneFile), r.findPath(KeyFile))
+	return &state, nil
+}
+
+func (r *requester) checkDownload(body []byte) (*x509.Certificate, error) {
+	certificates, err := acmeclient.ParseCertificates(body)
+	if err != nil {
+		return nil, err
+	}
+	return certificates[0], acmeclient.CheckCertificate(certificates[0], r.Names, r.publicKeyInfo)
+}
+
+// obtainLandmarkCertificate fails only with Wait, because the landmark-relative form is optional
+// (draft-ietf-plants-merkle-tree-certs-09, Section 9.1).
+func (r *requester) obtainLandmarkCertificate(ctx context.Context, state *orderState) error {
+	if _, err := os.Stat(r.findPath(LandmarkFile)); err == nil {
+		return nil
+	}
+	if state.LandmarkURL == "" {
+		if r.Wait {
+			return errors.New("the server offers no landmark-relative certificate")
+		}
+		return nil
+	}
+	for {
+		delay, err := r.fetchLandmarkCertificate(ctx, state)
+		switch {
+		case err != nil && !r.Wait:
+			fmt.Fprintf(r.Output, "The landmark-relative certificate is unavailable; run this command again later: %v\n", err)
+			return nil
+		case err != nil || delay == 0:
+			return err
+		case !r.Wait:
+			fmt.Fprintf(r.Output, "The landmark-relative certificate will be ready in about %v; run this command again then, or add --wait.\n", delay)
+			return nil
+		}
+		fmt.Fprintf(r.Output, "Waiting %v for the next landmark.\n", delay)
+		if err := acmeclient.Sleep(ctx, delay); err != nil {
+			return err
+		}
+	}
+}
+
+// fetchLandmarkCertificate saves the certificate, or returns a positive delay if it is not ready.
+func (r *requester) fetchLandmarkCertificate(ctx context.Context, state *orderState) (time.Duration, error) {
+	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
+	defer cancel()
+	r.client.Retry = r.Wait
+	download, err := r.client.DownloadCertificate(ctx, r.account, state.LandmarkURL, acceptedMediaTypes)
+	if err != nil || download.PEM == nil {
+		return download.RetryAfter, err
+	}
+	leaf, err := r.checkDownload(download.PEM)
+	if err == nil && leaf.SerialNumber.Text(16) != state.Serial {
+		err = fmt.Errorf("serial number is %x, expected %s", leaf.SerialNumber, state.Serial)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("%s returned a bad certificate: %w", state.LandmarkURL, err)
+	}
+	if err := durablefile.Write(r.findPath(LandmarkFile), download.PEM, publicMode); err != nil {
+		return 0, err
+	}
+	fmt.Fprintf(r.Output, "Saved the landmark-relative certificate (%d bytes) in %s.\n", len(leaf.Raw), r.findPath(LandmarkFile))
+	return 0, nil
+}
