@@ -99,3 +99,18 @@ type Challenge struct {
 	Validated time.Time     `json:"validated,omitzero"`
 	Error     *Problem      `json:"error,omitempty"`
 }
+
+// RevocationRequest is the payload of revokeCert (RFC 8555, Section 7.6). Certificate is DER in base64url.
+type RevocationRequest struct {
+	Certificate string `json:"certificate"`
+	Reason      int    `json:"reason,omitzero"`
+}
+
+// RenewalInfo says when to renew a certificate (RFC 9773, Section 4.2).
+type RenewalInfo struct {
+	SuggestedWindow struct {
+		Start time.Time `json:"start"`
+		End   time.Time `json:"end"`
+	} `json:"suggestedWindow"`
+	ExplanationURL string `json:"explanationURL,omitempty"`
+}

@@ -118,50 +118,6 @@ func (z *certifiedCommand) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z epochCommand) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
-	o = msgp.AppendUint16(o, z.Epoch)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *epochCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Epoch, bts, err = msgp.ReadUint16Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Epoch")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z epochCommand) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z expireCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1

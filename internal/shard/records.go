@@ -7,14 +7,14 @@ import (
 
 //go:generate go tool msgp -file records.go -o messages_gen.go -io=false -tests=false -unexported
 //msgp:replace mtc.Serial with:uint64
-//msgp:vartuple metadata stream span validationRecord certifiedCommand epochCommand expireCommand
+//msgp:vartuple metadata stream span validationRecord certifiedCommand expireCommand
 
 // formatVersion is the version of the keys and records of a shard.
 const formatVersion = 1
 
 type metadata struct {
 	Version uint8
-	// Streams holds one stream per epoch, oldest first. New entries join the last one.
+	// Streams is indexed by epoch. New entries join the last one.
 	Streams []stream
 	// ExpiryClock is the time, in Unix seconds, by which old records are deleted. It starts at
 	// the first order and follows the leader's clock at a bounded rate.
@@ -49,9 +49,6 @@ type certifiedCommand struct {
 	// Rejected lists the orders whose leaf is not the entry that the shard sent.
 	Rejected []shardapi.OrderID
 }
-
-// epochCommand starts a new stream, because a rollback may have reused sequence numbers.
-type epochCommand struct{ Epoch uint16 }
 
 // expireCommand deletes the records that are past their retention.
 type expireCommand struct{ IssuanceRetentionSeconds int64 }

@@ -21,15 +21,13 @@ const (
 	commandRecordValidation = 4
 	commandFinalizeOrder    = 5
 	commandCertified        = 6
-	commandStartEpoch       = 7
-	commandExpire           = 8
+	commandExpire           = 7
 
 	commandHeaderSize = 1 + 8
 )
 
-func encodeCommand(kind byte, now time.Time, message msgp.MarshalSizer) ([]byte, error) {
-	command := append(make([]byte, 0, commandHeaderSize+message.Msgsize()), kind)
-	return message.MarshalMsg(binary.BigEndian.AppendUint64(command, uint64(now.Unix())))
+func appendCommand(dst []byte, kind byte, now time.Time, message msgp.Marshaler) ([]byte, error) {
+	return message.MarshalMsg(binary.BigEndian.AppendUint64(append(dst, kind), uint64(now.Unix())))
 }
 
 // state is the deterministic state machine of a shard. Every command is idempotent, and one whose
@@ -80,8 +78,6 @@ func (s *state) apply(batch *pebble.Batch, command []byte) error {
 		return applyMessage(batch, command, s.finalizeOrder)
 	case commandCertified:
 		return applyMessage(batch, command, s.recordCertified)
-	case commandStartEpoch:
-		return applyMessage(batch, command, s.startEpoch)
 	case commandExpire:
 		return applyMessage(batch, command, s.expireRecords)
 	default:

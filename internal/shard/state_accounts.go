@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"bytes"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -43,7 +42,7 @@ func (s *state) updateAccount(batch *pebble.Batch, _ time.Time, account *shardap
 	if err != nil || current == nil || current.Version != account.Version {
 		return err
 	}
-	if account.Deactivated != current.Deactivated || !bytes.Equal(account.Key, current.Key) {
+	if account.Deactivated != current.Deactivated || account.Thumbprint != current.Thumbprint {
 		s.onAccountRestricted(account.ID)
 	}
 	account.Version++

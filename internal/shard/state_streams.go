@@ -3,7 +3,6 @@ package shard
 import (
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,11 +14,10 @@ import (
 
 // findStream returns the stream of epoch, or nil.
 func (s *state) findStream(epoch uint16) *stream {
-	index := slices.IndexFunc(s.metadata.Streams, func(candidate stream) bool { return candidate.Epoch == epoch })
-	if index < 0 {
+	if int(epoch) >= len(s.metadata.Streams) {
 		return nil
 	}
-	return &s.metadata.Streams[index]
+	return &s.metadata.Streams[epoch]
 }
 
 // findBacklog returns the oldest stream with uncertified entries, or an empty one.
@@ -131,7 +129,7 @@ func (s *state) recordCertified(batch *pebble.Batch, now time.Time, command *cer
 		}
 	}
 	for _, id := range command.Rejected {
-		problem := acme.NewProblem(acme.ServerInternal, "the entry was not logged before its validation expired; place a new order")
+		problem := acme.NewProblem(acme.ServerInternal, "the log refused the entry, because its validation expired or its key was blocked meanwhile; place a new order")
 		if err := s.setFinalization(batch, id, shardapi.Finalization{Stage: shardapi.FinalizationFailed, Problem: problem}); err != nil {
 			return err
 		}
@@ -139,10 +137,9 @@ func (s *state) recordCertified(batch *pebble.Batch, now time.Time, command *cer
 	return s.putMetadata(batch)
 }
 
-func (s *state) startEpoch(batch *pebble.Batch, _ time.Time, command *epochCommand) error {
-	if s.findStream(command.Epoch) != nil {
-		return nil
-	}
-	s.metadata.Streams = append(s.metadata.Streams, stream{Epoch: command.Epoch})
+// startEpoch starts a new stream, because the sequencer may know later sequence numbers of the
+// current one from entries that a rollback lost.
+func (s *state) startEpoch(batch *pebble.Batch) error {
+	s.metadata.Streams = append(s.metadata.Streams, stream{Epoch: uint16(len(s.metadata.Streams))})
 	return s.putMetadata(batch)
 }

@@ -1,7 +1,6 @@
 package shardapi
 
 import (
-	"crypto/sha256"
 	"time"
 
 	"heliotrope.example/mtca/internal/rpc"
@@ -17,18 +16,16 @@ const AccountLease = 2 * time.Second
 type Account struct {
 	ID AccountID
 	// Version counts the updates. It orders a key change against the reclaiming of the new key.
-	Version     uint64
-	Key         []byte // the JWK in the canonical form of RFC 7638
-	Deactivated bool
-	Contact     []string
-	TermsAgreed bool
+	Version       uint64
+	PublicKeyInfo []byte
+	Thumbprint    Thumbprint
+	Deactivated   bool
+	Contact       []string
+	TermsAgreed   bool
 	// ExternalBinding is the JWS of RFC 8555, Section 7.3.4, if there was one.
 	ExternalBinding []byte
 	CreatedAt       int64 // Unix seconds
 }
-
-// Thumbprint returns the thumbprint of the account's key.
-func (a *Account) Thumbprint() Thumbprint { return sha256.Sum256(a.Key) }
 
 // KeyClaim is the key index entry of one key, on the shard that the thumbprint selects. It counts
 // only while the account has that key. The zero value means that the key is unclaimed.

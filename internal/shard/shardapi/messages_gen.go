@@ -13,15 +13,16 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Account) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendUint64(o, z.Version)
-	o = msgp.AppendBytes(o, z.Key)
+	o = msgp.AppendBytes(o, z.PublicKeyInfo)
+	o = msgp.AppendBytes(o, (z.Thumbprint)[:])
 	o = msgp.AppendBool(o, z.Deactivated)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Contact)))
-	for za0003 := range z.Contact {
-		o = msgp.AppendString(o, z.Contact[za0003])
+	for za0004 := range z.Contact {
+		o = msgp.AppendString(o, z.Contact[za0004])
 	}
 	o = msgp.AppendBool(o, z.TermsAgreed)
 	o = msgp.AppendBytes(o, z.ExternalBinding)
@@ -54,9 +55,17 @@ func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Key, bts, err = msgp.ReadBytesBytes(bts, z.Key)
+		z.PublicKeyInfo, bts, err = msgp.ReadBytesBytes(bts, z.PublicKeyInfo)
 		if err != nil {
-			err = msgp.WrapError(err, "Key")
+			err = msgp.WrapError(err, "PublicKeyInfo")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.Thumbprint)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Thumbprint")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -81,10 +90,10 @@ func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		} else {
 			z.Contact = make([]string, zb0002)
 		}
-		for za0003 := range z.Contact {
-			z.Contact[za0003], bts, err = msgp.ReadStringBytes(bts)
+		for za0004 := range z.Contact {
+			z.Contact[za0004], bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Contact", za0003)
+				err = msgp.WrapError(err, "Contact", za0004)
 				return
 			}
 		}
@@ -129,9 +138,9 @@ func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Account) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (12 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Key) + msgp.BoolSize + msgp.ArrayHeaderSize
-	for za0003 := range z.Contact {
-		s += msgp.StringPrefixSize + len(z.Contact[za0003])
+	s = 1 + msgp.ArrayHeaderSize + (12 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.PublicKeyInfo) + msgp.ArrayHeaderSize + (sha256.Size * (msgp.ByteSize)) + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0004 := range z.Contact {
+		s += msgp.StringPrefixSize + len(z.Contact[za0004])
 	}
 	s += msgp.BoolSize + msgp.BytesPrefixSize + len(z.ExternalBinding) + msgp.Int64Size
 	return

@@ -21,6 +21,8 @@ const (
 	ValidationLifetime = 8 * time.Hour
 	// OrderRetention outlasts the order and its certificate. The order is deleted afterwards.
 	OrderRetention = 10 * 24 * time.Hour
+	// MaxIdentifierCount is the number of values of AuthorizationID.Index.
+	MaxIdentifierCount = 256
 )
 
 // Order is the immutable part of an order.

@@ -1,0 +1,86 @@
+package frontend
+
+import (
+	"encoding/base64"
+	"sync/atomic"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+
+	"heliotrope.example/mtca/internal/frontend/jws"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+)
+
+const (
+	maxCachedAccounts = 50_000
+	// renewAfter is the age of a lease at which a request renews it in the background, so that the
+	// requests of a busy account never wait for its shard.
+	renewAfter = shardapi.AccountLease * 3 / 4
+)
+
+// account is an immutable version of an account, prepared for authenticating requests.
+type account struct {
+	*shardapi.Account
+	key        *jws.Key
+	url        string
+	thumbprint string // base64url, as in a key authorization
+}
+
+// accountLease allows the use of an account until shardapi.AccountLease after startTime.
+type accountLease struct {
+	account   *account
+	startTime time.Time // before the read that returned the account was sent
+	renewing  atomic.Bool
+}
+
+type accountCache = otter.Cache[shardapi.AccountID, *accountLease]
+
+func newAccountCache() *accountCache {
+	return otter.Must(&otter.Options[shardapi.AccountID, *accountLease]{MaximumSize: maxCachedAccounts})
+}
+
+// getLeasedAccount returns a version of the account that was current at some time during the
+// request, or nil if the account does not exist.
+func (f *Frontend) getLeasedAccount(e *exchange, id shardapi.AccountID) (*account, error) {
+	lease, found := f.accounts.GetIfPresent(id)
+	if !found || e.startTime.Sub(lease.startTime) >= shardapi.AccountLease {
+		return f.fetchAccount(id, e.getTimeout())
+	}
+	if e.startTime.Sub(lease.startTime) >= renewAfter && !lease.renewing.Swap(true) {
+		// After a failure the lease expires, and the next request reports the error.
+		go func() { _, _ = f.fetchAccount(id, shardapi.AccountLease) }()
+	}
+	return lease.account, nil
+}
+
+// fetchAccount returns the current version of the account, or nil if it does not exist.
+func (f *Frontend) fetchAccount(id shardapi.AccountID, timeout time.Duration) (*account, error) {
+	shard := f.getShard(id.Shard())
+	if shard == nil {
+		return nil, nil
+	}
+	startTime := time.Now()
+	reply, err := shardapi.GetAccount.Call(shard, &shardapi.AccountRequest{ID: id}, timeout)
+	if err != nil || reply.Account == nil {
+		return nil, err
+	}
+	lease := &accountLease{startTime: startTime}
+	if previous, found := f.accounts.GetIfPresent(id); found && previous.account.Version == reply.Account.Version {
+		lease.account = previous.account
+	} else if lease.account, err = f.prepareAccount(reply.Account); err != nil {
+		return nil, err
+	}
+	f.accounts.Set(id, lease)
+	return lease.account, nil
+}
+
+func (f *Frontend) prepareAccount(stored *shardapi.Account) (*account, error) {
+	key, err := jws.ParsePublicKeyInfo(stored.PublicKeyInfo)
+	if err != nil {
+		return nil, err
+	}
+	return &account{
+		Account: stored, key: key, url: f.urls.formatAccount(pathAccount, stored.ID),
+		thumbprint: base64.RawURLEncoding.EncodeToString(stored.Thumbprint[:]),
+	}, nil
+}

@@ -1,0 +1,149 @@
+package frontend
+
+import (
+	"errors"
+	"mime"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/frontend/jws"
+	"heliotrope.example/mtca/internal/frontend/nonce"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+)
+
+// redeemTimeout bounds the wait for the frontend that issued a nonce. A client answers badNonce
+// by repeating the request with a nonce from this frontend.
+const redeemTimeout = time.Second
+
+// authenticate checks the JWS of a POST request (RFC 8555, Sections 6.2 to 6.5), and sets
+// e.payload, e.key and e.account.
+func (f *Frontend) authenticate(e *exchange, allowed signer) error {
+	message, err := parseRequest(e)
+	if err != nil {
+		return err
+	}
+	header := &message.Header
+	if path, ok := strings.CutPrefix(header.URL, f.config.BaseURL); !ok || path != e.path {
+		problemType := acme.Unauthorized
+		if header.URL == "" {
+			problemType = acme.Malformed
+		}
+		return acme.NewProblem(problemType, `JWS "url" is %.300q, expected %.300q`, header.URL, f.config.BaseURL+e.path)
+	}
+	isCertificateKey := allowed == signerAccount|signerKey && header.JWK != nil
+	if !isCertificateKey || !strings.HasPrefix(header.Algorithm, "ML-DSA-") {
+		if err := checkAccountAlgorithm(header.Algorithm); err != nil {
+			return err
+		}
+	}
+	switch {
+	case header.JWK == nil && allowed&signerAccount == 0:
+		return acme.NewProblem(acme.Malformed, `this request must have "jwk" instead of "kid"`)
+	case header.JWK != nil && allowed&signerKey == 0:
+		return acme.NewProblem(acme.Malformed, `this request must have "kid" instead of "jwk"`)
+	case header.JWK != nil:
+		e.key, err = parseKey(header.JWK)
+	default:
+		if e.account, err = f.resolveKeyID(e, header.KeyID); err == nil {
+			e.key = e.account.key
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if err := e.key.Verify(message); err != nil {
+		return acme.NewProblem(acme.Malformed, "%v", err)
+	}
+	if !f.redeemNonce(e, header.Nonce) {
+		// acme.sh recognizes badNonce by this text.
+		return acme.NewProblem(acme.BadNonce, "JWS has an invalid anti-replay nonce: %.64q", header.Nonce)
+	}
+	if e.account != nil && e.account.Deactivated {
+		return newDeactivatedProblem()
+	}
+	e.payload = message.Payload
+	return nil
+}
+
+func parseRequest(e *exchange) (*jws.Message, error) {
+	if e.contentType != acme.MediaTypeJOSE {
+		if mediaType, _, _ := mime.ParseMediaType(e.contentType); mediaType != acme.MediaTypeJOSE {
+			return nil, acme.NewProblem(acme.Malformed, "Content-Type is %.100q, expected %s", e.contentType, acme.MediaTypeJOSE).
+				WithStatus(http.StatusUnsupportedMediaType)
+		}
+	}
+	if e.bodyError != nil {
+		return nil, describeBodyError(e.bodyError)
+	}
+	message, err := jws.Parse(e.body)
+	if err != nil {
+		return nil, acme.NewProblem(acme.Malformed, "%.300s", err.Error())
+	}
+	return message, nil
+}
+
+func describeBodyError(err error) *acme.Problem {
+	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
+		return acme.NewProblem(acme.Malformed, "request body exceeds %d bytes", MaxBodySize).WithStatus(http.StatusRequestEntityTooLarge)
+	}
+	return acme.NewProblem(acme.Malformed, "request was incomplete after %v", readTimeout).WithStatus(http.StatusRequestTimeout)
+}
+
+func checkAccountAlgorithm(algorithm string) error {
+	if slices.Contains(jws.ListAccountAlgorithms(), algorithm) {
+		return nil
+	}
+	algorithms := jws.ListAccountAlgorithms()
+	problem := acme.NewProblem(acme.BadSignatureAlgorithm, "JWS algorithm is %.32q, expected one of %q", algorithm, algorithms)
+	problem.Algorithms = algorithms
+	return problem
+}
+
+func parseKey(jwk []byte) (*jws.Key, error) {
+	key, err := jws.ParseJWK(jwk)
+	if err != nil {
+		return nil, acme.NewProblem(acme.BadPublicKey, "%.300s", err.Error())
+	}
+	return key, nil
+}
+
+func newDeactivatedProblem() *acme.Problem {
+	return acme.NewProblem(acme.Unauthorized, "account is deactivated").WithStatus(http.StatusUnauthorized)
+}
+
+func (f *Frontend) resolveKeyID(e *exchange, keyID string) (found *account, err error) {
+	if id, ok := f.urls.parseAccount(keyID); ok {
+		found, err = f.getLeasedAccount(e, id)
+	}
+	if found == nil && err == nil {
+		err = acme.NewProblem(acme.AccountDoesNotExist, "account %.300q does not exist", keyID)
+	}
+	return found, err
+}
+
+func (f *Frontend) redeemNonce(e *exchange, text string) bool {
+	parsed, ok := nonce.Parse(text)
+	if !ok {
+		return false
+	}
+	if parsed.Frontend() == f.config.Number {
+		return f.nonces.Redeem(parsed)
+	}
+	issuer := f.settings.Load().Frontends[parsed.Frontend()]
+	if issuer == nil {
+		return false
+	}
+	reply, err := redeemNonce.Call(issuer, &redeemRequest{parsed}, min(redeemTimeout, e.getTimeout()))
+	return err == nil && reply.Accepted
+}
+
+// requireOwner refuses a request for an object of another account.
+func (e *exchange) requireOwner(owner shardapi.AccountID) error {
+	if e.account.ID != owner {
+		return acme.NewProblem(acme.Unauthorized, "the resource belongs to another account")
+	}
+	return nil
+}

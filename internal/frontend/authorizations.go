@@ -1,0 +1,192 @@
+package frontend
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/base64"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/validation"
+)
+
+// fetchAuthorization returns the authorization that text names, which the request's account must own.
+func (f *Frontend) fetchAuthorization(e *exchange, text string) (shardapi.AuthorizationID, *shardapi.AuthorizationReply, error) {
+	id, ok := parseAuthorizationID(text)
+	shard := f.getShard(id.Order.Shard())
+	if !ok || shard == nil {
+		return id, nil, newNotFound("authorization")
+	}
+	current, err := shardapi.GetAuthorization.Call(shard, &id, e.getTimeout())
+	if err != nil {
+		return id, nil, err
+	}
+	if current.Order == nil {
+		return id, nil, newNotFound("authorization")
+	}
+	return id, current, e.requireOwner(current.Order.Account)
+}
+
+// serveAuthorization reads or deactivates an authorization (RFC 8555, Sections 7.5 and 7.5.2).
+func (f *Frontend) serveAuthorization(e *exchange) error {
+	id, current, err := f.fetchAuthorization(e, e.resource)
+	if err != nil {
+		return err
+	}
+	if len(e.payload) == 0 {
+		current = f.resumeValidation(e, id, current)
+	} else if current, err = f.deactivateAuthorization(e, id); err != nil {
+		return err
+	}
+	base, wildcard := current.Identifier.SplitWildcard()
+	object := acme.Authorization{
+		Status:     current.Validation.Status(current.Order, time.Now()),
+		Expires:    current.Validation.Expiry(current.Order).UTC(),
+		Identifier: base, Wildcard: wildcard,
+	}
+	for _, challengeType := range validation.ChallengeTypes(current.Identifier) {
+		// A final authorization lists only the challenge that was attempted (RFC 8555, Section 7.1.4).
+		if attempted := current.Validation.Type; object.Status == acme.StatusPending || attempted == "" || attempted == challengeType {
+			object.Challenges = append(object.Challenges, f.describeChallenge(e, id, current, challengeType))
+		}
+	}
+	return e.writeJSON(http.StatusOK, &object)
+}
+
+func (f *Frontend) deactivateAuthorization(e *exchange, id shardapi.AuthorizationID) (*shardapi.AuthorizationReply, error) {
+	var request struct {
+		Status acme.Status `json:"status"`
+	}
+	if err := e.decodePayload(&request); err != nil {
+		return nil, err
+	}
+	if request.Status != acme.StatusDeactivated {
+		return nil, acme.NewProblem(acme.Malformed, `"status" is %.32q, expected %q`, request.Status, acme.StatusDeactivated)
+	}
+	current, err := f.recordValidation(id, shardapi.Validation{Stage: shardapi.ValidationDeactivated}, nil, e.getTimeout())
+	if err == nil && current.Validation.Stage != shardapi.ValidationDeactivated {
+		err = acme.NewProblem(acme.Malformed, "authorization is %s; only a pending or valid one can be deactivated",
+			current.Validation.Status(current.Order, time.Now()))
+	}
+	return current, err
+}
+
+// serveChallenge starts or polls a challenge (RFC 8555, Section 7.5.1).
+func (f *Frontend) serveChallenge(e *exchange) error {
+	separator := strings.LastIndexByte(e.resource, '/')
+	challengeType := acme.ChallengeType(e.resource[separator+1:])
+	id, current, err := f.fetchAuthorization(e, e.resource[:max(separator, 0)])
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(validation.ChallengeTypes(current.Identifier), challengeType) {
+		return newNotFound("challenge")
+	}
+	if len(e.payload) > 0 {
+		if err := e.decodePayload(&struct{}{}); err != nil {
+			return err
+		}
+	}
+	switch status := current.Validation.Status(current.Order, time.Now()); {
+	case len(e.payload) > 0 && (status == acme.StatusExpired || status == acme.StatusDeactivated):
+		return acme.NewProblem(acme.Malformed, "authorization is %s", status)
+	case len(e.payload) > 0 && current.Validation.Stage == shardapi.ValidationPending:
+		if current, err = f.newValidationJob(e.account, current.Order, id, current.Identifier, challengeType).start(f, e)(); err != nil {
+			return err
+		}
+	default:
+		current = f.resumeValidation(e, id, current)
+	}
+	object := f.describeChallenge(e, id, current, challengeType)
+	e.response.location = object.URL
+	e.response.links = append(e.response.links, formatLink(f.urls.formatAuthorization(id), "up"))
+	return e.writeJSON(http.StatusOK, &object)
+}
+
+// resumeValidation holds a poll until a started validation is final. The frontend that started
+// it may be dead, so this one validates too; the first result wins.
+func (f *Frontend) resumeValidation(e *exchange, id shardapi.AuthorizationID, current *shardapi.AuthorizationReply) *shardapi.AuthorizationReply {
+	if !isValidationRunning(current.Order, &current.Validation) {
+		return current
+	}
+	next, err := f.newValidationJob(e.account, current.Order, id, current.Identifier, current.Validation.Type).start(f, e)()
+	if err != nil { // A poll is never refused; the next one resumes the validation again.
+		return current
+	}
+	return next
+}
+
+func isValidationRunning(order *shardapi.Order, v *shardapi.Validation) bool {
+	return v.Stage == shardapi.ValidationStarted && v.Status(order, time.Now()) == acme.StatusPending
+}
+
+func (f *Frontend) newValidationJob(
+	owner *account, order *shardapi.Order, id shardapi.AuthorizationID, identifier acme.Identifier, challengeType acme.ChallengeType,
+) job[shardapi.AuthorizationReply] {
+	type reply = shardapi.AuthorizationReply
+	return job[reply]{
+		key: string(id.Order[:]) + string([]byte{id.Index}),
+		markStarted: func(timeout time.Duration) (*reply, error) {
+			return f.recordValidation(id, shardapi.Validation{Stage: shardapi.ValidationStarted, Type: challengeType}, nil, timeout)
+		},
+		check: func(ctx context.Context) (func() (*reply, error), error) {
+			result := shardapi.Validation{Stage: shardapi.ValidationSucceeded, Type: challengeType, Time: time.Now().Unix()}
+			token := deriveToken(order, id.Index)
+			evidence, problem := f.config.Validator.Validate(ctx, validation.Request{
+				Identifier: identifier, Type: challengeType, Token: token,
+				KeyAuthorization: token + "." + owner.thumbprint, AccountURL: owner.url,
+			})
+			if problem != nil {
+				if validation.IsLocalFailure(problem) {
+					return nil, problem
+				}
+				result = shardapi.Validation{Stage: shardapi.ValidationFailed, Type: challengeType, Problem: problem}
+			}
+			f.metrics.validations.WithLabelValues(string(challengeType), string(result.Status(order, time.Now()))).Inc()
+			return func() (*reply, error) { return f.recordValidation(id, result, evidence, commitTimeout) }, nil
+		},
+	}
+}
+
+func (f *Frontend) recordValidation(
+	id shardapi.AuthorizationID, next shardapi.Validation, evidence []byte, timeout time.Duration,
+) (*shardapi.AuthorizationReply, error) {
+	request := shardapi.ValidationRequest{ID: id, Validation: next, Evidence: evidence}
+	current, err := shardapi.RecordValidation.Call(f.getShard(id.Order.Shard()), &request, timeout)
+	if err == nil && current.Order == nil {
+		return nil, newNotFound("authorization")
+	}
+	return current, err
+}
+
+// deriveToken returns the token of all challenges of one authorization.
+func deriveToken(order *shardapi.Order, index uint8) string {
+	var input [len(order.TokenSeed) + 1]byte
+	input[copy(input[:], order.TokenSeed[:])] = index
+	token := sha256.Sum256(input[:])
+	return base64.RawURLEncoding.EncodeToString(token[:])
+}
+
+// describeChallenge returns a challenge object, and asks the client to poll if it is processing.
+func (f *Frontend) describeChallenge(
+	e *exchange, id shardapi.AuthorizationID, current *shardapi.AuthorizationReply, challengeType acme.ChallengeType,
+) acme.Challenge {
+	object := acme.Challenge{
+		Type: challengeType, URL: f.urls.formatChallenge(id, challengeType),
+		Status: acme.StatusPending, Token: deriveToken(current.Order, id.Index),
+	}
+	switch result := &current.Validation; {
+	case result.Type != challengeType:
+	case result.Time != 0:
+		object.Status, object.Validated = acme.StatusValid, time.Unix(result.Time, 0).UTC()
+	case isValidationRunning(current.Order, result):
+		object.Status, e.response.retryAfterSeconds = acme.StatusProcessing, 1
+	default:
+		object.Status, object.Error = acme.StatusInvalid, result.Problem
+	}
+	return object
+}

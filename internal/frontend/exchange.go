@@ -1,0 +1,106 @@
+package frontend
+
+import (
+	"encoding/json/v2"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"net/netip"
+	"time"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/frontend/jws"
+	"heliotrope.example/mtca/internal/rpc"
+)
+
+const (
+	// MaxBodySize is twice the largest real request: a CSR with 100 names of 253 bytes and an
+	// ML-DSA-87 key.
+	MaxBodySize = 128 << 10
+	// holdTimeout is how long a response waits for a final result, so that most clients never poll.
+	holdTimeout = 4500 * time.Millisecond
+	// responseTimeout bounds all calls that one request makes, and so rides out a failover.
+	responseTimeout = 5500 * time.Millisecond
+)
+
+// exchange is one request and its response, independent of the HTTP version.
+type exchange struct {
+	method, path                   string
+	contentType, accept, userAgent string
+	body                           []byte
+	bodyError                      error
+	address                        netip.Addr
+	startTime                      time.Time
+
+	// The router and the authentication set these fields.
+	resource string // the path after the endpoint's name and a slash
+	payload  []byte
+	account  *account // if a "kid" signed the request
+	key      *jws.Key // the key that signed the request
+
+	response response
+}
+
+type response struct {
+	status            int
+	contentType       string
+	location          string
+	nonce             string
+	cacheControl      string
+	allow             string
+	links             []string
+	retryAfterSeconds int
+	body              []byte
+}
+
+// getTimeout returns the time left for calls.
+func (e *exchange) getTimeout() time.Duration { return responseTimeout - time.Since(e.startTime) }
+
+// getHoldTime returns the time left for waiting on a final result.
+func (e *exchange) getHoldTime() time.Duration { return holdTimeout - time.Since(e.startTime) }
+
+func (e *exchange) decodePayload(payload any) error {
+	if err := json.Unmarshal(e.payload, payload); err != nil {
+		return acme.NewProblem(acme.Malformed, "JWS payload is invalid: %.300s", err.Error())
+	}
+	return nil
+}
+
+// requireEmptyPayload accepts only POST-as-GET (RFC 8555, Section 6.3).
+func (e *exchange) requireEmptyPayload() error {
+	if len(e.payload) != 0 {
+		return acme.NewProblem(acme.Malformed, "this resource accepts only POST-as-GET, whose JWS payload is empty")
+	}
+	return nil
+}
+
+func (e *exchange) writeJSON(status int, object any) (err error) {
+	e.response.status, e.response.contentType = status, acme.MediaTypeJSON
+	e.response.body, err = json.Marshal(object)
+	return err
+}
+
+func newNotFound(object string) *acme.Problem {
+	return acme.NewProblem(acme.Malformed, "%s not found", object).WithStatus(http.StatusNotFound)
+}
+
+// newUnavailable returns a 503 whose Retry-After is spread, so that refused clients do not return together.
+func newUnavailable(detail string) *acme.Problem {
+	problem := acme.NewProblem(acme.ServerInternal, "%s; retry later", detail).WithStatus(http.StatusServiceUnavailable)
+	problem.RetryAfterSeconds = 2 + rand.IntN(4)
+	return problem
+}
+
+// toProblem hides the details of internal errors.
+func toProblem(err error) *acme.Problem {
+	if problem, ok := errors.AsType[*acme.Problem](err); ok {
+		return problem
+	}
+	switch {
+	case errors.Is(err, rpc.ErrOverloaded):
+		return newUnavailable("issuance is overloaded or lacks a quorum of mirrors")
+	case errors.Is(err, rpc.ErrUnavailable):
+		return newUnavailable("a part of the service is unavailable")
+	}
+	return acme.NewProblem(acme.ServerInternal, "internal error")
+}

@@ -1,0 +1,115 @@
+package frontend
+
+import (
+	"context"
+	"encoding/base64"
+	"net/http"
+	"time"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/validation"
+	"heliotrope.example/mtca/mtc"
+)
+
+// finalizeOrder implements RFC 8555, Section 7.4. A repeated request, even with another CSR,
+// returns the order that the first one finalized.
+func (f *Frontend) finalizeOrder(e *exchange) error {
+	var request acme.FinalizeRequest
+	if err := e.decodePayload(&request); err != nil {
+		return err
+	}
+	reply, err := f.fetchOrder(e, shardapi.OrderRequest{})
+	if err != nil {
+		return err
+	}
+	if state := reply.State; state.Status(time.Now()) == acme.StatusReady {
+		publicKeyInfo, err := f.checkCSR(e, request.CSR, state.Order.Identifiers)
+		if err != nil {
+			return err
+		}
+		if reply, err = f.newFinalizationJob(e, state, publicKeyInfo).start(f, e)(); err != nil {
+			return err
+		}
+	}
+	state := reply.State
+	if state.Status(time.Now()) == acme.StatusProcessing {
+		state = f.holdOrder(e, state)
+	}
+	switch status := state.Status(time.Now()); {
+	case status == acme.StatusProcessing || status == acme.StatusValid:
+		return f.writeOrder(e, http.StatusOK, state)
+	case state.Finalization.Problem != nil:
+		return state.Finalization.Problem
+	default:
+		return acme.NewProblem(acme.OrderNotReady, "order is %s, expected ready", status)
+	}
+}
+
+// checkCSR returns the public key to certify.
+func (f *Frontend) checkCSR(e *exchange, encoded string, identifiers []acme.Identifier) ([]byte, error) {
+	der, err := base64.RawURLEncoding.DecodeString(encoded)
+	if err != nil {
+		return nil, acme.NewProblem(acme.BadCSR, `"csr" is not DER in base64url without padding: %v`, err)
+	}
+	publicKeyInfo, problem := f.settings.Load().Policy.CheckCSR(der, identifiers, e.account.PublicKeyInfo)
+	if problem != nil {
+		return nil, problem
+	}
+	if f.blockedKeys.contains(publicKeyInfo) {
+		return nil, acme.NewProblem(acme.BadCSR, "the public key was reported as compromised")
+	}
+	return publicKeyInfo, nil
+}
+
+func (f *Frontend) newFinalizationJob(e *exchange, state *shardapi.OrderState, publicKeyInfo []byte) job[shardapi.OrderReply] {
+	type reply = shardapi.OrderReply
+	id, accountURL := state.Order.ID, e.account.url
+	send := func(request *shardapi.FinalizeRequest, timeout time.Duration) (*reply, error) {
+		request.Issuance.Order, request.Issuance.PublicKeyInfo = id, publicKeyInfo
+		current, err := shardapi.FinalizeOrder.Call(f.getShard(id.Shard()), request, timeout)
+		if err == nil && current.State == nil {
+			return nil, newNotFound("order")
+		}
+		return current, err
+	}
+	return job[reply]{
+		key: string(id[:]) + string(publicKeyInfo),
+		markStarted: func(timeout time.Duration) (*reply, error) {
+			return send(&shardapi.FinalizeRequest{Stage: shardapi.FinalizationStarted}, timeout)
+		},
+		check: func(ctx context.Context) (func() (*reply, error), error) {
+			request, err := f.prepareIssuance(ctx, accountURL, state, publicKeyInfo)
+			return func() (*reply, error) { return send(request, commitTimeout) }, err
+		},
+	}
+}
+
+// prepareIssuance checks every name against the current policy and its CAA records, whatever the
+// age of its authorization, and builds the log entry.
+func (f *Frontend) prepareIssuance(
+	ctx context.Context, accountURL string, state *shardapi.OrderState, publicKeyInfo []byte,
+) (*shardapi.FinalizeRequest, error) {
+	order, policy := &state.Order, f.settings.Load().Policy
+	if _, problem := policy.CheckIdentifiers(order.Profile, order.Identifiers); problem != nil {
+		return &shardapi.FinalizeRequest{Stage: shardapi.FinalizationFailed, Problem: problem}, nil
+	}
+	names := make([]validation.CAAName, len(order.Identifiers))
+	for i, identifier := range order.Identifiers {
+		names[i] = validation.CAAName{Identifier: identifier, Type: state.Validations[i].Type}
+	}
+	checkTime := time.Now()
+	evidence, problem := f.config.Validator.CheckCAA(ctx, accountURL, names)
+	if problem != nil {
+		if validation.IsLocalFailure(problem) {
+			return nil, problem
+		}
+		return &shardapi.FinalizeRequest{Stage: shardapi.FinalizationFailed, Problem: problem}, nil
+	}
+	entry, err := policy.BuildEntry(order.Profile, order.Identifiers, publicKeyInfo, time.Now())
+	return &shardapi.FinalizeRequest{
+		Stage:            shardapi.FinalizationSequenced,
+		Issuance:         shardapi.Issuance{Entry: entry, LeafHash: mtc.HashLeaf(entry), CAATime: checkTime.Unix(), CAAEvidence: evidence},
+		WaitMilliseconds: uint16(shardapi.MaxWait.Milliseconds()),
+	}, err
+}

@@ -1,0 +1,144 @@
+// Package frontend is the ACME server (RFC 8555). It authenticates requests, validates domains,
+// applies the issuance policy and assembles certificates. It stores nothing: every frontend serves
+// every URL, and resumes the work that another one left unfinished.
+package frontend
+
+import (
+	"context"
+	"encoding/json/v2"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/singleflight"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/frontend/nonce"
+	"heliotrope.example/mtca/internal/profile"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/validation"
+	"heliotrope.example/mtca/mtc"
+)
+
+// Validator checks control of identifiers and CAA records, as validation.Validator does.
+type Validator interface {
+	Validate(ctx context.Context, request validation.Request) ([]byte, *acme.Problem)
+	CheckCAA(ctx context.Context, accountURL string, names []validation.CAAName) ([]byte, *acme.Problem)
+}
+
+// Config holds what stays the same while a frontend runs.
+type Config struct {
+	// Number is unique among the frontends of a cluster.
+	Number uint16
+	// BaseURL is the scheme and authority of all ACME URLs, without a final slash.
+	BaseURL string
+	CA      *mtc.Verifier
+	// CACertificate is the DER encoding of the CA certificate.
+	CACertificate []byte
+	Validator     Validator
+	Mux           *rpc.Mux
+	Logger        *slog.Logger
+	Registerer    prometheus.Registerer
+}
+
+// Settings holds what Reload can replace.
+type Settings struct {
+	// Shards is indexed by shard number. Its first AccountShardCount elements hold the accounts.
+	Shards            []rpc.Caller
+	AccountShardCount int
+	Sequencer         rpc.Caller
+	// Readers retries on another reader. ReaderMembers are the individual readers.
+	Readers       rpc.Caller
+	ReaderMembers []rpc.Caller
+	// Frontends is keyed by frontend number, and includes this one.
+	Frontends map[uint16]rpc.Caller
+
+	Policy *profile.Policy
+	// Meta is the directory's metadata. Its profiles come from Policy.
+	Meta acme.DirectoryMeta
+	// ExternalAccountKeys holds the MAC keys for external account binding by key identifier.
+	ExternalAccountKeys map[string][]byte
+}
+
+type activeSettings struct {
+	Settings
+	directory []byte
+}
+
+// Frontend answers ACME requests.
+type Frontend struct {
+	config   Config
+	settings atomic.Pointer[activeSettings]
+	urls     urlSet
+	metrics  *metrics
+	// standaloneProperties is the PEM block that may precede every standalone certificate.
+	standaloneProperties []byte
+
+	nonces       *nonce.Issuer
+	accounts     *accountCache
+	subtrees     *subtreeCache
+	blockedKeys  blockedKeySet
+	requestCount atomic.Int64
+	// jobs holds the validations and finalizations in progress, which outlive their requests.
+	jobs singleflight.Group
+
+	ctx        context.Context // ends at Close
+	cancel     context.CancelFunc
+	background sync.WaitGroup
+}
+
+// New starts a frontend.
+func New(config Config, settings Settings) (*Frontend, error) {
+	nonces, err := nonce.NewIssuer(config.Number)
+	if err != nil {
+		return nil, err
+	}
+	f := &Frontend{
+		config: config, urls: urlSet{config.BaseURL}, metrics: newMetrics(config.Registerer),
+		nonces: nonces, accounts: newAccountCache(), subtrees: newSubtreeCache(),
+		standaloneProperties: mtc.NewStandaloneProperties(config.CA.ID()).MarshalPEM(),
+	}
+	if err := f.Reload(settings); err != nil {
+		return nil, err
+	}
+	redeemNonce.Handle(config.Mux, func(request *redeemRequest, reply func(*redeemReply, error)) {
+		reply(&redeemReply{Accepted: nonces.Redeem(request.Nonce)}, nil)
+	})
+	f.ctx, f.cancel = context.WithCancel(context.Background())
+	f.background.Go(f.followBlockedKeys)
+	return f, nil
+}
+
+// Reload applies settings to later requests.
+func (f *Frontend) Reload(settings Settings) error {
+	settings.Meta.Profiles = settings.Policy.Profiles()
+	base := f.config.BaseURL
+	directory, err := json.Marshal(acme.Directory{
+		NewNonce: base + pathNewNonce, NewAccount: base + pathNewAccount, NewOrder: base + pathNewOrder,
+		RevokeCert: base + pathRevoke, KeyChange: base + pathKeyChange, RenewalInfo: base + pathRenewalInfo,
+		Meta: settings.Meta,
+	}, json.Deterministic(true))
+	if err != nil {
+		return err
+	}
+	f.settings.Store(&activeSettings{settings, directory})
+	return nil
+}
+
+// IsReady reports whether the frontend has reached a reader and loaded the blocked keys.
+func (f *Frontend) IsReady() bool { return f.blockedKeys.loaded.Load() }
+
+// Close ends the background work. Another frontend resumes unfinished validations.
+func (f *Frontend) Close() {
+	f.cancel()
+	f.background.Wait()
+}
+
+// getShard returns the caller for a shard number that came from a client, or nil.
+func (f *Frontend) getShard(number uint16) rpc.Caller {
+	if shards := f.settings.Load().Shards; int(number) < len(shards) {
+		return shards[number]
+	}
+	return nil
+}

@@ -1,0 +1,82 @@
+package frontend
+
+import (
+	"net/netip"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/reader/readerapi"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/mtc"
+)
+
+// IssuanceRecord is what the CA knows about one serial number.
+type IssuanceRecord struct {
+	Serial   mtc.Serial
+	Issuance *shardapi.Issuance
+	Entry    *mtc.TBSEntry
+	Status   *readerapi.SerialStatus
+}
+
+// FetchIssuance returns the record of the certificate with serial, or nil if there is none.
+func (f *Frontend) FetchIssuance(serial mtc.Serial, timeout time.Duration) (*IssuanceRecord, error) {
+	deadline := time.Now().Add(timeout)
+	status, err := readerapi.GetStatus.Call(f.settings.Load().Readers, &readerapi.StatusRequest{Serial: serial}, timeout)
+	if err != nil {
+		return nil, err
+	}
+	location, err := sequencerapi.LocateSerial.Call(f.settings.Load().Sequencer, &sequencerapi.SerialRequest{Serial: serial}, time.Until(deadline))
+	if err != nil {
+		return nil, err
+	}
+	shard := f.getShard(location.Shard)
+	if !location.Found || shard == nil {
+		return nil, nil
+	}
+	reply, err := shardapi.GetIssuance.Call(shard, &shardapi.Position{Epoch: location.Epoch, Sequence: location.Sequence}, time.Until(deadline))
+	if err != nil || reply.Issuance == nil {
+		return nil, err
+	}
+	entry, err := mtc.ParseEntry(reply.Issuance.Entry)
+	return &IssuanceRecord{serial, reply.Issuance, entry, status}, err
+}
+
+// fetchControlTimes returns for each identifier when the request's account last validated it, in
+// Unix seconds, or 0. Authorizations can be on any shard.
+func (f *Frontend) fetchControlTimes(e *exchange, identifiers []acme.Identifier) ([]int64, error) {
+	shards := f.settings.Load().Shards
+	replies := make([]*shardapi.ControlReply, len(shards))
+	var calls errgroup.Group
+	for i, shard := range shards {
+		calls.Go(func() (err error) {
+			replies[i], err = shardapi.GetControl.Call(shard, &shardapi.ControlRequest{Account: e.account.ID, Identifiers: identifiers}, e.getTimeout())
+			return err
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return nil, err
+	}
+	times := make([]int64, len(identifiers))
+	for _, reply := range replies {
+		for i, validatedAt := range reply.Times {
+			times[i] = max(times[i], validatedAt)
+		}
+	}
+	return times, nil
+}
+
+// listIdentifiers returns the identifiers that the certificate names.
+func (r *IssuanceRecord) listIdentifiers() ([]acme.Identifier, error) {
+	names, err := r.Entry.SubjectAltNames()
+	identifiers := make([]acme.Identifier, len(names))
+	for i, name := range names {
+		identifiers[i] = acme.Identifier{Type: acme.IdentifierDNS, Value: name}
+		if _, err := netip.ParseAddr(name); err == nil {
+			identifiers[i].Type = acme.IdentifierIP
+		}
+	}
+	return identifiers, err
+}

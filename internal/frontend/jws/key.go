@@ -1,0 +1,143 @@
+package jws
+
+import (
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/mldsa"
+	"crypto/rsa"
+	"crypto/sha256"
+	"crypto/sha512"
+	"crypto/x509"
+	"encoding/json/v2"
+	"errors"
+	"fmt"
+	"math/big"
+
+	"github.com/go-jose/go-jose/v4"
+)
+
+// ListAccountAlgorithms returns the algorithms of account keys. ML-DSA keys sign only the
+// revocation requests of their own certificates.
+func ListAccountAlgorithms() []string { return []string{"ES256", "ES384", "RS256"} }
+
+// Key is a public key with the one algorithm that it may sign with. It is safe for concurrent use.
+type Key struct {
+	Public        crypto.PublicKey
+	PublicKeyInfo []byte
+	Algorithm     string
+}
+
+// ParseJWK decodes a public JSON Web Key.
+func ParseJWK(encoded []byte) (*Key, error) {
+	public, err := decodeJWK(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("invalid JWK: %w", err)
+	}
+	algorithm, err := selectAlgorithm(public)
+	if err != nil {
+		return nil, err
+	}
+	publicKeyInfo, err := x509.MarshalPKIXPublicKey(public)
+	return &Key{public, publicKeyInfo, algorithm}, err
+}
+
+// ParsePublicKeyInfo reverses Key.PublicKeyInfo.
+func ParsePublicKeyInfo(publicKeyInfo []byte) (*Key, error) {
+	public, err := x509.ParsePKIXPublicKey(publicKeyInfo)
+	if err != nil {
+		return nil, err
+	}
+	algorithm, err := selectAlgorithm(public)
+	return &Key{public, publicKeyInfo, algorithm}, err
+}
+
+func decodeJWK(encoded []byte) (crypto.PublicKey, error) {
+	// go-jose lacks the key type AKP, which holds ML-DSA keys.
+	var pair struct {
+		Type      string `json:"kty"`
+		Algorithm string `json:"alg"`
+		Public    string `json:"pub"`
+	}
+	if err := json.Unmarshal(encoded, &pair); err != nil {
+		return nil, err
+	}
+	if pair.Type != "AKP" {
+		var key jose.JSONWebKey
+		err := key.UnmarshalJSON(encoded)
+		return key.Key, err
+	}
+	public, err := encoding.DecodeString(pair.Public)
+	if err != nil {
+		return nil, err
+	}
+	for _, parameters := range []mldsa.Parameters{mldsa.MLDSA44(), mldsa.MLDSA65(), mldsa.MLDSA87()} {
+		if parameters.String() == pair.Algorithm {
+			return mldsa.NewPublicKey(parameters, public)
+		}
+	}
+	return nil, fmt.Errorf("algorithm %.32q is not ML-DSA", pair.Algorithm)
+}
+
+func selectAlgorithm(public crypto.PublicKey) (string, error) {
+	switch public := public.(type) {
+	case *rsa.PublicKey:
+		return "RS256", nil
+	case *mldsa.PublicKey:
+		return public.Parameters().String(), nil
+	case *ecdsa.PublicKey:
+		switch public.Curve {
+		case elliptic.P256():
+			return "ES256", nil
+		case elliptic.P384():
+			return "ES384", nil
+		}
+	}
+	return "", errors.New("JWK is not a P-256, P-384 or RSA public key")
+}
+
+// ComputeThumbprint returns the SHA-256 thumbprint (RFC 7638) of an account key.
+func (k *Key) ComputeThumbprint() ([sha256.Size]byte, error) {
+	thumbprint, err := (&jose.JSONWebKey{Key: k.Public}).Thumbprint(crypto.SHA256)
+	if err != nil {
+		return [sha256.Size]byte{}, err
+	}
+	return [sha256.Size]byte(thumbprint), nil
+}
+
+// MarshalJWK encodes an account key.
+func (k *Key) MarshalJWK() ([]byte, error) { return jose.JSONWebKey{Key: k.Public}.MarshalJSON() }
+
+// Verify checks the signature of m.
+func (k *Key) Verify(m *Message) error {
+	if m.Header.Algorithm != k.Algorithm {
+		return fmt.Errorf("JWS algorithm is %.32q, but the key requires %s", m.Header.Algorithm, k.Algorithm)
+	}
+	var valid bool
+	switch public := k.Public.(type) {
+	case *rsa.PublicKey:
+		digest := sha256.Sum256(m.signingInput)
+		valid = rsa.VerifyPKCS1v15(public, crypto.SHA256, digest[:], m.signature) == nil
+	case *mldsa.PublicKey:
+		valid = mldsa.Verify(public, m.signingInput, m.signature, nil) == nil
+	case *ecdsa.PublicKey:
+		if public.Curve == elliptic.P256() {
+			digest := sha256.Sum256(m.signingInput)
+			valid = verifyECDSA(public, digest[:], m.signature)
+		} else {
+			digest := sha512.Sum384(m.signingInput)
+			valid = verifyECDSA(public, digest[:], m.signature)
+		}
+	}
+	if !valid {
+		return errors.New("JWS signature is invalid")
+	}
+	return nil
+}
+
+// verifyECDSA checks a signature of two integers that are each as long as digest (RFC 7518, Section 3.4).
+func verifyECDSA(public *ecdsa.PublicKey, digest, signature []byte) bool {
+	size := len(digest)
+	return len(signature) == 2*size &&
+		ecdsa.Verify(public, digest, new(big.Int).SetBytes(signature[:size]), new(big.Int).SetBytes(signature[size:]))
+}

@@ -1,0 +1,44 @@
+package frontend
+
+import (
+	"cmp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	requests         *prometheus.CounterVec
+	requestDuration  *prometheus.HistogramVec
+	validations      *prometheus.CounterVec
+	issuanceDuration prometheus.Histogram
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	buckets := []float64{0.01, 0.05, 0.1, 0.25, 0.5, 0.75, 1, 1.5, 2, 3, 6, 10, 30}
+	return &metrics{
+		requests: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "mtca_frontend_requests_total", Help: "ACME requests by endpoint and HTTP status.",
+		}, []string{"endpoint", "status"}),
+		requestDuration: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "mtca_frontend_request_duration_seconds", Help: "Time from request to response, holds included.", Buckets: buckets,
+		}, []string{"endpoint"}),
+		validations: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "mtca_frontend_validations_total", Help: "Completed validations by challenge type and result.",
+		}, []string{"type", "result"}),
+		issuanceDuration: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "mtca_frontend_issuance_duration_seconds", Help: "Time from newOrder to each download of a standalone certificate.", Buckets: buckets,
+		}),
+	}
+}
+
+// observeRequest counts a request to the endpoint at path, which is empty for an unknown one.
+func (m *metrics) observeRequest(path string, e *exchange) {
+	label := cmp.Or(strings.TrimPrefix(path, "/"), "unknown")
+	m.requests.WithLabelValues(label, strconv.Itoa(e.response.status)).Inc()
+	m.requestDuration.WithLabelValues(label).Observe(time.Since(e.startTime).Seconds())
+}

@@ -1,0 +1,213 @@
+package frontend
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"net/http"
+	"strings"
+	"time"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+)
+
+// createOrder implements newOrder (RFC 8555, Section 7.4).
+func (f *Frontend) createOrder(e *exchange) error {
+	var request acme.OrderRequest
+	if err := e.decodePayload(&request); err != nil {
+		return err
+	}
+	if request.NotBefore != "" || request.NotAfter != "" {
+		return acme.NewProblem(acme.Malformed, `"notBefore" and "notAfter" are not supported; choose a "profile" instead`)
+	}
+	settings := f.settings.Load()
+	identifiers, problem := settings.Policy.CheckIdentifiers(request.Profile, request.Identifiers)
+	if problem != nil {
+		return problem
+	}
+	create := shardapi.CreateOrderRequest{Order: shardapi.Order{
+		Account: e.account.ID, Identifiers: identifiers, Profile: request.Profile, Replaces: request.Replaces,
+	}}
+	shard := selectOrderShard(e.account.ID, identifiers[0], len(settings.Shards))
+	if request.Replaces != "" {
+		replaced, err := f.findReplacedOrder(e, &create.Order)
+		if err != nil {
+			return err
+		}
+		create.Replaced, shard = &replaced, replaced.Shard()
+	}
+	create.Order.ID = shardapi.NewOrderID(shard, time.Now())
+	rand.Read(create.Order.TokenSeed[:])
+	reply, err := shardapi.CreateOrder.Call(f.getShard(shard), &create, e.getTimeout())
+	if err != nil {
+		return err
+	}
+	if reply.State == nil {
+		return acme.NewProblem(acme.AlreadyReplaced, "another order replaces certificate %s", request.Replaces)
+	}
+	return f.writeOrder(e, http.StatusCreated, reply.State)
+}
+
+// selectOrderShard spreads even one account over all shards, and sends a renewal to the shard
+// that holds its reusable authorizations.
+func selectOrderShard(owner shardapi.AccountID, first acme.Identifier, shardCount int) uint16 {
+	var buffer [280]byte
+	hash := sha256.Sum256(append(append(buffer[:0], owner[:]...), first.Value...))
+	return uint16(binary.BigEndian.Uint64(hash[:]) % uint64(shardCount))
+}
+
+// fetchOrder returns the order in the request's path, which the request's account must own.
+func (f *Frontend) fetchOrder(e *exchange, request shardapi.OrderRequest) (*shardapi.OrderReply, error) {
+	var ok bool
+	request.ID, ok = shardapi.ParseOrderID(e.resource)
+	shard := f.getShard(request.ID.Shard())
+	if !ok || shard == nil {
+		return nil, newNotFound("order")
+	}
+	reply, err := shardapi.GetOrder.Call(shard, &request, e.getTimeout())
+	if err != nil {
+		return nil, err
+	}
+	if reply.State == nil {
+		return nil, newNotFound("order")
+	}
+	return reply, e.requireOwner(reply.State.Order.Account)
+}
+
+func (f *Frontend) serveOrder(e *exchange) error {
+	if err := e.requireEmptyPayload(); err != nil {
+		return err
+	}
+	reply, err := f.fetchOrder(e, shardapi.OrderRequest{})
+	if err != nil {
+		return err
+	}
+	return f.writeOrder(e, http.StatusOK, f.holdOrder(e, reply.State))
+}
+
+// holdOrder resumes the checks that were started for an order, and waits for them and for the
+// certification until the hold time ends. A poll is never refused: after an error it returns the
+// last state that it read.
+func (f *Frontend) holdOrder(e *exchange, state *shardapi.OrderState) *shardapi.OrderState {
+	for e.getHoldTime() > 0 {
+		var reply *shardapi.OrderReply
+		var err error
+		switch status := state.Status(time.Now()); {
+		case status == acme.StatusProcessing && state.Finalization.Stage == shardapi.FinalizationStarted:
+			reply, err = f.newFinalizationJob(e, state, state.Finalization.PublicKeyInfo).start(f, e)()
+		case status == acme.StatusProcessing:
+			reply, err = f.fetchOrder(e, shardapi.OrderRequest{WaitMilliseconds: e.getWaitMilliseconds()})
+		case status == acme.StatusPending && f.resumeValidations(e, state):
+			reply, err = f.fetchOrder(e, shardapi.OrderRequest{})
+		default:
+			return state
+		}
+		if err != nil {
+			break
+		}
+		state = reply.State
+	}
+	return state
+}
+
+// getWaitMilliseconds returns how long a shard may hold one reply.
+func (e *exchange) getWaitMilliseconds() uint16 {
+	return uint16(max(min(e.getHoldTime(), shardapi.MaxWait).Milliseconds(), 1))
+}
+
+// resumeValidations reports whether the order had started validations, and all of them ran.
+func (f *Frontend) resumeValidations(e *exchange, state *shardapi.OrderState) bool {
+	var waits []func() (*shardapi.AuthorizationReply, error)
+	for i := range state.Validations {
+		if started := &state.Validations[i]; isValidationRunning(&state.Order, started) {
+			resumed := f.newValidationJob(e.account, &state.Order, state.Order.AuthorizationID(i), state.Order.Identifiers[i], started.Type)
+			waits = append(waits, resumed.start(f, e))
+		}
+	}
+	for _, wait := range waits {
+		if _, err := wait(); err != nil || e.getHoldTime() <= 0 {
+			e.response.retryAfterSeconds = 1
+			return false
+		}
+	}
+	return len(waits) > 0
+}
+
+func (f *Frontend) writeOrder(e *exchange, status int, state *shardapi.OrderState) error {
+	order := &state.Order
+	object := acme.Order{
+		Status: state.Status(time.Now()), Expires: state.Expiry().UTC(), Identifiers: order.Identifiers,
+		Profile: order.Profile, Replaces: order.Replaces,
+		Authorizations: make([]string, len(order.Identifiers)), Finalize: f.urls.formatOrder(pathFinalize, order.ID),
+	}
+	if object.Profile == "" {
+		object.Profile = f.settings.Load().Policy.DefaultProfile()
+	}
+	for i := range object.Authorizations {
+		object.Authorizations[i] = f.urls.formatAuthorization(order.AuthorizationID(i))
+	}
+	switch object.Status {
+	case acme.StatusValid:
+		object.Certificate = f.urls.formatOrder(pathCertificate, order.ID)
+	case acme.StatusProcessing:
+		e.response.retryAfterSeconds = 1
+	case acme.StatusInvalid:
+		object.Error = describeOrderFailure(state)
+	}
+	e.response.location = f.urls.formatOrder(pathOrder, order.ID)
+	return e.writeJSON(status, &object)
+}
+
+// describeOrderFailure returns the cause of an invalid order.
+func describeOrderFailure(state *shardapi.OrderState) *acme.Problem {
+	if state.Finalization.Problem != nil {
+		return state.Finalization.Problem
+	}
+	var problems []*acme.Problem
+	for i := range state.Validations {
+		if failure := state.Validations[i].Problem; failure != nil {
+			problem := *failure
+			problem.Identifier = &state.Order.Identifiers[i]
+			problems = append(problems, &problem)
+		}
+	}
+	if len(problems) == 0 {
+		return acme.NewProblem(acme.Unauthorized, "the order has expired, or one of its authorizations has expired or was deactivated")
+	}
+	return acme.CombineProblems(problems)
+}
+
+// listOrders implements RFC 8555, Section 7.1.2.1. It lists shard after shard.
+func (f *Frontend) listOrders(e *exchange) error {
+	accountText, cursor, hasCursor := strings.Cut(e.resource, "/")
+	if err := e.requireAccountResource(accountText); err != nil {
+		return err
+	}
+	if err := e.requireEmptyPayload(); err != nil {
+		return err
+	}
+	after, ok := shardapi.ParseOrderID(cursor)
+	if hasCursor && !ok {
+		return newNotFound("page")
+	}
+	var list struct {
+		Orders []string `json:"orders"`
+	}
+	for shard := after.Shard(); f.getShard(shard) != nil; shard++ {
+		page, err := shardapi.ListOrders.Call(f.getShard(shard), &shardapi.ListOrdersRequest{Account: e.account.ID, After: after}, e.getTimeout())
+		if err != nil {
+			return err
+		}
+		for _, id := range page.Orders {
+			list.Orders = append(list.Orders, f.urls.formatOrder(pathOrder, id))
+		}
+		if page.Last != nil {
+			next := f.urls.formatAccount(pathOrderList, e.account.ID) + "/" + page.Last.String()
+			e.response.links = append(e.response.links, formatLink(next, "next"))
+			break
+		}
+		after = shardapi.OrderID{}
+	}
+	return e.writeJSON(http.StatusOK, &list)
+}

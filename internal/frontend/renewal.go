@@ -1,0 +1,91 @@
+package frontend
+
+import (
+	"encoding/base64"
+	"math/big"
+	"math/bits"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/mtc"
+)
+
+const (
+	// renewalPollSeconds bounds how late a client learns of a moved window.
+	renewalPollSeconds = 3 * 60 * 60
+	// windowsPerPeriod is the ratio of a renewal period to the window of one certificate in it.
+	windowsPerPeriod = 16
+)
+
+// fetchByCertificateID returns the record of the certificate that an RFC 9773 identifier names.
+func (f *Frontend) fetchByCertificateID(e *exchange, id string) (*IssuanceRecord, error) {
+	keyText, serialText, _ := strings.Cut(id, ".")
+	keyID, keyError := base64.RawURLEncoding.DecodeString(keyText)
+	serialBytes, serialError := base64.RawURLEncoding.DecodeString(serialText)
+	if keyError != nil || serialError != nil || len(keyID) == 0 || len(serialBytes) == 0 || len(id) > 128 {
+		return nil, acme.NewProblem(acme.Malformed, "certificate identifier %.128q is not two base64url values joined by a period", id)
+	}
+	serial := new(big.Int).SetBytes(serialBytes)
+	if mtc.TrustAnchorID(keyID) != f.config.CA.ID() || !serial.IsUint64() {
+		return nil, newNotFound("certificate " + id)
+	}
+	record, err := f.FetchIssuance(mtc.Serial(serial.Uint64()), e.getTimeout())
+	if record == nil && err == nil {
+		return nil, newNotFound("certificate " + id)
+	}
+	return record, err
+}
+
+// serveRenewalInfo implements RFC 9773, Section 4.
+func (f *Frontend) serveRenewalInfo(e *exchange) error {
+	record, err := f.fetchByCertificateID(e, e.resource)
+	if err != nil {
+		return err
+	}
+	e.response.retryAfterSeconds = renewalPollSeconds
+	return e.writeJSON(http.StatusOK, suggestRenewal(record))
+}
+
+// suggestRenewal places each certificate's window inside a period: the middle third of its
+// lifetime, or what the operator chose. Even clients that renew as soon as their window opens
+// then turn one storm of issuance into an even rate of renewals.
+func suggestRenewal(record *IssuanceRecord) *acme.RenewalInfo {
+	var info acme.RenewalInfo
+	third := record.Entry.NotAfter.Sub(record.Entry.NotBefore) / 3
+	start, end := record.Entry.NotBefore.Add(third), record.Entry.NotAfter.Add(-third)
+	switch moved := record.Status.RenewalWindow; {
+	case record.Status.Revoked: // A window in the past means "renew now".
+		end = time.Unix(record.Status.RevokedAt, 0).Add(-time.Hour)
+		start = end.Add(-time.Hour)
+	case moved != nil:
+		start, end, info.ExplanationURL = time.Unix(moved.WindowStart, 0), time.Unix(moved.WindowEnd, 0), moved.ExplanationURL
+	}
+	periodSeconds := max(end.Unix()-start.Unix(), 1)
+	widthSeconds := max(periodSeconds/windowsPerPeriod, 1)
+	// Multiples of the golden ratio spread any range of consecutive serial numbers evenly.
+	offsetSeconds, _ := bits.Mul64(uint64(record.Serial)*0x9e3779b97f4a7c15, uint64(periodSeconds-widthSeconds+1))
+	info.SuggestedWindow.Start = time.Unix(start.Unix()+int64(offsetSeconds), 0).UTC()
+	info.SuggestedWindow.End = info.SuggestedWindow.Start.Add(time.Duration(widthSeconds) * time.Second)
+	return &info
+}
+
+// findReplacedOrder checks the "replaces" field of a new order (RFC 9773, Section 5), and returns
+// the order of that certificate.
+func (f *Frontend) findReplacedOrder(e *exchange, order *shardapi.Order) (shardapi.OrderID, error) {
+	record, err := f.fetchByCertificateID(e, order.Replaces)
+	if err != nil {
+		return shardapi.OrderID{}, err
+	}
+	if record.Issuance.Account != order.Account {
+		return shardapi.OrderID{}, acme.NewProblem(acme.Unauthorized, `the certificate in "replaces" belongs to another account`)
+	}
+	identifiers, err := record.listIdentifiers()
+	if err == nil && !slices.ContainsFunc(identifiers, func(old acme.Identifier) bool { return slices.Contains(order.Identifiers, old) }) {
+		err = acme.NewProblem(acme.Malformed, `the certificate in "replaces" has none of the order's identifiers`)
+	}
+	return record.Issuance.Order, err
+}

@@ -1,0 +1,111 @@
+package frontend
+
+import (
+	"bytes"
+	"encoding/base64"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/reader/readerapi"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/mtc"
+)
+
+// subscriberReasons lists the CRLReasons that a subscriber may choose (Baseline Requirements,
+// Section 7.2.2): unspecified, keyCompromise, affiliationChanged, superseded, cessationOfOperation.
+var subscriberReasons = []int{0, sequencerapi.ReasonKeyCompromise, 3, 4, 5}
+
+// revokeCertificate implements RFC 8555, Section 7.6.
+func (f *Frontend) revokeCertificate(e *exchange) error {
+	var request acme.RevocationRequest
+	if err := e.decodePayload(&request); err != nil {
+		return err
+	}
+	if !slices.Contains(subscriberReasons, request.Reason) {
+		return acme.NewProblem(acme.BadRevocationReason, "reason is %d, expected one of %v", request.Reason, subscriberReasons)
+	}
+	record, err := f.fetchByCertificate(e, request.Certificate)
+	if err != nil {
+		return err
+	}
+	if err := f.authorizeRevocation(e, record, request.Reason); err != nil {
+		return err
+	}
+	// Only a signature of the key proves that the requester has it. Otherwise anyone who replays a
+	// CSR could block the key of another subscriber.
+	blockKey := request.Reason == sequencerapi.ReasonKeyCompromise && e.account == nil
+	settings := f.settings.Load()
+	reply, err := sequencerapi.Revoke.Call(settings.Sequencer, &sequencerapi.RevokeRequest{
+		Serial: record.Serial, Reason: request.Reason, BlockKey: blockKey, RequestID: rand.Uint64(),
+	}, e.getTimeout())
+	if err != nil {
+		return err
+	}
+	if blockKey {
+		f.blockedKeys.add(record.Entry.PublicKeyInfoHash)
+	}
+	if reply.AlreadyRevoked {
+		return acme.NewProblem(acme.AlreadyRevoked, "certificate is already revoked")
+	}
+	// The revocation is committed. Waiting for a reader only lets the client's next request see it.
+	_, _ = readerapi.GetStatus.Call(settings.Readers, &readerapi.StatusRequest{Serial: record.Serial, MinEvent: reply.NextEvent}, e.getHoldTime())
+	e.response.status = http.StatusOK
+	return nil
+}
+
+// fetchByCertificate returns the record of an unexpired certificate, given in either form.
+func (f *Frontend) fetchByCertificate(e *exchange, encoded string) (*IssuanceRecord, error) {
+	der, err := base64.RawURLEncoding.DecodeString(encoded)
+	if err != nil {
+		return nil, acme.NewProblem(acme.Malformed, `"certificate" is not DER in base64url without padding: %v`, err)
+	}
+	certificate, err := mtc.ParseCertificate(der)
+	if err != nil {
+		return nil, acme.NewProblem(acme.Malformed, "not a certificate of this CA: %.300s", err.Error())
+	}
+	record, err := f.FetchIssuance(certificate.Serial, e.getTimeout())
+	switch {
+	case err != nil:
+		return nil, err
+	case record == nil || !bytes.Equal(record.Issuance.Entry, certificate.Entry):
+		return nil, newNotFound("certificate")
+	case time.Now().After(record.Entry.NotAfter):
+		return nil, acme.NewProblem(acme.Unauthorized, "certificate has expired")
+	}
+	return record, nil
+}
+
+// authorizeRevocation accepts the certificate's key, its account, and an account that holds valid
+// authorizations for all of its identifiers.
+func (f *Frontend) authorizeRevocation(e *exchange, record *IssuanceRecord, reason int) error {
+	if e.account == nil {
+		if !bytes.Equal(e.key.PublicKeyInfo, record.Issuance.PublicKeyInfo) {
+			return acme.NewProblem(acme.Unauthorized, `"jwk" is not the key of the certificate`)
+		}
+		return nil
+	}
+	if e.account.ID == record.Issuance.Account {
+		return nil
+	}
+	identifiers, err := record.listIdentifiers()
+	if err != nil {
+		return err
+	}
+	times, err := f.fetchControlTimes(e, identifiers)
+	if err != nil {
+		return err
+	}
+	for i, validatedAt := range times {
+		if time.Since(time.Unix(validatedAt, 0)) > shardapi.ValidationLifetime {
+			return acme.NewProblem(acme.Unauthorized, "account did not order the certificate and has no valid authorization for %s", identifiers[i].Value)
+		}
+	}
+	if reason == sequencerapi.ReasonKeyCompromise {
+		return acme.NewProblem(acme.BadRevocationReason, "only the certificate's key or account can report keyCompromise")
+	}
+	return nil
+}

@@ -1,0 +1,64 @@
+package frontend
+
+import (
+	"strconv"
+	"strings"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+)
+
+// The first segment of a path selects its endpoint.
+const (
+	pathDirectory     = "/directory"
+	pathNewNonce      = "/new-nonce"
+	pathNewAccount    = "/new-account"
+	pathNewOrder      = "/new-order"
+	pathKeyChange     = "/key-change"
+	pathRevoke        = "/revoke-cert"
+	pathRenewalInfo   = "/renewal-info"  // /CERTIFICATE-ID
+	pathAccount       = "/account"       // /ACCOUNT
+	pathOrderList     = "/orders"        // /ACCOUNT, or /ACCOUNT/LAST-ORDER for a later page
+	pathOrder         = "/order"         // /ORDER
+	pathFinalize      = "/finalize"      // /ORDER
+	pathCertificate   = "/cert"          // /ORDER
+	pathLandmark      = "/landmark-cert" // /ORDER
+	pathAuthorization = "/authz"         // /ORDER/INDEX
+	pathChallenge     = "/challenge"     // /ORDER/INDEX/TYPE
+)
+
+// urlSet builds absolute URLs.
+type urlSet struct{ base string }
+
+func (u urlSet) formatAccount(path string, id shardapi.AccountID) string {
+	return u.base + path + "/" + id.String()
+}
+
+func (u urlSet) parseAccount(url string) (shardapi.AccountID, bool) {
+	path, hasBase := strings.CutPrefix(url, u.base)
+	text, hasPath := strings.CutPrefix(path, pathAccount+"/")
+	id, ok := shardapi.ParseAccountID(text)
+	return id, hasBase && hasPath && ok
+}
+
+func (u urlSet) formatOrder(path string, id shardapi.OrderID) string {
+	return u.base + path + "/" + id.String()
+}
+
+func (u urlSet) formatAuthorization(id shardapi.AuthorizationID) string {
+	return u.base + pathAuthorization + "/" + id.Order.String() + "/" + strconv.Itoa(int(id.Index))
+}
+
+func (u urlSet) formatChallenge(id shardapi.AuthorizationID, challengeType acme.ChallengeType) string {
+	return u.base + pathChallenge + "/" + id.Order.String() + "/" + strconv.Itoa(int(id.Index)) + "/" + string(challengeType)
+}
+
+// parseAuthorizationID parses "ORDER/INDEX".
+func parseAuthorizationID(text string) (shardapi.AuthorizationID, bool) {
+	orderText, indexText, _ := strings.Cut(text, "/")
+	order, ok := shardapi.ParseOrderID(orderText)
+	index, err := strconv.ParseUint(indexText, 10, 8)
+	return shardapi.AuthorizationID{Order: order, Index: uint8(index)}, ok && err == nil
+}
+
+func formatLink(url, relation string) string { return "<" + url + `>;rel="` + relation + `"` }

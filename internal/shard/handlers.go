@@ -1,0 +1,201 @@
+package shard
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"heliotrope.example/mtca/internal/raftgroup"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/mtc"
+)
+
+// handle serves method in two steps on the loop. synchronize calls done once the state is at least
+// as new as the request, after a linearizable read or the request's command. respond then replies
+// from that state, or returns an error without replying.
+func handle[Request, Reply any](
+	s *Shard, mux *rpc.Mux, method *rpc.Method[Request, Reply],
+	synchronize func(request *Request, done func(error)),
+	respond func(request *Request, reply func(*Reply, error)) error,
+) {
+	method.Handle(mux, func(request *Request, reply func(*Reply, error)) {
+		s.loop.Post(func() {
+			synchronize(request, func(err error) {
+				if err == nil {
+					err = s.reportReadError(respond(request, reply))
+				}
+				if err != nil {
+					reply(nil, err)
+				}
+			})
+		})
+	})
+}
+
+// respondWith adapts a function that needs no waiting to handle.
+func respondWith[Request, Reply any](build func(*Request) (*Reply, error)) func(*Request, func(*Reply, error)) error {
+	return func(request *Request, reply func(*Reply, error)) error {
+		result, err := build(request)
+		if err == nil {
+			reply(result, nil)
+		}
+		return err
+	}
+}
+
+func synchronizeRead[Request any](s *Shard) func(*Request, func(error)) {
+	return func(_ *Request, done func(error)) { s.replica.Read(done) }
+}
+
+func synchronizeWrite[Request msgp.Marshaler](s *Shard, kind byte) func(Request, func(error)) {
+	return func(request Request, done func(error)) { s.propose(kind, request, done) }
+}
+
+// reportReadError makes the replica reopen its disk after a failed read, so that another one leads.
+func (s *Shard) reportReadError(err error) error {
+	if err == nil {
+		return nil
+	}
+	s.replica.Halt(fmt.Errorf("%w: %w", raftgroup.ErrStorage, err))
+	return fmt.Errorf("%w: %w", rpc.ErrUnavailable, err)
+}
+
+func (s *Shard) registerHandlers(mux *rpc.Mux) {
+	s.registerAccountHandlers(mux)
+	handle(s, mux, shardapi.CreateOrder, s.proposeOrder,
+		func(request *shardapi.CreateOrderRequest, reply func(*shardapi.OrderReply, error)) error {
+			return s.respondWithOrder(&shardapi.OrderRequest{ID: request.Order.ID}, reply)
+		})
+	handle(s, mux, shardapi.GetOrder, synchronizeRead[shardapi.OrderRequest](s), s.respondWithOrder)
+	handle(s, mux, shardapi.GetAuthorization, synchronizeRead[shardapi.AuthorizationID](s), respondWith(s.readAuthorization))
+	handle(s, mux, shardapi.RecordValidation, synchronizeWrite[*shardapi.ValidationRequest](s, commandRecordValidation),
+		respondWith(func(request *shardapi.ValidationRequest) (*shardapi.AuthorizationReply, error) {
+			return s.readAuthorization(&request.ID)
+		}))
+	handle(s, mux, shardapi.FinalizeOrder, s.proposeFinalization,
+		func(request *shardapi.FinalizeRequest, reply func(*shardapi.OrderReply, error)) error {
+			s.leader.noteFinalized()
+			return s.respondWithOrder(&shardapi.OrderRequest{ID: request.Issuance.Order, WaitMilliseconds: request.WaitMilliseconds}, reply)
+		})
+	handle(s, mux, shardapi.GetIssuance, synchronizeRead[shardapi.Position](s),
+		respondWith(func(position *shardapi.Position) (*shardapi.IssuanceReply, error) {
+			issuance, err := getIssuance(s.replica.State(), *position)
+			return &shardapi.IssuanceReply{Issuance: issuance}, err
+		}))
+	handle(s, mux, shardapi.ListOrders, synchronizeRead[shardapi.ListOrdersRequest](s),
+		respondWith(func(request *shardapi.ListOrdersRequest) (*shardapi.ListOrdersReply, error) {
+			return s.state.listOrders(s.replica.State(), s.loop.Now(), request)
+		}))
+	handle(s, mux, shardapi.GetControl, synchronizeRead[shardapi.ControlRequest](s), respondWith(s.readControl))
+}
+
+func (s *Shard) registerAccountHandlers(mux *rpc.Mux) {
+	handle(s, mux, shardapi.GetAccount, synchronizeRead[shardapi.AccountRequest](s),
+		func(request *shardapi.AccountRequest, reply func(*shardapi.AccountReply, error)) error {
+			return s.respondWithAccount(request.ID, reply)
+		})
+	handle(s, mux, shardapi.UpdateAccount, synchronizeWrite[*shardapi.Account](s, commandUpdateAccount),
+		func(account *shardapi.Account, reply func(*shardapi.AccountReply, error)) error {
+			return s.respondWithAccount(account.ID, reply)
+		})
+	handle(s, mux, shardapi.GetKeyClaim, synchronizeRead[shardapi.KeyRequest](s),
+		respondWith(func(request *shardapi.KeyRequest) (*shardapi.KeyClaim, error) {
+			return getKeyClaim(s.replica.State(), request.Thumbprint)
+		}))
+	handle(s, mux, shardapi.ClaimKey, synchronizeWrite[*shardapi.ClaimRequest](s, commandClaimKey),
+		respondWith(func(request *shardapi.ClaimRequest) (*shardapi.KeyClaim, error) {
+			return getKeyClaim(s.replica.State(), request.Thumbprint)
+		}))
+}
+
+func (s *Shard) respondWithAccount(id shardapi.AccountID, reply func(*shardapi.AccountReply, error)) error {
+	account, err := getAccount(s.replica.State(), id)
+	if err == nil {
+		s.leases.release(account, func() { reply(&shardapi.AccountReply{Account: account}, nil) })
+	}
+	return err
+}
+
+func (s *Shard) proposeOrder(request *shardapi.CreateOrderRequest, done func(error)) {
+	order := &request.Order
+	var err error
+	switch {
+	case order.ID.Shard() != s.config.Number || len(order.Identifiers) == 0 || len(order.Identifiers) > shardapi.MaxIdentifierCount:
+		err = fmt.Errorf("%w: order for shard %d has %d identifiers", rpc.ErrRejected, order.ID.Shard(), len(order.Identifiers))
+	case s.leader == nil: // Propose names the leader.
+	default:
+		if err = s.leader.admitOrder(); err == nil {
+			err = s.reportReadError(s.state.findReusable(s.replica.State(), order, s.loop.Now()))
+		}
+	}
+	if err != nil {
+		done(err)
+		return
+	}
+	s.propose(commandCreateOrder, request, done)
+}
+
+func (s *Shard) proposeFinalization(request *shardapi.FinalizeRequest, done func(error)) {
+	var err error
+	switch {
+	case request.Stage == shardapi.FinalizationSequenced && mtc.HashLeaf(request.Issuance.Entry) != request.Issuance.LeafHash:
+		err = fmt.Errorf("%w: entry of order %v does not match its leaf hash", rpc.ErrRejected, request.Issuance.Order)
+	case s.leader != nil:
+		err = s.leader.admitFinalization()
+	}
+	if err != nil {
+		done(err)
+		return
+	}
+	s.propose(commandFinalizeOrder, request, done)
+}
+
+// respondWithOrder replies with the state of an order, after the wait that request asks for.
+func (s *Shard) respondWithOrder(request *shardapi.OrderRequest, reply func(*shardapi.OrderReply, error)) error {
+	reader := s.replica.State()
+	current, err := s.state.getOrderState(reader, request.ID)
+	if err != nil {
+		return err
+	}
+	result := &shardapi.OrderReply{State: current}
+	switch {
+	case current == nil || current.Finalization.Stage != shardapi.FinalizationSequenced:
+	case current.Serial == 0 && request.WaitMilliseconds > 0:
+		wait := min(time.Duration(request.WaitMilliseconds)*time.Millisecond, shardapi.MaxWait)
+		s.leader.addWaiter(waiter{request.ID, current.Finalization.Position, s.loop.Monotonic() + wait, reply})
+		return nil
+	case current.Serial != 0 && request.WithIssuance:
+		if result.Issuance, err = getIssuance(reader, current.Finalization.Position); err != nil {
+			return err
+		}
+	}
+	reply(result, nil)
+	return nil
+}
+
+func (s *Shard) readAuthorization(id *shardapi.AuthorizationID) (*shardapi.AuthorizationReply, error) {
+	stored, err := s.state.getAuthorization(s.replica.State(), *id)
+	if stored == nil {
+		return &shardapi.AuthorizationReply{}, err
+	}
+	return &shardapi.AuthorizationReply{
+		Order:      &shardapi.Order{ID: stored.order.ID, Account: stored.order.Account, TokenSeed: stored.order.TokenSeed},
+		Identifier: stored.order.Identifiers[id.Index],
+		Validation: stored.validations[id.Index].Validation,
+	}, nil
+}
+
+func (s *Shard) readControl(request *shardapi.ControlRequest) (*shardapi.ControlReply, error) {
+	now := s.loop.Now()
+	var reply shardapi.ControlReply
+	for _, identifier := range request.Identifiers {
+		_, validatedAt, err := s.state.findValidation(s.replica.State(), request.Account, identifier, now.Add(-shardapi.OrderRetention), now)
+		if err != nil {
+			return nil, err
+		}
+		reply.Times = append(reply.Times, validatedAt)
+	}
+	return &reply, nil
+}

@@ -1,0 +1,172 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+)
+
+// The backlog is the finalized entries that await certification. New orders are refused first, so
+// that accepted ones can still be finalized.
+const (
+	// A backlog older than stallTime, which outlasts a sequencer failover, may hold stalledBacklogLimit
+	// entries. A few clients therefore wait out an outage instead of being refused.
+	stallTime           = 5 * time.Second
+	stalledBacklogLimit = 1000
+	orderBacklogLimit   = 100_000
+	backlogLimit        = 200_000
+
+	// backlogMarkInterval is the resolution of the backlog's age.
+	backlogMarkInterval = 250 * time.Millisecond
+	waiterCheckInterval = 100 * time.Millisecond
+	maxWaiterCount      = 1 << 17
+)
+
+// leader holds what a replica does only while it leads. None of it is durable.
+type leader struct {
+	*Shard
+	stopped      bool
+	cancelExpiry func()
+	submitter    submitter
+
+	// backlogMarks holds, oldest first, the times at which the uncertified entries were finalized.
+	backlogMarks []backlogMark
+
+	waiters         []waiter
+	checkingWaiters bool // a call of releaseWaiters is scheduled
+}
+
+// backlogMark says that the entries below finalizedCount were finalized soon after time.
+type backlogMark struct {
+	finalizedCount uint64
+	time           time.Duration
+}
+
+// waiter is a reply that is held until an entry is certified.
+type waiter struct {
+	order    shardapi.OrderID
+	position shardapi.Position
+	deadline time.Duration
+	reply    func(*shardapi.OrderReply, error)
+}
+
+func startLeader(s *Shard) *leader {
+	l := &leader{Shard: s}
+	l.submitter.leader = l
+	l.cancelExpiry = l.loop.After(expiryInterval, l.proposeExpiry)
+	l.after(0, l.noteFinalized)
+	return l
+}
+
+func (l *leader) stop() {
+	l.stopped = true
+	l.cancelExpiry()
+	l.metrics.backlog.Set(0)
+	for _, held := range l.waiters {
+		held.reply(nil, rpc.NotLeaderError{})
+	}
+}
+
+// after runs callback on the loop after delay, if this replica still leads. It may be called from any goroutine.
+func (l *leader) after(delay time.Duration, callback func()) {
+	guarded := func() {
+		if !l.stopped {
+			callback()
+		}
+	}
+	if delay == 0 {
+		l.loop.Post(guarded)
+	} else {
+		l.loop.After(delay, guarded)
+	}
+}
+
+func (l *leader) proposeExpiry() {
+	l.cancelExpiry = l.loop.After(expiryInterval, l.proposeExpiry)
+	l.propose(commandExpire, &expireCommand{int64(l.config.IssuanceRetention.Seconds())}, func(err error) {
+		if err != nil {
+			l.logger.Warn("deleting expired records failed; the next attempt catches up", "error", err)
+		}
+	})
+}
+
+// noteFinalized is called when the backlog may have grown.
+func (l *leader) noteFinalized() {
+	finalized, certified := l.state.countEntries()
+	l.metrics.backlog.Set(float64(finalized - certified))
+	if finalized == certified {
+		return
+	}
+	now := l.loop.Monotonic()
+	switch last := len(l.backlogMarks) - 1; {
+	case last >= 0 && (now-l.backlogMarks[last].time < backlogMarkInterval || l.backlogMarks[last].finalizedCount == finalized):
+		l.backlogMarks[last].finalizedCount = finalized
+	default:
+		l.backlogMarks = append(l.backlogMarks, backlogMark{finalized, now})
+	}
+	l.submitter.resume()
+}
+
+// noteCertified is called when the backlog has shrunk.
+func (l *leader) noteCertified() {
+	finalized, certified := l.state.countEntries()
+	l.metrics.backlog.Set(float64(finalized - certified))
+	l.backlogMarks = slices.DeleteFunc(l.backlogMarks, func(mark backlogMark) bool { return mark.finalizedCount <= certified })
+	l.releaseWaiters()
+}
+
+func (l *leader) admitOrder() error {
+	if len(l.backlogMarks) > 0 && l.loop.Monotonic()-l.backlogMarks[0].time > stallTime {
+		return l.checkBacklog(stalledBacklogLimit)
+	}
+	return l.checkBacklog(orderBacklogLimit)
+}
+
+func (l *leader) admitFinalization() error { return l.checkBacklog(backlogLimit) }
+
+func (l *leader) checkBacklog(limit uint64) error {
+	if finalized, certified := l.state.countEntries(); finalized-certified >= limit {
+		l.metrics.shed.Inc()
+		return fmt.Errorf("%w: %d entries await certification", rpc.ErrOverloaded, finalized-certified)
+	}
+	return nil
+}
+
+func (l *leader) addWaiter(added waiter) {
+	if len(l.waiters) >= maxWaiterCount {
+		added.reply(nil, fmt.Errorf("%w: %d replies are held", rpc.ErrOverloaded, len(l.waiters)))
+		return
+	}
+	l.waiters = append(l.waiters, added)
+	l.scheduleWaiterCheck()
+}
+
+func (l *leader) scheduleWaiterCheck() {
+	if l.checkingWaiters || len(l.waiters) == 0 {
+		return
+	}
+	l.checkingWaiters = true
+	l.after(waiterCheckInterval, func() {
+		l.checkingWaiters = false
+		l.releaseWaiters()
+		l.scheduleWaiterCheck()
+	})
+}
+
+// releaseWaiters answers the waiters whose entry is certified or whose time is over. The state is
+// at least as new as when each was added, so no further linearizable read is needed.
+func (l *leader) releaseWaiters() {
+	now := l.loop.Monotonic()
+	var readError error
+	l.waiters = slices.DeleteFunc(l.waiters, func(held waiter) bool {
+		if readError != nil || now < held.deadline && !l.state.isCertified(held.position) {
+			return false
+		}
+		readError = l.respondWithOrder(&shardapi.OrderRequest{ID: held.order}, held.reply)
+		return readError == nil
+	})
+	_ = l.reportReadError(readError) // This ends the leadership, which answers the remaining waiters.
+}

@@ -1,0 +1,47 @@
+package shard
+
+import (
+	"time"
+
+	"heliotrope.example/mtca/internal/eventloop"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+)
+
+// withholdTime exceeds the lease by a margin for the different clock rates of machines.
+const withholdTime = shardapi.AccountLease + shardapi.AccountLease/10
+
+// leaseTracker delays every reply that reveals a key change or deactivation until no frontend can
+// still authenticate with the earlier version. A lease on that version started before the change
+// committed, and so before any replica applied it. Every replica tracks this, because any may lead next.
+type leaseTracker struct {
+	loop eventloop.Loop
+	// Both fields hold monotonic times.
+	withheldUntil    map[shardapi.AccountID]time.Duration
+	allWithheldUntil time.Duration
+}
+
+func (t *leaseTracker) withholdAccount(id shardapi.AccountID) {
+	if t.withheldUntil == nil {
+		t.withheldUntil = make(map[shardapi.AccountID]time.Duration)
+	}
+	t.withheldUntil[id] = t.loop.Monotonic() + withholdTime
+	t.loop.After(withholdTime, func() {
+		if t.withheldUntil[id] <= t.loop.Monotonic() {
+			delete(t.withheldUntil, id)
+		}
+	})
+}
+
+// withholdAll covers the changes that a loaded state contains, whose times are unknown.
+func (t *leaseTracker) withholdAll() { t.allWithheldUntil = t.loop.Monotonic() + withholdTime }
+
+// release calls reply once account, which may be nil, can be revealed.
+func (t *leaseTracker) release(account *shardapi.Account, reply func()) {
+	if account != nil && account.Version > 0 {
+		if delay := max(t.withheldUntil[account.ID], t.allWithheldUntil) - t.loop.Monotonic(); delay > 0 {
+			t.loop.After(delay, reply)
+			return
+		}
+	}
+	reply()
+}

@@ -1,0 +1,98 @@
+// Package shard stores accounts, orders and issuance records in a Raft group, and sends finalized
+// entries to the sequencer. All of it runs on one event loop.
+package shard
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/tinylib/msgp/msgp"
+
+	"heliotrope.example/mtca/internal/eventloop"
+	"heliotrope.example/mtca/internal/raftgroup"
+	"heliotrope.example/mtca/internal/rpc"
+)
+
+// DefaultIssuanceRetention is the two years after expiry for which the Baseline Requirements
+// (Section 5.4.3) demand validation records.
+const DefaultIssuanceRetention = (2*366 + 7) * 24 * time.Hour
+
+// Config configures one replica of a shard.
+type Config struct {
+	// Raft is complete except for StateMachine.
+	Raft raftgroup.Config
+	// Number is the index of the shard in its cluster.
+	Number    uint16
+	Sequencer rpc.Caller
+	// IssuanceRetention is how long issuance records and their evidence are kept. Zero selects the default.
+	IssuanceRetention time.Duration
+}
+
+// Shard is one replica of a shard. Unless a method says otherwise, it must be called on the loop.
+type Shard struct {
+	config  Config
+	loop    eventloop.Loop
+	logger  *slog.Logger
+	replica *raftgroup.Replica
+	metrics *metrics
+	state   state
+	leases  leaseTracker
+	leader  *leader // nil unless this replica leads
+	command []byte  // the buffer in which propose encodes
+}
+
+// Start starts a replica, which joins its group in the background.
+func Start(config Config) (*Shard, error) {
+	config.IssuanceRetention = cmp.Or(config.IssuanceRetention, DefaultIssuanceRetention)
+	s := &Shard{config: config, loop: config.Raft.Loop, logger: config.Raft.Logger, metrics: newMetrics(config.Raft.Registerer)}
+	s.leases.loop = s.loop
+	s.state = state{shard: config.Number, onAccountRestricted: s.leases.withholdAccount}
+	config.Raft.StateMachine = s
+	var err error
+	if s.replica, err = raftgroup.Start(config.Raft); err != nil {
+		return nil, err
+	}
+	s.registerHandlers(config.Raft.Mux)
+	return s, nil
+}
+
+// Replica returns the Raft replica, through which the caller observes and stops the shard. It may
+// be called from any goroutine.
+func (s *Shard) Replica() *raftgroup.Replica { return s.replica }
+
+// Load implements raftgroup.StateMachine.
+func (s *Shard) Load(reader pebble.Reader) error {
+	s.leases.withholdAll()
+	return s.state.load(reader)
+}
+
+// Apply implements raftgroup.StateMachine.
+func (s *Shard) Apply(batch *pebble.Batch, command []byte) (any, error) {
+	return nil, s.state.apply(batch, command)
+}
+
+// ApplyOverride implements raftgroup.OverrideObserver.
+func (s *Shard) ApplyOverride(batch *pebble.Batch) error { return s.state.startEpoch(batch) }
+
+// SetLeader implements raftgroup.StateMachine.
+func (s *Shard) SetLeader(isLeader bool) {
+	if s.leader != nil {
+		s.leader.stop()
+		s.leader = nil
+	}
+	if isLeader {
+		s.leader = startLeader(s)
+	}
+}
+
+// propose replicates a command. When done runs without an error, the state includes its effect.
+func (s *Shard) propose(kind byte, message msgp.Marshaler, done func(error)) {
+	var err error
+	if s.command, err = appendCommand(s.command[:0], kind, s.loop.Now(), message); err != nil {
+		done(err)
+		return
+	}
+	s.replica.Propose(s.command, func(_ any, err error) { done(err) })
+}

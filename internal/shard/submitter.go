@@ -1,0 +1,159 @@
+package shard
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+)
+
+const (
+	// runInterval is the least time between two runs, which is small against a round of the sequencer.
+	runInterval = 25 * time.Millisecond
+	maxRunBytes = sequencerapi.MaxRunBytes / 4
+	callTimeout = 5 * time.Second
+	retryDelay  = 200 * time.Millisecond
+)
+
+// submitter sends the backlog to the sequencer and records the outcome, in two independent loops
+// with one call in flight each. The sequencer ignores entries that it already has, so both loops
+// may start again from the certified position at any time (I5).
+type submitter struct {
+	*leader
+	submitting, awaiting bool
+	// next is the first entry that the sequencer is not known to have, if hasNext is set.
+	next    shardapi.Position
+	hasNext bool
+}
+
+// resume starts the loops that have work.
+func (s *submitter) resume() {
+	s.submitRun()
+	s.awaitOutcome()
+}
+
+func (s *submitter) submitRun() {
+	backlog := s.state.findBacklog()
+	if s.submitting || backlog.Certified == backlog.Next {
+		return
+	}
+	run := &sequencerapi.Run{Shard: s.config.Number, Epoch: backlog.Epoch, FirstSequence: backlog.Certified}
+	if s.hasNext && s.next.Epoch == backlog.Epoch {
+		run.FirstSequence = s.next.Sequence
+	}
+	if run.FirstSequence >= backlog.Next {
+		return
+	}
+	byteCount := 0
+	err := scanIssuances(s.replica.State(), run.Epoch, run.FirstSequence, backlog.Next, func(issuance *shardapi.Issuance) bool {
+		run.Entries = append(run.Entries, sequencerapi.RunEntry{
+			Entry: bytes.Clone(issuance.Entry), LeafHash: issuance.LeafHash, Deadline: issuance.Deadline,
+		})
+		byteCount += len(issuance.Entry)
+		return len(run.Entries) < sequencerapi.MaxRunEntries && byteCount < maxRunBytes
+	})
+	if s.reportReadError(err) != nil {
+		return
+	}
+	s.submitting = true
+	sequencerapi.Submit.Go(s.config.Sequencer, run, callTimeout, func(reply *sequencerapi.SubmitReply, err error) {
+		delay := runInterval
+		switch {
+		case err != nil:
+			s.logger.Debug("submitting a run failed", "error", err)
+			delay = retryDelay
+		case byteCount >= maxRunBytes:
+			delay = 0
+		}
+		s.after(delay, func() {
+			if err == nil {
+				s.next, s.hasNext = shardapi.Position{Epoch: run.Epoch, Sequence: reply.NextSequence}, true
+			}
+			s.submitting = false
+			s.submitRun()
+		})
+	})
+}
+
+func (s *submitter) awaitOutcome() {
+	backlog := s.state.findBacklog()
+	if s.awaiting || backlog.Certified == backlog.Next {
+		return
+	}
+	s.awaiting = true
+	finish := func(delay time.Duration) {
+		s.after(delay, func() {
+			s.awaiting = false
+			s.resume()
+		})
+	}
+	request := &sequencerapi.AwaitCertifiedRequest{Shard: s.config.Number, Epoch: backlog.Epoch, FirstSequence: backlog.Certified}
+	sequencerapi.AwaitCertified.Go(s.config.Sequencer, request, callTimeout, func(reply *sequencerapi.AwaitCertifiedReply, err error) {
+		if err != nil {
+			s.logger.Debug("awaiting certification failed", "error", err)
+			finish(retryDelay)
+			return
+		}
+		s.after(0, func() { s.recordOutcome(backlog.Epoch, reply.Spans, finish) })
+	})
+}
+
+// recordOutcome commits what the sequencer reported, and then calls finish with the delay before
+// the next call.
+func (s *submitter) recordOutcome(epoch uint16, spans []sequencerapi.Span, finish func(time.Duration)) {
+	command, err := s.compareSpans(epoch, spans)
+	if err != nil || len(command.Spans) == 0 {
+		if err != nil {
+			s.logger.Error("the sequencer's reply is unusable", "error", err)
+		}
+		s.hasNext = false // A restored sequencer may have lost entries that it acknowledged.
+		finish(runInterval)
+		return
+	}
+	s.propose(commandCertified, command, func(err error) {
+		if err != nil || s.stopped {
+			finish(retryDelay)
+			return
+		}
+		for _, certified := range command.Spans {
+			s.metrics.certified.Add(float64(certified.Count))
+		}
+		s.metrics.rejected.Add(float64(len(command.Rejected)))
+		s.noteCertified()
+		finish(0)
+	})
+}
+
+// compareSpans checks the logged leaf hashes against the backlog of epoch. It ignores entries
+// beyond the backlog, which the sequencer has only after a rollback of this shard.
+func (s *submitter) compareSpans(epoch uint16, spans []sequencerapi.Span) (*certifiedCommand, error) {
+	backlog := *s.state.findStream(epoch)
+	command := &certifiedCommand{Epoch: epoch}
+	next := backlog.Certified
+	for _, reported := range spans {
+		hashes := reported.LeafHashes[:min(uint64(len(reported.LeafHashes)), backlog.Next-next)]
+		if len(hashes) == 0 {
+			break
+		}
+		if reported.FirstSequence != next {
+			return nil, fmt.Errorf("span starts at sequence %d, expected %d", reported.FirstSequence, next)
+		}
+		count := uint64(len(hashes))
+		err := scanIssuances(s.replica.State(), epoch, next, next+count, func(issuance *shardapi.Issuance) bool {
+			if issuance.LeafHash != hashes[0] {
+				command.Rejected = append(command.Rejected, issuance.Order)
+			}
+			hashes = hashes[1:]
+			return true
+		})
+		if err != nil || len(hashes) > 0 {
+			return nil, errors.Join(s.reportReadError(err), fmt.Errorf("%d issuance records from sequence %d were not read", len(hashes), next))
+		}
+		command.Spans = append(command.Spans, span{FirstSequence: next, Count: count, FirstSerial: reported.FirstSerial})
+		next += count
+	}
+	return command, nil
+}
