@@ -34,7 +34,7 @@ type BatchStore struct {
 	writeMutex sync.Mutex // serializes changes; taken before mutex
 	tail       vfs.File   // the last file, open for writing
 	dirty      bool       // tail has unsynchronized writes
-	failure    error      // a failed fsync, after which the kernel may have dropped the writes
+	failure    error      // tilestore.ErrClosed, or a failed fsync, after which the kernel may have dropped the writes
 
 	mutex   sync.RWMutex
 	files   []*batchFile // ascending and never empty; only the last one grows
@@ -68,39 +68,64 @@ func openBatchStore(fs vfs.FS, directory string) (*BatchStore, error) {
 	return s, s.recoverTail()
 }
 
-// recoverTail opens the last file and drops its records from the first damaged one. Later appends
-// overwrite them.
+// recoverTail opens the last file and drops its records from the first damaged one, which later
+// appends overwrite. It writes the others again, because what it reads may be only in the page
+// cache, even marked clean by a failed fsync.
 func (s *BatchStore) recoverTail() error {
 	last := s.files[len(s.files)-1]
 	file, err := s.fs.OpenReadWrite(s.formatPath(last.start), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	s.tail, s.dirty = file, true
+	s.replaceTail(file)
 	frames, err := scanFrames(file, last.start)
-	if errors.Is(err, tilestore.ErrCorrupt) {
-		return s.startFile(last.start)
-	} else if err != nil {
+	if err != nil && !errors.Is(err, tilestore.ErrCorrupt) {
 		return err
 	}
-	for i, candidate := range frames {
-		if _, err := candidate.readPayload(file); errors.Is(err, tilestore.ErrCorrupt) {
-			frames = frames[:i]
+	if _, err := file.WriteAt([]byte(batchFileMagic), 0); err != nil {
+		return err
+	}
+	intact := []frame{}
+	for _, candidate := range frames {
+		payload, err := candidate.readPayload(file)
+		if errors.Is(err, tilestore.ErrCorrupt) {
 			break
-		} else if err != nil {
+		} else if err == nil {
+			err = candidate.write(file, payload)
+		}
+		if err != nil {
 			return err
 		}
+		intact = append(intact, candidate)
 	}
-	last.frames = frames
-	return nil
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	last.frames = intact
+	return syncDirectory(s.fs, s.directory)
+}
+
+func (s *BatchStore) replaceTail(file vfs.File) {
+	if s.tail != nil {
+		_ = s.tail.Close() // It is synchronized, expired, or about to be written again.
+	}
+	s.tail, s.dirty = file, true
+}
+
+func (s *BatchStore) recover() error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if s.failure != nil && !errors.Is(s.failure, tilestore.ErrClosed) {
+		s.failure = s.recoverTail()
+	}
+	return s.failure
 }
 
 func (s *BatchStore) formatPath(start uint64) string {
 	return s.fs.PathJoin(s.directory, fmt.Sprintf("%015d%s", start, batchFileSuffix))
 }
 
-// startFile makes an empty file for records from index start the last one, replacing a file with
-// the same start. After a crash, recoverTail finds the file, and rewrites it if it has no magic.
+// startFile makes an empty file for records from index start the last one. After a crash,
+// recoverTail finds the file and completes its magic.
 func (s *BatchStore) startFile(start uint64) error {
 	file, err := s.fs.Create(s.formatPath(start), vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -108,15 +133,11 @@ func (s *BatchStore) startFile(start uint64) error {
 	}
 	_, err = file.WriteAt([]byte(batchFileMagic), 0)
 	if err = errors.Join(err, syncDirectory(s.fs, s.directory)); err != nil {
-		return errors.Join(err, file.Close())
+		return errors.Join(err, file.Close(), s.fs.Remove(s.formatPath(start)))
 	}
-	if s.tail != nil {
-		_ = s.tail.Close() // It is synchronized or being discarded.
-	}
-	s.tail, s.dirty = file, true
+	s.replaceTail(file)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.files = slices.DeleteFunc(s.files, func(file *batchFile) bool { return file.start == start })
 	s.files = append(s.files, &batchFile{start: start, frames: []frame{}})
 	return nil
 }
@@ -144,8 +165,8 @@ func (s *BatchStore) Append(record *sequencerapi.BatchRecord) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	end, offset, recordCount := s.describeTail()
-	if record.End <= end {
-		return nil
+	if s.failure != nil || record.End <= end {
+		return s.failure
 	}
 	if record.Start != end {
 		return fmt.Errorf("batch record [%d, %d) does not follow the stored records, which end at %d", record.Start, record.End, end)
@@ -256,6 +277,9 @@ func (s *BatchStore) indexFile(target *batchFile) ([]frame, error) {
 func (s *BatchStore) DeleteBefore(index uint64) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
+	if s.failure != nil {
+		return s.failure
+	}
 	if index > s.End() {
 		if err := s.startFile(index); err != nil {
 			return err
@@ -277,5 +301,6 @@ func (s *BatchStore) DeleteBefore(index uint64) error {
 func (s *BatchStore) close() error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
+	s.failure = tilestore.ErrClosed
 	return s.tail.Close()
 }

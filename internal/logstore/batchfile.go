@@ -36,14 +36,18 @@ func (f frame) nextOffset() int64 { return f.offset + frameHeaderSize + int64(f.
 func writeFrame(file io.WriterAt, offset int64, record *sequencerapi.BatchRecord) (frame, error) {
 	payload := rpc.Encode(record)
 	written := frame{record.Start, record.End, offset, uint32(len(payload)), crc32.ChecksumIEEE(payload)}
+	return written, written.write(file, payload)
+}
+
+func (f frame) write(file io.WriterAt, payload []byte) error {
 	encoded := make([]byte, 0, frameHeaderSize+len(payload))
-	encoded = binary.BigEndian.AppendUint64(encoded, written.start)
-	encoded = binary.BigEndian.AppendUint64(encoded, written.end)
-	encoded = binary.BigEndian.AppendUint32(encoded, written.size)
-	encoded = binary.BigEndian.AppendUint32(encoded, written.checksum)
+	encoded = binary.BigEndian.AppendUint64(encoded, f.start)
+	encoded = binary.BigEndian.AppendUint64(encoded, f.end)
+	encoded = binary.BigEndian.AppendUint32(encoded, f.size)
+	encoded = binary.BigEndian.AppendUint32(encoded, f.checksum)
 	encoded = binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded))
-	_, err := file.WriteAt(append(encoded, payload...), offset)
-	return written, err
+	_, err := file.WriteAt(append(encoded, payload...), f.offset)
+	return err
 }
 
 // readPayload returns the frame's payload, or tilestore.ErrCorrupt if it is truncated or damaged.

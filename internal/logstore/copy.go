@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -21,7 +22,12 @@ type Copier struct {
 	Loop   eventloop.Loop
 	Source rpc.Caller // any node that answers FetchEntries and FetchBatches
 	Store  *Store
+
+	canceled bool
 }
+
+// Cancel, on the loop, makes the operation in progress and all later ones fail.
+func (c *Copier) Cancel() { c.canceled = true }
 
 // Target is the committed state of one log.
 type Target struct {
@@ -89,6 +95,10 @@ func fetchRange[Request, Reply any](c *Copier, method *rpc.Method[Request, Reply
 		done(nil)
 		return
 	}
+	if c.canceled {
+		done(context.Canceled)
+		return
+	}
 	method.Go(c.Source, newRequest(start), fetchTimeout, func(reply *Reply, err error) {
 		var next uint64
 		c.Loop.Go(func() {
@@ -135,8 +145,20 @@ func (c *Copier) fetchBatches(log *Log, start, end uint64, consume func(*sequenc
 
 func (c *Copier) copyEntries(log *Log, target Target, done func(error)) {
 	c.fetchEntries(log, log.Tiles.Size(), target.Size, func(start uint64, reply *sequencerapi.EntriesReply) (uint64, error) {
+		if len(reply.SegmentRoots) > 0 {
+			return log.skipPruned(reply, target)
+		}
 		return log.appendVerified(start, reply, target)
 	}, done)
+}
+
+// skipPruned adopts the segment roots of reply if they lead to the target's root.
+func (l *Log) skipPruned(reply *sequencerapi.EntriesReply, target Target) (end uint64, err error) {
+	end = uint64(len(reply.SegmentRoots)) * l.Tiles.SegmentSize()
+	if err := mtc.VerifyConsistencyProof(mtc.Subtree{End: end}, mtc.HashLeaves(reply.SegmentRoots), target.Size, target.Root, reply.Proof); err != nil {
+		return 0, fmt.Errorf("pruned segments of log %d: %w", l.Number, err)
+	}
+	return end, l.Tiles.SkipTo(reply.SegmentRoots)
 }
 
 // appendVerified appends the entries of reply at start if they lead to the target's root. The check

@@ -12,6 +12,7 @@ import (
 
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -124,7 +125,7 @@ func (x *EventIndex) FindExpiredLandmark(logNumber uint16, before int64) sequenc
 func (x *EventIndex) VerifyLandmark(log *Log, landmark *sequencerapi.LandmarkRecord) error {
 	latest := x.GetLatestLandmark(log.Number)
 	if landmark.Number != latest.Number+1 || landmark.Size <= latest.Size || landmark.Expiry < latest.Expiry {
-		return fmt.Errorf("landmark %d of log %d (size %d, expiry %d) cannot follow landmark %d (size %d, expiry %d)",
+		return fmt.Errorf("%w: landmark %d of log %d (size %d, expiry %d) cannot follow landmark %d (size %d, expiry %d)", tilestore.ErrConflict,
 			landmark.Number, log.Number, landmark.Size, landmark.Expiry, latest.Number, latest.Size, latest.Expiry)
 	}
 	return log.VerifyInterval(latest.Size, landmark.Size, landmark.SubtreeHashes)

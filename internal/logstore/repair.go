@@ -91,8 +91,8 @@ func (s *BatchStore) rewriteDamagedFile(records []*sequencerapi.BatchRecord) err
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	start, end := s.getDamagedRange()
-	if start == end || records[0].Start != start {
-		return nil // The file has expired meanwhile.
+	if s.failure != nil || start == end || records[0].Start != start { // The file may have expired meanwhile.
+		return s.failure
 	}
 	file, err := s.fs.OpenReadWrite(s.formatPath(start), vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -114,4 +114,12 @@ func (s *BatchStore) rewriteDamagedFile(records []*sequencerapi.BatchRecord) err
 	}
 	s.damaged = nil
 	return nil
+}
+
+// NeedsRepair reports whether a read has found damage that Copier.Repair can replace.
+func (s *Store) NeedsRepair() bool {
+	return slices.ContainsFunc(s.listLogs(), func(log *Log) bool {
+		start, end := log.Batches.getDamagedRange()
+		return start < end || len(log.Tiles.CorruptSegments()) > 0
+	})
 }

@@ -67,6 +67,11 @@ func (l *Log) readEntries(request *sequencerapi.EntriesRequest) (*sequencerapi.E
 	reply := &sequencerapi.EntriesReply{}
 	end := request.Start
 	var err error
+	if minimumIndex := l.Tiles.MinimumIndex(); end < minimumIndex {
+		reply.SegmentRoots = l.Tiles.SegmentRoots()[:minimumIndex/l.Tiles.SegmentSize()]
+		reply.Proof, err = l.Tiles.ProveConsistency(mtc.Subtree{End: minimumIndex}, request.TreeSize)
+		return reply, err
+	}
 	for byteCount := 0; end < request.TreeSize && end-request.Start < maxReplyEntries && byteCount < maxReplyBytes; {
 		start := end
 		end = min(start-start%tilestore.TileWidth+tilestore.TileWidth, request.TreeSize)

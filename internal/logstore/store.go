@@ -30,8 +30,9 @@ type Options struct {
 type Store struct {
 	options Options
 
-	mutex sync.RWMutex
-	logs  []*Log // log number n has index n-1
+	mutex  sync.RWMutex
+	logs   []*Log // log number n has index n-1
+	closed bool
 }
 
 // Log is one issuance log.
@@ -78,6 +79,9 @@ func (s *Store) listLogs() []*Log {
 func (s *Store) OpenLog(number uint16) (*Log, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.closed {
+		return nil, tilestore.ErrClosed
+	}
 	for len(s.logs) < int(number) {
 		log, err := s.openLog(uint16(len(s.logs) + 1))
 		if err != nil {
@@ -126,7 +130,7 @@ func (s *Store) openTiles(directory string) (*tilestore.Store, error) {
 	return tilestore.Open(options)
 }
 
-// Sync makes all entries and batch records durable. After an error the store must be opened again.
+// Sync makes all entries and batch records durable. After an error, writes fail until Recover succeeds.
 func (s *Store) Sync() error {
 	for _, log := range s.listLogs() {
 		if err := errors.Join(log.Tiles.Sync(), log.Batches.Sync()); err != nil {
@@ -136,10 +140,28 @@ func (s *Store) Sync() error {
 	return nil
 }
 
+// Recover makes the store writable again after a failed write. Batch records that the disk has lost
+// are dropped, so the owner copies or appends them again.
+func (s *Store) Recover() error {
+	for _, log := range s.listLogs() {
+		var err error
+		if log.Tiles.Err() != nil {
+			err = log.Tiles.Recover()
+		}
+		if err = errors.Join(err, log.Batches.recover()); err != nil {
+			return fmt.Errorf("recovering log %d: %w", log.Number, err)
+		}
+	}
+	return nil
+}
+
 // Close releases all files. It does not call Sync.
 func (s *Store) Close() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.closed = true
 	var err error
-	for _, log := range s.listLogs() {
+	for _, log := range s.logs {
 		err = errors.Join(err, log.Tiles.Close(), log.Batches.close())
 	}
 	return err

@@ -323,8 +323,8 @@ func (z *ProveReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SerialStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendBool(o, z.Revoked)
 	o = msgp.AppendInt(o, z.Reason)
 	o = msgp.AppendInt64(o, z.RevokedAt)
@@ -336,6 +336,11 @@ func (z *SerialStatus) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "RenewalWindow")
 			return
 		}
+	}
+	o, err = z.Location.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Location")
+		return
 	}
 	return
 }
@@ -392,6 +397,14 @@ func (z *SerialStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Location.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Location")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -412,6 +425,7 @@ func (z *SerialStatus) Msgsize() (s int) {
 	} else {
 		s += z.RenewalWindow.Msgsize()
 	}
+	s += z.Location.Msgsize()
 	return
 }
 

@@ -30,7 +30,7 @@ var (
 	GetBatch = rpc.NewMethod[SerialRequest, BatchRecord](301, "reader.GetBatch", rpc.RoleFrontend)
 	// ProveLandmark returns the inclusion proof of an entry in its landmark subtree.
 	ProveLandmark = rpc.NewMethod[SerialRequest, LandmarkProof](302, "reader.ProveLandmark", rpc.RoleFrontend)
-	// GetStatus returns the revocation status and renewal window override of a serial number.
+	// GetStatus returns the origin, revocation status and renewal window override of a serial number.
 	GetStatus = rpc.NewMethod[StatusRequest, SerialStatus](303, "reader.GetStatus", rpc.RoleFrontend, rpc.RoleSequencer)
 	// ListBlockedKeys returns compromised keys. The reply is empty after sequencerapi.LongPollTimeout.
 	ListBlockedKeys = rpc.NewMethod[BlockedKeysRequest, BlockedKeys](304, "reader.ListBlockedKeys", rpc.RoleFrontend)
@@ -75,6 +75,7 @@ type SerialStatus struct {
 	Reason        int   // a CRLReason; 0 for a range
 	RevokedAt     int64 // Unix seconds
 	RenewalWindow *sequencerapi.RenewalWindow
+	Location      sequencerapi.Location // found for a certified entry until two days after its expiry
 }
 
 // BlockedKeysRequest asks for the keys blocked at or after Start, which is 0 or a reply's Next.

@@ -125,6 +125,16 @@ func (r *BatchRecord) SelectSubtree(index uint64) *SignedSubtree {
 	return &r.Subtrees[1]
 }
 
+// Locate returns the origin of serial according to ranges.
+func Locate(ranges []IndexRange, serial mtc.Serial) Location {
+	for _, found := range ranges {
+		if offset := uint64(serial - found.FirstSerial); serial >= found.FirstSerial && offset < found.Count {
+			return Location{Found: true, Shard: found.Shard, Epoch: found.Epoch, Sequence: found.FirstSequence + offset}
+		}
+	}
+	return Location{}
+}
+
 // IndexRange maps Count consecutive sequence numbers of a shard to consecutive serial numbers.
 type IndexRange struct {
 	Shard, Epoch  uint16

@@ -13,10 +13,10 @@ func (z *AwaitCertifiedReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 1
 	o = append(o, 0x91)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
-	for za0008 := range z.Spans {
-		o, err = z.Spans[za0008].MarshalMsg(o)
+	for za0012 := range z.Spans {
+		o, err = z.Spans[za0012].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Spans", za0008)
+			err = msgp.WrapError(err, "Spans", za0012)
 			return
 		}
 	}
@@ -43,10 +43,10 @@ func (z *AwaitCertifiedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		} else {
 			z.Spans = make([]Span, zb0002)
 		}
-		for za0008 := range z.Spans {
-			bts, err = z.Spans[za0008].UnmarshalMsg(bts)
+		for za0012 := range z.Spans {
+			bts, err = z.Spans[za0012].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Spans", za0008)
+				err = msgp.WrapError(err, "Spans", za0012)
 				return
 			}
 		}
@@ -68,8 +68,8 @@ func (z *AwaitCertifiedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AwaitCertifiedReply) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
-	for za0008 := range z.Spans {
-		s += z.Spans[za0008].Msgsize()
+	for za0012 := range z.Spans {
+		s += z.Spans[za0012].Msgsize()
 	}
 	return
 }
@@ -551,10 +551,107 @@ func (z CRLRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *EntriesReply) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *ConfirmReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendBytes(o, (z.Root)[:])
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ConfirmReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.Root)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Root")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ConfirmReply) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z ConfirmRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
+	o = msgp.AppendUint16(o, z.LogNumber)
+	o = msgp.AppendUint64(o, z.Size)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ConfirmRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.LogNumber, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LogNumber")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Size, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Size")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ConfirmRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *EntriesReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Tiles)))
 	for za0001 := range z.Tiles {
 		// array header, size 2
@@ -568,6 +665,10 @@ func (z *EntriesReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Proof)))
 	for za0003 := range z.Proof {
 		o = msgp.AppendBytes(o, (z.Proof[za0003])[:])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SegmentRoots)))
+	for za0005 := range z.SegmentRoots {
+		o = msgp.AppendBytes(o, (z.SegmentRoots[za0005])[:])
 	}
 	return
 }
@@ -662,6 +763,27 @@ func (z *EntriesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SegmentRoots")
+			return
+		}
+		if cap(z.SegmentRoots) >= int(zb0006) {
+			z.SegmentRoots = (z.SegmentRoots)[:zb0006]
+		} else {
+			z.SegmentRoots = make([]mtc.Hash, zb0006)
+		}
+		for za0005 := range z.SegmentRoots {
+			bts, err = msgp.ReadExactBytes(bts, (z.SegmentRoots[za0005])[:])
+			if err != nil {
+				err = msgp.WrapError(err, "SegmentRoots", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -683,7 +805,7 @@ func (z *EntriesReply) Msgsize() (s int) {
 			s += msgp.BytesPrefixSize + len(z.Tiles[za0001].Entries[za0002])
 		}
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Proof) * (32 * (msgp.ByteSize)))
+	s += msgp.ArrayHeaderSize + (len(z.Proof) * (32 * (msgp.ByteSize))) + msgp.ArrayHeaderSize + (len(z.SegmentRoots) * (32 * (msgp.ByteSize)))
 	return
 }
 
@@ -1745,6 +1867,143 @@ func (z *LogHead) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z NextLogRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint16(o, z.LogNumber)
+	o = msgp.AppendBool(o, z.Abandon)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *NextLogRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.LogNumber, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LogNumber")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Abandon, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Abandon")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z NextLogRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint16(o, z.LogNumber)
+	o = msgp.AppendUint64(o, z.Size)
+	o = msgp.AppendBytes(o, (z.Root)[:])
+	o = msgp.AppendUint64(o, z.CertifiedSize)
+	o = msgp.AppendUint64(o, uint64(z.NextEvent))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.LogNumber, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LogNumber")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Size, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Size")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.Root)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Root")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CertifiedSize, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CertifiedSize")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NextEvent")
+				return
+			}
+			z.NextEvent = EventPosition(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Progress) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *RenewalWindow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -1829,6 +2088,340 @@ func (z *RenewalWindow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RenewalWindow) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.ExplanationURL)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RestoreStep) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	if z.Entries == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Entries.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Entries")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Batches)))
+	for za0001 := range z.Batches {
+		o, err = z.Batches[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Batches", za0001)
+			return
+		}
+	}
+	if z.Head == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Head.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Head")
+			return
+		}
+	}
+	if z.Events == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Events.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Events")
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.Resume)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RestoreStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Entries = nil
+		} else {
+			if z.Entries == nil {
+				z.Entries = new(RestoredEntries)
+			}
+			bts, err = z.Entries.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Entries")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Batches")
+			return
+		}
+		if cap(z.Batches) >= int(zb0002) {
+			z.Batches = (z.Batches)[:zb0002]
+		} else {
+			z.Batches = make([]BatchRecord, zb0002)
+		}
+		for za0001 := range z.Batches {
+			bts, err = z.Batches[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Batches", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Head = nil
+		} else {
+			if z.Head == nil {
+				z.Head = new(RestoredHead)
+			}
+			bts, err = z.Head.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Head")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Events = nil
+		} else {
+			if z.Events == nil {
+				z.Events = new(EventList)
+			}
+			bts, err = z.Events.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Events")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Resume, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Resume")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RestoreStep) Msgsize() (s int) {
+	s = 1
+	if z.Entries == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Entries.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0001 := range z.Batches {
+		s += z.Batches[za0001].Msgsize()
+	}
+	if z.Head == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Head.Msgsize()
+	}
+	if z.Events == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Events.Msgsize()
+	}
+	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RestoredEntries) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.FirstIndex)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
+	for za0001 := range z.Entries {
+		o = msgp.AppendBytes(o, z.Entries[za0001])
+	}
+	o = msgp.AppendBool(o, z.Unclaimed)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RestoredEntries) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.FirstIndex, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FirstIndex")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Entries")
+			return
+		}
+		if cap(z.Entries) >= int(zb0002) {
+			z.Entries = (z.Entries)[:zb0002]
+		} else {
+			z.Entries = make([][]byte, zb0002)
+		}
+		for za0001 := range z.Entries {
+			z.Entries[za0001], bts, err = msgp.ReadBytesBytes(bts, z.Entries[za0001])
+			if err != nil {
+				err = msgp.WrapError(err, "Entries", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Unclaimed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unclaimed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RestoredEntries) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Entries {
+		s += msgp.BytesPrefixSize + len(z.Entries[za0001])
+	}
+	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RestoredHead) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint64(o, z.SealedSize)
+	o = msgp.AppendBytes(o, (z.SealedRoot)[:])
+	o = msgp.AppendUint64(o, z.SealedTimestamp)
+	o, err = z.Published.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Published")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RestoredHead) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.SealedSize, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SealedSize")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.SealedRoot)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "SealedRoot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SealedTimestamp, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SealedTimestamp")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Published.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Published")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RestoredHead) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Uint64Size + z.Published.Msgsize()
 	return
 }
 

@@ -1,6 +1,8 @@
 package sequencerapi
 
 import (
+	"time"
+
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/mtc"
 )
@@ -84,6 +86,8 @@ type EntriesRequest struct {
 type EntriesReply struct {
 	Tiles []EntryTile
 	Proof []mtc.Hash
+	// If the first requested entry is pruned, the roots of all pruned segments replace Tiles.
+	SegmentRoots []mtc.Hash
 }
 
 // EntryTile holds the requested entries of one tile: a full tile as it is stored, so that neither
@@ -125,6 +129,15 @@ type LandmarkRecord struct {
 	Expiry        int64 // Unix seconds
 	SubtreeHashes [2]mtc.Hash
 	AllocatedAt   int64 // Unix nanoseconds
+}
+
+// GetDelayToNext returns the time from now, in Unix nanoseconds, until the next landmark may be
+// allocated: at the end of the interval of the wall clock in which this one was.
+func (r *LandmarkRecord) GetDelayToNext(now int64, interval time.Duration) time.Duration {
+	if now/int64(interval) != r.AllocatedAt/int64(interval) {
+		return 0
+	}
+	return interval - time.Duration(now)%interval
 }
 
 // BlockedKey is a compromised public key.

@@ -2,6 +2,7 @@ package sequencerapi
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"heliotrope.example/mtca/internal/rpc"
@@ -15,6 +16,13 @@ var Revoke = rpc.NewMethod[RevokeRequest, RevokeReply](203, "sequencer.Revoke", 
 
 // ReasonKeyCompromise is the CRLReason of a compromised key (RFC 5280, Section 5.3.1).
 const ReasonKeyCompromise = 1
+
+// IsRevocationReason reports whether a subscriber certificate may be revoked with a CRLReason:
+// unspecified, keyCompromise, affiliationChanged, superseded, cessationOfOperation or
+// privilegeWithdrawn (Baseline Requirements, Section 7.2.2).
+func IsRevocationReason(reason int) bool {
+	return slices.Contains([]int{0, ReasonKeyCompromise, 3, 4, 5, 9}, reason)
+}
 
 // RevokeRequest names a certificate. The sequencer reads its expiry and key hash from the log.
 type RevokeRequest struct {

@@ -1,0 +1,63 @@
+package sequencer
+
+import (
+	"cmp"
+	"crypto"
+	"time"
+
+	"heliotrope.example/mtca/internal/raftgroup"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/mtc"
+)
+
+// Config configures one replica of the sequencer.
+type Config struct {
+	// Raft is complete except for StateMachine. Its loop, mux, logger and registerer serve the
+	// sequencer too. It needs a peer, because a second replica confirms every root (I2).
+	Raft raftgroup.Config
+	// Tiles configures the log store (see logstore.Options), whose directory is outside Raft's.
+	Tiles tilestore.Options
+
+	// CACertificate is the DER certificate of Key.
+	CACertificate []byte
+	// Key is used concurrently and off the loop, so it may block.
+	Key crypto.Signer
+	// PrefixURL is the public CA prefix URL, which CRLs name as their distribution point.
+	PrefixURL string
+
+	Mirrors      []Mirror
+	MirrorQuorum int
+	// ListReaders returns the readers, which a new leader asks for evidence of a rollback.
+	ListReaders func() []rpc.Caller
+
+	LandmarkInterval time.Duration
+	InitialLog       InitialLog
+	Limits           Limits
+}
+
+// InitialLog describes entries that every node's store holds before the first start, such as a
+// generated log. They count as certified and expired. It must be the same on all replicas.
+type InitialLog struct {
+	Size uint64
+	Root mtc.Hash
+}
+
+// Limits are the bounds of rounds and of admission (I6). A zero field has its default.
+type Limits struct {
+	// RoundInterval is the least time between the starts of two rounds (default 250 ms).
+	RoundInterval time.Duration
+	// MaxUncertifiedEntries stops runs while the mirrors are that far behind (default 1,000,000).
+	MaxUncertifiedEntries uint64
+	// MaxRoundDuration stops runs while a round has lasted longer (default 20 s). It is shortened to
+	// quorumLossDelay while fewer than a quorum of mirrors respond without an error.
+	MaxRoundDuration time.Duration
+}
+
+func (l Limits) withDefaults() Limits {
+	return Limits{
+		RoundInterval:         cmp.Or(l.RoundInterval, 250*time.Millisecond),
+		MaxUncertifiedEntries: cmp.Or(l.MaxUncertifiedEntries, 1_000_000),
+		MaxRoundDuration:      cmp.Or(l.MaxRoundDuration, 20*time.Second),
+	}
+}

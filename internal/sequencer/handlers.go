@@ -1,0 +1,226 @@
+package sequencer
+
+import (
+	"fmt"
+	"slices"
+
+	"heliotrope.example/mtca/internal/logstore"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/mtc"
+)
+
+func (s *Sequencer) registerHandlers(mux *rpc.Mux) {
+	handleAsLeader(s, mux, sequencerapi.Submit, (*leader).handleSubmit)
+	handleAsLeader(s, mux, sequencerapi.AwaitCertified, (*leader).handleAwaitCertified)
+	handleAsLeader(s, mux, sequencerapi.LocateSerial, (*leader).handleLocateSerial)
+	handleAsLeader(s, mux, sequencerapi.GetHead, (*leader).handleGetHead)
+	handleAsLeader(s, mux, sequencerapi.GetSealedSize, (*leader).handleGetSealedSize)
+	handleAsLeader(s, mux, sequencerapi.FetchEvents, (*leader).handleFetchEvents)
+	handleAsLeader(s, mux, sequencerapi.FetchCRL, (*leader).handleFetchCRL)
+	handleAsLeader(s, mux, sequencerapi.Revoke, (*leader).handleRevoke)
+	handleAsLeader(s, mux, sequencerapi.RevokeRange, (*leader).handleRevokeRange)
+	handleAsLeader(s, mux, sequencerapi.SetRenewalWindow, (*leader).handleSetRenewalWindow)
+	handleAsLeader(s, mux, sequencerapi.MoveToNextLog, (*leader).handleMoveToNextLog)
+	handleAsLeader(s, mux, sequencerapi.Restore, (*leader).handleRestore)
+	sequencerapi.ConfirmRoot.Handle(mux, func(request *sequencerapi.ConfirmRequest, reply func(*sequencerapi.ConfirmReply, error)) {
+		s.loop.Post(func() { s.handleConfirmRoot(request, reply) })
+	})
+	logstore.Serve(mux, s.loop, s.Store)
+}
+
+// handleAsLeader registers a handler that runs on the loop of the leader.
+func handleAsLeader[Request, Reply any](s *Sequencer, mux *rpc.Mux, method *rpc.Method[Request, Reply],
+	handler func(*leader, *Request, func(*Reply, error)),
+) {
+	method.Handle(mux, func(request *Request, reply func(*Reply, error)) {
+		s.loop.Post(func() {
+			if s.leader == nil || !s.leader.isActive() {
+				reply(nil, s.newNotLeaderError())
+				return
+			}
+			handler(s.leader, request, reply)
+		})
+	})
+}
+
+// replyWithResult returns a callback for propose that replies with a result of type *Reply, or with
+// an empty reply for a command without a result.
+func replyWithResult[Reply any](reply func(*Reply, error)) func(any, error) {
+	return func(result any, err error) {
+		typed, hasResult := result.(*Reply)
+		if !hasResult {
+			typed = new(Reply)
+		}
+		reply(typed, err)
+	}
+}
+
+// replyLinearizably replies with the result of read once the state includes every committed command.
+func replyLinearizably[Reply any](l *leader, reply func(*Reply, error), read func() (*Reply, error)) {
+	l.replica.Read(func(err error) {
+		if err != nil {
+			reply(nil, err)
+			return
+		}
+		reply(read())
+	})
+}
+
+// markUnavailable makes callers repeat a request that failed on this replica's disk.
+func markUnavailable(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", rpc.ErrUnavailable, err)
+}
+
+func (l *leader) handleSubmit(run *sequencerapi.Run, reply func(*sequencerapi.SubmitReply, error)) {
+	entryCount := uint64(len(run.Entries))
+	if entryCount > sequencerapi.MaxRunEntries || run.FirstSequence > mtc.MaxTreeSize {
+		reply(nil, fmt.Errorf("run has %d entries from sequence number %d; the limits are %d and %d",
+			entryCount, run.FirstSequence, sequencerapi.MaxRunEntries, uint64(mtc.MaxTreeSize)))
+		return
+	}
+	if err := l.checkAdmission(); err != nil {
+		l.metrics.refusedRuns.Inc()
+		reply(nil, err)
+		return
+	}
+	l.proposedEntryCount += entryCount
+	l.propose(&command{Run: run}, func(result any, err error) {
+		l.proposedEntryCount -= entryCount
+		replyWithResult(reply)(result, err)
+	})
+}
+
+func (l *leader) handleAwaitCertified(request *sequencerapi.AwaitCertifiedRequest, reply func(*sequencerapi.AwaitCertifiedReply, error)) {
+	var outcomes []outcome
+	var err error
+	var examinedAt mtc.Serial
+	l.longPolls.Wait(func() bool {
+		if l.leader == nil {
+			err = l.newNotLeaderError()
+			return true
+		}
+		// Apart from a recovery, which the timeout covers, only a certification adds outcomes.
+		if certified := mtc.NewSerial(l.machine.getLogNumber(), l.machine.getCurrentLog().CertifiedSize); certified != examinedAt {
+			examinedAt = certified
+			outcomes, err = l.machine.listOutcomes(l.replica.State(), newStreamID(request.Shard, request.Epoch), request.FirstSequence)
+		}
+		return err != nil || len(outcomes) > 0
+	}, func(bool) {
+		if err != nil || len(outcomes) == 0 {
+			reply(&sequencerapi.AwaitCertifiedReply{}, err)
+			return
+		}
+		store := l.machine.store
+		l.loop.Go(func() { reply(readSpans(store, outcomes)) }, func() {})
+	})
+}
+
+func readSpans(store *logstore.Store, outcomes []outcome) (*sequencerapi.AwaitCertifiedReply, error) {
+	spans := make([]sequencerapi.Span, len(outcomes))
+	for i, found := range outcomes {
+		spans[i] = sequencerapi.Span{FirstSequence: found.FirstSequence, FirstSerial: found.FirstSerial}
+		if found.abandoned {
+			spans[i].LeafHashes = make([]mtc.Hash, found.Count)
+			continue
+		}
+		var err error
+		start := found.FirstSerial.Index()
+		if spans[i].LeafHashes, err = store.GetLog(found.FirstSerial.LogNumber()).Tiles.ReadLeafHashes(start, start+found.Count); err != nil {
+			return nil, markUnavailable(err)
+		}
+	}
+	return &sequencerapi.AwaitCertifiedReply{Spans: spans}, nil
+}
+
+func (l *leader) handleLocateSerial(request *sequencerapi.SerialRequest, reply func(*sequencerapi.Location, error)) {
+	replyLinearizably(l, reply, func() (*sequencerapi.Location, error) {
+		ranges, err := listSerialRanges(l.replica.State(), request.Serial, max(request.Serial, request.Serial+1))
+		return new(sequencerapi.Locate(ranges, request.Serial)), markUnavailable(err)
+	})
+}
+
+func (s *Sequencer) handleConfirmRoot(request *sequencerapi.ConfirmRequest, reply func(*sequencerapi.ConfirmReply, error)) {
+	s.confirmations.Wait(func() bool {
+		return s.loaded && request.LogNumber == s.machine.getLogNumber() && request.Size <= s.machine.getCurrentLog().Size
+	}, func(ready bool) {
+		if !ready {
+			reply(nil, fmt.Errorf("%w: this replica has not applied size %d of log %d", rpc.ErrUnavailable, request.Size, request.LogNumber))
+			return
+		}
+		root, err := s.machine.getCurrentStore().Tiles.Root(request.Size)
+		reply(&sequencerapi.ConfirmReply{Root: root}, markUnavailable(err))
+	})
+}
+
+func (l *leader) handleGetHead(request *sequencerapi.HeadRequest, reply func(*sequencerapi.Head, error)) {
+	if request.Version == 0 {
+		replyLinearizably(l, reply, l.buildHead)
+		return
+	}
+	l.longPolls.Wait(func() bool { return l.leader == nil || l.getHeadVersion() != request.Version }, func(bool) { reply(l.buildHead()) })
+}
+
+// getHeadVersion sums everything in the head that changes, all of which only grows within one
+// leadership. An expired size changes only with a landmark, which is an event.
+func (s *Sequencer) getHeadVersion() uint64 {
+	version := uint64(s.machine.NextEvent) + s.getCRLNumber()
+	for _, head := range s.machine.published {
+		version += head.Size
+	}
+	return version
+}
+
+func (s *Sequencer) getCRLNumber() uint64 {
+	if s.leader == nil || s.leader.crls == nil {
+		return 0
+	}
+	return s.leader.crls.Number
+}
+
+func (s *Sequencer) buildHead() (*sequencerapi.Head, error) {
+	if s.leader == nil {
+		return nil, s.newNotLeaderError()
+	}
+	head := &sequencerapi.Head{
+		Version: s.getHeadVersion(), Logs: slices.Clone(s.machine.published), NextEvent: s.machine.NextEvent,
+		CRLNumber: s.getCRLNumber(), LandmarkInterval: int64(s.config.LandmarkInterval),
+	}
+	for i := range head.Logs {
+		if head.Logs[i].Size == 0 {
+			head.Logs[i].Root = mtc.HashEmpty()
+		}
+		head.Logs[i].ExpiredSize = s.machine.Logs[i].ExpiredSize
+	}
+	return head, nil
+}
+
+func (l *leader) handleGetSealedSize(request *sequencerapi.SealedSizeRequest, reply func(*sequencerapi.SealedSizeReply, error)) {
+	replyLinearizably(l, reply, func() (*sequencerapi.SealedSizeReply, error) {
+		if request.LogNumber == 0 || request.LogNumber > l.machine.getLogNumber() {
+			return &sequencerapi.SealedSizeReply{}, nil
+		}
+		return &sequencerapi.SealedSizeReply{Size: l.machine.Logs[request.LogNumber-1].Seal.Size}, nil
+	})
+}
+
+func (l *leader) handleFetchEvents(request *sequencerapi.EventsRequest, reply func(*sequencerapi.EventList, error)) {
+	list, err := logstore.ListEvents(l.replica.State(), request.Start, min(request.End, l.machine.NextEvent))
+	reply(list, markUnavailable(err))
+}
+
+// maxCRLReplyBytes keeps one reply from occupying the stream that also carries entries.
+const maxCRLReplyBytes = 1 << 20
+
+func (l *leader) handleFetchCRL(request *sequencerapi.CRLRequest, reply func(*sequencerapi.CRLReply, error)) {
+	if l.crls == nil || request.Number != l.crls.Number || request.Partition >= sequencerapi.CRLPartitionCount {
+		reply(nil, fmt.Errorf("partition %d of CRL number %d is not current", request.Partition, request.Number))
+		return
+	}
+	crl := l.crls.partitions[request.Partition]
+	data := crl[min(request.Offset, uint64(len(crl))):]
+	reply(&sequencerapi.CRLReply{Size: uint64(len(crl)), Data: data[:min(len(data), maxCRLReplyBytes)]}, nil)
+}

@@ -1,0 +1,125 @@
+package sequencer
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/mtc"
+)
+
+const maxExplanationURLBytes = 2048
+
+// proposeChecked proposes c only after the rollback check, so that no event takes the position of
+// a lost one.
+func (l *leader) proposeChecked(c *command, done func(any, error)) {
+	switch {
+	case l.halted:
+		done(nil, l.machine.refuseHalted().error)
+	case !l.check.passed:
+		done(nil, fmt.Errorf("%w: the rollback check is waiting for the checkpoints of %d mirrors", rpc.ErrUnavailable, l.config.MirrorQuorum))
+	default:
+		l.propose(c, done)
+	}
+}
+
+func (l *leader) handleRevoke(request *sequencerapi.RevokeRequest, reply func(*sequencerapi.RevokeReply, error)) {
+	logNumber, index := request.Serial.LogNumber(), request.Serial.Index()
+	switch {
+	case !sequencerapi.IsRevocationReason(request.Reason) || request.BlockKey && request.Reason != sequencerapi.ReasonKeyCompromise:
+		reply(nil, fmt.Errorf("revocation reason %d is not allowed here", request.Reason))
+		return
+	case logNumber == 0 || logNumber > l.machine.getLogNumber() || index >= l.machine.Logs[logNumber-1].Size:
+		reply(nil, fmt.Errorf("%s is not in the log", request.Serial.Describe()))
+		return
+	}
+	log := l.machine.store.GetLog(logNumber)
+	var entries [][]byte
+	var err error
+	l.loop.Go(func() { entries, err = log.Tiles.ReadEntries(index, index+1) }, func() {
+		if errors.Is(err, tilestore.ErrPruned) {
+			reply(nil, fmt.Errorf("%s has expired and is pruned", request.Serial.Describe()))
+		} else if err != nil {
+			reply(nil, markUnavailable(err))
+		} else if !l.isActive() {
+			reply(nil, l.newNotLeaderError())
+		} else {
+			l.revokeEntry(request, entries[0], reply)
+		}
+	})
+}
+
+func (l *leader) revokeEntry(request *sequencerapi.RevokeRequest, entry []byte, reply func(*sequencerapi.RevokeReply, error)) {
+	notAfter, keyHash, err := mtc.SummarizeEntry(entry)
+	if err != nil {
+		reply(nil, fmt.Errorf("%s is not a certificate: %w", request.Serial.Describe(), err))
+		return
+	}
+	revocation := &revocationCommand{Revocation: sequencerapi.Revocation{
+		Serial: request.Serial, Reason: request.Reason, NotAfter: notAfter, RequestID: request.RequestID,
+	}}
+	if request.BlockKey {
+		revocation.BlockedKey = &sequencerapi.BlockedKey{Hash: keyHash}
+	}
+	l.proposeChecked(&command{Revocation: revocation}, replyWithResult(reply))
+}
+
+// checkSerialRange refuses a range that includes serial numbers yet to be issued, since a mistyped
+// bound would otherwise affect future certificates.
+func (l *leader) checkSerialRange(start, end mtc.Serial) error {
+	next := mtc.NewSerial(l.machine.getLogNumber(), l.machine.getCurrentLog().Size)
+	if start.LogNumber() == 0 || start >= end || end > next {
+		return fmt.Errorf("the range from %s to before %s is empty or not issued; the next certificate is %s", start.Describe(), end.Describe(), next.Describe())
+	}
+	return nil
+}
+
+func (l *leader) handleRevokeRange(revoked *sequencerapi.RevokedRange, reply func(*rpc.Empty, error)) {
+	if err := l.checkSerialRange(revoked.Start, revoked.End); err != nil {
+		reply(nil, err)
+		return
+	}
+	l.proposeChecked(&command{RevokedRange: revoked}, replyWithResult(reply))
+}
+
+func (l *leader) handleSetRenewalWindow(window *sequencerapi.RenewalWindow, reply func(*rpc.Empty, error)) {
+	err := l.checkSerialRange(window.Start, window.End)
+	if window.WindowStart >= window.WindowEnd {
+		err = errors.Join(err, errors.New("the renewal window must end after its start"))
+	}
+	if explanation := window.ExplanationURL; explanation != "" {
+		parsed, parseErr := url.Parse(explanation)
+		if parseErr != nil || parsed.Scheme != "https" && parsed.Scheme != "http" || parsed.Host == "" || len(explanation) > maxExplanationURLBytes {
+			err = errors.Join(err, fmt.Errorf("explanation URL %.100q is not an HTTP URL of at most %d bytes", explanation, maxExplanationURLBytes))
+		}
+	}
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	l.proposeChecked(&command{RenewalWindow: window}, replyWithResult(reply))
+}
+
+// handleMoveToNextLog holds back runs until the log is complete. If that takes longer than a long
+// poll, the state machine refuses with rpc.ErrUnavailable, and the caller's retry extends the wait.
+func (l *leader) handleMoveToNextLog(request *sequencerapi.NextLogRequest, reply func(*rpc.Empty, error)) {
+	if last := l.ca.MaxSerial.LogNumber(); request.LogNumber >= last {
+		reply(nil, fmt.Errorf("log %d cannot be closed: the CA certificate allows no log number above %d", request.LogNumber, last))
+		return
+	}
+	move := func(bool) { l.propose(&command{NextLog: request}, replyWithResult(reply)) }
+	if request.Abandon || l.halted || request.LogNumber != l.log.Number {
+		move(true)
+		return
+	}
+	l.drainDeadline = l.loop.Monotonic() + 2*sequencerapi.LongPollTimeout
+	l.longPolls.Wait(func() bool { return !l.isActive() || l.proposedEntryCount == 0 && l.machine.isComplete() }, move)
+	l.advance()
+}
+
+func (l *leader) handleRestore(step *sequencerapi.RestoreStep, reply func(*sequencerapi.Progress, error)) {
+	l.propose(&command{Restore: step}, replyWithResult(reply))
+}

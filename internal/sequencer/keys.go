@@ -1,0 +1,70 @@
+package sequencer
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/mtc"
+)
+
+// The first bytes of the keys in the state database, with the rest of the key and the value.
+// Integers in keys are big-endian. Package logstore uses 'e' and 'v'.
+const (
+	prefixState     = 'S' // state
+	prefixPublished = 'P' // log number: sequencerapi.LogHead
+	prefixStream    = 'H' // shard, epoch: stream
+	prefixSequence  = 'Q' // shard, epoch, first sequence number: sequencerapi.IndexRange
+	prefixSerial    = 'R' // first serial number: sequencerapi.IndexRange
+	prefixUnclaimed = 'U' // leaf hash, serial number: nothing
+)
+
+// streamID is a shard number followed by an epoch.
+type streamID uint32
+
+func newStreamID(shard, epoch uint16) streamID { return streamID(shard)<<16 | streamID(epoch) }
+
+func makeStateKey() []byte { return []byte{prefixState} }
+
+func makePublishedKey(logNumber uint16) []byte {
+	return binary.BigEndian.AppendUint16([]byte{prefixPublished}, logNumber)
+}
+
+func makeStreamKey(id streamID) []byte {
+	return binary.BigEndian.AppendUint32([]byte{prefixStream}, uint32(id))
+}
+
+func makeSequenceKey(id streamID, sequence uint64) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32([]byte{prefixSequence}, uint32(id)), sequence)
+}
+
+func makeSerialKey(serial mtc.Serial) []byte {
+	return binary.BigEndian.AppendUint64([]byte{prefixSerial}, uint64(serial))
+}
+
+func makeUnclaimedKey(leafHash mtc.Hash, serial mtc.Serial) []byte {
+	return binary.BigEndian.AppendUint64(append([]byte{prefixUnclaimed}, leafHash[:]...), uint64(serial))
+}
+
+// readRecord returns the record at key, or a zero one.
+func readRecord[T any, P rpc.Message[T]](database pebble.Reader, key []byte) (*T, error) {
+	value, closer, err := database.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return new(T), nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer closer.Close()
+	return rpc.Decode[T, P](value)
+}
+
+// visitKeys calls visit with an unpositioned iterator over [lower, upper).
+func visitKeys(database pebble.Reader, lower, upper []byte, visit func(*pebble.Iterator) error) error {
+	iterator, err := database.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return err
+	}
+	return errors.Join(visit(iterator), iterator.Close())
+}

@@ -1,0 +1,127 @@
+package sequencer
+
+import (
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/asn1"
+	"fmt"
+	"maps"
+	"math/big"
+	"slices"
+	"time"
+
+	"golang.org/x/crypto/cryptobyte"
+	cryptobyteasn1 "golang.org/x/crypto/cryptobyte/asn1"
+
+	"heliotrope.example/mtca/internal/logstore"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/mtc"
+)
+
+const (
+	crlValidity       = 4 * 24 * time.Hour
+	crlRefreshSeconds = 6 * 60 * 60
+	// crlRetentionSeconds is how long CRLs list an expired certificate. It exceeds crlRefreshSeconds,
+	// so one scheduled CRL beyond the expiry lists it (RFC 5280, Section 3.3).
+	crlRetentionSeconds = daySeconds
+	// After each set of CRLs the leader pauses for minCRLPause and crlPauseFactor times as long as
+	// that set took, so that a mass revocation does not occupy a core.
+	minCRLPause    = 500 * time.Millisecond
+	crlPauseFactor = 10
+)
+
+// signedCRLs holds the DER CRL of each partition.
+type signedCRLs struct {
+	crlRecord
+	partitions [sequencerapi.CRLPartitionCount][]byte
+}
+
+// advanceCRLs issues CRLs at the start of a leadership, after revocations, and periodically. The
+// key signs only after the record with their number and contents is committed (I1).
+func (l *leader) advanceCRLs() {
+	if l.crls != nil && l.machine.LastRevocation < l.crls.NextEvent {
+		if age := l.loop.Now().Unix() - l.crls.ThisUpdate; -maxClockSkewSeconds < age && age < crlRefreshSeconds {
+			return
+		}
+	}
+	l.startTask(&l.crlTask, "issue CRLs", func(finish func(error)) {
+		startTime := l.loop.Monotonic()
+		l.propose(&command{CRL: &crlRecord{NextEvent: l.machine.NextEvent}}, func(result any, err error) {
+			if err != nil {
+				finish(err)
+				return
+			}
+			record, revocations := result.(crlRecord), make(map[mtc.Serial]*sequencerapi.Revocation)
+			l.collectRevocations(0, record.NextEvent, revocations, finish, func() {
+				runOffLoop(l, func() (*signedCRLs, error) { return l.signCRLs(record, revocations) }, finish, func(signed *signedCRLs) {
+					now := l.loop.Monotonic()
+					l.crls, l.crlTask.notBefore = signed, now+minCRLPause+crlPauseFactor*min(now-startTime, time.Minute)
+					finish(nil)
+				})
+			})
+		})
+	})
+}
+
+// collectRevocations reads the events in [start, end), one list per turn of the loop.
+func (l *leader) collectRevocations(start, end sequencerapi.EventPosition, revocations map[mtc.Serial]*sequencerapi.Revocation, fail func(error), done func()) {
+	list, err := logstore.ListEvents(l.replica.State(), start, end)
+	if err != nil {
+		fail(err)
+		return
+	}
+	for _, event := range list.Events {
+		if event.Revocation != nil {
+			revocations[event.Revocation.Serial] = event.Revocation
+		}
+	}
+	if list.Next == end {
+		done()
+		return
+	}
+	l.post(func() { l.collectRevocations(list.Next, end, revocations, fail, done) })
+}
+
+// signCRLs runs off the loop.
+func (l *leader) signCRLs(record crlRecord, revocations map[mtc.Serial]*sequencerapi.Revocation) (*signedCRLs, error) {
+	var entries [sequencerapi.CRLPartitionCount][]x509.RevocationListEntry
+	for _, serial := range slices.Sorted(maps.Keys(revocations)) {
+		if revocation := revocations[serial]; revocation.NotAfter+crlRetentionSeconds >= record.ThisUpdate {
+			partition := sequencerapi.SelectCRLPartition(time.Unix(revocation.NotAfter, 0))
+			entries[partition] = append(entries[partition], x509.RevocationListEntry{
+				SerialNumber: new(big.Int).SetUint64(uint64(serial)), RevocationTime: time.Unix(revocation.RevokedAt, 0), ReasonCode: revocation.Reason,
+			})
+		}
+	}
+	signed, thisUpdate := &signedCRLs{crlRecord: record}, time.Unix(record.ThisUpdate, 0)
+	for partition := range entries {
+		distributionPoint, err := marshalDistributionPoint(sequencerapi.FormatCRLURL(l.config.PrefixURL, partition))
+		if err != nil {
+			return nil, err
+		}
+		if signed.partitions[partition], err = x509.CreateRevocationList(rand.Reader, &x509.RevocationList{
+			Number: new(big.Int).SetUint64(record.Number), ThisUpdate: thisUpdate, NextUpdate: thisUpdate.Add(crlValidity),
+			RevokedCertificateEntries: entries[partition], ExtraExtensions: []pkix.Extension{distributionPoint},
+		}, l.certificate, l.config.Key); err != nil {
+			return nil, fmt.Errorf("signing the CRL of partition %d: %w", partition, err)
+		}
+	}
+	return signed, nil
+}
+
+// marshalDistributionPoint returns an issuingDistributionPoint extension with one URL and
+// onlyContainsUserCerts (RFC 5280, Section 5.2.5).
+func marshalDistributionPoint(url string) (pkix.Extension, error) {
+	var builder cryptobyte.Builder
+	builder.AddASN1(cryptobyteasn1.SEQUENCE, func(point *cryptobyte.Builder) {
+		point.AddASN1(cryptobyteasn1.Tag(0).ContextSpecific().Constructed(), func(name *cryptobyte.Builder) {
+			name.AddASN1(cryptobyteasn1.Tag(0).ContextSpecific().Constructed(), func(fullName *cryptobyte.Builder) {
+				fullName.AddASN1(cryptobyteasn1.Tag(6).ContextSpecific(), func(uri *cryptobyte.Builder) { uri.AddBytes([]byte(url)) })
+			})
+		})
+		point.AddASN1(cryptobyteasn1.Tag(1).ContextSpecific(), func(flag *cryptobyte.Builder) { flag.AddUint8(0xff) })
+	})
+	value, err := builder.Bytes()
+	return pkix.Extension{Id: asn1.ObjectIdentifier{2, 5, 29, 28}, Critical: true, Value: value}, err
+}

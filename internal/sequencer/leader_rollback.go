@@ -1,0 +1,184 @@
+package sequencer
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/internal/reader/readerapi"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/mtc"
+)
+
+const (
+	// stragglerDelay is how long the check waits for the remaining nodes once a quorum of mirrors has
+	// answered. Later answers are still examined, and can still halt the sequencer.
+	stragglerDelay = 250 * time.Millisecond
+	// lateQueryInterval paces the queries to nodes that have not answered when the check passes.
+	lateQueryInterval = 2 * time.Second
+)
+
+// rollbackCheck looks for proof that the whole group has lost committed state, which Raft cannot
+// detect. Every certified checkpoint is on a quorum of mirrors, and so on one of those that answer.
+type rollbackCheck struct {
+	answered     []bool        // the mirrors whose checkpoint is a prefix of the log
+	pendingCount int           // nodes that have neither answered nor failed yet
+	suspectCount int           // answers that contradict the state, pending a linearizable read
+	quorumTime   time.Duration // when a quorum had answered; 0 before
+	largestSize  uint64        // of the mirrors' checkpoints
+	task         task
+	passed       bool
+}
+
+// startRollbackCheck queries every mirror and reader until it answers.
+func (l *leader) startRollbackCheck() {
+	l.check.answered = make([]bool, len(l.config.Mirrors))
+	for i, uploader := range l.uploaders {
+		if uploader != nil {
+			l.queryUntilAnswered(func(done func(error)) { l.queryMirror(i, done) })
+		}
+	}
+	for _, reader := range l.config.ListReaders() {
+		l.queryUntilAnswered(func(done func(error)) { l.queryReader(reader, done) })
+	}
+}
+
+func (l *leader) queryUntilAnswered(query func(done func(error))) {
+	l.check.pendingCount++
+	isFirst := true
+	var attempt func()
+	attempt = func() {
+		query(func(err error) {
+			if isFirst {
+				isFirst = false
+				l.check.pendingCount--
+			}
+			if err != nil && l.check.passed {
+				l.after(lateQueryInterval, attempt)
+			} else if err != nil {
+				l.after(tickInterval, attempt)
+			}
+			l.advance()
+		})
+	}
+	l.post(attempt)
+}
+
+func (l *leader) queryMirror(index int, done func(error)) {
+	mirror := l.config.Mirrors[index]
+	mirrorclient.FetchCheckpoint(l.loop, mirror.Transport, "/"+mtc.OriginHash(l.origin), l.origin, l.signer.Verifier(),
+		func(checkpoint *mtc.SignedCheckpoint, err error) {
+			if err != nil || !l.isActive() {
+				done(err)
+				return
+			}
+			tree := mtc.Checkpoint{Root: mtc.HashEmpty()}
+			if checkpoint != nil {
+				tree = checkpoint.Checkpoint
+			}
+			findContradiction := func() (string, error) {
+				return l.checkPrefix("mirror "+mirror.Verifier.ID().String(), tree.Size, tree.Root)
+			}
+			l.examineAnswer(findContradiction, func(err error) {
+				if err == nil {
+					l.check.answered[index], l.check.largestSize = true, max(l.check.largestSize, tree.Size)
+				}
+				done(err)
+			})
+		})
+}
+
+func (l *leader) queryReader(reader rpc.Caller, done func(error)) {
+	readerapi.GetStoredHead.Go(reader, &rpc.Empty{}, confirmTimeout, func(head *sequencerapi.Head, err error) {
+		l.post(func() {
+			if err != nil {
+				done(err)
+				return
+			}
+			l.examineAnswer(func() (string, error) { return l.checkReaderHead(head) }, done)
+		})
+	})
+}
+
+// checkPrefix returns how a checkpoint of the CA contradicts the current log, or "".
+func (l *leader) checkPrefix(holder string, size uint64, root mtc.Hash) (contradiction string, err error) {
+	if logSize := l.machine.getCurrentLog().Size; size > logSize {
+		return fmt.Sprintf("%s holds a checkpoint of size %d, but log %d has %d entries", holder, size, l.log.Number, logSize), nil
+	}
+	if err = l.log.VerifyRoot(size, root); errors.Is(err, tilestore.ErrConflict) {
+		return fmt.Sprintf("%s holds a checkpoint of size %d that is not a prefix of log %d", holder, size, l.log.Number), nil
+	} else if errors.Is(err, tilestore.ErrPruned) {
+		return "", nil // The checkpoint is older than anything that a rollback could have lost.
+	}
+	return "", err
+}
+
+// checkReaderHead returns how a reader's head contradicts the state, or "". What a reader holds of
+// a closed log does not matter, because the sequencer signs nothing more for it.
+func (l *leader) checkReaderHead(head *sequencerapi.Head) (contradiction string, err error) {
+	logNumber := int(l.log.Number)
+	switch {
+	case len(head.Logs) < logNumber:
+		return "", nil
+	case len(head.Logs) > logNumber:
+		return fmt.Sprintf("a reader holds log %d, but the current log is %d", len(head.Logs), logNumber), nil
+	case head.Logs[logNumber-1].Size > l.machine.getPublishedSize():
+		return fmt.Sprintf("a reader has published size %d of log %d, but the certified size is %d",
+			head.Logs[logNumber-1].Size, logNumber, l.machine.getPublishedSize()), nil
+	case head.NextEvent > l.machine.NextEvent:
+		return fmt.Sprintf("a reader holds %d landmarks or revocations that the sequencer lacks", head.NextEvent-l.machine.NextEvent), nil
+	}
+	return l.checkPrefix("a reader", head.Logs[logNumber-1].Size, head.Logs[logNumber-1].Root)
+}
+
+// examineAnswer halts the sequencer if a contradiction persists after a linearizable read. Without
+// that read, a deposed leader would mistake its successor's progress for a rollback.
+func (l *leader) examineAnswer(findContradiction func() (string, error), done func(error)) {
+	if contradiction, err := findContradiction(); contradiction == "" {
+		done(err)
+		return
+	}
+	l.check.suspectCount++
+	var attempt func()
+	retryOnError := func(err error) {
+		if err != nil {
+			l.after(retryDelay, attempt)
+		}
+	}
+	attempt = func() {
+		l.replica.Read(func(err error) {
+			if err != nil || !l.isActive() {
+				retryOnError(err)
+			} else if contradiction, err := findContradiction(); contradiction != "" {
+				l.commit(&command{HaltReason: "rollback detected: " + contradiction}, retryOnError)
+			} else {
+				l.check.suspectCount--
+				done(err)
+			}
+		})
+	}
+	attempt()
+}
+
+// advanceRollbackCheck passes the check with a linearizable read after the answers.
+func (l *leader) advanceRollbackCheck() {
+	check, now := &l.check, l.loop.Monotonic()
+	if !l.config.hasQuorum(check.answered, l.loop.Now()) {
+		return
+	}
+	if check.quorumTime == 0 {
+		check.quorumTime = now
+	}
+	if check.suspectCount > 0 || check.pendingCount > 0 && now < check.quorumTime+stragglerDelay {
+		return
+	}
+	l.startTask(&check.task, "rollback check", func(finish func(error)) {
+		l.replica.Read(func(err error) {
+			check.passed = err == nil && check.suspectCount == 0
+			finish(err)
+		})
+	})
+}

@@ -1,0 +1,194 @@
+package sequencer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/mtc"
+)
+
+// round collects the cosignatures for one committed seal (draft-ietf-plants-merkle-tree-certs-09,
+// Section 6.3).
+type round struct {
+	start      uint64 // the certified size when the round began
+	startTime  time.Duration
+	checkpoint *mtc.SignedCheckpoint         // with the CA's signature only
+	subtrees   [2]sequencerapi.SignedSubtree // with the CA's signature only
+	results    []*mirrorclient.Result        // parallel to config.Mirrors
+}
+
+func (l *leader) startUploaders() {
+	for i, mirror := range l.config.Mirrors {
+		if mirror.isRetired(l.loop.Now()) {
+			continue
+		}
+		l.uploaders[i] = mirrorclient.NewUploader(mirrorclient.Config{
+			Loop: l.loop, Transport: mirror.Transport, Verifier: mirror.Verifier, Origin: l.origin, Store: l.log.Tiles,
+			Logger: l.logger.With("mirror", mirror.Verifier.ID()),
+			OnCosigned: func(result mirrorclient.Result) {
+				l.round.results[i] = &result
+				l.advance()
+			},
+		})
+	}
+}
+
+func (l *leader) hasHealthyQuorum() bool {
+	healthy := make([]bool, len(l.uploaders))
+	for i, uploader := range l.uploaders {
+		healthy[i] = uploader != nil && uploader.Status().Error == ""
+	}
+	return l.config.hasQuorum(healthy, l.loop.Now())
+}
+
+// advanceSigning signs the last seal and hands it to the mirrors. The seal comes from the applied
+// state, so it is committed (I1), and a deposed leader can only repeat a true statement.
+func (l *leader) advanceSigning() {
+	log := *l.machine.getCurrentLog()
+	if log.Seal.Size == 0 || l.round != nil && l.round.checkpoint.Size == log.Seal.Size {
+		return
+	}
+	l.startTask(&l.signTask, "sign", func(finish func(error)) {
+		runOffLoop(l, func() (*round, error) { return l.signSeal(log.Seal, log.CertifiedSize) }, finish, func(signed *round) {
+			l.round, signed.startTime = signed, l.loop.Monotonic()
+			target := mirrorclient.Target{Checkpoint: signed.checkpoint, Subtrees: [2]mtc.Subtree{signed.subtrees[0].Subtree, signed.subtrees[1].Subtree}}
+			for i, uploader := range l.uploaders {
+				if uploader != nil && l.config.Mirrors[i].isRetired(l.loop.Now()) {
+					uploader.Stop()
+					l.uploaders[i] = nil
+				} else if uploader != nil {
+					uploader.SetTarget(target)
+				}
+			}
+			finish(nil)
+		})
+	})
+}
+
+// signSeal runs off the loop. It verifies each signature, so that a faulty one is never released.
+func (l *leader) signSeal(sealed seal, start uint64) (*round, error) {
+	checkpoint := mtc.Checkpoint{Origin: l.origin, Size: sealed.Size, Root: sealed.Root}
+	subtrees, hashes, err := l.proveInterval(start, checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	noteSignature, err := l.signer.SignCheckpoint(checkpoint, sealed.Timestamp)
+	if err != nil {
+		return nil, err
+	}
+	signed := &round{
+		start: start, results: make([]*mirrorclient.Result, len(l.config.Mirrors)),
+		checkpoint: &mtc.SignedCheckpoint{Checkpoint: checkpoint, Signatures: []mtc.NoteSignature{noteSignature}},
+	}
+	if _, err := l.signer.Verifier().VerifyCheckpoint(signed.checkpoint); err != nil {
+		return nil, err
+	}
+	for i, subtree := range subtrees {
+		signed.subtrees[i] = sequencerapi.SignedSubtree{Subtree: subtree, Hash: hashes[i]}
+		if subtree.Size() == 0 {
+			continue
+		}
+		signature, err := l.signer.SignSubtree(l.origin, subtree, hashes[i])
+		if err == nil {
+			err = l.signer.Verifier().VerifySubtree(l.origin, subtree, hashes[i], signature)
+		}
+		if err != nil {
+			return nil, err
+		}
+		signed.subtrees[i].Cosignatures = []mtc.Cosignature{{CosignerID: l.signer.ID(), Signature: signature}}
+	}
+	return signed, nil
+}
+
+// proveInterval returns the subtrees that cover the entries of a committed tree from start, with
+// hashes that are proven against its root. It runs off the loop.
+func (l *leader) proveInterval(start uint64, tree mtc.Checkpoint) (subtrees [2]mtc.Subtree, hashes [2]mtc.Hash, err error) {
+	subtrees[0], subtrees[1] = mtc.CoverInterval(start, tree.Size)
+	for i, subtree := range subtrees {
+		hash, hashErr := l.log.Tiles.HashSubtree(subtree)
+		proof, proofErr := l.log.Tiles.ProveConsistency(subtree, tree.Size)
+		if err = errors.Join(hashErr, proofErr); err == nil {
+			err = mtc.VerifyConsistencyProof(subtree, hash, tree.Size, tree.Root, proof)
+		}
+		if err != nil {
+			return subtrees, hashes, fmt.Errorf("proving subtree %v in the tree of size %d: %w", subtree, tree.Size, err)
+		}
+		hashes[i] = hash
+	}
+	return subtrees, hashes, nil
+}
+
+// advanceCertification commits the batch record of the round once a quorum has cosigned (I4).
+func (l *leader) advanceCertification() {
+	log, current := l.machine.getCurrentLog(), l.round
+	if current == nil || current.checkpoint.Size != log.Seal.Size || log.Seal.Size == log.CertifiedSize {
+		return
+	}
+	cosigned := make([]bool, len(current.results))
+	for i, result := range current.results {
+		cosigned[i] = result != nil
+	}
+	selected := l.config.selectQuorum(cosigned, l.loop.Now())
+	if selected == nil {
+		return
+	}
+	l.startTask(&l.certifyTask, "certify", func(finish func(error)) {
+		certified, err := l.buildCertification(current, selected)
+		if err != nil {
+			finish(err)
+			return
+		}
+		l.commit(&command{Certification: certified}, func(err error) {
+			if err == nil {
+				l.metrics.roundSeconds.Observe((l.loop.Monotonic() - current.startTime).Seconds())
+			}
+			finish(err)
+		})
+	})
+}
+
+func (l *leader) buildCertification(current *round, selected []bool) (*certification, error) {
+	record := sequencerapi.BatchRecord{LogNumber: l.log.Number, Start: current.start, End: current.checkpoint.Size, Subtrees: current.subtrees}
+	note := mtc.SignedCheckpoint{Checkpoint: current.checkpoint.Checkpoint, Signatures: slices.Clone(current.checkpoint.Signatures)}
+	for i, result := range current.results {
+		if !selected[i] {
+			continue
+		}
+		note.Signatures = append(note.Signatures, result.CheckpointSignature)
+		for side, signature := range result.SubtreeSignatures {
+			if subtree := &record.Subtrees[side]; subtree.Subtree.Size() > 0 {
+				added := mtc.Cosignature{CosignerID: l.config.Mirrors[i].Verifier.ID(), Signature: signature}
+				subtree.Cosignatures = append(slices.Clip(subtree.Cosignatures), added)
+				mtc.SortCosignatures(subtree.Cosignatures)
+			}
+		}
+	}
+	var err error
+	record.Ranges, err = listSerialRanges(l.replica.State(), mtc.NewSerial(record.LogNumber, record.Start), mtc.NewSerial(record.LogNumber, record.End))
+	return &certification{Record: record, Checkpoint: note.Marshal()}, err
+}
+
+// advanceLandmarks allocates at most one landmark per interval of the wall clock, and none without
+// new certified entries (draft-ietf-plants-merkle-tree-certs-09, Section 6.4.2).
+func (l *leader) advanceLandmarks() {
+	latest, head := l.machine.events.GetLatestLandmark(l.log.Number), l.machine.published[l.log.Number-1]
+	now := l.loop.Now().UnixNano()
+	isLast := l.loop.Monotonic() < l.drainDeadline && head.Size == l.machine.getCurrentLog().Size
+	if head.Size <= latest.Size || !isLast && latest.GetDelayToNext(now, l.config.LandmarkInterval) > 0 {
+		return
+	}
+	l.startTask(&l.landmarkTask, "allocate landmark", func(finish func(error)) {
+		runOffLoop(l, func() ([2]mtc.Hash, error) {
+			_, hashes, err := l.proveInterval(latest.Size, mtc.Checkpoint{Size: head.Size, Root: head.Root})
+			return hashes, err
+		}, finish, func(hashes [2]mtc.Hash) {
+			l.commit(&command{Landmark: &sequencerapi.LandmarkRecord{
+				LogNumber: l.log.Number, Number: latest.Number + 1, Size: head.Size, SubtreeHashes: hashes, AllocatedAt: now,
+			}}, finish)
+		})
+	})
+}

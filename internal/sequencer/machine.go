@@ -1,0 +1,220 @@
+package sequencer
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"heliotrope.example/mtca/internal/logstore"
+	"heliotrope.example/mtca/internal/raftgroup"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/mtc"
+)
+
+// machine is the replicated state machine. It is deterministic: it reads no clock, and its only
+// effects are on the state database and the log store.
+//
+// Recovery: the store is synchronized before the applied index is, so after a crash it is at or
+// ahead of the database, and replayed appends are skipped.
+type machine struct {
+	store      *logstore.Store
+	initialLog InitialLog
+
+	// The fields below mirror the state database.
+	state
+	published   []sequencerapi.LogHead // parallel to Logs
+	events      logstore.EventIndex
+	blockedKeys map[mtc.Hash]bool
+}
+
+// refusal is the result of a command that changed nothing. Every replica reaches the same one, so
+// unlike an error of apply, it does not halt the replica.
+type refusal struct{ error }
+
+func refuse(class error, format string, arguments ...any) refusal {
+	return refusal{fmt.Errorf("%w: %s", class, fmt.Sprintf(format, arguments...))}
+}
+
+// readState returns the state in database, or that of a new CA.
+func (m *machine) readState(database pebble.Reader) (*state, error) {
+	loaded, err := readRecord[state](database, makeStateKey())
+	switch {
+	case err != nil:
+		return nil, err
+	case loaded.Version == 0:
+		first := logState{Root: mtc.HashEmpty()}
+		if size := m.initialLog.Size; size > 0 {
+			first = logState{Size: size, Root: m.initialLog.Root, CertifiedSize: size, ExpiredSize: size}
+		}
+		return &state{Version: stateVersion, Logs: []logState{first}, NextEvent: getFirstEvent(1)}, nil
+	case loaded.Version != stateVersion:
+		return nil, fmt.Errorf("the sequencer state has format version %d, expected %d", loaded.Version, stateVersion)
+	}
+	return loaded, nil
+}
+
+func getFirstEvent(logNumber uint16) sequencerapi.EventPosition {
+	return sequencerapi.EventPosition(mtc.NewSerial(logNumber, 0))
+}
+
+// listTargets returns what the log store must hold for s.
+func (s *state) listTargets() []logstore.Target {
+	targets := make([]logstore.Target, len(s.Logs))
+	for i, log := range s.Logs {
+		targets[i] = logstore.Target{Size: log.Size, Root: log.Root, CertifiedSize: log.CertifiedSize, ExpiredSize: log.ExpiredSize}
+	}
+	return targets
+}
+
+func (s *state) getLogNumber() uint16     { return uint16(len(s.Logs)) }
+func (s *state) getCurrentLog() *logState { return &s.Logs[len(s.Logs)-1] }
+
+// load rebuilds the memory of m from database.
+func (m *machine) load(database pebble.Reader) error {
+	loaded, err := m.readState(database)
+	if err != nil {
+		return err
+	}
+	m.state, m.published = *loaded, nil
+	for i, sizes := range m.Logs {
+		log, err := m.store.OpenLog(uint16(i + 1))
+		if err != nil {
+			return err
+		}
+		if err := log.Batches.DeleteBefore(sizes.ExpiredSize); err != nil {
+			return err
+		}
+		if log.Tiles.Size() < sizes.Size || log.Batches.End() < sizes.CertifiedSize {
+			return fmt.Errorf("%w: log %d has %d of %d entries, and batch records for %d of %d", raftgroup.ErrExternalBehind,
+				log.Number, log.Tiles.Size(), sizes.Size, log.Batches.End(), sizes.CertifiedSize)
+		}
+		if err := log.VerifyRoot(sizes.Size, sizes.Root); err != nil {
+			return fmt.Errorf("the log store does not match the state database: %w", err)
+		}
+		head, err := readRecord[sequencerapi.LogHead](database, makePublishedKey(log.Number))
+		if err != nil {
+			return err
+		}
+		m.published = append(m.published, *head)
+	}
+	if m.events, err = logstore.LoadEventIndex(database); err != nil {
+		return err
+	}
+	m.blockedKeys = make(map[mtc.Hash]bool)
+	for _, event := range m.events.BlockedKeys {
+		m.blockedKeys[event.BlockedKey.Hash] = true
+	}
+	return nil
+}
+
+func (m *machine) apply(batch *pebble.Batch, encoded []byte) (result any, err error) {
+	decoded, err := rpc.Decode[command](encoded)
+	if err != nil {
+		return nil, err
+	}
+	if result, err = m.dispatch(batch, decoded); err != nil {
+		return nil, err
+	}
+	return result, batch.Set(makeStateKey(), rpc.Encode(&m.state), nil)
+}
+
+func (m *machine) dispatch(batch *pebble.Batch, c *command) (result any, err error) {
+	switch {
+	case c.NextLog != nil:
+		return m.applyNextLog(c.NextLog, c.Time)
+	case c.Restore != nil:
+		return m.applyRestore(batch, c.Restore, c.Time)
+	case m.HaltReason != "":
+		return m.refuseHalted(), nil
+	case c.Run != nil:
+		return m.applyRun(batch, c.Run, c.Time)
+	case c.Seal != nil:
+		return m.applySeal(*c.Seal, c.Time)
+	case c.Certification != nil:
+		return m.applyCertification(batch, c.Certification)
+	case c.Landmark != nil:
+		return m.applyLandmark(batch, c.Landmark, c.Time)
+	case c.Revocation != nil:
+		return m.applyRevocation(batch, c.Revocation, c.Time)
+	case c.KeyScan != nil:
+		return nil, m.applyKeyScan(batch, c.KeyScan, c.Time)
+	case c.RevokedRange != nil:
+		return m.applyRevokedRange(batch, *c.RevokedRange, c.Time)
+	case c.RenewalWindow != nil:
+		return nil, m.applyRenewalWindow(batch, c.RenewalWindow)
+	case c.CRL != nil:
+		return m.applyCRL(c.CRL.NextEvent, c.Time), nil
+	case c.HaltReason != "":
+		m.HaltReason = c.HaltReason
+		return nil, nil
+	}
+	return nil, errors.New("unknown sequencer command; a newer version of mtca may have written it")
+}
+
+func (m *machine) refuseHalted() refusal {
+	return refuse(rpc.ErrOverloaded, "the sequencer has halted: %s", m.HaltReason)
+}
+
+// getPublishedSize returns the size of the current log's last checkpoint with a mirror quorum.
+func (m *machine) getPublishedSize() uint64 { return m.published[len(m.published)-1].Size }
+
+func (m *machine) getCurrentStore() *logstore.Log { return m.store.GetLog(m.getLogNumber()) }
+
+// appendEntries extends the current log.
+func (m *machine) appendEntries(entries [][]byte, leafHashes []mtc.Hash) (err error) {
+	log, tiles := m.getCurrentLog(), m.getCurrentStore().Tiles
+	if err := tiles.Append(log.Size, entries, leafHashes); err != nil {
+		return err
+	}
+	log.Size += uint64(len(entries))
+	log.Root, err = tiles.Root(log.Size)
+	return err
+}
+
+// applySeal halts a replica whose own root differs from the confirmed one (I2).
+func (m *machine) applySeal(proposed seal, now int64) (any, error) {
+	log := m.getCurrentLog()
+	if proposed.LogNumber != m.getLogNumber() || proposed.Size <= log.Seal.Size || proposed.Size > log.Size {
+		return refuse(rpc.ErrRejected, "the seal for size %d of log %d is obsolete", proposed.Size, proposed.LogNumber), nil
+	}
+	if err := m.getCurrentStore().VerifyRoot(proposed.Size, proposed.Root); err != nil {
+		return nil, fmt.Errorf("this replica disagrees with a committed seal: %w", err)
+	}
+	// Timestamp 0 would make the checkpoint signature a subtree signature.
+	proposed.Timestamp = max(log.Seal.Timestamp, uint64(max(now, 1)))
+	log.Seal = proposed
+	return nil, nil
+}
+
+// applyCertification accepts the first record for the uncertified part of the last seal (I4).
+func (m *machine) applyCertification(batch *pebble.Batch, certified *certification) (any, error) {
+	log, record := m.getCurrentLog(), &certified.Record
+	if record.LogNumber != m.getLogNumber() || record.Start != log.CertifiedSize || record.End != log.Seal.Size || record.Start == record.End {
+		return refuse(rpc.ErrRejected, "the batch record [%d, %d) of log %d is obsolete", record.Start, record.End, record.LogNumber), nil
+	}
+	if err := m.getCurrentStore().Batches.Append(record); err != nil {
+		return nil, err
+	}
+	log.CertifiedSize = record.End
+	return nil, m.setPublished(batch, sequencerapi.LogHead{Size: record.End, Root: log.Seal.Root, Checkpoint: certified.Checkpoint})
+}
+
+func (m *machine) setPublished(batch *pebble.Batch, head sequencerapi.LogHead) error {
+	m.published[len(m.published)-1] = head
+	return batch.Set(makePublishedKey(m.getLogNumber()), rpc.Encode(&head), nil)
+}
+
+// addEvent gives event the next position.
+func (m *machine) addEvent(batch *pebble.Batch, event sequencerapi.Event) error {
+	event.Position = m.NextEvent
+	m.NextEvent++
+	if event.Revocation != nil {
+		m.LastRevocation = event.Position
+	}
+	if event.BlockedKey != nil {
+		m.blockedKeys[event.BlockedKey.Hash] = true
+	}
+	return m.events.Add(batch, &event)
+}

@@ -1,0 +1,68 @@
+package sequencer
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+
+	"heliotrope.example/mtca/internal/logstore"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/mtc"
+)
+
+// Durations of the state machine, in seconds. They are constants because replicas must agree on them.
+const (
+	daySeconds          = 24 * 60 * 60
+	maxLifetimeSeconds  = 7 * daySeconds
+	maxClockSkewSeconds = 60 * 60
+	// recordRetentionSeconds is how long batch records and revocations outlive their certificates.
+	// It exceeds crlRetentionSeconds.
+	recordRetentionSeconds = 2 * daySeconds
+	// rangeRetentionSeconds is how long after a certificate's expiry LocateSerial finds it.
+	rangeRetentionSeconds = 90 * daySeconds
+	// recoveryPeriodSeconds is how long shards have to contact a sequencer that has left a halt.
+	// It exceeds the life of a validation result, so an entry that comes later is not logged.
+	recoveryPeriodSeconds = daySeconds
+)
+
+// applyLandmark appends a landmark (draft-ietf-plants-merkle-tree-certs-09, Section 6.4.2).
+func (m *machine) applyLandmark(batch *pebble.Batch, landmark *sequencerapi.LandmarkRecord, now int64) (any, error) {
+	latest := m.events.GetLatestLandmark(m.getLogNumber())
+	if landmark.LogNumber != m.getLogNumber() || landmark.Number != latest.Number+1 ||
+		landmark.Size <= latest.Size || landmark.Size > m.getCurrentLog().CertifiedSize {
+		return refuse(rpc.ErrRejected, "landmark %d of log %d is obsolete", landmark.Number, landmark.LogNumber), nil
+	}
+	// MaxNotAfter also bounds the harm of a clock that has stepped forward.
+	expiry := min(now, m.MaxNotAfter) + maxLifetimeSeconds
+	landmark.Expiry = max(expiry, m.MaxNotAfter, latest.Expiry)
+	if err := m.addEvent(batch, sequencerapi.Event{Landmark: landmark}); err != nil {
+		return nil, err
+	}
+	// Deletion cannot be undone, so the clock of a frontend must agree with that of the leader.
+	return nil, m.deleteExpired(batch, min(now, m.MaxNotAfter-maxLifetimeSeconds))
+}
+
+// deleteExpired deletes what is no longer needed at a Unix time. The landmarks tell which entries
+// have expired.
+func (m *machine) deleteExpired(batch *pebble.Batch, now int64) error {
+	var firstRetained mtc.Serial
+	for i := range m.Logs {
+		log, logNumber := &m.Logs[i], uint16(i+1)
+		expiredSize := m.events.FindExpiredLandmark(logNumber, now-recordRetentionSeconds).Size
+		if expiredSize > log.ExpiredSize {
+			log.ExpiredSize = expiredSize
+			if err := m.store.GetLog(logNumber).Batches.DeleteBefore(expiredSize); err != nil {
+				return err
+			}
+			if err := logstore.DeleteRevocations(batch, logNumber, expiredSize); err != nil {
+				return err
+			}
+		}
+		if size := m.events.FindExpiredLandmark(logNumber, now-rangeRetentionSeconds).Size; size > 0 {
+			firstRetained = mtc.NewSerial(logNumber, size)
+		}
+	}
+	if firstRetained == 0 {
+		return nil
+	}
+	return deleteRanges(batch, firstRetained)
+}

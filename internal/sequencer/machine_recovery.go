@@ -1,0 +1,185 @@
+package sequencer
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/mtc"
+)
+
+// isComplete reports whether the current log is certified and covered by landmarks up to its end.
+func (m *machine) isComplete() bool {
+	return m.events.GetLatestLandmark(m.getLogNumber()).Size == m.getCurrentLog().Size
+}
+
+// applyNextLog closes the current log (draft-ietf-plants-merkle-tree-certs-09, Section 12.2.1).
+func (m *machine) applyNextLog(request *sequencerapi.NextLogRequest, now int64) (any, error) {
+	switch current := m.getLogNumber(); {
+	case request.LogNumber < current:
+		return nil, nil
+	case request.LogNumber > current:
+		return refuse(rpc.ErrRejected, "log %d cannot be closed: the current log is %d", request.LogNumber, current), nil
+	case !request.Abandon && m.HaltReason != "":
+		return refuse(rpc.ErrRejected, "log %d must be restored or abandoned, because the sequencer has halted: %s", current, m.HaltReason), nil
+	case !request.Abandon && !m.isComplete():
+		return refuse(rpc.ErrUnavailable, "log %d has entries that are not certified or in no landmark", current), nil
+	}
+	if _, err := m.store.OpenLog(request.LogNumber + 1); err != nil {
+		return nil, err
+	}
+	if m.HaltReason != "" {
+		m.HaltReason, m.SkipDeadline = "", now+recoveryPeriodSeconds
+	}
+	m.Logs = append(m.Logs, logState{Root: mtc.HashEmpty()})
+	m.published = append(m.published, sequencerapi.LogHead{})
+	m.NextEvent = getFirstEvent(m.getLogNumber())
+	return nil, nil
+}
+
+// applyRestore trusts the caller to have verified entries against a checkpoint of the CA. It checks
+// everything else against those entries.
+func (m *machine) applyRestore(batch *pebble.Batch, step *sequencerapi.RestoreStep, now int64) (any, error) {
+	if m.HaltReason == "" && !step.Resume {
+		return refuse(rpc.ErrRejected, "the sequencer has not halted, so there is nothing to restore"), nil
+	}
+	if m.HaltReason != "" {
+		err := m.restoreData(batch, step)
+		if errors.Is(err, tilestore.ErrConflict) && !errors.Is(err, errAppendFailed) {
+			return refuse(rpc.ErrRejected, "%v", err), nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	if step.Resume && m.HaltReason != "" {
+		m.HaltReason, m.SkipDeadline, m.ClaimDeadline = "", 0, now+recoveryPeriodSeconds
+	}
+	log := m.getCurrentLog()
+	return &sequencerapi.Progress{
+		LogNumber: m.getLogNumber(), Size: log.Size, Root: log.Root, CertifiedSize: log.CertifiedSize, NextEvent: m.NextEvent,
+	}, nil
+}
+
+// errAppendFailed marks a failure of this replica's disk, as opposed to data that every replica refuses.
+var errAppendFailed = errors.New("appending restored entries")
+
+func (m *machine) restoreData(batch *pebble.Batch, step *sequencerapi.RestoreStep) error {
+	if step.Entries != nil {
+		if err := m.restoreEntries(batch, step.Entries); err != nil {
+			return err
+		}
+	}
+	for i := range step.Batches {
+		if err := m.restoreBatch(batch, &step.Batches[i]); err != nil {
+			return err
+		}
+	}
+	if step.Head != nil {
+		if err := m.restoreHead(batch, step.Head); err != nil {
+			return err
+		}
+	}
+	if step.Events != nil {
+		return m.restoreEvents(batch, step.Events)
+	}
+	return nil
+}
+
+func (m *machine) restoreEntries(batch *pebble.Batch, restored *sequencerapi.RestoredEntries) error {
+	size := m.getCurrentLog().Size
+	if restored.FirstIndex > size {
+		return newConflict("restored entries start at index %d, beyond the log size %d", restored.FirstIndex, size)
+	}
+	entries := restored.Entries[min(size-restored.FirstIndex, uint64(len(restored.Entries))):]
+	leafHashes := tilestore.HashEntries(entries)
+	for i, entry := range entries {
+		notAfter, _, err := mtc.SummarizeEntry(entry)
+		if err != nil {
+			continue // a null entry
+		}
+		m.MaxNotAfter = max(m.MaxNotAfter, notAfter)
+		if restored.Unclaimed {
+			if err := batch.Set(makeUnclaimedKey(leafHashes[i], mtc.NewSerial(m.getLogNumber(), size+uint64(i))), nil, nil); err != nil {
+				return err
+			}
+		}
+	}
+	if err := m.appendEntries(entries, leafHashes); err != nil {
+		return errors.Join(errAppendFailed, err)
+	}
+	return nil
+}
+
+func (m *machine) restoreBatch(batch *pebble.Batch, record *sequencerapi.BatchRecord) error {
+	log, store := m.getCurrentLog(), m.getCurrentStore()
+	if record.End <= log.CertifiedSize {
+		return nil
+	}
+	if record.Start != log.CertifiedSize || record.End > log.Size {
+		return newConflict("batch record [%d, %d) does not fit certified size %d and log size %d", record.Start, record.End, log.CertifiedSize, log.Size)
+	}
+	if err := store.VerifyBatch(record); err != nil {
+		return err
+	}
+	for _, restored := range record.Ranges {
+		mark, err := readRecord[stream](batch, makeStreamKey(newStreamID(restored.Shard, restored.Epoch)))
+		if err == nil && restored.FirstSequence >= mark.NextSequence {
+			err = m.putRange(batch, restored)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	log.CertifiedSize = record.End
+	return store.Batches.Append(record)
+}
+
+func (m *machine) restoreHead(batch *pebble.Batch, head *sequencerapi.RestoredHead) error {
+	log, store := m.getCurrentLog(), m.getCurrentStore()
+	if head.SealedSize > log.Size || max(head.SealedSize, log.Seal.Size) < log.CertifiedSize || head.Published.Size > log.CertifiedSize {
+		return newConflict("sealed size %d and published size %d do not fit certified size %d and log size %d",
+			head.SealedSize, head.Published.Size, log.CertifiedSize, log.Size)
+	}
+	if err := store.VerifyRoot(head.SealedSize, head.SealedRoot); err != nil {
+		return err
+	}
+	if head.SealedSize > log.Seal.Size {
+		log.Seal = seal{m.getLogNumber(), head.SealedSize, head.SealedRoot, max(head.SealedTimestamp, log.Seal.Timestamp)}
+	}
+	if head.Published.Size <= m.getPublishedSize() {
+		return nil
+	}
+	if err := store.VerifyRoot(head.Published.Size, head.Published.Root); err != nil {
+		return err
+	}
+	return m.setPublished(batch, head.Published)
+}
+
+func (m *machine) restoreEvents(batch *pebble.Batch, list *sequencerapi.EventList) error {
+	for _, event := range list.Events {
+		if event.Position < m.NextEvent {
+			continue
+		}
+		if landmark := event.Landmark; landmark != nil {
+			if landmark.LogNumber != m.getLogNumber() || landmark.Size > m.getCurrentLog().CertifiedSize {
+				return newConflict("landmark %d of log %d is beyond the certified size", landmark.Number, landmark.LogNumber)
+			}
+			if err := m.events.VerifyLandmark(m.getCurrentStore(), landmark); err != nil {
+				return err
+			}
+		}
+		m.NextEvent = event.Position
+		if err := m.addEvent(batch, event); err != nil {
+			return err
+		}
+	}
+	m.NextEvent = max(m.NextEvent, list.Next)
+	return nil
+}
+
+func newConflict(format string, arguments ...any) error {
+	return refuse(tilestore.ErrConflict, format, arguments...).error
+}

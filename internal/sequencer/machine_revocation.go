@@ -1,0 +1,81 @@
+package sequencer
+
+import (
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"heliotrope.example/mtca/internal/logstore"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+)
+
+// maxRevokedRanges bounds the list that every relying party downloads.
+const maxRevokedRanges = 4096
+
+func (m *machine) applyRevocation(batch *pebble.Batch, c *revocationCommand, now int64) (any, error) {
+	isOwn, err := m.revokeCertificate(batch, c.Revocation, now)
+	if err != nil {
+		return nil, err
+	}
+	// From here on admitEntry refuses the key, and the leader's key scan finds all earlier entries.
+	if c.BlockedKey != nil && !m.blockedKeys[c.BlockedKey.Hash] {
+		isOwn, err = true, m.addEvent(batch, sequencerapi.Event{BlockedKey: c.BlockedKey})
+	}
+	return &sequencerapi.RevokeReply{AlreadyRevoked: !isOwn, NextEvent: m.NextEvent}, err
+}
+
+// revokeCertificate records revocation unless the certificate is revoked for as strong a reason. It
+// reports whether the revocation in effect stems from the same request.
+func (m *machine) revokeCertificate(batch *pebble.Batch, revocation sequencerapi.Revocation, now int64) (isOwn bool, err error) {
+	previous, err := logstore.ReadRevocation(batch, revocation.Serial)
+	if err != nil {
+		return false, err
+	}
+	revocation.RevokedAt = now
+	if previous != nil {
+		if previous.Reason == sequencerapi.ReasonKeyCompromise || revocation.Reason != sequencerapi.ReasonKeyCompromise {
+			return previous.RequestID == revocation.RequestID && revocation.RequestID != 0, nil
+		}
+		revocation.RevokedAt = previous.RevokedAt
+	}
+	return true, m.addEvent(batch, sequencerapi.Event{Revocation: &revocation})
+}
+
+func (m *machine) applyKeyScan(batch *pebble.Batch, result *keyScanResult, now int64) error {
+	for _, revocation := range result.Revocations {
+		if _, err := m.revokeCertificate(batch, revocation, now); err != nil {
+			return err
+		}
+	}
+	m.ScannedKeyCount = max(m.ScannedKeyCount, result.ScannedKeyCount)
+	return nil
+}
+
+func (m *machine) applyRevokedRange(batch *pebble.Batch, revoked sequencerapi.RevokedRange, now int64) (any, error) {
+	contains := func(existing sequencerapi.RevokedRange) bool {
+		return existing.Start <= revoked.Start && revoked.End <= existing.End
+	}
+	if slices.ContainsFunc(m.events.RevokedRanges, contains) {
+		return nil, nil
+	}
+	if len(m.events.RevokedRanges) >= maxRevokedRanges {
+		return refuse(rpc.ErrRejected, "the limit of %d revoked ranges is reached", maxRevokedRanges), nil
+	}
+	revoked.RevokedAt = now
+	return nil, m.addEvent(batch, sequencerapi.Event{RevokedRange: &revoked})
+}
+
+func (m *machine) applyRenewalWindow(batch *pebble.Batch, window *sequencerapi.RenewalWindow) error {
+	if windows := m.events.RenewalWindows; len(windows) > 0 && windows[len(windows)-1] == *window {
+		return nil
+	}
+	return m.addEvent(batch, sequencerapi.Event{RenewalWindow: window})
+}
+
+// applyCRL numbers a set of CRLs. The number is at least the time in milliseconds, so that it also
+// increases across a rollback.
+func (m *machine) applyCRL(nextEvent sequencerapi.EventPosition, now int64) crlRecord {
+	m.CRL = crlRecord{Number: max(m.CRL.Number+1, uint64(max(now, 0))*1000), ThisUpdate: now, NextEvent: nextEvent}
+	return m.CRL
+}

@@ -1,0 +1,137 @@
+package sequencer
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/mtc"
+)
+
+// applyRun gives each sequence number of a shard exactly one index (I5).
+func (m *machine) applyRun(batch *pebble.Batch, run *sequencerapi.Run, now int64) (any, error) {
+	mark, err := readRecord[stream](batch, makeStreamKey(newStreamID(run.Shard, run.Epoch)))
+	if err != nil {
+		return nil, err
+	}
+	added := sequencerapi.IndexRange{Shard: run.Shard, Epoch: run.Epoch, FirstSequence: mark.NextSequence}
+	if run.FirstSequence > mark.NextSequence {
+		if now >= m.SkipDeadline || mark.LogNumber == m.getLogNumber() {
+			return &sequencerapi.SubmitReply{NextSequence: mark.NextSequence}, nil
+		}
+		if err := m.abandonSequences(batch, added, run.FirstSequence); err != nil {
+			return nil, err
+		}
+		added.FirstSequence = run.FirstSequence
+	}
+	entries := run.Entries[min(added.FirstSequence-run.FirstSequence, uint64(len(run.Entries))):]
+	nextSequence := added.FirstSequence + uint64(len(entries))
+	if now < m.ClaimDeadline {
+		err = m.claimEntries(batch, added, entries, now)
+	} else if len(entries) > 0 {
+		err = m.appendRun(batch, added, entries, now)
+	}
+	return &sequencerapi.SubmitReply{NextSequence: nextSequence}, err
+}
+
+// appendRun logs entries, whose shard and first sequence number are in origin.
+func (m *machine) appendRun(batch *pebble.Batch, origin sequencerapi.IndexRange, entries []sequencerapi.RunEntry, now int64) error {
+	logged, leafHashes := make([][]byte, len(entries)), make([]mtc.Hash, len(entries))
+	for i := range entries {
+		entry := &entries[i]
+		if m.admitEntry(entry, now) {
+			logged[i], leafHashes[i] = entry.Entry, entry.LeafHash
+		} else {
+			logged[i] = mtc.NullEntry()
+			leafHashes[i] = mtc.HashLeaf(logged[i])
+		}
+	}
+	origin.FirstSerial, origin.Count = mtc.NewSerial(m.getLogNumber(), m.getCurrentLog().Size), uint64(len(entries))
+	if err := m.appendEntries(logged, leafHashes); err != nil {
+		return err
+	}
+	return m.putRange(batch, origin)
+}
+
+// admitEntry reports whether entry may be logged, and if so accounts for its expiry. A replica whose
+// copy of entry is damaged logs a null entry and so computes a root that no other confirms (I2).
+func (m *machine) admitEntry(entry *sequencerapi.RunEntry, now int64) bool {
+	if entry.Deadline < now || mtc.HashLeaf(entry.Entry) != entry.LeafHash {
+		return false
+	}
+	notAfter, keyHash, err := mtc.SummarizeEntry(entry.Entry)
+	// The bound on notAfter keeps one wrong clock from extending every later landmark.
+	if err != nil || notAfter > now+maxLifetimeSeconds+maxClockSkewSeconds || m.blockedKeys[keyHash] {
+		return false
+	}
+	m.MaxNotAfter = max(m.MaxNotAfter, notAfter)
+	return true
+}
+
+// claimEntries is appendRun after a restore: an entry that the restored log holds keeps its index.
+func (m *machine) claimEntries(batch *pebble.Batch, origin sequencerapi.IndexRange, entries []sequencerapi.RunEntry, now int64) error {
+	for len(entries) > 0 {
+		newCount := 0
+		var claimed mtc.Serial
+		for ; newCount < len(entries); newCount++ {
+			var err error
+			if claimed, err = takeUnclaimed(batch, entries[newCount].LeafHash); err != nil {
+				return err
+			} else if claimed != 0 {
+				break
+			}
+		}
+		if newCount > 0 {
+			if err := m.appendRun(batch, origin, entries[:newCount], now); err != nil {
+				return err
+			}
+		}
+		if claimed == 0 {
+			break
+		}
+		origin.FirstSequence, origin.FirstSerial, origin.Count = origin.FirstSequence+uint64(newCount), claimed, 1
+		if err := m.putRange(batch, origin); err != nil {
+			return err
+		}
+		origin.FirstSequence, entries = origin.FirstSequence+1, entries[newCount+1:]
+	}
+	return nil
+}
+
+// takeUnclaimed removes and returns the first unclaimed entry with leafHash, or returns 0.
+func takeUnclaimed(batch *pebble.Batch, leafHash mtc.Hash) (serial mtc.Serial, err error) {
+	err = visitKeys(batch, makeUnclaimedKey(leafHash, 0), makeUnclaimedKey(leafHash, math.MaxUint64), func(iterator *pebble.Iterator) error {
+		if !iterator.First() {
+			return nil
+		}
+		serial = mtc.Serial(binary.BigEndian.Uint64(iterator.Key()[1+mtc.HashSize:]))
+		return batch.Delete(iterator.Key(), nil)
+	})
+	return serial, err
+}
+
+// abandonSequences maps the sequence numbers from lost.FirstSequence to end beyond the end of the
+// previous log, where they count as abandoned.
+func (m *machine) abandonSequences(batch *pebble.Batch, lost sequencerapi.IndexRange, end uint64) error {
+	previous := m.getLogNumber() - 1
+	lost.FirstSerial, lost.Count = mtc.NewSerial(previous, m.Logs[previous-1].Size), end-lost.FirstSequence
+	return m.putSequenceRange(batch, lost)
+}
+
+// putRange records added in both directions.
+func (m *machine) putRange(batch *pebble.Batch, added sequencerapi.IndexRange) error {
+	return errors.Join(m.putSequenceRange(batch, added), batch.Set(makeSerialKey(added.FirstSerial), rpc.Encode(&added), nil))
+}
+
+// putSequenceRange records added by sequence number, and moves the high-water mark to its end.
+func (m *machine) putSequenceRange(batch *pebble.Batch, added sequencerapi.IndexRange) error {
+	id := newStreamID(added.Shard, added.Epoch)
+	mark := stream{NextSequence: added.FirstSequence + added.Count, LogNumber: m.getLogNumber()}
+	return errors.Join(
+		batch.Set(makeSequenceKey(id, added.FirstSequence), rpc.Encode(&added), nil),
+		batch.Set(makeStreamKey(id), rpc.Encode(&mark), nil))
+}

@@ -1,0 +1,68 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/mtc"
+)
+
+// PolicyOverlap is how long rounds satisfy a superseded set of mirrors. The new set is published
+// after one certificate lifetime, when every unexpired certificate satisfies it, and a client may
+// keep the old one for 30 more days.
+const PolicyOverlap = (7 + 30) * 24 * time.Hour
+
+// Mirror is a cosigning mirror, which is a member of the policy during [From, Until). A zero time
+// is no bound.
+type Mirror struct {
+	Verifier    *mtc.Verifier
+	Transport   mirrorclient.Transport
+	From, Until time.Time
+}
+
+func (m Mirror) isMember(at time.Time) bool {
+	return !at.Before(m.From) && (m.Until.IsZero() || at.Before(m.Until))
+}
+
+// isRetired reports whether no round needs the mirror any more.
+func (m Mirror) isRetired(now time.Time) bool {
+	return !m.Until.IsZero() && !now.Add(-PolicyOverlap).Before(m.Until)
+}
+
+// hasQuorum reports whether the selected mirrors include a quorum of every set of members since
+// PolicyOverlap before now. selected is parallel to c.Mirrors.
+func (c *Config) hasQuorum(selected []bool, now time.Time) bool {
+	earliest := now.Add(-PolicyOverlap)
+	satisfiesPolicy := func(at time.Time) bool {
+		if at.Before(earliest) || at.After(now) {
+			return true
+		}
+		count := 0
+		for i, mirror := range c.Mirrors {
+			if selected[i] && mirror.isMember(at) {
+				count++
+			}
+		}
+		return count >= c.MirrorQuorum
+	}
+	return satisfiesPolicy(earliest) && !slices.ContainsFunc(c.Mirrors, func(mirror Mirror) bool {
+		return !satisfiesPolicy(mirror.From) || !satisfiesPolicy(mirror.Until)
+	})
+}
+
+// selectQuorum returns a minimal subset of available that has a quorum, because each cosignature
+// adds 2,420 bytes to a certificate, or nil if there is none.
+func (c *Config) selectQuorum(available []bool, now time.Time) []bool {
+	if !c.hasQuorum(available, now) {
+		return nil
+	}
+	selected := slices.Clone(available)
+	for i := range selected {
+		if selected[i] {
+			selected[i] = false
+			selected[i] = !c.hasQuorum(selected, now)
+		}
+	}
+	return selected
+}

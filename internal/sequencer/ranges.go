@@ -1,0 +1,124 @@
+package sequencer
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"sort"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/mtc"
+)
+
+// Bounds of one AwaitCertified reply.
+const (
+	maxReplySpans  = 4096
+	maxReplyHashes = 1 << 16
+)
+
+// visitRanges calls visit with the ranges in [lower, upper), from the last one whose key is at most
+// from, until it returns false.
+func visitRanges(database pebble.Reader, lower, from, upper []byte, visit func(*sequencerapi.IndexRange) bool) error {
+	return visitKeys(database, lower, upper, func(iterator *pebble.Iterator) error {
+		for valid := iterator.SeekLT(append(from, 0)) || iterator.First(); valid; valid = iterator.Next() {
+			found, err := rpc.Decode[sequencerapi.IndexRange](iterator.Value())
+			if err != nil || !visit(found) {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func visitSequenceRanges(database pebble.Reader, id streamID, from uint64, visit func(*sequencerapi.IndexRange) bool) error {
+	return visitRanges(database, makeSequenceKey(id, 0), makeSequenceKey(id, from), makeSequenceKey(id, math.MaxUint64), visit)
+}
+
+// listSerialRanges returns the ranges that overlap [start, end).
+func listSerialRanges(database pebble.Reader, start, end mtc.Serial) (ranges []sequencerapi.IndexRange, err error) {
+	err = visitRanges(database, makeSerialKey(0), makeSerialKey(start), makeSerialKey(end), func(found *sequencerapi.IndexRange) bool {
+		if found.FirstSerial+mtc.Serial(found.Count) > start {
+			ranges = append(ranges, *found)
+		}
+		return true
+	})
+	return ranges, err
+}
+
+// outcome is a range of entries that are certified, or abandoned, for good.
+type outcome struct {
+	sequencerapi.IndexRange
+	abandoned bool
+}
+
+// listOutcomes returns consecutive outcomes from a sequence number.
+func (m *machine) listOutcomes(database pebble.Reader, id streamID, sequence uint64) (outcomes []outcome, err error) {
+	var deleted error
+	remaining := uint64(maxReplyHashes)
+	err = visitSequenceRanges(database, id, sequence, func(found *sequencerapi.IndexRange) bool {
+		if found.FirstSequence > sequence {
+			deleted = fmt.Errorf("%w: the serial number for sequence number %d of shard %d is not retained", rpc.ErrRejected, sequence, found.Shard)
+			return false
+		}
+		offset := sequence - found.FirstSequence
+		if offset >= found.Count {
+			return false
+		}
+		next := outcome{IndexRange: *found}
+		next.FirstSequence, next.FirstSerial, next.Count = sequence, found.FirstSerial+mtc.Serial(offset), min(found.Count-offset, remaining)
+		logNumber, index := next.FirstSerial.LogNumber(), next.FirstSerial.Index()
+		if certifiedSize := m.Logs[logNumber-1].CertifiedSize; index < certifiedSize {
+			next.Count = min(next.Count, certifiedSize-index)
+		} else if next.abandoned = logNumber < m.getLogNumber(); !next.abandoned {
+			return false
+		}
+		outcomes = append(outcomes, next)
+		sequence, remaining = sequence+next.Count, remaining-next.Count
+		return offset+next.Count == found.Count && remaining > 0 && len(outcomes) < maxReplySpans
+	})
+	if err == nil && len(outcomes) == 0 {
+		err = deleted
+	}
+	return outcomes, err
+}
+
+// deleteRanges deletes the ranges below serial, which is the boundary of a range.
+func deleteRanges(batch *pebble.Batch, serial mtc.Serial) error {
+	err := visitKeys(batch, []byte{prefixStream}, []byte{prefixStream + 1}, func(iterator *pebble.Iterator) error {
+		for valid := iterator.First(); valid; valid = iterator.Next() {
+			mark, err := rpc.Decode[stream](iterator.Value())
+			if err != nil {
+				return err
+			}
+			if err := deleteSequenceRanges(batch, streamID(binary.BigEndian.Uint32(iterator.Key()[1:])), mark.NextSequence, serial); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return batch.DeleteRange(makeSerialKey(0), makeSerialKey(serial), nil)
+}
+
+// deleteSequenceRanges finds the first retained range of a stream by bisection, because an hour of a
+// storm leaves millions of ranges.
+func deleteSequenceRanges(batch *pebble.Batch, id streamID, nextSequence uint64, serial mtc.Serial) (err error) {
+	retained := sort.Search(int(nextSequence), func(sequence int) (isRetained bool) {
+		if err == nil {
+			err = visitSequenceRanges(batch, id, uint64(sequence), func(found *sequencerapi.IndexRange) bool {
+				isRetained = found.FirstSequence <= uint64(sequence) && found.FirstSerial >= serial
+				return false
+			})
+		}
+		return isRetained
+	})
+	if err != nil || retained == 0 {
+		return err
+	}
+	return batch.DeleteRange(makeSequenceKey(id, 0), makeSequenceKey(id, uint64(retained)), nil)
+}

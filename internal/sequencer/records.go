@@ -1,0 +1,96 @@
+package sequencer
+
+import (
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/mtc"
+)
+
+//go:generate go tool msgp -file records.go -o messages_gen.go -io=false -tests=false -unexported
+//msgp:vartuple command seal certification crlRecord keyScanResult revocationCommand state logState stream
+//msgp:replace mtc.Hash with:[32]byte
+
+// stateVersion is the format version of the state database.
+const stateVersion = 1
+
+// command is one Raft record. Exactly one field besides Time is set.
+type command struct {
+	Time int64 // the leader's clock in Unix seconds, the only clock of the state machine
+
+	Run           *sequencerapi.Run
+	Seal          *seal
+	Certification *certification
+	Landmark      *sequencerapi.LandmarkRecord
+	Revocation    *revocationCommand
+	KeyScan       *keyScanResult
+	RevokedRange  *sequencerapi.RevokedRange
+	RenewalWindow *sequencerapi.RenewalWindow
+	CRL           *crlRecord
+	HaltReason    string
+	NextLog       *sequencerapi.NextLogRequest
+	Restore       *sequencerapi.RestoreStep
+}
+
+// seal is a checkpoint that the CA key may sign once it is committed (I1).
+type seal struct {
+	LogNumber uint16
+	Size      uint64
+	Root      mtc.Hash
+	Timestamp uint64 // Unix seconds; set when the seal is applied
+}
+
+// certification is the result of a round.
+type certification struct {
+	Record     sequencerapi.BatchRecord
+	Checkpoint []byte // the signed note for Record.End
+}
+
+type revocationCommand struct {
+	Revocation sequencerapi.Revocation
+	BlockedKey *sequencerapi.BlockedKey
+}
+
+// keyScanResult is a part of the search for certificates with blocked keys.
+type keyScanResult struct {
+	Revocations     []sequencerapi.Revocation
+	ScannedKeyCount int // set in the last part
+}
+
+// crlRecord fixes the number and contents of one set of CRLs (I1): the revocations below NextEvent.
+type crlRecord struct {
+	Number     uint64 // set when the record is applied
+	ThisUpdate int64  // set when the record is applied
+	NextEvent  sequencerapi.EventPosition
+}
+
+// state is the part of the replicated state that every command rewrites.
+type state struct {
+	Version     int
+	Logs        []logState // log number n has index n-1; the last one is the current log
+	MaxNotAfter int64      // of all entries, in Unix seconds
+
+	NextEvent       sequencerapi.EventPosition
+	LastRevocation  sequencerapi.EventPosition
+	ScannedKeyCount int // every certificate with one of the first blocked keys is revoked
+	CRL             crlRecord
+
+	HaltReason string // while it is set, the sequencer appends and signs nothing
+	// Until these Unix times, runs may claim restored entries, and may skip the sequence numbers
+	// that were lost in a rollback which was not restored.
+	ClaimDeadline, SkipDeadline int64
+}
+
+// logState holds the sizes of one log: ExpiredSize <= CertifiedSize <= Seal.Size <= Size, except
+// during a restore and before the first seal of an InitialLog. In a closed log, the entries from CertifiedSize are abandoned.
+type logState struct {
+	Size          uint64
+	Root          mtc.Hash // as this replica computed it
+	Seal          seal
+	CertifiedSize uint64
+	ExpiredSize   uint64
+}
+
+// stream is the high-water mark of one epoch of a shard (I5).
+type stream struct {
+	NextSequence uint64
+	LogNumber    uint16 // the current log when the mark last moved
+}

@@ -1,0 +1,188 @@
+// Package sequencer is the role that assigns log indexes, signs checkpoints, collects the mirrors'
+// cosignatures, allocates landmarks and records revocations. docs/log.md describes the protocol and
+// the invariants I1 to I7 that comments refer to.
+//
+// The files machine*.go hold the deterministic state machine that every replica runs. The files
+// leader*.go hold what only the leader does; it changes state by proposing commands.
+package sequencer
+
+import (
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"heliotrope.example/mtca/internal/eventloop"
+	"heliotrope.example/mtca/internal/logstore"
+	"heliotrope.example/mtca/internal/longpoll"
+	"heliotrope.example/mtca/internal/raftgroup"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/mtc"
+)
+
+const (
+	// tickInterval paces retries, the check for due landmarks and CRLs, and Status.
+	tickInterval = 100 * time.Millisecond
+	// maxWaitingRequests is far above the number of shards, readers and replicas, which wait for one
+	// reply at a time.
+	maxWaitingRequests = 4096
+)
+
+// Sequencer is one replica. Unless a comment says otherwise, its fields and methods belong to the loop.
+type Sequencer struct {
+	config      Config
+	loop        eventloop.Loop
+	logger      *slog.Logger
+	ca          *mtc.CA
+	certificate *x509.Certificate
+	signer      *mtc.Signer
+	peers       []rpc.Caller // in order of their replica numbers
+	metrics     *metrics
+
+	replica *raftgroup.Replica
+	machine machine
+	loaded  bool    // machine reflects the state database
+	leader  *leader // nil unless this replica leads
+	stopped bool
+
+	store      atomic.Pointer[logstore.Store] // machine.store, for other goroutines
+	download   *logstore.Copier               // of the last FetchExternal
+	syncing    bool
+	syncedSize uint64 // the size of the current log when the last background Sync began
+	repairing  bool
+
+	changePosted bool
+	// confirmations wait for applied entries, and longPolls for any other change.
+	confirmations, longPolls *longpoll.Queue
+	cancelTick               func()
+	status                   atomic.Pointer[Status]
+}
+
+// Start starts a replica, which joins its group in the background. It must be called on the loop.
+func Start(config Config) (*Sequencer, error) {
+	config.Limits = config.Limits.withDefaults()
+	loop := config.Raft.Loop
+	s := &Sequencer{
+		config: config, loop: loop, logger: config.Raft.Logger,
+		machine:       machine{initialLog: config.InitialLog},
+		confirmations: longpoll.NewQueue(loop, confirmTimeout, maxWaitingRequests),
+		longPolls:     longpoll.NewQueue(loop, sequencerapi.LongPollTimeout, maxWaitingRequests),
+	}
+	for _, id := range slices.Sorted(maps.Keys(config.Raft.Peers)) {
+		if id != config.Raft.ID {
+			s.peers = append(s.peers, config.Raft.Peers[id])
+		}
+	}
+	if len(s.peers) == 0 {
+		return nil, errors.New("the sequencer needs more than one replica, because a second one confirms every root")
+	}
+	if err := s.loadIdentity(); err != nil {
+		return nil, err
+	}
+	s.status.Store(&Status{})
+	s.metrics = newMetrics(s)
+	config.Raft.StateMachine = raftAdapter{s}
+	var err error
+	if s.replica, err = raftgroup.Start(config.Raft); err != nil {
+		return nil, err
+	}
+	s.registerHandlers(config.Raft.Mux)
+	s.tick()
+	return s, nil
+}
+
+func (s *Sequencer) loadIdentity() (err error) {
+	if s.ca, err = mtc.ParseCACertificate(s.config.CACertificate); err != nil {
+		return fmt.Errorf("CA certificate: %w", err)
+	}
+	if s.certificate, err = x509.ParseCertificate(s.config.CACertificate); err != nil {
+		return fmt.Errorf("CA certificate: %w", err)
+	}
+	s.signer, err = mtc.NewSigner(s.ca.ID, s.config.Key)
+	return err
+}
+
+// Replica returns the Raft replica, for OverrideFloor and TransferLeadership.
+func (s *Sequencer) Replica() *raftgroup.Replica { return s.replica }
+
+// Store returns the log store, or nil while it is not open. It may be called from any goroutine.
+func (s *Sequencer) Store() *logstore.Store { return s.store.Load() }
+
+// Stop ends the replica at once and closes its files.
+func (s *Sequencer) Stop() error {
+	s.replica.Stop()
+	s.stopped = true
+	s.setLeader(false)
+	s.cancelTick()
+	return s.closeStore()
+}
+
+// Close hands over leadership and stops the replica. It must not be called on the loop.
+func (s *Sequencer) Close() error {
+	err := s.replica.Close()
+	stopped := make(chan error)
+	s.loop.Post(func() { stopped <- s.Stop() })
+	return errors.Join(err, <-stopped)
+}
+
+func (s *Sequencer) tick() {
+	s.cancelTick = s.loop.After(tickInterval, s.tick)
+	if s.loaded {
+		s.maintainStore()
+	}
+	if s.leader != nil {
+		s.leader.advance()
+	}
+	s.updateStatus()
+}
+
+// postChange schedules the reactions to applied commands, for when their batch is committed.
+func (s *Sequencer) postChange() {
+	if s.changePosted {
+		return
+	}
+	s.changePosted = true
+	s.loop.Post(func() {
+		s.changePosted = false
+		if s.leader != nil && !s.leader.isCurrent() {
+			s.setLeader(true)
+		}
+		s.confirmations.Notify()
+		s.longPolls.Notify()
+		if s.leader != nil {
+			s.leader.advance()
+		}
+	})
+}
+
+// setLeader discards the state of the previous leadership, if any.
+func (s *Sequencer) setLeader(isLeader bool) {
+	if s.leader != nil {
+		s.leader.stop()
+		s.leader = nil
+	}
+	if isLeader && !s.stopped {
+		s.leader = newLeader(s)
+	}
+	s.postChange()
+}
+
+// propose replicates c, and calls done with its result or refusal.
+func (s *Sequencer) propose(c *command, done func(result any, err error)) {
+	c.Time = s.loop.Now().Unix()
+	s.replica.Propose(rpc.Encode(c), func(result any, err error) {
+		if refused, isRefusal := result.(refusal); isRefusal {
+			result, err = nil, refused.error
+		}
+		done(result, err)
+	})
+}
+
+func (s *Sequencer) newNotLeaderError() error {
+	return rpc.NotLeaderError{LeaderID: s.replica.Status().LeaderID}
+}

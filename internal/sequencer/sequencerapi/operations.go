@@ -1,0 +1,78 @@
+package sequencerapi
+
+import (
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/mtc"
+)
+
+//msgp:vartuple ConfirmRequest ConfirmReply NextLogRequest Progress RestoreStep RestoredEntries RestoredHead
+
+// The methods that replicas call on each other, also on behalf of `mtca admin`.
+var (
+	// ConfirmRoot returns the root that a replica has computed. Every replica answers it.
+	ConfirmRoot = rpc.NewMethod[ConfirmRequest, ConfirmReply](220, "sequencer.ConfirmRoot", rpc.RoleSequencer)
+	// RevokeRange publishes a range of revoked serial numbers. It ignores RevokedAt.
+	RevokeRange = rpc.NewMethod[RevokedRange, rpc.Empty](221, "sequencer.RevokeRange", rpc.RoleSequencer)
+	// SetRenewalWindow publishes a renewal window.
+	SetRenewalWindow = rpc.NewMethod[RenewalWindow, rpc.Empty](222, "sequencer.SetRenewalWindow", rpc.RoleSequencer)
+	// MoveToNextLog closes the current log and starts the next one.
+	MoveToNextLog = rpc.NewMethod[NextLogRequest, rpc.Empty](223, "sequencer.MoveToNextLog", rpc.RoleSequencer)
+	// Restore commits one step of the restore of a halted sequencer. An empty step changes nothing.
+	Restore = rpc.NewMethod[RestoreStep, Progress](224, "sequencer.Restore", rpc.RoleSequencer)
+)
+
+// ConfirmRequest names a tree.
+type ConfirmRequest struct {
+	LogNumber uint16
+	Size      uint64
+}
+
+// ConfirmReply holds the root of the requested tree.
+type ConfirmReply struct {
+	Root mtc.Hash
+}
+
+// NextLogRequest closes the log with LogNumber, unless it is closed already.
+type NextLogRequest struct {
+	LogNumber uint16
+	// Abandon gives up the entries that are not certified, whose orders become invalid. Without it,
+	// the sequencer first certifies them and allocates a last landmark.
+	Abandon bool
+}
+
+// Progress is the committed state of the current log.
+type Progress struct {
+	LogNumber     uint16
+	Size          uint64
+	Root          mtc.Hash
+	CertifiedSize uint64
+	NextEvent     EventPosition
+}
+
+// RestoreStep returns lost data to the current log. Its fields are applied in order, and data that
+// the sequencer has already is skipped.
+type RestoreStep struct {
+	Entries *RestoredEntries
+	Batches []BatchRecord
+	Head    *RestoredHead
+	Events  *EventList
+	Resume  bool // end the halt
+}
+
+// RestoredEntries are consecutive log entries.
+type RestoredEntries struct {
+	FirstIndex uint64
+	Entries    [][]byte
+	// Unclaimed entries are in no batch record, so their shards are unknown. A submitted entry with
+	// the same leaf hash takes the index of one instead of being appended.
+	Unclaimed bool
+}
+
+// RestoredHead is the largest checkpoint that the CA is known to have signed, and the last
+// published one.
+type RestoredHead struct {
+	SealedSize      uint64
+	SealedRoot      mtc.Hash
+	SealedTimestamp uint64
+	Published       LogHead
+}

@@ -1,0 +1,133 @@
+package sequencer
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"heliotrope.example/mtca/mtc"
+)
+
+// Status describes a replica. It is at most one tick old.
+type Status struct {
+	// Ready is false, with a Reason, while the replica catches up, the sequencer has halted, or the
+	// leader accepts no runs.
+	Ready  bool   `json:"-"`
+	Reason string `json:"-"`
+	Leader bool   `json:"-"`
+
+	LeaderID      uint64 `json:"leader_id"`
+	Term          uint64 `json:"term"`
+	Halted        bool   `json:"halted"`
+	LogNumber     uint16 `json:"log_number"`
+	Size          uint64 `json:"size"`
+	SealedSize    uint64 `json:"sealed_size"`
+	CertifiedSize uint64 `json:"certified_size"`
+	Landmark      uint64 `json:"landmark"`
+	LandmarkSize  uint64 `json:"landmark_size"`
+	// UnscannedKeyCount is the number of blocked keys whose other certificates may not be revoked yet.
+	UnscannedKeyCount int `json:"unscanned_key_count"`
+	// Mirrors is empty except on the leader.
+	Mirrors []MirrorStatus `json:"mirrors,omitempty"`
+}
+
+// MirrorStatus is a mirror as the leader last saw it.
+type MirrorStatus struct {
+	ID           mtc.TrustAnchorID `json:"id"`
+	CosignedSize uint64            `json:"cosigned_size"`
+	Excluded     bool              `json:"excluded"`
+	Error        string            `json:"error,omitempty"`
+}
+
+// Status may be called from any goroutine.
+func (s *Sequencer) Status() Status {
+	status, raft := *s.status.Load(), s.replica.Status()
+	if !raft.Ready || raft.Leader != status.Leader {
+		status.Ready, status.Reason = false, raft.Reason
+		if raft.Ready {
+			status.Reason = "the leader has just changed"
+		}
+	}
+	status.Leader, status.LeaderID, status.Term = raft.Leader, raft.LeaderID, raft.Term
+	return status
+}
+
+func (s *Sequencer) updateStatus() {
+	status := &Status{Leader: s.leader != nil, Reason: "the state is not loaded"}
+	defer s.status.Store(status)
+	if !s.loaded {
+		return
+	}
+	m := &s.machine
+	log, landmark := m.getCurrentLog(), m.events.GetLatestLandmark(m.getLogNumber())
+	status.Reason, status.Halted = m.HaltReason, m.HaltReason != ""
+	status.LogNumber, status.Size, status.SealedSize, status.CertifiedSize = m.getLogNumber(), log.Size, log.Seal.Size, log.CertifiedSize
+	status.Landmark, status.LandmarkSize = landmark.Number, landmark.Size
+	status.UnscannedKeyCount = len(m.events.BlockedKeys) - m.ScannedKeyCount
+	if l := s.leader; l != nil && !status.Halted {
+		if err := l.checkAdmission(); err != nil {
+			status.Reason = err.Error()
+		}
+		for i, uploader := range l.uploaders {
+			if uploader != nil {
+				mirror := uploader.Status()
+				status.Mirrors = append(status.Mirrors, MirrorStatus{s.config.Mirrors[i].Verifier.ID(), mirror.CosignedSize, mirror.Excluded, mirror.Error})
+			}
+		}
+	}
+	status.Ready = status.Reason == ""
+}
+
+type metrics struct {
+	roundSeconds prometheus.Histogram
+	refusedRuns  prometheus.Counter
+}
+
+func newMetrics(s *Sequencer) *metrics {
+	factory := promauto.With(s.config.Raft.Registerer)
+	addGauge := func(name, help string, labels prometheus.Labels, read func(*Status) uint64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "mtca", Subsystem: "sequencer", Name: name, Help: help, ConstLabels: labels},
+			func() float64 { return float64(read(s.status.Load())) })
+	}
+	addGauge("log_number", "Number of the current log.", nil, func(status *Status) uint64 { return uint64(status.LogNumber) })
+	addGauge("log_size", "Entries in the current log.", nil, func(status *Status) uint64 { return status.Size })
+	addGauge("sealed_size", "Size of the last seal.", nil, func(status *Status) uint64 { return status.SealedSize })
+	addGauge("certified_size", "Entries that a mirror quorum has cosigned.", nil, func(status *Status) uint64 { return status.CertifiedSize })
+	addGauge("landmark_size", "Size of the latest landmark.", nil, func(status *Status) uint64 { return status.LandmarkSize })
+	addGauge("halted", "1 after a rollback was detected.", nil, func(status *Status) uint64 { return countTrue(status.Halted) })
+	addGauge("unscanned_keys", "Blocked keys whose other certificates may not be revoked yet.", nil,
+		func(status *Status) uint64 { return uint64(status.UnscannedKeyCount) })
+	for _, mirror := range s.config.Mirrors {
+		addMirrorGauge := func(name, help string, read func(*Status, MirrorStatus) uint64) {
+			addGauge(name, help+" It is 0 except on the leader.", prometheus.Labels{"mirror": mirror.Verifier.ID().String()}, func(status *Status) uint64 {
+				for _, candidate := range status.Mirrors {
+					if candidate.ID == mirror.Verifier.ID() {
+						return read(status, candidate)
+					}
+				}
+				return 0
+			})
+		}
+		addMirrorGauge("mirror_lag_entries", "Sealed entries that the mirror has not cosigned.",
+			func(status *Status, m MirrorStatus) uint64 { return status.SealedSize - m.CosignedSize })
+		addMirrorGauge("mirror_failing", "1 if the last upload to the mirror failed.",
+			func(_ *Status, m MirrorStatus) uint64 { return countTrue(m.Error != "") })
+		addMirrorGauge("mirror_excluded", "1 while the mirror claims a checkpoint beyond the log.",
+			func(_ *Status, m MirrorStatus) uint64 { return countTrue(m.Excluded) })
+	}
+	return &metrics{
+		roundSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "mtca_sequencer_round_seconds", Help: "Time from the CA's signature of a seal to its committed batch record.",
+			Buckets: prometheus.ExponentialBuckets(0.005, 2, 13),
+		}),
+		refusedRuns: factory.NewCounter(prometheus.CounterOpts{
+			Name: "mtca_sequencer_refused_runs_total", Help: "Runs that the leader did not accept, which shards send again.",
+		}),
+	}
+}
+
+func countTrue(value bool) uint64 {
+	if value {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,140 @@
+package sequencer
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"heliotrope.example/mtca/internal/logstore"
+	"heliotrope.example/mtca/internal/raftgroup"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/tilestore"
+)
+
+// raftAdapter implements raftgroup.StateMachine and raftgroup.ExternalState.
+type raftAdapter struct{ *Sequencer }
+
+func (a raftAdapter) Load(database pebble.Reader) error {
+	a.cancelDownload()
+	err := a.openStore()
+	if err == nil {
+		err = a.machine.load(database)
+	}
+	a.loaded = err == nil
+	return classifyStoreError(err)
+}
+
+func (a raftAdapter) Apply(batch *pebble.Batch, command []byte) (any, error) {
+	result, err := a.machine.apply(batch, command)
+	a.loaded = err == nil
+	a.postChange()
+	return result, classifyStoreError(err)
+}
+
+func (a raftAdapter) SetLeader(isLeader bool) { a.setLeader(isLeader) }
+
+func (a raftAdapter) SyncExternal() error {
+	if store := a.Store(); store != nil {
+		return store.Sync()
+	}
+	return fmt.Errorf("%w: the log store is not open", raftgroup.ErrStorage)
+}
+
+// FetchExternal copies entries and batch records outside Raft. Any peer may be the source, because
+// the copy is verified against the roots in snapshot.
+func (a raftAdapter) FetchExternal(_ uint64, snapshot pebble.Reader, done func(error)) {
+	a.cancelDownload()
+	target, err := a.machine.readState(snapshot)
+	if err != nil {
+		a.loop.Post(func() { done(err) })
+		return
+	}
+	download := a.newCopier()
+	a.download = download
+	download.Copy(target.listTargets(), func(err error) {
+		if a.download == download {
+			done(classifyStoreError(err))
+		}
+	})
+}
+
+func (a raftAdapter) DiscardExternal() error {
+	if err := a.closeStore(); err != nil {
+		a.logger.Warn("closing the corrupt log store failed", "error", err)
+	}
+	return a.config.Tiles.FS.RemoveAll(a.config.Tiles.Directory)
+}
+
+// classifyStoreError lets a replica whose log is damaged, or differs from the committed one, discard
+// its disk and copy that of a healthy majority.
+func classifyStoreError(err error) error {
+	if errors.Is(err, tilestore.ErrCorrupt) || errors.Is(err, tilestore.ErrConflict) {
+		return fmt.Errorf("%w: %w", raftgroup.ErrCorrupt, err)
+	}
+	return err
+}
+
+func (s *Sequencer) openStore() error {
+	if store := s.Store(); store != nil {
+		return store.Recover()
+	}
+	store, err := logstore.Open(logstore.Options{Tiles: s.config.Tiles, Logger: s.logger})
+	if err == nil {
+		s.machine.store = store
+		s.store.Store(store)
+	}
+	return err
+}
+
+func (s *Sequencer) closeStore() error {
+	s.cancelDownload()
+	s.loaded = false
+	if store := s.store.Swap(nil); store != nil {
+		return store.Close()
+	}
+	return nil
+}
+
+func (s *Sequencer) newCopier() *logstore.Copier {
+	return &logstore.Copier{Loop: s.loop, Source: rpc.NewGroupCaller(s.loop, s.peers), Store: s.Store()}
+}
+
+func (s *Sequencer) cancelDownload() {
+	if s.download != nil {
+		s.download.Cancel()
+		s.download = nil
+	}
+}
+
+// maintainStore repairs damaged files, and compresses and writes new entries off the loop before
+// so many accumulate that an append does it on the loop.
+func (s *Sequencer) maintainStore() {
+	store := s.Store()
+	if !s.repairing && store.NeedsRepair() {
+		s.repairing = true
+		s.newCopier().Repair(func(err error) {
+			if err != nil {
+				s.logger.Error("repairing the log store failed", "error", err)
+			}
+			s.loop.After(repairInterval, func() { s.repairing = false })
+		})
+	}
+	size := s.machine.getCurrentLog().Size
+	if s.syncing || size/syncIntervalEntries == s.syncedSize/syncIntervalEntries {
+		return
+	}
+	s.syncing, s.syncedSize = true, size
+	var err error
+	s.loop.Go(func() { err = store.Sync() }, func() {
+		s.syncing = false
+		if err != nil && store == s.Store() {
+			s.replica.Halt(fmt.Errorf("%w: %w", raftgroup.ErrStorage, err))
+		}
+	})
+}
+
+const (
+	syncIntervalEntries = 4096
+	repairInterval      = 10 * tickInterval
+)
