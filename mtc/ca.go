@@ -165,6 +165,12 @@ func ParseCACertificate(der []byte) (*CA, error) {
 	return ca, nil
 }
 
+// IsCACertificate reports whether ParseCACertificate accepts der.
+func IsCACertificate(der []byte) bool {
+	_, err := ParseCACertificate(der)
+	return err == nil
+}
+
 func (ca *CA) parseAuthorityExtension(der []byte) error {
 	var extension authorityExtension
 	if err := unmarshalExtension(der, &extension); err != nil {

@@ -17,7 +17,7 @@ func DecodeCertificates(data []byte) ([][]byte, error) {
 	}
 	var certificates [][]byte
 	for _, block := range blocks {
-		if block.Type == mtc.PEMTypeCertificate && !isCACertificate(block.Bytes) {
+		if block.Type == mtc.PEMTypeCertificate && !mtc.IsCACertificate(block.Bytes) {
 			certificates = append(certificates, block.Bytes)
 		}
 	}
@@ -25,9 +25,4 @@ func DecodeCertificates(data []byte) ([][]byte, error) {
 		return nil, errors.New("input has no end-entity certificate")
 	}
 	return certificates, nil
-}
-
-func isCACertificate(der []byte) bool {
-	_, err := mtc.ParseCACertificate(der)
-	return err == nil
 }

@@ -1,6 +1,8 @@
 package verify
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -22,11 +24,30 @@ type Snapshot struct {
 	Revoked  []RevokedRange   `json:"revoked,omitempty"`
 }
 
-// LogState is a verified checkpoint. The next update must extend it.
+// LogState is what the next update of one log continues from.
 type LogState struct {
-	LogNumber uint16   `json:"log_number"`
-	Size      uint64   `json:"size"`
-	Root      mtc.Hash `json:"root"`
+	LogNumber uint16 `json:"log_number"`
+	// Size and Root are those of a verified checkpoint. The next one must extend it.
+	Size uint64   `json:"size"`
+	Root mtc.Hash `json:"root"`
+	// Expiry is the time, in seconds since the epoch, after which all of the log's
+	// subtrees in the snapshot have expired.
+	Expiry uint64 `json:"expiry"`
+	// Checksum is ChecksumSubtrees of those subtrees. If it does not match, the
+	// next update compares each of them with the log.
+	Checksum mtc.Hash `json:"checksum"`
+}
+
+// ChecksumSubtrees returns a hash of a list of subtrees.
+func ChecksumSubtrees(subtrees []TrustedSubtree) mtc.Hash {
+	encoded := make([]byte, 0, len(subtrees)*(3*8+mtc.HashSize))
+	for _, subtree := range subtrees {
+		for _, field := range []uint64{subtree.Landmark, subtree.Start, subtree.End} {
+			encoded = binary.BigEndian.AppendUint64(encoded, field)
+		}
+		encoded = append(encoded, subtree.Hash[:]...)
+	}
+	return sha256.Sum256(encoded)
 }
 
 // TrustedSubtree is a landmark subtree that is consistent with a checkpoint

@@ -1,0 +1,118 @@
+package testlog
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json/v2"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"time"
+
+	"heliotrope.example/mtca/internal/reader/landmarkproof"
+	"heliotrope.example/mtca/internal/tilestore/tilehttp"
+	"heliotrope.example/mtca/mtc"
+)
+
+// Server serves logs on loopback as a CA does, at "/<log number>", and as a
+// mirror does, at "/<origin hash>".
+type Server struct {
+	URL string
+
+	mutex        sync.Mutex
+	logs         map[string]http.Handler // by first path element
+	filter       Filter
+	requestCount int
+}
+
+// Filter may replace a successful response. path is relative to the log's prefix.
+// A nil result gives status 404.
+type Filter func(path string, body []byte) []byte
+
+// View is what a server publishes of a log.
+type View struct {
+	Size    uint64        // default: the log's size at the time of Publish
+	Signers []*mtc.Signer // default: the CA and the first three mirrors
+	Time    time.Time     // selects the active landmarks; default: now
+	Revoked []mtc.SerialRange
+}
+
+// NewServer starts a server without logs.
+func (ca *CA) NewServer() *Server {
+	server := &Server{logs: make(map[string]http.Handler)}
+	listener := httptest.NewServer(server)
+	ca.t.Cleanup(listener.Close)
+	server.URL = listener.URL
+	return server
+}
+
+// Publish serves a log in place of any other with its number, and returns its URL.
+func (s *Server) Publish(log *Log, view View) string {
+	size := cmp.Or(view.Size, log.Store.Size())
+	if view.Signers == nil {
+		view.Signers = log.ca.SelectSigners(0, 1, 2)
+	}
+	landmarks := log.ListLandmarks()
+	documents := map[string][]byte{
+		"/landmarks":      mtc.MarshalLandmarks(landmarks, cmp.Or(view.Time, time.Now())),
+		"/revoked-ranges": must(json.Marshal(mtc.RevokedRangeList{Ranges: view.Revoked})),
+	}
+	if size > 0 {
+		documents["/checkpoint"] = log.SignCheckpoint(size, view.Signers).Marshal()
+	}
+	mux := http.NewServeMux()
+	for path, document := range documents {
+		mux.HandleFunc(path, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(document) })
+	}
+	mux.Handle("/tile/", tilehttp.NewHandler(log.Store, func() uint64 { return size }))
+	mux.Handle(landmarkproof.PathPrefix, landmarkproof.NewHandler(log.Store, func() []mtc.Landmark { return landmarks }))
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.logs[fmt.Sprint(log.Number)], s.logs[mtc.OriginHash(log.Origin())] = mux, mux
+	return fmt.Sprintf("%s/%d", s.URL, log.Number)
+}
+
+// SetFilter sets or, with nil, removes the filter of all responses.
+func (s *Server) SetFilter(filter Filter) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.filter = filter
+}
+
+// ResetRequestCount returns the number of requests since the previous call.
+func (s *Server) ResetRequestCount() (count int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	count, s.requestCount = s.requestCount, 0
+	return count
+}
+
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	name, path, _ := strings.Cut(r.URL.Path[1:], "/")
+	s.mutex.Lock()
+	handler, filter := s.logs[name], s.filter
+	s.requestCount++
+	s.mutex.Unlock()
+	if handler == nil {
+		http.NotFound(w, r)
+		return
+	}
+	handler = http.StripPrefix("/"+name, handler)
+	if filter == nil {
+		handler.ServeHTTP(w, r)
+		return
+	}
+	r.Header.Del("Accept-Encoding")
+	recorder := httptest.NewRecorder()
+	handler.ServeHTTP(recorder, r)
+	if recorder.Code != http.StatusOK {
+		w.WriteHeader(recorder.Code)
+	} else if body := filter("/"+path, bytes.Clone(recorder.Body.Bytes())); body == nil {
+		http.NotFound(w, r)
+	} else {
+		_, _ = w.Write(body)
+	}
+}

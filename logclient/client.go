@@ -1,0 +1,158 @@
+// Package logclient reads the issuance log of a Merkle Tree CA, or a mirror's
+// copy of it, over HTTP (c2sp.org/mtc-tlog and c2sp.org/tlog-tiles).
+//
+// A Tree authenticates tiles and entries against a checkpoint. On top of it,
+// Client.UpdateSnapshot refreshes a relying party's landmarks, and
+// Client.BuildLandmarkCertificate derives the small form of a certificate.
+package logclient
+
+import (
+	"bytes"
+	"context"
+	"encoding/json/v2"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"heliotrope.example/mtca/mtc"
+)
+
+const (
+	requestTimeout = 30 * time.Second
+	// maxDocumentSize bounds the landmarks, a landmark proof and the revoked ranges.
+	maxDocumentSize = 32 << 20
+	// maxConcurrentRequests bounds the tile requests of one call.
+	maxConcurrentRequests = 8
+)
+
+// ErrNotFound reports that a server does not have, or no longer has, a resource.
+var ErrNotFound = errors.New("not found")
+
+// Client reads one log from one server. It is safe for concurrent use.
+type Client struct {
+	url        string // without a trailing slash
+	httpClient *http.Client
+}
+
+// New returns a client for the log with the given URL prefix, under which
+// "/checkpoint" is served. If httpClient is nil, it uses NewHTTPClient.
+func New(logURL string, httpClient *http.Client) (*Client, error) {
+	parsed, err := url.Parse(logURL)
+	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" || strings.ContainsAny(logURL, "?#") {
+		return nil, fmt.Errorf("log URL %q is not an http or https URL without a query or fragment", logURL)
+	}
+	if httpClient == nil {
+		httpClient = NewHTTPClient(maxConcurrentRequests)
+	}
+	return &Client{strings.TrimRight(logURL, "/"), httpClient}, nil
+}
+
+// NewHTTPClient returns an HTTP client that keeps up to connectionCount idle
+// connections to each server, has a timeout, and follows no redirects, which
+// tlog-tiles forbids.
+func NewHTTPClient(connectionCount int) *http.Client {
+	return &http.Client{
+		Timeout:       requestTimeout,
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		Transport: &http.Transport{
+			Proxy:               http.ProxyFromEnvironment,
+			MaxIdleConnsPerHost: connectionCount,
+			IdleConnTimeout:     time.Minute,
+			ReadBufferSize:      32 << 10,
+		},
+	}
+}
+
+// URL returns the log's URL prefix.
+func (c *Client) URL() string { return c.url }
+
+// LogNumber returns N if the URL has the form "<CA prefix URL>/N", and otherwise 0.
+func (c *Client) LogNumber() uint16 {
+	number, err := mtc.ParseDecimal(c.url[strings.LastIndexByte(c.url, '/')+1:])
+	if err != nil || number > mtc.MaxLogNumber || strings.Count(c.url, "/") < 3 {
+		return 0
+	}
+	return uint16(number)
+}
+
+// WithLogNumber returns the client for another log under the same CA prefix URL.
+// LogNumber must not be 0.
+func (c *Client) WithLogNumber(logNumber uint16) *Client {
+	return &Client{c.url[:strings.LastIndexByte(c.url, '/')+1] + strconv.Itoa(int(logNumber)), c.httpClient}
+}
+
+// FetchCheckpoint returns the server's checkpoint, whose signatures and origin
+// the caller verifies. The error wraps ErrNotFound if the log has none yet.
+func (c *Client) FetchCheckpoint(ctx context.Context) (*mtc.SignedCheckpoint, error) {
+	return fetchDocument(ctx, c, "/checkpoint", mtc.MaxNoteSize, mtc.ParseSignedCheckpoint)
+}
+
+// FetchLandmarks returns the landmarks that are active at the given time, as
+// mtc.ParseLandmarks does. Only the CA serves them. They are not signed, but a
+// wrong landmark cannot make a certificate valid.
+func (c *Client) FetchLandmarks(ctx context.Context, now time.Time) ([]mtc.Landmark, error) {
+	return fetchDocument(ctx, c, "/landmarks", maxDocumentSize, func(document []byte) ([]mtc.Landmark, error) {
+		return mtc.ParseLandmarks(document, now)
+	})
+}
+
+func (c *Client) fetchRevokedRanges(ctx context.Context) ([]mtc.SerialRange, error) {
+	return fetchDocument(ctx, c, "/revoked-ranges", maxDocumentSize, func(document []byte) ([]mtc.SerialRange, error) {
+		var list mtc.RevokedRangeList
+		err := json.Unmarshal(document, &list)
+		return list.Ranges, err
+	})
+}
+
+func fetchDocument[T any](ctx context.Context, c *Client, path string, sizeLimit int64, parse func([]byte) (T, error)) (value T, err error) {
+	document, err := c.fetch(ctx, path, sizeLimit, nil)
+	if err != nil {
+		return value, err
+	}
+	if value, err = parse(document); err != nil {
+		return value, fmt.Errorf("%s%s: %w", c.url, path, err)
+	}
+	return value, nil
+}
+
+// fetch returns a resource of at most sizeLimit bytes after decompression. It
+// overwrites buffer, which may be nil, if the resource fits.
+func (c *Client) fetch(ctx context.Context, path string, sizeLimit int64, buffer []byte) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.url+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.httpClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, readStatusError(response)
+	}
+	body := bytes.NewBuffer(buffer[:0])
+	body.Grow(int(min(max(response.ContentLength, 0), sizeLimit)) + bytes.MinRead)
+	if _, err := body.ReadFrom(io.LimitReader(response.Body, sizeLimit+1)); err != nil {
+		return nil, fmt.Errorf("GET %s: %w", request.URL, err)
+	}
+	if int64(body.Len()) > sizeLimit {
+		return nil, fmt.Errorf("GET %s: the response exceeds %d bytes", request.URL, sizeLimit)
+	}
+	return body.Bytes(), nil
+}
+
+func readStatusError(response *http.Response) error {
+	// Reading a short body to its end also keeps the connection reusable.
+	detail, _ := io.ReadAll(io.LimitReader(response.Body, 1024))
+	message := fmt.Sprintf("status %d %.200q", response.StatusCode, bytes.TrimSpace(detail))
+	switch response.StatusCode {
+	case http.StatusNotFound, http.StatusGone, http.StatusForbidden: // object stores answer 403 for a missing key
+		return fmt.Errorf("GET %s: %w (%s)", response.Request.URL, ErrNotFound, message)
+	}
+	return fmt.Errorf("GET %s: %s", response.Request.URL, message)
+}

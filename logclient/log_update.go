@@ -1,0 +1,164 @@
+package logclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"heliotrope.example/mtca/mtc"
+	"heliotrope.example/mtca/verify"
+)
+
+// logUpdate brings one log of a snapshot to a verified checkpoint.
+type logUpdate struct {
+	client     *Client
+	logNumber  uint16
+	checkpoint mtc.Checkpoint
+	previous   logSnapshot
+}
+
+// run returns the log's new state. landmarks is the result of FetchLandmarks.
+func (u *logUpdate) run(ctx context.Context, landmarks []mtc.Landmark, landmarkLimit int) (logSnapshot, error) {
+	if err := u.checkLandmarks(landmarks); err != nil {
+		return logSnapshot{}, err
+	}
+	tree := u.client.NewTree(u.checkpoint)
+	if err := u.checkPreviousHashes(ctx, tree); err != nil {
+		return logSnapshot{}, err
+	}
+	landmarks = landmarks[:min(len(landmarks), 1+landmarkLimit)]
+	for len(landmarks) > 1 && landmarks[len(landmarks)-1].Size > u.checkpoint.Size {
+		landmarks = landmarks[:len(landmarks)-1]
+	}
+	subtrees := u.listSubtrees(landmarks)
+
+	// Copy the hashes that the previous snapshot has, and fetch those from the
+	// first landmark that it lacks.
+	previousHashes := make(map[mtc.Subtree]mtc.Hash, len(u.previous.subtrees))
+	for _, subtree := range u.previous.subtrees {
+		previousHashes[subtree.Subtree()] = subtree.Hash
+	}
+	for i := range subtrees {
+		var isKnown bool
+		if subtrees[i].Hash, isKnown = previousHashes[subtrees[i].Subtree()]; !isKnown && subtrees[i].Start < subtrees[i].End {
+			if err := u.fetchHashes(ctx, tree, landmarks[i/2:], subtrees[i/2*2:]); err != nil {
+				return logSnapshot{}, err
+			}
+			break
+		}
+	}
+	// No certificate can use an empty subtree.
+	subtrees = slices.DeleteFunc(subtrees, func(s verify.TrustedSubtree) bool { return s.Start == s.End })
+	state := verify.LogState{
+		LogNumber: u.logNumber, Size: u.checkpoint.Size, Root: u.checkpoint.Root,
+		Expiry: landmarks[len(landmarks)-1].Expiry, Checksum: verify.ChecksumSubtrees(subtrees),
+	}
+	return logSnapshot{state, subtrees, landmarks[0].Size}, nil
+}
+
+// listSubtrees returns the two subtrees of each of landmarks[1:], without hashes.
+func (u *logUpdate) listSubtrees(landmarks []mtc.Landmark) []verify.TrustedSubtree {
+	subtrees := make([]verify.TrustedSubtree, 0, 2*len(landmarks))
+	for i, landmark := range landmarks[1:] {
+		left, right := mtc.CoverInterval(landmarks[i].Size, landmark.Size)
+		for _, s := range []mtc.Subtree{left, right} {
+			subtrees = append(subtrees, verify.TrustedSubtree{LogNumber: u.logNumber, Landmark: landmark.Number, Start: s.Start, End: s.End})
+		}
+	}
+	return subtrees
+}
+
+// checkLandmarks checks that the landmark sequence extends the previous snapshot's.
+func (u *logUpdate) checkLandmarks(landmarks []mtc.Landmark) error {
+	expired, latest := landmarks[0], landmarks[len(landmarks)-1]
+	for _, old := range u.previous.subtrees {
+		if old.Landmark > latest.Number {
+			return fmt.Errorf("%w: its latest landmark is %d, but the snapshot has landmark %d", ErrBehind, latest.Number, old.Landmark)
+		}
+		if old.Landmark <= expired.Number {
+			continue
+		}
+		i := old.Landmark - expired.Number
+		if left, right := mtc.CoverInterval(landmarks[i-1].Size, landmarks[i].Size); old.Subtree() != left && old.Subtree() != right {
+			return fmt.Errorf("%w: landmark %d had subtree %v, and now has %v and %v", ErrFork, old.Landmark, old.Subtree(), left, right)
+		}
+	}
+	return nil
+}
+
+// checkPreviousHashes checks that the tree contains the previous checkpoint, and
+// the previous subtrees unless that checkpoint already vouches for them.
+func (u *logUpdate) checkPreviousHashes(ctx context.Context, tree *Tree) error {
+	var subtrees []mtc.Subtree
+	var expected []mtc.Hash
+	state := u.previous.state
+	if state.LogNumber != 0 && (state.Size != u.checkpoint.Size || state.Root != u.checkpoint.Root) {
+		subtrees, expected = append(subtrees, mtc.Subtree{End: state.Size}), append(expected, state.Root)
+	}
+	if state.Checksum != verify.ChecksumSubtrees(u.previous.subtrees) {
+		for _, old := range u.previous.subtrees {
+			subtrees, expected = append(subtrees, old.Subtree()), append(expected, old.Hash)
+		}
+	}
+	if len(subtrees) == 0 {
+		return nil
+	}
+	last := slices.MaxFunc(subtrees, func(a, b mtc.Subtree) int { return cmp.Compare(a.End, b.End) })
+	if last.End > u.checkpoint.Size {
+		return fmt.Errorf("%w: its checkpoint has size %d, but the snapshot covers %d entries", ErrBehind, u.checkpoint.Size, last.End)
+	}
+	hashes, err := tree.HashSubtrees(ctx, subtrees...)
+	if err != nil {
+		return fmt.Errorf("prove consistency with the previous snapshot: %w", err)
+	}
+	for i, hash := range hashes {
+		if hash != expected[i] {
+			return fmt.Errorf("%w: subtree %v had hash %v, and has %v in the checkpoint of size %d",
+				ErrFork, subtrees[i], expected[i], hash, u.checkpoint.Size)
+		}
+	}
+	return nil
+}
+
+// fetchHashes sets the hashes of subtrees, which is listSubtrees(landmarks). It
+// uses a landmark proof if the server offers one, and otherwise only tiles.
+func (u *logUpdate) fetchHashes(ctx context.Context, tree *Tree, landmarks []mtc.Landmark, subtrees []verify.TrustedSubtree) error {
+	hashes, err := u.fetchHashesFromProof(ctx, tree, landmarks)
+	if errors.Is(err, ErrNotFound) {
+		intervals := make([]mtc.Subtree, len(subtrees))
+		for i := range subtrees {
+			intervals[i] = subtrees[i].Subtree()
+		}
+		hashes, err = tree.HashSubtrees(ctx, intervals...)
+	}
+	if err != nil {
+		return err
+	}
+	for i := range subtrees {
+		subtrees[i].Hash = hashes[i]
+	}
+	return nil
+}
+
+func (u *logUpdate) fetchHashesFromProof(ctx context.Context, tree *Tree, landmarks []mtc.Landmark) ([]mtc.Hash, error) {
+	last := landmarks[len(landmarks)-1]
+	path := fmt.Sprintf("/landmark-proof/%d-%d", landmarks[1].Number, last.Number)
+	proof, err := u.client.fetch(ctx, path, maxDocumentSize, nil)
+	if err != nil {
+		return nil, err
+	}
+	hashes, root, err := mtc.EvaluateLandmarkProof(landmarks, proof)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s%s: %w", ErrCorrupt, u.client.url, path, err)
+	}
+	expected, err := tree.HashSubtrees(ctx, mtc.Subtree{End: last.Size})
+	if err != nil {
+		return nil, err
+	}
+	if root != expected[0] {
+		return nil, fmt.Errorf("%w: %s%s gives root %v for size %d, expected %v", ErrCorrupt, u.client.url, path, root, last.Size, expected[0])
+	}
+	return hashes, nil
+}

@@ -1,0 +1,192 @@
+package logclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"heliotrope.example/mtca/mtc"
+	"heliotrope.example/mtca/verify"
+)
+
+// DefaultMaxLandmarks bounds a snapshot at 256 KiB of hashes. Hourly landmarks
+// and 7-day certificates give 169 active landmarks, or 11 KB of hashes.
+const DefaultMaxLandmarks = 4096
+
+var (
+	// ErrFork reports that the log contradicts the previous snapshot.
+	ErrFork = errors.New("the log is inconsistent with the previous snapshot")
+	// ErrBehind reports a server that has less of the log than the previous
+	// snapshot saw. A later attempt or another server may succeed.
+	ErrBehind = errors.New("the server is behind the previous snapshot")
+)
+
+// SnapshotOptions holds the parameters of UpdateSnapshot.
+type SnapshotOptions struct {
+	// Time determines which landmarks are active. Zero means now.
+	Time time.Time
+	// MaxLandmarks bounds the landmarks of all logs together. The newest are left
+	// out (draft, Section 7.4). Zero means DefaultMaxLandmarks.
+	MaxLandmarks int
+	// OnSkippedLog, if not nil, receives the failure of a log other than the
+	// client's own. The snapshot keeps that log's previous subtrees until they expire.
+	OnSkippedLog func(logNumber uint16, err error)
+}
+
+// logSnapshot is the part of a snapshot that belongs to one log.
+type logSnapshot struct {
+	state    verify.LogState // zero if the snapshot has no checkpoint of the log
+	subtrees []verify.TrustedSubtree
+	// expiredSize is a tree size below which every entry has expired.
+	expiredSize uint64
+}
+
+// snapshotUpdate is one call of UpdateSnapshot.
+type snapshotUpdate struct {
+	SnapshotOptions
+	policy *verify.Policy
+	logs   map[uint16]logSnapshot
+}
+
+// UpdateSnapshot returns a snapshot with the CA's active landmarks and revoked
+// ranges. previous may be nil, and is not modified. The client must read from the
+// CA, because mirrors serve no landmarks.
+//
+// A landmark is accepted only if its subtrees belong to a checkpoint that the CA
+// and a quorum of mirrors signed, and that checkpoint extends previous. If the
+// client's URL ends in its log number, the CA's other logs are updated too.
+func (c *Client) UpdateSnapshot(ctx context.Context, policy *verify.Policy, previous *verify.Snapshot, options SnapshotOptions) (*verify.Snapshot, error) {
+	previous = cmp.Or(previous, &verify.Snapshot{})
+	if previous.CAID != "" && previous.CAID != policy.CA().ID {
+		return nil, fmt.Errorf("the previous snapshot belongs to CA %v, but the trusted CA is %v", previous.CAID, policy.CA().ID)
+	}
+	if options.Time.IsZero() {
+		options.Time = time.Now()
+	}
+	options.MaxLandmarks = cmp.Or(options.MaxLandmarks, DefaultMaxLandmarks)
+	update := &snapshotUpdate{options, policy, splitSnapshot(previous, options.Time)}
+	if err := update.updateLog(ctx, c); err != nil {
+		return nil, err
+	}
+	if c.LogNumber() != 0 {
+		update.updateOtherLogs(ctx, c)
+	}
+	revoked, err := c.fetchRevokedRanges(ctx)
+	if err != nil && !errors.Is(err, ErrNotFound) { // other CAs do not serve this document
+		return nil, err
+	}
+	return update.joinSnapshot(previous.Revoked, revoked), nil
+}
+
+// splitSnapshot groups a snapshot by log, without the subtrees of logs whose landmarks have all expired.
+func splitSnapshot(snapshot *verify.Snapshot, now time.Time) map[uint16]logSnapshot {
+	logs := make(map[uint16]logSnapshot)
+	for _, subtree := range snapshot.Subtrees {
+		log := logs[subtree.LogNumber]
+		log.subtrees = append(log.subtrees, subtree)
+		logs[subtree.LogNumber] = log
+	}
+	for _, state := range snapshot.Logs {
+		log := logs[state.LogNumber]
+		if log.state = state; now.Unix() > int64(state.Expiry) && state.Checksum == verify.ChecksumSubtrees(log.subtrees) {
+			log.subtrees, log.state.Checksum = nil, verify.ChecksumSubtrees(nil)
+		}
+		logs[state.LogNumber] = log
+	}
+	return logs
+}
+
+// updateOtherLogs updates the earlier logs that may have active landmarks, and
+// the later logs up to the first unused log number.
+func (u *snapshotUpdate) updateOtherLogs(ctx context.Context, client *Client) {
+	ca, ownNumber := u.policy.CA(), int(client.LogNumber())
+	for number := int(ca.MinSerial.LogNumber()); number <= int(ca.MaxSerial.LogNumber()); number++ {
+		log, wasKnown := u.logs[uint16(number)]
+		if number == ownNumber || (number < ownNumber && wasKnown && len(log.subtrees) == 0) {
+			continue
+		}
+		err := u.updateLog(ctx, client.WithLogNumber(uint16(number)))
+		if err != nil && (wasKnown || !errors.Is(err, ErrNotFound)) && u.OnSkippedLog != nil {
+			u.OnSkippedLog(uint16(number), err)
+		}
+		if _, isKnown := u.logs[uint16(number)]; !isKnown && number > ownNumber {
+			return
+		}
+	}
+}
+
+// updateLog replaces one element of u.logs, or changes nothing.
+func (u *snapshotUpdate) updateLog(ctx context.Context, client *Client) error {
+	// The landmarks come first, so that the checkpoint usually covers them all.
+	landmarks, err := client.FetchLandmarks(ctx, u.Time)
+	if err != nil {
+		return err
+	}
+	checkpoint, err := client.FetchCheckpoint(ctx)
+	if _, isKnown := u.logs[client.LogNumber()]; errors.Is(err, ErrNotFound) && !isKnown && landmarks[len(landmarks)-1].Number == 0 {
+		return nil // the log is empty
+	}
+	if err != nil {
+		return err
+	}
+	logNumber, err := u.policy.VerifyCheckpoint(checkpoint)
+	if err != nil {
+		return fmt.Errorf("%s: %w", client.url, err)
+	}
+	landmarkLimit := u.MaxLandmarks
+	for number, other := range u.logs {
+		if number < logNumber {
+			landmarkLimit -= countLandmarks(other.subtrees)
+		}
+	}
+	update := logUpdate{client, logNumber, checkpoint.Checkpoint, u.logs[logNumber]}
+	log, err := update.run(ctx, landmarks, max(landmarkLimit, 0))
+	if err != nil {
+		return fmt.Errorf("log %d: %w", logNumber, err)
+	}
+	u.logs[logNumber] = log
+	return nil
+}
+
+func countLandmarks(subtrees []verify.TrustedSubtree) int {
+	return len(slices.CompactFunc(slices.Clone(subtrees), func(a, b verify.TrustedSubtree) bool { return a.Landmark == b.Landmark }))
+}
+
+// joinSnapshot builds the result. Revocation is permanent, so a previous range
+// stays until its entries have expired, even if the server omits it.
+func (u *snapshotUpdate) joinSnapshot(previousRanges []verify.RevokedRange, servedRanges []mtc.SerialRange) *verify.Snapshot {
+	ca := u.policy.CA()
+	snapshot := &verify.Snapshot{Version: verify.SnapshotVersion, CAID: ca.ID}
+	for _, number := range slices.Sorted(maps.Keys(u.logs)) {
+		log := u.logs[number]
+		if log.state.LogNumber != 0 {
+			snapshot.Logs = append(snapshot.Logs, log.state)
+		}
+		snapshot.Subtrees = append(snapshot.Subtrees, log.subtrees...)
+	}
+	ranges := slices.DeleteFunc(slices.Clone(previousRanges), func(r verify.RevokedRange) bool {
+		return r.End <= u.logs[r.LogNumber].expiredSize
+	})
+	for _, served := range servedRanges {
+		ranges = appendRevokedRanges(ranges, served, ca)
+	}
+	snapshot.Revoked = verify.MergeRevokedRanges(ranges)
+	return snapshot
+}
+
+// appendRevokedRanges appends the part of serials that lies in each trusted log.
+func appendRevokedRanges(ranges []verify.RevokedRange, serials mtc.SerialRange, ca *mtc.CA) []verify.RevokedRange {
+	if serials.End == 0 {
+		return ranges
+	}
+	for first, last := max(serials.Start, ca.MinSerial), min(serials.End-1, ca.MaxSerial); first <= last; {
+		lastInLog := min(last, mtc.NewSerial(first.LogNumber(), mtc.MaxTreeSize))
+		ranges = append(ranges, verify.RevokedRange{LogNumber: first.LogNumber(), Start: first.Index(), End: lastInLog.Index() + 1})
+		first = lastInLog + 1 // cannot overflow, because last < serials.End
+	}
+	return ranges
+}

@@ -1,0 +1,96 @@
+package logclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"heliotrope.example/mtca/mtc"
+)
+
+// tileSet is an mtc.HashReader over some tiles of a tree. It must hold every tile that is read.
+type tileSet struct {
+	treeSize uint64
+	hashes   map[mtc.Tile][]mtc.Hash
+}
+
+// getTile returns the tile that holds a node of the tree.
+func (s tileSet) getTile(level int, index uint64) (mtc.Tile, error) {
+	if index >= s.treeSize>>level {
+		return mtc.Tile{}, fmt.Errorf("node %d of level %d is outside the tree of size %d", index, level, s.treeSize)
+	}
+	tileLevel := level / mtc.TileHeight
+	tileIndex := index << (level % mtc.TileHeight) / mtc.TileWidth
+	width := min(s.treeSize>>(tileLevel*mtc.TileHeight)-tileIndex*mtc.TileWidth, mtc.TileWidth)
+	return mtc.Tile{Level: tileLevel, Index: tileIndex, Width: int(width)}, nil
+}
+
+func (s tileSet) ReadHash(level int, index uint64) (mtc.Hash, error) {
+	tile, err := s.getTile(level, index)
+	if err != nil {
+		return mtc.Hash{}, err
+	}
+	count := uint64(1) << (level % mtc.TileHeight)
+	return mtc.HashLeaves(s.hashes[tile][index*count%mtc.TileWidth:][:count]), nil
+}
+
+// tileRecorder is an mtc.HashReader that returns zero hashes. It adds to missing
+// the tiles that are read, and the ancestors that authenticate them.
+type tileRecorder struct {
+	loaded, missing tileSet
+}
+
+func (r tileRecorder) ReadHash(level int, index uint64) (mtc.Hash, error) {
+	tile, err := r.loaded.getTile(level, index)
+	if err != nil || r.loaded.hashes[tile] != nil {
+		return mtc.Hash{}, err
+	}
+	r.missing.hashes[tile] = nil
+	if tile.Width < mtc.TileWidth {
+		return mtc.Hash{}, nil
+	}
+	return r.ReadHash((tile.Level+1)*mtc.TileHeight, tile.Index)
+}
+
+// fetchTile returns a tile and its served width. A server may delete a partial
+// tile once the full tile exists (tlog-tiles, Partial Tiles).
+func (c *Client) fetchTile(ctx context.Context, tile mtc.Tile, sizeLimit int64, buffer []byte) (data []byte, width int, err error) {
+	data, err = c.fetch(ctx, tile.Path(), sizeLimit, buffer)
+	if errors.Is(err, ErrNotFound) && tile.Width < mtc.TileWidth {
+		full := mtc.Tile{Level: tile.Level, Index: tile.Index, Width: mtc.TileWidth}
+		if data, fullErr := c.fetch(ctx, full.Path(), sizeLimit, buffer); fullErr == nil {
+			return data, full.Width, nil
+		}
+	}
+	return data, tile.Width, err
+}
+
+// fetchHashTile returns tile.Width unauthenticated hashes.
+func (c *Client) fetchHashTile(ctx context.Context, tile mtc.Tile) ([]mtc.Hash, error) {
+	data, width, err := c.fetchTile(ctx, tile, mtc.TileWidth*mtc.HashSize, nil)
+	if err != nil {
+		return nil, err
+	}
+	if len(data) != width*mtc.HashSize {
+		return nil, fmt.Errorf("%w: %s%s has %d bytes, expected %d", ErrCorrupt, c.url, tile.Path(), len(data), width*mtc.HashSize)
+	}
+	hashes := make([]mtc.Hash, tile.Width)
+	for i := range hashes {
+		hashes[i] = mtc.Hash(data[i*mtc.HashSize:])
+	}
+	return hashes, nil
+}
+
+// fetchBundle returns tile.Width unauthenticated entries, which alias *buffer.
+func (c *Client) fetchBundle(ctx context.Context, tile mtc.Tile, buffer *[]byte) ([][]byte, error) {
+	data, width, err := c.fetchTile(ctx, tile, mtc.TileWidth*(2+mtc.MaxEntrySize), *buffer)
+	if err != nil {
+		return nil, err
+	}
+	*buffer = data
+	entries, err := mtc.ParseBundle(data, width)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s%s: %w", ErrCorrupt, c.url, tile.Path(), err)
+	}
+	return entries[:tile.Width], nil
+}

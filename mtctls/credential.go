@@ -1,0 +1,87 @@
+package mtctls
+
+import (
+	"crypto/tls"
+	"encoding/pem"
+	"errors"
+	"fmt"
+
+	"heliotrope.example/mtca/internal/inputfile"
+	"heliotrope.example/mtca/mtc"
+)
+
+// Credential is one form of a certificate, with its private key.
+type Credential struct {
+	Certificate tls.Certificate // Leaf is set
+	Properties  mtc.Properties
+	// Standalone is true if the certificate has cosignatures, so that every client
+	// that trusts the CA can verify it.
+	Standalone bool
+}
+
+// LoadCredentials reads a PEM private key and the certificates for that key, as ParseCredentials does.
+func LoadCredentials(keyPath string, certificatePaths ...string) ([]Credential, error) {
+	keyPEM, err := inputfile.Load(keyPath, inputfile.DecodeText)
+	if err != nil {
+		return nil, err
+	}
+	var all []Credential
+	for _, path := range certificatePaths {
+		credentials, err := inputfile.Load(path, func(data []byte) ([]Credential, error) { return ParseCredentials(keyPEM, data) })
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, credentials...)
+	}
+	return all, nil
+}
+
+// ParseCredentials decodes one DER certificate, or any number in PEM. A CERTIFICATE
+// PROPERTIES block applies to the certificate after it. A landmark-relative
+// certificate needs one, because nothing else names its landmark. The CA's own
+// certificate is skipped.
+func ParseCredentials(keyPEM, certificates []byte) ([]Credential, error) {
+	blocks, err := inputfile.DecodeBlocks(certificates, mtc.PEMTypeCertificate)
+	if err != nil {
+		return nil, err
+	}
+	var credentials []Credential
+	var properties mtc.Properties
+	for i, block := range blocks {
+		if block.Type == mtc.PEMTypeProperties {
+			properties, err = mtc.ParseProperties(block.Bytes)
+		} else if block.Type == mtc.PEMTypeCertificate && !mtc.IsCACertificate(block.Bytes) {
+			var credential Credential
+			credential, err = newCredential(keyPEM, block, properties)
+			credentials, properties = append(credentials, credential), mtc.Properties{}
+		}
+		if err != nil {
+			return nil, fmt.Errorf("block %d: %w", i+1, err)
+		}
+	}
+	if len(credentials) == 0 {
+		return nil, errors.New("input has no end-entity certificate")
+	}
+	return credentials, nil
+}
+
+func newCredential(keyPEM []byte, block *pem.Block, properties mtc.Properties) (Credential, error) {
+	parsed, err := mtc.ParseCertificate(block.Bytes)
+	if err != nil {
+		return Credential{}, err
+	}
+	credential := Credential{Properties: properties, Standalone: len(parsed.Proof.Cosignatures) > 0}
+	if credential.Certificate, err = tls.X509KeyPair(pem.EncodeToMemory(block), keyPEM); err != nil {
+		return Credential{}, err
+	}
+	if properties.TrustAnchorID != "" {
+		return credential, nil
+	}
+	if !credential.Standalone {
+		return Credential{}, errors.New("the landmark-relative certificate has no CERTIFICATE PROPERTIES block; " +
+			"download it as application/pem-certificate-chain-with-properties")
+	}
+	caID, err := mtc.ParseIssuerName(credential.Certificate.Leaf.RawIssuer)
+	credential.Properties = mtc.NewStandaloneProperties(caID)
+	return credential, err
+}

@@ -1,0 +1,14 @@
+// Package mtctls uses Merkle Tree Certificates with crypto/tls.
+//
+// A server loads its standalone and landmark-relative certificates into a
+// Selector, which picks one for each client from the trust_anchors extension
+// (draft-ietf-tls-trust-anchor-ids). A client verifies either form with
+// NewClientConfig.
+//
+// crypto/tls can neither send that extension nor pass its contents to a server.
+// A server therefore accepts connections through NewListener, which records the
+// ClientHello. A client sends MarshalTrustAnchors with another TLS library, or
+// uses the nonstandard AppendTrustAnchorProtocols. A server cannot confirm the
+// extension in its own messages, and sees only the outer ClientHello of
+// Encrypted Client Hello. A client that signals nothing gets the standalone form.
+package mtctls
