@@ -21,14 +21,16 @@ const (
 // commandLine lists the commands. Each has its own file, with a Run method that may take a context.Context, which
 // SIGINT and SIGTERM cancel, and a Help method that returns examples.
 type commandLine struct {
-	Dev     devCommand     `cmd:"" help:"Run a whole cluster on this machine, for development and tests."`
-	Init    initCommand    `cmd:"" help:"Generate the keys and configuration of every node from a cluster file."`
-	Serve   serveCommand   `cmd:"" help:"Run one node of a cluster."`
-	Status  statusCommand  `cmd:"" help:"Show the state of every node."`
-	Admin   adminCommand   `cmd:"" help:"Operate on a running node."`
-	Request requestCommand `cmd:"" help:"Obtain a certificate from an ACME server."`
-	Verify  verifyCommand  `cmd:"" help:"Verify certificates offline."`
-	Version versionCommand `cmd:"" help:"Print the version."`
+	Dev           devCommand           `cmd:"" help:"Run a whole cluster on this machine, for development and tests."`
+	Init          initCommand          `cmd:"" help:"Generate the keys and configuration of every node from a cluster file."`
+	Serve         serveCommand         `cmd:"" help:"Run one node of a cluster."`
+	Status        statusCommand        `cmd:"" help:"Show the state of every node."`
+	Admin         adminCommand         `cmd:"" help:"Operate on a running node."`
+	Request       requestCommand       `cmd:"" help:"Obtain a certificate from an ACME server."`
+	Verify        verifyCommand        `cmd:"" help:"Verify certificates offline."`
+	Snapshot      snapshotCommand      `cmd:"" help:"Create or update a landmark snapshot."`
+	BuildLandmark buildLandmarkCommand `cmd:"" help:"Build the landmark-relative form of a standalone certificate."`
+	Version       versionCommand       `cmd:"" help:"Print the version."`
 }
 
 // usageError marks an error in the arguments of a command, which exits with exitUsage.

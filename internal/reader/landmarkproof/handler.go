@@ -25,7 +25,7 @@ const (
 	maxCachedParts = 4 * maxLandmarkCount
 
 	writeBufferSize = 32 << 10
-	writeTimeout = 30 * time.Second
+	writeTimeout    = 30 * time.Second
 )
 
 // partKey names the part of a proof that covers [start, end).
