@@ -19,6 +19,7 @@ type Cluster struct {
 	Validation   Validation     `toml:"validation"`
 	Policy       profile.Config `toml:"policy"`
 	Sequencer    Sequencer      `toml:"sequencer"`
+	Storage      Storage        `toml:"storage" comment:"mtca init copies this table to the node file of each sequencer replica, reader and mirror."`
 	Frontends    []Machine      `toml:"frontends" comment:"Frontends serve ACME. Nodes are named by position (frontend-1, ...): only append to each list."`
 	Shards       []Shard        `toml:"shards" comment:"Each shard is a Raft group that stores accounts and orders."`
 	Readers      []Machine      `toml:"readers" comment:"Readers serve the log, landmarks, CRLs and proofs."`
@@ -69,6 +70,7 @@ type Mirror struct {
 // NewCluster returns a cluster that holds the default of every setting, and no nodes.
 func NewCluster() *Cluster {
 	return &Cluster{
+		Storage:    newStorage(),
 		Version:    FormatVersion,
 		CA:         CA{SignatureScheme: mtc.SchemeMLDSA44, MirrorQuorum: 3},
 		Validation: Validation{HTTP01Port: validation.DefaultHTTPPort, TLSPort: validation.DefaultTLSPort, MaxConcurrent: validation.DefaultMaxConcurrent},
@@ -125,6 +127,7 @@ func (c *Cluster) check(problems *checker) {
 	c.checkPolicy(problems)
 	c.checkPerspectives(problems)
 	c.Sequencer.check(problems)
+	c.Storage.check(problems)
 	c.checkMembers(problems)
 	c.checkMirrors(problems)
 }

@@ -2,6 +2,8 @@ package config
 
 import (
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 
 	"heliotrope.example/mtca/mtc"
@@ -17,11 +19,12 @@ type MirrorSettings struct {
 
 // MirroredCA is one CA whose logs a mirror copies.
 type MirroredCA struct {
-	CertificateFile     string   `toml:"certificate_file" comment:"The CA certificate, which gives the CA's ID and key."`
-	URLs                []string `toml:"urls" comment:"Base URLs of the CA's readers, which serve log number N at URL/N. A restarted mirror asks them for the sealed size."`
-	PeerURLs            []string `toml:"peer_urls" comment:"Base URLs of the CA's other mirrors, whose checkpoints a restarted mirror compares with its own."`
-	LogNumbers          []uint16 `toml:"log_numbers" comment:"The log numbers to accept, at most 16. Empty means the first 16 that the CA certificate allows."`
-	FloorFromCheckpoint bool     `toml:"floor_from_checkpoint" comment:"Set for a CA that does not run mtca: a restarted mirror then asks urls for /checkpoint instead of /sealed-size."`
+	CertificateFile     string            `toml:"certificate_file" comment:"The CA certificate, which gives the CA's ID and key."`
+	URLs                []string          `toml:"urls" comment:"Base URLs of the CA's readers, which serve log number N at URL/N. A restarted mirror asks them for the sealed size."`
+	PeerURLs            []string          `toml:"peer_urls" comment:"Base URLs of the CA's other mirrors, whose checkpoints a restarted mirror compares with its own."`
+	LogNumbers          []uint16          `toml:"log_numbers" comment:"The log numbers to accept, at most 16. Empty means the first 16 that the CA certificate allows."`
+	MinimumIndexes      map[string]uint64 `toml:"minimum_indexes,omitempty,inline" comment:"By log number, the index at which the mirror joins a pruned log. It neither stores nor vouches for earlier entries."`
+	FloorFromCheckpoint bool              `toml:"floor_from_checkpoint" comment:"Set for a CA that does not run mtca: a restarted mirror then asks urls for /checkpoint instead of /sealed-size."`
 }
 
 // maxMirroredLogs bounds the logs of one CA. A restarted mirror asks for the size of each.
@@ -51,6 +54,10 @@ func (m *MirrorSettings) check(problems *checker) {
 		distinct := slices.Compact(slices.Sorted(slices.Values(ca.LogNumbers)))
 		problems.require(len(distinct) == len(ca.LogNumbers) && len(distinct) <= maxMirroredLogs && !slices.Contains(distinct, 0),
 			key+".log_numbers", ca.LogNumbers, fmt.Sprintf("at most %d different numbers from 1", maxMirroredLogs))
+		for _, text := range slices.Sorted(maps.Keys(ca.MinimumIndexes)) {
+			number, err := mtc.ParseDecimal(text)
+			problems.require(err == nil && 1 <= number && number <= math.MaxUint16, key+".minimum_indexes", text, "log numbers as keys")
+		}
 		for _, url := range ca.URLs {
 			problems.requireURL(key+".urls", url, "http", "https")
 		}

@@ -18,6 +18,7 @@ type Node struct {
 	GCHeadroomMiB int             `toml:"gc_headroom_mib" comment:"The heap grows by its live size plus this many MiB between garbage collections. More saves CPU."`
 	Listen        Listen          `toml:"listen"`
 	Files         Files           `toml:"files" comment:"A relative path starts at the directory of this file."`
+	Storage       Storage         `toml:"storage,omitempty"`
 	Mirror        *MirrorSettings `toml:"mirror,omitempty"`
 
 	// Cluster is the content of Files.Cluster, and Member this node's entry in it. A mirror has no Cluster.
@@ -53,6 +54,7 @@ func NewNode() *Node {
 // LoadNode reads and checks the node file at path and the cluster file that it names.
 func LoadNode(path string) (*Node, error) {
 	node := NewNode()
+	node.Storage = newStorage()
 	if err := readDocument(path, node); err != nil {
 		return nil, err
 	}
@@ -101,6 +103,7 @@ func (n *Node) resolvePaths(directory string) {
 	paths := []*string{
 		&n.DataDirectory, &files.Cluster, &files.Trust, &files.SigningKey, &files.InternalRoots,
 		&files.InternalCertificate, &files.InternalKey, &files.PublicCertificate, &files.PublicKey, &files.AdminToken,
+		&n.Storage.S3.SecretKeyFile,
 	}
 	if n.Mirror != nil {
 		for index := range n.Mirror.CAs {
@@ -126,6 +129,11 @@ func (n *Node) check(problems *checker) {
 		return
 	}
 	n.checkRoleKeys(problems)
+	if n.Role.StoresLog() {
+		n.Storage.check(problems)
+	} else if n.Storage != (Storage{}) && n.Storage != newStorage() {
+		problems.add("role = %q: expected no [storage] table, because the role stores no log", n.Role)
+	}
 	if n.Listen.Public != "" {
 		problems.requireListenAddress("listen.public", n.Listen.Public)
 	}

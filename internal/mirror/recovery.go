@@ -94,7 +94,7 @@ func (l *mirroredLog) readState(view *logView) (*stateFile, error) {
 // openVerifiedStore opens the store, or an empty one if it is corrupt or contradicts cosigned.
 func (l *mirroredLog) openVerifiedStore(cosigned *cosignedCheckpoint) (*tilestore.Store, error) {
 	store, err := l.openStore()
-	if err == nil && cosigned != nil && store.Size() >= cosigned.Size {
+	if err == nil && cosigned != nil && store.MinimumIndex() <= cosigned.Size && cosigned.Size <= store.Size() {
 		// A damaged segment is repaired later, and blocks signatures until then.
 		if err = checkRoot(store, cosigned.Checkpoint); len(store.CorruptSegments()) > 0 {
 			return store, nil

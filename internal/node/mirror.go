@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"path"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -11,6 +12,8 @@ import (
 	"heliotrope.example/mtca/internal/mirror"
 	"heliotrope.example/mtca/internal/mirror/mirrorclient"
 	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/internal/tilestore/maintenance"
 	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
 )
@@ -20,12 +23,16 @@ func (n *node) startMirror() (*role, error) {
 		Loop: n.loop, FS: vfs.Default, Directory: n.config.DataDirectory,
 		Signer: n.keys.signer, Logger: n.logger, Registerer: n.registry,
 	}
+	var maintained []maintenance.Log // parallel to mirrorConfig.Logs
 	for index, settings := range n.config.Mirror.CAs {
-		logs, err := listMirroredLogs(settings, n.keys.mirroredCAs[index])
+		logs, err := listMirroredLogs(settings, n.keys.mirroredCAs[index], n.archives)
 		if err != nil {
 			return nil, fmt.Errorf("mirror.cas[%d]: %w", index+1, err)
 		}
 		mirrorConfig.Logs = append(mirrorConfig.Logs, logs...)
+		for _, log := range logs {
+			maintained = append(maintained, describeMirrorMaintenance(settings, log))
+		}
 	}
 	server, err := mirror.New(mirrorConfig)
 	if err != nil {
@@ -34,6 +41,12 @@ func (n *node) startMirror() (*role, error) {
 	mirror.DiscardPending.Handle(n.admin, func(_ context.Context, request *mirror.DiscardPendingRequest) (*mirror.LogStatus, error) {
 		status, err := server.DiscardPending(request.Origin)
 		return &status, err
+	})
+	n.startMaintenance(func() []maintenance.Log {
+		for index, status := range server.Status().Logs {
+			maintained[index].Store, maintained[index].PublishedSize = server.GetStore(status.Origin), status.CosignedSize
+		}
+		return maintained
 	})
 	n.servePublic(server)
 	return &role{
@@ -71,7 +84,7 @@ func loadMirroredCAs(settings *config.MirrorSettings) ([]*mtc.CA, error) {
 	return cas, nil
 }
 
-func listMirroredLogs(settings config.MirroredCA, ca *mtc.CA) ([]mirror.LogConfig, error) {
+func listMirroredLogs(settings config.MirroredCA, ca *mtc.CA, archives archives) ([]mirror.LogConfig, error) {
 	verifier, err := mtc.NewVerifier(ca.ID, ca.PublicKey)
 	if err != nil {
 		return nil, err
@@ -79,12 +92,27 @@ func listMirroredLogs(settings config.MirroredCA, ca *mtc.CA) ([]mirror.LogConfi
 	sources, peers := newTransports(settings.URLs), newTransports(settings.PeerURLs)
 	var logs []mirror.LogConfig
 	for _, number := range settings.ListLogNumbers(ca) {
+		origin := mtc.LogOrigin(ca.ID, number)
 		logs = append(logs, mirror.LogConfig{
-			Origin: mtc.LogOrigin(ca.ID, number), Verifier: verifier, Peers: peers,
+			Origin: origin, Verifier: verifier, Peers: peers, StoreOptions: tilestore.Options{Archive: archives.getArchive(origin)},
 			Sources: sources, SourcePath: fmt.Sprintf("/%d", number), FloorFromCheckpoint: settings.FloorFromCheckpoint,
 		})
 	}
 	return logs, nil
+}
+
+// describeMirrorMaintenance lists the CA's readers, and then the other mirrors, as the sources of log.
+func describeMirrorMaintenance(settings config.MirroredCA, log mirror.LogConfig) maintenance.Log {
+	maintained := maintenance.Log{
+		Origin: log.Origin, Verifier: log.Verifier, JoinIndex: settings.MinimumIndexes[path.Base(log.SourcePath)],
+	}
+	for _, url := range settings.URLs {
+		maintained.SourceURLs = append(maintained.SourceURLs, url+log.SourcePath)
+	}
+	for _, url := range settings.PeerURLs {
+		maintained.SourceURLs = append(maintained.SourceURLs, url+"/"+mtc.OriginHash(log.Origin))
+	}
+	return maintained
 }
 
 func newTransports(urls []string) []mirrorclient.Transport {

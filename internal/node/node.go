@@ -33,6 +33,7 @@ const drainTimeout = 8 * time.Second
 type node struct {
 	config    *config.Node // as read at start; config.DataDirectory exists and is locked
 	keys      *keys        // as read at start
+	archives  archives
 	logger    *slog.Logger
 	registry  *prometheus.Registry
 	loop      *eventloop.Runner
@@ -49,6 +50,7 @@ type node struct {
 	publicServer     *http.Server // set by servePublic
 	peers            peerSet
 	failures         chan error
+	stopMaintenance  func() // set by startMaintenance
 
 	reloadMutex   sync.Mutex
 	currentConfig atomic.Pointer[config.Node] // as of the last reload
@@ -99,6 +101,9 @@ func newNode(configPath string) (*node, error) {
 		config: settings, keys: nodeKeys, configPath: configPath,
 		registry: telemetry.NewRegistry(), mux: rpc.NewMux(), failures: make(chan error, 1),
 	}
+	if n.archives, err = loadArchives(settings); err != nil {
+		return nil, err
+	}
 	n.currentConfig.Store(settings)
 	n.currentKeys.Store(nodeKeys)
 	n.logLevel.Set(settings.LogLevel)
@@ -130,6 +135,9 @@ func (n *node) run(ctx context.Context, hangups <-chan os.Signal) error {
 	n.stopping.Store(true)
 	n.drain(started)
 	stopRPC()
+	if n.stopMaintenance != nil {
+		n.stopMaintenance()
+	}
 	return errors.Join(err, started.close())
 }
 

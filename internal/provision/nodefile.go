@@ -44,6 +44,9 @@ func describeNode(cluster *config.Cluster, member config.Member) *config.Node {
 	if member.Role == config.RoleMirror || member.Role == config.RoleSequencer {
 		node.Files.SigningKey = signingKeyFile
 	}
+	if member.Role.StoresLog() {
+		node.Storage = cluster.Storage
+	}
 	if member.Role == config.RoleMirror {
 		node.Mirror = describeMirror(cluster, cluster.Mirrors[member.Number-1])
 	} else {

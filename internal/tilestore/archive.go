@@ -26,7 +26,7 @@ type Archive interface {
 
 // Offload moves the oldest sealed segments to Options.Archive until the local ones take at most
 // localBytes. A segment that fails verification stays, and is listed in CorruptSegments. Offload
-// must not run concurrently with itself, Prune or RepairSegment.
+// must not run concurrently with itself or Prune.
 func (s *Store) Offload(ctx context.Context, localBytes int64) error {
 	if s.files.archive == nil {
 		return errors.New("the tile store has no archive")
@@ -51,8 +51,10 @@ func (s *Store) Offload(ctx context.Context, localBytes int64) error {
 	return group.Wait()
 }
 
-// IsArchived reports whether a read of the entry at index is expected to go to the archive.
-func (s *Store) IsArchived(index uint64) bool { return index>>s.height < s.files.firstLocal.Load() }
+// FirstLocalIndex returns the index below which entries are pruned or, as of the last Offload, archived.
+func (s *Store) FirstLocalIndex() uint64 {
+	return max(s.MinimumIndex(), s.files.firstLocal.Load()<<s.height)
+}
 
 // selectForOffload returns the local segments that exceed the limit, and the first that stays.
 func (s *Store) selectForOffload(localBytes int64) (numbers []uint64, firstLocal uint64, err error) {

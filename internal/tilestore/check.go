@@ -29,7 +29,7 @@ func (s *Store) Check(ctx context.Context, reportProgress func(entryCount uint64
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for number := start; number < end && groupContext.Err() == nil; number++ {
 		group.Go(func() error {
-			_, err := s.readVerifiedSegment(number)
+			err := s.CheckSegment(number)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if corrupt, ok := errors.AsType[*CorruptSegmentError](err); ok {
@@ -48,12 +48,21 @@ func (s *Store) Check(ctx context.Context, reportProgress func(entryCount uint64
 	return damaged, err
 }
 
+// CheckSegment is Check for one sealed segment, which it lists in CorruptSegments if it is damaged.
+func (s *Store) CheckSegment(number uint64) error {
+	_, err := s.readVerifiedSegment(number)
+	return err
+}
+
 // readVerifiedSegment returns the file of a sealed segment, after checking that it is, byte for
 // byte, what its bundles produce, and that they hash to the segment's root.
 func (s *Store) readVerifiedSegment(number uint64) ([]byte, error) {
 	view, err := s.locateSegment(number << s.height)
 	if err != nil {
 		return nil, err
+	}
+	if !view.isSealed {
+		return nil, fmt.Errorf("%w: segment %d is not sealed", ErrOutOfRange, number)
 	}
 	sealed := view.sealed
 	segment, err := rebuildSegment(number, s.height, func(tileIndex uint64) ([]byte, error) {

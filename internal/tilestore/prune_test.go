@@ -153,8 +153,8 @@ func TestOffloadKeepsNewestSegmentsLocal(t *testing.T) {
 	requireLocalSegments(t, store, 1, 3, 4)
 	requireNoError(t, errors.Join(store.RepairSegment(store.CorruptSegments()[0], log.readBundle), store.Offload(t.Context(), localBytes)))
 	requireLocalSegments(t, store, 3, 4)
-	if !store.IsArchived(3*testSegmentSize-1) || store.IsArchived(3*testSegmentSize) {
-		t.Error("IsArchived does not change at segment 3")
+	if index := store.FirstLocalIndex(); index != 3*testSegmentSize {
+		t.Errorf("first local index is %d, expected the start of segment 3", index)
 	}
 
 	archive.err = errors.New("unavailable")

@@ -1,80 +1,166 @@
-// Package maintenance runs the background work of a tile store: it repairs damaged segments from
-// other copies of the log, prunes expired ones, and moves old ones to the archive.
+// Package maintenance runs the background work of a node's tile stores. It verifies sealed
+// segments, repairs damaged ones from other copies of the log, prunes expired ones, moves old ones
+// to the archive, and joins a pruned log.
 package maintenance
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
+	"math/rand/v2"
+	"net/http"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"heliotrope.example/mtca/internal/tilestore"
-	"heliotrope.example/mtca/internal/tilestore/tilehttp"
+	"heliotrope.example/mtca/mtc"
+)
+
+const (
+	// A pass that has nothing to do makes no system call.
+	passInterval = time.Second
+	retryDelay   = 5 * time.Second
+	// scrubInterval separates the checks of two segments. Each takes under 0.1 s of CPU, and 250
+	// million entries take 3 days.
+	scrubInterval = time.Minute
 )
 
 // Policy says which segments a node keeps, and where.
 type Policy struct {
 	// Retention is how long an entry is kept after it expires. Zero keeps every entry.
 	Retention time.Duration
-	// HasArchive says that the store has an archive, to which segments beyond LocalBytes move.
+	// HasArchive says that each store has an archive, to which segments beyond LocalBytes move.
 	HasArchive bool
 	LocalBytes int64
 }
 
-// Maintainer looks after one store. It is not safe for concurrent use.
+// Log is the current state of one log of a node.
+type Log struct {
+	Origin string
+	Store  *tilestore.Store // nil while the log has none
+	// PublishedSize is the size of the node's checkpoint. Later entries are never pruned.
+	PublishedSize uint64
+
+	// SourceURLs are tlog-tiles prefixes of other copies of the log, which need not be trusted.
+	// Without any, repair is left to the store's owner.
+	SourceURLs []string
+	// A store that is shorter than JoinIndex skips to it, by a checkpoint that Verifier accepts.
+	JoinIndex uint64
+	Verifier  *mtc.Verifier
+}
+
+// Maintainer looks after the stores of one node.
 type Maintainer struct {
-	Store  *tilestore.Store
-	Policy Policy
-	Logger *slog.Logger
+	policy     Policy
+	logger     *slog.Logger
+	httpClient *http.Client
+	logs       map[string]*logMaintainer // by origin
+
+	minimumIndex, corruptSegments *prometheus.GaugeVec
+	failures                      *prometheus.CounterVec
+}
+
+// logMaintainer holds what is remembered about one store between passes.
+type logMaintainer struct {
+	Log
+	policy     Policy
+	logger     *slog.Logger
+	httpClient *http.Client
 
 	expiry        segmentExpiry // of the oldest segment, once read
 	prunedIndex   uint64        // the minimum index below which files are known to be deleted
 	offloadedSize uint64        // sealed size at the last complete offload; 0 after a repair
+	scrubCursor   uint64        // starts at random, so that frequent restarts skip no segment
+	lastScrub     time.Time
 }
 
-// Run does the work that is due at now. Entries from publishedSize on are never pruned. sources
-// serve other copies of the log, and need not be trusted. A step that fails is repeated by the
-// next call, and does not hold up the others.
-func (m *Maintainer) Run(ctx context.Context, now time.Time, publishedSize uint64, sources []tilehttp.Client) error {
-	return errors.Join(m.repairSegments(ctx, sources), m.pruneSegments(ctx, now, publishedSize), m.offloadSegments(ctx))
-}
-
-func (m *Maintainer) repairSegments(ctx context.Context, sources []tilehttp.Client) error {
-	var firstErr error
-	for _, number := range m.Store.CorruptSegments() {
-		firstErr = cmp.Or(firstErr, m.repairSegment(ctx, number, sources))
+// New returns a Maintainer. registerer may be nil.
+func New(policy Policy, logger *slog.Logger, registerer prometheus.Registerer) *Maintainer {
+	factory, labels := promauto.With(registerer), []string{"origin"}
+	return &Maintainer{
+		policy: policy, logger: logger, logs: make(map[string]*logMaintainer),
+		httpClient: &http.Client{
+			Transport: &http.Transport{IdleConnTimeout: retryDelay},
+			// tlog-tiles forbids redirects, and a source must not direct requests to other hosts.
+			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		},
+		minimumIndex: factory.NewGaugeVec(prometheus.GaugeOpts{
+			Name: "mtca_storage_minimum_index", Help: "Index of the first entry that is not pruned.",
+		}, labels),
+		corruptSegments: factory.NewGaugeVec(prometheus.GaugeOpts{
+			Name: "mtca_storage_corrupt_segments", Help: "Damaged segments that wait for repair.",
+		}, labels),
+		failures: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "mtca_storage_maintenance_failures_total", Help: "Passes in which repairing, pruning or archiving failed.",
+		}, labels),
 	}
-	return firstErr
 }
 
-func (m *Maintainer) repairSegment(ctx context.Context, number uint64, sources []tilehttp.Client) error {
-	errs := []error{fmt.Errorf("segment %d is corrupt, and none of %d sources repaired it", number, len(sources))}
-	for _, source := range sources {
-		err := m.Store.RepairSegment(number, func(tileIndex uint64) ([]byte, error) { return source.FetchBundle(ctx, tileIndex) })
-		if err == nil {
-			m.Logger.Warn("repaired a corrupt segment", "segment", number, "source", source.URL)
-			m.offloadedSize = 0
-			return nil
+// Run maintains the logs that listLogs returns until ctx is done.
+func (m *Maintainer) Run(ctx context.Context, listLogs func() []Log) {
+	for {
+		delay := passInterval
+		for _, log := range listLogs() {
+			if log.Store == nil {
+				continue
+			}
+			if err := m.maintainLog(ctx, log, time.Now()); err != nil && ctx.Err() == nil {
+				m.logger.Error("storage maintenance failed; retrying", "origin", log.Origin, "error", err)
+				m.failures.WithLabelValues(log.Origin).Inc()
+				delay = retryDelay
+			}
+			m.minimumIndex.WithLabelValues(log.Origin).Set(float64(log.Store.MinimumIndex()))
+			m.corruptSegments.WithLabelValues(log.Origin).Set(float64(len(log.Store.CorruptSegments())))
 		}
-		errs = append(errs, err)
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(delay):
+		}
 	}
-	return errors.Join(errs...)
 }
 
-func (m *Maintainer) offloadSegments(ctx context.Context) error {
-	sealedSize := m.getSealedSize()
-	if !m.Policy.HasArchive || sealedSize == m.offloadedSize {
+// maintainLog does the work that is due at now. A step that fails does not hold up the others.
+func (m *Maintainer) maintainLog(ctx context.Context, log Log, now time.Time) error {
+	state := m.logs[log.Origin]
+	if state == nil || state.Store != log.Store {
+		state = &logMaintainer{
+			policy: m.policy, logger: m.logger.With("origin", log.Origin), httpClient: m.httpClient,
+			scrubCursor: uint64(rand.Uint32()), lastScrub: now,
+		}
+		m.logs[log.Origin] = state
+	}
+	state.Log = log
+	return errors.Join(state.joinLog(ctx), state.scrubSegment(now), state.repairSegments(ctx),
+		state.pruneSegments(ctx, now), state.offloadSegments(ctx))
+}
+
+// scrubSegment checks the next local segment, so that damage is found before a client reads it.
+func (m *logMaintainer) scrubSegment(now time.Time) error {
+	start, end := m.Store.FirstLocalIndex(), m.getSealedSize()
+	if now.Sub(m.lastScrub) < scrubInterval || start >= end {
 		return nil
 	}
-	if err := m.Store.Offload(ctx, m.Policy.LocalBytes); err != nil {
+	m.lastScrub = now
+	m.scrubCursor++
+	size := m.Store.SegmentSize()
+	return m.Store.CheckSegment(start/size + m.scrubCursor%((end-start)/size))
+}
+
+func (m *logMaintainer) offloadSegments(ctx context.Context) error {
+	sealedSize := m.getSealedSize()
+	if !m.policy.HasArchive || sealedSize == m.offloadedSize {
+		return nil
+	}
+	if err := m.Store.Offload(ctx, m.policy.LocalBytes); err != nil {
 		return err
 	}
 	m.offloadedSize = sealedSize
 	return nil
 }
 
-func (m *Maintainer) getSealedSize() uint64 {
+func (m *logMaintainer) getSealedSize() uint64 {
 	return uint64(len(m.Store.SegmentRoots())) * m.Store.SegmentSize()
 }

@@ -17,6 +17,7 @@ import (
 )
 
 const (
+	testOrigin  = "oid/1.3.6.1.4.1.32473.1.0.1"
 	day         = 24 * time.Hour
 	segmentSize = tilestore.TileWidth
 )
@@ -25,9 +26,7 @@ func getTime(dayNumber float64) time.Time {
 	return time.Unix(1_700_000_000, 0).Add(time.Duration(dayNumber * float64(day)))
 }
 
-func newMaintainer(store *tilestore.Store, policy Policy) *Maintainer {
-	return &Maintainer{Store: store, Policy: policy, Logger: slog.New(slog.DiscardHandler)}
-}
+func newMaintainer(policy Policy) *Maintainer { return New(policy, slog.New(slog.DiscardHandler), nil) }
 
 // Segment n is issued on day 10n and expires 7 days later, so 35 days of retention end on day 10n+42.
 func TestRetentionPolicy(t *testing.T) {
@@ -58,7 +57,7 @@ func TestRetentionPolicy(t *testing.T) {
 			entries[segmentSize+100] = test.replacement
 		}
 		store := storetest.Create(t, tilestore.Options{}, entries)
-		err := newMaintainer(store, Policy{Retention: test.retention}).Run(t.Context(), test.now, test.publishedSize, nil)
+		err := newMaintainer(Policy{Retention: test.retention}).maintainLog(t.Context(), Log{Store: store, PublishedSize: test.publishedSize}, test.now)
 		if (err != nil) != test.expectError || store.MinimumIndex() != test.prunedCount*segmentSize {
 			t.Errorf("%s: minimum index is %d, expected %d; error %v", name, store.MinimumIndex(), test.prunedCount*segmentSize, err)
 		}
@@ -66,31 +65,77 @@ func TestRetentionPolicy(t *testing.T) {
 	}
 }
 
-func startSource(t *testing.T, handler http.Handler) tilehttp.Client {
-	server := httptest.NewServer(handler)
+// startSource serves the tiles of store, and a checkpoint if signer is not nil.
+func startSource(t *testing.T, store *tilestore.Store, signer *mtc.Signer) (url string) {
+	mux := http.NewServeMux()
+	mux.Handle("/tile/", tilehttp.NewHandler(store, store.Size))
+	if signer != nil {
+		root, rootErr := store.Root(store.Size())
+		checkpoint := mtc.Checkpoint{Origin: testOrigin, Size: store.Size(), Root: root}
+		signature, err := signer.SignCheckpoint(checkpoint, 1)
+		if err != nil || rootErr != nil {
+			t.Fatal(err, rootErr)
+		}
+		note := (&mtc.SignedCheckpoint{Checkpoint: checkpoint, Signatures: []mtc.NoteSignature{signature}}).Marshal()
+		mux.HandleFunc("/checkpoint", func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(note) })
+	}
+	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
-	return tilehttp.Client{HTTP: server.Client(), URL: server.URL}
+	return server.URL
 }
 
-func TestRepairSkipsUnavailableAndForkedSources(t *testing.T) {
+func newSigner(t *testing.T) *mtc.Signer {
+	id, _ := mtc.ParseTrustAnchorID("32473.1")
+	key, _ := mtc.GenerateKey(mtc.SchemeEd25519Padded)
+	signer, err := mtc.NewSigner(id, key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return signer
+}
+
+func TestScrubFindsDamageAndRepairSkipsBadSources(t *testing.T) {
 	entries, fs := storetest.NewEntries(t, 3*segmentSize), vfs.NewMem()
 	forkedEntries := slices.Clone(entries)
 	forkedEntries[300] = mtc.NullEntry()
-	store := storetest.Create(t, tilestore.Options{FS: fs}, entries)
-	forked, intact := storetest.Create(t, tilestore.Options{}, forkedEntries), storetest.Create(t, tilestore.Options{}, entries)
+	log := Log{Store: storetest.Create(t, tilestore.Options{FS: fs}, entries)}
 	if err := fs.Remove(storetest.Directory + "/segments/0000000000001.seg"); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := store.ReadBundle(1); err == nil {
-		t.Fatal("a missing segment was read")
+	for _, sourceEntries := range [][][]byte{nil, forkedEntries} {
+		log.SourceURLs = append(log.SourceURLs, startSource(t, storetest.Create(t, tilestore.Options{}, sourceEntries), nil))
 	}
-	maintainer := newMaintainer(store, Policy{})
-	sources := []tilehttp.Client{startSource(t, http.NotFoundHandler()), startSource(t, tilehttp.NewHandler(forked, forked.Size))}
-	if maintainer.Run(t.Context(), time.Now(), 0, sources) == nil {
-		t.Error("the segment was repaired without an intact source")
+	maintainer, now := newMaintainer(Policy{}), time.Now()
+	for range 4 { // the first pass only starts the interval
+		_ = maintainer.maintainLog(t.Context(), log, now)
+		now = now.Add(scrubInterval)
 	}
-	if err := maintainer.Run(t.Context(), time.Now(), 0, append(sources, startSource(t, tilehttp.NewHandler(intact, intact.Size)))); err != nil {
+	if maintainer.maintainLog(t.Context(), log, now) == nil || !slices.Equal(log.Store.CorruptSegments(), []uint64{1}) {
+		t.Fatalf("corrupt segments are %v without an intact source", log.Store.CorruptSegments())
+	}
+	log.SourceURLs = append(log.SourceURLs, startSource(t, storetest.Create(t, tilestore.Options{}, entries), nil))
+	if err := maintainer.maintainLog(t.Context(), log, now); err != nil {
 		t.Error(err)
 	}
-	storetest.RequireEntries(t, store, entries)
+	storetest.RequireEntries(t, log.Store, entries)
+}
+
+func TestJoinNeedsASignedCheckpointBeyondTheIndex(t *testing.T) {
+	entries, signer := storetest.NewEntries(t, 5*segmentSize+3), newSigner(t)
+	pruned := storetest.Create(t, tilestore.Options{}, entries)
+	if err := pruned.Prune(t.Context(), 3*segmentSize); err != nil {
+		t.Fatal(err)
+	}
+	log := Log{
+		Origin: testOrigin, Verifier: signer.Verifier(), JoinIndex: 3*segmentSize + 10, Store: storetest.Create(t, tilestore.Options{}, nil),
+		SourceURLs: []string{startSource(t, pruned, newSigner(t)), startSource(t, storetest.Create(t, tilestore.Options{}, entries[:300]), signer)},
+	}
+	maintainer := newMaintainer(Policy{})
+	if maintainer.maintainLog(t.Context(), log, time.Now()) == nil || log.Store.Size() != 0 {
+		t.Fatalf("size is %d after a wrongly signed and a short checkpoint", log.Store.Size())
+	}
+	log.SourceURLs = append(log.SourceURLs, startSource(t, pruned, signer))
+	if err := maintainer.maintainLog(t.Context(), log, time.Now()); err != nil || !slices.Equal(log.Store.SegmentRoots(), pruned.SegmentRoots()[:3]) {
+		t.Errorf("size is %d, error %v", log.Store.Size(), err)
+	}
 }

@@ -10,7 +10,7 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// maxPrunedPerRun bounds the segments that one Run reads for pruning, to a few seconds of work.
+// maxPrunedPerRun bounds the segments that one pass reads for pruning, to a few seconds of work.
 const maxPrunedPerRun = 64
 
 // segmentExpiry is the latest notAfter, in Unix seconds, of the segment that ends at end.
@@ -20,16 +20,16 @@ type segmentExpiry struct {
 }
 
 // pruneSegments prunes the oldest segments while all of their entries are past the retention period.
-func (m *Maintainer) pruneSegments(ctx context.Context, now time.Time, publishedSize uint64) error {
-	if m.Policy.Retention == 0 {
+func (m *logMaintainer) pruneSegments(ctx context.Context, now time.Time) error {
+	if m.policy.Retention == 0 {
 		return nil
 	}
-	index, err := m.findMinimumIndex(ctx, now, min(publishedSize, m.Store.Size()))
+	index, err := m.findMinimumIndex(ctx, now, min(m.PublishedSize, m.Store.Size()))
 	if index == m.prunedIndex {
 		return err
 	}
 	if index > m.Store.MinimumIndex() {
-		m.Logger.Info("pruning expired entries", "minimum_index", index)
+		m.logger.Info("pruning expired entries", "minimum_index", index)
 	}
 	if pruneErr := m.Store.Prune(ctx, index); pruneErr != nil {
 		return errors.Join(err, pruneErr)
@@ -39,7 +39,7 @@ func (m *Maintainer) pruneSegments(ctx context.Context, now time.Time, published
 }
 
 // findMinimumIndex returns an index that the retention policy permits, also with an error.
-func (m *Maintainer) findMinimumIndex(ctx context.Context, now time.Time, size uint64) (uint64, error) {
+func (m *logMaintainer) findMinimumIndex(ctx context.Context, now time.Time, size uint64) (uint64, error) {
 	index, segmentSize := m.Store.MinimumIndex(), m.Store.SegmentSize()
 	limit := min(size, m.getSealedSize(), index+maxPrunedPerRun*segmentSize)
 	for ; index+segmentSize <= limit && ctx.Err() == nil; index += segmentSize {
@@ -50,7 +50,7 @@ func (m *Maintainer) findMinimumIndex(ctx context.Context, now time.Time, size u
 			}
 			m.expiry = segmentExpiry{index + segmentSize, notAfter}
 		}
-		deadline := time.Unix(m.expiry.notAfter, 0).Add(m.Policy.Retention)
+		deadline := time.Unix(m.expiry.notAfter, 0).Add(m.policy.Retention)
 		if !now.After(deadline) {
 			break
 		}

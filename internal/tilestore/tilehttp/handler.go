@@ -89,7 +89,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // readWithinLimits returns a response body whose length the caller releases from responseBytes.
 func (h *handler) readWithinLimits(ctx context.Context, tile Tile, useGzip bool) ([]byte, error) {
 	limiter := h.localReads
-	if tile.Level < 2 && h.store.IsArchived(tile.getStartIndex()) { // higher levels are in memory
+	if tile.Level < 2 && tile.getStartIndex() < h.store.FirstLocalIndex() { // higher levels are in memory
 		limiter = h.archiveReads
 	}
 	if !limiter.acquire(ctx) {

@@ -1,0 +1,70 @@
+package config
+
+import (
+	"fmt"
+	"io/fs"
+	"net/url"
+
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+)
+
+const (
+	// minRetentionDays keeps an entry for longer than a client keeps a snapshot that covers it.
+	minRetentionDays = 35
+	maxRetentionDays = 36500
+)
+
+// Storage says how long a sequencer replica, reader or mirror keeps log entries, and where.
+type Storage struct {
+	// Pruning bounds a log at 6 million entries a day to about 23 GB. It is off by default because
+	// deletion is irreversible and tlog-tiles allows it only under a published retention policy.
+	// See journal/tile-store-archive.md.
+	RetentionDays int `toml:"retention_days" comment:"Delete entries this many days after they expire: at least 35. With 0, the node keeps every entry."`
+	// An archive bounds the local disk of an unpruned log. It is off by default because it needs
+	// a bucket, and makes a read of an old entry a network request.
+	S3 S3 `toml:"s3" comment:"With an endpoint, old segments of the log move to S3-compatible storage."`
+}
+
+// S3 locates the archive of a node.
+type S3 struct {
+	Endpoint      string `toml:"endpoint" comment:"URL of the service, such as https://s3.eu-west-1.amazonaws.com."`
+	Region        string `toml:"region" comment:"Region of the bucket."`
+	Bucket        string `toml:"bucket" comment:"An existing bucket."`
+	Prefix        string `toml:"prefix" comment:"The node's objects are below PREFIX/NODE NAME/. Nodes of the same name must not share a prefix."`
+	AccessKeyID   string `toml:"access_key_id" comment:"Needs permission to get, put, list and delete objects."`
+	SecretKeyFile string `toml:"secret_key_file" comment:"Holds the secret access key. Only its owner may be able to read it."`
+	LocalMiB      int64  `toml:"local_mib" comment:"The newest segments of each log stay on the local disk, up to this size."`
+	CacheMiB      uint64 `toml:"cache_mib" comment:"Memory for recent reads from the bucket."`
+}
+
+// newStorage returns the defaults. 8 GiB hold the unexpired entries of a CA that issues 13 million certificates a day.
+func newStorage() Storage {
+	return Storage{S3: S3{Region: "us-east-1", LocalMiB: 8 << 10, CacheMiB: 64}}
+}
+
+// StoresLog reports whether nodes of the role hold a copy of the log.
+func (r Role) StoresLog() bool { return r == RoleSequencer || r == RoleReader || r == RoleMirror }
+
+func (s *Storage) check(problems *checker) {
+	problems.require(s.RetentionDays == 0 || minRetentionDays <= s.RetentionDays && s.RetentionDays <= maxRetentionDays,
+		"storage.retention_days", s.RetentionDays, fmt.Sprintf("0, or %d to %d", minRetentionDays, maxRetentionDays))
+	if s.S3.Endpoint != "" {
+		s.S3.check(problems)
+	} else {
+		problems.require(s.S3.Bucket == "", "storage.s3.endpoint", "", "a URL, because storage.s3.bucket is set")
+	}
+}
+
+func (s *S3) check(problems *checker) {
+	problems.requireURL("storage.s3.endpoint", s.Endpoint, "http", "https")
+	if endpoint, err := url.Parse(s.Endpoint); err == nil {
+		problems.require(endpoint.Path == "", "storage.s3.endpoint", s.Endpoint, "a URL without a path")
+	}
+	problems.require(s.Region != "", "storage.s3.region", "", "a region")
+	problems.require(s3utils.CheckValidBucketName(s.Bucket) == nil, "storage.s3.bucket", s.Bucket, "a valid bucket name")
+	problems.require(s.Prefix == "" || fs.ValidPath(s.Prefix), "storage.s3.prefix", s.Prefix, "a relative path without a final slash")
+	problems.require(s.AccessKeyID != "", "storage.s3.access_key_id", "", "an access key ID")
+	problems.require(s.SecretKeyFile != "", "storage.s3.secret_key_file", "", "a path")
+	requireRange(problems, "storage.s3.local_mib", s.LocalMiB, 0, 1<<30)
+	requireRange(problems, "storage.s3.cache_mib", s.CacheMiB, 0, 1<<20)
+}

@@ -1,0 +1,65 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"strings"
+	"sync"
+	"time"
+
+	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/secretfile"
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/internal/tilestore/maintenance"
+	"heliotrope.example/mtca/internal/tilestore/s3archive"
+	"heliotrope.example/mtca/mtc"
+)
+
+// archives gives each log of a node its own part of the node's bucket.
+type archives struct {
+	bucket *s3archive.Bucket // nil if the node has none
+	prefix string
+}
+
+func loadArchives(settings *config.Node) (archives, error) {
+	if settings.Storage.S3.Endpoint == "" {
+		return archives{}, nil
+	}
+	s3 := settings.Storage.S3
+	secret, err := secretfile.Read(s3.SecretKeyFile)
+	if err != nil {
+		return archives{}, fmt.Errorf("storage.s3.secret_key_file: %w", err)
+	}
+	bucket, err := s3archive.NewBucket(s3archive.Config{
+		Endpoint: s3.Endpoint, Region: s3.Region, Bucket: s3.Bucket, CacheBytes: s3.CacheMiB << 20,
+		AccessKeyID: s3.AccessKeyID, SecretAccessKey: strings.Trim(string(secret), "\uFEFF \t\r\n"),
+	})
+	return archives{bucket, path.Join(s3.Prefix, settings.Name)}, err
+}
+
+// getArchive returns the archive of the log with origin, or nil.
+func (a archives) getArchive(origin string) tilestore.Archive {
+	if a.bucket == nil {
+		return nil
+	}
+	return a.bucket.NewArchive(path.Join(a.prefix, mtc.OriginHash(origin)))
+}
+
+// startMaintenance looks after the tile stores that listLogs returns, until the node stops. listLogs is called on
+// another goroutine.
+func (n *node) startMaintenance(listLogs func() []maintenance.Log) {
+	storage := n.config.Storage
+	maintainer := maintenance.New(maintenance.Policy{
+		Retention:  time.Duration(storage.RetentionDays) * 24 * time.Hour,
+		HasArchive: n.archives.bucket != nil,
+		LocalBytes: storage.S3.LocalMiB << 20,
+	}, n.logger, n.registry)
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	group.Go(func() { maintainer.Run(ctx, listLogs) })
+	n.stopMaintenance = func() {
+		cancel()
+		group.Wait()
+	}
+}
