@@ -55,6 +55,8 @@ type testMember struct {
 	*simenv.Machine
 	replica *Replica
 	list    *listMachine
+	// wrap, unless it is nil, replaces the state machine of later processes.
+	wrap func(*simenv.Process) StateMachine
 }
 
 // testGroup is a simulated group with a short log.
@@ -66,8 +68,6 @@ type testGroup struct {
 	acknowledged []string
 	// commandPadding is added to the length of the commands from commit.
 	commandPadding int
-	// wrap, unless it is nil, replaces the state machine of later processes.
-	wrap func(*simenv.Process, *listMachine) StateMachine
 }
 
 func newTestGroup(t *testing.T, replicaCount int) *testGroup {
@@ -81,8 +81,8 @@ func newTestGroup(t *testing.T, replicaCount int) *testGroup {
 		member.Machine = g.AddMachine(names[i], rpc.RoleShard, func(p *simenv.Process) func() {
 			member.list = &listMachine{}
 			var machine StateMachine = member.list
-			if g.wrap != nil {
-				machine = g.wrap(p, member.list)
+			if member.wrap != nil {
+				machine = member.wrap(p)
 			}
 			replica, err := Start(Config{
 				Loop: p, FS: p.FS, Directory: "/data/raft", Group: "test", ID: uint64(i + 1), Peers: p.DialGroup(names), Mux: p.Mux,

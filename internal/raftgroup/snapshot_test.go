@@ -1,0 +1,171 @@
+package raftgroup
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"heliotrope.example/mtca/internal/sim/simenv"
+)
+
+// externalCounter stands for data outside the state database: the number of commands it covers.
+type externalCounter struct {
+	written, durable int
+	syncError        error
+	fetchCount       int
+}
+
+type externalMachine struct {
+	*listMachine
+	*externalCounter
+	process *simenv.Process
+}
+
+func (m externalMachine) Load(state pebble.Reader) error {
+	if err := m.listMachine.Load(state); err != nil || m.written >= len(m.commands) {
+		return err
+	}
+	return fmt.Errorf("%w: %d of %d commands", ErrExternalBehind, m.written, len(m.commands))
+}
+
+func (m externalMachine) Apply(batch *pebble.Batch, command []byte) (any, error) {
+	m.written = max(m.written, len(m.commands)+1)
+	return m.listMachine.Apply(batch, command)
+}
+
+func (m externalMachine) SyncExternal() error {
+	if m.syncError == nil {
+		m.durable = m.written
+	}
+	return m.syncError
+}
+
+func (m externalMachine) FetchExternal(_ uint64, snapshot pebble.Reader, done func(error)) {
+	var target listMachine
+	err := target.Load(snapshot)
+	if m.fetchCount++; m.fetchCount == 1 {
+		err = errors.New("source is unreachable")
+	}
+	m.process.After(time.Second, func() {
+		if err == nil {
+			m.written = max(m.written, len(target.commands))
+			m.durable = m.written
+		}
+		done(err)
+	})
+}
+
+func (m externalMachine) DiscardExternal() error {
+	m.written, m.durable = 0, 0
+	return nil
+}
+
+func TestExternalState(t *testing.T) {
+	tests := map[string]struct {
+		inject             func(*testGroup, *testMember, *externalCounter)
+		expectedFetchCount int
+	}{
+		"is durable before the applied index": {func(_ *testGroup, member *testMember, counter *externalCounter) {
+			member.CutPower()
+			counter.written = counter.durable
+			member.Start()
+		}, 0},
+		"keeps the applied index back when its sync fails": {func(g *testGroup, member *testMember, counter *externalCounter) {
+			counter.syncError = errors.New("fsync failed")
+			for !strings.Contains(member.replica.Status().Reason, "fsync failed") {
+				g.commit(1)
+			}
+			member.CutPower()
+			counter.written, counter.syncError = counter.durable, nil
+			member.Start()
+		}, 0},
+		"is repaired at start": {func(_ *testGroup, member *testMember, counter *externalCounter) {
+			*counter = externalCounter{}
+			member.restartWithDisk(member.Disk)
+		}, 2},
+		"is discarded and fetched before a snapshot is installed": {func(_ *testGroup, member *testMember, _ *externalCounter) {
+			member.replica.Halt(ErrCorrupt)
+		}, 2},
+	}
+	for name, test := range tests {
+		t.Run(name, func(t *testing.T) {
+			g := newTestGroup(t, 3)
+			counters := make(map[*simenv.Process]*externalCounter)
+			for _, member := range g.members {
+				counter := &externalCounter{}
+				member.wrap = func(p *simenv.Process) StateMachine {
+					counters[p] = counter
+					return externalMachine{member.list, counter, p}
+				}
+			}
+			g.startAll()
+			g.commit(300)
+			g.Run(time.Second)
+			_, followers := g.splitRoles()
+			counter := counters[followers[0].Process()]
+			test.inject(g, followers[0], counter)
+			g.checkConvergence()
+			if counter.fetchCount != test.expectedFetchCount {
+				t.Errorf("fetch count = %d, expected %d", counter.fetchCount, test.expectedFetchCount)
+			}
+		})
+	}
+}
+
+func TestSlowSnapshotCompletesWhileTheLogGrows(t *testing.T) {
+	g := startTestGroup(t, 3)
+	g.commit(500)
+	g.Run(time.Second)
+	_, followers := g.splitRoles()
+	member := followers[0]
+	member.WorkLatency = 50 * time.Millisecond
+	member.restartWithDisk(simenv.NewDisk())
+	installCount, sessionState := 0, (*stateStore)(nil)
+	for deadline := g.Elapsed() + 20*time.Second; !member.replica.Status().Ready; g.Run(10 * time.Millisecond) {
+		if g.commit(1); g.Elapsed() > deadline {
+			t.Fatalf("status = %+v, expected to catch up", member.replica.Status())
+		}
+		if state := member.replica.session.state; state != sessionState {
+			if sessionState != nil {
+				installCount++
+			}
+			sessionState = state
+		}
+	}
+	if installCount != 1 {
+		t.Errorf("%d snapshots were installed, expected 1", installCount)
+	}
+	g.checkConvergence()
+}
+
+func TestLogStaysBoundedWithADeadFollower(t *testing.T) {
+	g := startTestGroup(t, 3)
+	leader, followers := g.splitRoles()
+	followers[0].Kill()
+	g.commit(500)
+	g.Run(time.Second)
+	segmentCount := 0
+	for _, name := range leader.Disk.ListFiles() {
+		if strings.HasPrefix(name, "/data/raft/log/") {
+			segmentCount++
+		}
+	}
+	if segmentCount > 4 {
+		t.Errorf("the log has %d segments, expected at most 4", segmentCount)
+	}
+}
+
+func TestDamagedEntryInTransitIsDropped(t *testing.T) {
+	data := finishEntry(binary.AppendUvarint(startEntry(nil, entryOverride), 7))
+	for bit := range 8 * len(data) {
+		data[bit/8] ^= 1 << (bit % 8)
+		_, err := decodeMessage(&message{Entries: []wireEntry{{1, data}}}, address{})
+		checkError(t, err, ErrCorrupt)
+		data[bit/8] ^= 1 << (bit % 8)
+	}
+}
