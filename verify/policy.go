@@ -21,7 +21,7 @@ type Policy struct {
 
 // NewPolicy checks a trust configuration and decodes its keys.
 func NewPolicy(trust *Trust) (*Policy, error) {
-	ca, err := trust.parseCA()
+	ca, err := DecodeCACertificate([]byte(trust.CACertificate))
 	if err != nil {
 		return nil, fmt.Errorf(`trust configuration: "ca_certificate": %w`, err)
 	}

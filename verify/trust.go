@@ -78,8 +78,9 @@ func (t *Trust) Marshal() ([]byte, error) {
 	return marshalJSON(t)
 }
 
-func (t *Trust) parseCA() (*mtc.CA, error) {
-	blocks, err := inputfile.DecodeBlocks([]byte(t.CACertificate), mtc.PEMTypeCertificate)
+// DecodeCACertificate parses a PEM or DER file that holds exactly one CA certificate.
+func DecodeCACertificate(data []byte) (*mtc.CA, error) {
+	blocks, err := inputfile.DecodeBlocks(data, mtc.PEMTypeCertificate)
 	if err != nil {
 		return nil, err
 	}

@@ -67,17 +67,7 @@ func loadMirroredCAs(settings *config.MirrorSettings) ([]*mtc.CA, error) {
 	cas := make([]*mtc.CA, len(settings.CAs))
 	for index, ca := range settings.CAs {
 		var err error
-		cas[index], err = inputfile.Load(ca.CertificateFile, func(data []byte) (*mtc.CA, error) {
-			certificates, err := verify.DecodeCertificates(data)
-			if err != nil {
-				return nil, err
-			}
-			if len(certificates) != 1 {
-				return nil, fmt.Errorf("found %d certificates, expected 1", len(certificates))
-			}
-			return mtc.ParseCACertificate(certificates[0])
-		})
-		if err != nil {
+		if cas[index], err = inputfile.Load(ca.CertificateFile, verify.DecodeCACertificate); err != nil {
 			return nil, fmt.Errorf("mirror.cas[%d].certificate_file: %w", index+1, err)
 		}
 	}
