@@ -125,20 +125,13 @@ func TestSlowSnapshotCompletesWhileTheLogGrows(t *testing.T) {
 	member := followers[0]
 	member.WorkLatency = 50 * time.Millisecond
 	member.restartWithDisk(simenv.NewDisk())
-	installCount, sessionState := 0, (*stateStore)(nil)
 	for deadline := g.Elapsed() + 20*time.Second; !member.replica.Status().Ready; g.Run(10 * time.Millisecond) {
 		if g.commit(1); g.Elapsed() > deadline {
 			t.Fatalf("status = %+v, expected to catch up", member.replica.Status())
 		}
-		if state := member.replica.session.state; state != sessionState {
-			if sessionState != nil {
-				installCount++
-			}
-			sessionState = state
-		}
 	}
-	if installCount != 1 {
-		t.Errorf("%d snapshots were installed, expected 1", installCount)
+	if downloadCount := member.replica.session.state.generation - 1; downloadCount != 1 {
+		t.Errorf("the replica downloaded %d snapshots, expected 1", downloadCount)
 	}
 	g.checkConvergence()
 }
