@@ -11,7 +11,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/tilestore"
 )
@@ -68,9 +67,7 @@ func openBatchStore(fs vfs.FS, directory string) (*BatchStore, error) {
 	return s, s.recoverTail()
 }
 
-// recoverTail opens the last file and drops its records from the first damaged one, which later
-// appends overwrite. It writes the others again, because what it reads may be only in the page
-// cache, even marked clean by a failed fsync.
+// recoverTail opens the last file, whose end a crash may have torn.
 func (s *BatchStore) recoverTail() error {
 	last := s.files[len(s.files)-1]
 	file, err := s.fs.OpenReadWrite(s.formatPath(last.start), vfs.WriteCategoryUnspecified)
@@ -78,25 +75,9 @@ func (s *BatchStore) recoverTail() error {
 		return err
 	}
 	s.replaceTail(file)
-	frames, err := scanFrames(file, last.start)
-	if err != nil && !errors.Is(err, tilestore.ErrCorrupt) {
+	intact, err := recoverFrames(file, last.start)
+	if err != nil {
 		return err
-	}
-	if _, err := file.WriteAt([]byte(batchFileMagic), 0); err != nil {
-		return err
-	}
-	intact := []frame{}
-	for _, candidate := range frames {
-		payload, err := candidate.readPayload(file)
-		if errors.Is(err, tilestore.ErrCorrupt) {
-			break
-		} else if err == nil {
-			err = candidate.write(file, payload)
-		}
-		if err != nil {
-			return err
-		}
-		intact = append(intact, candidate)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -131,7 +112,7 @@ func (s *BatchStore) startFile(start uint64) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt([]byte(batchFileMagic), 0)
+	_, err = file.WriteAt([]byte(fileMagic), 0)
 	if err = errors.Join(err, syncDirectory(s.fs, s.directory)); err != nil {
 		return errors.Join(err, file.Close(), s.fs.Remove(s.formatPath(start)))
 	}
@@ -153,7 +134,7 @@ func (s *BatchStore) describeTail() (end uint64, nextOffset int64, recordCount i
 	defer s.mutex.RUnlock()
 	last := s.files[len(s.files)-1]
 	if len(last.frames) == 0 {
-		return last.start, int64(len(batchFileMagic)), 0
+		return last.start, int64(len(fileMagic)), 0
 	}
 	newest := last.frames[len(last.frames)-1]
 	return newest.end, newest.nextOffset(), len(last.frames)
@@ -179,10 +160,10 @@ func (s *BatchStore) Append(record *sequencerapi.BatchRecord) error {
 		if err := s.startFile(end); err != nil {
 			return err
 		}
-		offset = int64(len(batchFileMagic))
+		offset = int64(len(fileMagic))
 	}
 	s.dirty = true
-	added, err := writeFrame(s.tail, offset, record)
+	added, err := writeFrame(s.tail, offset, record.Start, record.End, record)
 	if err != nil {
 		return err
 	}
@@ -225,11 +206,8 @@ func (s *BatchStore) Read(index uint64) (*sequencerapi.BatchRecord, error) {
 		return nil, err
 	}
 	defer file.Close()
-	payload, err := found.readPayload(file)
-	if err != nil {
-		return nil, s.recordDamage(source, err)
-	}
-	return rpc.Decode[sequencerapi.BatchRecord](payload)
+	record, err := readRecord[sequencerapi.BatchRecord](file, found)
+	return record, s.recordDamage(source, err)
 }
 
 func (s *BatchStore) findFrame(index uint64) (source *batchFile, found frame, err error) {

@@ -1,41 +1,17 @@
 package logstore
 
 import (
-	"encoding/binary"
-	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sort"
 
-	"github.com/cockroachdb/pebble/v2"
-
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
 
-// Events are stored in the owner's Pebble database, under keys with these first bytes. Integers in
-// keys are big-endian.
-const (
-	prefixEvent      = 'e' // position: the Event
-	prefixRevocation = 'v' // serial, position: the Revocation
-)
-
-const (
-	// MaxRenewalWindows is how many of the latest renewal windows apply.
-	MaxRenewalWindows = 1024
-	maxListedEvents   = 4096
-)
-
-func makeKey(prefix byte, parts ...uint64) []byte {
-	key := append(make([]byte, 0, 1+8*len(parts)), prefix)
-	for _, part := range parts {
-		key = binary.BigEndian.AppendUint64(key, part)
-	}
-	return key
-}
+// MaxRenewalWindows is how many of the latest renewal windows apply.
+const MaxRenewalWindows = 1024
 
 // EventIndex holds the events that are kept in memory: all but revocations of single certificates.
 // Add never changes an element, so a copy of the struct is a stable snapshot.
@@ -46,35 +22,8 @@ type EventIndex struct {
 	RenewalWindows []sequencerapi.RenewalWindow
 }
 
-// LoadEventIndex builds the index of the events in database.
-func LoadEventIndex(database pebble.Reader) (EventIndex, error) {
-	var index EventIndex
-	for start := sequencerapi.EventPosition(0); start < math.MaxUint64; {
-		list, err := ListEvents(database, start, math.MaxUint64)
-		if err != nil {
-			return EventIndex{}, err
-		}
-		for i := range list.Events {
-			index.remember(&list.Events[i])
-		}
-		start = list.Next
-	}
-	return index, nil
-}
-
-// Add writes event, which must be later than all others, to batch and adds it to the index.
-func (x *EventIndex) Add(batch *pebble.Batch, event *sequencerapi.Event) error {
-	x.remember(event)
-	if revocation := event.Revocation; revocation != nil {
-		key := makeKey(prefixRevocation, uint64(revocation.Serial), uint64(event.Position))
-		if err := batch.Set(key, rpc.Encode(revocation), nil); err != nil {
-			return err
-		}
-	}
-	return batch.Set(makeKey(prefixEvent, uint64(event.Position)), rpc.Encode(event), nil)
-}
-
-func (x *EventIndex) remember(event *sequencerapi.Event) {
+// Add adds an event that is later than all others.
+func (x *EventIndex) Add(event *sequencerapi.Event) {
 	switch {
 	case event.Landmark != nil:
 		logIndex := int(event.Landmark.LogNumber) - 1
@@ -149,64 +98,4 @@ func (x *EventIndex) FindRenewalWindow(serial mtc.Serial) *sequencerapi.RenewalW
 		}
 	}
 	return nil
-}
-
-// ListEvents returns a bounded number of the events with positions in [start, end).
-func ListEvents(database pebble.Reader, start, end sequencerapi.EventPosition) (list *sequencerapi.EventList, err error) {
-	list = &sequencerapi.EventList{Next: end}
-	if start >= end {
-		return list, nil
-	}
-	iterator, err := database.NewIter(&pebble.IterOptions{
-		LowerBound: makeKey(prefixEvent, uint64(start)), UpperBound: makeKey(prefixEvent, uint64(end)),
-	})
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, iterator.Close()) }()
-	for valid := iterator.First(); valid; valid = iterator.Next() {
-		event, err := rpc.Decode[sequencerapi.Event](iterator.Value())
-		if err != nil {
-			return nil, err
-		}
-		if len(list.Events) == maxListedEvents {
-			list.Next = event.Position
-			break
-		}
-		list.Events = append(list.Events, *event)
-	}
-	return list, nil
-}
-
-func iterateRevocations(database pebble.Reader, start, end mtc.Serial) (*pebble.Iterator, error) {
-	return database.NewIter(&pebble.IterOptions{
-		LowerBound: makeKey(prefixRevocation, uint64(start)), UpperBound: makeKey(prefixRevocation, uint64(end)),
-	})
-}
-
-// ReadRevocation returns the latest revocation of a single certificate, or nil.
-func ReadRevocation(database pebble.Reader, serial mtc.Serial) (revocation *sequencerapi.Revocation, err error) {
-	iterator, err := iterateRevocations(database, serial, max(serial, serial+1))
-	if err != nil {
-		return nil, err
-	}
-	if iterator.Last() {
-		revocation, err = rpc.Decode[sequencerapi.Revocation](iterator.Value())
-	}
-	return revocation, errors.Join(err, iterator.Close())
-}
-
-// DeleteRevocations deletes the revocations of the first expiredSize entries of a log. batch must
-// be indexed.
-func DeleteRevocations(batch *pebble.Batch, logNumber uint16, expiredSize uint64) error {
-	iterator, err := iterateRevocations(batch, mtc.NewSerial(logNumber, 0), mtc.NewSerial(logNumber, expiredSize))
-	if err != nil {
-		return err
-	}
-	for valid := iterator.First(); valid && err == nil; valid = iterator.Next() {
-		key := iterator.Key()
-		position := binary.BigEndian.Uint64(key[len(key)-8:])
-		err = errors.Join(batch.Delete(key, nil), batch.Delete(makeKey(prefixEvent, position), nil))
-	}
-	return errors.Join(err, iterator.Close())
 }

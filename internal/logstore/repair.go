@@ -98,10 +98,10 @@ func (s *BatchStore) rewriteDamagedFile(records []*sequencerapi.BatchRecord) err
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt([]byte(batchFileMagic), 0)
-	for i, offset := 0, int64(len(batchFileMagic)); i < len(records) && err == nil; i++ {
+	_, err = file.WriteAt([]byte(fileMagic), 0)
+	for i, offset := 0, int64(len(fileMagic)); i < len(records) && err == nil; i++ {
 		var written frame
-		written, err = writeFrame(file, offset, records[i])
+		written, err = writeFrame(file, offset, records[i].Start, records[i].End, records[i])
 		offset = written.nextOffset()
 	}
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"crypto"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -19,6 +20,7 @@ import (
 type keys struct {
 	// signer is the CA's on a sequencer, and the mirror's on a mirror.
 	signer            *mtc.Signer
+	signingKey        crypto.Signer // of signer
 	publicCertificate *tls.Certificate
 	// trust is what relying parties have; policy is its parsed form, with the CA certificate.
 	trust       *verify.Trust
@@ -99,6 +101,7 @@ func (k *keys) loadSigner(settings *config.Node) error {
 	if k.identity != "" && publicKey != k.identity {
 		return fmt.Errorf("%s is not the key of cosigner %s: it does not match %s", path, id, source)
 	}
+	k.signingKey = key
 	k.signer, err = mtc.NewSigner(id.TrustAnchorID, key)
 	return err
 }

@@ -30,6 +30,10 @@ func (n *node) startRole() (*role, error) {
 		return n.startPerspective()
 	case config.RoleMirror:
 		return n.startMirror()
+	case config.RoleSequencer:
+		return n.startSequencer()
+	case config.RoleReader:
+		return n.startReader()
 	default:
 		return nil, fmt.Errorf("role %q is not supported", n.config.Role)
 	}

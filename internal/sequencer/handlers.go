@@ -208,7 +208,7 @@ func (l *leader) handleGetSealedSize(request *sequencerapi.SealedSizeRequest, re
 }
 
 func (l *leader) handleFetchEvents(request *sequencerapi.EventsRequest, reply func(*sequencerapi.EventList, error)) {
-	list, err := logstore.ListEvents(l.replica.State(), request.Start, min(request.End, l.machine.NextEvent))
+	list, err := listEvents(l.replica.State(), request.Start, min(request.End, l.machine.NextEvent))
 	reply(list, markUnavailable(err))
 }
 

@@ -7,18 +7,21 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 )
 
 // The first bytes of the keys in the state database, with the rest of the key and the value.
-// Integers in keys are big-endian. Package logstore uses 'e' and 'v'.
+// Integers in keys are big-endian.
 const (
-	prefixState     = 'S' // state
-	prefixPublished = 'P' // log number: sequencerapi.LogHead
-	prefixStream    = 'H' // shard, epoch: stream
-	prefixSequence  = 'Q' // shard, epoch, first sequence number: sequencerapi.IndexRange
-	prefixSerial    = 'R' // first serial number: sequencerapi.IndexRange
-	prefixUnclaimed = 'U' // leaf hash, serial number: nothing
+	prefixState      = 'S' // state
+	prefixPublished  = 'P' // log number: sequencerapi.LogHead
+	prefixStream     = 'H' // shard, epoch: stream
+	prefixSequence   = 'Q' // shard, epoch, first sequence number: sequencerapi.IndexRange
+	prefixSerial     = 'R' // first serial number: sequencerapi.IndexRange
+	prefixEvent      = 'E' // position: sequencerapi.Event
+	prefixRevocation = 'V' // serial number, position: sequencerapi.Revocation
+	prefixUnclaimed  = 'U' // leaf hash, serial number: nothing
 )
 
 // streamID is a shard number followed by an epoch.
@@ -42,6 +45,14 @@ func makeSequenceKey(id streamID, sequence uint64) []byte {
 
 func makeSerialKey(serial mtc.Serial) []byte {
 	return binary.BigEndian.AppendUint64([]byte{prefixSerial}, uint64(serial))
+}
+
+func makeEventKey(position sequencerapi.EventPosition) []byte {
+	return binary.BigEndian.AppendUint64([]byte{prefixEvent}, uint64(position))
+}
+
+func makeRevocationKey(serial mtc.Serial, position sequencerapi.EventPosition) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{prefixRevocation}, uint64(serial)), uint64(position))
 }
 
 func makeUnclaimedKey(leafHash mtc.Hash, serial mtc.Serial) []byte {

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 	cryptobyteasn1 "golang.org/x/crypto/cryptobyte/asn1"
 
-	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 )
@@ -66,7 +65,7 @@ func (l *leader) advanceCRLs() {
 
 // collectRevocations reads the events in [start, end), one list per turn of the loop.
 func (l *leader) collectRevocations(start, end sequencerapi.EventPosition, revocations map[mtc.Serial]*sequencerapi.Revocation, fail func(error), done func()) {
-	list, err := logstore.ListEvents(l.replica.State(), start, end)
+	list, err := listEvents(l.replica.State(), start, end)
 	if err != nil {
 		fail(err)
 		return

@@ -99,14 +99,8 @@ func (m *machine) load(database pebble.Reader) error {
 		}
 		m.published = append(m.published, *head)
 	}
-	if m.events, err = logstore.LoadEventIndex(database); err != nil {
-		return err
-	}
-	m.blockedKeys = make(map[mtc.Hash]bool)
-	for _, event := range m.events.BlockedKeys {
-		m.blockedKeys[event.BlockedKey.Hash] = true
-	}
-	return nil
+	m.events, m.blockedKeys = logstore.EventIndex{}, make(map[mtc.Hash]bool)
+	return m.loadEvents(database)
 }
 
 func (m *machine) apply(batch *pebble.Batch, encoded []byte) (result any, err error) {
@@ -204,17 +198,4 @@ func (m *machine) applyCertification(batch *pebble.Batch, certified *certificati
 func (m *machine) setPublished(batch *pebble.Batch, head sequencerapi.LogHead) error {
 	m.published[len(m.published)-1] = head
 	return batch.Set(makePublishedKey(m.getLogNumber()), rpc.Encode(&head), nil)
-}
-
-// addEvent gives event the next position.
-func (m *machine) addEvent(batch *pebble.Batch, event sequencerapi.Event) error {
-	event.Position = m.NextEvent
-	m.NextEvent++
-	if event.Revocation != nil {
-		m.LastRevocation = event.Position
-	}
-	if event.BlockedKey != nil {
-		m.blockedKeys[event.BlockedKey.Hash] = true
-	}
-	return m.events.Add(batch, &event)
 }

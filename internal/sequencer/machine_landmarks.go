@@ -3,7 +3,6 @@ package sequencer
 import (
 	"github.com/cockroachdb/pebble/v2"
 
-	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/mtc"
@@ -53,7 +52,7 @@ func (m *machine) deleteExpired(batch *pebble.Batch, now int64) error {
 			if err := m.store.GetLog(logNumber).Batches.DeleteBefore(expiredSize); err != nil {
 				return err
 			}
-			if err := logstore.DeleteRevocations(batch, logNumber, expiredSize); err != nil {
+			if err := deleteRevocations(batch, logNumber, expiredSize); err != nil {
 				return err
 			}
 		}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 )
@@ -28,7 +27,7 @@ func (m *machine) applyRevocation(batch *pebble.Batch, c *revocationCommand, now
 // revokeCertificate records revocation unless the certificate is revoked for as strong a reason. It
 // reports whether the revocation in effect stems from the same request.
 func (m *machine) revokeCertificate(batch *pebble.Batch, revocation sequencerapi.Revocation, now int64) (isOwn bool, err error) {
-	previous, err := logstore.ReadRevocation(batch, revocation.Serial)
+	previous, err := readRevocation(batch, revocation.Serial)
 	if err != nil {
 		return false, err
 	}

@@ -43,7 +43,7 @@ var (
 	// after LongPollTimeout.
 	AwaitCertified = rpc.NewMethod[AwaitCertifiedRequest, AwaitCertifiedReply](201, "sequencer.AwaitCertified", rpc.RoleShard)
 	// LocateSerial finds the shard and sequence number of a log entry.
-	LocateSerial = rpc.NewMethod[SerialRequest, Location](202, "sequencer.LocateSerial", rpc.RoleFrontend, rpc.RoleShard, rpc.RoleSequencer)
+	LocateSerial = rpc.NewMethod[SerialRequest, Location](202, "sequencer.LocateSerial", rpc.RoleFrontend, rpc.RoleShard, rpc.RoleReader)
 )
 
 // Run is a list of entries with consecutive sequence numbers, which start at 0 for each

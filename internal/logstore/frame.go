@@ -1,0 +1,136 @@
+package logstore
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/tinylib/msgp/msgp"
+
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/tilestore"
+)
+
+// Each file of this package is fileMagic followed by frames. A frame is a header and one MessagePack
+// record, which covers an interval of log indexes or event positions. The header holds, in big-endian
+// order, the interval's start and end (8 bytes each), and the payload size, the payload's CRC-32 and
+// the CRC-32 of the preceding fields (4 bytes each).
+const (
+	fileMagic       = "mtcarec\x01" // the last byte is the format version
+	frameHeaderSize = 28
+	maxPayloadSize  = 64 << 20
+)
+
+// frame locates one record in its file.
+type frame struct {
+	start, end uint64
+	offset     int64 // of the header
+	size       uint32
+	checksum   uint32
+}
+
+func (f frame) nextOffset() int64 { return f.offset + frameHeaderSize + int64(f.size) }
+
+// writeFrame writes record at offset.
+func writeFrame(file io.WriterAt, offset int64, start, end uint64, record msgp.MarshalSizer) (frame, error) {
+	payload := rpc.Encode(record)
+	written := frame{start, end, offset, uint32(len(payload)), crc32.ChecksumIEEE(payload)}
+	return written, written.write(file, payload)
+}
+
+func (f frame) write(file io.WriterAt, payload []byte) error {
+	encoded := make([]byte, 0, frameHeaderSize+len(payload))
+	encoded = binary.BigEndian.AppendUint64(encoded, f.start)
+	encoded = binary.BigEndian.AppendUint64(encoded, f.end)
+	encoded = binary.BigEndian.AppendUint32(encoded, f.size)
+	encoded = binary.BigEndian.AppendUint32(encoded, f.checksum)
+	encoded = binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded))
+	_, err := file.WriteAt(append(encoded, payload...), f.offset)
+	return err
+}
+
+// readPayload returns the frame's payload, or tilestore.ErrCorrupt if it is truncated or damaged.
+func (f frame) readPayload(file io.ReaderAt) ([]byte, error) {
+	payload := make([]byte, f.size)
+	count, err := file.ReadAt(payload, f.offset+frameHeaderSize)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	if count < len(payload) || crc32.ChecksumIEEE(payload) != f.checksum {
+		return nil, fmt.Errorf("%w: record [%d, %d) does not match its checksum", tilestore.ErrCorrupt, f.start, f.end)
+	}
+	return payload, nil
+}
+
+// scanFrames returns the contiguous frames of a file whose first record begins at start.
+// It stops at the first header that is missing or damaged, and does not read payloads.
+func scanFrames(file io.ReaderAt, start uint64) ([]frame, error) {
+	var header [frameHeaderSize]byte
+	magic := header[:len(fileMagic)]
+	if _, err := file.ReadAt(magic, 0); err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	if name, version := len(magic)-1, magic[len(magic)-1]; string(magic[:name]) == fileMagic[:name] && version > fileMagic[name] {
+		return nil, fmt.Errorf("file has format version %d; this program reads version %d", version, fileMagic[name])
+	}
+	if !bytes.Equal(magic, []byte(fileMagic)) {
+		return nil, fmt.Errorf("%w: file begins with %q, expected %q", tilestore.ErrCorrupt, magic, fileMagic)
+	}
+	frames := []frame{}
+	for offset := int64(len(fileMagic)); ; {
+		count, err := file.ReadAt(header[:], offset)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return nil, err
+		}
+		next := frame{
+			start: binary.BigEndian.Uint64(header[0:]), end: binary.BigEndian.Uint64(header[8:]), offset: offset,
+			size: binary.BigEndian.Uint32(header[16:]), checksum: binary.BigEndian.Uint32(header[20:]),
+		}
+		intact := count == frameHeaderSize && crc32.ChecksumIEEE(header[:24]) == binary.BigEndian.Uint32(header[24:])
+		if !intact || next.start != start || next.end <= start || next.size > maxPayloadSize {
+			return frames, nil
+		}
+		frames = append(frames, next)
+		start, offset = next.end, next.nextOffset()
+	}
+}
+
+// recoverFrames returns the frames of file before the first damaged one, which later appends
+// overwrite. It writes them again, because what it reads may be only in the page cache, even marked
+// clean by a failed fsync. They are durable after the file's next Sync.
+func recoverFrames(file vfs.File, start uint64) ([]frame, error) {
+	frames, err := scanFrames(file, start)
+	if err != nil && !errors.Is(err, tilestore.ErrCorrupt) {
+		return nil, err
+	}
+	if _, err := file.WriteAt([]byte(fileMagic), 0); err != nil {
+		return nil, err
+	}
+	intact := []frame{}
+	for _, candidate := range frames {
+		payload, err := candidate.readPayload(file)
+		if errors.Is(err, tilestore.ErrCorrupt) {
+			break
+		} else if err == nil {
+			err = candidate.write(file, payload)
+		}
+		if err != nil {
+			return nil, err
+		}
+		intact = append(intact, candidate)
+	}
+	return intact, nil
+}
+
+// readRecord decodes the payload of source.
+func readRecord[T any, P rpc.Message[T]](file io.ReaderAt, source frame) (*T, error) {
+	payload, err := source.readPayload(file)
+	if err != nil {
+		return nil, err
+	}
+	return rpc.Decode[T, P](payload)
+}

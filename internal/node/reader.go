@@ -1,0 +1,54 @@
+package node
+
+import (
+	"cmp"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/reader"
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/verify"
+)
+
+func (n *node) startReader() (*role, error) {
+	certificate, err := n.getCACertificate()
+	if err != nil {
+		return nil, err
+	}
+	server, err := reader.Start(reader.Config{
+		Loop: n.loop, Mux: n.mux, Sequencer: n.newGroupCaller(n.config.Cluster.ListRole(config.RoleSequencer)),
+		Tiles: n.getLogStoreOptions(), CACertificate: certificate, Logger: n.logger, Registerer: n.registry,
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.servePublic(server)
+	return &role{
+		getStatus: func() nodeapi.RoleStatus {
+			status := server.Status()
+			roleStatus := nodeapi.RoleStatus{Ready: status.Ready, Details: status}
+			if !status.Ready {
+				roleStatus.Reason = cmp.Or(status.Error, "catching up with the sequencer")
+			}
+			return roleStatus
+		},
+		close: server.Close,
+	}, nil
+}
+
+// getLogStoreOptions configures the log store of a reader or sequencer.
+func (n *node) getLogStoreOptions() tilestore.Options {
+	return tilestore.Options{FS: vfs.Default, Directory: filepath.Join(n.config.DataDirectory, "logs")}
+}
+
+// getCACertificate returns the CA certificate in DER.
+func (n *node) getCACertificate() ([]byte, error) {
+	certificates, err := verify.DecodeCertificates([]byte(n.keys.trust.CACertificate))
+	if err != nil {
+		return nil, err
+	}
+	return certificates[0], nil
+}

@@ -1,0 +1,236 @@
+package reader
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"heliotrope.example/mtca/internal/logstore"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/tilestore/tilehttp"
+	"heliotrope.example/mtca/mtc"
+)
+
+const (
+	// callTimeout covers a long poll and a failover of the sequencer.
+	callTimeout = 5 * time.Second
+	retryDelay  = 200 * time.Millisecond
+	// maintenanceInterval paces the checks for new CRLs and for damaged files.
+	maintenanceInterval = 250 * time.Millisecond
+)
+
+// callSequencer is Method.Call that also ends when the reader closes.
+func callSequencer[Request, Reply any](r *Reader, method *rpc.Method[Request, Reply], request *Request) (*Reply, error) {
+	var result *Reply
+	if err := r.await(func(done func(error)) {
+		method.Go(r.config.Sequencer, request, callTimeout, func(reply *Reply, err error) {
+			result = reply
+			done(err)
+		})
+	}); err != nil {
+		return nil, err
+	}
+	return result, nil
+}
+
+// await starts an asynchronous operation and waits until it ends or the reader closes.
+func (r *Reader) await(start func(done func(error))) error {
+	finished := make(chan error, 1)
+	start(func(err error) { finished <- err })
+	select {
+	case err := <-finished:
+		return err
+	case <-r.ctx.Done():
+		return context.Cause(r.ctx)
+	}
+}
+
+// runCopier runs operation on the loop and waits for it.
+func (r *Reader) runCopier(operation func(copier *logstore.Copier, done func(error))) error {
+	copier := &logstore.Copier{Loop: r.config.Loop, Source: r.config.Sequencer, Store: r.store}
+	defer r.config.Loop.Post(copier.Cancel)
+	return r.await(func(done func(error)) { r.config.Loop.Post(func() { operation(copier, done) }) })
+}
+
+func (r *Reader) sleep(duration time.Duration) (isOpen bool) {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-r.ctx.Done():
+		return false
+	}
+}
+
+// followSequencer copies each head of the sequencer until the reader closes.
+func (r *Reader) followSequencer() {
+	for version := uint64(0); ; {
+		// Version 0 gives a linearizable head, the floor of a restarted reader.
+		head, err := callSequencer(r, sequencerapi.GetHead, &sequencerapi.HeadRequest{Version: version})
+		isComplete := false
+		if err == nil {
+			isComplete, err = r.copyHead(head)
+		}
+		if version = 0; isComplete {
+			version = head.Version
+		}
+		if err == nil {
+			r.failure.Store(nil)
+			continue
+		}
+		if !r.sleep(retryDelay) {
+			return
+		}
+		if previous := r.failure.Swap(&err); previous == nil {
+			r.config.Logger.Warn("following the sequencer failed; retrying", "error", err)
+		}
+		if err := r.store.Recover(); err != nil {
+			r.failure.Store(&err)
+		}
+	}
+}
+
+// copyHead stores and publishes the logs of head, and one list of its events, so that a long
+// backlog of events does not delay proofs. It reports whether it has copied all of head.
+func (r *Reader) copyHead(head *sequencerapi.Head) (isComplete bool, err error) {
+	r.crlNumber.Store(head.CRLNumber)
+	next := *r.view.Load()
+	next.head.LandmarkInterval = head.LandmarkInterval
+	if err := r.copyLogs(&next, head.Logs); err != nil {
+		return false, err
+	}
+	r.publish(next)
+	if next.head.NextEvent < head.NextEvent {
+		if err := r.copyEvents(&next, head.NextEvent); err != nil {
+			return false, err
+		}
+	}
+	isComplete = next.head.NextEvent >= head.NextEvent
+	next.ready = next.ready || isComplete
+	r.publish(next)
+	return isComplete, nil
+}
+
+func (r *Reader) publish(next view) {
+	r.view.Store(&next)
+	r.config.Loop.Post(func() {
+		r.proofWaiters.Notify()
+		r.lookupWaiters.Notify()
+		r.keyWaiters.Notify()
+	})
+}
+
+// copyLogs advances the logs of next to heads. A log never shrinks: if the sequencer is behind the
+// reader, what the reader holds is the evidence of a rollback, and the source of the restore.
+func (r *Reader) copyLogs(next *view, heads []sequencerapi.LogHead) error {
+	merged := slices.Clone(next.head.Logs)
+	hasChanged, hasExpired := len(next.logs) < max(len(heads), len(merged)), false
+	for i, head := range heads {
+		if i == len(merged) {
+			merged = append(merged, sequencerapi.LogHead{Root: mtc.HashEmpty()})
+		}
+		if head.ExpiredSize > merged[i].ExpiredSize {
+			merged[i].ExpiredSize, hasExpired = head.ExpiredSize, true
+		}
+		if head.Size > merged[i].Size {
+			if err := r.verifyCheckpoint(uint16(i+1), head); err != nil {
+				return err
+			}
+			merged[i].Size, merged[i].Root, merged[i].Checkpoint, hasChanged = head.Size, head.Root, head.Checkpoint, true
+		}
+	}
+	if !hasChanged && !hasExpired {
+		return nil
+	}
+	targets := make([]logstore.Target, len(merged))
+	for i, head := range merged {
+		targets[i] = logstore.Target{Size: head.Size, Root: head.Root, CertifiedSize: head.Size, ExpiredSize: head.ExpiredSize}
+	}
+	if err := r.runCopier(func(copier *logstore.Copier, done func(error)) { copier.Copy(targets, done) }); err != nil {
+		return err
+	}
+	// Recovery: the entries and batch records are durable before the head that names them, and the
+	// head before anything is published. After a crash the first copy verifies them against it.
+	if err := r.store.WriteHead(&sequencerapi.Head{Logs: merged}); err != nil {
+		return err
+	}
+	next.head.Logs = merged
+	for len(next.logs) < len(merged) {
+		log := r.store.GetLog(uint16(len(next.logs) + 1))
+		tileHandler := tilehttp.NewHandler(log.Tiles, func() uint64 { return r.view.Load().getSize(log.Number) })
+		next.logs = append(slices.Clip(next.logs), &publishedLog{Log: log, tileHandler: tileHandler})
+	}
+	if hasExpired {
+		r.revocations.deleteExpired(merged)
+	}
+	return nil
+}
+
+// verifyCheckpoint checks that the CA has signed the size and root of head.
+func (r *Reader) verifyCheckpoint(logNumber uint16, head sequencerapi.LogHead) error {
+	checkpoint, err := mtc.ParseSignedCheckpoint(head.Checkpoint)
+	if err != nil {
+		return fmt.Errorf("checkpoint of log %d: %w", logNumber, err)
+	}
+	if expected := (mtc.Checkpoint{Origin: mtc.LogOrigin(r.ca.ID, logNumber), Size: head.Size, Root: head.Root}); checkpoint.Checkpoint != expected {
+		return fmt.Errorf("the sequencer sent the checkpoint %+v, expected %+v", checkpoint.Checkpoint, expected)
+	}
+	_, err = r.verifier.VerifyCheckpoint(checkpoint)
+	return err
+}
+
+// copyEvents verifies and stores the next list of events below end, and adds it to next.
+func (r *Reader) copyEvents(next *view, end sequencerapi.EventPosition) error {
+	list, err := callSequencer(r, sequencerapi.FetchEvents, &sequencerapi.EventsRequest{Start: next.head.NextEvent, End: end})
+	if err != nil {
+		return err
+	}
+	if list.Next <= next.head.NextEvent {
+		return fmt.Errorf("the sequencer has no events from position %#x, which its head announced", next.head.NextEvent)
+	}
+	verified := next.events
+	for _, event := range list.Events {
+		if landmark := event.Landmark; landmark != nil {
+			if landmark.Size > next.getSize(landmark.LogNumber) || landmark.Size == 0 {
+				return fmt.Errorf("landmark %d of log %d has size %d, which is not certified", landmark.Number, landmark.LogNumber, landmark.Size)
+			}
+			if err := verified.VerifyLandmark(r.store.GetLog(landmark.LogNumber), landmark); err != nil {
+				return err
+			}
+			verified.Add(&event)
+		}
+	}
+	if err := r.events.Append(list); err != nil {
+		return err
+	}
+	r.addEvents(next, list)
+	return nil
+}
+
+func (r *Reader) addEvents(next *view, list *sequencerapi.EventList) {
+	for _, event := range list.Events {
+		next.events.Add(&event)
+		if event.Revocation != nil {
+			r.revocations.put(event.Revocation)
+		}
+	}
+	next.head.NextEvent = list.Next
+}
+
+// maintain does the work that must not delay followSequencer, until the reader closes.
+func (r *Reader) maintain() {
+	for delay := maintenanceInterval; r.sleep(delay); {
+		delay = maintenanceInterval
+		if err := r.copyCRLs(); err != nil {
+			r.config.Logger.Debug("copying the CRLs failed; retrying", "error", err)
+		}
+		if !r.store.NeedsRepair() {
+			continue
+		}
+		if err := r.runCopier((*logstore.Copier).Repair); err != nil {
+			r.config.Logger.Error("repairing the log store failed; retrying", "error", err)
+			delay = callTimeout
+		}
+	}
+}

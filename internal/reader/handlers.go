@@ -1,0 +1,190 @@
+package reader
+
+import (
+	"errors"
+	"fmt"
+	"sort"
+	"time"
+
+	"heliotrope.example/mtca/internal/logstore"
+	"heliotrope.example/mtca/internal/longpoll"
+	"heliotrope.example/mtca/internal/reader/readerapi"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/mtc"
+)
+
+const maxListedKeys = 1 << 16
+
+var errCatchingUp = fmt.Errorf("%w: the reader is catching up", rpc.ErrUnavailable)
+
+func (r *Reader) registerHandlers(mux *rpc.Mux) {
+	handleSerial(r, mux, readerapi.Prove, r.proofWaiters, r.proofJobs, (*view).proveInclusion)
+	handleSerial(r, mux, readerapi.GetBatch, r.proofWaiters, r.proofJobs, (*view).readBatch)
+	handleSerial(r, mux, readerapi.ProveLandmark, r.lookupWaiters, r.lookupJobs, func(v *view, serial mtc.Serial) (*readerapi.LandmarkProof, error) {
+		return v.proveLandmark(serial, r.config.Loop.Now())
+	})
+	readerapi.GetStatus.Handle(mux, r.handleGetStatus)
+	readerapi.ListBlockedKeys.Handle(mux, r.handleListBlockedKeys)
+
+	// The sequencer calls these for its rollback check and a restore, also while the reader catches up.
+	readerapi.GetStoredHead.Handle(mux, func(_ *rpc.Empty, reply func(*sequencerapi.Head, error)) { reply(&r.view.Load().head, nil) })
+	sequencerapi.FetchEvents.Handle(mux, func(request *sequencerapi.EventsRequest, reply func(*sequencerapi.EventList, error)) {
+		enqueue(r.lookupJobs, reply, func() (*sequencerapi.EventList, error) { return r.events.Read(request.Start, request.End) })
+	})
+	logstore.Serve(mux, r.config.Loop, r.Store)
+}
+
+func (r *Reader) runJobs(jobs <-chan func()) {
+	for {
+		select {
+		case job := <-jobs:
+			job()
+		case <-r.ctx.Done():
+			return
+		}
+	}
+}
+
+// enqueue replies with the result of read, which may block on the disk. Except for expired data, a
+// failure is rpc.ErrUnavailable, so that the caller tries another reader.
+func enqueue[Reply any](jobs chan<- func(), reply func(*Reply, error), read func() (*Reply, error)) {
+	select {
+	case jobs <- func() {
+		result, err := read()
+		if err != nil && !errors.Is(err, logstore.ErrNoBatch) && !errors.Is(err, tilestore.ErrPruned) {
+			err = fmt.Errorf("%w: %w", rpc.ErrUnavailable, err)
+		}
+		reply(result, err)
+	}:
+	default:
+		reply(nil, fmt.Errorf("%w: %d requests are queued", rpc.ErrUnavailable, cap(jobs)))
+	}
+}
+
+// waitForView calls done, on any goroutine, with the first view that satisfies isCurrent, or else
+// with the latest one after the timeout of waiters.
+func (r *Reader) waitForView(waiters *longpoll.Queue, isCurrent func(*view) bool, done func(*view)) {
+	if current := r.view.Load(); !current.ready || isCurrent(current) {
+		done(current)
+		return
+	}
+	r.config.Loop.Post(func() {
+		waiters.Wait(func() bool { return isCurrent(r.view.Load()) }, func(bool) { done(r.view.Load()) })
+	})
+}
+
+// handleSerial registers a method that reads about one certified entry. The frontend may know of the
+// entry a moment before the reader does.
+func handleSerial[Reply any](r *Reader, mux *rpc.Mux, method *rpc.Method[readerapi.SerialRequest, Reply],
+	waiters *longpoll.Queue, jobs chan<- func(), read func(*view, mtc.Serial) (*Reply, error),
+) {
+	method.Handle(mux, func(request *readerapi.SerialRequest, reply func(*Reply, error)) {
+		r.waitForView(waiters, func(v *view) bool { return v.hasSerial(request.Serial) }, func(v *view) {
+			if !v.hasSerial(request.Serial) {
+				reply(nil, fmt.Errorf("%w: the reader has not reached %s", rpc.ErrUnavailable, request.Serial.Describe()))
+				return
+			}
+			enqueue(jobs, reply, func() (*Reply, error) { return read(v, request.Serial) })
+		})
+	})
+}
+
+// selectSubtree returns which of the subtrees that cover [start, end) contains index.
+func selectSubtree(start, end, index uint64) (side int, subtree mtc.Subtree) {
+	left, right := mtc.CoverInterval(start, end)
+	if left.Contains(index) {
+		return 0, left
+	}
+	return 1, right
+}
+
+func (v *view) proveInclusion(serial mtc.Serial) (*readerapi.ProveReply, error) {
+	log := v.logs[serial.LogNumber()-1]
+	start, end, err := log.Batches.FindInterval(serial.Index())
+	if err != nil {
+		return nil, err
+	}
+	_, subtree := selectSubtree(start, end, serial.Index())
+	proof, err := log.Tiles.ProveInclusion(subtree, serial.Index())
+	return &readerapi.ProveReply{Subtree: subtree, Proof: proof}, err
+}
+
+func (v *view) readBatch(serial mtc.Serial) (*readerapi.BatchRecord, error) {
+	return v.logs[serial.LogNumber()-1].Batches.Read(serial.Index())
+}
+
+// proveLandmark follows draft-ietf-plants-merkle-tree-certs-09, Section 6.4.4.
+func (v *view) proveLandmark(serial mtc.Serial, now time.Time) (*readerapi.LandmarkProof, error) {
+	logNumber, index := serial.LogNumber(), serial.Index()
+	if latest := v.events.GetLatestLandmark(logNumber); index >= latest.Size {
+		delay := latest.GetDelayToNext(now.UnixNano(), time.Duration(v.head.LandmarkInterval))
+		return &readerapi.LandmarkProof{RetryAfterSeconds: int(delay/time.Second) + 1}, nil
+	}
+	previous := v.events.FindLastLandmark(logNumber, func(landmark *sequencerapi.LandmarkRecord) bool { return landmark.Size <= index })
+	landmark := v.events.GetLandmark(logNumber, previous.Number+1)
+	side, subtree := selectSubtree(previous.Size, landmark.Size, index)
+	proof, err := v.logs[logNumber-1].Tiles.ProveInclusion(subtree, index)
+	return &readerapi.LandmarkProof{Ready: true, Landmark: landmark.Number, Subtree: subtree, SubtreeHash: landmark.SubtreeHashes[side], Proof: proof}, err
+}
+
+// handleGetStatus calls a serial number unknown only if the reader is following the sequencer and
+// still lacks it after the wait.
+func (r *Reader) handleGetStatus(request *readerapi.StatusRequest, reply func(*readerapi.SerialStatus, error)) {
+	serial := request.Serial
+	r.waitForView(r.lookupWaiters, func(v *view) bool { return v.hasSerial(serial) && v.head.NextEvent >= request.MinEvent }, func(v *view) {
+		switch {
+		case !v.ready || v.head.NextEvent < request.MinEvent || !v.hasSerial(serial) && r.failure.Load() != nil:
+			reply(nil, errCatchingUp)
+		case !v.hasSerial(serial):
+			reply(&readerapi.SerialStatus{}, nil)
+		default:
+			enqueue(r.lookupJobs, reply, func() (*readerapi.SerialStatus, error) { return r.readStatus(v, serial) })
+		}
+	})
+}
+
+func (r *Reader) readStatus(v *view, serial mtc.Serial) (*readerapi.SerialStatus, error) {
+	status := &readerapi.SerialStatus{RenewalWindow: v.events.FindRenewalWindow(serial)}
+	if single, isRevoked := r.revocations.get(serial); isRevoked {
+		status.Revoked, status.Reason, status.RevokedAt = true, single.reason, single.revokedAt
+	} else if revoked := v.events.FindRevokedRange(serial); revoked != nil {
+		status.Revoked, status.RevokedAt = true, revoked.RevokedAt
+	}
+	record, err := v.readBatch(serial)
+	if errors.Is(err, logstore.ErrNoBatch) {
+		return status, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if status.Location = sequencerapi.Locate(record.Ranges, serial); status.Location.Found {
+		return status, nil
+	}
+	// After a restore, a shard may claim an entry later than its batch record was made.
+	location, err := callSequencer(r, sequencerapi.LocateSerial, &sequencerapi.SerialRequest{Serial: serial})
+	if err != nil {
+		return nil, err
+	}
+	status.Location = *location
+	return status, nil
+}
+
+func (r *Reader) handleListBlockedKeys(request *readerapi.BlockedKeysRequest, reply func(*readerapi.BlockedKeys, error)) {
+	listKeys := func(v *view) []sequencerapi.Event {
+		keys := v.events.BlockedKeys
+		keys = keys[sort.Search(len(keys), func(i int) bool { return keys[i].Position >= request.Start }):]
+		return keys[:min(len(keys), maxListedKeys)]
+	}
+	r.waitForView(r.keyWaiters, func(v *view) bool { return !request.Wait || len(listKeys(v)) > 0 }, func(v *view) {
+		if !v.ready {
+			reply(nil, errCatchingUp)
+			return
+		}
+		blocked := &readerapi.BlockedKeys{Next: request.Start}
+		for _, event := range listKeys(v) {
+			blocked.Hashes, blocked.Next = append(blocked.Hashes, event.BlockedKey.Hash), event.Position+1
+		}
+		reply(blocked, nil)
+	})
+}

@@ -1,0 +1,209 @@
+// Package reader is the role that copies the log, batch records, landmarks and revocations from the
+// sequencer, verifies them, and serves them to the public and to frontends. Reads therefore never
+// load the sequencer. docs/log.md describes its endpoints.
+package reader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"heliotrope.example/mtca/internal/eventloop"
+	"heliotrope.example/mtca/internal/logstore"
+	"heliotrope.example/mtca/internal/longpoll"
+	"heliotrope.example/mtca/internal/reader/readerapi"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/mtc"
+)
+
+// Config configures a reader.
+type Config struct {
+	// Loop must run until Close has returned.
+	Loop eventloop.Loop
+	Mux  *rpc.Mux
+	// Sequencer calls the leader of the sequencer.
+	Sequencer rpc.Caller
+	// Tiles configures the log store (see logstore.Options).
+	Tiles tilestore.Options
+	// CACertificate is in DER.
+	CACertificate []byte
+	Logger        *slog.Logger
+	Registerer    prometheus.Registerer // may be nil
+}
+
+// Reader is the http.Handler of the CA prefix URL. All methods are safe for concurrent use.
+type Reader struct {
+	config   Config
+	ca       *mtc.CA
+	verifier *mtc.Verifier
+	store    *logstore.Store
+	events   *logstore.EventFile
+	handler  http.Handler
+
+	view        atomic.Pointer[view] // replaced by the follower only
+	revocations revocationTable
+	crls        atomic.Pointer[crlSet]
+	crlNumber   atomic.Uint64         // the latest that the sequencer has announced
+	failure     atomic.Pointer[error] // of the follower's last step; nil after a success
+	sealedSizes sealedSizeQueries
+
+	// Proofs for issuance have their own queue and workers, so that no other request delays them.
+	proofWaiters, lookupWaiters, keyWaiters *longpoll.Queue
+	proofJobs, lookupJobs                   chan func()
+
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// view is an immutable snapshot of what the reader holds on its disk.
+type view struct {
+	// ready is set once the reader has reached its floor: the head that the sequencer had after the
+	// reader's start (I7). Until then the reader publishes nothing.
+	ready  bool
+	head   sequencerapi.Head
+	logs   []*publishedLog // parallel to head.Logs once ready
+	events logstore.EventIndex
+}
+
+// publishedLog holds the per-log state of the HTTP endpoints.
+type publishedLog struct {
+	*logstore.Log
+	tileHandler http.Handler
+	landmarks   atomic.Pointer[landmarkDocument]
+}
+
+// Bounds of the requests of frontends that wait for data, and for a worker.
+const (
+	maxWaitingRequests = 1 << 17
+	maxQueuedJobs      = 1 << 16
+)
+
+// Start opens the reader's store, and follows the sequencer in the background.
+func Start(config Config) (r *Reader, err error) {
+	r = &Reader{
+		config:        config,
+		sealedSizes:   sealedSizeQueries{next: make(map[uint16]*sealedSizeQuery)},
+		proofWaiters:  longpoll.NewQueue(config.Loop, readerapi.WaitTimeout, maxWaitingRequests),
+		lookupWaiters: longpoll.NewQueue(config.Loop, readerapi.WaitTimeout, maxWaitingRequests),
+		keyWaiters:    longpoll.NewQueue(config.Loop, sequencerapi.LongPollTimeout, maxWaitingRequests),
+		proofJobs:     make(chan func(), maxQueuedJobs),
+		lookupJobs:    make(chan func(), maxQueuedJobs),
+	}
+	if r.ca, err = mtc.ParseCACertificate(config.CACertificate); err != nil {
+		return nil, fmt.Errorf("CA certificate: %w", err)
+	}
+	if r.verifier, err = mtc.NewVerifier(r.ca.ID, r.ca.PublicKey); err != nil {
+		return nil, err
+	}
+	if r.store, err = logstore.Open(logstore.Options{Tiles: config.Tiles, Logger: config.Logger}); err != nil {
+		return nil, err
+	}
+	if err := r.loadView(); err != nil {
+		return nil, errors.Join(err, r.store.Close())
+	}
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.handler = r.newHandler()
+	r.registerHandlers(config.Mux)
+	r.registerMetrics()
+	r.goroutines.Go(r.followSequencer)
+	r.goroutines.Go(r.maintain)
+	for range max(2, runtime.GOMAXPROCS(0)) {
+		r.goroutines.Go(func() { r.runJobs(r.proofJobs) })
+	}
+	for range max(2, runtime.GOMAXPROCS(0)/2) {
+		r.goroutines.Go(func() { r.runJobs(r.lookupJobs) })
+	}
+	return r, nil
+}
+
+func (r *Reader) loadView() error {
+	head, err := r.store.ReadHead()
+	if err != nil {
+		return err
+	}
+	loaded := &view{head: sequencerapi.Head{Logs: head.Logs}}
+	if r.events, err = r.store.OpenEventFile(func(list *sequencerapi.EventList) { r.addEvents(loaded, list) }); err != nil {
+		return err
+	}
+	r.revocations.deleteExpired(loaded.head.Logs)
+	r.view.Store(loaded)
+	return nil
+}
+
+// Store returns the reader's log store.
+func (r *Reader) Store() *logstore.Store { return r.store }
+
+// Close stops the reader. Requests in progress may fail.
+func (r *Reader) Close() error {
+	r.cancel()
+	r.goroutines.Wait()
+	return errors.Join(r.events.Close(), r.store.Close())
+}
+
+// Status describes a reader.
+type Status struct {
+	// Ready means that the reader has caught up since its start. It then serves what it has even
+	// while Error says why it cannot follow the sequencer.
+	Ready        bool   `json:"-"`
+	Error        string `json:"error,omitempty"`
+	LogNumber    uint16 `json:"log_number"`
+	Size         uint64 `json:"size"`
+	Landmark     uint64 `json:"landmark"`
+	LandmarkSize uint64 `json:"landmark_size"`
+	CRLNumber    uint64 `json:"crl_number"`
+}
+
+// Status returns the reader's current status.
+func (r *Reader) Status() Status {
+	current := r.view.Load()
+	status := Status{Ready: current.ready, LogNumber: uint16(len(current.head.Logs))}
+	if failure := r.failure.Load(); failure != nil {
+		status.Error = (*failure).Error()
+	}
+	if status.LogNumber > 0 {
+		landmark := current.events.GetLatestLandmark(status.LogNumber)
+		status.Size, status.Landmark, status.LandmarkSize = current.getSize(status.LogNumber), landmark.Number, landmark.Size
+	}
+	if crls := r.crls.Load(); crls != nil {
+		status.CRLNumber = crls.number
+	}
+	return status
+}
+
+func (r *Reader) registerMetrics() {
+	addGauge := func(name, help string, read func(Status) float64) {
+		promauto.With(r.config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: "mtca_reader_" + name, Help: help},
+			func() float64 { return read(r.Status()) })
+	}
+	addGauge("published_size", "Size of the current log's published checkpoint.", func(status Status) float64 { return float64(status.Size) })
+	addGauge("landmark_size", "Size of the current log's latest landmark.", func(status Status) float64 { return float64(status.LandmarkSize) })
+	addGauge("following", "1 while the reader receives the sequencer's head.", func(status Status) float64 {
+		if status.Error != "" || !status.Ready {
+			return 0
+		}
+		return 1
+	})
+}
+
+// getSize returns the certified size of a log, which is 0 for an unknown one.
+func (v *view) getSize(logNumber uint16) uint64 {
+	if logNumber == 0 || int(logNumber) > len(v.head.Logs) {
+		return 0
+	}
+	return v.head.Logs[logNumber-1].Size
+}
+
+func (v *view) hasSerial(serial mtc.Serial) bool {
+	return v.ready && serial.Index() < v.getSize(serial.LogNumber())
+}

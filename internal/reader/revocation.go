@@ -1,0 +1,73 @@
+package reader
+
+import (
+	"maps"
+	"sync"
+
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/mtc"
+)
+
+// revocationTable holds the revocations of single unexpired certificates.
+type revocationTable struct {
+	mutex    sync.RWMutex
+	bySerial map[mtc.Serial]revocation
+}
+
+type revocation struct {
+	reason    int
+	revokedAt int64
+}
+
+func (t *revocationTable) put(added *sequencerapi.Revocation) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.bySerial == nil {
+		t.bySerial = make(map[mtc.Serial]revocation)
+	}
+	t.bySerial[added.Serial] = revocation{added.Reason, added.RevokedAt}
+}
+
+func (t *revocationTable) get(serial mtc.Serial) (revocation, bool) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	found, isRevoked := t.bySerial[serial]
+	return found, isRevoked
+}
+
+func (t *revocationTable) deleteExpired(logs []sequencerapi.LogHead) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	maps.DeleteFunc(t.bySerial, func(serial mtc.Serial, _ revocation) bool {
+		return int(serial.LogNumber()) <= len(logs) && serial.Index() < logs[serial.LogNumber()-1].ExpiredSize
+	})
+}
+
+// crlSet holds the DER CRL of each partition. It is not stored, because a restarted reader needs the
+// sequencer in any case.
+type crlSet struct {
+	number     uint64
+	partitions [sequencerapi.CRLPartitionCount][]byte
+}
+
+// copyCRLs replaces the CRLs if the sequencer has announced later ones.
+func (r *Reader) copyCRLs() error {
+	copied := &crlSet{number: r.crlNumber.Load()}
+	if current := r.crls.Load(); copied.number == 0 || current != nil && copied.number <= current.number {
+		return nil
+	}
+	for partition := range copied.partitions {
+		var crl []byte
+		for size := uint64(1); uint64(len(crl)) < size; {
+			reply, err := callSequencer(r, sequencerapi.FetchCRL,
+				&sequencerapi.CRLRequest{Number: copied.number, Partition: uint8(partition), Offset: uint64(len(crl))})
+			if err != nil {
+				return err
+			}
+			crl, size = append(crl, reply.Data...), reply.Size
+		}
+		copied.partitions[partition] = crl
+	}
+	r.crls.Store(copied)
+	return nil
+}

@@ -1,0 +1,93 @@
+package sequencer
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/mtc"
+)
+
+const maxListedEvents = 4096
+
+// addEvent gives event the next position and stores it.
+func (m *machine) addEvent(batch *pebble.Batch, event sequencerapi.Event) error {
+	event.Position = m.NextEvent
+	m.NextEvent++
+	m.indexEvent(&event)
+	if revocation := event.Revocation; revocation != nil {
+		m.LastRevocation = event.Position
+		if err := batch.Set(makeRevocationKey(revocation.Serial, event.Position), rpc.Encode(revocation), nil); err != nil {
+			return err
+		}
+	}
+	return batch.Set(makeEventKey(event.Position), rpc.Encode(&event), nil)
+}
+
+func (m *machine) indexEvent(event *sequencerapi.Event) {
+	m.events.Add(event)
+	if event.BlockedKey != nil {
+		m.blockedKeys[event.BlockedKey.Hash] = true
+	}
+}
+
+func (m *machine) loadEvents(database pebble.Reader) error {
+	for start := sequencerapi.EventPosition(0); start < m.NextEvent; {
+		list, err := listEvents(database, start, m.NextEvent)
+		if err != nil {
+			return err
+		}
+		for i := range list.Events {
+			m.indexEvent(&list.Events[i])
+		}
+		start = list.Next
+	}
+	return nil
+}
+
+// listEvents returns a bounded number of the events with positions in [start, end).
+func listEvents(database pebble.Reader, start, end sequencerapi.EventPosition) (*sequencerapi.EventList, error) {
+	list := &sequencerapi.EventList{Next: end}
+	return list, visitKeys(database, makeEventKey(min(start, end)), makeEventKey(end), func(iterator *pebble.Iterator) error {
+		for valid := iterator.First(); valid; valid = iterator.Next() {
+			event, err := rpc.Decode[sequencerapi.Event](iterator.Value())
+			if err != nil {
+				return err
+			}
+			if len(list.Events) == maxListedEvents {
+				list.Next = event.Position
+				break
+			}
+			list.Events = append(list.Events, *event)
+		}
+		return nil
+	})
+}
+
+// readRevocation returns the latest revocation of a single certificate, or nil.
+func readRevocation(database pebble.Reader, serial mtc.Serial) (revocation *sequencerapi.Revocation, err error) {
+	err = visitKeys(database, makeRevocationKey(serial, 0), makeRevocationKey(serial, math.MaxUint64), func(iterator *pebble.Iterator) (err error) {
+		if iterator.Last() {
+			revocation, err = rpc.Decode[sequencerapi.Revocation](iterator.Value())
+		}
+		return err
+	})
+	return revocation, err
+}
+
+// deleteRevocations deletes the revocations of the first expiredSize entries of a log.
+func deleteRevocations(batch *pebble.Batch, logNumber uint16, expiredSize uint64) error {
+	lower, upper := makeRevocationKey(mtc.NewSerial(logNumber, 0), 0), makeRevocationKey(mtc.NewSerial(logNumber, expiredSize), 0)
+	return visitKeys(batch, lower, upper, func(iterator *pebble.Iterator) (err error) {
+		for valid := iterator.First(); valid && err == nil; valid = iterator.Next() {
+			key := iterator.Key()
+			position := sequencerapi.EventPosition(binary.BigEndian.Uint64(key[len(key)-8:]))
+			err = errors.Join(batch.Delete(key, nil), batch.Delete(makeEventKey(position), nil))
+		}
+		return err
+	})
+}
