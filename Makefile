@@ -9,14 +9,21 @@ PLATFORMS ?= linux/amd64 linux/arm64 darwin/arm64
 DATA_DIR ?= dev-data
 BASE_PORT ?= 14000
 HTTP01_PORT ?= 5002
+# Settings of `make bench`. The default rate is 150 orders/s per core.
+RATE ?= $(shell expr 150 \* $$(getconf _NPROCESSORS_ONLN))
+DURATION ?= 60s
+LOAD_FLAGS ?=
 
-.PHONY: build run test test-short test-race lint check-generated check-tidy check-vulnerabilities dist clean help
+.PHONY: build run bench test test-short test-race lint check-generated check-tidy check-vulnerabilities dist clean help
 
 build: ## Write bin/mtca and bin/mtca-sim.
 	CGO_ENABLED=0 $(GO) build -o bin/ ./cmd/...
 
 run: build ## Start a local cluster, obtain and verify a certificate, and run until Ctrl-C.
 	@exec scripts/run-demo.sh bin/mtca '$(DATA_DIR)' $(BASE_PORT) $(HTTP01_PORT)
+
+bench: build ## Measure rate, latency and CPU time per certificate on a new local cluster.
+	bin/mtca-sim load --dev --rate $(RATE) --duration $(DURATION) --warm-up 10s --accounts 100000 $(LOAD_FLAGS)
 
 # -count=1, because the test cache does not know the programs that the end-to-end tests start.
 test: ## Run every test.

@@ -82,4 +82,5 @@ require (
 tool (
 	github.com/tinylib/msgp
 	heliotrope.example/mtca/cmd/mtca
+	heliotrope.example/mtca/cmd/mtca-sim
 )

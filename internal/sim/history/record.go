@@ -4,7 +4,7 @@
 // A history is a directory of files named *.history. One process writes each file, on its own
 // machine, and the files are independent partitions: all records about one account, order or nonce
 // are in the same file. Each load generator writes clients-INSTANCE.history, each recording proxy
-// mirror-NAME.history, and the fault injector faults.history.
+// NAME.history for its mirror, and the fault injector faults.history.
 //
 // A file is the line "mtca-history 1\n" followed by one encoding/gob stream of Record values. Fields
 // may be added within a version. A record is written when its operation ends, so a file is in

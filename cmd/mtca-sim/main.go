@@ -1,0 +1,30 @@
+// Command mtca-sim tests and measures a Heliotrope cluster from outside: load, faults and simulated clients.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// commandLine lists the commands. Each has its own file, with a Run method that may take a context.Context, which
+// the first SIGINT or SIGTERM cancels, and a Help method that returns examples.
+type commandLine struct {
+	Load         loadCommand         `cmd:"" help:"Offer open-loop ACME load, verify every certificate and report rate, latency and CPU time."`
+	Merge        mergeCommand        `cmd:"" help:"Combine the reports of load generators that ran together."`
+	RecordMirror recordMirrorCommand `cmd:"" help:"Record the signatures between a CA and one mirror, as a proxy."`
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // A second signal ends the process.
+	command := kong.Parse(&commandLine{},
+		kong.Name("mtca-sim"),
+		kong.Description("Load, fault and scale tests for Heliotrope."),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.BindTo(ctx, (*context.Context)(nil)))
+	command.FatalIfErrorf(command.Run())
+}

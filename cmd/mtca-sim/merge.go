@@ -1,0 +1,49 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"heliotrope.example/mtca/internal/sim/load"
+)
+
+type mergeCommand struct {
+	Reports []string `arg:"" name:"report" help:"Files of \"mtca-sim load --json\"."`
+	reportFlags
+}
+
+func (c *mergeCommand) Run() error {
+	var reports []*load.Report
+	for _, path := range c.Reports {
+		report, err := load.ReadReport(path)
+		if err != nil {
+			return err
+		}
+		reports = append(reports, report)
+	}
+	merged, err := load.MergeReports(reports)
+	if err != nil {
+		return err
+	}
+	return c.writeReport(merged)
+}
+
+type reportFlags struct {
+	JSON string `placeholder:"FILE" help:"Also write the report, with its timeline, as JSON."`
+}
+
+// writeReport returns an error if the report shows a wrong answer or no certificate.
+func (f *reportFlags) writeReport(report *load.Report) error {
+	err := report.WriteText(os.Stdout)
+	if f.JSON != "" {
+		err = errors.Join(err, report.WriteFile(f.JSON))
+	}
+	if report.WrongAnswers > 0 {
+		return errors.Join(err, fmt.Errorf("the server gave %d wrong answers", report.WrongAnswers))
+	}
+	if report.Orders.Outcomes[load.OutcomeIssued] == 0 {
+		return errors.Join(err, errors.New("no certificate was issued"))
+	}
+	return err
+}

@@ -1,0 +1,135 @@
+package load
+
+import (
+	"bytes"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/sim/history"
+	"heliotrope.example/mtca/logclient"
+	"heliotrope.example/mtca/mtc"
+	"heliotrope.example/mtca/verify"
+)
+
+const (
+	// clockSkew is the difference between machines' clocks that verification tolerates.
+	clockSkew             = time.Minute
+	maxRejectedRecords    = 100
+	maxRememberedSubtrees = 1 << 16
+)
+
+// certificateChecker holds what verifying and recording certificates needs.
+type certificateChecker struct {
+	// standalone has no snapshot, so it requires cosignatures. It is nil without Target.Trust.
+	standalone *verify.Verifier
+	landmarks  landmarkVerifier
+
+	rejectedCount atomic.Int64
+	mutex         sync.Mutex
+	recorded      map[mtc.Hash]bool // hashes of the subtrees with a history.Certificate
+}
+
+func newCertificateChecker(config *Config) (*certificateChecker, error) {
+	if config.LandmarkFraction > 0 && (config.Trust == "" || config.LogURL == "") {
+		return nil, errors.New("--landmark-fraction needs --trust and --log-url")
+	}
+	if config.History != nil && config.Trust == "" {
+		return nil, errors.New("--history needs --trust")
+	}
+	checker := &certificateChecker{recorded: map[mtc.Hash]bool{}}
+	if config.Trust == "" {
+		return checker, nil
+	}
+	trust, err := verify.LoadTrust(config.Trust)
+	if err != nil {
+		return nil, fmt.Errorf("--trust: %w", err)
+	}
+	if checker.standalone, err = verify.NewVerifier(trust, nil); err != nil {
+		return nil, fmt.Errorf("--trust: %w", err)
+	}
+	if config.LandmarkFraction > 0 {
+		if checker.landmarks.log, err = logclient.New(config.LogURL, nil); err != nil {
+			return nil, fmt.Errorf("--log-url: %w", err)
+		}
+	}
+	checker.landmarks.verifier.Store(checker.standalone)
+	return checker, nil
+}
+
+// acceptCertificate verifies the response body of order's certificate URL, and notes it for the history.
+func (g *Generator) acceptCertificate(order *plannedOrder, body []byte) error {
+	if g.checker.standalone == nil {
+		return wrapWrongAnswer(order, checkContents(order, body))
+	}
+	result, err := verifyCertificate(g.checker.standalone, body)
+	if err == nil {
+		err = acmeclient.CheckCertificate(result.Certificate, order.names, order.publicKeyInfo)
+	}
+	if err != nil {
+		g.recordRejection(body)
+		return wrapWrongAnswer(order, err)
+	}
+	record := &order.record
+	record.Step, record.Serial, record.LeafHash = history.StepDone, uint64(result.Serial), bytes.Clone(result.LeafHash[:16])
+	if writer := g.config.History; writer != nil {
+		record.SubtreeStart, record.SubtreeEnd, record.Body = result.Subtree.Start, result.Subtree.End, history.ComputeDigest(body)
+		if g.checker.rememberSubtree(result.SubtreeHash) {
+			writer.Write(history.Record{Certificate: &history.Certificate{Received: writer.Now(), PEM: body}})
+		}
+	}
+	return nil
+}
+
+func (g *Generator) recordRejection(body []byte) {
+	if writer := g.config.History; g.checker.rejectedCount.Add(1) <= maxRejectedRecords {
+		writer.Write(history.Record{Certificate: &history.Certificate{Received: writer.Now(), Rejected: true, PEM: body}})
+	}
+}
+
+func wrapWrongAnswer(order *plannedOrder, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: certificate of %s: %w", errWrongAnswer, order.state.URL, err)
+}
+
+// verifyCertificate verifies the first PEM block of body.
+func verifyCertificate(verifier *verify.Verifier, body []byte) (*verify.Result, error) {
+	block, _ := pem.Decode(body)
+	if block == nil || block.Type != mtc.PEMTypeCertificate {
+		return nil, fmt.Errorf("response starts with %.40q, expected a PEM certificate", body)
+	}
+	return verifier.Verify(block.Bytes, verify.Options{Time: time.Now().Add(clockSkew)})
+}
+
+// checkContents checks what can be checked without the CA's keys.
+func checkContents(order *plannedOrder, body []byte) error {
+	certificates, err := acmeclient.ParseCertificates(body)
+	if err != nil {
+		return err
+	}
+	leaf, now := certificates[0], time.Now().Add(clockSkew)
+	if now.Before(leaf.NotBefore) || now.After(leaf.NotAfter) {
+		return fmt.Errorf("validity period is %v to %v", leaf.NotBefore, leaf.NotAfter)
+	}
+	return acmeclient.CheckCertificate(leaf, order.names, order.publicKeyInfo)
+}
+
+// rememberSubtree reports whether hash is new. Forgetting a hash only repeats a record.
+func (c *certificateChecker) rememberSubtree(hash mtc.Hash) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.recorded[hash] {
+		return false
+	}
+	if len(c.recorded) >= maxRememberedSubtrees {
+		clear(c.recorded)
+	}
+	c.recorded[hash] = true
+	return true
+}

@@ -1,0 +1,195 @@
+// Package load is an open-loop ACME load generator. It plays subscribers, their DNS and their web
+// servers, verifies every certificate, and measures the server's latency and CPU time.
+package load
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"heliotrope.example/mtca/internal/devcluster"
+	"heliotrope.example/mtca/internal/sim/history"
+	"heliotrope.example/mtca/internal/sim/testkey"
+)
+
+// Target describes the server under test. The struct tags define command-line flags.
+type Target struct {
+	Directory string   `placeholder:"URL" help:"ACME directory."`
+	Frontends []string `placeholder:"HOST:PORT" help:"Addresses that serve the directory's URLs. Default: the directory's host."`
+	TLSRoot   string   `placeholder:"FILE" help:"PEM roots of the server's TLS certificate."`
+	Trust     string   `placeholder:"FILE" help:"trust.json. Without it, only each certificate's names, key and validity period are checked."`
+	LogURL    string   `placeholder:"URL" help:"The CA's log, from which landmarks are fetched."`
+
+	Metrics map[string]string `placeholder:"ROLE-N=URL" help:"Measure the CPU time and memory of a node through its /metrics URL."`
+	PID     map[string]int    `placeholder:"ROLE-N=PID" help:"Measure the CPU time and memory of a local process."`
+
+	HTTP01Listen netip.AddrPort `name:"http01-listen" placeholder:"IP:PORT" help:"Where to answer http-01. The generator's names resolve to this address, so it must be specific."`
+	DNSListen    netip.AddrPort `placeholder:"IP:PORT" help:"Where to serve DNS for the names of all instances. Default: serve none."`
+}
+
+// FillFromEndpoints sets the fields that are empty from the description of an "mtca dev" cluster.
+func (t *Target) FillFromEndpoints(endpoints *devcluster.Endpoints) {
+	t.Directory, t.TLSRoot = cmp.Or(t.Directory, endpoints.ACMEDirectory), cmp.Or(t.TLSRoot, endpoints.TLSRoot)
+	t.Trust, t.LogURL = cmp.Or(t.Trust, endpoints.TrustConfig), cmp.Or(t.LogURL, endpoints.LogURL)
+	t.HTTP01Listen = cmp.Or(t.HTTP01Listen, netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(endpoints.HTTP01Port)))
+	if len(t.Frontends) == 0 {
+		t.Frontends = endpoints.FrontendAddresses
+	}
+	if len(t.Metrics) == 0 && len(t.PID) == 0 {
+		t.Metrics = map[string]string{}
+		for _, node := range endpoints.Nodes {
+			t.Metrics[node.Name] = strings.TrimSuffix(node.StatusURL, "/status") + "/metrics"
+		}
+	}
+}
+
+// Workload describes the traffic. The struct tags define command-line flags.
+type Workload struct {
+	Rate     float64       `default:"100" help:"Orders per second, with Poisson arrivals."`
+	Duration time.Duration `default:"10s" help:"Length of the measurement."`
+	WarmUp   time.Duration `default:"3s" help:"Unmeasured load before the measurement."`
+	StartAt  time.Time     `placeholder:"RFC3339" help:"When the warm-up starts; give all instances the same time. Default: after the setup."`
+	Seed     uint64        `default:"1" help:"Determines account keys, arrivals and the mix. Names and certificate keys are always new."`
+	Instance uint32        `help:"Number of this generator, if there are several. Each has its own accounts."`
+
+	Accounts     int     `default:"1000" help:"Number of accounts."`
+	Zipf         float64 `default:"1.01" help:"Exponent, above 1, of the distribution of orders over accounts."`
+	LazyAccounts bool    `help:"Register each account during its first order instead of during the setup."`
+
+	AccountKeys     Mix[testkey.Type] `default:"p256" help:"Weighted account key types, as in p256=70,rsa2048=25,p384=5; also rsa3072 and rsa4096."`
+	CertificateKeys Mix[testkey.Type] `default:"p256" help:"Weighted certificate key types: those above, mldsa44, mldsa65 and mldsa87."`
+	NameCounts      Mix[string]       `default:"1" help:"Weighted numbers of names per order, as in 1=60,2=35,10=5."`
+	Clients         Mix[ClientType]   `default:"http1" help:"Weighted client types: http1 and http2 (pooled), and new (one connection per order)."`
+	// StandardECDSA is off because it makes the generator cost more than the server. Turn it on to confirm
+	// that a server gains nothing from repeated nonces (journal/load-generator.md).
+	StandardECDSA bool `name:"standard-ecdsa" help:"Sign with crypto/ecdsa instead of precomputed nonces."`
+
+	ReuseFraction    float64 `help:"Fraction of orders for names that the account validated during the setup."`
+	ReuseSites       int     `default:"10000" help:"Number of name sets that those orders cycle through."`
+	FailFraction     float64 `help:"Fraction of orders with a wrong challenge response, which must fail."`
+	LandmarkFraction float64 `help:"Fraction of certificates whose landmark-relative form is fetched too."`
+	FloodRate        float64 `help:"Additional orders per second from one account, reported separately."`
+
+	Retry          bool          `help:"Retry after 429, 5xx and connection errors, observing Retry-After. Default: a refusal is a miss."`
+	OrderTimeout   time.Duration `default:"30s" help:"Time from arrival after which a subscriber gives up."`
+	RequestTimeout time.Duration `default:"8s" help:"Time after which a request moves to another frontend."`
+	MaxInFlight    int           `default:"15000" help:"Bound on concurrent orders of each stream. An arrival beyond it is a miss."`
+}
+
+// Config is the input of New.
+type Config struct {
+	Target
+	Workload
+	// History, if not nil, receives every order. It also turns on the probes of probes.go.
+	History *history.Writer
+	// Progress receives one line per second.
+	Progress io.Writer
+}
+
+// ClientType says how a subscriber connects.
+type ClientType string
+
+// Client types.
+const (
+	ClientHTTP1         ClientType = "http1"
+	ClientHTTP2         ClientType = "http2"
+	ClientNewConnection ClientType = "new"
+)
+
+const maxNameCount = 100
+
+// Check returns all errors in w, each naming its flag.
+func (w *Workload) Check() error {
+	var errs []error
+	require := func(valid bool, flag string, value any, expected string) {
+		if !valid {
+			errs = append(errs, fmt.Errorf("--%s is %v, expected %s", flag, value, expected))
+		}
+	}
+	require(w.Rate > 0 && w.Rate <= 1e7, "rate", w.Rate, "more than 0 and at most 1e7")
+	require(w.FloodRate >= 0 && w.FloodRate <= 1e7, "flood-rate", w.FloodRate, "0 to 1e7")
+	require(w.Duration >= time.Second, "duration", w.Duration, "at least 1s")
+	require(w.WarmUp >= 0, "warm-up", w.WarmUp, "at least 0s")
+	require(w.Accounts > 0 && w.Accounts <= 1e8, "accounts", w.Accounts, "1 to 100000000")
+	require(w.Zipf > 1, "zipf", w.Zipf, "more than 1")
+	require(w.ReuseSites > 0, "reuse-sites", w.ReuseSites, "at least 1")
+	require(w.ReuseFraction >= 0 && w.ReuseFraction <= 1, "reuse-fraction", w.ReuseFraction, "0 to 1")
+	require(w.FailFraction >= 0 && w.FailFraction < 1, "fail-fraction", w.FailFraction, "at least 0 and less than 1")
+	require(w.LandmarkFraction >= 0 && w.LandmarkFraction <= 1, "landmark-fraction", w.LandmarkFraction, "0 to 1")
+	require(w.OrderTimeout > 0, "order-timeout", w.OrderTimeout, "more than 0s")
+	require(w.RequestTimeout > 0, "request-timeout", w.RequestTimeout, "more than 0s")
+	require(w.MaxInFlight > 0, "max-in-flight", w.MaxInFlight, "at least 1")
+
+	keyTypes := []testkey.Type{testkey.P256, testkey.P384, testkey.RSA2048, testkey.RSA3072, testkey.RSA4096}
+	require(w.AccountKeys.isWithin(keyTypes), "account-keys", w.AccountKeys, fmt.Sprint("a mix of ", keyTypes))
+	keyTypes = append(keyTypes, testkey.MLDSA44, testkey.MLDSA65, testkey.MLDSA87)
+	require(w.CertificateKeys.isWithin(keyTypes), "certificate-keys", w.CertificateKeys, fmt.Sprint("a mix of ", keyTypes))
+	clientTypes := []ClientType{ClientHTTP1, ClientHTTP2, ClientNewConnection}
+	require(w.Clients.isWithin(clientTypes), "clients", w.Clients, fmt.Sprint("a mix of ", clientTypes))
+	var nameCounts []string
+	for count := range maxNameCount {
+		nameCounts = append(nameCounts, strconv.Itoa(count+1))
+	}
+	require(w.NameCounts.isWithin(nameCounts), "name-counts", w.NameCounts, fmt.Sprint("a mix of 1 to ", maxNameCount))
+	return errors.Join(errs...)
+}
+
+// Mix is a weighted choice. Its text form is "a=3,b=1"; a weight defaults to 1.
+type Mix[T ~string] struct {
+	choices []T
+	limits  []uint64 // cumulative weights
+}
+
+// UnmarshalText parses the text form.
+func (m *Mix[T]) UnmarshalText(text []byte) error {
+	weights := map[T]uint64{}
+	for item := range strings.SplitSeq(string(text), ",") {
+		choice, weightText, hasWeight := strings.Cut(strings.TrimSpace(item), "=")
+		if !hasWeight {
+			weightText = "1"
+		}
+		weight, err := strconv.ParseUint(weightText, 10, 32)
+		if err != nil || weight == 0 {
+			return fmt.Errorf("weight of %q is %q, expected a positive integer", choice, weightText)
+		}
+		weights[T(choice)] += weight
+	}
+	*m = Mix[T]{choices: slices.Sorted(maps.Keys(weights))}
+	var total uint64
+	for _, choice := range m.choices {
+		total += weights[choice]
+		m.limits = append(m.limits, total)
+	}
+	return nil
+}
+
+// MarshalText returns the text form.
+func (m Mix[T]) MarshalText() ([]byte, error) { return []byte(m.String()), nil }
+
+func (m Mix[T]) String() string {
+	var items []string
+	var previous uint64
+	for index, choice := range m.choices {
+		items = append(items, fmt.Sprintf("%s=%d", choice, m.limits[index]-previous))
+		previous = m.limits[index]
+	}
+	return strings.Join(items, ",")
+}
+
+// Choose returns a random choice.
+func (m Mix[T]) Choose(random *rand.Rand) T {
+	index, _ := slices.BinarySearch(m.limits, 1+random.Uint64N(m.limits[len(m.limits)-1]))
+	return m.choices[index]
+}
+
+func (m Mix[T]) isWithin(allowed []T) bool {
+	return len(m.choices) > 0 && !slices.ContainsFunc(m.choices, func(choice T) bool { return !slices.Contains(allowed, choice) })
+}

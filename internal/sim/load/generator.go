@@ -1,0 +1,256 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/sim/testkey"
+)
+
+const (
+	// setupConcurrency is the number of parallel requests before and after the load.
+	setupConcurrency = 512
+	// minSleep groups arrivals, which saves a wake-up per order. Latency includes the delay.
+	minSleep = time.Millisecond
+)
+
+// Generator runs one load test.
+type Generator struct {
+	config      Config
+	subscribers *subscriberPool
+	accounts    *accountSet
+	checker     *certificateChecker
+	unit        *verifyUnit
+	responder   *responder
+
+	// Prepare sets these.
+	reusable []*plannedOrder // orders whose authorizations are valid
+	idleUnit float64
+
+	statistics      *statistics    // set by Run
+	pending         sync.WaitGroup // orders and landmark fetches
+	inFlight        [2]atomic.Int64
+	landmarkFetches atomic.Int64
+	acknowledged    orderSample
+}
+
+// Indexes of Generator.inFlight and of the random streams.
+const (
+	streamOrdinary = iota
+	streamFlood
+	streamSetup
+)
+
+// New checks config and starts the DNS server and challenge responder. The caller calls Prepare, Run
+// and Close.
+func New(config Config) (_ *Generator, err error) {
+	if err := config.Check(); err != nil {
+		return nil, err
+	}
+	g := &Generator{config: config}
+	g.accounts = &accountSet{config: &g.config, keys: testkey.NewFactory(), slots: make([]accountSlot, config.Accounts+1)}
+	g.accounts.keys.StandardECDSA = config.StandardECDSA
+	if g.subscribers, err = newSubscriberPool(&config); err != nil {
+		return nil, err
+	}
+	if g.checker, err = newCertificateChecker(&config); err != nil {
+		return nil, err
+	}
+	if g.unit, err = newVerifyUnit(); err != nil {
+		return nil, err
+	}
+	if g.responder, err = startResponder(&config.Target, g.accounts); err != nil {
+		return nil, err
+	}
+	return g, nil
+}
+
+// Close stops the servers and closes all connections.
+func (g *Generator) Close() error {
+	g.subscribers.Close()
+	return g.responder.Close()
+}
+
+// Prepare registers the accounts and validates the names that later orders reuse.
+func (g *Generator) Prepare(ctx context.Context) error {
+	g.idleUnit = g.unit.measureMicroseconds(21)
+	err := g.runInParallel(ctx, "fetching the directory", 1, func(ctx context.Context, s *subscriber, _ int) error {
+		err := s.FetchDirectory(ctx, g.config.Directory)
+		g.subscribers.directory = s.Directory
+		return err
+	})
+	if err == nil && !g.config.LazyAccounts {
+		err = g.runInParallel(ctx, "registering accounts", g.config.Accounts, func(ctx context.Context, s *subscriber, index int) error {
+			_, err := g.accounts.ensureAccount(ctx, s, uint32(index))
+			return err
+		})
+	}
+	if err != nil || g.config.ReuseFraction == 0 {
+		return err
+	}
+	random, accounts := g.newRandomStream(streamSetup)
+	for range g.config.ReuseSites {
+		g.reusable = append(g.reusable, g.planOrder(random, uint32(accounts.Uint64()), false))
+	}
+	return g.runInParallel(ctx, "validating names for reuse", len(g.reusable), func(ctx context.Context, s *subscriber, index int) error {
+		// The order is completed because some servers return an unfinished order for the same names again.
+		order := *g.reusable[index]
+		order.scheduled = time.Now()
+		err := g.obtainCertificate(ctx, s, &order)
+		if g.config.History != nil {
+			g.recordOrder(&order, err)
+		}
+		return err
+	})
+}
+
+// runInParallel calls task for each index below count, with retrying subscribers, until one fails.
+func (g *Generator) runInParallel(ctx context.Context, activity string, count int, task func(context.Context, *subscriber, int) error) error {
+	var next atomic.Int64
+	group, groupCtx := errgroup.WithContext(ctx)
+	for range min(count, setupConcurrency) {
+		group.Go(func() error {
+			s := g.subscribers.acquireSubscriber(ClientHTTP1, true)
+			defer g.subscribers.releaseSubscriber(s)
+			for index := int(next.Add(1)) - 1; index < count && groupCtx.Err() == nil; index = int(next.Add(1)) - 1 {
+				taskCtx, cancel := context.WithTimeout(groupCtx, g.config.OrderTimeout)
+				err := task(taskCtx, s, index)
+				cancel()
+				if err != nil {
+					return fmt.Errorf("%s: %w", activity, err)
+				}
+			}
+			return ctx.Err()
+		})
+	}
+	defer showProgress(func() {
+		fmt.Fprintf(g.config.Progress, "%s: %d of %d started\n", activity, min(int(next.Load()), count), count)
+	})()
+	return group.Wait()
+}
+
+// showProgress calls writeLine after each second until stop is called.
+func showProgress(writeLine func()) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	group.Go(func() {
+		if acmeclient.Sleep(ctx, time.Second) == nil {
+			repeatUntilDone(ctx, time.Second, writeLine)
+		}
+	})
+	return func() {
+		cancel()
+		group.Wait()
+	}
+}
+
+// Run offers the load until its duration has passed or ctx ends, and waits for the orders in progress.
+func (g *Generator) Run(ctx context.Context) (*Report, error) {
+	start, err := g.waitForStart(ctx)
+	if err != nil {
+		return nil, err
+	}
+	g.statistics = newStatistics(start, &g.config.Workload)
+	report := g.statistics.report
+	loadCtx, cancel := context.WithDeadline(ctx, g.statistics.measureEnd)
+	defer cancel()
+	stopProgress := showProgress(func() {
+		g.statistics.writeProgress(g.config.Progress, g.inFlight[streamOrdinary].Load()+g.inFlight[streamFlood].Load())
+	})
+
+	var group sync.WaitGroup
+	group.Go(func() { g.scheduleArrivals(loadCtx, streamOrdinary, g.config.Rate) })
+	if g.config.FloodRate > 0 {
+		group.Go(func() { g.scheduleArrivals(loadCtx, streamFlood, g.config.FloodRate) })
+	}
+	if g.config.History != nil {
+		group.Go(func() { g.runProbes(loadCtx) })
+	}
+	if acmeclient.Sleep(loadCtx, time.Until(g.statistics.measureStart)) == nil {
+		g.subscribers.traffic.takeCounts()
+		report.Nodes, report.LoadedVerifyUnit = measureResources(loadCtx, &g.config, start, g.unit)
+		report.Traffic = g.subscribers.traffic.takeCounts()
+	}
+	g.statistics.endMeasurement()
+	group.Wait()
+	g.pending.Wait()
+	stopProgress()
+
+	report.VerifyUnit, report.ProofsVerified = g.idleUnit, g.config.Trust != ""
+	report.summarize()
+	return report, nil
+}
+
+// waitForStart returns the start of the run, with a monotonic clock reading.
+func (g *Generator) waitForStart(ctx context.Context) (time.Time, error) {
+	now := time.Now()
+	if g.config.StartAt.IsZero() {
+		return now, nil
+	}
+	delay := g.config.StartAt.Sub(now)
+	if delay < 0 {
+		return now, fmt.Errorf("the setup ended %v after --start-at %s", -delay.Round(time.Millisecond), g.config.StartAt.Format(time.RFC3339))
+	}
+	return now.Add(delay), acmeclient.Sleep(ctx, delay)
+}
+
+// newRandomStream returns a seeded source and a distribution of account numbers on it.
+func (g *Generator) newRandomStream(stream int) (*rand.Rand, *rand.Zipf) {
+	random := rand.New(rand.NewPCG(g.config.Seed, uint64(g.config.Instance)<<8|uint64(stream)))
+	return random, rand.NewZipf(random, g.config.Zipf, 1, uint64(g.config.Accounts-1))
+}
+
+// scheduleArrivals starts orders at the times of a Poisson process, however slow the server is. If
+// this goroutine falls behind, it starts the overdue orders with their original times.
+func (g *Generator) scheduleArrivals(ctx context.Context, stream int, rate float64) {
+	random, accounts := g.newRandomStream(stream)
+	end, _ := ctx.Deadline()
+	orderCtx := context.WithoutCancel(ctx)
+	for arrival, reuseCount := g.statistics.start, 0; ; {
+		delay := min(random.ExpFloat64()/rate, end.Sub(arrival).Seconds()+1)
+		if arrival = arrival.Add(time.Duration(delay * float64(time.Second))); !arrival.Before(end) {
+			return
+		}
+		if wait := time.Until(arrival); wait > 0 {
+			_ = acmeclient.Sleep(ctx, max(wait, minSleep)) // A deadline must not drop the last arrivals.
+		}
+		if errors.Is(ctx.Err(), context.Canceled) {
+			return
+		}
+		var order *plannedOrder
+		if stream == streamFlood {
+			order = g.planOrder(random, uint32(g.config.Accounts), false)
+			order.flood = true
+		} else {
+			order = g.planOrder(random, uint32(accounts.Uint64()), random.Float64() < g.config.FailFraction)
+			order.fetchLandmark = random.Float64() < g.config.LandmarkFraction
+			if !order.site.mustFail && random.Float64() < g.config.ReuseFraction {
+				validated := g.reusable[reuseCount%len(g.reusable)]
+				order.site, order.nameCount = validated.site, validated.nameCount
+				reuseCount++
+			}
+		}
+		order.scheduled = arrival
+		g.startOrder(orderCtx, order, &g.inFlight[stream])
+	}
+}
+
+func (g *Generator) startOrder(ctx context.Context, order *plannedOrder, inFlight *atomic.Int64) {
+	if inFlight.Load() >= int64(g.config.MaxInFlight) {
+		g.statistics.recordOrder(order, OutcomeDropped, nil)
+		return
+	}
+	inFlight.Add(1)
+	g.pending.Go(func() {
+		defer inFlight.Add(-1)
+		g.runOrder(ctx, order)
+	})
+}

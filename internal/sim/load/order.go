@@ -1,0 +1,179 @@
+package load
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/sim/history"
+	"heliotrope.example/mtca/internal/sim/testkey"
+)
+
+// plannedOrder is one arrival and, once it runs, its progress.
+type plannedOrder struct {
+	scheduled     time.Time
+	site          site
+	nameCount     int
+	keyType       testkey.Type
+	clientType    ClientType
+	flood         bool
+	fetchLandmark bool
+
+	names         []string
+	account       *acmeclient.Account
+	state         *acmeclient.Order // nil until the server acknowledges the order
+	reused        bool              // the order was ready when created
+	publicKeyInfo []byte
+	alternateURL  string
+	record        history.Order // complete only if a history is being written
+}
+
+// planOrder draws an order for a new site.
+func (g *Generator) planOrder(random *rand.Rand, account uint32, mustFail bool) *plannedOrder {
+	nameCount, _ := strconv.Atoi(g.config.NameCounts.Choose(random)) // Workload.Check parsed it.
+	return &plannedOrder{
+		site:       newSite(account, g.config.HTTP01Listen.Addr(), mustFail),
+		nameCount:  nameCount,
+		keyType:    g.config.CertificateKeys.Choose(random),
+		clientType: g.config.Clients.Choose(random),
+	}
+}
+
+// runOrder performs a scheduled order and records its result.
+func (g *Generator) runOrder(ctx context.Context, order *plannedOrder) {
+	ctx, cancel := context.WithDeadline(ctx, order.scheduled.Add(g.config.OrderTimeout))
+	defer cancel()
+	s := g.subscribers.acquireSubscriber(order.clientType, g.config.Retry)
+	err := g.obtainCertificate(ctx, s, order)
+	g.subscribers.releaseSubscriber(s)
+
+	g.statistics.recordOrder(order, classifyError(err, order.site.mustFail), err)
+	if g.config.History != nil {
+		g.recordOrder(order, err)
+	}
+	if err == nil && order.fetchLandmark {
+		g.startLandmarkFetch(order)
+	}
+}
+
+func (g *Generator) obtainCertificate(ctx context.Context, s *subscriber, order *plannedOrder) error {
+	if err := g.prepareOrder(ctx, s, order); err != nil {
+		return err
+	}
+	if order.site.mustFail {
+		return fmt.Errorf("%w: order %s is authorized despite a wrong challenge response", errWrongAnswer, order.state.URL)
+	}
+	csr, err := g.createCSR(order)
+	if err != nil {
+		return err
+	}
+	order.record.Step, order.record.FinalizeSent = history.StepFinalize, order.measureElapsed()
+	if err := s.Finalize(ctx, order.account, order.state, csr); err != nil {
+		return err
+	}
+	order.record.Step = history.StepDownload
+	download, err := s.DownloadCertificate(ctx, order.account, order.state.Certificate, acme.MediaTypeChain)
+	if err != nil {
+		return err
+	}
+	order.record.Step, order.alternateURL = history.StepVerify, download.OptionalAlternateURL
+	return g.acceptCertificate(order, download.PEM)
+}
+
+// prepareOrder takes order to the status ready.
+func (g *Generator) prepareOrder(ctx context.Context, s *subscriber, order *plannedOrder) (err error) {
+	order.names = order.site.listNames(order.nameCount)
+	order.record.Step = history.StepRegister
+	if s.clientType == ClientNewConnection {
+		if err := s.FetchDirectory(ctx, g.config.Directory); err != nil {
+			return err
+		}
+	}
+	if order.account == nil {
+		if order.account, err = g.accounts.ensureAccount(ctx, s, order.site.account); err != nil {
+			return err
+		}
+	}
+	order.record.Step = history.StepCreate
+	if order.state, err = s.CreateOrder(ctx, order.account, makeOrderRequest(order.names)); err != nil {
+		return err
+	}
+	order.record.Step, order.record.Acknowledged = history.StepAuthorize, order.measureElapsed()
+	order.reused = order.state.Status == acme.StatusReady
+	return s.Authorize(ctx, order.account, order.state, statelessSolver{})
+}
+
+func makeOrderRequest(names []string) acme.OrderRequest {
+	identifiers := make([]acme.Identifier, len(names))
+	for index, name := range names {
+		identifiers[index] = acme.Identifier{Type: acme.IdentifierDNS, Value: name}
+	}
+	return acme.OrderRequest{Identifiers: identifiers}
+}
+
+// createCSR makes a new certificate key for order.
+func (g *Generator) createCSR(order *plannedOrder) (csr []byte, err error) {
+	seed := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, rand.Uint64()), rand.Uint64())
+	key, err := g.accounts.keys.DeriveKey(order.keyType, sha256.Sum256(seed))
+	if err != nil {
+		return nil, err
+	}
+	csr, order.publicKeyInfo, err = testkey.CreateCSR(key, order.names)
+	return csr, err
+}
+
+func (o *plannedOrder) measureElapsed() history.Microseconds {
+	return history.Microseconds(time.Since(o.scheduled).Microseconds())
+}
+
+// recordOrder writes a finished order to the history.
+func (g *Generator) recordOrder(order *plannedOrder, err error) {
+	record := &order.record
+	record.Account, record.MustFail, record.Flood = uint64(order.site.account), order.site.mustFail, order.flood
+	record.Scheduled, record.Finished = g.config.History.ConvertTime(order.scheduled), order.measureElapsed()
+	record.Names = history.ComputeDigest(strings.Join(order.names, ","))
+	record.Status, record.Problem = describeError(err)
+	_, record.Invalid = errors.AsType[*acmeclient.InvalidError](err)
+	if order.publicKeyInfo != nil {
+		record.Key = history.ComputeDigest(order.publicKeyInfo)
+	}
+	if order.state != nil {
+		record.URL = history.ComputeDigest(order.state.URL)
+	}
+	g.config.History.Write(history.Record{Order: record})
+	if order.state != nil {
+		g.acknowledged.addOrder(acknowledgedOrder{accountNumber: order.site.account, account: order.account, url: order.state.URL})
+	}
+}
+
+// describeError returns the Status and Problem of a history.Call that ended with err.
+func describeError(err error) (status int, problemType string) {
+	problem, isProblem := errors.AsType[*acme.Problem](err)
+	if invalid, isInvalid := errors.AsType[*acmeclient.InvalidError](err); isInvalid {
+		status, problem = http.StatusOK, invalid.Problem
+	} else if isProblem {
+		status = problem.Status
+	} else if err == nil || errors.Is(err, errWrongAnswer) {
+		status = http.StatusOK
+	}
+	if problem != nil {
+		problemType = string(problem.Type[strings.LastIndexByte(string(problem.Type), ':')+1:])
+	}
+	return status, problemType
+}
+
+// describeCall returns a call that ends now.
+func describeCall(writer *history.Writer, start history.Time, err error) history.Call {
+	call := history.Call{Start: start, End: writer.Now()}
+	call.Status, call.Problem = describeError(err)
+	return call
+}

@@ -1,0 +1,238 @@
+package load
+
+import (
+	"cmp"
+	"encoding/json/jsontext"
+	"encoding/json/v2"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"time"
+)
+
+const reportVersion = 1
+
+// Report is the result of one or more generators. Summary and the timeline's quantiles are derived
+// from the other fields, which merge without loss unless their comment says otherwise.
+type Report struct {
+	Version int     `json:"version"`
+	Summary Summary `json:"summary"`
+	// Commands holds the command line of each generator.
+	Commands []string `json:"commands,omitempty"`
+	// Start is when the warm-up started. All times count from it.
+	Start           time.Time `json:"start"`
+	WarmUpSeconds   float64   `json:"warm_up_seconds"`
+	DurationSeconds float64   `json:"duration_seconds"`
+	// ProofsVerified is false if only names, keys and validity periods were checked.
+	ProofsVerified bool `json:"proofs_verified"`
+
+	// Delivered counts the certificates that arrived during the measurement.
+	Delivered int64 `json:"delivered"`
+	// Orders and Flood are the orders that were scheduled during the measurement.
+	Orders Tally `json:"orders"`
+	Flood  Tally `json:"flood"`
+	// ReusedAuthorizations counts those that the server created with status ready.
+	ReusedAuthorizations int64 `json:"reused_authorizations"`
+	// Landmarks are the fetches of landmark-relative certificates, timed from the standalone one.
+	Landmarks Tally `json:"landmarks"`
+	// WrongAnswers counts OutcomeWrong over the whole run, warm-up and landmarks included.
+	WrongAnswers int64 `json:"wrong_answers"`
+	// Examples holds the first error of each outcome.
+	Examples map[Outcome]string `json:"examples,omitempty"`
+	// A merged report has the gaps of the generator whose longest gap is longest.
+	LongestGapSeconds float64 `json:"longest_gap_seconds"`
+	Gaps              []Gap   `json:"gaps,omitempty"`
+
+	Traffic Traffic `json:"traffic"`
+	// VerifyUnit is the CPU time in microseconds of one crypto/ecdsa P-256 verification before the load
+	// starts, and LoadedVerifyUnit during it, when it shares a core's threads and caches. A merged
+	// report has the smallest of each.
+	VerifyUnit       float64 `json:"verify_unit_microseconds"`
+	LoadedVerifyUnit float64 `json:"loaded_verify_unit_microseconds"`
+	// Nodes is keyed by node name, such as frontend-1.
+	Nodes    map[string]*NodeUsage `json:"nodes"`
+	Timeline []Second              `json:"timeline"`
+}
+
+// Traffic is what subscribers exchanged with the server during the measurement.
+type Traffic struct {
+	SentBytes     int64 `json:"sent_bytes"`
+	ReceivedBytes int64 `json:"received_bytes"`
+	Requests      int64 `json:"requests"`
+	Connections   int64 `json:"connections"`
+	// RequestTimeouts counts unanswered requests, and LongestRequestSeconds is the longest answered one.
+	RequestTimeouts       int64   `json:"request_timeouts"`
+	LongestRequestSeconds float64 `json:"longest_request_seconds"`
+}
+
+// Summary holds the headline figures. Latencies are in seconds from the scheduled arrival.
+type Summary struct {
+	OfferedPerSecond      float64 `json:"offered_per_second"`
+	CertificatesPerSecond float64 `json:"certificates_per_second"`
+	Misses                int64   `json:"misses"`
+	// P50 and P99 count a miss as infinitely slow, and are null if they fall on one.
+	P50 *float64 `json:"p50_seconds"`
+	P99 *float64 `json:"p99_seconds"`
+	// Max is the slowest issued order.
+	Max *float64 `json:"max_seconds"`
+	// WithinTarget is the fraction of orders, expected failures aside, that were issued within 10 s.
+	WithinTarget float64 `json:"fraction_within_10_seconds"`
+	// Server is the sum of all Roles except the generator.
+	Server RoleUsage            `json:"server"`
+	Roles  map[string]RoleUsage `json:"roles"`
+}
+
+// RoleUsage is the cost of all nodes with one role.
+type RoleUsage struct {
+	Nodes int     `json:"nodes"`
+	Cores float64 `json:"cores"`
+	// Microseconds and VerifyUnits are CPU time per delivered certificate.
+	Microseconds float64 `json:"microseconds_per_certificate"`
+	VerifyUnits  float64 `json:"verify_units_per_certificate"`
+	// PeakMemoryBytes is the largest resident set of one node.
+	PeakMemoryBytes int64 `json:"peak_memory_bytes"`
+}
+
+func newReport(start time.Time) *Report {
+	return &Report{
+		Version: reportVersion, Start: start, Orders: newTally(), Flood: newTally(), Landmarks: newTally(),
+		Examples: map[Outcome]string{}, Nodes: map[string]*NodeUsage{},
+	}
+}
+
+func (r *Report) findSecond(index int) *Second {
+	for len(r.Timeline) <= index {
+		r.Timeline = append(r.Timeline, Second{Orders: newTally()})
+	}
+	return &r.Timeline[index]
+}
+
+// summarize computes the derived fields.
+func (r *Report) summarize() {
+	for index := range r.Timeline {
+		second := &r.Timeline[index]
+		second.P50 = second.Orders.Latencies.computeQuantile(0.5, second.Orders.CountMisses())
+		second.P99 = second.Orders.Latencies.computeQuantile(0.99, second.Orders.CountMisses())
+	}
+	issued, misses := r.Orders.Outcomes[OutcomeIssued], r.Orders.CountMisses()
+	r.Summary = Summary{
+		OfferedPerSecond:      divide(float64(sumValues(r.Orders.Outcomes)+sumValues(r.Flood.Outcomes)), r.DurationSeconds),
+		CertificatesPerSecond: divide(float64(r.Delivered), r.DurationSeconds),
+		Misses:                misses,
+		P50:                   r.Orders.Latencies.computeQuantile(0.5, misses),
+		P99:                   r.Orders.Latencies.computeQuantile(0.99, misses),
+		Max:                   r.Orders.Latencies.computeQuantile(1, 0),
+		WithinTarget:          divide(float64(issued-r.Orders.Late), float64(issued+misses)),
+		Roles:                 map[string]RoleUsage{},
+	}
+	for name, node := range r.Nodes {
+		role := findRole(name)
+		r.Summary.Roles[role] = r.addUsage(r.Summary.Roles[role], node)
+		if role != generatorRole {
+			r.Summary.Server = r.addUsage(r.Summary.Server, node)
+		}
+	}
+}
+
+func (r *Report) addUsage(usage RoleUsage, node *NodeUsage) RoleUsage {
+	usage.Nodes++
+	usage.Cores += divide(node.CPUSeconds, r.DurationSeconds)
+	usage.Microseconds += divide(node.CPUSeconds*1e6, float64(r.Delivered))
+	usage.VerifyUnits = divide(usage.Microseconds, r.VerifyUnit)
+	for _, sample := range node.Memory {
+		usage.PeakMemoryBytes = max(usage.PeakMemoryBytes, sample.Bytes)
+	}
+	return usage
+}
+
+// divide returns 0 for a zero divisor, because JSON has no infinity.
+func divide(dividend, divisor float64) float64 {
+	if divisor == 0 {
+		return 0
+	}
+	return dividend / divisor
+}
+
+// MergeReports combines the reports, at least one, of generators that ran at the same time. A node
+// that several of them measured counts once.
+func MergeReports(reports []*Report) (*Report, error) {
+	first := reports[0]
+	merged := newReport(first.Start)
+	merged.WarmUpSeconds, merged.ProofsVerified = first.WarmUpSeconds, true
+	merged.VerifyUnit, merged.LoadedVerifyUnit = first.VerifyUnit, first.LoadedVerifyUnit
+	for index, report := range reports {
+		if !report.Start.Equal(first.Start) || report.WarmUpSeconds != first.WarmUpSeconds {
+			return nil, fmt.Errorf("report %d starts at %v with %v s of warm-up, and report 1 at %v with %v s; use the same --start-at and --warm-up",
+				index+1, report.Start, report.WarmUpSeconds, first.Start, first.WarmUpSeconds)
+		}
+		for name := range report.Nodes {
+			if findRole(name) == generatorRole && merged.Nodes[name] != nil {
+				return nil, fmt.Errorf("report %d repeats %s; give each generator its own --instance", index+1, name)
+			}
+		}
+		merged.addReport(report)
+	}
+	merged.summarize()
+	return merged, nil
+}
+
+func (r *Report) addReport(other *Report) {
+	r.Commands = slices.Concat(r.Commands, other.Commands)
+	r.DurationSeconds = max(r.DurationSeconds, other.DurationSeconds)
+	r.ProofsVerified = r.ProofsVerified && other.ProofsVerified
+	r.Delivered += other.Delivered
+	r.Orders.addTally(other.Orders)
+	r.Flood.addTally(other.Flood)
+	r.Landmarks.addTally(other.Landmarks)
+	r.ReusedAuthorizations += other.ReusedAuthorizations
+	r.WrongAnswers += other.WrongAnswers
+	maps.Copy(r.Examples, other.Examples)
+	if other.LongestGapSeconds > r.LongestGapSeconds {
+		r.LongestGapSeconds, r.Gaps = other.LongestGapSeconds, other.Gaps
+	}
+	r.Traffic.SentBytes += other.Traffic.SentBytes
+	r.Traffic.ReceivedBytes += other.Traffic.ReceivedBytes
+	r.Traffic.Requests += other.Traffic.Requests
+	r.Traffic.Connections += other.Traffic.Connections
+	r.Traffic.RequestTimeouts += other.Traffic.RequestTimeouts
+	r.Traffic.LongestRequestSeconds = max(r.Traffic.LongestRequestSeconds, other.Traffic.LongestRequestSeconds)
+	r.VerifyUnit, r.LoadedVerifyUnit = min(r.VerifyUnit, other.VerifyUnit), min(r.LoadedVerifyUnit, other.LoadedVerifyUnit)
+	for name, node := range other.Nodes {
+		r.Nodes[name] = cmp.Or(r.Nodes[name], node)
+	}
+	for index, second := range other.Timeline {
+		r.findSecond(index).Delivered += second.Delivered
+		r.findSecond(index).Orders.addTally(second.Orders)
+	}
+}
+
+// WriteFile saves the report as JSON.
+func (r *Report) WriteFile(path string) error {
+	encoded, err := json.Marshal(r, json.Deterministic(true), jsontext.WithIndent(" "))
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(encoded, '\n'), 0o644)
+}
+
+// ReadReport reads a file of WriteFile.
+func ReadReport(path string) (*Report, error) {
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var report Report
+	if err := json.Unmarshal(encoded, &report); err != nil {
+		return nil, fmt.Errorf("parse report %s: %w", path, err)
+	}
+	if report.Version != reportVersion {
+		return nil, fmt.Errorf("report %s has version %d, expected %d", path, report.Version, reportVersion)
+	}
+	for name, node := range report.Nodes {
+		if node == nil {
+			return nil, fmt.Errorf("report %s has null for node %q", path, name)
+		}
+	}
+	return &report, nil
+}

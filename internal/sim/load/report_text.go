@@ -1,0 +1,79 @@
+package load
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+)
+
+// WriteText prints the report without its timeline.
+func (r *Report) WriteText(output io.Writer) error {
+	writer := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	summary, delivered := &r.Summary, float64(r.Delivered)
+	fmt.Fprintf(writer, "rate\t%.1f certificates/s for %.0f s (offered %.1f orders/s)\n", summary.CertificatesPerSecond, r.DurationSeconds, summary.OfferedPerSecond)
+	fmt.Fprintf(writer, "orders\t%s\n", formatTally(r.Orders))
+	fmt.Fprintf(writer, "\t%.3f%% issued within %v; %d with reused authorizations; longest delivery gap %.2f s\n",
+		100*summary.WithinTarget, latencyTarget, r.ReusedAuthorizations, r.LongestGapSeconds)
+	if len(r.Flood.Outcomes) > 0 {
+		fmt.Fprintf(writer, "flood\t%s\n", formatTally(r.Flood))
+	}
+	if len(r.Landmarks.Outcomes) > 0 {
+		fmt.Fprintf(writer, "landmark forms\t%s\n", formatTally(r.Landmarks))
+	}
+	checks := "names, key and validity period, but NOT proofs or signatures (no --trust)"
+	if r.ProofsVerified {
+		checks = "names, key, validity period, inclusion proof and cosignatures"
+	}
+	fmt.Fprintf(writer, "verified\t%s; %d wrong answers\n", checks, r.WrongAnswers)
+	fmt.Fprintf(writer, "per certificate\t%.1f requests, %.2f connections, %.0f bytes sent, %.0f bytes received\n",
+		divide(float64(r.Traffic.Requests), delivered), divide(float64(r.Traffic.Connections), delivered),
+		divide(float64(r.Traffic.SentBytes), delivered), divide(float64(r.Traffic.ReceivedBytes), delivered))
+	fmt.Fprintf(writer, "requests\tlongest %.2f s; %d unanswered\n", r.Traffic.LongestRequestSeconds, r.Traffic.RequestTimeouts)
+	fmt.Fprintf(writer, "verify unit\t%.1f us (%.1f us under load)\n", r.VerifyUnit, r.LoadedVerifyUnit)
+	for _, outcome := range slices.Sorted(maps.Keys(r.Examples)) {
+		fmt.Fprintf(writer, "first %s\t%q\n", outcome, r.Examples[outcome])
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.Nodes)) {
+		if node := r.Nodes[name]; node.FailedSamples > 0 {
+			fmt.Fprintf(writer, "incomplete\t%s: %d failed samples: %s\n", name, node.FailedSamples, node.Error)
+		}
+	}
+
+	fmt.Fprint(writer, "\nrole\tnodes\tcores\tus/certificate\tverify units\tpeak MiB of a node\n")
+	for _, role := range slices.Sorted(maps.Keys(summary.Roles)) {
+		if role != generatorRole {
+			writeUsage(writer, role, summary.Roles[role])
+		}
+	}
+	if summary.Server.Nodes > 0 {
+		writeUsage(writer, "server total", summary.Server)
+	}
+	writeUsage(writer, generatorRole, summary.Roles[generatorRole])
+	return writer.Flush()
+}
+
+func writeUsage(writer io.Writer, label string, usage RoleUsage) {
+	fmt.Fprintf(writer, "%s\t%d\t%.2f\t%.0f\t%.2f\t%d\n", label, usage.Nodes, usage.Cores, usage.Microseconds, usage.VerifyUnits, usage.PeakMemoryBytes>>20)
+}
+
+func formatTally(tally Tally) string {
+	var counts []string
+	for _, outcome := range slices.Sorted(maps.Keys(tally.Outcomes)) {
+		counts = append(counts, fmt.Sprintf("%d %s", tally.Outcomes[outcome], outcome))
+	}
+	misses := tally.CountMisses()
+	return fmt.Sprintf("%s; p50 %s, p99 %s, max %s", strings.Join(counts, ", "),
+		formatLatency(tally.Latencies.computeQuantile(0.5, misses)),
+		formatLatency(tally.Latencies.computeQuantile(0.99, misses)),
+		formatLatency(tally.Latencies.computeQuantile(1, 0)))
+}
+
+func formatLatency(seconds *float64) string {
+	if seconds == nil {
+		return "infinite"
+	}
+	return fmt.Sprintf("%.3f s", *seconds)
+}

@@ -1,0 +1,241 @@
+package load
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/acmeclient"
+)
+
+const (
+	dialTimeout = 2 * time.Second
+	// avoidanceTime is how long subscribers prefer other frontends after one failed to respond.
+	avoidanceTime = 2 * time.Second
+)
+
+// traffic counts what all subscribers exchange with the server.
+type traffic struct {
+	sentBytes, receivedBytes atomic.Int64 // TCP payload
+	requests, connections    atomic.Int64
+	timeouts                 atomic.Int64 // requests that were unanswered after the request timeout
+	longestRequest           atomic.Int64 // time.Duration, of answered requests
+}
+
+// takeCounts returns the counts and resets them.
+func (t *traffic) takeCounts() Traffic {
+	return Traffic{
+		SentBytes: t.sentBytes.Swap(0), ReceivedBytes: t.receivedBytes.Swap(0),
+		Requests: t.requests.Swap(0), Connections: t.connections.Swap(0),
+		RequestTimeouts: t.timeouts.Swap(0), LongestRequestSeconds: time.Duration(t.longestRequest.Swap(0)).Seconds(),
+	}
+}
+
+// frontend is one address of the server.
+type frontend struct {
+	address        string
+	tlsConfig      *tls.Config // nil for plain HTTP
+	requestTimeout time.Duration
+	traffic        *traffic
+	http2          *http.Transport
+	avoidUntil     atomic.Int64 // Unix nanoseconds
+}
+
+func (f *frontend) dial(ctx context.Context) (net.Conn, error) {
+	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1}
+	conn, err := dialer.DialContext(ctx, "tcp", f.address)
+	if err != nil {
+		return nil, err
+	}
+	f.traffic.connections.Add(1)
+	// TIME_WAIT would limit one generator to about 470 new connections per second and frontend.
+	if err := conn.(*net.TCPConn).SetLinger(0); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return countingConn{conn, f.traffic}, nil
+}
+
+type countingConn struct {
+	net.Conn
+	traffic *traffic
+}
+
+func (c countingConn) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	c.traffic.receivedBytes.Add(int64(count))
+	return count, err
+}
+
+func (c countingConn) Write(buffer []byte) (int, error) {
+	count, err := c.Conn.Write(buffer)
+	c.traffic.sentBytes.Add(int64(count))
+	return count, err
+}
+
+// subscriber is an ACME client that serves one order at a time, for any account. It uses its home
+// frontend, moves to another when that fails, and returns at the start of a later order.
+type subscriber struct {
+	acmeclient.Client
+	clientType ClientType
+	frontends  []*frontend
+	home       int // index in frontends
+	current    int // index in frontends
+	http1      http1Connection
+}
+
+// RoundTrip implements acmeclient.Transport.
+func (s *subscriber) RoundTrip(ctx context.Context, request acmeclient.Request) (*acmeclient.Response, error) {
+	frontend := s.frontends[s.current]
+	var transport acmeclient.Transport = &s.http1
+	if s.clientType == ClientHTTP2 {
+		transport = acmeclient.HTTPTransport{RoundTripper: frontend.http2, Timeout: frontend.requestTimeout}
+	}
+	frontend.traffic.requests.Add(1)
+	start := time.Now()
+	response, err := transport.RoundTrip(ctx, request)
+	elapsed := time.Since(start)
+	if err == nil {
+		raiseMaximum(&frontend.traffic.longestRequest, int64(elapsed))
+		return response, nil
+	}
+	if elapsed >= frontend.requestTimeout {
+		frontend.traffic.timeouts.Add(1)
+	}
+	// A server may close an idle connection, so only a failed dial or a timeout marks the frontend.
+	if operation, ok := errors.AsType[*net.OpError](err); ok && operation.Op == "dial" || elapsed >= frontend.requestTimeout {
+		frontend.avoidUntil.Store(time.Now().Add(avoidanceTime).UnixNano())
+	}
+	s.selectFrontend(s.current + 1)
+	return nil, err
+}
+
+// selectFrontend moves to the first frontend from index first that is not being avoided, or else to first.
+func (s *subscriber) selectFrontend(first int) {
+	selected, now := first%len(s.frontends), time.Now().UnixNano()
+	for offset := range s.frontends {
+		if index := (first + offset) % len(s.frontends); s.frontends[index].avoidUntil.Load() < now {
+			selected = index
+			break
+		}
+	}
+	if selected != s.current {
+		s.http1.Close()
+	}
+	s.current, s.http1.frontend = selected, s.frontends[selected]
+}
+
+func raiseMaximum(maximum *atomic.Int64, value int64) {
+	for old := maximum.Load(); value > old && !maximum.CompareAndSwap(old, value); {
+		old = maximum.Load()
+	}
+}
+
+func isTimeout(err error) bool {
+	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded)
+}
+
+// subscriberPool keeps idle subscribers with their connections and nonces. It never holds more than
+// were in use at once.
+type subscriberPool struct {
+	frontends []*frontend
+	traffic   traffic
+	directory *acme.Directory // set before the first order
+	nextHome  atomic.Uint32
+
+	mutex sync.Mutex
+	idle  map[ClientType][]*subscriber // stacks, so that the busiest connections are reused
+}
+
+func newSubscriberPool(config *Config) (*subscriberPool, error) {
+	directory, err := url.Parse(config.Directory)
+	if err != nil || directory.Host == "" || directory.Scheme != "https" && directory.Scheme != "http" {
+		return nil, fmt.Errorf("--directory is %q, expected an http or https URL", config.Directory)
+	}
+	var tlsConfig *tls.Config
+	if directory.Scheme == "https" {
+		roots, err := acmeclient.ReadTLSRoots(config.TLSRoot)
+		if err != nil {
+			return nil, fmt.Errorf("--tls-root: %w", err)
+		}
+		// There is no session cache: command-line ACME clients do not resume sessions either.
+		tlsConfig = &tls.Config{RootCAs: roots, ServerName: directory.Hostname()}
+	}
+	addresses := config.Frontends
+	if len(addresses) == 0 {
+		addresses = []string{fasthttp.AddMissingPort(directory.Host, tlsConfig != nil)}
+	}
+	pool := &subscriberPool{idle: map[ClientType][]*subscriber{}}
+	pool.nextHome.Store(config.Instance)
+	for _, address := range addresses {
+		frontend := &frontend{address: address, tlsConfig: tlsConfig, requestTimeout: config.RequestTimeout, traffic: &pool.traffic}
+		frontend.http2 = &http.Transport{
+			DialContext:        func(ctx context.Context, _, _ string) (net.Conn, error) { return frontend.dial(ctx) },
+			TLSClientConfig:    tlsConfig.Clone(),
+			ForceAttemptHTTP2:  true,
+			DisableCompression: true,
+			HTTP2:              &http.HTTP2Config{SendPingTimeout: config.RequestTimeout},
+		}
+		pool.frontends = append(pool.frontends, frontend)
+	}
+	return pool, nil
+}
+
+// acquireSubscriber returns a subscriber, which the caller passes to releaseSubscriber.
+func (p *subscriberPool) acquireSubscriber(clientType ClientType, retry bool) *subscriber {
+	var s *subscriber
+	p.mutex.Lock()
+	if idle := p.idle[clientType]; len(idle) > 0 {
+		s, p.idle[clientType] = idle[len(idle)-1], idle[:len(idle)-1]
+	}
+	p.mutex.Unlock()
+	if s == nil {
+		s = p.newSubscriber(clientType, int(p.nextHome.Add(1)))
+	}
+	s.Retry, s.Directory = retry, p.directory
+	s.selectFrontend(s.home)
+	return s
+}
+
+// newSubscriber returns a subscriber whose home is frontend number home, modulo their count.
+func (p *subscriberPool) newSubscriber(clientType ClientType, home int) *subscriber {
+	s := &subscriber{clientType: clientType, frontends: p.frontends, home: home % len(p.frontends)}
+	s.Client = acmeclient.Client{Transport: s, Directory: p.directory}
+	s.selectFrontend(s.home)
+	return s
+}
+
+func (p *subscriberPool) releaseSubscriber(s *subscriber) {
+	if s.clientType == ClientNewConnection {
+		s.http1.Close()
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.idle[s.clientType] = append(p.idle[s.clientType], s)
+}
+
+// Close closes all idle connections.
+func (p *subscriberPool) Close() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, idle := range p.idle {
+		for _, s := range idle {
+			s.http1.Close()
+		}
+	}
+	for _, frontend := range p.frontends {
+		frontend.http2.CloseIdleConnections()
+	}
+}
