@@ -2,6 +2,7 @@ package config
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"heliotrope.example/mtca/internal/profile"
@@ -52,6 +53,8 @@ type Machine struct {
 
 // Shard is one Raft group of the shard role.
 type Shard struct {
+	// Standby keeps new orders away from an added shard until every frontend knows it and can serve them.
+	Standby  bool      `toml:"standby,omitempty"`
 	Replicas []Machine `toml:"replicas"`
 }
 
@@ -99,6 +102,14 @@ func (c *Cluster) Marshal() ([]byte, error) {
 	return marshalDocument("# Cluster file of a Heliotrope CA. Every node holds the same copy. See docs/configuration.md.\n\n", c)
 }
 
+// CountOrderShards returns the number of shards, from the first, that receive new orders.
+func (c *Cluster) CountOrderShards() int {
+	if index := slices.IndexFunc(c.Shards, func(shard Shard) bool { return shard.Standby }); index >= 0 {
+		return index
+	}
+	return len(c.Shards)
+}
+
 // GetLogURL returns the tlog-tiles prefix of the current log.
 func (c *Cluster) GetLogURL() string { return fmt.Sprintf("%s/%d", c.Log.URL, c.Sequencer.LogNumber) }
 
@@ -117,7 +128,7 @@ func (c *Cluster) check(problems *checker) {
 	checkCosigner(problems, "ca", c.CA.ID, "")
 	problems.require(c.CA.SignatureScheme == mtc.SchemeMLDSA44 || c.CA.SignatureScheme == mtc.SchemeEd25519Padded,
 		"ca.signature_scheme", string(c.CA.SignatureScheme), `"ml-dsa-44" or "ed25519-padded"`)
-	requireRange(problems, "ca.account_shard_count", c.CA.AccountShardCount, 0, len(c.Shards))
+	requireRange(problems, "ca.account_shard_count", c.CA.AccountShardCount, 0, c.CountOrderShards())
 	problems.requireURL("log.url", c.Log.URL, "http", "https")
 	for index, url := range c.Log.FallbackURLs {
 		problems.requireURL(fmt.Sprintf("log.fallback_urls[%d]", index+1), url, "http", "https")

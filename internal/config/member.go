@@ -116,6 +116,8 @@ func (c *Cluster) checkMembers(problems *checker) {
 	checkGroupSize("sequencer.replicas", len(c.Sequencer.Replicas))
 	for index, shard := range c.Shards {
 		checkGroupSize(fmt.Sprintf("shards[%d].replicas", index+1), len(shard.Replicas))
+		problems.require(shard.Standby == (index >= max(1, c.CountOrderShards())), fmt.Sprintf("shards[%d].standby", index+1),
+			shard.Standby, "standby shards at the end of the list, after at least one other")
 	}
 	owners := map[string]string{}
 	for _, member := range c.ListMembers() {

@@ -60,7 +60,7 @@ type provisioner struct {
 // it fixes. It writes nothing if one of the files exists. It returns the paths that it wrote, relative to directory.
 func Create(cluster *config.Cluster, directory string) ([]string, error) {
 	p := &provisioner{output: output{directory: directory}, cluster: cluster}
-	cluster.CA.AccountShardCount = cmp.Or(cluster.CA.AccountShardCount, len(cluster.Shards))
+	cluster.CA.AccountShardCount = cmp.Or(cluster.CA.AccountShardCount, cluster.CountOrderShards())
 	if err := p.createSigningKeys(); err != nil {
 		return nil, err
 	}

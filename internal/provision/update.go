@@ -25,6 +25,11 @@ func Update(cluster *config.Cluster, directory string) ([]string, error) {
 	if err := errors.Join(cluster.CheckSuccessor(previous), cluster.CheckTrust(p.trust)); err != nil {
 		return nil, err
 	}
+	// mtca dev updates a stopped cluster, in which no frontend can lag behind another.
+	if cluster.CountOrderShards() > len(previous.Shards) && !cluster.Development {
+		return nil, fmt.Errorf("shards[%d] is new: add it with standby = true, and remove that key once it runs and all "+
+			"frontends have reloaded", len(previous.Shards)+1)
+	}
 	for _, member := range cluster.ListMembers() {
 		if previousMember, found := previous.FindMember(member.Name); found {
 			err = p.updateNode(member, previousMember, previous)
