@@ -100,7 +100,3 @@ func (n *node) newInternalServerTLSConfig() *tls.Config {
 		},
 	}
 }
-
-func (n *node) newInternalClientTLSConfig() *tls.Config {
-	return n.currentKeys.Load().newInternalTLSConfig()
-}

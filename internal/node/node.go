@@ -4,6 +4,7 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -110,7 +111,7 @@ func newNode(configPath string) (*node, error) {
 	n.logger = telemetry.NewLogger(os.Stderr, &n.logLevel).With("node", settings.Name)
 	n.admin = admin.NewServer(nodeKeys.adminToken, n.logger)
 	n.statusMux = telemetry.NewMux(n.registry)
-	n.peers.dialer = rpc.NewDialer(n.newInternalClientTLSConfig())
+	n.peers.dialer = rpc.NewDialer(func() *tls.Config { return n.currentKeys.Load().newInternalTLSConfig() })
 	return n, nil
 }
 

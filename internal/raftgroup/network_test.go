@@ -77,7 +77,7 @@ func startNetworkGroup(tb testing.TB, limits Limits) *networkGroup {
 		tb.Cleanup(server.Close)
 	}
 	for i := range g.configs {
-		dialer, loop := rpc.NewDialer(tlsConfig), eventloop.New()
+		dialer, loop := rpc.NewDialer(tlsConfig.Clone), eventloop.New()
 		tb.Cleanup(loop.Stop)
 		for j, address := range addresses {
 			client := dialer.Dial(address)

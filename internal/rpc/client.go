@@ -13,13 +13,13 @@ const reconnectInterval = 200 * time.Millisecond
 
 // Dialer creates the clients of one process, which adapt their batching to their total load.
 type Dialer struct {
-	tlsConfig *tls.Config
-	pacer     pacer
+	getTLSConfig func() *tls.Config
+	pacer        pacer
 }
 
-// NewDialer returns a Dialer whose clients authenticate with tlsConfig. Unless tlsConfig sets
-// ServerName, they expect the host of their address in the server's certificate.
-func NewDialer(tlsConfig *tls.Config) *Dialer { return &Dialer{tlsConfig: tlsConfig} }
+// NewDialer returns a Dialer whose clients call getTLSConfig for each connection, so that certificates and roots can
+// change. Unless the result sets ServerName, they expect the host of their address in the server's certificate.
+func NewDialer(getTLSConfig func() *tls.Config) *Dialer { return &Dialer{getTLSConfig: getTLSConfig} }
 
 // Client is a Caller for one node. It reconnects in the background. After a failure, calls fail
 // at once with ErrUnavailable until the node answers again.
@@ -42,7 +42,7 @@ func (d *Dialer) Dial(address string) *Client {
 
 func (c *Client) maintainSession(ctx context.Context, next *session) {
 	for {
-		next.run(c.dialer.tlsConfig, func() {
+		next.run(c.dialer.getTLSConfig(), func() {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			c.session = next

@@ -38,6 +38,8 @@ type Cluster struct {
 	Program   string // path of mtca
 	Directory string
 	BasePort  int
+	// LoadBalancer starts with the frontends of the first `mtca dev`.
+	LoadBalancer LoadBalancer
 
 	t     testing.TB
 	flags []string
@@ -94,6 +96,7 @@ func Start(t testing.TB, flags ...string) *Cluster {
 		}
 	})
 	c.Restart()
+	c.LoadBalancer.addresses = c.FrontendAddresses
 	return c
 }
 

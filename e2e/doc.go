@@ -1,0 +1,2 @@
+// Package e2e tests the built programs, as processes with real sockets and disks.
+package e2e

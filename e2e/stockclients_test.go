@@ -1,0 +1,188 @@
+package e2e
+
+import (
+	"context"
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"testing"
+	"time"
+
+	legoacme "github.com/go-acme/lego/v5/acme"
+	"github.com/go-acme/lego/v5/certcrypto"
+	"github.com/go-acme/lego/v5/certificate"
+	"github.com/go-acme/lego/v5/challenge/dns01"
+	"github.com/go-acme/lego/v5/challenge/http01"
+	"github.com/go-acme/lego/v5/lego"
+	"github.com/go-acme/lego/v5/registration"
+	"github.com/mholt/acmez/v3"
+	acmezacme "github.com/mholt/acmez/v3/acme"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/testcluster"
+	"heliotrope.example/mtca/internal/testdns"
+	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/mtc"
+)
+
+// obtainFunc returns the PEM chain that one ACME client obtains for names.
+type obtainFunc func(t *testing.T, cluster *testcluster.Cluster, challenge acme.ChallengeType, names []string) []byte
+
+func TestStockClientsObtainCertificates(t *testing.T) {
+	clients := map[string]obtainFunc{"certbot": obtainWithCertbot, "lego": obtainWithLego, "acmez": obtainWithAcmez}
+	for _, scheme := range []mtc.Scheme{mtc.SchemeMLDSA44, mtc.SchemeEd25519Padded} {
+		t.Run(string(scheme), func(t *testing.T) {
+			cluster := testcluster.Start(t, "--signature-scheme", string(scheme))
+			verifier := cluster.NewVerifier(t)
+			if actual := verifier.Policy().CAVerifier().Scheme(); actual != scheme {
+				t.Fatalf("the CA signs with %s, expected %s", actual, scheme)
+			}
+			for client, obtain := range clients {
+				for challenge, names := range map[acme.ChallengeType][]string{
+					acme.ChallengeHTTP01: {client + ".test", "www." + client + ".test"},
+					acme.ChallengeDNS01:  {"dns." + client + ".test", "*.dns." + client + ".test"},
+				} {
+					t.Run(client+"/"+string(challenge), func(t *testing.T) {
+						if _, err := testcluster.VerifyPEM(verifier, obtain(t, cluster, challenge, names), names...); err != nil {
+							t.Fatal(err)
+						}
+					})
+				}
+			}
+		})
+	}
+}
+
+// checkError fails the test unless err is nil.
+func checkError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func generateKey(t *testing.T) *ecdsa.PrivateKey {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	checkError(t, err)
+	return key
+}
+
+func obtainWithCertbot(t *testing.T, cluster *testcluster.Cluster, challenge acme.ChallengeType, names []string) []byte {
+	directory := t.TempDir()
+	command := exec.CommandContext(t.Context(), testutil.RequireProgram(t, "certbot"), "certonly", "--non-interactive",
+		"--server", cluster.ACMEDirectory, "--agree-tos", "--register-unsafely-without-email", "--cert-name", "site",
+		"--config-dir", directory, "--work-dir", directory, "--logs-dir", directory)
+	command.Env = append(os.Environ(), "REQUESTS_CA_BUNDLE="+cluster.TLSRoot, "no_proxy=*")
+	if challenge == acme.ChallengeHTTP01 {
+		command.Args = append(command.Args, "--standalone", "--http-01-address", "127.0.0.1", "--http-01-port", strconv.Itoa(cluster.HTTP01Port))
+	} else {
+		hook := fmt.Sprintf(`%s -fsS --data-raw "$CERTBOT_VALIDATION" "%s/records/_acme-challenge.$CERTBOT_DOMAIN/TXT"`,
+			testutil.RequireProgram(t, "curl"), cluster.DNSControlURL)
+		command.Args = append(command.Args, "--manual", "--preferred-challenges", "dns", "--manual-auth-hook", hook)
+	}
+	for _, name := range names {
+		command.Args = append(command.Args, "--domain", name)
+	}
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("certbot: %v\n%s", err, output)
+	}
+	chain, err := os.ReadFile(filepath.Join(directory, "live", "site", "fullchain.pem"))
+	checkError(t, err)
+	return chain
+}
+
+type legoUser struct {
+	key     crypto.Signer
+	account *legoacme.ExtendedAccount
+}
+
+func (*legoUser) GetEmail() string                             { return "" }
+func (u *legoUser) GetRegistration() *legoacme.ExtendedAccount { return u.account }
+func (u *legoUser) GetPrivateKey() crypto.Signer               { return u.key }
+
+type legoDNSProvider struct{ control testdns.ControlClient }
+
+func (p legoDNSProvider) Present(ctx context.Context, domain, _, keyAuthorization string) error {
+	record := dns01.GetChallengeInfo(ctx, domain, keyAuthorization)
+	return p.control.AddRecord(ctx, record.FQDN, "TXT", record.Value)
+}
+
+func (p legoDNSProvider) CleanUp(ctx context.Context, domain, _, keyAuthorization string) error {
+	record := dns01.GetChallengeInfo(ctx, domain, keyAuthorization)
+	return p.control.RemoveRecord(ctx, record.FQDN, "TXT", record.Value)
+}
+
+func (legoDNSProvider) Timeout() (timeout, interval time.Duration) {
+	return testcluster.Timeout, 10 * time.Millisecond
+}
+
+func obtainWithLego(t *testing.T, cluster *testcluster.Cluster, challenge acme.ChallengeType, names []string) []byte {
+	// Without this, lego asks the system's resolver or a public one.
+	dns01.SetDefaultClient(dns01.NewClient(&dns01.Options{RecursiveNameservers: []string{cluster.Resolver}}))
+	user := &legoUser{key: generateKey(t)}
+	settings := lego.NewConfig(user)
+	settings.CADirURL, settings.HTTPClient = cluster.ACMEDirectory, cluster.NewHTTPClient(t)
+	client, err := lego.NewClient(settings)
+	checkError(t, err)
+	if challenge == acme.ChallengeHTTP01 {
+		checkError(t, client.Challenge.SetHTTP01Provider(http01.NewProviderServer("127.0.0.1", strconv.Itoa(cluster.HTTP01Port))))
+	} else {
+		checkError(t, client.Challenge.SetDNS01Provider(legoDNSProvider{testdns.ControlClient{URL: cluster.DNSControlURL}},
+			dns01.DisableAuthoritativeNssPropagationRequirement()))
+	}
+	user.account, err = client.Registration.Register(t.Context(), registration.RegisterOptions{TermsOfServiceAgreed: true})
+	checkError(t, err)
+	resource, err := client.Certificate.Obtain(t.Context(), certificate.ObtainRequest{Domains: names, KeyType: certcrypto.RSA2048, Bundle: true})
+	checkError(t, err)
+	return resource.Certificate
+}
+
+// acmezSolver answers challenges of both types. It serves http-01 from a directory, because acmez presents all
+// challenges of an order at once.
+type acmezSolver struct {
+	control testdns.ControlClient
+	webroot acmeclient.WebrootSolver
+}
+
+func (s acmezSolver) Present(ctx context.Context, challenge acmezacme.Challenge) error {
+	if challenge.Type == acmezacme.ChallengeTypeDNS01 {
+		return s.control.AddRecord(ctx, challenge.DNS01TXTRecordName(), "TXT", challenge.DNS01KeyAuthorization())
+	}
+	_, err := s.webroot.Present(ctx, acme.Identifier{}, challenge.Token, challenge.KeyAuthorization)
+	return err
+}
+
+// CleanUp leaves the responses to be deleted with the cluster.
+func (acmezSolver) CleanUp(context.Context, acmezacme.Challenge) error { return nil }
+
+func obtainWithAcmez(t *testing.T, cluster *testcluster.Cluster, challenge acme.ChallengeType, names []string) []byte {
+	solver := acmezSolver{testdns.ControlClient{URL: cluster.DNSControlURL}, acmeclient.WebrootSolver{Directory: t.TempDir()}}
+	listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", cluster.HTTP01Port))
+	checkError(t, err)
+	site := &httptest.Server{Listener: listener, Config: &http.Server{Handler: http.FileServer(http.Dir(solver.webroot.Directory))}}
+	site.Start()
+	defer site.Close()
+
+	client := acmez.Client{
+		Client:           &acmezacme.Client{Directory: cluster.ACMEDirectory, HTTPClient: cluster.NewHTTPClient(t)},
+		ChallengeSolvers: map[string]acmez.Solver{string(challenge): solver},
+	}
+	account, err := client.NewAccount(t.Context(), acmezacme.Account{PrivateKey: generateKey(t), TermsOfServiceAgreed: true})
+	checkError(t, err)
+	chains, err := client.ObtainCertificateForSANs(t.Context(), account, generateKey(t), names)
+	checkError(t, err)
+	if actual, expected := mtc.TrustAnchorID(chains[0].TrustAnchorID), cluster.NewVerifier(t).Policy().CA().ID; actual != expected {
+		t.Errorf("acmez read the trust anchor ID %s from the certificate properties, expected %s", actual, expected)
+	}
+	return chains[0].ChainPEM
+}
