@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/profile"
 	"heliotrope.example/mtca/internal/validation"
 	"heliotrope.example/mtca/mtc"
@@ -19,6 +20,7 @@ type Cluster struct {
 	Log          Log            `toml:"log"`
 	Validation   Validation     `toml:"validation"`
 	Policy       profile.Config `toml:"policy"`
+	RateLimits   quota.Limits   `toml:"rate_limits" comment:"Each limit allows a burst of count events, and then count events per period."`
 	Sequencer    Sequencer      `toml:"sequencer"`
 	Storage      Storage        `toml:"storage" comment:"mtca init copies this table to the node file of each sequencer replica, reader and mirror."`
 	Frontends    []Machine      `toml:"frontends" comment:"Frontends serve ACME. Nodes are named by position (frontend-1, ...): only append to each list."`
@@ -76,6 +78,8 @@ func NewCluster() *Cluster {
 		Storage:    newStorage(),
 		Version:    FormatVersion,
 		CA:         CA{SignatureScheme: mtc.SchemeMLDSA44, MirrorQuorum: 3},
+		ACME:       ACME{EvidenceRetentionDays: defaultEvidenceRetentionDays},
+		RateLimits: quota.NewDefaultLimits(),
 		Validation: Validation{HTTP01Port: validation.DefaultHTTPPort, TLSPort: validation.DefaultTLSPort, MaxConcurrent: validation.DefaultMaxConcurrent},
 		Sequencer:  Sequencer{LogNumber: 1, LandmarkInterval: Duration{time.Hour}},
 	}
@@ -134,6 +138,9 @@ func (c *Cluster) check(problems *checker) {
 		problems.requireURL(fmt.Sprintf("log.fallback_urls[%d]", index+1), url, "http", "https")
 	}
 	c.ACME.check(problems)
+	if err := c.RateLimits.Check(); err != nil {
+		problems.add("%v", err)
+	}
 	c.Validation.check(problems)
 	c.checkPolicy(problems)
 	c.checkPerspectives(problems)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/provision"
 	"heliotrope.example/mtca/mtc"
 )
@@ -105,6 +106,7 @@ func (o *Options) buildCluster(previous *config.Cluster) (*config.Cluster, error
 	cluster.Validation.Resolvers = []string{cmp.Or(o.Resolver, o.getAddress(dnsPortOffset))}
 	cluster.Validation.HTTP01Port = o.HTTP01Port
 	cluster.Validation.AllowedRanges = []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}
+	cluster.RateLimits = quota.NewLoadTestLimits()
 	cluster.Policy.AllowedSuffixes = []string{"test"}
 	cluster.Sequencer.LogNumber = previous.Sequencer.LogNumber
 	cluster.Sequencer.LandmarkInterval.Duration = o.LandmarkInterval

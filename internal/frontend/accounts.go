@@ -10,6 +10,7 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/frontend/jws"
+	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 )
 
@@ -73,6 +74,11 @@ func (f *Frontend) buildAccount(e *exchange, request *acme.AccountRequest, thumb
 	if err := f.checkExternalBinding(e, request.ExternalAccountBinding); err != nil {
 		return nil, err
 	}
+	subject := formatAddressSubject(e.address)
+	if problem := f.limiter.Check(quota.AccountsPerAddress, subject); problem != nil {
+		return nil, problem
+	}
+	f.limiter.Charge(quota.AccountsPerAddress, subject)
 	return &shardapi.Account{
 		ID: shardapi.NewAccountID(f.selectKeyShard(thumbprint)), PublicKeyInfo: e.key.PublicKeyInfo, Thumbprint: thumbprint,
 		Contact: request.Contact, TermsAgreed: request.TermsOfServiceAgreed,

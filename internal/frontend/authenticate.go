@@ -20,11 +20,7 @@ const redeemTimeout = time.Second
 
 // authenticate checks the JWS of a POST request (RFC 8555, Sections 6.2 to 6.5), and sets
 // e.payload, e.key and e.account.
-func (f *Frontend) authenticate(e *exchange, allowed signer) error {
-	message, err := parseRequest(e)
-	if err != nil {
-		return err
-	}
+func (f *Frontend) authenticate(e *exchange, message *jws.Message, allowed signer) (err error) {
 	header := &message.Header
 	if path, ok := strings.CutPrefix(header.URL, f.config.BaseURL); !ok || path != e.path {
 		problemType := acme.Unauthorized
@@ -132,11 +128,11 @@ func (f *Frontend) redeemNonce(e *exchange, text string) bool {
 	if parsed.Frontend() == f.config.Number {
 		return f.nonces.Redeem(parsed)
 	}
-	issuer := f.settings.Load().Frontends[parsed.Frontend()]
-	if issuer == nil {
+	frontends := f.settings.Load().Frontends
+	if int(parsed.Frontend()) >= len(frontends) {
 		return false
 	}
-	reply, err := redeemNonce.Call(issuer, &redeemRequest{parsed}, min(redeemTimeout, e.getTimeout()))
+	reply, err := redeemNonce.Call(frontends[parsed.Frontend()], &redeemRequest{parsed}, min(redeemTimeout, e.getTimeout()))
 	return err == nil && reply.Accepted
 }
 

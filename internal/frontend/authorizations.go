@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/validation"
 )
@@ -144,6 +145,7 @@ func (f *Frontend) newValidationJob(
 				if validation.IsLocalFailure(problem) {
 					return nil, problem
 				}
+				f.limiter.Charge(quota.FailedValidations, formatValidationSubject(owner.url, identifier))
 				result = shardapi.Validation{Stage: shardapi.ValidationFailed, Type: challengeType, Problem: problem}
 			}
 			f.metrics.validations.WithLabelValues(string(challengeType), string(result.Status(order, time.Now()))).Inc()

@@ -2,7 +2,6 @@ package frontend
 
 import (
 	"context"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -190,7 +189,7 @@ func (f *Frontend) writeCertificate(e *exchange, issued *issuedEntry, encoder *m
 	}
 	// certbot rejects a chain of one certificate. For other clients the CA certificate only enlarges handshakes.
 	if !withProperties && strings.HasPrefix(e.userAgent, "CertbotACMEClient") {
-		r.body = append(r.body, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: f.config.CACertificate})...)
+		r.body = append(r.body, f.config.CACertificate...)
 	}
 	return nil
 }

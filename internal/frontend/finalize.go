@@ -80,6 +80,9 @@ func (f *Frontend) newFinalizationJob(e *exchange, state *shardapi.OrderState, p
 		},
 		check: func(ctx context.Context) (func() (*reply, error), error) {
 			request, err := f.prepareIssuance(ctx, accountURL, state, publicKeyInfo)
+			if err == nil && request.Stage == shardapi.FinalizationSequenced {
+				f.chargeCertificate(&state.Order)
+			}
 			return func() (*reply, error) { return send(request, commitTimeout) }, err
 		},
 	}

@@ -14,7 +14,9 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/frontend/admission"
 	"heliotrope.example/mtca/internal/frontend/nonce"
+	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/profile"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/validation"
@@ -29,32 +31,37 @@ type Validator interface {
 
 // Config holds what stays the same while a frontend runs.
 type Config struct {
-	// Number is unique among the frontends of a cluster.
+	// Number is the index of this frontend in Settings.Frontends.
 	Number uint16
 	// BaseURL is the scheme and authority of all ACME URLs, without a final slash.
 	BaseURL string
 	CA      *mtc.Verifier
-	// CACertificate is the DER encoding of the CA certificate.
+	// CACertificate is the CA certificate in PEM.
 	CACertificate []byte
 	Validator     Validator
-	Mux           *rpc.Mux
-	Logger        *slog.Logger
-	Registerer    prometheus.Registerer
+	// MaxJobCount bounds the validations and CAA checks in progress.
+	MaxJobCount int
+	Mux         *rpc.Mux
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
 }
 
 // Settings holds what Reload can replace.
 type Settings struct {
-	// Shards is indexed by shard number. Its first AccountShardCount elements hold the accounts.
+	// Shards is indexed by shard number. The first AccountShardCount hold the accounts, and the
+	// first OrderShardCount receive new orders.
 	Shards            []rpc.Caller
 	AccountShardCount int
+	OrderShardCount   int
 	Sequencer         rpc.Caller
 	// Readers retries on another reader. ReaderMembers are the individual readers.
 	Readers       rpc.Caller
 	ReaderMembers []rpc.Caller
-	// Frontends is keyed by frontend number, and includes this one.
-	Frontends map[uint16]rpc.Caller
+	// Frontends is indexed by frontend number, and includes this one.
+	Frontends []rpc.Caller
 
 	Policy *profile.Policy
+	Limits quota.Limits
 	// Meta is the directory's metadata. Its profiles come from Policy.
 	Meta acme.DirectoryMeta
 	// ExternalAccountKeys holds the MAC keys for external account binding by key identifier.
@@ -75,11 +82,15 @@ type Frontend struct {
 	// standaloneProperties is the PEM block that may precede every standalone certificate.
 	standaloneProperties []byte
 
-	nonces       *nonce.Issuer
-	accounts     *accountCache
-	subtrees     *subtreeCache
-	blockedKeys  blockedKeySet
-	requestCount atomic.Int64
+	nonces      *nonce.Issuer
+	accounts    *accountCache
+	subtrees    *subtreeCache
+	blockedKeys blockedKeySet
+	limiter     *quota.Limiter
+	gate        *admission.Gate
+	probe       *admission.Probe
+	// requestSlots and jobSlots are shared fairly between accounts.
+	requestSlots, jobSlots *admission.Pool
 	// jobs holds the validations and finalizations in progress, which outlive their requests.
 	jobs singleflight.Group
 
@@ -97,6 +108,8 @@ func New(config Config, settings Settings) (*Frontend, error) {
 	f := &Frontend{
 		config: config, urls: urlSet{config.BaseURL}, metrics: newMetrics(config.Registerer),
 		nonces: nonces, accounts: newAccountCache(), subtrees: newSubtreeCache(),
+		limiter: quota.NewLimiter(config.Mux), gate: admission.NewGate(),
+		requestSlots: admission.NewPool(maxRequestCount), jobSlots: admission.NewPool(config.MaxJobCount),
 		standaloneProperties: mtc.NewStandaloneProperties(config.CA.ID()).MarshalPEM(),
 	}
 	if err := f.Reload(settings); err != nil {
@@ -105,8 +118,12 @@ func New(config Config, settings Settings) (*Frontend, error) {
 	redeemNonce.Handle(config.Mux, func(request *redeemRequest, reply func(*redeemReply, error)) {
 		reply(&redeemReply{Accepted: nonces.Redeem(request.Nonce)}, nil)
 	})
+	if f.probe, err = admission.NewProbe(); err != nil {
+		return nil, err
+	}
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	f.background.Go(f.followBlockedKeys)
+	f.background.Go(func() { f.gate.Run(f.ctx, f.probe.WaitForCPU) })
 	return f, nil
 }
 
@@ -122,6 +139,7 @@ func (f *Frontend) Reload(settings Settings) error {
 	if err != nil {
 		return err
 	}
+	f.limiter.Reload(settings.Limits, settings.Frontends)
 	f.settings.Store(&activeSettings{settings, directory})
 	return nil
 }
@@ -130,9 +148,10 @@ func (f *Frontend) Reload(settings Settings) error {
 func (f *Frontend) IsReady() bool { return f.blockedKeys.loaded.Load() }
 
 // Close ends the background work. Another frontend resumes unfinished validations.
-func (f *Frontend) Close() {
+func (f *Frontend) Close() error {
 	f.cancel()
 	f.background.Wait()
+	return f.probe.Close()
 }
 
 // getShard returns the caller for a shard number that came from a client, or nil.

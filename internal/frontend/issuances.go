@@ -13,16 +13,16 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// IssuanceRecord is what the CA knows about one serial number.
-type IssuanceRecord struct {
+// issuanceRecord is what the CA knows about one serial number.
+type issuanceRecord struct {
 	Serial   mtc.Serial
 	Issuance *shardapi.Issuance
 	Entry    *mtc.TBSEntry
 	Status   *readerapi.SerialStatus
 }
 
-// FetchIssuance returns the record of the certificate with serial, or nil if there is none.
-func (f *Frontend) FetchIssuance(serial mtc.Serial, timeout time.Duration) (*IssuanceRecord, error) {
+// fetchIssuance returns the record of the certificate with serial, or nil if there is none.
+func (f *Frontend) fetchIssuance(serial mtc.Serial, timeout time.Duration) (*issuanceRecord, error) {
 	deadline := time.Now().Add(timeout)
 	status, err := readerapi.GetStatus.Call(f.settings.Load().Readers, &readerapi.StatusRequest{Serial: serial}, timeout)
 	if err != nil {
@@ -41,7 +41,7 @@ func (f *Frontend) FetchIssuance(serial mtc.Serial, timeout time.Duration) (*Iss
 		return nil, err
 	}
 	entry, err := mtc.ParseEntry(reply.Issuance.Entry)
-	return &IssuanceRecord{serial, reply.Issuance, entry, status}, err
+	return &issuanceRecord{serial, reply.Issuance, entry, status}, err
 }
 
 // fetchControlTimes returns for each identifier when the request's account last validated it, in
@@ -69,7 +69,7 @@ func (f *Frontend) fetchControlTimes(e *exchange, identifiers []acme.Identifier)
 }
 
 // listIdentifiers returns the identifiers that the certificate names.
-func (r *IssuanceRecord) listIdentifiers() ([]acme.Identifier, error) {
+func (r *issuanceRecord) listIdentifiers() ([]acme.Identifier, error) {
 	names, err := r.Entry.SubjectAltNames()
 	identifiers := make([]acme.Identifier, len(names))
 	for i, name := range names {

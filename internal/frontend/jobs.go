@@ -28,13 +28,19 @@ type job[Reply any] struct {
 // start runs the job unless it is running, and returns a function that waits for its result.
 // When the hold time of e ends first, that function returns the stored state instead.
 func (j job[Reply]) start(f *Frontend, e *exchange) (wait func() (*Reply, error)) {
+	accountURL := e.account.url
 	results := f.jobs.DoChan(j.key, func() (any, error) {
+		slot, ok := f.jobSlots.Acquire(accountURL)
+		if !ok {
+			return nil, newUnavailable("too many validations are in progress")
+		}
 		ctx, cancel := context.WithTimeout(f.ctx, checkTimeout)
 		defer cancel()
 		// If this write fails, the waiting request repeats it before it answers "processing".
 		timer := time.AfterFunc(slowCheckDelay, func() { _, _ = j.markStarted(holdTimeout) })
 		commit, err := j.check(ctx)
 		timer.Stop()
+		slot.Release()
 		if f.ctx.Err() != nil {
 			return nil, newUnavailable("the frontend is shutting down")
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 )
 
@@ -29,13 +30,16 @@ func (f *Frontend) createOrder(e *exchange) error {
 	create := shardapi.CreateOrderRequest{Order: shardapi.Order{
 		Account: e.account.ID, Identifiers: identifiers, Profile: request.Profile, Replaces: request.Replaces,
 	}}
-	shard := selectOrderShard(e.account.ID, identifiers[0], len(settings.Shards))
+	shard := selectOrderShard(e.account.ID, identifiers[0], settings.OrderShardCount)
 	if request.Replaces != "" {
 		replaced, err := f.findReplacedOrder(e, &create.Order)
 		if err != nil {
 			return err
 		}
 		create.Replaced, shard = &replaced, replaced.Shard()
+	}
+	if err := f.checkOrderLimits(e, &create.Order); err != nil {
+		return err
 	}
 	create.Order.ID = shardapi.NewOrderID(shard, time.Now())
 	rand.Read(create.Order.TokenSeed[:])
@@ -45,6 +49,12 @@ func (f *Frontend) createOrder(e *exchange) error {
 	}
 	if reply.State == nil {
 		return acme.NewProblem(acme.AlreadyReplaced, "another order replaces certificate %s", request.Replaces)
+	}
+	if reply.Congested {
+		f.gate.ReportCongestion()
+	}
+	if !reply.State.Order.Renewal {
+		f.limiter.Charge(quota.OrdersPerAccount, e.account.url)
 	}
 	return f.writeOrder(e, http.StatusCreated, reply.State)
 }

@@ -22,7 +22,7 @@ const (
 )
 
 // fetchByCertificateID returns the record of the certificate that an RFC 9773 identifier names.
-func (f *Frontend) fetchByCertificateID(e *exchange, id string) (*IssuanceRecord, error) {
+func (f *Frontend) fetchByCertificateID(e *exchange, id string) (*issuanceRecord, error) {
 	keyText, serialText, _ := strings.Cut(id, ".")
 	keyID, keyError := base64.RawURLEncoding.DecodeString(keyText)
 	serialBytes, serialError := base64.RawURLEncoding.DecodeString(serialText)
@@ -33,7 +33,7 @@ func (f *Frontend) fetchByCertificateID(e *exchange, id string) (*IssuanceRecord
 	if mtc.TrustAnchorID(keyID) != f.config.CA.ID() || !serial.IsUint64() {
 		return nil, newNotFound("certificate " + id)
 	}
-	record, err := f.FetchIssuance(mtc.Serial(serial.Uint64()), e.getTimeout())
+	record, err := f.fetchIssuance(mtc.Serial(serial.Uint64()), e.getTimeout())
 	if record == nil && err == nil {
 		return nil, newNotFound("certificate " + id)
 	}
@@ -53,7 +53,7 @@ func (f *Frontend) serveRenewalInfo(e *exchange) error {
 // suggestRenewal places each certificate's window inside a period: the middle third of its
 // lifetime, or what the operator chose. Even clients that renew as soon as their window opens
 // then turn one storm of issuance into an even rate of renewals.
-func suggestRenewal(record *IssuanceRecord) *acme.RenewalInfo {
+func suggestRenewal(record *issuanceRecord) *acme.RenewalInfo {
 	var info acme.RenewalInfo
 	third := record.Entry.NotAfter.Sub(record.Entry.NotBefore) / 3
 	start, end := record.Entry.NotBefore.Add(third), record.Entry.NotAfter.Add(-third)

@@ -58,7 +58,7 @@ func (f *Frontend) revokeCertificate(e *exchange) error {
 }
 
 // fetchByCertificate returns the record of an unexpired certificate, given in either form.
-func (f *Frontend) fetchByCertificate(e *exchange, encoded string) (*IssuanceRecord, error) {
+func (f *Frontend) fetchByCertificate(e *exchange, encoded string) (*issuanceRecord, error) {
 	der, err := base64.RawURLEncoding.DecodeString(encoded)
 	if err != nil {
 		return nil, acme.NewProblem(acme.Malformed, `"certificate" is not DER in base64url without padding: %v`, err)
@@ -67,7 +67,7 @@ func (f *Frontend) fetchByCertificate(e *exchange, encoded string) (*IssuanceRec
 	if err != nil {
 		return nil, acme.NewProblem(acme.Malformed, "not a certificate of this CA: %.300s", err.Error())
 	}
-	record, err := f.FetchIssuance(certificate.Serial, e.getTimeout())
+	record, err := f.fetchIssuance(certificate.Serial, e.getTimeout())
 	switch {
 	case err != nil:
 		return nil, err
@@ -81,7 +81,7 @@ func (f *Frontend) fetchByCertificate(e *exchange, encoded string) (*IssuanceRec
 
 // authorizeRevocation accepts the certificate's key, its account, and an account that holds valid
 // authorizations for all of its identifiers.
-func (f *Frontend) authorizeRevocation(e *exchange, record *IssuanceRecord, reason int) error {
+func (f *Frontend) authorizeRevocation(e *exchange, record *issuanceRecord, reason int) error {
 	if e.account == nil {
 		if !bytes.Equal(e.key.PublicKeyInfo, record.Issuance.PublicKeyInfo) {
 			return acme.NewProblem(acme.Unauthorized, `"jwk" is not the key of the certificate`)

@@ -1,16 +1,18 @@
 package frontend
 
 import (
+	"cmp"
 	"encoding/json/jsontext"
 	"encoding/json/v2"
 	"net/http"
 	"strings"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/frontend/jws"
 )
 
 // maxRequestCount bounds the requests in progress. Held responses make up most of them.
-const maxRequestCount = 50_000
+const maxRequestCount = 100_000
 
 // signer says who may sign the requests of an endpoint.
 type signer uint8
@@ -22,27 +24,29 @@ const (
 )
 
 type endpoint struct {
+	handle      func(*Frontend, *exchange) error
 	signer      signer
 	hasResource bool
-	handle      func(*Frontend, *exchange) error
+	// startsWork marks the requests that an overloaded frontend sheds.
+	startsWork bool
 }
 
 var endpoints = map[string]endpoint{
-	pathDirectory:     {signerNone, false, (*Frontend).serveDirectory},
-	pathNewNonce:      {signerNone, false, (*Frontend).serveNonce},
-	pathRenewalInfo:   {signerNone, true, (*Frontend).serveRenewalInfo},
-	pathNewAccount:    {signerKey, false, (*Frontend).createAccount},
-	pathAccount:       {signerAccount, true, (*Frontend).serveAccount},
-	pathKeyChange:     {signerAccount, false, (*Frontend).changeKey},
-	pathOrderList:     {signerAccount, true, (*Frontend).listOrders},
-	pathNewOrder:      {signerAccount, false, (*Frontend).createOrder},
-	pathOrder:         {signerAccount, true, (*Frontend).serveOrder},
-	pathAuthorization: {signerAccount, true, (*Frontend).serveAuthorization},
-	pathChallenge:     {signerAccount, true, (*Frontend).serveChallenge},
-	pathFinalize:      {signerAccount, true, (*Frontend).finalizeOrder},
-	pathCertificate:   {signerAccount, true, (*Frontend).serveCertificate},
-	pathLandmark:      {signerAccount, true, (*Frontend).serveLandmarkCertificate},
-	pathRevoke:        {signerAccount | signerKey, false, (*Frontend).revokeCertificate},
+	pathDirectory:     {handle: (*Frontend).serveDirectory},
+	pathNewNonce:      {handle: (*Frontend).serveNonce},
+	pathRenewalInfo:   {handle: (*Frontend).serveRenewalInfo, hasResource: true, startsWork: true},
+	pathNewAccount:    {handle: (*Frontend).createAccount, signer: signerKey, startsWork: true},
+	pathAccount:       {handle: (*Frontend).serveAccount, signer: signerAccount, hasResource: true},
+	pathKeyChange:     {handle: (*Frontend).changeKey, signer: signerAccount},
+	pathOrderList:     {handle: (*Frontend).listOrders, signer: signerAccount, hasResource: true, startsWork: true},
+	pathNewOrder:      {handle: (*Frontend).createOrder, signer: signerAccount, startsWork: true},
+	pathOrder:         {handle: (*Frontend).serveOrder, signer: signerAccount, hasResource: true},
+	pathAuthorization: {handle: (*Frontend).serveAuthorization, signer: signerAccount, hasResource: true},
+	pathChallenge:     {handle: (*Frontend).serveChallenge, signer: signerAccount, hasResource: true},
+	pathFinalize:      {handle: (*Frontend).finalizeOrder, signer: signerAccount, hasResource: true},
+	pathCertificate:   {handle: (*Frontend).serveCertificate, signer: signerAccount, hasResource: true},
+	pathLandmark:      {handle: (*Frontend).serveLandmarkCertificate, signer: signerAccount, hasResource: true},
+	pathRevoke:        {handle: (*Frontend).revokeCertificate, signer: signerAccount | signerKey},
 }
 
 // serve fills in e.response.
@@ -51,18 +55,10 @@ func (f *Frontend) serve(e *exchange) {
 	name, e.resource = e.path[:min(len(name)+1, len(e.path))], resource
 	target, found := endpoints[name]
 
-	var err error
-	switch requestCount := f.requestCount.Add(1); {
-	case !found || target.hasResource != hasResource:
-		name, err = "", newNotFound("resource")
-	case requestCount > maxRequestCount || name == pathNewOrder && requestCount > maxRequestCount/2:
-		err = newUnavailable("too many requests are in progress")
-	default:
-		err = f.dispatch(e, target)
-	}
-	f.requestCount.Add(-1)
-
-	if err != nil {
+	if !found || target.hasResource != hasResource {
+		name = ""
+		f.writeError(e, newNotFound("resource"))
+	} else if err := f.dispatch(e, target); err != nil {
 		f.writeError(e, err)
 	}
 	if e.method == http.MethodPost || name == pathNewNonce {
@@ -72,24 +68,47 @@ func (f *Frontend) serve(e *exchange) {
 	f.metrics.observeRequest(name, e)
 }
 
-func (f *Frontend) dispatch(e *exchange, target endpoint) error {
-	isRead := e.method == http.MethodGet || e.method == http.MethodHead
+func (f *Frontend) dispatch(e *exchange, target endpoint) (err error) {
+	var message *jws.Message
 	switch {
-	case target.signer == signerNone && isRead:
-		return target.handle(f, e)
-	case e.method != http.MethodPost:
-		e.response.allow = http.MethodPost
-		if target.signer == signerNone {
-			e.response.allow = "GET, HEAD, POST"
+	case e.method == http.MethodPost:
+		if message, err = parseRequest(e); err != nil {
+			return err
 		}
-		return acme.NewProblem(acme.Malformed, "method %.16q is not allowed", e.method).WithStatus(http.StatusMethodNotAllowed)
-	case target.signer == signerNone: // These accept POST-as-GET too (RFC 8555, Section 6.3).
-		target.signer = signerAccount
+	case target.signer != signerNone:
+		return e.refuseMethod("POST")
+	case e.method != http.MethodGet && e.method != http.MethodHead:
+		return e.refuseMethod("GET, HEAD, POST")
 	}
-	if err := f.authenticate(e, target.signer); err != nil {
-		return err
+
+	// Admission precedes the signature check, so that a refusal is cheap.
+	var client string
+	if message != nil && message.Header.KeyID != "" {
+		client = message.Header.KeyID
+	} else {
+		client = formatAddressSubject(e.address)
+	}
+	if target.startsWork && !f.gate.Admit(client) {
+		return newUnavailable("the service is overloaded")
+	}
+	slot, ok := f.requestSlots.Acquire(client)
+	if !ok {
+		return newUnavailable("too many requests are in progress")
+	}
+	defer slot.Release()
+
+	if message != nil {
+		// An endpoint for GET accepts POST-as-GET too (RFC 8555, Section 6.3).
+		if err := f.authenticate(e, message, cmp.Or(target.signer, signerAccount)); err != nil {
+			return err
+		}
 	}
 	return target.handle(f, e)
+}
+
+func (e *exchange) refuseMethod(allowed string) error {
+	e.response.allow = allowed
+	return acme.NewProblem(acme.Malformed, "method %.16q is not allowed", e.method).WithStatus(http.StatusMethodNotAllowed)
 }
 
 func (f *Frontend) writeError(e *exchange, err error) {

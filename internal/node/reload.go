@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"heliotrope.example/mtca/internal/admin"
 	"heliotrope.example/mtca/internal/config"
@@ -16,10 +17,11 @@ func isReloadable(key string) bool {
 	switch key {
 	case "log_level", "files.internal_roots", "files.internal_certificate", "files.internal_key",
 		"files.public_certificate", "files.public_key",
-		"frontends", "shards", "readers", "sequencer.replicas":
+		"frontends", "shards", "readers", "sequencer.replicas",
+		"acme.terms_of_service", "acme.website", "acme.external_account_keys_file", "acme.external_account_required":
 		return true
 	}
-	return false
+	return strings.HasPrefix(key, "policy.") || strings.HasPrefix(key, "rate_limits.")
 }
 
 func (n *node) registerOperations(started *role) {

@@ -34,6 +34,10 @@ func (n *node) startRole() (*role, error) {
 		return n.startSequencer()
 	case config.RoleReader:
 		return n.startReader()
+	case config.RoleFrontend:
+		return n.startFrontend()
+	case config.RoleShard:
+		return n.startShard()
 	default:
 		return nil, fmt.Errorf("role %q is not supported", n.config.Role)
 	}

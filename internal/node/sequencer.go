@@ -3,15 +3,10 @@ package node
 import (
 	"context"
 	"fmt"
-	"path/filepath"
-	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/mirror/mirrorclient"
 	"heliotrope.example/mtca/internal/node/nodeapi"
-	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer"
 )
@@ -22,12 +17,8 @@ func (n *node) startSequencer() (*role, error) {
 		return nil, err
 	}
 	var replica *sequencer.Sequencer
-	started := make(chan struct{})
-	n.loop.Post(func() {
-		replica, err = sequencer.Start(sequencerConfig)
-		close(started)
-	})
-	if <-started; err != nil {
+	n.loop.Run(func() { replica, err = sequencer.Start(sequencerConfig) })
+	if err != nil {
 		return nil, err
 	}
 	return &role{
@@ -35,28 +26,16 @@ func (n *node) startSequencer() (*role, error) {
 			status := replica.Status()
 			return nodeapi.RoleStatus{Ready: status.Ready, Reason: status.Reason, Leader: status.Leader, Details: status}
 		},
-		drain: func(ctx context.Context) {
-			n.loop.Post(replica.Replica().TransferLeadership)
-			for deadline := time.Now().Add(time.Second); replica.Status().Leader && ctx.Err() == nil && time.Now().Before(deadline); {
-				time.Sleep(10 * time.Millisecond)
-			}
-		},
-		overrideFloor: func() error {
-			n.loop.Post(replica.Replica().OverrideFloor)
-			return nil
-		},
-		close: replica.Close,
+		drain:         func(ctx context.Context) { n.handOverLeadership(ctx, replica.Replica()) },
+		overrideFloor: func() error { return n.overrideReplicaFloor(replica.Replica()) },
+		close:         replica.Close,
 	}, nil
 }
 
 func (n *node) buildSequencerConfig() (built sequencer.Config, err error) {
 	cluster := n.config.Cluster
 	built = sequencer.Config{
-		Raft: raftgroup.Config{
-			Loop: n.loop, FS: vfs.Default, Directory: filepath.Join(n.config.DataDirectory, "raft"),
-			Group: n.config.Member.Group, ID: uint64(n.config.Member.Number), Peers: n.getRaftPeers(),
-			Mux: n.mux, Logger: n.logger, Registerer: n.registry,
-		},
+		Raft:  n.newRaftConfig(),
 		Tiles: n.getLogStoreOptions(), Key: n.keys.signingKey, PrefixURL: cluster.Log.URL,
 		MirrorQuorum: cluster.CA.MirrorQuorum, LandmarkInterval: cluster.Sequencer.LandmarkInterval.Duration,
 		ListReaders: func() []rpc.Caller { return n.getCallers(n.currentConfig.Load().Cluster.ListRole(config.RoleReader)) },

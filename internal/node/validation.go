@@ -51,8 +51,7 @@ func (n *node) startPerspective() (*role, error) {
 }
 
 // newPolicy returns a frontend's issuance policy.
-func (n *node) newPolicy() (*profile.Policy, error) {
-	cluster := n.config.Cluster
+func (n *node) newPolicy(cluster *config.Cluster) (*profile.Policy, error) {
 	settings := cluster.Policy
 	settings.CAID = cluster.CA.ID.TrustAnchorID
 	settings.AllowedRanges = cluster.Validation.AllowedRanges
@@ -65,10 +64,15 @@ func (n *node) newPolicy() (*profile.Policy, error) {
 	if cluster.Development && len(settings.AllowedSuffixes) == 0 {
 		settings.AllowedSuffixes = []string{"test"}
 	}
-	for _, path := range []*string{&settings.BlockedNamesFile, &settings.BlockedKeysFile} {
-		if *path != "" && !filepath.IsAbs(*path) {
-			*path = filepath.Join(filepath.Dir(n.config.Files.Cluster), *path)
-		}
-	}
+	settings.BlockedNamesFile = n.resolveClusterPath(settings.BlockedNamesFile)
+	settings.BlockedKeysFile = n.resolveClusterPath(settings.BlockedKeysFile)
 	return profile.New(settings)
+}
+
+// resolveClusterPath resolves a path of the cluster file, which may be empty or relative to that file.
+func (n *node) resolveClusterPath(path string) string {
+	if path == "" || filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(filepath.Dir(n.config.Files.Cluster), path)
 }

@@ -12,6 +12,9 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
+// congestionDelay is the queueing time of requests above which frontends admit fewer orders.
+const congestionDelay = 100 * time.Millisecond
+
 // handle serves method in two steps on the loop. synchronize calls done once the state is at least
 // as new as the request, after a linearizable read or the request's command. respond then replies
 // from that state, or returns an error without replying.
@@ -21,7 +24,9 @@ func handle[Request, Reply any](
 	respond func(request *Request, reply func(*Reply, error)) error,
 ) {
 	method.Handle(mux, func(request *Request, reply func(*Reply, error)) {
+		arrivalTime := s.loop.Monotonic()
 		s.loop.Post(func() {
+			s.queueDelay = s.loop.Monotonic() - arrivalTime
 			synchronize(request, func(err error) {
 				if err == nil {
 					err = s.reportReadError(respond(request, reply))
@@ -159,7 +164,7 @@ func (s *Shard) respondWithOrder(request *shardapi.OrderRequest, reply func(*sha
 	if err != nil {
 		return err
 	}
-	result := &shardapi.OrderReply{State: current}
+	result := &shardapi.OrderReply{State: current, Congested: s.queueDelay > congestionDelay}
 	switch {
 	case current == nil || current.Finalization.Stage != shardapi.FinalizationSequenced:
 	case current.Serial == 0 && request.WaitMilliseconds > 0:
@@ -188,14 +193,20 @@ func (s *Shard) readAuthorization(id *shardapi.AuthorizationID) (*shardapi.Autho
 }
 
 func (s *Shard) readControl(request *shardapi.ControlRequest) (*shardapi.ControlReply, error) {
-	now := s.loop.Now()
-	var reply shardapi.ControlReply
-	for _, identifier := range request.Identifiers {
-		_, validatedAt, err := s.state.findValidation(s.replica.State(), request.Account, identifier, now.Add(-shardapi.OrderRetention), now)
+	reader, now := s.replica.State(), s.loop.Now()
+	reply := &shardapi.ControlReply{Times: make([]int64, len(request.Identifiers))}
+	for i, identifier := range request.Identifiers {
+		record, err := findControl(reader, request.Account, identifier, now)
+		confirmed := false
+		if record != nil {
+			confirmed, err = s.state.confirmControl(reader, record, request.Account, identifier)
+		}
 		if err != nil {
 			return nil, err
 		}
-		reply.Times = append(reply.Times, validatedAt)
+		if confirmed {
+			reply.Times[i] = record.Time
+		}
 	}
-	return &reply, nil
+	return reply, nil
 }

@@ -23,7 +23,7 @@ const (
 	tableOrders        = 'o' // order ID, part -> see the parts below
 	tableIssuances     = 'i' // position -> Issuance
 	tableSpans         = 's' // last position -> span
-	tableControl       = 'c' // day, hash of account and identifier -> AuthorizationID
+	tableControl       = 'c' // period, hash of account and identifier -> controlRecord
 	tableAccountOrders = 'l' // day, account ID, order ID -> nothing
 )
 
@@ -61,19 +61,24 @@ func makePositionKey(table byte, epoch uint16, sequence uint64) []byte {
 
 func toDay(t time.Time) uint32 { return uint32(max(t.Unix(), 0) / (24 * 60 * 60)) }
 
-func makeDayKey(table byte, day uint32) []byte {
-	return binary.BigEndian.AppendUint32(append(make([]byte, 0, 33), table), day)
+// toPeriod returns the number of the ten-day interval, as long as OrderRetention, that contains t.
+func toPeriod(t time.Time) uint32 {
+	return uint32(max(t.Unix(), 0) / int64(shardapi.OrderRetention.Seconds()))
+}
+
+func makeTimeKey(table byte, interval uint32) []byte {
+	return binary.BigEndian.AppendUint32(append(make([]byte, 0, 33), table), interval)
 }
 
 // makeControlKey truncates the hash, so the reader must compare account and identifier.
-func makeControlKey(day uint32, account shardapi.AccountID, identifier acme.Identifier) []byte {
+func makeControlKey(period uint32, account shardapi.AccountID, identifier acme.Identifier) []byte {
 	var buffer [280]byte
 	hash := sha256.Sum256(append(append(buffer[:0], account[:]...), identifier.Value...))
-	return append(makeDayKey(tableControl, day), hash[:12]...)
+	return append(makeTimeKey(tableControl, period), hash[:12]...)
 }
 
 func makeAccountOrderKey(day uint32, account shardapi.AccountID, order shardapi.OrderID) []byte {
-	return append(append(makeDayKey(tableAccountOrders, day), account[:]...), order[:]...)
+	return append(append(makeTimeKey(tableAccountOrders, day), account[:]...), order[:]...)
 }
 
 // getRecord returns the record at key, or nil.

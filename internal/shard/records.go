@@ -7,7 +7,7 @@ import (
 
 //go:generate go tool msgp -file records.go -o messages_gen.go -io=false -tests=false -unexported
 //msgp:replace mtc.Serial with:uint64
-//msgp:vartuple metadata stream span validationRecord certifiedCommand expireCommand
+//msgp:vartuple metadata stream span validationRecord controlRecord certifiedCommand expireCommand
 
 // formatVersion is the version of the keys and records of a shard.
 const formatVersion = 1
@@ -40,6 +40,12 @@ type span struct {
 type validationRecord struct {
 	Validation shardapi.Validation
 	Evidence   []byte
+}
+
+// controlRecord is the latest successful validation of an identifier by an account.
+type controlRecord struct {
+	ID   shardapi.AuthorizationID
+	Time int64 // Unix seconds
 }
 
 // certifiedCommand records the sequencer's result for the oldest entries of a backlog.

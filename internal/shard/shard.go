@@ -3,7 +3,6 @@
 package shard
 
 import (
-	"cmp"
 	"log/slog"
 	"time"
 
@@ -15,10 +14,6 @@ import (
 	"heliotrope.example/mtca/internal/rpc"
 )
 
-// DefaultIssuanceRetention is the two years after expiry for which the Baseline Requirements
-// (Section 5.4.3) demand validation records.
-const DefaultIssuanceRetention = (2*366 + 7) * 24 * time.Hour
-
 // Config configures one replica of a shard.
 type Config struct {
 	// Raft is complete except for StateMachine.
@@ -26,7 +21,7 @@ type Config struct {
 	// Number is the index of the shard in its cluster.
 	Number    uint16
 	Sequencer rpc.Caller
-	// IssuanceRetention is how long issuance records and their evidence are kept. Zero selects the default.
+	// IssuanceRetention is how long issuance records and their evidence are kept.
 	IssuanceRetention time.Duration
 }
 
@@ -40,12 +35,13 @@ type Shard struct {
 	state   state
 	leases  leaseTracker
 	leader  *leader // nil unless this replica leads
-	command []byte  // the buffer in which propose encodes
+	// queueDelay is how long the latest request waited for the loop.
+	queueDelay time.Duration
+	command    []byte // the buffer in which propose encodes
 }
 
 // Start starts a replica, which joins its group in the background.
 func Start(config Config) (*Shard, error) {
-	config.IssuanceRetention = cmp.Or(config.IssuanceRetention, DefaultIssuanceRetention)
 	s := &Shard{config: config, loop: config.Raft.Loop, logger: config.Raft.Logger, metrics: newMetrics(config.Raft.Registerer)}
 	s.leases.loop = s.loop
 	s.state = state{shard: config.Number, onAccountRestricted: s.leases.withholdAccount}

@@ -24,8 +24,8 @@ func (s *state) expireRecords(batch *pebble.Batch, now time.Time, command *expir
 	cutoff := time.Unix(s.metadata.ExpiryClock, 0).Add(-shardapi.OrderRetention)
 	err := errors.Join(
 		batch.DeleteRange([]byte{tableOrders}, makeOrderKey(shardapi.FirstOrderID(s.shard, cutoff), partOrder), nil),
-		batch.DeleteRange([]byte{tableControl}, makeDayKey(tableControl, toDay(cutoff)), nil),
-		batch.DeleteRange([]byte{tableAccountOrders}, makeDayKey(tableAccountOrders, toDay(cutoff)), nil),
+		batch.DeleteRange([]byte{tableControl}, makeTimeKey(tableControl, toPeriod(cutoff)), nil),
+		batch.DeleteRange([]byte{tableAccountOrders}, makeTimeKey(tableAccountOrders, toDay(cutoff)), nil),
 		s.orders.reset(batch),
 		s.putMetadata(batch),
 	)

@@ -56,47 +56,43 @@ func (s *state) getOrderState(reader pebble.Reader, id shardapi.OrderID) (*shard
 	return result, err
 }
 
-// findValidation returns the latest successful validation of identifier by account since
-// oldest, and its time. It returns the zero ID if there is none or it was deactivated.
-func (s *state) findValidation(
-	reader pebble.Reader, account shardapi.AccountID, identifier acme.Identifier, oldest, now time.Time,
-) (shardapi.AuthorizationID, int64, error) {
-	for day := int64(toDay(now)); day >= int64(toDay(oldest)); day-- {
-		id, err := getRecord[shardapi.AuthorizationID](reader, makeControlKey(uint32(day), account, identifier))
-		if err != nil {
-			return shardapi.AuthorizationID{}, 0, err
-		}
-		if id == nil {
-			continue
-		}
-		source, err := s.getAuthorization(reader, *id)
-		if source == nil || source.order.Account != account || source.order.Identifiers[id.Index] != identifier {
-			return shardapi.AuthorizationID{}, 0, err
-		}
-		validation := source.validations[id.Index].Validation
-		if validation.Stage == shardapi.ValidationSucceeded && validation.Time >= oldest.Unix() {
-			return *id, validation.Time, nil
-		}
-		break
+// findControl returns the latest validation of identifier by account within about OrderRetention, or nil.
+func findControl(reader pebble.Reader, account shardapi.AccountID, identifier acme.Identifier, now time.Time) (*controlRecord, error) {
+	record, err := getRecord[controlRecord](reader, makeControlKey(toPeriod(now), account, identifier))
+	if record == nil && err == nil {
+		return getRecord[controlRecord](reader, makeControlKey(toPeriod(now)-1, account, identifier))
 	}
-	return shardapi.AuthorizationID{}, 0, nil
+	return record, err
 }
 
-// findReusable sets order.Reused. The leader does this before it proposes the order, so that
-// only one replica searches the index. The order's status follows later changes of a reused
-// authorization, so a stale result is harmless.
+// confirmControl reports whether record names an authorization of account for identifier that
+// was not deactivated.
+func (s *state) confirmControl(reader pebble.Reader, record *controlRecord, account shardapi.AccountID, identifier acme.Identifier) (bool, error) {
+	source, err := s.getAuthorization(reader, record.ID)
+	return source != nil && source.order.Account == account && source.order.Identifiers[record.ID.Index] == identifier &&
+		source.validations[record.ID.Index].Validation.Stage == shardapi.ValidationSucceeded, err
+}
+
+// findReusable sets order.Reused and order.Renewal. The leader does this before it proposes the
+// order, so that only one replica searches the index. The order's status follows later changes of
+// a reused authorization, so a stale result is harmless.
 func (s *state) findReusable(reader pebble.Reader, order *shardapi.Order, now time.Time) error {
-	order.Reused = nil
+	order.Reused, order.Renewal = nil, true
 	for i, identifier := range order.Identifiers {
-		id, validatedAt, err := s.findValidation(reader, order.Account, identifier, now.Add(-shardapi.ReusePeriod), now)
+		record, err := findControl(reader, order.Account, identifier, now)
+		reusable := record != nil && now.Sub(time.Unix(record.Time, 0)) <= shardapi.ReusePeriod
+		if reusable {
+			reusable, err = s.confirmControl(reader, record, order.Account, identifier)
+		}
 		if err != nil {
 			return err
 		}
-		if validatedAt != 0 {
+		order.Renewal = order.Renewal && record != nil
+		if reusable {
 			if order.Reused == nil {
 				order.Reused = make([]shardapi.AuthorizationID, len(order.Identifiers))
 			}
-			order.Reused[i] = id
+			order.Reused[i] = record.ID
 		}
 	}
 	return nil
@@ -161,8 +157,8 @@ func (s *state) recordValidation(batch *pebble.Batch, now time.Time, request *sh
 	if err := s.putRecord(batch, makeValidationKey(request.ID), record); err != nil || next.Stage != shardapi.ValidationSucceeded {
 		return err
 	}
-	key := makeControlKey(toDay(now), stored.order.Account, stored.order.Identifiers[request.ID.Index])
-	return s.putRecord(batch, key, &request.ID)
+	key := makeControlKey(toPeriod(now), stored.order.Account, stored.order.Identifiers[request.ID.Index])
+	return s.putRecord(batch, key, &controlRecord{request.ID, next.Time})
 }
 
 func (s *state) finalizeOrder(batch *pebble.Batch, now time.Time, request *shardapi.FinalizeRequest) error {

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 
 	"github.com/tinylib/msgp/msgp"
+
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/mtc"
 )
@@ -1609,8 +1610,8 @@ func (z *ListOrdersRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendBytes(o, (z.Account)[:])
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Identifiers)))
@@ -1631,6 +1632,7 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Profile)
 	o = msgp.AppendString(o, z.Replaces)
+	o = msgp.AppendBool(o, z.Renewal)
 	return
 }
 
@@ -1751,6 +1753,14 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Renewal, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Renewal")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1769,7 +1779,7 @@ func (z *Order) Msgsize() (s int) {
 	for za0003 := range z.Identifiers {
 		s += z.Identifiers[za0003].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (len(z.Reused) * (13 + (16 * (msgp.ByteSize)) + msgp.Uint8Size)) + msgp.StringPrefixSize + len(z.Profile) + msgp.StringPrefixSize + len(z.Replaces)
+	s += msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (len(z.Reused) * (13 + (16 * (msgp.ByteSize)) + msgp.Uint8Size)) + msgp.StringPrefixSize + len(z.Profile) + msgp.StringPrefixSize + len(z.Replaces) + msgp.BoolSize
 	return
 }
 
@@ -1800,8 +1810,8 @@ func (z *OrderID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *OrderReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	if z.State == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -1820,6 +1830,7 @@ func (z *OrderReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Congested)
 	return
 }
 
@@ -1870,6 +1881,14 @@ func (z *OrderReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Congested, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Congested")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1895,6 +1914,7 @@ func (z *OrderReply) Msgsize() (s int) {
 	} else {
 		s += z.Issuance.Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -33,6 +33,8 @@ type OrderRequest struct {
 type OrderReply struct {
 	State    *OrderState
 	Issuance *Issuance
+	// Congested asks the frontend to admit fewer orders, because requests queue for the shard's CPU.
+	Congested bool
 }
 
 // AuthorizationReply holds one authorization. Order lacks Identifiers and Reused, and is nil if

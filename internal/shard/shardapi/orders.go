@@ -38,6 +38,8 @@ type Order struct {
 	Profile string
 	// Replaces is the RFC 9773 identifier of the certificate that this order renews.
 	Replaces string
+	// Renewal means that the account validated every identifier recently. The shard sets it.
+	Renewal bool
 }
 
 // AuthorizationID names the authorization that an order created for one of its identifiers.

@@ -1,0 +1,54 @@
+package frontend
+
+import (
+	"fmt"
+	"time"
+
+	"heliotrope.example/mtca/internal/admin"
+	"heliotrope.example/mtca/internal/validation"
+	"heliotrope.example/mtca/mtc"
+)
+
+// LookUpEvidence is the operator's query for the reasons why a certificate was issued.
+const LookUpEvidence admin.Operation[EvidenceRequest, EvidenceReport] = "evidence"
+
+// EvidenceRequest names a certificate.
+type EvidenceRequest struct {
+	Serial mtc.Serial `json:"serial"`
+}
+
+// EvidenceReport is the issuance record of a certificate.
+type EvidenceReport struct {
+	Serial      mtc.Serial             `json:"serial"`
+	LeafHash    mtc.Hash               `json:"leaf_hash"`
+	Account     string                 `json:"account"`
+	Order       string                 `json:"order"`
+	NotBefore   time.Time              `json:"not_before"`
+	NotAfter    time.Time              `json:"not_after"`
+	Validations []*validation.Evidence `json:"validations"`
+	CAA         *validation.Evidence   `json:"caa"`
+}
+
+// FetchEvidence answers LookUpEvidence.
+func (f *Frontend) FetchEvidence(serial mtc.Serial) (*EvidenceReport, error) {
+	record, err := f.fetchIssuance(serial, responseTimeout)
+	if err != nil {
+		return nil, err
+	}
+	if record == nil {
+		return nil, fmt.Errorf("no issuance record exists for %s", serial.Describe())
+	}
+	issuance := record.Issuance
+	report := &EvidenceReport{
+		Serial: serial, LeafHash: issuance.LeafHash, NotBefore: record.Entry.NotBefore, NotAfter: record.Entry.NotAfter,
+		Account: f.urls.formatAccount(pathAccount, issuance.Account), Order: f.urls.formatOrder(pathOrder, issuance.Order),
+		Validations: make([]*validation.Evidence, len(issuance.Validations)),
+	}
+	for i, stored := range issuance.Validations {
+		if report.Validations[i], err = validation.DecodeEvidence(stored.Detail); err != nil {
+			return nil, err
+		}
+	}
+	report.CAA, err = validation.DecodeEvidence(issuance.CAAEvidence)
+	return report, err
+}

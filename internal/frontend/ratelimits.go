@@ -1,0 +1,91 @@
+package frontend
+
+import (
+	"net/netip"
+	"slices"
+	"strings"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/frontend/quota"
+	"heliotrope.example/mtca/internal/profile"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+)
+
+// formatAddressSubject groups the IPv6 addresses that one subscriber typically controls.
+func formatAddressSubject(address netip.Addr) string {
+	if address.Is6() {
+		return netip.PrefixFrom(address.WithZone(""), 48).Masked().String()
+	}
+	return address.String()
+}
+
+func formatValidationSubject(accountURL string, identifier acme.Identifier) string {
+	return accountURL + " " + identifier.Value
+}
+
+func formatNameSet(identifiers []acme.Identifier) string {
+	names := make([]string, len(identifiers))
+	for i, identifier := range identifiers {
+		names[i] = identifier.Value
+	}
+	slices.Sort(names)
+	return strings.Join(names, ",")
+}
+
+func listRegisteredDomains(identifiers []acme.Identifier) []string {
+	domains := make([]string, len(identifiers))
+	for i, identifier := range identifiers {
+		if identifier.Type == acme.IdentifierIP {
+			address, _ := netip.ParseAddr(identifier.Value) // The policy has normalized it.
+			domains[i] = formatAddressSubject(address)
+		} else {
+			base, _ := identifier.SplitWildcard()
+			domains[i] = profile.FindRegisteredDomain(base.Value)
+		}
+	}
+	slices.Sort(domains)
+	return slices.Compact(domains)
+}
+
+// checkOrderLimits refuses a new order that a rate limit forbids.
+func (f *Frontend) checkOrderLimits(e *exchange, order *shardapi.Order) error {
+	if !f.limiter.HasBlocks() {
+		return nil
+	}
+	for _, identifier := range order.Identifiers {
+		if problem := f.limiter.Check(quota.FailedValidations, formatValidationSubject(e.account.url, identifier)); problem != nil {
+			return problem
+		}
+	}
+	// A certificate can be replaced only once, so a mass replacement is never refused.
+	if order.Replaces == "" {
+		if problem := f.limiter.Check(quota.CertificatesPerNameSet, formatNameSet(order.Identifiers)); problem != nil {
+			return problem
+		}
+	}
+	problem := f.limiter.Check(quota.OrdersPerAccount, e.account.url)
+	for _, domain := range listRegisteredDomains(order.Identifiers) {
+		if problem == nil {
+			problem = f.limiter.Check(quota.CertificatesPerDomain, domain)
+		}
+	}
+	if problem == nil {
+		return nil
+	}
+	// An order is a renewal if the account validated all its names recently. Only an order that
+	// would be refused pays for this lookup; the shard marks the others.
+	times, err := f.fetchControlTimes(e, order.Identifiers)
+	if err == nil && slices.Contains(times, 0) {
+		return problem
+	}
+	return err
+}
+
+func (f *Frontend) chargeCertificate(order *shardapi.Order) {
+	f.limiter.Charge(quota.CertificatesPerNameSet, formatNameSet(order.Identifiers))
+	if !order.Renewal {
+		for _, domain := range listRegisteredDomains(order.Identifiers) {
+			f.limiter.Charge(quota.CertificatesPerDomain, domain)
+		}
+	}
+}

@@ -1,0 +1,33 @@
+package node
+
+import (
+	"context"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heliotrope.example/mtca/internal/raftgroup"
+)
+
+// newRaftConfig returns the configuration of this node's replica, without a state machine.
+func (n *node) newRaftConfig() raftgroup.Config {
+	return raftgroup.Config{
+		Loop: n.loop, FS: vfs.Default, Directory: filepath.Join(n.config.DataDirectory, "raft"),
+		Group: n.config.Member.Group, ID: uint64(n.config.Member.Number), Peers: n.getRaftPeers(),
+		Mux: n.mux, Logger: n.logger, Registerer: n.registry,
+	}
+}
+
+// handOverLeadership returns once replica does not lead, or after a second.
+func (n *node) handOverLeadership(ctx context.Context, replica *raftgroup.Replica) {
+	n.loop.Post(replica.TransferLeadership)
+	for deadline := time.Now().Add(time.Second); replica.Status().Leader && ctx.Err() == nil && time.Now().Before(deadline); {
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func (n *node) overrideReplicaFloor(replica *raftgroup.Replica) error {
+	n.loop.Post(replica.OverrideFloor)
+	return nil
+}

@@ -1,0 +1,36 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/shard"
+)
+
+func (n *node) startShard() (*role, error) {
+	var started *shard.Shard
+	var err error
+	n.loop.Run(func() {
+		started, err = shard.Start(shard.Config{
+			Raft:              n.newRaftConfig(),
+			Number:            uint16(n.config.Member.ShardIndex),
+			Sequencer:         n.newGroupCaller(n.config.Cluster.ListRole(config.RoleSequencer)),
+			IssuanceRetention: time.Duration(n.config.Cluster.ACME.EvidenceRetentionDays) * 24 * time.Hour,
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	replica := started.Replica()
+	return &role{
+		getStatus: func() nodeapi.RoleStatus {
+			status := replica.Status()
+			return nodeapi.RoleStatus{Ready: status.Ready, Reason: status.Reason, Leader: status.Leader, Details: status}
+		},
+		drain:         func(ctx context.Context) { n.handOverLeadership(ctx, replica) },
+		overrideFloor: func() error { return n.overrideReplicaFloor(replica) },
+		close:         replica.Close,
+	}, nil
+}
