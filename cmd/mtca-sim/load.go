@@ -49,6 +49,17 @@ func (f *clusterFlags) findProgram() (string, error) {
 	return filepath.Join(filepath.Dir(self), "mtca"), err
 }
 
+func (f *clusterFlags) listDevFlags() []string {
+	return append([]string{fmt.Sprint("--base-port=", f.BasePort), fmt.Sprint("--http01-port=", f.BasePort+http01PortOffset)}, f.DevFlag...)
+}
+
+// tuneGarbageCollector trades memory for CPU time, because a generator's heap is small and short-lived.
+func tuneGarbageCollector() {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(400)
+	}
+}
+
 func (loadCommand) Help() string {
 	return `Arrivals do not wait for the server, latency counts from the scheduled arrival, and a refused order is a miss. The
 exit code is 1 if an answer was wrong or nothing was issued. Ctrl-C ends the load early and still reports.
@@ -101,15 +112,11 @@ func (c *loadCommand) startCluster(ctx context.Context, directory string) (*devc
 	}
 	fmt.Fprintln(os.Stderr, "Starting a cluster in", directory)
 	c.DNSListen = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(c.BasePort+dnsPortOffset))
-	return devcluster.StartChild(ctx, program, directory, append([]string{
-		fmt.Sprint("--base-port=", c.BasePort), fmt.Sprint("--resolver=", c.DNSListen), fmt.Sprint("--http01-port=", c.BasePort+http01PortOffset),
-	}, c.DevFlag...)...)
+	return devcluster.StartChild(ctx, program, directory, append(c.listDevFlags(), fmt.Sprint("--resolver=", c.DNSListen))...)
 }
 
 func (c *loadCommand) runLoad(ctx context.Context) (report *load.Report, err error) {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(400) // The heap is small and short-lived.
-	}
+	tuneGarbageCollector()
 	config := load.Config{Target: c.Target, Workload: c.Workload, Progress: os.Stderr}
 	if c.History != "" {
 		if config.History, err = history.Create(c.History, fmt.Sprint("clients-", c.Instance)); err != nil {

@@ -14,6 +14,7 @@ import (
 // the first SIGINT or SIGTERM cancels, and a Help method that returns examples.
 type commandLine struct {
 	Load         loadCommand         `cmd:"" help:"Offer open-loop ACME load, verify every certificate and report rate, latency and CPU time."`
+	Chaos        chaosCommand        `cmd:"" help:"Inject faults into a local cluster under load, and check the result."`
 	Merge        mergeCommand        `cmd:"" help:"Combine the reports of load generators that ran together."`
 	RecordMirror recordMirrorCommand `cmd:"" help:"Record the signatures between a CA and one mirror, as a proxy."`
 }

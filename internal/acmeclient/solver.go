@@ -50,11 +50,10 @@ func (s ListenerSolver) Present(_ context.Context, _ acme.Identifier, token, key
 		fmt.Fprint(writer, keyAuthorization)
 	})
 	server := &http.Server{Handler: mux, ReadTimeout: 10 * time.Second}
-	stopped := make(chan error)
-	go func() { stopped <- server.Serve(listener) }()
+	go server.Serve(listener) //nolint:errcheck // A failure shows as a failed challenge.
 	return func() {
 		server.Close()
-		<-stopped
+		listener.Close() // Serve may not have started, and the next challenge needs the address.
 	}, nil
 }
 

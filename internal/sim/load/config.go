@@ -58,7 +58,7 @@ type Workload struct {
 	WarmUp   time.Duration `default:"3s" help:"Unmeasured load before the measurement."`
 	StartAt  time.Time     `placeholder:"RFC3339" help:"When the warm-up starts; give all instances the same time. Default: after the setup."`
 	Seed     uint64        `default:"1" help:"Determines account keys, arrivals and the mix. Names and certificate keys are always new."`
-	Instance uint32        `help:"Number of this generator, if there are several. Each has its own accounts."`
+	Instance uint32        `default:"0" help:"Number of this generator, if there are several. Each has its own accounts."`
 
 	Accounts     int     `default:"1000" help:"Number of accounts."`
 	Zipf         float64 `default:"1.01" help:"Exponent, above 1, of the distribution of orders over accounts."`
@@ -74,12 +74,12 @@ type Workload struct {
 
 	ReuseFraction    float64 `help:"Fraction of orders for names that the account validated during the setup."`
 	ReuseSites       int     `default:"10000" help:"Number of name sets that those orders cycle through."`
-	FailFraction     float64 `help:"Fraction of orders with a wrong challenge response, which must fail."`
+	FailFraction     float64 `default:"${fail_fraction=0}" help:"Fraction of orders with a wrong challenge response, which must fail."`
 	LandmarkFraction float64 `help:"Fraction of certificates whose landmark-relative form is fetched too."`
 	FloodRate        float64 `help:"Additional orders per second from one account, reported separately."`
 
-	Retry          bool          `help:"Retry after 429, 5xx and connection errors, observing Retry-After. Default: a refusal is a miss."`
-	OrderTimeout   time.Duration `default:"30s" help:"Time from arrival after which a subscriber gives up."`
+	Retry          bool          `default:"${retry=false}" negatable:"" help:"Retry after 429, 5xx and connection errors, observing Retry-After. Otherwise a refusal is a miss."`
+	OrderTimeout   time.Duration `default:"${order_timeout=30s}" help:"Time from arrival after which a subscriber gives up."`
 	RequestTimeout time.Duration `default:"8s" help:"Time after which a request moves to another frontend."`
 	MaxInFlight    int           `default:"15000" help:"Bound on concurrent orders of each stream. An arrival beyond it is a miss."`
 }

@@ -2,6 +2,8 @@ package load
 
 import (
 	"bytes"
+	"encoding/json/v2"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -87,7 +89,8 @@ func TestMixedLoad(t *testing.T) {
 	}
 
 	path := filepath.Join(t.TempDir(), "report.json")
-	if err := report.WriteFile(path); err != nil {
+	encoded, err := json.Marshal(report)
+	if err := errors.Join(err, os.WriteFile(path, encoded, 0o644)); err != nil {
 		t.Fatal(err)
 	}
 	second, err := ReadReport(path)
@@ -104,7 +107,7 @@ func TestMixedLoad(t *testing.T) {
 		t.Fatal(err)
 	}
 	if merged.Summary.OfferedPerSecond != 2*report.Summary.OfferedPerSecond || *merged.Summary.P50 != *report.Summary.P50 ||
-		merged.Summary.Server.Cores != report.Summary.Server.Cores || merged.Summary.Roles[generatorRole].Nodes != 2 {
+		merged.Summary.Server.Cores != report.Summary.Server.Cores || merged.Summary.Roles[GeneratorRole].Nodes != 2 {
 		t.Errorf("merging two copies of %+v gave %+v", report.Summary, merged.Summary)
 	}
 }

@@ -2,7 +2,6 @@ package load
 
 import (
 	"cmp"
-	"encoding/json/jsontext"
 	"encoding/json/v2"
 	"fmt"
 	"maps"
@@ -127,9 +126,9 @@ func (r *Report) summarize() {
 		Roles:                 map[string]RoleUsage{},
 	}
 	for name, node := range r.Nodes {
-		role := findRole(name)
+		role := FindRole(name)
 		r.Summary.Roles[role] = r.addUsage(r.Summary.Roles[role], node)
-		if role != generatorRole {
+		if role != GeneratorRole {
 			r.Summary.Server = r.addUsage(r.Summary.Server, node)
 		}
 	}
@@ -167,7 +166,7 @@ func MergeReports(reports []*Report) (*Report, error) {
 				index+1, report.Start, report.WarmUpSeconds, first.Start, first.WarmUpSeconds)
 		}
 		for name := range report.Nodes {
-			if findRole(name) == generatorRole && merged.Nodes[name] != nil {
+			if FindRole(name) == GeneratorRole && merged.Nodes[name] != nil {
 				return nil, fmt.Errorf("report %d repeats %s; give each generator its own --instance", index+1, name)
 			}
 		}
@@ -207,16 +206,7 @@ func (r *Report) addReport(other *Report) {
 	}
 }
 
-// WriteFile saves the report as JSON.
-func (r *Report) WriteFile(path string) error {
-	encoded, err := json.Marshal(r, json.Deterministic(true), jsontext.WithIndent(" "))
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(path, append(encoded, '\n'), 0o644)
-}
-
-// ReadReport reads a file of WriteFile.
+// ReadReport reads a Report in JSON.
 func ReadReport(path string) (*Report, error) {
 	encoded, err := os.ReadFile(path)
 	if err != nil {

@@ -44,14 +44,14 @@ func (r *Report) WriteText(output io.Writer) error {
 
 	fmt.Fprint(writer, "\nrole\tnodes\tcores\tus/certificate\tverify units\tpeak MiB of a node\n")
 	for _, role := range slices.Sorted(maps.Keys(summary.Roles)) {
-		if role != generatorRole {
+		if role != GeneratorRole {
 			writeUsage(writer, role, summary.Roles[role])
 		}
 	}
 	if summary.Server.Nodes > 0 {
 		writeUsage(writer, "server total", summary.Server)
 	}
-	writeUsage(writer, generatorRole, summary.Roles[generatorRole])
+	writeUsage(writer, GeneratorRole, summary.Roles[GeneratorRole])
 	return writer.Flush()
 }
 
@@ -66,12 +66,13 @@ func formatTally(tally Tally) string {
 	}
 	misses := tally.CountMisses()
 	return fmt.Sprintf("%s; p50 %s, p99 %s, max %s", strings.Join(counts, ", "),
-		formatLatency(tally.Latencies.computeQuantile(0.5, misses)),
-		formatLatency(tally.Latencies.computeQuantile(0.99, misses)),
-		formatLatency(tally.Latencies.computeQuantile(1, 0)))
+		FormatLatency(tally.Latencies.computeQuantile(0.5, misses)),
+		FormatLatency(tally.Latencies.computeQuantile(0.99, misses)),
+		FormatLatency(tally.Latencies.computeQuantile(1, 0)))
 }
 
-func formatLatency(seconds *float64) string {
+// FormatLatency prints a quantile of a Report.
+func FormatLatency(seconds *float64) string {
 	if seconds == nil {
 		return "infinite"
 	}

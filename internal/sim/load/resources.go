@@ -22,8 +22,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// GeneratorRole is the role under which a Report lists the generators themselves.
+const GeneratorRole = "generator"
+
 const (
-	generatorRole  = "generator"
 	sampleInterval = 2 * time.Second
 	scrapeTimeout  = time.Second
 )
@@ -43,8 +45,8 @@ type MemorySample struct {
 	Bytes   int64   `json:"bytes"`
 }
 
-// findRole returns the part of a node name before its first hyphen.
-func findRole(nodeName string) string {
+// FindRole returns the part of a node name before its first hyphen.
+func FindRole(nodeName string) string {
 	role, _, _ := strings.Cut(nodeName, "-")
 	return role
 }
@@ -90,7 +92,7 @@ func measureResources(ctx context.Context, config *Config, start time.Time, unit
 	for name, pid := range config.PID {
 		monitors[name] = &processMonitor{readSample: func() (processSample, error) { return readProcess(pid) }}
 	}
-	monitors[fmt.Sprint(generatorRole, "-", config.Instance)] = &processMonitor{
+	monitors[fmt.Sprint(GeneratorRole, "-", config.Instance)] = &processMonitor{
 		readSample: func() (processSample, error) { return readProcess(os.Getpid()) },
 	}
 

@@ -205,5 +205,5 @@ func (s *statistics) writeProgress(writer io.Writer, inFlight int64) {
 	s.mutex.Unlock()
 	fmt.Fprintf(writer, "%5.0fs  issued %6d  missed %6d  in flight %6d  p50 %s  p99 %s\n",
 		time.Since(s.start).Seconds(), recent.Outcomes[OutcomeIssued], recent.CountMisses(), inFlight,
-		formatLatency(recent.Latencies.computeQuantile(0.5, 0)), formatLatency(recent.Latencies.computeQuantile(0.99, 0)))
+		FormatLatency(recent.Latencies.computeQuantile(0.5, 0)), FormatLatency(recent.Latencies.computeQuantile(0.99, 0)))
 }

@@ -1,0 +1,98 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"heliotrope.example/mtca/internal/inputfile"
+	"heliotrope.example/mtca/internal/sim/chaos"
+	"heliotrope.example/mtca/internal/sim/load"
+)
+
+type chaosCommand struct {
+	Scenario        string `xor:"script" required:"" group:"Faults" placeholder:"NAME" help:"A named scenario; see above."`
+	Script          string `xor:"script" required:"" group:"Faults" placeholder:"FILE" help:"A script of faults, judged by correctness only."`
+	Short           bool   `group:"Faults" help:"Run the short version of the scenario."`
+	Volumes         bool   `group:"Faults" help:"Let the scenario use full-disk, slow-disk and power-loss, which need root on Linux."`
+	CorrectnessOnly bool   `group:"Faults" help:"Skip the criteria that depend on the speed of the machine."`
+	PrintScript     bool   `group:"Faults" help:"Print the script and exit."`
+
+	clusterFlags  `group:"Cluster"`
+	load.Workload `group:"Workload" set:"retry=true" set:"fail_fraction=0.01" set:"order_timeout=15s"` //nolint:staticcheck // kong reads repeated set tags.
+	reportFlags   `group:"Output"`
+	Directory     string `group:"Output" placeholder:"DIR" help:"A new directory that keeps the cluster, its logs and the history. Default: a temporary one, kept only after a failure."`
+}
+
+func (chaosCommand) Help() string {
+	return `Starts its own cluster, injects faults while subscribers order certificates, and checks the recorded history. The
+load lasts as long as the script, whatever --duration says. The exit code is 1 if a criterion fails.
+
+Scenarios: ` + strings.Join(chaos.ListScenarioNames(), ", ") + `. docs/testing.md describes them and the script format.
+
+Examples:
+  mtca-sim chaos --scenario leader-faults --rate 1000
+  mtca-sim chaos --scenario random --seed 7 --volumes --json result.json
+  mtca-sim chaos --script faults.txt --directory run-1`
+}
+
+func (c *chaosCommand) Run(ctx context.Context) error {
+	scenario, err := c.loadScenario()
+	if err = errors.Join(err, c.Check()); err != nil {
+		return err
+	}
+	if c.PrintScript {
+		fmt.Print(scenario.Script)
+		return nil
+	}
+	config := chaos.Config{
+		Directory: c.Directory, Workload: c.Workload, Script: scenario.Script, Output: os.Stderr,
+		DevFlags: slices.Concat(scenario.DevFlags, c.listDevFlags()),
+	}
+	if config.Program, err = c.findProgram(); err != nil {
+		return err
+	}
+	if c.Directory != "" {
+		err = os.Mkdir(c.Directory, 0o755)
+	} else {
+		config.Directory, err = os.MkdirTemp("", "mtca-chaos-")
+	}
+	if err != nil {
+		return err
+	}
+	fmt.Fprintln(os.Stderr, "Starting a cluster in", config.Directory)
+	if err := c.runScenario(ctx, scenario, config); err != nil {
+		return fmt.Errorf("%w\nThe logs and the history are in %s", err, config.Directory)
+	}
+	if c.Directory == "" {
+		return os.RemoveAll(config.Directory)
+	}
+	return nil
+}
+
+func (c *chaosCommand) loadScenario() (scenario chaos.Scenario, err error) {
+	if c.Script == "" {
+		return chaos.NewScenario(c.Scenario, chaos.ScenarioOptions{Seed: c.Seed, Short: c.Short, Volumes: c.Volumes})
+	}
+	scenario.Script, err = inputfile.Load(c.Script, func(data []byte) (chaos.Script, error) {
+		text, err := inputfile.DecodeText(data)
+		if err != nil {
+			return nil, err
+		}
+		return chaos.ParseScript(string(text))
+	})
+	return scenario, err
+}
+
+func (c *chaosCommand) runScenario(ctx context.Context, scenario chaos.Scenario, config chaos.Config) error {
+	tuneGarbageCollector()
+	result, err := chaos.Run(ctx, config)
+	if result == nil {
+		return err
+	}
+	err = errors.Join(err, scenario.Judge(result, !c.CorrectnessOnly), result.WriteText(os.Stdout))
+	return errors.Join(err, c.writeJSON(result))
+}

@@ -1,0 +1,175 @@
+package chaos
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"heliotrope.example/mtca/internal/sim/history"
+	"heliotrope.example/mtca/internal/sim/load"
+)
+
+// Memory is flat if a node's peak in the last third of a fault is within these margins of its peak
+// in the middle third. The first third is for caches and queues to reach their bounds.
+const (
+	flatMemoryFactor = 1.15
+	flatMemoryMargin = 16 << 20
+)
+
+// Verdict is the result of one criterion.
+type Verdict struct {
+	Criterion string `json:"criterion"`
+	// Performance marks a criterion that depends on the speed of the machine.
+	Performance bool   `json:"performance"`
+	Passed      bool   `json:"passed"`
+	Measured    string `json:"measured"`
+}
+
+type criterion struct {
+	name        string
+	performance bool
+	evaluate    func(*Result) (passed bool, measured string)
+}
+
+// Judge sets result.Verdicts, and returns an error if one of them is a failure. Without
+// withPerformance it judges only correctness.
+func (s Scenario) Judge(result *Result, withPerformance bool) (err error) {
+	for _, criterion := range slices.Concat(listCommonCriteria(), s.criteria) {
+		if criterion.performance && !withPerformance {
+			continue
+		}
+		verdict := Verdict{Criterion: criterion.name, Performance: criterion.performance}
+		if verdict.Passed, verdict.Measured = criterion.evaluate(result); !verdict.Passed {
+			err = errors.Join(err, fmt.Errorf("failed: %s", verdict.Criterion))
+		}
+		result.Verdicts = append(result.Verdicts, verdict)
+	}
+	return err
+}
+
+func listCommonCriteria() []criterion {
+	return []criterion{
+		{name: "every node recovers without an operator", evaluate: func(r *Result) (bool, string) {
+			return r.Incomplete == "", cmp.Or(r.Incomplete, fmt.Sprintf("%d faults, slowest recovery %.1f s", len(r.Faults), r.SlowestRecovery))
+		}},
+		{name: "certificates are issued and none is wrong", evaluate: func(r *Result) (bool, string) {
+			issued := r.Load.Orders.Outcomes[load.OutcomeIssued]
+			return issued > 0 && r.Load.WrongAnswers == 0, fmt.Sprintf("%d issued, %d wrong", issued, r.Load.WrongAnswers)
+		}},
+	}
+}
+
+func limitDeliveryGap(limit time.Duration) criterion {
+	return criterion{fmt.Sprint("deliveries resume within ", limit), true, func(r *Result) (bool, string) {
+		return r.Load.LongestGapSeconds <= limit.Seconds(), fmt.Sprintf("longest gap %.2f s", r.Load.LongestGapSeconds)
+	}}
+}
+
+func requireLatencyTarget() criterion {
+	return criterion{"99% of orders finish within 10s", true, func(r *Result) (bool, string) {
+		return r.Load.Summary.WithinTarget >= 0.99, fmt.Sprintf("%.3f%%", 100*r.Load.Summary.WithinTarget)
+	}}
+}
+
+func limitP99(limit time.Duration) criterion {
+	return criterion{fmt.Sprint("p99 is under ", limit), true, func(r *Result) (bool, string) {
+		p99 := r.Load.Summary.P99
+		return p99 != nil && *p99 < limit.Seconds(), load.FormatLatency(p99)
+	}}
+}
+
+func limitRequestTime(limit time.Duration) criterion {
+	return criterion{fmt.Sprint("every request is answered within ", limit), true, func(r *Result) (bool, string) {
+		traffic := r.Load.Traffic
+		return traffic.RequestTimeouts == 0 && traffic.LongestRequestSeconds <= limit.Seconds(),
+			fmt.Sprintf("longest %.2f s, %d unanswered", traffic.LongestRequestSeconds, traffic.RequestTimeouts)
+	}}
+}
+
+// requireFullRateWithin looks, after the first fault, for 3 consecutive seconds that each deliver
+// 90% of the offered rate.
+func requireFullRateWithin(limit time.Duration) criterion {
+	return criterion{fmt.Sprint("the full rate returns within ", limit), true, func(r *Result) (bool, string) {
+		isSlow := func(second load.Second) bool { return float64(second.Delivered) < 0.9*r.Load.Summary.OfferedPerSecond }
+		for _, fault := range r.Faults[:min(1, len(r.Faults))] {
+			for second := int(fault.End); second+3 <= len(r.Load.Timeline); second++ {
+				if !slices.ContainsFunc(r.Load.Timeline[second:second+3], isSlow) {
+					delay := float64(second+1) - fault.End
+					return delay <= limit.Seconds(), fmt.Sprintf("after %.1f s", delay)
+				}
+			}
+		}
+		return false, "never"
+	}}
+}
+
+// requireFlatMemory judges the first fault, on the nodes that ran throughout it.
+func requireFlatMemory() criterion {
+	return criterion{"memory is flat", true, func(r *Result) (bool, string) {
+		if len(r.Faults) == 0 {
+			return false, "no fault was injected"
+		}
+		fault := r.Faults[0]
+		third := (fault.End - fault.Start) / 3
+		passed, largest, measured := true, int64(-1<<62), "no samples"
+		for _, name := range slices.Sorted(maps.Keys(r.Load.Nodes)) {
+			middle := findPeakMemory(r.Load.Nodes[name], fault.Start+third, fault.End-third)
+			last := findPeakMemory(r.Load.Nodes[name], fault.End-third, fault.End)
+			if strings.HasPrefix(name, load.GeneratorRole) || middle == 0 {
+				continue
+			}
+			passed = passed && float64(last) <= flatMemoryFactor*float64(middle)+flatMemoryMargin
+			if last-middle > largest {
+				largest, measured = last-middle, fmt.Sprintf("largest growth: %s, %d to %d MiB", name, middle>>20, last>>20)
+			}
+		}
+		return passed && measured != "no samples", measured
+	}}
+}
+
+func findPeakMemory(node *load.NodeUsage, start, end float64) (peak int64) {
+	for _, sample := range node.Memory {
+		if sample.Seconds >= start && sample.Seconds < end {
+			peak = max(peak, sample.Bytes)
+		}
+	}
+	return peak
+}
+
+// requireNoIssuanceDuringFault fails if an order that was finalized during a fault got its
+// certificate during that fault. Orders that were certified before it may still be downloaded.
+func requireNoIssuanceDuringFault() criterion {
+	return criterion{name: "nothing is issued during the fault", evaluate: func(r *Result) (bool, string) {
+		var faults []*history.Fault
+		var scheduledCount, issuedCount int
+		for _, name := range []string{faultPartition, clientPartition} {
+			for record, err := range history.ReadFile(filepath.Join(r.historyDirectory, name+history.Extension)) {
+				if err != nil {
+					return false, err.Error()
+				}
+				if record.Fault != nil {
+					faults = append(faults, record.Fault)
+				}
+				if order := record.Order; order != nil {
+					if isWithinFault(faults, order.Scheduled, order.Scheduled) {
+						scheduledCount++
+					}
+					if order.Step >= history.StepDownload &&
+						isWithinFault(faults, order.Scheduled+history.Time(order.FinalizeSent), order.Scheduled+history.Time(order.Finished)) {
+						issuedCount++
+					}
+				}
+			}
+		}
+		return scheduledCount > 0 && issuedCount == 0, fmt.Sprintf("%d orders arrived, %d issued", scheduledCount, issuedCount)
+	}}
+}
+
+func isWithinFault(faults []*history.Fault, start, end history.Time) bool {
+	return slices.ContainsFunc(faults, func(fault *history.Fault) bool { return fault.Start <= start && end <= fault.End })
+}

@@ -1,0 +1,63 @@
+package chaos
+
+import (
+	"testing"
+
+	"heliotrope.example/mtca/internal/sim/history"
+	"heliotrope.example/mtca/internal/sim/load"
+)
+
+// newPassingResult describes a fault from second 10 to 40 of a run at 100 orders/s.
+func newPassingResult(t *testing.T, order history.Order) *Result {
+	result := &Result{
+		Faults: []FaultResult{{Start: 10, End: 40}}, historyDirectory: t.TempDir(),
+		Load: &load.Report{
+			Summary: load.Summary{OfferedPerSecond: 100, WithinTarget: 1, P99: new(1.0)},
+			Orders:  load.Tally{Outcomes: map[load.Outcome]int64{load.OutcomeIssued: 1}},
+			Nodes:   map[string]*load.NodeUsage{"shard-1-1": {Memory: []load.MemorySample{{Seconds: 25, Bytes: 100 << 20}, {Seconds: 35, Bytes: 110 << 20}}}},
+		},
+	}
+	for range 60 {
+		result.Load.Timeline = append(result.Load.Timeline, load.Second{Delivered: 100})
+	}
+	for name, record := range map[string]history.Record{faultPartition: {Fault: &history.Fault{Start: 10, End: 40}}, clientPartition: {Order: &order}} {
+		writer, err := history.Create(result.historyDirectory, name)
+		writer.Write(record)
+		checkError(t, err, writer.Close())
+	}
+	return result
+}
+
+func TestEachCriterionCanFail(t *testing.T) {
+	var all Scenario
+	for _, name := range []string{"leader-faults", "slow-mirror", "mirror-outage"} {
+		all.criteria = append(all.criteria, listScenarios()[name].criteria...)
+	}
+	delayedOrder := history.Order{Scheduled: 20, FinalizeSent: 1, Finished: 21, Step: history.StepDone}
+	checkError(t, all.Judge(newPassingResult(t, delayedOrder), true))
+
+	for expected, change := range map[string]func(*Result){
+		"every node recovers without an operator":           func(r *Result) { r.Incomplete = "mirror-1 is not ready" },
+		"certificates are issued and none is wrong":         func(r *Result) { r.Load.WrongAnswers = 1 },
+		"deliveries resume within 3s":                       func(r *Result) { r.Load.LongestGapSeconds = 3.1 },
+		"99% of orders finish within 10s":                   func(r *Result) { r.Load.Summary.WithinTarget = 0.989 },
+		"p99 is under 2s":                                   func(r *Result) { r.Load.Summary.P99 = nil },
+		"every request is answered within 6s":               func(r *Result) { r.Load.Traffic.RequestTimeouts = 1 },
+		"memory is flat":                                    func(r *Result) { r.Load.Nodes["shard-1-1"].Memory[1].Bytes = 140 << 20 },
+		"the full rate returns within 10s":                  func(r *Result) { clear(r.Load.Timeline[:50]) },
+		"nothing is issued during the fault": func(r *Result) {
+			*r = *newPassingResult(t, history.Order{Scheduled: 20, FinalizeSent: 1, Finished: 19, Step: history.StepDone})
+		},
+	} {
+		result := newPassingResult(t, delayedOrder)
+		change(result)
+		if all.Judge(result, true) == nil {
+			t.Errorf("%q did not fail", expected)
+		}
+		for _, verdict := range result.Verdicts {
+			if verdict.Passed == (verdict.Criterion == expected) {
+				t.Errorf("with a violation of %q, the verdict is %+v", expected, verdict)
+			}
+		}
+	}
+}

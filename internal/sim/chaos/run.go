@@ -1,0 +1,245 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/devcluster"
+	"heliotrope.example/mtca/internal/sim/history"
+	"heliotrope.example/mtca/internal/sim/load"
+)
+
+// Contents of Config.Directory.
+const (
+	HistoryDirectory = "history"
+	clusterDirectory = "cluster"
+	loadLogFile      = "load.log"
+)
+
+// Files of the history, beside the mirrors'.
+const (
+	clientPartition = "clients-0"
+	faultPartition  = "faults"
+)
+
+// maxRunTime replaces the workload's duration: the load ends with the script.
+const maxRunTime = 7 * 24 * time.Hour
+
+// Config is the input of Run.
+type Config struct {
+	// Program is the mtca binary, and DevFlags are passed to its "dev" command.
+	Program  string
+	DevFlags []string
+	// Directory is an empty directory for the cluster and the history.
+	Directory string
+	// Workload.Seed also determines the targets of the faults.
+	Workload load.Workload
+	Script   Script
+	// Output receives one line per fault.
+	Output io.Writer
+}
+
+// Result describes a run.
+type Result struct {
+	Script string        `json:"script"`
+	Faults []FaultResult `json:"faults"`
+	// SlowestRecovery is the longest time from the end of a step's faults until all nodes had caught up.
+	SlowestRecovery float64 `json:"slowest_recovery_seconds"`
+	// Incomplete is why the script did not finish, or the cluster did not recover from it.
+	Incomplete string `json:"incomplete,omitempty"`
+	// Verdicts is set by Scenario.Judge.
+	Verdicts []Verdict    `json:"verdicts"`
+	Load     *load.Report `json:"load"`
+
+	historyDirectory string
+}
+
+// FaultResult is one injected fault. Times are in seconds from the start of the load.
+type FaultResult struct {
+	Kind   string   `json:"kind"`
+	Nodes  []string `json:"nodes"`
+	Detail string   `json:"detail,omitempty"`
+	// The fault was fully in effect from Start to End. At Recovered all nodes were ready and had caught up.
+	Start     float64 `json:"start_seconds"`
+	End       float64 `json:"end_seconds"`
+	Recovered float64 `json:"recovered_seconds"`
+}
+
+type runner struct {
+	*cluster
+	config *Config
+	random *rand.Rand
+	faults *history.Writer
+	start  time.Time
+	result Result
+}
+
+// Run starts a cluster, runs the script under load, and checks the history against the final logs.
+// An error means that the test itself failed; what the cluster did wrong is in the result.
+func Run(ctx context.Context, config Config) (_ *Result, err error) {
+	r := &runner{config: &config, random: rand.New(rand.NewPCG(config.Workload.Seed, 0))}
+	r.result = Result{Script: config.Script.String(), historyDirectory: filepath.Join(config.Directory, HistoryDirectory)}
+	if r.cluster, err = startCluster(ctx, &config, config.Script.NeedsVolumes()); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, r.Close()) }()
+	if err := r.checkTargets(ctx); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(r.recordHistory(ctx), r.closeRecorders(), ctx.Err()); err != nil {
+		return nil, err
+	}
+	return &r.result, nil
+}
+
+// checkTargets finds a misspelled target before the load starts.
+func (r *runner) checkTargets(ctx context.Context) error {
+	statuses := devcluster.CollectStatuses(ctx, r.nodes)
+	for _, step := range r.config.Script {
+		for _, fault := range step.Faults {
+			if _, err := selectNodes(r.nodes, statuses, fault.Targets, map[string]bool{}, rand.New(rand.NewPCG(0, 0))); err != nil {
+				return fmt.Errorf("%v: %w", fault, err)
+			}
+		}
+	}
+	return nil
+}
+
+// recordHistory runs the load and the script, and then reads what was acknowledged once more.
+func (r *runner) recordHistory(ctx context.Context) (err error) {
+	progress, err := os.Create(filepath.Join(r.config.Directory, loadLogFile))
+	if err != nil {
+		return err
+	}
+	defer progress.Close()
+	config := load.Config{Workload: r.config.Workload, Progress: progress}
+	config.FillFromEndpoints(r.Endpoints)
+	config.Duration = maxRunTime
+	if config.History, err = history.Create(r.result.historyDirectory, clientPartition); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, config.History.Close()) }()
+	if r.faults, err = history.Create(r.result.historyDirectory, faultPartition); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, r.faults.Close()) }()
+	generator, err := load.New(config)
+	if err != nil {
+		return err
+	}
+	defer generator.Close()
+	if err := generator.Prepare(ctx); err != nil {
+		return err
+	}
+
+	loadCtx, stopLoad := context.WithCancel(ctx)
+	var group errgroup.Group
+	r.start = time.Now()
+	group.Go(func() (err error) {
+		r.result.Load, err = generator.Run(loadCtx)
+		return err
+	})
+	incomplete := r.runScript(ctx)
+	stopLoad()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if incomplete == nil {
+		incomplete = errors.Join(generator.Reread(ctx), r.waitUntilIdle(ctx))
+	}
+	if incomplete != nil {
+		r.result.Incomplete = incomplete.Error()
+	}
+	return nil
+}
+
+func (r *runner) runScript(ctx context.Context) error {
+	if err := acmeclient.Sleep(ctx, r.config.Workload.WarmUp); err != nil {
+		return err
+	}
+	for _, step := range r.config.Script {
+		if err := acmeclient.Sleep(ctx, step.Sleep); err != nil {
+			return err
+		}
+		if len(step.Faults) > 0 {
+			if err := r.runFaults(ctx, step.Faults); err != nil {
+				return fmt.Errorf("%v: %w", step.Faults, err)
+			}
+		}
+	}
+	return nil
+}
+
+// runFaults injects faults together, repairs each after its duration, and waits for the recovery.
+func (r *runner) runFaults(ctx context.Context, faults []Fault) error {
+	injections, err := r.resolveTargets(ctx, faults)
+	if err != nil {
+		return err
+	}
+	results := make([]FaultResult, len(faults))
+	var group errgroup.Group
+	for index, fault := range faults {
+		group.Go(func() error { return r.runFault(ctx, fault, injections[index], &results[index]) })
+	}
+	if err = group.Wait(); err == nil {
+		err = r.waitUntilRecovered(ctx)
+	}
+	if err == nil {
+		now, end := time.Since(r.start).Seconds(), 0.0
+		for index := range results {
+			results[index].Recovered, end = now, max(end, results[index].End)
+		}
+		r.result.SlowestRecovery = max(r.result.SlowestRecovery, now-end)
+		fmt.Fprintf(r.config.Output, "%7.1fs  recovered in %.1f s\n", now, now-end)
+	}
+	r.result.Faults = append(r.result.Faults, results...)
+	return err
+}
+
+// resolveTargets retries, because a group can be between leaders.
+func (r *runner) resolveTargets(ctx context.Context, faults []Fault) (injections []*injection, err error) {
+	seed := r.random.Uint64()
+	err = waitUntil(ctx, func(ctx context.Context) error {
+		injections = nil
+		statuses, taken := devcluster.CollectStatuses(ctx, r.nodes), map[string]bool{}
+		for index, fault := range faults {
+			random := rand.New(rand.NewPCG(seed, uint64(index)))
+			targets, err := selectNodes(r.nodes, statuses, fault.Targets, taken, random)
+			if err != nil {
+				return err
+			}
+			injections = append(injections, &injection{cluster: r.cluster, targets: targets, random: random})
+		}
+		return nil
+	})
+	return injections, err
+}
+
+func (r *runner) runFault(ctx context.Context, fault Fault, injection *injection, result *FaultResult) error {
+	result.Kind = fault.Kind
+	for _, node := range injection.targets {
+		result.Nodes = append(result.Nodes, node.Name)
+	}
+	repair, err := listFaultKinds()[fault.Kind].inject(injection)
+	if err == nil {
+		start := time.Now()
+		result.Start, result.Detail = start.Sub(r.start).Seconds(), injection.detail
+		fmt.Fprintf(r.config.Output, "%7.1fs  %s %v for %v %s\n", result.Start, fault.Kind, result.Nodes, fault.Duration, result.Detail)
+		err = acmeclient.Sleep(ctx, fault.Duration)
+		result.End = time.Since(r.start).Seconds()
+		r.faults.Write(history.Record{Fault: &history.Fault{Kind: fault.Kind, Nodes: result.Nodes, Start: r.faults.ConvertTime(start), End: r.faults.Now()}})
+	}
+	if repair != nil {
+		err = errors.Join(err, repair())
+	}
+	return err
+}

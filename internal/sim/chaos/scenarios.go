@@ -1,0 +1,186 @@
+package chaos
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Scenario is a script with the cluster that it needs and the criteria by which it passes.
+type Scenario struct {
+	Script Script
+	// DevFlags are flags of "mtca dev".
+	DevFlags []string
+	// criteria apply in addition to those of listCommonCriteria.
+	criteria []criterion
+}
+
+// ScenarioOptions vary a named scenario.
+type ScenarioOptions struct {
+	Seed uint64
+	// Short selects a version that takes about half a minute.
+	Short bool
+	// Volumes allows faults that need root.
+	Volumes bool
+}
+
+// scriptWriter builds the text of a script.
+type scriptWriter struct {
+	ScenarioOptions
+	strings.Builder
+	random *rand.Rand
+}
+
+// chooseVersion returns the value for the version of the scenario that w writes.
+func chooseVersion[T any](w *scriptWriter, full, short T) T {
+	if w.Short {
+		return short
+	}
+	return full
+}
+
+// addStep writes a line, followed by a healthy interval of a random length, so that the next fault
+// meets a random point of a certification round.
+func (w *scriptWriter) addStep(format string, arguments ...any) {
+	fmt.Fprintf(w, format+"\n", arguments...)
+	fmt.Fprintln(w, "sleep", w.drawDuration(500*time.Millisecond, 1500*time.Millisecond))
+}
+
+func (w *scriptWriter) drawDuration(minimum, maximum time.Duration) time.Duration {
+	return (minimum + time.Duration(w.random.Int64N(int64(maximum-minimum)))).Round(time.Millisecond)
+}
+
+type scenarioDefinition struct {
+	writeScript func(*scriptWriter)
+	devFlags    []string
+	criteria    []criterion
+}
+
+func listScenarios() map[string]scenarioDefinition {
+	failover := []criterion{limitDeliveryGap(3 * time.Second), requireLatencyTarget()}
+	// With one shard, no other shard's deliveries hide a gap.
+	oneShard := []string{"--shards=1"}
+	return map[string]scenarioDefinition{
+		"leader-faults":   {writeLeaderFaults, oneShard, failover},
+		"sequencer-kills": {writeSequencerKills, oneShard, failover},
+		"slow-mirror":     {writeSlowMirror, nil, []criterion{limitP99(2 * time.Second), requireFlatMemory()}},
+		"mirror-outage": {writeMirrorOutage, nil, []criterion{
+			requireNoIssuanceDuringFault(), limitRequestTime(6 * time.Second), requireFlatMemory(), requireFullRateWithin(10 * time.Second),
+		}},
+		"old-disks":   {func(w *scriptWriter) { writeDiskReplacements(w, "old-disk") }, nil, []criterion{requireLatencyTarget()}},
+		"empty-disks": {func(w *scriptWriter) { writeDiskReplacements(w, "empty-disk") }, nil, []criterion{requireLatencyTarget()}},
+		"bad-disks":   {writeBadDisks, nil, nil},
+		"random":      {writeRandomFaults, nil, nil},
+	}
+}
+
+// ListScenarioNames returns the names that NewScenario accepts.
+func ListScenarioNames() []string { return slices.Sorted(maps.Keys(listScenarios())) }
+
+// NewScenario returns the scenario called name.
+func NewScenario(name string, options ScenarioOptions) (Scenario, error) {
+	definition, found := listScenarios()[name]
+	if !found {
+		return Scenario{}, fmt.Errorf("scenario is %q, expected one of %v", name, ListScenarioNames())
+	}
+	writer := &scriptWriter{ScenarioOptions: options, random: rand.New(rand.NewPCG(options.Seed, 1))}
+	definition.writeScript(writer)
+	script, err := ParseScript(writer.String())
+	return Scenario{Script: script, DevFlags: definition.devFlags, criteria: definition.criteria}, err
+}
+
+func writeLeaderFaults(w *scriptWriter) {
+	for range chooseVersion(w, 3, 1) {
+		for _, kind := range chooseVersion(w, []string{"kill", "pause", "partition", "block-inbound", "block-outbound"}, []string{"kill", "pause", "partition"}) {
+			for _, group := range []string{"sequencer", "shard"} {
+				w.addStep("%s %s:leader %s", kind, group, chooseVersion(w, "8s", "3s"))
+			}
+		}
+	}
+}
+
+func writeSequencerKills(w *scriptWriter) {
+	for range chooseVersion(w, 200, 5) {
+		w.addStep("kill sequencer:leader %v", w.drawDuration(0, 2*time.Second))
+	}
+}
+
+func writeSlowMirror(w *scriptWriter) {
+	w.addStep("slow-link mirror-1 %[1]s & kill mirror-2 %[1]s", chooseVersion(w, "10m", "8s"))
+	fmt.Fprintln(w, "sleep", chooseVersion(w, "20s", "1s"))
+}
+
+func writeMirrorOutage(w *scriptWriter) {
+	w.addStep("kill mirror-1,mirror-2,mirror-3 %s", chooseVersion(w, "10m", "8s"))
+	fmt.Fprintln(w, "sleep", chooseVersion(w, "30s", "3s"))
+}
+
+// writeDiskReplacements ends, in the full version, with faults that last until the Raft logs are compacted.
+func writeDiskReplacements(w *scriptWriter, kind string) {
+	for _, position := range []string{"follower", "leader"} {
+		w.addStep("%[1]s sequencer:%[2]s %[3]s & %[1]s shard:%[2]s %[3]s", kind, position, chooseVersion(w, "10s", "3s"))
+	}
+	for range chooseVersion(w, 2, 1) {
+		w.addStep("%[1]s reader:any %[2]s & %[1]s mirror:any %[2]s & %[1]s frontend:any %[2]s", kind, chooseVersion(w, "10s", "3s"))
+	}
+	if w.Short {
+		return
+	}
+	if kind == "old-disk" {
+		w.addStep("old-disk sequencer:any,shard:any,reader:any,mirror:any 20m")
+	} else {
+		w.addStep("sleep 20m")
+	}
+	w.addStep("empty-disk sequencer:leader,shard:leader,reader:any,mirror:any 1s")
+	fmt.Fprintln(w, "sleep 20s")
+}
+
+func writeBadDisks(w *scriptWriter) {
+	duration := chooseVersion(w, "10s", "3s")
+	for range chooseVersion(w, 3, 1) {
+		w.addStep("flip-bit sequencer:leader,shard:leader,reader:any,mirror:any 0s")
+		if w.Volumes {
+			w.addStep("full-disk sequencer:leader,shard:leader,reader:any %s", duration)
+			w.addStep("full-disk mirror:any,mirror:any,mirror:any %s", duration)
+			w.addStep("slow-disk sequencer:leader,shard:leader,mirror:any %s", duration)
+			w.addStep("power-loss all 0s")
+		}
+	}
+}
+
+// writeRandomFaults stays within the fault model: at any time, at most one replica of a group loses data.
+func writeRandomFaults(w *scriptWriter) {
+	var kinds []string
+	for _, kind := range slices.Sorted(maps.Keys(listFaultKinds())) {
+		if w.Volumes || !listFaultKinds()[kind].needsVolume {
+			kinds = append(kinds, kind)
+		}
+	}
+	targetsByRole := [][]string{
+		{"sequencer:leader", "sequencer:leader", "sequencer:follower"},
+		{"shard:leader", "shard:leader", "shard:follower"},
+		{"mirror:any", "mirror:any,mirror:any"},
+		{"reader:any"},
+		{"frontend:any"},
+	}
+	for range chooseVersion(w, 60, 5) {
+		if w.random.IntN(12) == 0 {
+			restarts := []string{"kill all", "kill sequencer", "kill mirror", "kill shard"}
+			if w.Volumes {
+				restarts = append(restarts, "power-loss all", "power-loss mirror")
+			}
+			w.addStep("%s %v", restarts[w.random.IntN(len(restarts))], w.drawDuration(0, time.Second))
+			continue
+		}
+		var faults []string
+		for _, role := range w.random.Perm(len(targetsByRole))[:1+w.random.IntN(3)] {
+			targets := targetsByRole[role]
+			faults = append(faults, fmt.Sprint(kinds[w.random.IntN(len(kinds))], " ", targets[w.random.IntN(len(targets))], " ",
+				w.drawDuration(0, chooseVersion(w, 8*time.Second, 4*time.Second))))
+		}
+		w.addStep("%s", strings.Join(faults, " & "))
+	}
+}

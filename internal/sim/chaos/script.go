@@ -1,0 +1,107 @@
+// Package chaos injects faults into the processes of a development cluster under load, records a
+// history, and judges the result. The product has no fault hooks: faults are signals, changes to data
+// directories and loop-mounted volumes, and proxies between the nodes.
+package chaos
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Script is a sequence of steps, one per line:
+//
+//	sleep DURATION
+//	KIND TARGETS DURATION [& KIND TARGETS DURATION]...
+//
+// The faults of a line start together. The next line starts when they have ended and every node is
+// ready and has caught up. TARGETS is a comma-separated list of node names, group names, roles and
+// "all"; the suffix ":leader", ":follower" or ":any" selects one of the matching nodes. "#" starts a comment.
+type Script []Step
+
+// Step is a line of a Script. It has either Sleep or Faults.
+type Step struct {
+	Sleep  time.Duration
+	Faults []Fault
+}
+
+// Fault is one kind of fault on a set of nodes.
+type Fault struct {
+	Kind     string
+	Targets  []string
+	Duration time.Duration
+}
+
+func (f Fault) String() string {
+	return fmt.Sprint(f.Kind, " ", strings.Join(f.Targets, ","), " ", f.Duration)
+}
+
+func (s Script) String() string {
+	var text strings.Builder
+	for _, step := range s {
+		var faults []string
+		for _, fault := range step.Faults {
+			faults = append(faults, fault.String())
+		}
+		if len(faults) == 0 {
+			faults = []string{fmt.Sprint("sleep ", step.Sleep)}
+		}
+		fmt.Fprintln(&text, strings.Join(faults, " & "))
+	}
+	return text.String()
+}
+
+// ParseScript parses the text form of a Script.
+func ParseScript(text string) (Script, error) {
+	var script Script
+	for index, line := range strings.Split(text, "\n") {
+		if line, _, _ = strings.Cut(line, "#"); strings.TrimSpace(line) == "" {
+			continue
+		}
+		step, err := parseStep(line)
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", index+1, err)
+		}
+		script = append(script, step)
+	}
+	return script, nil
+}
+
+func parseStep(line string) (step Step, err error) {
+	if fields := strings.Fields(line); len(fields) == 2 && fields[0] == "sleep" {
+		step.Sleep, err = parseDuration(fields[1])
+		return step, err
+	}
+	for text := range strings.SplitSeq(line, "&") {
+		fields := strings.Fields(text)
+		if len(fields) != 3 {
+			return step, fmt.Errorf(`found %q, expected "KIND TARGETS DURATION" or "sleep DURATION"`, strings.TrimSpace(text))
+		}
+		fault := Fault{Kind: fields[0], Targets: strings.Split(fields[1], ",")}
+		if _, known := listFaultKinds()[fault.Kind]; !known {
+			return step, fmt.Errorf("fault kind is %q, expected one of %v", fault.Kind, slices.Sorted(maps.Keys(listFaultKinds())))
+		}
+		if fault.Duration, err = parseDuration(fields[2]); err != nil {
+			return step, err
+		}
+		step.Faults = append(step.Faults, fault)
+	}
+	return step, nil
+}
+
+func parseDuration(text string) (time.Duration, error) {
+	duration, err := time.ParseDuration(text)
+	if err != nil || duration < 0 {
+		return 0, fmt.Errorf("duration is %q, expected one such as 1.5s", text)
+	}
+	return duration, nil
+}
+
+// NeedsVolumes reports whether the script has a fault that needs loop-mounted volumes, and so root.
+func (s Script) NeedsVolumes() bool {
+	return slices.ContainsFunc(s, func(step Step) bool {
+		return slices.ContainsFunc(step.Faults, func(fault Fault) bool { return listFaultKinds()[fault.Kind].needsVolume })
+	})
+}
