@@ -6,12 +6,13 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"os"
 	"reflect"
 	"strings"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"heliotrope.example/mtca/internal/inputfile"
 )
 
 // FormatVersion is the value of the version key of both files.
@@ -25,8 +26,10 @@ func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (d *Duration) UnmarshalText(text []byte) (err error) {
-	d.Duration, err = time.ParseDuration(string(text))
-	return err
+	if d.Duration, err = time.ParseDuration(string(text)); err != nil {
+		return fmt.Errorf(`%q is not a duration: expected a quoted number with a unit, such as "90s" or "1h"`, text)
+	}
+	return nil
 }
 
 // document is a pointer to the struct of a whole file.
@@ -35,7 +38,7 @@ type document interface{ check(*checker) }
 // readDocument decodes the file at path over the values that target holds. It reports all unknown keys and invalid
 // values together.
 func readDocument(path string, target document) error {
-	text, err := os.ReadFile(path)
+	text, err := inputfile.Read(path)
 	if err != nil {
 		return err
 	}
@@ -46,7 +49,10 @@ func readDocument(path string, target document) error {
 }
 
 func parseDocument(text []byte, target document) error {
-	text = bytes.TrimPrefix(text, []byte("\uFEFF"))
+	text, err := inputfile.DecodeText(text)
+	if err != nil {
+		return err
+	}
 	var problems checker
 	var unknownKeys *toml.StrictMissingError
 	var syntaxError *toml.DecodeError

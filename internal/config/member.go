@@ -3,6 +3,7 @@ package config
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // Role is the job of a node.
@@ -122,10 +123,10 @@ func (c *Cluster) checkMembers(problems *checker) {
 	owners := map[string]string{}
 	for _, member := range c.ListMembers() {
 		member.check(problems)
-		if owner, found := owners[member.Address]; found && member.Address != "" {
+		if owner, found := owners[strings.ToLower(member.Address)]; found && member.Address != "" {
 			problems.add("%s.address = %q: %s has the same address", member.key, member.Address, owner)
 		}
-		owners[member.Address] = member.Name
+		owners[strings.ToLower(member.Address)] = member.Name
 	}
 }
 

@@ -10,10 +10,14 @@ import (
 	"io/fs"
 	"os"
 	"strings"
+
+	"heliotrope.example/mtca/internal/inputfile"
 )
 
 // Mode is the permission of every secret file.
 const Mode fs.FileMode = 0o600
+
+const pemType = "PRIVATE KEY"
 
 // Read returns the content of the file at path, unless the group or others have access to it.
 func Read(path string) ([]byte, error) {
@@ -40,17 +44,18 @@ func ReadToken(path string) (string, error) {
 
 // ReadPrivateKey returns the PKCS #8 key in the file at path, which is PEM or DER.
 func ReadPrivateKey(path string) (crypto.Signer, error) {
-	der, err := Read(path)
+	content, err := Read(path)
 	if err != nil {
 		return nil, err
 	}
-	if block, _ := pem.Decode(der); block != nil {
-		if block.Type != "PRIVATE KEY" {
-			return nil, fmt.Errorf("%s holds a PEM block of type %q, expected PRIVATE KEY", path, block.Type)
-		}
-		der = block.Bytes
+	blocks, err := inputfile.DecodeBlocks(content, pemType)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	key, err := x509.ParsePKCS8PrivateKey(der)
+	if len(blocks) != 1 || blocks[0].Type != pemType {
+		return nil, fmt.Errorf("%s holds %d PEM blocks, expected one of type %s", path, len(blocks), pemType)
+	}
+	key, err := x509.ParsePKCS8PrivateKey(blocks[0].Bytes)
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a PKCS #8 private key: %w", path, err)
 	}
@@ -64,7 +69,7 @@ func ReadPrivateKey(path string) (crypto.Signer, error) {
 // MarshalPrivateKey returns key as PKCS #8 in PEM.
 func MarshalPrivateKey(key crypto.Signer) ([]byte, error) {
 	der, err := x509.MarshalPKCS8PrivateKey(key)
-	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), err
+	return pem.EncodeToMemory(&pem.Block{Type: pemType, Bytes: der}), err
 }
 
 // ReadKeyPair returns a TLS certificate chain with its key.

@@ -2,6 +2,7 @@
 package testutil
 
 import (
+	"io/fs"
 	"os"
 	"os/exec"
 	"testing"
@@ -41,4 +42,22 @@ func WaitUntil(t testing.TB, timeout time.Duration, check func() error) {
 		}
 		time.Sleep(interval)
 	}
+}
+
+// ReadTree returns the content of every file under directory, by relative path. A directory has empty content.
+func ReadTree(t testing.TB, directory string) map[string]string {
+	t.Helper()
+	files, root := map[string]string{}, os.DirFS(directory)
+	err := fs.WalkDir(root, ".", func(path string, entry fs.DirEntry, err error) error {
+		var content []byte
+		if err == nil && entry.Type().IsRegular() {
+			content, err = fs.ReadFile(root, path)
+		}
+		files[path] = string(content)
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return files
 }

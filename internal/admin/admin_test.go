@@ -1,0 +1,71 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+)
+
+const (
+	double    Operation[int, int] = "double"
+	testToken                     = "test-token"
+)
+
+func newTestServer(callCount *int) *Server {
+	server := NewServer(testToken, slog.New(slog.DiscardHandler))
+	double.Handle(server, func(_ context.Context, value *int) (*int, error) {
+		*callCount++
+		if *value < 0 {
+			return nil, errors.New("the value is negative")
+		}
+		return new(2 * *value), nil
+	})
+	return server
+}
+
+func TestCall(t *testing.T) {
+	var callCount int
+	server := httptest.NewServer(newTestServer(&callCount))
+	defer server.Close()
+	if reply, err := double.Call(t.Context(), &Client{server.URL, testToken}, new(21)); err != nil || *reply != 42 {
+		t.Fatalf("the reply is %v with the error %v, expected 42", reply, err)
+	}
+	for _, test := range []struct {
+		operation       Operation[int, int]
+		token, expected string
+	}{
+		{double, testToken, "double: the value is negative"},
+		{double, "other-token", "belongs to another node"},
+		{double, "", "token is missing"},
+		{"triple", testToken, `no operation "triple"`},
+	} {
+		if _, err := test.operation.Call(t.Context(), &Client{server.URL, test.token}, new(-1)); err == nil || !strings.Contains(err.Error(), test.expected) {
+			t.Errorf("the error is %v, expected it to contain %q", err, test.expected)
+		}
+	}
+	if callCount != 2 {
+		t.Errorf("the handler ran %d times, expected 2", callCount)
+	}
+}
+
+func TestOnlyTheOwnMachineIsAccepted(t *testing.T) {
+	local := &net.TCPAddr{IP: net.ParseIP("192.0.2.1"), Port: 8400}
+	for remote, expected := range map[string]int{
+		"127.0.0.1:5000": http.StatusOK, "192.0.2.1:5000": http.StatusOK, "192.0.2.2:5000": http.StatusForbidden,
+	} {
+		ctx := context.WithValue(t.Context(), http.LocalAddrContextKey, local)
+		request := httptest.NewRequestWithContext(ctx, http.MethodPost, PathPrefix+"double", strings.NewReader("1"))
+		request.RemoteAddr = remote
+		request.Header.Set("Authorization", "Bearer "+testToken)
+		response := httptest.NewRecorder()
+		newTestServer(new(int)).ServeHTTP(response, request)
+		if response.Code != expected {
+			t.Errorf("a request from %s got status %d, expected %d", remote, response.Code, expected)
+		}
+	}
+}
