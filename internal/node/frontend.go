@@ -67,7 +67,7 @@ func (n *node) newFrontendSettings(cluster *config.Cluster) (frontend.Settings, 
 	readers = slices.Concat(readers[first:], readers[:first])
 	settings := frontend.Settings{
 		AccountShardCount: cluster.CA.AccountShardCount,
-		OrderShardCount:   len(cluster.Shards),
+		OrderShardCount:   cluster.CountOrderShards(),
 		Sequencer:         n.newGroupCaller(cluster.ListRole(config.RoleSequencer)),
 		Readers:           n.newGroupCaller(readers),
 		ReaderMembers:     n.getCallers(readers),

@@ -7,10 +7,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/inputfile"
 	"heliotrope.example/mtca/internal/node/nodeapi"
 	"heliotrope.example/mtca/internal/reader"
 	"heliotrope.example/mtca/internal/tilestore"
-	"heliotrope.example/mtca/verify"
+	"heliotrope.example/mtca/mtc"
 )
 
 func (n *node) startReader() (*role, error) {
@@ -46,9 +47,9 @@ func (n *node) getLogStoreOptions() tilestore.Options {
 
 // getCACertificate returns the CA certificate in DER.
 func (n *node) getCACertificate() ([]byte, error) {
-	certificates, err := verify.DecodeCertificates([]byte(n.keys.trust.CACertificate))
+	certificates, err := inputfile.DecodeBlocks([]byte(n.keys.trust.CACertificate), mtc.PEMTypeCertificate)
 	if err != nil {
 		return nil, err
 	}
-	return certificates[0], nil
+	return certificates[0].Bytes, nil
 }
