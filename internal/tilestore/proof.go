@@ -52,6 +52,9 @@ func (s *Store) ProveConsistency(subtree mtc.Subtree, treeSize uint64) ([]mtc.Ha
 // path of one of two leaves, and a sealed segment gives all siblings of a path in one read.
 type pathReader struct {
 	store *Store
+	// A copy of the store's state at the start, so that most nodes of a proof need no lock.
+	upperLevels [][]mtc.Hash
+	sealedSize  uint64
 	// paths has one element per expected leaf, and the last for any other.
 	paths     [3]cachedPath
 	pathCount int
@@ -68,6 +71,9 @@ var pathReaders = sync.Pool{New: func() any { return new(pathReader) }}
 func (s *Store) newPathReader(expectedLeaves ...uint64) *pathReader {
 	reader := pathReaders.Get().(*pathReader)
 	reader.store, reader.pathCount = s, len(expectedLeaves)+1
+	s.mutex.RLock()
+	reader.upperLevels, reader.sealedSize = append(reader.upperLevels[:0], s.upper.levels...), s.sealedCount<<s.height
+	s.mutex.RUnlock()
 	for i := range reader.pathCount {
 		reader.paths[i].isLoaded = false
 	}
@@ -79,13 +85,17 @@ func (s *Store) newPathReader(expectedLeaves ...uint64) *pathReader {
 
 func (r *pathReader) release() {
 	r.store = nil
+	clear(r.upperLevels)
 	pathReaders.Put(r)
 }
 
 func (r *pathReader) ReadHash(level int, index uint64) (mtc.Hash, error) {
-	hash, isSealed, err := r.store.readMemoryHash(level, index)
-	if !isSealed {
-		return hash, err
+	if level < 0 || index >= r.sealedSize>>level {
+		if hash, isSealed, err := r.store.readMemoryHash(level, index); !isSealed {
+			return hash, err
+		}
+	} else if level >= r.store.height {
+		return r.upperLevels[level-r.store.height][index], nil
 	}
 	path := r.selectPath(level, index^1)
 	if !path.isLoaded {
