@@ -15,6 +15,7 @@ import (
 type commandLine struct {
 	Load         loadCommand         `cmd:"" help:"Offer open-loop ACME load, verify every certificate and report rate, latency and CPU time."`
 	Chaos        chaosCommand        `cmd:"" help:"Inject faults into a local cluster under load, and check the result."`
+	GenerateLog  generateLogCommand  `cmd:"" help:"Generate a large log with realistic entries."`
 	Merge        mergeCommand        `cmd:"" help:"Combine the reports of load generators that ran together."`
 	RecordMirror recordMirrorCommand `cmd:"" help:"Record the signatures between a CA and one mirror, as a proxy."`
 }

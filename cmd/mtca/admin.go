@@ -16,6 +16,7 @@ import (
 type adminCommand struct {
 	Reload         reloadCommand         `cmd:"" help:"Make a node read its configuration and TLS certificates again."`
 	RotateTLS      rotateTLSCommand      `cmd:"" name:"rotate-tls" help:"Replace the internal TLS certificates in the output directory of mtca init."`
+	CheckStorage   checkStorageCommand   `cmd:"" help:"Verify the data directory of a stopped node."`
 	OverrideFloor  overrideFloorCommand  `cmd:"" help:"Let a restarted replica or mirror continue without proof that its disk is current."`
 	DiscardPending discardPendingCommand `cmd:"" help:"Return a mirror that is locked onto an abandoned branch to its last cosigned checkpoint."`
 }

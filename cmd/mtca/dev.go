@@ -21,6 +21,7 @@ type devCommand struct {
 	HTTP01Port       int           `name:"http01-port" default:"5002" help:"Port that http-01 validation connects to."`
 	LandmarkInterval time.Duration `default:"1m" help:"Time between landmarks, at least 1s."`
 	SignatureScheme  string        `enum:",ml-dsa-44,ed25519-padded" default:"" placeholder:"SCHEME" help:"ml-dsa-44 or ed25519-padded. Default: ml-dsa-44, or that of the existing cluster."`
+	InitialLog       string        `placeholder:"DIR" help:"Start a new cluster on a log from mtca-sim generate-log, which must be on the same file system."`
 	Settings         string        `placeholder:"FILE" help:"A partial cluster file whose settings replace the generated ones."`
 }
 
@@ -48,6 +49,7 @@ func (c *devCommand) Run(ctx context.Context) (err error) {
 	options := devcluster.Options{
 		Directory: c.DataDirectory, BasePort: c.BasePort, SignatureScheme: mtc.Scheme(c.SignatureScheme),
 		Resolver: c.Resolver, HTTP01Port: c.HTTP01Port, LandmarkInterval: c.LandmarkInterval, SettingsFile: c.Settings,
+		InitialLogDirectory: c.InitialLog,
 	}
 	if options.FrontendCount, err = getCount("--frontends", c.Frontends); err != nil {
 		return err

@@ -145,6 +145,8 @@ func (c *Cluster) check(problems *checker) {
 	c.checkPolicy(problems)
 	c.checkPerspectives(problems)
 	c.Sequencer.check(problems)
+	problems.require(c.Development || c.Sequencer.InitialLog == InitialLog{}, "sequencer.initial_log.size", c.Sequencer.InitialLog.Size,
+		"no initial log outside mtca dev, because the CA has not validated its entries")
 	c.Storage.check(problems)
 	c.checkMembers(problems)
 	c.checkMirrors(problems)

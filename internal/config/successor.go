@@ -16,6 +16,7 @@ func (c *Cluster) CheckSuccessor(previous *Cluster) error {
 	requireUnchanged("ca.id", c.CA.ID, previous.CA.ID)
 	requireUnchanged("ca.signature_scheme", string(c.CA.SignatureScheme), string(previous.CA.SignatureScheme))
 	requireUnchanged("ca.account_shard_count", c.CA.AccountShardCount, previous.CA.AccountShardCount)
+	requireUnchanged("sequencer.initial_log.root", c.Sequencer.InitialLog.Root, previous.Sequencer.InitialLog.Root)
 	requireUnchanged("number of sequencer.replicas", len(c.Sequencer.Replicas), len(previous.Sequencer.Replicas))
 	problems.require(len(c.Shards) >= len(previous.Shards), "number of shards", len(c.Shards),
 		fmt.Sprintf("at least %d, because each shard holds issuance records", len(previous.Shards)))

@@ -93,7 +93,11 @@ func prepareCluster(options *Options) (*Endpoints, error) {
 	if err != nil {
 		return nil, err
 	}
-	return DescribeCluster(cluster, options.Directory, program)
+	endpoints, err := DescribeCluster(cluster, options.Directory, program)
+	if err == nil && options.InitialLogDirectory != "" {
+		err = seedLogs(endpoints, options.InitialLogDirectory)
+	}
+	return endpoints, err
 }
 
 func startDNS(options *Options) (stop func(), err error) {

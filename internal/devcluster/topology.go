@@ -56,6 +56,8 @@ type Options struct {
 	LandmarkInterval time.Duration
 	// SettingsFile, if set, is a partial cluster file whose settings replace the generated ones.
 	SettingsFile string
+	// InitialLogDirectory, if set, is a tile store whose entries start the first log.
+	InitialLogDirectory string
 }
 
 func (o *Options) getAddress(portOffset int) string {
@@ -110,6 +112,12 @@ func (o *Options) buildCluster(previous *config.Cluster) (*config.Cluster, error
 	cluster.Policy.AllowedSuffixes = []string{"test"}
 	cluster.Sequencer.LogNumber = previous.Sequencer.LogNumber
 	cluster.Sequencer.LandmarkInterval.Duration = o.LandmarkInterval
+	if cluster.Sequencer.InitialLog = previous.Sequencer.InitialLog; o.InitialLogDirectory != "" {
+		var err error
+		if cluster.Sequencer.InitialLog, err = describeInitialLog(o.InitialLogDirectory); err != nil {
+			return nil, err
+		}
+	}
 	o.addNodes(cluster, cmp.Or(o.FrontendCount, len(previous.Frontends), 2), cmp.Or(o.ShardCount, len(previous.Shards), 2))
 	if o.SettingsFile != "" {
 		return cluster, cluster.Merge(o.SettingsFile)

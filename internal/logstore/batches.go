@@ -47,24 +47,32 @@ type batchFile struct {
 
 func openBatchStore(fs vfs.FS, directory string) (*BatchStore, error) {
 	s := &BatchStore{fs: fs, directory: directory}
-	names, err := fs.List(directory)
-	if err != nil {
+	if err := s.listFiles(); err != nil {
 		return nil, err
+	}
+	if len(s.files) == 0 {
+		return s, s.startFile(0)
+	}
+	return s, s.recoverTail()
+}
+
+// listFiles sets files from the directory.
+func (s *BatchStore) listFiles() error {
+	names, err := s.fs.List(s.directory)
+	if err != nil {
+		return err
 	}
 	slices.Sort(names)
 	for _, name := range names {
 		if digits, found := strings.CutSuffix(name, batchFileSuffix); found {
 			start, err := strconv.ParseUint(digits, 10, 64)
 			if err != nil {
-				return nil, fmt.Errorf("unexpected file %s in %s", name, directory)
+				return fmt.Errorf("unexpected file %s in %s", name, s.directory)
 			}
 			s.files = append(s.files, &batchFile{start: start})
 		}
 	}
-	if len(s.files) == 0 {
-		return s, s.startFile(0)
-	}
-	return s, s.recoverTail()
+	return nil
 }
 
 // recoverTail opens the last file, whose end a crash may have torn.

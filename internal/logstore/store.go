@@ -18,12 +18,16 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
+const tileDirectoryName, batchDirectoryName = "tiles", "batches"
+
 // Options configures Open.
 type Options struct {
 	// Tiles is the template for the tile store of each log. Its Directory is the store's root, in
 	// which log number n has the directories log-n/tiles and log-n/batches.
-	Tiles  tilestore.Options
-	Logger *slog.Logger
+	Tiles tilestore.Options
+	// GetArchive, if not nil, returns the archive of a log's tile store, or nil.
+	GetArchive func(logNumber uint16) tilestore.Archive
+	Logger     *slog.Logger
 }
 
 // Store is the logs of one CA. It is safe for concurrent use.
@@ -95,11 +99,11 @@ func (s *Store) OpenLog(number uint16) (*Log, error) {
 func (s *Store) openLog(number uint16) (*Log, error) {
 	fs := s.options.Tiles.FS
 	directory := fs.PathJoin(s.options.Tiles.Directory, formatLogDirectory(number))
-	batchDirectory := fs.PathJoin(directory, "batches")
+	batchDirectory := fs.PathJoin(directory, batchDirectoryName)
 	if err := errors.Join(createDirectory(fs, directory), createDirectory(fs, batchDirectory)); err != nil {
 		return nil, err
 	}
-	tiles, err := s.openTiles(fs.PathJoin(directory, "tiles"))
+	tiles, err := s.openTiles(number)
 	if err != nil {
 		return nil, err
 	}
@@ -112,8 +116,12 @@ func (s *Store) openLog(number uint16) (*Log, error) {
 
 // openTiles replaces a tile store that is too damaged to open by an empty one, which the owner
 // fills from its peers. The damaged files stay on disk, in case no peer has the log.
-func (s *Store) openTiles(directory string) (*tilestore.Store, error) {
+func (s *Store) openTiles(number uint16) (*tilestore.Store, error) {
 	options := s.options.Tiles
+	directory := GetTileDirectory(options.FS, options.Directory, number)
+	if s.options.GetArchive != nil {
+		options.Archive = s.options.GetArchive(number)
+	}
 	options.Directory, options.Logger = directory, s.options.Logger
 	tiles, err := tilestore.Open(options)
 	if !errors.Is(err, tilestore.ErrCorrupt) {

@@ -11,7 +11,6 @@ import (
 	"github.com/klauspost/compress/gzip"
 
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
-	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -106,7 +105,7 @@ func (b *uploadBody) readPackage(entryCount int) (_ *entryPackage, err error) {
 		if b.bundle, err = mirrorapi.ReadBundle(b.bundle[:0], b, entryCount); err != nil {
 			return nil, err
 		}
-		if received.entries, err = tilestore.ParseBundle(b.bundle, entryCount); err != nil {
+		if received.entries, err = mtc.ParseBundle(b.bundle, entryCount); err != nil {
 			return nil, err
 		}
 	}
@@ -136,7 +135,7 @@ func (b *uploadBody) readBundleMember(received *entryPackage) {
 		return
 	}
 	b.bundle = append(b.bundle[:0], b.decoded.Bytes()...)
-	if entries, err := tilestore.ParseBundle(b.bundle, mirrorapi.PackageWidth); err == nil {
+	if entries, err := mtc.ParseBundle(b.bundle, mirrorapi.PackageWidth); err == nil {
 		received.entries, received.compressedBundle = entries, bytes.Clone(compressed)
 		b.decoded.Reset()
 	}

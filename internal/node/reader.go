@@ -11,6 +11,7 @@ import (
 	"heliotrope.example/mtca/internal/node/nodeapi"
 	"heliotrope.example/mtca/internal/reader"
 	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/internal/tilestore/maintenance"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -21,11 +22,12 @@ func (n *node) startReader() (*role, error) {
 	}
 	server, err := reader.Start(reader.Config{
 		Loop: n.loop, Mux: n.mux, Sequencer: n.newGroupCaller(n.config.Cluster.ListRole(config.RoleSequencer)),
-		Tiles: n.getLogStoreOptions(), CACertificate: certificate, Logger: n.logger, Registerer: n.registry,
+		Tiles: n.getLogStoreOptions(), GetArchive: n.getLogArchive, CACertificate: certificate, Logger: n.logger, Registerer: n.registry,
 	})
 	if err != nil {
 		return nil, err
 	}
+	n.startMaintenance(func() []maintenance.Log { return n.listMaintainedLogs(server.Store()) })
 	n.servePublic(server)
 	return &role{
 		getStatus: func() nodeapi.RoleStatus {

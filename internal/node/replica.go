@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"path/filepath"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,7 +12,7 @@ import (
 // newRaftConfig returns the configuration of this node's replica, without a state machine.
 func (n *node) newRaftConfig() raftgroup.Config {
 	return raftgroup.Config{
-		Loop: n.loop, FS: vfs.Default, Directory: filepath.Join(n.config.DataDirectory, "raft"),
+		Loop: n.loop, FS: vfs.Default, Directory: n.getRaftDirectory(),
 		Group: n.config.Member.Group, ID: uint64(n.config.Member.Number), Peers: n.getRaftPeers(),
 		Mux: n.mux, Logger: n.logger, Registerer: n.registry,
 	}

@@ -9,6 +9,7 @@ import (
 	"heliotrope.example/mtca/internal/node/nodeapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer"
+	"heliotrope.example/mtca/internal/tilestore/maintenance"
 )
 
 func (n *node) startSequencer() (*role, error) {
@@ -21,6 +22,7 @@ func (n *node) startSequencer() (*role, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.startMaintenance(func() []maintenance.Log { return n.listMaintainedLogs(replica.Store()) })
 	return &role{
 		getStatus: func() nodeapi.RoleStatus {
 			status := replica.Status()
@@ -36,8 +38,9 @@ func (n *node) buildSequencerConfig() (built sequencer.Config, err error) {
 	cluster := n.config.Cluster
 	built = sequencer.Config{
 		Raft:  n.newRaftConfig(),
-		Tiles: n.getLogStoreOptions(), Key: n.keys.signingKey, PrefixURL: cluster.Log.URL,
+		Tiles: n.getLogStoreOptions(), GetArchive: n.getLogArchive, Key: n.keys.signingKey, PrefixURL: cluster.Log.URL,
 		MirrorQuorum: cluster.CA.MirrorQuorum, LandmarkInterval: cluster.Sequencer.LandmarkInterval.Duration,
+		InitialLog:  sequencer.InitialLog{Size: cluster.Sequencer.InitialLog.Size, Root: cluster.Sequencer.InitialLog.Root},
 		ListReaders: func() []rpc.Caller { return n.getCallers(n.currentConfig.Load().Cluster.ListRole(config.RoleReader)) },
 	}
 	for index, mirror := range cluster.Mirrors {

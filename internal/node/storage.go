@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"path"
+	"path/filepath"
 	"strings"
 	"sync"
 	"time"
 
 	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/secretfile"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/internal/tilestore/maintenance"
@@ -44,6 +46,26 @@ func (a archives) getArchive(origin string) tilestore.Archive {
 		return nil
 	}
 	return a.bucket.NewArchive(path.Join(a.prefix, mtc.OriginHash(origin)))
+}
+
+func (n *node) getRaftDirectory() string { return filepath.Join(n.config.DataDirectory, "raft") }
+
+func (n *node) getLogOrigin(logNumber uint16) string {
+	return mtc.LogOrigin(n.config.Cluster.CA.ID.TrustAnchorID, logNumber)
+}
+
+func (n *node) getLogArchive(logNumber uint16) tilestore.Archive {
+	return n.archives.getArchive(n.getLogOrigin(logNumber))
+}
+
+// listMaintainedLogs describes the logs of a reader or sequencer replica, which repairs its own segments over RPC. A log
+// is published as far as it has batch records.
+func (n *node) listMaintainedLogs(store *logstore.Store) (logs []maintenance.Log) {
+	for number := uint16(1); store != nil && store.GetLog(number) != nil; number++ {
+		log := store.GetLog(number)
+		logs = append(logs, maintenance.Log{Origin: n.getLogOrigin(number), Store: log.Tiles, PublishedSize: log.Batches.End()})
+	}
+	return logs
 }
 
 // startMaintenance looks after the tile stores that listLogs returns, until the node stops. listLogs is called on

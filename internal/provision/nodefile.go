@@ -71,6 +71,9 @@ func describeMirror(cluster *config.Cluster, mirror config.Mirror) *config.Mirro
 		CertificateFile: CACertificateFile,
 		URLs:            append([]string{cluster.Log.URL}, cluster.Log.FallbackURLs...),
 	}
+	if index := cluster.Sequencer.InitialLog.MinimumIndex; index > 0 {
+		ca.MinimumIndexes = map[string]uint64{"1": index}
+	}
 	for _, peer := range cluster.Mirrors {
 		if peer.ID != mirror.ID {
 			ca.PeerURLs = append(ca.PeerURLs, peer.URL)

@@ -89,9 +89,8 @@ func (d *disk) openCurrentState() (*stateStore, error) {
 	}
 	d.marker = marker
 	if value != "" {
-		var version int
-		if _, err := fmt.Sscanf(value, stateMarkerFormat, &version, &d.lastGeneration); err != nil || version != formatVersion {
-			return nil, fmt.Errorf("%s has format %q; this program reads version %d", d.config.Directory, value, formatVersion)
+		if err := d.parseMarker(value); err != nil {
+			return nil, err
 		}
 	}
 	// The marker must be durable before the directory that its predecessor names is deleted.
@@ -119,6 +118,15 @@ func (d *disk) openCurrentState() (*stateStore, error) {
 		return nil, err
 	}
 	return state, d.selectState(state)
+}
+
+// parseMarker sets lastGeneration from the value of the state marker.
+func (d *disk) parseMarker(value string) error {
+	var version int
+	if _, err := fmt.Sscanf(value, stateMarkerFormat, &version, &d.lastGeneration); err != nil || version != formatVersion {
+		return fmt.Errorf("%s has format %q; this program reads version %d", d.config.Directory, value, formatVersion)
+	}
+	return nil
 }
 
 // openLog returns a log that contains or directly follows the applied position.

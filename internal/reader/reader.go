@@ -34,7 +34,8 @@ type Config struct {
 	// Sequencer calls the leader of the sequencer.
 	Sequencer rpc.Caller
 	// Tiles configures the log store (see logstore.Options).
-	Tiles tilestore.Options
+	Tiles      tilestore.Options
+	GetArchive func(logNumber uint16) tilestore.Archive // may be nil
 	// CACertificate is in DER.
 	CACertificate []byte
 	Logger        *slog.Logger
@@ -106,7 +107,7 @@ func Start(config Config) (r *Reader, err error) {
 	if r.verifier, err = mtc.NewVerifier(r.ca.ID, r.ca.PublicKey); err != nil {
 		return nil, err
 	}
-	if r.store, err = logstore.Open(logstore.Options{Tiles: config.Tiles, Logger: config.Logger}); err != nil {
+	if r.store, err = logstore.Open(logstore.Options{Tiles: config.Tiles, GetArchive: config.GetArchive, Logger: config.Logger}); err != nil {
 		return nil, err
 	}
 	if err := r.loadView(); err != nil {

@@ -17,7 +17,8 @@ type Config struct {
 	// sequencer too. It needs a peer, because a second replica confirms every root (I2).
 	Raft raftgroup.Config
 	// Tiles configures the log store (see logstore.Options), whose directory is outside Raft's.
-	Tiles tilestore.Options
+	Tiles      tilestore.Options
+	GetArchive func(logNumber uint16) tilestore.Archive // may be nil
 
 	// CACertificate is the DER certificate of Key.
 	CACertificate []byte

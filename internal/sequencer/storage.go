@@ -79,7 +79,7 @@ func (s *Sequencer) openStore() error {
 	if store := s.Store(); store != nil {
 		return store.Recover()
 	}
-	store, err := logstore.Open(logstore.Options{Tiles: s.config.Tiles, Logger: s.logger})
+	store, err := logstore.Open(logstore.Options{Tiles: s.config.Tiles, GetArchive: s.config.GetArchive, Logger: s.logger})
 	if err == nil {
 		s.machine.store = store
 		s.store.Store(store)

@@ -6,15 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"sync"
 
 	"github.com/klauspost/compress/gzip"
+
+	"heliotrope.example/mtca/mtc"
 )
 
 const (
 	// MaxEntrySize is the largest entry that a bundle's 16-bit length prefix can describe.
-	MaxEntrySize = math.MaxUint16
+	MaxEntrySize = mtc.MaxEntrySize
 	// MaxBundleSize bounds an entry bundle, compressed or not: it leaves room for the framing
 	// that gzip adds to incompressible entries.
 	MaxBundleSize = TileWidth*(2+MaxEntrySize) + 1<<16
@@ -39,22 +40,6 @@ func EncodeBundle(destination []byte, entries [][]byte) []byte {
 		destination = append(destination, entry...)
 	}
 	return destination
-}
-
-// ParseBundle splits an uncompressed bundle of exactly entryCount entries. The entries alias data.
-func ParseBundle(data []byte, entryCount int) ([][]byte, error) {
-	entries := make([][]byte, entryCount)
-	for i := range entries {
-		if len(data) < 2 || len(data)-2 < int(binary.BigEndian.Uint16(data)) {
-			return nil, fmt.Errorf("entry bundle ends in entry %d of %d", i, entryCount)
-		}
-		end := 2 + int(binary.BigEndian.Uint16(data))
-		entries[i], data = data[2:end:end], data[end:]
-	}
-	if len(data) != 0 {
-		return nil, fmt.Errorf("entry bundle has %d bytes after its %d entries", len(data), entryCount)
-	}
-	return entries, nil
 }
 
 // AppendGzipMember appends data to destination as one gzip member. A concatenation of members is
@@ -94,7 +79,7 @@ func DecodeBundle(compressed []byte) ([][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return ParseBundle(data, TileWidth)
+	return mtc.ParseBundle(data, TileWidth)
 }
 
 // memoryBundle is a full bundle that is compressed once, by the first caller that needs it.

@@ -8,15 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-func FuzzParseBundle(f *testing.F) {
-	f.Add(EncodeBundle(nil, [][]byte{[]byte("a"), {}}), uint8(2))
-	f.Fuzz(func(t *testing.T, data []byte, count uint8) {
-		if entries, err := ParseBundle(data, int(count)); err == nil && !bytes.Equal(EncodeBundle(nil, entries), data) {
-			t.Error("the bundle does not round-trip")
-		}
-	})
-}
-
 func FuzzDecompressBundle(f *testing.F) {
 	f.Add(AppendGzipMember(AppendGzipMember(nil, []byte("first")), []byte("second")))
 	f.Fuzz(func(t *testing.T, data []byte) {

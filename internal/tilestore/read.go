@@ -115,11 +115,11 @@ func (s *Store) readTileEntries(tileIndex uint64) ([][]byte, error) {
 		return segment.sealed.readEntries(tile)
 	}
 	if tile == len(segment.memory.bundles) {
-		return ParseBundle(bytes.Clone(segment.memory.partial), len(segment.memory.leaves)%TileWidth)
+		return mtc.ParseBundle(bytes.Clone(segment.memory.partial), len(segment.memory.leaves)%TileWidth)
 	}
 	raw, compressed := segment.memory.bundles[tile].getContents()
 	if raw != nil {
-		return ParseBundle(bytes.Clone(raw), TileWidth)
+		return mtc.ParseBundle(bytes.Clone(raw), TileWidth)
 	}
 	return DecodeBundle(compressed)
 }

@@ -21,9 +21,9 @@ import (
 
 const (
 	// TileHeight is the number of tree levels that one tile spans.
-	TileHeight = 8
+	TileHeight = mtc.TileHeight
 	// TileWidth is the number of hashes in a full tile, and of entries in a full bundle.
-	TileWidth = 1 << TileHeight
+	TileWidth = mtc.TileWidth
 	// DefaultSegmentHeight, the largest supported, gives segments of 65,536 entries.
 	DefaultSegmentHeight = 16
 

@@ -79,7 +79,7 @@ func (s *Store) replayRecord(record tailRecord) bool {
 	if count == 0 || int(width)+count >= TileWidth || record.firstIndex != s.size {
 		return false
 	}
-	entries, err := ParseBundle(record.bundle, count)
+	entries, err := mtc.ParseBundle(record.bundle, count)
 	if err == nil {
 		s.extendLog(func(m *memorySegment) { m.appendEntries(entries, record.leafHashes) })
 	}

@@ -23,7 +23,7 @@ type Client struct {
 
 // FetchBundle returns a full entry bundle as a gzip stream.
 func (c Client) FetchBundle(ctx context.Context, tileIndex uint64) ([]byte, error) {
-	body, isGzip, err := c.fetchPath(ctx, Tile{EntriesLevel, tileIndex, tilestore.TileWidth}.Path(), tilestore.MaxBundleSize)
+	body, isGzip, err := c.fetchPath(ctx, mtc.Tile{Level: mtc.EntriesLevel, Index: tileIndex, Width: tilestore.TileWidth}.Path(), tilestore.MaxBundleSize)
 	if err != nil || isGzip {
 		return body, err
 	}
@@ -31,7 +31,7 @@ func (c Client) FetchBundle(ctx context.Context, tileIndex uint64) ([]byte, erro
 }
 
 // FetchHashes returns the hashes of a tile.
-func (c Client) FetchHashes(ctx context.Context, tile Tile) ([]mtc.Hash, error) {
+func (c Client) FetchHashes(ctx context.Context, tile mtc.Tile) ([]mtc.Hash, error) {
 	body, err := c.fetchDecoded(ctx, tile.Path())
 	if err == nil && len(body) != tile.Width*mtc.HashSize {
 		err = fmt.Errorf("%s%s has %d bytes, expected %d", c.URL, tile.Path(), len(body), tile.Width*mtc.HashSize)
@@ -64,7 +64,7 @@ func (c Client) FetchSegmentRoots(ctx context.Context, checkpoint mtc.Checkpoint
 			start = 0
 		}
 		for hashes = nil; start < count; start += tilestore.TileWidth {
-			tile, err := c.FetchHashes(ctx, Tile{level, start / tilestore.TileWidth, int(min(count-start, tilestore.TileWidth))})
+			tile, err := c.FetchHashes(ctx, mtc.Tile{Level: level, Index: start / tilestore.TileWidth, Width: int(min(count-start, tilestore.TileWidth))})
 			if err != nil {
 				return nil, err
 			}

@@ -59,11 +59,11 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		writeError(w, http.StatusNotFound, "not a tile path")
 		return
 	}
-	if size := h.publishedSize(); !tile.isInTree(size) {
+	if size := h.publishedSize(); !isInTree(tile, size) {
 		writeError(w, http.StatusNotFound, "the tile is beyond the tree of size "+strconv.FormatUint(size, 10))
 		return
 	}
-	useGzip := tile.Level == EntriesLevel && acceptsGzip(r.Header)
+	useGzip := tile.Level == mtc.EntriesLevel && acceptsGzip(r.Header)
 	body, err := h.readWithinLimits(r.Context(), tile, useGzip)
 	if err != nil {
 		writeReadError(w, err)
@@ -75,7 +75,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	header.Set("Content-Type", "application/octet-stream")
 	header.Set("Content-Length", strconv.Itoa(len(body)))
 	header.Set("Cache-Control", "public, max-age=31536000, immutable")
-	if tile.Level == EntriesLevel {
+	if tile.Level == mtc.EntriesLevel {
 		header.Set("Vary", "Accept-Encoding")
 	}
 	if useGzip {
@@ -87,9 +87,9 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 // readWithinLimits returns a response body whose length the caller releases from responseBytes.
-func (h *handler) readWithinLimits(ctx context.Context, tile Tile, useGzip bool) ([]byte, error) {
+func (h *handler) readWithinLimits(ctx context.Context, tile mtc.Tile, useGzip bool) ([]byte, error) {
 	limiter := h.localReads
-	if tile.Level < 2 && tile.getStartIndex() < h.store.FirstLocalIndex() { // higher levels are in memory
+	if tile.Level < 2 && getStartIndex(tile) < h.store.FirstLocalIndex() { // higher levels are in memory
 		limiter = h.archiveReads
 	}
 	if !limiter.acquire(ctx) {
@@ -103,10 +103,10 @@ func (h *handler) readWithinLimits(ctx context.Context, tile Tile, useGzip bool)
 	return body, err
 }
 
-func (h *handler) readTile(tile Tile, useGzip bool) ([]byte, error) {
+func (h *handler) readTile(tile mtc.Tile, useGzip bool) ([]byte, error) {
 	start := tile.Index * tilestore.TileWidth
 	end := start + uint64(tile.Width)
-	if tile.Level != EntriesLevel {
+	if tile.Level != mtc.EntriesLevel {
 		hashes, err := h.store.ReadTileHashes(tile.Level, start, end)
 		return tilestore.AppendHashes(make([]byte, 0, mtc.HashSize*len(hashes)), hashes), err
 	}

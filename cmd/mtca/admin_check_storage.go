@@ -1,0 +1,59 @@
+package main
+
+import (
+	"context"
+	"encoding/json/v2"
+	"fmt"
+	"os"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"heliotrope.example/mtca/internal/node"
+)
+
+type checkStorageCommand struct {
+	nodeFlags
+	JSON bool `help:"Print the report as JSON."`
+}
+
+func (checkStorageCommand) Help() string {
+	return `Stop the node first. The command recomputes every hash of the node's logs, and verifies the checksums of its
+batch records, Raft log and state database. It changes nothing, and exits with 1 if it finds damage.
+
+Example:
+  mtca admin check-storage --config /etc/mtca/reader-1/node.toml`
+}
+
+func (c *checkStorageCommand) Run(ctx context.Context) error {
+	progress := rate.Sometimes{Interval: 5 * time.Second}
+	report, err := node.CheckStorage(ctx, c.Config, func(log node.LogReport, entryCount uint64) {
+		progress.Do(func() {
+			fmt.Fprintf(os.Stderr, "%s: checked %d of %d entries\n", log.Origin, entryCount, log.Size-log.MinimumIndex)
+		})
+	})
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		err = json.MarshalWrite(os.Stdout, report)
+	} else {
+		printStorageReport(report)
+	}
+	if err == nil && len(report.Problems) > 0 {
+		err = fmt.Errorf("the data directory is damaged (problems: %d); see docs/storage.md", len(report.Problems))
+	}
+	return err
+}
+
+func printStorageReport(report *node.StorageReport) {
+	for _, log := range report.Logs {
+		fmt.Printf("%s: entries [%d, %d), root %v\n", log.Origin, log.MinimumIndex, log.Size, log.Root)
+	}
+	for _, problem := range report.Problems {
+		fmt.Println(problem)
+	}
+	if len(report.Problems) == 0 {
+		fmt.Println("No damage found.")
+	}
+}

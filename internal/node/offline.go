@@ -1,0 +1,136 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/logstore"
+	"heliotrope.example/mtca/internal/mirror"
+	"heliotrope.example/mtca/internal/raftgroup"
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/mtc"
+)
+
+// storedLog is a log that a node may hold.
+type storedLog struct {
+	number    uint16
+	origin    string
+	directory string // of its tile store
+}
+
+func (n *node) listStoredLogs() (logs []storedLog) {
+	switch n.config.Role {
+	case config.RoleMirror:
+		for index, ca := range n.keys.mirroredCAs {
+			for _, number := range n.config.Mirror.CAs[index].ListLogNumbers(ca) {
+				origin := mtc.LogOrigin(ca.ID, number)
+				logs = append(logs, storedLog{number, origin, mirror.GetStoreDirectory(vfs.Default, n.config.DataDirectory, origin)})
+			}
+		}
+	case config.RoleSequencer, config.RoleReader:
+		for number := uint16(1); number <= config.TrustedLogCount; number++ {
+			logs = append(logs, storedLog{number, n.getLogOrigin(number), logstore.GetTileDirectory(vfs.Default, n.getLogStoreOptions().Directory, number)})
+		}
+	}
+	return logs
+}
+
+// runOffline calls work with the node that the file at configPath describes, while it holds the lock of the node's data
+// directory.
+func runOffline(configPath string, createDirectory bool, work func(*node) error) error {
+	n, err := newNode(configPath)
+	if err != nil {
+		return err
+	}
+	if _, err := os.Stat(filepath.Join(n.config.DataDirectory, ownerFileName)); err != nil && !createDirectory {
+		return fmt.Errorf("data_dir %s is not the directory of a node that has run: %w", n.config.DataDirectory, err)
+	}
+	lock, err := claimDataDirectory(n.config.DataDirectory, newOwner(n.config, n.keys))
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	return work(n)
+}
+
+// SeedLog gives a stopped node that stores logs, but has none yet, the tile store at sourceDirectory as its first log.
+func SeedLog(configPath, sourceDirectory string) error {
+	return runOffline(configPath, true, func(n *node) error {
+		directory := n.listStoredLogs()[0].directory
+		if exists, err := tilestore.Exists(vfs.Default, directory); err != nil || exists {
+			return err
+		}
+		return tilestore.Clone(vfs.Default, sourceDirectory, directory)
+	})
+}
+
+// StorageReport is the result of CheckStorage.
+type StorageReport struct {
+	Logs     []LogReport `json:"logs"`
+	Problems []string    `json:"problems"`
+}
+
+// LogReport describes one log of a node. Root is zero if damage prevents computing it.
+type LogReport struct {
+	Origin       string   `json:"origin"`
+	MinimumIndex uint64   `json:"minimum_index"`
+	Size         uint64   `json:"size"`
+	Root         mtc.Hash `json:"root,omitzero"`
+}
+
+func (r *StorageReport) addProblem(subject string, err error) {
+	if err != nil {
+		r.Problems = append(r.Problems, fmt.Sprintf("%s: %v", subject, err))
+	}
+}
+
+// ProgressFunc receives the number of checked entries of a log.
+type ProgressFunc func(log LogReport, entryCount uint64)
+
+// CheckStorage verifies the data directory of the stopped node that the file at configPath describes, and changes
+// nothing. Damage is in the report; an error means that the check did not run.
+func CheckStorage(ctx context.Context, configPath string, reportProgress ProgressFunc) (*StorageReport, error) {
+	report := &StorageReport{}
+	return report, runOffline(configPath, false, func(n *node) error {
+		for _, log := range n.listStoredLogs() {
+			if _, err := os.Stat(log.directory); errors.Is(err, fs.ErrNotExist) {
+				continue
+			}
+			report.addProblem(log.directory, n.checkTiles(ctx, log, report, reportProgress))
+			if n.config.Role != config.RoleMirror {
+				report.addProblem("batch records", logstore.CheckBatches(vfs.Default, n.getLogStoreOptions().Directory, log.number))
+			}
+		}
+		if _, err := os.Stat(n.getRaftDirectory()); !errors.Is(err, fs.ErrNotExist) {
+			report.addProblem("Raft", raftgroup.CheckDirectory(vfs.Default, n.getRaftDirectory()))
+		}
+		return ctx.Err()
+	})
+}
+
+func (n *node) checkTiles(ctx context.Context, log storedLog, report *StorageReport, reportProgress ProgressFunc) error {
+	if exists, err := tilestore.Exists(vfs.Default, log.directory); !exists { // Open would create a store.
+		return errors.Join(errors.New("the tile store has no manifest"), err)
+	}
+	store, err := tilestore.Open(tilestore.Options{FS: vfs.Default, Directory: log.directory, Archive: n.archives.getArchive(log.origin)})
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	logReport := LogReport{Origin: log.origin, MinimumIndex: store.MinimumIndex(), Size: store.Size()}
+	damaged, err := store.Check(ctx, func(entryCount uint64) { reportProgress(logReport, entryCount) })
+	for _, segment := range damaged {
+		report.addProblem(log.directory, segment)
+	}
+	root, rootErr := store.Root(store.Size())
+	logReport.Root = root
+	report.Logs = append(report.Logs, logReport)
+	return errors.Join(err, rootErr)
+}
