@@ -22,9 +22,12 @@ func (c *Client) BuildLandmarkCertificate(ctx context.Context, policy *verify.Po
 		return nil, mtc.Properties{}, err
 	}
 	serial := certificate.Serial
-	tree, err := c.fetchTree(ctx, policy, serial.LogNumber())
+	tree, err := c.FetchTree(ctx, policy)
 	if err != nil {
 		return nil, mtc.Properties{}, err
+	}
+	if origin := mtc.LogOrigin(policy.CA().ID, serial.LogNumber()); tree.checkpoint.Origin != origin {
+		return nil, mtc.Properties{}, fmt.Errorf("%s serves the log %q, but the certificate is in %q", c.url, tree.checkpoint.Origin, origin)
 	}
 	landmark, subtree, found := mtc.FindLandmark(landmarks, serial.Index())
 	if !found {
@@ -46,20 +49,4 @@ func (c *Client) BuildLandmarkCertificate(ctx context.Context, policy *verify.Po
 	}
 	der, err = mtc.AppendCertificate(nil, certificate.Entry, certificate.PublicKeyInfo, serial, proof)
 	return der, mtc.NewLandmarkProperties(policy.CA().ID, serial.LogNumber(), landmark.Number), err
-}
-
-// fetchTree returns the tree of the server's checkpoint. It requires only the
-// CA's signature, because a mirror serves no other mirror's.
-func (c *Client) fetchTree(ctx context.Context, policy *verify.Policy, logNumber uint16) (*Tree, error) {
-	checkpoint, err := c.FetchCheckpoint(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if origin := mtc.LogOrigin(policy.CA().ID, logNumber); checkpoint.Origin != origin {
-		return nil, fmt.Errorf("%s serves the log %q, expected %q", c.url, checkpoint.Origin, origin)
-	}
-	if _, err := policy.CAVerifier().VerifyCheckpoint(checkpoint); err != nil {
-		return nil, fmt.Errorf("%s: %w", c.url, err)
-	}
-	return c.NewTree(checkpoint.Checkpoint), nil
 }

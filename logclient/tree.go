@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"heliotrope.example/mtca/mtc"
+	"heliotrope.example/mtca/verify"
 )
 
 // ErrCorrupt reports a tile or an entry that does not hash to the checkpoint's root.
@@ -35,6 +36,22 @@ type Tree struct {
 func (c *Client) NewTree(checkpoint mtc.Checkpoint) *Tree {
 	return &Tree{client: c, checkpoint: checkpoint, tiles: tileSet{checkpoint.Size, map[mtc.Tile][]mtc.Hash{}}}
 }
+
+// FetchTree returns the tree of the server's current checkpoint. It requires only
+// the CA's signature, because a mirror serves no other mirror's.
+func (c *Client) FetchTree(ctx context.Context, policy *verify.Policy) (*Tree, error) {
+	checkpoint, err := c.FetchCheckpoint(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := policy.CAVerifier().VerifyCheckpoint(checkpoint); err != nil {
+		return nil, fmt.Errorf("%s: %w", c.url, err)
+	}
+	return c.NewTree(checkpoint.Checkpoint), nil
+}
+
+// Checkpoint returns the checkpoint that authenticates the tree.
+func (t *Tree) Checkpoint() mtc.Checkpoint { return t.checkpoint }
 
 // HashSubtrees returns the hashes of subtrees of the tree. It fetches the tiles
 // for all of them concurrently.
@@ -142,6 +159,18 @@ func (t *Tree) checkTileHash(tile mtc.Tile, hashes []mtc.Hash, expected mtc.Hash
 		return fmt.Errorf("%w: %s%s has hash %v, expected %v", ErrCorrupt, t.client.url, tile.Path(), hash, expected)
 	}
 	return nil
+}
+
+// ReadEntry returns one entry. It reads the entry's whole bundle.
+func (t *Tree) ReadEntry(ctx context.Context, index uint64) ([]byte, error) {
+	if index >= t.checkpoint.Size {
+		return nil, fmt.Errorf("index %d is outside the tree of size %d", index, t.checkpoint.Size)
+	}
+	entries, err := t.ReadBundle(ctx, index/mtc.TileWidth, new([]byte))
+	if err != nil {
+		return nil, err
+	}
+	return entries[index%mtc.TileWidth], nil
 }
 
 // ReadBundle returns the entries of the bundle with the given index, after it has

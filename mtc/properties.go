@@ -3,6 +3,7 @@ package mtc
 import (
 	"encoding/pem"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -56,6 +57,29 @@ func (p GroupPattern) Contains(id TrustAnchorID) bool {
 		}
 	}
 	return pattern == ""
+}
+
+// String returns the text form, such as "32473.1.2.1.{42-}", or hexadecimal if
+// the pattern is malformed.
+func (p GroupPattern) String() string {
+	var fields []string
+	for rest := string(p); rest != ""; {
+		var minimum, maximum string
+		var isUnbounded bool
+		minimum, rest = cutComponent(rest)
+		if rest, isUnbounded = strings.CutPrefix(rest, patternInfinity); !isUnbounded {
+			maximum, rest = cutComponent(rest)
+		}
+		switch {
+		case !isUnbounded && maximum == "":
+			return fmt.Sprintf("%#x", string(p))
+		case minimum == maximum:
+			fields = append(fields, TrustAnchorID(minimum).String())
+		default:
+			fields = append(fields, fmt.Sprintf("{%v-%v}", TrustAnchorID(minimum), TrustAnchorID(maximum)))
+		}
+	}
+	return strings.Join(fields, ".")
 }
 
 // Properties tells a TLS server which clients can verify a certificate (Section 7).

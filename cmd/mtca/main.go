@@ -30,6 +30,8 @@ type commandLine struct {
 	Verify        verifyCommand        `cmd:"" help:"Verify certificates offline."`
 	Snapshot      snapshotCommand      `cmd:"" help:"Create or update a landmark snapshot."`
 	BuildLandmark buildLandmarkCommand `cmd:"" help:"Build the landmark-relative form of a standalone certificate."`
+	Monitor       monitorCommand       `cmd:"" help:"Audit the log at the CA and at every mirror."`
+	Inspect       inspectCommand       `cmd:"" help:"Print a certificate, log entry or checkpoint readably."`
 	Version       versionCommand       `cmd:"" help:"Print the version."`
 }
 

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
 )
@@ -41,29 +42,21 @@ type CA struct {
 	publicKeyInfo []byte
 }
 
-// must returns value. No operation of this package fails unless it has a bug or a test misuses it.
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 // NewCA returns a CA with new keys.
 func NewCA(t testing.TB, scheme mtc.Scheme) *CA {
-	ca := &CA{t: t, Signer: must(mtc.NewSigner(ID, must(mtc.GenerateKey(scheme))))}
+	ca := &CA{t: t, Signer: testutil.Must(mtc.NewSigner(ID, testutil.Must(mtc.GenerateKey(scheme))))}
 	var verifiers []*mtc.Verifier
 	for i := range uint64(5) {
-		mirror := must(mtc.NewSigner(mirrorArc.Child(i+1), must(mtc.GenerateKey(scheme))))
+		mirror := testutil.Must(mtc.NewSigner(mirrorArc.Child(i+1), testutil.Must(mtc.GenerateKey(scheme))))
 		ca.Mirrors, verifiers = append(ca.Mirrors, mirror), append(verifiers, mirror.Verifier())
 	}
-	certificate := must(mtc.CreateCACertificate(mtc.CA{
+	certificate := testutil.Must(mtc.CreateCACertificate(mtc.CA{
 		ID: ID, PublicKey: ca.Signer.Verifier().PublicKey(), NotBefore: time.Now().AddDate(-1, 0, 0), NotAfter: time.Now().AddDate(10, 0, 0),
 	}))
-	ca.Trust = must(verify.NewTrust(certificate, 3, verifiers))
-	ca.Policy = must(verify.NewPolicy(ca.Trust))
-	ca.SubscriberKey = must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
-	ca.publicKeyInfo = must(x509.MarshalPKIXPublicKey(ca.SubscriberKey.Public()))
+	ca.Trust = testutil.Must(verify.NewTrust(certificate, 3, verifiers))
+	ca.Policy = testutil.Must(verify.NewPolicy(ca.Trust))
+	ca.SubscriberKey = testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
+	ca.publicKeyInfo = testutil.Must(x509.MarshalPKIXPublicKey(ca.SubscriberKey.Public()))
 	return ca
 }
 
@@ -82,15 +75,15 @@ func (ca *CA) NewEntry(name string, notBefore time.Time, extraExtensions ...pkix
 	if address, err := netip.ParseAddr(name); err == nil {
 		generalName.Tag, generalName.Bytes = 7, address.AsSlice()
 	}
-	subjectAltName := pkix.Extension{Id: asn1.ObjectIdentifier{2, 5, 29, 17}, Critical: true, Value: must(asn1.Marshal([]asn1.RawValue{generalName}))}
+	subjectAltName := pkix.Extension{Id: asn1.ObjectIdentifier{2, 5, 29, 17}, Critical: true, Value: testutil.Must(asn1.Marshal([]asn1.RawValue{generalName}))}
 	entry := mtc.TBSEntry{
 		Issuer:     mtc.MarshalIssuerName(ID),
 		NotBefore:  notBefore,
 		NotAfter:   notBefore.Add(Lifetime - time.Second),
-		Extensions: must(asn1.Marshal(append([]pkix.Extension{subjectAltName}, extraExtensions...))),
+		Extensions: testutil.Must(asn1.Marshal(append([]pkix.Extension{subjectAltName}, extraExtensions...))),
 	}
 	if err := entry.SetPublicKey(ca.publicKeyInfo); err != nil {
 		ca.t.Fatal(err)
 	}
-	return must(entry.Marshal())
+	return testutil.Must(entry.Marshal())
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
@@ -24,7 +25,7 @@ type Log struct {
 
 // NewLog returns an empty log.
 func (ca *CA) NewLog(number uint16) *Log {
-	store := must(tilestore.Open(tilestore.Options{FS: vfs.NewMem(), Directory: "log"}))
+	store := testutil.Must(tilestore.Open(tilestore.Options{FS: vfs.NewMem(), Directory: "log"}))
 	ca.t.Cleanup(func() { _ = store.Close() })
 	return &Log{ca: ca, Number: number, Store: store}
 }
@@ -32,7 +33,7 @@ func (ca *CA) NewLog(number uint16) *Log {
 // Fork returns an independent log with the same number and the first size entries.
 func (l *Log) Fork(size uint64) *Log {
 	fork := l.ca.NewLog(l.Number)
-	fork.Append(must(l.Store.ReadEntries(0, size))...)
+	fork.Append(testutil.Must(l.Store.ReadEntries(0, size))...)
 	fork.landmarks = slices.DeleteFunc(l.ListLandmarks(), func(landmark mtc.Landmark) bool { return landmark.Size > size })
 	return fork
 }
@@ -77,23 +78,23 @@ func (l *Log) ListLandmarks() []mtc.Landmark {
 
 // SignCheckpoint returns the checkpoint at a tree size, signed now.
 func (l *Log) SignCheckpoint(size uint64, signers []*mtc.Signer) *mtc.SignedCheckpoint {
-	signed := &mtc.SignedCheckpoint{Checkpoint: mtc.Checkpoint{Origin: l.Origin(), Size: size, Root: must(l.Store.Root(size))}}
+	signed := &mtc.SignedCheckpoint{Checkpoint: mtc.Checkpoint{Origin: l.Origin(), Size: size, Root: testutil.Must(l.Store.Root(size))}}
 	for _, signer := range signers {
-		signed.Signatures = append(signed.Signatures, must(signer.SignCheckpoint(signed.Checkpoint, uint64(time.Now().Unix()))))
+		signed.Signatures = append(signed.Signatures, testutil.Must(signer.SignCheckpoint(signed.Checkpoint, uint64(time.Now().Unix()))))
 	}
 	return signed
 }
 
 // BuildCertificate returns the DER certificate of an entry, with the signers' cosignatures on subtree.
 func (l *Log) BuildCertificate(index uint64, subtree mtc.Subtree, signers []*mtc.Signer) []byte {
-	proof := &mtc.Proof{Subtree: subtree, InclusionProof: must(l.Store.ProveInclusion(subtree, index))}
+	proof := &mtc.Proof{Subtree: subtree, InclusionProof: testutil.Must(l.Store.ProveInclusion(subtree, index))}
 	for _, signer := range signers {
-		signature := must(signer.SignSubtree(l.Origin(), subtree, must(l.Store.HashSubtree(subtree))))
+		signature := testutil.Must(signer.SignSubtree(l.Origin(), subtree, testutil.Must(l.Store.HashSubtree(subtree))))
 		proof.Cosignatures = append(proof.Cosignatures, mtc.Cosignature{CosignerID: signer.ID(), Signature: signature})
 	}
 	mtc.SortCosignatures(proof.Cosignatures)
-	entry := must(l.Store.ReadEntries(index, index+1))[0]
-	return must(mtc.AppendCertificate(nil, entry, l.ca.publicKeyInfo, mtc.NewSerial(l.Number, index), proof))
+	entry := testutil.Must(l.Store.ReadEntries(index, index+1))[0]
+	return testutil.Must(mtc.AppendCertificate(nil, entry, l.ca.publicKeyInfo, mtc.NewSerial(l.Number, index), proof))
 }
 
 // BuildStandalone returns a standalone certificate that satisfies the CA's policy.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/reader/landmarkproof"
+	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore/tilehttp"
 	"heliotrope.example/mtca/mtc"
 )
@@ -57,7 +58,7 @@ func (s *Server) Publish(log *Log, view View) string {
 	landmarks := log.ListLandmarks()
 	documents := map[string][]byte{
 		"/landmarks":      mtc.MarshalLandmarks(landmarks, cmp.Or(view.Time, time.Now())),
-		"/revoked-ranges": must(json.Marshal(mtc.RevokedRangeList{Ranges: view.Revoked})),
+		"/revoked-ranges": testutil.Must(json.Marshal(mtc.RevokedRangeList{Ranges: view.Revoked})),
 	}
 	if size > 0 {
 		documents["/checkpoint"] = log.SignCheckpoint(size, view.Signers).Marshal()

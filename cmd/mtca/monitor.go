@@ -1,0 +1,127 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"runtime"
+	"time"
+
+	"heliotrope.example/mtca/internal/exclusive"
+	"heliotrope.example/mtca/internal/monitor"
+	"heliotrope.example/mtca/mtc"
+	"heliotrope.example/mtca/verify"
+)
+
+type monitorCommand struct {
+	trustFlag
+	logURLFlag
+	StateDir    string            `required:"" placeholder:"DIR" help:"Directory for the position to resume from and for fork evidence. Created if missing."`
+	Watch       []string          `placeholder:"DOMAIN" help:"Report certificates for these domains and their subdomains."`
+	Mirror      map[string]string `placeholder:"ID=URL" help:"Monitoring prefix of a mirror, in place of its \"url\" in the trust configuration. An empty URL skips the mirror."`
+	Once        bool              `help:"Audit up to the current checkpoints and exit, with 1 if there was a problem."`
+	Interval    time.Duration     `default:"10s" help:"Pause between two passes over a source."`
+	MaxLag      time.Duration     `default:"5m" help:"How long a source may lack entries that another has."`
+	StartIndex  uint64            `placeholder:"N" help:"Skip the entries below this index, such as pruned ones."`
+	Concurrency uint8             `placeholder:"N" help:"Concurrent requests to each source. Default: twice the number of cores, at most 32."`
+	JSON        bool              `help:"Print one JSON object per event."`
+}
+
+func (*monitorCommand) Help() string {
+	return `Downloads the log from the CA and from every mirror, recomputes all hashes, and reports forks, corrupt or withheld data, lagging sources and certificates for watched domains.
+
+Examples:
+
+	mtca monitor --trust trust.json --state-dir monitor --watch example.test
+	mtca monitor --trust trust.json --state-dir monitor --log-url http://127.0.0.1:14100/1 --once --json`
+}
+
+func (c *monitorCommand) Run(ctx context.Context) error {
+	config, err := c.buildConfig()
+	if err != nil {
+		return usageError{err}
+	}
+	if err := os.MkdirAll(c.StateDir, 0o755); err != nil {
+		return err
+	}
+	lock, err := exclusive.LockDirectory(c.StateDir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	auditor, err := monitor.New(config)
+	if err != nil {
+		return usageError{err}
+	}
+	if !c.Once {
+		if err := auditor.Run(ctx, c.Interval); ctx.Err() == nil {
+			return err
+		}
+		return nil // stopped by a signal
+	}
+	problemCount, err := auditor.RunOnce(ctx)
+	if err == nil && problemCount > 0 {
+		return fmt.Errorf("the audit found %d problems", problemCount)
+	}
+	return err
+}
+
+func (c *monitorCommand) buildConfig() (monitor.Config, error) {
+	config := monitor.Config{
+		StateDirectory: c.StateDir, WatchedDomains: c.Watch, StartIndex: c.StartIndex, MaxLag: c.MaxLag,
+		Concurrency: int(c.Concurrency), Report: c.printEvent,
+	}
+	if c.Concurrency == 0 {
+		config.Concurrency = min(2*runtime.GOMAXPROCS(0), 32)
+	}
+	if c.Interval <= 0 {
+		return config, fmt.Errorf("--interval is %v, expected a positive duration", c.Interval)
+	}
+	trust, err := verify.LoadTrust(c.Trust)
+	if err != nil {
+		return config, err
+	}
+	if config.Policy, err = verify.NewPolicy(trust); err != nil {
+		return config, err
+	}
+	client, err := c.newLogClient(config.Policy.CA(), config.Policy.CA().MinSerial.LogNumber())
+	if err != nil {
+		return config, err
+	}
+	config.LogURL = client.URL()
+	config.MirrorURLs, err = c.listMirrorURLs(trust)
+	return config, err
+}
+
+func (c *monitorCommand) listMirrorURLs(trust *verify.Trust) (map[mtc.TrustAnchorID]string, error) {
+	urls := make(map[mtc.TrustAnchorID]string)
+	for _, cosigner := range trust.Cosigners {
+		urls[cosigner.ID] = cosigner.URL
+	}
+	for text, url := range c.Mirror {
+		id, err := mtc.ParseTrustAnchorID(text)
+		if err != nil {
+			return nil, fmt.Errorf("--mirror: %w", err)
+		}
+		urls[id] = url
+	}
+	for _, cosigner := range trust.Cosigners {
+		if urls[cosigner.ID] == "" {
+			delete(urls, cosigner.ID)
+			fmt.Fprintf(os.Stderr, "mtca: warning: mirror %v is not followed; give its URL with --mirror %[1]v=URL\n", cosigner.ID)
+		}
+	}
+	return urls, nil
+}
+
+func (c *monitorCommand) printEvent(event monitor.Event) error {
+	if c.JSON {
+		return printJSONLine(event)
+	}
+	label := string(event.Kind)
+	if event.Kind.IsProblem() {
+		label = "PROBLEM " + label
+	}
+	_, err := fmt.Printf("%s %s: log %d at %s: %s\n", event.Time.Format(time.RFC3339), label, event.LogNumber, event.Source, escapeText(event.Message))
+	return err
+}

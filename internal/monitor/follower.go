@@ -1,0 +1,160 @@
+package monitor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"heliotrope.example/mtca/logclient"
+	"heliotrope.example/mtca/mtc"
+)
+
+// follower follows one source's copy of one log. One goroutine calls its methods.
+type follower struct {
+	monitor    *Monitor
+	sourceName string
+	mirror     *mtc.Verifier // nil for the CA
+	logNumber  uint16
+	client     *logclient.Client
+
+	// log and state are guarded by monitor.mutex. Only this follower changes state.
+	log   *logState
+	state *sourceState
+
+	// checkpoint is the source's verified checkpoint, a prefix of log.Latest. Its
+	// size is 0 if the source has none. It is nil if updateCheckpoint failed.
+	checkpoint *mtc.Checkpoint
+}
+
+func (m *Monitor) newFollower(sourceName string, mirror *mtc.Verifier, logNumber uint16, client *logclient.Client) *follower {
+	f := &follower{monitor: m, sourceName: sourceName, mirror: mirror, logNumber: logNumber, client: client}
+	f.log, f.state = m.state.getSource(logNumber, sourceName)
+	if logNumber == m.firstLogNumber {
+		f.state.AuditedSize = max(f.state.AuditedSize, m.config.StartIndex)
+	}
+	return f
+}
+
+// updateCheckpoint fetches and checks the source's checkpoint.
+func (f *follower) updateCheckpoint(ctx context.Context) error {
+	f.checkpoint = nil
+	signed, err := f.client.FetchCheckpoint(ctx)
+	isExpected := f.logNumber == f.monitor.firstLogNumber || f.getLatest() != nil
+	if err != nil && isExpected && !errors.Is(err, logclient.ErrNotFound) {
+		signed, err = retry(ctx, func() (*mtc.SignedCheckpoint, error) { return f.client.FetchCheckpoint(ctx) })
+	}
+	switch {
+	case err != nil && !isExpected:
+		return nil // nothing shows that this log number is in use
+	case errors.Is(err, logclient.ErrNotFound) && f.mirror == nil:
+		// The CA serves landmarks even for an empty log, which tells it from a wrong URL.
+		if _, err := f.client.FetchLandmarks(ctx, time.Now()); err != nil {
+			return &problem{kind: KindUnavailable, err: err}
+		}
+		fallthrough
+	case errors.Is(err, logclient.ErrNotFound):
+		f.checkpoint = &mtc.Checkpoint{}
+		return nil
+	case err != nil:
+		return &problem{kind: KindUnavailable, err: err}
+	}
+	return f.acceptCheckpoint(ctx, signed)
+}
+
+func (f *follower) acceptCheckpoint(ctx context.Context, signed *mtc.SignedCheckpoint) error {
+	policy := f.monitor.config.Policy
+	if origin := mtc.LogOrigin(policy.CA().ID, f.logNumber); signed.Origin != origin {
+		return &problem{kind: KindInvalidCheckpoint, err: fmt.Errorf("the checkpoint has origin %q, expected %q", signed.Origin, origin)}
+	}
+	if _, err := policy.CAVerifier().VerifyCheckpoint(signed); err != nil {
+		return &problem{kind: KindInvalidCheckpoint, err: err}
+	}
+	// The CA's signature alone makes an inconsistent checkpoint a fork, so this comes first.
+	if err := f.mergeCheckpoint(ctx, signed); err != nil {
+		return err
+	}
+	var err error
+	if f.mirror != nil {
+		_, err = f.mirror.VerifyCheckpoint(signed)
+	} else {
+		_, err = policy.VerifyCheckpoint(signed)
+	}
+	if err != nil {
+		return &problem{kind: KindInvalidCheckpoint, err: err}
+	}
+	f.checkpoint = &signed.Checkpoint
+	return nil
+}
+
+func (f *follower) getLatest() *mtc.SignedCheckpoint {
+	f.monitor.mutex.Lock()
+	defer f.monitor.mutex.Unlock()
+	return f.log.Latest.SignedCheckpoint
+}
+
+// checkLag returns a problem if the source has lacked entries for longer than MaxLag.
+func (f *follower) checkLag() error {
+	f.monitor.mutex.Lock()
+	defer f.monitor.mutex.Unlock()
+	state, latest, size := f.state, f.log.Latest.SignedCheckpoint, f.checkpoint.Size
+	if size >= state.LagTarget {
+		state.LagTarget, state.LagStart = 0, time.Time{}
+	}
+	if latest == nil || size >= latest.Size {
+		return nil
+	}
+	if state.LagTarget == 0 {
+		state.LagTarget, state.LagStart = latest.Size, getSigningTime(f.monitor.config.Policy.CAVerifier(), latest)
+	}
+	if lag := time.Since(state.LagStart); lag > f.monitor.config.MaxLag {
+		return &problem{kind: KindLagging, err: fmt.Errorf("its size is %d, %d entries behind; the log had %d entries %v ago",
+			size, latest.Size-size, state.LagTarget, lag.Round(time.Second))}
+	}
+	return nil
+}
+
+// getSigningTime returns the time of the CA's signature, or now if it is later or absent.
+func getSigningTime(ca *mtc.Verifier, checkpoint *mtc.SignedCheckpoint) time.Time {
+	now := time.Now().UTC()
+	for _, signature := range checkpoint.Signatures {
+		if timestamp := signature.Timestamp(); ca.MatchesKey(signature) && timestamp != 0 && timestamp < uint64(now.Unix()) {
+			return time.Unix(int64(timestamp), 0).UTC()
+		}
+	}
+	return now
+}
+
+// reportProblem reports a problem unless it continues the previous one.
+func (f *follower) reportProblem(found *problem) {
+	f.monitor.mutex.Lock()
+	defer f.monitor.mutex.Unlock()
+	if f.state.reportedKind != found.kind {
+		f.state.reportedKind = found.kind
+		f.report(Event{Kind: found.kind, Message: found.Error(), EvidenceFile: found.evidenceFile})
+	}
+}
+
+// reportRecovery ends the source's ongoing problem, if it has one.
+func (f *follower) reportRecovery() {
+	f.monitor.mutex.Lock()
+	defer f.monitor.mutex.Unlock()
+	if f.state.reportedKind != "" {
+		f.report(Event{Kind: KindRecovered, Message: fmt.Sprintf("the problem %q has ended", f.state.reportedKind)})
+	}
+	f.state.reportedKind, f.state.EvidenceFile = "", ""
+}
+
+// report is Monitor.report for an event of this follower. monitor.mutex is held.
+func (f *follower) report(event Event) {
+	event.Source, event.LogNumber = f.sourceName, f.logNumber
+	f.monitor.report(event)
+}
+
+// classifyReadError turns a failed read of a signed tree into a problem.
+func classifyReadError(err error) error {
+	if errors.Is(err, logclient.ErrCorrupt) {
+		return &problem{kind: KindCorruptData, err: err}
+	}
+	return &problem{kind: KindWithheldTile, err: err}
+}

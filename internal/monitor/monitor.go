@@ -1,0 +1,206 @@
+// Package monitor audits the logs of a CA and every mirror's copy of them.
+//
+// Each source is followed independently, so a slow or faulty one delays no other.
+// The sources share one checkpoint per log, the largest seen, and every checkpoint
+// must be consistent with it. A source's copy is then downloaded and hashed up to
+// the root of its own checkpoint.
+package monitor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"heliotrope.example/mtca/logclient"
+	"heliotrope.example/mtca/mtc"
+	"heliotrope.example/mtca/verify"
+)
+
+// maxLaterLogs bounds the log numbers after that of Config.LogURL that are followed.
+const maxLaterLogs = 8
+
+// Config holds the settings of a Monitor.
+type Config struct {
+	Policy *verify.Policy
+	// LogURL is "<CA prefix URL>/<log number>". That log and the later ones are followed.
+	LogURL string
+	// MirrorURLs holds the monitoring prefix of each mirror to follow.
+	MirrorURLs map[mtc.TrustAnchorID]string
+	// StateDirectory exists and receives the state and fork evidence. The caller locks it.
+	StateDirectory string
+	// WatchedDomains selects the entries to report, subdomains included.
+	WatchedDomains []string
+	// StartIndex skips the entries below it in the log at LogURL, which may be pruned.
+	StartIndex uint64
+	// MaxLag is how long a source may lack entries that another source has.
+	MaxLag time.Duration
+	// Concurrency is the number of concurrent requests to each source.
+	Concurrency int
+	// Report receives the events, one at a time. An error stops the monitor, which
+	// repeats the event after a restart.
+	Report func(Event) error
+}
+
+// Monitor follows one CA.
+type Monitor struct {
+	config         Config
+	watchlist      watchlist
+	firstLogNumber uint16
+	// sources[s][l] follows the copy of log firstLogNumber+l at source s. Source 0 is the CA.
+	sources [][]*follower
+
+	mutex        sync.Mutex // guards the following fields and calls of config.Report
+	state        *state
+	problemCount int
+	reportErr    error // the first error of config.Report; no state is saved after it
+
+	saveMutex  sync.Mutex // acquired before mutex
+	savedState string
+}
+
+// New returns a monitor that resumes from the state in config.StateDirectory.
+func New(config Config) (*Monitor, error) {
+	if config.Concurrency < 1 {
+		return nil, fmt.Errorf("concurrency is %d, expected at least 1", config.Concurrency)
+	}
+	m := &Monitor{config: config}
+	var err error
+	if m.watchlist, err = newWatchlist(config.WatchedDomains); err != nil {
+		return nil, err
+	}
+	if m.state, err = loadState(config.StateDirectory, config.Policy); err != nil {
+		return nil, err
+	}
+	if err := m.addSources(); err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
+func (m *Monitor) addSources() error {
+	httpClient, ca := logclient.NewHTTPClient(m.config.Concurrency), m.config.Policy.CA()
+	caClient, err := logclient.New(m.config.LogURL, httpClient)
+	if err != nil {
+		return err
+	}
+	m.firstLogNumber = caClient.LogNumber()
+	if m.firstLogNumber < ca.MinSerial.LogNumber() || m.firstLogNumber > ca.MaxSerial.LogNumber() {
+		return fmt.Errorf("log URL %q does not end in a log number from %d to %d", m.config.LogURL, ca.MinSerial.LogNumber(), ca.MaxSerial.LogNumber())
+	}
+	logCount := 1 + min(ca.MaxSerial.LogNumber()-m.firstLogNumber, maxLaterLogs)
+	m.sources = make([][]*follower, 1)
+	for i := range logCount {
+		m.sources[0] = append(m.sources[0], m.newFollower("ca", nil, m.firstLogNumber+i, caClient.WithLogNumber(m.firstLogNumber+i)))
+	}
+	mirrors := m.config.Policy.Mirrors()
+	for _, id := range slices.Sorted(maps.Keys(m.config.MirrorURLs)) {
+		mirrorIndex := slices.IndexFunc(mirrors, func(mirror *mtc.Verifier) bool { return mirror.ID() == id })
+		if mirrorIndex < 0 {
+			return fmt.Errorf("mirror %v is not in the trust configuration", id)
+		}
+		var followers []*follower
+		for i := range logCount {
+			originHash := mtc.OriginHash(mtc.LogOrigin(ca.ID, m.firstLogNumber+i))
+			client, err := logclient.New(strings.TrimRight(m.config.MirrorURLs[id], "/")+"/"+originHash, httpClient)
+			if err != nil {
+				return fmt.Errorf("mirror %v: %w", id, err)
+			}
+			followers = append(followers, m.newFollower("mirror "+id.String(), mirrors[mirrorIndex], m.firstLogNumber+i, client))
+		}
+		m.sources = append(m.sources, followers)
+	}
+	return nil
+}
+
+// RunOnce audits every source up to its current checkpoint, and returns the number of problems reported so far.
+func (m *Monitor) RunOnce(ctx context.Context) (problemCount int, err error) {
+	// Lag is relative to the largest checkpoint, so collect all checkpoints first.
+	for _, step := range []func(*follower, context.Context) error{(*follower).updateCheckpoint, (*follower).auditCopy} {
+		err = m.forEachSource(ctx, func(ctx context.Context, followers []*follower) error { return runSteps(ctx, followers, step) })
+		if err != nil {
+			break
+		}
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.problemCount, err
+}
+
+// Run audits each source again interval after its previous pass, until ctx ends
+// or the state cannot be saved.
+func (m *Monitor) Run(ctx context.Context, interval time.Duration) error {
+	return m.forEachSource(ctx, func(ctx context.Context, followers []*follower) error {
+		for {
+			if err := runSteps(ctx, followers, (*follower).updateCheckpoint, (*follower).auditCopy); err != nil {
+				return err
+			}
+			if err := sleep(ctx, interval); err != nil {
+				return err
+			}
+		}
+	})
+}
+
+func (m *Monitor) forEachSource(ctx context.Context, run func(context.Context, []*follower) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, followers := range m.sources {
+		group.Go(func() error { return run(ctx, followers) })
+	}
+	return group.Wait()
+}
+
+// runSteps applies the steps to each follower, and reports the problems that they return.
+func runSteps(ctx context.Context, followers []*follower, steps ...func(*follower, context.Context) error) error {
+	for _, f := range followers {
+		for _, step := range steps {
+			err := step(f, ctx)
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			if found, isProblem := errors.AsType[*problem](err); isProblem {
+				f.reportProblem(found)
+			} else if err != nil {
+				return err
+			}
+		}
+	}
+	return followers[0].monitor.saveState()
+}
+
+// report passes an event to the caller. m.mutex is held.
+func (m *Monitor) report(event Event) {
+	if event.Kind.IsProblem() {
+		m.problemCount++
+	}
+	event.Time = time.Now().UTC()
+	if m.reportErr == nil {
+		m.reportErr = m.config.Report(event)
+	}
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(duration):
+		return nil
+	}
+}
+
+// retry calls operation until it succeeds, up to three times. A load balancer may
+// send one request to a server that is briefly behind or overloaded.
+func retry[T any](ctx context.Context, operation func() (T, error)) (value T, err error) {
+	for _, delay := range []time.Duration{100 * time.Millisecond, time.Second} {
+		if value, err = operation(); err == nil || errors.Is(err, logclient.ErrCorrupt) || sleep(ctx, delay) != nil {
+			return value, err
+		}
+	}
+	return operation()
+}

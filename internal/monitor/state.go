@@ -1,0 +1,127 @@
+package monitor
+
+import (
+	"encoding/json/v2"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"time"
+
+	"heliotrope.example/mtca/internal/durablefile"
+	"heliotrope.example/mtca/internal/inputfile"
+	"heliotrope.example/mtca/mtc"
+	"heliotrope.example/mtca/verify"
+)
+
+const (
+	stateVersion  = 1
+	stateFileName = "state.json"
+)
+
+// state is what the monitor resumes from.
+type state struct {
+	Version int                  `json:"version"`
+	Logs    map[uint16]*logState `json:"logs"`
+}
+
+type logState struct {
+	// Latest is the largest checkpoint with a valid CA signature that extends all
+	// earlier values. Every audited checkpoint is a prefix of it.
+	Latest storedCheckpoint `json:"latest_checkpoint,omitzero"`
+	// ReportedSize is the number of entries whose watched names have been reported.
+	ReportedSize uint64                  `json:"reported_size"`
+	Sources      map[string]*sourceState `json:"sources"`
+}
+
+// sourceState belongs to one source's copy of one log.
+type sourceState struct {
+	// AuditedSize is the number of entries that the source has served correctly.
+	AuditedSize uint64 `json:"audited_size"`
+	// If LagTarget is not zero, another source had that size at LagStart, and this one has not reached it.
+	LagTarget uint64    `json:"lag_target,omitzero"`
+	LagStart  time.Time `json:"lag_start,omitzero"`
+	// EvidenceFile is set while the source serves a fork, so that one fork yields one file.
+	EvidenceFile string `json:"evidence_file,omitempty"`
+
+	// reportedKind is the ongoing problem that this process has reported, if any.
+	reportedKind Kind
+	// hasProgress is true once this process has reported the source's position.
+	hasProgress bool
+}
+
+// storedCheckpoint is stored as its signed note.
+type storedCheckpoint struct{ *mtc.SignedCheckpoint }
+
+func (c storedCheckpoint) MarshalText() ([]byte, error) { return c.Marshal(), nil }
+
+func (c *storedCheckpoint) UnmarshalText(note []byte) (err error) {
+	c.SignedCheckpoint, err = mtc.ParseSignedCheckpoint(note)
+	return err
+}
+
+// loadState returns the state in directory, or an empty one.
+func loadState(directory string, policy *verify.Policy) (*state, error) {
+	loaded, err := inputfile.Load(filepath.Join(directory, stateFileName), func(data []byte) (*state, error) {
+		return parseState(data, policy)
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return &state{stateVersion, map[uint16]*logState{}}, nil
+	}
+	return loaded, err
+}
+
+func parseState(data []byte, policy *verify.Policy) (*state, error) {
+	parsed := &state{}
+	if err := json.Unmarshal(data, parsed); err != nil {
+		return nil, err
+	}
+	if parsed.Version != stateVersion || parsed.Logs == nil {
+		return nil, fmt.Errorf("not a monitor state of version %d", stateVersion)
+	}
+	for number, log := range parsed.Logs {
+		if log == nil || log.Sources == nil {
+			return nil, fmt.Errorf("log %d has no sources", number)
+		}
+		if log.Latest.SignedCheckpoint == nil {
+			continue
+		}
+		if _, err := policy.CAVerifier().VerifyCheckpoint(log.Latest.SignedCheckpoint); err != nil {
+			return nil, fmt.Errorf("the state is damaged or belongs to another CA: %w", err)
+		}
+	}
+	return parsed, nil
+}
+
+// getSource returns the state of a log and of one source's copy, and creates what is missing.
+func (s *state) getSource(logNumber uint16, sourceName string) (*logState, *sourceState) {
+	if s.Logs[logNumber] == nil {
+		s.Logs[logNumber] = &logState{Sources: map[string]*sourceState{}}
+	}
+	log := s.Logs[logNumber]
+	if log.Sources[sourceName] == nil {
+		log.Sources[sourceName] = &sourceState{}
+	}
+	return log, log.Sources[sourceName]
+}
+
+// saveState writes the state if it has changed. The caller does not hold m.mutex.
+//
+// Events are reported before the state that follows them is saved, so a crash can
+// repeat a report but not lose one. loadState recovers the last saved state.
+func (m *Monitor) saveState() error {
+	m.saveMutex.Lock()
+	defer m.saveMutex.Unlock()
+	m.mutex.Lock()
+	data, err := json.Marshal(m.state, json.Deterministic(true))
+	err = errors.Join(err, m.reportErr)
+	m.mutex.Unlock()
+	if err != nil || string(data) == m.savedState {
+		return err
+	}
+	if err := durablefile.Write(filepath.Join(m.config.StateDirectory, stateFileName), data, 0o644); err != nil {
+		return err
+	}
+	m.savedState = string(data)
+	return nil
+}

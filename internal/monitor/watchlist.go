@@ -1,0 +1,47 @@
+package monitor
+
+import (
+	"fmt"
+	"strings"
+
+	"heliotrope.example/mtca/verify"
+)
+
+// watchlist matches the names in certificates against watched domains.
+type watchlist struct {
+	domains map[string]bool
+	// wildcards holds "*.<parent>" for each domain: a certificate for it is valid for the domain.
+	wildcards map[string]bool
+}
+
+func newWatchlist(domains []string) (watchlist, error) {
+	list := watchlist{make(map[string]bool), make(map[string]bool)}
+	for _, domain := range domains {
+		name, err := verify.NormalizeName(strings.TrimPrefix(strings.TrimPrefix(domain, "*"), "."))
+		if err != nil {
+			return watchlist{}, err
+		}
+		if name == "" || strings.ContainsAny(name, "*/@ \t\r\n") {
+			return watchlist{}, fmt.Errorf("watched domain %q is not a domain name or IP address", domain)
+		}
+		list.domains[name] = true
+		if _, parent, found := strings.Cut(name, "."); found {
+			list.wildcards["*."+parent] = true
+		}
+	}
+	return list, nil
+}
+
+// matchesName reports whether a certificate for name is valid for a watched domain or a subdomain of one.
+func (w watchlist) matchesName(name string) bool {
+	name = strings.TrimSuffix(strings.ToLower(name), ".")
+	if w.wildcards[name] {
+		return true
+	}
+	for found := true; found; _, name, found = strings.Cut(name, ".") {
+		if w.domains[name] {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,28 @@
+package testutil
+
+import (
+	"os"
+	"path/filepath"
+	"runtime"
+	"testing"
+)
+
+// FindVector returns the path of an external test vector, which is kept in shared/vectors beside the repository.
+// It skips the test if the file is absent.
+func FindVector(t testing.TB, name string) string {
+	t.Helper()
+	_, sourcePath, _, _ := runtime.Caller(0)
+	path := filepath.Join(filepath.Dir(sourcePath), "..", "..", "..", "shared", "vectors", name)
+	if _, err := os.Stat(path); err != nil {
+		t.Skipf("the external test vector is absent: %v", err)
+	}
+	return path
+}
+
+// Must returns value, and panics if err is not nil. It is for setup steps that are not under test.
+func Must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
