@@ -17,6 +17,7 @@ type commandLine struct {
 	Chaos        chaosCommand        `cmd:"" help:"Inject faults into a local cluster under load, and check the result."`
 	GenerateLog  generateLogCommand  `cmd:"" help:"Generate a large log with realistic entries."`
 	Merge        mergeCommand        `cmd:"" help:"Combine the reports of load generators that ran together."`
+	Simulate     simulateCommand     `cmd:"" help:"Run the server code under seeded faults in virtual time, and check its invariants."`
 	RecordMirror recordMirrorCommand `cmd:"" help:"Record the signatures between a CA and one mirror, as a proxy."`
 }
 

@@ -68,6 +68,9 @@ func NewMethod[Request, Reply any, RequestPointer Message[Request], ReplyPointer
 	}
 }
 
+// ID returns the number that identifies the method in Caller.Send.
+func (m *Method[Request, Reply]) ID() uint16 { return m.id }
+
 // Go starts a call. See Caller.Send for the rules of done.
 func (m *Method[Request, Reply]) Go(caller Caller, request *Request, timeout time.Duration, done func(*Reply, error)) {
 	caller.Send(m.id, m.encodeRequest(request), timeout, func(reply []byte, err error) {

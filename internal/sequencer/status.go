@@ -131,3 +131,12 @@ func countTrue(value bool) uint64 {
 	}
 	return 0
 }
+
+// GetSeal returns the last seal that this replica has applied, or size 0. It must be called on the loop.
+func (s *Sequencer) GetSeal() (size uint64, root mtc.Hash, timestamp uint64) {
+	if !s.loaded {
+		return 0, root, 0
+	}
+	sealed := s.machine.getCurrentLog().Seal
+	return sealed.Size, sealed.Root, sealed.Timestamp
+}

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Operation is a kind of change to a disk.
@@ -87,6 +89,24 @@ func (n *inode) clone() *inode {
 		cloned.children[name] = child.clone()
 	}
 	cloned.durableChildren = maps.Clone(cloned.children)
+	return cloned
+}
+
+// MountDurableCopy returns a copy of only what has been synchronized.
+func (d *Disk) MountDurableCopy() vfs.FS {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return (&Disk{root: d.root.cloneDurable()}).mount()
+}
+
+func (n *inode) cloneDurable() *inode {
+	if n.children == nil {
+		return &inode{data: slices.Clone(n.durableData)}
+	}
+	cloned := newDirectory()
+	for name, child := range n.durableChildren {
+		cloned.children[name] = child.cloneDurable()
+	}
 	return cloned
 }
 

@@ -1,0 +1,219 @@
+package simulation
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"heliotrope.example/mtca/internal/mirror"
+	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/internal/raftgroup"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer"
+	"heliotrope.example/mtca/internal/shard"
+	"heliotrope.example/mtca/internal/sim/simenv"
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/mtc"
+)
+
+const (
+	mirrorCount  = 5
+	mirrorQuorum = 3
+	readerName   = "reader"
+
+	mirrorDirectory = "/data"
+	// maxUncertifiedEntries is low enough for the filler to reach.
+	maxUncertifiedEntries = 300
+)
+
+// shape is the part of the configuration that varies between seeds.
+type shape struct {
+	sequencerCount, shardReplicaCount int
+	raftLimits                        raftgroup.Limits
+}
+
+func drawShape(random *rand.Rand) shape {
+	sizes := []int{3, 3, 5}
+	segmentBytes := int64(256) << random.IntN(8)
+	return shape{sizes[random.IntN(len(sizes))], sizes[random.IntN(len(sizes))], raftgroup.Limits{
+		SegmentBytes: segmentBytes, RetainedLogBytes: segmentBytes, SnapshotChunkBytes: 512 << random.IntN(8),
+	}}
+}
+
+// node is a machine and the role of its latest process. Only the fields of that role are set.
+type node struct {
+	*simenv.Machine
+	group     *group
+	replica   *raftgroup.Replica
+	sequencer *sequencer.Sequencer
+	mirror    *mirror.Mirror
+	key       *recordingKey // of a sequencer replica or a mirror
+}
+
+type group struct {
+	name  string
+	nodes []*node
+	// damaged is the last replica whose disk was rolled back, until it has caught up. The restart
+	// rule tolerates one at a time.
+	damaged *node
+}
+
+func (g *group) listNames() (names []string) {
+	for _, n := range g.nodes {
+		names = append(names, n.Name)
+	}
+	return names
+}
+
+// findLeader returns the running replica that leads in the highest term, or nil.
+func (g *group) findLeader() (leader *node) {
+	for _, n := range g.nodes {
+		if status := n.replica.Status(); n.Process() != nil && status.Leader && (leader == nil || status.Term > leader.replica.Status().Term) {
+			leader = n
+		}
+	}
+	return leader
+}
+
+type cluster struct {
+	*simenv.World
+	logger    *slog.Logger
+	violation error
+	counts    map[string]int
+	audit     *auditor
+
+	shape             shape
+	ca                *cosigner
+	origin            string
+	sequencers, shard *group
+	mirrors           []*node
+	reader            *simenv.Machine
+}
+
+func newCluster(seed uint64, logHandler slog.Handler) *cluster {
+	c := &cluster{counts: make(map[string]int), ca: newCosigner("32473.1", 0)}
+	handler := &observingHandler{cluster: c, next: logHandler}
+	c.World, c.logger = simenv.NewWorld(seed, handler), slog.New(handler)
+	c.origin, c.audit = mtc.LogOrigin(c.ca.verifier.ID(), 1), newAuditor(c)
+	return c
+}
+
+// must is for steps that depend only on constants of this package.
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+type cosigner struct {
+	key      ed25519.PrivateKey
+	verifier *mtc.Verifier
+}
+
+func newCosigner(id string, keyNumber byte) *cosigner {
+	key := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{keyNumber}, ed25519.SeedSize))
+	return &cosigner{key, must(mtc.NewVerifier(must(mtc.ParseTrustAnchorID(id)), key.Public()))}
+}
+
+func (c *cluster) listNodes() []*node {
+	return slices.Concat(c.sequencers.nodes, c.shard.nodes, c.mirrors)
+}
+
+// build adds all machines and starts them.
+func (c *cluster) build(s shape) {
+	c.shape = s
+	c.reader = c.AddMachine(readerName, rpc.RoleReader, func(*simenv.Process) func() { return nil })
+	for i := range mirrorCount {
+		n := c.addNode(fmt.Sprint("mirror-", i+1), "", c.startMirror)
+		n.key = &recordingKey{cosigner: newCosigner(fmt.Sprint("32473.2.", i+1), byte(i+1)), node: n, audit: c.audit}
+		c.mirrors = append(c.mirrors, n)
+	}
+	c.sequencers = c.addGroup("sequencer", rpc.RoleSequencer, s.sequencerCount, c.startSequencer)
+	for _, n := range c.sequencers.nodes {
+		n.key = &recordingKey{cosigner: c.ca, node: n, audit: c.audit}
+	}
+	c.shard = c.addGroup("shard", rpc.RoleShard, s.shardReplicaCount, c.startShard)
+	c.reader.Start()
+	for _, n := range c.listNodes() {
+		n.Start()
+	}
+}
+
+func (c *cluster) addNode(name string, role rpc.Role, start func(*node, *simenv.Process) func()) *node {
+	n := &node{}
+	n.Machine = c.AddMachine(name, role, func(p *simenv.Process) func() { return start(n, p) })
+	return n
+}
+
+func (c *cluster) addGroup(name string, role rpc.Role, replicaCount int, start func(*node, *simenv.Process) func()) *group {
+	g := &group{name: name}
+	for i := range replicaCount {
+		n := c.addNode(fmt.Sprint(name, "-", i+1), role, start)
+		n.group, g.nodes = g, append(g.nodes, n)
+	}
+	return g
+}
+
+func (c *cluster) makeRaftConfig(n *node, p *simenv.Process) raftgroup.Config {
+	return raftgroup.Config{
+		Loop: p, FS: p.FS, Directory: "/data/raft", Group: n.group.name, ID: uint64(slices.Index(n.group.nodes, n) + 1),
+		Peers: p.DialGroup(n.group.listNames()), Mux: p.Mux, Logger: p.Logger, Random: p.Random,
+		TunePebble: simenv.TunePebble, Limits: c.shape.raftLimits,
+	}
+}
+
+// makeStoreOptions selects the smallest segments, so that a short log seals some.
+func makeStoreOptions() tilestore.Options {
+	return tilestore.Options{SegmentHeight: mtc.TileHeight, OpenFileLimit: 2}
+}
+
+func (c *cluster) startShard(n *node, p *simenv.Process) (stop func()) {
+	n.replica = must(shard.Start(shard.Config{Raft: c.makeRaftConfig(n, p), Sequencer: p.DialLeader(c.sequencers.listNames())})).Replica()
+	return n.replica.Stop
+}
+
+func (c *cluster) startSequencer(n *node, p *simenv.Process) (stop func()) {
+	epoch := time.Unix(0, 0)
+	config := sequencer.Config{
+		Raft: c.makeRaftConfig(n, p), Tiles: makeStoreOptions(), Key: n.key, PrefixURL: "http://ca.test",
+		CACertificate: must(mtc.CreateCACertificate(mtc.CA{
+			ID: c.ca.verifier.ID(), PublicKey: c.ca.key.Public(), NotBefore: epoch, NotAfter: epoch.AddDate(100, 0, 0),
+		})),
+		MirrorQuorum: mirrorQuorum, ListReaders: func() []rpc.Caller { return nil }, LandmarkInterval: 2 * time.Second,
+		Limits: sequencer.Limits{MaxUncertifiedEntries: maxUncertifiedEntries},
+	}
+	config.Tiles.FS, config.Tiles.Directory = p.FS, "/data/logs"
+	delete(config.Raft.Peers, config.Raft.ID)
+	for id, peer := range config.Raft.Peers {
+		config.Raft.Peers[id] = confirmationRecorder{peer, c.audit}
+	}
+	for _, m := range c.mirrors {
+		config.Mirrors = append(config.Mirrors, sequencer.Mirror{Verifier: m.key.verifier, Transport: mirrorTransport{c, p, m}})
+	}
+	started := must(sequencer.Start(config))
+	n.sequencer, n.replica = started, started.Replica()
+	return func() { _ = started.Stop() } // The disk of a dead process refuses the final writes.
+}
+
+func (c *cluster) startMirror(n *node, p *simenv.Process) (stop func()) {
+	log := mirror.LogConfig{
+		Origin: c.origin, Verifier: c.ca.verifier, StoreOptions: makeStoreOptions(),
+		Sources: []mirrorclient.Transport{sealedSizeTransport{c, p}}, SourcePath: "/1",
+	}
+	for _, peer := range c.mirrors {
+		if peer != n {
+			log.Peers = append(log.Peers, mirrorTransport{c, p, peer})
+		}
+	}
+	started := must(mirror.New(mirror.Config{
+		Loop: p, FS: p.FS, Directory: mirrorDirectory, Logs: []mirror.LogConfig{log}, Logger: p.Logger,
+		Signer: must(mtc.NewSigner(n.key.verifier.ID(), n.key)),
+	}))
+	n.mirror = started
+	return func() { _ = started.Close() } // The disk of a dead process refuses the final writes.
+}

@@ -1,0 +1,285 @@
+package simulation
+
+import (
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"heliotrope.example/mtca/internal/sim/simenv"
+)
+
+const (
+	maxFaultLength = 3 * time.Second
+	backupInterval = 700 * time.Millisecond
+	// A fault at a disk operation or signature strikes within this many of them.
+	maxDiskCountdown      = 30
+	maxSignatureCountdown = 6
+)
+
+type faultKind struct {
+	name   string
+	inject func(*faultInjector, *node)
+}
+
+func listFaultKinds() []faultKind {
+	return []faultKind{
+		{"kill", func(f *faultInjector, n *node) { f.crash(n, n.Kill) }},
+		{"power loss", func(f *faultInjector, n *node) { f.crash(n, n.CutPower) }},
+		{"power loss everywhere", (*faultInjector).cutAllPower},
+		{"pause", (*faultInjector).pause},
+		{"partition", (*faultInjector).partition},
+		{"bad network", (*faultInjector).degradeNetwork},
+		{"clock step", (*faultInjector).stepClock},
+		{"slow disk", (*faultInjector).slowDisk},
+		{"full disk", (*faultInjector).fillDisk},
+		{"crash at a disk operation", (*faultInjector).armDiskCrash},
+		{"failed disk operation", (*faultInjector).armDiskError},
+		{"crash at a signature", (*faultInjector).armSignatureCrash},
+		{"old disk", (*faultInjector).restoreOldDisk},
+		{"empty disk", func(f *faultInjector, n *node) { f.replaceDisk(n, simenv.NewDisk) }},
+		{"flipped bit", (*faultInjector).flipBit},
+		{"leadership transfer", (*faultInjector).transferLeadership},
+	}
+}
+
+// faultInjector draws faults until stop. Each seed uses its own subset of the kinds and its own
+// rate, which finds rare combinations sooner than one fixed mix does.
+type faultInjector struct {
+	*cluster
+	kinds       []faultKind
+	maxInterval time.Duration
+	backups     map[*node][]*simenv.Disk
+	stopped     bool
+}
+
+func startFaults(c *cluster) *faultInjector {
+	f := &faultInjector{cluster: c, maxInterval: 200 * time.Millisecond << c.Random.IntN(4), backups: make(map[*node][]*simenv.Disk)}
+	kinds := listFaultKinds()
+	c.Random.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
+	f.kinds = kinds[:1+c.Random.IntN(len(kinds))]
+	f.after(time.Second, f.injectNext)
+	f.after(backupInterval, f.takeBackups)
+	return f
+}
+
+// after calls callback within limit, unless the faults have stopped.
+func (f *faultInjector) after(limit time.Duration, callback func()) {
+	f.After(f.DrawDuration(limit), func() {
+		if !f.stopped {
+			callback()
+		}
+	})
+}
+
+func (f *faultInjector) injectNext() {
+	f.after(f.maxInterval, f.injectNext)
+	kind, target := f.kinds[f.Random.IntN(len(f.kinds))], f.drawNode()
+	f.logger.Info("fault: "+kind.name, "machine", target.Name)
+	kind.inject(f, target)
+}
+
+// drawNode prefers leaders.
+func (f *faultInjector) drawNode() *node {
+	g := []*group{f.sequencers, f.shard}[f.Random.IntN(2)]
+	if leader := g.findLeader(); leader != nil && f.DrawChance(0.3) {
+		return leader
+	}
+	nodes := f.listNodes()
+	return nodes[f.Random.IntN(len(nodes))]
+}
+
+// drawLength makes short faults as likely as long ones.
+func (f *faultInjector) drawLength() time.Duration { return maxFaultLength >> (3 * f.Random.IntN(3)) }
+
+func (f *faultInjector) stop() {
+	f.stopped = true
+	f.logger.Info("faults stop")
+	f.Heal()
+	f.Network = simenv.NetworkConditions{Latency: f.Network.Latency}
+	for _, n := range f.listNodes() {
+		n.Disk.Intercept, n.WorkLatency = nil, time.Millisecond
+		if n.key != nil {
+			n.key.intercept = nil
+		}
+		n.Resume()
+		n.Start()
+	}
+}
+
+func (f *faultInjector) crash(n *node, end func()) {
+	end()
+	f.after(f.drawLength(), n.Start)
+}
+
+func (f *faultInjector) crashEitherWay(n *node, event string) {
+	f.logger.Info("crashed "+event, "machine", n.Name)
+	f.crash(n, []func(){n.Kill, n.CutPower}[f.Random.IntN(2)])
+}
+
+func (f *faultInjector) cutAllPower(target *node) {
+	for _, n := range f.listNodes() {
+		if n.group == target.group {
+			f.crash(n, n.CutPower)
+		}
+	}
+}
+
+func (f *faultInjector) pause(n *node) {
+	n.Pause()
+	f.after(f.drawLength(), n.Resume)
+}
+
+// partition cuts a random set of links to the target, in one or both directions.
+func (f *faultInjector) partition(target *node) {
+	share := []float64{0.5, 1}[f.Random.IntN(2)]
+	outgoing, incoming := f.DrawChance(0.8), f.DrawChance(0.8)
+	for _, other := range f.listNodes() {
+		if !f.DrawChance(share) {
+			continue
+		}
+		if outgoing {
+			f.Block(target.Name, other.Name)
+		}
+		if incoming {
+			f.Block(other.Name, target.Name)
+		}
+	}
+	f.after(2*maxFaultLength, f.Heal)
+}
+
+func (f *faultInjector) degradeNetwork(*node) {
+	drawProbability := func() float64 { return f.Random.Float64() * f.Random.Float64() * 0.3 }
+	f.Network = simenv.NetworkConditions{
+		Latency: f.Network.Latency, MaxDelay: f.drawLength(),
+		DelayProbability: drawProbability(), LossProbability: drawProbability(), DuplicateProbability: drawProbability(),
+	}
+}
+
+// stepClock stays below the lifetime of a validation, so that every order must still succeed.
+func (f *faultInjector) stepClock(n *node) {
+	limit := []time.Duration{5 * time.Second, time.Hour}[f.Random.IntN(2)]
+	n.ClockOffset = f.DrawDuration(2*limit) - limit
+}
+
+func (f *faultInjector) slowDisk(n *node) {
+	n.WorkLatency = f.DrawDuration(f.drawLength() / 2)
+	f.after(maxFaultLength, func() { n.WorkLatency = time.Millisecond })
+}
+
+func (f *faultInjector) fillDisk(n *node) {
+	n.Disk.Intercept = simenv.FailWhenFull
+	f.after(maxFaultLength, func() { n.Disk.Intercept = nil })
+}
+
+// armDisk calls strike at one of the next operations on the disk of n.
+func (f *faultInjector) armDisk(n *node, strike func(simenv.Operation) (after func(), err error)) {
+	disk, countdown := n.Disk, f.Random.IntN(1+f.Random.IntN(maxDiskCountdown))
+	disk.Intercept = func(operation simenv.Operation, _ string) (func(), error) {
+		if countdown--; countdown >= 0 {
+			return nil, nil
+		}
+		disk.Intercept = nil
+		return strike(operation)
+	}
+}
+
+// crashBeforeOrAfter crashes n now, or returns a function that does.
+func (f *faultInjector) crashBeforeOrAfter(n *node, event string) (after func()) {
+	if f.DrawChance(0.5) {
+		return func() { f.crashEitherWay(n, "after "+event) }
+	}
+	f.crashEitherWay(n, "before "+event)
+	return nil
+}
+
+func (f *faultInjector) armDiskCrash(n *node) {
+	f.armDisk(n, func(operation simenv.Operation) (func(), error) {
+		if f.DrawChance(0.3) {
+			f.armDiskCrash(n) // A second crash, during recovery.
+		}
+		return f.crashBeforeOrAfter(n, string(operation)), nil
+	})
+}
+
+func (f *faultInjector) armDiskError(n *node) {
+	f.armDisk(n, func(operation simenv.Operation) (func(), error) {
+		f.logger.Info("failed "+string(operation), "machine", n.Name)
+		switch f.Random.IntN(4) {
+		case 0:
+			f.armDiskError(n) // A second error, during recovery.
+		case 1:
+			f.after(maxFaultLength, func() { f.crash(n, n.CutPower) }) // Exposes data that the error dropped.
+		}
+		return nil, syscall.EIO
+	})
+}
+
+func (f *faultInjector) armSignatureCrash(n *node) {
+	if n.key == nil {
+		return
+	}
+	countdown := f.Random.IntN(maxSignatureCountdown)
+	n.key.intercept = func() func() {
+		if countdown--; countdown >= 0 {
+			return nil
+		}
+		n.key.intercept = nil
+		return f.crashBeforeOrAfter(n, "a signature")
+	}
+}
+
+func (f *faultInjector) takeBackups() {
+	f.after(2*backupInterval, f.takeBackups)
+	for _, n := range f.listNodes() {
+		if f.DrawChance(0.5) {
+			f.backups[n] = append(f.backups[n], n.Disk.Clone())
+		}
+	}
+}
+
+func (f *faultInjector) restoreOldDisk(n *node) {
+	if backups := f.backups[n]; len(backups) > 0 {
+		f.replaceDisk(n, backups[f.Random.IntN(len(backups))].Clone)
+	}
+}
+
+// replaceDisk does nothing while another replica of the group has not caught up from the same fault.
+func (f *faultInjector) replaceDisk(n *node, makeDisk func() *simenv.Disk) {
+	if g := n.group; g != nil {
+		if other := g.damaged; other != nil && other != n && (other.Process() == nil || !other.replica.Status().Ready) {
+			return
+		}
+		g.damaged = n
+	} else {
+		n.key.durableSize = 0
+	}
+	f.logger.Info("replaced a disk", "machine", n.Name)
+	f.crash(n, n.Kill)
+	n.Disk = makeDisk()
+}
+
+// flipBit damages a stopped replica's Raft log, state database or log store. It leaves out the
+// files that Pebble deletes in the background, whose presence is not deterministic.
+func (f *faultInjector) flipBit(n *node) {
+	if n.group == nil {
+		return
+	}
+	f.replaceDisk(n, func() *simenv.Disk {
+		names := slices.DeleteFunc(n.Disk.ListFiles(), func(name string) bool {
+			return strings.Contains(name, "/state-") && !strings.HasSuffix(name, ".sst")
+		})
+		if len(names) > 0 {
+			name := names[f.Random.IntN(len(names))]
+			f.logger.Info("flipped a bit", "machine", n.Name, "file", name)
+			n.Disk.FlipBit(name, f.Random.Int())
+		}
+		return n.Disk
+	})
+}
+
+func (f *faultInjector) transferLeadership(n *node) {
+	if p := n.Process(); p != nil && n.replica != nil {
+		p.Post(n.replica.TransferLeadership)
+	}
+}

@@ -1,0 +1,80 @@
+package simulation
+
+import (
+	"fmt"
+	"time"
+
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/sim/simenv"
+	"heliotrope.example/mtca/mtc"
+)
+
+const (
+	fillerShard      = 1
+	maxFillerRunSize = 120
+)
+
+// filler acts as a second shard that sends long, overlapping and sometimes premature runs, so that
+// the log crosses tile and segment boundaries and reaches the sequencer's admission limit.
+type filler struct {
+	*cluster
+	process *simenv.Process
+	leader  rpc.Caller
+	stopped bool
+
+	entries                           []sequencerapi.RunEntry
+	acknowledgedCount, certifiedCount int
+}
+
+func startFiller(c *cluster) *filler {
+	machine := c.AddMachine("filler", rpc.RoleShard, func(*simenv.Process) func() { return nil })
+	machine.Start()
+	f := &filler{cluster: c, process: machine.Process(), leader: machine.Process().DialLeader(c.sequencers.listNames())}
+	f.submitRun()
+	f.awaitOutcome()
+	return f
+}
+
+func (f *filler) submitRun() {
+	if f.acknowledgedCount == len(f.entries) {
+		if f.stopped {
+			return
+		}
+		for range 1 + f.Random.IntN(maxFillerRunSize) {
+			entry := f.makeEntry(&expectation{name: fmt.Sprint("filler entry ", len(f.entries))})
+			f.entries = append(f.entries, sequencerapi.RunEntry{Entry: entry, LeafHash: mtc.HashLeaf(entry), Deadline: f.Now().Add(8 * time.Hour).Unix()})
+		}
+	}
+	first := min(max(f.acknowledgedCount+f.Random.IntN(10)-8, 0), len(f.entries)-1)
+	run := &sequencerapi.Run{Shard: fillerShard, FirstSequence: uint64(first), Entries: f.entries[first:]}
+	sequencerapi.Submit.Go(f.leader, run, callTimeout, func(reply *sequencerapi.SubmitReply, err error) {
+		if err == nil {
+			if int(reply.NextSequence) < f.acknowledgedCount {
+				f.report("I7", "the sequencer expects sequence number %d after it acknowledged %d entries", reply.NextSequence, f.acknowledgedCount)
+			}
+			f.acknowledgedCount = int(reply.NextSequence)
+		}
+		f.process.After(f.DrawDuration(maxThinkTime), f.submitRun)
+	})
+}
+
+func (f *filler) awaitOutcome() {
+	request := &sequencerapi.AwaitCertifiedRequest{Shard: fillerShard, FirstSequence: uint64(f.certifiedCount)}
+	sequencerapi.AwaitCertified.Go(f.leader, request, callTimeout, func(reply *sequencerapi.AwaitCertifiedReply, err error) {
+		f.process.After(retryDelay, f.awaitOutcome)
+		if err != nil {
+			return
+		}
+		for _, span := range reply.Spans {
+			for i, leafHash := range span.LeafHashes {
+				entry := f.entries[f.certifiedCount]
+				if leafHash != entry.LeafHash {
+					f.report("I5", "filler entry %d is logged with another leaf hash", f.certifiedCount)
+				}
+				f.audit.recordValid(f.audit.entries[string(entry.Entry)], span.FirstSerial+mtc.Serial(i))
+				f.certifiedCount++
+			}
+		}
+	})
+}

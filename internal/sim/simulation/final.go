@@ -1,0 +1,148 @@
+package simulation
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/mtc"
+)
+
+// checkRecovery checks that the cluster finishes its work and converges, and then audits the log.
+func (c *cluster) checkRecovery(isFinished func() bool) {
+	startTime := c.Elapsed()
+	for !isFinished() || !c.hasConverged() {
+		if c.run(100 * time.Millisecond); c.violation != nil {
+			return
+		}
+		if c.Elapsed()-startTime > recoveryTimeout {
+			c.report("liveness", "work finished: %v, %v after the last fault\n%s", isFinished(), recoveryTimeout, c.describeNodes())
+			return
+		}
+	}
+	c.checkReplicasEqual(c.sequencers)
+	c.checkReplicasEqual(c.shard)
+	c.checkLog()
+}
+
+func (c *cluster) hasConverged() bool {
+	leader := c.sequencers.findLeader()
+	if leader == nil || !c.sequencers.hasConverged() || !c.shard.hasConverged() {
+		return false
+	}
+	status := leader.sequencer.Status()
+	return status.Ready && status.CertifiedSize == status.Size && status.Size == c.audit.published &&
+		!slices.ContainsFunc(c.mirrors, func(n *node) bool {
+			mirror := n.mirror.Status()
+			return !mirror.Ready || mirror.Logs[0].CosignedSize != status.Size
+		})
+}
+
+func (g *group) hasConverged() bool {
+	return !slices.ContainsFunc(g.nodes, func(n *node) bool {
+		status := n.replica.Status()
+		return !status.Ready || status.Applied != g.nodes[0].replica.Status().Applied
+	})
+}
+
+func (c *cluster) describeNodes() string {
+	var text strings.Builder
+	for _, n := range c.listNodes() {
+		switch {
+		case n.sequencer != nil:
+			fmt.Fprintf(&text, "%s: %+v\n", n.Name, n.sequencer.Status())
+		case n.mirror != nil:
+			fmt.Fprintf(&text, "%s: %+v\n", n.Name, n.mirror.Status())
+		default:
+			fmt.Fprintf(&text, "%s: %+v\n", n.Name, n.replica.Status())
+		}
+	}
+	return text.String()
+}
+
+func (c *cluster) checkReplicasEqual(g *group) {
+	var expected string
+	for _, n := range g.nodes {
+		digest, err := hashState(n)
+		if expected == "" {
+			expected = digest
+		}
+		// Damage in a table that nothing has read yet is found only now.
+		if err != nil && n != g.damaged || err == nil && digest != expected {
+			c.report("equality of replicas", "the state of %s has digest %x and error %v, expected %x", n.Name, digest, err, expected)
+		}
+	}
+}
+
+func hashState(n *node) (string, error) {
+	iterator, err := n.replica.State().NewIter(nil)
+	if err != nil {
+		return "", err
+	}
+	digest := sha256.New()
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		fmt.Fprintf(digest, "%x=%x\n", iterator.Key(), iterator.Value())
+	}
+	if err := iterator.Close(); err != nil {
+		return "", err
+	}
+	return string(digest.Sum(nil)), nil
+}
+
+// checkLog compares every signature ever made and every answer to a client with the final log,
+// and that log with every copy.
+func (c *cluster) checkLog() {
+	entries, err := readAllEntries(c.mirrors[0].mirror.GetStore(c.origin))
+	if err != nil {
+		c.report("I3", "reading the log from %s: %v", c.mirrors[0].Name, err)
+		return
+	}
+	leafHashes := c.checkEntries(entries)
+	for signed := range c.audit.signers {
+		if signed.subtree.End > uint64(len(entries)) || mtc.HashLeaves(leafHashes[signed.subtree.Start:signed.subtree.End]) != signed.hash {
+			c.report("I1", "the signed statement %v is not in the final log of %d entries", signed, len(entries))
+		}
+	}
+	for _, n := range slices.Concat(c.mirrors, c.sequencers.nodes) {
+		var store *tilestore.Store
+		if n.mirror != nil {
+			store = n.mirror.GetStore(c.origin)
+		} else {
+			store = n.sequencer.Store().GetLog(1).Tiles
+		}
+		copied, err := readAllEntries(store)
+		if errors.Is(err, tilestore.ErrCorrupt) && n.sequencer != nil && c.counts["flipped a bit"] > 0 {
+			continue // A sealed segment is checked, and then repaired, when it is first read.
+		}
+		if err != nil || !slices.EqualFunc(copied, entries, slices.Equal) {
+			c.report("equality of logs", "%s has %d entries and error %v, expected the same %d as %s", n.Name, len(copied), err, len(entries), c.mirrors[0].Name)
+		}
+	}
+}
+
+func readAllEntries(store *tilestore.Store) ([][]byte, error) {
+	return store.ReadEntries(0, store.Size())
+}
+
+// checkEntries checks that the log holds exactly one entry of each valid order, and nothing else.
+func (c *cluster) checkEntries(entries [][]byte) (leafHashes []mtc.Hash) {
+	logged := make(map[*expectation]bool)
+	for index, entry := range entries {
+		leafHashes = append(leafHashes, mtc.HashLeaf(entry))
+		owner := c.audit.entries[string(entry)]
+		if owner == nil || owner.serial != mtc.NewSerial(1, uint64(index)) {
+			c.report("I5", "index %d holds an entry of %+v", index, owner)
+		}
+		logged[owner] = true
+	}
+	for _, owner := range c.audit.entries {
+		if owner.serial != 0 && !logged[owner] {
+			c.report("I5", "the log lacks the entry of %+v", owner)
+		}
+	}
+	return leafHashes
+}

@@ -1,0 +1,186 @@
+package simulation
+
+import (
+	"crypto"
+	"crypto/ed25519"
+	"io"
+	"math/bits"
+	"slices"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"heliotrope.example/mtca/internal/mirror"
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/mtc"
+)
+
+// statement is what a cosignature says. A checkpoint has a timestamp.
+type statement struct {
+	subtree   mtc.Subtree
+	hash      mtc.Hash
+	timestamp uint64
+}
+
+// parseStatement decodes a CosignedSubtree (draft-ietf-plants-merkle-tree-certs-09, Section 5.3.1).
+func parseStatement(message cryptobyte.String) (parsed statement, ok bool) {
+	var label []byte
+	var name cryptobyte.String
+	ok = message.ReadBytes(&label, 12) && string(label) == "subtree/v1\n\x00" &&
+		message.ReadUint8LengthPrefixed(&name) && message.ReadUint64(&parsed.timestamp) && message.ReadUint8LengthPrefixed(&name) &&
+		message.ReadUint64(&parsed.subtree.Start) && message.ReadUint64(&parsed.subtree.End) && message.CopyBytes(parsed.hash[:])
+	return parsed, ok
+}
+
+// recordingKey shows every use of a key to the auditor, whether or not the signature is ever sent.
+type recordingKey struct {
+	*cosigner
+	node  *node
+	audit *auditor
+	// intercept, unless it is nil, is called before each signature, and returns a function to call
+	// after it, or nil.
+	intercept func() (after func())
+
+	cosignedSize uint64 // of a mirror's largest checkpoint
+	durableSize  uint64 // entries that were seen on a mirror's disk; reset when it is rolled back
+}
+
+func (k *recordingKey) Public() crypto.PublicKey { return k.key.Public() }
+
+func (k *recordingKey) Sign(_ io.Reader, message []byte, _ crypto.SignerOpts) ([]byte, error) {
+	if k.intercept != nil {
+		if after := k.intercept(); after != nil {
+			defer after()
+		}
+	}
+	signature := ed25519.Sign(k.key, message)
+	// Any other message is a CRL.
+	if signed, ok := parseStatement(message); ok && k.node.Process() != nil {
+		k.audit.recordSignature(k, signed, signature)
+	}
+	return signature, nil
+}
+
+// auditor checks what keys sign against what replicas have committed and mirrors have stored.
+type auditor struct {
+	*cluster
+	confirmedRoots map[mtc.Hash]bool
+	seals          map[uint64]statement // by size, as replicas applied them
+	// signers holds a bit for the CA and for each mirror that has signed a statement.
+	signers    map[statement]uint
+	signatures map[[ed25519.SignatureSize]byte]signatureRecord
+	signedSize uint64 // the largest that the CA has signed
+
+	entries   map[string]*expectation // by log entry
+	batchEnds map[uint64]uint64       // by start, as the sequencer has published them
+	published uint64                  // the size of the last published head
+	landmarks []uint64                // their sizes
+}
+
+type signatureRecord struct {
+	signerID mtc.TrustAnchorID
+	statement
+}
+
+// expectation is what clients were told about an order, which may have offered several entries.
+type expectation struct {
+	name   string
+	serial mtc.Serial // 0 until the order is valid
+}
+
+const caSignerBit = 1 << mirrorCount
+
+func newAuditor(c *cluster) *auditor {
+	return &auditor{
+		cluster: c, confirmedRoots: make(map[mtc.Hash]bool), seals: make(map[uint64]statement), signers: make(map[statement]uint),
+		signatures: make(map[[ed25519.SignatureSize]byte]signatureRecord), entries: make(map[string]*expectation),
+		batchEnds: make(map[uint64]uint64),
+	}
+}
+
+// observeSeals runs between all events, so it sees each seal that a replica could sign.
+func (a *auditor) observeSeals() {
+	for _, n := range a.sequencers.nodes {
+		size, root, timestamp := n.sequencer.GetSeal()
+		sealed := statement{mtc.Subtree{End: size}, root, timestamp}
+		if size == 0 || a.seals[size] == sealed {
+			continue
+		}
+		if !a.confirmedRoots[root] {
+			a.report("I2", "%s applied a seal of size %d that no second replica confirmed", n.Name, size)
+		}
+		for otherSize, other := range a.seals {
+			if otherSize == size || otherSize < size && other.timestamp > timestamp || otherSize > size && other.timestamp < timestamp {
+				a.report("I1", "%s applied the seal %v, which contradicts %v", n.Name, sealed, other)
+			}
+		}
+		a.seals[size] = sealed
+	}
+}
+
+func (a *auditor) recordSignature(key *recordingKey, signed statement, signature []byte) {
+	a.counts["signature"]++
+	a.signatures[[ed25519.SignatureSize]byte(signature)] = signatureRecord{key.verifier.ID(), signed}
+	if key.cosigner == a.ca {
+		a.checkCASignature(key.node, signed)
+		a.signers[signed] |= caSignerBit
+	} else {
+		a.checkMirrorSignature(key, signed)
+		a.signers[signed] |= 1 << slices.Index(a.mirrors, key.node)
+	}
+}
+
+func (a *auditor) checkCASignature(n *node, signed statement) {
+	if signed.timestamp != 0 {
+		if sealed := a.seals[signed.subtree.End]; sealed != signed {
+			a.report("I1", "%s signed the checkpoint %v, but the committed seal is %v", n.Name, signed, sealed)
+		}
+		a.signedSize = max(a.signedSize, signed.subtree.End)
+	} else if signed.subtree.End > a.signedSize {
+		a.report("I1", "%s signed the subtree %v beyond the last checkpoint, of size %d", n.Name, signed.subtree, a.signedSize)
+	}
+}
+
+func (a *auditor) checkMirrorSignature(key *recordingKey, signed statement) {
+	size := signed.subtree.End
+	if signed.timestamp != 0 {
+		if size < key.cosignedSize {
+			a.report("I7", "%s cosigned size %d after size %d", key.node.Name, size, key.cosignedSize)
+		}
+		key.cosignedSize = size
+	}
+	if size <= key.durableSize {
+		return
+	}
+	options := makeStoreOptions()
+	options.FS = key.node.Disk.MountDurableCopy()
+	options.Directory = mirror.GetStoreDirectory(options.FS, mirrorDirectory, a.origin)
+	store, err := tilestore.Open(options)
+	var hash mtc.Hash
+	if err == nil {
+		defer store.Close()
+		hash, err = store.HashSubtree(signed.subtree)
+	}
+	if err != nil || hash != signed.hash {
+		a.report("I3", "%s signed %v, but its synchronized data gives hash %v and error %v", key.node.Name, signed, hash, err)
+	}
+	key.durableSize = size
+}
+
+// recordValid is called when a client learns the serial number of an order.
+func (a *auditor) recordValid(order *expectation, serial mtc.Serial) {
+	if order.serial != 0 && order.serial != serial {
+		a.report("I5", "%s has serial %d, after serial %d", order.name, serial, order.serial)
+	}
+	if order.serial == serial {
+		return
+	}
+	order.serial = serial
+	a.counts["certified entry"]++
+	for signed, signers := range a.signers {
+		if signed.timestamp == 0 && signed.subtree.Contains(serial.Index()) &&
+			signers&caSignerBit != 0 && bits.OnesCount(signers) > mirrorQuorum {
+			return
+		}
+	}
+	a.report("I4", "%s is valid at index %d, which the CA and %d mirrors have not signed", order.name, serial.Index(), mirrorQuorum)
+}
