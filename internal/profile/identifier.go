@@ -94,6 +94,10 @@ func (p *Policy) checkName(name string) error {
 	if err := p.checkSuffix(base); err != nil {
 		return err
 	}
+	// Under some names, such as kawasaki.jp, every label is a public suffix.
+	if wildcard && p.checkSuffix("label."+base) != nil {
+		return errors.New("the wildcard would match a public suffix")
+	}
 	if p.blocklists.Load().names.containsName(base, wildcard) {
 		return errBlocked
 	}

@@ -19,6 +19,9 @@ import (
 // maxBackdate is the limit of Chrome's policy on the age of notBefore at issuance.
 const maxBackdate = 24 * time.Hour
 
+// entryPrefix is an empty list of entry extensions, the type tbs_cert_entry, and version 3.
+const entryPrefix = "\x00\x00" + "\x00\x01" + "\xa0\x03\x02\x01\x02"
+
 // AlgorithmIdentifier encodings of the Baseline Requirements, Section 7.1.3.1 and of Chrome's policy.
 const (
 	algorithmRSA     = "\x30\x0d\x06\x09\x2a\x86\x48\x86\xf7\x0d\x01\x01\x01\x05\x00"
@@ -42,8 +45,8 @@ func (p *Policy) lintEntry(entry []byte, identifiers []acme.Identifier, publicKe
 		return fmt.Errorf("public key algorithm %x is not permitted", fields.PublicKeyAlgorithm)
 	}
 	switch {
-	case len(fields.EntryExtensions) > 0:
-		return errors.New("it has entry extensions")
+	case !bytes.HasPrefix(entry, []byte(entryPrefix)):
+		return errors.New("it has entry extensions or is not of X.509 version 3")
 	case !bytes.Equal(fields.Issuer, p.issuer):
 		return fmt.Errorf("issuer %x is not this CA", fields.Issuer)
 	case string(fields.Subject) != "\x30\x00":

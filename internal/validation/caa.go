@@ -63,6 +63,8 @@ func (v *Validator) checkCAAName(search *caaSearch, accountURL string, name CAAN
 	}
 	issuance := caaIssuance{identities: v.config.CAAIdentities, accountURL: accountURL, method: name.Type, wildcard: wildcard}
 	if err := issuance.checkRecords(answer.CAA); err != nil {
+		// The Baseline Requirements, Section 4.2.2.1 demand a record of each prevented issuance.
+		v.config.Logger.Info("CAA prevented an issuance", "name", name.Identifier.Value, "account", accountURL, "records", describeCAASet(owner, answer))
 		return acme.NewProblem(acme.CAA, "the CAA records of %s forbid issuance for %s: %v", owner, name.Identifier.Value, err)
 	}
 	if !slices.ContainsFunc(evidence.RecordSets, func(set RecordSet) bool { return set.Name == owner }) {

@@ -49,6 +49,8 @@ func TestCAAProperties(t *testing.T) {
 		{`0 issue "ca.test; accounturi=` + testAccountURL + `; accounturi=` + testAccountURL + `"`, false, false},
 		{`0 issue "ca.test; validationmethods=http-01,dns-01"`, true, true},
 		{`0 issue "ca.test; validationmethods=http-01,dns-account-01"`, false, false},
+		{`0 issue "ca.test; validationmethods=ca-tbr-7"`, true, true},
+		{`0 issue "ca.test; validationmethods=ca-tbr-19,ca-tbr-20,ca-tbr-21"`, false, false},
 		{`0 issue "ca.test; validationmethods="`, false, false},
 		{`0 issue "ca.test; validationmethods=dns-01; validationmethods=dns-01"`, false, false},
 		{`0 issue "ca.test; validationmethods=http-01"|0 issue "ca.test; validationmethods=dns-01"`, true, true},

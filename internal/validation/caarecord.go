@@ -95,12 +95,29 @@ func (c *caaIssuance) checkParameters(parameters string) error {
 			if hasMethods {
 				return errors.New("the validationmethods parameter is repeated")
 			}
-			if hasMethods = true; !slices.Contains(strings.Split(value, ","), string(c.method)) {
+			if hasMethods = true; !slices.ContainsFunc(strings.Split(value, ","), c.isMethodLabel) {
 				return fmt.Errorf("validationmethods is %q, but the name was validated with %s", truncateText(value), c.method)
 			}
 		}
 	}
 	return nil
+}
+
+// isMethodLabel reports whether label names the validation method, by its challenge type or by its
+// subsection of the Baseline Requirements, Section 3.2.2.4 (see Section 4.2.2.1.2).
+func (c *caaIssuance) isMethodLabel(label string) bool {
+	switch label {
+	case "ca-tbr-7":
+		return c.method == acme.ChallengeDNS01
+	case "ca-tbr-19":
+		return c.method == acme.ChallengeHTTP01
+	case "ca-tbr-20":
+		return c.method == acme.ChallengeTLSALPN01
+	case "ca-tbr-21":
+		return c.method == acme.ChallengeDNSAccount01
+	default:
+		return label == string(c.method)
+	}
 }
 
 func isIssuerDomainName(name string) bool {

@@ -168,7 +168,10 @@ func readResponse(reader *bufio.Reader) (httpResponse, error) {
 		if response.StatusCode/100 == 1 {
 			continue
 		}
-		result := httpResponse{status: response.StatusCode, location: response.Header.Get("Location")}
+		result := httpResponse{status: response.StatusCode}
+		if locations := response.Header["Location"]; len(locations) > 0 {
+			result.location = locations[len(locations)-1] // The Baseline Requirements demand the final value.
+		}
 		if result.status != http.StatusOK {
 			return result, nil
 		}

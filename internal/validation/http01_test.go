@@ -52,6 +52,7 @@ func TestHTTPResponses(t *testing.T) {
 		"endless header":  {"HTTP/1.1 200 OK\r\nA: " + strings.Repeat("a", 100000) + "\r\n\r\n" + testKeyAuthorization, acme.Connection, "more than 65536 bytes"},
 		"incomplete body": {"HTTP/1.1 200 OK\r\nContent-Length: 100\r\n\r\n" + testKeyAuthorization, acme.Connection, "closed"},
 		"not HTTP":        {"SSH-2.0-OpenSSH\r\n\r\n", acme.Connection, "malformed"},
+		"two locations":   {"HTTP/1.1 302 Found\r\nLocation: /a\r\nLocation: ftp://a.test/\r\n\r\n", acme.Connection, "ftp"},
 		"no location":     {"HTTP/1.1 302 Found\r\n\r\n", acme.Connection, "Location"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -1,0 +1,150 @@
+package validation
+
+import (
+	"crypto"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/testutil"
+)
+
+// signZone returns the key of the zone test. and its text, with NSEC records and signatures. records
+// holds one record for each name, in canonical order.
+func signZone(t *testing.T, records []string) (key *dns.DNSKEY, zoneText string) {
+	parse := func(text string) dns.RR {
+		record, err := dns.NewRR(text)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return record
+	}
+	key = parse("test. 60 IN DNSKEY 257 3 13 AA==").(*dns.DNSKEY)
+	private, err := key.Generate(256)
+	if err != nil {
+		t.Fatal(err)
+	}
+	sets := []dns.RR{parse("test. 60 IN SOA test. test. 1 60 60 60 60"), parse("test. 60 IN NS test."), key}
+	previous, previousTypes := "test.", "NS SOA RRSIG NSEC DNSKEY"
+	for _, text := range records {
+		record := parse(text)
+		sets = append(sets, parse(fmt.Sprintf("%s 60 IN NSEC %s %s", previous, record.Header().Name, previousTypes)), record)
+		previous, previousTypes = record.Header().Name, "TXT RRSIG NSEC"
+		if record.Header().Rrtype == dns.TypeCAA {
+			previousTypes = "RRSIG NSEC CAA"
+		}
+	}
+	sets = append(sets, parse(fmt.Sprintf("%s 60 IN NSEC test. %s", previous, previousTypes)))
+	for _, record := range sets {
+		signature := &dns.RRSIG{
+			Hdr: dns.RR_Header{Ttl: 60}, Algorithm: key.Algorithm, KeyTag: key.KeyTag(), SignerName: "test.",
+			Inception: uint32(time.Now().Add(-time.Hour).Unix()), Expiration: uint32(time.Now().Add(time.Hour).Unix()),
+		}
+		if err := signature.Sign(private.(crypto.Signer), []dns.RR{record}); err != nil {
+			t.Fatal(err)
+		}
+		zoneText += record.String() + "\n" + signature.String() + "\n"
+	}
+	return key, zoneText
+}
+
+// startUnbound runs deploy/unbound.conf with key as its only trust anchor. It reads the zone from a
+// file in place of a name server, refuses all other names, and so sends no query of its own.
+func startUnbound(t *testing.T, key *dns.DNSKEY, zoneText string) (address string) {
+	t.Setenv("PATH", os.Getenv("PATH")+":/usr/sbin")
+	program := testutil.RequireProgram(t, "unbound")
+	deployed, err := filepath.Abs("../../deploy/unbound.conf")
+	if err != nil {
+		t.Fatal(err)
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_ = listener.Close()
+	directory := t.TempDir()
+	configuration := fmt.Sprintf(`include: %q
+server:
+    interface: 127.0.0.1
+    port: %d
+    outgoing-interface: 127.0.0.1
+    do-ip6: no
+    directory: %q
+    chroot: ""
+    username: ""
+    pidfile: ""
+    use-syslog: no
+    trust-anchor-signaling: no
+    trust-anchor: %q
+    local-zone: "." refuse
+    local-zone: "test." transparent
+auth-zone:
+    name: "test."
+    zonefile: "zone"
+    for-downstream: no
+    for-upstream: yes
+    fallback-enabled: no
+`, deployed, getPort(listener), directory, strings.ReplaceAll(key.String(), "\t", " "))
+	for name, text := range map[string]string{"unbound.conf": configuration, "zone": zoneText} {
+		if err := os.WriteFile(filepath.Join(directory, name), []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	command := exec.CommandContext(t.Context(), program, "-d", "-c", filepath.Join(directory, "unbound.conf"))
+	command.Stderr = t.Output()
+	if err := command.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = command.Wait() })
+	testutil.WaitUntil(t, time.Minute, func() error {
+		_, err := dns.Exchange(new(dns.Msg).SetQuestion("test.", dns.TypeSOA), listener.Addr().String())
+		return err
+	})
+	return listener.Addr().String()
+}
+
+func TestDNSSECWithUnbound(t *testing.T) {
+	key, zoneText := signZone(t, []string{
+		`allow.test. 60 IN CAA 0 issue "ca.test"`,
+		`_acme-challenge.allow.test. 60 IN TXT ` + computeTXTValue(),
+		`deny.test. 60 IN CAA 0 issue ";"`,
+		`forged.test. 60 IN CAA 0 issue "other.test"`,
+		`_acme-challenge.forged.test. 60 IN TXT original`,
+		`removed.test. 60 IN CAA 0 issue ";"`,
+		`unsigned.test. 60 IN CAA 0 issue "ca.test"`,
+	})
+	// The changes that an attacker between the resolver and the name servers could make.
+	zoneText = strings.NewReplacer("other.test", "ca.test", "original", computeTXTValue()).Replace(zoneText)
+	lines := slices.DeleteFunc(strings.Split(zoneText, "\n"), func(line string) bool {
+		return strings.HasPrefix(line, "removed.test.") && !strings.Contains(line, "NSEC") ||
+			strings.HasPrefix(line, "unsigned.test.") && strings.Contains(line, "RRSIG\tCAA")
+	})
+	fixture := newFixture(t, Config{Resolvers: []string{startUnbound(t, key, strings.Join(lines, "\n"))}})
+
+	checkAuthenticated := func(encoded []byte, problem *acme.Problem) {
+		t.Helper()
+		checkProblem(t, problem, "", "")
+		if set := mustDecodeEvidence(t, encoded).RecordSets[0]; !set.Authenticated {
+			t.Errorf("the evidence %+v does not record DNSSEC validation", set)
+		}
+	}
+	checkAuthenticated(fixture.validate(acme.ChallengeDNS01, "allow.test"))
+	checkAuthenticated(fixture.checkCAA("www.allow.test", "absent.test"))
+	_, problem := fixture.checkCAA("deny.test")
+	checkProblem(t, problem, acme.CAA, "forbid")
+	_, problem = fixture.validate(acme.ChallengeDNS01, "forged.test")
+	checkProblem(t, problem, acme.DNS, "SERVFAIL")
+	for _, name := range []string{"forged.test", "removed.test", "unsigned.test"} {
+		_, problem = fixture.checkCAA(name)
+		checkProblem(t, problem, acme.DNS, "SERVFAIL")
+	}
+}

@@ -1,0 +1,100 @@
+package validation
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/rpc"
+)
+
+// stubCaller fails every call with err or, if err is nil, never replies.
+type stubCaller struct{ err error }
+
+func (c stubCaller) Send(_ uint16, _ []byte, _ time.Duration, done func([]byte, error)) {
+	if c.err != nil {
+		done(nil, c.err)
+	}
+}
+
+// newPerspective returns a perspective with its own DNS server, which behaves as state says.
+func newPerspective(t *testing.T, name, registry, state string) Perspective {
+	switch state {
+	case "silent":
+		return Perspective{name, registry, stubCaller{}}
+	case "down":
+		return Perspective{name, registry, stubCaller{rpc.ErrUnavailable}}
+	}
+	remote, mux := newFixture(t, Config{}), rpc.NewMux()
+	remote.ServePerspective(mux)
+	switch state {
+	case "agrees":
+		remote.addRecords("_acme-challenge.a.test TXT " + computeTXTValue())
+	case "refuses":
+		remote.addRecords(`a.test CAA 0 issue ";"`)
+	case "noresolver":
+		remote.Close()
+	default:
+		t.Fatalf("unknown state %q", state)
+	}
+	return Perspective{name, registry, rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}}
+}
+
+func TestPerspectiveQuorum(t *testing.T) {
+	const passes, fails, unavailable = "passes", "fails", "unavailable"
+	// The first two perspectives are in one region and all others in a second one.
+	for states, expected := range map[string]string{
+		"agrees agrees agrees agrees agrees":            passes,
+		"refuses agrees agrees agrees agrees":           passes,
+		"agrees agrees agrees agrees silent":            passes,
+		"agrees refuses agrees agrees down agrees":      passes,
+		"refuses agrees refuses agrees agrees":          fails,
+		"refuses refuses silent silent silent":          fails,
+		"refuses agrees refuses refuses agrees agrees":  fails,
+		"refuses refuses agrees agrees agrees agrees":   fails, // The rest are in one region.
+		"agrees agrees refuses":                         fails,
+		"agrees agrees down":                            unavailable,
+		"down agrees down agrees agrees":                unavailable,
+		"refuses agrees down agrees agrees":             unavailable,
+		"noresolver agrees noresolver agrees agrees":    unavailable,
+		"down agrees down down agrees agrees agrees":    unavailable,
+		"agrees silent agrees silent agrees agrees":     passes,
+		"down down down down down down down down down ": unavailable,
+	} {
+		t.Run(states, func(t *testing.T) {
+			var perspectives []Perspective
+			for index, state := range strings.Fields(states) {
+				perspectives = append(perspectives, newPerspective(t, string(rune('a'+index)), []string{"ARIN", "RIPE"}[min(index/2, 1)], state))
+			}
+			primary := newFixture(t, Config{Perspectives: perspectives})
+			primary.addRecords("_acme-challenge.a.test TXT " + computeTXTValue())
+			check := func(encoded []byte, problem *acme.Problem, refusal acme.ProblemType) {
+				switch expected {
+				case fails:
+					checkProblem(t, problem, refusal, "from the remote network perspective")
+				case unavailable:
+					checkProblem(t, problem, acme.ServerInternal, "no quorum")
+				default:
+					checkProblem(t, problem, "", "")
+					if evidence := mustDecodeEvidence(t, encoded); len(evidence.Perspectives) != 4 || evidence.PerspectiveCount != len(perspectives) {
+						t.Errorf("evidence %+v, expected a quorum of 4 of %d", evidence, len(perspectives))
+					}
+				}
+			}
+			encoded, problem := primary.validate(acme.ChallengeDNS01, "a.test")
+			check(encoded, problem, acme.Unauthorized)
+			encoded, problem = primary.checkCAA("a.test")
+			check(encoded, problem, acme.CAA)
+		})
+	}
+}
+
+func TestPerspectivesCannotOverruleThePrimary(t *testing.T) {
+	primary := newFixture(t, Config{Perspectives: []Perspective{newPerspective(t, "a", "ARIN", "agrees"), newPerspective(t, "b", "RIPE", "agrees")}})
+	primary.addRecords(`a.test CAA 0 issue ";"`)
+	_, problem := primary.validate(acme.ChallengeDNS01, "a.test")
+	checkProblem(t, problem, acme.Unauthorized, "no TXT record")
+	_, problem = primary.checkCAA("a.test")
+	checkProblem(t, problem, acme.CAA, "forbid")
+}
