@@ -14,11 +14,16 @@ import (
 
 // adminCommand lists the operations on one node.
 type adminCommand struct {
-	Reload         reloadCommand         `cmd:"" help:"Make a node read its configuration and TLS certificates again."`
-	RotateTLS      rotateTLSCommand      `cmd:"" name:"rotate-tls" help:"Replace the internal TLS certificates in the output directory of mtca init."`
-	CheckStorage   checkStorageCommand   `cmd:"" help:"Verify the data directory of a stopped node."`
-	OverrideFloor  overrideFloorCommand  `cmd:"" help:"Let a restarted replica or mirror continue without proof that its disk is current."`
-	DiscardPending discardPendingCommand `cmd:"" help:"Return a mirror that is locked onto an abandoned branch to its last cosigned checkpoint."`
+	Reload           reloadCommand           `cmd:"" help:"Make a node read its configuration and TLS certificates again."`
+	RotateTLS        rotateTLSCommand        `cmd:"" name:"rotate-tls" help:"Replace the internal TLS certificates in the output directory of mtca init."`
+	Revoke           revokeCommand           `cmd:"" help:"Revoke one certificate."`
+	RevokeRange      revokeRangeCommand      `cmd:"" help:"Revoke a range of serial numbers."`
+	SetRenewalWindow setRenewalWindowCommand `cmd:"" help:"Move the suggested renewal window of a range of serial numbers."`
+	NextLog          nextLogCommand          `cmd:"" help:"Close the current log and continue with the next log number."`
+	RestoreLog       restoreLogCommand       `cmd:"" help:"Restore a sequencer that has halted after a rollback, from a mirror and a reader."`
+	CheckStorage     checkStorageCommand     `cmd:"" help:"Verify the data directory of a stopped node."`
+	OverrideFloor    overrideFloorCommand    `cmd:"" help:"Let a restarted replica or mirror continue without proof that its disk is current."`
+	DiscardPending   discardPendingCommand   `cmd:"" help:"Return a mirror that is locked onto an abandoned branch to its last cosigned checkpoint."`
 }
 
 func (adminCommand) Help() string {

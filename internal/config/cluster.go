@@ -67,6 +67,9 @@ type Mirror struct {
 	URL string `toml:"url"`
 	// PublicKey is empty only in the input of `mtca init`, which then generates a key.
 	PublicKey PublicKey `toml:"public_key,omitempty"`
+	// From and Until, if set, bound the mirror's membership in the policy, for its replacement.
+	From  time.Time `toml:"from,omitempty"`
+	Until time.Time `toml:"until,omitempty"`
 	// PublicListen is set exactly when the CA's operator runs the mirror, and `mtca init` writes its directory.
 	PublicListen string `toml:"public_listen,omitempty"`
 	StatusListen string `toml:"status_listen,omitempty"`
@@ -153,8 +156,7 @@ func (c *Cluster) check(problems *checker) {
 }
 
 func (c *Cluster) checkMirrors(problems *checker) {
-	problems.require(len(c.Mirrors)/2 < c.CA.MirrorQuorum && c.CA.MirrorQuorum <= len(c.Mirrors),
-		"ca.mirror_quorum", c.CA.MirrorQuorum, fmt.Sprintf("more than half and at most all of the %d mirrors", len(c.Mirrors)))
+	c.checkPolicies(problems)
 	ids := map[ID]bool{c.CA.ID: true}
 	urls, publicKeys := map[string]bool{}, map[string]bool{}
 	for index, mirror := range c.Mirrors {

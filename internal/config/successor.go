@@ -41,7 +41,8 @@ func (c *Cluster) CheckTrust(trust *verify.Trust) error {
 		trusted := slices.ContainsFunc(trust.Cosigners, func(cosigner verify.Cosigner) bool {
 			return cosigner.ID == mirror.ID.TrustAnchorID && slices.Equal(cosigner.PublicKey, mirror.PublicKey.DER())
 		})
-		problems.require(trusted, fmt.Sprintf("mirrors[%d].id", index+1), mirror.ID, "a cosigner that relying parties trust, with the same public key")
+		problems.require(trusted || !mirror.From.IsZero() || !mirror.Until.IsZero(), fmt.Sprintf("mirrors[%d].id", index+1), mirror.ID,
+			"a cosigner that relying parties trust, with the same public key, or a mirror with from or until")
 	}
 	return problems.getError()
 }

@@ -9,6 +9,7 @@ import (
 	"heliotrope.example/mtca/internal/node/nodeapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer"
+	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
 	"heliotrope.example/mtca/internal/tilestore/maintenance"
 )
 
@@ -23,6 +24,14 @@ func (n *node) startSequencer() (*role, error) {
 		return nil, err
 	}
 	n.startMaintenance(func() []maintenance.Log { return n.listMaintainedLogs(replica.Store()) })
+	operations := &sequenceradmin.Service{
+		Sequencer: n.newGroupCaller(n.config.Cluster.ListRole(config.RoleSequencer)), ListReaders: sequencerConfig.ListReaders,
+		MirrorQuorum: sequencerConfig.MirrorQuorum, CAVerifier: n.keys.signer.Verifier(), Logger: n.logger,
+	}
+	for _, mirror := range n.config.Cluster.Mirrors {
+		operations.MirrorURLs = append(operations.MirrorURLs, mirror.URL)
+	}
+	operations.Register(n.admin)
 	return &role{
 		getStatus: func() nodeapi.RoleStatus {
 			status := replica.Status()
@@ -48,7 +57,9 @@ func (n *node) buildSequencerConfig() (built sequencer.Config, err error) {
 		if err != nil {
 			return built, fmt.Errorf("mirrors[%d].public_key: %w", index+1, err)
 		}
-		built.Mirrors = append(built.Mirrors, sequencer.Mirror{Verifier: verifier, Transport: mirrorclient.NewHTTPTransport(mirror.URL)})
+		built.Mirrors = append(built.Mirrors, sequencer.Mirror{
+			Verifier: verifier, Transport: mirrorclient.NewHTTPTransport(mirror.URL), From: mirror.From, Until: mirror.Until,
+		})
 	}
 	built.CACertificate, err = n.getCACertificate()
 	return built, err

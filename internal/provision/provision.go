@@ -78,16 +78,7 @@ func Create(cluster *config.Cluster, directory string) ([]string, error) {
 // createSigningKeys generates the keys of the CA and of its own mirrors, and the files that publish them.
 func (p *provisioner) createSigningKeys() error {
 	for _, member := range p.cluster.ListRole(config.RoleMirror) {
-		mirror := &p.cluster.Mirrors[member.Number-1]
-		if mirror.PublicKey != "" {
-			return fmt.Errorf("mirrors[%d] has both public_key and public_listen: remove public_key to generate a key, "+
-				"or public_listen if another operator runs the mirror", member.Number)
-		}
-		key, err := p.createSigningKey(member)
-		if err != nil {
-			return err
-		}
-		if mirror.PublicKey, err = config.NewPublicKey(key.Public()); err != nil {
+		if err := p.createMirrorKey(member); err != nil {
 			return err
 		}
 	}
@@ -100,6 +91,20 @@ func (p *provisioner) createSigningKeys() error {
 	}
 	p.addPublic(CACertificateFile, []byte(p.trust.CACertificate))
 	return p.addTrust(".")
+}
+
+func (p *provisioner) createMirrorKey(member config.Member) error {
+	mirror := &p.cluster.Mirrors[member.Number-1]
+	if mirror.PublicKey != "" {
+		return fmt.Errorf("mirrors[%d] has both public_key and public_listen: remove public_key to generate a key, "+
+			"or public_listen if another operator runs the mirror", member.Number)
+	}
+	key, err := p.createSigningKey(member)
+	if err != nil {
+		return err
+	}
+	mirror.PublicKey, err = config.NewPublicKey(key.Public())
+	return err
 }
 
 func (p *provisioner) createSigningKey(holders ...config.Member) (crypto.Signer, error) {

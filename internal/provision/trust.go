@@ -23,11 +23,17 @@ func createTrust(cluster *config.Cluster, caKey crypto.Signer) (*verify.Trust, e
 		return nil, err
 	}
 	trust := &verify.Trust{CACertificate: string(encodeCertificate(certificate)), Quorum: cluster.CA.MirrorQuorum}
-	for _, mirror := range cluster.Mirrors {
-		trust.Cosigners = append(trust.Cosigners, verify.Cosigner{ID: mirror.ID.TrustAnchorID, PublicKey: mirror.PublicKey.DER(), URL: mirror.URL})
-	}
+	trust.Cosigners = listCosigners(cluster, now)
 	_, err = verify.NewPolicy(trust)
 	return trust, err
+}
+
+// listCosigners returns the mirrors that relying parties may require at a time.
+func listCosigners(cluster *config.Cluster, now time.Time) (cosigners []verify.Cosigner) {
+	for _, mirror := range cluster.ListPolicyMirrors(now.Add(-config.PolicyPublicationDelay)) {
+		cosigners = append(cosigners, verify.Cosigner{ID: mirror.ID.TrustAnchorID, PublicKey: mirror.PublicKey.DER(), URL: mirror.URL})
+	}
+	return cosigners
 }
 
 // addTrust adds the trust configuration to the directory at path.

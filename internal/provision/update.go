@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"reflect"
+	"time"
 
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/secretfile"
@@ -22,7 +23,7 @@ func Update(cluster *config.Cluster, directory string) ([]string, error) {
 	previous := p.cluster
 	p.cluster = cluster
 	inheritFixedValues(cluster, previous)
-	if err := errors.Join(cluster.CheckSuccessor(previous), cluster.CheckTrust(p.trust)); err != nil {
+	if err := errors.Join(cluster.CheckSuccessor(previous), cluster.CheckTrust(p.trust), cluster.CheckMirrorChanges(previous, time.Now())); err != nil {
 		return nil, err
 	}
 	// mtca dev updates a stopped cluster, in which no frontend can lag behind another.
@@ -34,7 +35,9 @@ func Update(cluster *config.Cluster, directory string) ([]string, error) {
 		if previousMember, found := previous.FindMember(member.Name); found {
 			err = p.updateNode(member, previousMember, previous)
 		} else if member.Role == config.RoleMirror {
-			err = fmt.Errorf("mirrors[%d].public_listen: the key of this mirror belongs to another operator", member.Number)
+			if err = p.createMirrorKey(member); err == nil {
+				err = p.addNode(member)
+			}
 		} else {
 			err = p.addNode(member)
 		}
@@ -42,7 +45,22 @@ func Update(cluster *config.Cluster, directory string) ([]string, error) {
 			return nil, err
 		}
 	}
+	if err := p.updateTrust(); err != nil {
+		return nil, err
+	}
 	return p.finish()
+}
+
+// updateTrust publishes the mirror policy once every unexpired certificate satisfies it.
+func (p *provisioner) updateTrust() error {
+	p.trust.Cosigners = listCosigners(p.cluster, time.Now())
+	err := p.addTrust(".")
+	for _, member := range p.cluster.ListMembers() {
+		if member.Role != config.RoleMirror {
+			err = errors.Join(err, p.addTrust(member.Name))
+		}
+	}
+	return err
 }
 
 // inheritFixedValues completes cluster as Create completed previous.

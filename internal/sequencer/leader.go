@@ -7,7 +7,6 @@ import (
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/mirror/mirrorclient"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/mtc"
 )
 
 const (
@@ -23,7 +22,6 @@ const (
 type leader struct {
 	*Sequencer
 	log       *logstore.Log
-	origin    string
 	halted    bool
 	startTime time.Duration
 	ended     bool
@@ -31,27 +29,29 @@ type leader struct {
 	proposedEntryCount uint64        // in runs that are not applied yet
 	drainDeadline      time.Duration // until then, runs wait for a move to the next log
 
-	check     rollbackCheck
-	uploaders []*mirrorclient.Uploader // parallel to config.Mirrors; nil for a retired mirror
-	round     *round                   // for the last committed seal; nil until that is signed
-	nextRound time.Duration            // the earliest start of the next one
-	crls      *signedCRLs              // nil until the first are signed
+	check              rollbackCheck
+	uploaders          mirrorUploaders
+	closedLogUploaders []mirrorUploaders // log number n has index n-1
+	round              *round            // for the last committed seal; nil until that is signed
+	nextRound          time.Duration     // the earliest start of the next one
+	crls               *signedCRLs       // nil until the first are signed
 
 	// Each task runs one step at a time.
-	sealTask, signTask, certifyTask, landmarkTask, crlTask, keyScanTask task
+	sealTask, signTask, closedLogTask, certifyTask, landmarkTask, crlTask, keyScanTask task
 }
 
 func newLeader(s *Sequencer) *leader {
 	l := &leader{
-		Sequencer: s, log: s.machine.getCurrentStore(), origin: mtc.LogOrigin(s.ca.ID, s.machine.getLogNumber()),
-		halted: s.machine.HaltReason != "", startTime: s.loop.Monotonic(),
-		uploaders: make([]*mirrorclient.Uploader, len(s.config.Mirrors)),
+		Sequencer: s, log: s.machine.getCurrentStore(), halted: s.machine.HaltReason != "", startTime: s.loop.Monotonic(),
 	}
 	if l.halted {
 		s.logger.Error("the sequencer has halted; see docs/runbook.md", "reason", s.machine.HaltReason)
 		return l
 	}
-	l.startUploaders()
+	l.uploaders = l.newUploaders(l.log, func(mirrorIndex int, result *mirrorclient.Result) {
+		l.round.results[mirrorIndex] = result
+		l.advance()
+	})
 	l.startRollbackCheck()
 	return l
 }
@@ -64,11 +64,7 @@ func (l *leader) isActive() bool { return !l.ended && l.isCurrent() }
 
 func (l *leader) stop() {
 	l.ended = true
-	for _, uploader := range l.uploaders {
-		if uploader != nil {
-			uploader.Stop()
-		}
-	}
+	l.stopUploaders(func(int) bool { return true })
 }
 
 // advance starts whatever is due. It runs after every change of state and on every tick.
@@ -78,6 +74,7 @@ func (l *leader) advance() {
 	}
 	// Restarted mirrors wait for the last seal before they answer the rollback check.
 	l.advanceSigning()
+	l.advanceClosedLogs()
 	if !l.check.passed {
 		l.advanceRollbackCheck()
 		return

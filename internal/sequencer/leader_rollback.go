@@ -68,8 +68,8 @@ func (l *leader) queryUntilAnswered(query func(done func(error))) {
 }
 
 func (l *leader) queryMirror(index int, done func(error)) {
-	mirror := l.config.Mirrors[index]
-	mirrorclient.FetchCheckpoint(l.loop, mirror.Transport, "/"+mtc.OriginHash(l.origin), l.origin, l.signer.Verifier(),
+	mirror, origin := l.config.Mirrors[index], mtc.LogOrigin(l.ca.ID, l.log.Number)
+	mirrorclient.FetchCheckpoint(l.loop, mirror.Transport, "/"+mtc.OriginHash(origin), origin, l.signer.Verifier(),
 		func(checkpoint *mtc.SignedCheckpoint, err error) {
 			if err != nil || !l.isActive() {
 				done(err)

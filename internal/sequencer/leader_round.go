@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/mirror/mirrorclient"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/mtc"
@@ -21,30 +22,6 @@ type round struct {
 	results    []*mirrorclient.Result        // parallel to config.Mirrors
 }
 
-func (l *leader) startUploaders() {
-	for i, mirror := range l.config.Mirrors {
-		if mirror.isRetired(l.loop.Now()) {
-			continue
-		}
-		l.uploaders[i] = mirrorclient.NewUploader(mirrorclient.Config{
-			Loop: l.loop, Transport: mirror.Transport, Verifier: mirror.Verifier, Origin: l.origin, Store: l.log.Tiles,
-			Logger: l.logger.With("mirror", mirror.Verifier.ID()),
-			OnCosigned: func(result mirrorclient.Result) {
-				l.round.results[i] = &result
-				l.advance()
-			},
-		})
-	}
-}
-
-func (l *leader) hasHealthyQuorum() bool {
-	healthy := make([]bool, len(l.uploaders))
-	for i, uploader := range l.uploaders {
-		healthy[i] = uploader != nil && uploader.Status().Error == ""
-	}
-	return l.config.hasQuorum(healthy, l.loop.Now())
-}
-
 // advanceSigning signs the last seal and hands it to the mirrors. The seal comes from the applied
 // state, so it is committed (I1), and a deposed leader can only repeat a true statement.
 func (l *leader) advanceSigning() {
@@ -53,26 +30,19 @@ func (l *leader) advanceSigning() {
 		return
 	}
 	l.startTask(&l.signTask, "sign", func(finish func(error)) {
-		runOffLoop(l, func() (*round, error) { return l.signSeal(log.Seal, log.CertifiedSize) }, finish, func(signed *round) {
+		runOffLoop(l, func() (*round, error) { return l.signSeal(l.log, log.Seal, log.CertifiedSize) }, finish, func(signed *round) {
 			l.round, signed.startTime = signed, l.loop.Monotonic()
-			target := mirrorclient.Target{Checkpoint: signed.checkpoint, Subtrees: [2]mtc.Subtree{signed.subtrees[0].Subtree, signed.subtrees[1].Subtree}}
-			for i, uploader := range l.uploaders {
-				if uploader != nil && l.config.Mirrors[i].isRetired(l.loop.Now()) {
-					uploader.Stop()
-					l.uploaders[i] = nil
-				} else if uploader != nil {
-					uploader.SetTarget(target)
-				}
-			}
+			l.stopUploaders(func(i int) bool { return l.config.Mirrors[i].isRetired(l.loop.Now()) })
+			l.uploaders.setTarget(signed)
 			finish(nil)
 		})
 	})
 }
 
 // signSeal runs off the loop. It verifies each signature, so that a faulty one is never released.
-func (l *leader) signSeal(sealed seal, start uint64) (*round, error) {
-	checkpoint := mtc.Checkpoint{Origin: l.origin, Size: sealed.Size, Root: sealed.Root}
-	subtrees, hashes, err := l.proveInterval(start, checkpoint)
+func (l *leader) signSeal(log *logstore.Log, sealed seal, start uint64) (*round, error) {
+	checkpoint := mtc.Checkpoint{Origin: mtc.LogOrigin(l.ca.ID, log.Number), Size: sealed.Size, Root: sealed.Root}
+	subtrees, hashes, err := proveInterval(log, start, checkpoint)
 	if err != nil {
 		return nil, err
 	}
@@ -92,9 +62,9 @@ func (l *leader) signSeal(sealed seal, start uint64) (*round, error) {
 		if subtree.Size() == 0 {
 			continue
 		}
-		signature, err := l.signer.SignSubtree(l.origin, subtree, hashes[i])
+		signature, err := l.signer.SignSubtree(checkpoint.Origin, subtree, hashes[i])
 		if err == nil {
-			err = l.signer.Verifier().VerifySubtree(l.origin, subtree, hashes[i], signature)
+			err = l.signer.Verifier().VerifySubtree(checkpoint.Origin, subtree, hashes[i], signature)
 		}
 		if err != nil {
 			return nil, err
@@ -106,11 +76,11 @@ func (l *leader) signSeal(sealed seal, start uint64) (*round, error) {
 
 // proveInterval returns the subtrees that cover the entries of a committed tree from start, with
 // hashes that are proven against its root. It runs off the loop.
-func (l *leader) proveInterval(start uint64, tree mtc.Checkpoint) (subtrees [2]mtc.Subtree, hashes [2]mtc.Hash, err error) {
+func proveInterval(log *logstore.Log, start uint64, tree mtc.Checkpoint) (subtrees [2]mtc.Subtree, hashes [2]mtc.Hash, err error) {
 	subtrees[0], subtrees[1] = mtc.CoverInterval(start, tree.Size)
 	for i, subtree := range subtrees {
-		hash, hashErr := l.log.Tiles.HashSubtree(subtree)
-		proof, proofErr := l.log.Tiles.ProveConsistency(subtree, tree.Size)
+		hash, hashErr := log.Tiles.HashSubtree(subtree)
+		proof, proofErr := log.Tiles.ProveConsistency(subtree, tree.Size)
 		if err = errors.Join(hashErr, proofErr); err == nil {
 			err = mtc.VerifyConsistencyProof(subtree, hash, tree.Size, tree.Root, proof)
 		}
@@ -170,25 +140,4 @@ func (l *leader) buildCertification(current *round, selected []bool) (*certifica
 	var err error
 	record.Ranges, err = listSerialRanges(l.replica.State(), mtc.NewSerial(record.LogNumber, record.Start), mtc.NewSerial(record.LogNumber, record.End))
 	return &certification{Record: record, Checkpoint: note.Marshal()}, err
-}
-
-// advanceLandmarks allocates at most one landmark per interval of the wall clock, and none without
-// new certified entries (draft-ietf-plants-merkle-tree-certs-09, Section 6.4.2).
-func (l *leader) advanceLandmarks() {
-	latest, head := l.machine.events.GetLatestLandmark(l.log.Number), l.machine.published[l.log.Number-1]
-	now := l.loop.Now().UnixNano()
-	isLast := l.loop.Monotonic() < l.drainDeadline && head.Size == l.machine.getCurrentLog().Size
-	if head.Size <= latest.Size || !isLast && latest.GetDelayToNext(now, l.config.LandmarkInterval) > 0 {
-		return
-	}
-	l.startTask(&l.landmarkTask, "allocate landmark", func(finish func(error)) {
-		runOffLoop(l, func() ([2]mtc.Hash, error) {
-			_, hashes, err := l.proveInterval(latest.Size, mtc.Checkpoint{Size: head.Size, Root: head.Root})
-			return hashes, err
-		}, finish, func(hashes [2]mtc.Hash) {
-			l.commit(&command{Landmark: &sequencerapi.LandmarkRecord{
-				LogNumber: l.log.Number, Number: latest.Number + 1, Size: head.Size, SubtreeHashes: hashes, AllocatedAt: now,
-			}}, finish)
-		})
-	})
 }

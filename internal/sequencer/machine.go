@@ -48,15 +48,11 @@ func (m *machine) readState(database pebble.Reader) (*state, error) {
 		if size := m.initialLog.Size; size > 0 {
 			first = logState{Size: size, Root: m.initialLog.Root, CertifiedSize: size, ExpiredSize: size}
 		}
-		return &state{Version: stateVersion, Logs: []logState{first}, NextEvent: getFirstEvent(1)}, nil
+		return &state{Version: stateVersion, Logs: []logState{first}, NextEvent: sequencerapi.GetFirstEvent(1)}, nil
 	case loaded.Version != stateVersion:
 		return nil, fmt.Errorf("the sequencer state has format version %d, expected %d", loaded.Version, stateVersion)
 	}
 	return loaded, nil
-}
-
-func getFirstEvent(logNumber uint16) sequencerapi.EventPosition {
-	return sequencerapi.EventPosition(mtc.NewSerial(logNumber, 0))
 }
 
 // listTargets returns what the log store must hold for s.

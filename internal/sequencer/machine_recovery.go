@@ -36,7 +36,7 @@ func (m *machine) applyNextLog(request *sequencerapi.NextLogRequest, now int64) 
 	}
 	m.Logs = append(m.Logs, logState{Root: mtc.HashEmpty()})
 	m.published = append(m.published, sequencerapi.LogHead{})
-	m.NextEvent = getFirstEvent(m.getLogNumber())
+	m.NextEvent = sequencerapi.GetFirstEvent(m.getLogNumber())
 	return nil, nil
 }
 

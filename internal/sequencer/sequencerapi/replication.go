@@ -112,6 +112,9 @@ type BatchList struct {
 // positions are not reused after a rollback that ends in a move to the next log.
 type EventPosition uint64
 
+// GetFirstEvent returns the position of the first event while a log is current.
+func GetFirstEvent(logNumber uint16) EventPosition { return EventPosition(mtc.NewSerial(logNumber, 0)) }
+
 // Event is a committed change that is not a log entry. Exactly one of its pointers is set.
 type Event struct {
 	Position      EventPosition

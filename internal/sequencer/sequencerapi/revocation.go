@@ -2,6 +2,7 @@ package sequencerapi
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -17,11 +18,18 @@ var Revoke = rpc.NewMethod[RevokeRequest, RevokeReply](203, "sequencer.Revoke", 
 // ReasonKeyCompromise is the CRLReason of a compromised key (RFC 5280, Section 5.3.1).
 const ReasonKeyCompromise = 1
 
-// IsRevocationReason reports whether a subscriber certificate may be revoked with a CRLReason:
-// unspecified, keyCompromise, affiliationChanged, superseded, cessationOfOperation or
-// privilegeWithdrawn (Baseline Requirements, Section 7.2.2).
+// ListRevocationReasons returns, by name, the CRLReason values with which a subscriber certificate
+// may be revoked (Baseline Requirements, Section 7.2.2).
+func ListRevocationReasons() map[string]int {
+	return map[string]int{
+		"unspecified": 0, "keyCompromise": ReasonKeyCompromise, "affiliationChanged": 3,
+		"superseded": 4, "cessationOfOperation": 5, "privilegeWithdrawn": 9,
+	}
+}
+
+// IsRevocationReason reports whether reason is in ListRevocationReasons.
 func IsRevocationReason(reason int) bool {
-	return slices.Contains([]int{0, ReasonKeyCompromise, 3, 4, 5, 9}, reason)
+	return slices.Contains(slices.Collect(maps.Values(ListRevocationReasons())), reason)
 }
 
 // RevokeRequest names a certificate. The sequencer reads its expiry and key hash from the log.

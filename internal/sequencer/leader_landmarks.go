@@ -1,0 +1,27 @@
+package sequencer
+
+import (
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/mtc"
+)
+
+// advanceLandmarks allocates at most one landmark per interval of the wall clock, and none without
+// new certified entries (draft-ietf-plants-merkle-tree-certs-09, Section 6.4.2).
+func (l *leader) advanceLandmarks() {
+	latest, head := l.machine.events.GetLatestLandmark(l.log.Number), l.machine.published[l.log.Number-1]
+	now := l.loop.Now().UnixNano()
+	isLast := l.loop.Monotonic() < l.drainDeadline && head.Size == l.machine.getCurrentLog().Size
+	if head.Size <= latest.Size || !isLast && latest.GetDelayToNext(now, l.config.LandmarkInterval) > 0 {
+		return
+	}
+	l.startTask(&l.landmarkTask, "allocate landmark", func(finish func(error)) {
+		runOffLoop(l, func() ([2]mtc.Hash, error) {
+			_, hashes, err := proveInterval(l.log, latest.Size, mtc.Checkpoint{Size: head.Size, Root: head.Root})
+			return hashes, err
+		}, finish, func(hashes [2]mtc.Hash) {
+			l.commit(&command{Landmark: &sequencerapi.LandmarkRecord{
+				LogNumber: l.log.Number, Number: latest.Number + 1, Size: head.Size, SubtreeHashes: hashes, AllocatedAt: now,
+			}}, finish)
+		})
+	})
+}

@@ -1,0 +1,80 @@
+package sequencer
+
+import (
+	"heliotrope.example/mtca/internal/logstore"
+	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/mtc"
+)
+
+// mirrorUploaders is parallel to config.Mirrors, with nil for a retired mirror.
+type mirrorUploaders []*mirrorclient.Uploader
+
+func (l *leader) newUploaders(log *logstore.Log, onCosigned func(mirrorIndex int, result *mirrorclient.Result)) mirrorUploaders {
+	uploaders := make(mirrorUploaders, len(l.config.Mirrors))
+	for i, mirror := range l.config.Mirrors {
+		if !mirror.isRetired(l.loop.Now()) {
+			uploaders[i] = mirrorclient.NewUploader(mirrorclient.Config{
+				Loop: l.loop, Transport: mirror.Transport, Verifier: mirror.Verifier, Origin: mtc.LogOrigin(l.ca.ID, log.Number), Store: log.Tiles,
+				Logger:     l.logger.With("mirror", mirror.Verifier.ID(), "log_number", log.Number),
+				OnCosigned: func(result mirrorclient.Result) { onCosigned(i, &result) },
+			})
+		}
+	}
+	return uploaders
+}
+
+func (u mirrorUploaders) setTarget(signed *round) {
+	target := mirrorclient.Target{Checkpoint: signed.checkpoint, Subtrees: [2]mtc.Subtree{signed.subtrees[0].Subtree, signed.subtrees[1].Subtree}}
+	for _, uploader := range u {
+		if uploader != nil {
+			uploader.SetTarget(target)
+		}
+	}
+}
+
+// stop ends the uploads to the mirrors for whose index shouldStop is true.
+func (u mirrorUploaders) stop(shouldStop func(mirrorIndex int) bool) {
+	for i, uploader := range u {
+		if uploader != nil && shouldStop(i) {
+			uploader.Stop()
+			u[i] = nil
+		}
+	}
+}
+
+func (l *leader) stopUploaders(shouldStop func(mirrorIndex int) bool) {
+	l.uploaders.stop(shouldStop)
+	for _, uploaders := range l.closedLogUploaders {
+		uploaders.stop(shouldStop)
+	}
+}
+
+// advanceClosedLogs offers the last seal of each closed log to the mirrors, so that a new mirror, or
+// one that has lost its disk, receives those logs too.
+func (l *leader) advanceClosedLogs() {
+	log := l.machine.store.GetLog(uint16(len(l.closedLogUploaders) + 1))
+	if log == l.log {
+		return
+	}
+	sealed := l.machine.Logs[log.Number-1].Seal
+	if sealed.Size == 0 {
+		l.closedLogUploaders = append(l.closedLogUploaders, nil)
+		return
+	}
+	l.startTask(&l.closedLogTask, "sign closed log", func(finish func(error)) {
+		runOffLoop(l, func() (*round, error) { return l.signSeal(log, sealed, sealed.Size) }, finish, func(signed *round) {
+			uploaders := l.newUploaders(log, func(int, *mirrorclient.Result) {})
+			uploaders.setTarget(signed)
+			l.closedLogUploaders = append(l.closedLogUploaders, uploaders)
+			finish(nil)
+		})
+	})
+}
+
+func (l *leader) hasHealthyQuorum() bool {
+	healthy := make([]bool, len(l.uploaders))
+	for i, uploader := range l.uploaders {
+		healthy[i] = uploader != nil && uploader.Status().Error == ""
+	}
+	return l.config.hasQuorum(healthy, l.loop.Now())
+}

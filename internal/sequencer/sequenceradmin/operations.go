@@ -1,0 +1,98 @@
+// Package sequenceradmin implements the operations of `mtca admin` that change the sequencer's
+// state. Any replica accepts them and forwards them to the leader.
+package sequenceradmin
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"heliotrope.example/mtca/internal/admin"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/mtc"
+)
+
+// The operations of a sequencer node.
+const (
+	Revoke           admin.Operation[RevokeRequest, RevokeReply]   = "revoke"
+	RevokeRange      admin.Operation[mtc.SerialRange, admin.Empty] = "revoke-range"
+	SetRenewalWindow admin.Operation[RenewalWindow, admin.Empty]   = "set-renewal-window"
+	MoveToNextLog    admin.Operation[NextLogRequest, admin.Empty]  = "next-log"
+	RestoreLog       admin.Operation[admin.Empty, RestoreReport]   = "restore-log"
+)
+
+// callTimeout covers a failover, and the last round before a move to the next log.
+const callTimeout = 30 * time.Second
+
+// RevokeRequest is described by sequencerapi.RevokeRequest.
+type RevokeRequest struct {
+	Serial   mtc.Serial `json:"serial"`
+	Reason   int        `json:"reason"`
+	BlockKey bool       `json:"block_key"`
+}
+
+// RevokeReply is described by sequencerapi.RevokeReply.
+type RevokeReply struct {
+	AlreadyRevoked bool `json:"already_revoked"`
+}
+
+// RenewalWindow is described by sequencerapi.RenewalWindow.
+type RenewalWindow struct {
+	Serials        mtc.SerialRange `json:"serials"`
+	Start          time.Time       `json:"start"`
+	End            time.Time       `json:"end"`
+	ExplanationURL string          `json:"explanation_url"`
+}
+
+// NextLogRequest is described by sequencerapi.NextLogRequest.
+type NextLogRequest struct {
+	LogNumber uint16 `json:"log_number"`
+	Abandon   bool   `json:"abandon"`
+}
+
+// Service carries out the operations. Its methods block.
+type Service struct {
+	// Sequencer calls the leader.
+	Sequencer rpc.Caller
+	// The remaining fields serve RestoreLog.
+	ListReaders  func() []rpc.Caller
+	MirrorURLs   []string
+	MirrorQuorum int
+	CAVerifier   *mtc.Verifier
+	HTTPClient   *http.Client // may be nil
+	Logger       *slog.Logger
+}
+
+// Register adds the operations to server.
+func (s *Service) Register(server *admin.Server) {
+	Revoke.Handle(server, func(_ context.Context, request *RevokeRequest) (*RevokeReply, error) {
+		reply, err := sequencerapi.Revoke.Call(s.Sequencer, &sequencerapi.RevokeRequest{
+			Serial: request.Serial, Reason: request.Reason, BlockKey: request.BlockKey, RequestID: rand.Uint64(),
+		}, callTimeout)
+		if err != nil {
+			return nil, err
+		}
+		return &RevokeReply{AlreadyRevoked: reply.AlreadyRevoked}, nil
+	})
+	RevokeRange.Handle(server, func(_ context.Context, serials *mtc.SerialRange) (*admin.Empty, error) {
+		return forward(s, sequencerapi.RevokeRange, &sequencerapi.RevokedRange{Start: serials.Start, End: serials.End})
+	})
+	SetRenewalWindow.Handle(server, func(_ context.Context, window *RenewalWindow) (*admin.Empty, error) {
+		return forward(s, sequencerapi.SetRenewalWindow, &sequencerapi.RenewalWindow{
+			Start: window.Serials.Start, End: window.Serials.End,
+			WindowStart: window.Start.Unix(), WindowEnd: window.End.Unix(), ExplanationURL: window.ExplanationURL,
+		})
+	})
+	MoveToNextLog.Handle(server, func(_ context.Context, request *NextLogRequest) (*admin.Empty, error) {
+		return forward(s, sequencerapi.MoveToNextLog, &sequencerapi.NextLogRequest{LogNumber: request.LogNumber, Abandon: request.Abandon})
+	})
+	RestoreLog.Handle(server, func(ctx context.Context, _ *admin.Empty) (*RestoreReport, error) { return s.RestoreLog(ctx) })
+}
+
+func forward[Request any](s *Service, method *rpc.Method[Request, rpc.Empty], request *Request) (*admin.Empty, error) {
+	_, err := method.Call(s.Sequencer, request, callTimeout)
+	return &admin.Empty{}, err
+}
