@@ -53,7 +53,9 @@ func enqueue[Reply any](jobs chan<- func(), reply func(*Reply, error), read func
 	select {
 	case jobs <- func() {
 		result, err := read()
-		if err != nil && !errors.Is(err, logstore.ErrNoBatch) && !errors.Is(err, tilestore.ErrPruned) {
+		if errors.Is(err, logstore.ErrNoBatch) || errors.Is(err, tilestore.ErrPruned) {
+			err = fmt.Errorf("%w: %w", rpc.ErrRejected, err)
+		} else if err != nil {
 			err = fmt.Errorf("%w: %w", rpc.ErrUnavailable, err)
 		}
 		reply(result, err)

@@ -78,7 +78,7 @@ func markUnavailable(err error) error {
 func (l *leader) handleSubmit(run *sequencerapi.Run, reply func(*sequencerapi.SubmitReply, error)) {
 	entryCount := uint64(len(run.Entries))
 	if entryCount > sequencerapi.MaxRunEntries || run.FirstSequence > mtc.MaxTreeSize {
-		reply(nil, fmt.Errorf("run has %d entries from sequence number %d; the limits are %d and %d",
+		reply(nil, newRejection("run has %d entries from sequence number %d; the limits are %d and %d",
 			entryCount, run.FirstSequence, sequencerapi.MaxRunEntries, uint64(mtc.MaxTreeSize)))
 		return
 	}
@@ -217,7 +217,7 @@ const maxCRLReplyBytes = 1 << 20
 
 func (l *leader) handleFetchCRL(request *sequencerapi.CRLRequest, reply func(*sequencerapi.CRLReply, error)) {
 	if l.crls == nil || request.Number != l.crls.Number || request.Partition >= sequencerapi.CRLPartitionCount {
-		reply(nil, fmt.Errorf("partition %d of CRL number %d is not current", request.Partition, request.Number))
+		reply(nil, newRejection("partition %d of CRL number %d is not current", request.Partition, request.Number))
 		return
 	}
 	crl := l.crls.partitions[request.Partition]

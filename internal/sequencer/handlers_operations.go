@@ -13,6 +13,10 @@ import (
 
 const maxExplanationURLBytes = 2048
 
+func newRejection(format string, arguments ...any) error {
+	return refuse(rpc.ErrRejected, format, arguments...).error
+}
+
 // proposeChecked proposes c only after the rollback check, so that no event takes the position of
 // a lost one.
 func (l *leader) proposeChecked(c *command, done func(any, error)) {
@@ -30,10 +34,10 @@ func (l *leader) handleRevoke(request *sequencerapi.RevokeRequest, reply func(*s
 	logNumber, index := request.Serial.LogNumber(), request.Serial.Index()
 	switch {
 	case !sequencerapi.IsRevocationReason(request.Reason) || request.BlockKey && request.Reason != sequencerapi.ReasonKeyCompromise:
-		reply(nil, fmt.Errorf("revocation reason %d is not allowed here", request.Reason))
+		reply(nil, newRejection("revocation reason %d is not allowed here", request.Reason))
 		return
 	case logNumber == 0 || logNumber > l.machine.getLogNumber() || index >= l.machine.Logs[logNumber-1].Size:
-		reply(nil, fmt.Errorf("%s is not in the log", request.Serial.Describe()))
+		reply(nil, newRejection("%s is not in the log", request.Serial.Describe()))
 		return
 	}
 	log := l.machine.store.GetLog(logNumber)
@@ -41,7 +45,7 @@ func (l *leader) handleRevoke(request *sequencerapi.RevokeRequest, reply func(*s
 	var err error
 	l.loop.Go(func() { entries, err = log.Tiles.ReadEntries(index, index+1) }, func() {
 		if errors.Is(err, tilestore.ErrPruned) {
-			reply(nil, fmt.Errorf("%s has expired and is pruned", request.Serial.Describe()))
+			reply(nil, newRejection("%s has expired and is pruned", request.Serial.Describe()))
 		} else if err != nil {
 			reply(nil, markUnavailable(err))
 		} else if !l.isActive() {
@@ -55,7 +59,7 @@ func (l *leader) handleRevoke(request *sequencerapi.RevokeRequest, reply func(*s
 func (l *leader) revokeEntry(request *sequencerapi.RevokeRequest, entry []byte, reply func(*sequencerapi.RevokeReply, error)) {
 	notAfter, keyHash, err := mtc.SummarizeEntry(entry)
 	if err != nil {
-		reply(nil, fmt.Errorf("%s is not a certificate: %w", request.Serial.Describe(), err))
+		reply(nil, newRejection("%s is not a certificate: %v", request.Serial.Describe(), err))
 		return
 	}
 	revocation := &revocationCommand{Revocation: sequencerapi.Revocation{
@@ -72,7 +76,7 @@ func (l *leader) revokeEntry(request *sequencerapi.RevokeRequest, entry []byte, 
 func (l *leader) checkSerialRange(start, end mtc.Serial) error {
 	next := mtc.NewSerial(l.machine.getLogNumber(), l.machine.getCurrentLog().Size)
 	if start.LogNumber() == 0 || start >= end || end > next {
-		return fmt.Errorf("the range from %s to before %s is empty or not issued; the next certificate is %s", start.Describe(), end.Describe(), next.Describe())
+		return newRejection("the range from %s to before %s is empty or not issued; the next certificate is %s", start.Describe(), end.Describe(), next.Describe())
 	}
 	return nil
 }
@@ -88,12 +92,12 @@ func (l *leader) handleRevokeRange(revoked *sequencerapi.RevokedRange, reply fun
 func (l *leader) handleSetRenewalWindow(window *sequencerapi.RenewalWindow, reply func(*rpc.Empty, error)) {
 	err := l.checkSerialRange(window.Start, window.End)
 	if window.WindowStart >= window.WindowEnd {
-		err = errors.Join(err, errors.New("the renewal window must end after its start"))
+		err = errors.Join(err, newRejection("the renewal window must end after its start"))
 	}
 	if explanation := window.ExplanationURL; explanation != "" {
 		parsed, parseErr := url.Parse(explanation)
 		if parseErr != nil || parsed.Scheme != "https" && parsed.Scheme != "http" || parsed.Host == "" || len(explanation) > maxExplanationURLBytes {
-			err = errors.Join(err, fmt.Errorf("explanation URL %.100q is not an HTTP URL of at most %d bytes", explanation, maxExplanationURLBytes))
+			err = errors.Join(err, newRejection("explanation URL %.100q is not an HTTP URL of at most %d bytes", explanation, maxExplanationURLBytes))
 		}
 	}
 	if err != nil {
@@ -107,7 +111,7 @@ func (l *leader) handleSetRenewalWindow(window *sequencerapi.RenewalWindow, repl
 // poll, the state machine refuses with rpc.ErrUnavailable, and the caller's retry extends the wait.
 func (l *leader) handleMoveToNextLog(request *sequencerapi.NextLogRequest, reply func(*rpc.Empty, error)) {
 	if last := l.ca.MaxSerial.LogNumber(); request.LogNumber >= last {
-		reply(nil, fmt.Errorf("log %d cannot be closed: the CA certificate allows no log number above %d", request.LogNumber, last))
+		reply(nil, newRejection("log %d cannot be closed: the CA certificate allows no log number above %d", request.LogNumber, last))
 		return
 	}
 	move := func(bool) { l.propose(&command{NextLog: request}, replyWithResult(reply)) }

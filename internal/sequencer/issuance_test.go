@@ -49,10 +49,6 @@ func waitForReplicas(cluster *sequencertest.Cluster, certifiedSize uint64) {
 	}
 }
 
-func listOthers(nodes []*sequencertest.Node, excluded *sequencertest.Node) []*sequencertest.Node {
-	return slices.DeleteFunc(slices.Clone(nodes), func(node *sequencertest.Node) bool { return node == excluded })
-}
-
 func TestCertificatesVerifyInBothSchemes(t *testing.T) {
 	t.Parallel()
 	for _, scheme := range []mtc.Scheme{mtc.SchemeMLDSA44, mtc.SchemeEd25519Padded} {

@@ -1,0 +1,271 @@
+package sequencer_test
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/sequencer/sequencertest"
+	"heliotrope.example/mtca/mtc"
+)
+
+// backUp copies the disks of nodes, and returns a function that restarts them all from those copies.
+func backUp(nodes ...*sequencertest.Node) (rollBack func()) {
+	sequencertest.StopNodes(nodes...)
+	var disks []*vfs.MemFS
+	for _, node := range nodes {
+		disks = append(disks, node.BackUp())
+	}
+	sequencertest.StartNodes(nodes...)
+	return func() {
+		sequencertest.StopNodes(nodes...)
+		for i, node := range nodes {
+			node.Disk = disks[i]
+		}
+		sequencertest.StartNodes(nodes...)
+	}
+}
+
+func waitForHalt(t *testing.T, cluster *sequencertest.Cluster, expectedReason string) {
+	t.Helper()
+	for _, replica := range cluster.Replicas {
+		cluster.WaitUntil(replica.Name+" has halted", func() bool {
+			status := replica.Status()
+			return status.Halted && !status.Ready && strings.Contains(status.Reason, expectedReason)
+		})
+	}
+}
+
+func moveToNextLog(cluster *sequencertest.Cluster, logNumber uint16, abandon bool) error {
+	_, err := sequencerapi.MoveToNextLog.Call(cluster.NewAdmin().Sequencer, &sequencerapi.NextLogRequest{LogNumber: logNumber, Abandon: abandon}, sequencertest.Timeout)
+	return err
+}
+
+func TestRestoreAfterRollbackOfTheGroup(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	shard.Issue(100)
+	rollBack := backUp(cluster.Replicas...)
+	shard.Issue(400)
+	cluster.StepClock(time.Hour)
+	lost := shard.Issue(200)[0]
+	standalone := cluster.DownloadStandalone(lost, cluster.Readers...)
+	cluster.StepClock(time.Hour)
+	_, landmark := cluster.DownloadLandmarkRelative(shard.Orders[699], cluster.Readers...)
+	waitForStatus(cluster, lost.Serial, revoke(t, cluster, sequencerapi.RevokeRequest{Serial: lost.Serial, RequestID: 1}).NextEvent)
+	// These entries reach the mirrors but no reader, so the shard must claim them.
+	for _, reader := range cluster.Readers {
+		reader.SetIsolated(true)
+	}
+	shard.Issue(20)
+	rollBack()
+	for _, reader := range cluster.Readers {
+		reader.SetIsolated(false)
+	}
+
+	waitForHalt(t, cluster, "rollback detected")
+	if _, err := shard.TrySubmit(shard.Finalize(5)); !errors.Is(err, rpc.ErrOverloaded) {
+		t.Fatalf("Submit after a rollback: %v, expected a refusal", err)
+	}
+	report, err := cluster.NewAdmin().RestoreLog(t.Context())
+	checkError(t, err)
+	if report.PreviousSize != 100 || report.Size != 720 || report.CertifiedSize != 700 {
+		t.Fatalf("restore report %+v, expected sizes 100, 720 and 700", report)
+	}
+	shard.Submit(shard.Orders[720:])
+	shard.AwaitCertified(shard.Orders)
+	checkConsecutive(t, shard.Orders, mtc.NewSerial(1, 0))
+	cluster.WaitForCheckpoint(1, 725, slices.Concat(cluster.Readers, cluster.Mirrors)...)
+
+	// An empty reader shows that the sequencer itself has everything again.
+	reader := cluster.Readers[0]
+	sequencertest.StopNodes(reader)
+	reader.Disk = vfs.NewCrashableMem()
+	sequencertest.StartNodes(reader)
+	cluster.CheckCertificates(shard.Orders...)
+	if !bytes.Equal(standalone, cluster.DownloadStandalone(lost, reader)) {
+		t.Error("the bytes of a restored certificate have changed")
+	}
+	if !revoke(t, cluster, sequencerapi.RevokeRequest{Serial: lost.Serial, RequestID: 2}).AlreadyRevoked {
+		t.Error("the revocation was not restored")
+	}
+	cluster.StepClock(time.Hour)
+	if _, next := cluster.DownloadLandmarkRelative(shard.Orders[724], reader); next <= landmark {
+		t.Errorf("the landmark after the restore has number %d, expected more than %d", next, landmark)
+	}
+	if _, err := cluster.NewAdmin().RestoreLog(t.Context()); err == nil {
+		t.Error("a sequencer that has not halted was restored")
+	}
+}
+
+func TestRestoreFromMirrorsAlone(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	rollBack := backUp(slices.Concat(cluster.Replicas, cluster.Readers)...)
+	shard.Issue(300)
+	rollBack()
+	waitForHalt(t, cluster, "holds a checkpoint of size 300")
+	_, err := cluster.NewAdmin().RestoreLog(t.Context())
+	checkError(t, err)
+	shard.Issue(1)
+	shard.AwaitCertified(shard.Orders)
+	checkConsecutive(t, shard.Orders, mtc.NewSerial(1, 0))
+	cluster.CheckCertificates(shard.Orders...)
+}
+
+func TestLostRevocationHaltsTheSequencer(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	order := shard.Issue(1)[0]
+	cluster.DownloadLandmarkRelative(order, cluster.Readers...)
+	rollBack := backUp(cluster.Replicas...)
+	waitForStatus(cluster, order.Serial, revoke(t, cluster, sequencerapi.RevokeRequest{Serial: order.Serial}).NextEvent)
+	rollBack()
+	waitForHalt(t, cluster, "1 landmarks or revocations")
+	_, err := cluster.NewAdmin().RestoreLog(t.Context())
+	checkError(t, err)
+	waitForCRLEntry(t, cluster, order)
+	cluster.CheckCertificates(shard.Issue(1)...)
+}
+
+func TestNextLogEndsAHalt(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	shard.Issue(100)
+	rollBack := backUp(cluster.Replicas...)
+	shard.Issue(100)
+	cluster.WaitForCheckpoint(1, 200, cluster.Readers...)
+	rollBack()
+	waitForHalt(t, cluster, "rollback detected")
+	if err := moveToNextLog(cluster, 1, false); !errors.Is(err, rpc.ErrRejected) {
+		t.Fatalf("move out of a halt without abandon: %v, expected a rejection", err)
+	}
+	checkError(t, moveToNextLog(cluster, 1, true))
+
+	// The lost entries are not logged a second time, and their certificates stay available.
+	checkConsecutive(t, shard.Issue(3), mtc.NewSerial(2, 0))
+	cluster.CheckCertificates(shard.Orders...)
+	cluster.WaitForCheckpoint(1, 200, cluster.Readers...)
+	shard.AwaitCertified(shard.Orders)
+	for _, order := range shard.Orders {
+		if isLost := order.Sequence >= 100 && order.Sequence < 200; order.IsValid() == isLost {
+			t.Fatalf("order %d: valid is %v after the move", order.Sequence, order.IsValid())
+		}
+	}
+}
+
+func TestNextLogCompletesThePreviousOne(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	cluster.DownloadLandmarkRelative(shard.Issue(1)[0], cluster.Readers...)
+	shard.Submit(shard.Finalize(10))
+	for range 2 {
+		checkError(t, moveToNextLog(cluster, 1, false))
+	}
+	if err := moveToNextLog(cluster, 3, false); !errors.Is(err, rpc.ErrRejected) {
+		t.Errorf("closing a future log: %v, expected a rejection", err)
+	}
+	checkConsecutive(t, shard.Issue(2), mtc.NewSerial(2, 0))
+	shard.AwaitCertified(shard.Orders)
+	cluster.CheckCertificates(shard.Orders...)
+	cluster.DownloadLandmarkRelative(shard.Orders[10], cluster.Readers...)
+
+	mirror := cluster.Mirrors[0]
+	sequencertest.StopNodes(mirror)
+	mirror.Disk = vfs.NewCrashableMem()
+	sequencertest.StartNodes(mirror)
+	cluster.WaitForCheckpoint(1, 11, mirror)
+	cluster.WaitForCheckpoint(2, 2, mirror)
+}
+
+func TestNextLogAbandonsUncertifiedEntries(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	shard.Issue(2)
+	sequencertest.StopNodes(cluster.Mirrors[:3]...)
+	abandoned := shard.Finalize(3)
+	shard.Submit(abandoned)
+	checkError(t, moveToNextLog(cluster, 1, true))
+	sequencertest.StartNodes(cluster.Mirrors[:3]...)
+	checkConsecutive(t, shard.Issue(1), mtc.NewSerial(2, 0))
+	shard.AwaitCertified(abandoned)
+	if slices.ContainsFunc(abandoned, (*sequencertest.Order).IsValid) {
+		t.Error("an entry without cosignatures is reported as certified")
+	}
+}
+
+func TestNewLeaderWaitsForAQuorumOfCheckpoints(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	shard.Issue(1)
+	for _, mirror := range cluster.Mirrors[:3] {
+		mirror.SetIsolated(true)
+	}
+	cluster.WaitForLeader().SetIsolated(true)
+	cluster.WaitForStatus("the new leader waits", func(status sequencer.Status) bool {
+		return status.Leader && strings.Contains(status.Reason, "waiting for the checkpoints")
+	})
+	orders := shard.Finalize(1)
+	if _, err := shard.TrySubmit(orders); !errors.Is(err, rpc.ErrOverloaded) {
+		t.Fatalf("Submit before the rollback check: %v, expected overload", err)
+	}
+	cluster.Mirrors[0].SetIsolated(false)
+	shard.Submit(orders)
+	shard.AwaitCertified(orders)
+}
+
+// flipBits damages one bit in the middle of each file below directory.
+func flipBits(t *testing.T, disk vfs.FS, directory string, matches func(path string) bool) (fileCount int) {
+	t.Helper()
+	names, err := disk.List(directory)
+	checkError(t, err)
+	for _, name := range names {
+		path := disk.PathJoin(directory, name)
+		info, err := disk.Stat(path)
+		checkError(t, err)
+		if info.IsDir() {
+			fileCount += flipBits(t, disk, path, matches)
+		} else if info.Size() > 0 && matches(path) {
+			file, err := disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+			checkError(t, err)
+			damaged := make([]byte, 1)
+			_, readErr := file.ReadAt(damaged, info.Size()/2)
+			damaged[0] ^= 4
+			_, writeErr := file.WriteAt(damaged, info.Size()/2)
+			checkError(t, errors.Join(readErr, writeErr, file.Sync(), file.Close()))
+			fileCount++
+		}
+	}
+	return fileCount
+}
+
+func TestFlippedBitsAreRepaired(t *testing.T) {
+	t.Parallel()
+	for name, matches := range map[string]func(string) bool{
+		"every file":    func(string) bool { return true },
+		"batch records": func(path string) bool { return strings.HasSuffix(path, ".batches") },
+		"tiles":         func(path string) bool { return strings.Contains(path, "/tiles/") && !strings.Contains(path, "manifest") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
+				config.Raft.Limits.SegmentBytes, config.Raft.Limits.RetainedLogBytes = 16<<10, 32<<10
+			}})
+			for range 20 {
+				shard.Issue(45)
+			}
+			waitForReplicas(cluster, 900)
+			cluster.WaitForCheckpoint(1, 900, cluster.Readers...)
+			for _, node := range []*sequencertest.Node{cluster.WaitForLeader(), cluster.Readers[0]} {
+				sequencertest.StopNodes(node)
+				if flipBits(t, node.Disk, sequencertest.LogDirectory, matches) == 0 {
+					t.Fatalf("%s has no matching file", node.Name)
+				}
+				sequencertest.StartNodes(node)
+			}
+			shard.Issue(10)
+			waitForReplicas(cluster, 910)
+			cluster.CheckCertificates(shard.Orders...)
+		})
+	}
+}
