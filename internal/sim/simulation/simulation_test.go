@@ -1,0 +1,46 @@
+package simulation
+
+import (
+	"runtime/debug"
+	"testing"
+)
+
+const testSeedCount = 60
+
+func TestSeeds(t *testing.T) {
+	summary := RunSeeds(t.Context(), 1, testSeedCount, func(seed uint64, result Result) {
+		if result.Violation != nil {
+			t.Errorf("%v\nreplay: go run ./cmd/mtca-sim simulate --seed %d", result.Violation, seed)
+		}
+	})
+	expectedEvents := []string{"certified entry", "installed a snapshot", "discarding the corrupt disk", "failed sync", "crashed after a signature"}
+	for _, kind := range listFaultKinds() {
+		expectedEvents = append(expectedEvents, "fault: "+kind.name)
+	}
+	for _, event := range expectedEvents {
+		if summary.Counts[event] == 0 {
+			t.Errorf("no seed reached the event %q", event)
+		}
+	}
+}
+
+func TestSeedsAreDeterministic(t *testing.T) {
+	const seedCount = 12
+	hashes, seeds := make(map[uint64]uint64), make(map[uint64]uint64)
+	RunSeeds(t.Context(), 1, seedCount, func(seed uint64, result Result) { hashes[seed], seeds[result.TraceHash] = result.TraceHash, seed })
+	if len(seeds) != seedCount {
+		t.Errorf("%d seeds have only %d different trace hashes", seedCount, len(seeds))
+	}
+	RunSeeds(t.Context(), 1, seedCount, func(seed uint64, result Result) {
+		if result.TraceHash != hashes[seed] {
+			t.Errorf("seed %d has the trace hashes %x and %x", seed, hashes[seed], result.TraceHash)
+		}
+	})
+}
+
+func BenchmarkSeed(b *testing.B) {
+	defer debug.SetGCPercent(debug.SetGCPercent(800))
+	for seed := uint64(1); b.Loop(); seed++ {
+		Run(seed, nil)
+	}
+}
