@@ -73,9 +73,13 @@ func (g *Gate) Admit(client string) bool {
 		g.mutex.Unlock()
 		return true
 	}
-	admitted := g.enqueue(int(maphash.String(g.seed, client) % queueCount))
+	admitted := g.enqueue(g.selectQueue(client))
 	g.mutex.Unlock()
 	return admitted != nil && <-admitted
+}
+
+func (g *Gate) selectQueue(client string) int {
+	return int(maphash.String(g.seed, client) % queueCount)
 }
 
 // enqueue returns nil if the request is refused at once. When all slots are taken, a request

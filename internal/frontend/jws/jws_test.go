@@ -1,0 +1,137 @@
+package jws
+
+import (
+	"bytes"
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/mldsa"
+	"crypto/rand"
+	"crypto/rsa"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/go-jose/go-jose/v4"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// signWithJOSE signs with an independent implementation.
+func signWithJOSE(algorithm string, key any, options *jose.SignerOptions) []byte {
+	signer := must(jose.NewSigner(jose.SigningKey{Algorithm: jose.SignatureAlgorithm(algorithm), Key: key}, options))
+	return []byte(must(signer.Sign([]byte(`{"field":1}`))).FullSerialize())
+}
+
+func formatJWS(header, payload string, signature []byte) []byte {
+	return fmt.Appendf(nil, `{"protected":%q,"payload":%q,"signature":%q}`,
+		encoding.EncodeToString([]byte(header)), encoding.EncodeToString([]byte(payload)), encoding.EncodeToString(signature))
+}
+
+func TestVerifyAcceptsOnlyTheSignedMessage(t *testing.T) {
+	bodies := map[string][]byte{}
+	for algorithm, key := range map[string]crypto.Signer{
+		"ES256": must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)),
+		"ES384": must(ecdsa.GenerateKey(elliptic.P384(), rand.Reader)),
+		"RS256": must(rsa.GenerateKey(rand.Reader, 2048)),
+	} {
+		bodies[algorithm] = signWithJOSE(algorithm, key, &jose.SignerOptions{EmbedJWK: true})
+	}
+	postQuantumKey := must(mldsa.GenerateKey(mldsa.MLDSA65()))
+	header := fmt.Sprintf(`{"alg":"ML-DSA-65","jwk":{"kty":"AKP","alg":"ML-DSA-65","pub":%q}}`, encoding.EncodeToString(postQuantumKey.PublicKey().Bytes()))
+	unsigned := must(Parse(formatJWS(header, `{"field":1}`, nil)))
+	bodies["ML-DSA-65"] = formatJWS(header, `{"field":1}`, must(postQuantumKey.Sign(nil, unsigned.signingInput, nil)))
+
+	for algorithm, body := range bodies {
+		message := must(Parse(body))
+		key := must(ParsePublicKeyInfo(must(ParseJWK(message.Header.JWK)).PublicKeyInfo))
+		if err := key.Verify(message); err != nil || string(message.Payload) != `{"field":1}` {
+			t.Errorf("%s: payload %q, error %v", algorithm, message.Payload, err)
+		}
+		for name, alter := range map[string]func(*Message){
+			"input":     func(m *Message) { m.signingInput[len(m.signingInput)-1] ^= 1 },
+			"signature": func(m *Message) { m.signature[9] ^= 1 },
+			"length":    func(m *Message) { m.signature = m.signature[1:] },
+			"algorithm": func(m *Message) { m.Header.Algorithm = "none" },
+		} {
+			altered := must(Parse(body))
+			if alter(altered); key.Verify(altered) == nil {
+				t.Errorf("%s: accepted an altered %s", algorithm, name)
+			}
+		}
+	}
+}
+
+func TestVerifyMAC(t *testing.T) {
+	key := bytes.Repeat([]byte{1}, 64)
+	for _, algorithm := range []string{"HS256", "HS384", "HS512"} {
+		message := must(Parse(signWithJOSE(algorithm, key, new(jose.SignerOptions).WithHeader("kid", "customer"))))
+		if message.VerifyMAC(key) != nil || message.VerifyMAC(key[1:]) == nil {
+			t.Errorf("%s: expected only the right key to verify", algorithm)
+		}
+	}
+}
+
+func TestParseNamesTheCause(t *testing.T) {
+	valid := string(formatJWS(`{"kid":"k"}`, "", nil))
+	for body, expected := range map[string]string{
+		"":                                                      "not a valid JSON object",
+		valid + "{}":                                            "not a valid JSON object",
+		`{"payload":"",` + valid[1:]:                            "duplicate",
+		`{"header":{},` + valid[1:]:                             "unprotected",
+		`{"signatures":[],` + valid[1:]:                         "flattened",
+		`{"protected":"e30","signature":""}`:                    `lacks "protected" or "payload"`,
+		`{"protected":"e30=","payload":""}`:                     "header is not base64url",
+		`{"protected":"e30","payload":"+/+/"}`:                  "payload is not base64url",
+		string(formatJWS(`[]`, "", nil)):                        "header is not a valid JSON object",
+		string(formatJWS(`{}`, "", nil)):                        "exactly one",
+		string(formatJWS(`{"kid":"k","jwk":{}}`, "", nil)):      "exactly one",
+		string(formatJWS(`{"kid":"k","crit":["x"]}`, "", nil)):  `"crit"`,
+		string(formatJWS(`{"kid":"k","kid":"other"}`, "", nil)): "duplicate",
+	} {
+		if _, err := Parse([]byte(body)); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("Parse(%q): error %v, expected %q", body, err, expected)
+		}
+	}
+}
+
+func TestParseJWKRefusesUnsupportedKeys(t *testing.T) {
+	for name, key := range map[string]any{
+		"private":   must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)),
+		"P-521":     must(ecdsa.GenerateKey(elliptic.P521(), rand.Reader)).Public(),
+		"symmetric": []byte("secret"),
+	} {
+		if _, err := ParseJWK(must(jose.JSONWebKey{Key: key}.MarshalJSON())); err == nil {
+			t.Errorf("accepted a %s key", name)
+		}
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add(signWithJOSE("ES256", must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), &jose.SignerOptions{EmbedJWK: true}))
+	f.Add(formatJWS(`{"alg":"RS256","kid":"k","nonce":"n","url":"u"}`, "{}", []byte{1}))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		message, err := Parse(body)
+		if err != nil {
+			return
+		}
+		key, err := ParseJWK(message.Header.JWK)
+		if err != nil || key.Verify(message) != nil {
+			return
+		}
+		header, _, _ := bytes.Cut(message.signingInput, []byte("."))
+		compact := string(header) + "." + encoding.EncodeToString(message.Payload) + "." + encoding.EncodeToString(message.signature)
+		reference, err := jose.ParseSignedCompact(compact, []jose.SignatureAlgorithm{jose.ES256, jose.ES384, jose.RS256})
+		if err == nil {
+			_, err = reference.Verify(key.Public)
+		}
+		if err != nil {
+			t.Errorf("accepted %q, which go-jose refuses: %v", body, err)
+		}
+	})
+}

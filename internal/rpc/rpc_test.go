@@ -1,0 +1,244 @@
+package rpc
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/eventloop"
+	"heliotrope.example/mtca/internal/testutil"
+)
+
+const testTimeout = 30 * time.Second
+
+var echo = NewMethod[acme.Identifier, acme.Identifier](1, "test.Echo", RoleFrontend)
+
+// newTLSConfig returns a configuration for both ends that trusts only its own certificate.
+func newTLSConfig(t *testing.T, role Role) *tls.Config {
+	t.Helper()
+	public, private, _ := ed25519.GenerateKey(nil)
+	template := &x509.Certificate{
+		Subject: pkix.Name{OrganizationalUnit: []string{string(role)}}, NotAfter: time.Now().Add(time.Hour),
+		IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)},
+	}
+	der, err := x509.CreateCertificate(nil, template, template, public, private)
+	if err != nil {
+		t.Fatal(err)
+	}
+	certificate, _ := x509.ParseCertificate(der)
+	roots := x509.NewCertPool()
+	roots.AddCert(certificate)
+	return &tls.Config{
+		Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: private}},
+		RootCAs:      roots, ClientCAs: roots, ClientAuth: tls.RequireAndVerifyClientCert,
+	}
+}
+
+func listen(t *testing.T) net.Listener {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { listener.Close() })
+	return listener
+}
+
+type echoHandler = func(*acme.Identifier, func(*acme.Identifier, error))
+
+func replyWithRequest(request *acme.Identifier, reply func(*acme.Identifier, error)) {
+	reply(request, nil)
+}
+
+func startServer(t *testing.T, config *tls.Config, handler echoHandler) (address string) {
+	t.Helper()
+	mux := NewMux()
+	echo.Handle(mux, handler)
+	server, listener := NewServer(mux, config), listen(t)
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Close)
+	return listener.Addr().String()
+}
+
+func dial(t *testing.T, config *tls.Config, address string) *Client {
+	client := NewDialer(func() *tls.Config { return config }).Dial(address)
+	t.Cleanup(client.Close)
+	return client
+}
+
+func callEcho(caller Caller, value string, timeout time.Duration) error {
+	reply, err := echo.Call(caller, &acme.Identifier{Value: value}, timeout)
+	if err == nil && reply.Value != value {
+		return fmt.Errorf("reply is %.20q, expected %.20q", reply.Value, value)
+	}
+	return err
+}
+
+func TestConcurrentCallsGetTheirOwnReplies(t *testing.T) {
+	config := newTLSConfig(t, RoleFrontend)
+	client := dial(t, config, startServer(t, config, func(request *acme.Identifier, reply func(*acme.Identifier, error)) {
+		go reply(request, nil) // Replies overtake each other.
+	}))
+	var calls sync.WaitGroup
+	for i := range 2000 {
+		calls.Go(func() {
+			value := fmt.Sprint(i)
+			if i == 1000 {
+				value = string(make([]byte, 5<<20)) // above gRPC's default message size
+			}
+			if err := callEcho(client, value, testTimeout); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	calls.Wait()
+	if err := callEcho(client, string(make([]byte, maxQueuedBytes)), testTimeout); !errors.Is(err, ErrOverloaded) {
+		t.Errorf("oversized request: error = %v, expected ErrOverloaded", err)
+	}
+}
+
+func TestErrorClassesCrossTheNetwork(t *testing.T) {
+	sent := map[string]error{
+		"other": io.ErrClosedPipe, "overloaded": fmt.Errorf("%w: full", ErrOverloaded),
+		"unavailable": ErrUnavailable, "leader": NotLeaderError{3},
+	}
+	config := newTLSConfig(t, RoleFrontend)
+	client := dial(t, config, startServer(t, config, func(request *acme.Identifier, reply func(*acme.Identifier, error)) {
+		if err := sent[request.Value]; err != nil {
+			reply(nil, err)
+		}
+	}))
+	for value, expected := range map[string]error{
+		"other": ErrRejected, "overloaded": ErrOverloaded, "unavailable": ErrUnavailable, "leader": NotLeaderError{3},
+	} {
+		if err := callEcho(client, value, testTimeout); !errors.Is(err, expected) {
+			t.Errorf("%s: error = %v, expected %v", value, err, expected)
+		}
+	}
+	if err := callEcho(client, "never answered", time.Millisecond); !errors.Is(err, ErrUnavailable) {
+		t.Errorf("timeout: error = %v, expected ErrUnavailable", err)
+	}
+}
+
+func TestServerRefusesOtherRolesAndUnknownCertificates(t *testing.T) {
+	config := newTLSConfig(t, RoleReader)
+	address := startServer(t, config, func(*acme.Identifier, func(*acme.Identifier, error)) { t.Error("handler ran") })
+	if err := callEcho(dial(t, config, address), "", testTimeout); !errors.Is(err, ErrRejected) {
+		t.Errorf("other role: error = %v, expected ErrRejected", err)
+	}
+	foreign := newTLSConfig(t, RoleFrontend)
+	foreign.RootCAs = config.RootCAs
+	if err := callEcho(dial(t, foreign, address), "", testTimeout); !errors.Is(err, ErrUnavailable) {
+		t.Errorf("unknown certificate: error = %v, expected ErrUnavailable", err)
+	}
+}
+
+// discardingWriter drops what is written while discard is set.
+type discardingWriter struct {
+	io.Writer
+	discard *atomic.Bool
+}
+
+func (w discardingWriter) Write(data []byte) (int, error) {
+	if w.discard.Load() {
+		return len(data), nil
+	}
+	return w.Writer.Write(data)
+}
+
+func TestSilentPeerFailsCallsBeforeTheirTimeoutAndClientReconnects(t *testing.T) {
+	config := newTLSConfig(t, RoleFrontend)
+	address, proxy := startServer(t, config, replyWithRequest), listen(t)
+	var partitioned atomic.Bool
+	go func() {
+		for {
+			client, err := proxy.Accept()
+			if err != nil {
+				return
+			}
+			if server, err := net.Dial("tcp", address); err == nil {
+				go func() { _, _ = io.Copy(discardingWriter{server, &partitioned}, client); server.Close() }()
+				go func() { _, _ = io.Copy(discardingWriter{client, &partitioned}, server); client.Close() }()
+			}
+		}
+	}()
+	client := dial(t, config, proxy.Addr().String())
+	if err := callEcho(client, "before", testTimeout); err != nil {
+		t.Fatal(err)
+	}
+	partitioned.Store(true)
+	if err := callEcho(client, "during", 24*time.Hour); !errors.Is(err, ErrUnavailable) {
+		t.Fatalf("error = %v, expected ErrUnavailable", err)
+	}
+	partitioned.Store(false)
+	testutil.WaitUntil(t, testTimeout, func() error { return callEcho(client, "after", testTimeout) })
+}
+
+func TestGroupCallerFollowsTheLeader(t *testing.T) {
+	loop := eventloop.New()
+	defer loop.Stop()
+	var leaderID atomic.Uint64
+	var attemptCounts [3]atomic.Int64
+	var members []Caller
+	for index := range attemptCounts {
+		mux := NewMux()
+		echo.Handle(mux, func(request *acme.Identifier, reply func(*acme.Identifier, error)) {
+			attemptCounts[index].Add(1)
+			switch leader := leaderID.Load(); {
+			case leader != uint64(index+1):
+				reply(nil, NotLeaderError{leader})
+			case request.Value == "refused":
+				reply(nil, ErrOverloaded)
+			default:
+				reply(request, nil)
+			}
+		})
+		members = append(members, LocalCaller{mux, RoleFrontend})
+	}
+	group := NewGroupCaller(loop, members)
+
+	leaderID.Store(3)
+	if err := errors.Join(callEcho(group, "first", testTimeout), callEcho(group, "second", testTimeout)); err != nil {
+		t.Fatal(err)
+	}
+	if err := callEcho(group, "refused", testTimeout); !errors.Is(err, ErrOverloaded) {
+		t.Errorf("error = %v, expected ErrOverloaded", err)
+	}
+	if counts := [3]int64{attemptCounts[0].Load(), attemptCounts[1].Load(), attemptCounts[2].Load()}; counts != [3]int64{1, 0, 3} {
+		t.Errorf("attempts by member = %v, expected [1 0 3]", counts)
+	}
+
+	leaderID.Store(0)
+	if err := callEcho(group, "no leader", 3*retryDelay); !errors.Is(err, ErrUnavailable) {
+		t.Errorf("error = %v, expected ErrUnavailable", err)
+	}
+	time.AfterFunc(2*retryDelay, func() { leaderID.Store(2) })
+	if err := callEcho(group, "election", testTimeout); err != nil {
+		t.Error(err)
+	}
+}
+
+func FuzzVisitRecords(f *testing.F) {
+	f.Add(appendRecord(appendRecord(nil, record{1, 2, []byte("payload")}), record{}))
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		var encoded []byte
+		err := visitRecords(frame, func(r record) {
+			_, _ = decodeReply(r)
+			encoded = appendRecord(encoded, r)
+		})
+		if !bytes.HasPrefix(frame, encoded) || (err == nil) != (len(encoded) == len(frame)) {
+			t.Errorf("frame %x gave records %x and error %v", frame, encoded, err)
+		}
+	})
+}

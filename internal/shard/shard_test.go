@@ -1,0 +1,331 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/raftgroup"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/sim/simenv"
+	"heliotrope.example/mtca/mtc"
+)
+
+const testRetention = 30 * 24 * time.Hour
+
+// fixture is a shard of one replica and a sequencer that certifies at once, in virtual time.
+type fixture struct {
+	*testing.T
+	world   *simenv.World
+	machine *simenv.Machine
+	shard   *Shard
+	caller  rpc.Caller
+	// leaves is the sequencer's log. While stalled is set, it refuses every call.
+	leaves  []mtc.Hash
+	stalled bool
+}
+
+var testAccount = shardapi.AccountID{11: 1}
+
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{T: t, world: simenv.NewWorld(1, nil)}
+	t.Cleanup(f.world.Close)
+	f.world.AddMachine("sequencer", rpc.RoleSequencer, f.startSequencer).Start()
+	f.machine = f.world.AddMachine("shard", rpc.RoleShard, func(p *simenv.Process) func() {
+		var err error
+		f.shard, err = Start(Config{
+			Raft: raftgroup.Config{
+				Loop: p, FS: p.FS, Directory: "raft", Group: "shard", ID: 1, Mux: p.Mux, Logger: p.Logger,
+				Random: p.Random, TunePebble: simenv.TunePebble,
+			},
+			Sequencer: p.Dial("sequencer"), IssuanceRetention: testRetention,
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return f.shard.Replica().Stop
+	})
+	f.machine.Start()
+	f.world.AddMachine("frontend", rpc.RoleFrontend, func(p *simenv.Process) func() {
+		f.caller = p.DialLeader([]string{"shard"})
+		return nil
+	}).Start()
+	f.world.Run(time.Second)
+	return f
+}
+
+func (f *fixture) startSequencer(p *simenv.Process) func() {
+	sequencerapi.Submit.Handle(p.Mux, func(run *sequencerapi.Run, reply func(*sequencerapi.SubmitReply, error)) {
+		if f.stalled {
+			reply(nil, rpc.ErrOverloaded)
+			return
+		}
+		for i, entry := range run.Entries {
+			if run.FirstSequence+uint64(i) == uint64(len(f.leaves)) {
+				if entry.Deadline < p.Now().Unix() {
+					entry.LeafHash = mtc.HashLeaf(mtc.NullEntry())
+				}
+				f.leaves = append(f.leaves, entry.LeafHash)
+			}
+		}
+		reply(&sequencerapi.SubmitReply{NextSequence: uint64(len(f.leaves))}, nil)
+	})
+	sequencerapi.AwaitCertified.Handle(p.Mux, func(request *sequencerapi.AwaitCertifiedRequest, reply func(*sequencerapi.AwaitCertifiedReply, error)) {
+		p.After(250*time.Millisecond, func() {
+			first := request.FirstSequence
+			reply(&sequencerapi.AwaitCertifiedReply{Spans: []sequencerapi.Span{{
+				FirstSequence: first, FirstSerial: mtc.NewSerial(1, first), LeafHashes: f.leaves[first:],
+			}}}, nil)
+		})
+	})
+	return nil
+}
+
+func tryCall[Request, Reply any](f *fixture, method *rpc.Method[Request, Reply], request *Request) (reply *Reply, err error) {
+	done := false
+	method.Go(f.caller, request, 10*time.Second, func(result *Reply, callError error) { reply, err, done = result, callError, true })
+	f.world.RunUntil(time.Minute, func() bool { return done })
+	return reply, err
+}
+
+func call[Request, Reply any](f *fixture, method *rpc.Method[Request, Reply], request *Request) *Reply {
+	f.Helper()
+	reply, err := tryCall(f, method, request)
+	if reply == nil {
+		f.Fatalf("call failed: %v", err)
+	}
+	return reply
+}
+
+// advanceClock steps the wall clock of the shard.
+func (f *fixture) advanceClock(step time.Duration) { f.machine.ClockOffset += step }
+
+func (f *fixture) getTime() time.Time { return f.world.Now().Add(f.machine.ClockOffset) }
+
+func (f *fixture) newOrderRequest(names ...string) *shardapi.CreateOrderRequest {
+	order := shardapi.Order{ID: shardapi.NewOrderID(0, f.getTime()), Account: testAccount}
+	for _, name := range names {
+		order.Identifiers = append(order.Identifiers, acme.Identifier{Type: acme.IdentifierDNS, Value: name})
+	}
+	return &shardapi.CreateOrderRequest{Order: order}
+}
+
+func (f *fixture) createOrder(names ...string) *shardapi.Order {
+	return &call(f, shardapi.CreateOrder, f.newOrderRequest(names...)).State.Order
+}
+
+func (f *fixture) recordValidation(id shardapi.AuthorizationID, stage shardapi.ValidationStage) shardapi.ValidationStage {
+	validation := shardapi.Validation{Stage: stage, Type: acme.ChallengeHTTP01}
+	if stage == shardapi.ValidationSucceeded {
+		validation.Time = f.getTime().Unix()
+	}
+	return call(f, shardapi.RecordValidation, &shardapi.ValidationRequest{ID: id, Validation: validation, Evidence: []byte("evidence")}).Validation.Stage
+}
+
+func (f *fixture) createReadyOrder(name string) *shardapi.Order {
+	order := f.createOrder(name)
+	f.recordValidation(order.AuthorizationID(0), shardapi.ValidationSucceeded)
+	return order
+}
+
+func (f *fixture) newFinalizeRequest(order *shardapi.Order, stage shardapi.FinalizationStage, key string) *shardapi.FinalizeRequest {
+	entry := []byte(order.ID.String() + key)
+	return &shardapi.FinalizeRequest{Stage: stage, Issuance: shardapi.Issuance{
+		Order: order.ID, Entry: entry, LeafHash: mtc.HashLeaf(entry), PublicKeyInfo: []byte(key), CAATime: f.getTime().Unix(),
+	}}
+}
+
+func (f *fixture) finalize(order *shardapi.Order, key string) {
+	call(f, shardapi.FinalizeOrder, f.newFinalizeRequest(order, shardapi.FinalizationSequenced, key))
+}
+
+func (f *fixture) checkStatus(order *shardapi.Order, expected acme.Status) *shardapi.OrderReply {
+	f.Helper()
+	reply := call(f, shardapi.GetOrder, &shardapi.OrderRequest{ID: order.ID, WithIssuance: true})
+	if status := reply.State.Status(f.getTime()); status != expected {
+		f.Fatalf("order for %v is %s, expected %s", order.Identifiers, status, expected)
+	}
+	return reply
+}
+
+func TestOrderGetsOneLeafAcrossRetriesAndPowerLoss(t *testing.T) {
+	f := newFixture(t)
+	order := f.createOrder("a.test", "b.test")
+	f.recordValidation(order.AuthorizationID(0), shardapi.ValidationSucceeded)
+	f.finalize(order, "early")
+	f.checkStatus(order, acme.StatusPending)
+	f.recordValidation(order.AuthorizationID(1), shardapi.ValidationSucceeded)
+	if stage := f.recordValidation(order.AuthorizationID(1), shardapi.ValidationFailed); stage != shardapi.ValidationSucceeded {
+		t.Fatalf("a second result changed the stage to %d", stage)
+	}
+	f.checkStatus(order, acme.StatusReady)
+
+	f.stalled = true
+	call(f, shardapi.FinalizeOrder, f.newFinalizeRequest(order, shardapi.FinalizationStarted, "first"))
+	for _, key := range []string{"second", "first", "first"} {
+		f.finalize(order, key)
+		f.machine.CutPower()
+		f.machine.Start()
+		f.checkStatus(order, acme.StatusProcessing)
+	}
+	f.stalled = false
+	held := call(f, shardapi.GetOrder, &shardapi.OrderRequest{ID: order.ID, WaitMilliseconds: 2000})
+	issuance := f.checkStatus(order, acme.StatusValid).Issuance
+	if held.State.Serial != mtc.NewSerial(1, 0) || !slices.Equal(f.leaves, []mtc.Hash{issuance.LeafHash}) ||
+		string(issuance.PublicKeyInfo) != "first" || string(issuance.Validations[1].Detail) != "evidence" {
+		t.Errorf("serial %d, %d leaves, issuance %+v", held.State.Serial, len(f.leaves), issuance)
+	}
+}
+
+func TestReuseEndsAfterItsPeriodAndAtDeactivation(t *testing.T) {
+	f := newFixture(t)
+	source := f.createReadyOrder("a.test").AuthorizationID(0)
+	f.advanceClock(shardapi.ReusePeriod - time.Minute)
+	reusing := f.createOrder("a.test")
+	f.checkStatus(reusing, acme.StatusReady)
+	if mixed := f.createOrder("a.test", "new.test"); mixed.AuthorizationID(0) != source || mixed.Renewal {
+		t.Errorf("order = %+v, expected one reused authorization and no renewal", mixed)
+	}
+	other := f.newOrderRequest("a.test")
+	other.Order.Account[0]++
+	f.checkStatus(&call(f, shardapi.CreateOrder, other).State.Order, acme.StatusPending)
+
+	f.advanceClock(2 * time.Minute)
+	if late := f.createOrder("a.test"); late.Reused != nil || !late.Renewal {
+		t.Errorf("order = %+v, expected a renewal without reuse", late)
+	}
+	f.advanceClock(time.Hour)
+	f.finalize(reusing, "key")
+	f.checkStatus(reusing, acme.StatusInvalid)
+
+	source = f.createReadyOrder("a.test").AuthorizationID(0)
+	reusing = f.createOrder("a.test")
+	f.recordValidation(source, shardapi.ValidationDeactivated)
+	f.checkStatus(reusing, acme.StatusInvalid)
+	f.checkStatus(f.createOrder("a.test"), acme.StatusPending)
+}
+
+func TestOrderFailsWhenTheLogHoldsAnotherLeaf(t *testing.T) {
+	f := newFixture(t)
+	f.advanceClock(-shardapi.ValidationLifetime - time.Minute) // The sequencer sees the deadline as passed.
+	order := f.createReadyOrder("a.test")
+	f.finalize(order, "key")
+	f.world.Run(time.Second)
+	if reply := f.checkStatus(order, acme.StatusInvalid); reply.Issuance != nil || reply.State.Serial != 0 {
+		t.Errorf("reply = %+v, expected no certificate", reply)
+	}
+}
+
+func TestOnlyOneLiveOrderReplacesACertificate(t *testing.T) {
+	f := newFixture(t)
+	original := f.createOrder("a.test")
+	replace := func() *shardapi.OrderState {
+		request := f.newOrderRequest("a.test")
+		request.Replaced = &original.ID
+		call(f, shardapi.CreateOrder, request)
+		return call(f, shardapi.CreateOrder, request).State // a retransmission
+	}
+	f.recordValidation(replace().Order.AuthorizationID(0), shardapi.ValidationFailed)
+	if replace() == nil || replace() != nil {
+		t.Error("expected the replacement after a failed one to be accepted, and the next to be refused")
+	}
+}
+
+func TestStalledBacklogShedsNewOrdersButNotAcceptedOnes(t *testing.T) {
+	f := newFixture(t)
+	accepted := f.createReadyOrder("a.test")
+	f.stalled = true
+	for range stalledBacklogLimit {
+		f.finalize(f.createOrder("a.test"), "key")
+	}
+	f.world.Run(stallTime)
+	if _, err := tryCall(f, shardapi.CreateOrder, f.newOrderRequest("b.test")); !errors.Is(err, rpc.ErrOverloaded) {
+		t.Fatalf("error = %v, expected ErrOverloaded", err)
+	}
+	f.finalize(accepted, "key")
+	f.stalled = false
+	f.world.Run(time.Second)
+	f.checkStatus(accepted, acme.StatusValid)
+	f.checkStatus(f.createOrder("b.test"), acme.StatusPending)
+
+	var listed []shardapi.OrderID
+	for after := new(shardapi.OrderID); after != nil; {
+		page := call(f, shardapi.ListOrders, &shardapi.ListOrdersRequest{Account: testAccount, After: *after})
+		listed, after = append(listed, page.Orders...), page.Last
+	}
+	if len(listed) != stalledBacklogLimit+2 || len(slices.Compact(listed)) != len(listed) {
+		t.Errorf("listed %d orders, expected %d distinct ones", len(listed), stalledBacklogLimit+2)
+	}
+}
+
+func TestEvictedOrdersKeepTheirState(t *testing.T) {
+	f := newFixture(t)
+	order := f.createReadyOrder("a.test")
+	names := make([]string, shardapi.MaxIdentifierCount)
+	for i := range names {
+		names[i] = fmt.Sprintf("%d.test", i)
+	}
+	for range maxCachedIdentifiers / len(names) {
+		f.createOrder(names...)
+	}
+	if f.shard.state.orders.orders[order.ID] != nil {
+		t.Fatal("the order is still cached")
+	}
+	f.checkStatus(order, acme.StatusReady)
+}
+
+func TestDeactivationIsWithheldUntilLeasesExpire(t *testing.T) {
+	f := newFixture(t)
+	account := &shardapi.Account{ID: testAccount}
+	claim := shardapi.KeyClaim{Account: testAccount}
+	call(f, shardapi.ClaimKey, &shardapi.ClaimRequest{Claim: claim, NewAccount: account})
+	if current := call(f, shardapi.ClaimKey, &shardapi.ClaimRequest{Claim: shardapi.KeyClaim{Version: 9}}); *current != claim {
+		t.Fatalf("claim = %+v, expected the first one", current)
+	}
+	for _, restart := range []bool{false, true} {
+		account.Deactivated = !account.Deactivated
+		leaseEnd := f.world.Elapsed() + shardapi.AccountLease
+		shardapi.UpdateAccount.Go(f.caller, account, time.Second, func(*shardapi.AccountReply, error) {})
+		f.world.Run(100 * time.Millisecond)
+		if restart {
+			f.machine.Kill()
+			f.machine.Start()
+		}
+		current := call(f, shardapi.GetAccount, &shardapi.AccountRequest{ID: testAccount}).Account
+		if current.Version != account.Version+1 || f.world.Elapsed() < leaseEnd {
+			t.Errorf("restart %v: version %d was revealed %v before the lease ended", restart, current.Version, leaseEnd-f.world.Elapsed())
+		}
+		account = current
+	}
+}
+
+func TestRecordsExpireAtABoundedRate(t *testing.T) {
+	f := newFixture(t)
+	order := f.createReadyOrder("a.test")
+	f.finalize(order, "key")
+	f.world.Run(time.Second)
+	f.advanceClock(10 * testRetention)
+	for _, step := range []struct {
+		elapsed               time.Duration
+		hasOrder, hasIssuance bool
+	}{
+		{shardapi.OrderRetention - maxExpiryStep, true, true},
+		{2 * maxExpiryStep, false, true},
+		{testRetention - shardapi.OrderRetention, false, false},
+	} {
+		for range step.elapsed / maxExpiryStep {
+			f.machine.Process().Post(f.shard.leader.proposeExpiry)
+			f.world.Run(10 * time.Millisecond)
+		}
+		hasOrder := call(f, shardapi.GetOrder, &shardapi.OrderRequest{ID: order.ID}).State != nil
+		hasIssuance := call(f, shardapi.GetIssuance, &shardapi.Position{}).Issuance != nil
+		if hasOrder != step.hasOrder || hasIssuance != step.hasIssuance {
+			t.Errorf("%+v: order exists: %v, issuance exists: %v", step, hasOrder, hasIssuance)
+		}
+	}
+}
