@@ -61,9 +61,6 @@ func (n *node) newPolicy(cluster *config.Cluster) (*profile.Policy, error) {
 		crlURLs[partition] = sequencerapi.FormatCRLURL(cluster.Log.URL, partition)
 	}
 	settings.CRLURL = func(notAfter time.Time) string { return crlURLs[sequencerapi.SelectCRLPartition(notAfter)] }
-	if cluster.Development && len(settings.AllowedSuffixes) == 0 {
-		settings.AllowedSuffixes = []string{"test"}
-	}
 	settings.BlockedNamesFile = n.resolveClusterPath(settings.BlockedNamesFile)
 	settings.BlockedKeysFile = n.resolveClusterPath(settings.BlockedKeysFile)
 	return profile.New(settings)

@@ -20,12 +20,6 @@ import (
 
 var errBlocked = errors.New("the CA's policy forbids this identifier")
 
-// blocklists is immutable once loaded.
-type blocklists struct {
-	names *nameBlocklist
-	keys  keyBlocklist
-}
-
 // nameBlocklist holds blocked domains and address ranges.
 type nameBlocklist struct {
 	domains map[string]bool

@@ -98,7 +98,7 @@ func (p *Policy) checkName(name string) error {
 	if wildcard && p.checkSuffix("label."+base) != nil {
 		return errors.New("the wildcard would match a public suffix")
 	}
-	if p.blocklists.Load().names.containsName(base, wildcard) {
+	if p.blockedNames.containsName(base, wildcard) {
 		return errBlocked
 	}
 	return nil
@@ -192,7 +192,7 @@ func (p *Policy) checkAddress(text string) error {
 	if err := ipfilter.Check(address, p.config.AllowedRanges); err != nil {
 		return err
 	}
-	if p.blocklists.Load().names.containsAddress(address) {
+	if p.blockedNames.containsAddress(address) {
 		return errBlocked
 	}
 	return nil

@@ -27,7 +27,7 @@ func (p *Policy) checkAndMarshalKey(key crypto.PublicKey) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the key is invalid: %w", err)
 	}
-	if p.blocklists.Load().keys[sha256.Sum256(publicKeyInfo)] {
+	if p.blockedKeys[sha256.Sum256(publicKeyInfo)] {
 		return nil, errors.New("the key is blocked because it is known to be compromised")
 	}
 	return publicKeyInfo, nil

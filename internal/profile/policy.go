@@ -9,16 +9,16 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync/atomic"
 
 	"heliotrope.example/mtca/mtc"
 )
 
-// Policy is safe for concurrent use.
+// Policy is immutable and safe for concurrent use.
 type Policy struct {
-	config     Config
-	blocklists atomic.Pointer[blocklists]
-	issuer     []byte
+	config       Config
+	blockedNames *nameBlocklist
+	blockedKeys  keyBlocklist
+	issuer       []byte
 	// constantExtensions holds the encoded extensions that are the same in every certificate.
 	constantExtensions []byte
 }
@@ -33,26 +33,18 @@ func New(config Config) (*Policy, error) {
 	}
 	p := &Policy{
 		config:             config.withDefaults(),
+		blockedNames:       newNameBlocklist(),
+		blockedKeys:        make(keyBlocklist),
 		issuer:             mtc.MarshalIssuerName(config.CAID),
 		constantExtensions: marshalConstantExtensions(&config),
 	}
-	if err := p.ReloadBlocklists(); err != nil {
-		return nil, err
+	if err := readListFile(config.BlockedNamesFile, p.blockedNames.addEntry); err != nil {
+		return nil, fmt.Errorf("blocked_names_file: %w", err)
+	}
+	if err := readListFile(config.BlockedKeysFile, p.blockedKeys.addEntry); err != nil {
+		return nil, fmt.Errorf("blocked_keys_file: %w", err)
 	}
 	return p, nil
-}
-
-// ReloadBlocklists reads the blocklist files again. After an error, the previous lists stay in effect.
-func (p *Policy) ReloadBlocklists() error {
-	lists := &blocklists{names: newNameBlocklist(), keys: make(keyBlocklist)}
-	if err := readListFile(p.config.BlockedNamesFile, lists.names.addEntry); err != nil {
-		return fmt.Errorf("blocked_names_file: %w", err)
-	}
-	if err := readListFile(p.config.BlockedKeysFile, lists.keys.addEntry); err != nil {
-		return fmt.Errorf("blocked_keys_file: %w", err)
-	}
-	p.blocklists.Store(lists)
-	return nil
 }
 
 // Profiles returns the description of each profile by name, for the ACME directory.
