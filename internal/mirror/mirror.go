@@ -33,7 +33,7 @@ type Config struct {
 	// Loop supplies the clock, and runs the floor queries and the recovery of storage.
 	Loop       eventloop.Loop
 	FS         vfs.FS
-	Directory  string
+	Directory  string // exists durably; holds one directory per log
 	Signer     *mtc.Signer
 	Logs       []LogConfig
 	Logger     *slog.Logger

@@ -73,7 +73,7 @@ func openStateFile(fileSystem vfs.FS, directory string, logger *slog.Logger) (*s
 
 func (f *stateFile) getPath() string { return f.fs.PathJoin(f.directory, stateFileName) }
 
-// write makes state durable. The directory exists and is durable, because it holds the tile store.
+// write makes state durable. The directory exists, because it holds the tile store.
 //
 // Recovery: an interrupted or failed write damages only the older slot, and a retry overwrites
 // that slot entirely.
@@ -90,7 +90,8 @@ func (f *stateFile) write(state durableState) error {
 		err = file.SyncData()
 	}
 	if err = errors.Join(err, file.Close()); err == nil && !f.isDirectorySynced {
-		err = f.syncDirectory()
+		// An attempt that failed earlier may have left the directory itself unsynchronized.
+		err = errors.Join(f.syncDirectory(f.directory), f.syncDirectory(f.fs.PathDir(f.directory)))
 	}
 	if err != nil {
 		return fmt.Errorf("write %s: %w", f.getPath(), err)
@@ -99,8 +100,8 @@ func (f *stateFile) write(state durableState) error {
 	return nil
 }
 
-func (f *stateFile) syncDirectory() error {
-	directory, err := f.fs.OpenDir(f.directory)
+func (f *stateFile) syncDirectory(path string) error {
+	directory, err := f.fs.OpenDir(path)
 	if err != nil {
 		return err
 	}

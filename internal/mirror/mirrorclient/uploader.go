@@ -183,7 +183,7 @@ func (u *Uploader) resumeUpload(target *Target, start uint64, reply uploadReply)
 	switch {
 	case reply.info.PendingSize != target.Checkpoint.Size:
 		u.adoptPendingSize(reply.info.PendingSize)
-	case reply.accepted && u.cursor > start:
+	case reply.accepted && min(u.cursor, target.Checkpoint.Size) > start:
 		u.conflictCount = 0
 		u.uploadEntries(target)
 	default:

@@ -1,0 +1,153 @@
+package mirror_test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"heliotrope.example/mtca/internal/mirror"
+	"heliotrope.example/mtca/internal/mirror/mirrortest"
+	"heliotrope.example/mtca/internal/sim/simenv"
+)
+
+func TestRestartedMirrorSignsNothingBelowFloor(t *testing.T) {
+	c := newClient(t, 900)
+	reference := c.cosign(0, 100)
+	oldDisk := c.mirror.Disk.Clone()
+	c.log.Seal(600)
+	c.cosign(100, 600)
+
+	c.cluster.Isolate(mirrortest.ReaderName)
+	c.mirror.Restart(oldDisk)
+	requireRefusals := func(reason string) {
+		t.Helper()
+		c.cluster.Run(time.Minute)
+		requireStatus(t, c.mirror.Get("/checkpoint"), http.StatusServiceUnavailable, reason)
+		requireStatus(t, c.addEntries(100, 100), http.StatusServiceUnavailable, "catching up")
+		requireStatus(t, c.signSubtree(0, 64, reference), http.StatusServiceUnavailable, "catching up")
+		c.mirror.AuditEntries(100)
+		if c.mirror.Server.Status().Ready {
+			t.Fatal("the mirror is ready")
+		}
+	}
+	requireRefusals("report its size")
+	c.cluster.Heal()
+	requireRefusals("size 100, below its floor of 600")
+
+	// An upload below the floor is stored, but a signature on it would follow a larger one.
+	c.addCheckpoint(100, 300)
+	requireStatus(t, c.addEntries(100, 300), http.StatusServiceUnavailable, "size 300, below its floor of 600")
+	c.cosign(300, 600)
+	c.mirror.Audit(600)
+
+	c.cluster.Isolate(mirrortest.ReaderName)
+	c.cluster.Run(time.Minute)
+	c.mirror.Audit(600) // reads continue without the CA
+}
+
+func TestEmptyMirrorAnswers503UntilItKnowsThatTheLogIsEmpty(t *testing.T) {
+	c := newClient(t, 1)
+	c.mirror.Restart(simenv.NewDisk())
+	requireStatus(t, c.mirror.Get("/checkpoint"), http.StatusServiceUnavailable, "")
+	requireStatus(t, c.mirror.Get("/tile/0/000"), http.StatusServiceUnavailable, "")
+	c.mirror.WaitUntilReady()
+	requireStatus(t, c.mirror.Get("/checkpoint"), http.StatusNotFound, "")
+	requireStatus(t, c.mirror.Get("/tile/0/000"), http.StatusNotFound, "")
+}
+
+func TestMirrorCatchesUpWhileLogIsIdle(t *testing.T) {
+	cluster := startCluster(t, 1500, 1)
+	m := cluster.Mirrors[0]
+	cluster.Certify(100)
+	oldDisk := m.Disk.Clone()
+	cluster.Certify(1500)
+	for _, disk := range []*simenv.Disk{m.Disk, oldDisk, simenv.NewDisk()} {
+		m.Restart(disk)
+		cluster.Run(3 * time.Second)
+		m.Audit(1500)
+	}
+	if len(m.Results) != 2 {
+		t.Fatalf("2 targets gave %d results", len(m.Results))
+	}
+}
+
+func TestFloorComesFromCheckpointOfAnotherCA(t *testing.T) {
+	c := newClient(t, 300)
+	c.mirror.Configure = func(config *mirror.Config) { config.Logs[0].FloorFromCheckpoint = true }
+	c.mirror.Restart(c.mirror.Disk)
+	c.mirror.WaitUntilReady() // 404: no checkpoint yet
+
+	c.log.Seal(200)
+	c.mirror.Restart(c.mirror.Disk)
+	c.cluster.Run(time.Second)
+	requireStatus(t, c.mirror.Get("/checkpoint"), http.StatusServiceUnavailable, "floor of 200")
+	c.cosign(0, 200)
+}
+
+// The CA and one mirror return to size 100 together, and the CA continues on another branch.
+func TestPeersRevealRollbackOfTheLog(t *testing.T) {
+	cluster := startCluster(t, 900, 3)
+	restored := cluster.Mirrors[0]
+	cluster.Certify(100)
+	oldDisk := restored.Disk.Clone()
+	cluster.Certify(600)
+
+	forked := cluster.Log.Fork(100)
+	forked.Seal(100)
+	cluster.RestartCA(forked)
+	cluster.Mirrors[1].Kill() // an unreachable peer is skipped
+	restored.Restart(oldDisk)
+	for _, step := range []struct {
+		size   uint64
+		reason string
+	}{{300, "below its floor of 600"}, {900, "another branch"}} {
+		cluster.Seal(step.size)
+		cluster.Run(time.Minute)
+		if status := restored.GetStatus(); status.CosignedSize != 100 || !strings.Contains(status.Reason, step.reason) {
+			t.Fatalf("status is %+v, expected size 100 and reason %q", status, step.reason)
+		}
+	}
+}
+
+func TestOverrideFloorEndsTheWait(t *testing.T) {
+	c := newClient(t, 300)
+	c.cosign(0, 100)
+	c.cluster.Isolate(mirrortest.ReaderName)
+	c.mirror.Restart(c.mirror.Disk)
+	c.cluster.Run(time.Minute)
+	requireStatus(t, c.mirror.Get("/checkpoint"), http.StatusServiceUnavailable, "")
+	c.mirror.Server.OverrideFloor()
+	c.mirror.Audit(100)
+	c.cosign(100, 300)
+}
+
+func TestDiscardPendingUnlocksOnlyWhatWasNotCosigned(t *testing.T) {
+	for name, packageCount := range map[string]int{"checkpoint only": 0, "with entries": 1} {
+		t.Run(name, func(t *testing.T) {
+			c := newClient(t, 900)
+			c.cluster.Certify(100)
+			abandoned := c.fork(100)
+			abandoned.addCheckpoint(100, 600)
+			abandoned.postUpload(abandoned.buildUpload(100, 600, nil)[:1+2*packageCount])
+			nextEntry := c.mirror.GetStatus().NextEntry
+			ticket := requireMirrorInfo(t, abandoned.addEntries(600, 600), 409, 600, nextEntry)
+			c.cluster.Seal(900)
+			c.cluster.Run(time.Minute)
+			if failure := c.mirror.Uploader.Status().Error; !strings.Contains(failure, "422") {
+				t.Fatalf("uploader error is %q, expected a 422", failure)
+			}
+
+			status, err := c.mirror.Server.DiscardPending(c.log.Origin)
+			if err != nil || status.PendingSize != 100 || status.CosignedSize != 100 {
+				t.Fatalf("status is %+v, error %v", status, err)
+			}
+			requireStatus(t, abandoned.postUpload(abandoned.buildUpload(status.NextEntry, 600, ticket)), 409, "")
+			c.mirror.CutPower()
+			c.mirror.Start()
+			requireStatus(t, c.post("/add-checkpoint", c.fork(99).buildAddCheckpoint(100, 900).Marshal()), 422, "")
+			c.mirror.WaitForResult(900)
+			c.mirror.Audit(900)
+		})
+	}
+}

@@ -1,0 +1,81 @@
+package mirror_test
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/mirror/mirrortest"
+	"heliotrope.example/mtca/mtc"
+)
+
+// The cases follow tlog-witness, sign-subtree.
+func TestSignSubtreeRefusals(t *testing.T) {
+	c := newClient(t, 20)
+	c.cosign(0, 14)
+	type request = mirrorapi.SignSubtreeRequest
+	for _, test := range []struct {
+		name       string
+		change     func(*request)
+		statusCode int
+		bodyPart   string
+	}{
+		{"unaligned subtree", func(r *request) { r.Subtree.Start = 7 }, 400, "not a valid subtree"},
+		{"subtree beyond checkpoint", func(r *request) { r.Subtree.End = 15 }, 400, "exceeds checkpoint size"},
+		{"two signatures", func(r *request) {
+			r.Checkpoint.Signatures = append(r.Checkpoint.Signatures, c.log.SignCheckpoint(14).Signatures...)
+		}, 400, "2 signatures"},
+		{"signature of the log", func(r *request) { r.Checkpoint = c.log.SignCheckpoint(14) }, 403, "missing"},
+		{"invalid signature", func(r *request) { r.Checkpoint.Signatures[0].Signature[20] ^= 1 }, 403, "invalid"},
+		{"signature of another checkpoint", func(r *request) { r.Checkpoint.Checkpoint = c.log.SignCheckpoint(20).Checkpoint }, 403, "invalid"},
+		{"unknown origin", func(r *request) { r.Checkpoint.Origin = "other" }, 404, `"other"`},
+		{"altered hash", func(r *request) { r.Hash[0] ^= 1 }, 422, ""},
+		{"altered proof", func(r *request) { r.Proof[0][0] ^= 1 }, 422, ""},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			changed := c.buildSignSubtree(8, 13, c.requireCosignature(c.addEntries(14, 14), 14))
+			test.change(changed)
+			requireStatus(t, c.post(mirrorapi.PathSignSubtree, changed.Marshal()), test.statusCode, test.bodyPart)
+		})
+	}
+}
+
+func TestSignSubtreeSignsEveryValidSubtree(t *testing.T) {
+	c := newClient(t, 14)
+	for _, reference := range []*mtc.SignedCheckpoint{c.cosign(0, 9), c.cosign(9, 14)} {
+		for end := range reference.Size + 1 {
+			for start := range end + 1 {
+				if !(mtc.Subtree{Start: start, End: end}).IsValid() {
+					continue
+				}
+				request := c.buildSignSubtree(start, end, reference)
+				response := c.post(mirrorapi.PathSignSubtree, request.Marshal())
+				requireStatus(t, response, http.StatusOK, "")
+				signature, err := mirrorapi.ParseSubtreeSignature(response.Body.Bytes())
+				mirrortest.RequireNoError(t, err)
+				mirrortest.RequireNoError(t, c.mirror.Signer.Verifier().VerifySubtree(c.log.Origin, request.Subtree, request.Hash, signature))
+			}
+		}
+	}
+}
+
+func TestSigningRateLimitExemptsEveryBatchOfTheCA(t *testing.T) {
+	const size, rate = 700, 200
+	c := newClient(t, size)
+	reference := c.cosign(0, size)
+	for range rate {
+		requireStatus(t, c.signSubtree(4, 6, reference), http.StatusOK, "")
+	}
+	limited := c.signSubtree(4, 6, reference)
+	if requireStatus(t, limited, http.StatusTooManyRequests, "per second"); limited.Header().Get("Retry-After") == "" {
+		t.Error("429 has no Retry-After")
+	}
+	for start := range uint64(size) {
+		left, right := mtc.CoverInterval(start, size)
+		requireStatus(t, c.signSubtree(left.Start, left.End, reference), http.StatusOK, "")
+		requireStatus(t, c.signSubtree(right.Start, right.End, reference), http.StatusOK, "")
+	}
+	c.cluster.Run(time.Second)
+	requireStatus(t, c.signSubtree(4, 6, reference), http.StatusOK, "")
+}

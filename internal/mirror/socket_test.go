@@ -1,0 +1,122 @@
+package mirror_test
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"time"
+
+	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/mirror/mirrortest"
+	"heliotrope.example/mtca/internal/testutil"
+)
+
+// stalledUpload is an add-entries request whose body never ends.
+type stalledUpload struct{ net.Conn }
+
+func startStalledUpload(t *testing.T, server *httptest.Server, bodyStart []byte) stalledUpload {
+	connection, err := net.Dial("tcp", server.Listener.Addr().String())
+	mirrortest.RequireNoError(t, err)
+	t.Cleanup(func() { connection.Close() })
+	_, err = fmt.Fprintf(connection, "POST /add-entries HTTP/1.1\r\nHost: mirror\r\nContent-Length: 100000\r\n\r\n%s", bodyStart)
+	mirrortest.RequireNoError(t, err)
+	return stalledUpload{connection}
+}
+
+// readStatusCode waits for less time than the mirror waits for a package.
+func (u stalledUpload) readStatusCode() (int, error) {
+	if err := u.SetReadDeadline(time.Now().Add(20 * time.Second)); err != nil {
+		return 0, err
+	}
+	response, err := http.ReadResponse(bufio.NewReader(u), nil)
+	if err != nil {
+		return 0, err
+	}
+	return response.StatusCode, response.Body.Close()
+}
+
+func (u stalledUpload) requireStatusCode(t *testing.T, expected int) {
+	t.Helper()
+	if statusCode, err := u.readStatusCode(); statusCode != expected {
+		t.Fatalf("status is %d with error %v, expected %d", statusCode, err, expected)
+	}
+}
+
+func startServer(t *testing.T, c *client) *httptest.Server {
+	server := httptest.NewServer(c.mirror.Server)
+	t.Cleanup(server.Close)
+	return server
+}
+
+func TestRefusalDoesNotWaitForTheBody(t *testing.T) {
+	c := newClient(t, 600)
+	c.addCheckpoint(0, 600)
+	startStalledUpload(t, startServer(t, c), c.buildUpload(300, 600, nil)[0]).requireStatusCode(t, http.StatusConflict)
+}
+
+func TestIdleUploadsAreInterruptedBeforeProductiveOnes(t *testing.T) {
+	const slotCount, idleCount = 16, 40
+	c := newClient(t, 600)
+	c.addCheckpoint(0, 600)
+	server, parts := startServer(t, c), c.buildUpload(0, 600, nil)
+	productive := startStalledUpload(t, server, bytes.Join(parts[:5], nil))
+	testutil.WaitUntil(t, time.Minute, func() error {
+		if nextEntry := c.mirror.GetStatus().NextEntry; nextEntry != 512 {
+			return fmt.Errorf("next entry is %d", nextEntry)
+		}
+		return nil
+	})
+
+	statusCodes := make(chan int, idleCount)
+	for range idleCount {
+		idle := startStalledUpload(t, server, parts[0])
+		go func() {
+			statusCode, _ := idle.readStatusCode() // 0 for those that stay
+			statusCodes <- statusCode
+		}()
+	}
+	for range 1 + idleCount - slotCount {
+		if statusCode := <-statusCodes; statusCode != http.StatusBadRequest {
+			t.Fatalf("an idle upload ended with status %d, expected 400", statusCode)
+		}
+	}
+	_, err := productive.Write(bytes.Join(parts[5:], nil))
+	mirrortest.RequireNoError(t, err)
+	mirrortest.RequireNoError(t, productive.Conn.(*net.TCPConn).CloseWrite())
+	productive.requireStatusCode(t, http.StatusOK)
+	c.mirror.Audit(600)
+}
+
+func TestConcurrentUploadsStoreOneCopy(t *testing.T) {
+	const size = 2000
+	c := newClient(t, size)
+	c.addCheckpoint(0, size)
+	server, body := startServer(t, c), bytes.Join(c.buildUpload(0, size, nil), nil)
+	signatures := make([][]byte, 8)
+	var group sync.WaitGroup
+	for index := range signatures {
+		group.Go(func() {
+			response, err := server.Client().Post(server.URL+mirrorapi.PathAddEntries, mirrorapi.ContentTypeEntries, bytes.NewReader(body))
+			if err == nil {
+				defer response.Body.Close()
+				signatures[index], err = io.ReadAll(response.Body)
+			}
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	group.Wait()
+	c.mirror.Audit(size)
+	for _, signature := range signatures {
+		if len(signature) == 0 || !bytes.HasSuffix(c.mirror.Get("/checkpoint").Body.Bytes(), signature) {
+			t.Fatalf("response %.100q is not the published cosignature", signature)
+		}
+	}
+}
