@@ -61,8 +61,8 @@ func (e *PEMEncoder) AppendCertificate(dst, entry, publicKeyInfo []byte, serial 
 	offset := min(pemLineBytes-len(prefix)%pemLineBytes, len(e.cosignatures))
 	prefix = append(prefix, e.cosignatures[:offset]...)
 	dst = append(dst, pemHeader...)
-	for line := range slices.Chunk(prefix, pemLineBytes) {
-		dst = append(base64.StdEncoding.AppendEncode(dst, line), '\n')
+	for start := 0; start < len(prefix); start += pemLineBytes { // slices.Chunk would move buffer to the heap
+		dst = append(base64.StdEncoding.AppendEncode(dst, prefix[start:min(start+pemLineBytes, len(prefix))]), '\n')
 	}
 	for line := range slices.Chunk(e.encoded[offset%3][offset/3*4:], pemLineLength) {
 		dst = append(append(dst, line...), '\n')

@@ -159,7 +159,7 @@ func (r *Reader) copyLogs(next *view, heads []sequencerapi.LogHead) error {
 	for len(next.logs) < len(merged) {
 		log := r.store.GetLog(uint16(len(next.logs) + 1))
 		tileHandler := tilehttp.NewHandler(log.Tiles, func() uint64 { return r.view.Load().getSize(log.Number) })
-		next.logs = append(slices.Clip(next.logs), &publishedLog{Log: log, tileHandler: tileHandler})
+		next.logs = append(slices.Clip(next.logs), &publishedLog{Log: log, tileHandler: tileHandler, proofHandler: r.newProofHandler(log)})
 	}
 	if hasExpired {
 		r.revocations.deleteExpired(merged)

@@ -7,7 +7,9 @@ import (
 	"strings"
 	"time"
 
+	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/reader/landmarkproof"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 )
@@ -35,6 +37,7 @@ func (r *Reader) newHandler() http.Handler {
 	mux.HandleFunc("GET /{log}/checkpoint", r.handleLog(serveCheckpoint))
 	mux.HandleFunc("GET /{log}/tile/", r.handleLog(serveTile))
 	mux.HandleFunc("GET /{log}/landmarks", r.handleLog(r.serveLandmarks))
+	mux.HandleFunc("GET /{log}"+landmarkproof.PathPrefix, r.handleLog(serveLandmarkProof))
 	mux.HandleFunc("GET /{log}/revoked-ranges", r.serveRevokedRanges)
 	mux.HandleFunc("GET /{log}/sealed-size", r.serveSealedSize)
 	mux.HandleFunc("GET /revoked-ranges", r.serveRevokedRanges)
@@ -112,6 +115,20 @@ func serveCheckpoint(w http.ResponseWriter, _ *http.Request, v *view, log *publi
 
 func serveTile(w http.ResponseWriter, request *http.Request, _ *view, log *publishedLog) {
 	http.StripPrefix("/"+request.PathValue("log"), log.tileHandler).ServeHTTP(w, request)
+}
+
+func serveLandmarkProof(w http.ResponseWriter, request *http.Request, _ *view, log *publishedLog) {
+	http.StripPrefix("/"+request.PathValue("log"), log.proofHandler).ServeHTTP(w, request)
+}
+
+func (r *Reader) newProofHandler(log *logstore.Log) http.Handler {
+	return landmarkproof.NewHandler(log.Tiles, func(number uint64) (size uint64, found bool) {
+		events := &r.view.Load().events
+		if number > events.GetLatestLandmark(log.Number).Number {
+			return 0, false
+		}
+		return events.GetLandmark(log.Number, number).Size, true
+	})
 }
 
 // landmarkDocument is the cached list of the landmarks with numbers from first to last.

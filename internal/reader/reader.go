@@ -80,8 +80,9 @@ type view struct {
 // publishedLog holds the per-log state of the HTTP endpoints.
 type publishedLog struct {
 	*logstore.Log
-	tileHandler http.Handler
-	landmarks   atomic.Pointer[landmarkDocument]
+	tileHandler  http.Handler
+	proofHandler http.Handler
+	landmarks    atomic.Pointer[landmarkDocument]
 }
 
 // Bounds of the requests of frontends that wait for data, and for a worker.

@@ -55,7 +55,7 @@ func (s *Server) Publish(log *Log, view View) string {
 	if view.Signers == nil {
 		view.Signers = log.ca.SelectSigners(0, 1, 2)
 	}
-	landmarks := log.ListLandmarks()
+	landmarks := append([]mtc.Landmark{{}}, log.ListLandmarks()...)
 	documents := map[string][]byte{
 		"/landmarks":      mtc.MarshalLandmarks(landmarks, cmp.Or(view.Time, time.Now())),
 		"/revoked-ranges": testutil.Must(json.Marshal(mtc.RevokedRangeList{Ranges: view.Revoked})),
@@ -68,7 +68,12 @@ func (s *Server) Publish(log *Log, view View) string {
 		mux.HandleFunc(path, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(document) })
 	}
 	mux.Handle("/tile/", tilehttp.NewHandler(log.Store, func() uint64 { return size }))
-	mux.Handle(landmarkproof.PathPrefix, landmarkproof.NewHandler(log.Store, func() []mtc.Landmark { return landmarks }))
+	mux.Handle(landmarkproof.PathPrefix, landmarkproof.NewHandler(log.Store, func(number uint64) (uint64, bool) {
+		if number >= uint64(len(landmarks)) {
+			return 0, false
+		}
+		return landmarks[number].Size, true
+	}))
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -35,16 +35,16 @@ type partKey struct {
 }
 
 type handler struct {
-	hashes        mtc.HashReader
-	listLandmarks func() []mtc.Landmark
-	parts         *otter.Cache[partKey, []byte]
+	hashes  mtc.HashReader
+	getSize func(number uint64) (size uint64, found bool)
+	parts   *otter.Cache[partKey, []byte]
 }
 
 // NewHandler returns the handler of one log for paths that start with PathPrefix;
-// the caller strips the log's prefix. listLandmarks is called concurrently and
-// returns the published landmarks, consecutive and oldest first, which hashes covers.
-func NewHandler(hashes mtc.HashReader, listLandmarks func() []mtc.Landmark) http.Handler {
-	return &handler{hashes, listLandmarks, otter.Must(&otter.Options[partKey, []byte]{MaximumSize: maxCachedParts})}
+// the caller strips the log's prefix. getSize is called concurrently and returns
+// the tree size of a published landmark, including landmark 0. hashes covers it.
+func NewHandler(hashes mtc.HashReader, getSize func(number uint64) (size uint64, found bool)) http.Handler {
+	return &handler{hashes, getSize, otter.Must(&otter.Options[partKey, []byte]{MaximumSize: maxCachedParts})}
 }
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -89,21 +89,17 @@ func (h *handler) listParts(numberRange string) (keys []partKey, found bool) {
 	firstField, lastField, _ := strings.Cut(numberRange, "-")
 	first, firstErr := mtc.ParseDecimal(firstField)
 	last, lastErr := mtc.ParseDecimal(lastField)
-	landmarks := h.listLandmarks()
-	if firstErr != nil || lastErr != nil || len(landmarks) == 0 || first == 0 || first > last || last-first >= maxLandmarkCount {
+	if firstErr != nil || lastErr != nil || first == 0 || first > last || last-first >= maxLandmarkCount {
 		return nil, false
 	}
-	oldest := landmarks[0].Number
-	if (first > 1 && first <= oldest) || first < oldest || last > landmarks[len(landmarks)-1].Number {
-		return nil, false
-	}
-	var size uint64 // of landmark 0, which the list may omit
-	if first > oldest {
-		size = landmarks[first-1-oldest].Size
-	}
-	keys = append(keys, partKey{isPrefix: true, end: size})
-	for _, landmark := range landmarks[first-oldest : last-oldest+1] {
-		keys, size = append(keys, partKey{start: size, end: landmark.Size}), landmark.Size
+	keys = make([]partKey, last-first+2)
+	var previousSize uint64
+	for i := range keys {
+		size, found := h.getSize(first - 1 + uint64(i))
+		if !found {
+			return nil, false
+		}
+		keys[i], previousSize = partKey{i == 0, previousSize, size}, size
 	}
 	return keys, true
 }

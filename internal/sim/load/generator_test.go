@@ -143,7 +143,7 @@ func TestArrivalsDoNotWaitForServer(t *testing.T) {
 		t.Errorf("%d orders arrived at a slow server and %d at a fast one", scheduled, expected)
 	}
 	expectOutcomes(t, report.Orders, OutcomeIssued, OutcomeDropped)
-	if fastest := *report.Orders.Latencies.computeQuantile(0.01, 0); fastest < delay.Seconds() || report.Delivered != 0 {
+	if fastest := *report.Orders.Latencies.ComputeQuantile(0.01, 0); fastest < delay.Seconds() || report.Delivered != 0 {
 		t.Errorf("fastest order took %v s, and %d were delivered during the measurement", fastest, report.Delivered)
 	}
 }

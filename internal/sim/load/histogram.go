@@ -13,13 +13,14 @@ const bucketGrowth = 1.01
 // milliseconds, so a quantile is at most 1% too high, and histograms merge exactly.
 type Histogram map[int]int64
 
-func (h Histogram) addLatency(latency time.Duration) {
+// AddLatency counts one latency.
+func (h Histogram) AddLatency(latency time.Duration) {
 	h[int(math.Ceil(math.Log(max(latency.Seconds()*1000, 1))/math.Log(bucketGrowth)))]++
 }
 
-// computeQuantile returns, in seconds, the quantile of the latencies and of missCount infinite ones.
+// ComputeQuantile returns, in seconds, the quantile of the latencies and of missCount infinite ones.
 // It returns nil if that is infinite or if there are no values.
-func (h Histogram) computeQuantile(quantile float64, missCount int64) *float64 {
+func (h Histogram) ComputeQuantile(quantile float64, missCount int64) *float64 {
 	remaining := int64(math.Ceil(quantile * float64(sumValues(h)+missCount)))
 	for _, bucket := range slices.Sorted(maps.Keys(h)) {
 		if remaining -= h[bucket]; remaining <= 0 {

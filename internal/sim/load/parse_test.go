@@ -55,14 +55,14 @@ func TestMixFollowsWeights(t *testing.T) {
 func TestQuantilesCountMisses(t *testing.T) {
 	histogram := Histogram{}
 	for index := range 990 {
-		histogram.addLatency(time.Duration(index+1) * 10 * time.Millisecond)
+		histogram.AddLatency(time.Duration(index+1) * 10 * time.Millisecond)
 	}
 	for quantile, expected := range map[float64]float64{0.5: 5, 0.99: 9.9} {
-		if actual := *histogram.computeQuantile(quantile, 10); actual < expected || actual > expected*bucketGrowth {
+		if actual := *histogram.ComputeQuantile(quantile, 10); actual < expected || actual > expected*bucketGrowth {
 			t.Errorf("quantile %v is %v, expected %v", quantile, actual, expected)
 		}
 	}
-	if actual := histogram.computeQuantile(0.99, 11); actual != nil {
+	if actual := histogram.ComputeQuantile(0.99, 11); actual != nil {
 		t.Errorf("p99 with more than 1%% misses is %v", *actual)
 	}
 }

@@ -111,17 +111,17 @@ func (r *Report) findSecond(index int) *Second {
 func (r *Report) summarize() {
 	for index := range r.Timeline {
 		second := &r.Timeline[index]
-		second.P50 = second.Orders.Latencies.computeQuantile(0.5, second.Orders.CountMisses())
-		second.P99 = second.Orders.Latencies.computeQuantile(0.99, second.Orders.CountMisses())
+		second.P50 = second.Orders.Latencies.ComputeQuantile(0.5, second.Orders.CountMisses())
+		second.P99 = second.Orders.Latencies.ComputeQuantile(0.99, second.Orders.CountMisses())
 	}
 	issued, misses := r.Orders.Outcomes[OutcomeIssued], r.Orders.CountMisses()
 	r.Summary = Summary{
 		OfferedPerSecond:      divide(float64(sumValues(r.Orders.Outcomes)+sumValues(r.Flood.Outcomes)), r.DurationSeconds),
 		CertificatesPerSecond: divide(float64(r.Delivered), r.DurationSeconds),
 		Misses:                misses,
-		P50:                   r.Orders.Latencies.computeQuantile(0.5, misses),
-		P99:                   r.Orders.Latencies.computeQuantile(0.99, misses),
-		Max:                   r.Orders.Latencies.computeQuantile(1, 0),
+		P50:                   r.Orders.Latencies.ComputeQuantile(0.5, misses),
+		P99:                   r.Orders.Latencies.ComputeQuantile(0.99, misses),
+		Max:                   r.Orders.Latencies.ComputeQuantile(1, 0),
 		WithinTarget:          divide(float64(issued-r.Orders.Late), float64(issued+misses)),
 		Roles:                 map[string]RoleUsage{},
 	}

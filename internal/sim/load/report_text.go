@@ -66,9 +66,9 @@ func formatTally(tally Tally) string {
 	}
 	misses := tally.CountMisses()
 	return fmt.Sprintf("%s; p50 %s, p99 %s, max %s", strings.Join(counts, ", "),
-		FormatLatency(tally.Latencies.computeQuantile(0.5, misses)),
-		FormatLatency(tally.Latencies.computeQuantile(0.99, misses)),
-		FormatLatency(tally.Latencies.computeQuantile(1, 0)))
+		FormatLatency(tally.Latencies.ComputeQuantile(0.5, misses)),
+		FormatLatency(tally.Latencies.ComputeQuantile(0.99, misses)),
+		FormatLatency(tally.Latencies.ComputeQuantile(1, 0)))
 }
 
 // FormatLatency prints a quantile of a Report.

@@ -135,6 +135,12 @@ func readProcess(pid int) (processSample, error) {
 	return processSample{startTime: float64(stat.Starttime), cpuSeconds: stat.CPUTime(), residentBytes: float64(stat.ResidentMemory())}, err
 }
 
+// ScrapeCPUSeconds returns the CPU time of the process behind a Prometheus endpoint.
+func ScrapeCPUSeconds(client *http.Client, url string) (float64, error) {
+	sample, err := scrapeMetrics(client, url)
+	return sample.cpuSeconds, err
+}
+
 // scrapeMetrics reads the standard process metrics of a Prometheus endpoint.
 func scrapeMetrics(client *http.Client, url string) (processSample, error) {
 	var sample processSample

@@ -70,7 +70,7 @@ func newTally() Tally { return Tally{Outcomes: map[Outcome]int64{}, Latencies: H
 func (t *Tally) addOrder(outcome Outcome, latency time.Duration) {
 	t.Outcomes[outcome]++
 	if outcome == OutcomeIssued {
-		t.Latencies.addLatency(latency)
+		t.Latencies.AddLatency(latency)
 		if latency > latencyTarget {
 			t.Late++
 		}
@@ -205,5 +205,5 @@ func (s *statistics) writeProgress(writer io.Writer, inFlight int64) {
 	s.mutex.Unlock()
 	fmt.Fprintf(writer, "%5.0fs  issued %6d  missed %6d  in flight %6d  p50 %s  p99 %s\n",
 		time.Since(s.start).Seconds(), recent.Outcomes[OutcomeIssued], recent.CountMisses(), inFlight,
-		FormatLatency(recent.Latencies.computeQuantile(0.5, 0)), FormatLatency(recent.Latencies.computeQuantile(0.99, 0)))
+		FormatLatency(recent.Latencies.ComputeQuantile(0.5, 0)), FormatLatency(recent.Latencies.ComputeQuantile(0.99, 0)))
 }
