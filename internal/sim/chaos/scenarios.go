@@ -118,7 +118,8 @@ func writeMirrorOutage(w *scriptWriter) {
 	fmt.Fprintln(w, "sleep", chooseVersion(w, "30s", "3s"))
 }
 
-// writeDiskReplacements ends, in the full version, with faults that last until the Raft logs are compacted.
+// writeDiskReplacements ends, in the full version of old-disks, with both kinds of fault after the Raft
+// logs were compacted, which takes about 13 minutes at 1,000 orders/s.
 func writeDiskReplacements(w *scriptWriter, kind string) {
 	for _, position := range []string{"follower", "leader"} {
 		w.addStep("%[1]s sequencer:%[2]s %[3]s & %[1]s shard:%[2]s %[3]s", kind, position, chooseVersion(w, "10s", "3s"))
@@ -126,16 +127,11 @@ func writeDiskReplacements(w *scriptWriter, kind string) {
 	for range chooseVersion(w, 2, 1) {
 		w.addStep("%[1]s reader:any %[2]s & %[1]s mirror:any %[2]s & %[1]s frontend:any %[2]s", kind, chooseVersion(w, "10s", "3s"))
 	}
-	if w.Short {
-		return
+	if !w.Short && kind == "old-disk" {
+		w.addStep("old-disk sequencer:any,shard:any,reader:any,mirror:any 16m")
+		w.addStep("empty-disk sequencer:leader,shard:leader,reader:any,mirror:any 1s")
+		fmt.Fprintln(w, "sleep 20s")
 	}
-	if kind == "old-disk" {
-		w.addStep("old-disk sequencer:any,shard:any,reader:any,mirror:any 20m")
-	} else {
-		w.addStep("sleep 20m")
-	}
-	w.addStep("empty-disk sequencer:leader,shard:leader,reader:any,mirror:any 1s")
-	fmt.Fprintln(w, "sleep 20s")
 }
 
 func writeBadDisks(w *scriptWriter) {

@@ -1,0 +1,72 @@
+package e2e
+
+import (
+	"encoding/json/v2"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"heliotrope.example/mtca/internal/sim/chaos"
+	"heliotrope.example/mtca/internal/sim/load"
+	"heliotrope.example/mtca/internal/testcluster"
+	"heliotrope.example/mtca/internal/testutil"
+)
+
+// runSimulator runs a command of mtca-sim that starts its own cluster, and decodes its JSON report.
+func runSimulator(t *testing.T, report any, arguments ...string) {
+	t.Helper()
+	program, simulator := testcluster.BuildProgram(t, "mtca"), testcluster.BuildProgram(t, "mtca-sim")
+	path := filepath.Join(t.TempDir(), "report.json")
+	command := exec.Command(simulator, append(arguments, "--program", program, "--json", path,
+		fmt.Sprint("--base-port=", testcluster.ReservePorts(t)), "--rate=50", "--accounts=20", "--warm-up=1s")...)
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("%s: %v\n%s", command, err, output)
+	}
+	encoded, err := os.ReadFile(path)
+	checkError(t, err)
+	checkError(t, json.Unmarshal(encoded, report))
+}
+
+func TestMixedLoad(t *testing.T) {
+	var report load.Report
+	runSimulator(t, &report, "load", "--dev", "--dev-flag=--landmark-interval=2s", "--duration=4s", "--retry", "--order-timeout=90s",
+		"--account-keys=p256,p384,rsa2048,rsa4096", "--certificate-keys=p256,p384,rsa2048,rsa3072,rsa4096,mldsa44,mldsa65,mldsa87",
+		"--name-counts=1=3,4", "--clients=http1,http2,new", "--reuse-fraction=0.3", "--reuse-sites=20", "--fail-fraction=0.1",
+		"--landmark-fraction=0.5", "--flood-rate=5", "--lazy-accounts")
+	for name, tally := range map[string]load.Tally{"orders": report.Orders, "flood": report.Flood, "landmarks": report.Landmarks} {
+		if tally.CountMisses() > 0 || tally.Outcomes[load.OutcomeIssued] == 0 {
+			t.Errorf("%s have the outcomes %v; first errors: %q", name, tally.Outcomes, report.Examples)
+		}
+	}
+	if !report.ProofsVerified || report.ReusedAuthorizations == 0 || report.Orders.Outcomes[load.OutcomeExpectedFailure] == 0 {
+		t.Errorf("proofs verified: %v, reused: %d, outcomes: %v", report.ProofsVerified, report.ReusedAuthorizations, report.Orders.Outcomes)
+	}
+	for _, role := range []string{"frontend", "shard", "sequencer", "reader", "mirror", load.GeneratorRole} {
+		if usage := report.Summary.Roles[role]; usage.Nodes == 0 || usage.PeakMemoryBytes == 0 {
+			t.Errorf("usage of %s is %+v", role, usage)
+		}
+	}
+}
+
+func runScenario(t *testing.T, name string, flags ...string) {
+	var result chaos.Result
+	runSimulator(t, &result, append([]string{"chaos", "--scenario", name, "--short", "--correctness-only"}, flags...)...)
+	if len(result.Faults) == 0 || len(result.Verdicts) == 0 {
+		t.Errorf("the run has %d faults and %d verdicts", len(result.Faults), len(result.Verdicts))
+	}
+}
+
+func TestChaosScenarios(t *testing.T) {
+	for _, name := range chaos.ListScenarioNames() {
+		t.Run(name, func(t *testing.T) { runScenario(t, name) })
+	}
+}
+
+func TestChaosOnVolumes(t *testing.T) {
+	if err := chaos.CheckVolumes(t.TempDir()); err != nil {
+		testutil.SkipUnlessCI(t, "loop mounts are not permitted: %v", err)
+	}
+	runScenario(t, "bad-disks", "--volumes")
+}
