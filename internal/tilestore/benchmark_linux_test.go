@@ -36,7 +36,7 @@ func BenchmarkColdProveInclusion(b *testing.B) {
 		return nil
 	})), directory)
 	prove, firstBlockCount := newStoreProver(store), countBlocksRead(b)
-	measureProofs(b, store, func(index uint64) ([]mtc.Hash, error) {
+	measureProofs(b, store, store.Size()-store.MinimumIndex(), func(index uint64) ([]mtc.Hash, error) {
 		proof, err := prove(index)
 		proofReadCount, proofBlockCount = readCount, countBlocksRead(b)-firstBlockCount
 		return proof, err

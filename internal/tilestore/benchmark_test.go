@@ -18,6 +18,8 @@ import (
 // largeLogVariable names the directory of a log from `mtca-sim generate-log`.
 const largeLogVariable = "MTCA_BENCHMARK_LOG"
 
+const smallLogSize = 1_000_000
+
 func checkNoError(b *testing.B, err error) {
 	if err != nil {
 		b.Helper()
@@ -41,8 +43,7 @@ func newEntrySource(b *testing.B, size uint64) *loggen.EntrySource {
 
 // runOnLogs runs a benchmark on a log of a million entries, and on the large log if there is one.
 func runOnLogs(b *testing.B, run func(b *testing.B, directory string)) {
-	const size = 1_000_000
-	directory, job := b.TempDir(), loggen.Job{Source: newEntrySource(b, size), Size: size, KeepCount: size}
+	directory, job := b.TempDir(), loggen.Job{Source: newEntrySource(b, smallLogSize), Size: smallLogSize, KeepCount: smallLogSize}
 	checkNoError(b, job.Run(b.Context(), openBenchmarkStore(b, vfs.Default, directory)))
 	b.Run("log=million", func(b *testing.B) { run(b, directory) })
 	if large := os.Getenv(largeLogVariable); large != "" {
@@ -59,9 +60,9 @@ func newStoreProver(store *tilestore.Store) proveFunc {
 	}
 }
 
-// measureProofs times proofs at random unpruned indexes, and then verifies up to 1,000 of them.
-func measureProofs(b *testing.B, store *tilestore.Store, prove proveFunc) {
-	start, tree, samples := store.MinimumIndex(), mtc.Subtree{End: store.Size()}, map[uint64][]mtc.Hash{}
+// measureProofs times proofs at random indexes among the last entryCount, and then verifies up to 1,000 of them.
+func measureProofs(b *testing.B, store *tilestore.Store, entryCount uint64, prove proveFunc) {
+	start, tree, samples := store.Size()-entryCount, mtc.Subtree{End: store.Size()}, map[uint64][]mtc.Hash{}
 	for b.Loop() {
 		index := start + rand.Uint64N(tree.End-start)
 		proof, err := prove(index)
@@ -85,13 +86,17 @@ func measureProofs(b *testing.B, store *tilestore.Store, prove proveFunc) {
 func BenchmarkProveInclusion(b *testing.B) {
 	runOnLogs(b, func(b *testing.B, directory string) {
 		store := openBenchmarkStore(b, vfs.Default, directory)
-		b.Run("store", func(b *testing.B) { measureProofs(b, store, newStoreProver(store)) })
+		entryCount := store.Size() - store.MinimumIndex()
+		b.Run("store", func(b *testing.B) { measureProofs(b, store, entryCount, newStoreProver(store)) })
+		if entryCount > smallLogSize { // separates the effect of the tree's size from that of the data's
+			b.Run("store-newest-million", func(b *testing.B) { measureProofs(b, store, smallLogSize, newStoreProver(store)) })
+		}
 		b.Run("TileHashReader", func(b *testing.B) {
 			root, err := store.Root(store.Size())
 			checkNoError(b, err)
 			tree := tlog.Tree{N: int64(store.Size()), Hash: tlog.Hash(root)}
 			reader := tlog.TileHashReader(tree, tileReader{store})
-			measureProofs(b, store, func(index uint64) ([]mtc.Hash, error) {
+			measureProofs(b, store, entryCount, func(index uint64) ([]mtc.Hash, error) {
 				hashes, err := tlog.ProveRecord(tree.N, int64(index), reader)
 				proof := make([]mtc.Hash, len(hashes))
 				for i, hash := range hashes {

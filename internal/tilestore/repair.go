@@ -13,8 +13,8 @@ type BundleSource func(tileIndex uint64) (compressed []byte, err error)
 
 // CorruptSegments returns the sealed segments in which a read found damage that is not repaired.
 func (s *Store) CorruptSegments() []uint64 {
-	start, end := s.getSealedRange()
-	return slices.DeleteFunc(s.files.listCorrupt(), func(number uint64) bool { return number < start || number >= end })
+	_, end := s.getSealedRange() // Open also reports files beyond the log, which nothing reads
+	return slices.DeleteFunc(s.files.listCorrupt(), func(number uint64) bool { return number >= end })
 }
 
 // RepairSegment writes the file of a sealed segment again, from the entries of source. The source

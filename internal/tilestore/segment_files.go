@@ -190,6 +190,7 @@ func (f *segmentFiles) reportCorrupt(number uint64, reason string) error {
 func (f *segmentFiles) listCorrupt() []uint64 {
 	f.corruptMutex.Lock()
 	defer f.corruptMutex.Unlock()
+	maps.DeleteFunc(f.corrupt, func(number uint64, _ struct{}) bool { return number < f.prunedCount.Load() })
 	return slices.Sorted(maps.Keys(f.corrupt))
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/logclient"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -81,11 +82,7 @@ func New(policy Policy, logger *slog.Logger, registerer prometheus.Registerer) *
 	factory, labels := promauto.With(registerer), []string{"origin"}
 	return &Maintainer{
 		policy: policy, logger: logger, logs: make(map[string]*logMaintainer),
-		httpClient: &http.Client{
-			Transport: &http.Transport{IdleConnTimeout: retryDelay},
-			// tlog-tiles forbids redirects, and a source must not direct requests to other hosts.
-			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		},
+		httpClient: logclient.NewHTTPClient(1),
 		minimumIndex: factory.NewGaugeVec(prometheus.GaugeOpts{
 			Name: "mtca_storage_minimum_index", Help: "Index of the first entry that is not pruned.",
 		}, labels),

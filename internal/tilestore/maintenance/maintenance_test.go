@@ -28,7 +28,30 @@ func getTime(dayNumber float64) time.Time {
 
 func newMaintainer(policy Policy) *Maintainer { return New(policy, slog.New(slog.DiscardHandler), nil) }
 
-// Segment n is issued on day 10n and expires 7 days later, so 35 days of retention end on day 10n+42.
+// newDatedEntries issues segment n on day 10n. It expires 7 days later, so 35 days of retention end on day 10n+42.
+func newDatedEntries(t *testing.T, size int) [][]byte {
+	entries := make([][]byte, size)
+	for index := range entries {
+		entries[index] = storetest.NewEntry(t, index, getTime(float64(index/segmentSize*10)))
+	}
+	return entries
+}
+
+func TestUnrepairableSegmentIsPrunedWithItsSuccessor(t *testing.T) {
+	fs := vfs.NewMem()
+	log := Log{Store: storetest.Create(t, tilestore.Options{FS: fs}, newDatedEntries(t, 10*segmentSize)), PublishedSize: 10 * segmentSize}
+	if err := fs.Remove(storetest.Directory + "/segments/0000000000001.seg"); err != nil {
+		t.Fatal(err)
+	}
+	maintainer := newMaintainer(Policy{Retention: 35 * day})
+	for _, step := range []struct{ dayNumber, prunedCount, corruptCount int }{{61, 1, 1}, {63, 3, 0}} {
+		err := maintainer.maintainLog(t.Context(), log, getTime(float64(step.dayNumber)))
+		if err != nil || log.Store.MinimumIndex() != uint64(step.prunedCount*segmentSize) || len(log.Store.CorruptSegments()) != step.corruptCount {
+			t.Errorf("day %d: minimum index %d, corrupt segments %v, error %v", step.dayNumber, log.Store.MinimumIndex(), log.Store.CorruptSegments(), err)
+		}
+	}
+}
+
 func TestRetentionPolicy(t *testing.T) {
 	const size = 10 * segmentSize
 	for name, test := range map[string]struct {
@@ -49,10 +72,7 @@ func TestRetentionPolicy(t *testing.T) {
 		"entry that ends later": {35 * day, getTime(63), size, storetest.NewEntry(t, 0, getTime(25)), 1, false},
 		"unknown entry type":    {35 * day, getTime(63), size, []byte{0, 0, 0, 9}, 1, true},
 	} {
-		entries := make([][]byte, size)
-		for index := range entries {
-			entries[index] = storetest.NewEntry(t, index, getTime(float64(index/segmentSize*10)))
-		}
+		entries := newDatedEntries(t, size)
 		if test.replacement != nil {
 			entries[segmentSize+100] = test.replacement
 		}

@@ -10,8 +10,8 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// maxPrunedPerRun bounds the segments that one pass reads for pruning, to a few seconds of work.
-const maxPrunedPerRun = 64
+// maxPrunedPerPass bounds the segments that one pass reads for pruning, to a few seconds of work.
+const maxPrunedPerPass = 64
 
 // segmentExpiry is the latest notAfter, in Unix seconds, of the segment that ends at end.
 type segmentExpiry struct {
@@ -39,28 +39,41 @@ func (m *logMaintainer) pruneSegments(ctx context.Context, now time.Time) error 
 }
 
 // findMinimumIndex returns an index that the retention policy permits, also with an error.
+//
+// A damaged segment is pruned together with the next intact one, whose entries were issued later.
+// Otherwise it would stop pruning for good once the other copies of the log have pruned it.
 func (m *logMaintainer) findMinimumIndex(ctx context.Context, now time.Time, size uint64) (uint64, error) {
-	index, segmentSize := m.Store.MinimumIndex(), m.Store.SegmentSize()
-	limit := min(size, m.getSealedSize(), index+maxPrunedPerRun*segmentSize)
-	for ; index+segmentSize <= limit && ctx.Err() == nil; index += segmentSize {
-		if m.expiry.end != index+segmentSize {
-			notAfter, err := readLatestExpiry(m.Store, index, index+segmentSize)
-			if err != nil {
-				return index, err
-			}
-			m.expiry = segmentExpiry{index + segmentSize, notAfter}
+	index, segmentSize, sealedSize := m.Store.MinimumIndex(), m.Store.SegmentSize(), m.getSealedSize()
+	for end, count := index+segmentSize, 0; end <= min(size, sealedSize) && count < maxPrunedPerPass && ctx.Err() == nil; end += segmentSize {
+		isExpired, err := m.isPastRetention(end, now, size)
+		if corrupt, ok := errors.AsType[*tilestore.CorruptSegmentError](err); ok && corrupt.Number == end/segmentSize-1 {
+			continue
 		}
-		deadline := time.Unix(m.expiry.notAfter, 0).Add(m.policy.Retention)
-		if !now.After(deadline) {
-			break
-		}
-		// Deletion is irreversible, so the log itself must show that this much time has passed:
-		// a local clock that is set far ahead prunes nothing.
-		if logTime, err := readLogTime(m.Store, size); err != nil || !logTime.After(deadline) {
+		if !isExpired {
 			return index, err
 		}
+		index, count = end, count+1
 	}
 	return index, nil
+}
+
+// isPastRetention reports whether the segment that ends at end may be pruned from a log of the given size.
+func (m *logMaintainer) isPastRetention(end uint64, now time.Time, size uint64) (bool, error) {
+	if m.expiry.end != end {
+		notAfter, err := readLatestExpiry(m.Store, end-m.Store.SegmentSize(), end)
+		if err != nil {
+			return false, err
+		}
+		m.expiry = segmentExpiry{end, notAfter}
+	}
+	deadline := time.Unix(m.expiry.notAfter, 0).Add(m.policy.Retention)
+	if !now.After(deadline) {
+		return false, nil
+	}
+	// Deletion is irreversible, so the log itself must show that this much time has passed: a
+	// local clock that is set far ahead prunes nothing.
+	logTime, err := readLogTime(m.Store, size)
+	return err == nil && logTime.After(deadline), err
 }
 
 // readLatestExpiry returns the latest notAfter of the full tiles [start, end), or 0 if all entries are null.

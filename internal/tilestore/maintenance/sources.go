@@ -5,16 +5,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/bits"
 
-	"heliotrope.example/mtca/internal/tilestore/tilehttp"
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/logclient"
+	"heliotrope.example/mtca/mtc"
 )
 
 // trySources calls attempt with each source until it succeeds.
-func (m *logMaintainer) trySources(task string, attempt func(tilehttp.Client) error) error {
+func (m *logMaintainer) trySources(task string, attempt func(*logclient.Client) error) error {
 	errs := []error{fmt.Errorf("%s: failed with all %d sources", task, len(m.SourceURLs))}
 	for _, url := range m.SourceURLs {
-		err := attempt(tilehttp.Client{HTTP: m.httpClient, URL: url})
+		source, err := logclient.New(url, m.httpClient)
+		if err == nil {
+			err = attempt(source)
+		}
 		if err == nil {
 			m.logger.Warn("fetched from another copy of the log", "task", task, "source", url)
 			return nil
@@ -30,35 +34,54 @@ func (m *logMaintainer) repairSegments(ctx context.Context) (firstErr error) {
 		if len(m.SourceURLs) == 0 || ctx.Err() != nil {
 			break
 		}
-		firstErr = cmp.Or(firstErr, m.trySources(fmt.Sprintf("repair segment %d", number), func(source tilehttp.Client) error {
-			return m.Store.RepairSegment(number, func(tileIndex uint64) ([]byte, error) { return source.FetchBundle(ctx, tileIndex) })
+		firstErr = cmp.Or(firstErr, m.trySources(fmt.Sprintf("repair segment %d", number), func(source *logclient.Client) error {
+			return m.repairSegment(ctx, number, source)
 		}))
 	}
 	return firstErr
 }
 
+// repairSegment authenticates each bundle as it arrives, so a source cannot fill memory with wrong
+// ones. The root at the end of a segment does not depend on the segment's file.
+func (m *logMaintainer) repairSegment(ctx context.Context, number uint64, source *logclient.Client) error {
+	size := (number + 1) * m.Store.SegmentSize()
+	root, err := m.Store.Root(size)
+	if err != nil {
+		return err
+	}
+	tree, buffer := source.NewTree(mtc.Checkpoint{Origin: m.Origin, Size: size, Root: root}), new([]byte)
+	return m.Store.RepairSegment(number, func(tileIndex uint64) ([]byte, error) {
+		entries, err := tree.ReadBundle(ctx, tileIndex, buffer)
+		return tilestore.AppendGzipMember(nil, tilestore.EncodeBundle(nil, entries)), err
+	})
+}
+
 // joinLog skips to JoinIndex, rounded down to a segment (tlog-mirror, "Pruning and Retention Policies").
 func (m *logMaintainer) joinLog(ctx context.Context) error {
 	segmentSize := m.Store.SegmentSize()
-	segmentCount := m.JoinIndex / segmentSize
-	if m.Store.Size() >= segmentCount*segmentSize {
+	end := m.JoinIndex - m.JoinIndex%segmentSize
+	if m.Store.Size() >= end {
 		return nil
 	}
-	return m.trySources(fmt.Sprintf("join the log at index %d", segmentCount*segmentSize), func(source tilehttp.Client) error {
+	return m.trySources(fmt.Sprintf("join the log at index %d", end), func(source *logclient.Client) error {
 		checkpoint, err := source.FetchCheckpoint(ctx)
 		if err != nil {
 			return err
 		}
 		if _, err := m.Verifier.VerifyCheckpoint(checkpoint); err != nil {
-			return fmt.Errorf("checkpoint of %s: %w", source.URL, err)
+			return fmt.Errorf("checkpoint of %s: %w", source.URL(), err)
 		}
-		if checkpoint.Origin != m.Origin || checkpoint.Size < m.JoinIndex {
-			return fmt.Errorf("%s has a checkpoint of %q with size %d", source.URL, checkpoint.Origin, checkpoint.Size)
+		if checkpoint.Origin != m.Origin || checkpoint.Size < end {
+			return fmt.Errorf("%s has a checkpoint of %q with size %d", source.URL(), checkpoint.Origin, checkpoint.Size)
 		}
-		roots, err := source.FetchSegmentRoots(ctx, checkpoint.Checkpoint, bits.TrailingZeros64(segmentSize))
+		var segments []mtc.Subtree
+		for start := uint64(0); start < end; start += segmentSize {
+			segments = append(segments, mtc.Subtree{Start: start, End: start + segmentSize})
+		}
+		roots, err := source.NewTree(checkpoint.Checkpoint).HashSubtrees(ctx, segments...)
 		if err != nil {
 			return err
 		}
-		return m.Store.SkipTo(roots[:segmentCount])
+		return m.Store.SkipTo(roots)
 	})
 }

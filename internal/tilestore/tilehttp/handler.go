@@ -1,4 +1,4 @@
-// Package tilehttp serves and fetches the tiles of a log over HTTP (c2sp.org/tlog-tiles).
+// Package tilehttp serves the tiles of a log over HTTP (c2sp.org/tlog-tiles).
 package tilehttp
 
 import (

@@ -161,24 +161,6 @@ func TestRequestIsRefusedWhileStoreIsBusy(t *testing.T) {
 	})
 }
 
-func TestFetchSegmentRootsAuthenticatesThem(t *testing.T) {
-	store := storetest.Create(t, tilestore.Options{}, storetest.NewEntries(t, 132_000))
-	server := startServer(t, store)
-	client := Client{server.Client(), server.URL}
-	for _, height := range []int{8, 16} {
-		for _, size := range []uint64{0, 5, 256, 65_536, 65_537, 65_792, 132_000} {
-			root, _ := store.Root(size)
-			expected, _ := store.ReadTileHashes(height/8, 0, size>>height)
-			if roots, err := client.FetchSegmentRoots(t.Context(), mtc.Checkpoint{Size: size, Root: root}, height); err != nil || !slices.Equal(roots, expected) {
-				t.Errorf("height %d, size %d: %d roots, error %v", height, size, len(roots), err)
-			}
-			if _, err := client.FetchSegmentRoots(t.Context(), mtc.Checkpoint{Size: size}, height); err == nil {
-				t.Errorf("height %d, size %d: a wrong root was accepted", height, size)
-			}
-		}
-	}
-}
-
 func FuzzParsePath(f *testing.F) {
 	f.Add("/tile/0/x001/x234/067.p/8")
 	f.Add("/tile/entries/000")
