@@ -16,6 +16,7 @@ type commandLine struct {
 	Load         loadCommand         `cmd:"" help:"Offer open-loop ACME load, verify every certificate and report rate, latency and CPU time."`
 	Chaos        chaosCommand        `cmd:"" help:"Inject faults into a local cluster under load, and check the result."`
 	GenerateLog  generateLogCommand  `cmd:"" help:"Generate a large log with realistic entries."`
+	LogBench     logBenchCommand     `cmd:"" help:"Measure how fast the sequencer and the mirrors certify entries, without ACME."`
 	Merge        mergeCommand        `cmd:"" help:"Combine the reports of load generators that ran together."`
 	Simulate     simulateCommand     `cmd:"" help:"Run the server code under seeded faults in virtual time, and check its invariants."`
 	RecordMirror recordMirrorCommand `cmd:"" help:"Record the signatures between a CA and one mirror, as a proxy."`
