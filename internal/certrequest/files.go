@@ -16,6 +16,8 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/inputfile"
 	"heliotrope.example/mtca/internal/secretfile"
@@ -115,7 +117,7 @@ func createKey(path, keyType string) error {
 	if err := os.Link(temporaryPath, path); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return durablefile.SyncDirectory(filepath.Dir(path))
+	return durablefile.SyncDirectory(vfs.Default, filepath.Dir(path))
 }
 
 func generateKey(keyType string) (crypto.Signer, error) {

@@ -1,4 +1,4 @@
-// Package durablefile replaces small files atomically and durably.
+// Package durablefile creates directories and replaces small files, atomically and durably.
 package durablefile
 
 import (
@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // TemporaryPrefix starts the name of the file that a crash during Write can leave behind.
@@ -25,14 +27,5 @@ func Write(path string, content []byte, mode fs.FileMode) error {
 	if err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
-	return SyncDirectory(directory)
-}
-
-// SyncDirectory makes the names in the directory at path durable.
-func SyncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return SyncDirectory(vfs.Default, directory)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/tilestore"
 )
@@ -90,7 +91,7 @@ func (s *BatchStore) recoverTail() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	last.frames = intact
-	return syncDirectory(s.fs, s.directory)
+	return durablefile.SyncDirectory(s.fs, s.directory)
 }
 
 func (s *BatchStore) replaceTail(file vfs.File) {
@@ -121,7 +122,7 @@ func (s *BatchStore) startFile(start uint64) error {
 		return err
 	}
 	_, err = file.WriteAt([]byte(fileMagic), 0)
-	if err = errors.Join(err, syncDirectory(s.fs, s.directory)); err != nil {
+	if err = errors.Join(err, durablefile.SyncDirectory(s.fs, s.directory)); err != nil {
 		return errors.Join(err, file.Close(), s.fs.Remove(s.formatPath(start)))
 	}
 	s.replaceTail(file)

@@ -20,7 +20,10 @@ import (
 // order, the interval's start and end (8 bytes each), and the payload size, the payload's CRC-32 and
 // the CRC-32 of the preceding fields (4 bytes each).
 const (
-	fileMagic       = "mtcarec\x01" // the last byte is the format version
+	formatVersion = 1
+	// The magic holds the version twice, so that a flipped bit does not pass for a newer format.
+	versionBase     = 'b'
+	fileMagic       = "mtcare" + string(versionBase+formatVersion) + string(rune(formatVersion))
 	frameHeaderSize = 28
 	maxPayloadSize  = 64 << 20
 )
@@ -74,8 +77,9 @@ func scanFrames(file io.ReaderAt, start uint64) ([]frame, error) {
 	if _, err := file.ReadAt(magic, 0); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	if name, version := len(magic)-1, magic[len(magic)-1]; string(magic[:name]) == fileMagic[:name] && version > fileMagic[name] {
-		return nil, fmt.Errorf("file has format version %d; this program reads version %d", version, fileMagic[name])
+	name, version := len(magic)-2, magic[len(magic)-1]
+	if string(magic[:name]) == fileMagic[:name] && magic[name] == versionBase+version && version > formatVersion {
+		return nil, fmt.Errorf("file has format version %d; this program reads version %d", version, formatVersion)
 	}
 	if !bytes.Equal(magic, []byte(fileMagic)) {
 		return nil, fmt.Errorf("%w: file begins with %q, expected %q", tilestore.ErrCorrupt, magic, fileMagic)

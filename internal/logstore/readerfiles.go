@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/tilestore"
 )
@@ -61,7 +62,7 @@ func (s *Store) WriteHead(head *sequencerapi.Head) error {
 	if err := fs.Rename(path+".new", path); err != nil {
 		return err
 	}
-	return syncDirectory(fs, s.options.Tiles.Directory)
+	return durablefile.SyncDirectory(fs, s.options.Tiles.Directory)
 }
 
 // EventFile is an append-only file of event lists with contiguous positions from 0. It has one
@@ -87,7 +88,7 @@ func (s *Store) OpenEventFile(visit func(*sequencerapi.EventList)) (*EventFile, 
 			visit(list)
 		}
 	}
-	if err = errors.Join(err, file.Sync(), syncDirectory(s.options.Tiles.FS, s.options.Tiles.Directory)); err != nil {
+	if err = errors.Join(err, file.Sync(), durablefile.SyncDirectory(s.options.Tiles.FS, s.options.Tiles.Directory)); err != nil {
 		return nil, errors.Join(fmt.Errorf("opening %s: %w", s.formatPath(eventFileName), err), file.Close())
 	}
 	return &EventFile{file: file, frames: frames}, nil

@@ -11,8 +11,7 @@ import (
 	"strconv"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
@@ -50,7 +49,7 @@ type Log struct {
 func Open(options Options) (*Store, error) {
 	s := &Store{options: options}
 	fs, root := options.Tiles.FS, options.Tiles.Directory
-	if err := createDirectory(fs, root); err != nil {
+	if err := durablefile.CreateDirectory(fs, root, 0o700); err != nil {
 		return nil, err
 	}
 	names, err := fs.List(root)
@@ -100,7 +99,7 @@ func (s *Store) openLog(number uint16) (*Log, error) {
 	fs := s.options.Tiles.FS
 	directory := fs.PathJoin(s.options.Tiles.Directory, formatLogDirectory(number))
 	batchDirectory := fs.PathJoin(directory, batchDirectoryName)
-	if err := errors.Join(createDirectory(fs, directory), createDirectory(fs, batchDirectory)); err != nil {
+	if err := errors.Join(durablefile.CreateDirectory(fs, directory, 0o700), durablefile.CreateDirectory(fs, batchDirectory, 0o700)); err != nil {
 		return nil, err
 	}
 	tiles, err := s.openTiles(number)
@@ -201,20 +200,4 @@ func (l *Log) VerifyBatch(record *sequencerapi.BatchRecord) error {
 		return fmt.Errorf("%w: batch record [%d, %d) of log %d is malformed", tilestore.ErrConflict, record.Start, record.End, record.LogNumber)
 	}
 	return l.VerifyInterval(record.Start, record.End, [2]mtc.Hash{record.Subtrees[0].Hash, record.Subtrees[1].Hash})
-}
-
-// createDirectory durably creates a directory whose parent exists.
-func createDirectory(fs vfs.FS, path string) error {
-	if err := fs.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	return syncDirectory(fs, fs.PathDir(path))
-}
-
-func syncDirectory(fs vfs.FS, path string) error {
-	directory, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

@@ -13,6 +13,8 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/exclusive"
@@ -113,5 +115,5 @@ func writeOwner(path string, stamp []byte) error {
 	if err := durablefile.Write(filepath.Join(path, ownerFileName), stamp, 0o644); err != nil {
 		return err
 	}
-	return durablefile.SyncDirectory(filepath.Dir(path))
+	return durablefile.SyncDirectory(vfs.Default, filepath.Dir(path))
 }

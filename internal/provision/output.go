@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/secretfile"
 )
@@ -70,5 +72,5 @@ func (o *output) write() ([]string, error) {
 		changed = append(changed, file.path)
 	}
 	slices.Sort(changed)
-	return changed, durablefile.SyncDirectory(o.directory)
+	return changed, durablefile.SyncDirectory(vfs.Default, o.directory)
 }

@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+
+	"heliotrope.example/mtca/internal/durablefile"
 )
 
 const (
@@ -45,7 +47,7 @@ func (d *disk) open() (*diskContents, error) {
 		fs: fs, directory: fs.PathJoin(d.config.Directory, "log"), segmentBytes: d.config.Limits.SegmentBytes,
 		readFiles: make(map[uint64]vfs.File),
 	}
-	if err := createDirectory(fs, d.writer.directory); err != nil {
+	if err := durablefile.CreateDirectory(fs, d.writer.directory, 0o700); err != nil {
 		return nil, err
 	}
 	state, err := d.openCurrentState()
@@ -68,19 +70,6 @@ func (d *disk) open() (*diskContents, error) {
 	return contents, nil
 }
 
-func createDirectory(fs vfs.FS, path string) error {
-	parent := fs.PathDir(path)
-	if _, err := fs.Stat(parent); err != nil && parent != path {
-		if err := createDirectory(fs, parent); err != nil {
-			return err
-		}
-	}
-	if err := fs.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	return syncDirectory(fs, parent)
-}
-
 func (d *disk) openCurrentState() (*stateStore, error) {
 	fs := d.config.FS
 	marker, value, err := atomicfs.LocateMarker(fs, d.config.Directory, stateMarkerName)
@@ -94,7 +83,7 @@ func (d *disk) openCurrentState() (*stateStore, error) {
 		}
 	}
 	// The marker must be durable before the directory that its predecessor names is deleted.
-	if err := syncDirectory(fs, d.config.Directory); err != nil {
+	if err := durablefile.SyncDirectory(fs, d.config.Directory); err != nil {
 		return nil, err
 	}
 	names, err := fs.List(d.config.Directory)
@@ -157,7 +146,7 @@ func (d *disk) createState() (*stateStore, error) {
 	d.lastGeneration++
 	generation := d.lastGeneration
 	d.mutex.Unlock()
-	if err := createDirectory(d.config.FS, d.getStatePath(generation)); err != nil {
+	if err := durablefile.CreateDirectory(d.config.FS, d.getStatePath(generation), 0o700); err != nil {
 		return nil, err
 	}
 	return d.openState(generation, true)

@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heliotrope.example/mtca/internal/durablefile"
 )
 
 // replay reads the log's files and prepares w to continue the last one.
@@ -121,7 +123,7 @@ func (w *logWriter) rewriteTail(contents []byte) (err error) {
 	if err := w.fs.Rename(temporaryPath, w.getSegmentPath(w.active.number)); err != nil {
 		return err
 	}
-	return syncDirectory(w.fs, w.directory)
+	return durablefile.SyncDirectory(w.fs, w.directory)
 }
 
 func readFile(fs vfs.FS, path string) ([]byte, error) {

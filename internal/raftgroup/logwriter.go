@@ -7,6 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"heliotrope.example/mtca/internal/durablefile"
 )
 
 // logWriter appends to the log's files, off the loop. Only removeSegments may run concurrently
@@ -90,7 +92,7 @@ func (w *logWriter) startSegment(previous position, reset bool) error {
 	if err := w.sync(); err != nil {
 		return err
 	}
-	if err := syncDirectory(w.fs, w.directory); err != nil {
+	if err := durablefile.SyncDirectory(w.fs, w.directory); err != nil {
 		return err
 	}
 	return w.openForReading(next)
@@ -133,12 +135,4 @@ func (w *logWriter) close() error {
 		err = errors.Join(err, file.Close())
 	}
 	return err
-}
-
-func syncDirectory(fs vfs.FS, path string) error {
-	directory, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

@@ -48,6 +48,7 @@ type session struct {
 	download   *download
 	exports    map[uint64]*export // by the ID of the receiving replica
 	compacting bool
+	sorter     batchSorter
 
 	leaderID   uint64
 	leaderTerm uint64 // the current term while Raft considers this replica the leader, else 0

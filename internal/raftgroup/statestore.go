@@ -40,6 +40,7 @@ func makePebbleOptions(config *Config, fence *fence) *pebble.Options {
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // The other levels inherit it.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.Experimental.ReadSamplingMultiplier = -1 // Reads do not trigger compactions.
+	options.Experimental.SpanPolicyFunc = splitAtFirstByte
 	if config.TunePebble != nil {
 		config.TunePebble(options)
 	}
@@ -66,6 +67,15 @@ func makePebbleOptions(config *Config, fence *fence) *pebble.Options {
 		}
 	}
 	return options
+}
+
+// splitAtFirstByte keeps keys with different first bytes in different files. Files of time-ordered
+// keys then overlap no others, and compaction moves them instead of rewriting them.
+func splitAtFirstByte(startKey []byte) (policy pebble.SpanPolicy, endKey []byte, err error) {
+	if len(startKey) > 0 && startKey[0] < 0xff {
+		endKey = []byte{startKey[0] + 1}
+	}
+	return policy, endKey, nil
 }
 
 func openStateStore(config *Config, fence *fence, path string, create bool) (*stateStore, error) {

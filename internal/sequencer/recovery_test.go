@@ -245,7 +245,9 @@ func TestFlippedBitsAreRepaired(t *testing.T) {
 	for name, matches := range map[string]func(string) bool{
 		"every file":    func(string) bool { return true },
 		"batch records": func(path string) bool { return strings.HasSuffix(path, ".batches") },
-		"tiles":         func(path string) bool { return strings.Contains(path, "/tiles/") && !strings.Contains(path, "manifest") },
+		"tiles": func(path string) bool {
+			return strings.Contains(path, "/tiles/") && !strings.Contains(path, "manifest")
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {

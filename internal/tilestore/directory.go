@@ -8,6 +8,8 @@ import (
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heliotrope.example/mtca/internal/durablefile"
 )
 
 const (
@@ -44,26 +46,9 @@ func (d directory) join(name string) string { return d.fs.PathJoin(d.path, name)
 func (d directory) getChild(name string) directory { return directory{d.fs, d.join(name)} }
 
 // create makes the directory and its missing ancestors, and synchronizes the entry of each.
-func (d directory) create() error {
-	parent := directory{d.fs, d.fs.PathDir(d.path)}
-	if _, err := d.fs.Stat(parent.path); errors.Is(err, fs.ErrNotExist) && parent.path != d.path {
-		if err := parent.create(); err != nil {
-			return err
-		}
-	}
-	if err := d.fs.MkdirAll(d.path, 0o755); err != nil {
-		return err
-	}
-	return parent.sync()
-}
+func (d directory) create() error { return durablefile.CreateDirectory(d.fs, d.path, 0o755) }
 
-func (d directory) sync() error {
-	file, err := d.fs.OpenDir(d.path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
-}
+func (d directory) sync() error { return durablefile.SyncDirectory(d.fs, d.path) }
 
 // readFile returns the contents of the named file, or nil if it does not exist.
 func (d directory) readFile(name string) ([]byte, error) {

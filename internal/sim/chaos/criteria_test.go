@@ -37,14 +37,14 @@ func TestEachCriterionCanFail(t *testing.T) {
 	checkError(t, all.Judge(newPassingResult(t, delayedOrder), true))
 
 	for expected, change := range map[string]func(*Result){
-		"every node recovers without an operator":           func(r *Result) { r.Incomplete = "mirror-1 is not ready" },
-		"certificates are issued and none is wrong":         func(r *Result) { r.Load.WrongAnswers = 1 },
-		"deliveries resume within 3s":                       func(r *Result) { r.Load.LongestGapSeconds = 3.1 },
-		"99% of orders finish within 10s":                   func(r *Result) { r.Load.Summary.WithinTarget = 0.989 },
-		"p99 is under 2s":                                   func(r *Result) { r.Load.Summary.P99 = nil },
-		"every request is answered within 6s":               func(r *Result) { r.Load.Traffic.RequestTimeouts = 1 },
-		"memory is flat":                                    func(r *Result) { r.Load.Nodes["shard-1-1"].Memory[1].Bytes = 140 << 20 },
-		"the full rate returns within 10s":                  func(r *Result) { clear(r.Load.Timeline[:50]) },
+		"every node recovers without an operator":   func(r *Result) { r.Incomplete = "mirror-1 is not ready" },
+		"certificates are issued and none is wrong": func(r *Result) { r.Load.WrongAnswers = 1 },
+		"deliveries resume within 3s":               func(r *Result) { r.Load.LongestGapSeconds = 3.1 },
+		"99% of orders finish within 10s":           func(r *Result) { r.Load.Summary.WithinTarget = 0.989 },
+		"p99 is under 2s":                           func(r *Result) { r.Load.Summary.P99 = nil },
+		"every request is answered within 6s":       func(r *Result) { r.Load.Traffic.RequestTimeouts = 1 },
+		"memory is flat":                            func(r *Result) { r.Load.Nodes["shard-1-1"].Memory[1].Bytes = 140 << 20 },
+		"the full rate returns within 10s":          func(r *Result) { clear(r.Load.Timeline[:50]) },
 		"nothing is issued during the fault": func(r *Result) {
 			*r = *newPassingResult(t, history.Order{Scheduled: 20, FinalizeSent: 1, Finished: 19, Step: history.StepDone})
 		},

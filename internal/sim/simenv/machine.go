@@ -160,4 +160,5 @@ func TunePebble(options *pebble.Options) {
 	options.DisableAutomaticCompactions = true
 	options.DisableTableStats = true
 	options.Experimental.FileCacheShards = 1
+	options.Experimental.SpanPolicyFunc = nil // One file per flush is quicker.
 }

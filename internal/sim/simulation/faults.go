@@ -247,7 +247,7 @@ func (f *faultInjector) restoreOldDisk(n *node) {
 // replaceDisk does nothing while another replica of the group has not caught up from the same fault.
 func (f *faultInjector) replaceDisk(n *node, makeDisk func() *simenv.Disk) {
 	if g := n.group; g != nil {
-		if other := g.damaged; other != nil && other != n && (other.Process() == nil || !other.replica.Status().Ready) {
+		if other := g.damaged; other != nil && other != n && (other.Process() == nil || other.isDamaged()) {
 			return
 		}
 		g.damaged = n

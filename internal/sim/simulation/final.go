@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -39,7 +38,20 @@ func (c *cluster) hasConverged() bool {
 		!slices.ContainsFunc(c.mirrors, func(n *node) bool {
 			mirror := n.mirror.Status()
 			return !mirror.Ready || mirror.Logs[0].CosignedSize != status.Size
-		})
+		}) &&
+		!slices.ContainsFunc(slices.Concat(c.sequencers.nodes, c.shard.nodes), (*node).isDamaged)
+}
+
+// isDamaged reads all data of a running replica, which makes it find and repair any damage.
+func (n *node) isDamaged() bool {
+	if !n.replica.Status().Ready {
+		return true
+	}
+	_, err := hashState(n)
+	if err == nil && n.sequencer != nil {
+		_, err = readAllEntries(n.sequencer.Store().GetLog(1).Tiles)
+	}
+	return err != nil
 }
 
 func (g *group) hasConverged() bool {
@@ -71,8 +83,7 @@ func (c *cluster) checkReplicasEqual(g *group) {
 		if expected == "" {
 			expected = digest
 		}
-		// Damage in a table that nothing has read yet is found only now.
-		if err != nil && n != g.damaged || err == nil && digest != expected {
+		if err != nil || digest != expected {
 			c.report("equality of replicas", "the state of %s has digest %x and error %v, expected %x", n.Name, digest, err, expected)
 		}
 	}
@@ -115,9 +126,6 @@ func (c *cluster) checkLog() {
 			store = n.sequencer.Store().GetLog(1).Tiles
 		}
 		copied, err := readAllEntries(store)
-		if errors.Is(err, tilestore.ErrCorrupt) && n.sequencer != nil && c.counts["flipped a bit"] > 0 {
-			continue // A sealed segment is checked, and then repaired, when it is first read.
-		}
 		if err != nil || !slices.EqualFunc(copied, entries, slices.Equal) {
 			c.report("equality of logs", "%s has %d entries and error %v, expected the same %d as %s", n.Name, len(copied), err, len(entries), c.mirrors[0].Name)
 		}

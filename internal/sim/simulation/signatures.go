@@ -3,6 +3,7 @@ package simulation
 import (
 	"crypto"
 	"crypto/ed25519"
+	"fmt"
 	"io"
 	"math/bits"
 	"slices"
@@ -19,6 +20,10 @@ type statement struct {
 	subtree   mtc.Subtree
 	hash      mtc.Hash
 	timestamp uint64
+}
+
+func (s statement) String() string {
+	return fmt.Sprintf("(%v, hash %v, timestamp %d)", s.subtree, s.hash, s.timestamp)
 }
 
 // parseStatement decodes a CosignedSubtree (draft-ietf-plants-merkle-tree-certs-09, Section 5.3.1).

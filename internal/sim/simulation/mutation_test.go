@@ -1,0 +1,110 @@
+//go:build mutation
+
+package simulation
+
+import (
+	"bytes"
+	"encoding/json/v2"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"testing"
+)
+
+// mutation breaks one file below internal/. It reaches the compiler only through an overlay.
+type mutation struct {
+	name, file, original, replacement string
+	// testPackage and testName select the test that must fail, with output that matches expected.
+	testPackage, testName, expected string
+}
+
+func listMutations() []mutation {
+	const (
+		joinRule   = "\tif rule.atFloor {\n\t\treturn\n\t}\n"
+		joinAtOnce = "\tif !rule.hasFloor {\n\t\trule.hasFloor = true\n\t\ts.startNode()\n\t}\n" + joinRule
+		raftTests  = "../../raftgroup"
+	)
+	return []mutation{
+		{
+			"signing before the seal commit", "sequencer/leader_seal.go", "l.commit(&command{Seal: proposed}, finish)",
+			`early := *proposed
+			early.Timestamp = uint64(l.loop.Now().Unix())
+			_, _ = l.signSeal(early, log.CertifiedSize)
+			l.commit(&command{Seal: proposed}, finish)`,
+			".", "TestSeeds", "I1 violated",
+		},
+		{
+			"sealing without confirmation", "sequencer/leader_seal.go", "l.confirmRoot(proposed, func(err error) {",
+			"func(done func(error)) { done(nil) }(func(err error) {", ".", "TestSeeds", "I2 violated",
+		},
+		{
+			"missing mirror fsync", "mirror/addentries.go", "if err := store.Sync(); err != nil {", "if err := store.Err(); err != nil {",
+			".", "TestSeeds", "I3 violated",
+		},
+		{"quorum of 2", "sequencer/policy.go", "count >= c.MirrorQuorum", "count >= 2", ".", "TestSeeds", "I4 violated"},
+		{
+			"repeated run appended again", "sequencer/machine_runs.go", "min(added.FirstSequence-run.FirstSequence, uint64(len(run.Entries)))", "0",
+			".", "TestSeeds", "I5 violated",
+		},
+		{
+			"no admission limit", "sequencer/handlers.go", "if err := l.checkAdmission(); err != nil {", "if err := l.checkAdmission(); err != nil && !l.check.passed {", ".", "TestSeeds", "I6 violated",
+		},
+		{"restart rule removed", "raftgroup/restart.go", joinRule, joinAtOnce, ".", "TestSeeds", "I[157] violated"},
+		{"restart rule removed, erased replica", "raftgroup/restart.go", joinRule, joinAtOnce, ".", "TestErasedReplica", "leads without the committed entries"},
+		{"restart rule removed, paused leader", "raftgroup/restart.go", joinRule, joinAtOnce, raftTests, "TestRolledBackReplica", "error = <nil>"},
+		{
+			"floor from all but one replica", "raftgroup/restart.go", "if !s.restart.overridden || query.err == nil {",
+			"if len(s.listSilentPeers()) > 1 {", raftTests, "TestAcknowledgmentDelayed", "lacks a committed command",
+		},
+		{
+			"no new term after a restart", "raftgroup/restart.go", "max(s.hardState.Term, highest.Term)+1", "max(s.hardState.Term, highest.Term)",
+			raftTests, "TestStaleMatchIndex", "has commands",
+		},
+		{
+			"floor never lowered", "raftgroup/restart.go", "if highest.Last.compare(rule.floor) < 0 {", "if false {",
+			raftTests, "TestFloorIsLowered", "timeout of",
+		},
+		{
+			"votes below the floor", "raftgroup/restart.go", "return position{m.GetLogTerm(), m.GetIndex()}.compare(s.restart.floor) >= 0", "return true",
+			raftTests, "TestReplicaBelowItsFloor", "lacks a committed command",
+		},
+		{
+			"read without confirmation", "raftgroup/replica.go", "err = r.session.enqueueRead(done)", "r.config.Loop.Post(func() { done(nil) })",
+			".", "TestDeposedShardLeader", "expected a refusal",
+		},
+		{
+			"missing Raft fsync", "raftgroup/logwriter.go", "return w.file.SyncData()", "return nil", ".", "TestSeeds", "I[157] violated",
+		},
+	}
+}
+
+func TestMutationsAreDetected(t *testing.T) {
+	for _, m := range listMutations() {
+		t.Run(m.name, func(t *testing.T) {
+			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", writeOverlay(t, m), "-run", "^"+m.testName, m.testPackage)
+			output, err := command.CombinedOutput()
+			matches := regexp.MustCompile(".*"+m.expected+".*").FindAll(output, -1)
+			if err == nil || len(matches) == 0 {
+				t.Fatalf("%s ended with error %v, expected a failure with %q:\n%s", m.testName, err, m.expected, output[max(len(output)-3000, 0):])
+			}
+			t.Logf("%s failed %d times, first with: %.200s", m.testName, len(matches), bytes.TrimSpace(matches[0]))
+		})
+	}
+}
+
+func writeOverlay(t *testing.T, m mutation) (overlayPath string) {
+	path, pathErr := filepath.Abs(filepath.Join("..", "..", m.file))
+	source, readErr := os.ReadFile(path)
+	if count := bytes.Count(source, []byte(m.original)); count != 1 {
+		t.Fatalf("%s contains %q %d times, expected once (error: %v)", path, m.original, count, errors.Join(pathErr, readErr))
+	}
+	mutatedPath, overlayPath := filepath.Join(t.TempDir(), "mutated.go"), filepath.Join(t.TempDir(), "overlay.json")
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {path: mutatedPath}})
+	mutated := bytes.Replace(source, []byte(m.original), []byte(m.replacement), 1)
+	if err := errors.Join(err, os.WriteFile(mutatedPath, mutated, 0o600), os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	return overlayPath
+}
