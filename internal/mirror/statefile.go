@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/crypto/cryptobyte"
 
+	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -91,21 +92,13 @@ func (f *stateFile) write(state durableState) error {
 	}
 	if err = errors.Join(err, file.Close()); err == nil && !f.isDirectorySynced {
 		// An attempt that failed earlier may have left the directory itself unsynchronized.
-		err = errors.Join(f.syncDirectory(f.directory), f.syncDirectory(f.fs.PathDir(f.directory)))
+		err = errors.Join(durablefile.SyncDirectory(f.fs, f.directory), durablefile.SyncDirectory(f.fs, f.fs.PathDir(f.directory)))
 	}
 	if err != nil {
 		return fmt.Errorf("write %s: %w", f.getPath(), err)
 	}
 	f.sequence, f.isDirectorySynced = f.sequence+1, true
 	return nil
-}
-
-func (f *stateFile) syncDirectory(path string) error {
-	directory, err := f.fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 func marshalStateSlot(sequence uint64, state durableState) ([]byte, error) {
