@@ -2,6 +2,7 @@ package config
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 type Cluster struct {
 	Version      int            `toml:"version" comment:"Format version of this file."`
 	Development  bool           `toml:"development,omitempty" comment:"Set by mtca dev: issue for names under .test, with rate limits that a load test does not reach."`
+	DataRoot     string         `toml:"data_root,omitempty" comment:"mtca init sets the data_dir of each node to data_root/NAME. If empty, it is the directory data beside the node file."`
 	CA           CA             `toml:"ca"`
 	ACME         ACME           `toml:"acme"`
 	Log          Log            `toml:"log"`
@@ -132,6 +134,7 @@ func (c *Cluster) GetMirrorLogURL(mirror Mirror) string {
 
 func (c *Cluster) check(problems *checker) {
 	problems.require(c.Version == FormatVersion, "version", c.Version, fmt.Sprint(FormatVersion))
+	problems.require(c.DataRoot == "" || filepath.IsAbs(c.DataRoot), "data_root", c.DataRoot, "an absolute path")
 	checkCosigner(problems, "ca", c.CA.ID, "")
 	problems.require(c.CA.SignatureScheme == mtc.SchemeMLDSA44 || c.CA.SignatureScheme == mtc.SchemeEd25519Padded,
 		"ca.signature_scheme", string(c.CA.SignatureScheme), `"ml-dsa-44" or "ed25519-padded"`)

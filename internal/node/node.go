@@ -125,8 +125,7 @@ func (n *node) run(ctx context.Context, hangups <-chan os.Signal) error {
 	if err != nil {
 		return fmt.Errorf("starting %s: %w", n.config.Name, err)
 	}
-	n.role.Store(started)
-	n.registerOperations(started)
+	n.publishRole(started)
 	stopRPC := n.serveInternal()
 	n.logger.Info("node started", "role", n.config.Role, "version", telemetry.GetVersion(),
 		"status_url", n.config.GetStatusBaseURL()+"/status")

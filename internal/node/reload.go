@@ -24,7 +24,11 @@ func isReloadable(key string) bool {
 	return strings.HasPrefix(key, "policy.") || strings.HasPrefix(key, "rate_limits.")
 }
 
-func (n *node) registerOperations(started *role) {
+// publishRole makes the status and the common admin operations of started available.
+func (n *node) publishRole(started *role) {
+	n.reloadMutex.Lock() // No reload sees a node without a role, and no status precedes the operations.
+	defer n.reloadMutex.Unlock()
+	defer n.role.Store(started)
 	nodeapi.Reload.Handle(n.admin, func(context.Context, *admin.Empty) (*nodeapi.ReloadReply, error) { return n.reload() })
 	if started.overrideFloor != nil {
 		nodeapi.OverrideFloor.Handle(n.admin, func(context.Context, *admin.Empty) (*admin.Empty, error) {

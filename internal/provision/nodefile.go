@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net"
 	"net/url"
+	"path/filepath"
 	"strconv"
 
 	"heliotrope.example/mtca/internal/config"
@@ -33,6 +34,9 @@ func getPublicURL(cluster *config.Cluster, member config.Member) *url.URL {
 func describeNode(cluster *config.Cluster, member config.Member) *config.Node {
 	node := config.NewNode()
 	node.Name, node.Role, node.Files.AdminToken = member.Name, member.Role, adminTokenFile
+	if cluster.DataRoot != "" {
+		node.DataDirectory = filepath.Join(cluster.DataRoot, member.Name)
+	}
 	if publicURL := getPublicURL(cluster, member); publicURL != nil {
 		defaultPort := "80"
 		if publicURL.Scheme == "https" {

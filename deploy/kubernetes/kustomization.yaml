@@ -1,0 +1,2 @@
+namespace: mtca
+resources: [sequencer, shard-1, frontend, reader, network.yaml]

@@ -1,0 +1,93 @@
+# Alert rules for one CA, whose nodes Prometheus scrapes as the job "mtca". docs/runbook.md says what to do about each.
+groups:
+  # No two signed checkpoints conflict. The CA halts rather than fork; `mtca monitor` is the independent check.
+  - name: mtca-consistency
+    rules:
+      - alert: SequencerHalted
+        expr: max(mtca_sequencer_halted) == 1
+        labels: { severity: page }
+        annotations: { summary: "The sequencer found proof that it lost state, and signs nothing." }
+      - alert: MirrorAheadOfLog
+        expr: max by (mirror) (mtca_sequencer_mirror_excluded) == 1
+        labels: { severity: page }
+        annotations: { summary: "Mirror {{ $labels.mirror }} claims a checkpoint beyond the log." }
+      - alert: ReplicaHalted
+        expr: increase(mtca_raft_halts_total[10m]) > 0
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} stopped after a disk error or a disagreement with its peers." }
+
+  # Every received certificate is logged, and stored and cosigned by a quorum of mirrors.
+  - name: mtca-logging
+    rules:
+      - alert: MirrorBehind
+        expr: max by (mirror) (mtca_sequencer_mirror_failing) == 1 or max by (mirror) (mtca_sequencer_mirror_lag_entries) > 1e6
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "Mirror {{ $labels.mirror }} fails or lags." }
+      - alert: MirrorQuorumAtRisk
+        expr: count(max by (mirror) (mtca_sequencer_mirror_failing) == 1) >= 2
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "Two or more mirrors fail. With 3 of 5, a third failure stops issuance." }
+      - alert: LogDamaged
+        expr: mtca_storage_corrupt_segments > 0
+        for: 10m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} cannot repair a segment of its copy of the log." }
+      - alert: EntriesRejected
+        expr: increase(mtca_shard_rejected_entries_total[10m]) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "Finalized orders of {{ $labels.instance }} failed because the log holds other entries." }
+
+  # Without a quorum, issuance waits.
+  - name: mtca-availability
+    rules:
+      - alert: IssuanceStalled
+        expr: max(mtca_shard_backlog_entries) > 0 and max(changes(mtca_sequencer_certified_size[2m])) == 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "Finalized orders wait, and the certified log does not grow." }
+      - alert: GroupWithoutLeader
+        expr: max by (group) (mtca_node_leader{group!=""}) == 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "The Raft group {{ $labels.group }} has no leader." }
+      - alert: NodeNotReady
+        expr: up{job="mtca"} == 0 or mtca_node_ready == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} is down or not ready." }
+      - alert: TLSCertificateExpiring
+        expr: mtca_node_tls_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: { severity: ticket }
+        annotations: { summary: "A TLS certificate of {{ $labels.node }} expires within 14 days." }
+
+  # Clients with old snapshots verify every certificate. They fall back to the standalone form without landmarks.
+  - name: mtca-relying-parties
+    rules:
+      - alert: LandmarkOverdue
+        expr: max(mtca_sequencer_certified_size offset 2h) > max(mtca_reader_landmark_size)
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "No published landmark covers entries that are two hours old." }
+      - alert: ReaderStale
+        expr: mtca_reader_following == 0
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} does not receive new checkpoints, landmarks or CRLs." }
+
+  # 99% of requests are issued within 10 seconds.
+  - name: mtca-latency
+    rules:
+      - alert: IssuanceSlow
+        expr: >
+          sum(rate(mtca_frontend_issuance_duration_seconds_bucket{le=~"10(.0)?"}[10m]))
+          / sum(rate(mtca_frontend_issuance_duration_seconds_count[10m])) < 0.99
+        for: 10m
+        labels: { severity: page }
+        annotations: { summary: "More than 1% of certificates take longer than 10 s." }
+      - alert: RequestsRefused
+        expr: sum(rate(mtca_frontend_requests_total{status=~"5.."}[5m])) / sum(rate(mtca_frontend_requests_total[5m])) > 0.01
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "More than 1% of ACME requests get a server error." }

@@ -1,0 +1,107 @@
+package e2e
+
+import (
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/testcluster"
+	"heliotrope.example/mtca/internal/testutil"
+)
+
+// runProgram runs an external program in directory, fails the test unless it succeeds, and returns all its output.
+func runProgram(t *testing.T, directory, program string, arguments ...string) string {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), testutil.RequireProgram(t, program), arguments...)
+	command.Dir = directory
+	output, err := command.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%s: %v\n%s", command, err, output)
+	}
+	return string(output)
+}
+
+func readText(t *testing.T, path string) string {
+	t.Helper()
+	content, err := os.ReadFile(path)
+	checkError(t, err)
+	return string(content)
+}
+
+func TestDeploymentPage(t *testing.T) {
+	for _, program := range []string{"ip", "nsenter", "unbound"} {
+		testutil.RequireProgram(t, program)
+	}
+	isolation := []string{"--map-root-user", "--mount", "--net", "--pid", "--mount-proc", "--kill-child"}
+	probe := exec.Command(testutil.RequireProgram(t, "unshare"), append(isolation, "ip", "link", "add", "type", "veth")...)
+	if output, err := probe.CombinedOutput(); err != nil {
+		testutil.SkipUnlessCI(t, "this user cannot create network namespaces: %v: %s", err, output)
+	}
+
+	archive := t.TempDir() // It has the layout of an unpacked release archive.
+	checkError(t, os.CopyFS(filepath.Join(archive, "deploy"), os.DirFS("../deploy")))
+	checkError(t, os.Symlink(testcluster.BuildProgram(t, "mtca"), filepath.Join(archive, "mtca")))
+	var script strings.Builder
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(readText(t, "../docs/deployment.md"), -1) {
+		script.WriteString(block[1])
+	}
+	checkError(t, os.WriteFile(filepath.Join(archive, "page.sh"), []byte(script.String()), 0o644))
+	runner, err := filepath.Abs("testdata/run-in-network.sh")
+	checkError(t, err)
+	if output := runProgram(t, archive, "unshare", append(isolation, runner, "page.sh")...); !strings.Contains(output, "standalone.pem: valid") {
+		t.Fatalf("the page's commands verified no certificate:\n%s", output)
+	}
+}
+
+func TestKubernetesClusterFileIsAccepted(t *testing.T) {
+	directory := t.TempDir()
+	runProgram(t, "..", testcluster.BuildProgram(t, "mtca"), "init", "--cluster", "deploy/kubernetes/cluster.toml", "--out", directory)
+	settings, err := config.LoadNode(filepath.Join(directory, "frontend-2", "node.toml"))
+	checkError(t, err)
+	if expected := (config.Listen{Public: ":8080", Internal: ":7400", Status: ":8400"}); settings.Listen != expected {
+		t.Errorf("frontend-2 listens on %+v, but the manifests use %+v", settings.Listen, expected)
+	}
+}
+
+func TestSystemdUnitIsValid(t *testing.T) {
+	unit := strings.ReplaceAll(readText(t, "../deploy/systemd/mtca@.service"), "/usr/local/bin/mtca", testcluster.BuildProgram(t, "mtca"))
+	directory := t.TempDir()
+	checkError(t, os.WriteFile(filepath.Join(directory, "mtca@.service"), []byte(unit), 0o644))
+	if output := runProgram(t, directory, "systemd-analyze", "verify", "./mtca@.service"); strings.Contains(output, "mtca@") {
+		t.Error(output)
+	}
+}
+
+func TestShellScriptsPassShellcheck(t *testing.T) {
+	scripts, err := filepath.Glob("../scripts/*.sh")
+	checkError(t, err)
+	runProgram(t, ".", "shellcheck", append(scripts, "../.ci/run", "testdata/run-in-network.sh")...)
+}
+
+func TestAlertRulesFire(t *testing.T) {
+	runProgram(t, "../deploy/prometheus", "promtool", "test", "rules", "alerts_test.yml")
+}
+
+func TestAlertRulesUseExistingMetrics(t *testing.T) {
+	cluster := testcluster.Start(t, "--shards", "1")
+	obtainCertificate(t, cluster.NewSubscriber(t), "metrics.test")
+	var exposition strings.Builder
+	for _, node := range cluster.Nodes {
+		response, err := http.Get(strings.TrimSuffix(node.StatusURL, "status") + "metrics")
+		checkError(t, err)
+		_, err = io.Copy(&exposition, response.Body)
+		response.Body.Close()
+		checkError(t, err)
+	}
+	for _, name := range regexp.MustCompile(`mtca_\w+`).FindAllString(readText(t, "../deploy/prometheus/alerts.yml"), -1) {
+		if !regexp.MustCompile(`(?m)^` + name + `\W`).MatchString(exposition.String()) {
+			t.Errorf("no node exports %s", name)
+		}
+	}
+}

@@ -1,0 +1,186 @@
+package config
+
+import (
+	"os"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const examplePath = "../../deploy/cluster.toml"
+
+func readExample(t testing.TB) string {
+	t.Helper()
+	text, err := os.ReadFile(examplePath)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(text)
+}
+
+func parseCluster(text string) (*Cluster, error) {
+	cluster := NewCluster()
+	return cluster, parseDocument([]byte(text), cluster)
+}
+
+func loadExample(t *testing.T) *Cluster {
+	t.Helper()
+	cluster, err := LoadCluster(examplePath)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return cluster
+}
+
+func checkErrorMentions(t *testing.T, err error, fragments ...string) {
+	t.Helper()
+	for _, fragment := range fragments {
+		if err == nil || !strings.Contains(err.Error(), fragment) {
+			t.Errorf("the error is %v, expected it to contain %q", err, fragment)
+		}
+	}
+}
+
+func TestInvalidClusterNamesKeyAndValue(t *testing.T) {
+	for _, test := range []struct{ old, new, expected string }{
+		{`caa_identity`, `caa_identiy`, "line 10: unknown key acme.caa_identiy"},
+		{`[log]`, `[logs]`, "unknown key logs"},
+		{`id = "32473.1"`, `id = "32473.x"`, "32473.x"},
+		{`id = "32473.1"`, ``, `ca.id = ""`},
+		{`[ca]`, "version = 2\n[ca]", "version = 2: expected 1"},
+		{`[ca]`, "[ca]\nmirror_quorum = 2", "ca.mirror_quorum = 2: expected more than half"},
+		{`[ca]`, "[ca]\nmirror_quorum = 6", "ca.mirror_quorum = 6"},
+		{`[ca]`, "[ca]\nmirror_quorum = \"3\"", `mirror_quorum = "3"`},
+		{`[ca]`, "[ca]\naccount_shard_count = 2", "ca.account_shard_count = 2: expected 0 to 1"},
+		{`[ca]`, "[ca]\nsignature_scheme = \"rsa\"", `ca.signature_scheme = "rsa"`},
+		{`https://acme`, `http://acme`, `acme.url = "http://acme.example.com": expected an https URL`},
+		{`log.example.com`, `log.example.com/`, `log.url = "http://log.example.com/"`},
+		{`[sequencer]`, "[sequencer]\nlandmark_interval = \"10ms\"", `sequencer.landmark_interval = "10ms"`},
+		{`[sequencer]`, "[sequencer]\nlandmark_interval = 3600", `"3600" is not a duration`},
+		{`{ address = "node3.ca.example.com:7400" },`, ``, "number of sequencer.replicas = 2: expected 3 or 5"},
+		{`node2.ca.example.com:7410`, `node2.ca.example.com`, `shards[1].replicas[2].address = "node2.ca.example.com"`},
+		{`node2.ca.example.com:7410`, `NODE1.ca.example.com:7400`, "sequencer-1 has the same address"},
+		{`[[shards]]`, "[[shards]]\nstandby = true", "shards[1].standby = true"},
+		{`32473.2.5`, `32473.2.4`, `mirrors[5].id = "32473.2.4"`},
+		{`mirror5.example.net`, `mirror4.example.net`, `mirrors[5].url`},
+		{`public_listen = ":80"`, ``, "mirrors[1]: expected public_key"},
+		{`public_listen = ":80"`, `public_key = "AAAA"`, `mirrors[1].public_key = "AAAA"`},
+	} {
+		t.Run(test.expected, func(t *testing.T) {
+			_, err := parseCluster(strings.Replace(readExample(t), test.old, test.new, 1))
+			checkErrorMentions(t, err, test.expected)
+		})
+	}
+}
+
+func TestAllProblemsAreReportedTogether(t *testing.T) {
+	replacer := strings.NewReplacer("resolvers", "resolver", "https://", "ftp://", "[ca]", "[ca]\nquorum = 3")
+	_, err := parseCluster(replacer.Replace(readExample(t)))
+	checkErrorMentions(t, err, "4 problems", "unknown key ca.quorum", "unknown key validation.resolver", "acme.url", "validation.resolvers")
+}
+
+func TestSavedFormsAreEquivalent(t *testing.T) {
+	text := readExample(t)
+	for name, variant := range map[string]string{
+		"CRLF": strings.ReplaceAll(text, "\n", "\r\n"), "byte order mark": "\uFEFF" + text, "no final newline": strings.TrimSpace(text),
+	} {
+		if cluster, err := parseCluster(variant); err != nil || !reflect.DeepEqual(cluster, loadExample(t)) {
+			t.Errorf("%s: parsed %+v with the error %v, expected the example", name, cluster, err)
+		}
+	}
+}
+
+func TestMembersAreNamedByPosition(t *testing.T) {
+	cluster := loadExample(t)
+	cluster.Mirrors[1].PublicListen = ""
+	var names []string
+	for _, member := range cluster.ListMembers() {
+		names = append(names, member.Name)
+	}
+	expected := "sequencer-1 sequencer-2 sequencer-3 shard-1-1 shard-1-2 shard-1-3 frontend-1 frontend-2 reader-1 reader-2 " +
+		"mirror-1 mirror-3 mirror-4 mirror-5"
+	if actual := strings.Join(names, " "); actual != expected {
+		t.Errorf("the members are %s, expected %s", actual, expected)
+	}
+	if member, _ := cluster.FindMember("shard-1-3"); member.Group != "shard-1" || member.Number != 3 || member.GetHost() != "node3.ca.example.com" {
+		t.Errorf("shard-1-3 is %+v", member)
+	}
+}
+
+func TestListChangedKeys(t *testing.T) {
+	changed := loadExample(t)
+	changed.CA.ID = changed.Mirrors[0].ID
+	changed.Sequencer.LandmarkInterval.Duration++
+	changed.Readers[1].Address = "other:1"
+	expected := []string{"ca.id", "sequencer.landmark_interval", "readers"}
+	if actual := ListChangedKeys(loadExample(t), changed); !slices.Equal(actual, expected) {
+		t.Errorf("the changed keys are %q, expected %q", actual, expected)
+	}
+}
+
+func TestSuccessorKeepsFixedValues(t *testing.T) {
+	previous, next := loadExample(t), loadExample(t)
+	next.Shards = append(next.Shards, next.Shards[0])
+	if err := next.CheckSuccessor(previous); err != nil {
+		t.Errorf("adding a shard: %v", err)
+	}
+	checkErrorMentions(t, previous.CheckSuccessor(next), "number of shards = 1")
+	next.CA.AccountShardCount = 2
+	next.Sequencer.Replicas = slices.Repeat(next.Sequencer.Replicas[:1], 5)
+	checkErrorMentions(t, next.CheckSuccessor(previous), "ca.account_shard_count = 2", "number of sequencer.replicas = 5")
+}
+
+// listKeys returns the dotted names of all keys of a table.
+func listKeys(prefix string, table reflect.Type) (keys []string) {
+	for _, field := range reflect.VisibleFields(table) {
+		name, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
+		if name == "" || name == "-" {
+			continue
+		}
+		element := field.Type
+		for element.Kind() == reflect.Slice || element.Kind() == reflect.Pointer {
+			element = element.Elem()
+		}
+		var nested []string
+		if element.Kind() == reflect.Struct {
+			nested = listKeys(prefix+name+".", element)
+		}
+		if keys = append(keys, nested...); nested == nil {
+			keys = append(keys, prefix+name)
+		}
+	}
+	return keys
+}
+
+func TestManualListsEveryKey(t *testing.T) {
+	manual, err := os.ReadFile("../../docs/configuration.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, key := range append(listKeys("", reflect.TypeFor[Cluster]()), listKeys("", reflect.TypeFor[Node]())...) {
+		if name := key[strings.LastIndex(key, ".")+1:]; !strings.Contains(string(manual), name+"`") {
+			t.Errorf("docs/configuration.md does not describe the key %s", key)
+		}
+	}
+}
+
+func FuzzClusterRoundTrip(f *testing.F) {
+	f.Add(readExample(f))
+	f.Fuzz(func(t *testing.T, text string) {
+		cluster, err := parseCluster(text)
+		if err != nil {
+			return
+		}
+		first, err := cluster.Marshal()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if cluster, err = parseCluster(string(first)); err != nil {
+			t.Fatalf("parsing the written file: %v\n%s", err, first)
+		}
+		if second, _ := cluster.Marshal(); string(first) != string(second) {
+			t.Fatalf("the file changed from\n%s\nto\n%s", first, second)
+		}
+	})
+}
