@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -65,8 +66,9 @@ type Shard struct {
 // Mirror is one cosigning mirror.
 type Mirror struct {
 	ID ID `toml:"id"`
-	// URL is the prefix of both the submission and the monitoring endpoints (tlog-mirror).
-	URL string `toml:"url"`
+	// URL is the submission prefix (tlog-mirror), and also the monitoring prefix unless MonitoringURL is set.
+	URL           string `toml:"url"`
+	MonitoringURL string `toml:"monitoring_url,omitempty"`
 	// PublicKey is empty only in the input of `mtca init`, which then generates a key.
 	PublicKey PublicKey `toml:"public_key,omitempty"`
 	// From and Until, if set, bound the mirror's membership in the policy, for its replacement.
@@ -76,6 +78,9 @@ type Mirror struct {
 	PublicListen string `toml:"public_listen,omitempty"`
 	StatusListen string `toml:"status_listen,omitempty"`
 }
+
+// GetMonitoringURL returns the prefix under which the mirror serves logs by origin hash.
+func (m Mirror) GetMonitoringURL() string { return cmp.Or(m.MonitoringURL, m.URL) }
 
 // NewCluster returns a cluster that holds the default of every setting, and no nodes.
 func NewCluster() *Cluster {
@@ -129,7 +134,7 @@ func (c *Cluster) GetLogOrigin() string {
 
 // GetMirrorLogURL returns the tlog-tiles prefix of the copy of the current log on mirror.
 func (c *Cluster) GetMirrorLogURL(mirror Mirror) string {
-	return mirror.URL + "/" + mtc.OriginHash(c.GetLogOrigin())
+	return mirror.GetMonitoringURL() + "/" + mtc.OriginHash(c.GetLogOrigin())
 }
 
 func (c *Cluster) check(problems *checker) {
@@ -167,6 +172,9 @@ func (c *Cluster) checkMirrors(problems *checker) {
 		checkCosigner(problems, key, mirror.ID, mirror.PublicKey)
 		problems.require(!ids[mirror.ID], key+".id", mirror.ID, "a trust anchor ID that neither the CA nor another mirror has")
 		problems.requireURL(key+".url", mirror.URL, "http", "https")
+		if mirror.MonitoringURL != "" {
+			problems.requireURL(key+".monitoring_url", mirror.MonitoringURL, "http", "https")
+		}
 		problems.require(!urls[mirror.URL], key+".url", mirror.URL, "a URL that no other mirror has")
 		if mirror.PublicKey == "" && mirror.PublicListen == "" {
 			problems.add("%s: expected public_key for another operator's mirror, or public_listen for your own", key)

@@ -29,7 +29,7 @@ func (n *node) startSequencer() (*role, error) {
 		MirrorQuorum: sequencerConfig.MirrorQuorum, CAVerifier: n.keys.signer.Verifier(), Logger: n.logger,
 	}
 	for _, mirror := range n.config.Cluster.Mirrors {
-		operations.MirrorURLs = append(operations.MirrorURLs, mirror.URL)
+		operations.MirrorURLs = append(operations.MirrorURLs, mirror.GetMonitoringURL())
 	}
 	operations.Register(n.admin)
 	return &role{
@@ -59,6 +59,7 @@ func (n *node) buildSequencerConfig() (built sequencer.Config, err error) {
 		}
 		built.Mirrors = append(built.Mirrors, sequencer.Mirror{
 			Verifier: verifier, Transport: mirrorclient.NewHTTPTransport(mirror.URL), From: mirror.From, Until: mirror.Until,
+			MonitoringTransport: mirrorclient.NewHTTPTransport(mirror.GetMonitoringURL()),
 		})
 	}
 	built.CACertificate, err = n.getCACertificate()

@@ -80,7 +80,7 @@ func describeMirror(cluster *config.Cluster, mirror config.Mirror) *config.Mirro
 	}
 	for _, peer := range cluster.Mirrors {
 		if peer.ID != mirror.ID {
-			ca.PeerURLs = append(ca.PeerURLs, peer.URL)
+			ca.PeerURLs = append(ca.PeerURLs, peer.GetMonitoringURL())
 		}
 	}
 	return &config.MirrorSettings{ID: mirror.ID, PublicKey: mirror.PublicKey, CAs: []config.MirroredCA{ca}}

@@ -31,7 +31,7 @@ func createTrust(cluster *config.Cluster, caKey crypto.Signer) (*verify.Trust, e
 // listCosigners returns the mirrors that relying parties may require at a time.
 func listCosigners(cluster *config.Cluster, now time.Time) (cosigners []verify.Cosigner) {
 	for _, mirror := range cluster.ListPolicyMirrors(now.Add(-config.PolicyPublicationDelay)) {
-		cosigners = append(cosigners, verify.Cosigner{ID: mirror.ID.TrustAnchorID, PublicKey: mirror.PublicKey.DER(), URL: mirror.URL})
+		cosigners = append(cosigners, verify.Cosigner{ID: mirror.ID.TrustAnchorID, PublicKey: mirror.PublicKey.DER(), URL: mirror.GetMonitoringURL()})
 	}
 	return cosigners
 }

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -69,7 +70,7 @@ func (l *leader) queryUntilAnswered(query func(done func(error))) {
 
 func (l *leader) queryMirror(index int, done func(error)) {
 	mirror, origin := l.config.Mirrors[index], mtc.LogOrigin(l.ca.ID, l.log.Number)
-	mirrorclient.FetchCheckpoint(l.loop, mirror.Transport, "/"+mtc.OriginHash(origin), origin, l.signer.Verifier(),
+	mirrorclient.FetchCheckpoint(l.loop, cmp.Or(mirror.MonitoringTransport, mirror.Transport), "/"+mtc.OriginHash(origin), origin, l.signer.Verifier(),
 		func(checkpoint *mtc.SignedCheckpoint, err error) {
 			if err != nil || !l.isActive() {
 				done(err)

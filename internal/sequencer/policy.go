@@ -16,9 +16,11 @@ const PolicyOverlap = (7 + 30) * 24 * time.Hour
 // Mirror is a cosigning mirror, which is a member of the policy during [From, Until). A zero time
 // is no bound.
 type Mirror struct {
-	Verifier    *mtc.Verifier
-	Transport   mirrorclient.Transport
-	From, Until time.Time
+	Verifier  *mtc.Verifier
+	Transport mirrorclient.Transport
+	// MonitoringTransport, if not nil, replaces Transport for reads.
+	MonitoringTransport mirrorclient.Transport
+	From, Until         time.Time
 }
 
 func (m Mirror) isMember(at time.Time) bool {

@@ -30,7 +30,6 @@ type Cluster struct {
 	Mirrors []*Mirror
 
 	t         testing.TB
-	servers   simhttp.Servers
 	sequencer *simenv.Machine
 }
 
@@ -53,17 +52,14 @@ type Mirror struct {
 // NewCluster starts a CA with log and mirrorCount empty mirrors, and waits until they are ready.
 func NewCluster(t testing.TB, log *Log, mirrorCount int) *Cluster {
 	t.Helper()
-	c := &Cluster{World: simenv.NewWorld(1, nil), Log: log, t: t, servers: simhttp.Servers{}}
+	c := &Cluster{World: simenv.NewWorld(1, nil), Log: log, t: t}
 	t.Cleanup(c.Close)
 	for number := 1; number <= mirrorCount; number++ {
 		m := &Mirror{Signer: NewSigner(t, fmt.Sprintf("32473.2.%d", number), log.Signer.Verifier().Scheme()), cluster: c}
 		m.Machine = c.AddMachine(fmt.Sprintf("mirror-%d", number), "", m.runProcess)
 		c.Mirrors = append(c.Mirrors, m)
 	}
-	c.AddMachine(ReaderName, "", func(process *simenv.Process) func() {
-		c.servers[process] = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { c.Log.ServeHTTP(writer, request) })
-		return nil
-	}).Start()
+	c.AddMachine(ReaderName, "", func(*simenv.Process) (stop func()) { return nil }).Start()
 	c.sequencer = c.AddMachine(SequencerName, "", c.runSequencer)
 	c.sequencer.Start()
 	for _, m := range c.Mirrors {
@@ -78,7 +74,7 @@ func NewCluster(t testing.TB, log *Log, mirrorCount int) *Cluster {
 func (c *Cluster) runSequencer(process *simenv.Process) (stop func()) {
 	for _, m := range c.Mirrors {
 		m.Uploader = mirrorclient.NewUploader(mirrorclient.Config{
-			Loop: process, Transport: c.servers.Dial(process, m.Name), Verifier: m.Signer.Verifier(), Origin: c.Log.Origin,
+			Loop: process, Transport: c.dial(process, m.Name, m.getHandler), Verifier: m.Signer.Verifier(), Origin: c.Log.Origin,
 			Store: c.Log.Store, Logger: process.Logger,
 			OnCosigned: func(result mirrorclient.Result) { m.Results = append(m.Results, result) },
 		})
@@ -90,12 +86,12 @@ func (m *Mirror) runProcess(process *simenv.Process) (stop func()) {
 	c := m.cluster
 	logConfig := mirror.LogConfig{
 		Origin: c.Log.Origin, Verifier: c.Log.Signer.Verifier(),
-		Sources: []mirrorclient.Transport{c.servers.Dial(process, ReaderName)}, SourcePath: "/1",
+		Sources: []mirrorclient.Transport{c.dial(process, ReaderName, func() http.Handler { return c.Log })}, SourcePath: "/1",
 		StoreOptions: tilestore.Options{SegmentHeight: 9, OpenFileLimit: 2},
 	}
 	for _, peer := range c.Mirrors {
 		if peer != m {
-			logConfig.Peers = append(logConfig.Peers, c.servers.Dial(process, peer.Name))
+			logConfig.Peers = append(logConfig.Peers, c.dial(process, peer.Name, peer.getHandler))
 		}
 	}
 	config := mirror.Config{Loop: process, FS: process.FS, Directory: "/", Signer: m.Signer, Logs: []mirror.LogConfig{logConfig}, Logger: process.Logger}
@@ -105,14 +101,18 @@ func (m *Mirror) runProcess(process *simenv.Process) (stop func()) {
 	server, err := mirror.New(config)
 	RequireNoError(c.t, err)
 	m.Server = server
-	c.servers[process] = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if m.Intercept != nil {
-			m.Intercept(writer, request)
-		} else {
-			server.ServeHTTP(writer, request)
-		}
-	})
 	return func() { _ = server.Close() }
+}
+
+func (m *Mirror) getHandler() http.Handler {
+	if m.Intercept != nil {
+		return m.Intercept
+	}
+	return m.Server
+}
+
+func (c *Cluster) dial(from *simenv.Process, to string, getHandler func() http.Handler) mirrorclient.Transport {
+	return simhttp.Transport{From: from, To: to, GetHandler: getHandler, DrawInterruption: func() bool { return c.DrawChance(c.Network.LossProbability) }}
 }
 
 // RestartCA replaces the log and starts new uploaders, which have no target.

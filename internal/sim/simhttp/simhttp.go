@@ -4,57 +4,66 @@ package simhttp
 import (
 	"bytes"
 	"context"
-	"errors"
+	"encoding/binary"
 	"net/http"
 	"net/http/httptest"
 
 	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sim/simenv"
 )
 
-// Servers maps each process that serves HTTP to its handler.
-type Servers map[*simenv.Process]http.Handler
-
-// Dial returns the transport from a process to the machine named to.
-func (s Servers) Dial(from *simenv.Process, to string) mirrorclient.Transport {
-	return transport{s, from, to}
+// Transport is a mirrorclient.Transport that sends a request as one message.
+type Transport struct {
+	From *simenv.Process
+	To   string // the name of a machine
+	// GetHandler returns the handler of the process that runs on that machine.
+	GetHandler func() http.Handler
+	// DrawInterruption reports whether the connection breaks at the end of an upload.
+	DrawInterruption func() bool
 }
 
-type transport struct {
-	servers Servers
-	from    *simenv.Process
-	to      string
-}
-
-// Send sends the request as one message, and the response as another.
-func (t transport) Send(request *mirrorclient.Request, done func(*mirrorclient.Response, error)) {
-	var stream bytes.Buffer
-	if request.WriteBody != nil {
-		if err := request.WriteBody(&stream); err != nil {
-			done(nil, err)
-			return
-		}
+// Send implements mirrorclient.Transport.
+func (t Transport) Send(request *mirrorclient.Request, done func(*mirrorclient.Response, error)) {
+	if request.WriteBody == nil {
+		t.exchange(request, nil, done)
+		return
 	}
-	// Bodies hold random signatures and tickets, so only the path enters the trace.
-	t.from.Exchange(t.to, []byte(request.Path), request.Timeout, func(server *simenv.Process, reply func([]byte, error)) {
-		httpRequest, err := request.NewHTTPRequest(context.Background(), "http://"+t.to, bytes.NewReader(stream.Bytes()))
-		if err != nil {
-			reply(nil, err)
-			return
-		}
-		recorder := httptest.NewRecorder()
-		t.servers[server].ServeHTTP(recorder, httpRequest)
-		reply(nil, &responseCarrier{mirrorclient.Response{StatusCode: recorder.Code, Body: recorder.Body.Bytes()}})
-	}, func(_ []byte, err error) {
-		if carrier, found := errors.AsType[*responseCarrier](err); found {
-			done(&carrier.response, nil)
-		} else {
+	var body bytes.Buffer
+	var err error
+	t.From.Go(func() { err = request.WriteBody(&body) }, func() {
+		switch {
+		case err != nil:
 			done(nil, err)
+		case t.DrawInterruption():
+			// A cut anywhere else would depend on how the random ticket compresses.
+			t.exchange(request, body.Bytes()[:body.Len()-1], func(*mirrorclient.Response, error) { done(nil, rpc.ErrUnavailable) })
+		default:
+			t.exchange(request, body.Bytes(), done)
 		}
 	})
 }
 
-// responseCarrier travels as the error of a reply, the only part that stays out of the trace.
-type responseCarrier struct{ response mirrorclient.Response }
-
-func (*responseCarrier) Error() string { return "HTTP response" }
+// exchange keeps uploads and responses out of the trace, because tickets are random.
+func (t Transport) exchange(request *mirrorclient.Request, stream []byte, done func(*mirrorclient.Response, error)) {
+	var responses []*mirrorclient.Response // one for each copy of the request that arrives
+	serve := func(server *simenv.Process, reply func([]byte, error)) {
+		httpRequest, err := request.NewHTTPRequest(context.Background(), "http://mirror.test", bytes.NewReader(stream))
+		if err != nil {
+			reply(nil, err)
+			return
+		}
+		handler, recorder := t.GetHandler(), httptest.NewRecorder()
+		server.Go(func() { handler.ServeHTTP(recorder, httpRequest) }, func() {
+			responses = append(responses, &mirrorclient.Response{StatusCode: recorder.Code, Body: recorder.Body.Bytes()})
+			reply(binary.BigEndian.AppendUint16([]byte{byte(len(responses) - 1)}, uint16(recorder.Code)), nil)
+		})
+	}
+	t.From.Exchange(t.To, append([]byte(request.Path), request.Body...), request.Timeout, serve, func(reply []byte, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		done(responses[reply[0]], nil)
+	})
+}

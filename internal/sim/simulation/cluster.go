@@ -193,7 +193,7 @@ func (c *cluster) startSequencer(n *node, p *simenv.Process) (stop func()) {
 		config.Raft.Peers[id] = confirmationRecorder{peer, c.audit}
 	}
 	for _, m := range c.mirrors {
-		config.Mirrors = append(config.Mirrors, sequencer.Mirror{Verifier: m.key.verifier, Transport: mirrorTransport{c, p, m}})
+		config.Mirrors = append(config.Mirrors, sequencer.Mirror{Verifier: m.key.verifier, Transport: c.dialMirror(p, m)})
 	}
 	started := must(sequencer.Start(config))
 	n.sequencer, n.replica = started, started.Replica()
@@ -207,7 +207,7 @@ func (c *cluster) startMirror(n *node, p *simenv.Process) (stop func()) {
 	}
 	for _, peer := range c.mirrors {
 		if peer != n {
-			log.Peers = append(log.Peers, mirrorTransport{c, p, peer})
+			log.Peers = append(log.Peers, c.dialMirror(p, peer))
 		}
 	}
 	started := must(mirror.New(mirror.Config{

@@ -1,12 +1,8 @@
 package simulation
 
 import (
-	"bytes"
-	"context"
-	"encoding/binary"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"time"
 
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
@@ -14,57 +10,23 @@ import (
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/sim/simenv"
+	"heliotrope.example/mtca/internal/sim/simhttp"
 )
 
 const callTimeout = 3 * time.Second
 
-// mirrorTransport carries HTTP requests to a mirror's handler over the simulated network.
-type mirrorTransport struct {
-	cluster *cluster
-	process *simenv.Process
-	target  *node
-}
-
-func (t mirrorTransport) Send(request *mirrorclient.Request, done func(*mirrorclient.Response, error)) {
-	if request.WriteBody == nil {
-		t.exchange(request, nil, done)
-		return
+// dialMirror returns the transport from process to a mirror's handler.
+func (c *cluster) dialMirror(process *simenv.Process, target *node) mirrorclient.Transport {
+	return simhttp.Transport{
+		From: process, To: target.Name, GetHandler: func() http.Handler { return target.mirror },
+		DrawInterruption: func() bool {
+			isInterrupted := c.DrawChance(c.Network.LossProbability)
+			if isInterrupted {
+				c.counts["interrupted upload"]++
+			}
+			return isInterrupted
+		},
 	}
-	var body bytes.Buffer
-	var err error
-	t.process.Go(func() { err = request.WriteBody(&body) }, func() {
-		switch {
-		case err != nil:
-			done(nil, err)
-		case t.cluster.DrawChance(t.cluster.Network.LossProbability):
-			t.cluster.counts["interrupted upload"]++
-			// A cut anywhere else would depend on how the random ticket compresses.
-			t.exchange(request, body.Bytes()[:body.Len()-1], func(*mirrorclient.Response, error) { done(nil, rpc.ErrUnavailable) })
-		default:
-			t.exchange(request, body.Bytes(), done)
-		}
-	})
-}
-
-// exchange keeps bodies out of the trace, because upload tickets are random.
-func (t mirrorTransport) exchange(request *mirrorclient.Request, stream []byte, done func(*mirrorclient.Response, error)) {
-	var responses []*mirrorclient.Response // one for each copy of the request that arrives
-	serve := func(server *simenv.Process, reply func([]byte, error)) {
-		handler, recorder := t.target.mirror, httptest.NewRecorder()
-		server.Go(func() {
-			handler.ServeHTTP(recorder, must(request.NewHTTPRequest(context.Background(), "http://mirror.test", bytes.NewReader(stream))))
-		}, func() {
-			responses = append(responses, &mirrorclient.Response{StatusCode: recorder.Code, Body: recorder.Body.Bytes()})
-			reply(binary.BigEndian.AppendUint16([]byte{byte(len(responses) - 1)}, uint16(recorder.Code)), nil)
-		})
-	}
-	t.process.Exchange(t.target.Name, append([]byte(request.Path), request.Body...), request.Timeout, serve, func(reply []byte, err error) {
-		if err != nil {
-			done(nil, err)
-			return
-		}
-		done(responses[reply[0]], nil)
-	})
 }
 
 // sealedSizeTransport stands in for a reader's GET /1/sealed-size. Readers use goroutines, so the

@@ -1,0 +1,94 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/secretfile"
+	"heliotrope.example/mtca/internal/testcluster"
+	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/mtc"
+)
+
+func TestMirrorsRecoverFromOldEmptyAndDamagedDisksWithoutNewOrders(t *testing.T) {
+	cluster := testcluster.Start(t)
+	subscriber := cluster.NewSubscriber(t)
+	certificates := []*testcluster.Certificate{obtainCertificate(t, subscriber, "first.test")}
+	origin := cluster.WaitUntilLogged(certificates).Origin
+	getDirectory := func(name string) string { return cluster.GetNode(name).DataDirectory }
+	backup := filepath.Join(t.TempDir(), "backup")
+	checkError(t, os.CopyFS(backup, os.DirFS(getDirectory("mirror-1"))))
+	certificates = append(certificates, obtainCertificate(t, subscriber, "second.test"))
+	cluster.WaitUntilLogged(certificates)
+
+	names := []string{"mirror-1", "mirror-2", "mirror-3"}
+	cluster.KillNodes(names...)
+	checkError(t, os.RemoveAll(getDirectory("mirror-1")))
+	checkError(t, os.CopyFS(getDirectory("mirror-1"), os.DirFS(backup)))
+	checkError(t, os.RemoveAll(getDirectory("mirror-2")))
+	tailPath := filepath.Join(getDirectory("mirror-3"), mtc.OriginHash(origin), "tiles", "tail")
+	tail := testutil.Must(os.ReadFile(tailPath))
+	tail[len(tail)-10] ^= 1
+	checkError(t, os.WriteFile(tailPath, tail, 0o600))
+	cluster.StartNodes(names...)
+	checkOneEntryPerCertificate(t, cluster, certificates)
+}
+
+func TestOverrideFloorLetsMirrorServeWithoutTheCA(t *testing.T) {
+	cluster := testcluster.Start(t)
+	expected := cluster.WaitUntilLogged([]*testcluster.Certificate{obtainCertificate(t, cluster.NewSubscriber(t), "first.test")})
+	cluster.KillNodes(append(cluster.ListNames(config.RoleReader), "mirror-1")...)
+	cluster.StartNodes("mirror-1")
+	testutil.WaitUntil(t, testcluster.Timeout, func() error {
+		if status := cluster.GetStatus("mirror-1"); !strings.Contains(status.Reason, "report its size") {
+			return fmt.Errorf("status is %+v", status)
+		}
+		return nil
+	})
+	if _, err := testcluster.FetchCheckpoint(t.Context(), cluster.Mirrors[0].LogURL); err == nil {
+		t.Fatal("the mirror serves a checkpoint below its floor")
+	}
+	cluster.RunCommand("admin", "override-floor", "--config", cluster.GetNode("mirror-1").ConfigFile, "--accept-data-loss")
+	if served, err := testcluster.FetchCheckpoint(t.Context(), cluster.Mirrors[0].LogURL); err != nil || served.Checkpoint != expected {
+		t.Fatalf("checkpoint is %v with error %v, expected %v", served, err, expected)
+	}
+}
+
+// The CA's key signs a checkpoint that its log never reaches, as after a rollback of the sequencer.
+func TestDiscardPendingReleasesMirrorFromAbandonedBranch(t *testing.T) {
+	cluster := testcluster.Start(t)
+	subscriber := cluster.NewSubscriber(t)
+	certificates := []*testcluster.Certificate{obtainCertificate(t, subscriber, "first.test")}
+	current := cluster.WaitUntilLogged(certificates)
+
+	settings := testutil.Must(config.LoadNode(cluster.GetNode("sequencer-1").ConfigFile))
+	signer := testutil.Must(mtc.NewSigner(settings.Cluster.CA.ID.TrustAnchorID, testutil.Must(secretfile.ReadPrivateKey(settings.Files.SigningKey))))
+	lostLeaf := mtc.HashLeaf(mtc.NullEntry())
+	abandoned := mtc.Checkpoint{Origin: current.Origin, Size: 2, Root: mtc.HashChildren(current.Root, lostLeaf)}
+	request := mirrorapi.AddCheckpointRequest{OldSize: 1, Proof: []mtc.Hash{lostLeaf}, Checkpoint: &mtc.SignedCheckpoint{
+		Checkpoint: abandoned, Signatures: []mtc.NoteSignature{testutil.Must(signer.SignCheckpoint(abandoned, 1))},
+	}}
+	logURL := cluster.Mirrors[0].LogURL
+	submissionURL := strings.TrimSuffix(logURL, "/"+path.Base(logURL))
+	response, err := http.Post(submissionURL+mirrorapi.PathAddCheckpoint, mirrorapi.ContentTypeText, bytes.NewReader(request.Marshal()))
+	checkError(t, err)
+	checkError(t, response.Body.Close())
+
+	certificates = append(certificates, obtainCertificate(t, subscriber, "second.test"), obtainCertificate(t, subscriber, "third.test"))
+	if served, err := testcluster.FetchCheckpoint(t.Context(), logURL); err != nil || served.Size != 1 {
+		t.Fatalf("after status %d the mirror serves %v with error %v, expected size 1", response.StatusCode, served, err)
+	}
+	output := cluster.RunCommand("admin", "discard-pending", "--config", cluster.GetNode("mirror-1").ConfigFile, "--origin", current.Origin)
+	if !strings.Contains(output, "of size 1.") {
+		t.Errorf("output is %q", output)
+	}
+	checkOneEntryPerCertificate(t, cluster, certificates)
+}
