@@ -40,10 +40,12 @@ func checkLogFiles(fs vfs.FS, directory string) error {
 		if err != nil {
 			return err
 		}
-		for offset, size := 0, 0; offset < len(contents); offset += size {
-			if _, size = parseRecord(contents[offset:]); size == 0 {
+		for offset := 0; offset < len(contents); {
+			_, size := parseRecord(contents[offset:])
+			if size == 0 {
 				return fmt.Errorf("%w: %s fails its checksum at offset %d", ErrCorrupt, fs.PathJoin(directory, name), offset)
 			}
+			offset += size
 		}
 	}
 	return nil
