@@ -104,17 +104,23 @@ func readListFile(path string, addEntry func(string) error) error {
 // readList reads one entry a line. It skips empty lines and comments, which start with '#'.
 func readList(reader io.Reader, addEntry func(string) error) error {
 	scanner := bufio.NewScanner(transform.NewReader(reader, unicode.BOMOverride(transform.Nop)))
-	for lineNumber := 1; scanner.Scan(); lineNumber++ {
-		entry, comment, _ := strings.Cut(scanner.Text(), "#")
-		if strings.Contains(strings.TrimSpace(comment), "\r") {
+	lineNumber := 0
+	for scanner.Scan() {
+		lineNumber++
+		line := strings.TrimSpace(scanner.Text())
+		if strings.Contains(line, "\r") {
 			return fmt.Errorf("line %d: lines must end with LF or CRLF, not CR alone", lineNumber)
 		}
+		entry, _, _ := strings.Cut(line, "#")
 		if entry = strings.TrimSpace(entry); entry == "" {
 			continue
 		}
 		if err := addEntry(entry); err != nil {
 			return fmt.Errorf("line %d: %w", lineNumber, err)
 		}
+	}
+	if scanner.Err() == nil && lineNumber == 0 {
+		return errors.New("the file is empty, as after a failed export; a list without entries needs a comment line")
 	}
 	return scanner.Err()
 }

@@ -52,6 +52,7 @@ func TestInvalidBlocklistsAreErrors(t *testing.T) {
 		{Config{BlockedNamesFile: writeFile(t, "b\xfccher.de")}, "line 1"},
 		{Config{BlockedNamesFile: writeFile(t, "# Comment\ra.com\r")}, "CR alone"},
 		{Config{BlockedNamesFile: t.TempDir() + "/absent"}, "no such file"},
+		{Config{BlockedKeysFile: writeFile(t, "")}, "empty"},
 		{Config{BlockedKeysFile: writeFile(t, "abcd")}, "SHA-256"},
 	} {
 		test.config.CAID = "\x01"

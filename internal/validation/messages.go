@@ -4,6 +4,7 @@ import "heliotrope.example/mtca/internal/acme"
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false
 //msgp:vartuple Request CAAName CAARequest Verdict Evidence Connection RecordSet
+//msgp:limit arrays:128
 
 // Request describes one challenge.
 type Request struct {

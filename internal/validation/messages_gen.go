@@ -7,6 +7,11 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 )
 
+// Size limits for msgp deserialization
+const (
+	z2c18a699limitArrays = 128
+)
+
 // MarshalMsg implements msgp.Marshaler
 func (z *CAAName) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
@@ -113,6 +118,10 @@ func (z *CAARequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Names")
+			return
+		}
+		if zb0002 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
 		if cap(z.Names) >= int(zb0002) {
@@ -309,6 +318,10 @@ func (z *Evidence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Connections")
 			return
 		}
+		if zb0002 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
 		if cap(z.Connections) >= int(zb0002) {
 			z.Connections = (z.Connections)[:zb0002]
 		} else {
@@ -356,6 +369,10 @@ func (z *Evidence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "RecordSets")
 			return
 		}
+		if zb0004 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
 		if cap(z.RecordSets) >= int(zb0004) {
 			z.RecordSets = (z.RecordSets)[:zb0004]
 		} else {
@@ -375,6 +392,10 @@ func (z *Evidence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Perspectives")
+			return
+		}
+		if zb0005 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
 		if cap(z.Perspectives) >= int(zb0005) {
@@ -465,6 +486,10 @@ func (z *RecordSet) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Records")
+			return
+		}
+		if zb0002 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
 		if cap(z.Records) >= int(zb0002) {
