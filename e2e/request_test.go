@@ -1,0 +1,65 @@
+package e2e
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"heliotrope.example/mtca/internal/devcluster"
+	"heliotrope.example/mtca/internal/testcluster"
+	"heliotrope.example/mtca/internal/testutil"
+)
+
+func TestRequestCommand(t *testing.T) {
+	cluster := testcluster.Start(t, "--landmark-interval", "1s")
+	endpoints := filepath.Join(cluster.Directory, devcluster.EndpointsFile)
+
+	t.Run("both forms", func(t *testing.T) {
+		out := t.TempDir()
+		request := []string{"request", "--endpoints", endpoints, "--out", out, "--key-type", "mldsa44", "Bücher.test", "*.shop.test"}
+		cluster.RunCommand(request...)
+		if output := cluster.RunCommand(append(request, "--wait")...); !strings.Contains(output, "is current") {
+			t.Errorf("the second run ordered again:\n%s", output)
+		}
+		snapshot := filepath.Join(out, "snapshot.json")
+		testutil.WaitUntil(t, testcluster.Timeout, func() error {
+			cluster.RunCommand("snapshot", "--trust", cluster.TrustConfig, "--log-url", cluster.LogURL, "--out", snapshot)
+			return exec.Command(cluster.Program, "verify", "--trust", cluster.TrustConfig, "--snapshot", snapshot,
+				"--name", "www.shop.test", filepath.Join(out, "landmark.pem")).Run()
+		})
+		cluster.RunCommand("verify", "--trust", cluster.TrustConfig, "--name", "xn--bcher-kva.test", filepath.Join(out, "standalone.pem"))
+	})
+
+	t.Run("DNS hook", func(t *testing.T) {
+		testutil.RequireProgram(t, "curl")
+		hook, out := filepath.Join(t.TempDir(), "hook"), t.TempDir()
+		checkError(t, os.WriteFile(hook, []byte(`#!/bin/sh
+[ "$1" = add ] && method=POST || method=DELETE
+exec curl --fail --silent --noproxy '*' -X $method --data-raw "$3" "`+cluster.DNSControlURL+`/records/$2/TXT"
+`), 0o700))
+		cluster.RunCommand("request", "--directory", cluster.ACMEDirectory, "--tls-root", cluster.TLSRoot, "--dns-hook", hook, "--out", out, "hook.test")
+		cluster.RunCommand("verify", "--trust", cluster.TrustConfig, "--name", "hook.test", filepath.Join(out, "standalone.pem"))
+	})
+
+	t.Run("errors", func(t *testing.T) {
+		for _, c := range []struct {
+			arguments, message string
+			exitCode           int
+		}{
+			{"a.test", "--directory", 2},
+			{"--directory " + cluster.LogURL + " a.test", "expected an https URL", 2},
+			{"--directory " + cluster.ACMEDirectory + " *.a.test", "pass --dns-hook", 2},
+			{"--directory " + cluster.ACMEDirectory + " a.test", "as --tls-root", 1},
+			{"--endpoints " + endpoints + " a.invalid", "rejectedIdentifier", 1},
+			{"--endpoints " + endpoints + " --http01-listen 127.0.0.1:0 a.test", "validate a.test: authorization has status \"invalid\": connection", 1},
+		} {
+			command := exec.Command(cluster.Program, append([]string{"request", "--out", t.TempDir()}, strings.Fields(c.arguments)...)...)
+			output, _ := command.CombinedOutput()
+			if exitCode := command.ProcessState.ExitCode(); exitCode != c.exitCode || !strings.Contains(string(output), c.message) {
+				t.Errorf("%s: exit code %d and output %q, expected %d and %q", c.arguments, exitCode, output, c.exitCode, c.message)
+			}
+		}
+	})
+}
