@@ -53,11 +53,10 @@ func New(logURL string, httpClient *http.Client) (*Client, error) {
 }
 
 // NewHTTPClient returns an HTTP client that keeps up to connectionCount idle
-// connections to each server, has a timeout, and follows no redirects, which
-// tlog-tiles forbids.
+// connections to each server and follows no redirects, which tlog-tiles
+// forbids.
 func NewHTTPClient(connectionCount int) *http.Client {
 	return &http.Client{
-		Timeout:       requestTimeout,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Transport: &http.Transport{
 			Proxy:               http.ProxyFromEnvironment,
@@ -123,6 +122,8 @@ func fetchDocument[T any](ctx context.Context, c *Client, path string, sizeLimit
 // fetch returns a resource of at most sizeLimit bytes after decompression. It
 // overwrites buffer, which may be nil, if the resource fits.
 func (c *Client) fetch(ctx context.Context, path string, sizeLimit int64, buffer []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.url+path, nil)
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"fmt"
 	"slices"
 	"strings"
@@ -57,13 +58,16 @@ func checkValidity(certificate *x509.Certificate, ca *mtc.CA, now time.Time) err
 }
 
 func checkUsage(certificate *x509.Certificate) error {
-	hasExtendedKeyUsage := len(certificate.ExtKeyUsage)+len(certificate.UnknownExtKeyUsage) > 0
+	hasExtension := func(oid ...int) bool {
+		return slices.ContainsFunc(certificate.Extensions, func(extension pkix.Extension) bool { return extension.Id.Equal(oid) })
+	}
+	hasKeyUsage, hasExtendedKeyUsage := hasExtension(2, 5, 29, 15), hasExtension(2, 5, 29, 37)
 	switch {
 	case len(certificate.UnhandledCriticalExtensions) > 0:
 		return fmt.Errorf("%w: unsupported critical extensions %v", ErrUsage, certificate.UnhandledCriticalExtensions)
 	case certificate.IsCA:
 		return fmt.Errorf("%w: basicConstraints asserts cA", ErrUsage)
-	case certificate.KeyUsage != 0 && certificate.KeyUsage&x509.KeyUsageDigitalSignature == 0:
+	case hasKeyUsage && certificate.KeyUsage&x509.KeyUsageDigitalSignature == 0:
 		return fmt.Errorf("%w: keyUsage lacks digitalSignature", ErrUsage)
 	case hasExtendedKeyUsage && !slices.Contains(certificate.ExtKeyUsage, x509.ExtKeyUsageServerAuth) &&
 		!slices.Contains(certificate.ExtKeyUsage, x509.ExtKeyUsageAny):

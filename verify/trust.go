@@ -54,14 +54,18 @@ func NewTrust(caCertificate []byte, quorum int, mirrors []*mtc.Verifier) (*Trust
 // ParseTrust decodes and checks trust.json. It ignores unknown members, so that
 // old clients can read files with later additions.
 func ParseTrust(data []byte) (*Trust, error) {
-	const absent = -1 << 31
-	trust := &Trust{Quorum: absent}
-	if err := unmarshalJSON(data, trust); err != nil {
+	// An absent quorum must not be taken for 0, which requires no mirror.
+	var file struct {
+		Trust
+		Quorum *int `json:"quorum"`
+	}
+	if err := unmarshalJSON(data, &file); err != nil {
 		return nil, fmt.Errorf("trust configuration: %w", err)
 	}
-	if trust.Quorum == absent {
+	if file.Quorum == nil {
 		return nil, errors.New(`trust configuration has no "quorum"`)
 	}
+	trust := &Trust{file.CACertificate, *file.Quorum, file.Cosigners}
 	if _, err := NewPolicy(trust); err != nil {
 		return nil, err
 	}
