@@ -11,11 +11,13 @@ import (
 	"crypto/x509/pkix"
 	"encoding/asn1"
 	"encoding/base64"
+	"encoding/json/v2"
 	"errors"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -25,6 +27,7 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/frontend"
 	"heliotrope.example/mtca/internal/testcluster"
 	"heliotrope.example/mtca/internal/testdns"
 	"heliotrope.example/mtca/internal/testutil"
@@ -231,6 +234,12 @@ func TestPerspectivesMustCorroborate(t *testing.T) {
 	}
 	first, err := obtain(t.Context(), "one-refuses.test", 1)
 	checkError(t, err)
+	evidence := cluster.RunCommand("admin", "evidence", "--config", cluster.GetNode("frontend-1").ConfigFile, "--serial", first.Certificate.SerialNumber.Text(16))
+	var report frontend.EvidenceReport
+	checkError(t, json.Unmarshal([]byte(evidence), &report))
+	if v := report.Validations[0]; v.Identifier != "one-refuses.test" || len(v.Perspectives) != 4 || slices.Contains(v.Perspectives, "perspective-1") || report.CAA.PerspectiveCount != 5 {
+		t.Errorf("the evidence does not record the quorum: %s", evidence)
+	}
 	_, err = obtain(t.Context(), "two-refuse.test", 2)
 	checkRefusal(t, err, acme.Unauthorized, "remote network perspective")
 	for _, server := range servers[:2] {
