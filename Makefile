@@ -4,6 +4,7 @@ export GOTOOLCHAIN := go1.27.3
 GO ?= go
 GOLANGCI_LINT ?= $(GO) run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 VERSION ?= $(shell git describe --always --dirty 2>/dev/null || echo unknown)
+LDFLAGS := -X heliotrope.example/mtca/internal/telemetry.version=$(VERSION)
 PLATFORMS ?= linux/amd64 linux/arm64 darwin/arm64
 # Settings of `make run`.
 DATA_DIR ?= dev-data
@@ -17,7 +18,7 @@ LOAD_FLAGS ?=
 .PHONY: build run bench test test-short test-race lint check-generated check-tidy check-vulnerabilities dist clean help
 
 build: ## Write bin/mtca and bin/mtca-sim.
-	CGO_ENABLED=0 $(GO) build -o bin/ ./cmd/...
+	CGO_ENABLED=0 $(GO) build -buildvcs=false -ldflags='$(LDFLAGS)' -o bin/ ./cmd/...
 
 run: build ## Start a local cluster, obtain and verify a certificate, and run until Ctrl-C.
 	@exec scripts/run-demo.sh bin/mtca '$(DATA_DIR)' $(BASE_PORT) $(HTTP01_PORT)
@@ -51,7 +52,7 @@ check-vulnerabilities: ## Run govulncheck, which needs access to vuln.go.dev.
 	$(GO) run golang.org/x/vuln/cmd/govulncheck@latest ./...
 
 dist: ## Write static release archives and their checksums to dist/.
-	GO='$(GO)' scripts/build-dist.sh '$(VERSION)' $(PLATFORMS)
+	GO='$(GO)' LDFLAGS='$(LDFLAGS)' scripts/build-dist.sh '$(VERSION)' $(PLATFORMS)
 
 clean: ## Delete bin/ and dist/.
 	rm -rf bin dist

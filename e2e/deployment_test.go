@@ -1,12 +1,14 @@
 package e2e
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -91,17 +93,22 @@ func TestAlertRulesFire(t *testing.T) {
 func TestAlertRulesUseExistingMetrics(t *testing.T) {
 	cluster := testcluster.Start(t, "--shards", "1")
 	obtainCertificate(t, cluster.NewSubscriber(t), "metrics.test")
-	var exposition strings.Builder
-	for _, node := range cluster.Nodes {
-		response, err := http.Get(strings.TrimSuffix(node.StatusURL, "status") + "metrics")
-		checkError(t, err)
-		_, err = io.Copy(&exposition, response.Body)
-		response.Body.Close()
-		checkError(t, err)
-	}
-	for _, name := range regexp.MustCompile(`mtca_\w+`).FindAllString(readText(t, "../deploy/prometheus/alerts.yml"), -1) {
-		if !regexp.MustCompile(`(?m)^` + name + `\W`).MatchString(exposition.String()) {
-			t.Errorf("no node exports %s", name)
+	names := regexp.MustCompile(`mtca_\w+`).FindAllString(readText(t, "../deploy/prometheus/alerts.yml"), -1)
+	// A metric with labels appears when its first series does.
+	testutil.WaitUntil(t, testcluster.Timeout, func() error {
+		for _, node := range cluster.Nodes {
+			response, err := http.Get(strings.TrimSuffix(node.StatusURL, "status") + "metrics")
+			checkError(t, err)
+			exposition, err := io.ReadAll(response.Body)
+			response.Body.Close()
+			checkError(t, err)
+			names = slices.DeleteFunc(names, func(name string) bool {
+				return regexp.MustCompile(`(?m)^` + name + `\W`).Match(exposition)
+			})
 		}
-	}
+		if len(names) > 0 {
+			return fmt.Errorf("no node exports %q", names)
+		}
+		return nil
+	})
 }

@@ -140,7 +140,7 @@ func TestRollingRestartOntoNewBinaryUnderLoad(t *testing.T) {
 	const newVersion = "v9.9.9"
 	newProgram := filepath.Join(t.TempDir(), "mtca")
 	output, err := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-o", newProgram,
-		"-ldflags=-s -X heliotrope.example/mtca/internal/telemetry.releaseVersion="+newVersion, "../cmd/mtca").CombinedOutput()
+		"-ldflags=-s -X heliotrope.example/mtca/internal/telemetry.version="+newVersion, "../cmd/mtca").CombinedOutput()
 	if err != nil {
 		t.Fatalf("building the new binary: %v\n%s", err, output)
 	}

@@ -11,10 +11,9 @@ import (
 	"testing"
 )
 
-const (
-	double    Operation[int, int] = "double"
-	testToken                     = "test-token"
-)
+const double Operation[int, int] = "double"
+
+const testToken = "test-token"
 
 func newTestServer(callCount *int) *Server {
 	server := NewServer(testToken, slog.New(slog.DiscardHandler))

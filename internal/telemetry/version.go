@@ -1,17 +1,9 @@
 package telemetry
 
-import "runtime/debug"
+import "cmp"
 
-// releaseVersion is set by the linker in `make dist`.
-var releaseVersion string
+// version is set by the linker, in `make build` and `make dist`.
+var version string
 
-// GetVersion returns the version of the release or else the module version that the Go toolchain recorded.
-func GetVersion() string {
-	if releaseVersion != "" {
-		return releaseVersion
-	}
-	if build, ok := debug.ReadBuildInfo(); ok && build.Main.Version != "" {
-		return build.Main.Version
-	}
-	return "unknown"
-}
+// GetVersion returns the version of the program.
+func GetVersion() string { return cmp.Or(version, "development") }
