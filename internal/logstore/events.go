@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -77,7 +78,10 @@ func (x *EventIndex) VerifyLandmark(log *Log, landmark *sequencerapi.LandmarkRec
 		return fmt.Errorf("%w: landmark %d of log %d (size %d, expiry %d) cannot follow landmark %d (size %d, expiry %d)", tilestore.ErrConflict,
 			landmark.Number, log.Number, landmark.Size, landmark.Expiry, latest.Number, latest.Size, latest.Expiry)
 	}
-	return log.VerifyInterval(latest.Size, landmark.Size, landmark.SubtreeHashes)
+	if err := log.VerifyInterval(latest.Size, landmark.Size, landmark.SubtreeHashes); !errors.Is(err, tilestore.ErrPruned) {
+		return err
+	}
+	return nil // The landmark has long expired.
 }
 
 // FindRevokedRange returns the first revoked range that contains serial, or nil.

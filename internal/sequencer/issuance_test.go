@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -215,5 +216,46 @@ func TestEmptyReplicasCopyTheLog(t *testing.T) {
 		sequencertest.StartNodes(node)
 		waitForReplicas(cluster, uint64(len(shard.Orders)))
 	}
+	cluster.CheckCertificates(shard.Orders...)
+}
+
+// disagreeingPeer makes the root that a replica confirms differ in one bit, as if the caller's own were wrong.
+type disagreeingPeer struct {
+	rpc.Caller
+	disagrees *atomic.Bool
+}
+
+func (p disagreeingPeer) Send(method uint16, request []byte, timeout time.Duration, done func([]byte, error)) {
+	const methodConfirmRoot = 220
+	if method != methodConfirmRoot || !p.disagrees.Load() {
+		p.Caller.Send(method, request, timeout, done)
+		return
+	}
+	p.Caller.Send(method, request, timeout, func(reply []byte, err error) {
+		if err == nil {
+			reply[len(reply)-1] ^= 1
+		}
+		done(reply, err)
+	})
+}
+
+func TestLeaderSealsOnlyAConfirmedRoot(t *testing.T) {
+	var disagrees [3]atomic.Bool // by caller
+	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
+		for id, peer := range config.Raft.Peers {
+			config.Raft.Peers[id] = disagreeingPeer{peer, &disagrees[config.Raft.ID-1]}
+		}
+	}})
+	shard.Issue(1)
+	leader := cluster.WaitForLeader()
+	term := leader.Status().Term
+	disagrees[slices.Index(cluster.Replicas, leader)].Store(true)
+
+	// The leader stops, and the round completes under one of the replicas that agree.
+	shard.Issue(1)
+	if successor := cluster.WaitForLeader(); successor == leader || successor.Status().Term <= term {
+		t.Errorf("the round completed under %s in term %d; expected a successor of %s", successor.Name, successor.Status().Term, leader.Name)
+	}
+	waitForReplicas(cluster, 2)
 	cluster.CheckCertificates(shard.Orders...)
 }

@@ -98,7 +98,9 @@ func TestExpiredRecordsAreDeleted(t *testing.T) {
 	cluster, shard := startCluster(t, sequencertest.Options{})
 	issueLandmark := func() *sequencertest.Order {
 		order := shard.Issue(3)[0]
-		cluster.DownloadLandmarkRelative(order, cluster.Readers[0])
+		for _, reader := range cluster.Readers {
+			cluster.DownloadLandmarkRelative(order, reader)
+		}
 		return order
 	}
 	isLocated := func(order *sequencertest.Order) bool {

@@ -43,6 +43,12 @@ func (m *machine) applyLandmark(batch *pebble.Batch, landmark *sequencerapi.Land
 // deleteExpired deletes what is no longer needed at a Unix time. The landmarks tell which entries
 // have expired.
 func (m *machine) deleteExpired(batch *pebble.Batch, now int64) error {
+	if m.UnclaimedCount > 0 && now >= m.ClaimDeadline {
+		m.UnclaimedCount = 0
+		if err := batch.DeleteRange([]byte{prefixUnclaimed}, []byte{prefixUnclaimed + 1}, nil); err != nil {
+			return err
+		}
+	}
 	var firstRetained mtc.Serial
 	for i := range m.Logs {
 		log, logNumber := &m.Logs[i], uint16(i+1)

@@ -102,6 +102,7 @@ func (m *machine) restoreEntries(batch *pebble.Batch, restored *sequencerapi.Res
 		}
 		m.MaxNotAfter = max(m.MaxNotAfter, notAfter)
 		if restored.Unclaimed {
+			m.UnclaimedCount++
 			if err := batch.Set(makeUnclaimedKey(leafHashes[i], mtc.NewSerial(m.getLogNumber(), size+uint64(i))), nil, nil); err != nil {
 				return err
 			}

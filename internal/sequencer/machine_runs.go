@@ -30,7 +30,7 @@ func (m *machine) applyRun(batch *pebble.Batch, run *sequencerapi.Run, now int64
 	}
 	entries := run.Entries[min(added.FirstSequence-run.FirstSequence, uint64(len(run.Entries))):]
 	nextSequence := added.FirstSequence + uint64(len(entries))
-	if now < m.ClaimDeadline {
+	if m.UnclaimedCount > 0 && now < m.ClaimDeadline {
 		err = m.claimEntries(batch, added, entries, now)
 	} else if len(entries) > 0 {
 		err = m.appendRun(batch, added, entries, now)
@@ -93,6 +93,7 @@ func (m *machine) claimEntries(batch *pebble.Batch, origin sequencerapi.IndexRan
 		if claimed == 0 {
 			break
 		}
+		m.UnclaimedCount--
 		origin.FirstSequence, origin.FirstSerial, origin.Count = origin.FirstSequence+uint64(newCount), claimed, 1
 		if err := m.putRange(batch, origin); err != nil {
 			return err

@@ -77,6 +77,7 @@ type state struct {
 	// Until these Unix times, runs may claim restored entries, and may skip the sequence numbers
 	// that were lost in a rollback which was not restored.
 	ClaimDeadline, SkipDeadline int64
+	UnclaimedCount              uint64
 }
 
 // logState holds the sizes of one log: ExpiredSize <= CertifiedSize <= Seal.Size <= Size, except

@@ -185,20 +185,11 @@ func (c *Cluster) startReplica(p *process, id uint64) (stop func() error, err er
 	if c.options.Configure != nil {
 		c.options.Configure(&config)
 	}
-	p.runOnLoop(func() { p.replica, err = sequencer.Start(config) })
+	p.Run(func() { p.replica, err = sequencer.Start(config) })
 	return func() (err error) {
-		p.runOnLoop(func() { err = p.replica.Stop() })
+		p.Run(func() { err = p.replica.Stop() })
 		return err
 	}, err
-}
-
-func (p *process) runOnLoop(callback func()) {
-	done := make(chan struct{})
-	p.Post(func() {
-		callback()
-		close(done)
-	})
-	<-done
 }
 
 func (c *Cluster) startReader(p *process) (func() error, error) {

@@ -1,0 +1,221 @@
+package e2e
+
+import (
+	"crypto/x509"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/testcluster"
+	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/mtc"
+	"heliotrope.example/mtca/verify"
+)
+
+// runSequencerCommand runs an admin command on the second replica, whichever one leads.
+func runSequencerCommand(cluster *testcluster.Cluster, command string, flags ...string) string {
+	return cluster.RunCommand(append([]string{"admin", command, "--config", cluster.GetNode("sequencer-2").ConfigFile}, flags...)...)
+}
+
+func fetchBody(t *testing.T, client *http.Client, url string) []byte {
+	t.Helper()
+	response, err := client.Get(url)
+	checkError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	checkError(t, err)
+	return body
+}
+
+func waitForCondition(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	testutil.WaitUntil(t, testcluster.Timeout, func() error {
+		if !condition() {
+			return fmt.Errorf("expected that %s", description)
+		}
+		return nil
+	})
+}
+
+func formatSerial(certificate *testcluster.Certificate) string {
+	return fmt.Sprintf("%d/%d", certificate.Serial.LogNumber(), certificate.Serial.Index())
+}
+
+// backUpNodes copies the data directories of the named nodes, and returns a function that restarts them from those
+// copies.
+func backUpNodes(t *testing.T, cluster *testcluster.Cluster, names []string) (rollBack func()) {
+	backup := t.TempDir()
+	cluster.KillNodes(names...)
+	for _, name := range names {
+		checkError(t, os.CopyFS(filepath.Join(backup, name), os.DirFS(cluster.GetNode(name).DataDirectory)))
+	}
+	cluster.StartNodes(names...)
+	cluster.WaitUntilReady()
+	return func() {
+		cluster.KillNodes(names...)
+		for _, name := range names {
+			directory := cluster.GetNode(name).DataDirectory
+			checkError(t, os.RemoveAll(directory))
+			checkError(t, os.Rename(filepath.Join(backup, name), directory))
+		}
+		cluster.StartNodes(names...)
+		waitForCondition(t, "the sequencer halts", func() bool {
+			status := cluster.GetStatus("sequencer-2")
+			return !status.Ready && strings.Contains(status.Reason, "rollback detected")
+		})
+	}
+}
+
+func issueCertificates(t *testing.T, cluster *testcluster.Cluster) []*testcluster.Certificate {
+	load := cluster.StartLoad(t, true)
+	load.WaitForProgress()
+	return load.Stop()
+}
+
+// A Venafi CT log once restored an outdated backup and signed inconsistent tree heads.
+func TestRestoreLogAfterRollback(t *testing.T) {
+	for name, roles := range map[string][]config.Role{
+		"sequencer":     {config.RoleSequencer},
+		"every CA node": {config.RoleSequencer, config.RoleShard, config.RoleReader},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := testcluster.Start(t)
+			certificates := issueCertificates(t, cluster)
+			rollBack := backUpNodes(t, cluster, cluster.ListNames(roles...))
+			certificates = append(certificates, issueCertificates(t, cluster)...)
+			cluster.WaitUntilLogged(certificates)
+			rollBack()
+			if output := runSequencerCommand(cluster, "restore-log"); !strings.Contains(output, fmt.Sprint("to size ", len(certificates), ",")) {
+				t.Fatalf("restore-log printed %q, expected size %d", output, len(certificates))
+			}
+			cluster.WaitUntilReady()
+			checkOneEntryPerCertificate(t, cluster, append(certificates, issueCertificates(t, cluster)...))
+		})
+	}
+}
+
+func TestNextLogUnderLoadAndAfterRollback(t *testing.T) {
+	cluster := testcluster.Start(t)
+	load := cluster.StartLoad(t, false)
+	runSequencerCommand(cluster, "next-log", "--from", "1")
+	load.WaitForProgress()
+	certificates := load.Stop()
+	if !slices.ContainsFunc(certificates, func(certificate *testcluster.Certificate) bool { return certificate.Serial.LogNumber() == 2 }) {
+		t.Fatal("no certificate is in log 2")
+	}
+
+	rollBack := backUpNodes(t, cluster, cluster.ListNames(config.RoleSequencer))
+	issueCertificates(t, cluster)
+	rollBack()
+	checkCommandFails(t, cluster.Program, []string{"admin", "next-log", "--config", cluster.GetNode("sequencer-1").ConfigFile, "--from", "2"},
+		"must be restored or abandoned")
+	runSequencerCommand(cluster, "next-log", "--from", "2", "--abandon")
+	if serial := obtainCertificate(t, cluster.NewSubscriber(t), "moved.test").Serial; serial != mtc.NewSerial(3, 0) {
+		t.Errorf("the first certificate after the move is at %s, expected log 3 index 0", serial.Describe())
+	}
+}
+
+// A Sunlight test showed that a former leader's late write can replace its successor's tile.
+func TestPausedSequencerLeaderChangesNothing(t *testing.T) {
+	cluster := testcluster.Start(t)
+	load := cluster.StartLoad(t, true)
+	leader := cluster.WaitForLeader("sequencer")
+	cluster.SignalNodes(syscall.SIGSTOP, leader)
+	load.WaitForProgress()
+	load.WaitForProgress()
+	cluster.SignalNodes(syscall.SIGCONT, leader)
+	load.WaitForProgress()
+	checkOneEntryPerCertificate(t, cluster, load.Stop())
+	cluster.WaitUntilReady()
+}
+
+func TestRevocationCommands(t *testing.T) {
+	cluster := testcluster.Start(t)
+	certificates := issueCertificates(t, cluster)
+	single, ranged, renewed := certificates[0], certificates[1], certificates[2]
+	client := cluster.NewHTTPClient(t)
+
+	runSequencerCommand(cluster, "revoke", "--serial", fmt.Sprintf("%X", single.Certificate.SerialNumber), "--reason", "superseded")
+	if output := runSequencerCommand(cluster, "revoke", "--serial", formatSerial(single)); !strings.Contains(output, "already revoked") {
+		t.Errorf("a second revoke printed %q", output)
+	}
+	crlURL := sequencerapi.FormatCRLURL(strings.TrimSuffix(cluster.LogURL, "/1"), sequencerapi.SelectCRLPartition(single.Certificate.NotAfter))
+	waitForCondition(t, "the CRL lists the certificate", func() bool {
+		crl, err := x509.ParseRevocationList(fetchBody(t, http.DefaultClient, crlURL))
+		return err == nil && len(crl.RevokedCertificateEntries) == 1 && crl.RevokedCertificateEntries[0].ReasonCode == 4 &&
+			crl.RevokedCertificateEntries[0].SerialNumber.Cmp(single.Certificate.SerialNumber) == 0
+	})
+	checkCommandFails(t, cluster.Program, []string{"admin", "revoke", "--config", cluster.GetNode("sequencer-1").ConfigFile, "--serial", "1/999999"},
+		"log 1 index 999999 is not in the log")
+
+	runSequencerCommand(cluster, "revoke-range", "--first", formatSerial(ranged), "--last", formatSerial(ranged))
+	snapshotFile, certificateFile := filepath.Join(t.TempDir(), "snapshot.json"), filepath.Join(t.TempDir(), "certificate.pem")
+	waitForCondition(t, "the snapshot has the range", func() bool {
+		cluster.RunCommand("snapshot", "--trust", cluster.TrustConfig, "--log-url", cluster.LogURL, "--out", snapshotFile)
+		snapshot, err := verify.LoadSnapshot(snapshotFile)
+		return err == nil && len(snapshot.Revoked) == 1
+	})
+	checkError(t, os.WriteFile(certificateFile, ranged.PEM, 0o600))
+	checkCommandFails(t, cluster.Program, []string{"verify", "--trust", cluster.TrustConfig, "--snapshot", snapshotFile, certificateFile}, "revoked")
+
+	start := time.Now().Add(time.Hour).UTC().Format(time.RFC3339)
+	runSequencerCommand(cluster, "set-renewal-window", "--first", formatSerial(renewed), "--last", formatSerial(renewed),
+		"--start", start, "--duration", "2h", "--explanation-url", "https://ca.test/incident")
+	renewalURL := cluster.NewSubscriber(t).Client.Directory.RenewalInfo + "/" + formatCertificateID(renewed)
+	waitForCondition(t, "the renewal information has the window", func() bool {
+		body := string(fetchBody(t, client, renewalURL))
+		return strings.Contains(body, start) && strings.Contains(body, "https://ca.test/incident")
+	})
+}
+
+func formatCertificateID(certificate *testcluster.Certificate) string {
+	encode := base64.RawURLEncoding.EncodeToString
+	return encode(certificate.Certificate.AuthorityKeyId) + "." + encode(certificate.Certificate.SerialNumber.Bytes())
+}
+
+// During the overlap a certificate satisfies clients with the old and with the new policy.
+func TestReplaceMirror(t *testing.T) {
+	cluster := testcluster.Start(t)
+	issueCertificates(t, cluster)
+	changeTime, address := time.Now().Add(5*time.Second).Truncate(time.Second), newAddressSource(cluster)
+	id, err := mtc.ParseTrustAnchorID("32473.2.6")
+	checkError(t, err)
+	updateCluster(t, cluster, func(settings *config.Cluster) {
+		listen := address()
+		settings.Mirrors[0].Until = changeTime
+		settings.Mirrors = append(settings.Mirrors, config.Mirror{
+			ID: config.ID{TrustAnchorID: id}, URL: "http://" + listen, PublicListen: listen, StatusListen: address(), From: changeTime,
+		})
+	})
+	if trust, err := verify.LoadTrust(cluster.TrustConfig); err != nil || len(trust.Cosigners) != 5 || trust.Cosigners[4].ID == id {
+		t.Fatalf("trust.json before the publication delay: error %v; expected the old mirrors", err)
+	}
+	cluster.StartNodes("mirror-6")
+	load := cluster.StartLoad(t, false)
+	restartNodes(cluster, load, cluster.ListNames(config.RoleSequencer), func(string) {})
+	load.Stop()
+	time.Sleep(time.Until(changeTime))
+
+	cluster.KillNodes("mirror-2", "mirror-3")
+	ders, err := verify.DecodeCertificates(obtainCertificate(t, cluster.NewSubscriber(t), "overlap.test").PEM)
+	checkError(t, err)
+	certificate, err := mtc.ParseCertificate(ders[0])
+	checkError(t, err)
+	var cosigners []string
+	for _, cosignature := range certificate.Proof.Cosignatures {
+		cosigners = append(cosigners, cosignature.CosignerID.String())
+	}
+	if expected := []string{"32473.1", "32473.2.1", "32473.2.4", "32473.2.5", "32473.2.6"}; !slices.Equal(cosigners, expected) {
+		t.Errorf("cosigners %q, expected %q", cosigners, expected)
+	}
+}

@@ -1,0 +1,229 @@
+package sequencer
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heliotrope.example/mtca/internal/logstore"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/sim/loggen"
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/mtc"
+)
+
+const testTime = 1_800_000_000
+
+// testMachine is one state machine without Raft.
+type testMachine struct {
+	machine
+	database *pebble.DB
+}
+
+func newTestMachine(t testing.TB, fs vfs.FS, directory string) *testMachine {
+	t.Helper()
+	store, storeErr := logstore.Open(logstore.Options{Tiles: tilestore.Options{FS: fs, Directory: fs.PathJoin(directory, "logs")}})
+	database, databaseErr := pebble.Open(fs.PathJoin(directory, "state"), &pebble.Options{FS: fs, DisableWAL: true, Logger: testLogger{t}})
+	if err := errors.Join(storeErr, databaseErr); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := errors.Join(store.Close(), database.Close()); err != nil {
+			t.Error(err)
+		}
+	})
+	m := &testMachine{machine{store: store}, database}
+	if err := m.load(database); err != nil {
+		t.Fatal(err)
+	}
+	return m
+}
+
+// testLogger drops Pebble's informational messages.
+type testLogger struct{ testing.TB }
+
+func (testLogger) Infof(string, ...any) {}
+
+func (m *testMachine) applyEncoded(encoded []byte) (any, error) {
+	batch := m.database.NewIndexedBatch()
+	defer batch.Close()
+	result, err := m.apply(batch, encoded)
+	return result, errors.Join(err, batch.Commit(pebble.NoSync))
+}
+
+func (m *testMachine) mustApply(t testing.TB, c command) any {
+	t.Helper()
+	if c.Time == 0 {
+		c.Time = testTime
+	}
+	result, err := m.applyEncoded(rpc.Encode(&c))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return result
+}
+
+// newRun returns a run of realistic entries that were built just before testTime.
+func newRun(t testing.TB, firstSequence, count uint64) *sequencerapi.Run {
+	t.Helper()
+	source, err := loggen.NewEntrySource("\x01", firstSequence+count, time.Unix(testTime, 0))
+	if err != nil {
+		t.Fatal(err)
+	}
+	run := &sequencerapi.Run{FirstSequence: firstSequence}
+	for _, entry := range source.Generate(new(loggen.EntryBuffer), firstSequence, firstSequence+count) {
+		run.Entries = append(run.Entries, sequencerapi.RunEntry{Entry: entry, LeafHash: mtc.HashLeaf(entry), Deadline: testTime})
+	}
+	return run
+}
+
+func (m *testMachine) newSeal() *seal {
+	return &seal{LogNumber: 1, Size: m.getCurrentLog().Size, Root: m.getCurrentLog().Root}
+}
+
+func TestReplicaWithAFlippedBitRejectsTheSeal(t *testing.T) {
+	healthy, faulty := newTestMachine(t, vfs.NewMem(), "/"), newTestMachine(t, vfs.NewMem(), "/")
+	run := newRun(t, 0, 5)
+	healthy.mustApply(t, command{Run: run})
+	run.Entries[2].LeafHash[0] ^= 1
+	faulty.mustApply(t, command{Run: run})
+	if _, err := faulty.applyEncoded(rpc.Encode(&command{Seal: healthy.newSeal()})); !errors.Is(err, tilestore.ErrConflict) {
+		t.Fatalf("applying the majority's seal: %v, expected a conflict", err)
+	}
+}
+
+func TestSealsOnlyGrow(t *testing.T) {
+	m := newTestMachine(t, vfs.NewMem(), "/")
+	m.mustApply(t, command{Run: newRun(t, 0, 2)})
+	first := m.newSeal()
+	m.mustApply(t, command{Seal: first})
+	m.mustApply(t, command{Run: newRun(t, 2, 2)})
+	m.mustApply(t, command{Time: testTime - 100, Seal: m.newSeal()})
+	if _, isRefused := m.mustApply(t, command{Seal: first}).(refusal); !isRefused {
+		t.Error("an earlier seal was accepted again")
+	}
+	if sealed := m.getCurrentLog().Seal; sealed.Size != 4 || sealed.Timestamp != testTime {
+		t.Errorf("after the clock stepped back the seal is %+v, expected size 4 and timestamp %d", sealed, testTime)
+	}
+}
+
+func TestFirstBatchRecordWins(t *testing.T) {
+	m := newTestMachine(t, vfs.NewMem(), "/")
+	m.mustApply(t, command{Run: newRun(t, 0, 2)})
+	certify := func(end uint64, checkpoint string) (isAccepted bool) {
+		record := sequencerapi.BatchRecord{LogNumber: 1, End: end}
+		return m.mustApply(t, command{Certification: &certification{Record: record, Checkpoint: []byte(checkpoint)}}) == nil
+	}
+	unsealed := certify(2, "unsealed")
+	m.mustApply(t, command{Seal: m.newSeal()})
+	accepted := []bool{unsealed, certify(1, "partial"), certify(2, "first"), certify(2, "second")}
+	if !slices.Equal(accepted, []bool{false, false, true, false}) || string(m.published[0].Checkpoint) != "first" {
+		t.Errorf("accepted %v and published %q, expected only the first record for the seal", accepted, m.published[0].Checkpoint)
+	}
+}
+
+func TestLeaderClockAloneDeletesNothing(t *testing.T) {
+	m := newTestMachine(t, vfs.NewMem(), "/")
+	for i, now := range []int64{testTime, testTime + 365*daySeconds} {
+		start, end := uint64(i), uint64(i+1)
+		m.mustApply(t, command{Run: newRun(t, start, 1)})
+		m.mustApply(t, command{Seal: m.newSeal()})
+		m.mustApply(t, command{Certification: &certification{Record: sequencerapi.BatchRecord{LogNumber: 1, Start: start, End: end}}})
+		m.mustApply(t, command{Time: now, Landmark: &sequencerapi.LandmarkRecord{LogNumber: 1, Number: end, Size: end}})
+	}
+	latest := m.events.GetLatestLandmark(1)
+	if expiredSize := m.getCurrentLog().ExpiredSize; latest.Number != 2 || expiredSize != 0 || latest.Expiry > testTime+2*maxLifetimeSeconds {
+		t.Errorf("after the leader's clock stepped a year: landmark %+v, expired size %d", latest, expiredSize)
+	}
+}
+
+func TestQuorumSatisfiesEveryRecentPolicy(t *testing.T) {
+	change := time.Unix(testTime, 0)
+	config := Config{MirrorQuorum: 3, Mirrors: make([]Mirror, 6)}
+	config.Mirrors[0].Until, config.Mirrors[5].From = change, change
+	for _, test := range []struct {
+		sinceChange         time.Duration
+		available, expected string // one digit per mirror
+	}{
+		{-time.Second, "111001", "111000"}, {-time.Second, "011001", ""},
+		{0, "111000", ""}, {0, "011001", ""}, {0, "111001", "111001"}, {0, "111101", "011100"},
+		{PolicyOverlap - time.Second, "011001", ""},
+		{PolicyOverlap, "111001", "011001"}, {PolicyOverlap, "111000", ""},
+	} {
+		parse := func(digits string) (mirrors []bool) {
+			for _, digit := range digits {
+				mirrors = append(mirrors, digit == '1')
+			}
+			return mirrors
+		}
+		if selected := config.selectQuorum(parse(test.available), change.Add(test.sinceChange)); !slices.Equal(selected, parse(test.expected)) {
+			t.Errorf("%v after the change, of mirrors %s: selected %v, expected %q", test.sinceChange, test.available, selected, test.expected)
+		}
+	}
+}
+
+// FuzzApply checks that whatever command is applied, a restart loads the state that was in memory.
+func FuzzApply(f *testing.F) {
+	for _, seed := range []command{
+		{Run: newRun(f, 1, 3)}, {Run: newRun(f, 9, 1)}, {Seal: &seal{LogNumber: 1, Size: 2}}, {HaltReason: "test"}, {CRL: &crlRecord{}},
+		{NextLog: &sequencerapi.NextLogRequest{LogNumber: 1, Abandon: true}}, {Restore: &sequencerapi.RestoreStep{Resume: true}},
+		{Revocation: &revocationCommand{BlockedKey: &sequencerapi.BlockedKey{}}}, {Landmark: &sequencerapi.LandmarkRecord{LogNumber: 1, Number: 1, Size: 1}},
+	} {
+		seed.Time = testTime
+		f.Add(rpc.Encode(&seed))
+	}
+	firstRun := newRun(f, 0, 2)
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		// Commands come from the leader; the decoder trusts the lengths of their lists.
+		if rest, err := new(rpc.Empty).UnmarshalMsg(encoded); err != nil || len(rest) > 0 {
+			return
+		}
+		m := newTestMachine(t, vfs.NewMem(), "/")
+		m.mustApply(t, command{Run: firstRun})
+		if _, err := m.applyEncoded(encoded); err != nil {
+			return
+		}
+		restarted := machine{store: m.store}
+		if err := restarted.load(m.database); err != nil {
+			t.Fatal(err)
+		}
+		if !slices.Equal(rpc.Encode(&restarted.state), rpc.Encode(&m.state)) || len(restarted.blockedKeys) != len(m.blockedKeys) {
+			t.Fatalf("a restart loads %+v, expected %+v", restarted.state, m.state)
+		}
+	})
+}
+
+// BenchmarkApplyRun measures the time per entry on the event loop of a replica, and that of
+// compressing and writing the entries off the loop.
+func BenchmarkApplyRun(b *testing.B) {
+	const runEntries = 256
+	m, run := newTestMachine(b, vfs.Default, b.TempDir()), newRun(b, 0, syncIntervalEntries)
+	var applyTime, syncTime time.Duration
+	var sequence uint64
+	for b.Loop() {
+		for entries := range slices.Chunk(run.Entries, runEntries) {
+			encoded := rpc.Encode(&command{Time: testTime, Run: &sequencerapi.Run{FirstSequence: sequence, Entries: entries}})
+			sequence += runEntries
+			start := time.Now()
+			if _, err := m.applyEncoded(encoded); err != nil {
+				b.Fatal(err)
+			}
+			applyTime += time.Since(start)
+		}
+		start := time.Now()
+		if err := m.store.Sync(); err != nil {
+			b.Fatal(err)
+		}
+		syncTime += time.Since(start)
+	}
+	if m.getCurrentLog().Size != sequence || m.MaxNotAfter == 0 {
+		b.Fatalf("the log has %d of %d entries, with the latest notAfter %d", m.getCurrentLog().Size, sequence, m.MaxNotAfter)
+	}
+	b.ReportMetric(float64(applyTime)/float64(sequence), "loop-ns/entry")
+	b.ReportMetric(float64(syncTime)/float64(sequence), "sync-ns/entry")
+}
