@@ -3,6 +3,7 @@ package e2e
 import (
 	"crypto/x509"
 	"encoding/base64"
+	"encoding/json/v2"
 	"fmt"
 	"io"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/testcluster"
@@ -168,13 +170,15 @@ func TestRevocationCommands(t *testing.T) {
 	checkError(t, os.WriteFile(certificateFile, ranged.PEM, 0o600))
 	checkCommandFails(t, cluster.Program, []string{"verify", "--trust", cluster.TrustConfig, "--snapshot", snapshotFile, certificateFile}, "revoked")
 
-	start := time.Now().Add(time.Hour).UTC().Format(time.RFC3339)
+	start := time.Now().Add(time.Hour).Truncate(time.Second)
 	runSequencerCommand(cluster, "set-renewal-window", "--first", formatSerial(renewed), "--last", formatSerial(renewed),
-		"--start", start, "--duration", "2h", "--explanation-url", "https://ca.test/incident")
+		"--start", start.Format(time.RFC3339), "--duration", "2h", "--explanation-url", "https://ca.test/incident")
 	renewalURL := cluster.NewSubscriber(t).Client.Directory.RenewalInfo + "/" + formatCertificateID(renewed)
 	waitForCondition(t, "the renewal information has the window", func() bool {
-		body := string(fetchBody(t, client, renewalURL))
-		return strings.Contains(body, start) && strings.Contains(body, "https://ca.test/incident")
+		var info acme.RenewalInfo
+		checkError(t, json.Unmarshal(fetchBody(t, client, renewalURL), &info))
+		window := info.SuggestedWindow
+		return !window.Start.Before(start) && !window.End.After(start.Add(2*time.Hour)) && info.ExplanationURL == "https://ca.test/incident"
 	})
 }
 
@@ -187,7 +191,7 @@ func formatCertificateID(certificate *testcluster.Certificate) string {
 func TestReplaceMirror(t *testing.T) {
 	cluster := testcluster.Start(t)
 	issueCertificates(t, cluster)
-	changeTime, address := time.Now().Add(5*time.Second).Truncate(time.Second), newAddressSource(cluster)
+	changeTime, address := time.Now().Add(10*time.Second).Truncate(time.Second), newAddressSource(cluster)
 	id, err := mtc.ParseTrustAnchorID("32473.2.6")
 	checkError(t, err)
 	updateCluster(t, cluster, func(settings *config.Cluster) {
@@ -202,8 +206,13 @@ func TestReplaceMirror(t *testing.T) {
 	}
 	cluster.StartNodes("mirror-6")
 	load := cluster.StartLoad(t, false)
-	restartNodes(cluster, load, cluster.ListNames(config.RoleSequencer), func(string) {})
+	for _, name := range cluster.ListNames(config.RoleSequencer) {
+		cluster.StopNodes(name)
+		cluster.StartNodes(name)
+		cluster.WaitUntilReady(cluster.ListNames(config.RoleSequencer)...)
+	}
 	load.Stop()
+	cluster.WaitUntilReady()
 	time.Sleep(time.Until(changeTime))
 
 	cluster.KillNodes("mirror-2", "mirror-3")

@@ -105,7 +105,7 @@ type setRenewalWindowCommand struct {
 }
 
 func (setRenewalWindowCommand) Help() string {
-	return `Clients that use ACME Renewal Information renew at a random time in the window. A later window replaces an
+	return `ACME Renewal Information spreads the renewals of the range evenly over the window. A later window replaces an
 earlier one for the serial numbers that both cover.
 ` + serialHelp + `
 
