@@ -80,7 +80,7 @@ func (c *caaIssuance) checkParameters(parameters string) error {
 	for parameter := range strings.SplitSeq(parameters, ";") {
 		tag, value, found := strings.Cut(parameter, "=")
 		tag, value = strings.Trim(tag, caaWhiteSpace), strings.Trim(value, caaWhiteSpace)
-		if !found || !isCAALabel(tag) || strings.ContainsFunc(value, func(r rune) bool { return r < '!' || r > '~' }) {
+		if !found || !isCAALabel(tag) || strings.ContainsFunc(value, isNotVisibleASCII) {
 			return fmt.Errorf("the parameter %q is malformed", truncateText(parameter))
 		}
 		switch strings.ToLower(tag) {

@@ -38,7 +38,7 @@ func (d *recordingDialer) dial(_ context.Context, address netip.AddrPort) (net.C
 }
 
 // newRecordingFixture allows only documentation ranges, which stand in for public addresses.
-func newRecordingFixture(t *testing.T, responses map[string]string) (*fixture, *recordingDialer) {
+func newRecordingFixture(t testing.TB, responses map[string]string) (*fixture, *recordingDialer) {
 	dialer := &recordingDialer{responses: responses, err: syscall.ECONNREFUSED}
 	allowed := []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24"), netip.MustParsePrefix("2001:db8::/32")}
 	return newFixture(t, Config{Dial: dialer.dial, AllowedRanges: allowed}), dialer

@@ -2,6 +2,7 @@ package validation
 
 import (
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -46,10 +47,11 @@ func DecodeEvidence(encoded []byte) (*Evidence, error) {
 	return &evidence, nil
 }
 
-// truncateText shortens subscriber-controlled text for evidence and problem details.
+// truncateText shortens subscriber-controlled text for evidence and problem details. The result is
+// valid UTF-8, which JSON requires.
 func truncateText(text string) string {
-	if len(text) <= maxEvidenceTextSize {
-		return text
+	if len(text) > maxEvidenceTextSize {
+		text = text[:maxEvidenceTextSize] + "..."
 	}
-	return text[:maxEvidenceTextSize] + "..."
+	return strings.ToValidUTF8(text, "\uFFFD")
 }

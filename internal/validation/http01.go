@@ -111,13 +111,30 @@ func (v *Validator) resolveRedirect(base *url.URL, location string) (*url.URL, i
 			return nil, 0, fmt.Errorf("port %s is not %d or %d", text, v.config.HTTPPort, v.config.TLSPort)
 		}
 	}
-	if target.Hostname() == "" {
-		return nil, 0, fmt.Errorf("host %q has no name", target.Host)
+	if target.Hostname() == "" || strings.ContainsFunc(target.Host, isNotVisibleASCII) {
+		return nil, 0, fmt.Errorf("host %q has no name in ASCII", truncateText(target.Host))
 	}
 	target.Host = strings.ToLower(target.Host)
 	target.User = nil
-	target.RawQuery = strings.ReplaceAll(target.RawQuery, " ", "%20")
+	target.RawQuery = escapeQuery(target.RawQuery)
 	return target, port, nil
+}
+
+// escapeQuery percent-encodes the bytes that url.Parse permits in a query but a request line does not.
+func escapeQuery(query string) string {
+	var escaped []byte
+	for _, character := range []byte(query) {
+		if isNotVisibleASCII(rune(character)) {
+			escaped = fmt.Appendf(escaped, "%%%02X", character)
+		} else {
+			escaped = append(escaped, character)
+		}
+	}
+	return string(escaped)
+}
+
+func isNotVisibleASCII(character rune) bool {
+	return character < '!' || character > '~'
 }
 
 // fetchURL sends one GET request on a new connection.

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/miekg/dns"
 
@@ -118,6 +120,28 @@ func TestHTTPRedirects(t *testing.T) {
 			t.Errorf("redirect to %s: the evidence %+v lacks the final URL", location, connections)
 		}
 	}
+}
+
+// FuzzHTTPResponse checks that a response passes only with the key authorization, and that its bytes
+// reach a problem only as printable text.
+func FuzzHTTPResponse(f *testing.F) {
+	f.Add(formatResponse(200, testKeyAuthorization))
+	f.Add(formatResponse(200, strings.Repeat("€", 100)))
+	f.Add("HTTP/1.1 200 OK\r\n" + strings.Repeat("€", 100) + "\r\n\r\n")
+	for _, location := range []string{"/?\xff\t", "/?\xff \u0085#\xff", "http://\xff.test/", "http://[::1%25%0a]/", "\xff:"} {
+		f.Add("HTTP/1.1 302 Found\r\nLocation: " + location + "\r\n\r\n")
+	}
+	fixture, dialer := newRecordingFixture(f, map[string]string{})
+	f.Fuzz(func(t *testing.T, response string) {
+		dialer.responses["192.0.2.1:80"], dialer.dialed = response, nil
+		_, problem := fixture.Validate(t.Context(), newRequest(acme.ChallengeHTTP01, "192.0.2.1"))
+		if problem == nil && !strings.Contains(response, testKeyAuthorization) && !strings.Contains(strings.ToLower(response), "chunked") {
+			t.Fatal("the validation passed without the key authorization")
+		}
+		if problem != nil && (!utf8.ValidString(problem.Detail) || strings.ContainsFunc(problem.Detail, unicode.IsControl)) {
+			t.Fatalf("the detail %q is not printable text", problem.Detail)
+		}
+	})
 }
 
 func TestHTTPAddressLookupFailures(t *testing.T) {
