@@ -60,10 +60,14 @@ func (g *networkGroup) offerLoad(commandCount, rate int) []time.Duration {
 
 // BenchmarkCommands reports the CPU time of all three replicas. An iteration is a second of load.
 func BenchmarkCommands(b *testing.B) {
+	variants := []struct {
+		linger             time.Duration
+		deferCommitNotices bool
+	}{{time.Nanosecond, false}, {10 * time.Millisecond, false}, {20 * time.Millisecond, false}, {20 * time.Millisecond, true}, {40 * time.Millisecond, true}}
 	for _, rate := range []int{200, 2000, 20000} {
-		for _, linger := range []time.Duration{time.Nanosecond, 5 * time.Millisecond, 10 * time.Millisecond, 20 * time.Millisecond, 40 * time.Millisecond} {
-			b.Run(fmt.Sprintf("rate=%d/linger=%v", rate, linger), func(b *testing.B) {
-				g := startNetworkGroup(b, Limits{MaxLinger: linger})
+		for _, variant := range variants {
+			b.Run(fmt.Sprintf("rate=%d/linger=%v/defer=%v", rate, variant.linger, variant.deferCommitNotices), func(b *testing.B) {
+				g := startNetworkGroup(b, Limits{MaxLinger: variant.linger}, variant.deferCommitNotices)
 				g.waitUntilReady()
 				startCPU := readCPUTime(b)
 				latencies := g.offerLoad(b.N*rate, rate)
@@ -76,7 +80,7 @@ func BenchmarkCommands(b *testing.B) {
 
 // BenchmarkIdle reports the share of one core that three idle replicas use.
 func BenchmarkIdle(b *testing.B) {
-	startNetworkGroup(b, Limits{}).waitUntilReady()
+	startNetworkGroup(b, Limits{}, true).waitUntilReady()
 	startCPU, duration := readCPUTime(b), time.Duration(b.N)*time.Second
 	time.Sleep(duration)
 	b.ReportMetric(100*(readCPUTime(b)-startCPU).Seconds()/duration.Seconds(), "cpu-percent")
@@ -85,7 +89,7 @@ func BenchmarkIdle(b *testing.B) {
 // BenchmarkSnapshot times the return of an empty disk. An iteration is 250,000 commands, or
 // 100 MB, of state.
 func BenchmarkSnapshot(b *testing.B) {
-	g := startNetworkGroup(b, Limits{RetainedLogBytes: 16 << 20})
+	g := startNetworkGroup(b, Limits{RetainedLogBytes: 16 << 20}, true)
 	g.offerLoad(b.N*250_000, 60_000)
 	index := (g.waitUntilReady() + 1) % len(g.replicas)
 	if err := g.replicas[index].Close(); err != nil {

@@ -89,6 +89,10 @@ type Config struct {
 	Registerer prometheus.Registerer
 	// Random supplies election jitter. It may be nil.
 	Random *rand.Rand
+	// DeferCommitNotices lets followers learn of a commit with the next entry or heartbeat, up to
+	// 100 ms later, which halves the messages per entry. It is off for a state machine that waits
+	// for followers to apply, as the sequencer does (journal/raft-write-path.md).
+	DeferCommitNotices bool
 	// TunePebble, unless it is nil, adjusts the options of the state database.
 	TunePebble func(*pebble.Options)
 	Limits     Limits
@@ -96,7 +100,7 @@ type Config struct {
 
 // Limits are the sizes and delays of a replica. A zero field has its default.
 type Limits struct {
-	// MaxLinger is the longest interval between Raft entries under load (default 10 ms).
+	// MaxLinger is the longest interval between Raft entries under load (default 20 ms).
 	MaxLinger time.Duration
 	// SegmentBytes is the size at which the log starts a new file (default 16 MiB).
 	SegmentBytes int64
@@ -108,7 +112,7 @@ type Limits struct {
 
 func (c Config) applyDefaults() Config {
 	c.Limits = Limits{
-		MaxLinger:          cmp.Or(c.Limits.MaxLinger, 10*time.Millisecond),
+		MaxLinger:          cmp.Or(c.Limits.MaxLinger, 20*time.Millisecond),
 		SegmentBytes:       cmp.Or(c.Limits.SegmentBytes, 16<<20),
 		RetainedLogBytes:   cmp.Or(c.Limits.RetainedLogBytes, 256<<20),
 		SnapshotChunkBytes: cmp.Or(c.Limits.SnapshotChunkBytes, 1<<20),

@@ -171,7 +171,7 @@ func (s *session) transferLeadership() {
 	s.flushProposals()
 	var targetID, targetMatch uint64
 	s.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if id != s.config.ID && s.isPeerActive(id) && progress.Match > targetMatch {
+		if s.isPeerActive(id) && progress.Match > targetMatch {
 			targetID, targetMatch = id, progress.Match
 		}
 	})
@@ -180,7 +180,7 @@ func (s *session) transferLeadership() {
 	}
 }
 
-// isPeerActive reports whether a peer has answered one of the last few heartbeats.
+// isPeerActive reports whether id is a peer that has answered one of the last few heartbeats.
 func (s *session) isPeerActive(id uint64) bool {
-	return s.config.Loop.Monotonic()-s.lastHeard[id] < 4*tickInterval
+	return id != s.config.ID && s.config.Loop.Monotonic()-s.peers[id].lastHeardTime < 4*tickInterval
 }

@@ -57,7 +57,7 @@ type networkGroup struct {
 	replicas []*Replica
 }
 
-func startNetworkGroup(tb testing.TB, limits Limits) *networkGroup {
+func startNetworkGroup(tb testing.TB, limits Limits, deferCommitNotices bool) *networkGroup {
 	tb.Helper()
 	g := &networkGroup{tb: tb, configs: make([]Config, 3), replicas: make([]*Replica, 3)}
 	tlsConfig := makeTLSConfig(tb)
@@ -70,7 +70,8 @@ func startNetworkGroup(tb testing.TB, limits Limits) *networkGroup {
 		addresses = append(addresses, listener.Addr().String())
 		g.configs[i] = Config{
 			FS: vfs.Default, Directory: tb.TempDir(), ID: uint64(i + 1), Peers: make(map[uint64]rpc.Caller), Mux: rpc.NewMux(), Limits: limits,
-			Logger: slog.New(slog.NewTextHandler(tb.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
+			DeferCommitNotices: deferCommitNotices,
+			Logger:             slog.New(slog.NewTextHandler(tb.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
 		}
 		server := rpc.NewServer(g.configs[i].Mux, tlsConfig)
 		go func() { _ = server.Serve(listener) }() // A failure shows as a group that is never ready.
@@ -135,7 +136,7 @@ func makeTLSConfig(tb testing.TB) *tls.Config {
 }
 
 func TestCloseFlushesAndStartResumes(t *testing.T) {
-	g := startNetworkGroup(t, Limits{})
+	g := startNetworkGroup(t, Limits{}, true)
 	var leader *Replica
 	testutil.WaitUntil(t, time.Minute, func() error {
 		leader = g.replicas[g.waitUntilReady()]

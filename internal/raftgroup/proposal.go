@@ -20,7 +20,7 @@ const (
 	maxPendingCount = 1 << 17
 	// After a batch of n requests, the next one waits n times lingerPerRequest, up to MaxLinger.
 	// Batches therefore grow once requests arrive faster than one per lingerPerRequest.
-	lingerPerRequest = time.Millisecond
+	lingerPerRequest = 2 * time.Millisecond
 )
 
 // pendingEntry holds the callers that wait for one log index to be applied.

@@ -37,14 +37,18 @@ func (s *session) fail(cause error) {
 	r.config.Logger.Error("replica halted", "error", cause)
 	r.metrics.failures.Inc()
 	r.session, r.releasing = nil, s
-	r.corrupt = isCorruption(cause)
+	if isCorruption(cause) {
+		r.haltedReport = &report{} // The disk is as good as empty.
+	} else if s.opened {
+		r.haltedReport = s.makeReport()
+	}
 	r.setStatus(Status{Reason: "halted: " + cause.Error()})
 	s.fence.trip(cause)
 	s.detach()
 	r.config.Loop.Go(s.release, func() {
 		r.releasing = nil
 		switch {
-		case r.corrupt:
+		case isCorruption(cause):
 			r.awaitHealthyGroup()
 		case isTransient(cause):
 			r.retryLater(r.openSession)
@@ -110,7 +114,6 @@ func (r *Replica) discardDisk() {
 			r.retryLater(r.awaitHealthyGroup)
 			return
 		}
-		r.corrupt = false
 		r.openSession()
 	})
 }

@@ -31,6 +31,16 @@ func TestReplicaRecoversFromFullDisk(t *testing.T) {
 	g.checkConvergence()
 }
 
+func TestReplicaWithFullDiskDoesNotBlockARestart(t *testing.T) {
+	g := startTestGroup(t, 3)
+	_, followers := g.splitRoles()
+	followers[0].Disk.Intercept = simenv.FailWhenFull
+	g.commit(2)
+	g.waitForHalt(followers[0])
+	followers[1].restartWithDisk(followers[1].Disk)
+	g.commit(2)
+}
+
 // TestFaultAtEveryDiskOperation takes a replica through its first start, a snapshot, appends and
 // log compaction, once for each fault at each operation.
 func TestFaultAtEveryDiskOperation(t *testing.T) {

@@ -45,9 +45,11 @@ type Replica struct {
 	// releasing is the failed session while its files are being closed.
 	releasing         *session
 	stopped           bool
-	corrupt           bool // the disk is unusable and awaits deletion
 	overrideRequested bool // OverrideFloor was called while session could not act on it
 	reopenDelay       time.Duration
+	// haltedReport, unless it is nil, answers restarted peers while no session is open. The replica
+	// acknowledges nothing meanwhile, so the end of its last session's log stays an upper bound.
+	haltedReport *report
 
 	statusMutex sync.Mutex
 	status      Status

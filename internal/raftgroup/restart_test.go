@@ -102,6 +102,9 @@ func TestStaleMatchIndexDoesNotCommitOldTail(t *testing.T) {
 	// The leader's heartbeats now carry a commit index that lies inside the old tail.
 	oldLeader.restartWithDisk(backup)
 	g.Run(time.Second)
+	if slices.Contains(oldLeader.list.commands, "uncommitted 1") {
+		t.Fatalf("the replica applied its uncommitted tail: %q", oldLeader.list.commands)
+	}
 	g.checkConvergence()
 }
 

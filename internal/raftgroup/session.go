@@ -43,8 +43,7 @@ type session struct {
 	election   electionState
 	writes     writeQueue
 	proposals  proposalQueue
-	outbox     map[uint64][]message
-	lastHeard  map[uint64]time.Duration
+	peers      map[uint64]*peerLink
 	download   *download
 	exports    map[uint64]*export // by the ID of the receiving replica
 	compacting bool
@@ -59,9 +58,9 @@ func (r *Replica) openSession() {
 	if r.stopped {
 		return
 	}
-	s := &session{
-		replica: r, config: &r.config,
-		outbox: make(map[uint64][]message), lastHeard: make(map[uint64]time.Duration), exports: make(map[uint64]*export),
+	s := &session{replica: r, config: &r.config, peers: make(map[uint64]*peerLink), exports: make(map[uint64]*export)}
+	for _, id := range r.peerIDs {
+		s.peers[id] = &peerLink{}
 	}
 	s.fence = newFence(r.config.FS, func(err error) { s.post(func() { s.fail(err) }) })
 	s.disk = &disk{config: s.config, fence: s.fence}

@@ -1,8 +1,10 @@
 package raftgroup
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -10,14 +12,21 @@ import (
 	"heliotrope.example/mtca/internal/rpc"
 )
 
+// peerLink is what a session keeps about another replica.
+type peerLink struct {
+	outbox        []message
+	lastHeardTime time.Duration
+	offeredCommit uint64 // the highest commit index in an append for it, sent or not
+}
+
 func (r *Replica) registerHandlers() {
 	methodStep.Handle(r.config.Mux, func(request *envelope, _ func(*rpc.Empty, error)) {
 		r.dispatch(request.Address, func(s *session) { s.receive(request) }, func(error) {})
 	})
 	methodReport.Handle(r.config.Mux, func(request *address, reply func(*report, error)) {
 		r.dispatch(*request, func(s *session) { reply(s.makeReport(), nil) }, func(err error) {
-			if r.corrupt && r.checkAddress(*request) == nil {
-				reply(&report{}, nil) // The disk is as good as empty, and the others must not wait for it.
+			if r.haltedReport != nil && errors.Is(err, errNotOpen) {
+				reply(r.haltedReport, nil)
 				return
 			}
 			reply(nil, err)
@@ -60,7 +69,7 @@ func (s *session) receive(received *envelope) {
 	if s.node == nil {
 		return // Restart rule, step 1.
 	}
-	s.lastHeard[received.Address.From] = s.config.Loop.Monotonic()
+	s.peers[received.Address.From].lastHeardTime = s.config.Loop.Monotonic()
 	s.adoptOverride(received.Override)
 	for i := range received.Messages {
 		m, err := decodeMessage(&received.Messages[i], received.Address)
@@ -95,15 +104,23 @@ func (s *session) send(m *raftpb.Message) {
 		s.node.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
 		m.Index = m.GetSnapshot().GetMetadata().Index
 	}
-	s.outbox[m.GetTo()] = append(s.outbox[m.GetTo()], encodeMessage(m))
+	peer := s.peers[m.GetTo()]
+	if m.GetType() == raftpb.MsgApp && m.GetCommit() > peer.offeredCommit {
+		peer.offeredCommit = m.GetCommit()
+		// An empty append that Raft sends for another reason is repeated after the next heartbeat.
+		if s.config.DeferCommitNotices && len(m.GetEntries()) == 0 {
+			return
+		}
+	}
+	peer.outbox = append(peer.outbox, encodeMessage(m))
 }
 
 func (s *session) flushOutbox() {
 	for _, id := range s.replica.peerIDs {
-		if messages := s.outbox[id]; len(messages) > 0 {
-			methodStep.Notify(s.config.Peers[id], &envelope{s.replica.makeAddress(id), s.hardState.Override, messages})
-			clear(messages)
-			s.outbox[id] = messages[:0]
+		if peer := s.peers[id]; len(peer.outbox) > 0 {
+			methodStep.Notify(s.config.Peers[id], &envelope{s.replica.makeAddress(id), s.hardState.Override, peer.outbox})
+			clear(peer.outbox)
+			peer.outbox = peer.outbox[:0]
 		}
 	}
 }

@@ -45,7 +45,7 @@ func Start(config Config) (*Shard, error) {
 	s := &Shard{config: config, loop: config.Raft.Loop, logger: config.Raft.Logger, metrics: newMetrics(config.Raft.Registerer)}
 	s.leases.loop = s.loop
 	s.state = state{shard: config.Number, onAccountRestricted: s.leases.withholdAccount}
-	config.Raft.StateMachine = s
+	config.Raft.StateMachine, config.Raft.DeferCommitNotices = s, true
 	var err error
 	if s.replica, err = raftgroup.Start(config.Raft); err != nil {
 		return nil, err

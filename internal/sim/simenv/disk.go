@@ -38,16 +38,23 @@ type Disk struct {
 }
 
 type inode struct {
-	// A directory has children; a file has data.
+	// A directory has children; a file has data. Bytes are never changed in place, so copies of a
+	// disk share them.
 	children, durableChildren map[string]*inode
 	data, durableData         []byte
 	dirty                     []extent // written since the last sync, in order
+	// diverged means that a failed sync has left bytes in data that durableData will never get.
+	diverged bool
 }
 
 type extent struct{ start, end int }
 
 // NewDisk returns an empty disk.
 func NewDisk() *Disk { return &Disk{root: newDirectory()} }
+
+func newFile(data []byte) *inode {
+	return &inode{data: slices.Clip(data), durableData: slices.Clip(data)}
+}
 
 func newDirectory() *inode {
 	return &inode{children: make(map[string]*inode), durableChildren: make(map[string]*inode)}
@@ -82,7 +89,7 @@ func (d *Disk) Clone() *Disk {
 
 func (n *inode) clone() *inode {
 	if n.children == nil {
-		return &inode{data: slices.Clone(n.data), durableData: slices.Clone(n.data)}
+		return newFile(n.data)
 	}
 	cloned := newDirectory()
 	for name, child := range n.children {
@@ -101,7 +108,7 @@ func (d *Disk) MountDurableCopy() vfs.FS {
 
 func (n *inode) cloneDurable() *inode {
 	if n.children == nil {
-		return &inode{data: slices.Clone(n.durableData)}
+		return newFile(n.durableData)
 	}
 	cloned := newDirectory()
 	for name, child := range n.durableChildren {
@@ -121,7 +128,7 @@ func (d *Disk) loseUnsynchronizedWrites(seed uint64) {
 func (n *inode) survivePowerLoss(seed uint64, name string) *inode {
 	if n.children == nil {
 		random := newPathRandom(seed, name)
-		data := slices.Clone(n.durableData)
+		data := slices.Clip(n.durableData)
 		for _, e := range n.dirty {
 			switch random.IntN(3) {
 			case 0:
@@ -130,7 +137,7 @@ func (n *inode) survivePowerLoss(seed uint64, name string) *inode {
 				data = writeAt(data, n.data[e.start:e.start+random.IntN(e.end-e.start+1)], e.start)
 			}
 		}
-		return &inode{data: data, durableData: slices.Clone(data)}
+		return newFile(data)
 	}
 	survivor := newDirectory()
 	// A file system journals the changes of one directory together, which keeps a rename atomic.
@@ -155,6 +162,9 @@ func writeAt(dst, data []byte, offset int) []byte {
 	if len(data) == 0 {
 		return dst
 	}
+	if offset < len(dst) {
+		dst = slices.Clone(dst)
+	}
 	if missing := offset + len(data) - len(dst); missing > 0 {
 		dst = append(dst, make([]byte, missing)...)
 	}
@@ -165,6 +175,9 @@ func writeAt(dst, data []byte, offset int) []byte {
 func (n *inode) sync() {
 	if n.children != nil {
 		n.durableChildren = maps.Clone(n.children)
+	}
+	if !n.diverged {
+		n.durableData, n.dirty = slices.Clip(n.data), nil
 	}
 	for _, e := range n.dirty {
 		n.durableData = writeAt(n.durableData, n.data[e.start:e.end], e.start)
@@ -195,8 +208,9 @@ func (d *Disk) FlipBit(name string, bit int) {
 	defer d.mutex.Unlock()
 	file := d.root.find(name)
 	offset := bit / 8 % len(file.data)
-	file.data[offset] ^= 1 << (bit % 8)
+	flipped := []byte{file.data[offset] ^ 1<<(bit%8)}
+	file.data = writeAt(file.data, flipped, offset)
 	if offset < len(file.durableData) {
-		file.durableData[offset] = file.data[offset]
+		file.durableData = writeAt(file.durableData, flipped, offset)
 	}
 }

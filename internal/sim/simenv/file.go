@@ -60,7 +60,7 @@ func (f *file) Sync() error {
 		if injected == nil {
 			f.node.sync()
 		}
-		f.node.dirty = nil
+		f.node.diverged, f.node.dirty = f.node.diverged || injected != nil, nil
 		return injected
 	})
 }

@@ -27,7 +27,7 @@ const (
 
 	mirrorDirectory = "/data"
 	// maxUncertifiedEntries is low enough for the filler to reach.
-	maxUncertifiedEntries = 300
+	maxUncertifiedEntries = 50
 )
 
 // shape is the part of the configuration that varies between seeds.

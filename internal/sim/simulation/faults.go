@@ -29,6 +29,8 @@ func listFaultKinds() []faultKind {
 		{"power loss everywhere", (*faultInjector).cutAllPower},
 		{"pause", (*faultInjector).pause},
 		{"partition", (*faultInjector).partition},
+		{"loss of the mirror quorum", (*faultInjector).isolateMirrors},
+		{"loss of the only quorum", (*faultInjector).loseOnlyQuorum},
 		{"bad network", (*faultInjector).degradeNetwork},
 		{"clock step", (*faultInjector).stepClock},
 		{"slow disk", (*faultInjector).slowDisk},
@@ -146,6 +148,36 @@ func (f *faultInjector) partition(target *node) {
 		}
 	}
 	f.after(2*maxFaultLength, f.Heal)
+}
+
+func (f *faultInjector) isolateMirrors(*node) {
+	for _, index := range f.Random.Perm(mirrorCount)[:mirrorQuorum] {
+		f.Isolate(f.mirrors[index].Name)
+	}
+	f.after(2*maxFaultLength, f.Heal)
+}
+
+// loseOnlyQuorum lets a bare majority commit, rolls one of its members back, and cuts the others
+// off. Independent faults would rarely line up like this.
+func (f *faultInjector) loseOnlyQuorum(target *node) {
+	if target.group == nil {
+		return
+	}
+	others := slices.DeleteFunc(slices.Clone(target.group.nodes), func(n *node) bool { return n == target })
+	f.Random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	isolate := func(nodes []*node) {
+		for _, n := range nodes {
+			f.Isolate(n.Name)
+		}
+	}
+	backup := target.Disk.Clone()
+	isolate(others[:len(others)/2])
+	f.after(maxFaultLength, func() {
+		f.replaceDisk(target, backup.Clone)
+		f.Heal()
+		f.after(f.drawLength(), func() { isolate(others[len(others)/2:]) })
+		f.after(2*maxFaultLength, f.Heal)
+	})
 }
 
 func (f *faultInjector) degradeNetwork(*node) {

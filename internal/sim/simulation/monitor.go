@@ -47,10 +47,10 @@ func (m *monitor) pollHead() {
 	})
 }
 
-// checkBacklog allows for one run beyond the limit from each of the two shards.
+// checkBacklog allows for the one run that crosses the limit.
 func (m *monitor) checkBacklog() {
 	for _, n := range m.sequencers.nodes {
-		if status := n.sequencer.Status(); status.Size-status.CertifiedSize > maxUncertifiedEntries+2*maxFillerRunSize {
+		if status := n.sequencer.Status(); status.Size-status.CertifiedSize > maxUncertifiedEntries+maxFillerRunSize {
 			m.report("I6", "%s has %d uncertified entries, with a limit of %d", n.Name, status.Size-status.CertifiedSize, maxUncertifiedEntries)
 		}
 	}

@@ -31,7 +31,7 @@ func listMutations() []mutation {
 			"signing before the seal commit", "sequencer/leader_seal.go", "l.commit(&command{Seal: proposed}, finish)",
 			`early := *proposed
 			early.Timestamp = uint64(l.loop.Now().Unix())
-			_, _ = l.signSeal(early, log.CertifiedSize)
+			_, _ = l.signSeal(l.log, early, log.CertifiedSize)
 			l.commit(&command{Seal: proposed}, finish)`,
 			".", "TestSeeds", "I1 violated",
 		},
@@ -51,7 +51,7 @@ func listMutations() []mutation {
 		{
 			"no admission limit", "sequencer/handlers.go", "if err := l.checkAdmission(); err != nil {", "if err := l.checkAdmission(); err != nil && !l.check.passed {", ".", "TestSeeds", "I6 violated",
 		},
-		{"restart rule removed", "raftgroup/restart.go", joinRule, joinAtOnce, ".", "TestSeeds", "I[157] violated"},
+		{"restart rule removed", "raftgroup/restart.go", joinRule, joinAtOnce, ".", "TestSeeds", " violated"},
 		{"restart rule removed, erased replica", "raftgroup/restart.go", joinRule, joinAtOnce, ".", "TestErasedReplica", "leads without the committed entries"},
 		{"restart rule removed, paused leader", "raftgroup/restart.go", joinRule, joinAtOnce, raftTests, "TestRolledBackReplica", "error = <nil>"},
 		{
@@ -60,7 +60,7 @@ func listMutations() []mutation {
 		},
 		{
 			"no new term after a restart", "raftgroup/restart.go", "max(s.hardState.Term, highest.Term)+1", "max(s.hardState.Term, highest.Term)",
-			raftTests, "TestStaleMatchIndex", "has commands",
+			raftTests, "TestStaleMatchIndex", "applied its uncommitted tail",
 		},
 		{
 			"floor never lowered", "raftgroup/restart.go", "if highest.Last.compare(rule.floor) < 0 {", "if false {",

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	faultDuration = 8 * time.Second
+	minFaultDuration, maxFaultDuration = 2 * time.Second, 10 * time.Second
 	// recoveryTimeout is how long the cluster may take to finish all work after the last fault.
 	recoveryTimeout = 40 * time.Second
 )
@@ -37,7 +37,7 @@ func Run(seed uint64, logHandler slog.Handler) (result Result) {
 	}()
 	c.build(drawShape(c.Random))
 	workload, faults := startWorkload(c), startFaults(c)
-	c.run(faultDuration)
+	c.run(minFaultDuration + c.DrawDuration(maxFaultDuration-minFaultDuration))
 	faults.stop()
 	workload.stop()
 	c.checkRecovery(workload.isFinished)
