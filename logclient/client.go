@@ -19,6 +19,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/klauspost/compress/gzhttp"
+
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -58,12 +60,13 @@ func New(logURL string, httpClient *http.Client) (*Client, error) {
 func NewHTTPClient(connectionCount int) *http.Client {
 	return &http.Client{
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		Transport: &http.Transport{
+		// gzhttp decompresses entry bundles faster than net/http (journal/monitor-audit.md).
+		Transport: gzhttp.Transport(&http.Transport{
 			Proxy:               http.ProxyFromEnvironment,
 			MaxIdleConnsPerHost: connectionCount,
 			IdleConnTimeout:     time.Minute,
 			ReadBufferSize:      32 << 10,
-		},
+		}, gzhttp.TransportEnableZstd(false)),
 	}
 }
 

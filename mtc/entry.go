@@ -91,28 +91,32 @@ func appendEntryHeader(dst, entryExtensions []byte) []byte {
 // ParseEntry decodes an entry of type tbs_cert_entry. For a null_entry it returns
 // ErrNullEntry. The result aliases entry and omits the version and unique IDs.
 func ParseEntry(entry []byte) (*TBSEntry, error) {
+	// This function can be inlined, so that the result can stay on the caller's stack.
+	parsed := new(TBSEntry)
+	if err := parsed.unmarshal(entry); err != nil {
+		return nil, err
+	}
+	return parsed, nil
+}
+
+func (e *TBSEntry) unmarshal(entry []byte) error {
 	fields, err := splitEntry(entry)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	parsed := &TBSEntry{
-		EntryExtensions:    fields.entryExtensions,
-		Issuer:             fields.issuer,
-		Subject:            fields.subject,
-		PublicKeyAlgorithm: fields.publicKeyAlgorithm,
-		PublicKeyInfoHash:  fields.publicKeyInfoHash,
-	}
-	if parsed.NotBefore, parsed.NotAfter, err = parseValidity(fields.validity); err != nil {
-		return nil, err
+	e.EntryExtensions, e.Issuer, e.Subject = fields.entryExtensions, fields.issuer, fields.subject
+	e.PublicKeyAlgorithm, e.PublicKeyInfoHash = fields.publicKeyAlgorithm, fields.publicKeyInfoHash
+	if e.NotBefore, e.NotAfter, err = parseValidity(fields.validity); err != nil {
+		return err
 	}
 	trailer, extensions := cryptobyte.String(fields.trailer), cryptobyte.String(nil)
 	var hasExtensions bool
 	if !trailer.SkipOptionalASN1(tagIssuerUniqueID) || !trailer.SkipOptionalASN1(tagSubjectUniqueID) ||
 		!trailer.ReadOptionalASN1(&extensions, &hasExtensions, tagExtensions) || !trailer.Empty() ||
-		(hasExtensions && !readSequenceElement(&extensions, &parsed.Extensions)) || !extensions.Empty() {
-		return nil, errors.New("log entry has malformed fields after the public key hash")
+		(hasExtensions && !readSequenceElement(&extensions, &e.Extensions)) || !extensions.Empty() {
+		return errors.New("log entry has malformed fields after the public key hash")
 	}
-	return parsed, nil
+	return nil
 }
 
 // SummarizeEntry returns the notAfter time, in seconds since the epoch, and the
