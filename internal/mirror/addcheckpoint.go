@@ -41,8 +41,10 @@ func (l *mirroredLog) advancePending(request *mirrorapi.AddCheckpointRequest) (r
 		return response{http.StatusConflict, mirrorapi.ContentTypeSize, mirrorapi.MarshalSize(size)}, nil
 	}
 	if err := verifyExtension(view.pending, request); err != nil {
-		l.logger.Warn("rejected a checkpoint that the log signed", "size", request.Checkpoint.Size,
-			"root", request.Checkpoint.Root, "pending_size", request.OldSize, "error", err)
+		l.rejectionLogLimiter.Do(func() {
+			l.logger.Warn("rejected a checkpoint that the log signed", "size", request.Checkpoint.Size,
+				"root", request.Checkpoint.Root, "pending_size", request.OldSize, "error", err)
+		})
 		return response{}, err
 	}
 	if view.pending == nil || request.Checkpoint.Size > request.OldSize {

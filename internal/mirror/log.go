@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/time/rate"
+
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
@@ -23,6 +25,8 @@ type mirroredLog struct {
 	path      string // "/<origin hash>", on this mirror and its peers
 	directory string
 	logger    *slog.Logger
+
+	rejectionLogLimiter rate.Sometimes
 
 	// view is replaced only under mutex, and read without it, so reads never wait for the disk.
 	view atomic.Pointer[logView]
@@ -67,6 +71,7 @@ func newMirroredLog(config *Config, logConfig LogConfig) *mirroredLog {
 		directory: config.FS.PathJoin(config.Directory, originHash),
 		logger:    config.Logger.With("origin", logConfig.Origin),
 	}
+	l.rejectionLogLimiter.Interval = faultLogInterval
 	l.view.Store(&logView{floorError: errFloorUnknown, failure: errNotLoaded})
 	return l
 }

@@ -59,7 +59,7 @@ type Result struct {
 
 // Status describes a mirror as its uploader last saw it.
 type Status struct {
-	CosignedSize uint64 // size of the checkpoint that the mirror last cosigned
+	CosignedSize uint64 // size of the checkpoint that the mirror last cosigned, less the entries it has lost
 	// Excluded is set while the mirror claims a checkpoint beyond the newest target. The claim
 	// is unsigned, so it affects this mirror only.
 	Excluded     bool
@@ -180,6 +180,7 @@ func (u *Uploader) uploadEntries(target *Target) {
 // resumeUpload follows a 202 or 409 response to a request that began at start.
 func (u *Uploader) resumeUpload(target *Target, start uint64, reply uploadReply) {
 	u.cursor, u.ticket = reply.info.NextEntry, reply.info.Ticket
+	u.status.CosignedSize = min(u.status.CosignedSize, u.cursor)
 	switch {
 	case reply.info.PendingSize != target.Checkpoint.Size:
 		u.adoptPendingSize(reply.info.PendingSize)

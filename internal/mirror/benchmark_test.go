@@ -1,0 +1,71 @@
+package mirror_test
+
+import (
+	"bytes"
+	"net/http"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heliotrope.example/mtca/internal/mirror"
+	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/mirror/mirrortest"
+	"heliotrope.example/mtca/internal/sim/loggen"
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/mtc"
+)
+
+func readCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	mirrortest.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkAddEntries stores and cosigns one round of 500,000 entries/s on a real disk, in each
+// encoding of the request body.
+func BenchmarkAddEntries(b *testing.B) {
+	const size = 125_000
+	log := mirrortest.NewLog(b, 0, mtc.SchemeMLDSA44)
+	source, err := loggen.NewEntrySource(log.Signer.ID(), size, time.Now())
+	mirrortest.RequireNoError(b, err)
+	log.Entries = source.Generate(new(loggen.EntryBuffer), 0, size)
+	mirrortest.RequireNoError(b, log.Store.Append(0, log.Entries, tilestore.HashEntries(log.Entries)))
+	cluster := mirrortest.NewCluster(b, log, 1)
+	c := &client{t: b, cluster: cluster, mirror: cluster.Mirrors[0], log: log}
+
+	parts := c.buildUpload(0, size, nil)
+	var members []byte
+	for _, part := range parts {
+		members = tilestore.AppendGzipMember(members, part)
+	}
+	for _, encoding := range []struct {
+		name, contentEncoding string
+		body                  []byte
+	}{
+		{"member-per-bundle", "gzip", members},
+		{"one-member", "gzip", tilestore.AppendGzipMember(nil, bytes.Join(parts, nil))},
+		{"identity", "", bytes.Join(parts, nil)},
+	} {
+		b.Run(encoding.name, func(b *testing.B) {
+			c.mirror.Configure = func(config *mirror.Config) {
+				config.FS, config.Directory, config.Logs[0].StoreOptions = vfs.Default, b.TempDir(), tilestore.Options{}
+			}
+			var cpuTime time.Duration
+			for b.Loop() {
+				b.StopTimer()
+				c.mirror.Restart(c.mirror.Disk)
+				c.mirror.WaitUntilReady()
+				c.addCheckpoint(0, size)
+				cpuTime -= readCPUTime(b)
+				b.StartTimer()
+				requireStatus(b, c.postStream(mirrorapi.PathAddEntries, bytes.NewReader(encoding.body), encoding.contentEncoding), http.StatusOK, "")
+				cpuTime += readCPUTime(b)
+			}
+			b.ReportMetric(float64(cpuTime)/float64(b.N*size), "cpu-ns/entry")
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*size), "ns/entry")
+			b.ReportMetric(float64(len(encoding.body))/size, "body-B/entry")
+		})
+	}
+}
