@@ -14,8 +14,10 @@ HTTP01_PORT ?= 5002
 RATE ?= $(shell expr 150 \* $$(getconf _NPROCESSORS_ONLN))
 DURATION ?= 60s
 LOAD_FLAGS ?=
+# Setting of `make simulate`.
+SEEDS ?= 100000
 
-.PHONY: build run bench test test-short test-race lint check-generated check-tidy check-vulnerabilities dist clean help
+.PHONY: build run bench test test-short test-race test-mutations simulate lint check-generated check-tidy check-vulnerabilities dist clean help
 
 build: ## Write bin/mtca and bin/mtca-sim.
 	CGO_ENABLED=0 $(GO) build -buildvcs=false -ldflags='$(LDFLAGS)' -o bin/ ./cmd/...
@@ -35,6 +37,12 @@ test-short: ## Run the tests that start no cluster.
 
 test-race: ## Run the tests that start no cluster under the race detector, which needs a C compiler.
 	$(GO) test -short -race -timeout 30m ./...
+
+test-mutations: ## Check that each of a list of deliberate bugs makes a test fail.
+	$(GO) test -count=1 -timeout 60m -tags mutation -run TestMutations -v ./internal/sim/simulation
+
+simulate: build ## Run SEEDS seeds of the deterministic simulation.
+	bin/mtca-sim simulate --count $(SEEDS)
 
 lint: ## Run go vet and golangci-lint.
 	$(GO) vet ./...
