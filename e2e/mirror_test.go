@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/devcluster"
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
 	"heliotrope.example/mtca/internal/secretfile"
 	"heliotrope.example/mtca/internal/testcluster"
@@ -91,4 +92,35 @@ func TestDiscardPendingReleasesMirrorFromAbandonedBranch(t *testing.T) {
 		t.Errorf("output is %q", output)
 	}
 	checkOneEntryPerCertificate(t, cluster, certificates)
+}
+
+func TestMirrorOfAnotherOperatorJoinsTheLog(t *testing.T) {
+	cluster := testcluster.Start(t)
+	expected := cluster.WaitUntilLogged([]*testcluster.Certificate{obtainCertificate(t, cluster.NewSubscriber(t), "first.test")})
+	directory, port := t.TempDir(), testcluster.ReservePorts(t)
+	address := fmt.Sprint("127.0.0.1:", port)
+	output := cluster.RunCommand("init-mirror", "--id", "32473.7", "--ca-certificate", cluster.CACertificate,
+		"--ca-url", strings.TrimSuffix(cluster.LogURL, "/1"), "--listen", address, "--status-listen", fmt.Sprint("127.0.0.1:", port+1), "--out", directory)
+	process, err := devcluster.StartProcess([]string{testcluster.BuildProgram(t, "mtca"), "serve", "--config", filepath.Join(directory, "node.toml")},
+		filepath.Join(directory, "log"))
+	checkError(t, err)
+	defer process.Stop(testcluster.Timeout)
+
+	// The CA's operator appends the printed lines to the cluster file, as the successor of the first mirror.
+	_, identity, _ := strings.Cut(output, "these lines:\n")
+	sequencers := cluster.ListNames(config.RoleSequencer)
+	cluster.KillNodes(sequencers...)
+	for _, name := range sequencers {
+		clusterPath := testutil.Must(config.LoadNode(cluster.GetNode(name).ConfigFile)).Files.Cluster
+		text := fmt.Appendf(testutil.Must(os.ReadFile(clusterPath)), "\n[[mirrors]]\nurl = \"http://%s\"\nfrom = 2200-01-01T00:00:00Z\n%s", address, identity)
+		checkError(t, os.WriteFile(clusterPath, bytes.Replace(text, []byte("[[mirrors]]\n"), []byte("[[mirrors]]\nuntil = 2200-01-01T00:00:00Z\n"), 1), 0o600))
+	}
+	cluster.StartNodes(sequencers...)
+	testutil.WaitUntil(t, testcluster.Timeout, func() error {
+		served, err := testcluster.FetchCheckpoint(t.Context(), "http://"+address+"/"+mtc.OriginHash(expected.Origin))
+		if err == nil && served.Checkpoint != expected {
+			t.Fatalf("the new mirror serves %v, expected %v", served.Checkpoint, expected)
+		}
+		return err
+	})
 }

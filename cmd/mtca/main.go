@@ -23,6 +23,7 @@ const (
 type commandLine struct {
 	Dev           devCommand           `cmd:"" help:"Run a whole cluster on this machine, for development and tests."`
 	Init          initCommand          `cmd:"" help:"Generate the keys and configuration of every node from a cluster file."`
+	InitMirror    initMirrorCommand    `cmd:"" help:"Generate the key and configuration of a mirror for another operator's CA."`
 	Serve         serveCommand         `cmd:"" help:"Run one node of a cluster."`
 	Status        statusCommand        `cmd:"" help:"Show the state of every node."`
 	Admin         adminCommand         `cmd:"" help:"Operate on a running node."`

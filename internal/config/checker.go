@@ -15,6 +15,13 @@ import (
 // checker collects the problems of one file, so that one run reports all of them.
 type checker struct{ problems []string }
 
+// runChecks returns the problems of a document as one error.
+func runChecks(document interface{ check(*checker) }) error {
+	var problems checker
+	document.check(&problems)
+	return problems.getError()
+}
+
 func (c *checker) add(format string, arguments ...any) {
 	c.problems = append(c.problems, fmt.Sprintf(format, arguments...))
 }

@@ -105,11 +105,7 @@ func LoadCluster(path string) (*Cluster, error) {
 func (c *Cluster) Merge(path string) error { return readDocument(path, c) }
 
 // Check reports all invalid values of c.
-func (c *Cluster) Check() error {
-	var problems checker
-	c.check(&problems)
-	return problems.getError()
-}
+func (c *Cluster) Check() error { return runChecks(c) }
 
 // Marshal returns the text of the cluster file, with comments.
 func (c *Cluster) Marshal() ([]byte, error) {

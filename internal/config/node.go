@@ -117,6 +117,9 @@ func (n *Node) resolvePaths(directory string) {
 	}
 }
 
+// Check reports all invalid values of n.
+func (n *Node) Check() error { return runChecks(n) }
+
 func (n *Node) check(problems *checker) {
 	problems.require(n.Version == FormatVersion, "version", n.Version, fmt.Sprint(FormatVersion))
 	problems.require(hostNamePattern.MatchString(n.Name), "name", n.Name, "letters, digits, hyphens and dots")
