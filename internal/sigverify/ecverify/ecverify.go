@@ -1,0 +1,203 @@
+// Package ecverify verifies ECDSA signatures on P-256 and P-384 (FIPS 186-5, Section 6.4.2), with
+// optional precomputed tables for a key. The point arithmetic is that of filippo.io/nistec; this
+// package only chooses which points to add. It runs in variable time, so it is for public data only.
+package ecverify
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"errors"
+	"math/big"
+	"sync"
+
+	"filippo.io/nistec"
+)
+
+// Key is an immutable public key. It is safe for concurrent use.
+type Key interface {
+	// Verify reports whether the big-endian integers r and s are a signature of digest.
+	Verify(digest, r, s []byte) bool
+	// WithTable returns the same key with a precomputed table.
+	WithTable(size TableSize) Key
+	// TableBytes returns the memory that the key's table holds.
+	TableBytes() int
+}
+
+// TableSize selects between a table that is quick to build and one that is quick to use.
+type TableSize int
+
+const (
+	// SmallTable pays for itself at the second verification.
+	SmallTable TableSize = iota
+	// LargeTable pays for itself, against SmallTable, after about LargeTableUseCount verifications.
+	LargeTable
+)
+
+// LargeTableUseCount is the cost of building a LargeTable, divided by what each use of it saves.
+const LargeTableUseCount = 40
+
+// arithmetic operates on points P and on table entries T, a form of point that is quicker to add.
+// An addition may be incomplete: if its operands are equal, opposite or infinite, the result and
+// every point computed from it must then satisfy isInfinity.
+type arithmetic[P, T any] interface {
+	// parsePoint decodes a SEC 1 point and checks that it is on the curve.
+	parsePoint(point *P, encoded []byte) error
+	// set copies source. Assignment does not, because P may be a pointer.
+	set(point, source *P)
+	double(point *P)
+	negate(point *P)
+	add(sum, a, b *P)
+	// makeEntries may overwrite or keep points.
+	makeEntries(points []P) []T
+	getEntrySize() int
+	setEntry(point *P, entry *T, negative bool)
+	addEntry(point *P, entry *T, negative bool)
+	isInfinity(point *P) bool
+	// hasX reports whether the affine x-coordinate of a finite point is x, which is below the modulus.
+	hasX(point *P, x *big.Int) bool
+}
+
+// curve holds what all keys on one curve share.
+type curve[P, T any] struct {
+	arithmetic[P, T]
+	standard       elliptic.Curve
+	order, modulus *big.Int
+	byteSize       int
+	tableShapes    [2]combShape // by TableSize
+	generator      *comb[T]
+	workspaces     sync.Pool // of *workspace[P, T]
+}
+
+// workspace holds the temporary values of one verification, so that it does not allocate them.
+type workspace[P, T any] struct {
+	r, s, digest, inverse, product, quotient big.Int
+
+	sum                      P
+	hasSum                   bool // false while sum is the empty sum
+	multiples                [2 * oddMultipleCount]P
+	keyTerms, generatorTerms combTerms[T]
+}
+
+var (
+	getP256 = sync.OnceValue(func() *curve[p256Point, p256Entry] {
+		return newCurve(elliptic.P256(), newP256Arithmetic(), combShape{2, 16, 8}, combShape{1, 6, 43}, combShape{2, 9, 15})
+	})
+	getP384 = sync.OnceValue(func() *curve[*nistec.P384Point, *nistec.P384Point] {
+		return newCurve(elliptic.P384(), completeArithmetic[*nistec.P384Point]{nistec.NewP384Point, 48},
+			combShape{2, 13, 15}, combShape{1, 6, 64}, combShape{2, 9, 22})
+	})
+)
+
+// ParseP256 decodes an uncompressed P-256 point. The key keeps encoded.
+func ParseP256(encoded []byte) (Key, error) { return getP256().parseKey(encoded) }
+
+// ParseP384 decodes an uncompressed P-384 point. The key keeps encoded.
+func ParseP384(encoded []byte) (Key, error) { return getP384().parseKey(encoded) }
+
+// newCurve requires the spacing of generatorShape not to exceed that of the other shapes, because
+// the generator's comb shares the doublings of the key's.
+func newCurve[P, T any](standard elliptic.Curve, operations arithmetic[P, T], generatorShape, small, large combShape) *curve[P, T] {
+	parameters := standard.Params()
+	c := &curve[P, T]{
+		arithmetic: operations, standard: standard, order: parameters.N, modulus: parameters.P,
+		byteSize: parameters.BitSize / 8, tableShapes: [2]combShape{SmallTable: small, LargeTable: large},
+	}
+	c.workspaces.New = func() any { return new(workspace[P, T]) }
+	encoded := make([]byte, 1+2*c.byteSize)
+	encoded[0] = uncompressedPrefix
+	parameters.Gx.FillBytes(encoded[1 : 1+c.byteSize])
+	parameters.Gy.FillBytes(encoded[1+c.byteSize:])
+	var generator P
+	if err := c.parsePoint(&generator, encoded); err != nil {
+		panic(err) // The generator is on the curve.
+	}
+	c.generator = c.buildComb(&generator, generatorShape)
+	return c
+}
+
+type key[P, T any] struct {
+	curve   *curve[P, T]
+	encoded []byte
+	point   P
+	table   *comb[T] // may be nil
+}
+
+const uncompressedPrefix = 4
+
+var errNotUncompressed = errors.New("the point is not in uncompressed form")
+
+func (c *curve[P, T]) parseKey(encoded []byte) (Key, error) {
+	if len(encoded) != 1+2*c.byteSize || encoded[0] != uncompressedPrefix {
+		return nil, errNotUncompressed
+	}
+	parsed := &key[P, T]{curve: c, encoded: encoded}
+	if err := c.parsePoint(&parsed.point, encoded); err != nil {
+		return nil, err
+	}
+	return parsed, nil
+}
+
+func (k *key[P, T]) WithTable(size TableSize) Key {
+	result := *k
+	result.table = k.curve.buildComb(&k.point, k.curve.tableShapes[size])
+	return &result
+}
+
+func (k *key[P, T]) TableBytes() int {
+	if k.table == nil {
+		return 0
+	}
+	return len(k.table.entries) * k.curve.getEntrySize()
+}
+
+func (k *key[P, T]) Verify(digest, r, s []byte) bool {
+	c := k.curve
+	w := c.workspaces.Get().(*workspace[P, T])
+	defer c.workspaces.Put(w)
+	if !c.isValidScalar(w.r.SetBytes(r)) || !c.isValidScalar(w.s.SetBytes(s)) {
+		return false
+	}
+	k.computeSum(w, digest)
+	if c.isInfinity(&w.sum) {
+		// An incomplete addition may have met equal operands, which only a constructed input causes.
+		standardKey, err := ecdsa.ParseUncompressedPublicKey(c.standard, k.encoded)
+		return err == nil && ecdsa.Verify(standardKey, digest, &w.r, &w.s)
+	}
+	// r is x modulo the order, and the modulus is less than twice the order.
+	return c.hasX(&w.sum, &w.r) || w.product.Add(&w.r, c.order).Cmp(c.modulus) < 0 && c.hasX(&w.sum, &w.product)
+}
+
+func (c *curve[P, T]) isValidScalar(value *big.Int) bool {
+	return value.Sign() > 0 && value.Cmp(c.order) < 0
+}
+
+// computeSum sets w.sum to (digest/s)·G + (r/s)·Q.
+func (k *key[P, T]) computeSum(w *workspace[P, T], digest []byte) {
+	c := k.curve
+	w.digest.SetBytes(digest[:min(len(digest), c.byteSize)])
+	w.inverse.ModInverse(&w.s, c.order)
+	c.generator.selectTerms(&w.generatorTerms, c.divideByS(w, &w.digest))
+	keyScalar := c.divideByS(w, &w.r)
+	w.hasSum = false
+	if k.table == nil {
+		c.sumWithoutTable(w, &k.point, keyScalar)
+		return
+	}
+	k.table.selectTerms(&w.keyTerms, keyScalar)
+	for round := k.table.spacing - 1; round >= 0; round-- {
+		if w.hasSum {
+			c.double(&w.sum)
+		}
+		c.addTerms(w, k.table, &w.keyTerms, round)
+		c.addTerms(w, c.generator, &w.generatorTerms, round)
+	}
+}
+
+// divideByS returns numerator/s modulo the order.
+func (c *curve[P, T]) divideByS(w *workspace[P, T], numerator *big.Int) scalar {
+	w.quotient.QuoRem(w.product.Mul(numerator, &w.inverse), c.order, &w.product)
+	if w.product.Bit(0) == 1 {
+		return newScalar(&w.product, false)
+	}
+	return newScalar(w.product.Sub(c.order, &w.product), true)
+}
