@@ -25,22 +25,20 @@ func (v *Validator) CheckCAA(ctx context.Context, accountURL string, names []CAA
 }
 
 func (v *Validator) checkCAANames(ctx context.Context, accountURL string, names []CAAName, evidence *Evidence) *acme.Problem {
-	search := caaSearch{indexes: make(map[string]int)}
+	search := make(caaSearch)
 	for _, name := range names {
 		if name.Identifier.Type == acme.IdentifierDNS {
 			base, _ := name.Identifier.SplitWildcard()
-			search.addName(base.Value)
+			search.addName(v.resolver, base.Value)
 		}
 	}
-	search.lookups = v.resolver.Start(ctx, search.questions...)
-	defer search.lookups.Close()
 
 	var problems []*acme.Problem
 	for _, name := range names {
 		if name.Identifier.Type != acme.IdentifierDNS {
 			continue
 		}
-		problem := v.checkCAAName(&search, accountURL, name, evidence)
+		problem := v.checkCAAName(ctx, search, accountURL, name, evidence)
 		if IsLocalFailure(problem) {
 			return problem
 		}
@@ -52,9 +50,9 @@ func (v *Validator) checkCAANames(ctx context.Context, accountURL string, names 
 	return acme.CombineProblems(problems)
 }
 
-func (v *Validator) checkCAAName(search *caaSearch, accountURL string, name CAAName, evidence *Evidence) *acme.Problem {
+func (v *Validator) checkCAAName(ctx context.Context, search caaSearch, accountURL string, name CAAName, evidence *Evidence) *acme.Problem {
 	base, wildcard := name.Identifier.SplitWildcard()
-	owner, answer, err := search.findRelevantSet(base.Value)
+	owner, answer, err := search.findRelevantSet(ctx, base.Value)
 	if err != nil {
 		return newNetworkProblem(acme.DNS, err, "looking up the CAA records of %s", owner)
 	}
@@ -85,28 +83,20 @@ func describeCAASet(owner string, answer resolver.Answer) RecordSet {
 	return set
 }
 
-// caaSearch looks up the names of an order and all their ancestors at once, each one time.
-type caaSearch struct {
-	questions []resolver.Question
-	indexes   map[string]int // index in questions, by name
-	lookups   *resolver.Lookups
-}
+// caaSearch holds the lookups of an order's names and of all their ancestors, which run at once.
+type caaSearch map[string]*resolver.Lookup
 
-func (s *caaSearch) addName(name string) {
-	for ; name != ""; _, name, _ = strings.Cut(name, ".") {
-		if _, found := s.indexes[name]; found {
-			return
-		}
-		s.indexes[name] = len(s.questions)
-		s.questions = append(s.questions, resolver.Question{Name: name, Type: resolver.TypeCAA})
+func (s caaSearch) addName(client *resolver.Client, name string) {
+	for ; name != "" && s[name] == nil; _, name, _ = strings.Cut(name, ".") {
+		s[name] = client.Start(resolver.Question{Name: name, Type: resolver.TypeCAA})
 	}
 }
 
 // findRelevantSet returns the closest name at or above name that has CAA records or whose lookup
 // failed (RFC 8659, Section 3). The resolver follows aliases.
-func (s *caaSearch) findRelevantSet(name string) (owner string, answer resolver.Answer, err error) {
+func (s caaSearch) findRelevantSet(ctx context.Context, name string) (owner string, answer resolver.Answer, err error) {
 	for ; name != ""; _, name, _ = strings.Cut(name, ".") {
-		answer, err := s.lookups.Wait(s.indexes[name])
+		answer, err := s[name].Wait(ctx)
 		// The global DNS has no "test" zone (RFC 6761, Section 6.2), so a resolver that serves only
 		// the names below it may refuse the apex.
 		if name == "test" && errors.Is(err, resolver.ErrRefused) {

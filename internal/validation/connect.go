@@ -69,12 +69,13 @@ func (v *Validator) findAddresses(ctx context.Context, host string) ([]netip.Add
 		return []netip.Addr{address.Unmap()}, nil
 	}
 
-	lookups := v.resolver.Start(ctx, resolver.Question{Name: host, Type: resolver.TypeAAAA}, resolver.Question{Name: host, Type: resolver.TypeA})
-	defer lookups.Close()
 	var addresses []netip.Addr
 	var problem *acme.Problem
-	for index := range 2 {
-		answer, err := lookups.Wait(index)
+	for _, lookup := range [...]*resolver.Lookup{
+		v.resolver.Start(resolver.Question{Name: host, Type: resolver.TypeAAAA}),
+		v.resolver.Start(resolver.Question{Name: host, Type: resolver.TypeA}),
+	} {
+		answer, err := lookup.Wait(ctx)
 		if err != nil && !IsLocalFailure(problem) {
 			problem = newNetworkProblem(acme.DNS, err, "looking up the addresses of %s", host)
 		}

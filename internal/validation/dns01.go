@@ -19,9 +19,7 @@ func (v *Validator) validateDNS(ctx context.Context, request *Request, evidence 
 	if request.Type == acme.ChallengeDNSAccount01 {
 		name = deriveAccountLabel(request.AccountURL) + "." + name
 	}
-	lookups := v.resolver.Start(ctx, resolver.Question{Name: name, Type: resolver.TypeTXT})
-	defer lookups.Close()
-	answer, err := lookups.Wait(0)
+	answer, err := v.resolver.Start(resolver.Question{Name: name, Type: resolver.TypeTXT}).Wait(ctx)
 	if err != nil {
 		return newNetworkProblem(acme.DNS, err, "looking up the TXT records of %s", name)
 	}

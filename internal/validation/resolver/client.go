@@ -1,20 +1,22 @@
-// Package resolver is a DNS stub resolver: it sends queries to configured recursive resolvers, over
-// UDP with retransmission, and over TCP when a response is truncated.
+// Package resolver is a DNS stub resolver. It sends queries to configured recursive resolvers in
+// batches over UDP, with retransmission, and over TCP when a response is truncated. It caches
+// nothing: every answer is to a query that was sent after the lookup started.
 package resolver
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
-	"fmt"
-	"io"
-	"math/rand/v2"
-	"net"
-	"os"
+	"sync"
+	"sync/atomic"
 	"time"
 )
 
-const retransmitInterval = time.Second
+const (
+	// batchInterval is the least time between two batches that are not full. An idle client sends at once.
+	batchInterval = 5 * time.Millisecond
+	// maxBatchSize keeps a burst well within the default socket buffer of a resolver.
+	maxBatchSize = 64
+)
 
 var (
 	// ErrUnavailable reports that no resolver could be asked. It says nothing about the name.
@@ -23,12 +25,18 @@ var (
 	errTimeout = errors.New("the query timed out; check the domain's name servers")
 )
 
-// Client looks up records. It is safe for concurrent use.
+// Client looks up records. It is safe for concurrent use. Callers bound the lookups in progress.
 type Client struct {
 	servers []string
 	timeout time.Duration
-	ctx     context.Context
+	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
+	buffers sync.Pool // of *receiveBuffers
+
+	mutex     sync.Mutex
+	queued    map[Question]*Lookup // not sent yet; fewer than maxBatchSize
+	timer     *time.Timer          // calls flushQueue; pending whenever queued is not empty
+	lastFlush time.Time
 }
 
 // New returns a client of the resolvers at servers (HOST:PORT). A lookup fails after timeout.
@@ -36,8 +44,12 @@ func New(servers []string, timeout time.Duration) (*Client, error) {
 	if len(servers) == 0 {
 		return nil, errors.New("the list of resolvers is empty")
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	return &Client{servers: servers, timeout: timeout, ctx: ctx, cancel: cancel}, nil
+	c := &Client{servers: servers, timeout: timeout, queued: make(map[Question]*Lookup, maxBatchSize)}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.buffers.New = func() any { return newReceiveBuffers() }
+	c.timer = time.AfterFunc(time.Hour, c.flushQueue)
+	c.timer.Stop()
+	return c, nil
 }
 
 // Close makes all present and future lookups fail with ErrUnavailable.
@@ -45,122 +57,79 @@ func (c *Client) Close() {
 	c.cancel()
 }
 
-// Lookups is a set of concurrent lookups, used by one goroutine.
-type Lookups struct {
-	results []result
-	cancel  func()
+// Lookup is a question in progress. Callers that ask it before it is sent share one Lookup.
+type Lookup struct {
+	question Question
+	usesTCP  atomic.Bool
+	finished atomic.Bool   // set by the one goroutine that then writes the result
+	done     chan struct{} // closed once answer and err are written
+	answer   Answer
+	err      error
 }
 
-type result struct {
-	done   chan struct{} // closed when answer and err are set
-	answer Answer
-	err    error
-}
-
-// Start begins one lookup for each question. The caller must call Close.
-func (c *Client) Start(ctx context.Context, questions ...Question) *Lookups {
-	ctx, cancel := context.WithTimeoutCause(ctx, c.timeout, errTimeout)
-	stop := context.AfterFunc(c.ctx, cancel)
-	lookups := &Lookups{results: make([]result, len(questions)), cancel: func() { stop(); cancel() }}
-	for index, question := range questions {
-		result := &lookups.results[index]
-		result.done = make(chan struct{})
-		go func() {
-			defer close(result.done)
-			result.answer, result.err = c.lookUp(ctx, question)
-		}()
+// Start begins a lookup.
+func (c *Client) Start(question Question) *Lookup {
+	if err := checkName(question.Name); err != nil {
+		lookup := newLookup(question)
+		lookup.finish(Answer{}, err)
+		return lookup
 	}
-	return lookups
-}
-
-// Wait returns the result of the question at index.
-func (l *Lookups) Wait(index int) (Answer, error) {
-	result := &l.results[index]
-	<-result.done
-	return result.answer, result.err
-}
-
-// Close abandons the lookups that have not finished.
-func (l *Lookups) Close() {
-	l.cancel()
-}
-
-// lookUp tries each server in turn, from a random one, until one is reachable.
-func (c *Client) lookUp(ctx context.Context, question Question) (Answer, error) {
-	id := uint16(rand.Uint32())
-	query, err := packQuery(id, question)
-	if err != nil {
-		return Answer{}, err
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if lookup := c.queued[question]; lookup != nil {
+		return lookup
 	}
-	first := rand.IntN(len(c.servers))
-	for offset := range c.servers {
-		server := c.servers[(first+offset)%len(c.servers)]
-		answer, err := exchange(ctx, "udp", server, query, question)
-		if errors.Is(err, errTruncated) {
-			answer, err = exchange(ctx, "tcp", server, query, question)
-		}
-		if c.ctx.Err() != nil {
-			break
-		}
-		if err != nil && ctx.Err() != nil {
-			return Answer{}, context.Cause(ctx)
-		}
-		if _, unreachable := errors.AsType[*net.OpError](err); !unreachable {
-			return answer, err
-		}
+	lookup := newLookup(question)
+	c.queued[question] = lookup
+	switch len(c.queued) {
+	case 1:
+		c.timer.Reset(batchInterval - time.Since(c.lastFlush))
+	case maxBatchSize:
+		go c.takeBatch().run()
 	}
-	return Answer{}, ErrUnavailable
+	return lookup
 }
 
-func exchange(ctx context.Context, network, server string, query []byte, question Question) (Answer, error) {
-	var dialer net.Dialer
-	conn, err := dialer.DialContext(ctx, network, server)
-	if err != nil {
-		return Answer{}, err
-	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	if network == "tcp" {
-		return exchangeTCP(conn, query, question)
-	}
-	return exchangeUDP(conn, query, question)
-}
-
-func exchangeUDP(conn net.Conn, query []byte, question Question) (Answer, error) {
-	buffer := make([]byte, maxUDPSize)
-	for {
-		if _, err := conn.Write(query); err != nil {
-			return Answer{}, err
-		}
-		if err := conn.SetReadDeadline(time.Now().Add(retransmitInterval)); err != nil {
-			return Answer{}, err
-		}
-		for {
-			size, err := conn.Read(buffer)
-			if errors.Is(err, os.ErrDeadlineExceeded) {
-				break
-			}
-			if err != nil {
-				return Answer{}, err
-			}
-			if answer, err := parseResponse(buffer[:size], binary.BigEndian.Uint16(query), question); !errors.Is(err, errUnrelated) {
-				return answer, err
-			}
-		}
+func (c *Client) flushQueue() {
+	c.mutex.Lock()
+	queued := c.takeBatch()
+	c.mutex.Unlock()
+	if len(queued.lookups) > 0 {
+		queued.run()
 	}
 }
 
-func exchangeTCP(conn net.Conn, query []byte, question Question) (Answer, error) {
-	if _, err := conn.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(query))), query...)); err != nil {
-		return Answer{}, err
+// takeBatch empties the queue. The caller holds the mutex.
+func (c *Client) takeBatch() *batch {
+	lookups := make([]*Lookup, 0, len(c.queued))
+	for _, lookup := range c.queued {
+		lookups = append(lookups, lookup)
 	}
-	var length [2]byte
-	if _, err := io.ReadFull(conn, length[:]); err != nil {
-		return Answer{}, fmt.Errorf("reading the response over TCP: %w", err)
+	clear(c.queued)
+	c.lastFlush = time.Now()
+	return &batch{client: c, lookups: lookups}
+}
+
+func newLookup(question Question) *Lookup {
+	return &Lookup{question: question, done: make(chan struct{})}
+}
+
+// finish sets the result, and reports whether it was the first one.
+func (l *Lookup) finish(answer Answer, err error) bool {
+	if l.finished.Swap(true) {
+		return false
 	}
-	response := make([]byte, binary.BigEndian.Uint16(length[:]))
-	if _, err := io.ReadFull(conn, response); err != nil {
-		return Answer{}, fmt.Errorf("reading the response over TCP: %w", err)
+	l.answer, l.err = answer, err
+	close(l.done)
+	return true
+}
+
+// Wait returns the result. The answer is shared, so the caller must not modify it.
+func (l *Lookup) Wait(ctx context.Context) (Answer, error) {
+	select {
+	case <-l.done:
+		return l.answer, l.err
+	case <-ctx.Done():
+		return Answer{}, ctx.Err()
 	}
-	return parseResponse(response, binary.BigEndian.Uint16(query), question)
 }

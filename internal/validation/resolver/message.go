@@ -1,6 +1,7 @@
 package resolver
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -17,8 +18,12 @@ const (
 	TypeCAA  = dnsmessage.Type(257)
 )
 
-// maxUDPSize is the advertised EDNS payload size. It avoids IP fragmentation.
-const maxUDPSize = 1232
+const (
+	// maxUDPSize is the advertised EDNS payload size. It avoids IP fragmentation.
+	maxUDPSize   = 1232
+	maxNameSize  = 253
+	maxLabelSize = 63
+)
 
 var (
 	// ErrRefused reports the response code REFUSED.
@@ -53,23 +58,33 @@ type CAA struct {
 	Tag, Value string
 }
 
-// packQuery encodes a recursive query. CD is clear, so that the resolver validates, and AD is set,
-// so that it reports the result (RFC 6840, Section 5.7).
-func packQuery(id uint16, question Question) ([]byte, error) {
-	name, err := dnsmessage.NewName(question.Name + ".")
-	if err != nil {
-		return nil, fmt.Errorf("invalid name: %w", err)
+// appendQuery appends a recursive query. CD is clear, so that the resolver validates, and AD is set,
+// so that it reports the result (RFC 6840, Section 5.7). The name must have passed checkName.
+func appendQuery(buffer []byte, id uint16, question Question) []byte {
+	const (
+		flagsAndCounts = "\x01\x20" + "\x00\x01\x00\x00\x00\x00\x00\x01"          // RD and AD; a question and an additional record
+		optRecord      = "\x00\x00\x29" + "\x04\xd0" + "\x00\x00\x00\x00\x00\x00" // RFC 6891, Section 6.1.2, with maxUDPSize
+	)
+	buffer = append(binary.BigEndian.AppendUint16(buffer, id), flagsAndCounts...)
+	for label := range strings.SplitSeq(question.Name, ".") {
+		buffer = append(append(buffer, byte(len(label))), label...)
 	}
-	var options dnsmessage.ResourceHeader
-	if err := options.SetEDNS0(maxUDPSize, dnsmessage.RCodeSuccess, false); err != nil {
-		return nil, err
+	buffer = binary.BigEndian.AppendUint16(append(buffer, 0), uint16(question.Type))
+	buffer = binary.BigEndian.AppendUint16(buffer, uint16(dnsmessage.ClassINET))
+	return append(buffer, optRecord...)
+}
+
+// checkName applies the size limits of RFC 1035, Section 2.3.4.
+func checkName(name string) error {
+	if len(name) > maxNameSize {
+		return fmt.Errorf("the name has %d bytes, more than %d", len(name), maxNameSize)
 	}
-	message := dnsmessage.Message{
-		Header:      dnsmessage.Header{ID: id, RecursionDesired: true, AuthenticData: true},
-		Questions:   []dnsmessage.Question{{Name: name, Type: question.Type, Class: dnsmessage.ClassINET}},
-		Additionals: []dnsmessage.Resource{{Header: options, Body: &dnsmessage.OPTResource{}}},
+	for label := range strings.SplitSeq(name, ".") {
+		if len(label) == 0 || len(label) > maxLabelSize {
+			return fmt.Errorf("a label has %d bytes, expected 1 to %d", len(label), maxLabelSize)
+		}
 	}
-	return message.Pack()
+	return nil
 }
 
 // parseResponse returns errUnrelated for a message that is not the response to this query, and
@@ -81,7 +96,7 @@ func parseResponse(message []byte, id uint16, question Question) (Answer, error)
 		return Answer{}, errUnrelated
 	}
 	echoed, err := parser.Question()
-	if err != nil || echoed.Type != question.Type || !strings.EqualFold(echoed.Name.String(), question.Name+".") {
+	if err != nil || echoed.Type != question.Type || !strings.EqualFold(string(echoed.Name.Data[:echoed.Name.Length-1]), question.Name) {
 		return Answer{}, errUnrelated
 	}
 	if header.Truncated {

@@ -1,0 +1,214 @@
+package resolver
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/ipv4"
+)
+
+const (
+	// firstRetransmitDelay doubles with each retransmission.
+	firstRetransmitDelay = 500 * time.Millisecond
+	receiveBufferCount   = 16
+	typicalQuerySize     = 64
+)
+
+// batch is a set of lookups that are sent together. Each attempt has a socket of its own, and so a
+// random source port. Earlier attempts keep listening, so a slow resolver still gets the whole timeout.
+type batch struct {
+	client  *Client
+	lookups []*Lookup
+
+	finishedCount atomic.Int32
+	// ctx ends when every lookup has finished, at the timeout, or when the client closes.
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+// run returns when every lookup has a result.
+func (b *batch) run() {
+	b.ctx, b.cancel = context.WithTimeout(b.client.ctx, b.client.timeout)
+	defer b.cancel()
+	err := b.startAttempts()
+	for _, lookup := range b.lookups {
+		lookup.finish(Answer{}, err)
+	}
+}
+
+// startAttempts asks the servers in turn, from a random one. It returns the error of the lookups
+// that are then still unanswered.
+func (b *batch) startAttempts() error {
+	servers := b.client.servers
+	next := rand.IntN(len(servers))
+	unreachable := make(chan struct{})
+	activeCount, unreachableCount := 0, 0
+	startAttempt := func() {
+		server := servers[next%len(servers)]
+		next++
+		activeCount++
+		go func() {
+			b.exchangeUDP(server)
+			select {
+			case unreachable <- struct{}{}:
+			case <-b.ctx.Done():
+			}
+		}()
+	}
+
+	startAttempt()
+	delay := firstRetransmitDelay
+	timer := time.NewTimer(delay)
+	defer timer.Stop()
+	for b.ctx.Err() == nil {
+		select {
+		case <-b.ctx.Done():
+		case <-timer.C:
+			startAttempt()
+			delay *= 2
+			timer.Reset(delay)
+		case <-unreachable:
+			unreachableCount++
+			if activeCount--; activeCount > 0 || b.ctx.Err() != nil {
+				continue
+			}
+			if unreachableCount >= len(servers) {
+				return ErrUnavailable
+			}
+			startAttempt()
+		}
+	}
+	if b.client.ctx.Err() != nil {
+		return ErrUnavailable
+	}
+	return errTimeout
+}
+
+func (b *batch) finishLookup(lookup *Lookup, answer Answer, err error) {
+	if lookup.finish(answer, err) && int(b.finishedCount.Add(1)) == len(b.lookups) {
+		b.cancel()
+	}
+}
+
+// dialServer returns a connection and the function that closes it. It also closes when b.ctx ends.
+func (b *batch) dialServer(network, server string) (_ net.Conn, closeConn func(), _ error) {
+	var dialer net.Dialer
+	conn, err := dialer.DialContext(b.ctx, network, server)
+	if err != nil {
+		return nil, nil, err
+	}
+	stop := context.AfterFunc(b.ctx, func() { _ = conn.Close() })
+	return conn, func() { stop(); _ = conn.Close() }, nil
+}
+
+type receiveBuffers [receiveBufferCount]ipv4.Message
+
+func newReceiveBuffers() *receiveBuffers {
+	var buffers receiveBuffers
+	for index := range buffers {
+		buffers[index].Buffers = [][]byte{make([]byte, maxUDPSize)}
+	}
+	return &buffers
+}
+
+// exchangeUDP sends the unanswered questions to server, with consecutive IDs from a random one, and
+// handles responses until b.ctx ends or the server proves unreachable.
+func (b *batch) exchangeUDP(server string) {
+	conn, closeConn, err := b.dialServer("udp", server)
+	if err != nil {
+		return
+	}
+	defer closeConn()
+	packetConn := ipv4.NewPacketConn(conn.(*net.UDPConn))
+	firstID := uint16(rand.Uint32())
+	for unsent := b.encodeQueries(firstID); len(unsent) > 0; {
+		sentCount, err := packetConn.WriteBatch(unsent, 0)
+		if err != nil {
+			return
+		}
+		unsent = unsent[sentCount:]
+	}
+	buffers := b.client.buffers.Get().(*receiveBuffers)
+	defer b.client.buffers.Put(buffers)
+	for b.ctx.Err() == nil {
+		receivedCount, err := packetConn.ReadBatch(buffers[:], 0)
+		if err != nil {
+			return
+		}
+		for _, message := range buffers[:receivedCount] {
+			b.handleResponse(server, message.Buffers[0][:message.N], firstID)
+		}
+	}
+}
+
+func (b *batch) encodeQueries(firstID uint16) []ipv4.Message {
+	messages := make([]ipv4.Message, 0, len(b.lookups))
+	queries := make([][]byte, len(b.lookups))
+	buffer := make([]byte, 0, typicalQuerySize*len(b.lookups))
+	for index, lookup := range b.lookups {
+		if lookup.finished.Load() || lookup.usesTCP.Load() {
+			continue
+		}
+		start := len(buffer)
+		buffer = appendQuery(buffer, firstID+uint16(index), lookup.question)
+		queries[index] = buffer[start:]
+		messages = append(messages, ipv4.Message{Buffers: queries[index : index+1]})
+	}
+	return messages
+}
+
+func (b *batch) handleResponse(server string, response []byte, firstID uint16) {
+	if len(response) < 2 {
+		return
+	}
+	id := binary.BigEndian.Uint16(response)
+	if int(id-firstID) >= len(b.lookups) {
+		return
+	}
+	lookup := b.lookups[id-firstID]
+	switch answer, err := parseResponse(response, id, lookup.question); {
+	case errors.Is(err, errUnrelated):
+	case errors.Is(err, errTruncated):
+		if !lookup.usesTCP.Swap(true) {
+			go b.lookUpOverTCP(server, lookup)
+		}
+	default:
+		b.finishLookup(lookup, answer, err)
+	}
+}
+
+func (b *batch) lookUpOverTCP(server string, lookup *Lookup) {
+	id := uint16(rand.Uint32())
+	response, err := b.exchangeTCP(server, appendQuery(nil, id, lookup.question))
+	if err == nil {
+		answer, err := parseResponse(response, id, lookup.question)
+		b.finishLookup(lookup, answer, err)
+	} else if b.ctx.Err() == nil {
+		b.finishLookup(lookup, Answer{}, fmt.Errorf("%w over TCP: %w", ErrUnavailable, err))
+	}
+}
+
+func (b *batch) exchangeTCP(server string, query []byte) ([]byte, error) {
+	conn, closeConn, err := b.dialServer("tcp", server)
+	if err != nil {
+		return nil, err
+	}
+	defer closeConn()
+	if _, err := conn.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(query))), query...)); err != nil {
+		return nil, err
+	}
+	var length [2]byte
+	if _, err := io.ReadFull(conn, length[:]); err != nil {
+		return nil, err
+	}
+	response := make([]byte, binary.BigEndian.Uint16(length[:]))
+	_, err = io.ReadFull(conn, response)
+	return response, err
+}
