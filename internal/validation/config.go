@@ -39,7 +39,7 @@ type Config struct {
 
 	// Dial opens TCP connections to subscribers, after the address passed ipfilter.Check.
 	// Nil selects the operating system's sockets.
-	Dial       func(ctx context.Context, address netip.AddrPort) (net.Conn, error)
+	Dial       func(ctx context.Context, address netip.AddrPort, timeout time.Duration) (net.Conn, error)
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }

@@ -47,9 +47,11 @@ func (v *Validator) connect(ctx context.Context, host string, port int) (*subscr
 }
 
 func (v *Validator) dialAddress(ctx context.Context, address netip.AddrPort) (*subscriberConn, error) {
-	dialCtx, cancel := context.WithTimeout(ctx, v.config.ResponseTimeout)
-	defer cancel()
-	conn, err := v.config.Dial(dialCtx, address)
+	conn, err := v.config.Dial(ctx, address, v.config.ResponseTimeout)
+	// For IPv6 the same error number means that this machine has no IPv6 address.
+	if errors.Is(err, syscall.EADDRNOTAVAIL) && address.Addr().Is4() {
+		return nil, errNoLocalPort
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -100,24 +102,6 @@ func (v *Validator) findAddresses(ctx context.Context, host string) ([]netip.Add
 	}
 }
 
-// dialTCP opens a connection that closes with a reset. TIME_WAIT would otherwise limit each pair of
-// addresses to about 470 connections a second.
-func dialTCP(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
-	dialer := net.Dialer{KeepAlive: -1}
-	conn, err := dialer.DialTCP(ctx, "tcp", netip.AddrPort{}, address)
-	if err != nil {
-		// For IPv6 the same error number means that this machine has no IPv6 address.
-		if errors.Is(err, syscall.EADDRNOTAVAIL) && address.Addr().Is4() {
-			return nil, errNoLocalPort
-		}
-		return nil, err
-	}
-	if err := conn.SetLinger(0); err != nil {
-		return nil, errors.Join(err, conn.Close())
-	}
-	return conn, nil
-}
-
 // describeNetworkError words err for a subscriber, without the CA's local addresses.
 func describeNetworkError(err error) string {
 	if errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded) {
@@ -128,6 +112,9 @@ func describeNetworkError(err error) string {
 	}
 	if operationError, ok := errors.AsType[*net.OpError](err); ok {
 		err = operationError.Err
+	}
+	if code, ok := errors.AsType[syscall.Errno](err); ok {
+		err = code
 	}
 	return truncateText(err.Error())
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"heliotrope.example/mtca/internal/acme"
 )
@@ -21,7 +22,7 @@ type recordingDialer struct {
 	dialed    []string
 }
 
-func (d *recordingDialer) dial(_ context.Context, address netip.AddrPort) (net.Conn, error) {
+func (d *recordingDialer) dial(_ context.Context, address netip.AddrPort, _ time.Duration) (net.Conn, error) {
 	d.dialed = append(d.dialed, address.String())
 	response, found := d.responses[address.String()]
 	if !found {

@@ -156,20 +156,25 @@ func (v *Validator) fetchURL(ctx context.Context, target *url.URL, port int, evi
 		// The subscriber may not have a valid certificate yet; the key authorization is the proof.
 		stream = tls.Client(conn, &tls.Config{ServerName: host, InsecureSkipVerify: true, MinVersion: tls.VersionTLS12})
 	}
-	response, err := exchangeHTTP(stream, target)
+	response, err := v.exchangeHTTP(stream, target)
 	if err != nil {
 		return httpResponse{}, newNetworkProblem(acme.Connection, err, "fetching %s from %s", target, conn.address)
 	}
 	return response, nil
 }
 
-func exchangeHTTP(stream io.ReadWriter, target *url.URL) (httpResponse, error) {
-	request := http.Request{Method: http.MethodGet, URL: target, Close: true, Header: http.Header{"User-Agent": {userAgent}, "Accept": {"*/*"}}}
-	if err := request.Write(stream); err != nil {
+// exchangeHTTP requires a target that url.Parse accepted, which excludes control characters.
+func (v *Validator) exchangeHTTP(stream io.ReadWriter, target *url.URL) (httpResponse, error) {
+	request := "GET " + target.RequestURI() + " HTTP/1.1\r\nHost: " + target.Host +
+		"\r\nUser-Agent: " + userAgent + "\r\nAccept: */*\r\nConnection: close\r\n\r\n"
+	if _, err := io.WriteString(stream, request); err != nil {
 		return httpResponse{}, err
 	}
 	limited := &io.LimitedReader{R: stream, N: maxResponseSize}
-	response, err := readResponse(bufio.NewReader(limited))
+	reader := v.readers.Get().(*bufio.Reader)
+	defer v.readers.Put(reader)
+	reader.Reset(limited)
+	response, err := readResponse(reader)
 	if limited.N == 0 {
 		return httpResponse{}, fmt.Errorf("the response has more than %d bytes", maxResponseSize)
 	}

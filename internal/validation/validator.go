@@ -3,11 +3,13 @@
 package validation
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sync/semaphore"
@@ -21,6 +23,7 @@ type Validator struct {
 	config   Config
 	resolver *resolver.Client
 	metrics  metrics
+	readers  sync.Pool // of *bufio.Reader
 	// The limits are separate so that unresponsive subscribers cannot block finalization.
 	validationSlots, caaSlots *semaphore.Weighted
 }
@@ -38,6 +41,7 @@ func New(config Config) (*Validator, error) {
 	return &Validator{
 		config:          config,
 		resolver:        client,
+		readers:         sync.Pool{New: func() any { return bufio.NewReader(nil) }},
 		metrics:         newMetrics(config.Registerer),
 		validationSlots: semaphore.NewWeighted(int64(config.MaxConcurrent)),
 		caaSlots:        semaphore.NewWeighted(int64(config.MaxConcurrent)),
