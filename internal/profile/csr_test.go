@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"math/big"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -168,6 +169,32 @@ func TestWeakRSAKeys(t *testing.T) {
 			t.Errorf("%s: error %v, expected %q", name, err, test.expected)
 		}
 	}
+}
+
+// FuzzParseCertificateRequest compares the parser with crypto/x509 wherever both accept the input.
+func FuzzParseCertificateRequest(f *testing.F) {
+	template := x509.CertificateRequest{Subject: pkix.Name{CommonName: "a.com"}, DNSNames: []string{"b.com"}, IPAddresses: []net.IP{{1, 1, 1, 1}}}
+	f.Add(must(x509.CreateCertificateRequest(rand.Reader, &template, newP256Key())))
+	f.Add(createCSR(getSupportedKeys()["RSA-2048"], x509.SHA256WithRSAPSS))
+	f.Fuzz(func(t *testing.T, der []byte) {
+		actual, err := parseCertificateRequest(der)
+		if err != nil {
+			return
+		}
+		expected, err := x509.ParseCertificateRequest(der)
+		if err != nil {
+			return
+		}
+		if !bytes.Equal(actual.signedPart, expected.RawTBSCertificateRequest) || !bytes.Equal(actual.publicKeyInfo, expected.RawSubjectPublicKeyInfo) ||
+			!bytes.Equal(actual.signature, expected.Signature) || actual.signatureAlgorithm != 0 && actual.signatureAlgorithm != expected.SignatureAlgorithm {
+			t.Fatalf("parsed %+v, but crypto/x509 gives %+v", actual, expected)
+		}
+		for _, name := range expected.DNSNames {
+			if !slices.Contains(actual.identifiers, acme.Identifier{Type: acme.IdentifierDNS, Value: name}) {
+				t.Fatalf("the identifiers %v lack %q", actual.identifiers, name)
+			}
+		}
+	})
 }
 
 func BenchmarkCheckCSR(b *testing.B) {

@@ -66,7 +66,8 @@ func (p *Policy) BuildEntry(profileName string, identifiers []acme.Identifier, p
 }
 
 func (p *Policy) marshalExtensions(identifiers []acme.Identifier, notAfter time.Time) ([]byte, error) {
-	var builder cryptobyte.Builder
+	const typicalSize = 384
+	builder := cryptobyte.NewBuilder(make([]byte, 0, typicalSize))
 	builder.AddASN1(asn1.SEQUENCE, func(extensions *cryptobyte.Builder) {
 		extensions.AddBytes(p.constantExtensions)
 		if p.config.CRLURL != nil {

@@ -27,10 +27,14 @@ func (p *Policy) checkAndMarshalKey(key crypto.PublicKey) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the key is invalid: %w", err)
 	}
+	return publicKeyInfo, p.checkKeyNotBlocked(publicKeyInfo)
+}
+
+func (p *Policy) checkKeyNotBlocked(publicKeyInfo []byte) error {
 	if p.blockedKeys[sha256.Sum256(publicKeyInfo)] {
-		return nil, errors.New("the key is blocked because it is known to be compromised")
+		return errors.New("the key is blocked because it is known to be compromised")
 	}
-	return publicKeyInfo, nil
+	return nil
 }
 
 func checkKeyStrength(key crypto.PublicKey) error {

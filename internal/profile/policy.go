@@ -10,15 +10,17 @@ import (
 	"maps"
 	"slices"
 
+	"heliotrope.example/mtca/internal/sigverify"
 	"heliotrope.example/mtca/mtc"
 )
 
-// Policy is immutable and safe for concurrent use.
+// Policy is safe for concurrent use.
 type Policy struct {
-	config       Config
-	blockedNames *nameBlocklist
-	blockedKeys  keyBlocklist
-	issuer       []byte
+	config          Config
+	blockedNames    *nameBlocklist
+	blockedKeys     keyBlocklist
+	requestVerifier *sigverify.Verifier
+	issuer          []byte
 	// constantExtensions holds the encoded extensions that are the same in every certificate.
 	constantExtensions []byte
 }
@@ -35,6 +37,7 @@ func New(config Config) (*Policy, error) {
 		config:             config.withDefaults(),
 		blockedNames:       newNameBlocklist(),
 		blockedKeys:        make(keyBlocklist),
+		requestVerifier:    sigverify.NewRequestVerifier(),
 		issuer:             mtc.MarshalIssuerName(config.CAID),
 		constantExtensions: marshalConstantExtensions(&config),
 	}
