@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	minRSABits = 2048
+	minRSABits = 1024
 	maxRSABits = 8192
 )
 

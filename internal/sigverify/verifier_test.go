@@ -11,6 +11,7 @@ import (
 	"crypto/rsa"
 	"crypto/x509"
 	"errors"
+	"math/big"
 	mathrand "math/rand/v2"
 	"sync"
 	"testing"
@@ -107,7 +108,7 @@ func TestRejectsMismatchedAlgorithmsAndKeys(t *testing.T) {
 	for _, unsupported := range []*sample{
 		offCurve,
 		newSample(t, "P-521", x509.ECDSAWithSHA512, must(ecdsa.GenerateKey(elliptic.P521(), rand.Reader)), crypto.SHA512),
-		newSample(t, "RSA-1024", x509.SHA256WithRSA, must(rsa.GenerateKey(rand.Reader, 1024)), crypto.SHA256),
+		{name: "RSA-512", publicKeyInfo: must(x509.MarshalPKIXPublicKey(&rsa.PublicKey{N: new(big.Int).SetBit(big.NewInt(1), 511, 1), E: 65537}))},
 		newSample(t, "Ed25519", x509.PureEd25519, ed25519.NewKeyFromSeed(make([]byte, 32)), 0),
 	} {
 		if err := unsupported.verify(verifier); err == nil || errors.Is(err, ErrInvalidSignature) {
