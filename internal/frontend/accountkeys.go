@@ -107,7 +107,7 @@ func (f *Frontend) parseKeyChange(e *exchange) (*jws.Key, error) {
 	if err := f.checkAccountKey(key); err != nil {
 		return nil, err
 	}
-	if err := key.Verify(inner); err != nil {
+	if err := key.Verify(f.verifier, inner); err != nil {
 		return nil, acme.NewProblem(acme.Malformed, "inner %v", err)
 	}
 	var request struct {

@@ -50,7 +50,7 @@ func (f *Frontend) authenticate(e *exchange, message *jws.Message, allowed signe
 	if err != nil {
 		return err
 	}
-	if err := e.key.Verify(message); err != nil {
+	if err := e.key.Verify(f.verifier, message); err != nil {
 		return acme.NewProblem(acme.Malformed, "%v", err)
 	}
 	if !f.redeemNonce(e, header.Nonce) {

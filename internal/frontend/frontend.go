@@ -19,6 +19,7 @@ import (
 	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/profile"
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sigverify"
 	"heliotrope.example/mtca/internal/validation"
 	"heliotrope.example/mtca/mtc"
 )
@@ -83,6 +84,7 @@ type Frontend struct {
 	standaloneProperties []byte
 
 	nonces      *nonce.Issuer
+	verifier    *sigverify.Verifier
 	accounts    *accountCache
 	subtrees    *subtreeCache
 	blockedKeys blockedKeySet
@@ -107,7 +109,7 @@ func New(config Config, settings Settings) (*Frontend, error) {
 	}
 	f := &Frontend{
 		config: config, urls: urlSet{config.BaseURL}, metrics: newMetrics(config.Registerer),
-		nonces: nonces, accounts: newAccountCache(), subtrees: newSubtreeCache(),
+		nonces: nonces, verifier: sigverify.NewAccountVerifier(), accounts: newAccountCache(), subtrees: newSubtreeCache(),
 		limiter: quota.NewLimiter(config.Mux), gate: admission.NewGate(),
 		requestSlots: admission.NewPool(maxRequestCount), jobSlots: admission.NewPool(config.MaxJobCount),
 		standaloneProperties: mtc.NewStandaloneProperties(config.CA.ID()).MarshalPEM(),

@@ -13,6 +13,8 @@ import (
 	"testing"
 
 	"github.com/go-jose/go-jose/v4"
+
+	"heliotrope.example/mtca/internal/sigverify"
 )
 
 func must[T any](value T, err error) T {
@@ -50,7 +52,7 @@ func TestVerifyAcceptsOnlyTheSignedMessage(t *testing.T) {
 	for algorithm, body := range bodies {
 		message := must(Parse(body))
 		key := must(ParsePublicKeyInfo(must(ParseJWK(message.Header.JWK)).PublicKeyInfo))
-		if err := key.Verify(message); err != nil || string(message.Payload) != `{"field":1}` {
+		if err := key.Verify(sigverify.NewAccountVerifier(), message); err != nil || string(message.Payload) != `{"field":1}` {
 			t.Errorf("%s: payload %q, error %v", algorithm, message.Payload, err)
 		}
 		for name, alter := range map[string]func(*Message){
@@ -60,7 +62,7 @@ func TestVerifyAcceptsOnlyTheSignedMessage(t *testing.T) {
 			"algorithm": func(m *Message) { m.Header.Algorithm = "none" },
 		} {
 			altered := must(Parse(body))
-			if alter(altered); key.Verify(altered) == nil {
+			if alter(altered); key.Verify(sigverify.NewAccountVerifier(), altered) == nil {
 				t.Errorf("%s: accepted an altered %s", algorithm, name)
 			}
 		}
@@ -121,7 +123,7 @@ func FuzzParse(f *testing.F) {
 			return
 		}
 		key, err := ParseJWK(message.Header.JWK)
-		if err != nil || key.Verify(message) != nil {
+		if err != nil || key.Verify(sigverify.NewAccountVerifier(), message) != nil {
 			return
 		}
 		header, _, _ := bytes.Cut(message.signingInput, []byte("."))

@@ -7,14 +7,14 @@ import (
 	"crypto/mldsa"
 	"crypto/rsa"
 	"crypto/sha256"
-	"crypto/sha512"
 	"crypto/x509"
 	"encoding/json/v2"
 	"errors"
 	"fmt"
-	"math/big"
 
 	"github.com/go-jose/go-jose/v4"
+
+	"heliotrope.example/mtca/internal/sigverify"
 )
 
 // ListAccountAlgorithms returns the algorithms of account keys. ML-DSA keys sign only the
@@ -109,35 +109,12 @@ func (k *Key) ComputeThumbprint() ([sha256.Size]byte, error) {
 func (k *Key) MarshalJWK() ([]byte, error) { return jose.JSONWebKey{Key: k.Public}.MarshalJSON() }
 
 // Verify checks the signature of m.
-func (k *Key) Verify(m *Message) error {
+func (k *Key) Verify(verifier *sigverify.Verifier, m *Message) error {
 	if m.Header.Algorithm != k.Algorithm {
 		return fmt.Errorf("JWS algorithm is %.32q, but the key requires %s", m.Header.Algorithm, k.Algorithm)
 	}
-	var valid bool
-	switch public := k.Public.(type) {
-	case *rsa.PublicKey:
-		digest := sha256.Sum256(m.signingInput)
-		valid = rsa.VerifyPKCS1v15(public, crypto.SHA256, digest[:], m.signature) == nil
-	case *mldsa.PublicKey:
-		valid = mldsa.Verify(public, m.signingInput, m.signature, nil) == nil
-	case *ecdsa.PublicKey:
-		if public.Curve == elliptic.P256() {
-			digest := sha256.Sum256(m.signingInput)
-			valid = verifyECDSA(public, digest[:], m.signature)
-		} else {
-			digest := sha512.Sum384(m.signingInput)
-			valid = verifyECDSA(public, digest[:], m.signature)
-		}
-	}
-	if !valid {
-		return errors.New("JWS signature is invalid")
+	if err := verifier.VerifyJWS(k.PublicKeyInfo, m.signingInput, m.signature); err != nil {
+		return fmt.Errorf("JWS signature is invalid: %w", err)
 	}
 	return nil
-}
-
-// verifyECDSA checks a signature of two integers that are each as long as digest (RFC 7518, Section 3.4).
-func verifyECDSA(public *ecdsa.PublicKey, digest, signature []byte) bool {
-	size := len(digest)
-	return len(signature) == 2*size &&
-		ecdsa.Verify(public, digest, new(big.Int).SetBytes(signature[:size]), new(big.Int).SetBytes(signature[size:]))
 }
