@@ -1,0 +1,43 @@
+# CPU cost of validation and CAA
+
+**Problem.** The first version used a socket and a goroutine for each DNS query, `net.Dialer` and `http.Request.Write`.
+One http-01 validation and one CAA check took about 6 verify units, half of the whole budget.
+
+`BenchmarkChecks` offers 3,000 checks/s to a validator on 2 cores, with the responders in another process, and reports
+process CPU time. About 36 µs of each figure is the load generator's timer. On loopback the kernel charges the
+receiver's packet processing to the sender. The machine was shared and busy.
+
+## DNS
+
+| CAA check of `www.site.test` | CPU | Allocations |
+|---|---|---|
+| A socket for each query | 226 µs | 99 |
+| A socket for each batch | 95 µs | 16 |
+
+A batch holds the queries of 5 ms, or 64, and uses one `sendmmsg` call and few `recvmmsg` calls. An idle client sends at
+once. Options that were considered and not built:
+
+- **Long-lived shared sockets** would save the socket's setup, about 7 µs a check in the profile. They need a table of
+  pending IDs and a timer wheel, fix the source port, and land on one thread of a resolver that uses `SO_REUSEPORT`.
+- **A cache** would help only for top-level domains and shared parents. A batch already asks each question once, which
+  removes nearly all of those queries with no staleness. A lookup never joins a query that was already sent.
+- **Pipelining over TCP** batches better, but many resolvers answer one connection's queries in turn.
+
+## http-01
+
+Three alternating runs of each step, in µs; each row includes those above it.
+
+| Step | Runs | Allocations |
+|---|---|---|
+| First version | 405, 454, 336 | 133 |
+| Batched DNS | 276, 242, 223 | 80 |
+| A formatted request and a pooled reader | 260, 241, 236 | 69 (5 KB instead of 14) |
+| `TCP_QUICKACK` off, so that the request carries the handshake's last acknowledgement | 266, 238, 227 | 76 |
+| Own `socket` and `connect` calls instead of `net.Dialer` | 243, 213, 188 | 49 |
+
+The third and fourth steps are within the noise; they stay because they remove 9 KB of garbage and a packet. I expected
+more from them. `net.Dialer` always waits for the poller, even when `connect` has finished, and then reads the error
+state and both addresses and sets `TCP_NODELAY`. On a real network the wait remains, so the last step gains less there.
+
+In the profile of the second row, about 85 µs is the kernel's: `connect` 35, `sendmmsg` 17, `close` 12, `socket` 10,
+`write` 10. That is the floor for a protocol that needs a new connection for each name.
