@@ -3,6 +3,7 @@ package validation
 import (
 	"crypto"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -57,6 +58,20 @@ func signZone(t *testing.T, records []string) (key *dns.DNSKEY, zoneText string)
 	return key, zoneText
 }
 
+// findFreePort returns a port below the ephemeral range, where no outgoing connection can take it
+// before another process binds it.
+func findFreePort(t *testing.T) int {
+	const firstPort, portCount = 25500, 500
+	for _, offset := range rand.Perm(portCount) {
+		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", firstPort+offset)); err == nil {
+			_ = listener.Close()
+			return firstPort + offset
+		}
+	}
+	t.Fatalf("none of the %d ports from %d is free", portCount, firstPort)
+	return 0
+}
+
 // startUnbound runs deploy/unbound.conf with key as its only trust anchor. It reads the zone from a
 // file in place of a name server, refuses all other names, and so sends no query of its own.
 func startUnbound(t *testing.T, key *dns.DNSKEY, zoneText string) (address string) {
@@ -66,11 +81,8 @@ func startUnbound(t *testing.T, key *dns.DNSKEY, zoneText string) (address strin
 	if err != nil {
 		t.Fatal(err)
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	_ = listener.Close()
+	port := findFreePort(t)
+	address = fmt.Sprint("127.0.0.1:", port)
 	directory := t.TempDir()
 	configuration := fmt.Sprintf(`include: %q
 server:
@@ -93,7 +105,7 @@ auth-zone:
     for-downstream: no
     for-upstream: yes
     fallback-enabled: no
-`, deployed, getPort(listener), directory, strings.ReplaceAll(key.String(), "\t", " "))
+`, deployed, port, directory, strings.ReplaceAll(key.String(), "\t", " "))
 	for name, text := range map[string]string{"unbound.conf": configuration, "zone": zoneText} {
 		if err := os.WriteFile(filepath.Join(directory, name), []byte(text), 0o600); err != nil {
 			t.Fatal(err)
@@ -106,10 +118,10 @@ auth-zone:
 	}
 	t.Cleanup(func() { _ = command.Wait() })
 	testutil.WaitUntil(t, time.Minute, func() error {
-		_, err := dns.Exchange(new(dns.Msg).SetQuestion("test.", dns.TypeSOA), listener.Addr().String())
+		_, err := dns.Exchange(new(dns.Msg).SetQuestion("test.", dns.TypeSOA), address)
 		return err
 	})
-	return listener.Addr().String()
+	return address
 }
 
 func TestDNSSECWithUnbound(t *testing.T) {
