@@ -87,7 +87,7 @@ func (f *Frontend) buildAccount(e *exchange, request *acme.AccountRequest, thumb
 }
 
 func (f *Frontend) checkAccountKey(key *jws.Key) error {
-	if err := f.settings.Load().Policy.CheckKey(key.Public); err != nil {
+	if err := f.settings.Load().Policy.CheckKey(key.PublicKeyInfo); err != nil {
 		return acme.NewProblem(acme.BadPublicKey, "account key: %v", err)
 	}
 	if f.blockedKeys.contains(key.PublicKeyInfo) {

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"golang.org/x/text/encoding/unicode"
+
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 func TestBlockedNames(t *testing.T) {
@@ -16,7 +18,7 @@ func TestBlockedNames(t *testing.T) {
 		"clean":                  clean,
 		"CRLF, no final newline": strings.TrimSpace(strings.ReplaceAll(clean, "\n", "\r\n")),
 		"UTF-8 byte order mark":  "\ufeff" + clean,
-		"UTF-16":                 must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean)),
+		"UTF-16":                 testutil.Must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean)),
 	} {
 		t.Run(form, func(t *testing.T) {
 			checkIdentifierTable(t, newPolicy(t, Config{BlockedNamesFile: writeFile(t, text)}), map[string]string{
@@ -33,10 +35,10 @@ func TestBlockedKeys(t *testing.T) {
 	secondHash := sha256.Sum256(marshalKey(second))
 	text := fmt.Sprintf("%X\n%s\n", sha256.Sum256(marshalKey(first)), base64.StdEncoding.EncodeToString(secondHash[:]))
 	policy := newPolicy(t, Config{BlockedKeysFile: writeFile(t, text)})
-	if policy.CheckKey(first.Public()) == nil || policy.CheckKey(second.Public()) == nil {
+	if policy.CheckKey(marshalKey(first)) == nil || policy.CheckKey(marshalKey(second)) == nil {
 		t.Error("a blocked key was accepted")
 	}
-	if err := policy.CheckKey(newP256Key().Public()); err != nil {
+	if err := policy.CheckKey(marshalKey(newP256Key())); err != nil {
 		t.Error(err)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"heliotrope.example/mtca/internal/acme"
-	"heliotrope.example/mtca/internal/sigverify"
 )
 
 // CheckCSR checks a certificate request (RFC 8555, Section 7.4) against the normalized identifiers of
@@ -25,7 +24,7 @@ func (p *Policy) CheckCSR(der []byte, identifiers []acme.Identifier, accountPubl
 }
 
 func (p *Policy) checkRequest(request *certificateRequest, identifiers []acme.Identifier, accountPublicKeyInfo []byte) error {
-	if err := p.checkRequestKey(request.publicKeyInfo); err != nil {
+	if err := p.CheckKey(request.publicKeyInfo); err != nil {
 		return fmt.Errorf("the CSR has an unacceptable public key: %w", err)
 	}
 	if bytes.Equal(request.publicKeyInfo, accountPublicKeyInfo) {
@@ -41,23 +40,6 @@ func (p *Policy) checkRequest(request *certificateRequest, identifiers []acme.Id
 		return fmt.Errorf("the CSR's signature is invalid: %w", err)
 	}
 	return nil
-}
-
-// checkRequestKey accepts only the canonical encoding of a key, because blocked keys are found by the
-// hash of their encoding.
-func (p *Policy) checkRequestKey(publicKeyInfo []byte) error {
-	if sigverify.IsP256Key(publicKeyInfo) { // The signature check validates the point.
-		return p.checkKeyNotBlocked(publicKeyInfo)
-	}
-	key, err := x509.ParsePKIXPublicKey(publicKeyInfo)
-	if err != nil {
-		return err
-	}
-	canonical, err := p.checkAndMarshalKey(key)
-	if err == nil && !bytes.Equal(canonical, publicKeyInfo) {
-		return errors.New("the SubjectPublicKeyInfo is not in its canonical encoding")
-	}
-	return err
 }
 
 func checkRequestedIdentifiers(requested, expected []acme.Identifier) error {

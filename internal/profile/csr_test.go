@@ -12,6 +12,7 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/asn1"
 	"fmt"
 	"math/big"
 	"net"
@@ -21,19 +22,20 @@ import (
 	"testing"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 var getSupportedKeys = sync.OnceValue(func() map[string]crypto.Signer {
 	return map[string]crypto.Signer{
-		"P-256": newP256Key(), "P-384": must(ecdsa.GenerateKey(elliptic.P384(), rand.Reader)),
-		"RSA-2048": must(rsa.GenerateKey(rand.Reader, 2048)), "RSA-4096": must(rsa.GenerateKey(rand.Reader, 4096)),
-		"ML-DSA-44": must(mldsa.GenerateKey(mldsa.MLDSA44())), "ML-DSA-65": must(mldsa.GenerateKey(mldsa.MLDSA65())),
-		"ML-DSA-87": must(mldsa.GenerateKey(mldsa.MLDSA87())),
+		"P-256": newP256Key(), "P-384": testutil.Must(ecdsa.GenerateKey(elliptic.P384(), rand.Reader)),
+		"RSA-2048": testutil.Must(rsa.GenerateKey(rand.Reader, 2048)), "RSA-4096": testutil.Must(rsa.GenerateKey(rand.Reader, 4096)),
+		"ML-DSA-44": testutil.Must(mldsa.GenerateKey(mldsa.MLDSA44())), "ML-DSA-65": testutil.Must(mldsa.GenerateKey(mldsa.MLDSA65())),
+		"ML-DSA-87": testutil.Must(mldsa.GenerateKey(mldsa.MLDSA87())),
 	}
 })
 
 func createCSR(key crypto.Signer, algorithm x509.SignatureAlgorithm) []byte {
-	return must(x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{DNSNames: []string{"a.com"}, SignatureAlgorithm: algorithm}, key))
+	return testutil.Must(x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{DNSNames: []string{"a.com"}, SignatureAlgorithm: algorithm}, key))
 }
 
 func TestCSRKeysAndSignatures(t *testing.T) {
@@ -75,8 +77,8 @@ func TestCSRRejections(t *testing.T) {
 		"account key":   {createCSR(accountKey, 0), "account's key"},
 		"blocked":       {createCSR(blockedKey, 0), "blocked"},
 		"blocked RSA":   {createCSR(blockedRSAKey, 0), "blocked"},
-		"RSA-1024":      {createCSR(must(rsa.GenerateKey(rand.Reader, 1024)), 0), "1024 bits"},
-		"P-521":         {createCSR(must(ecdsa.GenerateKey(elliptic.P521(), rand.Reader)), 0), "P-521"},
+		"RSA-1024":      {createCSR(testutil.Must(rsa.GenerateKey(rand.Reader, 1024)), 0), "1024 bits"},
+		"P-521":         {createCSR(testutil.Must(ecdsa.GenerateKey(elliptic.P521(), rand.Reader)), 0), "P-521"},
 		"Ed25519":       {createCSR(ed25519.NewKeyFromSeed(make([]byte, 32)), 0), "ed25519"},
 		"SHA-1":         {createCSR(key, x509.ECDSAWithSHA1), "signature algorithm"},
 	} {
@@ -112,8 +114,18 @@ func TestCSRNames(t *testing.T) {
 				template.DNSNames = append(template.DNSNames, name)
 			}
 		}
-		_, problem := policy.CheckCSR(must(x509.CreateCertificateRequest(rand.Reader, &template, key)), newIdentifiers(strings.Fields(test.order)...), nil)
+		_, problem := policy.CheckCSR(testutil.Must(x509.CreateCertificateRequest(rand.Reader, &template, key)), newIdentifiers(strings.Fields(test.order)...), nil)
 		checkProblem(t, fmt.Sprint(test), problem, acme.BadCSR, test.expected)
+	}
+}
+
+// Another encoding of a blocked key would have another hash.
+func TestKeyWithExtraFieldIsRefused(t *testing.T) {
+	key := getSupportedKeys()["RSA-2048"].Public().(*rsa.PublicKey)
+	encoded := testutil.Must(asn1.Marshal([]any{key.N, key.E, 0}))
+	publicKeyInfo := testutil.Must(asn1.Marshal([]any{asn1.RawValue{FullBytes: []byte(algorithmRSA)}, asn1.BitString{Bytes: encoded, BitLength: 8 * len(encoded)}}))
+	if err := newPolicy(t, Config{}).CheckKey(publicKeyInfo); err == nil {
+		t.Error("the key was accepted")
 	}
 }
 
@@ -164,7 +176,7 @@ func TestWeakRSAKeys(t *testing.T) {
 		"Fermat round 99":  {rsa.PublicKey{N: multiply(p, findPrimeAtRound(99)), E: 65537}, "Fermat"},
 		"Fermat round 200": {rsa.PublicKey{N: multiply(p, findPrimeAtRound(200)), E: 65537}, ""},
 	} {
-		err := policy.CheckKey(&test.key)
+		err := policy.CheckKey(testutil.Must(x509.MarshalPKIXPublicKey(&test.key)))
 		if (err == nil) != (test.expected == "") || err != nil && !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("%s: error %v, expected %q", name, err, test.expected)
 		}
@@ -174,7 +186,7 @@ func TestWeakRSAKeys(t *testing.T) {
 // FuzzParseCertificateRequest compares the parser with crypto/x509 wherever both accept the input.
 func FuzzParseCertificateRequest(f *testing.F) {
 	template := x509.CertificateRequest{Subject: pkix.Name{CommonName: "a.com"}, DNSNames: []string{"b.com"}, IPAddresses: []net.IP{{1, 1, 1, 1}}}
-	f.Add(must(x509.CreateCertificateRequest(rand.Reader, &template, newP256Key())))
+	f.Add(testutil.Must(x509.CreateCertificateRequest(rand.Reader, &template, newP256Key())))
 	f.Add(createCSR(getSupportedKeys()["RSA-2048"], x509.SHA256WithRSAPSS))
 	f.Fuzz(func(t *testing.T, der []byte) {
 		actual, err := parseCertificateRequest(der)

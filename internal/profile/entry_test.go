@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -24,14 +25,14 @@ func buildCertificate(t *testing.T, policy *Policy, profileName string, identifi
 	if err != nil {
 		t.Fatal(err)
 	}
-	return must(mtc.AppendCertificate(nil, entry, publicKeyInfo, mtc.NewSerial(1, 0), &mtc.Proof{Subtree: mtc.Subtree{End: 1}}))
+	return testutil.Must(mtc.AppendCertificate(nil, entry, publicKeyInfo, mtc.NewSerial(1, 0), &mtc.Proof{Subtree: mtc.Subtree{End: 1}}))
 }
 
 func TestCertificateContents(t *testing.T) {
 	policy := newPolicy(t, Config{})
 	for profileName, lifetime := range map[string]time.Duration{"": 168 * time.Hour, "short": 48 * time.Hour} {
 		publicKeyInfo := marshalKey(newP256Key())
-		parsed := must(x509.ParseCertificate(buildCertificate(t, policy, profileName, newIdentifiers("*.a.com", "a.com", "1.1.1.1", "2600::1"), publicKeyInfo)))
+		parsed := testutil.Must(x509.ParseCertificate(buildCertificate(t, policy, profileName, newIdentifiers("*.a.com", "a.com", "1.1.1.1", "2600::1"), publicKeyInfo)))
 		for field, isCorrect := range map[string]bool{
 			"notBefore":   parsed.NotBefore.Equal(time.Date(2027, time.March, 1, 11, 0, 0, 0, time.UTC)),
 			"notAfter":    parsed.NotAfter.Sub(parsed.NotBefore) == lifetime-time.Second,
@@ -60,7 +61,7 @@ func TestLargestOrderFits(t *testing.T) {
 		names = append(names, fmt.Sprintf("%057d.%[2]s.%[2]s.%[2]s.com", index, strings.Repeat("a", 63)))
 	}
 	der := buildCertificate(t, newPolicy(t, Config{}), "", newIdentifiers(names...), marshalKey(newP256Key()))
-	if actual := must(x509.ParseCertificate(der)).DNSNames; !slices.Equal(actual, names) {
+	if actual := testutil.Must(x509.ParseCertificate(der)).DNSNames; !slices.Equal(actual, names) {
 		t.Errorf("the certificate has the names %q", actual)
 	}
 }
@@ -75,7 +76,7 @@ func TestBuildEntryAppliesTheCurrentBlocklist(t *testing.T) {
 // Every bit of an entry is determined by the order and the profile, except for those of its times.
 func TestLintDetectsEveryFlippedBit(t *testing.T) {
 	policy, identifiers, publicKeyInfo := newPolicy(t, Config{}), newIdentifiers("a.com", "1.1.1.1"), marshalKey(newP256Key())
-	entry := must(policy.BuildEntry("", identifiers, publicKeyInfo, testTime))
+	entry := testutil.Must(policy.BuildEntry("", identifiers, publicKeyInfo, testTime))
 	validityStart := bytes.Index(entry, []byte("270301110000Z"))
 	for bit := range 8 * len(entry) {
 		changed := bytes.Clone(entry)
@@ -89,7 +90,7 @@ func TestLintDetectsEveryFlippedBit(t *testing.T) {
 
 func TestLintChecksValidityAndExtraFields(t *testing.T) {
 	policy, identifiers, publicKeyInfo := newPolicy(t, Config{}), newIdentifiers("a.com"), marshalKey(newP256Key())
-	entry := must(policy.BuildEntry("", identifiers, publicKeyInfo, testTime))
+	entry := testutil.Must(policy.BuildEntry("", identifiers, publicKeyInfo, testTime))
 	for name, change := range map[string]func(*mtc.TBSEntry){
 		"604,801 seconds": func(e *mtc.TBSEntry) { e.NotAfter = e.NotAfter.Add(time.Second) },
 		"expired":         func(e *mtc.TBSEntry) { e.NotAfter = e.NotBefore },
@@ -104,9 +105,9 @@ func TestLintChecksValidityAndExtraFields(t *testing.T) {
 			e.Extensions[2] += 2
 		},
 	} {
-		fields := must(mtc.ParseEntry(entry))
+		fields := testutil.Must(mtc.ParseEntry(entry))
 		change(fields)
-		if policy.lintEntry(must(fields.Marshal()), identifiers, publicKeyInfo, testTime) == nil {
+		if policy.lintEntry(testutil.Must(fields.Marshal()), identifiers, publicKeyInfo, testTime) == nil {
 			t.Errorf("%s: not detected", name)
 		}
 	}
@@ -116,6 +117,6 @@ func BenchmarkBuildEntry(b *testing.B) {
 	policy, identifiers, publicKeyInfo := newPolicy(b, Config{}), newIdentifiers("www.example.com"), marshalKey(newP256Key())
 	b.ReportAllocs()
 	for b.Loop() {
-		must(policy.BuildEntry("", identifiers, publicKeyInfo, testTime))
+		testutil.Must(policy.BuildEntry("", identifiers, publicKeyInfo, testTime))
 	}
 }

@@ -1,6 +1,7 @@
 package profile
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -10,27 +11,26 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+
+	"heliotrope.example/mtca/internal/sigverify"
 )
 
-// CheckKey returns an error if key has an unsupported type or size, is weak, or is blocked.
-func (p *Policy) CheckKey(key crypto.PublicKey) error {
-	_, err := p.checkAndMarshalKey(key)
-	return err
-}
-
-// checkAndMarshalKey returns the canonical SubjectPublicKeyInfo of an acceptable key.
-func (p *Policy) checkAndMarshalKey(key crypto.PublicKey) ([]byte, error) {
-	if err := checkKeyStrength(key); err != nil {
-		return nil, err
+// CheckKey returns an error if a key has an unsupported type or size, is weak, or is blocked. It
+// accepts only the canonical encoding, because blocked keys are found by its hash. It leaves checking
+// that a P-256 point is on the curve to the verification of the key's signature.
+func (p *Policy) CheckKey(publicKeyInfo []byte) error {
+	if !sigverify.IsP256Key(publicKeyInfo) {
+		key, err := x509.ParsePKIXPublicKey(publicKeyInfo)
+		if err != nil {
+			return err
+		}
+		if err := checkKeyStrength(key); err != nil {
+			return err
+		}
+		if canonical, err := x509.MarshalPKIXPublicKey(key); err != nil || !bytes.Equal(canonical, publicKeyInfo) {
+			return errors.New("the SubjectPublicKeyInfo is not in its canonical encoding")
+		}
 	}
-	publicKeyInfo, err := x509.MarshalPKIXPublicKey(key) // rejects points that are not on the curve
-	if err != nil {
-		return nil, fmt.Errorf("the key is invalid: %w", err)
-	}
-	return publicKeyInfo, p.checkKeyNotBlocked(publicKeyInfo)
-}
-
-func (p *Policy) checkKeyNotBlocked(publicKeyInfo []byte) error {
 	if p.blockedKeys[sha256.Sum256(publicKeyInfo)] {
 		return errors.New("the key is blocked because it is known to be compromised")
 	}

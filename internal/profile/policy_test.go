@@ -14,19 +14,13 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
 )
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func newPolicy(t testing.TB, config Config) *Policy {
 	t.Helper()
-	config.CAID = must(mtc.ParseTrustAnchorID("32473.1"))
+	config.CAID = testutil.Must(mtc.ParseTrustAnchorID("32473.1"))
 	config.CACertificateURL = "http://log.example.com/ca.der"
 	config.CRLURL = func(time.Time) string { return "http://log.example.com/crl/1.crl" }
 	policy, err := New(config)
@@ -49,11 +43,11 @@ func newIdentifiers(values ...string) []acme.Identifier {
 }
 
 func newP256Key() *ecdsa.PrivateKey {
-	return must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
+	return testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
 }
 
 func marshalKey(key crypto.Signer) []byte {
-	return must(x509.MarshalPKIXPublicKey(key.Public()))
+	return testutil.Must(x509.MarshalPKIXPublicKey(key.Public()))
 }
 
 func writeFile(t testing.TB, text string) string {

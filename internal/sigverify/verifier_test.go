@@ -17,6 +17,7 @@ import (
 	"testing"
 
 	"heliotrope.example/mtca/internal/sigverify/ecverify"
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 // sample is a valid signature.
@@ -40,23 +41,16 @@ func newSample(t testing.TB, name string, algorithm x509.SignatureAlgorithm, key
 	return s
 }
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func newP256Sample(t testing.TB) *sample {
-	return newSample(t, "P-256", x509.ECDSAWithSHA256, must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), crypto.SHA256)
+	return newSample(t, "P-256", x509.ECDSAWithSHA256, testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), crypto.SHA256)
 }
 
 func newSamples(t testing.TB, rsaBits int) []*sample {
 	return []*sample{
 		newP256Sample(t),
-		newSample(t, "P-384", x509.ECDSAWithSHA384, must(ecdsa.GenerateKey(elliptic.P384(), rand.Reader)), crypto.SHA384),
-		newSample(t, "RSA", x509.SHA256WithRSA, must(rsa.GenerateKey(rand.Reader, rsaBits)), crypto.SHA256),
-		newSample(t, "ML-DSA-44", x509.MLDSA44, must(mldsa.GenerateKey(mldsa.MLDSA44())), 0),
+		newSample(t, "P-384", x509.ECDSAWithSHA384, testutil.Must(ecdsa.GenerateKey(elliptic.P384(), rand.Reader)), crypto.SHA384),
+		newSample(t, "RSA", x509.SHA256WithRSA, testutil.Must(rsa.GenerateKey(rand.Reader, rsaBits)), crypto.SHA256),
+		newSample(t, "ML-DSA-44", x509.MLDSA44, testutil.Must(mldsa.GenerateKey(mldsa.MLDSA44())), 0),
 	}
 }
 
@@ -107,8 +101,8 @@ func TestRejectsMismatchedAlgorithmsAndKeys(t *testing.T) {
 	offCurve.publicKeyInfo[len(offCurve.publicKeyInfo)-1] ^= 1
 	for _, unsupported := range []*sample{
 		offCurve,
-		newSample(t, "P-521", x509.ECDSAWithSHA512, must(ecdsa.GenerateKey(elliptic.P521(), rand.Reader)), crypto.SHA512),
-		{name: "RSA-512", publicKeyInfo: must(x509.MarshalPKIXPublicKey(&rsa.PublicKey{N: new(big.Int).SetBit(big.NewInt(1), 511, 1), E: 65537}))},
+		newSample(t, "P-521", x509.ECDSAWithSHA512, testutil.Must(ecdsa.GenerateKey(elliptic.P521(), rand.Reader)), crypto.SHA512),
+		{name: "RSA-512", publicKeyInfo: testutil.Must(x509.MarshalPKIXPublicKey(&rsa.PublicKey{N: new(big.Int).SetBit(big.NewInt(1), 511, 1), E: 65537}))},
 		newSample(t, "Ed25519", x509.PureEd25519, ed25519.NewKeyFromSeed(make([]byte, 32)), 0),
 	} {
 		if err := unsupported.verify(verifier); err == nil || errors.Is(err, ErrInvalidSignature) {
@@ -160,7 +154,7 @@ func FuzzVerifyX509(f *testing.F) {
 
 func BenchmarkVerifyX509(b *testing.B) {
 	samples := newSamples(b, 2048)
-	samples = append(samples, newSample(b, "RSA-4096", x509.SHA256WithRSA, must(rsa.GenerateKey(rand.Reader, 4096)), crypto.SHA256))
+	samples = append(samples, newSample(b, "RSA-4096", x509.SHA256WithRSA, testutil.Must(rsa.GenerateKey(rand.Reader, 4096)), crypto.SHA256))
 	for _, s := range samples {
 		certificate, verifier := &x509.Certificate{PublicKey: s.key}, NewRequestVerifier()
 		run := func(name string, verify func() error) {

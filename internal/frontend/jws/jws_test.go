@@ -8,6 +8,7 @@ import (
 	"crypto/mldsa"
 	"crypto/rand"
 	"crypto/rsa"
+	"crypto/x509"
 	"fmt"
 	"strings"
 	"testing"
@@ -130,7 +131,7 @@ func FuzzParse(f *testing.F) {
 		compact := string(header) + "." + encoding.EncodeToString(message.Payload) + "." + encoding.EncodeToString(message.signature)
 		reference, err := jose.ParseSignedCompact(compact, []jose.SignatureAlgorithm{jose.ES256, jose.ES384, jose.RS256})
 		if err == nil {
-			_, err = reference.Verify(key.Public)
+			_, err = reference.Verify(must(x509.ParsePKIXPublicKey(key.PublicKeyInfo)))
 		}
 		if err != nil {
 			t.Errorf("accepted %q, which go-jose refuses: %v", body, err)

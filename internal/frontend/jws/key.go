@@ -23,7 +23,6 @@ func ListAccountAlgorithms() []string { return []string{"ES256", "ES384", "RS256
 
 // Key is a public key with the one algorithm that it may sign with. It is safe for concurrent use.
 type Key struct {
-	Public        crypto.PublicKey
 	PublicKeyInfo []byte
 	Algorithm     string
 }
@@ -39,17 +38,21 @@ func ParseJWK(encoded []byte) (*Key, error) {
 		return nil, err
 	}
 	publicKeyInfo, err := x509.MarshalPKIXPublicKey(public)
-	return &Key{public, publicKeyInfo, algorithm}, err
+	return &Key{publicKeyInfo, algorithm}, err
 }
 
-// ParsePublicKeyInfo reverses Key.PublicKeyInfo.
+// ParsePublicKeyInfo reverses Key.PublicKeyInfo. Verify needs only the encoding, so the usual type of
+// key is recognized without being decoded.
 func ParsePublicKeyInfo(publicKeyInfo []byte) (*Key, error) {
+	if sigverify.IsP256Key(publicKeyInfo) {
+		return &Key{publicKeyInfo, "ES256"}, nil
+	}
 	public, err := x509.ParsePKIXPublicKey(publicKeyInfo)
 	if err != nil {
 		return nil, err
 	}
 	algorithm, err := selectAlgorithm(public)
-	return &Key{public, publicKeyInfo, algorithm}, err
+	return &Key{publicKeyInfo, algorithm}, err
 }
 
 func decodeJWK(encoded []byte) (crypto.PublicKey, error) {
@@ -98,7 +101,11 @@ func selectAlgorithm(public crypto.PublicKey) (string, error) {
 
 // ComputeThumbprint returns the SHA-256 thumbprint (RFC 7638) of an account key.
 func (k *Key) ComputeThumbprint() ([sha256.Size]byte, error) {
-	thumbprint, err := (&jose.JSONWebKey{Key: k.Public}).Thumbprint(crypto.SHA256)
+	public, err := x509.ParsePKIXPublicKey(k.PublicKeyInfo)
+	if err != nil {
+		return [sha256.Size]byte{}, err
+	}
+	thumbprint, err := (&jose.JSONWebKey{Key: public}).Thumbprint(crypto.SHA256)
 	if err != nil {
 		return [sha256.Size]byte{}, err
 	}
@@ -106,7 +113,13 @@ func (k *Key) ComputeThumbprint() ([sha256.Size]byte, error) {
 }
 
 // MarshalJWK encodes an account key.
-func (k *Key) MarshalJWK() ([]byte, error) { return jose.JSONWebKey{Key: k.Public}.MarshalJSON() }
+func (k *Key) MarshalJWK() ([]byte, error) {
+	public, err := x509.ParsePKIXPublicKey(k.PublicKeyInfo)
+	if err != nil {
+		return nil, err
+	}
+	return jose.JSONWebKey{Key: public}.MarshalJSON()
+}
 
 // Verify checks the signature of m.
 func (k *Key) Verify(verifier *sigverify.Verifier, m *Message) error {
