@@ -28,6 +28,8 @@ func listSavedForms(text string) map[string][]byte {
 	return map[string][]byte{
 		"clean":            []byte(text),
 		"CRLF":             []byte(strings.ReplaceAll(text, "\n", "\r\n")),
+		"CR":               []byte(strings.ReplaceAll(text, "\n", "\r")),
+		"indented":         []byte("  " + strings.ReplaceAll(text, "\n", "\n  ")),
 		"byte order mark":  []byte("\ufeff" + text),
 		"no final newline": []byte(strings.TrimSpace(text)),
 		"UTF-16":           testutil.Must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().Bytes([]byte(text))),

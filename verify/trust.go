@@ -115,6 +115,9 @@ func unmarshalJSON(data []byte, value any) error {
 	if err != nil {
 		return err
 	}
+	if len(text) == 0 {
+		return errors.New("the input is empty")
+	}
 	return json.Unmarshal(text, value)
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"time"
 
 	"heliotrope.example/mtca/internal/exclusive"
@@ -53,6 +54,9 @@ func (c *monitorCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return usageError{err}
 	}
+	// The live heap is a few MiB, so the default setting would collect continuously (journal/monitor-audit.md).
+	debug.SetGCPercent(800)
+	debug.SetMemoryLimit(1 << 30)
 	if !c.Once {
 		if err := auditor.Run(ctx, c.Interval); ctx.Err() == nil {
 			return err

@@ -61,6 +61,13 @@ func DecodeBlocks(data []byte, derType string) ([]*pem.Block, error) {
 	if err != nil {
 		return nil, err
 	}
+	// RFC 7468, Section 3 allows any newline convention and white space around lines.
+	lines := bytes.FieldsFunc(text, func(r rune) bool { return r == '\r' || r == '\n' })
+	for i := range lines {
+		lines[i] = bytes.TrimSpace(lines[i])
+	}
+	text = bytes.Join(lines, []byte("\n"))
+
 	// pem.Decode skips a damaged block, so give it one block at a time. This also
 	// accepts files that were concatenated without a final newline.
 	const marker = "-----BEGIN "
