@@ -37,6 +37,7 @@ func (n *node) startFrontend() (*role, error) {
 	frontend.LookUpEvidence.Handle(n.admin, func(_ context.Context, request *frontend.EvidenceRequest) (*frontend.EvidenceReport, error) {
 		return server.FetchEvidence(request.Serial)
 	})
+	n.publicListener = server.PaceListener(n.publicListener)
 	n.servePublic(server)
 	return &role{
 		getStatus: func() nodeapi.RoleStatus {
