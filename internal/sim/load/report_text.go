@@ -38,7 +38,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Nodes)) {
 		if node := r.Nodes[name]; node.FailedSamples > 0 {
-			fmt.Fprintf(writer, "incomplete\t%s: %d failed samples: %s\n", name, node.FailedSamples, node.Error)
+			fmt.Fprintf(writer, "incomplete\t%s: %d failed samples: %.100q\n", name, node.FailedSamples, node.Error)
 		}
 	}
 

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -20,7 +21,7 @@ const (
 	OutcomeIssued          Outcome = "issued"           // received and verified
 	OutcomeExpectedFailure Outcome = "expected_failure" // a wrong challenge response was rejected
 	OutcomeRefused         Outcome = "refused"          // status 429 or 503
-	OutcomeTimeout         Outcome = "timeout"
+	OutcomeTimeout         Outcome = "timeout"          // the order timeout
 	OutcomeConnection      Outcome = "connection_error"
 	OutcomeInvalid         Outcome = "invalid" // a correct order became invalid
 	OutcomeError           Outcome = "error"   // any other error response
@@ -49,7 +50,7 @@ func classifyError(err error, mustFail bool) Outcome {
 		return OutcomeInvalid
 	case isProblem && (problem.Status == http.StatusTooManyRequests || problem.Status == http.StatusServiceUnavailable):
 		return OutcomeRefused
-	case isTimeout(err):
+	case errors.Is(err, context.DeadlineExceeded):
 		return OutcomeTimeout
 	case connectionFailed:
 		return OutcomeConnection

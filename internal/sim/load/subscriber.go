@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,8 +20,8 @@ import (
 
 const (
 	dialTimeout = 2 * time.Second
-	// avoidanceTime is how long subscribers prefer other frontends after one failed to respond.
-	avoidanceTime = 2 * time.Second
+	// trialInterval separates the orders that try a frontend after it failed to respond.
+	trialInterval = 500 * time.Millisecond
 )
 
 // traffic counts what all subscribers exchange with the server.
@@ -49,7 +48,14 @@ type frontend struct {
 	requestTimeout time.Duration
 	traffic        *traffic
 	http2          *http.Transport
-	avoidUntil     atomic.Int64 // Unix nanoseconds
+	// nextTrial is 0 if the last request got a response, and otherwise in Unix nanoseconds.
+	nextTrial atomic.Int64
+}
+
+// claimUse reports whether the frontend is healthy, or the caller is the one to try it again.
+func (f *frontend) claimUse(now time.Time) bool {
+	trial := f.nextTrial.Load()
+	return trial == 0 || trial < now.UnixNano() && f.nextTrial.CompareAndSwap(trial, now.Add(trialInterval).UnixNano())
 }
 
 func (f *frontend) dial(ctx context.Context) (net.Conn, error) {
@@ -108,24 +114,30 @@ func (s *subscriber) RoundTrip(ctx context.Context, request acmeclient.Request) 
 	elapsed := time.Since(start)
 	if err == nil {
 		raiseMaximum(&frontend.traffic.longestRequest, int64(elapsed))
+		if frontend.nextTrial.Load() != 0 {
+			frontend.nextTrial.Store(0)
+		}
 		return response, nil
 	}
 	if elapsed >= frontend.requestTimeout {
 		frontend.traffic.timeouts.Add(1)
+	} else if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) <= 0 {
+		// The order is out of time, whatever the state of the frontend.
+		return nil, context.DeadlineExceeded
 	}
 	// A server may close an idle connection, so only a failed dial or a timeout marks the frontend.
 	if operation, ok := errors.AsType[*net.OpError](err); ok && operation.Op == "dial" || elapsed >= frontend.requestTimeout {
-		frontend.avoidUntil.Store(time.Now().Add(avoidanceTime).UnixNano())
+		frontend.nextTrial.Store(time.Now().Add(trialInterval).UnixNano())
 	}
 	s.selectFrontend(s.current + 1)
 	return nil, err
 }
 
-// selectFrontend moves to the first frontend from index first that is not being avoided, or else to first.
+// selectFrontend moves to the first frontend from index first that it may use, or else to first.
 func (s *subscriber) selectFrontend(first int) {
-	selected, now := first%len(s.frontends), time.Now().UnixNano()
+	selected, now := first%len(s.frontends), time.Now()
 	for offset := range s.frontends {
-		if index := (first + offset) % len(s.frontends); s.frontends[index].avoidUntil.Load() < now {
+		if index := (first + offset) % len(s.frontends); s.frontends[index].claimUse(now) {
 			selected = index
 			break
 		}
@@ -140,10 +152,6 @@ func raiseMaximum(maximum *atomic.Int64, value int64) {
 	for old := maximum.Load(); value > old && !maximum.CompareAndSwap(old, value); {
 		old = maximum.Load()
 	}
-}
-
-func isTimeout(err error) bool {
-	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded)
 }
 
 // subscriberPool keeps idle subscribers with their connections and nonces. It never holds more than
@@ -202,9 +210,10 @@ func (p *subscriberPool) acquireSubscriber(clientType ClientType, retry bool) *s
 	p.mutex.Unlock()
 	if s == nil {
 		s = p.newSubscriber(clientType, int(p.nextHome.Add(1)))
+	} else {
+		s.selectFrontend(s.home)
 	}
 	s.Retry, s.Directory = retry, p.directory
-	s.selectFrontend(s.home)
 	return s
 }
 
