@@ -31,10 +31,11 @@ func runSimulator(t *testing.T, report any, arguments ...string) {
 
 func TestMixedLoad(t *testing.T) {
 	var report load.Report
+	profiles := t.TempDir()
 	runSimulator(t, &report, "load", "--dev", "--dev-flag=--landmark-interval=2s", "--duration=4s", "--retry", "--order-timeout=90s",
 		"--account-keys=p256,p384,rsa2048,rsa4096", "--certificate-keys=p256,p384,rsa2048,rsa3072,rsa4096,mldsa44,mldsa65,mldsa87",
 		"--name-counts=1=3,4", "--clients=http1,http2,new", "--reuse-fraction=0.3", "--reuse-sites=20", "--fail-fraction=0.1",
-		"--landmark-fraction=0.5", "--flood-rate=5", "--lazy-accounts")
+		"--landmark-fraction=0.5", "--flood-rate=5", "--lazy-accounts", "--profile-nodes", profiles)
 	for name, tally := range map[string]load.Tally{"orders": report.Orders, "flood": report.Flood, "landmarks": report.Landmarks} {
 		if tally.CountMisses() > 0 || tally.Outcomes[load.OutcomeIssued] == 0 {
 			t.Errorf("%s have the outcomes %v; first errors: %q", name, tally.Outcomes, report.Examples)
@@ -42,6 +43,11 @@ func TestMixedLoad(t *testing.T) {
 	}
 	if !report.ProofsVerified || report.ReusedAuthorizations == 0 || report.Orders.Outcomes[load.OutcomeExpectedFailure] == 0 {
 		t.Errorf("proofs verified: %v, reused: %d, outcomes: %v", report.ProofsVerified, report.ReusedAuthorizations, report.Orders.Outcomes)
+	}
+	for name := range report.Nodes {
+		if profile, err := os.ReadFile(filepath.Join(profiles, name+".pprof")); len(profile) == 0 {
+			t.Errorf("%s has no profile: %v", name, err)
+		}
 	}
 	for _, role := range []string{"frontend", "shard", "sequencer", "reader", "mirror", load.GeneratorRole} {
 		if usage := report.Summary.Roles[role]; usage.Nodes == 0 || usage.PeakMemoryBytes == 0 {

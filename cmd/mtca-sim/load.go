@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
-	"runtime/pprof"
 	"strings"
 
 	"heliotrope.example/mtca/internal/devcluster"
@@ -29,9 +28,9 @@ type loadCommand struct {
 	clusterFlags  `group:"Own cluster"`
 	load.Workload `group:"Workload"`
 
-	reportFlags `group:"Output"`
-	History     string `group:"Output" placeholder:"DIR" help:"Record a history for \"mtca-sim check\", and probe nonces, deactivation and later reads."`
-	CPUProfile  string `group:"Output" placeholder:"FILE" help:"Write a CPU profile of the generator."`
+	reportFlags  `group:"Output"`
+	History      string `group:"Output" placeholder:"DIR" help:"Record a history for \"mtca-sim check\", and probe nonces, deactivation and later reads."`
+	ProfileNodes string `group:"Output" placeholder:"DIR" help:"Write a CPU profile of the measurement for the generator and each node of --metrics."`
 }
 
 // clusterFlags describe a cluster that this program starts.
@@ -117,7 +116,7 @@ func (c *loadCommand) startCluster(ctx context.Context, directory string) (*devc
 
 func (c *loadCommand) runLoad(ctx context.Context) (report *load.Report, err error) {
 	tuneGarbageCollector()
-	config := load.Config{Target: c.Target, Workload: c.Workload, Progress: os.Stderr}
+	config := load.Config{Target: c.Target, Workload: c.Workload, ProfileDirectory: c.ProfileNodes, Progress: os.Stderr}
 	if c.History != "" {
 		if config.History, err = history.Create(c.History, fmt.Sprint("clients-", c.Instance)); err != nil {
 			return nil, err
@@ -131,17 +130,6 @@ func (c *loadCommand) runLoad(ctx context.Context) (report *load.Report, err err
 	defer generator.Close()
 	if err := generator.Prepare(ctx); err != nil {
 		return nil, err
-	}
-	if c.CPUProfile != "" {
-		file, err := os.Create(c.CPUProfile)
-		if err != nil {
-			return nil, err
-		}
-		defer file.Close()
-		if err := pprof.StartCPUProfile(file); err != nil {
-			return nil, err
-		}
-		defer pprof.StopCPUProfile()
 	}
 	if report, err = generator.Run(ctx); err == nil && c.History != "" && ctx.Err() == nil {
 		err = generator.Reread(ctx)

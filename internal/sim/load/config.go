@@ -90,6 +90,8 @@ type Config struct {
 	Workload
 	// History, if not nil, receives every order. It also turns on the probes of probes.go.
 	History *history.Writer
+	// ProfileDirectory, if not empty, receives a CPU profile of each node and of the generator.
+	ProfileDirectory string
 	// Progress receives one line per second.
 	Progress io.Writer
 }

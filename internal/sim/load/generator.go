@@ -153,7 +153,8 @@ func showProgress(writeLine func()) (stop func()) {
 }
 
 // Run offers the load until its duration has passed or ctx ends, and waits for the orders in progress.
-func (g *Generator) Run(ctx context.Context) (*Report, error) {
+// It returns both a report and an error if only a profile is missing.
+func (g *Generator) Run(ctx context.Context) (_ *Report, err error) {
 	start, err := g.waitForStart(ctx)
 	if err != nil {
 		return nil, err
@@ -175,6 +176,10 @@ func (g *Generator) Run(ctx context.Context) (*Report, error) {
 		group.Go(func() { g.runProbes(loadCtx) })
 	}
 	if acmeclient.Sleep(loadCtx, time.Until(g.statistics.measureStart)) == nil {
+		profileCtx, cancel := context.WithTimeout(ctx, g.config.Duration+g.config.OrderTimeout)
+		defer cancel()
+		finishProfiles := startProfiles(profileCtx, &g.config)
+		defer func() { err = finishProfiles() }()
 		g.subscribers.traffic.takeCounts()
 		report.Nodes, report.LoadedVerifyUnit = measureResources(loadCtx, &g.config, start, g.unit)
 		report.Traffic = g.subscribers.traffic.takeCounts()
