@@ -56,6 +56,13 @@ func callOperation[Request, Reply any](
 
 type reloadCommand struct{ nodeFlags }
 
+func (reloadCommand) Help() string {
+	return `It prints the changed keys that need a restart. After an error the node keeps its previous configuration.
+
+Example:
+  mtca admin reload --config /etc/mtca/frontend-1/node.toml`
+}
+
 func (c *reloadCommand) Run(ctx context.Context) error {
 	reply, err := callOperation(ctx, c.nodeFlags, nodeapi.Reload, &admin.Empty{})
 	if err != nil {

@@ -12,6 +12,13 @@ import (
 	"github.com/alecthomas/kong"
 )
 
+const description = `Heliotrope, a certificate authority for Merkle Tree Certificates.
+
+Examples:
+  mtca dev --data-dir dev-data
+  mtca request --endpoints dev-data/endpoints.json example.test
+  mtca verify --trust dev-data/trust.json example.test/standalone.pem`
+
 // Exit codes of every command.
 const (
 	exitFailure = 1
@@ -49,9 +56,12 @@ func runCommand(arguments []string) int {
 	defer stop()
 	parser := kong.Must(&commandLine{},
 		kong.Name("mtca"),
-		kong.Description("Heliotrope, a certificate authority for Merkle Tree Certificates."),
+		kong.Description(description),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)))
+	if len(arguments) == 0 {
+		arguments = []string{"--help"}
+	}
 	command, err := parser.Parse(arguments)
 	if err != nil {
 		fmt.Fprintf(os.Stderr, "mtca: %v\nRun \"mtca --help\" for usage.\n", err)
