@@ -31,7 +31,7 @@ func (c *simulateCommand) Run(ctx context.Context) error {
 		fmt.Printf("seed %d: trace hash %016x\n", c.Seed, result.TraceHash)
 		return result.Violation
 	}
-	debug.SetGCPercent(800) // A seed allocates far more than it keeps.
+	debug.SetGCPercent(400) // A seed allocates far more than it keeps.
 	startTime, finishedCount := time.Now(), 0
 	summary := simulation.RunSeeds(ctx, c.Seed, c.Count, func(seed uint64, result simulation.Result) {
 		if result.Violation != nil {

@@ -55,11 +55,15 @@ func (s *session) admitDuringDownload(m *raftpb.Message) bool {
 	}
 }
 
-// offerSnapshot starts a download, unless the offer is a delayed one.
+// offerSnapshot starts a download, unless the offer is a delayed or needless one.
 func (s *session) offerSnapshot(m *raftpb.Message) {
 	status := s.node.BasicStatus()
-	if s.download != nil || m.GetTerm() != status.GetTerm() || m.GetFrom() != status.Lead ||
-		status.GetCommit() > s.applied.Position.Index || m.GetIndex() <= s.applied.Position.Index {
+	if s.download != nil || s.writes.busy || m.GetTerm() != status.GetTerm() || m.GetFrom() != status.Lead ||
+		status.GetCommit() > s.applied.Position.Index {
+		return
+	}
+	if offered := (position{m.GetLogTerm(), m.GetIndex()}); s.containsSnapshot(offered) {
+		s.stepSnapshot(m, offered) // The leader has missed an acknowledgment; Raft repeats it.
 		return
 	}
 	d := &download{id: s.config.Random.Uint64(), sourceID: m.GetFrom()}
@@ -164,15 +168,24 @@ func (s *session) fetchExternalState(d *download) {
 // restoreSnapshot steps the snapshot as if the sender of m had sent it. That leader's log contains
 // it, because its term is no lower than one in which the snapshot was known to be committed.
 func (s *session) restoreSnapshot(m *raftpb.Message) {
-	d := s.download
-	p := d.applied.Position
-	term, err := s.log.Term(p.Index)
-	if p.Index <= s.applied.Position.Index || err == nil && term == p.Term {
-		s.abortDownload() // The log has the snapshot's entries after all.
-		return
+	p := s.download.applied.Position
+	if s.containsSnapshot(p) {
+		s.abortDownload()
+	} else {
+		s.download.accepted = true
 	}
+	s.stepSnapshot(m, p)
+}
+
+// containsSnapshot reports whether Raft would acknowledge a snapshot at p without restoring it.
+// No log write may be in progress.
+func (s *session) containsSnapshot(p position) bool {
+	term, err := s.log.Term(p.Index)
+	return p.Index <= s.applied.Position.Index || err == nil && term == p.Term
+}
+
+func (s *session) stepSnapshot(m *raftpb.Message, p position) {
 	s.step(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: m.From, To: m.To, Term: m.Term, Snapshot: s.describeSnapshot(p)})
-	d.accepted = true
 }
 
 // switchState continues with an installed snapshot.

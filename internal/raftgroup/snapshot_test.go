@@ -136,6 +136,24 @@ func TestSlowSnapshotCompletesWhileTheLogGrows(t *testing.T) {
 	g.checkConvergence()
 }
 
+func TestLostSnapshotAcknowledgmentIsRepeated(t *testing.T) {
+	g := startTestGroup(t, 3)
+	leader, followers := g.splitRoles()
+	g.Isolate(followers[0].Name)
+	g.commit(200)
+	g.Run(time.Second)
+	g.Heal()
+	g.waitUntil(5*time.Second, "the download is complete", func() bool {
+		d := followers[0].replica.session.download
+		return d != nil && d.complete
+	})
+	g.Block(followers[0].Name, leader.Name)
+	g.Run(300 * time.Millisecond)
+	g.Heal()
+	followers[1].Kill()
+	checkError(t, g.awaitOutcome(g.propose(leader, "needs the restored replica")), nil)
+}
+
 func TestLogStaysBoundedWithADeadFollower(t *testing.T) {
 	g := startTestGroup(t, 3)
 	leader, followers := g.splitRoles()

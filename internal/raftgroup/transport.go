@@ -102,7 +102,7 @@ func (s *session) send(m *raftpb.Message) {
 		// The message only tells the follower to start a download. Reporting a failure makes Raft
 		// repeat it after each heartbeat, until the follower acknowledges the snapshot.
 		s.node.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
-		m.Index = m.GetSnapshot().GetMetadata().Index
+		m.LogTerm, m.Index = m.GetSnapshot().GetMetadata().Term, m.GetSnapshot().GetMetadata().Index
 	}
 	peer := s.peers[m.GetTo()]
 	if m.GetType() == raftpb.MsgApp && m.GetCommit() > peer.offeredCommit {

@@ -39,7 +39,7 @@ func TestSeedsAreDeterministic(t *testing.T) {
 }
 
 func BenchmarkSeed(b *testing.B) {
-	defer debug.SetGCPercent(debug.SetGCPercent(800))
+	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	for seed := uint64(1); b.Loop(); seed++ {
 		Run(seed, nil)
 	}

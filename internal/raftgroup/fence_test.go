@@ -1,0 +1,76 @@
+package raftgroup
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"heliotrope.example/mtca/internal/rpc"
+)
+
+// TestFenceSurvivesFailuresOfBackgroundWork fails every write from a random one on, while Pebble
+// flushes and compacts concurrently, which the simulation leaves out.
+func TestFenceSurvivesFailuresOfBackgroundWork(t *testing.T) {
+	var remainingWrites atomic.Int64
+	fileSystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && remainingWrites.Add(-1) < 0 {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	config := &Config{Logger: slog.New(slog.DiscardHandler), TunePebble: func(options *pebble.Options) {
+		options.MemTableSize, options.L0CompactionThreshold = 64<<10, 1
+	}}
+	random := rand.New(rand.NewPCG(1, 0))
+	var flushedIndex uint64
+	for round := range 60 {
+		remainingWrites.Store(1 << 60)
+		state, err := openStateStore(config, newFence(fileSystem, func(error) {}), "state", round == 0)
+		if err != nil {
+			t.Fatalf("round %d: %v", round, err)
+		}
+		machine := &recordMachine{}
+		applied, err := state.readFlushedRecord()
+		if err := errors.Join(err, machine.Load(state.db)); err != nil || applied.Position.Index != machine.commandCount+1 || applied.Position.Index < flushedIndex {
+			t.Fatalf("round %d: applied index %d with %d commands after a flush of index %d, error %v",
+				round, applied.Position.Index, machine.commandCount, flushedIndex, err)
+		}
+
+		remainingWrites.Store(random.Int64N(300))
+		// Writers must not block after the failure either.
+		for countdown := 300; countdown > 0; {
+			applied.Position.Index++
+			applyRandomCommand(t, state, machine, &applied)
+			if state.fence.getError() != nil {
+				countdown--
+			} else if random.IntN(200) == 0 && state.flush() == nil {
+				flushedIndex = applied.Position.Index
+			}
+		}
+		checkError(t, state.flush(), ErrStorage)
+		if err := state.close(); err != nil {
+			t.Logf("round %d: closing: %v", round, err)
+		}
+	}
+	if flushedIndex == 0 {
+		t.Error("no flush succeeded")
+	}
+}
+
+func applyRandomCommand(t *testing.T, state *stateStore, machine *recordMachine, applied *appliedRecord) {
+	t.Helper()
+	command := make([]byte, 500)
+	_, _ = rand.NewChaCha8([32]byte{byte(machine.commandCount), byte(machine.commandCount >> 8)}).Read(command) // It never fails.
+	batch := state.db.NewBatch()
+	_, err := machine.Apply(batch, command)
+	if err := errors.Join(err, batch.Set([]byte(appliedKey), rpc.Encode(applied), nil), batch.Commit(pebble.NoSync), batch.Close()); err != nil {
+		t.Fatal(err)
+	}
+}
