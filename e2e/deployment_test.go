@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/devcluster"
 	"heliotrope.example/mtca/internal/testcluster"
 	"heliotrope.example/mtca/internal/testutil"
 )
@@ -90,6 +91,17 @@ func TestAlertRulesFire(t *testing.T) {
 	runProgram(t, "../deploy/prometheus", "promtool", "test", "rules", "alerts_test.yml")
 }
 
+// fetchMetrics returns the Prometheus exposition of node.
+func fetchMetrics(t *testing.T, node devcluster.Node) string {
+	t.Helper()
+	response, err := http.Get(strings.TrimSuffix(node.StatusURL, "status") + "metrics")
+	checkError(t, err)
+	defer response.Body.Close()
+	exposition, err := io.ReadAll(response.Body)
+	checkError(t, err)
+	return string(exposition)
+}
+
 func TestAlertRulesUseExistingMetrics(t *testing.T) {
 	cluster := testcluster.Start(t, "--shards", "1")
 	obtainCertificate(t, cluster.NewSubscriber(t), "metrics.test")
@@ -97,13 +109,9 @@ func TestAlertRulesUseExistingMetrics(t *testing.T) {
 	// A metric with labels appears when its first series does.
 	testutil.WaitUntil(t, testcluster.Timeout, func() error {
 		for _, node := range cluster.Nodes {
-			response, err := http.Get(strings.TrimSuffix(node.StatusURL, "status") + "metrics")
-			checkError(t, err)
-			exposition, err := io.ReadAll(response.Body)
-			response.Body.Close()
-			checkError(t, err)
+			exposition := fetchMetrics(t, node)
 			names = slices.DeleteFunc(names, func(name string) bool {
-				return regexp.MustCompile(`(?m)^` + name + `\W`).Match(exposition)
+				return regexp.MustCompile(`(?m)^` + name + `\W`).MatchString(exposition)
 			})
 		}
 		if len(names) > 0 {

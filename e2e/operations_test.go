@@ -89,6 +89,12 @@ func TestAddNodesUnderLoad(t *testing.T) {
 	cluster.WaitUntilReady()
 	cluster.LoadBalancer.AddAddress(frontendAddress)
 	load.WaitForProgress()
+	hasNewShardIssued := func() bool {
+		return !strings.Contains(fetchMetrics(t, cluster.GetNode(cluster.WaitForLeader("shard-2"))), "\nmtca_shard_certified_entries_total 0\n")
+	}
+	if hasNewShardIssued() {
+		t.Error("the standby shard has issued certificates")
+	}
 
 	updateCluster(t, cluster, func(settings *config.Cluster) { settings.Shards[1].Standby = false })
 	for _, name := range cluster.ListNames(config.RoleFrontend) {
@@ -100,6 +106,9 @@ func TestAddNodesUnderLoad(t *testing.T) {
 	cluster.StopNodes("frontend-1", "frontend-2", "reader-1", "reader-2")
 	load.WaitForProgress()
 	certificates := load.Stop()
+	if !hasNewShardIssued() {
+		t.Error("the new shard has issued no certificate")
+	}
 	cluster.StartNodes("reader-1", "reader-2")
 	checkOneEntryPerCertificate(t, cluster, certificates)
 }

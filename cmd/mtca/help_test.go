@@ -16,7 +16,7 @@ func TestEveryCommandHasAnExampleWithItsOwnFlags(t *testing.T) {
 		}
 		path := command.Path()
 		joinedLines := strings.ReplaceAll(command.Detail, "\\\n", " ")
-		examples := regexp.MustCompile(`(?m)^  .*mtca `+path+` ([^|\n]*)`).FindAllStringSubmatch(joinedLines, -1)
+		examples := regexp.MustCompile(`(?m)^[ \t].*mtca `+path+` ([^|\n]*)`).FindAllStringSubmatch(joinedLines, -1)
 		if len(examples) == 0 {
 			t.Errorf("the help of mtca %s has no example", path)
 		}
