@@ -1,7 +1,6 @@
 package monitor
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -13,17 +12,18 @@ import (
 // mergeCheckpoint checks that a CA-signed checkpoint is consistent with the log's
 // latest one, and makes it the latest if it is larger.
 func (f *follower) mergeCheckpoint(ctx context.Context, signed *mtc.SignedCheckpoint) error {
-	for {
+	for f.merged != signed.Checkpoint {
 		latest := f.getLatest()
 		if latest != nil {
-			if err := f.checkConsistency(ctx, signed, latest); err != nil || signed.Size <= latest.Size {
+			if err := f.checkConsistency(ctx, signed, latest); err != nil {
 				return err
 			}
 		}
-		if f.replaceLatest(latest, signed) {
-			return nil
+		if (latest != nil && signed.Size <= latest.Size) || f.replaceLatest(latest, signed) {
+			f.merged = signed.Checkpoint
 		}
 	}
+	return nil
 }
 
 // replaceLatest is a compare-and-swap, because other sources advance the log while tiles are fetched.
@@ -61,24 +61,32 @@ func (f *follower) checkConsistency(ctx context.Context, signed, latest *mtc.Sig
 		smaller.Root, smaller.Size, larger.Size, evidence.PrefixRoot, path), path}
 }
 
-// provePrefixAtAnySource tries this source and then the others, because tiles are
-// authenticated by the checkpoint and not by their source. It returns the first error.
+// provePrefixAtAnySource tries this source, and then all others at once, so that
+// an unresponsive one delays nothing. The checkpoint authenticates the tiles,
+// whichever source has them. If all fail, it returns this source's error.
 func (f *follower) provePrefixAtAnySource(ctx context.Context, tree mtc.Checkpoint, prefixSize uint64) (*Evidence, error) {
-	clients := []*logclient.Client{f.client}
+	prefix := mtc.Subtree{End: prefixSize}
+	evidence, err := provePrefix(ctx, f.client.NewTree(tree), prefix)
+	if err == nil {
+		return evidence, nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan *Evidence, len(f.monitor.sources))
 	for _, followers := range f.monitor.sources {
 		if other := followers[f.logNumber-f.monitor.firstLogNumber]; other != f {
-			clients = append(clients, other.client)
+			go func() {
+				evidence, _ := provePrefix(ctx, other.client.NewTree(tree), prefix)
+				results <- evidence
+			}()
 		}
 	}
-	var firstErr error
-	for _, client := range clients {
-		evidence, err := provePrefix(ctx, client.NewTree(tree), mtc.Subtree{End: prefixSize})
-		if err == nil {
+	for range len(f.monitor.sources) - 1 {
+		if evidence := <-results; evidence != nil {
 			return evidence, nil
 		}
-		firstErr = cmp.Or(firstErr, err)
 	}
-	return nil, firstErr
+	return nil, err
 }
 
 // provePrefix returns evidence without checkpoints.
@@ -88,7 +96,10 @@ func provePrefix(ctx context.Context, tree *logclient.Tree, prefix mtc.Subtree) 
 		return nil, err
 	}
 	proof, err := tree.ProveConsistency(ctx, prefix)
-	return &Evidence{Version: evidenceVersion, PrefixRoot: roots[0], Proof: proof}, err
+	if err != nil {
+		return nil, err
+	}
+	return &Evidence{Version: evidenceVersion, PrefixRoot: roots[0], Proof: proof}, nil
 }
 
 // saveEvidence saves the first evidence of the source's ongoing fork, and returns its path.

@@ -25,6 +25,8 @@ type follower struct {
 	// checkpoint is the source's verified checkpoint, a prefix of log.Latest. Its
 	// size is 0 if the source has none. It is nil if updateCheckpoint failed.
 	checkpoint *mtc.Checkpoint
+	// merged is the last checkpoint that was shown to be a prefix of log.Latest.
+	merged mtc.Checkpoint
 }
 
 func (m *Monitor) newFollower(sourceName string, mirror *mtc.Verifier, logNumber uint16, client *logclient.Client) *follower {

@@ -265,6 +265,29 @@ func TestLagIsReportedOnceAndEnds(t *testing.T) {
 	}
 }
 
+func TestLaggingMirrorIsAuditedWhileTheCAHangs(t *testing.T) {
+	f := newFixture(t)
+	f.checkProblems()
+	f.publishAtMirror(3, f.log, 900)
+	f.reader.SetFilter(func(_ string, body []byte) []byte {
+		<-t.Context().Done()
+		return body
+	})
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	f.config.Report = func(event Event) error {
+		if event.Source == "mirror 32473.2.4" && event.Kind == KindProgress {
+			cancel()
+		} else if event.Kind.IsProblem() {
+			return fmt.Errorf("before the mirror's audit: %+v", event)
+		}
+		return nil
+	}
+	if err := testutil.Must(New(f.config)).Run(ctx, time.Hour); !errors.Is(err, context.Canceled) {
+		t.Error(err)
+	}
+}
+
 func TestFailedReportIsRepeatedAfterARestart(t *testing.T) {
 	f := newFixture(t)
 	f.log.Grow(1, "watched.example", time.Now())
