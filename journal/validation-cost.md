@@ -14,8 +14,15 @@ receiver's packet processing to the sender. The machine was shared and busy.
 | A socket for each query | 226 µs | 99 |
 | A socket for each batch | 95 µs | 16 |
 
-A batch holds the queries of 5 ms, or 64, and uses one `sendmmsg` call and few `recvmmsg` calls. An idle client sends at
-once. Options that were considered and not built:
+A batch holds up to 64 queries, and uses one `sendmmsg` call and few `recvmmsg` calls. An idle client sends at once.
+The tables here were measured with 5 ms between batches. The interval is now 10 ms, which adds 5 ms to an average order:
+
+| Interval | CAA, 3 runs | http-01, 3 runs |
+|---|---|---|
+| 5 ms | 82, 79, 86 µs | 186, 188, 192 µs |
+| 10 ms | 74, 76, 69 µs | 176, 179, 176 µs |
+
+Options that were considered and not built:
 
 - **Long-lived shared sockets** would save the socket's setup, about 7 µs a check in the profile. They need a table of
   pending IDs and a timer wheel, fix the source port, and land on one thread of a resolver that uses `SO_REUSEPORT`.
@@ -41,3 +48,9 @@ state and both addresses and sets `TCP_NODELAY`. On a real network the wait rema
 
 In the profile of the second row, about 85 µs is the kernel's: `connect` 35, `sendmmsg` 17, `close` 12, `socket` 10,
 `write` 10. That is the floor for a protocol that needs a new connection for each name.
+
+## The test DNS server
+
+It builds a response in 111 ns without allocating. With 4 sockets and `recvmmsg`/`sendmmsg` it answered 318,000 and
+246,000 queries/s in two runs on the busy machine, at 7.8 µs of CPU each, nearly all of it in the kernel. So a storm's
+250,000 queries/s take about 2 cores.

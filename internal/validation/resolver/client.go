@@ -13,7 +13,7 @@ import (
 
 const (
 	// batchInterval is the least time between two batches that are not full. An idle client sends at once.
-	batchInterval = 5 * time.Millisecond
+	batchInterval = 10 * time.Millisecond
 	// maxBatchSize keeps a burst well within the default socket buffer of a resolver.
 	maxBatchSize = 64
 )
