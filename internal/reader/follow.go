@@ -3,6 +3,7 @@ package reader
 import (
 	"context"
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -182,12 +183,9 @@ func (r *Reader) verifyCheckpoint(logNumber uint16, head sequencerapi.LogHead) e
 
 // copyEvents verifies and stores the next list of events below end, and adds it to next.
 func (r *Reader) copyEvents(next *view, end sequencerapi.EventPosition) error {
-	list, err := callSequencer(r, sequencerapi.FetchEvents, &sequencerapi.EventsRequest{Start: next.head.NextEvent, End: end})
+	list, err := r.fetchEvents(next, end)
 	if err != nil {
 		return err
-	}
-	if list.Next <= next.head.NextEvent {
-		return fmt.Errorf("the sequencer has no events from position %#x, which its head announced", next.head.NextEvent)
 	}
 	verified := next.events
 	for _, event := range list.Events {
@@ -208,9 +206,34 @@ func (r *Reader) copyEvents(next *view, end sequencerapi.EventPosition) error {
 	return nil
 }
 
+// fetchEvents also requests the reader's last event again. If the sequencer has another at that
+// position, it was rolled back while this reader was unreachable, and has reused positions.
+func (r *Reader) fetchEvents(current *view, end sequencerapi.EventPosition) (*sequencerapi.EventList, error) {
+	start, last := current.head.NextEvent, current.lastEvent
+	if last != nil {
+		start = last.Position
+	}
+	list, err := callSequencer(r, sequencerapi.FetchEvents, &sequencerapi.EventsRequest{Start: start, End: end})
+	if err != nil {
+		return nil, err
+	}
+	if list.Next <= current.head.NextEvent {
+		return nil, fmt.Errorf("the sequencer has no events from position %#x, which its head announced", current.head.NextEvent)
+	}
+	if last != nil && len(list.Events) > 0 && list.Events[0].Position == last.Position {
+		if !reflect.DeepEqual(&list.Events[0], last) {
+			return nil, fmt.Errorf("the sequencer's event at position %#x differs from the reader's: the sequencer has lost state; "+
+				"keep a copy of this reader's data directory, and start it on an empty one", last.Position)
+		}
+		list.Events = list.Events[1:]
+	}
+	return list, nil
+}
+
 func (r *Reader) addEvents(next *view, list *sequencerapi.EventList) {
 	for _, event := range list.Events {
 		next.events.Add(&event)
+		next.lastEvent = &event
 		if event.Revocation != nil {
 			r.revocations.put(event.Revocation)
 		}

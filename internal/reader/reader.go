@@ -71,10 +71,11 @@ type Reader struct {
 type view struct {
 	// ready is set once the reader has reached its floor: the head that the sequencer had after the
 	// reader's start (I7). Until then the reader publishes nothing.
-	ready  bool
-	head   sequencerapi.Head
-	logs   []*publishedLog // parallel to head.Logs once ready
-	events logstore.EventIndex
+	ready     bool
+	head      sequencerapi.Head
+	logs      []*publishedLog // parallel to head.Logs once ready
+	events    logstore.EventIndex
+	lastEvent *sequencerapi.Event // nil before the first
 }
 
 // publishedLog holds the per-log state of the HTTP endpoints.

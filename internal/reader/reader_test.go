@@ -3,8 +3,15 @@ package reader_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
 	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
@@ -133,5 +140,48 @@ func TestUncertifiedEntriesAreNotPublished(t *testing.T) {
 	sequencertest.StartNodes(cluster.Mirrors[0])
 	if err := <-proved; err != nil {
 		t.Error(err)
+	}
+}
+
+// BenchmarkProve measures the latency of one proof, with encoding but without the network, while a
+// number of public clients download entry bundles without compression as fast as they can.
+func BenchmarkProve(b *testing.B) {
+	cluster := sequencertest.Start(b, sequencertest.Options{SegmentHeight: 16})
+	shard, reader := cluster.NewShard(0), cluster.Readers[0]
+	for range 10 {
+		shard.Issue(10_000)
+	}
+	cluster.WaitForCheckpoint(1, 100_000, reader)
+	caller := cluster.Dial(rpc.RoleFrontend, reader)
+	for _, clientCount := range []int{0, 64} {
+		b.Run(fmt.Sprint(clientCount, " public clients"), func(b *testing.B) {
+			client := &http.Client{Transport: &http.Transport{DisableCompression: true, MaxIdleConnsPerHost: clientCount}}
+			var clients sync.WaitGroup
+			var stopped atomic.Bool
+			for i := range clientCount {
+				clients.Go(func() {
+					for !stopped.Load() {
+						if response, err := client.Get(fmt.Sprintf("%s/1/tile/entries/%03d", reader.URL, i)); err == nil {
+							_, _ = io.Copy(io.Discard, response.Body)
+							response.Body.Close()
+						}
+					}
+				})
+			}
+			var latencies []time.Duration
+			for b.Loop() {
+				start := time.Now()
+				request := &readerapi.SerialRequest{Serial: mtc.NewSerial(1, rand.Uint64N(100_000))}
+				if _, err := readerapi.Prove.Call(caller, request, sequencertest.Timeout); err != nil {
+					b.Fatal(err)
+				}
+				latencies = append(latencies, time.Since(start))
+			}
+			stopped.Store(true)
+			clients.Wait()
+			slices.Sort(latencies)
+			b.ReportMetric(float64(latencies[len(latencies)/2].Microseconds()), "p50-us")
+			b.ReportMetric(float64(latencies[len(latencies)*99/100].Microseconds()), "p99-us")
+		})
 	}
 }

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"errors"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -226,4 +227,43 @@ func BenchmarkApplyRun(b *testing.B) {
 	}
 	b.ReportMetric(float64(applyTime)/float64(sequence), "loop-ns/entry")
 	b.ReportMetric(float64(syncTime)/float64(sequence), "sync-ns/entry")
+}
+
+func BenchmarkKeyScan(b *testing.B) {
+	m := newTestMachine(b, vfs.Default, b.TempDir())
+	run := newRun(b, 0, 4*keyScanChunkEntries)
+	m.mustApply(b, command{Run: run})
+	_, keyHash, err := mtc.SummarizeEntry(run.Entries[7].Entry)
+	if err = errors.Join(err, m.store.Sync()); err != nil {
+		b.Fatal(err)
+	}
+	scan := keyScan{keys: map[mtc.Hash]bool{keyHash: true}}
+	for b.Loop() {
+		if matches, err := scan.findMatches(m.getCurrentStore(), 0, keyScanChunkEntries); err != nil || len(matches) != 1 {
+			b.Fatalf("%d matches, error %v; expected 1", len(matches), err)
+		}
+	}
+	b.ReportMetric(float64(b.N*keyScanChunkEntries)/b.Elapsed().Seconds(), "entries/s")
+}
+
+func BenchmarkSignCRLs(b *testing.B) {
+	key, keyErr := mtc.GenerateKey(mtc.SchemeMLDSA44)
+	certificate, err := mtc.CreateCACertificate(mtc.CA{ID: "\x01", PublicKey: key.Public(), NotAfter: time.Unix(testTime, 0)})
+	l := &leader{Sequencer: &Sequencer{config: Config{CACertificate: certificate, Key: key}}}
+	if err := errors.Join(keyErr, err, l.loadIdentity()); err != nil {
+		b.Fatal(err)
+	}
+	for _, count := range []int{0, 100_000} {
+		revocations := make(map[mtc.Serial]*sequencerapi.Revocation)
+		for i := range count {
+			revocations[mtc.NewSerial(1, uint64(i))] = &sequencerapi.Revocation{Reason: 4, RevokedAt: testTime, NotAfter: testTime + int64(i)}
+		}
+		b.Run(strconv.Itoa(count), func(b *testing.B) {
+			for b.Loop() {
+				if _, err := l.signCRLs(crlRecord{Number: 1, ThisUpdate: testTime}, revocations); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
 }

@@ -271,3 +271,39 @@ func TestFlippedBitsAreRepaired(t *testing.T) {
 		})
 	}
 }
+
+// A CT log once kept sequencing after a tile write and the reload that followed had both failed.
+func TestNodesRecoverFromAFullDisk(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	shard.Issue(300)
+	leader, reader := cluster.WaitForLeader(), cluster.Readers[0]
+	cluster.WaitForCheckpoint(1, 300, reader)
+	leader.SetDiskFull(true)
+	reader.SetDiskFull(true)
+	shard.Issue(300)
+	cluster.WaitUntil("the reader reports the error", func() bool { return strings.Contains(reader.ReaderStatus().Error, "no space") })
+	time.Sleep(time.Second) // Their first attempts to recover fail too.
+	if leader.Status().Ready || reader.ReaderStatus().Size != 300 {
+		t.Fatalf("with a full disk: replica %+v, reader %+v", leader.Status(), reader.ReaderStatus())
+	}
+	leader.SetDiskFull(false)
+	reader.SetDiskFull(false)
+	shard.Issue(300)
+	waitForReplicas(cluster, 900)
+	cluster.CheckCertificates(shard.Orders...)
+}
+
+func TestReaderRefusesReusedEventPositions(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	orders, witness := shard.Issue(3), cluster.Readers[0]
+	cluster.DownloadLandmarkRelative(orders[0], witness)
+	rollBack := backUp(append(slices.Clone(cluster.Replicas), cluster.Readers[1])...)
+	waitForStatus(cluster, orders[0].Serial, revoke(t, cluster, sequencerapi.RevokeRequest{Serial: orders[0].Serial}).NextEvent)
+	witness.SetIsolated(true)
+	rollBack()
+	for _, order := range orders[1:] {
+		revoke(t, cluster, sequencerapi.RevokeRequest{Serial: order.Serial})
+	}
+	witness.SetIsolated(false)
+	cluster.WaitUntil("the reader reports the difference", func() bool { return strings.Contains(witness.ReaderStatus().Error, "has lost state") })
+}

@@ -11,11 +11,13 @@ import (
 	"net/http/httptest"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/mirror"
@@ -75,6 +77,7 @@ type Node struct {
 	run      func(*process) (stop func() error, err error)
 	process  atomic.Pointer[process]
 	isolated atomic.Bool
+	diskFull atomic.Bool
 }
 
 // process is one run of a node. It is the node's event loop.
@@ -163,13 +166,13 @@ func (c *Cluster) addNode(name string, role rpc.Role, run func(*process) (func()
 }
 
 func (c *Cluster) getTileOptions(p *process) tilestore.Options {
-	return tilestore.Options{FS: p.node.Disk, Directory: LogDirectory, SegmentHeight: cmp.Or(c.options.SegmentHeight, tilestore.TileHeight)}
+	return tilestore.Options{FS: p.node.mountDisk(), Directory: LogDirectory, SegmentHeight: cmp.Or(c.options.SegmentHeight, tilestore.TileHeight)}
 }
 
 func (c *Cluster) startReplica(p *process, id uint64) (stop func() error, err error) {
 	config := sequencer.Config{
 		Raft: raftgroup.Config{
-			Loop: p, FS: p.node.Disk, Directory: "/raft", Group: "sequencer", ID: id, Peers: make(map[uint64]rpc.Caller), Mux: p.mux, Logger: p.logger,
+			Loop: p, FS: p.node.mountDisk(), Directory: "/raft", Group: "sequencer", ID: id, Peers: make(map[uint64]rpc.Caller), Mux: p.mux, Logger: p.logger,
 			TunePebble: func(options *pebble.Options) { options.CacheSize, options.MemTableSize = 8<<20, 1<<20 },
 		},
 		Tiles: c.getTileOptions(p), CACertificate: c.CACertificate, Key: c.caKey, PrefixURL: c.Readers[0].URL, MirrorQuorum: 3,
@@ -202,7 +205,7 @@ func (c *Cluster) startReader(p *process) (func() error, error) {
 }
 
 func (c *Cluster) startMirror(p *process) (func() error, error) {
-	config := mirror.Config{Loop: p, FS: p.node.Disk, Directory: "/mirror", Signer: p.node.Signer, Logger: p.logger}
+	config := mirror.Config{Loop: p, FS: p.node.mountDisk(), Directory: "/mirror", Signer: p.node.Signer, Logger: p.logger}
 	sources := []mirrorclient.Transport{mirrorclient.NewHTTPTransport(c.Readers[0].URL), mirrorclient.NewHTTPTransport(c.Readers[1].URL)}
 	for logNumber := uint16(1); logNumber <= 3; logNumber++ {
 		config.Logs = append(config.Logs, mirror.LogConfig{
@@ -248,6 +251,23 @@ func StopNodes(nodes ...*Node) {
 
 // BackUp returns a copy of the synchronized contents of the node's disk.
 func (n *Node) BackUp() *vfs.MemFS { return n.Disk.CrashClone(vfs.CrashCloneCfg{}) }
+
+// SetDiskFull makes every write to the node's disk fail, or succeed again.
+func (n *Node) SetDiskFull(isFull bool) { n.diskFull.Store(isFull) }
+
+func (n *Node) mountDisk() vfs.FS {
+	return errorfs.Wrap(n.Disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if n.diskFull.Load() && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+}
+
+// ReaderStatus returns the status of a running reader.
+func (n *Node) ReaderStatus() reader.Status {
+	return n.process.Load().handler.(*reader.Reader).Status()
+}
 
 // SetIsolated disconnects the node from all RPCs and from HTTP requests to it, or connects it again.
 func (n *Node) SetIsolated(isolated bool) { n.isolated.Store(isolated) }
