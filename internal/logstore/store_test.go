@@ -9,12 +9,14 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/sim/loggen"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
@@ -26,7 +28,7 @@ func checkError(t testing.TB, err error) {
 	}
 }
 
-func openStore(t *testing.T, fs vfs.FS) (*Store, *Log) {
+func openStore(t testing.TB, fs vfs.FS) (*Store, *Log) {
 	t.Helper()
 	store, err := Open(Options{Tiles: tilestore.Options{FS: fs, Directory: "/logs", SegmentHeight: 9}, Logger: slog.New(slog.DiscardHandler)})
 	checkError(t, err)
@@ -256,4 +258,21 @@ func (w comparingWriter) WriteAt(data []byte, offset int64) (int, error) {
 		return 0, fmt.Errorf("the bytes at offset %d differ", offset)
 	}
 	return len(data), nil
+}
+
+// BenchmarkCopy measures the time of the source and the destination together to copy realistic entries.
+func BenchmarkCopy(b *testing.B) {
+	const entryCount = 1 << 17
+	entrySource, err := loggen.NewEntrySource("\x01", entryCount, time.Now())
+	checkError(b, err)
+	entries := entrySource.Generate(new(loggen.EntryBuffer), 0, entryCount)
+	source, log := openStore(b, vfs.NewMem())
+	checkError(b, errors.Join(log.Tiles.Append(0, entries, tilestore.HashEntries(entries)), source.Sync()))
+	root, err := log.Tiles.Root(entryCount)
+	checkError(b, err)
+	for b.Loop() {
+		destination, _ := openStore(b, vfs.NewMem())
+		checkError(b, copyTarget(source, destination, Target{Size: entryCount, Root: root}))
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*entryCount), "ns/entry")
 }
