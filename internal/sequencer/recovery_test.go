@@ -307,3 +307,29 @@ func TestReaderRefusesReusedEventPositions(t *testing.T) {
 	witness.SetIsolated(false)
 	cluster.WaitUntil("the reader reports the difference", func() bool { return strings.Contains(witness.ReaderStatus().Error, "has lost state") })
 }
+
+func TestRestoreAcrossALostMoveToTheNextLog(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	shard.Issue(10)
+	rollBack := backUp(cluster.Replicas...)
+	shard.Issue(10)
+	checkError(t, moveToNextLog(cluster, 1, false))
+	order := shard.Issue(10)[0]
+	for _, reader := range cluster.Readers {
+		cluster.DownloadLandmarkRelative(order, reader)
+	}
+	rollBack()
+	waitForHalt(t, cluster, "rollback detected")
+	_, err := cluster.NewAdmin().RestoreLog(t.Context())
+	checkError(t, err)
+	waitForHalt(t, cluster, "holds log 2")
+	checkError(t, moveToNextLog(cluster, 1, true))
+	cluster.WaitForStatus("log 2 has halted", func(status sequencer.Status) bool { return status.Leader && status.Halted && status.LogNumber == 2 })
+	_, err = cluster.NewAdmin().RestoreLog(t.Context())
+	checkError(t, err)
+	shard.Issue(1)
+	shard.AwaitCertified(shard.Orders)
+	checkConsecutive(t, shard.Orders[:20], mtc.NewSerial(1, 0))
+	checkConsecutive(t, shard.Orders[20:], mtc.NewSerial(2, 0))
+	cluster.CheckCertificates(shard.Orders...)
+}
