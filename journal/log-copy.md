@@ -25,6 +25,6 @@ travel in every snapshot. They are in append-only files of 1,024, indexed on fir
 a start reads only the last file. Every node encodes a record alike, which lets a repair overwrite a damaged file in place.
 
 ## A reader's events: a wrong start
-The first version kept a reader's landmarks and revocations in Pebble, to share the sequencer's code. Pebble ends the
+The event table was first written as shared code, so that readers would keep landmarks and revocations in Pebble too. Pebble ends the
 process on a write error, and a reader with a full disk must keep serving. The events moved to one more append-only file
 in the batch records' frame format, and only the in-memory index is shared. `TestNodesRecoverFromAFullDisk` covers it.
