@@ -12,6 +12,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"github.com/letsencrypt/pebble/v2/ca"
@@ -39,9 +40,17 @@ func Start(t *testing.T, resolver string, intercept func(writer http.ResponseWri
 	authority := ca.New(logger, store, "", "ecdsa", 0, 1, map[string]ca.Profile{"default": {}})
 	validator := va.New(logger, int(server.HTTP01Address.Port()), 0, true, resolver, store)
 	frontend := wfe.New(logger, store, validator, authority, []string{"pebble.test"}, true, false, 0, 0)
-	handler := frontend.Handler()
+	// Concurrent requests deadlock Pebble 2.10: newOrder locks the store and then an authorization,
+	// and the authorization handler does the reverse.
+	var mutex sync.Mutex
+	pebble := frontend.Handler()
+	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		pebble.ServeHTTP(writer, request)
+	})
 	if next := handler; intercept != nil {
-		handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { intercept(writer, request, next) })
+		handler = func(writer http.ResponseWriter, request *http.Request) { intercept(writer, request, next) }
 	}
 	server.Server = httptest.NewUnstartedServer(handler)
 	server.EnableHTTP2, server.Config.ErrorLog = true, logger
