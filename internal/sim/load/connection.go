@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"net"
 	"net/http"
@@ -88,14 +87,9 @@ func (c *http1Connection) encodeRequest(request acmeclient.Request) error {
 
 func (c *http1Connection) exchangeMessages(ctx context.Context, deadline time.Time) error {
 	if c.conn == nil {
-		conn, err := c.frontend.dial(ctx)
-		if err != nil {
+		if err := c.connect(ctx, deadline); err != nil {
 			return err
 		}
-		if c.conn = conn; c.frontend.tlsConfig != nil {
-			c.conn = tls.Client(conn, c.frontend.tlsConfig)
-		}
-		c.reader.Reset(c.conn)
 	}
 	if err := c.conn.SetDeadline(deadline); err != nil {
 		return err
@@ -104,6 +98,17 @@ func (c *http1Connection) exchangeMessages(ctx context.Context, deadline time.Ti
 		return err
 	}
 	return c.received.ReadLimitBody(&c.reader, acmeclient.MaxResponseSize)
+}
+
+func (c *http1Connection) connect(ctx context.Context, deadline time.Time) (err error) {
+	if c.conn, err = c.frontend.dial(ctx); err != nil {
+		return err
+	}
+	if err = c.conn.SetDeadline(deadline); err == nil && c.frontend.tlsConfig != nil {
+		c.conn, err = c.frontend.handshakeSlots.performHandshake(c.conn, c.frontend.tlsConfig)
+	}
+	c.reader.Reset(c.conn)
+	return err
 }
 
 // Close closes the connection. The next request opens another.

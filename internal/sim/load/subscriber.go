@@ -44,7 +44,8 @@ func (t *traffic) takeCounts() Traffic {
 // frontend is one address of the server.
 type frontend struct {
 	address        string
-	tlsConfig      *tls.Config // nil for plain HTTP
+	tlsConfig      *tls.Config    // nil for plain HTTP
+	handshakeSlots handshakeSlots // shared by all frontends
 	requestTimeout time.Duration
 	traffic        *traffic
 	http2          *http.Transport
@@ -186,8 +187,9 @@ func newSubscriberPool(config *Config) (*subscriberPool, error) {
 	}
 	pool := &subscriberPool{idle: map[ClientType][]*subscriber{}}
 	pool.nextHome.Store(config.Instance)
+	slots := newHandshakeSlots()
 	for _, address := range addresses {
-		frontend := &frontend{address: address, tlsConfig: tlsConfig, requestTimeout: config.RequestTimeout, traffic: &pool.traffic}
+		frontend := &frontend{address: address, tlsConfig: tlsConfig, handshakeSlots: slots, requestTimeout: config.RequestTimeout, traffic: &pool.traffic}
 		frontend.http2 = &http.Transport{
 			DialContext:        func(ctx context.Context, _, _ string) (net.Conn, error) { return frontend.dial(ctx) },
 			TLSClientConfig:    tlsConfig.Clone(),
