@@ -30,6 +30,11 @@ Options that were considered and not built:
   removes nearly all of those queries with no staleness. A lookup never joins a query that was already sent.
 - **Pipelining over TCP** batches better, but many resolvers answer one connection's queries in turn.
 
+**UDP segmentation offload** was tried and dropped. Sorting a batch by name length and sending each group with
+`UDP_SEGMENT` took a CAA check from 74, 72 and 75 µs to 58, 63 and 59, and left http-01 unchanged (167, 168, 155 against
+158, 170, 170). That is its best case, because the benchmark's names have nearly one length, and it would need a fallback
+for kernels and devices without the feature.
+
 ## http-01
 
 Three alternating runs of each step, in µs; each row includes those above it.
