@@ -51,18 +51,19 @@ func (m *Mirror) handleAddEntries(writer http.ResponseWriter, request *http.Requ
 		return u.describeMirror(http.StatusConflict)
 	}
 
-	for position := range u.header.Packages() {
-		received, err := u.body.readPackage(position.EntryCount())
-		if err != nil && position.FirstIndex == u.header.Start {
+	isFirst := true
+	for received, err := range u.body.readPackages(u.header, func() { setReadTimeout(writer, 0) }) {
+		if err != nil && isFirst {
 			return response{}, newStatusError(http.StatusBadRequest, "first entry package: %v", err)
 		} else if err != nil {
 			keepConnection(writer)
 			return u.describeMirror(http.StatusAccepted)
 		}
-		if err := u.savePackage(position, received); err != nil {
+		if err := u.savePackage(received); err != nil {
 			return u.describeError(err)
 		}
-		m.metrics.entries.Add(float64(position.EntryCount()))
+		isFirst = false
+		m.metrics.entries.Add(float64(received.EntryCount()))
 		m.uploads.recordProgress(slot)
 	}
 	keepConnection(writer)
@@ -96,8 +97,8 @@ func (u *upload) isNearNextEntry() bool {
 }
 
 // savePackage authenticates a package against the upload's checkpoint, and only then stores it.
-func (u *upload) savePackage(position mirrorapi.PackageRange, received *entryPackage) error {
-	stored, err := u.storage.store.ReadLeafHashes(position.Subtree.Start, position.FirstIndex)
+func (u *upload) savePackage(received *entryPackage) error {
+	stored, err := u.storage.store.ReadLeafHashes(received.Subtree.Start, received.FirstIndex)
 	if err != nil {
 		return err
 	}
@@ -105,10 +106,10 @@ func (u *upload) savePackage(position mirrorapi.PackageRange, received *entryPac
 	for _, entry := range received.entries {
 		u.leafHashes = append(u.leafHashes, mtc.HashLeaf(entry))
 	}
-	if err := verifySubtree(position.Subtree, mtc.HashLeaves(u.leafHashes), u.checkpoint, received.proof); err != nil {
+	if err := verifySubtree(received.Subtree, mtc.HashLeaves(u.leafHashes), u.checkpoint, received.proof); err != nil {
 		return err
 	}
-	return u.log.appendEntries(u.storage, position.FirstIndex, received, u.leafHashes[len(stored):])
+	return u.log.appendEntries(u.storage, received, u.leafHashes[len(stored):])
 }
 
 // describeMirror returns the 202 or 409 response, which keeps upload_end if that is still valid.
@@ -135,7 +136,7 @@ func (u *upload) describeError(err error) (response, error) {
 }
 
 // appendEntries stores authenticated entries. They are durable after commit.
-func (l *mirroredLog) appendEntries(storage *storage, firstIndex uint64, received *entryPackage, leafHashes []mtc.Hash) error {
+func (l *mirroredLog) appendEntries(storage *storage, received *entryPackage, leafHashes []mtc.Hash) error {
 	view, err := l.beginWrite()
 	if err != nil {
 		return err
@@ -145,9 +146,9 @@ func (l *mirroredLog) appendEntries(storage *storage, firstIndex uint64, receive
 		return errSuperseded
 	}
 	if received.compressedBundle != nil {
-		err = storage.store.AppendBundle(firstIndex, received.compressedBundle, leafHashes)
+		err = storage.store.AppendBundle(received.FirstIndex, received.compressedBundle, leafHashes)
 	} else {
-		err = storage.store.Append(firstIndex, received.entries, leafHashes)
+		err = storage.store.Append(received.FirstIndex, received.entries, leafHashes)
 	}
 	if errors.Is(err, tilestore.ErrConflict) {
 		return l.replaceStore(view, err) // the new entries are proven, so the stored ones are wrong

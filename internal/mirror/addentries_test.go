@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"io"
+	"math"
 	"net/http"
 	"slices"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
 	"heliotrope.example/mtca/internal/mirror/mirrortest"
 	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/mtc"
 )
 
 // The cases follow tlog-mirror, Processing.
@@ -128,7 +130,7 @@ func TestOvertakenUploadDoesNotRewind(t *testing.T) {
 	parts := c.buildUpload(0, 600, nil)
 	body := io.MultiReader(bytes.NewReader(bytes.Join(parts[:3], nil)), actionReader(func() {
 		c.addCheckpoint(600, 900)
-		c.requireCosignature(c.addEntries(256, 900), 900)
+		c.requireCosignature(c.addEntries(256, 900), 900) // the first package is saved before more is read
 	}), bytes.NewReader(bytes.Join(parts[3:], nil)))
 	requireMirrorInfo(t, c.postStream(mirrorapi.PathAddEntries, body, ""), 409, 900, 900)
 	c.mirror.Audit(900)
@@ -185,6 +187,18 @@ func TestGzipMemberLayouts(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestEntriesOfEverySizeAreAccepted(t *testing.T) {
+	const size = 600
+	log := mirrortest.NewLog(t, 0, mtc.SchemeEd25519Padded)
+	for index := range size {
+		log.Entries = append(log.Entries, bytes.Repeat([]byte{byte(index)}, []int{0, 1, 300, math.MaxUint16}[index%4]))
+	}
+	mirrortest.RequireNoError(t, log.Store.Append(0, log.Entries, tilestore.HashEntries(log.Entries)))
+	cluster := mirrortest.NewCluster(t, log, 1)
+	cluster.Certify(size)
+	cluster.Mirrors[0].Audit(size)
 }
 
 func TestDecompressionStopsAtFirstInvalidPackage(t *testing.T) {

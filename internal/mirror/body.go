@@ -15,21 +15,30 @@ import (
 )
 
 const (
-	readBufferSize = 32 << 10
+	readBufferSize   = 32 << 10
+	typicalEntrySize = 320
 	// maxMemberSize bounds a gzip member that is kept, both compressed and decompressed.
 	maxMemberSize = 1 << 20
 )
 
-// entryPackage is a package that is not yet authenticated. It is valid until the next read.
+// entryPackage is a package that is not yet authenticated.
 type entryPackage struct {
+	mirrorapi.PackageRange
+	size    int // of the encoded entries
 	entries [][]byte
 	proof   []mtc.Hash
 	// compressedBundle, if not nil, is a gzip member that holds exactly the 256 entries.
 	compressedBundle []byte
 }
 
+func (p *entryPackage) setEntries(bundle []byte) (err error) {
+	p.size = len(bundle)
+	p.entries, err = mtc.ParseBundle(bundle, p.EntryCount())
+	return err
+}
+
 // uploadBody is the decoded body of add-entries. It decompresses only as far as it is read, so
-// the work that an unauthenticated client can cause ends with its first package.
+// the work that an invalid upload causes ends with its first invalid package.
 //
 // Compression would cost the mirror more than everything else. So when a full bundle arrives as
 // a gzip member of its own, as mirrorclient sends it, that member is stored as it is.
@@ -41,7 +50,6 @@ type uploadBody struct {
 	err      error          // ends the body once decoded is empty
 
 	decoded bytes.Buffer // decompressed, but not yet read
-	bundle  []byte       // reused between packages
 }
 
 func newUploadBody(body io.Reader, contentEncoding string) (*uploadBody, error) {
@@ -95,22 +103,22 @@ func (b *uploadBody) decodeMore() {
 	}
 }
 
-// readPackage reads the next package, which has entryCount entries.
-func (b *uploadBody) readPackage(entryCount int) (_ *entryPackage, err error) {
-	var received entryPackage
-	if b.member != nil && entryCount == mirrorapi.PackageWidth {
-		b.readBundleMember(&received)
+// readPackage fills received, whose position is set, with the next package.
+func (b *uploadBody) readPackage(received *entryPackage) (err error) {
+	if b.member != nil && received.EntryCount() == mirrorapi.PackageWidth {
+		b.readBundleMember(received)
 	}
 	if received.entries == nil {
-		if b.bundle, err = mirrorapi.ReadBundle(b.bundle[:0], b, entryCount); err != nil {
-			return nil, err
+		bundle, err := mirrorapi.ReadBundle(make([]byte, 0, received.EntryCount()*typicalEntrySize), b, received.EntryCount())
+		if err != nil {
+			return err
 		}
-		if received.entries, err = mtc.ParseBundle(b.bundle, entryCount); err != nil {
-			return nil, err
+		if err := received.setEntries(bundle); err != nil {
+			return err
 		}
 	}
 	received.proof, err = mirrorapi.ReadProof(b)
-	return &received, err
+	return err
 }
 
 // readBundleMember fills received if the next member holds exactly a full bundle. Otherwise what
@@ -134,9 +142,8 @@ func (b *uploadBody) readBundleMember(received *entryPackage) {
 	if compressed == nil || compressed[flagsOffset] != 0 || len(compressed) >= b.decoded.Len() {
 		return
 	}
-	b.bundle = append(b.bundle[:0], b.decoded.Bytes()...)
-	if entries, err := mtc.ParseBundle(b.bundle, mirrorapi.PackageWidth); err == nil {
-		received.entries, received.compressedBundle = entries, bytes.Clone(compressed)
+	if received.setEntries(bytes.Clone(b.decoded.Bytes())) == nil {
+		received.compressedBundle = bytes.Clone(compressed)
 		b.decoded.Reset()
 	}
 }

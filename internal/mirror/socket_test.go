@@ -60,6 +60,13 @@ func TestRefusalDoesNotWaitForTheBody(t *testing.T) {
 	startStalledUpload(t, startServer(t, c), c.buildUpload(300, 600, nil)[0]).requireStatusCode(t, http.StatusConflict)
 }
 
+func TestInvalidPackageInterruptsReadAhead(t *testing.T) {
+	c := newClient(t, 900)
+	c.addCheckpoint(0, 900)
+	startStalledUpload(t, startServer(t, c), bytes.Join(append(c.buildUpload(0, 900, nil)[:3], c.fork(300).buildUpload(0, 900, nil)[3:5]...), nil)).
+		requireStatusCode(t, http.StatusUnprocessableEntity)
+}
+
 func TestIdleUploadsAreInterruptedBeforeProductiveOnes(t *testing.T) {
 	const slotCount, idleCount = 16, 40
 	c := newClient(t, 600)

@@ -7,7 +7,7 @@ import (
 )
 
 // maxUploadCount bounds the concurrent add-entries requests, and so their memory: each holds one
-// package of at most 16 MiB.
+// package of at most 16 MiB, and a few small ones.
 const maxUploadCount = 16
 
 // uploadTracker bounds uploads without letting idle clients lock out the CA. No caller is
