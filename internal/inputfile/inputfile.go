@@ -61,18 +61,13 @@ func DecodeBlocks(data []byte, derType string) ([]*pem.Block, error) {
 	if err != nil {
 		return nil, err
 	}
-	// RFC 7468, Section 3 allows any newline convention and white space around lines.
-	lines := bytes.FieldsFunc(text, func(r rune) bool { return r == '\r' || r == '\n' })
-	for i := range lines {
-		lines[i] = bytes.TrimSpace(lines[i])
-	}
-	text = bytes.Join(lines, []byte("\n"))
-
 	// pem.Decode skips a damaged block, so give it one block at a time. This also
 	// accepts files that were concatenated without a final newline.
 	const marker = "-----BEGIN "
 	var blocks []*pem.Block
-	for _, part := range bytes.Split(text, []byte(marker))[1:] {
+	for _, rest, found := bytes.Cut(trimLines(text), []byte(marker)); found; {
+		var part []byte
+		part, rest, found = bytes.Cut(rest, []byte(marker))
 		block, _ := pem.Decode(append([]byte(marker), part...))
 		if block == nil {
 			return nil, fmt.Errorf("PEM block %d is truncated or has invalid base64", len(blocks)+1)
@@ -83,4 +78,14 @@ func DecodeBlocks(data []byte, derType string) ([]*pem.Block, error) {
 		return nil, errors.New("input has no PEM block and is not a complete DER value")
 	}
 	return blocks, nil
+}
+
+// trimLines ends each line with LF and removes the white space around it. RFC 7468,
+// Section 3 allows both variations, and encoding/pem does not.
+func trimLines(text []byte) []byte {
+	trimmed := make([]byte, 0, len(text)+1)
+	for line := range bytes.FieldsFuncSeq(text, func(r rune) bool { return r == '\r' || r == '\n' }) {
+		trimmed = append(append(trimmed, bytes.TrimSpace(line)...), '\n')
+	}
+	return trimmed
 }
