@@ -4,7 +4,6 @@ package shard
 
 import (
 	"github.com/tinylib/msgp/msgp"
-
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/mtc"
 )

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 
 	"github.com/tinylib/msgp/msgp"
-
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/mtc"
 )
