@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -35,19 +34,12 @@ func BenchmarkColdProveInclusion(b *testing.B) {
 		}
 		return nil
 	})), directory)
-	prove, firstBlockCount := newStoreProver(store), countBlocksRead(b)
+	prove, firstBlockCount := newStoreProver(store), readUsage(b).Inblock
 	measureProofs(b, store, store.Size()-store.MinimumIndex(), func(index uint64) ([]mtc.Hash, error) {
 		proof, err := prove(index)
-		proofReadCount, proofBlockCount = readCount, countBlocksRead(b)-firstBlockCount
+		proofReadCount, proofBlockCount = readCount, readUsage(b).Inblock-firstBlockCount
 		return proof, err
 	})
 	b.ReportMetric(float64(proofReadCount)/float64(b.N), "reads/proof")
 	b.ReportMetric(512*float64(proofBlockCount)/float64(b.N), "disk-B/proof")
-}
-
-// countBlocksRead returns the 512-byte blocks that the process has read from disks.
-func countBlocksRead(b *testing.B) int64 {
-	var usage syscall.Rusage
-	checkNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return usage.Inblock
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"os"
+	"syscall"
 	"testing"
 	"time"
 
@@ -51,6 +52,17 @@ func runOnLogs(b *testing.B, run func(b *testing.B, directory string)) {
 	}
 }
 
+func readUsage(b *testing.B) (usage syscall.Rusage) {
+	checkNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return usage
+}
+
+// measureCPUSince returns user and system time, which other processes affect less than elapsed time.
+func measureCPUSince(b *testing.B, start syscall.Rusage) time.Duration {
+	end := readUsage(b)
+	return time.Duration(end.Utime.Nano() + end.Stime.Nano() - start.Utime.Nano() - start.Stime.Nano())
+}
+
 // proveFunc returns the inclusion proof of an entry in the whole tree.
 type proveFunc func(index uint64) ([]mtc.Hash, error)
 
@@ -63,6 +75,7 @@ func newStoreProver(store *tilestore.Store) proveFunc {
 // measureProofs times proofs at random indexes among the last entryCount, and then verifies up to 1,000 of them.
 func measureProofs(b *testing.B, store *tilestore.Store, entryCount uint64, prove proveFunc) {
 	start, tree, samples := store.Size()-entryCount, mtc.Subtree{End: store.Size()}, map[uint64][]mtc.Hash{}
+	startUsage := readUsage(b)
 	for b.Loop() {
 		index := start + rand.Uint64N(tree.End-start)
 		proof, err := prove(index)
@@ -71,7 +84,7 @@ func measureProofs(b *testing.B, store *tilestore.Store, entryCount uint64, prov
 			samples[index] = proof
 		}
 	}
-	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "proofs/s")
+	b.ReportMetric(float64(b.N)/measureCPUSince(b, startUsage).Seconds(), "proofs/cpu-s")
 	root, err := store.Root(tree.End)
 	checkNoError(b, err)
 	for index, proof := range samples {
@@ -150,14 +163,15 @@ func BenchmarkAppend(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			store := openBenchmarkStore(b, vfs.Default, b.TempDir())
 			var appendDuration time.Duration
+			startUsage := readUsage(b)
 			for b.Loop() {
-				startTime := time.Now()
+				appendUsage := readUsage(b)
 				checkNoError(b, appendBatch(store))
-				appendDuration += time.Since(startTime)
+				appendDuration += measureCPUSince(b, appendUsage)
 				checkNoError(b, store.Sync())
 			}
-			b.ReportMetric(float64(appendDuration.Nanoseconds())/float64(store.Size()), "append-ns/entry")
-			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(store.Size()), "total-ns/entry")
+			b.ReportMetric(float64(appendDuration.Nanoseconds())/float64(store.Size()), "append-cpu-ns/entry")
+			b.ReportMetric(float64(measureCPUSince(b, startUsage).Nanoseconds())/float64(store.Size()), "total-cpu-ns/entry")
 		})
 	}
 	run("entries", func(store *tilestore.Store) error { return store.Append(store.Size(), entries, hashes) })
