@@ -39,6 +39,7 @@ func TestEachCriterionCanFail(t *testing.T) {
 	for expected, change := range map[string]func(*Result){
 		"every node recovers without an operator":   func(r *Result) { r.Incomplete = "mirror-1 is not ready" },
 		"certificates are issued and none is wrong": func(r *Result) { r.Load.WrongAnswers = 1 },
+		"no correct order fails permanently":        func(r *Result) { r.Load.Orders.Outcomes[load.OutcomeInvalid] = 1 },
 		"deliveries resume within 3s":               func(r *Result) { r.Load.LongestGapSeconds = 3.1 },
 		"99% of orders finish within 10s":           func(r *Result) { r.Load.Summary.WithinTarget = 0.989 },
 		"p99 is under 2s":                           func(r *Result) { r.Load.Summary.P99 = nil },

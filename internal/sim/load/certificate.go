@@ -2,7 +2,7 @@ package load
 
 import (
 	"bytes"
-	"encoding/pem"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"sync"
@@ -100,11 +100,22 @@ func wrapWrongAnswer(order *plannedOrder, err error) error {
 
 // verifyCertificate verifies the first PEM block of body.
 func verifyCertificate(verifier *verify.Verifier, body []byte) (*verify.Result, error) {
-	block, _ := pem.Decode(body)
-	if block == nil || block.Type != mtc.PEMTypeCertificate {
-		return nil, fmt.Errorf("response starts with %.40q, expected a PEM certificate", body)
+	der, err := decodeCertificate(body)
+	if err != nil {
+		return nil, err
 	}
-	return verifier.Verify(block.Bytes, verify.Options{Time: time.Now().Add(clockSkew)})
+	return verifier.Verify(der, verify.Options{Time: time.Now().Add(clockSkew)})
+}
+
+// decodeCertificate decodes the certificate with which body starts (RFC 8555, Section 9.1). It replaces
+// pem.Decode, which takes more than twice as long for 14 KB.
+func decodeCertificate(body []byte) ([]byte, error) {
+	text, isCertificate := bytes.CutPrefix(body, []byte("-----BEGIN CERTIFICATE-----"))
+	end := bytes.IndexByte(text, '-')
+	if !isCertificate || end < 0 || !bytes.HasPrefix(text[end:], []byte("-----END CERTIFICATE-----")) {
+		return nil, fmt.Errorf("response starts with %.40q, expected a complete PEM certificate", body)
+	}
+	return base64.StdEncoding.AppendDecode(nil, text[:end])
 }
 
 // checkContents checks what can be checked without the CA's keys.

@@ -1,6 +1,8 @@
 package load
 
 import (
+	"bytes"
+	"encoding/pem"
 	"math"
 	"math/rand/v2"
 	"net/netip"
@@ -65,4 +67,20 @@ func TestQuantilesCountMisses(t *testing.T) {
 	if actual := histogram.ComputeQuantile(0.99, 11); actual != nil {
 		t.Errorf("p99 with more than 1%% misses is %v", *actual)
 	}
+}
+
+func FuzzDecodeCertificate(f *testing.F) {
+	f.Add(bytes.Repeat([]byte{0xfb}, 100))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		encoded := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: data})
+		if decoded, err := decodeCertificate(encoded); err != nil || !bytes.Equal(decoded, data) {
+			t.Errorf("%q decodes as %x, error %v", encoded, decoded, err)
+		}
+		if _, err := decodeCertificate(encoded[:len(encoded)-2]); err == nil {
+			t.Error("a truncated certificate was accepted")
+		}
+		if decoded, err := decodeCertificate(data); err == nil && len(decoded) >= len(data) {
+			t.Errorf("%q decodes as %x", data, decoded)
+		}
+	})
 }

@@ -1,0 +1,37 @@
+# Injecting faults into real processes
+
+## Problem
+
+Fault tests need partitions, slow links and bad disks on one machine, without a hook in the product and, where possible,
+without root. They must also record every signature that the CA sends.
+
+## Options
+
+None of the rejected options was built, so they have no figures.
+
+| Fault | Chosen | Rejected |
+|---|---|---|
+| Partition, slow link | One TCP proxy per ordered pair of nodes, through per-node configuration files | Network namespaces need root and Linux. They also turn a one-way loss into a two-way stall, because TCP's acknowledgements are lost. |
+| Slow disk | `fsfreeze` in a duty cycle on a loop-mounted ext4 volume | I/O throttling differs between cgroup versions, and on a shared ext4 journal it stalls other processes too. |
+| Full disk | `fallocate` on that volume, which takes no real space | A size-limited tmpfs makes fsync free. |
+| Power loss | `EXT4_IOC_SHUTDOWN` without a journal flush | SIGKILL keeps unsynchronized writes. |
+
+A blocked link holds bytes and delivers them afterwards, so every partition also tests delayed messages. The recording
+proxy is on the sequencer's side of the link, so it sees the signatures that a partition keeps from the mirror.
+
+The history is a `gob` stream: no parser or generated code of its own, and under 125 bytes per order. An order is tied to
+its leaf by the hash of its key, which is new for each order. In a run of 1.07 million orders the clients' file had
+251 MB, including the sampled certificates and later reads, and each mirror's file 91 MB.
+
+## What it found
+
+| Run | Finding | Fix |
+|---|---|---|
+| `bad-disks` | A flipped bit in `owner.json` made a node exit at every start. | The stamp has a checksum, and one flipped bit is repaired. |
+| `old-disks` | With the machine's ephemeral ports exhausted, `bind` failed during validation, and 1,345 correct orders became invalid. | Validation no longer binds before it connects. The run had passed, so a criterion for such orders was added. |
+| Overload | TLS handshakes bypassed admission control. | [connection-admission.md](connection-admission.md) |
+| `sequencer-kills`, `slow-mirror` | The harness starved its own proxies, and the first runs of both were aborted with almost no deliveries. | [load-generator.md](load-generator.md) |
+
+The first full `mirror-outage` run, before that last fix and at a load average of 130, issued nothing during the outage
+and regained its rate in 2.9 s, but failed two criteria: 22 requests were unanswered after 8 s, and a frontend's memory
+stepped from 588 to 713 MiB. Scrapes of every node timed out during that run, and memory had been flat for 400 s before.
