@@ -208,7 +208,7 @@ func (c *cluster) moveToVolume(node *devcluster.Node) error {
 	c.volumes[node.Name] = volume
 	original := node.DataDirectory
 	node.DataDirectory = filepath.Join(volume.path, "data")
-	return copyDirectory(node.DataDirectory, original)
+	return errors.Join(copyDirectory(node.DataDirectory, original), volume.syncWrites())
 }
 
 // writeConfiguration saves settings beside the node's own file, and makes the node use them.

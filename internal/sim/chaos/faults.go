@@ -67,7 +67,7 @@ func listFaultKinds() map[string]faultKind {
 func (i *injection) stopAndChange(change func(devcluster.Node) error) (func() error, error) {
 	err := i.stopNodes(i.targets)
 	if change != nil && err == nil {
-		err = forEachNode(i.targets, change)
+		err = errors.Join(forEachNode(i.targets, change), i.forEachVolume(i.targets, (*volume).syncWrites))
 	}
 	return func() error { return i.startNodes(i.targets) }, err
 }

@@ -58,6 +58,9 @@ func (v *volume) mount() error {
 
 func (v *volume) unmount() error { return runProgram("umount", v.path) }
 
+// syncWrites follows each change that this process makes, so that a later power loss drops only the node's writes.
+func (v *volume) syncWrites() error { return runProgram("sync", "--file-system", v.path) }
+
 // dropUnsyncedWrites leaves the volume as after a power failure. No process may have a file open.
 func (v *volume) dropUnsyncedWrites() error {
 	root, err := os.Open(v.path)
