@@ -4,12 +4,19 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/mtc"
+)
+
+const (
+	notAdmitted = math.MinInt64
+	// examineChunkSize is the number of entries that are worth a goroutine: about 0.4 ms of work.
+	examineChunkSize = 512
 )
 
 // applyRun gives each sequence number of a shard exactly one index (I5).
@@ -41,9 +48,9 @@ func (m *machine) applyRun(batch *pebble.Batch, run *sequencerapi.Run, now int64
 // appendRun logs entries, whose shard and first sequence number are in origin.
 func (m *machine) appendRun(batch *pebble.Batch, origin sequencerapi.IndexRange, entries []sequencerapi.RunEntry, now int64) error {
 	logged, leafHashes := make([][]byte, len(entries)), make([]mtc.Hash, len(entries))
-	for i := range entries {
-		entry := &entries[i]
-		if m.admitEntry(entry, now) {
+	for i, notAfter := range m.examineEntries(entries, now) {
+		if entry := &entries[i]; notAfter != notAdmitted {
+			m.MaxNotAfter = max(m.MaxNotAfter, notAfter)
 			logged[i], leafHashes[i] = entry.Entry, entry.LeafHash
 		} else {
 			logged[i] = mtc.NullEntry()
@@ -57,19 +64,36 @@ func (m *machine) appendRun(batch *pebble.Batch, origin sequencerapi.IndexRange,
 	return m.putRange(batch, origin)
 }
 
-// admitEntry reports whether entry may be logged, and if so accounts for its expiry. A replica whose
+// examineEntries returns examineEntry of each entry. That is a third of the leader's work on the loop,
+// so a long run is divided between goroutines. They only read, which keeps the result deterministic.
+func (m *machine) examineEntries(entries []sequencerapi.RunEntry, now int64) []int64 {
+	notAfters := make([]int64, len(entries))
+	examineChunk := func(start int) {
+		for i := start; i < min(len(entries), start+examineChunkSize); i++ {
+			notAfters[i] = m.examineEntry(&entries[i], now)
+		}
+	}
+	var group sync.WaitGroup
+	for start := examineChunkSize; start < len(entries); start += examineChunkSize {
+		group.Go(func() { examineChunk(start) })
+	}
+	examineChunk(0)
+	group.Wait()
+	return notAfters
+}
+
+// examineEntry returns the expiry of entry, or notAdmitted if it may not be logged. A replica whose
 // copy of entry is damaged logs a null entry and so computes a root that no other confirms (I2).
-func (m *machine) admitEntry(entry *sequencerapi.RunEntry, now int64) bool {
+func (m *machine) examineEntry(entry *sequencerapi.RunEntry, now int64) int64 {
 	if entry.Deadline < now || mtc.HashLeaf(entry.Entry) != entry.LeafHash {
-		return false
+		return notAdmitted
 	}
 	notAfter, keyHash, err := mtc.SummarizeEntry(entry.Entry)
 	// The bound on notAfter keeps one wrong clock from extending every later landmark.
 	if err != nil || notAfter > now+maxLifetimeSeconds+maxClockSkewSeconds || m.blockedKeys[keyHash] {
-		return false
+		return notAdmitted
 	}
-	m.MaxNotAfter = max(m.MaxNotAfter, notAfter)
-	return true
+	return notAfter
 }
 
 // claimEntries is appendRun after a restore: an entry that the restored log holds keeps its index.
