@@ -1,0 +1,36 @@
+# Uploads at 500,000 entries/s
+
+## Problem and roofline
+The sequencer and 5 mirrors must certify 500,000 entries/s, and a mirror may spend 5 us per entry. There is one round
+at a time and one upload per mirror, so the wall time of that upload matters too: at w us per entry, rounds grow without
+bound as the rate nears 1/w. Anything serial has a budget of 2 us.
+
+For entries of 241 bytes a mirror must decompress (0.56 us in the profile below), hash the leaf (0.27) and one node
+(0.20), and write about 90 bytes (0.15): 1.2 us. The network carries 57 bytes per entry and mirror, 29 MB/s.
+
+## Encoding
+`BenchmarkAddEntries`, 125,000 entries to a real disk, 3 runs on a shared machine at load average 100, before read-ahead:
+
+| Body | Bytes per entry | Mirror CPU per entry, ns |
+|---|---|---|
+| Uncompressed | 244.0 | 1,697, 1,535, 1,723 |
+| One gzip member | 55.8 | 2,065, 1,987, 2,142 |
+| **One member per bundle, stored as received** | 57.5 | 1,567, 1,518, 1,382 |
+
+I expected recompression to double the mirror's cost; it adds 0.5 us. The larger gain is at the leader, which would
+otherwise decompress and compress each bundle for each of 5 mirrors, at 0.6 us per compression. The mirror accepts all
+three. It keeps a received member only if that has no optional header field and is smaller than its contents, because
+anyone can upload and the bytes are served to others. Sunlight accepts a body of many members.
+
+## The whole log
+`mtca-sim log-bench` on an idle 32-core machine, alternating with `baseline`, entries/s in 3 runs each:
+
+| Version | 500,000/s offered | 1,200,000/s offered |
+|---|---|---|
+| `baseline`, beside the next row | 376,646, 426,533, 441,604 | 412,229, 420,128, 417,146 |
+| The mirror decompresses ahead on a second goroutine | 456,480, 476,224, 459,409 | 447,842, 443,737, 323,168 |
+
+The run of 323,168 waited 82 s for its virtual CPUs. I had guessed that the mirror's serial 1.5 us was the limit, and
+expected over 600,000/s from read-ahead. It gained 7 to 8% and costs a mirror 0.2 us of CPU. A profile then showed the
+leader's event loop at a third of the leader's 6.5 us per entry. Of the loop's time, 35% checked leaf hashes and parsed
+entries, 22% encoded Raft messages, 15% appended to the store and 14% encoded proposals.
