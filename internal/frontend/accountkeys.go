@@ -68,7 +68,7 @@ func (f *Frontend) changeKey(e *exchange) error {
 				return false, err
 			}
 			if owner != nil {
-				e.response.location = owner.url
+				e.response.Location = owner.url
 				return false, acme.NewProblem(acme.Malformed, "the new key belongs to account %s", owner.url).WithStatus(http.StatusConflict)
 			}
 			claim := shardapi.KeyClaim{Account: stored.ID, Version: stored.Version}

@@ -62,7 +62,7 @@ func (f *Frontend) createAccount(e *exchange) error {
 // buildAccount checks the request for a new account.
 func (f *Frontend) buildAccount(e *exchange, request *acme.AccountRequest, thumbprint shardapi.Thumbprint) (*shardapi.Account, error) {
 	if terms := f.settings.Load().Meta.TermsOfService; terms != "" && !request.TermsOfServiceAgreed {
-		e.response.links = append(e.response.links, formatLink(terms, "terms-of-service"))
+		e.response.Links = append(e.response.Links, formatLink(terms, "terms-of-service"))
 		return nil, acme.NewProblem(acme.Malformed, `"termsOfServiceAgreed" must be true; the terms are at %s`, terms)
 	}
 	if err := f.checkAccountKey(e.key); err != nil {
@@ -74,7 +74,7 @@ func (f *Frontend) buildAccount(e *exchange, request *acme.AccountRequest, thumb
 	if err := f.checkExternalBinding(e, request.ExternalAccountBinding); err != nil {
 		return nil, err
 	}
-	subject := formatAddressSubject(e.address)
+	subject := formatAddressSubject(e.Address)
 	if problem := f.limiter.Check(quota.AccountsPerAddress, subject); problem != nil {
 		return nil, problem
 	}
@@ -150,7 +150,7 @@ func (f *Frontend) parseInnerJWS(e *exchange, encoded []byte) (*jws.Message, err
 		return nil, acme.NewProblem(acme.Malformed, "inner %.300s", err.Error())
 	case message.Header.Nonce != "":
 		return nil, acme.NewProblem(acme.Malformed, `inner JWS has a "nonce"`)
-	case message.Header.URL != f.config.BaseURL+e.path:
+	case message.Header.URL != f.config.BaseURL+e.Path:
 		return nil, acme.NewProblem(acme.Malformed, `inner JWS "url" is %.300q, expected that of the outer JWS`, message.Header.URL)
 	}
 	return message, nil
@@ -241,6 +241,6 @@ func (f *Frontend) writeAccount(e *exchange, status int, stored *shardapi.Accoun
 	if stored.Deactivated {
 		object.Status = acme.StatusDeactivated
 	}
-	e.response.location = f.urls.formatAccount(pathAccount, stored.ID)
+	e.response.Location = f.urls.formatAccount(pathAccount, stored.ID)
 	return e.writeJSON(status, &object)
 }

@@ -1,7 +1,6 @@
 package frontend
 
 import (
-	"errors"
 	"mime"
 	"net/http"
 	"slices"
@@ -22,12 +21,12 @@ const redeemTimeout = time.Second
 // e.payload, e.key and e.account.
 func (f *Frontend) authenticate(e *exchange, message *jws.Message, allowed signer) (err error) {
 	header := &message.Header
-	if path, ok := strings.CutPrefix(header.URL, f.config.BaseURL); !ok || path != e.path {
+	if path, ok := strings.CutPrefix(header.URL, f.config.BaseURL); !ok || path != e.Path {
 		problemType := acme.Unauthorized
 		if header.URL == "" {
 			problemType = acme.Malformed
 		}
-		return acme.NewProblem(problemType, `JWS "url" is %.300q, expected %.300q`, header.URL, f.config.BaseURL+e.path)
+		return acme.NewProblem(problemType, `JWS "url" is %.300q, expected %.300q`, header.URL, f.config.BaseURL+e.Path)
 	}
 	isCertificateKey := allowed == signerAccount|signerKey && header.JWK != nil
 	if !isCertificateKey || !strings.HasPrefix(header.Algorithm, "ML-DSA-") {
@@ -65,27 +64,17 @@ func (f *Frontend) authenticate(e *exchange, message *jws.Message, allowed signe
 }
 
 func parseRequest(e *exchange) (*jws.Message, error) {
-	if e.contentType != acme.MediaTypeJOSE {
-		if mediaType, _, _ := mime.ParseMediaType(e.contentType); mediaType != acme.MediaTypeJOSE {
-			return nil, acme.NewProblem(acme.Malformed, "Content-Type is %.100q, expected %s", e.contentType, acme.MediaTypeJOSE).
+	if e.ContentType != acme.MediaTypeJOSE {
+		if mediaType, _, _ := mime.ParseMediaType(e.ContentType); mediaType != acme.MediaTypeJOSE {
+			return nil, acme.NewProblem(acme.Malformed, "Content-Type is %.100q, expected %s", e.ContentType, acme.MediaTypeJOSE).
 				WithStatus(http.StatusUnsupportedMediaType)
 		}
 	}
-	if e.bodyError != nil {
-		return nil, describeBodyError(e.bodyError)
-	}
-	message, err := jws.Parse(e.body)
+	message, err := jws.Parse(e.Body)
 	if err != nil {
 		return nil, acme.NewProblem(acme.Malformed, "%.300s", err.Error())
 	}
 	return message, nil
-}
-
-func describeBodyError(err error) *acme.Problem {
-	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
-		return acme.NewProblem(acme.Malformed, "request body exceeds %d bytes", MaxBodySize).WithStatus(http.StatusRequestEntityTooLarge)
-	}
-	return acme.NewProblem(acme.Malformed, "request was incomplete after %v", readTimeout).WithStatus(http.StatusRequestTimeout)
 }
 
 func checkAccountAlgorithm(algorithm string) error {

@@ -22,12 +22,14 @@ func (f *Frontend) fetchAuthorization(e *exchange, text string) (shardapi.Author
 	if !ok || shard == nil {
 		return id, nil, newNotFound("authorization")
 	}
-	current, err := shardapi.GetAuthorization.Call(shard, &id, e.getTimeout())
-	if err != nil {
-		return id, nil, err
+	if len(e.payload) > 0 { // A write follows, whose reply has the current state.
+		if recent := f.recent.getPendingAuthorization(id, e.account.ID); recent != nil {
+			return id, recent, nil
+		}
 	}
-	if current.Order == nil {
-		return id, nil, newNotFound("authorization")
+	current, err := shardapi.GetAuthorization.Call(shard, &id, e.getTimeout())
+	if err := f.noteAuthorization(id, current, err); err != nil {
+		return id, nil, err
 	}
 	return id, current, e.requireOwner(current.Order.Account)
 }
@@ -103,8 +105,8 @@ func (f *Frontend) serveChallenge(e *exchange) error {
 		current = f.resumeValidation(e, id, current)
 	}
 	object := f.describeChallenge(e, id, current, challengeType)
-	e.response.location = object.URL
-	e.response.links = append(e.response.links, formatLink(f.urls.formatAuthorization(id), "up"))
+	e.response.Location = object.URL
+	e.response.Links = append(e.response.Links, formatLink(f.urls.formatAuthorization(id), "up"))
 	return e.writeJSON(http.StatusOK, &object)
 }
 
@@ -159,10 +161,19 @@ func (f *Frontend) recordValidation(
 ) (*shardapi.AuthorizationReply, error) {
 	request := shardapi.ValidationRequest{ID: id, Validation: next, Evidence: evidence}
 	current, err := shardapi.RecordValidation.Call(f.getShard(id.Order.Shard()), &request, timeout)
-	if err == nil && current.Order == nil {
-		return nil, newNotFound("authorization")
+	return current, f.noteAuthorization(id, current, err)
+}
+
+// noteAuthorization returns the error of a call for the authorization id, or caches its reply.
+func (f *Frontend) noteAuthorization(id shardapi.AuthorizationID, reply *shardapi.AuthorizationReply, err error) error {
+	switch {
+	case err != nil:
+		return err
+	case reply.Order == nil:
+		return newNotFound("authorization")
 	}
-	return current, err
+	f.recent.updateValidation(id, reply)
+	return nil
 }
 
 // deriveToken returns the token of all challenges of one authorization.
@@ -186,7 +197,7 @@ func (f *Frontend) describeChallenge(
 	case result.Time != 0:
 		object.Status, object.Validated = acme.StatusValid, time.Unix(result.Time, 0).UTC()
 	case isValidationRunning(current.Order, result):
-		object.Status, e.response.retryAfterSeconds = acme.StatusProcessing, 1
+		object.Status, e.response.RetryAfterSeconds = acme.StatusProcessing, 1
 	default:
 		object.Status, object.Error = acme.StatusInvalid, result.Problem
 	}

@@ -56,6 +56,10 @@ type issuedEntry struct {
 	publicKeyInfo []byte
 }
 
+func newIssuedEntry(state *shardapi.OrderState, issuance *shardapi.Issuance) *issuedEntry {
+	return &issuedEntry{state.Order.ID, state.Serial, issuance.Entry, issuance.PublicKeyInfo}
+}
+
 func (f *Frontend) fetchIssuedEntry(e *exchange) (*issuedEntry, error) {
 	if err := e.requireEmptyPayload(); err != nil {
 		return nil, err
@@ -67,34 +71,40 @@ func (f *Frontend) fetchIssuedEntry(e *exchange) (*issuedEntry, error) {
 	if reply.Issuance == nil {
 		return nil, newNotFound("certificate")
 	}
-	return &issuedEntry{reply.State.Order.ID, reply.State.Serial, reply.Issuance.Entry, reply.Issuance.PublicKeyInfo}, nil
+	return newIssuedEntry(reply.State, reply.Issuance), nil
 }
 
 // serveCertificate returns the standalone certificate (RFC 8555, Section 7.4.2;
 // draft-ietf-plants-merkle-tree-certs-09, Section 9.2).
 func (f *Frontend) serveCertificate(e *exchange) error {
+	// If another request's entry finalized the order, the proof for this frontend's entry fails.
+	if recent := f.recent.take(e); recent != nil && recent.issuance != nil && len(e.payload) == 0 &&
+		f.writeStandalone(e, newIssuedEntry(recent.state, recent.issuance), f.settings.Load().Readers) == nil {
+		return nil
+	}
 	issued, err := f.fetchIssuedEntry(e)
 	if err != nil {
 		return err
 	}
-	err = f.askReaders(func(reader rpc.Caller) error {
-		proof, err := readerapi.Prove.Call(reader, &readerapi.SerialRequest{Serial: issued.serial}, e.getTimeout())
-		if err != nil {
-			return err
-		}
-		signed, err := f.getSignedSubtree(e, reader, issued.serial, proof.Subtree)
-		if err != nil {
-			return err
-		}
-		if err := issued.checkProof(proof.Subtree, signed.hash, proof.Proof); err != nil {
-			return err
-		}
-		return f.writeCertificate(e, issued, signed.encoder, proof.Proof, f.standaloneProperties)
-	})
+	return f.askReaders(func(reader rpc.Caller) error { return f.writeStandalone(e, issued, reader) })
+}
+
+func (f *Frontend) writeStandalone(e *exchange, issued *issuedEntry, reader rpc.Caller) error {
+	proof, err := readerapi.Prove.Call(reader, &readerapi.SerialRequest{Serial: issued.serial}, e.getTimeout())
 	if err != nil {
 		return err
 	}
-	e.response.links = append(e.response.links, formatLink(f.urls.formatOrder(pathLandmark, issued.order), "acme-optional-alternate"))
+	signed, err := f.getSignedSubtree(e, reader, issued.serial, proof.Subtree)
+	if err != nil {
+		return err
+	}
+	if err := issued.checkProof(proof.Subtree, signed.hash, proof.Proof); err != nil {
+		return err
+	}
+	if err := f.writeCertificate(e, issued, signed.encoder, proof.Proof, f.standaloneProperties); err != nil {
+		return err
+	}
+	e.response.Links = append(e.response.Links, formatLink(f.urls.formatOrder(pathLandmark, issued.order), "acme-optional-alternate"))
 	f.metrics.issuanceDuration.Observe(time.Since(issued.order.CreatedAt()).Seconds())
 	return nil
 }
@@ -112,7 +122,7 @@ func (f *Frontend) serveLandmarkCertificate(e *exchange) error {
 		}
 		if !proof.Ready {
 			jitter := rand.IntN(1 + min(proof.RetryAfterSeconds/2, int(maxLandmarkJitter.Seconds())))
-			e.response.status, e.response.retryAfterSeconds = http.StatusAccepted, proof.RetryAfterSeconds+jitter
+			e.response.Status, e.response.RetryAfterSeconds = http.StatusAccepted, proof.RetryAfterSeconds+jitter
 			return nil
 		}
 		if err := issued.checkProof(proof.Subtree, proof.SubtreeHash, proof.Proof); err != nil {
@@ -178,18 +188,18 @@ func (f *Frontend) getSignedSubtree(e *exchange, reader rpc.Caller, serial mtc.S
 
 // writeCertificate sends the certificate in the format that the client can use.
 func (f *Frontend) writeCertificate(e *exchange, issued *issuedEntry, encoder *mtc.PEMEncoder, proof []mtc.Hash, properties []byte) (err error) {
-	r := &e.response
-	r.status, r.contentType, r.body = http.StatusOK, acme.MediaTypeChain, r.body[:0]
-	withProperties := acceptsProperties(e.accept)
+	r := e.response
+	r.Status, r.ContentType, r.Body = http.StatusOK, acme.MediaTypeChain, r.BorrowBuffer()
+	withProperties := acceptsProperties(e.Accept)
 	if withProperties {
-		r.contentType, r.body = acme.MediaTypeChainWithProperties, append(r.body, properties...)
+		r.ContentType, r.Body = acme.MediaTypeChainWithProperties, append(r.Body, properties...)
 	}
-	if r.body, err = encoder.AppendCertificate(r.body, issued.entry, issued.publicKeyInfo, issued.serial, proof); err != nil {
+	if r.Body, err = encoder.AppendCertificate(r.Body, issued.entry, issued.publicKeyInfo, issued.serial, proof); err != nil {
 		return err
 	}
 	// certbot rejects a chain of one certificate. For other clients the CA certificate only enlarges handshakes.
-	if !withProperties && strings.HasPrefix(e.userAgent, "CertbotACMEClient") {
-		r.body = append(r.body, f.config.CACertificate...)
+	if !withProperties && strings.HasPrefix(e.UserAgent, "CertbotACMEClient") {
+		r.Body = append(r.Body, f.config.CACertificate...)
 	}
 	return nil
 }

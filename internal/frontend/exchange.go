@@ -5,52 +5,32 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/http"
-	"net/netip"
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/frontend/httpsserver"
 	"heliotrope.example/mtca/internal/frontend/jws"
 	"heliotrope.example/mtca/internal/rpc"
 )
 
 const (
-	// MaxBodySize is twice the largest real request: a CSR with 100 names of 253 bytes and an
-	// ML-DSA-87 key.
-	MaxBodySize = 128 << 10
 	// holdTimeout is how long a response waits for a final result, so that most clients never poll.
 	holdTimeout = 4500 * time.Millisecond
 	// responseTimeout bounds all calls that one request makes, and so rides out a failover.
 	responseTimeout = 5500 * time.Millisecond
 )
 
-// exchange is one request and its response, independent of the HTTP version.
+// exchange is one request and its response.
 type exchange struct {
-	method, path                   string
-	contentType, accept, userAgent string
-	body                           []byte
-	bodyError                      error
-	address                        netip.Addr
-	startTime                      time.Time
+	*httpsserver.Request
+	response  *httpsserver.Response
+	startTime time.Time
 
 	// The router and the authentication set these fields.
 	resource string // the path after the endpoint's name and a slash
 	payload  []byte
 	account  *account // if a "kid" signed the request
 	key      *jws.Key // the key that signed the request
-
-	response response
-}
-
-type response struct {
-	status            int
-	contentType       string
-	location          string
-	nonce             string
-	cacheControl      string
-	allow             string
-	links             []string
-	retryAfterSeconds int
-	body              []byte
 }
 
 // getTimeout returns the time left for calls.
@@ -75,8 +55,8 @@ func (e *exchange) requireEmptyPayload() error {
 }
 
 func (e *exchange) writeJSON(status int, object any) (err error) {
-	e.response.status, e.response.contentType = status, acme.MediaTypeJSON
-	e.response.body, err = json.Marshal(object)
+	e.response.Status, e.response.ContentType = status, acme.MediaTypeJSON
+	e.response.Body, err = json.Marshal(object)
 	return err
 }
 

@@ -19,20 +19,17 @@ func (f *Frontend) finalizeOrder(e *exchange) error {
 	if err := e.decodePayload(&request); err != nil {
 		return err
 	}
-	reply, err := f.fetchOrder(e, shardapi.OrderRequest{})
+	state, publicKeyInfo, err := f.checkFinalization(e, request.CSR)
 	if err != nil {
 		return err
 	}
-	if state := reply.State; state.Status(time.Now()) == acme.StatusReady {
-		publicKeyInfo, err := f.checkCSR(e, request.CSR, state.Order.Identifiers)
+	if publicKeyInfo != nil {
+		reply, err := f.newFinalizationJob(e, state, publicKeyInfo).start(f, e)()
 		if err != nil {
 			return err
 		}
-		if reply, err = f.newFinalizationJob(e, state, publicKeyInfo).start(f, e)(); err != nil {
-			return err
-		}
+		state = reply.State
 	}
-	state := reply.State
 	if state.Status(time.Now()) == acme.StatusProcessing {
 		state = f.holdOrder(e, state)
 	}
@@ -44,6 +41,25 @@ func (f *Frontend) finalizeOrder(e *exchange) error {
 	default:
 		return acme.NewProblem(acme.OrderNotReady, "order is %s, expected ready", status)
 	}
+}
+
+// checkFinalization returns the order and, if it is ready, the public key of the CSR.
+func (f *Frontend) checkFinalization(e *exchange, csr string) (*shardapi.OrderState, []byte, error) {
+	if recent := f.recent.take(e); recent != nil && recent.state.Status(time.Now()) == acme.StatusReady {
+		// A bad CSR is an error only if the order is still ready, which takes a read.
+		if publicKeyInfo, err := f.checkCSR(e, csr, recent.state.Order.Identifiers); err == nil {
+			return recent.state, publicKeyInfo, nil
+		}
+	}
+	reply, err := f.fetchOrder(e, shardapi.OrderRequest{})
+	if err != nil {
+		return nil, nil, err
+	}
+	if reply.State.Status(time.Now()) != acme.StatusReady {
+		return reply.State, nil, nil
+	}
+	publicKeyInfo, err := f.checkCSR(e, csr, reply.State.Order.Identifiers)
+	return reply.State, publicKeyInfo, err
 }
 
 // checkCSR returns the public key to certify.
@@ -68,10 +84,15 @@ func (f *Frontend) newFinalizationJob(e *exchange, state *shardapi.OrderState, p
 	send := func(request *shardapi.FinalizeRequest, timeout time.Duration) (*reply, error) {
 		request.Issuance.Order, request.Issuance.PublicKeyInfo = id, publicKeyInfo
 		current, err := shardapi.FinalizeOrder.Call(f.getShard(id.Shard()), request, timeout)
-		if err == nil && current.State == nil {
+		switch {
+		case err != nil:
+			return nil, err
+		case current.State == nil:
 			return nil, newNotFound("order")
+		case current.State.Serial != 0 && request.Stage == shardapi.FinalizationSequenced:
+			f.recent.put(current.State, &request.Issuance)
 		}
-		return current, err
+		return current, nil
 	}
 	return job[reply]{
 		key: string(id[:]) + string(publicKeyInfo),

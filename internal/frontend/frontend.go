@@ -83,11 +83,13 @@ type Frontend struct {
 	metrics  *metrics
 	// standaloneProperties is the PEM block that may precede every standalone certificate.
 	standaloneProperties []byte
+	directoryLink        string
 
 	nonces         *nonce.Issuer
 	verifier       *sigverify.Verifier
 	accounts       *accountCache
 	subtrees       *subtreeCache
+	recent         recentOrders
 	blockedKeys    blockedKeySet
 	limiter        *quota.Limiter
 	gate           *admission.Gate
@@ -114,6 +116,7 @@ func New(config Config, settings Settings) (*Frontend, error) {
 		nonces: nonces, verifier: sigverify.NewAccountVerifier(), accounts: newAccountCache(), subtrees: newSubtreeCache(),
 		limiter: quota.NewLimiter(config.Mux), gate: admission.NewGate(), connectionGate: admission.NewGate(),
 		requestSlots: admission.NewPool(maxRequestCount), jobSlots: admission.NewPool(config.MaxJobCount),
+		directoryLink:        formatLink(config.BaseURL+pathDirectory, "index"),
 		standaloneProperties: mtc.NewStandaloneProperties(config.CA.ID()).MarshalPEM(),
 	}
 	if err := f.Reload(settings); err != nil {

@@ -39,6 +39,6 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 // observeRequest counts a request to the endpoint at path, which is empty for an unknown one.
 func (m *metrics) observeRequest(path string, e *exchange) {
 	label := cmp.Or(strings.TrimPrefix(path, "/"), "unknown")
-	m.requests.WithLabelValues(label, strconv.Itoa(e.response.status)).Inc()
+	m.requests.WithLabelValues(label, strconv.Itoa(e.response.Status)).Inc()
 	m.requestDuration.WithLabelValues(label).Observe(time.Since(e.startTime).Seconds())
 }

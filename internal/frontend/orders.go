@@ -50,7 +50,8 @@ func (f *Frontend) createOrder(e *exchange) error {
 	if reply.State == nil {
 		return acme.NewProblem(acme.AlreadyReplaced, "another order replaces certificate %s", request.Replaces)
 	}
-	if reply.Congested {
+	f.recent.put(reply.State, nil)
+	if reply.Congested || f.jobSlots.IsNearlyFull() {
 		f.gate.ReportCongestion()
 	}
 	if !reply.State.Order.Renewal {
@@ -137,7 +138,7 @@ func (f *Frontend) resumeValidations(e *exchange, state *shardapi.OrderState) bo
 	}
 	for _, wait := range waits {
 		if _, err := wait(); err != nil || e.getHoldTime() <= 0 {
-			e.response.retryAfterSeconds = 1
+			e.response.RetryAfterSeconds = 1
 			return false
 		}
 	}
@@ -161,11 +162,11 @@ func (f *Frontend) writeOrder(e *exchange, status int, state *shardapi.OrderStat
 	case acme.StatusValid:
 		object.Certificate = f.urls.formatOrder(pathCertificate, order.ID)
 	case acme.StatusProcessing:
-		e.response.retryAfterSeconds = 1
+		e.response.RetryAfterSeconds = 1
 	case acme.StatusInvalid:
 		object.Error = describeOrderFailure(state)
 	}
-	e.response.location = f.urls.formatOrder(pathOrder, order.ID)
+	e.response.Location = f.urls.formatOrder(pathOrder, order.ID)
 	return e.writeJSON(status, &object)
 }
 
@@ -214,7 +215,7 @@ func (f *Frontend) listOrders(e *exchange) error {
 		}
 		if page.Last != nil {
 			next := f.urls.formatAccount(pathOrderList, e.account.ID) + "/" + page.Last.String()
-			e.response.links = append(e.response.links, formatLink(next, "next"))
+			e.response.Links = append(e.response.Links, formatLink(next, "next"))
 			break
 		}
 		after = shardapi.OrderID{}

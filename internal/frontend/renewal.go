@@ -46,7 +46,7 @@ func (f *Frontend) serveRenewalInfo(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	e.response.retryAfterSeconds = renewalPollSeconds
+	e.response.RetryAfterSeconds = renewalPollSeconds
 	return e.writeJSON(http.StatusOK, suggestRenewal(record))
 }
 

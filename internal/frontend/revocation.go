@@ -53,7 +53,7 @@ func (f *Frontend) revokeCertificate(e *exchange) error {
 	}
 	// The revocation is committed. Waiting for a reader only lets the client's next request see it.
 	_, _ = readerapi.GetStatus.Call(settings.Readers, &readerapi.StatusRequest{Serial: record.Serial, MinEvent: reply.NextEvent}, e.getHoldTime())
-	e.response.status = http.StatusOK
+	e.response.Status = http.StatusOK
 	return nil
 }
 

@@ -6,8 +6,10 @@ import (
 	"encoding/json/v2"
 	"net/http"
 	"strings"
+	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/frontend/httpsserver"
 	"heliotrope.example/mtca/internal/frontend/jws"
 )
 
@@ -49,35 +51,58 @@ var endpoints = map[string]endpoint{
 	pathRevoke:        {handle: (*Frontend).revokeCertificate, signer: signerAccount | signerKey},
 }
 
-// serve fills in e.response.
-func (f *Frontend) serve(e *exchange) {
-	name, resource, hasResource := strings.Cut(strings.TrimPrefix(e.path, "/"), "/")
-	name, e.resource = e.path[:min(len(name)+1, len(e.path))], resource
+// Serve is an httpsserver.Handler.
+func (f *Frontend) Serve(request *httpsserver.Request, response *httpsserver.Response) {
+	e := &exchange{Request: request, response: response, startTime: time.Now()}
+	name, resource, hasResource := strings.Cut(strings.TrimPrefix(e.Path, "/"), "/")
+	name, e.resource = e.Path[:min(len(name)+1, len(e.Path))], resource
 	target, found := endpoints[name]
 
-	if !found || target.hasResource != hasResource {
-		name = ""
-		f.writeError(e, newNotFound("resource"))
-	} else if err := f.dispatch(e, target); err != nil {
+	var err error
+	switch {
+	case e.ErrorStatus != 0:
+		name, err = "", describeUnreadableRequest(e.ErrorStatus)
+	case !found || target.hasResource != hasResource:
+		name, err = "", newNotFound("resource")
+	default:
+		err = f.dispatch(e, target)
+	}
+	if err != nil {
 		f.writeError(e, err)
 	}
-	if e.method == http.MethodPost || name == pathNewNonce {
-		e.response.nonce = f.nonces.Issue().String()
-		e.response.cacheControl = "no-store"
+	if name != pathDirectory {
+		e.response.Links = append(e.response.Links, f.directoryLink)
+	}
+	if e.Method == http.MethodPost || name == pathNewNonce || err != nil {
+		e.response.Nonce = f.nonces.Issue().String()
+		e.response.CacheControl = "no-store"
 	}
 	f.metrics.observeRequest(name, e)
+}
+
+func describeUnreadableRequest(status int) *acme.Problem {
+	problem := acme.NewProblem(acme.Malformed, "request is not valid HTTP")
+	switch status {
+	case http.StatusRequestEntityTooLarge:
+		problem = acme.NewProblem(acme.Malformed, "request body exceeds %d bytes", httpsserver.MaxBodySize)
+	case http.StatusRequestHeaderFieldsTooLarge:
+		problem = acme.NewProblem(acme.Malformed, "request header exceeds %d bytes", httpsserver.MaxHeaderSize)
+	case http.StatusRequestTimeout:
+		problem = acme.NewProblem(acme.Malformed, "request did not arrive completely within %v", httpsserver.ReadTimeout)
+	}
+	return problem.WithStatus(status)
 }
 
 func (f *Frontend) dispatch(e *exchange, target endpoint) (err error) {
 	var message *jws.Message
 	switch {
-	case e.method == http.MethodPost:
+	case e.Method == http.MethodPost:
 		if message, err = parseRequest(e); err != nil {
 			return err
 		}
 	case target.signer != signerNone:
 		return e.refuseMethod("POST")
-	case e.method != http.MethodGet && e.method != http.MethodHead:
+	case e.Method != http.MethodGet && e.Method != http.MethodHead:
 		return e.refuseMethod("GET, HEAD, POST")
 	}
 
@@ -86,7 +111,7 @@ func (f *Frontend) dispatch(e *exchange, target endpoint) (err error) {
 	if message != nil && message.Header.KeyID != "" {
 		client = message.Header.KeyID
 	} else {
-		client = formatAddressSubject(e.address)
+		client = formatAddressSubject(e.Address)
 	}
 	if target.startsWork && !f.gate.Admit(client) {
 		return newUnavailable("the service is overloaded")
@@ -107,38 +132,38 @@ func (f *Frontend) dispatch(e *exchange, target endpoint) (err error) {
 }
 
 func (e *exchange) refuseMethod(allowed string) error {
-	e.response.allow = allowed
-	return acme.NewProblem(acme.Malformed, "method %.16q is not allowed", e.method).WithStatus(http.StatusMethodNotAllowed)
+	e.response.Allow = allowed
+	return acme.NewProblem(acme.Malformed, "method %.16q is not allowed", e.Method).WithStatus(http.StatusMethodNotAllowed)
 }
 
 func (f *Frontend) writeError(e *exchange, err error) {
 	problem := toProblem(err)
 	if problem.Status == http.StatusInternalServerError {
-		f.config.Logger.Error("request failed", "path", e.path, "error", err)
+		f.config.Logger.Error("request failed", "path", e.Path, "error", err)
 	} else {
-		f.config.Logger.Debug("request refused", "path", e.path, "error", err)
+		f.config.Logger.Debug("request refused", "path", e.Path, "error", err)
 	}
-	e.response.status, e.response.contentType = problem.Status, acme.MediaTypeProblem
-	e.response.retryAfterSeconds = problem.RetryAfterSeconds
+	e.response.Status, e.response.ContentType = problem.Status, acme.MediaTypeProblem
+	e.response.RetryAfterSeconds = problem.RetryAfterSeconds
 	if problem.Status == http.StatusServiceUnavailable {
-		e.response.retryAfterSeconds = max(problem.RetryAfterSeconds, 1)
+		e.response.RetryAfterSeconds = max(problem.RetryAfterSeconds, 1)
 	}
 	// With invalid UTF-8 allowed, a Problem always has an encoding.
-	e.response.body, _ = json.Marshal(problem, jsontext.AllowInvalidUTF8(true))
+	e.response.Body, _ = json.Marshal(problem, jsontext.AllowInvalidUTF8(true))
 }
 
 func (f *Frontend) serveDirectory(e *exchange) error {
-	e.response.status, e.response.contentType = http.StatusOK, acme.MediaTypeJSON
-	e.response.cacheControl = "public, max-age=0, no-cache"
-	e.response.body = f.settings.Load().directory
+	e.response.Status, e.response.ContentType = http.StatusOK, acme.MediaTypeJSON
+	e.response.CacheControl = "public, max-age=0, no-cache"
+	e.response.Body = f.settings.Load().directory
 	return nil
 }
 
-// serveNonce implements RFC 8555, Section 7.2. Frontend.serve adds the nonce.
+// serveNonce implements RFC 8555, Section 7.2. Frontend.Serve adds the nonce.
 func (f *Frontend) serveNonce(e *exchange) error {
-	e.response.status = http.StatusOK
-	if e.method == http.MethodGet {
-		e.response.status = http.StatusNoContent
+	e.response.Status = http.StatusOK
+	if e.Method == http.MethodGet {
+		e.response.Status = http.StatusNoContent
 	}
 	return nil
 }

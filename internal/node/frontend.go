@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/frontend"
+	"heliotrope.example/mtca/internal/frontend/httpsserver"
 	"heliotrope.example/mtca/internal/node/nodeapi"
 )
 
@@ -17,6 +19,11 @@ func (n *node) startFrontend() (*role, error) {
 	if err != nil {
 		return nil, err
 	}
+	connectionCount, jobCount, err := divideFileDescriptors(n.config.Cluster.Validation.MaxConcurrent)
+	if err != nil {
+		return nil, err
+	}
+	n.logger.Info("limits that follow from RLIMIT_NOFILE", "connections", connectionCount, "validations", jobCount)
 	validator, err := n.newValidator()
 	if err != nil {
 		return nil, err
@@ -27,7 +34,7 @@ func (n *node) startFrontend() (*role, error) {
 		CA:            n.keys.policy.CAVerifier(),
 		CACertificate: []byte(n.keys.trust.CACertificate),
 		Validator:     validator,
-		MaxJobCount:   n.config.Cluster.Validation.MaxConcurrent,
+		MaxJobCount:   jobCount,
 		Mux:           n.mux, Logger: n.logger, Registerer: n.registry,
 	}, settings)
 	if err != nil {
@@ -37,8 +44,10 @@ func (n *node) startFrontend() (*role, error) {
 	frontend.LookUpEvidence.Handle(n.admin, func(_ context.Context, request *frontend.EvidenceRequest) (*frontend.EvidenceReport, error) {
 		return server.FetchEvidence(request.Serial)
 	})
-	n.publicListener = server.PaceListener(n.publicListener)
-	n.servePublic(server)
+	public := httpsserver.New(server.PaceListener(n.publicListener), httpsserver.Config{
+		Handler: server.Serve, TLS: n.newPublicTLSConfig(), MaxConnectionCount: connectionCount, Logger: n.logger,
+	})
+	n.runServer("public", public.Serve)
 	return &role{
 		getStatus: func() nodeapi.RoleStatus {
 			if !server.IsReady() {
@@ -46,7 +55,11 @@ func (n *node) startFrontend() (*role, error) {
 			}
 			return nodeapi.RoleStatus{Ready: true}
 		},
-		drain: func(ctx context.Context) { _ = n.publicServer.Shutdown(ctx) }, // stopPublic closes what remains.
+		drain: func(ctx context.Context) {
+			if err := public.Shutdown(ctx); err != nil {
+				n.logger.Warn("requests were still in progress at shutdown", "error", err)
+			}
+		},
 		reload: func(reloaded *config.Node) error {
 			settings, err := n.newFrontendSettings(reloaded.Cluster)
 			if err != nil {
@@ -59,6 +72,19 @@ func (n *node) startFrontend() (*role, error) {
 			return server.Close()
 		},
 	}, nil
+}
+
+// divideFileDescriptors returns how many subscriber connections and validations a frontend can
+// have at once, so that neither starves the other or the calls to peers.
+func divideFileDescriptors(maxJobCount int) (connectionCount, jobCount int, err error) {
+	const maxFileCount, reservedDivisor, jobDivisor = 150_000, 16, 4
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return 0, 0, err
+	}
+	fileCount := int(min(limit.Cur, maxFileCount))
+	jobCount = min(maxJobCount, fileCount/jobDivisor)
+	return fileCount - fileCount/reservedDivisor - jobCount, jobCount, nil
 }
 
 func (n *node) newFrontendSettings(cluster *config.Cluster) (frontend.Settings, error) {

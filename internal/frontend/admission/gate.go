@@ -15,6 +15,9 @@ import (
 const (
 	// MaxWait is the longest time for which a request waits for admission.
 	MaxWait = 2 * time.Second
+	// Requests that have waited without a break for MaxWait show overload, not a burst. Waiting then
+	// only makes clients open more connections, so it is cut to overloadWait.
+	overloadWait = 200 * time.Millisecond
 
 	tickInterval = 10 * time.Millisecond
 	// A tick that is later than targetDelay shows that requests queue for the CPU. An order passes
@@ -24,16 +27,17 @@ const (
 	// The budget is the number of admissions per tick.
 	minBudget           = 4
 	initialBudgetPerCPU = 32
-	decreaseFactor      = 0.85
-	increaseFactor      = 1.05
+	// A decrease is in proportion to the delay, within these bounds.
+	minDecreaseFactor, maxDecreaseFactor = 0.5, 0.85
+	increaseFactor                       = 1.05
 
 	queueCount     = 1024
-	maxWaiterCount = 8192
+	maxWaiterCount = 4096
 )
 
 type waiter struct {
-	deadline time.Time
-	admitted chan bool
+	startTime time.Time
+	admitted  chan bool
 }
 
 // Gate limits the admission rate to what the process and the shards can finish, and divides that
@@ -47,10 +51,11 @@ type Gate struct {
 	tokens    int // positive only while no request waits
 	congested bool
 	// Clients share queues by hash. active holds the indexes of the non-empty ones, in serving order.
-	queues      [queueCount][]waiter
-	active      list.List
-	waiterCount int
-	longest     int // a queue that is close to the longest
+	queues        [queueCount][]waiter
+	active        list.List
+	waiterCount   int
+	lastEmptyTime time.Time // when waiterCount was last 0
+	longest       int       // a queue that is close to the longest
 }
 
 // NewGate returns a gate, which needs a call of Run.
@@ -97,7 +102,10 @@ func (g *Gate) enqueue(index int) chan bool {
 	if len(g.queues[index]) == 0 {
 		g.active.PushBack(index)
 	}
-	added := waiter{time.Now().Add(MaxWait), make(chan bool, 1)}
+	added := waiter{time.Now(), make(chan bool, 1)}
+	if g.waiterCount == 0 {
+		g.lastEmptyTime = added.startTime
+	}
 	g.queues[index] = append(g.queues[index], added)
 	g.waiterCount++
 	if len(g.queues[index]) > len(g.queues[g.longest]) {
@@ -106,7 +114,7 @@ func (g *Gate) enqueue(index int) chan bool {
 	return added.admitted
 }
 
-// ReportCongestion lowers the rate because a shard cannot keep up.
+// ReportCongestion lowers the rate because a shard or the validations cannot keep up.
 func (g *Gate) ReportCongestion() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -138,17 +146,22 @@ func (g *Gate) grantBudget(delay time.Duration) bool {
 	defer g.mutex.Unlock()
 	switch {
 	case delay > targetDelay || g.congested:
-		g.budget = max(g.budget*decreaseFactor, minBudget)
+		factor := min(max(float64(targetDelay)/float64(max(delay, 1)), minDecreaseFactor), maxDecreaseFactor)
+		// A budget far above the demand would take many ticks to have an effect.
+		g.budget = max(min(g.budget*factor, 2*(g.budget-float64(g.tokens))), minBudget)
 	case g.waiterCount > 0:
 		g.budget = g.budget*increaseFactor + 1
 	}
 	g.congested = false
 
-	now := time.Now()
+	now, wait := time.Now(), MaxWait
+	if now.Sub(g.lastEmptyTime) > MaxWait {
+		wait = overloadWait + max(delay, 0)
+	}
 	for element := g.active.Front(); element != nil; {
 		current, index := element, element.Value.(int)
 		element = element.Next()
-		for len(g.queues[index]) > 0 && !now.Before(g.queues[index][0].deadline) {
+		for len(g.queues[index]) > 0 && now.Sub(g.queues[index][0].startTime) >= wait {
 			g.answerOldest(current, false)
 		}
 		if len(g.queues[index]) > len(g.queues[g.longest]) {

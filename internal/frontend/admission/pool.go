@@ -42,3 +42,6 @@ func (s Slot) Release() {
 	s.total.Add(-1)
 	s.count.Add(-1)
 }
+
+// IsNearlyFull reports whether more slots are taken than one client alone can hold.
+func (p *Pool) IsNearlyFull() bool { return p.total.Load() > p.capacity*3/4 }

@@ -1,0 +1,136 @@
+package httpsserver
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"heliotrope.example/mtca/internal/testutil"
+)
+
+type testServer struct {
+	*Server
+	address   string
+	clientTLS *tls.Config
+}
+
+func echoRequest(request *Request, response *Response) {
+	*response = Response{Status: max(request.ErrorStatus, http.StatusOK), ContentType: "text/plain", Links: []string{"a", "b"}, RetryAfterSeconds: 3}
+	response.Body = fmt.Appendf(response.BorrowBuffer(), "%s %s %s %s %s %v %d",
+		request.Method, request.Path, request.ContentType, request.Accept, request.UserAgent, request.Address, len(request.Body))
+}
+
+func startServer(t *testing.T, capacity int, handler Handler) *testServer {
+	t.Helper()
+	donor := httptest.NewTLSServer(nil) // for its certificate
+	donor.Close()
+	listener := testutil.Must(net.Listen("tcp", "127.0.0.1:0"))
+	server := New(listener, Config{Handler: handler, TLS: donor.TLS, MaxConnectionCount: capacity, Logger: slog.New(slog.DiscardHandler)})
+	var serving sync.WaitGroup
+	serving.Go(func() {
+		if err := server.Serve(); err != nil {
+			t.Error(err)
+		}
+	})
+	t.Cleanup(func() {
+		_ = server.Shutdown(t.Context())
+		serving.Wait()
+	})
+	return &testServer{server, listener.Addr().String(), donor.Client().Transport.(*http.Transport).TLSClientConfig}
+}
+
+func (s *testServer) post(major int, body string) (*http.Response, string, error) {
+	transport := &http.Transport{TLSClientConfig: s.clientTLS.Clone(), ForceAttemptHTTP2: major == 2}
+	defer transport.CloseIdleConnections()
+	request := testutil.Must(http.NewRequest(http.MethodPost, "https://"+s.address+"/a//b?c", strings.NewReader(body)))
+	request.Header = http.Header{"Content-Type": {"type"}, "Accept": {"x", "y"}, "User-Agent": {"agent"}}
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return nil, "", err
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	return response, string(text), err
+}
+
+func TestBothVersionsCarryTheSameMessages(t *testing.T) {
+	server := startServer(t, 10, echoRequest)
+	for _, major := range []int{1, 2} {
+		response, text, err := server.post(major, strings.Repeat("x", MaxBodySize))
+		if err != nil {
+			t.Fatal(err)
+		}
+		actual := fmt.Sprintln(response.ProtoMajor, response.Header["Content-Type"], response.Header["Link"], response.Header["Retry-After"], text)
+		if expected := fmt.Sprintln(major, "[text/plain] [a b] [3] POST /a//b?c type x,y agent 127.0.0.1", MaxBodySize); actual != expected {
+			t.Errorf("response = %q, expected %q", actual, expected)
+		}
+		for _, size := range []int{MaxBodySize + 1, 4 << 20} {
+			if response, _, err = server.post(major, strings.Repeat("x", size)); err != nil || response.StatusCode != http.StatusRequestEntityTooLarge {
+				t.Errorf("HTTP/%d with %d bytes: response %+v, error %v", major, size, response, err)
+			}
+		}
+	}
+}
+
+func TestUnreadableRequestsAreRefused(t *testing.T) {
+	server := startServer(t, 10, echoRequest)
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	for expected, text := range map[int]string{
+		http.StatusBadRequest:                  "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: x\r\n\r\n",
+		http.StatusRequestHeaderFieldsTooLarge: "GET / HTTP/1.1\r\nHost: " + strings.Repeat("a", MaxHeaderSize) + "\r\n\r\n",
+		http.StatusRequestTimeout:              "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 2\r\n\r\nx",
+	} {
+		requests.Go(func() {
+			client := testutil.Must(tls.Dial("tcp", server.address, server.clientTLS))
+			defer client.Close()
+			testutil.Must(io.WriteString(client, text))
+			if response, err := http.ReadResponse(bufio.NewReader(client), nil); err != nil || response.StatusCode != expected {
+				t.Errorf("response %+v, error %v, expected status %d", response, err, expected)
+			}
+		})
+	}
+}
+
+func TestIdleConnectionsYieldToNewOnesAndRequestsSurviveShutdown(t *testing.T) {
+	const capacity = 4
+	started, release := make(chan struct{}), make(chan struct{})
+	server := startServer(t, capacity, func(request *Request, response *Response) {
+		if len(request.Body) > 0 {
+			started <- struct{}{}
+			<-release
+		}
+		echoRequest(request, response)
+	})
+	var held sync.WaitGroup
+	for _, major := range []int{1, 2} {
+		held.Go(func() {
+			if _, _, err := server.post(major, "hold"); err != nil {
+				t.Errorf("held HTTP/%d request: %v", major, err)
+			}
+		})
+		<-started
+	}
+	for range capacity {
+		idle := testutil.Must(net.Dial("tcp", server.address))
+		t.Cleanup(func() { idle.Close() })
+	}
+	if _, _, err := server.post(1, ""); err != nil || server.connections.listIfAtLeast(capacity+1) != nil {
+		t.Errorf("error %v with %d connections", err, len(server.connections.listIfAtLeast(0)))
+	}
+	time.AfterFunc(300*time.Millisecond, func() { close(release) })
+	if err := server.Shutdown(context.Background()); err != nil {
+		t.Error(err)
+	}
+	held.Wait()
+}

@@ -1,0 +1,79 @@
+package frontend
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync/atomic"
+
+	"heliotrope.example/mtca/internal/shard/shardapi"
+)
+
+const (
+	recentOrderCount = 1 << 16
+	// maxRecentIdentifiers bounds the size of one recent order.
+	maxRecentIdentifiers = 8
+)
+
+// recentOrder is an immutable and possibly stale copy of an order in progress. It saves the read
+// before a write, whose precondition the shard checks, and before a download, whose proof is
+// checked. It never answers a poll.
+type recentOrder struct {
+	state *shardapi.OrderState
+	// issuance is the entry that this frontend proposed, if state is valid.
+	issuance *shardapi.Issuance
+}
+
+// recentOrders is a direct-mapped cache: an order displaces the one in its slot.
+type recentOrders [recentOrderCount]atomic.Pointer[recentOrder]
+
+func (r *recentOrders) getSlot(id shardapi.OrderID) *atomic.Pointer[recentOrder] {
+	return &r[binary.BigEndian.Uint64(id[8:])%recentOrderCount]
+}
+
+func (r *recentOrders) put(state *shardapi.OrderState, issuance *shardapi.Issuance) {
+	if len(state.Validations) <= maxRecentIdentifiers {
+		r.getSlot(state.Order.ID).Store(&recentOrder{state, issuance})
+	}
+}
+
+// get returns the order id if it is cached and belongs to owner, or nil.
+func (r *recentOrders) get(id shardapi.OrderID, owner shardapi.AccountID) *recentOrder {
+	if recent := r.getSlot(id).Load(); recent != nil && recent.state.Order.ID == id && recent.state.Order.Account == owner {
+		return recent
+	}
+	return nil
+}
+
+// take removes and returns the order that the request's path names, or returns nil.
+func (r *recentOrders) take(e *exchange) *recentOrder {
+	id, _ := shardapi.ParseOrderID(e.resource)
+	if recent := r.get(id, e.account.ID); recent != nil && r.getSlot(id).CompareAndSwap(recent, nil) {
+		return recent
+	}
+	return nil
+}
+
+// getPendingAuthorization returns the authorization id if it was pending when this frontend last saw it, or nil.
+func (r *recentOrders) getPendingAuthorization(id shardapi.AuthorizationID, owner shardapi.AccountID) *shardapi.AuthorizationReply {
+	recent := r.get(id.Order, owner)
+	if recent == nil || int(id.Index) >= len(recent.state.Validations) || recent.state.Validations[id.Index].Stage != shardapi.ValidationPending {
+		return nil
+	}
+	return &shardapi.AuthorizationReply{Order: &recent.state.Order, Identifier: recent.state.Order.Identifiers[id.Index]}
+}
+
+// updateValidation records a shard's reply about the authorization id.
+func (r *recentOrders) updateValidation(id shardapi.AuthorizationID, reply *shardapi.AuthorizationReply) {
+	for {
+		recent := r.get(id.Order, reply.Order.Account)
+		if recent == nil || recent.state.Validations[id.Index].Stage >= reply.Validation.Stage {
+			return
+		}
+		updated := *recent.state
+		updated.Validations = slices.Clone(updated.Validations)
+		updated.Validations[id.Index] = reply.Validation
+		if r.getSlot(id.Order).CompareAndSwap(recent, &recentOrder{state: &updated}) {
+			return
+		}
+	}
+}
