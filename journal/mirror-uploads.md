@@ -34,3 +34,17 @@ The run of 323,168 waited 82 s for its virtual CPUs. I had guessed that the mirr
 expected over 600,000/s from read-ahead. It gained 7 to 8% and costs a mirror 0.2 us of CPU. A profile then showed the
 leader's event loop at a third of the leader's 6.5 us per entry. Of the loop's time, 35% checked leaf hashes and parsed
 entries, 22% encoded Raft messages, 15% appended to the store and 14% encoded proposals.
+
+So the checks of a run now use one goroutine per 512 entries:
+
+| Version | 500,000/s offered | 1,200,000/s offered |
+|---|---|---|
+| `baseline`, beside the next row | 319,455, 392,867, 423,196 | 375,426, 389,871, 406,491 |
+| Read-ahead and parallel checks | 409,337, 475,850, 492,174 | 447,001, 467,394, 521,468 |
+
+The first pair ran on a busy host. Together the two changes gain 20% at saturation (medians), against 6% for read-ahead
+alone. The parallel checks were not run without read-ahead.
+
+The target is met in one run of three, and missed by 5% and 18% in the others. Not tried: encoding proposals and Raft
+messages off the leader's loop, which was 36% of its time before the last change; and a larger
+`MaxUncertifiedEntries`, because at saturation the sequencer accepts nothing while a round of 1,000,000 entries uploads.
