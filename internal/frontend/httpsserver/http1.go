@@ -52,7 +52,8 @@ func (s *Server) refuseHTTP1(ctx *fasthttp.RequestCtx, err error) {
 func (s *Server) respondHTTP1(ctx *fasthttp.RequestCtx, request *Request) {
 	s.handle(ctx.Conn(), request, func(response *Response) {
 		ctx.SetStatusCode(response.Status)
-		response.visitHeaders(ctx.Response.Header.Add)
+		ctx.Response.Header.DisableNormalizing()
+		response.visitHeaders(func(name headerName, value string) { ctx.Response.Header.Add(name.canonical, value) })
 		ctx.SetBody(response.Body)
 	})
 }

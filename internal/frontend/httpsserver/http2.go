@@ -1,51 +1,272 @@
 package httpsserver
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"io"
-	"log/slog"
 	"net"
-	"net/http"
-	"strconv"
-	"strings"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 )
 
-type connectionKey struct{}
+const (
+	// Held responses keep their streams open, so a busy client needs many.
+	maxStreamCount = 1000
+	// receiveWindow bounds the bytes of incomplete requests on one connection. A stream has the same
+	// window, which exceeds MaxBodySize, so it never needs an update.
+	receiveWindow = 1 << 20
+	// Reading and responding pause while maxUnsentBytes await a client that does not read.
+	maxUnsentBytes = 256 << 10
 
-func (s *Server) newHTTP2Server() *http.Server {
-	return &http.Server{
-		Handler:     http.HandlerFunc(s.serveHTTP2),
-		ReadTimeout: ReadTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: MaxHeaderSize,
-		// Held responses keep their streams open, so a busy client needs many.
-		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 1000, WriteByteTimeout: writeTimeout},
-		ConnContext: func(ctx context.Context, secured net.Conn) context.Context {
-			return context.WithValue(ctx, connectionKey{}, secured)
-		},
-		ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
+	// The initial values of RFC 9113, Section 6.5.2. No frame exceeds frameSize in either direction.
+	initialWindow   = 65535
+	frameSize       = 16 << 10
+	headerTableSize = 4096
+	maxWindow       = 1<<31 - 1
+)
+
+// http2Connection serves RFC 9113 on x/net's framing and header compression. One goroutine reads,
+// one writes whatever has accumulated, and each request runs on its own. Requests and responses are
+// whole messages, so concurrent ones share system calls.
+type http2Connection struct {
+	server  *Server
+	secured net.Conn
+	// framer reads without the mutex, and writes to unsent with it.
+	framer *http2.Framer
+	wake   chan struct{} // tells the writer to look at unsent
+
+	mutex sync.Mutex
+	// changed signals that a send window grew, unsent shrank, a stream was reset or closed was set.
+	changed     sync.Cond
+	unsent      bytes.Buffer
+	encoder     *hpack.Encoder
+	headerBlock bytes.Buffer
+	date        string // the Date field for dateSeconds
+	dateSeconds int64
+	// streams keeps a reset stream until its handler returns, so resets cannot multiply handlers.
+	streams      map[uint32]*http2Stream
+	lastStreamID uint32
+	sendWindow   int64
+	streamWindow int64 // the initial send window of a stream
+	// The client may send receiveWindow - bufferedBytes - releasedBytes more.
+	bufferedBytes, releasedBytes int
+	checkingTimeouts             bool
+	draining                     bool // GOAWAY is sent; the connection closes after the last stream
+	closed                       bool // nothing more is added to unsent
+}
+
+// serveHTTP2 returns when the connection has ended.
+func (s *Server) serveHTTP2(secured net.Conn) {
+	c := &http2Connection{
+		server: s, secured: secured, wake: make(chan struct{}, 1), streams: make(map[uint32]*http2Stream),
+		sendWindow: initialWindow, streamWindow: initialWindow,
+	}
+	c.changed.L = &c.mutex
+	c.encoder = hpack.NewEncoder(&c.headerBlock)
+	reader := bufio.NewReader(secured)
+	c.framer = http2.NewFramer(&c.unsent, reader)
+	c.framer.ReadMetaHeaders = hpack.NewDecoder(headerTableSize, nil)
+	c.framer.MaxHeaderListSize = 2 * MaxHeaderSize // Above it, the connection fails instead of the request.
+	c.framer.SetMaxReadFrameSize(frameSize)
+	c.framer.SetReuseFrames()
+
+	// Writes to unsent cannot fail, here and elsewhere.
+	_ = c.framer.WriteSettings(
+		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxStreamCount},
+		http2.Setting{ID: http2.SettingInitialWindowSize, Val: receiveWindow},
+	)
+	_ = c.framer.WriteWindowUpdate(0, receiveWindow-initialWindow)
+	var writer sync.WaitGroup
+	writer.Go(c.writeFrames)
+	defer writer.Wait()
+	defer context.AfterFunc(s.stopping, c.drain)()
+
+	code := http2.ErrCodeNo
+	err := c.readFrames(reader)
+	if violation, ok := errors.AsType[http2.ConnectionError](err); ok {
+		code = http2.ErrCode(violation)
+	} else if errors.Is(err, http2.ErrFrameTooLarge) {
+		code = http2.ErrCodeFrameSize
+	}
+	c.mutex.Lock()
+	defer c.unlock()
+	if !c.closed {
+		_ = c.framer.WriteGoAway(c.lastStreamID, code, nil)
+		getConnection(secured).hasUnreadInput.Store(code != http2.ErrCodeNo)
+		c.close()
 	}
 }
 
-func (s *Server) serveHTTP2(writer http.ResponseWriter, source *http.Request) {
-	request := Request{
-		Method: source.Method, Path: source.RequestURI, ContentType: source.Header.Get("Content-Type"),
-		UserAgent: source.UserAgent(), Accept: strings.Join(source.Header.Values("Accept"), ","),
+// unlock releases the mutex and has the writer send what was added.
+func (c *http2Connection) unlock() {
+	if c.draining && len(c.streams) == 0 && !c.closed {
+		getConnection(c.secured).hasUnreadInput.Store(true)
+		c.close()
 	}
-	var err error
-	if request.Body, err = io.ReadAll(http.MaxBytesReader(writer, source.Body, MaxBodySize)); err != nil {
-		request.ErrorStatus = http.StatusRequestTimeout
-		if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
-			request.ErrorStatus = http.StatusRequestEntityTooLarge
+	if c.unsent.Len() > 0 || c.closed {
+		c.wakeWriter()
+	}
+	c.mutex.Unlock()
+}
+
+func (c *http2Connection) wakeWriter() {
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+// waitForChange releases the mutex until changed is signaled.
+func (c *http2Connection) waitForChange() {
+	c.wakeWriter()
+	c.changed.Wait()
+}
+
+func (c *http2Connection) close() {
+	c.closed = true
+	c.changed.Broadcast()
+}
+
+func (c *http2Connection) drain() {
+	c.mutex.Lock()
+	defer c.unlock()
+	if !c.closed && !c.draining {
+		c.draining = true
+		_ = c.framer.WriteGoAway(c.lastStreamID, http2.ErrCodeNo, nil)
+	}
+}
+
+// writeFrames sends unsent until the connection is closed, and then closes the socket.
+func (c *http2Connection) writeFrames() {
+	defer c.secured.Close()
+	var sending bytes.Buffer
+	for closed := false; !closed; sending.Reset() {
+		<-c.wake
+		runtime.Gosched() // Handlers that are about to respond join this write.
+		c.mutex.Lock()
+		sending, c.unsent, closed = c.unsent, sending, c.closed
+		c.changed.Broadcast()
+		c.mutex.Unlock()
+		err := c.secured.SetWriteDeadline(time.Now().Add(writeTimeout))
+		if err == nil {
+			_, err = c.secured.Write(sending.Bytes())
+		}
+		if err != nil {
+			c.mutex.Lock()
+			c.close()
+			c.mutex.Unlock()
+			return
 		}
 	}
-	s.handle(source.Context().Value(connectionKey{}).(net.Conn), &request, func(response *Response) {
-		response.visitHeaders(writer.Header().Add)
-		if response.Status != http.StatusNoContent {
-			writer.Header().Set("Content-Length", strconv.Itoa(len(response.Body)))
+}
+
+func (c *http2Connection) readFrames(reader *bufio.Reader) error {
+	if err := c.secured.SetReadDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return err
+	}
+	preface := make([]byte, len(http2.ClientPreface))
+	if _, err := io.ReadFull(reader, preface); err != nil || string(preface) != http2.ClientPreface {
+		return http2.ConnectionError(http2.ErrCodeProtocol)
+	}
+	for isFirst := true; ; isFirst = false {
+		frame, err := c.framer.ReadFrame()
+		if _, isSettings := frame.(*http2.SettingsFrame); isFirst && err == nil && !isSettings {
+			return http2.ConnectionError(http2.ErrCodeProtocol)
 		}
-		writer.WriteHeader(response.Status)
-		if _, err := writer.Write(response.Body); err != nil {
-			response.buffer = nil // The connection's writer may still read it.
+		if err := c.processFrame(frame, err); err != nil {
+			return err
 		}
-	})
+		if reader.Buffered() == 0 {
+			if err := c.secured.SetReadDeadline(time.Now().Add(idleTimeout)); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// processFrame handles the result of ReadFrame. It returns the errors that end the connection.
+func (c *http2Connection) processFrame(frame http2.Frame, err error) error {
+	c.mutex.Lock()
+	defer c.unlock()
+	for c.unsent.Len() > maxUnsentBytes && !c.closed {
+		c.waitForChange()
+	}
+	if c.closed {
+		return net.ErrClosed
+	}
+	switch frame := frame.(type) {
+	case *http2.MetaHeadersFrame:
+		if err == nil { // Unlike the other frames, this one also accompanies errors.
+			err = c.receiveHeaders(frame)
+		}
+	case *http2.DataFrame:
+		err = c.receiveData(frame)
+	case *http2.RSTStreamFrame:
+		err = c.receiveReset(frame.StreamID)
+	case *http2.WindowUpdateFrame:
+		err = c.receiveWindowUpdate(frame)
+	case *http2.SettingsFrame:
+		if !frame.IsAck() {
+			err = errors.Join(frame.ForeachSetting(c.applySetting), c.framer.WriteSettingsAck())
+		}
+	case *http2.PingFrame:
+		if !frame.IsAck() {
+			err = c.framer.WritePing(true, frame.Data)
+		}
+	case *http2.PushPromiseFrame:
+		err = http2.ConnectionError(http2.ErrCodeProtocol)
+	}
+	if violation, ok := errors.AsType[http2.StreamError](err); ok {
+		if !c.draining {
+			c.lastStreamID = max(c.lastStreamID, violation.StreamID)
+		}
+		c.resetStream(violation.StreamID)
+		return c.framer.WriteRSTStream(violation.StreamID, violation.Code)
+	}
+	return err
+}
+
+func (c *http2Connection) applySetting(setting http2.Setting) error {
+	if err := setting.Valid(); err != nil {
+		return err
+	}
+	switch setting.ID {
+	case http2.SettingHeaderTableSize:
+		c.encoder.SetMaxDynamicTableSize(setting.Val)
+	case http2.SettingInitialWindowSize:
+		c.streamWindow = int64(setting.Val)
+		c.changed.Broadcast()
+	}
+	return nil
+}
+
+func (c *http2Connection) receiveWindowUpdate(frame *http2.WindowUpdateFrame) error {
+	defer c.changed.Broadcast()
+	if frame.StreamID == 0 {
+		if c.sendWindow += int64(frame.Increment); c.sendWindow > maxWindow {
+			return http2.ConnectionError(http2.ErrCodeFlowControl)
+		}
+		return nil
+	}
+	stream, err := c.findStream(frame.StreamID)
+	if stream != nil {
+		if stream.windowChange += int64(frame.Increment); c.streamWindow+stream.windowChange > maxWindow {
+			return http2.StreamError{StreamID: stream.id, Code: http2.ErrCodeFlowControl}
+		}
+	}
+	return err
+}
+
+// releaseBytes lets the client send count more bytes.
+func (c *http2Connection) releaseBytes(count int) {
+	if c.releasedBytes += count; c.releasedBytes >= receiveWindow/8 {
+		_ = c.framer.WriteWindowUpdate(0, uint32(c.releasedBytes))
+		c.releasedBytes = 0
+	}
 }

@@ -55,24 +55,26 @@ func (r *Response) releaseBuffer() {
 	}
 }
 
-// visitHeaders calls add with each header field except Content-Length.
-func (r *Response) visitHeaders(add func(name, value string)) {
-	for _, field := range [...][2]string{
-		{"Content-Type", r.ContentType},
-		{"Replay-Nonce", r.Nonce},
-		{"Location", r.Location},
-		{"Cache-Control", r.CacheControl},
-		{"Allow", r.Allow},
-		{"Access-Control-Allow-Origin", "*"}, // RFC 8555, Section 6.1
-	} {
-		if field[1] != "" {
-			add(field[0], field[1])
+// headerName is the name of a header field in HTTP/1.1, which some clients match exactly, and in HTTP/2.
+type headerName struct{ canonical, lowerCase string }
+
+// visitHeaders calls add with each header field except Content-Length and Date.
+func (r *Response) visitHeaders(add func(name headerName, value string)) {
+	addUnlessEmpty := func(name headerName, value string) {
+		if value != "" {
+			add(name, value)
 		}
 	}
+	addUnlessEmpty(headerName{"Content-Type", "content-type"}, r.ContentType)
+	addUnlessEmpty(headerName{"Replay-Nonce", "replay-nonce"}, r.Nonce)
+	addUnlessEmpty(headerName{"Location", "location"}, r.Location)
+	addUnlessEmpty(headerName{"Cache-Control", "cache-control"}, r.CacheControl)
+	addUnlessEmpty(headerName{"Allow", "allow"}, r.Allow)
+	add(headerName{"Access-Control-Allow-Origin", "access-control-allow-origin"}, "*") // RFC 8555, Section 6.1
 	if r.RetryAfterSeconds > 0 {
-		add("Retry-After", strconv.Itoa(r.RetryAfterSeconds))
+		add(headerName{"Retry-After", "retry-after"}, strconv.Itoa(r.RetryAfterSeconds))
 	}
 	for _, link := range r.Links {
-		add("Link", link)
+		add(headerName{"Link", "link"}, link)
 	}
 }

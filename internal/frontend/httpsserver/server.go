@@ -1,6 +1,6 @@
-// Package httpsserver serves ACME over TLS with a bounded number of connections. HTTP/1.1 goes to
-// fasthttp, which needs less CPU per request than net/http (journal/frontend-speed.md), and HTTP/2
-// to net/http.
+// Package httpsserver serves ACME over TLS with a bounded number of connections. It uses fasthttp
+// for HTTP/1.1 and x/net's framing for HTTP/2, because with net/http the HTTP layer costs more than
+// all signature checks of an order (journal/frontend-speed.md).
 package httpsserver
 
 import (
@@ -9,11 +9,12 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"net/http"
 	"time"
 
 	"github.com/valyala/fasthttp"
 	"golang.org/x/sync/errgroup"
+
+	"heliotrope.example/mtca/internal/workerpool"
 )
 
 const (
@@ -46,9 +47,12 @@ type Server struct {
 	listener    net.Listener
 	connections connectionSet
 
-	http1                  *fasthttp.Server
-	http2                  *http.Server
-	http1Queue, http2Queue *connectionQueue
+	http1      *fasthttp.Server
+	http1Queue *connectionQueue
+	workers    workerpool.Pool // for handshakes and HTTP/2 requests
+	// stopping ends at Shutdown.
+	stopping context.Context
+	stop     context.CancelFunc
 }
 
 // New returns a server that owns listener.
@@ -60,9 +64,10 @@ func New(listener net.Listener, config Config) *Server {
 	s := &Server{
 		config: config, listener: listener,
 		connections: connectionSet{capacity: config.MaxConnectionCount, members: make(map[*connection]struct{})},
-		http1Queue:  newConnectionQueue(listener.Addr()), http2Queue: newConnectionQueue(listener.Addr()),
+		http1Queue:  newConnectionQueue(listener.Addr()),
 	}
-	s.http1, s.http2 = s.newHTTP1Server(), s.newHTTP2Server()
+	s.http1 = s.newHTTP1Server()
+	s.stopping, s.stop = context.WithCancel(context.Background())
 	return s
 }
 
@@ -70,7 +75,6 @@ func New(listener net.Listener, config Config) *Server {
 func (s *Server) Serve() error {
 	var servers errgroup.Group
 	servers.Go(func() error { return s.http1.Serve(s.http1Queue) })
-	servers.Go(func() error { return s.http2.Serve(s.http2Queue) })
 	for {
 		accepted, err := s.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -81,28 +85,26 @@ func (s *Server) Serve() error {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		go s.routeConnection(s.connections.add(accepted))
+		added := s.connections.add(accepted)
+		s.workers.Go(func() { s.routeConnection(added) })
 		// Meanwhile new connections wait in the kernel's backlog, and cost no CPU.
 		for !s.connections.makeRoom() {
 			time.Sleep(acceptRetryDelay)
 		}
 	}
-	if err := servers.Wait(); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
+	return servers.Wait()
 }
 
 // routeConnection completes the handshake and passes the connection to the server of its protocol.
 func (s *Server) routeConnection(accepted *connection) {
 	secured := tls.Server(accepted, s.config.TLS)
-	err := errors.Join(accepted.SetDeadline(time.Now().Add(handshakeTimeout)), secured.Handshake(), accepted.SetDeadline(time.Time{}))
+	err := errors.Join(accepted.SetDeadline(time.Now().Add(handshakeTimeout)), secured.HandshakeContext(s.stopping), accepted.SetDeadline(time.Time{}))
 	switch {
 	case err != nil:
 		s.config.Logger.Debug("TLS handshake failed", "address", accepted.address, "error", err)
 		accepted.Close()
 	case secured.ConnectionState().NegotiatedProtocol == "h2":
-		s.http2Queue.push(secured)
+		go s.serveHTTP2(secured)
 	default:
 		s.http1Queue.push(secured)
 	}
@@ -111,12 +113,14 @@ func (s *Server) routeConnection(accepted *connection) {
 // Shutdown stops accepting connections, waits for the requests in progress until ctx ends, and
 // closes all connections.
 func (s *Server) Shutdown(ctx context.Context) error {
-	var servers errgroup.Group
-	servers.Go(s.listener.Close)
-	servers.Go(func() error { return errors.Join(s.http1.ShutdownWithContext(ctx), s.http1Queue.Close()) })
-	servers.Go(func() error { return s.http2.Shutdown(ctx) })
+	defer s.workers.Close()
 	defer s.connections.closeAll()
-	return servers.Wait()
+	s.stop()
+	err := errors.Join(s.listener.Close(), s.http1.ShutdownWithContext(ctx), s.http1Queue.Close())
+	for s.connections.listIfAtLeast(1) != nil && ctx.Err() == nil {
+		time.Sleep(acceptRetryDelay)
+	}
+	return errors.Join(err, ctx.Err())
 }
 
 // handle runs the handler for a request on secured, and passes the response to write.

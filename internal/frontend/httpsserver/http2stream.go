@@ -1,0 +1,255 @@
+package httpsserver
+
+import (
+	"net/http"
+	"strconv"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+const timeoutCheckInterval = 250 * time.Millisecond
+
+// http2Stream is one request. The connection's mutex guards it, except that request belongs to
+// the handler once dispatched is set.
+type http2Stream struct {
+	id            uint32
+	request       Request
+	startTime     time.Time
+	contentLength int // -1 if the request has none
+	// windowChange is the send window minus the connection's streamWindow.
+	windowChange             int64
+	ended, dispatched, reset bool // ended: the client has sent END_STREAM
+}
+
+// findStream returns an open stream, or nil for a closed one.
+func (c *http2Connection) findStream(id uint32) (*http2Stream, error) {
+	if id > c.lastStreamID && !c.draining || id%2 == 0 {
+		return nil, http2.ConnectionError(http2.ErrCodeProtocol)
+	}
+	if stream := c.streams[id]; stream != nil && !stream.reset {
+		return stream, nil
+	}
+	return nil, nil
+}
+
+func (c *http2Connection) receiveHeaders(frame *http2.MetaHeadersFrame) error {
+	id := frame.StreamID
+	switch stream := c.streams[id]; {
+	case stream != nil && (stream.ended || stream.reset):
+		return http2.StreamError{StreamID: id, Code: http2.ErrCodeStreamClosed}
+	case stream != nil && frame.StreamEnded() && len(frame.PseudoFields()) == 0: // trailers
+		return c.endRequest(stream)
+	case stream != nil:
+		return http2.StreamError{StreamID: id, Code: http2.ErrCodeProtocol}
+	case id%2 == 0 || id <= c.lastStreamID:
+		return http2.ConnectionError(http2.ErrCodeProtocol)
+	case c.draining || len(c.streams) >= maxStreamCount:
+		return http2.StreamError{StreamID: id, Code: http2.ErrCodeRefusedStream}
+	}
+	c.lastStreamID = id
+	stream := &http2Stream{id: id, startTime: time.Now(), contentLength: -1}
+	if !stream.readFields(frame.Fields) && !frame.Truncated {
+		return http2.StreamError{StreamID: id, Code: http2.ErrCodeProtocol}
+	}
+	c.streams[id] = stream
+	switch {
+	case frame.Truncated || stream.request.ErrorStatus != 0:
+		stream.ended = frame.StreamEnded()
+		c.dispatch(stream, http.StatusRequestHeaderFieldsTooLarge)
+	case frame.StreamEnded():
+		return c.endRequest(stream)
+	case !c.checkingTimeouts:
+		c.checkingTimeouts = true
+		time.AfterFunc(timeoutCheckInterval, c.checkTimeouts)
+	}
+	return nil
+}
+
+// readFields reports whether fields are a well-formed request (RFC 9113, Sections 8.2.2 and 8.3.1).
+func (s *http2Stream) readFields(fields []hpack.HeaderField) bool {
+	request, hasScheme, size := &s.request, false, uint32(0)
+	for _, field := range fields {
+		size += field.Size()
+		switch field.Name {
+		case ":method":
+			request.Method = field.Value
+		case ":path":
+			request.Path = field.Value
+		case ":scheme":
+			hasScheme = true
+		case "content-type":
+			request.ContentType = field.Value
+		case "user-agent":
+			request.UserAgent = field.Value
+		case "accept":
+			if request.Accept != "" {
+				request.Accept += ","
+			}
+			request.Accept += field.Value
+		case "content-length":
+			length, err := strconv.ParseUint(field.Value, 10, 31)
+			if s.contentLength = int(length); err != nil {
+				return false
+			}
+		case "te":
+			if field.Value != "trailers" {
+				return false
+			}
+		case ":status", ":protocol", "connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade":
+			return false
+		}
+	}
+	if size > MaxHeaderSize {
+		request.ErrorStatus = http.StatusRequestHeaderFieldsTooLarge
+	}
+	return hasScheme && request.Method != "" && request.Path != ""
+}
+
+func (c *http2Connection) receiveData(frame *http2.DataFrame) error {
+	if int(frame.Length) > receiveWindow-c.bufferedBytes-c.releasedBytes {
+		return http2.ConnectionError(http2.ErrCodeFlowControl)
+	}
+	stream, err := c.findStream(frame.StreamID)
+	data := frame.Data()
+	if stream == nil || stream.dispatched {
+		data = nil
+	}
+	c.releaseBytes(int(frame.Length) - len(data))
+	switch {
+	case err != nil:
+		return err
+	case stream == nil || stream.ended:
+		return http2.StreamError{StreamID: frame.StreamID, Code: http2.ErrCodeStreamClosed}
+	case stream.dispatched: // The request is being refused.
+		stream.ended = frame.StreamEnded()
+		return nil
+	}
+	stream.request.Body = append(stream.request.Body, data...)
+	c.bufferedBytes += len(data)
+	if len(stream.request.Body) > MaxBodySize {
+		stream.ended = frame.StreamEnded()
+		c.dispatch(stream, http.StatusRequestEntityTooLarge)
+	} else if frame.StreamEnded() {
+		return c.endRequest(stream)
+	}
+	return nil
+}
+
+func (c *http2Connection) endRequest(stream *http2Stream) error {
+	stream.ended = true
+	switch {
+	case stream.dispatched:
+	case stream.contentLength >= 0 && stream.contentLength != len(stream.request.Body):
+		return http2.StreamError{StreamID: stream.id, Code: http2.ErrCodeProtocol}
+	default:
+		c.dispatch(stream, 0)
+	}
+	return nil
+}
+
+func (c *http2Connection) receiveReset(id uint32) error {
+	_, err := c.findStream(id)
+	c.resetStream(id)
+	return err
+}
+
+func (c *http2Connection) resetStream(id uint32) {
+	stream := c.streams[id]
+	if stream == nil {
+		return
+	}
+	stream.reset = true
+	c.changed.Broadcast()
+	if !stream.dispatched {
+		c.releaseBody(stream)
+		delete(c.streams, id)
+	}
+}
+
+func (c *http2Connection) releaseBody(stream *http2Stream) {
+	c.bufferedBytes -= len(stream.request.Body)
+	c.releaseBytes(len(stream.request.Body))
+}
+
+// checkTimeouts refuses the requests that are incomplete after ReadTimeout.
+func (c *http2Connection) checkTimeouts() {
+	c.mutex.Lock()
+	defer c.unlock()
+	c.checkingTimeouts = false
+	for _, stream := range c.streams {
+		switch {
+		case stream.dispatched || c.closed:
+		case time.Since(stream.startTime) >= ReadTimeout:
+			c.dispatch(stream, http.StatusRequestTimeout)
+		default:
+			c.checkingTimeouts = true
+		}
+	}
+	if c.checkingTimeouts {
+		time.AfterFunc(timeoutCheckInterval, c.checkTimeouts)
+	}
+}
+
+func (c *http2Connection) dispatch(stream *http2Stream, errorStatus int) {
+	c.releaseBody(stream)
+	stream.dispatched, stream.request.ErrorStatus = true, errorStatus
+	c.server.workers.Go(func() {
+		c.server.handle(c.secured, &stream.request, func(response *Response) { c.respond(stream, response) })
+	})
+}
+
+func (c *http2Connection) respond(stream *http2Stream, response *Response) {
+	body := response.Body
+	if stream.request.Method == http.MethodHead {
+		body = nil
+	}
+	c.mutex.Lock()
+	defer c.unlock()
+	defer delete(c.streams, stream.id)
+	if stream.reset || c.closed {
+		return
+	}
+	_ = c.framer.WriteHeaders(http2.HeadersFrameParam{
+		StreamID: stream.id, BlockFragment: c.encodeHeaders(response), EndHeaders: true, EndStream: len(body) == 0,
+	})
+	var timeout *time.Timer
+	for len(body) > 0 && !stream.reset && !c.closed {
+		size := min(int64(len(body)), frameSize, c.sendWindow, c.streamWindow+stream.windowChange)
+		if size <= 0 || c.unsent.Len() > maxUnsentBytes {
+			if timeout == nil {
+				timeout = time.AfterFunc(writeTimeout, func() { _ = getConnection(c.secured).abort() })
+				defer timeout.Stop()
+			}
+			c.waitForChange()
+			continue
+		}
+		c.sendWindow, stream.windowChange = c.sendWindow-size, stream.windowChange-size
+		_ = c.framer.WriteData(stream.id, size == int64(len(body)), body[:size])
+		body = body[size:]
+	}
+	if !stream.ended && !stream.reset && !c.closed { // RFC 9113, Section 8.1
+		_ = c.framer.WriteRSTStream(stream.id, http2.ErrCodeNo)
+	}
+}
+
+// encodeHeaders returns a header block, which is far below frameSize and valid until the next call.
+func (c *http2Connection) encodeHeaders(response *Response) []byte {
+	c.headerBlock.Reset()
+	add := func(name, value string) {
+		// Values that never repeat would only push the others out of the compression table.
+		unique := name == "replay-nonce" || name == "location" || name == "content-length"
+		_ = c.encoder.WriteField(hpack.HeaderField{Name: name, Value: value, Sensitive: unique})
+	}
+	add(":status", strconv.Itoa(response.Status))
+	response.visitHeaders(func(name headerName, value string) { add(name.lowerCase, value) })
+	if response.Status != http.StatusNoContent {
+		add("content-length", strconv.Itoa(len(response.Body)))
+	}
+	if now := time.Now(); now.Unix() != c.dateSeconds {
+		c.dateSeconds, c.date = now.Unix(), now.UTC().Format(http.TimeFormat)
+	}
+	add("date", c.date)
+	return c.headerBlock.Bytes()
+}
