@@ -132,7 +132,7 @@ func (f *Frontend) newValidationJob(
 ) job[shardapi.AuthorizationReply] {
 	type reply = shardapi.AuthorizationReply
 	return job[reply]{
-		key: string(id.Order[:]) + string([]byte{id.Index}),
+		key: jobKey{order: id.Order, index: id.Index},
 		markStarted: func(timeout time.Duration) (*reply, error) {
 			return f.recordValidation(id, shardapi.Validation{Stage: shardapi.ValidationStarted, Type: challengeType}, nil, timeout)
 		},

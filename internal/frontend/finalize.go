@@ -2,7 +2,9 @@ package frontend
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/base64"
+	"errors"
 	"net/http"
 	"time"
 
@@ -95,7 +97,7 @@ func (f *Frontend) newFinalizationJob(e *exchange, state *shardapi.OrderState, p
 		return current, nil
 	}
 	return job[reply]{
-		key: string(id[:]) + string(publicKeyInfo),
+		key: jobKey{order: id, keyHash: sha256.Sum256(publicKeyInfo)},
 		markStarted: func(timeout time.Duration) (*reply, error) {
 			return send(&shardapi.FinalizeRequest{Stage: shardapi.FinalizationStarted}, timeout)
 		},
@@ -115,9 +117,6 @@ func (f *Frontend) prepareIssuance(
 	ctx context.Context, accountURL string, state *shardapi.OrderState, publicKeyInfo []byte,
 ) (*shardapi.FinalizeRequest, error) {
 	order, policy := &state.Order, f.settings.Load().Policy
-	if _, problem := policy.CheckIdentifiers(order.Profile, order.Identifiers); problem != nil {
-		return &shardapi.FinalizeRequest{Stage: shardapi.FinalizationFailed, Problem: problem}, nil
-	}
 	names := make([]validation.CAAName, len(order.Identifiers))
 	for i, identifier := range order.Identifiers {
 		names[i] = validation.CAAName{Identifier: identifier, Type: state.Validations[i].Type}
@@ -131,6 +130,9 @@ func (f *Frontend) prepareIssuance(
 		return &shardapi.FinalizeRequest{Stage: shardapi.FinalizationFailed, Problem: problem}, nil
 	}
 	entry, err := policy.BuildEntry(order.Profile, order.Identifiers, publicKeyInfo, time.Now())
+	if problem, policyChanged := errors.AsType[*acme.Problem](err); policyChanged {
+		return &shardapi.FinalizeRequest{Stage: shardapi.FinalizationFailed, Problem: problem}, nil
+	}
 	return &shardapi.FinalizeRequest{
 		Stage:            shardapi.FinalizationSequenced,
 		Issuance:         shardapi.Issuance{Entry: entry, LeafHash: mtc.HashLeaf(entry), CAATime: checkTime.Unix(), CAAEvidence: evidence},

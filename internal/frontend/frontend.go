@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/singleflight"
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/frontend/admission"
@@ -98,7 +97,7 @@ type Frontend struct {
 	// requestSlots and jobSlots are shared fairly between accounts.
 	requestSlots, jobSlots *admission.Pool
 	// jobs holds the validations and finalizations in progress, which outlive their requests.
-	jobs singleflight.Group
+	jobs jobSet
 
 	ctx        context.Context // ends at Close
 	cancel     context.CancelFunc
@@ -116,6 +115,7 @@ func New(config Config, settings Settings) (*Frontend, error) {
 		nonces: nonces, verifier: sigverify.NewAccountVerifier(), accounts: newAccountCache(), subtrees: newSubtreeCache(),
 		limiter: quota.NewLimiter(config.Mux), gate: admission.NewGate(), connectionGate: admission.NewGate(),
 		requestSlots: admission.NewPool(maxRequestCount), jobSlots: admission.NewPool(config.MaxJobCount),
+		jobs:                 jobSet{running: make(map[jobKey]*runningJob)},
 		directoryLink:        formatLink(config.BaseURL+pathDirectory, "index"),
 		standaloneProperties: mtc.NewStandaloneProperties(config.CA.ID()).MarshalPEM(),
 	}
@@ -165,6 +165,7 @@ func (f *Frontend) IsReady() bool { return f.blockedKeys.loaded.Load() }
 func (f *Frontend) Close() error {
 	f.cancel()
 	f.background.Wait()
+	f.jobs.workers.Close()
 	return f.probe.Close()
 }
 

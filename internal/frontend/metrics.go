@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -15,6 +16,18 @@ type metrics struct {
 	requestDuration  *prometheus.HistogramVec
 	validations      *prometheus.CounterVec
 	issuanceDuration prometheus.Histogram
+	// series holds the resolved metrics of each seriesKey, because a lookup by labels is slow.
+	series sync.Map
+}
+
+type seriesKey struct {
+	path   string
+	status int
+}
+
+type requestSeries struct {
+	count    prometheus.Counter
+	duration prometheus.Observer
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -38,7 +51,15 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 
 // observeRequest counts a request to the endpoint at path, which is empty for an unknown one.
 func (m *metrics) observeRequest(path string, e *exchange) {
-	label := cmp.Or(strings.TrimPrefix(path, "/"), "unknown")
-	m.requests.WithLabelValues(label, strconv.Itoa(e.response.Status)).Inc()
-	m.requestDuration.WithLabelValues(label).Observe(time.Since(e.startTime).Seconds())
+	key := seriesKey{path, e.response.Status}
+	found, ok := m.series.Load(key)
+	if !ok {
+		key.path = strings.Clone(path)
+		label := cmp.Or(strings.TrimPrefix(key.path, "/"), "unknown")
+		found = &requestSeries{m.requests.WithLabelValues(label, strconv.Itoa(key.status)), m.requestDuration.WithLabelValues(label)}
+		m.series.Store(key, found)
+	}
+	series := found.(*requestSeries)
+	series.count.Inc()
+	series.duration.Observe(time.Since(e.startTime).Seconds())
 }

@@ -12,7 +12,7 @@ import (
 
 const (
 	// runInterval is the least time between two runs, which is small against a round of the sequencer.
-	runInterval = 25 * time.Millisecond
+	runInterval = 50 * time.Millisecond
 	maxRunBytes = sequencerapi.MaxRunBytes / 4
 	callTimeout = 5 * time.Second
 	retryDelay  = 200 * time.Millisecond

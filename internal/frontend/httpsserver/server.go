@@ -9,6 +9,8 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"net/http"
+	"runtime/debug"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -130,7 +132,18 @@ func (s *Server) handle(secured net.Conn, request *Request, write func(*Response
 	defer source.endRequest()
 	request.Address = source.address
 	var response Response
-	s.config.Handler(request, &response)
+	s.callHandler(request, &response)
 	write(&response)
 	response.releaseBuffer()
+}
+
+// callHandler keeps a panic from ending the requests of other clients.
+func (s *Server) callHandler(request *Request, response *Response) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			s.config.Logger.Error("handler panicked", "path", request.Path, "cause", cause, "stack", string(debug.Stack()))
+			*response = Response{Status: http.StatusInternalServerError}
+		}
+	}()
+	s.config.Handler(request, response)
 }

@@ -6,25 +6,22 @@ import (
 	"crypto/sha256"
 	"crypto/sha512"
 	"encoding/base64"
-	"encoding/json/jsontext"
-	"encoding/json/v2"
 	"errors"
 	"fmt"
 	"hash"
+	"slices"
+
+	"github.com/valyala/fastjson"
 )
 
 var encoding = base64.RawURLEncoding.Strict()
 
+var parserPool fastjson.ParserPool
+
 // Header is the protected header.
 type Header struct {
-	Algorithm string         `json:"alg"`
-	KeyID     string         `json:"kid"`
-	JWK       jsontext.Value `json:"jwk"`
-	Nonce     string         `json:"nonce"`
-	URL       string         `json:"url"`
-	// ACME allows no extension, so Parse rejects a header that has one of these.
-	Critical jsontext.Value `json:"crit"`
-	Base64   jsontext.Value `json:"b64"`
+	Algorithm, KeyID, Nonce, URL string
+	JWK                          []byte // JSON, or nil
 }
 
 // Message is a JWS whose signature has not been verified.
@@ -38,44 +35,85 @@ type Message struct {
 
 // Parse decodes the flattened JSON serialization. The result does not alias body.
 func Parse(body []byte) (*Message, error) {
-	var envelope struct {
-		Protected  string         `json:"protected"`
-		Payload    *string        `json:"payload"`
-		Signature  string         `json:"signature"`
-		Header     jsontext.Value `json:"header"`
-		Signatures jsontext.Value `json:"signatures"`
-	}
-	switch err := json.Unmarshal(body, &envelope); {
-	case err != nil:
-		return nil, fmt.Errorf("JWS is not a valid JSON object: %w", err)
-	case envelope.Signatures != nil:
-		return nil, errors.New(`JWS has "signatures"; use the flattened serialization`)
-	case envelope.Header != nil:
-		return nil, errors.New(`JWS has an unprotected "header"`)
-	case envelope.Protected == "" || envelope.Payload == nil:
-		return nil, errors.New(`JWS lacks "protected" or "payload"`)
-	}
-	m := &Message{signingInput: []byte(envelope.Protected + "." + *envelope.Payload)}
-	header, err := encoding.DecodeString(envelope.Protected)
-	if err != nil {
-		return nil, fmt.Errorf("JWS protected header is not base64url: %w", err)
-	}
-	if m.Payload, err = encoding.DecodeString(*envelope.Payload); err != nil {
-		return nil, fmt.Errorf("JWS payload is not base64url: %w", err)
-	}
-	if m.signature, err = encoding.DecodeString(envelope.Signature); err != nil {
-		return nil, fmt.Errorf("JWS signature is not base64url: %w", err)
-	}
-	if err := json.Unmarshal(header, &m.Header); err != nil {
-		return nil, fmt.Errorf("JWS protected header is not a valid JSON object: %w", err)
+	parser := parserPool.Get()
+	defer parserPool.Put(parser)
+	var members [5]*fastjson.Value
+	if err := parseObject(parser, body, members[:], "protected", "payload", "signature", "header", "signatures"); err != nil {
+		return nil, fmt.Errorf("JWS %w", err)
 	}
 	switch {
-	case m.Header.Critical != nil || m.Header.Base64 != nil:
-		return nil, errors.New(`JWS protected header has "crit" or "b64"`)
-	case (m.Header.KeyID == "") == (m.Header.JWK == nil):
-		return nil, errors.New(`JWS protected header must have exactly one of "kid" and "jwk"`)
+	case members[4] != nil:
+		return nil, errors.New(`JWS has "signatures"; use the flattened serialization`)
+	case members[3] != nil:
+		return nil, errors.New(`JWS has an unprotected "header"`)
+	}
+	var text, decoded [3][]byte
+	buffer := make([]byte, 0, 2*len(body))
+	for i, name := range [...]string{"protected", "payload", "signature"} {
+		if members[i] == nil || members[i].Type() != fastjson.TypeString {
+			return nil, fmt.Errorf("JWS lacks the string %q", name)
+		}
+		text[i] = members[i].GetStringBytes()
+		part, err := encoding.AppendDecode(buffer, text[i])
+		// The decoder skips line breaks, which RFC 7515 forbids.
+		if err != nil || encoding.EncodedLen(len(part)) != len(text[i]) {
+			return nil, fmt.Errorf("JWS %q is not base64url without padding", name)
+		}
+		decoded[i], buffer = slices.Clip(part), part[len(part):]
+	}
+	m := &Message{Payload: decoded[1], signature: decoded[2], signingInput: append(append(append(buffer, text[0]...), '.'), text[1]...)}
+	if err := m.Header.parse(parser, decoded[0]); err != nil {
+		return nil, fmt.Errorf("JWS protected header %w", err)
 	}
 	return m, nil
+}
+
+func (h *Header) parse(parser *fastjson.Parser, encoded []byte) error {
+	names := [...]string{"alg", "kid", "nonce", "url", "jwk", "crit", "b64"}
+	var members [len(names)]*fastjson.Value
+	if err := parseObject(parser, encoded, members[:], names[:]...); err != nil {
+		return err
+	}
+	for i, field := range [...]*string{&h.Algorithm, &h.KeyID, &h.Nonce, &h.URL} {
+		if members[i] != nil && members[i].Type() != fastjson.TypeString {
+			return fmt.Errorf("has %q, which is not a string", names[i])
+		}
+		*field = string(members[i].GetStringBytes())
+	}
+	if members[4] != nil {
+		h.JWK = members[4].MarshalTo(nil)
+	}
+	switch {
+	case members[5] != nil || members[6] != nil: // ACME allows no extension.
+		return errors.New(`has "crit" or "b64"`)
+	case (h.KeyID == "") == (h.JWK == nil):
+		return errors.New(`must have exactly one of "kid" and "jwk"`)
+	}
+	return nil
+}
+
+// parseObject stores in members, which are valid until parser is used again, the values of names.
+// It leaves out null values.
+func parseObject(parser *fastjson.Parser, encoded []byte, members []*fastjson.Value, names ...string) error {
+	var object *fastjson.Object
+	value, err := parser.ParseBytes(encoded)
+	if err == nil {
+		object, err = value.Object()
+	}
+	if err != nil {
+		return fmt.Errorf("is not a valid JSON object: %.200s", err.Error())
+	}
+	object.Visit(func(name []byte, member *fastjson.Value) {
+		index := slices.Index(names, string(name))
+		switch {
+		case index < 0:
+		case members[index] != nil:
+			err = fmt.Errorf("has a duplicate %q", names[index])
+		case member.Type() != fastjson.TypeNull:
+			members[index] = member
+		}
+	})
+	return err
 }
 
 // VerifyMAC checks the MAC of an external account binding (RFC 8555, Section 7.3.4).
