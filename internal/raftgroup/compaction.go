@@ -7,21 +7,31 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 )
 
-// A replica that is catching up can hold the log at up to this multiple of RetainedLogBytes.
-const maxRetentionFactor = 32
+const (
+	// A replica that is catching up can hold the log at up to this multiple of RetainedLogBytes.
+	maxRetentionFactor = 32
+	// A restart replays at most this many segments. Pebble alone flushes rarely if commands write
+	// little to the state database.
+	maxUnflushedSegments = 3
+)
 
 // compactLog deletes the segments that are older than RetainedLogBytes, needed by no replica that
 // is catching up, and covered by the flushed state.
 func (s *session) compactLog() {
 	first := s.selectFirstSegment()
-	if s.compacting || first == s.log.segments[0] {
+	replayStart := s.log.segments[max(len(s.log.segments)-maxUnflushedSegments, 0)].previous.Index
+	flushIndex := first.previous.Index
+	if replayStart <= s.applied.Position.Index {
+		flushIndex = max(flushIndex, replayStart)
+	}
+	if s.compacting || first == s.log.segments[0] && flushIndex <= max(s.flushedIndex, s.log.base.Index) {
 		return
 	}
 	s.compacting = true
 	state := s.state
 	s.runWork(func() error {
 		flushed, err := state.readFlushedRecord()
-		if err == nil && flushed.Position.Index < first.previous.Index {
+		if err == nil && flushed.Position.Index < flushIndex {
 			err = state.flush()
 		}
 		if errors.Is(err, errNotOpen) {
@@ -29,6 +39,7 @@ func (s *session) compactLog() {
 		}
 		return err
 	}, func() {
+		s.flushedIndex = flushIndex
 		dropped := s.log.dropSegments(first)
 		s.runWork(func() error { return s.disk.writer.removeSegments(dropped) }, func() { s.compacting = false })
 	})

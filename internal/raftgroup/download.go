@@ -22,8 +22,10 @@ type download struct {
 	id         uint64
 	sourceID   uint64
 	sourceTerm uint64
-	state      *stateStore // nil while it is being created
-	applied    appliedRecord
+	// appliedIndex is that of the first chunk, which all others must share.
+	appliedIndex uint64
+	state        *stateStore // nil while it is being created
+	applied      appliedRecord
 
 	writing  bool
 	received *chunk // waits for the previous chunk to be written
@@ -92,8 +94,10 @@ func (s *session) requestChunk(d *download, startKey []byte, attempt int) {
 		s.post(func() {
 			switch {
 			case s.download != d:
+			case err == nil && len(startKey) > 0 && received.AppliedIndex != d.appliedIndex:
+				s.failDownload(fmt.Errorf("the snapshot changed from index %d to %d", d.appliedIndex, received.AppliedIndex))
 			case err == nil:
-				d.received = received
+				d.received, d.appliedIndex = received, received.AppliedIndex
 				s.writeChunk(d)
 			case attempt < maxChunkAttempts && !errors.Is(err, rpc.ErrRejected) && s.isPeerActive(d.sourceID):
 				s.after(tickInterval, func() { s.requestChunk(d, startKey, attempt+1) })

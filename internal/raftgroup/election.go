@@ -142,6 +142,9 @@ func (s *session) observeRole(state *raft.SoftState) {
 func (s *session) updateServing() {
 	overridePending := s.hardState.Override > s.applied.Override
 	if s.leaderTerm != 0 && overridePending {
+		if s.serving {
+			s.failPending() // No request succeeds after SetLeader(false).
+		}
 		s.proposeOverride()
 	}
 	s.setServing(s.leaderTerm != 0 && s.applied.Position.Term == s.leaderTerm && !overridePending)

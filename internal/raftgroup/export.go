@@ -46,7 +46,7 @@ func (s *session) serveChunk(request *chunkRequest, reply func(*chunk, error)) {
 		s.exports[receiverID] = e
 	}
 	e.lastUseTime = s.config.Loop.Monotonic()
-	result := &chunk{SourceTerm: e.sourceTerm}
+	result := &chunk{SourceTerm: e.sourceTerm, AppliedIndex: e.appliedIndex}
 	var err error
 	// Pebble reports corruption to the fence, so an error here concerns only the receiver.
 	s.config.Loop.Go(func() {

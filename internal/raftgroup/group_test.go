@@ -67,12 +67,13 @@ type testGroup struct {
 	// acknowledged holds the commands that were committed, in order.
 	acknowledged []string
 	// commandPadding is added to the length of the commands from commit.
-	commandPadding int
+	commandPadding   int
+	retainedLogBytes int64
 }
 
 func newTestGroup(t *testing.T, replicaCount int) *testGroup {
 	t.Helper()
-	g := &testGroup{World: simenv.NewWorld(1, slog.NewTextHandler(t.Output(), nil)), t: t}
+	g := &testGroup{World: simenv.NewWorld(1, slog.NewTextHandler(t.Output(), nil)), t: t, retainedLogBytes: 2 << 10}
 	t.Cleanup(g.Close)
 	var names []string
 	for i := range replicaCount {
@@ -87,7 +88,7 @@ func newTestGroup(t *testing.T, replicaCount int) *testGroup {
 			replica, err := Start(Config{
 				Loop: p, FS: p.FS, Directory: "/data/raft", Group: "test", ID: uint64(i + 1), Peers: p.DialGroup(names), Mux: p.Mux,
 				StateMachine: machine, Logger: p.Logger, Random: p.Random, TunePebble: simenv.TunePebble,
-				Limits: Limits{SegmentBytes: 1 << 10, RetainedLogBytes: 2 << 10, SnapshotChunkBytes: 300},
+				Limits: Limits{SegmentBytes: 1 << 10, RetainedLogBytes: g.retainedLogBytes, SnapshotChunkBytes: 300},
 			})
 			if err != nil {
 				t.Fatal(err)

@@ -86,6 +86,9 @@ type chunk struct {
 	NextKey []byte
 	// Checksum is the CRC-32C of Batch and NextKey.
 	Checksum uint32
+	// AppliedIndex identifies the snapshot's contents. DownloadID does not: a delayed first request
+	// creates another snapshot under the same ID after the sender has restarted.
+	AppliedIndex uint64
 }
 
 // appliedRecord is stored in the state database, in the same batch as the commands it covers.

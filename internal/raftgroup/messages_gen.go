@@ -162,12 +162,13 @@ func (z *appliedRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *chunk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.SourceTerm)
 	o = msgp.AppendBytes(o, z.Batch)
 	o = msgp.AppendBytes(o, z.NextKey)
 	o = msgp.AppendUint32(o, z.Checksum)
+	o = msgp.AppendUint64(o, z.AppliedIndex)
 	return
 }
 
@@ -212,6 +213,14 @@ func (z *chunk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AppliedIndex, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AppliedIndex")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -226,7 +235,7 @@ func (z *chunk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *chunk) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Batch) + msgp.BytesPrefixSize + len(z.NextKey) + msgp.Uint32Size
+	s = 1 + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Batch) + msgp.BytesPrefixSize + len(z.NextKey) + msgp.Uint32Size + msgp.Uint64Size
 	return
 }
 

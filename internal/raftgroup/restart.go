@@ -157,7 +157,14 @@ func (s *session) admitBelowFloor(m *raftpb.Message) bool {
 
 // makeReport includes entries that are not yet durable here, because the restarted replica may
 // have acknowledged them.
-func (s *session) makeReport() *report { return &report{Term: s.hardState.Term, Last: s.last} }
+func (s *session) makeReport() *report {
+	if s.repairing {
+		// A damaged replica counts as an empty one. It can supply its log to nobody, and its repair
+		// may need a leader.
+		return &report{Term: s.hardState.Term}
+	}
+	return &report{Term: s.hardState.Term, Last: s.last}
+}
 
 func (s *session) commitRejoinEntry(reply func(*report, error)) {
 	if s.leaderTerm == 0 {

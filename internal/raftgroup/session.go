@@ -23,9 +23,9 @@ type session struct {
 	replica *Replica
 	config  *Config
 
-	opened   bool // disk, state and log are set
-	loaded   bool // the state machine's Load has succeeded
-	detached bool // no callback of the session runs any more
+	opened    bool // disk, state and log are set
+	repairing bool // Load has found the external state behind the state database
+	detached  bool // no callback of the session runs any more
 	// guard covers all work off the loop, so that release can wait for it.
 	guard workGuard
 	fence *fence
@@ -39,15 +39,16 @@ type session struct {
 	last    position
 	applied appliedRecord
 
-	restart    restartRule
-	election   electionState
-	writes     writeQueue
-	proposals  proposalQueue
-	peers      map[uint64]*peerLink
-	download   *download
-	exports    map[uint64]*export // by the ID of the receiving replica
-	compacting bool
-	sorter     batchSorter
+	restart      restartRule
+	election     electionState
+	writes       writeQueue
+	proposals    proposalQueue
+	peers        map[uint64]*peerLink
+	download     *download
+	exports      map[uint64]*export // by the ID of the receiving replica
+	compacting   bool
+	flushedIndex uint64 // a lower bound of the durable applied index
+	sorter       batchSorter
 
 	leaderID   uint64
 	leaderTerm uint64 // the current term while Raft considers this replica the leader, else 0
@@ -81,8 +82,8 @@ func (r *Replica) openSession() {
 func (s *session) startStateMachine() {
 	err := s.config.StateMachine.Load(s.state.db)
 	external, ok := s.config.StateMachine.(ExternalState)
-	if !ok || !errors.Is(err, ErrExternalBehind) {
-		if s.loaded = s.checkLoad(err); s.loaded {
+	if s.repairing = ok && errors.Is(err, ErrExternalBehind); !s.repairing {
+		if s.checkLoad(err) {
 			s.tick()
 		}
 		return
@@ -170,7 +171,7 @@ func (s *session) computeStatus() Status {
 	switch {
 	case !s.opened:
 		status.Reason = "opening storage"
-	case !s.loaded:
+	case s.repairing:
 		status.Reason = "copying missing data from other replicas"
 	case s.node == nil:
 		status.Reason = fmt.Sprintf("waiting for replicas %v to report their logs", s.listSilentPeers())

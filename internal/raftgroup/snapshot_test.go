@@ -23,7 +23,8 @@ type externalCounter struct {
 type externalMachine struct {
 	*listMachine
 	*externalCounter
-	process *simenv.Process
+	process       *simenv.Process
+	fetchDuration time.Duration
 }
 
 func (m externalMachine) Load(state pebble.Reader) error {
@@ -51,7 +52,7 @@ func (m externalMachine) FetchExternal(_ uint64, snapshot pebble.Reader, done fu
 	if m.fetchCount++; m.fetchCount == 1 {
 		err = errors.New("source is unreachable")
 	}
-	m.process.After(time.Second, func() {
+	m.process.After(m.fetchDuration, func() {
 		if err == nil {
 			m.written = max(m.written, len(target.commands))
 			m.durable = m.written
@@ -100,7 +101,7 @@ func TestExternalState(t *testing.T) {
 				counter := &externalCounter{}
 				member.wrap = func(p *simenv.Process) StateMachine {
 					counters[p] = counter
-					return externalMachine{member.list, counter, p}
+					return externalMachine{member.list, counter, p, time.Second}
 				}
 			}
 			g.startAll()
@@ -152,6 +153,67 @@ func TestLostSnapshotAcknowledgmentIsRepeated(t *testing.T) {
 	g.Heal()
 	followers[1].Kill()
 	checkError(t, g.awaitOutcome(g.propose(leader, "needs the restored replica")), nil)
+}
+
+func TestSnapshotIsNotMixedAcrossARestartOfItsSource(t *testing.T) {
+	g := startTestGroup(t, 3)
+	source, followers := g.splitRoles()
+	receiver := followers[0]
+	g.Isolate(receiver.Name)
+	g.commit(200)
+	g.Run(time.Second)
+	g.commit(5) // A restart takes the source's state back before these.
+	g.Heal()
+	g.waitUntil(5*time.Second, "the first chunk is written", func() bool {
+		d := receiver.replica.session.download
+		return d != nil && d.writing
+	})
+	receiver.Pause()
+	g.Run(10 * time.Millisecond)
+	g.Isolate(followers[1].Name) // The source cannot rejoin, so its state stays old.
+	source.restartWithDisk(source.Disk)
+	g.Run(10 * time.Millisecond)
+	duplicate := &chunkRequest{Address: receiver.replica.makeAddress(source.replica.config.ID), DownloadID: receiver.replica.session.download.id}
+	methodReadChunk.Notify(receiver.Process().Dial(source.Name), duplicate)
+	g.Run(10 * time.Millisecond)
+	receiver.Resume()
+	g.Run(500 * time.Millisecond)
+	g.Heal()
+	g.checkConvergence()
+}
+
+func TestReplicaThatRepairsExternalStateBlocksNoElection(t *testing.T) {
+	g := startTestGroup(t, 3)
+	g.commit(100)
+	g.Run(time.Second)
+	damaged, others := g.splitRoles()
+	g.Isolate(damaged.Name)
+	g.propose(damaged, "uncommitted")
+	g.Run(50 * time.Millisecond)
+	damaged.wrap = func(p *simenv.Process) StateMachine {
+		return externalMachine{damaged.list, &externalCounter{fetchCount: 1}, p, time.Hour}
+	}
+	for _, member := range append(others, damaged) {
+		member.restartWithDisk(member.Disk)
+	}
+	g.Heal()
+	g.commit(1)
+}
+
+func TestRestartReplaysOnlyTheEndOfALongLog(t *testing.T) {
+	g := newTestGroup(t, 3)
+	g.retainedLogBytes = 1 << 20
+	g.startAll()
+	g.commit(500)
+	g.Run(time.Second)
+	member := g.members[0]
+	g.Isolate(member.Name)
+	member.CutPower()
+	member.Start()
+	g.Run(time.Second)
+	if commandCount := len(member.list.commands); commandCount < 400 {
+		t.Errorf("the flushed state has %d of 500 commands, expected at least 400", commandCount)
+	}
 }
 
 func TestLogStaysBoundedWithADeadFollower(t *testing.T) {

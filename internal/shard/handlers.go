@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -81,7 +82,9 @@ func (s *Shard) registerHandlers(mux *rpc.Mux) {
 		}))
 	handle(s, mux, shardapi.FinalizeOrder, s.proposeFinalization,
 		func(request *shardapi.FinalizeRequest, reply func(*shardapi.OrderReply, error)) error {
-			s.leader.noteFinalized()
+			if s.leader.noteFinalized(); s.leader == nil {
+				return errors.New("reading the backlog failed") // The replica has halted.
+			}
 			return s.respondWithOrder(&shardapi.OrderRequest{ID: request.Issuance.Order, WaitMilliseconds: request.WaitMilliseconds}, reply)
 		})
 	handle(s, mux, shardapi.GetIssuance, synchronizeRead[shardapi.Position](s),

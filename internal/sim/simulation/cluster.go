@@ -60,6 +60,8 @@ type group struct {
 	// damaged is the last replica whose disk was rolled back, until it has caught up. The restart
 	// rule tolerates one at a time.
 	damaged *node
+	// hasLatentDamage keeps damaged for good: no read is certain to reach every block of a table.
+	hasLatentDamage bool
 }
 
 func (g *group) listNames() (names []string) {
@@ -81,10 +83,11 @@ func (g *group) findLeader() (leader *node) {
 
 type cluster struct {
 	*simenv.World
-	logger    *slog.Logger
-	violation error
-	counts    map[string]int
-	audit     *auditor
+	logger     *slog.Logger
+	violation  error
+	eventCount int
+	counts     map[string]int
+	audit      *auditor
 
 	shape             shape
 	ca                *cosigner

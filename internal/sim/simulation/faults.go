@@ -279,7 +279,7 @@ func (f *faultInjector) restoreOldDisk(n *node) {
 // replaceDisk does nothing while another replica of the group has not caught up from the same fault.
 func (f *faultInjector) replaceDisk(n *node, makeDisk func() *simenv.Disk) {
 	if g := n.group; g != nil {
-		if other := g.damaged; other != nil && other != n && (other.Process() == nil || other.isDamaged()) {
+		if other := g.damaged; other != nil && other != n && (g.hasLatentDamage || other.Process() == nil || other.isDamaged()) {
 			return
 		}
 		g.damaged = n
@@ -305,6 +305,7 @@ func (f *faultInjector) flipBit(n *node) {
 			name := names[f.Random.IntN(len(names))]
 			f.logger.Info("flipped a bit", "machine", n.Name, "file", name)
 			n.Disk.FlipBit(name, f.Random.Int())
+			n.group.hasLatentDamage = n.group.hasLatentDamage || strings.HasSuffix(name, ".sst")
 		}
 		return n.Disk
 	})

@@ -75,6 +75,10 @@ func listMutations() []mutation {
 			".", "TestDeposedShardLeader", "expected a refusal",
 		},
 		{
+			"chunks of two snapshots", "raftgroup/download.go", "received.AppliedIndex != d.appliedIndex", "false",
+			raftTests, "TestSnapshotIsNotMixed", "has commands",
+		},
+		{
 			"missing Raft fsync", "raftgroup/logwriter.go", "return w.file.SyncData()", "return nil", ".", "TestSeeds", "I[157] violated",
 		},
 	}
@@ -83,7 +87,7 @@ func listMutations() []mutation {
 func TestMutationsAreDetected(t *testing.T) {
 	for _, m := range listMutations() {
 		t.Run(m.name, func(t *testing.T) {
-			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", writeOverlay(t, m), "-run", "^"+m.testName, m.testPackage)
+			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-timeout=5m", "-overlay", writeOverlay(t, m), "-run", "^"+m.testName, m.testPackage)
 			output, err := command.CombinedOutput()
 			matches := regexp.MustCompile(".*"+m.expected+".*").FindAll(output, -1)
 			if err == nil || len(matches) == 0 {

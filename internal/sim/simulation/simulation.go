@@ -13,6 +13,8 @@ const (
 	minFaultDuration, maxFaultDuration = 2 * time.Second, 10 * time.Second
 	// recoveryTimeout is how long the cluster may take to finish all work after the last fault.
 	recoveryTimeout = 40 * time.Second
+	// maxEventCount ends a run in which virtual time no longer advances.
+	maxEventCount = 2_000_000
 )
 
 // Result is the outcome of one seed.
@@ -57,6 +59,9 @@ func (c *cluster) run(duration time.Duration) { c.runUntil(duration, func() bool
 func (c *cluster) runUntil(timeout time.Duration, condition func() bool) (satisfied bool) {
 	return c.RunUntil(timeout, func() bool {
 		c.audit.observeSeals()
+		if c.eventCount++; c.eventCount > maxEventCount {
+			c.report("liveness", "more than %d events", maxEventCount)
+		}
 		return c.violation != nil || condition()
 	}) && c.violation == nil
 }
