@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"crypto/x509"
-	"encoding/base64"
 	"encoding/json/v2"
 	"fmt"
 	"io"
@@ -16,6 +15,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/testcluster"
@@ -183,8 +183,7 @@ func TestRevocationCommands(t *testing.T) {
 }
 
 func formatCertificateID(certificate *testcluster.Certificate) string {
-	encode := base64.RawURLEncoding.EncodeToString
-	return encode(certificate.Certificate.AuthorityKeyId) + "." + encode(certificate.Certificate.SerialNumber.Bytes())
+	return acmeclient.FormatCertificateID(certificate.Certificate.AuthorityKeyId, certificate.Certificate.SerialNumber)
 }
 
 // During the overlap a certificate satisfies clients with the old and with the new policy.

@@ -7,9 +7,7 @@ import (
 	"strings"
 
 	"heliotrope.example/mtca/internal/admin"
-	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/node/nodeapi"
-	"heliotrope.example/mtca/internal/secretfile"
 )
 
 // adminCommand lists the operations on one node.
@@ -43,15 +41,11 @@ type nodeFlags struct {
 func callOperation[Request, Reply any](
 	ctx context.Context, flags nodeFlags, operation admin.Operation[Request, Reply], request *Request,
 ) (*Reply, error) {
-	settings, err := config.LoadNode(flags.Config)
+	client, err := nodeapi.NewAdminClient(flags.Config)
 	if err != nil {
 		return nil, err
 	}
-	token, err := secretfile.ReadToken(settings.Files.AdminToken)
-	if err != nil {
-		return nil, err
-	}
-	return operation.Call(ctx, &admin.Client{URL: settings.GetStatusBaseURL(), Token: token}, request)
+	return operation.Call(ctx, client, request)
 }
 
 type reloadCommand struct{ nodeFlags }

@@ -54,6 +54,11 @@ type Account struct {
 	Key                    jsontext.Value `json:"key,omitzero"`
 }
 
+// OrderList is one page of an account's order URLs (RFC 8555, Section 7.1.2.1).
+type OrderList struct {
+	Orders []string `json:"orders"`
+}
+
 // OrderRequest is the payload of newOrder (RFC 8555, Section 7.4; RFC 9773, Section 5).
 type OrderRequest struct {
 	Identifiers []Identifier `json:"identifiers"`

@@ -72,12 +72,14 @@ type jwsEncoder struct {
 }
 
 // encodeJWS returns a request body that is valid until the next call. It names the account by URL,
-// or by its key if the account is unregistered.
+// or by its key if the account is unregistered. An inner JWS has an empty nonce, which is omitted.
 func (e *jwsEncoder) encodeJWS(account *Account, url, nonce string, payload []byte) ([]byte, error) {
 	header := append(append(e.header[:0], `{"alg":"`...), account.algorithm...)
-	header, nonceErr := jsontext.AppendQuote(append(header, `","nonce":`...), nonce)
-	header, urlErr := jsontext.AppendQuote(append(header, `,"url":`...), url)
-	var keyIDErr error
+	header, urlErr := jsontext.AppendQuote(append(header, `","url":`...), url)
+	var nonceErr, keyIDErr error
+	if nonce != "" {
+		header, nonceErr = jsontext.AppendQuote(append(header, `,"nonce":`...), nonce)
+	}
 	if account.URL == "" {
 		header = append(append(header, `,"jwk":`...), account.jwk...)
 	} else {

@@ -3,8 +3,10 @@ package acmeclient
 import (
 	"bytes"
 	"crypto/x509"
+	"encoding/base64"
 	"errors"
 	"fmt"
+	"math/big"
 	"slices"
 
 	"heliotrope.example/mtca/internal/inputfile"
@@ -62,4 +64,10 @@ func CheckCertificate(certificate *x509.Certificate, names []string, publicKeyIn
 		return fmt.Errorf("certificate for %q has a different public key than the request", names)
 	}
 	return nil
+}
+
+// FormatCertificateID returns the identifier of a certificate in renewal information (RFC 9773, Section 4.1).
+func FormatCertificateID(authorityKeyID []byte, serial *big.Int) string {
+	integer := serial.FillBytes(make([]byte, serial.BitLen()/8+1)) // as in DER, with a sign bit
+	return base64.RawURLEncoding.EncodeToString(authorityKeyID) + "." + base64.RawURLEncoding.EncodeToString(integer)
 }

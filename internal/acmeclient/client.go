@@ -5,6 +5,7 @@ package acmeclient
 import (
 	"context"
 	"crypto/tls"
+	"encoding/json/jsontext"
 	"encoding/json/v2"
 	"errors"
 	"fmt"
@@ -73,6 +74,23 @@ func (c *Client) Register(ctx context.Context, account *Account, request acme.Ac
 		return false, errors.New("register account: response has no Location")
 	}
 	return response.StatusCode == http.StatusCreated, nil
+}
+
+// ChangeKey gives account the key of next, which is unregistered, and sets next.URL (RFC 8555, Section 7.3.5).
+func (c *Client) ChangeKey(ctx context.Context, account, next *Account) error {
+	payload, err := json.Marshal(map[string]any{"account": account.URL, "oldKey": jsontext.Value(account.jwk)})
+	if err != nil {
+		return err
+	}
+	inner, err := new(jwsEncoder).encodeJWS(next, c.Directory.KeyChange, "", payload)
+	if err != nil {
+		return err
+	}
+	if _, err := c.postSigned(ctx, account, c.Directory.KeyChange, "", inner); err != nil {
+		return fmt.Errorf("change key: %w", err)
+	}
+	next.URL = account.URL
+	return nil
 }
 
 // Post sends payload as JSON, or a POST-as-GET request if it is nil, and decodes the response into

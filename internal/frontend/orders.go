@@ -202,9 +202,7 @@ func (f *Frontend) listOrders(e *exchange) error {
 	if hasCursor && !ok {
 		return newNotFound("page")
 	}
-	var list struct {
-		Orders []string `json:"orders"`
-	}
+	var list acme.OrderList
 	for shard := after.Shard(); f.getShard(shard) != nil; shard++ {
 		page, err := shardapi.ListOrders.Call(f.getShard(shard), &shardapi.ListOrdersRequest{Account: e.account.ID, After: after}, e.getTimeout())
 		if err != nil {
