@@ -14,7 +14,7 @@ const (
 	// recoveryTimeout is how long the cluster may take to finish all work after the last fault.
 	recoveryTimeout = 40 * time.Second
 	// maxEventCount ends a run in which virtual time no longer advances.
-	maxEventCount = 2_000_000
+	maxEventCount = 500_000
 )
 
 // Result is the outcome of one seed.
