@@ -56,6 +56,7 @@ type Workload struct {
 	Rate     float64       `default:"100" help:"Orders per second, with Poisson arrivals."`
 	Duration time.Duration `default:"10s" help:"Length of the measurement."`
 	WarmUp   time.Duration `default:"3s" help:"Unmeasured load before the measurement."`
+	Ramp     time.Duration `help:"First part of the warm-up, in which the rate rises linearly from 0."`
 	StartAt  time.Time     `placeholder:"RFC3339" help:"When the warm-up starts; give all instances the same time. Default: after the setup."`
 	Seed     uint64        `default:"1" help:"Determines account keys, arrivals and the mix. Names and certificate keys are always new."`
 	Instance uint32        `default:"0" help:"Number of this generator, if there are several. Each has its own accounts."`
@@ -120,6 +121,7 @@ func (w *Workload) Check() error {
 	require(w.FloodRate >= 0 && w.FloodRate <= 1e7, "flood-rate", w.FloodRate, "0 to 1e7")
 	require(w.Duration >= time.Second, "duration", w.Duration, "at least 1s")
 	require(w.WarmUp >= 0, "warm-up", w.WarmUp, "at least 0s")
+	require(w.Ramp >= 0 && w.Ramp <= w.WarmUp, "ramp", w.Ramp, fmt.Sprint("0s to the --warm-up of ", w.WarmUp))
 	require(w.Accounts > 0 && w.Accounts <= 1e8, "accounts", w.Accounts, "1 to 100000000")
 	require(w.Zipf > 1, "zipf", w.Zipf, "more than 1")
 	require(w.ReuseSites > 0, "reuse-sites", w.ReuseSites, "at least 1")

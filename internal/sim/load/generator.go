@@ -224,6 +224,10 @@ func (g *Generator) scheduleArrivals(ctx context.Context, stream int, rate float
 		if arrival = arrival.Add(time.Duration(delay * float64(time.Second))); !arrival.Before(end) {
 			return
 		}
+		// Thinning a Poisson process gives a Poisson process of the lower rate.
+		if elapsed := arrival.Sub(g.statistics.start); elapsed < g.config.Ramp && time.Duration(random.Int64N(int64(g.config.Ramp))) > elapsed {
+			continue
+		}
 		if wait := time.Until(arrival); wait > 0 {
 			_ = acmeclient.Sleep(ctx, max(wait, minSleep)) // A deadline must not drop the last arrivals.
 		}
