@@ -1,0 +1,35 @@
+# Deterministic simulation
+
+## Sources of nondeterminism
+
+| Source | Solution |
+|---|---|
+| Raft draws election timeouts from `crypto/rand` | Followers never tick their `RawNode`. The replica has its own seeded timer, and calls `ForgetLeader` and `Campaign`. Replacing the global reader would have prevented parallel seeds. |
+| `vfs.MemFS.CrashClone` draws in map order, and cannot model a failed fsync | An own file system, whose power loss depends only on the seed and each path. |
+| Pebble flushes, compacts and deletes in the background | Compactions are off, the memtable outlasts a seed, and deletions never count as fault points. |
+| Mirror tickets are random | Upload bodies and mirror responses stay out of the trace hash. |
+
+## Cost
+
+A seed first took 173 ms and allocated 115 MB. Sharing file contents between disk copies, and drawing the fault period from
+2 to 10 s instead of a fixed 8 s, gave 130 ms and 70 MB together. The rest is flat: signatures 21%, allocation 15%, opening
+Pebble 8%. On an overloaded machine, one low-priority process with 16 threads ran 18 seeds/s, and 16 single-threaded ones about
+100, so long runs use one process per core.
+
+## Findings
+
+| Seeds that failed | Fault | Fix |
+|---|---|---|
+| 14 of 2,000 | After a failed fsync of an ancestor directory, the next attempt to create a tile store skipped it. A mirror then cosigned entries that a power loss would drop (I3). | `durablefile.CreateDirectory` |
+| 2 of the first 200 | A flipped bit in a record file's version looked like a newer format, and halted a replica for good. | The version is stored twice. |
+| 3 of 31,911 | A follower ignored offers of a snapshot that it had. A leader that missed the acknowledgment and needed that follower never committed again. | Raft repeats the acknowledgment. |
+| 1 of 85,253 | A delayed duplicate of a download's first request reached its restarted source. The replica installed chunks of two snapshots, and its state was wrong. | Chunks carry their applied index. |
+| 3 of 85,253 | A shard used its leader state after a failed read had ended the leadership, and panicked. | A check after the read. |
+| 2 of 85,253 | The only replica at the floor was repairing its log store from replicas that needed a leader to apply those entries. | It reports an empty log meanwhile. |
+| 3 of 85,253 | Two replicas were damaged at once, because the injector's scan missed a flipped bit in a table, probably in its Bloom filter. The group stopped, safely. | The injector was wrong: it now damages no second replica after flipping a bit in a table. |
+
+The wrong state appeared once in 85,253 seeds, and only the final comparison of replicas showed it.
+
+Removing the restart rule first shows up in random seeds as Raft's own panic about a commit index beyond the log, which ends the
+seed. The fixed scenarios show the loss of data itself. One such mutated seed never ended and used 45 GB, so a seed now ends after
+500,000 events.
