@@ -104,7 +104,7 @@ func FuzzFindLink(f *testing.F) {
 	f.Add(`<https://ca.test/dir>;rel="index"`)
 	f.Add(`<https://ca.test/a;rel=up>; title="x"`)
 	f.Fuzz(func(t *testing.T, other string) {
-		response := Response{Links: []string{`</first>;rel=alternate, </second> ; REL="up", ` + other, other}}
+		response := Response{Links: []string{`</first>;rel=alternate, </second> ; REL="up", <` + other, other}}
 		if link := response.findLink("https://ca.test/order", "up"); link != "https://ca.test/second" {
 			t.Errorf("link is %q", link)
 		}
