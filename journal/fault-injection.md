@@ -35,3 +35,19 @@ its leaf by the hash of its key, which is new for each order. In a run of 1.07 m
 The first full `mirror-outage` run, before that last fix and at a load average of 130, issued nothing during the outage
 and regained its rate in 2.9 s, but failed two criteria: 22 requests were unanswered after 8 s, and a frontend's memory
 stepped from 588 to 713 MiB. Scrapes of every node timed out during that run, and memory had been flat for 400 s before.
+
+## Runs on the busy machine
+
+The figures that stand are in docs/performance.md. The other runs:
+
+- `sequencer-kills` at 1,000/s was started four times and never finished. Twice the harness starved its proxies. The
+  third run was healthy for about 100 s and then lost its CPU and memory to other jobs; the fourth, at a load average of
+  150, fell to about 100 certificates/s and was stopped after 89 kills. The run that finished used 200/s.
+- `slow-mirror` was stopped three times, the last time because the machine ran out of memory; until the load average rose
+  above 130, that run had a p99 of about 1 s in each second. `leader-faults` was stopped once, at a load average of 180.
+- `random` and `bad-disks` each contain a gap of more than 200 s, while another job had exhausted the machine's memory.
+- The second `mirror-outage` run left 243,917 requests unanswered, against 22 in the first. Between them the frontend got
+  its connection gate, which takes a starved process for a saturated one and leaves connections in the backlog.
+- The first `random --volumes` run failed because a power loss dropped the injector's own unsynchronized copy of a data
+  directory. The injector now synchronizes the volume after each change.
+- After many kills, a restarted sequencer replica was seen replaying its Raft log from entry 5,690 of 195,513.

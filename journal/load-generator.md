@@ -34,7 +34,8 @@ Names under one parent per instance would have been simpler, but would let a CAA
 
 At 1,000 orders/s on 32 unpinned cores the generator took 1,384 us per certificate against the server's 5,963. A quarter
 was system calls and a quarter the scheduler waking idle threads. The rest was flat, and several times slower than in
-benchmarks because of cold caches: a signature took about 9 us. Pinned to 6 cores at 600/s it took 709 us against 2,866.
+benchmarks because of cold caches: a signature took about 9 us. Pinned to 6 cores at 600/s it took 709 us against 2,866,
+and unpinned at 5,000/s, 871 us against 2,178. It has not been measured at saturation.
 
 `pem.Decode` was the largest single function: 59 to 86 us for a standalone certificate in a benchmark. Cutting off the
 markers and calling `base64` directly takes 25 to 35 us.

@@ -45,8 +45,8 @@ type Report struct {
 
 	Traffic Traffic `json:"traffic"`
 	// VerifyUnit is the CPU time in microseconds of one crypto/ecdsa P-256 verification before the load
-	// starts, and LoadedVerifyUnit during it, when it shares a core's threads and caches. A merged
-	// report has the smallest of each.
+	// starts, and LoadedVerifyUnit during it, when it shares a core's threads and caches. Costs are
+	// divided by the smaller, which never understates them. A merged report has the smallest of each.
 	VerifyUnit       float64 `json:"verify_unit_microseconds"`
 	LoadedVerifyUnit float64 `json:"loaded_verify_unit_microseconds"`
 	// Nodes is keyed by node name, such as frontend-1.
@@ -138,7 +138,7 @@ func (r *Report) addUsage(usage RoleUsage, node *NodeUsage) RoleUsage {
 	usage.Nodes++
 	usage.Cores += divide(node.CPUSeconds, r.DurationSeconds)
 	usage.Microseconds += divide(node.CPUSeconds*1e6, float64(r.Delivered))
-	usage.VerifyUnits = divide(usage.Microseconds, r.VerifyUnit)
+	usage.VerifyUnits = divide(usage.Microseconds, min(r.VerifyUnit, r.LoadedVerifyUnit))
 	for _, sample := range node.Memory {
 		usage.PeakMemoryBytes = max(usage.PeakMemoryBytes, sample.Bytes)
 	}
