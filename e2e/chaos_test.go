@@ -59,8 +59,8 @@ func TestMixedLoad(t *testing.T) {
 func runScenario(t *testing.T, name string, flags ...string) {
 	var result chaos.Result
 	runSimulator(t, &result, append([]string{"chaos", "--scenario", name, "--short", "--correctness-only"}, flags...)...)
-	if len(result.Faults) == 0 || len(result.Verdicts) == 0 {
-		t.Errorf("the run has %d faults and %d verdicts", len(result.Faults), len(result.Verdicts))
+	if len(result.Faults) == 0 || len(result.Verdicts) == 0 || len(result.Promises) == 0 {
+		t.Errorf("the run has %d faults, %d verdicts and %d promises", len(result.Faults), len(result.Verdicts), len(result.Promises))
 	}
 }
 

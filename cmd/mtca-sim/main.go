@@ -15,6 +15,7 @@ import (
 type commandLine struct {
 	Load         loadCommand         `cmd:"" help:"Offer open-loop ACME load, verify every certificate and report rate, latency and CPU time."`
 	Chaos        chaosCommand        `cmd:"" help:"Inject faults into a local cluster under load, and check the result."`
+	Check        checkCommand        `cmd:"" help:"Check a recorded history and the final logs against each promise."`
 	Clients      clientsCommand      `cmd:"" help:"Simulate clients with old snapshots that refresh them and verify certificates."`
 	Endpoints    endpointsCommand    `cmd:"" help:"Time the ACME endpoints other than issuance, with the certificates of an earlier load."`
 	GenerateLog  generateLogCommand  `cmd:"" help:"Generate a large log with realistic entries."`

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 
 	"heliotrope.example/mtca/internal/config"
@@ -72,6 +73,19 @@ func ReadEndpoints(path string) (*Endpoints, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return &endpoints, nil
+}
+
+// ListLogServers returns the URLs below which readers and mirrors serve all logs. Mirrors are keyed by node name.
+func (e *Endpoints) ListLogServers() (readers []string, mirrors map[string]string) {
+	trimLogName := func(logURL string) string { return logURL[:strings.LastIndexByte(logURL, '/')] }
+	for _, logURL := range e.ReaderLogURLs {
+		readers = append(readers, trimLogName(logURL))
+	}
+	mirrors = map[string]string{}
+	for _, mirror := range e.Mirrors {
+		mirrors[mirror.Node] = trimLogName(mirror.LogURL)
+	}
+	return readers, mirrors
 }
 
 func (e *Endpoints) write(path string) error {

@@ -5,12 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
-	"heliotrope.example/mtca/internal/sim/history"
+	"heliotrope.example/mtca/internal/sim/check"
 	"heliotrope.example/mtca/internal/sim/load"
 )
 
@@ -36,7 +35,7 @@ type criterion struct {
 	evaluate    func(*Result) (passed bool, measured string)
 }
 
-// Judge sets result.Verdicts, and returns an error if one of them is a failure. Without
+// Judge sets result.Verdicts, and returns an error if one of them or a promise failed. Without
 // withPerformance it judges only correctness.
 func (s Scenario) Judge(result *Result, withPerformance bool) (err error) {
 	for _, criterion := range slices.Concat(listCommonCriteria(), s.criteria) {
@@ -49,7 +48,10 @@ func (s Scenario) Judge(result *Result, withPerformance bool) (err error) {
 		}
 		result.Verdicts = append(result.Verdicts, verdict)
 	}
-	return err
+	if !withPerformance {
+		result.Promises = slices.DeleteFunc(result.Promises, func(verdict check.Verdict) bool { return verdict.Promise == check.Latency })
+	}
+	return errors.Join(err, check.JoinFailures(result.Promises))
 }
 
 func listCommonCriteria() []criterion {
@@ -61,6 +63,7 @@ func listCommonCriteria() []criterion {
 			issued := r.Load.Orders.Outcomes[load.OutcomeIssued]
 			return issued > 0 && r.Load.WrongAnswers == 0, fmt.Sprintf("%d issued, %d wrong", issued, r.Load.WrongAnswers)
 		}},
+		requireTested(check.Stored),
 		// A challenge also fails if the generator is too slow to answer it.
 		{name: "no correct order fails permanently", performance: true, evaluate: func(r *Result) (bool, string) {
 			invalid, failed := r.Load.Orders.Outcomes[load.OutcomeInvalid], r.Load.Orders.Outcomes[load.OutcomeError]
@@ -146,35 +149,13 @@ func findPeakMemory(node *load.NodeUsage, start, end float64) (peak int64) {
 	return peak
 }
 
-// requireNoIssuanceDuringFault fails if an order that was finalized during a fault got its
-// certificate during that fault. Orders that were certified before it may still be downloaded.
-func requireNoIssuanceDuringFault() criterion {
-	return criterion{name: "nothing is issued during the fault", evaluate: func(r *Result) (bool, string) {
-		var faults []*history.Fault
-		var scheduledCount, issuedCount int
-		for _, name := range []string{faultPartition, clientPartition} {
-			for record, err := range history.ReadFile(filepath.Join(r.historyDirectory, name+history.Extension)) {
-				if err != nil {
-					return false, err.Error()
-				}
-				if record.Fault != nil {
-					faults = append(faults, record.Fault)
-				}
-				if order := record.Order; order != nil {
-					if isWithinFault(faults, order.Scheduled, order.Scheduled) {
-						scheduledCount++
-					}
-					if order.Step >= history.StepDownload &&
-						isWithinFault(faults, order.Scheduled+history.Time(order.FinalizeSent), order.Scheduled+history.Time(order.Finished)) {
-						issuedCount++
-					}
-				}
-			}
+// requireTested fails if the history has no case of promise.
+func requireTested(promise check.Promise) criterion {
+	return criterion{name: fmt.Sprintf("the history tests %q", promise), evaluate: func(r *Result) (bool, string) {
+		index := slices.IndexFunc(r.Promises, func(verdict check.Verdict) bool { return verdict.Promise == promise })
+		if index < 0 {
+			return false, "the history was not checked"
 		}
-		return scheduledCount > 0 && issuedCount == 0, fmt.Sprintf("%d orders arrived, %d issued", scheduledCount, issuedCount)
+		return r.Promises[index].Outcome != check.NotTested, r.Promises[index].FormatCounts()
 	}}
-}
-
-func isWithinFault(faults []*history.Fault, start, end history.Time) bool {
-	return slices.ContainsFunc(faults, func(fault *history.Fault) bool { return fault.Start <= start && end <= fault.End })
 }

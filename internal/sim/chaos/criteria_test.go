@@ -3,14 +3,15 @@ package chaos
 import (
 	"testing"
 
-	"heliotrope.example/mtca/internal/sim/history"
+	"heliotrope.example/mtca/internal/sim/check"
 	"heliotrope.example/mtca/internal/sim/load"
 )
 
 // newPassingResult describes a fault from second 10 to 40 of a run at 100 orders/s.
-func newPassingResult(t *testing.T, order history.Order) *Result {
+func newPassingResult() *Result {
 	result := &Result{
-		Faults: []FaultResult{{Start: 10, End: 40}}, historyDirectory: t.TempDir(),
+		Faults:   []FaultResult{{Start: 10, End: 40}},
+		Promises: []check.Verdict{{Promise: check.Stored, Outcome: check.Passed}, {Promise: check.Outage, Outcome: check.Passed}},
 		Load: &load.Report{
 			Summary: load.Summary{OfferedPerSecond: 100, WithinTarget: 1, P99: new(1.0)},
 			Orders:  load.Tally{Outcomes: map[load.Outcome]int64{load.OutcomeIssued: 1}},
@@ -20,11 +21,6 @@ func newPassingResult(t *testing.T, order history.Order) *Result {
 	for range 60 {
 		result.Load.Timeline = append(result.Load.Timeline, load.Second{Delivered: 100})
 	}
-	for name, record := range map[string]history.Record{faultPartition: {Fault: &history.Fault{Start: 10, End: 40}}, clientPartition: {Order: &order}} {
-		writer, err := history.Create(result.historyDirectory, name)
-		writer.Write(record)
-		checkError(t, err, writer.Close())
-	}
 	return result
 }
 
@@ -33,8 +29,7 @@ func TestEachCriterionCanFail(t *testing.T) {
 	for _, name := range []string{"leader-faults", "slow-mirror", "mirror-outage"} {
 		all.criteria = append(all.criteria, listScenarios()[name].criteria...)
 	}
-	delayedOrder := history.Order{Scheduled: 20, FinalizeSent: 1, Finished: 21, Step: history.StepDone}
-	checkError(t, all.Judge(newPassingResult(t, delayedOrder), true))
+	checkError(t, all.Judge(newPassingResult(), true))
 
 	for expected, change := range map[string]func(*Result){
 		"every node recovers without an operator":   func(r *Result) { r.Incomplete = "mirror-1 is not ready" },
@@ -46,11 +41,11 @@ func TestEachCriterionCanFail(t *testing.T) {
 		"every request is answered within 6s":       func(r *Result) { r.Load.Traffic.RequestTimeouts = 1 },
 		"memory is flat":                            func(r *Result) { r.Load.Nodes["shard-1-1"].Memory[1].Bytes = 140 << 20 },
 		"the full rate returns within 10s":          func(r *Result) { clear(r.Load.Timeline[:50]) },
-		"nothing is issued during the fault": func(r *Result) {
-			*r = *newPassingResult(t, history.Order{Scheduled: 20, FinalizeSent: 1, Finished: 19, Step: history.StepDone})
-		},
+		`the history tests "stored"`:                func(r *Result) { r.Promises = r.Promises[1:] },
+		`the history tests "outage"`:                func(r *Result) { r.Promises[1].Outcome = check.NotTested },
+		"no criterion, but a promise":               func(r *Result) { r.Promises[1].Outcome = check.Failed },
 	} {
-		result := newPassingResult(t, delayedOrder)
+		result := newPassingResult()
 		change(result)
 		if all.Judge(result, true) == nil {
 			t.Errorf("%q did not fail", expected)

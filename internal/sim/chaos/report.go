@@ -2,12 +2,14 @@ package chaos
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
 	"text/tabwriter"
 
+	"heliotrope.example/mtca/internal/sim/check"
 	"heliotrope.example/mtca/internal/sim/load"
 )
 
@@ -26,7 +28,8 @@ func (r *Result) WriteText(output io.Writer) error {
 	for _, verdict := range r.Verdicts {
 		fmt.Fprintf(writer, "%s\t%s\t%s\n", map[bool]string{true: "PASS", false: "FAIL"}[verdict.Passed], verdict.Criterion, verdict.Measured)
 	}
-	return writer.Flush()
+	fmt.Fprintln(writer)
+	return errors.Join(writer.Flush(), check.WriteVerdicts(output, r.Promises))
 }
 
 // writeGaps lists the longest delivery gap that each kind of fault overlapped, by the role of its first node.

@@ -14,6 +14,7 @@ import (
 
 	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/devcluster"
+	"heliotrope.example/mtca/internal/sim/check"
 	"heliotrope.example/mtca/internal/sim/history"
 	"heliotrope.example/mtca/internal/sim/load"
 )
@@ -25,11 +26,8 @@ const (
 	loadLogFile      = "load.log"
 )
 
-// Files of the history, beside the mirrors'.
-const (
-	clientPartition = "clients-0"
-	faultPartition  = "faults"
-)
+// clientPartition is the load generator's file of the history.
+const clientPartition = "clients-0"
 
 // maxRunTime replaces the workload's duration: the load ends with the script.
 const maxRunTime = 7 * 24 * time.Hour
@@ -56,11 +54,11 @@ type Result struct {
 	SlowestRecovery float64 `json:"slowest_recovery_seconds"`
 	// Incomplete is why the script did not finish, or the cluster did not recover from it.
 	Incomplete string `json:"incomplete,omitempty"`
+	// Promises is the result of checking the history against the final logs.
+	Promises []check.Verdict `json:"promises"`
 	// Verdicts is set by Scenario.Judge.
 	Verdicts []Verdict    `json:"verdicts"`
 	Load     *load.Report `json:"load"`
-
-	historyDirectory string
 }
 
 // FaultResult is one injected fault. Times are in seconds from the start of the load.
@@ -87,7 +85,7 @@ type runner struct {
 // An error means that the test itself failed; what the cluster did wrong is in the result.
 func Run(ctx context.Context, config Config) (_ *Result, err error) {
 	r := &runner{config: &config, random: rand.New(rand.NewPCG(config.Workload.Seed, 0))}
-	r.result = Result{Script: config.Script.String(), historyDirectory: filepath.Join(config.Directory, HistoryDirectory)}
+	r.result = Result{Script: config.Script.String()}
 	if r.cluster, err = startCluster(ctx, &config, config.Script.NeedsVolumes()); err != nil {
 		return nil, err
 	}
@@ -98,7 +96,22 @@ func Run(ctx context.Context, config Config) (_ *Result, err error) {
 	if err := errors.Join(r.recordHistory(ctx), r.closeRecorders(), ctx.Err()); err != nil {
 		return nil, err
 	}
-	return &r.result, nil
+	return &r.result, r.checkHistory(ctx)
+}
+
+func (r *runner) getHistoryDirectory() string {
+	return filepath.Join(r.config.Directory, HistoryDirectory)
+}
+
+// checkHistory does not wait for readers and mirrors, because recordHistory has.
+func (r *runner) checkHistory(ctx context.Context) error {
+	config := check.Config{History: r.getHistoryDirectory(), Trust: r.Endpoints.TrustConfig}
+	config.Readers, config.Mirrors = r.Endpoints.ListLogServers()
+	summary, err := check.Run(ctx, config)
+	if err == nil {
+		r.result.Promises = summary.Judge(true)
+	}
+	return err
 }
 
 // checkTargets finds a misspelled target before the load starts.
@@ -124,11 +137,11 @@ func (r *runner) recordHistory(ctx context.Context) (err error) {
 	config := load.Config{Workload: r.config.Workload, Progress: progress}
 	config.FillFromEndpoints(r.Endpoints)
 	config.Duration = maxRunTime
-	if config.History, err = history.Create(r.result.historyDirectory, clientPartition); err != nil {
+	if config.History, err = history.Create(r.getHistoryDirectory(), clientPartition); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, config.History.Close()) }()
-	if r.faults, err = history.Create(r.result.historyDirectory, faultPartition); err != nil {
+	if r.faults, err = history.Create(r.getHistoryDirectory(), history.FaultPartition); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.faults.Close()) }()

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"heliotrope.example/mtca/internal/sim/check"
 )
 
 // Scenario is a script with the cluster that it needs and the criteria by which it passes.
@@ -68,7 +70,7 @@ func listScenarios() map[string]scenarioDefinition {
 		"sequencer-kills": {writeSequencerKills, oneShard, failover},
 		"slow-mirror":     {writeSlowMirror, nil, []criterion{limitP99(2 * time.Second), requireFlatMemory()}},
 		"mirror-outage": {writeMirrorOutage, nil, []criterion{
-			requireNoIssuanceDuringFault(), limitRequestTime(6 * time.Second), requireFlatMemory(), requireFullRateWithin(10 * time.Second),
+			requireTested(check.Outage), limitRequestTime(6 * time.Second), requireFlatMemory(), requireFullRateWithin(10 * time.Second),
 		}},
 		"old-disks":   {func(w *scriptWriter) { writeDiskReplacements(w, "old-disk") }, nil, []criterion{requireLatencyTarget()}},
 		"empty-disks": {func(w *scriptWriter) { writeDiskReplacements(w, "empty-disk") }, nil, []criterion{requireLatencyTarget()}},

@@ -15,8 +15,10 @@ import (
 
 const (
 	// Extension ends the name of every history file.
-	Extension  = ".history"
-	fileHeader = "mtca-history 1\n"
+	Extension = ".history"
+	// FaultPartition names the file of the Fault records.
+	FaultPartition = "faults"
+	fileHeader     = "mtca-history 1\n"
 )
 
 // Writer appends records to one file. It is safe for concurrent use. A nil *Writer discards records.

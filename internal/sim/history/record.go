@@ -33,6 +33,8 @@ type Record struct {
 // Time is microseconds since the Unix epoch.
 type Time int64
 
+func (t Time) String() string { return time.UnixMicro(int64(t)).UTC().Format(time.RFC3339Nano) }
+
 // Digest is the first 8 bytes of a SHA-256 hash, big-endian. Zero means absent.
 type Digest uint64
 
@@ -82,7 +84,8 @@ type Order struct {
 	Acknowledged Microseconds // the newOrder response arrived
 	FinalizeSent Microseconds // just before the first finalize request
 	Finished     Microseconds // the certificate arrived, or the subscriber gave up
-	// Step is the last step that started. Status and Problem are as in Call, and say why a step before
+	// Step is the last step that started, or 0 if the generator dropped the arrival.
+	// Status and Problem are as in Call, and say why a step before
 	// StepVerify failed; Invalid means that the authorization or order was reported as invalid.
 	Step    Step
 	Status  int

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/sim/history"
 	"heliotrope.example/mtca/internal/sim/testkey"
 )
 
@@ -255,6 +256,9 @@ func (g *Generator) scheduleArrivals(ctx context.Context, stream int, rate float
 func (g *Generator) startOrder(ctx context.Context, order *plannedOrder, inFlight *atomic.Int64) {
 	if inFlight.Load() >= int64(g.config.MaxInFlight) {
 		g.statistics.recordOrder(order, OutcomeDropped, nil)
+		g.config.History.Write(history.Record{Order: &history.Order{
+			Scheduled: g.config.History.ConvertTime(order.scheduled), MustFail: order.site.mustFail, Flood: order.flood,
+		}})
 		return
 	}
 	inFlight.Add(1)

@@ -1,0 +1,203 @@
+package check
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/mldsa"
+	"crypto/sha256"
+	"crypto/sha3"
+	"crypto/x509"
+	"encoding/binary"
+	"encoding/json/v2"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+
+	"filippo.io/torchwood"
+	"golang.org/x/crypto/cryptobyte"
+	"golang.org/x/crypto/cryptobyte/asn1"
+	"golang.org/x/mod/sumdb/note"
+	"golang.org/x/mod/sumdb/tlog"
+)
+
+const (
+	// Trust anchor IDs are relative to this OID, and a cosigner's name is the whole OID (draft, Section 5.3.1).
+	enterpriseName = "oid/1.3.6.1.4.1."
+	enterpriseOID  = "\x2b\x06\x01\x04\x01"
+	timestampSize  = 8
+)
+
+// keySet is the content of trust.json.
+type keySet struct {
+	ca        *cosigner
+	cosigners map[string]*cosigner // by name; includes ca
+	quorum    int
+}
+
+// cosigner is a note.Verifier for both signature schemes. torchwood's own has ML-DSA-44 only.
+type cosigner struct {
+	name          string
+	keyHash       uint32
+	verifyMessage func(message, signature []byte) bool
+}
+
+func loadKeySet(path string) (*keySet, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("--trust: %w", err)
+	}
+	keys, err := parseKeySet(data)
+	if err != nil {
+		return nil, fmt.Errorf("--trust: %s: %w", path, err)
+	}
+	return keys, nil
+}
+
+func parseKeySet(data []byte) (*keySet, error) {
+	var file struct {
+		CACertificate string `json:"ca_certificate"`
+		Quorum        int    `json:"quorum"`
+		Cosigners     []struct {
+			ID        string `json:"id"`
+			PublicKey []byte `json:"public_key"`
+		} `json:"cosigners"`
+	}
+	if err := json.Unmarshal(data, &file); err != nil {
+		return nil, err
+	}
+	if file.Quorum < 1 || file.Quorum > len(file.Cosigners) {
+		return nil, fmt.Errorf("quorum is %d, expected 1 to %d", file.Quorum, len(file.Cosigners))
+	}
+	ca, err := parseCACertificate(file.CACertificate)
+	if err != nil {
+		return nil, fmt.Errorf("ca_certificate: %w", err)
+	}
+	keys := &keySet{ca: ca, cosigners: map[string]*cosigner{ca.name: ca}, quorum: file.Quorum}
+	for _, mirror := range file.Cosigners {
+		name := enterpriseName + mirror.ID
+		if keys.cosigners[name], err = newCosigner(name, mirror.PublicKey); err != nil {
+			return nil, fmt.Errorf("cosigner %s: %w", mirror.ID, err)
+		}
+	}
+	return keys, nil
+}
+
+// parseCACertificate reads the CA's ID from the only attribute of the subject (draft, Section 7.1).
+func parseCACertificate(text string) (*cosigner, error) {
+	block, _ := pem.Decode([]byte(text))
+	if block == nil {
+		return nil, errors.New("no PEM block")
+	}
+	certificate, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return nil, err
+	}
+	const tagRelativeOID = 13
+	id := cryptobyte.String(certificate.RawSubject)
+	if !id.ReadASN1(&id, asn1.SEQUENCE) || !id.ReadASN1(&id, asn1.SET) || !id.ReadASN1(&id, asn1.SEQUENCE) ||
+		!id.SkipASN1(asn1.OBJECT_IDENTIFIER) || !id.ReadASN1(&id, tagRelativeOID) {
+		return nil, fmt.Errorf("subject %q is not a trust anchor ID", certificate.Subject)
+	}
+	return newCosigner(formatCosignerName(id), certificate.RawSubjectPublicKeyInfo)
+}
+
+// formatCosignerName returns "" if the binary trust anchor ID is malformed.
+func formatCosignerName(id []byte) string {
+	var oid x509.OID
+	if oid.UnmarshalBinary(append([]byte(enterpriseOID), id...)) != nil {
+		return ""
+	}
+	return "oid/" + oid.String()
+}
+
+func newCosigner(name string, publicKeyInfo []byte) (*cosigner, error) {
+	key, err := x509.ParsePKIXPublicKey(publicKeyInfo)
+	if err != nil {
+		return nil, err
+	}
+	c := &cosigner{name: name}
+	var noteKey []byte // the signature type and the key (signed-note, Signatures)
+	switch key := key.(type) {
+	case *mldsa.PublicKey:
+		noteKey = append([]byte{0x06}, key.Bytes()...)
+		c.verifyMessage = func(message, signature []byte) bool { return mldsa.Verify(key, message, signature, nil) == nil }
+	case ed25519.PublicKey:
+		noteKey = append([]byte("\xffheliotrope.example/mtca/ed25519-padded/v1\n"), key...)
+		c.verifyMessage = func(message, padded []byte) bool {
+			if len(padded) != mldsa.MLDSA44SignatureSize {
+				return false
+			}
+			signature, padding := padded[:ed25519.SignatureSize], padded[ed25519.SignatureSize:]
+			return ed25519.Verify(key, message, signature) && bytes.Equal(padding, sha3.SumSHAKE256(signature, len(padding)))
+		}
+	default:
+		return nil, fmt.Errorf("key has type %T, expected ML-DSA-44 or Ed25519", key)
+	}
+	hash := sha256.Sum256(append([]byte(name+"\n"), noteKey...))
+	c.keyHash = binary.BigEndian.Uint32(hash[:])
+	return c, nil
+}
+
+func (c *cosigner) Name() string    { return c.name }
+func (c *cosigner) KeyHash() uint32 { return c.keyHash }
+
+// Verify checks a checkpoint cosignature: a timestamp, then a signature of the subtree from 0 (tlog-cosignature).
+func (c *cosigner) Verify(text, signature []byte) bool {
+	checkpoint, err := torchwood.ParseCheckpoint(string(text))
+	return err == nil && checkpoint.Extension == "" && len(signature) > timestampSize &&
+		c.verifySubtree(binary.BigEndian.Uint64(signature), subtree{checkpoint.Origin, 0, checkpoint.N}, checkpoint.Hash, signature[timestampSize:])
+}
+
+// verifySubtree checks a signature of the CosignedMessage structure (draft, Section 5.3.1).
+func (c *cosigner) verifySubtree(timestamp uint64, signed subtree, hash tlog.Hash, signature []byte) bool {
+	var builder cryptobyte.Builder
+	builder.AddBytes([]byte("subtree/v1\n\x00"))
+	builder.AddUint8LengthPrefixed(func(name *cryptobyte.Builder) { name.AddBytes([]byte(c.name)) })
+	builder.AddUint64(timestamp)
+	builder.AddUint8LengthPrefixed(func(origin *cryptobyte.Builder) { origin.AddBytes([]byte(signed.origin)) })
+	builder.AddUint64(uint64(signed.start))
+	builder.AddUint64(uint64(signed.end))
+	builder.AddBytes(hash[:])
+	message, err := builder.Bytes()
+	return err == nil && c.verifyMessage(message, signature)
+}
+
+// Verifier implements note.Verifiers.
+func (k *keySet) Verifier(name string, keyHash uint32) (note.Verifier, error) {
+	if verifier := k.cosigners[name]; verifier != nil && verifier.keyHash == keyHash {
+		return verifier, nil
+	}
+	return nil, &note.UnknownVerifierError{Name: name, KeyHash: keyHash}
+}
+
+// formatOrigin returns the origin of a log of the CA (mtc-tlog, Serving Issuance Logs).
+func (k *keySet) formatOrigin(logNumber uint16) string {
+	return fmt.Sprintf("%s.0.%d", k.ca.name, logNumber)
+}
+
+// signedCheckpoint is a checkpoint with at least one valid signature.
+type signedCheckpoint struct {
+	torchwood.Checkpoint
+	hasCASignature bool
+	caTimestamp    int64
+	mirrors        []*cosigner // that signed it
+}
+
+func (k *keySet) openCheckpoint(text []byte) (*signedCheckpoint, error) {
+	opened, err := note.Open(text, k)
+	if err != nil {
+		return nil, fmt.Errorf("checkpoint %.100q: %w", text, err)
+	}
+	signed := new(signedCheckpoint)
+	signed.Checkpoint, err = torchwood.ParseCheckpoint(opened.Text)
+	for _, signature := range opened.Sigs {
+		if signature.Name != k.ca.name {
+			signed.mirrors = append(signed.mirrors, k.cosigners[signature.Name])
+		} else if err == nil {
+			signed.hasCASignature = true
+			signed.caTimestamp, err = torchwood.CosignatureTimestamp(signature)
+		}
+	}
+	return signed, err
+}

@@ -1,0 +1,173 @@
+package check
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+)
+
+// Promise names one check.
+type Promise string
+
+// The promises. listDefinitions describes them.
+const (
+	NoFork         Promise = "no-fork"
+	SealTimestamps Promise = "seal-timestamps"
+	MirrorOrder    Promise = "mirror-order"
+	CopiesAgree    Promise = "copies-agree"
+	Certificates   Promise = "certificates"
+	Logged         Promise = "logged"
+	Stored         Promise = "stored"
+	Outage         Promise = "outage"
+	OneLeaf        Promise = "one-leaf"
+	OrderedLeaves  Promise = "ordered-leaves"
+	Validation     Promise = "validation"
+	Landmarks      Promise = "landmarks"
+	DurableAccount Promise = "durable-account"
+	DurableOrder   Promise = "durable-order"
+	StableDownload Promise = "stable-download"
+	Deactivation   Promise = "deactivation"
+	Nonces         Promise = "nonces"
+	Latency        Promise = "latency"
+)
+
+type definition struct {
+	promise     Promise
+	description string
+	unit        string // what Finding.Checked counts
+}
+
+func listDefinitions() []definition {
+	return []definition{
+		{NoFork, "every signed checkpoint and subtree is part of the final log", "statements"},
+		{SealTimestamps, "a larger checkpoint of the CA has no earlier timestamp", "checkpoints"},
+		{MirrorOrder, "no mirror cosigns a smaller checkpoint than before", "cosignatures"},
+		{CopiesAgree, "readers and mirrors serve one cosigned checkpoint, and entries that hash to it", "copies"},
+		{Certificates, "a received certificate verifies offline, with a quorum of cosignatures", "certificates"},
+		{Logged, "a received certificate is in the log, with the order's names and key", "certificates"},
+		{Stored, "a quorum of mirrors stores every received certificate", "certificates"},
+		{Outage, "nothing is issued while no quorum of mirrors responds", "orders"},
+		{OneLeaf, "an order has at most one leaf: one if it is valid, none if it is invalid", "orders"},
+		{OrderedLeaves, "every leaf belongs to an order", "leaves"},
+		{Validation, "a wrong challenge response gives no authorization and no leaf", "orders"},
+		{Landmarks, "readers agree on landmarks, which expire after their entries", "landmarks"},
+		{DurableAccount, "no acknowledged account is lost", "requests"},
+		{DurableOrder, "no acknowledged order is lost or returns to an earlier status", "reads"},
+		{StableDownload, "the bytes of a certificate never change", "downloads"},
+		{Deactivation, "no request succeeds after a deactivation was visible", "requests"},
+		{Nonces, "no nonce is accepted twice", "nonces"},
+		{Latency, "while healthy, 99% of orders are issued within 10 s", "orders"},
+	}
+}
+
+// Outcome is the result of a check.
+type Outcome string
+
+// Outcomes.
+const (
+	Passed    Outcome = "passed"
+	Failed    Outcome = "FAILED"
+	NotTested Outcome = "not tested"
+)
+
+// Verdict is the judgment of one promise.
+type Verdict struct {
+	Promise     Promise `json:"promise"`
+	Description string  `json:"description"`
+	Outcome     Outcome `json:"outcome"`
+	Unit        string  `json:"unit"`
+	Finding
+}
+
+// FormatCounts says how much was checked.
+func (v Verdict) FormatCounts() string {
+	if v.Violations == 0 {
+		return fmt.Sprintf("%d %s", v.Checked, v.Unit)
+	}
+	return fmt.Sprintf("%d %s, %d violations", v.Checked, v.Unit, v.Violations)
+}
+
+// Judge returns a verdict for each promise. complete says that the summary covers every client that the CA had.
+func (s *Summary) Judge(complete bool) []Verdict {
+	var verdicts []Verdict
+	for _, definition := range listDefinitions() {
+		verdict := Verdict{Promise: definition.promise, Description: definition.description, Unit: definition.unit}
+		switch {
+		case verdict.Promise == Stored:
+			verdict.Finding = s.judgeStorage()
+		case verdict.Promise == OrderedLeaves && complete:
+			verdict.Finding = s.judgeLeafCounts()
+		case s.Findings[verdict.Promise] != nil:
+			verdict.Finding = *s.Findings[verdict.Promise]
+		}
+		var allowedViolations int64
+		if verdict.Promise == Latency {
+			allowedViolations = verdict.Checked / 100
+		}
+		switch {
+		case verdict.Violations > allowedViolations:
+			verdict.Outcome = Failed
+		case verdict.Checked == 0:
+			verdict.Outcome = NotTested
+		default:
+			verdict.Outcome = Passed
+		}
+		verdicts = append(verdicts, verdict)
+	}
+	return verdicts
+}
+
+// judgeStorage tests nothing if the result depends on mirrors whose entries no machine has read.
+func (s *Summary) judgeStorage() (finding Finding) {
+	for number, log := range s.Logs {
+		storingCount := 0
+		for _, size := range log.MirrorSizes {
+			if size >= log.ReceivedEnd {
+				storingCount++
+			}
+		}
+		if storingCount >= s.Quorum {
+			finding.Checked += log.ReceivedCount
+		} else if unreadCount := s.MirrorCount - len(log.MirrorSizes); storingCount+unreadCount < s.Quorum {
+			finding.Checked += log.ReceivedCount
+			finding.addViolation(1, "%d mirrors store index %d of log %d, expected %d", storingCount, log.ReceivedEnd-1, number, s.Quorum)
+		}
+	}
+	return finding
+}
+
+func (s *Summary) judgeLeafCounts() (finding Finding) {
+	for number, log := range s.Logs {
+		finding.Checked += log.LeafCount
+		if excess := log.LeafCount - log.OrderedCount; excess > 0 {
+			finding.addViolation(excess, "log %d has %d leaves, of which %d have the key of a finalize request", number, log.LeafCount, log.OrderedCount)
+		}
+	}
+	return finding
+}
+
+// JoinFailures returns an error that names each failed promise, or nil.
+func JoinFailures(verdicts []Verdict) (err error) {
+	for _, verdict := range verdicts {
+		if verdict.Outcome == Failed {
+			err = errors.Join(err, fmt.Errorf("failed: %s", verdict.Description))
+		}
+	}
+	return err
+}
+
+// WriteVerdicts prints a table of verdicts, followed by examples of the failures.
+func WriteVerdicts(output io.Writer, verdicts []Verdict) error {
+	writer := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	for _, verdict := range verdicts {
+		fmt.Fprintf(writer, "%s\t%s\t%s\t%s\n", verdict.Outcome, verdict.Promise, verdict.Description, verdict.FormatCounts())
+	}
+	for _, verdict := range verdicts {
+		if verdict.Outcome == Failed {
+			fmt.Fprintf(writer, "\n%s:\n  %s\n", verdict.Promise, strings.Join(verdict.Examples, "\n  "))
+		}
+	}
+	return writer.Flush()
+}
