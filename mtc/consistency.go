@@ -24,7 +24,7 @@ func ProveConsistency(r HashReader, s Subtree, treeSize uint64) ([]Hash, error) 
 	var nodes []Subtree
 	node := Subtree{0, treeSize}
 	for node.End != s.End || node.Start < s.Start {
-		child, sibling := node.split()
+		child, sibling := node.Split()
 		if s.End > child.End {
 			child, sibling = sibling, child
 		}
@@ -80,7 +80,7 @@ func evaluateConsistencyProof(s Subtree, subtreeHash Hash, node Subtree, proof [
 	if node.End == s.End && node.Start >= s.Start {
 		return last, last, len(rest) == 0
 	}
-	left, right := node.split()
+	left, right := node.Split()
 	if s.End <= left.End {
 		intersectionHash, nodeHash, ok = evaluateConsistencyProof(s, subtreeHash, left, rest)
 		return intersectionHash, HashChildren(nodeHash, last), ok

@@ -13,7 +13,7 @@ func ProveInclusion(r HashReader, s Subtree, index uint64) ([]Hash, error) {
 	}
 	proof := make([]Hash, countInclusionHashes(s, index))
 	for i := len(proof) - 1; i >= 0; i-- {
-		child, sibling := s.split()
+		child, sibling := s.Split()
 		if !child.Contains(index) {
 			child, sibling = sibling, child
 		}

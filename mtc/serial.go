@@ -1,8 +1,11 @@
 package mtc
 
 import (
+	"errors"
 	"fmt"
 	"math"
+	"strconv"
+	"strings"
 )
 
 // Limits of issuance logs (Section 5.2).
@@ -19,6 +22,24 @@ type Serial uint64
 // NewSerial returns the serial number of an entry. index is at most MaxTreeSize.
 func NewSerial(logNumber uint16, index uint64) Serial {
 	return Serial(uint64(logNumber)<<indexBits | index)
+}
+
+// ParseSerial parses LOG/INDEX in decimal, or a hexadecimal serial number, which
+// may have a 0x prefix and colons, as OpenSSL prints it.
+func ParseSerial(text string) (serial Serial, err error) {
+	if logText, indexText, hasSlash := strings.Cut(text, "/"); hasSlash {
+		logNumber, logErr := strconv.ParseUint(logText, 10, 16)
+		index, indexErr := strconv.ParseUint(indexText, 10, indexBits)
+		serial, err = NewSerial(uint16(logNumber), index), errors.Join(logErr, indexErr)
+	} else {
+		var value uint64
+		value, err = strconv.ParseUint(strings.ReplaceAll(strings.TrimPrefix(strings.ToLower(text), "0x"), ":", ""), 16, 64)
+		serial = Serial(value)
+	}
+	if err != nil || serial.LogNumber() == 0 {
+		return 0, fmt.Errorf("%.64q is neither LOG/INDEX nor a hexadecimal serial number with a log number from 1", text)
+	}
+	return serial, nil
 }
 
 // LogNumber returns the number of the log that holds the entry.

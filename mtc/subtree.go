@@ -35,8 +35,8 @@ func (s Subtree) String() string {
 	return fmt.Sprintf("[%d, %d)", s.Start, s.End)
 }
 
-// split returns the children of a subtree that has at least two entries.
-func (s Subtree) split() (left, right Subtree) {
+// Split returns the children of a subtree that has at least two entries.
+func (s Subtree) Split() (left, right Subtree) {
 	middle := s.Start + getLeftSize(s.Size())
 	return Subtree{s.Start, middle}, Subtree{middle, s.End}
 }

@@ -25,8 +25,10 @@ print_and_run "$mtca" request --endpoints "$endpoints" --out "$certificate_direc
 print_and_run "$mtca" verify --trust "$directory/trust.json" --name example.test "$certificate_directory/standalone.pem"
 
 log_url=$(sed -n 's/^  "log_url": "\(.*\)",$/\1/p' "$endpoints")
+status_page_url=$(sed -n 's/^  "status_page_url": "\(.*\)",$/\1/p' "$endpoints")
 cat <<END
 
+Open the status page at $status_page_url and look up the certificate there.
 Try next, in another terminal:
   $mtca status --data-dir $directory
   $mtca inspect $certificate_directory/standalone.pem

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
-	"strings"
 	"time"
 
 	"heliotrope.example/mtca/internal/admin"
@@ -20,21 +18,9 @@ const serialHelp = `A serial number is LOG/INDEX, such as 1/42, or hexadecimal a
 type serialFlag struct{ mtc.Serial }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (f *serialFlag) UnmarshalText(text []byte) error {
-	var err error
-	if logText, indexText, hasSlash := strings.Cut(string(text), "/"); hasSlash {
-		logNumber, logErr := strconv.ParseUint(logText, 10, 16)
-		index, indexErr := strconv.ParseUint(indexText, 10, 48)
-		f.Serial, err = mtc.NewSerial(uint16(logNumber), index), errors.Join(logErr, indexErr)
-	} else {
-		var value uint64
-		value, err = strconv.ParseUint(strings.ReplaceAll(strings.TrimPrefix(strings.ToLower(string(text)), "0x"), ":", ""), 16, 64)
-		f.Serial = mtc.Serial(value)
-	}
-	if err != nil || f.LogNumber() == 0 {
-		return fmt.Errorf("%q is neither LOG/INDEX nor a hexadecimal serial number with a log number from 1", text)
-	}
-	return nil
+func (f *serialFlag) UnmarshalText(text []byte) (err error) {
+	f.Serial, err = mtc.ParseSerial(string(text))
+	return err
 }
 
 type serialRangeFlags struct {

@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"context"
 	"encoding/json/jsontext"
 	"encoding/json/v2"
@@ -31,6 +32,7 @@ type Endpoints struct {
 	LogURL            string   `json:"log_url"`
 	// ReaderLogURLs holds the tlog-tiles prefix of each reader, of which LogURL is the first.
 	ReaderLogURLs []string `json:"reader_log_urls"`
+	StatusPageURL string   `json:"status_page_url"`
 	HTTP01Port    int      `json:"http01_port"`
 	Resolver      string   `json:"resolver"`
 	// DNSControlURL is for testdns.ControlClient. It is empty if the cluster uses another resolver.
@@ -124,6 +126,7 @@ func DescribeCluster(cluster *config.Cluster, directory, program string) (*Endpo
 		switch member.Role {
 		case config.RoleFrontend:
 			endpoints.FrontendAddresses = append(endpoints.FrontendAddresses, settings.Listen.Public)
+			endpoints.StatusPageURL = cmp.Or(endpoints.StatusPageURL, settings.GetStatusBaseURL()+"/")
 		case config.RoleReader:
 			endpoints.ReaderLogURLs = append(endpoints.ReaderLogURLs,
 				fmt.Sprintf("http://%s/%d", settings.Listen.Public, cluster.Sequencer.LogNumber))

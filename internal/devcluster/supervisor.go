@@ -78,8 +78,8 @@ func Run(ctx context.Context, options Options, output io.Writer) (err error) {
 		return err
 	}
 	fmt.Fprintf(output, "The cluster can issue. Ctrl-C stops it.\n  ACME directory  %s\n  TLS root        %s\n"+
-		"  http-01 port    %d\n  Log             %s\n  All endpoints   %s\n",
-		endpoints.ACMEDirectory, endpoints.TLSRoot, endpoints.HTTP01Port, endpoints.LogURL, endpointsPath)
+		"  http-01 port    %d\n  Log             %s\n  Status page     %s\n  All endpoints   %s\n",
+		endpoints.ACMEDirectory, endpoints.TLSRoot, endpoints.HTTP01Port, endpoints.LogURL, endpoints.StatusPageURL, endpointsPath)
 	s.reportExits(ctx)
 	return nil
 }

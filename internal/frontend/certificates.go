@@ -105,7 +105,7 @@ func (f *Frontend) writeStandalone(e *exchange, issued *issuedEntry, reader rpc.
 		return err
 	}
 	e.response.Links = append(e.response.Links, formatLink(f.urls.formatOrder(pathLandmark, issued.order), "acme-optional-alternate"))
-	f.metrics.issuanceDuration.Observe(time.Since(issued.order.CreatedAt()).Seconds())
+	f.metrics.observeIssuance(issued.order.CreatedAt())
 	return nil
 }
 

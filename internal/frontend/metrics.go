@@ -9,6 +9,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"heliotrope.example/mtca/internal/frontend/activity"
 )
 
 type metrics struct {
@@ -16,6 +18,7 @@ type metrics struct {
 	requestDuration  *prometheus.HistogramVec
 	validations      *prometheus.CounterVec
 	issuanceDuration prometheus.Histogram
+	activity         activity.Recorder
 	// series holds the resolved metrics of each seriesKey, because a lookup by labels is slow.
 	series sync.Map
 }
@@ -62,4 +65,11 @@ func (m *metrics) observeRequest(path string, e *exchange) {
 	series := found.(*requestSeries)
 	series.count.Inc()
 	series.duration.Observe(time.Since(e.startTime).Seconds())
+}
+
+// observeIssuance counts the download of a standalone certificate whose order was created at createdAt.
+func (m *metrics) observeIssuance(createdAt time.Time) {
+	now := time.Now()
+	m.issuanceDuration.Observe(now.Sub(createdAt).Seconds())
+	m.activity.Record(now, now.Sub(createdAt))
 }

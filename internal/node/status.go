@@ -48,6 +48,7 @@ func (n *node) serveStatus() *http.Server {
 			http.Error(writer, status.Reason, http.StatusServiceUnavailable)
 		}
 	})
+	n.registerStatusPage()
 	server := n.newHTTPServer(n.statusMux)
 	n.runServer("status", func() error { return server.Serve(n.statusListener) })
 	return server

@@ -26,6 +26,8 @@ func (r *Reader) registerHandlers(mux *rpc.Mux) {
 		return v.proveLandmark(serial, r.config.Loop.Now())
 	})
 	readerapi.GetStatus.Handle(mux, r.handleGetStatus)
+	readerapi.LookUp.Handle(mux, r.handleLookUp)
+	readerapi.ListLandmarks.Handle(mux, r.handleListLandmarks)
 	readerapi.ListBlockedKeys.Handle(mux, r.handleListBlockedKeys)
 
 	// The sequencer calls these for its rollback check and a restore, also while the reader catches up.
@@ -147,13 +149,19 @@ func (r *Reader) handleGetStatus(request *readerapi.StatusRequest, reply func(*r
 	})
 }
 
-func (r *Reader) readStatus(v *view, serial mtc.Serial) (*readerapi.SerialStatus, error) {
+// getRevocationStatus returns the status of serial without its location.
+func (r *Reader) getRevocationStatus(v *view, serial mtc.Serial) *readerapi.SerialStatus {
 	status := &readerapi.SerialStatus{RenewalWindow: v.events.FindRenewalWindow(serial)}
 	if single, isRevoked := r.revocations.get(serial); isRevoked {
 		status.Revoked, status.Reason, status.RevokedAt = true, single.reason, single.revokedAt
 	} else if revoked := v.events.FindRevokedRange(serial); revoked != nil {
 		status.Revoked, status.RevokedAt = true, revoked.RevokedAt
 	}
+	return status
+}
+
+func (r *Reader) readStatus(v *view, serial mtc.Serial) (*readerapi.SerialStatus, error) {
+	status := r.getRevocationStatus(v, serial)
 	record, err := v.readBatch(serial)
 	if errors.Is(err, logstore.ErrNoBatch) {
 		return status, nil

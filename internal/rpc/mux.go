@@ -19,6 +19,9 @@ const (
 	RolePerspective Role = "perspective"
 )
 
+// ListStatusRoles returns the roles whose nodes report on the whole cluster, at /cluster and on the status page.
+func ListStatusRoles() []Role { return []Role{RoleFrontend, RoleShard, RoleSequencer, RoleReader} }
+
 type route struct {
 	name    string
 	callers []Role

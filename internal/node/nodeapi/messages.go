@@ -9,5 +9,4 @@ import "heliotrope.example/mtca/internal/rpc"
 type EncodedStatus struct{ JSON []byte }
 
 // GetStatus lets a node report on the whole cluster, whose status addresses are not reachable from other machines.
-var GetStatus = rpc.NewMethod[rpc.Empty, EncodedStatus](700, "node.GetStatus",
-	rpc.RoleFrontend, rpc.RoleShard, rpc.RoleSequencer, rpc.RoleReader)
+var GetStatus = rpc.NewMethod[rpc.Empty, EncodedStatus](700, "node.GetStatus", rpc.ListStatusRoles()...)

@@ -14,8 +14,8 @@ func (z *BlockedKeys) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Hashes)))
-	for za0005 := range z.Hashes {
-		o = msgp.AppendBytes(o, (z.Hashes[za0005])[:])
+	for za0006 := range z.Hashes {
+		o = msgp.AppendBytes(o, (z.Hashes[za0006])[:])
 	}
 	o, err = z.Next.MarshalMsg(o)
 	if err != nil {
@@ -45,10 +45,10 @@ func (z *BlockedKeys) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		} else {
 			z.Hashes = make([]mtc.Hash, zb0002)
 		}
-		for za0005 := range z.Hashes {
-			bts, err = msgp.ReadExactBytes(bts, (z.Hashes[za0005])[:])
+		for za0006 := range z.Hashes {
+			bts, err = msgp.ReadExactBytes(bts, (z.Hashes[za0006])[:])
 			if err != nil {
-				err = msgp.WrapError(err, "Hashes", za0005)
+				err = msgp.WrapError(err, "Hashes", za0006)
 				return
 			}
 		}
@@ -135,6 +135,135 @@ func (z *BlockedKeysRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BlockedKeysRequest) Msgsize() (s int) {
 	s = 1 + z.Start.Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *EntryReport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendBytes(o, z.Entry)
+	if z.Batch == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Batch.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Batch")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.BatchProof)))
+	for za0001 := range z.BatchProof {
+		o = msgp.AppendBytes(o, (z.BatchProof[za0001])[:])
+	}
+	o, err = z.Landmark.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Landmark")
+		return
+	}
+	o, err = z.Status.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Status")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *EntryReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Entry, bts, err = msgp.ReadBytesBytes(bts, z.Entry)
+		if err != nil {
+			err = msgp.WrapError(err, "Entry")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Batch = nil
+		} else {
+			if z.Batch == nil {
+				z.Batch = new(sequencerapi.SignedSubtree)
+			}
+			bts, err = z.Batch.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Batch")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BatchProof")
+			return
+		}
+		if cap(z.BatchProof) >= int(zb0002) {
+			z.BatchProof = (z.BatchProof)[:zb0002]
+		} else {
+			z.BatchProof = make([]mtc.Hash, zb0002)
+		}
+		for za0001 := range z.BatchProof {
+			bts, err = msgp.ReadExactBytes(bts, (z.BatchProof[za0001])[:])
+			if err != nil {
+				err = msgp.WrapError(err, "BatchProof", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Landmark.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Landmark")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Status.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Status")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *EntryReport) Msgsize() (s int) {
+	s = 1 + msgp.BytesPrefixSize + len(z.Entry)
+	if z.Batch == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Batch.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize + (len(z.BatchProof) * (32 * (msgp.ByteSize))) + z.Landmark.Msgsize() + z.Status.Msgsize()
 	return
 }
 
@@ -244,6 +373,73 @@ func (z *LandmarkProof) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LandmarkProof) Msgsize() (s int) {
 	s = 1 + msgp.BoolSize + msgp.IntSize + msgp.Uint64Size + (*subtree)(&z.Subtree).Msgsize() + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (len(z.Proof) * (32 * (msgp.ByteSize)))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Landmarks) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
+	for za0001 := range z.Records {
+		o, err = z.Records[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Records", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Landmarks) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Records")
+			return
+		}
+		if cap(z.Records) >= int(zb0002) {
+			z.Records = (z.Records)[:zb0002]
+		} else {
+			z.Records = make([]sequencerapi.LandmarkRecord, zb0002)
+		}
+		for za0001 := range z.Records {
+			bts, err = z.Records[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Records", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Landmarks) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Records {
+		s += z.Records[za0001].Msgsize()
+	}
 	return
 }
 

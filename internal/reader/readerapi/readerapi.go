@@ -12,6 +12,7 @@ import (
 
 //go:generate go tool msgp -file . -o messages_gen.go -io=false -tests=false -unexported
 //msgp:vartuple subtree ProveReply LandmarkProof StatusRequest SerialStatus BlockedKeysRequest BlockedKeys
+//msgp:vartuple EntryReport Landmarks
 //msgp:replace mtc.Hash with:[32]byte
 //msgp:replace mtc.Serial with:uint64
 //msgp:replace mtc.Subtree with:subtree
@@ -36,6 +37,10 @@ var (
 	ListBlockedKeys = rpc.NewMethod[BlockedKeysRequest, BlockedKeys](304, "reader.ListBlockedKeys", rpc.RoleFrontend)
 	// GetStoredHead returns the head on the reader's disk, also while the reader catches up.
 	GetStoredHead = rpc.NewMethod[rpc.Empty, sequencerapi.Head](305, "reader.GetStoredHead", rpc.RoleSequencer)
+	// LookUp returns an entry with its proofs, for the status page. It returns rpc.ErrRejected for a pruned entry.
+	LookUp = rpc.NewMethod[SerialRequest, EntryReport](306, "reader.LookUp", rpc.ListStatusRoles()...)
+	// ListLandmarks returns the latest landmarks of the current log, for the status page.
+	ListLandmarks = rpc.NewMethod[rpc.Empty, Landmarks](307, "reader.ListLandmarks", rpc.ListStatusRoles()...)
 )
 
 //msgp:ignore SerialRequest BatchRecord
@@ -89,4 +94,18 @@ type BlockedKeysRequest struct {
 type BlockedKeys struct {
 	Hashes []mtc.Hash
 	Next   sequencerapi.EventPosition
+}
+
+// EntryReport is all that a reader holds about one entry.
+type EntryReport struct {
+	Entry      []byte                      // empty if the entry is beyond the certified size
+	Batch      *sequencerapi.SignedSubtree // nil once the entry has expired and its batch record is deleted
+	BatchProof []mtc.Hash
+	Landmark   LandmarkProof
+	Status     SerialStatus // without Location
+}
+
+// Landmarks lists landmarks, newest first.
+type Landmarks struct {
+	Records []sequencerapi.LandmarkRecord
 }

@@ -1,0 +1,24 @@
+package node
+
+import (
+	"slices"
+
+	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/statuspage"
+)
+
+// registerStatusPage serves the status page on the nodes that may call the others for their status.
+func (n *node) registerStatusPage() {
+	if !slices.Contains(rpc.ListStatusRoles(), rpc.Role(n.config.Role)) {
+		return
+	}
+	listRole := func(role config.Role) []config.Member { return n.currentConfig.Load().Cluster.ListRole(role) }
+	statuspage.Register(n.statusMux, statuspage.Config{
+		NodeName: n.config.Name, Policy: n.keys.policy, MirrorQuorum: n.config.Cluster.CA.MirrorQuorum,
+		CollectStatuses: n.collectClusterStatus,
+		ListFrontends:   func() []rpc.Caller { return n.getCallers(listRole(config.RoleFrontend)) },
+		ListReaders:     func() []rpc.Caller { return n.getCallers(listRole(config.RoleReader)) },
+		Loop:            n.loop,
+	})
+}

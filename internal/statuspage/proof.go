@@ -1,0 +1,44 @@
+package statuspage
+
+import "heliotrope.example/mtca/mtc"
+
+// proofDiagram is an inclusion proof as the page draws it.
+type proofDiagram struct {
+	// Path leads from the root of the subtree to the leaf.
+	Path []pathNode `json:"path"`
+	// The root is trusted because of Cosigners in the standalone form, and of Landmark in the other.
+	Cosigners []mtc.TrustAnchorID `json:"cosigners"`
+	Landmark  uint64              `json:"landmark,omitzero"`
+}
+
+type treeNode struct {
+	mtc.Subtree
+	Hash mtc.Hash `json:"hash"`
+}
+
+// pathNode is a node whose hash a verifier computes. Its sibling, which the root lacks, is an element of the proof.
+type pathNode struct {
+	treeNode
+	Sibling *treeNode `json:"sibling,omitzero"`
+}
+
+func newProofDiagram(index uint64, entry []byte, proof *mtc.Proof) (diagram proofDiagram, err error) {
+	for _, cosignature := range proof.Cosignatures {
+		diagram.Cosigners = append(diagram.Cosigners, cosignature.CosignerID)
+	}
+	// Without its last hash, the proof in a subtree is the proof in the child that contains index.
+	leafHash, hashes := mtc.HashLeaf(entry), proof.InclusionProof
+	for node := (pathNode{treeNode: treeNode{Subtree: proof.Subtree}}); ; hashes = hashes[:len(hashes)-1] {
+		if node.Hash, err = mtc.EvaluateInclusionProof(node.Subtree, index, leafHash, hashes); err != nil {
+			return proofDiagram{}, err
+		}
+		if diagram.Path = append(diagram.Path, node); len(hashes) == 0 {
+			return diagram, nil
+		}
+		child, sibling := node.Split()
+		if !child.Contains(index) {
+			child, sibling = sibling, child
+		}
+		node = pathNode{treeNode{Subtree: child}, &treeNode{sibling, hashes[len(hashes)-1]}}
+	}
+}

@@ -1,0 +1,115 @@
+// Package statuspage serves the read-only status page of a cluster. It keeps no history and runs nothing in the
+// background: each request asks the other nodes. docs/status-page.md describes the page.
+package statuspage
+
+import (
+	"embed"
+	"encoding/json/jsontext"
+	"encoding/json/v2"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+
+	"heliotrope.example/mtca/internal/eventloop"
+	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/verify"
+)
+
+const (
+	// contentSecurityPolicy allows only the page's own files. Trusted Types make the browser refuse every assignment
+	// of a string to an HTML sink, so text from a certificate or a node cannot become markup.
+	contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
+		"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
+
+	maxQueryBytes        = 256 << 10
+	maxConcurrentLookups = 8
+	// lookupTimeout bounds the upload of a query, and then the call to the readers.
+	lookupTimeout = 5 * time.Second
+)
+
+//go:embed assets
+var assets embed.FS
+
+// Config connects the page to a cluster. Its functions follow a reload of the cluster file.
+type Config struct {
+	NodeName        string
+	Policy          *verify.Policy
+	MirrorQuorum    int
+	Loop            eventloop.Loop
+	CollectStatuses func() []nodeapi.Status
+	ListFrontends   func() []rpc.Caller
+	ListReaders     func() []rpc.Caller
+}
+
+type server struct {
+	Config
+	overviews singleflight.Group // Concurrent viewers share one round of calls.
+	lookups   *semaphore.Weighted
+}
+
+// Register serves the page at /, and what it loads under /assets/ and /api/.
+func Register(mux *http.ServeMux, config Config) {
+	s := &server{Config: config, lookups: semaphore.NewWeighted(maxConcurrentLookups)}
+	handle := func(pattern string, handler http.HandlerFunc) {
+		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+			writer.Header().Set("Content-Security-Policy", contentSecurityPolicy)
+			writer.Header().Set("X-Content-Type-Options", "nosniff")
+			writer.Header().Set("Cache-Control", "no-store")
+			handler(writer, request)
+		})
+	}
+	handle("GET /{$}", func(writer http.ResponseWriter, request *http.Request) {
+		http.ServeFileFS(writer, request, assets, "assets/index.html")
+	})
+	handle("GET /assets/{name}", http.FileServerFS(assets).ServeHTTP)
+	handle("GET /api/overview", s.serveOverview)
+	handle("POST /api/lookup", s.serveLookup)
+}
+
+func (s *server) serveOverview(writer http.ResponseWriter, _ *http.Request) {
+	collected, _, _ := s.overviews.Do("", func() (any, error) { return s.collectOverview(), nil })
+	writeJSON(writer, collected)
+}
+
+func (s *server) serveLookup(writer http.ResponseWriter, request *http.Request) {
+	if !s.lookups.TryAcquire(1) {
+		http.Error(writer, fmt.Sprintf("%d look-ups are in progress; try again", maxConcurrentLookups), http.StatusServiceUnavailable)
+		return
+	}
+	defer s.lookups.Release(1)
+	// A ResponseWriter without a connection has no deadline.
+	_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(lookupTimeout))
+	text, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxQueryBytes))
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		http.Error(writer, fmt.Sprintf("the input is larger than the limit of %d bytes", maxQueryBytes), http.StatusRequestEntityTooLarge)
+		return
+	}
+	var parsed *query
+	if err == nil {
+		parsed, err = parseQuery(text)
+	}
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusBadRequest)
+		return
+	}
+	result, err := s.lookUp(parsed, time.Now())
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	writeJSON(writer, result)
+}
+
+func (s *server) newReaderCaller() rpc.Caller { return rpc.NewGroupCaller(s.Loop, s.ListReaders()) }
+
+func writeJSON(writer http.ResponseWriter, value any) {
+	writer.Header().Set("Content-Type", "application/json")
+	// Every value can be encoded, and a client that left needs no reply.
+	_ = json.MarshalWrite(writer, value, jsontext.AllowInvalidUTF8(true))
+}
