@@ -63,7 +63,11 @@ func parseDocument(text []byte, target document) error {
 			problems.add("line %d: unknown key %s", line, strings.Join(unknown.Key(), "."))
 		}
 	case errors.As(err, &syntaxError):
-		line, _ := syntaxError.Position()
+		line, column := syntaxError.Position()
+		if _, isSecret := target.(*externalAccountKeys); isSecret {
+			// The excerpt would copy the MAC keys of the adjacent lines into the node's log.
+			return fmt.Errorf(`line %d, column %d: %w; expected KEY_ID = "MAC key"`, line, column, err)
+		}
 		return fmt.Errorf("line %d: %w\n%s", line, err, syntaxError.String())
 	case err != nil:
 		return err
