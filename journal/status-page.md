@@ -26,3 +26,6 @@ drop it a day later. So the archive has no TLS files (the test takes those of a 
 batch records, landmarks and revocations through the look-up of the status page, which answers for expired entries too.
 A running cluster repairs from its peers whatever a node cannot read, which would hide a broken format, so the test runs
 `check-storage` on every directory first.
+
+With a copy of the toolchain whose `time.Now` adds an offset, the test passed 400 days before the fixture's date, and 12
+and 4,500 days after it.

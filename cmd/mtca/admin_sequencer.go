@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"heliotrope.example/mtca/internal/admin"
@@ -149,6 +150,7 @@ Example:
 }
 
 func (c *restoreLogCommand) Run(ctx context.Context) error {
+	fmt.Fprintln(os.Stderr, `Restoring. The log of the node reports the progress as "restoring entries".`)
 	report, err := callOperation(ctx, c.nodeFlags, sequenceradmin.RestoreLog, &admin.Empty{})
 	if err != nil {
 		return err

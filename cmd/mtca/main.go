@@ -28,12 +28,14 @@ const (
 // commandLine lists the commands. Each has its own file, with a Run method that may take a context.Context, which
 // SIGINT and SIGTERM cancel, and a Help method that returns examples.
 type commandLine struct {
+	VersionFlag kong.VersionFlag `name:"version" hidden:""`
+
 	Dev           devCommand           `cmd:"" help:"Run a whole cluster on this machine, for development and tests."`
 	Init          initCommand          `cmd:"" help:"Generate the keys and configuration of every node from a cluster file."`
 	InitMirror    initMirrorCommand    `cmd:"" help:"Generate the key and configuration of a mirror for another operator's CA."`
 	Serve         serveCommand         `cmd:"" help:"Run one node of a cluster."`
 	Status        statusCommand        `cmd:"" help:"Show the state of every node."`
-	Admin         adminCommand         `cmd:"" help:"Operate on a running node."`
+	Admin         adminCommand         `cmd:"" help:"Repair, reconfigure or query a node."`
 	Request       requestCommand       `cmd:"" help:"Obtain a certificate from an ACME server."`
 	Verify        verifyCommand        `cmd:"" help:"Verify certificates offline."`
 	Snapshot      snapshotCommand      `cmd:"" help:"Create or update a landmark snapshot."`
@@ -57,6 +59,7 @@ func runCommand(arguments []string) int {
 	parser := kong.Must(&commandLine{},
 		kong.Name("mtca"),
 		kong.Description(description),
+		kong.Vars{"version": formatVersion()},
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)))
 	if len(arguments) == 0 {

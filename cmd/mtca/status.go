@@ -16,6 +16,9 @@ import (
 	"heliotrope.example/mtca/internal/node/nodeapi"
 )
 
+// statusProgressInterval separates two reports of what --wait waits for.
+const statusProgressInterval = 10 * time.Second
+
 type statusCommand struct {
 	Config        string        `required:"" xor:"cluster" placeholder:"FILE" help:"The node file of a node on this machine, which reports on all nodes but the mirrors. A mirror reports on itself."`
 	DataDirectory string        `required:"" xor:"cluster" name:"data-dir" placeholder:"DIR" help:"The directory of a running mtca dev."`
@@ -42,14 +45,20 @@ func (c *statusCommand) Run(ctx context.Context) error {
 			return nodeapi.FetchClusterStatus(ctx, settings.GetStatusBaseURL())
 		}
 	}
+	progressTime := time.Now()
 	for deadline := time.Now().Add(c.Wait); ; time.Sleep(100 * time.Millisecond) {
 		statuses, err := collect(ctx)
 		finished := time.Now().After(deadline) || ctx.Err() != nil
 		if err != nil && finished {
 			return err
 		}
-		if problem := nodeapi.CheckReady(statuses); err == nil && (problem == nil || finished) {
+		problem := nodeapi.CheckReady(statuses)
+		if err == nil && (problem == nil || finished) {
 			return errors.Join(c.printStatuses(statuses), problem)
+		}
+		if time.Since(progressTime) >= statusProgressInterval {
+			progressTime = time.Now()
+			fmt.Fprintf(os.Stderr, "Waiting:\n%v\n", errors.Join(err, problem))
 		}
 	}
 }

@@ -10,6 +10,10 @@ import (
 type versionCommand struct{}
 
 func (versionCommand) Run() error {
-	_, err := fmt.Printf("mtca %s (%s, %s/%s)\n", telemetry.GetVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	_, err := fmt.Println(formatVersion())
 	return err
+}
+
+func formatVersion() string {
+	return fmt.Sprintf("mtca %s (%s, %s/%s)", telemetry.GetVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }

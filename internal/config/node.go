@@ -30,7 +30,7 @@ type Node struct {
 type Listen struct {
 	Public   string `toml:"public,omitempty" comment:"Subscribers, clients and monitors connect here."`
 	Internal string `toml:"internal,omitempty" comment:"Other nodes of the cluster connect here, with mutual TLS."`
-	Status   string `toml:"status" comment:"Plain HTTP without authentication: /status, /metrics and /debug/pprof/. Never make it public."`
+	Status   string `toml:"status" comment:"Plain HTTP without authentication: the status page, /status, /metrics and /debug/pprof/. Never make it public."`
 }
 
 // Files names the other files of a node.

@@ -51,7 +51,7 @@ function showFigures({ issuance, landmarks, landmark_error: landmarkError, time 
   const [{ rate, p50, p99 }, landmark] = [issuance.at(-1), landmarks[0]];
   const figures = [
     ["Tree size", log && formatCount(log.certified_size),
-      log ? `log ${log.log_number}, ${formatCount(log.size - log.certified_size)} entries pending` : "the sequencer has no leader"],
+      log ? `log ${log.log_number}, ${formatCount(log.size - log.certified_size)} pending` : "the sequencer has no leader"],
     ["Certificates per second", formatRate(rate), `10-minute peak ${formatRate(Math.max(...issuance.map((sample) => sample.rate)))}`],
     ["Latency, p99", p99 && formatLatency(p99), p50 ? `median ${formatLatency(p50)}` : "idle for the last 5 s"],
     ["Latest landmark", landmark && formatCount(landmark.number),

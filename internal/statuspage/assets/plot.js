@@ -68,6 +68,7 @@ function createReadouts(samples, keys, { right, bottom, getX }, formatValue) {
 
 // Draws one line for each of keys, which name fields of samples and classes of the style sheet.
 export function drawPlot(svg, samples, keys, formatValue) {
+  if (svg.clientWidth <= margin.left + margin.right) return;
   const scales = createScales(svg, samples, keys);
   const shapes = createAxes(scales, formatValue);
   for (const key of keys) {
