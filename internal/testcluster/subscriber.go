@@ -2,6 +2,7 @@ package testcluster
 
 import (
 	"context"
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -80,6 +81,8 @@ type Subscriber struct {
 	Client  *acmeclient.Client
 	Account *acmeclient.Account
 	Solver  acmeclient.Solver
+	// Key is the key with which Account was registered.
+	Key crypto.Signer
 
 	httpClient *http.Client
 	verifier   *verify.Verifier
@@ -91,6 +94,7 @@ type Certificate struct {
 	PEM   []byte
 	Key   *ecdsa.PrivateKey
 	Order *acmeclient.Order
+	Owner *Subscriber
 }
 
 // NewSubscriber registers an account. The cluster must use its own test DNS server.
@@ -100,7 +104,14 @@ func (c *Cluster) NewSubscriber(t testing.TB) *Subscriber {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &Subscriber{httpClient: c.NewHTTPClient(t), verifier: c.NewVerifier(t)}
+	return c.RegisterSubscriber(t, key, c.NewHTTPClient(t))
+}
+
+// RegisterSubscriber is NewSubscriber with a given account key and HTTP client.
+func (c *Cluster) RegisterSubscriber(t testing.TB, key crypto.Signer, httpClient *http.Client) *Subscriber {
+	t.Helper()
+	s := &Subscriber{Key: key, httpClient: httpClient, verifier: c.NewVerifier(t)}
+	var err error
 	if s.Account, err = acmeclient.NewAccount(key); err != nil {
 		t.Fatal(err)
 	}
@@ -159,7 +170,7 @@ func (s *Subscriber) CompleteOrder(ctx context.Context, order *acmeclient.Order)
 	if err == nil && !key.PublicKey.Equal(result.Certificate.PublicKey) {
 		err = fmt.Errorf("the certificate of %s is for another key", order.URL)
 	}
-	return &Certificate{Result: result, PEM: slices.Clone(download.PEM), Key: key, Order: order}, err
+	return &Certificate{Result: result, PEM: slices.Clone(download.PEM), Key: key, Order: order, Owner: s}, err
 }
 
 // ObtainCertificate runs a whole order for names.
