@@ -20,7 +20,8 @@ const (
 	maxStreamCount = 1000
 	// receiveWindow bounds the bytes of incomplete requests on one connection. A stream has the same
 	// window, which exceeds MaxBodySize, so it never needs an update.
-	receiveWindow = 1 << 20
+	receiveWindow    = 1 << 20
+	windowUpdateSize = receiveWindow / 8
 	// Reading and responding pause while maxUnsentBytes await a client that does not read.
 	maxUnsentBytes = 256 << 10
 
@@ -265,7 +266,7 @@ func (c *http2Connection) receiveWindowUpdate(frame *http2.WindowUpdateFrame) er
 
 // releaseBytes lets the client send count more bytes.
 func (c *http2Connection) releaseBytes(count int) {
-	if c.releasedBytes += count; c.releasedBytes >= receiveWindow/8 {
+	if c.releasedBytes += count; c.releasedBytes >= windowUpdateSize {
 		_ = c.framer.WriteWindowUpdate(0, uint32(c.releasedBytes))
 		c.releasedBytes = 0
 	}

@@ -133,6 +133,9 @@ func (c *http2Connection) receiveData(frame *http2.DataFrame) error {
 		c.dispatch(stream, http.StatusRequestEntityTooLarge)
 	} else if frame.StreamEnded() {
 		return c.endRequest(stream)
+	} else if c.bufferedBytes > receiveWindow-windowUpdateSize {
+		// Incomplete bodies could use up the window, and then none could end. The client repeats this request.
+		return http2.StreamError{StreamID: stream.id, Code: http2.ErrCodeRefusedStream}
 	}
 	return nil
 }
