@@ -247,9 +247,13 @@ func checkDownloadFormats(t *testing.T, s *acmeServer) {
 		checkEqual(t, "PEM blocks", listBlockTypes(t, response.body), test.blocks)
 		checkEqual(t, "the leaf is unchanged", bytes.Contains(response.body, certificate.PEM), true)
 	}
-	early := s.post(t, owner.signer, response.findLink("acme-optional-alternate"), nil).decode(t, http.StatusAccepted, nil)
-	if delay := early.getRetryAfter(); delay < 23*time.Hour || delay > 25*time.Hour {
-		t.Errorf("Retry-After is %v, expected the landmark interval of 24h", delay)
+	// Landmarks are due at multiples of the interval, so there is one only if this test ran across midnight UTC.
+	due := certificate.Certificate.NotBefore.Add(time.Hour).Truncate(24 * time.Hour).Add(24 * time.Hour)
+	early := s.post(t, owner.signer, response.findLink("acme-optional-alternate"), nil)
+	if remaining := time.Until(due); remaining > 0 && due.Sub(certificate.Certificate.NotBefore) < 25*time.Hour-10*time.Minute {
+		if delay := early.decode(t, http.StatusAccepted, nil).getRetryAfter(); delay < remaining || delay > remaining+time.Hour {
+			t.Errorf("Retry-After is %v, expected %v and some jitter", delay, remaining)
+		}
 	}
 }
 

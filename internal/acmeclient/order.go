@@ -13,8 +13,6 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 )
 
-const base64URLAlphabet = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_"
-
 // Order is the last known state of an order.
 type Order struct {
 	acme.Order
@@ -71,7 +69,7 @@ func (c *Client) completeAuthorization(ctx context.Context, account *Account, ur
 		return fmt.Errorf("server offers no %s challenge", solver.ChallengeType())
 	}
 	challenge := &authorization.Challenges[index]
-	if challenge.Token == "" || strings.Trim(challenge.Token, base64URLAlphabet) != "" {
+	if challenge.Token == "" || strings.Trim(challenge.Token, acme.Base64URLAlphabet) != "" {
 		return fmt.Errorf("challenge token %q is not base64url", challenge.Token)
 	}
 	cleanUp, err := solver.Present(ctx, authorization.Identifier, challenge.Token, account.KeyAuthorization(challenge.Token))

@@ -53,8 +53,7 @@ func (f *Frontend) authenticate(e *exchange, message *jws.Message, allowed signe
 		return acme.NewProblem(acme.Malformed, "%v", err)
 	}
 	if !f.redeemNonce(e, header.Nonce) {
-		// acme.sh recognizes badNonce by this text.
-		return acme.NewProblem(acme.BadNonce, "JWS has an invalid anti-replay nonce: %.64q", header.Nonce)
+		return describeBadNonce(header.Nonce)
 	}
 	if e.account != nil && e.account.Deactivated {
 		return newDeactivatedProblem()
@@ -123,6 +122,14 @@ func (f *Frontend) redeemNonce(e *exchange, text string) bool {
 	}
 	reply, err := redeemNonce.Call(frontends[parsed.Frontend()], &redeemRequest{parsed}, min(redeemTimeout, e.getTimeout()))
 	return err == nil && reply.Accepted
+}
+
+func describeBadNonce(text string) *acme.Problem {
+	if strings.Trim(text, acme.Base64URLAlphabet) != "" { // RFC 8555, Section 6.5.2
+		return acme.NewProblem(acme.Malformed, "JWS nonce %.64q is not base64url", text)
+	}
+	// acme.sh recognizes badNonce by this text.
+	return acme.NewProblem(acme.BadNonce, "JWS has an invalid anti-replay nonce: %.64q", text)
 }
 
 // requireOwner refuses a request for an object of another account.

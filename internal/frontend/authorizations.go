@@ -94,20 +94,31 @@ func (f *Frontend) serveChallenge(e *exchange) error {
 			return err
 		}
 	}
-	switch status := current.Validation.Status(current.Order, time.Now()); {
-	case len(e.payload) > 0 && (status == acme.StatusExpired || status == acme.StatusDeactivated):
-		return acme.NewProblem(acme.Malformed, "authorization is %s", status)
-	case len(e.payload) > 0 && current.Validation.Stage == shardapi.ValidationPending:
-		if current, err = f.newValidationJob(e.account, current.Order, id, current.Identifier, challengeType).start(f, e)(); err != nil {
-			return err
-		}
-	default:
+	if len(e.payload) == 0 || current.Validation.Stage != shardapi.ValidationPending {
 		current = f.resumeValidation(e, id, current)
+	} else if current, err = f.startValidation(e, id, current, challengeType); err != nil {
+		return err
+	}
+	if status := current.Validation.Status(current.Order, time.Now()); len(e.payload) > 0 && (status == acme.StatusExpired || status == acme.StatusDeactivated) {
+		return acme.NewProblem(acme.Malformed, "authorization is %s", status)
 	}
 	object := f.describeChallenge(e, id, current, challengeType)
 	e.response.Location = object.URL
 	e.response.Links = append(e.response.Links, formatLink(f.urls.formatAuthorization(id), "up"))
 	return e.writeJSON(http.StatusOK, &object)
+}
+
+// startValidation holds the response until the validation is final. An expired authorization stays as it is.
+func (f *Frontend) startValidation(
+	e *exchange, id shardapi.AuthorizationID, current *shardapi.AuthorizationReply, challengeType acme.ChallengeType,
+) (*shardapi.AuthorizationReply, error) {
+	if current.Validation.Status(current.Order, time.Now()) != acme.StatusPending {
+		return current, nil
+	}
+	if problem := f.checkValidationLimit(e, current.Identifier); problem != nil {
+		return nil, problem
+	}
+	return f.newValidationJob(e.account, current.Order, id, current.Identifier, challengeType).start(f, e)()
 }
 
 // resumeValidation holds a poll until a started validation is final. The frontend that started

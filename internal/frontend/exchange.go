@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"encoding/json/jsontext"
 	"encoding/json/v2"
 	"errors"
 	"math/rand/v2"
@@ -42,6 +43,9 @@ func (e *exchange) getHoldTime() time.Duration { return holdTimeout - time.Since
 func (e *exchange) decodePayload(payload any) error {
 	if err := json.Unmarshal(e.payload, payload); err != nil {
 		return acme.NewProblem(acme.Malformed, "JWS payload is invalid: %.300s", err.Error())
+	}
+	if jsontext.Value(e.payload).Kind() != '{' { // Unmarshal accepts null.
+		return acme.NewProblem(acme.Malformed, "JWS payload is not a JSON object")
 	}
 	return nil
 }

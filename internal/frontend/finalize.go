@@ -48,8 +48,8 @@ func (f *Frontend) finalizeOrder(e *exchange) error {
 // checkFinalization returns the order and, if it is ready, the public key of the CSR.
 func (f *Frontend) checkFinalization(e *exchange, csr string) (*shardapi.OrderState, []byte, error) {
 	if recent := f.recent.take(e); recent != nil && recent.state.Status(time.Now()) == acme.StatusReady {
-		// A bad CSR is an error only if the order is still ready, which takes a read.
-		if publicKeyInfo, err := f.checkCSR(e, csr, recent.state.Order.Identifiers); err == nil {
+		// A refusal applies only if the order is still ready, which takes a read.
+		if publicKeyInfo, err := f.checkReadyOrder(e, csr, &recent.state.Order); err == nil {
 			return recent.state, publicKeyInfo, nil
 		}
 	}
@@ -60,17 +60,20 @@ func (f *Frontend) checkFinalization(e *exchange, csr string) (*shardapi.OrderSt
 	if reply.State.Status(time.Now()) != acme.StatusReady {
 		return reply.State, nil, nil
 	}
-	publicKeyInfo, err := f.checkCSR(e, csr, reply.State.Order.Identifiers)
+	publicKeyInfo, err := f.checkReadyOrder(e, csr, &reply.State.Order)
 	return reply.State, publicKeyInfo, err
 }
 
-// checkCSR returns the public key to certify.
-func (f *Frontend) checkCSR(e *exchange, encoded string, identifiers []acme.Identifier) ([]byte, error) {
+// checkReadyOrder applies the rate limit, checks the CSR, and returns the public key to certify.
+func (f *Frontend) checkReadyOrder(e *exchange, encoded string, order *shardapi.Order) ([]byte, error) {
+	if problem := f.checkFinalizationLimit(order); problem != nil {
+		return nil, problem
+	}
 	der, err := base64.RawURLEncoding.DecodeString(encoded)
 	if err != nil {
 		return nil, acme.NewProblem(acme.BadCSR, `"csr" is not DER in base64url without padding: %v`, err)
 	}
-	publicKeyInfo, problem := f.settings.Load().Policy.CheckCSR(der, identifiers, e.account.PublicKeyInfo)
+	publicKeyInfo, problem := f.settings.Load().Policy.CheckCSR(der, order.Identifiers, e.account.PublicKeyInfo)
 	if problem != nil {
 		return nil, problem
 	}

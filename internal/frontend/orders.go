@@ -31,14 +31,16 @@ func (f *Frontend) createOrder(e *exchange) error {
 		Account: e.account.ID, Identifiers: identifiers, Profile: request.Profile, Replaces: request.Replaces,
 	}}
 	shard := selectOrderShard(e.account.ID, identifiers[0], settings.OrderShardCount)
+	var isRenewalDue bool
 	if request.Replaces != "" {
-		replaced, err := f.findReplacedOrder(e, &create.Order)
+		replaced, err := f.findReplacedCertificate(e, &create.Order)
 		if err != nil {
 			return err
 		}
-		create.Replaced, shard = &replaced, replaced.Shard()
+		create.Replaced, shard = &replaced.Issuance.Order, replaced.Issuance.Order.Shard()
+		isRenewalDue = !time.Now().Before(suggestRenewal(replaced).SuggestedWindow.Start)
 	}
-	if err := f.checkOrderLimits(e, &create.Order); err != nil {
+	if err := f.checkOrderLimits(e, &create.Order, isRenewalDue); err != nil {
 		return err
 	}
 	create.Order.ID = shardapi.NewOrderID(shard, time.Now())
@@ -151,9 +153,6 @@ func (f *Frontend) writeOrder(e *exchange, status int, state *shardapi.OrderStat
 		Status: state.Status(time.Now()), Expires: state.Expiry().UTC(), Identifiers: order.Identifiers,
 		Profile: order.Profile, Replaces: order.Replaces,
 		Authorizations: make([]string, len(order.Identifiers)), Finalize: f.urls.formatOrder(pathFinalize, order.ID),
-	}
-	if object.Profile == "" {
-		object.Profile = f.settings.Load().Policy.DefaultProfile()
 	}
 	for i := range object.Authorizations {
 		object.Authorizations[i] = f.urls.formatAuthorization(order.AuthorizationID(i))

@@ -47,18 +47,19 @@ func listRegisteredDomains(identifiers []acme.Identifier) []string {
 	return slices.Compact(domains)
 }
 
-// checkOrderLimits refuses a new order that a rate limit forbids.
-func (f *Frontend) checkOrderLimits(e *exchange, order *shardapi.Order) error {
+// checkOrderLimits refuses a new order that a rate limit forbids. isRenewalDue means that the
+// order replaces a certificate whose renewal window has opened.
+func (f *Frontend) checkOrderLimits(e *exchange, order *shardapi.Order, isRenewalDue bool) error {
 	if !f.limiter.HasBlocks() {
 		return nil
 	}
 	for _, identifier := range order.Identifiers {
-		if problem := f.limiter.Check(quota.FailedValidations, formatValidationSubject(e.account.url, identifier)); problem != nil {
+		if problem := f.checkValidationLimit(e, identifier); problem != nil {
 			return problem
 		}
 	}
 	// A certificate can be replaced only once, so a mass replacement is never refused.
-	if order.Replaces == "" {
+	if !isRenewalDue {
 		if problem := f.limiter.Check(quota.CertificatesPerNameSet, formatNameSet(order.Identifiers)); problem != nil {
 			return problem
 		}
@@ -79,6 +80,22 @@ func (f *Frontend) checkOrderLimits(e *exchange, order *shardapi.Order) error {
 		return problem
 	}
 	return err
+}
+
+// checkValidationLimit and checkFinalizationLimit apply to the orders that were created before a
+// limit was reached, of which there may be any number.
+func (f *Frontend) checkValidationLimit(e *exchange, identifier acme.Identifier) *acme.Problem {
+	if !f.limiter.HasBlocks() {
+		return nil
+	}
+	return f.limiter.Check(quota.FailedValidations, formatValidationSubject(e.account.url, identifier))
+}
+
+func (f *Frontend) checkFinalizationLimit(order *shardapi.Order) *acme.Problem {
+	if !f.limiter.HasBlocks() || order.Replaces != "" {
+		return nil
+	}
+	return f.limiter.Check(quota.CertificatesPerNameSet, formatNameSet(order.Identifiers))
 }
 
 func (f *Frontend) chargeCertificate(order *shardapi.Order) {

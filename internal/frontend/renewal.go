@@ -73,19 +73,19 @@ func suggestRenewal(record *issuanceRecord) *acme.RenewalInfo {
 	return &info
 }
 
-// findReplacedOrder checks the "replaces" field of a new order (RFC 9773, Section 5), and returns
-// the order of that certificate.
-func (f *Frontend) findReplacedOrder(e *exchange, order *shardapi.Order) (shardapi.OrderID, error) {
+// findReplacedCertificate checks the "replaces" field of a new order (RFC 9773, Section 5), and returns
+// the record of that certificate.
+func (f *Frontend) findReplacedCertificate(e *exchange, order *shardapi.Order) (*issuanceRecord, error) {
 	record, err := f.fetchByCertificateID(e, order.Replaces)
 	if err != nil {
-		return shardapi.OrderID{}, err
+		return nil, err
 	}
 	if record.Issuance.Account != order.Account {
-		return shardapi.OrderID{}, acme.NewProblem(acme.Unauthorized, `the certificate in "replaces" belongs to another account`)
+		return nil, acme.NewProblem(acme.Unauthorized, `the certificate in "replaces" belongs to another account`)
 	}
 	identifiers, err := record.listIdentifiers()
 	if err == nil && !slices.ContainsFunc(identifiers, func(old acme.Identifier) bool { return slices.Contains(order.Identifiers, old) }) {
 		err = acme.NewProblem(acme.Malformed, `the certificate in "replaces" has none of the order's identifiers`)
 	}
-	return record.Issuance.Order, err
+	return record, err
 }

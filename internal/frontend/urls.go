@@ -58,7 +58,7 @@ func parseAuthorizationID(text string) (shardapi.AuthorizationID, bool) {
 	orderText, indexText, _ := strings.Cut(text, "/")
 	order, ok := shardapi.ParseOrderID(orderText)
 	index, err := strconv.ParseUint(indexText, 10, 8)
-	return shardapi.AuthorizationID{Order: order, Index: uint8(index)}, ok && err == nil
+	return shardapi.AuthorizationID{Order: order, Index: uint8(index)}, ok && err == nil && strconv.Itoa(int(index)) == indexText
 }
 
 func formatLink(url, relation string) string { return "<" + url + `>;rel="` + relation + `"` }

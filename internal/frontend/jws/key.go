@@ -17,6 +17,9 @@ import (
 	"heliotrope.example/mtca/internal/sigverify"
 )
 
+// An RSA key of another size is refused before its signature is checked (RFC 8555, Section 6.2).
+const minRSABits, maxRSABits = 2048, 4096
+
 // ListAccountAlgorithms returns the algorithms of account keys. ML-DSA keys sign only the
 // revocation requests of their own certificates.
 func ListAccountAlgorithms() []string { return []string{"ES256", "ES384", "RS256"} }
@@ -85,6 +88,9 @@ func decodeJWK(encoded []byte) (crypto.PublicKey, error) {
 func selectAlgorithm(public crypto.PublicKey) (string, error) {
 	switch public := public.(type) {
 	case *rsa.PublicKey:
+		if size := public.N.BitLen(); size < minRSABits || size > maxRSABits {
+			return "", fmt.Errorf("RSA key has %d bits, expected %d to %d", size, minRSABits, maxRSABits)
+		}
 		return "RS256", nil
 	case *mldsa.PublicKey:
 		return public.Parameters().String(), nil

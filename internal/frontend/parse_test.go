@@ -1,0 +1,83 @@
+package frontend
+
+import (
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+)
+
+// FuzzParseResourceURLs requires that each resource has exactly one URL.
+func FuzzParseResourceURLs(f *testing.F) {
+	urls := urlSet{"https://ca.test"}
+	order := shardapi.OrderID{1, 2, 3}.String()
+	for _, seed := range []string{urls.formatAccount(pathAccount, shardapi.AccountID{1}), order + "/0", order + "/255", order + "/01", order + "/256", "/"} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		if id, ok := urls.parseAccount(text); ok && urls.formatAccount(pathAccount, id) != text {
+			t.Errorf("%q is accepted as the account %v", text, id)
+		}
+		if id, ok := parseAuthorizationID(text); ok && urls.formatAuthorization(id) != urls.base+pathAuthorization+"/"+text {
+			t.Errorf("%q is accepted as the authorization %v", text, id)
+		}
+	})
+}
+
+func TestAcceptsProperties(t *testing.T) {
+	const named = acme.MediaTypeChainWithProperties
+	for accept, expected := range map[string]bool{
+		"": false, "*/*": false, "application/*": false, acme.MediaTypeChain: false, named + "-v2": false, named + ";q=0": false,
+		named + "; q=0.000, */*": false, `text/plain;x="` + named + `"`: false,
+		named: true, strings.ToUpper(named): true, "*/*;q=0.1, " + named + " ;q=0.9": true,
+	} {
+		if actual := acceptsProperties(accept); actual != expected {
+			t.Errorf("acceptsProperties(%q) = %v, expected %v", accept, actual, expected)
+		}
+	}
+}
+
+func FuzzAcceptsProperties(f *testing.F) {
+	f.Add("*/*;q=0.5, " + acme.MediaTypeChainWithProperties + ";q=0")
+	f.Fuzz(func(t *testing.T, accept string) {
+		if acceptsProperties(accept) && !strings.Contains(strings.ToLower(accept), acme.MediaTypeChainWithProperties) {
+			t.Errorf("%q selects a format that it does not name", accept)
+		}
+		if !acceptsProperties(accept + "," + acme.MediaTypeChainWithProperties) {
+			t.Errorf("%q hides a later element", accept)
+		}
+	})
+}
+
+func FuzzCheckContacts(f *testing.F) {
+	for _, seed := range []string{"mailto:a@example.test", "mailto:A <a@example.test>", "mailto:a@example.test?cc=b", `mailto:"a b"@example.test`, "tel:1"} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, contact string) {
+		isOneAddress := strings.HasPrefix(contact, "mailto:") && strings.Count(contact, "@") == 1 && !strings.ContainsAny(contact, "?,<> \r\n\x00")
+		if checkContacts([]string{contact}) == nil && !isOneAddress {
+			t.Errorf("%q is accepted", contact)
+		}
+	})
+}
+
+func TestRateLimitSubjects(t *testing.T) {
+	for address, expected := range map[string]string{"192.0.2.1": "192.0.2.1", "2001:db8:1:2::3": "2001:db8:1::/48", "fe80::1%eth0": "fe80::/48"} {
+		if actual := formatAddressSubject(netip.MustParseAddr(address)); actual != expected {
+			t.Errorf("the subject of %s is %s, expected %s", address, actual, expected)
+		}
+	}
+	identifiers := []acme.Identifier{
+		{Type: acme.IdentifierDNS, Value: "b.example.co.uk"}, {Type: acme.IdentifierDNS, Value: "*.example.co.uk"},
+		{Type: acme.IdentifierDNS, Value: "a.user.github.io"}, {Type: acme.IdentifierIP, Value: "2001:db8::1"},
+	}
+	if actual, expected := listRegisteredDomains(identifiers), []string{"2001:db8::/48", "example.co.uk", "user.github.io"}; !slices.Equal(actual, expected) {
+		t.Errorf("the registered domains are %q, expected %q", actual, expected)
+	}
+	if actual, expected := formatNameSet(identifiers), "*.example.co.uk,2001:db8::1,a.user.github.io,b.example.co.uk"; actual != expected {
+		t.Errorf("the name set is %q, expected %q", actual, expected)
+	}
+}
