@@ -15,9 +15,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
-	"net/http/httptest"
 	"path"
 	"path/filepath"
 	"strings"
@@ -335,11 +333,9 @@ type slowSite struct {
 	requested, release chan struct{}
 }
 
-func startSlowSite(t *testing.T, port int, owner *account) slowSite {
+func startSlowSite(t *testing.T, cluster *testcluster.Cluster, owner *account) slowSite {
 	site := slowSite{make(chan struct{}, 1), make(chan struct{})}
-	listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
-	checkError(t, err)
-	server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	serveHTTP01(t, cluster, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		select {
 		case site.requested <- struct{}{}:
 		default:
@@ -349,9 +345,7 @@ func startSlowSite(t *testing.T, port int, owner *account) slowSite {
 			fmt.Fprint(writer, owner.Account.KeyAuthorization(path.Base(request.URL.Path)))
 		case <-request.Context().Done():
 		}
-	})}}
-	server.Start()
-	t.Cleanup(server.Close)
+	}))
 	return site
 }
 
@@ -365,7 +359,7 @@ func TestSlowChecksAreHeldAndResumed(t *testing.T) {
 	var certificates []*testcluster.Certificate
 
 	t.Run("the client disconnects", func(t *testing.T) {
-		site, order := startSlowSite(t, s.HTTP01Port, owner), owner.createOrder(t, newOrderRequest("disconnect.test"))
+		site, order := startSlowSite(t, s.Cluster, owner), owner.createOrder(t, newOrderRequest("disconnect.test"))
 		ctx, cancel := context.WithCancel(t.Context())
 		go func() {
 			<-site.requested
@@ -377,7 +371,7 @@ func TestSlowChecksAreHeldAndResumed(t *testing.T) {
 		second.pollUntil(t, owner, order.URL, acme.StatusReady)
 	})
 	t.Run("the frontend dies during validation and CAA", func(t *testing.T) {
-		site := startSlowSite(t, s.HTTP01Port, owner)
+		site := startSlowSite(t, s.Cluster, owner)
 		// Clients poll the challenge, the authorization or the order, and each poll must resume the validation.
 		orders := []*acmeclient.Order{owner.createOrder(t, newOrderRequest("a.test")), owner.createOrder(t, newOrderRequest("b.test")), owner.createOrder(t, newOrderRequest("c.test"))}
 		var urls []string

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"crypto"
 	"crypto/ecdsa"
@@ -13,7 +14,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -35,16 +38,26 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// obtainFunc returns the PEM chain that one ACME client obtains for names.
-type obtainFunc func(t *testing.T, cluster *testcluster.Cluster, challenge acme.ChallengeType, names []string) []byte
+// obtainFunc returns the PEM chain that one ACME client obtains for names, and a function that renews it.
+type obtainFunc func(t *testing.T, cluster *testcluster.Cluster, challenge acme.ChallengeType, names []string) (chain []byte, renew func() []byte)
 
-func TestStockClientsObtainCertificates(t *testing.T) {
+func checkObtainAndRenew(t *testing.T, cluster *testcluster.Cluster, obtain obtainFunc, challenge acme.ChallengeType, names []string) {
+	chain, renew := obtain(t, cluster, challenge, names)
+	first, err := testcluster.VerifyPEM(cluster.NewVerifier(t), chain, names...)
+	checkError(t, err)
+	renewed, err := testcluster.VerifyPEM(cluster.NewVerifier(t), renew(), names...)
+	checkError(t, err)
+	if renewed.Serial <= first.Serial {
+		t.Fatalf("the renewal of %s returned %s", first.Serial.Describe(), renewed.Serial.Describe())
+	}
+}
+
+func TestStockClientsObtainAndRenew(t *testing.T) {
 	clients := map[string]obtainFunc{"certbot": obtainWithCertbot, "lego": obtainWithLego, "acmez": obtainWithAcmez}
 	for _, scheme := range []mtc.Scheme{mtc.SchemeMLDSA44, mtc.SchemeEd25519Padded} {
 		t.Run(string(scheme), func(t *testing.T) {
 			cluster := testcluster.Start(t, "--signature-scheme", string(scheme))
-			verifier := cluster.NewVerifier(t)
-			if actual := verifier.Policy().CAVerifier().Scheme(); actual != scheme {
+			if actual := cluster.NewVerifier(t).Policy().CAVerifier().Scheme(); actual != scheme {
 				t.Fatalf("the CA signs with %s, expected %s", actual, scheme)
 			}
 			for client, obtain := range clients {
@@ -53,9 +66,7 @@ func TestStockClientsObtainCertificates(t *testing.T) {
 					acme.ChallengeDNS01:  {"dns." + client + ".test", "*.dns." + client + ".test"},
 				} {
 					t.Run(client+"/"+string(challenge), func(t *testing.T) {
-						if _, err := testcluster.VerifyPEM(verifier, obtain(t, cluster, challenge, names), names...); err != nil {
-							t.Fatal(err)
-						}
+						checkObtainAndRenew(t, cluster, obtain, challenge, names)
 					})
 				}
 			}
@@ -77,28 +88,51 @@ func generateKey(t *testing.T) *ecdsa.PrivateKey {
 	return key
 }
 
-func obtainWithCertbot(t *testing.T, cluster *testcluster.Cluster, challenge acme.ChallengeType, names []string) []byte {
+func obtainWithCertbot(t *testing.T, cluster *testcluster.Cluster, challenge acme.ChallengeType, names []string) ([]byte, func() []byte) {
 	directory := t.TempDir()
-	command := exec.CommandContext(t.Context(), testutil.RequireProgram(t, "certbot"), "certonly", "--non-interactive",
-		"--server", cluster.ACMEDirectory, "--agree-tos", "--register-unsafely-without-email", "--cert-name", "site",
-		"--config-dir", directory, "--work-dir", directory, "--logs-dir", directory)
-	command.Env = append(os.Environ(), "REQUESTS_CA_BUNDLE="+cluster.TLSRoot, "no_proxy=*")
+	run := func(arguments ...string) []byte {
+		runClient(t, directory, []string{"REQUESTS_CA_BUNDLE=" + cluster.TLSRoot}, "certbot", append(arguments, "--non-interactive",
+			"--server", cluster.ACMEDirectory, "--cert-name", "site", "--config-dir", directory, "--work-dir", directory, "--logs-dir", directory)...)
+		return []byte(readText(t, filepath.Join(directory, "live", "site", "fullchain.pem")))
+	}
+	arguments := []string{"certonly", "--agree-tos", "--register-unsafely-without-email", "--domains", strings.Join(names, ",")}
 	if challenge == acme.ChallengeHTTP01 {
-		command.Args = append(command.Args, "--standalone", "--http-01-address", "127.0.0.1", "--http-01-port", strconv.Itoa(cluster.HTTP01Port))
+		arguments = append(arguments, "--standalone", "--http-01-address", "127.0.0.1", "--http-01-port", strconv.Itoa(cluster.HTTP01Port))
 	} else {
 		hook := fmt.Sprintf(`%s -fsS --data-raw "$CERTBOT_VALIDATION" "%s/records/_acme-challenge.$CERTBOT_DOMAIN/TXT"`,
 			testutil.RequireProgram(t, "curl"), cluster.DNSControlURL)
-		command.Args = append(command.Args, "--manual", "--preferred-challenges", "dns", "--manual-auth-hook", hook)
+		arguments = append(arguments, "--manual", "--preferred-challenges", "dns", "--manual-auth-hook", hook)
 	}
-	for _, name := range names {
-		command.Args = append(command.Args, "--domain", name)
+	return run(arguments...), func() []byte { return run("renew", "--force-renewal", "--no-random-sleep-on-renew") }
+}
+
+// runClient runs a client program in directory, and returns its standard output.
+func runClient(t *testing.T, directory string, environment []string, program string, arguments ...string) []byte {
+	t.Helper()
+	var diagnostics bytes.Buffer
+	command := exec.CommandContext(t.Context(), testutil.RequireProgram(t, program), arguments...)
+	command.Dir, command.Stderr, command.Env = directory, &diagnostics, slices.Concat(os.Environ(), environment, []string{"no_proxy=*"})
+	output, err := command.Output()
+	if err != nil {
+		t.Fatalf("%s: %v\n%s%s", command, err, output, &diagnostics)
 	}
-	if output, err := command.CombinedOutput(); err != nil {
-		t.Fatalf("certbot: %v\n%s", err, output)
-	}
-	chain, err := os.ReadFile(filepath.Join(directory, "live", "site", "fullchain.pem"))
+	return output
+}
+
+// serveWebroot serves a new directory on the http-01 port until the test ends.
+func serveWebroot(t *testing.T, cluster *testcluster.Cluster) (webroot string) {
+	webroot = t.TempDir()
+	checkError(t, os.MkdirAll(filepath.Join(webroot, acmeclient.HTTP01PathPrefix), 0o755))
+	serveHTTP01(t, cluster, http.FileServer(http.Dir(webroot)))
+	return webroot
+}
+
+func serveHTTP01(t *testing.T, cluster *testcluster.Cluster, handler http.Handler) {
+	listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", cluster.HTTP01Port))
 	checkError(t, err)
-	return chain
+	site := &httptest.Server{Listener: listener, Config: &http.Server{Handler: handler}}
+	site.Start()
+	t.Cleanup(site.Close)
 }
 
 type legoUser struct {
@@ -126,7 +160,7 @@ func (legoDNSProvider) Timeout() (timeout, interval time.Duration) {
 	return testcluster.Timeout, 10 * time.Millisecond
 }
 
-func obtainWithLego(t *testing.T, cluster *testcluster.Cluster, challenge acme.ChallengeType, names []string) []byte {
+func obtainWithLego(t *testing.T, cluster *testcluster.Cluster, challenge acme.ChallengeType, names []string) ([]byte, func() []byte) {
 	// Without this, lego asks the system's resolver or a public one.
 	dns01.SetDefaultClient(dns01.NewClient(&dns01.Options{RecursiveNameservers: []string{cluster.Resolver}}))
 	user := &legoUser{key: generateKey(t)}
@@ -144,7 +178,11 @@ func obtainWithLego(t *testing.T, cluster *testcluster.Cluster, challenge acme.C
 	checkError(t, err)
 	resource, err := client.Certificate.Obtain(t.Context(), certificate.ObtainRequest{Domains: names, KeyType: certcrypto.RSA2048, Bundle: true})
 	checkError(t, err)
-	return resource.Certificate
+	return resource.Certificate, func() []byte {
+		renewed, err := client.Certificate.Renew(t.Context(), *resource, &certificate.RenewOptions{Bundle: true})
+		checkError(t, err)
+		return renewed.Certificate
+	}
 }
 
 // acmezSolver answers challenges of both types. It serves http-01 from a directory, because acmez presents all
@@ -165,14 +203,8 @@ func (s acmezSolver) Present(ctx context.Context, challenge acmezacme.Challenge)
 // CleanUp leaves the responses to be deleted with the cluster.
 func (acmezSolver) CleanUp(context.Context, acmezacme.Challenge) error { return nil }
 
-func obtainWithAcmez(t *testing.T, cluster *testcluster.Cluster, challenge acme.ChallengeType, names []string) []byte {
-	solver := acmezSolver{testdns.ControlClient{URL: cluster.DNSControlURL}, acmeclient.WebrootSolver{Directory: t.TempDir()}}
-	listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", cluster.HTTP01Port))
-	checkError(t, err)
-	site := &httptest.Server{Listener: listener, Config: &http.Server{Handler: http.FileServer(http.Dir(solver.webroot.Directory))}}
-	site.Start()
-	defer site.Close()
-
+func obtainWithAcmez(t *testing.T, cluster *testcluster.Cluster, challenge acme.ChallengeType, names []string) ([]byte, func() []byte) {
+	solver := acmezSolver{testdns.ControlClient{URL: cluster.DNSControlURL}, acmeclient.WebrootSolver{Directory: serveWebroot(t, cluster)}}
 	client := acmez.Client{
 		Client:           &acmezacme.Client{Directory: cluster.ACMEDirectory, HTTPClient: cluster.NewHTTPClient(t)},
 		ChallengeSolvers: map[string]acmez.Solver{string(challenge): solver},
@@ -184,5 +216,15 @@ func obtainWithAcmez(t *testing.T, cluster *testcluster.Cluster, challenge acme.
 	if actual, expected := mtc.TrustAnchorID(chains[0].TrustAnchorID), cluster.NewVerifier(t).Policy().CA().ID; actual != expected {
 		t.Errorf("acmez read the trust anchor ID %s from the certificate properties, expected %s", actual, expected)
 	}
-	return chains[0].ChainPEM
+	return chains[0].ChainPEM, func() []byte {
+		if chains[0].RenewalInfo == nil || !chains[0].RenewalInfo.HasWindow() {
+			t.Errorf("acmez read the renewal information %+v", chains[0].RenewalInfo)
+		}
+		parameters, err := acmez.OrderParametersFromCSR(account, testutil.Must(acmez.NewCSR(generateKey(t), names)))
+		checkError(t, err)
+		parameters.Replaces = testutil.Must(acmeclient.ParseCertificates(chains[0].ChainPEM))[0]
+		renewed, err := client.ObtainCertificate(t.Context(), parameters)
+		checkError(t, err)
+		return renewed[0].ChainPEM
+	}
 }
