@@ -23,6 +23,8 @@ import (
 	"heliotrope.example/mtca/internal/admin"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/eventloop"
+	"heliotrope.example/mtca/internal/frontend/admission"
+	"heliotrope.example/mtca/internal/parallelism"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/telemetry"
 )
@@ -121,12 +123,19 @@ func (n *node) run(ctx context.Context, hangups <-chan os.Signal) error {
 	defer n.peers.close()
 	defer n.serveStatus().Close()
 
+	probe, err := admission.NewProbe()
+	if err != nil {
+		return err
+	}
+	defer probe.Close()
 	started, err := n.startRole()
 	if err != nil {
 		return fmt.Errorf("starting %s: %w", n.config.Name, err)
 	}
 	n.publishRole(started)
 	stopRPC := n.serveInternal()
+	// This follows the role's start, because libraries size their tables by GOMAXPROCS.
+	go parallelism.Run(ctx, probe.WaitForCPU)
 	n.logger.Info("node started", "role", n.config.Role, "version", telemetry.GetVersion(),
 		"status_url", n.config.GetStatusBaseURL()+"/status")
 

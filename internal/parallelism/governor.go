@@ -1,0 +1,92 @@
+// Package parallelism keeps GOMAXPROCS close to what the load needs. With many more threads than
+// work, each request wakes a sleeping thread on a core with cold caches, which costs a node up to a
+// third of its CPU time (journal/parallelism.md).
+package parallelism
+
+import (
+	"context"
+	"math"
+	"runtime"
+	"syscall"
+	"time"
+)
+
+const (
+	sampleInterval = 50 * time.Millisecond
+	// idleSampleInterval applies while the process uses less than idleUsage cores.
+	idleSampleInterval = 100 * time.Millisecond
+	idleUsage          = 0.2
+
+	// One sample with more queueing than maxDelay is a burst, such as the certificates of one round.
+	// Two in a row double the limit, and three lift it. It is below the delay at which a frontend sheds load.
+	maxDelay = 30 * time.Millisecond
+	// The limit is not lowered for holdTime after queueing has raised it.
+	holdTime = 3 * time.Second
+
+	// Once per window, the limit moves so that the threads are busy for targetUtilization of the time.
+	window            = time.Second
+	targetUtilization = 0.75
+	maxUtilization    = 0.88
+)
+
+// governor decides the limit from samples.
+type governor struct {
+	limit, maxLimit int
+	delayedCount    int // consecutive samples above maxDelay
+	hold            time.Duration
+	// The sums over the current window.
+	elapsed, cpuTime time.Duration
+}
+
+// addSample accounts for an interval of length elapsed, and returns the new limit.
+func (g *governor) addSample(elapsed, cpuTime, delay time.Duration) int {
+	g.elapsed, g.cpuTime, g.hold = g.elapsed+elapsed, g.cpuTime+cpuTime, max(g.hold-elapsed, 0)
+	if g.delayedCount++; delay <= maxDelay {
+		g.delayedCount = 0
+	}
+	usage := g.cpuTime.Seconds() / g.elapsed.Seconds()
+	needed := int(math.Ceil(usage / targetUtilization))
+	switch {
+	case g.delayedCount > 2:
+		g.limit, g.hold = g.maxLimit, holdTime
+	case g.delayedCount == 2:
+		g.limit, g.hold = 2*g.limit, holdTime
+	case g.elapsed < window:
+		return g.limit
+	case usage > maxUtilization*float64(g.limit):
+		g.limit = needed
+	case g.hold == 0:
+		g.limit = min(g.limit, needed)
+	}
+	g.limit, g.elapsed, g.cpuTime = min(max(g.limit, 1), g.maxLimit), 0, 0
+	return g.limit
+}
+
+// Run adjusts GOMAXPROCS, never above its present value, until ctx ends. waitForCPU blocks for as
+// long as a request that arrives now would wait to be read. Unlike CPU time, that also shows a
+// lack of threads on a machine whose cores other processes use too.
+func Run(ctx context.Context, waitForCPU func()) {
+	maxLimit := runtime.GOMAXPROCS(0)
+	defer runtime.GOMAXPROCS(maxLimit)
+	g := governor{limit: maxLimit, maxLimit: maxLimit}
+	lastTime, lastCPUTime, interval := time.Now(), readCPUTime(), sampleInterval
+	for ctx.Err() == nil {
+		time.Sleep(interval)
+		now, cpuTime := time.Now(), readCPUTime()
+		var delay time.Duration
+		if interval = idleSampleInterval; (cpuTime - lastCPUTime).Seconds() > idleUsage*now.Sub(lastTime).Seconds() {
+			waitForCPU()
+			interval, delay = sampleInterval, time.Since(now)
+		}
+		if previous := g.limit; g.addSample(now.Sub(lastTime), cpuTime-lastCPUTime, delay) != previous {
+			runtime.GOMAXPROCS(g.limit)
+		}
+		lastTime, lastCPUTime = now, cpuTime
+	}
+}
+
+func readCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
