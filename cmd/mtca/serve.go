@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"os"
 
 	"heliotrope.example/mtca/internal/node"
+	"heliotrope.example/mtca/internal/parallelism"
 )
 
 type serveCommand struct {
@@ -19,3 +21,10 @@ Example:
 }
 
 func (c *serveCommand) Run(ctx context.Context) error { return node.Serve(ctx, c.Config) }
+
+// Only an init function is certain to run on the first thread, whose parent-death signal must survive.
+func init() {
+	if len(os.Args) > 1 && os.Args[1] == "serve" {
+		parallelism.RaiseTimerSlack()
+	}
+}
