@@ -17,7 +17,7 @@ LOAD_FLAGS ?=
 # Setting of `make simulate`.
 SEEDS ?= 100000
 
-.PHONY: build run bench test test-short test-race test-mutations simulate lint check-generated check-tidy check-vulnerabilities dist clean help
+.PHONY: build run bench test test-short test-race test-mutations fixture simulate lint check-generated check-tidy check-vulnerabilities dist clean help
 
 build: ## Write bin/mtca and bin/mtca-sim.
 	CGO_ENABLED=0 $(GO) build -buildvcs=false -ldflags='$(LDFLAGS)' -o bin/ ./cmd/...
@@ -40,6 +40,9 @@ test-race: ## Run the tests that start no cluster under the race detector, which
 
 test-mutations: ## Check that each of a list of deliberate bugs makes a test fail.
 	$(GO) test -count=1 -timeout 60m -tags mutation -run TestMutations -v ./internal/sim/simulation
+
+fixture: ## Store data directories that later versions must open, as in: make fixture FIXTURE=v2
+	$(GO) test -count=1 -tags fixture -run '^TestGenerateFixture$$' ./e2e -fixture '$(FIXTURE)'
 
 simulate: build ## Run SEEDS seeds of the deterministic simulation.
 	bin/mtca-sim simulate --count $(SEEDS)

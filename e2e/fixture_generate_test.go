@@ -1,0 +1,89 @@
+//go:build fixture
+
+package e2e
+
+import (
+	"crypto/x509"
+	"encoding/json/v2"
+	"errors"
+	"flag"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/klauspost/compress/zstd"
+
+	"heliotrope.example/mtca/internal/testcluster"
+	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/internal/tilestore/storetest"
+	"heliotrope.example/mtca/mtc"
+)
+
+var fixtureName = flag.String("fixture", "", "name of the fixture that TestGenerateFixture writes")
+
+// TestGenerateFixture is `make fixture`.
+func TestGenerateFixture(t *testing.T) {
+	path := strings.Replace(fixturePattern, "*", *fixtureName, 1)
+	if _, err := os.Stat(path); *fixtureName == "" || !errors.Is(err, fs.ErrNotExist) {
+		t.Fatalf("FIXTURE is %q, expected a name that no fixture has yet, such as v2", *fixtureName)
+	}
+	// The records of the first account are in Pebble's tables after the graceful restart. Those of the second are only
+	// commands in the Raft logs, because the nodes are killed.
+	cluster := startFixtureCluster(t)
+	contents := fixtureContents{Accounts: []fixtureAccount{createFixtureAccount(t, cluster, "flushed.test")}}
+	contents.FlushedRoot = cluster.WaitUntilLogged(nil).Root
+	cluster.Restart()
+	contents.Accounts = append(contents.Accounts, createFixtureAccount(t, cluster, "replayed.test"))
+	contents.Checkpoint = cluster.WaitUntilLogged(nil)
+	cluster.KillNodes(cluster.ListNames()...)
+	cluster.Child.Stop()
+
+	// Two sealed segments, and a tail with a full and a partial tile.
+	const segmentHeight = tilestore.TileHeight + 1
+	entries := storetest.NewEntries(t, 2<<segmentHeight+mtc.TileWidth+3)
+	options := tilestore.Options{FS: vfs.Default, Directory: filepath.Join(cluster.Directory, fixtureStoreDirectory), SegmentHeight: segmentHeight}
+	storetest.Create(t, options, entries)
+	contents.SealedStoreRoot = mtc.HashLeaves(tilestore.HashEntries(entries))
+	writeFixture(t, path, cluster.Directory, contents)
+}
+
+// createFixtureAccount returns once a landmark covers the account's certificates and a reader knows of the revocation.
+func createFixtureAccount(t *testing.T, cluster *testcluster.Cluster, domain string) fixtureAccount {
+	subscriber, key := cluster.NewSubscriber(t), generateKey(t)
+	registerAccount(t, subscriber, key)
+	getPath := func(url string) string { return strings.TrimPrefix(url, getACMEOrigin(cluster)) }
+	encodedKey, err := x509.MarshalECPrivateKey(key)
+	checkError(t, err)
+	unfinished, err := subscriber.PrepareOrder(t.Context(), "unfinished."+domain)
+	checkError(t, err)
+	account := fixtureAccount{Key: encodedKey, Path: getPath(subscriber.Account.URL), UnfinishedOrderPath: getPath(unfinished.URL)}
+	for _, label := range []string{"valid", "revoked"} {
+		name := label + "." + domain
+		issued := obtainCertificate(t, subscriber, name)
+		certificate := fixtureCertificate{name, getPath(issued.Order.URL), issued.Serial, issued.LeafHash, issued.SubtreeHash, label == "revoked"}
+		if certificate.Revoked {
+			runSequencerCommand(cluster, "revoke", "--serial", formatSerial(issued), "--reason", "keyCompromise")
+		}
+		testutil.WaitUntil(t, testcluster.Timeout, func() error { return checkStoredCertificate(cluster, certificate) })
+		account.Certificates = append(account.Certificates, certificate)
+	}
+	return account
+}
+
+func writeFixture(t *testing.T, path, directory string, contents fixtureContents) {
+	text, err := json.Marshal(contents)
+	checkError(t, err)
+	checkError(t, os.WriteFile(filepath.Join(directory, fixtureContentsFile), text, 0o644))
+	tarPath := filepath.Join(t.TempDir(), "fixture.tar")
+	runProgram(t, directory, "tar", "--create", "--file", tarPath, "--owner=0", "--group=0", "--numeric-owner",
+		"--exclude=internal*", "--exclude=public.*", "--exclude=tls-root.*", "--exclude=admin.token",
+		"--exclude=node.log", "--exclude=dev.log", ".")
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBestCompression))
+	checkError(t, err)
+	checkError(t, os.MkdirAll(filepath.Dir(path), 0o755))
+	checkError(t, os.WriteFile(path, encoder.EncodeAll([]byte(readText(t, tarPath)), nil), 0o644))
+}
