@@ -28,6 +28,8 @@ const (
 	requestTimeout = 30 * time.Second
 	// maxDocumentSize bounds the landmarks, a landmark proof and the revoked ranges.
 	maxDocumentSize = 32 << 20
+	// maxConsistencyProofSize exceeds the 49 hashes of a proof in the largest tree.
+	maxConsistencyProofSize = 64 * mtc.HashSize
 	// maxConcurrentRequests bounds the tile requests of one call.
 	maxConcurrentRequests = 8
 )

@@ -94,7 +94,7 @@ func (u *logUpdate) checkPreviousHashes(ctx context.Context, tree *Tree) error {
 	var subtrees []mtc.Subtree
 	var expected []mtc.Hash
 	state := u.previous.state
-	if state.LogNumber != 0 && (state.Size != u.checkpoint.Size || state.Root != u.checkpoint.Root) {
+	if state.LogNumber != 0 && !u.provePrefix(ctx, state.Size, state.Root) {
 		subtrees, expected = append(subtrees, mtc.Subtree{End: state.Size}), append(expected, state.Root)
 	}
 	if state.Checksum != verify.ChecksumSubtrees(u.previous.subtrees) {
@@ -120,6 +120,21 @@ func (u *logUpdate) checkPreviousHashes(ctx context.Context, tree *Tree) error {
 		}
 	}
 	return nil
+}
+
+// provePrefix reports whether a consistency proof from the server shows that the checkpoint extends
+// the tree with the given size and root. A missing or invalid proof shows nothing, not even a fork,
+// so after false the caller compares root with the tiles.
+func (u *logUpdate) provePrefix(ctx context.Context, size uint64, root mtc.Hash) bool {
+	var proof []mtc.Hash
+	if 0 < size && size < u.checkpoint.Size {
+		data, err := u.client.fetch(ctx, fmt.Sprintf("/consistency-proof/%d-%d", size, u.checkpoint.Size), maxConsistencyProofSize, nil)
+		if err != nil || len(data)%mtc.HashSize != 0 {
+			return false
+		}
+		proof = splitHashes(data)
+	}
+	return mtc.VerifyConsistencyProof(mtc.Subtree{End: size}, root, u.checkpoint.Size, u.checkpoint.Root, proof) == nil
 }
 
 // fetchHashes sets the hashes of subtrees, which is listSubtrees(landmarks). It
@@ -152,6 +167,9 @@ func (u *logUpdate) fetchHashesFromProof(ctx context.Context, tree *Tree, landma
 	hashes, root, err := mtc.EvaluateLandmarkProof(landmarks, proof)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s%s: %w", ErrCorrupt, u.client.url, path, err)
+	}
+	if u.provePrefix(ctx, last.Size, root) {
+		return hashes, nil
 	}
 	expected, err := tree.HashSubtrees(ctx, mtc.Subtree{End: last.Size})
 	if err != nil {

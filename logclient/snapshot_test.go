@@ -40,7 +40,9 @@ func (f *fixture) publishAndUpdate(t testing.TB, previous *verify.Snapshot, view
 }
 
 func TestSnapshotVerifiesEveryEntryOfSmallLandmarks(t *testing.T) {
-	for name, filter := range map[string]testlog.Filter{"landmark proof": nil, "tiles only": omitPaths("landmark-proof")} {
+	for name, filter := range map[string]testlog.Filter{
+		"proofs": nil, "no landmark proof": omitPaths("landmark-proof"), "no consistency proof": omitPaths("consistency-proof"), "tiles only": omitPaths("-proof"),
+	} {
 		f := newFixture(t)
 		f.server.SetFilter(filter)
 		snapshot := f.publishAndUpdate(t, nil, testlog.View{}) // the log is empty
@@ -80,10 +82,15 @@ func TestSnapshotsOfEveryAgeRefreshWithFewRequests(t *testing.T) {
 	for age := range 31 {
 		f.server.ResetRequestCount()
 		updated, err := f.updateSnapshot(t, daily[len(daily)-1-age], now)
-		if requestCount := f.server.ResetRequestCount(); err != nil || !slices.Equal(updated.Subtrees, current.Subtrees) || requestCount > 12 {
+		if requestCount := f.server.ResetRequestCount(); err != nil || !slices.Equal(updated.Subtrees, current.Subtrees) || requestCount > 7 {
 			t.Errorf("age %d days: %d requests, error %v", age, requestCount, err)
 		}
 	}
+}
+
+// omitConsistencyProofs makes a client read the tiles, which then pass through filter.
+func omitConsistencyProofs(filter testlog.Filter) testlog.Filter {
+	return func(path string, body []byte) []byte { return omitPaths("consistency-proof")(path, filter(path, body)) }
 }
 
 func TestSnapshotRejectsWhatItCannotProve(t *testing.T) {
@@ -113,8 +120,11 @@ func TestSnapshotRejectsWhatItCannotProve(t *testing.T) {
 		"two mirrors":              {f.log, testlog.View{Signers: f.SelectSigners(0, 1)}, nil, nil, verify.ErrUntrusted},
 		"no CA signature":          {f.log, testlog.View{Signers: f.Mirrors}, nil, nil, verify.ErrUntrusted},
 		"changed landmark proof":   {f.log, testlog.View{}, flipLastBit("/landmark-proof"), nil, logclient.ErrCorrupt},
-		"changed tile":             {f.log, testlog.View{}, flipLastBit("/tile/1/"), nil, logclient.ErrCorrupt},
-		"withheld tile":            {f.log, testlog.View{}, omitPaths("/tile/0/002"), previous, logclient.ErrNotFound},
+		"changed tile":             {f.log, testlog.View{}, omitConsistencyProofs(flipLastBit("/tile/1/")), previous, logclient.ErrCorrupt},
+		"withheld tile":            {f.log, testlog.View{}, omitConsistencyProofs(omitPaths("/tile/0/002")), previous, logclient.ErrNotFound},
+		"valid, no tile":           {f.log, testlog.View{}, omitPaths("/tile/"), previous, nil},
+		"valid, changed proof":     {f.log, testlog.View{}, flipLastBit("/consistency-proof"), previous, nil},
+		"longer fork, no tile":     {longerFork, testlog.View{}, omitPaths("/tile/"), previous, logclient.ErrNotFound},
 		"withheld checkpoint":      {f.log, testlog.View{}, omitPaths("/checkpoint"), nil, logclient.ErrNotFound},
 		"fork at the same size":    {sameSizeFork, testlog.View{}, nil, previous, logclient.ErrFork},
 		"longer fork":              {longerFork, testlog.View{}, nil, previous, logclient.ErrFork},
@@ -186,7 +196,7 @@ func TestRevokedRangesStayUntilTheirEntriesExpire(t *testing.T) {
 	}
 }
 
-// BenchmarkUpdateSnapshot refreshes an 8-day-old snapshot, with and without a landmark proof.
+// BenchmarkUpdateSnapshot refreshes an 8-day-old snapshot, with and without the server's proofs.
 func BenchmarkUpdateSnapshot(b *testing.B) {
 	const entriesPerHour = 70 * 3600
 	f, now := newFixture(b), time.Now()
@@ -202,7 +212,7 @@ func BenchmarkUpdateSnapshot(b *testing.B) {
 		}
 	}
 	f.server.Publish(f.log, testlog.View{Time: now})
-	for name, omitted := range map[string]string{"proof": "no path", "tiles": "landmark-proof"} {
+	for name, omitted := range map[string]string{"proofs": "no path", "landmark proof": "consistency-proof", "tiles": "-proof"} {
 		b.Run(name, func(b *testing.B) {
 			var byteCount atomic.Int64
 			f.server.SetFilter(func(path string, body []byte) []byte {

@@ -11,6 +11,7 @@ import (
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
 	"heliotrope.example/mtca/internal/reader/landmarkproof"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/tilestore/tilehttp"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -36,6 +37,7 @@ func (r *Reader) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /{log}/checkpoint", r.handleLog(serveCheckpoint))
 	mux.HandleFunc("GET /{log}/tile/", r.handleLog(serveTile))
+	mux.HandleFunc("GET /{log}"+tilehttp.ConsistencyPathPrefix, r.handleLog(serveTile))
 	mux.HandleFunc("GET /{log}/landmarks", r.handleLog(r.serveLandmarks))
 	mux.HandleFunc("GET /{log}"+landmarkproof.PathPrefix, r.handleLog(serveLandmarkProof))
 	mux.HandleFunc("GET /{log}/revoked-ranges", r.serveRevokedRanges)

@@ -67,7 +67,9 @@ func (s *Server) Publish(log *Log, view View) string {
 	for path, document := range documents {
 		mux.HandleFunc(path, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(document) })
 	}
-	mux.Handle("/tile/", tilehttp.NewHandler(log.Store, func() uint64 { return size }))
+	tileHandler := tilehttp.NewHandler(log.Store, func() uint64 { return size })
+	mux.Handle("/tile/", tileHandler)
+	mux.Handle(tilehttp.ConsistencyPathPrefix, tileHandler)
 	mux.Handle(landmarkproof.PathPrefix, landmarkproof.NewHandler(log.Store, func(number uint64) (uint64, bool) {
 		if number >= uint64(len(landmarks)) {
 			return 0, false

@@ -35,8 +35,8 @@ type handler struct {
 	responseBytes            *semaphore.Weighted
 }
 
-// NewHandler returns a handler for paths that start with /tile/; the caller strips the log's
-// prefix. It serves the tiles of every tree size up to publishedSize, which is called concurrently.
+// NewHandler returns a handler for paths that start with /tile/ or ConsistencyPathPrefix; the caller
+// strips the log's prefix. It serves every tree size up to publishedSize, which is called concurrently.
 func NewHandler(store *tilestore.Store, publishedSize func() uint64) http.Handler {
 	return &handler{
 		store:         store,
@@ -54,6 +54,14 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		writeError(w, http.StatusMethodNotAllowed, "tiles are read with GET or HEAD")
 		return
 	}
+	if sizes, isProof := strings.CutPrefix(r.URL.Path, ConsistencyPathPrefix); isProof {
+		h.serveConsistencyProof(w, r, sizes)
+	} else {
+		h.serveTile(w, r)
+	}
+}
+
+func (h *handler) serveTile(w http.ResponseWriter, r *http.Request) {
 	tile, ok := ParsePath(r.URL.Path)
 	if !ok {
 		writeError(w, http.StatusNotFound, "not a tile path")
@@ -64,39 +72,46 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	useGzip := tile.Level == mtc.EntriesLevel && acceptsGzip(r.Header)
-	body, err := h.readWithinLimits(r.Context(), tile, useGzip)
+	if tile.Level == mtc.EntriesLevel {
+		w.Header().Set("Vary", "Accept-Encoding")
+	}
+	if useGzip {
+		w.Header().Set("Content-Encoding", "gzip")
+	}
+	isArchived := tile.Level < 2 && getStartIndex(tile) < h.store.FirstLocalIndex() // higher levels are in memory
+	h.serveImmutable(w, r, isArchived, func() ([]byte, error) { return h.readTile(tile, useGzip) })
+}
+
+// serveImmutable responds with the result of read, which runs within the limits.
+func (h *handler) serveImmutable(w http.ResponseWriter, r *http.Request, isArchived bool, read func() ([]byte, error)) {
+	header := w.Header()
+	body, err := h.readWithinLimits(r.Context(), isArchived, read)
 	if err != nil {
+		header.Del("Content-Encoding")
 		writeReadError(w, err)
 		return
 	}
 	defer h.responseBytes.Release(int64(len(body)))
 
-	header := w.Header()
 	header.Set("Content-Type", "application/octet-stream")
 	header.Set("Content-Length", strconv.Itoa(len(body)))
 	header.Set("Cache-Control", "public, max-age=31536000, immutable")
-	if tile.Level == mtc.EntriesLevel {
-		header.Set("Vary", "Accept-Encoding")
-	}
-	if useGzip {
-		header.Set("Content-Encoding", "gzip")
-	}
 	// A ResponseWriter without a connection has no deadline, and a client that left needs no reply.
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout))
 	_, _ = w.Write(body)
 }
 
 // readWithinLimits returns a response body whose length the caller releases from responseBytes.
-func (h *handler) readWithinLimits(ctx context.Context, tile mtc.Tile, useGzip bool) ([]byte, error) {
+func (h *handler) readWithinLimits(ctx context.Context, isArchived bool, read func() ([]byte, error)) ([]byte, error) {
 	limiter := h.localReads
-	if tile.Level < 2 && getStartIndex(tile) < h.store.FirstLocalIndex() { // higher levels are in memory
+	if isArchived {
 		limiter = h.archiveReads
 	}
 	if !limiter.acquire(ctx) {
 		return nil, errOverloaded
 	}
 	defer limiter.release()
-	body, err := h.readTile(tile, useGzip)
+	body, err := read()
 	if err == nil && !h.responseBytes.TryAcquire(int64(len(body))) {
 		return nil, errOverloaded
 	}

@@ -3,6 +3,7 @@ package tilehttp
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -60,6 +61,22 @@ func TestIndependentClientReadsEveryPublishedSize(t *testing.T) {
 	}
 }
 
+func TestIndependentVerifierAcceptsConsistencyProofs(t *testing.T) {
+	entries := storetest.NewEntries(t, 1100)
+	hashes, store := tilestore.HashEntries(entries), storetest.Create(t, tilestore.Options{}, entries)
+	for _, sizes := range [][2]int64{{1, 2}, {255, 256}, {256, 1100}, {257, 1024}, {777, 1099}} {
+		response := sendRequest(NewHandler(store, store.Size), http.MethodGet, fmt.Sprintf("%s%d-%d", ConsistencyPathPrefix, sizes[0], sizes[1]), "")
+		var proof tlog.TreeProof
+		for hash := range slices.Chunk(response.Body.Bytes(), mtc.HashSize) {
+			proof = append(proof, tlog.Hash(hash))
+		}
+		oldRoot, newRoot := tlog.Hash(mtc.HashLeaves(hashes[:sizes[0]])), tlog.Hash(mtc.HashLeaves(hashes[:sizes[1]]))
+		if err := tlog.CheckTree(proof, sizes[1], newRoot, sizes[0], oldRoot); err != nil {
+			t.Errorf("sizes %v: %v", sizes, err)
+		}
+	}
+}
+
 func TestStatusAndCacheHeaders(t *testing.T) {
 	fs := vfs.NewMem()
 	store := storetest.Create(t, tilestore.Options{FS: fs}, storetest.NewEntries(t, 1100))
@@ -68,13 +85,14 @@ func TestStatusAndCacheHeaders(t *testing.T) {
 	}
 	handler := NewHandler(store, func() uint64 { return 1000 })
 	for status, paths := range map[int][]string{
-		http.StatusOK:                 {"/tile/0/002", "/tile/0/002.p/1", "/tile/0/003.p/232", "/tile/1/000.p/3", "/tile/entries/002", "/tile/entries/003.p/232"},
-		http.StatusGone:               {"/tile/0/000", "/tile/entries/000", "/tile/entries/000.p/5"},
-		http.StatusServiceUnavailable: {"/tile/0/001", "/tile/entries/001"},
+		http.StatusOK:                 {"/tile/0/002", "/tile/0/002.p/1", "/tile/0/003.p/232", "/tile/1/000.p/3", "/tile/entries/002", "/tile/entries/003.p/232", "/consistency-proof/999-1000"},
+		http.StatusGone:               {"/tile/0/000", "/tile/entries/000", "/tile/entries/000.p/5", "/consistency-proof/5-1000"},
+		http.StatusServiceUnavailable: {"/tile/0/001", "/tile/entries/001", "/consistency-proof/300-1000"},
 		http.StatusNotFound: {
 			"/tile/0/003", "/tile/0/003.p/233", "/tile/entries/003", "/tile/1/000.p/4", "/tile/2/000.p/1", "/tile/63/000.p/1", "/tile/64/000",
 			"/tile/0/x072/x057/x594/x037/x927/938", "/tile/0/x018/x446/x744/x073/x709/x551/618", "/tile/0/2", "/tile/00/002", "/tile/0/x000/002",
 			"/tile/0/002.p/0", "/tile/0/002.p/256", "/tile/0/002.p/01", "/tile/0/002/", "/tile/data/002", "/tile/-1/002", "/tile/8/0/002", "/tile/", "/",
+			"/consistency-proof/0-1000", "/consistency-proof/999-1001", "/consistency-proof/999-999", "/consistency-proof/0999-1000", "/consistency-proof/999",
 		},
 	} {
 		expectedCacheControl := "no-store"
@@ -85,6 +103,9 @@ func TestStatusAndCacheHeaders(t *testing.T) {
 			response := sendRequest(handler, http.MethodGet, path, "gzip")
 			if cacheControl := response.Header().Get("Cache-Control"); response.Code != status || cacheControl != expectedCacheControl {
 				t.Errorf("%s: status is %d with Cache-Control %q, expected %d", path, response.Code, cacheControl, status)
+			}
+			if encoding := response.Header().Get("Content-Encoding"); status != http.StatusOK && encoding != "" {
+				t.Errorf("%s: the error has Content-Encoding %q", path, encoding)
 			}
 		}
 	}

@@ -1,0 +1,29 @@
+package tilehttp
+
+import (
+	"net/http"
+	"strconv"
+	"strings"
+
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/mtc"
+)
+
+// ConsistencyPathPrefix is followed by "<old size>-<new size>". The response is the concatenated
+// hashes of the RFC 6962 consistency proof, which a client would otherwise compute from up to 9 tiles.
+// It is an extension of this project (journal/snapshot-refresh.md).
+const ConsistencyPathPrefix = "/consistency-proof/"
+
+func (h *handler) serveConsistencyProof(w http.ResponseWriter, r *http.Request, sizes string) {
+	oldField, newField, _ := strings.Cut(sizes, "-")
+	oldSize, oldErr := mtc.ParseDecimal(oldField)
+	newSize, newErr := mtc.ParseDecimal(newField)
+	if size := h.publishedSize(); oldErr != nil || newErr != nil || oldSize == 0 || oldSize >= newSize || newSize > size {
+		writeError(w, http.StatusNotFound, "expected two increasing tree sizes from 1 to "+strconv.FormatUint(size, 10))
+		return
+	}
+	h.serveImmutable(w, r, oldSize <= h.store.FirstLocalIndex(), func() ([]byte, error) {
+		proof, err := h.store.ProveConsistency(mtc.Subtree{End: oldSize}, newSize)
+		return tilestore.AppendHashes(make([]byte, 0, mtc.HashSize*len(proof)), proof), err
+	})
+}
