@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"google.golang.org/grpc/mem"
 )
 
 const (
@@ -15,6 +17,8 @@ const (
 	rateWindow          = 250 * time.Millisecond
 	// Frames of this size gain nothing from lingering.
 	fullFrameBytes = 256 << 10
+	// A payload of this size joins a frame by reference, because its sender is often an event loop.
+	minReferencedBytes = 64 << 10
 )
 
 // pacer derives the linger time from the record rate of the streams that share it.
@@ -43,28 +47,39 @@ type batcher struct {
 	pacer *pacer
 	wake  chan struct{}
 
-	mutex       sync.Mutex
-	frame       []byte
+	mutex sync.Mutex
+	// The next frame is the concatenation of parts and tail, and has byteCount bytes.
+	parts       mem.BufferSlice
+	tail        []byte
+	byteCount   int
 	recordCount int
-	sizeHint    int // the size of the previous frame
+	sizeHint    int // the size of the previous frame's tail
 }
 
 func newBatcher(pacer *pacer) *batcher {
 	return &batcher{pacer: pacer, wake: make(chan struct{}, 1)}
 }
 
-// add queues r and reports whether there was room for it.
+// add queues r, whose payload must not change afterwards, and reports whether there was room for it.
 func (b *batcher) add(r record) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if len(b.frame)+recordHeaderSize+len(r.payload) > maxQueuedBytes {
+	size := recordHeaderSize + len(r.payload)
+	if b.byteCount+size > maxQueuedBytes {
 		return false
 	}
 	if b.recordCount == 0 {
-		b.frame = make([]byte, 0, max(b.sizeHint+b.sizeHint/4, recordHeaderSize+len(r.payload)))
 		b.flush()
 	}
-	b.frame = appendRecord(b.frame, r)
+	if len(r.payload) >= minReferencedBytes {
+		b.parts, b.tail = append(b.parts, mem.SliceBuffer(appendRecordHeader(b.tail, r)), mem.SliceBuffer(r.payload)), nil
+	} else {
+		if b.recordCount == 0 {
+			b.tail = make([]byte, 0, max(b.sizeHint+b.sizeHint/4, size))
+		}
+		b.tail = appendRecord(b.tail, r)
+	}
+	b.byteCount += size
 	b.recordCount++
 	return true
 }
@@ -86,13 +101,13 @@ func (b *batcher) run(ctx context.Context, send func(frame any) error) error {
 		case <-b.wake:
 		}
 		b.mutex.Lock()
-		frame, recordCount := b.frame, b.recordCount
-		b.frame, b.recordCount, b.sizeHint = nil, 0, min(len(frame), fullFrameBytes)
+		frame, byteCount, recordCount := append(b.parts, mem.SliceBuffer(b.tail)), b.byteCount, b.recordCount
+		b.parts, b.tail, b.byteCount, b.recordCount, b.sizeHint = nil, nil, 0, 0, min(len(b.tail), fullFrameBytes)
 		b.mutex.Unlock()
 		if err := send(frame); err != nil {
 			return err
 		}
-		if linger := b.pacer.countFrame(recordCount); linger >= time.Millisecond && len(frame) < fullFrameBytes {
+		if linger := b.pacer.countFrame(recordCount); linger >= time.Millisecond && byteCount < fullFrameBytes {
 			time.Sleep(linger)
 		}
 	}

@@ -34,11 +34,15 @@ type record struct {
 	payload []byte
 }
 
-func appendRecord(frame []byte, r record) []byte {
+// appendRecordHeader appends what precedes the payload of r.
+func appendRecordHeader(frame []byte, r record) []byte {
 	frame = binary.BigEndian.AppendUint64(frame, r.id)
 	frame = binary.BigEndian.AppendUint16(frame, r.tag)
-	frame = binary.BigEndian.AppendUint32(frame, uint32(len(r.payload)))
-	return append(frame, r.payload...)
+	return binary.BigEndian.AppendUint32(frame, uint32(len(r.payload)))
+}
+
+func appendRecord(frame []byte, r record) []byte {
+	return append(appendRecordHeader(frame, r), r.payload...)
 }
 
 // visitRecords calls visit with each record of frame. Payloads alias frame.
@@ -76,7 +80,7 @@ type frameCodec struct{}
 func (frameCodec) Name() string { return "frame" }
 
 func (frameCodec) Marshal(frame any) (mem.BufferSlice, error) {
-	return mem.BufferSlice{mem.SliceBuffer(frame.([]byte))}, nil
+	return frame.(mem.BufferSlice), nil
 }
 
 func (frameCodec) Unmarshal(data mem.BufferSlice, frame any) error {

@@ -11,7 +11,10 @@ import (
 )
 
 func (s *Sequencer) registerHandlers(mux *rpc.Mux) {
-	handleAsLeader(s, mux, sequencerapi.Submit, (*leader).handleSubmit)
+	sequencerapi.Submit.Handle(mux, func(run *sequencerapi.Run, reply func(*sequencerapi.SubmitReply, error)) {
+		encoded := s.encodeCommand(&command{Run: run}) // off the loop, which limits the log's rate
+		postToLeader(s, reply, func(l *leader) { l.handleSubmit(run, encoded, reply) })
+	})
 	handleAsLeader(s, mux, sequencerapi.AwaitCertified, (*leader).handleAwaitCertified)
 	handleAsLeader(s, mux, sequencerapi.LocateSerial, (*leader).handleLocateSerial)
 	handleAsLeader(s, mux, sequencerapi.GetHead, (*leader).handleGetHead)
@@ -34,13 +37,18 @@ func handleAsLeader[Request, Reply any](s *Sequencer, mux *rpc.Mux, method *rpc.
 	handler func(*leader, *Request, func(*Reply, error)),
 ) {
 	method.Handle(mux, func(request *Request, reply func(*Reply, error)) {
-		s.loop.Post(func() {
-			if s.leader == nil || !s.leader.isActive() {
-				reply(nil, s.newNotLeaderError())
-				return
-			}
-			handler(s.leader, request, reply)
-		})
+		postToLeader(s, reply, func(l *leader) { handler(l, request, reply) })
+	})
+}
+
+// postToLeader runs handle on the loop if this replica leads, and otherwise replies with an error.
+func postToLeader[Reply any](s *Sequencer, reply func(*Reply, error), handle func(*leader)) {
+	s.loop.Post(func() {
+		if s.leader == nil || !s.leader.isActive() {
+			reply(nil, s.newNotLeaderError())
+			return
+		}
+		handle(s.leader)
 	})
 }
 
@@ -75,7 +83,8 @@ func markUnavailable(err error) error {
 	return fmt.Errorf("%w: %w", rpc.ErrUnavailable, err)
 }
 
-func (l *leader) handleSubmit(run *sequencerapi.Run, reply func(*sequencerapi.SubmitReply, error)) {
+// handleSubmit proposes encoded, which is the command for run.
+func (l *leader) handleSubmit(run *sequencerapi.Run, encoded []byte, reply func(*sequencerapi.SubmitReply, error)) {
 	entryCount := uint64(len(run.Entries))
 	if entryCount > sequencerapi.MaxRunEntries || run.FirstSequence > mtc.MaxTreeSize {
 		reply(nil, newRejection("run has %d entries from sequence number %d; the limits are %d and %d",
@@ -88,7 +97,7 @@ func (l *leader) handleSubmit(run *sequencerapi.Run, reply func(*sequencerapi.Su
 		return
 	}
 	l.proposedEntryCount += entryCount
-	l.propose(&command{Run: run}, func(result any, err error) {
+	l.proposeEncoded(encoded, func(result any, err error) {
 		l.proposedEntryCount -= entryCount
 		replyWithResult(reply)(result, err)
 	})

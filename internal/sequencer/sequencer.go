@@ -174,8 +174,17 @@ func (s *Sequencer) setLeader(isLeader bool) {
 
 // propose replicates c, and calls done with its result or refusal.
 func (s *Sequencer) propose(c *command, done func(result any, err error)) {
+	s.proposeEncoded(s.encodeCommand(c), done)
+}
+
+// encodeCommand sets the time of c and encodes it. It may run off the loop.
+func (s *Sequencer) encodeCommand(c *command) []byte {
 	c.Time = s.loop.Now().Unix()
-	s.replica.Propose(rpc.Encode(c), func(result any, err error) {
+	return rpc.Encode(c)
+}
+
+func (s *Sequencer) proposeEncoded(encoded []byte, done func(result any, err error)) {
+	s.replica.Propose(encoded, func(result any, err error) {
 		if refused, isRefusal := result.(refusal); isRefusal {
 			result, err = nil, refused.error
 		}
