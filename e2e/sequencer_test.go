@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -125,20 +124,6 @@ func TestNextLogUnderLoadAndAfterRollback(t *testing.T) {
 	if serial := obtainCertificate(t, cluster.NewSubscriber(t), "moved.test").Serial; serial != mtc.NewSerial(3, 0) {
 		t.Errorf("the first certificate after the move is at %s, expected log 3 index 0", serial.Describe())
 	}
-}
-
-// A Sunlight test showed that a former leader's late write can replace its successor's tile.
-func TestPausedSequencerLeaderChangesNothing(t *testing.T) {
-	cluster := testcluster.Start(t)
-	load := cluster.StartLoad(t, true)
-	leader := cluster.WaitForLeader("sequencer")
-	cluster.SignalNodes(syscall.SIGSTOP, leader)
-	load.WaitForProgress()
-	load.WaitForProgress()
-	cluster.SignalNodes(syscall.SIGCONT, leader)
-	load.WaitForProgress()
-	checkOneEntryPerCertificate(t, cluster, load.Stop())
-	cluster.WaitUntilReady()
 }
 
 func TestRevocationCommands(t *testing.T) {

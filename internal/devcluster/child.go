@@ -105,6 +105,14 @@ func (c *Child) StartNode(node Node) error {
 	return nil
 }
 
+// GetPID returns the ID of the current process of node.
+func (c *Child) GetPID(node Node) int {
+	if process := c.getRestarted(node); process != nil {
+		return process.PID()
+	}
+	return node.PID
+}
+
 func (c *Child) getRestarted(node Node) *Process {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -48,6 +48,7 @@ type faultKind struct {
 func listFaultKinds() map[string]faultKind {
 	return map[string]faultKind{
 		"kill":           {inject: func(i *injection) (func() error, error) { return i.stopAndChange(nil) }},
+		"stop":           {inject: (*injection).stopGracefully},
 		"pause":          {inject: (*injection).pauseNodes},
 		"partition":      {inject: newLinkFault(true, true, 0, 0)},
 		"block-inbound":  {inject: newLinkFault(true, false, 0, 0)},
@@ -57,6 +58,7 @@ func listFaultKinds() map[string]faultKind {
 		"empty-disk":     {inject: func(i *injection) (func() error, error) { return i.stopAndChange(removeData) }},
 		"flip-bit":       {inject: func(i *injection) (func() error, error) { return i.stopAndChange(i.flipBit) }},
 		"old-disk":       {inject: (*injection).backUpDisks},
+		"write-error":    {inject: (*injection).failWrites},
 		"power-loss":     {inject: func(i *injection) (func() error, error) { return i.stopAndChange(i.dropUnsyncedWrites) }, needsVolume: true},
 		"slow-disk":      {inject: (*injection).stallDisks, needsVolume: true},
 		"full-disk":      {inject: (*injection).fillDisks, needsVolume: true},
@@ -72,6 +74,11 @@ func (i *injection) stopAndChange(change func(devcluster.Node) error) (func() er
 	return func() error { return i.startNodes(i.targets) }, err
 }
 
+func (i *injection) stopGracefully() (func() error, error) {
+	err := forEachNode(i.targets, func(node devcluster.Node) error { return i.StopNode(node, syscall.SIGTERM) })
+	return func() error { return i.startNodes(i.targets) }, err
+}
+
 func forEachNode(nodes []devcluster.Node, action func(devcluster.Node) error) (err error) {
 	for _, node := range nodes {
 		err = errors.Join(err, action(node))
@@ -81,6 +88,16 @@ func forEachNode(nodes []devcluster.Node, action func(devcluster.Node) error) (e
 
 func (i *injection) pauseNodes() (func() error, error) {
 	return func() error { return i.signalNodes(i.targets, syscall.SIGCONT) }, i.signalNodes(i.targets, syscall.SIGSTOP)
+}
+
+// failWrites makes every write to a file fail with EFBIG, those of the node's attempts to recover too.
+func (i *injection) failWrites() (func() error, error) {
+	limitFileSize := func(limit string) error {
+		return forEachNode(i.targets, func(node devcluster.Node) error {
+			return runProgram("prlimit", fmt.Sprint("--pid=", i.GetPID(node)), "--fsize="+limit+":")
+		})
+	}
+	return func() error { return limitFileSize("unlimited") }, limitFileSize("0")
 }
 
 // newLinkFault impairs the traffic between the targets and the other nodes, but not with subscribers.

@@ -42,6 +42,8 @@ type Config struct {
 	// Workload.Seed also determines the targets of the faults.
 	Workload load.Workload
 	Script   Script
+	// Procedure, if not nil, runs after Script while the load continues. It may call runtime.Goexit, as a test does.
+	Procedure func(*Controls)
 	// Output receives one line per fault.
 	Output io.Writer
 }
@@ -161,7 +163,12 @@ func (r *runner) recordHistory(ctx context.Context) (err error) {
 		r.result.Load, err = generator.Run(loadCtx)
 		return err
 	})
+	defer func() { _ = group.Wait() }() // Only Config.Procedure can leave earlier.
+	defer stopLoad()
 	incomplete := r.runScript(ctx)
+	if incomplete == nil && r.config.Procedure != nil {
+		incomplete = r.runProcedure(ctx, config.History)
+	}
 	stopLoad()
 	if err := group.Wait(); err != nil {
 		return err
@@ -238,21 +245,12 @@ func (r *runner) resolveTargets(ctx context.Context, faults []Fault) (injections
 }
 
 func (r *runner) runFault(ctx context.Context, fault Fault, injection *injection, result *FaultResult) error {
-	result.Kind = fault.Kind
-	for _, node := range injection.targets {
-		result.Nodes = append(result.Nodes, node.Name)
+	active, err := r.injectFault(fault.Kind, injection)
+	if err != nil {
+		*result = FaultResult{Kind: fault.Kind, Nodes: fault.Targets}
+		return err
 	}
-	repair, err := listFaultKinds()[fault.Kind].inject(injection)
-	if err == nil {
-		start := time.Now()
-		result.Start, result.Detail = start.Sub(r.start).Seconds(), injection.detail
-		fmt.Fprintf(r.config.Output, "%7.1fs  %s %v for %v %s\n", result.Start, fault.Kind, result.Nodes, fault.Duration, result.Detail)
-		err = acmeclient.Sleep(ctx, fault.Duration)
-		result.End = time.Since(r.start).Seconds()
-		r.faults.Write(history.Record{Fault: &history.Fault{Kind: fault.Kind, Nodes: result.Nodes, Start: r.faults.ConvertTime(start), End: r.faults.Now()}})
-	}
-	if repair != nil {
-		err = errors.Join(err, repair())
-	}
+	err = errors.Join(acmeclient.Sleep(ctx, fault.Duration), active.Repair())
+	*result = active.result
 	return err
 }

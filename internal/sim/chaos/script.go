@@ -80,8 +80,8 @@ func parseStep(line string) (step Step, err error) {
 			return step, fmt.Errorf(`found %q, expected "KIND TARGETS DURATION" or "sleep DURATION"`, strings.TrimSpace(text))
 		}
 		fault := Fault{Kind: fields[0], Targets: strings.Split(fields[1], ",")}
-		if _, known := listFaultKinds()[fault.Kind]; !known {
-			return step, fmt.Errorf("fault kind is %q, expected one of %v", fault.Kind, slices.Sorted(maps.Keys(listFaultKinds())))
+		if err := checkFaultKind(fault.Kind); err != nil {
+			return step, err
 		}
 		if fault.Duration, err = parseDuration(fields[2]); err != nil {
 			return step, err
@@ -89,6 +89,13 @@ func parseStep(line string) (step Step, err error) {
 		step.Faults = append(step.Faults, fault)
 	}
 	return step, nil
+}
+
+func checkFaultKind(kind string) error {
+	if _, known := listFaultKinds()[kind]; !known {
+		return fmt.Errorf("fault kind is %q, expected one of %v", kind, slices.Sorted(maps.Keys(listFaultKinds())))
+	}
+	return nil
 }
 
 func parseDuration(text string) (time.Duration, error) {

@@ -161,6 +161,11 @@ func listClientMutations() []mutation {
 		{"issuance during an outage", []Promise{Outage}, func(f *fixture) { f.orders[3].Scheduled = outageStart }},
 		{"issuance during an unrecorded outage", []Promise{Outage}, func(f *fixture) { f.config.Outages = []Interval{{10 * second, 20 * second}} }},
 		{"issuance with 2 mirrors down", nil, func(f *fixture) { f.orders[3].Scheduled = outageStart - 5*second }},
+		{"issuance during a partition", []Promise{Outage}, func(f *fixture) { f.orders[3].Scheduled, f.faults[0].Fault.Kind = outageStart, "partition" }},
+		{"issuance on the mirrors' side of a partition", nil, func(f *fixture) {
+			f.orders[3].Scheduled, f.faults[0].Fault.Kind = outageStart, "partition"
+			f.faults[0].Fault.Nodes = append(f.faults[0].Fault.Nodes, "sequencer-1", "sequencer-2")
+		}},
 		{"issuance as the outage ends", nil, func(f *fixture) { f.orders[3].Scheduled = outageEnd - second/4 }},
 		{"wrong response is accepted", []Promise{Validation}, func(f *fixture) { f.failedOrder.Invalid = false }},
 		{"wrong response is accepted later", []Promise{Validation}, func(f *fixture) {

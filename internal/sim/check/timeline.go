@@ -51,13 +51,23 @@ func (c *checker) buildTimeline() timeline {
 	return result
 }
 
-// findOutages sweeps over the recorded faults that stop a mirror's responses. A node has one fault at a time.
+// stopsResponses reports whether fault keeps its nodes from answering the sequencer.
+func stopsResponses(fault *history.Fault) bool {
+	switch fault.Kind {
+	case "kill", "stop", "pause", "empty-disk", "flip-bit", "power-loss":
+		return true
+	case "partition", "block-inbound", "block-outbound": // The nodes of such a fault still reach each other.
+		return !slices.ContainsFunc(fault.Nodes, func(node string) bool { return strings.HasPrefix(node, "sequencer-") })
+	}
+	return false
+}
+
+// findOutages sweeps over the recorded faults. A mirror has one at a time.
 func (c *checker) findOutages() (outages []Interval) {
-	stoppingKinds := []string{"kill", "pause", "partition", "block-inbound", "block-outbound", "empty-disk", "flip-bit", "power-loss"}
 	changes := map[history.Time]int{}
 	for _, fault := range c.faults {
 		for _, node := range fault.Nodes {
-			if c.config.Mirrors[node] != "" && slices.Contains(stoppingKinds, fault.Kind) {
+			if c.config.Mirrors[node] != "" && stopsResponses(fault) {
 				changes[fault.Start]--
 				changes[fault.End]++
 			}

@@ -1,0 +1,142 @@
+package e2e
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/alecthomas/kong"
+
+	"heliotrope.example/mtca/internal/devcluster"
+	"heliotrope.example/mtca/internal/sim/chaos"
+	"heliotrope.example/mtca/internal/sim/check"
+	"heliotrope.example/mtca/internal/testcluster"
+	"heliotrope.example/mtca/internal/testutil"
+)
+
+// faultRun is a cluster with one shard under load, whose clients and mirror requests are recorded. Its methods fail the
+// test on an error.
+type faultRun struct {
+	*chaos.Controls
+	t *testing.T
+}
+
+// recordFaultRun runs procedure, and checks the history against the final logs. workloadFlags are those of "mtca-sim load".
+func recordFaultRun(t *testing.T, procedure func(*faultRun), workloadFlags ...string) *chaos.Result {
+	t.Helper()
+	config := chaos.Config{Program: testcluster.BuildProgram(t, "mtca"), Directory: t.TempDir(), Output: t.Output()}
+	basePort := testcluster.ReservePorts(t)
+	config.DevFlags = []string{"--shards=1", fmt.Sprint("--base-port=", basePort), fmt.Sprint("--http01-port=", basePort+testcluster.FreePortOffset)}
+	defaults := []string{"--rate=100", "--accounts=20", "--warm-up=1s", "--retry", "--order-timeout=15s", "--fail-fraction=0.01"}
+	_, err := kong.Must(&config.Workload).Parse(slices.Concat(defaults, workloadFlags))
+	checkError(t, err)
+	config.Procedure = func(controls *chaos.Controls) {
+		run := &faultRun{controls, t}
+		run.waitForEntries(1)
+		procedure(run)
+	}
+	result, err := chaos.Run(t.Context(), config)
+	checkError(t, err)
+	return result
+}
+
+// requireEveryPromise fails the test unless the run was correct, at whatever speed.
+func requireEveryPromise(t *testing.T, result *chaos.Result) {
+	t.Helper()
+	if err := (chaos.Scenario{}).Judge(result, false); err != nil {
+		checkError(t, result.WriteText(t.Output()))
+		t.Fatal(err)
+	}
+	requireAudit(t, result)
+}
+
+// requireAudit requires what must hold even beyond the fault model: all signed checkpoints and subtrees are consistent,
+// the served entries hash to the signed root, and every received certificate verifies and is stored on a quorum of mirrors.
+func requireAudit(t *testing.T, result *chaos.Result) {
+	t.Helper()
+	for _, promise := range []check.Promise{check.NoFork, check.MirrorOrder, check.CopiesAgree, check.Certificates, check.Logged, check.Stored} {
+		verdict := result.Promises[slices.IndexFunc(result.Promises, func(verdict check.Verdict) bool { return verdict.Promise == promise })]
+		if verdict.Outcome != check.Passed {
+			t.Errorf("%s: %s, with %s\n%s", verdict.Description, verdict.Outcome, verdict.FormatCounts(), strings.Join(verdict.Examples, "\n"))
+		}
+	}
+	if result.Incomplete != "" || result.Load.WrongAnswers > 0 {
+		t.Errorf("the run has %d wrong answers, and the recovery error %q", result.Load.WrongAnswers, result.Incomplete)
+	}
+}
+
+func (r *faultRun) injectFault(kind string, targets ...string) *chaos.ActiveFault {
+	r.t.Helper()
+	fault, err := r.InjectFault(r.t.Context(), kind, targets...)
+	checkError(r.t, err)
+	return fault
+}
+
+func (r *faultRun) repairFaults(faults ...*chaos.ActiveFault) {
+	r.t.Helper()
+	for _, fault := range faults {
+		checkError(r.t, fault.Repair())
+	}
+}
+
+// waitUntilIssuing waits for the recovery, and then for new entries.
+func (r *faultRun) waitUntilIssuing() {
+	r.t.Helper()
+	checkError(r.t, r.WaitUntilRecovered(r.t.Context()))
+	r.waitForEntries(50)
+}
+
+// fetchPublishedSize returns the largest size that a reader serves, or 0.
+func (r *faultRun) fetchPublishedSize() (size uint64) {
+	for _, logURL := range r.Endpoints.ReaderLogURLs {
+		if checkpoint, err := testcluster.FetchCheckpoint(r.t.Context(), logURL); err == nil {
+			size = max(size, checkpoint.Size)
+		}
+	}
+	return size
+}
+
+// waitForEntries waits until count more entries are certified.
+func (r *faultRun) waitForEntries(count uint64) {
+	r.t.Helper()
+	expected := r.fetchPublishedSize() + count
+	testutil.WaitUntil(r.t, testcluster.Timeout, func() error {
+		if size := r.fetchPublishedSize(); size < expected {
+			return fmt.Errorf("the published size is %d, expected %d", size, expected)
+		}
+		return nil
+	})
+}
+
+// waitForReason waits until one of nodes is not ready, with a reason that contains text.
+func (r *faultRun) waitForReason(nodes []devcluster.Node, text string) {
+	r.t.Helper()
+	testutil.WaitUntil(r.t, testcluster.Timeout, func() error {
+		statuses := devcluster.CollectStatuses(r.t.Context(), nodes)
+		for _, status := range statuses {
+			if !status.Ready && strings.Contains(status.Reason, text) {
+				return nil
+			}
+		}
+		return fmt.Errorf("statuses are %+v, expected the reason %q", statuses, text)
+	})
+}
+
+func (r *faultRun) listGroup(group string) []devcluster.Node {
+	return slices.DeleteFunc(slices.Clone(r.Endpoints.Nodes), func(node devcluster.Node) bool { return node.Group != group })
+}
+
+// newSubscriber returns a retrying subscriber that uses only the frontend at index. If account is not nil, the
+// subscriber shares its account.
+func (r *faultRun) newSubscriber(frontendIndex int, account *testcluster.Subscriber) *testcluster.Subscriber {
+	r.t.Helper()
+	cluster := &testcluster.Cluster{Endpoints: r.Endpoints}
+	cluster.LoadBalancer.AddAddress(r.Endpoints.FrontendAddresses[frontendIndex])
+	subscriber := cluster.NewSubscriber(r.t)
+	subscriber.Client.Retry = true
+	if account != nil {
+		subscriber.Account = account.Account
+	}
+	return subscriber
+}

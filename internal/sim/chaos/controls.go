@@ -1,0 +1,82 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"heliotrope.example/mtca/internal/devcluster"
+	"heliotrope.example/mtca/internal/sim/history"
+)
+
+// Controls lets a Config.Procedure do what a Script cannot: overlap faults freely, and act between them.
+type Controls struct {
+	// Endpoints has the nodes' actual configuration files and data directories.
+	Endpoints *devcluster.Endpoints
+	// History takes the records of the procedure's own orders. A leaf without an order fails the run.
+	History *history.Writer
+
+	runner *runner
+}
+
+// ActiveFault is a fault that is in effect until Repair.
+type ActiveFault struct {
+	Nodes []devcluster.Node
+
+	runner *runner
+	result FaultResult
+	start  time.Time
+	repair func() error
+}
+
+// InjectFault starts a fault on targets, which are as in a Script.
+func (c *Controls) InjectFault(ctx context.Context, kind string, targets ...string) (*ActiveFault, error) {
+	if err := checkFaultKind(kind); err != nil {
+		return nil, err
+	}
+	injections, err := c.runner.resolveTargets(ctx, []Fault{{Kind: kind, Targets: targets}})
+	if err != nil {
+		return nil, err
+	}
+	return c.runner.injectFault(kind, injections[0])
+}
+
+// WaitUntilRecovered waits until every node is ready, and every reader and mirror has caught up.
+func (c *Controls) WaitUntilRecovered(ctx context.Context) error {
+	return c.runner.waitUntilRecovered(ctx)
+}
+
+// injectFault undoes a partial injection before it returns an error.
+func (r *runner) injectFault(kind string, injection *injection) (*ActiveFault, error) {
+	repair, err := listFaultKinds()[kind].inject(injection)
+	if err != nil {
+		if repair != nil {
+			err = errors.Join(err, repair())
+		}
+		return nil, err
+	}
+	active := &ActiveFault{Nodes: injection.targets, runner: r, start: time.Now(), repair: repair}
+	active.result = FaultResult{Kind: kind, Detail: injection.detail, Start: active.start.Sub(r.start).Seconds()}
+	for _, node := range injection.targets {
+		active.result.Nodes = append(active.result.Nodes, node.Name)
+	}
+	fmt.Fprintf(r.config.Output, "%7.1fs  %s %v %s\n", active.result.Start, kind, active.result.Nodes, injection.detail)
+	return active, nil
+}
+
+// Repair records the fault in the history and ends it, without waiting for the recovery.
+func (f *ActiveFault) Repair() error {
+	faults := f.runner.faults
+	f.result.End = time.Since(f.runner.start).Seconds()
+	faults.Write(history.Record{Fault: &history.Fault{Kind: f.result.Kind, Nodes: f.result.Nodes, Start: faults.ConvertTime(f.start), End: faults.Now()}})
+	return f.repair()
+}
+
+// runProcedure runs Config.Procedure, and waits for the recovery.
+func (r *runner) runProcedure(ctx context.Context, clients *history.Writer) error {
+	endpoints := *r.Endpoints
+	endpoints.Nodes = r.nodes
+	r.config.Procedure(&Controls{Endpoints: &endpoints, History: clients, runner: r})
+	return r.waitUntilRecovered(ctx)
+}
