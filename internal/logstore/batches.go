@@ -22,7 +22,8 @@ const (
 	batchFileSuffix = ".batches"
 )
 
-// ErrNoBatch reports an index whose batch record is deleted or not yet stored.
+// ErrNoBatch reports an index whose batch record has expired. Clients get a final answer for it, so a record that
+// is merely missing on this node is another error.
 var ErrNoBatch = errors.New("no batch record")
 
 // BatchStore holds the contiguous batch records of one log in append-only files, each named after
@@ -237,7 +238,7 @@ func (s *BatchStore) findFrame(index uint64) (source *batchFile, found frame, er
 	case i < len(frames):
 		return source, frames[i], nil
 	case isLast:
-		return source, frame{}, fmt.Errorf("%w: index %d is not certified", ErrNoBatch, index)
+		return source, frame{}, fmt.Errorf("the stored batch records end before index %d", index)
 	default:
 		return source, frame{}, fmt.Errorf("%w: %s ends before index %d", tilestore.ErrCorrupt, s.formatPath(source.start), index)
 	}

@@ -124,6 +124,9 @@ func TestExpiredBatchFilesAreDeleted(t *testing.T) {
 	if _, err := log.Batches.Read(2*recordsPerFile - 1); len(names) != 2 || !errors.Is(err, ErrNoBatch) {
 		t.Errorf("files %q and error %v for an expired record; expected 2 files and ErrNoBatch", names, err)
 	}
+	if _, err := log.Batches.Read(target.Size); err == nil || errors.Is(err, ErrNoBatch) {
+		t.Errorf("error %v for a record beyond the last; expected one other than ErrNoBatch", err)
+	}
 	checkBatches(t, log, 2*recordsPerFile, target.Size)
 }
 
