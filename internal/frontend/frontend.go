@@ -7,7 +7,7 @@ import (
 	"context"
 	"encoding/json/v2"
 	"log/slog"
-	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 
@@ -84,16 +84,15 @@ type Frontend struct {
 	standaloneProperties []byte
 	directoryLink        string
 
-	nonces         *nonce.Issuer
-	verifier       *sigverify.Verifier
-	accounts       *accountCache
-	subtrees       *subtreeCache
-	recent         recentOrders
-	blockedKeys    blockedKeySet
-	limiter        *quota.Limiter
-	gate           *admission.Gate
-	connectionGate *admission.Gate
-	probe          *admission.Probe
+	nonces      *nonce.Issuer
+	verifier    *sigverify.Verifier
+	accounts    *accountCache
+	subtrees    *subtreeCache
+	recent      recentOrders
+	blockedKeys blockedKeySet
+	limiter     *quota.Limiter
+	gate        *admission.Gate
+	probe       *admission.Probe
 	// requestSlots and jobSlots are shared fairly between accounts.
 	requestSlots, jobSlots *admission.Pool
 	// jobs holds the validations and finalizations in progress, which outlive their requests.
@@ -113,7 +112,7 @@ func New(config Config, settings Settings) (*Frontend, error) {
 	f := &Frontend{
 		config: config, urls: urlSet{config.BaseURL}, metrics: newMetrics(config.Registerer),
 		nonces: nonces, verifier: sigverify.NewAccountVerifier(), accounts: newAccountCache(), subtrees: newSubtreeCache(),
-		limiter: quota.NewLimiter(config.Mux), gate: admission.NewGate(), connectionGate: admission.NewGate(),
+		limiter: quota.NewLimiter(config.Mux), gate: admission.NewGate(),
 		requestSlots: admission.NewPool(maxRequestCount), jobSlots: admission.NewPool(config.MaxJobCount),
 		jobs:                 jobSet{running: make(map[jobKey]*runningJob)},
 		directoryLink:        formatLink(config.BaseURL+pathDirectory, "index"),
@@ -132,14 +131,13 @@ func New(config Config, settings Settings) (*Frontend, error) {
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	f.background.Go(f.followBlockedKeys)
 	f.background.Go(func() { f.gate.Run(f.ctx, f.probe.WaitForCPU) })
-	f.background.Go(func() { f.connectionGate.Run(f.ctx, f.probe.WaitForCPU) })
 	return f, nil
 }
 
-// PaceListener returns a listener that accepts more slowly while the CPU is saturated. A TLS handshake
-// costs as much as an order, and comes before any request can be refused.
-func (f *Frontend) PaceListener(listener net.Listener) net.Listener {
-	return admission.Listener{Listener: listener, Gate: f.connectionGate}
+// AdmitHandshake waits until the CPU has time for a TLS handshake with address, and reports false
+// if that takes too long. A handshake comes before any request can be refused.
+func (f *Frontend) AdmitHandshake(address netip.Addr) bool {
+	return f.gate.AdmitHandshake(formatAddressSubject(address))
 }
 
 // Reload applies settings to later requests.

@@ -113,7 +113,7 @@ func (f *Frontend) dispatch(e *exchange, target endpoint) (err error) {
 	} else {
 		client = formatAddressSubject(e.Address)
 	}
-	if target.startsWork && !f.gate.Admit(client) {
+	if target.startsWork && !f.gate.AdmitRequest(client) {
 		return newUnavailable("the service is overloaded")
 	}
 	slot, ok := f.requestSlots.Acquire(client)

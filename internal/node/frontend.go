@@ -44,8 +44,9 @@ func (n *node) startFrontend() (*role, error) {
 	frontend.LookUpEvidence.Handle(n.admin, func(_ context.Context, request *frontend.EvidenceRequest) (*frontend.EvidenceReport, error) {
 		return server.FetchEvidence(request.Serial)
 	})
-	public := httpsserver.New(server.PaceListener(n.publicListener), httpsserver.Config{
-		Handler: server.Serve, TLS: n.newPublicTLSConfig(), MaxConnectionCount: connectionCount, Logger: n.logger,
+	public := httpsserver.New(n.publicListener, httpsserver.Config{
+		Handler: server.Serve, AdmitHandshake: server.AdmitHandshake,
+		TLS: n.newPublicTLSConfig(), MaxConnectionCount: connectionCount, Logger: n.logger,
 	})
 	n.runServer("public", public.Serve)
 	return &role{

@@ -23,8 +23,7 @@ func TestGateUnderOverload(t *testing.T) {
 			busyUntil = time.Now().Add(backlog)
 			return backlog
 		}
-		gate := NewGate()
-		gate.budget, gate.tokens = 64, 64
+		gate := newGate(2)
 		ctx, cancel := context.WithCancel(t.Context())
 		var runner sync.WaitGroup
 		defer runner.Wait()
@@ -36,8 +35,8 @@ func TestGateUnderOverload(t *testing.T) {
 		send := func(client string) {
 			requests.Go(func() {
 				startTime := time.Now()
-				admitted := gate.Admit(client)
-				if time.Since(startTime) > MaxWait+time.Second {
+				admitted := gate.AdmitRequest(client)
+				if time.Since(startTime) > maxRequestWait+time.Second {
 					t.Errorf("Admit took %v", time.Since(startTime))
 				}
 				switch {
@@ -54,7 +53,7 @@ func TestGateUnderOverload(t *testing.T) {
 		// Four other clients, none of which shares the flood's queue, offer half of the capacity.
 		var others []string
 		for i := 0; len(others) < 4; i++ {
-			if client := fmt.Sprint(i); gate.selectQueue(client) != gate.selectQueue("flood") {
+			if client := fmt.Sprint(i); gate.requests.selectBucket(client) != gate.requests.selectBucket("flood") {
 				others = append(others, client)
 			}
 		}
@@ -73,31 +72,52 @@ func TestGateUnderOverload(t *testing.T) {
 }
 
 func TestCongestionLowersTheBudgetAndDemandRaisesIt(t *testing.T) {
-	gate := NewGate()
+	gate := newGate(2)
 	for range 100 {
 		gate.ReportCongestion()
 		gate.grantBudget(0)
 	}
-	if gate.tokens != minBudget {
-		t.Fatalf("tokens = %d, expected %d", gate.tokens, minBudget)
+	if gate.requests.tokens != minBudget || gate.handshakes.tokens != 2*minHandshakesPerCPU {
+		t.Fatalf("%d request and %d handshake tokens, expected %d and %d", gate.requests.tokens, gate.handshakes.tokens, minBudget, 2*minHandshakesPerCPU)
 	}
 	for range 100 {
-		gate.enqueue(0)
+		gate.requests.push(0, 1)
 		gate.grantBudget(0)
 	}
-	if gate.tokens < 1000 {
-		t.Errorf("tokens = %d after a second of demand, expected at least 1000", gate.tokens)
+	if gate.requests.tokens < 1000 {
+		t.Errorf("tokens = %d after a second of demand, expected at least 1000", gate.requests.tokens)
 	}
 }
 
-func TestFullGateDisplacesTheLongestQueue(t *testing.T) {
-	gate := NewGate()
+func TestFullQueueDisplacesTheLongestBucket(t *testing.T) {
+	const maxLength = 100
+	var queue fairQueue
 	var newest chan bool
-	for range maxWaiterCount {
-		newest = gate.enqueue(0)
+	for range maxLength {
+		newest = queue.push(0, maxLength)
 	}
-	if gate.enqueue(0) != nil || gate.enqueue(1) == nil || len(newest) != 1 || <-newest {
-		t.Error("expected the other client to displace the newest request of the long queue")
+	if queue.push(0, maxLength) != nil || queue.push(1, maxLength) == nil || len(newest) != 1 || <-newest {
+		t.Error("expected the other client to displace the newest waiter of the long bucket")
+	}
+}
+
+// Refused requests free their connections, so that clients stop opening new ones.
+func TestWaitingHandshakesShortenTheRequestQueue(t *testing.T) {
+	gate := newGate(1)
+	for range queueLengthPerCPU - 1 {
+		gate.requests.push(0, queueLengthPerCPU)
+	}
+	other := gate.requests.push(1, queueLengthPerCPU)
+	const handshakeCount = 10 * queueLengthPerCPU
+	for range handshakeCount {
+		gate.handshakes.push(0, handshakeCount)
+	}
+	gate.grantBudget(time.Second)
+	if gate.requests.length > queueLengthPerCPU/reservedDivisor || len(other) != 1 || !<-other {
+		t.Errorf("%d requests wait, expected at most %d and the other client to be admitted", gate.requests.length, queueLengthPerCPU/reservedDivisor)
+	}
+	if admittedCount := handshakeCount - gate.handshakes.length; admittedCount != minHandshakesPerCPU {
+		t.Errorf("a late tick admitted %d handshakes, expected %d", admittedCount, minHandshakesPerCPU)
 	}
 }
 

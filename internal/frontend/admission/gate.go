@@ -1,9 +1,8 @@
 // Package admission decides which new work an overloaded frontend accepts. Requests of accepted
-// orders bypass it, so they get the CPU first.
+// orders bypass it, so they get the CPU first. journal/admission-control.md explains the constants.
 package admission
 
 import (
-	"container/list"
 	"context"
 	"hash/maphash"
 	"math"
@@ -13,105 +12,92 @@ import (
 )
 
 const (
-	// MaxWait is the longest time for which a request waits for admission.
-	MaxWait = 2 * time.Second
-	// Requests that have waited without a break for MaxWait show overload, not a burst. Waiting then
-	// only makes clients open more connections, so it is cut to overloadWait.
-	overloadWait = 200 * time.Millisecond
+	// maxRequestWait and maxHandshakeWait are the longest waits for admission.
+	maxRequestWait   = 2 * time.Second
+	maxHandshakeWait = 10 * time.Second
 
 	tickInterval = 10 * time.Millisecond
 	// A tick that is later than targetDelay shows that requests queue for the CPU. An order passes
 	// through that queue about ten times.
 	targetDelay = 50 * time.Millisecond
 
-	// The budget is the number of admissions per tick.
+	// The budget is the number of requests that are admitted per tick.
 	minBudget           = 4
 	initialBudgetPerCPU = 32
 	// A decrease is in proportion to the delay, within these bounds.
 	minDecreaseFactor, maxDecreaseFactor = 0.5, 0.85
 	increaseFactor                       = 1.05
 
-	queueCount     = 1024
-	maxWaiterCount = 4096
+	// More handshakes than requests are admitted, so that some new connections get a refusal and
+	// carry their client's next request. The minimum applies when a shard has lowered the budget.
+	handshakesPerRequest = 2
+	minHandshakesPerCPU  = 16
+
+	// A waiting request occupies an HTTP/1.1 connection, so its client opens another one, whose
+	// handshake costs half as much as an order. The queue therefore holds under a second of work.
+	queueLengthPerCPU, maxQueueLength = 512, 4096
+	// Waiting handshakes count against that length, but leave 1/reservedDivisor of it to requests.
+	reservedDivisor = 8
+	// maxHandshakeQueueLength exceeds the connections that arrive during a leader election.
+	maxHandshakeQueueLength = 32768
 )
 
-type waiter struct {
-	startTime time.Time
-	admitted  chan bool
-}
-
-// Gate limits the admission rate to what the process and the shards can finish, and divides that
-// rate evenly between the clients that have requests waiting. It is safe for concurrent use.
+// Gate limits the rate of new requests and TLS handshakes to what the process and the shards can
+// finish, and divides it evenly between the clients that are waiting. It is safe for concurrent use.
 type Gate struct {
-	seed maphash.Seed
-	wake chan struct{}
+	queueLength, minHandshakeBudget int
+	wake                            chan struct{}
 
-	mutex     sync.Mutex
-	budget    float64
-	tokens    int // positive only while no request waits
-	congested bool
-	// Clients share queues by hash. active holds the indexes of the non-empty ones, in serving order.
-	queues        [queueCount][]waiter
-	active        list.List
-	waiterCount   int
-	lastEmptyTime time.Time // when waiterCount was last 0
-	longest       int       // a queue that is close to the longest
+	mutex                sync.Mutex
+	budget               float64
+	congested            bool
+	requests, handshakes fairQueue
 }
 
 // NewGate returns a gate, which needs a call of Run.
-func NewGate() *Gate {
-	budget := initialBudgetPerCPU * runtime.GOMAXPROCS(0)
-	return &Gate{seed: maphash.MakeSeed(), wake: make(chan struct{}, 1), budget: float64(budget), tokens: budget}
+func NewGate() *Gate { return newGate(runtime.GOMAXPROCS(0)) }
+
+func newGate(cpuCount int) *Gate {
+	g := &Gate{
+		queueLength: min(queueLengthPerCPU*cpuCount, maxQueueLength), minHandshakeBudget: minHandshakesPerCPU * cpuCount,
+		wake: make(chan struct{}, 1), budget: float64(initialBudgetPerCPU * cpuCount),
+	}
+	g.requests.seed, g.handshakes.seed = maphash.MakeSeed(), maphash.MakeSeed()
+	g.grantBudget(0)
+	return g
 }
 
-// Admit reports, within about MaxWait, whether a request of client may proceed.
-func (g *Gate) Admit(client string) bool {
+// AdmitRequest reports, within about 2 s, whether a request of client may start new work.
+func (g *Gate) AdmitRequest(client string) bool {
 	g.mutex.Lock()
-	if float64(g.tokens) <= g.budget/2 {
+	return g.unlockAndWait(&g.requests, client, g.getRequestQueueLength())
+}
+
+// AdmitHandshake reports, within about 10 s, whether a TLS handshake of client may start.
+func (g *Gate) AdmitHandshake(client string) bool {
+	g.mutex.Lock()
+	return g.unlockAndWait(&g.handshakes, client, maxHandshakeQueueLength)
+}
+
+func (g *Gate) getRequestQueueLength() int {
+	return max(g.queueLength-g.handshakes.length, g.queueLength/reservedDivisor)
+}
+
+func (g *Gate) unlockAndWait(queue *fairQueue, client string, maxLength int) bool {
+	if float64(queue.tokens) <= g.budget/2 {
 		select {
 		case g.wake <- struct{}{}:
 		default:
 		}
 	}
-	if g.tokens > 0 {
-		g.tokens--
+	if queue.tokens > 0 {
+		queue.tokens--
 		g.mutex.Unlock()
 		return true
 	}
-	admitted := g.enqueue(g.selectQueue(client))
+	admitted := queue.push(queue.selectBucket(client), maxLength)
 	g.mutex.Unlock()
 	return admitted != nil && <-admitted
-}
-
-func (g *Gate) selectQueue(client string) int {
-	return int(maphash.String(g.seed, client) % queueCount)
-}
-
-// enqueue returns nil if the request is refused at once. When all slots are taken, a request
-// displaces the newest one of a longer queue, so a flooding client only loses its own requests.
-func (g *Gate) enqueue(index int) chan bool {
-	if g.waiterCount >= maxWaiterCount {
-		longest := g.queues[g.longest]
-		if len(longest) <= len(g.queues[index])+1 {
-			return nil
-		}
-		longest[len(longest)-1].admitted <- false
-		g.queues[g.longest] = longest[:len(longest)-1]
-		g.waiterCount--
-	}
-	if len(g.queues[index]) == 0 {
-		g.active.PushBack(index)
-	}
-	added := waiter{time.Now(), make(chan bool, 1)}
-	if g.waiterCount == 0 {
-		g.lastEmptyTime = added.startTime
-	}
-	g.queues[index] = append(g.queues[index], added)
-	g.waiterCount++
-	if len(g.queues[index]) > len(g.queues[g.longest]) {
-		g.longest = index
-	}
-	return added.admitted
 }
 
 // ReportCongestion lowers the rate because a shard or the validations cannot keep up.
@@ -140,7 +126,7 @@ func (g *Gate) Run(ctx context.Context, waitForCPU func()) {
 	}
 }
 
-// grantBudget adjusts the budget to delay, spends it, and reports whether requests still wait.
+// grantBudget adjusts the budget to delay, spends it, and reports whether anything still waits.
 func (g *Gate) grantBudget(delay time.Duration) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -148,50 +134,25 @@ func (g *Gate) grantBudget(delay time.Duration) bool {
 	case delay > targetDelay || g.congested:
 		factor := min(max(float64(targetDelay)/float64(max(delay, 1)), minDecreaseFactor), maxDecreaseFactor)
 		// A budget far above the demand would take many ticks to have an effect.
-		g.budget = max(min(g.budget*factor, 2*(g.budget-float64(g.tokens))), minBudget)
-	case g.waiterCount > 0:
+		g.budget = max(min(g.budget*factor, 2*(g.budget-float64(g.requests.tokens))), minBudget)
+	case g.requests.length+g.handshakes.length > 0:
 		g.budget = g.budget*increaseFactor + 1
 	}
 	g.congested = false
 
-	now, wait := time.Now(), MaxWait
-	if now.Sub(g.lastEmptyTime) > MaxWait {
-		wait = overloadWait + max(delay, 0)
-	}
-	for element := g.active.Front(); element != nil; {
-		current, index := element, element.Value.(int)
-		element = element.Next()
-		for len(g.queues[index]) > 0 && now.Sub(g.queues[index][0].startTime) >= wait {
-			g.answerOldest(current, false)
-		}
-		if len(g.queues[index]) > len(g.queues[g.longest]) {
-			g.longest = index
-		}
-	}
-	for g.tokens = int(g.budget); g.tokens > 0 && g.waiterCount > 0; g.tokens-- {
-		element := g.active.Front()
-		g.active.MoveToBack(element)
-		g.answerOldest(element, true)
-	}
-	return g.waiterCount > 0
+	g.handshakes.refuseExcess(maxHandshakeWait, maxHandshakeQueueLength)
+	g.handshakes.grantTokens(max(handshakesPerRequest*int(g.budget), g.minHandshakeBudget))
+	g.requests.refuseExcess(maxRequestWait, g.getRequestQueueLength())
+	g.requests.grantTokens(int(g.budget))
+	return g.requests.length+g.handshakes.length > 0
 }
 
-func (g *Gate) answerOldest(element *list.Element, admitted bool) {
-	queue := &g.queues[element.Value.(int)]
-	(*queue)[0].admitted <- admitted
-	g.waiterCount--
-	if *queue = (*queue)[1:]; len(*queue) == 0 {
-		*queue = nil
-		g.active.Remove(element)
-	}
-}
-
-// stop refuses the waiting requests and admits all later ones, which then meet the closed frontend.
+// stop refuses all waiters and admits all later arrivals, which then meet the closed frontend.
 func (g *Gate) stop() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	for g.waiterCount > 0 {
-		g.answerOldest(g.active.Front(), false)
+	for _, queue := range []*fairQueue{&g.requests, &g.handshakes} {
+		queue.refuseExcess(0, 0)
+		queue.tokens = math.MaxInt
 	}
-	g.tokens = math.MaxInt
 }

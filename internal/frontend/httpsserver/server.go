@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"runtime/debug"
 	"time"
 
@@ -37,7 +38,9 @@ const (
 // Config configures a Server.
 type Config struct {
 	Handler Handler
-	TLS     *tls.Config
+	// AdmitHandshake may delay the TLS handshake of a new connection. False closes the connection.
+	AdmitHandshake func(netip.Addr) bool
+	TLS            *tls.Config
 	// MaxConnectionCount must leave file descriptors for the rest of the process.
 	MaxConnectionCount int
 	Logger             *slog.Logger
@@ -99,6 +102,13 @@ func (s *Server) Serve() error {
 
 // routeConnection completes the handshake and passes the connection to the server of its protocol.
 func (s *Server) routeConnection(accepted *connection) {
+	accepted.beginRequest() // A connection that waits for the server is not idle.
+	admitted := s.config.AdmitHandshake(accepted.address)
+	accepted.endRequest()
+	if !admitted {
+		accepted.Close()
+		return
+	}
 	secured := tls.Server(accepted, s.config.TLS)
 	err := errors.Join(accepted.SetDeadline(time.Now().Add(handshakeTimeout)), secured.HandshakeContext(s.stopping), accepted.SetDeadline(time.Time{}))
 	switch {

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"strings"
 	"sync"
 	"testing"
@@ -35,7 +36,10 @@ func startServer(t *testing.T, capacity int, handler Handler) *testServer {
 	donor := httptest.NewTLSServer(nil) // for its certificate
 	donor.Close()
 	listener := testutil.Must(net.Listen("tcp", "127.0.0.1:0"))
-	server := New(listener, Config{Handler: handler, TLS: donor.TLS, MaxConnectionCount: capacity, Logger: slog.New(slog.DiscardHandler)})
+	server := New(listener, Config{
+		Handler: handler, AdmitHandshake: func(netip.Addr) bool { return true },
+		TLS: donor.TLS, MaxConnectionCount: capacity, Logger: slog.New(slog.DiscardHandler),
+	})
 	var serving sync.WaitGroup
 	serving.Go(func() {
 		if err := server.Serve(); err != nil {
