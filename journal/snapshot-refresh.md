@@ -11,7 +11,8 @@ With ages spread over 30 days, three quarters of the clients hold no active land
 | Option | Requests | Body bytes |
 |---|---|---|
 | Tiles only | 328 | 2,641,358 |
-| **One landmark proof, tied to the checkpoint by tiles** | 12 | 122,734 |
+| One landmark proof, tied to the checkpoint by tiles | 12 | 122,734 |
+| **The same, tied by consistency proofs** | 6 | 87,342 |
 
 Considered and not built:
 
@@ -21,7 +22,7 @@ Considered and not built:
   covers its last entries.
 - **The draft's two consistency proofs per landmark.** Each repeats the upper levels of the tree. The landmark proof is
   one partition of the tree, in which no hash repeats.
-- **A proof against the current checkpoint.** It would save a few tiles, but change with every checkpoint. A proof
+- **A landmark proof against the current checkpoint.** It would change with every checkpoint. A proof
   between two landmarks is immutable, so a CDN can cache it, and the reader caches one part per landmark.
 
 ## Choice
@@ -29,5 +30,23 @@ The landmark proof, with tiles as the fallback, so that the client works with an
 same tests. A client asks only for the landmarks that it lacks. That makes it trust the hashes in its own file, so the
 file has a checksum of them; if it does not match, every old subtree is compared with the tiles.
 
-A refresh costs the simulator 2.7 ms of CPU on the shared machine: 22% for the checkpoint's four ML-DSA signatures, 22%
-for SHA-256, and most of the rest for HTTP.
+## Consistency proofs
+The first version compared the snapshot's root and the last landmark's with the checkpoint through tiles, because tiles are
+cacheable. At 10 billion leaves that was 6.5 of 12.5 requests. In profiles, tiles took 44% of the reader's CPU time, and
+hashing them 15% of the client's. A consistency proof is about 1 KB and one disk read.
+
+`mtca-sim clients --count 4000` on the log of 10 billion entries with an idle CA; cluster and clients on the same 2 cores
+of a machine at load average 100, one run each, against the same readers:
+
+| Client | Requests | Bytes | Refreshes per second of reader CPU | Client CPU, with its setup |
+|---|---|---|---|---|
+| Tiles | 12.5 | 79,343 | 911 | 12.4 s |
+| Consistency proofs | 6.0 | 52,270 | 1,538 | 8.8 s |
+
+The cost is that the proof from a snapshot's size is nearly unique to its client, so a CDN passes it to a reader. An operator
+can refuse that path, and clients then use tiles. A failed proof is never reported as a fork, because a server can send
+any bytes; the tiles decide.
+
+What remains is flat. The client spends 24% on the checkpoint's four ML-DSA signatures, 13% on the landmark proof and most
+of the rest in HTTP. The reader spends 33% in system calls, 12% on the landmark proof and 9% on consistency proofs.
+Sharing verified checkpoints between simulated clients would speed up only the simulator, and was not done.
