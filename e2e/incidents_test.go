@@ -25,7 +25,7 @@ import (
 	"heliotrope.example/mtca/internal/testutil"
 )
 
-// Each test repeats a public incident of another log, CA or Raft group. docs/guarantees.md lists the sources.
+// Each test repeats a public incident of another log, CA or Raft group.
 
 // Venafi: a replacement instance restored an outdated backup and signed inconsistent tree heads.
 func TestIncidentEveryCANodeRestoredFromBackup(t *testing.T) {

@@ -75,7 +75,8 @@ func (i *injection) stopAndChange(change func(devcluster.Node) error) (func() er
 }
 
 func (i *injection) stopGracefully() (func() error, error) {
-	err := forEachNode(i.targets, func(node devcluster.Node) error { return i.StopNode(node, syscall.SIGTERM) })
+	err := i.signalNodes(i.targets, syscall.SIGTERM)
+	err = errors.Join(err, forEachNode(i.targets, func(node devcluster.Node) error { return i.StopNode(node, 0) }))
 	return func() error { return i.startNodes(i.targets) }, err
 }
 

@@ -272,6 +272,16 @@ func TestStartIndexSkipsEarlierEntries(t *testing.T) {
 	expectOutcome(t, f.runCheck(), Failed)
 }
 
+func TestEachEntryOfSeveralRangesIsVisitedOnce(t *testing.T) {
+	f := newFixture(t, mtc.SchemeEd25519Padded)
+	f.log.Append(slices.Repeat([][]byte{f.buildEntry("other.test", generatePublicKey())}, rangeSize)...)
+	f.publishLog(f.log)
+	f.config.StartIndex, f.config.Copy = 3, new(uint(0))
+	if count, expected := f.checkPartitions(nil).Logs[1].LeafCount, int64(logSize+rangeSize-3); count != expected {
+		t.Errorf("LeafCount is %d, expected %d", count, expected)
+	}
+}
+
 func TestUnusableInputIsAnError(t *testing.T) {
 	f := newFixture(t, mtc.SchemeEd25519Padded)
 	truncated := t.TempDir()

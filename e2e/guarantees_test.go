@@ -1,0 +1,24 @@
+package e2e
+
+import (
+	"regexp"
+	"strings"
+	"testing"
+
+	"heliotrope.example/mtca/internal/sim/check"
+)
+
+func TestGuaranteesPageNamesExistingTestsAndEveryCheck(t *testing.T) {
+	page := readText(t, "../docs/guarantees.md")
+	declarations := runProgram(t, "..", "grep", "--recursive", "--no-filename", "--include=*_test.go", "^func Test", ".")
+	for _, name := range regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(page, -1) {
+		if !strings.Contains(declarations, "func "+name+"(") {
+			t.Errorf("docs/guarantees.md names %s, which does not exist", name)
+		}
+	}
+	for _, verdict := range new(check.Summary).Judge(false) {
+		if !strings.Contains(page, "`"+string(verdict.Promise)+"`") {
+			t.Errorf("docs/guarantees.md does not describe the check %s", verdict.Promise)
+		}
+	}
+}
