@@ -101,12 +101,23 @@ func (s *session) stepPeerMessage(m *raftpb.Message) {
 		if m.GetFrom() == s.leaderID && m.GetTerm() > s.hardState.Term {
 			s.logIgnored(s.node.ForgetLeader()) // The leader has stepped down.
 		}
+		if s.winsTieAgainst(m) {
+			return
+		}
 	default:
 	}
 	s.step(m)
 	if s.leaderTerm != 0 && m.GetType() == raftpb.MsgAppResp && m.GetTerm() > s.leaderTerm {
 		s.campaign() // A replica has joined in a higher term (restart rule, step 2).
 	}
+}
+
+// winsTieAgainst reports whether this replica began a campaign within the last tick that is as good
+// as that of preVote, and has the lower ID. If both granted the other's pre-vote, the vote would be
+// split, which costs another election timeout. A pre-vote that is dropped is repeated.
+func (s *session) winsTieAgainst(preVote *raftpb.Message) bool {
+	return s.election.silentTicks == 0 && s.config.ID < preVote.GetFrom() && s.node.BasicStatus().RaftState == raft.StatePreCandidate &&
+		position{preVote.GetLogTerm(), preVote.GetIndex()} == s.log.getLast()
 }
 
 // observeTerm gives the election of a new term time to finish.

@@ -57,6 +57,30 @@ func TestFailoverTakesAboutOneSecond(t *testing.T) {
 	}
 }
 
+// Replicas that resume together tick together, and draw the same jitter in a quarter of the elections.
+func TestSimultaneousCandidatesDoNotSplitTheVote(t *testing.T) {
+	g := startTestGroup(t, 3)
+	for range 40 {
+		g.commit(1)
+		oldLeader, followers := g.splitRoles()
+		oldTerm := oldLeader.replica.Status().Term
+		g.checkConvergence()
+		for _, member := range g.members {
+			member.Pause()
+		}
+		g.Run(2 * tickInterval)
+		for _, follower := range followers {
+			follower.Resume()
+		}
+		g.waitUntil(10*time.Second, "another replica leads", func() bool { return g.findLeader() != nil && g.findLeader() != oldLeader })
+		if term := g.findLeader().replica.Status().Term; term != oldTerm+1 {
+			t.Errorf("the successor of term %d leads in term %d", oldTerm, term)
+		}
+		oldLeader.Resume()
+		g.checkConvergence()
+	}
+}
+
 func TestStallOfAllReplicasKeepsTheLeader(t *testing.T) {
 	g := startTestGroup(t, 3)
 	leader, _ := g.splitRoles()
