@@ -122,6 +122,25 @@ func TestOverriddenSequencerThatLostSignedEntriesHalts(t *testing.T) {
 	}
 }
 
+// Few seeds keep the mirrors away for long enough to reach the limit, which the monitor checks.
+func TestBacklogIsBoundedWithoutAQuorumOfMirrors(t *testing.T) {
+	s := startScenario(t)
+	for _, mirror := range s.mirrors[:3] {
+		mirror.Pause()
+	}
+	filler := startFiller(s.cluster)
+	s.run(20 * time.Second)
+	if s.violation != nil || filler.acknowledgedCount == 0 {
+		t.Fatalf("after %d acknowledged entries: %v", filler.acknowledgedCount, s.violation)
+	}
+	for _, mirror := range s.mirrors[:3] {
+		mirror.Resume()
+	}
+	filler.stopped = true
+	s.waitUntil("the backlog is certified", func() bool { return filler.certifiedCount == len(filler.entries) })
+	s.finish()
+}
+
 // https://github.com/etcd-io/etcd/issues/741
 func TestDeposedShardLeaderAnswersNothingFromStaleState(t *testing.T) {
 	s := startScenario(t)

@@ -49,7 +49,7 @@ func listMutations() []mutation {
 			".", "TestSeeds", "I5 violated",
 		},
 		{
-			"no admission limit", "sequencer/handlers.go", "if err := l.checkAdmission(); err != nil {", "if err := l.checkAdmission(); err != nil && !l.check.passed {", ".", "TestSeeds", "I6 violated",
+			"no admission limit", "sequencer/handlers.go", "if err := l.checkAdmission(); err != nil {", "if err := l.checkAdmission(); err != nil && !l.check.passed {", ".", "TestBacklogIsBounded", "I6 violated",
 		},
 		{"restart rule removed", "raftgroup/restart.go", joinRule, joinAtOnce, ".", "TestSeeds", " violated"},
 		{"restart rule removed, erased replica", "raftgroup/restart.go", joinRule, joinAtOnce, ".", "TestErasedReplica", "leads without the committed entries"},
