@@ -22,6 +22,7 @@ type chaosCommand struct {
 	PrintScript     bool   `group:"Faults" help:"Print the script and exit."`
 
 	clusterFlags  `group:"Cluster"`
+	ServerCPUs    string                                                                               `name:"server-cpus" group:"Cluster" placeholder:"LIST" help:"Run the nodes on these CPUs, as in 0-1, with taskset. Start mtca-sim itself on the others."`
 	load.Workload `group:"Workload" set:"retry=true" set:"fail_fraction=0.01" set:"order_timeout=15s"` //nolint:staticcheck // kong reads repeated set tags.
 	reportFlags   `group:"Output"`
 	Directory     string `group:"Output" placeholder:"DIR" help:"A new directory that keeps the cluster, its logs and the history. Default: a temporary one, kept only after a failure."`
@@ -36,6 +37,7 @@ Scenarios: ` + strings.Join(chaos.ListScenarioNames(), ", ") + `. docs/testing.m
 Examples:
   mtca-sim chaos --scenario leader-faults --rate 1000
   mtca-sim chaos --scenario random --seed 7 --volumes --json result.json
+  taskset -c 2-9 mtca-sim chaos --scenario overload --server-cpus 0-1
   mtca-sim chaos --script faults.txt --directory run-1`
 }
 
@@ -50,7 +52,7 @@ func (c *chaosCommand) Run(ctx context.Context) error {
 	}
 	config := chaos.Config{
 		Directory: c.Directory, Workload: c.Workload, Script: scenario.Script, Output: os.Stderr,
-		DevFlags: slices.Concat(scenario.DevFlags, c.listDevFlags()),
+		DevFlags: slices.Concat(scenario.DevFlags, c.listDevFlags()), ServerCPUs: c.ServerCPUs, Demand: scenario.Demand,
 	}
 	if config.Program, err = c.findProgram(); err != nil {
 		return err

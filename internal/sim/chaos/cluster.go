@@ -49,6 +49,11 @@ func startCluster(ctx context.Context, config *Config, withVolumes bool) (_ *clu
 	if err := c.rewriteConfiguration(filepath.Join(config.Directory, HistoryDirectory), withVolumes); err != nil {
 		return nil, err
 	}
+	if config.ServerCPUs != "" {
+		for index, node := range c.nodes {
+			c.nodes[index].Command = append([]string{"taskset", "--cpu-list", config.ServerCPUs}, node.Command...)
+		}
+	}
 	if err := c.startNodes(c.nodes); err != nil {
 		return nil, err
 	}

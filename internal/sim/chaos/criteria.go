@@ -99,6 +99,23 @@ func limitRequestTime(limit time.Duration) criterion {
 	}}
 }
 
+func requireGoodput(fraction float64) criterion {
+	return criterion{fmt.Sprintf("%.0f%% of the capacity is delivered", 100*fraction), true, func(r *Result) (bool, string) {
+		summary := r.Load.Summary
+		return r.Capacity > 0 && summary.CertificatesPerSecond >= fraction*r.Capacity, fmt.Sprintf("%.1f%%: %.0f/s of %.0f/s, with %.0f/s offered",
+			100*summary.CertificatesPerSecond/r.Capacity, summary.CertificatesPerSecond, r.Capacity, summary.OfferedPerSecond)
+	}}
+}
+
+func requireOnlyRefusals() criterion {
+	return criterion{"every miss is a refusal with Retry-After", true, func(r *Result) (bool, string) {
+		refusedCount := r.Load.Orders.Outcomes[load.OutcomeRefused] + r.Load.Flood.Outcomes[load.OutcomeRefused]
+		otherCount := r.Load.Orders.CountMisses() + r.Load.Flood.CountMisses() - refusedCount
+		return otherCount == 0 && r.Load.Traffic.MissingRetryAfter == 0,
+			fmt.Sprintf("%d refused, %d without Retry-After, %d other misses", refusedCount, r.Load.Traffic.MissingRetryAfter, otherCount)
+	}}
+}
+
 // requireFullRateWithin looks, after the first fault, for 3 consecutive seconds that each deliver
 // 90% of the offered rate.
 func requireFullRateWithin(limit time.Duration) criterion {

@@ -25,6 +25,8 @@ const (
 	slowLinkRate = 20_000
 	// distantLinkDelay gives a round trip of 80 ms.
 	distantLinkDelay = 40 * time.Millisecond
+	// delayedLinkDelay gives a round trip of 30 s.
+	delayedLinkDelay = 15 * time.Second
 	// A slow disk alternately blocks all writes for diskStallTime and works for diskRunTime.
 	diskStallTime = 700 * time.Millisecond
 	diskRunTime   = 30 * time.Millisecond
@@ -55,6 +57,7 @@ func listFaultKinds() map[string]faultKind {
 		"block-outbound": {inject: newLinkFault(false, true, 0, 0)},
 		"slow-link":      {inject: newLinkFault(true, true, slowLinkDelay, slowLinkRate)},
 		"distant-link":   {inject: newLinkFault(true, true, distantLinkDelay, 0)},
+		"delayed-link":   {inject: newLinkFault(true, true, delayedLinkDelay, 0)},
 		"empty-disk":     {inject: func(i *injection) (func() error, error) { return i.stopAndChange(removeData) }},
 		"flip-bit":       {inject: func(i *injection) (func() error, error) { return i.stopAndChange(i.flipBit) }},
 		"old-disk":       {inject: (*injection).backUpDisks},

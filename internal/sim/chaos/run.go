@@ -37,21 +37,34 @@ type Config struct {
 	// Program is the mtca binary, and DevFlags are passed to its "dev" command.
 	Program  string
 	DevFlags []string
+	// ServerCPUs, if not empty, is the list of CPUs to which taskset confines the nodes.
+	ServerCPUs string
 	// Directory is an empty directory for the cluster and the history.
 	Directory string
 	// Workload.Seed also determines the targets of the faults.
 	Workload load.Workload
 	Script   Script
+	// Demand, if not nil, replaces the rates of Workload and turns off its retries.
+	Demand *Demand
 	// Procedure, if not nil, runs after Script while the load continues. It may call runtime.Goexit, as a test does.
 	Procedure func(*Controls)
 	// Output receives one line per fault.
 	Output io.Writer
 }
 
+// Demand is an offered load in multiples of the cluster's capacity, which is measured first.
+type Demand struct {
+	// Ordinary is spread over all accounts, and Flood comes from one.
+	Ordinary, Flood  float64
+	CapacityDuration time.Duration
+}
+
 // Result describes a run.
 type Result struct {
 	Script string        `json:"script"`
 	Faults []FaultResult `json:"faults"`
+	// Capacity, in certificates per second, is measured only for a Demand.
+	Capacity float64 `json:"capacity_per_second,omitzero"`
 	// SlowestRecovery is the longest time from the end of a step's faults until all nodes had caught up.
 	SlowestRecovery float64 `json:"slowest_recovery_seconds"`
 	// Incomplete is why the script did not finish, or the cluster did not recover from it.
@@ -138,7 +151,7 @@ func (r *runner) recordHistory(ctx context.Context) (err error) {
 	defer progress.Close()
 	config := load.Config{Workload: r.config.Workload, Progress: progress}
 	config.FillFromEndpoints(r.Endpoints)
-	config.Duration = maxRunTime
+	config.Duration, config.Retry = maxRunTime, config.Retry && r.config.Demand == nil
 	if config.History, err = history.Create(r.getHistoryDirectory(), clientPartition); err != nil {
 		return err
 	}
@@ -154,6 +167,17 @@ func (r *runner) recordHistory(ctx context.Context) (err error) {
 	defer generator.Close()
 	if err := generator.Prepare(ctx); err != nil {
 		return err
+	}
+	if r.config.Demand != nil {
+		// The check promises no latency during a fault.
+		overload := history.Fault{Kind: "overload", Start: r.faults.Now()}
+		defer func() {
+			overload.End = r.faults.Now()
+			r.faults.Write(history.Record{Fault: &overload})
+		}()
+		if err := r.applyDemand(ctx, generator); err != nil {
+			return err
+		}
 	}
 
 	loadCtx, stopLoad := context.WithCancel(ctx)
@@ -179,6 +203,16 @@ func (r *runner) recordHistory(ctx context.Context) (err error) {
 	if incomplete != nil {
 		r.result.Incomplete = incomplete.Error()
 	}
+	return nil
+}
+
+func (r *runner) applyDemand(ctx context.Context, generator *load.Generator) (err error) {
+	demand := r.config.Demand
+	if r.result.Capacity, err = generator.MeasureCapacity(ctx, demand.CapacityDuration); err != nil {
+		return err
+	}
+	fmt.Fprintf(r.config.Output, "The capacity is %.0f certificates/s\n", r.result.Capacity)
+	generator.SetRates(demand.Ordinary*r.result.Capacity, demand.Flood*r.result.Capacity)
 	return nil
 }
 

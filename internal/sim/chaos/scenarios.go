@@ -16,6 +16,8 @@ type Scenario struct {
 	Script Script
 	// DevFlags are flags of "mtca dev".
 	DevFlags []string
+	// Demand, if not nil, replaces the rates of the workload.
+	Demand *Demand
 	// criteria apply in addition to those of listCommonCriteria.
 	criteria []criterion
 }
@@ -65,10 +67,16 @@ func listScenarios() map[string]scenarioDefinition {
 	failover := []criterion{limitDeliveryGap(3 * time.Second), requireLatencyTarget()}
 	// With one shard, no other shard's deliveries hide a gap.
 	oneShard := []string{"--shards=1"}
+	// On a few cores, more processes would only lower the capacity.
+	smallest := []string{"--shards=1", "--frontends=1"}
+	overload := []criterion{requireGoodput(0.85), limitRequestTime(6 * time.Second), requireOnlyRefusals()}
 	return map[string]scenarioDefinition{
-		"leader-faults":   {writeLeaderFaults, oneShard, failover},
-		"sequencer-kills": {writeSequencerKills, oneShard, failover},
-		"slow-mirror":     {writeSlowMirror, nil, []criterion{limitP99(2 * time.Second), requireFlatMemory()}},
+		"overload":                {writeNoFaults, smallest, overload},
+		"flood":                   {writeNoFaults, smallest, append(slices.Clip(overload), requireLatencyTarget())},
+		"overload-delayed-mirror": {writeDelayedMirror, smallest, append(slices.Clip(overload), requireFlatMemory())},
+		"leader-faults":           {writeLeaderFaults, oneShard, failover},
+		"sequencer-kills":         {writeSequencerKills, oneShard, failover},
+		"slow-mirror":             {writeSlowMirror, nil, []criterion{limitP99(2 * time.Second), requireFlatMemory()}},
 		"mirror-outage": {writeMirrorOutage, nil, []criterion{
 			requireTested(check.Outage), limitRequestTime(6 * time.Second), requireFlatMemory(), requireFullRateWithin(10 * time.Second),
 		}},
@@ -76,6 +84,14 @@ func listScenarios() map[string]scenarioDefinition {
 		"empty-disks": {func(w *scriptWriter) { writeDiskReplacements(w, "empty-disk") }, nil, []criterion{requireLatencyTarget()}},
 		"bad-disks":   {writeBadDisks, nil, nil},
 		"random":      {writeRandomFaults, nil, nil},
+	}
+}
+
+func listDemands() map[string]Demand {
+	return map[string]Demand{
+		"overload":                {Ordinary: 5},
+		"flood":                   {Ordinary: 0.5, Flood: 4.5},
+		"overload-delayed-mirror": {Ordinary: 3},
 	}
 }
 
@@ -91,7 +107,19 @@ func NewScenario(name string, options ScenarioOptions) (Scenario, error) {
 	writer := &scriptWriter{ScenarioOptions: options, random: rand.New(rand.NewPCG(options.Seed, 1))}
 	definition.writeScript(writer)
 	script, err := ParseScript(writer.String())
-	return Scenario{Script: script, DevFlags: definition.devFlags, criteria: definition.criteria}, err
+	scenario := Scenario{Script: script, DevFlags: definition.devFlags, criteria: definition.criteria}
+	if demand, found := listDemands()[name]; found {
+		demand.CapacityDuration = chooseVersion(writer, 30*time.Second, 8*time.Second)
+		scenario.Demand = &demand
+	}
+	return scenario, err
+}
+
+func writeNoFaults(w *scriptWriter) { fmt.Fprintln(w, "sleep", chooseVersion(w, "1m", "4s")) }
+
+// writeDelayedMirror repeats the backlog of DigiCert's logs in 2025.
+func writeDelayedMirror(w *scriptWriter) {
+	w.addStep("delayed-link mirror-1 %s", chooseVersion(w, "3m", "4s"))
 }
 
 func writeLeaderFaults(w *scriptWriter) {
@@ -153,7 +181,8 @@ func writeBadDisks(w *scriptWriter) {
 func writeRandomFaults(w *scriptWriter) {
 	var kinds []string
 	for _, kind := range slices.Sorted(maps.Keys(listFaultKinds())) {
-		if w.Volumes || !listFaultKinds()[kind].needsVolume {
+		// For a few seconds, a delayed link is the same as a partition.
+		if kind != "delayed-link" && (w.Volumes || !listFaultKinds()[kind].needsVolume) {
 			kinds = append(kinds, kind)
 		}
 	}

@@ -48,6 +48,7 @@ const (
 	streamOrdinary = iota
 	streamFlood
 	streamSetup
+	streamCapacity
 )
 
 // New checks config and starts the DNS server and challenge responder. The caller calls Prepare, Run

@@ -48,21 +48,26 @@ func (g *Generator) planOrder(random *rand.Rand, account uint32, mustFail bool) 
 	}
 }
 
-// runOrder performs a scheduled order and records its result.
+// runOrder performs a scheduled order and counts its result.
 func (g *Generator) runOrder(ctx context.Context, order *plannedOrder) {
-	ctx, cancel := context.WithDeadline(ctx, order.scheduled.Add(g.config.OrderTimeout))
-	defer cancel()
-	s := g.subscribers.acquireSubscriber(order.clientType, g.config.Retry)
-	err := g.obtainCertificate(ctx, s, order)
-	g.subscribers.releaseSubscriber(s)
-
+	err := g.performOrder(ctx, order, g.config.Retry)
 	g.statistics.recordOrder(order, classifyError(err, order.site.mustFail), err)
-	if g.config.History != nil {
-		g.recordOrder(order, err)
-	}
 	if err == nil && order.fetchLandmark {
 		g.startLandmarkFetch(order)
 	}
+}
+
+// performOrder obtains a certificate within the order timeout, and writes the result to the history.
+func (g *Generator) performOrder(ctx context.Context, order *plannedOrder, retry bool) error {
+	ctx, cancel := context.WithDeadline(ctx, order.scheduled.Add(g.config.OrderTimeout))
+	defer cancel()
+	s := g.subscribers.acquireSubscriber(order.clientType, retry)
+	err := g.obtainCertificate(ctx, s, order)
+	g.subscribers.releaseSubscriber(s)
+	if g.config.History != nil {
+		g.recordOrder(order, err)
+	}
+	return err
 }
 
 func (g *Generator) obtainCertificate(ctx context.Context, s *subscriber, order *plannedOrder) error {

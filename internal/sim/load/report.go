@@ -63,6 +63,8 @@ type Traffic struct {
 	// RequestTimeouts counts unanswered requests, and LongestRequestSeconds is the longest answered one.
 	RequestTimeouts       int64   `json:"request_timeouts"`
 	LongestRequestSeconds float64 `json:"longest_request_seconds"`
+	// MissingRetryAfter counts the responses with status 429 or 503 that lack Retry-After.
+	MissingRetryAfter int64 `json:"missing_retry_after"`
 }
 
 // Summary holds the headline figures. Latencies are in seconds from the scheduled arrival.
@@ -195,6 +197,7 @@ func (r *Report) addReport(other *Report) {
 	r.Traffic.Requests += other.Traffic.Requests
 	r.Traffic.Connections += other.Traffic.Connections
 	r.Traffic.RequestTimeouts += other.Traffic.RequestTimeouts
+	r.Traffic.MissingRetryAfter += other.Traffic.MissingRetryAfter
 	r.Traffic.LongestRequestSeconds = max(r.Traffic.LongestRequestSeconds, other.Traffic.LongestRequestSeconds)
 	r.VerifyUnit, r.LoadedVerifyUnit = min(r.VerifyUnit, other.VerifyUnit), min(r.LoadedVerifyUnit, other.LoadedVerifyUnit)
 	for name, node := range other.Nodes {

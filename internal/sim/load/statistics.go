@@ -48,7 +48,7 @@ func classifyError(err error, mustFail bool) Outcome {
 		return OutcomeExpectedFailure
 	case isInvalid:
 		return OutcomeInvalid
-	case isProblem && (problem.Status == http.StatusTooManyRequests || problem.Status == http.StatusServiceUnavailable):
+	case isProblem && isRefusal(problem.Status):
 		return OutcomeRefused
 	case errors.Is(err, context.DeadlineExceeded):
 		return OutcomeTimeout
@@ -56,6 +56,10 @@ func classifyError(err error, mustFail bool) Outcome {
 		return OutcomeConnection
 	}
 	return OutcomeError
+}
+
+func isRefusal(status int) bool {
+	return status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable
 }
 
 // Tally counts orders by outcome, and the latencies of the issued ones.

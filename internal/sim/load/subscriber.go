@@ -29,6 +29,7 @@ type traffic struct {
 	sentBytes, receivedBytes atomic.Int64 // TCP payload
 	requests, connections    atomic.Int64
 	timeouts                 atomic.Int64 // requests that were unanswered after the request timeout
+	missingRetryAfter        atomic.Int64
 	longestRequest           atomic.Int64 // time.Duration, of answered requests
 }
 
@@ -38,6 +39,7 @@ func (t *traffic) takeCounts() Traffic {
 		SentBytes: t.sentBytes.Swap(0), ReceivedBytes: t.receivedBytes.Swap(0),
 		Requests: t.requests.Swap(0), Connections: t.connections.Swap(0),
 		RequestTimeouts: t.timeouts.Swap(0), LongestRequestSeconds: time.Duration(t.longestRequest.Swap(0)).Seconds(),
+		MissingRetryAfter: t.missingRetryAfter.Swap(0),
 	}
 }
 
@@ -115,6 +117,9 @@ func (s *subscriber) RoundTrip(ctx context.Context, request acmeclient.Request) 
 	elapsed := time.Since(start)
 	if err == nil {
 		raiseMaximum(&frontend.traffic.longestRequest, int64(elapsed))
+		if isRefusal(response.StatusCode) && response.RetryAfter == "" {
+			frontend.traffic.missingRetryAfter.Add(1)
+		}
 		if frontend.nextTrial.Load() != 0 {
 			frontend.nextTrial.Store(0)
 		}

@@ -1,0 +1,61 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"heliotrope.example/mtca/internal/acmeclient"
+)
+
+// capacitySubscriberCount subscribers can saturate maxCapacity, because an order takes under 0.5 s.
+const (
+	maxCapacity             = 4000
+	capacitySubscriberCount = maxCapacity / 2
+)
+
+// MeasureCapacity returns the certificates per second that subscribers receive when each orders again
+// as soon as it has one, during the second half of duration. It then closes their connections.
+// The caller calls it between Prepare and Run.
+func (g *Generator) MeasureCapacity(ctx context.Context, duration time.Duration) (float64, error) {
+	defer g.subscribers.Close()
+	random, accounts := g.newRandomStream(streamCapacity)
+	var planning sync.Mutex
+	var issuedCount atomic.Int64
+	var subscribers sync.WaitGroup
+	defer subscribers.Wait()
+	running, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for range capacitySubscriberCount {
+		subscribers.Go(func() {
+			for running.Err() == nil {
+				planning.Lock()
+				order := g.planOrder(random, uint32(accounts.Uint64()), false)
+				planning.Unlock()
+				order.scheduled = time.Now()
+				if g.performOrder(ctx, order, true) == nil {
+					issuedCount.Add(1)
+				}
+			}
+		})
+	}
+	if err := acmeclient.Sleep(ctx, duration/2); err != nil {
+		return 0, err
+	}
+	issuedCount.Store(0)
+	if err := acmeclient.Sleep(ctx, duration/2); err != nil {
+		return 0, err
+	}
+	capacity := float64(issuedCount.Load()) / (duration / 2).Seconds()
+	if capacity == 0 || capacity > maxCapacity {
+		return 0, fmt.Errorf("capacity is %.0f certificates/s, expected more than 0 and at most %d; give the servers fewer CPUs", capacity, maxCapacity)
+	}
+	return capacity, nil
+}
+
+// SetRates replaces Workload.Rate and Workload.FloodRate. The caller calls it before Run.
+func (g *Generator) SetRates(rate, floodRate float64) {
+	g.config.Rate, g.config.FloodRate = rate, floodRate
+}
