@@ -14,10 +14,12 @@ HTTP01_PORT ?= 5002
 RATE ?= $(shell expr 150 \* $$(getconf _NPROCESSORS_ONLN))
 DURATION ?= 60s
 LOAD_FLAGS ?=
+# Setting of `make test`, such as -v or -json.
+TEST_FLAGS ?=
 # Setting of `make simulate`.
 SEEDS ?= 100000
 
-.PHONY: build run bench test test-short test-race test-mutations fixture simulate lint check-generated check-tidy check-vulnerabilities dist clean help
+.PHONY: build run bench test test-packages test-e2e test-short test-race test-mutations fixture simulate lint check-generated check-tidy check-vulnerabilities dist clean help
 
 build: ## Write bin/mtca and bin/mtca-sim.
 	CGO_ENABLED=0 $(GO) build -buildvcs=false -ldflags='$(LDFLAGS)' -o bin/ ./cmd/...
@@ -28,9 +30,15 @@ run: build ## Start a local cluster, obtain and verify a certificate, and run un
 bench: build ## Measure rate, latency and CPU time per certificate on a new local cluster.
 	bin/mtca-sim load --dev --rate $(RATE) --duration $(DURATION) --warm-up 10s --accounts 100000 $(LOAD_FLAGS)
 
-# -count=1, because the test cache does not know the programs that the end-to-end tests start.
-test: ## Run every test.
-	$(GO) test -count=1 -timeout 60m ./...
+test: test-packages test-e2e ## Run every test.
+
+# -count=1, because the test cache does not know the programs that tests start.
+test-packages:
+	$(GO) test -count=1 -timeout 10m $(TEST_FLAGS) $$($(GO) list ./... | grep -v '/e2e$$')
+
+# The timeout is for the whole package on 2 cores. internal/testcluster limits each test.
+test-e2e: ## Run the end-to-end tests.
+	$(GO) test -count=1 -timeout 60m $(TEST_FLAGS) ./e2e
 
 test-short: ## Run the tests that start no cluster.
 	$(GO) test -short ./...
@@ -69,4 +77,4 @@ clean: ## Delete bin/ and dist/.
 	rm -rf bin dist
 
 help: ## List the targets.
-	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-22s %s\n", $$1, $$2 }' Makefile
+	@awk -F ':.*## ' '/^[a-z0-9-]+:.*## / { printf "%-22s %s\n", $$1, $$2 }' Makefile

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,6 +24,9 @@ import (
 
 // Timeout bounds each wait for a cluster. It is far above the expected time, for a busy machine with 2 cores.
 const Timeout = 90 * time.Second
+
+// testTimeout bounds a test that runs a program, so that a hung test does not use up the timeout of its package.
+const testTimeout = 8 * time.Minute
 
 // Offsets from the base port that `mtca dev` does not use.
 const (
@@ -46,6 +50,7 @@ type Cluster struct {
 }
 
 // BuildProgram returns the path of "mtca" or "mtca-sim", built from the current source into Go's build cache.
+// The test must then end within testTimeout.
 func BuildProgram(t testing.TB, name string) string {
 	t.Helper()
 	if testing.Short() {
@@ -58,7 +63,17 @@ func BuildProgram(t testing.TB, name string) string {
 	if err != nil {
 		t.Fatalf("building %s: %v\n%s", name, err, &diagnostics)
 	}
+	enforceTestTimeout(t)
 	return strings.TrimSpace(string(path))
+}
+
+// enforceTestTimeout panics with the stacks of all goroutines, as go test's -timeout does, if t outlasts testTimeout.
+func enforceTestTimeout(t testing.TB) {
+	timer := time.AfterFunc(testTimeout, func() {
+		debug.SetTraceback("all")
+		panic(fmt.Sprintf("%s timed out after %v", t.Name(), testTimeout))
+	})
+	t.Cleanup(func() { timer.Stop() })
 }
 
 // ReservePorts returns the first of devcluster.PortCount loopback ports that no other test uses until this one ends.

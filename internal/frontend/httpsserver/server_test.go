@@ -53,33 +53,43 @@ func startServer(t *testing.T, capacity int, handler Handler) *testServer {
 	return &testServer{server, listener.Addr().String(), donor.Client().Transport.(*http.Transport).TLSClientConfig}
 }
 
-func (s *testServer) post(major int, body string) (*http.Response, string, error) {
+// testResponse is an HTTP response whose body has been read and closed.
+type testResponse struct {
+	statusCode, majorVersion int
+	header                   http.Header
+	body                     string
+}
+
+func readResponse(response *http.Response, err error) (testResponse, error) {
+	if err != nil {
+		return testResponse{}, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	return testResponse{response.StatusCode, response.ProtoMajor, response.Header, string(body)}, err
+}
+
+func (s *testServer) post(major int, body string) (testResponse, error) {
 	transport := &http.Transport{TLSClientConfig: s.clientTLS.Clone(), ForceAttemptHTTP2: major == 2}
 	defer transport.CloseIdleConnections()
 	request := testutil.Must(http.NewRequest(http.MethodPost, "https://"+s.address+"/a//b?c", strings.NewReader(body)))
 	request.Header = http.Header{"Content-Type": {"type"}, "Accept": {"x", "y"}, "User-Agent": {"agent"}}
-	response, err := transport.RoundTrip(request)
-	if err != nil {
-		return nil, "", err
-	}
-	defer response.Body.Close()
-	text, err := io.ReadAll(response.Body)
-	return response, string(text), err
+	return readResponse(transport.RoundTrip(request))
 }
 
 func TestBothVersionsCarryTheSameMessages(t *testing.T) {
 	server := startServer(t, 10, echoRequest)
 	for _, major := range []int{1, 2} {
-		response, text, err := server.post(major, strings.Repeat("x", MaxBodySize))
+		response, err := server.post(major, strings.Repeat("x", MaxBodySize))
 		if err != nil {
 			t.Fatal(err)
 		}
-		actual := fmt.Sprintln(response.ProtoMajor, response.Header["Content-Type"], response.Header["Link"], response.Header["Retry-After"], text)
+		actual := fmt.Sprintln(response.majorVersion, response.header["Content-Type"], response.header["Link"], response.header["Retry-After"], response.body)
 		if expected := fmt.Sprintln(major, "[text/plain] [a b] [3] POST /a//b?c type x,y agent 127.0.0.1", MaxBodySize); actual != expected {
 			t.Errorf("response = %q, expected %q", actual, expected)
 		}
 		for _, size := range []int{MaxBodySize + 1, 4 << 20} {
-			if response, _, err = server.post(major, strings.Repeat("x", size)); err != nil || response.StatusCode != http.StatusRequestEntityTooLarge {
+			if response, err = server.post(major, strings.Repeat("x", size)); err != nil || response.statusCode != http.StatusRequestEntityTooLarge {
 				t.Errorf("HTTP/%d with %d bytes: response %+v, error %v", major, size, response, err)
 			}
 		}
@@ -99,7 +109,8 @@ func TestUnreadableRequestsAreRefused(t *testing.T) {
 			client := testutil.Must(tls.Dial("tcp", server.address, server.clientTLS))
 			defer client.Close()
 			testutil.Must(io.WriteString(client, text))
-			if response, err := http.ReadResponse(bufio.NewReader(client), nil); err != nil || response.StatusCode != expected {
+			response, err := readResponse(http.ReadResponse(bufio.NewReader(client), nil))
+			if err != nil || response.statusCode != expected {
 				t.Errorf("response %+v, error %v, expected status %d", response, err, expected)
 			}
 		})
@@ -119,7 +130,7 @@ func TestIdleConnectionsYieldToNewOnesAndRequestsSurviveShutdown(t *testing.T) {
 	var held sync.WaitGroup
 	for _, major := range []int{1, 2} {
 		held.Go(func() {
-			if _, _, err := server.post(major, "hold"); err != nil {
+			if _, err := server.post(major, "hold"); err != nil {
 				t.Errorf("held HTTP/%d request: %v", major, err)
 			}
 		})
@@ -129,7 +140,7 @@ func TestIdleConnectionsYieldToNewOnesAndRequestsSurviveShutdown(t *testing.T) {
 		idle := testutil.Must(net.Dial("tcp", server.address))
 		t.Cleanup(func() { idle.Close() })
 	}
-	if _, _, err := server.post(1, ""); err != nil || server.connections.listIfAtLeast(capacity+1) != nil {
+	if _, err := server.post(1, ""); err != nil || server.connections.listIfAtLeast(capacity+1) != nil {
 		t.Errorf("error %v with %d connections", err, len(server.connections.listIfAtLeast(0)))
 	}
 	time.AfterFunc(300*time.Millisecond, func() { close(release) })
