@@ -135,7 +135,10 @@ func (n *node) run(ctx context.Context, hangups <-chan os.Signal) error {
 	n.publishRole(started)
 	stopRPC := n.serveInternal()
 	// This follows the role's start, because libraries size their tables by GOMAXPROCS.
-	go parallelism.Run(ctx, probe.WaitForCPU)
+	// As for the runtime, an explicit value is fixed. It trades CPU time for latency (journal/storm.md).
+	if os.Getenv("GOMAXPROCS") == "" {
+		go parallelism.Run(ctx, probe.WaitForCPU)
+	}
 	n.logger.Info("node started", "role", n.config.Role, "version", telemetry.GetVersion(),
 		"status_url", n.config.GetStatusBaseURL()+"/status")
 
