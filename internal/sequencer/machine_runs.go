@@ -27,7 +27,7 @@ func (m *machine) applyRun(batch *pebble.Batch, run *sequencerapi.Run, now int64
 	}
 	added := sequencerapi.IndexRange{Shard: run.Shard, Epoch: run.Epoch, FirstSequence: mark.NextSequence}
 	if run.FirstSequence > mark.NextSequence {
-		if now >= m.SkipDeadline || mark.LogNumber == m.getLogNumber() {
+		if m.SkipDeadline == 0 || now >= m.SkipDeadline || mark.LogNumber == m.getLogNumber() {
 			return &sequencerapi.SubmitReply{NextSequence: mark.NextSequence}, nil
 		}
 		if err := m.abandonSequences(batch, added, run.FirstSequence); err != nil {
