@@ -103,7 +103,7 @@ func TestIncidentOverloadWithDelayedMirror(t *testing.T) {
 			r.waitForEntries(1)
 		}
 		r.repairFaults(delayed)
-	}, "--rate=1000", "--name-counts=10", "--no-retry", "--warm-up=0s", "--max-in-flight=4000")
+	}, "--rate=2000", "--name-counts=10", "--no-retry", "--warm-up=0s", "--max-in-flight=4000")
 	requireEveryPromise(t, result)
 	if outcomes := result.Load.Orders.Outcomes; outcomes[load.OutcomeRefused] == 0 || result.Load.Orders.CountMisses() < 2*outcomes[load.OutcomeIssued] {
 		t.Errorf("outcomes are %v, expected refusals and at least 3 times as many orders as certificates", outcomes)
