@@ -27,6 +27,7 @@ import (
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/testcluster"
 	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/internal/timeutil"
 )
 
 func TestOtherStockClientsObtainAndRenew(t *testing.T) {
@@ -54,7 +55,7 @@ func TestStockClientsWaitForSlowMirrors(t *testing.T) {
 			resumed := make(chan error, 1)
 			go func() {
 				waitUntilChanged(t.Context(), sizeURL, size)
-				err := acmeclient.Sleep(t.Context(), 5*time.Second)
+				err := timeutil.Sleep(t.Context(), 5*time.Second)
 				for _, node := range cluster.Nodes {
 					if node.Role == config.RoleMirror {
 						err = errors.Join(err, cluster.Child.SignalNode(node, syscall.SIGCONT))
@@ -77,7 +78,7 @@ func TestStockClientsWaitForSlowMirrors(t *testing.T) {
 // waitUntilChanged returns when url serves another body than previous, or ctx ends.
 func waitUntilChanged(ctx context.Context, url, previous string) {
 	transport := acmeclient.HTTPTransport{RoundTripper: http.DefaultTransport, Timeout: testcluster.Timeout}
-	for acmeclient.Sleep(ctx, 50*time.Millisecond) == nil {
+	for timeutil.Sleep(ctx, 50*time.Millisecond) == nil {
 		response, err := transport.RoundTrip(ctx, acmeclient.Request{Method: http.MethodGet, URL: url})
 		if err == nil && response.StatusCode == http.StatusOK && string(response.Body) != previous {
 			return

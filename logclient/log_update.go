@@ -132,7 +132,7 @@ func (u *logUpdate) provePrefix(ctx context.Context, size uint64, root mtc.Hash)
 		if err != nil || len(data)%mtc.HashSize != 0 {
 			return false
 		}
-		proof = splitHashes(data)
+		proof = mtc.AppendHashes(nil, data)
 	}
 	return mtc.VerifyConsistencyProof(mtc.Subtree{End: size}, root, u.checkpoint.Size, u.checkpoint.Root, proof) == nil
 }

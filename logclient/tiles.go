@@ -74,16 +74,7 @@ func (c *Client) fetchHashTile(ctx context.Context, tile mtc.Tile) ([]mtc.Hash, 
 	if len(data) != width*mtc.HashSize {
 		return nil, fmt.Errorf("%w: %s%s has %d bytes, expected %d", ErrCorrupt, c.url, tile.Path(), len(data), width*mtc.HashSize)
 	}
-	return splitHashes(data)[:tile.Width], nil
-}
-
-// splitHashes returns the whole hashes that are concatenated in data.
-func splitHashes(data []byte) []mtc.Hash {
-	hashes := make([]mtc.Hash, len(data)/mtc.HashSize)
-	for i := range hashes {
-		hashes[i] = mtc.Hash(data[i*mtc.HashSize:])
-	}
-	return hashes
+	return mtc.AppendHashes(nil, data)[:tile.Width], nil
 }
 
 // fetchBundle returns tile.Width unauthenticated entries, which alias *buffer.

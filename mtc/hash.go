@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
+	"slices"
 )
 
 // HashSize is the length of a Hash in bytes.
@@ -17,6 +18,15 @@ const (
 	leafPrefix = 0x00
 	nodePrefix = 0x01
 )
+
+// AppendHashes appends the whole hashes that are concatenated in data to destination.
+func AppendHashes(destination []Hash, data []byte) []Hash {
+	destination = slices.Grow(destination, len(data)/HashSize)
+	for ; len(data) >= HashSize; data = data[HashSize:] {
+		destination = append(destination, Hash(data))
+	}
+	return destination
+}
 
 // HashLeaf returns the leaf hash of a log entry. It does not allocate.
 func HashLeaf(entry []byte) Hash {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/timeutil"
 )
 
 const (
@@ -191,18 +192,8 @@ func (c *Client) repeatRequest(ctx context.Context, attempt func() (*Response, e
 		if c.OnRetry != nil {
 			c.OnRetry(err, delay)
 		}
-		if Sleep(ctx, delay) != nil {
+		if timeutil.Sleep(ctx, delay) != nil {
 			return nil, err
 		}
-	}
-}
-
-// Sleep waits for delay. It returns the context's error if the context ends first.
-func Sleep(ctx context.Context, delay time.Duration) error {
-	select {
-	case <-time.After(delay):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/timeutil"
 )
 
 // Order is the last known state of an order.
@@ -154,7 +155,7 @@ func (c *Client) Finalize(ctx context.Context, account *Account, order *Order, c
 
 // pollAgain waits as long as the previous response asks, and then reads url into result.
 func (c *Client) pollAgain(ctx context.Context, account *Account, url string, previous *Response, result any) (*Response, error) {
-	if err := Sleep(ctx, previous.parseRetryAfter()); err != nil {
+	if err := timeutil.Sleep(ctx, previous.parseRetryAfter()); err != nil {
 		return nil, err
 	}
 	return c.Post(ctx, account, url, nil, result)

@@ -21,6 +21,7 @@ import (
 	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/inputfile"
+	"heliotrope.example/mtca/internal/timeutil"
 	"heliotrope.example/mtca/verify"
 )
 
@@ -227,7 +228,7 @@ func (r *requester) obtainLandmarkCertificate(ctx context.Context, state *orderS
 			return nil
 		}
 		fmt.Fprintf(r.Output, "Waiting %v for the next landmark.\n", delay)
-		if err := acmeclient.Sleep(ctx, delay); err != nil {
+		if err := timeutil.Sleep(ctx, delay); err != nil {
 			return err
 		}
 	}

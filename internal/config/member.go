@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"heliotrope.example/mtca/internal/rpc"
 )
 
 // Role is the job of a node.
@@ -11,12 +13,12 @@ type Role string
 
 // The roles. All but RoleMirror are also the organizational unit of the node's internal TLS certificate.
 const (
-	RoleFrontend    Role = "frontend"
-	RoleShard       Role = "shard"
-	RoleSequencer   Role = "sequencer"
-	RoleReader      Role = "reader"
-	RolePerspective Role = "perspective"
-	RoleMirror      Role = "mirror"
+	RoleFrontend    = Role(rpc.RoleFrontend)
+	RoleShard       = Role(rpc.RoleShard)
+	RoleSequencer   = Role(rpc.RoleSequencer)
+	RoleReader      = Role(rpc.RoleReader)
+	RolePerspective = Role(rpc.RolePerspective)
+	RoleMirror      = Role("mirror")
 )
 
 // maxListLength bounds the numbers of frontends, shards and readers.

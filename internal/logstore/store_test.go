@@ -17,24 +17,18 @@ import (
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/sim/loggen"
+	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
 
-func checkError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openStore(t testing.TB, fs vfs.FS) (*Store, *Log) {
 	t.Helper()
 	store, err := Open(Options{Tiles: tilestore.Options{FS: fs, Directory: "/logs", SegmentHeight: 9}, Logger: slog.New(slog.DiscardHandler)})
-	checkError(t, err)
-	t.Cleanup(func() { checkError(t, store.Close()) })
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { testutil.RequireNoError(t, store.Close()) })
 	log, err := store.OpenLog(1)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	return store, log
 }
 
@@ -45,14 +39,14 @@ func extendLog(t *testing.T, log *Log, label string, batchCount int) (target Tar
 		start := log.Tiles.Size()
 		entries := [][]byte{fmt.Append(nil, label, start), fmt.Append(nil, label, start+1)}
 		hashes := tilestore.HashEntries(entries)
-		checkError(t, log.Tiles.Append(start, entries, hashes))
+		testutil.RequireNoError(t, log.Tiles.Append(start, entries, hashes))
 		record := &sequencerapi.BatchRecord{LogNumber: 1, Start: start, End: start + 2}
 		record.Subtrees[0].Subtree, record.Subtrees[1].Subtree = mtc.CoverInterval(start, start+2)
 		record.Subtrees[0].Hash, record.Subtrees[1].Hash = hashes[0], hashes[1]
-		checkError(t, log.Batches.Append(record))
+		testutil.RequireNoError(t, log.Batches.Append(record))
 	}
 	root, err := log.Tiles.Root(log.Tiles.Size())
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	return Target{Size: log.Tiles.Size(), Root: root, CertifiedSize: log.Tiles.Size()}
 }
 
@@ -61,23 +55,23 @@ func checkBatches(t *testing.T, log *Log, start, end uint64) {
 	t.Helper()
 	for index := start; index < end; index++ {
 		record, err := log.Batches.Read(index)
-		checkError(t, err)
+		testutil.RequireNoError(t, err)
 		if record.Start != index&^1 {
 			t.Fatalf("the record for index %d starts at %d", index, record.Start)
 		}
-		checkError(t, log.VerifyBatch(record))
+		testutil.RequireNoError(t, log.VerifyBatch(record))
 	}
 }
 
 func flipBit(t *testing.T, fs vfs.FS, path string, offset int64) {
 	t.Helper()
 	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	damaged := make([]byte, 1)
 	_, readErr := file.ReadAt(damaged, offset)
 	damaged[0] ^= 1
 	_, writeErr := file.WriteAt(damaged, offset)
-	checkError(t, errors.Join(readErr, writeErr, file.Sync(), file.Close()))
+	testutil.RequireNoError(t, errors.Join(readErr, writeErr, file.Sync(), file.Close()))
 }
 
 // runCopier runs operation with a copier from source to destination.
@@ -100,14 +94,14 @@ func TestBatchRecordsSurviveACrash(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	store, log := openStore(t, fs)
 	synchronized := extendLog(t, log, "entry", recordsPerFile+10)
-	checkError(t, store.Sync())
+	testutil.RequireNoError(t, store.Sync())
 	extendLog(t, log, "entry", 5)
 
 	_, log = openStore(t, fs.CrashClone(vfs.CrashCloneCfg{}))
 	if end := log.Batches.End(); end != synchronized.Size {
 		t.Fatalf("after the crash the records end at %d, expected %d", end, synchronized.Size)
 	}
-	checkError(t, log.Batches.Append(&sequencerapi.BatchRecord{Start: 0, End: 2})) // A replay is ignored.
+	testutil.RequireNoError(t, log.Batches.Append(&sequencerapi.BatchRecord{Start: 0, End: 2})) // A replay is ignored.
 	if err := log.Batches.Append(&sequencerapi.BatchRecord{Start: synchronized.Size + 2, End: synchronized.Size + 4}); err == nil {
 		t.Error("a record after a gap was accepted")
 	}
@@ -118,9 +112,9 @@ func TestExpiredBatchFilesAreDeleted(t *testing.T) {
 	fs := vfs.NewMem()
 	_, log := openStore(t, fs)
 	target := extendLog(t, log, "entry", 2*recordsPerFile+1)
-	checkError(t, log.Batches.DeleteBefore(2*recordsPerFile+2))
+	testutil.RequireNoError(t, log.Batches.DeleteBefore(2*recordsPerFile+2))
 	names, err := fs.List("/logs/log-1/batches")
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	if _, err := log.Batches.Read(2*recordsPerFile - 1); len(names) != 2 || !errors.Is(err, ErrNoBatch) {
 		t.Errorf("files %q and error %v for an expired record; expected 2 files and ErrNoBatch", names, err)
 	}
@@ -136,7 +130,7 @@ func TestCopyInSteps(t *testing.T) {
 	for _, batchCount := range []int{1, 126, 1, 1, 700, maxReplyEntries/2 + 200} {
 		target := extendLog(t, sourceLog, "entry", batchCount)
 		extendLog(t, sourceLog, "entry", 1) // The source is ahead of the target.
-		checkError(t, copyTarget(source, destination, target))
+		testutil.RequireNoError(t, copyTarget(source, destination, target))
 		if log.Tiles.Size() != target.Size || log.Batches.End() != target.Size {
 			t.Fatalf("copied %d entries and records to %d, expected %d", log.Tiles.Size(), log.Batches.End(), target.Size)
 		}
@@ -149,12 +143,12 @@ func TestCopyStoresNothingOfAFork(t *testing.T) {
 	forked, forkedLog := openStore(t, vfs.NewMem())
 	destination, log := openStore(t, vfs.NewMem())
 	extendLog(t, forkedLog, "entry", 100)
-	checkError(t, copyTarget(honest, destination, extendLog(t, honestLog, "entry", 100)))
+	testutil.RequireNoError(t, copyTarget(honest, destination, extendLog(t, honestLog, "entry", 100)))
 	forkedTarget, target := extendLog(t, forkedLog, "fork", 300), extendLog(t, honestLog, "entry", 300)
 	if err := copyTarget(forked, destination, target); !errors.Is(err, tilestore.ErrConflict) || log.Tiles.Size() != 200 {
 		t.Fatalf("copy of other entries: error %v and size %d; expected a conflict and size 200", err, log.Tiles.Size())
 	}
-	checkError(t, copyTarget(honest, destination, target))
+	testutil.RequireNoError(t, copyTarget(honest, destination, target))
 	if err := copyTarget(forked, destination, forkedTarget); !errors.Is(err, tilestore.ErrConflict) {
 		t.Fatalf("copy of a conflicting target: %v, expected a conflict", err)
 	}
@@ -165,8 +159,8 @@ func TestCopyJoinsAPrunedLog(t *testing.T) {
 	destination, log := openStore(t, vfs.NewMem())
 	target := extendLog(t, sourceLog, "entry", 1000)
 	target.ExpiredSize = 1600
-	checkError(t, errors.Join(source.Sync(), sourceLog.Tiles.Prune(context.Background(), 1536)))
-	checkError(t, copyTarget(source, destination, target))
+	testutil.RequireNoError(t, errors.Join(source.Sync(), sourceLog.Tiles.Prune(context.Background(), 1536)))
+	testutil.RequireNoError(t, copyTarget(source, destination, target))
 	if minimumIndex := log.Tiles.MinimumIndex(); minimumIndex != 1536 {
 		t.Errorf("the copy has the minimum index %d, expected 1536", minimumIndex)
 	}
@@ -184,13 +178,13 @@ func TestRepairReplacesDamagedFiles(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			fs := vfs.NewCrashableMem()
 			destination, _ := openStore(t, fs)
-			checkError(t, copyTarget(source, destination, target))
+			testutil.RequireNoError(t, copyTarget(source, destination, target))
 			flipBit(t, fs, batchFile, offset)
 			destination, log := openStore(t, fs.CrashClone(vfs.CrashCloneCfg{}))
 			if _, err := log.Batches.Read(0); !errors.Is(err, tilestore.ErrCorrupt) || !destination.NeedsRepair() {
 				t.Fatalf("reading a damaged record: %v, expected corruption", err)
 			}
-			checkError(t, runCopier(source, destination, (*Copier).Repair))
+			testutil.RequireNoError(t, runCopier(source, destination, (*Copier).Repair))
 			checkBatches(t, log, 0, target.Size)
 			if destination.NeedsRepair() {
 				t.Error("the store still needs repair")
@@ -208,12 +202,12 @@ func TestEventFileDropsADamagedTail(t *testing.T) {
 	}
 	reopen := func() (file *EventFile, loaded []*sequencerapi.EventList) {
 		file, err := store.OpenEventFile(func(list *sequencerapi.EventList) { loaded = append(loaded, list) })
-		checkError(t, err)
-		t.Cleanup(func() { checkError(t, file.Close()) })
+		testutil.RequireNoError(t, err)
+		t.Cleanup(func() { testutil.RequireNoError(t, file.Close()) })
 		return file, loaded
 	}
 	file, _ := reopen()
-	checkError(t, errors.Join(file.Append(lists[0]), file.Append(lists[1])))
+	testutil.RequireNoError(t, errors.Join(file.Append(lists[0]), file.Append(lists[1])))
 	if list, err := file.Read(4, 100); err != nil || len(list.Events) != 1 || list.Next != 6 {
 		t.Errorf("events from position 4: %+v, error %v; expected that of position 5", list, err)
 	}
@@ -222,7 +216,7 @@ func TestEventFileDropsADamagedTail(t *testing.T) {
 	if !reflect.DeepEqual(loaded, lists[:1]) {
 		t.Fatalf("loaded %d lists from a damaged file, expected the first", len(loaded))
 	}
-	checkError(t, file.Append(lists[1]))
+	testutil.RequireNoError(t, file.Append(lists[1]))
 	if _, loaded = reopen(); !reflect.DeepEqual(loaded, lists) {
 		t.Errorf("loaded %d lists, expected both", len(loaded))
 	}
@@ -231,12 +225,12 @@ func TestEventFileDropsADamagedTail(t *testing.T) {
 // FuzzScanFrames checks that the frames of any file are contiguous, and encode to the same bytes.
 func FuzzScanFrames(f *testing.F) {
 	file, err := vfs.NewMem().Create("seed", vfs.WriteCategoryUnspecified)
-	checkError(f, err)
+	testutil.RequireNoError(f, err)
 	written, err := writeFrame(file, 0, 0, 2, &sequencerapi.BatchRecord{End: 2})
-	checkError(f, err)
+	testutil.RequireNoError(f, err)
 	encoded := make([]byte, written.nextOffset())
 	_, err = file.ReadAt(encoded, 0)
-	checkError(f, err)
+	testutil.RequireNoError(f, err)
 	f.Add(slices.Concat([]byte(fileMagic), encoded, encoded))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		frames, _ := scanFrames(bytes.NewReader(data), 0)
@@ -247,7 +241,7 @@ func FuzzScanFrames(f *testing.F) {
 			}
 			end = found.end
 			if payload, err := found.readPayload(bytes.NewReader(data)); err == nil {
-				checkError(t, found.write(comparingWriter(data), payload))
+				testutil.RequireNoError(t, found.write(comparingWriter(data), payload))
 			}
 		}
 	})
@@ -267,15 +261,15 @@ func (w comparingWriter) WriteAt(data []byte, offset int64) (int, error) {
 func BenchmarkCopy(b *testing.B) {
 	const entryCount = 1 << 17
 	entrySource, err := loggen.NewEntrySource("\x01", entryCount, time.Now())
-	checkError(b, err)
+	testutil.RequireNoError(b, err)
 	entries := entrySource.Generate(new(loggen.EntryBuffer), 0, entryCount)
 	source, log := openStore(b, vfs.NewMem())
-	checkError(b, errors.Join(log.Tiles.Append(0, entries, tilestore.HashEntries(entries)), source.Sync()))
+	testutil.RequireNoError(b, errors.Join(log.Tiles.Append(0, entries, tilestore.HashEntries(entries)), source.Sync()))
 	root, err := log.Tiles.Root(entryCount)
-	checkError(b, err)
+	testutil.RequireNoError(b, err)
 	for b.Loop() {
 		destination, _ := openStore(b, vfs.NewMem())
-		checkError(b, copyTarget(source, destination, Target{Size: entryCount, Root: root}))
+		testutil.RequireNoError(b, copyTarget(source, destination, Target{Size: entryCount, Root: root}))
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*entryCount), "ns/entry")
 }

@@ -9,6 +9,7 @@ import (
 	"heliotrope.example/mtca/internal/mirror"
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
 	"heliotrope.example/mtca/internal/mirror/mirrortest"
+	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -67,7 +68,7 @@ func TestAddCheckpointFromEmptyTree(t *testing.T) {
 
 	wrongRoot := mtc.Checkpoint{Origin: c.log.Origin, Root: mtc.Hash{1}}
 	signature, err := c.log.Signer.SignCheckpoint(wrongRoot, 1)
-	mirrortest.RequireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	request := mirrorapi.AddCheckpointRequest{Checkpoint: &mtc.SignedCheckpoint{Checkpoint: wrongRoot, Signatures: []mtc.NoteSignature{signature}}}
 	requireStatus(t, c.post(mirrorapi.PathAddCheckpoint, request.Marshal()), 422, "size 0")
 	if files := c.mirror.Disk.ListFiles(); len(files) > 0 {

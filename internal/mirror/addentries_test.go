@@ -13,6 +13,7 @@ import (
 
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
 	"heliotrope.example/mtca/internal/mirror/mirrortest"
+	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
@@ -139,11 +140,11 @@ func TestOvertakenUploadDoesNotRewind(t *testing.T) {
 func compress(t testing.TB, level int, comment string, data []byte) []byte {
 	var buffer bytes.Buffer
 	writer, err := gzip.NewWriterLevel(&buffer, level)
-	mirrortest.RequireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	writer.Comment = comment
 	_, err = writer.Write(data)
-	mirrortest.RequireNoError(t, err)
-	mirrortest.RequireNoError(t, writer.Close())
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, writer.Close())
 	return buffer.Bytes()
 }
 
@@ -180,7 +181,7 @@ func TestGzipMemberLayouts(t *testing.T) {
 			c.mirror.Audit(700)
 			for tileIndex := range 2 {
 				stored, err := c.mirror.Server.GetStore(c.log.Origin).ReadBundle(uint64(tileIndex))
-				mirrortest.RequireNoError(t, err)
+				testutil.RequireNoError(t, err)
 				if isReused := bytes.Equal(stored, compress(t, test.level, test.comment, parts[1+2*tileIndex])); isReused != test.isReused {
 					t.Errorf("bundle %d is stored as received: %v, expected %v", tileIndex, isReused, test.isReused)
 				}
@@ -195,7 +196,7 @@ func TestEntriesOfEverySizeAreAccepted(t *testing.T) {
 	for index := range size {
 		log.Entries = append(log.Entries, bytes.Repeat([]byte{byte(index)}, []int{0, 1, 300, math.MaxUint16}[index%4]))
 	}
-	mirrortest.RequireNoError(t, log.Store.Append(0, log.Entries, tilestore.HashEntries(log.Entries)))
+	testutil.RequireNoError(t, log.Store.Append(0, log.Entries, tilestore.HashEntries(log.Entries)))
 	cluster := mirrortest.NewCluster(t, log, 1)
 	cluster.Certify(size)
 	cluster.Mirrors[0].Audit(size)

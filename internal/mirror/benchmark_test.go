@@ -3,7 +3,6 @@ package mirror_test
 import (
 	"bytes"
 	"net/http"
-	"syscall"
 	"testing"
 	"time"
 
@@ -12,16 +11,12 @@ import (
 	"heliotrope.example/mtca/internal/mirror"
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
 	"heliotrope.example/mtca/internal/mirror/mirrortest"
+	"heliotrope.example/mtca/internal/parallelism"
 	"heliotrope.example/mtca/internal/sim/loggen"
+	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
-
-func readCPUTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	mirrortest.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
 
 // BenchmarkAddEntries stores and cosigns one round of 500,000 entries/s on a real disk, in each
 // encoding of the request body.
@@ -29,9 +24,9 @@ func BenchmarkAddEntries(b *testing.B) {
 	const size = 125_000
 	log := mirrortest.NewLog(b, 0, mtc.SchemeMLDSA44)
 	source, err := loggen.NewEntrySource(log.Signer.ID(), size, time.Now())
-	mirrortest.RequireNoError(b, err)
+	testutil.RequireNoError(b, err)
 	log.Entries = source.Generate(new(loggen.EntryBuffer), 0, size)
-	mirrortest.RequireNoError(b, log.Store.Append(0, log.Entries, tilestore.HashEntries(log.Entries)))
+	testutil.RequireNoError(b, log.Store.Append(0, log.Entries, tilestore.HashEntries(log.Entries)))
 	cluster := mirrortest.NewCluster(b, log, 1)
 	c := &client{t: b, cluster: cluster, mirror: cluster.Mirrors[0], log: log}
 
@@ -58,10 +53,10 @@ func BenchmarkAddEntries(b *testing.B) {
 				c.mirror.Restart(c.mirror.Disk)
 				c.mirror.WaitUntilReady()
 				c.addCheckpoint(0, size)
-				cpuTime -= readCPUTime(b)
+				cpuTime -= parallelism.ReadCPUTime()
 				b.StartTimer()
 				requireStatus(b, c.postStream(mirrorapi.PathAddEntries, bytes.NewReader(encoding.body), encoding.contentEncoding), http.StatusOK, "")
-				cpuTime += readCPUTime(b)
+				cpuTime += parallelism.ReadCPUTime()
 			}
 			b.ReportMetric(float64(cpuTime)/float64(b.N*size), "cpu-ns/entry")
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*size), "ns/entry")

@@ -10,6 +10,7 @@ import (
 
 	"heliotrope.example/mtca/internal/mirror/mirrortest"
 	"heliotrope.example/mtca/internal/sim/simenv"
+	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -168,7 +169,7 @@ func repairSegments(t *testing.T, cluster *mirrortest.Cluster, m *mirrortest.Mir
 	for _, number := range store.CorruptSegments() {
 		c := &client{t: t, cluster: cluster, mirror: m, log: cluster.Log}
 		requireStatus(t, c.addEntries(store.Size(), store.Size()), http.StatusServiceUnavailable, "")
-		mirrortest.RequireNoError(t, store.RepairSegment(number, cluster.Log.Store.ReadBundle))
+		testutil.RequireNoError(t, store.RepairSegment(number, cluster.Log.Store.ReadBundle))
 	}
 }
 
@@ -181,7 +182,7 @@ func TestStoreThatContradictsPendingCheckpointIsReplaced(t *testing.T) {
 		wrong.postUpload(wrong.buildUpload(0, 600, nil)[:3])
 		for _, name := range c.mirror.Disk.ListFiles() {
 			if strings.HasSuffix(name, "/state") {
-				mirrortest.RequireNoError(t, c.mirror.Server.GetStore(c.log.Origin).Sync())
+				testutil.RequireNoError(t, c.mirror.Server.GetStore(c.log.Origin).Sync())
 				c.mirror.Disk.FlipBit(name, 0)
 			}
 		}

@@ -10,6 +10,7 @@ import (
 
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
 	"heliotrope.example/mtca/internal/mirror/mirrortest"
+	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
@@ -53,7 +54,7 @@ func (c *client) post(path string, body []byte) *httptest.ResponseRecorder {
 
 func (c *client) prove(subtree mtc.Subtree, size uint64) []mtc.Hash {
 	proof, err := c.log.Store.ProveConsistency(subtree, size)
-	mirrortest.RequireNoError(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	return proof
 }
 
@@ -102,16 +103,16 @@ func (c *client) requireCosignature(response *httptest.ResponseRecorder, size ui
 	checkpoint := c.log.SignCheckpoint(size)
 	var err error
 	checkpoint.Signatures, err = mtc.ParseNoteSignatures(response.Body.Bytes())
-	mirrortest.RequireNoError(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	_, err = c.mirror.Signer.Verifier().VerifyCheckpoint(checkpoint)
-	mirrortest.RequireNoError(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	return checkpoint
 }
 
 func (c *client) buildSignSubtree(start, end uint64, reference *mtc.SignedCheckpoint) *mirrorapi.SignSubtreeRequest {
 	subtree := mtc.Subtree{Start: start, End: end}
 	hash, err := c.log.Store.HashSubtree(subtree)
-	mirrortest.RequireNoError(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	return &mirrorapi.SignSubtreeRequest{Subtree: subtree, Hash: hash, Proof: c.prove(subtree, reference.Size), Checkpoint: reference}
 }
 
@@ -131,7 +132,7 @@ func requireMirrorInfo(t testing.TB, response *httptest.ResponseRecorder, status
 	t.Helper()
 	requireStatus(t, response, statusCode, "")
 	info, err := mirrorapi.ParseMirrorInfo(response.Body.Bytes())
-	mirrortest.RequireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if contentType := response.Header().Get("Content-Type"); contentType != "text/x.tlog.mirror-info" || info.PendingSize != pendingSize || info.NextEntry != nextEntry {
 		t.Fatalf("%s has pending size %d and next entry %d, expected %d and %d", contentType, info.PendingSize, info.NextEntry, pendingSize, nextEntry)
 	}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
-	"heliotrope.example/mtca/internal/mirror/mirrortest"
+	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -53,8 +53,8 @@ func TestSignSubtreeSignsEveryValidSubtree(t *testing.T) {
 				response := c.post(mirrorapi.PathSignSubtree, request.Marshal())
 				requireStatus(t, response, http.StatusOK, "")
 				signature, err := mirrorapi.ParseSubtreeSignature(response.Body.Bytes())
-				mirrortest.RequireNoError(t, err)
-				mirrortest.RequireNoError(t, c.mirror.Signer.Verifier().VerifySubtree(c.log.Origin, request.Subtree, request.Hash, signature))
+				testutil.RequireNoError(t, err)
+				testutil.RequireNoError(t, c.mirror.Signer.Verifier().VerifySubtree(c.log.Origin, request.Subtree, request.Hash, signature))
 			}
 		}
 	}

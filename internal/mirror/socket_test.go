@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
-	"heliotrope.example/mtca/internal/mirror/mirrortest"
 	"heliotrope.example/mtca/internal/testutil"
 )
 
@@ -22,10 +21,10 @@ type stalledUpload struct{ net.Conn }
 
 func startStalledUpload(t *testing.T, server *httptest.Server, bodyStart []byte) stalledUpload {
 	connection, err := net.Dial("tcp", server.Listener.Addr().String())
-	mirrortest.RequireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { connection.Close() })
 	_, err = fmt.Fprintf(connection, "POST /add-entries HTTP/1.1\r\nHost: mirror\r\nContent-Length: 100000\r\n\r\n%s", bodyStart)
-	mirrortest.RequireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return stalledUpload{connection}
 }
 
@@ -94,8 +93,8 @@ func TestIdleUploadsAreInterruptedBeforeProductiveOnes(t *testing.T) {
 		}
 	}
 	_, err := productive.Write(bytes.Join(parts[5:], nil))
-	mirrortest.RequireNoError(t, err)
-	mirrortest.RequireNoError(t, productive.Conn.(*net.TCPConn).CloseWrite())
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, productive.Conn.(*net.TCPConn).CloseWrite())
 	productive.requireStatusCode(t, http.StatusOK)
 	c.mirror.Audit(600)
 }

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"heliotrope.example/mtca/internal/mirror/mirrortest"
+	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -33,14 +34,14 @@ func encodeUpload(t *testing.T, origin string, entries [][]byte, start, end int6
 	})
 	for index, entry := range entries {
 		hashes, err := tlog.StoredHashes(int64(index), entry, reader)
-		mirrortest.RequireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		stored = append(stored, hashes...)
 	}
 
 	var body bytes.Buffer
 	write := func(values ...any) {
 		for _, value := range values {
-			mirrortest.RequireNoError(t, binary.Write(&body, binary.BigEndian, value))
+			testutil.RequireNoError(t, binary.Write(&body, binary.BigEndian, value))
 		}
 	}
 	write(uint8(len(origin)), []byte(origin), uint64(start), uint64(end), uint16(len(ticket)), ticket)
@@ -50,7 +51,7 @@ func encodeUpload(t *testing.T, origin string, entries [][]byte, start, end int6
 			write(uint16(len(entry)), entry)
 		}
 		proof, err := torchwood.ProveSubtree(end, roundedStart, packageEnd, reader)
-		mirrortest.RequireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		write(uint8(len(proof)), []tlog.Hash(proof))
 	}
 	return body.Bytes()
@@ -60,16 +61,16 @@ func TestMirrorCosignsIndependentlyEncodedUpload(t *testing.T) {
 	cluster := mirrortest.NewCluster(t, mirrortest.NewLog(t, 700, mtc.SchemeMLDSA44), 1)
 	c := &client{t: t, cluster: cluster, mirror: cluster.Mirrors[0], log: cluster.Log}
 	verifier, err := torchwood.NewCosignatureVerifierFromKey("oid/1.3.6.1.4.1.32473.2.1", c.mirror.Signer.Verifier().PublicKey().(*mldsa.PublicKey))
-	mirrortest.RequireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for _, interval := range [][2]int64{{0, 100}, {100, 700}} {
 		start, end := interval[0], interval[1]
 		c.addCheckpoint(uint64(start), uint64(end))
 		response := c.post("/add-entries", encodeUpload(t, c.log.Origin, c.log.Entries, start, end, []byte("unknown ticket")))
 		requireStatus(t, response, http.StatusOK, "")
 		root, err := c.log.Store.Root(uint64(end))
-		mirrortest.RequireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		_, err = note.Open(fmt.Appendf(nil, "%s\n%d\n%v\n\n%s", c.log.Origin, end, tlog.Hash(root), response.Body), note.VerifierList(verifier))
-		mirrortest.RequireNoError(t, err)
+		testutil.RequireNoError(t, err)
 	}
 }
 
@@ -86,11 +87,11 @@ func TestUploaderSendsIndependentlyEncodedBytes(t *testing.T) {
 				t.Errorf("request header is %v", header)
 			}
 			compressed, err := io.ReadAll(request.Body)
-			mirrortest.RequireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			reader, err := gzip.NewReader(bytes.NewReader(compressed))
-			mirrortest.RequireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			body, err := io.ReadAll(reader)
-			mirrortest.RequireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			bodies, request.Body = append(bodies, body), io.NopCloser(bytes.NewReader(compressed))
 		}
 		c.mirror.Server.ServeHTTP(writer, request)

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"heliotrope.example/mtca/internal/timeutil"
 	"heliotrope.example/mtca/logclient"
 	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
@@ -141,7 +142,7 @@ func (m *Monitor) Run(ctx context.Context, interval time.Duration) error {
 			if err := runSteps(ctx, followers, (*follower).updateCheckpoint, (*follower).auditCopy); err != nil {
 				return err
 			}
-			if err := sleep(ctx, interval); err != nil {
+			if err := timeutil.Sleep(ctx, interval); err != nil {
 				return err
 			}
 		}
@@ -185,20 +186,11 @@ func (m *Monitor) report(event Event) {
 	}
 }
 
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
-	}
-}
-
 // retry calls operation until it succeeds, up to three times. A load balancer may
 // send one request to a server that is briefly behind or overloaded.
 func retry[T any](ctx context.Context, operation func() (T, error)) (value T, err error) {
 	for _, delay := range []time.Duration{100 * time.Millisecond, time.Second} {
-		if value, err = operation(); err == nil || errors.Is(err, logclient.ErrCorrupt) || sleep(ctx, delay) != nil {
+		if value, err = operation(); err == nil || errors.Is(err, logclient.ErrCorrupt) || timeutil.Sleep(ctx, delay) != nil {
 			return value, err
 		}
 	}

@@ -69,10 +69,10 @@ func Run(ctx context.Context, waitForCPU func()) {
 	maxLimit := runtime.GOMAXPROCS(0)
 	defer runtime.GOMAXPROCS(maxLimit)
 	g := governor{limit: maxLimit, maxLimit: maxLimit}
-	lastTime, lastCPUTime, interval := time.Now(), readCPUTime(), sampleInterval
+	lastTime, lastCPUTime, interval := time.Now(), ReadCPUTime(), sampleInterval
 	for ctx.Err() == nil {
 		time.Sleep(interval)
-		now, cpuTime := time.Now(), readCPUTime()
+		now, cpuTime := time.Now(), ReadCPUTime()
 		var delay time.Duration
 		if interval = idleSampleInterval; (cpuTime - lastCPUTime).Seconds() > idleUsage*now.Sub(lastTime).Seconds() {
 			waitForCPU()
@@ -85,7 +85,8 @@ func Run(ctx context.Context, waitForCPU func()) {
 	}
 }
 
-func readCPUTime() time.Duration {
+// ReadCPUTime returns the user and system time of this process.
+func ReadCPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

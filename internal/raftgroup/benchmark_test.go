@@ -5,18 +5,11 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
-)
 
-func readCPUTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
-		b.Fatal(err)
-	}
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
+	"heliotrope.example/mtca/internal/parallelism"
+)
 
 // offerLoad proposes commandCount commands of 100 to 700 bytes, each with one read, at a fixed
 // rate. It returns their sorted latencies, from the scheduled time.
@@ -69,9 +62,9 @@ func BenchmarkCommands(b *testing.B) {
 			b.Run(fmt.Sprintf("rate=%d/linger=%v/defer=%v", rate, variant.linger, variant.deferCommitNotices), func(b *testing.B) {
 				g := startNetworkGroup(b, Limits{MaxLinger: variant.linger}, variant.deferCommitNotices)
 				g.waitUntilReady()
-				startCPU := readCPUTime(b)
+				startCPU := parallelism.ReadCPUTime()
 				latencies := g.offerLoad(b.N*rate, rate)
-				b.ReportMetric(float64((readCPUTime(b)-startCPU).Microseconds())/float64(len(latencies)), "cpu-us/command")
+				b.ReportMetric(float64((parallelism.ReadCPUTime()-startCPU).Microseconds())/float64(len(latencies)), "cpu-us/command")
 				b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1000, "p99-ms")
 			})
 		}
@@ -81,9 +74,9 @@ func BenchmarkCommands(b *testing.B) {
 // BenchmarkIdle reports the share of one core that three idle replicas use.
 func BenchmarkIdle(b *testing.B) {
 	startNetworkGroup(b, Limits{}, true).waitUntilReady()
-	startCPU, duration := readCPUTime(b), time.Duration(b.N)*time.Second
+	startCPU, duration := parallelism.ReadCPUTime(), time.Duration(b.N)*time.Second
 	time.Sleep(duration)
-	b.ReportMetric(100*(readCPUTime(b)-startCPU).Seconds()/duration.Seconds(), "cpu-percent")
+	b.ReportMetric(100*(parallelism.ReadCPUTime()-startCPU).Seconds()/duration.Seconds(), "cpu-percent")
 }
 
 // BenchmarkSnapshot times the return of an empty disk. An iteration is 250,000 commands, or

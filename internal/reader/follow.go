@@ -11,6 +11,7 @@ import (
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/tilestore/tilehttp"
+	"heliotrope.example/mtca/internal/timeutil"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -56,12 +57,7 @@ func (r *Reader) runCopier(operation func(copier *logstore.Copier, done func(err
 }
 
 func (r *Reader) sleep(duration time.Duration) (isOpen bool) {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-r.ctx.Done():
-		return false
-	}
+	return timeutil.Sleep(r.ctx, duration) == nil
 }
 
 // followSequencer copies each head of the sequencer until the reader closes.

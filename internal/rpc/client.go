@@ -7,6 +7,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"heliotrope.example/mtca/internal/timeutil"
 )
 
 const reconnectInterval = 200 * time.Millisecond
@@ -47,10 +49,8 @@ func (c *Client) maintainSession(ctx context.Context, next *session) {
 			defer c.mutex.Unlock()
 			c.session = next
 		})
-		select {
-		case <-ctx.Done():
+		if timeutil.Sleep(ctx, reconnectInterval) != nil {
 			return
-		case <-time.After(reconnectInterval):
 		}
 		c.mutex.Lock()
 		next = newSession(ctx, c.address, &c.dialer.pacer)

@@ -9,6 +9,22 @@ import (
 	"time"
 )
 
+// RequireNoError ends the test if err is not nil.
+func RequireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Must returns value, and panics if err is not nil. It is for setup steps that are not under test.
+func Must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
 // SkipUnlessCI skips a test whose prerequisite is missing. With CI=true it fails the test instead.
 func SkipUnlessCI(t testing.TB, format string, arguments ...any) {
 	t.Helper()

@@ -18,11 +18,3 @@ func FindVector(t testing.TB, name string) string {
 	}
 	return path
 }
-
-// Must returns value, and panics if err is not nil. It is for setup steps that are not under test.
-func Must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}

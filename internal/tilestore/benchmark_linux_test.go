@@ -4,12 +4,14 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"golang.org/x/sys/unix"
 
+	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -21,11 +23,11 @@ func BenchmarkColdProveInclusion(b *testing.B) {
 		b.Skipf("%s is not set", largeLogVariable)
 	}
 	paths, err := filepath.Glob(filepath.Join(directory, "segments", "*"))
-	checkNoError(b, err)
+	testutil.RequireNoError(b, err)
 	for _, path := range paths {
 		file, err := os.Open(path)
-		checkNoError(b, err)
-		checkNoError(b, errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))
+		testutil.RequireNoError(b, err)
+		testutil.RequireNoError(b, errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))
 	}
 	var readCount, proofReadCount, proofBlockCount int64
 	store := openBenchmarkStore(b, errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -34,12 +36,18 @@ func BenchmarkColdProveInclusion(b *testing.B) {
 		}
 		return nil
 	})), directory)
-	prove, firstBlockCount := newStoreProver(store), readUsage(b).Inblock
+	prove, firstBlockCount := newStoreProver(store), countBlockReads(b)
 	measureProofs(b, store, store.Size()-store.MinimumIndex(), func(index uint64) ([]mtc.Hash, error) {
 		proof, err := prove(index)
-		proofReadCount, proofBlockCount = readCount, readUsage(b).Inblock-firstBlockCount
+		proofReadCount, proofBlockCount = readCount, countBlockReads(b)-firstBlockCount
 		return proof, err
 	})
 	b.ReportMetric(float64(proofReadCount)/float64(b.N), "reads/proof")
 	b.ReportMetric(512*float64(proofBlockCount)/float64(b.N), "disk-B/proof")
+}
+
+func countBlockReads(b *testing.B) int64 {
+	var usage syscall.Rusage
+	testutil.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return usage.Inblock
 }

@@ -4,14 +4,15 @@ import (
 	"errors"
 	"math/rand/v2"
 	"os"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/mod/sumdb/tlog"
 
+	"heliotrope.example/mtca/internal/parallelism"
 	"heliotrope.example/mtca/internal/sim/loggen"
+	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
@@ -21,16 +22,9 @@ const largeLogVariable = "MTCA_BENCHMARK_LOG"
 
 const smallLogSize = 1_000_000
 
-func checkNoError(b *testing.B, err error) {
-	if err != nil {
-		b.Helper()
-		b.Fatal(err)
-	}
-}
-
 func openBenchmarkStore(b *testing.B, fs vfs.FS, directory string) *tilestore.Store {
 	store, err := tilestore.Open(tilestore.Options{FS: fs, Directory: directory})
-	checkNoError(b, err)
+	testutil.RequireNoError(b, err)
 	b.Cleanup(func() { _ = store.Close() })
 	return store
 }
@@ -38,29 +32,18 @@ func openBenchmarkStore(b *testing.B, fs vfs.FS, directory string) *tilestore.St
 func newEntrySource(b *testing.B, size uint64) *loggen.EntrySource {
 	caID, _ := mtc.ParseTrustAnchorID("32473.1")
 	source, err := loggen.NewEntrySource(caID, size, time.Now())
-	checkNoError(b, err)
+	testutil.RequireNoError(b, err)
 	return source
 }
 
 // runOnLogs runs a benchmark on a log of a million entries, and on the large log if there is one.
 func runOnLogs(b *testing.B, run func(b *testing.B, directory string)) {
 	directory, job := b.TempDir(), loggen.Job{Source: newEntrySource(b, smallLogSize), Size: smallLogSize, KeepCount: smallLogSize}
-	checkNoError(b, job.Run(b.Context(), openBenchmarkStore(b, vfs.Default, directory)))
+	testutil.RequireNoError(b, job.Run(b.Context(), openBenchmarkStore(b, vfs.Default, directory)))
 	b.Run("log=million", func(b *testing.B) { run(b, directory) })
 	if large := os.Getenv(largeLogVariable); large != "" {
 		b.Run("log=large", func(b *testing.B) { run(b, large) })
 	}
-}
-
-func readUsage(b *testing.B) (usage syscall.Rusage) {
-	checkNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return usage
-}
-
-// measureCPUSince returns user and system time, which other processes affect less than elapsed time.
-func measureCPUSince(b *testing.B, start syscall.Rusage) time.Duration {
-	end := readUsage(b)
-	return time.Duration(end.Utime.Nano() + end.Stime.Nano() - start.Utime.Nano() - start.Stime.Nano())
 }
 
 // proveFunc returns the inclusion proof of an entry in the whole tree.
@@ -75,21 +58,21 @@ func newStoreProver(store *tilestore.Store) proveFunc {
 // measureProofs times proofs at random indexes among the last entryCount, and then verifies up to 1,000 of them.
 func measureProofs(b *testing.B, store *tilestore.Store, entryCount uint64, prove proveFunc) {
 	start, tree, samples := store.Size()-entryCount, mtc.Subtree{End: store.Size()}, map[uint64][]mtc.Hash{}
-	startUsage := readUsage(b)
+	startCPUTime := parallelism.ReadCPUTime()
 	for b.Loop() {
 		index := start + rand.Uint64N(tree.End-start)
 		proof, err := prove(index)
-		checkNoError(b, err)
+		testutil.RequireNoError(b, err)
 		if len(samples) < 1000 {
 			samples[index] = proof
 		}
 	}
-	b.ReportMetric(float64(b.N)/measureCPUSince(b, startUsage).Seconds(), "proofs/cpu-s")
+	b.ReportMetric(float64(b.N)/(parallelism.ReadCPUTime()-startCPUTime).Seconds(), "proofs/cpu-s")
 	root, err := store.Root(tree.End)
-	checkNoError(b, err)
+	testutil.RequireNoError(b, err)
 	for index, proof := range samples {
 		entries, err := store.ReadEntries(index, index+1)
-		checkNoError(b, err)
+		testutil.RequireNoError(b, err)
 		if hash, err := mtc.EvaluateInclusionProof(tree, index, mtc.HashLeaf(entries[0]), proof); err != nil || hash != root {
 			b.Fatalf("the proof of index %d is wrong, error %v", index, err)
 		}
@@ -106,7 +89,7 @@ func BenchmarkProveInclusion(b *testing.B) {
 		}
 		b.Run("TileHashReader", func(b *testing.B) {
 			root, err := store.Root(store.Size())
-			checkNoError(b, err)
+			testutil.RequireNoError(b, err)
 			tree := tlog.Tree{N: int64(store.Size()), Hash: tlog.Hash(root)}
 			reader := tlog.TileHashReader(tree, tileReader{store})
 			measureProofs(b, store, entryCount, func(index uint64) ([]mtc.Hash, error) {
@@ -144,8 +127,8 @@ func BenchmarkOpen(b *testing.B) {
 	runOnLogs(b, func(b *testing.B, directory string) {
 		for b.Loop() {
 			store, err := tilestore.Open(tilestore.Options{FS: vfs.Default, Directory: directory})
-			checkNoError(b, err)
-			checkNoError(b, store.Close())
+			testutil.RequireNoError(b, err)
+			testutil.RequireNoError(b, store.Close())
 		}
 	})
 }
@@ -163,15 +146,15 @@ func BenchmarkAppend(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			store := openBenchmarkStore(b, vfs.Default, b.TempDir())
 			var appendDuration time.Duration
-			startUsage := readUsage(b)
+			startCPUTime := parallelism.ReadCPUTime()
 			for b.Loop() {
-				appendUsage := readUsage(b)
-				checkNoError(b, appendBatch(store))
-				appendDuration += measureCPUSince(b, appendUsage)
-				checkNoError(b, store.Sync())
+				appendCPUTime := parallelism.ReadCPUTime()
+				testutil.RequireNoError(b, appendBatch(store))
+				appendDuration += parallelism.ReadCPUTime() - appendCPUTime
+				testutil.RequireNoError(b, store.Sync())
 			}
 			b.ReportMetric(float64(appendDuration.Nanoseconds())/float64(store.Size()), "append-cpu-ns/entry")
-			b.ReportMetric(float64(measureCPUSince(b, startUsage).Nanoseconds())/float64(store.Size()), "total-cpu-ns/entry")
+			b.ReportMetric(float64((parallelism.ReadCPUTime()-startCPUTime).Nanoseconds())/float64(store.Size()), "total-cpu-ns/entry")
 		})
 	}
 	run("entries", func(store *tilestore.Store) error { return store.Append(store.Size(), entries, hashes) })

@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 // getSyncSizes returns sizes that cover each kind of write: partial and full tile records, and
@@ -25,7 +27,7 @@ func TestCrashAtEveryOperationKeepsSynchronizedEntries(t *testing.T) {
 			if store.Size() < syncedSize {
 				t.Fatalf("size is %d after a crash, %d were synchronized", store.Size(), syncedSize)
 			}
-			requireNoError(t, errors.Join(log.compare(store), log.appendTo(store, 3400), store.Sync()))
+			testutil.RequireNoError(t, errors.Join(log.compare(store), log.appendTo(store, 3400), store.Sync()))
 			store = openStore(t, getTestOptions(clone.CrashClone(vfs.CrashCloneCfg{})))
 			if err := log.compare(store); err != nil || store.Size() != 3400 {
 				t.Fatalf("size is %d after a second crash, error %v", store.Size(), err)
@@ -34,12 +36,12 @@ func TestCrashAtEveryOperationKeepsSynchronizedEntries(t *testing.T) {
 		return nil
 	}
 	store, err := Open(getTestOptions(errorfs.Wrap(fs, errorfs.InjectorFunc(checkCrash))))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for _, size := range getSyncSizes() {
-		requireNoError(t, errors.Join(log.appendTo(store, size), store.Sync()))
+		testutil.RequireNoError(t, errors.Join(log.appendTo(store, size), store.Sync()))
 		syncedSize = size
 	}
-	requireNoError(t, checkCrash(errorfs.Op{}))
+	testutil.RequireNoError(t, checkCrash(errorfs.Op{}))
 }
 
 // Every operation fails in turn, and so does the first attempt to recover.
@@ -55,7 +57,7 @@ func TestFailedWriteIsStickyUntilRecover(t *testing.T) {
 		}))))
 		countdown, hasFailed = failingOperation, false
 		for _, size := range getSyncSizes() {
-			requireNoError(t, log.appendTo(store, size))
+			testutil.RequireNoError(t, log.appendTo(store, size))
 			if store.Sync() != nil {
 				hasFailed, countdown = true, failingOperation%3
 				for _, err := range []error{store.Sync(), log.appendTo(store, size+1), store.Recover(), store.Sync()} {
@@ -63,7 +65,7 @@ func TestFailedWriteIsStickyUntilRecover(t *testing.T) {
 						t.Fatalf("operation %d failed, and a later write returned %v", failingOperation, err)
 					}
 				}
-				requireNoError(t, errors.Join(log.compare(store), store.Recover()))
+				testutil.RequireNoError(t, errors.Join(log.compare(store), store.Recover()))
 			}
 			recovered := openStore(t, getTestOptions(fs.CrashClone(vfs.CrashCloneCfg{})))
 			if recovered.Size() != size {
@@ -71,7 +73,7 @@ func TestFailedWriteIsStickyUntilRecover(t *testing.T) {
 			}
 		}
 		countdown = -1
-		requireNoError(t, log.compare(store))
+		testutil.RequireNoError(t, log.compare(store))
 	}
 }
 
@@ -83,11 +85,11 @@ func TestSyncAfterOpenCoversEntriesOfKilledProcess(t *testing.T) {
 		}
 		return nil
 	}))))
-	requireNoError(t, errors.Join(killed.Sync(), log.appendTo(killed, 300)))
+	testutil.RequireNoError(t, errors.Join(killed.Sync(), log.appendTo(killed, 300)))
 	if dropSync = true; killed.Sync() == nil {
 		t.Fatal("Sync succeeded without fsync")
 	}
-	requireNoError(t, openStore(t, getTestOptions(fs)).Sync())
+	testutil.RequireNoError(t, openStore(t, getTestOptions(fs)).Sync())
 	if size := openStore(t, getTestOptions(fs.CrashClone(vfs.CrashCloneCfg{}))).Size(); size != 300 {
 		t.Errorf("size is %d after power loss, expected 300", size)
 	}
@@ -99,7 +101,7 @@ func TestDamagedSegmentIsDetectedAndRepaired(t *testing.T) {
 	path := getSegmentPath(1)
 	original := readTestFile(t, fs, path)
 	damages := []func(){
-		func() { requireNoError(t, fs.Remove(fs.PathJoin(testDirectory, path))) },
+		func() { testutil.RequireNoError(t, fs.Remove(fs.PathJoin(testDirectory, path))) },
 		func() { writeTestFile(t, fs, path, original[:len(original)-1]) },
 		func() { writeTestFile(t, fs, path, readTestFile(t, fs, getSegmentPath(2))) },
 	}
@@ -112,7 +114,7 @@ func TestDamagedSegmentIsDetectedAndRepaired(t *testing.T) {
 		if err := log.compare(store); !errors.Is(err, ErrCorrupt) || !slices.Equal(store.CorruptSegments(), []uint64{1}) {
 			t.Fatalf("damage %d: error is %v, corrupt segments are %v", i, err, store.CorruptSegments())
 		}
-		requireNoError(t, store.RepairSegment(1, log.readBundle))
+		testutil.RequireNoError(t, store.RepairSegment(1, log.readBundle))
 		if err := log.compare(store); err != nil || len(store.CorruptSegments()) != 0 {
 			t.Fatalf("damage %d: after repair the error is %v, corrupt segments are %v", i, err, store.CorruptSegments())
 		}
@@ -126,7 +128,7 @@ func TestRepairRejectsOtherEntries(t *testing.T) {
 	if !errors.Is(err, ErrConflict) {
 		t.Errorf("error is %v, expected ErrConflict", err)
 	}
-	requireNoError(t, log.compare(store))
+	testutil.RequireNoError(t, log.compare(store))
 }
 
 func TestDamagedTailOrRootsLeavesValidPrefix(t *testing.T) {
@@ -140,7 +142,7 @@ func TestDamagedTailOrRootsLeavesValidPrefix(t *testing.T) {
 			if err := log.compare(store); err != nil || store.Size() < minimumSize {
 				t.Fatalf("%s, offset %d: size is %d, error %v", name, offset, store.Size(), err)
 			}
-			requireNoError(t, errors.Join(log.appendTo(store, size), store.Sync()))
+			testutil.RequireNoError(t, errors.Join(log.appendTo(store, size), store.Sync()))
 		}
 	}
 }

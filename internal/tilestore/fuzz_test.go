@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 func FuzzDecompressBundle(f *testing.F) {
@@ -43,7 +45,7 @@ func FuzzReplayTail(f *testing.F) {
 		openStore(t, getTestOptions(fs))
 		writeTestFile(t, fs, tailName, data)
 		store := openStore(t, getTestOptions(fs))
-		requireNoError(t, store.Sync())
+		testutil.RequireNoError(t, store.Sync())
 		if size := openStore(t, getTestOptions(fs)).Size(); size != store.Size() {
 			t.Errorf("size is %d after reopening, expected %d", size, store.Size())
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -96,7 +97,7 @@ func getTestOptions(fs vfs.FS) Options {
 func openStore(t testing.TB, options Options) *Store {
 	t.Helper()
 	store, err := Open(options)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { _ = store.Close() })
 	return store
 }
@@ -105,32 +106,25 @@ func openStore(t testing.TB, options Options) *Store {
 func createStore(t testing.TB, options Options, log *referenceLog) *Store {
 	t.Helper()
 	store := openStore(t, options)
-	requireNoError(t, log.appendTo(store, uint64(len(log.entries))))
-	requireNoError(t, store.Sync())
+	testutil.RequireNoError(t, log.appendTo(store, uint64(len(log.entries))))
+	testutil.RequireNoError(t, store.Sync())
 	return store
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func readTestFile(t testing.TB, fs vfs.FS, name string) []byte {
 	t.Helper()
 	data, err := directory{fs, testDirectory}.readFile(name)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return data
 }
 
 func writeTestFile(t testing.TB, fs vfs.FS, name string, data []byte) {
 	t.Helper()
 	file, err := fs.Create(fs.PathJoin(testDirectory, name), writeCategory)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	_, err = io.Copy(file, bytes.NewReader(bytes.Clone(data)))
-	requireNoError(t, err)
-	requireNoError(t, file.Close())
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, file.Close())
 }
 
 func flipBit(t testing.TB, fs vfs.FS, name string, offset int) {

@@ -38,7 +38,7 @@ func parseManifest(data []byte) (manifest, error) {
 	if len(roots)%hashSize != 0 {
 		return manifest{}, fmt.Errorf("%w: the manifest has %d bytes of segment roots", ErrCorrupt, len(roots))
 	}
-	m := manifest{int(height), SplitHashes(make([]mtc.Hash, 0, len(roots)/hashSize), roots)}
+	m := manifest{int(height), mtc.AppendHashes(nil, roots)}
 	return m, m.validate()
 }
 

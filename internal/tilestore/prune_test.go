@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -70,11 +71,11 @@ func TestPruneKeepsWhatLaterEntriesNeed(t *testing.T) {
 	const size = 5*testSegmentSize + 100
 	log, options := newReferenceLog(size), getTestOptions(vfs.NewMem())
 	store := createStore(t, options, log)
-	requireNoError(t, store.Prune(t.Context(), 3*testSegmentSize+500))
-	requireNoError(t, store.Prune(t.Context(), testSegmentSize))
+	testutil.RequireNoError(t, store.Prune(t.Context(), 3*testSegmentSize+500))
+	testutil.RequireNoError(t, store.Prune(t.Context(), testSegmentSize))
 	for _, store := range []*Store{store, openStore(t, options)} {
 		requireLocalSegments(t, store, 3, 4)
-		requireNoError(t, errors.Join(log.compare(store), store.Append(0, log.entries, log.levels[0])))
+		testutil.RequireNoError(t, errors.Join(log.compare(store), store.Append(0, log.entries, log.levels[0])))
 		_, entriesErr := store.ReadEntries(3*testSegmentSize-1, size)
 		_, proofErr := store.ProveInclusion(mtc.Subtree{End: size}, 3*testSegmentSize-1)
 		if store.MinimumIndex() != 3*testSegmentSize || !errors.Is(entriesErr, ErrPruned) || !errors.Is(proofErr, ErrPruned) {
@@ -92,7 +93,7 @@ func TestPruneKeepsWhatLaterEntriesNeed(t *testing.T) {
 func TestSkipToRejectsAnotherLogOrASmallerSize(t *testing.T) {
 	log := newReferenceLog(4 * testSegmentSize)
 	store, roots := openStore(t, getTestOptions(vfs.NewMem())), log.levels[testSegmentHeight]
-	requireNoError(t, log.appendTo(store, testSegmentSize+1))
+	testutil.RequireNoError(t, log.appendTo(store, testSegmentSize+1))
 	if err := store.SkipTo(roots[1:]); !errors.Is(err, ErrConflict) {
 		t.Errorf("error is %v, expected ErrConflict", err)
 	}
@@ -125,13 +126,13 @@ func TestCrashDuringSkipOffloadAndPruneLosesNothing(t *testing.T) {
 		return err
 	}))
 	store := openStore(t, options)
-	requireNoError(t, errors.Join(log.appendTo(store, testSegmentSize+300), store.Sync(), store.SkipTo(log.levels[testSegmentHeight][:2])))
+	testutil.RequireNoError(t, errors.Join(log.appendTo(store, testSegmentSize+300), store.Sync(), store.SkipTo(log.levels[testSegmentHeight][:2])))
 	syncedSize = 2 * testSegmentSize
-	requireNoError(t, errors.Join(log.appendTo(store, size), store.Sync()))
+	testutil.RequireNoError(t, errors.Join(log.appendTo(store, size), store.Sync()))
 	syncedSize = size
 	requireLocalSegments(t, store, 2, 3, 4, 5)
-	requireNoError(t, errors.Join(store.Offload(t.Context(), 0), store.files.syncDirectory(), store.Prune(t.Context(), 4*testSegmentSize)))
-	requireNoError(t, errors.Join(store.directory.sync(), log.compare(store)))
+	testutil.RequireNoError(t, errors.Join(store.Offload(t.Context(), 0), store.files.syncDirectory(), store.Prune(t.Context(), 4*testSegmentSize)))
+	testutil.RequireNoError(t, errors.Join(store.directory.sync(), log.compare(store)))
 }
 
 func TestOffloadKeepsNewestSegmentsLocal(t *testing.T) {
@@ -149,9 +150,9 @@ func TestOffloadKeepsNewestSegmentsLocal(t *testing.T) {
 	archive.err = nil
 	flipBit(t, fs, getSegmentPath(1), 2000)
 	store = openStore(t, options)
-	requireNoError(t, store.Offload(t.Context(), localBytes))
+	testutil.RequireNoError(t, store.Offload(t.Context(), localBytes))
 	requireLocalSegments(t, store, 1, 3, 4)
-	requireNoError(t, errors.Join(store.RepairSegment(store.CorruptSegments()[0], log.readBundle), store.Offload(t.Context(), localBytes)))
+	testutil.RequireNoError(t, errors.Join(store.RepairSegment(store.CorruptSegments()[0], log.readBundle), store.Offload(t.Context(), localBytes)))
 	requireLocalSegments(t, store, 3, 4)
 	if index := store.FirstLocalIndex(); index != 3*testSegmentSize {
 		t.Errorf("first local index is %d, expected the start of segment 3", index)
@@ -165,7 +166,7 @@ func TestOffloadKeepsNewestSegmentsLocal(t *testing.T) {
 	archive.err = nil
 	flipBit(t, fs, rootsName, rootRecordSize)
 	store = openStore(t, options)
-	requireNoError(t, errors.Join(log.compare(store), store.Prune(t.Context(), 2*testSegmentSize)))
+	testutil.RequireNoError(t, errors.Join(log.compare(store), store.Prune(t.Context(), 2*testSegmentSize)))
 	if store.Size() != 5*testSegmentSize+100 || len(archive.objects) != 1 {
 		t.Errorf("size is %d and the archive has %d objects", store.Size(), len(archive.objects))
 	}
@@ -198,7 +199,7 @@ func TestCheckFindsDamageAndWrongLeafHashes(t *testing.T) {
 func TestCloneIsIndependentOfItsSource(t *testing.T) {
 	log, fs := newReferenceLog(4*testSegmentSize), vfs.NewMem()
 	source := openStore(t, getTestOptions(fs))
-	requireNoError(t, errors.Join(log.appendTo(source, 2*testSegmentSize+5), source.Sync(), Clone(fs, testDirectory, "copy")))
+	testutil.RequireNoError(t, errors.Join(log.appendTo(source, 2*testSegmentSize+5), source.Sync(), Clone(fs, testDirectory, "copy")))
 	if Clone(fs, testDirectory, "copy") == nil {
 		t.Error("Clone replaced an existing store")
 	}
@@ -206,6 +207,6 @@ func TestCloneIsIndependentOfItsSource(t *testing.T) {
 	if clone.Size() != source.Size() {
 		t.Fatalf("the clone has size %d, expected %d", clone.Size(), source.Size())
 	}
-	requireNoError(t, errors.Join(log.appendTo(clone, 4*testSegmentSize), clone.Sync(), log.compare(clone), clone.Prune(t.Context(), clone.Size())))
-	requireNoError(t, log.compare(openStore(t, getTestOptions(fs))))
+	testutil.RequireNoError(t, errors.Join(log.appendTo(clone, 4*testSegmentSize), clone.Sync(), log.compare(clone), clone.Prune(t.Context(), clone.Size())))
+	testutil.RequireNoError(t, log.compare(openStore(t, getTestOptions(fs))))
 }

@@ -74,7 +74,7 @@ func (s sealedSegment) readTileRoots() ([]mtc.Hash, error) {
 	if !ok || hashPerfectTree(tileRoots) != s.root {
 		return nil, s.files.reportCorrupt(s.number, "the header fails its checksum or has another root")
 	}
-	return SplitHashes(make([]mtc.Hash, 0, s.layout.tileCount()), tileRoots), nil
+	return mtc.AppendHashes(nil, tileRoots), nil
 }
 
 // readLeafHashes returns the TileWidth leaf hashes of a tile.
@@ -90,7 +90,7 @@ func (s sealedSegment) readLeafHashes(tile int) ([]mtc.Hash, error) {
 		if err != nil {
 			return nil, err
 		}
-		hashes = SplitHashes(hashes, contents)
+		hashes = mtc.AppendHashes(hashes, contents)
 	}
 	return hashes, nil
 }

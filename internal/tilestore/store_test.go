@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -28,17 +29,17 @@ func TestRandomOperationsMatchReference(t *testing.T) {
 			switch tileStart := size - size%TileWidth; random.IntN(6) {
 			case 0:
 				bundle, _ := log.readBundle(size / TileWidth)
-				requireNoError(t, store.AppendBundle(tileStart, bundle, log.levels[0][tileStart:][:TileWidth]))
+				testutil.RequireNoError(t, store.AppendBundle(tileStart, bundle, log.levels[0][tileStart:][:TileWidth]))
 			case 1:
-				requireNoError(t, store.Sync())
+				testutil.RequireNoError(t, store.Sync())
 			case 2:
-				requireNoError(t, errors.Join(store.Sync(), store.Close()))
+				testutil.RequireNoError(t, errors.Join(store.Sync(), store.Close()))
 				if store = openStore(t, options); store.Size() != size {
 					t.Fatalf("seed %d: size is %d after reopening, expected %d", seed, store.Size(), size)
 				}
 			default:
 				start, end := size-min(size, random.Uint64N(300)), size+random.Uint64N(1<<random.IntN(11))
-				requireNoError(t, store.Append(start, log.entries[start:min(end, 5000)], log.levels[0][start:min(end, 5000)]))
+				testutil.RequireNoError(t, store.Append(start, log.entries[start:min(end, 5000)], log.levels[0][start:min(end, 5000)]))
 			}
 			if err := log.compare(store); err != nil {
 				t.Fatalf("seed %d: %v", seed, err)
@@ -62,7 +63,7 @@ func TestProofsMatchReferenceWithinReadLimits(t *testing.T) {
 	log, readCount := newReferenceLog(size), 0
 	options := Options{FS: newCountingFS(vfs.NewMem(), &readCount, errorfs.OpFileReadAt), Directory: testDirectory}
 	store := createStore(t, options, log)
-	requireNoError(t, log.compare(store))
+	testutil.RequireNoError(t, log.compare(store))
 	random := rand.New(rand.NewPCG(1, 0))
 	for range 5000 {
 		end := max(1, (1+random.Uint64N(size))&^(1<<random.IntN(17)-1))
@@ -97,10 +98,10 @@ func TestProofsMatchReferenceWithinReadLimits(t *testing.T) {
 func TestSyncWithinSegmentIsOneFsync(t *testing.T) {
 	log, syncCount := newReferenceLog(testSegmentSize), 0
 	store := openStore(t, getTestOptions(newCountingFS(vfs.NewMem(), &syncCount, errorfs.OpFileSync, errorfs.OpFileSyncData)))
-	requireNoError(t, store.Sync())
+	testutil.RequireNoError(t, store.Sync())
 	for _, step := range []struct{ size, expectedSyncCount int }{{0, 0}, {1, 1}, {256, 1}, {256, 0}, {1023, 1}} {
 		syncCount = 0
-		requireNoError(t, errors.Join(log.appendTo(store, uint64(step.size)), store.Sync()))
+		testutil.RequireNoError(t, errors.Join(log.appendTo(store, uint64(step.size)), store.Sync()))
 		if syncCount != step.expectedSyncCount {
 			t.Errorf("Sync at size %d made %d fsync calls, expected %d", step.size, syncCount, step.expectedSyncCount)
 		}
@@ -149,7 +150,7 @@ func TestInvalidCallsChangeNothing(t *testing.T) {
 	if store.Size() != size {
 		t.Errorf("size is %d, expected %d", store.Size(), size)
 	}
-	requireNoError(t, log.compare(store))
+	testutil.RequireNoError(t, log.compare(store))
 }
 
 func TestLargestIncompressibleEntriesAreStored(t *testing.T) {
@@ -161,7 +162,7 @@ func TestLargestIncompressibleEntriesAreStored(t *testing.T) {
 		entries[i] = make([]byte, MaxEntrySize)
 		_, _ = source.Read(entries[i])
 	}
-	requireNoError(t, errors.Join(store.Append(0, entries, HashEntries(entries)), store.Sync()))
+	testutil.RequireNoError(t, errors.Join(store.Append(0, entries, HashEntries(entries)), store.Sync()))
 	stored, err := store.ReadEntries(0, TileWidth)
 	if err != nil || !slices.EqualFunc(stored, entries, bytes.Equal) {
 		t.Errorf("stored entries differ, error %v", err)
@@ -183,7 +184,7 @@ func TestReadsAreCorrectDuringAppendAndSync(t *testing.T) {
 		})
 	}
 	for end := uint64(64); end <= size; end += 64 {
-		requireNoError(t, errors.Join(log.appendTo(store, end), log.compare(store)))
+		testutil.RequireNoError(t, errors.Join(log.appendTo(store, end), log.compare(store)))
 	}
 	group.Wait()
 }

@@ -49,7 +49,7 @@ func parseTailRecord(data []byte) (tailRecord, int) {
 	}
 	return tailRecord{
 		firstIndex: binary.BigEndian.Uint64(body),
-		leafHashes: SplitHashes(nil, body[tailHeaderSize:bundleOffset]),
+		leafHashes: mtc.AppendHashes(nil, body[tailHeaderSize:bundleOffset]),
 		bundle:     body[bundleOffset:],
 	}, int(length)
 }

@@ -56,14 +56,6 @@ func AppendHashes(destination []byte, hashes []mtc.Hash) []byte {
 	return destination
 }
 
-// SplitHashes appends the whole hashes that are concatenated in data to destination.
-func SplitHashes(destination []mtc.Hash, data []byte) []mtc.Hash {
-	for ; len(data) >= hashSize; data = data[hashSize:] {
-		destination = append(destination, mtc.Hash(data))
-	}
-	return destination
-}
-
 // HashEntries returns the leaf hash of each entry.
 func HashEntries(entries [][]byte) []mtc.Hash {
 	hashes := make([]mtc.Hash, len(entries))

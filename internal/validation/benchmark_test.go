@@ -9,11 +9,11 @@ import (
 	"os"
 	"os/exec"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/parallelism"
 	"heliotrope.example/mtca/internal/testdns"
 )
 
@@ -52,7 +52,7 @@ func measureChecks(b *testing.B, name string, check func(name string) ([]byte, *
 	b.Run(name, func(b *testing.B) {
 		b.ReportAllocs()
 		var group sync.WaitGroup
-		start, startCPU := time.Now(), getCPUTime(b)
+		start, startCPU := time.Now(), parallelism.ReadCPUTime()
 		for index := range b.N {
 			time.Sleep(time.Until(start.Add(time.Duration(index/checksPerMillisecond) * time.Millisecond)))
 			group.Go(func() {
@@ -62,17 +62,9 @@ func measureChecks(b *testing.B, name string, check func(name string) ([]byte, *
 			})
 		}
 		group.Wait()
-		b.ReportMetric(float64((getCPUTime(b)-startCPU).Microseconds())/float64(b.N), "cpu-µs/op")
+		b.ReportMetric(float64((parallelism.ReadCPUTime()-startCPU).Microseconds())/float64(b.N), "cpu-µs/op")
 		b.ReportMetric(0, "ns/op")
 	})
-}
-
-func getCPUTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
-		b.Fatal(err)
-	}
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func startResponders(b *testing.B) Config {

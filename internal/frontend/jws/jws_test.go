@@ -16,19 +16,13 @@ import (
 	"github.com/go-jose/go-jose/v4"
 
 	"heliotrope.example/mtca/internal/sigverify"
+	"heliotrope.example/mtca/internal/testutil"
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // signWithJOSE signs with an independent implementation.
 func signWithJOSE(algorithm string, key any, options *jose.SignerOptions) []byte {
-	signer := must(jose.NewSigner(jose.SigningKey{Algorithm: jose.SignatureAlgorithm(algorithm), Key: key}, options))
-	return []byte(must(signer.Sign([]byte(`{"field":1}`))).FullSerialize())
+	signer := testutil.Must(jose.NewSigner(jose.SigningKey{Algorithm: jose.SignatureAlgorithm(algorithm), Key: key}, options))
+	return []byte(testutil.Must(signer.Sign([]byte(`{"field":1}`))).FullSerialize())
 }
 
 func formatJWS(header, payload string, signature []byte) []byte {
@@ -39,20 +33,20 @@ func formatJWS(header, payload string, signature []byte) []byte {
 func TestVerifyAcceptsOnlyTheSignedMessage(t *testing.T) {
 	bodies := map[string][]byte{}
 	for algorithm, key := range map[string]crypto.Signer{
-		"ES256": must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)),
-		"ES384": must(ecdsa.GenerateKey(elliptic.P384(), rand.Reader)),
-		"RS256": must(rsa.GenerateKey(rand.Reader, 2048)),
+		"ES256": testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)),
+		"ES384": testutil.Must(ecdsa.GenerateKey(elliptic.P384(), rand.Reader)),
+		"RS256": testutil.Must(rsa.GenerateKey(rand.Reader, 2048)),
 	} {
 		bodies[algorithm] = signWithJOSE(algorithm, key, &jose.SignerOptions{EmbedJWK: true})
 	}
-	postQuantumKey := must(mldsa.GenerateKey(mldsa.MLDSA65()))
+	postQuantumKey := testutil.Must(mldsa.GenerateKey(mldsa.MLDSA65()))
 	header := fmt.Sprintf(`{"alg":"ML-DSA-65","jwk":{"kty":"AKP","alg":"ML-DSA-65","pub":%q}}`, encoding.EncodeToString(postQuantumKey.PublicKey().Bytes()))
-	unsigned := must(Parse(formatJWS(header, `{"field":1}`, nil)))
-	bodies["ML-DSA-65"] = formatJWS(header, `{"field":1}`, must(postQuantumKey.Sign(nil, unsigned.signingInput, nil)))
+	unsigned := testutil.Must(Parse(formatJWS(header, `{"field":1}`, nil)))
+	bodies["ML-DSA-65"] = formatJWS(header, `{"field":1}`, testutil.Must(postQuantumKey.Sign(nil, unsigned.signingInput, nil)))
 
 	for algorithm, body := range bodies {
-		message := must(Parse(body))
-		key := must(ParsePublicKeyInfo(must(ParseJWK(message.Header.JWK)).PublicKeyInfo))
+		message := testutil.Must(Parse(body))
+		key := testutil.Must(ParsePublicKeyInfo(testutil.Must(ParseJWK(message.Header.JWK)).PublicKeyInfo))
 		if err := key.Verify(sigverify.NewAccountVerifier(), message); err != nil || string(message.Payload) != `{"field":1}` {
 			t.Errorf("%s: payload %q, error %v", algorithm, message.Payload, err)
 		}
@@ -62,7 +56,7 @@ func TestVerifyAcceptsOnlyTheSignedMessage(t *testing.T) {
 			"length":    func(m *Message) { m.signature = m.signature[1:] },
 			"algorithm": func(m *Message) { m.Header.Algorithm = "none" },
 		} {
-			altered := must(Parse(body))
+			altered := testutil.Must(Parse(body))
 			if alter(altered); key.Verify(sigverify.NewAccountVerifier(), altered) == nil {
 				t.Errorf("%s: accepted an altered %s", algorithm, name)
 			}
@@ -73,7 +67,7 @@ func TestVerifyAcceptsOnlyTheSignedMessage(t *testing.T) {
 func TestVerifyMAC(t *testing.T) {
 	key := bytes.Repeat([]byte{1}, 64)
 	for _, algorithm := range []string{"HS256", "HS384", "HS512"} {
-		message := must(Parse(signWithJOSE(algorithm, key, new(jose.SignerOptions).WithHeader("kid", "customer"))))
+		message := testutil.Must(Parse(signWithJOSE(algorithm, key, new(jose.SignerOptions).WithHeader("kid", "customer"))))
 		if message.VerifyMAC(key) != nil || message.VerifyMAC(key[1:]) == nil {
 			t.Errorf("%s: expected only the right key to verify", algorithm)
 		}
@@ -108,18 +102,18 @@ func TestParseNamesTheCause(t *testing.T) {
 
 func TestParseJWKRefusesUnsupportedKeys(t *testing.T) {
 	for name, key := range map[string]any{
-		"private":   must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)),
-		"P-521":     must(ecdsa.GenerateKey(elliptic.P521(), rand.Reader)).Public(),
+		"private":   testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)),
+		"P-521":     testutil.Must(ecdsa.GenerateKey(elliptic.P521(), rand.Reader)).Public(),
 		"symmetric": []byte("secret"),
 	} {
-		if _, err := ParseJWK(must(jose.JSONWebKey{Key: key}.MarshalJSON())); err == nil {
+		if _, err := ParseJWK(testutil.Must(jose.JSONWebKey{Key: key}.MarshalJSON())); err == nil {
 			t.Errorf("accepted a %s key", name)
 		}
 	}
 }
 
 func FuzzParse(f *testing.F) {
-	f.Add(signWithJOSE("ES256", must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), &jose.SignerOptions{EmbedJWK: true}))
+	f.Add(signWithJOSE("ES256", testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), &jose.SignerOptions{EmbedJWK: true}))
 	f.Add(formatJWS(`{"alg":"RS256","kid":"k","nonce":"n","url":"u"}`, "{}", []byte{1}))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		message, err := Parse(body)
@@ -134,7 +128,7 @@ func FuzzParse(f *testing.F) {
 		compact := string(header) + "." + encoding.EncodeToString(message.Payload) + "." + encoding.EncodeToString(message.signature)
 		reference, err := jose.ParseSignedCompact(compact, []jose.SignatureAlgorithm{jose.ES256, jose.ES384, jose.RS256})
 		if err == nil {
-			_, err = reference.Verify(must(x509.ParsePKIXPublicKey(key.PublicKeyInfo)))
+			_, err = reference.Verify(testutil.Must(x509.ParsePKIXPublicKey(key.PublicKeyInfo)))
 		}
 		if err != nil {
 			t.Errorf("accepted %q, which go-jose refuses: %v", body, err)

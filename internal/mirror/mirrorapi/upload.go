@@ -102,7 +102,7 @@ func ReadProof(body io.Reader) ([]mtc.Hash, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read %d proof hashes: %w", count[0], err)
 	}
-	return tilestore.SplitHashes(make([]mtc.Hash, 0, count[0]), hashes), nil
+	return mtc.AppendHashes(nil, hashes), nil
 }
 
 // ReadBundle reads exactly the entries of a package from body and appends them, still

@@ -13,6 +13,7 @@ import (
 
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
 	"heliotrope.example/mtca/internal/mirror/mirrortest"
+	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -37,9 +38,9 @@ func limitUploads(t *testing.T, m *mirrortest.Mirror, limit func(entryCount int)
 	m.Intercept = func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == mirrorapi.PathAddEntries {
 			body, err := gzip.NewReader(request.Body)
-			mirrortest.RequireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			header, err := mirrorapi.ReadUploadHeader(body)
-			mirrortest.RequireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			parts, entryCount := [][]byte{header.Marshal()}, 0
 			for position := range header.Packages() {
 				bundle, err := mirrorapi.ReadBundle(nil, body, position.EntryCount())
@@ -47,7 +48,7 @@ func limitUploads(t *testing.T, m *mirrortest.Mirror, limit func(entryCount int)
 					break
 				}
 				proof, err := mirrorapi.ReadProof(body)
-				mirrortest.RequireNoError(t, err)
+				testutil.RequireNoError(t, err)
 				parts, entryCount = append(parts, mirrorapi.AppendProof(bundle, proof)), entryCount+position.EntryCount()
 			}
 			packageCount := limit(entryCount)
@@ -76,12 +77,12 @@ func TestRoundTakesFourRequestsAndGivesValidSignatures(t *testing.T) {
 		checkpoint := cluster.Log.SignCheckpoint(result.Size)
 		checkpoint.Signatures = []mtc.NoteSignature{result.CheckpointSignature}
 		_, err := m.Signer.Verifier().VerifyCheckpoint(checkpoint)
-		mirrortest.RequireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		for index, subtree := range result.Subtrees {
 			if subtree.Size() > 0 {
 				hash, err := cluster.Log.Store.HashSubtree(subtree)
-				mirrortest.RequireNoError(t, err)
-				mirrortest.RequireNoError(t, m.Signer.Verifier().VerifySubtree(cluster.Log.Origin, subtree, hash, result.SubtreeSignatures[index]))
+				testutil.RequireNoError(t, err)
+				testutil.RequireNoError(t, m.Signer.Verifier().VerifySubtree(cluster.Log.Origin, subtree, hash, result.SubtreeSignatures[index]))
 			}
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"heliotrope.example/mtca/internal/mirror/mirrorclient"
 	"heliotrope.example/mtca/internal/sim/simenv"
 	"heliotrope.example/mtca/internal/sim/simhttp"
+	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
@@ -99,7 +100,7 @@ func (m *Mirror) runProcess(process *simenv.Process) (stop func()) {
 		m.Configure(&config)
 	}
 	server, err := mirror.New(config)
-	RequireNoError(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	m.Server = server
 	return func() { _ = server.Close() }
 }
@@ -194,7 +195,7 @@ func (m *Mirror) Audit(size uint64) {
 	}
 	for _, signer := range []*mtc.Signer{log.Signer, m.Signer} {
 		_, err := signer.Verifier().VerifyCheckpoint(checkpoint)
-		RequireNoError(t, err)
+		testutil.RequireNoError(t, err)
 	}
 	m.AuditEntries(size)
 }

@@ -13,6 +13,7 @@ import (
 
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
 	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
@@ -34,20 +35,12 @@ type Log struct {
 func NewSigner(t testing.TB, id string, scheme mtc.Scheme) *mtc.Signer {
 	t.Helper()
 	parsedID, err := mtc.ParseTrustAnchorID(id)
-	RequireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	key, err := mtc.GenerateKey(scheme)
-	RequireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	signer, err := mtc.NewSigner(parsedID, key)
-	RequireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return signer
-}
-
-// RequireNoError ends the test if err is not nil.
-func RequireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 // NewLog returns a log of size entries, none of them sealed.
@@ -71,18 +64,18 @@ func appendEntries(entries [][]byte, size int, branch string) [][]byte {
 func newLog(t testing.TB, signer *mtc.Signer, entries [][]byte) *Log {
 	t.Helper()
 	store, err := tilestore.Open(tilestore.Options{FS: vfs.NewMem(), Directory: "log"})
-	RequireNoError(t, err)
-	RequireNoError(t, store.Append(0, entries, tilestore.HashEntries(entries)))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, store.Append(0, entries, tilestore.HashEntries(entries)))
 	return &Log{Origin: mtc.LogOrigin(signer.ID(), 1), Signer: signer, Entries: entries, Store: store, t: t}
 }
 
 // SignCheckpoint returns the checkpoint of the given size with the CA's signature.
 func (l *Log) SignCheckpoint(size uint64) *mtc.SignedCheckpoint {
 	root, err := l.Store.Root(size)
-	RequireNoError(l.t, err)
+	testutil.RequireNoError(l.t, err)
 	checkpoint := mtc.Checkpoint{Origin: l.Origin, Size: size, Root: root}
 	signature, err := l.Signer.SignCheckpoint(checkpoint, 1)
-	RequireNoError(l.t, err)
+	testutil.RequireNoError(l.t, err)
 	return &mtc.SignedCheckpoint{Checkpoint: checkpoint, Signatures: []mtc.NoteSignature{signature}}
 }
 

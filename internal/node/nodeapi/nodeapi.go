@@ -3,12 +3,9 @@ package nodeapi
 
 import (
 	"context"
-	"encoding/json/v2"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
-	"net/http"
 	"slices"
 	"time"
 
@@ -53,27 +50,6 @@ func FetchClusterStatus(ctx context.Context, baseURL string) ([]Status, error) {
 	var statuses []Status
 	err := fetchJSON(ctx, baseURL+"/cluster", 2*StatusTimeout, &statuses)
 	return statuses, err
-}
-
-func fetchJSON(ctx context.Context, url string, timeout time.Duration, target any) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("GET %s: %s", url, response.Status)
-	}
-	if err := json.UnmarshalRead(io.LimitReader(response.Body, maxStatusBytes), target); err != nil {
-		return fmt.Errorf("GET %s: %w", url, err)
-	}
-	return nil
 }
 
 // CheckReady returns nil if all nodes are ready and each Raft group has a leader. Otherwise it lists what is missing.

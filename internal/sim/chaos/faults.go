@@ -15,8 +15,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/devcluster"
+	"heliotrope.example/mtca/internal/timeutil"
 )
 
 const (
@@ -199,7 +199,7 @@ func (i *injection) stallDisks() (func() error, error) {
 	result := make(chan error)
 	go func() {
 		result <- i.forEachVolume(i.targets, func(v *volume) error {
-			for acmeclient.Sleep(ctx, diskRunTime) == nil {
+			for timeutil.Sleep(ctx, diskRunTime) == nil {
 				if err := runProgram("fsfreeze", "--freeze", v.path); err != nil {
 					return err
 				}

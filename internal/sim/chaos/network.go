@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/timeutil"
 )
 
 const (
@@ -77,7 +77,7 @@ func (n *network) addLink(from, to, target string) (string, error) {
 			if client, err := listener.Accept(); err == nil {
 				n.group.Go(func() { n.forwardConnection(client, from, to, target) })
 			} else {
-				_ = acmeclient.Sleep(n.ctx, 10*time.Millisecond) // File descriptors may be exhausted for a moment.
+				_ = timeutil.Sleep(n.ctx, 10*time.Millisecond) // File descriptors may be exhausted for a moment.
 			}
 		}
 	})

@@ -12,11 +12,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/devcluster"
 	"heliotrope.example/mtca/internal/sim/check"
 	"heliotrope.example/mtca/internal/sim/history"
 	"heliotrope.example/mtca/internal/sim/load"
+	"heliotrope.example/mtca/internal/timeutil"
 )
 
 // Contents of Config.Directory.
@@ -217,11 +217,11 @@ func (r *runner) applyDemand(ctx context.Context, generator *load.Generator) (er
 }
 
 func (r *runner) runScript(ctx context.Context) error {
-	if err := acmeclient.Sleep(ctx, r.config.Workload.WarmUp); err != nil {
+	if err := timeutil.Sleep(ctx, r.config.Workload.WarmUp); err != nil {
 		return err
 	}
 	for _, step := range r.config.Script {
-		if err := acmeclient.Sleep(ctx, step.Sleep); err != nil {
+		if err := timeutil.Sleep(ctx, step.Sleep); err != nil {
 			return err
 		}
 		if len(step.Faults) > 0 {
@@ -284,7 +284,7 @@ func (r *runner) runFault(ctx context.Context, fault Fault, injection *injection
 		*result = FaultResult{Kind: fault.Kind, Nodes: fault.Targets}
 		return err
 	}
-	err = errors.Join(acmeclient.Sleep(ctx, fault.Duration), active.Repair())
+	err = errors.Join(timeutil.Sleep(ctx, fault.Duration), active.Repair())
 	*result = active.result
 	return err
 }

@@ -11,9 +11,9 @@ import (
 	"strings"
 	"time"
 
-	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/devcluster"
 	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/timeutil"
 	"heliotrope.example/mtca/logclient"
 )
 
@@ -36,7 +36,7 @@ func waitUntil(ctx context.Context, check func(context.Context) error) error {
 		if time.Now().After(deadline) {
 			return fmt.Errorf("after %v: %w", recoveryTimeout, err)
 		}
-		if err := acmeclient.Sleep(ctx, pollInterval); err != nil {
+		if err := timeutil.Sleep(ctx, pollInterval); err != nil {
 			return err
 		}
 	}

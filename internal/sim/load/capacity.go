@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/timeutil"
 )
 
 // capacitySubscriberCount subscribers can saturate maxCapacity, because an order takes under 0.5 s.
@@ -41,11 +41,11 @@ func (g *Generator) MeasureCapacity(ctx context.Context, duration time.Duration)
 			}
 		})
 	}
-	if err := acmeclient.Sleep(ctx, duration/2); err != nil {
+	if err := timeutil.Sleep(ctx, duration/2); err != nil {
 		return 0, err
 	}
 	issuedCount.Store(0)
-	if err := acmeclient.Sleep(ctx, duration/2); err != nil {
+	if err := timeutil.Sleep(ctx, duration/2); err != nil {
 		return 0, err
 	}
 	capacity := float64(issuedCount.Load()) / (duration / 2).Seconds()

@@ -16,6 +16,7 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/sim/testkey"
+	"heliotrope.example/mtca/internal/timeutil"
 	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
 )
@@ -80,7 +81,7 @@ func TimeEndpoints(ctx context.Context, target Target, workload EndpointWorkload
 	var samples sync.WaitGroup
 	for range workload.Samples {
 		samples.Go(func() { timer.report.addFailure(timer.runSample(ctx)) })
-		if acmeclient.Sleep(ctx, time.Duration(float64(time.Second)/workload.Rate)) != nil {
+		if timeutil.Sleep(ctx, time.Duration(float64(time.Second)/workload.Rate)) != nil {
 			break
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 	"text/tabwriter"
@@ -64,20 +63,16 @@ func (r *EndpointReport) WriteText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "The log has %d entries. %d certificates were downloaded, and %d of them have a landmark.\n", r.logSize, len(r.indexes), r.landmarkCount)
 	if slices.Sort(r.indexes); len(r.indexes) > 0 {
-		fmt.Fprintf(table, "Their indexes: minimum %d, median %d, maximum %d.\n", r.indexes[0], selectQuantile(r.indexes, 0.5), selectQuantile(r.indexes, 1))
+		fmt.Fprintf(table, "Their indexes: minimum %d, median %d, maximum %d.\n", r.indexes[0], SelectQuantile(r.indexes, 0.5), SelectQuantile(r.indexes, 1))
 	}
 	fmt.Fprintln(table, "\nendpoint\trequests\tp50 ms\tp99 ms\tmax ms")
 	for _, endpoint := range slices.Sorted(maps.Keys(r.latencies)) {
 		latencies := slices.Sorted(slices.Values(r.latencies[endpoint]))
 		fmt.Fprintf(table, "%s\t%d", endpoint, len(latencies))
 		for _, quantile := range []float64{0.5, 0.99, 1} {
-			fmt.Fprintf(table, "\t%.1f", selectQuantile(latencies, quantile).Seconds()*1000)
+			fmt.Fprintf(table, "\t%.1f", SelectQuantile(latencies, quantile).Seconds()*1000)
 		}
 		fmt.Fprintln(table)
 	}
 	return table.Flush()
-}
-
-func selectQuantile[T any](sorted []T, quantile float64) T {
-	return sorted[int(math.Ceil(quantile*float64(len(sorted))))-1]
 }

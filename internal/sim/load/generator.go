@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/sim/history"
 	"heliotrope.example/mtca/internal/sim/testkey"
+	"heliotrope.example/mtca/internal/timeutil"
 )
 
 const (
@@ -144,7 +144,7 @@ func showProgress(writeLine func()) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	group.Go(func() {
-		if acmeclient.Sleep(ctx, time.Second) == nil {
+		if timeutil.Sleep(ctx, time.Second) == nil {
 			repeatUntilDone(ctx, time.Second, writeLine)
 		}
 	})
@@ -177,7 +177,7 @@ func (g *Generator) Run(ctx context.Context) (_ *Report, err error) {
 	if g.config.History != nil {
 		group.Go(func() { g.runProbes(loadCtx) })
 	}
-	if acmeclient.Sleep(loadCtx, time.Until(g.statistics.measureStart)) == nil {
+	if timeutil.Sleep(loadCtx, time.Until(g.statistics.measureStart)) == nil {
 		profileCtx, cancel := context.WithTimeout(ctx, g.config.Duration+g.config.OrderTimeout)
 		defer cancel()
 		finishProfiles := startProfiles(profileCtx, &g.config)
@@ -206,7 +206,7 @@ func (g *Generator) waitForStart(ctx context.Context) (time.Time, error) {
 	if delay < 0 {
 		return now, fmt.Errorf("the setup ended %v after --start-at %s", -delay.Round(time.Millisecond), g.config.StartAt.Format(time.RFC3339))
 	}
-	return now.Add(delay), acmeclient.Sleep(ctx, delay)
+	return now.Add(delay), timeutil.Sleep(ctx, delay)
 }
 
 // newRandomStream returns a seeded source and a distribution of account numbers on it.
@@ -231,7 +231,7 @@ func (g *Generator) scheduleArrivals(ctx context.Context, stream int, rate float
 			continue
 		}
 		if wait := time.Until(arrival); wait > 0 {
-			_ = acmeclient.Sleep(ctx, max(wait, minSleep)) // A deadline must not drop the last arrivals.
+			_ = timeutil.Sleep(ctx, max(wait, minSleep)) // A deadline must not drop the last arrivals.
 		}
 		if errors.Is(ctx.Err(), context.Canceled) {
 			return

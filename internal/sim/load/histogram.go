@@ -43,3 +43,8 @@ func addCounts[K comparable](sums, counts map[K]int64) {
 		sums[key] += count
 	}
 }
+
+// SelectQuantile returns the nearest-rank quantile of sorted, which is not empty.
+func SelectQuantile[T any](sorted []T, quantile float64) T {
+	return sorted[int(math.Ceil(quantile*float64(len(sorted))))-1]
+}

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
-	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/timeutil"
 	"heliotrope.example/mtca/logclient"
 	"heliotrope.example/mtca/verify"
 )
@@ -43,7 +43,7 @@ func (l *landmarkVerifier) verifyCertificate(ctx context.Context, body []byte) (
 			return result, err
 		}
 		// This reader may be behind the one that the frontend used.
-		if attempt > 0 && acmeclient.Sleep(ctx, snapshotRetryInterval) != nil {
+		if attempt > 0 && timeutil.Sleep(ctx, snapshotRetryInterval) != nil {
 			return nil, err
 		}
 		if err := l.updateSnapshot(ctx, verifier); err != nil {

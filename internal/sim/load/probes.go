@@ -12,6 +12,7 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/sim/history"
+	"heliotrope.example/mtca/internal/timeutil"
 )
 
 // Probes are requests that test promises which ordinary orders do not. They only record what
@@ -186,7 +187,7 @@ func (g *Generator) probeNonce(ctx context.Context, s *subscriber, order acknowl
 		probe.Attempts = append(probe.Attempts, call)
 	}
 	g.sendToFrontends(send)
-	if acmeclient.Sleep(ctx, rand.N(maxReplayDelay)) == nil {
+	if timeutil.Sleep(ctx, rand.N(maxReplayDelay)) == nil {
 		g.sendToFrontends(send)
 	}
 	writer.Write(history.Record{Nonce: &probe})

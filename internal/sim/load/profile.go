@@ -5,16 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"os"
 	"path/filepath"
 	"runtime/pprof"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/timeutil"
 )
 
 // startProfiles profiles the CPU use of this process and of each node in Target.Metrics for the
@@ -40,32 +39,15 @@ func startProfiles(ctx context.Context, config *Config) (finish func() error) {
 		})
 	}
 	for name, metricsURL := range config.Metrics {
-		url := fmt.Sprintf("%s/debug/pprof/profile?seconds=%d", strings.TrimSuffix(metricsURL, "/metrics"), config.Duration/time.Second)
-		writeProfile(name, func(file io.Writer) error { return downloadProfile(ctx, url, file) })
+		baseURL := strings.TrimSuffix(metricsURL, "/metrics")
+		writeProfile(name, func(file io.Writer) error { return nodeapi.FetchCPUProfile(ctx, baseURL, config.Duration, file) })
 	}
 	writeProfile(fmt.Sprint(GeneratorRole, "-", config.Instance), func(file io.Writer) error {
 		if err := pprof.StartCPUProfile(file); err != nil {
 			return err
 		}
 		defer pprof.StopCPUProfile()
-		return acmeclient.Sleep(ctx, config.Duration)
+		return timeutil.Sleep(ctx, config.Duration)
 	})
 	return group.Wait
-}
-
-func downloadProfile(ctx context.Context, url string, file io.Writer) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("GET %s: %s", url, response.Status)
-	}
-	_, err = io.Copy(file, response.Body)
-	return err
 }

@@ -135,6 +135,12 @@ func readProcess(pid int) (processSample, error) {
 	return processSample{startTime: float64(stat.Starttime), cpuSeconds: stat.CPUTime(), residentBytes: float64(stat.ResidentMemory())}, err
 }
 
+// ReadCPUSeconds returns the CPU time of a local process.
+func ReadCPUSeconds(pid int) (float64, error) {
+	sample, err := readProcess(pid)
+	return sample.cpuSeconds, err
+}
+
 // ScrapeCPUSeconds returns the CPU time of the process behind a Prometheus endpoint.
 func ScrapeCPUSeconds(client *http.Client, url string) (float64, error) {
 	sample, err := scrapeMetrics(client, url)

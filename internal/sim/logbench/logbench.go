@@ -14,7 +14,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
 	"heliotrope.example/mtca/internal/config"
@@ -22,7 +21,9 @@ import (
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/secretfile"
+	"heliotrope.example/mtca/internal/sim/load"
 	"heliotrope.example/mtca/internal/sim/loggen"
+	"heliotrope.example/mtca/internal/timeutil"
 	"heliotrope.example/mtca/logclient"
 	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
@@ -101,9 +102,7 @@ func (r *Report) summarize(streams []*stream, elapsed time.Duration) {
 		r.EntryBytes += float64(s.byteCount) / float64(r.EntryCount)
 	}
 	slices.Sort(latencies)
-	getQuantile := func(quantile float64) float64 {
-		return latencies[int(math.Ceil(quantile*float64(len(latencies))))-1].Seconds()
-	}
+	getQuantile := func(quantile float64) float64 { return load.SelectQuantile(latencies, quantile).Seconds() }
 	r.P50Seconds, r.P99Seconds, r.MaxSeconds = getQuantile(0.5), getQuantile(0.99), getQuantile(1)
 	r.Rate = float64(r.EntryCount) / elapsed.Seconds()
 }
@@ -147,15 +146,10 @@ func readCPUSeconds(endpoints *devcluster.Endpoints) (map[string]float64, error)
 		if node.Role == config.RoleShard || node.Role == config.RoleFrontend {
 			continue
 		}
-		process, err := procfs.NewProc(node.PID)
-		if err != nil {
+		var err error
+		if seconds[node.Name], err = load.ReadCPUSeconds(node.PID); err != nil {
 			return nil, err
 		}
-		stat, err := process.Stat()
-		if err != nil {
-			return nil, err
-		}
-		seconds[node.Name] = stat.CPUTime()
 	}
 	return seconds, nil
 }
@@ -201,7 +195,7 @@ func waitForCheckpoint(ctx context.Context, logURL string, size uint64) (*mtc.Si
 		if err == nil && checkpoint.Size == size {
 			return checkpoint, nil
 		}
-		if err := sleep(ctx, runInterval); err != nil {
+		if err := timeutil.Sleep(ctx, runInterval); err != nil {
 			return nil, fmt.Errorf("%s does not serve size %d: %w", logURL, size, err)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/sim/loggen"
 	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/internal/timeutil"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -58,7 +59,7 @@ func (s *stream) getArrivalTime(sequence uint64) time.Time {
 func (s *stream) submitRuns(ctx context.Context, submitted chan<- []mtc.Hash) error {
 	var buffer loggen.EntryBuffer
 	for next := uint64(0); next < s.size; {
-		if err := sleep(ctx, time.Until(s.getArrivalTime(next).Add(runInterval))); err != nil {
+		if err := timeutil.Sleep(ctx, time.Until(s.getArrivalTime(next).Add(runInterval))); err != nil {
 			return err
 		}
 		end := min(1+uint64(time.Since(s.startTime).Seconds()*s.rate), next+maxRunSize, s.size)
@@ -87,7 +88,7 @@ func (s *stream) submitRun(ctx context.Context, run *sequencerapi.Run) error {
 	defer cancel()
 	for {
 		_, err := sequencerapi.Submit.Call(s.sequencer, run, callTimeout)
-		if !errors.Is(err, rpc.ErrOverloaded) || sleep(ctx, runInterval) != nil {
+		if !errors.Is(err, rpc.ErrOverloaded) || timeutil.Sleep(ctx, runInterval) != nil {
 			return err
 		}
 	}
@@ -133,13 +134,4 @@ func (s *stream) waitForCertification(ctx context.Context, sequence uint64) (lea
 		}
 	}
 	return leafHashes, ctx.Err()
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

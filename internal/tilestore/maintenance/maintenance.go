@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/internal/timeutil"
 	"heliotrope.example/mtca/logclient"
 	"heliotrope.example/mtca/mtc"
 )
@@ -111,10 +112,8 @@ func (m *Maintainer) Run(ctx context.Context, listLogs func() []Log) {
 			m.minimumIndex.WithLabelValues(log.Origin).Set(float64(log.Store.MinimumIndex()))
 			m.corruptSegments.WithLabelValues(log.Origin).Set(float64(len(log.Store.CorruptSegments())))
 		}
-		select {
-		case <-ctx.Done():
+		if timeutil.Sleep(ctx, delay) != nil {
 			return
-		case <-time.After(delay):
 		}
 	}
 }

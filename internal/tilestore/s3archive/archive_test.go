@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/minio/minio-go/v7"
 
+	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/internal/tilestore/s3archive"
 	"heliotrope.example/mtca/internal/tilestore/s3archive/s3test"
@@ -21,15 +22,8 @@ func newArchive(t *testing.T, config s3archive.Config, prefix string) *s3archive
 	t.Helper()
 	config.CacheBytes = 1 << 20
 	bucket, err := s3archive.NewBucket(config)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return bucket.NewArchive(prefix)
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func TestSeaweedFS(t *testing.T) {
@@ -41,7 +35,7 @@ func TestSeaweedFS(t *testing.T) {
 
 func testReadErrors(t *testing.T, server *s3test.Server) {
 	archive, buffer := newArchive(t, server.Config, "errors"), make([]byte, 4)
-	requireNoError(t, errors.Join(archive.Put(t.Context(), "a", []byte("0123456789")), archive.ReadAt("a", buffer, 6)))
+	testutil.RequireNoError(t, errors.Join(archive.Put(t.Context(), "a", []byte("0123456789")), archive.ReadAt("a", buffer, 6)))
 	if string(buffer) != "6789" {
 		t.Errorf("read %q, expected 6789", buffer)
 	}
@@ -66,23 +60,23 @@ func testReadErrors(t *testing.T, server *s3test.Server) {
 func testStore(t *testing.T, server *s3test.Server) {
 	entries, fileSystem := storetest.NewEntries(t, 5*tilestore.TileWidth+7), vfs.NewMem()
 	store := storetest.Create(t, tilestore.Options{FS: fileSystem, Archive: newArchive(t, server.Config, "node/1")}, entries)
-	requireNoError(t, newArchive(t, server.Config, "node/10").Put(t.Context(), "0", []byte("of another store")))
-	requireNoError(t, store.Offload(t.Context(), 0))
+	testutil.RequireNoError(t, newArchive(t, server.Config, "node/10").Put(t.Context(), "0", []byte("of another store")))
+	testutil.RequireNoError(t, store.Offload(t.Context(), 0))
 	keys := server.ListKeys(t, "node/1/")
 	if local, _ := fileSystem.List(storetest.Directory + "/segments"); len(local) != 0 || len(keys) != 5 {
 		t.Fatalf("local files are %v and objects are %v", local, keys)
 	}
 
 	_, err := server.Client.PutObject(t.Context(), server.Config.Bucket, keys[3], bytes.NewReader(make([]byte, 1<<16)), 1<<16, minio.PutObjectOptions{})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if _, err := store.ReadEntries(0, store.Size()); !errors.Is(err, tilestore.ErrCorrupt) {
 		t.Fatalf("error is %v after an object was damaged, expected ErrCorrupt", err)
 	}
-	requireNoError(t, store.RepairSegment(3, storetest.Create(t, tilestore.Options{}, entries).ReadBundle))
-	requireNoError(t, store.Offload(t.Context(), 0))
+	testutil.RequireNoError(t, store.RepairSegment(3, storetest.Create(t, tilestore.Options{}, entries).ReadBundle))
+	testutil.RequireNoError(t, store.Offload(t.Context(), 0))
 	storetest.RequireEntries(t, store, entries)
 
-	requireNoError(t, store.Prune(t.Context(), 2*tilestore.TileWidth))
+	testutil.RequireNoError(t, store.Prune(t.Context(), 2*tilestore.TileWidth))
 	if remaining := server.ListKeys(t, "node/"); !slices.Equal(remaining, append(keys[2:], "node/10/0")) {
 		t.Errorf("objects after pruning are %v", remaining)
 	}
@@ -94,13 +88,13 @@ func testStore(t *testing.T, server *s3test.Server) {
 func testOutage(t *testing.T, server *s3test.Server) {
 	entries := storetest.NewEntries(t, 3*tilestore.TileWidth)
 	store := storetest.Create(t, tilestore.Options{Archive: newArchive(t, server.Config, "outage")}, entries[:2*tilestore.TileWidth])
-	requireNoError(t, store.Offload(t.Context(), 0))
+	testutil.RequireNoError(t, store.Offload(t.Context(), 0))
 	_, err := store.ReadBundle(0)
-	requireNoError(t, errors.Join(err, server.Process.Kill()))
+	testutil.RequireNoError(t, errors.Join(err, server.Process.Kill()))
 	_, _ = server.Process.Wait()
 
 	added := entries[store.Size():]
-	requireNoError(t, errors.Join(store.Append(store.Size(), added, tilestore.HashEntries(added)), store.Sync()))
+	testutil.RequireNoError(t, errors.Join(store.Append(store.Size(), added, tilestore.HashEntries(added)), store.Sync()))
 	if store.Offload(t.Context(), 0) == nil {
 		t.Error("Offload succeeded during an outage")
 	}
