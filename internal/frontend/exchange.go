@@ -68,10 +68,12 @@ func newNotFound(object string) *acme.Problem {
 	return acme.NewProblem(acme.Malformed, "%s not found", object).WithStatus(http.StatusNotFound)
 }
 
-// newUnavailable returns a 503 whose Retry-After is spread, so that refused clients do not return together.
+// drawRetryAfterSeconds spreads Retry-After, so that refused clients do not return together.
+func drawRetryAfterSeconds() int { return 2 + rand.IntN(4) }
+
 func newUnavailable(detail string) *acme.Problem {
 	problem := acme.NewProblem(acme.ServerInternal, "%s; retry later", detail).WithStatus(http.StatusServiceUnavailable)
-	problem.RetryAfterSeconds = 2 + rand.IntN(4)
+	problem.RetryAfterSeconds = drawRetryAfterSeconds()
 	return problem
 }
 

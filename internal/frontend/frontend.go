@@ -83,6 +83,7 @@ type Frontend struct {
 	// standaloneProperties is the PEM block that may precede every standalone certificate.
 	standaloneProperties []byte
 	directoryLink        string
+	overloadedBody       []byte
 
 	nonces      *nonce.Issuer
 	verifier    *sigverify.Verifier
@@ -116,6 +117,7 @@ func New(config Config, settings Settings) (*Frontend, error) {
 		requestSlots: admission.NewPool(maxRequestCount), jobSlots: admission.NewPool(config.MaxJobCount),
 		jobs:                 jobSet{running: make(map[jobKey]*runningJob)},
 		directoryLink:        formatLink(config.BaseURL+pathDirectory, "index"),
+		overloadedBody:       marshalProblem(newUnavailable("the service is overloaded")),
 		standaloneProperties: mtc.NewStandaloneProperties(config.CA.ID()).MarshalPEM(),
 	}
 	if err := f.Reload(settings); err != nil {

@@ -73,7 +73,7 @@ func (f *Frontend) Serve(request *httpsserver.Request, response *httpsserver.Res
 	if name != pathDirectory {
 		e.response.Links = append(e.response.Links, f.directoryLink)
 	}
-	if e.Method == http.MethodPost || name == pathNewNonce || err != nil {
+	if e.Method == http.MethodPost || name == pathNewNonce || e.response.Status >= http.StatusBadRequest {
 		e.response.Nonce = f.nonces.Issue().String()
 		e.response.CacheControl = "no-store"
 	}
@@ -114,7 +114,8 @@ func (f *Frontend) dispatch(e *exchange, target endpoint) (err error) {
 		client = formatAddressSubject(e.Address)
 	}
 	if target.startsWork && !f.gate.AdmitRequest(client) {
-		return newUnavailable("the service is overloaded")
+		f.refuseOverloaded(e)
+		return nil
 	}
 	slot, ok := f.requestSlots.Acquire(client)
 	if !ok {
@@ -129,6 +130,12 @@ func (f *Frontend) dispatch(e *exchange, target endpoint) (err error) {
 		}
 	}
 	return target.handle(f, e)
+}
+
+// refuseOverloaded allocates nothing, because an overloaded frontend refuses most requests.
+func (f *Frontend) refuseOverloaded(e *exchange) {
+	e.response.Status, e.response.ContentType = http.StatusServiceUnavailable, acme.MediaTypeProblem
+	e.response.RetryAfterSeconds, e.response.Body = drawRetryAfterSeconds(), f.overloadedBody
 }
 
 func (e *exchange) refuseMethod(allowed string) error {
@@ -148,8 +155,13 @@ func (f *Frontend) writeError(e *exchange, err error) {
 	if problem.Status == http.StatusServiceUnavailable {
 		e.response.RetryAfterSeconds = max(problem.RetryAfterSeconds, 1)
 	}
+	e.response.Body = marshalProblem(problem)
+}
+
+func marshalProblem(problem *acme.Problem) []byte {
 	// With invalid UTF-8 allowed, a Problem always has an encoding.
-	e.response.Body, _ = json.Marshal(problem, jsontext.AllowInvalidUTF8(true))
+	encoded, _ := json.Marshal(problem, jsontext.AllowInvalidUTF8(true))
+	return encoded
 }
 
 func (f *Frontend) serveDirectory(e *exchange) error {

@@ -101,6 +101,19 @@ func TestFullQueueDisplacesTheLongestBucket(t *testing.T) {
 	}
 }
 
+func TestStaleBucketServesItsNewestWaiter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var queue fairQueue
+		first, second, third := queue.push(0, 3), queue.push(0, 3), queue.push(0, 3)
+		queue.grantTokens(1)
+		time.Sleep(staleAge + time.Millisecond)
+		queue.grantTokens(1)
+		if len(first) != 1 || len(second) != 0 || len(third) != 1 {
+			t.Errorf("answers = %d, %d, %d, expected 1, 0, 1", len(first), len(second), len(third))
+		}
+	})
+}
+
 // Refused requests free their connections, so that clients stop opening new ones.
 func TestWaitingHandshakesShortenTheRequestQueue(t *testing.T) {
 	gate := newGate(1)

@@ -6,7 +6,12 @@ import (
 	"time"
 )
 
-const bucketCount = 1024
+const (
+	bucketCount = 1024
+	// Once the oldest waiter of a bucket has waited for staleAge, the newest is served first. In order,
+	// every waiter would be served just as its client gives up, and no work would be of use.
+	staleAge = 2 * time.Second
+)
 
 type waiter struct {
 	startTime time.Time
@@ -33,13 +38,10 @@ func (q *fairQueue) selectBucket(client string) int {
 // of a longer bucket, so a flooding client only loses its own requests.
 func (q *fairQueue) push(index, maxLength int) chan bool {
 	if q.length >= maxLength {
-		longest := q.buckets[q.longest]
-		if len(longest) <= len(q.buckets[index])+1 {
+		if len(q.buckets[q.longest]) <= len(q.buckets[index])+1 {
 			return nil
 		}
-		longest[len(longest)-1].admitted <- false
-		q.buckets[q.longest] = longest[:len(longest)-1]
-		q.length--
+		q.answerNewest(q.longest, false)
 	}
 	if len(q.buckets[index]) == 0 {
 		q.active.PushBack(index)
@@ -55,10 +57,15 @@ func (q *fairQueue) push(index, maxLength int) chan bool {
 
 // grantTokens replaces the tokens, and spends them on the waiters.
 func (q *fairQueue) grantTokens(count int) {
+	cutoff := time.Now().Add(-staleAge)
 	for q.tokens = count; q.tokens > 0 && q.length > 0; q.tokens-- {
 		element := q.active.Front()
 		q.active.MoveToBack(element)
-		q.answerOldest(element, true)
+		if index := element.Value.(int); len(q.buckets[index]) > 1 && q.buckets[index][0].startTime.Before(cutoff) {
+			q.answerNewest(index, true)
+		} else {
+			q.answerOldest(element, true)
+		}
 	}
 }
 
@@ -86,6 +93,14 @@ func (q *fairQueue) findLongest() (longest *list.Element) {
 		}
 	}
 	return longest
+}
+
+// answerNewest requires a bucket with at least two waiters.
+func (q *fairQueue) answerNewest(index int, admitted bool) {
+	bucket := q.buckets[index]
+	bucket[len(bucket)-1].admitted <- admitted
+	q.buckets[index] = bucket[:len(bucket)-1]
+	q.length--
 }
 
 func (q *fairQueue) answerOldest(element *list.Element, admitted bool) {
