@@ -4,7 +4,7 @@ package acme
 import "strings"
 
 //go:generate go tool msgp -file . -o messages_gen.go -io=false -tests=false
-//msgp:ignore Directory DirectoryMeta AccountRequest Account OrderRequest Order FinalizeRequest Authorization Challenge RevocationRequest RenewalInfo
+//msgp:ignore Directory DirectoryMeta AccountRequest Account OrderRequest Order OrderList FinalizeRequest Authorization Challenge RevocationRequest RenewalInfo
 //msgp:vartuple Identifier Problem
 
 // IdentifierType is the type of an ACME identifier.

@@ -45,7 +45,11 @@ func TestUnrepairableSegmentIsPrunedWithItsSuccessor(t *testing.T) {
 	}
 	maintainer := newMaintainer(Policy{Retention: 35 * day})
 	for _, step := range []struct{ dayNumber, prunedCount, corruptCount int }{{61, 1, 1}, {63, 3, 0}} {
-		err := maintainer.maintainLog(t.Context(), log, getTime(float64(step.dayNumber)))
+		now := getTime(float64(step.dayNumber))
+		for _, state := range maintainer.logs {
+			state.lastScrub = now // A scrub starts at a random segment, and rightly reports the missing one.
+		}
+		err := maintainer.maintainLog(t.Context(), log, now)
 		if err != nil || log.Store.MinimumIndex() != uint64(step.prunedCount*segmentSize) || len(log.Store.CorruptSegments()) != step.corruptCount {
 			t.Errorf("day %d: minimum index %d, corrupt segments %v, error %v", step.dayNumber, log.Store.MinimumIndex(), log.Store.CorruptSegments(), err)
 		}
