@@ -16,6 +16,8 @@ import (
 // congestionDelay is the queueing time of requests above which frontends admit fewer orders.
 const congestionDelay = 100 * time.Millisecond
 
+const maxQueuedCount = 1 << 16
+
 // handle serves method in two steps on the loop. synchronize calls done once the state is at least
 // as new as the request, after a linearizable read or the request's command. respond then replies
 // from that state, or returns an error without replying.
@@ -25,8 +27,14 @@ func handle[Request, Reply any](
 	respond func(request *Request, reply func(*Reply, error)) error,
 ) {
 	method.Handle(mux, func(request *Request, reply func(*Reply, error)) {
+		if s.queuedCount.Load() >= maxQueuedCount { // The loop is stalled, so the caller should try another replica.
+			reply(nil, fmt.Errorf("%w: %d requests wait for the event loop", rpc.ErrUnavailable, maxQueuedCount))
+			return
+		}
+		s.queuedCount.Add(1)
 		arrivalTime := s.loop.Monotonic()
 		s.loop.Post(func() {
+			s.queuedCount.Add(-1)
 			s.queueDelay = s.loop.Monotonic() - arrivalTime
 			synchronize(request, func(err error) {
 				if err == nil {

@@ -28,9 +28,8 @@ const (
 // leader holds what a replica does only while it leads. None of it is durable.
 type leader struct {
 	*Shard
-	stopped      bool
-	cancelExpiry func()
-	submitter    submitter
+	stopped   bool
+	submitter submitter
 
 	// backlogMarks holds, oldest first, the times at which the uncertified entries were finalized.
 	backlogMarks []backlogMark
@@ -56,14 +55,12 @@ type waiter struct {
 func startLeader(s *Shard) *leader {
 	l := &leader{Shard: s}
 	l.submitter.leader = l
-	l.cancelExpiry = l.loop.After(expiryInterval, l.proposeExpiry)
 	l.after(0, l.noteFinalized)
 	return l
 }
 
 func (l *leader) stop() {
 	l.stopped = true
-	l.cancelExpiry()
 	l.metrics.backlog.Set(0)
 	for _, held := range l.waiters {
 		held.reply(nil, rpc.NotLeaderError{})
@@ -82,15 +79,6 @@ func (l *leader) after(delay time.Duration, callback func()) {
 	} else {
 		l.loop.After(delay, guarded)
 	}
-}
-
-func (l *leader) proposeExpiry() {
-	l.cancelExpiry = l.loop.After(expiryInterval, l.proposeExpiry)
-	l.propose(commandExpire, &expireCommand{int64(l.config.IssuanceRetention.Seconds())}, func(err error) {
-		if err != nil {
-			l.logger.Warn("deleting expired records failed; the next attempt catches up", "error", err)
-		}
-	})
 }
 
 // noteFinalized is called when the backlog may have grown.

@@ -4,6 +4,7 @@ package shard
 
 import (
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -37,7 +38,9 @@ type Shard struct {
 	leader  *leader // nil unless this replica leads
 	// queueDelay is how long the latest request waited for the loop.
 	queueDelay time.Duration
-	command    []byte // the buffer in which propose encodes
+	// queuedCount is the number of requests that wait for the loop.
+	queuedCount atomic.Int64
+	command     []byte // the buffer in which propose encodes
 }
 
 // Start starts a replica, which joins its group in the background.
@@ -51,6 +54,7 @@ func Start(config Config) (*Shard, error) {
 		return nil, err
 	}
 	s.registerHandlers(config.Raft.Mux)
+	s.loop.After(expiryInterval, s.proposeExpiry)
 	return s, nil
 }
 
@@ -91,4 +95,17 @@ func (s *Shard) propose(kind byte, message msgp.Marshaler, done func(error)) {
 		return
 	}
 	s.replica.Propose(s.command, func(_ any, err error) { done(err) })
+}
+
+// proposeExpiry runs on every replica, so that frequent changes of leader do not postpone it.
+func (s *Shard) proposeExpiry() {
+	s.loop.After(expiryInterval, s.proposeExpiry)
+	if s.leader == nil {
+		return
+	}
+	s.propose(commandExpire, &expireCommand{int64(s.config.IssuanceRetention.Seconds())}, func(err error) {
+		if err != nil {
+			s.logger.Warn("deleting expired records failed; the next attempt catches up", "error", err)
+		}
+	})
 }

@@ -319,7 +319,7 @@ func TestRecordsExpireAtABoundedRate(t *testing.T) {
 		{testRetention - shardapi.OrderRetention, false, false},
 	} {
 		for range step.elapsed / maxExpiryStep {
-			f.machine.Process().Post(f.shard.leader.proposeExpiry)
+			f.machine.Process().Post(f.shard.proposeExpiry)
 			f.world.Run(10 * time.Millisecond)
 		}
 		hasOrder := call(f, shardapi.GetOrder, &shardapi.OrderRequest{ID: order.ID}).State != nil

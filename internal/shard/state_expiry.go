@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// expiryInterval is the monotonic time between two expiry commands of a leader.
+	// expiryInterval is the monotonic time between two expiry commands of a replica.
 	expiryInterval = time.Hour
 	// maxExpiryStep keeps a clock that steps forward from deleting records that are still in use.
 	maxExpiryStep = 2 * expiryInterval
