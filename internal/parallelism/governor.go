@@ -27,6 +27,8 @@ const (
 	window            = time.Second
 	targetUtilization = 0.75
 	maxUtilization    = 0.88
+	// An order queues about a dozen times, so a mean above maxMeanDelay raises the limit too.
+	maxMeanDelay = 15 * time.Millisecond
 )
 
 // governor decides the limit from samples.
@@ -35,12 +37,14 @@ type governor struct {
 	delayedCount    int // consecutive samples above maxDelay
 	hold            time.Duration
 	// The sums over the current window.
-	elapsed, cpuTime time.Duration
+	elapsed, cpuTime, delay time.Duration
+	sampleCount             int
 }
 
 // addSample accounts for an interval of length elapsed, and returns the new limit.
 func (g *governor) addSample(elapsed, cpuTime, delay time.Duration) int {
 	g.elapsed, g.cpuTime, g.hold = g.elapsed+elapsed, g.cpuTime+cpuTime, max(g.hold-elapsed, 0)
+	g.delay, g.sampleCount = g.delay+delay, g.sampleCount+1
 	if g.delayedCount++; delay <= maxDelay {
 		g.delayedCount = 0
 	}
@@ -53,12 +57,15 @@ func (g *governor) addSample(elapsed, cpuTime, delay time.Duration) int {
 		g.limit, g.hold = 2*g.limit, holdTime
 	case g.elapsed < window:
 		return g.limit
+	case g.delay > time.Duration(g.sampleCount)*maxMeanDelay:
+		g.limit, g.hold = max(g.limit+1, needed), holdTime
 	case usage > maxUtilization*float64(g.limit):
 		g.limit = needed
 	case g.hold == 0:
 		g.limit = min(g.limit, needed)
 	}
-	g.limit, g.elapsed, g.cpuTime = min(max(g.limit, 1), g.maxLimit), 0, 0
+	g.limit = min(max(g.limit, 1), g.maxLimit)
+	g.elapsed, g.cpuTime, g.delay, g.sampleCount = 0, 0, 0, 0
 	return g.limit
 }
 

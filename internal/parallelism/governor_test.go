@@ -15,7 +15,7 @@ func TestLimitFollowsTheLoad(t *testing.T) {
 		expected int
 	}{
 		{"idle", window, 0, 0, 1},
-		{"one burst", sampleInterval, 1, time.Second, 1},
+		{"one burst", sampleInterval, 1, 100 * time.Millisecond, 1},
 		{"after the burst", window - sampleInterval, 0.5, 0, 1},
 		{"busy without queueing", window, 0.95, 0, 2},
 		{"queueing", 2 * sampleInterval, 2, time.Second, 4},
@@ -23,6 +23,7 @@ func TestLimitFollowsTheLoad(t *testing.T) {
 		{"held", holdTime - window, 6, 0, 32},
 		{"settled", 2 * window, 6, 0, 8},
 		{"within the band", 5 * window, 6.9, 0, 8},
+		{"steady short queues", window, 6, 20 * time.Millisecond, 9},
 	} {
 		for range step.duration / sampleInterval {
 			g.addSample(sampleInterval, time.Duration(step.cores*float64(sampleInterval)), step.delay)
