@@ -22,7 +22,7 @@ SEEDS ?= 100000
 .PHONY: build run bench test test-packages test-e2e test-short test-race test-mutations fixture simulate lint check-generated check-tidy check-vulnerabilities dist clean help
 
 build: ## Write bin/mtca and bin/mtca-sim.
-	CGO_ENABLED=0 $(GO) build -buildvcs=false -ldflags='$(LDFLAGS)' -o bin/ ./cmd/...
+	CGO_ENABLED=0 $(GO) build -buildvcs=false -pgo=cmd/mtca/cpu.pgo -ldflags='$(LDFLAGS)' -o bin/ ./cmd/...
 
 run: build ## Start a local cluster, obtain and verify a certificate, and run until Ctrl-C.
 	@exec scripts/run-demo.sh bin/mtca '$(DATA_DIR)' $(BASE_PORT) $(HTTP01_PORT)

@@ -2,7 +2,7 @@
 FROM golang:1.27.3 AS build
 WORKDIR /source
 COPY . .
-RUN CGO_ENABLED=0 go build -trimpath -ldflags=-s -o /mtca ./cmd/mtca
+RUN CGO_ENABLED=0 go build -pgo=cmd/mtca/cpu.pgo -trimpath -ldflags=-s -o /mtca ./cmd/mtca
 
 # The base image holds only the Web PKI roots, for mirrors that use HTTPS, and the user 65532.
 FROM gcr.io/distroless/static-debian12:nonroot
