@@ -4,8 +4,10 @@ WORKDIR /source
 COPY . .
 RUN CGO_ENABLED=0 go build -pgo=cmd/mtca/cpu.pgo -trimpath -ldflags=-s -o /mtca ./cmd/mtca
 
-# The base image holds only the Web PKI roots, for mirrors that use HTTPS, and the user 65532.
-FROM gcr.io/distroless/static-debian12:nonroot
+FROM scratch
+# The Web PKI roots, for mirrors and archives that use HTTPS.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
+USER 65532:65532
 COPY --from=build /mtca /usr/local/bin/mtca
 ENTRYPOINT ["/usr/local/bin/mtca"]
 CMD ["serve", "--config", "/etc/mtca/node.toml"]

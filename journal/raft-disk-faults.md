@@ -11,7 +11,7 @@ writers wait for memtable space. Moving a marker file panics when the directory'
 |---|---|
 | Exit, and rely on a supervisor | Rejected: a halted node must keep serving its status. |
 | Panic in `Fatalf` and recover | Rejected from the source: it is called on Pebble's own goroutines. |
-| Hide errors from Pebble | Chosen. The first error trips a fence in the file system, which then drops all writes. The disk is as a crash would leave it, and the database closes normally. |
+| Hide errors from Pebble | Chosen. The first error activates a fence in the file system, which then drops all writes. The disk is as a crash would leave it, and the database closes normally. |
 
 ## Damage
 

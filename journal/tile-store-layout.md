@@ -15,7 +15,7 @@ These were compared on paper; the last was built.
 | 16 mid-level hashes per tile, upper tiles cached expanded | 2 | 22 | 16 KB of cache per segment, and a miss costs 255 hashes |
 | Mid-level hashes and the tile's path to the segment root, at a computed offset | 1 | 22 | 3.3 bytes per entry; no cache |
 
-Storing each tile's 8 upper siblings beside its mid-level hashes removes the cache that the plan called for. The index
+Storing each tile's 8 upper siblings beside its mid-level hashes removes the cache that the third layout needs. The index
 block sits in the middle of the tile's 16 leaf blocks, so one read of at most 4.9 KB spans both blocks of a proof. The
 same property makes a proof from object storage one request.
 
