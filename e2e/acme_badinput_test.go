@@ -218,9 +218,9 @@ func checkFinalizeInOtherStates(t *testing.T, s *acmeServer) {
 func checkOwnership(t *testing.T, s *acmeServer, owner *account, issued *testcluster.Certificate, ready *acmeclient.Order) {
 	var object acme.Account
 	s.post(t, owner.signer, owner.url, nil).decode(t, http.StatusOK, &object)
-	other, victim := s.newAccount(t), s.newAccount(t)
-	pending := victim.createOrder(t, newOrderRequest("pending.test"))
-	challenge := s.fetchChallenge(t, victim, pending, acme.ChallengeDNS01)
+	other, orderOwner := s.newAccount(t), s.newAccount(t)
+	pending := orderOwner.createOrder(t, newOrderRequest("pending.test"))
+	challenge := s.fetchChallenge(t, orderOwner, pending, acme.ChallengeDNS01)
 	const deactivation = `{"status":"deactivated"}`
 	for url, payloads := range map[string][]any{
 		owner.url: {nil, deactivation}, object.Orders: {nil}, ready.URL: {nil}, issued.Order.Certificate: {nil},
@@ -234,7 +234,7 @@ func checkOwnership(t *testing.T, s *acmeServer, owner *account, issued *testclu
 			}
 		}
 	}
-	s.post(t, victim.signer, challenge.URL, nil).checkObjectStatus(t, acme.StatusPending)
+	s.post(t, orderOwner.signer, challenge.URL, nil).checkObjectStatus(t, acme.StatusPending)
 	checkEqual(t, "order of another account for validated names", other.createOrder(t, newOrderRequest("a.test", "b.test")).Status, acme.StatusPending)
 }
 

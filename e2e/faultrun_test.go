@@ -44,7 +44,7 @@ func recordFaultRun(t *testing.T, procedure func(*faultRun), workloadFlags ...st
 // requireEveryPromise fails the test unless the run was correct, at whatever speed.
 func requireEveryPromise(t *testing.T, result *chaos.Result) {
 	t.Helper()
-	if err := (chaos.Scenario{}).Judge(result, false); err != nil {
+	if err := (chaos.Scenario{}).Evaluate(result, false); err != nil {
 		checkError(t, result.WriteText(t.Output()))
 		t.Fatal(err)
 	}

@@ -16,7 +16,7 @@ func TestGuaranteesPageNamesExistingTestsAndEveryCheck(t *testing.T) {
 			t.Errorf("docs/guarantees.md names %s, which does not exist", name)
 		}
 	}
-	for _, verdict := range new(check.Summary).Judge(false) {
+	for _, verdict := range new(check.Summary).Evaluate(false) {
 		if !strings.Contains(page, "`"+string(verdict.Promise)+"`") {
 			t.Errorf("docs/guarantees.md does not describe the check %s", verdict.Promise)
 		}

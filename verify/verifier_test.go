@@ -35,9 +35,9 @@ func TestEverySetOfCosigners(t *testing.T) {
 		log, verifier := ca.NewLog(1), testutil.Must(verify.NewVerifier(ca.Trust, nil))
 		log.Grow(13, "example", time.Now())
 		all := ca.SelectSigners(0, 1, 2, 3, 4)
-		stranger := testutil.Must(mtc.NewSigner(testlog.ID.Child(9), testutil.Must(mtc.GenerateKey(scheme))))
+		unknownSigner := testutil.Must(mtc.NewSigner(testlog.ID.Child(9), testutil.Must(mtc.GenerateKey(scheme))))
 		for set := 1<<len(all) - 1; set >= 0; set-- {
-			signers := []*mtc.Signer{stranger}
+			signers := []*mtc.Signer{unknownSigner}
 			for i, signer := range all {
 				if set>>i&1 == 1 {
 					signers = append(signers, signer)

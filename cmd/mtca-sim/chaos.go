@@ -15,7 +15,7 @@ import (
 
 type chaosCommand struct {
 	Scenario        string `xor:"script" required:"" group:"Faults" placeholder:"NAME" help:"A named scenario; see above."`
-	Script          string `xor:"script" required:"" group:"Faults" placeholder:"FILE" help:"A script of faults, judged by correctness only."`
+	Script          string `xor:"script" required:"" group:"Faults" placeholder:"FILE" help:"A script of faults, evaluated by correctness only."`
 	Short           bool   `group:"Faults" help:"Run the short version of the scenario."`
 	Volumes         bool   `group:"Faults" help:"Let the scenario use full-disk, slow-disk and power-loss, which need root on Linux."`
 	CorrectnessOnly bool   `group:"Faults" help:"Skip the criteria that depend on the speed of the machine."`
@@ -95,6 +95,6 @@ func (c *chaosCommand) runScenario(ctx context.Context, scenario chaos.Scenario,
 	if result == nil {
 		return err
 	}
-	err = errors.Join(err, scenario.Judge(result, !c.CorrectnessOnly), result.WriteText(os.Stdout))
+	err = errors.Join(err, scenario.Evaluate(result, !c.CorrectnessOnly), result.WriteText(os.Stdout))
 	return errors.Join(err, c.writeJSON(result))
 }

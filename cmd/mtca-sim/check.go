@@ -36,7 +36,7 @@ func (c *checkCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	verdicts := summary.Judge(c.Complete)
+	verdicts := summary.Evaluate(c.Complete)
 	report := struct {
 		*check.Summary
 		Verdicts []check.Verdict `json:"verdicts"`

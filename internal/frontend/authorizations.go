@@ -28,7 +28,7 @@ func (f *Frontend) fetchAuthorization(e *exchange, text string) (shardapi.Author
 		}
 	}
 	current, err := shardapi.GetAuthorization.Call(shard, &id, e.getTimeout())
-	if err := f.noteAuthorization(id, current, err); err != nil {
+	if err := f.recordAuthorization(id, current, err); err != nil {
 		return id, nil, err
 	}
 	return id, current, e.requireOwner(current.Order.Account)
@@ -172,11 +172,11 @@ func (f *Frontend) recordValidation(
 ) (*shardapi.AuthorizationReply, error) {
 	request := shardapi.ValidationRequest{ID: id, Validation: next, Evidence: evidence}
 	current, err := shardapi.RecordValidation.Call(f.getShard(id.Order.Shard()), &request, timeout)
-	return current, f.noteAuthorization(id, current, err)
+	return current, f.recordAuthorization(id, current, err)
 }
 
-// noteAuthorization returns the error of a call for the authorization id, or caches its reply.
-func (f *Frontend) noteAuthorization(id shardapi.AuthorizationID, reply *shardapi.AuthorizationReply, err error) error {
+// recordAuthorization returns the error of a call for the authorization id, or caches its reply.
+func (f *Frontend) recordAuthorization(id shardapi.AuthorizationID, reply *shardapi.AuthorizationReply, err error) error {
 	switch {
 	case err != nil:
 		return err

@@ -86,7 +86,7 @@ func (f *Frontend) serveCertificate(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	return f.askReaders(func(reader rpc.Caller) error { return f.writeStandalone(e, issued, reader) })
+	return f.queryReaders(func(reader rpc.Caller) error { return f.writeStandalone(e, issued, reader) })
 }
 
 func (f *Frontend) writeStandalone(e *exchange, issued *issuedEntry, reader rpc.Caller) error {
@@ -115,7 +115,7 @@ func (f *Frontend) serveLandmarkCertificate(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	return f.askReaders(func(reader rpc.Caller) error {
+	return f.queryReaders(func(reader rpc.Caller) error {
 		proof, err := readerapi.ProveLandmark.Call(reader, &readerapi.SerialRequest{Serial: issued.serial}, e.getTimeout())
 		if err != nil {
 			return err
@@ -137,13 +137,13 @@ func (f *Frontend) serveLandmarkCertificate(e *exchange) error {
 	})
 }
 
-// askReaders calls ask with the preferred reader and, if its answer does not verify, with each one.
-func (f *Frontend) askReaders(ask func(reader rpc.Caller) error) error {
+// queryReaders calls ask with the preferred reader and, if its answer does not verify, with each one.
+func (f *Frontend) queryReaders(query func(reader rpc.Caller) error) error {
 	settings := f.settings.Load()
-	err := ask(settings.Readers)
+	err := query(settings.Readers)
 	for i := 0; errors.Is(err, errBadProof) && i < len(settings.ReaderMembers); i++ {
 		f.config.Logger.Error("a reader returned wrong data", "error", err)
-		if retryError := ask(settings.ReaderMembers[i]); !errors.Is(retryError, rpc.ErrUnavailable) {
+		if retryError := query(settings.ReaderMembers[i]); !errors.Is(retryError, rpc.ErrUnavailable) {
 			err = retryError
 		}
 	}

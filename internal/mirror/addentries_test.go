@@ -166,7 +166,7 @@ func TestGzipMemberLayouts(t *testing.T) {
 			return [][]byte{p[0], slices.Concat(p[1:3]...), nil, slices.Concat(p[3:]...)}
 		}, gzip.BestCompression, "", false},
 		{"member per bundle", keepParts, gzip.BestCompression, "", true},
-		{"member with a comment", keepParts, gzip.BestCompression, "text of a stranger", false},
+		{"member with a comment", keepParts, gzip.BestCompression, "arbitrary text", false},
 		{"member that is not smaller", keepParts, gzip.NoCompression, "", false},
 	} {
 		t.Run(test.name, func(t *testing.T) {

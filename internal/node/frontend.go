@@ -12,6 +12,7 @@ import (
 	"heliotrope.example/mtca/internal/frontend"
 	"heliotrope.example/mtca/internal/frontend/httpsserver"
 	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/validation"
 )
 
 func (n *node) startFrontend() (*role, error) {
@@ -49,6 +50,10 @@ func (n *node) startFrontend() (*role, error) {
 		TLS: n.newPublicTLSConfig(), MaxConnectionCount: connectionCount, Logger: n.logger,
 	})
 	n.runServer("public", public.Serve)
+	return n.newFrontendRole(server, public, validator), nil
+}
+
+func (n *node) newFrontendRole(server *frontend.Frontend, public *httpsserver.Server, validator *validation.Validator) *role {
 	return &role{
 		getStatus: func() nodeapi.RoleStatus {
 			if !server.IsReady() {
@@ -72,7 +77,7 @@ func (n *node) startFrontend() (*role, error) {
 			defer validator.Close()
 			return server.Close()
 		},
-	}, nil
+	}
 }
 
 // divideFileDescriptors returns how many subscriber connections and validations a frontend can

@@ -18,8 +18,8 @@ func (n *node) newRaftConfig() raftgroup.Config {
 	}
 }
 
-// handOverLeadership returns once replica does not lead, or after a second.
-func (n *node) handOverLeadership(ctx context.Context, replica *raftgroup.Replica) {
+// transferLeadership returns once replica does not lead, or after a second.
+func (n *node) transferLeadership(ctx context.Context, replica *raftgroup.Replica) {
 	n.loop.Post(replica.TransferLeadership)
 	for deadline := time.Now().Add(time.Second); replica.Status().Leader && ctx.Err() == nil && time.Now().Before(deadline); {
 		time.Sleep(10 * time.Millisecond)

@@ -37,7 +37,7 @@ func (n *node) startSequencer() (*role, error) {
 			status := replica.Status()
 			return nodeapi.RoleStatus{Ready: status.Ready, Reason: status.Reason, Leader: status.Leader, Details: status}
 		},
-		drain:         func(ctx context.Context) { n.handOverLeadership(ctx, replica.Replica()) },
+		drain:         func(ctx context.Context) { n.transferLeadership(ctx, replica.Replica()) },
 		overrideFloor: func() error { return n.overrideReplicaFloor(replica.Replica()) },
 		close:         replica.Close,
 	}, nil

@@ -29,7 +29,7 @@ func (n *node) startShard() (*role, error) {
 			status := replica.Status()
 			return nodeapi.RoleStatus{Ready: status.Ready, Reason: status.Reason, Leader: status.Leader, Details: status}
 		},
-		drain:         func(ctx context.Context) { n.handOverLeadership(ctx, replica) },
+		drain:         func(ctx context.Context) { n.transferLeadership(ctx, replica) },
 		overrideFloor: func() error { return n.overrideReplicaFloor(replica) },
 		close:         replica.Close,
 	}, nil

@@ -10,21 +10,23 @@ import (
 )
 
 // fence is the file system that Pebble sees. Pebble answers a write error by ending the process,
-// or by retrying forever while writers block. So the first error trips the fence, which then drops
+// or by retrying forever while writers block. So the first error activates the fence, which then drops
 // all writes and reports them as successful. The disk stays as a crash would have left it, and the
 // database can be closed and opened again. Nothing counts as durable unless getError returns nil
 // afterwards.
 type fence struct {
 	vfs.FS
-	cause  atomic.Pointer[error]
-	onTrip func(error)
+	cause      atomic.Pointer[error]
+	onActivate func(error)
 }
 
-func newFence(fs vfs.FS, onTrip func(error)) *fence { return &fence{FS: fs, onTrip: onTrip} }
+func newFence(fs vfs.FS, onActivate func(error)) *fence {
+	return &fence{FS: fs, onActivate: onActivate}
+}
 
-func (f *fence) trip(cause error) {
+func (f *fence) activate(cause error) {
 	if f.cause.CompareAndSwap(nil, &cause) {
-		f.onTrip(cause)
+		f.onActivate(cause)
 	}
 }
 
@@ -35,11 +37,11 @@ func (f *fence) getError() error {
 	return nil
 }
 
-// attempt runs write unless the fence has tripped, and hides its error.
+// attempt runs write unless the fence is active, and hides its error.
 func (f *fence) attempt(write func() error) error {
 	if f.getError() == nil {
 		if err := write(); err != nil {
-			f.trip(fmt.Errorf("%w: %w", ErrStorage, err))
+			f.activate(fmt.Errorf("%w: %w", ErrStorage, err))
 		}
 	}
 	return nil

@@ -54,7 +54,7 @@ func TestFenceSurvivesFailuresOfBackgroundWork(t *testing.T) {
 				flushedIndex = applied.Position.Index
 			}
 		}
-		checkError(t, state.flush(), ErrStorage)
+		requireErrorIs(t, state.flush(), ErrStorage)
 		if err := state.close(); err != nil {
 			t.Logf("round %d: closing: %v", round, err)
 		}

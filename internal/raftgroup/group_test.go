@@ -216,7 +216,7 @@ func (m *testMember) restartWithDisk(disk *simenv.Disk) {
 	m.Start()
 }
 
-func checkError(t *testing.T, err, expected error) {
+func requireErrorIs(t *testing.T, err, expected error) {
 	t.Helper()
 	if !errors.Is(err, expected) {
 		t.Fatalf("error = %v, expected %v", err, expected)

@@ -119,13 +119,13 @@ func (s *session) flushProposals() {
 	queue.lastReadNumber++
 	pending.index = queue.lastReadNumber
 	queue.unconfirmedReads = append(queue.unconfirmedReads, pending)
-	queue.account(pending, +1)
+	queue.adjustPendingTotals(pending, +1)
 	s.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, pending.index))
 }
 
 func (p *pendingEntry) countRequests() int { return len(p.commands) + len(p.reads) }
 
-func (q *proposalQueue) account(pending *pendingEntry, sign int) {
+func (q *proposalQueue) adjustPendingTotals(pending *pendingEntry, sign int) {
 	q.pendingCount += sign * pending.countRequests()
 	q.pendingBytes += sign * pending.byteCount
 }
@@ -139,7 +139,7 @@ func (s *session) proposeEntry(data []byte, pending *pendingEntry) (accepted boo
 	s.last = position{s.leaderTerm, s.last.Index + 1}
 	pending.index = s.last.Index
 	s.proposals.proposed = append(s.proposals.proposed, pending)
-	s.proposals.account(pending, +1)
+	s.proposals.adjustPendingTotals(pending, +1)
 	s.replica.metrics.entries.Inc()
 	return true
 }
@@ -173,7 +173,7 @@ func (s *session) completePending(results []any) {
 }
 
 func (s *session) completeRequests(pending *pendingEntry, results []any) {
-	s.proposals.account(pending, -1)
+	s.proposals.adjustPendingTotals(pending, -1)
 	// If a callback halts the replica or panics, the remaining callers must not read State.
 	defer func() { s.failRequests(pending, errLeadershipLost) }()
 	for i := 0; len(pending.commands) > 0 && !s.detached; i++ {

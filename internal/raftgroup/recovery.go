@@ -43,7 +43,7 @@ func (s *session) fail(cause error) {
 		r.haltedReport = s.makeReport()
 	}
 	r.setStatus(Status{Reason: "halted: " + cause.Error()})
-	s.fence.trip(cause)
+	s.fence.activate(cause)
 	s.detach()
 	r.config.Loop.Go(s.release, func() {
 		r.releasing = nil

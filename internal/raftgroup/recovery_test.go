@@ -22,10 +22,10 @@ func TestReplicaRecoversFromFullDisk(t *testing.T) {
 	g := startTestGroup(t, 3)
 	leader, _ := g.splitRoles()
 	leader.Disk.Intercept = simenv.FailWhenFull
-	checkError(t, g.awaitOutcome(g.propose(leader, "unknown outcome")), rpc.ErrUnavailable)
+	requireErrorIs(t, g.awaitOutcome(g.propose(leader, "unknown outcome")), rpc.ErrUnavailable)
 	g.waitForHalt(leader)
 	_, _, err := leader.replica.State().Get([]byte("c"))
-	checkError(t, err, rpc.ErrUnavailable)
+	requireErrorIs(t, err, rpc.ErrUnavailable)
 	g.commit(200)
 	leader.Disk.Intercept = nil
 	g.checkConvergence()
@@ -120,7 +120,7 @@ func TestUnclassifiedErrorHaltsPermanently(t *testing.T) {
 	g := startTestGroup(t, 3)
 	leader, followers := g.splitRoles()
 	followers[0].list.applyError = errors.New("root mismatch")
-	checkError(t, g.awaitOutcome(g.propose(leader, "fail")), nil)
+	requireErrorIs(t, g.awaitOutcome(g.propose(leader, "fail")), nil)
 	g.Run(time.Minute)
 	if status := followers[0].replica.Status(); status.Ready || !strings.Contains(status.Reason, "root mismatch") {
 		t.Errorf("status = %+v, expected a halt with its cause", status)
@@ -132,7 +132,7 @@ func TestPanicInCallbackReopensTheReplica(t *testing.T) {
 	g := startTestGroup(t, 3)
 	leader, _ := g.splitRoles()
 	leader.replica.Propose([]byte("panic"), func(any, error) { panic("assertion") })
-	checkError(t, g.awaitOutcome(g.propose(leader, "same entry")), rpc.ErrUnavailable)
+	requireErrorIs(t, g.awaitOutcome(g.propose(leader, "same entry")), rpc.ErrUnavailable)
 	g.waitForHalt(leader)
 	g.checkConvergence()
 }

@@ -28,9 +28,9 @@ func TestFollowerNamesTheLeader(t *testing.T) {
 	g := startTestGroup(t, 3)
 	leader, followers := g.splitRoles()
 	expected := rpc.NotLeaderError{LeaderID: leader.replica.config.ID}
-	checkError(t, g.awaitOutcome(g.propose(followers[0], "refused")), expected)
-	checkError(t, g.awaitOutcome(g.read(followers[0])), expected)
-	checkError(t, g.awaitOutcome(g.read(leader)), nil)
+	requireErrorIs(t, g.awaitOutcome(g.propose(followers[0], "refused")), expected)
+	requireErrorIs(t, g.awaitOutcome(g.read(followers[0])), expected)
+	requireErrorIs(t, g.awaitOutcome(g.read(leader)), nil)
 }
 
 func TestFailoverTakesAboutOneSecond(t *testing.T) {
@@ -111,7 +111,7 @@ func TestLeaderWithStalledDiskHandsOver(t *testing.T) {
 	g := startTestGroup(t, 3)
 	leader, _ := g.splitRoles()
 	leader.WorkLatency = time.Hour
-	checkError(t, g.awaitOutcome(g.propose(leader, "stalled")), rpc.ErrUnavailable)
+	requireErrorIs(t, g.awaitOutcome(g.propose(leader, "stalled")), rpc.ErrUnavailable)
 	g.commit(1)
 }
 
@@ -145,13 +145,13 @@ func TestQueueIsBounded(t *testing.T) {
 	g := startTestGroup(t, 3)
 	leader, _ := g.splitRoles()
 	g.Isolate(leader.Name)
-	checkError(t, g.awaitOutcome(g.propose(leader, strings.Repeat("x", MaxCommandBytes+1))), rpc.ErrRejected)
+	requireErrorIs(t, g.awaitOutcome(g.propose(leader, strings.Repeat("x", MaxCommandBytes+1))), rpc.ErrRejected)
 	first := g.read(leader)
 	for range maxPendingCount - 1 {
 		g.read(leader)
 	}
-	checkError(t, g.awaitOutcome(g.propose(leader, "refused")), rpc.ErrOverloaded)
-	checkError(t, g.awaitOutcome(first), rpc.ErrNotLeader)
+	requireErrorIs(t, g.awaitOutcome(g.propose(leader, "refused")), rpc.ErrOverloaded)
+	requireErrorIs(t, g.awaitOutcome(first), rpc.ErrNotLeader)
 }
 
 func TestReplicaOfAnotherGroupIsRefused(t *testing.T) {
@@ -159,5 +159,5 @@ func TestReplicaOfAnotherGroupIsRefused(t *testing.T) {
 	outcome := new(errPending)
 	request := &address{Group: "other", From: 2, To: 1}
 	methodReport.Go(g.members[1].Process().Dial(g.members[0].Name), request, time.Second, func(_ *report, err error) { *outcome = err })
-	checkError(t, g.awaitOutcome(outcome), rpc.ErrRejected)
+	requireErrorIs(t, g.awaitOutcome(outcome), rpc.ErrRejected)
 }

@@ -48,8 +48,8 @@ func TestRolledBackReplicaDoesNotAcknowledgePausedLeader(t *testing.T) {
 	followers[0].restartWithDisk(backup)
 	oldLeader.Resume()
 	write, read := g.propose(oldLeader, "stale"), g.read(oldLeader)
-	checkError(t, g.awaitOutcome(write), rpc.ErrUnavailable)
-	checkError(t, g.awaitOutcome(read), rpc.ErrNotLeader)
+	requireErrorIs(t, g.awaitOutcome(write), rpc.ErrUnavailable)
+	requireErrorIs(t, g.awaitOutcome(read), rpc.ErrNotLeader)
 	g.Heal()
 	g.checkConvergence()
 }
@@ -77,7 +77,7 @@ func TestAcknowledgmentDelayedPastRollbackIsHonored(t *testing.T) {
 	for _, deliver := range delayed {
 		deliver()
 	}
-	checkError(t, g.awaitOutcome(outcome), nil)
+	requireErrorIs(t, g.awaitOutcome(outcome), nil)
 	g.Network.Intercept = nil
 	g.Isolate(leader.Name)
 	g.Isolate(late.Name)
@@ -215,5 +215,5 @@ func TestIsolatedLeaderConfirmsNoRead(t *testing.T) {
 	g.Isolate(leader.Name)
 	g.commit(1)
 	leader.Resume()
-	checkError(t, g.awaitOutcome(g.read(leader)), rpc.ErrNotLeader)
+	requireErrorIs(t, g.awaitOutcome(g.read(leader)), rpc.ErrNotLeader)
 }

@@ -152,7 +152,7 @@ func TestLostSnapshotAcknowledgmentIsRepeated(t *testing.T) {
 	g.Run(300 * time.Millisecond)
 	g.Heal()
 	followers[1].Kill()
-	checkError(t, g.awaitOutcome(g.propose(leader, "needs the restored replica")), nil)
+	requireErrorIs(t, g.awaitOutcome(g.propose(leader, "needs the restored replica")), nil)
 }
 
 func TestSnapshotIsNotMixedAcrossARestartOfItsSource(t *testing.T) {
@@ -238,7 +238,7 @@ func TestDamagedEntryInTransitIsDropped(t *testing.T) {
 	for bit := range 8 * len(data) {
 		data[bit/8] ^= 1 << (bit % 8)
 		_, err := decodeMessage(&message{Entries: []wireEntry{{1, data}}}, address{})
-		checkError(t, err, ErrCorrupt)
+		requireErrorIs(t, err, ErrCorrupt)
 		data[bit/8] ^= 1 << (bit % 8)
 	}
 }

@@ -50,18 +50,18 @@ func makePebbleOptions(config *Config, fence *fence) *pebble.Options {
 	options.FormatMajorVersion = pebble.FormatTableFormatV6
 	options.Logger = pebbleLogger{config.Logger, fence}
 	options.EventListener = &pebble.EventListener{
-		BackgroundError: func(err error) { fence.trip(fmt.Errorf("%w: %w", ErrStorage, err)) },
+		BackgroundError: func(err error) { fence.activate(fmt.Errorf("%w: %w", ErrStorage, err)) },
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
-			fence.trip(fmt.Errorf("%w: %s: %w", ErrCorrupt, info.Path, info.Details))
+			fence.activate(fmt.Errorf("%w: %s: %w", ErrCorrupt, info.Path, info.Details))
 		},
 	}
 	if external, ok := config.StateMachine.(ExternalState); ok {
 		// A flush creates its tables after its memtables have become immutable, and before the
-		// manifest makes their applied record durable. A tripped fence drops that manifest write.
+		// manifest makes their applied record durable. An active fence drops that manifest write.
 		options.EventListener.TableCreated = func(info pebble.TableCreateInfo) {
 			if info.Reason == "flushing" && fence.getError() == nil {
 				if err := external.SyncExternal(); err != nil {
-					fence.trip(fmt.Errorf("%w: synchronizing external state: %w", ErrStorage, err))
+					fence.activate(fmt.Errorf("%w: synchronizing external state: %w", ErrStorage, err))
 				}
 			}
 		}

@@ -59,5 +59,5 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 }
 
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	l.fence.trip(fmt.Errorf("%w: %s", ErrStorage, fmt.Sprintf(format, arguments...)))
+	l.fence.activate(fmt.Errorf("%w: %s", ErrStorage, fmt.Sprintf(format, arguments...)))
 }

@@ -79,7 +79,7 @@ func (s *session) receive(received *envelope) {
 		}
 		if s.admitBelowFloor(m) && s.admitDuringDownload(m) {
 			s.stepPeerMessage(m)
-			s.processReady() // Each message is judged by the state that the previous one left.
+			s.processReady() // Each message is evaluated by the state that the previous one left.
 		}
 		if s.detached {
 			return

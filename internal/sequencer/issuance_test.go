@@ -14,6 +14,7 @@ import (
 	"heliotrope.example/mtca/internal/sequencer"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
+	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -22,13 +23,6 @@ func startCluster(t *testing.T, options sequencertest.Options) (*sequencertest.C
 	t.Parallel()
 	cluster := sequencertest.Start(t, options)
 	return cluster, cluster.NewShard(0)
-}
-
-func checkError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 // checkConsecutive checks that orders have the serial numbers from first.
@@ -61,7 +55,7 @@ func TestCertificatesVerifyInBothSchemes(t *testing.T) {
 			checkConsecutive(t, shard.Orders, mtc.NewSerial(1, 0))
 			cluster.CheckCertificates(shard.Orders...)
 			certificate, err := mtc.ParseCertificate(cluster.DownloadStandalone(shard.Orders[5], cluster.Readers...))
-			checkError(t, err)
+			testutil.RequireNoError(t, err)
 			if count := len(certificate.Proof.Cosignatures); count != 4 {
 				t.Errorf("the certificate has %d cosignatures, expected those of the CA and 3 mirrors", count)
 			}

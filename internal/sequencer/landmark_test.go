@@ -15,6 +15,7 @@ import (
 	"heliotrope.example/mtca/internal/sequencer"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
+	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
 )
@@ -31,7 +32,7 @@ func fetchLandmarks(t *testing.T, cluster *sequencertest.Cluster) []mtc.Landmark
 	t.Helper()
 	_, _, document := cluster.Readers[0].Get("/1/landmarks")
 	landmarks, err := mtc.ParseLandmarks(document, cluster.Now())
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	return landmarks
 }
 
@@ -40,7 +41,7 @@ func fetchLandmarks(t *testing.T, cluster *sequencertest.Cluster) []mtc.Landmark
 func checkWithTorchwood(t *testing.T, der []byte, snapshot *verify.Snapshot, landmark uint64) {
 	t.Helper()
 	certificate, err := mtc.ParseCertificate(der)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	subtree := certificate.Proof.Subtree
 	index := slices.IndexFunc(snapshot.Subtrees, func(trusted verify.TrustedSubtree) bool {
 		return trusted.Landmark == landmark && trusted.Start == subtree.Start && trusted.End == subtree.End
@@ -52,7 +53,7 @@ func checkWithTorchwood(t *testing.T, der []byte, snapshot *verify.Snapshot, lan
 	for _, hash := range certificate.Proof.InclusionProof {
 		proof = append(proof, tlog.Hash(hash))
 	}
-	checkError(t, torchwood.CheckRecordInSubtree(proof, int64(subtree.Start), int64(subtree.End), tlog.Hash(snapshot.Subtrees[index].Hash),
+	testutil.RequireNoError(t, torchwood.CheckRecordInSubtree(proof, int64(subtree.Start), int64(subtree.End), tlog.Hash(snapshot.Subtrees[index].Hash),
 		int64(certificate.Serial.Index()), tlog.RecordHash(certificate.Entry)))
 }
 
@@ -66,7 +67,7 @@ func TestLandmarksOfEverySize(t *testing.T) {
 		cluster.DownloadLandmarkRelative(orders[0], cluster.Readers[0])
 		snapshot := cluster.FetchSnapshot(policy, 1, nil)
 		verifier, err := policy.NewVerifier(snapshot)
-		checkError(t, err)
+		testutil.RequireNoError(t, err)
 		for _, order := range orders {
 			certificate, landmark := cluster.DownloadLandmarkRelative(order, cluster.Readers[0])
 			if result, err := verifier.Verify(certificate, verify.Options{Time: cluster.Now()}); err != nil || !result.LandmarkRelative || landmark != uint64(i+1) {
@@ -105,7 +106,7 @@ func TestExpiredRecordsAreDeleted(t *testing.T) {
 	}
 	isLocated := func(order *sequencertest.Order) bool {
 		location, err := sequencerapi.LocateSerial.Call(shard.Sequencer, &sequencerapi.SerialRequest{Serial: order.Serial}, sequencertest.Timeout)
-		checkError(t, err)
+		testutil.RequireNoError(t, err)
 		return location.Found
 	}
 	old := issueLandmark()
@@ -180,7 +181,7 @@ func TestStaleClientsOver45Days(t *testing.T) {
 		case 10:
 			policy = newPolicy
 		case 20:
-			checkError(t, moveToNextLog(cluster, 1, false))
+			testutil.RequireNoError(t, moveToNextLog(cluster, 1, false))
 			logNumber = 2
 		case 30:
 			sequencertest.StartNodes(cluster.Mirrors[1:3]...)
@@ -200,7 +201,7 @@ func TestStaleClientsOver45Days(t *testing.T) {
 		}
 		var err error
 		client.verifier, err = policy.NewVerifier(snapshot)
-		checkError(t, err)
+		testutil.RequireNoError(t, err)
 		clients = append(clients, client)
 
 		for age := range min(31, len(clients)) {
@@ -221,7 +222,7 @@ func TestStaleClientsOver45Days(t *testing.T) {
 func parseCertificate(t *testing.T, der []byte) *mtc.Certificate {
 	t.Helper()
 	certificate, err := mtc.ParseCertificate(slices.Clone(der))
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	return certificate
 }
 
@@ -234,13 +235,13 @@ func checkForgeries(t *testing.T, policy *verify.Policy, snapshot *verify.Snapsh
 	underSigned.Proof.Cosignatures = underSigned.Proof.Cosignatures[:3]
 	for name, forged := range map[string]*mtc.Certificate{"altered": altered, "altered landmark-relative": alteredSmall, "under-signed": underSigned} {
 		der, err := mtc.AppendCertificate(nil, forged.Entry, forged.PublicKeyInfo, forged.Serial, &forged.Proof)
-		checkError(t, err)
+		testutil.RequireNoError(t, err)
 		trusted := snapshot
 		if forged == underSigned {
 			trusted = nil // A subtree that is also a landmark's needs no signature.
 		}
 		verifier, err := policy.NewVerifier(trusted)
-		checkError(t, err)
+		testutil.RequireNoError(t, err)
 		if _, err := verifier.Verify(der, verify.Options{Time: now}); err == nil {
 			t.Fatalf("the %s form of %s verifies", name, issued.Serial.Describe())
 		}

@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// stragglerDelay is how long the check waits for the remaining nodes once a quorum of mirrors has
+	// lateAnswerTimeout is how long the check waits for the remaining nodes once a quorum of mirrors has
 	// answered. Later answers are still examined, and can still halt the sequencer.
-	stragglerDelay = 250 * time.Millisecond
+	lateAnswerTimeout = 250 * time.Millisecond
 	// lateQueryInterval paces the queries to nodes that have not answered when the check passes.
 	lateQueryInterval = 2 * time.Second
 )
@@ -25,13 +25,13 @@ const (
 // rollbackCheck looks for proof that the whole group has lost committed state, which Raft cannot
 // detect. Every certified checkpoint is on a quorum of mirrors, and so on one of those that answer.
 type rollbackCheck struct {
-	answered     []bool        // the mirrors whose checkpoint is a prefix of the log
-	pendingCount int           // nodes that have neither answered nor failed yet
-	suspectCount int           // answers that contradict the state, pending a linearizable read
-	quorumTime   time.Duration // when a quorum had answered; 0 before
-	largestSize  uint64        // of the mirrors' checkpoints
-	task         task
-	passed       bool
+	answered           []bool        // the mirrors whose checkpoint is a prefix of the log
+	pendingCount       int           // nodes that have neither answered nor failed yet
+	contradictionCount int           // answers that contradict the state, pending a linearizable read
+	quorumTime         time.Duration // when a quorum had answered; 0 before
+	largestSize        uint64        // of the mirrors' checkpoints
+	task               task
+	passed             bool
 }
 
 // startRollbackCheck queries every mirror and reader until it answers.
@@ -83,7 +83,7 @@ func (l *leader) queryMirror(index int, done func(error)) {
 			findContradiction := func() (string, error) {
 				return l.checkPrefix("mirror "+mirror.Verifier.ID().String(), tree.Size, tree.Root)
 			}
-			l.examineAnswer(findContradiction, func(err error) {
+			l.checkAnswer(findContradiction, func(err error) {
 				if err == nil {
 					l.check.answered[index], l.check.largestSize = true, max(l.check.largestSize, tree.Size)
 				}
@@ -99,7 +99,7 @@ func (l *leader) queryReader(reader rpc.Caller, done func(error)) {
 				done(err)
 				return
 			}
-			l.examineAnswer(func() (string, error) { return l.checkReaderHead(head) }, done)
+			l.checkAnswer(func() (string, error) { return l.checkReaderHead(head) }, done)
 		})
 	})
 }
@@ -135,14 +135,14 @@ func (l *leader) checkReaderHead(head *sequencerapi.Head) (contradiction string,
 	return l.checkPrefix("a reader", head.Logs[logNumber-1].Size, head.Logs[logNumber-1].Root)
 }
 
-// examineAnswer halts the sequencer if a contradiction persists after a linearizable read. Without
+// checkAnswer halts the sequencer if a contradiction persists after a linearizable read. Without
 // that read, a deposed leader would mistake its successor's progress for a rollback.
-func (l *leader) examineAnswer(findContradiction func() (string, error), done func(error)) {
+func (l *leader) checkAnswer(findContradiction func() (string, error), done func(error)) {
 	if contradiction, err := findContradiction(); contradiction == "" {
 		done(err)
 		return
 	}
-	l.check.suspectCount++
+	l.check.contradictionCount++
 	var attempt func()
 	retryOnError := func(err error) {
 		if err != nil {
@@ -156,7 +156,7 @@ func (l *leader) examineAnswer(findContradiction func() (string, error), done fu
 			} else if contradiction, err := findContradiction(); contradiction != "" {
 				l.commit(&command{HaltReason: "rollback detected: " + contradiction}, retryOnError)
 			} else {
-				l.check.suspectCount--
+				l.check.contradictionCount--
 				done(err)
 			}
 		})
@@ -173,12 +173,12 @@ func (l *leader) advanceRollbackCheck() {
 	if check.quorumTime == 0 {
 		check.quorumTime = now
 	}
-	if check.suspectCount > 0 || check.pendingCount > 0 && now < check.quorumTime+stragglerDelay {
+	if check.contradictionCount > 0 || check.pendingCount > 0 && now < check.quorumTime+lateAnswerTimeout {
 		return
 	}
 	l.startTask(&check.task, "rollback check", func(finish func(error)) {
 		l.replica.Read(func(err error) {
-			check.passed = err == nil && check.suspectCount == 0
+			check.passed = err == nil && check.contradictionCount == 0
 			finish(err)
 		})
 	})

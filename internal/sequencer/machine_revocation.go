@@ -17,7 +17,7 @@ func (m *machine) applyRevocation(batch *pebble.Batch, c *revocationCommand, now
 	if err != nil {
 		return nil, err
 	}
-	// From here on examineEntry refuses the key, and the leader's key scan finds all earlier entries.
+	// From here on checkEntry refuses the key, and the leader's key scan finds all earlier entries.
 	if c.BlockedKey != nil && !m.blockedKeys[c.BlockedKey.Hash] {
 		isOwn, err = true, m.addEvent(batch, sequencerapi.Event{BlockedKey: c.BlockedKey})
 	}

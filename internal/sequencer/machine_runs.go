@@ -48,7 +48,7 @@ func (m *machine) applyRun(batch *pebble.Batch, run *sequencerapi.Run, now int64
 // appendRun logs entries, whose shard and first sequence number are in origin.
 func (m *machine) appendRun(batch *pebble.Batch, origin sequencerapi.IndexRange, entries []sequencerapi.RunEntry, now int64) error {
 	logged, leafHashes := make([][]byte, len(entries)), make([]mtc.Hash, len(entries))
-	for i, notAfter := range m.examineEntries(entries, now) {
+	for i, notAfter := range m.checkEntries(entries, now) {
 		if entry := &entries[i]; notAfter != notAdmitted {
 			m.MaxNotAfter = max(m.MaxNotAfter, notAfter)
 			logged[i], leafHashes[i] = entry.Entry, entry.LeafHash
@@ -64,13 +64,13 @@ func (m *machine) appendRun(batch *pebble.Batch, origin sequencerapi.IndexRange,
 	return m.putRange(batch, origin)
 }
 
-// examineEntries returns examineEntry of each entry. That is a third of the leader's work on the loop,
+// checkEntries returns checkEntry of each entry. That is a third of the leader's work on the loop,
 // so a long run is divided between goroutines. They only read, which keeps the result deterministic.
-func (m *machine) examineEntries(entries []sequencerapi.RunEntry, now int64) []int64 {
+func (m *machine) checkEntries(entries []sequencerapi.RunEntry, now int64) []int64 {
 	notAfters := make([]int64, len(entries))
 	examineChunk := func(start int) {
 		for i := start; i < min(len(entries), start+examineChunkSize); i++ {
-			notAfters[i] = m.examineEntry(&entries[i], now)
+			notAfters[i] = m.checkEntry(&entries[i], now)
 		}
 	}
 	var group sync.WaitGroup
@@ -82,9 +82,9 @@ func (m *machine) examineEntries(entries []sequencerapi.RunEntry, now int64) []i
 	return notAfters
 }
 
-// examineEntry returns the expiry of entry, or notAdmitted if it may not be logged. A replica whose
+// checkEntry returns the expiry of entry, or notAdmitted if it may not be logged. A replica whose
 // copy of entry is damaged logs a null entry and so computes a root that no other confirms (I2).
-func (m *machine) examineEntry(entry *sequencerapi.RunEntry, now int64) int64 {
+func (m *machine) checkEntry(entry *sequencerapi.RunEntry, now int64) int64 {
 	if entry.Deadline < now || mtc.HashLeaf(entry.Entry) != entry.LeafHash {
 		return notAdmitted
 	}

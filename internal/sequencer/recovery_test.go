@@ -14,6 +14,7 @@ import (
 	"heliotrope.example/mtca/internal/sequencer"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
+	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -75,7 +76,7 @@ func TestRestoreAfterRollbackOfTheGroup(t *testing.T) {
 		t.Fatalf("Submit after a rollback: %v, expected a refusal", err)
 	}
 	report, err := cluster.NewAdmin().RestoreLog(t.Context())
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	if report.PreviousSize != 100 || report.Size != 720 || report.CertifiedSize != 700 {
 		t.Fatalf("restore report %+v, expected sizes 100, 720 and 700", report)
 	}
@@ -112,7 +113,7 @@ func TestRestoreFromMirrorsAlone(t *testing.T) {
 	rollBack()
 	waitForHalt(t, cluster, "holds a checkpoint of size 300")
 	_, err := cluster.NewAdmin().RestoreLog(t.Context())
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	shard.Issue(1)
 	shard.AwaitCertified(shard.Orders)
 	checkConsecutive(t, shard.Orders, mtc.NewSerial(1, 0))
@@ -128,7 +129,7 @@ func TestLostRevocationHaltsTheSequencer(t *testing.T) {
 	rollBack()
 	waitForHalt(t, cluster, "1 landmarks or revocations")
 	_, err := cluster.NewAdmin().RestoreLog(t.Context())
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	waitForCRLEntry(t, cluster, order)
 	cluster.CheckCertificates(shard.Issue(1)...)
 }
@@ -144,7 +145,7 @@ func TestNextLogEndsAHalt(t *testing.T) {
 	if err := moveToNextLog(cluster, 1, false); !errors.Is(err, rpc.ErrRejected) {
 		t.Fatalf("move out of a halt without abandon: %v, expected a rejection", err)
 	}
-	checkError(t, moveToNextLog(cluster, 1, true))
+	testutil.RequireNoError(t, moveToNextLog(cluster, 1, true))
 
 	// The lost entries are not logged a second time, and their certificates stay available.
 	checkConsecutive(t, shard.Issue(3), mtc.NewSerial(2, 0))
@@ -163,7 +164,7 @@ func TestNextLogCompletesThePreviousOne(t *testing.T) {
 	cluster.DownloadLandmarkRelative(shard.Issue(1)[0], cluster.Readers...)
 	shard.Submit(shard.Finalize(10))
 	for range 2 {
-		checkError(t, moveToNextLog(cluster, 1, false))
+		testutil.RequireNoError(t, moveToNextLog(cluster, 1, false))
 	}
 	if err := moveToNextLog(cluster, 3, false); !errors.Is(err, rpc.ErrRejected) {
 		t.Errorf("closing a future log: %v, expected a rejection", err)
@@ -187,7 +188,7 @@ func TestNextLogAbandonsUncertifiedEntries(t *testing.T) {
 	sequencertest.StopNodes(cluster.Mirrors[:3]...)
 	abandoned := shard.Finalize(3)
 	shard.Submit(abandoned)
-	checkError(t, moveToNextLog(cluster, 1, true))
+	testutil.RequireNoError(t, moveToNextLog(cluster, 1, true))
 	sequencertest.StartNodes(cluster.Mirrors[:3]...)
 	checkConsecutive(t, shard.Issue(1), mtc.NewSerial(2, 0))
 	shard.AwaitCertified(abandoned)
@@ -219,21 +220,21 @@ func TestNewLeaderWaitsForAQuorumOfCheckpoints(t *testing.T) {
 func flipBits(t *testing.T, disk vfs.FS, directory string, matches func(path string) bool) (fileCount int) {
 	t.Helper()
 	names, err := disk.List(directory)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	for _, name := range names {
 		path := disk.PathJoin(directory, name)
 		info, err := disk.Stat(path)
-		checkError(t, err)
+		testutil.RequireNoError(t, err)
 		if info.IsDir() {
 			fileCount += flipBits(t, disk, path, matches)
 		} else if info.Size() > 0 && matches(path) {
 			file, err := disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-			checkError(t, err)
+			testutil.RequireNoError(t, err)
 			damaged := make([]byte, 1)
 			_, readErr := file.ReadAt(damaged, info.Size()/2)
 			damaged[0] ^= 4
 			_, writeErr := file.WriteAt(damaged, info.Size()/2)
-			checkError(t, errors.Join(readErr, writeErr, file.Sync(), file.Close()))
+			testutil.RequireNoError(t, errors.Join(readErr, writeErr, file.Sync(), file.Close()))
 			fileCount++
 		}
 	}
@@ -313,7 +314,7 @@ func TestRestoreAcrossALostMoveToTheNextLog(t *testing.T) {
 	shard.Issue(10)
 	rollBack := backUp(cluster.Replicas...)
 	shard.Issue(10)
-	checkError(t, moveToNextLog(cluster, 1, false))
+	testutil.RequireNoError(t, moveToNextLog(cluster, 1, false))
 	order := shard.Issue(10)[0]
 	for _, reader := range cluster.Readers {
 		cluster.DownloadLandmarkRelative(order, reader)
@@ -321,12 +322,12 @@ func TestRestoreAcrossALostMoveToTheNextLog(t *testing.T) {
 	rollBack()
 	waitForHalt(t, cluster, "rollback detected")
 	_, err := cluster.NewAdmin().RestoreLog(t.Context())
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	waitForHalt(t, cluster, "holds log 2")
-	checkError(t, moveToNextLog(cluster, 1, true))
+	testutil.RequireNoError(t, moveToNextLog(cluster, 1, true))
 	cluster.WaitForStatus("log 2 has halted", func(status sequencer.Status) bool { return status.Leader && status.Halted && status.LogNumber == 2 })
 	_, err = cluster.NewAdmin().RestoreLog(t.Context())
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	shard.Issue(1)
 	shard.AwaitCertified(shard.Orders)
 	checkConsecutive(t, shard.Orders[:20], mtc.NewSerial(1, 0))

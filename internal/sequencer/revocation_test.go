@@ -15,6 +15,7 @@ import (
 	"heliotrope.example/mtca/internal/sequencer"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
+	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
 )
@@ -26,7 +27,7 @@ func tryRevoke(cluster *sequencertest.Cluster, request sequencerapi.RevokeReques
 func revoke(t *testing.T, cluster *sequencertest.Cluster, request sequencerapi.RevokeRequest) *sequencerapi.RevokeReply {
 	t.Helper()
 	reply, err := tryRevoke(cluster, request)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	return reply
 }
 
@@ -50,10 +51,10 @@ func fetchCRL(t *testing.T, cluster *sequencertest.Cluster, order *sequencertest
 		return nil, nil
 	}
 	crl, err := x509.ParseRevocationList(body)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	issuer, err := x509.ParseCertificate(cluster.CACertificate)
-	checkError(t, err)
-	checkError(t, crl.CheckSignatureFrom(issuer))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, crl.CheckSignatureFrom(issuer))
 	if contentType := header.Get("Content-Type"); contentType != "application/pkix-crl" || !slices.Equal(crl.RawIssuer, mtc.MarshalIssuerName(cluster.CA.ID())) {
 		t.Fatalf("the CRL has content type %q and issuer %x", contentType, crl.RawIssuer)
 	}
@@ -139,7 +140,7 @@ func TestCompromisedKeyRevokesItsOtherCertificates(t *testing.T) {
 	unrelated := cluster.NewShard(1)
 	shard.Issue(2)
 	unrelated.Issue(600)
-	checkError(t, moveToNextLog(cluster, 1, false))
+	testutil.RequireNoError(t, moveToNextLog(cluster, 1, false))
 	reported := shard.Issue(2)[0]
 	for _, mirror := range cluster.Mirrors {
 		mirror.SetIsolated(true)
@@ -169,7 +170,7 @@ func TestCompromisedKeyRevokesItsOtherCertificates(t *testing.T) {
 
 	readers := cluster.Dial(rpc.RoleFrontend, cluster.Readers...)
 	blocked, err := readerapi.ListBlockedKeys.Call(readers, &readerapi.BlockedKeysRequest{Wait: true}, sequencertest.Timeout)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	if !slices.Equal(blocked.Hashes, []mtc.Hash{sha256.Sum256(shard.PublicKeyInfo)}) {
 		t.Fatalf("blocked keys %v, expected only the compromised one", blocked.Hashes)
 	}
@@ -187,7 +188,7 @@ func TestRevokedRangeReachesSnapshots(t *testing.T) {
 		}
 	}
 	_, err := sequencerapi.RevokeRange.Call(caller, &sequencerapi.RevokedRange{Start: orders[1].Serial, End: orders[3].Serial}, sequencertest.Timeout)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	policy := cluster.NewPolicy(cluster.Mirrors...)
 	cluster.WaitForCheckpoint(1, 4, cluster.Readers...)
 	var snapshot *verify.Snapshot
@@ -196,7 +197,7 @@ func TestRevokedRangeReachesSnapshots(t *testing.T) {
 		return len(snapshot.Revoked) > 0 && waitForStatus(cluster, orders[1].Serial, 0).Revoked
 	})
 	verifier, err := policy.NewVerifier(snapshot)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	for i, isRevoked := range []bool{false, true, true, false} {
 		_, err := verifier.Verify(cluster.DownloadStandalone(orders[i], cluster.Readers...), verify.Options{})
 		if status := waitForStatus(cluster, orders[i].Serial, 0); errors.Is(err, verify.ErrRevoked) != isRevoked || status.Revoked != isRevoked {
@@ -214,7 +215,7 @@ func TestLaterRenewalWindowApplies(t *testing.T) {
 	}
 	earlier := sequencerapi.RenewalWindow{Start: orders[0].Serial, End: orders[2].Serial, WindowStart: 100, WindowEnd: 200}
 	later := sequencerapi.RenewalWindow{Start: orders[1].Serial, End: orders[2].Serial, WindowStart: 50, WindowEnd: 60, ExplanationURL: "https://ca.test/incident"}
-	checkError(t, errors.Join(setWindow(earlier), setWindow(later)))
+	testutil.RequireNoError(t, errors.Join(setWindow(earlier), setWindow(later)))
 	cluster.WaitUntil("the later window applies", func() bool {
 		window := waitForStatus(cluster, orders[1].Serial, 0).RenewalWindow
 		return window != nil && *window == later

@@ -90,7 +90,7 @@ func (s *Shard) registerHandlers(mux *rpc.Mux) {
 		}))
 	handle(s, mux, shardapi.FinalizeOrder, s.proposeFinalization,
 		func(request *shardapi.FinalizeRequest, reply func(*shardapi.OrderReply, error)) error {
-			if s.leader.noteFinalized(); s.leader == nil {
+			if s.leader.handleBacklogGrowth(); s.leader == nil {
 				return errors.New("reading the backlog failed") // The replica has halted.
 			}
 			return s.respondWithOrder(&shardapi.OrderRequest{ID: request.Issuance.Order, WaitMilliseconds: request.WaitMilliseconds}, reply)

@@ -55,7 +55,7 @@ type waiter struct {
 func startLeader(s *Shard) *leader {
 	l := &leader{Shard: s}
 	l.submitter.leader = l
-	l.after(0, l.noteFinalized)
+	l.after(0, l.handleBacklogGrowth)
 	return l
 }
 
@@ -81,8 +81,8 @@ func (l *leader) after(delay time.Duration, callback func()) {
 	}
 }
 
-// noteFinalized is called when the backlog may have grown.
-func (l *leader) noteFinalized() {
+// handleBacklogGrowth is called when the backlog may have grown.
+func (l *leader) handleBacklogGrowth() {
 	finalized, certified := l.state.countEntries()
 	l.metrics.backlog.Set(float64(finalized - certified))
 	if finalized == certified {
@@ -98,8 +98,8 @@ func (l *leader) noteFinalized() {
 	l.submitter.resume()
 }
 
-// noteCertified is called when the backlog has shrunk.
-func (l *leader) noteCertified() {
+// handleBacklogDecrease is called when the backlog has shrunk.
+func (l *leader) handleBacklogDecrease() {
 	finalized, certified := l.state.countEntries()
 	l.metrics.backlog.Set(float64(finalized - certified))
 	l.backlogMarks = slices.DeleteFunc(l.backlogMarks, func(mark backlogMark) bool { return mark.finalizedCount <= certified })

@@ -122,7 +122,7 @@ func (s *submitter) recordOutcome(epoch uint16, spans []sequencerapi.Span, finis
 			s.metrics.certified.Add(float64(certified.Count))
 		}
 		s.metrics.rejected.Add(float64(len(command.Rejected)))
-		s.noteCertified()
+		s.handleBacklogDecrease()
 		finish(0)
 	})
 }

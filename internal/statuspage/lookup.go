@@ -101,7 +101,7 @@ func describeEntry(result *lookupResult, report *readerapi.EntryReport, now time
 	if landmark := report.Landmark; landmark.Ready && err == nil {
 		err = addProof(mtc.Proof{Subtree: landmark.Subtree, InclusionProof: landmark.Proof}, landmark.SubtreeHash, landmark.Landmark)
 	}
-	result.verdict = judgeEntry(report, now)
+	result.verdict = classifyEntry(report, now)
 	return err
 }
 
@@ -141,8 +141,8 @@ func (s *server) describeCertificate(result *lookupResult, q *query, report *rea
 	return nil
 }
 
-// judgeEntry returns the verdict for an entry that is in the log.
-func judgeEntry(report *readerapi.EntryReport, now time.Time) verdict {
+// classifyEntry returns the verdict for an entry that is in the log.
+func classifyEntry(report *readerapi.EntryReport, now time.Time) verdict {
 	entry, err := mtc.ParseEntry(report.Entry)
 	switch {
 	case errors.Is(err, mtc.ErrNullEntry):

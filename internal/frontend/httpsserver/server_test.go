@@ -33,12 +33,12 @@ func echoRequest(request *Request, response *Response) {
 
 func startServer(t *testing.T, capacity int, handler Handler) *testServer {
 	t.Helper()
-	donor := httptest.NewTLSServer(nil) // for its certificate
-	donor.Close()
+	certificateSource := httptest.NewTLSServer(nil) // for its certificate
+	certificateSource.Close()
 	listener := testutil.Must(net.Listen("tcp", "127.0.0.1:0"))
 	server := New(listener, Config{
 		Handler: handler, AdmitHandshake: func(netip.Addr) bool { return true },
-		TLS: donor.TLS, MaxConnectionCount: capacity, Logger: slog.New(slog.DiscardHandler),
+		TLS: certificateSource.TLS, MaxConnectionCount: capacity, Logger: slog.New(slog.DiscardHandler),
 	})
 	var serving sync.WaitGroup
 	serving.Go(func() {
@@ -50,7 +50,7 @@ func startServer(t *testing.T, capacity int, handler Handler) *testServer {
 		_ = server.Shutdown(t.Context())
 		serving.Wait()
 	})
-	return &testServer{server, listener.Addr().String(), donor.Client().Transport.(*http.Transport).TLSClientConfig}
+	return &testServer{server, listener.Addr().String(), certificateSource.Client().Transport.(*http.Transport).TLSClientConfig}
 }
 
 // testResponse is an HTTP response whose body has been read and closed.

@@ -35,9 +35,9 @@ type criterion struct {
 	evaluate    func(*Result) (passed bool, measured string)
 }
 
-// Judge sets result.Verdicts, and returns an error if one of them or a promise failed. Without
-// withPerformance it judges only correctness.
-func (s Scenario) Judge(result *Result, withPerformance bool) (err error) {
+// Evaluate sets result.Verdicts, and returns an error if one of them or a promise failed. Without
+// withPerformance it evaluates only correctness.
+func (s Scenario) Evaluate(result *Result, withPerformance bool) (err error) {
 	for _, criterion := range slices.Concat(listCommonCriteria(), s.criteria) {
 		if criterion.performance && !withPerformance {
 			continue
@@ -133,7 +133,7 @@ func requireFullRateWithin(limit time.Duration) criterion {
 	}}
 }
 
-// requireFlatMemory judges the first fault, on the nodes that ran throughout it.
+// requireFlatMemory evaluates the first fault, on the nodes that ran throughout it.
 func requireFlatMemory() criterion {
 	return criterion{"memory is flat", true, func(r *Result) (bool, string) {
 		if len(r.Faults) == 0 {

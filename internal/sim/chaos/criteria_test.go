@@ -29,7 +29,7 @@ func TestEachCriterionCanFail(t *testing.T) {
 	for _, name := range []string{"leader-faults", "slow-mirror", "mirror-outage"} {
 		all.criteria = append(all.criteria, listScenarios()[name].criteria...)
 	}
-	checkError(t, all.Judge(newPassingResult(), true))
+	checkError(t, all.Evaluate(newPassingResult(), true))
 
 	for expected, change := range map[string]func(*Result){
 		"every node recovers without an operator":   func(r *Result) { r.Incomplete = "mirror-1 is not ready" },
@@ -47,7 +47,7 @@ func TestEachCriterionCanFail(t *testing.T) {
 	} {
 		result := newPassingResult()
 		change(result)
-		if all.Judge(result, true) == nil {
+		if all.Evaluate(result, true) == nil {
 			t.Errorf("%q did not fail", expected)
 		}
 		for _, verdict := range result.Verdicts {

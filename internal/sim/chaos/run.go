@@ -71,7 +71,7 @@ type Result struct {
 	Incomplete string `json:"incomplete,omitempty"`
 	// Promises is the result of checking the history against the final logs.
 	Promises []check.Verdict `json:"promises"`
-	// Verdicts is set by Scenario.Judge.
+	// Verdicts is set by Scenario.Evaluate.
 	Verdicts []Verdict    `json:"verdicts"`
 	Load     *load.Report `json:"load"`
 }
@@ -124,7 +124,7 @@ func (r *runner) checkHistory(ctx context.Context) error {
 	config.Readers, config.Mirrors = r.Endpoints.ListLogServers()
 	summary, err := check.Run(ctx, config)
 	if err == nil {
-		r.result.Promises = summary.Judge(true)
+		r.result.Promises = summary.Evaluate(true)
 	}
 	return err
 }

@@ -1,5 +1,5 @@
 // Package chaos injects faults into the processes of a development cluster under load, records a
-// history, and judges the result. The product has no fault hooks: faults are signals, changes to data
+// history, and evaluates the result. The product has no fault hooks: faults are signals, changes to data
 // directories and loop-mounted volumes, and proxies between the nodes.
 package chaos
 

@@ -3,7 +3,7 @@
 // the other formats are decoded here.
 //
 // Run checks the history files of one machine, with memory proportional to their orders and independent of the log's
-// size. Summary.Merge combines machines, and Summary.Judge gives the verdicts.
+// size. Summary.Merge combines machines, and Summary.Evaluate gives the verdicts.
 package check
 
 import (
@@ -93,7 +93,7 @@ func Run(ctx context.Context, config Config) (*Summary, error) {
 	return c.summary, ctx.Err()
 }
 
-// listHistoryFiles returns the faults' file first, because the other records are judged against it.
+// listHistoryFiles returns the faults' file first, because the other records are evaluated against it.
 func listHistoryFiles(directory string) ([]string, error) {
 	if directory == "" {
 		return nil, nil

@@ -37,7 +37,7 @@ func TestCorrectRunPassesEveryCheck(t *testing.T) {
 }
 
 func TestChecksWithoutCasesAreNotTested(t *testing.T) {
-	verdicts := newFixture(t, mtc.SchemeEd25519Padded).checkPartitions(nil).Judge(false)
+	verdicts := newFixture(t, mtc.SchemeEd25519Padded).checkPartitions(nil).Evaluate(false)
 	expectOutcome(t, verdicts, Failed)
 	expectOutcome(t, verdicts, Passed, NoFork, CopiesAgree, Landmarks)
 }
@@ -94,8 +94,8 @@ func listSignatureMutations() []mutation {
 		{"quorum of 2", []Promise{Certificates}, func(f *fixture) { f.clients[0].Certificate = f.buildCertificate(f.log, f.ca.SelectSigners(0, 1)) }},
 		{"no signature of the CA", []Promise{Certificates}, func(f *fixture) { f.clients[0].Certificate = f.buildCertificate(f.log, f.ca.Mirrors) }},
 		{"cosignature by another key", []Promise{Certificates}, func(f *fixture) {
-			impostor := testlog.NewCA(f.t, mtc.SchemeEd25519Padded).Mirrors[2]
-			f.clients[0].Certificate = f.buildCertificate(f.log, append(f.ca.SelectSigners(0, 1), impostor))
+			wrongKeySigner := testlog.NewCA(f.t, mtc.SchemeEd25519Padded).Mirrors[2]
+			f.clients[0].Certificate = f.buildCertificate(f.log, append(f.ca.SelectSigners(0, 1), wrongKeySigner))
 		}},
 		{"certificate of a fork", []Promise{NoFork, Certificates}, func(f *fixture) {
 			f.clients[0].Certificate = f.buildCertificate(f.forkLog(), f.ca.SelectSigners(0, 1, 2))
@@ -250,17 +250,17 @@ func (f *fixture) checkOnMachines(machineCount int) (merged *Summary) {
 
 func TestMergedSummaries(t *testing.T) {
 	f := newFixture(t, mtc.SchemeEd25519Padded)
-	expectOutcome(t, f.checkOnMachines(5).Judge(true), Passed, NoFork, CopiesAgree, Certificates, Logged, Stored, OneLeaf, OrderedLeaves, Landmarks, DurableAccount, Latency)
+	expectOutcome(t, f.checkOnMachines(5).Evaluate(true), Passed, NoFork, CopiesAgree, Certificates, Logged, Stored, OneLeaf, OrderedLeaves, Landmarks, DurableAccount, Latency)
 	// Four machines read only two mirrors.
 	merged := f.checkOnMachines(4)
-	expectOutcome(t, merged.Judge(false), Passed, NoFork, CopiesAgree, Certificates, Logged, OneLeaf, Landmarks, DurableAccount, Latency)
+	expectOutcome(t, merged.Evaluate(false), Passed, NoFork, CopiesAgree, Certificates, Logged, OneLeaf, Landmarks, DurableAccount, Latency)
 	if err := merged.Merge(f.checkOnMachines(1)); err == nil || !strings.Contains(err.Error(), "clients-0") {
 		t.Errorf("merging a partition twice returned %v", err)
 	}
 
 	f.appendEntry(testutil.Must(f.log.Store.ReadEntries(9, 10))[0])
 	replaceDocument(f.mirrors[4], "/tile/entries/000", flipLastBit)
-	expectOutcome(t, f.checkOnMachines(7).Judge(true), Failed, OneLeaf, CopiesAgree)
+	expectOutcome(t, f.checkOnMachines(7).Evaluate(true), Failed, OneLeaf, CopiesAgree)
 	if err := merged.Merge(f.checkPartitions(nil)); err == nil || !strings.Contains(err.Error(), "different sizes") {
 		t.Errorf("merging the summary of a larger log returned %v", err)
 	}
@@ -329,7 +329,7 @@ func FuzzParsers(f *testing.F) {
 		}
 		if summary, err := ParseSummary(data); err == nil {
 			_ = summary.Merge(testutil.Must(ParseSummary(data)))
-			summary.Judge(true)
+			summary.Evaluate(true)
 		}
 		if landmarks, _ := parseLandmarks(string(data)); !slices.IsSortedFunc(landmarks, func(a, b landmark) int { return int(a.number - b.number) }) {
 			t.Errorf("landmarks are %v", landmarks)

@@ -236,5 +236,5 @@ func (f *fixture) checkPartitions(partitions map[string][]history.Record) *Summa
 func (f *fixture) runCheck() []Verdict {
 	f.t.Helper()
 	clients := append(wrapOrders(append(f.orders, f.failedOrder, f.delayedOrder)...), f.clients...)
-	return f.checkPartitions(map[string][]history.Record{"clients-0": clients, "mirror-1": f.exchanges, history.FaultPartition: f.faults}).Judge(true)
+	return f.checkPartitions(map[string][]history.Record{"clients-0": clients, "mirror-1": f.exchanges, history.FaultPartition: f.faults}).Evaluate(true)
 }

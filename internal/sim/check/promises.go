@@ -89,16 +89,16 @@ func (v Verdict) FormatCounts() string {
 	return fmt.Sprintf("%d %s, %d violations", v.Checked, v.Unit, v.Violations)
 }
 
-// Judge returns a verdict for each promise. complete says that the summary covers every client that the CA had.
-func (s *Summary) Judge(complete bool) []Verdict {
+// Evaluate returns a verdict for each promise. complete says that the summary covers every client that the CA had.
+func (s *Summary) Evaluate(complete bool) []Verdict {
 	var verdicts []Verdict
 	for _, definition := range listDefinitions() {
 		verdict := Verdict{Promise: definition.promise, Description: definition.description, Unit: definition.unit}
 		switch {
 		case verdict.Promise == Stored:
-			verdict.Finding = s.judgeStorage()
+			verdict.Finding = s.evaluateStorage()
 		case verdict.Promise == OrderedLeaves && complete:
-			verdict.Finding = s.judgeLeafCounts()
+			verdict.Finding = s.evaluateLeafCounts()
 		case s.Findings[verdict.Promise] != nil:
 			verdict.Finding = *s.Findings[verdict.Promise]
 		}
@@ -119,8 +119,8 @@ func (s *Summary) Judge(complete bool) []Verdict {
 	return verdicts
 }
 
-// judgeStorage tests nothing if the result depends on mirrors whose entries no machine has read.
-func (s *Summary) judgeStorage() (finding Finding) {
+// evaluateStorage tests nothing if the result depends on mirrors whose entries no machine has read.
+func (s *Summary) evaluateStorage() (finding Finding) {
 	for number, log := range s.Logs {
 		storingCount := 0
 		for _, size := range log.MirrorSizes {
@@ -138,7 +138,7 @@ func (s *Summary) judgeStorage() (finding Finding) {
 	return finding
 }
 
-func (s *Summary) judgeLeafCounts() (finding Finding) {
+func (s *Summary) evaluateLeafCounts() (finding Finding) {
 	for number, log := range s.Logs {
 		finding.Checked += log.LeafCount
 		if excess := log.LeafCount - log.OrderedCount; excess > 0 {

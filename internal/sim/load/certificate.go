@@ -78,7 +78,7 @@ func (g *Generator) acceptCertificate(order *plannedOrder, body []byte) error {
 	record.Step, record.Serial, record.LeafHash = history.StepDone, uint64(result.Serial), bytes.Clone(result.LeafHash[:16])
 	if writer := g.config.History; writer != nil {
 		record.SubtreeStart, record.SubtreeEnd, record.Body = result.Subtree.Start, result.Subtree.End, history.ComputeDigest(body)
-		if g.checker.rememberSubtree(result.SubtreeHash) {
+		if g.checker.recordSubtree(result.SubtreeHash) {
 			writer.Write(history.Record{Certificate: &history.Certificate{Received: writer.Now(), PEM: body}})
 		}
 	}
@@ -131,8 +131,8 @@ func checkContents(order *plannedOrder, body []byte) error {
 	return acmeclient.CheckCertificate(leaf, order.names, order.publicKeyInfo)
 }
 
-// rememberSubtree reports whether hash is new. Forgetting a hash only repeats a record.
-func (c *certificateChecker) rememberSubtree(hash mtc.Hash) bool {
+// recordSubtree reports whether hash is new. Forgetting a hash only repeats a record.
+func (c *certificateChecker) recordSubtree(hash mtc.Hash) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.recorded[hash] {

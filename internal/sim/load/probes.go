@@ -16,7 +16,7 @@ import (
 )
 
 // Probes are requests that test promises which ordinary orders do not. They only record what
-// happens, in the history; "mtca-sim check" judges it.
+// happens, in the history; "mtca-sim check" evaluates it.
 const (
 	rereadInterval       = 50 * time.Millisecond
 	nonceInterval        = 200 * time.Millisecond

@@ -93,15 +93,15 @@ func (c countingConn) Write(buffer []byte) (int, error) {
 	return count, err
 }
 
-// subscriber is an ACME client that serves one order at a time, for any account. It uses its home
+// subscriber is an ACME client that serves one order at a time, for any account. It uses its primary
 // frontend, moves to another when that fails, and returns at the start of a later order.
 type subscriber struct {
 	acmeclient.Client
-	clientType ClientType
-	frontends  []*frontend
-	home       int // index in frontends
-	current    int // index in frontends
-	http1      http1Connection
+	clientType   ClientType
+	frontends    []*frontend
+	primaryIndex int // index in frontends
+	current      int // index in frontends
+	http1        http1Connection
 }
 
 // RoundTrip implements acmeclient.Transport.
@@ -163,10 +163,10 @@ func raiseMaximum(maximum *atomic.Int64, value int64) {
 // subscriberPool keeps idle subscribers with their connections and nonces. It never holds more than
 // were in use at once.
 type subscriberPool struct {
-	frontends []*frontend
-	traffic   traffic
-	directory *acme.Directory // set before the first order
-	nextHome  atomic.Uint32
+	frontends        []*frontend
+	traffic          traffic
+	directory        *acme.Directory // set before the first order
+	nextPrimaryIndex atomic.Uint32
 
 	mutex sync.Mutex
 	idle  map[ClientType][]*subscriber // stacks, so that the busiest connections are reused
@@ -191,7 +191,7 @@ func newSubscriberPool(config *Config) (*subscriberPool, error) {
 		addresses = []string{fasthttp.AddMissingPort(directory.Host, tlsConfig != nil)}
 	}
 	pool := &subscriberPool{idle: map[ClientType][]*subscriber{}}
-	pool.nextHome.Store(config.Instance)
+	pool.nextPrimaryIndex.Store(config.Instance)
 	slots := newHandshakeSlots()
 	for _, address := range addresses {
 		frontend := &frontend{address: address, tlsConfig: tlsConfig, handshakeSlots: slots, requestTimeout: config.RequestTimeout, traffic: &pool.traffic}
@@ -216,19 +216,19 @@ func (p *subscriberPool) acquireSubscriber(clientType ClientType, retry bool) *s
 	}
 	p.mutex.Unlock()
 	if s == nil {
-		s = p.newSubscriber(clientType, int(p.nextHome.Add(1)))
+		s = p.newSubscriber(clientType, int(p.nextPrimaryIndex.Add(1)))
 	} else {
-		s.selectFrontend(s.home)
+		s.selectFrontend(s.primaryIndex)
 	}
 	s.Retry, s.Directory = retry, p.directory
 	return s
 }
 
-// newSubscriber returns a subscriber whose home is frontend number home, modulo their count.
-func (p *subscriberPool) newSubscriber(clientType ClientType, home int) *subscriber {
-	s := &subscriber{clientType: clientType, frontends: p.frontends, home: home % len(p.frontends)}
+// newSubscriber returns a subscriber whose primary frontend has the number primaryIndex, modulo their count.
+func (p *subscriberPool) newSubscriber(clientType ClientType, primaryIndex int) *subscriber {
+	s := &subscriber{clientType: clientType, frontends: p.frontends, primaryIndex: primaryIndex % len(p.frontends)}
 	s.Client = acmeclient.Client{Transport: s, Directory: p.directory}
-	s.selectFrontend(s.home)
+	s.selectFrontend(s.primaryIndex)
 	return s
 }
 

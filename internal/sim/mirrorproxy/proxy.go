@@ -94,7 +94,7 @@ func captureRequest(request *http.Request, exchange *history.MirrorExchange) (er
 	if request.Header.Get("Content-Encoding") == "gzip" {
 		decompressor, gzipErr := gzip.NewReader(content)
 		if gzipErr != nil {
-			return err // The mirror judges the body; the record has none.
+			return err // The mirror evaluates the body; the record has none.
 		}
 		content = decompressor
 	}

@@ -120,12 +120,12 @@ func (n *inode) cloneDurable() *inode {
 func (d *Disk) loseUnsynchronizedWrites(seed uint64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.root = d.root.survivePowerLoss(seed, "/")
+	d.root = d.root.applyPowerLoss(seed, "/")
 }
 
-// survivePowerLoss keeps the durable state, and each later write and directory change or not.
+// applyPowerLoss keeps the durable state, and each later write and directory change or not.
 // Decisions depend only on seed and the path, not on which other files exist.
-func (n *inode) survivePowerLoss(seed uint64, name string) *inode {
+func (n *inode) applyPowerLoss(seed uint64, name string) *inode {
 	if n.children == nil {
 		random := newPathRandom(seed, name)
 		data := slices.Clip(n.durableData)
@@ -146,7 +146,7 @@ func (n *inode) survivePowerLoss(seed uint64, name string) *inode {
 		children = n.children
 	}
 	for childName, child := range children {
-		survivor.children[childName] = child.survivePowerLoss(seed, path.Join(name, childName))
+		survivor.children[childName] = child.applyPowerLoss(seed, path.Join(name, childName))
 	}
 	survivor.durableChildren = maps.Clone(survivor.children)
 	return survivor

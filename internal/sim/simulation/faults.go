@@ -12,7 +12,7 @@ import (
 const (
 	maxFaultLength = 3 * time.Second
 	backupInterval = 700 * time.Millisecond
-	// A fault at a disk operation or signature strikes within this many of them.
+	// A fault at a disk operation or signature occurs within this many of them.
 	maxDiskCountdown      = 30
 	maxSignatureCountdown = 6
 )
@@ -35,9 +35,9 @@ func listFaultKinds() []faultKind {
 		{"clock step", (*faultInjector).stepClock},
 		{"slow disk", (*faultInjector).slowDisk},
 		{"full disk", (*faultInjector).fillDisk},
-		{"crash at a disk operation", (*faultInjector).armDiskCrash},
-		{"failed disk operation", (*faultInjector).armDiskError},
-		{"crash at a signature", (*faultInjector).armSignatureCrash},
+		{"crash at a disk operation", (*faultInjector).scheduleDiskCrash},
+		{"failed disk operation", (*faultInjector).scheduleDiskError},
+		{"crash at a signature", (*faultInjector).scheduleSignatureCrash},
 		{"old disk", (*faultInjector).restoreOldDisk},
 		{"empty disk", func(f *faultInjector, n *node) { f.replaceDisk(n, simenv.NewDisk) }},
 		{"flipped bit", (*faultInjector).flipBit},
@@ -204,15 +204,15 @@ func (f *faultInjector) fillDisk(n *node) {
 	f.after(maxFaultLength, func() { n.Disk.Intercept = nil })
 }
 
-// armDisk calls strike at one of the next operations on the disk of n.
-func (f *faultInjector) armDisk(n *node, strike func(simenv.Operation) (after func(), err error)) {
+// scheduleDiskFault calls inject at one of the next operations on the disk of n.
+func (f *faultInjector) scheduleDiskFault(n *node, inject func(simenv.Operation) (after func(), err error)) {
 	disk, countdown := n.Disk, f.Random.IntN(1+f.Random.IntN(maxDiskCountdown))
 	disk.Intercept = func(operation simenv.Operation, _ string) (func(), error) {
 		if countdown--; countdown >= 0 {
 			return nil, nil
 		}
 		disk.Intercept = nil
-		return strike(operation)
+		return inject(operation)
 	}
 }
 
@@ -225,21 +225,21 @@ func (f *faultInjector) crashBeforeOrAfter(n *node, event string) (after func())
 	return nil
 }
 
-func (f *faultInjector) armDiskCrash(n *node) {
-	f.armDisk(n, func(operation simenv.Operation) (func(), error) {
+func (f *faultInjector) scheduleDiskCrash(n *node) {
+	f.scheduleDiskFault(n, func(operation simenv.Operation) (func(), error) {
 		if f.DrawChance(0.3) {
-			f.armDiskCrash(n) // A second crash, during recovery.
+			f.scheduleDiskCrash(n) // A second crash, during recovery.
 		}
 		return f.crashBeforeOrAfter(n, string(operation)), nil
 	})
 }
 
-func (f *faultInjector) armDiskError(n *node) {
-	f.armDisk(n, func(operation simenv.Operation) (func(), error) {
+func (f *faultInjector) scheduleDiskError(n *node) {
+	f.scheduleDiskFault(n, func(operation simenv.Operation) (func(), error) {
 		f.logger.Info("failed "+string(operation), "machine", n.Name)
 		switch f.Random.IntN(4) {
 		case 0:
-			f.armDiskError(n) // A second error, during recovery.
+			f.scheduleDiskError(n) // A second error, during recovery.
 		case 1:
 			f.after(maxFaultLength, func() { f.crash(n, n.CutPower) }) // Exposes data that the error dropped.
 		}
@@ -247,7 +247,7 @@ func (f *faultInjector) armDiskError(n *node) {
 	})
 }
 
-func (f *faultInjector) armSignatureCrash(n *node) {
+func (f *faultInjector) scheduleSignatureCrash(n *node) {
 	if n.key == nil {
 		return
 	}
