@@ -24,6 +24,7 @@ import (
 )
 
 func TestAccounts(t *testing.T) {
+	t.Parallel()
 	startACMEServer(t).runInParallel(t, map[string]func(*testing.T, *acmeServer){
 		"directory and nonces":            checkDirectoryAndNonces,
 		"registration":                    checkRegistration,
@@ -316,6 +317,7 @@ func checkOrdersList(t *testing.T, s *acmeServer) {
 }
 
 func TestTermsOfServiceAndExternalAccountBinding(t *testing.T) {
+	t.Parallel()
 	const terms = "https://ca.test/terms"
 	macKey, path := []byte(strings.Repeat("k", 32)), filepath.Join(t.TempDir(), "keys.toml")
 	checkError(t, os.WriteFile(path, fmt.Appendf(nil, "customer-1 = %q\n", encodeBase64URL(macKey)), 0o600))

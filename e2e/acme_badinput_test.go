@@ -35,6 +35,7 @@ import (
 )
 
 func TestBadInputGetsAProblemAndNoLeaf(t *testing.T) {
+	t.Parallel()
 	s := startACMEServer(t)
 	owner := s.newAccount(t)
 	issued, ready := owner.obtain(t, "issued.test"), owner.prepare(t, "a.test", "b.test")
@@ -290,6 +291,7 @@ func (s *acmeServer) sendIncomplete(address, text string) (*acmeResponse, error)
 }
 
 func TestOversizedNestedAndSlowRequestsAreRefusedInBoundedMemory(t *testing.T) {
+	t.Parallel()
 	const requestCount, maxPeakKiB = 64, 512 << 10
 	s := startACMEServer(t)
 	owner := s.newAccount(t)

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -306,18 +307,20 @@ func (s *acmeServer) failValidation(t *testing.T, owner *account, order *acmecli
 	s.pollUntil(t, owner, order.URL, acme.StatusInvalid)
 }
 
-// runInParallel runs each check as a parallel subtest, and returns when all have ended.
+// runInParallel runs all checks at once, as subtests, and returns when they have ended. They share one cluster, so
+// -parallel does not limit them.
 func (s *acmeServer) runInParallel(t *testing.T, checks map[string]func(*testing.T, *acmeServer)) {
-	t.Run("parallel", func(t *testing.T) {
-		for name, check := range checks {
+	var subtests sync.WaitGroup
+	defer subtests.Wait()
+	for name, check := range checks {
+		subtests.Go(func() {
 			t.Run(name, func(t *testing.T) {
-				t.Parallel()
 				view := *s
 				view.requestCount, view.t = new(atomic.Int64), t
 				check(t, &view)
 			})
-		}
-	})
+		})
+	}
 }
 
 func checkEqual[T comparable](t *testing.T, description string, actual, expected T) {

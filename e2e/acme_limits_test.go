@@ -49,6 +49,7 @@ func (s *acmeServer) waitUntilOrderIsLimited(t *testing.T, kind quota.Kind, owne
 }
 
 func TestRateLimits(t *testing.T) {
+	t.Parallel()
 	s := startACMEServer(t)
 	// setLimit leaves only one limit low: 2 an hour, or 100 for the overridden subjects.
 	setLimit := func(t *testing.T, selectLimit func(*quota.Limits) *quota.Limit, overridden ...string) {
@@ -141,6 +142,7 @@ func TestRateLimits(t *testing.T) {
 
 // A cert-manager regression repeated permanently rejected orders up to 1.6 million times a day.
 func TestRepeatedInvalidOrdersDoNotDelayOthers(t *testing.T) {
+	t.Parallel()
 	const accountCount, floodConcurrency, maxLatency = 100, 8, 10 * time.Second
 	s := startACMEServer(t)
 	flooder := s.newAccount(t)
@@ -180,6 +182,7 @@ func TestRepeatedInvalidOrdersDoNotDelayOthers(t *testing.T) {
 
 // While Let's Encrypt deployed a profile change in June 2023, serial numbers were used for two different contents.
 func TestProfileChangeKeepsOneTBSCertificatePerSerial(t *testing.T) {
+	t.Parallel()
 	s := startACMEServer(t, "--landmark-interval=1s")
 	load := s.StartLoad(t, true)
 	updateCluster(t, s.Cluster, func(cluster *config.Cluster) { cluster.Policy.DefaultProfile = "short" })

@@ -28,6 +28,7 @@ import (
 )
 
 func TestOrders(t *testing.T) {
+	t.Parallel()
 	startACMEServer(t, "--landmark-interval=24h").runInParallel(t, map[string]func(*testing.T, *acmeServer){
 		"objects over HTTP2":         func(t *testing.T, s *acmeServer) { checkOrderObjects(t, s, 2) },
 		"objects over HTTP1":         func(t *testing.T, s *acmeServer) { checkOrderObjects(t, s.selectHTTP1(t), 1) },
@@ -290,6 +291,7 @@ func (s *acmeServer) newLandmarkVerifier(t *testing.T, chain []byte) (verifier *
 }
 
 func TestRepeatedRequestsIssueOneCertificate(t *testing.T) {
+	t.Parallel()
 	s := startACMEServer(t, "--landmark-interval=1s")
 	owner, name := s.newAccount(t), "repeat.test"
 	order := owner.createOrder(t, newOrderRequest(name))

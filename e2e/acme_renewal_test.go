@@ -26,6 +26,7 @@ const (
 )
 
 func TestRenewalAndRevocation(t *testing.T) {
+	t.Parallel()
 	s := startACMEServer(t, "--landmark-interval=1s")
 	t.Run("windows are spread evenly", func(t *testing.T) { checkRenewalSpread(t, s) })
 	s.runInParallel(t, map[string]func(*testing.T, *acmeServer){
@@ -241,6 +242,7 @@ func checkInvalidRevocations(t *testing.T, s *acmeServer) {
 }
 
 func TestSubscriberStateSurvivesLeaderFailover(t *testing.T) {
+	t.Parallel()
 	s := startACMEServer(t, "--landmark-interval=1s")
 	owner, deactivated := s.newAccount(t), s.newAccount(t)
 	oldKey := owner.key

@@ -42,6 +42,7 @@ func startSlowSite(t *testing.T, cluster *testcluster.Cluster, owner *account) s
 }
 
 func TestSlowChecksAreHeldAndResumed(t *testing.T) {
+	t.Parallel()
 	resolver := testutil.Must(testdns.Start(testdns.Config{}))
 	t.Cleanup(func() { _ = resolver.Close() })
 	s := startACMEServer(t, "--resolver", resolver.Address())

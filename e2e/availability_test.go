@@ -20,6 +20,7 @@ func obtainCertificate(t *testing.T, subscriber *testcluster.Subscriber, name st
 }
 
 func TestIssuanceNeedsThreeMirrors(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t)
 	load := cluster.StartLoad(t, false)
 	cluster.KillNodes("mirror-1", "mirror-2")
@@ -72,6 +73,7 @@ func checkOneEntryPerCertificate(t *testing.T, cluster *testcluster.Cluster, cer
 }
 
 func TestLogContinuesAfterEveryNodeIsKilled(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t)
 	load := cluster.StartLoad(t, true)
 	for range 2 {

@@ -13,6 +13,7 @@ import (
 
 // TestRestoreFromBackupCannotFork follows docs/runbook.md after the loss of every sequencer and shard disk.
 func TestRestoreFromBackupCannotFork(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t, "--shards", "1")
 	subscriber := cluster.NewSubscriber(t)
 	load := cluster.StartLoad(t, false)

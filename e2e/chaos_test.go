@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"heliotrope.example/mtca/internal/sim/chaos"
@@ -30,6 +31,7 @@ func runSimulator(t *testing.T, report any, arguments ...string) {
 }
 
 func TestMixedLoad(t *testing.T) {
+	t.Parallel()
 	var report load.Report
 	profiles := t.TempDir()
 	runSimulator(t, &report, "load", "--dev", "--dev-flag=--landmark-interval=2s", "--duration=4s", "--retry", "--order-timeout=90s",
@@ -56,11 +58,26 @@ func TestMixedLoad(t *testing.T) {
 	}
 }
 
+// selectCPU returns a CPU on which this process may run, for taskset.
+func selectCPU(t *testing.T) string {
+	testutil.RequireProgram(t, "taskset")
+	return regexp.MustCompile(`Cpus_allowed_list:.*?(\d+)\n`).FindStringSubmatch(readText(t, "/proc/self/status"))[1]
+}
+
 func runScenario(t *testing.T, name string, flags ...string) {
+	scenario, err := chaos.NewScenario(name, chaos.ScenarioOptions{Short: true})
+	checkError(t, err)
+	if scenario.Demand == nil {
+		t.Parallel()
+	} else {
+		// One CPU for the whole cluster keeps its capacity far below what the generator can offer.
+		flags = append(flags, "--server-cpus", selectCPU(t), "--max-in-flight=4000")
+	}
 	var result chaos.Result
 	runSimulator(t, &result, append([]string{"chaos", "--scenario", name, "--short", "--correctness-only"}, flags...)...)
-	if len(result.Faults) == 0 || len(result.Verdicts) == 0 || len(result.Promises) == 0 {
-		t.Errorf("the run has %d faults, %d verdicts and %d promises", len(result.Faults), len(result.Verdicts), len(result.Promises))
+	if len(result.Faults) == 0 && result.Capacity == 0 || len(result.Verdicts) == 0 || len(result.Promises) == 0 {
+		t.Errorf("the run has %d faults, a measured capacity of %.0f, %d verdicts and %d promises",
+			len(result.Faults), result.Capacity, len(result.Verdicts), len(result.Promises))
 	}
 }
 

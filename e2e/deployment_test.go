@@ -38,6 +38,7 @@ func readText(t *testing.T, path string) string {
 }
 
 func TestDeploymentPage(t *testing.T) {
+	t.Parallel()
 	for _, program := range []string{"ip", "nsenter", "unbound"} {
 		testutil.RequireProgram(t, program)
 	}
@@ -63,6 +64,7 @@ func TestDeploymentPage(t *testing.T) {
 }
 
 func TestKubernetesClusterFileIsAccepted(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	runProgram(t, "..", testcluster.BuildProgram(t, "mtca"), "init", "--cluster", "deploy/kubernetes/cluster.toml", "--out", directory)
 	settings, err := config.LoadNode(filepath.Join(directory, "frontend-2", "node.toml"))
@@ -73,6 +75,7 @@ func TestKubernetesClusterFileIsAccepted(t *testing.T) {
 }
 
 func TestSystemdUnitIsValid(t *testing.T) {
+	t.Parallel()
 	unit := strings.ReplaceAll(readText(t, "../deploy/systemd/mtca@.service"), "/usr/local/bin/mtca", testcluster.BuildProgram(t, "mtca"))
 	directory := t.TempDir()
 	checkError(t, os.WriteFile(filepath.Join(directory, "mtca@.service"), []byte(unit), 0o644))
@@ -82,12 +85,14 @@ func TestSystemdUnitIsValid(t *testing.T) {
 }
 
 func TestShellScriptsPassShellcheck(t *testing.T) {
+	t.Parallel()
 	scripts, err := filepath.Glob("../scripts/*.sh")
 	checkError(t, err)
 	runProgram(t, ".", "shellcheck", append(scripts, "../.ci/run", "testdata/run-in-network.sh")...)
 }
 
 func TestAlertRulesFire(t *testing.T) {
+	t.Parallel()
 	runProgram(t, "../deploy/prometheus", "promtool", "test", "rules", "alerts_test.yml")
 }
 
@@ -103,6 +108,7 @@ func fetchMetrics(t *testing.T, node devcluster.Node) string {
 }
 
 func TestAlertRulesUseExistingMetrics(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t, "--shards", "1")
 	obtainCertificate(t, cluster.NewSubscriber(t), "metrics.test")
 	names := regexp.MustCompile(`mtca_\w+`).FindAllString(readText(t, "../deploy/prometheus/alerts.yml"), -1)

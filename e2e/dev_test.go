@@ -20,6 +20,7 @@ import (
 )
 
 func TestDevDescribesItsNodes(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t)
 	for role, expected := range map[config.Role]int{
 		config.RoleFrontend: 2, config.RoleShard: 6, config.RoleSequencer: 3, config.RoleReader: 2, config.RoleMirror: 5,
@@ -69,6 +70,7 @@ func waitUntilNodesExit(t *testing.T, cluster *testcluster.Cluster) {
 }
 
 func TestDevReusesItsDirectory(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t, "--shards", "1")
 	subscriber := cluster.NewSubscriber(t)
 	certificates := []*testcluster.Certificate{obtainCertificate(t, subscriber, "first.test")}

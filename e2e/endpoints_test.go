@@ -10,6 +10,7 @@ import (
 )
 
 func TestEndpointTimingCoversEveryEndpoint(t *testing.T) {
+	t.Parallel()
 	cluster, simulator := testcluster.Start(t, "--landmark-interval=1s"), testcluster.BuildProgram(t, "mtca-sim")
 	shared := []string{"--endpoints", filepath.Join(cluster.Directory, "endpoints.json"), "--accounts=5", "--rate=30"}
 	runProgram(t, "", simulator, append([]string{"load", "--duration=1s", "--warm-up=1s", "--retry"}, shared...)...)

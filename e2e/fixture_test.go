@@ -70,6 +70,7 @@ func getACMEOrigin(cluster *testcluster.Cluster) string {
 
 // TestFixturesOpen starts the data directories that earlier versions wrote. It checks only what holds at any date.
 func TestFixturesOpen(t *testing.T) {
+	t.Parallel()
 	paths, _ := filepath.Glob(fixturePattern)
 	if len(paths) == 0 {
 		t.Fatalf("no file matches %s", fixturePattern)

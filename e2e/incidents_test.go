@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"sync"
 	"testing"
@@ -29,6 +28,7 @@ import (
 
 // Venafi: a replacement instance restored an outdated backup and signed inconsistent tree heads.
 func TestIncidentEveryCANodeRestoredFromBackup(t *testing.T) {
+	t.Parallel()
 	// The shards forget acknowledged orders, which is beyond the fault model, so only the audit applies.
 	requireAudit(t, recordFaultRun(t, func(r *faultRun) {
 		r.waitForEntries(100)
@@ -49,6 +49,7 @@ func TestIncidentEveryCANodeRestoredFromBackup(t *testing.T) {
 
 // Yeti 2022: a leaf hash with a flipped bit entered the tree. TestIncidentUploadEncoding flips a bit in transit.
 func TestIncidentFlippedBitInNewestStoredEntries(t *testing.T) {
+	t.Parallel()
 	requireEveryPromise(t, recordFaultRun(t, func(r *faultRun) {
 		for _, target := range []string{"sequencer:leader", "sequencer:follower", "reader:any"} {
 			stopped := r.injectFault("stop", target) // After a kill, the newest entries of a replica are only in its Raft log.
@@ -62,6 +63,7 @@ func TestIncidentFlippedBitInNewestStoredEntries(t *testing.T) {
 
 // Raio: the log kept sequencing after a write and the following reload had both failed.
 func TestIncidentWriteErrorsDuringRecovery(t *testing.T) {
+	t.Parallel()
 	testutil.RequireProgram(t, "prlimit")
 	requireEveryPromise(t, recordFaultRun(t, func(r *faultRun) {
 		for _, targets := range [][]string{{"sequencer:leader", "shard:leader", "reader:any"}, {"sequencer"}, {"mirror-1", "mirror-2", "mirror-3"}} {
@@ -76,6 +78,7 @@ func TestIncidentWriteErrorsDuringRecovery(t *testing.T) {
 
 // Mammoth2024h1: a full disk corrupted the log, which then could not add entries that it had acknowledged.
 func TestIncidentFullDisks(t *testing.T) {
+	t.Parallel()
 	if err := chaos.CheckVolumes(t.TempDir()); err != nil {
 		testutil.SkipUnlessCI(t, "loop mounts are not permitted: %v", err)
 	}
@@ -91,12 +94,11 @@ func TestIncidentFullDisks(t *testing.T) {
 
 // Nessie 2025: an overloaded log built a backlog and appeared to lose entries.
 func TestIncidentOverloadWithDelayedMirror(t *testing.T) {
-	testutil.RequireProgram(t, "taskset")
-	cpu := regexp.MustCompile(`Cpus_allowed_list:\s*(\d+)`).FindSubmatch(testutil.Must(os.ReadFile("/proc/self/status")))[1]
+	cpu := selectCPU(t)
 	result := recordFaultRun(t, func(r *faultRun) {
 		// One CPU for the whole cluster keeps its capacity far below what the generator can offer.
 		for _, status := range devcluster.CollectStatuses(t.Context(), r.Endpoints.Nodes) {
-			runProgram(t, "", "taskset", "--all-tasks", "--cpu-list", "--pid", string(cpu), fmt.Sprint(status.PID))
+			runProgram(t, "", "taskset", "--all-tasks", "--cpu-list", "--pid", cpu, fmt.Sprint(status.PID))
 		}
 		delayed := r.injectFault("pause", "mirror-1")
 		for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline); {
@@ -117,6 +119,7 @@ func TestIncidentOverloadWithDelayedMirror(t *testing.T) {
 
 // Sunlight: a former leader's late write could replace its successor's tile.
 func TestIncidentPausedLeaderResumes(t *testing.T) {
+	t.Parallel()
 	requireEveryPromise(t, recordFaultRun(t, func(r *faultRun) {
 		// Without mirrors the leader is in the middle of a round when it stops.
 		outage := r.injectFault("block-outbound", "mirror")
@@ -131,6 +134,7 @@ func TestIncidentPausedLeaderResumes(t *testing.T) {
 
 // Tessera: the log mishandled a witness that had missed an update.
 func TestIncidentMirrorsMissRequestsAndResponses(t *testing.T) {
+	t.Parallel()
 	requireEveryPromise(t, recordFaultRun(t, func(r *faultRun) {
 		requests, responses := r.injectFault("block-inbound", "mirror-1"), r.injectFault("block-outbound", "mirror-2")
 		for range 10 {
@@ -146,6 +150,7 @@ func TestIncidentMirrorsMissRequestsAndResponses(t *testing.T) {
 
 // Boulder: an error left an order in the status processing for good.
 func TestIncidentConcurrentFinalizationAndFrontendCrash(t *testing.T) {
+	t.Parallel()
 	requireEveryPromise(t, recordFaultRun(t, func(r *faultRun) {
 		survivor := r.newSubscriber(1, nil)
 		subscribers := []*testcluster.Subscriber{r.newSubscriber(0, survivor), r.newSubscriber(1, survivor)}
@@ -182,6 +187,7 @@ func TestIncidentConcurrentFinalizationAndFrontendCrash(t *testing.T) {
 
 // etcd: a member that restarted from an old data directory panicked.
 func TestIncidentErasedReplicaAndLaggingReplica(t *testing.T) {
+	t.Parallel()
 	requireEveryPromise(t, recordFaultRun(t, func(r *faultRun) {
 		for _, group := range []string{"sequencer", "shard-1"} {
 			replicas := r.listGroup(group)
@@ -204,6 +210,7 @@ func TestIncidentErasedReplicaAndLaggingReplica(t *testing.T) {
 
 // etcd: a node that still considered itself the leader answered reads with outdated state.
 func TestIncidentFormerLeaderAfterDeactivation(t *testing.T) {
+	t.Parallel()
 	requireEveryPromise(t, recordFaultRun(t, func(r *faultRun) {
 		isolated := r.newSubscriber(0, nil)
 		majority := r.newSubscriber(1, isolated)

@@ -20,6 +20,7 @@ import (
 )
 
 func TestMirrorsRecoverFromOldEmptyAndDamagedDisksWithoutNewOrders(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t)
 	subscriber := cluster.NewSubscriber(t)
 	certificates := []*testcluster.Certificate{obtainCertificate(t, subscriber, "first.test")}
@@ -44,6 +45,7 @@ func TestMirrorsRecoverFromOldEmptyAndDamagedDisksWithoutNewOrders(t *testing.T)
 }
 
 func TestOverrideFloorLetsMirrorServeWithoutTheCA(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t)
 	expected := cluster.WaitUntilLogged([]*testcluster.Certificate{obtainCertificate(t, cluster.NewSubscriber(t), "first.test")})
 	cluster.KillNodes(append(cluster.ListNames(config.RoleReader), "mirror-1")...)
@@ -65,6 +67,7 @@ func TestOverrideFloorLetsMirrorServeWithoutTheCA(t *testing.T) {
 
 // The CA's key signs a checkpoint that its log never reaches, as after a rollback of the sequencer.
 func TestDiscardPendingReleasesMirrorFromAbandonedBranch(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t)
 	subscriber := cluster.NewSubscriber(t)
 	certificates := []*testcluster.Certificate{obtainCertificate(t, subscriber, "first.test")}
@@ -95,6 +98,7 @@ func TestDiscardPendingReleasesMirrorFromAbandonedBranch(t *testing.T) {
 }
 
 func TestMirrorOfAnotherOperatorJoinsTheLog(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t)
 	expected := cluster.WaitUntilLogged([]*testcluster.Certificate{obtainCertificate(t, cluster.NewSubscriber(t), "first.test")})
 	directory, port := t.TempDir(), testcluster.ReservePorts(t)

@@ -71,6 +71,7 @@ func newAddressSource(cluster *testcluster.Cluster) func() string {
 }
 
 func TestAddNodesUnderLoad(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t, "--shards", "1")
 	load := cluster.StartLoad(t, false)
 	nextAddress := newAddressSource(cluster)
@@ -114,6 +115,7 @@ func TestAddNodesUnderLoad(t *testing.T) {
 }
 
 func TestReplaceMachinesUnderLoad(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t, "--shards", "1")
 	load := cluster.StartLoad(t, false)
 	nextAddress := newAddressSource(cluster)
@@ -145,6 +147,7 @@ func TestReplaceMachinesUnderLoad(t *testing.T) {
 }
 
 func TestRollingRestartOntoNewBinaryUnderLoad(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t, "--shards", "1")
 	const newVersion = "v9.9.9"
 	newProgram := filepath.Join(t.TempDir(), "mtca")
@@ -164,6 +167,7 @@ func TestRollingRestartOntoNewBinaryUnderLoad(t *testing.T) {
 }
 
 func TestRotateInternalTLSUnderLoad(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t, "--shards", "1")
 	load := cluster.StartLoad(t, false)
 	rootsPath := filepath.Join(cluster.Directory, "reader-1", "internal-roots.pem")

@@ -25,6 +25,7 @@ import (
 
 // The cluster starts from a generated log, so that there are full tiles at two levels.
 func TestTorchwoodReadsEveryCopyOfTheLog(t *testing.T) {
+	t.Parallel()
 	const initialSize = 1 << 16
 	cluster := testcluster.Start(t, "--initial-log", generateExpiredLog(t, initialSize))
 	certificates := issueCertificates(t, cluster)
@@ -90,6 +91,7 @@ func (r relyingParty) requestBothForms(snapshotName string) {
 }
 
 func TestRelyingPartyOnARunningCluster(t *testing.T) {
+	t.Parallel()
 	for _, scheme := range []mtc.Scheme{mtc.SchemeMLDSA44, mtc.SchemeEd25519Padded} {
 		t.Run(string(scheme), func(t *testing.T) {
 			r := relyingParty{testcluster.Start(t, "--landmark-interval", "1s", "--signature-scheme", string(scheme)), t, t.TempDir()}

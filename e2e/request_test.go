@@ -13,6 +13,7 @@ import (
 )
 
 func TestRequestCommand(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t, "--landmark-interval", "1s")
 	endpoints := filepath.Join(cluster.Directory, devcluster.EndpointsFile)
 

@@ -85,6 +85,7 @@ func issueCertificates(t *testing.T, cluster *testcluster.Cluster) []*testcluste
 
 // A Venafi CT log once restored an outdated backup and signed inconsistent tree heads.
 func TestRestoreLogAfterRollback(t *testing.T) {
+	t.Parallel()
 	for name, roles := range map[string][]config.Role{
 		"sequencer":     {config.RoleSequencer},
 		"every CA node": {config.RoleSequencer, config.RoleShard, config.RoleReader},
@@ -106,6 +107,7 @@ func TestRestoreLogAfterRollback(t *testing.T) {
 }
 
 func TestNextLogUnderLoadAndAfterRollback(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t)
 	load := cluster.StartLoad(t, false)
 	runSequencerCommand(cluster, "next-log", "--from", "1")
@@ -127,6 +129,7 @@ func TestNextLogUnderLoadAndAfterRollback(t *testing.T) {
 }
 
 func TestRevocationCommands(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t)
 	certificates := issueCertificates(t, cluster)
 	single, ranged, renewed := certificates[0], certificates[1], certificates[2]
@@ -173,6 +176,7 @@ func formatCertificateID(certificate *testcluster.Certificate) string {
 
 // During the overlap a certificate satisfies clients with the old and with the new policy.
 func TestReplaceMirror(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t)
 	issueCertificates(t, cluster)
 	changeTime, address := time.Now().Add(10*time.Second).Truncate(time.Second), newAddressSource(cluster)

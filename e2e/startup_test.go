@@ -40,6 +40,7 @@ func checkCommandFails(t *testing.T, program string, arguments []string, fragmen
 }
 
 func TestStartErrorsNameTheCauseAndChangeNothing(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t, "--shards", "1")
 	cluster.Child.Stop()
 	files := testutil.ReadTree(t, cluster.Directory)
@@ -103,6 +104,7 @@ func TestStartErrorsNameTheCauseAndChangeNothing(t *testing.T) {
 }
 
 func TestRunningClusterRefusesBadChanges(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t, "--shards", "1")
 	node := cluster.GetNode("frontend-1")
 	reload := []string{"admin", "reload", "--config", node.ConfigFile}

@@ -76,6 +76,7 @@ func (b browserTab) lookUp(query string, fragments ...string) {
 }
 
 func TestStatusPageInChromium(t *testing.T) {
+	t.Parallel()
 	chromium := testutil.RequireProgram(t, "chromium")
 	cluster := testcluster.Start(t, "--shards", "1", "--landmark-interval", "1s")
 	tab := openBrowserTab(t, chromium, cluster.StatusPageURL)

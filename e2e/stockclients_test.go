@@ -53,6 +53,7 @@ func checkObtainAndRenew(t *testing.T, cluster *testcluster.Cluster, obtain obta
 }
 
 func TestStockClientsObtainAndRenew(t *testing.T) {
+	t.Parallel()
 	clients := map[string]obtainFunc{"certbot": obtainWithCertbot, "lego": obtainWithLego, "acmez": obtainWithAcmez}
 	for _, scheme := range []mtc.Scheme{mtc.SchemeMLDSA44, mtc.SchemeEd25519Padded} {
 		t.Run(string(scheme), func(t *testing.T) {

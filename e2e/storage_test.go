@@ -96,6 +96,7 @@ func requireStorageCheck(t *testing.T, cluster *testcluster.Cluster, name string
 }
 
 func TestPrunedLogSurvivesEmptyAndDamagedDisks(t *testing.T) {
+	t.Parallel()
 	const size, minimumIndex = 5*segmentSize + 100, 3 * segmentSize
 	directory := filepath.Join(t.TempDir(), "log")
 	output, err := exec.CommandContext(t.Context(), testcluster.BuildProgram(t, "mtca-sim"),
@@ -149,6 +150,7 @@ func generateExpiredLog(t *testing.T, size uint64) string {
 }
 
 func TestSegmentsAreArchivedAndThenPruned(t *testing.T) {
+	t.Parallel()
 	// The log's second segment ends with new entries, which keep it from being pruned.
 	const size = 2*segmentSize - 10
 	testcluster.BuildProgram(t, "mtca") // skips a short test before the server starts

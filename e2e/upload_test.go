@@ -61,6 +61,7 @@ func encodeAddEntries(t *testing.T, fetcher *torchwood.TileFetcher, checkpoint t
 // Azul: the length of the origin in add-entries had two bytes instead of one. Here the test uploads to a mirror that is
 // cut off from the CA, first with a bit flipped in transit. The audit decodes the header of each upload of the CA.
 func TestIncidentUploadEncoding(t *testing.T) {
+	t.Parallel()
 	requireEveryPromise(t, recordFaultRun(t, func(r *faultRun) {
 		checkError(t, r.WaitUntilRecovered(t.Context()))
 		partition := r.injectFault("partition", "mirror-1")

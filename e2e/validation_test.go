@@ -51,6 +51,7 @@ func checkRefusal(t *testing.T, err error, expectedType acme.ProblemType, expect
 
 // In February 2020 Boulder checked CAA again for one name of an order and skipped the others.
 func TestCAAIsCheckedAgainForEveryReusedAuthorization(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t)
 	subscriber, control := cluster.NewSubscriber(t), testdns.ControlClient{URL: cluster.DNSControlURL}
 	names := []string{"a.test", "b.test", "c.test"}
@@ -114,6 +115,7 @@ func (s alpnSolver) Present(_ context.Context, identifier acme.Identifier, _, ke
 // In January 2022 Let's Encrypt revoked the certificates that it had validated over TLS 1.1 or with
 // an obsolete OID.
 func TestTLSALPNNeedsTLS12AndTheCurrentOID(t *testing.T) {
+	t.Parallel()
 	port := testcluster.ReservePorts(t)
 	subscriber := testcluster.Start(t, testcluster.WithSettings(t, fmt.Sprintf("[validation]\ntls_port = %d", port))).NewSubscriber(t)
 	current, obsolete := asn1.ObjectIdentifier{1, 3, 6, 1, 5, 5, 7, 1, 31}, asn1.ObjectIdentifier{1, 3, 6, 1, 5, 5, 7, 1, 30, 1}
@@ -141,6 +143,7 @@ func finalizeWithKey(ctx context.Context, subscriber *testcluster.Subscriber, ke
 
 // In 2017 Let's Encrypt certified a key from Debian's defective random number generator.
 func TestWeakBlockedAndCompromisedKeysAreRefused(t *testing.T) {
+	t.Parallel()
 	blockedKey := generateKey(t)
 	publicKeyInfo, err := x509.MarshalPKIXPublicKey(blockedKey.Public())
 	checkError(t, err)
@@ -179,6 +182,7 @@ func (s accountDNSSolver) Present(ctx context.Context, identifier acme.Identifie
 }
 
 func TestIdentifierTypesAndProfiles(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t)
 	subscriber := cluster.NewSubscriber(t)
 	subscriber.Solver = accountDNSSolver{testdns.ControlClient{URL: cluster.DNSControlURL}, subscriber.Account.URL}
@@ -217,6 +221,7 @@ func startWithPerspectives(t *testing.T) (*testcluster.Cluster, []*testdns.Serve
 }
 
 func TestPerspectivesMustCorroborate(t *testing.T) {
+	t.Parallel()
 	cluster, servers := startWithPerspectives(t)
 	subscriber, control := cluster.NewSubscriber(t), testdns.ControlClient{URL: cluster.DNSControlURL}
 	// obtain shows the TXT record to the frontends and to the perspectives from firstIndex on.
