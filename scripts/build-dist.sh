@@ -8,7 +8,7 @@ mkdir -p dist
 for platform in "$@"; do
 	name=mtca-$version-${platform%/*}-${platform#*/}
 	rm -rf "dist/$name"
-	CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} "${GO:-go}" build -buildvcs=false -trimpath \
+	CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} "${GO:-go}" build -buildvcs=false -pgo=cmd/mtca/cpu.pgo -trimpath \
 		-ldflags="-s ${LDFLAGS:-}" -o "dist/$name/" ./cmd/...
 	cp -R README.md LICENSE CHANGELOG.md deploy docs "dist/$name/"
 	tar -C dist -czf "dist/$name.tar.gz" "$name"
