@@ -10,6 +10,7 @@ import (
 	"crypto/rsa"
 	"crypto/x509"
 	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -134,4 +135,17 @@ func FuzzParse(f *testing.F) {
 			t.Errorf("accepted %q, which go-jose refuses: %v", body, err)
 		}
 	})
+}
+
+func TestNestedSyntaxErrorAllocatesLittle(t *testing.T) {
+	for _, depth := range []int{maxUncheckedContainers, 299, 100_000} {
+		body := []byte(strings.Repeat("[", depth) + "t" + strings.Repeat("\x00", 100_000))
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, err := Parse(body)
+		runtime.ReadMemStats(&after)
+		if size := after.TotalAlloc - before.TotalAlloc; err == nil || size > 32<<20 {
+			t.Errorf("depth %d: error %v after allocating %d bytes", depth, err, size)
+		}
+	}
 }

@@ -2,10 +2,12 @@
 package jws
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/sha512"
 	"encoding/base64"
+	"encoding/json/jsontext"
 	"errors"
 	"fmt"
 	"hash"
@@ -13,6 +15,9 @@ import (
 
 	"github.com/valyala/fastjson"
 )
+
+// maxUncheckedContainers exceeds the objects and arrays of any usual JWS or protected header.
+const maxUncheckedContainers = 8
 
 var encoding = base64.RawURLEncoding.Strict()
 
@@ -95,6 +100,12 @@ func (h *Header) parse(parser *fastjson.Parser, encoded []byte) error {
 // parseObject stores in members, which are valid until parser is used again, the values of names.
 // It leaves out null values.
 func parseObject(parser *fastjson.Parser, encoded []byte, members []*fastjson.Value, names ...string) error {
+	// At each level of nesting fastjson copies its error message, which can quote the whole input.
+	if bytes.Count(encoded, []byte("{"))+bytes.Count(encoded, []byte("[")) > maxUncheckedContainers {
+		if _, err := jsontext.NewDecoder(bytes.NewBuffer(encoded)).ReadValue(); err != nil {
+			return fmt.Errorf("is not a valid JSON object: %.200s", err.Error())
+		}
+	}
 	var object *fastjson.Object
 	value, err := parser.ParseBytes(encoded)
 	if err == nil {
