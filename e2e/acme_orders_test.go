@@ -24,6 +24,7 @@ import (
 	"heliotrope.example/mtca/internal/frontend"
 	"heliotrope.example/mtca/internal/testcluster"
 	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
 )
 
@@ -261,6 +262,7 @@ func checkEvidence(t *testing.T, s *acmeServer) {
 	certificate := owner.obtain(t, "a.evidence.test", "b.evidence.test")
 	report := s.fetchEvidence(t, certificate)
 	checkEqual(t, "account and order", report.Account+" "+report.Order, owner.url+" "+certificate.Order.URL)
+	checkEqual(t, "serial number as --serial reads it", uint64(testutil.Must(mtc.ParseSerial(report.Serial))), certificate.Certificate.SerialNumber.Uint64())
 	checkEqual(t, "leaf hash", report.LeafHash, certificate.LeafHash)
 	checkEqual(t, "reused and new validation", report.Validations[0].Identifier+" "+report.Validations[1].Identifier, "a.evidence.test b.evidence.test")
 	checkEqual(t, "the CAA check is recorded", report.CAA != nil, true)

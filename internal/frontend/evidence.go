@@ -19,7 +19,7 @@ type EvidenceRequest struct {
 
 // EvidenceReport is the issuance record of a certificate.
 type EvidenceReport struct {
-	Serial      mtc.Serial             `json:"serial"`
+	Serial      string                 `json:"serial"` // LOG/INDEX, which --serial accepts
 	LeafHash    mtc.Hash               `json:"leaf_hash"`
 	Account     string                 `json:"account"`
 	Order       string                 `json:"order"`
@@ -40,7 +40,8 @@ func (f *Frontend) FetchEvidence(serial mtc.Serial) (*EvidenceReport, error) {
 	}
 	issuance := record.Issuance
 	report := &EvidenceReport{
-		Serial: serial, LeafHash: issuance.LeafHash, NotBefore: record.Entry.NotBefore, NotAfter: record.Entry.NotAfter,
+		Serial:   fmt.Sprintf("%d/%d", serial.LogNumber(), serial.Index()),
+		LeafHash: issuance.LeafHash, NotBefore: record.Entry.NotBefore, NotAfter: record.Entry.NotAfter,
 		Account: f.urls.formatAccount(pathAccount, issuance.Account), Order: f.urls.formatOrder(pathOrder, issuance.Order),
 		Validations: make([]*validation.Evidence, len(issuance.Validations)),
 	}
