@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"syscall"
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/config"
@@ -20,10 +19,7 @@ func (n *node) startFrontend() (*role, error) {
 	if err != nil {
 		return nil, err
 	}
-	connectionCount, jobCount, err := divideFileDescriptors(n.config.Cluster.Validation.MaxConcurrent)
-	if err != nil {
-		return nil, err
-	}
+	connectionCount, jobCount := divideFileDescriptors(n.config.Cluster.Validation.MaxConcurrent)
 	n.logger.Info("limits that follow from RLIMIT_NOFILE", "connections", connectionCount, "validations", jobCount)
 	validator, err := n.newValidator()
 	if err != nil {
@@ -59,7 +55,7 @@ func (n *node) newFrontendRole(server *frontend.Frontend, public *httpsserver.Se
 			if !server.IsReady() {
 				return nodeapi.RoleStatus{Reason: "waiting for a reader"}
 			}
-			return nodeapi.RoleStatus{Ready: true}
+			return getValidatorStatus(validator)
 		},
 		drain: func(ctx context.Context) {
 			if err := public.Shutdown(ctx); err != nil {
@@ -82,15 +78,11 @@ func (n *node) newFrontendRole(server *frontend.Frontend, public *httpsserver.Se
 
 // divideFileDescriptors returns how many subscriber connections and validations a frontend can
 // have at once, so that neither starves the other or the calls to peers.
-func divideFileDescriptors(maxJobCount int) (connectionCount, jobCount int, err error) {
-	const maxFileCount, reservedDivisor, jobDivisor = 150_000, 16, 4
-	var limit syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
-		return 0, 0, err
-	}
-	fileCount := int(min(limit.Cur, maxFileCount))
+func divideFileDescriptors(maxJobCount int) (connectionCount, jobCount int) {
+	const reservedDivisor, jobDivisor = 16, 4
+	fileCount := countFileDescriptors()
 	jobCount = min(maxJobCount, fileCount/jobDivisor)
-	return fileCount - fileCount/reservedDivisor - jobCount, jobCount, nil
+	return fileCount - fileCount/reservedDivisor - jobCount, jobCount
 }
 
 func (n *node) newFrontendSettings(cluster *config.Cluster) (frontend.Settings, error) {

@@ -7,14 +7,28 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"syscall"
 	"time"
 
+	"heliotrope.example/mtca/internal/connectionlimit"
 	"heliotrope.example/mtca/internal/exclusive"
 	"heliotrope.example/mtca/internal/rpc"
 )
 
-// publicShutdownTimeout is how long requests to a stopping reader or mirror may continue. Their clients retry.
-const publicShutdownTimeout = time.Second
+const (
+	// publicShutdownTimeout is how long requests to a stopping reader or mirror may continue. Their clients retry.
+	publicShutdownTimeout = time.Second
+	// publicReadTimeout also bounds a body that no handler reads, for which net/http waits before it responds.
+	publicReadTimeout = 30 * time.Second
+)
+
+// countFileDescriptors returns how many files and connections the process may have open.
+func countFileDescriptors() int {
+	const maxFileCount = 150_000
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only for invalid arguments.
+	return int(min(limit.Cur, maxFileCount))
+}
 
 // openListeners binds all ports of the node. The caller must call closeAll, after an error too.
 func (n *node) openListeners() (closeAll func(), err error) {
@@ -62,15 +76,18 @@ func (n *node) newHTTPServer(handler http.Handler) *http.Server {
 }
 
 // servePublic serves handler on the public listener, with TLS if the node has a public certificate, until the role
-// has drained. Deadlines for request and response bodies are the handler's job.
+// has drained. Deadlines for responses and long uploads are the handler's job. Connections get half of the file
+// descriptors, because the log cannot be written or read without the rest.
 func (n *node) servePublic(handler http.Handler) {
 	n.publicServer = n.newHTTPServer(handler)
-	n.publicServer.TLSConfig = n.newPublicTLSConfig()
+	n.publicServer.TLSConfig, n.publicServer.ReadTimeout = n.newPublicTLSConfig(), publicReadTimeout
+	connectionlimit.TrackRequests(n.publicServer)
+	listener := connectionlimit.NewListener(n.publicListener, countFileDescriptors()/2)
 	n.runServer("public", func() error {
 		if n.keys.publicCertificate == nil {
-			return n.publicServer.Serve(n.publicListener)
+			return n.publicServer.Serve(listener)
 		}
-		return n.publicServer.ServeTLS(n.publicListener, "", "")
+		return n.publicServer.ServeTLS(listener, "", "")
 	})
 }
 

@@ -15,6 +15,7 @@ func (n *node) newValidationConfig() validation.Config {
 	cluster := n.config.Cluster
 	return validation.Config{
 		Resolvers:     cluster.Validation.Resolvers,
+		RequireDNSSEC: !cluster.Development,
 		CAAIdentities: []string{cluster.ACME.CAAIdentity},
 		AllowedRanges: cluster.Validation.AllowedRanges,
 		HTTPPort:      cluster.Validation.HTTP01Port,
@@ -45,9 +46,16 @@ func (n *node) startPerspective() (*role, error) {
 	}
 	validator.ServePerspective(n.mux)
 	return &role{
-		getStatus: func() nodeapi.RoleStatus { return nodeapi.RoleStatus{Ready: true} },
+		getStatus: func() nodeapi.RoleStatus { return getValidatorStatus(validator) },
 		close:     func() error { validator.Close(); return nil },
 	}, nil
+}
+
+func getValidatorStatus(validator *validation.Validator) nodeapi.RoleStatus {
+	if err := validator.Err(); err != nil {
+		return nodeapi.RoleStatus{Reason: err.Error()}
+	}
+	return nodeapi.RoleStatus{Ready: true}
 }
 
 // newPolicy returns a frontend's issuance policy.

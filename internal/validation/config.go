@@ -23,6 +23,8 @@ const (
 type Config struct {
 	// Resolvers lists recursive resolvers as HOST:PORT.
 	Resolvers []string
+	// RequireDNSSEC excludes the resolvers that prove not to validate DNSSEC.
+	RequireDNSSEC bool
 	// CAAIdentities lists the issuer domain names that authorize this CA in a CAA record.
 	CAAIdentities []string
 	// AllowedRanges lists the reserved address ranges to which validation may connect.

@@ -38,6 +38,9 @@ func New(config Config) (*Validator, error) {
 	if err != nil {
 		return nil, fmt.Errorf("validation: %w", err)
 	}
+	if config.RequireDNSSEC {
+		client.RequireDNSSEC(config.Logger)
+	}
 	return &Validator{
 		config:          config,
 		resolver:        client,
@@ -47,6 +50,9 @@ func New(config Config) (*Validator, error) {
 		caaSlots:        semaphore.NewWeighted(int64(config.MaxConcurrent)),
 	}, nil
 }
+
+// Err returns an error while Config.RequireDNSSEC leaves no resolver. DNS lookups are then local failures.
+func (v *Validator) Err() error { return v.resolver.Err() }
 
 // Close ends the DNS lookups in progress. Later calls of the Validator report a local failure.
 func (v *Validator) Close() {

@@ -8,12 +8,14 @@ import (
 	"net/http"
 
 	"github.com/valyala/fasthttp"
+
+	"heliotrope.example/mtca/internal/connectionlimit"
 )
 
 func (s *Server) newHTTP1Server() *fasthttp.Server {
 	return &fasthttp.Server{
 		Handler: s.serveHTTP1, ErrorHandler: s.refuseHTTP1,
-		Concurrency: 2 * s.config.MaxConnectionCount, // connectionSet is the effective limit
+		Concurrency: 2 * s.config.MaxConnectionCount, // Server.listener is the effective limit
 		ReadTimeout: ReadTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
 		ReadBufferSize: MaxHeaderSize, WriteBufferSize: bufferSize, MaxRequestBodySize: MaxBodySize,
 		// Most connections wait for a held response or their next request, and need no buffers meanwhile.
@@ -45,7 +47,7 @@ func (s *Server) refuseHTTP1(ctx *fasthttp.RequestCtx, err error) {
 	} else if netError, ok := errors.AsType[net.Error](err); ok && netError.Timeout() {
 		request.ErrorStatus = http.StatusRequestTimeout
 	}
-	getConnection(ctx.Conn()).hasUnreadInput.Store(request.ErrorStatus != http.StatusRequestTimeout)
+	connectionlimit.Unwrap(ctx.Conn()).HasUnreadInput.Store(request.ErrorStatus != http.StatusRequestTimeout)
 	s.respondHTTP1(ctx, &request)
 }
 

@@ -13,6 +13,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"heliotrope.example/mtca/internal/connectionlimit"
 )
 
 const (
@@ -58,8 +60,9 @@ type http2Connection struct {
 	// The client may send receiveWindow - bufferedBytes - releasedBytes more.
 	bufferedBytes, releasedBytes int
 	checkingTimeouts             bool
-	draining                     bool // GOAWAY is sent; the connection closes after the last stream
-	closed                       bool // nothing more is added to unsent
+	slowBytes                    int64 // the share of this connection in Server.slowBytes
+	draining                     bool  // GOAWAY is sent; the connection closes after the last stream
+	closed                       bool  // nothing more is added to unsent
 }
 
 // serveHTTP2 returns when the connection has ended.
@@ -99,7 +102,7 @@ func (s *Server) serveHTTP2(secured net.Conn) {
 	defer c.unlock()
 	if !c.closed {
 		_ = c.framer.WriteGoAway(c.lastStreamID, code, nil)
-		getConnection(secured).hasUnreadInput.Store(code != http2.ErrCodeNo)
+		connectionlimit.Unwrap(secured).HasUnreadInput.Store(code != http2.ErrCodeNo)
 		c.close()
 	}
 }
@@ -107,16 +110,18 @@ func (s *Server) serveHTTP2(secured net.Conn) {
 // unlock releases the mutex and has the writer send what was added.
 func (c *http2Connection) unlock() {
 	if c.draining && len(c.streams) == 0 && !c.closed {
-		getConnection(c.secured).hasUnreadInput.Store(true)
+		connectionlimit.Unwrap(c.secured).HasUnreadInput.Store(true)
 		c.close()
 	}
-	if c.unsent.Len() > 0 || c.closed {
-		c.wakeWriter()
-	}
+	c.wakeWriter()
 	c.mutex.Unlock()
 }
 
+// wakeWriter does nothing without work for the writer.
 func (c *http2Connection) wakeWriter() {
+	if c.unsent.Len() == 0 && !c.closed {
+		return
+	}
 	select {
 	case c.wake <- struct{}{}:
 	default:
@@ -152,7 +157,9 @@ func (c *http2Connection) writeFrames() {
 		runtime.Gosched() // Handlers that are about to respond join this write.
 		c.mutex.Lock()
 		sending, c.unsent, closed = c.unsent, sending, c.closed
-		c.changed.Broadcast()
+		if sending.Len() > maxUnsentBytes {
+			c.changed.Broadcast()
+		}
 		c.mutex.Unlock()
 		err := c.secured.SetWriteDeadline(time.Now().Add(writeTimeout))
 		if err == nil {

@@ -9,15 +9,13 @@ import (
 	"golang.org/x/net/http2/hpack"
 )
 
-const timeoutCheckInterval = 250 * time.Millisecond
-
 // http2Stream is one request. The connection's mutex guards it, except that request belongs to
 // the handler once dispatched is set.
 type http2Stream struct {
 	id            uint32
 	request       Request
-	startTime     time.Time
-	contentLength int // -1 if the request has none
+	waitStart     time.Time // zero unless the stream waits for the client
+	contentLength int       // -1 if the request has none
 	// windowChange is the send window minus the connection's streamWindow.
 	windowChange             int64
 	ended, dispatched, reset bool // ended: the client has sent END_STREAM
@@ -49,7 +47,7 @@ func (c *http2Connection) receiveHeaders(frame *http2.MetaHeadersFrame) error {
 		return http2.StreamError{StreamID: id, Code: http2.ErrCodeRefusedStream}
 	}
 	c.lastStreamID = id
-	stream := &http2Stream{id: id, startTime: time.Now(), contentLength: -1}
+	stream := &http2Stream{id: id, contentLength: -1}
 	if !stream.readFields(frame.Fields) && !frame.Truncated {
 		return http2.StreamError{StreamID: id, Code: http2.ErrCodeProtocol}
 	}
@@ -60,9 +58,8 @@ func (c *http2Connection) receiveHeaders(frame *http2.MetaHeadersFrame) error {
 		c.dispatch(stream, http.StatusRequestHeaderFieldsTooLarge)
 	case frame.StreamEnded():
 		return c.endRequest(stream)
-	case !c.checkingTimeouts:
-		c.checkingTimeouts = true
-		time.AfterFunc(timeoutCheckInterval, c.checkTimeouts)
+	default:
+		c.startWaiting(stream)
 	}
 	return nil
 }
@@ -176,28 +173,9 @@ func (c *http2Connection) releaseBody(stream *http2Stream) {
 	c.releaseBytes(len(stream.request.Body))
 }
 
-// checkTimeouts refuses the requests that are incomplete after ReadTimeout.
-func (c *http2Connection) checkTimeouts() {
-	c.mutex.Lock()
-	defer c.unlock()
-	c.checkingTimeouts = false
-	for _, stream := range c.streams {
-		switch {
-		case stream.dispatched || c.closed:
-		case time.Since(stream.startTime) >= ReadTimeout:
-			c.dispatch(stream, http.StatusRequestTimeout)
-		default:
-			c.checkingTimeouts = true
-		}
-	}
-	if c.checkingTimeouts {
-		time.AfterFunc(timeoutCheckInterval, c.checkTimeouts)
-	}
-}
-
 func (c *http2Connection) dispatch(stream *http2Stream, errorStatus int) {
 	c.releaseBody(stream)
-	stream.dispatched, stream.request.ErrorStatus = true, errorStatus
+	stream.dispatched, stream.waitStart, stream.request.ErrorStatus = true, time.Time{}, errorStatus
 	c.server.workers.Go(func() {
 		c.server.handle(c.secured, &stream.request, func(response *Response) { c.respond(stream, response) })
 	})
@@ -217,13 +195,11 @@ func (c *http2Connection) respond(stream *http2Stream, response *Response) {
 	_ = c.framer.WriteHeaders(http2.HeadersFrameParam{
 		StreamID: stream.id, BlockFragment: c.encodeHeaders(response), EndHeaders: true, EndStream: len(body) == 0,
 	})
-	var timeout *time.Timer
 	for len(body) > 0 && !stream.reset && !c.closed {
 		size := min(int64(len(body)), frameSize, c.sendWindow, c.streamWindow+stream.windowChange)
 		if size <= 0 || c.unsent.Len() > maxUnsentBytes {
-			if timeout == nil {
-				timeout = time.AfterFunc(writeTimeout, func() { _ = getConnection(c.secured).abort() })
-				defer timeout.Stop()
+			if stream.waitStart.IsZero() {
+				c.startWaiting(stream)
 			}
 			c.waitForChange()
 			continue

@@ -12,11 +12,13 @@ import (
 	"net/http"
 	"net/netip"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
 	"golang.org/x/sync/errgroup"
 
+	"heliotrope.example/mtca/internal/connectionlimit"
 	"heliotrope.example/mtca/internal/workerpool"
 )
 
@@ -48,9 +50,9 @@ type Config struct {
 
 // Server serves one listener.
 type Server struct {
-	config      Config
-	listener    net.Listener
-	connections connectionSet
+	config    Config
+	listener  *connectionlimit.Listener
+	slowBytes atomic.Int64 // see maxSlowBytes
 
 	http1      *fasthttp.Server
 	http1Queue *connectionQueue
@@ -67,9 +69,8 @@ func New(listener net.Listener, config Config) *Server {
 	// Small initial records would split a certificate into several system calls.
 	config.TLS.DynamicRecordSizingDisabled = true
 	s := &Server{
-		config: config, listener: listener,
-		connections: connectionSet{capacity: config.MaxConnectionCount, members: make(map[*connection]struct{})},
-		http1Queue:  newConnectionQueue(listener.Addr()),
+		config: config, listener: connectionlimit.NewListener(listener, config.MaxConnectionCount),
+		http1Queue: newConnectionQueue(listener.Addr()),
 	}
 	s.http1 = s.newHTTP1Server()
 	s.stopping, s.stop = context.WithCancel(context.Background())
@@ -90,21 +91,16 @@ func (s *Server) Serve() error {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		added := s.connections.add(accepted)
-		s.workers.Go(func() { s.routeConnection(added) })
-		// Meanwhile new connections wait in the kernel's backlog, and cost no CPU.
-		for !s.connections.makeRoom() {
-			time.Sleep(acceptRetryDelay)
-		}
+		s.workers.Go(func() { s.routeConnection(connectionlimit.Unwrap(accepted)) })
 	}
 	return servers.Wait()
 }
 
 // routeConnection completes the handshake and passes the connection to the server of its protocol.
-func (s *Server) routeConnection(accepted *connection) {
-	accepted.beginRequest() // A connection that waits for the server is not idle.
-	admitted := s.config.AdmitHandshake(accepted.address)
-	accepted.endRequest()
+func (s *Server) routeConnection(accepted *connectionlimit.Connection) {
+	accepted.BeginRequest() // A connection that waits for the server is not idle.
+	admitted := s.config.AdmitHandshake(getAddress(accepted))
+	accepted.EndRequest()
 	if !admitted {
 		accepted.Close()
 		return
@@ -113,7 +109,7 @@ func (s *Server) routeConnection(accepted *connection) {
 	err := errors.Join(accepted.SetDeadline(time.Now().Add(handshakeTimeout)), secured.HandshakeContext(s.stopping), accepted.SetDeadline(time.Time{}))
 	switch {
 	case err != nil:
-		s.config.Logger.Debug("TLS handshake failed", "address", accepted.address, "error", err)
+		s.config.Logger.Debug("TLS handshake failed", "address", getAddress(accepted), "error", err)
 		accepted.Close()
 	case secured.ConnectionState().NegotiatedProtocol == "h2":
 		go s.serveHTTP2(secured)
@@ -122,14 +118,18 @@ func (s *Server) routeConnection(accepted *connection) {
 	}
 }
 
+func getAddress(conn net.Conn) netip.Addr {
+	return conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
+}
+
 // Shutdown stops accepting connections, waits for the requests in progress until ctx ends, and
 // closes all connections.
 func (s *Server) Shutdown(ctx context.Context) error {
 	defer s.workers.Close()
-	defer s.connections.closeAll()
+	defer s.listener.AbortConnections()
 	s.stop()
 	err := errors.Join(s.listener.Close(), s.http1.ShutdownWithContext(ctx), s.http1Queue.Close())
-	for s.connections.listIfAtLeast(1) != nil && ctx.Err() == nil {
+	for s.listener.CountConnections() > 0 && ctx.Err() == nil {
 		time.Sleep(acceptRetryDelay)
 	}
 	return errors.Join(err, ctx.Err())
@@ -137,10 +137,10 @@ func (s *Server) Shutdown(ctx context.Context) error {
 
 // handle runs the handler for a request on secured, and passes the response to write.
 func (s *Server) handle(secured net.Conn, request *Request, write func(*Response)) {
-	source := getConnection(secured)
-	source.beginRequest()
-	defer source.endRequest()
-	request.Address = source.address
+	source := connectionlimit.Unwrap(secured)
+	source.BeginRequest()
+	defer source.EndRequest()
+	request.Address = getAddress(source)
 	var response Response
 	s.callHandler(request, &response)
 	write(&response)

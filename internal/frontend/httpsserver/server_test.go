@@ -31,7 +31,7 @@ func echoRequest(request *Request, response *Response) {
 		request.Method, request.Path, request.ContentType, request.Accept, request.UserAgent, request.Address, len(request.Body))
 }
 
-func startServer(t *testing.T, capacity int, handler Handler) *testServer {
+func startServer(t testing.TB, capacity int, handler Handler) *testServer {
 	t.Helper()
 	certificateSource := httptest.NewTLSServer(nil) // for its certificate
 	certificateSource.Close()
@@ -140,8 +140,8 @@ func TestIdleConnectionsYieldToNewOnesAndRequestsSurviveShutdown(t *testing.T) {
 		idle := testutil.Must(net.Dial("tcp", server.address))
 		t.Cleanup(func() { idle.Close() })
 	}
-	if _, err := server.post(1, ""); err != nil || server.connections.listIfAtLeast(capacity+1) != nil {
-		t.Errorf("error %v with %d connections", err, len(server.connections.listIfAtLeast(0)))
+	if _, err := server.post(1, ""); err != nil || server.listener.CountConnections() > capacity {
+		t.Errorf("error %v with %d connections", err, server.listener.CountConnections())
 	}
 	time.AfterFunc(300*time.Millisecond, func() { close(release) })
 	if err := server.Shutdown(context.Background()); err != nil {

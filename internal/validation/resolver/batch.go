@@ -25,9 +25,14 @@ const (
 // random source port. Earlier attempts keep listening, so a slow resolver still gets the whole timeout.
 type batch struct {
 	client  *Client
+	servers []string
+	timeout time.Duration
 	lookups []*Lookup
 
 	finishedCount atomic.Int32
+	// hasResponse tells a silent domain from a silent resolver. Until it is set, each retransmission
+	// also asks for the root zone.
+	hasResponse atomic.Bool
 	// ctx ends when every lookup has finished, at the timeout, or when the client closes.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -35,7 +40,7 @@ type batch struct {
 
 // run returns when every lookup has a result.
 func (b *batch) run() {
-	b.ctx, b.cancel = context.WithTimeout(b.client.ctx, b.client.timeout)
+	b.ctx, b.cancel = context.WithTimeout(b.client.ctx, b.timeout)
 	defer b.cancel()
 	err := b.startAttempts()
 	for _, lookup := range b.lookups {
@@ -46,16 +51,19 @@ func (b *batch) run() {
 // startAttempts asks the servers in turn, from a random one. It returns the error of the lookups
 // that are then still unanswered.
 func (b *batch) startAttempts() error {
-	servers := b.client.servers
+	servers := b.servers
+	if len(servers) == 0 {
+		return ErrUnavailable
+	}
 	next := rand.IntN(len(servers))
 	unreachable := make(chan struct{})
 	activeCount, unreachableCount := 0, 0
 	startAttempt := func() {
-		server := servers[next%len(servers)]
+		server, withProbe := servers[next%len(servers)], activeCount > 0 && !b.hasResponse.Load()
 		next++
 		activeCount++
 		go func() {
-			b.exchangeUDP(server)
+			b.exchangeUDP(server, withProbe)
 			select {
 			case unreachable <- struct{}{}:
 			case <-b.ctx.Done():
@@ -85,7 +93,7 @@ func (b *batch) startAttempts() error {
 			startAttempt()
 		}
 	}
-	if b.client.ctx.Err() != nil {
+	if b.client.ctx.Err() != nil || !b.hasResponse.Load() {
 		return ErrUnavailable
 	}
 	return errTimeout
@@ -120,7 +128,7 @@ func newReceiveBuffers() *receiveBuffers {
 
 // exchangeUDP sends the unanswered questions to server, with consecutive IDs from a random one, and
 // handles responses until b.ctx ends or the server proves unreachable.
-func (b *batch) exchangeUDP(server string) {
+func (b *batch) exchangeUDP(server string, withProbe bool) {
 	conn, closeConn, err := b.dialServer("udp", server)
 	if err != nil {
 		return
@@ -128,7 +136,11 @@ func (b *batch) exchangeUDP(server string) {
 	defer closeConn()
 	packetConn := ipv4.NewPacketConn(conn.(*net.UDPConn))
 	firstID := uint16(rand.Uint32())
-	for unsent := b.encodeQueries(firstID); len(unsent) > 0; {
+	unsent := b.encodeQueries(firstID)
+	if withProbe {
+		unsent = append(unsent, ipv4.Message{Buffers: [][]byte{appendQuery(nil, firstID+uint16(len(b.lookups)), newRootQuestion())}})
+	}
+	for len(unsent) > 0 {
 		sentCount, err := packetConn.WriteBatch(unsent, 0)
 		if err != nil {
 			return
@@ -142,6 +154,7 @@ func (b *batch) exchangeUDP(server string) {
 		if err != nil {
 			return
 		}
+		b.hasResponse.Store(true)
 		for _, message := range buffers[:receivedCount] {
 			b.handleResponse(server, message.Buffers[0][:message.N], firstID)
 		}

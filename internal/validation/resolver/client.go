@@ -19,7 +19,7 @@ const (
 )
 
 var (
-	// ErrUnavailable reports that no resolver could be asked. It says nothing about the name.
+	// ErrUnavailable reports that no resolver could be asked, or that none responds. It says nothing about the name.
 	ErrUnavailable = errors.New("no DNS resolver is available")
 
 	errTimeout = errors.New("the query timed out; check the domain's name servers")
@@ -27,7 +27,7 @@ var (
 
 // Client looks up records. It is safe for concurrent use. Callers bound the lookups in progress.
 type Client struct {
-	servers []string
+	servers atomic.Pointer[[]string] // the resolvers that lookups may use
 	timeout time.Duration
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
@@ -44,7 +44,8 @@ func New(servers []string, timeout time.Duration) (*Client, error) {
 	if len(servers) == 0 {
 		return nil, errors.New("the list of resolvers is empty")
 	}
-	c := &Client{servers: servers, timeout: timeout, queued: make(map[Question]*Lookup, maxBatchSize)}
+	c := &Client{timeout: timeout, queued: make(map[Question]*Lookup, maxBatchSize)}
+	c.servers.Store(&servers)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.buffers.New = func() any { return newReceiveBuffers() }
 	c.timer = time.AfterFunc(time.Hour, c.flushQueue)
@@ -107,7 +108,7 @@ func (c *Client) takeBatch() *batch {
 	}
 	clear(c.queued)
 	c.lastFlush = time.Now()
-	return &batch{client: c, lookups: lookups}
+	return &batch{client: c, servers: *c.servers.Load(), timeout: c.timeout, lookups: lookups}
 }
 
 func newLookup(question Question) *Lookup {

@@ -149,7 +149,7 @@ func TestErrors(t *testing.T) {
 		lookup   *Lookup
 		expected error
 	}{
-		"no response":  {newClient(t, 50*time.Millisecond, silent).Start(testQuestion), errTimeout},
+		"no response":  {newClient(t, 50*time.Millisecond, silent).Start(testQuestion), ErrUnavailable},
 		"no resolver":  {newClient(t, time.Hour, reserveClosedPort(t), reserveClosedPort(t)).Start(testQuestion), ErrUnavailable},
 		"during Close": {interrupted, ErrUnavailable},
 		"after Close":  {closed.Start(Question{Name: "b.test", Type: TypeA}), ErrUnavailable},

@@ -59,7 +59,7 @@ type CAA struct {
 }
 
 // appendQuery appends a recursive query. CD is clear, so that the resolver validates, and AD is set,
-// so that it reports the result (RFC 6840, Section 5.7). The name must have passed checkName.
+// so that it reports the result (RFC 6840, Section 5.7). The name must be the root or have passed checkName.
 func appendQuery(buffer []byte, id uint16, question Question) []byte {
 	const (
 		flagsAndCounts = "\x01\x20" + "\x00\x01\x00\x00\x00\x00\x00\x01"          // RD and AD; a question and an additional record
@@ -67,7 +67,9 @@ func appendQuery(buffer []byte, id uint16, question Question) []byte {
 	)
 	buffer = append(binary.BigEndian.AppendUint16(buffer, id), flagsAndCounts...)
 	for label := range strings.SplitSeq(question.Name, ".") {
-		buffer = append(append(buffer, byte(len(label))), label...)
+		if label != "" { // The root has none.
+			buffer = append(append(buffer, byte(len(label))), label...)
+		}
 	}
 	buffer = binary.BigEndian.AppendUint16(append(buffer, 0), uint16(question.Type))
 	buffer = binary.BigEndian.AppendUint16(buffer, uint16(dnsmessage.ClassINET))
