@@ -52,6 +52,11 @@ func (s Serial) Index() uint64 {
 	return uint64(s) & MaxTreeSize
 }
 
+// Format returns LOG/INDEX, which ParseSerial accepts.
+func (s Serial) Format() string {
+	return fmt.Sprintf("%d/%d", s.LogNumber(), s.Index())
+}
+
 // Describe formats the serial number as "log 1 index 42".
 func (s Serial) Describe() string {
 	return fmt.Sprintf("log %d index %d", s.LogNumber(), s.Index())

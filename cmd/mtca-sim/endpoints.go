@@ -43,7 +43,7 @@ func (c *endpointsCommand) Run(ctx context.Context) error {
 		}
 		fetchEvidence = func(ctx context.Context, serial mtc.Serial) error {
 			evidence, err := frontend.LookUpEvidence.Call(ctx, client, &frontend.EvidenceRequest{Serial: serial})
-			if err == nil && (evidence.Serial != serial || len(evidence.Validations) == 0) {
+			if err == nil && (evidence.Serial != serial.Format() || len(evidence.Validations) == 0) {
 				err = fmt.Errorf("the evidence of %s is %+v", serial.Describe(), evidence)
 			}
 			return err

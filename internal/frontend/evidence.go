@@ -40,8 +40,7 @@ func (f *Frontend) FetchEvidence(serial mtc.Serial) (*EvidenceReport, error) {
 	}
 	issuance := record.Issuance
 	report := &EvidenceReport{
-		Serial:   fmt.Sprintf("%d/%d", serial.LogNumber(), serial.Index()),
-		LeafHash: issuance.LeafHash, NotBefore: record.Entry.NotBefore, NotAfter: record.Entry.NotAfter,
+		Serial: serial.Format(), LeafHash: issuance.LeafHash, NotBefore: record.Entry.NotBefore, NotAfter: record.Entry.NotAfter,
 		Account: f.urls.formatAccount(pathAccount, issuance.Account), Order: f.urls.formatOrder(pathOrder, issuance.Order),
 		Validations: make([]*validation.Evidence, len(issuance.Validations)),
 	}
