@@ -53,7 +53,7 @@ func postConcurrently(t *testing.T, count int, post func(index int) (*acmeRespon
 			return err
 		})
 	}
-	checkError(t, group.Wait())
+	testutil.RequireNoError(t, group.Wait())
 	return responses
 }
 
@@ -191,7 +191,7 @@ func (s *acmeServer) newKeyChange(owner signer, newKey crypto.Signer) *signedReq
 func changeKey(t *testing.T, owner *account, key crypto.Signer) {
 	t.Helper()
 	next := testutil.Must(acmeclient.NewAccount(key))
-	checkError(t, owner.Client.ChangeKey(t.Context(), owner.Account, next))
+	testutil.RequireNoError(t, owner.Client.ChangeKey(t.Context(), owner.Account, next))
 	owner.Account, owner.key = next, key
 }
 
@@ -320,7 +320,7 @@ func TestTermsOfServiceAndExternalAccountBinding(t *testing.T) {
 	t.Parallel()
 	const terms = "https://ca.test/terms"
 	macKey, path := []byte(strings.Repeat("k", 32)), filepath.Join(t.TempDir(), "keys.toml")
-	checkError(t, os.WriteFile(path, fmt.Appendf(nil, "customer-1 = %q\n", encodeBase64URL(macKey)), 0o600))
+	testutil.RequireNoError(t, os.WriteFile(path, fmt.Appendf(nil, "customer-1 = %q\n", encodeBase64URL(macKey)), 0o600))
 	s := startACMEServer(t, testcluster.WithSettings(t, fmt.Sprintf(
 		"[acme]\nterms_of_service = %q\nexternal_account_required = true\nexternal_account_keys_file = %q", terms, path)))
 	checkEqual(t, "termsOfService", s.directory.Meta.TermsOfService, terms)

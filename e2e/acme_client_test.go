@@ -160,7 +160,7 @@ func (r *acmeResponse) decode(t *testing.T, expectedStatus int, result any) *acm
 		t.Fatalf("status %d, expected %d: %s", r.StatusCode, expectedStatus, r.body)
 	}
 	if result != nil {
-		checkError(t, json.Unmarshal(r.body, result))
+		testutil.RequireNoError(t, json.Unmarshal(r.body, result))
 	}
 	return r
 }
@@ -205,7 +205,7 @@ func (s *acmeServer) sendRequest(ctx context.Context, method, url string, header
 func (s *acmeServer) send(t *testing.T, method, url string, header http.Header, body []byte) *acmeResponse {
 	t.Helper()
 	response, err := s.sendRequest(t.Context(), method, url, header, body)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	return response
 }
 
@@ -234,30 +234,30 @@ func (s *acmeServer) newAccount(t *testing.T) *account {
 func (a *account) obtain(t *testing.T, names ...string) *testcluster.Certificate {
 	t.Helper()
 	certificate, err := a.ObtainCertificate(t.Context(), names...)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	return certificate
 }
 
 func (a *account) prepare(t *testing.T, names ...string) *acmeclient.Order {
 	t.Helper()
 	order, err := a.PrepareOrder(t.Context(), names...)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	return order
 }
 
 func (a *account) createOrder(t *testing.T, request acme.OrderRequest) *acmeclient.Order {
 	t.Helper()
 	order, err := a.Client.CreateOrder(t.Context(), a.Account, request)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	return order
 }
 
 // complete validates and finalizes order.
 func (a *account) complete(t *testing.T, order *acmeclient.Order) *testcluster.Certificate {
 	t.Helper()
-	checkError(t, a.Client.Authorize(t.Context(), a.Account, order, a.Solver))
+	testutil.RequireNoError(t, a.Client.Authorize(t.Context(), a.Account, order, a.Solver))
 	certificate, err := a.CompleteOrder(t.Context(), order)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	return certificate
 }
 
@@ -320,12 +320,5 @@ func (s *acmeServer) runInParallel(t *testing.T, checks map[string]func(*testing
 				check(t, &view)
 			})
 		})
-	}
-}
-
-func checkEqual[T comparable](t *testing.T, description string, actual, expected T) {
-	t.Helper()
-	if actual != expected {
-		t.Fatalf("%s: %v, expected %v", description, actual, expected)
 	}
 }

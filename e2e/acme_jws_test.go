@@ -135,7 +135,7 @@ func (s *acmeServer) postRequest(ctx context.Context, by signer, url string, pay
 func (s *acmeServer) post(t *testing.T, by signer, url string, payload any, edits ...func(*signedRequest)) *acmeResponse {
 	t.Helper()
 	response, err := s.postRequest(t.Context(), by, url, payload, edits...)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	return response
 }
 

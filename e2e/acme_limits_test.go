@@ -17,6 +17,7 @@ import (
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/testcluster"
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 func (s *acmeServer) reloadFrontends(t *testing.T, edit func(*config.Cluster)) {
@@ -132,7 +133,7 @@ func TestRateLimits(t *testing.T) {
 	t.Run("blocked names", func(t *testing.T) {
 		owner, path := s.newAccount(t), filepath.Join(t.TempDir(), "names.txt")
 		ready := owner.prepare(t, "www.bank.test")
-		checkError(t, os.WriteFile(path, []byte("bank.test\n"), 0o600))
+		testutil.RequireNoError(t, os.WriteFile(path, []byte("bank.test\n"), 0o600))
 		s.reloadFrontends(t, func(cluster *config.Cluster) { cluster.Policy.BlockedNamesFile = path })
 		s.post(t, owner.signer, s.directory.NewOrder, newOrderRequest("*.bank.test")).checkProblem(t, 400, acme.RejectedIdentifier, "bank.test")
 		_, err := owner.CompleteOrder(t.Context(), ready)
@@ -175,7 +176,7 @@ func TestRepeatedInvalidOrdersDoNotDelayOthers(t *testing.T) {
 	}
 	err := orders.Wait()
 	stopFlood()
-	checkError(t, errors.Join(err, flood.Wait()))
+	testutil.RequireNoError(t, errors.Join(err, flood.Wait()))
 	urls, _ := s.listOrders(t, flooder)
 	checkEqual(t, "stored orders of the repeating account", len(urls), 0)
 }
@@ -208,7 +209,7 @@ func TestProfileChangeKeepsOneTBSCertificatePerSerial(t *testing.T) {
 			checkEqual(t, "profile of the order", order.Profile, certificate.Order.Profile)
 			for _, response := range []*acmeResponse{view.post(t, by, order.Certificate, nil), view.downloadLandmarkForm(t, by, certificate)} {
 				result, err := testcluster.VerifyPEM(verifier, response.body, leaf.DNSNames...)
-				checkError(t, err)
+				testutil.RequireNoError(t, err)
 				checkEqual(t, "TBSCertificate", string(result.Certificate.RawTBSCertificate), string(leaf.RawTBSCertificate))
 			}
 		}

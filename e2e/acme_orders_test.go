@@ -77,7 +77,7 @@ func checkOrderObjects(t *testing.T, s *acmeServer, httpVersion int) {
 func presentChallenge(t *testing.T, owner *account, name string, challenge acme.Challenge) {
 	t.Helper()
 	_, err := owner.Solver.Present(t.Context(), acme.Identifier{Value: name}, challenge.Token, owner.Account.KeyAuthorization(challenge.Token))
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 }
 
 // downloadCertificate waits for the order at url, and verifies that its certificate is for names.
@@ -88,7 +88,7 @@ func (s *acmeServer) downloadCertificate(t *testing.T, owner *account, url strin
 	s.post(t, owner.signer, url, nil).decode(t, http.StatusOK, &order.Order)
 	chain := s.post(t, owner.signer, order.Certificate, nil).decode(t, http.StatusOK, nil).body
 	result, err := testcluster.VerifyPEM(s.NewVerifier(t), chain, names...)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	return &testcluster.Certificate{Result: result, PEM: chain, Order: order}
 }
 
@@ -104,9 +104,9 @@ func checkKeyTypes(t *testing.T, s *acmeServer) {
 	} {
 		owner := owners[index%len(owners)]
 		order := owner.prepare(t, "keys.test")
-		checkError(t, owner.Client.Finalize(t.Context(), owner.Account, order, createCSR(key, "keys.test")))
+		testutil.RequireNoError(t, owner.Client.Finalize(t.Context(), owner.Account, order, createCSR(key, "keys.test")))
 		certificate := s.downloadCertificate(t, owner, order.URL, "keys.test")
-		checkError(t, acmeclient.CheckCertificate(certificate.Certificate, []string{"keys.test"}, testutil.Must(x509.MarshalPKIXPublicKey(key.Public()))))
+		testutil.RequireNoError(t, acmeclient.CheckCertificate(certificate.Certificate, []string{"keys.test"}, testutil.Must(x509.MarshalPKIXPublicKey(key.Public()))))
 		s.post(t, signer{key: key}, s.directory.RevokeCert, newRevocationRequest(certificate, 0)).decode(t, http.StatusOK, nil)
 	}
 }
@@ -115,7 +115,7 @@ func checkLargestOrder(t *testing.T, s *acmeServer) {
 	label := strings.Repeat("a", 60)
 	owner, names := s.newAccount(t), listNames(100, strings.Repeat(label+".", 3)+"test")
 	order := owner.prepare(t, names...)
-	checkError(t, owner.Client.Finalize(t.Context(), owner.Account, order, createCSR(testutil.Must(mldsa.GenerateKey(mldsa.MLDSA87())), names...)))
+	testutil.RequireNoError(t, owner.Client.Finalize(t.Context(), owner.Account, order, createCSR(testutil.Must(mldsa.GenerateKey(mldsa.MLDSA87())), names...)))
 	certificate := s.downloadCertificate(t, owner, order.URL, names...)
 	s.post(t, owner.signer, s.directory.RevokeCert, newRevocationRequest(certificate, 0)).decode(t, http.StatusOK, nil)
 }
@@ -146,7 +146,7 @@ func checkCSRForms(t *testing.T, s *acmeServer) {
 		{DNSNames: []string{"a.form.test", "b.form.test"}, Subject: pkix.Name{CommonName: "a.form.test", Organization: []string{"Unverified"}}, ExtraExtensions: []pkix.Extension{isCA}},
 	} {
 		order := owner.prepare(t, "a.form.test", "b.form.test")
-		checkError(t, owner.Client.Finalize(t.Context(), owner.Account, order, testutil.Must(x509.CreateCertificateRequest(rand.Reader, &template, key))))
+		testutil.RequireNoError(t, owner.Client.Finalize(t.Context(), owner.Account, order, testutil.Must(x509.CreateCertificateRequest(rand.Reader, &template, key))))
 		if leaf := s.downloadCertificate(t, owner, order.URL, "a.form.test", "b.form.test").Certificate; leaf.IsCA || len(leaf.Subject.Names) > 0 {
 			t.Errorf("the certificate has the subject %q and cA %v", leaf.Subject, leaf.IsCA)
 		}
@@ -252,7 +252,7 @@ func checkDownloadFormats(t *testing.T, s *acmeServer) {
 func (s *acmeServer) fetchEvidence(t *testing.T, certificate *testcluster.Certificate) (report frontend.EvidenceReport) {
 	t.Helper()
 	output := runProgram(t, "", s.Program, "admin", "evidence", "--config", s.GetNode("frontend-2").ConfigFile, "--serial", formatSerial(certificate))
-	checkError(t, json.Unmarshal([]byte(output), &report))
+	testutil.RequireNoError(t, json.Unmarshal([]byte(output), &report))
 	return report
 }
 

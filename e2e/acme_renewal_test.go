@@ -180,7 +180,7 @@ func checkRevocationByAccount(t *testing.T, s *acmeServer) {
 	// An account has not shown that it holds the key, so its report blocks nothing.
 	s.revoke(t, owner.signer, certificate, reasonKeyCompromise).decode(t, http.StatusOK, nil)
 	s.waitUntilRevoked(t, certificate, reasonKeyCompromise)
-	checkError(t, finalizeWithKey(t.Context(), owner.Subscriber, certificate.Key))
+	testutil.RequireNoError(t, finalizeWithKey(t.Context(), owner.Subscriber, certificate.Key))
 }
 
 func checkRevocationByControl(t *testing.T, s *acmeServer) {
@@ -199,7 +199,7 @@ func checkRevocationByControl(t *testing.T, s *acmeServer) {
 func checkRevocationByKey(t *testing.T, s *acmeServer) {
 	owner, other := s.newAccount(t), s.newAccount(t)
 	certificate, order := owner.obtain(t, "key.revoke.test"), other.prepare(t, "same.revoke.test")
-	checkError(t, other.Client.Finalize(t.Context(), other.Account, order, createCSR(certificate.Key, "same.revoke.test")))
+	testutil.RequireNoError(t, other.Client.Finalize(t.Context(), other.Account, order, createCSR(certificate.Key, "same.revoke.test")))
 	sameKey := s.downloadCertificate(t, other, order.URL, "same.revoke.test")
 
 	s.revoke(t, signer{key: certificate.Key}, certificate, reasonKeyCompromise).decode(t, http.StatusOK, nil)

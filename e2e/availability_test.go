@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/testcluster"
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 // obtainCertificate runs one order, and repeats a request after a 503.
@@ -15,7 +16,7 @@ func obtainCertificate(t *testing.T, subscriber *testcluster.Subscriber, name st
 	defer cancel()
 	subscriber.Client.Retry = true
 	certificate, err := subscriber.ObtainCertificate(ctx, name)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	return certificate
 }
 
@@ -30,7 +31,7 @@ func TestIssuanceNeedsThreeMirrors(t *testing.T) {
 	subscriber := cluster.NewSubscriber(t)
 	subscriber.Client.Retry = true
 	order, err := subscriber.PrepareOrder(t.Context(), "outage.test")
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	cluster.KillNodes("mirror-3")
 	type outcome struct {
 		certificate *testcluster.Certificate
@@ -47,7 +48,7 @@ func TestIssuanceNeedsThreeMirrors(t *testing.T) {
 	case <-time.After(8 * time.Second): // Longer than a frontend holds a request.
 	}
 	published, err := testcluster.FetchCheckpoint(t.Context(), cluster.LogURL)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	if published.Size != uint64(len(certificates)) {
 		t.Fatalf("with 3 mirrors stopped the published log has %d entries, expected %d", published.Size, len(certificates))
 	}
@@ -55,7 +56,7 @@ func TestIssuanceNeedsThreeMirrors(t *testing.T) {
 	cluster.StartNodes("mirror-1") // It missed part of the load.
 	select {
 	case resumed := <-outcomes:
-		checkError(t, resumed.err)
+		testutil.RequireNoError(t, resumed.err)
 		certificates = append(certificates, resumed.certificate, obtainCertificate(t, subscriber, "recovered.test"))
 	case <-time.After(testcluster.Timeout):
 		t.Fatal("the waiting order did not complete after a third mirror returned")

@@ -27,10 +27,10 @@ func TestRestoreFromBackupCannotFork(t *testing.T) {
 	lost := cluster.ListNames(config.RoleSequencer, config.RoleShard)
 	cluster.KillNodes(lost...)
 	for _, name := range lost {
-		checkError(t, os.RemoveAll(cluster.GetNode(name).DataDirectory))
+		testutil.RequireNoError(t, os.RemoveAll(cluster.GetNode(name).DataDirectory))
 	}
 	for _, name := range []string{"sequencer-1", "shard-1-1"} {
-		checkError(t, os.Mkdir(cluster.GetNode(name).DataDirectory, 0o700))
+		testutil.RequireNoError(t, os.Mkdir(cluster.GetNode(name).DataDirectory, 0o700))
 		runProgram(t, cluster.GetNode(name).DataDirectory, "tar", "-xf", filepath.Join(backups, name+".tar"))
 	}
 

@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"testing"
 
 	"heliotrope.example/mtca/internal/sim/chaos"
@@ -26,8 +25,8 @@ func runSimulator(t *testing.T, report any, arguments ...string) {
 		t.Fatalf("%s: %v\n%s", command, err, output)
 	}
 	encoded, err := os.ReadFile(path)
-	checkError(t, err)
-	checkError(t, json.Unmarshal(encoded, report))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, json.Unmarshal(encoded, report))
 }
 
 func TestMixedLoad(t *testing.T) {
@@ -58,15 +57,9 @@ func TestMixedLoad(t *testing.T) {
 	}
 }
 
-// selectCPU returns a CPU on which this process may run, for taskset.
-func selectCPU(t *testing.T) string {
-	testutil.RequireProgram(t, "taskset")
-	return regexp.MustCompile(`Cpus_allowed_list:.*?(\d+)\n`).FindStringSubmatch(readText(t, "/proc/self/status"))[1]
-}
-
 func runScenario(t *testing.T, name string, flags ...string) {
 	scenario, err := chaos.NewScenario(name, chaos.ScenarioOptions{Short: true})
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	if scenario.Demand == nil {
 		t.Parallel()
 	} else {

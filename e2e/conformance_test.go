@@ -6,11 +6,13 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 func TestConformancePageNamesExistingTests(t *testing.T) {
 	var sources strings.Builder
-	checkError(t, filepath.WalkDir("..", func(path string, _ fs.DirEntry, err error) error {
+	testutil.RequireNoError(t, filepath.WalkDir("..", func(path string, _ fs.DirEntry, err error) error {
 		if strings.HasSuffix(path, "_test.go") {
 			sources.WriteString(readText(t, path))
 		}

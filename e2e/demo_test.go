@@ -23,7 +23,7 @@ func TestDemo(t *testing.T) {
 	demo, err := devcluster.StartProcess([]string{
 		"../scripts/run-demo.sh", program, directory, strconv.Itoa(basePort), strconv.Itoa(basePort + testcluster.FreePortOffset),
 	}, logPath)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	defer demo.Stop(testcluster.Timeout)
 	testutil.WaitUntil(t, testcluster.Timeout, func() error {
 		if output := readText(t, logPath); !strings.HasSuffix(output, "\nCtrl-C stops the cluster.\n") {

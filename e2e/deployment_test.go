@@ -18,25 +18,6 @@ import (
 	"heliotrope.example/mtca/internal/testutil"
 )
 
-// runProgram runs an external program in directory, fails the test unless it succeeds, and returns all its output.
-func runProgram(t *testing.T, directory, program string, arguments ...string) string {
-	t.Helper()
-	command := exec.CommandContext(t.Context(), testutil.RequireProgram(t, program), arguments...)
-	command.Dir = directory
-	output, err := command.CombinedOutput()
-	if err != nil {
-		t.Fatalf("%s: %v\n%s", command, err, output)
-	}
-	return string(output)
-}
-
-func readText(t *testing.T, path string) string {
-	t.Helper()
-	content, err := os.ReadFile(path)
-	checkError(t, err)
-	return string(content)
-}
-
 func TestDeploymentPage(t *testing.T) {
 	t.Parallel()
 	for _, program := range []string{"ip", "nsenter", "unbound"} {
@@ -49,15 +30,15 @@ func TestDeploymentPage(t *testing.T) {
 	}
 
 	archive := t.TempDir() // It has the layout of an unpacked release archive.
-	checkError(t, os.CopyFS(filepath.Join(archive, "deploy"), os.DirFS("../deploy")))
-	checkError(t, os.Symlink(testcluster.BuildProgram(t, "mtca"), filepath.Join(archive, "mtca")))
+	testutil.RequireNoError(t, os.CopyFS(filepath.Join(archive, "deploy"), os.DirFS("../deploy")))
+	testutil.RequireNoError(t, os.Symlink(testcluster.BuildProgram(t, "mtca"), filepath.Join(archive, "mtca")))
 	var script strings.Builder
 	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(readText(t, "../docs/deployment.md"), -1) {
 		script.WriteString(block[1])
 	}
-	checkError(t, os.WriteFile(filepath.Join(archive, "page.sh"), []byte(script.String()), 0o644))
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(archive, "page.sh"), []byte(script.String()), 0o644))
 	runner, err := filepath.Abs("testdata/run-in-network.sh")
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	if output := runProgram(t, archive, "unshare", append(isolation, runner, "page.sh")...); !strings.Contains(output, "standalone.pem: valid") {
 		t.Fatalf("the page's commands verified no certificate:\n%s", output)
 	}
@@ -68,7 +49,7 @@ func TestKubernetesClusterFileIsAccepted(t *testing.T) {
 	directory := t.TempDir()
 	runProgram(t, "..", testcluster.BuildProgram(t, "mtca"), "init", "--cluster", "deploy/kubernetes/cluster.toml", "--out", directory)
 	settings, err := config.LoadNode(filepath.Join(directory, "frontend-2", "node.toml"))
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	if expected := (config.Listen{Public: ":8080", Internal: ":7400", Status: ":8400"}); settings.Listen != expected {
 		t.Errorf("frontend-2 listens on %+v, but the manifests use %+v", settings.Listen, expected)
 	}
@@ -78,7 +59,7 @@ func TestSystemdUnitIsValid(t *testing.T) {
 	t.Parallel()
 	unit := strings.ReplaceAll(readText(t, "../deploy/systemd/mtca@.service"), "/usr/local/bin/mtca", testcluster.BuildProgram(t, "mtca"))
 	directory := t.TempDir()
-	checkError(t, os.WriteFile(filepath.Join(directory, "mtca@.service"), []byte(unit), 0o644))
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "mtca@.service"), []byte(unit), 0o644))
 	if output := runProgram(t, directory, "systemd-analyze", "verify", "./mtca@.service"); strings.Contains(output, "mtca@") {
 		t.Error(output)
 	}
@@ -87,7 +68,7 @@ func TestSystemdUnitIsValid(t *testing.T) {
 func TestShellScriptsPassShellcheck(t *testing.T) {
 	t.Parallel()
 	scripts, err := filepath.Glob("../scripts/*.sh")
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	runProgram(t, ".", "shellcheck", append(scripts, "../.ci/run", "testdata/run-in-network.sh")...)
 }
 
@@ -100,10 +81,10 @@ func TestAlertRulesFire(t *testing.T) {
 func fetchMetrics(t *testing.T, node devcluster.Node) string {
 	t.Helper()
 	response, err := http.Get(strings.TrimSuffix(node.StatusURL, "status") + "metrics")
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	defer response.Body.Close()
 	exposition, err := io.ReadAll(response.Body)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	return string(exposition)
 }
 

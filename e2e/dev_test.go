@@ -30,7 +30,7 @@ func TestDevDescribesItsNodes(t *testing.T) {
 		}
 	}
 	var statuses []nodeapi.Status
-	checkError(t, json.Unmarshal([]byte(cluster.RunCommand("status", "--data-dir", cluster.Directory, "--wait=1m", "--json")), &statuses))
+	testutil.RequireNoError(t, json.Unmarshal([]byte(cluster.RunCommand("status", "--data-dir", cluster.Directory, "--wait=1m", "--json")), &statuses))
 	leaderCounts := map[string]int{}
 	for index, node := range cluster.Nodes {
 		if status := statuses[index]; status.PID != node.PID || status.Name != node.Name || status.Group != node.Group {
@@ -40,7 +40,7 @@ func TestDevDescribesItsNodes(t *testing.T) {
 		}
 		for _, path := range []string{"/ready", "/metrics", "/debug/pprof/", "/debug/pprof/heap"} {
 			response, err := http.Get(strings.TrimSuffix(node.StatusURL, "/status") + path)
-			checkError(t, err)
+			testutil.RequireNoError(t, err)
 			response.Body.Close()
 			if response.StatusCode != http.StatusOK {
 				t.Errorf("%s answers %s with %s", node.Name, path, response.Status)

@@ -30,14 +30,14 @@ func recordFaultRun(t *testing.T, procedure func(*faultRun), workloadFlags ...st
 	config.DevFlags = []string{"--shards=1", fmt.Sprint("--base-port=", basePort), fmt.Sprint("--http01-port=", basePort+testcluster.FreePortOffset)}
 	defaults := []string{"--rate=100", "--accounts=20", "--warm-up=1s", "--retry", "--order-timeout=15s", "--fail-fraction=0.01"}
 	_, err := kong.Must(&config.Workload).Parse(slices.Concat(defaults, workloadFlags))
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	config.Procedure = func(controls *chaos.Controls) {
 		run := &faultRun{controls, t}
 		run.waitForEntries(1)
 		procedure(run)
 	}
 	result, err := chaos.Run(t.Context(), config)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	return result
 }
 
@@ -45,7 +45,7 @@ func recordFaultRun(t *testing.T, procedure func(*faultRun), workloadFlags ...st
 func requireEveryPromise(t *testing.T, result *chaos.Result) {
 	t.Helper()
 	if err := (chaos.Scenario{}).Evaluate(result, false); err != nil {
-		checkError(t, result.WriteText(t.Output()))
+		testutil.RequireNoError(t, result.WriteText(t.Output()))
 		t.Fatal(err)
 	}
 	requireAudit(t, result)
@@ -69,21 +69,21 @@ func requireAudit(t *testing.T, result *chaos.Result) {
 func (r *faultRun) injectFault(kind string, targets ...string) *chaos.ActiveFault {
 	r.t.Helper()
 	fault, err := r.InjectFault(r.t.Context(), kind, targets...)
-	checkError(r.t, err)
+	testutil.RequireNoError(r.t, err)
 	return fault
 }
 
 func (r *faultRun) repairFaults(faults ...*chaos.ActiveFault) {
 	r.t.Helper()
 	for _, fault := range faults {
-		checkError(r.t, fault.Repair())
+		testutil.RequireNoError(r.t, fault.Repair())
 	}
 }
 
 // waitUntilIssuing waits for the recovery, and then for new entries.
 func (r *faultRun) waitUntilIssuing() {
 	r.t.Helper()
-	checkError(r.t, r.WaitUntilRecovered(r.t.Context()))
+	testutil.RequireNoError(r.t, r.WaitUntilRecovered(r.t.Context()))
 	r.waitForEntries(50)
 }
 

@@ -57,9 +57,9 @@ func createFixtureAccount(t *testing.T, cluster *testcluster.Cluster, domain str
 	registerAccount(t, subscriber, key)
 	getPath := func(url string) string { return strings.TrimPrefix(url, getACMEOrigin(cluster)) }
 	encodedKey, err := x509.MarshalECPrivateKey(key)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	unfinished, err := subscriber.PrepareOrder(t.Context(), "unfinished."+domain)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	account := fixtureAccount{Key: encodedKey, Path: getPath(subscriber.Account.URL), UnfinishedOrderPath: getPath(unfinished.URL)}
 	for _, label := range []string{"valid", "revoked"} {
 		name := label + "." + domain
@@ -76,14 +76,14 @@ func createFixtureAccount(t *testing.T, cluster *testcluster.Cluster, domain str
 
 func writeFixture(t *testing.T, path, directory string, contents fixtureContents) {
 	text, err := json.Marshal(contents)
-	checkError(t, err)
-	checkError(t, os.WriteFile(filepath.Join(directory, fixtureContentsFile), text, 0o644))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, fixtureContentsFile), text, 0o644))
 	tarPath := filepath.Join(t.TempDir(), "fixture.tar")
 	runProgram(t, directory, "tar", "--create", "--file", tarPath, "--owner=0", "--group=0", "--numeric-owner",
 		"--exclude=internal*", "--exclude=public.*", "--exclude=tls-root.*", "--exclude=admin.token",
 		"--exclude=node.log", "--exclude=dev.log", ".")
 	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBestCompression))
-	checkError(t, err)
-	checkError(t, os.MkdirAll(filepath.Dir(path), 0o755))
-	checkError(t, os.WriteFile(path, encoder.EncodeAll([]byte(readText(t, tarPath)), nil), 0o644))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, os.MkdirAll(filepath.Dir(path), 0o755))
+	testutil.RequireNoError(t, os.WriteFile(path, encoder.EncodeAll([]byte(readText(t, tarPath)), nil), 0o644))
 }

@@ -106,27 +106,27 @@ func TestFixturesOpen(t *testing.T) {
 func installFixture(t *testing.T, cluster *testcluster.Cluster, path string) (contents fixtureContents) {
 	cluster.Child.Stop()
 	for _, node := range cluster.Nodes {
-		checkError(t, os.RemoveAll(node.DataDirectory))
+		testutil.RequireNoError(t, os.RemoveAll(node.DataDirectory))
 	}
 	archive, err := zstd.NewReader(strings.NewReader(readText(t, path)))
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	defer archive.Close()
 	command := exec.CommandContext(t.Context(), "tar", "--extract", "--touch", "--file=-", "--directory", cluster.Directory)
 	command.Stdin = archive
 	if output, err := command.CombinedOutput(); err != nil {
 		t.Fatalf("extracting %s: %v\n%s", path, err, output)
 	}
-	checkError(t, json.Unmarshal([]byte(readText(t, filepath.Join(cluster.Directory, fixtureContentsFile))), &contents))
+	testutil.RequireNoError(t, json.Unmarshal([]byte(readText(t, filepath.Join(cluster.Directory, fixtureContentsFile))), &contents))
 	return contents
 }
 
 func checkSealedStore(t *testing.T, directory string, expectedRoot mtc.Hash) {
 	store, err := tilestore.Open(tilestore.Options{FS: vfs.Default, Directory: directory})
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	defer store.Close()
 	damaged, checkErr := store.Check(t.Context(), func(uint64) {})
 	entries, readErr := store.ReadEntries(0, store.Size())
-	checkError(t, errors.Join(checkErr, readErr))
+	testutil.RequireNoError(t, errors.Join(checkErr, readErr))
 	if root := mtc.HashLeaves(tilestore.HashEntries(entries)); root != expectedRoot || len(damaged) > 0 {
 		t.Errorf("the sealed store has root %v and the damaged segments %v, expected root %v", root, damaged, expectedRoot)
 	}
@@ -135,18 +135,18 @@ func checkSealedStore(t *testing.T, directory string, expectedRoot mtc.Hash) {
 // checkStoredAccount finds an account by its key, reads its orders and certificates, and returns its subscriber.
 func checkStoredAccount(t *testing.T, cluster *testcluster.Cluster, account fixtureAccount) *testcluster.Subscriber {
 	key, err := x509.ParseECPrivateKey(account.Key)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	subscriber, origin := cluster.NewSubscriber(t), getACMEOrigin(cluster)
 	if registerAccount(t, subscriber, key); subscriber.Account.URL != origin+account.Path {
 		t.Fatalf("the key belongs to the account %s, expected %s", subscriber.Account.URL, account.Path)
 	}
 	fetchOrder := func(path string) (order acme.Order) {
 		_, err := subscriber.Client.Post(t.Context(), subscriber.Account, origin+path, nil, &order)
-		checkError(t, err)
+		testutil.RequireNoError(t, err)
 		for _, url := range order.Authorizations {
 			var authorization acme.Authorization
 			_, err := subscriber.Client.Post(t.Context(), subscriber.Account, url, nil, &authorization)
-			if checkError(t, err); authorization.Status != acme.StatusValid && authorization.Status != acme.StatusExpired {
+			if testutil.RequireNoError(t, err); authorization.Status != acme.StatusValid && authorization.Status != acme.StatusExpired {
 				t.Errorf("the authorization %s is %s, expected valid or expired", url, authorization.Status)
 			}
 		}
@@ -166,7 +166,7 @@ func checkStoredAccount(t *testing.T, cluster *testcluster.Cluster, account fixt
 				t.Errorf("the issuance record of %s lacks %q:\n%s", certificate.Name, expected, evidence)
 			}
 		}
-		checkError(t, checkStoredCertificate(cluster, certificate))
+		testutil.RequireNoError(t, checkStoredCertificate(cluster, certificate))
 	}
 	return subscriber
 }
@@ -174,9 +174,9 @@ func checkStoredAccount(t *testing.T, cluster *testcluster.Cluster, account fixt
 func registerAccount(t *testing.T, subscriber *testcluster.Subscriber, key *ecdsa.PrivateKey) {
 	var err error
 	subscriber.Account, err = acmeclient.NewAccount(key)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	_, err = subscriber.Client.Register(t.Context(), subscriber.Account, acme.AccountRequest{TermsOfServiceAgreed: true})
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 }
 
 // checkStoredCertificate checks the entry, batch record, landmark and revocation of a certificate. It uses the look-up
@@ -208,7 +208,7 @@ func checkStoredCertificate(cluster *testcluster.Cluster, expected fixtureCertif
 func checkLogContinues(t *testing.T, cluster *testcluster.Cluster, subscriber *testcluster.Subscriber, stored mtc.Checkpoint) {
 	// Today may be outside the validity period of the stored CA certificate, which Verify checks after the proof.
 	if _, err := subscriber.ObtainCertificate(t.Context(), "after-upgrade.test"); !errors.Is(err, verify.ErrValidity) {
-		checkError(t, err)
+		testutil.RequireNoError(t, err)
 	}
 	var current mtc.Checkpoint
 	testutil.WaitUntil(t, testcluster.Timeout, func() error {
@@ -218,9 +218,9 @@ func checkLogContinues(t *testing.T, cluster *testcluster.Cluster, subscriber *t
 		return nil
 	})
 	client, err := logclient.New(cluster.LogURL, nil)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	hashes, err := client.NewTree(current).HashSubtrees(t.Context(), mtc.Subtree{End: stored.Size})
-	if checkError(t, err); hashes[0] != stored.Root {
+	if testutil.RequireNoError(t, err); hashes[0] != stored.Root {
 		t.Errorf("the first %d entries have root %v, expected %v", stored.Size, hashes[0], stored.Root)
 	}
 }

@@ -84,7 +84,7 @@ func TestIncidentFullDisks(t *testing.T) {
 	}
 	script := filepath.Join(t.TempDir(), "script")
 	// The power loss would expose a cosignature for entries that a mirror failed to store.
-	checkError(t, os.WriteFile(script, []byte(`
+	testutil.RequireNoError(t, os.WriteFile(script, []byte(`
 		full-disk sequencer:leader,shard:leader 4s
 		full-disk mirror-1,mirror-2,mirror-3 6s
 		power-loss mirror 0s
@@ -155,7 +155,7 @@ func TestIncidentConcurrentFinalizationAndFrontendCrash(t *testing.T) {
 		survivor := r.newSubscriber(1, nil)
 		subscribers := []*testcluster.Subscriber{r.newSubscriber(0, survivor), r.newSubscriber(1, survivor)}
 		order, err := survivor.PrepareOrder(t.Context(), "concurrent.test")
-		checkError(t, err)
+		testutil.RequireNoError(t, err)
 
 		outage := r.injectFault("pause", "mirror") // It keeps the order in the status processing.
 		ctx, cancel := context.WithCancel(t.Context())
@@ -177,9 +177,9 @@ func TestIncidentConcurrentFinalizationAndFrontendCrash(t *testing.T) {
 		waitForStatus(acme.StatusValid)
 
 		download, err := survivor.Client.DownloadCertificate(t.Context(), survivor.Account, order.Certificate, acme.MediaTypeChain)
-		checkError(t, err)
+		testutil.RequireNoError(t, err)
 		result, err := testcluster.VerifyPEM((&testcluster.Cluster{Endpoints: r.Endpoints}).NewVerifier(t), download.PEM, "concurrent.test")
-		checkError(t, err)
+		testutil.RequireNoError(t, err)
 		// Only the certified key is recorded, so a leaf for the other one has no order.
 		r.History.Write(history.Record{Order: &history.Order{Step: history.StepDownload, Key: history.ComputeDigest(result.Certificate.RawSubjectPublicKeyInfo)}})
 	}))
@@ -215,16 +215,16 @@ func TestIncidentFormerLeaderAfterDeactivation(t *testing.T) {
 		isolated := r.newSubscriber(0, nil)
 		majority := r.newSubscriber(1, isolated)
 		order, err := isolated.PrepareOrder(t.Context(), "deactivated.test")
-		checkError(t, err)
+		testutil.RequireNoError(t, err)
 		csr, _, err := testkey.CreateCSR(testutil.Must(testkey.NewFactory().DeriveKey(testkey.P256, [32]byte{1})), []string{"deactivated.test"})
-		checkError(t, err)
+		testutil.RequireNoError(t, err)
 
 		// The leader is paused until the deactivation is complete, so that it resumes in the belief that it leads.
 		paused := r.injectFault("pause", "shard:leader")
 		partition := r.injectFault("partition", paused.Nodes[0].Name, "frontend-1")
 		_, err = majority.Client.Post(t.Context(), majority.Account, majority.Account.URL, acme.AccountRequest{Status: acme.StatusDeactivated}, nil)
 		if problem, ok := errors.AsType[*acme.Problem](err); !ok || problem.Type != acme.Unauthorized { // A retry may find it done.
-			checkError(t, err)
+			testutil.RequireNoError(t, err)
 		}
 		r.repairFaults(paused)
 

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 // listAnchors returns the fragment identifiers that GitHub gives the headings of a Markdown page.
@@ -20,7 +22,7 @@ func listAnchors(page string) (anchors []string) {
 
 func TestManualLinksResolve(t *testing.T) {
 	pages, err := filepath.Glob("../docs/*.md")
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	relativeLink := regexp.MustCompile(`\]\(([\w./-]*)(?:#([\w-]+))?\)`)
 	for _, page := range append(pages, "../README.md", "../CONTRIBUTING.md") {
 		for _, link := range relativeLink.FindAllStringSubmatch(readText(t, page), -1) {

@@ -27,19 +27,19 @@ func TestMirrorsRecoverFromOldEmptyAndDamagedDisksWithoutNewOrders(t *testing.T)
 	origin := cluster.WaitUntilLogged(certificates).Origin
 	getDirectory := func(name string) string { return cluster.GetNode(name).DataDirectory }
 	backup := filepath.Join(t.TempDir(), "backup")
-	checkError(t, os.CopyFS(backup, os.DirFS(getDirectory("mirror-1"))))
+	testutil.RequireNoError(t, os.CopyFS(backup, os.DirFS(getDirectory("mirror-1"))))
 	certificates = append(certificates, obtainCertificate(t, subscriber, "second.test"))
 	cluster.WaitUntilLogged(certificates)
 
 	names := []string{"mirror-1", "mirror-2", "mirror-3"}
 	cluster.KillNodes(names...)
-	checkError(t, os.RemoveAll(getDirectory("mirror-1")))
-	checkError(t, os.CopyFS(getDirectory("mirror-1"), os.DirFS(backup)))
-	checkError(t, os.RemoveAll(getDirectory("mirror-2")))
+	testutil.RequireNoError(t, os.RemoveAll(getDirectory("mirror-1")))
+	testutil.RequireNoError(t, os.CopyFS(getDirectory("mirror-1"), os.DirFS(backup)))
+	testutil.RequireNoError(t, os.RemoveAll(getDirectory("mirror-2")))
 	tailPath := filepath.Join(getDirectory("mirror-3"), mtc.OriginHash(origin), "tiles", "tail")
 	tail := testutil.Must(os.ReadFile(tailPath))
 	tail[len(tail)-10] ^= 1
-	checkError(t, os.WriteFile(tailPath, tail, 0o600))
+	testutil.RequireNoError(t, os.WriteFile(tailPath, tail, 0o600))
 	cluster.StartNodes(names...)
 	checkOneEntryPerCertificate(t, cluster, certificates)
 }
@@ -83,8 +83,8 @@ func TestDiscardPendingReleasesMirrorFromAbandonedBranch(t *testing.T) {
 	logURL := cluster.Mirrors[0].LogURL
 	submissionURL := strings.TrimSuffix(logURL, "/"+path.Base(logURL))
 	response, err := http.Post(submissionURL+mirrorapi.PathAddCheckpoint, mirrorapi.ContentTypeText, bytes.NewReader(request.Marshal()))
-	checkError(t, err)
-	checkError(t, response.Body.Close())
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, response.Body.Close())
 
 	certificates = append(certificates, obtainCertificate(t, subscriber, "second.test"), obtainCertificate(t, subscriber, "third.test"))
 	if served, err := testcluster.FetchCheckpoint(t.Context(), logURL); err != nil || served.Size != 1 {
@@ -107,7 +107,7 @@ func TestMirrorOfAnotherOperatorJoinsTheLog(t *testing.T) {
 		"--ca-url", strings.TrimSuffix(cluster.LogURL, "/1"), "--listen", address, "--status-listen", fmt.Sprint("127.0.0.1:", port+1), "--out", directory)
 	process, err := devcluster.StartProcess([]string{testcluster.BuildProgram(t, "mtca"), "serve", "--config", filepath.Join(directory, "node.toml")},
 		filepath.Join(directory, "log"))
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	defer process.Stop(testcluster.Timeout)
 
 	// The CA's operator appends the printed lines to the cluster file, as the successor of the first mirror.
@@ -117,7 +117,7 @@ func TestMirrorOfAnotherOperatorJoinsTheLog(t *testing.T) {
 	for _, name := range sequencers {
 		clusterPath := testutil.Must(config.LoadNode(cluster.GetNode(name).ConfigFile)).Files.Cluster
 		text := fmt.Appendf(testutil.Must(os.ReadFile(clusterPath)), "\n[[mirrors]]\nurl = \"http://%s\"\nfrom = 2200-01-01T00:00:00Z\n%s", address, identity)
-		checkError(t, os.WriteFile(clusterPath, bytes.Replace(text, []byte("[[mirrors]]\n"), []byte("[[mirrors]]\nuntil = 2200-01-01T00:00:00Z\n"), 1), 0o600))
+		testutil.RequireNoError(t, os.WriteFile(clusterPath, bytes.Replace(text, []byte("[[mirrors]]\n"), []byte("[[mirrors]]\nuntil = 2200-01-01T00:00:00Z\n"), 1), 0o600))
 	}
 	cluster.StartNodes(sequencers...)
 	testutil.WaitUntil(t, testcluster.Timeout, func() error {

@@ -14,6 +14,7 @@ import (
 	"heliotrope.example/mtca/internal/devcluster"
 	"heliotrope.example/mtca/internal/provision"
 	"heliotrope.example/mtca/internal/testcluster"
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 // The tests in this file follow docs/runbook.md under a load whose subscribers give up at the first error.
@@ -22,16 +23,16 @@ import (
 func updateCluster(t *testing.T, cluster *testcluster.Cluster, edit func(*config.Cluster)) {
 	t.Helper()
 	settings, err := config.LoadCluster(filepath.Join(cluster.Directory, provision.RecordFile))
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	edit(settings)
 	text, err := settings.Marshal()
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	path := filepath.Join(t.TempDir(), "cluster.toml")
-	checkError(t, os.WriteFile(path, text, 0o644))
+	testutil.RequireNoError(t, os.WriteFile(path, text, 0o644))
 	cluster.RunCommand("init", "--cluster", path, "--out", cluster.Directory, "--update")
 
 	updated, err := devcluster.DescribeCluster(settings, cluster.Directory, cluster.Program)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	for index, node := range updated.Nodes {
 		if slices.Contains(cluster.ListNames(), node.Name) {
 			updated.Nodes[index].PID = cluster.GetNode(node.Name).PID
@@ -122,7 +123,7 @@ func TestReplaceMachinesUnderLoad(t *testing.T) {
 	for _, group := range []string{"sequencer", "shard-1"} {
 		dead := cluster.GetNode(cluster.WaitForLeader(group))
 		cluster.KillNodes(dead.Name)
-		checkError(t, os.RemoveAll(dead.DataDirectory))
+		testutil.RequireNoError(t, os.RemoveAll(dead.DataDirectory))
 		load.WaitForProgress()
 
 		updateCluster(t, cluster, func(settings *config.Cluster) {
@@ -172,14 +173,14 @@ func TestRotateInternalTLSUnderLoad(t *testing.T) {
 	load := cluster.StartLoad(t, false)
 	rootsPath := filepath.Join(cluster.Directory, "reader-1", "internal-roots.pem")
 	oldRoots, err := os.ReadFile(rootsPath)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	for _, step := range []string{"add-root", "renew", "retire-roots"} {
 		cluster.RunCommand("admin", "rotate-tls", "--dir", cluster.Directory, step)
 		reloadNodes(t, cluster, cluster.ListNames()...)
 		load.WaitForProgress()
 	}
 	newRoots, err := os.ReadFile(rootsPath)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	if bytes.Contains(newRoots, oldRoots) {
 		t.Fatalf("%s still holds the old root", rootsPath)
 	}

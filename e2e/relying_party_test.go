@@ -47,10 +47,10 @@ func TestTorchwoodReadsEveryCopyOfTheLog(t *testing.T) {
 	for url, cosigners := range required {
 		fetcher := testutil.Must(torchwood.NewTileFetcher(url))
 		note, err := fetcher.ReadEndpoint(t.Context(), "checkpoint")
-		checkError(t, err)
+		testutil.RequireNoError(t, err)
 		checkpoint, _, err := torchwood.VerifyCheckpoint(note,
 			torchwood.ThresholdPolicy(3, torchwood.OriginPolicy(expected.Origin), trustCosigner(policy.CAVerifier()), cosigners))
-		checkError(t, err)
+		testutil.RequireNoError(t, err)
 
 		client := testutil.Must(torchwood.NewClient(fetcher))
 		var leafHashes []mtc.Hash
@@ -123,10 +123,10 @@ func (r relyingParty) checkTLSExamples() {
 	server := exec.Command(r.getPath("tls-server"), "-listen", "127.0.0.1:0", "-key", r.getPath("key.pem"),
 		r.getPath("standalone.pem"), r.getPath("landmark.pem"), r.getPath("previous-landmark.pem"))
 	output := testutil.Must(server.StdoutPipe())
-	checkError(r.t, server.Start())
+	testutil.RequireNoError(r.t, server.Start())
 	defer func() { _, _ = server.Process.Kill(), server.Wait() }()
 	line, err := bufio.NewReader(output).ReadString('\n')
-	checkError(r.t, err)
+	testutil.RequireNoError(r.t, err)
 	address := strings.TrimSpace(strings.TrimPrefix(line, "Listening on "))
 
 	for snapshot, name := range map[string]string{"": "standalone.pem", "old.json": "previous-landmark.pem", "new.json": "landmark.pem"} {
@@ -159,7 +159,7 @@ func (r relyingParty) runMonitor(flags ...string) (exitCode int, sources map[mon
 	sources = map[monitor.Kind][]string{}
 	for line := range bytes.Lines(output) {
 		var event monitor.Event
-		checkError(r.t, json.Unmarshal(line, &event))
+		testutil.RequireNoError(r.t, json.Unmarshal(line, &event))
 		sources[event.Kind] = append(sources[event.Kind], event.Source)
 	}
 	return command.ProcessState.ExitCode(), sources

@@ -36,7 +36,7 @@ func TestRequestCommand(t *testing.T) {
 	t.Run("DNS hook", func(t *testing.T) {
 		testutil.RequireProgram(t, "curl")
 		hook, out := filepath.Join(t.TempDir(), "hook"), t.TempDir()
-		checkError(t, os.WriteFile(hook, []byte(`#!/bin/sh
+		testutil.RequireNoError(t, os.WriteFile(hook, []byte(`#!/bin/sh
 [ "$1" = add ] && method=POST || method=DELETE
 exec curl --fail --silent --noproxy '*' -X $method --data-raw "$3" "`+cluster.DNSControlURL+`/records/$2/TXT"
 `), 0o700))

@@ -4,7 +4,6 @@ import (
 	"crypto/x509"
 	"encoding/json/v2"
 	"fmt"
-	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -28,16 +27,6 @@ func runSequencerCommand(cluster *testcluster.Cluster, command string, flags ...
 	return cluster.RunCommand(append([]string{"admin", command, "--config", cluster.GetNode("sequencer-2").ConfigFile}, flags...)...)
 }
 
-func fetchBody(t *testing.T, client *http.Client, url string) []byte {
-	t.Helper()
-	response, err := client.Get(url)
-	checkError(t, err)
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	checkError(t, err)
-	return body
-}
-
 func waitForCondition(t *testing.T, description string, condition func() bool) {
 	t.Helper()
 	testutil.WaitUntil(t, testcluster.Timeout, func() error {
@@ -58,7 +47,7 @@ func backUpNodes(t *testing.T, cluster *testcluster.Cluster, names []string) (ro
 	backup := t.TempDir()
 	cluster.KillNodes(names...)
 	for _, name := range names {
-		checkError(t, os.CopyFS(filepath.Join(backup, name), os.DirFS(cluster.GetNode(name).DataDirectory)))
+		testutil.RequireNoError(t, os.CopyFS(filepath.Join(backup, name), os.DirFS(cluster.GetNode(name).DataDirectory)))
 	}
 	cluster.StartNodes(names...)
 	cluster.WaitUntilReady()
@@ -66,8 +55,8 @@ func backUpNodes(t *testing.T, cluster *testcluster.Cluster, names []string) (ro
 		cluster.KillNodes(names...)
 		for _, name := range names {
 			directory := cluster.GetNode(name).DataDirectory
-			checkError(t, os.RemoveAll(directory))
-			checkError(t, os.Rename(filepath.Join(backup, name), directory))
+			testutil.RequireNoError(t, os.RemoveAll(directory))
+			testutil.RequireNoError(t, os.Rename(filepath.Join(backup, name), directory))
 		}
 		cluster.StartNodes(names...)
 		waitForCondition(t, "the sequencer halts", func() bool {
@@ -155,7 +144,7 @@ func TestRevocationCommands(t *testing.T) {
 		snapshot, err := verify.LoadSnapshot(snapshotFile)
 		return err == nil && len(snapshot.Revoked) == 1
 	})
-	checkError(t, os.WriteFile(certificateFile, ranged.PEM, 0o600))
+	testutil.RequireNoError(t, os.WriteFile(certificateFile, ranged.PEM, 0o600))
 	checkCommandFails(t, cluster.Program, []string{"verify", "--trust", cluster.TrustConfig, "--snapshot", snapshotFile, certificateFile}, "revoked")
 
 	start := time.Now().Add(time.Hour).Truncate(time.Second)
@@ -164,7 +153,7 @@ func TestRevocationCommands(t *testing.T) {
 	renewalURL := cluster.NewSubscriber(t).Client.Directory.RenewalInfo + "/" + formatCertificateID(renewed)
 	waitForCondition(t, "the renewal information has the window", func() bool {
 		var info acme.RenewalInfo
-		checkError(t, json.Unmarshal(fetchBody(t, client, renewalURL), &info))
+		testutil.RequireNoError(t, json.Unmarshal(fetchBody(t, client, renewalURL), &info))
 		window := info.SuggestedWindow
 		return !window.Start.Before(start) && !window.End.After(start.Add(2*time.Hour)) && info.ExplanationURL == "https://ca.test/incident"
 	})
@@ -181,7 +170,7 @@ func TestReplaceMirror(t *testing.T) {
 	issueCertificates(t, cluster)
 	changeTime, address := time.Now().Add(10*time.Second).Truncate(time.Second), newAddressSource(cluster)
 	id, err := mtc.ParseTrustAnchorID("32473.2.6")
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	updateCluster(t, cluster, func(settings *config.Cluster) {
 		listen := address()
 		settings.Mirrors[0].Until = changeTime
@@ -205,9 +194,9 @@ func TestReplaceMirror(t *testing.T) {
 
 	cluster.KillNodes("mirror-2", "mirror-3")
 	ders, err := verify.DecodeCertificates(obtainCertificate(t, cluster.NewSubscriber(t), "overlap.test").PEM)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	certificate, err := mtc.ParseCertificate(ders[0])
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	var cosigners []string
 	for _, cosignature := range certificate.Proof.Cosignatures {
 		cosigners = append(cosigners, cosignature.CosignerID.String())

@@ -20,9 +20,9 @@ import (
 func replaceFile(t *testing.T, path string, edit func(content string) string) {
 	t.Helper()
 	original, err := os.ReadFile(path)
-	checkError(t, err)
-	checkError(t, os.WriteFile(path, []byte(edit(string(original))), 0o600))
-	t.Cleanup(func() { checkError(t, os.WriteFile(path, original, 0o600)) })
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, os.WriteFile(path, []byte(edit(string(original))), 0o600))
+	t.Cleanup(func() { testutil.RequireNoError(t, os.WriteFile(path, original, 0o600)) })
 }
 
 // checkCommandFails runs program and checks that it exits with code 1 and prints all fragments.
@@ -58,7 +58,7 @@ func TestStartErrorsNameTheCauseAndChangeNothing(t *testing.T) {
 		}
 	}
 	// A start that fails must not even create the data directory.
-	checkError(t, os.RemoveAll(cluster.GetNode("sequencer-1").DataDirectory))
+	testutil.RequireNoError(t, os.RemoveAll(cluster.GetNode("sequencer-1").DataDirectory))
 
 	for _, test := range []struct {
 		name, node string
@@ -73,19 +73,19 @@ func TestStartErrorsNameTheCauseAndChangeNothing(t *testing.T) {
 		{"TLS key of another node", "sequencer-1", copyFiles("sequencer-2", "sequencer-1", "internal.key"), "private key does not match public key"},
 		{"TLS certificate of another role", "sequencer-1", copyFiles("reader-1", "sequencer-1", "internal.key", "internal.pem"), `for the role ["reader"]`},
 		{"key that others can read", "sequencer-1", func(t *testing.T) {
-			checkError(t, os.Chmod(getPath("sequencer-1/signing.key"), 0o644))
-			t.Cleanup(func() { checkError(t, os.Chmod(getPath("sequencer-1/signing.key"), 0o600)) })
+			testutil.RequireNoError(t, os.Chmod(getPath("sequencer-1/signing.key"), 0o644))
+			t.Cleanup(func() { testutil.RequireNoError(t, os.Chmod(getPath("sequencer-1/signing.key"), 0o600)) })
 		}, "has mode 0644"},
 		{"port in use", "sequencer-1", func(t *testing.T) {
 			settings, err := config.LoadNode(cluster.GetNode("sequencer-1").ConfigFile)
-			checkError(t, err)
+			testutil.RequireNoError(t, err)
 			listener, err := net.Listen("tcp", settings.Listen.Internal)
-			checkError(t, err)
+			testutil.RequireNoError(t, err)
 			t.Cleanup(func() { listener.Close() })
 		}, "address already in use"},
 		{"locked data directory", "shard-1-1", func(t *testing.T) {
 			lock, err := exclusive.LockDirectory(cluster.GetNode("shard-1-1").DataDirectory)
-			checkError(t, err)
+			testutil.RequireNoError(t, err)
 			t.Cleanup(func() { lock.Close() })
 		}, "is locked by another running process"},
 		{"data directory of another replica", "shard-1-1", replaceText("shard-1-1/node.toml", "'data'", "'../shard-1-2/data'"), `belongs to another node, shard "shard-1-2"`},

@@ -42,7 +42,7 @@ func openBrowserTab(t *testing.T, chromium, url string) browserTab {
 			}
 		}
 	}()
-	checkError(t, chromedp.Do(ctx, chromedp.Navigate(url)))
+	testutil.RequireNoError(t, chromedp.Do(ctx, chromedp.Navigate(url)))
 	return browserTab{t, ctx}
 }
 
@@ -50,7 +50,7 @@ func openBrowserTab(t *testing.T, chromium, url string) browserTab {
 func (b browserTab) evaluateScript(format string, arguments ...any) string {
 	b.t.Helper()
 	value, err := chromedp.Run(b.ctx, chromedp.Evaluate[string]("String("+fmt.Sprintf(format, arguments...)+")"))
-	checkError(b.t, err)
+	testutil.RequireNoError(b.t, err)
 	return value
 }
 
@@ -95,7 +95,7 @@ func TestStatusPageInChromium(t *testing.T) {
 	})
 
 	checkLookups(t, tab, cluster, certificates[len(certificates)/2])
-	checkError(t, chromedp.Do(tab.ctx, chromedp.EmulateViewport(360, 740)))
+	testutil.RequireNoError(t, chromedp.Do(tab.ctx, chromedp.EmulateViewport(360, 740)))
 	if overflow := tab.evaluateScript("document.documentElement.scrollWidth - document.documentElement.clientWidth"); overflow != "0" {
 		t.Errorf("the page is %s pixels wider than a screen of 360 pixels", overflow)
 	}
@@ -104,7 +104,7 @@ func TestStatusPageInChromium(t *testing.T) {
 
 func checkLookups(t *testing.T, tab browserTab, cluster *testcluster.Cluster, issued *testcluster.Certificate) {
 	certificate, err := mtc.ParseCertificate(issued.Certificate.Raw)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	name, proof := issued.Certificate.DNSNames[0], certificate.Proof.InclusionProof
 	for _, query := range []string{formatSerial(issued), fmt.Sprintf("%X", uint64(issued.Serial)), strings.ReplaceAll(string(issued.PEM), "\n", "\r\n")} {
 		tab.lookUp(query, "Valid In the log", name, "Standalone proof")
@@ -122,7 +122,7 @@ func checkLookups(t *testing.T, tab browserTab, cluster *testcluster.Cluster, is
 
 	directory := t.TempDir()
 	standalonePath, landmarkPath := filepath.Join(directory, "standalone.pem"), filepath.Join(directory, "landmark.pem")
-	checkError(t, os.WriteFile(standalonePath, issued.PEM, 0o600))
+	testutil.RequireNoError(t, os.WriteFile(standalonePath, issued.PEM, 0o600))
 	cluster.RunCommand("build-landmark", "--trust", cluster.TrustConfig, "--out", landmarkPath, standalonePath)
 	tab.lookUp(readText(t, landmarkPath), "Valid In the log", name, "The root is a subtree of landmark")
 

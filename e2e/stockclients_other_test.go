@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -72,7 +71,7 @@ func TestStockClientsWaitForSlowMirrors(t *testing.T) {
 			})
 			chain, _ := obtain(t, cluster, acme.ChallengeHTTP01, names)
 			_, err := testcluster.VerifyPEM(cluster.NewVerifier(t), chain, names...)
-			checkError(t, err)
+			testutil.RequireNoError(t, err)
 		})
 	}
 }
@@ -92,25 +91,25 @@ func obtainWithCryptoACME(t *testing.T, cluster *testcluster.Cluster, _ acme.Cha
 	ctx, webroot := t.Context(), serveWebroot(t, cluster)
 	client := &cryptoacme.Client{Key: generateKey(t), DirectoryURL: cluster.ACMEDirectory, HTTPClient: cluster.NewHTTPClient(t)}
 	_, err := client.Register(ctx, &cryptoacme.Account{}, cryptoacme.AcceptTOS)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	obtain := func() []byte {
 		order, err := client.AuthorizeOrder(ctx, cryptoacme.DomainIDs(names...))
-		checkError(t, err)
+		testutil.RequireNoError(t, err)
 		for _, url := range order.AuthzURLs {
 			authorization, err := client.GetAuthorization(ctx, url)
-			checkError(t, err)
+			testutil.RequireNoError(t, err)
 			for _, challenge := range authorization.Challenges {
 				if challenge.Type == string(acme.ChallengeHTTP01) {
 					writeText(t, filepath.Join(webroot, client.HTTP01ChallengePath(challenge.Token)), testutil.Must(client.HTTP01ChallengeResponse(challenge.Token)))
 					_, err = client.Accept(ctx, challenge)
-					checkError(t, err)
+					testutil.RequireNoError(t, err)
 				}
 			}
 		}
 		_, err = client.WaitOrder(ctx, order.URI)
-		checkError(t, err)
+		testutil.RequireNoError(t, err)
 		chain, _, err := client.CreateOrderCert(ctx, order.FinalizeURL, createCSR(generateKey(t), names...), true)
-		checkError(t, err)
+		testutil.RequireNoError(t, err)
 		return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: chain[0]})
 	}
 	return obtain(), obtain
@@ -130,17 +129,12 @@ func obtainWithCertmagic(t *testing.T, cluster *testcluster.Cluster, _ acme.Chal
 		ListenHost: "127.0.0.1", AltHTTPPort: cluster.HTTP01Port, DisableTLSALPNChallenge: true,
 	})}
 	load := func(err error) []byte {
-		checkError(t, err)
+		testutil.RequireNoError(t, err)
 		loaded, err := manager.CacheManagedCertificate(t.Context(), names[0])
-		checkError(t, err)
+		testutil.RequireNoError(t, err)
 		return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: loaded.Leaf.Raw})
 	}
 	return load(manager.ObtainCertSync(t.Context(), names[0])), func() []byte { return load(manager.RenewCertSync(t.Context(), names[0], true)) }
-}
-
-func writeText(t *testing.T, path, text string) {
-	t.Helper()
-	checkError(t, os.WriteFile(path, []byte(text), 0o600))
 }
 
 func obtainWithDehydrated(t *testing.T, cluster *testcluster.Cluster, _ acme.ChallengeType, names []string) ([]byte, func() []byte) {

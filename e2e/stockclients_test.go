@@ -4,9 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto"
-	"crypto/ecdsa"
-	"crypto/elliptic"
-	"crypto/rand"
 	"fmt"
 	"net"
 	"net/http"
@@ -44,9 +41,9 @@ type obtainFunc func(t *testing.T, cluster *testcluster.Cluster, challenge acme.
 func checkObtainAndRenew(t *testing.T, cluster *testcluster.Cluster, obtain obtainFunc, challenge acme.ChallengeType, names []string) {
 	chain, renew := obtain(t, cluster, challenge, names)
 	first, err := testcluster.VerifyPEM(cluster.NewVerifier(t), chain, names...)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	renewed, err := testcluster.VerifyPEM(cluster.NewVerifier(t), renew(), names...)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	if renewed.Serial <= first.Serial {
 		t.Fatalf("the renewal of %s returned %s", first.Serial.Describe(), renewed.Serial.Describe())
 	}
@@ -73,20 +70,6 @@ func TestStockClientsObtainAndRenew(t *testing.T) {
 			}
 		})
 	}
-}
-
-// checkError fails the test unless err is nil.
-func checkError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func generateKey(t *testing.T) *ecdsa.PrivateKey {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	checkError(t, err)
-	return key
 }
 
 func obtainWithCertbot(t *testing.T, cluster *testcluster.Cluster, challenge acme.ChallengeType, names []string) ([]byte, func() []byte) {
@@ -123,14 +106,14 @@ func runClient(t *testing.T, directory string, environment []string, program str
 // serveWebroot serves a new directory on the http-01 port until the test ends.
 func serveWebroot(t *testing.T, cluster *testcluster.Cluster) (webroot string) {
 	webroot = t.TempDir()
-	checkError(t, os.MkdirAll(filepath.Join(webroot, acmeclient.HTTP01PathPrefix), 0o755))
+	testutil.RequireNoError(t, os.MkdirAll(filepath.Join(webroot, acmeclient.HTTP01PathPrefix), 0o755))
 	serveHTTP01(t, cluster, http.FileServer(http.Dir(webroot)))
 	return webroot
 }
 
 func serveHTTP01(t *testing.T, cluster *testcluster.Cluster, handler http.Handler) {
 	listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", cluster.HTTP01Port))
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	site := &httptest.Server{Listener: listener, Config: &http.Server{Handler: handler}}
 	site.Start()
 	t.Cleanup(site.Close)
@@ -168,20 +151,20 @@ func obtainWithLego(t *testing.T, cluster *testcluster.Cluster, challenge acme.C
 	settings := lego.NewConfig(user)
 	settings.CADirURL, settings.HTTPClient = cluster.ACMEDirectory, cluster.NewHTTPClient(t)
 	client, err := lego.NewClient(settings)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	if challenge == acme.ChallengeHTTP01 {
-		checkError(t, client.Challenge.SetHTTP01Provider(http01.NewProviderServer("127.0.0.1", strconv.Itoa(cluster.HTTP01Port))))
+		testutil.RequireNoError(t, client.Challenge.SetHTTP01Provider(http01.NewProviderServer("127.0.0.1", strconv.Itoa(cluster.HTTP01Port))))
 	} else {
-		checkError(t, client.Challenge.SetDNS01Provider(legoDNSProvider{testdns.ControlClient{URL: cluster.DNSControlURL}},
+		testutil.RequireNoError(t, client.Challenge.SetDNS01Provider(legoDNSProvider{testdns.ControlClient{URL: cluster.DNSControlURL}},
 			dns01.DisableAuthoritativeNssPropagationRequirement()))
 	}
 	user.account, err = client.Registration.Register(t.Context(), registration.RegisterOptions{TermsOfServiceAgreed: true})
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	resource, err := client.Certificate.Obtain(t.Context(), certificate.ObtainRequest{Domains: names, KeyType: certcrypto.RSA2048, Bundle: true})
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	return resource.Certificate, func() []byte {
 		renewed, err := client.Certificate.Renew(t.Context(), *resource, &certificate.RenewOptions{Bundle: true})
-		checkError(t, err)
+		testutil.RequireNoError(t, err)
 		return renewed.Certificate
 	}
 }
@@ -211,9 +194,9 @@ func obtainWithAcmez(t *testing.T, cluster *testcluster.Cluster, challenge acme.
 		ChallengeSolvers: map[string]acmez.Solver{string(challenge): solver},
 	}
 	account, err := client.NewAccount(t.Context(), acmezacme.Account{PrivateKey: generateKey(t), TermsOfServiceAgreed: true})
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	chains, err := client.ObtainCertificateForSANs(t.Context(), account, generateKey(t), names)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	if actual, expected := mtc.TrustAnchorID(chains[0].TrustAnchorID), cluster.NewVerifier(t).Policy().CA().ID; actual != expected {
 		t.Errorf("acmez read the trust anchor ID %s from the certificate properties, expected %s", actual, expected)
 	}
@@ -222,10 +205,10 @@ func obtainWithAcmez(t *testing.T, cluster *testcluster.Cluster, challenge acme.
 			t.Errorf("acmez read the renewal information %+v", chains[0].RenewalInfo)
 		}
 		parameters, err := acmez.OrderParametersFromCSR(account, testutil.Must(acmez.NewCSR(generateKey(t), names)))
-		checkError(t, err)
+		testutil.RequireNoError(t, err)
 		parameters.Replaces = testutil.Must(acmeclient.ParseCertificates(chains[0].ChainPEM))[0]
 		renewed, err := client.ObtainCertificate(t.Context(), parameters)
-		checkError(t, err)
+		testutil.RequireNoError(t, err)
 		return renewed[0].ChainPEM
 	}
 }

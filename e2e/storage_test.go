@@ -38,7 +38,7 @@ func waitForEntry(t *testing.T, cluster *testcluster.Cluster, index uint64) {
 	t.Helper()
 	for _, url := range listLogURLs(cluster) {
 		client, err := logclient.New(url, nil)
-		checkError(t, err)
+		testutil.RequireNoError(t, err)
 		testutil.WaitUntil(t, testcluster.Timeout, func() error {
 			checkpoint, err := client.FetchCheckpoint(t.Context())
 			if err != nil || checkpoint.Size <= index {
@@ -68,7 +68,7 @@ func waitForPruning(t *testing.T, cluster *testcluster.Cluster, index uint64) {
 
 func listFilesWithSuffix(t *testing.T, directory, suffix string) (paths []string) {
 	t.Helper()
-	checkError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error { // a running node removes files
+	testutil.RequireNoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error { // a running node removes files
 		if strings.HasSuffix(path, suffix) {
 			paths = append(paths, path)
 		}
@@ -81,10 +81,10 @@ func listFilesWithSuffix(t *testing.T, directory, suffix string) (paths []string
 func damageFile(t *testing.T, path string, getOffset func(size int) int) {
 	t.Helper()
 	data, err := os.ReadFile(path)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	data[getOffset(len(data))] ^= 4
-	checkError(t, os.Remove(path))
-	checkError(t, os.WriteFile(path, data, 0o600))
+	testutil.RequireNoError(t, os.Remove(path))
+	testutil.RequireNoError(t, os.WriteFile(path, data, 0o600))
 }
 
 func requireStorageCheck(t *testing.T, cluster *testcluster.Cluster, name string, expectSuccess bool, expectedText string) {
@@ -114,7 +114,7 @@ func TestPrunedLogSurvivesEmptyAndDamagedDisks(t *testing.T) {
 	emptied, damaged := []string{"sequencer-1", "reader-1", "mirror-1"}, []string{"reader-2", "mirror-2"}
 	cluster.StopNodes(append(emptied, damaged...)...)
 	for _, name := range emptied {
-		checkError(t, os.RemoveAll(cluster.GetNode(name).DataDirectory))
+		testutil.RequireNoError(t, os.RemoveAll(cluster.GetNode(name).DataDirectory))
 	}
 	for _, name := range damaged { // in the last bundle of the first segment
 		damageFile(t, listFilesWithSuffix(t, cluster.GetNode(name).DataDirectory, ".seg")[0], func(size int) int { return size - 100 })
@@ -140,12 +140,12 @@ func generateExpiredLog(t *testing.T, size uint64) string {
 	t.Helper()
 	caID, _ := mtc.ParseTrustAnchorID("32473.1")
 	source, err := loggen.NewEntrySource(caID, size, time.Now().AddDate(0, 0, -50))
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	directory := t.TempDir()
 	store, err := tilestore.Open(tilestore.Options{FS: vfs.Default, Directory: directory})
-	checkError(t, err)
-	checkError(t, (&loggen.Job{Source: source, Size: size, KeepCount: size}).Run(t.Context(), store))
-	checkError(t, store.Close())
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, (&loggen.Job{Source: source, Size: size, KeepCount: size}).Run(t.Context(), store))
+	testutil.RequireNoError(t, store.Close())
 	return directory
 }
 
@@ -155,7 +155,7 @@ func TestSegmentsAreArchivedAndThenPruned(t *testing.T) {
 	const size = 2*segmentSize - 10
 	testcluster.BuildProgram(t, "mtca") // skips a short test before the server starts
 	server, secretFile := s3test.Start(t), filepath.Join(t.TempDir(), "secret")
-	checkError(t, os.WriteFile(secretFile, []byte(server.Config.SecretAccessKey+"\r\n"), 0o600))
+	testutil.RequireNoError(t, os.WriteFile(secretFile, []byte(server.Config.SecretAccessKey+"\r\n"), 0o600))
 	settings := fmt.Sprintf("[storage.s3]\nendpoint = %q\nbucket = %q\nprefix = 'ca'\naccess_key_id = %q\nsecret_key_file = %q\nlocal_mib = 0\n",
 		server.Config.Endpoint, server.Config.Bucket, server.Config.AccessKeyID, secretFile)
 	cluster := testcluster.Start(t, "--initial-log", generateExpiredLog(t, size), testcluster.WithSettings(t, settings))

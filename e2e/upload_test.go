@@ -22,7 +22,7 @@ import (
 func postToMirror(t *testing.T, url string, body []byte, expectedStatus int) []byte {
 	t.Helper()
 	response, err := http.Post(url, "application/octet-stream", bytes.NewReader(body))
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	defer response.Body.Close()
 	reply, err := io.ReadAll(response.Body)
 	if err != nil || response.StatusCode != expectedStatus {
@@ -54,7 +54,7 @@ func encodeAddEntries(t *testing.T, fetcher *torchwood.TileFetcher, checkpoint t
 			}
 		}
 	}
-	checkError(t, client.Err())
+	testutil.RequireNoError(t, client.Err())
 	return body.BytesOrPanic()
 }
 
@@ -63,7 +63,7 @@ func encodeAddEntries(t *testing.T, fetcher *torchwood.TileFetcher, checkpoint t
 func TestIncidentUploadEncoding(t *testing.T) {
 	t.Parallel()
 	requireEveryPromise(t, recordFaultRun(t, func(r *faultRun) {
-		checkError(t, r.WaitUntilRecovered(t.Context()))
+		testutil.RequireNoError(t, r.WaitUntilRecovered(t.Context()))
 		partition := r.injectFault("partition", "mirror-1")
 		r.waitForEntries(2 * torchwood.TileWidth)
 		mirror := r.Endpoints.Mirrors[0]
@@ -95,7 +95,7 @@ func TestIncidentUploadEncoding(t *testing.T) {
 		key := testutil.Must(x509.ParsePKIXPublicKey(testutil.Must(verify.LoadTrust(r.Endpoints.TrustConfig)).Cosigners[0].PublicKey))
 		verifier := testutil.Must(torchwood.NewCosignatureVerifierFromKey(fmt.Sprint("oid/1.3.6.1.4.1.", mirror.ID), key.(*mldsa.PublicKey)))
 		_, err := note.Open(fmt.Appendf(nil, "%v\n%s", checkpoint, cosignature), note.VerifierList(verifier))
-		checkError(t, err)
+		testutil.RequireNoError(t, err)
 		r.repairFaults(partition)
 	}))
 }

@@ -56,20 +56,20 @@ func TestCAAIsCheckedAgainForEveryReusedAuthorization(t *testing.T) {
 	subscriber, control := cluster.NewSubscriber(t), testdns.ControlClient{URL: cluster.DNSControlURL}
 	names := []string{"a.test", "b.test", "c.test"}
 	first, err := subscriber.ObtainCertificate(t.Context(), names...)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 
 	subscriber.Solver = acmeclient.DNSSolver{ChangeRecord: func(context.Context, string, string, string) error {
 		return errors.New("the authorization was not reused")
 	}}
 	for _, name := range names {
-		checkError(t, control.AddRecord(t.Context(), name, "CAA", `0 issue "other.test"`))
+		testutil.RequireNoError(t, control.AddRecord(t.Context(), name, "CAA", `0 issue "other.test"`))
 		_, err := subscriber.ObtainCertificate(t.Context(), names...)
 		checkRefusal(t, err, acme.CAA, "issuance for "+name)
-		checkError(t, control.AddRecord(t.Context(), name, "CAA",
+		testutil.RequireNoError(t, control.AddRecord(t.Context(), name, "CAA",
 			fmt.Sprintf(`0 issue "heliotrope.test; accounturi=%s; validationmethods=dns-01"`, subscriber.Account.URL)))
 	}
 	last, err := subscriber.ObtainCertificate(t.Context(), names...)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	checkOneEntryPerCertificate(t, cluster, []*testcluster.Certificate{first, last})
 
 	_, err = cluster.NewSubscriber(t).ObtainCertificate(t.Context(), names[0])
@@ -126,7 +126,7 @@ func TestTLSALPNNeedsTLS12AndTheCurrentOID(t *testing.T) {
 	}
 	checkRefusal(t, obtain("a.test", tls.VersionTLS11, current), acme.TLS, "protocol version")
 	checkRefusal(t, obtain("b.test", tls.VersionTLS12, obsolete), acme.Unauthorized, "acmeIdentifier")
-	checkError(t, obtain("c.test", tls.VersionTLS12, current))
+	testutil.RequireNoError(t, obtain("c.test", tls.VersionTLS12, current))
 }
 
 func finalizeWithKey(ctx context.Context, subscriber *testcluster.Subscriber, key crypto.Signer) error {
@@ -146,17 +146,17 @@ func TestWeakBlockedAndCompromisedKeysAreRefused(t *testing.T) {
 	t.Parallel()
 	blockedKey := generateKey(t)
 	publicKeyInfo, err := x509.MarshalPKIXPublicKey(blockedKey.Public())
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	path := filepath.Join(t.TempDir(), "keys.txt")
-	checkError(t, os.WriteFile(path, fmt.Appendf(nil, "%x\n", sha256.Sum256(publicKeyInfo)), 0o600))
+	testutil.RequireNoError(t, os.WriteFile(path, fmt.Appendf(nil, "%x\n", sha256.Sum256(publicKeyInfo)), 0o600))
 	cluster := testcluster.Start(t, testcluster.WithSettings(t, fmt.Sprintf("[policy]\nblocked_keys_file = %q", path)))
 	subscriber := cluster.NewSubscriber(t)
 
 	revoked := obtainCertificate(t, subscriber, "revoked.test")
 	client := acmezacme.Client{Directory: cluster.ACMEDirectory, HTTPClient: cluster.NewHTTPClient(t)}
-	checkError(t, client.RevokeCertificate(t.Context(), acmezacme.Account{}, revoked.Certificate, revoked.Key, acmezacme.ReasonKeyCompromise))
+	testutil.RequireNoError(t, client.RevokeCertificate(t.Context(), acmezacme.Account{}, revoked.Certificate, revoked.Key, acmezacme.ReasonKeyCompromise))
 	weakKey, err := rsa.GenerateKey(rand.Reader, 1024)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	for range cluster.FrontendAddresses { // Each new subscriber connects to the next frontend.
 		subscriber = cluster.NewSubscriber(t)
 		checkRefusal(t, finalizeWithKey(t.Context(), subscriber, revoked.Key), acme.BadCSR, "compromise")
@@ -190,15 +190,15 @@ func TestIdentifierTypesAndProfiles(t *testing.T) {
 
 	ctx, client, account := t.Context(), subscriber.Client, subscriber.Account
 	order, err := client.CreateOrder(ctx, account, acme.OrderRequest{Profile: "short", Identifiers: []acme.Identifier{{Type: acme.IdentifierIP, Value: "127.0.0.1"}}})
-	checkError(t, err)
-	checkError(t, client.Authorize(ctx, account, order, acmeclient.ListenerSolver{Address: fmt.Sprint("127.0.0.1:", cluster.HTTP01Port)}))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, client.Authorize(ctx, account, order, acmeclient.ListenerSolver{Address: fmt.Sprint("127.0.0.1:", cluster.HTTP01Port)}))
 	csr, err := x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{IPAddresses: []net.IP{{127, 0, 0, 1}}}, generateKey(t))
-	checkError(t, err)
-	checkError(t, client.Finalize(ctx, account, order, csr))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, client.Finalize(ctx, account, order, csr))
 	download, err := client.DownloadCertificate(ctx, account, order.Certificate, acme.MediaTypeChain)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	result, err := testcluster.VerifyPEM(cluster.NewVerifier(t), download.PEM)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	if c := result.Certificate; fmt.Sprint(c.IPAddresses) != "[127.0.0.1]" || c.NotAfter.Sub(c.NotBefore) != 48*time.Hour-time.Second {
 		t.Errorf("the certificate is for %v from %s to %s, expected 127.0.0.1 for 48 hours", c.IPAddresses, c.NotBefore, c.NotAfter)
 	}
@@ -211,7 +211,7 @@ func startWithPerspectives(t *testing.T) (*testcluster.Cluster, []*testdns.Serve
 	var settings strings.Builder
 	for index, registry := range []string{"ARIN", "ARIN", "RIPE", "RIPE", "APNIC"} {
 		server, err := testdns.Start(testdns.Config{})
-		checkError(t, err)
+		testutil.RequireNoError(t, err)
 		t.Cleanup(func() { _ = server.Close() })
 		servers = append(servers, server)
 		fmt.Fprintf(&settings, "[[perspectives]]\naddress = '127.0.0.1:%d'\nstatus_listen = '127.0.0.1:%d'\nregistry = %q\nresolvers = [%q]\n",
@@ -238,24 +238,24 @@ func TestPerspectivesMustCorroborate(t *testing.T) {
 		return subscriber.ObtainCertificate(ctx, name)
 	}
 	first, err := obtain(t.Context(), "one-refuses.test", 1)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 	evidence := cluster.RunCommand("admin", "evidence", "--config", cluster.GetNode("frontend-1").ConfigFile, "--serial", first.Certificate.SerialNumber.Text(16))
 	var report frontend.EvidenceReport
-	checkError(t, json.Unmarshal([]byte(evidence), &report))
+	testutil.RequireNoError(t, json.Unmarshal([]byte(evidence), &report))
 	if v := report.Validations[0]; v.Identifier != "one-refuses.test" || len(v.Perspectives) != 4 || slices.Contains(v.Perspectives, "perspective-1") || report.CAA.PerspectiveCount != 5 {
 		t.Errorf("the evidence does not record the quorum: %s", evidence)
 	}
 	_, err = obtain(t.Context(), "two-refuse.test", 2)
 	checkRefusal(t, err, acme.Unauthorized, "remote network perspective")
 	for _, server := range servers[:2] {
-		checkError(t, server.AddRecord("caa.test", "CAA", `0 issue ";"`))
+		testutil.RequireNoError(t, server.AddRecord("caa.test", "CAA", `0 issue ";"`))
 	}
 	_, err = obtain(t.Context(), "caa.test", 0)
 	checkRefusal(t, err, acme.CAA, "remote network perspective")
 
 	cluster.SignalNodes(syscall.SIGSTOP, "perspective-1")
 	second, err := obtain(t.Context(), "one-paused.test", 0)
-	checkError(t, err)
+	testutil.RequireNoError(t, err)
 
 	// Without a quorum the order waits, and it completes when the perspectives return.
 	cluster.KillNodes("perspective-1", "perspective-2")
@@ -278,6 +278,6 @@ func TestPerspectivesMustCorroborate(t *testing.T) {
 		t.Fatalf("the order ended without a quorum of perspectives: %v", <-result)
 	}
 	cluster.StartNodes("perspective-1", "perspective-2")
-	checkError(t, <-result)
+	testutil.RequireNoError(t, <-result)
 	checkOneEntryPerCertificate(t, cluster, []*testcluster.Certificate{first, second, third})
 }
