@@ -20,7 +20,7 @@ const (
 	// One sample with more queueing than maxDelay is a burst, such as the certificates of one round.
 	// Two in a row double the limit, and three lift it. It is below the delay at which a frontend sheds load.
 	maxDelay = 30 * time.Millisecond
-	// The limit is not lowered for holdTime after queueing has raised it.
+	// The limit is not lowered for holdTime after queueing or a busy Pipeline has raised it.
 	holdTime = 3 * time.Second
 
 	// Once per window, the limit moves so that the threads are busy for targetUtilization of the time.
@@ -29,12 +29,29 @@ const (
 	maxUtilization    = 0.88
 	// An order queues about a dozen times, so a mean above maxMeanDelay raises the limit too.
 	maxMeanDelay = 15 * time.Millisecond
+
+	// A Pipeline has no limit while its usage, smoothed over smoothingTime, exceeds maxPipelineUsage cores.
+	maxPipelineUsage = 0.5
+	smoothingTime    = 300 * time.Millisecond
+)
+
+// Workload tells how the throughput of a process depends on its threads.
+type Workload int
+
+const (
+	// Requests are independent, so a lack of threads shows as busy threads or as queueing.
+	Requests Workload = iota
+	// Pipeline has serial stages beside parallel bursts. A stage that waits for a thread lowers the
+	// throughput while the threads are still partly idle (journal/mirror-uploads.md).
+	Pipeline
 )
 
 // governor decides the limit from samples.
 type governor struct {
+	workload        Workload
 	limit, maxLimit int
-	delayedCount    int // consecutive samples above maxDelay
+	smoothedUsage   float64 // in cores
+	delayedCount    int     // consecutive samples above maxDelay
 	hold            time.Duration
 	// The sums over the current window.
 	elapsed, cpuTime, delay time.Duration
@@ -48,10 +65,11 @@ func (g *governor) addSample(elapsed, cpuTime, delay time.Duration) int {
 	if g.delayedCount++; delay <= maxDelay {
 		g.delayedCount = 0
 	}
+	g.smoothedUsage += (cpuTime.Seconds() - g.smoothedUsage*elapsed.Seconds()) / max(smoothingTime, elapsed).Seconds()
 	usage := g.cpuTime.Seconds() / g.elapsed.Seconds()
 	needed := int(math.Ceil(usage / targetUtilization))
 	switch {
-	case g.delayedCount > 2:
+	case g.delayedCount > 2, g.workload == Pipeline && g.smoothedUsage > maxPipelineUsage:
 		g.limit, g.hold = g.maxLimit, holdTime
 	case g.delayedCount == 2:
 		g.limit, g.hold = 2*g.limit, holdTime
@@ -72,10 +90,10 @@ func (g *governor) addSample(elapsed, cpuTime, delay time.Duration) int {
 // Run adjusts GOMAXPROCS, never above its present value, until ctx ends. waitForCPU blocks for as
 // long as a request that arrives now would wait to be read. Unlike CPU time, that also shows a
 // lack of threads on a machine whose cores other processes use too.
-func Run(ctx context.Context, waitForCPU func()) {
+func Run(ctx context.Context, workload Workload, waitForCPU func()) {
 	maxLimit := runtime.GOMAXPROCS(0)
 	defer runtime.GOMAXPROCS(maxLimit)
-	g := governor{limit: maxLimit, maxLimit: maxLimit}
+	g := governor{workload: workload, limit: maxLimit, maxLimit: maxLimit}
 	lastTime, lastCPUTime, interval := time.Now(), ReadCPUTime(), sampleInterval
 	for ctx.Err() == nil {
 		time.Sleep(interval)

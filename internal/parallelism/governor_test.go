@@ -5,15 +5,17 @@ import (
 	"time"
 )
 
+// loadStep is a period of constant load, and the limit at its end.
+type loadStep struct {
+	name     string
+	duration time.Duration
+	cores    float64
+	delay    time.Duration
+	expected int
+}
+
 func TestLimitFollowsTheLoad(t *testing.T) {
-	g := governor{limit: 32, maxLimit: 32}
-	for _, step := range []struct {
-		name     string
-		duration time.Duration
-		cores    float64
-		delay    time.Duration
-		expected int
-	}{
+	checkLimits(t, Requests, []loadStep{
 		{"idle", window, 0, 0, 1},
 		{"one burst", sampleInterval, 1, 100 * time.Millisecond, 1},
 		{"after the burst", window - sampleInterval, 0.5, 0, 1},
@@ -24,7 +26,23 @@ func TestLimitFollowsTheLoad(t *testing.T) {
 		{"settled", 2 * window, 6, 0, 8},
 		{"within the band", 5 * window, 6.9, 0, 8},
 		{"steady short queues", window, 6, 20 * time.Millisecond, 9},
-	} {
+	})
+}
+
+func TestBusyPipelineHasNoLimit(t *testing.T) {
+	checkLimits(t, Pipeline, []loadStep{
+		{"light load", 2 * window, 0.2, 0, 1},
+		{"one burst", sampleInterval, 1, 0, 1},
+		{"busy without queueing", smoothingTime, 0.8, 0, 32},
+		{"still busy", 2 * holdTime, 0.6, 0, 32},
+		{"light load again", holdTime + 2*window, 0.2, 0, 1},
+	})
+}
+
+func checkLimits(t *testing.T, workload Workload, steps []loadStep) {
+	t.Helper()
+	g := governor{workload: workload, limit: 32, maxLimit: 32}
+	for _, step := range steps {
 		for range step.duration / sampleInterval {
 			g.addSample(sampleInterval, time.Duration(step.cores*float64(sampleInterval)), step.delay)
 		}
