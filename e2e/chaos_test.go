@@ -20,7 +20,7 @@ func runSimulator(t *testing.T, report any, arguments ...string) {
 	program, simulator := testcluster.BuildProgram(t, "mtca"), testcluster.BuildProgram(t, "mtca-sim")
 	path := filepath.Join(t.TempDir(), "report.json")
 	command := exec.Command(simulator, append(arguments, "--program", program, "--json", path,
-		fmt.Sprint("--base-port=", testcluster.ReservePorts(t)), "--rate=50", "--accounts=20", "--warm-up=1s")...)
+		fmt.Sprint("--base-port=", testutil.ReservePorts(t)), "--rate=50", "--accounts=20", "--warm-up=1s")...)
 	if output, err := command.CombinedOutput(); err != nil {
 		t.Fatalf("%s: %v\n%s", command, err, output)
 	}

@@ -18,7 +18,7 @@ import (
 // TestDemo runs the script of `make run`, and then each command that it suggests.
 func TestDemo(t *testing.T) {
 	t.Parallel()
-	program, basePort, directory := testcluster.BuildProgram(t, "mtca"), testcluster.ReservePorts(t), t.TempDir()
+	program, basePort, directory := testcluster.BuildProgram(t, "mtca"), testutil.ReservePorts(t), t.TempDir()
 	logPath := filepath.Join(directory, "demo.log")
 	demo, err := devcluster.StartProcess([]string{
 		"../scripts/run-demo.sh", program, directory, strconv.Itoa(basePort), strconv.Itoa(basePort + testcluster.FreePortOffset),

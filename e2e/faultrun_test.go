@@ -26,7 +26,7 @@ type faultRun struct {
 func recordFaultRun(t *testing.T, procedure func(*faultRun), workloadFlags ...string) *chaos.Result {
 	t.Helper()
 	config := chaos.Config{Program: testcluster.BuildProgram(t, "mtca"), Directory: t.TempDir(), Output: t.Output()}
-	basePort := testcluster.ReservePorts(t)
+	basePort := testutil.ReservePorts(t)
 	config.DevFlags = []string{"--shards=1", fmt.Sprint("--base-port=", basePort), fmt.Sprint("--http01-port=", basePort+testcluster.FreePortOffset)}
 	defaults := []string{"--rate=100", "--accounts=20", "--warm-up=1s", "--retry", "--order-timeout=15s", "--fail-fraction=0.01"}
 	_, err := kong.Must(&config.Workload).Parse(slices.Concat(defaults, workloadFlags))

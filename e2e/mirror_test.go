@@ -101,7 +101,7 @@ func TestMirrorOfAnotherOperatorJoinsTheLog(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t)
 	expected := cluster.WaitUntilLogged([]*testcluster.Certificate{obtainCertificate(t, cluster.NewSubscriber(t), "first.test")})
-	directory, port := t.TempDir(), testcluster.ReservePorts(t)
+	directory, port := t.TempDir(), testutil.ReservePorts(t)
 	address := fmt.Sprint("127.0.0.1:", port)
 	output := cluster.RunCommand("init-mirror", "--id", "32473.7", "--ca-certificate", cluster.CACertificate,
 		"--ca-url", strings.TrimSuffix(cluster.LogURL, "/1"), "--listen", address, "--status-listen", fmt.Sprint("127.0.0.1:", port+1), "--out", directory)

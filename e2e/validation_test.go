@@ -116,7 +116,7 @@ func (s alpnSolver) Present(_ context.Context, identifier acme.Identifier, _, ke
 // an obsolete OID.
 func TestTLSALPNNeedsTLS12AndTheCurrentOID(t *testing.T) {
 	t.Parallel()
-	port := testcluster.ReservePorts(t)
+	port := testutil.ReservePorts(t)
 	subscriber := testcluster.Start(t, testcluster.WithSettings(t, fmt.Sprintf("[validation]\ntls_port = %d", port))).NewSubscriber(t)
 	current, obsolete := asn1.ObjectIdentifier{1, 3, 6, 1, 5, 5, 7, 1, 31}, asn1.ObjectIdentifier{1, 3, 6, 1, 5, 5, 7, 1, 30, 1}
 	obtain := func(name string, version uint16, oid asn1.ObjectIdentifier) error {
@@ -206,7 +206,7 @@ func TestIdentifierTypesAndProfiles(t *testing.T) {
 
 // startWithPerspectives starts a cluster with 5 perspectives, each with a DNS server of its own.
 func startWithPerspectives(t *testing.T) (*testcluster.Cluster, []*testdns.Server) {
-	basePort := testcluster.ReservePorts(t)
+	basePort := testutil.ReservePorts(t)
 	var servers []*testdns.Server
 	var settings strings.Builder
 	for index, registry := range []string{"ARIN", "ARIN", "RIPE", "RIPE", "APNIC"} {

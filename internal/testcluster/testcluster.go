@@ -4,7 +4,6 @@ package testcluster
 import (
 	"bytes"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -28,12 +27,11 @@ const Timeout = 90 * time.Second
 // testTimeout bounds a test that runs a program, so that a hung test does not use up the timeout of its package.
 const testTimeout = 8 * time.Minute
 
-// Offsets from the base port that `mtca dev` does not use.
-const (
-	// FreePortOffset starts 19 ports that a test may use. The first is the cluster's http-01 port.
-	FreePortOffset        = 80
-	reservationPortOffset = 99
-)
+// FreePortOffset starts 19 ports that `mtca dev` does not use, and a test may. The first is the cluster's http-01 port.
+const FreePortOffset = 80
+
+// This overflows if a cluster needs more ports than a reservation has.
+const _ uint = testutil.PortCount - devcluster.PortCount
 
 // Cluster is a running `mtca dev`. Its methods fail the test on an error, so only the test's goroutine may call them.
 type Cluster struct {
@@ -76,26 +74,10 @@ func enforceTestTimeout(t testing.TB) {
 	t.Cleanup(func() { timer.Stop() })
 }
 
-// ReservePorts returns the first of devcluster.PortCount loopback ports that no other test uses until this one ends.
-func ReservePorts(t testing.TB) (basePort int) {
-	t.Helper()
-	testutil.WaitUntil(t, 10*time.Minute, func() (err error) {
-		for basePort = 15000; basePort < 20000; basePort += devcluster.PortCount {
-			var reservation net.Listener
-			if reservation, err = net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", basePort+reservationPortOffset)); err == nil {
-				t.Cleanup(func() { reservation.Close() })
-				break
-			}
-		}
-		return err
-	})
-	return basePort
-}
-
 // Start runs `mtca dev` with the additional flags until the test ends. If the test fails, it logs the end of each log.
 func Start(t testing.TB, flags ...string) *Cluster {
 	t.Helper()
-	c := &Cluster{Program: BuildProgram(t, "mtca"), BasePort: ReservePorts(t), Directory: t.TempDir(), t: t}
+	c := &Cluster{Program: BuildProgram(t, "mtca"), BasePort: testutil.ReservePorts(t), Directory: t.TempDir(), t: t}
 	c.flags = append([]string{
 		"--base-port", strconv.Itoa(c.BasePort), "--http01-port", strconv.Itoa(c.BasePort + FreePortOffset),
 	}, flags...)

@@ -3,8 +3,6 @@ package validation
 import (
 	"crypto"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -58,20 +56,6 @@ func signZone(t *testing.T, records []string) (key *dns.DNSKEY, zoneText string)
 	return key, zoneText
 }
 
-// findFreePort returns a port below the ephemeral range, where no outgoing connection can take it
-// before another process binds it.
-func findFreePort(t *testing.T) int {
-	const firstPort, portCount = 25500, 500
-	for _, offset := range rand.Perm(portCount) {
-		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", firstPort+offset)); err == nil {
-			_ = listener.Close()
-			return firstPort + offset
-		}
-	}
-	t.Fatalf("none of the %d ports from %d is free", portCount, firstPort)
-	return 0
-}
-
 // startUnbound runs deploy/unbound.conf with key as its only trust anchor. It reads the zone from a
 // file in place of a name server, refuses all other names, and so sends no query of its own.
 func startUnbound(t *testing.T, key *dns.DNSKEY, zoneText string) (address string) {
@@ -81,7 +65,7 @@ func startUnbound(t *testing.T, key *dns.DNSKEY, zoneText string) (address strin
 	if err != nil {
 		t.Fatal(err)
 	}
-	port := findFreePort(t)
+	port := testutil.ReservePorts(t)
 	address = fmt.Sprint("127.0.0.1:", port)
 	directory := t.TempDir()
 	configuration := fmt.Sprintf(`include: %q

@@ -3,7 +3,6 @@ package s3test
 
 import (
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -44,10 +43,9 @@ func Start(t testing.TB) *Server {
 		"-master.electionTimeout=500ms", "-volume.max=32", "-volume.minFreeSpace=0", "-filer.localSocket=filer.socket",
 		"-s3", "-s3.config=s3.json", "-s3.ip.bind=127.0.0.1", "-s3.localSocket=s3.socket", "-s3.port.iceberg=0",
 	}
-	services := []string{"s3", "master", "volume", "filer"}
-	ports := findFreePorts(t, 2*len(services))
-	for i, service := range services {
-		arguments = append(arguments, fmt.Sprintf("-%s.port=%d", service, ports[2*i]), fmt.Sprintf("-%s.port.grpc=%d", service, ports[2*i+1]))
+	basePort := testutil.ReservePorts(t)
+	for i, service := range []string{"s3", "master", "volume", "filer"} {
+		arguments = append(arguments, fmt.Sprintf("-%s.port=%d", service, basePort+2*i), fmt.Sprintf("-%s.port.grpc=%d", service, basePort+2*i+1))
 	}
 	var output strings.Builder
 	command := exec.Command(program, arguments...)
@@ -61,7 +59,7 @@ func Start(t testing.TB) *Server {
 			t.Logf("output of weed:\n%s", output.String())
 		}
 	})
-	return createBucket(t, fmt.Sprintf("127.0.0.1:%d", ports[0]), command.Process)
+	return createBucket(t, fmt.Sprintf("127.0.0.1:%d", basePort), command.Process)
 }
 
 func createBucket(t testing.TB, address string, process *os.Process) *Server {
@@ -95,18 +93,4 @@ func (s *Server) ListKeys(t testing.TB, prefix string) []string {
 		keys = append(keys, object.Key)
 	}
 	return keys
-}
-
-func findFreePorts(t testing.TB, count int) []int {
-	t.Helper()
-	ports := make([]int, count)
-	for i := range ports {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer listener.Close() // all stay open until the end, so that the ports differ
-		ports[i] = listener.Addr().(*net.TCPAddr).Port
-	}
-	return ports
 }
