@@ -24,7 +24,8 @@ const (
 	// window, which exceeds MaxBodySize, so it never needs an update.
 	receiveWindow    = 1 << 20
 	windowUpdateSize = receiveWindow / 8
-	// Reading and responding pause while maxUnsentBytes await a client that does not read.
+	// Reading pauses while maxUnsentBytes are unsent, so only the open streams can add more. Responses
+	// do not pause: a busy process runs the writer only a few times per second.
 	maxUnsentBytes = 256 << 10
 
 	// The initial values of RFC 9113, Section 6.5.2. No frame exceeds frameSize in either direction.
@@ -154,8 +155,12 @@ func (c *http2Connection) writeFrames() {
 	var sending bytes.Buffer
 	for closed := false; !closed; sending.Reset() {
 		<-c.wake
-		runtime.Gosched() // Handlers that are about to respond join this write.
 		c.mutex.Lock()
+		if c.unsent.Len() < maxUnsentBytes {
+			c.mutex.Unlock()
+			runtime.Gosched() // Handlers that are about to respond join this write.
+			c.mutex.Lock()
+		}
 		sending, c.unsent, closed = c.unsent, sending, c.closed
 		if sending.Len() > maxUnsentBytes {
 			c.changed.Broadcast()
@@ -170,6 +175,9 @@ func (c *http2Connection) writeFrames() {
 			c.close()
 			c.mutex.Unlock()
 			return
+		}
+		if sending.Cap() > 4*max(sending.Len(), maxUnsentBytes) {
+			sending = bytes.Buffer{} // The burst is over.
 		}
 	}
 }

@@ -197,7 +197,7 @@ func (c *http2Connection) respond(stream *http2Stream, response *Response) {
 	})
 	for len(body) > 0 && !stream.reset && !c.closed {
 		size := min(int64(len(body)), frameSize, c.sendWindow, c.streamWindow+stream.windowChange)
-		if size <= 0 || c.unsent.Len() > maxUnsentBytes {
+		if size <= 0 {
 			if stream.waitStart.IsZero() {
 				c.startWaiting(stream)
 			}
