@@ -162,7 +162,7 @@ func (g *Generator) sendToFrontends(send func(s *subscriber, index int)) {
 	for index := range min(max(len(g.subscribers.frontends), 2), maxProbedFrontends) {
 		group.Go(func() {
 			s := g.subscribers.newSubscriber(ClientNewConnection, first+index)
-			defer g.subscribers.releaseSubscriber(s)
+			defer s.http1.Close()
 			send(s, index)
 		})
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
@@ -53,6 +54,10 @@ type frontend struct {
 	http2          *http.Transport
 	// nextTrial is 0 if the last request got a response, and otherwise in Unix nanoseconds.
 	nextTrial atomic.Int64
+
+	// The pool's mutex guards the subscribers that have this frontend as their primary.
+	activeCount int
+	idle        map[ClientType][]*subscriber // stacks, so that the busiest connections are reused
 }
 
 // claimUse reports whether the frontend is healthy, or the caller is the one to try it again.
@@ -163,13 +168,11 @@ func raiseMaximum(maximum *atomic.Int64, value int64) {
 // subscriberPool keeps idle subscribers with their connections and nonces. It never holds more than
 // were in use at once.
 type subscriberPool struct {
-	frontends        []*frontend
-	traffic          traffic
-	directory        *acme.Directory // set before the first order
-	nextPrimaryIndex atomic.Uint32
+	frontends []*frontend
+	traffic   traffic
+	directory *acme.Directory // set before the first order
 
 	mutex sync.Mutex
-	idle  map[ClientType][]*subscriber // stacks, so that the busiest connections are reused
 }
 
 func newSubscriberPool(config *Config) (*subscriberPool, error) {
@@ -190,8 +193,7 @@ func newSubscriberPool(config *Config) (*subscriberPool, error) {
 	if len(addresses) == 0 {
 		addresses = []string{fasthttp.AddMissingPort(directory.Host, tlsConfig != nil)}
 	}
-	pool := &subscriberPool{idle: map[ClientType][]*subscriber{}}
-	pool.nextPrimaryIndex.Store(config.Instance)
+	pool := &subscriberPool{}
 	slots := newHandshakeSlots()
 	for _, address := range addresses {
 		frontend := &frontend{address: address, tlsConfig: tlsConfig, handshakeSlots: slots, requestTimeout: config.RequestTimeout, traffic: &pool.traffic}
@@ -202,6 +204,7 @@ func newSubscriberPool(config *Config) (*subscriberPool, error) {
 			DisableCompression: true,
 			HTTP2:              &http.HTTP2Config{SendPingTimeout: config.RequestTimeout},
 		}
+		frontend.idle = map[ClientType][]*subscriber{}
 		pool.frontends = append(pool.frontends, frontend)
 	}
 	return pool, nil
@@ -211,17 +214,30 @@ func newSubscriberPool(config *Config) (*subscriberPool, error) {
 func (p *subscriberPool) acquireSubscriber(clientType ClientType, retry bool) *subscriber {
 	var s *subscriber
 	p.mutex.Lock()
-	if idle := p.idle[clientType]; len(idle) > 0 {
-		s, p.idle[clientType] = idle[len(idle)-1], idle[:len(idle)-1]
+	primaryIndex := p.selectPrimary()
+	primary := p.frontends[primaryIndex]
+	primary.activeCount++
+	if idle := primary.idle[clientType]; len(idle) > 0 {
+		s, primary.idle[clientType] = idle[len(idle)-1], idle[:len(idle)-1]
 	}
 	p.mutex.Unlock()
 	if s == nil {
-		s = p.newSubscriber(clientType, int(p.nextPrimaryIndex.Add(1)))
+		s = p.newSubscriber(clientType, primaryIndex)
 	} else {
 		s.selectFrontend(s.primaryIndex)
 	}
 	s.Retry, s.Directory = retry, p.directory
 	return s
+}
+
+// selectPrimary returns the index of the less busy of two random frontends, as a load balancer's
+// least-request policy does (journal/storm.md). The caller holds the mutex.
+func (p *subscriberPool) selectPrimary() int {
+	first, second := rand.IntN(len(p.frontends)), rand.IntN(len(p.frontends))
+	if p.frontends[second].activeCount < p.frontends[first].activeCount {
+		return second
+	}
+	return first
 }
 
 // newSubscriber returns a subscriber whose primary frontend has the number primaryIndex, modulo their count.
@@ -235,23 +251,26 @@ func (p *subscriberPool) newSubscriber(clientType ClientType, primaryIndex int) 
 func (p *subscriberPool) releaseSubscriber(s *subscriber) {
 	if s.clientType == ClientNewConnection {
 		s.http1.Close()
-		return
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.idle[s.clientType] = append(p.idle[s.clientType], s)
+	primary := p.frontends[s.primaryIndex]
+	primary.activeCount--
+	if s.clientType != ClientNewConnection {
+		primary.idle[s.clientType] = append(primary.idle[s.clientType], s)
+	}
 }
 
 // Close closes all idle connections.
 func (p *subscriberPool) Close() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, idle := range p.idle {
-		for _, s := range idle {
-			s.http1.Close()
-		}
-	}
 	for _, frontend := range p.frontends {
+		for _, idle := range frontend.idle {
+			for _, s := range idle {
+				s.http1.Close()
+			}
+		}
 		frontend.http2.CloseIdleConnections()
 	}
 }
