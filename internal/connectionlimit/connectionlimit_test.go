@@ -13,7 +13,7 @@ import (
 )
 
 func TestIdleConnectionIsEvictedButNotAnActiveOne(t *testing.T) {
-	const capacity = 2
+	const capacity, statusLine = 2, "HTTP/1.1 200 OK\r\n"
 	started, release := make(chan struct{}), make(chan struct{})
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == "/hold" {
@@ -36,8 +36,8 @@ func TestIdleConnectionIsEvictedButNotAnActiveOne(t *testing.T) {
 	active := send("GET /hold HTTP/1.1\r\nHost: a\r\n\r\n")
 	<-started
 	idle := send("")
-	if _, err := http.ReadResponse(send("GET / HTTP/1.1\r\nHost: a\r\n\r\n"), nil); err != nil {
-		t.Errorf("request beyond the capacity: %v", err)
+	if line, err := send("GET / HTTP/1.1\r\nHost: a\r\n\r\n").ReadString('\n'); line != statusLine {
+		t.Errorf("request beyond the capacity: %q, error %v", line, err)
 	}
 	if _, err := idle.ReadByte(); !errors.Is(err, io.EOF) {
 		t.Errorf("reading the idle connection returned %v, expected EOF", err)
@@ -46,7 +46,7 @@ func TestIdleConnectionIsEvictedButNotAnActiveOne(t *testing.T) {
 		t.Errorf("%d connections are open, expected at most %d", count, capacity)
 	}
 	close(release)
-	if _, err := http.ReadResponse(active, nil); err != nil {
-		t.Errorf("held request: %v", err)
+	if line, err := active.ReadString('\n'); line != statusLine {
+		t.Errorf("held request: %q, error %v", line, err)
 	}
 }

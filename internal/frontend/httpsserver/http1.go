@@ -31,8 +31,12 @@ func (s *Server) newHTTP1Server() *fasthttp.Server {
 
 func (s *Server) serveHTTP1(ctx *fasthttp.RequestCtx) {
 	header := &ctx.Request.Header
+	path := header.RequestURI()
+	if !bytes.HasPrefix(path, []byte("/")) { // the absolute form of RFC 9112, Section 3.2.2
+		path = ctx.URI().RequestURI()
+	}
 	s.respondHTTP1(ctx, &Request{
-		Method: string(header.Method()), Path: string(header.RequestURI()),
+		Method: string(header.Method()), Path: string(path),
 		ContentType: string(header.ContentType()), UserAgent: string(header.UserAgent()),
 		Accept: string(bytes.Join(header.PeekAll("Accept"), []byte(","))), Body: ctx.PostBody(),
 	})

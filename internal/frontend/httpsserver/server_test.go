@@ -96,6 +96,18 @@ func TestBothVersionsCarryTheSameMessages(t *testing.T) {
 	}
 }
 
+func TestAbsoluteTargetAndChunkedBody(t *testing.T) {
+	server := startServer(t, 10, echoRequest)
+	client := testutil.Must(tls.Dial("tcp", server.address, server.clientTLS))
+	defer client.Close()
+	testutil.Must(io.WriteString(client, "POST https://a/b?c HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nxy\r\n0\r\n\r\n"))
+	response := testutil.Must(http.ReadResponse(bufio.NewReader(client), nil))
+	defer response.Body.Close()
+	if text := string(testutil.Must(io.ReadAll(response.Body))); !strings.HasPrefix(text, "POST /b?c ") || !strings.HasSuffix(text, " 2") {
+		t.Errorf("the handler saw %q, expected the path /b?c and a body of 2 bytes", text)
+	}
+}
+
 func TestUnreadableRequestsAreRefused(t *testing.T) {
 	server := startServer(t, 10, echoRequest)
 	var requests sync.WaitGroup
