@@ -252,6 +252,7 @@ func TestSlowStreamsShareOneMemoryLimit(t *testing.T) {
 }
 
 // FuzzHTTP2 checks that any input gets well-formed frames, and that the connection ends with the input.
+// Its coverage depends on scheduling, so run it with -fuzzminimizetime 1x.
 func FuzzHTTP2(f *testing.F) {
 	var seed bytes.Buffer
 	framer := http2.NewFramer(&seed, nil)

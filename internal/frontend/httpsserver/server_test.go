@@ -101,7 +101,8 @@ func TestAbsoluteTargetAndChunkedBody(t *testing.T) {
 	client := testutil.Must(tls.Dial("tcp", server.address, server.clientTLS))
 	defer client.Close()
 	testutil.Must(io.WriteString(client, "POST https://a/b?c HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nxy\r\n0\r\n\r\n"))
-	response := testutil.Must(http.ReadResponse(bufio.NewReader(client), nil))
+	response, err := http.ReadResponse(bufio.NewReader(client), nil)
+	testutil.RequireNoError(t, err)
 	defer response.Body.Close()
 	if text := string(testutil.Must(io.ReadAll(response.Body))); !strings.HasPrefix(text, "POST /b?c ") || !strings.HasSuffix(text, " 2") {
 		t.Errorf("the handler saw %q, expected the path /b?c and a body of 2 bytes", text)
