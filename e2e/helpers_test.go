@@ -61,8 +61,8 @@ func generateKey(t *testing.T) *ecdsa.PrivateKey {
 	return key
 }
 
-// selectCPU returns a CPU on which this process may run, for taskset.
+// selectCPU returns the first CPU on which this process may run, for taskset.
 func selectCPU(t *testing.T) string {
 	testutil.RequireProgram(t, "taskset")
-	return regexp.MustCompile(`Cpus_allowed_list:.*?(\d+)\n`).FindStringSubmatch(readText(t, "/proc/self/status"))[1]
+	return regexp.MustCompile(`Cpus_allowed_list:\s*(\d+)`).FindStringSubmatch(readText(t, "/proc/self/status"))[1]
 }
