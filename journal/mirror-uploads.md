@@ -45,6 +45,28 @@ So the checks of a run now use one goroutine per 512 entries:
 The first pair ran on a busy host. Together the two changes gain 20% at saturation (medians), against 6% for read-ahead
 alone. The parallel checks were not run without read-ahead.
 
-The target is met in one run of three, and missed by 5% and 18% in the others. Not tried: encoding proposals and Raft
-messages off the leader's loop, which was 36% of its time before the last change; and a larger
-`MaxUncertifiedEntries`, because at saturation the sequencer accepts nothing while a round of 1,000,000 entries uploads.
+That met the target in one run of three.
+
+## Copies on the leader's loop, and threads
+Two changes, which were not timed separately. An RPC payload of 64 KiB or more joins its frame by reference; that copy was
+0.25 us per entry of the loop's 1.27 in a profile. A run is encoded by the goroutine that received it; that was 0.10 us.
+
+By then nodes adapted `GOMAXPROCS` to their load ([parallelism.md](parallelism.md)). Entries/s on an idle 32-core machine:
+
+| Version | 500,000/s offered for 12 s | 1,200,000/s offered |
+|---|---|---|
+| `baseline` | 359,391, 443,979, 440,699 | Not run |
+| Fewer copies, adaptive threads | 452,802, 444,571, 445,798 | 409,999, 420,571, 387,004 |
+| **Fewer copies, `GOMAXPROCS=32`** | 489,212, 483,458, 485,654 | 572,856, 563,135, 538,077 |
+| The same on tmpfs, to find the disk's share | Not run | 645,148, 655,950, 643,787 |
+
+The adaptive limit saved 10 to 15% of CPU time and cost 27% of the highest rate. It aims at threads that are busy 75% of the
+time, and sees no reason for more. The likely cause is that the loop waits behind compression, and that the parallel checks
+of a run find no free thread. So a sequencer or mirror now has no limit while it uses more than half a core. At the storm's
+rate they use less, and keep the saving. On 12 shared cores at 280,000/s, where the metric `go_sched_gomaxprocs_threads`
+showed the limit lifted, p99 was 0.61 and 0.96 s, against 1.05 and 0.76 s with a fixed value. This default has not been
+timed on 32 idle cores.
+
+`MaxUncertifiedEntries` was the other suspect and is unchanged: with a p99 under 1 s, at most about half of it is in use.
+The shared disk costs 14%. The loop still spends about 1 us per entry: 29% appending to the store, 19% encoding the Raft
+message for each follower, 15% copying the proposal and 13% decoding the run.

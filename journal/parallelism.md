@@ -27,7 +27,8 @@ ignored, because every round releases a quarter second of certificates at once.
 By itself, on the 12 cores: 2,024 to 1,741 µs in total, and the median latency rose from 0.39 to 0.47 s.
 
 On separate machines at 50,000/s the first version saved little and raised p99 from about 2.2 s to 2.5-4.8 s. It now also
-adds a thread while the mean delay exceeds 15 ms, and an explicit `GOMAXPROCS` turns it off.
+adds a thread while the mean delay exceeds 15 ms, and an explicit `GOMAXPROCS` turns it off. A busy sequencer or mirror has
+no limit, which would cost it 27% of its highest rate ([mirror-uploads.md](mirror-uploads.md)).
 
 ## The runtime's monitor thread
 

@@ -50,3 +50,11 @@ any bytes; the tiles decide.
 What remains is flat. The client spends 24% on the checkpoint's four ML-DSA signatures, 13% on the landmark proof and most
 of the rest in HTTP. The reader spends 33% in system calls, 12% on the landmark proof and 9% on consistency proofs.
 Sharing verified checkpoints between simulated clients would speed up only the simulator, and was not done.
+
+## Two million clients
+The first attempt stopped at 351,567 clients, with 22% of the concurrent orders failing and a gap of 77 s in deliveries, at
+a load average near 200. With CPU time of their own, the cluster issued all 39,927 orders during 2 million refreshes, with a
+p99 of 0.43 s against 0.38 s under lighter read load. So the failures came from the starved machine and not from the readers.
+
+The rate of 3,500/s was too close to the simulator's limit of 3,800/s: it lagged by up to 21,808 clients, while builds and
+other jobs ran on the same machine, and p99 was 6.0 s. A short run at 2,000/s had 0.027 s. The long one was not repeated.

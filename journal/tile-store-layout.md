@@ -42,7 +42,10 @@ The first version ranged from 36,000 to 71,000 /s on the large log in other runs
 The guess was that a proof would cost nearly the same on both logs, because it does the same read and 22 hashes. It does
 when the indexes are limited to the newest million (1.1 to 1.2 times). Over 22.6 GB the `pread` took 4.8 us instead of 1.6:
 `perf` spreads the difference over the copy, the page cache's tree, the file table and the inode, a chain of dependent
-cache misses. The target of 1.5 times is missed there (1.5 to 2.7; see docs/performance.md).
+cache misses. The target of 1.5 times is missed there: 1.5 to 2.7 on a starved machine, and 1.43 to 1.83 in four
+runs on a pinned core with raised priority. In a profile of the latter, the kernel's copy, page cache lookup, file table and
+inode take 22% of the time, and the three Go objects on the way to the descriptor 5%. Faster hashing or a cache of the right
+edge would shorten both proofs alike and so raise the ratio. No change was made.
 
 Not tried: `mmap` would skip that chain, but its pages count as resident memory, an I/O error becomes a signal, and the
 simulator's file system cannot provide it. Storing each leaf block's whole path would cut the read to 900 bytes and the
