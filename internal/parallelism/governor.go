@@ -68,6 +68,9 @@ func (g *governor) addSample(elapsed, cpuTime, delay time.Duration) int {
 	g.smoothedUsage += (cpuTime.Seconds() - g.smoothedUsage*elapsed.Seconds()) / max(smoothingTime, elapsed).Seconds()
 	usage := g.cpuTime.Seconds() / g.elapsed.Seconds()
 	needed := int(math.Ceil(usage / targetUtilization))
+	if usage > idleUsage {
+		needed++ // A collection or compaction that starts takes this thread, not one that serves requests.
+	}
 	switch {
 	case g.delayedCount > 2, g.workload == Pipeline && g.smoothedUsage > maxPipelineUsage:
 		g.limit, g.hold = g.maxLimit, holdTime
@@ -77,7 +80,7 @@ func (g *governor) addSample(elapsed, cpuTime, delay time.Duration) int {
 		return g.limit
 	case g.delay > time.Duration(g.sampleCount)*maxMeanDelay:
 		g.limit, g.hold = max(g.limit+1, needed), holdTime
-	case usage > maxUtilization*float64(g.limit):
+	case usage > idleUsage && usage > maxUtilization*float64(g.limit-1):
 		g.limit = needed
 	case g.hold == 0:
 		g.limit = min(g.limit, needed)

@@ -18,14 +18,14 @@ func TestLimitFollowsTheLoad(t *testing.T) {
 	checkLimits(t, Requests, []loadStep{
 		{"idle", window, 0, 0, 1},
 		{"one burst", sampleInterval, 1, 100 * time.Millisecond, 1},
-		{"after the burst", window - sampleInterval, 0.5, 0, 1},
-		{"busy without queueing", window, 0.95, 0, 2},
-		{"queueing", 2 * sampleInterval, 2, time.Second, 4},
+		{"after the burst", window - sampleInterval, 0.5, 0, 2},
+		{"busy without queueing", window, 0.95, 0, 3},
+		{"queueing", 2 * sampleInterval, 2, time.Second, 6},
 		{"more queueing on contended cores", sampleInterval, 0.5, time.Second, 32},
 		{"held", holdTime - window, 6, 0, 32},
-		{"settled", 2 * window, 6, 0, 8},
-		{"within the band", 5 * window, 6.9, 0, 8},
-		{"steady short queues", window, 6, 20 * time.Millisecond, 9},
+		{"settled", 2 * window, 6, 0, 9},
+		{"within the band", 5 * window, 6.9, 0, 9},
+		{"steady short queues", window, 6, 20 * time.Millisecond, 10},
 	})
 }
 
