@@ -29,7 +29,7 @@ its leaf by the hash of its key, which is new for each order. In a run of 1.07 m
 |---|---|---|
 | `bad-disks` | A flipped bit in `owner.json` made a node exit at every start. | The stamp has a checksum, and one flipped bit is repaired. |
 | `old-disks` | With the machine's ephemeral ports exhausted, `bind` failed during validation, and 1,345 correct orders became invalid. | Validation no longer binds before it connects. The run had passed, so a criterion for such orders was added. |
-| Overload | TLS handshakes bypassed admission control. | [connection-admission.md](connection-admission.md) |
+| Overload | TLS handshakes bypassed admission control. | [admission-control.md](admission-control.md) |
 | `sequencer-kills`, `slow-mirror` | The harness starved its own proxies, and the first runs of both were aborted with almost no deliveries. | [load-generator.md](load-generator.md) |
 
 The first full `mirror-outage` run, before that last fix and at a load average of 130, issued nothing during the outage

@@ -33,3 +33,16 @@ The wrong state appeared once in 85,253 seeds, and only the final comparison of 
 Removing the restart rule first shows up in random seeds as Raft's own panic about a commit index beyond the log, which ends the
 seed. The fixed scenarios show the loss of data itself. One such mutated seed never ended and used 45 GB, so a seed now ends after
 500,000 events.
+
+## Review of the injector's rule for flipped bits
+
+A model-labelled review, independent of the change, accepts it: two damaged replicas at once are outside the fault model, and
+a table with an unread damaged block is still damaged. No check or limit changed. It costs some coverage, because the flag
+stays set even after that replica has been erased: in seeds 1 to 200, it applied to 39 of 742 attempts to damage a replica.
+The documented model was too generous, though. It called a replica repaired once it is `ready`, but nothing scans the state
+database, so such damage can stay for long. docs/replication.md now says so; a periodic scan would close the gap.
+
+## A mutation that survived
+
+In a full `make test-mutations`, 15 of 16 mutations were detected. "No admission limit" had depended on one of the 60 test seeds
+keeping the mirrors away for long enough, and unrelated changes had shifted their schedules. It now has a directed test.

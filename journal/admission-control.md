@@ -1,0 +1,80 @@
+# Admission control
+
+## Problem
+
+At 5 times its capacity a cluster should still deliver 85% of that capacity, answer every request within 6 s, and keep
+one flooding account from delaying the others. Three things work against it:
+
+- The CPU is the bottleneck, and the queue for it is Go's scheduler, which has neither priorities nor a bound.
+- A request that waits occupies an HTTP/1.1 connection. An open-loop arrival then finds no idle connection and opens one,
+  and its handshake comes before any request can be refused. Waiting therefore creates work.
+- With 4 refusals per order, a refusal may cost only 3.6% of an order.
+
+All figures are single runs on a busy 32-core machine. The time of a P-256 verification varied between 65 and 95 µs from
+run to run, and capacity with it.
+
+## First gates
+
+The gate admits a budget of new orders per 10 ms tick, in turn per account, and lowers the budget when a byte takes
+more than 50 ms through a pipe and the scheduler. The first version started at 32 per CPU, cut the budget by 15% per late
+tick, and let a request wait 2 s for its refusal. On an 8-core machine shared with the generator it delivered 996 of 2,000
+offered orders/s, with a p50 above 10 s. The second cut in proportion to the delay, and shortened the wait to 200 ms once
+the queue had not been empty for 2 s.
+
+Handshakes came next. One frontend and one shard on 2 cores carried 600 orders/s, and were offered 3,000/s for 20 s:
+
+| Option | Cores obtained | Certificates/s | Connections per certificate |
+|---|---|---|---|
+| No limit on handshakes | 0.97 | 10 | 70 |
+| A second gate in `GetConfigForClient`, which fails the handshake after 2 s | 1.01 | 144 | 17 |
+| The same, at a higher priority and with at most 10,000 orders in flight | 1.45 | 247 | 7.2 |
+| A second gate in front of `Accept`, otherwise as the previous row | 1.93 | 451 | 0.96 |
+
+The last row had two faults. Two independent controllers divide the CPU arbitrarily, and the kernel's backlog hides how
+many connections wait. When that cluster carried about 1,000/s, an offer of 2,500/s gave 772/s, 1.17 connections per
+certificate, failed dials and orders of 16 s. A `mirror-outage` run on a starved machine left 243,917 requests unanswered.
+
+## One gate
+
+Connections are now accepted at once, and their handshakes wait in a second fair queue of the same gate, with twice the
+budget of orders. The order queue is bounded by length, to under a second of work, and waiting handshakes count against
+that length. An arrival beyond it is refused at once, which frees its connection for the client's next order. The same
+cluster, pooled HTTP/1.1:
+
+| Variant | Offered/s | Certificates/s | Connections per certificate | Longest request |
+|---|---|---|---|---|
+| A handshake is closed after 4 s, and may be evicted as idle; step from idle, 3 generator cores | 5,000 | 423 | 6.04 | 7.6 s |
+| It waits up to 10 s and is not evicted; 6 s ramp | 5,000 | 869 | 0.15 | 2.2 s |
+| The same; step after the capacity measurement, 8 generator cores, 60 s | 7,271 | 982 | 0.17 | 3.5 s |
+| The same; step with new processes, 8 generator cores | 7,040 | 535 | 2.83 | 8,416 unanswered |
+
+The first row repeated an earlier mistake: a client whose handshake is closed reconnects at once. That generator was also
+saturated by its own handshakes, so the row does not isolate the cause.
+
+In the last row a trace of every tick showed the generator stalling for 0.6 s and then opening 6,500 connections in
+0.8 s. The queue never drained: served in order, each handshake started just as its client timed out and reconnected. A
+bucket whose oldest waiter is older than 2 s now serves its newest first. That case was not measured again.
+
+## HTTP/2
+
+At 5 times capacity the orders in flight swung between 2,000 and 15,000 while the servers had idle CPU time. The first guess
+was a lock convoy in the generator's `http.Transport`, and spreading it over several pools was begun and dropped: a goroutine
+dump showed 5,006 requests already sent, and 877 responses with a header but no body. The server paused responses while
+256 KiB were unsent, and a busy process runs the writer only once or twice per scheduling round. The CPU delay looked normal,
+so the gate kept admitting. Without that pause, goodput went from 84.3% to 85.5%, the longest request from 7.5 s to 3.9 s, and
+the arrivals beyond the generator's 15,000 from 17,499 to 1,369. The swings remain, and the servers use only 1.76 of 2
+cores; the generator, which also hosts the proxies, may be the cause.
+
+## What is missed
+
+With pooled HTTP/1.1 the same cluster delivered 67% of its capacity with 8 generator cores, and 58% with 3. The servers
+were busy throughout (1.91 to 1.98 of 2 cores), so the loss is the cost of refusing, and no controller can recover it.
+An order cost 1,260 µs in all, which allows about 45 µs per refusal. In a profile, reading a request and writing its response
+took 41 µs, 16 of them in system calls and 6 in TLS; with scheduling, garbage collection and the remaining handshakes a refusal
+comes to about 70 µs. Encoding the problem document once saves about 1.5 µs, which is below the noise.
+
+Not tried: finding `kid` without parsing the whole JWS (2.6% of the cores for all requests), keeping fasthttp's buffers on each
+connection, and batching system calls with io_uring.
+
+`flood` delivered 57% for the same reason. The other accounts got 90.8% of their orders within 10 s. Of their 4,338 refusals,
+97% came in the last 17 s, during which a build ran on the same cores.
