@@ -63,7 +63,7 @@ By then nodes adapted `GOMAXPROCS` to their load ([parallelism.md](parallelism.m
 The adaptive limit saved 10 to 15% of CPU time and cost 27% of the highest rate. It aims at threads that are busy 75% of the
 time, and sees no reason for more. The likely cause is that the loop waits behind compression, and that the parallel checks
 of a run find no free thread. So a sequencer or mirror now has no limit while it uses more than half a core. At the storm's
-rate they use less, and keep the saving. On 12 shared cores at 280,000/s, where the metric `go_sched_gomaxprocs_threads`
+rate the leader should need 0.3, and keep the saving. On 12 shared cores at 280,000/s, where the metric `go_sched_gomaxprocs_threads`
 showed the limit lifted, p99 was 0.61 and 0.96 s, against 1.05 and 0.76 s with a fixed value. This default has not been
 timed on 32 idle cores.
 
