@@ -45,6 +45,7 @@ func (f *Frontend) createOrder(e *exchange) error {
 	}
 	create.Order.ID = shardapi.NewOrderID(shard, time.Now())
 	rand.Read(create.Order.TokenSeed[:])
+	f.gate.Charge(len(identifiers) - 1) // Each name takes its own requests and validation.
 	reply, err := shardapi.CreateOrder.Call(f.getShard(shard), &create, e.getTimeout())
 	if err != nil {
 		return err

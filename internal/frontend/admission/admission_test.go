@@ -89,6 +89,17 @@ func TestCongestionLowersTheBudgetAndDemandRaisesIt(t *testing.T) {
 	}
 }
 
+func TestChargeIsPaidFromLaterTicks(t *testing.T) {
+	gate := newGate(1)
+	gate.Charge(2*initialBudgetPerCPU + 3)
+	for tick, expected := range []int{0, 0, initialBudgetPerCPU - 3, initialBudgetPerCPU} {
+		if gate.requests.tokens != expected {
+			t.Errorf("tokens = %d in tick %d, expected %d", gate.requests.tokens, tick, expected)
+		}
+		gate.grantBudget(0)
+	}
+}
+
 func TestFullQueueDisplacesTheLongestBucket(t *testing.T) {
 	const maxLength = 100
 	var queue fairQueue

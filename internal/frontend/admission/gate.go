@@ -50,6 +50,7 @@ type Gate struct {
 
 	mutex                sync.Mutex
 	budget               float64
+	debt                 int // tokens that Charge has taken from later ticks
 	congested            bool
 	requests, handshakes fairQueue
 }
@@ -100,6 +101,19 @@ func (g *Gate) unlockAndWait(queue *fairQueue, client string, maxLength int) boo
 	return admitted != nil && <-admitted
 }
 
+// Charge counts an admitted request as count further ones, once it is known to start that much work.
+// Otherwise even the minimum budget of large orders could exceed the capacity.
+func (g *Gate) Charge(count int) {
+	if count <= 0 {
+		return
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	paid := min(count, g.requests.tokens)
+	g.requests.tokens -= paid
+	g.debt += count - paid
+}
+
 // ReportCongestion lowers the rate because a shard or the validations cannot keep up.
 func (g *Gate) ReportCongestion() {
 	g.mutex.Lock()
@@ -126,7 +140,7 @@ func (g *Gate) Run(ctx context.Context, waitForCPU func()) {
 	}
 }
 
-// grantBudget adjusts the budget to delay, spends it, and reports whether anything still waits.
+// grantBudget adjusts the budget to delay, spends it, and reports whether waiters or debt remain.
 func (g *Gate) grantBudget(delay time.Duration) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -143,8 +157,10 @@ func (g *Gate) grantBudget(delay time.Duration) bool {
 	g.handshakes.refuseExcess(maxHandshakeWait, maxHandshakeQueueLength)
 	g.handshakes.grantTokens(max(handshakesPerRequest*int(g.budget), g.minHandshakeBudget))
 	g.requests.refuseExcess(maxRequestWait, g.getRequestQueueLength())
-	g.requests.grantTokens(int(g.budget))
-	return g.requests.length+g.handshakes.length > 0
+	paid := min(g.debt, int(g.budget))
+	g.debt -= paid
+	g.requests.grantTokens(int(g.budget) - paid)
+	return g.requests.length+g.handshakes.length+g.debt > 0
 }
 
 // stop refuses all waiters and admits all later arrivals, which then meet the closed frontend.
