@@ -65,6 +65,21 @@ so the gate kept admitting. Without that pause, goodput went from 84.3% to 85.5%
 the arrivals beyond the generator's 15,000 from 17,499 to 1,369. The swings remain, and the servers use only 1.76 of 2
 cores; the generator, which also hosts the proxies, may be the cause.
 
+## Orders with many names
+
+The budget counted orders, and its minimum is 4 per tick. With 10 names per order and a whole cluster on one CPU, that
+minimum exceeded the capacity, so nearly every admitted order timed out. An order is now charged one token per name, from
+later ticks if need be. 500 orders/s for 55 s with a 15 s timeout, one run each, side by side:
+
+| Budget counts | Issued | Refused | Timed out | Unanswered requests | Longest gap |
+|---|---|---|---|---|---|
+| Orders | 613 | 10,968 | 11,783 | 7,573 | 30 s |
+| **Names** | 2,280 | 24,528 | 520 | 37 | 2 s |
+
+The charge follows the signature check, so a step from idle still admits too much. At 2,000 orders/s for about 35 s it gave
+no gain: 527 to 1,170 certificates in three runs, against 993 and 1,004. The initial and minimum budgets also follow the CPU
+count at the start. Frontends that started on 32 CPUs and were then confined to one issued only 1,457 certificates in 82 s.
+
 ## What is missed
 
 With pooled HTTP/1.1 the same cluster delivered 67% of its capacity with 8 generator cores, and 58% with 3. The servers
