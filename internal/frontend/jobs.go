@@ -18,6 +18,8 @@ const (
 	checkTimeout = 45 * time.Second
 	// commitTimeout is how long a job tries to store its result.
 	commitTimeout = 10 * time.Second
+	// A job waits slotTimeout for a free slot, so that one lost packet does not fail accepted orders.
+	slotTimeout, slotRetryDelay = 3 * time.Second, 50 * time.Millisecond
 )
 
 // job is a check of a subscriber's servers whose result a shard stores. It continues after its
@@ -91,6 +93,10 @@ func (j job[Reply]) start(f *Frontend, e *exchange) (wait func() (*Reply, error)
 
 func (j job[Reply]) run(f *Frontend, accountURL string) (*Reply, error) {
 	slot, ok := f.jobSlots.Acquire(accountURL)
+	for waited := time.Duration(0); !ok && waited < slotTimeout; waited += slotRetryDelay {
+		time.Sleep(slotRetryDelay)
+		slot, ok = f.jobSlots.Acquire(accountURL)
+	}
 	if !ok {
 		return nil, newUnavailable("too many validations are in progress")
 	}
