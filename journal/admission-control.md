@@ -53,7 +53,8 @@ saturated by its own handshakes, so the row does not isolate the cause.
 
 In the last row a trace of every tick showed the generator stalling for 0.6 s and then opening 6,500 connections in
 0.8 s. The queue never drained: served in order, each handshake started just as its client timed out and reconnected. A
-bucket whose oldest waiter is older than 2 s now serves its newest first. That case was not measured again.
+bucket whose oldest waiter is older than 2 s now serves its newest first. The queue then drains, but slowly: the same step
+gave 200 to 800 certificates/s for 35 s and about 900/s afterwards. Each waiting client still needs its handshake.
 
 ## HTTP/2
 
@@ -93,3 +94,5 @@ connection, and batching system calls with io_uring.
 
 `flood` delivered 57% for the same reason. The other accounts got 90.8% of their orders within 10 s. Of their 4,338 refusals,
 97% came in the last 17 s, during which a build ran on the same cores.
+A second run with 8 generator cores gave 67% and 97.1%: the other accounts offer half of the capacity, which is three quarters
+of what is left, and no order that was admitted took over 6.2 s. Why 905 of theirs were still refused was not established.

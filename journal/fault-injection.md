@@ -38,7 +38,7 @@ stepped from 588 to 713 MiB. Scrapes of every node timed out during that run, an
 
 ## Runs on the busy machine
 
-The figures that stand are in docs/performance.md. The other runs:
+These runs shared all cores with other jobs:
 
 - `sequencer-kills` at 1,000/s was started four times and never finished. Twice the harness starved its proxies. The
   third run was healthy for about 100 s and then lost its CPU and memory to other jobs; the fourth, at a load average of
@@ -51,3 +51,18 @@ The figures that stand are in docs/performance.md. The other runs:
 - The first `random --volumes` run failed because a power loss dropped the injector's own unsynchronized copy of a data
   directory. The injector now synchronizes the volume after each change.
 - After many kills, a restarted sequencer replica was seen replaying its Raft log from entry 5,690 of 195,513.
+
+## Runs on 5 cores of their own
+
+docs/performance.md has the last run of each scenario. The others:
+
+- `sequencer-kills` failed again, with a gap of 3.20 s in 1 of 200 kills. The logs showed both survivors forgetting the leader in the same
+  millisecond, and two terms without a winner. Their ticks were in phase, so they drew the same of 4 jitter values, granted each other's
+  pre-vote and split the vote, twice. A replica now drops the pre-vote of an equal peer with a higher ID during the tick in which it
+  campaigned itself. In a test with aligned ticks, 11 of 40 elections were split before and none after; the longest gap fell to 1.56 s.
+  A first version of that test did not align the ticks, and passed without the fix.
+- `slow-mirror` failed with a p99 of 2.59 s. Four scenarios had started together, and all four nearly stopped for 6 s at their first
+  fault, when each opened 5,000 connections and the load average reached 160. The passing run had the new gate and started alone, so
+  it does not show which of the two mattered.
+- One `mirror-outage` run was stopped after a minute to free its cores, because the gate was about to change.
+- `empty-disks` and `old-disks` ran before the gate changed, and `random` before stale handshakes were served newest first.
