@@ -46,3 +46,5 @@ database, so such damage can stay for long. docs/replication.md now says so; a p
 
 In a full `make test-mutations`, 15 of 16 mutations were detected. "No admission limit" had depended on one of the 60 test seeds
 keeping the mirrors away for long enough, and unrelated changes had shifted their schedules. It now has a directed test.
+
+Seeds 1 to 100,016 at a84e89a had no failure. They took under 7 minutes on 56 cores of other machines.
