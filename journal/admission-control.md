@@ -96,3 +96,11 @@ connection, and batching system calls with io_uring.
 97% came in the last 17 s, during which a build ran on the same cores.
 A second run with 8 generator cores gave 67% and 97.1%: the other accounts offer half of the capacity, which is three quarters
 of what is left, and no order that was admitted took over 6.2 s. Why 905 of theirs were still refused was not established.
+
+## Budgets that assumed idle CPUs
+
+The test of incident 5 confines a started cluster to one CPU. On a 32-core machine nothing was certified for 90 s. Three
+things still assumed 32 CPUs: the initial budget admitted 1,024 orders before any delay was known, the minimum of 16
+handshakes per CPU and tick applied however late the tick was, and the thread governor lifted its limit to a value from
+before the change of affinity. The initial budget is now 32, the handshake minimum needs a punctual tick, and the governor
+asks the runtime for its maximum. Together they pass the test in 3 of 3 runs; they were not measured separately.

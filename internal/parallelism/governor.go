@@ -90,12 +90,12 @@ func (g *governor) addSample(elapsed, cpuTime, delay time.Duration) int {
 	return g.limit
 }
 
-// Run adjusts GOMAXPROCS, never above its present value, until ctx ends. waitForCPU blocks for as
+// Run adjusts GOMAXPROCS, never above its default, until ctx ends. waitForCPU blocks for as
 // long as a request that arrives now would wait to be read. Unlike CPU time, that also shows a
 // lack of threads on a machine whose cores other processes use too.
 func Run(ctx context.Context, workload Workload, waitForCPU func()) {
 	maxLimit := runtime.GOMAXPROCS(0)
-	defer runtime.GOMAXPROCS(maxLimit)
+	defer runtime.SetDefaultGOMAXPROCS()
 	g := governor{workload: workload, limit: maxLimit, maxLimit: maxLimit}
 	lastTime, lastCPUTime, interval := time.Now(), ReadCPUTime(), sampleInterval
 	for ctx.Err() == nil {
@@ -106,7 +106,14 @@ func Run(ctx context.Context, workload Workload, waitForCPU func()) {
 			waitForCPU()
 			interval, delay = sampleInterval, time.Since(now)
 		}
-		if previous := g.limit; g.addSample(now.Sub(lastTime), cpuTime-lastCPUTime, delay) != previous {
+		previous := g.limit
+		if g.addSample(now.Sub(lastTime), cpuTime-lastCPUTime, delay) > previous || g.limit == g.maxLimit {
+			// The CPU affinity or quota may have changed. Threads beyond it would starve the machine's other nodes.
+			runtime.SetDefaultGOMAXPROCS()
+			g.maxLimit = runtime.GOMAXPROCS(0)
+			g.limit = min(g.limit, g.maxLimit)
+		}
+		if g.limit != runtime.GOMAXPROCS(0) {
 			runtime.GOMAXPROCS(g.limit)
 		}
 		lastTime, lastCPUTime = now, cpuTime

@@ -91,8 +91,8 @@ func TestCongestionLowersTheBudgetAndDemandRaisesIt(t *testing.T) {
 
 func TestChargeIsPaidFromLaterTicks(t *testing.T) {
 	gate := newGate(1)
-	gate.Charge(2*initialBudgetPerCPU + 3)
-	for tick, expected := range []int{0, 0, initialBudgetPerCPU - 3, initialBudgetPerCPU} {
+	gate.Charge(2*initialBudget + 3)
+	for tick, expected := range []int{0, 0, initialBudget - 3, initialBudget} {
 		if gate.requests.tokens != expected {
 			t.Errorf("tokens = %d in tick %d, expected %d", gate.requests.tokens, tick, expected)
 		}
@@ -140,8 +140,14 @@ func TestWaitingHandshakesShortenTheRequestQueue(t *testing.T) {
 	if gate.requests.length > queueLengthPerCPU/reservedDivisor || len(other) != 1 || !<-other {
 		t.Errorf("%d requests wait, expected at most %d and the other client to be admitted", gate.requests.length, queueLengthPerCPU/reservedDivisor)
 	}
-	if admittedCount := handshakeCount - gate.handshakes.length; admittedCount != minHandshakesPerCPU {
-		t.Errorf("a late tick admitted %d handshakes, expected %d", admittedCount, minHandshakesPerCPU)
+	if admittedCount := handshakeCount - gate.handshakes.length; admittedCount != handshakesPerRequest*minBudget {
+		t.Errorf("a late tick admitted %d handshakes, expected %d", admittedCount, handshakesPerRequest*minBudget)
+	}
+	waitingCount := gate.handshakes.length
+	gate.ReportCongestion()
+	gate.grantBudget(0)
+	if admittedCount := waitingCount - gate.handshakes.length; admittedCount != minHandshakesPerCPU {
+		t.Errorf("a congested shard left %d handshakes in a tick, expected %d", admittedCount, minHandshakesPerCPU)
 	}
 }
 

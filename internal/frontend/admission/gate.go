@@ -22,14 +22,16 @@ const (
 	targetDelay = 50 * time.Millisecond
 
 	// The budget is the number of requests that are admitted per tick.
-	minBudget           = 4
-	initialBudgetPerCPU = 32
+	minBudget = 4
+	// The initial budget is admitted before any delay is known, so it does not grow with the CPU count.
+	initialBudget = 32
 	// A decrease is in proportion to the delay, within these bounds.
 	minDecreaseFactor, maxDecreaseFactor = 0.5, 0.85
 	increaseFactor                       = 1.05
 
 	// More handshakes than requests are admitted, so that some new connections get a refusal and
-	// carry their client's next request. The minimum applies when a shard has lowered the budget.
+	// carry their client's next request. The minimum applies when a shard has lowered the budget and
+	// the CPU has time; it is more than a saturated CPU can do.
 	handshakesPerRequest = 2
 	minHandshakesPerCPU  = 16
 
@@ -61,10 +63,10 @@ func NewGate() *Gate { return newGate(runtime.GOMAXPROCS(0)) }
 func newGate(cpuCount int) *Gate {
 	g := &Gate{
 		queueLength: min(queueLengthPerCPU*cpuCount, maxQueueLength), minHandshakeBudget: minHandshakesPerCPU * cpuCount,
-		wake: make(chan struct{}, 1), budget: float64(initialBudgetPerCPU * cpuCount),
+		wake: make(chan struct{}, 1), budget: initialBudget,
 	}
 	g.requests.seed, g.handshakes.seed = maphash.MakeSeed(), maphash.MakeSeed()
-	g.grantBudget(0)
+	g.requests.tokens, g.handshakes.tokens = initialBudget, handshakesPerRequest*initialBudget
 	return g
 }
 
@@ -155,7 +157,11 @@ func (g *Gate) grantBudget(delay time.Duration) bool {
 	g.congested = false
 
 	g.handshakes.refuseExcess(maxHandshakeWait, maxHandshakeQueueLength)
-	g.handshakes.grantTokens(max(handshakesPerRequest*int(g.budget), g.minHandshakeBudget))
+	handshakeBudget := handshakesPerRequest * int(g.budget)
+	if delay < tickInterval {
+		handshakeBudget = max(handshakeBudget, g.minHandshakeBudget)
+	}
+	g.handshakes.grantTokens(handshakeBudget)
 	g.requests.refuseExcess(maxRequestWait, g.getRequestQueueLength())
 	paid := min(g.debt, int(g.budget))
 	g.debt -= paid
