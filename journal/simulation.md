@@ -48,3 +48,4 @@ In a full `make test-mutations`, 15 of 16 mutations were detected. "No admission
 keeping the mirrors away for long enough, and unrelated changes had shifted their schedules. It now has a directed test.
 
 Seeds 1 to 100,016 at a84e89a had no failure. They took under 7 minutes on 56 cores of other machines.
+Seeds 100,017 to 200,016 at 7e67605 had none either.
