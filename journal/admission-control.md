@@ -104,3 +104,15 @@ things still assumed 32 CPUs: the initial budget admitted 1,024 orders before an
 handshakes per CPU and tick applied however late the tick was, and the thread governor lifted its limit to a value from
 before the change of affinity. The initial budget is now 32, the handshake minimum needs a punctual tick, and the governor
 asks the runtime for its maximum. Together they pass the test in 3 of 3 runs; they were not measured separately.
+
+That change neither cured nor worsened the *flood* scenario. On idle 8-core machines, with the servers on 2 cores:
+
+| Gate | Capacity delivered | Other accounts' orders within 10 s |
+|---|---|---|
+| Before | 57, 72, 90% | 92.7, 97.2, 97.7% |
+| After | 64, 71, 112% | 93.8, 95.9, 97.7% |
+| The handshake minimum up to a delay of 50 ms | 0.1, 45% | 0.2, 82.4% |
+| 6 handshakes per request | 93, 58% | 97.3, 83.1% |
+
+The capacity is measured in each run, and 112% shows how noisy that is. One more run of "After", with 4 generator cores
+instead of 6, delivered nothing: the generator ran out of ports and spent its CPU in `connect`, while the frontend was idle.

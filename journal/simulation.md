@@ -49,3 +49,4 @@ keeping the mirrors away for long enough, and unrelated changes had shifted thei
 
 Seeds 1 to 100,016 at a84e89a had no failure. They took under 7 minutes on 56 cores of other machines.
 Seeds 100,017 to 200,016 at 7e67605 had none either.
+Seeds 200,001 to 300,096 at 85ea1bd had no failure either.
