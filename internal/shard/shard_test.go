@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
@@ -25,9 +26,13 @@ type fixture struct {
 	machine *simenv.Machine
 	shard   *Shard
 	caller  rpc.Caller
-	// leaves is the sequencer's log. While stalled is set, it refuses every call.
-	leaves  []mtc.Hash
-	stalled bool
+	fakeSequencer
+}
+
+// fakeSequencer certifies every entry within 250 ms.
+type fakeSequencer struct {
+	leaves  []mtc.Hash // its log
+	stalled bool       // makes it refuse every run
 }
 
 var testAccount = shardapi.AccountID{11: 1}
@@ -35,7 +40,10 @@ var testAccount = shardapi.AccountID{11: 1}
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{T: t, world: simenv.NewWorld(1, nil)}
 	t.Cleanup(f.world.Close)
-	f.world.AddMachine("sequencer", rpc.RoleSequencer, f.startSequencer).Start()
+	f.world.AddMachine("sequencer", rpc.RoleSequencer, func(p *simenv.Process) func() {
+		f.register(p.Mux, p)
+		return nil
+	}).Start()
 	f.machine = f.world.AddMachine("shard", rpc.RoleShard, func(p *simenv.Process) func() {
 		var err error
 		f.shard, err = Start(Config{
@@ -59,31 +67,33 @@ func newFixture(t *testing.T) *fixture {
 	return f
 }
 
-func (f *fixture) startSequencer(p *simenv.Process) func() {
-	sequencerapi.Submit.Handle(p.Mux, func(run *sequencerapi.Run, reply func(*sequencerapi.SubmitReply, error)) {
-		if f.stalled {
-			reply(nil, rpc.ErrOverloaded)
-			return
-		}
-		for i, entry := range run.Entries {
-			if run.FirstSequence+uint64(i) == uint64(len(f.leaves)) {
-				if entry.Deadline < p.Now().Unix() {
-					entry.LeafHash = mtc.HashLeaf(mtc.NullEntry())
-				}
-				f.leaves = append(f.leaves, entry.LeafHash)
-			}
-		}
-		reply(&sequencerapi.SubmitReply{NextSequence: uint64(len(f.leaves))}, nil)
+func (f *fakeSequencer) register(mux *rpc.Mux, loop eventloop.Loop) {
+	sequencerapi.Submit.Handle(mux, func(run *sequencerapi.Run, reply func(*sequencerapi.SubmitReply, error)) {
+		loop.Post(func() { reply(f.appendRun(run, loop.Now())) })
 	})
-	sequencerapi.AwaitCertified.Handle(p.Mux, func(request *sequencerapi.AwaitCertifiedRequest, reply func(*sequencerapi.AwaitCertifiedReply, error)) {
-		p.After(250*time.Millisecond, func() {
+	sequencerapi.AwaitCertified.Handle(mux, func(request *sequencerapi.AwaitCertifiedRequest, reply func(*sequencerapi.AwaitCertifiedReply, error)) {
+		loop.After(250*time.Millisecond, func() {
 			first := request.FirstSequence
 			reply(&sequencerapi.AwaitCertifiedReply{Spans: []sequencerapi.Span{{
 				FirstSequence: first, FirstSerial: mtc.NewSerial(1, first), LeafHashes: f.leaves[first:],
 			}}}, nil)
 		})
 	})
-	return nil
+}
+
+func (f *fakeSequencer) appendRun(run *sequencerapi.Run, now time.Time) (*sequencerapi.SubmitReply, error) {
+	if f.stalled {
+		return nil, rpc.ErrOverloaded
+	}
+	for i, entry := range run.Entries {
+		if run.FirstSequence+uint64(i) == uint64(len(f.leaves)) {
+			if entry.Deadline < now.Unix() {
+				entry.LeafHash = mtc.HashLeaf(mtc.NullEntry())
+			}
+			f.leaves = append(f.leaves, entry.LeafHash)
+		}
+	}
+	return &sequencerapi.SubmitReply{NextSequence: uint64(len(f.leaves))}, nil
 }
 
 func tryCall[Request, Reply any](f *fixture, method *rpc.Method[Request, Reply], request *Request) (reply *Reply, err error) {
