@@ -39,7 +39,7 @@ func (m *Mirror) handleAddEntries(writer http.ResponseWriter, request *http.Requ
 	if err != nil {
 		return response{}, err
 	}
-	view := u.log.view.Load()
+	view := u.log.waitForView() // A client may send add-entries before add-checkpoint has returned.
 	if err := view.checkLoaded(); err != nil {
 		return response{}, err
 	}
@@ -48,6 +48,9 @@ func (m *Mirror) handleAddEntries(writer http.ResponseWriter, request *http.Requ
 	}
 	u.storage, u.checkpoint = view.storage, view.findCheckpoint(u.header.End, u.header.Ticket)
 	if u.checkpoint == nil || !u.isNearNextEntry() {
+		if u.header.Start == u.header.End { // Such a probe has no packages left to read.
+			keepConnection(writer)
+		}
 		return u.describeMirror(http.StatusConflict)
 	}
 
@@ -72,6 +75,13 @@ func (m *Mirror) handleAddEntries(writer http.ResponseWriter, request *http.Requ
 		return u.describeError(err)
 	}
 	return newTextResponse(signature.AppendLine(nil)), nil
+}
+
+// waitForView returns the view after the write that is in progress, if any.
+func (l *mirroredLog) waitForView() *logView {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.view.Load()
 }
 
 func keepConnection(writer http.ResponseWriter) { writer.Header().Del("Connection") }

@@ -10,7 +10,7 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// The functions in this file encode requests and check responses. They do so off the loop, where
+// The functions in this file encode requests and check responses. They do most of it off the loop, where
 // only the immutable u.config may be used.
 
 // postText builds a text body off the loop and exchanges it.
@@ -59,7 +59,15 @@ type uploadReply struct {
 	tooLarge  bool                  // 413
 }
 
-func (u *Uploader) requestAddEntries(target *Target, header mirrorapi.UploadHeader, packageLimit int, done func(uploadReply, error)) {
+// isBehind reports whether the mirror refused the request because it did not have target's checkpoint.
+func (r *uploadReply) isBehind(target *Target) bool {
+	return r.info != nil && r.info.PendingSize < target.Checkpoint.Size
+}
+
+// requestAddEntries sends the entries from the cursor.
+func (u *Uploader) requestAddEntries(target *Target, done func(uploadReply, error)) {
+	size, packageLimit := target.Checkpoint.Size, u.packageLimit
+	header := mirrorapi.UploadHeader{Origin: u.config.Origin, Start: min(u.cursor, size), End: size, Ticket: u.ticket}
 	request := &Request{Path: mirrorapi.PathAddEntries, Timeout: requestTimeout, WriteBody: func(body io.Writer) error {
 		return writeUpload(body, u.config.Store, &header, packageLimit)
 	}}

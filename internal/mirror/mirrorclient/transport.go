@@ -76,18 +76,24 @@ const (
 // HTTPTransport is the Transport of a real process. It verifies HTTPS servers against the
 // system's roots.
 type HTTPTransport struct {
-	prefix    string
-	transport *http.Transport
+	prefix string
+	// Uploads have their own connection. Sharing those of the small requests would divide the uploads
+	// between them, and each would pass through TCP slow start (journal/sequencer-failover.md).
+	uploads, smallRequests *http.Transport
 }
 
 // NewHTTPTransport returns a transport to an http or https URL prefix.
 func NewHTTPTransport(prefix string) *HTTPTransport {
+	return &HTTPTransport{prefix: strings.TrimSuffix(prefix, "/"), uploads: newConnectionPool(), smallRequests: newConnectionPool()}
+}
+
+func newConnectionPool() *http.Transport {
 	// HTTP/2 stays off: a timeout then closes the connection, so a dead one is never reused.
-	return &HTTPTransport{prefix: strings.TrimSuffix(prefix, "/"), transport: &http.Transport{
+	return &http.Transport{
 		DialContext:     (&net.Dialer{Timeout: connectTimeout}).DialContext,
 		IdleConnTimeout: idleTimeout,
 		WriteBufferSize: 2 * streamBufferSize,
-	}}
+	}
 }
 
 // Send implements Transport.
@@ -101,8 +107,9 @@ func (t *HTTPTransport) roundTrip(request *Request) (*Response, error) {
 	timer := time.AfterFunc(request.Timeout, func() { cancel(fmt.Errorf("no progress for %v", request.Timeout)) })
 	defer timer.Stop()
 
-	var stream io.Reader
+	pool, stream := t.smallRequests, io.Reader(nil)
 	if request.WriteBody != nil {
+		pool = t.uploads
 		var stop func()
 		stream, stop = startBodyStream(request.WriteBody, func() { timer.Reset(request.Timeout) })
 		defer stop()
@@ -111,7 +118,7 @@ func (t *HTTPTransport) roundTrip(request *Request) (*Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	response, err := t.transport.RoundTrip(httpRequest)
+	response, err := pool.RoundTrip(httpRequest)
 	if err != nil {
 		return nil, fmt.Errorf("%s %s: %w", httpRequest.Method, httpRequest.URL.Redacted(), err)
 	}

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/eventloop"
-	"heliotrope.example/mtca/internal/mirror/mirrorapi"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
@@ -30,6 +29,9 @@ const (
 	// unknownCursor makes the next add-entries request empty, so that the mirror reports its
 	// next entry without either side wasting an upload.
 	unknownCursor = math.MaxUint64
+	// minUploadDelay and maxUploadDelay bound Uploader.uploadDelay.
+	minUploadDelay = 10 * time.Millisecond
+	maxUploadDelay = 10 * time.Second
 )
 
 // Config configures an Uploader.
@@ -84,24 +86,30 @@ type Uploader struct {
 	cursor       uint64 // the mirror's next entry, or unknownCursor
 	ticket       []byte // for an upload to pendingSize
 	packageLimit int
+	// uploadDelay is the time after which add-entries follows an unanswered add-checkpoint. It doubles
+	// whenever add-entries arrives too early, and halves in about 180 attempts.
+	uploadDelay time.Duration
 
 	conflictCount int
 	retryDelay    time.Duration
 	idle          bool   // up to date, with only the probe timer running
-	cancelTimer   func() // of the last retry or probe timer
+	cancelTimer   func() // of the last retry, probe or upload timer
 	stopped       bool
 }
 
 // NewUploader returns an uploader that sends nothing until SetTarget.
 func NewUploader(config Config) *Uploader {
 	return &Uploader{
-		config: config, cursor: unknownCursor, packageLimit: maxPackageCount,
+		config: config, cursor: unknownCursor, packageLimit: maxPackageCount, uploadDelay: minUploadDelay,
 		retryDelay: minRetryDelay, idle: true, cancelTimer: func() {},
 	}
 }
 
 // SetTarget replaces the target. Sizes must not decrease.
 func (u *Uploader) SetTarget(target Target) {
+	if u.target == nil {
+		u.pendingSize = target.Checkpoint.Size // A previous leader has most likely sent it; a 409 corrects this.
+	}
 	u.target = &target
 	if u.idle && !u.stopped {
 		u.cancelTimer()
@@ -118,20 +126,59 @@ func (u *Uploader) Stop() {
 // Status returns the mirror's state.
 func (u *Uploader) Status() Status { return u.status }
 
-// startAttempt sends add-checkpoint for the newest target.
+// attempt joins the responses to add-checkpoint and to an add-entries request that overlaps it.
+type attempt struct {
+	target       *Target
+	pendingCount int // requests without a response
+	conflictSize *uint64
+	err          error
+	upload       *uploadReply // nil unless add-entries was sent early
+}
+
+// startAttempt sends add-checkpoint for the newest target. If the mirror is up to date but distant,
+// add-entries follows before the response, which saves one of a round's three round trips.
 func (u *Uploader) startAttempt() {
 	u.idle = false
-	target := u.target
-	u.requestAddCheckpoint(target, u.pendingSize, guard(u, func(conflictSize *uint64) {
-		if conflictSize != nil {
-			u.cursor = unknownCursor
-			u.adoptPendingSize(*conflictSize)
-			return
+	started := &attempt{target: u.target, pendingCount: 1}
+	countResponse := func(err error) {
+		started.err = errors.Join(started.err, err)
+		if started.pendingCount--; started.pendingCount == 0 {
+			guard(u, u.continueAttempt)(started, started.err)
 		}
-		u.status.Excluded = false
-		u.pendingSize, u.ticket = target.Checkpoint.Size, nil
+	}
+	if u.cursor == u.pendingSize {
+		u.uploadDelay = max(minUploadDelay, u.uploadDelay-u.uploadDelay/256)
+		u.cancelTimer = u.config.Loop.After(u.uploadDelay, func() {
+			started.pendingCount++
+			u.requestAddEntries(started.target, func(reply uploadReply, err error) {
+				if started.upload = &reply; err != nil || reply.isBehind(started.target) {
+					u.uploadDelay = min(2*u.uploadDelay, maxUploadDelay)
+				}
+				countResponse(err)
+			})
+		})
+	}
+	u.requestAddCheckpoint(started.target, u.pendingSize, func(conflictSize *uint64, err error) {
+		u.cancelTimer()
+		started.conflictSize = conflictSize
+		countResponse(err)
+	})
+}
+
+func (u *Uploader) continueAttempt(answered *attempt) {
+	if answered.conflictSize != nil {
+		u.cursor = unknownCursor
+		u.adoptPendingSize(*answered.conflictSize)
+		return
+	}
+	target := answered.target
+	u.status.Excluded = false
+	u.pendingSize, u.ticket = target.Checkpoint.Size, nil
+	if answered.upload == nil || answered.upload.isBehind(target) {
 		u.uploadEntries(target)
-	}))
+		return
+	}
+	u.handleUploadReply(target, *answered.upload)
 }
 
 // adoptPendingSize starts again from the pending checkpoint that a 409 response named.
@@ -160,21 +207,22 @@ func (u *Uploader) followConflict(next func()) {
 // uploadEntries sends one add-entries request from the cursor. With nothing left to send it is a
 // probe, which succeeds only if the mirror has all entries.
 func (u *Uploader) uploadEntries(target *Target) {
-	size := target.Checkpoint.Size
-	header := mirrorapi.UploadHeader{Origin: u.config.Origin, Start: min(u.cursor, size), End: size, Ticket: u.ticket}
-	u.requestAddEntries(target, header, u.packageLimit, guard(u, func(reply uploadReply) {
-		switch {
-		case reply.tooLarge:
-			u.packageLimit = max(1, min(recommendedPackageCount, u.packageLimit/2))
-			u.cursor = unknownCursor
-			u.followConflict(func() { u.uploadEntries(target) })
-		case reply.info != nil:
-			u.resumeUpload(target, header.Start, reply)
-		default:
-			u.cursor, u.status.CosignedSize = size, size
-			u.signSubtrees(target, reply.signature)
-		}
-	}))
+	u.requestAddEntries(target, guard(u, func(reply uploadReply) { u.handleUploadReply(target, reply) }))
+}
+
+// handleUploadReply continues after an add-entries request that began at the cursor.
+func (u *Uploader) handleUploadReply(target *Target, reply uploadReply) {
+	switch size := target.Checkpoint.Size; {
+	case reply.tooLarge:
+		u.packageLimit = max(1, min(recommendedPackageCount, u.packageLimit/2))
+		u.cursor = unknownCursor
+		u.followConflict(func() { u.uploadEntries(target) })
+	case reply.info != nil:
+		u.resumeUpload(target, min(u.cursor, size), reply)
+	default:
+		u.cursor, u.status.CosignedSize = size, size
+		u.signSubtrees(target, reply.signature)
+	}
 }
 
 // resumeUpload follows a 202 or 409 response to a request that began at start.

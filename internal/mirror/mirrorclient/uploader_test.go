@@ -259,3 +259,14 @@ func TestMisbehavingMirrorGivesNoResultAndIsRetriedWithBackoff(t *testing.T) {
 		})
 	}
 }
+
+func TestRoundWithDistantMirrorTakesTwoRoundTrips(t *testing.T) {
+	cluster, m := startCluster(t, 1000, 1)
+	cluster.Network.Latency = 40 * time.Millisecond
+	cluster.Certify(10)
+	cluster.Seal(1000)
+	cluster.Run(5 * cluster.Network.Latency)
+	if size := m.GetResultSize(); size != 1000 {
+		t.Fatalf("the result has size %d after 2.5 round trips, expected 1000", size)
+	}
+}
