@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"net/http"
 	"net/mail"
 	"slices"
@@ -47,13 +48,14 @@ func (f *Frontend) createAccount(e *exchange) error {
 				return err
 			}
 		}
-		claimed, err := f.claimKey(e, &shardapi.ClaimRequest{
+		claimed, err := f.claimKey(e, e.key, &shardapi.ClaimRequest{
 			Thumbprint: thumbprint, Previous: claim, Claim: shardapi.KeyClaim{Account: created.ID}, NewAccount: created,
 		})
 		if err != nil {
 			return err
 		}
 		if claimed {
+			f.limiter.Charge(quota.AccountsPerAddress, formatAddressSubject(e.Address))
 			return f.writeAccount(e, http.StatusCreated, created)
 		}
 	}
@@ -74,11 +76,9 @@ func (f *Frontend) buildAccount(e *exchange, request *acme.AccountRequest, thumb
 	if err := f.checkExternalBinding(e, request.ExternalAccountBinding); err != nil {
 		return nil, err
 	}
-	subject := formatAddressSubject(e.Address)
-	if problem := f.limiter.Check(quota.AccountsPerAddress, subject); problem != nil {
+	if problem := f.limiter.Check(quota.AccountsPerAddress, formatAddressSubject(e.Address)); problem != nil {
 		return nil, problem
 	}
-	f.limiter.Charge(quota.AccountsPerAddress, subject)
 	return &shardapi.Account{
 		ID: shardapi.NewAccountID(f.selectKeyShard(thumbprint)), PublicKeyInfo: e.key.PublicKeyInfo, Thumbprint: thumbprint,
 		Contact: request.Contact, TermsAgreed: request.TermsOfServiceAgreed,
@@ -90,7 +90,7 @@ func (f *Frontend) checkAccountKey(key *jws.Key) error {
 	if err := f.settings.Load().Policy.CheckKey(key.PublicKeyInfo); err != nil {
 		return acme.NewProblem(acme.BadPublicKey, "account key: %v", err)
 	}
-	if f.blockedKeys.contains(key.PublicKeyInfo) {
+	if f.blockedKeys.contains(sha256.Sum256(key.PublicKeyInfo)) {
 		return acme.NewProblem(acme.BadPublicKey, "account key was reported as compromised")
 	}
 	return nil

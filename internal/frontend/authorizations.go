@@ -158,11 +158,16 @@ func (f *Frontend) newValidationJob(
 				if validation.IsLocalFailure(problem) {
 					return nil, problem
 				}
-				f.limiter.Charge(quota.FailedValidations, formatValidationSubject(owner.url, identifier))
-				result = shardapi.Validation{Stage: shardapi.ValidationFailed, Type: challengeType, Problem: problem}
+				result = shardapi.Validation{Stage: shardapi.ValidationFailed, Type: challengeType, Problem: problem, Job: shardapi.NewJobID()}
 			}
 			f.metrics.validations.WithLabelValues(string(challengeType), string(result.Status(order, time.Now()))).Inc()
-			return func() (*reply, error) { return f.recordValidation(id, result, evidence, commitTimeout) }, nil
+			return func() (*reply, error) {
+				current, err := f.recordValidation(id, result, evidence, commitTimeout)
+				if err == nil && result.Job != 0 && result.Job == current.Validation.Job {
+					f.limiter.Charge(quota.FailedValidations, formatValidationSubject(owner.url, identifier))
+				}
+				return current, err
+			}, nil
 		},
 	}
 }

@@ -1,7 +1,6 @@
 package frontend
 
 import (
-	"crypto/sha256"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,42 +18,31 @@ type blockedKeySet struct {
 
 func (s *blockedKeySet) add(hash mtc.Hash) { s.hashes.Store(hash, struct{}{}) }
 
-func (s *blockedKeySet) contains(publicKeyInfo []byte) bool {
-	_, found := s.hashes.Load(mtc.Hash(sha256.Sum256(publicKeyInfo)))
+func (s *blockedKeySet) contains(hash mtc.Hash) bool {
+	_, found := s.hashes.Load(hash)
 	return found
 }
 
 // followBlockedKeys copies the blocked keys from the readers until Close.
 func (f *Frontend) followBlockedKeys() {
-	type result struct {
-		keys *readerapi.BlockedKeys
-		err  error
-	}
+	const retryDelay = 200 * time.Millisecond
 	var request readerapi.BlockedKeysRequest
-	results := make(chan result, 1)
-	for {
-		readerapi.ListBlockedKeys.Go(f.settings.Load().Readers, &request, responseTimeout, func(keys *readerapi.BlockedKeys, err error) {
-			if err != nil {
-				time.AfterFunc(200*time.Millisecond, func() { results <- result{err: err} })
-				return
+	for f.ctx.Err() == nil {
+		keys, err := readerapi.ListBlockedKeys.CallContext(f.ctx, f.settings.Load().Readers, &request, responseTimeout)
+		if err != nil {
+			f.config.Logger.Debug("reading blocked keys failed", "error", err)
+			select {
+			case <-f.ctx.Done():
+			case <-time.After(retryDelay):
 			}
-			results <- result{keys: keys}
-		})
-		select {
-		case <-f.ctx.Done():
-			return
-		case r := <-results:
-			if r.err != nil {
-				f.config.Logger.Debug("reading blocked keys failed", "error", r.err)
-				continue
-			}
-			for _, hash := range r.keys.Hashes {
-				f.blockedKeys.add(hash)
-			}
-			request = readerapi.BlockedKeysRequest{Start: r.keys.Next, Wait: len(r.keys.Hashes) == 0}
-			if request.Wait {
-				f.blockedKeys.loaded.Store(true)
-			}
+			continue
+		}
+		for _, hash := range keys.Hashes {
+			f.blockedKeys.add(hash)
+		}
+		request = readerapi.BlockedKeysRequest{Start: keys.Next, Wait: len(keys.Hashes) == 0}
+		if request.Wait {
+			f.blockedKeys.loaded.Store(true)
 		}
 	}
 }

@@ -64,23 +64,28 @@ func (f *Frontend) checkFinalization(e *exchange, csr string) (*shardapi.OrderSt
 	return reply.State, publicKeyInfo, err
 }
 
-// checkReadyOrder applies the rate limit, checks the CSR, and returns the public key to certify.
+// checkReadyOrder applies the rate limits, checks the CSR, and returns the public key to certify.
 func (f *Frontend) checkReadyOrder(e *exchange, encoded string, order *shardapi.Order) ([]byte, error) {
-	if problem := f.checkFinalizationLimit(order); problem != nil {
-		return nil, problem
+	if err := f.checkFinalizationLimits(e, order); err != nil {
+		return nil, err
 	}
 	der, err := base64.RawURLEncoding.DecodeString(encoded)
 	if err != nil {
 		return nil, acme.NewProblem(acme.BadCSR, `"csr" is not DER in base64url without padding: %v`, err)
 	}
-	publicKeyInfo, problem := f.settings.Load().Policy.CheckCSR(der, order.Identifiers, e.account.PublicKeyInfo)
+	publicKeyInfo, problem := f.settings.Load().Policy.CheckCSR(der, order.Identifiers)
 	if problem != nil {
 		return nil, problem
 	}
-	if f.blockedKeys.contains(publicKeyInfo) {
+	keyHash := sha256.Sum256(publicKeyInfo)
+	if f.blockedKeys.contains(keyHash) {
 		return nil, acme.NewProblem(acme.BadCSR, "the public key was reported as compromised")
 	}
-	return publicKeyInfo, nil
+	isAccountKey, err := f.isAccountKey(e, publicKeyInfo, keyHash)
+	if isAccountKey {
+		return nil, acme.NewProblem(acme.BadCSR, "the CSR has the key of an account; a certificate needs a key of its own (RFC 8555, Section 11.1)")
+	}
+	return publicKeyInfo, err
 }
 
 func (f *Frontend) newFinalizationJob(e *exchange, state *shardapi.OrderState, publicKeyInfo []byte) job[shardapi.OrderReply] {
@@ -97,6 +102,9 @@ func (f *Frontend) newFinalizationJob(e *exchange, state *shardapi.OrderState, p
 		case current.State.Serial != 0 && request.Stage == shardapi.FinalizationSequenced:
 			f.recent.put(current.State, &request.Issuance)
 		}
+		if request.Job != 0 && request.Job == current.State.Finalization.Job {
+			f.chargeCertificate(&current.State.Order)
+		}
 		return current, nil
 	}
 	return job[reply]{
@@ -106,9 +114,6 @@ func (f *Frontend) newFinalizationJob(e *exchange, state *shardapi.OrderState, p
 		},
 		check: func(ctx context.Context) (func() (*reply, error), error) {
 			request, err := f.prepareIssuance(ctx, accountURL, state, publicKeyInfo)
-			if err == nil && request.Stage == shardapi.FinalizationSequenced {
-				f.chargeCertificate(&state.Order)
-			}
 			return func() (*reply, error) { return send(request, commitTimeout) }, err
 		},
 	}
@@ -140,5 +145,6 @@ func (f *Frontend) prepareIssuance(
 		Stage:            shardapi.FinalizationSequenced,
 		Issuance:         shardapi.Issuance{Entry: entry, LeafHash: mtc.HashLeaf(entry), CAATime: checkTime.Unix(), CAAEvidence: evidence},
 		WaitMilliseconds: uint16(shardapi.MaxWait.Milliseconds()),
+		Job:              shardapi.NewJobID(),
 	}, err
 }

@@ -15,6 +15,7 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/frontend/admission"
+	"heliotrope.example/mtca/internal/frontend/keyfilter"
 	"heliotrope.example/mtca/internal/frontend/nonce"
 	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/profile"
@@ -91,6 +92,7 @@ type Frontend struct {
 	subtrees    *subtreeCache
 	recent      recentOrders
 	blockedKeys blockedKeySet
+	accountKeys *keyfilter.Filter
 	limiter     *quota.Limiter
 	gate        *admission.Gate
 	probe       *admission.Probe
@@ -132,6 +134,7 @@ func New(config Config, settings Settings) (*Frontend, error) {
 	}
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	f.background.Go(f.followBlockedKeys)
+	f.followAccountKeys(settings.AccountShardCount)
 	f.background.Go(func() { f.gate.Run(f.ctx, f.probe.WaitForCPU) })
 	return f, nil
 }

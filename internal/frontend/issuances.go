@@ -44,9 +44,8 @@ func (f *Frontend) fetchIssuance(serial mtc.Serial, timeout time.Duration) (*iss
 	return &issuanceRecord{serial, reply.Issuance, entry, status}, err
 }
 
-// fetchControlTimes returns for each identifier when the request's account last validated it, in
-// Unix seconds, or 0. Authorizations can be on any shard.
-func (f *Frontend) fetchControlTimes(e *exchange, identifiers []acme.Identifier) ([]int64, error) {
+// fetchControl merges what all shards know about the request's account and identifiers.
+func (f *Frontend) fetchControl(e *exchange, identifiers []acme.Identifier) (*shardapi.ControlReply, error) {
 	shards := f.settings.Load().Shards
 	replies := make([]*shardapi.ControlReply, len(shards))
 	var calls errgroup.Group
@@ -59,13 +58,14 @@ func (f *Frontend) fetchControlTimes(e *exchange, identifiers []acme.Identifier)
 	if err := calls.Wait(); err != nil {
 		return nil, err
 	}
-	times := make([]int64, len(identifiers))
+	merged := &shardapi.ControlReply{Times: make([]int64, len(identifiers))}
 	for _, reply := range replies {
+		merged.Renewal = merged.Renewal || reply.Renewal
 		for i, validatedAt := range reply.Times {
-			times[i] = max(times[i], validatedAt)
+			merged.Times[i] = max(merged.Times[i], validatedAt)
 		}
 	}
-	return times, nil
+	return merged, nil
 }
 
 // listIdentifiers returns the identifiers that the certificate names.

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"strings"
@@ -47,8 +48,8 @@ func listRegisteredDomains(identifiers []acme.Identifier) []string {
 	return slices.Compact(domains)
 }
 
-// checkOrderLimits refuses a new order that a rate limit forbids. isRenewalDue means that the
-// order replaces a certificate whose renewal window has opened.
+// checkOrderLimits refuses a new order that a rate limit forbids, and marks one that passes only as
+// a renewal. isRenewalDue means that the order replaces a certificate whose renewal window has opened.
 func (f *Frontend) checkOrderLimits(e *exchange, order *shardapi.Order, isRenewalDue bool) error {
 	if !f.limiter.HasBlocks() {
 		return nil
@@ -64,25 +65,35 @@ func (f *Frontend) checkOrderLimits(e *exchange, order *shardapi.Order, isRenewa
 			return problem
 		}
 	}
-	problem := f.limiter.Check(quota.OrdersPerAccount, e.account.url)
-	for _, domain := range listRegisteredDomains(order.Identifiers) {
-		if problem == nil {
-			problem = f.limiter.Check(quota.CertificatesPerDomain, domain)
-		}
-	}
+	problem := cmp.Or(f.limiter.Check(quota.OrdersPerAccount, e.account.url), f.checkDomainLimit(order))
 	if problem == nil {
 		return nil
 	}
-	// An order is a renewal if the account validated all its names recently. Only an order that
-	// would be refused pays for this lookup; the shard marks the others.
-	times, err := f.fetchControlTimes(e, order.Identifiers)
-	if err == nil && slices.Contains(times, 0) {
+	err := f.exemptRenewal(e, order, problem)
+	order.Renewal = err == nil
+	return err
+}
+
+func (f *Frontend) checkDomainLimit(order *shardapi.Order) *acme.Problem {
+	for _, domain := range listRegisteredDomains(order.Identifiers) {
+		if problem := f.limiter.Check(quota.CertificatesPerDomain, domain); problem != nil {
+			return problem
+		}
+	}
+	return nil
+}
+
+// exemptRenewal returns problem unless order is a renewal. Only an order that would be refused pays
+// for this lookup on all shards; its own shard marks the others.
+func (f *Frontend) exemptRenewal(e *exchange, order *shardapi.Order, problem *acme.Problem) error {
+	control, err := f.fetchControl(e, order.Identifiers)
+	if err == nil && !control.Renewal {
 		return problem
 	}
 	return err
 }
 
-// checkValidationLimit and checkFinalizationLimit apply to the orders that were created before a
+// checkValidationLimit and checkFinalizationLimits apply to the orders that were created before a
 // limit was reached, of which there may be any number.
 func (f *Frontend) checkValidationLimit(e *exchange, identifier acme.Identifier) *acme.Problem {
 	if !f.limiter.HasBlocks() {
@@ -91,13 +102,22 @@ func (f *Frontend) checkValidationLimit(e *exchange, identifier acme.Identifier)
 	return f.limiter.Check(quota.FailedValidations, formatValidationSubject(e.account.url, identifier))
 }
 
-func (f *Frontend) checkFinalizationLimit(order *shardapi.Order) *acme.Problem {
-	if !f.limiter.HasBlocks() || order.Replaces != "" {
+func (f *Frontend) checkFinalizationLimits(e *exchange, order *shardapi.Order) error {
+	if !f.limiter.HasBlocks() {
 		return nil
 	}
-	return f.limiter.Check(quota.CertificatesPerNameSet, formatNameSet(order.Identifiers))
+	if order.Replaces == "" {
+		if problem := f.limiter.Check(quota.CertificatesPerNameSet, formatNameSet(order.Identifiers)); problem != nil {
+			return problem
+		}
+	}
+	if problem := f.checkDomainLimit(order); problem != nil && !order.Renewal {
+		return f.exemptRenewal(e, order, problem)
+	}
+	return nil
 }
 
+// chargeCertificate is called once for an order, after its entry was committed.
 func (f *Frontend) chargeCertificate(order *shardapi.Order) {
 	f.limiter.Charge(quota.CertificatesPerNameSet, formatNameSet(order.Identifiers))
 	if !order.Renewal {

@@ -95,11 +95,11 @@ func (f *Frontend) authorizeRevocation(e *exchange, record *issuanceRecord, reas
 	if err != nil {
 		return err
 	}
-	times, err := f.fetchControlTimes(e, identifiers)
+	control, err := f.fetchControl(e, identifiers)
 	if err != nil {
 		return err
 	}
-	for i, validatedAt := range times {
+	for i, validatedAt := range control.Times {
 		if time.Since(time.Unix(validatedAt, 0)) > shardapi.ValidationLifetime {
 			return acme.NewProblem(acme.Unauthorized, "account did not order the certificate and has no valid authorization for %s", identifiers[i].Value)
 		}

@@ -12,10 +12,10 @@ import (
 
 // CheckCSR checks a certificate request (RFC 8555, Section 7.4) against the normalized identifiers of
 // its order, and returns the SubjectPublicKeyInfo to certify. Nothing else of the request is used.
-func (p *Policy) CheckCSR(der []byte, identifiers []acme.Identifier, accountPublicKeyInfo []byte) ([]byte, *acme.Problem) {
+func (p *Policy) CheckCSR(der []byte, identifiers []acme.Identifier) ([]byte, *acme.Problem) {
 	request, err := parseCertificateRequest(der)
 	if err == nil {
-		err = p.checkRequest(&request, identifiers, accountPublicKeyInfo)
+		err = p.checkRequest(&request, identifiers)
 	}
 	if err != nil {
 		return nil, acme.NewProblem(acme.BadCSR, "%v", err)
@@ -23,12 +23,9 @@ func (p *Policy) CheckCSR(der []byte, identifiers []acme.Identifier, accountPubl
 	return bytes.Clone(request.publicKeyInfo), nil
 }
 
-func (p *Policy) checkRequest(request *certificateRequest, identifiers []acme.Identifier, accountPublicKeyInfo []byte) error {
+func (p *Policy) checkRequest(request *certificateRequest, identifiers []acme.Identifier) error {
 	if err := p.CheckKey(request.publicKeyInfo); err != nil {
 		return fmt.Errorf("the CSR has an unacceptable public key: %w", err)
-	}
-	if bytes.Equal(request.publicKeyInfo, accountPublicKeyInfo) {
-		return errors.New("the CSR has the account's key; a certificate needs a key of its own (RFC 8555, Section 11.1)")
 	}
 	if err := checkRequestedIdentifiers(NormalizeIdentifiers(request.identifiers), identifiers); err != nil {
 		return err

@@ -47,11 +47,11 @@ func TestCSRKeysAndSignatures(t *testing.T) {
 	for name, key := range getSupportedKeys() {
 		for _, algorithm := range append(algorithms[name], 0) {
 			der := createCSR(key, algorithm)
-			publicKeyInfo, problem := policy.CheckCSR(der, newIdentifiers("a.com"), nil)
+			publicKeyInfo, problem := policy.CheckCSR(der, newIdentifiers("a.com"))
 			if problem != nil || !bytes.Equal(publicKeyInfo, marshalKey(key)) {
 				t.Errorf("%s with %s: problem %v or an incorrect key", name, algorithm, problem)
 			}
-			_, problem = policy.CheckCSR(bytes.Replace(der, []byte("a.com"), []byte("b.com"), 1), newIdentifiers("b.com"), nil)
+			_, problem = policy.CheckCSR(bytes.Replace(der, []byte("a.com"), []byte("b.com"), 1), newIdentifiers("b.com"))
 			checkProblem(t, name+" with a changed name", problem, acme.BadCSR, "signature is invalid")
 		}
 	}
@@ -59,7 +59,7 @@ func TestCSRKeysAndSignatures(t *testing.T) {
 
 // In 2017 Let's Encrypt certified a key that was known to be weak.
 func TestCSRRejections(t *testing.T) {
-	key, accountKey, blockedKey := newP256Key(), newP256Key(), newP256Key()
+	key, blockedKey := newP256Key(), newP256Key()
 	blockedRSAKey := getSupportedKeys()["RSA-4096"]
 	blocked := fmt.Sprintf("%x\n%x", sha256.Sum256(marshalKey(blockedKey)), sha256.Sum256(marshalKey(blockedRSAKey)))
 	policy := newPolicy(t, Config{BlockedKeysFile: writeFile(t, blocked)})
@@ -74,7 +74,6 @@ func TestCSRRejections(t *testing.T) {
 		"truncated":     {valid[:len(valid)-1], "not a valid PKCS #10"},
 		"trailing data": {append(bytes.Clone(valid), 0), "not a valid PKCS #10"},
 		"off the curve": {offCurve, "not on curve"},
-		"account key":   {createCSR(accountKey, 0), "account's key"},
 		"blocked":       {createCSR(blockedKey, 0), "blocked"},
 		"blocked RSA":   {createCSR(blockedRSAKey, 0), "blocked"},
 		"RSA-1024":      {createCSR(testutil.Must(rsa.GenerateKey(rand.Reader, 1024)), 0), "1024 bits"},
@@ -82,7 +81,7 @@ func TestCSRRejections(t *testing.T) {
 		"Ed25519":       {createCSR(ed25519.NewKeyFromSeed(make([]byte, 32)), 0), "ed25519"},
 		"SHA-1":         {createCSR(key, x509.ECDSAWithSHA1), "signature algorithm"},
 	} {
-		_, problem := policy.CheckCSR(test.der, newIdentifiers("a.com"), marshalKey(accountKey))
+		_, problem := policy.CheckCSR(test.der, newIdentifiers("a.com"))
 		checkProblem(t, name, problem, acme.BadCSR, test.expected)
 	}
 }
@@ -114,7 +113,7 @@ func TestCSRNames(t *testing.T) {
 				template.DNSNames = append(template.DNSNames, name)
 			}
 		}
-		_, problem := policy.CheckCSR(testutil.Must(x509.CreateCertificateRequest(rand.Reader, &template, key)), newIdentifiers(strings.Fields(test.order)...), nil)
+		_, problem := policy.CheckCSR(testutil.Must(x509.CreateCertificateRequest(rand.Reader, &template, key)), newIdentifiers(strings.Fields(test.order)...))
 		checkProblem(t, fmt.Sprint(test), problem, acme.BadCSR, test.expected)
 	}
 }
@@ -219,7 +218,7 @@ func BenchmarkCheckCSR(b *testing.B) {
 				if index%len(requests) == 0 && (index == 0 || len(requests) > 1) {
 					policy = newPolicy(b, Config{}) // It has seen no key.
 				}
-				if _, problem := policy.CheckCSR(requests[index%len(requests)], identifiers, nil); problem != nil {
+				if _, problem := policy.CheckCSR(requests[index%len(requests)], identifiers); problem != nil {
 					b.Fatal(problem)
 				}
 			}

@@ -4,6 +4,7 @@
 package rpc
 
 import (
+	"context"
 	"fmt"
 	"time"
 
@@ -91,6 +92,22 @@ func (m *Method[Request, Reply]) Call(caller Caller, request *Request, timeout t
 	})
 	<-done
 	return m.parseReply(result.reply, result.err)
+}
+
+// CallContext is Call for a long poll, which a shutdown must not wait for. It returns when ctx ends.
+func (m *Method[Request, Reply]) CallContext(ctx context.Context, caller Caller, request *Request, timeout time.Duration) (*Reply, error) {
+	var reply *Reply
+	done := make(chan error, 1)
+	m.Go(caller, request, timeout, func(result *Reply, err error) {
+		reply = result
+		done <- err
+	})
+	select {
+	case err := <-done:
+		return reply, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 // Notify sends a one-way request.

@@ -122,8 +122,10 @@ func (s *Shard) registerAccountHandlers(mux *rpc.Mux) {
 		}))
 	handle(s, mux, shardapi.ClaimKey, synchronizeWrite[*shardapi.ClaimRequest](s, commandClaimKey),
 		respondWith(func(request *shardapi.ClaimRequest) (*shardapi.KeyClaim, error) {
+			s.releaseKeyHashWaiters()
 			return getKeyClaim(s.replica.State(), request.Thumbprint)
 		}))
+	handle(s, mux, shardapi.ListKeyHashes, synchronizeRead[shardapi.KeyHashesRequest](s), s.respondWithKeyHashes)
 }
 
 func (s *Shard) respondWithAccount(id shardapi.AccountID, reply func(*shardapi.AccountReply, error)) error {
@@ -219,5 +221,7 @@ func (s *Shard) readControl(request *shardapi.ControlRequest) (*shardapi.Control
 			reply.Times[i] = record.Time
 		}
 	}
-	return reply, nil
+	var err error
+	reply.Renewal, err = s.state.isRenewal(reader, request.Account, request.Identifiers, now)
+	return reply, err
 }

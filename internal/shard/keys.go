@@ -20,10 +20,12 @@ const (
 	tableMetadata      = 'm' // -> metadata
 	tableAccounts      = 'a' // account ID -> Account
 	tableKeyClaims     = 'k' // thumbprint -> KeyClaim
+	tableKeyHashes     = 'h' // claim number -> KeyHash (8 bytes)
 	tableOrders        = 'o' // order ID, part -> see the parts below
 	tableIssuances     = 'i' // position -> Issuance
 	tableSpans         = 's' // last position -> span
 	tableControl       = 'c' // period, hash of account and identifier -> controlRecord
+	tableNameSets      = 'n' // period, hash of account and identifiers of a finalized order -> nothing
 	tableAccountOrders = 'l' // day, account ID, order ID -> nothing
 )
 
@@ -43,6 +45,10 @@ func makeAccountKey(id shardapi.AccountID) []byte { return append([]byte{tableAc
 
 func makeClaimKey(thumbprint shardapi.Thumbprint) []byte {
 	return append([]byte{tableKeyClaims}, thumbprint[:]...)
+}
+
+func makeKeyHashKey(claimNumber uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{tableKeyHashes}, claimNumber)
 }
 
 func makeOrderKey(id shardapi.OrderID, part byte) []byte {
@@ -75,6 +81,17 @@ func makeControlKey(period uint32, account shardapi.AccountID, identifier acme.I
 	var buffer [280]byte
 	hash := sha256.Sum256(append(append(buffer[:0], account[:]...), identifier.Value...))
 	return append(makeTimeKey(tableControl, period), hash[:12]...)
+}
+
+// appendNameSetKey requires identifiers in the order that the issuance policy gives them.
+func appendNameSetKey(dst []byte, period uint32, account shardapi.AccountID, identifiers []acme.Identifier) []byte {
+	var buffer [280]byte
+	input := append(buffer[:0], account[:]...)
+	for _, identifier := range identifiers {
+		input = append(append(input, identifier.Value...), ',')
+	}
+	hash := sha256.Sum256(input)
+	return append(binary.BigEndian.AppendUint32(append(dst, tableNameSets), period), hash[:16]...)
 }
 
 func makeAccountOrderKey(day uint32, account shardapi.AccountID, order shardapi.OrderID) []byte {

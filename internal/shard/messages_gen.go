@@ -221,8 +221,8 @@ func (z expireCommand) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint8(o, z.Version)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Streams)))
 	for za0001 := range z.Streams {
@@ -233,6 +233,7 @@ func (z *metadata) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Streams[za0001].Next)
 	}
 	o = msgp.AppendInt64(o, z.ExpiryClock)
+	o = msgp.AppendUint64(o, z.ClaimCount)
 	return
 }
 
@@ -316,6 +317,14 @@ func (z *metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ClaimCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClaimCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -330,7 +339,7 @@ func (z *metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *metadata) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Streams) * (22 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Int64Size
+	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Streams) * (22 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Int64Size + msgp.Uint64Size
 	return
 }
 

@@ -19,6 +19,8 @@ type metadata struct {
 	// ExpiryClock is the time, in Unix seconds, by which old records are deleted. It starts at
 	// the first order and follows the leader's clock at a bounded rate.
 	ExpiryClock int64
+	// ClaimCount is the number of records in tableKeyHashes.
+	ClaimCount uint64
 }
 
 // stream is the sequence of entries that one epoch sends to the sequencer.

@@ -36,6 +36,9 @@ type Shard struct {
 	state   state
 	leases  leaseTracker
 	leader  *leader // nil unless this replica leads
+	// keyHashWaiters answer the ListKeyHashes calls that wait for the next claim. A timer runs while there are any.
+	keyHashWaiters     []func()
+	cancelKeyHashTimer func()
 	// queueDelay is how long the latest request waited for the loop.
 	queueDelay time.Duration
 	// queuedCount is the number of requests that wait for the loop.

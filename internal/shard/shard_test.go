@@ -206,8 +206,8 @@ func TestReuseEndsAfterItsPeriodAndAtDeactivation(t *testing.T) {
 	f.checkStatus(&call(f, shardapi.CreateOrder, other).State.Order, acme.StatusPending)
 
 	f.advanceClock(2 * time.Minute)
-	if late := f.createOrder("a.test"); late.Reused != nil || !late.Renewal {
-		t.Errorf("order = %+v, expected a renewal without reuse", late)
+	if late := f.createOrder("a.test"); late.Reused != nil || late.Renewal {
+		t.Errorf("order = %+v, expected no reuse, and no renewal without a certificate", late)
 	}
 	f.advanceClock(time.Hour)
 	f.finalize(reusing, "key")
@@ -218,6 +218,64 @@ func TestReuseEndsAfterItsPeriodAndAtDeactivation(t *testing.T) {
 	f.recordValidation(source, shardapi.ValidationDeactivated)
 	f.checkStatus(reusing, acme.StatusInvalid)
 	f.checkStatus(f.createOrder("a.test"), acme.StatusPending)
+}
+
+func TestRenewalNeedsAFinalizedOrderForTheSameNames(t *testing.T) {
+	f := newFixture(t)
+	order := f.createOrder("a.test", "b.test")
+	f.recordValidation(order.AuthorizationID(0), shardapi.ValidationSucceeded)
+	f.recordValidation(order.AuthorizationID(1), shardapi.ValidationSucceeded)
+	checkRenewal := func(expected bool, names ...string) {
+		t.Helper()
+		created := f.createOrder(names...)
+		control := call(f, shardapi.GetControl, &shardapi.ControlRequest{Account: testAccount, Identifiers: created.Identifiers})
+		if created.Renewal != expected || control.Renewal != expected {
+			t.Errorf("%v: Renewal is %v in the order and %v in the lookup, expected %v", names, created.Renewal, control.Renewal, expected)
+		}
+	}
+	checkRenewal(false, "a.test", "b.test")
+	f.finalize(f.createOrder("a.test", "b.test"), "key")
+	checkRenewal(true, "a.test", "b.test")
+	checkRenewal(false, "a.test")
+	f.advanceClock(shardapi.OrderRetention)
+	checkRenewal(true, "a.test", "b.test")
+	f.advanceClock(shardapi.OrderRetention)
+	checkRenewal(false, "a.test", "b.test")
+}
+
+func TestKeyHashesArePagedAndAwaited(t *testing.T) {
+	f := newFixture(t)
+	claim := func(hash shardapi.KeyHash) {
+		request := &shardapi.ClaimRequest{Thumbprint: shardapi.Thumbprint{byte(hash), byte(hash >> 8)}, Claim: shardapi.KeyClaim{Account: testAccount}, KeyHash: hash}
+		shardapi.ClaimKey.Go(f.caller, request, time.Second, func(*shardapi.KeyClaim, error) {})
+	}
+	for hash := range shardapi.KeyHash(keyHashPageSize + 1) {
+		claim(hash)
+		claim(hash) // a retransmission
+	}
+	f.world.Run(time.Second)
+	f.machine.CutPower()
+	f.machine.Start()
+	first := call(f, shardapi.ListKeyHashes, &shardapi.KeyHashesRequest{})
+	second := call(f, shardapi.ListKeyHashes, &shardapi.KeyHashesRequest{Start: first.Next})
+	hashes := slices.Compact(slices.Sorted(slices.Values(append(first.Hashes, second.Hashes...))))
+	if first.Complete || !second.Complete || len(hashes) != keyHashPageSize+1 || second.Next != keyHashPageSize+1 {
+		t.Fatalf("%d distinct hashes, second page %+v", len(hashes), second)
+	}
+	if restarted := call(f, shardapi.ListKeyHashes, &shardapi.KeyHashesRequest{Epoch: 1, Start: first.Next}); restarted.Next != first.Next {
+		t.Errorf("the page for another epoch ends at %d, expected %d", restarted.Next, first.Next)
+	}
+
+	waiting := &shardapi.KeyHashesRequest{Start: second.Next, Wait: true}
+	if idle := call(f, shardapi.ListKeyHashes, waiting); len(idle.Hashes) != 0 || idle.Next != second.Next {
+		t.Errorf("page = %+v, expected an empty one", idle)
+	}
+	f.machine.Process().After(shardapi.MaxWait/4, func() { claim(9999) })
+	startTime := f.world.Elapsed()
+	page := call(f, shardapi.ListKeyHashes, waiting)
+	if elapsed := f.world.Elapsed() - startTime; !slices.Equal(page.Hashes, []shardapi.KeyHash{9999}) || elapsed > shardapi.MaxWait/2 {
+		t.Errorf("page = %+v after %v, expected the new key at its claim", page, elapsed)
+	}
 }
 
 func TestOrderFailsWhenTheLogHoldsAnotherLeaf(t *testing.T) {

@@ -34,6 +34,9 @@ func (s *state) claimKey(batch *pebble.Batch, _ time.Time, request *shardapi.Cla
 			return err
 		}
 	}
+	if err := s.appendKeyHash(batch, request.KeyHash); err != nil {
+		return err
+	}
 	return s.putRecord(batch, makeClaimKey(request.Thumbprint), &request.Claim)
 }
 

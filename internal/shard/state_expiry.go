@@ -25,6 +25,7 @@ func (s *state) expireRecords(batch *pebble.Batch, now time.Time, command *expir
 	err := errors.Join(
 		batch.DeleteRange([]byte{tableOrders}, makeOrderKey(shardapi.FirstOrderID(s.shard, cutoff), partOrder), nil),
 		batch.DeleteRange([]byte{tableControl}, makeTimeKey(tableControl, toPeriod(cutoff)), nil),
+		batch.DeleteRange([]byte{tableNameSets}, makeTimeKey(tableNameSets, toPeriod(cutoff)), nil),
 		batch.DeleteRange([]byte{tableAccountOrders}, makeTimeKey(tableAccountOrders, toDay(cutoff)), nil),
 		s.orders.reset(batch),
 		s.putMetadata(batch),

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"errors"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -73,11 +74,25 @@ func (s *state) confirmControl(reader pebble.Reader, record *controlRecord, acco
 		source.validations[record.ID.Index].Validation.Stage == shardapi.ValidationSucceeded, err
 }
 
+// isRenewal reports whether account finalized an order for exactly identifiers within about OrderRetention.
+func (s *state) isRenewal(reader pebble.Reader, account shardapi.AccountID, identifiers []acme.Identifier, now time.Time) (bool, error) {
+	for age := range uint32(2) {
+		s.scratch = appendNameSetKey(s.scratch[:0], toPeriod(now)-age, account, identifiers)
+		if _, closer, err := reader.Get(s.scratch); err == nil {
+			return true, closer.Close()
+		} else if !errors.Is(err, pebble.ErrNotFound) {
+			return false, err
+		}
+	}
+	return false, nil
+}
+
 // findReusable sets order.Reused and order.Renewal. The leader does this before it proposes the
 // order, so that only one replica searches the index. The order's status follows later changes of
 // a reused authorization, so a stale result is harmless.
-func (s *state) findReusable(reader pebble.Reader, order *shardapi.Order, now time.Time) error {
-	order.Reused, order.Renewal = nil, true
+func (s *state) findReusable(reader pebble.Reader, order *shardapi.Order, now time.Time) (err error) {
+	order.Reused = nil
+	allValidated := true
 	for i, identifier := range order.Identifiers {
 		record, err := findControl(reader, order.Account, identifier, now)
 		reusable := record != nil && now.Sub(time.Unix(record.Time, 0)) <= shardapi.ReusePeriod
@@ -87,7 +102,7 @@ func (s *state) findReusable(reader pebble.Reader, order *shardapi.Order, now ti
 		if err != nil {
 			return err
 		}
-		order.Renewal = order.Renewal && record != nil
+		allValidated = allValidated && record != nil
 		if reusable {
 			if order.Reused == nil {
 				order.Reused = make([]shardapi.AuthorizationID, len(order.Identifiers))
@@ -95,7 +110,10 @@ func (s *state) findReusable(reader pebble.Reader, order *shardapi.Order, now ti
 			order.Reused[i] = record.ID
 		}
 	}
-	return nil
+	if allValidated && !order.Renewal { // An order for a new name costs no further read.
+		order.Renewal, err = s.isRenewal(reader, order.Account, order.Identifiers, now)
+	}
+	return err
 }
 
 func (s *state) createOrder(batch *pebble.Batch, now time.Time, request *shardapi.CreateOrderRequest) error {
@@ -172,7 +190,7 @@ func (s *state) finalizeOrder(batch *pebble.Batch, now time.Time, request *shard
 	if status := current.Status(now); status != acme.StatusReady && (status != acme.StatusProcessing || !resumed) {
 		return nil
 	}
-	next := shardapi.Finalization{Stage: request.Stage, Problem: request.Problem}
+	next := shardapi.Finalization{Stage: request.Stage, Problem: request.Problem, Job: request.Job}
 	switch request.Stage {
 	case shardapi.FinalizationStarted:
 		next.PublicKeyInfo = bytes.Clone(issuance.PublicKeyInfo)
@@ -180,6 +198,10 @@ func (s *state) finalizeOrder(batch *pebble.Batch, now time.Time, request *shard
 		// The order leaves "ready" and the entry gets its position in one batch, so there is at
 		// most one entry per order (I5). After a restart the submitter resumes from the metadata.
 		if next.Position, err = s.appendIssuance(batch, issuance); err != nil {
+			return err
+		}
+		s.scratch = appendNameSetKey(s.scratch[:0], toPeriod(now), current.Order.Account, current.Order.Identifiers)
+		if err := batch.Set(s.scratch, nil, nil); err != nil {
 			return err
 		}
 	}

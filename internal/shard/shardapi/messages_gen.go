@@ -433,8 +433,8 @@ func (z *AuthorizationReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ClaimRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendBytes(o, (z.Thumbprint)[:])
 	// array header, size 2
 	o = append(o, 0x92)
@@ -453,6 +453,7 @@ func (z *ClaimRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, uint64(z.KeyHash))
 	return
 }
 
@@ -560,6 +561,18 @@ func (z *ClaimRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeyHash")
+				return
+			}
+			z.KeyHash = KeyHash(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -580,18 +593,20 @@ func (z *ClaimRequest) Msgsize() (s int) {
 	} else {
 		s += z.NewAccount.Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ControlReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Times)))
 	for za0001 := range z.Times {
 		o = msgp.AppendInt64(o, z.Times[za0001])
 	}
+	o = msgp.AppendBool(o, z.Renewal)
 	return
 }
 
@@ -625,6 +640,14 @@ func (z *ControlReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Renewal, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Renewal")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -639,7 +662,7 @@ func (z *ControlReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ControlReply) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Times) * (msgp.Int64Size))
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Times) * (msgp.Int64Size)) + msgp.BoolSize
 	return
 }
 
@@ -865,8 +888,8 @@ func (z *Evidence) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Finalization) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint8(o, uint8(z.Stage))
 	o = msgp.AppendBytes(o, z.PublicKeyInfo)
 	// array header, size 2
@@ -882,6 +905,7 @@ func (z *Finalization) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint32(o, uint32(z.Job))
 	return
 }
 
@@ -967,6 +991,18 @@ func (z *Finalization) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Job")
+				return
+			}
+			z.Job = JobID(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -987,6 +1023,7 @@ func (z *Finalization) Msgsize() (s int) {
 	} else {
 		s += z.Problem.Msgsize()
 	}
+	s += msgp.Uint32Size
 	return
 }
 
@@ -1021,8 +1058,8 @@ func (z FinalizationStage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FinalizeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint8(o, uint8(z.Stage))
 	o, err = z.Issuance.MarshalMsg(o)
 	if err != nil {
@@ -1039,6 +1076,7 @@ func (z *FinalizeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint16(o, z.WaitMilliseconds)
+	o = msgp.AppendUint32(o, uint32(z.Job))
 	return
 }
 
@@ -1098,6 +1136,18 @@ func (z *FinalizeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Job")
+				return
+			}
+			z.Job = JobID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1118,7 +1168,7 @@ func (z *FinalizeRequest) Msgsize() (s int) {
 	} else {
 		s += z.Problem.Msgsize()
 	}
-	s += msgp.Uint16Size
+	s += msgp.Uint16Size + msgp.Uint32Size
 	return
 }
 
@@ -1368,6 +1418,34 @@ func (z *IssuanceReply) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z JobID) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint32(o, uint32(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *JobID) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint32
+		zb0001, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = JobID(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z JobID) Msgsize() (s int) {
+	s = msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *KeyClaim) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -1417,6 +1495,187 @@ func (z *KeyClaim) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *KeyClaim) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize + (12 * (msgp.ByteSize)) + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z KeyHash) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint64(o, uint64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *KeyHash) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint64
+		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = KeyHash(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z KeyHash) Msgsize() (s int) {
+	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *KeyHashesReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Hashes)))
+	for za0001 := range z.Hashes {
+		o = msgp.AppendUint64(o, uint64(z.Hashes[za0001]))
+	}
+	o = msgp.AppendUint16(o, z.Epoch)
+	o = msgp.AppendUint64(o, z.Next)
+	o = msgp.AppendBool(o, z.Complete)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *KeyHashesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hashes")
+			return
+		}
+		if cap(z.Hashes) >= int(zb0002) {
+			z.Hashes = (z.Hashes)[:zb0002]
+		} else {
+			z.Hashes = make([]KeyHash, zb0002)
+		}
+		for za0001 := range z.Hashes {
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Hashes", za0001)
+					return
+				}
+				z.Hashes[za0001] = KeyHash(zb0003)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Epoch, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Next, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Next")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Complete, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Complete")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *KeyHashesReply) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Hashes) * (msgp.Uint64Size)) + msgp.Uint16Size + msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z KeyHashesRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint16(o, z.Epoch)
+	o = msgp.AppendUint64(o, z.Start)
+	o = msgp.AppendBool(o, z.Wait)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *KeyHashesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Epoch, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Start, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Start")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Wait, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Wait")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z KeyHashesRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -2166,8 +2425,8 @@ func (z *Thumbprint) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Validation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint8(o, uint8(z.Stage))
 	o = msgp.AppendString(o, string(z.Type))
 	o = msgp.AppendInt64(o, z.Time)
@@ -2180,6 +2439,7 @@ func (z *Validation) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint32(o, uint32(z.Job))
 	return
 }
 
@@ -2243,6 +2503,18 @@ func (z *Validation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Job")
+				return
+			}
+			z.Job = JobID(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2263,6 +2535,7 @@ func (z *Validation) Msgsize() (s int) {
 	} else {
 		s += z.Problem.Msgsize()
 	}
+	s += msgp.Uint32Size
 	return
 }
 

@@ -60,6 +60,7 @@ type FinalizeRequest struct {
 	Issuance         Issuance
 	Problem          *acme.Problem // in FinalizationFailed
 	WaitMilliseconds uint16
+	Job              JobID // in FinalizationSequenced
 }
 
 // IssuanceReply holds an issuance record, or nil if it does not exist.
@@ -84,9 +85,14 @@ type ControlRequest struct {
 	Identifiers []acme.Identifier
 }
 
-// ControlReply holds for each identifier the time of its latest successful validation within
-// OrderRetention, in Unix seconds, or 0. A deactivated authorization does not count.
-type ControlReply struct{ Times []int64 }
+// ControlReply holds what one shard knows about the identifiers of a ControlRequest.
+type ControlReply struct {
+	// Times holds for each identifier the time of its latest successful validation within
+	// OrderRetention, in Unix seconds, or 0. A deactivated authorization does not count.
+	Times []int64
+	// Renewal is the value of Order.Renewal for an order with these identifiers.
+	Renewal bool
+}
 
 // The order calls. All are linearizable and idempotent, and a write returns the resulting state.
 var (

@@ -1,6 +1,7 @@
 package shardapi
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
@@ -38,7 +39,8 @@ type Order struct {
 	Profile string
 	// Replaces is the RFC 9773 identifier of the certificate that this order renews.
 	Replaces string
-	// Renewal means that the account validated every identifier recently. The shard sets it.
+	// Renewal means that the account recently finalized an order for exactly these identifiers. The
+	// shard sets it if it holds that order, and the frontend if it found the order on another shard.
 	Renewal bool
 }
 
@@ -78,7 +80,15 @@ type Validation struct {
 	Type    acme.ChallengeType
 	Time    int64 // Unix seconds at the start of the successful validation, or 0
 	Problem *acme.Problem
+	Job     JobID // in ValidationFailed
 }
+
+// JobID is a nonzero random number that is stored with the result of a check. Several frontends may run
+// the same check, and the one that finds its own number in the reply charges the rate limits.
+type JobID uint32
+
+// NewJobID returns a random JobID.
+func NewJobID() JobID { return JobID(rand.Uint32() | 1) }
 
 // Expiry returns when the authorization ends. order is the order that created it.
 func (v *Validation) Expiry(order *Order) time.Time {
@@ -127,6 +137,7 @@ type Finalization struct {
 	PublicKeyInfo []byte        // in FinalizationStarted
 	Position      Position      // in FinalizationSequenced
 	Problem       *acme.Problem // in FinalizationFailed
+	Job           JobID         // in FinalizationSequenced
 }
 
 // OrderState is all that determines the status of an order.

@@ -1,0 +1,73 @@
+package e2e
+
+import (
+	"context"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/frontend/quota"
+	"heliotrope.example/mtca/internal/testdns"
+	"heliotrope.example/mtca/internal/testutil"
+)
+
+func TestOnlyTheNamesOfAnEarlierCertificateAreARenewal(t *testing.T) {
+	t.Parallel()
+	s := startACMEServer(t)
+	s.reloadFrontends(t, func(cluster *config.Cluster) {
+		cluster.RateLimits.CertificatesPerDomain = quota.Limit{Count: 2, PeriodHours: 1}
+	})
+	owner := s.newAccount(t)
+	owner.prepare(t, "a.domain.test", "b.domain.test")
+	owner.prepare(t, "c.domain.test")
+	early := owner.prepare(t, "d.domain.test")
+	owner.obtain(t, "a.domain.test", "b.domain.test")
+	owner.obtain(t, "c.domain.test")
+
+	for _, names := range [][]string{{"new.domain.test"}, {"d.domain.test"}, {"a.domain.test"}, {"a.domain.test", "c.domain.test"}} {
+		s.waitUntilOrderIsLimited(t, quota.CertificatesPerDomain, owner, newOrderRequest(names...))
+	}
+	s.post(t, owner.signer, early.Finalize, newFinalizeRequest(generateKey(t), "d.domain.test")).
+		checkProblem(t, http.StatusTooManyRequests, acme.RateLimited, string(quota.CertificatesPerDomain))
+	owner.obtain(t, "B.domain.test", "a.domain.test")
+	owner.obtain(t, "c.domain.test")
+}
+
+func TestCheckThatTwoFrontendsRunIsChargedOnce(t *testing.T) {
+	t.Parallel()
+	resolver := testutil.Must(testdns.Start(testdns.Config{}))
+	t.Cleanup(func() { _ = resolver.Close() })
+	s := startACMEServer(t, "--resolver", resolver.Address())
+	s.reloadFrontends(t, func(cluster *config.Cluster) {
+		limit := quota.Limit{Count: 2, PeriodHours: 1}
+		cluster.RateLimits.CertificatesPerNameSet, cluster.RateLimits.FailedValidations = limit, limit
+	})
+	owner := s.newAccount(t)
+	owner.Solver = acmeclient.DNSSolver{ChangeRecord: func(_ context.Context, _, name, value string) error { return resolver.AddRecord(name, "TXT", value) }}
+	// postToBothFrontends withholds the DNS answer for name until both frontends wait for it.
+	postToBothFrontends := func(name string, recordType uint16, url string, payload any) {
+		resolver.SetFailure(name, recordType, testdns.Drop)
+		time.AfterFunc(time.Second, func() { resolver.SetFailure(name, recordType, 0) })
+		for _, response := range postConcurrently(t, 2, func(index int) (*acmeResponse, error) {
+			return s.selectFrontend(index).postRequest(t.Context(), owner.signer, url, payload)
+		}) {
+			response.decode(t, http.StatusOK, nil)
+		}
+	}
+
+	issued, failed := owner.prepare(t, "issued.test"), owner.createOrder(t, newOrderRequest("failed.test"))
+	postToBothFrontends("_acme-challenge.failed.test", dns.TypeTXT, s.fetchChallenge(t, owner, failed, acme.ChallengeDNS01).URL, "{}")
+	s.pollUntil(t, owner, failed.URL, acme.StatusInvalid)
+	postToBothFrontends("issued.test", dns.TypeCAA, issued.Finalize, newFinalizeRequest(generateKey(t), "issued.test"))
+	s.pollUntil(t, owner, issued.URL, acme.StatusValid)
+
+	s.failValidation(t, owner, owner.createOrder(t, newOrderRequest("failed.test")))
+	owner.obtain(t, "issued.test")
+	s.waitUntilOrderIsLimited(t, quota.FailedValidations, owner, newOrderRequest("failed.test"))
+	s.waitUntilOrderIsLimited(t, quota.CertificatesPerNameSet, owner, newOrderRequest("issued.test"))
+}
