@@ -17,6 +17,8 @@ const (
 	// A connection without a request for minIdleTime may be closed to make room for a new one. That
 	// covers idle clients, and slow ones in a handshake, a request or a response.
 	minIdleTime = 2 * time.Second
+	// maxEvictionDelay covers the Retry-After of an overload or a poll, but not that of a rate limit.
+	maxEvictionDelay = 5 * time.Second
 	// evictionDivisor amortizes the search: one eviction frees up to this fraction of the capacity.
 	evictionDivisor    = 16
 	evictionRetryDelay = 20 * time.Millisecond
@@ -33,7 +35,7 @@ type Connection struct {
 
 	listener     *Listener
 	requestCount atomic.Int32
-	lastUse      atomic.Int64 // Unix nanoseconds
+	idleStart    atomic.Int64 // Unix nanoseconds; see DeferEviction
 }
 
 // BeginRequest exempts the connection from eviction until the matching EndRequest.
@@ -41,8 +43,14 @@ func (c *Connection) BeginRequest() { c.requestCount.Add(1) }
 
 // EndRequest starts the idle time, unless another request is in progress.
 func (c *Connection) EndRequest() {
-	c.lastUse.Store(time.Now().UnixNano())
+	c.DeferEviction(0)
 	c.requestCount.Add(-1)
+}
+
+// DeferEviction starts the idle time no earlier than after delay. A client that was told to retry
+// then does so on this connection, instead of with another handshake.
+func (c *Connection) DeferEviction(delay time.Duration) {
+	c.idleStart.Store(max(c.idleStart.Load(), time.Now().Add(min(delay, maxEvictionDelay)).UnixNano()))
 }
 
 // Close implements net.Conn.
@@ -91,7 +99,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	added := &Connection{Conn: accepted, listener: l}
-	added.lastUse.Store(time.Now().UnixNano())
+	added.idleStart.Store(time.Now().UnixNano())
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.members[added] = struct{}{}
@@ -130,8 +138,8 @@ func (l *Listener) makeRoom() bool {
 		return true
 	}
 	cutoff := time.Now().Add(-minIdleTime).UnixNano()
-	idle := slices.DeleteFunc(l.listConnections(), func(c *Connection) bool { return c.requestCount.Load() > 0 || c.lastUse.Load() > cutoff })
-	slices.SortFunc(idle, func(a, b *Connection) int { return cmp.Compare(a.lastUse.Load(), b.lastUse.Load()) })
+	idle := slices.DeleteFunc(l.listConnections(), func(c *Connection) bool { return c.requestCount.Load() > 0 || c.idleStart.Load() > cutoff })
+	slices.SortFunc(idle, func(a, b *Connection) int { return cmp.Compare(a.idleStart.Load(), b.idleStart.Load()) })
 	for _, evicted := range idle[:min(len(idle), l.capacity/evictionDivisor+1)] {
 		_ = evicted.Abort()
 	}

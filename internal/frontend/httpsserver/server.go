@@ -101,7 +101,7 @@ func (s *Server) routeConnection(accepted *connectionlimit.Connection) {
 	accepted.BeginRequest() // A connection that waits for the server is not idle.
 	admitted := s.config.AdmitHandshake(getAddress(accepted))
 	accepted.EndRequest()
-	if !admitted {
+	if !admitted || accepted.IsClosedByPeer() {
 		accepted.Close()
 		return
 	}
@@ -143,6 +143,7 @@ func (s *Server) handle(secured net.Conn, request *Request, write func(*Response
 	request.Address = getAddress(source)
 	var response Response
 	s.callHandler(request, &response)
+	source.DeferEviction(time.Duration(response.RetryAfterSeconds) * time.Second)
 	write(&response)
 	response.releaseBuffer()
 }

@@ -67,7 +67,7 @@ func (f *frontend) claimUse(now time.Time) bool {
 }
 
 func (f *frontend) dial(ctx context.Context) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1}
+	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1, Control: allowOddPorts}
 	conn, err := dialer.DialContext(ctx, "tcp", f.address)
 	if err != nil {
 		return nil, err
@@ -256,7 +256,8 @@ func (p *subscriberPool) releaseSubscriber(s *subscriber) {
 	defer p.mutex.Unlock()
 	primary := p.frontends[s.primaryIndex]
 	primary.activeCount--
-	if s.clientType != ClientNewConnection {
+	// A subscriber without a connection would make the next order dial while open ones are idle.
+	if s.clientType == ClientHTTP2 || s.http1.conn != nil {
 		primary.idle[s.clientType] = append(primary.idle[s.clientType], s)
 	}
 }
