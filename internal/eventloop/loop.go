@@ -28,6 +28,8 @@ type Runner struct {
 	startTime time.Time
 	wake      chan struct{}
 	finished  sync.WaitGroup // the loop goroutine and all work started by Go
+	// progressed is set after each callback, and cleared by WatchStalls.
+	progressed atomic.Bool
 
 	mutex   sync.Mutex
 	queue   []func() // its producers bound it: rpc streams, timers and Go calls
@@ -49,6 +51,9 @@ func (r *Runner) run() {
 		r.mutex.Unlock()
 		for _, callback := range callbacks {
 			callback()
+			if !r.progressed.Load() {
+				r.progressed.Store(true)
+			}
 		}
 		clear(callbacks)
 	}

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/connectionlimit"
+	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/exclusive"
-	"heliotrope.example/mtca/internal/rpc"
 )
 
 const (
@@ -60,9 +60,27 @@ func (n *node) serveInternal() (stop func()) {
 		return func() {}
 	}
 	n.registerStatusMethod()
-	server := rpc.NewServer(n.mux, n.newInternalServerTLSConfig())
-	n.runServer("internal", func() error { return server.Serve(n.internalListener) })
-	return server.Close
+	n.runServer("internal", func() error { return n.internalServer.Serve(n.internalListener) })
+	ctx, cancel := context.WithCancel(context.Background())
+	if n.config.Member.Group != "" {
+		go n.loop.WatchStalls(ctx, n.reportStall)
+	}
+	return func() {
+		cancel()
+		n.internalServer.Close()
+	}
+}
+
+// reportStall sends the callers of a replica to the others, which elect a leader in the same time.
+func (n *node) reportStall(stalled bool) {
+	n.stalled.Store(stalled)
+	if stalled {
+		n.logger.Warn("refusing calls", "error", eventloop.ErrStalled)
+		n.internalServer.SetSuspension(eventloop.ErrStalled)
+	} else {
+		n.logger.Info("the event loop has resumed")
+		n.internalServer.SetSuspension(nil)
+	}
 }
 
 func (n *node) newHTTPServer(handler http.Handler) *http.Server {

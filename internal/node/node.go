@@ -50,6 +50,7 @@ type node struct {
 	logLevel         slog.LevelVar
 	statusListener   net.Listener
 	internalListener net.Listener
+	internalServer   *rpc.Server
 	publicServer     *http.Server // set by servePublic
 	peers            peerSet
 	failures         chan error
@@ -60,6 +61,7 @@ type node struct {
 	currentKeys   atomic.Pointer[keys]        // as of the last reload
 	role          atomic.Pointer[role]        // nil until the role has started
 	stopping      atomic.Bool
+	stalled       atomic.Bool // set by reportStall
 }
 
 // Serve runs the node that the file at configPath describes until ctx is done. It checks the configuration, the keys,
@@ -113,6 +115,7 @@ func newNode(configPath string) (*node, error) {
 	n.logger = telemetry.NewLogger(os.Stderr, &n.logLevel).With("node", settings.Name)
 	n.admin = admin.NewServer(nodeKeys.adminToken, n.logger)
 	n.statusMux = telemetry.NewMux(n.registry)
+	n.internalServer = rpc.NewServer(n.mux, n.newInternalServerTLSConfig())
 	n.peers.dialer = rpc.NewDialer(func() *tls.Config { return n.currentKeys.Load().newInternalTLSConfig() })
 	return n, nil
 }

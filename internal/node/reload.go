@@ -72,6 +72,7 @@ func (n *node) reload() (*nodeapi.ReloadReply, error) {
 	n.logLevel.Set(settings.LogLevel)
 	if settings.Cluster != nil {
 		n.peers.updateAddresses(settings.Cluster)
+		n.internalServer.CloseUntrusted(nodeKeys.internalRoots)
 	}
 	reply := &nodeapi.ReloadReply{RestartKeys: slices.DeleteFunc(changedKeys, isReloadable)}
 	n.logger.Info("configuration reloaded", "restart_keys", reply.RestartKeys)

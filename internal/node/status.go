@@ -13,6 +13,7 @@ import (
 
 	"heliotrope.example/mtca/internal/admin"
 	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/node/nodeapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/telemetry"
@@ -25,6 +26,9 @@ func (n *node) getStatus() nodeapi.Status {
 	}
 	if started := n.role.Load(); started != nil {
 		status.RoleStatus = started.getStatus()
+	}
+	if n.stalled.Load() {
+		status.Ready, status.Leader, status.Reason = false, false, eventloop.ErrStalled.Error()
 	}
 	if n.stopping.Load() {
 		status.Ready, status.Reason = false, "stopping"

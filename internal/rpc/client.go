@@ -11,6 +11,7 @@ import (
 	"heliotrope.example/mtca/internal/timeutil"
 )
 
+// reconnectInterval is the least time between the starts of two connection attempts.
 const reconnectInterval = 200 * time.Millisecond
 
 // Dialer creates the clients of one process, which adapt their batching to their total load.
@@ -44,12 +45,14 @@ func (d *Dialer) Dial(address string) *Client {
 
 func (c *Client) maintainSession(ctx context.Context, next *session) {
 	for {
+		startTime := time.Now()
 		next.run(c.dialer.getTLSConfig(), func() {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			c.session = next
+			c.cancelIfMoved()
 		})
-		if timeutil.Sleep(ctx, reconnectInterval) != nil {
+		if timeutil.Sleep(ctx, reconnectInterval-time.Since(startTime)) != nil {
 			return
 		}
 		c.mutex.Lock()
@@ -72,9 +75,14 @@ func (c *Client) Send(method uint16, request []byte, timeout time.Duration, done
 func (c *Client) SetAddress(address string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if address != c.address {
-		c.address = address
-		c.session.cancel(fmt.Errorf("node moved to %s", address))
+	c.address = address
+	c.cancelIfMoved()
+}
+
+// cancelIfMoved requires the mutex.
+func (c *Client) cancelIfMoved() {
+	if c.session.address != c.address {
+		c.session.cancel(fmt.Errorf("node moved to %s", c.address))
 	}
 }
 

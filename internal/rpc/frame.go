@@ -21,6 +21,8 @@ const (
 
 	// methodProbe is a one-way request that the server answers with a frame to show that it is alive.
 	methodProbe = 0
+	// allCallsID marks a reply that fails every pending call of its stream. Its payload is the cause.
+	allCallsID = 0
 )
 
 func describeStream(handler grpc.StreamHandler) grpc.StreamDesc {

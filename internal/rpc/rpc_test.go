@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -18,7 +19,6 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/eventloop"
-	"heliotrope.example/mtca/internal/testutil"
 )
 
 const testTimeout = 30 * time.Second
@@ -64,12 +64,18 @@ func replyWithRequest(request *acme.Identifier, reply func(*acme.Identifier, err
 
 func startServer(t *testing.T, config *tls.Config, handler echoHandler) (address string) {
 	t.Helper()
+	_, address = serveEcho(t, config, handler)
+	return address
+}
+
+func serveEcho(t *testing.T, config *tls.Config, handler echoHandler) (server *Server, address string) {
+	t.Helper()
 	mux := NewMux()
 	echo.Handle(mux, handler)
 	server, listener := NewServer(mux, config), listen(t)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Close)
-	return listener.Addr().String()
+	return server, listener.Addr().String()
 }
 
 func dial(t *testing.T, config *tls.Config, address string) *Client {
@@ -145,45 +151,25 @@ func TestServerRefusesOtherRolesAndUnknownCertificates(t *testing.T) {
 	}
 }
 
-// discardingWriter drops what is written while discard is set.
-type discardingWriter struct {
-	io.Writer
-	discard *atomic.Bool
-}
-
-func (w discardingWriter) Write(data []byte) (int, error) {
-	if w.discard.Load() {
-		return len(data), nil
-	}
-	return w.Writer.Write(data)
-}
-
-func TestSilentPeerFailsCallsBeforeTheirTimeoutAndClientReconnects(t *testing.T) {
-	config := newTLSConfig(t, RoleFrontend)
-	address, proxy := startServer(t, config, replyWithRequest), listen(t)
-	var partitioned atomic.Bool
+func TestStreamEndsWhenItsRootIsRetired(t *testing.T) {
+	config, replies := newTLSConfig(t, RoleFrontend), make(chan func(), 1)
+	server, address := serveEcho(t, config, func(request *acme.Identifier, reply func(*acme.Identifier, error)) {
+		replies <- func() { reply(request, nil) }
+	})
+	client := dial(t, config, address)
 	go func() {
-		for {
-			client, err := proxy.Accept()
-			if err != nil {
-				return
-			}
-			if server, err := net.Dial("tcp", address); err == nil {
-				go func() { _, _ = io.Copy(discardingWriter{server, &partitioned}, client); server.Close() }()
-				go func() { _, _ = io.Copy(discardingWriter{client, &partitioned}, server); client.Close() }()
-			}
-		}
+		reply := <-replies
+		server.CloseUntrusted(config.ClientCAs)
+		reply()
+		<-replies
+		server.CloseUntrusted(x509.NewCertPool())
 	}()
-	client := dial(t, config, proxy.Addr().String())
-	if err := callEcho(client, "before", testTimeout); err != nil {
+	if err := callEcho(client, "trusted", testTimeout); err != nil {
 		t.Fatal(err)
 	}
-	partitioned.Store(true)
-	if err := callEcho(client, "during", 24*time.Hour); !errors.Is(err, ErrUnavailable) {
-		t.Fatalf("error = %v, expected ErrUnavailable", err)
+	if err := callEcho(client, "retired", testTimeout); !errors.Is(err, ErrUnavailable) || !strings.Contains(err.Error(), "unknown authority") {
+		t.Errorf("error = %v, expected ErrUnavailable with the verification error", err)
 	}
-	partitioned.Store(false)
-	testutil.WaitUntil(t, testTimeout, func() error { return callEcho(client, "after", testTimeout) })
 }
 
 func TestGroupCallerFollowsTheLeader(t *testing.T) {

@@ -3,9 +3,12 @@ package rpc
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -19,13 +22,26 @@ type Server struct {
 	mux   *Mux
 	pacer pacer
 	grpc  *grpc.Server
+	// suspension is the cause for which calls are refused, or nil.
+	suspension atomic.Pointer[error]
+
+	mutex   sync.Mutex
+	streams map[*serverStream]struct{}
+}
+
+// serverStream is the stream of one client.
+type serverStream struct {
+	chain   []*x509.Certificate // as the client sent it
+	role    Role
+	replies *batcher
+	cancel  context.CancelCauseFunc
 }
 
 // NewServer returns a server for mux. tlsConfig must require and verify client certificates;
 // a stream without a verified one is refused.
 func NewServer(mux *Mux, tlsConfig *tls.Config) *Server {
-	s := &Server{mux: mux, grpc: grpc.NewServer(
-		grpc.Creds(credentials.NewTLS(tlsConfig)),
+	s := &Server{mux: mux, streams: make(map[*serverStream]struct{}), grpc: grpc.NewServer(
+		grpc.Creds(observingCredentials{credentials.NewTLS(tlsConfig)}),
 		grpc.ForceServerCodecV2(frameCodec{}),
 		grpc.MaxRecvMsgSize(maxQueuedBytes),
 		grpc.MaxConcurrentStreams(1),
@@ -52,44 +68,106 @@ func (s *Server) Serve(listener net.Listener) error {
 // Close closes the listener and all connections.
 func (s *Server) Close() { s.grpc.Stop() }
 
-func (s *Server) serveStream(_ any, stream grpc.ServerStream) error {
-	role, err := readPeerRole(stream.Context())
+// SetSuspension fails all unanswered calls with ErrUnavailable and refuses later ones, until it is
+// called with nil. Callers of a stalled node then go elsewhere, and keep their connections.
+func (s *Server) SetSuspension(cause error) {
+	if cause == nil {
+		s.suspension.Store(nil)
+		return
+	}
+	s.suspension.Store(new(fmt.Errorf("%w: %w", ErrUnavailable, cause)))
+	s.visitStreams(func(stream *serverStream) {
+		stream.replies.add(record{allCallsID, tagUnavailable, []byte(cause.Error())})
+	})
+}
+
+// CloseUntrusted ends the streams of clients whose certificate does not verify against roots. TLS
+// checks a certificate only in the handshake, and a stream can last for years.
+func (s *Server) CloseUntrusted(roots *x509.CertPool) {
+	s.visitStreams(func(stream *serverStream) {
+		options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+		for _, intermediate := range stream.chain[1:] {
+			options.Intermediates.AddCert(intermediate)
+		}
+		if _, err := stream.chain[0].Verify(options); err != nil {
+			stream.cancel(err)
+		}
+	})
+}
+
+func (s *Server) visitStreams(visit func(*serverStream)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for stream := range s.streams {
+		visit(stream)
+	}
+}
+
+func (s *Server) addStream(stream *serverStream) (remove func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.streams[stream] = struct{}{}
+	return func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.streams, stream)
+	}
+}
+
+func (s *Server) serveStream(_ any, transport grpc.ServerStream) error {
+	caller, _ := peer.FromContext(transport.Context())
+	connection := caller.AuthInfo.(*serverConnection)
+	role, err := readPeerRole(connection.State.VerifiedChains)
 	if err != nil {
 		return err
 	}
-	if err := stream.SendHeader(nil); err != nil {
+	ctx, cancel := context.WithCancelCause(transport.Context())
+	defer cancel(nil)
+	stream := &serverStream{chain: connection.State.PeerCertificates, role: role, replies: newBatcher(&s.pacer), cancel: cancel}
+	defer s.addStream(stream)()
+	if err := transport.SendHeader(nil); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancelCause(stream.Context())
-	defer cancel(nil)
-	replies := newBatcher(&s.pacer)
-	dispatch := func(request record) {
-		if request.tag == methodProbe {
-			replies.flush()
-			return
-		}
-		done := discardReply
-		if id := request.id; id != 0 {
-			done = func(payload []byte, err error) {
-				if !replies.add(encodeReply(id, payload, err)) {
-					// The rest of the stream's calls are unaffected by one reply that does not fit.
-					replies.add(encodeReply(id, nil, fmt.Errorf("%w: reply queue is full", ErrUnavailable)))
-				}
+	connection.replies.Store(stream.replies)
+	go func() {
+		cancel(receiveRecords(transport.RecvMsg, func(request record) {
+			if ctx.Err() == nil { // A client that does not read can block SendMsg after CloseUntrusted.
+				s.dispatch(stream, request)
 			}
-		}
-		s.mux.Dispatch(role, request.tag, request.payload, done)
-	}
-	go func() { cancel(receiveRecords(stream.RecvMsg, dispatch)) }()
-	return replies.run(ctx, stream.SendMsg)
+		}))
+	}()
+	return stream.replies.run(ctx, func(frame any) error {
+		connection.unansweredSince.Store(0)
+		return transport.SendMsg(frame)
+	})
 }
 
-func readPeerRole(ctx context.Context) (Role, error) {
-	caller, _ := peer.FromContext(ctx)
-	chains := caller.AuthInfo.(credentials.TLSInfo).State.VerifiedChains
-	if len(chains) == 0 {
+func (s *Server) dispatch(stream *serverStream, request record) {
+	if request.tag == methodProbe {
+		stream.replies.flush()
+		return
+	}
+	done := discardReply
+	if id := request.id; id != 0 {
+		done = func(payload []byte, err error) {
+			if !stream.replies.add(encodeReply(id, payload, err)) {
+				// The rest of the stream's calls are unaffected by one reply that does not fit.
+				stream.replies.add(encodeReply(id, nil, fmt.Errorf("%w: reply queue is full", ErrUnavailable)))
+			}
+		}
+	}
+	if cause := s.suspension.Load(); cause != nil {
+		done(nil, *cause)
+		return
+	}
+	s.mux.Dispatch(stream.role, request.tag, request.payload, done)
+}
+
+func readPeerRole(verifiedChains [][]*x509.Certificate) (Role, error) {
+	if len(verifiedChains) == 0 {
 		return "", errors.New("client has no verified certificate")
 	}
-	units := chains[0][0].Subject.OrganizationalUnit
+	units := verifiedChains[0][0].Subject.OrganizationalUnit
 	if len(units) != 1 {
 		return "", fmt.Errorf("client certificate has organizational units %q, expected one role", units)
 	}

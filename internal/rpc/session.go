@@ -16,6 +16,8 @@ import (
 const (
 	maxPendingCalls = 1 << 17
 	connectTimeout  = 3 * time.Second
+	// dialTimeout ends an attempt before TCP repeats its SYN at intervals of more than a second.
+	dialTimeout = 1500 * time.Millisecond
 	// While a session awaits an answer, it checks timeouts and the peer's liveness this often.
 	checkInterval = 100 * time.Millisecond
 	// A peer that sends no byte is probed after probeAfterChecks checks, and given up after
@@ -110,18 +112,25 @@ func (s *session) checkProgress() {
 // run connects, calls connected, exchanges frames until the session fails, and then fails all
 // pending calls.
 func (s *session) run(tlsConfig *tls.Config, connected func()) {
-	s.cancel(s.exchangeFrames(tlsConfig, connected))
+	s.cancel(s.connect(tlsConfig, connected))
 	failure := fmt.Errorf("%w: %s: %w", ErrUnavailable, s.address, context.Cause(s.ctx))
 	s.mutex.Lock()
+	s.failure = failure
+	s.mutex.Unlock()
+	s.failPending(failure)
+}
+
+func (s *session) failPending(err error) {
+	s.mutex.Lock()
 	pending := s.pending
-	s.pending, s.failure = nil, failure
+	s.pending = make(map[uint64]pendingCall)
 	s.mutex.Unlock()
 	for _, call := range pending {
-		call.done(nil, failure)
+		call.done(nil, err)
 	}
 }
 
-func (s *session) exchangeFrames(tlsConfig *tls.Config, connected func()) error {
+func (s *session) connect(tlsConfig *tls.Config, connected func()) error {
 	connection, err := grpc.NewClient("passthrough:///"+s.address,
 		grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)),
 		grpc.WithContextDialer(s.dial),
@@ -132,8 +141,11 @@ func (s *session) exchangeFrames(tlsConfig *tls.Config, connected func()) error 
 	if err != nil {
 		return err
 	}
-	defer func() { _ = connection.Close() }()
+	s.cancel(s.exchangeFrames(connection, connected)) // It precedes Close, which could block otherwise; see dial.
+	return connection.Close()
+}
 
+func (s *session) exchangeFrames(connection *grpc.ClientConn, connected func()) error {
 	timer := time.AfterFunc(connectTimeout, func() { s.cancel(fmt.Errorf("no connection within %v", connectTimeout)) })
 	defer timer.Stop()
 	description := describeStream(nil)
@@ -153,6 +165,10 @@ func (s *session) exchangeFrames(tlsConfig *tls.Config, connected func()) error 
 }
 
 func (s *session) completeCall(reply record) {
+	if reply.id == allCallsID {
+		s.failPending(fmt.Errorf("%w: %s: %s", ErrUnavailable, s.address, reply.payload))
+		return
+	}
 	s.mutex.Lock()
 	call, found := s.pending[reply.id]
 	delete(s.pending, reply.id)
@@ -163,23 +179,15 @@ func (s *session) completeCall(reply record) {
 }
 
 func (s *session) dial(ctx context.Context, address string) (net.Conn, error) {
-	connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	connection, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	return observedConn{connection, &s.received}, nil
-}
-
-// observedConn notes every read, so that a large frame on a slow link counts as progress.
-type observedConn struct {
-	net.Conn
-	received *atomic.Bool
-}
-
-func (c observedConn) Read(buffer []byte) (int, error) {
-	size, err := c.Conn.Read(buffer)
-	if size > 0 {
-		c.received.Store(true)
-	}
-	return size, err
+	// gRPC's Close waits 5 s for room in a full send buffer, and the kernel would go on sending stale
+	// requests afterwards. A reset avoids both.
+	context.AfterFunc(s.ctx, func() {
+		_ = connection.(*net.TCPConn).SetLinger(0) // Both fail only if gRPC has closed the connection.
+		_ = connection.Close()
+	})
+	return observedConn{connection, func() { s.received.Store(true) }}, nil
 }
