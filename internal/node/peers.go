@@ -7,31 +7,42 @@ import (
 	"heliotrope.example/mtca/internal/rpc"
 )
 
-// peerSet holds one client per peer that the node has called.
+// peerSet holds the clients of the peers that the node has called.
 type peerSet struct {
 	dialer  *rpc.Dialer
 	mutex   sync.Mutex
-	clients map[string]*rpc.Client // by node name
+	clients map[clientKey]*rpc.Client
 }
 
-func (p *peerSet) getClient(member config.Member) *rpc.Client {
+type clientKey struct {
+	nodeName string
+	// forAppends selects the second connection between two replicas.
+	forAppends bool
+}
+
+func (p *peerSet) getClient(member config.Member, forAppends bool) *rpc.Client {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.clients == nil {
-		p.clients = make(map[string]*rpc.Client)
+		p.clients = make(map[clientKey]*rpc.Client)
 	}
-	if p.clients[member.Name] == nil {
-		p.clients[member.Name] = p.dialer.Dial(member.Address)
+	key := clientKey{member.Name, forAppends}
+	if p.clients[key] == nil {
+		p.clients[key] = p.dialer.Dial(member.Address)
 	}
-	return p.clients[member.Name]
+	return p.clients[key]
 }
 
 func (p *peerSet) updateAddresses(cluster *config.Cluster) {
+	addresses := make(map[string]string)
+	for _, member := range cluster.ListMembers() {
+		addresses[member.Name] = member.Address
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, member := range cluster.ListMembers() {
-		if client := p.clients[member.Name]; client != nil {
-			client.SetAddress(member.Address)
+	for key, client := range p.clients {
+		if address, found := addresses[key.nodeName]; found {
+			client.SetAddress(address)
 		}
 	}
 }
@@ -49,7 +60,7 @@ func (n *node) getCaller(member config.Member) rpc.Caller {
 	if member.Name == n.config.Name {
 		return rpc.LocalCaller{Mux: n.mux, Role: rpc.Role(n.config.Role)}
 	}
-	return n.peers.getClient(member)
+	return n.peers.getClient(member, false)
 }
 
 // getCallers returns the callers for members, in the same order.
@@ -67,11 +78,11 @@ func (n *node) newGroupCaller(members []config.Member) *rpc.GroupCaller {
 }
 
 // getRaftPeers returns the other replicas of this node's Raft group, by Raft ID.
-func (n *node) getRaftPeers() map[uint64]rpc.Caller {
+func (n *node) getRaftPeers(forAppends bool) map[uint64]rpc.Caller {
 	peers := make(map[uint64]rpc.Caller)
 	for _, member := range n.config.Cluster.ListRole(n.config.Role) {
 		if member.Group == n.config.Member.Group && member.Name != n.config.Name {
-			peers[uint64(member.Number)] = n.getCaller(member)
+			peers[uint64(member.Number)] = n.peers.getClient(member, forAppends)
 		}
 	}
 	return peers

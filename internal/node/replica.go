@@ -13,7 +13,8 @@ import (
 func (n *node) newRaftConfig() raftgroup.Config {
 	return raftgroup.Config{
 		Loop: n.loop, FS: vfs.Default, Directory: n.getRaftDirectory(),
-		Group: n.config.Member.Group, ID: uint64(n.config.Member.Number), Peers: n.getRaftPeers(),
+		Group: n.config.Member.Group, ID: uint64(n.config.Member.Number), Preferred: n.config.Cluster.IsPreferredLeader(n.config.Member),
+		Peers: n.getRaftPeers(false), AppendPeers: n.getRaftPeers(true),
 		Mux: n.mux, Logger: n.logger, Registerer: n.registry,
 	}
 }

@@ -38,8 +38,6 @@ func (s *session) applyEntry(entry *raftpb.Entry) (results []any, err error) {
 	case entryEmpty:
 	case entryCommands:
 		results, err = s.applyCommands(batch, payload)
-		// A replica that applies commands is past whatever made it reopen its disk.
-		s.replica.reopenDelay = 0
 	case entryOverride:
 		err = s.applyOverride(batch, payload, &applied)
 	default:

@@ -81,7 +81,12 @@ type Config struct {
 	// ID is the replica number, from 1.
 	ID uint64
 	// Peers holds the other replicas by number. An entry for ID itself is ignored.
-	Peers        map[uint64]rpc.Caller
+	Peers map[uint64]rpc.Caller
+	// AppendPeers holds second connections to Peers, for log entries, so that no heartbeat or vote
+	// waits behind them. Without it, they travel through Peers.
+	AppendPeers map[uint64]rpc.Caller
+	// Preferred makes the leader hand over to this replica once it has kept up for Limits.HandoverDelay.
+	Preferred    bool
 	Mux          *rpc.Mux
 	StateMachine StateMachine
 	Logger       *slog.Logger
@@ -108,6 +113,8 @@ type Limits struct {
 	RetainedLogBytes int64
 	// SnapshotChunkBytes is the size of one piece of a snapshot transfer (default 1 MiB).
 	SnapshotChunkBytes int
+	// HandoverDelay is how long the preferred replica must keep up before it leads (default 5 s).
+	HandoverDelay time.Duration
 }
 
 func (c Config) applyDefaults() Config {
@@ -116,6 +123,10 @@ func (c Config) applyDefaults() Config {
 		SegmentBytes:       cmp.Or(c.Limits.SegmentBytes, 16<<20),
 		RetainedLogBytes:   cmp.Or(c.Limits.RetainedLogBytes, 256<<20),
 		SnapshotChunkBytes: cmp.Or(c.Limits.SnapshotChunkBytes, 1<<20),
+		HandoverDelay:      cmp.Or(c.Limits.HandoverDelay, 5*time.Second),
+	}
+	if c.AppendPeers == nil {
+		c.AppendPeers = c.Peers
 	}
 	if c.Random == nil {
 		c.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))

@@ -5,7 +5,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"heliotrope.example/mtca/internal/rpc"
 )
@@ -72,6 +71,8 @@ func (s *session) tickElection() {
 		s.node.Tick()
 		if s.writes.busy && s.config.Loop.Monotonic()-s.writes.startTime > stalledWriteTimeout {
 			s.transferLeadership()
+		} else {
+			s.tickHandover()
 		}
 		return
 	}
@@ -79,7 +80,8 @@ func (s *session) tickElection() {
 	if s.election.silentTicks == leaseTicks {
 		s.logIgnored(s.node.ForgetLeader())
 	}
-	if s.election.silentTicks >= s.election.timeoutTicks {
+	// A replica could not serve before it has applied its backlog, which Campaign would also scan.
+	if s.election.silentTicks >= s.election.timeoutTicks && s.applied.Position.Index >= s.node.BasicStatus().GetCommit() {
 		s.campaign()
 	}
 }
@@ -140,7 +142,7 @@ func (s *session) observeRole(state *raft.SoftState) {
 		leaderTerm = s.hardState.Term
 	}
 	if leaderTerm != s.leaderTerm {
-		s.leaderTerm = leaderTerm
+		s.leaderTerm, s.handover.stableTime = leaderTerm, 0
 		s.resetElectionTimer(electionTicks)
 		s.failPending()
 		s.setServing(false)
@@ -176,22 +178,6 @@ func (s *session) makeNotLeaderError() error {
 		return rpc.NotLeaderError{}
 	}
 	return rpc.NotLeaderError{LeaderID: s.leaderID}
-}
-
-func (s *session) transferLeadership() {
-	if s.leaderTerm == 0 {
-		return
-	}
-	s.flushProposals()
-	var targetID, targetMatch uint64
-	s.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if s.isPeerActive(id) && progress.Match > targetMatch {
-			targetID, targetMatch = id, progress.Match
-		}
-	})
-	if targetID != raft.None {
-		s.node.TransferLeader(targetID)
-	}
 }
 
 // isPeerActive reports whether id is a peer that has answered one of the last few heartbeats.

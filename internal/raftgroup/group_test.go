@@ -57,6 +57,8 @@ type testMember struct {
 	list    *listMachine
 	// wrap, unless it is nil, replaces the state machine of later processes.
 	wrap func(*simenv.Process) StateMachine
+	// configure, unless it is nil, adjusts the configuration of later processes.
+	configure func(*Config)
 }
 
 // testGroup is a simulated group with a short log.
@@ -85,11 +87,15 @@ func newTestGroup(t *testing.T, replicaCount int) *testGroup {
 			if member.wrap != nil {
 				machine = member.wrap(p)
 			}
-			replica, err := Start(Config{
+			config := Config{
 				Loop: p, FS: p.FS, Directory: "/data/raft", Group: "test", ID: uint64(i + 1), Peers: p.DialGroup(names), Mux: p.Mux,
 				StateMachine: machine, Logger: p.Logger, Random: p.Random, TunePebble: simenv.TunePebble,
 				Limits: Limits{SegmentBytes: 1 << 10, RetainedLogBytes: g.retainedLogBytes, SnapshotChunkBytes: 300},
-			})
+			}
+			if member.configure != nil {
+				member.configure(&config)
+			}
+			replica, err := Start(config)
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -42,6 +42,10 @@ type envelope struct {
 	// Override is the sender's hardState.Override.
 	Override uint64
 	Messages []message
+	// Applied is the sender's applied index.
+	Applied uint64
+	// Preferred means that the sender has Config.Preferred and is ready.
+	Preferred bool
 }
 
 // message holds the fields of raftpb.Message that a group with static membership uses.

@@ -342,8 +342,8 @@ func (z *chunkRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendString(o, z.Address.Group)
@@ -358,6 +358,8 @@ func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.Applied)
+	o = msgp.AppendBool(o, z.Preferred)
 	return
 }
 
@@ -441,6 +443,22 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Applied, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Applied")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Preferred, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Preferred")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -459,6 +477,7 @@ func (z *envelope) Msgsize() (s int) {
 	for za0001 := range z.Messages {
 		s += z.Messages[za0001].Msgsize()
 	}
+	s += msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

@@ -52,12 +52,18 @@ func (w *writeRequest) needsDisk() bool {
 	return w.install != nil || len(w.entries) > 0 || w.hardState != nil
 }
 
-// writeQueue groups the requests that arrive during one fsync into the next. maxInFlightBytes
-// bounds it on a follower, and maxPendingBytes on a leader.
+// writeQueue groups the requests that arrive during one fsync into the next. maxInFlightBytes and
+// admitAppend bound it on a follower, and maxPendingBytes on a leader.
 type writeQueue struct {
 	requests  []writeRequest
 	busy      bool
 	startTime time.Duration
+}
+
+// admitAppend drops appends while the disk is stalled. Raft's flow control does not count the empty
+// ones that follow each heartbeat, and each would queue a response.
+func (s *session) admitAppend(m *raftpb.Message) bool {
+	return m.GetType() != raftpb.MsgApp || len(s.writes.requests) < 2*maxInFlightCount
 }
 
 func (s *session) acceptAppend(m *raftpb.Message) {

@@ -13,6 +13,9 @@ import (
 const (
 	minReopenDelay = 250 * time.Millisecond
 	maxReopenDelay = 4 * time.Second
+	// Joining deposes the leader (restart rule, step 2), so a replica that keeps failing afterwards
+	// waits longer. A session that lasts for maxRejoinDelay resets the delay.
+	maxRejoinDelay = 16 * time.Second
 )
 
 // errPanic marks a violated assertion. Reopening rebuilds all memory and repeats the restart rule.
@@ -45,19 +48,26 @@ func (s *session) fail(cause error) {
 	r.setStatus(Status{Reason: "halted: " + cause.Error()})
 	s.fence.activate(cause)
 	s.detach()
+	maxDelay := maxReopenDelay
+	if s.node != nil {
+		maxDelay = maxRejoinDelay
+	}
+	if r.config.Loop.Monotonic()-s.startTime > maxRejoinDelay {
+		r.reopenDelay = 0
+	}
 	r.config.Loop.Go(s.release, func() {
 		r.releasing = nil
 		switch {
 		case isCorruption(cause):
 			r.awaitHealthyGroup()
 		case isTransient(cause):
-			r.retryLater(r.openSession)
+			r.retryLater(maxDelay, r.openSession)
 		}
 	})
 }
 
-func (r *Replica) retryLater(attempt func()) {
-	r.reopenDelay = min(max(2*r.reopenDelay, minReopenDelay), maxReopenDelay)
+func (r *Replica) retryLater(maxDelay time.Duration, attempt func()) {
+	r.reopenDelay = min(max(2*r.reopenDelay, minReopenDelay), maxDelay)
 	r.config.Loop.After(r.reopenDelay, attempt)
 }
 
@@ -111,7 +121,7 @@ func (r *Replica) discardDisk() {
 	}, func() {
 		if err != nil {
 			r.setStatus(Status{Reason: fmt.Sprintf("halted: discarding the corrupt disk: %v", err)})
-			r.retryLater(r.awaitHealthyGroup)
+			r.retryLater(maxReopenDelay, r.awaitHealthyGroup)
 			return
 		}
 		r.openSession()

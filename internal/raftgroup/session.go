@@ -23,6 +23,7 @@ type session struct {
 	replica *Replica
 	config  *Config
 
+	startTime time.Duration
 	opened    bool // disk, state and log are set
 	repairing bool // Load has found the external state behind the state database
 	detached  bool // no callback of the session runs any more
@@ -41,6 +42,7 @@ type session struct {
 
 	restart      restartRule
 	election     electionState
+	handover     handoverState
 	writes       writeQueue
 	proposals    proposalQueue
 	peers        map[uint64]*peerLink
@@ -59,7 +61,10 @@ func (r *Replica) openSession() {
 	if r.stopped {
 		return
 	}
-	s := &session{replica: r, config: &r.config, peers: make(map[uint64]*peerLink), exports: make(map[uint64]*export)}
+	s := &session{
+		replica: r, config: &r.config, startTime: r.config.Loop.Monotonic(),
+		peers: make(map[uint64]*peerLink), exports: make(map[uint64]*export),
+	}
 	for _, id := range r.peerIDs {
 		s.peers[id] = &peerLink{}
 	}
@@ -127,8 +132,9 @@ func (s *session) run(event func()) {
 	event()
 	s.processReady()
 	if !s.detached {
-		s.flushOutbox()
-		s.replica.setStatus(s.computeStatus())
+		status := s.computeStatus()
+		s.flushOutbox(status.Ready)
+		s.replica.setStatus(status)
 	}
 }
 

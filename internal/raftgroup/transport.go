@@ -8,14 +8,18 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"heliotrope.example/mtca/internal/rpc"
 )
 
 // peerLink is what a session keeps about another replica.
 type peerLink struct {
-	outbox        []message
-	lastHeardTime time.Duration
+	appends, otherMessages []message // queued until flushOutbox
+	lastHeardTime          time.Duration
+	// applied and preferred are those of its last envelope.
+	applied       uint64
+	preferred     bool
 	offeredCommit uint64 // the highest commit index in an append for it, sent or not
 }
 
@@ -69,7 +73,8 @@ func (s *session) receive(received *envelope) {
 	if s.node == nil {
 		return // Restart rule, step 1.
 	}
-	s.peers[received.Address.From].lastHeardTime = s.config.Loop.Monotonic()
+	peer := s.peers[received.Address.From]
+	peer.lastHeardTime, peer.applied, peer.preferred = s.config.Loop.Monotonic(), received.Applied, received.Preferred
 	s.adoptOverride(received.Override)
 	for i := range received.Messages {
 		m, err := decodeMessage(&received.Messages[i], received.Address)
@@ -77,7 +82,7 @@ func (s *session) receive(received *envelope) {
 			s.config.Logger.Warn("dropping a Raft message", "from", received.Address.From, "error", err)
 			continue
 		}
-		if s.admitBelowFloor(m) && s.admitDuringDownload(m) {
+		if s.admitAppend(m) && s.admitBelowFloor(m) && s.admitDuringDownload(m) {
 			s.stepPeerMessage(m)
 			s.processReady() // Each message is evaluated by the state that the previous one left.
 		}
@@ -105,23 +110,47 @@ func (s *session) send(m *raftpb.Message) {
 		m.LogTerm, m.Index = m.GetSnapshot().GetMetadata().Term, m.GetSnapshot().GetMetadata().Index
 	}
 	peer := s.peers[m.GetTo()]
-	if m.GetType() == raftpb.MsgApp && m.GetCommit() > peer.offeredCommit {
+	if m.GetType() != raftpb.MsgApp {
+		peer.otherMessages = append(peer.otherMessages, encodeMessage(m))
+		return
+	}
+	if m.GetCommit() > peer.offeredCommit {
 		peer.offeredCommit = m.GetCommit()
 		// An empty append that Raft sends for another reason is repeated after the next heartbeat.
 		if s.config.DeferCommitNotices && len(m.GetEntries()) == 0 {
 			return
 		}
 	}
-	peer.outbox = append(peer.outbox, encodeMessage(m))
+	// Raft repeats a probe after every heartbeat, outside its flow control. With entries, that would
+	// flood a follower that is slow to answer.
+	if len(m.GetEntries()) > 0 && s.isProbing(m.GetTo()) {
+		m.Entries = nil
+	}
+	peer.appends = append(peer.appends, encodeMessage(m))
 }
 
-func (s *session) flushOutbox() {
+// isProbing reports whether Raft does not know where the log of the follower peerID ends.
+func (s *session) isProbing(peerID uint64) (probing bool) {
+	s.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		probing = probing || id == peerID && progress.State == tracker.StateProbe
+	})
+	return probing
+}
+
+func (s *session) flushOutbox(isReady bool) {
 	for _, id := range s.replica.peerIDs {
-		if peer := s.peers[id]; len(peer.outbox) > 0 {
-			methodStep.Notify(s.config.Peers[id], &envelope{s.replica.makeAddress(id), s.hardState.Override, peer.outbox})
-			clear(peer.outbox)
-			peer.outbox = peer.outbox[:0]
+		flush := func(messages *[]message, caller rpc.Caller) {
+			if len(*messages) > 0 {
+				methodStep.Notify(caller, &envelope{
+					Address: s.replica.makeAddress(id), Override: s.hardState.Override, Messages: *messages,
+					Applied: s.applied.Position.Index, Preferred: s.config.Preferred && isReady,
+				})
+				clear(*messages)
+				*messages = (*messages)[:0]
+			}
 		}
+		flush(&s.peers[id].appends, s.config.AppendPeers[id])
+		flush(&s.peers[id].otherMessages, s.config.Peers[id])
 	}
 }
 

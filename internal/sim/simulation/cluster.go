@@ -34,6 +34,8 @@ const (
 type shape struct {
 	sequencerCount, shardReplicaCount int
 	raftLimits                        raftgroup.Limits
+	// preferredID is the preferred leader of both groups. It may name no replica.
+	preferredID uint64
 }
 
 func drawShape(random *rand.Rand) shape {
@@ -41,7 +43,8 @@ func drawShape(random *rand.Rand) shape {
 	segmentBytes := int64(256) << random.IntN(8)
 	return shape{sizes[random.IntN(len(sizes))], sizes[random.IntN(len(sizes))], raftgroup.Limits{
 		SegmentBytes: segmentBytes, RetainedLogBytes: segmentBytes, SnapshotChunkBytes: 512 << random.IntN(8),
-	}}
+		HandoverDelay: 100 * time.Millisecond << random.IntN(5),
+	}, random.Uint64N(6)}
 }
 
 // node is a machine and the role of its latest process. Only the fields of that role are set.
@@ -163,8 +166,9 @@ func (c *cluster) addGroup(name string, role rpc.Role, replicaCount int, start f
 }
 
 func (c *cluster) makeRaftConfig(n *node, p *simenv.Process) raftgroup.Config {
+	id := uint64(slices.Index(n.group.nodes, n) + 1)
 	return raftgroup.Config{
-		Loop: p, FS: p.FS, Directory: "/data/raft", Group: n.group.name, ID: uint64(slices.Index(n.group.nodes, n) + 1),
+		Loop: p, FS: p.FS, Directory: "/data/raft", Group: n.group.name, ID: id, Preferred: id == c.shape.preferredID,
 		Peers: p.DialGroup(n.group.listNames()), Mux: p.Mux, Logger: p.Logger, Random: p.Random,
 		TunePebble: simenv.TunePebble, Limits: c.shape.raftLimits,
 	}

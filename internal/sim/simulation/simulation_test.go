@@ -13,7 +13,10 @@ func TestSeeds(t *testing.T) {
 			t.Errorf("%v\nreplay: go run ./cmd/mtca-sim simulate --seed %d", result.Violation, seed)
 		}
 	})
-	expectedEvents := []string{"certified entry", "installed a snapshot", "discarding the corrupt disk", "failed sync", "crashed after a signature"}
+	expectedEvents := []string{
+		"certified entry", "installed a snapshot", "discarding the corrupt disk", "failed sync", "crashed after a signature",
+		"handing over to the preferred replica",
+	}
 	for _, kind := range listFaultKinds() {
 		expectedEvents = append(expectedEvents, "fault: "+kind.name)
 	}
