@@ -141,6 +141,15 @@ func compareEncodings(a, b string) int {
 	return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b))
 }
 
+// CheckCAID returns an error unless all landmark IDs of a CA with this ID have a
+// legal length (Section 5.1).
+func CheckCAID(caID TrustAnchorID) error {
+	if excess := len(LandmarkID(caID, MaxLogNumber, MaxTreeSize)) - MaxTrustAnchorIDLength; excess > 0 {
+		return fmt.Errorf("CA ID %v has %d bytes, expected at most %d, which leaves room for landmark IDs", caID, len(caID), len(caID)-excess)
+	}
+	return nil
+}
+
 // LandmarkID returns the trust anchor ID of one landmark (Section 8.2).
 func LandmarkID(caID TrustAnchorID, logNumber uint16, landmarkNumber uint64) TrustAnchorID {
 	return caID.Child(landmarksComponent, uint64(logNumber), landmarkNumber)

@@ -24,13 +24,22 @@ type Proof struct {
 	Subtree        Subtree
 	InclusionProof []Hash
 	// Cosignatures is in the order of SortCosignatures, without repeated IDs.
-	// It is empty in a landmark-relative certificate.
+	// A landmark-relative certificate needs none, but may have some (Section 6.4.4).
 	Cosignatures []Cosignature
 }
 
 // SortCosignatures sorts cosignatures into the order that a Proof requires.
 func SortCosignatures(cosignatures []Cosignature) {
 	slices.SortFunc(cosignatures, func(a, b Cosignature) int { return a.CosignerID.Compare(b.CosignerID) })
+}
+
+// FindSignature returns the unverified signature of a cosigner.
+func (p *Proof) FindSignature(cosignerID TrustAnchorID) (signature []byte, found bool) {
+	i := slices.IndexFunc(p.Cosignatures, func(c Cosignature) bool { return c.CosignerID == cosignerID })
+	if i < 0 {
+		return nil, false
+	}
+	return p.Cosignatures[i].Signature, true
 }
 
 // measureCosignatures checks a cosignature list and returns its encoded size,
@@ -90,10 +99,7 @@ func parseProof(input cryptobyte.String) (Proof, error) {
 		!input.ReadUint24LengthPrefixed(&cosignatures) || !input.Empty() {
 		return Proof{}, errors.New("malformed MTCProof")
 	}
-	proof.InclusionProof = make([]Hash, len(hashes)/HashSize)
-	for i := range proof.InclusionProof {
-		proof.InclusionProof[i] = Hash(hashes[i*HashSize:])
-	}
+	proof.InclusionProof = AppendHashes(nil, hashes)
 	for !cosignatures.Empty() {
 		var id, signature cryptobyte.String
 		if !cosignatures.ReadUint8LengthPrefixed(&id) || !cosignatures.ReadUint16LengthPrefixed(&signature) {

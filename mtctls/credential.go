@@ -14,8 +14,8 @@ import (
 type Credential struct {
 	Certificate tls.Certificate // Leaf is set
 	Properties  mtc.Properties
-	// Standalone is true if the certificate has cosignatures, so that every client
-	// that trusts the CA can verify it.
+	// Standalone is true if every client that trusts the CA can verify the certificate:
+	// it has the CA's cosignature, and its properties name no landmark.
 	Standalone bool
 }
 
@@ -70,18 +70,21 @@ func newCredential(keyPEM []byte, block *pem.Block, properties mtc.Properties) (
 	if err != nil {
 		return Credential{}, err
 	}
-	credential := Credential{Properties: properties, Standalone: len(parsed.Proof.Cosignatures) > 0}
-	if credential.Certificate, err = tls.X509KeyPair(pem.EncodeToMemory(block), keyPEM); err != nil {
+	certificate, err := tls.X509KeyPair(pem.EncodeToMemory(block), keyPEM)
+	if err != nil {
 		return Credential{}, err
 	}
-	if properties.TrustAnchorID != "" {
-		return credential, nil
+	caID, err := mtc.ParseIssuerName(certificate.Leaf.RawIssuer)
+	if err != nil {
+		return Credential{}, err
 	}
-	if !credential.Standalone {
-		return Credential{}, errors.New("the landmark-relative certificate has no CERTIFICATE PROPERTIES block; " +
-			"download it as application/pem-certificate-chain-with-properties")
+	_, isSigned := parsed.Proof.FindSignature(caID)
+	if properties.TrustAnchorID == "" {
+		if !isSigned {
+			return Credential{}, errors.New("the landmark-relative certificate has no CERTIFICATE PROPERTIES block; " +
+				"download it as application/pem-certificate-chain-with-properties")
+		}
+		properties = mtc.NewStandaloneProperties(caID)
 	}
-	caID, err := mtc.ParseIssuerName(credential.Certificate.Leaf.RawIssuer)
-	credential.Properties = mtc.NewStandaloneProperties(caID)
-	return credential, err
+	return Credential{certificate, properties, isSigned && properties.TrustAnchorID == caID}, nil
 }

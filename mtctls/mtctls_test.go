@@ -193,6 +193,21 @@ func TestClientVerifiesResumedSessions(t *testing.T) {
 	}
 }
 
+// A landmark-relative certificate may have cosignatures, such as GREASE (draft, Section 6.4.4).
+func TestLandmarkCertificateWithCosignaturesIsNotStandalone(t *testing.T) {
+	s := newSite(t, 2*time.Hour)
+	grease := testutil.Must(mtc.NewSigner(testlog.ID.Child(9), testutil.Must(mtc.GenerateKey(mtc.SchemeEd25519Padded))))
+	for name, signers := range map[string][]*mtc.Signer{"GREASE": {grease}, "CA alone": s.ca.SelectSigners()} {
+		der := s.log.BuildCertificate(2, mtc.Subtree{Start: 2, End: 3}, signers)
+		if credentials := testutil.Must(ParseCredentials(s.keyPEM, encodeCertificate(der, s.credentials[2].Properties))); credentials[0].Standalone {
+			t.Errorf("%s: the certificate counts as standalone", name)
+		}
+	}
+	if _, err := ParseCredentials(s.keyPEM, s.log.BuildCertificate(2, mtc.Subtree{Start: 2, End: 3}, []*mtc.Signer{grease})); err == nil {
+		t.Error("a certificate without properties and without the CA's cosignature is accepted")
+	}
+}
+
 func TestUnusableCredentialsAreRejected(t *testing.T) {
 	s, other := newSite(t, 2*time.Hour), newSite(t, 2*time.Hour)
 	_, propertiesErr := ParseCredentials(s.keyPEM, s.credentials[0].Certificate.Leaf.Raw)

@@ -107,6 +107,15 @@ func TestUnsafeTrustConfigurationsAreRejected(t *testing.T) {
 	}
 }
 
+// encoding/json writes null for an empty list.
+func TestSnapshotWithoutSubtreesIsAccepted(t *testing.T) {
+	for _, text := range []string{`{"subtrees": []}`, `{"subtrees": null}`} {
+		if snapshot, err := verify.ParseSnapshot([]byte(text)); err != nil || len(snapshot.Subtrees) != 0 {
+			t.Errorf("%s gives %+v and the error %v", text, snapshot, err)
+		}
+	}
+}
+
 func TestMalformedSnapshotsAreRejected(t *testing.T) {
 	for _, replacement := range [][2]string{
 		{`"subtrees"`, `"subtree"`}, {`{"subtrees"`, `{"version": 2, "subtrees"`}, {`"start": 8`, `"start": 7`}, {`"hash"`, `"root"`},

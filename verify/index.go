@@ -3,6 +3,7 @@ package verify
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 
@@ -14,8 +15,9 @@ type snapshotIndex struct {
 	subtrees map[subtreeKey]TrustedSubtree
 	// revoked is sorted and disjoint.
 	revoked []RevokedRange
-	// latestLandmarks maps a log number to its highest landmark number.
-	latestLandmarks map[uint16]uint64
+	// latestLandmarks holds the number and expiry of each log's newest landmark. Without a
+	// LogState the expiry is unknown, and the landmark counts as active.
+	latestLandmarks map[uint16]mtc.Landmark
 }
 
 type subtreeKey struct {
@@ -29,7 +31,7 @@ func indexSnapshot(snapshot *Snapshot) (*snapshotIndex, error) {
 	}
 	index := &snapshotIndex{
 		subtrees:        make(map[subtreeKey]TrustedSubtree, len(snapshot.Subtrees)),
-		latestLandmarks: make(map[uint16]uint64),
+		latestLandmarks: make(map[uint16]mtc.Landmark),
 	}
 	for i, trusted := range snapshot.Subtrees {
 		key := subtreeKey{trusted.LogNumber, trusted.Subtree()}
@@ -41,7 +43,11 @@ func indexSnapshot(snapshot *Snapshot) (*snapshotIndex, error) {
 			return nil, fmt.Errorf("snapshot has two hashes for subtree %v of log %d", key.subtree, trusted.LogNumber)
 		}
 		index.subtrees[key] = trusted
-		index.latestLandmarks[trusted.LogNumber] = max(index.latestLandmarks[trusted.LogNumber], trusted.Landmark)
+		number := max(index.latestLandmarks[trusted.LogNumber].Number, trusted.Landmark)
+		index.latestLandmarks[trusted.LogNumber] = mtc.Landmark{Number: number, Expiry: math.MaxUint64}
+	}
+	for _, state := range snapshot.Logs {
+		index.latestLandmarks[state.LogNumber] = mtc.Landmark{Number: index.latestLandmarks[state.LogNumber].Number, Expiry: state.Expiry}
 	}
 	for i, revoked := range snapshot.Revoked {
 		if revoked.LogNumber == 0 || revoked.Start >= revoked.End {

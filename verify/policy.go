@@ -88,11 +88,11 @@ func (p *Policy) VerifyCheckpoint(checkpoint *mtc.SignedCheckpoint) (uint16, err
 func (p *Policy) verifySubtree(logNumber uint16, proof *mtc.Proof, hash mtc.Hash) ([]mtc.TrustAnchorID, error) {
 	return p.verifyQuorum(func(cosignerIndex int) error {
 		cosigner := p.cosigners[cosignerIndex]
-		i := slices.IndexFunc(proof.Cosignatures, func(c mtc.Cosignature) bool { return c.CosignerID == cosigner.ID() })
-		if i < 0 {
+		signature, found := proof.FindSignature(cosigner.ID())
+		if !found {
 			return mtc.ErrMissingSignature
 		}
-		key, signature := signatureKey{cosignerIndex, logNumber, proof.Subtree, hash}, proof.Cosignatures[i].Signature
+		key := signatureKey{cosignerIndex, logNumber, proof.Subtree, hash}
 		if p.cache.contains(key, signature) {
 			return nil
 		}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"heliotrope.example/mtca/internal/inputfile"
 	"heliotrope.example/mtca/mtc"
@@ -74,11 +75,13 @@ type RevokedRange struct {
 
 // ParseSnapshot decodes and checks a snapshot file. It ignores unknown members.
 func ParseSnapshot(data []byte) (*Snapshot, error) {
-	var snapshot Snapshot
+	// An absent member keeps this invalid element, so that another JSON file is not
+	// taken for an empty snapshot. null, like an empty list, removes it.
+	snapshot := Snapshot{Subtrees: []TrustedSubtree{{}}}
 	if err := unmarshalJSON(data, &snapshot); err != nil {
 		return nil, fmt.Errorf("snapshot: %w", err)
 	}
-	if snapshot.Subtrees == nil {
+	if slices.Equal(snapshot.Subtrees, []TrustedSubtree{{}}) {
 		return nil, errors.New(`snapshot has no "subtrees"`)
 	}
 	if _, err := indexSnapshot(&snapshot); err != nil {

@@ -21,8 +21,8 @@ var (
 	ErrUsage     = errors.New("not a TLS server certificate")
 	ErrName      = errors.New("name mismatch")
 
-	// ErrUnknownLandmark wraps ErrUntrusted. The certificate has no cosignatures
-	// and needs a newer snapshot; its standalone form does not.
+	// ErrUnknownLandmark wraps ErrUntrusted. The certificate has no cosignature
+	// of the CA and needs a newer snapshot; its standalone form does not.
 	ErrUnknownLandmark = fmt.Errorf("%w: unknown landmark", ErrUntrusted)
 )
 
@@ -89,11 +89,13 @@ func (v *Verifier) Policy() *Policy { return v.policy }
 
 // TrustAnchorIDs returns the IDs that a TLS client requests in its trust_anchors
 // extension: the newest landmark group of each log, or the CA ID if the snapshot
-// has no landmark (Section 8.2.1).
+// has no unexpired landmark, whose number would only identify the client (Section 8.2.1).
 func (v *Verifier) TrustAnchorIDs() []mtc.TrustAnchorID {
 	var ids []mtc.TrustAnchorID
 	for _, logNumber := range slices.Sorted(maps.Keys(v.snapshot.latestLandmarks)) {
-		ids = append(ids, mtc.LandmarkGroupID(v.policy.ca.ID, logNumber, v.snapshot.latestLandmarks[logNumber]))
+		if latest := v.snapshot.latestLandmarks[logNumber]; latest.IsActive(time.Now()) {
+			ids = append(ids, mtc.LandmarkGroupID(v.policy.ca.ID, logNumber, latest.Number))
+		}
 	}
 	if len(ids) == 0 {
 		ids = append(ids, v.policy.ca.ID)
@@ -160,8 +162,8 @@ func (v *Verifier) verifyProof(proof *mtc.Proof, result *Result) (err error) {
 		result.LandmarkRelative, result.Landmark = true, trusted.Landmark
 		return nil
 	}
-	if len(proof.Cosignatures) == 0 {
-		return fmt.Errorf("%w: the certificate has no cosignatures, and subtree %v of log %d is not in the snapshot; "+
+	if _, isSigned := proof.FindSignature(v.policy.ca.ID); !isSigned {
+		return fmt.Errorf("%w: the certificate has no cosignature of the CA, and subtree %v of log %d is not in the snapshot; "+
 			"update the snapshot or use the standalone certificate", ErrUnknownLandmark, proof.Subtree, logNumber)
 	}
 	result.Mirrors, err = v.policy.verifySubtree(logNumber, proof, result.SubtreeHash)

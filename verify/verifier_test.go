@@ -83,12 +83,27 @@ func TestSnapshotDecidesAloneAndOnlyForItsLog(t *testing.T) {
 		t.Errorf("result is %+v, error %v", result, err)
 	}
 	checkVerification(t, "same subtree in log 2", verifier, otherLog.BuildCertificate(5, subtree, nil), verify.Options{}, verify.ErrUnknownLandmark)
+	grease := testutil.Must(mtc.NewSigner(testlog.ID.Child(9), testutil.Must(mtc.GenerateKey(mtc.SchemeEd25519Padded))))
+	checkVerification(t, "only a GREASE cosignature", verifier, otherLog.BuildCertificate(5, subtree, []*mtc.Signer{grease}), verify.Options{}, verify.ErrUnknownLandmark)
 	checkVerification(t, "cosigned fork of a trusted subtree", verifier, fork.BuildStandalone(7), verify.Options{}, verify.ErrUntrusted)
 	if ids := verifier.TrustAnchorIDs(); !slices.Equal(ids, []mtc.TrustAnchorID{mtc.LandmarkGroupID(testlog.ID, 1, 1)}) {
 		t.Errorf("trust anchor IDs are %v", ids)
 	}
 	if _, err := ca.Policy.NewVerifier(&verify.Snapshot{CAID: testlog.ID.Child(1)}); err == nil {
 		t.Error("the snapshot of another CA is accepted")
+	}
+}
+
+func TestExpiredLandmarksAreNotAdvertised(t *testing.T) {
+	ca := testlog.NewCA(t, mtc.SchemeEd25519Padded)
+	log := ca.NewLog(1)
+	log.Grow(8, "example", time.Now())
+	for remaining, expected := range map[time.Duration]mtc.TrustAnchorID{time.Hour: mtc.LandmarkGroupID(testlog.ID, 1, 1), -time.Hour: testlog.ID} {
+		snapshot := newSnapshot(log, mtc.Subtree{End: 8})
+		snapshot.Logs = []verify.LogState{{LogNumber: 1, Expiry: uint64(time.Now().Add(remaining).Unix())}}
+		if ids := testutil.Must(ca.Policy.NewVerifier(snapshot)).TrustAnchorIDs(); !slices.Equal(ids, []mtc.TrustAnchorID{expected}) {
+			t.Errorf("with an expiry in %v the trust anchor IDs are %v, expected %v", remaining, ids, expected)
+		}
 	}
 }
 
