@@ -79,7 +79,7 @@ func (c *Client) UpdateSnapshot(ctx context.Context, policy *verify.Policy, prev
 	if err != nil && !errors.Is(err, ErrNotFound) { // other CAs do not serve this document
 		return nil, err
 	}
-	return update.joinSnapshot(previous.Revoked, revoked), nil
+	return update.joinSnapshot(previous, revoked), nil
 }
 
 // splitSnapshot groups a snapshot by log, without the subtrees of logs whose landmarks have all expired.
@@ -156,9 +156,8 @@ func countLandmarks(subtrees []verify.TrustedSubtree) int {
 	return len(slices.CompactFunc(slices.Clone(subtrees), func(a, b verify.TrustedSubtree) bool { return a.Landmark == b.Landmark }))
 }
 
-// joinSnapshot builds the result. Revocation is permanent, so a previous range
-// stays until its entries have expired, even if the server omits it.
-func (u *snapshotUpdate) joinSnapshot(previousRanges []verify.RevokedRange, servedRanges []mtc.SerialRange) *verify.Snapshot {
+// joinSnapshot builds the result.
+func (u *snapshotUpdate) joinSnapshot(previous *verify.Snapshot, servedRanges []mtc.SerialRange) *verify.Snapshot {
 	ca := u.policy.CA()
 	snapshot := &verify.Snapshot{Version: verify.SnapshotVersion, CAID: ca.ID}
 	for _, number := range slices.Sorted(maps.Keys(u.logs)) {
@@ -168,14 +167,30 @@ func (u *snapshotUpdate) joinSnapshot(previousRanges []verify.RevokedRange, serv
 		}
 		snapshot.Subtrees = append(snapshot.Subtrees, log.subtrees...)
 	}
-	ranges := slices.DeleteFunc(slices.Clone(previousRanges), func(r verify.RevokedRange) bool {
-		return r.End <= u.logs[r.LogNumber].expiredSize
-	})
+	ranges := u.listKeptRanges(previous)
 	for _, served := range servedRanges {
 		ranges = appendRevokedRanges(ranges, served, ca)
 	}
 	snapshot.Revoked = verify.MergeRevokedRanges(ranges)
 	return snapshot
+}
+
+// listKeptRanges returns the ranges of previous that hold even if the server omits
+// them. Revocation is permanent, so a range stays until its entries have expired.
+// But the server's list is not signed: a range is cut at the size that previous
+// verified, so that a forged one cannot revoke all later certificates.
+func (u *snapshotUpdate) listKeptRanges(previous *verify.Snapshot) (ranges []verify.RevokedRange) {
+	verifiedSizes := make(map[uint16]uint64)
+	for _, state := range previous.Logs {
+		verifiedSizes[state.LogNumber] = state.Size
+	}
+	for _, revoked := range previous.Revoked {
+		revoked.End = min(revoked.End, verifiedSizes[revoked.LogNumber])
+		if revoked.End > max(revoked.Start, u.logs[revoked.LogNumber].expiredSize) {
+			ranges = append(ranges, revoked)
+		}
+	}
+	return ranges
 }
 
 // appendRevokedRanges appends the part of serials that lies in each trusted log.

@@ -188,11 +188,28 @@ func TestRevokedRangesStayUntilTheirEntriesExpire(t *testing.T) {
 		{Start: 0, End: mtc.NewSerial(1, 3)}, {Start: mtc.NewSerial(4, 7), End: math.MaxUint64}, {Start: mtc.NewSerial(2, 9), End: 0},
 	}})
 	expected := []verify.RevokedRange{{LogNumber: 1, End: 3}, {LogNumber: 4, Start: 7, End: 1 << 48}, {LogNumber: 5, End: 1 << 48}}
-	if omitted := f.publishAndUpdate(t, revoked, testlog.View{}); !slices.Equal(omitted.Revoked, expected) {
-		t.Errorf("revoked ranges are %v, expected %v", omitted.Revoked, expected)
+	if !slices.Equal(revoked.Revoked, expected) {
+		t.Errorf("revoked ranges are %v, expected %v", revoked.Revoked, expected)
 	}
-	if expired := f.publishAndUpdate(t, revoked, testlog.View{Time: time.Now().Add(2 * testlog.Lifetime)}); !slices.Equal(expired.Revoked, expected[1:]) {
+	if omitted := f.publishAndUpdate(t, revoked, testlog.View{}); !slices.Equal(omitted.Revoked, expected[:1]) {
+		t.Errorf("after the server omits them, revoked ranges are %v, expected %v", omitted.Revoked, expected[:1])
+	}
+	if expired := f.publishAndUpdate(t, revoked, testlog.View{Time: time.Now().Add(2 * testlog.Lifetime)}); len(expired.Revoked) > 0 {
 		t.Errorf("after expiry the revoked ranges are %v", expired.Revoked)
+	}
+}
+
+// The list of ranges is not signed, so one forged response must not revoke the certificates of all later days.
+func TestOmittedRangeDoesNotRevokeLaterEntries(t *testing.T) {
+	f := newFixture(t)
+	addLandmarks(f.log, "example", 10)
+	snapshot := f.publishAndUpdate(t, nil, testlog.View{Revoked: []mtc.SerialRange{{End: math.MaxUint64}}})
+	expected := []verify.RevokedRange{{LogNumber: 1, End: f.log.Store.Size()}}
+	for range 2 {
+		f.log.Grow(5, "example", time.Now())
+		if snapshot = f.publishAndUpdate(t, snapshot, testlog.View{}); !slices.Equal(snapshot.Revoked, expected) {
+			t.Errorf("revoked ranges are %v, expected %v", snapshot.Revoked, expected)
+		}
 	}
 }
 

@@ -94,15 +94,18 @@ func TestVerifyPrintsOneLinePerCertificate(t *testing.T) {
 func TestUsageErrorsNameTheCause(t *testing.T) {
 	prepareFiles(t)
 	for commandLine, fragment := range map[string]string{
-		"verify standalone.der":                                            "--trust",
-		"verify --trust trust.json":                                        "CERT.pem",
-		"verify --trust missing.json standalone.der":                       "missing.json",
-		"verify --trust trust.json --at tomorrow standalone.der":           "tomorrow",
-		"verify --trust trust.json --snapshot trust.json standalone.der":   `no "subtrees"`,
-		"snapshot --trust trust.json --out s.json":                         "--log-url is required",
-		"snapshot --trust trust.json --out s.json --log-url 127.0.0.1/1":   "not an http or https URL",
-		"inspect --index 1":                                                "--trust",
-		"monitor --trust trust.json --state-dir m --log-url http://[::1]/": "does not end in a log number",
+		"verify standalone.der":                                              "--trust",
+		"verify --trust trust.json":                                          "CERT.pem",
+		"verify --trust missing.json standalone.der":                         "missing.json",
+		"verify --trust trust.json --at tomorrow standalone.der":             "tomorrow",
+		"verify --trust trust.json --at 0001-01-01T00:00:00Z standalone.der": "--at",
+		"verify --trust trust.json --name= standalone.der":                   "--name is empty",
+		"verify --trust trust.json --snapshot= standalone.der":               "--snapshot",
+		"verify --trust trust.json --snapshot trust.json standalone.der":     `no "subtrees"`,
+		"snapshot --trust trust.json --out s.json":                           "--log-url is required",
+		"snapshot --trust trust.json --out s.json --log-url 127.0.0.1/1":     "not an http or https URL",
+		"inspect --index 1":                                                  "--trust",
+		"monitor --trust trust.json --state-dir m --log-url http://[::1]/":   "does not end in a log number",
 	} {
 		checkCommand(t, commandLine, exitUsage, fragment)
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json/jsontext"
 	"encoding/json/v2"
+	"errors"
 	"fmt"
 	"os"
 	"strconv"
@@ -16,11 +17,11 @@ import (
 
 type verifyCommand struct {
 	trustFlag
-	Snapshot     string    `placeholder:"FILE" help:"Snapshot from \"mtca snapshot\". Landmark-relative certificates and revocation checks need one."`
-	At           time.Time `placeholder:"RFC3339" help:"Time at which the certificates must be valid. Default: now."`
-	Name         string    `placeholder:"DNSNAME" help:"DNS name or IP address for which the certificates must be valid."`
-	JSON         bool      `help:"Print one JSON object per certificate."`
-	Certificates []string  `arg:"" name:"CERT.pem" help:"Certificate files, in PEM or DER."`
+	Snapshot     *string    `placeholder:"FILE" help:"Snapshot from \"mtca snapshot\". Landmark-relative certificates and revocation checks need one."`
+	At           *time.Time `placeholder:"RFC3339" help:"Time at which the certificates must be valid. Default: now."`
+	Name         *string    `placeholder:"DNSNAME" help:"DNS name or IP address for which the certificates must be valid."`
+	JSON         bool       `help:"Print one JSON object per certificate."`
+	Certificates []string   `arg:"" name:"CERT.pem" help:"Certificate files, in PEM or DER."`
 }
 
 func (*verifyCommand) Help() string {
@@ -58,14 +59,33 @@ type verdict struct {
 	detail    string
 }
 
+// getOptions refuses the values that verify.Options takes for absent ones, so that an unset shell variable skips no check.
+func (c *verifyCommand) getOptions() (options verify.Options, err error) {
+	if c.At != nil {
+		if options.Time = *c.At; options.Time.IsZero() {
+			return options, usageError{fmt.Errorf("--at is %s, expected a later time", c.At.Format(time.RFC3339))}
+		}
+	}
+	if c.Name != nil {
+		if options.Name = *c.Name; options.Name == "" {
+			return options, usageError{errors.New("--name is empty")}
+		}
+	}
+	return options, nil
+}
+
 func (c *verifyCommand) Run() error {
+	options, err := c.getOptions()
+	if err != nil {
+		return err
+	}
 	verifier, err := c.loadVerifier()
 	if err != nil {
 		return err
 	}
 	var certificateCount, invalidCount int
 	for _, path := range c.Certificates {
-		for _, verdict := range c.verifyFile(verifier, path) {
+		for _, verdict := range verifyFile(verifier, path, options) {
 			if certificateCount++; !verdict.Valid {
 				invalidCount++
 			}
@@ -86,9 +106,9 @@ func (c *verifyCommand) loadVerifier() (*verify.Verifier, error) {
 		return nil, err
 	}
 	var snapshot *verify.Snapshot
-	if c.Snapshot != "" {
-		if snapshot, err = verify.LoadSnapshot(c.Snapshot); err != nil {
-			return nil, usageError{err}
+	if c.Snapshot != nil {
+		if snapshot, err = verify.LoadSnapshot(*c.Snapshot); err != nil {
+			return nil, usageError{fmt.Errorf("--snapshot: %w", err)}
 		}
 	}
 	verifier, err := policy.NewVerifier(snapshot)
@@ -98,7 +118,7 @@ func (c *verifyCommand) loadVerifier() (*verify.Verifier, error) {
 	return verifier, nil
 }
 
-func (c *verifyCommand) verifyFile(verifier *verify.Verifier, path string) []verdict {
+func verifyFile(verifier *verify.Verifier, path string, options verify.Options) []verdict {
 	data, err := inputfile.Read(path)
 	if err != nil {
 		return []verdict{{File: path, Error: err.Error()}}
@@ -109,7 +129,7 @@ func (c *verifyCommand) verifyFile(verifier *verify.Verifier, path string) []ver
 	}
 	var verdicts []verdict
 	for _, der := range certificates {
-		result, err := verifier.Verify(der, verify.Options{Time: c.At, Name: c.Name})
+		result, err := verifier.Verify(der, options)
 		if err != nil {
 			verdicts = append(verdicts, verdict{File: path, Error: err.Error()})
 			continue
