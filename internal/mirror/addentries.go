@@ -29,7 +29,6 @@ type upload struct {
 }
 
 func (m *Mirror) handleAddEntries(writer http.ResponseWriter, request *http.Request) (response, error) {
-	writer.Header().Set("Accept-Encoding", "gzip")
 	// net/http would otherwise wait for the rest of the body before it sends an early response.
 	writer.Header().Set("Connection", "close")
 	slot := m.uploads.admit(writer)

@@ -27,6 +27,7 @@ func TestRestartedMirrorSignsNothingBelowFloor(t *testing.T) {
 		requireStatus(t, c.addEntries(100, 100), http.StatusServiceUnavailable, "catching up")
 		requireStatus(t, c.signSubtree(0, 64, reference), http.StatusServiceUnavailable, "catching up")
 		c.mirror.AuditEntries(100)
+		requireStatus(t, c.mirror.Get("/tile/0/001"), http.StatusServiceUnavailable, reason) // It served this tile before.
 		if c.mirror.Server.Status().Ready {
 			t.Fatal("the mirror is ready")
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/tilestore/tilehttp"
 )
 
 const (
@@ -71,6 +72,7 @@ func writeResponse(writer http.ResponseWriter, result response) {
 	header.Set("Content-Length", strconv.Itoa(len(result.body)))
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Cache-Control", "no-store")
+	header.Set("Accept-Encoding", "gzip") // of add-entries (tlog-mirror, Request Body)
 	if result.statusCode == http.StatusServiceUnavailable || result.statusCode == http.StatusTooManyRequests {
 		header.Set("Retry-After", "1")
 	}
@@ -115,15 +117,22 @@ func (l *mirroredLog) handleCheckpoint(writer http.ResponseWriter, _ *http.Reque
 }
 
 // serveTile serves tiles even below the floor: they never change, so an old disk has none wrong.
+// A tile that such a disk lacks gets 503, because the mirror may have served it before.
 func (l *mirroredLog) serveTile(writer http.ResponseWriter, request *http.Request) {
 	view := l.view.Load()
-	if view.storage != nil {
+	err := view.checkCurrent()
+	if view.storage != nil && (err == nil || view.hasTile(request.URL.Path)) {
 		view.storage.tiles.ServeHTTP(writer, request)
 		return
 	}
-	err := view.checkCurrent()
 	if err == nil {
 		err = newStatusError(http.StatusNotFound, "the mirror has no entries of this log")
 	}
 	writeResponse(writer, newErrorResponse(err))
+}
+
+// hasTile reports whether path names a tile that is cosigned and stored. storage is not nil.
+func (v *logView) hasTile(path string) bool {
+	tile, isTilePath := tilehttp.ParsePath(path)
+	return isTilePath && tilehttp.IsInTree(tile, min(v.getCosignedSize(), v.storage.store.Size()))
 }

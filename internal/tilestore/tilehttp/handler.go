@@ -67,7 +67,7 @@ func (h *handler) serveTile(w http.ResponseWriter, r *http.Request) {
 		writeError(w, http.StatusNotFound, "not a tile path")
 		return
 	}
-	if size := h.publishedSize(); !isInTree(tile, size) {
+	if size := h.publishedSize(); !IsInTree(tile, size) {
 		writeError(w, http.StatusNotFound, "the tile is beyond the tree of size "+strconv.FormatUint(size, 10))
 		return
 	}

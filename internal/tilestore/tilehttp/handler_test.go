@@ -191,7 +191,7 @@ func FuzzParsePath(f *testing.F) {
 			return
 		}
 		expected := "/" + torchwood.TilePath(tlog.Tile{H: 8, L: tile.Level, N: int64(tile.Index), W: tile.Width})
-		if path != expected || tile.Width < 1 || tile.Width > tilestore.TileWidth || isInTree(tile, 0) {
+		if path != expected || tile.Width < 1 || tile.Width > tilestore.TileWidth || IsInTree(tile, 0) {
 			t.Errorf("%q parsed as %+v", path, tile)
 		}
 	})

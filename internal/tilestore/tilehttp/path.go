@@ -23,8 +23,8 @@ func getStartIndex(tile mtc.Tile) uint64 {
 	return tile.Index << ((max(tile.Level, 0) + 1) * mtc.TileHeight)
 }
 
-// isInTree reports whether a tree of the given size has all hashes or entries of tile.
-func isInTree(tile mtc.Tile, size uint64) bool {
+// IsInTree reports whether a tree of the given size has all hashes or entries of tile.
+func IsInTree(tile mtc.Tile, size uint64) bool {
 	count := size >> (max(tile.Level, 0) * mtc.TileHeight)
 	return tile.Index <= count/mtc.TileWidth && uint64(tile.Width) <= count-tile.Index*mtc.TileWidth
 }
