@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"heliotrope.example/mtca/internal/frontend/quota"
@@ -137,6 +138,9 @@ func (c *Cluster) check(problems *checker) {
 	problems.require(c.Version == FormatVersion, "version", c.Version, fmt.Sprint(FormatVersion))
 	problems.require(c.DataRoot == "" || filepath.IsAbs(c.DataRoot), "data_root", c.DataRoot, "an absolute path")
 	checkCosigner(problems, "ca", c.CA.ID, "")
+	if err := mtc.CheckCAID(c.CA.ID.TrustAnchorID); err != nil {
+		problems.add("ca.id: %v", err)
+	}
 	problems.require(c.CA.SignatureScheme == mtc.SchemeMLDSA44 || c.CA.SignatureScheme == mtc.SchemeEd25519Padded,
 		"ca.signature_scheme", string(c.CA.SignatureScheme), `"ml-dsa-44" or "ed25519-padded"`)
 	requireRange(problems, "ca.account_shard_count", c.CA.AccountShardCount, 0, c.CountOrderShards())
@@ -161,12 +165,14 @@ func (c *Cluster) check(problems *checker) {
 
 func (c *Cluster) checkMirrors(problems *checker) {
 	c.checkPolicies(problems)
-	ids := map[ID]bool{c.CA.ID: true}
+	ids := map[ID]bool{}
 	urls, publicKeys := map[string]bool{}, map[string]bool{}
 	for index, mirror := range c.Mirrors {
 		key := fmt.Sprintf("mirrors[%d]", index+1)
 		checkCosigner(problems, key, mirror.ID, mirror.PublicKey)
-		problems.require(!ids[mirror.ID], key+".id", mirror.ID, "a trust anchor ID that neither the CA nor another mirror has")
+		problems.require(!ids[mirror.ID], key+".id", mirror.ID, "a trust anchor ID that no other mirror has")
+		problems.require(c.CA.ID == ID{} || !strings.HasPrefix(string(mirror.ID.TrustAnchorID), string(c.CA.ID.TrustAnchorID)),
+			key+".id", mirror.ID, "an ID outside the arc of ca.id, which is reserved for logs and landmarks") // draft, Section 5.1
 		problems.requireURL(key+".url", mirror.URL, "http", "https")
 		if mirror.MonitoringURL != "" {
 			problems.requireURL(key+".monitoring_url", mirror.MonitoringURL, "http", "https")

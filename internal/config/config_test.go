@@ -1,11 +1,13 @@
 package config
 
 import (
+	"fmt"
 	"os"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 const examplePath = "../../deploy/cluster.toml"
@@ -48,6 +50,8 @@ func TestInvalidClusterNamesKeyAndValue(t *testing.T) {
 		{`[log]`, `[logs]`, "unknown key logs"},
 		{`id = "32473.1"`, `id = "32473.x"`, "32473.x"},
 		{`id = "32473.1"`, ``, `ca.id = ""`},
+		{`id = "32473.1"`, `id = "32473.1` + strings.Repeat(".1", 20) + `"`, "leaves room for landmark IDs"},
+		{`32473.2.5`, `32473.1.0.1`, `mirrors[5].id = "32473.1.0.1": expected an ID outside the arc`},
 		{`[ca]`, "version = 2\n[ca]", "version = 2: expected 1"},
 		{`[ca]`, "[ca]\nmirror_quorum = 2", "ca.mirror_quorum = 2: expected more than half"},
 		{`[ca]`, "[ca]\nmirror_quorum = 6", "ca.mirror_quorum = 6"},
@@ -129,6 +133,53 @@ func TestSuccessorKeepsFixedValues(t *testing.T) {
 	next.CA.AccountShardCount = 2
 	next.Sequencer.Replicas = slices.Repeat(next.Sequencer.Replicas[:1], 5)
 	checkErrorMentions(t, next.CheckSuccessor(previous), "ca.account_shard_count = 2", "number of sequencer.replicas = 5")
+}
+
+func TestMirrorsKeepTheirKeysAndDirectories(t *testing.T) {
+	previous, next := loadExample(t), loadExample(t)
+	previous.Mirrors[4].PublicKey, next.Mirrors[4].PublicKey = "AAAA", "BBBB"
+	next.Mirrors[0], next.Mirrors[1] = next.Mirrors[1], next.Mirrors[0]
+	checkErrorMentions(t, next.CheckSuccessor(previous), "3 problems", `mirrors[1].id = "32473.2.2"`, `mirrors[2].id = "32473.2.1"`, "mirrors[5].public_key")
+}
+
+// The sixth mirror replaced the first at changeTime.
+func TestMirrorChangesKeepEveryPolicyOfRelyingParties(t *testing.T) {
+	const day = 24 * time.Hour
+	changeTime := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	loadReplacement := func() *Cluster {
+		cluster := loadExample(t)
+		cluster.Mirrors[0].Until = changeTime
+		cluster.Mirrors = append(cluster.Mirrors, Mirror{ID: ID{cluster.Mirrors[0].ID.Child(1)}, From: changeTime})
+		return cluster
+	}
+	removeTimes := func(c *Cluster) { c.Mirrors, c.Mirrors[5].From = c.Mirrors[1:], time.Time{} }
+	postpone := func(c *Cluster) {
+		c.Mirrors[0].Until, c.Mirrors[5].From = changeTime.Add(60*day), changeTime.Add(60*day)
+	}
+	for name, test := range map[string]struct {
+		age      time.Duration
+		edit     func(*Cluster)
+		expected string
+	}{
+		"unchanged":                    {8 * day, func(*Cluster) {}, "<nil>"},
+		"postponed before the change":  {-day, postpone, "<nil>"},
+		"postponed after the change":   {8 * day, postpone, "until 2030-02-07T00:00:00Z"},
+		"moved into the past":          {-day, func(c *Cluster) { c.Mirrors[5].From = changeTime.Add(-2 * day) }, "a future time"},
+		"removed during the overlap":   {36 * day, removeTimes, "mirrors[5].from"},
+		"removed after the overlap":    {37 * day, removeTimes, "<nil>"},
+		"old mirror removed too early": {6 * day, func(c *Cluster) { c.Mirrors = c.Mirrors[1:] }, "32473.2.1 is missing"},
+		"old mirror removed":           {7 * day, func(c *Cluster) { c.Mirrors = c.Mirrors[1:] }, "<nil>"},
+		"current mirror removed":       {99 * day, func(c *Cluster) { c.Mirrors = c.Mirrors[:5] }, "32473.2.1.1 is missing"},
+		"new mirror without from": {-day, func(c *Cluster) {
+			c.Mirrors = append(c.Mirrors, Mirror{ID: ID{c.Mirrors[0].ID.Child(2)}, Until: changeTime})
+		}, "mirrors[7]: expected from"},
+	} {
+		next := loadReplacement()
+		test.edit(next)
+		if err := next.CheckMirrorChanges(loadReplacement(), changeTime.Add(test.age)); !strings.Contains(fmt.Sprint(err), test.expected) {
+			t.Errorf("%s: the error is %v, expected %q", name, err, test.expected)
+		}
+	}
 }
 
 // listKeys returns the dotted names of all keys of a table.

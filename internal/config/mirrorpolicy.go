@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"heliotrope.example/mtca/internal/sequencer"
 )
 
 // PolicyPublicationDelay is how long after a change of the mirrors relying parties may require the new ones: by then
@@ -35,21 +37,48 @@ func (c *Cluster) checkPolicies(problems *checker) {
 	}
 }
 
-// CheckMirrorChanges reports each from or until that differs from previous and is not in the future. The rounds since
-// such a time did not satisfy the changed policy.
+// FindMirror returns the mirror with the given ID.
+func (c *Cluster) FindMirror(id ID) (Mirror, bool) {
+	index := slices.IndexFunc(c.Mirrors, func(mirror Mirror) bool { return mirror.ID == id })
+	if index < 0 {
+		return Mirror{}, false
+	}
+	return c.Mirrors[index], true
+}
+
+// CheckMirrorChanges reports the differences from previous after which an unexpired certificate would fail a policy
+// that relying parties hold: the published one, or one that is up to 30 days old.
 func (c *Cluster) CheckMirrorChanges(previous *Cluster, now time.Time) error {
 	var problems checker
 	for index, mirror := range c.Mirrors {
-		var before Mirror
-		if position := slices.IndexFunc(previous.Mirrors, func(other Mirror) bool { return other.ID == mirror.ID }); position >= 0 {
-			before = previous.Mirrors[position]
+		key := fmt.Sprintf("mirrors[%d]", index+1)
+		before, found := previous.FindMirror(mirror.ID)
+		if !found && mirror.From.IsZero() {
+			problems.add("%s: expected from, because mirror %v is new", key, mirror.ID)
 		}
-		requireFuture := func(key string, value, previousValue time.Time) {
-			problems.require(value.Equal(previousValue) || value.IsZero() || value.After(now), fmt.Sprintf("mirrors[%d].%s", index+1, key), value,
-				"a future time, by which every sequencer replica runs with this file")
+		checkTimeChange(&problems, key+".from", mirror.From, before.From, now)
+		checkTimeChange(&problems, key+".until", mirror.Until, before.Until, now)
+	}
+	for _, mirror := range previous.Mirrors {
+		_, isKept := c.FindMirror(mirror.ID)
+		hasLeft := !mirror.Until.IsZero() && !now.Before(mirror.Until.Add(PolicyPublicationDelay))
+		if !isKept && !hasLeft && !mirror.From.After(now) {
+			problems.add("mirrors: %v is missing, but unexpired certificates may need its cosignature; give it an until, and keep it for 7 more days", mirror.ID)
 		}
-		requireFuture("from", mirror.From, before.From)
-		requireFuture("until", mirror.Until, before.Until)
 	}
 	return problems.getError()
+}
+
+// checkTimeChange checks a changed from or until. Past rounds did not satisfy a policy with another past, and a time
+// that has passed selects the policies that rounds must satisfy until sequencer.PolicyOverlap later.
+func checkTimeChange(problems *checker, key string, value, previousValue, now time.Time) {
+	if value.Equal(previousValue) {
+		return
+	}
+	if overlapEnd := previousValue.Add(sequencer.PolicyOverlap); !previousValue.After(now) && now.Before(overlapEnd) {
+		problems.require(false, key, value, fmt.Sprintf("%s until %s, because relying parties may hold the earlier policy",
+			previousValue.Format(time.RFC3339), overlapEnd.Format(time.RFC3339)))
+		return
+	}
+	problems.require(value.IsZero() || value.After(now), key, value, "a future time, by which every sequencer replica runs with this file")
 }

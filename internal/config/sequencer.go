@@ -22,7 +22,7 @@ type InitialLog struct {
 }
 
 // TrustedLogCount is the number of logs, from 1, that the CA certificate and the mirrors accept from the start.
-const TrustedLogCount = 5
+const TrustedLogCount = mtc.DefaultMaxLogNumber
 
 func (s *Sequencer) check(problems *checker) {
 	requireRange(problems, "sequencer.log_number", s.LogNumber, 1, TrustedLogCount)

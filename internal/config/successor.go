@@ -24,7 +24,23 @@ func (c *Cluster) CheckSuccessor(previous *Cluster) error {
 		requireUnchanged(fmt.Sprintf("number of shards[%d].replicas", index+1),
 			len(c.Shards[index].Replicas), len(previous.Shards[index].Replicas))
 	}
+	c.checkMirrorIdentities(&problems, previous)
 	return problems.getError()
+}
+
+// checkMirrorIdentities checks that an ID keeps its key (draft, Section 5.3.3), and that the directory of one of the
+// operator's own mirrors, which is named by position and holds the key, keeps its ID.
+func (c *Cluster) checkMirrorIdentities(problems *checker, previous *Cluster) {
+	for index, mirror := range c.Mirrors {
+		key := fmt.Sprintf("mirrors[%d]", index+1)
+		if before, found := previous.FindMirror(mirror.ID); found && mirror.PublicKey != before.PublicKey {
+			problems.add("%s.public_key: mirror %v had another key; a new key needs a new ID", key, mirror.ID)
+		}
+		if index < len(previous.Mirrors) && mirror.PublicListen != "" && previous.Mirrors[index].PublicListen != "" {
+			problems.require(mirror.ID == previous.Mirrors[index].ID, key+".id", mirror.ID,
+				fmt.Sprintf("%v, whose key is in the directory mirror-%d; only append to the list", previous.Mirrors[index].ID, index+1))
+		}
+	}
 }
 
 // CheckTrust reports the settings under which the CA would issue a certificate that relying parties with trust reject.

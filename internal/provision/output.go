@@ -20,24 +20,22 @@ type outputFile struct {
 	path    string // relative to the output directory
 	content []byte
 	mode    fs.FileMode
-	// replaces permits an existing file at path.
-	replaces bool
 }
 
 // output collects files in memory, so that an error in preparing any of them leaves the directory unchanged.
 type output struct {
 	directory string
 	files     []outputFile
-	// replacing is the value of outputFile.replaces for the files that are added next.
+	// replacing permits the replacement of every existing file but a signing key.
 	replacing bool
 }
 
 func (o *output) addPublic(path string, content []byte) {
-	o.files = append(o.files, outputFile{path, content, 0o644, o.replacing})
+	o.files = append(o.files, outputFile{path, content, 0o644})
 }
 
 func (o *output) addSecret(path string, content []byte) {
-	o.files = append(o.files, outputFile{path, content, secretfile.Mode, o.replacing})
+	o.files = append(o.files, outputFile{path, content, secretfile.Mode})
 }
 
 func (o *output) addKey(path string, key crypto.Signer) error {
@@ -51,7 +49,8 @@ func (o *output) getPath(path string) string { return filepath.Join(o.directory,
 // write writes the files in the order in which they were added, and returns the paths of those that changed.
 func (o *output) write() ([]string, error) {
 	for _, file := range o.files {
-		if _, err := os.Lstat(o.getPath(file.path)); err == nil && !file.replaces {
+		mayReplace := o.replacing && filepath.Base(file.path) != signingKeyFile
+		if _, err := os.Lstat(o.getPath(file.path)); err == nil && !mayReplace {
 			return nil, fmt.Errorf("%s already exists; nothing was written", o.getPath(file.path))
 		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/secretfile"
@@ -134,6 +135,26 @@ func TestRefusedChangeWritesNothing(t *testing.T) {
 		if !maps.Equal(testutil.ReadTree(t, directory), before) {
 			t.Fatalf("the change that was refused with %q modified the directory", expected)
 		}
+	}
+}
+
+func TestNewMirrorDoesNotReplaceTheKeyOfARemovedOne(t *testing.T) {
+	directory := createCluster(t, loadExample(t))
+	planReplacement := func(arc uint64) *config.Cluster {
+		cluster, changeTime := loadExample(t), time.Now().Add(time.Hour)
+		added := config.Mirror{ID: config.ID{TrustAnchorID: cluster.Mirrors[0].ID.Child(arc)}, URL: "http://new.example", PublicListen: ":80", From: changeTime}
+		cluster.Mirrors[0].Until, cluster.Mirrors = changeTime, append(cluster.Mirrors, added)
+		return cluster
+	}
+	testutil.Must(Update(planReplacement(1), directory))
+	testutil.Must(Update(loadExample(t), directory))
+
+	before := testutil.ReadTree(t, directory)
+	if _, err := Update(planReplacement(2), directory); err == nil || !strings.Contains(err.Error(), "mirror-6/signing.key already exists") {
+		t.Errorf("the error is %v, expected one about the existing key", err)
+	}
+	if !maps.Equal(testutil.ReadTree(t, directory), before) {
+		t.Error("the update modified the directory")
 	}
 }
 

@@ -68,11 +68,8 @@ func inheritFixedValues(cluster, previous *config.Cluster) {
 	cluster.CA.AccountShardCount = cmp.Or(cluster.CA.AccountShardCount, previous.CA.AccountShardCount)
 	for index := range cluster.Mirrors {
 		mirror := &cluster.Mirrors[index]
-		for _, previousMirror := range previous.Mirrors {
-			if mirror.ID == previousMirror.ID {
-				mirror.PublicKey = cmp.Or(mirror.PublicKey, previousMirror.PublicKey)
-			}
-		}
+		previousMirror, _ := previous.FindMirror(mirror.ID)
+		mirror.PublicKey = cmp.Or(mirror.PublicKey, previousMirror.PublicKey)
 	}
 }
 
