@@ -3,6 +3,7 @@ package durablefile
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -18,14 +19,14 @@ func Write(path string, content []byte, mode fs.FileMode) error {
 	directory := filepath.Dir(path)
 	file, err := os.CreateTemp(directory, TemporaryPrefix)
 	if err != nil {
-		return err
+		return fmt.Errorf("write %s: %w", path, err)
 	}
 	_, err = file.Write(content)
 	if err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err == nil {
 		err = os.Rename(file.Name(), path)
 	}
 	if err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
+		return fmt.Errorf("write %s: %w", path, errors.Join(err, os.Remove(file.Name())))
 	}
 	return SyncDirectory(vfs.Default, directory)
 }
