@@ -35,6 +35,12 @@ func (w *logWriter) replay() (*logStore, error) {
 		case validBytes > 0:
 			// Damage in the last file is a torn write, or else leaves an old disk, which is safe too.
 			tail = contents[:validBytes]
+		default:
+			// The next replay would take a file without a header for the end of the log, and delete any newer
+			// segments with lower numbers. rewriteTail or startSegment synchronizes the directory.
+			if err := w.fs.Remove(w.getSegmentPath(number)); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if tail == nil {

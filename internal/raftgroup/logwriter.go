@@ -72,7 +72,7 @@ func (w *logWriter) takeChanges() (changes []logChange) {
 }
 
 // startSegment continues the log in a new file. It completes the previous file first, so only the
-// last file can be damaged by a crash; replay ignores that file if its header is incomplete.
+// last file can be damaged by a crash; replay deletes that file if its header is incomplete.
 func (w *logWriter) startSegment(previous position, reset bool) error {
 	if err := errors.Join(w.sync(), w.closeActive()); err != nil {
 		return err

@@ -101,6 +101,28 @@ func TestFlippedBitInAnyFileIsRepaired(t *testing.T) {
 	}
 }
 
+// The new log starts at segment 1. A damaged file with a higher number must not pass for its successor.
+func TestEntriesAfterTheLossOfTheOnlySegmentAreKept(t *testing.T) {
+	g := startTestGroup(t, 3)
+	member := g.members[0]
+	const damagedPath = "/data/raft/log/0000000000000014.log"
+	if err := member.Process().FS.Rename("/data/raft/log/0000000000000001.log", damagedPath); err != nil {
+		t.Fatal(err)
+	}
+	member.Kill()
+	member.Disk.FlipBit(damagedPath, 0)
+	g.startAll()
+	g.commit(3)
+	g.checkConvergence()
+	expected := member.replica.session.last
+	g.Isolate(member.Name)
+	member.restartWithDisk(member.Disk)
+	g.Run(time.Second)
+	if last := member.replica.session.last; last != expected {
+		t.Errorf("the log ends at %v after a restart, expected %v", last, expected)
+	}
+}
+
 func TestCorruptionOnAllReplicasDeletesNothing(t *testing.T) {
 	g := startTestGroup(t, 3)
 	g.commit(3)
