@@ -23,7 +23,8 @@ const (
 // from, until it returns false.
 func visitRanges(database pebble.Reader, lower, from, upper []byte, visit func(*sequencerapi.IndexRange) bool) error {
 	return visitKeys(database, lower, upper, func(iterator *pebble.Iterator) error {
-		for valid := iterator.SeekLT(append(from, 0)) || iterator.First(); valid; valid = iterator.Next() {
+		// First would clear the error of SeekLT.
+		for valid := iterator.SeekLT(append(from, 0)) || iterator.Error() == nil && iterator.First(); valid; valid = iterator.Next() {
 			found, err := rpc.Decode[sequencerapi.IndexRange](iterator.Value())
 			if err != nil || !visit(found) {
 				return err
