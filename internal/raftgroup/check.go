@@ -51,7 +51,7 @@ func checkLogFiles(fs vfs.FS, directory string) error {
 	return nil
 }
 
-// checkState reads every key and value of a state database.
+// checkState verifies the manifest and every table of a state database.
 func checkState(config *Config, path string) error {
 	fence := newFence(config.FS, func(error) {})
 	options := makePebbleOptions(config, fence)
@@ -60,12 +60,9 @@ func checkState(config *Config, path string) error {
 	if err != nil {
 		return fmt.Errorf("opening %s: %w", path, err)
 	}
-	iterator, err := db.NewIter(nil)
-	if err == nil {
-		for valid := iterator.First(); valid && err == nil; valid = iterator.Next() {
-			_, err = iterator.ValueAndErr()
-		}
-		err = errors.Join(err, iterator.Close())
+	tables, err := listTables(db)
+	for _, table := range tables {
+		err = errors.Join(err, checkTable(options, path, table))
 	}
 	return cmp.Or(fence.getError(), errors.Join(err, db.Close()))
 }

@@ -179,7 +179,7 @@ func (d *disk) removeState(state *stateStore) error {
 	d.mutex.Lock()
 	d.stores = slices.DeleteFunc(d.stores, func(other *stateStore) bool { return other == state })
 	d.mutex.Unlock()
-	return errors.Join(state.close(), d.config.FS.RemoveAll(d.getStatePath(state.generation)))
+	return errors.Join(state.close(), d.config.FS.RemoveAll(state.path))
 }
 
 // write makes requests durable with one fsync of the log.

@@ -89,6 +89,7 @@ func (s *session) startStateMachine() {
 	external, ok := s.config.StateMachine.(ExternalState)
 	if s.repairing = ok && errors.Is(err, ErrExternalBehind); !s.repairing {
 		if s.checkLoad(err) {
+			s.after(minScrubInterval, func() { s.scrubTable(0) })
 			s.tick()
 		}
 		return

@@ -16,6 +16,8 @@ const appliedKey = "\x01applied"
 // stateStore is a state database. It has no write-ahead log, because the Raft log is one.
 type stateStore struct {
 	db         *pebble.DB
+	options    *pebble.Options
+	path       string
 	group      string
 	generation uint64
 	fence      *fence
@@ -66,6 +68,7 @@ func makePebbleOptions(config *Config, fence *fence) *pebble.Options {
 			}
 		}
 	}
+	options.EnsureDefaults() // Open does this only to its own copy, and checkTable needs it too.
 	return options
 }
 
@@ -96,7 +99,7 @@ func openStateStore(config *Config, fence *fence, path string, create bool) (*st
 		}
 		return nil, err
 	}
-	return &stateStore{db: db, group: config.Group, fence: fence}, nil
+	return &stateStore{db: db, options: options, path: path, group: config.Group, fence: fence}, nil
 }
 
 // flush makes all applied entries durable.
