@@ -41,16 +41,15 @@ func TestScenariosFollowSeedAndVolumes(t *testing.T) {
 	for _, name := range ListScenarioNames() {
 		for _, short := range []bool{false, true} {
 			var scripts []string
-			hasFaults := false // without faults, the seed has nothing to select
+			isFixed := name == "overload" || name == "flood" // They have no faults for the seed to time.
 			for _, seed := range []uint64{1, 1, 2} {
 				scenario, err := NewScenario(name, ScenarioOptions{Seed: seed, Short: short})
 				if err != nil || scenario.Script.NeedsVolumes() {
 					t.Fatalf("%s: error %v, script:\n%v", name, err, scenario.Script)
 				}
 				scripts = append(scripts, scenario.Script.String())
-				hasFaults = hasFaults || slices.ContainsFunc(scenario.Script, func(step Step) bool { return len(step.Faults) > 0 })
 			}
-			if scripts[0] != scripts[1] || hasFaults && scripts[0] == scripts[2] {
+			if scripts[0] != scripts[1] || (scripts[0] == scripts[2]) != isFixed {
 				t.Errorf("%s does not follow its seed: %q", name, scripts)
 			}
 		}

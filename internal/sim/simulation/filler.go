@@ -27,10 +27,20 @@ type filler struct {
 	acknowledgedCount, certifiedCount int
 }
 
-func startFiller(c *cluster) *filler {
+func (c *cluster) startFillerProcess() *simenv.Process {
 	machine := c.AddMachine("filler", rpc.RoleShard, func(*simenv.Process) func() { return nil })
 	machine.Start()
-	f := &filler{cluster: c, process: machine.Process(), leader: machine.Process().DialLeader(c.sequencers.listNames())}
+	return machine.Process()
+}
+
+func (c *cluster) makeRunEntry(number int) sequencerapi.RunEntry {
+	entry := c.makeEntry(&expectation{name: fmt.Sprint("filler entry ", number)})
+	return sequencerapi.RunEntry{Entry: entry, LeafHash: mtc.HashLeaf(entry), Deadline: c.Now().Add(8 * time.Hour).Unix()}
+}
+
+func startFiller(c *cluster) *filler {
+	process := c.startFillerProcess()
+	f := &filler{cluster: c, process: process, leader: process.DialLeader(c.sequencers.listNames())}
 	f.submitRun()
 	f.awaitOutcome()
 	return f
@@ -42,8 +52,7 @@ func (f *filler) submitRun() {
 			return
 		}
 		for range 1 + f.Random.IntN(maxFillerRunSize) {
-			entry := f.makeEntry(&expectation{name: fmt.Sprint("filler entry ", len(f.entries))})
-			f.entries = append(f.entries, sequencerapi.RunEntry{Entry: entry, LeafHash: mtc.HashLeaf(entry), Deadline: f.Now().Add(8 * time.Hour).Unix()})
+			f.entries = append(f.entries, f.makeRunEntry(len(f.entries)))
 		}
 	}
 	first := min(max(f.acknowledgedCount+f.Random.IntN(10)-8, 0), len(f.entries)-1)

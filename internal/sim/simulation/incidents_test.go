@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/sim/simenv"
 )
@@ -139,6 +140,30 @@ func TestBacklogIsBoundedWithoutAQuorumOfMirrors(t *testing.T) {
 	filler.stopped = true
 	s.waitUntil("the backlog is certified", func() bool { return filler.certifiedCount == len(filler.entries) })
 	s.finish()
+}
+
+// The monitor allows one long run beyond the limit, and the filler never has two runs in flight.
+func TestBacklogIsBoundedExactlyUnderConcurrentRuns(t *testing.T) {
+	s := startScenario(t)
+	for _, mirror := range s.mirrors[:3] {
+		mirror.Pause()
+	}
+	const runCount = 3 * maxUncertifiedEntries
+	leader, acceptedCount, refusedCount := s.startFillerProcess().DialLeader(s.sequencers.listNames()), 0, 0
+	for index := range runCount {
+		run := &sequencerapi.Run{Shard: uint16(fillerShard + index), Entries: []sequencerapi.RunEntry{s.makeRunEntry(index)}}
+		sequencerapi.Submit.Go(leader, run, callTimeout, func(_ *sequencerapi.SubmitReply, err error) {
+			if err == nil {
+				acceptedCount++
+			} else if errors.Is(err, rpc.ErrOverloaded) {
+				refusedCount++
+			}
+		})
+	}
+	s.run(2 * callTimeout)
+	if acceptedCount != maxUncertifiedEntries || refusedCount != runCount-acceptedCount {
+		t.Errorf("%d of %d runs of one entry were accepted and %d refused, with a limit of %d", acceptedCount, runCount, refusedCount, maxUncertifiedEntries)
+	}
 }
 
 // https://github.com/etcd-io/etcd/issues/741

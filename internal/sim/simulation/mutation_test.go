@@ -51,6 +51,10 @@ func listMutations() []mutation {
 		{
 			"no admission limit", "sequencer/handlers.go", "if err := l.checkAdmission(); err != nil {", "if err := l.checkAdmission(); err != nil && !l.check.passed {", ".", "TestBacklogIsBounded", "I6 violated",
 		},
+		{
+			"admission ignores proposed runs", "sequencer/leader.go", "log.Size + l.proposedEntryCount - ", "log.Size - ",
+			".", "TestBacklogIsBoundedExactly", "were accepted",
+		},
 		{"restart rule removed", "raftgroup/restart.go", joinRule, joinAtOnce, ".", "TestSeeds", " violated"},
 		{"restart rule removed, erased replica", "raftgroup/restart.go", joinRule, joinAtOnce, ".", "TestErasedReplica", "leads without the committed entries"},
 		{"restart rule removed, paused leader", "raftgroup/restart.go", joinRule, joinAtOnce, raftTests, "TestRolledBackReplica", "error = <nil>"},

@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"errors"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -37,13 +38,17 @@ func newDatedEntries(t *testing.T, size int) [][]byte {
 	return entries
 }
 
-func TestUnrepairableSegmentIsPrunedWithItsSuccessor(t *testing.T) {
+func createLogWithoutSegment1(t *testing.T) Log {
 	fs := vfs.NewMem()
 	log := Log{Store: storetest.Create(t, tilestore.Options{FS: fs}, newDatedEntries(t, 10*segmentSize)), PublishedSize: 10 * segmentSize}
 	if err := fs.Remove(storetest.Directory + "/segments/0000000000001.seg"); err != nil {
 		t.Fatal(err)
 	}
-	maintainer := newMaintainer(Policy{Retention: 35 * day})
+	return log
+}
+
+func TestUnrepairableSegmentIsPrunedWithItsSuccessor(t *testing.T) {
+	log, maintainer := createLogWithoutSegment1(t), newMaintainer(Policy{Retention: 35 * day})
 	for _, step := range []struct{ dayNumber, prunedCount, corruptCount int }{{61, 1, 1}, {63, 3, 0}} {
 		now := getTime(float64(step.dayNumber))
 		for _, state := range maintainer.logs {
@@ -53,6 +58,18 @@ func TestUnrepairableSegmentIsPrunedWithItsSuccessor(t *testing.T) {
 		if err != nil || log.Store.MinimumIndex() != uint64(step.prunedCount*segmentSize) || len(log.Store.CorruptSegments()) != step.corruptCount {
 			t.Errorf("day %d: minimum index %d, corrupt segments %v, error %v", step.dayNumber, log.Store.MinimumIndex(), log.Store.CorruptSegments(), err)
 		}
+	}
+}
+
+func TestFailedScrubDoesNotHoldUpPruning(t *testing.T) {
+	log, maintainer := createLogWithoutSegment1(t), newMaintainer(Policy{Retention: 35 * day})
+	if err := maintainer.maintainLog(t.Context(), log, getTime(0)); err != nil {
+		t.Fatal(err)
+	}
+	maintainer.logs[log.Origin].scrubCursor = 0 // Segment 1 is next.
+	err := maintainer.maintainLog(t.Context(), log, getTime(63))
+	if !errors.Is(err, tilestore.ErrCorrupt) || log.Store.MinimumIndex() != 3*segmentSize || len(log.Store.CorruptSegments()) != 0 {
+		t.Errorf("minimum index %d, corrupt segments %v, error %v", log.Store.MinimumIndex(), log.Store.CorruptSegments(), err)
 	}
 }
 
