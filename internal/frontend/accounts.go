@@ -144,7 +144,7 @@ func (f *Frontend) checkExternalBinding(e *exchange, binding []byte) error {
 
 // parseInnerJWS parses a JWS inside a request's payload, which has the same URL and no nonce.
 func (f *Frontend) parseInnerJWS(e *exchange, encoded []byte) (*jws.Message, error) {
-	message, err := jws.Parse(encoded)
+	message, err := jws.Parse(encoded, nil)
 	switch {
 	case err != nil:
 		return nil, acme.NewProblem(acme.Malformed, "inner %.300s", err.Error())

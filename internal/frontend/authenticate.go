@@ -52,6 +52,7 @@ func (f *Frontend) authenticate(e *exchange, message *jws.Message, allowed signe
 	if err := e.key.Verify(f.verifier, message); err != nil {
 		return acme.NewProblem(acme.Malformed, "%v", err)
 	}
+	e.ReleaseBody()
 	if !f.redeemNonce(e, header.Nonce) {
 		return describeBadNonce(header.Nonce)
 	}
@@ -69,7 +70,7 @@ func parseRequest(e *exchange) (*jws.Message, error) {
 				WithStatus(http.StatusUnsupportedMediaType)
 		}
 	}
-	message, err := jws.Parse(e.Body)
+	message, err := jws.Parse(e.Body, e.Body[len(e.Body):])
 	if err != nil {
 		return nil, acme.NewProblem(acme.Malformed, "%.300s", err.Error())
 	}

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"bytes"
 	"encoding/json/jsontext"
 	"encoding/json/v2"
 	"errors"
@@ -60,7 +61,9 @@ func (e *exchange) requireEmptyPayload() error {
 
 func (e *exchange) writeJSON(status int, object any) (err error) {
 	e.response.Status, e.response.ContentType = status, acme.MediaTypeJSON
-	e.response.Body, err = json.Marshal(object)
+	body := bytes.NewBuffer(e.response.BorrowBuffer())
+	err = json.MarshalWrite(body, object)
+	e.response.Body = body.Bytes()
 	return err
 }
 

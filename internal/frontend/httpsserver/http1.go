@@ -1,65 +1,145 @@
 package httpsserver
 
 import (
-	"bytes"
+	"context"
+	"crypto/tls"
 	"errors"
-	"log/slog"
 	"net"
 	"net/http"
-
-	"github.com/valyala/fasthttp"
+	"net/netip"
+	"os"
+	"strconv"
+	"time"
 
 	"heliotrope.example/mtca/internal/connectionlimit"
 )
 
-func (s *Server) newHTTP1Server() *fasthttp.Server {
-	return &fasthttp.Server{
-		Handler: s.serveHTTP1, ErrorHandler: s.refuseHTTP1,
-		Concurrency: 2 * s.config.MaxConnectionCount, // Server.listener is the effective limit
-		ReadTimeout: ReadTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
-		ReadBufferSize: MaxHeaderSize, WriteBufferSize: bufferSize, MaxRequestBodySize: MaxBodySize,
-		// Most connections wait for a held response or their next request, and need no buffers meanwhile.
-		ReduceMemoryUsage:            true,
-		DisablePreParseMultipartForm: true,
-		NoDefaultServerHeader:        true,
-		NoDefaultContentType:         true,
-		CloseOnShutdown:              true,
-		SecureErrorLogMessage:        true,
-		Logger:                       slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
+// writeDeadlineSlack is how much longer than writeTimeout a write may take, so that few responses move the deadline.
+const writeDeadlineSlack = 5 * time.Second
+
+// http1Connection serves RFC 9112 on one goroutine. It holds no buffer while it waits for a request or
+// for the handler, so all connections share the few buffers that are in the processor's cache.
+type http1Connection struct {
+	server  *Server
+	secured *tls.Conn
+	source  *connectionlimit.Connection
+	address netip.Addr
+
+	// Moving a socket's deadline costs as much as parsing a request. socketReadDeadline is therefore
+	// only never after readDeadline, and Read moves it when it expires early.
+	readDeadline, socketReadDeadline time.Time
+	socketWriteDeadline              time.Time
+
+	isIdle       bool // no byte of the next request has arrived
+	firstByte    [1]byte
+	hasFirstByte bool
+	pipelined    *http1Parser // holds the start of the next request, or is nil
+
+	request  Request
+	response Response
+}
+
+// serveHTTP1 returns when the connection has ended. Both deadlines of secured must be firstDeadline,
+// which also applies to the first byte of the first request.
+func (s *Server) serveHTTP1(secured *tls.Conn, firstDeadline time.Time) {
+	defer secured.Close()
+	c := &http1Connection{
+		server: s, secured: secured, source: connectionlimit.Unwrap(secured), address: getAddress(secured),
+		readDeadline: firstDeadline, socketReadDeadline: firstDeadline, socketWriteDeadline: firstDeadline,
+	}
+	defer context.AfterFunc(s.stopping, func() { _ = secured.SetReadDeadline(time.Now()) })()
+	for c.waitForRequest() == nil && c.serveRequest() {
 	}
 }
 
-func (s *Server) serveHTTP1(ctx *fasthttp.RequestCtx) {
-	header := &ctx.Request.Header
-	path := header.RequestURI()
-	if !bytes.HasPrefix(path, []byte("/")) { // the absolute form of RFC 9112, Section 3.2.2
-		path = ctx.URI().RequestURI()
+// waitForRequest returns when the first byte of a request has arrived.
+func (c *http1Connection) waitForRequest() error {
+	if c.pipelined != nil {
+		return nil
 	}
-	s.respondHTTP1(ctx, &Request{
-		Method: string(header.Method()), Path: string(path),
-		ContentType: string(header.ContentType()), UserAgent: string(header.UserAgent()),
-		Accept: string(bytes.Join(header.PeekAll("Accept"), []byte(","))), Body: ctx.PostBody(),
+	c.isIdle = true
+	count, err := c.Read(c.firstByte[:])
+	if c.isIdle, c.hasFirstByte = false, count == 1; c.hasFirstByte {
+		return nil
+	}
+	return err
+}
+
+// serveRequest reads and answers one request, and reports whether the connection can carry another.
+func (c *http1Connection) serveRequest() bool {
+	c.setReadDeadline(time.Now().Add(ReadTimeout))
+	c.request = Request{Address: c.address}
+	keepAlive := c.readRequest()
+
+	c.source.BeginRequest()
+	c.server.callHandler(&c.request, &c.response)
+	c.source.EndRequest()
+
+	now := time.Now()
+	keepAlive = keepAlive && c.server.stopping.Err() == nil
+	c.setReadDeadline(now.Add(idleTimeout))
+	buffer := bufferPool.Get().(*[bufferSize]byte)
+	defer bufferPool.Put(buffer)
+	message := c.appendResponse(buffer[:0], keepAlive, now)
+	c.response.releaseBuffer()
+	return c.write(message, now) == nil && keepAlive
+}
+
+// setReadDeadline ignores errors, which only a closed connection has, because the next read reports them.
+func (c *http1Connection) setReadDeadline(deadline time.Time) {
+	if c.readDeadline = deadline; deadline.Before(c.socketReadDeadline) {
+		c.socketReadDeadline = deadline
+		_ = c.secured.SetReadDeadline(deadline)
+	}
+}
+
+// Read implements io.Reader. It observes readDeadline and, while the connection is idle, the shutdown.
+func (c *http1Connection) Read(buffer []byte) (int, error) {
+	if c.hasFirstByte {
+		buffer[0], c.hasFirstByte = c.firstByte[0], false
+		return 1, nil
+	}
+	for !c.isIdle || c.server.stopping.Err() == nil {
+		count, err := c.secured.Read(buffer)
+		if count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) || time.Until(c.readDeadline) <= 0 {
+			return count, err
+		}
+		c.socketReadDeadline = c.readDeadline
+		if err := c.secured.SetReadDeadline(c.readDeadline); err != nil {
+			return 0, err
+		}
+	}
+	return 0, net.ErrClosed
+}
+
+func (c *http1Connection) write(message []byte, now time.Time) error {
+	if c.socketWriteDeadline.Sub(now) < writeTimeout {
+		c.socketWriteDeadline = now.Add(writeTimeout + writeDeadlineSlack)
+		if err := c.secured.SetWriteDeadline(c.socketWriteDeadline); err != nil {
+			return err
+		}
+	}
+	_, err := c.secured.Write(message)
+	return err
+}
+
+func (c *http1Connection) appendResponse(message []byte, keepAlive bool, now time.Time) []byte {
+	response := &c.response
+	message = strconv.AppendInt(append(message, "HTTP/1.1 "...), int64(response.Status), 10)
+	message = append(append(message, ' '), http.StatusText(response.Status)...)
+	response.visitHeaders(func(name headerName, value string) {
+		message = append(append(append(append(message, "\r\n"...), name.canonical...), ": "...), value...)
 	})
-}
-
-func (s *Server) refuseHTTP1(ctx *fasthttp.RequestCtx, err error) {
-	request := Request{ErrorStatus: http.StatusBadRequest}
-	if _, tooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err); tooLarge {
-		request.ErrorStatus = http.StatusRequestHeaderFieldsTooLarge
-	} else if errors.Is(err, fasthttp.ErrBodyTooLarge) {
-		request.ErrorStatus = http.StatusRequestEntityTooLarge
-	} else if netError, ok := errors.AsType[net.Error](err); ok && netError.Timeout() {
-		request.ErrorStatus = http.StatusRequestTimeout
+	message = append(append(message, "\r\nDate: "...), c.server.date.format(now)...)
+	if response.Status != http.StatusNoContent {
+		message = strconv.AppendInt(append(message, "\r\nContent-Length: "...), int64(len(response.Body)), 10)
 	}
-	connectionlimit.Unwrap(ctx.Conn()).HasUnreadInput.Store(request.ErrorStatus != http.StatusRequestTimeout)
-	s.respondHTTP1(ctx, &request)
-}
-
-func (s *Server) respondHTTP1(ctx *fasthttp.RequestCtx, request *Request) {
-	s.handle(ctx.Conn(), request, func(response *Response) {
-		ctx.SetStatusCode(response.Status)
-		ctx.Response.Header.DisableNormalizing()
-		response.visitHeaders(func(name headerName, value string) { ctx.Response.Header.Add(name.canonical, value) })
-		ctx.SetBody(response.Body)
-	})
+	if !keepAlive {
+		message = append(message, "\r\nConnection: close"...)
+	}
+	message = append(message, "\r\n\r\n"...)
+	if c.request.Method == http.MethodHead {
+		return message
+	}
+	return append(message, response.Body...)
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/netip"
 	"runtime"
 	"sync"
 	"time"
@@ -41,6 +42,8 @@ const (
 type http2Connection struct {
 	server  *Server
 	secured net.Conn
+	source  *connectionlimit.Connection
+	address netip.Addr
 	// framer reads without the mutex, and writes to unsent with it.
 	framer *http2.Framer
 	wake   chan struct{} // tells the writer to look at unsent
@@ -51,8 +54,6 @@ type http2Connection struct {
 	unsent      bytes.Buffer
 	encoder     *hpack.Encoder
 	headerBlock bytes.Buffer
-	date        string // the Date field for dateSeconds
-	dateSeconds int64
 	// streams keeps a reset stream until its handler returns, so resets cannot multiply handlers.
 	streams      map[uint32]*http2Stream
 	lastStreamID uint32
@@ -69,7 +70,8 @@ type http2Connection struct {
 // serveHTTP2 returns when the connection has ended.
 func (s *Server) serveHTTP2(secured net.Conn) {
 	c := &http2Connection{
-		server: s, secured: secured, wake: make(chan struct{}, 1), streams: make(map[uint32]*http2Stream),
+		server: s, secured: secured, source: connectionlimit.Unwrap(secured), address: getAddress(secured),
+		wake: make(chan struct{}, 1), streams: make(map[uint32]*http2Stream),
 		sendWindow: initialWindow, streamWindow: initialWindow,
 	}
 	c.changed.L = &c.mutex
@@ -103,7 +105,7 @@ func (s *Server) serveHTTP2(secured net.Conn) {
 	defer c.unlock()
 	if !c.closed {
 		_ = c.framer.WriteGoAway(c.lastStreamID, code, nil)
-		connectionlimit.Unwrap(secured).HasUnreadInput.Store(code != http2.ErrCodeNo)
+		c.source.HasUnreadInput.Store(code != http2.ErrCodeNo)
 		c.close()
 	}
 }
@@ -111,7 +113,7 @@ func (s *Server) serveHTTP2(secured net.Conn) {
 // unlock releases the mutex and has the writer send what was added.
 func (c *http2Connection) unlock() {
 	if c.draining && len(c.streams) == 0 && !c.closed {
-		connectionlimit.Unwrap(c.secured).HasUnreadInput.Store(true)
+		c.source.HasUnreadInput.Store(true)
 		c.close()
 	}
 	c.wakeWriter()

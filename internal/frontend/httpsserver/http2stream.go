@@ -9,11 +9,12 @@ import (
 	"golang.org/x/net/http2/hpack"
 )
 
-// http2Stream is one request. The connection's mutex guards it, except that request belongs to
-// the handler once dispatched is set.
+// http2Stream is one request. The connection's mutex guards it, except that request and response
+// belong to the handler once dispatched is set.
 type http2Stream struct {
 	id            uint32
 	request       Request
+	response      Response
 	waitStart     time.Time // zero unless the stream waits for the client
 	contentLength int       // -1 if the request has none
 	// windowChange is the send window minus the connection's streamWindow.
@@ -47,7 +48,7 @@ func (c *http2Connection) receiveHeaders(frame *http2.MetaHeadersFrame) error {
 		return http2.StreamError{StreamID: id, Code: http2.ErrCodeRefusedStream}
 	}
 	c.lastStreamID = id
-	stream := &http2Stream{id: id, contentLength: -1}
+	stream := &http2Stream{id: id, contentLength: -1, request: Request{Address: c.address}}
 	if !stream.readFields(frame.Fields) && !frame.Truncated {
 		return http2.StreamError{StreamID: id, Code: http2.ErrCodeProtocol}
 	}
@@ -123,6 +124,9 @@ func (c *http2Connection) receiveData(frame *http2.DataFrame) error {
 		stream.ended = frame.StreamEnded()
 		return nil
 	}
+	if stream.request.Body == nil && frame.StreamEnded() { // An incomplete body holds only its own size.
+		stream.request.borrowBuffer()
+	}
 	stream.request.Body = append(stream.request.Body, data...)
 	c.bufferedBytes += len(data)
 	if len(stream.request.Body) > MaxBodySize {
@@ -177,7 +181,11 @@ func (c *http2Connection) dispatch(stream *http2Stream, errorStatus int) {
 	c.releaseBody(stream)
 	stream.dispatched, stream.waitStart, stream.request.ErrorStatus = true, time.Time{}, errorStatus
 	c.server.workers.Go(func() {
-		c.server.handle(c.secured, &stream.request, func(response *Response) { c.respond(stream, response) })
+		c.source.BeginRequest()
+		defer c.source.EndRequest()
+		c.server.callHandler(&stream.request, &stream.response)
+		c.respond(stream, &stream.response)
+		stream.response.releaseBuffer()
 	})
 }
 
@@ -226,9 +234,6 @@ func (c *http2Connection) encodeHeaders(response *Response) []byte {
 	if response.Status != http.StatusNoContent {
 		add("content-length", strconv.Itoa(len(response.Body)))
 	}
-	if now := time.Now(); now.Unix() != c.dateSeconds {
-		c.dateSeconds, c.date = now.Unix(), now.UTC().Format(http.TimeFormat)
-	}
-	add("date", c.date)
+	add("date", c.server.date.format(time.Now()))
 	return c.headerBlock.Bytes()
 }

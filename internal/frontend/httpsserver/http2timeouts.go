@@ -3,8 +3,6 @@ package httpsserver
 import (
 	"net/http"
 	"time"
-
-	"heliotrope.example/mtca/internal/connectionlimit"
 )
 
 // A stream is waiting while it depends on its client: for the rest of the request, or for room to
@@ -57,7 +55,7 @@ func (c *http2Connection) checkTimeouts() {
 		c.server.slowBytes.Add(-c.slowBytes)
 		c.slowBytes = 0
 		c.close()
-		_ = connectionlimit.Unwrap(c.secured).Abort()
+		_ = c.source.Abort()
 	}
 	if c.checkingTimeouts {
 		time.AfterFunc(timeoutCheckInterval, c.checkTimeouts)

@@ -1,9 +1,12 @@
 package httpsserver
 
 import (
+	"net/http"
 	"net/netip"
 	"strconv"
 	"sync"
+	"sync/atomic"
+	"time"
 )
 
 // Handler answers requests of either HTTP version. It must not keep request.Body or response.
@@ -15,13 +18,36 @@ type Request struct {
 	// Path includes the query, if any.
 	Path                           string
 	ContentType, Accept, UserAgent string
-	Body                           []byte
-	Address                        netip.Addr
+	// Body has spare capacity, which the handler may use until ReleaseBody.
+	Body    []byte
+	Address netip.Addr
 	// ErrorStatus is 400, 408, 413 or 431 if the request could not be read. The other fields may then be empty.
 	ErrorStatus int
+
+	buffer *[requestBufferSize]byte
 }
 
-// Response holds the parts of a response that ACME uses. An empty field is not sent.
+// requestBufferSize holds a usual body, and twice as much for decoding it.
+const requestBufferSize = 6 << 10
+
+var requestBufferPool = sync.Pool{New: func() any { return new([requestBufferSize]byte) }}
+
+func (r *Request) borrowBuffer() {
+	r.buffer = requestBufferPool.Get().(*[requestBufferSize]byte)
+	r.Body = r.buffer[:0]
+}
+
+// ReleaseBody invalidates Body. A handler calls it before it waits, so that the next request uses
+// the same memory while that is still in the processor's cache.
+func (r *Request) ReleaseBody() {
+	if r.buffer != nil {
+		requestBufferPool.Put(r.buffer)
+	}
+	r.Body, r.buffer = nil, nil
+}
+
+// Response holds the parts of a response that ACME uses. An empty field is not sent, and no
+// header value may contain a line break.
 type Response struct {
 	Status            int
 	ContentType       string
@@ -33,7 +59,8 @@ type Response struct {
 	RetryAfterSeconds int
 	Body              []byte
 
-	buffer *[bufferSize]byte
+	buffer    *[bufferSize]byte
+	linkArray [2]string // backs Links
 }
 
 // bufferSize holds a standalone certificate with its response header.
@@ -53,6 +80,24 @@ func (r *Response) releaseBuffer() {
 	if r.buffer != nil {
 		bufferPool.Put(r.buffer)
 	}
+	r.Body, r.buffer = nil, nil
+}
+
+// dateCache formats the Date field once per second. Its zero value is ready for concurrent use.
+type dateCache struct{ latest atomic.Pointer[formattedDate] }
+
+type formattedDate struct {
+	seconds int64
+	text    string
+}
+
+func (c *dateCache) format(now time.Time) string {
+	date := c.latest.Load()
+	if date == nil || date.seconds != now.Unix() {
+		date = &formattedDate{now.Unix(), now.UTC().Format(http.TimeFormat)}
+		c.latest.Store(date)
+	}
+	return date.text
 }
 
 // headerName is the name of a header field in HTTP/1.1, which some clients match exactly, and in HTTP/2.

@@ -1,5 +1,5 @@
-// Package httpsserver serves ACME over TLS with a bounded number of connections. It uses fasthttp
-// for HTTP/1.1 and x/net's framing for HTTP/2, because with net/http the HTTP layer costs more than
+// Package httpsserver serves ACME over TLS with a bounded number of connections. It uses fasthttp's
+// parser for HTTP/1.1 and x/net's framing for HTTP/2, because with net/http the HTTP layer costs more than
 // all signature checks of an order (journal/frontend-speed.md).
 package httpsserver
 
@@ -14,9 +14,6 @@ import (
 	"runtime/debug"
 	"sync/atomic"
 	"time"
-
-	"github.com/valyala/fasthttp"
-	"golang.org/x/sync/errgroup"
 
 	"heliotrope.example/mtca/internal/connectionlimit"
 	"heliotrope.example/mtca/internal/workerpool"
@@ -53,10 +50,8 @@ type Server struct {
 	config    Config
 	listener  *connectionlimit.Listener
 	slowBytes atomic.Int64 // see maxSlowBytes
-
-	http1      *fasthttp.Server
-	http1Queue *connectionQueue
-	workers    workerpool.Pool // for handshakes and HTTP/2 requests
+	date      dateCache
+	workers   workerpool.Pool // for handshakes, HTTP/1.1 connections and HTTP/2 requests
 	// stopping ends at Shutdown.
 	stopping context.Context
 	stop     context.CancelFunc
@@ -70,21 +65,17 @@ func New(listener net.Listener, config Config) *Server {
 	config.TLS.DynamicRecordSizingDisabled = true
 	s := &Server{
 		config: config, listener: connectionlimit.NewListener(listener, config.MaxConnectionCount),
-		http1Queue: newConnectionQueue(listener.Addr()),
 	}
-	s.http1 = s.newHTTP1Server()
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	return s
 }
 
 // Serve accepts connections until Shutdown.
 func (s *Server) Serve() error {
-	var servers errgroup.Group
-	servers.Go(func() error { return s.http1.Serve(s.http1Queue) })
 	for {
 		accepted, err := s.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
-			break
+			return nil
 		}
 		if err != nil {
 			s.config.Logger.Warn("accepting a connection failed", "error", err)
@@ -93,7 +84,6 @@ func (s *Server) Serve() error {
 		}
 		s.workers.Go(func() { s.routeConnection(connectionlimit.Unwrap(accepted)) })
 	}
-	return servers.Wait()
 }
 
 // routeConnection completes the handshake and passes the connection to the server of its protocol.
@@ -106,7 +96,8 @@ func (s *Server) routeConnection(accepted *connectionlimit.Connection) {
 		return
 	}
 	secured := tls.Server(accepted, s.config.TLS)
-	err := errors.Join(accepted.SetDeadline(time.Now().Add(handshakeTimeout)), secured.HandshakeContext(s.stopping), accepted.SetDeadline(time.Time{}))
+	deadline := time.Now().Add(handshakeTimeout)
+	err := errors.Join(accepted.SetDeadline(deadline), secured.HandshakeContext(s.stopping))
 	switch {
 	case err != nil:
 		s.config.Logger.Debug("TLS handshake failed", "address", getAddress(accepted), "error", err)
@@ -114,7 +105,7 @@ func (s *Server) routeConnection(accepted *connectionlimit.Connection) {
 	case secured.ConnectionState().NegotiatedProtocol == "h2":
 		go s.serveHTTP2(secured)
 	default:
-		s.http1Queue.push(secured)
+		s.serveHTTP1(secured, deadline)
 	}
 }
 
@@ -128,28 +119,17 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	defer s.workers.Close()
 	defer s.listener.AbortConnections()
 	s.stop()
-	err := errors.Join(s.listener.Close(), s.http1.ShutdownWithContext(ctx), s.http1Queue.Close())
+	err := s.listener.Close()
 	for s.listener.CountConnections() > 0 && ctx.Err() == nil {
 		time.Sleep(acceptRetryDelay)
 	}
 	return errors.Join(err, ctx.Err())
 }
 
-// handle runs the handler for a request on secured, and passes the response to write.
-func (s *Server) handle(secured net.Conn, request *Request, write func(*Response)) {
-	source := connectionlimit.Unwrap(secured)
-	source.BeginRequest()
-	defer source.EndRequest()
-	request.Address = getAddress(source)
-	var response Response
-	s.callHandler(request, &response)
-	source.DeferEviction(time.Duration(response.RetryAfterSeconds) * time.Second)
-	write(&response)
-	response.releaseBuffer()
-}
-
-// callHandler keeps a panic from ending the requests of other clients.
+// callHandler overwrites response. It keeps a panic from ending the requests of other clients.
 func (s *Server) callHandler(request *Request, response *Response) {
+	*response = Response{Links: response.linkArray[:0]}
+	defer request.ReleaseBody()
 	defer func() {
 		if cause := recover(); cause != nil {
 			s.config.Logger.Error("handler panicked", "path", request.Path, "cause", cause, "stack", string(debug.Stack()))

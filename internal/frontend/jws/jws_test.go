@@ -42,11 +42,11 @@ func TestVerifyAcceptsOnlyTheSignedMessage(t *testing.T) {
 	}
 	postQuantumKey := testutil.Must(mldsa.GenerateKey(mldsa.MLDSA65()))
 	header := fmt.Sprintf(`{"alg":"ML-DSA-65","jwk":{"kty":"AKP","alg":"ML-DSA-65","pub":%q}}`, encoding.EncodeToString(postQuantumKey.PublicKey().Bytes()))
-	unsigned := testutil.Must(Parse(formatJWS(header, `{"field":1}`, nil)))
+	unsigned := testutil.Must(Parse(formatJWS(header, `{"field":1}`, nil), nil))
 	bodies["ML-DSA-65"] = formatJWS(header, `{"field":1}`, testutil.Must(postQuantumKey.Sign(nil, unsigned.signingInput, nil)))
 
 	for algorithm, body := range bodies {
-		message := testutil.Must(Parse(body))
+		message := testutil.Must(Parse(body, nil))
 		key := testutil.Must(ParsePublicKeyInfo(testutil.Must(ParseJWK(message.Header.JWK)).PublicKeyInfo))
 		if err := key.Verify(sigverify.NewAccountVerifier(), message); err != nil || string(message.Payload) != `{"field":1}` {
 			t.Errorf("%s: payload %q, error %v", algorithm, message.Payload, err)
@@ -57,7 +57,7 @@ func TestVerifyAcceptsOnlyTheSignedMessage(t *testing.T) {
 			"length":    func(m *Message) { m.signature = m.signature[1:] },
 			"algorithm": func(m *Message) { m.Header.Algorithm = "none" },
 		} {
-			altered := testutil.Must(Parse(body))
+			altered := testutil.Must(Parse(body, nil))
 			if alter(altered); key.Verify(sigverify.NewAccountVerifier(), altered) == nil {
 				t.Errorf("%s: accepted an altered %s", algorithm, name)
 			}
@@ -68,7 +68,7 @@ func TestVerifyAcceptsOnlyTheSignedMessage(t *testing.T) {
 func TestVerifyMAC(t *testing.T) {
 	key := bytes.Repeat([]byte{1}, 64)
 	for _, algorithm := range []string{"HS256", "HS384", "HS512"} {
-		message := testutil.Must(Parse(signWithJOSE(algorithm, key, new(jose.SignerOptions).WithHeader("kid", "customer"))))
+		message := testutil.Must(Parse(signWithJOSE(algorithm, key, new(jose.SignerOptions).WithHeader("kid", "customer")), nil))
 		if message.VerifyMAC(key) != nil || message.VerifyMAC(key[1:]) == nil {
 			t.Errorf("%s: expected only the right key to verify", algorithm)
 		}
@@ -95,7 +95,7 @@ func TestParseNamesTheCause(t *testing.T) {
 		string(formatJWS(`{"kid":"k","crit":["x"]}`, "", nil)):  `"crit"`,
 		string(formatJWS(`{"kid":"k","kid":"other"}`, "", nil)): "duplicate",
 	} {
-		if _, err := Parse([]byte(body)); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := Parse([]byte(body), nil); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("Parse(%q): error %v, expected %q", body, err, expected)
 		}
 	}
@@ -117,7 +117,7 @@ func FuzzParse(f *testing.F) {
 	f.Add(signWithJOSE("ES256", testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), &jose.SignerOptions{EmbedJWK: true}))
 	f.Add(formatJWS(`{"alg":"RS256","kid":"k","nonce":"n","url":"u"}`, "{}", []byte{1}))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		message, err := Parse(body)
+		message, err := Parse(body, nil)
 		if err != nil {
 			return
 		}
@@ -142,7 +142,7 @@ func TestNestedSyntaxErrorAllocatesLittle(t *testing.T) {
 		body := []byte(strings.Repeat("[", depth) + "t" + strings.Repeat("\x00", 100_000))
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		_, err := Parse(body)
+		_, err := Parse(body, nil)
 		runtime.ReadMemStats(&after)
 		if size := after.TotalAlloc - before.TotalAlloc; err == nil || size > 32<<20 {
 			t.Errorf("depth %d: error %v after allocating %d bytes", depth, err, size)

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"hash"
 	"slices"
+	"strings"
 
 	"github.com/valyala/fastjson"
 )
@@ -38,8 +39,9 @@ type Message struct {
 	signature    []byte
 }
 
-// Parse decodes the flattened JSON serialization. The result does not alias body.
-func Parse(body []byte) (*Message, error) {
+// Parse decodes the flattened JSON serialization. It keeps the data for verifying the signature in
+// scratch, if that has twice the capacity of body's length. Header and Payload alias neither.
+func Parse(body, scratch []byte) (*Message, error) {
 	parser := parserPool.Get()
 	defer parserPool.Put(parser)
 	var members [5]*fastjson.Value
@@ -53,7 +55,7 @@ func Parse(body []byte) (*Message, error) {
 		return nil, errors.New(`JWS has an unprotected "header"`)
 	}
 	var text, decoded [3][]byte
-	buffer := make([]byte, 0, 2*len(body))
+	buffer := slices.Grow(scratch[:0], 2*len(body))
 	for i, name := range [...]string{"protected", "payload", "signature"} {
 		if members[i] == nil || members[i].Type() != fastjson.TypeString {
 			return nil, fmt.Errorf("JWS lacks the string %q", name)
@@ -66,7 +68,7 @@ func Parse(body []byte) (*Message, error) {
 		}
 		decoded[i], buffer = slices.Clip(part), part[len(part):]
 	}
-	m := &Message{Payload: decoded[1], signature: decoded[2], signingInput: append(append(append(buffer, text[0]...), '.'), text[1]...)}
+	m := &Message{Payload: bytes.Clone(decoded[1]), signature: decoded[2], signingInput: append(append(append(buffer, text[0]...), '.'), text[1]...)}
 	if err := m.Header.parse(parser, decoded[0]); err != nil {
 		return nil, fmt.Errorf("JWS protected header %w", err)
 	}
@@ -79,11 +81,15 @@ func (h *Header) parse(parser *fastjson.Parser, encoded []byte) error {
 	if err := parseObject(parser, encoded, members[:], names[:]...); err != nil {
 		return err
 	}
+	var values strings.Builder // one allocation for all
+	values.Grow(len(encoded))
 	for i, field := range [...]*string{&h.Algorithm, &h.KeyID, &h.Nonce, &h.URL} {
 		if members[i] != nil && members[i].Type() != fastjson.TypeString {
 			return fmt.Errorf("has %q, which is not a string", names[i])
 		}
-		*field = string(members[i].GetStringBytes())
+		start := values.Len()
+		values.Write(members[i].GetStringBytes())
+		*field = values.String()[start:]
 	}
 	if members[4] != nil {
 		h.JWK = members[4].MarshalTo(nil)

@@ -1,0 +1,95 @@
+package httpsserver
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/valyala/fasthttp"
+)
+
+// http1Parser holds the buffers for reading one request.
+type http1Parser struct {
+	reader *bufio.Reader
+	parsed fasthttp.Request
+	text   []byte
+}
+
+var parserPool = sync.Pool{New: func() any { return &http1Parser{reader: bufio.NewReaderSize(nil, MaxHeaderSize)} }}
+
+// readRequest fills c.request, and reports whether another request may follow.
+func (c *http1Connection) readRequest() (keepAlive bool) {
+	parser := c.pipelined
+	if c.pipelined = nil; parser == nil {
+		parser = parserPool.Get().(*http1Parser)
+		parser.reader.Reset(c)
+	}
+	if err := c.parseRequest(parser); err != nil {
+		c.request.ErrorStatus = c.selectErrorStatus(err)
+		c.source.HasUnreadInput.Store(c.request.ErrorStatus != http.StatusRequestTimeout)
+	} else {
+		parser.copyRequest(&c.request)
+		keepAlive = parser.parsed.Header.IsHTTP11() && !parser.parsed.Header.ConnectionClose()
+	}
+	parser.parsed.Reset()
+	if keepAlive && parser.reader.Buffered() > 0 {
+		c.pipelined = parser
+	} else {
+		parser.reader.Reset(nil)
+		parserPool.Put(parser)
+	}
+	return keepAlive
+}
+
+func (c *http1Connection) parseRequest(parser *http1Parser) error {
+	// The first read returns one byte, and fasthttp would parse it in vain.
+	if _, err := parser.reader.Peek(2); err != nil {
+		return err
+	}
+	if err := parser.parsed.Header.Read(parser.reader); err != nil {
+		return err
+	}
+	if parser.parsed.MayContinue() && parser.parsed.Header.ContentLength() <= MaxBodySize { // RFC 9110, Section 10.1.1
+		if err := c.write([]byte("HTTP/1.1 100 Continue\r\n\r\n"), time.Now()); err != nil {
+			return err
+		}
+	}
+	const parseMultipartForm = false
+	return parser.parsed.ContinueReadBody(parser.reader, MaxBodySize, parseMultipartForm)
+}
+
+func (c *http1Connection) selectErrorStatus(err error) int {
+	_, isHeaderTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err)
+	switch {
+	case isHeaderTooLarge:
+		return http.StatusRequestHeaderFieldsTooLarge
+	case errors.Is(err, fasthttp.ErrBodyTooLarge):
+		return http.StatusRequestEntityTooLarge
+	case time.Until(c.readDeadline) <= 0:
+		return http.StatusRequestTimeout
+	}
+	return http.StatusBadRequest
+}
+
+// copyRequest leaves no reference to the parser in request. Its strings share one allocation.
+func (p *http1Parser) copyRequest(request *Request) {
+	header := &p.parsed.Header
+	path := header.RequestURI()
+	if !bytes.HasPrefix(path, []byte("/")) { // the absolute form of RFC 9112, Section 3.2.2
+		path = p.parsed.URI().RequestURI()
+	}
+	values := [...][]byte{header.Method(), path, header.ContentType(), header.UserAgent(), bytes.Join(header.PeekAll("Accept"), []byte(","))}
+	p.text = p.text[:0]
+	for _, value := range values {
+		p.text = append(p.text, value...)
+	}
+	text := string(p.text)
+	for index, field := range [...]*string{&request.Method, &request.Path, &request.ContentType, &request.UserAgent, &request.Accept} {
+		*field, text = text[:len(values[index])], text[len(values[index]):]
+	}
+	request.borrowBuffer()
+	request.Body = append(request.Body, p.parsed.Body()...)
+}
