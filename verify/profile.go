@@ -17,9 +17,6 @@ import (
 // checkProfile performs the checks of RFC 5280 and RFC 9525 that do not depend on
 // the signature.
 func checkProfile(certificate *x509.Certificate, ca *mtc.CA, options Options) error {
-	if options.Time.IsZero() {
-		options.Time = time.Now()
-	}
 	if err := checkValidity(certificate, ca, options.Time); err != nil {
 		return err
 	}

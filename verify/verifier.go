@@ -40,6 +40,9 @@ type Options struct {
 	// Name is a DNS name, in any case and in Unicode or ASCII form, or an IP
 	// address. The certificate must be valid for it. Empty skips this check.
 	Name string
+	// CRLs come from Policy.DecodeCRLs. If there are any, a current one must cover
+	// the certificate, and none may list it, whatever the time of the revocation.
+	CRLs []*CRL
 }
 
 // Result describes a valid certificate.
@@ -123,8 +126,16 @@ func (v *Verifier) Verify(der []byte, options Options) (*Result, error) {
 	if err := v.verifyProof(&certificate.Proof, result); err != nil {
 		return nil, err
 	}
+	if options.Time.IsZero() {
+		options.Time = time.Now()
+	}
 	if err := checkProfile(result.Certificate, v.policy.ca, options); err != nil {
 		return nil, err
+	}
+	if len(options.CRLs) > 0 {
+		if err := checkCRLs(options.CRLs, result, options.Time); err != nil {
+			return nil, err
+		}
 	}
 	return result, nil
 }

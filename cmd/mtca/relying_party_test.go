@@ -93,8 +93,12 @@ func TestVerifyPrintsOneLinePerCertificate(t *testing.T) {
 
 func TestUsageErrorsNameTheCause(t *testing.T) {
 	prepareFiles(t)
+	testutil.RequireNoError(t, os.Mkdir("empty", 0o700))
 	for commandLine, fragment := range map[string]string{
 		"verify standalone.der":                                              "--trust",
+		"verify --trust trust.json --crl empty standalone.der":               "is empty",
+		"verify --trust trust.json --crl ca.pem standalone.der":              "expected X509 CRL",
+		"verify --trust trust.json --crl= standalone.der":                    "--crl",
 		"verify --trust trust.json":                                          "CERT.pem",
 		"verify --trust missing.json standalone.der":                         "missing.json",
 		"verify --trust trust.json --at tomorrow standalone.der":             "tomorrow",
@@ -104,8 +108,8 @@ func TestUsageErrorsNameTheCause(t *testing.T) {
 		"verify --trust trust.json --snapshot trust.json standalone.der":     `no "subtrees"`,
 		"snapshot --trust trust.json --out s.json":                           "--log-url is required",
 		"snapshot --trust trust.json --out s.json --log-url 127.0.0.1/1":     "not an http or https URL",
-		"inspect --index 1":                                                  "--trust",
-		"monitor --trust trust.json --state-dir m --log-url http://[::1]/":   "does not end in a log number",
+		"inspect --index 1": "--trust",
+		"monitor --trust trust.json --state-dir m --log-url http://[::1]/": "does not end in a log number",
 	} {
 		checkCommand(t, commandLine, exitUsage, fragment)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
@@ -17,7 +18,8 @@ import (
 
 type verifyCommand struct {
 	trustFlag
-	Snapshot     *string    `placeholder:"FILE" help:"Snapshot from \"mtca snapshot\". Landmark-relative certificates and revocation checks need one."`
+	Snapshot     *string    `placeholder:"FILE" help:"Snapshot from \"mtca snapshot\". Landmark-relative certificates and the check of revoked ranges need one."`
+	CRL          []string   `sep:"none" placeholder:"PATH" help:"A CRL in PEM or DER, or a directory of them; repeatable. Each certificate then needs a current CRL that does not list it."`
 	At           *time.Time `placeholder:"RFC3339" help:"Time at which the certificates must be valid. Default: now."`
 	Name         *string    `placeholder:"DNSNAME" help:"DNS name or IP address for which the certificates must be valid."`
 	JSON         bool       `help:"Print one JSON object per certificate."`
@@ -30,7 +32,9 @@ func (*verifyCommand) Help() string {
 Examples:
 
 	mtca verify --trust trust.json --name example.test standalone.pem
-	mtca verify --trust trust.json --snapshot snapshot.json landmark.pem`
+	mtca verify --trust trust.json --snapshot snapshot.json landmark.pem
+	curl --fail --create-dirs -o 'crls/#1.crl' 'http://log.example.com/crl/[0-15].crl'
+	mtca verify --trust trust.json --crl crls standalone.pem`
 }
 
 // trustFlag is the --trust flag of the relying party's commands.
@@ -83,6 +87,13 @@ func (c *verifyCommand) Run() error {
 	if err != nil {
 		return err
 	}
+	for _, path := range c.CRL {
+		crls, err := loadCRLs(verifier.Policy(), path)
+		if err != nil {
+			return usageError{fmt.Errorf("--crl: %w", err)}
+		}
+		options.CRLs = append(options.CRLs, crls...)
+	}
 	var certificateCount, invalidCount int
 	for _, path := range c.Certificates {
 		for _, verdict := range verifyFile(verifier, path, options) {
@@ -116,6 +127,25 @@ func (c *verifyCommand) loadVerifier() (*verify.Verifier, error) {
 		return nil, usageError{err}
 	}
 	return verifier, nil
+}
+
+// loadCRLs returns at least one CRL from the file at path, or from the files in that directory.
+func loadCRLs(policy *verify.Policy, path string) (crls []*verify.CRL, err error) {
+	entries, err := os.ReadDir(path)
+	if err != nil {
+		return inputfile.Load(path, policy.DecodeCRLs)
+	}
+	if len(entries) == 0 {
+		return nil, fmt.Errorf("the directory %s is empty", path)
+	}
+	for _, entry := range entries {
+		loaded, err := inputfile.Load(filepath.Join(path, entry.Name()), policy.DecodeCRLs)
+		if err != nil {
+			return nil, err
+		}
+		crls = append(crls, loaded...)
+	}
+	return crls, nil
 }
 
 func verifyFile(verifier *verify.Verifier, path string, options verify.Options) []verdict {

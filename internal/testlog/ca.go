@@ -32,6 +32,7 @@ const (
 // CA is a CA with five mirrors and a quorum of three.
 type CA struct {
 	t       testing.TB
+	Key     crypto.Signer // of Signer
 	Signer  *mtc.Signer
 	Mirrors []*mtc.Signer
 	Trust   *verify.Trust
@@ -44,7 +45,8 @@ type CA struct {
 
 // NewCA returns a CA with new keys.
 func NewCA(t testing.TB, scheme mtc.Scheme) *CA {
-	ca := &CA{t: t, Signer: testutil.Must(mtc.NewSigner(ID, testutil.Must(mtc.GenerateKey(scheme))))}
+	key := testutil.Must(mtc.GenerateKey(scheme))
+	ca := &CA{t: t, Key: key, Signer: testutil.Must(mtc.NewSigner(ID, key))}
 	var verifiers []*mtc.Verifier
 	for i := range uint64(5) {
 		mirror := testutil.Must(mtc.NewSigner(mirrorArc.Child(i+1), testutil.Must(mtc.GenerateKey(scheme))))

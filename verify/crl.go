@@ -1,0 +1,128 @@
+package verify
+
+import (
+	"bytes"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/asn1"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/crypto/cryptobyte"
+	cryptobyteasn1 "golang.org/x/crypto/cryptobyte/asn1"
+
+	"heliotrope.example/mtca/internal/inputfile"
+	"heliotrope.example/mtca/mtc"
+)
+
+// ErrNoCurrentCRL wraps ErrUntrusted. None of Options.CRLs says whether the certificate is revoked.
+var ErrNoCurrentCRL = fmt.Errorf("%w: no current CRL", ErrUntrusted)
+
+const (
+	pemTypeCRL = "X509 CRL"
+
+	// The context-specific tags of an issuingDistributionPoint.
+	tagDistributionPoint    = cryptobyteasn1.Tag(0xa0)
+	tagFullName             = cryptobyteasn1.Tag(0xa0)
+	tagURI                  = cryptobyteasn1.Tag(0x86)
+	tagOnlyUserCertificates = cryptobyteasn1.Tag(0x81)
+)
+
+var oidIssuingDistributionPoint = asn1.ObjectIdentifier{2, 5, 29, 28}
+
+// CRL is a certificate revocation list whose signature was verified. It is immutable.
+type CRL struct {
+	issuerName []byte
+	// url is the distribution point of the certificates that the list covers. Empty means all certificates.
+	url                    string
+	thisUpdate, nextUpdate time.Time
+	revocationTimes        map[mtc.Serial]time.Time
+}
+
+// DecodeCRLs returns the CRLs in a PEM or DER file. Each must be a complete CRL that the CA signed.
+func (p *Policy) DecodeCRLs(data []byte) ([]*CRL, error) {
+	blocks, err := inputfile.DecodeBlocks(data, pemTypeCRL)
+	if err != nil {
+		return nil, err
+	}
+	crls := make([]*CRL, len(blocks))
+	for i, block := range blocks {
+		if block.Type != pemTypeCRL {
+			return nil, fmt.Errorf("PEM block %d has type %.64q, expected %s", i+1, block.Type, pemTypeCRL)
+		}
+		if crls[i], err = p.parseCRL(block.Bytes); err != nil {
+			return nil, fmt.Errorf("CRL %d: %w", i+1, err)
+		}
+	}
+	return crls, nil
+}
+
+func (p *Policy) parseCRL(der []byte) (*CRL, error) {
+	list, err := x509.ParseRevocationList(der)
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(list.RawIssuer, p.issuerName) {
+		return nil, fmt.Errorf("the issuer is not CA %v", p.ca.ID)
+	}
+	signer := x509.Certificate{PublicKey: p.ca.PublicKey}
+	if err := signer.CheckSignature(list.SignatureAlgorithm, list.RawTBSRevocationList, list.Signature); err != nil {
+		return nil, fmt.Errorf("the signature of CA %v is invalid: %w", p.ca.ID, err)
+	}
+	crl := &CRL{issuerName: p.issuerName, thisUpdate: list.ThisUpdate, nextUpdate: list.NextUpdate, revocationTimes: make(map[mtc.Serial]time.Time)}
+	if crl.url, err = findCRLScope(list.Extensions); err != nil {
+		return nil, err
+	}
+	for _, entry := range list.RevokedCertificateEntries {
+		if slices.ContainsFunc(entry.Extensions, func(extension pkix.Extension) bool { return extension.Critical }) {
+			return nil, fmt.Errorf("the entry for serial number %x has an unsupported critical extension", entry.SerialNumber)
+		}
+		if entry.SerialNumber.IsUint64() {
+			crl.revocationTimes[mtc.Serial(entry.SerialNumber.Uint64())] = entry.RevocationTime
+		}
+	}
+	return crl, nil
+}
+
+// findCRLScope returns the URL of the issuingDistributionPoint (RFC 5280, Section 5.2.5). It refuses every
+// other restriction, such as that of a delta CRL, because such a list may omit a revoked certificate.
+func findCRLScope(extensions []pkix.Extension) (string, error) {
+	var url cryptobyte.String
+	for _, extension := range extensions {
+		if !extension.Id.Equal(oidIssuingDistributionPoint) {
+			if extension.Critical {
+				return "", fmt.Errorf("the critical extension %v is not supported", extension.Id)
+			}
+			continue
+		}
+		var point, name, fullName cryptobyte.String
+		if value := cryptobyte.String(extension.Value); !value.ReadASN1(&point, cryptobyteasn1.SEQUENCE) ||
+			!point.ReadASN1(&name, tagDistributionPoint) || !name.ReadASN1(&fullName, tagFullName) || !fullName.ReadASN1(&url, tagURI) || url.Empty() ||
+			!point.SkipOptionalASN1(tagOnlyUserCertificates) || !point.Empty() {
+			return "", errors.New("the issuingDistributionPoint is not a URL with at most onlyContainsUserCerts")
+		}
+	}
+	return string(url), nil
+}
+
+// checkCRLs requires a CRL that covers the certificate at now, and that none lists it.
+func checkCRLs(crls []*CRL, result *Result, now time.Time) error {
+	certificate, isCovered := result.Certificate, false
+	for _, crl := range crls {
+		if !bytes.Equal(crl.issuerName, certificate.RawIssuer) {
+			continue
+		}
+		if revocationTime, found := crl.revocationTimes[result.Serial]; found {
+			return fmt.Errorf("%w: a CRL lists %s since %s", ErrRevoked, result.Serial.Describe(), revocationTime.UTC().Format(time.RFC3339))
+		}
+		// A CRL from after the certificate's expiry may have dropped its entry.
+		isCurrent := !now.After(crl.nextUpdate) && !crl.thisUpdate.After(certificate.NotAfter)
+		isCovered = isCovered || isCurrent && (crl.url == "" || slices.Contains(certificate.CRLDistributionPoints, crl.url))
+	}
+	if !isCovered {
+		return fmt.Errorf("%w for the certificate, whose distribution points are %q", ErrNoCurrentCRL, certificate.CRLDistributionPoints)
+	}
+	return nil
+}
