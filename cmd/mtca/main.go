@@ -42,6 +42,7 @@ type commandLine struct {
 	BuildLandmark buildLandmarkCommand `cmd:"" help:"Build the landmark-relative form of a standalone certificate."`
 	Monitor       monitorCommand       `cmd:"" help:"Audit the log at the CA and at every mirror."`
 	Inspect       inspectCommand       `cmd:"" help:"Print a certificate, log entry or checkpoint readably."`
+	HashKeys      hashKeysCommand      `cmd:"" help:"Print the hashes of keys, for the list of blocked keys."`
 	Version       versionCommand       `cmd:"" help:"Print the version."`
 }
 

@@ -26,9 +26,14 @@ func Read(path string) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
+	return ReadAll(file, path)
+}
+
+// ReadAll is Read for an open file, which errors call name.
+func ReadAll(file io.Reader, name string) ([]byte, error) {
 	data, err := io.ReadAll(io.LimitReader(file, MaxSize+1))
 	if len(data) > MaxSize {
-		return nil, fmt.Errorf("%s is larger than the limit of %d bytes", path, MaxSize)
+		return nil, fmt.Errorf("%s is larger than the limit of %d bytes", name, MaxSize)
 	}
 	return data, err
 }

@@ -57,7 +57,7 @@ func TestInvalidBlocklistsAreErrors(t *testing.T) {
 		{Config{BlockedKeysFile: writeFile(t, "")}, "empty"},
 		{Config{BlockedKeysFile: writeFile(t, "abcd")}, "SHA-256"},
 	} {
-		test.config.CAID = "\x01"
+		test.config.CAID, test.config.AllowedSuffixes = "\x01", []string{"test"}
 		if _, err := New(test.config); err == nil || !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("error %v, expected one with %q", err, test.expected)
 		}

@@ -21,11 +21,11 @@ const (
 	MaxIdentifierCount = 100
 )
 
-// Config holds the issuance policy. Only CAID is required.
+// Config holds the issuance policy.
 type Config struct {
 	AllowedSuffixes  []string           `toml:"allowed_suffixes" comment:"If not empty, issue only for names below these suffixes, such as \"test\". If empty, issue for every name below a public suffix."`
 	BlockedNamesFile string             `toml:"blocked_names_file" comment:"File of domain names (with their subdomains) and IP ranges to refuse, one on each line. A relative path starts at the directory of this file."`
-	BlockedKeysFile  string             `toml:"blocked_keys_file" comment:"File of keys to refuse: the SHA-256 of one SubjectPublicKeyInfo on each line, in hexadecimal or base64."`
+	BlockedKeysFile  string             `toml:"blocked_keys_file" comment:"File of keys to refuse: the SHA-256 of one SubjectPublicKeyInfo on each line, in hexadecimal or base64, as mtca hash-keys prints it. Without allowed_suffixes it is required, for the Debian weak keys."`
 	DefaultProfile   string             `toml:"default_profile" comment:"Profile of an order that names none. If empty, \"standard\"."`
 	Profiles         map[string]Profile `toml:"profiles" comment:"ACME profiles by name, each with description and lifetime_hours. If empty, \"standard\" (168 hours) and \"short\" (48)."`
 
@@ -76,6 +76,11 @@ func (c *Config) Check() error {
 		if hours := config.Profiles[name].LifetimeHours; hours < int(minLifetime.Hours()) || hours > int(MaxLifetime.Hours()) {
 			errs = append(errs, fmt.Errorf("profiles.%s: lifetime_hours is %d, expected %.0f to %.0f", name, hours, minLifetime.Hours(), MaxLifetime.Hours()))
 		}
+	}
+	// Baseline Requirements, Section 6.1.1.3. The list is too large to be part of the program.
+	if len(config.AllowedSuffixes) == 0 && config.BlockedKeysFile == "" {
+		errs = append(errs, errors.New(`blocked_keys_file is empty, but a CA for all public names must refuse the Debian weak keys; `+
+			`create the file with "mtca hash-keys", or limit the CA with allowed_suffixes`))
 	}
 	for _, suffix := range config.AllowedSuffixes {
 		if err := checkNameSyntax(suffix); err != nil {

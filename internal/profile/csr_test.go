@@ -167,6 +167,7 @@ func TestWeakRSAKeys(t *testing.T) {
 		"sound":            {sound.PublicKey, ""},
 		"exponent 3":       {rsa.PublicKey{N: sound.N, E: 3}, "exponent is 3"},
 		"odd size":         {rsa.PublicKey{N: multiply(sound.N, big.NewInt(8)), E: 65537}, "2051 bits"},
+		"unlisted size":    {rsa.PublicKey{N: new(big.Int).Lsh(sound.N, 512), E: 65537}, "2560 bits"},
 		"too large":        {rsa.PublicKey{N: new(big.Int).Lsh(sound.N, 2056), E: 65537}, "4104 bits"},
 		"even":             {rsa.PublicKey{N: new(big.Int).Add(sound.N, one), E: 65537}, "divisible by 2"},
 		"small factor":     {rsa.PublicKey{N: multiply(big.NewInt(751), findPrime(new(big.Int).Lsh(one, 2038), one)), E: 65537}, "divisible by 751"},

@@ -23,6 +23,9 @@ func newPolicy(t testing.TB, config Config) *Policy {
 	config.CAID = testutil.Must(mtc.ParseTrustAnchorID("32473.1"))
 	config.CACertificateURL = "http://log.example.com/ca.der"
 	config.CRLURL = func(time.Time) string { return "http://log.example.com/crl/1.crl" }
+	if config.BlockedKeysFile == "" {
+		config.BlockedKeysFile = writeFile(t, "# no keys")
+	}
 	policy, err := New(config)
 	if err != nil {
 		t.Fatal(err)
@@ -80,5 +83,14 @@ func TestConfigCheckReportsEveryError(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error %v does not mention %s", err, expected)
 		}
+	}
+}
+
+func TestCAForPublicNamesNeedsBlockedKeys(t *testing.T) {
+	if err := new(Config).Check(); err == nil || !strings.Contains(err.Error(), "Debian weak keys") {
+		t.Errorf("error %v does not mention the Debian weak keys", err)
+	}
+	for _, config := range []Config{{AllowedSuffixes: []string{"test"}}, {BlockedKeysFile: "keys.txt"}} {
+		testutil.RequireNoError(t, config.Check())
 	}
 }

@@ -11,8 +11,6 @@ import (
 
 // Limits of the Baseline Requirements, Sections 6.1.1.3, 6.1.5 and 6.1.6.
 const (
-	minRSABits       = 2048
-	maxRSABits       = 4096
 	rsaExponent      = 65537
 	smallPrimeBound  = 752
 	fermatRoundCount = 100
@@ -65,8 +63,9 @@ func (g *primeGroup) reduce(number *big.Int) (remainder uint) {
 }
 
 func checkRSAKey(key *rsa.PublicKey) error {
-	if size := key.N.BitLen(); size < minRSABits || size > maxRSABits || size%8 != 0 {
-		return fmt.Errorf("the RSA modulus has %d bits, expected a multiple of 8 from %d to %d", size, minRSABits, maxRSABits)
+	// The Debian weak keys of every accepted size must be refused, and they are published only for the usual ones.
+	if size := key.N.BitLen(); size != 2048 && size != 3072 && size != 4096 {
+		return fmt.Errorf("the RSA modulus has %d bits, expected 2048, 3072 or 4096", size)
 	}
 	if key.E != rsaExponent {
 		return fmt.Errorf("the RSA exponent is %d, expected %d", key.E, rsaExponent)

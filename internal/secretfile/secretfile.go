@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 
 	"heliotrope.example/mtca/internal/inputfile"
@@ -42,7 +43,8 @@ func ReadToken(path string) (string, error) {
 	return token, err
 }
 
-// ReadPrivateKey returns the PKCS #8 key in the file at path, which is PEM or DER.
+// ReadPrivateKey returns the one private key in the file at path, which is PEM or DER. It skips other
+// blocks, such as the EC PARAMETERS that OpenSSL writes.
 func ReadPrivateKey(path string) (crypto.Signer, error) {
 	content, err := Read(path)
 	if err != nil {
@@ -52,16 +54,32 @@ func ReadPrivateKey(path string) (crypto.Signer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if len(blocks) != 1 || blocks[0].Type != pemType {
-		return nil, fmt.Errorf("%s holds %d PEM blocks, expected one of type %s", path, len(blocks), pemType)
+	blocks = slices.DeleteFunc(blocks, func(block *pem.Block) bool { return !strings.HasSuffix(block.Type, pemType) })
+	if len(blocks) != 1 {
+		return nil, fmt.Errorf("%s holds %d PEM blocks of type %s, expected one", path, len(blocks), pemType)
 	}
-	key, err := x509.ParsePKCS8PrivateKey(blocks[0].Bytes)
+	key, err := ParsePrivateKey(blocks[0].Bytes)
 	if err != nil {
-		return nil, fmt.Errorf("%s is not a PKCS #8 private key: %w", path, err)
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return key, nil
+}
+
+// ParsePrivateKey parses a signing key in PKCS #8, SEC 1 or PKCS #1.
+func ParsePrivateKey(der []byte) (crypto.Signer, error) {
+	if key, err := x509.ParseECPrivateKey(der); err == nil {
+		return key, nil
+	}
+	if key, err := x509.ParsePKCS1PrivateKey(der); err == nil {
+		return key, nil
+	}
+	key, err := x509.ParsePKCS8PrivateKey(der)
+	if err != nil {
+		return nil, fmt.Errorf("the key is encrypted, of an unsupported type, or not in PKCS #8, SEC 1 or PKCS #1: %.200s", err.Error())
 	}
 	signer, ok := key.(crypto.Signer)
 	if !ok {
-		return nil, fmt.Errorf("%s holds a key of type %T, which cannot sign", path, key)
+		return nil, fmt.Errorf("the key has type %T, which cannot sign", key)
 	}
 	return signer, nil
 }
