@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"heliotrope.example/mtca/internal/sim/chaos"
@@ -58,14 +59,6 @@ func TestMixedLoad(t *testing.T) {
 }
 
 func runScenario(t *testing.T, name string, flags ...string) {
-	scenario, err := chaos.NewScenario(name, chaos.ScenarioOptions{Short: true})
-	testutil.RequireNoError(t, err)
-	if scenario.Demand == nil {
-		t.Parallel()
-	} else {
-		// One CPU for the whole cluster keeps its capacity far below what the generator can offer.
-		flags = append(flags, "--server-cpus", selectCPU(t), "--max-in-flight=4000")
-	}
 	var result chaos.Result
 	runSimulator(t, &result, append([]string{"chaos", "--scenario", name, "--short", "--correctness-only"}, flags...)...)
 	if len(result.Faults) == 0 && result.Capacity == 0 || len(result.Verdicts) == 0 || len(result.Promises) == 0 {
@@ -74,13 +67,40 @@ func runScenario(t *testing.T, name string, flags ...string) {
 	}
 }
 
+// listScenarios returns the names of the scenarios that overload the cluster, or of the others.
+func listScenarios(isOverload bool) []string {
+	return slices.DeleteFunc(chaos.ListScenarioNames(), func(name string) bool {
+		return (testutil.Must(chaos.NewScenario(name, chaos.ScenarioOptions{Short: true})).Demand != nil) != isOverload
+	})
+}
+
 func TestChaosScenarios(t *testing.T) {
-	for _, name := range chaos.ListScenarioNames() {
-		t.Run(name, func(t *testing.T) { runScenario(t, name) })
+	t.Parallel()
+	for _, name := range listScenarios(false) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runScenario(t, name)
+		})
+	}
+}
+
+// One CPU for a whole cluster keeps its capacity far below what the generator can offer.
+func TestOverloadScenarios(t *testing.T) {
+	names, cpus := listScenarios(true), listCPUs(t)
+	for index, name := range names {
+		t.Run(name, func(t *testing.T) {
+			cpu := cpus[0]
+			if len(cpus) >= len(names)*coresPerTest {
+				t.Parallel()
+				cpu = cpus[index*coresPerTest]
+			}
+			runScenario(t, name, "--server-cpus", cpu, "--max-in-flight=4000")
+		})
 	}
 }
 
 func TestChaosOnVolumes(t *testing.T) {
+	t.Parallel()
 	if err := chaos.CheckVolumes(t.TempDir()); err != nil {
 		testutil.SkipUnlessCI(t, "loop mounts are not permitted: %v", err)
 	}

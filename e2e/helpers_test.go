@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -9,6 +10,8 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"strconv"
+	"strings"
 	"testing"
 
 	"heliotrope.example/mtca/internal/testutil"
@@ -61,8 +64,15 @@ func generateKey(t *testing.T) *ecdsa.PrivateKey {
 	return key
 }
 
-// selectCPU returns the first CPU on which this process may run, for taskset.
-func selectCPU(t *testing.T) string {
+// listCPUs returns the CPUs on which this process may run, for taskset.
+func listCPUs(t *testing.T) (cpus []string) {
 	testutil.RequireProgram(t, "taskset")
-	return regexp.MustCompile(`Cpus_allowed_list:\s*(\d+)`).FindStringSubmatch(readText(t, "/proc/self/status"))[1]
+	list := regexp.MustCompile(`Cpus_allowed_list:\s*(\S+)`).FindStringSubmatch(readText(t, "/proc/self/status"))[1]
+	for interval := range strings.SplitSeq(list, ",") {
+		first, last, _ := strings.Cut(interval, "-")
+		for cpu := testutil.Must(strconv.Atoi(first)); cpu <= testutil.Must(strconv.Atoi(cmp.Or(last, first))); cpu++ {
+			cpus = append(cpus, strconv.Itoa(cpu))
+		}
+	}
+	return cpus
 }

@@ -94,7 +94,7 @@ func TestIncidentFullDisks(t *testing.T) {
 
 // Nessie 2025: an overloaded log built a backlog and appeared to lose entries.
 func TestIncidentOverloadWithDelayedMirror(t *testing.T) {
-	cpu := selectCPU(t)
+	cpu := listCPUs(t)[0]
 	result := recordFaultRun(t, func(r *faultRun) {
 		// One CPU for the whole cluster keeps its capacity far below what the generator can offer.
 		for _, status := range devcluster.CollectStatuses(t.Context(), r.Endpoints.Nodes) {

@@ -45,7 +45,7 @@ func TestOtherStockClientsObtainAndRenew(t *testing.T) {
 // Go's ACME client polled an empty URL after a finalize response without Location. Each client here gets "processing",
 // because the mirrors answer only 5 s after its entry is sealed.
 func TestStockClientsWaitForSlowMirrors(t *testing.T) {
-	// Not parallel: lego's resolver is global, and TestStockClientsObtainAndRenew sets it too.
+	t.Parallel()
 	cluster := testcluster.Start(t)
 	for client, obtain := range map[string]obtainFunc{"x-crypto": obtainWithCryptoACME, "certbot": obtainWithCertbot, "lego": obtainWithLego} {
 		t.Run(client, func(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -144,7 +145,12 @@ func (legoDNSProvider) Timeout() (timeout, interval time.Duration) {
 	return testcluster.Timeout, 10 * time.Millisecond
 }
 
+// legoMutex is held by the one test that may use lego, whose resolver is global.
+var legoMutex sync.Mutex
+
 func obtainWithLego(t *testing.T, cluster *testcluster.Cluster, challenge acme.ChallengeType, names []string) ([]byte, func() []byte) {
+	legoMutex.Lock()
+	t.Cleanup(legoMutex.Unlock)
 	// Without this, lego asks the system's resolver or a public one.
 	dns01.SetDefaultClient(dns01.NewClient(&dns01.Options{RecursiveNameservers: []string{cluster.Resolver}}))
 	user := &legoUser{key: generateKey(t)}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -54,15 +55,26 @@ func BuildProgram(t testing.TB, name string) string {
 	if testing.Short() {
 		t.Skipf("-short skips the tests that run %s", name)
 	}
-	var diagnostics bytes.Buffer
-	command := exec.CommandContext(t.Context(), "go", "tool", "-n", name)
-	command.Stderr = &diagnostics
-	path, err := command.Output()
-	if err != nil {
-		t.Fatalf("building %s: %v\n%s", name, err, &diagnostics)
-	}
+	path, err := programBuilds[name]()
+	testutil.RequireNoError(t, err)
 	enforceTestTimeout(t)
-	return strings.TrimSpace(string(path))
+	return path
+}
+
+// programBuilds runs the go command once per program, because it takes a second of CPU time even if nothing changed.
+var programBuilds = map[string]func() (path string, err error){"mtca": memoizeBuild("mtca"), "mtca-sim": memoizeBuild("mtca-sim")}
+
+func memoizeBuild(name string) func() (path string, err error) {
+	return sync.OnceValues(func() (string, error) {
+		var diagnostics bytes.Buffer
+		command := exec.Command("go", "tool", "-n", name)
+		command.Stderr = &diagnostics
+		path, err := command.Output()
+		if err != nil {
+			return "", fmt.Errorf("building %s: %w\n%s", name, err, &diagnostics)
+		}
+		return strings.TrimSpace(string(path)), nil
+	})
 }
 
 // enforceTestTimeout panics with the stacks of all goroutines, as go test's -timeout does, if t outlasts testTimeout.
