@@ -79,6 +79,7 @@ func New(config Config) (*Monitor, error) {
 	if m.state, err = loadState(config.StateDirectory, config.Policy); err != nil {
 		return nil, err
 	}
+	m.state.setWatchedDomains(slices.Sorted(maps.Keys(m.watchlist.domains)))
 	if err := m.addSources(); err != nil {
 		return nil, err
 	}

@@ -120,6 +120,19 @@ func TestWatchedCertificatesAreReportedOnceAcrossRestarts(t *testing.T) {
 	}
 }
 
+func TestAddedDomainIsSearchedInEarlierEntries(t *testing.T) {
+	f := newFixture(t)
+	f.checkProblems()
+	f.config.WatchedDomains = append(f.config.WatchedDomains, "host-7.example")
+	if serials := listSerials(f.checkProblems()[KindCertificate]); !slices.Equal(serials, []mtc.Serial{mtc.NewSerial(1, 7)}) {
+		t.Errorf("the run with the added domain reports %v", serials)
+	}
+	f.config.WatchedDomains = f.config.WatchedDomains[1:]
+	if serials := listSerials(f.checkProblems()[KindCertificate]); len(serials) > 0 {
+		t.Errorf("the run with fewer domains reports %v again", serials)
+	}
+}
+
 func TestForkLeavesVerifiableEvidence(t *testing.T) {
 	for name, forkGrowth := range map[string]int{"smaller": 10, "same size": 300, "larger": 2000} {
 		t.Run(name, func(t *testing.T) {

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"heliotrope.example/mtca/internal/durablefile"
@@ -23,6 +25,8 @@ const (
 type state struct {
 	Version int                  `json:"version"`
 	Logs    map[uint16]*logState `json:"logs"`
+	// WatchedDomains is sorted. Every entry below a ReportedSize was compared with all of them.
+	WatchedDomains []string `json:"watched_domains"`
 }
 
 type logState struct {
@@ -66,7 +70,7 @@ func loadState(directory string, policy *verify.Policy) (*state, error) {
 		return parseState(data, policy)
 	})
 	if errors.Is(err, fs.ErrNotExist) {
-		return &state{stateVersion, map[uint16]*logState{}}, nil
+		return &state{Version: stateVersion, Logs: map[uint16]*logState{}}, nil
 	}
 	return loaded, err
 }
@@ -80,8 +84,8 @@ func parseState(data []byte, policy *verify.Policy) (*state, error) {
 		return nil, fmt.Errorf("not a monitor state of version %d", stateVersion)
 	}
 	for number, log := range parsed.Logs {
-		if log == nil || log.Sources == nil {
-			return nil, fmt.Errorf("log %d has no sources", number)
+		if log == nil || log.Sources == nil || slices.Contains(slices.Collect(maps.Values(log.Sources)), nil) {
+			return nil, fmt.Errorf("log %d has a null or missing source", number)
 		}
 		if log.Latest.SignedCheckpoint == nil {
 			continue
@@ -91,6 +95,23 @@ func parseState(data []byte, policy *verify.Policy) (*state, error) {
 		}
 	}
 	return parsed, nil
+}
+
+// setWatchedDomains starts every audit again if one of the sorted domains is new. The checkpoints remain.
+func (s *state) setWatchedDomains(domains []string) {
+	isNew := func(domain string) bool {
+		_, found := slices.BinarySearch(s.WatchedDomains, domain)
+		return !found
+	}
+	if slices.ContainsFunc(domains, isNew) {
+		for _, log := range s.Logs {
+			log.ReportedSize = 0
+			for _, source := range log.Sources {
+				source.AuditedSize = 0
+			}
+		}
+	}
+	s.WatchedDomains = domains
 }
 
 // getSource returns the state of a log and of one source's copy, and creates what is missing.
