@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -80,12 +79,7 @@ func TestAlertRulesFire(t *testing.T) {
 // fetchMetrics returns the Prometheus exposition of node.
 func fetchMetrics(t *testing.T, node devcluster.Node) string {
 	t.Helper()
-	response, err := http.Get(strings.TrimSuffix(node.StatusURL, "status") + "metrics")
-	testutil.RequireNoError(t, err)
-	defer response.Body.Close()
-	exposition, err := io.ReadAll(response.Body)
-	testutil.RequireNoError(t, err)
-	return string(exposition)
+	return string(fetchBody(t, http.DefaultClient, node.GetMetricsURL()))
 }
 
 func TestAlertRulesUseExistingMetrics(t *testing.T) {

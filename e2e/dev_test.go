@@ -38,7 +38,7 @@ func TestDevDescribesItsNodes(t *testing.T) {
 		} else if status.Leader {
 			leaderCounts[node.Group]++
 		}
-		for _, path := range []string{"/ready", "/metrics", "/debug/pprof/", "/debug/pprof/heap"} {
+		for _, path := range []string{"/ready", "/metrics", "/debug/pprof/", "/debug/pprof/heap", "/debug/pprof/cmdline"} {
 			response, err := http.Get(strings.TrimSuffix(node.StatusURL, "/status") + path)
 			testutil.RequireNoError(t, err)
 			response.Body.Close()

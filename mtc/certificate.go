@@ -29,6 +29,16 @@ func (c *Certificate) EvaluateProof() (Hash, error) {
 	return EvaluateInclusionProof(c.Proof.Subtree, c.Serial.Index(), HashLeaf(c.Entry), c.Proof.InclusionProof)
 }
 
+// HasCACosignature reports whether the proof has a cosignature, valid or not, in the
+// name of the issuer. A standalone certificate has one. A landmark-relative one needs
+// none, but may have those of other cosigners (Section 6.4.4).
+func (c *Certificate) HasCACosignature() bool {
+	fields, entryErr := splitEntry(c.Entry)
+	caID, issuerErr := ParseIssuerName(fields.issuer)
+	_, found := c.Proof.FindSignature(caID)
+	return entryErr == nil && issuerErr == nil && found
+}
+
 // AppendCertificate appends the DER certificate for a log entry (Section 6.2).
 // It checks that the arguments fit each other, but evaluates no proof and
 // verifies no signature. It does not allocate if dst has enough capacity.

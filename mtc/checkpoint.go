@@ -139,7 +139,7 @@ func parseSignatureLine(line string) (NoteSignature, error) {
 	if err := checkName(name); err != nil {
 		return NoteSignature{}, err
 	}
-	decoded, err := decodeBase64(encoded)
+	decoded, err := DecodeBase64(encoded)
 	if err != nil || len(decoded) <= noteKeyIDSize {
 		return NoteSignature{}, fmt.Errorf("signature of %q is not the base64 encoding of a key ID and a signature", name)
 	}

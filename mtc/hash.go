@@ -67,7 +67,7 @@ func HashLeaves(leafHashes []Hash) Hash {
 
 // ParseHash decodes the canonical base64 form of a hash.
 func ParseHash(text string) (Hash, error) {
-	decoded, err := decodeBase64(text)
+	decoded, err := DecodeBase64(text)
 	if err != nil || len(decoded) != HashSize {
 		return Hash{}, fmt.Errorf("hash %.64q is not the base64 encoding of %d bytes", text, HashSize)
 	}

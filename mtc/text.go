@@ -8,8 +8,8 @@ import (
 	"strings"
 )
 
-// decodeBase64 accepts only the canonical encoding (RFC 4648, Section 3.5).
-func decodeBase64(text string) ([]byte, error) {
+// DecodeBase64 accepts only the canonical encoding (RFC 4648, Section 3.5).
+func DecodeBase64(text string) ([]byte, error) {
 	// Even the strict decoder skips line breaks.
 	if strings.ContainsAny(text, "\r\n") {
 		return nil, errors.New("base64 value contains a line break")

@@ -78,7 +78,7 @@ func newCredential(keyPEM []byte, block *pem.Block, properties mtc.Properties) (
 	if err != nil {
 		return Credential{}, err
 	}
-	_, isSigned := parsed.Proof.FindSignature(caID)
+	isSigned := parsed.HasCACosignature()
 	if properties.TrustAnchorID == "" {
 		if !isSigned {
 			return Credential{}, errors.New("the landmark-relative certificate has no CERTIFICATE PROPERTIES block; " +

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strings"
 
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/devcluster"
@@ -94,7 +93,7 @@ func (c *clientsCommand) applyEndpoints() error {
 	c.LogURL = endpoints.ReaderLogURLs
 	for _, node := range endpoints.Nodes {
 		if node.Role == config.RoleReader {
-			c.MetricsURL = append(c.MetricsURL, strings.TrimSuffix(node.StatusURL, "/status")+"/metrics")
+			c.MetricsURL = append(c.MetricsURL, node.GetMetricsURL())
 		}
 	}
 	return nil

@@ -6,19 +6,11 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
-	"path/filepath"
-	"runtime/debug"
 	"strings"
 
 	"heliotrope.example/mtca/internal/devcluster"
 	"heliotrope.example/mtca/internal/sim/history"
 	"heliotrope.example/mtca/internal/sim/load"
-)
-
-// Ports of a cluster's subscribers, counted from its base port.
-const (
-	dnsPortOffset    = 60
-	http01PortOffset = 61
 )
 
 type loadCommand struct {
@@ -31,32 +23,6 @@ type loadCommand struct {
 	reportFlags  `group:"Output"`
 	History      string `group:"Output" placeholder:"DIR" help:"Record a history for \"mtca-sim check\", and probe nonces, deactivation and later reads."`
 	ProfileNodes string `group:"Output" placeholder:"DIR" help:"Write a CPU profile of the measurement for the generator and each node of --metrics."`
-}
-
-// clusterFlags describe a cluster that this program starts.
-type clusterFlags struct {
-	Program  string   `placeholder:"FILE" help:"The mtca binary. Default: the one beside mtca-sim."`
-	BasePort int      `default:"13000" help:"First of the 500 loopback ports of the cluster and its subscribers."`
-	DevFlag  []string `sep:"none" placeholder:"FLAG" help:"Pass a flag to \"mtca dev\", as in --dev-flag=--shards=4."`
-}
-
-func (f *clusterFlags) findProgram() (string, error) {
-	if f.Program != "" {
-		return filepath.Abs(f.Program)
-	}
-	self, err := os.Executable()
-	return filepath.Join(filepath.Dir(self), "mtca"), err
-}
-
-func (f *clusterFlags) listDevFlags() []string {
-	return append([]string{fmt.Sprint("--base-port=", f.BasePort), fmt.Sprint("--http01-port=", f.BasePort+http01PortOffset)}, f.DevFlag...)
-}
-
-// tuneGarbageCollector trades memory for CPU time, because a generator's heap is small and short-lived.
-func tuneGarbageCollector() {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(400)
-	}
 }
 
 func (loadCommand) Help() string {
@@ -76,17 +42,13 @@ func (c *loadCommand) Run(ctx context.Context) error {
 	}
 	switch {
 	case c.Dev:
-		directory, err := os.MkdirTemp("", "mtca-load-")
+		c.DNSListen = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(c.BasePort+dnsPortOffset))
+		endpoints, stopCluster, err := c.startTemporaryCluster(ctx, fmt.Sprint("--resolver=", c.DNSListen))
 		if err != nil {
 			return err
 		}
-		defer os.RemoveAll(directory)
-		cluster, err := c.startCluster(ctx, directory)
-		if err != nil {
-			return err
-		}
-		defer cluster.Stop()
-		c.FillFromEndpoints(cluster.Endpoints)
+		defer stopCluster()
+		c.FillFromEndpoints(endpoints)
 	case c.Endpoints != "":
 		endpoints, err := devcluster.ReadEndpoints(c.Endpoints)
 		if err != nil {
@@ -102,16 +64,6 @@ func (c *loadCommand) Run(ctx context.Context) error {
 	}
 	report.Commands = []string{strings.Join(os.Args, " ")}
 	return errors.Join(err, c.writeReport(report))
-}
-
-func (c *loadCommand) startCluster(ctx context.Context, directory string) (*devcluster.Child, error) {
-	program, err := c.findProgram()
-	if err != nil {
-		return nil, err
-	}
-	fmt.Fprintln(os.Stderr, "Starting a cluster in", directory)
-	c.DNSListen = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(c.BasePort+dnsPortOffset))
-	return devcluster.StartChild(ctx, program, directory, append(c.listDevFlags(), fmt.Sprint("--resolver=", c.DNSListen))...)
 }
 
 func (c *loadCommand) runLoad(ctx context.Context) (report *load.Report, err error) {

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"heliotrope.example/mtca/internal/devcluster"
 	"heliotrope.example/mtca/internal/sim/logbench"
 )
 
@@ -33,23 +32,14 @@ func (c *logBenchCommand) Run(ctx context.Context) error {
 	if !(c.Rate >= 1) || c.Duration <= 0 {
 		return fmt.Errorf("--rate is %v and --duration is %v, expected at least 1 and a positive duration", c.Rate, c.Duration)
 	}
-	program, err := c.findProgram()
+	endpoints, stopCluster, err := c.startTemporaryCluster(ctx)
 	if err != nil {
 		return err
 	}
-	directory, err := os.MkdirTemp("", "mtca-log-bench-")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(directory)
-	cluster, err := devcluster.StartChild(ctx, program, directory, c.listDevFlags()...)
-	if err != nil {
-		return err
-	}
-	defer cluster.Stop()
+	defer stopCluster()
 	tuneGarbageCollector()
-	fmt.Fprintf(os.Stderr, "Offering %.0f entries/s for %v to the cluster in %s\n", c.Rate, c.Duration, directory)
-	report, err := logbench.Run(ctx, cluster.Endpoints, c.Rate, c.Duration)
+	fmt.Fprintf(os.Stderr, "Offering %.0f entries/s for %v\n", c.Rate, c.Duration)
+	report, err := logbench.Run(ctx, endpoints, c.Rate, c.Duration)
 	if err != nil {
 		return err
 	}

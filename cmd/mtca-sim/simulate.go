@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"maps"
 	"os"
-	"runtime/debug"
 	"slices"
 	"time"
 
@@ -31,7 +30,7 @@ func (c *simulateCommand) Run(ctx context.Context) error {
 		fmt.Printf("seed %d: trace hash %016x\n", c.Seed, result.TraceHash)
 		return result.Violation
 	}
-	debug.SetGCPercent(400) // A seed allocates far more than it keeps.
+	tuneGarbageCollector()
 	startTime, finishedCount := time.Now(), 0
 	summary := simulation.RunSeeds(ctx, c.Seed, c.Count, func(seed uint64, result simulation.Result) {
 		if result.Violation != nil {

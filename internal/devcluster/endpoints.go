@@ -64,6 +64,9 @@ type Node struct {
 	StatusURL     string      `json:"status_url"`
 }
 
+// GetMetricsURL returns the URL of the node's Prometheus metrics.
+func (n Node) GetMetricsURL() string { return strings.TrimSuffix(n.StatusURL, "/status") + "/metrics" }
+
 // ReadEndpoints reads the file at path.
 func ReadEndpoints(path string) (*Endpoints, error) {
 	text, err := os.ReadFile(path)

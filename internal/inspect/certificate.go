@@ -54,9 +54,9 @@ func (i Inspector) describeCertificate(der []byte) (Item, error) {
 		return nil, err
 	}
 	serial, proof := certificate.Serial, certificate.Proof
-	form := "standalone certificate"
-	if len(proof.Cosignatures) == 0 {
-		form = "landmark-relative certificate"
+	form := "landmark-relative certificate"
+	if certificate.HasCACosignature() {
+		form = "standalone certificate"
 	}
 	cosignatures := formatList(proof.Cosignatures, func(cosignature mtc.Cosignature) string {
 		status := i.describeSignature(

@@ -137,7 +137,7 @@ func TestOvertakenUploadDoesNotRewind(t *testing.T) {
 	c.mirror.Audit(900)
 }
 
-func compress(t testing.TB, level int, comment string, data []byte) []byte {
+func compressGzip(t testing.TB, level int, comment string, data []byte) []byte {
 	var buffer bytes.Buffer
 	writer, err := gzip.NewWriterLevel(&buffer, level)
 	testutil.RequireNoError(t, err)
@@ -175,14 +175,14 @@ func TestGzipMemberLayouts(t *testing.T) {
 			parts := c.buildUpload(0, 700, nil)
 			var body []byte
 			for _, part := range test.split(parts) {
-				body = append(body, compress(t, test.level, test.comment, part)...)
+				body = append(body, compressGzip(t, test.level, test.comment, part)...)
 			}
 			c.requireCosignature(c.postStream(mirrorapi.PathAddEntries, iotest.HalfReader(bytes.NewReader(body)), "gzip"), 700)
 			c.mirror.Audit(700)
 			for tileIndex := range 2 {
 				stored, err := c.mirror.Server.GetStore(c.log.Origin).ReadBundle(uint64(tileIndex))
 				testutil.RequireNoError(t, err)
-				if isReused := bytes.Equal(stored, compress(t, test.level, test.comment, parts[1+2*tileIndex])); isReused != test.isReused {
+				if isReused := bytes.Equal(stored, compressGzip(t, test.level, test.comment, parts[1+2*tileIndex])); isReused != test.isReused {
 					t.Errorf("bundle %d is stored as received: %v, expected %v", tileIndex, isReused, test.isReused)
 				}
 			}

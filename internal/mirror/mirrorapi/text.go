@@ -232,9 +232,8 @@ func parseDecimal(name, text string) (uint64, error) {
 }
 
 func parseBase64(name, text string) ([]byte, error) {
-	value, err := base64.StdEncoding.Strict().DecodeString(text)
-	// Even the strict decoder skips carriage returns; the length comparison rejects them.
-	if err != nil || base64.StdEncoding.EncodedLen(len(value)) != len(text) {
+	value, err := mtc.DecodeBase64(text)
+	if err != nil {
 		return nil, fmt.Errorf("%s %.60q is not canonical base64", name, text)
 	}
 	return value, nil

@@ -46,7 +46,7 @@ func (t *Target) FillFromEndpoints(endpoints *devcluster.Endpoints) {
 	if len(t.Metrics) == 0 && len(t.PID) == 0 {
 		t.Metrics = map[string]string{}
 		for _, node := range endpoints.Nodes {
-			t.Metrics[node.Name] = strings.TrimSuffix(node.StatusURL, "/status") + "/metrics"
+			t.Metrics[node.Name] = node.GetMetricsURL()
 		}
 	}
 }

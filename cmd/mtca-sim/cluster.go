@@ -1,0 +1,57 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"heliotrope.example/mtca/internal/devcluster"
+)
+
+// Ports of a cluster's subscribers, counted from its base port.
+const (
+	dnsPortOffset    = 60
+	http01PortOffset = 61
+)
+
+// clusterFlags describe a cluster that this program starts.
+type clusterFlags struct {
+	Program  string   `placeholder:"FILE" help:"The mtca binary. Default: the one beside mtca-sim."`
+	BasePort int      `default:"13000" help:"First of the 500 loopback ports of the cluster and its subscribers."`
+	DevFlag  []string `sep:"none" placeholder:"FLAG" help:"Pass a flag to \"mtca dev\", as in --dev-flag=--shards=4."`
+}
+
+func (f *clusterFlags) findProgram() (string, error) {
+	if f.Program != "" {
+		return filepath.Abs(f.Program)
+	}
+	self, err := os.Executable()
+	return filepath.Join(filepath.Dir(self), "mtca"), err
+}
+
+func (f *clusterFlags) listDevFlags() []string {
+	return append([]string{fmt.Sprint("--base-port=", f.BasePort), fmt.Sprint("--http01-port=", f.BasePort+http01PortOffset)}, f.DevFlag...)
+}
+
+// startTemporaryCluster runs `mtca dev` with additional flags in a new directory, which stop removes.
+func (f *clusterFlags) startTemporaryCluster(ctx context.Context, flags ...string) (_ *devcluster.Endpoints, stop func(), _ error) {
+	program, err := f.findProgram()
+	if err != nil {
+		return nil, nil, err
+	}
+	directory, err := os.MkdirTemp("", "mtca-sim-")
+	if err != nil {
+		return nil, nil, err
+	}
+	fmt.Fprintln(os.Stderr, "Starting a cluster in", directory)
+	cluster, err := devcluster.StartChild(ctx, program, directory, append(f.listDevFlags(), flags...)...)
+	if err != nil {
+		return nil, nil, errors.Join(err, os.RemoveAll(directory))
+	}
+	return cluster.Endpoints, func() {
+		cluster.Stop()
+		os.RemoveAll(directory)
+	}, nil
+}
