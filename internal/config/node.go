@@ -53,9 +53,8 @@ func NewNode() *Node {
 
 // LoadNode reads and checks the node file at path and the cluster file that it names.
 func LoadNode(path string) (*Node, error) {
-	node := NewNode()
-	node.Storage = newStorage()
-	if err := readDocument(path, node); err != nil {
+	node, err := readNodeFile(path)
+	if err != nil {
 		return nil, err
 	}
 	directory, err := filepath.Abs(filepath.Dir(path))
@@ -81,6 +80,12 @@ func LoadNode(path string) (*Node, error) {
 		return nil, fmt.Errorf("%s with %s: %w", path, node.Files.Cluster, err)
 	}
 	return node, nil
+}
+
+func readNodeFile(path string) (*Node, error) {
+	node := NewNode()
+	node.Storage = newStorage()
+	return node, readDocument(path, node)
 }
 
 // Marshal returns the text of the node file, with comments.

@@ -155,11 +155,11 @@ func (p *provisioner) addNode(member config.Member) error {
 	if err := p.addPublicCertificate(member); err != nil {
 		return err
 	}
-	return p.addNodeFile(member)
+	return p.addNodeFile(member, describeNode(p.cluster, member))
 }
 
-func (p *provisioner) addNodeFile(member config.Member) error {
-	text, err := describeNode(p.cluster, member).Marshal()
+func (p *provisioner) addNodeFile(member config.Member, node *config.Node) error {
+	text, err := node.Marshal()
 	p.addPublic(filepath.Join(member.Name, NodeFile), text)
 	return err
 }

@@ -174,3 +174,21 @@ func TestUpdateChangesOnlyWhatMoved(t *testing.T) {
 		t.Errorf("beside the cluster files, %q changed, expected %q", changed, expected)
 	}
 }
+
+func TestUpdateKeepsEditsOfNodeFiles(t *testing.T) {
+	directory := createCluster(t, loadExample(t))
+	path := filepath.Join(directory, "mirror-1", NodeFile)
+	edited := testutil.Must(config.LoadNode(path))
+	edited.DataDirectory = "/srv/mirror"
+	edited.Mirror.CAs = append(edited.Mirror.CAs, config.MirroredCA{CertificateFile: "/etc/other.pem", URLs: []string{"http://other.test"}})
+	testutil.RequireNoError(t, os.WriteFile(path, testutil.Must(edited.Marshal()), 0o600))
+
+	cluster := loadExample(t)
+	cluster.Storage.RetentionDays, cluster.Log.FallbackURLs = 100, []string{"http://reader.test"}
+	_, err := Update(cluster, directory)
+	testutil.RequireNoError(t, err)
+	edited.Storage.RetentionDays, edited.Mirror.CAs[0].URLs = 100, []string{cluster.Log.URL, "http://reader.test"}
+	if actual, expected := testutil.Must(os.ReadFile(path)), testutil.Must(edited.Marshal()); string(actual) != string(expected) {
+		t.Errorf("the node file is\n%s\nexpected\n%s", actual, expected)
+	}
+}

@@ -86,9 +86,13 @@ func (p *provisioner) updateNode(member, previousMember config.Member, previous 
 		}
 	}
 	if reflect.DeepEqual(node, previousNode) {
-		return nil // This keeps the operator's edits.
+		return nil // This keeps the operator's comments too.
 	}
-	return p.addNodeFile(member)
+	merged, err := config.MergeNodeFile(p.getPath(filepath.Join(member.Name, NodeFile)), previousNode, node)
+	if err != nil {
+		return err
+	}
+	return p.addNodeFile(member, merged)
 }
 
 // RotationStep is one step of replacing the internal TLS certificates. After each, the operator copies the changed
