@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/inputfile"
 	"heliotrope.example/mtca/internal/secretfile"
 	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
@@ -127,6 +128,15 @@ func (k *keys) loadInternalTLS(settings *config.Node) (err error) {
 		return fmt.Errorf("%s is a certificate for the role %q, expected %q", files.InternalCertificate, units, settings.Role)
 	}
 	return nil
+}
+
+// getCACertificate returns the CA certificate in DER.
+func (k *keys) getCACertificate() ([]byte, error) {
+	certificates, err := inputfile.DecodeBlocks([]byte(k.trust.CACertificate), mtc.PEMTypeCertificate)
+	if err != nil {
+		return nil, err
+	}
+	return certificates[0].Bytes, nil
 }
 
 // newInternalTLSConfig returns the configuration of both ends of a connection between nodes.

@@ -2,21 +2,15 @@ package node
 
 import (
 	"cmp"
-	"path/filepath"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heliotrope.example/mtca/internal/config"
-	"heliotrope.example/mtca/internal/inputfile"
 	"heliotrope.example/mtca/internal/node/nodeapi"
 	"heliotrope.example/mtca/internal/reader"
-	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/internal/tilestore/maintenance"
-	"heliotrope.example/mtca/mtc"
 )
 
 func (n *node) startReader() (*role, error) {
-	certificate, err := n.getCACertificate()
+	certificate, err := n.keys.getCACertificate()
 	if err != nil {
 		return nil, err
 	}
@@ -40,18 +34,4 @@ func (n *node) startReader() (*role, error) {
 		},
 		close: server.Close,
 	}, nil
-}
-
-// getLogStoreOptions configures the log store of a reader or sequencer.
-func (n *node) getLogStoreOptions() tilestore.Options {
-	return tilestore.Options{FS: vfs.Default, Directory: filepath.Join(n.config.DataDirectory, "logs")}
-}
-
-// getCACertificate returns the CA certificate in DER.
-func (n *node) getCACertificate() ([]byte, error) {
-	certificates, err := inputfile.DecodeBlocks([]byte(n.keys.trust.CACertificate), mtc.PEMTypeCertificate)
-	if err != nil {
-		return nil, err
-	}
-	return certificates[0].Bytes, nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"heliotrope.example/mtca/internal/node/nodeapi"
 	"heliotrope.example/mtca/internal/raftgroup"
 )
 
@@ -27,7 +28,14 @@ func (n *node) transferLeadership(ctx context.Context, replica *raftgroup.Replic
 	}
 }
 
-func (n *node) overrideReplicaFloor(replica *raftgroup.Replica) error {
-	n.loop.Post(replica.OverrideFloor)
-	return nil
+func (n *node) newReplicaRole(replica *raftgroup.Replica, getStatus func() nodeapi.RoleStatus, closeRole func() error) *role {
+	return &role{
+		getStatus: getStatus,
+		close:     closeRole,
+		drain:     func(ctx context.Context) { n.transferLeadership(ctx, replica) },
+		overrideFloor: func() error {
+			n.loop.Post(replica.OverrideFloor)
+			return nil
+		},
+	}
 }

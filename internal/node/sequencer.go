@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"fmt"
 
 	"heliotrope.example/mtca/internal/config"
@@ -32,15 +31,10 @@ func (n *node) startSequencer() (*role, error) {
 		operations.MirrorURLs = append(operations.MirrorURLs, mirror.GetMonitoringURL())
 	}
 	operations.Register(n.admin)
-	return &role{
-		getStatus: func() nodeapi.RoleStatus {
-			status := replica.Status()
-			return nodeapi.RoleStatus{Ready: status.Ready, Reason: status.Reason, Leader: status.Leader, Details: status}
-		},
-		drain:         func(ctx context.Context) { n.transferLeadership(ctx, replica.Replica()) },
-		overrideFloor: func() error { return n.overrideReplicaFloor(replica.Replica()) },
-		close:         replica.Close,
-	}, nil
+	return n.newReplicaRole(replica.Replica(), func() nodeapi.RoleStatus {
+		status := replica.Status()
+		return nodeapi.RoleStatus{Ready: status.Ready, Reason: status.Reason, Leader: status.Leader, Details: status}
+	}, replica.Close), nil
 }
 
 func (n *node) buildSequencerConfig() (built sequencer.Config, err error) {
@@ -62,6 +56,6 @@ func (n *node) buildSequencerConfig() (built sequencer.Config, err error) {
 			MonitoringTransport: mirrorclient.NewHTTPTransport(mirror.GetMonitoringURL()),
 		})
 	}
-	built.CACertificate, err = n.getCACertificate()
+	built.CACertificate, err = n.keys.getCACertificate()
 	return built, err
 }

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"time"
 
 	"heliotrope.example/mtca/internal/config"
@@ -24,13 +23,8 @@ func (n *node) startShard() (*role, error) {
 		return nil, err
 	}
 	replica := started.Replica()
-	return &role{
-		getStatus: func() nodeapi.RoleStatus {
-			status := replica.Status()
-			return nodeapi.RoleStatus{Ready: status.Ready, Reason: status.Reason, Leader: status.Leader, Details: status}
-		},
-		drain:         func(ctx context.Context) { n.transferLeadership(ctx, replica) },
-		overrideFloor: func() error { return n.overrideReplicaFloor(replica) },
-		close:         replica.Close,
-	}, nil
+	return n.newReplicaRole(replica, func() nodeapi.RoleStatus {
+		status := replica.Status()
+		return nodeapi.RoleStatus{Ready: status.Ready, Reason: status.Reason, Leader: status.Leader, Details: status}
+	}, replica.Close), nil
 }

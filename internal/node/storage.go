@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/secretfile"
@@ -49,6 +51,11 @@ func (a archives) getArchive(origin string) tilestore.Archive {
 }
 
 func (n *node) getRaftDirectory() string { return filepath.Join(n.config.DataDirectory, "raft") }
+
+// getLogStoreOptions configures the log store of a reader or sequencer.
+func (n *node) getLogStoreOptions() tilestore.Options {
+	return tilestore.Options{FS: vfs.Default, Directory: filepath.Join(n.config.DataDirectory, "logs")}
+}
 
 func (n *node) getLogOrigin(logNumber uint16) string {
 	return mtc.LogOrigin(n.config.Cluster.CA.ID.TrustAnchorID, logNumber)

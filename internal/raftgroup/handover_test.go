@@ -51,9 +51,9 @@ func TestUnhealthyPreferredReplicaDoesNotLead(t *testing.T) {
 	faults := map[string]func(*testGroup, *testMember){
 		"slow disk": func(_ *testGroup, m *testMember) { m.WorkLatency = 2 * time.Second },
 		"pauses": func(g *testGroup, m *testMember) {
-			for i := range time.Duration(20) {
-				g.After(i*3*time.Second, m.Pause)
-				g.After(i*3*time.Second+time.Second, m.Resume)
+			for delay := time.Duration(0); delay < time.Minute; delay += 3 * time.Second {
+				g.After(delay, m.Pause)
+				g.After(delay+time.Second, m.Resume)
 			}
 		},
 	}

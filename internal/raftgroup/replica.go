@@ -164,28 +164,17 @@ func (r *Replica) Stop() {
 	r.setStatus(Status{Reason: "stopped"})
 }
 
-// Close hands over leadership, flushes the state database to shorten the next start, and stops
-// the replica. The loop must be running, and Close must not be called on it.
+// Close flushes the state database to shorten the next start, and stops the replica. The loop must
+// be running, and Close must not be called on it.
 func (r *Replica) Close() error {
 	result := make(chan error, 1)
-	deadline := r.config.Loop.Monotonic() + checkQuorumTicks*tickInterval
-	var stopAfterTransfer func()
-	stopAfterTransfer = func() {
-		s := r.session
-		if s != nil && s.leaderTerm != 0 && len(r.peerIDs) > 0 && r.config.Loop.Monotonic() < deadline {
-			r.config.Loop.After(tickInterval/10, stopAfterTransfer)
-			return
-		}
+	r.config.Loop.Post(func() {
 		var err error
-		if s != nil && s.opened {
+		if s := r.session; s != nil && s.opened {
 			err = s.state.flush()
 		}
 		r.Stop()
 		result <- err
-	}
-	r.config.Loop.Post(func() {
-		r.TransferLeadership()
-		stopAfterTransfer()
 	})
 	return <-result
 }
