@@ -13,6 +13,8 @@ import (
 	"heliotrope.example/mtca/internal/sim/load"
 )
 
+const maxCapacityFraction = 100
+
 type chaosCommand struct {
 	Scenario        string `xor:"script" required:"" group:"Faults" placeholder:"NAME" help:"A named scenario; see above."`
 	Script          string `xor:"script" required:"" group:"Faults" placeholder:"FILE" help:"A script of faults, evaluated by correctness only."`
@@ -21,11 +23,12 @@ type chaosCommand struct {
 	CorrectnessOnly bool   `group:"Faults" help:"Skip the criteria that depend on the speed of the machine."`
 	PrintScript     bool   `group:"Faults" help:"Print the script and exit."`
 
-	clusterFlags  `group:"Cluster"`
-	ServerCPUs    string                                                                               `name:"server-cpus" group:"Cluster" placeholder:"LIST" help:"Run the nodes on these CPUs, as in 0-1, with taskset. Start mtca-sim itself on the others."`
-	load.Workload `group:"Workload" set:"retry=true" set:"fail_fraction=0.01" set:"order_timeout=15s"` //nolint:staticcheck // kong reads repeated set tags.
-	reportFlags   `group:"Output"`
-	Directory     string `group:"Output" placeholder:"DIR" help:"A new directory that keeps the cluster, its logs and the history. Default: a temporary one, kept only after a failure."`
+	clusterFlags     `group:"Cluster"`
+	ServerCPUs       string                                                                               `name:"server-cpus" group:"Cluster" placeholder:"LIST" help:"Run the nodes on these CPUs, as in 0-1, with taskset. Start mtca-sim itself on the others."`
+	load.Workload    `group:"Workload" set:"retry=true" set:"fail_fraction=0.01" set:"order_timeout=15s"` //nolint:staticcheck // kong reads repeated set tags.
+	CapacityFraction float64                                                                              `group:"Workload" placeholder:"F" help:"Measure the cluster's capacity first, and offer this multiple of it instead of --rate. Peak load is 0.8."`
+	reportFlags      `group:"Output"`
+	Directory        string `group:"Output" placeholder:"DIR" help:"A new directory that keeps the cluster, its logs and the history. Default: a temporary one, kept only after a failure."`
 }
 
 func (chaosCommand) Help() string {
@@ -45,6 +48,12 @@ func (c *chaosCommand) Run(ctx context.Context) error {
 	scenario, err := c.loadScenario()
 	if err = errors.Join(err, c.Check()); err != nil {
 		return err
+	}
+	if c.CapacityFraction != 0 {
+		if !(c.CapacityFraction > 0 && c.CapacityFraction <= maxCapacityFraction) {
+			return fmt.Errorf("--capacity-fraction is %v, expected more than 0 and at most %d", c.CapacityFraction, maxCapacityFraction)
+		}
+		scenario.SetDemand(chaos.Demand{Ordinary: c.CapacityFraction}, c.Short)
 	}
 	if c.PrintScript {
 		fmt.Print(scenario.Script)

@@ -7,7 +7,9 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
+	"time"
 
 	"heliotrope.example/mtca/internal/testutil"
 )
@@ -48,5 +50,32 @@ func TestIdleConnectionIsEvictedButNotAnActiveOne(t *testing.T) {
 	close(release)
 	if line, err := active.ReadString('\n'); line != statusLine {
 		t.Errorf("held request: %q, error %v", line, err)
+	}
+}
+
+// acceptPair returns both ends of a new connection to listener.
+func acceptPair(t *testing.T, listener *Listener) (client net.Conn, accepted *Connection) {
+	t.Helper()
+	client = testutil.Must(net.Dial("tcp", listener.Addr().String()))
+	t.Cleanup(func() { client.Close() })
+	accepted = Unwrap(testutil.Must(listener.Accept()))
+	t.Cleanup(func() { accepted.Close() })
+	return client, accepted
+}
+
+func TestConnectionThatMustRetryIsEvictedLast(t *testing.T) {
+	listener := NewListener(testutil.Must(net.Listen("tcp", "127.0.0.1:0")), 2)
+	defer listener.Close()
+	_, retrying := acceptPair(t, listener)
+	retrying.BeginRequest()
+	retrying.DeferEviction(time.Hour)
+	retrying.EndRequest()
+	if delay := time.Until(time.Unix(0, retrying.idleStart.Load())); delay > maxEvictionDelay {
+		t.Errorf("eviction is deferred by %v, expected at most %v", delay, maxEvictionDelay)
+	}
+	_, idle := acceptPair(t, listener)
+	acceptPair(t, listener)
+	if open := listener.listConnections(); !slices.Contains(open, retrying) || slices.Contains(open, idle) {
+		t.Error("expected the newer, idle connection to be evicted")
 	}
 }

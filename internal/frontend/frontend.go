@@ -43,9 +43,11 @@ type Config struct {
 	Validator     Validator
 	// MaxJobCount bounds the validations and CAA checks in progress.
 	MaxJobCount int
-	Mux         *rpc.Mux
-	Logger      *slog.Logger
-	Registerer  prometheus.Registerer
+	// WaitForCPU blocks for as long as a request that arrives now would wait to be read.
+	WaitForCPU func()
+	Mux        *rpc.Mux
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
 }
 
 // Settings holds what Reload can replace.
@@ -95,7 +97,6 @@ type Frontend struct {
 	accountKeys *keyfilter.Filter
 	limiter     *quota.Limiter
 	gate        *admission.Gate
-	probe       *admission.Probe
 	// requestSlots and jobSlots are shared fairly between accounts.
 	requestSlots, jobSlots *admission.Pool
 	// jobs holds the validations and finalizations in progress, which outlive their requests.
@@ -129,13 +130,10 @@ func New(config Config, settings Settings) (*Frontend, error) {
 	redeemNonce.Handle(config.Mux, func(request *redeemRequest, reply func(*redeemReply, error)) {
 		reply(&redeemReply{Accepted: nonces.Redeem(request.Nonce)}, nil)
 	})
-	if f.probe, err = admission.NewProbe(); err != nil {
-		return nil, err
-	}
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	f.background.Go(f.followBlockedKeys)
 	f.followAccountKeys(settings.AccountShardCount)
-	f.background.Go(func() { f.gate.Run(f.ctx, f.probe.WaitForCPU) })
+	f.background.Go(func() { f.gate.Run(f.ctx, config.WaitForCPU) })
 	return f, nil
 }
 
@@ -166,11 +164,10 @@ func (f *Frontend) Reload(settings Settings) error {
 func (f *Frontend) IsReady() bool { return f.blockedKeys.loaded.Load() }
 
 // Close ends the background work. Another frontend resumes unfinished validations.
-func (f *Frontend) Close() error {
+func (f *Frontend) Close() {
 	f.cancel()
 	f.background.Wait()
 	f.jobs.workers.Close()
-	return f.probe.Close()
 }
 
 // getShard returns the caller for a shard number that came from a client, or nil.

@@ -19,7 +19,7 @@ const (
 	// commitTimeout is how long a job tries to store its result.
 	commitTimeout = 10 * time.Second
 	// A job waits slotTimeout for a free slot, so that one lost packet does not fail accepted orders.
-	slotTimeout, slotRetryDelay = 3 * time.Second, 50 * time.Millisecond
+	slotTimeout = 3 * time.Second
 )
 
 // job is a check of a subscriber's servers whose result a shard stores. It continues after its
@@ -92,11 +92,7 @@ func (j job[Reply]) start(f *Frontend, e *exchange) (wait func() (*Reply, error)
 }
 
 func (j job[Reply]) run(f *Frontend, accountURL string) (*Reply, error) {
-	slot, ok := f.jobSlots.Acquire(accountURL)
-	for waited := time.Duration(0); !ok && waited < slotTimeout; waited += slotRetryDelay {
-		time.Sleep(slotRetryDelay)
-		slot, ok = f.jobSlots.Acquire(accountURL)
-	}
+	slot, ok := f.jobSlots.AcquireWithin(accountURL, slotTimeout)
 	if !ok {
 		return nil, newUnavailable("too many validations are in progress")
 	}

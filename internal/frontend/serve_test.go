@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/netip"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -92,7 +93,8 @@ func newStatelessShard(publicKeyInfo []byte) rpc.Caller {
 func newTestFrontend(t testing.TB, shard rpc.Caller) *Frontend {
 	caID, mux := testutil.Must(mtc.ParseTrustAnchorID("32473.1")), rpc.NewMux()
 	frontend, err := New(Config{
-		BaseURL: testBaseURL, CA: testutil.Must(mtc.NewSigner(caID, testutil.Must(mtc.GenerateKey(mtc.SchemeEd25519Padded)))).Verifier(),
+		WaitForCPU: runtime.Gosched,
+		BaseURL:    testBaseURL, CA: testutil.Must(mtc.NewSigner(caID, testutil.Must(mtc.GenerateKey(mtc.SchemeEd25519Padded)))).Verifier(),
 		Validator: acceptingValidator{}, MaxJobCount: 16, Mux: mux, Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
 	}, Settings{
 		Shards: []rpc.Caller{shard}, AccountShardCount: 1, OrderShardCount: 1, Sequencer: unavailableCaller{}, Readers: unavailableCaller{},
@@ -102,7 +104,7 @@ func newTestFrontend(t testing.TB, shard rpc.Caller) *Frontend {
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { _ = frontend.Close() })
+	t.Cleanup(frontend.Close)
 	return frontend
 }
 

@@ -32,6 +32,7 @@ func (n *node) startFrontend() (*role, error) {
 		CACertificate: []byte(n.keys.trust.CACertificate),
 		Validator:     validator,
 		MaxJobCount:   jobCount,
+		WaitForCPU:    n.probe.WaitForCPU,
 		Mux:           n.mux, Logger: n.logger, Registerer: n.registry,
 	}, settings)
 	if err != nil {
@@ -70,8 +71,9 @@ func (n *node) newFrontendRole(server *frontend.Frontend, public *httpsserver.Se
 			return server.Reload(settings)
 		},
 		close: func() error {
-			defer validator.Close()
-			return server.Close()
+			server.Close()
+			validator.Close()
+			return nil
 		},
 	}
 }

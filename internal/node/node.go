@@ -23,7 +23,6 @@ import (
 	"heliotrope.example/mtca/internal/admin"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/eventloop"
-	"heliotrope.example/mtca/internal/frontend/admission"
 	"heliotrope.example/mtca/internal/parallelism"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/telemetry"
@@ -40,6 +39,7 @@ type node struct {
 	logger    *slog.Logger
 	registry  *prometheus.Registry
 	loop      *eventloop.Runner
+	probe     *parallelism.Probe
 	mux       *rpc.Mux
 	admin     *admin.Server
 	statusMux *http.ServeMux
@@ -126,11 +126,11 @@ func (n *node) run(ctx context.Context, hangups <-chan os.Signal) error {
 	defer n.peers.close()
 	defer n.serveStatus().Close()
 
-	probe, err := admission.NewProbe()
-	if err != nil {
+	var err error
+	if n.probe, err = parallelism.NewProbe(); err != nil {
 		return err
 	}
-	defer probe.Close()
+	defer n.probe.Close()
 	started, err := n.startRole()
 	if err != nil {
 		return fmt.Errorf("starting %s: %w", n.config.Name, err)
@@ -144,7 +144,7 @@ func (n *node) run(ctx context.Context, hangups <-chan os.Signal) error {
 		if n.config.Role == config.RoleSequencer || n.config.Role == config.RoleMirror {
 			workload = parallelism.Pipeline
 		}
-		go parallelism.Run(ctx, workload, probe.WaitForCPU)
+		go parallelism.Run(ctx, workload, n.probe.WaitForCPU)
 	}
 	n.logger.Info("node started", "role", n.config.Role, "version", telemetry.GetVersion(),
 		"status_url", n.config.GetStatusBaseURL()+"/status")

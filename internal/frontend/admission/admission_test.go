@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -71,32 +72,106 @@ func TestGateUnderOverload(t *testing.T) {
 	})
 }
 
-func TestCongestionLowersTheBudgetAndDemandRaisesIt(t *testing.T) {
+func TestCongestionLowersOnlyTheRequestBudgetAndDemandRaisesIt(t *testing.T) {
 	gate := newGate(2)
 	for range 100 {
 		gate.ReportCongestion()
-		gate.grantBudget(0)
+		gate.grantBudgets(0)
 	}
-	if gate.requests.tokens != minBudget || gate.handshakes.tokens != 2*minHandshakesPerCPU {
-		t.Fatalf("%d request and %d handshake tokens, expected %d and %d", gate.requests.tokens, gate.handshakes.tokens, minBudget, 2*minHandshakesPerCPU)
+	if gate.backend.tokens != minBudget || gate.cpu.tokens != initialCPUBudget {
+		t.Fatalf("%d backend and %d CPU tokens, expected %d and %d", gate.backend.tokens, gate.cpu.tokens, minBudget, initialCPUBudget)
 	}
-	for range 100 {
-		gate.requests.push(0, 1)
-		gate.grantBudget(0)
+	var requestCount int
+	for range 150 {
+		requestCount, _ = runTicks(gate, 1, 0, waiters{clientCount: 1, length: maxQueueLength}, waiters{})
 	}
-	if gate.requests.tokens < 1000 {
-		t.Errorf("tokens = %d after a second of demand, expected at least 1000", gate.requests.tokens)
+	if requestCount < 1000 {
+		t.Errorf("a tick admitted %d requests after 1.5 s of demand, expected at least 1000", requestCount)
 	}
 }
 
 func TestChargeIsPaidFromLaterTicks(t *testing.T) {
 	gate := newGate(1)
-	gate.Charge(2*initialBudget + 3)
-	for tick, expected := range []int{0, 0, initialBudget - 3, initialBudget} {
-		if gate.requests.tokens != expected {
-			t.Errorf("tokens = %d in tick %d, expected %d", gate.requests.tokens, tick, expected)
+	gate.Charge(2*initialCPUBudget + 3)
+	if expected := initialBackendBudget - 2*initialCPUBudget - 3; gate.backend.tokens != expected {
+		t.Errorf("%d backend tokens, expected %d", gate.backend.tokens, expected)
+	}
+	for tick, expected := range []int{0, initialCPUBudget - 3, initialCPUBudget} {
+		gate.cpu.meanDelay = targetDelay // keeps the size
+		if admittedCount, _ := runTicks(gate, 1, targetDelay, waiters{clientCount: 1, length: 100}, waiters{}); admittedCount != expected {
+			t.Errorf("tick %d admitted %d requests, expected %d", tick, admittedCount, expected)
 		}
-		gate.grantBudget(0)
+	}
+}
+
+// waiters describes a queue of length waiters, from clientCount clients.
+type waiters struct{ clientCount, length int }
+
+// runTicks fills the queues before each tick, and returns the numbers of admissions.
+func runTicks(gate *Gate, tickCount int, delay time.Duration, requests, handshakes waiters) (requestCount, handshakeCount int) {
+	fill := func(queue *fairQueue, added waiters) (answers []chan bool) {
+		queue.refuseExcess(0, 0)
+		for i := range added.length {
+			answers = append(answers, queue.push(i%added.clientCount, added.length))
+		}
+		return answers
+	}
+	countAdmitted := func(answers []chan bool) (count int) {
+		for _, answer := range answers {
+			if len(answer) == 1 && <-answer {
+				count++
+			}
+		}
+		return count
+	}
+	for range tickCount {
+		requestAnswers, handshakeAnswers := fill(&gate.requests, requests), fill(&gate.handshakes, handshakes)
+		gate.grantBudgets(delay)
+		requestCount, handshakeCount = requestCount+countAdmitted(requestAnswers), handshakeCount+countAdmitted(handshakeAnswers)
+	}
+	return requestCount, handshakeCount
+}
+
+func TestHandshakesShareTheCPUWithRequests(t *testing.T) {
+	const length = 4 * initialCPUBudget
+	for _, test := range []struct {
+		name                 string
+		hasCredit            bool
+		requests, handshakes waiters
+		expectedShare        float64
+	}{
+		{"first burst", true, waiters{length, length}, waiters{1, length}, 0.75},
+		{"backlog of many accounts", false, waiters{length, length}, waiters{1, length}, 1.0 / 9},
+		{"one flooding account", false, waiters{1, length}, waiters{1, length}, 0.5},
+		{"many addresses", false, waiters{1, length}, waiters{length, length}, 0.5},
+		{"no request waits", false, waiters{}, waiters{1, length}, 1},
+	} {
+		gate := newGate(2)
+		if gate.cpu.meanDelay = targetDelay; !test.hasCredit {
+			gate.handshakeCredit = 0
+		}
+		const tickCount = 100
+		requestCount, handshakeCount := runTicks(gate, tickCount, targetDelay, test.requests, test.handshakes)
+		total := requestCount + handshakeCount
+		if share := float64(handshakeCount) / float64(total); total != tickCount*initialCPUBudget || math.Abs(share-test.expectedShare) > 0.01 {
+			t.Errorf("%s: handshakes got %.3f of %d admissions, expected %.3f of %d", test.name, share, total, test.expectedShare, tickCount*initialCPUBudget)
+		}
+	}
+}
+
+// Refusals that saturate the CPU must not reduce the admissions to the minimum.
+func TestRefusalsKeepAShareOfAdmissions(t *testing.T) {
+	gate := newGate(1)
+	runTicks(gate, 10, time.Second, waiters{}, waiters{})
+	if gate.cpu.tokens != minBudget {
+		t.Fatalf("%d tokens after late ticks, expected %d", gate.cpu.tokens, minBudget)
+	}
+	const expected = 100
+	for range expected * maxRefusalsPerAdmission {
+		gate.requests.push(0, 0)
+	}
+	if gate.grantBudgets(time.Second); gate.cpu.tokens != expected {
+		t.Errorf("%d tokens, expected %d", gate.cpu.tokens, expected)
 	}
 }
 
@@ -116,9 +191,9 @@ func TestStaleBucketServesItsNewestWaiter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var queue fairQueue
 		first, second, third := queue.push(0, 3), queue.push(0, 3), queue.push(0, 3)
-		queue.grantTokens(1)
+		queue.admitNext(time.Now())
 		time.Sleep(staleAge + time.Millisecond)
-		queue.grantTokens(1)
+		queue.admitNext(time.Now())
 		if len(first) != 1 || len(second) != 0 || len(third) != 1 {
 			t.Errorf("answers = %d, %d, %d, expected 1, 0, 1", len(first), len(second), len(third))
 		}
@@ -136,18 +211,17 @@ func TestWaitingHandshakesShortenTheRequestQueue(t *testing.T) {
 	for range handshakeCount {
 		gate.handshakes.push(0, handshakeCount)
 	}
-	gate.grantBudget(time.Second)
+	for range 10 {
+		gate.cpu.renew(time.Second, 0)
+	}
+	for range 2 {
+		gate.grantBudgets(time.Second)
+	}
 	if gate.requests.length > queueLengthPerCPU/reservedDivisor || len(other) != 1 || !<-other {
 		t.Errorf("%d requests wait, expected at most %d and the other client to be admitted", gate.requests.length, queueLengthPerCPU/reservedDivisor)
 	}
-	if admittedCount := handshakeCount - gate.handshakes.length; admittedCount != handshakesPerRequest*minBudget {
-		t.Errorf("a late tick admitted %d handshakes, expected %d", admittedCount, handshakesPerRequest*minBudget)
-	}
-	waitingCount := gate.handshakes.length
-	gate.ReportCongestion()
-	gate.grantBudget(0)
-	if admittedCount := waitingCount - gate.handshakes.length; admittedCount != minHandshakesPerCPU {
-		t.Errorf("a congested shard left %d handshakes in a tick, expected %d", admittedCount, minHandshakesPerCPU)
+	if admittedCount := handshakeCount - gate.handshakes.length; admittedCount != 2*maxHandshakeRun {
+		t.Errorf("two late ticks admitted %d handshakes, expected %d", admittedCount, 2*maxHandshakeRun)
 	}
 }
 
@@ -171,17 +245,15 @@ func TestPoolReservesHalfForOtherClients(t *testing.T) {
 	}
 }
 
-func TestProbeReturnsWhileOpenAndAfterClose(t *testing.T) {
-	probe, err := NewProbe()
-	if err != nil {
-		t.Fatal(err)
-	}
-	probe.WaitForCPU()
-	if err := probe.Close(); err != nil {
-		t.Fatal(err)
-	}
-	probe.WaitForCPU()
-	if _, open := <-probe.received; open {
-		t.Error("the probe's goroutine is still running")
-	}
+func TestPoolWaitsForAReleasedSlotUntilTheTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := NewPool(1)
+		held, _ := pool.Acquire("first")
+		time.AfterFunc(1500*time.Millisecond, held.Release)
+		for _, expected := range []bool{false, true} {
+			if _, ok := pool.AcquireWithin("second", time.Second); ok != expected {
+				t.Errorf("AcquireWithin = %t, expected %t", ok, expected)
+			}
+		}
+	})
 }

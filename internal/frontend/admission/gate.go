@@ -17,90 +17,109 @@ const (
 	maxHandshakeWait = 10 * time.Second
 
 	tickInterval = 10 * time.Millisecond
-	// A tick that is later than targetDelay shows that requests queue for the CPU. An order passes
-	// through that queue about ten times.
-	targetDelay = 50 * time.Millisecond
-
-	// The budget is the number of requests that are admitted per tick.
-	minBudget = 4
-	// The initial budget is admitted before any delay is known, so it does not grow with the CPU count.
-	initialBudget = 32
-	// A decrease is in proportion to the delay, within these bounds.
-	minDecreaseFactor, maxDecreaseFactor = 0.5, 0.85
-	increaseFactor                       = 1.05
-
-	// More handshakes than requests are admitted, so that some new connections get a refusal and
-	// carry their client's next request. The minimum applies when a shard has lowered the budget and
-	// the CPU has time; it is more than a saturated CPU can do.
-	handshakesPerRequest = 2
-	minHandshakesPerCPU  = 16
 
 	// A waiting request occupies an HTTP/1.1 connection, so its client opens another one, whose
-	// handshake costs half as much as an order. The queue therefore holds under a second of work.
+	// handshake costs as much as an order. The queue therefore holds under a second of work.
 	queueLengthPerCPU, maxQueueLength = 512, 4096
 	// Waiting handshakes count against that length, but leave 1/reservedDivisor of it to requests.
 	reservedDivisor = 8
 	// maxHandshakeQueueLength exceeds the connections that arrive during a leader election.
 	maxHandshakeQueueLength = 32768
+
+	// A burst of handshakes gets maxHandshakeRun turns for each of a request: pooled clients stop
+	// opening connections only once some of them carry refusals.
+	handshakeBurstPerCPU, maxHandshakeRun = 2048, 3
+	// After the burst, an admitted request earns handshakes at least this fraction of a turn.
+	minHandshakeShare = 1.0 / 8
+
+	// A refusal costs about a twentieth of an order. Admitting one request for this many keeps half of
+	// the CPU for orders under any flood.
+	maxRefusalsPerAdmission = 16
 )
 
 // Gate limits the rate of new requests and TLS handshakes to what the process and the shards can
 // finish, and divides it evenly between the clients that are waiting. It is safe for concurrent use.
 type Gate struct {
-	queueLength, minHandshakeBudget int
-	wake                            chan struct{}
+	queueLength        int
+	maxHandshakeCredit float64
+	wake               chan struct{}
 
-	mutex                sync.Mutex
-	budget               float64
-	debt                 int // tokens that Charge has taken from later ticks
-	congested            bool
+	mutex sync.Mutex
+	// A handshake takes a token of cpu, and a request one of each. Nobody waits while theirs are left.
+	cpu                  cpuBudget
+	backend              backendBudget
 	requests, handshakes fairQueue
+	// handshakeCredit is the number of handshakes that may go ahead of waiting requests.
+	handshakeCredit float64
+	handshakeRun    int // handshakes admitted since the last request
 }
 
 // NewGate returns a gate, which needs a call of Run.
 func NewGate() *Gate { return newGate(runtime.GOMAXPROCS(0)) }
 
 func newGate(cpuCount int) *Gate {
+	burst := float64(handshakeBurstPerCPU * cpuCount)
 	g := &Gate{
-		queueLength: min(queueLengthPerCPU*cpuCount, maxQueueLength), minHandshakeBudget: minHandshakesPerCPU * cpuCount,
-		wake: make(chan struct{}, 1), budget: initialBudget,
+		queueLength: min(queueLengthPerCPU*cpuCount, maxQueueLength), wake: make(chan struct{}, 1),
+		maxHandshakeCredit: burst, handshakeCredit: burst,
 	}
+	g.cpu.budget, g.backend.budget = newBudget(initialCPUBudget), newBudget(initialBackendBudget)
 	g.requests.seed, g.handshakes.seed = maphash.MakeSeed(), maphash.MakeSeed()
-	g.requests.tokens, g.handshakes.tokens = initialBudget, handshakesPerRequest*initialBudget
 	return g
 }
 
 // AdmitRequest reports, within about 2 s, whether a request of client may start new work.
 func (g *Gate) AdmitRequest(client string) bool {
 	g.mutex.Lock()
-	return g.unlockAndWait(&g.requests, client, g.getRequestQueueLength())
+	g.scheduleTick()
+	if g.cpu.tokens <= 0 || g.backend.tokens <= 0 {
+		return g.unlockAndWait(&g.requests, client, g.getRequestQueueLength())
+	}
+	g.payForRequest()
+	g.mutex.Unlock()
+	return true
 }
 
 // AdmitHandshake reports, within about 10 s, whether a TLS handshake of client may start.
 func (g *Gate) AdmitHandshake(client string) bool {
 	g.mutex.Lock()
-	return g.unlockAndWait(&g.handshakes, client, maxHandshakeQueueLength)
+	g.scheduleTick()
+	if g.cpu.tokens <= 0 {
+		return g.unlockAndWait(&g.handshakes, client, maxHandshakeQueueLength)
+	}
+	g.cpu.tokens--
+	g.mutex.Unlock()
+	return true
 }
 
 func (g *Gate) getRequestQueueLength() int {
 	return max(g.queueLength-g.handshakes.length, g.queueLength/reservedDivisor)
 }
 
-func (g *Gate) unlockAndWait(queue *fairQueue, client string, maxLength int) bool {
-	if float64(queue.tokens) <= g.budget/2 {
+// scheduleTick wakes Run once half of a budget is used.
+func (g *Gate) scheduleTick() {
+	if g.cpu.isHalfUsed() || g.backend.isHalfUsed() {
 		select {
 		case g.wake <- struct{}{}:
 		default:
 		}
 	}
-	if queue.tokens > 0 {
-		queue.tokens--
-		g.mutex.Unlock()
-		return true
-	}
+}
+
+func (g *Gate) unlockAndWait(queue *fairQueue, client string, maxLength int) bool {
 	admitted := queue.push(queue.selectBucket(client), maxLength)
 	g.mutex.Unlock()
 	return admitted != nil && <-admitted
+}
+
+// payForRequest takes a request's tokens. The credit that it adds gives each client with a waiting
+// handshake as many turns as each with a waiting request, and all of them at most half.
+func (g *Gate) payForRequest() {
+	g.cpu.tokens--
+	g.backend.tokens--
+	share := float64(g.handshakes.countClients()) / float64(max(g.requests.countClients(), 1))
+	g.handshakeCredit = min(g.handshakeCredit+min(max(share, minHandshakeShare), 1), g.maxHandshakeCredit)
+	g.handshakeRun = 0
 }
 
 // Charge counts an admitted request as count further ones, once it is known to start that much work.
@@ -111,19 +130,18 @@ func (g *Gate) Charge(count int) {
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	paid := min(count, g.requests.tokens)
-	g.requests.tokens -= paid
-	g.debt += count - paid
+	g.cpu.tokens -= count
+	g.backend.tokens -= count
 }
 
-// ReportCongestion lowers the rate because a shard or the validations cannot keep up.
+// ReportCongestion lowers the rate of requests because a shard or the validations cannot keep up.
 func (g *Gate) ReportCongestion() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.congested = true
+	g.backend.congested = true
 }
 
-// Run grants a new budget at each tick until ctx ends, and sleeps while the last one is hardly used.
+// Run grants new budgets at each tick until ctx ends, and sleeps while the last ones are hardly used.
 // waitForCPU blocks for as long as a request that arrives now would wait to be read.
 func (g *Gate) Run(ctx context.Context, waitForCPU func()) {
 	for {
@@ -133,48 +151,53 @@ func (g *Gate) Run(ctx context.Context, waitForCPU func()) {
 			return
 		case <-g.wake:
 		}
-		for waiting := true; waiting && ctx.Err() == nil; {
+		for busy := true; busy && ctx.Err() == nil; {
 			startTime := time.Now()
 			time.Sleep(tickInterval)
 			waitForCPU()
-			waiting = g.grantBudget(time.Since(startTime) - tickInterval)
+			busy = g.grantBudgets(time.Since(startTime) - tickInterval)
 		}
 	}
 }
 
-// grantBudget adjusts the budget to delay, spends it, and reports whether waiters or debt remain.
-func (g *Gate) grantBudget(delay time.Duration) bool {
+// grantBudgets renews the budgets after a tick that was late by delay, spends them on the waiters,
+// and reports whether one is used up.
+func (g *Gate) grantBudgets(delay time.Duration) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	switch {
-	case delay > targetDelay || g.congested:
-		factor := min(max(float64(targetDelay)/float64(max(delay, 1)), minDecreaseFactor), maxDecreaseFactor)
-		// A budget far above the demand would take many ticks to have an effect.
-		g.budget = max(min(g.budget*factor, 2*(g.budget-float64(g.requests.tokens))), minBudget)
-	case g.requests.length+g.handshakes.length > 0:
-		g.budget = g.budget*increaseFactor + 1
-	}
-	g.congested = false
-
+	g.cpu.renew(delay, g.requests.takeRefusalCount()/maxRefusalsPerAdmission)
+	g.backend.renew()
 	g.handshakes.refuseExcess(maxHandshakeWait, maxHandshakeQueueLength)
-	handshakeBudget := handshakesPerRequest * int(g.budget)
-	if delay < tickInterval {
-		handshakeBudget = max(handshakeBudget, g.minHandshakeBudget)
-	}
-	g.handshakes.grantTokens(handshakeBudget)
+	g.admitWaiters(time.Now())
 	g.requests.refuseExcess(maxRequestWait, g.getRequestQueueLength())
-	paid := min(g.debt, int(g.budget))
-	g.debt -= paid
-	g.requests.grantTokens(int(g.budget) - paid)
-	return g.requests.length+g.handshakes.length+g.debt > 0
+	return g.cpu.tokens <= 0 || g.backend.tokens <= 0
+}
+
+func (g *Gate) admitWaiters(now time.Time) {
+	for g.cpu.tokens > 0 {
+		hasRequest, hasHandshake := g.requests.length > 0 && g.backend.tokens > 0, g.handshakes.length > 0
+		switch {
+		case hasRequest && (!hasHandshake || g.handshakeCredit < 1 || g.handshakeRun >= maxHandshakeRun):
+			g.payForRequest()
+			g.requests.admitNext(now)
+		case hasHandshake:
+			if hasRequest {
+				g.handshakeCredit--
+				g.handshakeRun++
+			}
+			g.cpu.tokens--
+			g.handshakes.admitNext(now)
+		default:
+			return
+		}
+	}
 }
 
 // stop refuses all waiters and admits all later arrivals, which then meet the closed frontend.
 func (g *Gate) stop() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	for _, queue := range []*fairQueue{&g.requests, &g.handshakes} {
-		queue.refuseExcess(0, 0)
-		queue.tokens = math.MaxInt
-	}
+	g.requests.refuseExcess(0, 0)
+	g.handshakes.refuseExcess(0, 0)
+	g.cpu.tokens, g.backend.tokens = math.MaxInt, math.MaxInt
 }

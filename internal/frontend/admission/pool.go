@@ -3,12 +3,14 @@ package admission
 import (
 	"hash/maphash"
 	"sync/atomic"
+	"time"
 )
 
 const (
 	counterCount = 4096
 	// Once half of a pool is taken, a client that holds 1/shareDivisor of it gets no more.
 	shareDivisor = 64
+	retryDelay   = 50 * time.Millisecond
 )
 
 // Pool bounds a number of concurrent operations so that no client can exhaust it. It is safe for
@@ -35,6 +37,16 @@ func (p *Pool) Acquire(client string) (slot Slot, ok bool) {
 		return Slot{}, false
 	}
 	return slot, true
+}
+
+// AcquireWithin waits up to timeout for a slot. It polls, because a released slot is not open to
+// every waiting client.
+func (p *Pool) AcquireWithin(client string, timeout time.Duration) (slot Slot, ok bool) {
+	for slot, ok = p.Acquire(client); !ok && timeout > 0; timeout -= retryDelay {
+		time.Sleep(retryDelay)
+		slot, ok = p.Acquire(client)
+	}
+	return slot, ok
 }
 
 // Release returns the slot. It must be called once.

@@ -26,18 +26,27 @@ type fairQueue struct {
 	active  list.List // indexes of the non-empty buckets, in serving order
 	length  int
 	longest int // a bucket that is close to the longest
-	// tokens is the number of admissions left in this tick. It is positive only while length is 0.
-	tokens int
+	// refusalCount counts the arrivals that found the queue full.
+	refusalCount int
 }
 
 func (q *fairQueue) selectBucket(client string) int {
 	return int(maphash.String(q.seed, client) % bucketCount)
 }
 
+func (q *fairQueue) countClients() int { return q.active.Len() }
+
+// takeRefusalCount returns refusalCount and resets it.
+func (q *fairQueue) takeRefusalCount() (count int) {
+	count, q.refusalCount = q.refusalCount, 0
+	return count
+}
+
 // push returns nil if the waiter is refused at once. At maxLength it displaces the newest waiter
 // of a longer bucket, so a flooding client only loses its own requests.
 func (q *fairQueue) push(index, maxLength int) chan bool {
 	if q.length >= maxLength {
+		q.refusalCount++
 		if len(q.buckets[q.longest]) <= len(q.buckets[index])+1 {
 			return nil
 		}
@@ -55,17 +64,14 @@ func (q *fairQueue) push(index, maxLength int) chan bool {
 	return added.admitted
 }
 
-// grantTokens replaces the tokens, and spends them on the waiters.
-func (q *fairQueue) grantTokens(count int) {
-	cutoff := time.Now().Add(-staleAge)
-	for q.tokens = count; q.tokens > 0 && q.length > 0; q.tokens-- {
-		element := q.active.Front()
-		q.active.MoveToBack(element)
-		if index := element.Value.(int); len(q.buckets[index]) > 1 && q.buckets[index][0].startTime.Before(cutoff) {
-			q.answerNewest(index, true)
-		} else {
-			q.answerOldest(element, true)
-		}
+// admitNext admits one waiter of the bucket whose turn it is. The queue must not be empty.
+func (q *fairQueue) admitNext(now time.Time) {
+	element := q.active.Front()
+	q.active.MoveToBack(element)
+	if index := element.Value.(int); len(q.buckets[index]) > 1 && now.Sub(q.buckets[index][0].startTime) > staleAge {
+		q.answerNewest(index, true)
+	} else {
+		q.answerOldest(element, true)
 	}
 }
 

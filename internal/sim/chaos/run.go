@@ -44,7 +44,7 @@ type Config struct {
 	// Workload.Seed also determines the targets of the faults.
 	Workload load.Workload
 	Script   Script
-	// Demand, if not nil, replaces the rates of Workload and turns off its retries.
+	// Demand, if not nil, replaces the rates of Workload. An overload also turns off its retries.
 	Demand *Demand
 	// Procedure, if not nil, runs after Script while the load continues. It may call runtime.Goexit, as a test does.
 	Procedure func(*Controls)
@@ -58,6 +58,9 @@ type Demand struct {
 	Ordinary, Flood  float64
 	CapacityDuration time.Duration
 }
+
+// isOverload accepts a nil d.
+func (d *Demand) isOverload() bool { return d != nil && d.Ordinary+d.Flood > 1 }
 
 // Result describes a run.
 type Result struct {
@@ -151,7 +154,7 @@ func (r *runner) recordHistory(ctx context.Context) (err error) {
 	defer progress.Close()
 	config := load.Config{Workload: r.config.Workload, Progress: progress}
 	config.FillFromEndpoints(r.Endpoints)
-	config.Duration, config.Retry = maxRunTime, config.Retry && r.config.Demand == nil
+	config.Duration, config.Retry = maxRunTime, config.Retry && !r.config.Demand.isOverload()
 	if config.History, err = history.Create(r.getHistoryDirectory(), clientPartition); err != nil {
 		return err
 	}
@@ -169,15 +172,12 @@ func (r *runner) recordHistory(ctx context.Context) (err error) {
 		return err
 	}
 	if r.config.Demand != nil {
-		// The check promises no latency during a fault.
-		overload := history.Fault{Kind: "overload", Start: r.faults.Now()}
-		defer func() {
-			overload.End = r.faults.Now()
-			r.faults.Write(history.Record{Fault: &overload})
-		}()
 		if err := r.applyDemand(ctx, generator); err != nil {
 			return err
 		}
+	}
+	if r.config.Demand.isOverload() {
+		defer r.recordOverload(r.faults.Now())
 	}
 
 	loadCtx, stopLoad := context.WithCancel(ctx)
@@ -207,6 +207,7 @@ func (r *runner) recordHistory(ctx context.Context) (err error) {
 }
 
 func (r *runner) applyDemand(ctx context.Context, generator *load.Generator) (err error) {
+	defer r.recordOverload(r.faults.Now())
 	demand := r.config.Demand
 	if r.result.Capacity, err = generator.MeasureCapacity(ctx, demand.CapacityDuration); err != nil {
 		return err
@@ -214,6 +215,11 @@ func (r *runner) applyDemand(ctx context.Context, generator *load.Generator) (er
 	fmt.Fprintf(r.config.Output, "The capacity is %.0f certificates/s\n", r.result.Capacity)
 	generator.SetRates(demand.Ordinary*r.result.Capacity, demand.Flood*r.result.Capacity)
 	return nil
+}
+
+// recordOverload writes a fault that ends now, during which the check promises no latency.
+func (r *runner) recordOverload(start history.Time) {
+	r.faults.Write(history.Record{Fault: &history.Fault{Kind: "overload", Start: start, End: r.faults.Now()}})
 }
 
 func (r *runner) runScript(ctx context.Context) error {

@@ -109,10 +109,17 @@ func NewScenario(name string, options ScenarioOptions) (Scenario, error) {
 	script, err := ParseScript(writer.String())
 	scenario := Scenario{Script: script, DevFlags: definition.devFlags, criteria: definition.criteria}
 	if demand, found := listDemands()[name]; found {
-		demand.CapacityDuration = chooseVersion(writer, 30*time.Second, 8*time.Second)
-		scenario.Demand = &demand
+		scenario.SetDemand(demand, options.Short)
 	}
 	return scenario, err
+}
+
+// SetDemand makes a run measure the capacity first, for a shorter time if short is set.
+func (s *Scenario) SetDemand(demand Demand, short bool) {
+	if demand.CapacityDuration = 30 * time.Second; short {
+		demand.CapacityDuration = 8 * time.Second
+	}
+	s.Demand = &demand
 }
 
 func writeNoFaults(w *scriptWriter) { fmt.Fprintln(w, "sleep", chooseVersion(w, "1m", "4s")) }

@@ -1,4 +1,4 @@
-package admission
+package parallelism
 
 import (
 	"errors"
