@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -13,6 +14,7 @@ import (
 	"heliotrope.example/mtca/internal/connectionlimit"
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/exclusive"
+	"heliotrope.example/mtca/internal/publichttp"
 )
 
 const (
@@ -94,26 +96,42 @@ func (n *node) newHTTPServer(handler http.Handler) *http.Server {
 }
 
 // servePublic serves handler on the public listener, with TLS if the node has a public certificate, until the role
-// has drained. Deadlines for responses and long uploads are the handler's job. Connections get half of the file
-// descriptors, because the log cannot be written or read without the rest.
+// has drained. Deadlines for responses and long uploads are the handler's job.
 func (n *node) servePublic(handler http.Handler) {
-	n.publicServer = n.newHTTPServer(handler)
-	n.publicServer.TLSConfig, n.publicServer.ReadTimeout = n.newPublicTLSConfig(), publicReadTimeout
-	connectionlimit.TrackRequests(n.publicServer)
-	listener := connectionlimit.NewListener(n.publicListener, countFileDescriptors()/2)
+	server, listener := n.newHTTPServer(handler), n.limitPublicListener()
+	server.TLSConfig, server.ReadTimeout = n.newPublicTLSConfig(), publicReadTimeout
+	connectionlimit.TrackRequests(server)
+	n.shutDownPublic = func(ctx context.Context) error { return errors.Join(server.Shutdown(ctx), server.Close()) }
 	n.runServer("public", func() error {
 		if n.keys.publicCertificate == nil {
-			return n.publicServer.Serve(listener)
+			return server.Serve(listener)
 		}
-		return n.publicServer.ServeTLS(listener, "", "")
+		return server.ServeTLS(listener, "", "")
 	})
+}
+
+// serveReadOnly is servePublic with a faster server, unless clients can negotiate HTTP/2.
+func (n *node) serveReadOnly(handler publichttp.Handler) {
+	if n.keys.publicCertificate != nil {
+		n.servePublic(handler)
+		return
+	}
+	server := publichttp.NewServer(n.limitPublicListener(), handler, n.logger)
+	n.shutDownPublic = server.Shutdown
+	n.runServer("public", server.Serve)
+}
+
+// limitPublicListener gives connections half of the file descriptors, because the log cannot be written or read
+// without the rest.
+func (n *node) limitPublicListener() *connectionlimit.Listener {
+	return connectionlimit.NewListener(n.publicListener, countFileDescriptors()/2)
 }
 
 func (n *node) stopPublic(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, publicShutdownTimeout)
 	defer cancel()
-	if n.publicServer.Shutdown(ctx) != nil {
-		n.publicServer.Close()
+	if err := n.shutDownPublic(ctx); err != nil {
+		n.logger.Debug("public requests were interrupted", "error", err)
 	}
 }
 

@@ -51,7 +51,7 @@ type node struct {
 	statusListener   net.Listener
 	internalListener net.Listener
 	internalServer   *rpc.Server
-	publicServer     *http.Server // set by servePublic
+	shutDownPublic   func(context.Context) error // set by servePublic and serveReadOnly
 	peers            peerSet
 	failures         chan error
 	stopMaintenance  func() // set by startMaintenance
@@ -181,7 +181,7 @@ func (n *node) drain(started *role) {
 	if started.drain != nil {
 		started.drain(ctx)
 	}
-	if n.publicServer != nil {
+	if n.shutDownPublic != nil {
 		n.stopPublic(ctx)
 	}
 }

@@ -22,7 +22,7 @@ func (n *node) startReader() (*role, error) {
 		return nil, err
 	}
 	n.startMaintenance(func() []maintenance.Log { return n.listMaintainedLogs(server.Store()) })
-	n.servePublic(server)
+	n.serveReadOnly(server.Serve)
 	return &role{
 		getStatus: func() nodeapi.RoleStatus {
 			status := server.Status()

@@ -9,6 +9,7 @@ import (
 
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/publichttp"
 	"heliotrope.example/mtca/internal/reader/landmarkproof"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/tilestore/tilehttp"
@@ -21,109 +22,69 @@ const (
 	cacheCheckpoint  = "public, max-age=1"
 	cacheMutable     = "public, max-age=5"
 	cacheCertificate = "public, max-age=86400"
-	cacheNever       = "no-store"
-	// writeTimeout bounds how long a slow client holds a response.
-	writeTimeout = time.Minute
 	// sealedSizeTimeout keeps requests from accumulating while the sequencer is unreachable.
 	sealedSizeTimeout = 3 * time.Second
 )
 
-func (r *Reader) ServeHTTP(w http.ResponseWriter, request *http.Request) {
-	r.handler.ServeHTTP(w, request)
-}
-
-// newHandler routes the paths of mtc-tlog, "Serving Issuance Logs", and those of docs/log.md.
-func (r *Reader) newHandler() http.Handler {
-	mux := http.NewServeMux()
-	mux.HandleFunc("GET /{log}/checkpoint", r.handleLog(serveCheckpoint))
-	mux.HandleFunc("GET /{log}/tile/", r.handleLog(serveTile))
-	mux.HandleFunc("GET /{log}"+tilehttp.ConsistencyPathPrefix, r.handleLog(serveTile))
-	mux.HandleFunc("GET /{log}/landmarks", r.handleLog(r.serveLandmarks))
-	mux.HandleFunc("GET /{log}"+landmarkproof.PathPrefix, r.handleLog(serveLandmarkProof))
-	mux.HandleFunc("GET /{log}/revoked-ranges", r.serveRevokedRanges)
-	mux.HandleFunc("GET /{log}/sealed-size", r.serveSealedSize)
-	mux.HandleFunc("GET /revoked-ranges", r.serveRevokedRanges)
-	mux.HandleFunc("GET /ca.der", func(w http.ResponseWriter, _ *http.Request) {
-		writeResponse(w, "application/pkix-cert", cacheCertificate, r.config.CACertificate)
-	})
-	// The CRL paths have their own mux, because ServeMux finds them ambiguous with those of a log.
-	root := http.NewServeMux()
-	root.Handle("/", mux)
-	root.HandleFunc("GET /crl/{name}", r.serveCRL)
-	return root
-}
-
-func writeResponse(w http.ResponseWriter, contentType, cacheControl string, body []byte) {
-	header := w.Header()
-	header.Set("Content-Type", contentType)
-	header.Set("Content-Length", strconv.Itoa(len(body)))
-	header.Set("Cache-Control", cacheControl)
-	header.Set("Access-Control-Allow-Origin", "*")
-	// A ResponseWriter without a connection has no deadline, and a client that left needs no reply.
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout))
-	_, _ = w.Write(body)
-}
-
-func writeError(w http.ResponseWriter, status int, message string) {
-	w.Header().Set("Cache-Control", cacheNever)
-	w.Header().Set("Access-Control-Allow-Origin", "*")
-	if status == http.StatusServiceUnavailable {
-		w.Header().Set("Retry-After", "1")
+// Serve is the publichttp.Handler of the CA prefix URL. It routes the paths of mtc-tlog, "Serving
+// Issuance Logs", and those of docs/log.md.
+func (r *Reader) Serve(request publichttp.Request) publichttp.Response {
+	switch name, isCRL := strings.CutPrefix(request.Path, "/crl/"); {
+	case isCRL:
+		return r.serveCRL(name)
+	case request.Path == "/ca.der":
+		return publichttp.NewResponse("application/pkix-cert", cacheCertificate, r.config.CACertificate)
+	case request.Path == "/revoked-ranges":
+		return r.serveRevokedRanges()
 	}
-	http.Error(w, message, status)
-}
-
-// parseLogNumber answers 404 and returns 0 unless the path names a log that the CA may use.
-func (r *Reader) parseLogNumber(w http.ResponseWriter, request *http.Request) uint16 {
-	number, err := mtc.ParseDecimal(request.PathValue("log"))
-	if last := r.ca.MaxSerial.LogNumber(); err != nil || number == 0 || number > uint64(last) {
-		writeError(w, http.StatusNotFound, "the path does not start with a log number from 1 to "+strconv.Itoa(int(last)))
-		return 0
+	digits, _, hasResource := strings.Cut(strings.TrimPrefix(request.Path, "/"), "/")
+	number, err := mtc.ParseDecimal(digits)
+	if last := r.ca.MaxSerial.LogNumber(); !hasResource || err != nil || number == 0 || number > uint64(last) {
+		return publichttp.NewError(http.StatusNotFound, "the path does not start with a log number from 1 to "+strconv.Itoa(int(last)))
 	}
-	return uint16(number)
+	request.Path = request.Path[1+len(digits):]
+	return r.serveLog(uint16(number), request)
 }
 
-// getReadyView answers 503 and returns nil while the reader is below its floor.
-func (r *Reader) getReadyView(w http.ResponseWriter) *view {
-	if current := r.view.Load(); current.ready {
-		return current
+// serveLog serves the paths below the prefix URL of a log number that the CA may use.
+func (r *Reader) serveLog(logNumber uint16, request publichttp.Request) publichttp.Response {
+	current, path := r.view.Load(), request.Path
+	switch {
+	case path == "/sealed-size":
+		return r.serveSealedSize(logNumber)
+	case path == "/revoked-ranges":
+		return r.serveRevokedRanges()
+	case !current.ready:
+		return newCatchingUpError()
+	case int(logNumber) > len(current.logs):
+		return publichttp.NewError(http.StatusNotFound, "this log number is not in use yet")
 	}
-	writeError(w, http.StatusServiceUnavailable, "the reader is catching up")
-	return nil
-}
-
-// handleLog resolves the log of a request.
-func (r *Reader) handleLog(serve func(http.ResponseWriter, *http.Request, *view, *publishedLog)) http.HandlerFunc {
-	return func(w http.ResponseWriter, request *http.Request) {
-		number := r.parseLogNumber(w, request)
-		if number == 0 {
-			return
-		}
-		if current := r.getReadyView(w); current != nil && int(number) > len(current.logs) {
-			writeError(w, http.StatusNotFound, "this log number is not in use yet")
-		} else if current != nil {
-			serve(w, request, current, current.logs[number-1])
-		}
+	switch log := current.logs[logNumber-1]; {
+	case path == "/checkpoint":
+		return serveCheckpoint(&current.head.Logs[logNumber-1])
+	case path == "/landmarks":
+		return r.serveLandmarks(current, log)
+	case strings.HasPrefix(path, "/tile/"), strings.HasPrefix(path, tilehttp.ConsistencyPathPrefix):
+		return log.tileHandler(request)
+	case strings.HasPrefix(path, landmarkproof.PathPrefix):
+		return log.proofHandler(request)
 	}
+	return publichttp.NewError(http.StatusNotFound, "the log has no such resource")
 }
 
-func serveCheckpoint(w http.ResponseWriter, _ *http.Request, v *view, log *publishedLog) {
-	if head := v.head.Logs[log.Number-1]; head.Size > 0 {
-		writeResponse(w, contentTypeText, cacheCheckpoint, head.Checkpoint)
-		return
+// newCatchingUpError returns the response of a reader that is below its floor.
+func newCatchingUpError() publichttp.Response {
+	return publichttp.NewError(http.StatusServiceUnavailable, "the reader is catching up")
+}
+
+func serveCheckpoint(head *sequencerapi.LogHead) publichttp.Response {
+	if head.Size == 0 {
+		return publichttp.NewError(http.StatusNotFound, "the log has no checkpoint yet")
 	}
-	writeError(w, http.StatusNotFound, "the log has no checkpoint yet")
+	return publichttp.NewResponse(contentTypeText, cacheCheckpoint, head.Checkpoint)
 }
 
-func serveTile(w http.ResponseWriter, request *http.Request, _ *view, log *publishedLog) {
-	http.StripPrefix("/"+request.PathValue("log"), log.tileHandler).ServeHTTP(w, request)
-}
-
-func serveLandmarkProof(w http.ResponseWriter, request *http.Request, _ *view, log *publishedLog) {
-	http.StripPrefix("/"+request.PathValue("log"), log.proofHandler).ServeHTTP(w, request)
-}
-
-func (r *Reader) newProofHandler(log *logstore.Log) http.Handler {
+func (r *Reader) newProofHandler(log *logstore.Log) publichttp.Handler {
 	return landmarkproof.NewHandler(log.Tiles, func(number uint64) (size uint64, found bool) {
 		events := &r.view.Load().events
 		if number > events.GetLatestLandmark(log.Number).Number {
@@ -140,7 +101,7 @@ type landmarkDocument struct {
 }
 
 // serveLandmarks lists the active landmarks and the newest expired one (mtc-tlog, "Landmarks").
-func (r *Reader) serveLandmarks(w http.ResponseWriter, _ *http.Request, v *view, log *publishedLog) {
+func (r *Reader) serveLandmarks(v *view, log *publishedLog) publichttp.Response {
 	now := r.config.Loop.Now()
 	first, last := v.events.FindExpiredLandmark(log.Number, now.Unix()).Number, v.events.GetLatestLandmark(log.Number).Number
 	document := log.landmarks.Load()
@@ -153,54 +114,58 @@ func (r *Reader) serveLandmarks(w http.ResponseWriter, _ *http.Request, v *view,
 		document = &landmarkDocument{first, last, mtc.MarshalLandmarks(landmarks, now)}
 		log.landmarks.Store(document)
 	}
-	writeResponse(w, contentTypeText, cacheMutable, document.body)
+	return publichttp.NewResponse(contentTypeText, cacheMutable, document.body)
 }
 
-func (r *Reader) serveRevokedRanges(w http.ResponseWriter, _ *http.Request) {
-	current := r.getReadyView(w)
-	if current == nil {
-		return
-	}
-	var list mtc.RevokedRangeList
-	for _, revoked := range current.events.RevokedRanges {
-		list.Ranges = append(list.Ranges, mtc.SerialRange{Start: revoked.Start, End: revoked.End})
-	}
-	body, err := json.Marshal(list)
-	if err != nil {
-		writeError(w, http.StatusInternalServerError, err.Error())
-		return
-	}
-	writeResponse(w, "application/json", cacheMutable, body)
+// revokedRangeDocument is the cached list of the first rangeCount revoked ranges, which never change.
+type revokedRangeDocument struct {
+	rangeCount int
+	body       []byte
 }
 
-func (r *Reader) serveCRL(w http.ResponseWriter, request *http.Request) {
-	digits, hasSuffix := strings.CutSuffix(request.PathValue("name"), ".crl")
+func (r *Reader) serveRevokedRanges() publichttp.Response {
+	current := r.view.Load()
+	if !current.ready {
+		return newCatchingUpError()
+	}
+	document := r.revokedRanges.Load()
+	if ranges := current.events.RevokedRanges; document == nil || document.rangeCount != len(ranges) {
+		var list mtc.RevokedRangeList
+		for _, revoked := range ranges {
+			list.Ranges = append(list.Ranges, mtc.SerialRange{Start: revoked.Start, End: revoked.End})
+		}
+		body, err := json.Marshal(list)
+		if err != nil {
+			return publichttp.NewError(http.StatusInternalServerError, err.Error())
+		}
+		document = &revokedRangeDocument{len(ranges), body}
+		r.revokedRanges.Store(document)
+	}
+	return publichttp.NewResponse("application/json", cacheMutable, document.body)
+}
+
+func (r *Reader) serveCRL(name string) publichttp.Response {
+	digits, hasSuffix := strings.CutSuffix(name, ".crl")
 	partition, err := mtc.ParseDecimal(digits)
-	switch crls := r.crls.Load(); {
-	case !hasSuffix || err != nil || partition >= sequencerapi.CRLPartitionCount:
-		writeError(w, http.StatusNotFound, "CRLs are named 0.crl to "+strconv.Itoa(sequencerapi.CRLPartitionCount-1)+".crl")
-	case crls == nil:
-		writeError(w, http.StatusServiceUnavailable, "the reader has not received the CRLs yet")
-	default:
-		writeResponse(w, "application/pkix-crl", cacheMutable, crls.partitions[partition])
+	if !hasSuffix || err != nil || partition >= sequencerapi.CRLPartitionCount {
+		return publichttp.NewError(http.StatusNotFound, "CRLs are named 0.crl to "+strconv.Itoa(sequencerapi.CRLPartitionCount-1)+".crl")
 	}
+	crls := r.crls.Load()
+	if crls == nil {
+		return publichttp.NewError(http.StatusServiceUnavailable, "the reader has not received the CRLs yet")
+	}
+	return publichttp.NewResponse("application/pkix-crl", cacheMutable, crls.partitions[partition])
 }
 
 // serveSealedSize gives a restarted mirror its floor. It does not wait for the reader's own floor.
-func (r *Reader) serveSealedSize(w http.ResponseWriter, request *http.Request) {
-	logNumber := r.parseLogNumber(w, request)
-	if logNumber == 0 {
-		return
-	}
+func (r *Reader) serveSealedSize(logNumber uint16) publichttp.Response {
 	query := r.joinSealedSizeQuery(logNumber)
 	select {
 	case <-query.done:
 		if query.err == nil {
-			writeResponse(w, contentTypeText, cacheNever, mirrorapi.MarshalSize(query.reply.Size))
-			return
+			return publichttp.NewResponse(contentTypeText, publichttp.CacheNever, mirrorapi.MarshalSize(query.reply.Size))
 		}
 	case <-time.After(sealedSizeTimeout):
-	case <-request.Context().Done():
 	}
-	writeError(w, http.StatusServiceUnavailable, "the sequencer has no leader that answers")
+	return publichttp.NewError(http.StatusServiceUnavailable, "the sequencer has no leader that answers")
 }

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/http"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -19,6 +18,7 @@ import (
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/longpoll"
+	"heliotrope.example/mtca/internal/publichttp"
 	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
@@ -42,14 +42,13 @@ type Config struct {
 	Registerer    prometheus.Registerer // may be nil
 }
 
-// Reader is the http.Handler of the CA prefix URL. All methods are safe for concurrent use.
+// Reader is a running reader. All methods are safe for concurrent use.
 type Reader struct {
 	config   Config
 	ca       *mtc.CA
 	verifier *mtc.Verifier
 	store    *logstore.Store
 	events   *logstore.EventFile
-	handler  http.Handler
 
 	view        atomic.Pointer[view] // replaced by the follower only
 	revocations revocationTable
@@ -57,6 +56,8 @@ type Reader struct {
 	crlNumber   atomic.Uint64         // the latest that the sequencer has announced
 	failure     atomic.Pointer[error] // of the follower's last step; nil after a success
 	sealedSizes sealedSizeQueries
+
+	revokedRanges atomic.Pointer[revokedRangeDocument]
 
 	// Proofs for issuance have their own queue and workers, so that no other request delays them.
 	proofWaiters, lookupWaiters, keyWaiters *longpoll.Queue
@@ -81,8 +82,8 @@ type view struct {
 // publishedLog holds the per-log state of the HTTP endpoints.
 type publishedLog struct {
 	*logstore.Log
-	tileHandler  http.Handler
-	proofHandler http.Handler
+	tileHandler  publichttp.Handler
+	proofHandler publichttp.Handler
 	landmarks    atomic.Pointer[landmarkDocument]
 }
 
@@ -116,7 +117,6 @@ func Start(config Config) (r *Reader, err error) {
 		return nil, errors.Join(err, r.store.Close())
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
-	r.handler = r.newHandler()
 	r.registerHandlers(config.Mux)
 	r.registerMetrics()
 	r.goroutines.Go(r.followSequencer)

@@ -114,11 +114,10 @@ func (r tileReader) ReadTiles(tiles []tlog.Tile) ([][]byte, error) {
 	data := make([][]byte, len(tiles))
 	for i, tile := range tiles {
 		start := uint64(tile.N) * tilestore.TileWidth
-		hashes, err := r.store.ReadTileHashes(tile.L, start, start+uint64(tile.W))
-		if err != nil {
+		var err error
+		if data[i], err = r.store.ReadTileHashes(tile.L, start, start+uint64(tile.W)); err != nil {
 			return nil, err
 		}
-		data[i] = tilestore.AppendHashes(make([]byte, 0, tile.W*mtc.HashSize), hashes)
 	}
 	return data, nil
 }

@@ -121,6 +121,20 @@ func TestDamagedSegmentIsDetectedAndRepaired(t *testing.T) {
 	}
 }
 
+func TestSegmentOfAnotherLogYieldsNoTile(t *testing.T) {
+	fs, otherFS, otherLog := vfs.NewMem(), vfs.NewMem(), newReferenceLog(2*testSegmentSize)
+	createStore(t, getTestOptions(fs), otherLog)
+	shifted := otherLog.entries[1:]
+	other := openStore(t, getTestOptions(otherFS))
+	testutil.RequireNoError(t, errors.Join(other.Append(0, shifted, HashEntries(shifted)), other.Sync()))
+	writeTestFile(t, fs, getSegmentPath(0), readTestFile(t, otherFS, getSegmentPath(0)))
+	for tileLevel := range 2 {
+		if _, err := openStore(t, getTestOptions(fs)).ReadTileHashes(tileLevel, 0, 1); !errors.Is(err, ErrCorrupt) {
+			t.Errorf("tile level %d: error is %v, expected ErrCorrupt", tileLevel, err)
+		}
+	}
+}
+
 func TestRepairRejectsOtherEntries(t *testing.T) {
 	log := newReferenceLog(2 * testSegmentSize)
 	store := createStore(t, getTestOptions(vfs.NewMem()), log)

@@ -74,7 +74,7 @@ func (l *referenceLog) compare(store *Store) error {
 		if err != nil {
 			return err
 		}
-		if !slices.Equal(hashes, l.levels[level][start>>level:size>>level]) {
+		if !bytes.Equal(hashes, AppendHashes(nil, l.levels[level][start>>level:size>>level])) {
 			return fmt.Errorf("hashes of level %d differ at size %d", level, size)
 		}
 	}

@@ -9,11 +9,13 @@ import (
 
 // ReadLeafHashes returns the leaf hashes of entries [start, end).
 func (s *Store) ReadLeafHashes(start, end uint64) ([]mtc.Hash, error) {
-	return s.ReadTileHashes(0, start, end)
+	data, err := s.ReadTileHashes(0, start, end)
+	return mtc.AppendHashes(nil, data), err
 }
 
-// ReadTileHashes returns hashes [start, end) of a tile level, which is tree level 8*tileLevel.
-func (s *Store) ReadTileHashes(tileLevel int, start, end uint64) ([]mtc.Hash, error) {
+// ReadTileHashes returns the concatenation of hashes [start, end) of a tile level, which is tree
+// level 8*tileLevel.
+func (s *Store) ReadTileHashes(tileLevel int, start, end uint64) ([]byte, error) {
 	level := tileLevel * TileHeight
 	if err := s.checkRange(level, start, end); err != nil || start == end {
 		return nil, err
@@ -21,12 +23,12 @@ func (s *Store) ReadTileHashes(tileLevel int, start, end uint64) ([]mtc.Hash, er
 	if level >= s.height {
 		s.mutex.RLock()
 		defer s.mutex.RUnlock()
-		return append([]mtc.Hash(nil), s.upper.levels[level-s.height][start:end]...), nil
+		return AppendHashes(nil, s.upper.levels[level-s.height][start:end]), nil
 	}
 	if level == 0 {
-		return collectRange(start, end, TileWidth, s.readLeafTile)
+		return collectRange(start*hashSize, end*hashSize, TileWidth*hashSize, s.readLeafTile)
 	}
-	return collectRange(start, end, s.SegmentSize()/TileWidth, s.readTileRoots)
+	return collectRange(start*hashSize, end*hashSize, s.SegmentSize()/TileWidth*hashSize, s.readTileRoots)
 }
 
 // ReadEntries returns entries [start, end). The caller may keep and modify them.
@@ -62,9 +64,9 @@ func (s *Store) checkRange(level int, start, end uint64) error {
 	return nil
 }
 
-// collectRange returns elements [start, end) of a sequence that readChunk gives in chunks of chunkSize.
-func collectRange[T any](start, end, chunkSize uint64, readChunk func(chunkIndex uint64) ([]T, error)) ([]T, error) {
-	result := make([]T, 0, min(end-start, 1<<DefaultSegmentHeight))
+// collectRange returns elements [start, end) of a sequence that readChunk gives in chunks of
+// chunkSize. The result may alias a chunk.
+func collectRange[T any](start, end, chunkSize uint64, readChunk func(chunkIndex uint64) ([]T, error)) (result []T, err error) {
 	for start < end {
 		chunk, err := readChunk(start / chunkSize)
 		if err != nil {
@@ -72,7 +74,11 @@ func collectRange[T any](start, end, chunkSize uint64, readChunk func(chunkIndex
 		}
 		offset := start % chunkSize
 		count := min(end-start, chunkSize-offset)
-		result = append(result, chunk[offset:offset+count]...)
+		if chunk = chunk[offset : offset+count]; result == nil {
+			result = chunk
+		} else {
+			result = append(result, chunk...)
+		}
 		start += count
 	}
 	return result, nil
@@ -84,8 +90,8 @@ func (s *Store) locateTile(tileIndex uint64) (segmentView, int, error) {
 	return segment, int(tileIndex % (s.SegmentSize() / TileWidth)), err
 }
 
-// readLeafTile returns leaf hashes from the start of a tile to at least its end, or the log's.
-func (s *Store) readLeafTile(tileIndex uint64) ([]mtc.Hash, error) {
+// readLeafTile returns the concatenated leaf hashes of a full or partial tile.
+func (s *Store) readLeafTile(tileIndex uint64) ([]byte, error) {
 	segment, tile, err := s.locateTile(tileIndex)
 	switch {
 	case err != nil:
@@ -93,16 +99,17 @@ func (s *Store) readLeafTile(tileIndex uint64) ([]mtc.Hash, error) {
 	case segment.isSealed:
 		return segment.sealed.readLeafHashes(tile)
 	default:
-		return segment.memory.leaves[tile*TileWidth:], nil
+		leaves := segment.memory.leaves[tile*TileWidth:]
+		return AppendHashes(nil, leaves[:min(len(leaves), TileWidth)]), nil
 	}
 }
 
-func (s *Store) readTileRoots(segmentNumber uint64) ([]mtc.Hash, error) {
+func (s *Store) readTileRoots(segmentNumber uint64) ([]byte, error) {
 	segment, err := s.locateSegment(segmentNumber << s.height)
 	if err == nil && segment.isSealed {
 		return segment.sealed.readTileRoots()
 	}
-	return segment.memory.tileRoots, err
+	return AppendHashes(nil, segment.memory.tileRoots), err
 }
 
 // readTileEntries returns a copy of the entries of a full or partial tile.

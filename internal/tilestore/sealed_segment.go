@@ -64,33 +64,37 @@ func readSegmentRoot(readAt func(uint64, []byte, int64) error, layout segmentLay
 	return hashPerfectTree(tileRoots), nil
 }
 
-// readTileRoots returns the root of each tile.
-func (s sealedSegment) readTileRoots() ([]mtc.Hash, error) {
-	header := make([]byte, s.layout.headerSize())
-	if err := s.readAt(header, 0); err != nil {
+// readTileRoots returns the concatenated roots of the tiles.
+func (s sealedSegment) readTileRoots() ([]byte, error) {
+	// The header's checksum does not depend on the segment's root. That of the adjacent block does,
+	// and shows that the file belongs to this log without 255 hash computations.
+	headerSize := s.layout.headerSize()
+	data := make([]byte, headerSize+leafBlockSize)
+	if err := s.readAt(data, 0); err != nil {
 		return nil, err
 	}
-	tileRoots, ok := parseSegmentHeader(header, s.layout, s.number)
-	if !ok || hashPerfectTree(tileRoots) != s.root {
-		return nil, s.files.reportCorrupt(s.number, "the header fails its checksum or has another root")
+	tileRoots, ok := parseSegmentHeader(data[:headerSize], s.layout, s.number)
+	if !ok {
+		return nil, s.files.reportCorrupt(s.number, "the header fails its checksum")
 	}
-	return mtc.AppendHashes(nil, tileRoots), nil
+	_, err := s.verifyBlock(data[headerSize:], int64(headerSize))
+	return tileRoots, err
 }
 
-// readLeafHashes returns the TileWidth leaf hashes of a tile.
-func (s sealedSegment) readLeafHashes(tile int) ([]mtc.Hash, error) {
+// readLeafHashes returns the TileWidth concatenated leaf hashes of a tile.
+func (s sealedSegment) readLeafHashes(tile int) ([]byte, error) {
 	record, recordOffset := make([]byte, s.layout.tileRecordSize()), s.layout.locateTile(tile)
 	if err := s.readAt(record, int64(recordOffset)); err != nil {
 		return nil, err
 	}
-	hashes := make([]mtc.Hash, 0, TileWidth)
+	hashes := record[:0] // never overtakes the block that is read
 	for block := range blocksPerTile {
 		offset := s.layout.locateLeafBlock(block)
 		contents, err := s.verifyBlock(record[offset:][:leafBlockSize], int64(recordOffset+offset))
 		if err != nil {
 			return nil, err
 		}
-		hashes = mtc.AppendHashes(hashes, contents)
+		hashes = append(hashes, contents...)
 	}
 	return hashes, nil
 }

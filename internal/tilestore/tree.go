@@ -1,6 +1,10 @@
 package tilestore
 
-import "heliotrope.example/mtca/mtc"
+import (
+	"slices"
+
+	"heliotrope.example/mtca/mtc"
+)
 
 const hashSize = mtc.HashSize
 
@@ -50,6 +54,7 @@ func hashPerfectTree(hashes []byte) mtc.Hash {
 
 // AppendHashes appends the concatenation of hashes, the encoding of a tile, to destination.
 func AppendHashes(destination []byte, hashes []mtc.Hash) []byte {
+	destination = slices.Grow(destination, len(hashes)*hashSize)
 	for i := range hashes {
 		destination = append(destination, hashes[i][:]...)
 	}

@@ -22,6 +22,7 @@ import (
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/mirror"
 	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/internal/publichttp"
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/reader"
 	"heliotrope.example/mtca/internal/rpc"
@@ -86,6 +87,7 @@ type process struct {
 	node    *Node
 	mux     *rpc.Mux
 	logger  *slog.Logger
+	reader  *reader.Reader
 	handler http.Handler
 	replica *sequencer.Sequencer
 	stop    func() error
@@ -200,7 +202,7 @@ func (c *Cluster) startReader(p *process) (func() error, error) {
 		Loop: p, Mux: p.mux, Sequencer: rpc.NewGroupCaller(p, p.node.dial(p.node.role, c.Replicas)),
 		Tiles: c.getTileOptions(p), CACertificate: c.CACertificate, Logger: p.logger,
 	})
-	p.handler = server
+	p.reader, p.handler = server, publichttp.Handler(server.Serve)
 	return server.Close, err
 }
 
@@ -266,7 +268,7 @@ func (n *Node) mountDisk() vfs.FS {
 
 // ReaderStatus returns the status of a running reader.
 func (n *Node) ReaderStatus() reader.Status {
-	return n.process.Load().handler.(*reader.Reader).Status()
+	return n.process.Load().reader.Status()
 }
 
 // SetIsolated disconnects the node from all RPCs and from HTTP requests to it, or connects it again.

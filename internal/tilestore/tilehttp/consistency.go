@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 
+	"heliotrope.example/mtca/internal/publichttp"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
@@ -14,16 +15,15 @@ import (
 // It is an extension of this project (journal/snapshot-refresh.md).
 const ConsistencyPathPrefix = "/consistency-proof/"
 
-func (h *handler) serveConsistencyProof(w http.ResponseWriter, r *http.Request, sizes string) {
+func (h *handler) serveConsistencyProof(sizes string) publichttp.Response {
 	oldField, newField, _ := strings.Cut(sizes, "-")
 	oldSize, oldErr := mtc.ParseDecimal(oldField)
 	newSize, newErr := mtc.ParseDecimal(newField)
 	if size := h.publishedSize(); oldErr != nil || newErr != nil || oldSize == 0 || oldSize >= newSize || newSize > size {
-		writeError(w, http.StatusNotFound, "expected two increasing tree sizes from 1 to "+strconv.FormatUint(size, 10))
-		return
+		return publichttp.NewError(http.StatusNotFound, "expected two increasing tree sizes from 1 to "+strconv.FormatUint(size, 10))
 	}
-	h.serveImmutable(w, r, oldSize <= h.store.FirstLocalIndex(), func() ([]byte, error) {
+	return h.serveImmutable(oldSize <= h.store.FirstLocalIndex(), func() ([]byte, error) {
 		proof, err := h.store.ProveConsistency(mtc.Subtree{End: oldSize}, newSize)
-		return tilestore.AppendHashes(make([]byte, 0, mtc.HashSize*len(proof)), proof), err
+		return tilestore.AppendHashes(nil, proof), err
 	})
 }

@@ -2,28 +2,24 @@
 package tilehttp
 
 import (
-	"context"
 	"errors"
 	"net/http"
 	"runtime"
 	"strconv"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"heliotrope.example/mtca/internal/publichttp"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
 
 const (
 	maxArchiveReads = 32
-	// maxResponseBytes and writeTimeout bound the memory that slow clients hold, and for how long.
+	// maxResponseBytes bounds the memory that slow clients hold.
 	maxResponseBytes = 128 << 20
-	writeTimeout     = 30 * time.Second
 )
-
-var errOverloaded = errors.New("too many tile requests")
 
 type handler struct {
 	store         *tilestore.Store
@@ -37,7 +33,11 @@ type handler struct {
 
 // NewHandler returns a handler for paths that start with /tile/ or ConsistencyPathPrefix; the caller
 // strips the log's prefix. It serves every tree size up to publishedSize, which is called concurrently.
-func NewHandler(store *tilestore.Store, publishedSize func() uint64) http.Handler {
+func NewHandler(store *tilestore.Store, publishedSize func() uint64) publichttp.Handler {
+	return newHandler(store, publishedSize).serve
+}
+
+func newHandler(store *tilestore.Store, publishedSize func() uint64) *handler {
 	return &handler{
 		store:         store,
 		publishedSize: publishedSize,
@@ -47,86 +47,61 @@ func NewHandler(store *tilestore.Store, publishedSize func() uint64) http.Handle
 	}
 }
 
-func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	w.Header().Set("Access-Control-Allow-Origin", "*")
-	if r.Method != http.MethodGet && r.Method != http.MethodHead {
-		w.Header().Set("Allow", "GET, HEAD")
-		writeError(w, http.StatusMethodNotAllowed, "tiles are read with GET or HEAD")
-		return
+func (h *handler) serve(request publichttp.Request) publichttp.Response {
+	if sizes, isProof := strings.CutPrefix(request.Path, ConsistencyPathPrefix); isProof {
+		return h.serveConsistencyProof(sizes)
 	}
-	if sizes, isProof := strings.CutPrefix(r.URL.Path, ConsistencyPathPrefix); isProof {
-		h.serveConsistencyProof(w, r, sizes)
-	} else {
-		h.serveTile(w, r)
-	}
-}
-
-func (h *handler) serveTile(w http.ResponseWriter, r *http.Request) {
-	tile, ok := ParsePath(r.URL.Path)
+	tile, ok := ParsePath(request.Path)
 	if !ok {
-		writeError(w, http.StatusNotFound, "not a tile path")
-		return
+		return publichttp.NewError(http.StatusNotFound, "not a tile path")
 	}
 	if size := h.publishedSize(); !IsInTree(tile, size) {
-		writeError(w, http.StatusNotFound, "the tile is beyond the tree of size "+strconv.FormatUint(size, 10))
-		return
-	}
-	useGzip := tile.Level == mtc.EntriesLevel && acceptsGzip(r.Header)
-	if tile.Level == mtc.EntriesLevel {
-		w.Header().Set("Vary", "Accept-Encoding")
-	}
-	if useGzip {
-		w.Header().Set("Content-Encoding", "gzip")
+		return publichttp.NewError(http.StatusNotFound, "the tile is beyond the tree of size "+strconv.FormatUint(size, 10))
 	}
 	isArchived := tile.Level < 2 && getStartIndex(tile) < h.store.FirstLocalIndex() // higher levels are in memory
-	h.serveImmutable(w, r, isArchived, func() ([]byte, error) { return h.readTile(tile, useGzip) })
+	response := h.serveImmutable(isArchived, func() ([]byte, error) { return h.readTile(tile, request.AcceptsGzip) })
+	if tile.Level == mtc.EntriesLevel && response.Status == http.StatusOK {
+		response.HasEncodings, response.IsGzip = true, request.AcceptsGzip
+	}
+	return response
 }
 
 // serveImmutable responds with the result of read, which runs within the limits.
-func (h *handler) serveImmutable(w http.ResponseWriter, r *http.Request, isArchived bool, read func() ([]byte, error)) {
-	header := w.Header()
-	body, err := h.readWithinLimits(r.Context(), isArchived, read)
-	if err != nil {
-		header.Del("Content-Encoding")
-		writeReadError(w, err)
-		return
-	}
-	defer h.responseBytes.Release(int64(len(body)))
-
-	header.Set("Content-Type", "application/octet-stream")
-	header.Set("Content-Length", strconv.Itoa(len(body)))
-	header.Set("Cache-Control", "public, max-age=31536000, immutable")
-	// A ResponseWriter without a connection has no deadline, and a client that left needs no reply.
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout))
-	_, _ = w.Write(body)
-}
-
-// readWithinLimits returns a response body whose length the caller releases from responseBytes.
-func (h *handler) readWithinLimits(ctx context.Context, isArchived bool, read func() ([]byte, error)) ([]byte, error) {
+func (h *handler) serveImmutable(isArchived bool, read func() ([]byte, error)) publichttp.Response {
 	limiter := h.localReads
 	if isArchived {
 		limiter = h.archiveReads
 	}
-	if !limiter.acquire(ctx) {
-		return nil, errOverloaded
+	if !limiter.acquire() {
+		return publichttp.NewError(http.StatusServiceUnavailable, "too many tile requests are waiting")
 	}
 	defer limiter.release()
 	body, err := read()
-	if err == nil && !h.responseBytes.TryAcquire(int64(len(body))) {
-		return nil, errOverloaded
+	if err != nil {
+		return NewReadError(err)
 	}
-	return body, err
+	// A partial tile may be the prefix of a larger allocation.
+	size := int64(cap(body))
+	if !h.responseBytes.TryAcquire(size) {
+		return publichttp.NewError(http.StatusServiceUnavailable, "too many tile responses are in progress")
+	}
+	response := publichttp.NewResponse("application/octet-stream", "public, max-age=31536000, immutable", body)
+	response.Release = func() { h.responseBytes.Release(size) }
+	return response
 }
 
 func (h *handler) readTile(tile mtc.Tile, useGzip bool) ([]byte, error) {
 	start := tile.Index * tilestore.TileWidth
 	end := start + uint64(tile.Width)
 	if tile.Level != mtc.EntriesLevel {
-		hashes, err := h.store.ReadTileHashes(tile.Level, start, end)
-		return tilestore.AppendHashes(make([]byte, 0, mtc.HashSize*len(hashes)), hashes), err
+		return h.store.ReadTileHashes(tile.Level, start, end)
 	}
-	if useGzip && tile.Width == tilestore.TileWidth {
-		return h.store.ReadBundle(tile.Index)
+	if tile.Width == tilestore.TileWidth {
+		compressed, err := h.store.ReadBundle(tile.Index)
+		if useGzip || err != nil {
+			return compressed, err
+		}
+		return tilestore.DecompressBundle(compressed)
 	}
 	entries, err := h.store.ReadEntries(start, end)
 	if err != nil {
@@ -139,34 +114,11 @@ func (h *handler) readTile(tile mtc.Tile, useGzip bool) ([]byte, error) {
 	return bundle, nil
 }
 
-// acceptsGzip reports whether Accept-Encoding lists gzip with a weight above zero (RFC 9110,
-// section 12.5.3).
-func acceptsGzip(header http.Header) bool {
-	for coding := range strings.SplitSeq(strings.ToLower(strings.Join(header.Values("Accept-Encoding"), ",")), ",") {
-		name, weight, hasWeight := strings.Cut(coding, ";")
-		if strings.TrimSpace(name) == "gzip" {
-			return !hasWeight || strings.Trim(weight, " \tq=0.") != ""
-		}
-	}
-	return false
-}
-
-// writeReadError does not disclose the error's text, which can name files and storage endpoints.
-func writeReadError(w http.ResponseWriter, err error) {
+// NewReadError returns the response to a failed read of a tile store. It omits the text of err, which
+// can name files and storage endpoints.
+func NewReadError(err error) publichttp.Response {
 	if errors.Is(err, tilestore.ErrPruned) {
-		writeError(w, http.StatusGone, "the tile is below the log's minimum index")
-		return
+		return publichttp.NewError(http.StatusGone, "the data is below the log's minimum index")
 	}
-	message := "the tile cannot be read from storage"
-	if errors.Is(err, errOverloaded) {
-		message = err.Error()
-	}
-	w.Header().Set("Retry-After", "1")
-	writeError(w, http.StatusServiceUnavailable, message)
-}
-
-// writeError sends an error that no cache may keep: a missing tile can exist a moment later.
-func writeError(w http.ResponseWriter, status int, message string) {
-	w.Header().Set("Cache-Control", "no-store")
-	http.Error(w, message, status)
+	return publichttp.NewError(http.StatusServiceUnavailable, "the data cannot be read from storage")
 }

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 	"golang.org/x/sync/semaphore"
 
+	"heliotrope.example/mtca/internal/publichttp"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/internal/tilestore/storetest"
 	"heliotrope.example/mtca/mtc"
@@ -150,8 +151,9 @@ func TestSlowClientsHoldOnlyBoundedMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const stalledCount, tileSize = 100, 8192
 		store := storetest.Create(t, tilestore.Options{}, storetest.NewEntries(t, 256))
-		h, resume := NewHandler(store, store.Size).(*handler), make(chan struct{})
-		h.responseBytes = semaphore.NewWeighted(stalledCount*tileSize + 100)
+		limited, resume := newHandler(store, store.Size), make(chan struct{})
+		limited.responseBytes = semaphore.NewWeighted(stalledCount*tileSize + 100)
+		h := publichttp.Handler(limited.serve)
 		var group sync.WaitGroup
 		for range stalledCount {
 			group.Go(func() {
@@ -159,7 +161,7 @@ func TestSlowClientsHoldOnlyBoundedMemory(t *testing.T) {
 			})
 		}
 		synctest.Wait()
-		statuses := []int{sendRequest(h, http.MethodGet, "/tile/0/000.p/1", "").Code, sendRequest(h, http.MethodGet, "/tile/0/000", "").Code}
+		statuses := []int{sendRequest(h, http.MethodGet, "/tile/1/000.p/1", "").Code, sendRequest(h, http.MethodGet, "/tile/0/000", "").Code}
 		close(resume)
 		group.Wait()
 		statuses = append(statuses, sendRequest(h, http.MethodGet, "/tile/0/000", "").Code)
@@ -172,10 +174,10 @@ func TestSlowClientsHoldOnlyBoundedMemory(t *testing.T) {
 func TestRequestIsRefusedWhileStoreIsBusy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := storetest.Create(t, tilestore.Options{}, storetest.NewEntries(t, 1))
-		h := NewHandler(store, store.Size).(*handler)
+		h := newHandler(store, store.Size)
 		h.localReads = newReadLimiter(1)
-		h.localReads.acquire(t.Context())
-		response := sendRequest(h, http.MethodGet, "/tile/0/000.p/1", "")
+		h.localReads.acquire()
+		response := sendRequest(publichttp.Handler(h.serve), http.MethodGet, "/tile/0/000.p/1", "")
 		if response.Code != http.StatusServiceUnavailable || response.Header().Get("Retry-After") == "" {
 			t.Errorf("status is %d with headers %v", response.Code, response.Header())
 		}

@@ -22,7 +22,7 @@ func newReadLimiter(concurrency int) readLimiter {
 }
 
 // acquire reports whether the read may start. If so, the caller must call release.
-func (l readLimiter) acquire(ctx context.Context) bool {
+func (l readLimiter) acquire() bool {
 	if l.running.TryAcquire(1) {
 		return true
 	}
@@ -30,7 +30,7 @@ func (l readLimiter) acquire(ctx context.Context) bool {
 		return false
 	}
 	defer l.waiting.Release(1)
-	ctx, cancel := context.WithTimeout(ctx, maxWaitDuration)
+	ctx, cancel := context.WithTimeout(context.Background(), maxWaitDuration)
 	defer cancel()
 	return l.running.Acquire(ctx, 1) == nil
 }
