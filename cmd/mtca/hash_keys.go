@@ -45,7 +45,7 @@ func (c *hashKeysCommand) Run() error {
 	if err := printer.output.Flush(); err != nil || printer.failureCount == 0 {
 		return err
 	}
-	return fmt.Errorf("the keys of %d files are missing from the output", printer.failureCount)
+	return fmt.Errorf("the output is incomplete; files with errors: %d", printer.failureCount)
 }
 
 func (p *keyHashPrinter) reportError(path string, err error) {
@@ -99,7 +99,7 @@ func (p *keyHashPrinter) printKeys(file io.ReadCloser, err error) error {
 	}
 	blocks, err := inputfile.DecodeBlocks(data, "DER")
 	for index, block := range blocks {
-		if block.Type == "EC PARAMETERS" && len(blocks) > 1 {
+		if len(blocks) > 1 && (block.Type == "EC PARAMETERS" || block.Type == "CERTIFICATE PROPERTIES") {
 			continue
 		}
 		if publicKeyInfo, keyError := extractPublicKeyInfo(block.Bytes); keyError != nil {

@@ -42,12 +42,12 @@ func TestHashedKeysAreBlocked(t *testing.T) {
 		"keys/pkcs8.der":      testutil.Must(x509.MarshalPKCS8PrivateKey(keys[1])),
 		"keys/request.der":    testutil.Must(x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{}, keys[2])),
 		"keys/certificate":    testutil.Must(x509.CreateCertificate(rand.Reader, &x509.Certificate{}, &x509.Certificate{}, keys[3].Public(), unlisted)),
-		"public.pem":          encode("PUBLIC KEY", marshalPublic(keys[4])),
+		"public.pem":          append(encode("CERTIFICATE PROPERTIES", nil), encode("PUBLIC KEY", marshalPublic(keys[4]))...),
 		"encrypted.pem":       encode("ENCRYPTED PRIVATE KEY", []byte("secret")),
 	} {
 		writeFile(t, path, content)
 	}
-	checkCommand(t, "hash-keys missing.pem encrypted.pem public.pem", exitFailure, "no such file", "ENCRYPTED PRIVATE KEY", "2 files")
+	checkCommand(t, "hash-keys missing.pem encrypted.pem public.pem", exitFailure, "no such file", "ENCRYPTED PRIVATE KEY", "errors: 2")
 	writeFile(t, "blocked.txt", []byte(checkCommand(t, "hash-keys keys public.pem", 0)))
 
 	policy := testutil.Must(profile.New(profile.Config{CAID: testlog.ID, BlockedKeysFile: "blocked.txt"}))

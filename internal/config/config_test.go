@@ -44,6 +44,15 @@ func checkErrorMentions(t *testing.T, err error, fragments ...string) {
 	}
 }
 
+func TestCAForPublicNamesCannotRelaxValidation(t *testing.T) {
+	relaxed := "development = true\n" + strings.Replace(readExample(t), "[validation]", "[validation]\nhttp01_port = 8080\ntls_port = 8443\nallowed_ranges = ['10.0.0.0/8']", 1)
+	if _, err := parseCluster(relaxed); err != nil {
+		t.Errorf("with allowed_suffixes: %v", err)
+	}
+	_, err := parseCluster(strings.Replace(relaxed, `allowed_suffixes = ["example.com"]`, `blocked_keys_file = "keys.txt"`, 1))
+	checkErrorMentions(t, err, "development = true", "validation.http01_port = 8080", "validation.tls_port = 8443", "validation.allowed_ranges")
+}
+
 func TestInvalidClusterNamesKeyAndValue(t *testing.T) {
 	for _, test := range []struct{ old, new, expected string }{
 		{`caa_identity`, `caa_identiy`, "line 10: unknown key acme.caa_identiy"},

@@ -55,7 +55,7 @@ func (f *Frontend) createAccount(e *exchange) error {
 			return err
 		}
 		if claimed {
-			f.limiter.Charge(quota.AccountsPerAddress, formatAddressSubject(e.Address))
+			f.limiter.Charge(quota.AccountsPerAddress, quota.FormatAddress(e.Address))
 			return f.writeAccount(e, http.StatusCreated, created)
 		}
 	}
@@ -76,7 +76,7 @@ func (f *Frontend) buildAccount(e *exchange, request *acme.AccountRequest, thumb
 	if err := f.checkExternalBinding(e, request.ExternalAccountBinding); err != nil {
 		return nil, err
 	}
-	if problem := f.limiter.Check(quota.AccountsPerAddress, formatAddressSubject(e.Address)); problem != nil {
+	if problem := f.limiter.Check(quota.AccountsPerAddress, quota.FormatAddress(e.Address)); problem != nil {
 		return nil, problem
 	}
 	return &shardapi.Account{
@@ -101,8 +101,8 @@ func checkContacts(contacts []string) error {
 		return acme.NewProblem(acme.InvalidContact, "account has %d contacts, expected at most %d", len(contacts), maxContactCount)
 	}
 	for _, contact := range contacts {
-		address, isMail := strings.CutPrefix(contact, "mailto:")
-		if !isMail {
+		scheme, address, hasScheme := strings.Cut(contact, ":")
+		if !hasScheme || !strings.EqualFold(scheme, "mailto") {
 			return acme.NewProblem(acme.UnsupportedContact, "contact %.100q is not a mailto: URL", contact)
 		}
 		parsed, err := mail.ParseAddress(address)

@@ -164,7 +164,7 @@ func (f *Frontend) newValidationJob(
 			return func() (*reply, error) {
 				current, err := f.recordValidation(id, result, evidence, commitTimeout)
 				if err == nil && result.Job != 0 && result.Job == current.Validation.Job {
-					f.limiter.Charge(quota.FailedValidations, formatValidationSubject(owner.url, identifier))
+					f.limiter.Charge(quota.FailedValidations, quota.FormatValidation(owner.url, identifier))
 				}
 				return current, err
 			}, nil

@@ -140,7 +140,7 @@ func New(config Config, settings Settings) (*Frontend, error) {
 // AdmitHandshake waits until the CPU has time for a TLS handshake with address, and reports false
 // if that takes too long. A handshake comes before any request can be refused.
 func (f *Frontend) AdmitHandshake(address netip.Addr) bool {
-	return f.gate.AdmitHandshake(formatAddressSubject(address))
+	return f.gate.AdmitHandshake(quota.FormatAddress(address))
 }
 
 // Reload applies settings to later requests.

@@ -1,8 +1,6 @@
 package frontend
 
 import (
-	"net/netip"
-	"slices"
 	"strings"
 	"testing"
 
@@ -57,27 +55,9 @@ func FuzzCheckContacts(f *testing.F) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, contact string) {
-		isOneAddress := strings.HasPrefix(contact, "mailto:") && strings.Count(contact, "@") == 1 && !strings.ContainsAny(contact, "?,<> \r\n\x00")
+		isOneAddress := strings.HasPrefix(strings.ToLower(contact), "mailto:") && strings.Count(contact, "@") == 1 && !strings.ContainsAny(contact, "?,<> \r\n\x00")
 		if checkContacts([]string{contact}) == nil && !isOneAddress {
 			t.Errorf("%q is accepted", contact)
 		}
 	})
-}
-
-func TestRateLimitSubjects(t *testing.T) {
-	for address, expected := range map[string]string{"192.0.2.1": "192.0.2.1", "2001:db8:1:2::3": "2001:db8:1::/48", "fe80::1%eth0": "fe80::/48"} {
-		if actual := formatAddressSubject(netip.MustParseAddr(address)); actual != expected {
-			t.Errorf("the subject of %s is %s, expected %s", address, actual, expected)
-		}
-	}
-	identifiers := []acme.Identifier{
-		{Type: acme.IdentifierDNS, Value: "b.example.co.uk"}, {Type: acme.IdentifierDNS, Value: "*.example.co.uk"},
-		{Type: acme.IdentifierDNS, Value: "a.user.github.io"}, {Type: acme.IdentifierIP, Value: "2001:db8::1"},
-	}
-	if actual, expected := listRegisteredDomains(identifiers), []string{"2001:db8::/48", "example.co.uk", "user.github.io"}; !slices.Equal(actual, expected) {
-		t.Errorf("the registered domains are %q, expected %q", actual, expected)
-	}
-	if actual, expected := formatNameSet(identifiers), "*.example.co.uk,2001:db8::1,a.user.github.io,b.example.co.uk"; actual != expected {
-		t.Errorf("the name set is %q, expected %q", actual, expected)
-	}
 }

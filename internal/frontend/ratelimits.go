@@ -2,51 +2,11 @@ package frontend
 
 import (
 	"cmp"
-	"net/netip"
-	"slices"
-	"strings"
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/frontend/quota"
-	"heliotrope.example/mtca/internal/profile"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 )
-
-// formatAddressSubject groups the IPv6 addresses that one subscriber typically controls.
-func formatAddressSubject(address netip.Addr) string {
-	if address.Is6() {
-		return netip.PrefixFrom(address.WithZone(""), 48).Masked().String()
-	}
-	return address.String()
-}
-
-func formatValidationSubject(accountURL string, identifier acme.Identifier) string {
-	return accountURL + " " + identifier.Value
-}
-
-func formatNameSet(identifiers []acme.Identifier) string {
-	names := make([]string, len(identifiers))
-	for i, identifier := range identifiers {
-		names[i] = identifier.Value
-	}
-	slices.Sort(names)
-	return strings.Join(names, ",")
-}
-
-func listRegisteredDomains(identifiers []acme.Identifier) []string {
-	domains := make([]string, len(identifiers))
-	for i, identifier := range identifiers {
-		if identifier.Type == acme.IdentifierIP {
-			address, _ := netip.ParseAddr(identifier.Value) // The policy has normalized it.
-			domains[i] = formatAddressSubject(address)
-		} else {
-			base, _ := identifier.SplitWildcard()
-			domains[i] = profile.FindRegisteredDomain(base.Value)
-		}
-	}
-	slices.Sort(domains)
-	return slices.Compact(domains)
-}
 
 // checkOrderLimits refuses a new order that a rate limit forbids, and marks one that passes only as
 // a renewal. isRenewalDue means that the order replaces a certificate whose renewal window has opened.
@@ -61,7 +21,7 @@ func (f *Frontend) checkOrderLimits(e *exchange, order *shardapi.Order, isRenewa
 	}
 	// A certificate can be replaced only once, so a mass replacement is never refused.
 	if !isRenewalDue {
-		if problem := f.limiter.Check(quota.CertificatesPerNameSet, formatNameSet(order.Identifiers)); problem != nil {
+		if problem := f.limiter.Check(quota.CertificatesPerNameSet, quota.FormatNameSet(order.Identifiers)); problem != nil {
 			return problem
 		}
 	}
@@ -75,7 +35,7 @@ func (f *Frontend) checkOrderLimits(e *exchange, order *shardapi.Order, isRenewa
 }
 
 func (f *Frontend) checkDomainLimit(order *shardapi.Order) *acme.Problem {
-	for _, domain := range listRegisteredDomains(order.Identifiers) {
+	for _, domain := range quota.ListRegisteredDomains(order.Identifiers) {
 		if problem := f.limiter.Check(quota.CertificatesPerDomain, domain); problem != nil {
 			return problem
 		}
@@ -99,7 +59,7 @@ func (f *Frontend) checkValidationLimit(e *exchange, identifier acme.Identifier)
 	if !f.limiter.HasBlocks() {
 		return nil
 	}
-	return f.limiter.Check(quota.FailedValidations, formatValidationSubject(e.account.url, identifier))
+	return f.limiter.Check(quota.FailedValidations, quota.FormatValidation(e.account.url, identifier))
 }
 
 func (f *Frontend) checkFinalizationLimits(e *exchange, order *shardapi.Order) error {
@@ -107,7 +67,7 @@ func (f *Frontend) checkFinalizationLimits(e *exchange, order *shardapi.Order) e
 		return nil
 	}
 	if order.Replaces == "" {
-		if problem := f.limiter.Check(quota.CertificatesPerNameSet, formatNameSet(order.Identifiers)); problem != nil {
+		if problem := f.limiter.Check(quota.CertificatesPerNameSet, quota.FormatNameSet(order.Identifiers)); problem != nil {
 			return problem
 		}
 	}
@@ -119,9 +79,9 @@ func (f *Frontend) checkFinalizationLimits(e *exchange, order *shardapi.Order) e
 
 // chargeCertificate is called once for an order, after its entry was committed.
 func (f *Frontend) chargeCertificate(order *shardapi.Order) {
-	f.limiter.Charge(quota.CertificatesPerNameSet, formatNameSet(order.Identifiers))
+	f.limiter.Charge(quota.CertificatesPerNameSet, quota.FormatNameSet(order.Identifiers))
 	if !order.Renewal {
-		for _, domain := range listRegisteredDomains(order.Identifiers) {
+		for _, domain := range quota.ListRegisteredDomains(order.Identifiers) {
 			f.limiter.Charge(quota.CertificatesPerDomain, domain)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/frontend/httpsserver"
 	"heliotrope.example/mtca/internal/frontend/jws"
+	"heliotrope.example/mtca/internal/frontend/quota"
 )
 
 // maxRequestCount bounds the requests in progress. Held responses make up most of them.
@@ -111,7 +112,7 @@ func (f *Frontend) dispatch(e *exchange, target endpoint) (err error) {
 	if message != nil && message.Header.KeyID != "" {
 		client = message.Header.KeyID
 	} else {
-		client = formatAddressSubject(e.Address)
+		client = quota.FormatAddress(e.Address)
 	}
 	if target.startsWork && !f.gate.AdmitRequest(client) {
 		f.refuseOverloaded(e)

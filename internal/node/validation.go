@@ -14,15 +14,16 @@ import (
 func (n *node) newValidationConfig() validation.Config {
 	cluster := n.config.Cluster
 	return validation.Config{
-		Resolvers:     cluster.Validation.Resolvers,
-		RequireDNSSEC: !cluster.Development,
-		CAAIdentities: []string{cluster.ACME.CAAIdentity},
-		AllowedRanges: cluster.Validation.AllowedRanges,
-		HTTPPort:      cluster.Validation.HTTP01Port,
-		TLSPort:       cluster.Validation.TLSPort,
-		MaxConcurrent: cluster.Validation.MaxConcurrent,
-		Logger:        n.logger,
-		Registerer:    n.registry,
+		Resolvers:              cluster.Validation.Resolvers,
+		RequireDNSSEC:          !cluster.Development,
+		AllowIsolatedResolvers: !cluster.Policy.IsPublic(),
+		CAAIdentities:          []string{cluster.ACME.CAAIdentity},
+		AllowedRanges:          cluster.Validation.AllowedRanges,
+		HTTPPort:               cluster.Validation.HTTP01Port,
+		TLSPort:                cluster.Validation.TLSPort,
+		MaxConcurrent:          cluster.Validation.MaxConcurrent,
+		Logger:                 n.logger,
+		Registerer:             n.registry,
 	}
 }
 

@@ -23,7 +23,7 @@ const (
 
 // Config holds the issuance policy.
 type Config struct {
-	AllowedSuffixes  []string           `toml:"allowed_suffixes" comment:"If not empty, issue only for names below these suffixes, such as \"test\". If empty, issue for every name below a public suffix."`
+	AllowedSuffixes  []string           `toml:"allowed_suffixes" comment:"If not empty, issue only for these domains and the names below them, such as \"example.com\" or \"test\". If empty, issue for every name below a public suffix."`
 	BlockedNamesFile string             `toml:"blocked_names_file" comment:"File of domain names (with their subdomains) and IP ranges to refuse, one on each line. A relative path starts at the directory of this file."`
 	BlockedKeysFile  string             `toml:"blocked_keys_file" comment:"File of keys to refuse: the SHA-256 of one SubjectPublicKeyInfo on each line, in hexadecimal or base64, as mtca hash-keys prints it. Without allowed_suffixes it is required, for the Debian weak keys."`
 	DefaultProfile   string             `toml:"default_profile" comment:"Profile of an order that names none. If empty, \"standard\"."`
@@ -50,6 +50,9 @@ type Profile struct {
 func (p Profile) getLifetime() time.Duration {
 	return time.Duration(p.LifetimeHours) * time.Hour
 }
+
+// IsPublic reports whether the CA issues for all public names, which rules out the settings that only a private CA may use.
+func (c *Config) IsPublic() bool { return len(c.AllowedSuffixes) == 0 }
 
 // withDefaults returns c with the built-in profiles, unless it has its own.
 func (c Config) withDefaults() Config {
@@ -78,7 +81,7 @@ func (c *Config) Check() error {
 		}
 	}
 	// Baseline Requirements, Section 6.1.1.3. The list is too large to be part of the program.
-	if len(config.AllowedSuffixes) == 0 && config.BlockedKeysFile == "" {
+	if config.IsPublic() && config.BlockedKeysFile == "" {
 		errs = append(errs, errors.New(`blocked_keys_file is empty, but a CA for all public names must refuse the Debian weak keys; `+
 			`create the file with "mtca hash-keys", or limit the CA with allowed_suffixes`))
 	}

@@ -104,20 +104,21 @@ func (p *Policy) checkName(name string) error {
 	return nil
 }
 
-// checkSuffix requires name to be strictly below an allowed or an ICANN public suffix (Baseline
-// Requirements, Sections 3.2.2.6 and 4.2.2).
+// checkSuffix requires name to be strictly below an ICANN public suffix (Baseline Requirements, Sections
+// 3.2.2.6 and 4.2.2). Within an allowed suffix, any top-level domain counts as one.
 func (p *Policy) checkSuffix(name string) error {
-	if len(p.config.AllowedSuffixes) > 0 {
-		if !slices.ContainsFunc(p.config.AllowedSuffixes, func(suffix string) bool { return isSubdomain(name, suffix) }) {
+	options := publicsuffix.FindOptions{IgnorePrivate: true}
+	if p.config.IsPublic() {
+		if topLevelDomain := name[strings.LastIndexByte(name, '.')+1:]; slices.Contains(unsupportedDomains, topLevelDomain) {
+			return fmt.Errorf("names below .%s are not supported", topLevelDomain)
+		}
+	} else {
+		if !slices.ContainsFunc(p.config.AllowedSuffixes, func(suffix string) bool { return isWithinDomain(name, suffix) }) {
 			return fmt.Errorf("this CA issues only for names below .%s", strings.Join(p.config.AllowedSuffixes, ", ."))
 		}
-		return nil
+		options.DefaultRule = publicsuffix.DefaultRule
 	}
-	topLevelDomain := name[strings.LastIndexByte(name, '.')+1:]
-	if slices.Contains(unsupportedDomains, topLevelDomain) {
-		return fmt.Errorf("names below .%s are not supported", topLevelDomain)
-	}
-	rule := publicsuffix.DefaultList.Find(name, &publicsuffix.FindOptions{IgnorePrivate: true})
+	rule := publicsuffix.DefaultList.Find(name, &options)
 	if rule == nil {
 		return errors.New("the name does not end with a public suffix")
 	}
@@ -127,9 +128,9 @@ func (p *Policy) checkSuffix(name string) error {
 	return nil
 }
 
-func isSubdomain(name, parent string) bool {
-	prefix, found := strings.CutSuffix(name, parent)
-	return found && strings.HasSuffix(prefix, ".")
+func isWithinDomain(name, domain string) bool {
+	prefix, found := strings.CutSuffix(name, domain)
+	return found && (prefix == "" || strings.HasSuffix(prefix, "."))
 }
 
 // checkNameSyntax accepts lower-case host names in the preferred name syntax (RFC 1034, Section 3.5).

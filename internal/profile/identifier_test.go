@@ -47,7 +47,7 @@ func TestAllowedSuffixesAndRanges(t *testing.T) {
 	policy := newPolicy(t, Config{AllowedSuffixes: []string{"test"}, AllowedRanges: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}})
 	checkIdentifierTable(t, policy, map[string]string{
 		"a.test": "", "*.a.test": "", "127.0.0.1": "",
-		"test": "only", "*.test": "only", "a.contest": "only", "example.com": "only", "10.0.0.1": "private",
+		"test": "public suffix", "*.test": "public suffix", "a.contest": "only", "example.com": "only", "10.0.0.1": "private",
 	})
 }
 
@@ -95,4 +95,16 @@ func FuzzCheckIdentifiers(f *testing.F) {
 			t.Fatalf("%q was accepted as %q", name, accepted[0].Value)
 		}
 	})
+}
+
+func TestAllowedSuffixIncludesItselfButNoPublicSuffix(t *testing.T) {
+	policy := newPolicy(t, Config{AllowedSuffixes: []string{"example.com", "uk", "internal", "home.arpa"}})
+	for name, expected := range map[string]string{
+		"example.com": "", "*.example.com": "", "a.co.uk": "", "*.a.internal": "", "a.home.arpa": "",
+		"notexample.com": "only for", "com": "only for",
+		"uk": "public suffix", "co.uk": "public suffix", "*.co.uk": "public suffix", "internal": "public suffix", "*.internal": "public suffix",
+	} {
+		_, problem := policy.CheckIdentifiers("", newIdentifiers(name))
+		checkProblem(t, name, problem, acme.RejectedIdentifier, expected)
+	}
 }

@@ -23,8 +23,10 @@ const (
 type Config struct {
 	// Resolvers lists recursive resolvers as HOST:PORT.
 	Resolvers []string
-	// RequireDNSSEC excludes the resolvers that prove not to validate DNSSEC.
+	// RequireDNSSEC excludes the resolvers until they prove to validate DNSSEC for the root zone.
 	RequireDNSSEC bool
+	// AllowIsolatedResolvers exempts those that cannot answer for the root zone, as in a private network.
+	AllowIsolatedResolvers bool
 	// CAAIdentities lists the issuer domain names that authorize this CA in a CAA record.
 	CAAIdentities []string
 	// AllowedRanges lists the reserved address ranges to which validation may connect.

@@ -39,7 +39,7 @@ func New(config Config) (*Validator, error) {
 		return nil, fmt.Errorf("validation: %w", err)
 	}
 	if config.RequireDNSSEC {
-		client.RequireDNSSEC(config.Logger)
+		client.RequireDNSSEC(config.AllowIsolatedResolvers, config.Logger)
 	}
 	return &Validator{
 		config:          config,

@@ -87,6 +87,9 @@ func (l *Limits) Check() error {
 		require(kind, "period_hours", limit.PeriodHours, maxPeriodHours)
 		for _, subject := range slices.Sorted(maps.Keys(limit.Overrides)) {
 			require(kind, fmt.Sprintf("overrides.%q", subject), limit.Overrides[subject], maxCount)
+			if err := checkSubject(kind, subject); err != nil {
+				errs = append(errs, fmt.Errorf("rate_limits.%s.overrides.%q: %w", kind, subject, err))
+			}
 		}
 	}
 	return errors.Join(errs...)

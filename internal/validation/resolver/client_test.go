@@ -16,6 +16,7 @@ import (
 	"golang.org/x/net/dns/dnsmessage"
 
 	"heliotrope.example/mtca/internal/testdns"
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 var testQuestion = Question{Name: "a.test", Type: TypeA}
@@ -234,4 +235,31 @@ func FuzzParseResponse(f *testing.F) {
 			t.Fatalf("found %v, but the message has %v", answer.CAA, records)
 		}
 	})
+}
+
+// A server that does not recurse says nothing about the name, so its referral must not pass for "no CAA records".
+func TestReferralIsNotAnEmptyAnswer(t *testing.T) {
+	const nameServer, zoneStart = "test. NS ns.test.", "test. SOA ns.test. admin.test. 1 1 1 1 1"
+	for _, test := range []struct {
+		header    dns.MsgHdr
+		authority []string
+		expected  error
+	}{
+		{dns.MsgHdr{}, []string{nameServer}, ErrUnavailable},
+		{dns.MsgHdr{}, []string{nameServer, zoneStart}, nil},
+		{dns.MsgHdr{}, nil, nil},
+		{dns.MsgHdr{Authoritative: true}, []string{nameServer}, nil},
+		{dns.MsgHdr{RecursionAvailable: true}, []string{nameServer}, nil},
+	} {
+		client := newClient(t, time.Minute, startServer(t, func(writer dns.ResponseWriter, query *dns.Msg) {
+			reply := (&dns.Msg{MsgHdr: test.header}).SetReply(query)
+			for _, record := range test.authority {
+				reply.Ns = append(reply.Ns, testutil.Must(dns.NewRR(record)))
+			}
+			_ = writer.WriteMsg(reply)
+		}))
+		if _, err := client.Start(Question{Name: "a.test", Type: TypeCAA}).Wait(t.Context()); !errors.Is(err, test.expected) {
+			t.Errorf("authority %q: error %v, expected %v", test.authority, err, test.expected)
+		}
+	}
 }

@@ -20,9 +20,13 @@ func newRootQuestion() Question { return Question{Type: dnsmessage.TypeSOA} }
 
 // RequireDNSSEC checks the resolvers before it returns, and then periodically until Close. The root
 // zone is signed, so a resolver that answers for it without the AD bit does not validate. It gets no
-// lookup until it sets the bit. A resolver that cannot answer for the root keeps its previous state.
-func (c *Client) RequireDNSSEC(logger *slog.Logger) {
+// lookup until it sets the bit. A resolver that cannot answer for the root keeps its previous state,
+// which at first is usable only with allowIsolated.
+func (c *Client) RequireDNSSEC(allowIsolated bool, logger *slog.Logger) {
 	configured := *c.servers.Load()
+	if !allowIsolated {
+		c.servers.Store(new([]string))
+	}
 	c.checkDNSSEC(configured, logger)
 	go func() {
 		for {
@@ -39,7 +43,7 @@ func (c *Client) RequireDNSSEC(logger *slog.Logger) {
 // Err returns an error while RequireDNSSEC excludes every resolver.
 func (c *Client) Err() error {
 	if len(*c.servers.Load()) == 0 {
-		return errors.New("no configured resolver validates DNSSEC: each answers for the root zone without the AD bit")
+		return errors.New("no configured resolver validates DNSSEC: none has answered for the root zone with the AD bit")
 	}
 	return nil
 }

@@ -40,8 +40,15 @@ func TestResolverThatDoesNotValidateIsNotUsed(t *testing.T) {
 	}
 
 	rootHeader.Store(&dns.MsgHdr{})
-	if client.RequireDNSSEC(logger); client.Err() == nil {
+	if client.RequireDNSSEC(true, logger); client.Err() == nil {
 		t.Error("RequireDNSSEC returned before its first check")
+	}
+	rootHeader.Store(&dns.MsgHdr{Rcode: dns.RcodeRefused})
+	for _, allowIsolated := range []bool{false, true} {
+		client := newClient(t, time.Minute, server)
+		if client.RequireDNSSEC(allowIsolated, logger); (client.Err() == nil) != allowIsolated {
+			t.Errorf("allowIsolated %v: a resolver that refuses the root zone gives the error %v", allowIsolated, client.Err())
+		}
 	}
 }
 

@@ -31,6 +31,7 @@ var (
 
 	errServerFailure = errors.New("the resolver reported SERVFAIL; check the domain's name servers and DNSSEC signatures")
 	errTruncated     = errors.New("the response is truncated")
+	errReferral      = fmt.Errorf("%w: the server does not recurse, and answered with a referral", ErrUnavailable)
 	errUnrelated     = errors.New("the response does not match the query")
 )
 
@@ -117,7 +118,26 @@ func parseResponse(message []byte, id uint16, question Question) (Answer, error)
 	if err := answer.parseRecords(&parser, question.Type); err != nil {
 		return Answer{}, fmt.Errorf("malformed response: %w", err)
 	}
+	isEmpty := len(answer.Addresses)+len(answer.Texts)+len(answer.CAA) == 0
+	if isEmpty && !answer.NameError && !header.RecursionAvailable && !header.Authoritative && isReferral(&parser) {
+		return Answer{}, errReferral
+	}
 	return answer, nil
+}
+
+// isReferral reports whether the authority section of a response without records names other servers
+// instead of denying that the records exist (RFC 2308, Section 2.2).
+func isReferral(parser *dnsmessage.Parser) (hasNameServer bool) {
+	for {
+		header, err := parser.AuthorityHeader()
+		if err != nil || parser.SkipAuthority() != nil {
+			return hasNameServer
+		}
+		if header.Type == dnsmessage.TypeSOA {
+			return false
+		}
+		hasNameServer = hasNameServer || header.Type == dnsmessage.TypeNS
+	}
 }
 
 func (a *Answer) parseRecords(parser *dnsmessage.Parser, recordType dnsmessage.Type) error {
