@@ -61,27 +61,25 @@ END
 chmod +x "$work"/bin/*
 
 add_machine www.example.com
-add_machine resolver.ca.example.com
 for number in 1 2 3; do add_machine "node$number.ca.example.com"; done
 for number in 1 2; do add_machine "edge$number.ca.example.com" acme.example.com log.example.com; done
 for number in 1 2 3 4 5; do add_machine "mirror$number.example.net"; done
 
 cat >"$work/unbound.conf" <<END
 server:
-	interface: $network.2
-	access-control: $network.0/24 allow
+	interface: 127.0.0.1
 	username: ""
 	chroot: ""
 	directory: "$work"
 	pidfile: ""
 	use-syslog: no
 	local-zone: "." static
-	local-data: ". SOA resolver.ca.example.com. nobody.invalid. 1 1 1 1 1"
+	local-data: ". SOA localhost. nobody.invalid. 1 1 1 1 1"
 	local-data: "com. TXT exists"
 	local-data: "www.example.com. A $network.1"
 	local-data: 'example.com. CAA 0 issue "example.com"'
 END
-ssh resolver.ca.example.com unbound -c "$work/unbound.conf"
+for number in 1 2; do ssh "edge$number.ca.example.com" unbound -c "$work/unbound.conf"; done
 
 sh -eux "$1" || {
 	tail -n 5 "$work"/*/*.log
