@@ -52,6 +52,11 @@ func (id TrustAnchorID) Child(components ...uint64) TrustAnchorID {
 	return TrustAnchorID(encoded)
 }
 
+// IsInArc reports whether the ID is arc or one of its descendants.
+func (id TrustAnchorID) IsInArc(arc TrustAnchorID) bool {
+	return arc != "" && strings.HasPrefix(string(id), string(arc))
+}
+
 // Check returns an error unless the ID has a legal length and a text form.
 func (id TrustAnchorID) Check() error {
 	if _, ok := id.decodeComponents(); !ok || len(id) == 0 || len(id) > MaxTrustAnchorIDLength {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"heliotrope.example/mtca/internal/frontend/quota"
@@ -171,7 +170,7 @@ func (c *Cluster) checkMirrors(problems *checker) {
 		key := fmt.Sprintf("mirrors[%d]", index+1)
 		checkCosigner(problems, key, mirror.ID, mirror.PublicKey)
 		problems.require(!ids[mirror.ID], key+".id", mirror.ID, "a trust anchor ID that no other mirror has")
-		problems.require(c.CA.ID == ID{} || !strings.HasPrefix(string(mirror.ID.TrustAnchorID), string(c.CA.ID.TrustAnchorID)),
+		problems.require(!mirror.ID.IsInArc(c.CA.ID.TrustAnchorID),
 			key+".id", mirror.ID, "an ID outside the arc of ca.id, which is reserved for logs and landmarks") // draft, Section 5.1
 		problems.requireURL(key+".url", mirror.URL, "http", "https")
 		if mirror.MonitoringURL != "" {

@@ -24,7 +24,13 @@ type InitialLog struct {
 // TrustedLogCount is the number of logs, from 1, that the CA certificate and the mirrors accept from the start.
 const TrustedLogCount = mtc.DefaultMaxLogNumber
 
+// Limits of Sequencer.LandmarkInterval.
+const (
+	MinLandmarkInterval = time.Second
+	MaxLandmarkInterval = 24 * time.Hour
+)
+
 func (s *Sequencer) check(problems *checker) {
 	requireRange(problems, "sequencer.log_number", s.LogNumber, 1, TrustedLogCount)
-	requireRange(problems, "sequencer.landmark_interval", s.LandmarkInterval.Duration, time.Second, 24*time.Hour)
+	requireRange(problems, "sequencer.landmark_interval", s.LandmarkInterval.Duration, MinLandmarkInterval, MaxLandmarkInterval)
 }

@@ -74,12 +74,13 @@ func Run(ctx context.Context, options Options, output io.Writer) (err error) {
 	if err := s.waitUntilReady(ctx); err != nil || ctx.Err() != nil {
 		return err
 	}
-	if err := endpoints.write(endpointsPath); err != nil {
-		return err
-	}
+	// This precedes the file, so that it does not mix with the output of a script that waits for the file.
 	fmt.Fprintf(output, "The cluster can issue. Ctrl-C stops it.\n  ACME directory  %s\n  TLS root        %s\n"+
 		"  http-01 port    %d\n  Log             %s\n  Status page     %s\n  All endpoints   %s\n",
 		endpoints.ACMEDirectory, endpoints.TLSRoot, endpoints.HTTP01Port, endpoints.LogURL, endpoints.StatusPageURL, endpointsPath)
+	if err := endpoints.write(endpointsPath); err != nil {
+		return err
+	}
 	s.reportExits(ctx)
 	return nil
 }

@@ -91,8 +91,9 @@ func (o *Options) Check() error {
 			problems = append(problems, fmt.Errorf("%s is %d, expected %d to %d", option.flag, option.value, option.minimum, option.maximum))
 		}
 	}
-	if o.LandmarkInterval < time.Second {
-		problems = append(problems, fmt.Errorf("--landmark-interval is %v, expected at least 1s", o.LandmarkInterval))
+	if o.LandmarkInterval < config.MinLandmarkInterval || o.LandmarkInterval > config.MaxLandmarkInterval {
+		problems = append(problems, fmt.Errorf("--landmark-interval is %v, expected %v to %v",
+			o.LandmarkInterval, config.MinLandmarkInterval, config.MaxLandmarkInterval))
 	}
 	return errors.Join(problems...)
 }

@@ -3,6 +3,7 @@ package provision
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/inputfile"
@@ -24,6 +25,9 @@ func CreateMirror(directory string, id mtc.TrustAnchorID, listen config.Listen, 
 	})
 	if err != nil {
 		return "", err
+	}
+	if id.IsInArc(caVerifier.ID()) {
+		return "", fmt.Errorf("the mirror's ID %v is in the arc of CA %v, which is reserved for its logs and landmarks", id, caVerifier.ID())
 	}
 	key, err := mtc.GenerateKey(caVerifier.Scheme())
 	if err != nil {

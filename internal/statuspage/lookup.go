@@ -152,7 +152,7 @@ func classifyEntry(report *readerapi.EntryReport, now time.Time) verdict {
 	case report.Status.Revoked:
 		revokedAt := time.Unix(report.Status.RevokedAt, 0).UTC().Format(time.RFC3339)
 		return verdict{"revoked", fmt.Sprintf("in the log, and revoked at %s with reason code %d", revokedAt, report.Status.Reason)}
-	case now.After(entry.NotAfter):
+	case now.Unix() > entry.NotAfter.Unix(): // The period includes all of its last second.
 		return verdict{"expired", "in the log, and past its validity period"}
 	case now.Before(entry.NotBefore):
 		return verdict{"invalid", "in the log, but its validity period has not begun"}
