@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
+	"sync"
 
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
 	"heliotrope.example/mtca/internal/tilestore"
@@ -12,6 +14,10 @@ import (
 
 // maxExcessEntries bounds the stored entries that one request may send again.
 const maxExcessEntries = 8 * mirrorapi.PackageWidth
+
+// earlySyncInterval is the number of entries after which a long upload starts to write them while it
+// receives more, which leaves little for commit to wait for.
+const earlySyncInterval = 1 << 16
 
 // errSuperseded means that the log's state moved past an upload while it ran.
 var errSuperseded = errors.New("upload_end is no longer acceptable")
@@ -25,7 +31,7 @@ type upload struct {
 	checkpoint *mtc.SignedCheckpoint
 	storage    *storage
 
-	leafHashes []mtc.Hash // reused between packages
+	earlySync sync.WaitGroup
 }
 
 func (m *Mirror) handleAddEntries(writer http.ResponseWriter, request *http.Request) (response, error) {
@@ -53,6 +59,7 @@ func (m *Mirror) handleAddEntries(writer http.ResponseWriter, request *http.Requ
 		return u.describeMirror(http.StatusConflict)
 	}
 
+	defer u.earlySync.Wait()
 	isFirst := true
 	for received, err := range u.body.readPackages(u.header, func() { setReadTimeout(writer, 0) }) {
 		if err != nil && isFirst {
@@ -107,18 +114,25 @@ func (u *upload) isNearNextEntry() bool {
 
 // savePackage authenticates a package against the upload's checkpoint, and only then stores it.
 func (u *upload) savePackage(received *entryPackage) error {
-	stored, err := u.storage.store.ReadLeafHashes(received.Subtree.Start, received.FirstIndex)
-	if err != nil {
+	if received.FirstIndex > received.Subtree.Start {
+		stored, err := u.storage.store.ReadLeafHashes(received.Subtree.Start, received.FirstIndex)
+		if err != nil {
+			return err
+		}
+		received.root = mtc.HashLeaves(slices.Concat(stored, received.leafHashes))
+	}
+	if err := verifySubtree(received.Subtree, received.root, u.checkpoint, received.proof); err != nil {
 		return err
 	}
-	u.leafHashes = append(u.leafHashes[:0], stored...)
-	for _, entry := range received.entries {
-		u.leafHashes = append(u.leafHashes, mtc.HashLeaf(entry))
-	}
-	if err := verifySubtree(received.Subtree, mtc.HashLeaves(u.leafHashes), u.checkpoint, received.proof); err != nil {
+	if err := u.log.appendEntries(u.storage, received); err != nil {
 		return err
 	}
-	return u.log.appendEntries(u.storage, received, u.leafHashes[len(stored):])
+	if received.Subtree.End%earlySyncInterval == 0 && received.Subtree.End-u.header.Start >= earlySyncInterval {
+		u.earlySync.Wait()
+		// The store keeps a failure, which the next append or commit reports.
+		u.earlySync.Go(func() { _ = u.storage.store.Sync() })
+	}
+	return nil
 }
 
 // describeMirror returns the 202 or 409 response, which keeps upload_end if that is still valid.
@@ -145,7 +159,7 @@ func (u *upload) describeError(err error) (response, error) {
 }
 
 // appendEntries stores authenticated entries. They are durable after commit.
-func (l *mirroredLog) appendEntries(storage *storage, received *entryPackage, leafHashes []mtc.Hash) error {
+func (l *mirroredLog) appendEntries(storage *storage, received *entryPackage) error {
 	view, err := l.beginWrite()
 	if err != nil {
 		return err
@@ -155,9 +169,9 @@ func (l *mirroredLog) appendEntries(storage *storage, received *entryPackage, le
 		return errSuperseded
 	}
 	if received.compressedBundle != nil {
-		err = storage.store.AppendBundle(received.FirstIndex, received.compressedBundle, leafHashes)
+		err = storage.store.AppendBundle(received.FirstIndex, received.compressedBundle, received.leafHashes)
 	} else {
-		err = storage.store.Append(received.FirstIndex, received.entries, leafHashes)
+		err = storage.store.Append(received.FirstIndex, received.entries, received.leafHashes)
 	}
 	if errors.Is(err, tilestore.ErrConflict) {
 		return l.replaceStore(view, err) // the new entries are proven, so the stored ones are wrong

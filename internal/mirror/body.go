@@ -11,6 +11,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -29,6 +30,17 @@ type entryPackage struct {
 	proof   []mtc.Hash
 	// compressedBundle, if not nil, is a gzip member that holds exactly the 256 entries.
 	compressedBundle []byte
+
+	// hashEntries sets these. root is the hash of Subtree, unless that begins before the package.
+	leafHashes []mtc.Hash
+	root       mtc.Hash
+}
+
+func (p *entryPackage) hashEntries() {
+	p.leafHashes = tilestore.HashEntries(p.entries)
+	if p.FirstIndex == p.Subtree.Start {
+		p.root = mtc.HashLeaves(p.leafHashes)
+	}
 }
 
 func (p *entryPackage) setEntries(bundle []byte) (err error) {

@@ -13,12 +13,12 @@ const readAheadCount = 8
 
 // readPackages iterates over the packages of an upload, up to the first that cannot be read.
 //
-// Decompression takes as long as hashing and storing, and a round waits for both, so it runs ahead
-// on another goroutine (journal/mirror-uploads.md). If the caller stops early, interruptRead must
-// make a blocked read of the body fail.
+// A round waits for decompression, hashing and storing, so the first two run ahead on other goroutines
+// (journal/mirror-uploads.md). If the caller stops early, interruptRead must make a blocked read of
+// the body fail.
 func (b *uploadBody) readPackages(header *mirrorapi.UploadHeader, interruptRead func()) iter.Seq2[*entryPackage, error] {
 	return func(yield func(*entryPackage, error) bool) {
-		packages := make(chan *entryPackage, readAheadCount)
+		packages := make(chan chan *entryPackage, readAheadCount) // each delivers one package once it is hashed
 		var unsaved sync.WaitGroup
 		var isStopped atomic.Bool
 		var readError error // valid once packages is closed
@@ -30,7 +30,12 @@ func (b *uploadBody) readPackages(header *mirrorapi.UploadHeader, interruptRead 
 					return
 				}
 				unsaved.Add(1)
-				packages <- received
+				hashed := make(chan *entryPackage, 1)
+				go func() {
+					received.hashEntries()
+					hashed <- received
+				}()
+				packages <- hashed
 				// Nothing is read ahead for a client that has proven nothing, or past a large package.
 				if position.FirstIndex == header.Start || received.size > maxMemberSize {
 					unsaved.Wait()
@@ -40,8 +45,8 @@ func (b *uploadBody) readPackages(header *mirrorapi.UploadHeader, interruptRead 
 				}
 			}
 		}()
-		for received := range packages {
-			if !isStopped.Load() && !yield(received, nil) {
+		for hashed := range packages {
+			if received := <-hashed; !isStopped.Load() && !yield(received, nil) {
 				isStopped.Store(true)
 				interruptRead()
 			}
