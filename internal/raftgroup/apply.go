@@ -51,7 +51,7 @@ func (s *session) applyEntry(entry *raftpb.Entry) (results []any, err error) {
 	}
 	// The batch becomes durable with a later flush. After a crash, disk.open finds the applied
 	// record of the last flush and Raft hands out the entries after it again.
-	if err := s.sorter.commit(s.state.db, batch); err != nil {
+	if err := commitSorted(s.state.db, batch); err != nil {
 		return nil, err
 	}
 	s.applied = applied

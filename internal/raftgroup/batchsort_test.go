@@ -17,15 +17,14 @@ func TestSortedCommitHasTheEffectOfTheBatch(t *testing.T) {
 	}
 	defer db.Close()
 	random, expected := rand.New(rand.NewPCG(1, 0)), make(map[byte]byte)
-	var sorter batchSorter
-	for range 500 {
+	for round := range 500 {
 		batch := db.NewIndexedBatch()
 		for value := range byte(30) {
 			switch key, kind := byte(random.IntN(16)), random.IntN(60); {
-			case kind == 0:
+			case round%2 == 0 && kind == 0:
 				err = errors.Join(err, batch.DeleteRange([]byte{key}, []byte{key + 4}, nil))
 				maps.DeleteFunc(expected, func(other, _ byte) bool { return other >= key && other < key+4 })
-			case kind < 20:
+			case round%2 == 0 && kind < 20:
 				err = errors.Join(err, batch.Delete([]byte{key}, nil))
 				delete(expected, key)
 			default:
@@ -33,7 +32,7 @@ func TestSortedCommitHasTheEffectOfTheBatch(t *testing.T) {
 				expected[key] = value
 			}
 		}
-		err = errors.Join(err, sorter.commit(db, batch), batch.Close())
+		err = errors.Join(err, commitSorted(db, batch), batch.Close())
 		iterator, iteratorErr := db.NewIter(nil)
 		stored := make(map[byte]byte)
 		for iterator.First(); iterator.Valid(); iterator.Next() {

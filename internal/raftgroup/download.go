@@ -199,6 +199,7 @@ func (s *session) switchState(d *download) (ok bool) {
 	}
 	s.removeState(s.state)
 	s.state, s.applied, s.download = d.state, d.applied, nil
+	s.replica.sharedState.Store(s.state)
 	s.replica.metrics.snapshots.Inc()
 	s.config.Logger.Info("installed a snapshot", "position", s.applied.Position)
 	return s.checkLoad(s.config.StateMachine.Load(s.state.db))

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -34,8 +35,8 @@ type Status struct {
 	Reason string
 }
 
-// Replica is one member of a group. Status and Close may be called from any goroutine, and all
-// other methods only on the loop.
+// Replica is one member of a group. Status, ShareState and Close may be called from any goroutine,
+// and all other methods only on the loop.
 type Replica struct {
 	config  Config
 	peerIDs []uint64 // sorted, without config.ID
@@ -50,6 +51,8 @@ type Replica struct {
 	// haltedReport, unless it is nil, answers restarted peers while no session is open. The replica
 	// acknowledges nothing meanwhile, so the end of its last session's log stays an upper bound.
 	haltedReport *report
+
+	sharedState atomic.Pointer[stateStore] // the latest that was open
 
 	statusMutex sync.Mutex
 	status      Status
@@ -113,6 +116,22 @@ func (r *Replica) State() pebble.Reader {
 		return unavailableReader{}
 	}
 	return r.session.state.db
+}
+
+// SharedState is a state database for reads off the loop. It follows the applied state until the
+// replica closes or replaces that database, so it never returns to an earlier one.
+type SharedState struct{ store *stateStore }
+
+// ShareState returns the current state database.
+func (r *Replica) ShareState() SharedState { return SharedState{r.sharedState.Load()} }
+
+// Read calls read, which may run concurrently with Apply. It fails with rpc.ErrUnavailable instead if
+// the database is not open.
+func (s SharedState) Read(read func(pebble.Reader) error) error {
+	if s.store == nil {
+		return errNotOpen
+	}
+	return s.store.guard.run(func() error { return read(s.store.db) })
 }
 
 // Halt takes the replica out of its group and reports err in Status. It recovers from ErrCorrupt

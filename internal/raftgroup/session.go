@@ -50,7 +50,6 @@ type session struct {
 	exports      map[uint64]*export // by the ID of the receiving replica
 	compacting   bool
 	flushedIndex uint64 // a lower bound of the durable applied index
-	sorter       batchSorter
 
 	leaderID   uint64
 	leaderTerm uint64 // the current term while Raft considers this replica the leader, else 0
@@ -77,6 +76,7 @@ func (r *Replica) openSession() {
 		return err
 	}, func() {
 		s.state, s.log, s.applied = contents.state, contents.log, contents.applied
+		r.sharedState.Store(s.state)
 		s.hardState, s.last = contents.hardState, contents.log.getLast()
 		s.opened = true
 		s.startStateMachine()

@@ -146,9 +146,9 @@ func (g *benchmarkGroup) readLoopCPUTime() time.Duration {
 }
 
 // BenchmarkOrders reports the CPU time per order of the leader's loop, and of all three replicas with
-// the caller. An iteration is a second of 10,000 orders from Zipf accounts.
+// the caller. An iteration is a second of 20,000 orders from Zipf accounts.
 func BenchmarkOrders(b *testing.B) {
-	const rate = 10_000
+	const rate = 20_000
 	g := startBenchmarkGroup(b)
 	accounts := mathrand.NewZipf(mathrand.New(mathrand.NewPCG(1, 1)), 1.01, 1, benchmarkAccountCount-1)
 	orderCount, startTime, startCPU, startLoopCPU := b.N*rate, time.Now(), parallelism.ReadCPUTime(), g.readLoopCPUTime()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/tinylib/msgp/msgp"
 
 	"heliotrope.example/mtca/internal/raftgroup"
@@ -18,15 +19,24 @@ const congestionDelay = 100 * time.Millisecond
 
 const maxQueuedCount = 1 << 16
 
-// handle serves method in two steps on the loop. synchronize calls done once the state is at least
-// as new as the request, after a linearizable read or the request's command. respond then replies
-// from that state, or returns an error without replying.
+// handle serves method with the result of newHandler.
 func handle[Request, Reply any](
 	s *Shard, mux *rpc.Mux, method *rpc.Method[Request, Reply],
 	synchronize func(request *Request, done func(error)),
 	respond func(request *Request, reply func(*Reply, error)) error,
 ) {
-	method.Handle(mux, func(request *Request, reply func(*Reply, error)) {
+	method.Handle(mux, newHandler(s, synchronize, respond))
+}
+
+// newHandler returns a handler that runs two steps on the loop. synchronize calls done once the state
+// is at least as new as the request, after a linearizable read or the request's command. respond then
+// replies from that state, or returns an error without replying.
+func newHandler[Request, Reply any](
+	s *Shard,
+	synchronize func(request *Request, done func(error)),
+	respond func(request *Request, reply func(*Reply, error)) error,
+) func(*Request, func(*Reply, error)) {
+	return func(request *Request, reply func(*Reply, error)) {
 		if s.queuedCount.Load() >= maxQueuedCount { // The loop is stalled, so the caller should try another replica.
 			reply(nil, fmt.Errorf("%w: %d requests wait for the event loop", rpc.ErrUnavailable, maxQueuedCount))
 			return
@@ -45,7 +55,7 @@ func handle[Request, Reply any](
 				}
 			})
 		})
-	})
+	}
 }
 
 // respondWith adapts a function that needs no waiting to handle.
@@ -76,12 +86,34 @@ func (s *Shard) reportReadError(err error) error {
 	return fmt.Errorf("%w: %w", rpc.ErrUnavailable, err)
 }
 
+// readOffLoop calls read with state, and handles its error as reportReadError does.
+func (s *Shard) readOffLoop(state raftgroup.SharedState, read func(pebble.Reader) error) error {
+	return state.Read(func(reader pebble.Reader) error {
+		err := read(reader)
+		if err == nil {
+			return nil
+		}
+		s.loop.Post(func() {
+			if s.replica.ShareState() == state {
+				_ = s.reportReadError(err) // The caller has its error already.
+			}
+		})
+		return fmt.Errorf("%w: %w", rpc.ErrUnavailable, err)
+	})
+}
+
 func (s *Shard) registerHandlers(mux *rpc.Mux) {
 	s.registerAccountHandlers(mux)
-	handle(s, mux, shardapi.CreateOrder, s.proposeOrder,
-		func(request *shardapi.CreateOrderRequest, reply func(*shardapi.OrderReply, error)) error {
-			return s.respondWithOrder(&shardapi.OrderRequest{ID: request.Order.ID}, reply)
-		})
+	createOrder := newHandler(s, s.proposeOrder, func(request *shardapi.CreateOrderRequest, reply func(*shardapi.OrderReply, error)) error {
+		return s.respondWithOrder(&shardapi.OrderRequest{ID: request.Order.ID}, reply)
+	})
+	shardapi.CreateOrder.Handle(mux, func(request *shardapi.CreateOrderRequest, reply func(*shardapi.OrderReply, error)) {
+		if err := s.prepareOrder(&request.Order); err != nil {
+			reply(nil, err)
+			return
+		}
+		createOrder(request, reply)
+	})
 	handle(s, mux, shardapi.GetOrder, synchronizeRead[shardapi.OrderRequest](s), s.respondWithOrder)
 	handle(s, mux, shardapi.GetAuthorization, synchronizeRead[shardapi.AuthorizationID](s), respondWith(s.readAuthorization))
 	handle(s, mux, shardapi.RecordValidation, synchronizeWrite[*shardapi.ValidationRequest](s, commandRecordValidation),
@@ -128,24 +160,19 @@ func (s *Shard) registerAccountHandlers(mux *rpc.Mux) {
 	handle(s, mux, shardapi.ListKeyHashes, synchronizeRead[shardapi.KeyHashesRequest](s), s.respondWithKeyHashes)
 }
 
-func (s *Shard) respondWithAccount(id shardapi.AccountID, reply func(*shardapi.AccountReply, error)) error {
-	account, err := getAccount(s.replica.State(), id)
-	if err == nil {
-		s.leases.release(account, func() { reply(&shardapi.AccountReply{Account: account}, nil) })
+// prepareOrder checks a new order and searches the indexes for it. It runs off the loop.
+func (s *Shard) prepareOrder(order *shardapi.Order) error {
+	if order.ID.Shard() != s.config.Number || len(order.Identifiers) == 0 || len(order.Identifiers) > shardapi.MaxIdentifierCount {
+		return fmt.Errorf("%w: order for shard %d has %d identifiers", rpc.ErrRejected, order.ID.Shard(), len(order.Identifiers))
 	}
-	return err
+	return s.readOffLoop(s.replica.ShareState(), func(reader pebble.Reader) error { return findReusable(reader, order, s.loop.Now()) })
 }
 
 func (s *Shard) proposeOrder(request *shardapi.CreateOrderRequest, done func(error)) {
-	order := &request.Order
 	var err error
-	switch {
-	case order.ID.Shard() != s.config.Number || len(order.Identifiers) == 0 || len(order.Identifiers) > shardapi.MaxIdentifierCount:
-		err = fmt.Errorf("%w: order for shard %d has %d identifiers", rpc.ErrRejected, order.ID.Shard(), len(order.Identifiers))
-	case s.leader == nil: // Propose names the leader.
-	default:
+	if s.leader != nil { // Otherwise Propose names the leader.
 		if err = s.leader.admitOrder(); err == nil {
-			err = s.reportReadError(s.state.findReusable(s.replica.State(), order, s.loop.Now()))
+			err = s.reportReadError(s.state.confirmReused(s.replica.State(), &request.Order))
 		}
 	}
 	if err != nil {
@@ -212,7 +239,7 @@ func (s *Shard) readControl(request *shardapi.ControlRequest) (*shardapi.Control
 		record, err := findControl(reader, request.Account, identifier, now)
 		confirmed := false
 		if record != nil {
-			confirmed, err = s.state.confirmControl(reader, record, request.Account, identifier)
+			confirmed, err = s.state.confirmControl(reader, record.ID, request.Account, identifier)
 		}
 		if err != nil {
 			return nil, err
@@ -222,6 +249,6 @@ func (s *Shard) readControl(request *shardapi.ControlRequest) (*shardapi.Control
 		}
 	}
 	var err error
-	reply.Renewal, err = s.state.isRenewal(reader, request.Account, request.Identifiers, now)
+	reply.Renewal, err = isRenewal(reader, request.Account, request.Identifiers, now)
 	return reply, err
 }

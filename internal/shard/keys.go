@@ -26,7 +26,7 @@ const (
 	tableSpans         = 's' // last position -> span
 	tableControl       = 'c' // period, hash of account and identifier -> controlRecord
 	tableNameSets      = 'n' // period, hash of account and identifiers of a finalized order -> nothing
-	tableAccountOrders = 'l' // day, account ID, order ID -> nothing
+	tableAccountOrders = 'l' // day, partition, account ID, order ID -> nothing
 )
 
 // The parts of an order are separate keys, so that no write grows with the number of names.
@@ -73,7 +73,7 @@ func toPeriod(t time.Time) uint32 {
 }
 
 func makeTimeKey(table byte, interval uint32) []byte {
-	return binary.BigEndian.AppendUint32(append(make([]byte, 0, 33), table), interval)
+	return binary.BigEndian.AppendUint32(append(make([]byte, 0, 40), table), interval)
 }
 
 // makeControlKey truncates the hash, so the reader must compare account and identifier.
@@ -94,8 +94,17 @@ func appendNameSetKey(dst []byte, period uint32, account shardapi.AccountID, ide
 	return append(binary.BigEndian.AppendUint32(append(dst, tableNameSets), period), hash[:16]...)
 }
 
-func makeAccountOrderKey(day uint32, account shardapi.AccountID, order shardapi.OrderID) []byte {
-	return append(append(makeTimeKey(tableAccountOrders, day), account[:]...), order[:]...)
+// makePartitionKey returns the prefix of the keys in one partition of tableAccountOrders.
+func makePartitionKey(day, partition uint32) []byte {
+	return binary.BigEndian.AppendUint32(makeTimeKey(tableAccountOrders, day), partition)
+}
+
+func parsePartitionKey(key []byte) (day, partition uint32) {
+	return binary.BigEndian.Uint32(key[1:]), binary.BigEndian.Uint32(key[5:])
+}
+
+func appendAccountOrder(prefix []byte, account shardapi.AccountID, order shardapi.OrderID) []byte {
+	return append(append(prefix, account[:]...), order[:]...)
 }
 
 // getRecord returns the record at key, or nil.

@@ -1,5 +1,5 @@
 // Package shard stores accounts, orders and issuance records in a Raft group, and sends finalized
-// entries to the sequencer. All of it runs on one event loop.
+// entries to the sequencer. All of it but some database reads runs on one event loop.
 package shard
 
 import (
@@ -41,7 +41,10 @@ type Shard struct {
 	cancelKeyHashTimer func()
 	// queueDelay is how long the latest request waited for the loop.
 	queueDelay time.Duration
-	// queuedCount is the number of requests that wait for the loop.
+	// accountReads wait for the next call of readAccounts, which is due while readingAccounts is set.
+	accountReads    []accountRead
+	readingAccounts bool
+	// queuedCount is the number of requests that wait for the loop or for an account read.
 	queuedCount atomic.Int64
 	command     []byte // the buffer in which propose encodes
 }

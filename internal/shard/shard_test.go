@@ -7,6 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/raftgroup"
@@ -14,6 +17,7 @@ import (
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/sim/simenv"
+	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -394,6 +398,36 @@ func TestRecordsExpireAtABoundedRate(t *testing.T) {
 		hasIssuance := call(f, shardapi.GetIssuance, &shardapi.Position{}).Issuance != nil
 		if hasOrder != step.hasOrder || hasIssuance != step.hasIssuance {
 			t.Errorf("%+v: order exists: %v, issuance exists: %v", step, hasOrder, hasIssuance)
+		}
+	}
+}
+
+// Each partition holds every third ID, so a page takes its IDs from all of them.
+func TestOrderListMergesPartitions(t *testing.T) {
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	testutil.RequireNoError(t, err)
+	defer db.Close()
+	batch, startTime := db.NewBatch(), time.Unix(1_800_000_000, 0)
+	var expected []shardapi.OrderID
+	for i := range 4 * listPageSize {
+		s := state{metadata: metadata{Streams: []stream{{Next: uint64(i % 3 * partitionSize)}}}}
+		order := shardapi.Order{ID: shardapi.NewOrderID(0, startTime.Add(time.Duration(i)*time.Minute))}
+		order.Account[11] = byte(i % 4) // The even values are the neighbors of testAccount.
+		if i%2 == 1 {
+			order.Account = testAccount
+			expected = append(expected, order.ID)
+		}
+		testutil.RequireNoError(t, s.indexOrder(batch, &order))
+	}
+	testutil.RequireNoError(t, batch.Commit(pebble.NoSync))
+	request := &shardapi.ListOrdersRequest{Account: testAccount}
+	for _, page := range [][]shardapi.OrderID{expected[:listPageSize], expected[listPageSize:], nil} {
+		ids, err := findOrderIDs(db, toDay(request.After.CreatedAt()), request)
+		if err != nil || !slices.Equal(ids, page) {
+			t.Fatalf("the page after %v has %d IDs and error %v, expected %d others", request.After, len(ids), err, len(page))
+		}
+		if len(ids) > 0 {
+			request.After = ids[len(ids)-1]
 		}
 	}
 }

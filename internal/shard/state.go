@@ -36,6 +36,8 @@ type state struct {
 	shard    uint16
 	metadata metadata // equal to the stored record
 	orders   orderCache
+	// lastSpan is the span that findSerial last read. Orders are released in sequence, so most share it.
+	lastSpan epochSpan
 	scratch  []byte
 
 	// onAccountRestricted is called when an account's key changes or the account is deactivated.
@@ -54,6 +56,7 @@ func (s *state) load(reader pebble.Reader) error {
 	default:
 		s.metadata = *stored
 	}
+	s.lastSpan = epochSpan{}
 	return s.orders.reset(reader)
 }
 

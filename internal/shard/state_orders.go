@@ -2,7 +2,6 @@ package shard
 
 import (
 	"bytes"
-	"errors"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -57,65 +56,6 @@ func (s *state) getOrderState(reader pebble.Reader, id shardapi.OrderID) (*shard
 	return result, err
 }
 
-// findControl returns the latest validation of identifier by account within about OrderRetention, or nil.
-func findControl(reader pebble.Reader, account shardapi.AccountID, identifier acme.Identifier, now time.Time) (*controlRecord, error) {
-	record, err := getRecord[controlRecord](reader, makeControlKey(toPeriod(now), account, identifier))
-	if record == nil && err == nil {
-		return getRecord[controlRecord](reader, makeControlKey(toPeriod(now)-1, account, identifier))
-	}
-	return record, err
-}
-
-// confirmControl reports whether record names an authorization of account for identifier that
-// was not deactivated.
-func (s *state) confirmControl(reader pebble.Reader, record *controlRecord, account shardapi.AccountID, identifier acme.Identifier) (bool, error) {
-	source, err := s.getAuthorization(reader, record.ID)
-	return source != nil && source.order.Account == account && source.order.Identifiers[record.ID.Index] == identifier &&
-		source.validations[record.ID.Index].Validation.Stage == shardapi.ValidationSucceeded, err
-}
-
-// isRenewal reports whether account finalized an order for exactly identifiers within about OrderRetention.
-func (s *state) isRenewal(reader pebble.Reader, account shardapi.AccountID, identifiers []acme.Identifier, now time.Time) (bool, error) {
-	for age := range uint32(2) {
-		s.scratch = appendNameSetKey(s.scratch[:0], toPeriod(now)-age, account, identifiers)
-		if _, closer, err := reader.Get(s.scratch); err == nil {
-			return true, closer.Close()
-		} else if !errors.Is(err, pebble.ErrNotFound) {
-			return false, err
-		}
-	}
-	return false, nil
-}
-
-// findReusable sets order.Reused and order.Renewal. The leader does this before it proposes the
-// order, so that only one replica searches the index. The order's status follows later changes of
-// a reused authorization, so a stale result is harmless.
-func (s *state) findReusable(reader pebble.Reader, order *shardapi.Order, now time.Time) (err error) {
-	order.Reused = nil
-	allValidated := true
-	for i, identifier := range order.Identifiers {
-		record, err := findControl(reader, order.Account, identifier, now)
-		reusable := record != nil && now.Sub(time.Unix(record.Time, 0)) <= shardapi.ReusePeriod
-		if reusable {
-			reusable, err = s.confirmControl(reader, record, order.Account, identifier)
-		}
-		if err != nil {
-			return err
-		}
-		allValidated = allValidated && record != nil
-		if reusable {
-			if order.Reused == nil {
-				order.Reused = make([]shardapi.AuthorizationID, len(order.Identifiers))
-			}
-			order.Reused[i] = record.ID
-		}
-	}
-	if allValidated && !order.Renewal { // An order for a new name costs no further read.
-		order.Renewal, err = s.isRenewal(reader, order.Account, order.Identifiers, now)
-	}
-	return err
-}
-
 func (s *state) createOrder(batch *pebble.Batch, now time.Time, request *shardapi.CreateOrderRequest) error {
 	order := &request.Order
 	if existing, err := s.orders.get(batch, order.ID); err != nil || existing != nil {
@@ -136,7 +76,7 @@ func (s *state) createOrder(batch *pebble.Batch, now time.Time, request *shardap
 	if err := s.putRecord(batch, makeOrderKey(order.ID, partOrder), order); err != nil {
 		return err
 	}
-	return batch.Set(makeAccountOrderKey(toDay(order.ID.CreatedAt()), order.Account, order.ID), nil, nil)
+	return s.indexOrder(batch, order)
 }
 
 // markReplaced records that the order replacement renews the order id, unless another order that
@@ -215,40 +155,4 @@ func (s *state) setFinalization(batch *pebble.Batch, id shardapi.OrderID, next s
 	}
 	stored.finalization = next
 	return s.putRecord(batch, makeOrderKey(id, partFinalization), &stored.finalization)
-}
-
-// listPageSize is the number of orders that one ListOrders call examines.
-const listPageSize = 500
-
-func (s *state) listOrders(reader pebble.Reader, now time.Time, request *shardapi.ListOrdersRequest) (*shardapi.ListOrdersReply, error) {
-	var ids []shardapi.OrderID
-	firstDay := max(toDay(request.After.CreatedAt()), toDay(now.Add(-shardapi.OrderRetention)))
-	for day := firstDay; day <= toDay(now)+1 && len(ids) < listPageSize; day++ {
-		lower := append(makeAccountOrderKey(day, request.Account, request.After), 0)
-		upper := makeAccountOrderKey(day, request.Account, shardapi.OrderID(bytes.Repeat([]byte{0xff}, len(request.After))))
-		if bytes.Compare(lower, upper) >= 0 {
-			break
-		}
-		err := scanRange(reader, lower, upper, func(key, _ []byte) (bool, error) {
-			ids = append(ids, shardapi.OrderID(key[len(key)-len(request.After):]))
-			return len(ids) < listPageSize, nil
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	var reply shardapi.ListOrdersReply
-	if len(ids) == listPageSize {
-		reply.Last = &ids[listPageSize-1]
-	}
-	for _, id := range ids {
-		current, err := s.getOrderState(reader, id)
-		if err != nil {
-			return nil, err
-		}
-		if current != nil && current.Status(now) != acme.StatusInvalid {
-			reply.Orders = append(reply.Orders, id)
-		}
-	}
-	return &reply, nil
 }

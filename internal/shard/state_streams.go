@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"time"
@@ -11,6 +12,11 @@ import (
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/mtc"
 )
+
+type epochSpan struct {
+	epoch uint16
+	span
+}
 
 // findStream returns the stream of epoch, or nil.
 func (s *state) findStream(epoch uint16) *stream {
@@ -102,16 +108,18 @@ func (s *state) findSerial(reader pebble.Reader, position shardapi.Position) (mt
 	if !s.isCertified(position) {
 		return 0, nil
 	}
-	var found span
-	err := scanSpans(reader, position.Epoch, position.Sequence, func(first span) bool {
-		found = first
-		return false
-	})
-	offset := position.Sequence - found.FirstSequence
-	if err == nil && offset >= found.Count {
-		err = fmt.Errorf("certified position %+v has no span", position)
+	last := &s.lastSpan
+	if last.epoch != position.Epoch || position.Sequence-last.FirstSequence >= last.Count {
+		*last = epochSpan{epoch: position.Epoch}
+		err := scanSpans(reader, position.Epoch, position.Sequence, func(first span) bool {
+			last.span = first
+			return false
+		})
+		if err != nil || position.Sequence-last.FirstSequence >= last.Count {
+			return 0, cmp.Or(err, fmt.Errorf("certified position %+v has no span", position))
+		}
 	}
-	return found.FirstSerial + mtc.Serial(offset), err
+	return last.FirstSerial + mtc.Serial(position.Sequence-last.FirstSequence), nil
 }
 
 // recordCertified makes orders valid (I4). A command that does not start at the stream's
