@@ -154,7 +154,7 @@ func (s *Shard) registerAccountHandlers(mux *rpc.Mux) {
 		}))
 	handle(s, mux, shardapi.ClaimKey, synchronizeWrite[*shardapi.ClaimRequest](s, commandClaimKey),
 		respondWith(func(request *shardapi.ClaimRequest) (*shardapi.KeyClaim, error) {
-			s.releaseKeyHashWaiters()
+			s.keyHashWaiters.Notify()
 			return getKeyClaim(s.replica.State(), request.Thumbprint)
 		}))
 	handle(s, mux, shardapi.ListKeyHashes, synchronizeRead[shardapi.KeyHashesRequest](s), s.respondWithKeyHashes)

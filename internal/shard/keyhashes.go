@@ -2,7 +2,6 @@ package shard
 
 import (
 	"encoding/binary"
-	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -43,38 +42,13 @@ func (s *state) listKeyHashes(reader pebble.Reader, request *shardapi.KeyHashesR
 // respondWithKeyHashes replies with a page of keys. Instead of an empty page, a request that waits
 // gets the page after the next claim.
 func (s *Shard) respondWithKeyHashes(request *shardapi.KeyHashesRequest, reply func(*shardapi.KeyHashesReply, error)) error {
-	page, err := s.state.listKeyHashes(s.replica.State(), request)
-	switch {
-	case err != nil:
-		return err
-	case len(page.Hashes) > 0 || !request.Wait:
-		reply(page, nil)
-	case len(s.keyHashWaiters) >= maxKeyHashWaiterCount:
-		reply(nil, fmt.Errorf("%w: %d replies wait for a claim", rpc.ErrOverloaded, len(s.keyHashWaiters)))
-	default:
-		if len(s.keyHashWaiters) == 0 {
-			s.cancelKeyHashTimer = s.loop.After(shardapi.MaxWait, s.releaseKeyHashWaiters)
+	s.keyHashWaiters.Wait(func() bool { return !request.Wait || request.Start != s.state.metadata.ClaimCount }, func(bool) {
+		if s.leader == nil {
+			reply(nil, rpc.NotLeaderError{})
+			return
 		}
-		s.keyHashWaiters = append(s.keyHashWaiters, func() {
-			if s.leader == nil {
-				reply(nil, rpc.NotLeaderError{})
-				return
-			}
-			page, err := s.state.listKeyHashes(s.replica.State(), request)
-			reply(page, s.reportReadError(err))
-		})
-	}
+		page, err := s.state.listKeyHashes(s.replica.State(), request)
+		reply(page, s.reportReadError(err))
+	})
 	return nil
-}
-
-func (s *Shard) releaseKeyHashWaiters() {
-	waiters := s.keyHashWaiters
-	if len(waiters) == 0 {
-		return
-	}
-	s.keyHashWaiters = nil
-	s.cancelKeyHashTimer()
-	for _, respond := range waiters {
-		respond()
-	}
 }

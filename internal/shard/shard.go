@@ -11,8 +11,10 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"heliotrope.example/mtca/internal/eventloop"
+	"heliotrope.example/mtca/internal/longpoll"
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/shard/shardapi"
 )
 
 // Config configures one replica of a shard.
@@ -36,9 +38,8 @@ type Shard struct {
 	state   state
 	leases  leaseTracker
 	leader  *leader // nil unless this replica leads
-	// keyHashWaiters answer the ListKeyHashes calls that wait for the next claim. A timer runs while there are any.
-	keyHashWaiters     []func()
-	cancelKeyHashTimer func()
+	// keyHashWaiters holds the ListKeyHashes calls that wait for the next claim.
+	keyHashWaiters *longpoll.Queue
 	// queueDelay is how long the latest request waited for the loop.
 	queueDelay time.Duration
 	// accountReads wait for the next call of readAccounts, which is due while readingAccounts is set.
@@ -53,6 +54,7 @@ type Shard struct {
 func Start(config Config) (*Shard, error) {
 	s := &Shard{config: config, loop: config.Raft.Loop, logger: config.Raft.Logger, metrics: newMetrics(config.Raft.Registerer)}
 	s.leases.loop = s.loop
+	s.keyHashWaiters = longpoll.NewQueue(s.loop, shardapi.MaxWait, maxKeyHashWaiterCount)
 	s.state = state{shard: config.Number, onAccountRestricted: s.leases.withholdAccount}
 	config.Raft.StateMachine, config.Raft.DeferCommitNotices = s, true
 	var err error
