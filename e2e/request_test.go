@@ -7,7 +7,10 @@ import (
 	"strings"
 	"testing"
 
+	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/certrequest"
 	"heliotrope.example/mtca/internal/devcluster"
+	"heliotrope.example/mtca/internal/inputfile"
 	"heliotrope.example/mtca/internal/testcluster"
 	"heliotrope.example/mtca/internal/testutil"
 )
@@ -31,6 +34,26 @@ func TestRequestCommand(t *testing.T) {
 				"--name", "www.shop.test", filepath.Join(out, "landmark.pem")).Run()
 		})
 		cluster.RunCommand("verify", "--trust", cluster.TrustConfig, "--name", "xn--bcher-kva.test", filepath.Join(out, "standalone.pem"))
+	})
+
+	t.Run("revocation and a new key", func(t *testing.T) {
+		out := t.TempDir()
+		request := []string{"request", "--endpoints", endpoints, "--out", out, "--wait", "revoked.test"}
+		checkRenewal := func(keepsPrevious bool, flags ...string) {
+			t.Helper()
+			waitForCondition(t, "the command renews", func() bool {
+				return strings.Contains(cluster.RunCommand(append(request, flags...)...), "Saved the standalone")
+			})
+			_, err := os.Stat(filepath.Join(out, certrequest.PreviousLandmarkFile))
+			checkEqual(t, "the previous certificate is kept", err == nil, keepsPrevious)
+		}
+		checkRenewal(false)
+		checkRenewal(true, "--force")
+		leaf := testutil.Must(inputfile.Load(filepath.Join(out, certrequest.StandaloneFile), acmeclient.ParseCertificates))[0]
+		runSequencerCommand(cluster, "revoke", "--serial", leaf.SerialNumber.Text(16))
+		checkRenewal(false)
+		testutil.RequireNoError(t, os.Remove(filepath.Join(out, certrequest.KeyFile)))
+		checkRenewal(false)
 	})
 
 	t.Run("DNS hook", func(t *testing.T) {

@@ -48,7 +48,7 @@ type requestCommand struct {
 
 func (requestCommand) Help() string {
 	return `Writes key.pem, standalone.pem and, once a landmark covers the certificate, landmark.pem. Run the same command
-every hour or so: it fetches a missing landmark.pem, and renews after half of the lifetime with the same key.
+every hour or so: it fetches a missing landmark.pem, and renews with the same key when the server suggests it.
 
 Examples:
   mtca request --endpoints dev-data/endpoints.json --wait example.test www.example.test

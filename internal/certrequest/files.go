@@ -63,9 +63,13 @@ func readOrderState(path string) (orderState, error) {
 
 // saveStandaloneCertificate replaces the certificate in directory. After a crash before the second
 // write, the next run renews again or fetches LandmarkFile again; after one between the writes, the
-// serial in orderFile differs and readCurrentState orders a new certificate.
-func saveStandaloneCertificate(directory string, certificate []byte, state orderState) error {
-	err := os.Rename(filepath.Join(directory, LandmarkFile), filepath.Join(directory, PreviousLandmarkFile))
+// serial in orderFile differs and the next run orders a new certificate.
+func saveStandaloneCertificate(directory string, certificate []byte, state orderState, keepPrevious bool) error {
+	previousPath := filepath.Join(directory, PreviousLandmarkFile)
+	err := os.Rename(filepath.Join(directory, LandmarkFile), previousPath)
+	if !keepPrevious && (err == nil || errors.Is(err, fs.ErrNotExist)) {
+		err = os.Remove(previousPath)
+	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
@@ -20,7 +19,6 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/durablefile"
-	"heliotrope.example/mtca/internal/inputfile"
 	"heliotrope.example/mtca/internal/timeutil"
 	"heliotrope.example/mtca/verify"
 )
@@ -77,12 +75,13 @@ func Run(ctx context.Context, config Config) error {
 	if err := r.connect(orderCtx); err != nil {
 		return err
 	}
-	state, err := r.readCurrentState()
+	saved, err := r.assessSavedCertificate(orderCtx)
 	if err != nil {
 		return err
 	}
+	state := saved.current
 	if state == nil {
-		if state, err = r.obtainCertificate(orderCtx); err != nil {
+		if state, err = r.obtainCertificate(orderCtx, saved); err != nil {
 			return err
 		}
 	}
@@ -118,39 +117,12 @@ func (r *requester) connect(ctx context.Context) error {
 
 func (r *requester) findPath(file string) string { return filepath.Join(r.OutputDirectory, file) }
 
-// readCurrentState returns nil if a new certificate is needed. It refuses to replace a certificate
-// for other names without Force.
-func (r *requester) readCurrentState() (*orderState, error) {
-	path := r.findPath(StandaloneFile)
-	certificates, err := inputfile.Load(path, acmeclient.ParseCertificates)
-	if r.Force || errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, fmt.Errorf("%w; pass --force to replace it", err)
-	}
-	leaf := certificates[0]
-	if err := acmeclient.CheckCertificate(leaf, r.Names, leaf.RawSubjectPublicKeyInfo); err != nil {
-		return nil, fmt.Errorf("%s: %w; pass --force to replace it, or another --out", path, err)
-	}
-	state, err := readOrderState(r.findPath(orderFile))
-	if err != nil {
-		return nil, fmt.Errorf("%w; pass --force to obtain a new certificate", err)
-	}
-	renewalTime := leaf.NotBefore.Add(leaf.NotAfter.Sub(leaf.NotBefore) / 2)
-	if state != r.describeOrder(leaf, state.LandmarkURL) || time.Now().After(renewalTime) ||
-		acmeclient.CheckCertificate(leaf, r.Names, r.publicKeyInfo) != nil {
-		return nil, nil
-	}
-	fmt.Fprintf(r.Output, "%s is current; a run after %s renews it, and --force does so now.\n", path, renewalTime.Format(time.RFC3339))
-	return &state, nil
-}
-
 func (r *requester) describeOrder(leaf *x509.Certificate, landmarkURL string) orderState {
 	return orderState{Version: orderVersion, AccountURL: r.account.URL, Profile: r.Profile, Serial: leaf.SerialNumber.Text(16), LandmarkURL: landmarkURL}
 }
 
-func (r *requester) obtainCertificate(ctx context.Context) (*orderState, error) {
-	request := acme.OrderRequest{Profile: r.Profile}
+func (r *requester) obtainCertificate(ctx context.Context, saved assessment) (*orderState, error) {
+	request := acme.OrderRequest{Profile: r.Profile, Replaces: saved.replaces}
 	var template x509.CertificateRequest
 	for _, name := range r.Names {
 		identifier := acme.Identifier{Type: acme.IdentifierDNS, Value: name}
@@ -166,6 +138,10 @@ func (r *requester) obtainCertificate(ctx context.Context) (*orderState, error) 
 		return nil, fmt.Errorf("create certificate request: %w", err)
 	}
 	order, err := r.client.CreateOrder(ctx, r.account, request)
+	if problem, refused := errors.AsType[*acme.Problem](err); refused && problem.Type == acme.AlreadyReplaced {
+		request.Replaces = "" // The order of an interrupted run replaces it.
+		order, err = r.client.CreateOrder(ctx, r.account, request)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -187,7 +163,7 @@ func (r *requester) obtainCertificate(ctx context.Context) (*orderState, error) 
 		return nil, fmt.Errorf("%s returned a bad certificate: %w", order.Certificate, err)
 	}
 	state := r.describeOrder(leaf, download.OptionalAlternateURL)
-	if err := saveStandaloneCertificate(r.OutputDirectory, download.PEM, state); err != nil {
+	if err := saveStandaloneCertificate(r.OutputDirectory, download.PEM, state, saved.isUsable); err != nil {
 		return nil, err
 	}
 	fmt.Fprintf(r.Output, "Saved the standalone certificate (%d bytes, valid until %s) in %s; its key is in %s.\n",

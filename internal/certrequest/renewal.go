@@ -1,0 +1,93 @@
+package certrequest
+
+import (
+	"context"
+	"crypto/x509"
+	"encoding/json/v2"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"slices"
+	"time"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/inputfile"
+)
+
+// assessment says what becomes of the saved certificate. The zero value means that there is none.
+type assessment struct {
+	// current is nil if a new certificate is needed.
+	current *orderState
+	// isUsable means that a TLS server may keep serving the certificate beside its successor.
+	isUsable bool
+	// replaces is the RFC 9773 identifier that the new order names, or empty.
+	replaces string
+}
+
+// assessSavedCertificate refuses to replace an unreadable certificate, or one for other names, without Force.
+func (r *requester) assessSavedCertificate(ctx context.Context) (result assessment, _ error) {
+	leaf, state, err := r.readSavedCertificate()
+	if err != nil {
+		if r.Force || errors.Is(err, fs.ErrNotExist) {
+			return result, nil
+		}
+		return result, fmt.Errorf("%w; pass --force to replace it, or another --out", err)
+	}
+	lifetime := leaf.NotAfter.Sub(leaf.NotBefore)
+	renewalTime, now := leaf.NotBefore.Add(lifetime/2), time.Now()
+	result.isUsable = acmeclient.CheckCertificate(leaf, r.Names, r.publicKeyInfo) == nil
+	isUnchanged := result.isUsable && state == r.describeOrder(leaf, state.LandmarkURL)
+
+	id := acmeclient.FormatCertificateID(leaf.AuthorityKeyId, leaf.SerialNumber)
+	if info, err := r.fetchRenewalInfo(ctx, id); err != nil {
+		fmt.Fprintf(r.Output, "Renewal information is unavailable, so a revocation would go unnoticed: %v\n", err)
+	} else {
+		// The last sixth of the lifetime is left for retries, whatever the server suggests.
+		renewalTime = slices.MinFunc([]time.Time{info.SuggestedWindow.Start, leaf.NotAfter.Add(-lifetime / 6)}, time.Time.Compare)
+		// A window in the past is how a server reports a revocation.
+		result.isUsable = result.isUsable && now.Before(info.SuggestedWindow.End)
+		if isUnchanged {
+			result.replaces = id
+		}
+	}
+	if isUnchanged && !r.Force && now.Before(renewalTime) {
+		result.current = &state
+		fmt.Fprintf(r.Output, "%s is current; a run after %s renews it, and --force does so now.\n", r.findPath(StandaloneFile), renewalTime.Format(time.RFC3339))
+	}
+	return result, nil
+}
+
+func (r *requester) readSavedCertificate() (*x509.Certificate, orderState, error) {
+	path := r.findPath(StandaloneFile)
+	certificates, err := inputfile.Load(path, acmeclient.ParseCertificates)
+	if err != nil {
+		return nil, orderState{}, err
+	}
+	leaf := certificates[0]
+	if err := acmeclient.CheckCertificate(leaf, r.Names, leaf.RawSubjectPublicKeyInfo); err != nil {
+		return nil, orderState{}, fmt.Errorf("%s: %w", path, err)
+	}
+	state, err := readOrderState(r.findPath(orderFile))
+	return leaf, state, err
+}
+
+// fetchRenewalInfo implements RFC 9773, Section 4. It makes one attempt, because the next run asks again.
+func (r *requester) fetchRenewalInfo(ctx context.Context, id string) (*acme.RenewalInfo, error) {
+	if r.client.Directory.RenewalInfo == "" {
+		return nil, errors.New("the server does not offer it")
+	}
+	response, err := r.client.SendRequest(ctx, acmeclient.Request{Method: http.MethodGet, URL: r.client.Directory.RenewalInfo + "/" + id})
+	if err != nil {
+		return nil, err
+	}
+	var info acme.RenewalInfo
+	if err := json.Unmarshal(response.Body, &info); err != nil {
+		return nil, err
+	}
+	if window := info.SuggestedWindow; !window.End.After(window.Start) {
+		return nil, fmt.Errorf("the suggested window from %v to %v is empty", window.Start, window.End)
+	}
+	return &info, nil
+}
