@@ -4,16 +4,18 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
 )
+
+// coldProofCount is the number of proofs over which the reads are counted.
+const coldProofCount = 4000
 
 // BenchmarkColdProveInclusion evicts the large log from the page cache first. Run it with a count
 // such as -benchtime 5000x, which leaves nearly all of the log uncached.
@@ -29,25 +31,17 @@ func BenchmarkColdProveInclusion(b *testing.B) {
 		testutil.RequireNoError(b, err)
 		testutil.RequireNoError(b, errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))
 	}
-	var readCount, proofReadCount, proofBlockCount int64
-	store := openBenchmarkStore(b, errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileReadAt {
-			readCount++
-		}
-		return nil
-	})), directory)
-	prove, firstBlockCount := newStoreProver(store), countBlockReads(b)
+	store, process := openBenchmarkStore(b, vfs.Default, directory), testutil.Must(procfs.Self())
+	prove, before, count := newStoreProver(store), testutil.Must(process.IO()), 0
+	var after procfs.ProcIO
 	measureProofs(b, store, store.Size()-store.MinimumIndex(), func(index uint64) ([]mtc.Hash, error) {
-		proof, err := prove(index)
-		proofReadCount, proofBlockCount = readCount, countBlockReads(b)-firstBlockCount
-		return proof, err
+		if count++; count == coldProofCount+1 {
+			after = testutil.Must(process.IO())
+		}
+		return prove(index)
 	})
-	b.ReportMetric(float64(proofReadCount)/float64(b.N), "reads/proof")
-	b.ReportMetric(512*float64(proofBlockCount)/float64(b.N), "disk-B/proof")
-}
-
-func countBlockReads(b *testing.B) int64 {
-	var usage syscall.Rusage
-	testutil.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return usage.Inblock
+	if count > coldProofCount {
+		b.ReportMetric(float64(after.SyscR-before.SyscR)/coldProofCount, "reads/proof")
+		b.ReportMetric(float64(after.ReadBytes-before.ReadBytes)/coldProofCount, "disk-B/proof")
+	}
 }

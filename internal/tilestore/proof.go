@@ -28,14 +28,35 @@ func (s *Store) HashSubtree(subtree mtc.Subtree) (mtc.Hash, error) {
 }
 
 // ProveInclusion is mtc.ProveInclusion with at most two disk reads: one for the leaf, and one for
-// the right edge of a subtree that ends inside a sealed segment.
+// the right edge of a subtree that ends inside a sealed segment, unless that edge is cached.
 func (s *Store) ProveInclusion(subtree mtc.Subtree, index uint64) ([]mtc.Hash, error) {
 	if err := s.checkRange(0, subtree.Start, subtree.End); err != nil {
 		return nil, err
 	}
 	reader := s.newPathReader(index, subtree.End)
 	defer reader.release()
-	return mtc.ProveInclusion(reader, subtree, index)
+	peak := locatePeak(subtree, index)
+	suffix, isCached := s.suffixes.get(peak)
+	if !isCached || !subtree.Contains(index) {
+		proof, err := mtc.ProveInclusion(reader, subtree, index)
+		if err == nil {
+			s.suffixes.put(peak, proof[peak.height:])
+		}
+		return proof, err
+	}
+	proof := make([]mtc.Hash, peak.height+len(suffix))
+	copy(proof[peak.height:], suffix)
+	// The upper levels have a loop without calls, in which their CPU cache misses overlap.
+	for level := s.height; level < peak.height; level++ {
+		proof[level] = reader.upperLevels[level-s.height][index>>level^1]
+	}
+	for level := range min(s.height, peak.height) {
+		var err error
+		if proof[level], err = reader.ReadHash(level, index>>level^1); err != nil {
+			return nil, err
+		}
+	}
+	return proof, nil
 }
 
 // ProveConsistency is mtc.ProveConsistency with at most three disk reads.

@@ -40,9 +40,10 @@ type segmentFiles struct {
 
 // fileSlot holds one open file. Readers share the lock for the duration of a read.
 type fileSlot struct {
-	mutex  sync.RWMutex
-	number uint64
-	file   vfs.File // nil if the slot is empty
+	mutex      sync.RWMutex
+	number     uint64
+	file       vfs.File // nil if the slot is empty
+	descriptor uintptr  // of file; vfs.InvalidFd in a simulated file system
 }
 
 func newSegmentFiles(storeDirectory directory, openFileLimit int, archive Archive) *segmentFiles {
@@ -93,6 +94,13 @@ func (f *segmentFiles) readLocal(number uint64, buffer []byte, offset int64) err
 			return err
 		}
 	}
+	// With thousands of open files, the three objects behind slot.file miss the CPU's caches. ReadAt
+	// handles every outcome but a complete read.
+	if slot.descriptor != vfs.InvalidFd {
+		if count, _ := syscall.Pread(int(slot.descriptor), buffer, offset); count == len(buffer) {
+			return nil
+		}
+	}
 	count, err := slot.file.ReadAt(buffer, offset)
 	if count == len(buffer) {
 		return nil
@@ -122,7 +130,8 @@ func (f *segmentFiles) openInSlot(slot *fileSlot, number uint64) error {
 		return err
 	}
 	err = slot.clear()
-	slot.number, slot.file = number, file
+	slot.number, slot.file, slot.descriptor = number, file, file.Fd()
+	disableAccessTime(slot.descriptor)
 	return err
 }
 

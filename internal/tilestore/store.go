@@ -53,6 +53,7 @@ type Store struct {
 	height    int // of a segment
 	files     *segmentFiles
 	logger    *slog.Logger
+	suffixes  suffixCache
 
 	// Lock order: appendMutex, syncMutex, mutex. No I/O happens under mutex.
 	appendMutex sync.Mutex

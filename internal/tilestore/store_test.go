@@ -83,6 +83,15 @@ func TestProofsMatchReferenceWithinReadLimits(t *testing.T) {
 		proof, err := store.ProveInclusion(subtree, index)
 		expected, _ := mtc.ProveInclusion(log, subtree, index)
 		check("inclusion proof", 2, proof, err, expected)
+		neighbor := min(index^random.Uint64N(1<<random.IntN(18)), subtree.End-1) // often in the same peak, whose suffix is now cached
+		proof, err = store.ProveInclusion(subtree, neighbor)
+		if expected, expectedErr := mtc.ProveInclusion(log, subtree, neighbor); expectedErr == nil {
+			check("inclusion proof of a neighbor", 2, proof, err, expected)
+		} else if err == nil {
+			t.Fatalf("index %d is outside %v, but has a proof", neighbor, subtree)
+		}
+		proof, err = store.ProveInclusion(subtree, index)
+		check("repeated inclusion proof", 1, proof, err, expected)
 		proof, err = store.ProveConsistency(subtree, treeSize)
 		expected, _ = mtc.ProveConsistency(log, subtree, treeSize)
 		check("consistency proof", 3, proof, err, expected)
