@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"mime"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/maypok86/otter/v2"
 
@@ -21,12 +19,8 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-const (
-	// maxCachedSubtrees covers the last minute of rounds. A subtree takes about 50 KB.
-	maxCachedSubtrees = 512
-	// maxLandmarkJitter spreads the subscribers that wait for one landmark.
-	maxLandmarkJitter = 30 * time.Minute
-)
+// maxCachedSubtrees covers the last minute of rounds. A subtree takes about 50 KB.
+const maxCachedSubtrees = 512
 
 // errBadProof marks an answer of a reader that does not verify, so that another reader is asked.
 var errBadProof = errors.New("reader's proof does not verify")
@@ -107,34 +101,6 @@ func (f *Frontend) writeStandalone(e *exchange, issued *issuedEntry, reader rpc.
 	e.response.Links = append(e.response.Links, formatLink(f.urls.formatOrder(pathLandmark, issued.order), "acme-optional-alternate"))
 	f.metrics.observeIssuance(issued.order.CreatedAt())
 	return nil
-}
-
-// serveLandmarkCertificate returns the landmark-relative certificate, or 202 before its landmark exists.
-func (f *Frontend) serveLandmarkCertificate(e *exchange) error {
-	issued, err := f.fetchIssuedEntry(e)
-	if err != nil {
-		return err
-	}
-	return f.queryReaders(func(reader rpc.Caller) error {
-		proof, err := readerapi.ProveLandmark.Call(reader, &readerapi.SerialRequest{Serial: issued.serial}, e.getTimeout())
-		if err != nil {
-			return err
-		}
-		if !proof.Ready {
-			jitter := rand.IntN(1 + min(proof.RetryAfterSeconds/2, int(maxLandmarkJitter.Seconds())))
-			e.response.Status, e.response.RetryAfterSeconds = http.StatusAccepted, proof.RetryAfterSeconds+jitter
-			return nil
-		}
-		if err := issued.checkProof(proof.Subtree, proof.SubtreeHash, proof.Proof); err != nil {
-			return err
-		}
-		encoder, err := mtc.NewPEMEncoder(proof.Subtree, nil)
-		if err != nil {
-			return err
-		}
-		properties := mtc.NewLandmarkProperties(f.config.CA.ID(), issued.serial.LogNumber(), proof.Landmark)
-		return f.writeCertificate(e, issued, encoder, proof.Proof, properties.MarshalPEM())
-	})
 }
 
 // queryReaders calls ask with the preferred reader and, if its answer does not verify, with each one.

@@ -53,16 +53,20 @@ func (x *EventIndex) GetLandmark(logNumber uint16, number uint64) sequencerapi.L
 
 // GetLatestLandmark returns the landmark of a log with the highest number.
 func (x *EventIndex) GetLatestLandmark(logNumber uint16) sequencerapi.LandmarkRecord {
-	return x.FindLastLandmark(logNumber, func(*sequencerapi.LandmarkRecord) bool { return true })
+	return x.GetLandmark(logNumber, uint64(len(x.listLandmarks(logNumber))))
+}
+
+func (x *EventIndex) listLandmarks(logNumber uint16) []sequencerapi.LandmarkRecord {
+	if logNumber == 0 || int(logNumber) > len(x.landmarks) {
+		return nil
+	}
+	return x.landmarks[logNumber-1]
 }
 
 // FindLastLandmark returns the latest landmark of a log that matches, or landmark 0. The matching
 // landmarks must precede the others, as with any bound on size or expiry.
 func (x *EventIndex) FindLastLandmark(logNumber uint16, matches func(*sequencerapi.LandmarkRecord) bool) sequencerapi.LandmarkRecord {
-	var landmarks []sequencerapi.LandmarkRecord
-	if logNumber >= 1 && int(logNumber) <= len(x.landmarks) {
-		landmarks = x.landmarks[logNumber-1]
-	}
+	landmarks := x.listLandmarks(logNumber)
 	return x.GetLandmark(logNumber, uint64(sort.Search(len(landmarks), func(i int) bool { return !matches(&landmarks[i]) })))
 }
 

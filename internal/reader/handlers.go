@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"sort"
-	"time"
 
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/longpoll"
@@ -117,20 +116,6 @@ func (v *view) proveInclusion(serial mtc.Serial) (*readerapi.ProveReply, error) 
 
 func (v *view) readBatch(serial mtc.Serial) (*readerapi.BatchRecord, error) {
 	return v.logs[serial.LogNumber()-1].Batches.Read(serial.Index())
-}
-
-// proveLandmark follows draft-ietf-plants-merkle-tree-certs-09, Section 6.4.4.
-func (v *view) proveLandmark(serial mtc.Serial, now time.Time) (*readerapi.LandmarkProof, error) {
-	logNumber, index := serial.LogNumber(), serial.Index()
-	if latest := v.events.GetLatestLandmark(logNumber); index >= latest.Size {
-		delay := latest.GetDelayToNext(now.UnixNano(), time.Duration(v.head.LandmarkInterval))
-		return &readerapi.LandmarkProof{RetryAfterSeconds: int(delay/time.Second) + 1}, nil
-	}
-	previous := v.events.FindLastLandmark(logNumber, func(landmark *sequencerapi.LandmarkRecord) bool { return landmark.Size <= index })
-	landmark := v.events.GetLandmark(logNumber, previous.Number+1)
-	side, subtree := selectSubtree(previous.Size, landmark.Size, index)
-	proof, err := v.logs[logNumber-1].Tiles.ProveInclusion(subtree, index)
-	return &readerapi.LandmarkProof{Ready: true, Landmark: landmark.Number, Subtree: subtree, SubtreeHash: landmark.SubtreeHashes[side], Proof: proof}, err
 }
 
 // handleGetStatus calls a serial number unknown only if the reader is following the sequencer and

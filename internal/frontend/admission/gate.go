@@ -141,6 +141,13 @@ func (g *Gate) ReportCongestion() {
 	g.backend.congested = true
 }
 
+// IsOverloaded reports whether new work waits for admission. Optional work then yields.
+func (g *Gate) IsOverloaded() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.requests.length+g.handshakes.length > 0
+}
+
 // Run grants new budgets at each tick until ctx ends, and sleeps while the last ones are hardly used.
 // waitForCPU blocks for as long as a request that arrives now would wait to be read.
 func (g *Gate) Run(ctx context.Context, waitForCPU func()) {

@@ -270,8 +270,8 @@ func (z *EntryReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LandmarkProof) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendBool(o, z.Ready)
 	o = msgp.AppendInt(o, z.RetryAfterSeconds)
 	o = msgp.AppendUint64(o, z.Landmark)
@@ -285,6 +285,7 @@ func (z *LandmarkProof) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.Proof {
 		o = msgp.AppendBytes(o, (z.Proof[za0002])[:])
 	}
+	o = msgp.AppendInt(o, z.JitterSeconds)
 	return
 }
 
@@ -358,6 +359,14 @@ func (z *LandmarkProof) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.JitterSeconds, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "JitterSeconds")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -372,7 +381,7 @@ func (z *LandmarkProof) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LandmarkProof) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.IntSize + msgp.Uint64Size + (*subtree)(&z.Subtree).Msgsize() + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (len(z.Proof) * (32 * (msgp.ByteSize)))
+	s = 1 + msgp.BoolSize + msgp.IntSize + msgp.Uint64Size + (*subtree)(&z.Subtree).Msgsize() + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (len(z.Proof) * (32 * (msgp.ByteSize))) + msgp.IntSize
 	return
 }
 

@@ -65,6 +65,7 @@ type LandmarkProof struct {
 	Subtree           mtc.Subtree
 	SubtreeHash       mtc.Hash
 	Proof             []mtc.Hash
+	JitterSeconds     int // if not Ready; the most that is added to RetryAfterSeconds at random
 }
 
 // StatusRequest names a serial number. The reply reflects at least the events below MinEvent,

@@ -1,0 +1,53 @@
+package frontend
+
+import (
+	"math/rand/v2"
+	"net/http"
+
+	"heliotrope.example/mtca/internal/reader/readerapi"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/mtc"
+)
+
+// An overloaded frontend postpones a landmark-relative download by this time and up to as much again.
+// A postponed request costs a signature check, so it must not return soon.
+const overloadDelaySeconds = 10
+
+// serveLandmarkCertificate returns the landmark-relative certificate, or 202 before its landmark
+// exists. The download must not delay standalone certificates (draft-ietf-plants-merkle-tree-certs-09,
+// Section 9.1), so an overloaded frontend also answers 202, and calls no shard or reader.
+func (f *Frontend) serveLandmarkCertificate(e *exchange) error {
+	if f.gate.IsOverloaded() {
+		e.postponeDownload(overloadDelaySeconds, overloadDelaySeconds)
+		return nil
+	}
+	issued, err := f.fetchIssuedEntry(e)
+	if err != nil {
+		return err
+	}
+	return f.queryReaders(func(reader rpc.Caller) error { return f.writeLandmarkRelative(e, issued, reader) })
+}
+
+func (f *Frontend) writeLandmarkRelative(e *exchange, issued *issuedEntry, reader rpc.Caller) error {
+	proof, err := readerapi.ProveLandmark.Call(reader, &readerapi.SerialRequest{Serial: issued.serial}, e.getTimeout())
+	if err != nil {
+		return err
+	}
+	if !proof.Ready {
+		e.postponeDownload(proof.RetryAfterSeconds, proof.JitterSeconds)
+		return nil
+	}
+	if err := issued.checkProof(proof.Subtree, proof.SubtreeHash, proof.Proof); err != nil {
+		return err
+	}
+	encoder, err := mtc.NewPEMEncoder(proof.Subtree, nil)
+	if err != nil {
+		return err
+	}
+	properties := mtc.NewLandmarkProperties(f.config.CA.ID(), issued.serial.LogNumber(), proof.Landmark)
+	return f.writeCertificate(e, issued, encoder, proof.Proof, properties.MarshalPEM())
+}
+
+func (e *exchange) postponeDownload(delaySeconds, jitterSeconds int) {
+	e.response.Status, e.response.RetryAfterSeconds = http.StatusAccepted, delaySeconds+rand.IntN(1+jitterSeconds)
+}
