@@ -54,11 +54,15 @@ func (c *Cluster) CheckTrust(trust *verify.Trust) error {
 	problems.require(c.CA.MirrorQuorum >= trust.Quorum, "ca.mirror_quorum", c.CA.MirrorQuorum,
 		fmt.Sprintf("at least %d, which relying parties require", trust.Quorum))
 	for index, mirror := range c.Mirrors {
-		trusted := slices.ContainsFunc(trust.Cosigners, func(cosigner verify.Cosigner) bool {
-			return cosigner.ID == mirror.ID.TrustAnchorID && slices.Equal(cosigner.PublicKey, mirror.PublicKey.DER())
-		})
-		problems.require(trusted || !mirror.From.IsZero() || !mirror.Until.IsZero(), fmt.Sprintf("mirrors[%d].id", index+1), mirror.ID,
+		problems.require(mirror.IsTrustedBy(trust) || !mirror.From.IsZero() || !mirror.Until.IsZero(), fmt.Sprintf("mirrors[%d].id", index+1), mirror.ID,
 			"a cosigner that relying parties trust, with the same public key, or a mirror with from or until")
 	}
 	return problems.getError()
+}
+
+// IsTrustedBy reports whether trust has a cosigner with the mirror's ID and key.
+func (m Mirror) IsTrustedBy(trust *verify.Trust) bool {
+	return slices.ContainsFunc(trust.Cosigners, func(cosigner verify.Cosigner) bool {
+		return cosigner.ID == m.ID.TrustAnchorID && slices.Equal(cosigner.PublicKey, m.PublicKey.DER())
+	})
 }

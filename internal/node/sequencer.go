@@ -53,7 +53,7 @@ func (n *node) buildSequencerConfig() (built sequencer.Config, err error) {
 		}
 		built.Mirrors = append(built.Mirrors, sequencer.Mirror{
 			Verifier: verifier, Transport: mirrorclient.NewHTTPTransport(mirror.URL), From: mirror.From, Until: mirror.Until,
-			MonitoringTransport: mirrorclient.NewHTTPTransport(mirror.GetMonitoringURL()),
+			MonitoringTransport: mirrorclient.NewHTTPTransport(mirror.GetMonitoringURL()), IsUnpublished: !mirror.IsTrustedBy(n.keys.trust),
 		})
 	}
 	built.CACertificate, err = n.keys.getCACertificate()

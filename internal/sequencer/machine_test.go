@@ -168,6 +168,17 @@ func TestQuorumSatisfiesEveryRecentPolicy(t *testing.T) {
 	}
 }
 
+// The operator has not published the new policy, so relying parties still require the old one after the overlap.
+func TestQuorumSatisfiesThePublishedPolicy(t *testing.T) {
+	change := time.Unix(testTime, 0)
+	config := Config{MirrorQuorum: 3, Mirrors: make([]Mirror, 6)}
+	config.Mirrors[0].Until, config.Mirrors[5] = change, Mirror{From: change, IsUnpublished: true}
+	expected := []bool{false, false, true, true, true, false}
+	if selected := config.selectQuorum([]bool{false, true, true, true, true, true}, change.Add(PolicyOverlap)); !slices.Equal(selected, expected) {
+		t.Errorf("selected %v, expected %v", selected, expected)
+	}
+}
+
 // FuzzApply checks that whatever command is applied, a restart loads the state that was in memory.
 func FuzzApply(f *testing.F) {
 	for _, seed := range []command{

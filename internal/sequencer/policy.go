@@ -21,6 +21,8 @@ type Mirror struct {
 	// MonitoringTransport, if not nil, replaces Transport for reads.
 	MonitoringTransport mirrorclient.Transport
 	From, Until         time.Time
+	// IsUnpublished is true if the CA's trust configuration, which relying parties have, omits the mirror.
+	IsUnpublished bool
 }
 
 func (m Mirror) isMember(at time.Time) bool {
@@ -32,25 +34,24 @@ func (m Mirror) isRetired(now time.Time) bool {
 	return !m.Until.IsZero() && !now.Add(-PolicyOverlap).Before(m.Until)
 }
 
-// hasQuorum reports whether the selected mirrors include a quorum of every set of members since
-// PolicyOverlap before now. selected is parallel to c.Mirrors.
+// hasQuorum reports whether the selected mirrors include a quorum of the published ones, and of every
+// set of members since PolicyOverlap before now. selected is parallel to c.Mirrors.
 func (c *Config) hasQuorum(selected []bool, now time.Time) bool {
-	earliest := now.Add(-PolicyOverlap)
-	satisfiesPolicy := func(at time.Time) bool {
-		if at.Before(earliest) || at.After(now) {
-			return true
-		}
+	hasQuorumOf := func(isCounted func(Mirror) bool) bool {
 		count := 0
 		for i, mirror := range c.Mirrors {
-			if selected[i] && mirror.isMember(at) {
+			if selected[i] && isCounted(mirror) {
 				count++
 			}
 		}
 		return count >= c.MirrorQuorum
 	}
-	return satisfiesPolicy(earliest) && !slices.ContainsFunc(c.Mirrors, func(mirror Mirror) bool {
-		return !satisfiesPolicy(mirror.From) || !satisfiesPolicy(mirror.Until)
-	})
+	earliest := now.Add(-PolicyOverlap)
+	satisfiesPolicy := func(at time.Time) bool {
+		return at.Before(earliest) || at.After(now) || hasQuorumOf(func(mirror Mirror) bool { return mirror.isMember(at) })
+	}
+	return hasQuorumOf(func(mirror Mirror) bool { return !mirror.IsUnpublished }) && satisfiesPolicy(earliest) &&
+		!slices.ContainsFunc(c.Mirrors, func(mirror Mirror) bool { return !satisfiesPolicy(mirror.From) || !satisfiesPolicy(mirror.Until) })
 }
 
 // selectQuorum returns a minimal subset of available that has a quorum, because each cosignature
