@@ -24,5 +24,9 @@ is not silence, and it counts its own checks, not time, so a pause of the own pr
 | Send every count to all frontends | grows with the square of their number | |
 | **Send the count to the owner, which announces a reached limit** | 3 one-way records | Concurrent requests can pass the limit by those in flight. |
 
+With 24 frontends at 2,000 certificates/s each, those records make about 2,000 frames/s per frontend in each direction, two
+records to a frame, which is more frames than all calls to the shards (calculated from the linger time, not measured). Beyond 100
+charges/s a frontend now sends lists, at most 250 a second to all peers together.
+
 A check is one atomic load while no subject is at its limit. The first version charged renewals and exempted them only
 from the check, so a subscriber with many renewals could never add a name; the shard now marks renewals.

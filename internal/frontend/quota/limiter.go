@@ -11,12 +11,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/rpc"
 )
 
 //go:generate go tool msgp -file limiter.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:vartuple charge block
+//msgp:vartuple charge chargeList block
 //msgp:ignore Limiter settings
 
 // The tables take 32 MiB and 4 MiB.
@@ -26,8 +28,8 @@ const (
 )
 
 var (
-	chargeSubject = rpc.NewMethod[charge, rpc.Empty](510, "frontend.ChargeSubject", rpc.RoleFrontend)
-	blockSubject  = rpc.NewMethod[block, rpc.Empty](511, "frontend.BlockSubject", rpc.RoleFrontend)
+	chargeSubjects = rpc.NewMethod[chargeList, rpc.Empty](510, "frontend.ChargeSubjects", rpc.RoleFrontend)
+	blockSubject   = rpc.NewMethod[block, rpc.Empty](511, "frontend.BlockSubject", rpc.RoleFrontend)
 )
 
 type charge struct {
@@ -36,6 +38,8 @@ type charge struct {
 	Period time.Duration
 }
 
+type chargeList struct{ Charges []charge }
+
 type block struct {
 	Key      uint64
 	Duration time.Duration
@@ -43,13 +47,15 @@ type block struct {
 
 type settings struct {
 	limits    Limits
-	frontends []rpc.Caller
+	frontends []*peer
 }
 
 // Limiter is one frontend's part of the rate limits. It is safe for concurrent use.
 type Limiter struct {
 	startTime time.Time // the origin of all times below
 	settings  atomic.Pointer[settings]
+	// prompt allows the charges that are sent at once.
+	prompt *rate.Limiter
 	// refillTimes holds when each subject's allowance is complete again (generic cell rate algorithm).
 	refillTimes *table
 	// blockEnds holds when each blocked subject may act again. No element is later than lastBlockEnd.
@@ -60,14 +66,23 @@ type Limiter struct {
 // NewLimiter returns a limiter that answers the other frontends on mux. It needs a call of Reload.
 func NewLimiter(mux *rpc.Mux) *Limiter {
 	l := &Limiter{startTime: time.Now(), refillTimes: newTable(countedSubjectCount), blockEnds: newTable(blockedSubjectCount)}
-	chargeSubject.Handle(mux, func(request *charge, _ func(*rpc.Empty, error)) { l.applyCharge(request) })
+	l.prompt = rate.NewLimiter(promptChargeRate, promptChargeBurst)
+	chargeSubjects.Handle(mux, func(request *chargeList, _ func(*rpc.Empty, error)) {
+		for i := range request.Charges {
+			l.applyCharge(&request.Charges[i])
+		}
+	})
 	blockSubject.Handle(mux, func(request *block, _ func(*rpc.Empty, error)) { l.applyBlock(request) })
 	return l
 }
 
 // Reload sets the limits and the list of all frontends, this one included, in the same order everywhere.
 func (l *Limiter) Reload(limits Limits, frontends []rpc.Caller) {
-	l.settings.Store(&settings{limits, frontends})
+	next := &settings{limits: limits}
+	for _, caller := range frontends {
+		next.frontends = append(next.frontends, &peer{caller: caller, interval: time.Duration(len(frontends)) * chargeInterval})
+	}
+	l.settings.Store(next)
 }
 
 // describeSubject includes the rate in the key, so that a changed limit or override takes effect at once.
@@ -83,7 +98,7 @@ func (s *settings) describeSubject(kind Kind, subject string) charge {
 func (l *Limiter) Charge(kind Kind, subject string) {
 	current := l.settings.Load()
 	request := current.describeSubject(kind, subject)
-	chargeSubject.Notify(current.frontends[(request.Key>>32)%uint64(len(current.frontends))], &request)
+	current.frontends[(request.Key>>32)%uint64(len(current.frontends))].addCharge(request, l.prompt.Allow())
 }
 
 func (l *Limiter) applyCharge(request *charge) {
@@ -93,7 +108,7 @@ func (l *Limiter) applyCharge(request *charge) {
 	})
 	if wait := refillTime + interval - request.Period - now; wait > 0 {
 		for _, frontend := range l.settings.Load().frontends {
-			blockSubject.Notify(frontend, &block{request.Key, wait})
+			blockSubject.Notify(frontend.caller, &block{request.Key, wait})
 		}
 	}
 }
@@ -111,15 +126,15 @@ func (l *Limiter) HasBlocks() bool { return int64(time.Since(l.startTime)) < l.l
 
 // Check returns a rateLimited problem that says when to retry, if subject is at its limit.
 func (l *Limiter) Check(kind Kind, subject string) *acme.Problem {
-	rate := l.settings.Load().describeSubject(kind, subject)
-	wait := l.blockEnds.get(rate.Key) - time.Since(l.startTime)
+	described := l.settings.Load().describeSubject(kind, subject)
+	wait := l.blockEnds.get(described.Key) - time.Since(l.startTime)
 	if wait <= 0 {
 		return nil
 	}
 	seconds := int(math.Ceil(wait.Seconds()))
 	retryTime := time.Now().Add(time.Duration(seconds) * time.Second).UTC().Format(time.RFC3339)
 	problem := acme.NewProblem(acme.RateLimited, "limit %s of %d per %.0f hours is reached for %.300q; retry after %s",
-		kind, rate.Count, rate.Period.Hours(), subject, retryTime)
+		kind, described.Count, described.Period.Hours(), subject, retryTime)
 	problem.RetryAfterSeconds = seconds
 	return problem
 }

@@ -67,6 +67,25 @@ func TestLimitHoldsAcrossFrontendsAndRefills(t *testing.T) {
 	})
 }
 
+func TestChargesBeyondThePromptRateAreDelayedButAllCount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const count = 10 * promptChargeBurst
+		limits := NewDefaultLimits()
+		limits.OrdersPerAccount = Limit{Count: count, PeriodHours: 1}
+		limiters := newLimiters(limits)
+		for range count {
+			limiters[0].Charge(OrdersPerAccount, "busy")
+		}
+		if problem := limiters[1].Check(OrdersPerAccount, "busy"); problem != nil {
+			t.Errorf("before the lists were sent: %v", problem)
+		}
+		synctest.Sleep(time.Duration(len(limiters)) * chargeInterval)
+		if limiters[1].Check(OrdersPerAccount, "busy") == nil {
+			t.Errorf("the subject is not blocked after %d charges", count)
+		}
+	})
+}
+
 func TestFullTableKeepsTheLatestTimes(t *testing.T) {
 	times := newTable(setSize)
 	times.update(0, func(time.Duration) time.Duration { return time.Hour })

@@ -120,3 +120,101 @@ func (z charge) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.DurationSize
 	return
 }
+
+// MarshalMsg implements msgp.Marshaler
+func (z *chargeList) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Charges)))
+	for za0001 := range z.Charges {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint64(o, z.Charges[za0001].Key)
+		o = msgp.AppendInt64(o, z.Charges[za0001].Count)
+		o = msgp.AppendDuration(o, z.Charges[za0001].Period)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *chargeList) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Charges")
+			return
+		}
+		if cap(z.Charges) >= int(zb0002) {
+			z.Charges = (z.Charges)[:zb0002]
+		} else {
+			z.Charges = make([]charge, zb0002)
+		}
+		for za0001 := range z.Charges {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Charges", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.Charges[za0001].Key, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Charges", za0001, "Key")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Charges[za0001].Count, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Charges", za0001, "Count")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Charges[za0001].Period, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Charges", za0001, "Period")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *chargeList) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Charges) * (18 + msgp.Uint64Size + msgp.Int64Size + msgp.DurationSize))
+	return
+}
