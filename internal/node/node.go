@@ -23,6 +23,7 @@ import (
 	"heliotrope.example/mtca/internal/admin"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/eventloop"
+	"heliotrope.example/mtca/internal/hugepages"
 	"heliotrope.example/mtca/internal/parallelism"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/telemetry"
@@ -90,6 +91,7 @@ func Serve(ctx context.Context, configPath string) error {
 	// cost in resident memory. Without it a node with a small live heap collects many times per second.
 	ballast := make([]byte, n.config.GCHeadroomMiB<<20)
 	defer runtime.KeepAlive(ballast)
+	hugepages.AdviseHeap()
 	return n.run(ctx, hangups)
 }
 

@@ -1,0 +1,26 @@
+package hugepages
+
+import (
+	"runtime/debug"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	maxAdvisedBytes = 1 << 30
+	// The kernel refuses a mapping that exceeds the memory, and the runtime then ends the process.
+	memoryDivisor = 4
+)
+
+// AdviseHeap asks the kernel to back the heap's first gibibyte with huge pages, whenever the heap
+// grows into it. It has no effect on a system that uses huge pages always or never.
+//
+// The runtime does not expose the addresses of its heap. But it keeps the mapping of a freed object,
+// and with it the advice, and allocates from the lowest free address.
+func AdviseHeap() {
+	var system unix.Sysinfo_t
+	_ = unix.Sysinfo(&system) // It fails only for an invalid pointer.
+	size := min(maxAdvisedBytes, uint64(system.Totalram)*uint64(system.Unit)/memoryDivisor)
+	_ = unix.Madvise(make([]byte, size), unix.MADV_HUGEPAGE) // It fails on a kernel without huge pages.
+	debug.FreeOSMemory()
+}
