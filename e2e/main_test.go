@@ -11,7 +11,7 @@ import (
 // coresPerTest is the share of the machine for one parallel test, whose cluster has about 18 processes.
 const coresPerTest = 4
 
-// minParallelTests is for small machines. A test mostly waits for timers, and uses about half a core on average.
+// minParallelTests is for small machines. A test mostly waits for timers, and uses less than one core on average.
 const minParallelTests = 2
 
 // TestMain lowers the default of -parallel. Tests that saturate the machine do not call t.Parallel, and so run alone.
