@@ -17,10 +17,12 @@ import (
 )
 
 const (
-	readTimeout   = 10 * time.Second
-	writeTimeout  = 5 * time.Minute
-	attemptCount  = 3
-	cacheItemSize = 128 // approximate memory of a cached range, beyond its bytes
+	readTimeout  = 10 * time.Second
+	writeTimeout = 5 * time.Minute
+	attemptCount = 3
+	// maxIdleConnections exceeds the concurrent reads of a log. minio keeps 16, and would close the rest.
+	maxIdleConnections = 64
+	cacheItemSize      = 128 // approximate memory of a cached range, beyond its bytes
 )
 
 // Config locates a bucket. The credentials are the only ones used.
@@ -54,9 +56,16 @@ func NewBucket(config Config) (*Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
+	isSecure := endpoint.Scheme != "http"
+	transport, err := minio.DefaultTransport(isSecure)
+	if err != nil {
+		return nil, err
+	}
+	transport.MaxIdleConnsPerHost = maxIdleConnections
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds:      credentials.NewStaticV4(config.AccessKeyID, config.SecretAccessKey, ""),
-		Secure:     endpoint.Scheme != "http",
+		Secure:     isSecure,
+		Transport:  transport,
 		Region:     config.Region,
 		MaxRetries: attemptCount,
 	})
@@ -79,7 +88,8 @@ type Archive struct {
 // NewArchive returns the archive of the objects whose keys start with prefix and a slash.
 func (b *Bucket) NewArchive(prefix string) *Archive { return &Archive{b, prefix + "/"} }
 
-// Put uploads an object in one request, with a digest that the server checks.
+// Put uploads an object, which is not empty, in one request with a digest that the server checks. It
+// then reads the last byte back, so that no local file is removed for a bucket that cannot serve it.
 func (a *Archive) Put(ctx context.Context, name string, data []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
@@ -91,7 +101,11 @@ func (a *Archive) Put(ctx context.Context, name string, data []byte) error {
 			a.bucket.cache.Invalidate(cached)
 		}
 	}
-	return a.bucket.describeError("write", key, err)
+	if err != nil {
+		return a.bucket.describeError("write", key, err)
+	}
+	_, err = a.bucket.fetchRange(ctx, objectRange{key, int64(len(data) - 1), 1})
+	return err
 }
 
 // ReadAt makes at most one range request, which concurrent reads of the same range share.
@@ -102,32 +116,49 @@ func (a *Archive) ReadAt(name string, buffer []byte, offset int64) error {
 	return err
 }
 
-func (b *Bucket) fetchRange(ctx context.Context, requested objectRange) ([]byte, error) {
+func (b *Bucket) fetchRange(ctx context.Context, requested objectRange) (data []byte, err error) {
+	defer func() { err = b.describeError("read", requested.key, err) }()
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	var options minio.GetObjectOptions
 	if err := options.SetRange(requested.offset, requested.offset+int64(requested.length)-1); err != nil {
 		return nil, err
 	}
-	body, info, _, err := b.client.GetObject(ctx, b.name, requested.key, options)
+	body, _, header, err := b.client.GetObject(ctx, b.name, requested.key, options)
 	switch code := minio.ToErrorResponse(err).Code; {
 	case code == minio.NoSuchKey:
-		return nil, b.describeError("read", requested.key, fs.ErrNotExist)
+		return nil, fs.ErrNotExist
 	case code == minio.InvalidRange:
-		return nil, b.describeError("read", requested.key, io.EOF)
+		return nil, io.EOF
 	case err != nil:
 		// The cause is not wrapped: a closed connection's io.EOF would mean a truncated object.
-		return nil, b.describeError("read", requested.key, errors.New(err.Error()))
+		return nil, errors.New(err.Error())
 	}
 	defer body.Close()
-	if info.Size >= 0 && info.Size < int64(requested.length) {
-		return nil, b.describeError("read", requested.key, io.EOF)
+	if err := checkContentRange(header.Get("Content-Range"), requested); err != nil {
+		return nil, err
 	}
-	data := make([]byte, requested.length)
+	data = make([]byte, requested.length)
 	if _, err := io.ReadFull(body, data); err != nil {
-		return nil, b.describeError("read", requested.key, errors.New(err.Error()))
+		return nil, errors.New(err.Error())
 	}
 	return data, nil
+}
+
+// checkContentRange checks the range of a response (RFC 9110, Section 14.4), because minio also
+// accepts the whole object. It returns io.EOF if the object ends within the requested range.
+func checkContentRange(contentRange string, requested objectRange) error {
+	var first, last, objectSize int64
+	end := requested.offset + int64(requested.length)
+	fieldCount, _ := fmt.Sscanf(contentRange, "bytes %d-%d/%d", &first, &last, &objectSize) // the size may be "*"
+	switch {
+	case fieldCount == 3 && objectSize < end:
+		return io.EOF
+	case fieldCount < 2 || first != requested.offset || last != end-1:
+		return fmt.Errorf("the server must support range requests, but answered the one for bytes %d-%d with Content-Range %q",
+			requested.offset, end-1, contentRange)
+	}
+	return nil
 }
 
 // RemoveBefore relies on S3 listing keys in ascending order.

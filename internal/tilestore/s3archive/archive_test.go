@@ -3,10 +3,15 @@ package s3archive_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
+	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/minio/minio-go/v7"
@@ -24,6 +29,42 @@ func newArchive(t *testing.T, config s3archive.Config, prefix string) *s3archive
 	bucket, err := s3archive.NewBucket(config)
 	testutil.RequireNoError(t, err)
 	return bucket.NewArchive(prefix)
+}
+
+// startRangeServer answers every read with the same body and Content-Range, and accepts every write.
+func startRangeServer(t *testing.T, contentRange string) *s3archive.Archive {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+		if contentRange != "" {
+			w.Header().Set("Content-Range", contentRange)
+			w.WriteHeader(http.StatusPartialContent)
+		}
+		_, _ = w.Write([]byte("0123456789"))
+	}))
+	t.Cleanup(server.Close)
+	return newArchive(t, s3archive.Config{Endpoint: server.URL, Region: "test", Bucket: "bucket", AccessKeyID: "key", SecretAccessKey: "secret"}, "node")
+}
+
+func TestResponseWithAnotherRangeIsNotData(t *testing.T) {
+	const unsupported = "must support range requests"
+	for contentRange, expected := range map[string]string{
+		"": unsupported, "bytes 0-9/100": unsupported, "bytes 20-24/100": unsupported, "bytes 20-24/25": "EOF",
+		"bytes 20-29/100": "<nil>", "bytes 20-29/*": "<nil>",
+	} {
+		if err := startRangeServer(t, contentRange).ReadAt("a", make([]byte, 10), 20); !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("Content-Range %q: error is %v, expected %s", contentRange, err, expected)
+		}
+	}
+}
+
+func TestSegmentsStayLocalIfServerIgnoresRanges(t *testing.T) {
+	entries := storetest.NewEntries(t, tilestore.TileWidth)
+	store := storetest.Create(t, tilestore.Options{Archive: startRangeServer(t, "")}, entries)
+	if err := store.Offload(t.Context(), 0); err == nil || !strings.Contains(err.Error(), "must support range requests") {
+		t.Errorf("error is %v, expected one about range requests", err)
+	}
+	storetest.RequireEntries(t, store, entries)
 }
 
 func TestSeaweedFS(t *testing.T) {
