@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/rpc"
@@ -211,7 +212,7 @@ func TestEventFileDropsADamagedTail(t *testing.T) {
 	if list, err := file.Read(4, 100); err != nil || len(list.Events) != 1 || list.Next != 6 {
 		t.Errorf("events from position 4: %+v, error %v; expected that of position 5", list, err)
 	}
-	flipBit(t, fs, "/logs/events", file.frames[1].nextOffset()-1)
+	flipBit(t, fs, "/logs/events", file.current.frames[1].nextOffset()-1)
 	file, loaded := reopen()
 	if !reflect.DeepEqual(loaded, lists[:1]) {
 		t.Fatalf("loaded %d lists from a damaged file, expected the first", len(loaded))
@@ -219,6 +220,60 @@ func TestEventFileDropsADamagedTail(t *testing.T) {
 	testutil.RequireNoError(t, file.Append(lists[1]))
 	if _, loaded = reopen(); !reflect.DeepEqual(loaded, lists) {
 		t.Errorf("loaded %d lists, expected both", len(loaded))
+	}
+}
+
+// TestCompactionKeepsUnexpiredEventsAtEveryCrash cuts the power before each file operation of a
+// compaction, during which a list is appended, and of the next append.
+func TestCompactionKeepsUnexpiredEventsAtEveryCrash(t *testing.T) {
+	fs, confirmed := vfs.NewCrashableMem(), []sequencerapi.EventPosition(nil)
+	loadPositions := func(fs vfs.FS) (positions []sequencerapi.EventPosition, next sequencerapi.EventPosition) {
+		store, _ := openStore(t, fs)
+		file := testutil.Must(store.OpenEventFile(func(list *sequencerapi.EventList) {
+			for _, event := range list.Events {
+				positions = append(positions, event.Position)
+			}
+			next = list.Next
+		}))
+		testutil.RequireNoError(t, file.Close())
+		return positions, next
+	}
+	checkCrash := func(errorfs.Op) error {
+		if len(confirmed) == 0 {
+			return nil
+		}
+		positions, next := loadPositions(fs.CrashClone(vfs.CrashCloneCfg{}))
+		for _, position := range confirmed {
+			if position >= next || position%3 == 0 && !slices.Contains(positions, position) {
+				t.Fatalf("after a crash the positions are %v and the next is %d, but %d was confirmed", positions, next, position)
+			}
+		}
+		return nil
+	}
+	store, _ := openStore(t, errorfs.Wrap(fs, errorfs.InjectorFunc(checkCrash)))
+	file := testutil.Must(store.OpenEventFile(func(*sequencerapi.EventList) {}))
+	defer file.Close()
+	appendEvent := func() {
+		position := sequencerapi.EventPosition(len(confirmed))
+		testutil.RequireNoError(t, file.Append(&sequencerapi.EventList{Events: []sequencerapi.Event{{Position: position}}, Next: position + 1}))
+		confirmed = append(confirmed, position)
+	}
+	for range 6 {
+		appendEvent()
+	}
+	testutil.RequireNoError(t, file.Compact(t.Context(), func(event sequencerapi.Event) bool {
+		if event.Position <= 1 {
+			appendEvent()
+		}
+		return event.Position%3 != 0
+	}))
+	appendEvent()
+	_ = checkCrash(errorfs.Op{})
+	if positions, next := loadPositions(fs); !slices.Equal(positions, []sequencerapi.EventPosition{0, 3, 6, 8}) || next != 9 {
+		t.Errorf("positions are %v and the next is %d, expected [0 3 6 8] and 9", positions, next)
+	}
+	if list, err := file.Read(1, 100); err != nil || len(list.Events) != 1 || list.Events[0].Position != 3 || list.Next != 4 {
+		t.Errorf("events from position 1: %+v, error %v; expected that of position 3", list, err)
 	}
 }
 

@@ -19,7 +19,7 @@ const (
 	// callTimeout covers a long poll and a failover of the sequencer.
 	callTimeout = 5 * time.Second
 	retryDelay  = 200 * time.Millisecond
-	// maintenanceInterval paces the checks for new CRLs and for damaged files.
+	// maintenanceInterval paces the checks for new CRLs, expired revocations and damaged files.
 	maintenanceInterval = 250 * time.Millisecond
 )
 
@@ -243,6 +243,9 @@ func (r *Reader) maintain() {
 		delay = maintenanceInterval
 		if err := r.copyCRLs(); err != nil {
 			r.config.Logger.Debug("copying the CRLs failed; retrying", "error", err)
+		}
+		if err := r.compactEvents(); err != nil && r.ctx.Err() == nil {
+			r.config.Logger.Warn("removing expired revocations from the disk failed", "error", err)
 		}
 		if !r.store.NeedsRepair() {
 			continue

@@ -12,6 +12,9 @@ import (
 type revocationTable struct {
 	mutex    sync.RWMutex
 	bySerial map[mtc.Serial]revocation
+	// expiredCount counts the revocations that were deleted here, but are still in the event file.
+	expiredCount int
+	expiredLogs  []sequencerapi.LogHead // as of the last deletion
 }
 
 type revocation struct {
@@ -38,8 +41,36 @@ func (t *revocationTable) get(serial mtc.Serial) (revocation, bool) {
 func (t *revocationTable) deleteExpired(logs []sequencerapi.LogHead) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	maps.DeleteFunc(t.bySerial, func(serial mtc.Serial, _ revocation) bool {
-		return int(serial.LogNumber()) <= len(logs) && serial.Index() < logs[serial.LogNumber()-1].ExpiredSize
+	t.expiredCount += len(t.bySerial)
+	maps.DeleteFunc(t.bySerial, func(serial mtc.Serial, _ revocation) bool { return isExpired(logs, serial) })
+	t.expiredCount, t.expiredLogs = t.expiredCount-len(t.bySerial), logs
+}
+
+func isExpired(logs []sequencerapi.LogHead, serial mtc.Serial) bool {
+	return int(serial.LogNumber()) <= len(logs) && serial.Index() < logs[serial.LogNumber()-1].ExpiredSize
+}
+
+// takeExpiredMajority returns the logs of the last deletion if at least half of the stored revocations
+// have expired, and then resets their count.
+func (t *revocationTable) takeExpiredMajority() (logs []sequencerapi.LogHead, isMajority bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.expiredCount == 0 || t.expiredCount < len(t.bySerial) {
+		return nil, false
+	}
+	t.expiredCount = 0
+	return t.expiredLogs, true
+}
+
+// compactEvents removes expired revocations from the event file once they are the majority. After a
+// failure, the next expiry or restart brings another attempt.
+func (r *Reader) compactEvents() error {
+	logs, isMajority := r.revocations.takeExpiredMajority()
+	if !isMajority {
+		return nil
+	}
+	return r.events.Compact(r.ctx, func(event sequencerapi.Event) bool {
+		return event.Revocation != nil && isExpired(logs, event.Revocation.Serial)
 	})
 }
 

@@ -3,6 +3,7 @@ package sequencer_test
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -117,6 +118,19 @@ func TestExpiredRecordsAreDeleted(t *testing.T) {
 	if status := waitForStatus(cluster, old.Serial, 0); status.Revoked || !isLocated(old) {
 		t.Errorf("3 days after the expiry: status %+v, located %v; expected only the location", status, isLocated(old))
 	}
+	cluster.WaitUntil("the reader's disk lacks the revocation", func() bool {
+		caller, request := cluster.Dial(rpc.RoleSequencer, cluster.Readers[0]), &sequencerapi.EventsRequest{End: math.MaxUint64}
+		for {
+			list, err := sequencerapi.FetchEvents.Call(caller, request, 100*time.Millisecond)
+			if err != nil { // beyond the last list
+				return request.Start > 0
+			}
+			if slices.ContainsFunc(list.Events, func(event sequencerapi.Event) bool { return event.Revocation != nil }) {
+				return false
+			}
+			request.Start = list.Next
+		}
+	})
 	if landmarks := fetchLandmarks(t, cluster); len(landmarks) != 2 || landmarks[0].Number != 1 {
 		t.Errorf("landmarks %+v, expected the expired landmark 1 and the active landmark 2", landmarks)
 	}
