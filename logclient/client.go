@@ -17,9 +17,10 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
-	"github.com/klauspost/compress/gzhttp"
+	"github.com/klauspost/compress/gzip"
 
 	"heliotrope.example/mtca/mtc"
 )
@@ -62,13 +63,14 @@ func New(logURL string, httpClient *http.Client) (*Client, error) {
 func NewHTTPClient(connectionCount int) *http.Client {
 	return &http.Client{
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		// gzhttp decompresses entry bundles faster than net/http (journal/monitor-audit.md).
-		Transport: gzhttp.Transport(&http.Transport{
-			Proxy:               http.ProxyFromEnvironment,
+		Transport: &http.Transport{
+			Proxy: http.ProxyFromEnvironment,
+			// A handshake continues after its request has timed out.
+			TLSHandshakeTimeout: requestTimeout,
 			MaxIdleConnsPerHost: connectionCount,
 			IdleConnTimeout:     time.Minute,
 			ReadBufferSize:      32 << 10,
-		}, gzhttp.TransportEnableZstd(false)),
+		},
 	}
 }
 
@@ -133,6 +135,7 @@ func (c *Client) fetch(ctx context.Context, path string, sizeLimit int64, buffer
 	if err != nil {
 		return nil, err
 	}
+	request.Header.Set("Accept-Encoding", "gzip, identity") // tlog-tiles, "Log entries"
 	response, err := c.httpClient.Do(request)
 	if err != nil {
 		return nil, err
@@ -141,13 +144,33 @@ func (c *Client) fetch(ctx context.Context, path string, sizeLimit int64, buffer
 	if response.StatusCode != http.StatusOK {
 		return nil, readStatusError(response)
 	}
-	body := bytes.NewBuffer(buffer[:0])
-	body.Grow(int(min(max(response.ContentLength, 0), sizeLimit)) + bytes.MinRead)
-	if _, err := body.ReadFrom(io.LimitReader(response.Body, sizeLimit+1)); err != nil {
+	body, err := readBody(response, sizeLimit, buffer)
+	if err != nil {
 		return nil, fmt.Errorf("GET %s: %w", request.URL, err)
 	}
+	return body, nil
+}
+
+// gzipReaders decompress entry bundles faster than net/http does (journal/monitor-audit.md).
+var gzipReaders = sync.Pool{New: func() any { return new(gzip.Reader) }}
+
+func readBody(response *http.Response, sizeLimit int64, buffer []byte) ([]byte, error) {
+	var source io.Reader = response.Body
+	if strings.EqualFold(response.Header.Get("Content-Encoding"), "gzip") {
+		decompressor := gzipReaders.Get().(*gzip.Reader)
+		defer gzipReaders.Put(decompressor)
+		if err := decompressor.Reset(source); err != nil {
+			return nil, err
+		}
+		source = decompressor
+	}
+	body := bytes.NewBuffer(buffer[:0])
+	body.Grow(int(min(max(response.ContentLength, 0), sizeLimit)) + bytes.MinRead)
+	if _, err := body.ReadFrom(io.LimitReader(source, sizeLimit+1)); err != nil {
+		return nil, err
+	}
 	if int64(body.Len()) > sizeLimit {
-		return nil, fmt.Errorf("GET %s: the response exceeds %d bytes", request.URL, sizeLimit)
+		return nil, fmt.Errorf("the response exceeds %d bytes", sizeLimit)
 	}
 	return body.Bytes(), nil
 }

@@ -176,13 +176,35 @@ func (t *Tree) ReadEntry(ctx context.Context, index uint64) ([]byte, error) {
 // ReadBundle returns the entries of the bundle with the given index, after it has
 // checked that they hash to the bundle's level 0 tile and that tile to the root.
 // The entries alias *buffer, which the next call with that buffer overwrites. The
-// tile is not kept.
+// tile is requested together with the bundle, and is not kept.
 func (t *Tree) ReadBundle(ctx context.Context, bundleIndex uint64, buffer *[]byte) ([][]byte, error) {
 	tile, err := t.tiles.getTile(0, bundleIndex*mtc.TileWidth)
 	if err != nil {
 		return nil, err
 	}
-	start := bundleIndex * mtc.TileWidth
+	var leafHashes []mtc.Hash
+	var hashRequests errgroup.Group
+	hashRequests.Go(func() (err error) {
+		leafHashes, err = t.readLeafHashes(ctx, tile)
+		return err
+	})
+	bundle := mtc.Tile{Level: mtc.EntriesLevel, Index: tile.Index, Width: tile.Width}
+	entries, err := t.client.fetchBundle(ctx, bundle, buffer)
+	if err = cmp.Or(hashRequests.Wait(), err); err != nil {
+		return nil, err
+	}
+	for i, entry := range entries {
+		if hash := mtc.HashLeaf(entry); hash != leafHashes[i] {
+			return nil, fmt.Errorf("%w: entry %d in %s%s has hash %v, expected %v",
+				ErrCorrupt, bundleIndex*mtc.TileWidth+uint64(i), t.client.url, bundle.Path(), hash, leafHashes[i])
+		}
+	}
+	return entries, nil
+}
+
+// readLeafHashes returns an authenticated level 0 tile.
+func (t *Tree) readLeafHashes(ctx context.Context, tile mtc.Tile) ([]mtc.Hash, error) {
+	start := tile.Index * mtc.TileWidth
 	expected, err := t.HashSubtrees(ctx, mtc.Subtree{Start: start, End: start + uint64(tile.Width)})
 	if err != nil {
 		return nil, err
@@ -191,19 +213,5 @@ func (t *Tree) ReadBundle(ctx context.Context, bundleIndex uint64, buffer *[]byt
 	if err != nil {
 		return nil, err
 	}
-	if err := t.checkTileHash(tile, leafHashes, expected[0]); err != nil {
-		return nil, err
-	}
-	tile.Level = mtc.EntriesLevel
-	entries, err := t.client.fetchBundle(ctx, tile, buffer)
-	if err != nil {
-		return nil, err
-	}
-	for i, entry := range entries {
-		if hash := mtc.HashLeaf(entry); hash != leafHashes[i] {
-			return nil, fmt.Errorf("%w: entry %d in %s%s has hash %v, expected %v",
-				ErrCorrupt, start+uint64(i), t.client.url, tile.Path(), hash, leafHashes[i])
-		}
-	}
-	return entries, nil
+	return leafHashes, t.checkTileHash(tile, leafHashes, expected[0])
 }

@@ -7,11 +7,13 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"heliotrope.example/mtca/internal/testlog"
 	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/logclient"
 	"heliotrope.example/mtca/mtc"
 )
@@ -167,5 +169,37 @@ func TestBuildLandmarkCertificateFromAMirror(t *testing.T) {
 		if _, _, err := mirror.BuildLandmarkCertificate(t.Context(), f.Policy, der, landmarks); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected %q in it", err, expected)
 		}
+	}
+}
+
+func TestBundleAndItsTileAreRequestedTogether(t *testing.T) {
+	f := newFixture(t)
+	appendDistinctEntries(f.log, 2*mtc.TileWidth)
+	f.server.Publish(f.log, testlog.View{})
+	tree := testutil.Must(f.client.FetchTree(t.Context(), f.Policy))
+	var arrivals sync.WaitGroup
+	arrivals.Add(2)
+	f.server.SetFilter(func(path string, body []byte) []byte {
+		if path == "/tile/0/001" || path == "/tile/entries/001" {
+			arrivals.Done()
+			arrivals.Wait()
+		}
+		return body
+	})
+	if _, err := tree.ReadEntry(t.Context(), mtc.TileWidth); err != nil {
+		t.Error(err)
+	}
+}
+
+// A log may use gzip without negotiation (tlog-tiles, "Log entries"), whatever the transport is.
+func TestGzipIsDecodedWithAnyTransport(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Encoding", "gzip")
+		_, _ = w.Write(tilestore.AppendGzipMember(nil, []byte("0\n0 0\n")))
+	}))
+	defer server.Close()
+	client := testutil.Must(logclient.New(server.URL, &http.Client{Transport: &http.Transport{DisableCompression: true}}))
+	if _, err := client.FetchLandmarks(t.Context(), time.Now()); err != nil {
+		t.Error(err)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -24,7 +23,7 @@ type monitorCommand struct {
 	Interval    time.Duration     `default:"10s" help:"Pause between two passes over a source."`
 	MaxLag      time.Duration     `default:"5m" help:"How long a source may lack entries that another has."`
 	StartIndex  uint64            `placeholder:"N" help:"Skip the entries below this index, such as pruned ones."`
-	Concurrency uint8             `placeholder:"N" help:"Concurrent requests to each source. Default: twice the number of cores, at most 32."`
+	Concurrency uint8             `default:"64" help:"Entry bundles to read from each source at once. A source yields at most 256 times this many entries per round trip."`
 	JSON        bool              `help:"Print one JSON object per event."`
 }
 
@@ -74,9 +73,6 @@ func (c *monitorCommand) buildConfig() (monitor.Config, error) {
 	config := monitor.Config{
 		StateDirectory: c.StateDir, WatchedDomains: c.Watch, StartIndex: c.StartIndex, MaxLag: c.MaxLag,
 		Concurrency: int(c.Concurrency), Report: c.printEvent,
-	}
-	if c.Concurrency == 0 {
-		config.Concurrency = min(2*runtime.GOMAXPROCS(0), 32)
 	}
 	if c.Interval <= 0 {
 		return config, fmt.Errorf("--interval is %v, expected a positive duration", c.Interval)

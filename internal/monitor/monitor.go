@@ -42,7 +42,7 @@ type Config struct {
 	StartIndex uint64
 	// MaxLag is how long a source may lack entries that another source has.
 	MaxLag time.Duration
-	// Concurrency is the number of concurrent requests to each source.
+	// Concurrency is the number of bundles that are read from each source at once, each with two requests.
 	Concurrency int
 	// Report receives the events, one at a time. An error stops the monitor, which
 	// repeats the event after a restart.
@@ -87,7 +87,7 @@ func New(config Config) (*Monitor, error) {
 }
 
 func (m *Monitor) addSources() error {
-	httpClient, ca := logclient.NewHTTPClient(m.config.Concurrency), m.config.Policy.CA()
+	httpClient, ca := logclient.NewHTTPClient(2*m.config.Concurrency), m.config.Policy.CA()
 	caClient, err := logclient.New(m.config.LogURL, httpClient)
 	if err != nil {
 		return err
