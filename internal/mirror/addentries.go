@@ -2,7 +2,6 @@ package mirror
 
 import (
 	"errors"
-	"fmt"
 	"net/http"
 	"slices"
 	"sync"
@@ -58,7 +57,14 @@ func (m *Mirror) handleAddEntries(writer http.ResponseWriter, request *http.Requ
 		}
 		return u.describeMirror(http.StatusConflict)
 	}
+	return u.receivePackages(writer, func(entryCount int) {
+		m.metrics.entries.Add(float64(entryCount))
+		m.uploads.recordProgress(slot)
+	})
+}
 
+// receivePackages saves the packages of the body, and cosigns if all of them arrive.
+func (u *upload) receivePackages(writer http.ResponseWriter, onSaved func(entryCount int)) (response, error) {
 	defer u.earlySync.Wait()
 	isFirst := true
 	for received, err := range u.body.readPackages(u.header, func() { setReadTimeout(writer, 0) }) {
@@ -72,8 +78,7 @@ func (m *Mirror) handleAddEntries(writer http.ResponseWriter, request *http.Requ
 			return u.describeError(err)
 		}
 		isFirst = false
-		m.metrics.entries.Add(float64(received.EntryCount()))
-		m.uploads.recordProgress(slot)
+		onSaved(received.EntryCount())
 	}
 	keepConnection(writer)
 	signature, err := u.log.commit(u.storage, u.checkpoint)
@@ -177,86 +182,6 @@ func (l *mirroredLog) appendEntries(storage *storage, received *entryPackage) er
 		return l.replaceStore(view, err) // the new entries are proven, so the stored ones are wrong
 	} else if storage.store.Err() != nil {
 		return l.recordFailure(err)
-	}
-	return err
-}
-
-// commit makes checkpoint the mirror checkpoint and returns its cosignature. The store holds all
-// of its entries. This is the only function that signs a checkpoint.
-func (l *mirroredLog) commit(storage *storage, checkpoint *mtc.SignedCheckpoint) (mtc.NoteSignature, error) {
-	view, err := l.beginWrite()
-	if err != nil {
-		return mtc.NoteSignature{}, err
-	}
-	defer l.endWrite()
-	if !view.acceptsUpload(storage, checkpoint) {
-		return mtc.NoteSignature{}, errSuperseded
-	}
-	isCosigned := view.cosigned != nil && view.cosigned.Size == checkpoint.Size
-	if isCosigned && view.checkCosigning() == nil {
-		return view.cosigned.getSignature(), nil
-	}
-	if err := l.prepareCosigning(&view, checkpoint.Checkpoint); err != nil {
-		return mtc.NoteSignature{}, err
-	}
-	if !isCosigned {
-		if view.cosigned, err = l.cosign(checkpoint, view.cosigned); err != nil {
-			return mtc.NoteSignature{}, err
-		}
-	}
-	// Recovery: the signature leaves the process only after this write, so open finds every
-	// checkpoint that anyone has seen cosigned.
-	if err := l.saveView(view); err != nil {
-		return mtc.NoteSignature{}, err
-	}
-	return view.cosigned.getSignature(), nil
-}
-
-// prepareCosigning establishes in view all that a cosignature on checkpoint states: the entries
-// are durable, they hash to its root, and the mirror has signed nothing larger or different.
-func (l *mirroredLog) prepareCosigning(view *logView, checkpoint mtc.Checkpoint) error {
-	store := view.storage.store
-	// Recovery: entries beyond the mirror checkpoint survive a crash as pending entries, or are
-	// lost and uploaded again.
-	if err := store.Sync(); err != nil {
-		return l.recordFailure(err)
-	}
-	if err := checkRoot(store, checkpoint); errors.Is(err, tilestore.ErrConflict) {
-		return l.replaceStore(*view, err)
-	} else if err != nil {
-		return err
-	}
-	view.isIncomplete = false
-	l.updateFloorStatus(view, checkpoint.Size)
-	if view.floorError != nil {
-		unchanged := *l.view.Load()
-		unchanged.floorError = view.floorError
-		l.view.Store(&unchanged)
-	}
-	return view.checkCosigning()
-}
-
-// cosign signs checkpoint with a timestamp that is not zero and never precedes that of previous.
-func (l *mirroredLog) cosign(checkpoint *mtc.SignedCheckpoint, previous *cosignedCheckpoint) (*cosignedCheckpoint, error) {
-	timestamp := uint64(max(1, l.config.Loop.Now().Unix()))
-	if previous != nil {
-		timestamp = max(timestamp, previous.getSignature().Timestamp())
-	}
-	signature, err := l.config.Signer.SignCheckpoint(checkpoint.Checkpoint, timestamp)
-	if err != nil {
-		return nil, l.recordFailure(fmt.Errorf("sign checkpoint: %w", err))
-	}
-	return newCosignedCheckpoint(&mtc.SignedCheckpoint{
-		Checkpoint: checkpoint.Checkpoint,
-		Signatures: []mtc.NoteSignature{checkpoint.Signatures[0], signature},
-	}), nil
-}
-
-// checkRoot returns tilestore.ErrConflict if the stored entries do not hash to checkpoint's root.
-func checkRoot(store *tilestore.Store, checkpoint mtc.Checkpoint) error {
-	root, err := store.Root(checkpoint.Size)
-	if err == nil && root != checkpoint.Root {
-		return fmt.Errorf("%w: the checkpoint of size %d has root %v, the stored entries have %v", tilestore.ErrConflict, checkpoint.Size, checkpoint.Root, root)
 	}
 	return err
 }

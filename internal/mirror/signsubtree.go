@@ -1,10 +1,8 @@
 package mirror
 
 import (
-	"bytes"
 	"math/bits"
 	"net/http"
-	"sync"
 	"time"
 
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
@@ -73,43 +71,4 @@ func (v *logView) checkSubtreeStored(subtree mtc.Subtree, hash mtc.Hash) error {
 		return newStatusError(http.StatusUnprocessableEntity, "subtree %v has hash %v in the mirror's copy, not %v", subtree, stored, hash)
 	}
 	return err
-}
-
-// cosignedCheckpoint is the mirror checkpoint. Its signatures are the log's, then the mirror's.
-type cosignedCheckpoint struct {
-	*mtc.SignedCheckpoint
-	note []byte
-
-	mutex sync.Mutex
-	// subtreeSigners holds only subtrees that pass canCoverBatch: at most 64 for each bit of Size.
-	subtreeSigners map[mtc.Subtree]func() ([]byte, error)
-}
-
-func newCosignedCheckpoint(checkpoint *mtc.SignedCheckpoint) *cosignedCheckpoint {
-	return &cosignedCheckpoint{SignedCheckpoint: checkpoint, note: checkpoint.Marshal(), subtreeSigners: map[mtc.Subtree]func() ([]byte, error){}}
-}
-
-// getSignature returns the mirror's cosignature.
-func (c *cosignedCheckpoint) getSignature() mtc.NoteSignature { return c.Signatures[1] }
-
-// isReference reports whether reference is this checkpoint with the mirror's own signature line,
-// which then needs no verification.
-func (c *cosignedCheckpoint) isReference(reference *mtc.SignedCheckpoint) bool {
-	own, given := c.getSignature(), reference.Signatures[0]
-	return reference.Checkpoint == c.Checkpoint && given.Name == own.Name && given.KeyID == own.KeyID && bytes.Equal(given.Signature, own.Signature)
-}
-
-// memoize returns a function that signs subtree once for all requests.
-func (c *cosignedCheckpoint) memoize(subtree mtc.Subtree, sign func() ([]byte, error)) func() ([]byte, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.subtreeSigners[subtree] == nil {
-		c.subtreeSigners[subtree] = sync.OnceValues(sign)
-	}
-	return c.subtreeSigners[subtree]
-}
-
-// withoutCosignature returns the checkpoint as it was when it was pending.
-func (c *cosignedCheckpoint) withoutCosignature() *mtc.SignedCheckpoint {
-	return &mtc.SignedCheckpoint{Checkpoint: c.Checkpoint, Signatures: c.Signatures[:1]}
 }
