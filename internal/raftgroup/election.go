@@ -106,9 +106,12 @@ func (s *session) stepPeerMessage(m *raftpb.Message) {
 		if s.winsTieAgainst(m) {
 			return
 		}
+	case raftpb.MsgHeartbeatResp:
+		s.log.readsOneEntry = s.isProbing(m.GetFrom()) // send discards the entries of a probe.
 	default:
 	}
 	s.step(m)
+	s.log.readsOneEntry = false
 	if s.leaderTerm != 0 && m.GetType() == raftpb.MsgAppResp && m.GetTerm() > s.leaderTerm {
 		s.campaign() // A replica has joined in a higher term (restart rule, step 2).
 	}

@@ -1,11 +1,14 @@
 package raftgroup
 
 import (
+	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.etcd.io/raft/v3"
 
 	"heliotrope.example/mtca/internal/rpc"
@@ -78,6 +81,36 @@ func TestFollowerWithAStalledDiskCostsBoundedResources(t *testing.T) {
 	}
 	if count := len(oldLeader.replica.session.writes.requests); count > 2*maxInFlightCount {
 		t.Errorf("%d write requests are queued, expected at most %d", count, 2*maxInFlightCount)
+	}
+}
+
+func TestProbeReadsOneEntryFromTheLeadersDisk(t *testing.T) {
+	g := newTestGroup(t, 3)
+	g.retainedLogBytes, g.commandPadding = 1<<30, maxMessageBytes/10
+	var readCount atomic.Int64
+	for _, member := range g.members {
+		member.configure = func(config *Config) {
+			config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".log") {
+					readCount.Add(1)
+				}
+				return nil
+			}))
+			config.TunePebble = func(options *pebble.Options) {
+				simenv.TunePebble(options)
+				options.MemTableSize = 2 * maxCachedEntryBytes // The simulation allows no background flush.
+			}
+		}
+	}
+	g.startAll()
+	oldLeader, _ := g.splitRoles()
+	oldLeader.WorkLatency = time.Hour
+	g.commit(maxCachedEntryBytes/g.commandPadding + 20)
+	readCount.Store(0)
+	const heartbeatCount = 100
+	g.Run(heartbeatCount * tickInterval)
+	if count := readCount.Load(); count > heartbeatCount {
+		t.Errorf("the leader read %d entries for %d heartbeats, expected at most one each", count, heartbeatCount)
 	}
 }
 

@@ -19,6 +19,8 @@ type logStore struct {
 	entries []entryLocation
 	// The last cachedCount entries, of cachedBytes in all, have their cached field set.
 	cachedCount, cachedBytes int
+	// readsOneEntry makes Entries return the least that Raft accepts.
+	readsOneEntry bool
 }
 
 type entryLocation struct {
@@ -122,7 +124,7 @@ func (l *logStore) Entries(start, end, maxBytes uint64) ([]*raftpb.Entry, error)
 	var byteCount uint64
 	for index := start; index < end; index++ {
 		location := l.entries[index-l.base.Index-1]
-		if byteCount += uint64(location.size); byteCount > maxBytes && len(entries) > 0 {
+		if byteCount += uint64(location.size); len(entries) > 0 && (byteCount > maxBytes || l.readsOneEntry) {
 			break
 		}
 		entry := location.cached
