@@ -11,7 +11,7 @@ a reader who wrote none of the code.
 | `internal/mirror`, `mirrorapi` | tlog-mirror, tlog-witness, tlog-cosignature, tlog-checkpoint, signed-note, mtc-tlog, tlog-tiles | Line by line |
 | `mtca dev`, `verify`, `snapshot` | Their documented flags, exit codes, files and URLs | Run from outside, with empty and boundary values, and with dead, empty and old nodes |
 | `internal/{config,provision}` | The runbook, and the promise to clients with old policies | Each edit that `mtca init --update` accepts |
-| README and manual | The programs | Test names, paths, metrics and the flags of both programs by a script; the commands that need only a development cluster by running them |
+| README and manual | The programs | Test names, paths, metrics and the flags of both programs by a script; about 20 commands by running them on a development cluster |
 | `deploy/` | This machine's tools | `kubectl kustomize`, `unbound-checkconf`, `systemd-analyze`, a traced cluster, a `chroot` that imitates the image |
 
 Proof generation and verification, the encodings, the signed message and every status code of the mirror protocol agree
@@ -64,6 +64,6 @@ The end-to-end tests took 1,411 s on 2 cores and 342 s on 32.
 | The 8 fault scenarios ran apart from all other tests, and a 26 s test ran alone because of a global in lego. | They share the pool; a mutex guards lego. |
 | The 3 overload scenarios, of 30 to 35 s each, ran in turn. | With 12 cores they run together, each cluster on its own CPU. |
 
-No assertion, limit or workload changed. The 29 tests and scenarios that are most sensitive to timing pass two at a time on
+No assertion, limit or workload changed. The 30 tests and scenarios that are most sensitive to timing pass two at a time on
 2 cores that other work also used, and the overload scenarios pass together on 10 such cores. The machine was too busy to
 measure the gain. Stopping a cluster still takes 1.6 s, because each leader tries to hand over to replicas that stop too.
