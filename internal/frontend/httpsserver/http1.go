@@ -25,8 +25,8 @@ type http1Connection struct {
 	source  *connectionlimit.Connection
 	address netip.Addr
 
-	// Moving a socket's deadline costs as much as parsing a request. socketReadDeadline is therefore
-	// only never after readDeadline, and Read moves it when it expires early.
+	// Moving a socket's deadline costs as much as parsing a request. socketReadDeadline may therefore be
+	// before readDeadline, but never after it, and Read moves it when it expires early.
 	readDeadline, socketReadDeadline time.Time
 	socketWriteDeadline              time.Time
 
@@ -39,14 +39,14 @@ type http1Connection struct {
 	response Response
 }
 
-// serveHTTP1 returns when the connection has ended. Both deadlines of secured must be firstDeadline,
-// which also applies to the first byte of the first request.
-func (s *Server) serveHTTP1(secured *tls.Conn, firstDeadline time.Time) {
+// serveHTTP1 returns when the connection has ended. socketDeadline is the present read deadline of secured.
+func (s *Server) serveHTTP1(secured *tls.Conn, socketDeadline time.Time) {
 	defer secured.Close()
 	c := &http1Connection{
 		server: s, secured: secured, source: connectionlimit.Unwrap(secured), address: getAddress(secured),
-		readDeadline: firstDeadline, socketReadDeadline: firstDeadline, socketWriteDeadline: firstDeadline,
+		socketReadDeadline: socketDeadline,
 	}
+	c.setReadDeadline(time.Now().Add(ReadTimeout))
 	defer context.AfterFunc(s.stopping, func() { _ = secured.SetReadDeadline(time.Now()) })()
 	for c.waitForRequest() == nil && c.serveRequest() {
 	}

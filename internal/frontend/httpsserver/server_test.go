@@ -1,7 +1,6 @@
 package httpsserver
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -93,40 +92,6 @@ func TestBothVersionsCarryTheSameMessages(t *testing.T) {
 				t.Errorf("HTTP/%d with %d bytes: response %+v, error %v", major, size, response, err)
 			}
 		}
-	}
-}
-
-func TestAbsoluteTargetAndChunkedBody(t *testing.T) {
-	server := startServer(t, 10, echoRequest)
-	client := testutil.Must(tls.Dial("tcp", server.address, server.clientTLS))
-	defer client.Close()
-	testutil.Must(io.WriteString(client, "POST https://a/b?c HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nxy\r\n0\r\n\r\n"))
-	response, err := http.ReadResponse(bufio.NewReader(client), nil)
-	testutil.RequireNoError(t, err)
-	defer response.Body.Close()
-	if text := string(testutil.Must(io.ReadAll(response.Body))); !strings.HasPrefix(text, "POST /b?c ") || !strings.HasSuffix(text, " 2") {
-		t.Errorf("the handler saw %q, expected the path /b?c and a body of 2 bytes", text)
-	}
-}
-
-func TestUnreadableRequestsAreRefused(t *testing.T) {
-	server := startServer(t, 10, echoRequest)
-	var requests sync.WaitGroup
-	defer requests.Wait()
-	for expected, text := range map[int]string{
-		http.StatusBadRequest:                  "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: x\r\n\r\n",
-		http.StatusRequestHeaderFieldsTooLarge: "GET / HTTP/1.1\r\nHost: " + strings.Repeat("a", MaxHeaderSize) + "\r\n\r\n",
-		http.StatusRequestTimeout:              "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 2\r\n\r\nx",
-	} {
-		requests.Go(func() {
-			client := testutil.Must(tls.Dial("tcp", server.address, server.clientTLS))
-			defer client.Close()
-			testutil.Must(io.WriteString(client, text))
-			response, err := readResponse(http.ReadResponse(bufio.NewReader(client), nil))
-			if err != nil || response.statusCode != expected {
-				t.Errorf("response %+v, error %v, expected status %d", response, err, expected)
-			}
-		})
 	}
 }
 

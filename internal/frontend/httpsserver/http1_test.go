@@ -1,0 +1,140 @@
+package httpsserver
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"heliotrope.example/mtca/internal/testutil"
+)
+
+// http1Client writes raw requests.
+type http1Client struct {
+	*tls.Conn
+	reader *bufio.Reader
+}
+
+func (s *testServer) dialHTTP1(t testing.TB) *http1Client {
+	conn := testutil.Must(tls.Dial("tcp", s.address, s.clientTLS))
+	t.Cleanup(func() { conn.Close() })
+	testutil.RequireNoError(t, conn.SetDeadline(time.Now().Add(time.Minute)))
+	return &http1Client{conn, bufio.NewReader(conn)}
+}
+
+// exchangeText sends text, and requires the next response to have status and a body that starts with bodyPrefix.
+func (c *http1Client) exchangeText(t *testing.T, text string, status int, bodyPrefix string) testResponse {
+	t.Helper()
+	testutil.Must(io.WriteString(c, text))
+	method, _, _ := strings.Cut(text, " ")
+	response, err := readResponse(http.ReadResponse(c.reader, &http.Request{Method: method}))
+	if err != nil || response.statusCode != status || !strings.HasPrefix(response.body, bodyPrefix) {
+		t.Fatalf("after %.80q: response %+v, error %v, expected status %d and the body %q", text, response, err, status, bodyPrefix)
+	}
+	return response
+}
+
+func (c *http1Client) requireClosed(t *testing.T) {
+	t.Helper()
+	if rest, err := io.ReadAll(c.reader); err != nil || len(rest) > 0 {
+		t.Fatalf("read %q and the error %v, expected the end of the connection", rest, err)
+	}
+}
+
+const getRequest = "GET /get HTTP/1.1\r\nHost: a\r\n\r\n"
+
+func TestRequestFormsShareAConnection(t *testing.T) {
+	client := startServer(t, 10, echoRequest).dialHTTP1(t)
+	client.exchangeText(t, "POST https://a/b?c HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nxy\r\n0\r\n\r\n", 200, "POST /b?c    127.0.0.1 2")
+
+	head := client.exchangeText(t, "HEAD / HTTP/1.1\r\nHost: a\r\n\r\n", 200, "")
+	if _, err := http.ParseTime(head.header.Get("Date")); err != nil || head.header.Get("Content-Length") != "21" {
+		t.Errorf("HEAD has the header %v, expected a date and the length 21", head.header)
+	}
+
+	client.exchangeText(t, "POST /continue HTTP/1.1\r\nHost: a\r\nExpect: 100-continue\r\nContent-Length: 3\r\n\r\n", 100, "")
+	client.exchangeText(t, "xyz", 200, "POST /continue    127.0.0.1 3")
+
+	client.exchangeText(t, "POST /first HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\n\r\nx"+getRequest+getRequest[:9], 200, "POST /first ")
+	client.exchangeText(t, "", 200, "GET /get ")
+	client.exchangeText(t, getRequest[9:], 200, "GET /get ")
+
+	for index := range len(getRequest) - 1 { // one TLS record for each byte
+		testutil.Must(io.WriteString(client, getRequest[index:index+1]))
+	}
+	client.exchangeText(t, "\n", 200, "GET /get ")
+}
+
+func TestLastRequestClosesTheConnection(t *testing.T) {
+	server := startServer(t, 10, echoRequest)
+	for text, status := range map[string]int{
+		"GET / HTTP/1.0\r\n\r\n": 200,
+		"GET / HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n" + getRequest: 200,
+		// RFC 9112, Section 6.1
+		"POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 5\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n" + getRequest: 200,
+		"GET / HTTP/1.1\r\n\r\n": 400,
+		"POST / HTTP/1.1\r\nHost: a\r\nContent-Length: x\r\n\r\n" + getRequest:                 400,
+		"POST / HTTP/1.1\r\nHost: a\r\nExpect: 100-continue\r\nContent-Length: 999999\r\n\r\n": 413,
+		"GET / HTTP/1.1\r\nHost: " + strings.Repeat("a", MaxHeaderSize) + "\r\n\r\n":           431,
+	} {
+		client := server.dialHTTP1(t)
+		client.exchangeText(t, text, status, "")
+		client.requireClosed(t)
+	}
+}
+
+func TestReadTimeoutAppliesToEachRequestButNotBetweenThem(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, 10, echoRequest)
+	silent, incomplete, idle := server.dialHTTP1(t), server.dialHTTP1(t), server.dialHTTP1(t)
+	idle.exchangeText(t, getRequest, 200, "GET")
+	incomplete.exchangeText(t, "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 2\r\n\r\nx", http.StatusRequestTimeout, "")
+	silent.requireClosed(t)
+
+	idle.exchangeText(t, getRequest, 200, "GET")
+	start := time.Now()
+	idle.exchangeText(t, getRequest[:9], http.StatusRequestTimeout, "")
+	if elapsed := time.Since(start); elapsed < ReadTimeout {
+		t.Errorf("the request timed out after %v, expected %v", elapsed, ReadTimeout)
+	}
+}
+
+func TestShutdownClosesIdleConnectionsAndCompletesPartialRequests(t *testing.T) {
+	server := startServer(t, 10, echoRequest)
+	idle, partial := server.dialHTTP1(t), server.dialHTTP1(t)
+	idle.exchangeText(t, getRequest, 200, "GET")
+	partial.exchangeText(t, "POST / HTTP/1.1\r\nHost: a\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n", 100, "")
+	stopped := make(chan error, 1)
+	go func() { stopped <- server.Shutdown(t.Context()) }()
+	idle.requireClosed(t)
+	partial.exchangeText(t, "x", 200, "POST")
+	partial.requireClosed(t)
+	testutil.RequireNoError(t, <-stopped)
+}
+
+// FuzzHTTP1 checks that any input gets only well-formed responses, and then the end of the connection.
+func FuzzHTTP1(f *testing.F) {
+	f.Add(getRequest + "POST /\x7f HTTP/1.1\r\nHost: a\r\nAccept: a\r\nAccept: b\r\nContent-Length: 1\r\n\r\nx" + "G")
+	f.Add("POST http://a HTTP/1.1\r\nHost: a\r\nExpect: 100-continue\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nx\r\n0\r\nA: b\r\n\r\n")
+	server := startServer(f, 100, func(request *Request, response *Response) { response.Status = max(request.ErrorStatus, http.StatusOK) })
+	f.Fuzz(func(t *testing.T, input string) {
+		client := server.dialHTTP1(t)
+		testutil.Must(io.WriteString(client, input))
+		_ = client.CloseWrite() // The server may have closed the connection already.
+		output, err := io.ReadAll(client.reader)
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Fatal(err)
+		}
+		for reader := bufio.NewReader(bytes.NewReader(output)); len(output) > 0; output, _ = reader.Peek(1) {
+			if response, err := readResponse(http.ReadResponse(reader, nil)); err != nil || response.statusCode == http.StatusInternalServerError {
+				t.Fatalf("response %+v, error %v", response, err)
+			}
+		}
+	})
+}
