@@ -70,10 +70,7 @@ func (c *http1Connection) serveRequest() bool {
 	c.setReadDeadline(time.Now().Add(ReadTimeout))
 	c.request = Request{Address: c.address}
 	keepAlive := c.readRequest()
-
-	c.source.BeginRequest()
-	c.server.callHandler(&c.request, &c.response)
-	c.source.EndRequest()
+	c.server.handleRequest(c.source, &c.request, &c.response)
 
 	now := time.Now()
 	keepAlive = keepAlive && c.server.stopping.Err() == nil

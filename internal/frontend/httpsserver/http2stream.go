@@ -181,9 +181,7 @@ func (c *http2Connection) dispatch(stream *http2Stream, errorStatus int) {
 	c.releaseBody(stream)
 	stream.dispatched, stream.waitStart, stream.request.ErrorStatus = true, time.Time{}, errorStatus
 	c.server.workers.Go(func() {
-		c.source.BeginRequest()
-		defer c.source.EndRequest()
-		c.server.callHandler(&stream.request, &stream.response)
+		c.server.handleRequest(c.source, &stream.request, &stream.response)
 		c.respond(stream, &stream.response)
 		stream.response.releaseBuffer()
 	})

@@ -126,10 +126,20 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	return errors.Join(err, ctx.Err())
 }
 
-// callHandler overwrites response. It keeps a panic from ending the requests of other clients.
-func (s *Server) callHandler(request *Request, response *Response) {
+// handleRequest overwrites response with the answer to a request on source.
+func (s *Server) handleRequest(source *connectionlimit.Connection, request *Request, response *Response) {
+	source.BeginRequest()
+	defer source.EndRequest()
 	*response = Response{Links: response.linkArray[:0]}
-	defer request.ReleaseBody()
+	s.callHandler(request, response)
+	request.ReleaseBody()
+	if response.RetryAfterSeconds > 0 {
+		source.DeferEviction(time.Duration(response.RetryAfterSeconds) * time.Second)
+	}
+}
+
+// callHandler keeps a panic from ending the requests of other clients.
+func (s *Server) callHandler(request *Request, response *Response) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			s.config.Logger.Error("handler panicked", "path", request.Path, "cause", cause, "stack", string(debug.Stack()))

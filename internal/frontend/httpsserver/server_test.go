@@ -127,3 +127,17 @@ func TestIdleConnectionsYieldToNewOnesAndRequestsSurviveShutdown(t *testing.T) {
 	}
 	held.Wait()
 }
+
+func TestConnectionThatWasToldToRetryIsEvictedLast(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, 2, func(request *Request, response *Response) {
+		if response.Status = http.StatusOK; request.Path == "/retry" {
+			response.RetryAfterSeconds = 60
+		}
+	})
+	retrying, idle := server.dialHTTP1(t), server.dialHTTP1(t)
+	retrying.exchangeText(t, "GET /retry HTTP/1.1\r\nHost: a\r\n\r\n", http.StatusOK, "")
+	idle.exchangeText(t, getRequest, http.StatusOK, "")
+	idle.requireClosed(t)
+	retrying.exchangeText(t, getRequest, http.StatusOK, "")
+}
