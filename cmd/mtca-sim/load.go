@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"heliotrope.example/mtca/internal/devcluster"
+	"heliotrope.example/mtca/internal/hugepages"
 	"heliotrope.example/mtca/internal/sim/history"
 	"heliotrope.example/mtca/internal/sim/load"
 )
@@ -68,6 +69,7 @@ func (c *loadCommand) Run(ctx context.Context) error {
 
 func (c *loadCommand) runLoad(ctx context.Context) (report *load.Report, err error) {
 	tuneGarbageCollector()
+	hugepages.AdviseHeap()
 	config := load.Config{Target: c.Target, Workload: c.Workload, ProfileDirectory: c.ProfileNodes, Progress: os.Stderr}
 	if c.History != "" {
 		if config.History, err = history.Create(c.History, fmt.Sprint("clients-", c.Instance)); err != nil {
