@@ -25,7 +25,6 @@ const (
 	Connection              ProblemType = problemNamespace + "connection"
 	DNS                     ProblemType = problemNamespace + "dns"
 	ExternalAccountRequired ProblemType = problemNamespace + "externalAccountRequired"
-	IncorrectResponse       ProblemType = problemNamespace + "incorrectResponse"
 	InvalidContact          ProblemType = problemNamespace + "invalidContact"
 	InvalidProfile          ProblemType = problemNamespace + "invalidProfile"
 	Malformed               ProblemType = problemNamespace + "malformed"
@@ -56,7 +55,7 @@ type Problem struct {
 func NewProblem(problemType ProblemType, format string, arguments ...any) *Problem {
 	status := http.StatusBadRequest
 	switch problemType {
-	case Unauthorized, CAA, OrderNotReady, IncorrectResponse, ExternalAccountRequired:
+	case Unauthorized, CAA, OrderNotReady, ExternalAccountRequired:
 		status = http.StatusForbidden
 	case AlreadyReplaced:
 		status = http.StatusConflict

@@ -120,3 +120,10 @@ func BenchmarkBuildEntry(b *testing.B) {
 		testutil.Must(policy.BuildEntry("", identifiers, publicKeyInfo, testTime))
 	}
 }
+
+func TestRemovedProfileIsRefusedAtFinalization(t *testing.T) {
+	policy := newPolicy(t, Config{Profiles: map[string]Profile{"standard": {LifetimeHours: 24}}})
+	_, err := policy.BuildEntry("short", newIdentifiers("a.com"), marshalKey(newP256Key()), testTime)
+	problem, _ := errors.AsType[*acme.Problem](err)
+	checkProblem(t, "short", problem, acme.InvalidProfile, "does not exist")
+}

@@ -20,7 +20,7 @@ func (v *Validator) CheckCAA(ctx context.Context, accountURL string, names []CAA
 		if problem := v.checkCAANames(ctx, accountURL, names, &evidence); problem != nil || len(v.config.Perspectives) == 0 {
 			return problem
 		}
-		return corroborate(ctx, v, checkCAAMethod, &CAARequest{AccountURL: accountURL, Names: names}, &evidence)
+		return corroborateCheck(ctx, v, checkCAAMethod, &CAARequest{AccountURL: accountURL, Names: names}, &evidence)
 	})
 }
 

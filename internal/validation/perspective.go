@@ -62,9 +62,9 @@ type perspectiveResult struct {
 	err     error
 }
 
-// corroborate repeats a successful check at every perspective, and returns as soon as the outcome
+// corroborateCheck repeats a successful check at every perspective, and returns as soon as the outcome
 // is certain. The subscriber is at fault only if the refusals alone make the quorum impossible.
-func corroborate[R any](ctx context.Context, v *Validator, method *rpc.Method[R, Verdict], request *R, evidence *Evidence) *acme.Problem {
+func corroborateCheck[R any](ctx context.Context, v *Validator, method *rpc.Method[R, Verdict], request *R, evidence *Evidence) *acme.Problem {
 	perspectives := v.config.Perspectives
 	results := make(chan perspectiveResult, len(perspectives))
 	for index, perspective := range perspectives {

@@ -82,7 +82,7 @@ func (v *Validator) Validate(ctx context.Context, request Request) ([]byte, *acm
 		if problem := v.validateLocally(ctx, &request, &evidence); problem != nil || len(v.config.Perspectives) == 0 {
 			return problem
 		}
-		return corroborate(ctx, v, validateMethod, new(request), &evidence)
+		return corroborateCheck(ctx, v, validateMethod, new(request), &evidence)
 	})
 }
 
