@@ -165,7 +165,7 @@ func (s *Shard) prepareOrder(order *shardapi.Order) error {
 	if order.ID.Shard() != s.config.Number || len(order.Identifiers) == 0 || len(order.Identifiers) > shardapi.MaxIdentifierCount {
 		return fmt.Errorf("%w: order for shard %d has %d identifiers", rpc.ErrRejected, order.ID.Shard(), len(order.Identifiers))
 	}
-	return s.readOffLoop(s.replica.ShareState(), func(reader pebble.Reader) error { return findReusable(reader, order, s.loop.Now()) })
+	return s.readOffLoop(s.replica.ShareState(), func(reader pebble.Reader) error { return s.state.findReusable(reader, order, s.loop.Now()) })
 }
 
 func (s *Shard) proposeOrder(request *shardapi.CreateOrderRequest, done func(error)) {
@@ -236,10 +236,10 @@ func (s *Shard) readControl(request *shardapi.ControlRequest) (*shardapi.Control
 	reader, now := s.replica.State(), s.loop.Now()
 	reply := &shardapi.ControlReply{Times: make([]int64, len(request.Identifiers))}
 	for i, identifier := range request.Identifiers {
-		record, err := findControl(reader, request.Account, identifier, now)
+		record, err := s.state.findRecent(reader, hashIdentifiers(kindControl, request.Account, identifier), now)
 		confirmed := false
-		if record != nil {
-			confirmed, err = s.state.confirmControl(reader, record.ID, request.Account, identifier)
+		if record != nil && record.ID != nil {
+			confirmed, err = s.state.confirmControl(reader, *record.ID, request.Account, identifier)
 		}
 		if err != nil {
 			return nil, err
@@ -249,6 +249,6 @@ func (s *Shard) readControl(request *shardapi.ControlRequest) (*shardapi.Control
 		}
 	}
 	var err error
-	reply.Renewal, err = isRenewal(reader, request.Account, request.Identifiers, now)
+	reply.Renewal, err = s.state.isRenewal(reader, request.Account, request.Identifiers, now)
 	return reply, err
 }

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/tinylib/msgp/msgp"
 
-	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 )
@@ -24,8 +22,8 @@ const (
 	tableOrders        = 'o' // order ID, part -> see the parts below
 	tableIssuances     = 'i' // position -> Issuance
 	tableSpans         = 's' // last position -> span
-	tableControl       = 'c' // period, hash of account and identifier -> controlRecord
-	tableNameSets      = 'n' // period, hash of account and identifiers of a finalized order -> nothing
+	tableIndex         = 'c' // generation, indexHash -> indexRecord
+	tableFilters       = 'f' // closed generation -> close time, Bloom filter
 	tableAccountOrders = 'l' // day, partition, account ID, order ID -> nothing
 )
 
@@ -67,36 +65,17 @@ func makePositionKey(table byte, epoch uint16, sequence uint64) []byte {
 
 func toDay(t time.Time) uint32 { return uint32(max(t.Unix(), 0) / (24 * 60 * 60)) }
 
-// toPeriod returns the number of the ten-day interval, as long as OrderRetention, that contains t.
-func toPeriod(t time.Time) uint32 {
-	return uint32(max(t.Unix(), 0) / int64(shardapi.OrderRetention.Seconds()))
+func makeNumberKey(table byte, number uint32) []byte {
+	return binary.BigEndian.AppendUint32(append(make([]byte, 0, 40), table), number)
 }
 
-func makeTimeKey(table byte, interval uint32) []byte {
-	return binary.BigEndian.AppendUint32(append(make([]byte, 0, 40), table), interval)
-}
-
-// makeControlKey truncates the hash, so the reader must compare account and identifier.
-func makeControlKey(period uint32, account shardapi.AccountID, identifier acme.Identifier) []byte {
-	var buffer [280]byte
-	hash := sha256.Sum256(append(append(buffer[:0], account[:]...), identifier.Value...))
-	return append(makeTimeKey(tableControl, period), hash[:12]...)
-}
-
-// appendNameSetKey requires identifiers in the order that the issuance policy gives them.
-func appendNameSetKey(dst []byte, period uint32, account shardapi.AccountID, identifiers []acme.Identifier) []byte {
-	var buffer [280]byte
-	input := append(buffer[:0], account[:]...)
-	for _, identifier := range identifiers {
-		input = append(append(input, identifier.Value...), ',')
-	}
-	hash := sha256.Sum256(input)
-	return append(binary.BigEndian.AppendUint32(append(dst, tableNameSets), period), hash[:16]...)
+func makeIndexKey(generation uint32, hash indexHash) []byte {
+	return append(makeNumberKey(tableIndex, generation), hash[:]...)
 }
 
 // makePartitionKey returns the prefix of the keys in one partition of tableAccountOrders.
 func makePartitionKey(day, partition uint32) []byte {
-	return binary.BigEndian.AppendUint32(makeTimeKey(tableAccountOrders, day), partition)
+	return binary.BigEndian.AppendUint32(makeNumberKey(tableAccountOrders, day), partition)
 }
 
 func parsePartitionKey(key []byte) (day, partition uint32) {

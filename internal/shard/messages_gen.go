@@ -118,63 +118,6 @@ func (z *certifiedCommand) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *controlRecord) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.ID.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
-	}
-	o = msgp.AppendInt64(o, z.Time)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *controlRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.ID.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ID")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Time, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Time")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *controlRecord) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z expireCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
@@ -219,10 +162,87 @@ func (z expireCommand) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *indexRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.Time)
+	if z.ID == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.ID.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *indexRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.ID = nil
+		} else {
+			if z.ID == nil {
+				z.ID = new(shardapi.AuthorizationID)
+			}
+			bts, err = z.ID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *indexRecord) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size
+	if z.ID == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.ID.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint8(o, z.Version)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Streams)))
 	for za0001 := range z.Streams {
@@ -234,6 +254,7 @@ func (z *metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.ExpiryClock)
 	o = msgp.AppendUint64(o, z.ClaimCount)
+	o = msgp.AppendUint32(o, z.IndexGeneration)
 	return
 }
 
@@ -325,6 +346,14 @@ func (z *metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IndexGeneration, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IndexGeneration")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -339,7 +368,7 @@ func (z *metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *metadata) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Streams) * (22 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Int64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Streams) * (22 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Int64Size + msgp.Uint64Size + msgp.Uint32Size
 	return
 }
 

@@ -7,7 +7,7 @@ import (
 
 //go:generate go tool msgp -file records.go -o messages_gen.go -io=false -tests=false -unexported
 //msgp:replace mtc.Serial with:uint64
-//msgp:vartuple metadata stream span validationRecord controlRecord certifiedCommand expireCommand
+//msgp:vartuple metadata stream span validationRecord indexRecord certifiedCommand expireCommand
 
 // formatVersion is the version of the keys and records of a shard.
 const formatVersion = 1
@@ -21,6 +21,8 @@ type metadata struct {
 	ExpiryClock int64
 	// ClaimCount is the number of records in tableKeyHashes.
 	ClaimCount uint64
+	// IndexGeneration is the number of the last generation of the hashIndex.
+	IndexGeneration uint32
 }
 
 // stream is the sequence of entries that one epoch sends to the sequencer.
@@ -44,10 +46,10 @@ type validationRecord struct {
 	Evidence   []byte
 }
 
-// controlRecord is the latest successful validation of an identifier by an account.
-type controlRecord struct {
-	ID   shardapi.AuthorizationID
-	Time int64 // Unix seconds
+// indexRecord is a value of the hashIndex.
+type indexRecord struct {
+	Time int64                     // of the validation or finalization, in Unix seconds
+	ID   *shardapi.AuthorizationID // in a record of kindControl
 }
 
 // certifiedCommand records the sequencer's result for the oldest entries of a backlog.

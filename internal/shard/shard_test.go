@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/eventloop"
@@ -404,9 +403,7 @@ func TestRecordsExpireAtABoundedRate(t *testing.T) {
 
 // Each partition holds every third ID, so a page takes its IDs from all of them.
 func TestOrderListMergesPartitions(t *testing.T) {
-	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
-	testutil.RequireNoError(t, err)
-	defer db.Close()
+	db := openTestDatabase(t)
 	batch, startTime := db.NewBatch(), time.Unix(1_800_000_000, 0)
 	var expected []shardapi.OrderID
 	for i := range 4 * listPageSize {

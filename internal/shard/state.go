@@ -2,6 +2,7 @@ package shard
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"time"
 
@@ -36,6 +37,7 @@ type state struct {
 	shard    uint16
 	metadata metadata // equal to the stored record
 	orders   orderCache
+	index    hashIndex
 	// lastSpan is the span that findSerial last read. Orders are released in sequence, so most share it.
 	lastSpan epochSpan
 	scratch  []byte
@@ -57,7 +59,7 @@ func (s *state) load(reader pebble.Reader) error {
 		s.metadata = *stored
 	}
 	s.lastSpan = epochSpan{}
-	return s.orders.reset(reader)
+	return errors.Join(s.orders.reset(reader), s.index.load(reader, s.metadata.IndexGeneration))
 }
 
 func (s *state) putMetadata(batch *pebble.Batch) error {

@@ -1,7 +1,7 @@
 package shard
 
 import (
-	"errors"
+	"crypto/sha256"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -10,11 +10,31 @@ import (
 	"heliotrope.example/mtca/internal/shard/shardapi"
 )
 
-// findControl returns the latest validation of identifier by account within about OrderRetention, or nil.
-func findControl(reader pebble.Reader, account shardapi.AccountID, identifier acme.Identifier, now time.Time) (*controlRecord, error) {
-	record, err := getRecord[controlRecord](reader, makeControlKey(toPeriod(now), account, identifier))
-	if record == nil && err == nil {
-		return getRecord[controlRecord](reader, makeControlKey(toPeriod(now)-1, account, identifier))
+// The kinds of records in the index.
+const (
+	kindControl = 0 // the latest successful validation of an identifier by an account
+	kindNameSet = 1 // the latest finalized order of an account for exactly some identifiers
+)
+
+// maxRecordAge is a day more than OrderRetention, as the last generation of the index is closed daily.
+const maxRecordAge = shardapi.OrderRetention + 24*time.Hour
+
+// hashIdentifiers requires identifiers in the order that the issuance policy gives them.
+func hashIdentifiers(kind byte, account shardapi.AccountID, identifiers ...acme.Identifier) indexHash {
+	var buffer [280]byte
+	input := append(append(buffer[:0], kind), account[:]...)
+	for _, identifier := range identifiers {
+		input = append(append(input, identifier.Value...), ',')
+	}
+	hash := sha256.Sum256(input)
+	return indexHash(hash[:])
+}
+
+// findRecent returns the record for hash if it is at most maxRecordAge old, or nil. It may run off the loop.
+func (s *state) findRecent(reader pebble.Reader, hash indexHash, now time.Time) (*indexRecord, error) {
+	record, err := s.index.findRecord(reader, hash)
+	if record == nil || now.Sub(time.Unix(record.Time, 0)) > maxRecordAge {
+		return nil, err
 	}
 	return record, err
 }
@@ -27,39 +47,33 @@ func (s *state) confirmControl(reader pebble.Reader, id shardapi.AuthorizationID
 		source.validations[id.Index].Validation.Stage == shardapi.ValidationSucceeded, err
 }
 
-// isRenewal reports whether account finalized an order for exactly identifiers within about OrderRetention.
-func isRenewal(reader pebble.Reader, account shardapi.AccountID, identifiers []acme.Identifier, now time.Time) (bool, error) {
-	for age := range uint32(2) {
-		if _, closer, err := reader.Get(appendNameSetKey(nil, toPeriod(now)-age, account, identifiers)); err == nil {
-			return true, closer.Close()
-		} else if !errors.Is(err, pebble.ErrNotFound) {
-			return false, err
-		}
-	}
-	return false, nil
+// isRenewal reports whether account finalized an order for exactly identifiers within maxRecordAge.
+func (s *state) isRenewal(reader pebble.Reader, account shardapi.AccountID, identifiers []acme.Identifier, now time.Time) (bool, error) {
+	record, err := s.findRecent(reader, hashIdentifiers(kindNameSet, account, identifiers...), now)
+	return record != nil, err
 }
 
 // findReusable sets order.Renewal, and order.Reused to candidates for confirmReused. The leader does
 // this before it proposes the order, so that only one replica searches the indexes. The order's status
-// follows later changes of a reused authorization, so a stale result is harmless.
-func findReusable(reader pebble.Reader, order *shardapi.Order, now time.Time) (err error) {
+// follows later changes of a reused authorization, so a stale result is harmless. It runs off the loop.
+func (s *state) findReusable(reader pebble.Reader, order *shardapi.Order, now time.Time) (err error) {
 	order.Reused = nil
 	allValidated := true
 	for i, identifier := range order.Identifiers {
-		record, err := findControl(reader, order.Account, identifier, now)
+		record, err := s.findRecent(reader, hashIdentifiers(kindControl, order.Account, identifier), now)
 		if err != nil {
 			return err
 		}
 		allValidated = allValidated && record != nil
-		if record != nil && now.Sub(time.Unix(record.Time, 0)) <= shardapi.ReusePeriod {
+		if record != nil && record.ID != nil && now.Sub(time.Unix(record.Time, 0)) <= shardapi.ReusePeriod {
 			if order.Reused == nil {
 				order.Reused = make([]shardapi.AuthorizationID, len(order.Identifiers))
 			}
-			order.Reused[i] = record.ID
+			order.Reused[i] = *record.ID
 		}
 	}
 	if allValidated && !order.Renewal { // An order for a new name costs no further read.
-		order.Renewal, err = isRenewal(reader, order.Account, order.Identifiers, now)
+		order.Renewal, err = s.isRenewal(reader, order.Account, order.Identifiers, now)
 	}
 	return err
 }

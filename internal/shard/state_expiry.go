@@ -20,16 +20,20 @@ func (s *state) expireRecords(batch *pebble.Batch, now time.Time, command *expir
 	if s.metadata.ExpiryClock == 0 || now.Unix() <= s.metadata.ExpiryClock {
 		return nil
 	}
+	previousDay := toDay(time.Unix(s.metadata.ExpiryClock, 0))
 	s.metadata.ExpiryClock = min(now.Unix(), s.metadata.ExpiryClock+int64(maxExpiryStep.Seconds()))
 	cutoff := time.Unix(s.metadata.ExpiryClock, 0).Add(-shardapi.OrderRetention)
 	err := errors.Join(
 		batch.DeleteRange([]byte{tableOrders}, makeOrderKey(shardapi.FirstOrderID(s.shard, cutoff), partOrder), nil),
-		batch.DeleteRange([]byte{tableControl}, makeTimeKey(tableControl, toPeriod(cutoff)), nil),
-		batch.DeleteRange([]byte{tableNameSets}, makeTimeKey(tableNameSets, toPeriod(cutoff)), nil),
-		batch.DeleteRange([]byte{tableAccountOrders}, makeTimeKey(tableAccountOrders, toDay(cutoff)), nil),
+		s.index.deleteGenerations(batch, cutoff.Unix()),
+		batch.DeleteRange([]byte{tableAccountOrders}, makeNumberKey(tableAccountOrders, toDay(cutoff)), nil),
 		s.orders.reset(batch),
 		s.putMetadata(batch),
 	)
+	// On a quiet shard, a generation would otherwise never be full, and so never expire.
+	if s.index.setBitCount > 0 && toDay(time.Unix(s.metadata.ExpiryClock, 0)) != previousDay {
+		err = errors.Join(err, s.closeGeneration(batch, now.Unix()))
+	}
 	// A span must outlast the orders that it certifies.
 	issuanceCutoff := min(cutoff.Unix(), s.metadata.ExpiryClock-command.IssuanceRetentionSeconds)
 	for _, expired := range s.metadata.Streams {

@@ -115,8 +115,8 @@ func (s *state) recordValidation(batch *pebble.Batch, now time.Time, request *sh
 	if err := s.putRecord(batch, makeValidationKey(request.ID), record); err != nil || next.Stage != shardapi.ValidationSucceeded {
 		return err
 	}
-	key := makeControlKey(toPeriod(now), stored.order.Account, stored.order.Identifiers[request.ID.Index])
-	return s.putRecord(batch, key, &controlRecord{request.ID, next.Time})
+	hash := hashIdentifiers(kindControl, stored.order.Account, stored.order.Identifiers[request.ID.Index])
+	return s.putIndexRecord(batch, now.Unix(), hash, &indexRecord{Time: next.Time, ID: &request.ID})
 }
 
 func (s *state) finalizeOrder(batch *pebble.Batch, now time.Time, request *shardapi.FinalizeRequest) error {
@@ -140,8 +140,8 @@ func (s *state) finalizeOrder(batch *pebble.Batch, now time.Time, request *shard
 		if next.Position, err = s.appendIssuance(batch, issuance); err != nil {
 			return err
 		}
-		s.scratch = appendNameSetKey(s.scratch[:0], toPeriod(now), current.Order.Account, current.Order.Identifiers)
-		if err := batch.Set(s.scratch, nil, nil); err != nil {
+		hash := hashIdentifiers(kindNameSet, current.Order.Account, current.Order.Identifiers...)
+		if err := s.putIndexRecord(batch, now.Unix(), hash, &indexRecord{Time: now.Unix()}); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,160 @@
+package shard
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	filterWordCount = 1 << 15
+	filterBitCount  = 64 * filterWordCount
+	bitsPerHash     = 6
+	// A generation is full with this many set bits. It then holds about 135,000 records, and its
+	// filter lets 0.4% of other hashes pass.
+	fullFilterBitCount = filterBitCount * 5 / 16
+)
+
+// indexHash is the truncated SHA-256 hash by which a record of a hashIndex is found.
+type indexHash [12]byte
+
+// selectBits returns the bits that stand for h in a filter. They share a word, and so a cache line.
+func (h indexHash) selectBits() (wordIndex int, mask uint64) {
+	source := binary.BigEndian.Uint64(h[4:])
+	for range bitsPerHash {
+		mask, source = mask|1<<(source%64), source/64
+	}
+	return int(binary.BigEndian.Uint32(h[:]) % filterWordCount), mask
+}
+
+// generation is a range of keys in tableIndex, with a Bloom filter of their hashes.
+type generation struct {
+	number uint32
+	// closeTime, in Unix seconds, is set once the generation accepts no more records. Only the loop reads it.
+	closeTime int64
+	filter    *[filterWordCount]atomic.Uint64
+}
+
+func newGeneration(number uint32) *generation {
+	return &generation{number: number, filter: new([filterWordCount]atomic.Uint64)}
+}
+
+// hashIndex maps hashes to records. In one range of random keys, compaction would rewrite every record
+// again and again. So only the last generation receives records, and filters in memory, of 2 bytes
+// per record, select the generations to read (journal/shard-state.md).
+type hashIndex struct {
+	// generations is in ascending order and never empty. It is replaced, never modified.
+	generations atomic.Pointer[[]*generation]
+	// setBitCount describes the last filter. It depends only on the stored keys, so all replicas agree on it.
+	setBitCount int
+}
+
+// load reads the filters of the closed generations, and rebuilds that of the last one from its keys.
+func (x *hashIndex) load(reader pebble.Reader, lastNumber uint32) error {
+	var generations []*generation
+	err := scanRange(reader, []byte{tableFilters}, []byte{tableFilters + 1}, func(key, value []byte) (bool, error) {
+		closed := newGeneration(binary.BigEndian.Uint32(key[1:]))
+		generations = append(generations, closed)
+		return true, closed.decode(value)
+	})
+	if err != nil {
+		return err
+	}
+	last := newGeneration(lastNumber)
+	x.setBitCount = 0
+	lower, upper := makeNumberKey(tableIndex, lastNumber), makeNumberKey(tableIndex, lastNumber+1)
+	err = scanRange(reader, lower, upper, func(key, _ []byte) (bool, error) {
+		x.setBitCount += last.addHash(indexHash(key[len(lower):]))
+		return true, nil
+	})
+	x.generations.Store(new(append(generations, last)))
+	return err
+}
+
+// addHash returns the number of bits that it changed.
+func (g *generation) addHash(hash indexHash) int {
+	wordIndex, mask := hash.selectBits()
+	return bits.OnesCount64(mask &^ g.filter[wordIndex].Or(mask))
+}
+
+func (g *generation) encode() []byte {
+	encoded := binary.BigEndian.AppendUint64(make([]byte, 0, 8+filterBitCount/8), uint64(g.closeTime))
+	for i := range g.filter {
+		encoded = binary.BigEndian.AppendUint64(encoded, g.filter[i].Load())
+	}
+	return encoded
+}
+
+func (g *generation) decode(encoded []byte) error {
+	if len(encoded) != 8+filterBitCount/8 {
+		return fmt.Errorf("filter of generation %d has %d bytes, expected %d", g.number, len(encoded), 8+filterBitCount/8)
+	}
+	g.closeTime = int64(binary.BigEndian.Uint64(encoded))
+	for i := range g.filter {
+		g.filter[i].Store(binary.BigEndian.Uint64(encoded[8+8*i:]))
+	}
+	return nil
+}
+
+func (x *hashIndex) getLast() *generation {
+	generations := *x.generations.Load()
+	return generations[len(generations)-1]
+}
+
+// findRecord returns the latest record for hash, or nil. It may run off the loop.
+func (x *hashIndex) findRecord(reader pebble.Reader, hash indexHash) (*indexRecord, error) {
+	generations := x.generations.Load()
+	if generations == nil { // The state is not loaded yet.
+		return nil, nil
+	}
+	wordIndex, mask := hash.selectBits()
+	for _, candidate := range slices.Backward(*generations) {
+		if candidate.filter[wordIndex].Load()&mask != mask {
+			continue
+		}
+		if record, err := getRecord[indexRecord](reader, makeIndexKey(candidate.number, hash)); record != nil || err != nil {
+			return record, err
+		}
+	}
+	return nil, nil
+}
+
+// putIndexRecord makes record the latest one for hash. now is in Unix seconds.
+func (s *state) putIndexRecord(batch *pebble.Batch, now int64, hash indexHash, record *indexRecord) error {
+	last := s.index.getLast()
+	s.index.setBitCount += last.addHash(hash)
+	if err := s.putRecord(batch, makeIndexKey(last.number, hash), record); err != nil || s.index.setBitCount < fullFilterBitCount {
+		return err
+	}
+	return s.closeGeneration(batch, now)
+}
+
+// closeGeneration stores the filter of the last generation and starts another, in one batch.
+func (s *state) closeGeneration(batch *pebble.Batch, now int64) error {
+	closed := s.index.getLast()
+	closed.closeTime = max(now, s.metadata.ExpiryClock)
+	s.metadata.IndexGeneration, s.index.setBitCount = closed.number+1, 0
+	s.index.generations.Store(new(append(slices.Clip(*s.index.generations.Load()), newGeneration(closed.number+1))))
+	return errors.Join(batch.Set(makeNumberKey(tableFilters, closed.number), closed.encode(), nil), s.putMetadata(batch))
+}
+
+// deleteGenerations deletes the generations that were closed before cutoff, in Unix seconds.
+func (x *hashIndex) deleteGenerations(batch *pebble.Batch, cutoff int64) (err error) {
+	last := x.getLast()
+	retained := slices.DeleteFunc(slices.Clone(*x.generations.Load()), func(candidate *generation) bool {
+		if candidate == last || candidate.closeTime >= cutoff {
+			return false
+		}
+		err = errors.Join(err,
+			batch.Delete(makeNumberKey(tableFilters, candidate.number), nil),
+			batch.DeleteRange(makeNumberKey(tableIndex, candidate.number), makeNumberKey(tableIndex, candidate.number+1), nil))
+		return true
+	})
+	x.generations.Store(&retained)
+	return err
+}
