@@ -88,7 +88,7 @@ type ControlRequest struct {
 // ControlReply holds what one shard knows about the identifiers of a ControlRequest.
 type ControlReply struct {
 	// Times holds for each identifier the time of its latest successful validation within
-	// OrderRetention, in Unix seconds, or 0. A deactivated authorization does not count.
+	// about OrderRetention, in Unix seconds, or 0. A deactivated authorization does not count.
 	Times []int64
 	// Renewal is the value of Order.Renewal for an order with these identifiers.
 	Renewal bool
