@@ -50,3 +50,6 @@ keeping the mirrors away for long enough, and unrelated changes had shifted thei
 Seeds 1 to 100,016 at a84e89a had no failure. They took under 7 minutes on 56 cores of other machines.
 Seeds 100,017 to 200,016 at 7e67605 had none either.
 Seeds 200,001 to 300,096 at 85ea1bd had no failure either.
+
+With preferred leaders in the seeds, 1 of 3,000 seeds from 400,001 failed: a [lost Raft log](library-review.md#found-on-the-way).
+After the fix, 11,448 seeds at 47b381a and 8,000 at be0a5ec had no failure.

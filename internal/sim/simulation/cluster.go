@@ -108,8 +108,8 @@ func newCluster(seed uint64, logHandler slog.Handler) *cluster {
 	return c
 }
 
-// must is for steps that depend only on constants of this package.
-func must[T any](value T, err error) T {
+// requireValue is for steps that depend only on constants of this package.
+func requireValue[T any](value T, err error) T {
 	if err != nil {
 		panic(err)
 	}
@@ -123,7 +123,7 @@ type cosigner struct {
 
 func newCosigner(id string, keyNumber byte) *cosigner {
 	key := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{keyNumber}, ed25519.SeedSize))
-	return &cosigner{key, must(mtc.NewVerifier(must(mtc.ParseTrustAnchorID(id)), key.Public()))}
+	return &cosigner{key, requireValue(mtc.NewVerifier(requireValue(mtc.ParseTrustAnchorID(id)), key.Public()))}
 }
 
 func (c *cluster) listNodes() []*node {
@@ -180,7 +180,7 @@ func makeStoreOptions() tilestore.Options {
 }
 
 func (c *cluster) startShard(n *node, p *simenv.Process) (stop func()) {
-	n.replica = must(shard.Start(shard.Config{Raft: c.makeRaftConfig(n, p), Sequencer: p.DialLeader(c.sequencers.listNames())})).Replica()
+	n.replica = requireValue(shard.Start(shard.Config{Raft: c.makeRaftConfig(n, p), Sequencer: p.DialLeader(c.sequencers.listNames())})).Replica()
 	return n.replica.Stop
 }
 
@@ -188,7 +188,7 @@ func (c *cluster) startSequencer(n *node, p *simenv.Process) (stop func()) {
 	epoch := time.Unix(0, 0)
 	config := sequencer.Config{
 		Raft: c.makeRaftConfig(n, p), Tiles: makeStoreOptions(), Key: n.key, PrefixURL: "http://ca.test",
-		CACertificate: must(mtc.CreateCACertificate(mtc.CA{
+		CACertificate: requireValue(mtc.CreateCACertificate(mtc.CA{
 			ID: c.ca.verifier.ID(), PublicKey: c.ca.key.Public(), NotBefore: epoch, NotAfter: epoch.AddDate(100, 0, 0),
 		})),
 		MirrorQuorum: mirrorQuorum, ListReaders: func() []rpc.Caller { return nil }, LandmarkInterval: 2 * time.Second,
@@ -202,7 +202,7 @@ func (c *cluster) startSequencer(n *node, p *simenv.Process) (stop func()) {
 	for _, m := range c.mirrors {
 		config.Mirrors = append(config.Mirrors, sequencer.Mirror{Verifier: m.key.verifier, Transport: c.dialMirror(p, m)})
 	}
-	started := must(sequencer.Start(config))
+	started := requireValue(sequencer.Start(config))
 	n.sequencer, n.replica = started, started.Replica()
 	return func() { _ = started.Stop() } // The disk of a dead process refuses the final writes.
 }
@@ -217,9 +217,9 @@ func (c *cluster) startMirror(n *node, p *simenv.Process) (stop func()) {
 			log.Peers = append(log.Peers, c.dialMirror(p, peer))
 		}
 	}
-	started := must(mirror.New(mirror.Config{
+	started := requireValue(mirror.New(mirror.Config{
 		Loop: p, FS: p.FS, Directory: mirrorDirectory, Logs: []mirror.LogConfig{log}, Logger: p.Logger,
-		Signer: must(mtc.NewSigner(n.key.verifier.ID(), n.key)),
+		Signer: requireValue(mtc.NewSigner(n.key.verifier.ID(), n.key)),
 	}))
 	n.mirror = started
 	return func() { _ = started.Close() } // The disk of a dead process refuses the final writes.

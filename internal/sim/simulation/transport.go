@@ -74,7 +74,7 @@ func (r confirmationRecorder) Send(method uint16, request []byte, timeout time.D
 	}
 	r.Caller.Send(method, request, timeout, func(reply []byte, err error) {
 		if err == nil {
-			r.audit.confirmedRoots[must(rpc.Decode[sequencerapi.ConfirmReply](reply)).Root] = true
+			r.audit.confirmedRoots[requireValue(rpc.Decode[sequencerapi.ConfirmReply](reply)).Root] = true
 		}
 		done(reply, err)
 	})

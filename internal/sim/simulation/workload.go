@@ -124,7 +124,7 @@ func (c *client) prepareOrder(account shardapi.AccountID, done func(*order)) {
 
 // makeEntry returns a log entry that no other call returns, and tells the auditor whose it is.
 func (c *cluster) makeEntry(owner *expectation) []byte {
-	entry := must((&mtc.TBSEntry{
+	entry := requireValue((&mtc.TBSEntry{
 		Issuer: mtc.MarshalIssuerName(c.ca.verifier.ID()), NotBefore: c.Now().Truncate(time.Second), NotAfter: c.Now().Truncate(time.Second).Add(24 * time.Hour),
 		PublicKeyAlgorithm: []byte{0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70}, // Ed25519
 		PublicKeyInfoHash:  sha256.Sum256(fmt.Append(nil, len(c.audit.entries))),
