@@ -10,7 +10,7 @@ PLATFORMS ?= linux/amd64 linux/arm64 darwin/arm64
 DATA_DIR ?= dev-data
 BASE_PORT ?= 14000
 HTTP01_PORT ?= 5002
-# Settings of `make bench`. The default rate is 150 orders/s per core.
+# Settings of `make bench` and `make profile`. The default rate is 150 orders/s per core.
 RATE ?= $(shell expr 150 \* $$(getconf _NPROCESSORS_ONLN))
 DURATION ?= 60s
 LOAD_FLAGS ?=
@@ -19,7 +19,7 @@ TEST_FLAGS ?=
 # Setting of `make simulate`.
 SEEDS ?= 100000
 
-.PHONY: build run bench test test-packages test-e2e test-short test-race test-mutations fixture simulate lint check-generated check-tidy check-vulnerabilities dist clean help
+.PHONY: build run bench profile test test-packages test-e2e test-short test-race test-mutations fixture simulate lint check-generated check-tidy check-vulnerabilities dist clean help
 
 build: ## Write bin/mtca and bin/mtca-sim.
 	CGO_ENABLED=0 $(GO) build -buildvcs=false -pgo=cmd/mtca/cpu.pgo -ldflags='$(LDFLAGS)' -o bin/ ./cmd/...
@@ -29,6 +29,9 @@ run: build ## Start a local cluster, obtain and verify a certificate, and run un
 
 bench: build ## Measure rate, latency and CPU time per certificate on a new local cluster.
 	bin/mtca-sim load --dev --rate $(RATE) --duration $(DURATION) --warm-up 10s --accounts 100000 $(LOAD_FLAGS)
+
+profile: build ## Record cmd/mtca/cpu.pgo, with which the compiler optimizes the programs.
+	GO='$(GO)' scripts/record-profile.sh bin/mtca-sim $(RATE) cmd/mtca/cpu.pgo $(LOAD_FLAGS)
 
 test: test-packages test-e2e ## Run every test.
 

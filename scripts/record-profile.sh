@@ -1,0 +1,19 @@
+#!/bin/sh
+# Records the CPU profile with which the compiler optimizes both programs, from three workloads.
+# Usage: record-profile.sh MTCA_SIM RATE OUTPUT [FLAG OF mtca-sim load...]
+set -eu
+simulator=$1 rate=$2 output=$3
+shift 3
+directory=$(mktemp -d)
+trap 'rm -rf "$directory"' EXIT
+set -- load --dev --ramp 4s --warm-up 6s --duration 10s --accounts 2000 "$@"
+
+"$simulator" "$@" --profile-nodes "$directory/pooled" --rate "$rate" --reuse-fraction 0.2 --reuse-sites 2000
+"$simulator" "$@" --profile-nodes "$directory/new" --rate $((rate / 3)) --clients new
+"$simulator" "$@" --profile-nodes "$directory/mix" --rate $((rate / 2)) --clients http1=5,http2=3,new=2 \
+	--account-keys p256=70,rsa2048=25,p384=5 --certificate-keys p256=60,rsa2048=30,p384=5,mldsa44=5 \
+	--name-counts 1=60,2=35,10=5 --fail-fraction 0.02
+
+# With SHA-2 in the profile, the compiler inlines Reset into New, which is then too large to be
+# inlined into Sum256, and every hash allocates its state.
+"${GO:-go}" tool pprof -proto -hide '^crypto/internal/fips140/sha(256|512)\.' -output "$output" "$directory"/*/*.pprof
