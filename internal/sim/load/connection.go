@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -21,11 +22,10 @@ import (
 type http1Connection struct {
 	frontend *frontend
 
-	conn     net.Conn // nil while closed
-	reader   bufio.Reader
-	header   fasthttp.RequestHeader
-	encoded  []byte
-	received fasthttp.Response
+	conn   net.Conn // nil while closed
+	reader bufio.Reader
+	// received is from fasthttp's pool, and nil while the connection waits. The few in use stay in the cache.
+	received *fasthttp.Response
 	response acmeclient.Response
 }
 
@@ -35,11 +35,8 @@ func (c *http1Connection) RoundTrip(ctx context.Context, request acmeclient.Requ
 	if orderDeadline, ok := ctx.Deadline(); ok && orderDeadline.Before(deadline) {
 		deadline = orderDeadline
 	}
-	if err := c.encodeRequest(request); err != nil {
-		return nil, err
-	}
-	c.received.SkipBody = request.Method == http.MethodHead
-	if err := c.exchangeMessages(ctx, deadline); err != nil {
+	c.releaseResponse()
+	if err := c.exchangeMessages(ctx, request, deadline); err != nil {
 		c.Close()
 		return nil, err
 	}
@@ -63,29 +60,7 @@ func (c *http1Connection) RoundTrip(ctx context.Context, request acmeclient.Requ
 	return &c.response, nil
 }
 
-func (c *http1Connection) encodeRequest(request acmeclient.Request) error {
-	_, location, _ := strings.Cut(request.URL, "://")
-	pathStart := strings.IndexByte(location, '/')
-	if pathStart < 0 {
-		return fmt.Errorf("URL %q is not absolute", request.URL)
-	}
-	c.header.Reset()
-	c.header.SetMethod(request.Method)
-	c.header.SetHost(location[:pathStart])
-	c.header.SetRequestURI(location[pathStart:])
-	c.header.SetUserAgent(acmeclient.UserAgent)
-	if request.Accept != "" {
-		c.header.Set("Accept", request.Accept)
-	}
-	if len(request.Body) > 0 {
-		c.header.SetContentType(acme.MediaTypeJOSE)
-		c.header.SetContentLength(len(request.Body))
-	}
-	c.encoded = append(c.header.AppendBytes(c.encoded[:0]), request.Body...)
-	return nil
-}
-
-func (c *http1Connection) exchangeMessages(ctx context.Context, deadline time.Time) error {
+func (c *http1Connection) exchangeMessages(ctx context.Context, request acmeclient.Request, deadline time.Time) error {
 	if c.conn == nil {
 		if err := c.connect(ctx, deadline); err != nil {
 			return err
@@ -94,10 +69,55 @@ func (c *http1Connection) exchangeMessages(ctx context.Context, deadline time.Ti
 	if err := c.conn.SetDeadline(deadline); err != nil {
 		return err
 	}
-	if _, err := c.conn.Write(c.encoded); err != nil {
+	if err := c.writeRequest(request); err != nil {
 		return err
 	}
+	if _, err := c.reader.Peek(1); err != nil {
+		return err
+	}
+	c.received = fasthttp.AcquireResponse()
+	c.received.SkipBody = request.Method == http.MethodHead
 	return c.received.ReadLimitBody(&c.reader, acmeclient.MaxResponseSize)
+}
+
+type requestEncoder struct {
+	header  fasthttp.RequestHeader
+	encoded []byte
+}
+
+var requestEncoderPool = sync.Pool{New: func() any { return new(requestEncoder) }}
+
+func (c *http1Connection) writeRequest(request acmeclient.Request) error {
+	_, location, _ := strings.Cut(request.URL, "://")
+	pathStart := strings.IndexByte(location, '/')
+	if pathStart < 0 {
+		return fmt.Errorf("URL %q is not absolute", request.URL)
+	}
+	e := requestEncoderPool.Get().(*requestEncoder)
+	defer requestEncoderPool.Put(e)
+	e.header.Reset()
+	e.header.SetMethod(request.Method)
+	e.header.SetHost(location[:pathStart])
+	e.header.SetRequestURI(location[pathStart:])
+	e.header.SetUserAgent(acmeclient.UserAgent)
+	if request.Accept != "" {
+		e.header.Set("Accept", request.Accept)
+	}
+	if len(request.Body) > 0 {
+		e.header.SetContentType(acme.MediaTypeJOSE)
+		e.header.SetContentLength(len(request.Body))
+	}
+	e.encoded = append(e.header.AppendBytes(e.encoded[:0]), request.Body...)
+	_, err := c.conn.Write(e.encoded)
+	return err
+}
+
+// releaseResponse invalidates the result of RoundTrip.
+func (c *http1Connection) releaseResponse() {
+	if c.received != nil {
+		fasthttp.ReleaseResponse(c.received)
+		c.received, c.response.Body = nil, nil
+	}
 }
 
 func (c *http1Connection) connect(ctx context.Context, deadline time.Time) (err error) {

@@ -249,6 +249,7 @@ func (p *subscriberPool) newSubscriber(clientType ClientType, primaryIndex int) 
 }
 
 func (p *subscriberPool) releaseSubscriber(s *subscriber) {
+	s.http1.releaseResponse()
 	if s.clientType == ClientNewConnection {
 		s.http1.Close()
 	}
