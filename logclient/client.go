@@ -18,11 +18,13 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/compress/gzip"
 
 	"heliotrope.example/mtca/mtc"
+	"heliotrope.example/mtca/verify"
 )
 
 const (
@@ -42,6 +44,8 @@ var ErrNotFound = errors.New("not found")
 type Client struct {
 	url        string // without a trailing slash
 	httpClient *http.Client
+	// lastCheckpoint spares concurrent or frequent updates the same signature checks.
+	lastCheckpoint atomic.Pointer[verifiedCheckpoint]
 }
 
 // New returns a client for the log with the given URL prefix, under which
@@ -54,7 +58,7 @@ func New(logURL string, httpClient *http.Client) (*Client, error) {
 	if httpClient == nil {
 		httpClient = NewHTTPClient(maxConcurrentRequests)
 	}
-	return &Client{strings.TrimRight(logURL, "/"), httpClient}, nil
+	return &Client{url: strings.TrimRight(logURL, "/"), httpClient: httpClient}, nil
 }
 
 // NewHTTPClient returns an HTTP client that keeps up to connectionCount idle
@@ -89,13 +93,41 @@ func (c *Client) LogNumber() uint16 {
 // WithLogNumber returns the client for another log under the same CA prefix URL.
 // LogNumber must not be 0.
 func (c *Client) WithLogNumber(logNumber uint16) *Client {
-	return &Client{c.url[:strings.LastIndexByte(c.url, '/')+1] + strconv.Itoa(int(logNumber)), c.httpClient}
+	return &Client{url: c.url[:strings.LastIndexByte(c.url, '/')+1] + strconv.Itoa(int(logNumber)), httpClient: c.httpClient}
 }
 
 // FetchCheckpoint returns the server's checkpoint, whose signatures and origin
 // the caller verifies. The error wraps ErrNotFound if the log has none yet.
 func (c *Client) FetchCheckpoint(ctx context.Context) (*mtc.SignedCheckpoint, error) {
 	return fetchDocument(ctx, c, "/checkpoint", mtc.MaxNoteSize, mtc.ParseSignedCheckpoint)
+}
+
+// verifiedCheckpoint is a signed note that satisfies a policy.
+type verifiedCheckpoint struct {
+	mtc.Checkpoint
+	logNumber uint16
+	note      []byte
+	policy    *verify.Policy
+}
+
+// fetchVerifiedCheckpoint returns the server's checkpoint if the CA and a quorum of mirrors have signed it.
+func (c *Client) fetchVerifiedCheckpoint(ctx context.Context, policy *verify.Policy) (*verifiedCheckpoint, error) {
+	return fetchDocument(ctx, c, "/checkpoint", mtc.MaxNoteSize, func(note []byte) (*verifiedCheckpoint, error) {
+		if last := c.lastCheckpoint.Load(); last != nil && last.policy == policy && bytes.Equal(last.note, note) {
+			return last, nil
+		}
+		signed, err := mtc.ParseSignedCheckpoint(note)
+		if err != nil {
+			return nil, err
+		}
+		logNumber, err := policy.VerifyCheckpoint(signed)
+		if err != nil {
+			return nil, err
+		}
+		verified := &verifiedCheckpoint{signed.Checkpoint, logNumber, note, policy}
+		c.lastCheckpoint.Store(verified)
+		return verified, nil
+	})
 }
 
 // FetchLandmarks returns the landmarks that are active at the given time, as

@@ -126,17 +126,14 @@ func (u *snapshotUpdate) updateLog(ctx context.Context, client *Client) error {
 	if err != nil {
 		return err
 	}
-	checkpoint, err := client.FetchCheckpoint(ctx)
+	checkpoint, err := client.fetchVerifiedCheckpoint(ctx, u.policy)
 	if _, isKnown := u.logs[client.LogNumber()]; errors.Is(err, ErrNotFound) && !isKnown && landmarks[len(landmarks)-1].Number == 0 {
 		return nil // the log is empty
 	}
 	if err != nil {
 		return err
 	}
-	logNumber, err := u.policy.VerifyCheckpoint(checkpoint)
-	if err != nil {
-		return fmt.Errorf("%s: %w", client.url, err)
-	}
+	logNumber := checkpoint.logNumber
 	landmarkLimit := u.MaxLandmarks
 	for number, other := range u.logs {
 		if number < logNumber {

@@ -184,6 +184,16 @@ func TestRequestIsRefusedWhileStoreIsBusy(t *testing.T) {
 	})
 }
 
+func TestParsePathInvertsPath(t *testing.T) {
+	for _, index := range []uint64{0, 999, 1000, 1_000_000, 1_234_067, mtc.MaxTreeSize} {
+		for _, tile := range []mtc.Tile{{Level: mtc.EntriesLevel, Index: index, Width: 1}, {Index: index, Width: 255}, {Level: maxLevel, Index: index, Width: 256}} {
+			if parsed, ok := ParsePath(tile.Path()); !ok || parsed != tile {
+				t.Errorf("%s parsed as %+v, valid %t", tile.Path(), parsed, ok)
+			}
+		}
+	}
+}
+
 func FuzzParsePath(f *testing.F) {
 	f.Add("/tile/0/x001/x234/067.p/8")
 	f.Add("/tile/entries/000")
