@@ -48,9 +48,9 @@ type Log struct {
 	// SourceURLs are tlog-tiles prefixes of other copies of the log, which need not be trusted.
 	// Without any, repair is left to the store's owner.
 	SourceURLs []string
-	// A store that is shorter than JoinIndex skips to it, by a checkpoint that Verifier accepts.
+	Verifier   *mtc.Verifier // of the sources' checkpoints
+	// A store that is shorter than JoinIndex skips to it.
 	JoinIndex uint64
-	Verifier  *mtc.Verifier
 }
 
 // Maintainer looks after the stores of one node.

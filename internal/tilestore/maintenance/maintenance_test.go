@@ -106,10 +106,17 @@ func TestRetentionPolicy(t *testing.T) {
 	}
 }
 
-// startSource serves the tiles of store, and a checkpoint if signer is not nil.
+// startSource serves a checkpoint of store if signer is not nil, and like a static server only the tiles of that size.
 func startSource(t *testing.T, store *tilestore.Store, signer *mtc.Signer) (url string) {
 	mux := http.NewServeMux()
-	mux.Handle("/tile/", tilehttp.NewHandler(store, store.Size))
+	mux.HandleFunc("/tile/", func(w http.ResponseWriter, request *http.Request) {
+		tile, _ := tilehttp.ParsePath(request.URL.Path)
+		if wider := (mtc.Tile{Level: tile.Level, Index: tile.Index, Width: tile.Width + 1}); tile.Width < mtc.TileWidth && tilehttp.IsInTree(wider, store.Size()) {
+			http.NotFound(w, request)
+			return
+		}
+		tilehttp.NewHandler(store, store.Size).ServeHTTP(w, request)
+	})
 	if signer != nil {
 		root, rootErr := store.Root(store.Size())
 		checkpoint := mtc.Checkpoint{Origin: testOrigin, Size: store.Size(), Root: root}
@@ -139,12 +146,13 @@ func TestScrubFindsDamageAndRepairSkipsBadSources(t *testing.T) {
 	entries, fs := storetest.NewEntries(t, 3*segmentSize), vfs.NewMem()
 	forkedEntries := slices.Clone(entries)
 	forkedEntries[300] = mtc.NullEntry()
-	log := Log{Store: storetest.Create(t, tilestore.Options{FS: fs}, entries)}
+	signer := newSigner(t)
+	log := Log{Origin: testOrigin, Verifier: signer.Verifier(), Store: storetest.Create(t, tilestore.Options{FS: fs}, entries)}
 	if err := fs.Remove(storetest.Directory + "/segments/0000000000001.seg"); err != nil {
 		t.Fatal(err)
 	}
 	for _, sourceEntries := range [][][]byte{nil, forkedEntries} {
-		log.SourceURLs = append(log.SourceURLs, startSource(t, storetest.Create(t, tilestore.Options{}, sourceEntries), nil))
+		log.SourceURLs = append(log.SourceURLs, startSource(t, storetest.Create(t, tilestore.Options{}, sourceEntries), signer))
 	}
 	maintainer, now := newMaintainer(Policy{}), time.Now()
 	for range 4 { // the first pass only starts the interval
@@ -154,7 +162,7 @@ func TestScrubFindsDamageAndRepairSkipsBadSources(t *testing.T) {
 	if maintainer.maintainLog(t.Context(), log, now) == nil || !slices.Equal(log.Store.CorruptSegments(), []uint64{1}) {
 		t.Fatalf("corrupt segments are %v without an intact source", log.Store.CorruptSegments())
 	}
-	log.SourceURLs = append(log.SourceURLs, startSource(t, storetest.Create(t, tilestore.Options{}, entries), nil))
+	log.SourceURLs = append(log.SourceURLs, startSource(t, storetest.Create(t, tilestore.Options{}, entries), signer))
 	if err := maintainer.maintainLog(t.Context(), log, now); err != nil {
 		t.Error(err)
 	}

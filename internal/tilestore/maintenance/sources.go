@@ -28,6 +28,22 @@ func (m *logMaintainer) trySources(task string, attempt func(*logclient.Client) 
 	return errors.Join(errs...)
 }
 
+// fetchTree returns the tree of the source's checkpoint, which has at least minimumSize entries. A
+// source need not have the partial tiles of any other size (tlog-tiles, "Partial Tiles").
+func (m *logMaintainer) fetchTree(ctx context.Context, source *logclient.Client, minimumSize uint64) (*logclient.Tree, error) {
+	checkpoint, err := source.FetchCheckpoint(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := m.Verifier.VerifyCheckpoint(checkpoint); err != nil {
+		return nil, fmt.Errorf("checkpoint of %s: %w", source.URL(), err)
+	}
+	if checkpoint.Origin != m.Origin || checkpoint.Size < minimumSize {
+		return nil, fmt.Errorf("%s has a checkpoint of %q with size %d", source.URL(), checkpoint.Origin, checkpoint.Size)
+	}
+	return source.NewTree(checkpoint.Checkpoint), nil
+}
+
 func (m *logMaintainer) repairSegments(ctx context.Context) (firstErr error) {
 	for _, number := range m.Store.CorruptSegments() {
 		m.offloadedSize = 0 // a repaired segment is local again
@@ -42,14 +58,13 @@ func (m *logMaintainer) repairSegments(ctx context.Context) (firstErr error) {
 }
 
 // repairSegment authenticates each bundle as it arrives, so a source cannot fill memory with wrong
-// ones. The root at the end of a segment does not depend on the segment's file.
+// ones. RepairSegment then compares them with the store's own root.
 func (m *logMaintainer) repairSegment(ctx context.Context, number uint64, source *logclient.Client) error {
-	size := (number + 1) * m.Store.SegmentSize()
-	root, err := m.Store.Root(size)
+	tree, err := m.fetchTree(ctx, source, (number+1)*m.Store.SegmentSize())
 	if err != nil {
 		return err
 	}
-	tree, buffer := source.NewTree(mtc.Checkpoint{Origin: m.Origin, Size: size, Root: root}), new([]byte)
+	buffer := new([]byte)
 	return m.Store.RepairSegment(number, func(tileIndex uint64) ([]byte, error) {
 		entries, err := tree.ReadBundle(ctx, tileIndex, buffer)
 		return tilestore.AppendGzipMember(nil, tilestore.EncodeBundle(nil, entries)), err
@@ -64,21 +79,15 @@ func (m *logMaintainer) joinLog(ctx context.Context) error {
 		return nil
 	}
 	return m.trySources(fmt.Sprintf("join the log at index %d", end), func(source *logclient.Client) error {
-		checkpoint, err := source.FetchCheckpoint(ctx)
+		tree, err := m.fetchTree(ctx, source, end)
 		if err != nil {
 			return err
-		}
-		if _, err := m.Verifier.VerifyCheckpoint(checkpoint); err != nil {
-			return fmt.Errorf("checkpoint of %s: %w", source.URL(), err)
-		}
-		if checkpoint.Origin != m.Origin || checkpoint.Size < end {
-			return fmt.Errorf("%s has a checkpoint of %q with size %d", source.URL(), checkpoint.Origin, checkpoint.Size)
 		}
 		var segments []mtc.Subtree
 		for start := uint64(0); start < end; start += segmentSize {
 			segments = append(segments, mtc.Subtree{Start: start, End: start + segmentSize})
 		}
-		roots, err := source.NewTree(checkpoint.Checkpoint).HashSubtrees(ctx, segments...)
+		roots, err := tree.HashSubtrees(ctx, segments...)
 		if err != nil {
 			return err
 		}
