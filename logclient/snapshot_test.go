@@ -246,3 +246,14 @@ func BenchmarkUpdateSnapshot(b *testing.B) {
 		})
 	}
 }
+
+func TestCheckpointIsVerifiedAgainForAnotherPolicy(t *testing.T) {
+	f := newFixture(t)
+	appendDistinctEntries(f.log, 1)
+	f.server.Publish(f.log, testlog.View{})
+	testutil.Must(f.updateSnapshot(t, nil, time.Now()))
+	otherKeys := testlog.NewCA(t, mtc.SchemeEd25519Padded).Policy
+	if _, err := f.client.UpdateSnapshot(t.Context(), otherKeys, nil, logclient.SnapshotOptions{}); !errors.Is(err, verify.ErrUntrusted) {
+		t.Errorf("error is %v, expected ErrUntrusted", err)
+	}
+}

@@ -59,14 +59,14 @@ func (s *Store) OpenEventFile(visit func(*sequencerapi.EventList)) (*EventFile, 
 		}
 	}
 	opened := &EventFile{store: s, current: listFile{file, frames}}
-	if err = errors.Join(err, opened.sync()); err != nil {
+	if err = errors.Join(err, opened.syncFile()); err != nil {
 		return nil, errors.Join(fmt.Errorf("opening %s: %w", s.formatPath(eventFileName), err), file.Close())
 	}
 	return opened, nil
 }
 
-// sync makes the current file and its name durable. The caller holds writeMutex.
-func (f *EventFile) sync() error {
+// syncFile makes the current file and its name durable. The caller holds writeMutex.
+func (f *EventFile) syncFile() error {
 	if !f.isDirectorySynced {
 		if err := durablefile.SyncDirectory(f.store.options.Tiles.FS, f.store.options.Tiles.Directory); err != nil {
 			return err
@@ -94,7 +94,7 @@ func (f *EventFile) Append(list *sequencerapi.EventList) error {
 	f.writeMutex.Lock()
 	defer f.writeMutex.Unlock()
 	next, err := f.current.appendList(list)
-	if err = errors.Join(err, f.sync()); err == nil {
+	if err = errors.Join(err, f.syncFile()); err == nil {
 		f.setCurrent(next)
 	}
 	return err

@@ -92,7 +92,7 @@ func (f *follower) auditChunk(ctx context.Context, start, end uint64) (validEnd 
 
 // auditBundle authenticates a bundle and scans its entries from index start.
 func (f *follower) auditBundle(ctx context.Context, tree *logclient.Tree, bundleIndex, start uint64, buffer *[]byte) (result bundleResult) {
-	entries, err := retry(ctx, func() ([][]byte, error) { return tree.ReadBundle(ctx, bundleIndex, buffer) })
+	entries, err := retryRequest(ctx, func() ([][]byte, error) { return tree.ReadBundle(ctx, bundleIndex, buffer) })
 	if err != nil {
 		return bundleResult{err: err}
 	}
@@ -136,7 +136,7 @@ func (f *follower) recordProgress(auditedSize uint64, findings []finding) {
 	defer f.monitor.mutex.Unlock()
 	for _, found := range findings {
 		if found.index >= f.log.ReportedSize {
-			f.report(found.event)
+			f.reportEvent(found.event)
 		}
 	}
 	f.log.ReportedSize = max(f.log.ReportedSize, auditedSize)
@@ -149,5 +149,5 @@ func (f *follower) recordProgress(auditedSize uint64, findings []finding) {
 	if progress.TreeSize < progress.LatestSize {
 		message += fmt.Sprintf("; the source is %d entries behind", progress.LatestSize-progress.TreeSize)
 	}
-	f.report(Event{Kind: KindProgress, Message: message, Progress: progress})
+	f.reportEvent(Event{Kind: KindProgress, Message: message, Progress: progress})
 }

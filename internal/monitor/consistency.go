@@ -45,7 +45,7 @@ func (f *follower) checkConsistency(ctx context.Context, signed, latest *mtc.Sig
 	evidence := &Evidence{Version: evidenceVersion, PrefixRoot: larger.Root}
 	if smaller.Size < larger.Size {
 		var err error
-		if evidence, err = retry(ctx, func() (*Evidence, error) { return f.provePrefixAtAnySource(ctx, larger.Checkpoint, smaller.Size) }); err != nil {
+		if evidence, err = retryRequest(ctx, func() (*Evidence, error) { return f.provePrefixAtAnySource(ctx, larger.Checkpoint, smaller.Size) }); err != nil {
 			return classifyReadError(fmt.Errorf("no source proves size %d consistent with size %d: %w", smaller.Size, larger.Size, err))
 		}
 	}

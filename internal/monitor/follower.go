@@ -44,7 +44,7 @@ func (f *follower) updateCheckpoint(ctx context.Context) error {
 	signed, err := f.client.FetchCheckpoint(ctx)
 	isExpected := f.logNumber == f.monitor.firstLogNumber || f.getLatest() != nil
 	if err != nil && isExpected && !errors.Is(err, logclient.ErrNotFound) {
-		signed, err = retry(ctx, func() (*mtc.SignedCheckpoint, error) { return f.client.FetchCheckpoint(ctx) })
+		signed, err = retryRequest(ctx, func() (*mtc.SignedCheckpoint, error) { return f.client.FetchCheckpoint(ctx) })
 	}
 	switch {
 	case err != nil && !isExpected:
@@ -133,7 +133,7 @@ func (f *follower) reportProblem(found *problem) {
 	defer f.monitor.mutex.Unlock()
 	if f.state.reportedKind != found.kind {
 		f.state.reportedKind = found.kind
-		f.report(Event{Kind: found.kind, Message: found.Error(), EvidenceFile: found.evidenceFile})
+		f.reportEvent(Event{Kind: found.kind, Message: found.Error(), EvidenceFile: found.evidenceFile})
 	}
 }
 
@@ -142,15 +142,15 @@ func (f *follower) reportRecovery() {
 	f.monitor.mutex.Lock()
 	defer f.monitor.mutex.Unlock()
 	if f.state.reportedKind != "" {
-		f.report(Event{Kind: KindRecovered, Message: fmt.Sprintf("the problem %q has ended", f.state.reportedKind)})
+		f.reportEvent(Event{Kind: KindRecovered, Message: fmt.Sprintf("the problem %q has ended", f.state.reportedKind)})
 	}
 	f.state.reportedKind, f.state.EvidenceFile = "", ""
 }
 
-// report is Monitor.report for an event of this follower. monitor.mutex is held.
-func (f *follower) report(event Event) {
+// reportEvent is Monitor.reportEvent for an event of this follower. monitor.mutex is held.
+func (f *follower) reportEvent(event Event) {
 	event.Source, event.LogNumber = f.sourceName, f.logNumber
-	f.monitor.report(event)
+	f.monitor.reportEvent(event)
 }
 
 // classifyReadError turns a failed read of a signed tree into a problem.

@@ -176,8 +176,8 @@ func runSteps(ctx context.Context, followers []*follower, steps ...func(*followe
 	return followers[0].monitor.saveState()
 }
 
-// report passes an event to the caller. m.mutex is held.
-func (m *Monitor) report(event Event) {
+// reportEvent passes an event to the caller. m.mutex is held.
+func (m *Monitor) reportEvent(event Event) {
 	if event.Kind.IsProblem() {
 		m.problemCount++
 	}
@@ -187,9 +187,9 @@ func (m *Monitor) report(event Event) {
 	}
 }
 
-// retry calls operation until it succeeds, up to three times. A load balancer may
+// retryRequest calls operation until it succeeds, up to three times. A load balancer may
 // send one request to a server that is briefly behind or overloaded.
-func retry[T any](ctx context.Context, operation func() (T, error)) (value T, err error) {
+func retryRequest[T any](ctx context.Context, operation func() (T, error)) (value T, err error) {
 	for _, delay := range []time.Duration{100 * time.Millisecond, time.Second} {
 		if value, err = operation(); err == nil || errors.Is(err, logclient.ErrCorrupt) || timeutil.Sleep(ctx, delay) != nil {
 			return value, err

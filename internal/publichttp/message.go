@@ -49,7 +49,7 @@ func NewError(status int, message string) Response {
 	return Response{Status: status, ContentType: "text/plain; charset=utf-8", CacheControl: CacheNever, Body: [][]byte{[]byte(message + "\n")}}
 }
 
-func (h Handler) respond(method, path, acceptEncoding string) Response {
+func (h Handler) buildResponse(method, path, acceptEncoding string) Response {
 	if method != http.MethodGet && method != http.MethodHead {
 		return NewError(http.StatusMethodNotAllowed, "the log is read with GET or HEAD")
 	}

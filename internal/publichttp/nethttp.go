@@ -14,7 +14,7 @@ const writeBufferSize = 32 << 10
 
 // ServeHTTP implements http.Handler.
 func (h Handler) ServeHTTP(w http.ResponseWriter, request *http.Request) {
-	response := h.respond(request.Method, request.URL.EscapedPath(), strings.Join(request.Header.Values("Accept-Encoding"), ","))
+	response := h.buildResponse(request.Method, request.URL.EscapedPath(), strings.Join(request.Header.Values("Accept-Encoding"), ","))
 	defer response.releaseBody()
 	size := response.countBodyBytes()
 	response.visitHeaders(w.Header().Set)

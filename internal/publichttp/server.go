@@ -72,7 +72,7 @@ func (s *Server) serveRequest(ctx *fasthttp.RequestCtx) {
 		}
 	}()
 	acceptEncoding := bytes.Join(ctx.Request.Header.PeekAll("Accept-Encoding"), []byte(","))
-	setResponse(ctx, s.handler.respond(string(ctx.Method()), string(ctx.URI().PathOriginal()), string(acceptEncoding)))
+	setResponse(ctx, s.handler.buildResponse(string(ctx.Method()), string(ctx.URI().PathOriginal()), string(acceptEncoding)))
 }
 
 // refuseRequest answers a request that could not be read.

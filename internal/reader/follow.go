@@ -26,7 +26,7 @@ const (
 // callSequencer is Method.Call that also ends when the reader closes.
 func callSequencer[Request, Reply any](r *Reader, method *rpc.Method[Request, Reply], request *Request) (*Reply, error) {
 	var result *Reply
-	if err := r.await(func(done func(error)) {
+	if err := r.awaitOperation(func(done func(error)) {
 		method.Go(r.config.Sequencer, request, callTimeout, func(reply *Reply, err error) {
 			result = reply
 			done(err)
@@ -37,8 +37,8 @@ func callSequencer[Request, Reply any](r *Reader, method *rpc.Method[Request, Re
 	return result, nil
 }
 
-// await starts an asynchronous operation and waits until it ends or the reader closes.
-func (r *Reader) await(start func(done func(error))) error {
+// awaitOperation starts an asynchronous operation and waits until it ends or the reader closes.
+func (r *Reader) awaitOperation(start func(done func(error))) error {
 	finished := make(chan error, 1)
 	start(func(err error) { finished <- err })
 	select {
@@ -53,10 +53,10 @@ func (r *Reader) await(start func(done func(error))) error {
 func (r *Reader) runCopier(operation func(copier *logstore.Copier, done func(error))) error {
 	copier := &logstore.Copier{Loop: r.config.Loop, Source: r.config.Sequencer, Store: r.store}
 	defer r.config.Loop.Post(copier.Cancel)
-	return r.await(func(done func(error)) { r.config.Loop.Post(func() { operation(copier, done) }) })
+	return r.awaitOperation(func(done func(error)) { r.config.Loop.Post(func() { operation(copier, done) }) })
 }
 
-func (r *Reader) sleep(duration time.Duration) (isOpen bool) {
+func (r *Reader) sleepWhileOpen(duration time.Duration) (isOpen bool) {
 	return timeutil.Sleep(r.ctx, duration) == nil
 }
 
@@ -76,7 +76,7 @@ func (r *Reader) followSequencer() {
 			r.failure.Store(nil)
 			continue
 		}
-		if !r.sleep(retryDelay) {
+		if !r.sleepWhileOpen(retryDelay) {
 			return
 		}
 		if previous := r.failure.Swap(&err); previous == nil {
@@ -97,7 +97,7 @@ func (r *Reader) copyHead(head *sequencerapi.Head) (isComplete bool, err error) 
 	if err := r.copyLogs(&next, head.Logs); err != nil {
 		return false, err
 	}
-	r.publish(next)
+	r.publishView(next)
 	if next.head.NextEvent < head.NextEvent {
 		if err := r.copyEvents(&next, head.NextEvent); err != nil {
 			return false, err
@@ -105,11 +105,11 @@ func (r *Reader) copyHead(head *sequencerapi.Head) (isComplete bool, err error) 
 	}
 	isComplete = next.head.NextEvent >= head.NextEvent
 	next.ready = next.ready || isComplete
-	r.publish(next)
+	r.publishView(next)
 	return isComplete, nil
 }
 
-func (r *Reader) publish(next view) {
+func (r *Reader) publishView(next view) {
 	r.view.Store(&next)
 	r.config.Loop.Post(func() {
 		r.proofWaiters.Notify()
@@ -237,9 +237,9 @@ func (r *Reader) addEvents(next *view, list *sequencerapi.EventList) {
 	next.head.NextEvent = list.Next
 }
 
-// maintain does the work that must not delay followSequencer, until the reader closes.
-func (r *Reader) maintain() {
-	for delay := maintenanceInterval; r.sleep(delay); {
+// runMaintenance does the work that must not delay followSequencer, until the reader closes.
+func (r *Reader) runMaintenance() {
+	for delay := maintenanceInterval; r.sleepWhileOpen(delay); {
 		delay = maintenanceInterval
 		if err := r.copyCRLs(); err != nil {
 			r.config.Logger.Debug("copying the CRLs failed; retrying", "error", err)

@@ -32,7 +32,7 @@ func (r *Reader) registerHandlers(mux *rpc.Mux) {
 	// The sequencer calls these for its rollback check and a restore, also while the reader catches up.
 	readerapi.GetStoredHead.Handle(mux, func(_ *rpc.Empty, reply func(*sequencerapi.Head, error)) { reply(&r.view.Load().head, nil) })
 	sequencerapi.FetchEvents.Handle(mux, func(request *sequencerapi.EventsRequest, reply func(*sequencerapi.EventList, error)) {
-		enqueue(r.lookupJobs, reply, func() (*sequencerapi.EventList, error) { return r.events.Read(request.Start, request.End) })
+		enqueueRead(r.lookupJobs, reply, func() (*sequencerapi.EventList, error) { return r.events.Read(request.Start, request.End) })
 	})
 	logstore.Serve(mux, r.config.Loop, r.Store)
 }
@@ -48,9 +48,9 @@ func (r *Reader) runJobs(jobs <-chan func()) {
 	}
 }
 
-// enqueue replies with the result of read, which may block on the disk. Except for expired data, a
+// enqueueRead replies with the result of read, which may block on the disk. Except for expired data, a
 // failure is rpc.ErrUnavailable, so that the caller tries another reader.
-func enqueue[Reply any](jobs chan<- func(), reply func(*Reply, error), read func() (*Reply, error)) {
+func enqueueRead[Reply any](jobs chan<- func(), reply func(*Reply, error), read func() (*Reply, error)) {
 	select {
 	case jobs <- func() {
 		result, err := read()
@@ -89,7 +89,7 @@ func handleSerial[Reply any](r *Reader, mux *rpc.Mux, method *rpc.Method[readera
 				reply(nil, fmt.Errorf("%w: the reader has not reached %s", rpc.ErrUnavailable, request.Serial.Describe()))
 				return
 			}
-			enqueue(jobs, reply, func() (*Reply, error) { return read(v, request.Serial) })
+			enqueueRead(jobs, reply, func() (*Reply, error) { return read(v, request.Serial) })
 		})
 	})
 }
@@ -129,7 +129,7 @@ func (r *Reader) handleGetStatus(request *readerapi.StatusRequest, reply func(*r
 		case !v.hasSerial(serial):
 			reply(&readerapi.SerialStatus{}, nil)
 		default:
-			enqueue(r.lookupJobs, reply, func() (*readerapi.SerialStatus, error) { return r.readStatus(v, serial) })
+			enqueueRead(r.lookupJobs, reply, func() (*readerapi.SerialStatus, error) { return r.readStatus(v, serial) })
 		}
 	})
 }

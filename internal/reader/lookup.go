@@ -30,7 +30,7 @@ func (r *Reader) handleLookUp(request *readerapi.SerialRequest, reply func(*read
 	r.waitForView(r.lookupWaiters, func(v *view) bool { return v.hasSerial(serial) }, func(v *view) {
 		switch {
 		case v.hasSerial(serial):
-			enqueue(r.lookupJobs, reply, func() (*readerapi.EntryReport, error) { return r.buildEntryReport(v, serial) })
+			enqueueRead(r.lookupJobs, reply, func() (*readerapi.EntryReport, error) { return r.buildEntryReport(v, serial) })
 		case !v.ready || r.failure.Load() != nil:
 			reply(nil, errCatchingUp)
 		default:

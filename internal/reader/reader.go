@@ -120,7 +120,7 @@ func Start(config Config) (r *Reader, err error) {
 	r.registerHandlers(config.Mux)
 	r.registerMetrics()
 	r.goroutines.Go(r.followSequencer)
-	r.goroutines.Go(r.maintain)
+	r.goroutines.Go(r.runMaintenance)
 	for range max(2, runtime.GOMAXPROCS(0)) {
 		r.goroutines.Go(func() { r.runJobs(r.proofJobs) })
 	}

@@ -43,7 +43,7 @@ func (r *Reader) runSealedSizeQueries(logNumber uint16) {
 	for query := r.sealedSizes.takeNext(logNumber); query != nil; query = r.sealedSizes.takeNext(logNumber) {
 		query.reply, query.err = callSequencer(r, sequencerapi.GetSealedSize, &sequencerapi.SealedSizeRequest{LogNumber: logNumber})
 		close(query.done)
-		r.sleep(sealedSizeInterval)
+		r.sleepWhileOpen(sealedSizeInterval)
 	}
 }
 

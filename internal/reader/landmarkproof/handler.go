@@ -41,11 +41,11 @@ type handler struct {
 // the caller strips the log's prefix. getSize is called concurrently and returns
 // the tree size of a published landmark, including landmark 0. hashes covers it.
 func NewHandler(hashes mtc.HashReader, getSize func(number uint64) (size uint64, found bool)) publichttp.Handler {
-	return (&handler{hashes, getSize, otter.Must(&otter.Options[partKey, []byte]{MaximumSize: maxCachedParts})}).serve
+	return (&handler{hashes, getSize, otter.Must(&otter.Options[partKey, []byte]{MaximumSize: maxCachedParts})}).serveRequest
 }
 
-// serve responds with the cached parts themselves, so a slow client holds no copy of them.
-func (h *handler) serve(request publichttp.Request) publichttp.Response {
+// serveRequest responds with the cached parts themselves, so a slow client holds no copy of them.
+func (h *handler) serveRequest(request publichttp.Request) publichttp.Response {
 	first, last, found := h.parseRange(strings.TrimPrefix(request.Path, PathPrefix))
 	if !found {
 		return publichttp.NewError(http.StatusNotFound, "not a range of at most "+strconv.Itoa(maxLandmarkCount)+" known landmarks")

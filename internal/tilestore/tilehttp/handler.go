@@ -34,7 +34,7 @@ type handler struct {
 // NewHandler returns a handler for paths that start with /tile/ or ConsistencyPathPrefix; the caller
 // strips the log's prefix. It serves every tree size up to publishedSize, which is called concurrently.
 func NewHandler(store *tilestore.Store, publishedSize func() uint64) publichttp.Handler {
-	return newHandler(store, publishedSize).serve
+	return newHandler(store, publishedSize).serveRequest
 }
 
 func newHandler(store *tilestore.Store, publishedSize func() uint64) *handler {
@@ -47,7 +47,7 @@ func newHandler(store *tilestore.Store, publishedSize func() uint64) *handler {
 	}
 }
 
-func (h *handler) serve(request publichttp.Request) publichttp.Response {
+func (h *handler) serveRequest(request publichttp.Request) publichttp.Response {
 	if sizes, isProof := strings.CutPrefix(request.Path, ConsistencyPathPrefix); isProof {
 		return h.serveConsistencyProof(sizes)
 	}

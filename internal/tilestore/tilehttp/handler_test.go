@@ -153,7 +153,7 @@ func TestSlowClientsHoldOnlyBoundedMemory(t *testing.T) {
 		store := storetest.Create(t, tilestore.Options{}, storetest.NewEntries(t, 256))
 		limited, resume := newHandler(store, store.Size), make(chan struct{})
 		limited.responseBytes = semaphore.NewWeighted(stalledCount*tileSize + 100)
-		h := publichttp.Handler(limited.serve)
+		h := publichttp.Handler(limited.serveRequest)
 		var group sync.WaitGroup
 		for range stalledCount {
 			group.Go(func() {
@@ -177,7 +177,7 @@ func TestRequestIsRefusedWhileStoreIsBusy(t *testing.T) {
 		h := newHandler(store, store.Size)
 		h.localReads = newReadLimiter(1)
 		h.localReads.acquire()
-		response := sendRequest(publichttp.Handler(h.serve), http.MethodGet, "/tile/0/000.p/1", "")
+		response := sendRequest(publichttp.Handler(h.serveRequest), http.MethodGet, "/tile/0/000.p/1", "")
 		if response.Code != http.StatusServiceUnavailable || response.Header().Get("Retry-After") == "" {
 			t.Errorf("status is %d with headers %v", response.Code, response.Header())
 		}
