@@ -22,6 +22,8 @@ const (
 	// evictionDivisor amortizes the search: one eviction frees up to this fraction of the capacity.
 	evictionDivisor    = 16
 	evictionRetryDelay = 20 * time.Millisecond
+	// searchInterval follows a search that found fewer idle connections than that fraction.
+	searchInterval = 250 * time.Millisecond
 
 	discardTimeout    = 500 * time.Millisecond
 	maxDiscardedBytes = 64 << 20
@@ -78,6 +80,8 @@ type Listener struct {
 	net.Listener
 	capacity int
 	closed   atomic.Bool
+	// nextSearch is the earliest time of the next search for idle connections. Only Accept uses it.
+	nextSearch time.Time
 
 	mutex   sync.Mutex
 	members map[*Connection]struct{}
@@ -137,11 +141,18 @@ func (l *Listener) makeRoom() bool {
 	if l.CountConnections() < l.capacity {
 		return true
 	}
-	cutoff := time.Now().Add(-minIdleTime).UnixNano()
+	now := time.Now()
+	if now.Before(l.nextSearch) {
+		return false
+	}
+	cutoff, maxCount := now.Add(-minIdleTime).UnixNano(), l.capacity/evictionDivisor+1
 	idle := slices.DeleteFunc(l.listConnections(), func(c *Connection) bool { return c.requestCount.Load() > 0 || c.idleStart.Load() > cutoff })
 	slices.SortFunc(idle, func(a, b *Connection) int { return cmp.Compare(a.idleStart.Load(), b.idleStart.Load()) })
-	for _, evicted := range idle[:min(len(idle), l.capacity/evictionDivisor+1)] {
+	for _, evicted := range idle[:min(len(idle), maxCount)] {
 		_ = evicted.Abort()
+	}
+	if len(idle) < maxCount {
+		l.nextSearch = now.Add(searchInterval)
 	}
 	return len(idle) > 0
 }

@@ -118,13 +118,13 @@ func (r *Report) summarize() {
 	}
 	issued, misses := r.Orders.Outcomes[OutcomeIssued], r.Orders.CountMisses()
 	r.Summary = Summary{
-		OfferedPerSecond:      divide(float64(sumValues(r.Orders.Outcomes)+sumValues(r.Flood.Outcomes)), r.DurationSeconds),
-		CertificatesPerSecond: divide(float64(r.Delivered), r.DurationSeconds),
+		OfferedPerSecond:      divideOrZero(float64(sumValues(r.Orders.Outcomes)+sumValues(r.Flood.Outcomes)), r.DurationSeconds),
+		CertificatesPerSecond: divideOrZero(float64(r.Delivered), r.DurationSeconds),
 		Misses:                misses,
 		P50:                   r.Orders.Latencies.ComputeQuantile(0.5, misses),
 		P99:                   r.Orders.Latencies.ComputeQuantile(0.99, misses),
 		Max:                   r.Orders.Latencies.ComputeQuantile(1, 0),
-		WithinTarget:          divide(float64(issued-r.Orders.Late), float64(issued+misses)),
+		WithinTarget:          divideOrZero(float64(issued-r.Orders.Late), float64(issued+misses)),
 		Roles:                 map[string]RoleUsage{},
 	}
 	for name, node := range r.Nodes {
@@ -138,17 +138,17 @@ func (r *Report) summarize() {
 
 func (r *Report) addUsage(usage RoleUsage, node *NodeUsage) RoleUsage {
 	usage.Nodes++
-	usage.Cores += divide(node.CPUSeconds, r.DurationSeconds)
-	usage.Microseconds += divide(node.CPUSeconds*1e6, float64(r.Delivered))
-	usage.VerifyUnits = divide(usage.Microseconds, min(r.VerifyUnit, r.LoadedVerifyUnit))
+	usage.Cores += divideOrZero(node.CPUSeconds, r.DurationSeconds)
+	usage.Microseconds += divideOrZero(node.CPUSeconds*1e6, float64(r.Delivered))
+	usage.VerifyUnits = divideOrZero(usage.Microseconds, min(r.VerifyUnit, r.LoadedVerifyUnit))
 	for _, sample := range node.Memory {
 		usage.PeakMemoryBytes = max(usage.PeakMemoryBytes, sample.Bytes)
 	}
 	return usage
 }
 
-// divide returns 0 for a zero divisor, because JSON has no infinity.
-func divide(dividend, divisor float64) float64 {
+// divideOrZero returns 0 for a zero divisor, because JSON has no infinity.
+func divideOrZero(dividend, divisor float64) float64 {
 	if divisor == 0 {
 		return 0
 	}

@@ -47,8 +47,8 @@ func (t *traffic) takeCounts() Traffic {
 // frontend is one address of the server.
 type frontend struct {
 	address        string
-	tlsConfig      *tls.Config    // nil for plain HTTP
-	handshakeSlots handshakeSlots // shared by all frontends
+	tlsConfig      *tls.Config     // nil for plain HTTP
+	handshakeSlots *handshakeSlots // shared by all frontends
 	requestTimeout time.Duration
 	traffic        *traffic
 	http2          *http.Transport
