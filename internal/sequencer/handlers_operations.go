@@ -14,7 +14,7 @@ import (
 const maxExplanationURLBytes = 2048
 
 func newRejection(format string, arguments ...any) error {
-	return refuse(rpc.ErrRejected, format, arguments...).error
+	return newRefusal(rpc.ErrRejected, format, arguments...).error
 }
 
 // proposeChecked proposes c only after the rollback check, so that no event takes the position of

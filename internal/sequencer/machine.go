@@ -33,7 +33,7 @@ type machine struct {
 // unlike an error of apply, it does not halt the replica.
 type refusal struct{ error }
 
-func refuse(class error, format string, arguments ...any) refusal {
+func newRefusal(class error, format string, arguments ...any) refusal {
 	return refusal{fmt.Errorf("%w: %s", class, fmt.Sprintf(format, arguments...))}
 }
 
@@ -144,7 +144,7 @@ func (m *machine) dispatch(batch *pebble.Batch, c *command) (result any, err err
 }
 
 func (m *machine) refuseHalted() refusal {
-	return refuse(rpc.ErrOverloaded, "the sequencer has halted: %s", m.HaltReason)
+	return newRefusal(rpc.ErrOverloaded, "the sequencer has halted: %s", m.HaltReason)
 }
 
 // getPublishedSize returns the size of the current log's last checkpoint with a mirror quorum.
@@ -167,7 +167,7 @@ func (m *machine) appendEntries(entries [][]byte, leafHashes []mtc.Hash) (err er
 func (m *machine) applySeal(proposed seal, now int64) (any, error) {
 	log := m.getCurrentLog()
 	if proposed.LogNumber != m.getLogNumber() || proposed.Size <= log.Seal.Size || proposed.Size > log.Size {
-		return refuse(rpc.ErrRejected, "the seal for size %d of log %d is obsolete", proposed.Size, proposed.LogNumber), nil
+		return newRefusal(rpc.ErrRejected, "the seal for size %d of log %d is obsolete", proposed.Size, proposed.LogNumber), nil
 	}
 	if err := m.getCurrentStore().VerifyRoot(proposed.Size, proposed.Root); err != nil {
 		return nil, fmt.Errorf("this replica disagrees with a committed seal: %w", err)
@@ -182,7 +182,7 @@ func (m *machine) applySeal(proposed seal, now int64) (any, error) {
 func (m *machine) applyCertification(batch *pebble.Batch, certified *certification) (any, error) {
 	log, record := m.getCurrentLog(), &certified.Record
 	if record.LogNumber != m.getLogNumber() || record.Start != log.CertifiedSize || record.End != log.Seal.Size || record.Start == record.End {
-		return refuse(rpc.ErrRejected, "the batch record [%d, %d) of log %d is obsolete", record.Start, record.End, record.LogNumber), nil
+		return newRefusal(rpc.ErrRejected, "the batch record [%d, %d) of log %d is obsolete", record.Start, record.End, record.LogNumber), nil
 	}
 	if err := m.getCurrentStore().Batches.Append(record); err != nil {
 		return nil, err

@@ -28,7 +28,7 @@ func (m *machine) applyLandmark(batch *pebble.Batch, landmark *sequencerapi.Land
 	latest := m.events.GetLatestLandmark(m.getLogNumber())
 	if landmark.LogNumber != m.getLogNumber() || landmark.Number != latest.Number+1 ||
 		landmark.Size <= latest.Size || landmark.Size > m.getCurrentLog().CertifiedSize {
-		return refuse(rpc.ErrRejected, "landmark %d of log %d is obsolete", landmark.Number, landmark.LogNumber), nil
+		return newRefusal(rpc.ErrRejected, "landmark %d of log %d is obsolete", landmark.Number, landmark.LogNumber), nil
 	}
 	// MaxNotAfter also bounds the harm of a clock that has stepped forward.
 	expiry := min(now, m.MaxNotAfter) + maxLifetimeSeconds

@@ -22,11 +22,11 @@ func (m *machine) applyNextLog(request *sequencerapi.NextLogRequest, now int64) 
 	case request.LogNumber < current:
 		return nil, nil
 	case request.LogNumber > current:
-		return refuse(rpc.ErrRejected, "log %d cannot be closed: the current log is %d", request.LogNumber, current), nil
+		return newRefusal(rpc.ErrRejected, "log %d cannot be closed: the current log is %d", request.LogNumber, current), nil
 	case !request.Abandon && m.HaltReason != "":
-		return refuse(rpc.ErrRejected, "log %d must be restored or abandoned, because the sequencer has halted: %s", current, m.HaltReason), nil
+		return newRefusal(rpc.ErrRejected, "log %d must be restored or abandoned, because the sequencer has halted: %s", current, m.HaltReason), nil
 	case !request.Abandon && !m.isComplete():
-		return refuse(rpc.ErrUnavailable, "log %d has entries that are not certified or in no landmark", current), nil
+		return newRefusal(rpc.ErrUnavailable, "log %d has entries that are not certified or in no landmark", current), nil
 	}
 	if _, err := m.store.OpenLog(request.LogNumber + 1); err != nil {
 		return nil, err
@@ -44,12 +44,12 @@ func (m *machine) applyNextLog(request *sequencerapi.NextLogRequest, now int64) 
 // everything else against those entries.
 func (m *machine) applyRestore(batch *pebble.Batch, step *sequencerapi.RestoreStep, now int64) (any, error) {
 	if m.HaltReason == "" && !step.Resume {
-		return refuse(rpc.ErrRejected, "the sequencer has not halted, so there is nothing to restore"), nil
+		return newRefusal(rpc.ErrRejected, "the sequencer has not halted, so there is nothing to restore"), nil
 	}
 	if m.HaltReason != "" {
 		err := m.restoreData(batch, step)
 		if errors.Is(err, tilestore.ErrConflict) && !errors.Is(err, errAppendFailed) {
-			return refuse(rpc.ErrRejected, "%v", err), nil
+			return newRefusal(rpc.ErrRejected, "%v", err), nil
 		} else if err != nil {
 			return nil, err
 		}
@@ -182,5 +182,5 @@ func (m *machine) restoreEvents(batch *pebble.Batch, list *sequencerapi.EventLis
 }
 
 func newConflict(format string, arguments ...any) error {
-	return refuse(tilestore.ErrConflict, format, arguments...).error
+	return newRefusal(tilestore.ErrConflict, format, arguments...).error
 }

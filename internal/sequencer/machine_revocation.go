@@ -59,7 +59,7 @@ func (m *machine) applyRevokedRange(batch *pebble.Batch, revoked sequencerapi.Re
 		return nil, nil
 	}
 	if len(m.events.RevokedRanges) >= maxRevokedRanges {
-		return refuse(rpc.ErrRejected, "the limit of %d revoked ranges is reached", maxRevokedRanges), nil
+		return newRefusal(rpc.ErrRejected, "the limit of %d revoked ranges is reached", maxRevokedRanges), nil
 	}
 	revoked.RevokedAt = now
 	return nil, m.addEvent(batch, sequencerapi.Event{RevokedRange: &revoked})

@@ -72,8 +72,8 @@ func startBenchmarkGroup(b *testing.B) *benchmarkGroup {
 	return g
 }
 
-// send calls method on the leader, and next with the reply, or with nil after it has reported an error.
-func send[Request, Reply any](g *benchmarkGroup, method *rpc.Method[Request, Reply], request *Request, next func(*Reply)) {
+// startCall calls method on the leader, and next with the reply, or with nil after it has reported an error.
+func startCall[Request, Reply any](g *benchmarkGroup, method *rpc.Method[Request, Reply], request *Request, next func(*Reply)) {
 	method.Go(g.leader, request, 0, func(reply *Reply, err error) {
 		if err != nil {
 			g.Error(err)
@@ -95,7 +95,7 @@ func (g *benchmarkGroup) createAccounts() {
 		g.accounts = append(g.accounts, account.ID)
 		group.Add(1)
 		request := &shardapi.ClaimRequest{Thumbprint: account.Thumbprint, Claim: shardapi.KeyClaim{Account: account.ID}, NewAccount: account}
-		if send(g, shardapi.ClaimKey, request, func(*shardapi.KeyClaim) { group.Done() }); i%5000 == 0 {
+		if startCall(g, shardapi.ClaimKey, request, func(*shardapi.KeyClaim) { group.Done() }); i%5000 == 0 {
 			group.Wait()
 		}
 	}
@@ -112,7 +112,7 @@ func (g *benchmarkGroup) placeOrder(account shardapi.AccountID, readsAccount boo
 	}
 	finalize := func(*shardapi.AuthorizationReply) {
 		entry := makeRandomBytes(40, name+strings.Repeat("extensions", 17))
-		send(g, shardapi.FinalizeOrder, &shardapi.FinalizeRequest{
+		startCall(g, shardapi.FinalizeOrder, &shardapi.FinalizeRequest{
 			Stage: shardapi.FinalizationSequenced, WaitMilliseconds: 2000,
 			Issuance: shardapi.Issuance{
 				Order: order.ID, Entry: entry, LeafHash: mtc.HashLeaf(entry), CAATime: time.Now().Unix(),
@@ -121,13 +121,13 @@ func (g *benchmarkGroup) placeOrder(account shardapi.AccountID, readsAccount boo
 		}, func(*shardapi.OrderReply) { done() })
 	}
 	if readsAccount {
-		send(g, shardapi.GetAccount, &shardapi.AccountRequest{ID: account}, func(*shardapi.AccountReply) {})
+		startCall(g, shardapi.GetAccount, &shardapi.AccountRequest{ID: account}, func(*shardapi.AccountReply) {})
 	}
-	send(g, shardapi.CreateOrder, &shardapi.CreateOrderRequest{Order: order}, func(*shardapi.OrderReply) {
+	startCall(g, shardapi.CreateOrder, &shardapi.CreateOrderRequest{Order: order}, func(*shardapi.OrderReply) {
 		go func() { // The frontend's work stays off the leader's loop.
 			id := order.AuthorizationID(0)
-			send(g, shardapi.GetAuthorization, &id, func(*shardapi.AuthorizationReply) {})
-			send(g, shardapi.RecordValidation, &shardapi.ValidationRequest{
+			startCall(g, shardapi.GetAuthorization, &id, func(*shardapi.AuthorizationReply) {})
+			startCall(g, shardapi.RecordValidation, &shardapi.ValidationRequest{
 				ID: id, Validation: shardapi.Validation{Stage: shardapi.ValidationSucceeded, Type: acme.ChallengeHTTP01, Time: time.Now().Unix()},
 				Evidence: makeRandomBytes(32, "http-01, address 192.0.2.1:80, /.well-known/acme-challenge/, "+name),
 			}, func(reply *shardapi.AuthorizationReply) { go finalize(reply) })

@@ -19,8 +19,8 @@ const congestionDelay = 100 * time.Millisecond
 
 const maxQueuedCount = 1 << 16
 
-// handle serves method with the result of newHandler.
-func handle[Request, Reply any](
+// registerHandler serves method with the result of newHandler.
+func registerHandler[Request, Reply any](
 	s *Shard, mux *rpc.Mux, method *rpc.Method[Request, Reply],
 	synchronize func(request *Request, done func(error)),
 	respond func(request *Request, reply func(*Reply, error)) error,
@@ -58,7 +58,7 @@ func newHandler[Request, Reply any](
 	}
 }
 
-// respondWith adapts a function that needs no waiting to handle.
+// respondWith adapts a function that needs no waiting to newHandler.
 func respondWith[Request, Reply any](build func(*Request) (*Reply, error)) func(*Request, func(*Reply, error)) error {
 	return func(request *Request, reply func(*Reply, error)) error {
 		result, err := build(request)
@@ -114,50 +114,50 @@ func (s *Shard) registerHandlers(mux *rpc.Mux) {
 		}
 		createOrder(request, reply)
 	})
-	handle(s, mux, shardapi.GetOrder, synchronizeRead[shardapi.OrderRequest](s), s.respondWithOrder)
-	handle(s, mux, shardapi.GetAuthorization, synchronizeRead[shardapi.AuthorizationID](s), respondWith(s.readAuthorization))
-	handle(s, mux, shardapi.RecordValidation, synchronizeWrite[*shardapi.ValidationRequest](s, commandRecordValidation),
+	registerHandler(s, mux, shardapi.GetOrder, synchronizeRead[shardapi.OrderRequest](s), s.respondWithOrder)
+	registerHandler(s, mux, shardapi.GetAuthorization, synchronizeRead[shardapi.AuthorizationID](s), respondWith(s.readAuthorization))
+	registerHandler(s, mux, shardapi.RecordValidation, synchronizeWrite[*shardapi.ValidationRequest](s, commandRecordValidation),
 		respondWith(func(request *shardapi.ValidationRequest) (*shardapi.AuthorizationReply, error) {
 			return s.readAuthorization(&request.ID)
 		}))
-	handle(s, mux, shardapi.FinalizeOrder, s.proposeFinalization,
+	registerHandler(s, mux, shardapi.FinalizeOrder, s.proposeFinalization,
 		func(request *shardapi.FinalizeRequest, reply func(*shardapi.OrderReply, error)) error {
 			if s.leader.handleBacklogGrowth(); s.leader == nil {
 				return errors.New("reading the backlog failed") // The replica has halted.
 			}
 			return s.respondWithOrder(&shardapi.OrderRequest{ID: request.Issuance.Order, WaitMilliseconds: request.WaitMilliseconds}, reply)
 		})
-	handle(s, mux, shardapi.GetIssuance, synchronizeRead[shardapi.Position](s),
+	registerHandler(s, mux, shardapi.GetIssuance, synchronizeRead[shardapi.Position](s),
 		respondWith(func(position *shardapi.Position) (*shardapi.IssuanceReply, error) {
 			issuance, err := getIssuance(s.replica.State(), *position)
 			return &shardapi.IssuanceReply{Issuance: issuance}, err
 		}))
-	handle(s, mux, shardapi.ListOrders, synchronizeRead[shardapi.ListOrdersRequest](s),
+	registerHandler(s, mux, shardapi.ListOrders, synchronizeRead[shardapi.ListOrdersRequest](s),
 		respondWith(func(request *shardapi.ListOrdersRequest) (*shardapi.ListOrdersReply, error) {
 			return s.state.listOrders(s.replica.State(), s.loop.Now(), request)
 		}))
-	handle(s, mux, shardapi.GetControl, synchronizeRead[shardapi.ControlRequest](s), respondWith(s.readControl))
+	registerHandler(s, mux, shardapi.GetControl, synchronizeRead[shardapi.ControlRequest](s), respondWith(s.readControl))
 }
 
 func (s *Shard) registerAccountHandlers(mux *rpc.Mux) {
-	handle(s, mux, shardapi.GetAccount, synchronizeRead[shardapi.AccountRequest](s),
+	registerHandler(s, mux, shardapi.GetAccount, synchronizeRead[shardapi.AccountRequest](s),
 		func(request *shardapi.AccountRequest, reply func(*shardapi.AccountReply, error)) error {
 			return s.respondWithAccount(request.ID, reply)
 		})
-	handle(s, mux, shardapi.UpdateAccount, synchronizeWrite[*shardapi.Account](s, commandUpdateAccount),
+	registerHandler(s, mux, shardapi.UpdateAccount, synchronizeWrite[*shardapi.Account](s, commandUpdateAccount),
 		func(account *shardapi.Account, reply func(*shardapi.AccountReply, error)) error {
 			return s.respondWithAccount(account.ID, reply)
 		})
-	handle(s, mux, shardapi.GetKeyClaim, synchronizeRead[shardapi.KeyRequest](s),
+	registerHandler(s, mux, shardapi.GetKeyClaim, synchronizeRead[shardapi.KeyRequest](s),
 		respondWith(func(request *shardapi.KeyRequest) (*shardapi.KeyClaim, error) {
 			return getKeyClaim(s.replica.State(), request.Thumbprint)
 		}))
-	handle(s, mux, shardapi.ClaimKey, synchronizeWrite[*shardapi.ClaimRequest](s, commandClaimKey),
+	registerHandler(s, mux, shardapi.ClaimKey, synchronizeWrite[*shardapi.ClaimRequest](s, commandClaimKey),
 		respondWith(func(request *shardapi.ClaimRequest) (*shardapi.KeyClaim, error) {
 			s.keyHashWaiters.Notify()
 			return getKeyClaim(s.replica.State(), request.Thumbprint)
 		}))
-	handle(s, mux, shardapi.ListKeyHashes, synchronizeRead[shardapi.KeyHashesRequest](s), s.respondWithKeyHashes)
+	registerHandler(s, mux, shardapi.ListKeyHashes, synchronizeRead[shardapi.KeyHashesRequest](s), s.respondWithKeyHashes)
 }
 
 // prepareOrder checks a new order and searches the indexes for it. It runs off the loop.

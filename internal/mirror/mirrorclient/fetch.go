@@ -18,7 +18,7 @@ const fetchTimeout = 2 * time.Second
 // Otherwise the checkpoint has the given origin and a verified signature of logVerifier.
 func FetchCheckpoint(loop eventloop.Loop, transport Transport, logPath, origin string, logVerifier *mtc.Verifier, done func(*mtc.SignedCheckpoint, error)) {
 	request := &Request{Path: logPath + mirrorapi.PathCheckpoint, Timeout: fetchTimeout}
-	exchange(loop, transport, request, func(response *Response) (*mtc.SignedCheckpoint, error) {
+	exchangeMessages(loop, transport, request, func(response *Response) (*mtc.SignedCheckpoint, error) {
 		if response.StatusCode == http.StatusNotFound {
 			return nil, nil
 		}
@@ -42,7 +42,7 @@ func FetchCheckpoint(loop eventloop.Loop, transport Transport, logPath, origin s
 // FetchSealedSize gets <logPath>/sealed-size from an mtca reader and calls done on the loop.
 func FetchSealedSize(loop eventloop.Loop, transport Transport, logPath string, done func(uint64, error)) {
 	request := &Request{Path: logPath + mirrorapi.PathSealedSize, Timeout: fetchTimeout}
-	exchange(loop, transport, request, func(response *Response) (uint64, error) {
+	exchangeMessages(loop, transport, request, func(response *Response) (uint64, error) {
 		if response.StatusCode != http.StatusOK {
 			return 0, response.newStatusError()
 		}
@@ -50,8 +50,8 @@ func FetchSealedSize(loop eventloop.Loop, transport Transport, logPath string, d
 	}, done)
 }
 
-// exchange sends request, runs decode off the loop, and then done on the loop.
-func exchange[T any](loop eventloop.Loop, transport Transport, request *Request, decode func(*Response) (T, error), done func(T, error)) {
+// exchangeMessages sends request, runs decode off the loop, and then done on the loop.
+func exchangeMessages[T any](loop eventloop.Loop, transport Transport, request *Request, decode func(*Response) (T, error), done func(T, error)) {
 	transport.Send(request, func(response *Response, err error) {
 		var result T
 		loop.Go(func() {

@@ -24,7 +24,7 @@ func postText[T any](u *Uploader, path string, build func() ([]byte, error), dec
 			var zero T
 			done(zero, fmt.Errorf("build %s request: %w", path, err))
 		default:
-			exchange(u.config.Loop, u.config.Transport, request, decode, done)
+			exchangeMessages(u.config.Loop, u.config.Transport, request, decode, done)
 		}
 	})
 }
@@ -71,7 +71,7 @@ func (u *Uploader) requestAddEntries(target *Target, done func(uploadReply, erro
 	request := &Request{Path: mirrorapi.PathAddEntries, Timeout: requestTimeout, WriteBody: func(body io.Writer) error {
 		return writeUpload(body, u.config.Store, &header, packageLimit)
 	}}
-	exchange(u.config.Loop, u.config.Transport, request, func(response *Response) (reply uploadReply, err error) {
+	exchangeMessages(u.config.Loop, u.config.Transport, request, func(response *Response) (reply uploadReply, err error) {
 		switch response.StatusCode {
 		case http.StatusOK:
 			cosigned := &mtc.SignedCheckpoint{Checkpoint: target.Checkpoint.Checkpoint}

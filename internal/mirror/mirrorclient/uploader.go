@@ -143,7 +143,7 @@ func (u *Uploader) startAttempt() {
 	countResponse := func(err error) {
 		started.err = errors.Join(started.err, err)
 		if started.pendingCount--; started.pendingCount == 0 {
-			guard(u, u.continueAttempt)(started, started.err)
+			guardCallback(u, u.continueAttempt)(started, started.err)
 		}
 	}
 	if u.cursor == u.pendingSize {
@@ -207,7 +207,7 @@ func (u *Uploader) followConflict(next func()) {
 // uploadEntries sends one add-entries request from the cursor. With nothing left to send it is a
 // probe, which succeeds only if the mirror has all entries.
 func (u *Uploader) uploadEntries(target *Target) {
-	u.requestAddEntries(target, guard(u, func(reply uploadReply) { u.handleUploadReply(target, reply) }))
+	u.requestAddEntries(target, guardCallback(u, func(reply uploadReply) { u.handleUploadReply(target, reply) }))
 }
 
 // handleUploadReply continues after an add-entries request that began at the cursor.
@@ -254,7 +254,7 @@ func (u *Uploader) signSubtrees(target *Target, checkpointSignature mtc.NoteSign
 		u.requestSubtreeSignature(reference, subtree, func(signature []byte, err error) {
 			result.SubtreeSignatures[index], failure = signature, errors.Join(failure, err)
 			if remaining--; remaining == 0 {
-				guard(u, func(result Result) { u.report(target, result) })(result, failure)
+				guardCallback(u, func(result Result) { u.report(target, result) })(result, failure)
 			}
 		})
 	}
@@ -300,9 +300,9 @@ func (u *Uploader) retryLater(err error) {
 	u.retryDelay = min(2*u.retryDelay, maxRetryDelay)
 }
 
-// guard returns a completion callback that does nothing after Stop, retries after an error, and
+// guardCallback returns a completion callback that does nothing after Stop, retries after an error, and
 // otherwise calls next.
-func guard[T any](u *Uploader, next func(T)) func(T, error) {
+func guardCallback[T any](u *Uploader, next func(T)) func(T, error) {
 	return func(value T, err error) {
 		switch {
 		case u.stopped:

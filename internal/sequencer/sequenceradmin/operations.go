@@ -78,21 +78,21 @@ func (s *Service) Register(server *admin.Server) {
 		return &RevokeReply{AlreadyRevoked: reply.AlreadyRevoked}, nil
 	})
 	RevokeRange.Handle(server, func(_ context.Context, serials *mtc.SerialRange) (*admin.Empty, error) {
-		return forward(s, sequencerapi.RevokeRange, &sequencerapi.RevokedRange{Start: serials.Start, End: serials.End})
+		return forwardOperation(s, sequencerapi.RevokeRange, &sequencerapi.RevokedRange{Start: serials.Start, End: serials.End})
 	})
 	SetRenewalWindow.Handle(server, func(_ context.Context, window *RenewalWindow) (*admin.Empty, error) {
-		return forward(s, sequencerapi.SetRenewalWindow, &sequencerapi.RenewalWindow{
+		return forwardOperation(s, sequencerapi.SetRenewalWindow, &sequencerapi.RenewalWindow{
 			Start: window.Serials.Start, End: window.Serials.End,
 			WindowStart: window.Start.Unix(), WindowEnd: window.End.Unix(), ExplanationURL: window.ExplanationURL,
 		})
 	})
 	MoveToNextLog.Handle(server, func(_ context.Context, request *NextLogRequest) (*admin.Empty, error) {
-		return forward(s, sequencerapi.MoveToNextLog, &sequencerapi.NextLogRequest{LogNumber: request.LogNumber, Abandon: request.Abandon})
+		return forwardOperation(s, sequencerapi.MoveToNextLog, &sequencerapi.NextLogRequest{LogNumber: request.LogNumber, Abandon: request.Abandon})
 	})
 	RestoreLog.Handle(server, func(ctx context.Context, _ *admin.Empty) (*RestoreReport, error) { return s.RestoreLog(ctx) })
 }
 
-func forward[Request any](s *Service, method *rpc.Method[Request, rpc.Empty], request *Request) (*admin.Empty, error) {
+func forwardOperation[Request any](s *Service, method *rpc.Method[Request, rpc.Empty], request *Request) (*admin.Empty, error) {
 	_, err := method.Call(s.Sequencer, request, callTimeout)
 	return &admin.Empty{}, err
 }
