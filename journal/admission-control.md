@@ -81,7 +81,7 @@ The charge follows the signature check, so a step from idle still admits too muc
 no gain: 527 to 1,170 certificates in three runs, against 993 and 1,004. The initial and minimum budgets also follow the CPU
 count at the start. Frontends that started on 32 CPUs and were then confined to one issued only 1,457 certificates in 82 s.
 
-## What is missed
+## The cost of refusing
 
 With pooled HTTP/1.1 the same cluster delivered 67% of its capacity with 8 generator cores, and 58% with 3. The servers
 were busy throughout (1.91 to 1.98 of 2 cores), so the loss is the cost of refusing, and no controller can recover it.
@@ -116,3 +116,55 @@ That change neither cured nor worsened the *flood* scenario. On idle 8-core mach
 
 The capacity is measured in each run, and 112% shows how noisy that is. One more run of "After", with 4 generator cores
 instead of 6, delivered nothing: the generator ran out of ports and spent its CPU in `connect`, while the frontend was idle.
+
+## The collapse after a stall
+
+After 10 s without a sequencer at 80% load, retrying clients kept a cluster at half its capacity for good
+([storm.md](storm.md)). It reproduces on one machine: a frontend and a shard on 2 cores, 8,000 file descriptors (5,500
+connections), 1,100 orders/s. All runs below are single, mostly side by side, and the speed of a core varied by 30% with its
+neighbours' load, so only large differences count. Five causes were found, two of them in the load generator.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Handshakes had two thirds of the tokens whenever any waited. Orders then completed more slowly than they arrived, so every arrival dialed. | 617/s and 79,734 connections; with a ninth, 979/s and 38,361 | One CPU budget for both, divided by client |
+| The budget rose by 5% per tick and fell by up to half, while an order's work comes half a second later. | A trace at 5 times the capacity: between 4 and 335 per tick, and delays up to 280 ms; afterwards 30 to 90 | It follows the mean delay, with a time constant of 1 s |
+| A client that was told to retry after 2 to 5 s was evicted after 2, and clients that had left the backlog still got a handshake. | Not measured by itself | The idle time starts after `Retry-After`; `POLLRDHUP` before a handshake |
+| The generator put subscribers whose dial had failed on top of its idle stack, so each timeout caused another dial. | The old gate at 7,000/s: 543/s, and with this change 1,707/s on faster cores | It drops them |
+| The generator's answered handshakes queued behind all new ones, and Linux scanned 14,000 even ports for each dial. | A step to 5 times the capacity left 12,000 orders in flight for 10 s; now 2,000 after 3 s | Answered ones go first; `IP_LOCAL_PORT_RANGE` |
+
+With the first generator change alone the old gate still delivered 186/s of a capacity of 1,880 after a stall.
+
+A tick lasts 10 ms plus the wait for the CPU, so a constant budget per tick is already a proportional controller without lag.
+I had not seen that, and had added a fast integrator on top of it. It now only corrects the mean.
+
+No fixed share for handshakes suits all cases:
+
+| Case | Needs |
+|---|---|
+| A step of pooled clients | More handshakes than orders, for about a second, because only a connection that carries refusals stops further dials. With 1 handshake per 2 requests the dials timed out and repeated for 30 s, though that was before the last change to the generator. |
+| A backlog of retrying clients | Few, so that orders finish faster than they arrive: about 900/s with an eighth, 800/s with a half. |
+| One pooled flood against clients with new connections | Half. |
+| Only new connections | Whatever the requests leave, so that no handshake ends in a refusal. |
+
+So handshakes get three turns in four for a burst of 2,048 per CPU, and then as many turns per waiting address as requests
+get per waiting account, between a ninth and a half of all.
+
+Tried and dropped: a separate bound on the connections that wait for a handshake. It moves them to the kernel's backlog, where
+they are served oldest first, mostly after their clients have left. Not built: delaying refusals, which makes an open-loop client
+open more connections; and a longer `Retry-After` under load, which would also punish clients that did not cause it.
+
+Afterwards, with capacities of 1,040 to 1,700/s measured just before each run:
+
+| Load | Result |
+|---|---|
+| A 10 s stall at 80%, 13,750 connections | The full capacity from the end of the stall on; no request unanswered |
+| The same with 5,500 connections for about 12,000 clients | 80% of the capacity; clients without a connection time out |
+| A step from idle to 70% | No refusal and a p99 of 1.0 s; the old gate refused 2% |
+| 4 times the capacity, a new connection per order | 97%; the excess times out before its handshake |
+| 5 times, HTTP/2 | 105% |
+| 5 times, HTTP/1.1 | 76 to 100% |
+| A flood, HTTP/1.1 | 72 to 87%; 97.3 to 99.9% of the other accounts' orders within 10 s |
+
+With the frontend's own HTTP/1.1 loop a refusal costs about 38 µs: 14 for `write`, which on loopback includes the receiver's
+kernel work, 7 for `read`, 4 for TLS, 6 for parsing and 4 for scheduling. Four of them are a sixth of the 950 µs that one more
+order costs, so about 83% is the limit over HTTP/1.1 on loopback, and every gain in the cost of an order lowers it.
