@@ -30,7 +30,11 @@ import (
 
 func TestOrders(t *testing.T) {
 	t.Parallel()
-	startACMEServer(t, "--landmark-interval=24h").runInParallel(t, map[string]func(*testing.T, *acmeServer){
+	s := startACMEServer(t, "--landmark-interval=24h")
+	// The first entry gets the day's landmark at once, and checkDownloadFormats needs a certificate without one.
+	s.newAccount(t).obtain(t, "first.test")
+	waitForCondition(t, "the log has a landmark", func() bool { return !bytes.HasPrefix(fetchBody(t, http.DefaultClient, s.LogURL+"/landmarks"), []byte("0\n")) })
+	s.runInParallel(t, map[string]func(*testing.T, *acmeServer){
 		"objects over HTTP2":         func(t *testing.T, s *acmeServer) { checkOrderObjects(t, s, 2) },
 		"objects over HTTP1":         func(t *testing.T, s *acmeServer) { checkOrderObjects(t, s.selectHTTP1(t), 1) },
 		"key types":                  checkKeyTypes,
@@ -96,10 +100,9 @@ func (s *acmeServer) downloadCertificate(t *testing.T, owner *account, url strin
 func checkKeyTypes(t *testing.T, s *acmeServer) {
 	generateP384 := func() crypto.Signer { return testutil.Must(ecdsa.GenerateKey(elliptic.P384(), rand.Reader)) }
 	generateRSA := func(bitCount int) crypto.Signer { return testutil.Must(rsa.GenerateKey(rand.Reader, bitCount)) }
-	large := generateRSA(4096)
-	owners := []*account{s.newAccount(t), s.registerAccount(t, generateP384()), s.registerAccount(t, generateRSA(2048)), s.registerAccount(t, large)}
+	owners := []*account{s.newAccount(t), s.registerAccount(t, generateP384()), s.registerAccount(t, generateRSA(2048)), s.registerAccount(t, generateRSA(4096))}
 	for index, key := range []crypto.Signer{
-		large, generateRSA(3072), generateRSA(2048), generateKey(t), generateP384(), testutil.Must(mldsa.GenerateKey(mldsa.MLDSA44())),
+		generateRSA(4096), generateRSA(3072), generateRSA(2048), generateKey(t), generateP384(), testutil.Must(mldsa.GenerateKey(mldsa.MLDSA44())),
 		testutil.Must(mldsa.GenerateKey(mldsa.MLDSA65())), testutil.Must(mldsa.GenerateKey(mldsa.MLDSA87())),
 	} {
 		owner := owners[index%len(owners)]
