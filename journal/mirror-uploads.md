@@ -70,3 +70,19 @@ timed on 32 idle cores.
 `MaxUncertifiedEntries` was the other suspect and is unchanged: with a p99 under 1 s, at most about half of it is in use.
 The shared disk costs 14%. The loop still spends about 1 us per entry: 29% appending to the store, 19% encoding the Raft
 message for each follower, 15% copying the proposal and 13% decoding the run.
+
+## Hashing and writing during the upload
+The default then measured 458,000 to 473,000/s, and I blamed the adaptive threads again. That was wrong: those runs were on
+a slower host than the ones with `GOMAXPROCS=32`. Side by side on one host, the default gave 395,784, 468,919 and 467,363/s, and
+the fixed value 465,460, 461,707 and 465,964/s.
+
+With a median of 1.5 s and a p99 of 2.1 s, rounds took about 1 s, so the upload's serial time was at its budget of 2 us. A mirror
+now hashes each package on a goroutine of its own, and writes every 65,536 entries while it receives more. The two were not
+timed separately. Alternately on an idle 32-core machine, with default threads:
+
+| Version | 500,000/s offered | p99 | 1,200,000/s offered | Mirror CPU per entry |
+|---|---|---|---|---|
+| Before | 465,141, 486,247, 486,426 | 2.87, 0.86, 1.04 s | 538,350, 552,070, 519,060 | 2.15, 1.75, 1.75 us |
+| After | 488,355, 488,620, 487,147 | 0.89, 0.73, 0.83 s | 617,079, 592,041, 580,702 | 2.02, 1.87, 1.96 us |
+
+This host was a faster one. The change was not timed on the slower host, where a gain of 10% would leave little margin.

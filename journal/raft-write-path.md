@@ -58,4 +58,6 @@ Each change alone, at 50,000/s for 20 s with a linger of 10 ms:
 The guess that a small memtable would win through fewer cache misses was wrong. The split probably helps because files of
 time-ordered keys no longer overlap the random-key indexes; rewritten bytes were not measured.
 
+The sort later gave way to an iterator over the batch's own index. It had taken 2.6 µs per order and replica in a profile.
+
 Not tried: reusing log files to avoid allocating page cache, and applying on followers in larger batches.
