@@ -5,9 +5,11 @@ import (
 	"bytes"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -31,7 +33,9 @@ func (s *testServer) dialHTTP1(t testing.TB) *http1Client {
 // exchangeText sends text, and requires the next response to have status and a body that starts with bodyPrefix.
 func (c *http1Client) exchangeText(t *testing.T, text string, status int, bodyPrefix string) testResponse {
 	t.Helper()
-	testutil.Must(io.WriteString(c, text))
+	if text != "" {
+		testutil.Must(io.WriteString(c, text))
+	}
 	method, _, _ := strings.Cut(text, " ")
 	response, err := readResponse(http.ReadResponse(c.reader, &http.Request{Method: method}))
 	if err != nil || response.statusCode != status || !strings.HasPrefix(response.body, bodyPrefix) {
@@ -86,6 +90,67 @@ func TestLastRequestClosesTheConnection(t *testing.T) {
 		client := server.dialHTTP1(t)
 		client.exchangeText(t, text, status, "")
 		client.requireClosed(t)
+	}
+}
+
+const (
+	postPrefix    = "POST / HTTP/1.1\r\nHost: a\r\n"
+	chunkedHeader = postPrefix + "Transfer-Encoding: chunked\r\n\r\n"
+)
+
+// A proxy could find the end of each of these requests elsewhere, so nothing after it may count as a request.
+func TestAmbiguousFramingIsRefused(t *testing.T) {
+	server := startServer(t, 100, echoRequest)
+	for _, text := range []string{
+		postPrefix + "Content-Length: 9\r\nContent-Length: 0\r\n\r\n",
+		postPrefix + "Content-Length : 0\r\n\r\n",
+		postPrefix + "Content-Length: +0\r\n\r\n",
+		postPrefix + "Content-Length: 18446744073709551616\r\n\r\n",
+		postPrefix + "A: b\rContent-Length: 9\r\n\r\n",
+		postPrefix + "Transfer-Encoding: gzip, chunked\r\n\r\n0\r\n\r\n",
+		"POST / HTTP/1.0\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n",
+		chunkedHeader + "1;a\nb\r\nx\r\n0\r\n\r\n",
+		chunkedHeader + "1\r\nxyz0\r\n\r\n",
+		chunkedHeader + "10000000000000000\r\n\r\n",
+		chunkedHeader + "0\r\n",
+	} {
+		client := server.dialHTTP1(t)
+		client.exchangeText(t, text+getRequest, http.StatusBadRequest, "")
+		client.requireClosed(t)
+	}
+}
+
+func TestChunkedBodyHasTheSameSizeLimit(t *testing.T) {
+	client := startServer(t, 10, echoRequest).dialHTTP1(t)
+	formatRequest := func(size int) string {
+		return fmt.Sprintf("%s%x\r\n%s\r\n0\r\n\r\n", chunkedHeader, size, strings.Repeat("x", size))
+	}
+	client.exchangeText(t, formatRequest(MaxBodySize), http.StatusOK, fmt.Sprint("POST /    127.0.0.1 ", MaxBodySize))
+	client.exchangeText(t, formatRequest(MaxBodySize+1), http.StatusRequestEntityTooLarge, "")
+}
+
+func TestAnnouncedBodyTakesNoMemoryBeforeItArrives(t *testing.T) {
+	const connectionCount = 50
+	server := startServer(t, 2*connectionCount, echoRequest)
+	for _, text := range []string{fmt.Sprintf("%sContent-Length: %d\r\n\r\nx", postPrefix, MaxBodySize), fmt.Sprintf("%s%x\r\nx", chunkedHeader, MaxBodySize)} {
+		var clients []*http1Client
+		for range connectionCount {
+			clients = append(clients, server.dialHTTP1(t))
+			clients[len(clients)-1].exchangeText(t, getRequest, http.StatusOK, "GET")
+		}
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		for _, client := range clients {
+			testutil.Must(io.WriteString(client, text))
+		}
+		for _, client := range clients {
+			testutil.RequireNoError(t, client.CloseWrite())
+			client.exchangeText(t, "", http.StatusBadRequest, "")
+		}
+		runtime.ReadMemStats(&after)
+		if size := (after.TotalAlloc - before.TotalAlloc) / connectionCount; size > MaxBodySize/2 {
+			t.Errorf("%q allocated %d bytes per connection, expected at most %d", text, size, MaxBodySize/2)
+		}
 	}
 }
 

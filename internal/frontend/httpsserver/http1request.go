@@ -4,7 +4,9 @@ import (
 	"bufio"
 	"bytes"
 	"errors"
+	"io"
 	"net/http"
+	"net/http/httputil"
 	"sync"
 	"time"
 
@@ -16,7 +18,11 @@ type http1Parser struct {
 	reader *bufio.Reader
 	parsed fasthttp.Request
 	text   []byte
+	body   io.LimitedReader
 }
+
+// chunkedLength is fasthttp's ContentLength of a chunked body. That of a request without a body is negative too.
+const chunkedLength = -1
 
 var parserPool = sync.Pool{New: func() any { return &http1Parser{reader: bufio.NewReaderSize(nil, MaxHeaderSize)} }}
 
@@ -28,10 +34,10 @@ func (c *http1Connection) readRequest() (keepAlive bool) {
 		parser.reader.Reset(c)
 	}
 	if err := c.parseRequest(parser); err != nil {
-		c.request.ErrorStatus = c.selectErrorStatus(err)
+		c.request.ReleaseBody()
+		c.request = Request{Address: c.address, ErrorStatus: c.selectErrorStatus(err)}
 		c.source.HasUnreadInput.Store(c.request.ErrorStatus != http.StatusRequestTimeout)
 	} else {
-		parser.copyRequest(&c.request)
 		keepAlive = parser.parsed.Header.IsHTTP11() && !parser.parsed.Header.ConnectionClose()
 	}
 	parser.parsed.Reset()
@@ -52,13 +58,39 @@ func (c *http1Connection) parseRequest(parser *http1Parser) error {
 	if err := parser.parsed.Header.Read(parser.reader); err != nil {
 		return err
 	}
-	if parser.parsed.MayContinue() && parser.parsed.Header.ContentLength() <= MaxBodySize { // RFC 9110, Section 10.1.1
+	if parser.parsed.Header.ContentLength() > MaxBodySize {
+		return fasthttp.ErrBodyTooLarge
+	}
+	if parser.parsed.MayContinue() { // RFC 9110, Section 10.1.1
 		if err := c.write([]byte("HTTP/1.1 100 Continue\r\n\r\n"), time.Now()); err != nil {
 			return err
 		}
 	}
-	const parseMultipartForm = false
-	return parser.parsed.ContinueReadBody(parser.reader, MaxBodySize, parseMultipartForm)
+	parser.copyHeader(&c.request)
+	return parser.readBody(&c.request)
+}
+
+// readBody grows request.Body as bytes arrive. fasthttp would allocate the announced length at once,
+// so that a header alone could hold MaxBodySize on every connection.
+func (p *http1Parser) readBody(request *Request) error {
+	length := p.parsed.Header.ContentLength()
+	if p.body = (io.LimitedReader{R: p.reader, N: int64(length)}); length == chunkedLength {
+		p.body = io.LimitedReader{R: httputil.NewChunkedReader(p.reader), N: MaxBodySize + 1}
+	}
+	request.borrowBuffer()
+	buffer := bytes.NewBuffer(request.Body)
+	_, err := buffer.ReadFrom(&p.body)
+	switch request.Body = buffer.Bytes(); {
+	case err != nil:
+		return err
+	case len(request.Body) > MaxBodySize:
+		return fasthttp.ErrBodyTooLarge
+	case len(request.Body) < length:
+		return io.ErrUnexpectedEOF
+	case length == chunkedLength:
+		return p.parsed.Header.ReadTrailer(p.reader)
+	}
+	return nil
 }
 
 func (c *http1Connection) selectErrorStatus(err error) int {
@@ -74,8 +106,8 @@ func (c *http1Connection) selectErrorStatus(err error) int {
 	return http.StatusBadRequest
 }
 
-// copyRequest leaves no reference to the parser in request. Its strings share one allocation.
-func (p *http1Parser) copyRequest(request *Request) {
+// copyHeader leaves no reference to the parser in request. Its strings share one allocation.
+func (p *http1Parser) copyHeader(request *Request) {
 	header := &p.parsed.Header
 	path := header.RequestURI()
 	if !bytes.HasPrefix(path, []byte("/")) { // the absolute form of RFC 9112, Section 3.2.2
@@ -90,6 +122,4 @@ func (p *http1Parser) copyRequest(request *Request) {
 	for index, field := range [...]*string{&request.Method, &request.Path, &request.ContentType, &request.UserAgent, &request.Accept} {
 		*field, text = text[:len(values[index])], text[len(values[index]):]
 	}
-	request.borrowBuffer()
-	request.Body = append(request.Body, p.parsed.Body()...)
 }
