@@ -81,7 +81,13 @@ func TestCongestionLowersOnlyTheRequestBudgetAndDemandRaisesIt(t *testing.T) {
 	if gate.backend.tokens != minBudget || gate.cpu.tokens != initialCPUBudget {
 		t.Fatalf("%d backend and %d CPU tokens, expected %d and %d", gate.backend.tokens, gate.cpu.tokens, minBudget, initialCPUBudget)
 	}
-	var requestCount int
+	gate.ReportCongestion()
+	gate.cpu.meanDelay = targetDelay // keeps the size
+	requestCount, handshakeCount := runTicks(gate, 1, targetDelay, waiters{clientCount: 1, length: 100}, waiters{clientCount: 1, length: 100})
+	if requestCount != minBudget || handshakeCount != initialCPUBudget-minBudget {
+		t.Errorf("a congested shard left %d requests and %d handshakes in a tick, expected %d and %d", requestCount, handshakeCount, minBudget, initialCPUBudget-minBudget)
+	}
+	gate.cpu.meanDelay = 0
 	for range 150 {
 		requestCount, _ = runTicks(gate, 1, 0, waiters{clientCount: 1, length: maxQueueLength}, waiters{})
 	}
