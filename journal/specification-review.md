@@ -10,6 +10,7 @@ a reader who wrote none of the code.
 | `mtc`, `verify`, `mtctls` | The draft's sections on subtrees, CAs, certificates, relying parties and TLS; trust anchor IDs, Sections 4, 5 and 7 | Line by line |
 | `internal/mirror`, `mirrorapi` | tlog-mirror, tlog-witness, tlog-cosignature, tlog-checkpoint, signed-note, mtc-tlog, tlog-tiles | Line by line |
 | `mtca dev`, `verify`, `snapshot` | Their documented flags, exit codes, files and URLs | Run from outside, with empty and boundary values, and with dead, empty and old nodes |
+| The ACME service of `mtca dev` | Its documented behavior | A new client in Python: alternating frontends, a repeated finalize, disconnects, a slow site, and each role paused. The slowest answer took 5.5 s. |
 | `internal/{config,provision}` | The runbook, and the promise to clients with old policies | Each edit that `mtca init --update` accepts |
 | README and manual | The programs | Test names, paths, metrics and the flags of both programs by a script; about 20 commands by running them on a development cluster |
 | `deploy/` | This machine's tools | `kubectl kustomize`, `unbound-checkconf`, `systemd-analyze`, a traced cluster, a `chroot` that imitates the image |
@@ -34,6 +35,9 @@ with the specifications.
 | `{"subtrees": null}`, which `encoding/json` writes for an empty list, was refused. | A usage error for an empty snapshot. |
 | The deployment example used a resolver across the network, against the manual's advice. | The DNSSEC result travelled unauthenticated. |
 | Smaller ones: `Accept-Encoding` only on `add-entries`; a dead link in the profile index; the status page expired a certificate a second early; write errors named the temporary file. | |
+
+One wrong guess: requests on new connections seemed to be lost when the client disconnected at once. The test client had
+left Nagle's algorithm on, so its reset discarded them before they were sent.
 
 ## Left as it is
 
@@ -63,6 +67,9 @@ The end-to-end tests took 1,411 s on 2 cores and 342 s on 32.
 | Below 10 cores one test ran at a time, although a test mostly waits. | At least 2, and one per 4 cores instead of 5 |
 | The 8 fault scenarios ran apart from all other tests, and a 26 s test ran alone because of a global in lego. | They share the pool; a mutex guards lego. |
 | The 3 overload scenarios, of 30 to 35 s each, ran in turn. | With 12 cores they run together, each cluster on its own CPU. |
+
+`TestOrders` had two faults of its own. It certified an account's key, which the CA now refuses, and it expected no
+landmark for a certificate that could be the log's first, which gets one at once.
 
 No assertion, limit or workload changed. The 30 tests and scenarios that are most sensitive to timing pass two at a time on
 2 cores that other work also used, and the overload scenarios pass together on 10 such cores. The machine was too busy to
