@@ -14,8 +14,6 @@ const (
 	// slowCheckDelay is the duration of a validation or CAA check after which its start is stored.
 	// A faster check costs one write instead of two.
 	slowCheckDelay = 500 * time.Millisecond
-	// checkTimeout bounds a validation with all its redirects, or the CAA check of an order.
-	checkTimeout = 45 * time.Second
 	// commitTimeout is how long a job tries to store its result.
 	commitTimeout = 10 * time.Second
 	// A job waits slotTimeout for a free slot, so that one lost packet does not fail accepted orders.
@@ -96,12 +94,10 @@ func (j job[Reply]) run(f *Frontend, accountURL string) (*Reply, error) {
 	if !ok {
 		return nil, newUnavailable("too many validations are in progress")
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), checkTimeout)
 	// If this write fails, the waiting request repeats it before it answers "processing".
 	timer := time.AfterFunc(slowCheckDelay, func() { _, _ = j.markStarted(holdTimeout) })
-	commit, err := j.check(ctx)
+	commit, err := j.check(context.Background()) // The validator has its own timeouts.
 	timer.Stop()
-	cancel()
 	slot.Release()
 	switch {
 	case f.ctx.Err() != nil: // The shutdown may have failed the check.

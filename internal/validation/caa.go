@@ -13,7 +13,7 @@ import (
 
 // CheckCAA checks the CAA records of every DNS name in names, for the account at accountURL. It
 // returns evidence for DecodeEvidence, or a problem with one subproblem for each name that failed.
-// A lookup error forbids issuance.
+// A lookup error forbids issuance. Like Validate, it needs no deadline in ctx.
 func (v *Validator) CheckCAA(ctx context.Context, accountURL string, names []CAAName) ([]byte, *acme.Problem) {
 	evidence := newEvidence(MethodCAA)
 	return v.runCheck(ctx, v.caaSlots, &evidence, func() *acme.Problem {

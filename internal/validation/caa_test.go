@@ -141,3 +141,16 @@ func FuzzCAAValue(f *testing.F) {
 		}
 	})
 }
+
+// Unicode maps U+0130 to "i", but tags are ASCII (RFC 8659, Section 4.1).
+func TestCAATagsAreComparedInASCII(t *testing.T) {
+	issuance := caaIssuance{identities: []string{"ca.test"}}
+	for _, records := range [][]resolver.CAA{
+		{{Flags: caaCriticalFlag, Tag: "\u0130odef"}},
+		{{Tag: "issue", Value: ";"}, {Tag: "\u0130ssue", Value: "ca.test"}},
+	} {
+		if issuance.checkRecords(records) == nil {
+			t.Errorf("the records %+v permit issuance", records)
+		}
+	}
+}

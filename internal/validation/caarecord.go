@@ -28,7 +28,11 @@ type caaIssuance struct {
 func (c *caaIssuance) checkRecords(records []resolver.CAA) error {
 	var issue, issueWild []string
 	for _, record := range records {
-		switch strings.ToLower(record.Tag) {
+		tag := record.Tag
+		if isCAALabel(tag) { // Unicode case mapping would turn other characters into ASCII letters.
+			tag = strings.ToLower(tag)
+		}
+		switch tag {
 		case "issue":
 			issue = append(issue, record.Value)
 		case "issuewild":

@@ -37,7 +37,7 @@ func signZone(t *testing.T, records []string) (key *dns.DNSKEY, zoneText string)
 	for _, text := range records {
 		record := parse(text)
 		sets = append(sets, parse(fmt.Sprintf("%s 60 IN NSEC %s %s", previous, record.Header().Name, previousTypes)), record)
-		previous, previousTypes = record.Header().Name, "TXT RRSIG NSEC"
+		previous, previousTypes = record.Header().Name, dns.TypeToString[record.Header().Rrtype]+" RRSIG NSEC"
 		if record.Header().Rrtype == dns.TypeCAA {
 			previousTypes = "RRSIG NSEC CAA"
 		}
@@ -57,8 +57,9 @@ func signZone(t *testing.T, records []string) (key *dns.DNSKEY, zoneText string)
 }
 
 // startUnbound runs deploy/unbound.conf with key as its only trust anchor. It reads the zone from a
-// file in place of a name server, refuses all other names, and so sends no query of its own.
-func startUnbound(t *testing.T, key *dns.DNSKEY, zoneText string) (address string) {
+// file in place of a name server, refuses all other names, and so sends no query of its own. Each of
+// settings is another line of the server clause.
+func startUnbound(t *testing.T, key *dns.DNSKEY, zoneText string, settings ...string) (address string) {
 	t.Setenv("PATH", os.Getenv("PATH")+":/usr/sbin")
 	program := testutil.RequireProgram(t, "unbound")
 	deployed, err := filepath.Abs("../../deploy/unbound.conf")
@@ -83,13 +84,14 @@ server:
     trust-anchor: %q
     local-zone: "." refuse
     local-zone: "test." transparent
+%s
 auth-zone:
     name: "test."
     zonefile: "zone"
     for-downstream: no
     for-upstream: yes
     fallback-enabled: no
-`, deployed, port, directory, strings.ReplaceAll(key.String(), "\t", " "))
+`, deployed, port, directory, strings.ReplaceAll(key.String(), "\t", " "), strings.Join(settings, "\n"))
 	for name, text := range map[string]string{"unbound.conf": configuration, "zone": zoneText} {
 		if err := os.WriteFile(filepath.Join(directory, name), []byte(text), 0o600); err != nil {
 			t.Fatal(err)
@@ -143,4 +145,45 @@ func TestDNSSECWithUnbound(t *testing.T) {
 		_, problem = fixture.checkCAA(name)
 		checkProblem(t, problem, acme.DNS, "SERVFAIL")
 	}
+}
+
+func TestAliasesAndRecordFormsWithUnbound(t *testing.T) {
+	digest := computeTXTValue()
+	key, zoneText := signZone(t, []string{
+		`alias.test. 60 IN CNAME deny.test.`,
+		`deny.test. 60 IN CAA 0 issue ";"`,
+		`escaped.test. 60 IN CAA 0 IsSuE "\067A.test\059 note=\"\\"`,
+		`_acme-challenge.escaped.test. 60 IN TXT ` + fmt.Sprintf("%q %q", digest[:9], digest[9:]),
+		`subtree.test. 60 IN DNAME test.`,
+	})
+	// Unbound does not follow an alias in its local data.
+	settings := []string{
+		`local-data: "local.test. CNAME alias.test."`, `local-data: "loop.test. CNAME loop.test."`,
+		`local-data: "_acme-challenge.delegated.test. CNAME _acme-challenge.many.test."`,
+		`local-data: "_acme-challenge.many.test. TXT ` + digest + `"`,
+	}
+	for index := range 200 { // The response needs TCP.
+		settings = append(settings, fmt.Sprintf(`local-data: "_acme-challenge.many.test. TXT %043d"`, index))
+	}
+	fixture := newFixture(t, Config{Resolvers: []string{startUnbound(t, key, zoneText, settings...)}})
+	for _, name := range []string{"alias.test", "deny.subtree.test", "alias.subtree.test", "local.test"} {
+		if _, problem := fixture.checkCAA(name); problem == nil || problem.Type != acme.CAA {
+			t.Errorf("%s: problem %v, expected type caa", name, problem)
+		}
+	}
+	_, problem := fixture.checkCAA("escaped.test", "absent.subtree.test")
+	checkProblem(t, problem, "", "")
+	for _, name := range []string{"escaped.test", "escaped.subtree.test", "many.test", "delegated.test"} {
+		_, problem = fixture.validate(acme.ChallengeDNS01, name)
+		checkProblem(t, problem, "", "")
+	}
+	_, problem = fixture.checkCAA("loop.test")
+	checkProblem(t, problem, acme.DNS, "aliases")
+}
+
+func TestRefusedClientOfUnboundIsALocalFailure(t *testing.T) {
+	key, zoneText := signZone(t, nil)
+	address := startUnbound(t, key, zoneText, "access-control: 127.0.0.0/8 refuse")
+	_, problem := newFixture(t, Config{Resolvers: []string{address}, ResponseTimeout: time.Second}).checkCAA("a.test")
+	checkProblem(t, problem, acme.ServerInternal, "resolver")
 }

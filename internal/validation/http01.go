@@ -11,7 +11,6 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
-	"time"
 
 	"heliotrope.example/mtca/internal/acme"
 )
@@ -26,9 +25,9 @@ const (
 	maxResponseSize = 64 << 10
 	// maxBodySize leaves room for white space after a key authorization of 87 bytes.
 	maxBodySize = 1024
-	// redirectTimeoutFactor times the response timeout is the age at which a validation stops
-	// following redirects.
-	redirectTimeoutFactor = 3
+	// localTimeoutFactor times the response timeout bounds a check at one perspective, with all its
+	// redirects. It allows for a lookup, two connection attempts and a response.
+	localTimeoutFactor = 4
 )
 
 // httpResponse is the part of a response that validation needs.
@@ -45,10 +44,15 @@ func (v *Validator) validateHTTP(ctx context.Context, request *Request, evidence
 		target.Host = "[" + target.Host + "]"
 	}
 	port := v.config.HTTPPort
-	start := time.Now()
+	timeout := localTimeoutFactor * v.config.ResponseTimeout
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	for redirectCount := 0; ; redirectCount++ {
 		response, problem := v.fetchURL(ctx, target, port, evidence)
 		if problem != nil {
+			if ctx.Err() != nil && !IsLocalFailure(problem) {
+				return acme.NewProblem(acme.Connection, "fetching %s: timeout; the validation took longer than %s", target, timeout)
+			}
 			return problem
 		}
 		if !isPermittedRedirect(response.status) {
@@ -56,9 +60,6 @@ func (v *Validator) validateHTTP(ctx context.Context, request *Request, evidence
 		}
 		if redirectCount == maxRedirectCount {
 			return acme.NewProblem(acme.Connection, "fetching %s: more than %d redirects", target, maxRedirectCount)
-		}
-		if limit := redirectTimeoutFactor * v.config.ResponseTimeout; time.Since(start) > limit {
-			return acme.NewProblem(acme.Connection, "fetching %s: redirects took longer than %s", target, limit)
 		}
 		next, nextPort, err := v.resolveRedirect(target, response.location)
 		if err != nil {
@@ -166,7 +167,7 @@ func (v *Validator) fetchURL(ctx context.Context, target *url.URL, port int, evi
 // exchangeHTTP requires a target that url.Parse accepted, which excludes control characters.
 func (v *Validator) exchangeHTTP(stream io.ReadWriter, target *url.URL) (httpResponse, error) {
 	request := "GET " + target.RequestURI() + " HTTP/1.1\r\nHost: " + target.Host +
-		"\r\nUser-Agent: " + userAgent + "\r\nAccept: */*\r\nConnection: close\r\n\r\n"
+		"\r\nUser-Agent: " + userAgent + "\r\nAccept: */*\r\nAccept-Encoding: identity\r\nConnection: close\r\n\r\n"
 	if _, err := io.WriteString(stream, request); err != nil {
 		return httpResponse{}, err
 	}

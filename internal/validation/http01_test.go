@@ -8,9 +8,11 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"strconv"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 	"unicode"
 	"unicode/utf8"
@@ -18,6 +20,7 @@ import (
 	"github.com/miekg/dns"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 // serveResponse answers every request with the same bytes.
@@ -163,6 +166,41 @@ func TestHTTPTimeout(t *testing.T) {
 	port := serveConnections(t, func(conn net.Conn) { _, _ = io.Copy(io.Discard, conn) })
 	_, problem := newFixture(t, Config{HTTPPort: port, ResponseTimeout: time.Second}).validate(acme.ChallengeHTTP01, "127.0.0.1")
 	checkProblem(t, problem, acme.Connection, "timeout")
+}
+
+// No step reaches the response timeout, but their sum exceeds the time that a caller allows.
+func TestSlowRedirectsAreTheSubscribersFailure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dialer := &recordingDialer{responses: map[string]string{"192.0.2.1:80": "HTTP/1.1 302 Found\r\nLocation: /a\r\n\r\n"}}
+		validator := testutil.Must(New(Config{
+			Resolvers: []string{"127.0.0.1:0"}, AllowedRanges: []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")},
+			Dial: func(ctx context.Context, address netip.AddrPort, timeout time.Duration) (net.Conn, error) {
+				select { // A lookup and two connection attempts can take this long.
+				case <-time.After(29 * time.Second):
+					return dialer.dial(ctx, address, timeout)
+				case <-ctx.Done():
+					return nil, ctx.Err()
+				}
+			},
+		}))
+		defer validator.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), validator.getRemoteTimeout())
+		defer cancel()
+		_, problem := validator.Validate(ctx, newRequest(acme.ChallengeHTTP01, "192.0.2.1"))
+		checkProblem(t, problem, acme.Connection, "longer than 40s")
+	})
+}
+
+// Without Accept-Encoding a server may choose any coding (RFC 9110, Section 12.5.3), and http.ReadResponse decodes none.
+func TestHTTPRequestExcludesCompression(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Header.Get("Accept-Encoding") == "identity" {
+			_, _ = io.WriteString(writer, testKeyAuthorization)
+		}
+	}))
+	defer server.Close()
+	_, problem := newFixture(t, Config{HTTPPort: getPort(server.Listener)}).validate(acme.ChallengeHTTP01, "a.test")
+	checkProblem(t, problem, "", "")
 }
 
 func TestOverloadAndCancellationAreLocalFailures(t *testing.T) {

@@ -10,9 +10,9 @@ import (
 	"heliotrope.example/mtca/internal/rpc"
 )
 
-// remoteTimeoutFactor times the response timeout bounds a remote check: a lookup, two connection
-// attempts and a response.
-const remoteTimeoutFactor = 4
+// remoteTimeoutFactor times the response timeout bounds a remote check. It exceeds localTimeoutFactor, so
+// that a perspective reports a slow subscriber as a refusal, and not as its own failure.
+const remoteTimeoutFactor = localTimeoutFactor + 1
 
 var (
 	validateMethod = rpc.NewMethod[Request, Verdict](600, "validation.Validate", rpc.RoleFrontend)

@@ -72,6 +72,7 @@ func ChallengeTypes(identifier acme.Identifier) []acme.ChallengeType {
 
 // Validate performs one challenge. It returns evidence for DecodeEvidence, or a problem. A problem
 // for which IsLocalFailure is true says nothing about the subscriber, and the call can be repeated.
+// It needs no deadline in ctx: it has its own timeouts, which count against the party that is slow.
 func (v *Validator) Validate(ctx context.Context, request Request) ([]byte, *acme.Problem) {
 	if !slices.Contains(ChallengeTypes(request.Identifier), request.Type) {
 		return nil, acme.NewProblem(acme.Malformed, "challenge type %q cannot validate %q", request.Type, request.Identifier.Value)

@@ -4,8 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
-	"io"
 	"math/rand/v2"
 	"net"
 	"sync/atomic"
@@ -19,6 +17,8 @@ const (
 	firstRetransmitDelay = 500 * time.Millisecond
 	receiveBufferCount   = 16
 	typicalQuerySize     = 64
+	// truncatedFlag is the TC bit in the third byte of a message.
+	truncatedFlag = 0x02
 )
 
 // batch is a set of lookups that are sent together. Each attempt has a socket of its own, and so a
@@ -38,13 +38,17 @@ type batch struct {
 	cancel context.CancelFunc
 }
 
-// run returns when every lookup has a result.
-func (b *batch) run() {
-	b.ctx, b.cancel = context.WithTimeout(b.client.ctx, b.timeout)
+// run returns when every lookup has a result. ctx must end when the client closes.
+func (b *batch) run(ctx context.Context) {
+	b.ctx, b.cancel = context.WithTimeout(ctx, b.timeout)
 	defer b.cancel()
 	err := b.startAttempts()
 	for _, lookup := range b.lookups {
-		lookup.finish(Answer{}, err)
+		if lookup.needsTCP.Load() { // The resolver has the answer, so the domain is not at fault.
+			lookup.finish(Answer{}, errNoTCPResponse)
+		} else {
+			lookup.finish(Answer{}, err)
+		}
 	}
 }
 
@@ -121,7 +125,7 @@ type receiveBuffers [receiveBufferCount]ipv4.Message
 func newReceiveBuffers() *receiveBuffers {
 	var buffers receiveBuffers
 	for index := range buffers {
-		buffers[index].Buffers = [][]byte{make([]byte, maxUDPSize)}
+		buffers[index].Buffers = [][]byte{make([]byte, maxUDPSize+1)} // The last byte reveals a larger datagram.
 	}
 	return &buffers
 }
@@ -154,7 +158,6 @@ func (b *batch) exchangeUDP(server string, withProbe bool) {
 		if err != nil {
 			return
 		}
-		b.hasResponse.Store(true)
 		for _, message := range buffers[:receivedCount] {
 			b.handleResponse(server, message.Buffers[0][:message.N], firstID)
 		}
@@ -166,7 +169,7 @@ func (b *batch) encodeQueries(firstID uint16) []ipv4.Message {
 	queries := make([][]byte, len(b.lookups))
 	buffer := make([]byte, 0, typicalQuerySize*len(b.lookups))
 	for index, lookup := range b.lookups {
-		if lookup.finished.Load() || lookup.usesTCP.Load() {
+		if lookup.finished.Load() || lookup.isContinuing.Load() {
 			continue
 		}
 		start := len(buffer)
@@ -181,47 +184,24 @@ func (b *batch) handleResponse(server string, response []byte, firstID uint16) {
 	if len(response) < 2 {
 		return
 	}
+	if len(response) > maxUDPSize { // The kernel has discarded the rest of the datagram.
+		response[2] |= truncatedFlag
+	}
 	id := binary.BigEndian.Uint16(response)
-	if int(id-firstID) >= len(b.lookups) {
+	index, question := int(id-firstID), newRootQuestion()
+	if index < len(b.lookups) {
+		question = b.lookups[index].question
+	}
+	answer, err := parseResponse(response, id, question)
+	if errors.Is(err, errUnrelated) {
 		return
 	}
-	lookup := b.lookups[id-firstID]
-	switch answer, err := parseResponse(response, id, lookup.question); {
-	case errors.Is(err, errUnrelated):
-	case errors.Is(err, errTruncated):
-		if !lookup.usesTCP.Swap(true) {
-			go b.lookUpOverTCP(server, lookup)
-		}
-	default:
-		b.finishLookup(lookup, answer, err)
+	b.hasResponse.Store(true)
+	switch {
+	case index >= len(b.lookups): // the probe
+	case !errors.Is(err, errTruncated) && answer.alias == "":
+		b.finishLookup(b.lookups[index], answer, err)
+	case !b.lookups[index].isContinuing.Swap(true):
+		go b.continueLookup(server, b.lookups[index], answer, err)
 	}
-}
-
-func (b *batch) lookUpOverTCP(server string, lookup *Lookup) {
-	id := uint16(rand.Uint32())
-	response, err := b.exchangeTCP(server, appendQuery(nil, id, lookup.question))
-	if err == nil {
-		answer, err := parseResponse(response, id, lookup.question)
-		b.finishLookup(lookup, answer, err)
-	} else if b.ctx.Err() == nil {
-		b.finishLookup(lookup, Answer{}, fmt.Errorf("%w over TCP: %w", ErrUnavailable, err))
-	}
-}
-
-func (b *batch) exchangeTCP(server string, query []byte) ([]byte, error) {
-	conn, closeConn, err := b.dialServer("tcp", server)
-	if err != nil {
-		return nil, err
-	}
-	defer closeConn()
-	if _, err := conn.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(query))), query...)); err != nil {
-		return nil, err
-	}
-	var length [2]byte
-	if _, err := io.ReadFull(conn, length[:]); err != nil {
-		return nil, err
-	}
-	response := make([]byte, binary.BigEndian.Uint16(length[:]))
-	_, err = io.ReadFull(conn, response)
-	return response, err
 }

@@ -6,6 +6,7 @@ package resolver
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,7 +23,8 @@ var (
 	// ErrUnavailable reports that no resolver could be asked, or that none responds. It says nothing about the name.
 	ErrUnavailable = errors.New("no DNS resolver is available")
 
-	errTimeout = errors.New("the query timed out; check the domain's name servers")
+	errTimeout       = errors.New("the query timed out; check the domain's name servers")
+	errNoTCPResponse = fmt.Errorf("%w over TCP", ErrUnavailable)
 )
 
 // Client looks up records. It is safe for concurrent use. Callers bound the lookups in progress.
@@ -60,12 +62,14 @@ func (c *Client) Close() {
 
 // Lookup is a question in progress. Callers that ask it before it is sent share one Lookup.
 type Lookup struct {
-	question Question
-	usesTCP  atomic.Bool
-	finished atomic.Bool   // set by the one goroutine that then writes the result
-	done     chan struct{} // closed once answer and err are written
-	answer   Answer
-	err      error
+	question     Question
+	aliasCount   int           // the aliases that followAlias followed to reach question
+	isContinuing atomic.Bool   // continueLookup is running, so no query is retransmitted
+	needsTCP     atomic.Bool   // a response was truncated, and none has arrived over TCP
+	finished     atomic.Bool   // set by the one goroutine that then writes the result
+	done         chan struct{} // closed once answer and err are written
+	answer       Answer
+	err          error
 }
 
 // Start begins a lookup.
@@ -86,7 +90,7 @@ func (c *Client) Start(question Question) *Lookup {
 	case 1:
 		c.timer.Reset(batchInterval - time.Since(c.lastFlush))
 	case maxBatchSize:
-		go c.takeBatch().run()
+		go c.takeBatch().run(c.ctx)
 	}
 	return lookup
 }
@@ -96,7 +100,7 @@ func (c *Client) flushQueue() {
 	queued := c.takeBatch()
 	c.mutex.Unlock()
 	if len(queued.lookups) > 0 {
-		queued.run()
+		queued.run(c.ctx)
 	}
 }
 

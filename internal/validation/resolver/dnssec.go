@@ -55,7 +55,7 @@ func (c *Client) checkDNSSEC(configured []string, logger *slog.Logger) {
 	for index, server := range configured {
 		lookups[index] = newLookup(newRootQuestion())
 		check := &batch{client: c, servers: []string{server}, timeout: dnssecCheckTimeout, lookups: lookups[index : index+1]}
-		checks.Go(check.run)
+		checks.Go(func() { check.run(c.ctx) })
 	}
 	checks.Wait()
 	var usable []string

@@ -51,6 +51,10 @@ type Answer struct {
 	NameError bool
 	// Authenticated is the AD bit: the resolver validated the answer with DNSSEC.
 	Authenticated bool
+
+	// alias is the name at which a chain of aliases ends with neither records nor a denial. It is empty
+	// in the result of a lookup.
+	alias string
 }
 
 // CAA is a CAA record (RFC 8659, Section 4.1).
@@ -60,7 +64,7 @@ type CAA struct {
 }
 
 // appendQuery appends a recursive query. CD is clear, so that the resolver validates, and AD is set,
-// so that it reports the result (RFC 6840, Section 5.7). The name must be the root or have passed checkName.
+// so that it reports the result (RFC 6840, Section 5.7). The name must be the root or be within the limits of checkName.
 func appendQuery(buffer []byte, id uint16, question Question) []byte {
 	const (
 		flagsAndCounts = "\x01\x20" + "\x00\x01\x00\x00\x00\x00\x00\x01"          // RD and AD; a question and an additional record
@@ -106,37 +110,61 @@ func parseResponse(message []byte, id uint16, question Question) (Answer, error)
 		return Answer{}, errTruncated
 	}
 	switch header.RCode {
-	case dnsmessage.RCodeSuccess, dnsmessage.RCodeNameError:
 	case dnsmessage.RCodeServerFailure:
 		return Answer{}, errServerFailure
 	case dnsmessage.RCodeRefused:
 		return Answer{}, ErrRefused
-	default:
-		return Answer{}, fmt.Errorf("the resolver reported response code %d", header.RCode)
 	}
+	return parseSections(&parser, header, question.Type)
+}
+
+// parseSections reads the message to its end, so that a partial one is never an empty answer.
+func parseSections(parser *dnsmessage.Parser, header dnsmessage.Header, recordType dnsmessage.Type) (Answer, error) {
 	answer := Answer{NameError: header.RCode == dnsmessage.RCodeNameError, Authenticated: header.AuthenticData}
-	if err := answer.parseRecords(&parser, question.Type); err != nil {
-		return Answer{}, fmt.Errorf("malformed response: %w", err)
+	var hasZoneStart, hasNameServer bool
+	code := header.RCode
+	err := answer.parseRecords(parser, recordType)
+	if err == nil {
+		err = scanSection(parser.AuthorityHeader, parser.SkipAuthority, func(recordType dnsmessage.Type, _ uint32) {
+			hasZoneStart = hasZoneStart || recordType == dnsmessage.TypeSOA
+			hasNameServer = hasNameServer || recordType == dnsmessage.TypeNS
+		})
 	}
-	isEmpty := len(answer.Addresses)+len(answer.Texts)+len(answer.CAA) == 0
-	if isEmpty && !answer.NameError && !header.RecursionAvailable && !header.Authoritative && isReferral(&parser) {
+	if err == nil {
+		err = scanSection(parser.AdditionalHeader, parser.SkipAdditional, func(recordType dnsmessage.Type, ttl uint32) {
+			// RFC 6891, Section 6.1.3. ResourceHeader.ExtendedRCode ignores these bits unless the EDNS version is 0.
+			if recordType == dnsmessage.TypeOPT {
+				code |= dnsmessage.RCode(ttl >> 24 << 4)
+			}
+		})
+	}
+	switch {
+	case err != nil:
+		return Answer{}, fmt.Errorf("malformed response: %w", err)
+	case code != dnsmessage.RCodeSuccess && code != dnsmessage.RCodeNameError:
+		return Answer{}, fmt.Errorf("the resolver reported response code %d", code)
+	case len(answer.Addresses)+len(answer.Texts)+len(answer.CAA) > 0 || answer.NameError || hasZoneStart:
+		answer.alias = "" // The response has the records, or denies that they exist (RFC 2308, Section 2.2).
+	case answer.alias == "" && hasNameServer && !header.RecursionAvailable && !header.Authoritative:
 		return Answer{}, errReferral
 	}
 	return answer, nil
 }
 
-// isReferral reports whether the authority section of a response without records names other servers
-// instead of denying that the records exist (RFC 2308, Section 2.2).
-func isReferral(parser *dnsmessage.Parser) (hasNameServer bool) {
+// scanSection passes the type and the TTL of each record of one section to visit.
+func scanSection(parseHeader func() (dnsmessage.ResourceHeader, error), skipData func() error, visit func(dnsmessage.Type, uint32)) error {
 	for {
-		header, err := parser.AuthorityHeader()
-		if err != nil || parser.SkipAuthority() != nil {
-			return hasNameServer
+		header, err := parseHeader()
+		if errors.Is(err, dnsmessage.ErrSectionDone) {
+			return nil
 		}
-		if header.Type == dnsmessage.TypeSOA {
-			return false
+		if err == nil {
+			err = skipData()
 		}
-		hasNameServer = hasNameServer || header.Type == dnsmessage.TypeNS
+		if err != nil {
+			return err
+		}
+		visit(header.Type, header.TTL)
 	}
 }
 
@@ -152,6 +180,10 @@ func (a *Answer) parseRecords(parser *dnsmessage.Parser, recordType dnsmessage.T
 		case err != nil:
 		case header.Type == recordType && header.Class == dnsmessage.ClassINET:
 			err = a.parseRecord(parser, recordType)
+		case header.Type == dnsmessage.TypeCNAME: // A DNAME record comes with one (RFC 6672, Section 3.1).
+			var record dnsmessage.CNAMEResource
+			record, err = parser.CNAMEResource()
+			a.alias = strings.TrimSuffix(record.CNAME.String(), ".")
 		default:
 			err = parser.SkipAnswer()
 		}

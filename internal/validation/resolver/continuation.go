@@ -1,0 +1,63 @@
+package resolver
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+)
+
+// maxAliasCount bounds the aliases that one lookup follows itself, in addition to those that the resolver follows.
+const maxAliasCount = 8
+
+// continueLookup completes a lookup whose UDP response from server was truncated, or ended at an alias.
+func (b *batch) continueLookup(server string, lookup *Lookup, answer Answer, err error) {
+	if errors.Is(err, errTruncated) {
+		lookup.needsTCP.Store(true)
+		id := uint16(rand.Uint32())
+		response, exchangeErr := b.exchangeTCP(server, appendQuery(nil, id, lookup.question))
+		if answer, err = parseResponse(response, id, lookup.question); exchangeErr != nil || errors.Is(err, errUnrelated) {
+			lookup.isContinuing.Store(false) // The next retransmission repeats the query (RFC 7766, Section 6.2.4).
+			return
+		}
+		lookup.needsTCP.Store(false)
+	}
+	if answer.alias != "" {
+		answer, err = b.followAlias(lookup, answer)
+	}
+	if b.ctx.Err() == nil {
+		b.finishLookup(lookup, answer, err)
+	}
+}
+
+// followAlias asks the question of lookup about the name at which partial ends, within the timeout of b.
+func (b *batch) followAlias(lookup *Lookup, partial Answer) (Answer, error) {
+	if lookup.aliasCount == maxAliasCount {
+		return Answer{}, fmt.Errorf("the name leads through more than %d aliases", maxAliasCount)
+	}
+	next := newLookup(Question{Name: partial.alias, Type: lookup.question.Type})
+	next.aliasCount = lookup.aliasCount + 1
+	(&batch{client: b.client, servers: b.servers, timeout: b.timeout, lookups: []*Lookup{next}}).run(b.ctx)
+	answer, err := next.Wait(b.ctx)
+	answer.Authenticated = answer.Authenticated && partial.Authenticated
+	return answer, err
+}
+
+func (b *batch) exchangeTCP(server string, query []byte) ([]byte, error) {
+	conn, closeConn, err := b.dialServer("tcp", server)
+	if err != nil {
+		return nil, err
+	}
+	defer closeConn()
+	if _, err := conn.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(query))), query...)); err != nil {
+		return nil, err
+	}
+	var length [2]byte
+	if _, err := io.ReadFull(conn, length[:]); err != nil {
+		return nil, err
+	}
+	response := make([]byte, binary.BigEndian.Uint16(length[:]))
+	_, err = io.ReadFull(conn, response)
+	return response, err
+}
