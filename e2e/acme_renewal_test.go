@@ -201,11 +201,17 @@ func checkRevocationByKey(t *testing.T, s *acmeServer) {
 	certificate, order := owner.obtain(t, "key.revoke.test"), other.prepare(t, "same.revoke.test")
 	testutil.RequireNoError(t, other.Client.Finalize(t.Context(), other.Account, order, createCSR(certificate.Key, "same.revoke.test")))
 	sameKey := s.downloadCertificate(t, other, order.URL, "same.revoke.test")
+	holder := s.registerAccount(t, certificate.Key)
 
 	s.revoke(t, signer{key: certificate.Key}, certificate, reasonKeyCompromise).decode(t, http.StatusOK, nil)
 	s.waitUntilRevoked(t, certificate, reasonKeyCompromise)
 	s.waitUntilRevoked(t, sameKey, reasonKeyCompromise)
 	s.checkKeyIsBlocked(t, owner, certificate)
+	for index := range s.transports {
+		for _, url := range []string{s.directory.NewOrder, s.directory.KeyChange, s.directory.RevokeCert, holder.url} {
+			s.selectFrontend(index).post(t, holder.signer, url, "{}").checkProblem(t, 401, acme.Unauthorized, "compromised")
+		}
+	}
 }
 
 func (s *acmeServer) checkKeyIsBlocked(t *testing.T, owner *account, certificate *testcluster.Certificate) {

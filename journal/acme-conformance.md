@@ -83,6 +83,5 @@ public names is invalid without `blocked_keys_file`, and `mtca hash-keys` builds
 
 Blocklists, keys and CRLs in other encodings and line endings gave the same result, or an error that names the cause.
 
-Left as it is: the stub resolver trusts its resolver to finish a chain of aliases. A site that stalls every step can
-outlast the 45 s of a check, and its challenge then stays open instead of failing. Blocking a key does not stop an account
-that already has it.
+Three findings were fixed later, in [library-review.md](library-review.md): unfinished chains of aliases, a site that stalls
+every step, and accounts with a blocked key.

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"crypto/sha256"
 	"encoding/base64"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,7 @@ const (
 type account struct {
 	*shardapi.Account
 	key        *jws.Key
+	keyHash    [sha256.Size]byte // of PublicKeyInfo
 	url        string
 	thumbprint string // base64url, as in a key authorization
 }
@@ -80,7 +82,7 @@ func (f *Frontend) prepareAccount(stored *shardapi.Account) (*account, error) {
 		return nil, err
 	}
 	return &account{
-		Account: stored, key: key, url: f.urls.formatAccount(pathAccount, stored.ID),
+		Account: stored, key: key, keyHash: sha256.Sum256(stored.PublicKeyInfo), url: f.urls.formatAccount(pathAccount, stored.ID),
 		thumbprint: base64.RawURLEncoding.EncodeToString(stored.Thumbprint[:]),
 	}, nil
 }

@@ -39,6 +39,8 @@ func (f *Frontend) createAccount(e *exchange) error {
 			return err
 		case owner != nil && owner.Deactivated:
 			return newDeactivatedProblem()
+		case owner != nil && f.isKeyBlocked(owner.keyHash):
+			return newCompromisedKeyProblem()
 		case owner != nil:
 			return f.writeAccount(e, http.StatusOK, owner.Account)
 		case request.OnlyReturnExisting:
@@ -91,9 +93,13 @@ func (f *Frontend) checkAccountKey(key *jws.Key) error {
 		return acme.NewProblem(acme.BadPublicKey, "account key: %v", err)
 	}
 	if f.blockedKeys.contains(sha256.Sum256(key.PublicKeyInfo)) {
-		return acme.NewProblem(acme.BadPublicKey, "account key was reported as compromised")
+		return newCompromisedKeyProblem()
 	}
 	return nil
+}
+
+func newCompromisedKeyProblem() *acme.Problem {
+	return acme.NewProblem(acme.BadPublicKey, "account key was reported as compromised")
 }
 
 func checkContacts(contacts []string) error {

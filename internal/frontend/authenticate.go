@@ -59,6 +59,10 @@ func (f *Frontend) authenticate(e *exchange, message *jws.Message, allowed signe
 	if e.account != nil && e.account.Deactivated {
 		return newDeactivatedProblem()
 	}
+	if e.account != nil && f.isKeyBlocked(e.account.keyHash) {
+		return acme.NewProblem(acme.Unauthorized, "account key was reported as compromised; register an account with a new key").
+			WithStatus(http.StatusUnauthorized)
+	}
 	e.payload = message.Payload
 	return nil
 }

@@ -9,8 +9,8 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// blockedKeySet holds the hashes of compromised keys. It may lag, because it only provides a clear
-// error: the sequencer logs no entry with such a key.
+// blockedKeySet holds the hashes of compromised keys. It follows the sequencer with a short delay,
+// during which the sequencer itself refuses entries with such a key.
 type blockedKeySet struct {
 	hashes sync.Map // mtc.Hash -> struct{}
 	loaded atomic.Bool
@@ -21,6 +21,11 @@ func (s *blockedKeySet) add(hash mtc.Hash) { s.hashes.Store(hash, struct{}{}) }
 func (s *blockedKeySet) contains(hash mtc.Hash) bool {
 	_, found := s.hashes.Load(hash)
 	return found
+}
+
+// isKeyBlocked reports whether the key with hash was reported as compromised or is in the operator's list.
+func (f *Frontend) isKeyBlocked(hash mtc.Hash) bool {
+	return f.blockedKeys.contains(hash) || f.settings.Load().Policy.IsKeyBlocked(hash)
 }
 
 // followBlockedKeys copies the blocked keys from the readers until Close.

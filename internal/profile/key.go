@@ -31,11 +31,14 @@ func (p *Policy) CheckKey(publicKeyInfo []byte) error {
 			return errors.New("the SubjectPublicKeyInfo is not in its canonical encoding")
 		}
 	}
-	if p.blockedKeys[sha256.Sum256(publicKeyInfo)] {
+	if p.IsKeyBlocked(sha256.Sum256(publicKeyInfo)) {
 		return errors.New("the key is blocked because it is known to be compromised")
 	}
 	return nil
 }
+
+// IsKeyBlocked reports whether Config.BlockedKeysFile lists the hash of a SubjectPublicKeyInfo.
+func (p *Policy) IsKeyBlocked(hash [sha256.Size]byte) bool { return p.blockedKeys[hash] }
 
 func checkKeyStrength(key crypto.PublicKey) error {
 	switch key := key.(type) {
