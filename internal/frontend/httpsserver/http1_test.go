@@ -112,6 +112,8 @@ func TestAmbiguousFramingIsRefused(t *testing.T) {
 		chunkedHeader + "1;a\nb\r\nx\r\n0\r\n\r\n",
 		chunkedHeader + "1\r\nxyz0\r\n\r\n",
 		chunkedHeader + "10000000000000000\r\n\r\n",
+		chunkedHeader + "1\r\nx\n0\r\n\r\n",
+		chunkedHeader + "+0\r\n\r\n",
 		chunkedHeader + "0\r\n",
 	} {
 		client := server.dialHTTP1(t)
@@ -122,11 +124,9 @@ func TestAmbiguousFramingIsRefused(t *testing.T) {
 
 func TestChunkedBodyHasTheSameSizeLimit(t *testing.T) {
 	client := startServer(t, 10, echoRequest).dialHTTP1(t)
-	formatRequest := func(size int) string {
-		return fmt.Sprintf("%s%x\r\n%s\r\n0\r\n\r\n", chunkedHeader, size, strings.Repeat("x", size))
-	}
-	client.exchangeText(t, formatRequest(MaxBodySize), http.StatusOK, fmt.Sprint("POST /    127.0.0.1 ", MaxBodySize))
-	client.exchangeText(t, formatRequest(MaxBodySize+1), http.StatusRequestEntityTooLarge, "")
+	largest := fmt.Sprintf("%s1;a=b\r\nx\r\n%X\r\n%s\r\n", chunkedHeader, MaxBodySize-1, strings.Repeat("x", MaxBodySize-1))
+	client.exchangeText(t, largest+"0\r\nAccept: trailer\r\n\r\n", http.StatusOK, fmt.Sprint("POST /    127.0.0.1 ", MaxBodySize))
+	client.exchangeText(t, largest+"1\r\n", http.StatusRequestEntityTooLarge, "")
 }
 
 func TestAnnouncedBodyTakesNoMemoryBeforeItArrives(t *testing.T) {

@@ -3,10 +3,10 @@ package httpsserver
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
-	"io"
 	"net/http"
-	"net/http/httputil"
+	"strconv"
 	"sync"
 	"time"
 
@@ -18,11 +18,12 @@ type http1Parser struct {
 	reader *bufio.Reader
 	parsed fasthttp.Request
 	text   []byte
-	body   io.LimitedReader
 }
 
 // chunkedLength is fasthttp's ContentLength of a chunked body. That of a request without a body is negative too.
 const chunkedLength = -1
+
+var errChunkLine = errors.New("a chunk or its size does not end with CRLF")
 
 var parserPool = sync.Pool{New: func() any { return &http1Parser{reader: bufio.NewReaderSize(nil, MaxHeaderSize)} }}
 
@@ -67,30 +68,60 @@ func (c *http1Connection) parseRequest(parser *http1Parser) error {
 		}
 	}
 	parser.copyHeader(&c.request)
-	return parser.readBody(&c.request)
+	c.request.borrowBuffer()
+	if length := parser.parsed.Header.ContentLength(); length != chunkedLength {
+		return parser.appendBody(&c.request, length)
+	}
+	return parser.readChunks(&c.request)
 }
 
-// readBody grows request.Body as bytes arrive. fasthttp would allocate the announced length at once,
-// so that a header alone could hold MaxBodySize on every connection.
-func (p *http1Parser) readBody(request *Request) error {
-	length := p.parsed.Header.ContentLength()
-	if p.body = (io.LimitedReader{R: p.reader, N: int64(length)}); length == chunkedLength {
-		p.body = io.LimitedReader{R: httputil.NewChunkedReader(p.reader), N: MaxBodySize + 1}
-	}
-	request.borrowBuffer()
-	buffer := bytes.NewBuffer(request.Body)
-	_, err := buffer.ReadFrom(&p.body)
-	switch request.Body = buffer.Bytes(); {
-	case err != nil:
-		return err
-	case len(request.Body) > MaxBodySize:
-		return fasthttp.ErrBodyTooLarge
-	case len(request.Body) < length:
-		return io.ErrUnexpectedEOF
-	case length == chunkedLength:
-		return p.parsed.Header.ReadTrailer(p.reader)
+// appendBody grows request.Body as length more bytes arrive. fasthttp would allocate the announced
+// length at once, so that a header alone could hold MaxBodySize on every connection.
+func (p *http1Parser) appendBody(request *Request, length int) error {
+	for length > 0 {
+		if _, err := p.reader.Peek(1); err != nil {
+			return err
+		}
+		arrived, _ := p.reader.Peek(min(length, p.reader.Buffered()))
+		request.Body = append(request.Body, arrived...)
+		count, _ := p.reader.Discard(len(arrived))
+		length -= count
 	}
 	return nil
+}
+
+// readChunks implements RFC 9112, Section 7.1. net/http's reader would not refuse a large chunk before it has arrived.
+func (p *http1Parser) readChunks(request *Request) error {
+	for {
+		line, err := p.readChunkLine()
+		if err != nil {
+			return err
+		}
+		digits, _, _ := bytes.Cut(line, []byte(";"))
+		size, err := strconv.ParseUint(string(bytes.TrimRight(digits, " \t")), 16, 64)
+		switch {
+		case err != nil:
+			return err
+		case size == 0:
+			return p.parsed.Header.ReadTrailer(p.reader)
+		case size > uint64(MaxBodySize-len(request.Body)):
+			return fasthttp.ErrBodyTooLarge
+		}
+		if err := p.appendBody(request, int(size)); err != nil {
+			return err
+		}
+		if rest, err := p.readChunkLine(); err != nil || len(rest) > 0 {
+			return cmp.Or(err, errChunkLine)
+		}
+	}
+}
+
+func (p *http1Parser) readChunkLine() ([]byte, error) {
+	line, err := p.reader.ReadSlice('\n')
+	if line = bytes.TrimSuffix(line, []byte("\r\n")); err == nil && bytes.ContainsAny(line, "\r\n") {
+		err = errChunkLine
+	}
+	return line, err
 }
 
 func (c *http1Connection) selectErrorStatus(err error) int {
