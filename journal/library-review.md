@@ -71,3 +71,52 @@ Each was judged by compiling deliberate bugs into the product.
 | The pruning test without its random scrub | A damaged segment stops pruning | A failed scrub stops pruning, which the old test met only in its failing runs | `TestFailedScrubDoesNotHoldUpPruning` |
 | Scripts without faults need not follow the seed | An ignored seed | A scenario that loses its faults, which the old test detected | The two exempt scenarios are named |
 | `TestErrors` expects `ErrUnavailable` from a silent resolver | Either error in place of the other, together with `TestSilentResolverDiffersFromSilentDomain` | | None |
+
+# Review against the DNS, HTTP, TLS, IDNA and public suffix libraries
+
+A second model-labelled review, of `internal/{validation,profile}`, independent of their authors. Each fault has a test that failed
+before the fix. The tests in `dnssec_test.go` run Unbound 1.17.1 on loopback.
+
+Read: `dnsmessage` (the parser), `ipv4.ReadBatch` and `idna` of x/net v0.65.0; `http.ReadResponse` with `transfer.go`, the client
+handshake of `crypto/tls` and the subjectAltName parser of Go 1.27.3; `Find`, `Match` and `Decompose` of publicsuffix-go; Sections
+8.2 to 8.4 of RFC 8555 in the working group's source; Sections 3.2.2.4.19, 3.2.2.4.20 and 4.2.2 of the Baseline Requirements.
+Only quoted excerpts were at hand for RFC 2308 (2.2), 6891 (6.1.3), 7766 (6.2.4) and 8659 (4.2), and only early drafts for RFC 8657
+and 8737. RFC 1035, 4035, 6672, 8738 and 9110 were not read.
+
+| Assumption | Result |
+|---|---|
+| The resolver finishes a chain of aliases | **Wrong**: Unbound returns a CNAME from `local-data` alone, with NOERROR. That counted as "no CAA records" and permitted a forbidden issuance; a delegated `dns-01` failed. The CA now asks for the target. Failing instead would break resolvers that omit the SOA record from a denial. |
+| `Header.RCode` is the response code | **Only its lower 4 bits.** BADVERS was an empty answer, so CAA permitted issuance. The library's `ExtendedRCode` would not do: it ignores the upper bits for other EDNS versions. |
+| A message that parses up to its last answer is complete | **Wrong**: a referral that was cut after its question was an empty answer. All sections are now read. |
+| `ReadBatch` fails for a datagram above its buffer | **Wrong**: it cuts it, and the challenge became `invalid`. The query now moves to TCP. |
+| Any datagram shows that the resolver works | **Wrong**: Unbound refuses a client with a bare header, and the timeout was then the domain's fault. Only a matching response counts. |
+| One TCP attempt suffices | **Wrong**: a closed connection was not retried, and a stalled one was the domain's fault. |
+| `strings.ToLower` compares CAA tags | **Wrong**: it maps U+0130 to `i`, so an unknown critical tag passed for `iodef`, and another for `issue`. |
+| A response body is not compressed | **Not promised** without `Accept-Encoding`, and `ReadResponse` decodes nothing. The request now says `identity`. |
+| TXT and CAA data arrive unescaped; TXT strings are joined; DNAME and 201 TXT records over TCP work | Holds, with Unbound. |
+| `ReadResponse` handles chunks, a short body and conflicting lengths; the caller must skip 1xx and bound the header | Holds, and the caller does both. |
+| The TLS client rejects duplicate extensions and omits an IP address from SNI | Holds. |
+| The public suffix list has A-labels and one rule per name; `idna.Lookup` keeps the sharp s | Holds. |
+
+## Timeouts
+
+A job had 45 s, but a validation could follow a redirect at 30 s, spend 40 s on it and then wait 40 s for perspectives. The job's
+timeout is the CA's own failure, so such a challenge stayed open. Fitting both halves into 45 s would fail a common site: one with
+an unreachable IPv6 address and a redirect needs over 20 s. Instead `http-01` has 40 s in all, which count against the subscriber,
+a perspective has 50 s, so that its refusal arrives, and the job has no timeout of its own.
+
+`BenchmarkChecks`, three alternating runs on the busy shared machine, in us of CPU: `http-01` 249, 248 and 225 before, and 225, 241
+and 251 after; CAA 82, 88 and 94 before, and 87, 93 and 91 after.
+
+## Accounts with a blocked key
+
+Every request of such an account is refused, at the cost of two map lookups. Allowing a key change would let the owner recover, but
+would equally give the account to whoever else has the key.
+
+## Left as it is
+
+- `idna` looks for hyphens at bytes 3 and 4, not characters, so it refuses the valid label `xn----x-goa`. It accepts emoji.
+- `dnsmessage` refuses a name with a dot inside a label or with over 10 compression pointers. The lookup fails, which forbids issuance.
+- SERVFAIL and REFUSED are not repeated at a second resolver, and a stalled TCP connection is not replaced within its lookup.
+- Owner names in an answer are not compared with the chain of aliases; the resolver is trusted.
+- A failed validation is not retried, which Section 8.2 of RFC 8555 recommends.
