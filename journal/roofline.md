@@ -6,28 +6,32 @@ the busy state.
 
 ## Frontend
 
-The floor is what the protocol forces: signature checks and system calls. The shares are from a CPU profile of one
-frontend at 1,750 certificates/s (1,062 µs per certificate).
+The floor is what the protocol forces: signature checks and system calls. The shares are from the CPU profiles of two
+frontends at 2,250 certificates/s each (816 µs per certificate) on a busy machine. The first profile, before
+[the second pass](frontend-speed.md#second-pass), had 1,062 µs with a floor of 501.
 
 | Work | Count | Share | µs | Forced |
 |---|---|---|---|---|
-| Account signatures, with tables | 5 | 15% | 162 | yes; 6 units with `crypto/ecdsa`, CSR included |
-| CSR signature, new key | 1 | 7% | 76 | yes |
-| System calls: 5 requests and responses, a TCP connection, DNS batches | about 30 | 22% | 231 | yes |
-| TLS records | 10 | 3% | 32 | yes |
-| **Floor** | | **47%** | **501, or 4.5 units** | |
-| HTTP parsing, headers, deadlines | 5 | about 11% | 115 | no |
-| Allocation and collection | | about 8% | 85 | no |
-| JSON and JWS | 5 | about 6% | 65 | no |
-| Scheduler, channels, timers | | about 8% | 85 | no |
-| RPC, caches, policy, entry, metrics, the rest | | about 20% | 210 | no |
+| Account signatures, with tables | 5 | 15% | 123 | yes; 6 units with `crypto/ecdsa`, CSR included |
+| CSR signature, new key | 1 | 8% | 64 | yes |
+| System calls for subscribers' requests and responses | 15 | 10% | 82 | yes |
+| System calls for the validation's connection and DNS batches | about 13 | 14% | 116 | yes |
+| TLS records | 10 | 5% | 39 | yes |
+| **Floor** | | **52%** | **424** | |
+| ACME handlers: caches, policy, entry, metrics | | 12% | 94 | no |
+| Scheduler, channels, timers | | 10% | 84 | no |
+| Allocation and collection | 390 objects, 35 KB | 10% | 83 | no |
+| Validation and CAA, outside the kernel | | 5% | 38 | no |
+| JSON and JWS | 5 | 4% | 35 | no |
+| RPC | about 5 | 4% | 33 | no |
+| HTTP parsing, headers, deadlines | 5 | 3% | 20 | no |
 
 On loopback the system calls include the receiver's share of the kernel's TCP work.
 
-No function outside the floor has more than 4%. Building an entry takes 5 µs in a microbenchmark, where its data is in
-the cache, and 12 µs here. On a server a request's stack, TLS state and buffers were last touched 20 to 300 ms earlier,
-with thousands of requests in between. What is left looks like cache misses, spread evenly; that is inferred from
-the profile, not counted.
+The rest is spread over hundreds of functions. Building an entry takes 5 µs in a microbenchmark, where its data is in
+the cache, and 9 to 12 µs here. On a server a request's stack, TLS state and buffers were last touched 20 to 300 ms earlier,
+with thousands of requests in between, and a load that misses the cache takes about 190 ns. What is left looks like such
+misses, spread evenly; that is inferred from the profile, because the machine has no performance counters.
 
 Network: 3.3 KB in and 17.6 KB out to the subscriber, of which the certificate is 14 KB. At 50,000/s that is 7 Gbit/s,
 all from the frontends. Disk: none.
@@ -45,4 +49,4 @@ These roles work in batches, 4 to 50 a second. Their cost per certificate falls 
 mostly the cost of the batch: waking up, one fsync, a few TLS records. [storm.md](storm.md) has their bytes on the network
 and on disk.
 
-The whole floor is about 610 µs or 5.5 units, and the system is at about twice that.
+The whole floor is about 530 µs, and the system, at 1,100 µs, is at about twice that.
