@@ -19,8 +19,8 @@ const (
 // and with it the advice, and allocates from the lowest free address.
 func AdviseHeap() {
 	var system unix.Sysinfo_t
-	_ = unix.Sysinfo(&system) // It fails only for an invalid pointer.
+	_ = unix.Sysinfo(&system)                                                               // It fails only for an invalid pointer.
 	size := min(maxAdvisedBytes, uint64(system.Totalram)*uint64(system.Unit)/memoryDivisor) //nolint:unconvert // Totalram has 32 bits on some platforms.
-	_ = unix.Madvise(make([]byte, size), unix.MADV_HUGEPAGE) // It fails on a kernel without huge pages.
+	_ = unix.Madvise(make([]byte, size), unix.MADV_HUGEPAGE)                                // It fails on a kernel without huge pages.
 	debug.FreeOSMemory()
 }
