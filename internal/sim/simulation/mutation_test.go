@@ -40,7 +40,7 @@ func listMutations() []mutation {
 			"func(done func(error)) { done(nil) }(func(err error) {", ".", "TestSeeds", "I2 violated",
 		},
 		{
-			"missing mirror fsync", "mirror/addentries.go", "if err := store.Sync(); err != nil {", "if err := store.Err(); err != nil {",
+			"missing mirror fsync", "mirror/cosign.go", "if err := store.Sync(); err != nil {", "if err := store.Err(); err != nil {",
 			".", "TestSeeds", "I3 violated",
 		},
 		{"quorum of 2", "sequencer/policy.go", "count >= c.MirrorQuorum", "count >= 2", ".", "TestSeeds", "I4 violated"},
