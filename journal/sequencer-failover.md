@@ -31,7 +31,7 @@ was over 1 s before the kill, presumably for lack of CPU:
 | | Mean latency before the kill, s | Seconds from the kill until no entry is over 1 s old |
 |---|---|---|
 | BBR, MTU 60,000: before | 0.62, 0.73, 1.60* | 4.0, 4.4, 7.4* |
-| After | 0.47, 5.13*, 0.47 | 2.5, over 8*, 2.9 |
+| After | 0.47, 5.13*, 0.47 | 2.5, over 9*, 2.9 |
 | CUBIC, MTU 1,500: before | 0.78, 0.68, 5.14* | 4.8, over 9, over 9* |
 | After | 0.63, 0.62, 0.47 | 3.5, 3.4, 2.9 |
 

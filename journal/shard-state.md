@@ -61,10 +61,19 @@ All of it, on an idle 32-core machine, alternately, for the first 800,000 orders
 | Before | 39.6, 48.6, 46.3 | 187, 208, 201 |
 | After | 29.9, 31.3, 30.5 | 181, 189, 179 |
 
+A whole cluster with one new shard, at 14,000 certificates/s for 20 s on that machine, alternately. The later commit has other
+changes too, among them huge pages:
+
+| | Shard, µs per certificate | p99 |
+|---|---|---|
+| Before | 184, 173, 179 | arrivals dropped, 1.27 s with 0.7% dropped, 0.93 s |
+| After | 172, 155, 152 | 0.80, 0.71, 0.69 s |
+
 **Wrong guess.** I had estimated that a Bloom filter would save 2%. That counted the lookup, and not the compaction that the
 filter makes avoidable.
 
-**What is left.** The aim was half the CPU time. That holds only against a shard with millions of orders; a new one gains 10%.
+**What is left.** The aim was half the CPU time. A new shard gains about 10%. One with millions of orders should gain over 40%, which
+follows from the separate runs above and was not timed alternately.
 On the loop, applying takes 10 µs, the memtable 7 and replies 13, much of it cache misses. Each replica spends 10 to 17 µs on
 compaction, which still rewrites the time-ordered keys once. Not tried: writing a finished order as one key instead of three,
 which needs an applied index that lags behind memory.
