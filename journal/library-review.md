@@ -120,3 +120,26 @@ would equally give the account to whoever else has the key.
 - SERVFAIL and REFUSED are not repeated at a second resolver, and a stalled TCP connection is not replaced within its lookup.
 - Owner names in an answer are not compared with the chain of aliases; the resolver is trusted.
 - A failed validation is not retried, which Section 8.2 of RFC 8555 recommends.
+
+## minio-go, otter, klauspost/compress, net/http and the log specifications
+
+A model-labelled review of `internal/{tilestore,reader,logstore,monitor}` and `logclient`, independent of their authors. Read: minio-go
+v7.4.1 (`getObject`, `executeMethod`, `listObjectsV2`, `removeObject`, `httpRespToErrorResponse`, `DefaultTransport`), `gzhttp/transport.go`,
+fasthttp's `serveConn`, `Serve` and `acceptConn`, tlog-tiles, mtc-tlog, and Sections 6.4, 7.4 and 9.1 of the draft. Only the repair test was
+seen to fail before its fix; the other rows were found by reading.
+
+| Assumption | Result |
+|---|---|
+| `GetObject` with a range returns that range | **Wrong**: it also accepts status 200, and checks no `Content-Range`. The bytes failed their checksum, so every archived segment looked damaged, after its local file was gone. The range is checked, and an upload reads one back. |
+| A short object gives a short `Content-Length` | **Wrong** for a chunked response, which looked like a temporary error. `Content-Range` decides. |
+| minio keeps a connection for each of 32 concurrent reads | **Wrong**: it keeps 16. Now 64; no test. |
+| Listing is paged, and ends without an error when its context ends | Holds; `RemoveBefore` returns the context's error. |
+| A 404 means a missing object | Holds for S3. minio reports any 404 without XML in the same way, such as a proxy's; the cost is a needless repair. |
+| A source has the partial tiles of every size | **Wrong** (tlog-tiles, "Partial Tiles"). Repair asked for those of a segment's end. It now uses the source's checkpoint. |
+| The transport decodes gzip | **Wrong** for a caller's transport with `DisableCompression`, when a log uses gzip without negotiation. `logclient` decodes it, and lists `gzip, identity` as tlog-tiles asks. |
+| `gzhttp.Transport` passes `CloseIdleConnections` on | **Wrong**. It is no longer used. |
+| A request's timeout ends its TLS handshake | **Wrong**: net/http continues it for later requests. It has its own timeout; no test. |
+| No resource redirects (tlog-tiles, "APIs") | **Wrong**: `ServeMux` redirects `/1/tile` and unclean paths. The reader no longer uses it. |
+| A pruned resource is a permanent error | **Wrong** for landmark proofs, which gave 503 with `Retry-After`. Now 410. |
+| fasthttp keeps accepting after `EMFILE`, and survives a handler's panic | **Wrong**, both; `publichttp.Server` handles them. |
+| Clients balance requests over a log's prefix URLs (a SHOULD) | Not done: a `logclient.Client` has one URL. |

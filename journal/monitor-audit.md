@@ -30,3 +30,10 @@ average 100 to 110, so compare CPU times only.
 The guess was that decompression dominated. The faster decoder did halve it, from 3.3 s to 1.7 s, but the total hardly
 moved. The live heap is a few MiB, so the collector ran almost continuously, and its write barriers slowed the DER parser.
 `mtca monitor` sets the collector's target to 800% under a soft limit of 1 GiB.
+
+## Distant sources
+At 50,000 entries/s a monitor on 4 cores fell a million entries behind each mirror 80 ms away. It read twice as many bundles at once
+as it had cores, each with two requests in sequence: 8 × 256 entries in 160 ms, or 12,800/s. The number that is needed depends on
+the round trip and not on the cores, so the default is now 64, and a bundle's two requests are concurrent.
+
+MONITORTABLE

@@ -61,12 +61,12 @@ func sendRequest(address, requestLine string, fields ...string) net.Conn {
 	return connection
 }
 
-func fetchResponse(address, requestLine string, fields ...string) (*http.Response, string) {
+func fetchResponse(address, requestLine string, fields ...string) (status int, header http.Header, body string) {
 	connection := sendRequest(address, requestLine, fields...)
 	defer connection.Close()
 	response := testutil.Must(http.ReadResponse(bufio.NewReader(connection), &http.Request{Method: strings.Fields(requestLine)[0]}))
 	defer response.Body.Close()
-	return response, string(testutil.Must(io.ReadAll(response.Body)))
+	return response.StatusCode, response.Header, string(testutil.Must(io.ReadAll(response.Body)))
 }
 
 func echoRequest(request Request) Response {
@@ -98,12 +98,12 @@ func TestBothServersGiveTheSameResponses(t *testing.T) {
 			{"GET /busy", nil, 503, "busy\n", map[string]string{"Cache-Control": "no-store", "Retry-After": "1", "Vary": ""}},
 			{"DELETE /a", nil, 405, "the log is read with GET or HEAD\n", map[string]string{"Allow": "GET, HEAD"}},
 		} {
-			response, body := fetchResponse(address, test.requestLine, test.fields...)
-			if response.StatusCode != test.status || body != test.body {
-				t.Errorf("%s: status %d and body %q, expected %d and %q", test.requestLine, response.StatusCode, body, test.status, test.body)
+			status, header, body := fetchResponse(address, test.requestLine, test.fields...)
+			if status != test.status || body != test.body {
+				t.Errorf("%s: status %d and body %q, expected %d and %q", test.requestLine, status, body, test.status, test.body)
 			}
 			for name, expected := range test.header {
-				if value := response.Header.Get(name); value != expected {
+				if value := header.Get(name); value != expected {
 					t.Errorf("%s: %s is %q, expected %q", test.requestLine, name, value, expected)
 				}
 			}
@@ -144,8 +144,8 @@ func TestServerContinuesAfterBadRequests(t *testing.T) {
 		{"POST /a", fmt.Sprint("Content-Length: ", maxRequestSize+1), http.StatusBadRequest},
 		{"GET /a", "Accept: */*", http.StatusOK},
 	} {
-		if response, _ := fetchResponse(address, test.requestLine, test.field); response.StatusCode != test.status {
-			t.Errorf("%s with %.30q: status %d, expected %d", test.requestLine, test.field, response.StatusCode, test.status)
+		if status, _, _ := fetchResponse(address, test.requestLine, test.field); status != test.status {
+			t.Errorf("%s with %.30q: status %d, expected %d", test.requestLine, test.field, status, test.status)
 		}
 	}
 }

@@ -72,7 +72,7 @@ func TestPublicEndpoints(t *testing.T) {
 	)
 	for _, path := range []string{
 		"/1/tile/0/001", "/1/tile/0/001.p/2", "/2/checkpoint", "/2/landmarks", "/6/sealed-size", "/0/checkpoint", "/01/checkpoint",
-		"/checkpoint", "/crl/16.crl", "/crl/1", "/",
+		"/checkpoint", "/crl/16.crl", "/crl/1", "/", "/1", "/1/tile", "/1//checkpoint", "/x/revoked-ranges",
 	} {
 		checkResponses(t, reader, expectedResponse{path: path, status: 404})
 	}

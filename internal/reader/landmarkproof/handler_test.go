@@ -6,8 +6,23 @@ import (
 	"net/http/httptest"
 	"testing"
 
+	"heliotrope.example/mtca/internal/publichttp"
+	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/internal/tilestore/storetest"
 	"heliotrope.example/mtca/mtc"
 )
+
+func TestPrunedLandmarkIsGone(t *testing.T) {
+	store := storetest.Create(t, tilestore.Options{}, storetest.NewEntries(t, 2*mtc.TileWidth))
+	testutil.RequireNoError(t, store.Prune(t.Context(), mtc.TileWidth))
+	handler := NewHandler(store, func(number uint64) (uint64, bool) { return 100 * number, true })
+	for numberRange, expected := range map[string]int{"1-1": http.StatusGone, "3-4": http.StatusGone, "4-5": http.StatusOK} {
+		if status := handler(publichttp.Request{Path: PathPrefix + numberRange}).Status; status != expected {
+			t.Errorf("range %s has status %d, expected %d", numberRange, status, expected)
+		}
+	}
+}
 
 // FuzzHandler checks that exactly the canonical ranges of known landmarks are served, each with a valid proof.
 func FuzzHandler(f *testing.F) {
