@@ -36,4 +36,12 @@ At 50,000 entries/s a monitor on 4 cores fell a million entries behind each mirr
 as it had cores, each with two requests in sequence: 8 × 256 entries in 160 ms, or 12,800/s. The number that is needed depends on
 the round trip and not on the cores, so the default is now 64, and a bundle's two requests are concurrent.
 
-MONITORTABLE
+One reader behind a proxy that adds 80 ms to each round trip; the monitor on 4 cores; alternating runs at load average 20, start included:
+
+| Version | Entries audited | Entries/s |
+|---|---|---|
+| Before | 0.13 million | 11,456; 11,431; 11,608 |
+| After | 1.0 million | 135,138; 138,036; 140,460 |
+
+The two changes were measured only together. By the formula they give factors of 8 and 2; the rest goes to the upper tiles, for
+which all workers wait five times in each chunk.

@@ -45,8 +45,35 @@ when the indexes are limited to the newest million (1.1 to 1.2 times). Over 22.6
 cache misses. The target of 1.5 times is missed there: 1.5 to 2.7 on a starved machine, and 1.43 to 1.83 in four
 runs on a pinned core with raised priority. In a profile of the latter, the kernel's copy, page cache lookup, file table and
 inode take 22% of the time, and the three Go objects on the way to the descriptor 5%. Faster hashing or a cache of the right
-edge would shorten both proofs alike and so raise the ratio. No change was made.
+edge would shorten both proofs alike and so raise the ratio. That was a wrong guess for the right edge; see below.
 
 Not tried: `mmap` would skip that chain, but its pages count as resident memory, an I/O error becomes a signal, and the
 simulator's file system cannot provide it. Storing each leaf block's whole path would cut the read to 900 bytes and the
 hashes to 11, for 24 more bytes per entry; it would speed up the small log as much as the large one.
+
+## Closing the gap
+`perf` on a busy machine, in ns per proof on the large log beyond the small one:
+
+| Cause | ns | Change |
+|---|---|---|
+| Page cache tree and batch lookup | About 2,000 | None possible with `pread` |
+| File table and inode | About 1,200 | None: one file per segment is what pruning, archiving and repair need |
+| 14 more levels, each through two calls, with their cache misses in sequence | About 1,300 | One loop without calls |
+| Three Go objects between the slot and the descriptor | About 800 | The slot holds the descriptor |
+| 10 hashes of the right edge instead of 6 | About 700 | The hashes that the proofs of a peak share are cached |
+| The copy | About 600 | None: it would need another layout |
+| The access time check, on another line of the inode | About 500 | `O_NOATIME` |
+
+The guess had been that the bytes copied were the cause. They are a twelfth of it, so the layout stayed. The cache also saves the second
+read of a landmark proof. The four changes were measured only together, on an idle machine, alternating, in proofs per CPU second:
+
+| Version | 1 million | 10 billion, newest million | 10 billion, 250 million | Ratio |
+|---|---|---|---|---|
+| Before | 107,392; 107,272; 107,089 | 101,585; 103,320; 99,706 | 61,577; 67,031; 67,031 | 1.74; 1.60; 1.60 |
+| After | 128,927; 131,898; 124,860 | 128,335; 132,909; 142,891 | 92,218; 85,447; 108,880 | 1.40; 1.54; 1.15 |
+
+The size of the tree now costs nothing. One run is still above 1.5. At load average 78, where other processes evict the shared CPU cache,
+the ratios were 2.05, 1.70 and 1.54 (before: 2.00, 1.51, 1.88), with both sizes faster in each pair. What remains is in the kernel.
+
+`cat segments/* > /dev/null` took 1.5 s on this machine and left nearly nothing in the page cache, so the first "warm" runs were cold.
+The documented command now uses `cksum`.
