@@ -49,7 +49,7 @@ any bytes; the tiles decide.
 
 What remains is flat. The client spends 24% on the checkpoint's four ML-DSA signatures, 13% on the landmark proof and most
 of the rest in HTTP. The reader spends 33% in system calls, 12% on the landmark proof and 9% on consistency proofs.
-Sharing verified checkpoints between simulated clients would speed up only the simulator, and was not done.
+Sharing verified checkpoints between simulated clients speeds up only the simulator, and was done later.
 
 ## Two million clients
 The first attempt stopped at 351,567 clients, with 22% of the concurrent orders failing and a gap of 77 s in deliveries, at
@@ -57,4 +57,17 @@ a load average near 200. With CPU time of their own, the cluster issued all 39,9
 p99 of 0.43 s against 0.38 s under lighter read load. So the failures came from the starved machine and not from the readers.
 
 The rate of 3,500/s was too close to the simulator's limit of 3,800/s: it lagged by up to 21,808 clients, while builds and
-other jobs ran on the same machine, and p99 was 6.0 s. A short run at 2,000/s had 0.027 s. The long one was not repeated.
+other jobs ran on the same machine, and p99 was 6.0 s. A short run at 2,000/s had 0.027 s.
+
+## The second attempt at two million
+The reader got a [faster HTTP path](reader-http.md). A `logclient.Client` now remembers the last checkpoint that it verified, since
+its four signatures were 27% of the simulator's time. With it, 30,000 clients went from 44.7 s to 25.0 s of CPU, and from 5,547/s to
+9,417/s on 10 cores (one run each; the rest of the difference is the shared machine's variation).
+
+A run at 4,000/s, under half of that limit, still failed with a p99 of 12.9 s. It kept its schedule for 410 s; then the load average rose from 22 to
+42 and it fell 50,552 clients behind. The landmark interval had also stayed at 1 s, so the list grew to 710 lines. At 3,000/s, with
+raised scheduling priority and a fixed list, p99 was 0.028 s.
+
+The reader's figure depends on its batching: 5,597 refreshes per CPU second when saturated and with an idle CA, and 2,567 at 1,500/s each,
+where it also follows the sequencer, and the machine's load average reached 86. So the long run shows only 9% over the earlier 2,348,
+while the alternating runs in that entry show 1.5 to 3.9 times for each resource.

@@ -1,0 +1,33 @@
+# Landmark-relative downloads beside a storm
+
+## Problem
+With every subscriber fetching its small form, issuance had a p99 of 2.49 s at 50,000/s, and 4 of 30 generators ran out of file
+descriptors.
+
+## What the profile showed
+The guess was that the download is expensive. It is not: at 4,000 orders/s its handler was 1% of a frontend's time, and both readers
+together used 0.1 cores. The rest is what any ACME request costs: TLS, the signature check and one order read.
+
+The cause was the schedule. `Retry-After` added a jitter of up to half of the remaining wait, so a subscriber who asked just before a
+landmark returned just after it. At an order rate R and an interval of T seconds, the first second after a landmark brings about
+2R × ln(T/2) downloads: 5R at 30 s, and 12R for a storm of 800 s that ends at an hourly landmark. Each one needs a connection, and so a handshake.
+
+## Options
+| Option | Verdict |
+|---|---|
+| Jitter of half the interval for all | Bounds the rate at 2R, but delays the only subscriber of an idle CA by up to 30 minutes. |
+| **Jitter of 10 ms per waiting entry, up to half the interval or 30 minutes** | The same bound in a storm, and no delay for few entries. |
+| Admit downloads through the gate, like new orders | They would displace orders one for one. |
+| **202 for 10 to 20 s while new work waits at the gate** | The draft's clients retry a 202, and may give up after a 503. It costs a signature check and no call. |
+| Answer the first 202 without the shard, from a serial number in the URL | Not built: it saves one order read, and needs another ownership check. |
+
+## Result
+3,500 orders/s, a landmark every 16 s, 10 cores of a busy machine, alternating. Both changes were measured together.
+
+| Version | Issued within 10 s | p99 of issuance | p50 of the small form's delay |
+|---|---|---|---|
+| Before | 5.4%; 11.3%; 100% | Infinite; infinite; 1.08 s | 7.2; 8.9; 10.1 s |
+| After | 100%; 100%; 100% | 1.15; 1.52; 0.52 s | 13.1; 13.3; 12.1 s |
+
+In the two failed runs the generator ran out of file descriptors, as in the large cluster, and so could not answer
+challenges. At 4,000/s with too few cores, 60.4% were issued before and 90.9% after. The price is a later small form.
