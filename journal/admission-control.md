@@ -168,3 +168,18 @@ Afterwards, with capacities of 1,040 to 1,700/s measured just before each run:
 With the frontend's own HTTP/1.1 loop a refusal costs about 38 µs: 14 for `write`, which on loopback includes the receiver's
 kernel work, 7 for `read`, 4 for TLS, 6 for parsing and 4 for scheduling. Four of them are a sixth of the 950 µs that one more
 order costs, so about 83% is the limit over HTTP/1.1 on loopback, and every gain in the cost of an order lowers it.
+
+## A step from idle on a large machine
+
+On 32 cores, a step to 10,000/s (two thirds of the capacity) lost 10,000 to 29,000 orders in its first 4 s, with a third of the
+machine idle. A trace showed most ticks on time and the tokens used up, while pauses of 100 to 280 ms kept the mean delay above the
+target. The gate also hid its queue from the [thread governor](parallelism.md), which needed 4 s to go from 2 threads to 32.
+
+| Change | Orders missed of 70,000 |
+|---|---|
+| None | 11,240; 9,961 |
+| A punctual tick that used its tokens adds 5%, whatever the mean | 22,048; 18,484 |
+| Also, the governor counts the wait at the gate | 8,006; 0 |
+
+Other jobs ran during the first two rows. At 8,000/s the gate from before the collapse was fixed missed 24,909 of 56,000, and the
+last row none. What remains is the first use of about 4 GB of memory in a virtual machine, and 7,000 handshakes in one second.

@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -142,6 +143,9 @@ func New(config Config, settings Settings) (*Frontend, error) {
 func (f *Frontend) AdmitHandshake(address netip.Addr) bool {
 	return f.gate.AdmitHandshake(quota.FormatAddress(address))
 }
+
+// EstimateCPUDelay returns how long new work waits for admission because the CPU is busy.
+func (f *Frontend) EstimateCPUDelay() time.Duration { return f.gate.EstimateCPUDelay() }
 
 // Reload applies settings to later requests.
 func (f *Frontend) Reload(settings Settings) error {

@@ -58,6 +58,7 @@ func (n *node) newFrontendRole(server *frontend.Frontend, public *httpsserver.Se
 			}
 			return getValidatorStatus(validator)
 		},
+		estimateCPUDelay: server.EstimateCPUDelay,
 		drain: func(ctx context.Context) {
 			if err := public.Shutdown(ctx); err != nil {
 				n.logger.Warn("requests were still in progress at shutdown", "error", err)

@@ -142,11 +142,7 @@ func (n *node) run(ctx context.Context, hangups <-chan os.Signal) error {
 	// This follows the role's start, because libraries size their tables by GOMAXPROCS.
 	// As for the runtime, an explicit value is fixed. It trades CPU time for latency (journal/storm.md).
 	if os.Getenv("GOMAXPROCS") == "" {
-		workload := parallelism.Requests
-		if n.config.Role == config.RoleSequencer || n.config.Role == config.RoleMirror {
-			workload = parallelism.Pipeline
-		}
-		go parallelism.Run(ctx, workload, n.probe.WaitForCPU)
+		go n.governThreads(ctx, started)
 	}
 	n.logger.Info("node started", "role", n.config.Role, "version", telemetry.GetVersion(),
 		"status_url", n.config.GetStatusBaseURL()+"/status")

@@ -3,9 +3,11 @@ package node
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/parallelism"
 )
 
 // role connects a running role to its process. getStatus and close are required. No function is called on the event
@@ -13,6 +15,8 @@ import (
 type role struct {
 	// getStatus must not wait for the disk, the network or the event loop.
 	getStatus func() nodeapi.RoleStatus
+	// estimateCPUDelay returns the wait in the role's own queue for the CPU, which the scheduler does not see.
+	estimateCPUDelay func() time.Duration
 	// drain hands over leadership and finishes accepted requests, until ctx is done. Peers can still call the node.
 	drain func(ctx context.Context)
 	// close releases the role's resources. No more calls of peers arrive.
@@ -41,4 +45,20 @@ func (n *node) startRole() (*role, error) {
 	default:
 		return nil, fmt.Errorf("role %q is not supported", n.config.Role)
 	}
+}
+
+// governThreads adapts GOMAXPROCS to the load of started until ctx ends.
+func (n *node) governThreads(ctx context.Context, started *role) {
+	workload := parallelism.Requests
+	if n.config.Role == config.RoleSequencer || n.config.Role == config.RoleMirror {
+		workload = parallelism.Pipeline
+	}
+	parallelism.Run(ctx, workload, func() time.Duration {
+		startTime := time.Now()
+		n.probe.WaitForCPU()
+		if started.estimateCPUDelay == nil {
+			return time.Since(startTime)
+		}
+		return time.Since(startTime) + started.estimateCPUDelay()
+	})
 }

@@ -90,10 +90,10 @@ func (g *governor) addSample(elapsed, cpuTime, delay time.Duration) int {
 	return g.limit
 }
 
-// Run adjusts GOMAXPROCS, never above its default, until ctx ends. waitForCPU blocks for as
-// long as a request that arrives now would wait to be read. Unlike CPU time, that also shows a
+// Run adjusts GOMAXPROCS, never above its default, until ctx ends. measureDelay returns how
+// long a request that arrives now would wait for the CPU. Unlike CPU time, that also shows a
 // lack of threads on a machine whose cores other processes use too.
-func Run(ctx context.Context, workload Workload, waitForCPU func()) {
+func Run(ctx context.Context, workload Workload, measureDelay func() time.Duration) {
 	maxLimit := runtime.GOMAXPROCS(0)
 	defer runtime.SetDefaultGOMAXPROCS()
 	g := governor{workload: workload, limit: maxLimit, maxLimit: maxLimit}
@@ -103,8 +103,7 @@ func Run(ctx context.Context, workload Workload, waitForCPU func()) {
 		now, cpuTime := time.Now(), ReadCPUTime()
 		var delay time.Duration
 		if interval = idleSampleInterval; (cpuTime - lastCPUTime).Seconds() > idleUsage*now.Sub(lastTime).Seconds() {
-			waitForCPU()
-			interval, delay = sampleInterval, time.Since(now)
+			interval, delay = sampleInterval, measureDelay()
 		}
 		previous := g.limit
 		if g.addSample(now.Sub(lastTime), cpuTime-lastCPUTime, delay) > previous || g.limit == g.maxLimit {

@@ -263,3 +263,20 @@ func TestPoolWaitsForAReleasedSlotUntilTheTimeout(t *testing.T) {
 		}
 	})
 }
+
+// A pause, such as a collection, must not limit the admissions while the CPU is idle again.
+func TestPunctualTicksRaiseTheBudgetDespiteAPause(t *testing.T) {
+	gate := newGate(32)
+	demand := waiters{clientCount: 1, length: maxQueueLength}
+	runTicks(gate, 1, 300*time.Millisecond, demand, waiters{})
+	if expected := time.Duration(float64(gate.requests.length) / gate.cpu.size * float64(tickInterval)); expected < time.Second || gate.EstimateCPUDelay() != expected {
+		t.Errorf("EstimateCPUDelay = %v, expected %v and at least 1s", gate.EstimateCPUDelay(), expected)
+	}
+	runTicks(gate, 20, 0, demand, waiters{})
+	if gate.cpu.meanDelay < targetDelay || gate.cpu.size < 2*initialCPUBudget {
+		t.Errorf("the budget is %.0f at a mean delay of %v, expected at least %d and %v", gate.cpu.size, gate.cpu.meanDelay, 2*initialCPUBudget, targetDelay)
+	}
+	if runTicks(gate, 1, 0, waiters{}, waiters{}); gate.EstimateCPUDelay() != 0 {
+		t.Errorf("EstimateCPUDelay = %v without waiters, expected 0", gate.EstimateCPUDelay())
+	}
+}

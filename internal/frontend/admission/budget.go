@@ -16,13 +16,13 @@ const (
 	targetDelay = 40 * time.Millisecond
 	// smoothingTime spans a certification round, whose certificates all need the CPU at once.
 	smoothingTime = 250 * time.Millisecond
-	// In one adjustmentTime the CPU budget changes by the ratio of targetDelay to the mean delay, and
-	// grows by at most maxGrowthFactor.
-	adjustmentTime  = time.Second
-	maxGrowthFactor = 64
+	// In one adjustmentTime the CPU budget changes by the ratio of targetDelay to the mean delay.
+	adjustmentTime = time.Second
+	// A tick that is late by less than idleDelay shows an idle CPU, whatever a pause has added to the mean.
+	idleDelay = 4 * time.Millisecond
 
-	// The factors by which the backend budget changes in one tick.
-	backendDecreaseFactor, backendIncreaseFactor = 0.85, 1.05
+	// The factors by which a budget changes in one tick.
+	congestionFactor, growthFactor = 0.85, 1.05
 )
 
 // budget is a number of admissions per tick.
@@ -54,9 +54,12 @@ type cpuBudget struct {
 func (b *cpuBudget) renew(delay time.Duration, minSize int) {
 	elapsed := (tickInterval + delay).Seconds()
 	b.meanDelay += time.Duration(float64(delay-b.meanDelay) * elapsed / (smoothingTime.Seconds() + elapsed))
-	size, ratio := b.size, min(float64(targetDelay)/float64(max(b.meanDelay, 1)), maxGrowthFactor)
-	if ratio < 1 || b.tokens <= 0 {
-		size *= math.Pow(ratio, min(elapsed/adjustmentTime.Seconds(), 1))
+	size, factor := b.size, math.Pow(float64(targetDelay)/float64(max(b.meanDelay, idleDelay)), min(elapsed/adjustmentTime.Seconds(), 1))
+	switch {
+	case b.tokens <= 0 && delay < idleDelay:
+		size = size*growthFactor + 1
+	case b.tokens <= 0 || factor < 1:
+		size *= factor
 	}
 	b.refill(max(size, float64(minSize)))
 }
@@ -72,9 +75,9 @@ func (b *backendBudget) renew() {
 	switch {
 	case b.congested:
 		// A size far above the demand would take many ticks to have an effect.
-		size = min(size*backendDecreaseFactor, 2*(size-float64(b.tokens)))
+		size = min(size*congestionFactor, 2*(size-float64(b.tokens)))
 	case b.isHalfUsed():
-		size = size*backendIncreaseFactor + 1
+		size = size*growthFactor + 1
 	}
 	b.congested = false
 	b.refill(size)

@@ -148,6 +148,16 @@ func (g *Gate) IsOverloaded() bool {
 	return g.requests.length+g.handshakes.length > 0
 }
 
+// EstimateCPUDelay returns how long the CPU budget needs to admit all waiters, or 0 if it has tokens left.
+func (g *Gate) EstimateCPUDelay() time.Duration {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.cpu.tokens > 0 {
+		return 0
+	}
+	return time.Duration(float64(g.requests.length+g.handshakes.length) / g.cpu.size * float64(tickInterval))
+}
+
 // Run grants new budgets at each tick until ctx ends, and sleeps while the last ones are hardly used.
 // waitForCPU blocks for as long as a request that arrives now would wait to be read.
 func (g *Gate) Run(ctx context.Context, waitForCPU func()) {
