@@ -18,10 +18,9 @@ import (
 
 const (
 	// maxRequestSize bounds a request's header, and separately its body, which no Handler reads.
-	maxRequestSize   = 16 << 10
-	readTimeout      = 10 * time.Second
-	idleTimeout      = 2 * time.Minute
-	acceptRetryDelay = 20 * time.Millisecond
+	maxRequestSize = 16 << 10
+	readTimeout    = 10 * time.Second
+	idleTimeout    = 2 * time.Minute
 )
 
 // Server serves a Handler over HTTP/1.1 without TLS.
@@ -52,7 +51,9 @@ func NewServer(listener *connectionlimit.Listener, handler Handler, logger *slog
 }
 
 // Serve accepts connections until Shutdown.
-func (s *Server) Serve() error { return s.inner.Serve(retryingListener{s.listener, s.logger}) }
+func (s *Server) Serve() error {
+	return s.inner.Serve(connectionlimit.RetryingListener{Listener: s.listener, Logger: s.logger})
+}
 
 // Shutdown stops accepting connections, waits for the requests in progress until ctx ends, and
 // closes all connections.
@@ -102,21 +103,4 @@ type bodyStream struct {
 func (b *bodyStream) Close() error {
 	b.response.releaseBody()
 	return nil
-}
-
-// retryingListener hides errors such as EMFILE, after which fasthttp would stop serving.
-type retryingListener struct {
-	net.Listener
-	logger *slog.Logger
-}
-
-func (l retryingListener) Accept() (net.Conn, error) {
-	for {
-		connection, err := l.Listener.Accept()
-		if err == nil || errors.Is(err, net.ErrClosed) {
-			return connection, err
-		}
-		l.logger.Warn("accepting a connection failed", "error", err)
-		time.Sleep(acceptRetryDelay)
-	}
 }

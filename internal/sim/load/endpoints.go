@@ -61,7 +61,7 @@ func TimeEndpoints(ctx context.Context, target Target, workload EndpointWorkload
 	}
 	config := &Config{Target: target, Workload: Workload{
 		Seed: workload.Seed, Instance: workload.Instance, Accounts: workload.Accounts, AccountKeys: workload.AccountKeys,
-		LandmarkFraction: 1, RequestTimeout: sampleRequestTimeout,
+		LandmarkFraction: 1, RequestTimeout: sampleRequestTimeout, MaxInFlight: workload.Samples,
 	}}
 	timer := &endpointTimer{accounts: &accountSet{config: config, keys: testkey.NewFactory()}, fetchEvidence: fetchEvidence, selectedURLs: map[string]bool{}}
 	var err error

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/netip"
 	"runtime"
@@ -14,6 +15,7 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/connectionlimit"
 	"heliotrope.example/mtca/internal/testdns"
 )
 
@@ -61,7 +63,9 @@ func startResponder(target *Target, accounts *accountSet) (*responder, error) {
 		GetOnly:          true,
 		DisableKeepalive: true,
 	}
-	go func() { r.served <- server.Serve(listener) }()
+	go func() {
+		r.served <- server.Serve(connectionlimit.RetryingListener{Listener: listener, Logger: slog.Default()})
+	}()
 	return r, nil
 }
 

@@ -165,12 +165,14 @@ func raiseMaximum(maximum *atomic.Int64, value int64) {
 	}
 }
 
-// subscriberPool keeps idle subscribers with their connections and nonces. It never holds more than
-// were in use at once.
+// subscriberPool keeps idle subscribers with their connections and nonces. It never holds more for a
+// frontend than were in use there at once.
 type subscriberPool struct {
 	frontends []*frontend
 	traffic   traffic
 	directory *acme.Directory // set before the first order
+	// maxInFlight bounds the subscribers of all frontends together, unless none is idle.
+	maxInFlight int
 
 	mutex sync.Mutex
 }
@@ -193,7 +195,7 @@ func newSubscriberPool(config *Config) (*subscriberPool, error) {
 	if len(addresses) == 0 {
 		addresses = []string{fasthttp.AddMissingPort(directory.Host, tlsConfig != nil)}
 	}
-	pool := &subscriberPool{}
+	pool := &subscriberPool{maxInFlight: config.MaxInFlight}
 	slots := newHandshakeSlots()
 	for _, address := range addresses {
 		frontend := &frontend{address: address, tlsConfig: tlsConfig, handshakeSlots: slots, requestTimeout: config.RequestTimeout, traffic: &pool.traffic}
@@ -212,15 +214,20 @@ func newSubscriberPool(config *Config) (*subscriberPool, error) {
 
 // acquireSubscriber returns a subscriber, which the caller passes to releaseSubscriber.
 func (p *subscriberPool) acquireSubscriber(clientType ClientType, retry bool) *subscriber {
-	var s *subscriber
+	var s, evicted *subscriber
 	p.mutex.Lock()
 	primaryIndex := p.selectPrimary()
 	primary := p.frontends[primaryIndex]
 	primary.activeCount++
 	if idle := primary.idle[clientType]; len(idle) > 0 {
 		s, primary.idle[clientType] = idle[len(idle)-1], idle[:len(idle)-1]
+	} else {
+		evicted = p.evictSubscriber()
 	}
 	p.mutex.Unlock()
+	if evicted != nil {
+		evicted.http1.Close()
+	}
 	if s == nil {
 		s = p.newSubscriber(clientType, primaryIndex)
 	} else {
@@ -228,6 +235,25 @@ func (p *subscriberPool) acquireSubscriber(clientType ClientType, retry bool) *s
 	}
 	s.Retry, s.Directory = retry, p.directory
 	return s
+}
+
+// evictSubscriber removes and returns an idle HTTP/1.1 subscriber if the pool exceeds maxInFlight.
+// Frontends peak at different times, so their idle connections could otherwise take the file
+// descriptors that the responder needs. The caller holds the mutex.
+func (p *subscriberPool) evictSubscriber() *subscriber {
+	subscriberCount, mostIdle := 0, p.frontends[0]
+	for _, frontend := range p.frontends {
+		subscriberCount += frontend.activeCount + len(frontend.idle[ClientHTTP1])
+		if len(frontend.idle[ClientHTTP1]) > len(mostIdle.idle[ClientHTTP1]) {
+			mostIdle = frontend
+		}
+	}
+	idle := mostIdle.idle[ClientHTTP1]
+	if subscriberCount <= p.maxInFlight || len(idle) == 0 {
+		return nil
+	}
+	mostIdle.idle[ClientHTTP1] = idle[1:]
+	return idle[0]
 }
 
 // selectPrimary returns the index of the less busy of two random frontends, as a load balancer's
