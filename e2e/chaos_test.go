@@ -58,13 +58,13 @@ func TestMixedLoad(t *testing.T) {
 	}
 }
 
-func runScenario(t *testing.T, name string, flags ...string) {
-	var result chaos.Result
+func runScenario(t *testing.T, name string, flags ...string) (result chaos.Result) {
 	runSimulator(t, &result, append([]string{"chaos", "--scenario", name, "--short", "--correctness-only"}, flags...)...)
 	if len(result.Faults) == 0 && result.Capacity == 0 || len(result.Verdicts) == 0 || len(result.Promises) == 0 {
 		t.Errorf("the run has %d faults, a measured capacity of %.0f, %d verdicts and %d promises",
 			len(result.Faults), result.Capacity, len(result.Verdicts), len(result.Promises))
 	}
+	return result
 }
 
 // listScenarios returns the names of the scenarios that overload the cluster, or of the others.
@@ -94,7 +94,12 @@ func TestOverloadScenarios(t *testing.T) {
 				t.Parallel()
 				cpu = cpus[index*coresPerTest]
 			}
-			runScenario(t, name, "--server-cpus", cpu, "--max-in-flight=4000")
+			// Without a refusal, the generator's own bound would have kept the overload from the server.
+			report := runScenario(t, name, "--server-cpus", cpu, "--max-in-flight=4000").Load
+			refusedCount := report.Orders.Outcomes[load.OutcomeRefused] + report.Flood.Outcomes[load.OutcomeRefused]
+			if refusedCount == 0 || report.Traffic.MissingRetryAfter > 0 {
+				t.Errorf("%d orders were refused, expected some, and %d without Retry-After", refusedCount, report.Traffic.MissingRetryAfter)
+			}
 		})
 	}
 }
