@@ -53,6 +53,9 @@ func (c *chaosCommand) Run(ctx context.Context) error {
 		if !(c.CapacityFraction > 0 && c.CapacityFraction <= maxCapacityFraction) {
 			return fmt.Errorf("--capacity-fraction is %v, expected more than 0 and at most %d", c.CapacityFraction, maxCapacityFraction)
 		}
+		if scenario.Demand != nil {
+			return fmt.Errorf("--capacity-fraction cannot be used with the scenario %s, which sets its own load", c.Scenario)
+		}
 		scenario.SetDemand(chaos.Demand{Ordinary: c.CapacityFraction}, c.Short)
 	}
 	if c.PrintScript {
