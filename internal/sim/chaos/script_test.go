@@ -2,6 +2,8 @@ package chaos
 
 import (
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -10,6 +12,7 @@ import (
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/devcluster"
 	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 func FuzzParseScript(f *testing.F) {
@@ -23,6 +26,18 @@ func FuzzParseScript(f *testing.F) {
 			t.Errorf("%q parses as %v, and that as %v with error %v", text, script, again, err)
 		}
 	})
+}
+
+func TestShippedScriptsParse(t *testing.T) {
+	paths := testutil.Must(filepath.Glob("../../../scripts/faults/*.txt"))
+	if len(paths) == 0 {
+		t.Fatal("scripts/faults has no scripts")
+	}
+	for _, path := range paths {
+		if script, err := ParseScript(string(testutil.Must(os.ReadFile(path)))); err != nil || len(script) == 0 {
+			t.Errorf("%s: %d steps, error %v", path, len(script), err)
+		}
+	}
 }
 
 func TestParseScriptNamesLineAndCause(t *testing.T) {
