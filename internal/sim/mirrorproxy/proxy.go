@@ -32,21 +32,28 @@ type Proxy struct {
 	mirrorName string
 	writer     *history.Writer
 	forwarder  httputil.ReverseProxy
-	server     http.Server
-	handlers   sync.RWMutex // read-locked by each request, so that Close can wait for the records
+	// uploads has the connection for add-entries. As at the CA, a shared pool would move each upload to
+	// a connection whose TCP window is still small (journal/storm.md).
+	uploads  *http.Transport
+	server   http.Server
+	handlers sync.RWMutex // read-locked by each request, so that Close can wait for the records
 }
 
 // Start serves on listener and forwards to the mirror at target.
 func Start(listener net.Listener, mirrorName string, target *url.URL, writer *history.Writer) *Proxy {
-	p := &Proxy{mirrorName: mirrorName, writer: writer, forwarder: httputil.ReverseProxy{
+	p := &Proxy{mirrorName: mirrorName, writer: writer, uploads: newConnectionPool(), forwarder: httputil.ReverseProxy{
 		Rewrite:      func(outbound *httputil.ProxyRequest) { outbound.SetURL(target) },
-		Transport:    &http.Transport{DisableCompression: true, MaxIdleConnsPerHost: 16, IdleConnTimeout: 10 * time.Second},
+		Transport:    newConnectionPool(),
 		ErrorLog:     log.New(io.Discard, "", 0),
 		ErrorHandler: func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) },
 	}}
 	p.server = http.Server{Handler: http.HandlerFunc(p.forwardRequest), ReadHeaderTimeout: time.Minute}
 	go p.server.Serve(listener) //nolint:errcheck // It returns when Close is called.
 	return p
+}
+
+func newConnectionPool() *http.Transport {
+	return &http.Transport{DisableCompression: true, MaxIdleConnsPerHost: 16, IdleConnTimeout: 10 * time.Second}
 }
 
 // Close drops all connections and returns when their requests are recorded.
@@ -63,6 +70,9 @@ func (p *Proxy) forwardRequest(responseWriter http.ResponseWriter, request *http
 	forwarder := p.forwarder
 	if request.Method == http.MethodPost {
 		exchange := &history.MirrorExchange{Mirror: p.mirrorName, Endpoint: path.Base(request.URL.Path), Call: history.Call{Start: p.writer.Now()}}
+		if exchange.Endpoint == "add-entries" {
+			forwarder.Transport = p.uploads
+		}
 		if captureRequest(request, exchange) != nil {
 			panic(http.ErrAbortHandler) // The mirror gets no part of a request that has no record.
 		}
