@@ -100,6 +100,7 @@ type Frontend struct {
 	gate        *admission.Gate
 	// requestSlots and jobSlots are shared fairly between accounts.
 	requestSlots, jobSlots *admission.Pool
+	landmarkDownloadCount  atomic.Int32
 	// jobs holds the validations and finalizations in progress, which outlive their requests.
 	jobs jobSet
 

@@ -13,11 +13,15 @@ import (
 // A postponed request costs a signature check, so it must not return soon.
 const overloadDelaySeconds = 10
 
+// maxLandmarkDownloads bounds the downloads in progress, and so the queue that they can form at a shard or reader.
+const maxLandmarkDownloads = 512
+
 // serveLandmarkCertificate returns the landmark-relative certificate, or 202 before its landmark
 // exists. The download must not delay standalone certificates (draft-ietf-plants-merkle-tree-certs-09,
 // Section 9.1), so an overloaded frontend also answers 202, and calls no shard or reader.
 func (f *Frontend) serveLandmarkCertificate(e *exchange) error {
-	if f.gate.IsOverloaded() {
+	defer f.landmarkDownloadCount.Add(-1)
+	if f.landmarkDownloadCount.Add(1) > maxLandmarkDownloads || f.gate.IsOverloaded() {
 		e.postponeDownload(overloadDelaySeconds, overloadDelaySeconds)
 		return nil
 	}

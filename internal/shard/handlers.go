@@ -114,7 +114,7 @@ func (s *Shard) registerHandlers(mux *rpc.Mux) {
 		}
 		createOrder(request, reply)
 	})
-	registerHandler(s, mux, shardapi.GetOrder, synchronizeRead[shardapi.OrderRequest](s), s.respondWithOrder)
+	registerHandler(s, mux, shardapi.GetOrder, synchronizeRead[shardapi.OrderRequest](s), s.respondToOrderRead)
 	registerHandler(s, mux, shardapi.GetAuthorization, synchronizeRead[shardapi.AuthorizationID](s), respondWith(s.readAuthorization))
 	registerHandler(s, mux, shardapi.RecordValidation, synchronizeWrite[*shardapi.ValidationRequest](s, commandRecordValidation),
 		respondWith(func(request *shardapi.ValidationRequest) (*shardapi.AuthorizationReply, error) {

@@ -61,11 +61,25 @@ func (c *orderCache) insert(stored *storedOrder) {
 	c.queue = append(c.queue, stored.order.ID)
 }
 
+// covers reports whether get needs no database read for id.
+func (c *orderCache) covers(id shardapi.OrderID) bool {
+	return c.orders[id] != nil || bytes.Compare(id[:], c.highestUncached[:]) > 0
+}
+
 // get returns the order with id, or nil.
 func (c *orderCache) get(reader pebble.Reader, id shardapi.OrderID) (*storedOrder, error) {
-	if stored := c.orders[id]; stored != nil || bytes.Compare(id[:], c.highestUncached[:]) > 0 {
+	if stored := c.orders[id]; stored != nil || c.covers(id) {
 		return stored, nil
 	}
+	stored, err := readOrder(reader, id)
+	if stored != nil {
+		c.insert(stored)
+	}
+	return stored, err
+}
+
+// readOrder returns the order with id from the database, or nil.
+func readOrder(reader pebble.Reader, id shardapi.OrderID) (*storedOrder, error) {
 	var stored storedOrder
 	err := scanRange(reader, makeOrderKey(id, partOrder), makeOrderKey(id, 0xff), func(key, value []byte) (bool, error) {
 		return true, stored.decodePart(key[orderKeySize-1:], value)
@@ -76,7 +90,6 @@ func (c *orderCache) get(reader pebble.Reader, id shardapi.OrderID) (*storedOrde
 	if stored.validations == nil {
 		return nil, nil
 	}
-	c.insert(&stored)
 	return &stored, nil
 }
 

@@ -42,9 +42,8 @@ type Shard struct {
 	keyHashWaiters *longpoll.Queue
 	// queueDelay is how long the latest request waited for the loop.
 	queueDelay time.Duration
-	// accountReads wait for the next call of readAccounts, which is due while readingAccounts is set.
-	accountReads    []accountRead
-	readingAccounts bool
+	// Downloads have their own queue, so that they delay no account read.
+	accountReads, downloadReads readQueue
 	// queuedCount is the number of requests that wait for the loop or for an account read.
 	queuedCount atomic.Int64
 	command     []byte // the buffer in which propose encodes

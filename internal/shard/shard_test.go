@@ -195,6 +195,40 @@ func TestOrderGetsOneLeafAcrossRetriesAndPowerLoss(t *testing.T) {
 	}
 }
 
+func TestUncachedDownloadEqualsTheCachedOne(t *testing.T) {
+	f := newFixture(t)
+	var cached []*shardapi.OrderReply
+	for _, name := range []string{"a.test", "b.test"} {
+		order := f.createReadyOrder(name)
+		f.finalize(order, name)
+		call(f, shardapi.GetOrder, &shardapi.OrderRequest{ID: order.ID, WaitMilliseconds: 2000})
+		cached = append(cached, f.checkStatus(order, acme.StatusValid))
+	}
+	ready := f.createReadyOrder("c.test")
+	f.stalled = true
+	uncertified := f.createReadyOrder("d.test")
+	f.finalize(uncertified, "d.test")
+	if err := f.shard.state.orders.reset(f.shard.replica.State()); err != nil {
+		t.Fatal(err)
+	}
+	if reply := f.checkStatus(uncertified, acme.StatusProcessing); reply.Issuance != nil {
+		t.Errorf("an uncertified order has the issuance %+v", reply.Issuance)
+	}
+	for _, expected := range cached {
+		actual := f.checkStatus(&expected.State.Order, acme.StatusValid)
+		if actual.State.Serial != expected.State.Serial || actual.Issuance.LeafHash != expected.Issuance.LeafHash ||
+			actual.State.Order.Account != expected.State.Order.Account {
+			t.Errorf("download has %+v, expected %+v", actual.State, expected.State)
+		}
+		if actual.State.Validations != nil {
+			t.Error("the download was read through the cache")
+		}
+	}
+	if reply := f.checkStatus(ready, acme.StatusReady); reply.Issuance != nil {
+		t.Errorf("a ready order has the issuance %+v", reply.Issuance)
+	}
+}
+
 func TestReuseEndsAfterItsPeriodAndAtDeactivation(t *testing.T) {
 	f := newFixture(t)
 	source := f.createReadyOrder("a.test").AuthorizationID(0)

@@ -156,3 +156,28 @@ func (s *state) setFinalization(batch *pebble.Batch, id shardapi.OrderID, next s
 	stored.finalization = next
 	return s.putRecord(batch, makeOrderKey(id, partFinalization), &stored.finalization)
 }
+
+// readValidOrder returns the order with id and its issuance record if it is valid, and otherwise nil.
+// It uses no cache, and leaves out the validations.
+func readValidOrder(reader pebble.Reader, id shardapi.OrderID) (*shardapi.OrderReply, error) {
+	finalization, err := getRecord[shardapi.Finalization](reader, makeOrderKey(id, partFinalization))
+	if finalization == nil || finalization.Stage != shardapi.FinalizationSequenced {
+		return nil, err
+	}
+	position := finalization.Position
+	certified, err := findSpan(reader, position)
+	if err != nil || !certified.contains(position.Sequence) {
+		return nil, err
+	}
+	// The command that adds the span may also reject the entry, so the order is read after the span.
+	stored, err := readOrder(reader, id)
+	if stored == nil || stored.finalization.Stage != shardapi.FinalizationSequenced {
+		return nil, err
+	}
+	issuance, err := getIssuance(reader, position)
+	if issuance == nil {
+		return nil, err
+	}
+	state := &shardapi.OrderState{Order: stored.order, Finalization: stored.finalization, Serial: certified.getSerial(position.Sequence)}
+	return &shardapi.OrderReply{State: state, Issuance: issuance}, nil
+}

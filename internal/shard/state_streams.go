@@ -109,17 +109,28 @@ func (s *state) findSerial(reader pebble.Reader, position shardapi.Position) (mt
 		return 0, nil
 	}
 	last := &s.lastSpan
-	if last.epoch != position.Epoch || position.Sequence-last.FirstSequence >= last.Count {
-		*last = epochSpan{epoch: position.Epoch}
-		err := scanSpans(reader, position.Epoch, position.Sequence, func(first span) bool {
-			last.span = first
-			return false
-		})
-		if err != nil || position.Sequence-last.FirstSequence >= last.Count {
+	if last.epoch != position.Epoch || !last.contains(position.Sequence) {
+		found, err := findSpan(reader, position)
+		if *last = (epochSpan{epoch: position.Epoch, span: found}); err != nil || !found.contains(position.Sequence) {
 			return 0, cmp.Or(err, fmt.Errorf("certified position %+v has no span", position))
 		}
 	}
-	return last.FirstSerial + mtc.Serial(position.Sequence-last.FirstSequence), nil
+	return last.getSerial(position.Sequence), nil
+}
+
+// findSpan returns the span that contains position, if there is one.
+func findSpan(reader pebble.Reader, position shardapi.Position) (found span, err error) {
+	err = scanSpans(reader, position.Epoch, position.Sequence, func(first span) bool {
+		found = first
+		return false
+	})
+	return found, err
+}
+
+func (s span) contains(sequence uint64) bool { return sequence-s.FirstSequence < s.Count }
+
+func (s span) getSerial(sequence uint64) mtc.Serial {
+	return s.FirstSerial + mtc.Serial(sequence-s.FirstSequence)
 }
 
 // recordCertified makes orders valid (I4). A command that does not start at the stream's

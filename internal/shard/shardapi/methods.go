@@ -25,7 +25,7 @@ type OrderRequest struct {
 	ID OrderID
 	// WaitMilliseconds holds the reply while the order's entry awaits certification.
 	WaitMilliseconds uint16
-	// WithIssuance adds the issuance record of a valid order.
+	// WithIssuance adds the issuance record of a valid order, whose validations the reply may then lack.
 	WithIssuance bool
 }
 
