@@ -31,3 +31,13 @@ landmark returned just after it. At an order rate R and an interval of T seconds
 
 In the two failed runs the generator ran out of file descriptors, as in the large cluster, and so could not answer
 challenges. At 4,000/s with too few cores, 60.4% were issued before and 90.9% after. The price is a later small form.
+
+## At 50,000/s
+On separate machines that version still collapsed at the first landmark: the median latency stayed at 1.2 s while the p99 rose past
+9 s, until the generators ran out of descriptors. The frontends were half idle, so the gate never reported an overload. The profile
+above had missed the shards, whose cache holds 65,536 orders: 10 s at this rate, but the whole of a run at 4,000/s. Each later download
+made three database reads on the leader's loop and displaced an order in progress. That is inferred from the leaders' CPU use of 0.8 to 1.2
+cores and from the fix; no profile was taken.
+
+Such downloads now run off the loop and bypass the cache, and a frontend has at most 512 in progress. Together: no miss, and a p99 of
+2.33 s. The peak of 2R remains, which a landmark every 20 s causes. An hourly landmark spreads a storm of 800 s over 30 minutes, which is 0.44R.

@@ -3,7 +3,7 @@
 ## Problem
 Everything before this ran on one shared machine. The targets were 50,000 certificates/s for 800 s with a p99 of 2 s on
 160 cores, 100,000/s for 2 minutes, a run with 1,000 machines, and power loss and partitions with the check passing.
-Only the last was met. All runs are single runs on noisy virtual machines, made within one hour while the code changed.
+The first series of runs met only the last; [the second](#the-second-series) met most. All are single runs on noisy virtual machines.
 
 ## The machines
 - Traffic passes through a tunnel in user space. At 3,000 certificates/s an 8-core frontend used 4.4 cores and the tunnel
@@ -44,7 +44,7 @@ mistake, but the failure to recover is the product's. The log begins with 230,42
 The storm's collapse was not profiled, so it may instead be one overloaded shard, as at 100,000/s below. Six generators' checks,
 which read the two most distant mirrors, had not finished after 8 minutes and were abandoned.
 
-## The collapse after a stall (open)
+## The collapse after a stall
 The smallest cluster has 2 frontends of 4 cores and a capacity of 3,700/s. It was offered 2,965/s by retrying clients, at
 most 45,000 at once, with a timeout of 8 s per request and 60 s per order.
 
@@ -57,8 +57,7 @@ most 45,000 at once, with a timeout of 8 s per request and 60 s per order.
 None recovered while the load lasted. Handshakes took 38% of the frontends' CPU and request handlers 19%, and fewer than 200
 orders per run ended in a refusal. The likely mechanism: the waiting clients outnumber the connections that the frontends keep,
 so clients with accepted orders lose theirs and wait for a handshake among the new ones. The smaller handshake budget is no
-cure and was not committed. Not tried: refusing new orders early with a long `Retry-After`, and a higher descriptor limit than
-20,000.
+cure and was not committed. [admission-control.md](admission-control.md#the-collapse-after-a-stall) has the causes and the fix.
 
 ## Attempts at 100,000/s
 | Cluster | Result |
@@ -83,3 +82,39 @@ deliveries for at most 1.4 s, and the power loss of all nodes for 8.6 s. The sec
 ## Fuzzing
 All 51 targets at 85388f6 ran with one worker for 10 minutes or until they failed. `FuzzApply` found a panic of the sequencer
 when its leader's clock is before 1970, which is fixed. `FuzzFindLink` failed on a malformed header that the test itself built.
+
+## The second series
+It followed the fixes in [admission-control.md](admission-control.md), [shard-state.md](shard-state.md),
+[sequencer-failover.md](sequencer-failover.md), [leader-placement.md](leader-placement.md) and [frontend-speed.md](frontend-speed.md), and the
+lists of rate limit charges. They were not measured separately on these machines. The cores used at 50,000/s fell from 117 to 67.
+
+| Run | Commit | Result |
+|---|---|---|
+| 1,000 machines, 30,000/s | a81c48a | No miss; p99 2.65 s, with a peak every 10 s. Afterwards 500 generators read old orders at once, which blocked shard loops for over 1 s; no generator finished that. The check covered 8 generators. |
+| Trial of the storm, 25 s | 5a332ae | p99 1.96 s |
+| The same with a fixed `GOMAXPROCS`, 15 s | 5a332ae | p99 2.4 s and 6% more CPU time, so the default was kept |
+| The storm | 5a332ae | No miss; p99 2.44 s |
+| 101,000/s | aa9c376 | 102,174/s; p99 9.2 s, and deliveries between 7,000 and 217,000 per second |
+| Landmark downloads, 34 frontends | aa9c376 | Collapse: 38,517/s. Rounds took 1.3 to 2 s before any landmark. |
+| The same, 30 frontends | 51d5191 | Collapse from the first landmark on: 33,946/s |
+| The storm for 240 s | 51d5191 | Two sequencers killed; recovery in 50 s; complete check |
+| Landmark downloads, 30 frontends | 046dc96 | No miss; p99 2.33 s ([landmark-downloads.md](landmark-downloads.md)) |
+
+**The recording proxy** had one connection pool per mirror, which undid the CA's separate upload connection on the distant hop. A
+monitor that read through it made that worse: on a small cluster with all mirrors 80 ms away, a round took 0.21 s, 0.41 s with the
+monitor, and 0.30 s once uploads had their own pool. That fits the first landmark collapse. The storm and the run at 101,000/s also
+had the shared pool, so it may have caused part of their latency. Deleting gigabytes just before a run is another suspect.
+
+My mistakes, which cost about 60 core-hours:
+
+- I queued the removal of the storm's logs behind a wait that timed out, so 15 of 24 checks were lost. Three generators each
+  read 5.7 GB from a mirror of 1 core, which was not done after 6 minutes. One per mirror, and the others on the readers, took about a minute for 11 million leaves.
+- One landmark run never started, because its start time was too early.
+- The script that kills the sequencer's leader ran on each machine by its own clock. One was 0.9 s late, had been elected by then,
+  and killed itself too. That made the better test: the same stall had never ended in the first series.
+
+The run of 240 s read 20,000 orders per generator again instead of 100,000, to save two minutes. No budget was left to repeat the
+800 s on the final code. Since 5a332ae the gate grows faster after a pause, and downloads are read off a shard's loop.
+
+Polls of old orders are still read on the loop. 17,000 of them a second, for random orders of the storm, blocked one shard's loop for
+over a second three times, and each time the callers moved to another replica.
