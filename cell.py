@@ -33,14 +33,17 @@ if not os.path.exists(J): print(w,rate,'FAILED',p.stderr[-300:]); sys.exit()
 r=json.load(open(J)); s=r['summary']; f=lambda x:'inf' if x is None else '%.2f'%x
 o=r['orders']['outcomes']; tot=sum(o.values())
 print(f"{w} {rate} got {s['certificates_per_second']:.0f} p50 {f(s['p50_seconds'])} p99 {f(s['p99_seconds'])} miss {100*s['misses']/tot:.2f}% us {s['server']['microseconds_per_certificate']:.0f} u {r['verify_unit_microseconds']:.1f}/{r['loaded_verify_unit_microseconds']:.1f} c {s['server']['cores']:.1f}+{s['roles']['generator']['cores']:.1f} fe/sh {s['roles']['frontend']['microseconds_per_certificate']:.0f}/{s['roles']['shard']['microseconds_per_certificate']:.0f} w{r['wrong_answers']} t{time.time()-t0:.0f}",','.join(f'{k[:4]}{v}' for k,v in o.items() if k!='issued'))
+if 'accepting a conn' in p.stderr: print(' EMFILE',p.stderr.count('accepting a conn'))
+if any(n.get('failed_samples') for n in r['nodes'].values()): print(' FAILEDSAMPLES')
 if diag and (s['p99_seconds'] is None or s['p99_seconds']>1.1 or s['misses']):
     st=datetime.datetime.fromisoformat(re.sub(r'(\.\d{6})\d*',r'\1',r['start']).replace('Z','+00:00')).timestamp()
     print(' k/s',' '.join(str(round(x['delivered']/1000)) for x in r['timeline'][4:]))
     print(' ev',[f'{k}@{t-st:.1f}:{d:.2f}' for k,t,d in ev if t>st][:6],{k:v-n0[k] for k,v in ns().items() if k in('ListenDrops','RcvbufErrors','TCPSynRetrans','TCPTimeouts','TCPMemoryPressures','TCPTimeWaitOverflow') and v!=n0[k]})
-    print(' ex',[v[-90:] for v in r.get('examples',{}).values()][:2])
+    print(' p99',' '.join('x' if x['p99_seconds'] is None else '%.1f'%x['p99_seconds'] for x in r['timeline'][4:24]))
+    if r.get('examples'): print(' ex',[v[-90:] for v in r.get('examples',{}).values()][:2])
     seen={}
     for n,h in logs.items():
         for l in h:
             if 'WARN' in l or 'ERROR' in l:
                 m=re.search(r'msg"?[=:]"([^"]*)',l); k=(m.group(1) if m else l[30:])[:50]; seen[k]=seen.get(k,0)+1
-    print(' log',len(logs),sorted(seen.items(),key=lambda x:-x[1])[:3])
+    if len(seen)>1: print(' log',sorted(seen.items(),key=lambda x:-x[1])[:3])
