@@ -25,14 +25,15 @@ def ns():
     l=[x.split() for x in open('/proc/net/netstat')]; d=dict(zip(l[0][1:],map(int,l[1][1:])))
     l=[x.split() for x in open('/proc/net/snmp') if x.startswith('Udp:')]; d.update(zip(l[0][1:],map(int,l[1][1:])))
     return d
-n0=ns(); t0=time.time()
+gs=lambda:int(open("/proc/stat").readline().split()[8])/100
+n0=ns(); t0=time.time(); s0=gs()
 if diag:
     for f in (disk,): threading.Thread(target=f,daemon=True).start()
 p=subprocess.run(cmd,capture_output=True,text=True); done=True
 if not os.path.exists(J): print(w,rate,'FAILED',p.stderr[-300:]); sys.exit()
 r=json.load(open(J)); s=r['summary']; f=lambda x:'inf' if x is None else '%.2f'%x
 o=r['orders']['outcomes']; tot=sum(o.values())
-print(f"{w} {rate} got {s['certificates_per_second']:.0f} p50 {f(s['p50_seconds'])} p99 {f(s['p99_seconds'])} miss {100*s['misses']/tot:.2f}% us {s['server']['microseconds_per_certificate']:.0f} u {r['verify_unit_microseconds']:.1f}/{r['loaded_verify_unit_microseconds']:.1f} c {s['server']['cores']:.1f}+{s['roles']['generator']['cores']:.1f} fe/sh {s['roles']['frontend']['microseconds_per_certificate']:.0f}/{s['roles']['shard']['microseconds_per_certificate']:.0f} w{r['wrong_answers']} t{time.time()-t0:.0f}",','.join(f'{k[:4]}{v}' for k,v in o.items() if k!='issued'))
+print(f"{w} {rate} got {s['certificates_per_second']:.0f} p50 {f(s['p50_seconds'])} p99 {f(s['p99_seconds'])} miss {100*s['misses']/tot:.2f}% us {s['server']['microseconds_per_certificate']:.0f} u {r['verify_unit_microseconds']:.1f}/{r['loaded_verify_unit_microseconds']:.1f} c {s['server']['cores']:.1f}+{s['roles']['generator']['cores']:.1f} fe/sh {s['roles']['frontend']['microseconds_per_certificate']:.0f}/{s['roles']['shard']['microseconds_per_certificate']:.0f} w{r['wrong_answers']} st{gs()-s0:.0f}",','.join(f'{k[:4]}{v}' for k,v in o.items() if k!='issued'))
 if 'accepting a conn' in p.stderr: print(' EMFILE',p.stderr.count('accepting a conn'))
 if any(n.get('failed_samples') for n in r['nodes'].values()): print(' FAILEDSAMPLES')
 if diag and (s['p99_seconds'] is None or s['p99_seconds']>1.1 or s['misses']) and sys.argv[4]=='d':
