@@ -14,7 +14,8 @@ The stall did not recur in a first run at 11,000, 13,000 or 15,000/s. At 17,000/
 - fasthttp stops serving at the first `EMFILE` from `accept`, so every later http-01 validation timed out.
 
 Now the pool closes an idle connection when it is full, and the responder retries. Two runs at 17,000/s then delivered 11,655
-and 15,033/s. This fault is permanent, so it is not the stall of a second.
+and 15,033/s. This fault is permanent, so it is not the stall of a second. An overloaded run can still reach the descriptor
+limit briefly, which loses CPU samples.
 
 ## Steal time
 
