@@ -34,7 +34,7 @@ challenges. At 4,000/s with too few cores, 60.4% were issued before and 90.9% af
 
 ## At 50,000/s
 On separate machines that version still collapsed at the first landmark: the median latency stayed at 1.2 s while the p99 rose past
-9 s, until the generators ran out of descriptors. The frontends were half idle, so the gate never reported an overload. The profile
+9 s, until the generators ran out of descriptors. The frontends had idle time, so the gate never reported an overload. The profile
 above had missed the shards, whose cache holds 65,536 orders: 10 s at this rate, but the whole of a run at 4,000/s. Each later download
 made three database reads on the leader's loop and displaced an order in progress. That is inferred from the leaders' CPU use of 0.8 to 1.2
 cores and from the fix; no profile was taken.
