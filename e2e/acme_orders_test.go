@@ -33,7 +33,9 @@ func TestOrders(t *testing.T) {
 	s := startACMEServer(t, "--landmark-interval=24h")
 	// The first entry gets the day's landmark at once, and checkDownloadFormats needs a certificate without one.
 	s.newAccount(t).obtain(t, "first.test")
-	waitForCondition(t, "the log has a landmark", func() bool { return !bytes.HasPrefix(fetchBody(t, http.DefaultClient, s.LogURL+"/landmarks"), []byte("0\n")) })
+	waitForCondition(t, "the log has a landmark", func() bool {
+		return !bytes.HasPrefix(fetchBody(t, http.DefaultClient, s.LogURL+"/landmarks"), []byte("0\n"))
+	})
 	s.runInParallel(t, map[string]func(*testing.T, *acmeServer){
 		"objects over HTTP2":         func(t *testing.T, s *acmeServer) { checkOrderObjects(t, s, 2) },
 		"objects over HTTP1":         func(t *testing.T, s *acmeServer) { checkOrderObjects(t, s.selectHTTP1(t), 1) },

@@ -64,7 +64,8 @@ func sendRequest(address, requestLine string, fields ...string) net.Conn {
 func fetchResponse(address, requestLine string, fields ...string) (status int, header http.Header, body string) {
 	connection := sendRequest(address, requestLine, fields...)
 	defer connection.Close()
-	response := testutil.Must(http.ReadResponse(bufio.NewReader(connection), &http.Request{Method: strings.Fields(requestLine)[0]}))
+	response := testutil.Must(http.ReadResponse(bufio.NewReader(connection), &http.Request{Method: strings.Fields(requestLine)[0]})) //nolint:bodyclose // The linter does not follow Must.
+	defer response.Body.Close()
 	defer response.Body.Close()
 	return response.StatusCode, response.Header, string(testutil.Must(io.ReadAll(response.Body)))
 }
