@@ -47,7 +47,9 @@ Most runs at 80% missed a latency target, and I changed neither the limits nor t
 
 1. **The machine.** Five clusters ran side by side, and the rate fell in separate ones in the same seconds, twice while a compiler ran beside
    them. I expected a repetition of `slow-mirror` and `empty-disks` with fewer neighbours to pass. Both failed again, while capacities measured
-   beside them ranged from 1,117 to 2,465/s.
+   beside them ranged from 1,117 to 2,465/s. A third `slow-mirror` run (046dc96), alone on a 6-core virtual machine, issued 98.4% within 10 s
+   but still missed its p99, so the neighbours are not the whole cause. Its servers used 91% of their CPU at 80% of the capacity. No run at 80%
+   without a fault was made for comparison.
 2. **The backlog.** It is real, because it shows on separate machines too. A stall of 10 s at 80% needs 40 s to drain at best. There the
    cluster delivered only 83% of its capacity while 40,000 clients retried and reconnected, 5% more than the valid arrivals. The backlog halved within a
    minute, partly through timeouts. The earlier collapse to half the capacity did not recur. I had spaced the faults for the ideal drain
