@@ -59,6 +59,9 @@ func (c *http1Connection) waitForRequest() error {
 	}
 	c.isIdle = true
 	count, err := c.Read(c.firstByte[:])
+	for count == 1 && !isRequestByte(c.firstByte[0]) {
+		count, err = c.Read(c.firstByte[:])
+	}
 	if c.isIdle, c.hasFirstByte = false, count == 1; c.hasFirstByte {
 		return nil
 	}

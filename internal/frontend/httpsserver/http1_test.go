@@ -158,7 +158,8 @@ func TestReadTimeoutAppliesToEachRequestButNotBetweenThem(t *testing.T) {
 	t.Parallel()
 	server := startServer(t, 10, echoRequest)
 	silent, incomplete, idle := server.dialHTTP1(t), server.dialHTTP1(t), server.dialHTTP1(t)
-	idle.exchangeText(t, getRequest, 200, "GET")
+	idle.exchangeText(t, "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\n\r\nx\r\n", 200, "POST")
+	testutil.Must(io.WriteString(idle, "\r\n")) // Neither empty line starts a request.
 	incomplete.exchangeText(t, "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 2\r\n\r\nx", http.StatusRequestTimeout, "")
 	silent.requireClosed(t)
 

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -42,7 +43,7 @@ func (c *http1Connection) readRequest() (keepAlive bool) {
 		keepAlive = parser.parsed.Header.IsHTTP11() && !parser.parsed.Header.ConnectionClose()
 	}
 	parser.parsed.Reset()
-	if keepAlive && parser.reader.Buffered() > 0 {
+	if rest, _ := parser.reader.Peek(parser.reader.Buffered()); keepAlive && slices.ContainsFunc(rest, isRequestByte) {
 		c.pipelined = parser
 	} else {
 		parser.reader.Reset(nil)
@@ -50,6 +51,9 @@ func (c *http1Connection) readRequest() (keepAlive bool) {
 	}
 	return keepAlive
 }
+
+// isRequestByte is false for the bytes of empty lines, which do not start a request (RFC 9112, Section 2.2).
+func isRequestByte(value byte) bool { return value != '\r' && value != '\n' }
 
 func (c *http1Connection) parseRequest(parser *http1Parser) error {
 	// The first read returns one byte, and fasthttp would parse it in vain.
