@@ -27,7 +27,7 @@ second request through, with the exception below.
   connections. A body now grows as it arrives, which leaves 15 KB. My first fix used net/http's chunked reader, which waits for an oversized
   chunk instead of refusing it; an end-to-end test caught that, and the server now reads chunks itself.
 - Left: `Transfer-Encoding: identity` without a length counts as no body, where RFC 9112 requires 400. fasthttp does not keep that field.
-- Left: an empty line after a body starts the 5 s read timeout, so an otherwise idle connection ends with 408.
+- Fixed afterwards: an empty line after a body started the 5 s read timeout, so an otherwise idle connection ended with 408.
 - Left: a client that sends a request every 2 s is never evicted, and there is no limit of connections per address.
 
 ## Fault runs
@@ -60,3 +60,9 @@ would change that; neither was tried.
 
 After 5 s without three mirrors, deliveries resumed only 4 s after the partition ended. That fits TCP's retransmission backoff between the
 recording proxy and the mirrors, but was not traced.
+
+## A control for the slow mirror
+Three clusters ran for 10 minutes on an otherwise idle machine, each with 18 nodes on 2 cores. The p99 was 5.8 s with the slow mirror at
+80% load, 5.9 s without any fault at 80%, and 2.3 s with the slow mirror at 60%. Most half minutes had a worst second of 0.6 to 2 s, and
+some 5 s or more, at different times in each cluster. The servers used 1.7 to 1.8 of their 2 cores at either load. The cause is not known.
+The next thing to test is background work, such as the compactions of six shard replicas that share those cores.
