@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/reader/readerapi"
+	"heliotrope.example/mtca/internal/timeutil"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -36,10 +37,7 @@ func (f *Frontend) followBlockedKeys() {
 		keys, err := readerapi.ListBlockedKeys.CallContext(f.ctx, f.settings.Load().Readers, &request, responseTimeout)
 		if err != nil {
 			f.config.Logger.Debug("reading blocked keys failed", "error", err)
-			select {
-			case <-f.ctx.Done():
-			case <-time.After(retryDelay):
-			}
+			_ = timeutil.Sleep(f.ctx, retryDelay) // The loop condition checks f.ctx.
 			continue
 		}
 		for _, hash := range keys.Hashes {

@@ -31,7 +31,8 @@ const (
 	handshakeTimeout = 10 * time.Second
 	writeTimeout     = 15 * time.Second
 	idleTimeout      = 2 * time.Minute
-	acceptRetryDelay = 20 * time.Millisecond
+
+	shutdownPollInterval = 20 * time.Millisecond
 )
 
 // Config configures a Server.
@@ -72,15 +73,14 @@ func New(listener net.Listener, config Config) *Server {
 
 // Serve accepts connections until Shutdown.
 func (s *Server) Serve() error {
+	listener := connectionlimit.RetryingListener{Listener: s.listener, Logger: s.config.Logger}
 	for {
-		accepted, err := s.listener.Accept()
+		accepted, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return nil
 		}
 		if err != nil {
-			s.config.Logger.Warn("accepting a connection failed", "error", err)
-			time.Sleep(acceptRetryDelay)
-			continue
+			return err
 		}
 		s.workers.Go(func() { s.routeConnection(connectionlimit.Unwrap(accepted)) })
 	}
@@ -121,7 +121,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	s.stop()
 	err := s.listener.Close()
 	for s.listener.CountConnections() > 0 && ctx.Err() == nil {
-		time.Sleep(acceptRetryDelay)
+		time.Sleep(shutdownPollInterval)
 	}
 	return errors.Join(err, ctx.Err())
 }

@@ -11,6 +11,7 @@ import (
 
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/timeutil"
 )
 
 const (
@@ -71,10 +72,7 @@ func (f *Filter) Follow(ctx context.Context, getShard func() rpc.Caller, logger 
 			request = shardapi.KeyHashesRequest{Epoch: page.Epoch, Start: page.Next, Wait: request.Wait || page.Complete}
 		}
 		if err != nil || page.Complete {
-			select {
-			case <-ctx.Done():
-			case <-time.After(pollInterval - time.Since(startTime)):
-			}
+			_ = timeutil.Sleep(ctx, pollInterval-time.Since(startTime)) // The loop condition checks ctx.
 		}
 	}
 }
