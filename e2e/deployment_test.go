@@ -17,30 +17,47 @@ import (
 	"heliotrope.example/mtca/internal/testutil"
 )
 
+// isolationFlags holds the arguments of unshare that testdata/run-in-network.sh needs.
+var isolationFlags = []string{"--map-root-user", "--mount", "--net", "--pid", "--mount-proc", "--kill-child"}
+
 func TestDeploymentPage(t *testing.T) {
 	t.Parallel()
+	archive, blocks := prepareDeployment(t)
+	if output := runDeployment(t, archive, blocks); !strings.Contains(output, "standalone.pem: valid") {
+		t.Fatalf("the page's commands verified no certificate:\n%s", output)
+	}
+}
+
+// prepareDeployment returns a directory with the layout of an unpacked release archive, and the sh blocks of
+// docs/deployment.md. The directory also holds the network's root zone, which includes records.
+func prepareDeployment(t *testing.T, records ...string) (archive string, blocks []string) {
 	for _, program := range []string{"ip", "nsenter", "unbound"} {
 		testutil.RequireProgram(t, program)
 	}
-	isolation := []string{"--map-root-user", "--mount", "--net", "--pid", "--mount-proc", "--kill-child"}
-	probe := exec.Command(testutil.RequireProgram(t, "unshare"), append(isolation, "ip", "link", "add", "type", "veth")...)
+	probe := exec.Command(testutil.RequireProgram(t, "unshare"), append(isolationFlags, "ip", "link", "add", "type", "veth")...)
 	if output, err := probe.CombinedOutput(); err != nil {
 		testutil.SkipUnlessCI(t, "this user cannot create network namespaces: %v: %s", err, output)
 	}
 
-	archive := t.TempDir() // It has the layout of an unpacked release archive.
+	archive = t.TempDir()
 	testutil.RequireNoError(t, os.CopyFS(filepath.Join(archive, "deploy"), os.DirFS("../deploy")))
 	testutil.RequireNoError(t, os.Symlink(testcluster.BuildProgram(t, "mtca"), filepath.Join(archive, "mtca")))
-	var script strings.Builder
+	trustAnchor, zoneText := testutil.SignZone(".", append(records, ". NS root-server.example.net.", "root-server.example.net. A 11.0.0.2",
+		"www.example.com. A 11.0.0.1", `example.com. CAA 0 issue "example.com"`)...)
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(archive, "root.key"), []byte(trustAnchor+"\n"), 0o644))
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(archive, "root.zone"), []byte(zoneText), 0o644))
 	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(readText(t, "../docs/deployment.md"), -1) {
-		script.WriteString(block[1])
+		blocks = append(blocks, block[1])
 	}
-	testutil.RequireNoError(t, os.WriteFile(filepath.Join(archive, "page.sh"), []byte(script.String()), 0o644))
+	return archive, blocks
+}
+
+// runDeployment runs blocks in archive, on the administrator's machine of a network without a route out.
+func runDeployment(t *testing.T, archive string, blocks []string) (output string) {
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(archive, "page.sh"), []byte(strings.Join(blocks, "")), 0o644))
 	runner, err := filepath.Abs("testdata/run-in-network.sh")
 	testutil.RequireNoError(t, err)
-	if output := runProgram(t, archive, "unshare", append(isolation, runner, "page.sh")...); !strings.Contains(output, "standalone.pem: valid") {
-		t.Fatalf("the page's commands verified no certificate:\n%s", output)
-	}
+	return runProgram(t, archive, "unshare", append(isolationFlags, runner, "page.sh")...)
 }
 
 func TestKubernetesClusterFileIsAccepted(t *testing.T) {

@@ -1,6 +1,7 @@
 #!/bin/sh
 # Usage: run-in-network.sh SCRIPT
 # Builds the machines of docs/deployment.md and runs SCRIPT on the administrator's, in the current directory.
+# That directory holds a signed root zone in root.zone, and its trust anchor in root.key.
 # The caller supplies new user, mount, network and PID namespaces, so nothing here reaches the host or outlives it.
 # shellcheck disable=SC2029 # The commands for ssh expand here.
 set -eu
@@ -61,25 +62,39 @@ END
 chmod +x "$work"/bin/*
 
 add_machine www.example.com
+add_machine root-server.example.net
+for number in 1 2 3; do add_machine "perspective$number.ca.example.com"; done
 for number in 1 2 3; do add_machine "node$number.ca.example.com"; done
 for number in 1 2; do add_machine "edge$number.ca.example.com" acme.example.com log.example.com; done
 for number in 1 2 3 4 5; do add_machine "mirror$number.example.net"; done
 
-cat >"$work/unbound.conf" <<END
+printf '. NS root-server.example.net.\nroot-server.example.net. A %s\n' "$network.2" >"$work/root.hints"
+cat >"$work/common.conf" <<END
 server:
-	interface: 127.0.0.1
 	username: ""
 	chroot: ""
 	directory: "$work"
 	pidfile: ""
 	use-syslog: no
-	local-zone: "." static
-	local-data: ". SOA localhost. nobody.invalid. 1 1 1 1 1"
-	local-data: "com. TXT exists"
-	local-data: "www.example.com. A $network.1"
-	local-data: 'example.com. CAA 0 issue "example.com"'
+	root-hints: "root.hints"
 END
-for number in 1 2; do ssh "edge$number.ca.example.com" unbound -c "$work/unbound.conf"; done
+cat >"$work/root-server.conf" <<END
+include: "$work/common.conf"
+server:
+	interface: $network.2
+	access-control: $network.0/24 allow_snoop
+auth-zone:
+	name: "."
+	zonefile: "$PWD/root.zone"
+END
+cat >"$work/unbound.conf" <<END
+include: "$work/common.conf"
+include: "$PWD/deploy/unbound.conf"
+server:
+	trust-anchor-file: "$PWD/root.key"
+END
+ssh root-server.example.net unbound -c "$work/root-server.conf"
+for host in edge1 edge2 perspective1 perspective2 perspective3; do ssh "$host.ca.example.com" unbound -c "$work/unbound.conf"; done
 
 sh -eux "$1" || {
 	tail -n 5 "$work"/*/*.log

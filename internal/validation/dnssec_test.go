@@ -1,7 +1,6 @@
 package validation
 
 import (
-	"crypto"
 	"fmt"
 	"os"
 	"os/exec"
@@ -17,49 +16,32 @@ import (
 	"heliotrope.example/mtca/internal/testutil"
 )
 
-// signZone returns the key of the zone test. and its text, with NSEC records and signatures. records
-// holds one record for each name, in canonical order.
-func signZone(t *testing.T, records []string) (key *dns.DNSKEY, zoneText string) {
-	parse := func(text string) dns.RR {
-		record, err := dns.NewRR(text)
-		if err != nil {
-			t.Fatal(err)
-		}
-		return record
-	}
-	key = parse("test. 60 IN DNSKEY 257 3 13 AA==").(*dns.DNSKEY)
-	private, err := key.Generate(256)
-	if err != nil {
-		t.Fatal(err)
-	}
-	sets := []dns.RR{parse("test. 60 IN SOA test. test. 1 60 60 60 60"), parse("test. 60 IN NS test."), key}
-	previous, previousTypes := "test.", "NS SOA RRSIG NSEC DNSKEY"
-	for _, text := range records {
-		record := parse(text)
-		sets = append(sets, parse(fmt.Sprintf("%s 60 IN NSEC %s %s", previous, record.Header().Name, previousTypes)), record)
-		previous, previousTypes = record.Header().Name, dns.TypeToString[record.Header().Rrtype]+" RRSIG NSEC"
-		if record.Header().Rrtype == dns.TypeCAA {
-			previousTypes = "RRSIG NSEC CAA"
-		}
-	}
-	sets = append(sets, parse(fmt.Sprintf("%s 60 IN NSEC test. %s", previous, previousTypes)))
-	for _, record := range sets {
-		signature := &dns.RRSIG{
-			Hdr: dns.RR_Header{Ttl: 60}, Algorithm: key.Algorithm, KeyTag: key.KeyTag(), SignerName: "test.",
-			Inception: uint32(time.Now().Add(-time.Hour).Unix()), Expiration: uint32(time.Now().Add(time.Hour).Unix()),
-		}
-		if err := signature.Sign(private.(crypto.Signer), []dns.RR{record}); err != nil {
-			t.Fatal(err)
-		}
-		zoneText += record.String() + "\n" + signature.String() + "\n"
-	}
-	return key, zoneText
+// signZone returns the DNSKEY record of the zone test. and its text, with NSEC records and signatures.
+func signZone(records []string) (key, zoneText string) {
+	return testutil.SignZone("test.", append(records, "test. 60 IN NS test.")...)
 }
 
 // startUnbound runs deploy/unbound.conf with key as its only trust anchor. It reads the zone from a
 // file in place of a name server, refuses all other names, and so sends no query of its own. Each of
 // settings is another line of the server clause.
-func startUnbound(t *testing.T, key *dns.DNSKEY, zoneText string, settings ...string) (address string) {
+func startUnbound(t *testing.T, key, zoneText string, settings ...string) (address string) {
+	return runUnbound(t, zoneText, fmt.Sprintf(`
+    trust-anchor: %q
+    local-zone: "." refuse
+    local-zone: "test." transparent
+%s
+auth-zone:
+    name: "test."
+    zonefile: "zone"
+    for-downstream: no
+    for-upstream: yes
+    fallback-enabled: no
+`, key, strings.Join(settings, "\n")))
+}
+
+// runUnbound runs deploy/unbound.conf on loopback, with zoneText in the file "zone". settings continues
+// the server clause. The root hints name only loopback.
+func runUnbound(t *testing.T, zoneText, settings string) (address string) {
 	t.Setenv("PATH", os.Getenv("PATH")+":/usr/sbin")
 	program := testutil.RequireProgram(t, "unbound")
 	deployed, err := filepath.Abs("../../deploy/unbound.conf")
@@ -81,18 +63,10 @@ server:
     pidfile: ""
     use-syslog: no
     trust-anchor-signaling: no
-    trust-anchor: %q
-    local-zone: "." refuse
-    local-zone: "test." transparent
+    root-hints: "root.hints"
 %s
-auth-zone:
-    name: "test."
-    zonefile: "zone"
-    for-downstream: no
-    for-upstream: yes
-    fallback-enabled: no
-`, deployed, port, directory, strings.ReplaceAll(key.String(), "\t", " "), strings.Join(settings, "\n"))
-	for name, text := range map[string]string{"unbound.conf": configuration, "zone": zoneText} {
+`, deployed, port, directory, settings)
+	for name, text := range map[string]string{"unbound.conf": configuration, "zone": zoneText, "root.hints": ". NS root.test.\nroot.test. A 127.0.0.1\n"} {
 		if err := os.WriteFile(filepath.Join(directory, name), []byte(text), 0o600); err != nil {
 			t.Fatal(err)
 		}
@@ -104,14 +78,14 @@ auth-zone:
 	}
 	t.Cleanup(func() { _ = command.Wait() })
 	testutil.WaitUntil(t, time.Minute, func() error {
-		_, err := dns.Exchange(new(dns.Msg).SetQuestion("test.", dns.TypeSOA), address)
+		_, err := dns.Exchange(new(dns.Msg).SetQuestion("localhost.", dns.TypeA), address)
 		return err
 	})
 	return address
 }
 
 func TestDNSSECWithUnbound(t *testing.T) {
-	key, zoneText := signZone(t, []string{
+	key, zoneText := signZone([]string{
 		`allow.test. 60 IN CAA 0 issue "ca.test"`,
 		`_acme-challenge.allow.test. 60 IN TXT ` + computeTXTValue(),
 		`deny.test. 60 IN CAA 0 issue ";"`,
@@ -149,7 +123,7 @@ func TestDNSSECWithUnbound(t *testing.T) {
 
 func TestAliasesAndRecordFormsWithUnbound(t *testing.T) {
 	digest := computeTXTValue()
-	key, zoneText := signZone(t, []string{
+	key, zoneText := signZone([]string{
 		`alias.test. 60 IN CNAME deny.test.`,
 		`deny.test. 60 IN CAA 0 issue ";"`,
 		`escaped.test. 60 IN CAA 0 IsSuE "\067A.test\059 note=\"\\"`,
@@ -182,8 +156,37 @@ func TestAliasesAndRecordFormsWithUnbound(t *testing.T) {
 }
 
 func TestRefusedClientOfUnboundIsALocalFailure(t *testing.T) {
-	key, zoneText := signZone(t, nil)
+	key, zoneText := signZone(nil)
 	address := startUnbound(t, key, zoneText, "access-control: 127.0.0.0/8 refuse")
 	_, problem := newFixture(t, Config{Resolvers: []string{address}, ResponseTimeout: time.Second}).checkCAA("a.test")
 	checkProblem(t, problem, acme.ServerInternal, "resolver")
+}
+
+func TestAliasesWithEscapedLabels(t *testing.T) {
+	key, zoneText := signZone(nil)
+	var settings []string
+	labels := []string{`a\.b`, `a\.`, `a\\`, `a\032b`, `\000\200`, `*`, `0/25`, `a\"\(\;\@`, strings.Repeat(`\.`, 63)}
+	for index, label := range labels {
+		settings = append(settings,
+			fmt.Sprintf(`local-data: '_acme-challenge.site%d.test. CNAME %s.txt.test.'`, index, label),
+			fmt.Sprintf(`local-data: '%s.txt.test. TXT %s'`, label, computeTXTValue()),
+			fmt.Sprintf(`local-data: 'site%d.test. CNAME %s.caa.test.'`, index, label),
+			fmt.Sprintf(`local-data: '%s.caa.test. CAA 0 issue "other.test"'`, label))
+	}
+	fixture := newFixture(t, Config{Resolvers: []string{startUnbound(t, key, zoneText, settings...)}})
+	for index, label := range labels {
+		name := fmt.Sprintf("site%d.test", index)
+		if _, problem := fixture.validate(acme.ChallengeDNS01, name); problem != nil {
+			t.Errorf("label %s: %v", label, problem)
+		}
+		if _, problem := fixture.checkCAA(name); problem == nil || problem.Type != acme.CAA {
+			t.Errorf("label %s: problem %v, expected type caa", label, problem)
+		}
+	}
+
+	// This server follows the alias itself, so the target is also the owner of a record.
+	fixture = newFixture(t, Config{})
+	fixture.addRecords(`_acme-challenge.a.test CNAME x\.y.test.`, `x\.y.test TXT `+computeTXTValue())
+	_, problem := fixture.validate(acme.ChallengeDNS01, "a.test")
+	checkProblem(t, problem, "", "")
 }

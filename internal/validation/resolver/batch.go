@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,48 +29,52 @@ type batch struct {
 	servers []string
 	timeout time.Duration
 	lookups []*Lookup
+	// isProbe is set if the lookups test the resolver itself, so that their failures start no further probe.
+	isProbe bool
 
+	mutex         sync.Mutex // guards Lookup.failures
 	finishedCount atomic.Int32
-	// hasResponse tells a silent domain from a silent resolver. Until it is set, each retransmission
-	// also asks for the root zone.
-	hasResponse atomic.Bool
 	// ctx ends when every lookup has finished, at the timeout, or when the client closes.
 	ctx    context.Context
 	cancel context.CancelFunc
 }
 
-// run returns when every lookup has a result. ctx must end when the client closes.
+// run sends the queries, and sees to it that every lookup gets a result. ctx must end when the client closes.
 func (b *batch) run(ctx context.Context) {
 	b.ctx, b.cancel = context.WithTimeout(ctx, b.timeout)
 	defer b.cancel()
-	err := b.startAttempts()
+	queriedServers := b.startAttempts()
 	for _, lookup := range b.lookups {
-		if lookup.needsTCP.Load() { // The resolver has the answer, so the domain is not at fault.
+		switch {
+		case lookup.finished.Load() || lookup.isContinuing.Swap(true):
+		case lookup.needsTCP.Load(): // The resolver has the answer, so the domain is not at fault.
 			lookup.finish(Answer{}, errNoTCPResponse)
-		} else {
-			lookup.finish(Answer{}, err)
+		case errors.Is(b.ctx.Err(), context.DeadlineExceeded):
+			go b.failLookup(lookup, queriedServers)
+		default:
+			lookup.finish(Answer{}, ErrUnavailable)
 		}
 	}
 }
 
-// startAttempts asks the servers in turn, from a random one. It returns the error of the lookups
-// that are then still unanswered.
-func (b *batch) startAttempts() error {
+// startAttempts asks the servers in turn, from a random one, until b.ctx ends. It returns those that it asked.
+func (b *batch) startAttempts() (queriedServers []string) {
 	servers := b.servers
 	if len(servers) == 0 {
-		return ErrUnavailable
+		return nil
 	}
 	next := rand.IntN(len(servers))
-	unreachable := make(chan struct{})
-	activeCount, unreachableCount := 0, 0
+	unreachable := make(chan string)
 	startAttempt := func() {
-		server, withProbe := servers[next%len(servers)], activeCount > 0 && !b.hasResponse.Load()
+		server := servers[next%len(servers)]
 		next++
-		activeCount++
+		if len(queriedServers) < len(servers) {
+			queriedServers = append(queriedServers, server)
+		}
 		go func() {
-			b.exchangeUDP(server, withProbe)
+			b.exchangeUDP(server)
 			select {
-			case unreachable <- struct{}{}:
+			case unreachable <- server:
 			case <-b.ctx.Done():
 			}
 		}()
@@ -84,23 +89,26 @@ func (b *batch) startAttempts() error {
 		case <-b.ctx.Done():
 		case <-timer.C:
 			startAttempt()
+			if !b.isProbe {
+				for _, server := range queriedServers {
+					b.client.monitors[server].startProbe()
+				}
+			}
 			delay *= 2
 			timer.Reset(delay)
-		case <-unreachable:
-			unreachableCount++
-			if activeCount--; activeCount > 0 || b.ctx.Err() != nil {
+		case server := <-unreachable:
+			if b.ctx.Err() != nil {
 				continue
 			}
-			if unreachableCount >= len(servers) {
-				return ErrUnavailable
+			for _, lookup := range b.lookups {
+				b.recordFailure(server, lookup, ErrUnavailable)
 			}
-			startAttempt()
+			if len(queriedServers) < len(servers) {
+				startAttempt()
+			}
 		}
 	}
-	if b.client.ctx.Err() != nil || !b.hasResponse.Load() {
-		return ErrUnavailable
-	}
-	return errTimeout
+	return queriedServers
 }
 
 func (b *batch) finishLookup(lookup *Lookup, answer Answer, err error) {
@@ -132,7 +140,7 @@ func newReceiveBuffers() *receiveBuffers {
 
 // exchangeUDP sends the unanswered questions to server, with consecutive IDs from a random one, and
 // handles responses until b.ctx ends or the server proves unreachable.
-func (b *batch) exchangeUDP(server string, withProbe bool) {
+func (b *batch) exchangeUDP(server string) {
 	conn, closeConn, err := b.dialServer("udp", server)
 	if err != nil {
 		return
@@ -141,9 +149,6 @@ func (b *batch) exchangeUDP(server string, withProbe bool) {
 	packetConn := ipv4.NewPacketConn(conn.(*net.UDPConn))
 	firstID := uint16(rand.Uint32())
 	unsent := b.encodeQueries(firstID)
-	if withProbe {
-		unsent = append(unsent, ipv4.Message{Buffers: [][]byte{appendQuery(nil, firstID+uint16(len(b.lookups)), newRootQuestion())}})
-	}
 	for len(unsent) > 0 {
 		sentCount, err := packetConn.WriteBatch(unsent, 0)
 		if err != nil {
@@ -153,13 +158,14 @@ func (b *batch) exchangeUDP(server string, withProbe bool) {
 	}
 	buffers := b.client.buffers.Get().(*receiveBuffers)
 	defer b.client.buffers.Put(buffers)
+	hasResponse := make([]bool, len(b.lookups))
 	for b.ctx.Err() == nil {
 		receivedCount, err := packetConn.ReadBatch(buffers[:], 0)
 		if err != nil {
 			return
 		}
 		for _, message := range buffers[:receivedCount] {
-			b.handleResponse(server, message.Buffers[0][:message.N], firstID)
+			b.handleResponse(server, message.Buffers[0][:message.N], firstID, hasResponse)
 		}
 	}
 }
@@ -180,7 +186,8 @@ func (b *batch) encodeQueries(firstID uint16) []ipv4.Message {
 	return messages
 }
 
-func (b *batch) handleResponse(server string, response []byte, firstID uint16) {
+// handleResponse accepts one response for each query of an attempt, and marks it in hasResponse.
+func (b *batch) handleResponse(server string, response []byte, firstID uint16, hasResponse []bool) {
 	if len(response) < 2 {
 		return
 	}
@@ -188,20 +195,35 @@ func (b *batch) handleResponse(server string, response []byte, firstID uint16) {
 		response[2] |= truncatedFlag
 	}
 	id := binary.BigEndian.Uint16(response)
-	index, question := int(id-firstID), newRootQuestion()
-	if index < len(b.lookups) {
-		question = b.lookups[index].question
+	index := int(id - firstID)
+	if index >= len(b.lookups) || hasResponse[index] {
+		return
 	}
-	answer, err := parseResponse(response, id, question)
+	lookup := b.lookups[index]
+	answer, err := parseResponse(response, id, lookup.question)
 	if errors.Is(err, errUnrelated) {
 		return
 	}
-	b.hasResponse.Store(true)
+	hasResponse[index] = true
+	if errors.Is(err, errTruncated) {
+		lookup.needsTCP.Store(true)
+		go b.continueLookup(server, lookup)
+		return
+	}
+	b.handleResult(server, lookup, answer, err)
+}
+
+// handleResult acts on a complete response from server.
+func (b *batch) handleResult(server string, lookup *Lookup, answer Answer, err error) {
 	switch {
-	case index >= len(b.lookups): // the probe
-	case !errors.Is(err, errTruncated) && answer.alias == "":
-		b.finishLookup(b.lookups[index], answer, err)
-	case !b.lookups[index].isContinuing.Swap(true):
-		go b.continueLookup(server, b.lookups[index], answer, err)
+	case err != nil:
+		b.recordFailure(server, lookup, err)
+	case answer.alias == "":
+		b.finishLookup(lookup, answer, nil)
+	case !lookup.isContinuing.Swap(true):
+		go func() {
+			final, err := b.followAlias(lookup, answer)
+			b.finishLookup(lookup, final, err)
+		}()
 	}
 }

@@ -24,16 +24,19 @@ var (
 	ErrUnavailable = errors.New("no DNS resolver is available")
 
 	errTimeout       = errors.New("the query timed out; check the domain's name servers")
+	errNoRecursion   = fmt.Errorf("%w: the resolver is down, overloaded or cannot reach the root name servers", ErrUnavailable)
 	errNoTCPResponse = fmt.Errorf("%w over TCP", ErrUnavailable)
 )
 
 // Client looks up records. It is safe for concurrent use. Callers bound the lookups in progress.
 type Client struct {
-	servers atomic.Pointer[[]string] // the resolvers that lookups may use
-	timeout time.Duration
-	ctx     context.Context // ends at Close
-	cancel  context.CancelFunc
-	buffers sync.Pool // of *receiveBuffers
+	servers     atomic.Pointer[[]string]     // the resolvers that lookups may use
+	monitors    map[string]*recursionMonitor // by resolver; not changed after New
+	lacksDNSSEC atomic.Bool                  // see Err
+	timeout     time.Duration
+	ctx         context.Context // ends at Close
+	cancel      context.CancelFunc
+	buffers     sync.Pool // of *receiveBuffers
 
 	mutex     sync.Mutex
 	queued    map[Question]*Lookup // not sent yet; fewer than maxBatchSize
@@ -48,6 +51,10 @@ func New(servers []string, timeout time.Duration) (*Client, error) {
 	}
 	c := &Client{timeout: timeout, queued: make(map[Question]*Lookup, maxBatchSize)}
 	c.servers.Store(&servers)
+	c.monitors = make(map[string]*recursionMonitor)
+	for _, server := range servers {
+		c.monitors[server] = &recursionMonitor{client: c, server: server}
+	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.buffers.New = func() any { return newReceiveBuffers() }
 	c.timer = time.AfterFunc(time.Hour, c.flushQueue)
@@ -63,11 +70,12 @@ func (c *Client) Close() {
 // Lookup is a question in progress. Callers that ask it before it is sent share one Lookup.
 type Lookup struct {
 	question     Question
-	aliasCount   int           // the aliases that followAlias followed to reach question
-	isContinuing atomic.Bool   // continueLookup is running, so no query is retransmitted
-	needsTCP     atomic.Bool   // a response was truncated, and none has arrived over TCP
-	finished     atomic.Bool   // set by the one goroutine that then writes the result
-	done         chan struct{} // closed once answer and err are written
+	aliasCount   int              // the aliases that followAlias followed to reach question
+	isContinuing atomic.Bool      // followAlias or failLookup is running, so no query is retransmitted
+	failures     map[string]error // the latest of each resolver; guarded by the mutex of the batch
+	needsTCP     atomic.Bool      // a response was truncated, and none has arrived over TCP
+	finished     atomic.Bool      // set by the one goroutine that then writes the result
+	done         chan struct{}    // closed once answer and err are written
 	answer       Answer
 	err          error
 }

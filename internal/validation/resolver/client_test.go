@@ -247,9 +247,11 @@ func TestReferralIsNotAnEmptyAnswer(t *testing.T) {
 	}{
 		{dns.MsgHdr{}, []string{nameServer}, ErrUnavailable},
 		{dns.MsgHdr{}, []string{nameServer, zoneStart}, nil},
-		{dns.MsgHdr{}, nil, nil},
-		{dns.MsgHdr{Authoritative: true}, []string{nameServer}, nil},
-		{dns.MsgHdr{RecursionAvailable: true}, []string{nameServer}, nil},
+		{dns.MsgHdr{}, nil, ErrUnavailable},
+		{dns.MsgHdr{RecursionAvailable: true}, nil, nil},
+		{dns.MsgHdr{Authoritative: true}, nil, nil},
+		{dns.MsgHdr{Authoritative: true}, []string{nameServer}, ErrUnavailable},
+		{dns.MsgHdr{RecursionAvailable: true}, []string{nameServer}, ErrUnavailable},
 	} {
 		client := newClient(t, time.Minute, startServer(t, func(writer dns.ResponseWriter, query *dns.Msg) {
 			reply := (&dns.Msg{MsgHdr: test.header}).SetReply(query)

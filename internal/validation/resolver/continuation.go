@@ -11,23 +11,17 @@ import (
 // maxAliasCount bounds the aliases that one lookup follows itself, in addition to those that the resolver follows.
 const maxAliasCount = 8
 
-// continueLookup completes a lookup whose UDP response from server was truncated, or ended at an alias.
-func (b *batch) continueLookup(server string, lookup *Lookup, answer Answer, err error) {
-	if errors.Is(err, errTruncated) {
-		lookup.needsTCP.Store(true)
-		id := uint16(rand.Uint32())
-		response, exchangeErr := b.exchangeTCP(server, appendQuery(nil, id, lookup.question))
-		if answer, err = parseResponse(response, id, lookup.question); exchangeErr != nil || errors.Is(err, errUnrelated) {
-			lookup.isContinuing.Store(false) // The next retransmission repeats the query (RFC 7766, Section 6.2.4).
-			return
-		}
+// continueLookup repeats over TCP a query whose UDP response from server was truncated. Retransmissions go on
+// meanwhile, and so replace a connection that fails or stalls (RFC 7766, Section 6.2.4).
+func (b *batch) continueLookup(server string, lookup *Lookup) {
+	id := uint16(rand.Uint32())
+	response, err := b.exchangeTCP(server, appendQuery(nil, id, lookup.question))
+	if err != nil {
+		return
+	}
+	if answer, err := parseResponse(response, id, lookup.question); !errors.Is(err, errUnrelated) && !errors.Is(err, errTruncated) {
 		lookup.needsTCP.Store(false)
-	}
-	if answer.alias != "" {
-		answer, err = b.followAlias(lookup, answer)
-	}
-	if b.ctx.Err() == nil {
-		b.finishLookup(lookup, answer, err)
+		b.handleResult(server, lookup, answer, err)
 	}
 }
 
@@ -38,10 +32,11 @@ func (b *batch) followAlias(lookup *Lookup, partial Answer) (Answer, error) {
 	}
 	next := newLookup(Question{Name: partial.alias, Type: lookup.question.Type})
 	next.aliasCount = lookup.aliasCount + 1
-	(&batch{client: b.client, servers: b.servers, timeout: b.timeout, lookups: []*Lookup{next}}).run(b.ctx)
-	answer, err := next.Wait(b.ctx)
-	answer.Authenticated = answer.Authenticated && partial.Authenticated
-	return answer, err
+	(&batch{client: b.client, servers: b.servers, timeout: b.timeout, lookups: []*Lookup{next}, isProbe: b.isProbe}).run(b.ctx)
+	<-next.done // Only the result says who is at fault for a timeout.
+	answer := next.answer
+	answer.Authenticated, answer.TTL = answer.Authenticated && partial.Authenticated, max(answer.TTL, partial.TTL)
+	return answer, next.err
 }
 
 func (b *batch) exchangeTCP(server string, query []byte) ([]byte, error) {

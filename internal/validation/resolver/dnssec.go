@@ -4,7 +4,6 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/net/dns/dnsmessage"
@@ -12,6 +11,8 @@ import (
 
 const (
 	dnssecCheckInterval = 10 * time.Second
+	// dnssecRetryInterval replaces dnssecCheckInterval while a resolver is excluded.
+	dnssecRetryInterval = time.Second
 	dnssecCheckTimeout  = 2 * time.Second
 )
 
@@ -19,53 +20,62 @@ const (
 func newRootQuestion() Question { return Question{Type: dnsmessage.TypeSOA} }
 
 // RequireDNSSEC checks the resolvers before it returns, and then periodically until Close. The root
-// zone is signed, so a resolver that answers for it without the AD bit does not validate. It gets no
-// lookup until it sets the bit. A resolver that cannot answer for the root keeps its previous state,
-// which at first is usable only with allowIsolated.
+// zone is signed, so a resolver gets lookups only while it answers for that zone with the AD bit. With
+// allowIsolated, so does one that responds but cannot answer for the root, unless its last answer lacked the bit.
 func (c *Client) RequireDNSSEC(allowIsolated bool, logger *slog.Logger) {
 	configured := *c.servers.Load()
-	if !allowIsolated {
-		c.servers.Store(new([]string))
-	}
-	c.checkDNSSEC(configured, logger)
+	c.checkDNSSEC(configured, allowIsolated, logger)
 	go func() {
 		for {
+			interval := dnssecCheckInterval
+			if len(*c.servers.Load()) < len(configured) {
+				interval = dnssecRetryInterval
+			}
 			select {
 			case <-c.ctx.Done():
 				return
-			case <-time.After(dnssecCheckInterval):
-				c.checkDNSSEC(configured, logger)
+			case <-time.After(interval):
+				c.checkDNSSEC(configured, allowIsolated, logger)
 			}
 		}
 	}()
 }
 
-// Err returns an error while RequireDNSSEC excludes every resolver.
+// Err returns an error while RequireDNSSEC excludes every resolver. With allowIsolated, a resolver that is
+// only excluded until it responds causes no error.
 func (c *Client) Err() error {
-	if len(*c.servers.Load()) == 0 {
+	if c.lacksDNSSEC.Load() {
 		return errors.New("no configured resolver validates DNSSEC: none has answered for the root zone with the AD bit")
 	}
 	return nil
 }
 
 // checkDNSSEC sets c.servers to the usable ones among configured.
-func (c *Client) checkDNSSEC(configured []string, logger *slog.Logger) {
-	lookups := make([]*Lookup, len(configured))
-	var checks sync.WaitGroup
+func (c *Client) checkDNSSEC(configured []string, allowIsolated bool, logger *slog.Logger) {
+	checks := make([]*batch, len(configured))
 	for index, server := range configured {
-		lookups[index] = newLookup(newRootQuestion())
-		check := &batch{client: c, servers: []string{server}, timeout: dnssecCheckTimeout, lookups: lookups[index : index+1]}
-		checks.Go(func() { check.run(c.ctx) })
+		lookups := []*Lookup{newLookup(newRootQuestion()), newLookup(newLocalQuestion())}
+		checks[index] = &batch{client: c, servers: []string{server}, timeout: dnssecCheckTimeout, lookups: lookups, isProbe: true}
+		go checks[index].run(c.ctx)
 	}
-	checks.Wait()
 	var usable []string
+	lacksDNSSEC := true
 	for index, server := range configured {
-		wasUsable := slices.Contains(*c.servers.Load(), server)
-		if lookup := lookups[index]; lookup.answer.Authenticated || lookup.err != nil && wasUsable {
+		root, local, monitor := checks[index].lookups[0], checks[index].lookups[1], c.monitors[server]
+		<-root.done
+		<-local.done
+		if root.err == nil {
+			monitor.reachesRoot.Store(true)
+			monitor.omitsADBit.Store(!root.answer.Authenticated)
+		}
+		isAllowed := root.answer.Authenticated || allowIsolated && !monitor.omitsADBit.Load()
+		lacksDNSSEC = lacksDNSSEC && !isAllowed
+		if isAllowed && (hasProbeResponse(root) || hasProbeResponse(local)) {
 			usable = append(usable, server)
-		} else if wasUsable {
-			logger.Error("the resolver does not validate DNSSEC, and is not used until it does", "resolver", server)
+		} else if slices.Contains(*c.servers.Load(), server) && c.ctx.Err() == nil {
+			logger.Error("the resolver does not validate DNSSEC, and is not used until it does", "resolver", server, "error", root.err)
 		}
 	}
 	c.servers.Store(&usable)
+	c.lacksDNSSEC.Store(lacksDNSSEC)
 }

@@ -31,6 +31,56 @@ func sendTruncatedReply(writer dns.ResponseWriter, query *dns.Msg) {
 	_ = writer.WriteMsg((&dns.Msg{MsgHdr: dns.MsgHdr{Truncated: true}}).SetReply(query))
 }
 
+func parseRecords(texts ...string) (records []dns.RR) {
+	for _, text := range texts {
+		records = append(records, testutil.Must(dns.NewRR(text)))
+	}
+	return records
+}
+
+func TestOnlyRecordsAtTheEndOfTheAliasChainCount(t *testing.T) {
+	const issue = ` CAA 0 issue "ca.test"`
+	for name, test := range map[string]struct {
+		answers []string
+		isValid bool
+	}{
+		"other case":           {[]string{"A.Test." + issue}, true},
+		"chain in any order":   {[]string{"c.test." + issue, "B.test. CNAME C.test.", "a.test. CNAME b.test."}, true},
+		"unrelated owner":      {[]string{"b.test." + issue}, false},
+		"additional owner":     {[]string{"a.test." + issue, "b.test." + issue}, false},
+		"unrelated alias":      {[]string{"b.test. CNAME c.test.", "c.test." + issue}, false},
+		"only unrelated alias": {[]string{"b.test. CNAME c.test."}, false},
+		"record beside alias":  {[]string{"a.test. CNAME b.test.", "a.test." + issue}, false},
+		"two targets":          {[]string{"a.test. CNAME b.test.", "a.test. CNAME c.test."}, false},
+		"loop":                 {[]string{"a.test. CNAME b.test.", "b.test. CNAME a.test."}, false},
+	} {
+		reply := new(dns.Msg).SetReply(new(dns.Msg).SetQuestion("a.test.", dns.TypeCAA))
+		reply.Answer, reply.Ns = parseRecords(test.answers...), parseRecords("test. SOA a. a. 1 1 1 1 1")
+		if answer, err := parseResponse(testutil.Must(reply.Pack()), reply.Id, caaQuestion); (err == nil) != test.isValid || (len(answer.CAA) == 1) != test.isValid {
+			t.Errorf("%s: answer %+v and error %v", name, answer, err)
+		}
+	}
+}
+
+func TestSOAOfAnotherZoneDoesNotDenyTheAliasTarget(t *testing.T) {
+	reply := new(dns.Msg).SetReply(new(dns.Msg).SetQuestion("a.test.", dns.TypeCAA))
+	reply.Answer, reply.Ns = parseRecords("a.test. CNAME b.test."), parseRecords("a.test. SOA a. a. 1 1 1 1 1")
+	if answer, err := parseResponse(testutil.Must(reply.Pack()), reply.Id, caaQuestion); err != nil || answer.alias != "b.test" {
+		t.Errorf("answer %+v and error %v, expected the alias b.test", answer, err)
+	}
+}
+
+func TestNameWithManyCompressionPointers(t *testing.T) {
+	reply, name := new(dns.Msg).SetReply(new(dns.Msg).SetQuestion("a.test.", dns.TypeA)), "a.test."
+	for range 20 {
+		reply.Answer, name = append(reply.Answer, parseRecords(name+" CNAME a."+name)...), "a."+name
+	}
+	reply.Answer, reply.Compress = append(reply.Answer, parseRecords(name+" A 192.0.2.1")...), true
+	if answer, err := parseResponse(testutil.Must(reply.Pack()), reply.Id, testQuestion); err != nil || len(answer.Addresses) != 1 {
+		t.Errorf("answer %+v and error %v, expected one address", answer, err)
+	}
+}
+
 // The lower 4 bits of BADVERS are those of NOERROR (RFC 6891, Section 6.1.3).
 func TestExtendedResponseCodeIsNotAnEmptyAnswer(t *testing.T) {
 	for _, version := range []uint8{0, 1} {

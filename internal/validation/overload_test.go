@@ -1,0 +1,141 @@
+package validation
+
+import (
+	"fmt"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/testutil"
+)
+
+const upstreamDelay = 300 * time.Millisecond
+
+// startDistantUnbound returns an Unbound whose only name server answers after upstreamDelay.
+// No name has a record, and those that start with "silent" get no response.
+func startDistantUnbound(t *testing.T, settings string) (address string) {
+	rootStart, testStart := testutil.Must(dns.NewRR(". 3600 SOA a. a. 1 60 60 60 60")), testutil.Must(dns.NewRR("test. 3600 SOA a. a. 1 60 60 60 60"))
+	return startUnboundWithUpstream(t, settings, func(writer dns.ResponseWriter, query *dns.Msg) {
+		reply, name := (&dns.Msg{MsgHdr: dns.MsgHdr{Authoritative: true, RecursionAvailable: true}}).SetReply(query), strings.ToLower(query.Question[0].Name)
+		switch {
+		case strings.HasPrefix(name, "silent"):
+			return
+		case name == "." && query.Question[0].Qtype == dns.TypeSOA:
+			reply.Answer = []dns.RR{rootStart}
+		case dns.IsSubDomain("test.", name):
+			reply.Ns = []dns.RR{testStart}
+		default:
+			reply.Ns = []dns.RR{rootStart}
+		}
+		time.AfterFunc(upstreamDelay, func() { _ = writer.WriteMsg(reply) })
+	})
+}
+
+// startUnboundWithUpstream returns an Unbound that sends all its queries to handle.
+func startUnboundWithUpstream(t *testing.T, settings string, handle dns.HandlerFunc) (address string) {
+	conn := testutil.Must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	t.Cleanup(func() { _ = conn.Close() })
+	testutil.RequireNoError(t, conn.SetReadBuffer(4<<20))
+	go func() { _ = (&dns.Server{PacketConn: conn, Handler: handle}).ActivateAndServe() }()
+	return runUnbound(t, "", fmt.Sprintf(`
+    do-not-query-localhost: no
+    local-zone: "test." nodefault
+    %s
+stub-zone:
+    name: "test."
+    stub-addr: %[2]s
+forward-zone:
+    name: "."
+    forward-addr: %[2]s
+`, settings, strings.Replace(conn.LocalAddr().String(), ":", "@", 1)))
+}
+
+// countCAAResults starts rate checks of new names in each second, and counts their problem types; "" means passed.
+func countCAAResults(f *fixture, rate int, duration time.Duration) map[acme.ProblemType]int {
+	counts := make(map[acme.ProblemType]int)
+	var mutex sync.Mutex
+	var checks sync.WaitGroup
+	start := time.Now()
+	for index := range rate * int(duration/time.Second) {
+		time.Sleep(time.Until(start.Add(time.Duration(index) * time.Second / time.Duration(rate))))
+		checks.Go(func() {
+			var problemType acme.ProblemType
+			if _, problem := f.checkCAA(fmt.Sprintf("www.site%d.test", index)); problem != nil {
+				problemType = problem.Type
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			counts[problemType]++
+		})
+	}
+	checks.Wait()
+	return counts
+}
+
+// A frontend is one client, with more recursions in progress than the default wait-limit of 1,000.
+func TestUnboundDropsNoQueryOfABusyClient(t *testing.T) {
+	const queryCount, burstSize = 2500, 50
+	var receivedNames sync.Map
+	received := make(chan struct{}, queryCount)
+	address := startUnboundWithUpstream(t, "unknown-server-time-limit: 10000", func(_ dns.ResponseWriter, query *dns.Msg) {
+		name := strings.ToLower(query.Question[0].Name)
+		if _, isRepeated := receivedNames.LoadOrStore(name, true); !isRepeated && strings.HasPrefix(name, "site") {
+			received <- struct{}{}
+		}
+	})
+	conn := testutil.Must(dns.Dial("udp", address))
+	defer conn.Close()
+	for index := 0; index < queryCount; index += burstSize {
+		for offset := range burstSize {
+			testutil.RequireNoError(t, conn.WriteMsg(new(dns.Msg).SetQuestion(fmt.Sprintf("site%d.test.", index+offset), dns.TypeCAA)))
+		}
+		for range burstSize {
+			select {
+			case <-received:
+			case <-time.After(time.Minute):
+				t.Fatalf("Unbound dropped a query with %d recursions in progress", index)
+			}
+		}
+	}
+}
+
+func TestOverloadedUnboundIsALocalFailure(t *testing.T) {
+	for _, limit := range []string{"wait-limit: 10", "num-queries-per-thread: 8"} {
+		config := Config{Resolvers: []string{startDistantUnbound(t, limit)}, ResponseTimeout: 2 * time.Second}
+		testutil.Must(dns.Exchange(new(dns.Msg).SetQuestion(".", dns.TypeSOA), config.Resolvers[0])) // A node asks this at its start.
+		fixture := newFixture(t, config)
+		if counts := countCAAResults(fixture, 200, 2*time.Second); counts[acme.ServerInternal] == 0 || counts[acme.DNS] != 0 {
+			t.Errorf("%s: results by problem type: %v, expected local failures and none of type dns", limit, counts)
+		}
+	}
+}
+
+func TestSilentDomainBehindUnboundIsTheSubscribersFailure(t *testing.T) {
+	_, problem := newFixture(t, Config{Resolvers: []string{startDistantUnbound(t, "")}, ResponseTimeout: 2 * time.Second}).checkCAA("silent.test")
+	checkProblem(t, problem, acme.DNS, "name servers")
+}
+
+func TestOnlyAnUnboundThatValidatesTheRootIsUsable(t *testing.T) {
+	key, zoneText := testutil.SignZone(".")
+	for _, anchor := range []string{"", fmt.Sprintf("trust-anchor: %q", key)} {
+		address := runUnbound(t, zoneText, anchor+`
+auth-zone:
+    name: "."
+    zonefile: "zone"
+    for-downstream: no
+    for-upstream: yes
+    fallback-enabled: no
+`)
+		for _, isPrivate := range []bool{false, true} {
+			err := newFixture(t, Config{Resolvers: []string{address}, RequireDNSSEC: true, AllowIsolatedResolvers: isPrivate}).Err()
+			if (err == nil) != (anchor != "") {
+				t.Errorf("AllowIsolatedResolvers %v with the setting %q: error %v", isPrivate, anchor, err)
+			}
+		}
+	}
+}

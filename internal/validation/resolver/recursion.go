@@ -1,0 +1,97 @@
+package resolver
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// recursionProbeInterval is the least time between two recursion probes of one resolver.
+	recursionProbeInterval = 100 * time.Millisecond
+	recursionProbeTimeout  = 2 * time.Second
+)
+
+// newLocalQuestion returns a question that a resolver answers or refuses without a recursion (RFC 6761, Section 6.3).
+func newLocalQuestion() Question { return Question{Name: "localhost", Type: TypeA} }
+
+// recursionMonitor tells a resolver that is down, overloaded or cut off from the name servers, from a domain
+// that fails. Such a resolver still answers from its cache, so the monitor asks for a random top-level
+// name, which needs a recursion that no subscriber can influence. It probes only when lookups are late or fail.
+type recursionMonitor struct {
+	client *Client
+	server string
+	// reachesRoot is set once the resolver has answered for the root zone. Until then it may be on an
+	// isolated network, where a failed recursion means nothing.
+	reachesRoot atomic.Bool
+	// omitsADBit is set if the latest answer for the root zone that checkDNSSEC got was not authenticated.
+	omitsADBit atomic.Bool
+
+	mutex       sync.Mutex
+	probeStart  time.Time     // of the latest probe
+	probeDone   chan struct{} // closed when all probes so far have their results
+	lastFailure time.Time
+}
+
+// startProbe returns a channel that is closed when a probe that started just now, and each earlier one, has its result.
+func (m *recursionMonitor) startProbe() <-chan struct{} {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if time.Since(m.probeStart) >= recursionProbeInterval {
+		previous, done := m.probeDone, make(chan struct{})
+		m.probeStart, m.probeDone = time.Now(), done
+		go func() {
+			defer close(done)
+			m.runProbe()
+			if previous != nil { // A dropped probe has its result later than an answered one.
+				<-previous
+			}
+		}()
+	}
+	return m.probeDone
+}
+
+// runProbe sends its queries once, because a retransmission would hide a dropped one.
+func (m *recursionMonitor) runProbe() {
+	root, random := newLookup(newRootQuestion()), newLookup(Question{Name: "mtca-probe-" + rand.Text(), Type: TypeA})
+	probe := &batch{client: m.client, servers: []string{m.server}, lookups: []*Lookup{root, random, newLookup(newLocalQuestion())}, isProbe: true}
+	probe.ctx, probe.cancel = context.WithTimeout(m.client.ctx, recursionProbeTimeout)
+	defer probe.cancel()
+	probe.exchangeUDP(m.server)
+
+	for _, lookup := range probe.lookups {
+		if !lookup.isContinuing.Swap(true) {
+			lookup.finish(Answer{}, errTimeout)
+		}
+		<-lookup.done
+	}
+	if root.err == nil {
+		m.reachesRoot.Store(true)
+	}
+	if random.err != nil && m.reachesRoot.Load() || !slices.ContainsFunc(probe.lookups, hasProbeResponse) {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.lastFailure = time.Now()
+	}
+}
+
+// hasProbeResponse reports whether the resolver responded to a finished lookup of a probe, with any response code.
+func hasProbeResponse(lookup *Lookup) bool {
+	return !errors.Is(lookup.err, errTimeout) && !errors.Is(lookup.err, ErrUnavailable)
+}
+
+// isCauseOf reports whether a fault of the resolver explains err, with which a lookup has just failed there. One failed
+// probe within the timeout of a lookup suffices, because an overloaded resolver drops only some queries.
+func (m *recursionMonitor) isCauseOf(err error) bool {
+	if errors.Is(err, ErrRefused) && !m.reachesRoot.Load() {
+		return false // An isolated resolver refuses the names outside its zones.
+	}
+	<-m.startProbe()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return time.Since(m.lastFailure) < m.client.timeout
+}
