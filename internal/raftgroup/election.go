@@ -17,6 +17,8 @@ const (
 	jitterTicks   = 3
 	// A pre-vote changes no state, so it is repeated sooner.
 	preVoteTicks = 2
+	// An unfit replica campaigns unfitTicks later, and so only if no fitter one can win.
+	unfitTicks = 10
 	// A leader steps down when a period of checkQuorumTicks passes without a quorum's answers.
 	checkQuorumTicks = 8
 	// A leader applies only its own durable entries, so it hands over when its disk stalls.
@@ -69,7 +71,7 @@ func (s *session) resetElectionTimer(tickCount int) {
 func (s *session) tickElection() {
 	if s.leaderTerm != 0 {
 		s.node.Tick()
-		if s.writes.busy && s.config.Loop.Monotonic()-s.writes.startTime > stalledWriteTimeout {
+		if s.writes.busy && s.config.Loop.Monotonic()-s.writes.startTime > stalledWriteTimeout || s.hasFitterFollower() {
 			s.transferLeadership()
 		} else {
 			s.tickHandover()
@@ -80,8 +82,12 @@ func (s *session) tickElection() {
 	if s.election.silentTicks == leaseTicks {
 		s.logIgnored(s.node.ForgetLeader())
 	}
+	timeoutTicks := s.election.timeoutTicks
+	if s.hasFitterPeer(raft.None) {
+		timeoutTicks += unfitTicks
+	}
 	// A replica could not serve before it has applied its backlog, which Campaign would also scan.
-	if s.election.silentTicks >= s.election.timeoutTicks && s.applied.Position.Index >= s.node.BasicStatus().GetCommit() {
+	if s.election.silentTicks >= timeoutTicks && s.applied.Position.Index >= s.node.BasicStatus().GetCommit() {
 		s.campaign()
 	}
 }

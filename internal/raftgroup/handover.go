@@ -61,17 +61,21 @@ func (s *session) findPreferredPeer() uint64 {
 	return raft.None
 }
 
-// transferLeadership hands over to the follower that can serve soonest: the one that has applied,
-// and then stored, the most.
+// transferLeadership hands over to the fittest follower that can serve soonest: the one that has
+// applied, and then stored, the most.
 func (s *session) transferLeadership() {
 	if s.leaderTerm == 0 {
 		return
 	}
 	var targetID, targetApplied, targetMatch uint64
+	targetCauses := ^Cause(0)
 	s.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if s.isPeerActive(id) && progress.Match > 0 &&
-			cmp.Or(cmp.Compare(s.peers[id].applied, targetApplied), cmp.Compare(progress.Match, targetMatch)) > 0 {
-			targetID, targetApplied, targetMatch = id, s.peers[id].applied, progress.Match
+		if !s.isPeerActive(id) || progress.Match == 0 {
+			return
+		}
+		causes := s.peers[id].fitness.Causes
+		if cmp.Or(cmp.Compare(targetCauses, causes), cmp.Compare(s.peers[id].applied, targetApplied), cmp.Compare(progress.Match, targetMatch)) > 0 {
+			targetID, targetCauses, targetApplied, targetMatch = id, causes, s.peers[id].applied, progress.Match
 		}
 	})
 	if targetID != raft.None {

@@ -8,7 +8,8 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:vartuple position address envelope message wireEntry report chunkRequest chunk appliedRecord
+//msgp:replace Cause with:uint32
+//msgp:vartuple position address fitness envelope message wireEntry report chunkRequest chunk appliedRecord
 
 var (
 	methodStep      = rpc.NewMethod[envelope, rpc.Empty](100, "raftgroup.Step", rpc.RoleShard, rpc.RoleSequencer)
@@ -46,6 +47,12 @@ type envelope struct {
 	Applied uint64
 	// Preferred means that the sender has Config.Preferred and is ready.
 	Preferred bool
+	Fitness   fitness
+}
+
+// fitness is how well a replica would serve as the leader.
+type fitness struct {
+	Causes Cause
 }
 
 // message holds the fields of raftpb.Message that a group with static membership uses.

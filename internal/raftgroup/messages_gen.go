@@ -342,8 +342,8 @@ func (z *chunkRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendString(o, z.Address.Group)
@@ -360,6 +360,9 @@ func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Applied)
 	o = msgp.AppendBool(o, z.Preferred)
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendUint32(o, uint32(z.Fitness.Causes))
 	return
 }
 
@@ -459,6 +462,36 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fitness")
+			return
+		}
+		for zb0004 > 0 {
+			{
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Fitness", "Causes")
+					return
+				}
+				z.Fitness.Causes = Cause(zb0005)
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			for ; zb0004 > 0; zb0004-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -477,7 +510,55 @@ func (z *envelope) Msgsize() (s int) {
 	for za0001 := range z.Messages {
 		s += z.Messages[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z fitness) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendUint32(o, uint32(z.Causes))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *fitness) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Causes")
+				return
+			}
+			z.Causes = Cause(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z fitness) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size
 	return
 }
 

@@ -48,6 +48,7 @@ type Replica struct {
 	stopped           bool
 	overrideRequested bool // OverrideFloor was called while session could not act on it
 	reopenDelay       time.Duration
+	unfitCauses       Cause
 	// haltedReport, unless it is nil, answers restarted peers while no session is open. The replica
 	// acknowledges nothing meanwhile, so the end of its last session's log stays an upper bound.
 	haltedReport *report

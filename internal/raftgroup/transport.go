@@ -17,9 +17,10 @@ import (
 type peerLink struct {
 	appends, otherMessages []message // queued until flushOutbox
 	lastHeardTime          time.Duration
-	// applied and preferred are those of its last envelope.
+	// applied, preferred and fitness are those of its last envelope.
 	applied       uint64
 	preferred     bool
+	fitness       fitness
 	offeredCommit uint64 // the highest commit index in an append for it, sent or not
 }
 
@@ -75,6 +76,7 @@ func (s *session) receive(received *envelope) {
 	}
 	peer := s.peers[received.Address.From]
 	peer.lastHeardTime, peer.applied, peer.preferred = s.config.Loop.Monotonic(), received.Applied, received.Preferred
+	peer.fitness = received.Fitness
 	s.adoptOverride(received.Override)
 	for i := range received.Messages {
 		m, err := decodeMessage(&received.Messages[i], received.Address)
@@ -143,7 +145,8 @@ func (s *session) flushOutbox(isReady bool) {
 			if len(*messages) > 0 {
 				methodStep.Notify(caller, &envelope{
 					Address: s.replica.makeAddress(id), Override: s.hardState.Override, Messages: *messages,
-					Applied: s.applied.Position.Index, Preferred: s.config.Preferred && isReady,
+					Applied: s.applied.Position.Index, Preferred: s.config.Preferred && isReady && s.replica.unfitCauses == 0,
+					Fitness: s.getFitness(),
 				})
 				clear(*messages)
 				*messages = (*messages)[:0]
