@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync"
 	"unicode/utf8"
 
 	"github.com/weppos/publicsuffix-go/publicsuffix"
@@ -94,8 +95,8 @@ func (p *Policy) checkName(name string) error {
 	if err := p.checkSuffix(base); err != nil {
 		return err
 	}
-	// Under some names, such as kawasaki.jp, every label is a public suffix.
-	if wildcard && p.checkSuffix("label."+base) != nil {
+	// Under some names, such as kawasaki.jp, every label is a public suffix. Under others, such as akershus.no, a few are.
+	if wildcard && (p.checkSuffix("label."+base) != nil || getSuffixParents()[base]) {
 		return errors.New("the wildcard would match a public suffix")
 	}
 	if p.blockedNames.containsName(base, wildcard) {
@@ -103,6 +104,17 @@ func (p *Policy) checkName(name string) error {
 	}
 	return nil
 }
+
+// getSuffixParents returns the names that are one label above an ICANN public suffix with a rule of its own.
+var getSuffixParents = sync.OnceValue(func() map[string]bool {
+	parents := make(map[string]bool)
+	for _, rule := range publicsuffix.DefaultRules() {
+		if _, parent, found := strings.Cut(rule.Value, "."); found && rule.Type == publicsuffix.NormalType && !rule.Private {
+			parents[parent] = true
+		}
+	}
+	return parents
+})
 
 // checkSuffix requires name to be strictly below an ICANN public suffix (Baseline Requirements, Sections
 // 3.2.2.6 and 4.2.2). Within an allowed suffix, any top-level domain counts as one.
@@ -176,10 +188,24 @@ func checkLabel(label string) error {
 	if label[:2] != "xn" {
 		return fmt.Errorf("label %q is reserved: it has hyphens in positions 3 and 4 (RFC 5890, Section 2.3.1)", label)
 	}
-	if encoded, err := idna.Registration.ToASCII(label); err != nil || encoded != label {
+	if !isALabel(label) {
 		return fmt.Errorf("label %q is not a valid A-label (RFC 5890, Section 2.3.2.1)", label)
 	}
 	return nil
+}
+
+// registrationProfile leaves the hyphens to isALabel, because idna.Registration counts their positions in bytes.
+var registrationProfile = idna.New(idna.ValidateForRegistration(), idna.CheckHyphens(false))
+
+// isALabel applies RFC 5891, Section 4.2.
+func isALabel(label string) bool {
+	decoded, err := registrationProfile.ToUnicode(label)
+	characters := []rune(decoded)
+	if err != nil || strings.Trim(decoded, "-") != decoded || len(characters) >= 4 && string(characters[2:4]) == "--" {
+		return false
+	}
+	encoded, err := registrationProfile.ToASCII(decoded)
+	return err == nil && encoded == label
 }
 
 func (p *Policy) checkAddress(text string) error {

@@ -35,6 +35,8 @@ func TestPublicIdentifiers(t *testing.T) {
 		"bücher.com": "xn--bcher-kva.com", "*.bücher.com": "xn--bcher-kva.com", "\u212a.com": "A-labels",
 		"*": "wildcard", "a.*.com": "wildcard", "*a.com": "wildcard", "*.*.a.com": "wildcard",
 		"com": "public suffix", "co.uk": "is a public suffix", "*.com": "public suffix", "*.co.uk": "is a public suffix", "a.ck": "is a public suffix",
+		"*.akershus.no": "public suffix", "*.example.no": "", // nes.akershus.no is a rule of the list
+		"xn----x-goa.com": "", "xn--a---goa.com": "A-label", "xn--a--x-zra.com": "A-label", "xn----eha.com": "A-label", // ü--x, üa--, üa--x, -ü
 		"*.kawasaki.jp": "public suffix", // *.kawasaki.jp is a rule of the list
 		"localhost":     "public suffix", "a.test": "public suffix", "a.internal": "public suffix",
 		"a.onion": "not supported", "1.0.0.10.in-addr.arpa": "not supported",
