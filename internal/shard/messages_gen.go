@@ -512,14 +512,15 @@ func (z stream) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *validationRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Validation.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Validation")
 		return
 	}
 	o = msgp.AppendBytes(o, z.Evidence)
+	o = msgp.AppendBool(o, z.IsForbidden)
 	return
 }
 
@@ -548,6 +549,14 @@ func (z *validationRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsForbidden, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsForbidden")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -562,6 +571,6 @@ func (z *validationRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *validationRecord) Msgsize() (s int) {
-	s = 1 + z.Validation.Msgsize() + msgp.BytesPrefixSize + len(z.Evidence)
+	s = 1 + z.Validation.Msgsize() + msgp.BytesPrefixSize + len(z.Evidence) + msgp.BoolSize
 	return
 }

@@ -42,8 +42,9 @@ type span struct {
 }
 
 type validationRecord struct {
-	Validation shardapi.Validation
-	Evidence   []byte
+	Validation  shardapi.Validation
+	Evidence    []byte
+	IsForbidden bool // by CAA records, so that no new order reuses it
 }
 
 // indexRecord is a value of the hashIndex.

@@ -78,14 +78,14 @@ func (s *state) findReusable(reader pebble.Reader, order *shardapi.Order, now ti
 	return err
 }
 
-// confirmReused removes the candidates from order.Reused that confirmControl rejects.
+// confirmReused removes the candidates from order.Reused that confirmReusable rejects.
 func (s *state) confirmReused(reader pebble.Reader, order *shardapi.Order) error {
 	anyConfirmed := false
 	for i, id := range order.Reused {
 		if id == (shardapi.AuthorizationID{}) {
 			continue
 		}
-		confirmed, err := s.confirmControl(reader, id, order.Account, order.Identifiers[i])
+		confirmed, err := s.confirmReusable(reader, id, order.Account, order.Identifiers[i])
 		if err != nil {
 			return err
 		}

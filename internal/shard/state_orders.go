@@ -134,6 +134,10 @@ func (s *state) finalizeOrder(batch *pebble.Batch, now time.Time, request *shard
 	switch request.Stage {
 	case shardapi.FinalizationStarted:
 		next.PublicKeyInfo = bytes.Clone(issuance.PublicKeyInfo)
+	case shardapi.FinalizationFailed:
+		if err := s.forbidReuse(batch, &current.Order, request.Problem); err != nil {
+			return err
+		}
 	case shardapi.FinalizationSequenced:
 		// The order leaves "ready" and the entry gets its position in one batch, so there is at
 		// most one entry per order (I5). After a restart the submitter resumes from the metadata.

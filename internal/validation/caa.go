@@ -63,7 +63,12 @@ func (v *Validator) checkCAAName(ctx context.Context, search caaSearch, accountU
 	if err := issuance.checkRecords(answer.CAA); err != nil {
 		// The Baseline Requirements, Section 4.2.2.1 demand a record of each prevented issuance.
 		v.config.Logger.Info("CAA prevented an issuance", "name", name.Identifier.Value, "account", accountURL, "records", describeCAASet(owner, answer))
-		return acme.NewProblem(acme.CAA, "the CAA records of %s forbid issuance for %s: %v", owner, name.Identifier.Value, err)
+		problem := acme.NewProblem(acme.CAA, "the CAA records of %s forbid issuance for %s: %v", owner, name.Identifier.Value, err)
+		problem.AllowsOtherMethod = slices.ContainsFunc(ChallengeTypes(name.Identifier), func(method acme.ChallengeType) bool {
+			issuance.method = method
+			return issuance.checkRecords(answer.CAA) == nil
+		})
+		return problem
 	}
 	if !slices.ContainsFunc(evidence.RecordSets, func(set RecordSet) bool { return set.Name == owner }) {
 		evidence.RecordSets = append(evidence.RecordSets, describeCAASet(owner, answer))

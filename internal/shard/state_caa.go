@@ -1,0 +1,40 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+)
+
+// forbidReuse marks the authorizations of order whose CAA records, according to problem, forbid only the
+// method of their validation. They stay valid for the orders that have them.
+func (s *state) forbidReuse(batch *pebble.Batch, order *shardapi.Order, problem *acme.Problem) error {
+	for index, identifier := range order.Identifiers {
+		if problem == nil || !slices.ContainsFunc(problem.Subproblems, func(cause *acme.Problem) bool {
+			return cause != nil && cause.AllowsOtherMethod && cause.Identifier != nil && *cause.Identifier == identifier
+		}) {
+			continue
+		}
+		id := order.AuthorizationID(index)
+		source, err := s.getAuthorization(batch, id)
+		if source != nil {
+			source.validations[id.Index].IsForbidden = true
+			err = s.putRecord(batch, makeValidationKey(id), &source.validations[id.Index])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// confirmReusable is confirmControl, but also rejects an authorization that forbidReuse has marked.
+func (s *state) confirmReusable(reader pebble.Reader, id shardapi.AuthorizationID, account shardapi.AccountID, identifier acme.Identifier) (bool, error) {
+	if source, err := s.getAuthorization(reader, id); source == nil || source.validations[id.Index].IsForbidden {
+		return false, err
+	}
+	return s.confirmControl(reader, id, account, identifier)
+}
