@@ -4,6 +4,9 @@ go 1.27.0
 
 toolchain go1.27.3
 
+// An http-01 redirect may lead to a site whose certificate has a negative serial number.
+godebug x509negativeserial=1
+
 require (
 	filippo.io/bigmod v0.1.0
 	filippo.io/nistec v0.0.4

@@ -57,11 +57,15 @@ func startConnecting(descriptor int, target unix.Sockaddr) error {
 	if err := unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0); err != nil {
 		return err
 	}
-	// An interrupted connect continues in the background.
-	if err := unix.Connect(descriptor, target); !errors.Is(err, unix.EINPROGRESS) && !errors.Is(err, unix.EINTR) {
+	switch err := unix.Connect(descriptor, target); {
+	case errors.Is(err, unix.EINPROGRESS), errors.Is(err, unix.EINTR): // An interrupted connect continues in the background.
+		return nil
+	// A router's ICMP error has the same numbers, but arrives only after connect has returned.
+	case errors.Is(err, unix.ENETUNREACH), errors.Is(err, unix.EHOSTUNREACH), errors.Is(err, unix.ENETDOWN), errors.Is(err, unix.EADDRNOTAVAIL):
+		return errors.Join(errNoRoute, err)
+	default:
 		return err
 	}
-	return nil
 }
 
 func (c *socketConn) waitUntilConnected(ctx context.Context, timeout time.Duration) error {

@@ -7,8 +7,10 @@ import (
 	"encoding/base64"
 	"slices"
 	"strings"
+	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/timeutil"
 	"heliotrope.example/mtca/internal/validation/resolver"
 )
 
@@ -19,14 +21,12 @@ func (v *Validator) validateDNS(ctx context.Context, request *Request, evidence 
 	if request.Type == acme.ChallengeDNSAccount01 {
 		name = deriveAccountLabel(request.AccountURL) + "." + name
 	}
-	answer, err := v.resolver.Start(resolver.Question{Name: name, Type: resolver.TypeTXT}).Wait(ctx)
-	if err != nil {
-		return newNetworkProblem(acme.DNS, err, "looking up the TXT records of %s", name)
-	}
-
 	digest := sha256.Sum256([]byte(request.KeyAuthorization))
 	expected := base64.RawURLEncoding.EncodeToString(digest[:])
+	answer, err := v.lookUpText(ctx, name, expected)
 	switch {
+	case err != nil:
+		return newNetworkProblem(acme.DNS, err, "looking up the TXT records of %s", name)
 	case answer.NameError:
 		return acme.NewProblem(acme.DNS, "looking up the TXT records of %s: the name does not exist (NXDOMAIN)", name)
 	case len(answer.Texts) == 0:
@@ -37,6 +37,20 @@ func (v *Validator) validateDNS(ctx context.Context, request *Request, evidence 
 	}
 	evidence.RecordSets = []RecordSet{{Name: name, Records: []string{expected}, Authenticated: answer.Authenticated}}
 	return nil
+}
+
+// lookUpText returns the TXT records of name. An answer without expected may be the one that the resolver cached
+// for an earlier challenge, so the lookup is repeated if that answer expires within the response timeout.
+func (v *Validator) lookUpText(ctx context.Context, name, expected string) (resolver.Answer, error) {
+	question := resolver.Question{Name: name, Type: resolver.TypeTXT}
+	answer, err := v.resolver.Start(question).Wait(ctx)
+	if len(answer.Texts) == 0 || slices.Contains(answer.Texts, expected) || answer.TTL >= v.config.ResponseTimeout {
+		return answer, err
+	}
+	if err := timeutil.Sleep(ctx, answer.TTL+time.Second); err != nil { // A TTL is rounded down.
+		return answer, err
+	}
+	return v.resolver.Start(question).Wait(ctx)
 }
 
 // deriveAccountLabel returns the label of draft-ietf-acme-dns-account-label, Section 3.2.

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/testdns"
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 func computeTXTValue() string {
@@ -63,6 +65,20 @@ func TestDNSChallenges(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestCachedRecordOfAnEarlierChallengeIsNotFinal(t *testing.T) {
+	var value atomic.Value
+	value.Store("earlier")
+	address := startUnboundWithUpstream(t, "", func(writer dns.ResponseWriter, query *dns.Msg) {
+		reply := (&dns.Msg{MsgHdr: dns.MsgHdr{Authoritative: true}}).SetReply(query)
+		reply.Answer = []dns.RR{testutil.Must(dns.NewRR(fmt.Sprintf("%s 300 TXT %s", query.Question[0].Name, value.Load())))}
+		_ = writer.WriteMsg(reply)
+	})
+	testutil.Must(dns.Exchange(new(dns.Msg).SetQuestion("_acme-challenge.a.test.", dns.TypeTXT), address))
+	value.Store(computeTXTValue())
+	_, problem := newFixture(t, Config{Resolvers: []string{address}}).validate(acme.ChallengeDNS01, "a.test")
+	checkProblem(t, problem, "", "")
 }
 
 func TestDNSTimeout(t *testing.T) {

@@ -2,8 +2,9 @@ package validation
 
 import (
 	"bufio"
+	"compress/gzip"
+	"compress/zlib"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
@@ -11,6 +12,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"heliotrope.example/mtca/internal/acme"
 )
@@ -34,6 +36,7 @@ const (
 type httpResponse struct {
 	status   int
 	location string
+	coding   string // Content-Encoding
 	body     string // read only with status 200; at most maxBodySize+1 bytes
 }
 
@@ -51,23 +54,26 @@ func (v *Validator) validateHTTP(ctx context.Context, request *Request, evidence
 		response, problem := v.fetchURL(ctx, target, port, evidence)
 		if problem != nil {
 			if ctx.Err() != nil && !IsLocalFailure(problem) {
-				return acme.NewProblem(acme.Connection, "fetching %s: timeout; the validation took longer than %s", target, timeout)
+				return acme.NewProblem(acme.Connection, "fetching %s: timeout; the validation took longer than %s", describeURL(target), timeout)
 			}
 			return problem
 		}
 		if !isPermittedRedirect(response.status) {
-			return checkChallengeResponse(target, response, request.KeyAuthorization)
+			return checkChallengeResponse(describeURL(target), response, request.KeyAuthorization)
 		}
 		if redirectCount == maxRedirectCount {
-			return acme.NewProblem(acme.Connection, "fetching %s: more than %d redirects", target, maxRedirectCount)
+			return acme.NewProblem(acme.Connection, "fetching %s: more than %d redirects", describeURL(target), maxRedirectCount)
 		}
 		next, nextPort, err := v.resolveRedirect(target, response.location)
 		if err != nil {
-			return acme.NewProblem(acme.Connection, "fetching %s: invalid redirect to %q: %v", target, truncateText(response.location), err)
+			return acme.NewProblem(acme.Connection, "fetching %s: invalid redirect to %q: %v", describeURL(target), truncateText(response.location), err)
 		}
 		target, port = next, nextPort
 	}
 }
+
+// describeURL returns target for a problem or for evidence, both of which the shard stores.
+func describeURL(target *url.URL) string { return truncateText(target.String()) }
 
 // isPermittedRedirect reports whether the Baseline Requirements allow following status.
 func isPermittedRedirect(status int) bool {
@@ -75,17 +81,43 @@ func isPermittedRedirect(status int) bool {
 		status == http.StatusTemporaryRedirect || status == http.StatusPermanentRedirect
 }
 
-func checkChallengeResponse(target *url.URL, response httpResponse, keyAuthorization string) *acme.Problem {
+func checkChallengeResponse(target string, response httpResponse, keyAuthorization string) *acme.Problem {
+	body := response.decodeBody()
 	switch {
 	case response.status != http.StatusOK:
 		return acme.NewProblem(acme.Unauthorized, "%s answered with HTTP status %d, expected 200", target, response.status)
-	case len(response.body) > maxBodySize:
+	case len(body) > maxBodySize:
 		return acme.NewProblem(acme.Unauthorized, "%s answered with more than %d bytes, expected the key authorization", target, maxBodySize)
-	case strings.TrimRight(response.body, " \t\r\n") != keyAuthorization:
-		return acme.NewProblem(acme.Unauthorized, "%s answered with %q, expected the key authorization %q",
-			target, truncateText(response.body), keyAuthorization)
+	case strings.TrimRightFunc(body, unicode.IsSpace) == keyAuthorization:
+		return nil
+	case response.coding != "":
+		return acme.NewProblem(acme.Unauthorized, "%s answered with %q and Content-Encoding %q, expected the key authorization %q, plain or with gzip or deflate",
+			target, truncateText(body), truncateText(response.coding), keyAuthorization)
 	}
-	return nil
+	return acme.NewProblem(acme.Unauthorized, "%s answered with %q, expected the key authorization %q", target, truncateText(body), keyAuthorization)
+}
+
+// decodeBody returns at most maxBodySize+1 bytes. Some servers compress although the request excludes it,
+// and others name a coding that they do not apply, so a body that cannot be decoded is returned as it is.
+func (r httpResponse) decodeBody() string {
+	var reader io.Reader
+	var err error
+	switch strings.ToLower(r.coding) { // RFC 9110, Section 8.4.1
+	case "gzip", "x-gzip":
+		reader, err = gzip.NewReader(strings.NewReader(r.body))
+	case "deflate":
+		reader, err = zlib.NewReader(strings.NewReader(r.body))
+	default:
+		return r.body
+	}
+	if err != nil {
+		return r.body
+	}
+	decoded, err := io.ReadAll(io.LimitReader(reader, maxBodySize+1))
+	if err != nil {
+		return r.body
+	}
+	return string(decoded)
 }
 
 // resolveRedirect returns the URL and the port that a Location header names.
@@ -118,6 +150,9 @@ func (v *Validator) resolveRedirect(base *url.URL, location string) (*url.URL, i
 	target.Host = strings.ToLower(target.Host)
 	target.User = nil
 	target.RawQuery = escapeQuery(target.RawQuery)
+	if size := len(target.String()); size > maxRedirectURLSize { // A relative location, or its escapes, can make it longer.
+		return nil, 0, fmt.Errorf("the URL has %d bytes, more than %d", size, maxRedirectURLSize)
+	}
 	return target, port, nil
 }
 
@@ -148,18 +183,23 @@ func (v *Validator) fetchURL(ctx context.Context, target *url.URL, port int, evi
 	defer conn.Close()
 	record := Connection{Address: conn.address.String()}
 	if len(evidence.Connections) > 0 {
-		record.RedirectURL = truncateText(target.String())
+		record.RedirectURL = describeURL(target)
 	}
 	evidence.Connections = append(evidence.Connections, record)
 
 	var stream net.Conn = conn
 	if target.Scheme == "https" {
 		// The subscriber may not have a valid certificate yet; the key authorization is the proof.
-		stream = tls.Client(conn, &tls.Config{ServerName: host, InsecureSkipVerify: true, MinVersion: tls.VersionTLS12})
+		client, err := v.startTLS(ctx, conn, host)
+		if err != nil {
+			return httpResponse{}, newNetworkProblem(acme.Connection, err, "fetching %s from %s", describeURL(target), conn.address)
+		}
+		defer client.Close()
+		stream = client
 	}
 	response, err := v.exchangeHTTP(stream, target)
 	if err != nil {
-		return httpResponse{}, newNetworkProblem(acme.Connection, err, "fetching %s from %s", target, conn.address)
+		return httpResponse{}, newNetworkProblem(acme.Connection, err, "fetching %s from %s", describeURL(target), conn.address)
 	}
 	return response, nil
 }
@@ -199,7 +239,7 @@ func readResponse(reader *bufio.Reader) (httpResponse, error) {
 			return result, nil
 		}
 		body, err := io.ReadAll(io.LimitReader(response.Body, maxBodySize+1))
-		result.body = string(body)
+		result.body, result.coding = string(body), response.Header.Get("Content-Encoding")
 		return result, err
 	}
 }

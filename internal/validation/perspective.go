@@ -2,6 +2,7 @@ package validation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -67,24 +68,33 @@ type perspectiveResult struct {
 func corroborateCheck[R any](ctx context.Context, v *Validator, method *rpc.Method[R, Verdict], request *R, evidence *Evidence) *acme.Problem {
 	perspectives := v.config.Perspectives
 	results := make(chan perspectiveResult, len(perspectives))
-	for index, perspective := range perspectives {
-		method.Go(perspective.Caller, request, v.getRemoteTimeout(), func(verdict *Verdict, err error) {
+	deadline, pendingCount := time.Now().Add(v.getRemoteTimeout()), 0
+	callPerspective := func(index int) {
+		pendingCount++
+		method.Go(perspectives[index].Caller, request, time.Until(deadline), func(verdict *Verdict, err error) {
 			results <- perspectiveResult{index, verdict, err}
 		})
 	}
+	for index := range perspectives {
+		callPerspective(index)
+	}
 	var corroborating []Perspective
+	var failedIndexes []int
 	notRefusing := slices.Clone(perspectives)
-	for range perspectives {
+	for resultCount := 1; pendingCount > 0; resultCount++ {
 		var result perspectiveResult
 		select {
 		case result = <-results:
 		case <-ctx.Done():
 			return newLocalFailure("waiting for remote perspectives: %v", ctx.Err())
 		}
+		pendingCount--
 		perspective := perspectives[result.index]
 		v.metrics.countCorroboration(perspective.Name, result)
 		switch {
+		case errors.Is(result.err, rpc.ErrOverloaded):
 		case result.err != nil:
+			failedIndexes = append(failedIndexes, result.index)
 		case result.verdict.Corroborated:
 			if corroborating = append(corroborating, perspective); hasQuorum(corroborating, len(perspectives)) {
 				evidence.recordQuorum(corroborating, len(perspectives))
@@ -97,6 +107,12 @@ func corroborateCheck[R any](ctx context.Context, v *Validator, method *rpc.Meth
 			if !hasQuorum(notRefusing, len(perspectives)) {
 				problem.Detail = fmt.Sprintf("from the remote network perspective %s (%s): %s", perspective.Name, perspective.Registry, problem.Detail)
 				return problem
+			}
+		}
+		// A rolling restart can interrupt several calls of one check, so each failed call is repeated once.
+		if resultCount == len(perspectives) && time.Until(deadline) > v.config.ResponseTimeout {
+			for _, index := range failedIndexes {
+				callPerspective(index)
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package validation
 
 import (
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -88,6 +89,31 @@ func TestPerspectiveQuorum(t *testing.T) {
 			check(encoded, problem, acme.CAA)
 		})
 	}
+}
+
+// restartingCaller fails its first call, as a perspective that restarts during a check does.
+type restartingCaller struct {
+	rpc.Caller
+	hasRestarted atomic.Bool
+}
+
+func (c *restartingCaller) Send(method uint16, request []byte, timeout time.Duration, done func([]byte, error)) {
+	if c.hasRestarted.Swap(true) {
+		c.Caller.Send(method, request, timeout, done)
+	} else {
+		done(nil, rpc.ErrUnavailable)
+	}
+}
+
+func TestCheckSurvivesARollingRestartOfThePerspectives(t *testing.T) {
+	var perspectives []Perspective
+	for _, registry := range []string{"ARIN", "RIPE", "APNIC"} {
+		perspective := newPerspective(t, registry, registry, "agrees")
+		perspective.Caller = &restartingCaller{Caller: perspective.Caller}
+		perspectives = append(perspectives, perspective)
+	}
+	_, problem := newFixture(t, Config{Perspectives: perspectives}).checkCAA("a.test")
+	checkProblem(t, problem, "", "")
 }
 
 func TestPerspectivesCannotOverruleThePrimary(t *testing.T) {

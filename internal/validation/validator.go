@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -23,7 +24,9 @@ type Validator struct {
 	config   Config
 	resolver *resolver.Client
 	metrics  metrics
-	readers  sync.Pool // of *bufio.Reader
+	pauses   *pauseDetector
+	cancel   context.CancelFunc // stops pauses
+	readers  sync.Pool          // of *bufio.Reader
 	// The limits are separate so that unresponsive subscribers cannot block finalization.
 	validationSlots, caaSlots *semaphore.Weighted
 }
@@ -41,9 +44,14 @@ func New(config Config) (*Validator, error) {
 	if config.RequireDNSSEC {
 		client.RequireDNSSEC(config.AllowIsolatedResolvers, config.Logger)
 	}
+	ctx, cancel := context.WithCancel(context.Background())
+	pauses := &pauseDetector{lastCheck: time.Now()}
+	go pauses.watchProcess(ctx)
 	return &Validator{
 		config:          config,
 		resolver:        client,
+		pauses:          pauses,
+		cancel:          cancel,
 		readers:         sync.Pool{New: func() any { return bufio.NewReader(nil) }},
 		metrics:         newMetrics(config.Registerer),
 		validationSlots: semaphore.NewWeighted(int64(config.MaxConcurrent)),
@@ -57,6 +65,7 @@ func (v *Validator) Err() error { return v.resolver.Err() }
 // Close ends the DNS lookups in progress. Later calls of the Validator report a local failure.
 func (v *Validator) Close() {
 	v.resolver.Close()
+	v.cancel()
 }
 
 // ChallengeTypes returns the methods that can validate identifier.
@@ -106,11 +115,14 @@ func (v *Validator) runCheck(ctx context.Context, slots *semaphore.Weighted, evi
 		return nil, newLocalFailure("%d checks are already in progress", v.config.MaxConcurrent)
 	}
 	defer slots.Release(1)
+	pauseCount := v.pauses.countPauses()
 	switch problem = check(); {
 	case problem == nil:
 		return evidence.encode(), nil
 	case ctx.Err() != nil:
 		return nil, newLocalFailure("the check was interrupted: %v", ctx.Err())
+	case v.pauses.countPauses() != pauseCount:
+		return nil, newLocalFailure("the CA's process was paused during the check")
 	default:
 		return nil, problem
 	}
@@ -131,7 +143,7 @@ func newLocalFailure(format string, arguments ...any) *acme.Problem {
 // newNetworkProblem returns a problem of problemType, or a local failure if err is this machine's fault.
 func newNetworkProblem(problemType acme.ProblemType, err error, format string, arguments ...any) *acme.Problem {
 	operation := fmt.Sprintf(format, arguments...)
-	for _, local := range []error{resolver.ErrUnavailable, errNoLocalPort, syscall.EMFILE, syscall.ENFILE, syscall.ENOBUFS, syscall.ENOMEM} {
+	for _, local := range []error{resolver.ErrUnavailable, errNoLocalPort, errNoRoute, syscall.EMFILE, syscall.ENFILE, syscall.ENOBUFS, syscall.ENOMEM} {
 		if errors.Is(err, local) {
 			return newLocalFailure("%s: %v", operation, local)
 		}
