@@ -13,6 +13,7 @@ import (
 	"heliotrope.example/mtca/internal/inputfile"
 	"heliotrope.example/mtca/internal/testcluster"
 	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/mtctls"
 )
 
 func TestRequestCommand(t *testing.T) {
@@ -54,6 +55,22 @@ func TestRequestCommand(t *testing.T) {
 		checkRenewal(false)
 		testutil.RequireNoError(t, os.Remove(filepath.Join(out, certrequest.KeyFile)))
 		checkRenewal(false)
+	})
+
+	t.Run("revocation of the previous certificate", func(t *testing.T) {
+		out := t.TempDir()
+		request, previousPath := []string{"request", "--endpoints", endpoints, "--out", out, "--wait", "previous.test"}, filepath.Join(out, certrequest.PreviousLandmarkFile)
+		for _, flags := range [][]string{nil, {"--force"}, nil} {
+			cluster.RunCommand(append(request, flags...)...)
+		}
+		leaf := testutil.Must(inputfile.Load(previousPath, acmeclient.ParseCertificates))[0]
+		runSequencerCommand(cluster, "revoke", "--serial", leaf.SerialNumber.Text(16))
+		waitForCondition(t, "the command removes the revoked certificate", func() bool {
+			cluster.RunCommand(request...)
+			_, err := os.Stat(previousPath)
+			return err != nil
+		})
+		testutil.Must(mtctls.LoadCredentials(filepath.Join(out, certrequest.KeyFile), filepath.Join(out, certrequest.StandaloneFile), previousPath))
 	})
 
 	t.Run("DNS hook", func(t *testing.T) {

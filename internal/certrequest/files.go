@@ -28,6 +28,8 @@ import (
 const (
 	KeyFile        = "key.pem"
 	StandaloneFile = "standalone.pem"
+	// PlainFile holds only the certificate of StandaloneFile, for programs that refuse other PEM blocks.
+	PlainFile = "standalone-plain.pem"
 	// LandmarkFile, if it exists, is the other form of StandaloneFile.
 	LandmarkFile = "landmark.pem"
 	// PreviousLandmarkFile serves clients that do not have the new certificate's landmark yet.
@@ -45,6 +47,8 @@ type orderState struct {
 	Profile     string `json:"profile,omitempty"`
 	Serial      string `json:"serial"`
 	LandmarkURL string `json:"landmark_url,omitempty"`
+	// PreviousWindowStart is the start of the replaced certificate's renewal window at its replacement, in Unix seconds.
+	PreviousWindowStart int64 `json:"previous_window_start,omitzero"`
 }
 
 // readOrderState returns the zero value if there is no file.

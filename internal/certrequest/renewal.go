@@ -13,7 +13,6 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
-	"heliotrope.example/mtca/internal/inputfile"
 )
 
 // assessment says what becomes of the saved certificate. The zero value means that there is none.
@@ -24,6 +23,8 @@ type assessment struct {
 	isUsable bool
 	// replaces is the RFC 9773 identifier that the new order names, or empty.
 	replaces string
+	// windowStart is the start of the suggested renewal window in Unix seconds, or 0.
+	windowStart int64
 }
 
 // assessSavedCertificate refuses to replace an unreadable certificate, or one for other names, without Force.
@@ -38,7 +39,7 @@ func (r *requester) assessSavedCertificate(ctx context.Context) (result assessme
 	lifetime := leaf.NotAfter.Sub(leaf.NotBefore)
 	renewalTime, now := leaf.NotBefore.Add(lifetime/2), time.Now()
 	result.isUsable = acmeclient.CheckCertificate(leaf, r.Names, r.publicKeyInfo) == nil
-	isUnchanged := result.isUsable && state == r.describeOrder(leaf, state.LandmarkURL)
+	isUnchanged := result.isUsable && state == r.describeOrder(leaf, state.LandmarkURL, state.PreviousWindowStart)
 
 	id := acmeclient.FormatCertificateID(leaf.AuthorityKeyId, leaf.SerialNumber)
 	if info, err := r.fetchRenewalInfo(ctx, id); err != nil {
@@ -46,8 +47,10 @@ func (r *requester) assessSavedCertificate(ctx context.Context) (result assessme
 	} else {
 		// The last sixth of the lifetime is left for retries, whatever the server suggests.
 		renewalTime = slices.MinFunc([]time.Time{info.SuggestedWindow.Start, leaf.NotAfter.Add(-lifetime / 6)}, time.Time.Compare)
-		// A window in the past is how a server reports a revocation.
-		result.isUsable = result.isUsable && now.Before(info.SuggestedWindow.End)
+		// A window in the past is how a server reports a revocation. An early or explained one announces it.
+		isMoved := info.ExplanationURL != "" || info.SuggestedWindow.Start.Before(leaf.NotBefore.Add(lifetime/3-time.Second))
+		result.isUsable = result.isUsable && now.Before(info.SuggestedWindow.End) && !isMoved
+		result.windowStart = info.SuggestedWindow.Start.Unix()
 		if isUnchanged {
 			result.replaces = id
 		}
@@ -61,11 +64,10 @@ func (r *requester) assessSavedCertificate(ctx context.Context) (result assessme
 
 func (r *requester) readSavedCertificate() (*x509.Certificate, orderState, error) {
 	path := r.findPath(StandaloneFile)
-	certificates, err := inputfile.Load(path, acmeclient.ParseCertificates)
+	leaf, err := r.loadLeaf(StandaloneFile)
 	if err != nil {
 		return nil, orderState{}, err
 	}
-	leaf := certificates[0]
 	if err := acmeclient.CheckCertificate(leaf, r.Names, leaf.RawSubjectPublicKeyInfo); err != nil {
 		return nil, orderState{}, fmt.Errorf("%s: %w", path, err)
 	}

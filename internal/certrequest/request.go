@@ -3,6 +3,7 @@
 package certrequest
 
 import (
+	"cmp"
 	"context"
 	"crypto"
 	"crypto/rand"
@@ -19,6 +20,7 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/durablefile"
+	"heliotrope.example/mtca/internal/exclusive"
 	"heliotrope.example/mtca/internal/timeutil"
 	"heliotrope.example/mtca/verify"
 )
@@ -72,20 +74,46 @@ func Run(ctx context.Context, config Config) error {
 	}}
 	orderCtx, cancel := context.WithTimeout(ctx, config.Timeout)
 	defer cancel()
-	if err := r.connect(orderCtx); err != nil {
-		return err
-	}
-	saved, err := r.assessSavedCertificate(orderCtx)
+	state, err := r.updateCertificate(orderCtx)
 	if err != nil {
 		return err
 	}
+	return r.obtainLandmarkCertificate(ctx, state)
+}
+
+// updateCertificate returns the order of a current StandaloneFile.
+func (r *requester) updateCertificate(ctx context.Context) (*orderState, error) {
+	lock, err := r.lockOutputDirectory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	if err := r.connect(ctx); err != nil {
+		return nil, err
+	}
+	saved, err := r.assessSavedCertificate(ctx)
+	if err != nil {
+		return nil, err
+	}
 	state := saved.current
 	if state == nil {
-		if state, err = r.obtainCertificate(orderCtx, saved); err != nil {
-			return err
+		if state, err = r.obtainCertificate(ctx, saved); err != nil {
+			return nil, err
 		}
 	}
-	return r.obtainLandmarkCertificate(ctx, state)
+	return state, r.repairDerivedFiles(ctx, state)
+}
+
+// lockOutputDirectory waits until no other run changes the directory, or until ctx ends.
+func (r *requester) lockOutputDirectory(ctx context.Context) (io.Closer, error) {
+	if err := os.MkdirAll(r.OutputDirectory, 0o755); err != nil {
+		return nil, err
+	}
+	for {
+		if lock, err := exclusive.LockDirectory(r.OutputDirectory); !errors.Is(err, exclusive.ErrLocked) || ctx.Err() != nil {
+			return lock, err
+		}
+	}
 }
 
 // connect loads or creates both keys and registers the account.
@@ -117,8 +145,11 @@ func (r *requester) connect(ctx context.Context) error {
 
 func (r *requester) findPath(file string) string { return filepath.Join(r.OutputDirectory, file) }
 
-func (r *requester) describeOrder(leaf *x509.Certificate, landmarkURL string) orderState {
-	return orderState{Version: orderVersion, AccountURL: r.account.URL, Profile: r.Profile, Serial: leaf.SerialNumber.Text(16), LandmarkURL: landmarkURL}
+func (r *requester) describeOrder(leaf *x509.Certificate, landmarkURL string, previousWindowStart int64) orderState {
+	return orderState{
+		Version: orderVersion, AccountURL: r.account.URL, Profile: r.Profile, Serial: leaf.SerialNumber.Text(16),
+		LandmarkURL: landmarkURL, PreviousWindowStart: previousWindowStart,
+	}
 }
 
 func (r *requester) obtainCertificate(ctx context.Context, saved assessment) (*orderState, error) {
@@ -162,7 +193,7 @@ func (r *requester) obtainCertificate(ctx context.Context, saved assessment) (*o
 	if err != nil {
 		return nil, fmt.Errorf("%s returned a bad certificate: %w", order.Certificate, err)
 	}
-	state := r.describeOrder(leaf, download.OptionalAlternateURL)
+	state := r.describeOrder(leaf, download.OptionalAlternateURL, saved.windowStart)
 	if err := saveStandaloneCertificate(r.OutputDirectory, download.PEM, state, saved.isUsable); err != nil {
 		return nil, err
 	}
@@ -225,6 +256,14 @@ func (r *requester) fetchLandmarkCertificate(ctx context.Context, state *orderSt
 	}
 	if err != nil {
 		return 0, fmt.Errorf("%s returned a bad certificate: %w", state.LandmarkURL, err)
+	}
+	lock, err := r.lockOutputDirectory(ctx)
+	if err != nil {
+		return 0, err
+	}
+	defer lock.Close()
+	if current, err := r.loadLeaf(StandaloneFile); err != nil || current.SerialNumber.Cmp(leaf.SerialNumber) != 0 {
+		return 0, cmp.Or(err, fmt.Errorf("another run has replaced the certificate with serial number %s", state.Serial))
 	}
 	if err := durablefile.Write(r.findPath(LandmarkFile), download.PEM, publicMode); err != nil {
 		return 0, err

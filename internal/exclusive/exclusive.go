@@ -17,6 +17,9 @@ const (
 	retryInterval  = 20 * time.Millisecond
 )
 
+// ErrLocked reports that LockDirectory found the lock held.
+var ErrLocked = errors.New("locked by another running process")
+
 func retryWhileBusy(busy syscall.Errno, acquire func() error) error {
 	deadline := time.Now().Add(releaseTimeout)
 	for {
@@ -50,7 +53,7 @@ func LockDirectory(path string) (io.Closer, error) {
 	}
 	directory.Close()
 	if errors.Is(err, syscall.EWOULDBLOCK) {
-		return nil, fmt.Errorf("the directory %s is locked by another running process", path)
+		return nil, fmt.Errorf("the directory %s is %w", path, ErrLocked)
 	}
 	return nil, fmt.Errorf("locking %s: %w", path, err)
 }

@@ -1,0 +1,56 @@
+package certrequest
+
+import (
+	"bytes"
+	"context"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/durablefile"
+	"heliotrope.example/mtca/internal/inputfile"
+)
+
+// loadLeaf returns the first certificate of file in the output directory.
+func (r *requester) loadLeaf(file string) (*x509.Certificate, error) {
+	certificates, err := inputfile.Load(r.findPath(file), acmeclient.ParseCertificates)
+	if err != nil {
+		return nil, err
+	}
+	return certificates[0], nil
+}
+
+// repairDerivedFiles makes the other certificate files agree with StandaloneFile, whose order is state.
+func (r *requester) repairDerivedFiles(ctx context.Context, state *orderState) error {
+	leaf, err := r.loadLeaf(StandaloneFile)
+	if err != nil {
+		return err
+	}
+	plain := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: leaf.Raw})
+	if saved, _ := os.ReadFile(r.findPath(PlainFile)); !bytes.Equal(saved, plain) {
+		if err := durablefile.Write(r.findPath(PlainFile), plain, publicMode); err != nil {
+			return err
+		}
+	}
+	hasSameSerial := func(other *x509.Certificate) bool { return other.SerialNumber.Cmp(leaf.SerialNumber) == 0 }
+	// A server moves the renewal window of a certificate that it has revoked, or is about to revoke.
+	hasSameWindow := func(previous *x509.Certificate) bool {
+		info, err := r.fetchRenewalInfo(ctx, acmeclient.FormatCertificateID(previous.AuthorityKeyId, previous.SerialNumber))
+		return err != nil || info.SuggestedWindow.Start.Unix() == state.PreviousWindowStart
+	}
+	return errors.Join(r.removeStaleFile(LandmarkFile, hasSameSerial), r.removeStaleFile(PreviousLandmarkFile, hasSameWindow))
+}
+
+// removeStaleFile keeps file only if it holds a certificate for the current names and key, which isCurrent accepts.
+func (r *requester) removeStaleFile(file string, isCurrent func(*x509.Certificate) bool) error {
+	leaf, err := r.loadLeaf(file)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && acmeclient.CheckCertificate(leaf, r.Names, r.publicKeyInfo) == nil && isCurrent(leaf) {
+		return nil
+	}
+	fmt.Fprintf(r.Output, "Removing %s, which is damaged, replaced or revoked.\n", r.findPath(file))
+	return os.Remove(r.findPath(file))
+}
