@@ -99,7 +99,7 @@ func TestNextLogUnderLoadAndAfterRollback(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t)
 	load := cluster.StartLoad(t, false)
-	runSequencerCommand(cluster, "next-log", "--from", "1")
+	runSequencerCommand(cluster, "next-log", "--yes", "--from", "1")
 	load.WaitForProgress()
 	certificates := load.Stop()
 	if !slices.ContainsFunc(certificates, func(certificate *testcluster.Certificate) bool { return certificate.Serial.LogNumber() == 2 }) {
@@ -109,9 +109,9 @@ func TestNextLogUnderLoadAndAfterRollback(t *testing.T) {
 	rollBack := backUpNodes(t, cluster, cluster.ListNames(config.RoleSequencer))
 	issueCertificates(t, cluster)
 	rollBack()
-	checkCommandFails(t, cluster.Program, []string{"admin", "next-log", "--config", cluster.GetNode("sequencer-1").ConfigFile, "--from", "2"},
+	checkCommandFails(t, cluster.Program, []string{"admin", "next-log", "--yes", "--config", cluster.GetNode("sequencer-1").ConfigFile, "--from", "2"},
 		"must be restored or abandoned")
-	runSequencerCommand(cluster, "next-log", "--from", "2", "--abandon")
+	runSequencerCommand(cluster, "next-log", "--yes", "--from", "2", "--abandon")
 	if serial := obtainCertificate(t, cluster.NewSubscriber(t), "moved.test").Serial; serial != mtc.NewSerial(3, 0) {
 		t.Errorf("the first certificate after the move is at %s, expected log 3 index 0", serial.Describe())
 	}
@@ -137,7 +137,7 @@ func TestRevocationCommands(t *testing.T) {
 	checkCommandFails(t, cluster.Program, []string{"admin", "revoke", "--config", cluster.GetNode("sequencer-1").ConfigFile, "--serial", "1/999999"},
 		"log 1 index 999999 is not in the log")
 
-	runSequencerCommand(cluster, "revoke-range", "--first", formatSerial(ranged), "--last", formatSerial(ranged))
+	runSequencerCommand(cluster, "revoke-range", "--yes", "--first", formatSerial(ranged), "--last", formatSerial(ranged))
 	snapshotFile, certificateFile := filepath.Join(t.TempDir(), "snapshot.json"), filepath.Join(t.TempDir(), "certificate.pem")
 	waitForCondition(t, "the snapshot has the range", func() bool {
 		cluster.RunCommand("snapshot", "--trust", cluster.TrustConfig, "--log-url", cluster.LogURL, "--out", snapshotFile)

@@ -53,6 +53,8 @@ type Result struct {
 	LeafHash    mtc.Hash
 	Subtree     mtc.Subtree
 	SubtreeHash mtc.Hash
+	// Standalone is true if the certificate has a cosignature of the CA, which gives its form.
+	Standalone bool
 	// LandmarkRelative is true if the snapshot holds the subtree, as part of
 	// landmark number Landmark. Otherwise Mirrors lists the quorum whose
 	// cosignatures were verified.
@@ -165,6 +167,7 @@ func (v *Verifier) verifyProof(proof *mtc.Proof, result *Result) (err error) {
 		return fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 	logNumber := result.Serial.LogNumber()
+	_, result.Standalone = proof.FindSignature(v.policy.ca.ID)
 	if trusted, found := v.snapshot.subtrees[subtreeKey{logNumber, proof.Subtree}]; found {
 		if result.SubtreeHash != trusted.Hash {
 			return fmt.Errorf("%w: the proof gives hash %v for subtree %v, but landmark %d has %v",
@@ -173,7 +176,7 @@ func (v *Verifier) verifyProof(proof *mtc.Proof, result *Result) (err error) {
 		result.LandmarkRelative, result.Landmark = true, trusted.Landmark
 		return nil
 	}
-	if _, isSigned := proof.FindSignature(v.policy.ca.ID); !isSigned {
+	if !result.Standalone {
 		return fmt.Errorf("%w: the certificate has no cosignature of the CA, and subtree %v of log %d is not in the snapshot; "+
 			"update the snapshot or use the standalone certificate", ErrUnknownLandmark, proof.Subtree, logNumber)
 	}

@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"heliotrope.example/mtca/cmd/internal/commandline"
 )
 
 // commandLine lists the commands. Each has its own file, with a Run method that may take a context.Context, which
@@ -26,14 +28,16 @@ type commandLine struct {
 	RecordMirror recordMirrorCommand `cmd:"" help:"Record the signatures between a CA and one mirror, as a proxy."`
 }
 
+func newParser(ctx context.Context) *kong.Kong {
+	return commandline.NewParser(ctx, &commandLine{}, kong.Name("mtca-sim"), kong.Description("Load, fault and scale tests for Heliotrope."))
+}
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the process.
-	command := kong.Parse(&commandLine{},
-		kong.Name("mtca-sim"),
-		kong.Description("Load, fault and scale tests for Heliotrope."),
-		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
-		kong.BindTo(ctx, (*context.Context)(nil)))
+	parser := newParser(ctx)
+	command, err := parser.Parse(os.Args[1:])
+	parser.FatalIfErrorf(err)
 	command.FatalIfErrorf(command.Run())
 }
 

@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"heliotrope.example/mtca/cmd/internal/commandline"
 )
 
 const description = `Heliotrope, a certificate authority for Merkle Tree Certificates.
@@ -53,20 +55,18 @@ func main() {
 	os.Exit(runCommand(os.Args[1:]))
 }
 
+func newParser(ctx context.Context) *kong.Kong {
+	return commandline.NewParser(ctx, &commandLine{}, kong.Name("mtca"), kong.Description(description), kong.Vars{"version": formatVersion()})
+}
+
 // runCommand runs the command that arguments select and returns its exit code.
 func runCommand(arguments []string) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	parser := kong.Must(&commandLine{},
-		kong.Name("mtca"),
-		kong.Description(description),
-		kong.Vars{"version": formatVersion()},
-		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
-		kong.BindTo(ctx, (*context.Context)(nil)))
 	if len(arguments) == 0 {
 		arguments = []string{"--help"}
 	}
-	command, err := parser.Parse(arguments)
+	command, err := newParser(ctx).Parse(arguments)
 	if err != nil {
 		fmt.Fprintf(os.Stderr, "mtca: %v\nRun \"mtca --help\" for usage.\n", err)
 		return exitUsage

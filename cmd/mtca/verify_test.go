@@ -1,0 +1,38 @@
+package main
+
+import (
+	"testing"
+	"time"
+
+	"heliotrope.example/mtca/internal/testlog"
+	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/mtc"
+)
+
+// prepareTrust changes to a directory with the trust.json of a new CA.
+func prepareTrust(t *testing.T) *testlog.CA {
+	t.Chdir(t.TempDir())
+	ca := testlog.NewCA(t, mtc.SchemeMLDSA44)
+	writeFile(t, "trust.json", testutil.Must(ca.Trust.Marshal()))
+	return ca
+}
+
+func TestVerifyReportsTheFormOfACoveredCertificate(t *testing.T) {
+	ca := prepareTrust(t)
+	log := ca.NewLog(1)
+	log.Grow(4, "example", time.Now())
+	log.AllocateLandmark(time.Now())
+	checkCommand(t, "snapshot --trust trust.json --out snapshot.json --log-url "+ca.NewServer().Publish(log, testlog.View{}), 0)
+	for form, signers := range map[string][]*mtc.Signer{"standalone": ca.SelectSigners(0, 1, 2), "landmark-relative": nil} {
+		writeFile(t, "certificate.der", log.BuildCertificate(0, mtc.Subtree{End: 2}, signers))
+		checkCommand(t, "verify --trust trust.json --snapshot snapshot.json certificate.der", 0, "in landmark 1")
+		checkCommand(t, "verify --trust trust.json --snapshot snapshot.json --json certificate.der", 0, `"form":"`+form+`"`)
+	}
+}
+
+func TestVerifyChecksEveryName(t *testing.T) {
+	prepareFiles(t)
+	checkCommand(t, "verify --trust trust.json --name host-5.example --name HOST-5.example standalone.der", 0)
+	checkCommand(t, "verify --trust trust.json --name wrong.example --name host-5.example standalone.der", exitFailure, "name mismatch")
+	checkCommand(t, "verify --trust trust.json --name host-5.example --name wrong.example standalone.der", exitFailure, "name mismatch")
+}
