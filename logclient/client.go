@@ -2,14 +2,13 @@
 // copy of it, over HTTP (c2sp.org/mtc-tlog and c2sp.org/tlog-tiles).
 //
 // A Tree authenticates tiles and entries against a checkpoint. On top of it,
-// Client.UpdateSnapshot refreshes a relying party's landmarks, and
+// Client.UpdateSnapshot refreshes a relying party's landmarks and revocations, and
 // Client.BuildLandmarkCertificate derives the small form of a certificate.
 package logclient
 
 import (
 	"bytes"
 	"context"
-	"encoding/json/v2"
 	"errors"
 	"fmt"
 	"io"
@@ -29,7 +28,7 @@ import (
 
 const (
 	requestTimeout = 30 * time.Second
-	// maxDocumentSize bounds the landmarks, a landmark proof and the revoked ranges.
+	// maxDocumentSize bounds the landmarks and a landmark proof.
 	maxDocumentSize = 32 << 20
 	// maxConsistencyProofSize exceeds the 49 hashes of a proof in the largest tree.
 	maxConsistencyProofSize = 64 * mtc.HashSize
@@ -136,14 +135,6 @@ func (c *Client) fetchVerifiedCheckpoint(ctx context.Context, policy *verify.Pol
 func (c *Client) FetchLandmarks(ctx context.Context, now time.Time) ([]mtc.Landmark, error) {
 	return fetchDocument(ctx, c, "/landmarks", maxDocumentSize, func(document []byte) ([]mtc.Landmark, error) {
 		return mtc.ParseLandmarks(document, now)
-	})
-}
-
-func (c *Client) fetchRevokedRanges(ctx context.Context) ([]mtc.SerialRange, error) {
-	return fetchDocument(ctx, c, "/revoked-ranges", maxDocumentSize, func(document []byte) ([]mtc.SerialRange, error) {
-		var list mtc.RevokedRangeList
-		err := json.Unmarshal(document, &list)
-		return list.Ranges, err
 	})
 }
 

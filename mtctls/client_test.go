@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
 )
 
@@ -39,4 +40,26 @@ func TestConfiguredCloneIsVerifiedAtItsOwnTime(t *testing.T) {
 		t.Errorf("a year after expiry the error is %v", err)
 	}
 	testutil.Must(dialServer(address, original))
+}
+
+func TestRunningClientTakesANewerSnapshot(t *testing.T) {
+	for _, version := range []uint16{tls.VersionTLS12, tls.VersionTLS13} {
+		s := newSite(t, 2*time.Hour)
+		address, verifier := s.startServer(t, &tls.Config{MaxVersion: version}), s.verifiers[2]
+		standalone, resuming := NewClientConfig(verifier, testName), NewClientConfig(verifier, testName).Clone()
+		resuming.NextProtos = AppendTrustAnchorProtocols(nil, verifier.TrustAnchorIDs())
+		resuming.ClientSessionCache = tls.NewLRUClientSessionCache(1)
+		testutil.Must(dialServer(address, resuming))
+		if state, err := dialServer(address, resuming); err != nil || !state.DidResume {
+			t.Fatalf("resumed is %v, error %v", state.DidResume, err)
+		}
+		revocations := &verify.Revocations{Number: 100, Serials: new(verify.SerialSet)}
+		revocations.Serials.Add(mtc.NewSerial(1, 2))
+		testutil.RequireNoError(t, verifier.SetSnapshot(&verify.Snapshot{Revocations: revocations}))
+		for name, config := range map[string]*tls.Config{"standalone": standalone, "resumed and landmark-relative": resuming} {
+			if _, err := dialServer(address, config); !errors.Is(err, verify.ErrRevoked) {
+				t.Errorf("%s, %s: error is %v, expected ErrRevoked", tls.VersionName(version), name, err)
+			}
+		}
+	}
 }

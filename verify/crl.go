@@ -32,6 +32,10 @@ const (
 
 var oidIssuingDistributionPoint = asn1.ObjectIdentifier{2, 5, 29, 28}
 
+// OIDRevokedRanges identifies the CRL extension with the revoked ranges of all of a CA's logs: an OCTET
+// STRING of mtc.AppendSerialRanges. It is derived from a random UUID, under an arc that needs no registration.
+var OIDRevokedRanges = asn1.ObjectIdentifier{1, 2, 840, 113556, 1, 8000, 2554, 57506, 5573, 55811, 18133, 33284, 12777622, 16417771, 1}
+
 // CRL is a certificate revocation list whose signature was verified. It is immutable.
 type CRL struct {
 	issuerName []byte
@@ -39,6 +43,7 @@ type CRL struct {
 	url                    string
 	thisUpdate, nextUpdate time.Time
 	revocationTimes        map[mtc.Serial]time.Time
+	revokedRanges          []mtc.SerialRange
 }
 
 // DecodeCRLs returns the CRLs in a PEM or DER file. Each must be a complete CRL that the CA signed.
@@ -75,6 +80,9 @@ func (p *Policy) parseCRL(der []byte) (*CRL, error) {
 	if crl.url, err = findCRLScope(list.Extensions); err != nil {
 		return nil, err
 	}
+	if crl.revokedRanges, err = FindRevokedRanges(list); err != nil {
+		return nil, err
+	}
 	for _, entry := range list.RevokedCertificateEntries {
 		if slices.ContainsFunc(entry.Extensions, func(extension pkix.Extension) bool { return extension.Critical }) {
 			return nil, fmt.Errorf("the entry for serial number %x has an unsupported critical extension", entry.SerialNumber)
@@ -107,6 +115,19 @@ func findCRLScope(extensions []pkix.Extension) (string, error) {
 	return string(url), nil
 }
 
+// FindRevokedRanges returns the ranges in the OIDRevokedRanges extension of list, if it has one.
+func FindRevokedRanges(list *x509.RevocationList) ([]mtc.SerialRange, error) {
+	i := slices.IndexFunc(list.Extensions, func(extension pkix.Extension) bool { return extension.Id.Equal(OIDRevokedRanges) })
+	if i < 0 {
+		return nil, nil
+	}
+	var ranges cryptobyte.String
+	if value := cryptobyte.String(list.Extensions[i].Value); !value.ReadASN1(&ranges, cryptobyteasn1.OCTET_STRING) || !value.Empty() {
+		return nil, errors.New("the extension with the revoked ranges is not an OCTET STRING")
+	}
+	return mtc.ParseSerialRanges(ranges)
+}
+
 // checkCRLs requires a CRL that covers the certificate at now, and that none lists it.
 func checkCRLs(crls []*CRL, result *Result, now time.Time) error {
 	certificate, isCovered := result.Certificate, false
@@ -116,6 +137,9 @@ func checkCRLs(crls []*CRL, result *Result, now time.Time) error {
 		}
 		if revocationTime, found := crl.revocationTimes[result.Serial]; found {
 			return fmt.Errorf("%w: a CRL lists %s since %s", ErrRevoked, result.Serial.Describe(), revocationTime.UTC().Format(time.RFC3339))
+		}
+		if slices.ContainsFunc(crl.revokedRanges, func(revoked mtc.SerialRange) bool { return revoked.Contains(result.Serial) }) {
+			return fmt.Errorf("%w: %s is in a revoked range of a CRL", ErrRevoked, result.Serial.Describe())
 		}
 		// A CRL from after the certificate's expiry may have dropped its entry.
 		isCurrent := !now.After(crl.nextUpdate) && !crl.thisUpdate.After(certificate.NotAfter)

@@ -28,6 +28,10 @@ func NewPolicy(trust *Trust) (*Policy, error) {
 	if trust.Quorum < 0 || trust.Quorum > len(trust.Cosigners) {
 		return nil, fmt.Errorf(`trust configuration: "quorum" is %d, but "cosigners" has %d elements`, trust.Quorum, len(trust.Cosigners))
 	}
+	if trust.Quorum == 0 && len(trust.Cosigners) > 0 && !trust.AllowZeroQuorum {
+		return nil, fmt.Errorf(`trust configuration: "quorum" is 0, so none of the %d "cosigners" would be required; `+
+			`set a positive "quorum", or "allow_zero_quorum" to trust the CA alone`, len(trust.Cosigners))
+	}
 	caVerifier, err := mtc.NewVerifier(ca.ID, ca.PublicKey)
 	if err != nil {
 		return nil, err

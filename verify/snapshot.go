@@ -12,7 +12,11 @@ import (
 )
 
 // SnapshotVersion is the version of the snapshot format that this package writes.
-const SnapshotVersion = 1
+// Version 2 adds Revocations, which a reader of version 1 must not ignore.
+const SnapshotVersion = 2
+
+// MaxSnapshotSize is the limit of LoadSnapshot. It allows for MaxRevokedSerialsSize in base64.
+const MaxSnapshotSize = 256 << 20
 
 // Snapshot is what a relying party learned from a CA's logs at its last update.
 // Its contents are trusted without further checks. Only Subtrees is required.
@@ -23,6 +27,8 @@ type Snapshot struct {
 	Logs     []LogState       `json:"logs,omitempty"`
 	Subtrees []TrustedSubtree `json:"subtrees"`
 	Revoked  []RevokedRange   `json:"revoked,omitempty"`
+	// Revocations is nil in a snapshot of version 1.
+	Revocations *Revocations `json:"revocations,omitempty"`
 }
 
 // LogState is what the next update of one log continues from.
@@ -92,7 +98,7 @@ func ParseSnapshot(data []byte) (*Snapshot, error) {
 
 // LoadSnapshot reads a file with ParseSnapshot.
 func LoadSnapshot(path string) (*Snapshot, error) {
-	return inputfile.Load(path, ParseSnapshot)
+	return inputfile.LoadWithLimit(path, MaxSnapshotSize, ParseSnapshot)
 }
 
 // Marshal returns the contents of a snapshot file.

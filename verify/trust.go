@@ -20,6 +20,8 @@ type Trust struct {
 	// Quorum is the number of Cosigners that must sign in addition to the CA.
 	Quorum    int        `json:"quorum"`
 	Cosigners []Cosigner `json:"cosigners"`
+	// AllowZeroQuorum permits a Quorum of 0 with Cosigners, so that the CA's signature alone suffices.
+	AllowZeroQuorum bool `json:"allow_zero_quorum,omitzero"`
 }
 
 // Cosigner is a trusted mirror.
@@ -65,7 +67,8 @@ func ParseTrust(data []byte) (*Trust, error) {
 	if file.Quorum == nil {
 		return nil, errors.New(`trust configuration has no "quorum"`)
 	}
-	trust := &Trust{file.CACertificate, *file.Quorum, file.Cosigners}
+	trust := &file.Trust
+	trust.Quorum = *file.Quorum
 	if _, err := NewPolicy(trust); err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"heliotrope.example/mtca/mtc"
@@ -26,11 +27,10 @@ var (
 	ErrUnknownLandmark = fmt.Errorf("%w: unknown landmark", ErrUntrusted)
 )
 
-// Verifier verifies the TLS server certificates of one CA. It is immutable and
-// safe for concurrent use.
+// Verifier verifies the TLS server certificates of one CA. It is safe for concurrent use.
 type Verifier struct {
 	policy   *Policy
-	snapshot *snapshotIndex
+	snapshot atomic.Pointer[snapshotIndex] // never nil
 }
 
 // Options holds the parameters of one verification.
@@ -76,17 +76,35 @@ func NewVerifier(trust *Trust, snapshot *Snapshot) (*Verifier, error) {
 // NewVerifier returns a verifier for a snapshot, which may be nil. Verifiers of
 // one Policy share its keys and its cache of verified cosignatures.
 func (p *Policy) NewVerifier(snapshot *Snapshot) (*Verifier, error) {
+	verifier := &Verifier{policy: p}
+	if err := verifier.SetSnapshot(snapshot); err != nil {
+		return nil, err
+	}
+	return verifier, nil
+}
+
+// SetSnapshot replaces the snapshot of all later verifications. It refuses one with an older
+// revocation list than the current one's, or with none, and then changes nothing.
+func (v *Verifier) SetSnapshot(snapshot *Snapshot) error {
 	if snapshot == nil {
 		snapshot = &Snapshot{}
 	}
-	if snapshot.CAID != "" && snapshot.CAID != p.ca.ID {
-		return nil, fmt.Errorf("snapshot belongs to CA %v, but the trusted CA is %v", snapshot.CAID, p.ca.ID)
+	if snapshot.CAID != "" && snapshot.CAID != v.policy.ca.ID {
+		return fmt.Errorf("snapshot belongs to CA %v, but the trusted CA is %v", snapshot.CAID, v.policy.ca.ID)
 	}
 	index, err := indexSnapshot(snapshot)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return &Verifier{p, index}, nil
+	for {
+		current := v.snapshot.Load()
+		if number := index.revocations.Number; current != nil && number < current.revocations.Number {
+			return fmt.Errorf("snapshot has revocation list %d, but the verifier has the later list %d", number, current.revocations.Number)
+		}
+		if v.snapshot.CompareAndSwap(current, index) {
+			return nil
+		}
+	}
 }
 
 // Policy returns the verifier's cosigner policy.
@@ -97,8 +115,9 @@ func (v *Verifier) Policy() *Policy { return v.policy }
 // has no unexpired landmark, whose number would only identify the client (Section 8.2.1).
 func (v *Verifier) TrustAnchorIDs() []mtc.TrustAnchorID {
 	var ids []mtc.TrustAnchorID
-	for _, logNumber := range slices.Sorted(maps.Keys(v.snapshot.latestLandmarks)) {
-		if latest := v.snapshot.latestLandmarks[logNumber]; latest.IsActive(time.Now()) {
+	landmarks := v.snapshot.Load().latestLandmarks
+	for _, logNumber := range slices.Sorted(maps.Keys(landmarks)) {
+		if latest := landmarks[logNumber]; latest.IsActive(time.Now()) {
 			ids = append(ids, mtc.LandmarkGroupID(v.policy.ca.ID, logNumber, latest.Number))
 		}
 	}
@@ -122,10 +141,11 @@ func (v *Verifier) Verify(der []byte, options Options) (*Result, error) {
 	if !bytes.Equal(result.Certificate.RawIssuer, v.policy.issuerName) {
 		return nil, fmt.Errorf("%w: the issuer is %s, not CA %v", ErrUntrusted, describeIssuer(result.Certificate), v.policy.ca.ID)
 	}
-	if err := v.checkSerial(result.Serial); err != nil {
+	snapshot := v.snapshot.Load()
+	if err := v.checkSerial(snapshot, result.Serial); err != nil {
 		return nil, err
 	}
-	if err := v.verifyProof(&certificate.Proof, result); err != nil {
+	if err := v.verifyProof(snapshot, &certificate.Proof, result); err != nil {
 		return nil, err
 	}
 	if options.Time.IsZero() {
@@ -149,26 +169,23 @@ func describeIssuer(certificate *x509.Certificate) string {
 	return fmt.Sprintf("%q", certificate.Issuer)
 }
 
-func (v *Verifier) checkSerial(serial mtc.Serial) error {
+func (v *Verifier) checkSerial(snapshot *snapshotIndex, serial mtc.Serial) error {
 	if ca := v.policy.ca; serial < ca.MinSerial || serial > ca.MaxSerial {
 		return fmt.Errorf("%w: %s is outside the CA certificate's range, %s to %s",
 			ErrRevoked, serial.Describe(), ca.MinSerial.Describe(), ca.MaxSerial.Describe())
 	}
-	if v.snapshot.isRevoked(serial) {
-		return fmt.Errorf("%w: %s is in a revoked range of the snapshot", ErrRevoked, serial.Describe())
-	}
-	return nil
+	return snapshot.checkRevocation(serial)
 }
 
 // verifyProof performs steps 10 to 12 of Section 7.2 and completes result.
-func (v *Verifier) verifyProof(proof *mtc.Proof, result *Result) (err error) {
+func (v *Verifier) verifyProof(snapshot *snapshotIndex, proof *mtc.Proof, result *Result) (err error) {
 	result.SubtreeHash, err = mtc.EvaluateInclusionProof(proof.Subtree, result.Serial.Index(), result.LeafHash, proof.InclusionProof)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 	logNumber := result.Serial.LogNumber()
 	_, result.Standalone = proof.FindSignature(v.policy.ca.ID)
-	if trusted, found := v.snapshot.subtrees[subtreeKey{logNumber, proof.Subtree}]; found {
+	if trusted, found := snapshot.subtrees[subtreeKey{logNumber, proof.Subtree}]; found {
 		if result.SubtreeHash != trusted.Hash {
 			return fmt.Errorf("%w: the proof gives hash %v for subtree %v, but landmark %d has %v",
 				ErrUntrusted, result.SubtreeHash, proof.Subtree, trusted.Landmark, trusted.Hash)

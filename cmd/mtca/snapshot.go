@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"time"
 
 	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/inputfile"
@@ -23,7 +24,7 @@ type snapshotCommand struct {
 }
 
 func (*snapshotCommand) Help() string {
-	return `Accepts a landmark only if it belongs to a checkpoint that the CA and a quorum of mirrors signed, and that checkpoint extends the existing snapshot. After a failure the file is unchanged.
+	return `Accepts a landmark only if it belongs to a checkpoint that the CA and a quorum of mirrors signed, and that checkpoint extends the existing snapshot. Also stores all revocations, from a current list that the CA signed. After a failure the file is unchanged.
 
 Example:
 
@@ -72,6 +73,9 @@ func (c *snapshotCommand) Run(ctx context.Context) error {
 		OnSkippedLog: func(logNumber uint16, err error) {
 			fmt.Fprintf(os.Stderr, "mtca: warning: log %d is not updated: %v\n", logNumber, err)
 		},
+		OnChangedLandmarks: func(logNumber uint16, err error) {
+			fmt.Fprintf(os.Stderr, "mtca: warning: replacing the landmarks of log %d: %v\n", logNumber, err)
+		},
 	})
 	if err != nil {
 		return err
@@ -88,7 +92,7 @@ func (c *snapshotCommand) Run(ctx context.Context) error {
 
 // loadPrevious returns nil if the output file is absent or empty.
 func (c *snapshotCommand) loadPrevious() (*verify.Snapshot, error) {
-	previous, err := inputfile.Load(c.Out, func(data []byte) (*verify.Snapshot, error) {
+	previous, err := inputfile.LoadWithLimit(c.Out, verify.MaxSnapshotSize, func(data []byte) (*verify.Snapshot, error) {
 		if len(data) == 0 {
 			return nil, nil
 		}
@@ -103,16 +107,19 @@ func (c *snapshotCommand) loadPrevious() (*verify.Snapshot, error) {
 func (c *snapshotCommand) printSummary(snapshot *verify.Snapshot) error {
 	if c.JSON {
 		return printJSONLine(struct {
-			File              string            `json:"file"`
-			Logs              []verify.LogState `json:"logs"`
-			SubtreeCount      int               `json:"subtree_count"`
-			RevokedRangeCount int               `json:"revoked_range_count"`
-		}{c.Out, snapshot.Logs, len(snapshot.Subtrees), len(snapshot.Revoked)})
+			File               string            `json:"file"`
+			Logs               []verify.LogState `json:"logs"`
+			SubtreeCount       int               `json:"subtree_count"`
+			RevokedRangeCount  int               `json:"revoked_range_count"`
+			RevokedSerialCount uint64            `json:"revoked_serial_count"`
+			RevocationTime     time.Time         `json:"revocation_time"`
+		}{c.Out, snapshot.Logs, len(snapshot.Subtrees), len(snapshot.Revoked), snapshot.Revocations.Serials.Len(), snapshot.Revocations.Time})
 	}
 	for _, log := range snapshot.Logs {
 		fmt.Printf("log %d: verified checkpoint of size %d with root %v\n", log.LogNumber, log.Size, log.Root)
 	}
-	_, err := fmt.Printf("%s: %d landmark subtrees (%d bytes of hashes), %d revoked ranges\n",
-		escapeText(c.Out), len(snapshot.Subtrees), len(snapshot.Subtrees)*mtc.HashSize, len(snapshot.Revoked))
+	_, err := fmt.Printf("%s: %d landmark subtrees (%d bytes of hashes), %d revoked ranges and %d revoked certificates as of %s\n",
+		escapeText(c.Out), len(snapshot.Subtrees), len(snapshot.Subtrees)*mtc.HashSize, len(snapshot.Revoked),
+		snapshot.Revocations.Serials.Len(), snapshot.Revocations.Time.Format(time.RFC3339))
 	return err
 }

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
@@ -17,13 +16,12 @@ import (
 )
 
 const (
-	contentTypeText = "text/plain; charset=utf-8"
+	contentTypeText   = "text/plain; charset=utf-8"
+	contentTypeBinary = "application/octet-stream"
 	// A checkpoint is cached for less time than a landmark list, so that it is rarely the older one.
 	cacheCheckpoint  = "public, max-age=1"
 	cacheMutable     = "public, max-age=5"
 	cacheCertificate = "public, max-age=86400"
-	// sealedSizeTimeout keeps requests from accumulating while the sequencer is unreachable.
-	sealedSizeTimeout = 3 * time.Second
 )
 
 // Serve is the publichttp.Handler of the CA prefix URL. It routes the paths of mtc-tlog, "Serving
@@ -50,8 +48,10 @@ func (r *Reader) Serve(request publichttp.Request) publichttp.Response {
 func (r *Reader) serveLog(logNumber uint16, request publichttp.Request) publichttp.Response {
 	current, path := r.view.Load(), request.Path
 	switch {
-	case path == "/sealed-size":
-		return r.serveSealedSize(logNumber)
+	case strings.HasPrefix(path, mirrorapi.PathSealedSize):
+		return r.serveSealedSize(logNumber, path)
+	case path == "/revocations", path == "/revocations/header":
+		return r.serveRevocationList(path == "/revocations/header")
 	case path == "/revoked-ranges":
 		return r.serveRevokedRanges()
 	case !current.ready:
@@ -155,17 +155,4 @@ func (r *Reader) serveCRL(name string) publichttp.Response {
 		return publichttp.NewError(http.StatusServiceUnavailable, "the reader has not received the CRLs yet")
 	}
 	return publichttp.NewResponse("application/pkix-crl", cacheMutable, crls.partitions[partition])
-}
-
-// serveSealedSize gives a restarted mirror its floor. It does not wait for the reader's own floor.
-func (r *Reader) serveSealedSize(logNumber uint16) publichttp.Response {
-	query := r.joinSealedSizeQuery(logNumber)
-	select {
-	case <-query.done:
-		if query.err == nil {
-			return publichttp.NewResponse(contentTypeText, publichttp.CacheNever, mirrorapi.MarshalSize(query.reply.Size))
-		}
-	case <-time.After(sealedSizeTimeout):
-	}
-	return publichttp.NewError(http.StatusServiceUnavailable, "the sequencer has no leader that answers")
 }

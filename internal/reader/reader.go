@@ -50,12 +50,13 @@ type Reader struct {
 	store    *logstore.Store
 	events   *logstore.EventFile
 
-	view        atomic.Pointer[view] // replaced by the follower only
-	revocations revocationTable
-	crls        atomic.Pointer[crlSet]
-	crlNumber   atomic.Uint64         // the latest that the sequencer has announced
-	failure     atomic.Pointer[error] // of the follower's last step; nil after a success
-	sealedSizes sealedSizeQueries
+	view           atomic.Pointer[view] // replaced by the follower only
+	revocations    revocationTable
+	crls           atomic.Pointer[crlSet]
+	revocationList atomic.Pointer[revocationList]
+	crlNumber      atomic.Uint64         // the latest that the sequencer has announced
+	failure        atomic.Pointer[error] // of the follower's last step; nil after a success
+	sealedSizes    sealedSizeQueries
 
 	revokedRanges atomic.Pointer[revokedRangeDocument]
 
@@ -120,6 +121,7 @@ func Start(config Config) (r *Reader, err error) {
 	r.registerHandlers(config.Mux)
 	r.registerMetrics()
 	r.goroutines.Go(r.followSequencer)
+	r.goroutines.Go(r.followRevocationList)
 	r.goroutines.Go(r.runMaintenance)
 	for range max(2, runtime.GOMAXPROCS(0)) {
 		r.goroutines.Go(func() { r.runJobs(r.proofJobs) })

@@ -21,6 +21,7 @@ func (s *Sequencer) registerHandlers(mux *rpc.Mux) {
 	handleAsLeader(s, mux, sequencerapi.GetSealedSize, (*leader).handleGetSealedSize)
 	handleAsLeader(s, mux, sequencerapi.FetchEvents, (*leader).handleFetchEvents)
 	handleAsLeader(s, mux, sequencerapi.FetchCRL, (*leader).handleFetchCRL)
+	handleAsLeader(s, mux, sequencerapi.FetchRevocationList, (*leader).handleFetchRevocationList)
 	handleAsLeader(s, mux, sequencerapi.Revoke, (*leader).handleRevoke)
 	handleAsLeader(s, mux, sequencerapi.RevokeRange, (*leader).handleRevokeRange)
 	handleAsLeader(s, mux, sequencerapi.SetRenewalWindow, (*leader).handleSetRenewalWindow)
@@ -207,15 +208,6 @@ func (s *Sequencer) buildHead() (*sequencerapi.Head, error) {
 	return head, nil
 }
 
-func (l *leader) handleGetSealedSize(request *sequencerapi.SealedSizeRequest, reply func(*sequencerapi.SealedSizeReply, error)) {
-	replyLinearizably(l, reply, func() (*sequencerapi.SealedSizeReply, error) {
-		if request.LogNumber == 0 || request.LogNumber > l.machine.getLogNumber() {
-			return &sequencerapi.SealedSizeReply{}, nil
-		}
-		return &sequencerapi.SealedSizeReply{Size: l.machine.Logs[request.LogNumber-1].Seal.Size}, nil
-	})
-}
-
 func (l *leader) handleFetchEvents(request *sequencerapi.EventsRequest, reply func(*sequencerapi.EventList, error)) {
 	list, err := listEvents(l.replica.State(), request.Start, min(request.End, l.machine.NextEvent))
 	reply(list, markUnavailable(err))
@@ -229,7 +221,10 @@ func (l *leader) handleFetchCRL(request *sequencerapi.CRLRequest, reply func(*se
 		reply(nil, newRejection("partition %d of CRL number %d is not current", request.Partition, request.Number))
 		return
 	}
-	crl := l.crls.partitions[request.Partition]
-	data := crl[min(request.Offset, uint64(len(crl))):]
-	reply(&sequencerapi.CRLReply{Size: uint64(len(crl)), Data: data[:min(len(data), maxCRLReplyBytes)]}, nil)
+	reply(selectDocumentPart(l.crls.partitions[request.Partition], request.Offset), nil)
+}
+
+func selectDocumentPart(document []byte, offset uint64) *sequencerapi.CRLReply {
+	data := document[min(offset, uint64(len(document))):]
+	return &sequencerapi.CRLReply{Size: uint64(len(document)), Data: data[:min(len(data), maxCRLReplyBytes)]}
 }

@@ -68,7 +68,7 @@ func (l *leader) revokeEntry(request *sequencerapi.RevokeRequest, entry []byte, 
 	if request.BlockKey {
 		revocation.BlockedKey = &sequencerapi.BlockedKey{Hash: keyHash}
 	}
-	l.proposeChecked(&command{Revocation: revocation}, replyWithResult(reply))
+	l.proposeChecked(&command{Revocation: revocation}, replyWhenListed(l, reply))
 }
 
 // checkSerialRange refuses a range that includes serial numbers yet to be issued, since a mistyped
@@ -86,7 +86,7 @@ func (l *leader) handleRevokeRange(revoked *sequencerapi.RevokedRange, reply fun
 		reply(nil, err)
 		return
 	}
-	l.proposeChecked(&command{RevokedRange: revoked}, replyWithResult(reply))
+	l.proposeChecked(&command{RevokedRange: revoked}, replyWhenListed(l, reply))
 }
 
 func (l *leader) handleSetRenewalWindow(window *sequencerapi.RenewalWindow, reply func(*rpc.Empty, error)) {

@@ -36,6 +36,8 @@ type leader struct {
 	nextRound          time.Duration     // the earliest start of the next one
 	crls               *signedCRLs       // nil until the first are signed
 
+	revocationLists revocationLists
+
 	// Each task runs one step at a time.
 	sealTask, signTask, closedLogTask, certifyTask, landmarkTask, crlTask, keyScanTask task
 }
@@ -83,6 +85,7 @@ func (l *leader) advance() {
 	l.advanceSealing()
 	l.advanceLandmarks()
 	l.advanceKeyScan()
+	l.advanceRevocationList()
 	l.advanceCRLs()
 }
 

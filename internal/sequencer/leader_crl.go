@@ -16,6 +16,7 @@ import (
 
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/mtc"
+	"heliotrope.example/mtca/verify"
 )
 
 const (
@@ -33,28 +34,26 @@ const (
 // signedCRLs holds the DER CRL of each partition.
 type signedCRLs struct {
 	crlRecord
+	scope      revocationScope
 	partitions [sequencerapi.CRLPartitionCount][]byte
 }
 
 // advanceCRLs issues CRLs at the start of a leadership, after revocations, and periodically. The
 // key signs only after the record with their number and contents is committed (I1).
 func (l *leader) advanceCRLs() {
-	if l.crls != nil && l.machine.LastRevocation < l.crls.NextEvent {
+	if l.crls != nil && l.crls.scope.includes(&l.machine) {
 		if age := l.loop.Now().Unix() - l.crls.ThisUpdate; -maxClockSkewSeconds < age && age < crlRefreshSeconds {
 			return
 		}
 	}
 	l.startTask(&l.crlTask, "issue CRLs", func(finish func(error)) {
 		startTime := l.loop.Monotonic()
-		l.propose(&command{CRL: &crlRecord{NextEvent: l.machine.NextEvent}}, func(result any, err error) {
-			if err != nil {
-				finish(err)
-				return
-			}
-			record, revocations := result.(crlRecord), make(map[mtc.Serial]*sequencerapi.Revocation)
-			l.collectRevocations(0, record.NextEvent, revocations, finish, func() {
-				runOffLoop(l, func() (*signedCRLs, error) { return l.signCRLs(record, revocations) }, finish, func(signed *signedCRLs) {
+		l.commitRevocationScope(finish, func(record crlRecord, scope revocationScope) {
+			revocations, ranges := make(map[mtc.Serial]*sequencerapi.Revocation), scope.listRanges(l.machine.listExpiredSizes())
+			l.visitRevocations(0, scope.nextEvent, func(revocation *sequencerapi.Revocation) { revocations[revocation.Serial] = revocation }, finish, func() {
+				runOffLoop(l, func() (*signedCRLs, error) { return l.signCRLs(record, revocations, ranges) }, finish, func(signed *signedCRLs) {
 					now := l.loop.Monotonic()
+					signed.scope = scope
 					l.crls, l.crlTask.notBefore = signed, now+minCRLPause+crlPauseFactor*min(now-startTime, time.Minute)
 					finish(nil)
 				})
@@ -63,27 +62,17 @@ func (l *leader) advanceCRLs() {
 	})
 }
 
-// collectRevocations reads the events in [start, end), one list per turn of the loop.
-func (l *leader) collectRevocations(start, end sequencerapi.EventPosition, revocations map[mtc.Serial]*sequencerapi.Revocation, fail func(error), done func()) {
-	list, err := listEvents(l.replica.State(), start, end)
-	if err != nil {
-		fail(err)
-		return
-	}
-	for _, event := range list.Events {
-		if event.Revocation != nil {
-			revocations[event.Revocation.Serial] = event.Revocation
-		}
-	}
-	if list.Next == end {
-		done()
-		return
-	}
-	l.post(func() { l.collectRevocations(list.Next, end, revocations, fail, done) })
-}
-
 // signCRLs runs off the loop.
-func (l *leader) signCRLs(record crlRecord, revocations map[mtc.Serial]*sequencerapi.Revocation) (*signedCRLs, error) {
+func (l *leader) signCRLs(record crlRecord, revocations map[mtc.Serial]*sequencerapi.Revocation, ranges []mtc.SerialRange) (*signedCRLs, error) {
+	var extensions []pkix.Extension
+	if len(ranges) > 0 {
+		// It is not critical, because other verifiers would then refuse the CRL for all certificates.
+		value, err := asn1.Marshal(mtc.AppendSerialRanges(nil, ranges))
+		if err != nil {
+			return nil, err
+		}
+		extensions = append(extensions, pkix.Extension{Id: verify.OIDRevokedRanges, Value: value})
+	}
 	var entries [sequencerapi.CRLPartitionCount][]x509.RevocationListEntry
 	for _, serial := range slices.Sorted(maps.Keys(revocations)) {
 		if revocation := revocations[serial]; revocation.NotAfter+crlRetentionSeconds >= record.ThisUpdate {
@@ -101,7 +90,7 @@ func (l *leader) signCRLs(record crlRecord, revocations map[mtc.Serial]*sequence
 		}
 		if signed.partitions[partition], err = x509.CreateRevocationList(rand.Reader, &x509.RevocationList{
 			Number: new(big.Int).SetUint64(record.Number), ThisUpdate: thisUpdate, NextUpdate: thisUpdate.Add(crlValidity),
-			RevokedCertificateEntries: entries[partition], ExtraExtensions: []pkix.Extension{distributionPoint},
+			RevokedCertificateEntries: entries[partition], ExtraExtensions: append([]pkix.Extension{distributionPoint}, extensions...),
 		}, l.certificate, l.config.Key); err != nil {
 			return nil, fmt.Errorf("signing the CRL of partition %d: %w", partition, err)
 		}

@@ -271,7 +271,7 @@ func BenchmarkSignCRLs(b *testing.B) {
 		}
 		b.Run(strconv.Itoa(count), func(b *testing.B) {
 			for b.Loop() {
-				if _, err := l.signCRLs(crlRecord{Number: 1, ThisUpdate: testTime}, revocations); err != nil {
+				if _, err := l.signCRLs(crlRecord{Number: 1, ThisUpdate: testTime}, revocations, nil); err != nil {
 					b.Fatal(err)
 				}
 			}

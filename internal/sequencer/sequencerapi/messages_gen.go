@@ -13,10 +13,10 @@ func (z *AwaitCertifiedReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 1
 	o = append(o, 0x91)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
-	for za0012 := range z.Spans {
-		o, err = z.Spans[za0012].MarshalMsg(o)
+	for za0013 := range z.Spans {
+		o, err = z.Spans[za0013].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Spans", za0012)
+			err = msgp.WrapError(err, "Spans", za0013)
 			return
 		}
 	}
@@ -43,10 +43,10 @@ func (z *AwaitCertifiedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		} else {
 			z.Spans = make([]Span, zb0002)
 		}
-		for za0012 := range z.Spans {
-			bts, err = z.Spans[za0012].UnmarshalMsg(bts)
+		for za0013 := range z.Spans {
+			bts, err = z.Spans[za0013].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Spans", za0012)
+				err = msgp.WrapError(err, "Spans", za0013)
 				return
 			}
 		}
@@ -68,8 +68,8 @@ func (z *AwaitCertifiedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AwaitCertifiedReply) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
-	for za0012 := range z.Spans {
-		s += z.Spans[za0012].Msgsize()
+	for za0013 := range z.Spans {
+		s += z.Spans[za0013].Msgsize()
 	}
 	return
 }
@@ -2510,6 +2510,141 @@ func (z *Revocation) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *RevocationListReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Number)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Part.Size)
+	o = msgp.AppendBytes(o, z.Part.Data)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RevocationListReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Number")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Part")
+			return
+		}
+		for zb0002 > 0 {
+			z.Part.Size, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Part", "Size")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Part.Data, bts, err = msgp.ReadBytesBytes(bts, z.Part.Data)
+			if err != nil {
+				err = msgp.WrapError(err, "Part", "Data")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RevocationListReply) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Part.Data)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z RevocationListRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Number)
+	o = msgp.AppendUint64(o, z.Offset)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RevocationListRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Number")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Offset, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Offset")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z RevocationListRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z RevokeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -2868,11 +3003,12 @@ func (z *RunEntry) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z SealedSizeReply) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *SealedSizeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Size)
+	o = msgp.AppendBytes(o, z.Signature)
 	return
 }
 
@@ -2893,6 +3029,14 @@ func (z *SealedSizeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Signature, bts, err = msgp.ReadBytesBytes(bts, z.Signature)
+		if err != nil {
+			err = msgp.WrapError(err, "Signature")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2906,17 +3050,18 @@ func (z *SealedSizeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z SealedSizeReply) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size
+func (z *SealedSizeReply) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Signature)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z SealedSizeRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *SealedSizeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendUint16(o, z.LogNumber)
+	o = msgp.AppendBytes(o, (z.NonceRoot)[:])
 	return
 }
 
@@ -2937,6 +3082,14 @@ func (z *SealedSizeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = msgp.ReadExactBytes(bts, (z.NonceRoot)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "NonceRoot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2950,8 +3103,8 @@ func (z *SealedSizeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z SealedSizeRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size
+func (z *SealedSizeRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
 	return
 }
 

@@ -9,7 +9,7 @@ import (
 
 //msgp:vartuple HeadRequest Head LogHead SealedSizeRequest SealedSizeReply CRLRequest CRLReply
 //msgp:vartuple EntriesRequest EntriesReply EntryTile BatchesRequest BatchList Event LandmarkRecord BlockedKey
-//msgp:vartuple EventsRequest EventList
+//msgp:vartuple EventsRequest EventList RevocationListRequest RevocationListReply
 
 var (
 	// GetHead returns what readers may publish.
@@ -18,6 +18,8 @@ var (
 	GetSealedSize = rpc.NewMethod[SealedSizeRequest, SealedSizeReply](211, "sequencer.GetSealedSize", rpc.RoleReader)
 	// FetchCRL returns a part of a signed CRL.
 	FetchCRL = rpc.NewMethod[CRLRequest, CRLReply](212, "sequencer.FetchCRL", rpc.RoleReader)
+	// FetchRevocationList returns a part of the encoded verify.RevocationList.
+	FetchRevocationList = rpc.NewMethod[RevocationListRequest, RevocationListReply](219, "sequencer.FetchRevocationList", rpc.RoleReader)
 
 	// FetchEntries returns log entries. Every sequencer replica and reader answers it, and the
 	// other fetch methods, from its own disk.
@@ -55,11 +57,13 @@ type LogHead struct {
 // SealedSizeRequest names a log.
 type SealedSizeRequest struct {
 	LogNumber uint16
+	NonceRoot mtc.Hash // of a mirrorapi.NonceTree; zero asks for no signature
 }
 
 // SealedSizeReply holds 0 for a log without a seal.
 type SealedSizeReply struct {
-	Size uint64
+	Size      uint64
+	Signature []byte // from mirrorapi.SignSealedSize
 }
 
 // CRLRequest asks for the DER bytes from Offset of one partition's CRL with Number.
@@ -73,6 +77,18 @@ type CRLRequest struct {
 type CRLReply struct {
 	Size uint64
 	Data []byte
+}
+
+// RevocationListRequest asks for the bytes from Offset of the list with Number. With Offset 0 it
+// instead waits for a list with a higher number, for up to LongPollTimeout.
+type RevocationListRequest struct {
+	Number, Offset uint64
+}
+
+// RevocationListReply holds a part of the list with Number, which is 0 after a timeout.
+type RevocationListReply struct {
+	Number uint64
+	Part   CRLReply
 }
 
 // EntriesRequest asks for entries from Start of the tree with TreeSize entries.

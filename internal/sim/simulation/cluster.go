@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -220,6 +221,7 @@ func (c *cluster) startMirror(n *node, p *simenv.Process) (stop func()) {
 	started := requireValue(mirror.New(mirror.Config{
 		Loop: p, FS: p.FS, Directory: mirrorDirectory, Logs: []mirror.LogConfig{log}, Logger: p.Logger,
 		Signer: requireValue(mtc.NewSigner(n.key.verifier.ID(), n.key)),
+		Random: rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, p.Random.Uint64()))),
 	}))
 	n.mirror = started
 	return func() { _ = started.Close() } // The disk of a dead process refuses the final writes.

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
+	"golang.org/x/crypto/cryptobyte/asn1"
 
 	"heliotrope.example/mtca/internal/mirror"
 	"heliotrope.example/mtca/internal/tilestore"
@@ -58,9 +59,13 @@ func (k *recordingKey) Sign(_ io.Reader, message []byte, _ crypto.SignerOpts) ([
 		}
 	}
 	signature := ed25519.Sign(k.key, message)
-	// Any other message is a CRL.
-	if signed, ok := parseStatement(message); ok && k.node.Process() != nil {
+	if k.node.Process() == nil {
+		return signature, nil
+	}
+	if signed, ok := parseStatement(message); ok {
 		k.audit.recordSignature(k, signed, signature)
+	} else {
+		k.audit.checkOtherSignature(k, message)
 	}
 	return signature, nil
 }
@@ -71,9 +76,10 @@ type auditor struct {
 	confirmedRoots map[mtc.Hash]bool
 	seals          map[uint64]statement // by size, as replicas applied them
 	// signers holds a bit for the CA and for each mirror that has signed a statement.
-	signers    map[statement]uint
-	signatures map[[ed25519.SignatureSize]byte]signatureRecord
-	signedSize uint64 // the largest that the CA has signed
+	signers         map[statement]uint
+	signatures      map[[ed25519.SignatureSize]byte]signatureRecord
+	revocationLists map[uint64]string // the signed contents, by number
+	signedSize      uint64            // the largest that the CA has signed
 
 	entries   map[string]*expectation // by log entry
 	batchEnds map[uint64]uint64       // by start, as the sequencer has published them
@@ -98,7 +104,7 @@ func newAuditor(c *cluster) *auditor {
 	return &auditor{
 		cluster: c, confirmedRoots: make(map[mtc.Hash]bool), seals: make(map[uint64]statement), signers: make(map[statement]uint),
 		signatures: make(map[[ed25519.SignatureSize]byte]signatureRecord), entries: make(map[string]*expectation),
-		batchEnds: make(map[uint64]uint64),
+		batchEnds: make(map[uint64]uint64), revocationLists: make(map[uint64]string),
 	}
 }
 
@@ -188,4 +194,31 @@ func (a *auditor) recordValid(order *expectation, serial mtc.Serial) {
 		}
 	}
 	a.report("I4", "%s is valid at index %d, which the CA and %d mirrors have not signed", order.name, serial.Index(), mirrorQuorum)
+}
+
+// checkOtherSignature checks a signed message that is not a cosignature.
+func (a *auditor) checkOtherSignature(key *recordingKey, message cryptobyte.String) {
+	if key.cosigner == a.ca && message.PeekASN1Tag(asn1.SEQUENCE) {
+		return // a CRL
+	}
+	var label []byte
+	var name cryptobyte.String
+	var value uint64 // both statements begin with one
+	ok := key.cosigner == a.ca && message.ReadBytes(&label, len(mtc.LabelSealedSize)) && message.ReadUint8LengthPrefixed(&name) && message.ReadUint64(&value)
+	switch n := key.node; {
+	case ok && mtc.StatementLabel(label) == mtc.LabelSealedSize:
+		if _, isSealed := a.seals[value]; value > 0 && !isSealed {
+			a.report("I1", "%s signed the sealed size %d, which no committed seal has", n.Name, value)
+		}
+	case ok && mtc.StatementLabel(label) == mtc.LabelRevocations:
+		if applied := n.sequencer.GetCRLNumber(); value == 0 || value > applied {
+			a.report("I1", "%s signed revocation list %d, but the last committed number is %d", n.Name, value, applied)
+		}
+		if other, found := a.revocationLists[value]; found && other != string(message) {
+			a.report("I1", "%s signed other contents for revocation list %d", n.Name, value)
+		}
+		a.revocationLists[value] = string(message)
+	default:
+		a.report("I1", "%s signed a message of an unknown type, with the label %q", n.Name, label)
+	}
 }

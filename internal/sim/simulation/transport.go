@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
@@ -37,10 +38,13 @@ type sealedSizeTransport struct {
 }
 
 func (t sealedSizeTransport) Send(request *mirrorclient.Request, done func(*mirrorclient.Response, error)) {
+	var nonces mirrorapi.NonceTree
+	nonce, _ := mirrorapi.ParseSealedSizePath(strings.TrimPrefix(request.Path, "/1"))
+	index := nonces.Add(nonce)
 	serve := func(server *simenv.Process, reply func([]byte, error)) {
 		signedSize := t.cluster.audit.signedSize
 		leader := server.DialLeader(t.cluster.sequencers.listNames())
-		sequencerapi.GetSealedSize.Go(leader, &sequencerapi.SealedSizeRequest{LogNumber: 1}, callTimeout,
+		sequencerapi.GetSealedSize.Go(leader, &sequencerapi.SealedSizeRequest{LogNumber: 1, NonceRoot: nonces.HashRoot()}, callTimeout,
 			func(sealed *sequencerapi.SealedSizeReply, err error) {
 				if err != nil {
 					reply(nil, fmt.Errorf("%w: %w", rpc.ErrUnavailable, err))
@@ -49,7 +53,7 @@ func (t sealedSizeTransport) Send(request *mirrorclient.Request, done func(*mirr
 				if sealed.Size < signedSize {
 					t.cluster.report("I7", "the sealed size is %d after the CA signed size %d", sealed.Size, signedSize)
 				}
-				reply(mirrorapi.MarshalSize(sealed.Size), nil)
+				reply(nonces.MarshalSealedSize(index, sealed.Size, sealed.Signature), nil)
 			})
 	}
 	t.process.Exchange(readerName, []byte(request.Path), request.Timeout, serve, func(body []byte, err error) {
