@@ -85,7 +85,7 @@ func TestShellScriptsPassShellcheck(t *testing.T) {
 	t.Parallel()
 	scripts, err := filepath.Glob("../scripts/*.sh")
 	testutil.RequireNoError(t, err)
-	runProgram(t, ".", "shellcheck", append(scripts, "../.ci/run", "testdata/run-in-network.sh")...)
+	runProgram(t, ".", "shellcheck", append(scripts, "../.ci/run", "testdata/run-in-network.sh", "testdata/public-subscriber.sh")...)
 }
 
 func TestAlertRulesFire(t *testing.T) {
