@@ -25,6 +25,9 @@ type Child struct {
 	Endpoints  *Endpoints
 	Supervisor *Process
 
+	// original holds the supervisor's children by node name. Unlike a PID, a handle never refers to a later process.
+	original map[string]*os.Process
+
 	mutex     sync.Mutex
 	restarted map[string]*Process // by node name
 }
@@ -45,7 +48,13 @@ func StartChild(ctx context.Context, program, directory string, flags ...string)
 		// A killed supervisor leaves its file behind.
 		endpoints, err := ReadEndpoints(endpointsPath)
 		if err == nil && endpoints.SupervisorPID == supervisor.PID() {
-			return &Child{Endpoints: endpoints, Supervisor: supervisor, restarted: map[string]*Process{}}, nil
+			child := &Child{Endpoints: endpoints, Supervisor: supervisor, original: map[string]*os.Process{}, restarted: map[string]*Process{}}
+			for _, node := range endpoints.Nodes {
+				if node.PID != 0 {
+					child.original[node.Name], _ = os.FindProcess(node.PID) // It cannot fail on Unix.
+				}
+			}
+			return child, nil
 		}
 		if err == nil || errors.Is(err, fs.ErrNotExist) {
 			select {
@@ -68,10 +77,11 @@ func (c *Child) SignalNode(node Node, signal syscall.Signal) error {
 		process.Signal(signal)
 		return nil
 	}
-	if node.PID == 0 {
+	process := c.original[node.Name]
+	if process == nil {
 		return fmt.Errorf("%s has not been started", node.Name)
 	}
-	if err := syscall.Kill(node.PID, signal); err != nil && !errors.Is(err, syscall.ESRCH) {
+	if err := process.Signal(signal); err != nil && !errors.Is(err, os.ErrProcessDone) {
 		return fmt.Errorf("sending %v to %s: %w", signal, node.Name, err)
 	}
 	return nil
@@ -123,7 +133,8 @@ func (c *Child) isRunning(node Node) bool {
 	if process := c.getRestarted(node); process != nil {
 		return process.GetState() == nil
 	}
-	return node.PID != 0 && syscall.Kill(node.PID, 0) == nil
+	process := c.original[node.Name]
+	return process != nil && process.Signal(syscall.Signal(0)) == nil
 }
 
 // Stop stops the supervisor and all nodes, and waits for them.

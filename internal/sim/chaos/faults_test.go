@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -88,6 +89,12 @@ func TestVolumeFaults(t *testing.T) {
 		testutil.SkipUnlessCI(t, "loop mounts are not permitted: %v", err)
 	}
 	defer func() { checkError(t, v.unmount()) }()
+	// A new mount namespace keeps the file system alive after it is unmounted here.
+	holder := exec.Command(testutil.RequireProgram(t, "unshare"), "--mount", "sh", "-c", "echo && exec sleep 600")
+	output := testutil.Must(holder.StdoutPipe())
+	checkError(t, holder.Start())
+	defer func() { _, _ = holder.Process.Kill(), holder.Wait() }()
+	testutil.Must(output.Read(make([]byte, 1)))
 
 	synced, unsynced := filepath.Join(v.path, "synced"), filepath.Join(v.path, "unsynced")
 	file, err := os.Create(synced)

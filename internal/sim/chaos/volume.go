@@ -70,7 +70,13 @@ func (v *volume) dropUnsyncedWrites() error {
 	if err := errors.Join(unix.IoctlSetPointerInt(int(root.Fd()), ext4ShutdownRequest, ext4SkipLogFlush), root.Close()); err != nil {
 		return fmt.Errorf("shut down the file system at %s: %w", v.path, err)
 	}
-	if err := v.unmount(); err != nil {
+	// Another mount namespace or an inherited descriptor may keep the shut-down file system alive, and mounting
+	// the same image file would attach it again. A copy is a new device.
+	copyPath := v.getImagePath() + ".copy"
+	if err := errors.Join(runProgram("umount", "--lazy", v.path), runProgram("cp", "--sparse=always", v.getImagePath(), copyPath)); err != nil {
+		return err
+	}
+	if err := os.Rename(copyPath, v.getImagePath()); err != nil {
 		return err
 	}
 	return v.mount()

@@ -31,7 +31,7 @@ func parseWorkload(t *testing.T, flags string) (workload Workload) {
 
 // newConfig returns a short run against Pebble, which resolves through the generator's DNS server.
 func newConfig(t *testing.T, flags string, intercept func(http.ResponseWriter, *http.Request, http.Handler)) Config {
-	dnsAddress := testacme.FindFreeAddress(t)
+	dnsAddress := testutil.ReserveAddress(t)
 	server := testacme.Start(t, dnsAddress.String(), intercept)
 	return Config{
 		Target: Target{
@@ -79,7 +79,7 @@ func TestMixedLoad(t *testing.T) {
 	config := newConfig(t, "--account-keys p256,p384,rsa2048 --certificate-keys p256,p384,rsa4096,mldsa44 --name-counts 1,3 "+
 		"--clients http1,http2,new --fail-fraction 0.2 --reuse-fraction 0.3 --reuse-sites 20 --flood-rate 10 --lazy-accounts", nil)
 	// The first frontend is down.
-	config.Frontends = []string{testacme.FindFreeAddress(t).String(), strings.Split(config.Directory, "/")[2]}
+	config.Frontends = []string{testutil.ReserveAddress(t).String(), strings.Split(config.Directory, "/")[2]}
 	report := runLoad(t, config)
 	expectOutcomes(t, report.Orders, OutcomeIssued, OutcomeExpectedFailure)
 	expectOutcomes(t, report.Flood, OutcomeIssued)
