@@ -93,5 +93,10 @@ func (c *statusCommand) printStatuses(statuses []nodeapi.Status) error {
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", status.Name, state, raftRole, status.Version)
 	}
+	for _, status := range statuses {
+		for _, warning := range status.Warnings {
+			fmt.Fprintf(table, "Warning: %s: %s\n", status.Name, warning)
+		}
+	}
 	return table.Flush()
 }

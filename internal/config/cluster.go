@@ -31,6 +31,8 @@ type Cluster struct {
 	Readers      []Machine      `toml:"readers" comment:"Readers serve the log, landmarks, CRLs and proofs."`
 	Perspectives []Perspective  `toml:"perspectives,omitempty" comment:"Remote perspectives repeat each validation from another network."`
 	Mirrors      []Mirror       `toml:"mirrors" comment:"Mirrors copy, check and cosign the log. One with a public_key and no public_listen belongs to another operator."`
+
+	Generations map[string]uint64 `toml:"generations,omitempty" comment:"Set by mtca init --update: how often each node was added, replaced or removed. Nodes refuse the certificate of an earlier generation."`
 }
 
 // CA holds the identity of the CA.
@@ -44,8 +46,12 @@ type CA struct {
 // Log says where the public reads the log.
 type Log struct {
 	URL          string   `toml:"url" comment:"Public base URL of the readers. Log number N is served at URL/N."`
+	FormerURLs   []string `toml:"former_urls,omitempty" comment:"Every earlier value of url. Certificates name them, so CRLs do too. Keep them reachable."`
 	FallbackURLs []string `toml:"fallback_urls" comment:"Base URLs of single readers, which a restarted mirror tries when url does not answer."`
 }
+
+// ListNamedURLs returns every base URL that a certificate may name, the current one first.
+func (l *Log) ListNamedURLs() []string { return append([]string{l.URL}, l.FormerURLs...) }
 
 // Machine is the location of one node.
 type Machine struct {
@@ -134,6 +140,11 @@ func (c *Cluster) GetMirrorLogURL(mirror Mirror) string {
 }
 
 func (c *Cluster) check(problems *checker) {
+	c.checkValues(problems)
+	c.checkSafety(problems)
+}
+
+func (c *Cluster) checkValues(problems *checker) {
 	problems.require(c.Version == FormatVersion, "version", c.Version, fmt.Sprint(FormatVersion))
 	problems.require(c.DataRoot == "" || filepath.IsAbs(c.DataRoot), "data_root", c.DataRoot, "an absolute path")
 	checkCosigner(problems, "ca", c.CA.ID, "")
@@ -144,6 +155,9 @@ func (c *Cluster) check(problems *checker) {
 		"ca.signature_scheme", string(c.CA.SignatureScheme), `"ml-dsa-44" or "ed25519-padded"`)
 	requireRange(problems, "ca.account_shard_count", c.CA.AccountShardCount, 0, c.CountOrderShards())
 	problems.requireURL("log.url", c.Log.URL, "http", "https")
+	for index, url := range c.Log.FormerURLs {
+		problems.requireURL(fmt.Sprintf("log.former_urls[%d]", index+1), url, "http", "https")
+	}
 	for index, url := range c.Log.FallbackURLs {
 		problems.requireURL(fmt.Sprintf("log.fallback_urls[%d]", index+1), url, "http", "https")
 	}

@@ -83,21 +83,21 @@ func marshalDocument(header string, source document) ([]byte, error) {
 
 // ListChangedKeys returns the keys whose values differ between two clusters or two nodes, such as "acme.url".
 // An array counts as one key.
-func ListChangedKeys[T Cluster | Node](before, after *T) []string {
-	return appendChangedKeys(nil, "", reflect.ValueOf(*before), reflect.ValueOf(*after))
+func ListChangedKeys[T Cluster | Node](before, after *T) (keys []string) {
+	visitChangedKeys("", reflect.ValueOf(*before), reflect.ValueOf(*after), func(key string, _, _ reflect.Value) { keys = append(keys, key) })
+	return keys
 }
 
-func appendChangedKeys(keys []string, prefix string, before, after reflect.Value) []string {
+func visitChangedKeys(prefix string, before, after reflect.Value, visit func(key string, before, after reflect.Value)) {
 	for index := range before.NumField() {
 		field := before.Type().Field(index)
 		name, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
 		switch {
 		case name == "" || name == "-":
 		case field.Type.Kind() == reflect.Struct && !field.Type.Implements(reflect.TypeFor[fmt.Stringer]()):
-			keys = appendChangedKeys(keys, prefix+name+".", before.Field(index), after.Field(index))
+			visitChangedKeys(prefix+name+".", before.Field(index), after.Field(index), visit)
 		case !reflect.DeepEqual(before.Field(index).Interface(), after.Field(index).Interface()):
-			keys = append(keys, prefix+name)
+			visit(prefix+name, before.Field(index), after.Field(index))
 		}
 	}
-	return keys
 }

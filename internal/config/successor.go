@@ -3,6 +3,7 @@ package config
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"heliotrope.example/mtca/verify"
 )
@@ -13,6 +14,7 @@ func (c *Cluster) CheckSuccessor(previous *Cluster) error {
 	requireUnchanged := func(key string, value, previousValue any) {
 		problems.require(value == previousValue, key, value, fmt.Sprintf("%v, because it cannot change", previousValue))
 	}
+	requireUnchanged("development", c.Development, previous.Development)
 	requireUnchanged("ca.id", c.CA.ID, previous.CA.ID)
 	requireUnchanged("ca.signature_scheme", string(c.CA.SignatureScheme), string(previous.CA.SignatureScheme))
 	requireUnchanged("ca.account_shard_count", c.CA.AccountShardCount, previous.CA.AccountShardCount)
@@ -25,7 +27,36 @@ func (c *Cluster) CheckSuccessor(previous *Cluster) error {
 			len(c.Shards[index].Replicas), len(previous.Shards[index].Replicas))
 	}
 	c.checkMirrorIdentities(&problems, previous)
+	if !c.Development { // The addresses of mtca dev follow --base-port.
+		c.checkReplicaAddresses(&problems, previous)
+	}
+	c.checkGenerations(&problems, previous)
+	c.Log.checkNamedURLs(&problems, previous.Log.ListNamedURLs(), "earlier certificates name")
 	return problems.getError()
+}
+
+// checkReplicaAddresses refuses reordered shards or replicas. A node's name, and with it its data, follows from its position.
+func (c *Cluster) checkReplicaAddresses(problems *checker, previous *Cluster) {
+	previousNames := map[string]string{}
+	for _, member := range previous.ListMembers() {
+		if member.Group != "" {
+			previousNames[strings.ToLower(member.Address)] = member.Name
+		}
+	}
+	for _, member := range c.ListMembers() {
+		if name, found := previousNames[strings.ToLower(member.Address)]; found && name != member.Name {
+			problems.add("%s has the address %s, which belonged to %s: expected shards and replicas in their earlier order, "+
+				"and an unused address for a node that moves", member.Name, member.Address, name)
+		}
+	}
+}
+
+// checkNamedURLs checks that the log keeps urls. A CRL covers only the certificates that name one of its URLs.
+func (l *Log) checkNamedURLs(problems *checker, urls []string, reason string) {
+	for _, url := range urls {
+		problems.require(slices.Contains(l.ListNamedURLs(), url), "log.url", l.URL,
+			fmt.Sprintf(`%q there or in log.former_urls, because %s it; see "Move the log to another URL" in docs/runbook.md`, url, reason))
+	}
 }
 
 // checkMirrorIdentities checks that an ID keeps its key (draft, Section 5.3.3), and that the directory of one of the
@@ -51,6 +82,9 @@ func (c *Cluster) CheckTrust(trust *verify.Trust) error {
 	}
 	var problems checker
 	problems.require(c.CA.ID.TrustAnchorID == policy.CA().ID, "ca.id", c.CA.ID, policy.CA().ID.String()+", as in the CA certificate")
+	if !c.Development { // The URL of mtca dev follows --base-port.
+		c.Log.checkNamedURLs(&problems, policy.CA().PrefixURLs, "the CA certificate names")
+	}
 	problems.require(c.CA.MirrorQuorum >= trust.Quorum, "ca.mirror_quorum", c.CA.MirrorQuorum,
 		fmt.Sprintf("at least %d, which relying parties require", trust.Quorum))
 	for index, mirror := range c.Mirrors {

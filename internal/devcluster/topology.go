@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"net/netip"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"heliotrope.example/mtca/internal/config"
@@ -121,7 +122,14 @@ func (o *Options) buildCluster(previous *config.Cluster) (*config.Cluster, error
 	}
 	o.addNodes(cluster, cmp.Or(o.FrontendCount, len(previous.Frontends), 2), cmp.Or(o.ShardCount, len(previous.Shards), 2))
 	if o.SettingsFile != "" {
-		return cluster, cluster.Merge(o.SettingsFile)
+		if err := cluster.Merge(o.SettingsFile); err != nil {
+			return nil, err
+		}
+	}
+	for _, url := range previous.Log.ListNamedURLs() { // Another base port moves the log.
+		if url != "" && !slices.Contains(cluster.Log.ListNamedURLs(), url) {
+			cluster.Log.FormerURLs = append(cluster.Log.FormerURLs, url)
+		}
 	}
 	return cluster, cluster.Check()
 }
@@ -154,7 +162,9 @@ func (o *Options) addNodes(cluster *config.Cluster, frontendCount, shardCount in
 
 // provisionCluster creates the files of the cluster or, if the directory holds one, adapts them to the options.
 func (o *Options) provisionCluster() (*config.Cluster, error) {
-	apply := provision.Update
+	apply := func(cluster *config.Cluster, directory string) ([]string, error) {
+		return provision.Update(cluster, directory)
+	}
 	previous, err := config.LoadCluster(filepath.Join(o.Directory, provision.RecordFile))
 	switch {
 	case errors.Is(err, fs.ErrNotExist):

@@ -127,6 +127,9 @@ func (k *keys) loadInternalTLS(settings *config.Node) (err error) {
 	if units := leaf.Subject.OrganizationalUnit; !slices.Equal(units, []string{string(settings.Role)}) {
 		return fmt.Errorf("%s is a certificate for the role %q, expected %q", files.InternalCertificate, units, settings.Role)
 	}
+	if name := leaf.Subject.CommonName; name != settings.Name {
+		return fmt.Errorf("%s is a certificate for the node %q, expected %q", files.InternalCertificate, name, settings.Name)
+	}
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"reflect"
 	"testing"
 	"time"
 
@@ -25,7 +26,7 @@ func TestReplicaWithABlockedLoopIsNotReady(t *testing.T) {
 	defer n.serveInternal()()
 	waitForStatus := func(expected nodeapi.RoleStatus) {
 		testutil.WaitUntil(t, time.Minute, func() error {
-			if status := n.getStatus().RoleStatus; status != expected {
+			if status := n.getStatus().RoleStatus; !reflect.DeepEqual(status, expected) {
 				return fmt.Errorf("status = %+v, expected %+v", status, expected)
 			}
 			return nil

@@ -54,6 +54,7 @@ type node struct {
 	internalServer   *rpc.Server
 	shutDownPublic   func(context.Context) error // set by servePublic and serveReadOnly
 	peers            peerSet
+	membership       membership
 	failures         chan error
 	stopMaintenance  func() // set by startMaintenance
 
@@ -63,6 +64,9 @@ type node struct {
 	role          atomic.Pointer[role]        // nil until the role has started
 	stopping      atomic.Bool
 	stalled       atomic.Bool // set by reportStall
+
+	// effectiveConfig is currentConfig without the changes that await a restart. It is guarded by reloadMutex.
+	effectiveConfig *config.Node
 }
 
 // Serve runs the node that the file at configPath describes until ctx is done. It checks the configuration, the keys,
@@ -106,7 +110,7 @@ func newNode(configPath string) (*node, error) {
 	}
 	n := &node{
 		config: settings, keys: nodeKeys, configPath: configPath,
-		registry: telemetry.NewRegistry(), mux: rpc.NewMux(), failures: make(chan error, 1),
+		registry: telemetry.NewRegistry(), mux: rpc.NewMux(), failures: make(chan error, 1), membership: newMembership(),
 	}
 	if n.archives, err = loadArchives(settings); err != nil {
 		return nil, err
@@ -118,6 +122,8 @@ func newNode(configPath string) (*node, error) {
 	n.admin = admin.NewServer(nodeKeys.adminToken, n.logger)
 	n.statusMux = telemetry.NewMux(n.registry)
 	n.internalServer = rpc.NewServer(n.mux, n.newInternalServerTLSConfig())
+	n.internalServer.SetAuthorizer(n.authorizeClient)
+	n.peers.newHooks, n.effectiveConfig = n.newPeerHooks, settings
 	n.peers.dialer = rpc.NewDialer(func() *tls.Config { return n.currentKeys.Load().newInternalTLSConfig() })
 	return n, nil
 }
@@ -139,6 +145,7 @@ func (n *node) run(ctx context.Context, hangups <-chan os.Signal) error {
 	}
 	n.publishRole(started)
 	stopRPC := n.serveInternal()
+	go n.closeExpiredPeers(ctx)
 	// This follows the role's start, because libraries size their tables by GOMAXPROCS.
 	// As for the runtime, an explicit value is fixed. It trades CPU time for latency (journal/storm.md).
 	if os.Getenv("GOMAXPROCS") == "" {

@@ -9,9 +9,10 @@ import (
 
 // peerSet holds the clients of the peers that the node has called.
 type peerSet struct {
-	dialer  *rpc.Dialer
-	mutex   sync.Mutex
-	clients map[clientKey]*rpc.Client
+	dialer   *rpc.Dialer
+	newHooks func(config.Member) rpc.PeerHooks
+	mutex    sync.Mutex
+	clients  map[clientKey]*rpc.Client
 }
 
 type clientKey struct {
@@ -28,11 +29,12 @@ func (p *peerSet) getClient(member config.Member, forAppends bool) *rpc.Client {
 	}
 	key := clientKey{member.Name, forAppends}
 	if p.clients[key] == nil {
-		p.clients[key] = p.dialer.Dial(member.Address)
+		p.clients[key] = p.dialer.DialPeer(member.Address, p.newHooks(member))
 	}
 	return p.clients[key]
 }
 
+// updateAddresses also closes the clients of the nodes that cluster lacks.
 func (p *peerSet) updateAddresses(cluster *config.Cluster) {
 	addresses := make(map[string]string)
 	for _, member := range cluster.ListMembers() {
@@ -43,7 +45,18 @@ func (p *peerSet) updateAddresses(cluster *config.Cluster) {
 	for key, client := range p.clients {
 		if address, found := addresses[key.nodeName]; found {
 			client.SetAddress(address)
+		} else {
+			client.Close()
+			delete(p.clients, key)
 		}
+	}
+}
+
+func (p *peerSet) closeUnauthorized() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, client := range p.clients {
+		client.CloseUnauthorized()
 	}
 }
 

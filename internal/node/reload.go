@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"heliotrope.example/mtca/internal/admin"
@@ -17,7 +16,7 @@ func isReloadable(key string) bool {
 	switch key {
 	case "log_level", "files.internal_roots", "files.internal_certificate", "files.internal_key",
 		"files.public_certificate", "files.public_key",
-		"frontends", "shards", "readers", "sequencer.replicas",
+		"frontends", "shards", "readers", "sequencer.replicas", "generations",
 		"acme.terms_of_service", "acme.website", "acme.external_account_keys_file", "acme.external_account_required":
 		return true
 	}
@@ -55,26 +54,29 @@ func (n *node) reload() (*nodeapi.ReloadReply, error) {
 	if (nodeKeys.publicCertificate == nil) != (n.keys.publicCertificate == nil) {
 		return nil, errors.New("files.public_certificate: switching between HTTP and HTTPS needs a restart")
 	}
-	changedKeys := config.ListChangedKeys(n.config, settings)
 	if settings.Cluster != nil {
 		if err := settings.Cluster.CheckSuccessor(n.currentConfig.Load().Cluster); err != nil {
 			return nil, err
 		}
-		changedKeys = append(changedKeys, config.ListChangedKeys(n.config.Cluster, settings.Cluster)...)
+	}
+	effective, restartKeys, err := n.effectiveConfig.MergeReloaded(settings, isReloadable)
+	if err != nil {
+		return nil, err
 	}
 	if started := n.role.Load(); started.reload != nil {
-		if err := started.reload(settings); err != nil {
+		if err := started.reload(effective); err != nil {
 			return nil, err
 		}
 	}
+	n.effectiveConfig = effective
 	n.currentConfig.Store(settings)
 	n.currentKeys.Store(nodeKeys)
 	n.logLevel.Set(settings.LogLevel)
 	if settings.Cluster != nil {
 		n.peers.updateAddresses(settings.Cluster)
-		n.internalServer.CloseUntrusted(nodeKeys.internalRoots)
+		n.closeUnauthorized()
 	}
-	reply := &nodeapi.ReloadReply{RestartKeys: slices.DeleteFunc(changedKeys, isReloadable)}
+	reply := &nodeapi.ReloadReply{RestartKeys: restartKeys}
 	n.logger.Info("configuration reloaded", "restart_keys", reply.RestartKeys)
 	return reply, nil
 }

@@ -30,6 +30,7 @@ func (n *node) getStatus() nodeapi.Status {
 	if n.stalled.Load() {
 		status.Ready, status.Leader, status.Reason = false, false, eventloop.ErrStalled.Error()
 	}
+	n.applyMembershipStatus(&status.RoleStatus)
 	if n.stopping.Load() {
 		status.Ready, status.Reason = false, "stopping"
 	}
@@ -39,7 +40,7 @@ func (n *node) getStatus() nodeapi.Status {
 // serveStatus starts the server of the status address.
 func (n *node) serveStatus() *http.Server {
 	n.registerMetrics()
-	n.statusMux.Handle("POST "+admin.PathPrefix, n.admin)
+	n.statusMux.HandleFunc("POST "+admin.PathPrefix, n.serveAdmin)
 	n.statusMux.HandleFunc("GET /status", func(writer http.ResponseWriter, _ *http.Request) {
 		n.writeJSON(writer, n.getStatus())
 	})

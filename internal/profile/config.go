@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/weppos/publicsuffix-go/publicsuffix"
+
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -51,8 +53,17 @@ func (p Profile) getLifetime() time.Duration {
 	return time.Duration(p.LifetimeHours) * time.Hour
 }
 
-// IsPublic reports whether the CA issues for all public names, which rules out the settings that only a private CA may use.
-func (c *Config) IsPublic() bool { return len(c.AllowedSuffixes) == 0 }
+// IsPublic reports whether the CA issues for the public's names: for all, or for all below a suffix such as "com".
+// That rules out the settings that only a private CA may use.
+func (c *Config) IsPublic() bool {
+	return len(c.AllowedSuffixes) == 0 || slices.ContainsFunc(c.AllowedSuffixes, isPublicSuffix)
+}
+
+// isPublicSuffix reports whether an ICANN registry offers the names below suffix. Those below home.arpa are private.
+func isPublicSuffix(suffix string) bool {
+	rule := publicsuffix.DefaultList.Find(suffix, &publicsuffix.FindOptions{IgnorePrivate: true})
+	return rule != nil && rule.Decompose(suffix)[1] == "" && !isWithinDomain(suffix, "arpa")
+}
 
 // withDefaults returns c with the built-in profiles, unless it has its own.
 func (c Config) withDefaults() Config {

@@ -36,7 +36,6 @@ func New(config Config) (*Policy, error) {
 	p := &Policy{
 		config:             config.withDefaults(),
 		blockedNames:       newNameBlocklist(),
-		blockedKeys:        make(keyBlocklist),
 		requestVerifier:    sigverify.NewRequestVerifier(),
 		issuer:             mtc.MarshalIssuerName(config.CAID),
 		constantExtensions: marshalConstantExtensions(&config),
@@ -44,10 +43,29 @@ func New(config Config) (*Policy, error) {
 	if err := readListFile(config.BlockedNamesFile, p.blockedNames.addEntry); err != nil {
 		return nil, fmt.Errorf("blocked_names_file: %w", err)
 	}
-	if err := readListFile(config.BlockedKeysFile, p.blockedKeys.addEntry); err != nil {
-		return nil, fmt.Errorf("blocked_keys_file: %w", err)
+	var err error
+	if p.blockedKeys, err = config.readBlockedKeys(config.BlockedKeysFile); err != nil {
+		return nil, err
 	}
 	return p, nil
+}
+
+// CheckBlockedKeys returns the error that New would if BlockedKeysFile were at path.
+func (c *Config) CheckBlockedKeys(path string) error {
+	_, err := c.readBlockedKeys(path)
+	return err
+}
+
+func (c *Config) readBlockedKeys(path string) (keyBlocklist, error) {
+	keys := make(keyBlocklist)
+	if err := readListFile(path, keys.addEntry); err != nil {
+		return nil, fmt.Errorf("blocked_keys_file: %w", err)
+	}
+	if c.IsPublic() && len(keys) == 0 {
+		return nil, fmt.Errorf("blocked_keys_file: %s lists no key, but a CA for public names must refuse the Debian weak keys "+
+			`(Baseline Requirements, Section 6.1.1.3); create the list with "mtca hash-keys"`, path)
+	}
+	return keys, nil
 }
 
 // Profiles returns the description of each profile by name, for the ACME directory.

@@ -167,7 +167,7 @@ func (p *provisioner) addNodeFile(member config.Member, node *config.Node) error
 func (p *provisioner) addInternalCertificate(member config.Member) error {
 	return p.internalRoot.issueLeaf(&p.output,
 		filepath.Join(member.Name, internalCertificateFile), filepath.Join(member.Name, internalKeyFile),
-		pkix.Name{CommonName: member.Name, OrganizationalUnit: []string{string(member.Role)}}, member.GetHost())
+		p.cluster.GetSubject(member), member.GetHost())
 }
 
 // addPublicCertificate does nothing unless the public reaches member by HTTPS.
@@ -200,7 +200,7 @@ func (p *provisioner) finish() ([]string, error) {
 func openProvisioner(directory string) (*provisioner, error) {
 	p := &provisioner{output: output{directory: directory, replacing: true}}
 	var err error
-	if p.cluster, err = config.LoadCluster(p.getPath(RecordFile)); err != nil {
+	if p.cluster, err = config.LoadRecord(p.getPath(RecordFile)); err != nil {
 		return nil, fmt.Errorf("%s is not an output directory of mtca init: %w", directory, err)
 	}
 	if p.trust, err = verify.LoadTrust(p.getPath(TrustFile)); err != nil {

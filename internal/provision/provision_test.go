@@ -124,7 +124,7 @@ func TestRefusedChangeWritesNothing(t *testing.T) {
 	for expected, change := range map[string]func() ([]string, error){
 		"already exists":          func() ([]string, error) { return Create(loadExample(t), directory) },
 		"run the step renew":      func() ([]string, error) { return RotateInternalTLS(directory, RetireRoots) },
-		"standby = true":          update(func(c *config.Cluster) { c.Shards = append(c.Shards, c.Shards[0]) }),
+		"standby = true":          update(func(c *config.Cluster) { c.Shards = append(c.Shards, config.Shard{}) }),
 		"ca.signature_scheme":     update(func(c *config.Cluster) { c.CA.SignatureScheme = mtc.SchemeEd25519Padded }),
 		"relying parties trust":   update(func(c *config.Cluster) { c.Mirrors[0].ID.TrustAnchorID = c.CA.ID.Child(9) }),
 		"relying parties require": update(func(c *config.Cluster) { c.CA.MirrorQuorum, c.Mirrors = 2, c.Mirrors[:3] }),

@@ -13,9 +13,9 @@ import (
 )
 
 // Update applies a changed cluster file to the directory that Create wrote. It writes the directories of new nodes,
-// every node's copy of the cluster file and, for a node that moved, its node file and internal certificate. It never
-// replaces a signing key. It returns the paths that changed, relative to directory.
-func Update(cluster *config.Cluster, directory string) ([]string, error) {
+// every node's copy of the cluster file and, for a node that moved or is in replacedNames, its node file and an internal
+// certificate of the next generation. It never replaces a signing key. It returns the paths that changed, relative to directory.
+func Update(cluster *config.Cluster, directory string, replacedNames ...string) ([]string, error) {
 	p, err := openProvisioner(directory)
 	if err != nil {
 		return nil, err
@@ -23,6 +23,9 @@ func Update(cluster *config.Cluster, directory string) ([]string, error) {
 	previous := p.cluster
 	p.cluster = cluster
 	inheritFixedValues(cluster, previous)
+	if err := cluster.AdvanceGenerations(previous, replacedNames); err != nil {
+		return nil, err
+	}
 	if err := errors.Join(cluster.CheckSuccessor(previous), cluster.CheckTrust(p.trust), cluster.CheckMirrorChanges(previous, time.Now())); err != nil {
 		return nil, err
 	}
@@ -54,6 +57,7 @@ func Update(cluster *config.Cluster, directory string) ([]string, error) {
 // updateTrust publishes the mirror policy once every unexpired certificate satisfies it.
 func (p *provisioner) updateTrust() error {
 	p.trust.Cosigners = listCosigners(p.cluster, time.Now())
+	p.trust.Quorum = max(p.trust.Quorum, len(p.trust.Cosigners)/2+1) // Any two quorums must intersect.
 	err := p.addTrust(".")
 	for _, member := range p.cluster.ListMembers() {
 		if member.Role != config.RoleMirror {
@@ -74,7 +78,7 @@ func inheritFixedValues(cluster, previous *config.Cluster) {
 }
 
 func (p *provisioner) updateNode(member, previousMember config.Member, previous *config.Cluster) error {
-	if member.GetHost() != previousMember.GetHost() {
+	if p.cluster.Generations[member.Name] != previous.Generations[member.Name] {
 		if err := p.addInternalCertificate(member); err != nil {
 			return err
 		}

@@ -28,6 +28,7 @@ func NewDialer(getTLSConfig func() *tls.Config) *Dialer { return &Dialer{getTLSC
 // at once with ErrUnavailable until the node answers again.
 type Client struct {
 	dialer *Dialer
+	hooks  PeerHooks
 	close  context.CancelCauseFunc
 
 	mutex   sync.Mutex
@@ -37,8 +38,13 @@ type Client struct {
 
 // Dial returns a client for address without waiting for the connection.
 func (d *Dialer) Dial(address string) *Client {
+	return d.DialPeer(address, PeerHooks{Authorize: authorizeAll})
+}
+
+// DialPeer is Dial for a node whose certificate can lose its authority.
+func (d *Dialer) DialPeer(address string, hooks PeerHooks) *Client {
 	ctx, cancel := context.WithCancelCause(context.Background())
-	c := &Client{dialer: d, close: cancel, address: address, session: newSession(ctx, address, &d.pacer)}
+	c := &Client{dialer: d, hooks: hooks, close: cancel, address: address, session: newSession(ctx, address, &d.pacer)}
 	go c.maintainSession(ctx, c.session)
 	return c
 }
@@ -46,7 +52,7 @@ func (d *Dialer) Dial(address string) *Client {
 func (c *Client) maintainSession(ctx context.Context, next *session) {
 	for {
 		startTime := time.Now()
-		next.run(c.dialer.getTLSConfig(), func() {
+		next.run(c.dialer.getTLSConfig(), c.hooks, func() {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			c.session = next

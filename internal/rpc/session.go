@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"net"
 	"sync"
@@ -11,6 +12,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
 )
 
 const (
@@ -38,6 +40,8 @@ type session struct {
 	cancel   context.CancelCauseFunc
 	requests *batcher
 	received atomic.Bool // bytes arrived since the last check
+	// serverChain is the verified chain of the server, or nil before the handshake.
+	serverChain atomic.Pointer[[]*x509.Certificate]
 
 	mutex        sync.Mutex
 	pending      map[uint64]pendingCall
@@ -111,8 +115,8 @@ func (s *session) checkProgress() {
 
 // run connects, calls connected, exchanges frames until the session fails, and then fails all
 // pending calls.
-func (s *session) run(tlsConfig *tls.Config, connected func()) {
-	s.cancel(s.connect(tlsConfig, connected))
+func (s *session) run(tlsConfig *tls.Config, hooks PeerHooks, connected func()) {
+	s.cancel(s.connect(tlsConfig, hooks, connected))
 	failure := fmt.Errorf("%w: %s: %w", ErrUnavailable, s.address, context.Cause(s.ctx))
 	s.mutex.Lock()
 	s.failure = failure
@@ -130,7 +134,7 @@ func (s *session) failPending(err error) {
 	}
 }
 
-func (s *session) connect(tlsConfig *tls.Config, connected func()) error {
+func (s *session) connect(tlsConfig *tls.Config, hooks PeerHooks, connected func()) error {
 	connection, err := grpc.NewClient("passthrough:///"+s.address,
 		grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)),
 		grpc.WithContextDialer(s.dial),
@@ -141,11 +145,11 @@ func (s *session) connect(tlsConfig *tls.Config, connected func()) error {
 	if err != nil {
 		return err
 	}
-	s.cancel(s.exchangeFrames(connection, connected)) // It precedes Close, which could block otherwise; see dial.
+	s.cancel(s.exchangeFrames(connection, hooks, connected)) // It precedes Close, which could block otherwise; see dial.
 	return connection.Close()
 }
 
-func (s *session) exchangeFrames(connection *grpc.ClientConn, connected func()) error {
+func (s *session) exchangeFrames(connection *grpc.ClientConn, hooks PeerHooks, connected func()) error {
 	timer := time.AfterFunc(connectTimeout, func() { s.cancel(fmt.Errorf("no connection within %v", connectTimeout)) })
 	defer timer.Stop()
 	description := describeStream(nil)
@@ -154,14 +158,26 @@ func (s *session) exchangeFrames(connection *grpc.ClientConn, connected func()) 
 	if err != nil {
 		return err
 	}
-	if _, err := stream.Header(); err != nil {
+	header, err := stream.Header() // It is nil if the server has refused the stream.
+	if err != nil {
 		return err
 	}
 	timer.Stop()
+	server, _ := peer.FromContext(stream.Context())
+	chain := server.AuthInfo.(credentials.TLSInfo).State.VerifiedChains[0]
+	s.serverChain.Store(&chain)
 	connected()
+	if err := hooks.Authorize(chain); err != nil { // It follows connected, so that no change is missed.
+		return err
+	}
+	if header != nil {
+		hooks.reportMembership(nil)
+	}
 	// A send error also ends the stream, whose receiving side then reports the cause.
 	go func() { _ = s.requests.run(s.ctx, stream.SendMsg) }()
-	return receiveRecords(stream.RecvMsg, s.completeCall)
+	err = decodeStreamError(receiveRecords(stream.RecvMsg, s.completeCall))
+	hooks.reportMembership(err)
+	return err
 }
 
 func (s *session) completeCall(reply record) {

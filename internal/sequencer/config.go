@@ -26,6 +26,8 @@ type Config struct {
 	Key crypto.Signer
 	// PrefixURL is the public CA prefix URL, which CRLs name as their distribution point.
 	PrefixURL string
+	// FormerPrefixURLs are those that earlier certificates name. CRLs name them too.
+	FormerPrefixURLs []string
 
 	Mirrors      []Mirror
 	MirrorQuorum int

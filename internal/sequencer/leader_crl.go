@@ -84,7 +84,7 @@ func (l *leader) signCRLs(record crlRecord, revocations map[mtc.Serial]*sequence
 	}
 	signed, thisUpdate := &signedCRLs{crlRecord: record}, time.Unix(record.ThisUpdate, 0)
 	for partition := range entries {
-		distributionPoint, err := marshalDistributionPoint(sequencerapi.FormatCRLURL(l.config.PrefixURL, partition))
+		distributionPoint, err := marshalDistributionPoint(append([]string{l.config.PrefixURL}, l.config.FormerPrefixURLs...), partition)
 		if err != nil {
 			return nil, err
 		}
@@ -98,14 +98,17 @@ func (l *leader) signCRLs(record crlRecord, revocations map[mtc.Serial]*sequence
 	return signed, nil
 }
 
-// marshalDistributionPoint returns an issuingDistributionPoint extension with one URL and
-// onlyContainsUserCerts (RFC 5280, Section 5.2.5).
-func marshalDistributionPoint(url string) (pkix.Extension, error) {
+// marshalDistributionPoint returns an issuingDistributionPoint extension with the URL of
+// partition under each of prefixURLs, and onlyContainsUserCerts (RFC 5280, Section 5.2.5).
+func marshalDistributionPoint(prefixURLs []string, partition int) (pkix.Extension, error) {
 	var builder cryptobyte.Builder
 	builder.AddASN1(cryptobyteasn1.SEQUENCE, func(point *cryptobyte.Builder) {
 		point.AddASN1(cryptobyteasn1.Tag(0).ContextSpecific().Constructed(), func(name *cryptobyte.Builder) {
 			name.AddASN1(cryptobyteasn1.Tag(0).ContextSpecific().Constructed(), func(fullName *cryptobyte.Builder) {
-				fullName.AddASN1(cryptobyteasn1.Tag(6).ContextSpecific(), func(uri *cryptobyte.Builder) { uri.AddBytes([]byte(url)) })
+				for _, prefixURL := range prefixURLs {
+					url := sequencerapi.FormatCRLURL(prefixURL, partition)
+					fullName.AddASN1(cryptobyteasn1.Tag(6).ContextSpecific(), func(uri *cryptobyte.Builder) { uri.AddBytes([]byte(url)) })
+				}
 			})
 		})
 		point.AddASN1(cryptobyteasn1.Tag(1).ContextSpecific(), func(flag *cryptobyte.Builder) { flag.AddUint8(0xff) })

@@ -35,6 +35,8 @@ type RoleStatus struct {
 	Reason string `json:"reason,omitempty"`
 	// Leader is true exactly when the node leads its Raft group.
 	Leader bool `json:"leader"`
+	// Warnings lists the failures that the node tolerates.
+	Warnings []string `json:"warnings,omitempty"`
 	// Details is a JSON object that is particular to the role.
 	Details any `json:"details,omitempty"`
 }

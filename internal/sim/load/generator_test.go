@@ -19,6 +19,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"heliotrope.example/mtca/internal/testacme"
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 func parseWorkload(t *testing.T, flags string) (workload Workload) {
