@@ -80,13 +80,13 @@ func TestNoSwitchSkipsACheck(t *testing.T) {
 		"variable GOMAXPROCS":               "it sets the number of threads",
 		"tag purego":                        "it selects another implementation of the same verification",
 
-		"internal/config Development":            "it permits a generated log and private validation settings",
-		"internal/devcluster Development":        "mtca dev sets it",
-		"internal/provision Development":         "a new shard gets orders at once",
-		"internal/node Development":              "the resolver of .test, which has no chain of trust, is not asked to prove DNSSEC",
-		"internal/raftgroup DisableWAL":          "the state database is rebuilt from the synchronized Raft log",
-		"internal/raftgroup NoSync":              "the same",
-		"internal/validation InsecureSkipVerify": "the key authorization is the proof, not the subscriber's certificate",
+		"internal/config Development":           "it permits a generated log and private validation settings",
+		"internal/devcluster Development":       "mtca dev sets it",
+		"internal/provision Development":        "a new shard gets orders at once",
+		"internal/node Development":             "the resolver of .test, which has no chain of trust, is not asked to prove DNSSEC",
+		"internal/raftgroup DisableWAL":         "the state database is rebuilt from the synchronized Raft log",
+		"internal/raftgroup NoSync":             "the same",
+		"internal/tlsclient InsecureSkipVerify": "the key authorization is the proof, not the subscriber's certificate",
 	}
 	found := slices.Concat(listBooleanSettings(reflect.TypeFor[config.Cluster]()), listBooleanSettings(reflect.TypeFor[config.Node]()))
 	const format = `{{$p := .}}{{range .GoFiles}}{{$p.ImportPath}} {{$p.Dir}}/{{.}}
