@@ -24,7 +24,7 @@ func newPolicy(t testing.TB, config Config) *Policy {
 	config.CACertificateURL = "http://log.example.com/ca.der"
 	config.CRLURL = func(time.Time) string { return "http://log.example.com/crl/1.crl" }
 	if config.BlockedKeysFile == "" {
-		config.BlockedKeysFile = writeFile(t, "# no keys")
+		config.BlockedKeysFile = writeFile(t, "abababababababababababababababababababababababababababababababab")
 	}
 	policy, err := New(config)
 	if err != nil {
