@@ -10,25 +10,38 @@ PLATFORMS ?= linux/amd64 linux/arm64 darwin/arm64
 DATA_DIR ?= dev-data
 BASE_PORT ?= 14000
 HTTP01_PORT ?= 5002
-# Settings of `make bench` and `make profile`. The default rate is 150 orders/s per core.
+# Settings of `make bench` and `make profile`. The default rate is 150 pooled orders/s per core, and a third of it for the storm mix.
 RATE ?= $(shell expr 150 \* $$(getconf _NPROCESSORS_ONLN))
+STORM_RATE ?= $(shell expr $(RATE) / 3)
 DURATION ?= 60s
 LOAD_FLAGS ?=
 # Setting of `make test`, such as -v or -json.
 TEST_FLAGS ?=
+# Setting of `make test-upgrade`: the last release.
+RELEASE ?= 58bd425
 # Setting of `make simulate`.
 SEEDS ?= 100000
 
-.PHONY: build run bench profile test test-packages test-e2e test-short test-race test-mutations fixture simulate lint check-generated check-tidy check-vulnerabilities dist clean help
+.PHONY: build build-pkcs11 run bench bench-storm bench-pooled profile test test-packages test-e2e test-upgrade test-short test-race test-mutations fixture simulate lint check-generated check-tidy check-vulnerabilities dist clean help
 
 build: ## Write bin/mtca and bin/mtca-sim.
 	CGO_ENABLED=0 $(GO) build -buildvcs=false -pgo=cmd/mtca/cpu.pgo -ldflags='$(LDFLAGS)' -o bin/ ./cmd/...
 
+build-pkcs11: ## Write bin/mtca-pkcs11, which uses keys in a token and needs a C compiler.
+	CGO_ENABLED=1 $(GO) build -buildvcs=false -o bin/ ./cmd/mtca-pkcs11
+
 run: build ## Start a local cluster, obtain and verify a certificate, and run until Ctrl-C.
 	@exec scripts/run-demo.sh bin/mtca '$(DATA_DIR)' $(BASE_PORT) $(HTTP01_PORT)
 
-bench: build ## Measure rate, latency and CPU time per certificate on a new local cluster.
-	bin/mtca-sim load --dev --rate $(RATE) --duration $(DURATION) --warm-up 10s --accounts 100000 $(LOAD_FLAGS)
+bench: ## Measure rate, latency and CPU time per certificate on new local clusters, for the next two workloads.
+	$(MAKE) bench-storm
+	$(MAKE) bench-pooled
+
+bench-storm: build ## Measure the storm mix of real clients.
+	bin/mtca-sim load --dev --storm-mix --rate $(STORM_RATE) --duration $(DURATION) --warm-up 10s $(LOAD_FLAGS)
+
+bench-pooled: build ## Measure orders for one name on pooled connections.
+	bin/mtca-sim load --dev --rate $(RATE) --duration $(DURATION) --warm-up 10s $(if $(findstring --accounts,$(LOAD_FLAGS)),,--accounts 100000) $(LOAD_FLAGS)
 
 profile: build ## Record cmd/mtca/cpu.pgo, with which the compiler optimizes the programs.
 	GO='$(GO)' scripts/record-profile.sh bin/mtca-sim $(RATE) cmd/mtca/cpu.pgo $(LOAD_FLAGS)
@@ -42,6 +55,12 @@ test-packages:
 # The timeout is for the whole package on 2 cores. internal/testcluster limits each test.
 test-e2e: ## Run the end-to-end tests.
 	$(GO) test -count=1 -timeout 60m $(TEST_FLAGS) ./e2e
+
+test-upgrade: ## Upgrade a cluster of the commit RELEASE under load, which needs the git history.
+	directory=$$(mktemp -d) && trap 'rm -rf "$$directory"' EXIT && \
+	git archive -o "$$directory/source.tar" $(RELEASE) && tar -xf "$$directory/source.tar" -C "$$directory" && \
+	$(GO) build -C "$$directory" -buildvcs=false -o mtca ./cmd/mtca && \
+	MTCA_RELEASED_PROGRAM="$$directory/mtca" $(GO) test -count=1 -timeout 20m $(TEST_FLAGS) -run '^TestUpgrade' ./e2e
 
 test-short: ## Run the tests that start no cluster.
 	$(GO) test -short ./...
@@ -63,8 +82,8 @@ lint: ## Run go vet and golangci-lint.
 	$(GOLANGCI_LINT) run ./...
 
 check-generated: ## Fail if a generated file differs from what its generator writes.
-	@before=$$(git ls-files -z '*_gen.go' | xargs -0 cksum) && $(GO) generate ./... >/dev/null && \
-	test "$$before" = "$$(git ls-files -z '*_gen.go' | xargs -0 cksum)" || \
+	@before=$$(git ls-files -z '*_gen.go' '*_gen.s' | xargs -0 cksum) && $(GO) generate ./... >/dev/null && \
+	test "$$before" = "$$(git ls-files -z '*_gen.go' '*_gen.s' | xargs -0 cksum)" || \
 	{ echo "go generate changed files; commit the result"; exit 1; }
 
 check-tidy: ## Fail if go mod tidy would change a file.

@@ -85,7 +85,7 @@ func checkRenewalSpread(t *testing.T, s *acmeServer) {
 	s.checkSpread(t, moved, start, 4*time.Hour)
 	checkEqual(t, "window outside the range", s.fetchRenewalInfo(t, kept), before)
 
-	runSequencerCommand(s.Cluster, "revoke-range", "--first", formatSerial(moved[0]), "--last", formatSerial(moved[0]))
+	runSequencerCommand(s.Cluster, "revoke-range", "--yes", "--first", formatSerial(moved[0]), "--last", formatSerial(moved[0]))
 	s.waitUntilDue(t, moved[0])
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"heliotrope.example/mtca/internal/config"
@@ -11,7 +12,7 @@ import (
 	"heliotrope.example/mtca/internal/testutil"
 )
 
-// TestRestoreFromBackupCannotFork follows docs/runbook.md after the loss of every sequencer and shard disk.
+// TestRestoreFromBackupCannotFork follows docs/backup.md with archives of data directories, after the loss of every sequencer and shard disk.
 func TestRestoreFromBackupCannotFork(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, "--shards", "1")
@@ -34,13 +35,9 @@ func TestRestoreFromBackupCannotFork(t *testing.T) {
 		runProgram(t, cluster.GetNode(name).DataDirectory, "tar", "-xf", filepath.Join(backups, name+".tar"))
 	}
 
-	cluster.StartNodes("shard-1-1")
-	waitUntilAnswering(t, cluster, "shard-1-1")
-	cluster.RunCommand("admin", "override-floor", "--config", cluster.GetNode("shard-1-1").ConfigFile, "--accept-data-loss")
-	cluster.StartNodes("shard-1-2", "shard-1-3")
-	cluster.WaitForLeader("shard-1")
-
-	cluster.StartNodes(cluster.ListNames(config.RoleSequencer)...)
+	cluster.StartNodes(lost...)
+	acceptDataLoss(t, cluster, "sequencer-1")
+	acceptDataLoss(t, cluster, "shard-1-2")
 	testutil.WaitUntil(t, testcluster.Timeout, func() error {
 		status := cluster.GetStatus("sequencer-1")
 		if details, _ := status.Details.(map[string]any); details["halted"] != true || status.Ready {
@@ -59,13 +56,19 @@ func TestRestoreFromBackupCannotFork(t *testing.T) {
 	checkOneEntryPerCertificate(t, cluster, certificates)
 }
 
-// waitUntilAnswering waits until the role of the named node has started, ready or not.
-func waitUntilAnswering(t *testing.T, cluster *testcluster.Cluster, name string) {
+// acceptDataLoss waits until one of the named replicas asks for an override, and gives it.
+func acceptDataLoss(t *testing.T, cluster *testcluster.Cluster, names ...string) {
 	t.Helper()
-	testutil.WaitUntil(t, testcluster.Timeout, func() error {
-		if status := cluster.GetStatus(name); status.PID == 0 || status.Reason == "starting" {
-			return fmt.Errorf("%s has not started: %s", name, status.Reason)
+	var name string
+	testutil.WaitUntil(t, testcluster.Timeout, func() (err error) {
+		for _, name = range names {
+			status := cluster.GetStatus(name)
+			if !status.Ready && strings.Contains(status.Reason, "--accept-data-loss") {
+				return nil
+			}
+			err = fmt.Errorf("%s does not wait for an override: ready is %t, with the reason %q", name, status.Ready, status.Reason)
 		}
-		return nil
+		return err
 	})
+	cluster.RunCommand("admin", "override-floor", "--config", cluster.GetNode(name).ConfigFile, "--accept-data-loss")
 }

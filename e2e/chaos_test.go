@@ -22,6 +22,10 @@ func runSimulator(t *testing.T, report any, arguments ...string) {
 	path := filepath.Join(t.TempDir(), "report.json")
 	command := exec.Command(simulator, append(arguments, "--program", program, "--json", path,
 		fmt.Sprint("--base-port=", testutil.ReservePorts(t)), "--rate=50", "--accounts=20", "--warm-up=1s")...)
+	if slices.Contains(arguments, "--volumes") {
+		// Another test's mount namespace would otherwise copy the volumes, and keep them mounted through a power loss.
+		command = exec.Command("unshare", append([]string{"--mount"}, command.Args...)...)
+	}
 	if output, err := command.CombinedOutput(); err != nil {
 		t.Fatalf("%s: %v\n%s", command, err, output)
 	}
@@ -43,8 +47,8 @@ func TestMixedLoad(t *testing.T) {
 			t.Errorf("%s have the outcomes %v; first errors: %q", name, tally.Outcomes, report.Examples)
 		}
 	}
-	if !report.ProofsVerified || report.ReusedAuthorizations == 0 || report.Orders.Outcomes[load.OutcomeExpectedFailure] == 0 {
-		t.Errorf("proofs verified: %v, reused: %d, outcomes: %v", report.ProofsVerified, report.ReusedAuthorizations, report.Orders.Outcomes)
+	if !report.ProofsVerified || report.ReusedAuthorizations == 0 || report.Failing.Outcomes[load.OutcomeExpectedFailure] == 0 || report.Failing.CountMisses() > 0 {
+		t.Errorf("proofs verified: %v, reused: %d, failing orders: %v", report.ProofsVerified, report.ReusedAuthorizations, report.Failing.Outcomes)
 	}
 	for name := range report.Nodes {
 		if profile, err := os.ReadFile(filepath.Join(profiles, name+".pprof")); len(profile) == 0 {
@@ -59,7 +63,7 @@ func TestMixedLoad(t *testing.T) {
 }
 
 func runScenario(t *testing.T, name string, flags ...string) (result chaos.Result) {
-	runSimulator(t, &result, append([]string{"chaos", "--scenario", name, "--short", "--correctness-only"}, flags...)...)
+	runSimulator(t, &result, append([]string{"chaos", "--scenario", name, "--short", "--correctness-only", "--source=.."}, flags...)...)
 	if len(result.Faults) == 0 && result.Capacity == 0 || len(result.Verdicts) == 0 || len(result.Promises) == 0 {
 		t.Errorf("the run has %d faults, a measured capacity of %.0f, %d verdicts and %d promises",
 			len(result.Faults), result.Capacity, len(result.Verdicts), len(result.Promises))
@@ -67,10 +71,11 @@ func runScenario(t *testing.T, name string, flags ...string) (result chaos.Resul
 	return result
 }
 
-// listScenarios returns the names of the scenarios that overload the cluster, or of the others.
+// listScenarios returns the names of the scenarios that overload the cluster, or of the others without greedy clients.
 func listScenarios(isOverload bool) []string {
 	return slices.DeleteFunc(chaos.ListScenarioNames(), func(name string) bool {
-		return (testutil.Must(chaos.NewScenario(name, chaos.ScenarioOptions{Short: true})).Demand != nil) != isOverload
+		scenario := testutil.Must(chaos.NewScenario(name, chaos.ScenarioOptions{Short: true}))
+		return scenario.GreedyDivisor != 0 || (scenario.Demand != nil) != isOverload
 	})
 }
 
@@ -79,6 +84,9 @@ func TestChaosScenarios(t *testing.T) {
 	for _, name := range listScenarios(false) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			if err := chaos.CheckClockFaults(); err != nil && name == "wrong-clocks" {
+				testutil.SkipUnlessCI(t, "%v", err)
+			}
 			runScenario(t, name)
 		})
 	}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -17,9 +18,24 @@ import (
 	"heliotrope.example/mtca/internal/testutil"
 )
 
+// failureScript follows the deployment page. One machine dies, a second one restarts, and no operator steps in.
+const failureScript = `
+for number in 1 2; do ssh "root@node$number.ca.example.com" 'kill -KILL $(cat mtca@*.pid)'; done
+for node in sequencer-2 shard-1-2; do
+  ssh root@node2.ca.example.com "while kill -0 \$(cat mtca@$node.pid); do sleep 0.1; done; systemctl enable --now mtca@$node"
+done
+for port in 8400 8410; do
+  ssh root@node2.ca.example.com "curl --fail --silent --retry 90 --retry-delay 1 --retry-all-errors http://127.0.0.1:$port/ready"
+done
+ssh root@edge1.ca.example.com mtca status --config /etc/mtca/frontend-1/node.toml --wait 90s --require issuing
+ssh root@www.example.com 'rm -r www.example.com &&
+  mtca request --directory https://acme.example.com/directory --tls-root tls-root.pem www.example.com &&
+  mtca verify --trust trust.json --name www.example.com www.example.com/standalone.pem'
+`
+
 func TestDeploymentPage(t *testing.T) {
 	t.Parallel()
-	for _, program := range []string{"ip", "nsenter", "unbound"} {
+	for _, program := range []string{"curl", "ip", "nsenter", "unbound"} {
 		testutil.RequireProgram(t, program)
 	}
 	isolation := []string{"--map-root-user", "--mount", "--net", "--pid", "--mount-proc", "--kill-child"}
@@ -35,11 +51,11 @@ func TestDeploymentPage(t *testing.T) {
 	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(readText(t, "../docs/deployment.md"), -1) {
 		script.WriteString(block[1])
 	}
-	testutil.RequireNoError(t, os.WriteFile(filepath.Join(archive, "page.sh"), []byte(script.String()), 0o644))
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(archive, "page.sh"), []byte(script.String()+failureScript), 0o644))
 	runner, err := filepath.Abs("testdata/run-in-network.sh")
 	testutil.RequireNoError(t, err)
-	if output := runProgram(t, archive, "unshare", append(isolation, runner, "page.sh")...); !strings.Contains(output, "standalone.pem: valid") {
-		t.Fatalf("the page's commands verified no certificate:\n%s", output)
+	if output := runProgram(t, archive, "unshare", append(isolation, runner, "page.sh")...); strings.Count(output, "standalone.pem: valid") != 2 {
+		t.Fatalf("expected a verified certificate before and after the failures:\n%s", output)
 	}
 }
 
@@ -49,7 +65,7 @@ func TestKubernetesClusterFileIsAccepted(t *testing.T) {
 	runProgram(t, "..", testcluster.BuildProgram(t, "mtca"), "init", "--cluster", "deploy/kubernetes/cluster.toml", "--out", directory)
 	settings, err := config.LoadNode(filepath.Join(directory, "frontend-2", "node.toml"))
 	testutil.RequireNoError(t, err)
-	if expected := (config.Listen{Public: ":8080", Internal: ":7400", Status: ":8400"}); settings.Listen != expected {
+	if expected := (config.Listen{Public: ":8080", Internal: ":7400", Status: ":8400"}); !reflect.DeepEqual(settings.Listen, expected) {
 		t.Errorf("frontend-2 listens on %+v, but the manifests use %+v", settings.Listen, expected)
 	}
 }

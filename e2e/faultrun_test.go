@@ -25,9 +25,18 @@ type faultRun struct {
 // recordFaultRun runs procedure, and checks the history against the final logs. workloadFlags are those of "mtca-sim load".
 func recordFaultRun(t *testing.T, procedure func(*faultRun), workloadFlags ...string) *chaos.Result {
 	t.Helper()
-	config := chaos.Config{Program: testcluster.BuildProgram(t, "mtca"), Directory: t.TempDir(), Output: t.Output()}
+	return recordFaultRunWith(t, chaos.Config{}, procedure, workloadFlags...)
+}
+
+// recordFaultRunWith is recordFaultRun with the script, the flags and the source of config.
+func recordFaultRunWith(t *testing.T, config chaos.Config, procedure func(*faultRun), workloadFlags ...string) *chaos.Result {
+	t.Helper()
+	config.Program, config.Directory, config.Output = testcluster.BuildProgram(t, "mtca"), t.TempDir(), t.Output()
 	basePort := testutil.ReservePorts(t)
-	config.DevFlags = []string{"--shards=1", fmt.Sprint("--base-port=", basePort), fmt.Sprint("--http01-port=", basePort+testcluster.FreePortOffset)}
+	if !slices.ContainsFunc(config.DevFlags, func(flag string) bool { return strings.HasPrefix(flag, "--shards=") }) {
+		config.DevFlags = append(config.DevFlags, "--shards=1")
+	}
+	config.DevFlags = append(config.DevFlags, fmt.Sprint("--base-port=", basePort), fmt.Sprint("--http01-port=", basePort+testcluster.FreePortOffset))
 	defaults := []string{"--rate=100", "--accounts=20", "--warm-up=1s", "--retry", "--order-timeout=15s", "--fail-fraction=0.01"}
 	_, err := kong.Must(&config.Workload).Parse(slices.Concat(defaults, workloadFlags))
 	testutil.RequireNoError(t, err)

@@ -89,7 +89,7 @@ func TestIncidentFullDisks(t *testing.T) {
 		full-disk mirror-1,mirror-2,mirror-3 6s
 		power-loss mirror 0s
 		sleep 1s`), 0o644))
-	runSimulator(t, new(chaos.Result), "chaos", "--script", script, "--correctness-only")
+	runSimulator(t, new(chaos.Result), "chaos", "--script", script, "--volumes", "--correctness-only")
 }
 
 // Nessie 2025: an overloaded log built a backlog and appeared to lose entries.

@@ -90,7 +90,7 @@ func TestDiscardPendingReleasesMirrorFromAbandonedBranch(t *testing.T) {
 	if served, err := testcluster.FetchCheckpoint(t.Context(), logURL); err != nil || served.Size != 1 {
 		t.Fatalf("after status %d the mirror serves %v with error %v, expected size 1", response.StatusCode, served, err)
 	}
-	output := cluster.RunCommand("admin", "discard-pending", "--config", cluster.GetNode("mirror-1").ConfigFile, "--origin", current.Origin)
+	output := cluster.RunCommand("admin", "discard-pending", "--yes", "--config", cluster.GetNode("mirror-1").ConfigFile, "--origin", current.Origin)
 	if !strings.Contains(output, "of size 1.") {
 		t.Errorf("output is %q", output)
 	}

@@ -19,17 +19,24 @@ import (
 
 // The tests in this file follow docs/runbook.md under a load whose subscribers give up at the first error.
 
-// updateCluster applies edit to the cluster file with `mtca init --update`, and lists new nodes in cluster.
-func updateCluster(t *testing.T, cluster *testcluster.Cluster, edit func(*config.Cluster)) {
+// prepareUpdate applies edit to a copy of the cluster file in directory, and returns the arguments of `mtca init --update` for it.
+func prepareUpdate(t *testing.T, directory string, edit func(*config.Cluster)) (settings *config.Cluster, arguments []string) {
 	t.Helper()
-	settings, err := config.LoadCluster(filepath.Join(cluster.Directory, provision.RecordFile))
+	settings, err := config.LoadCluster(filepath.Join(directory, provision.RecordFile))
 	testutil.RequireNoError(t, err)
 	edit(settings)
 	text, err := settings.Marshal()
 	testutil.RequireNoError(t, err)
 	path := filepath.Join(t.TempDir(), "cluster.toml")
 	testutil.RequireNoError(t, os.WriteFile(path, text, 0o644))
-	cluster.RunCommand("init", "--cluster", path, "--out", cluster.Directory, "--update")
+	return settings, []string{"init", "--cluster", path, "--out", directory, "--update"}
+}
+
+// updateCluster applies edit to the cluster file with `mtca init --update`, and lists new nodes in cluster.
+func updateCluster(t *testing.T, cluster *testcluster.Cluster, edit func(*config.Cluster)) {
+	t.Helper()
+	settings, arguments := prepareUpdate(t, cluster.Directory, edit)
+	cluster.RunCommand(arguments...)
 
 	updated, err := devcluster.DescribeCluster(settings, cluster.Directory, cluster.Program)
 	testutil.RequireNoError(t, err)

@@ -178,7 +178,7 @@ func (r relyingParty) checkMonitor() {
 
 // checkNextLog shows that a client that knows only the URL of log 1 follows the CA to log 2.
 func (r relyingParty) checkNextLog() {
-	runSequencerCommand(r.Cluster, "next-log", "--from", "1")
+	runSequencerCommand(r.Cluster, "next-log", "--from", "1", "--yes")
 	r.requestBothForms("old.json")
 	output := r.runWithTrust("verify", "--snapshot", r.getPath("old.json"), r.getPath("previous-landmark.pem"), r.getPath("landmark.pem"))
 	if !strings.Contains(output, "valid: log 1 ") || !strings.Contains(output, "valid: log 2 ") {

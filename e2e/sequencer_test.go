@@ -15,7 +15,6 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/config"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/testcluster"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
@@ -99,7 +98,7 @@ func TestNextLogUnderLoadAndAfterRollback(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t)
 	load := cluster.StartLoad(t, false)
-	runSequencerCommand(cluster, "next-log", "--from", "1")
+	runSequencerCommand(cluster, "next-log", "--from", "1", "--yes")
 	load.WaitForProgress()
 	certificates := load.Stop()
 	if !slices.ContainsFunc(certificates, func(certificate *testcluster.Certificate) bool { return certificate.Serial.LogNumber() == 2 }) {
@@ -109,9 +108,9 @@ func TestNextLogUnderLoadAndAfterRollback(t *testing.T) {
 	rollBack := backUpNodes(t, cluster, cluster.ListNames(config.RoleSequencer))
 	issueCertificates(t, cluster)
 	rollBack()
-	checkCommandFails(t, cluster.Program, []string{"admin", "next-log", "--config", cluster.GetNode("sequencer-1").ConfigFile, "--from", "2"},
+	checkCommandFails(t, cluster.Program, []string{"admin", "next-log", "--config", cluster.GetNode("sequencer-1").ConfigFile, "--from", "2", "--yes"},
 		"must be restored or abandoned")
-	runSequencerCommand(cluster, "next-log", "--from", "2", "--abandon")
+	runSequencerCommand(cluster, "next-log", "--from", "2", "--yes", "--abandon")
 	if serial := obtainCertificate(t, cluster.NewSubscriber(t), "moved.test").Serial; serial != mtc.NewSerial(3, 0) {
 		t.Errorf("the first certificate after the move is at %s, expected log 3 index 0", serial.Describe())
 	}
@@ -128,7 +127,7 @@ func TestRevocationCommands(t *testing.T) {
 	if output := runSequencerCommand(cluster, "revoke", "--serial", formatSerial(single)); !strings.Contains(output, "already revoked") {
 		t.Errorf("a second revoke printed %q", output)
 	}
-	crlURL := sequencerapi.FormatCRLURL(strings.TrimSuffix(cluster.LogURL, "/1"), sequencerapi.SelectCRLPartition(single.Certificate.NotAfter))
+	crlURL := single.Certificate.CRLDistributionPoints[0]
 	waitForCondition(t, "the CRL lists the certificate", func() bool {
 		crl, err := x509.ParseRevocationList(fetchBody(t, http.DefaultClient, crlURL))
 		return err == nil && len(crl.RevokedCertificateEntries) == 1 && crl.RevokedCertificateEntries[0].ReasonCode == 4 &&
@@ -137,7 +136,7 @@ func TestRevocationCommands(t *testing.T) {
 	checkCommandFails(t, cluster.Program, []string{"admin", "revoke", "--config", cluster.GetNode("sequencer-1").ConfigFile, "--serial", "1/999999"},
 		"log 1 index 999999 is not in the log")
 
-	runSequencerCommand(cluster, "revoke-range", "--first", formatSerial(ranged), "--last", formatSerial(ranged))
+	runSequencerCommand(cluster, "revoke-range", "--yes", "--first", formatSerial(ranged), "--last", formatSerial(ranged))
 	snapshotFile, certificateFile := filepath.Join(t.TempDir(), "snapshot.json"), filepath.Join(t.TempDir(), "certificate.pem")
 	waitForCondition(t, "the snapshot has the range", func() bool {
 		cluster.RunCommand("snapshot", "--trust", cluster.TrustConfig, "--log-url", cluster.LogURL, "--out", snapshotFile)

@@ -49,6 +49,15 @@ func TestStockClientsWaitForSlowMirrors(t *testing.T) {
 	cluster := testcluster.Start(t)
 	for client, obtain := range map[string]obtainFunc{"x-crypto": obtainWithCryptoACME, "certbot": obtainWithCertbot, "lego": obtainWithLego} {
 		t.Run(client, func(t *testing.T) {
+			// If only a follower has seen the mirrors return, it takes over, and a new leader seals nothing without mirrors.
+			testutil.WaitUntil(t, testcluster.Timeout, func() error {
+				for _, name := range cluster.ListNames(config.RoleSequencer) {
+					if status := cluster.GetStatus(name); status.Outage != "" || len(status.Warnings) > 0 {
+						return fmt.Errorf("%s has the outage %q and the warnings %q", name, status.Outage, status.Warnings)
+					}
+				}
+				return nil
+			})
 			sizeURL, names := cluster.LogURL+"/sealed-size", []string{client + ".test"}
 			size := string(fetchBody(t, http.DefaultClient, sizeURL))
 			mirrors := cluster.ListNames(config.RoleMirror)

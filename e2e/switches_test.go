@@ -75,18 +75,22 @@ func TestNoSwitchSkipsACheck(t *testing.T) {
 	reasons := map[string]string{
 		"setting development":               "it needs allowed_suffixes; the packages that read it are listed below",
 		"setting external_account_required": "it adds a check",
+		"setting retired":                   "it removes a frontend or a reader",
 		"setting standby":                   "it selects shards",
 		"setting floor_from_checkpoint":     "it selects the source of a mirror's floor",
 		"variable GOMAXPROCS":               "it sets the number of threads",
+		"variable SUDO_USER":                "it names the operator in the audit trail",
 		"tag purego":                        "it selects another implementation of the same verification",
 
-		"internal/config Development":            "it permits a generated log and private validation settings",
-		"internal/devcluster Development":        "mtca dev sets it",
-		"internal/provision Development":         "a new shard gets orders at once",
-		"internal/node Development":              "the resolver of .test, which has no chain of trust, is not asked to prove DNSSEC",
-		"internal/raftgroup DisableWAL":          "the state database is rebuilt from the synchronized Raft log",
-		"internal/raftgroup NoSync":              "the same",
-		"internal/validation InsecureSkipVerify": "the key authorization is the proof, not the subscriber's certificate",
+		"internal/config Development":           "it permits a generated log and private validation settings",
+		"internal/devcluster Development":       "mtca dev sets it",
+		"internal/provision Development":        "a new shard gets orders at once",
+		"internal/node Development":             "the resolver of .test, which has no chain of trust, is not asked to prove DNSSEC",
+		"internal/raftgroup DisableWAL":         "the state database is rebuilt from the synchronized Raft log",
+		"internal/raftgroup NoSync":             "the same",
+		"internal/tlsclient InsecureSkipVerify": "mtctls verifies the proof itself; in validation the key authorization is the proof",
+		"mtctls InsecureSkipVerify":             "VerifyConnection verifies the proof, the name and the validity period instead",
+		"internal/clock InsecureSkipVerify":     "VerifyConnection checks all but the validity period, for reading the clock of a peer",
 	}
 	found := slices.Concat(listBooleanSettings(reflect.TypeFor[config.Cluster]()), listBooleanSettings(reflect.TypeFor[config.Node]()))
 	const format = `{{$p := .}}{{range .GoFiles}}{{$p.ImportPath}} {{$p.Dir}}/{{.}}

@@ -279,5 +279,10 @@ func TestPerspectivesMustCorroborate(t *testing.T) {
 	}
 	cluster.StartNodes("perspective-1", "perspective-2")
 	testutil.RequireNoError(t, <-result)
+	trail := auditor{t, cluster.GetNode("frontend-1").ConfigFile}
+	trail.requireText([]string{"--name", "one-refuses.test"}, "quorum=4/5", `"other_perspectives":[{"name":"perspective-1"`)
+	trail.requireText([]string{"--name", "two-refuse.test", "--event", "validation-failed"}, `"perspective-1","result":"refused"`, `"perspective-2","result":"refused"`)
+	trail.requireText([]string{"--name", "caa.test", "--event", "issuance-refused"}, `"perspective-2","result":"refused","detail":"caa`)
+	trail.waitForText([]string{"--name", "two-stopped.test", "--event", "validation-undecided"}, `"perspective-1","result":"unavailable"`)
 	checkOneEntryPerCertificate(t, cluster, []*testcluster.Certificate{first, second, third})
 }

@@ -38,7 +38,7 @@ cost 18% more than over HTTP/1.1, and at 9,000/s its median latency was 1.5 s ag
 
 ACME messages are small and whole, so the loop has no streaming bodies, priorities or push. h2spec passes 143 of 145
 cases; the other two concern stream dependencies, which RFC 9113 deprecates. The first version deadlocked when many large
-requests filled the connection's receive window, a case that its author had judged unlikely.
+requests filled the connection's receive window, a case that I had judged unlikely.
 
 ## What did not help
 
@@ -86,7 +86,8 @@ or 184 ns there on huge pages: other virtual machines use the shared cache. In `
   waited, so each was cold at its next use, and it moved three deadlines per request.
 - **Huge pages** gained nothing in the first pass, on other machines. I did not find out why. Go does not ask for them,
   so a system in `madvise` mode gives none. `internal/hugepages` asks once, and after 45 s of load they still hold 95% of
-  a frontend's anonymous memory.
+  a frontend's anonymous memory. It first advised one object of 1 GiB, which the runtime cleared whenever a collection had just freed the top of the heap.
+  A frontend then started with 1 GB resident. Two fixes blamed that on deeply nested requests, whose test had noticed it; the identical peaks gave it away.
 - **The profile made `sha256.Sum256` allocate.** It had `Reset` inlined into `New`, which was then too large to be inlined
   itself. `make profile` removes SHA-2 from the profile.
 - **The JSON encoder** was 7 times as fast in a microbenchmark and gained about 1% here, for 100 lines.

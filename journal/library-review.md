@@ -68,7 +68,7 @@ Each was judged by compiling deliberate bugs into the product.
 | Change | Detected | Not detected | Action |
 |---|---|---|---|
 | A directed test for the admission limit | No limit; no limit on entries | A doubled limit; a limit that ignores proposed runs, which the sequencer's own tests missed too | `TestBacklogIsBoundedExactlyUnderConcurrentRuns` |
-| The pruning test without its random scrub | A damaged segment stops pruning | A failed scrub stops pruning, which the old test met only in its failing runs | `TestFailedScrubDoesNotHoldUpPruning` |
+| The pruning test without its random scrub | A corrupt segment stops pruning | A failed scrub stops pruning, which the old test met only in its failing runs | `TestFailedScrubDoesNotHoldUpPruning` |
 | Scripts without faults need not follow the seed | An ignored seed | A scenario that loses its faults, which the old test detected | The two exempt scenarios are named |
 | `TestErrors` expects `ErrUnavailable` from a silent resolver | Either error in place of the other, together with `TestSilentResolverDiffersFromSilentDomain` | | None |
 
@@ -130,7 +130,7 @@ seen to fail before its fix; the other rows were found by reading.
 
 | Assumption | Result |
 |---|---|
-| `GetObject` with a range returns that range | **Wrong**: it also accepts status 200, and checks no `Content-Range`. The bytes failed their checksum, so every archived segment looked damaged, after its local file was gone. The range is checked, and an upload reads one back. |
+| `GetObject` with a range returns that range | **Wrong**: it also accepts status 200, and checks no `Content-Range`. The bytes failed their checksum, so every archived segment looked corrupt, after its local file was gone. The range is checked, and an upload reads one back. |
 | A short object gives a short `Content-Length` | **Wrong** for a chunked response, which looked like a temporary error. `Content-Range` decides. |
 | minio keeps a connection for each of 32 concurrent reads | **Wrong**: it keeps 16. Now 64; no test. |
 | Listing is paged, and ends without an error when its context ends | Holds; `RemoveBefore` returns the context's error. |

@@ -22,7 +22,7 @@ before it appends. That hashes the interior nodes twice; the figures above inclu
 ## Batch records
 Records are about 19 KB and expire in order, up to 46 GB in 7 days at four rounds a second. In the Raft state they would
 travel in every snapshot. They are in append-only files of 1,024, indexed on first use by skipping from header to header, so
-a start reads only the last file. Every node encodes a record alike, which lets a repair overwrite a damaged file in place.
+a start reads only the last file. Every node encodes a record alike, which lets a repair overwrite a corrupt file in place.
 
 ## A reader's events: a wrong start
 The event table was first written as shared code, so that readers would keep landmarks and revocations in Pebble too. Pebble ends the

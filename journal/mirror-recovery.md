@@ -12,9 +12,9 @@ state twice, and the CA waits for both writes.
 | A Pebble database | 1 fsync, and a second storage engine for two values | Fails |
 | **Two slots, overwritten alternately** | 1 fsync | Needs no new blocks once both slots exist |
 
-These are counts, not timings; only the slots were built. A damaged newest slot silently gives the previous state.
+These are counts, not timings; only the slots were built. A corrupt newest slot silently gives the previous state.
 That is acceptable only because it equals an old disk, which the floor must handle anyway. For the same reason the file
-is read once per process: a first draft read it again when it replaced a damaged store, after the floor had been
+is read once per process: a first draft read it again when it replaced a corrupt store, after the floor had been
 passed, which would have been an unguarded rollback.
 
 ## Failed writes

@@ -22,6 +22,10 @@ otherwise decompress and compress each bundle for each of 5 mirrors, at 0.6 us p
 three. It keeps a received member only if that has no optional header field and is smaller than its contents, because
 anyone can upload and the bytes are served to others. Sunlight accepts a body of many members.
 
+Azul's mirror reads only the first member, and refused every upload. One member is therefore the default, and a mirror asks for
+several with a response header. A retry after a 400 would have needed no header, but 400 has other causes, and the first upload to
+such a mirror after each change of leader would have failed.
+
 ## The whole log
 `mtca-sim log-bench` on an idle 32-core machine, alternating with `baseline`, entries/s in 3 runs each:
 
@@ -86,3 +90,23 @@ timed separately. Alternately on an idle 32-core machine, with default threads:
 | After | 488,355, 488,620, 487,147 | 0.89, 0.73, 0.83 s | 617,079, 592,041, 580,702 | 2.02, 1.87, 1.96 us |
 
 This host was a faster one. The change was not timed on the slower host, where a gain of 10% would leave little margin.
+
+## Distant mirrors
+A TUN device in a network namespace delayed packets by 80 ms per round trip, with BBR. A trace of `log-bench` at 100,000 entries/s showed
+two causes of long uploads.
+
+- A connection starts slowly. The first upload of 2.8 MB took 1.8 to 3.3 s, and later ones of 1.2 MB take 0.13 s. I suspected BBR's pacing, but
+  CUBIC was no better: a p99 of 2.7 and 6.8 s over the first 10 s.
+- If `add-entries` overtakes `add-checkpoint`, the mirror answers 409 and closes the connection, and the start repeats. That happens whenever
+  `add-checkpoint` needs a new connection, so the delay now counts from the moment when that request has been written.
+
+With [overlapping rounds](sequencer-rounds.md#overlap) an upload is about 1 MB, far below the send buffer of 4 MiB. The changes were not timed
+separately. The p99 in seconds at 100,000/s, alternately on 8 cores with an MTU of 60,000:
+
+| | 58bd425 | Now |
+|---|---|---|
+| After a warm-up of 8 s | 0.61, 0.73, 0.82 | 0.60, 0.64, 0.60 |
+| The first 8 s after a step from idle | 1.85, 4.57, 8.64, 4.91 | 1.97, 2.31, 4.90, 1.93 |
+
+So the limit that I had expected at this rate was mostly the start of the connections, which remains. Without a delay, the highest rate on those
+cores is unchanged: 229,000, 233,000 and 244,000/s before, and 217,000, 240,000 and 237,000/s now.

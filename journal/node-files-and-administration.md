@@ -2,7 +2,7 @@
 
 ## Problem
 
-An operator has to add and move nodes while the CA issues, and must not be able to damage it with a wrong file. The
+An operator has to add and move nodes while the CA issues, and must not be able to break it with a wrong file. The
 choices below were made by reasoning and then checked by the tests in `e2e/`; only the last has measurements.
 
 ## One shared file and one per node

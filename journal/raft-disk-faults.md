@@ -13,16 +13,16 @@ writers wait for memtable space. Moving a marker file panics when the directory'
 | Panic in `Fatalf` and recover | Rejected from the source: it is called on Pebble's own goroutines. |
 | Hide errors from Pebble | Chosen. The first error activates a fence in the file system, which then drops all writes. The disk is as a crash would leave it, and the database closes normally. |
 
-## Damage
+## Corruption
 
-The restart rule already makes an old disk safe, so a damaged log tail needs no distinction from a torn write. Other damage
+The restart rule already makes an old disk safe, so a corrupt log tail needs no distinction from a torn write. Other corruption
 discards the disk. Discarding at once would let one bug that reports corruption on every replica erase the group, so a replica
-waits until a leader has committed without it. That deadlocks if another replica restarts meanwhile and waits for the damaged
-one's report, so the damaged one reports an empty log.
+waits until a leader has committed without it. That deadlocks if another replica restarts meanwhile and waits for the corrupt
+one's report, so the corrupt one reports an empty log.
 
 ## Snapshots
 
-Copying Pebble's files would cost less CPU, but it needs a flush and spreads damaged blocks. The receiver pulls keys and
+Copying Pebble's files would cost less CPU, but it needs a flush and spreads corrupt blocks. The receiver pulls keys and
 values into a second database instead, and Raft sees `MsgSnap` only when that is durable. The file-based variant was not built.
 
 ## External state

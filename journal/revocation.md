@@ -24,3 +24,5 @@ leader instead pauses for 10 times as long as the last set took.
 
 A new leader does not sign its predecessor's record again. It commits a new one, which avoids having to keep the exact
 contents of an old CRL while expired revocations are deleted.
+
+The partition by expiry was later replaced by a random one, because it put a storm into one CRL; see incident-tools.md.

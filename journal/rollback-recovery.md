@@ -34,4 +34,4 @@ deleted, which breaks the chain for a new reader.
 
 ## Not solved
 A state that is more than 9 days behind cannot be restored, because readers have deleted the batch records in between.
-The way out is the next log number.
+The remedy is the next log number.

@@ -30,3 +30,25 @@ charges/s a frontend now sends lists, at most 250 a second to all peers together
 
 A check is one atomic load while no subject is at its limit. The first version charged renewals and exempted them only
 from the check, so a subscriber with many renewals could never add a name; the shard now marks renewals.
+
+### A frontend that is down
+
+With one owner per subject and one-way records, a stopped frontend silently lifted the limits of its third of the subjects: 12
+certificates where 5 were allowed. A restart forgot them, and removing an entry from the list moved nearly every subject.
+
+| Option | Fault |
+|---|---|
+| Count on the shards | Durable, but a Raft write for the domain's shard in every order, and a dead shard lifts limits instead. |
+| One owner, and the next one while it is down | The counts so far are lost at each failure, so a limit doubles. |
+| **Two owners, acknowledged lists, and a copy at each start** | Twice the records in the same number of frames, and a reply to each frame. |
+
+The first version copied its counts at once. In one test run a subject then got one certificate too many, probably because the others had
+not yet reconnected to the restarted owner when the second owner was killed. The copy now follows the start by a second.
+That guess was wrong or incomplete: the same subject later got one too many again, and a pause between the test's orders only hid it.
+A response left before its charge was acknowledged. So a frontend that was killed at once lost the charge, and a slow owner's notice lost the race with the
+client's next order. Now a request waits for both owners, whose replies carry the block. Charges beyond 100/s still travel in lists that nobody waits for,
+because that wait would add up to 0.1 s to each order of a storm on 24 frontends.
+
+A list that is not acknowledged goes to later owners. The two copies use the even and the odd ranks, because a common next
+owner would count a charge twice when both first ones are down. Owners are ranked by rendezvous hashing: with jump hashing and
+the next in the ring as the second, removing the last frontend loses both counts of its subjects.

@@ -40,5 +40,5 @@ What remains is the election (0.85 s), the last seal's round on new connections 
 
 ## Not built
 - *HTTP/1.1 pipelining* needs no delay, but `net/http` does not offer it.
-- *Overlapping rounds.* With the third mirror 80 ms away a round now ends within the interval of 250 ms.
+- *Overlapping rounds* came [later](sequencer-rounds.md#overlap), with intervals below 250 ms.
 - *Warm connections on followers* would save the handshake, but only traffic opens the congestion window.

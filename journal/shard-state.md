@@ -77,3 +77,5 @@ follows from the separate runs above and was not timed alternately.
 On the loop, applying takes 10 µs, the memtable 7 and replies 13, much of it cache misses. Each replica spends 10 to 17 µs on
 compaction, which still rewrites the time-ordered keys once. Not tried: writing a finished order as one key instead of three,
 which needs an applied index that lags behind memory.
+
+[shard-storage.md](shard-storage.md) continues from here.

@@ -26,7 +26,7 @@ Pebble 8%. On an overloaded machine, one low-priority process with 16 threads ra
 | 1 of 85,253 | A delayed duplicate of a download's first request reached its restarted source. The replica installed chunks of two snapshots, and its state was wrong. | Chunks carry their applied index. |
 | 3 of 85,253 | A shard used its leader state after a failed read had ended the leadership, and panicked. | A check after the read. |
 | 2 of 85,253 | The only replica at the floor was repairing its log store from replicas that needed a leader to apply those entries. | It reports an empty log meanwhile. |
-| 3 of 85,253 | Two replicas were damaged at once, because the injector's scan missed a flipped bit in a table, probably in its Bloom filter. The group stopped, safely. | The injector was wrong: it now damages no second replica after flipping a bit in a table. |
+| 3 of 85,253 | Two replicas were corrupt at once, because the injector's scan missed a flipped bit in a table, probably in its Bloom filter. The group stopped, safely. | The injector was wrong: it now corrupts no second replica after flipping a bit in a table. |
 
 The wrong state appeared once in 85,253 seeds, and only the final comparison of replicas showed it.
 
@@ -36,11 +36,11 @@ seed. The fixed scenarios show the loss of data itself. One such mutated seed ne
 
 ## Review of the injector's rule for flipped bits
 
-A model-labelled review, independent of the change, accepts it: two damaged replicas at once are outside the fault model, and
-a table with an unread damaged block is still damaged. No check or limit changed. It costs some coverage, because the flag
-stays set even after that replica has been erased: in seeds 1 to 200, it applied to 39 of 742 attempts to damage a replica.
+A model-labelled review, independent of the change, accepts it: two corrupt replicas at once are outside the fault model, and
+a table with an unread corrupt block is still corrupt. No check or limit changed. It costs some coverage, because the flag
+stays set even after that replica has been erased: in seeds 1 to 200, it applied to 39 of 742 attempts to corrupt a replica.
 The documented model was too generous, though. It called a replica repaired once it is `ready`, but nothing scans the state
-database, so such damage can stay for long. docs/replication.md now says so; a periodic scan would close the gap.
+database, so such corruption can stay for long. docs/replication.md now says so; a periodic scan would close the gap.
 
 ## A mutation that survived
 

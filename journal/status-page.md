@@ -8,6 +8,8 @@ The page must plot rate and latency as soon as it opens, for the whole cluster, 
 | The browser samples counters and keeps the history. | Not built: the plots are empty when the page opens, which is usually just after an incident. |
 | Each frontend counts downloads in a ring of 121 histograms, indexed by the clock. | Chosen: one increment per certificate, 35 KB per frontend, no timer. The history of a frontend dies with it. |
 
+The ring has since moved to the shard replicas, which count each order once ([health.md](health.md)).
+
 The histograms have 70 buckets that grow by 15%, because the Prometheus histogram has only 13 and no time axis. The first
 version reported each quantile as its bucket's upper bound. In the first screenshot the p99 line was a staircase between
 379, 436 and 501 ms, and always too high, so quantiles are now interpolated.

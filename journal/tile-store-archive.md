@@ -30,8 +30,8 @@ Keeping every segment root, not only the right edge of the pruned prefix, costs 
 `Open` takes on the large log. In return every tile above level 1 stays available, and no code handles a tree with holes.
 
 Expiry is read from the entries of the oldest segment, not from landmarks, so that mirrors use the same code. A review of
-that rule found a deadlock: a damaged oldest segment cannot be read, so it is not pruned; once the peers have pruned it, it
-cannot be repaired; and a mirror with a damaged segment does not cosign. Such a segment now goes with its successor.
+that rule found a deadlock: a corrupt oldest segment cannot be read, so it is not pruned; once the peers have pruned it, it
+cannot be repaired; and a mirror with a corrupt segment does not cosign. Such a segment now goes with its successor.
 
 A mirror could find the CA's minimum index by itself. It does not, because a CA could then make an emptied mirror cosign
 entries that it never saw.

@@ -14,7 +14,8 @@ receiver's packet processing to the sender. The machine was shared and busy.
 | A socket for each query | 226 µs | 99 |
 | A socket for each batch | 95 µs | 16 |
 
-A batch holds up to 64 queries, and uses one `sendmmsg` call and few `recvmmsg` calls. An idle client sends at once.
+A batch holds up to 64 queries. It used `sendmmsg` and `recvmmsg` until it moved to the [socket loop](frontend-loop.md).
+An idle client sends at once.
 The tables here were measured with 5 ms between batches. The interval is now 10 ms, which adds 5 ms to an average order:
 
 | Interval | CAA, 3 runs | http-01, 3 runs |

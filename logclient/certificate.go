@@ -21,7 +21,7 @@ func (c *Client) BuildLandmarkCertificate(ctx context.Context, policy *verify.Po
 	if err != nil {
 		return nil, mtc.Properties{}, err
 	}
-	serial := certificate.Serial
+	serial, policy := certificate.Serial, policy.SelectCertificateIssuer(certificate)
 	tree, err := c.FetchTree(ctx, policy)
 	if err != nil {
 		return nil, mtc.Properties{}, err

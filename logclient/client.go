@@ -2,14 +2,13 @@
 // copy of it, over HTTP (c2sp.org/mtc-tlog and c2sp.org/tlog-tiles).
 //
 // A Tree authenticates tiles and entries against a checkpoint. On top of it,
-// Client.UpdateSnapshot refreshes a relying party's landmarks, and
+// Client.UpdateSnapshot refreshes a relying party's landmarks and revocations, and
 // Client.BuildLandmarkCertificate derives the small form of a certificate.
 package logclient
 
 import (
 	"bytes"
 	"context"
-	"encoding/json/v2"
 	"errors"
 	"fmt"
 	"io"
@@ -29,7 +28,7 @@ import (
 
 const (
 	requestTimeout = 30 * time.Second
-	// maxDocumentSize bounds the landmarks, a landmark proof and the revoked ranges.
+	// maxDocumentSize bounds the landmarks and a landmark proof.
 	maxDocumentSize = 32 << 20
 	// maxConsistencyProofSize exceeds the 49 hashes of a proof in the largest tree.
 	maxConsistencyProofSize = 64 * mtc.HashSize
@@ -40,10 +39,13 @@ const (
 // ErrNotFound reports that a server does not have, or no longer has, a resource.
 var ErrNotFound = errors.New("not found")
 
-// Client reads one log from one server. It is safe for concurrent use.
+// Client reads one log from one server. It is safe for concurrent use. It waits
+// as Retry-After asks, and repeats a request after status 429.
 type Client struct {
 	url        string // without a trailing slash
 	httpClient *http.Client
+	contact    string
+	backoff    *backoff // shared by the clients of one server
 	// lastCheckpoint spares concurrent or frequent updates the same signature checks.
 	lastCheckpoint atomic.Pointer[verifiedCheckpoint]
 }
@@ -58,7 +60,7 @@ func New(logURL string, httpClient *http.Client) (*Client, error) {
 	if httpClient == nil {
 		httpClient = NewHTTPClient(maxConcurrentRequests)
 	}
-	return &Client{url: strings.TrimRight(logURL, "/"), httpClient: httpClient}, nil
+	return &Client{url: strings.TrimRight(logURL, "/"), httpClient: httpClient, backoff: newBackoff()}, nil
 }
 
 // NewHTTPClient returns an HTTP client that keeps up to connectionCount idle
@@ -93,7 +95,8 @@ func (c *Client) LogNumber() uint16 {
 // WithLogNumber returns the client for another log under the same CA prefix URL.
 // LogNumber must not be 0.
 func (c *Client) WithLogNumber(logNumber uint16) *Client {
-	return &Client{url: c.url[:strings.LastIndexByte(c.url, '/')+1] + strconv.Itoa(int(logNumber)), httpClient: c.httpClient}
+	logURL := c.url[:strings.LastIndexByte(c.url, '/')+1] + strconv.Itoa(int(logNumber))
+	return &Client{url: logURL, httpClient: c.httpClient, contact: c.contact, backoff: c.backoff}
 }
 
 // FetchCheckpoint returns the server's checkpoint, whose signatures and origin
@@ -139,14 +142,6 @@ func (c *Client) FetchLandmarks(ctx context.Context, now time.Time) ([]mtc.Landm
 	})
 }
 
-func (c *Client) fetchRevokedRanges(ctx context.Context) ([]mtc.SerialRange, error) {
-	return fetchDocument(ctx, c, "/revoked-ranges", maxDocumentSize, func(document []byte) ([]mtc.SerialRange, error) {
-		var list mtc.RevokedRangeList
-		err := json.Unmarshal(document, &list)
-		return list.Ranges, err
-	})
-}
-
 func fetchDocument[T any](ctx context.Context, c *Client, path string, sizeLimit int64, parse func([]byte) (T, error)) (value T, err error) {
 	document, err := c.fetch(ctx, path, sizeLimit, nil)
 	if err != nil {
@@ -160,7 +155,15 @@ func fetchDocument[T any](ctx context.Context, c *Client, path string, sizeLimit
 
 // fetch returns a resource of at most sizeLimit bytes after decompression. It
 // overwrites buffer, which may be nil, if the resource fits.
-func (c *Client) fetch(ctx context.Context, path string, sizeLimit int64, buffer []byte) ([]byte, error) {
+func (c *Client) fetch(ctx context.Context, path string, sizeLimit int64, buffer []byte) (body []byte, err error) {
+	err = c.backoff.run(ctx, func() (err error) {
+		body, err = c.fetchOnce(ctx, path, sizeLimit, buffer)
+		return err
+	})
+	return body, err
+}
+
+func (c *Client) fetchOnce(ctx context.Context, path string, sizeLimit int64, buffer []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.url+path, nil)
@@ -168,13 +171,14 @@ func (c *Client) fetch(ctx context.Context, path string, sizeLimit int64, buffer
 		return nil, err
 	}
 	request.Header.Set("Accept-Encoding", "gzip, identity") // tlog-tiles, "Log entries"
+	request.Header.Set("User-Agent", c.formatUserAgent())
 	response, err := c.httpClient.Do(request)
 	if err != nil {
 		return nil, err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return nil, readStatusError(response)
+		return nil, wrapRetryError(readStatusError(response), response)
 	}
 	body, err := readBody(response, sizeLimit, buffer)
 	if err != nil {

@@ -17,12 +17,17 @@ type logUpdate struct {
 	logNumber  uint16
 	checkpoint mtc.Checkpoint
 	previous   logSnapshot
+	// onChangedLandmarks is SnapshotOptions.OnChangedLandmarks.
+	onChangedLandmarks func(logNumber uint16, err error)
 }
 
 // run returns the log's new state. landmarks is the result of FetchLandmarks.
 func (u *logUpdate) run(ctx context.Context, landmarks []mtc.Landmark, landmarkLimit int) (logSnapshot, error) {
-	if err := u.checkLandmarks(landmarks); err != nil {
-		return logSnapshot{}, err
+	// Neither list of landmarks is signed, so the forged one may be the previous one. It must not block all later
+	// updates, and with them revocations. Every hash is still checked against the checkpoint.
+	changeError := u.checkLandmarks(landmarks)
+	if changeError != nil && u.checkpoint.Size <= u.previous.state.Size {
+		return logSnapshot{}, changeError
 	}
 	tree := u.client.NewTree(u.checkpoint)
 	if err := u.checkPreviousHashes(ctx, tree); err != nil {
@@ -55,7 +60,10 @@ func (u *logUpdate) run(ctx context.Context, landmarks []mtc.Landmark, landmarkL
 		LogNumber: u.logNumber, Size: u.checkpoint.Size, Root: u.checkpoint.Root,
 		Expiry: landmarks[len(landmarks)-1].Expiry, Checksum: verify.ChecksumSubtrees(subtrees),
 	}
-	return logSnapshot{state, subtrees, landmarks[0].Size}, nil
+	if changeError != nil && u.onChangedLandmarks != nil {
+		u.onChangedLandmarks(u.logNumber, changeError)
+	}
+	return logSnapshot{state, subtrees}, nil
 }
 
 // listSubtrees returns the two subtrees of each of landmarks[1:], without hashes.
@@ -89,7 +97,7 @@ func (u *logUpdate) checkLandmarks(landmarks []mtc.Landmark) error {
 }
 
 // checkPreviousHashes checks that the tree contains the previous checkpoint, and
-// the previous subtrees unless that checkpoint already vouches for them.
+// the previous subtrees unless that checkpoint already covers them.
 func (u *logUpdate) checkPreviousHashes(ctx context.Context, tree *Tree) error {
 	var subtrees []mtc.Subtree
 	var expected []mtc.Hash

@@ -23,26 +23,32 @@ var (
 	// ErrBehind reports a server that has less of the log than the previous
 	// snapshot saw. A later attempt or another server may succeed.
 	ErrBehind = errors.New("the server is behind the previous snapshot")
+
+	errUnusedCA = errors.New("the CA has signed nothing")
 )
 
 // SnapshotOptions holds the parameters of UpdateSnapshot.
 type SnapshotOptions struct {
-	// Time determines which landmarks are active. Zero means now.
+	// Time determines which landmarks are active, and the age of the revocation list. Zero means now.
 	Time time.Time
+	// MaxRevocationAge bounds the difference between Time and that of the revocation list, in either
+	// direction. Zero means DefaultMaxRevocationAge.
+	MaxRevocationAge time.Duration
 	// MaxLandmarks bounds the landmarks of all logs together. The newest are left
 	// out (draft, Section 7.4). Zero means DefaultMaxLandmarks.
 	MaxLandmarks int
 	// OnSkippedLog, if not nil, receives the failure of a log other than the
 	// client's own. The snapshot keeps that log's previous subtrees until they expire.
 	OnSkippedLog func(logNumber uint16, err error)
+	// OnChangedLandmarks, if not nil, receives the contradiction when a log's landmarks replace different ones of the
+	// previous snapshot. That needs a larger checkpoint that extends the previous one; otherwise the update fails.
+	OnChangedLandmarks func(logNumber uint16, err error)
 }
 
 // logSnapshot is the part of a snapshot that belongs to one log.
 type logSnapshot struct {
 	state    verify.LogState // zero if the snapshot has no checkpoint of the log
 	subtrees []verify.TrustedSubtree
-	// expiredSize is a tree size below which every entry has expired.
-	expiredSize uint64
 }
 
 // snapshotUpdate is one call of UpdateSnapshot.
@@ -52,22 +58,66 @@ type snapshotUpdate struct {
 	logs   map[uint16]logSnapshot
 }
 
-// UpdateSnapshot returns a snapshot with the CA's active landmarks and revoked
-// ranges. previous may be nil, and is not modified. The client must read from the
+// UpdateSnapshot returns a snapshot with the CA's active landmarks and all its
+// revocations. previous may be nil, and is not modified. The client must read from the
 // CA, because mirrors serve no landmarks.
 //
 // A landmark is accepted only if its subtrees belong to a checkpoint that the CA
 // and a quorum of mirrors signed, and that checkpoint extends previous. If the
-// client's URL ends in its log number, the CA's other logs are updated too.
+// client's URL ends in its log number, the CA's other logs are updated too. The
+// CA must have signed the revocation list, which must be current and not older than that of previous.
+//
+// Each successor of the CA is read at the prefix URL in its own certificate. One whose key is in reserve serves no
+// revocation list, and is left out until it has shown that or a checkpoint, or the CA's list says that it has taken over.
 func (c *Client) UpdateSnapshot(ctx context.Context, policy *verify.Policy, previous *verify.Snapshot, options SnapshotOptions) (*verify.Snapshot, error) {
-	previous = cmp.Or(previous, &verify.Snapshot{})
-	if previous.CAID != "" && previous.CAID != policy.CA().ID {
-		return nil, fmt.Errorf("the previous snapshot belongs to CA %v, but the trusted CA is %v", previous.CAID, policy.CA().ID)
+	parts, err := previous.SplitByCA(policy)
+	if err != nil {
+		return nil, fmt.Errorf("the previous %w", err)
 	}
+	snapshot, err := c.updateCA(ctx, policy, parts[0], options)
+	if err != nil {
+		return nil, err
+	}
+	for i, successor := range policy.ListCAs()[1:] {
+		isActive := parts[i+1].CAID != "" || slices.Contains(snapshot.Revocations.ActiveSuccessors, successor.CA().ID)
+		updated, err := c.updateSuccessor(ctx, successor, parts[i+1], isActive, options)
+		if err == nil {
+			snapshot.Successors = append(snapshot.Successors, updated)
+		} else if !errors.Is(err, errUnusedCA) {
+			return nil, fmt.Errorf("CA %v: %w", successor.CA().ID, err)
+		}
+	}
+	return snapshot, nil
+}
+
+func (c *Client) updateSuccessor(
+	ctx context.Context, policy *verify.Policy, previous *verify.Snapshot, isActive bool, options SnapshotOptions,
+) (*verify.Snapshot, error) {
+	ca := policy.CA()
+	if len(ca.PrefixURLs) == 0 {
+		return nil, errors.New("the CA certificate has no prefix URL")
+	}
+	client, err := New(fmt.Sprintf("%s/%d", ca.PrefixURLs[0], ca.MinSerial.LogNumber()), c.httpClient)
+	if err != nil {
+		return nil, err
+	}
+	client.contact, client.backoff = c.contact, c.backoff
+	snapshot, err := client.updateCA(ctx, policy, previous, options)
+	if errors.Is(err, ErrNotFound) && !isActive {
+		if _, checkpointError := client.FetchCheckpoint(ctx); errors.Is(checkpointError, ErrNotFound) {
+			return nil, errUnusedCA
+		}
+	}
+	return snapshot, err
+}
+
+// updateCA is UpdateSnapshot without the successors.
+func (c *Client) updateCA(ctx context.Context, policy *verify.Policy, previous *verify.Snapshot, options SnapshotOptions) (*verify.Snapshot, error) {
 	if options.Time.IsZero() {
 		options.Time = time.Now()
 	}
 	options.MaxLandmarks = cmp.Or(options.MaxLandmarks, DefaultMaxLandmarks)
+	options.MaxRevocationAge = cmp.Or(options.MaxRevocationAge, DefaultMaxRevocationAge)
 	update := &snapshotUpdate{options, policy, splitSnapshot(previous, options.Time)}
 	if err := update.updateLog(ctx, c); err != nil {
 		return nil, err
@@ -75,11 +125,11 @@ func (c *Client) UpdateSnapshot(ctx context.Context, policy *verify.Policy, prev
 	if c.LogNumber() != 0 {
 		update.updateOtherLogs(ctx, c)
 	}
-	revoked, err := c.fetchRevokedRanges(ctx)
-	if err != nil && !errors.Is(err, ErrNotFound) { // other CAs do not serve this document
+	revocations, err := update.fetchRevocations(ctx, c, cmp.Or(previous.Revocations, &verify.Revocations{}))
+	if err != nil {
 		return nil, err
 	}
-	return update.joinSnapshot(previous, revoked), nil
+	return update.joinSnapshot(previous, revocations), nil
 }
 
 // splitSnapshot groups a snapshot by log, without the subtrees of logs whose landmarks have all expired.
@@ -123,6 +173,9 @@ func (u *snapshotUpdate) updateOtherLogs(ctx context.Context, client *Client) {
 func (u *snapshotUpdate) updateLog(ctx context.Context, client *Client) error {
 	// The landmarks come first, so that the checkpoint usually covers them all.
 	landmarks, err := client.FetchLandmarks(ctx, u.Time)
+	if errors.Is(err, ErrNotFound) && client.LogNumber() == 0 {
+		return fmt.Errorf("%w; a snapshot needs the CA's log URL, because mirrors serve no landmarks or revocations", err)
+	}
 	if err != nil {
 		return err
 	}
@@ -140,7 +193,7 @@ func (u *snapshotUpdate) updateLog(ctx context.Context, client *Client) error {
 			landmarkLimit -= countLandmarks(other.subtrees)
 		}
 	}
-	update := logUpdate{client, logNumber, checkpoint.Checkpoint, u.logs[logNumber]}
+	update := logUpdate{client, logNumber, checkpoint.Checkpoint, u.logs[logNumber], u.OnChangedLandmarks}
 	log, err := update.run(ctx, landmarks, max(landmarkLimit, 0))
 	if err != nil {
 		return fmt.Errorf("log %d: %w", logNumber, err)
@@ -154,9 +207,9 @@ func countLandmarks(subtrees []verify.TrustedSubtree) int {
 }
 
 // joinSnapshot builds the result.
-func (u *snapshotUpdate) joinSnapshot(previous *verify.Snapshot, servedRanges []mtc.SerialRange) *verify.Snapshot {
+func (u *snapshotUpdate) joinSnapshot(previous *verify.Snapshot, list *verify.RevocationList) *verify.Snapshot {
 	ca := u.policy.CA()
-	snapshot := &verify.Snapshot{Version: verify.SnapshotVersion, CAID: ca.ID}
+	snapshot := &verify.Snapshot{Version: verify.SnapshotVersion, CAID: ca.ID, Revocations: &list.Revocations}
 	for _, number := range slices.Sorted(maps.Keys(u.logs)) {
 		log := u.logs[number]
 		if log.state.LogNumber != 0 {
@@ -164,26 +217,28 @@ func (u *snapshotUpdate) joinSnapshot(previous *verify.Snapshot, servedRanges []
 		}
 		snapshot.Subtrees = append(snapshot.Subtrees, log.subtrees...)
 	}
-	ranges := u.listKeptRanges(previous)
-	for _, served := range servedRanges {
+	ranges := listKeptRanges(previous, list.Expired)
+	for _, served := range list.Ranges {
 		ranges = appendRevokedRanges(ranges, served, ca)
 	}
 	snapshot.Revoked = verify.MergeRevokedRanges(ranges)
 	return snapshot
 }
 
-// listKeptRanges returns the ranges of previous that hold even if the server omits
-// them. Revocation is permanent, so a range stays until its entries have expired.
-// But the server's list is not signed: a range is cut at the size that previous
-// verified, so that a forged one cannot revoke all later certificates.
-func (u *snapshotUpdate) listKeptRanges(previous *verify.Snapshot) (ranges []verify.RevokedRange) {
+// listKeptRanges returns the ranges of previous that hold even if the CA omits them.
+// Revocation is permanent, so a range stays until its entries have expired. The ranges
+// of a snapshot without a revocation list were not signed: they are cut at the size
+// that it verified, so that a forged one cannot revoke all later certificates.
+func listKeptRanges(previous *verify.Snapshot, expired verify.ExpiredSizes) (ranges []verify.RevokedRange) {
 	verifiedSizes := make(map[uint16]uint64)
 	for _, state := range previous.Logs {
 		verifiedSizes[state.LogNumber] = state.Size
 	}
 	for _, revoked := range previous.Revoked {
-		revoked.End = min(revoked.End, verifiedSizes[revoked.LogNumber])
-		if revoked.End > max(revoked.Start, u.logs[revoked.LogNumber].expiredSize) {
+		if previous.Revocations == nil {
+			revoked.End = min(revoked.End, verifiedSizes[revoked.LogNumber])
+		}
+		if revoked.Start < revoked.End && !expired.Contains(mtc.NewSerial(revoked.LogNumber, min(revoked.End-1, mtc.MaxTreeSize))) {
 			ranges = append(ranges, revoked)
 		}
 	}

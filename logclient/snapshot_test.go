@@ -3,7 +3,6 @@ package logclient_test
 import (
 	"errors"
 	"math"
-	"reflect"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -50,7 +49,7 @@ func TestSnapshotVerifiesEveryEntryOfSmallLandmarks(t *testing.T) {
 			addLandmarks(f.log, "example", count)
 			snapshot = f.publishAndUpdate(t, snapshot, testlog.View{})
 		}
-		if fresh := f.publishAndUpdate(t, nil, testlog.View{}); !reflect.DeepEqual(fresh, snapshot) {
+		if fresh := f.publishAndUpdate(t, nil, testlog.View{}); !slices.Equal(fresh.Logs, snapshot.Logs) || !slices.Equal(fresh.Subtrees, snapshot.Subtrees) {
 			t.Errorf("%s: a new snapshot is %+v, the updated one %+v", name, fresh, snapshot)
 		}
 		verifier := testutil.Must(f.Policy.NewVerifier(snapshot))
@@ -107,7 +106,7 @@ func TestSnapshotRejectsWhatItCannotProve(t *testing.T) {
 	addLandmarks(longerFork, "fork.example", 500)
 	addLandmarks(earlyFork, "fork.example", 1, 500)
 	addLandmarks(f.log, "example", 500)
-	renumbered.Append(testutil.Must(f.log.Store.ReadEntries(599, 700))...)
+	renumbered.Append(testutil.Must(f.log.Store.ReadEntries(599, 610))...)
 	renumbered.AllocateLandmark(time.Now())
 
 	for name, test := range map[string]struct {
@@ -176,6 +175,7 @@ func TestSnapshotFollowsTheCAToTheNextLog(t *testing.T) {
 		t.Errorf("subtrees are %v, expected %v", kept.Subtrees, both.Subtrees)
 	}
 	options.Time = time.Now().Add(testlog.Lifetime + time.Minute)
+	f.server.Publish(next, testlog.View{Time: options.Time})
 	if later := testutil.Must(nextClient.UpdateSnapshot(t.Context(), f.Policy, both, options)); !slices.Equal(later.Subtrees, both.Subtrees[2:]) || !slices.Equal(skipped, []uint16{1}) {
 		t.Errorf("after expiry the subtrees are %v and the skipped logs %v", later.Subtrees, skipped)
 	}
@@ -191,19 +191,24 @@ func TestRevokedRangesStayUntilTheirEntriesExpire(t *testing.T) {
 	if !slices.Equal(revoked.Revoked, expected) {
 		t.Errorf("revoked ranges are %v, expected %v", revoked.Revoked, expected)
 	}
-	if omitted := f.publishAndUpdate(t, revoked, testlog.View{}); !slices.Equal(omitted.Revoked, expected[:1]) {
-		t.Errorf("after the server omits them, revoked ranges are %v, expected %v", omitted.Revoked, expected[:1])
+	if omitted := f.publishAndUpdate(t, revoked, testlog.View{}); !slices.Equal(omitted.Revoked, expected) {
+		t.Errorf("after the server omits them, revoked ranges are %v, expected %v", omitted.Revoked, expected)
 	}
-	if expired := f.publishAndUpdate(t, revoked, testlog.View{Time: time.Now().Add(2 * testlog.Lifetime)}); len(expired.Revoked) > 0 {
+	// The landmarks are not signed, so only the revocation list tells which entries have expired.
+	if later := f.publishAndUpdate(t, revoked, testlog.View{Time: time.Now().Add(2 * testlog.Lifetime)}); !slices.Equal(later.Revoked, expected) {
+		t.Errorf("after the landmark's expiry, revoked ranges are %v, expected %v", later.Revoked, expected)
+	}
+	if expired := f.publishAndUpdate(t, revoked, testlog.View{Expired: verify.ExpiredSizes{10}}); !slices.Equal(expired.Revoked, expected[1:]) {
 		t.Errorf("after expiry the revoked ranges are %v", expired.Revoked)
 	}
 }
 
-// The list of ranges is not signed, so one forged response must not revoke the certificates of all later days.
+// The ranges of a version 1 snapshot were not signed, so a forged one must not revoke the certificates of all later days.
 func TestOmittedRangeDoesNotRevokeLaterEntries(t *testing.T) {
 	f := newFixture(t)
 	addLandmarks(f.log, "example", 10)
 	snapshot := f.publishAndUpdate(t, nil, testlog.View{Revoked: []mtc.SerialRange{{End: math.MaxUint64}}})
+	snapshot.Version, snapshot.Revocations = 1, nil
 	expected := []verify.RevokedRange{{LogNumber: 1, End: f.log.Store.Size()}}
 	for range 2 {
 		f.log.Grow(5, "example", time.Now())
@@ -255,5 +260,32 @@ func TestCheckpointIsVerifiedAgainForAnotherPolicy(t *testing.T) {
 	otherKeys := testlog.NewCA(t, mtc.SchemeEd25519Padded).Policy
 	if _, err := f.client.UpdateSnapshot(t.Context(), otherKeys, nil, logclient.SnapshotOptions{}); !errors.Is(err, verify.ErrUntrusted) {
 		t.Errorf("error is %v, expected ErrUntrusted", err)
+	}
+}
+
+func TestForgedLandmarksDoNotBlockLaterRefreshes(t *testing.T) {
+	for name, forgedCounts := range map[string][]int{"other sizes": {3, 17}, "more landmarks": {10, 1, 1, 1, 7}} {
+		f := newFixture(t)
+		forged := f.log.Fork(0)
+		addLandmarks(f.log, "example", 10, 10)
+		for _, count := range forgedCounts {
+			size := forged.Store.Size()
+			forged.Append(testutil.Must(f.log.Store.ReadEntries(size, size+uint64(count)))...)
+			forged.AllocateLandmark(time.Now())
+		}
+		f.server.Publish(forged, testlog.View{})
+		previous := testutil.Must(f.updateSnapshot(t, nil, time.Now()))
+
+		addLandmarks(f.log, "example", 10)
+		f.server.Publish(f.log, testlog.View{})
+		var reported error
+		options := logclient.SnapshotOptions{OnChangedLandmarks: func(_ uint16, err error) { reported = err }}
+		updated, err := f.client.UpdateSnapshot(t.Context(), f.Policy, previous, options)
+		if err != nil || !errors.Is(reported, logclient.ErrFork) {
+			t.Fatalf("%s: the refresh returned %v and reported %v, expected only a report of ErrFork", name, err, reported)
+		}
+		if fresh := testutil.Must(f.updateSnapshot(t, nil, time.Now())); !slices.Equal(updated.Subtrees, fresh.Subtrees) {
+			t.Errorf("%s: subtrees are %v, expected %v", name, updated.Subtrees, fresh.Subtrees)
+		}
 	}
 }

@@ -162,12 +162,17 @@ func (s *Signer) signCosignedSubtree(timestamp uint64, origin string, subtree Su
 	if err != nil {
 		return nil, err
 	}
-	signature, err := s.key.Sign(rand.Reader, message, crypto.Hash(0))
+	signature, err := s.signMessage(message)
 	if err != nil {
 		return nil, fmt.Errorf("sign subtree %v as %v: %w", subtree, s.ID(), err)
 	}
-	if s.verifier.Scheme() == SchemeEd25519Padded {
+	return signature, nil
+}
+
+func (s *Signer) signMessage(message []byte) ([]byte, error) {
+	signature, err := s.key.Sign(rand.Reader, message, crypto.Hash(0))
+	if err == nil && s.verifier.Scheme() == SchemeEd25519Padded {
 		signature = padSignature(signature)
 	}
-	return signature, nil
+	return signature, err
 }

@@ -134,6 +134,16 @@ func SummarizeEntry(entry []byte) (notAfter int64, publicKeyInfoHash Hash, err e
 	return expiry.Unix(), fields.publicKeyInfoHash, nil
 }
 
+// ReadEntryValidity returns the validity period of a log entry in Unix seconds, without allocating.
+func ReadEntryValidity(entry []byte) (notBefore, notAfter int64, err error) {
+	fields, err := splitEntry(entry)
+	if err != nil {
+		return 0, 0, err
+	}
+	start, expiry, err := parseValidity(fields.validity)
+	return start.Unix(), expiry.Unix(), err
+}
+
 // entryFields holds the encoded fields of a tbs_cert_entry. They alias the input.
 type entryFields struct {
 	entryExtensions           []byte
@@ -204,6 +214,16 @@ func visitTypedValues(list cryptobyte.String, visit func(valueType uint16, value
 // certifies, as text.
 func (e *TBSEntry) SubjectAltNames() ([]string, error) {
 	const oidSubjectAltName = "\x55\x1d\x11"
+	return e.listGeneralNames(oidSubjectAltName, appendGeneralNames)
+}
+
+// CRLDistributionPoints returns the URLs in the cRLDistributionPoints extension (RFC 5280, Section 4.2.1.13).
+func (e *TBSEntry) CRLDistributionPoints() ([]string, error) {
+	const oidCRLDistributionPoints = "\x55\x1d\x1f"
+	return e.listGeneralNames(oidCRLDistributionPoints, appendDistributionPoints)
+}
+
+func (e *TBSEntry) listGeneralNames(extensionOID string, appendNames func([]string, cryptobyte.String) ([]string, bool)) ([]string, error) {
 	var names []string
 	extensions := cryptobyte.String(e.Extensions)
 	ok := extensions.Empty() || extensions.ReadASN1(&extensions, asn1.SEQUENCE)
@@ -211,14 +231,27 @@ func (e *TBSEntry) SubjectAltNames() ([]string, error) {
 		var extension, oid, value cryptobyte.String
 		ok = extensions.ReadASN1(&extension, asn1.SEQUENCE) && extension.ReadASN1(&oid, asn1.OBJECT_IDENTIFIER) &&
 			extension.SkipOptionalASN1(asn1.BOOLEAN) && extension.ReadASN1(&value, asn1.OCTET_STRING)
-		if ok && string(oid) == oidSubjectAltName {
-			names, ok = appendGeneralNames(names, value)
+		if ok && string(oid) == extensionOID {
+			names, ok = appendNames(names, value)
 		}
 	}
 	if !ok {
 		return nil, errors.New("log entry has malformed X.509 extensions")
 	}
 	return names, nil
+}
+
+func appendDistributionPoints(urls []string, points cryptobyte.String) ([]string, bool) {
+	const tagDistributionPoint, tagFullName, tagURI = asn1.Tag(0xa0), asn1.Tag(0xa0), asn1.Tag(0x86)
+	ok := points.ReadASN1(&points, asn1.SEQUENCE)
+	for ok && !points.Empty() {
+		var point, name, fullName, url cryptobyte.String
+		ok = points.ReadASN1(&point, asn1.SEQUENCE)
+		if point.ReadASN1(&name, tagDistributionPoint) && name.ReadASN1(&fullName, tagFullName) && fullName.ReadASN1(&url, tagURI) {
+			urls = append(urls, string(url))
+		}
+	}
+	return urls, ok
 }
 
 func appendGeneralNames(names []string, generalNames cryptobyte.String) ([]string, bool) {

@@ -1,9 +1,11 @@
 package mtc
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -68,9 +70,32 @@ type SerialRange struct {
 	End   Serial `json:"end"`
 }
 
-// RevokedRangeList is the JSON document at "<log URL>/revoked-ranges". It lists
-// the revoked serial numbers of all logs of a CA (Section 7.5). The draft defines
-// no format for this list.
+// Contains reports whether serial is in the range.
+func (r SerialRange) Contains(serial Serial) bool { return r.Start <= serial && serial < r.End }
+
+const serialRangeSize = 16
+
+// AppendSerialRanges appends the start and end of each range as 64-bit big-endian integers.
+func AppendSerialRanges(destination []byte, ranges []SerialRange) []byte {
+	for _, serials := range ranges {
+		destination = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(destination, uint64(serials.Start)), uint64(serials.End))
+	}
+	return destination
+}
+
+// ParseSerialRanges is the inverse of AppendSerialRanges.
+func ParseSerialRanges(data []byte) (ranges []SerialRange, err error) {
+	if len(data)%serialRangeSize != 0 {
+		return nil, fmt.Errorf("the ranges of serial numbers have %d bytes, expected a multiple of %d", len(data), serialRangeSize)
+	}
+	for encoded := range slices.Chunk(data, serialRangeSize) {
+		ranges = append(ranges, SerialRange{Serial(binary.BigEndian.Uint64(encoded)), Serial(binary.BigEndian.Uint64(encoded[8:]))})
+	}
+	return ranges, nil
+}
+
+// RevokedRangeList is the JSON document at "<log URL>/revoked-ranges". It is not signed and lacks the
+// revocations of single certificates, so relying parties use verify.RevocationList instead.
 type RevokedRangeList struct {
 	Ranges []SerialRange `json:"revoked_ranges"`
 }

@@ -1,10 +1,13 @@
 package mtctls
 
 import (
+	"cmp"
 	"crypto/tls"
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io/fs"
+	"slices"
 
 	"heliotrope.example/mtca/internal/inputfile"
 	"heliotrope.example/mtca/mtc"
@@ -19,21 +22,38 @@ type Credential struct {
 	Standalone bool
 }
 
-// LoadCredentials reads a PEM private key and the certificates for that key, as ParseCredentials does.
+// LoadCredentials reads a private key and the certificates for that key, as ParseCredentials does. If a file has a
+// standalone certificate, the others may be missing, as the landmark-relative form is until the next landmark.
 func LoadCredentials(keyPath string, certificatePaths ...string) ([]Credential, error) {
-	keyPEM, err := inputfile.Load(keyPath, inputfile.DecodeText)
+	keyPEM, err := inputfile.Load(keyPath, func(data []byte) (keyPEM []byte, err error) {
+		blocks, err := inputfile.DecodeBlocks(data, "PRIVATE KEY")
+		for _, block := range blocks {
+			keyPEM = append(keyPEM, pem.EncodeToMemory(block)...)
+		}
+		return keyPEM, err
+	})
 	if err != nil {
 		return nil, err
 	}
 	var all []Credential
+	var missing error
 	for _, path := range certificatePaths {
 		credentials, err := inputfile.Load(path, func(data []byte) ([]Credential, error) { return ParseCredentials(keyPEM, data) })
-		if err != nil {
+		if errors.Is(err, fs.ErrNotExist) {
+			missing = cmp.Or(missing, err)
+		} else if err != nil {
 			return nil, err
 		}
 		all = append(all, credentials...)
 	}
+	if missing != nil && !hasStandalone(all) {
+		return nil, missing
+	}
 	return all, nil
+}
+
+func hasStandalone(credentials []Credential) bool {
+	return slices.ContainsFunc(credentials, func(c Credential) bool { return c.Standalone })
 }
 
 // ParseCredentials decodes one DER certificate, or any number in PEM. A CERTIFICATE

@@ -29,7 +29,7 @@ func NewSelector(credentials []Credential) (*Selector, error) {
 // SetCredentials replaces the credentials for later handshakes. After an error
 // the previous ones remain.
 func (s *Selector) SetCredentials(credentials []Credential) error {
-	if !slices.ContainsFunc(credentials, func(c Credential) bool { return c.Standalone }) {
+	if !hasStandalone(credentials) {
 		return errors.New("no credential is a standalone certificate, which clients without a recent landmark need")
 	}
 	sorted := slices.SortedStableFunc(slices.Values(credentials), func(a, b Credential) int {

@@ -21,7 +21,8 @@ import (
 var ErrNoCurrentCRL = fmt.Errorf("%w: no current CRL", ErrUntrusted)
 
 const (
-	pemTypeCRL = "X509 CRL"
+	// PEMTypeCRL is the label of a CRL (RFC 7468, Section 6).
+	PEMTypeCRL = "X509 CRL"
 
 	// The context-specific tags of an issuingDistributionPoint.
 	tagDistributionPoint    = cryptobyteasn1.Tag(0xa0)
@@ -32,25 +33,32 @@ const (
 
 var oidIssuingDistributionPoint = asn1.ObjectIdentifier{2, 5, 29, 28}
 
+// OIDRevokedRanges identifies the CRL extension with the revoked ranges of all of a CA's logs: an OCTET
+// STRING of mtc.AppendSerialRanges. It is derived from a random UUID, under an arc that needs no registration.
+var OIDRevokedRanges = asn1.ObjectIdentifier{1, 2, 840, 113556, 1, 8000, 2554, 57506, 5573, 55811, 18133, 33284, 12777622, 16417771, 1}
+
+var errCRLScope = errors.New("the issuingDistributionPoint is not a URL with at most onlyContainsUserCerts")
+
 // CRL is a certificate revocation list whose signature was verified. It is immutable.
 type CRL struct {
 	issuerName []byte
-	// url is the distribution point of the certificates that the list covers. Empty means all certificates.
-	url                    string
+	// urls names the distribution point of the certificates that the list covers. Empty means all certificates.
+	urls                   []string
 	thisUpdate, nextUpdate time.Time
 	revocationTimes        map[mtc.Serial]time.Time
+	revokedRanges          []mtc.SerialRange
 }
 
-// DecodeCRLs returns the CRLs in a PEM or DER file. Each must be a complete CRL that the CA signed.
+// DecodeCRLs returns the CRLs in a PEM or DER file. Each must be a complete CRL that the CA or a successor signed.
 func (p *Policy) DecodeCRLs(data []byte) ([]*CRL, error) {
-	blocks, err := inputfile.DecodeBlocks(data, pemTypeCRL)
+	blocks, err := inputfile.DecodeBlocks(data, PEMTypeCRL)
 	if err != nil {
 		return nil, err
 	}
 	crls := make([]*CRL, len(blocks))
 	for i, block := range blocks {
-		if block.Type != pemTypeCRL {
-			return nil, fmt.Errorf("PEM block %d has type %.64q, expected %s", i+1, block.Type, pemTypeCRL)
+		if block.Type != PEMTypeCRL {
+			return nil, fmt.Errorf("PEM block %d has type %.64q, expected %s", i+1, block.Type, PEMTypeCRL)
 		}
 		if crls[i], err = p.parseCRL(block.Bytes); err != nil {
 			return nil, fmt.Errorf("CRL %d: %w", i+1, err)
@@ -64,15 +72,18 @@ func (p *Policy) parseCRL(der []byte) (*CRL, error) {
 	if err != nil {
 		return nil, err
 	}
+	p = p.SelectIssuer(list.RawIssuer)
 	if !bytes.Equal(list.RawIssuer, p.issuerName) {
 		return nil, fmt.Errorf("the issuer is not CA %v", p.ca.ID)
 	}
-	signer := x509.Certificate{PublicKey: p.ca.PublicKey}
-	if err := signer.CheckSignature(list.SignatureAlgorithm, list.RawTBSRevocationList, list.Signature); err != nil {
+	if err := CheckCRLSignature(p.CAVerifier(), list); err != nil {
 		return nil, fmt.Errorf("the signature of CA %v is invalid: %w", p.ca.ID, err)
 	}
 	crl := &CRL{issuerName: p.issuerName, thisUpdate: list.ThisUpdate, nextUpdate: list.NextUpdate, revocationTimes: make(map[mtc.Serial]time.Time)}
-	if crl.url, err = findCRLScope(list.Extensions); err != nil {
+	if crl.urls, err = FindCRLScope(list.Extensions); err != nil {
+		return nil, err
+	}
+	if crl.revokedRanges, err = FindRevokedRanges(list); err != nil {
 		return nil, err
 	}
 	for _, entry := range list.RevokedCertificateEntries {
@@ -86,25 +97,50 @@ func (p *Policy) parseCRL(der []byte) (*CRL, error) {
 	return crl, nil
 }
 
-// findCRLScope returns the URL of the issuingDistributionPoint (RFC 5280, Section 5.2.5). It refuses every
+// CheckCRLSignature checks that the key of ca signed list.
+func CheckCRLSignature(ca *mtc.Verifier, list *x509.RevocationList) error {
+	signer := x509.Certificate{PublicKey: ca.PublicKey()}
+	return signer.CheckSignature(list.SignatureAlgorithm, list.RawTBSRevocationList, list.Signature)
+}
+
+// FindRevokedRanges returns the ranges in the OIDRevokedRanges extension of list, if it has one.
+func FindRevokedRanges(list *x509.RevocationList) ([]mtc.SerialRange, error) {
+	i := slices.IndexFunc(list.Extensions, func(extension pkix.Extension) bool { return extension.Id.Equal(OIDRevokedRanges) })
+	if i < 0 {
+		return nil, nil
+	}
+	var ranges cryptobyte.String
+	if value := cryptobyte.String(list.Extensions[i].Value); !value.ReadASN1(&ranges, cryptobyteasn1.OCTET_STRING) || !value.Empty() {
+		return nil, errors.New("the extension with the revoked ranges is not an OCTET STRING")
+	}
+	return mtc.ParseSerialRanges(ranges)
+}
+
+// FindCRLScope returns the URLs of the issuingDistributionPoint (RFC 5280, Section 5.2.5). It refuses every
 // other restriction, such as that of a delta CRL, because such a list may omit a revoked certificate.
-func findCRLScope(extensions []pkix.Extension) (string, error) {
-	var url cryptobyte.String
+func FindCRLScope(extensions []pkix.Extension) (urls []string, _ error) {
 	for _, extension := range extensions {
 		if !extension.Id.Equal(oidIssuingDistributionPoint) {
 			if extension.Critical {
-				return "", fmt.Errorf("the critical extension %v is not supported", extension.Id)
+				return nil, fmt.Errorf("the critical extension %v is not supported", extension.Id)
 			}
 			continue
 		}
 		var point, name, fullName cryptobyte.String
 		if value := cryptobyte.String(extension.Value); !value.ReadASN1(&point, cryptobyteasn1.SEQUENCE) ||
-			!point.ReadASN1(&name, tagDistributionPoint) || !name.ReadASN1(&fullName, tagFullName) || !fullName.ReadASN1(&url, tagURI) || url.Empty() ||
+			!point.ReadASN1(&name, tagDistributionPoint) || !name.ReadASN1(&fullName, tagFullName) || fullName.Empty() ||
 			!point.SkipOptionalASN1(tagOnlyUserCertificates) || !point.Empty() {
-			return "", errors.New("the issuingDistributionPoint is not a URL with at most onlyContainsUserCerts")
+			return nil, errCRLScope
+		}
+		for !fullName.Empty() {
+			var url cryptobyte.String
+			if !fullName.ReadASN1(&url, tagURI) || url.Empty() {
+				return nil, errCRLScope
+			}
+			urls = append(urls, string(url))
 		}
 	}
-	return string(url), nil
+	return urls, nil
 }
 
 // checkCRLs requires a CRL that covers the certificate at now, and that none lists it.
@@ -117,9 +153,13 @@ func checkCRLs(crls []*CRL, result *Result, now time.Time) error {
 		if revocationTime, found := crl.revocationTimes[result.Serial]; found {
 			return fmt.Errorf("%w: a CRL lists %s since %s", ErrRevoked, result.Serial.Describe(), revocationTime.UTC().Format(time.RFC3339))
 		}
+		if slices.ContainsFunc(crl.revokedRanges, func(revoked mtc.SerialRange) bool { return revoked.Contains(result.Serial) }) {
+			return fmt.Errorf("%w: %s is in a revoked range of a CRL", ErrRevoked, result.Serial.Describe())
+		}
 		// A CRL from after the certificate's expiry may have dropped its entry.
 		isCurrent := !now.After(crl.nextUpdate) && !crl.thisUpdate.After(certificate.NotAfter)
-		isCovered = isCovered || isCurrent && (crl.url == "" || slices.Contains(certificate.CRLDistributionPoints, crl.url))
+		isNamed := slices.ContainsFunc(crl.urls, func(url string) bool { return slices.Contains(certificate.CRLDistributionPoints, url) })
+		isCovered = isCovered || isCurrent && (len(crl.urls) == 0 || isNamed)
 	}
 	if !isCovered {
 		return fmt.Errorf("%w for the certificate, whose distribution points are %q", ErrNoCurrentCRL, certificate.CRLDistributionPoints)

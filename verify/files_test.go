@@ -118,7 +118,8 @@ func TestSnapshotWithoutSubtreesIsAccepted(t *testing.T) {
 
 func TestMalformedSnapshotsAreRejected(t *testing.T) {
 	for _, replacement := range [][2]string{
-		{`"subtrees"`, `"subtree"`}, {`{"subtrees"`, `{"version": 2, "subtrees"`}, {`"start": 8`, `"start": 7`}, {`"hash"`, `"root"`},
+		{`"subtrees"`, `"subtree"`}, {`{"subtrees"`, `{"version": 3, "subtrees"`},
+		{`{"subtrees"`, `{"revocations": {"number": 1}, "subtrees"`}, {`{"subtrees"`, `{"revocations": {"serials": "AQ=="}, "subtrees"`}, {`"start": 8`, `"start": 7`}, {`"hash"`, `"root"`},
 		{`FU=`, ``}, {`"log_number": 1, "landmark"`, `"landmark"`}, {`"end": 4`, `"end": 3`},
 		{`="}]`, `="}, {"log_number": 1, "start": 8, "end": 13, "hash": "57DEQpj8HBSa+/TImW+5JCeuQeRkm5NMpJWZG3hSuFU="}]`},
 	} {

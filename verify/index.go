@@ -2,6 +2,7 @@ package verify
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -14,7 +15,8 @@ import (
 type snapshotIndex struct {
 	subtrees map[subtreeKey]TrustedSubtree
 	// revoked is sorted and disjoint.
-	revoked []RevokedRange
+	revoked     []RevokedRange
+	revocations Revocations // zero if the snapshot has none
 	// latestLandmarks holds the number and expiry of each log's newest landmark. Without a
 	// LogState the expiry is unknown, and the landmark counts as active.
 	latestLandmarks map[uint16]mtc.Landmark
@@ -54,11 +56,28 @@ func indexSnapshot(snapshot *Snapshot) (*snapshotIndex, error) {
 			return nil, fmt.Errorf("snapshot revoked range %d needs a positive log number and start < end, but has %+v", i+1, revoked)
 		}
 	}
+	if snapshot.Revocations != nil {
+		if index.revocations = *snapshot.Revocations; index.revocations.Serials == nil {
+			return nil, errors.New(`snapshot has "revocations" without "serials"`)
+		}
+	}
 	index.revoked = MergeRevokedRanges(snapshot.Revoked)
 	return index, nil
 }
 
-func (x *snapshotIndex) isRevoked(serial mtc.Serial) bool {
+func (x *snapshotIndex) checkRevocation(serial mtc.Serial) error {
+	switch {
+	case x.revocations.Serials.Contains(serial):
+		return fmt.Errorf("%w: the snapshot lists %s", ErrRevoked, serial.Describe())
+	case x.isInRevokedRange(serial):
+		return fmt.Errorf("%w: %s is in a revoked range of the snapshot", ErrRevoked, serial.Describe())
+	case x.revocations.Expired.Contains(serial):
+		return fmt.Errorf("%w: %s expired before the snapshot, which therefore does not say whether it was revoked", ErrValidity, serial.Describe())
+	}
+	return nil
+}
+
+func (x *snapshotIndex) isInRevokedRange(serial mtc.Serial) bool {
 	logNumber, index := serial.LogNumber(), serial.Index()
 	i := sort.Search(len(x.revoked), func(i int) bool {
 		return cmp.Or(cmp.Compare(x.revoked[i].LogNumber, logNumber), cmp.Compare(x.revoked[i].End, index)) > 0

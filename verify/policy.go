@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -17,6 +18,8 @@ type Policy struct {
 	// cosigners holds the CA, then the mirrors. All IDs and keys are distinct.
 	cosigners []*mtc.Verifier
 	cache     *signatureCache
+	// successors have distinct IDs and keys, and no successors of their own.
+	successors []*Policy
 }
 
 // NewPolicy checks a trust configuration and decodes its keys.
@@ -28,17 +31,62 @@ func NewPolicy(trust *Trust) (*Policy, error) {
 	if trust.Quorum < 0 || trust.Quorum > len(trust.Cosigners) {
 		return nil, fmt.Errorf(`trust configuration: "quorum" is %d, but "cosigners" has %d elements`, trust.Quorum, len(trust.Cosigners))
 	}
+	if trust.Quorum == 0 && len(trust.Cosigners) > 0 && !trust.AllowZeroQuorum {
+		return nil, fmt.Errorf(`trust configuration: "quorum" is 0, so none of the %d "cosigners" would be required; `+
+			`set a positive "quorum", or "allow_zero_quorum" to trust the CA alone`, len(trust.Cosigners))
+	}
 	caVerifier, err := mtc.NewVerifier(ca.ID, ca.PublicKey)
 	if err != nil {
 		return nil, err
 	}
-	policy := &Policy{ca, mtc.MarshalIssuerName(ca.ID), trust.Quorum, []*mtc.Verifier{caVerifier}, new(signatureCache)}
+	policy := &Policy{ca, mtc.MarshalIssuerName(ca.ID), trust.Quorum, []*mtc.Verifier{caVerifier}, new(signatureCache), nil}
 	for i, cosigner := range trust.Cosigners {
 		if err := policy.addMirror(cosigner); err != nil {
 			return nil, fmt.Errorf("trust configuration: cosigner %d: %w", i+1, err)
 		}
 	}
+	for i, certificate := range trust.SuccessorCertificates {
+		if err := policy.addSuccessor(trust.WithCertificates(certificate)); err != nil {
+			return nil, fmt.Errorf(`"successor_certificates", element %d: %w`, i+1, err)
+		}
+	}
 	return policy, nil
+}
+
+func (p *Policy) addSuccessor(trust *Trust) error {
+	successor, err := NewPolicy(trust)
+	if err != nil {
+		return err
+	}
+	for _, other := range p.ListCAs() {
+		if other.ca.ID == successor.ca.ID || haveSameKey(other.CAVerifier(), successor.CAVerifier()) {
+			return fmt.Errorf("CA %v has the same ID or key as CA %v", successor.ca.ID, other.ca.ID)
+		}
+	}
+	p.successors = append(p.successors, successor)
+	return nil
+}
+
+// ListCAs returns p, and then the policy of each successor.
+func (p *Policy) ListCAs() []*Policy { return append([]*Policy{p}, p.successors...) }
+
+// SelectIssuer returns the policy of the successor with a DER name, or else p.
+func (p *Policy) SelectIssuer(name []byte) *Policy {
+	for _, successor := range p.successors {
+		if bytes.Equal(successor.issuerName, name) {
+			return successor
+		}
+	}
+	return p
+}
+
+// SelectCertificateIssuer is SelectIssuer for the issuer of certificate.
+func (p *Policy) SelectCertificateIssuer(certificate *mtc.Certificate) *Policy {
+	entry, err := mtc.ParseEntry(certificate.Entry)
+	if err != nil {
+		return p
+	}
+	return p.SelectIssuer(entry.Issuer)
 }
 
 func (p *Policy) addMirror(cosigner Cosigner) error {

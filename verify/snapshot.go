@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -12,7 +13,11 @@ import (
 )
 
 // SnapshotVersion is the version of the snapshot format that this package writes.
-const SnapshotVersion = 1
+// Version 2 adds Revocations, which a reader of version 1 must not ignore.
+const SnapshotVersion = 2
+
+// MaxSnapshotSize is the limit of LoadSnapshot. It allows for MaxRevokedSerialsSize in base64.
+const MaxSnapshotSize = 256 << 20
 
 // Snapshot is what a relying party learned from a CA's logs at its last update.
 // Its contents are trusted without further checks. Only Subtrees is required.
@@ -23,6 +28,33 @@ type Snapshot struct {
 	Logs     []LogState       `json:"logs,omitempty"`
 	Subtrees []TrustedSubtree `json:"subtrees"`
 	Revoked  []RevokedRange   `json:"revoked,omitempty"`
+	// Revocations is nil in a snapshot of version 1.
+	Revocations *Revocations `json:"revocations,omitempty"`
+	// Successors holds the snapshots of the CAs in Trust.SuccessorCertificates. Each has a CAID.
+	Successors []*Snapshot `json:"successors,omitempty"`
+}
+
+// SplitByCA returns the part of s for each of policy.ListCAs, which is empty if s has none. s may be nil. It is an
+// error if s has nothing for any of them.
+func (s *Snapshot) SplitByCA(policy *Policy) ([]*Snapshot, error) {
+	s = cmp.Or(s, &Snapshot{})
+	parts := map[mtc.TrustAnchorID]*Snapshot{cmp.Or(s.CAID, policy.ca.ID): s}
+	for _, successor := range s.Successors {
+		if successor == nil || successor.CAID == "" || parts[successor.CAID] != nil {
+			return nil, errors.New(`snapshot has an element of "successors" without a "ca_id" of its own`)
+		}
+		parts[successor.CAID] = successor
+	}
+	var selected []*Snapshot
+	isRelated := false
+	for _, ca := range policy.ListCAs() {
+		part := parts[ca.ca.ID]
+		selected, isRelated = append(selected, cmp.Or(part, &Snapshot{})), isRelated || part != nil
+	}
+	if !isRelated {
+		return nil, fmt.Errorf("snapshot belongs to CA %v, but the trusted CA is %v", s.CAID, policy.ca.ID)
+	}
+	return selected, nil
 }
 
 // LogState is what the next update of one log continues from.
@@ -92,7 +124,7 @@ func ParseSnapshot(data []byte) (*Snapshot, error) {
 
 // LoadSnapshot reads a file with ParseSnapshot.
 func LoadSnapshot(path string) (*Snapshot, error) {
-	return inputfile.Load(path, ParseSnapshot)
+	return inputfile.LoadWithLimit(path, MaxSnapshotSize, ParseSnapshot)
 }
 
 // Marshal returns the contents of a snapshot file.

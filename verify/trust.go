@@ -13,13 +13,18 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// Trust is a relying party's configuration for one CA, as stored in trust.json.
+// Trust is a relying party's configuration for one CA and its successors, as stored in trust.json.
 type Trust struct {
 	// CACertificate is the CA certificate in PEM.
 	CACertificate string `json:"ca_certificate"`
 	// Quorum is the number of Cosigners that must sign in addition to the CA.
 	Quorum    int        `json:"quorum"`
 	Cosigners []Cosigner `json:"cosigners"`
+	// AllowZeroQuorum permits a Quorum of 0 with Cosigners, so that the CA's signature alone suffices.
+	AllowZeroQuorum bool `json:"allow_zero_quorum,omitzero"`
+	// SuccessorCertificates holds, in PEM, the certificates of the CAs that may take over from this one. A new key is a
+	// new CA (Section 5), with its own ID and logs. Quorum and Cosigners apply to each.
+	SuccessorCertificates []string `json:"successor_certificates,omitempty"`
 }
 
 // Cosigner is a trusted mirror.
@@ -65,7 +70,8 @@ func ParseTrust(data []byte) (*Trust, error) {
 	if file.Quorum == nil {
 		return nil, errors.New(`trust configuration has no "quorum"`)
 	}
-	trust := &Trust{file.CACertificate, *file.Quorum, file.Cosigners}
+	trust := &file.Trust
+	trust.Quorum = *file.Quorum
 	if _, err := NewPolicy(trust); err != nil {
 		return nil, err
 	}
@@ -75,6 +81,18 @@ func ParseTrust(data []byte) (*Trust, error) {
 // LoadTrust reads a file with ParseTrust.
 func LoadTrust(path string) (*Trust, error) {
 	return inputfile.Load(path, ParseTrust)
+}
+
+// ListCertificates returns CACertificate and then SuccessorCertificates.
+func (t *Trust) ListCertificates() []string {
+	return append([]string{t.CACertificate}, t.SuccessorCertificates...)
+}
+
+// WithCertificates returns the mirror policy of t for other CAs, of which there must be at least one.
+func (t *Trust) WithCertificates(certificates ...string) *Trust {
+	changed := *t
+	changed.CACertificate, changed.SuccessorCertificates = certificates[0], certificates[1:]
+	return &changed
 }
 
 // Marshal returns the contents of trust.json.

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"heliotrope.example/mtca/mtc"
@@ -26,11 +28,14 @@ var (
 	ErrUnknownLandmark = fmt.Errorf("%w: unknown landmark", ErrUntrusted)
 )
 
-// Verifier verifies the TLS server certificates of one CA. It is immutable and
-// safe for concurrent use.
+// Verifier verifies the TLS server certificates of one CA and its
+// successors. It is safe for concurrent use.
 type Verifier struct {
 	policy   *Policy
-	snapshot *snapshotIndex
+	snapshot atomic.Pointer[snapshotIndex] // never nil
+
+	successors    []*Verifier // parallel to policy.successors
+	snapshotMutex sync.Mutex  // held by SetSnapshot
 }
 
 // Options holds the parameters of one verification.
@@ -49,10 +54,14 @@ type Options struct {
 type Result struct {
 	// Certificate aliases the DER input.
 	Certificate *x509.Certificate
+	// CAIndex is the position of the issuer in Policy.ListCAs. Serial is unique only within one CA.
+	CAIndex     int
 	Serial      mtc.Serial
 	LeafHash    mtc.Hash
 	Subtree     mtc.Subtree
 	SubtreeHash mtc.Hash
+	// Standalone is true if the certificate has a cosignature of the CA, which gives its form.
+	Standalone bool
 	// LandmarkRelative is true if the snapshot holds the subtree, as part of
 	// landmark number Landmark. Otherwise Mirrors lists the quorum whose
 	// cosignatures were verified.
@@ -74,17 +83,38 @@ func NewVerifier(trust *Trust, snapshot *Snapshot) (*Verifier, error) {
 // NewVerifier returns a verifier for a snapshot, which may be nil. Verifiers of
 // one Policy share its keys and its cache of verified cosignatures.
 func (p *Policy) NewVerifier(snapshot *Snapshot) (*Verifier, error) {
-	if snapshot == nil {
-		snapshot = &Snapshot{}
+	verifier := &Verifier{policy: p}
+	for _, successor := range p.successors {
+		verifier.successors = append(verifier.successors, &Verifier{policy: successor})
 	}
-	if snapshot.CAID != "" && snapshot.CAID != p.ca.ID {
-		return nil, fmt.Errorf("snapshot belongs to CA %v, but the trusted CA is %v", snapshot.CAID, p.ca.ID)
-	}
-	index, err := indexSnapshot(snapshot)
-	if err != nil {
+	if err := verifier.SetSnapshot(snapshot); err != nil {
 		return nil, err
 	}
-	return &Verifier{p, index}, nil
+	return verifier, nil
+}
+
+// SetSnapshot replaces the snapshot of all later verifications. It refuses one with an older
+// revocation list than the current one's, or with none, and then changes nothing.
+func (v *Verifier) SetSnapshot(snapshot *Snapshot) error {
+	parts, err := snapshot.SplitByCA(v.policy)
+	if err != nil {
+		return err
+	}
+	v.snapshotMutex.Lock()
+	defer v.snapshotMutex.Unlock()
+	verifiers, indexes := append([]*Verifier{v}, v.successors...), make([]*snapshotIndex, len(parts))
+	for i, verifier := range verifiers {
+		if indexes[i], err = indexSnapshot(parts[i]); err != nil {
+			return err
+		}
+		if current, number := verifier.snapshot.Load(), indexes[i].revocations.Number; current != nil && number < current.revocations.Number {
+			return fmt.Errorf("snapshot has revocation list %d, but the verifier has the later list %d", number, current.revocations.Number)
+		}
+	}
+	for i, verifier := range verifiers {
+		verifier.snapshot.Store(indexes[i])
+	}
+	return nil
 }
 
 // Policy returns the verifier's cosigner policy.
@@ -95,13 +125,17 @@ func (v *Verifier) Policy() *Policy { return v.policy }
 // has no unexpired landmark, whose number would only identify the client (Section 8.2.1).
 func (v *Verifier) TrustAnchorIDs() []mtc.TrustAnchorID {
 	var ids []mtc.TrustAnchorID
-	for _, logNumber := range slices.Sorted(maps.Keys(v.snapshot.latestLandmarks)) {
-		if latest := v.snapshot.latestLandmarks[logNumber]; latest.IsActive(time.Now()) {
+	landmarks := v.snapshot.Load().latestLandmarks
+	for _, logNumber := range slices.Sorted(maps.Keys(landmarks)) {
+		if latest := landmarks[logNumber]; latest.IsActive(time.Now()) {
 			ids = append(ids, mtc.LandmarkGroupID(v.policy.ca.ID, logNumber, latest.Number))
 		}
 	}
 	if len(ids) == 0 {
 		ids = append(ids, v.policy.ca.ID)
+	}
+	for _, successor := range v.successors {
+		ids = append(ids, successor.TrustAnchorIDs()...)
 	}
 	return ids
 }
@@ -117,13 +151,17 @@ func (v *Verifier) Verify(der []byte, options Options) (*Result, error) {
 	if result.Certificate, err = x509.ParseCertificate(der); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
+	if i := slices.Index(v.policy.successors, v.policy.SelectIssuer(result.Certificate.RawIssuer)); i >= 0 {
+		v, result.CAIndex = v.successors[i], i+1
+	}
 	if !bytes.Equal(result.Certificate.RawIssuer, v.policy.issuerName) {
 		return nil, fmt.Errorf("%w: the issuer is %s, not CA %v", ErrUntrusted, describeIssuer(result.Certificate), v.policy.ca.ID)
 	}
-	if err := v.checkSerial(result.Serial); err != nil {
+	snapshot := v.snapshot.Load()
+	if err := v.checkSerial(snapshot, result.Serial); err != nil {
 		return nil, err
 	}
-	if err := v.verifyProof(&certificate.Proof, result); err != nil {
+	if err := v.verifyProof(snapshot, &certificate.Proof, result); err != nil {
 		return nil, err
 	}
 	if options.Time.IsZero() {
@@ -147,25 +185,23 @@ func describeIssuer(certificate *x509.Certificate) string {
 	return fmt.Sprintf("%q", certificate.Issuer)
 }
 
-func (v *Verifier) checkSerial(serial mtc.Serial) error {
+func (v *Verifier) checkSerial(snapshot *snapshotIndex, serial mtc.Serial) error {
 	if ca := v.policy.ca; serial < ca.MinSerial || serial > ca.MaxSerial {
 		return fmt.Errorf("%w: %s is outside the CA certificate's range, %s to %s",
 			ErrRevoked, serial.Describe(), ca.MinSerial.Describe(), ca.MaxSerial.Describe())
 	}
-	if v.snapshot.isRevoked(serial) {
-		return fmt.Errorf("%w: %s is in a revoked range of the snapshot", ErrRevoked, serial.Describe())
-	}
-	return nil
+	return snapshot.checkRevocation(serial)
 }
 
 // verifyProof performs steps 10 to 12 of Section 7.2 and completes result.
-func (v *Verifier) verifyProof(proof *mtc.Proof, result *Result) (err error) {
+func (v *Verifier) verifyProof(snapshot *snapshotIndex, proof *mtc.Proof, result *Result) (err error) {
 	result.SubtreeHash, err = mtc.EvaluateInclusionProof(proof.Subtree, result.Serial.Index(), result.LeafHash, proof.InclusionProof)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 	logNumber := result.Serial.LogNumber()
-	if trusted, found := v.snapshot.subtrees[subtreeKey{logNumber, proof.Subtree}]; found {
+	_, result.Standalone = proof.FindSignature(v.policy.ca.ID)
+	if trusted, found := snapshot.subtrees[subtreeKey{logNumber, proof.Subtree}]; found {
 		if result.SubtreeHash != trusted.Hash {
 			return fmt.Errorf("%w: the proof gives hash %v for subtree %v, but landmark %d has %v",
 				ErrUntrusted, result.SubtreeHash, proof.Subtree, trusted.Landmark, trusted.Hash)
@@ -173,7 +209,7 @@ func (v *Verifier) verifyProof(proof *mtc.Proof, result *Result) (err error) {
 		result.LandmarkRelative, result.Landmark = true, trusted.Landmark
 		return nil
 	}
-	if _, isSigned := proof.FindSignature(v.policy.ca.ID); !isSigned {
+	if !result.Standalone {
 		return fmt.Errorf("%w: the certificate has no cosignature of the CA, and subtree %v of log %d is not in the snapshot; "+
 			"update the snapshot or use the standalone certificate", ErrUnknownLandmark, proof.Subtree, logNumber)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 
@@ -23,12 +24,25 @@ type clusterFlags struct {
 	DevFlag  []string `sep:"none" placeholder:"FLAG" help:"Pass a flag to \"mtca dev\", as in --dev-flag=--shards=4."`
 }
 
+// Validate is a hook of the parser.
+func (f *clusterFlags) Validate() error {
+	if len(devcluster.RemoveOverriddenFlags(f.DevFlag)) < len(f.DevFlag) {
+		return fmt.Errorf("--dev-flag repeats a flag of mtca dev: %q", f.DevFlag)
+	}
+	return nil
+}
+
 func (f *clusterFlags) findProgram() (string, error) {
 	if f.Program != "" {
 		return filepath.Abs(f.Program)
 	}
 	self, err := os.Executable()
 	return filepath.Join(filepath.Dir(self), "mtca"), err
+}
+
+// getDNSAddress returns where the load generator serves DNS for the cluster.
+func (f *clusterFlags) getDNSAddress() netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(f.BasePort+dnsPortOffset))
 }
 
 func (f *clusterFlags) listDevFlags() []string {

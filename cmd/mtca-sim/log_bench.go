@@ -16,6 +16,7 @@ type logBenchCommand struct {
 	clusterFlags
 	Rate     float64       `default:"500000" help:"Entries offered per second."`
 	Duration time.Duration `default:"20s" help:"How long entries arrive."`
+	WarmUp   time.Duration `help:"First part of the duration, whose entries do not count for the latencies."`
 	JSON     bool          `help:"Print the report as JSON."`
 }
 
@@ -32,6 +33,9 @@ func (c *logBenchCommand) Run(ctx context.Context) error {
 	if !(c.Rate >= 1) || c.Duration <= 0 {
 		return fmt.Errorf("--rate is %v and --duration is %v, expected at least 1 and a positive duration", c.Rate, c.Duration)
 	}
+	if c.WarmUp < 0 || c.WarmUp >= c.Duration {
+		return fmt.Errorf("--warm-up is %v, expected at least 0 and less than --duration of %v", c.WarmUp, c.Duration)
+	}
 	endpoints, stopCluster, err := c.startTemporaryCluster(ctx)
 	if err != nil {
 		return err
@@ -39,7 +43,7 @@ func (c *logBenchCommand) Run(ctx context.Context) error {
 	defer stopCluster()
 	tuneGarbageCollector()
 	fmt.Fprintf(os.Stderr, "Offering %.0f entries/s for %v\n", c.Rate, c.Duration)
-	report, err := logbench.Run(ctx, endpoints, c.Rate, c.Duration)
+	report, err := logbench.Run(ctx, endpoints, c.Rate, c.Duration, c.WarmUp)
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"heliotrope.example/mtca/cmd/internal/commandline"
 )
 
 // commandLine lists the commands. Each has its own file, with a Run method that may take a context.Context, which
@@ -23,17 +25,20 @@ type commandLine struct {
 	LogBench     logBenchCommand     `cmd:"" help:"Measure how fast the sequencer and the mirrors certify entries, without ACME."`
 	Merge        mergeCommand        `cmd:"" help:"Combine the reports of load generators that ran together."`
 	Simulate     simulateCommand     `cmd:"" help:"Run the server code under seeded faults in virtual time, and check its invariants."`
+	GreedyClient greedyClientCommand `cmd:"" hidden:""`
 	RecordMirror recordMirrorCommand `cmd:"" help:"Record the signatures between a CA and one mirror, as a proxy."`
+}
+
+func newParser(ctx context.Context) *kong.Kong {
+	return commandline.NewParser(ctx, &commandLine{}, kong.Name("mtca-sim"), kong.Description("Load, fault and scale tests for Heliotrope."))
 }
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the process.
-	command := kong.Parse(&commandLine{},
-		kong.Name("mtca-sim"),
-		kong.Description("Load, fault and scale tests for Heliotrope."),
-		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
-		kong.BindTo(ctx, (*context.Context)(nil)))
+	parser := newParser(ctx)
+	command, err := parser.Parse(os.Args[1:])
+	parser.FatalIfErrorf(err)
 	command.FatalIfErrorf(command.Run())
 }
 

@@ -14,12 +14,23 @@ import (
 type adminCommand struct {
 	Reload           reloadCommand           `cmd:"" help:"Make a node read its configuration and TLS certificates again."`
 	RotateTLS        rotateTLSCommand        `cmd:"" name:"rotate-tls" help:"Replace the internal TLS certificates in the output directory of mtca init."`
+	Audit            auditCommand            `cmd:"" help:"Search or export the audit trail."`
+	ArchiveAudit     archiveAuditCommand     `cmd:"" help:"Move the audit trail to object storage now."`
+	CopyAudit        copyAuditCommand        `cmd:"" help:"Copy the audit trail of a retiring shard to another shard."`
 	Evidence         evidenceCommand         `cmd:"" help:"Show the validation evidence of one certificate."`
-	Revoke           revokeCommand           `cmd:"" help:"Revoke one certificate."`
+	Revoke           revokeCommand           `cmd:"" help:"Revoke certificates by serial number, account or name."`
 	RevokeRange      revokeRangeCommand      `cmd:"" help:"Revoke a range of serial numbers."`
+	SuspendAccount   suspendAccountCommand   `cmd:"" help:"Refuse every request of an account."`
+	ResumeAccount    resumeAccountCommand    `cmd:"" help:"Lift the suspension of an account."`
+	SetOverride      setOverrideCommand      `cmd:"" help:"Override a rate limit for one subject, on all frontends."`
+	RemoveOverride   removeOverrideCommand   `cmd:"" help:"Remove an override of set-override."`
+	ListOverrides    listOverridesCommand    `cmd:"" help:"List the overrides of set-override."`
 	SetRenewalWindow setRenewalWindowCommand `cmd:"" help:"Move the suggested renewal window of a range of serial numbers."`
 	NextLog          nextLogCommand          `cmd:"" help:"Close the current log and continue with the next log number."`
+	NextCA           nextCACommand           `cmd:"" name:"next-ca" help:"Let a successor with a new key take over the issuance."`
+	RestoreBackup    restoreBackupCommand    `cmd:"" help:"Restore a stopped replica of a shard or of the sequencer from the continuous backup."`
 	RestoreLog       restoreLogCommand       `cmd:"" help:"Restore a sequencer that has halted after a rollback, from a mirror and a reader."`
+	MoveShard        moveShardCommand        `cmd:"" help:"Move the accounts and issuance records of a shard to its successor."`
 	CheckStorage     checkStorageCommand     `cmd:"" help:"Verify the data directory of a stopped node."`
 	OverrideFloor    overrideFloorCommand    `cmd:"" help:"Let a restarted replica or mirror continue without proof that its disk is current."`
 	DiscardPending   discardPendingCommand   `cmd:"" help:"Return a mirror that is locked onto an abandoned branch to its last cosigned checkpoint."`
@@ -51,7 +62,8 @@ func callOperation[Request, Reply any](
 type reloadCommand struct{ nodeFlags }
 
 func (reloadCommand) Help() string {
-	return `It prints the changed keys that need a restart. After an error the node keeps its previous configuration.
+	return `It prints the changed keys that need a restart. After an error the node keeps its previous configuration,
+and a frontend whose policy files have changed stops issuing until a reload succeeds.
 
 Example:
   mtca admin reload --config /etc/mtca/frontend-1/node.toml`
@@ -71,12 +83,12 @@ func (c *reloadCommand) Run(ctx context.Context) error {
 
 type overrideFloorCommand struct {
 	nodeFlags
-	AcceptDataLoss bool `help:"Confirm that whatever only the unreachable nodes hold may be lost."`
+	AcceptDataLoss bool `help:"Confirm that whatever only the unreachable nodes or the lost disks hold may be lost."`
 }
 
 func (overrideFloorCommand) Help() string {
-	return `A restarted node cannot tell whether its disk is old, so it waits for its peers. Use this command only when
-those peers are lost for good, and read docs/runbook.md first.
+	return `A restarted node cannot tell whether its disk is old, so it waits for its peers, and so does a group that has lost
+most of its disks. Use this command only when those peers or disks are lost for good, and read docs/runbook.md first.
 
 Example:
   mtca admin override-floor --config /etc/mtca/shard-1-2/node.toml --accept-data-loss`

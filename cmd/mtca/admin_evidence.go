@@ -11,6 +11,7 @@ import (
 
 type evidenceCommand struct {
 	nodeFlags
+	issuerFlag
 	Serial serialFlag `required:"" placeholder:"SERIAL" help:"The serial number: LOG/INDEX, or hexadecimal as openssl prints it."`
 }
 

@@ -2,14 +2,20 @@ package main
 
 import (
 	"context"
+	"encoding/json/v2"
+	"errors"
 	"fmt"
+	"slices"
 
+	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/mirror"
+	"heliotrope.example/mtca/internal/node/nodeapi"
 )
 
 type discardPendingCommand struct {
 	nodeFlags
 	Origin string `required:"" help:"The origin of the log, as the mirror's /status lists it."`
+	confirmationFlag
 }
 
 func (discardPendingCommand) Help() string {
@@ -21,7 +27,39 @@ Example:
   mtca admin discard-pending --config /etc/mtca/mirror-1/node.toml --origin oid/1.3.6.1.4.1.32473.1.0.1`
 }
 
+// fetchLogStatus returns zero sizes for an unknown origin, which the operation refuses.
+func (c *discardPendingCommand) fetchLogStatus(ctx context.Context) (log mirror.LogStatus, err error) {
+	settings, err := config.LoadNode(c.Config)
+	if err != nil {
+		return log, err
+	}
+	status, err := nodeapi.FetchStatus(ctx, settings.GetStatusBaseURL()+"/status")
+	if err != nil {
+		return log, err
+	}
+	var details mirror.Status
+	text, err := json.Marshal(status.Details)
+	if err := errors.Join(err, json.Unmarshal(text, &details)); err != nil {
+		return log, err
+	}
+	if index := slices.IndexFunc(details.Logs, func(log mirror.LogStatus) bool { return log.Origin == c.Origin }); index >= 0 {
+		log = details.Logs[index]
+	}
+	return log, nil
+}
+
 func (c *discardPendingCommand) Run(ctx context.Context) error {
+	log, err := c.fetchLogStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if log.PendingSize > log.CosignedSize {
+		preview := fmt.Sprintf("This deletes the checkpoint of size %d, which the CA signed, and returns %s to size %d.\n"+
+			"Save the log's state file first: it may be the only evidence of that signature.", log.PendingSize, log.Origin, log.CosignedSize)
+		if err := c.confirmAction(ctx, preview); err != nil {
+			return err
+		}
+	}
 	status, err := callOperation(ctx, c.nodeFlags, mirror.DiscardPending, &mirror.DiscardPendingRequest{Origin: c.Origin})
 	if err != nil {
 		return err

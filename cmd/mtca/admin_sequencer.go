@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/admin"
+	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/mtc"
@@ -16,66 +17,72 @@ import (
 const serialHelp = `A serial number is LOG/INDEX, such as 1/42, or hexadecimal as openssl prints it. The node is any sequencer replica.`
 
 // serialFlag is a serial number on the command line.
-type serialFlag struct{ mtc.Serial }
+type serialFlag struct{ config.QualifiedSerial }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (f *serialFlag) UnmarshalText(text []byte) (err error) {
-	f.Serial, err = mtc.ParseSerial(string(text))
+	f.QualifiedSerial, err = config.ParseQualifiedSerial(string(text), mtc.ParseSerial)
 	return err
 }
 
 type serialRangeFlags struct {
+	issuerFlag
 	First serialFlag `required:"" placeholder:"SERIAL" help:"The first serial number of the range."`
 	Last  serialFlag `required:"" placeholder:"SERIAL" help:"The last serial number of the range, included."`
+}
+
+// Validate is a hook of the parser.
+func (f serialRangeFlags) Validate() error {
+	if f.Last.Serial != 0 && f.First.Serial > f.Last.Serial {
+		return fmt.Errorf("--first %s is after --last %s", f.First.Format(), f.Last.Format())
+	}
+	return nil
 }
 
 func (f serialRangeFlags) getRange() mtc.SerialRange {
 	return mtc.SerialRange{Start: f.First.Serial, End: f.Last.Serial + 1}
 }
 
-type revokeCommand struct {
-	nodeFlags
-	Serial serialFlag `required:"" placeholder:"SERIAL" help:"The serial number of the certificate."`
-	Reason string     `default:"unspecified" enum:"unspecified,keyCompromise,affiliationChanged,superseded,cessationOfOperation,privilegeWithdrawn" help:"One of ${enum}."`
-}
-
-func (revokeCommand) Help() string {
-	return `The reason keyCompromise also blocks the key, and revokes every other unexpired certificate that has it.
-` + serialHelp + `
-
-Example:
-  mtca admin revoke --config /etc/mtca/sequencer-1/node.toml --serial 1/42 --reason keyCompromise`
-}
-
-func (c *revokeCommand) Run(ctx context.Context) error {
-	reason := sequencerapi.ListRevocationReasons()[c.Reason]
-	reply, err := callOperation(ctx, c.nodeFlags, sequenceradmin.Revoke,
-		&sequenceradmin.RevokeRequest{Serial: c.Serial.Serial, Reason: reason, BlockKey: reason == sequencerapi.ReasonKeyCompromise})
-	if err != nil {
-		return err
-	}
-	if reply.AlreadyRevoked {
-		fmt.Printf("The certificate at %s was already revoked.\n", c.Serial.Describe())
-	} else {
-		fmt.Printf("Revoked the certificate at %s.\n", c.Serial.Describe())
-	}
-	return nil
-}
-
 type revokeRangeCommand struct {
 	nodeFlags
 	serialRangeFlags
+	confirmationFlag
 }
 
 func (revokeRangeCommand) Help() string {
-	return `Relying parties learn of the range with their next snapshot; CRLs do not list it. It cannot be undone.
+	return `Relying parties learn of the range with their next snapshot; other software ignores the extension in which CRLs list it.
+It cannot be undone.
 ` + serialHelp + `
 
 Example:
   mtca admin revoke-range --config /etc/mtca/sequencer-1/node.toml --first 1/1000 --last 1/1999`
 }
 
+// describeRange says how much of each log the range covers.
+func (c *revokeRangeCommand) describeRange(logs []sequenceradmin.LogSummary) string {
+	text, serials := fmt.Sprintf("This revokes every certificate from %s to %s.", c.First.Describe(), c.Last.Describe()), c.getRange()
+	for index, log := range logs {
+		number := uint16(index + 1)
+		countEntriesFrom := func(start uint64) uint64 {
+			first, end := max(serials.Start, mtc.NewSerial(number, start)), min(serials.End, mtc.NewSerial(number, log.Size))
+			return uint64(max(first, end) - first)
+		}
+		if count := countEntriesFrom(0); count > 0 {
+			text += fmt.Sprintf("\n  Log %d: %d of its %d certified entries (%.1f%%), of which up to %d are unexpired.",
+				number, count, log.Size, 100*float64(count)/float64(log.Size), countEntriesFrom(log.ExpiredSize))
+		}
+	}
+	return text
+}
+
 func (c *revokeRangeCommand) Run(ctx context.Context) error {
+	list, err := callOperation(ctx, c.nodeFlags, sequenceradmin.ListLogs, &admin.Empty{})
+	if err != nil {
+		return err
+	}
+	if err := c.confirmAction(ctx, c.describeRange(list.Logs)); err != nil {
+		return err
+	}
 	if _, err := callOperation(ctx, c.nodeFlags, sequenceradmin.RevokeRange, new(c.getRange())); err != nil {
 		return err
 	}
@@ -117,6 +124,7 @@ type nextLogCommand struct {
 	nodeFlags
 	From    uint16 `required:"" placeholder:"LOG" help:"The number of the log to close. Repeating the command therefore closes no second log."`
 	Abandon bool   `help:"Do not wait for the mirrors: orders whose entries are not certified become invalid. Required after a halt."`
+	confirmationFlag
 }
 
 func (nextLogCommand) Help() string {
@@ -127,9 +135,30 @@ Example:
   mtca admin next-log --config /etc/mtca/sequencer-1/node.toml --from 1`
 }
 
+func (c *nextLogCommand) describeMove(log sequenceradmin.LogSummary) string {
+	text := fmt.Sprintf("This closes log %d, which has %d certified entries, and continues with log %d of the %d that the CA certificate allows.",
+		c.From, log.Size, sequencerapi.ToPublicLog(c.From)+1, config.TrustedLogCount)
+	if c.Abandon {
+		text += "\nOrders whose entries are not certified become invalid, and restore-log can no longer repair the log."
+	}
+	return text + "\nChrome's policy requires a public CA to report the move as an incident."
+}
+
 func (c *nextLogCommand) Run(ctx context.Context) error {
 	if c.From == 0 {
 		return usageError{errors.New("--from is 0, but log numbers start at 1")}
+	}
+	list, err := callOperation(ctx, c.nodeFlags, sequenceradmin.ListLogs, &admin.Empty{})
+	if err != nil {
+		return err
+	}
+	switch current := len(list.Logs); {
+	case int(c.From) > current:
+		return fmt.Errorf("log %d cannot be closed: the current log is %d", c.From, current)
+	case int(c.From) == current && sequencerapi.ToPublicLog(c.From) < config.TrustedLogCount: // For any other log, the operation changes nothing.
+		if err := c.confirmAction(ctx, c.describeMove(list.Logs[current-1])); err != nil {
+			return err
+		}
 	}
 	if _, err := callOperation(ctx, c.nodeFlags, sequenceradmin.MoveToNextLog, &sequenceradmin.NextLogRequest{LogNumber: c.From, Abandon: c.Abandon}); err != nil {
 		return err

@@ -8,7 +8,6 @@ import (
 
 	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/inputfile"
-	"heliotrope.example/mtca/logclient"
 	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
 )
@@ -45,7 +44,7 @@ func (c *buildLandmarkCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.Certificate, err)
 	}
-	client, err := c.newLogClient(policy.CA(), certificate.Serial.LogNumber())
+	client, err := c.newLogClient(policy.SelectCertificateIssuer(certificate).CA(), certificate.Serial.LogNumber())
 	if err != nil {
 		return err
 	}
@@ -54,8 +53,8 @@ func (c *buildLandmarkCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if c.MirrorURL != "" {
-		if client, err = logclient.New(c.MirrorURL, nil); err != nil {
-			return usageError{err}
+		if client, err = c.newClientForURL(c.MirrorURL); err != nil {
+			return err
 		}
 	}
 	der, properties, err := client.BuildLandmarkCertificate(ctx, policy, certificates[0], landmarks)

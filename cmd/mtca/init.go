@@ -1,7 +1,10 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -11,9 +14,10 @@ import (
 )
 
 type initCommand struct {
-	Cluster string `required:"" placeholder:"FILE" help:"The cluster file. deploy/cluster.toml is an example."`
-	Out     string `required:"" placeholder:"DIR" help:"The directory that receives one directory per node."`
-	Update  bool   `help:"Apply a changed cluster file to an existing DIR: add nodes, move nodes or change settings."`
+	Cluster string   `required:"" placeholder:"FILE" help:"The cluster file. deploy/cluster.toml is an example."`
+	Out     string   `required:"" placeholder:"DIR" help:"The directory that receives one directory per node."`
+	Update  bool     `help:"Apply a changed cluster file to an existing DIR: add nodes, move nodes or change settings."`
+	Replace []string `placeholder:"NODE" help:"With --update: the node gets a new machine at the same address, and its old one loses its authority. Repeatable."`
 }
 
 func (initCommand) Help() string {
@@ -22,16 +26,27 @@ never replaces a signing key.
 
 Examples:
   mtca init --cluster cluster.toml --out ca
-  mtca init --cluster cluster.toml --out ca --update`
+  mtca init --cluster cluster.toml --out ca --update
+  mtca init --cluster cluster.toml --out ca --update --replace shard-1-2`
 }
 
 func (c *initCommand) Run() error {
+	if len(c.Replace) > 0 && !c.Update {
+		return usageError{errors.New("--replace needs --update")}
+	}
+	if c.isRecordFile() {
+		return usageError{fmt.Errorf("--cluster %s is the record with which --update compares the cluster file; "+
+			"undo any edit of it, and pass a copy", c.Cluster)}
+	}
 	cluster, err := config.LoadCluster(c.Cluster)
 	if err != nil {
 		return err
 	}
+	if err := c.checkBlockedKeys(cluster); err != nil {
+		return err
+	}
 	if c.Update {
-		changed, err := provision.Update(cluster, c.Out)
+		changed, err := provision.Update(cluster, c.Out, c.Replace...)
 		if err == nil {
 			printChangedFiles(c.Out, changed)
 		}
@@ -45,6 +60,32 @@ func (c *initCommand) Run() error {
   Give relying parties %[3]s/%[5]s, and other operators' mirrors %[3]s/%[6]s.
   The CA key is in the sequencer directories only. Keep %[3]s offline: it can admit new nodes.
 `, cluster.CA.ID, len(cluster.ListMembers()), filepath.Clean(c.Out), provision.NodeFile, provision.TrustFile, provision.CACertificateFile)
+	return nil
+}
+
+// isRecordFile reports whether an update would compare the cluster file with itself, and so refuse and apply nothing.
+func (c *initCommand) isRecordFile() bool {
+	input, inputError := os.Stat(c.Cluster)
+	record, recordError := os.Stat(filepath.Join(c.Out, provision.RecordFile))
+	return inputError == nil && recordError == nil && os.SameFile(input, record)
+}
+
+// checkBlockedKeys checks each copy of the list that this machine has: beside the cluster file, and in the directories
+// of the frontends. The list may also exist only on the frontends, which check it when they start or reload.
+func (c *initCommand) checkBlockedKeys(cluster *config.Cluster) error {
+	path := cluster.Policy.BlockedKeysFile
+	paths := []string{path}
+	if path != "" && !filepath.IsAbs(path) {
+		paths = []string{filepath.Join(filepath.Dir(c.Cluster), path)}
+		for _, frontend := range cluster.ListRole(config.RoleFrontend) {
+			paths = append(paths, filepath.Join(c.Out, frontend.Name, path))
+		}
+	}
+	for _, path := range paths {
+		if err := cluster.Policy.CheckBlockedKeys(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("policy.%w", err)
+		}
+	}
 	return nil
 }
 

@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"heliotrope.example/mtca/cmd/internal/commandline"
 )
 
 const description = `Heliotrope, a certificate authority for Merkle Tree Certificates.
@@ -30,20 +32,22 @@ const (
 type commandLine struct {
 	VersionFlag kong.VersionFlag `name:"version" hidden:""`
 
-	Dev           devCommand           `cmd:"" help:"Run a whole cluster on this machine, for development and tests."`
-	Init          initCommand          `cmd:"" help:"Generate the keys and configuration of every node from a cluster file."`
-	InitMirror    initMirrorCommand    `cmd:"" help:"Generate the key and configuration of a mirror for another operator's CA."`
-	Serve         serveCommand         `cmd:"" help:"Run one node of a cluster."`
-	Status        statusCommand        `cmd:"" help:"Show the state of every node."`
-	Admin         adminCommand         `cmd:"" help:"Repair, reconfigure or query a node."`
-	Request       requestCommand       `cmd:"" help:"Obtain a certificate from an ACME server."`
-	Verify        verifyCommand        `cmd:"" help:"Verify certificates offline."`
-	Snapshot      snapshotCommand      `cmd:"" help:"Create or update a landmark snapshot."`
-	BuildLandmark buildLandmarkCommand `cmd:"" help:"Build the landmark-relative form of a standalone certificate."`
-	Monitor       monitorCommand       `cmd:"" help:"Audit the log at the CA and at every mirror."`
-	Inspect       inspectCommand       `cmd:"" help:"Print a certificate, log entry or checkpoint readably."`
-	HashKeys      hashKeysCommand      `cmd:"" help:"Print the hashes of keys, for the list of blocked keys."`
-	Version       versionCommand       `cmd:"" help:"Print the version."`
+	Dev           devCommand               `cmd:"" help:"Run a whole cluster on this machine, for development and tests."`
+	Init          initCommand              `cmd:"" help:"Generate the keys and configuration of every node from a cluster file."`
+	InitMirror    initMirrorCommand        `cmd:"" help:"Generate the key and configuration of a mirror for another operator's CA."`
+	Serve         serveCommand             `cmd:"" help:"Run one node of a cluster."`
+	Status        statusCommand            `cmd:"" help:"Show the state of every node."`
+	Admin         adminCommand             `cmd:"" help:"Repair, reconfigure or query a node."`
+	Request       requestCommand           `cmd:"" help:"Obtain a certificate from an ACME server."`
+	Proxy         proxyCommand             `cmd:"" help:"Serve HTTPS in front of an HTTP server, with certificates that it obtains and renews."`
+	Revoke        revokeCertificateCommand `cmd:"" help:"Revoke a certificate with its key or an account key."`
+	Verify        verifyCommand            `cmd:"" help:"Verify certificates offline."`
+	Snapshot      snapshotCommand          `cmd:"" help:"Create or update a landmark snapshot."`
+	BuildLandmark buildLandmarkCommand     `cmd:"" help:"Build the landmark-relative form of a standalone certificate."`
+	Monitor       monitorCommand           `cmd:"" help:"Audit the log at the CA and at every mirror."`
+	Inspect       inspectCommand           `cmd:"" help:"Print a certificate, log entry or checkpoint readably."`
+	HashKeys      hashKeysCommand          `cmd:"" help:"Print the hashes of keys, for the list of blocked keys."`
+	Version       versionCommand           `cmd:"" help:"Print the version."`
 }
 
 // usageError marks an error in the arguments of a command, which exits with exitUsage.
@@ -53,20 +57,18 @@ func main() {
 	os.Exit(runCommand(os.Args[1:]))
 }
 
+func newParser(ctx context.Context) *kong.Kong {
+	return commandline.NewParser(ctx, &commandLine{}, kong.Name("mtca"), kong.Description(description), kong.Vars{"version": formatVersion()})
+}
+
 // runCommand runs the command that arguments select and returns its exit code.
 func runCommand(arguments []string) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	parser := kong.Must(&commandLine{},
-		kong.Name("mtca"),
-		kong.Description(description),
-		kong.Vars{"version": formatVersion()},
-		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
-		kong.BindTo(ctx, (*context.Context)(nil)))
 	if len(arguments) == 0 {
 		arguments = []string{"--help"}
 	}
-	command, err := parser.Parse(arguments)
+	command, err := newParser(ctx).Parse(arguments)
 	if err != nil {
 		fmt.Fprintf(os.Stderr, "mtca: %v\nRun \"mtca --help\" for usage.\n", err)
 		return exitUsage

@@ -2,10 +2,16 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"runtime/debug"
+	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"heliotrope.example/mtca/internal/exclusive"
 	"heliotrope.example/mtca/internal/monitor"
@@ -49,30 +55,74 @@ func (c *monitorCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer lock.Close()
-	auditor, err := monitor.New(config)
+	auditors, err := c.newMonitors(config)
 	if err != nil {
 		return usageError{err}
 	}
 	// The live heap is a few MiB, so the default setting would collect continuously (journal/monitor-audit.md).
 	debug.SetGCPercent(800)
 	debug.SetMemoryLimit(1 << 30)
-	if !c.Once {
-		if err := auditor.Run(ctx, c.Interval); ctx.Err() == nil {
+	var problemCount atomic.Int64
+	group, groupContext := errgroup.WithContext(ctx)
+	for _, auditor := range auditors {
+		group.Go(func() error {
+			if !c.Once {
+				return auditor.Run(groupContext, c.Interval)
+			}
+			count, err := auditor.RunOnce(groupContext)
+			problemCount.Add(int64(count))
 			return err
-		}
+		})
+	}
+	switch err := group.Wait(); {
+	case !c.Once && ctx.Err() != nil:
 		return nil // stopped by a signal
+	case err == nil && problemCount.Load() > 0:
+		return fmt.Errorf("the audit found %d problems", problemCount.Load())
+	default:
+		return err
 	}
-	problemCount, err := auditor.RunOnce(ctx)
-	if err == nil && problemCount > 0 {
-		return fmt.Errorf("the audit found %d problems", problemCount)
+}
+
+// newMonitors returns a monitor for the CA of first, and one for each successor. The state of a successor is in a
+// subdirectory, where it stays when that CA becomes the first of the trust configuration.
+func (c *monitorCommand) newMonitors(first monitor.Config) (monitors []*monitor.Monitor, _ error) {
+	cas := first.Policy.ListCAs()
+	var output sync.Mutex
+	for i, policy := range cas {
+		config, ca := first, policy.CA()
+		directory := filepath.Join(c.StateDir, ca.ID.String())
+		if i > 0 {
+			client, err := logURLFlag{}.newLogClient(ca, ca.MinSerial.LogNumber())
+			if err = errors.Join(err, os.MkdirAll(directory, 0o755)); err != nil {
+				return nil, fmt.Errorf("CA %v: %w", ca.ID, err)
+			}
+			config.Policy, config.LogURL, config.StartIndex = policy, client.URL(), 0
+		}
+		if _, err := os.Stat(directory); err == nil {
+			config.StateDirectory = directory
+		}
+		if len(cas) > 1 {
+			config.Report = func(event monitor.Event) error {
+				output.Lock()
+				defer output.Unlock()
+				event.CAID = ca.ID
+				return c.printEvent(event)
+			}
+		}
+		auditor, err := monitor.New(config)
+		if err != nil {
+			return nil, err
+		}
+		monitors = append(monitors, auditor)
 	}
-	return err
+	return monitors, nil
 }
 
 func (c *monitorCommand) buildConfig() (monitor.Config, error) {
 	config := monitor.Config{
 		StateDirectory: c.StateDir, WatchedDomains: c.Watch, StartIndex: c.StartIndex, MaxLag: c.MaxLag,
-		Concurrency: int(c.Concurrency), Report: c.printEvent,
+		Concurrency: int(c.Concurrency), Contact: c.Contact, Report: c.printEvent,
 	}
 	if c.Interval <= 0 {
 		return config, fmt.Errorf("--interval is %v, expected a positive duration", c.Interval)
@@ -121,6 +171,9 @@ func (c *monitorCommand) printEvent(event monitor.Event) error {
 	label := string(event.Kind)
 	if event.Kind.IsProblem() {
 		label = "PROBLEM " + label
+	}
+	if event.CAID != "" {
+		label += ": CA " + event.CAID.String()
 	}
 	_, err := fmt.Printf("%s %s: log %d at %s: %s\n", event.Time.Format(time.RFC3339), label, event.LogNumber, event.Source, escapeText(event.Message))
 	return err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"time"
 
 	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/inputfile"
@@ -23,16 +24,17 @@ type snapshotCommand struct {
 }
 
 func (*snapshotCommand) Help() string {
-	return `Accepts a landmark only if it belongs to a checkpoint that the CA and a quorum of mirrors signed, and that checkpoint extends the existing snapshot. After a failure the file is unchanged.
+	return `Accepts a landmark only if it belongs to a checkpoint that the CA and a quorum of mirrors signed, and that checkpoint extends the existing snapshot. Also stores all revocations, from a current list that the CA signed. After a failure the file is unchanged.
 
 Example:
 
 	mtca snapshot --trust trust.json --log-url http://127.0.0.1:14100/1 --out snapshot.json`
 }
 
-// logURLFlag is the --log-url flag of the commands that read from the CA.
+// logURLFlag holds the flags of the commands that read from the CA.
 type logURLFlag struct {
-	LogURL string `name:"log-url" placeholder:"URL" help:"URL of the CA's log, such as https://ca.example/1. Default: from the CA certificate."`
+	LogURL  string `name:"log-url" placeholder:"URL" help:"URL of the CA's log, such as https://ca.example/1. Default: from the CA certificate."`
+	Contact string `placeholder:"EMAIL" help:"Your email address or URL, for the User-Agent header. Some mirrors limit clients without one."`
 }
 
 // newLogClient returns the client for --log-url, or else for a log under the CA certificate's prefix URL.
@@ -43,7 +45,14 @@ func (f logURLFlag) newLogClient(ca *mtc.CA, defaultLogNumber uint16) (*logclien
 		}
 		f.LogURL = fmt.Sprintf("%s/%d", ca.PrefixURLs[0], defaultLogNumber)
 	}
-	client, err := logclient.New(f.LogURL, nil)
+	return f.newClientForURL(f.LogURL)
+}
+
+func (f logURLFlag) newClientForURL(logURL string) (*logclient.Client, error) {
+	client, err := logclient.New(logURL, nil)
+	if err == nil {
+		client, err = client.WithContact(f.Contact)
+	}
 	if err != nil {
 		return nil, usageError{err}
 	}
@@ -60,7 +69,7 @@ func (c *snapshotCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("%w; not overwriting it", err)
 	}
 	logNumber := policy.CA().MinSerial.LogNumber()
-	if previous != nil && len(previous.Logs) > 0 {
+	if previous != nil && len(previous.Logs) > 0 && previous.CAID == policy.CA().ID {
 		logNumber = previous.Logs[len(previous.Logs)-1].LogNumber
 	}
 	client, err := c.newLogClient(policy.CA(), logNumber)
@@ -71,6 +80,9 @@ func (c *snapshotCommand) Run(ctx context.Context) error {
 		MaxLandmarks: int(c.MaxLandmarks),
 		OnSkippedLog: func(logNumber uint16, err error) {
 			fmt.Fprintf(os.Stderr, "mtca: warning: log %d is not updated: %v\n", logNumber, err)
+		},
+		OnChangedLandmarks: func(logNumber uint16, err error) {
+			fmt.Fprintf(os.Stderr, "mtca: warning: replacing the landmarks of log %d: %v\n", logNumber, err)
 		},
 	})
 	if err != nil {
@@ -88,7 +100,7 @@ func (c *snapshotCommand) Run(ctx context.Context) error {
 
 // loadPrevious returns nil if the output file is absent or empty.
 func (c *snapshotCommand) loadPrevious() (*verify.Snapshot, error) {
-	previous, err := inputfile.Load(c.Out, func(data []byte) (*verify.Snapshot, error) {
+	previous, err := inputfile.LoadWithLimit(c.Out, verify.MaxSnapshotSize, func(data []byte) (*verify.Snapshot, error) {
 		if len(data) == 0 {
 			return nil, nil
 		}
@@ -103,16 +115,22 @@ func (c *snapshotCommand) loadPrevious() (*verify.Snapshot, error) {
 func (c *snapshotCommand) printSummary(snapshot *verify.Snapshot) error {
 	if c.JSON {
 		return printJSONLine(struct {
-			File              string            `json:"file"`
-			Logs              []verify.LogState `json:"logs"`
-			SubtreeCount      int               `json:"subtree_count"`
-			RevokedRangeCount int               `json:"revoked_range_count"`
-		}{c.Out, snapshot.Logs, len(snapshot.Subtrees), len(snapshot.Revoked)})
+			File               string            `json:"file"`
+			Logs               []verify.LogState `json:"logs"`
+			SubtreeCount       int               `json:"subtree_count"`
+			RevokedRangeCount  int               `json:"revoked_range_count"`
+			RevokedSerialCount uint64            `json:"revoked_serial_count"`
+			RevocationTime     time.Time         `json:"revocation_time"`
+		}{c.Out, snapshot.Logs, len(snapshot.Subtrees), len(snapshot.Revoked), snapshot.Revocations.Serials.Len(), snapshot.Revocations.Time})
 	}
 	for _, log := range snapshot.Logs {
 		fmt.Printf("log %d: verified checkpoint of size %d with root %v\n", log.LogNumber, log.Size, log.Root)
 	}
-	_, err := fmt.Printf("%s: %d landmark subtrees (%d bytes of hashes), %d revoked ranges\n",
-		escapeText(c.Out), len(snapshot.Subtrees), len(snapshot.Subtrees)*mtc.HashSize, len(snapshot.Revoked))
+	for _, successor := range snapshot.Successors {
+		fmt.Printf("successor CA %v: %d landmark subtrees in %d logs\n", successor.CAID, len(successor.Subtrees), len(successor.Logs))
+	}
+	_, err := fmt.Printf("%s: %d landmark subtrees (%d bytes of hashes), %d revoked ranges and %d revoked certificates as of %s\n",
+		escapeText(c.Out), len(snapshot.Subtrees), len(snapshot.Subtrees)*mtc.HashSize, len(snapshot.Revoked),
+		snapshot.Revocations.Serials.Len(), snapshot.Revocations.Time.Format(time.RFC3339))
 	return err
 }

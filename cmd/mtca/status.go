@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -19,15 +20,25 @@ import (
 // statusProgressInterval separates two reports of what --wait waits for.
 const statusProgressInterval = 10 * time.Second
 
+// toleratedSeverities holds the worst severity that each value of --require accepts.
+var toleratedSeverities = map[string]nodeapi.Severity{
+	"issuing": nodeapi.SeverityFault, "ready": nodeapi.SeverityWarning, "healthy": nodeapi.SeverityNone,
+}
+
 type statusCommand struct {
-	Config        string        `required:"" xor:"cluster" placeholder:"FILE" help:"The node file of a node on this machine, which reports on all nodes but the mirrors. A mirror reports on itself."`
+	Config        string        `required:"" xor:"cluster" placeholder:"FILE" help:"The node file of a node on this machine, which reports on all nodes but the mirrors. A mirror or a perspective reports on itself."`
 	DataDirectory string        `required:"" xor:"cluster" name:"data-dir" placeholder:"DIR" help:"The directory of a running mtca dev."`
-	Wait          time.Duration `placeholder:"DURATION" help:"Wait up to this long for the cluster to become ready."`
+	Require       string        `enum:"issuing,ready,healthy" default:"ready" help:"The condition for exit code 0: issuing, ready or healthy."`
+	Wait          time.Duration `placeholder:"DURATION" help:"Wait up to this long for that condition."`
 	JSON          bool          `help:"Print JSON, with each role's details."`
 }
 
 func (statusCommand) Help() string {
-	return `The exit code is 0 if every node is ready and every Raft group has a leader, and 1 otherwise.
+	return `If the CA is degraded or not issuing, its problems follow the table on standard error, the worst first.
+The exit code is 0 if the condition of --require holds, and 1 otherwise:
+  issuing  a new order can result in a certificate
+  ready    also, every node of the CA does its job, and all frontends have the same policy
+  healthy  also, there is no warning, such as a failing mirror or a setting that needs a restart
 
 Examples:
   mtca status --data-dir dev-data
@@ -52,15 +63,31 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		if err != nil && finished {
 			return err
 		}
-		problem := nodeapi.CheckReady(statuses)
+		health := nodeapi.AssessHealth(statuses)
+		var problem error
+		if health.GetSeverity() > toleratedSeverities[c.Require] {
+			problem = errors.New(describeHealth(health))
+		}
 		if err == nil && (problem == nil || finished) {
-			return errors.Join(c.printStatuses(statuses), problem)
+			err = errors.Join(c.printStatuses(statuses), problem)
+			if problem == nil && len(health.Problems) > 0 {
+				fmt.Fprintln(os.Stderr, describeHealth(health))
+			}
+			return err
 		}
 		if time.Since(progressTime) >= statusProgressInterval {
 			progressTime = time.Now()
 			fmt.Fprintf(os.Stderr, "Waiting:\n%v\n", errors.Join(err, problem))
 		}
 	}
+}
+
+func describeHealth(health *nodeapi.Health) string {
+	lines := []string{health.Summarize() + ":"}
+	for _, problem := range health.Problems {
+		lines = append(lines, problem.Text)
+	}
+	return strings.Join(lines, "\n  ")
 }
 
 func (c *statusCommand) collectDevelopmentStatuses(ctx context.Context) ([]nodeapi.Status, error) {
@@ -80,18 +107,25 @@ func (c *statusCommand) printStatuses(statuses []nodeapi.Status) error {
 	for _, status := range statuses {
 		state, raftRole := "ready", "-"
 		switch {
-		case status.PID == 0:
+		case !status.IsReachable():
 			state = "unreachable"
 		case !status.Ready:
 			state = "not ready"
+		case status.Outage != "":
+			state = "cannot issue"
 		}
 		switch {
 		case status.Leader:
 			raftRole = "leader"
-		case status.Group != "" && status.PID != 0:
+		case status.Group != "" && status.IsReachable():
 			raftRole = "follower"
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", status.Name, state, raftRole, status.Version)
+	}
+	for _, status := range statuses {
+		if status.Backup != nil {
+			fmt.Fprintf(table, "The backup of %s %s\n", status.Group, status.Backup.Describe())
+		}
 	}
 	return table.Flush()
 }

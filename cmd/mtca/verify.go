@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -18,10 +19,10 @@ import (
 
 type verifyCommand struct {
 	trustFlag
-	Snapshot     *string    `placeholder:"FILE" help:"Snapshot from \"mtca snapshot\". Landmark-relative certificates and the check of revoked ranges need one."`
+	Snapshot     *string    `placeholder:"FILE" help:"Snapshot from \"mtca snapshot\". It holds the revocations, and the landmarks that landmark-relative certificates need."`
 	CRL          []string   `sep:"none" placeholder:"PATH" help:"A CRL in PEM or DER, or a directory of them; repeatable. Each certificate then needs a current CRL that does not list it."`
 	At           *time.Time `placeholder:"RFC3339" help:"Time at which the certificates must be valid. Default: now."`
-	Name         *string    `placeholder:"DNSNAME" help:"DNS name or IP address for which the certificates must be valid."`
+	Name         []string   `sep:"none" placeholder:"DNSNAME" help:"DNS name or IP address for which the certificates must be valid; repeatable."`
 	JSON         bool       `help:"Print one JSON object per certificate."`
 	Certificates []string   `arg:"" name:"CERT.pem" help:"Certificate files, in PEM or DER."`
 }
@@ -70,10 +71,8 @@ func (c *verifyCommand) getOptions() (options verify.Options, err error) {
 			return options, usageError{fmt.Errorf("--at is %s, expected a later time", c.At.Format(time.RFC3339))}
 		}
 	}
-	if c.Name != nil {
-		if options.Name = *c.Name; options.Name == "" {
-			return options, usageError{errors.New("--name is empty")}
-		}
+	if slices.Contains(c.Name, "") {
+		return options, usageError{errors.New("--name is empty")}
 	}
 	return options, nil
 }
@@ -96,7 +95,7 @@ func (c *verifyCommand) Run() error {
 	}
 	var certificateCount, invalidCount int
 	for _, path := range c.Certificates {
-		for _, verdict := range verifyFile(verifier, path, options) {
+		for _, verdict := range c.verifyFile(verifier, path, options) {
 			if certificateCount++; !verdict.Valid {
 				invalidCount++
 			}
@@ -148,7 +147,20 @@ func loadCRLs(policy *verify.Policy, path string) (crls []*verify.CRL, err error
 	return crls, nil
 }
 
-func verifyFile(verifier *verify.Verifier, path string, options verify.Options) []verdict {
+// verifyCertificate verifies der for every name.
+func (c *verifyCommand) verifyCertificate(verifier *verify.Verifier, der []byte, options verify.Options) (result *verify.Result, err error) {
+	if len(c.Name) == 0 {
+		return verifier.Verify(der, options)
+	}
+	for _, options.Name = range c.Name {
+		if result, err = verifier.Verify(der, options); err != nil {
+			return nil, err
+		}
+	}
+	return result, nil
+}
+
+func (c *verifyCommand) verifyFile(verifier *verify.Verifier, path string, options verify.Options) []verdict {
 	data, err := inputfile.Read(path)
 	if err != nil {
 		return []verdict{{File: path, Error: err.Error()}}
@@ -159,17 +171,20 @@ func verifyFile(verifier *verify.Verifier, path string, options verify.Options) 
 	}
 	var verdicts []verdict
 	for _, der := range certificates {
-		result, err := verifier.Verify(der, options)
+		result, err := c.verifyCertificate(verifier, der, options)
 		if err != nil {
 			verdicts = append(verdicts, verdict{File: path, Error: err.Error()})
 			continue
 		}
 		valid := verdict{
-			File: path, Valid: true, Form: "standalone", detail: fmt.Sprintf("cosigned by the CA and mirrors %v", result.Mirrors),
+			File: path, Valid: true, Form: "landmark-relative", detail: fmt.Sprintf("cosigned by the CA and mirrors %v", result.Mirrors),
 			LogNumber: result.Serial.LogNumber(), Index: new(result.Serial.Index()), NotAfter: result.Certificate.NotAfter,
 		}
+		if result.Standalone {
+			valid.Form = "standalone"
+		}
 		if result.LandmarkRelative {
-			valid.Form, valid.detail = "landmark-relative", fmt.Sprintf("in landmark %d", result.Landmark)
+			valid.detail = fmt.Sprintf("in landmark %d", result.Landmark)
 		}
 		verdicts = append(verdicts, valid)
 	}

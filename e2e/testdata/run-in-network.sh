@@ -57,11 +57,12 @@ set -eu
 [ "$1 $2" = "enable --now" ]
 command=$(sed -n "s/%i/${3#*@}/g; s/^ExecStart=//p" "/etc/systemd/system/${3%@*}@.service")
 $command >"$3.log" 2>&1 </dev/null &
+echo $! >"$3.pid"
 END
 chmod +x "$work"/bin/*
 
 add_machine www.example.com
-for number in 1 2 3; do add_machine "node$number.ca.example.com"; done
+for number in 1 2 3 4 5; do add_machine "node$number.ca.example.com"; done
 for number in 1 2; do add_machine "edge$number.ca.example.com" acme.example.com log.example.com; done
 for number in 1 2 3 4 5; do add_machine "mirror$number.example.net"; done
 

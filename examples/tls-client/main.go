@@ -4,11 +4,10 @@
 package main
 
 import (
-	"crypto/tls"
+	"context"
 	"flag"
 	"fmt"
 	"log"
-	"net"
 	"time"
 
 	"heliotrope.example/mtca/mtctls"
@@ -26,14 +25,14 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	config := mtctls.NewClientConfig(verifier, *name)
-	config.NextProtos = mtctls.AppendTrustAnchorProtocols([]string{"http/1.1"}, verifier.TrustAnchorIDs())
-	conn, err := tls.DialWithDialer(&net.Dialer{Timeout: 30 * time.Second}, "tcp", *address, config)
+	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
+	conn, err := (&mtctls.Dialer{Verifier: verifier, ServerName: *name}).DialContext(ctx, "tcp", *address)
+	cancel()
 	if err != nil {
 		log.Fatal(err)
 	}
 	defer conn.Close()
-	fmt.Printf("Verified a certificate of %d bytes\n", len(conn.ConnectionState().PeerCertificates[0].Raw))
+	fmt.Printf("Verified a certificate of %d bytes\n", len(conn.(mtctls.Conn).ConnectionState().PeerCertificates[0].Raw))
 }
 
 func loadVerifier(trustPath, snapshotPath string) (*verify.Verifier, error) {

@@ -122,8 +122,8 @@ func (z IdentifierType) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Problem) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendString(o, string(z.Type))
 	o = msgp.AppendString(o, z.Detail)
 	o = msgp.AppendInt(o, z.Status)
@@ -147,6 +147,7 @@ func (z *Problem) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 	}
+	o = msgp.AppendBool(o, z.AllowsOtherMethod)
 	return
 }
 
@@ -268,6 +269,14 @@ func (z *Problem) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AllowsOtherMethod, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AllowsOtherMethod")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -296,6 +305,7 @@ func (z *Problem) Msgsize() (s int) {
 			s += z.Subproblems[za0001].Msgsize()
 		}
 	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -25,6 +25,7 @@ const (
 	Connection              ProblemType = problemNamespace + "connection"
 	DNS                     ProblemType = problemNamespace + "dns"
 	ExternalAccountRequired ProblemType = problemNamespace + "externalAccountRequired"
+	IncorrectResponse       ProblemType = problemNamespace + "incorrectResponse"
 	InvalidContact          ProblemType = problemNamespace + "invalidContact"
 	InvalidProfile          ProblemType = problemNamespace + "invalidProfile"
 	Malformed               ProblemType = problemNamespace + "malformed"
@@ -49,6 +50,8 @@ type Problem struct {
 	Algorithms []string `json:"algorithms,omitempty" msg:"-"`
 	// RetryAfterSeconds becomes the Retry-After header when it is positive.
 	RetryAfterSeconds int `json:"-" msg:"-"`
+	// AllowsOtherMethod accompanies CAA if the records would allow the issuance after another kind of validation.
+	AllowsOtherMethod bool `json:"-"`
 }
 
 // NewProblem returns a problem with the usual HTTP status of problemType.

@@ -1,30 +1,27 @@
 package certrequest
 
 import (
-	"cmp"
-	"crypto"
-	"crypto/ecdsa"
-	"crypto/elliptic"
-	"crypto/mldsa"
-	"crypto/rand"
-	"crypto/rsa"
+	"bytes"
+	"crypto/sha256"
 	"encoding/json/v2"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/durablefile"
+	"heliotrope.example/mtca/internal/exclusive"
 	"heliotrope.example/mtca/internal/inputfile"
 	"heliotrope.example/mtca/internal/secretfile"
+	"heliotrope.example/mtca/mtc"
 )
 
-// Files in the output directory. A renewal keeps the key, so that no crash can separate a
-// certificate from its key.
+// Files in the output directory. They change only through saveFiles, under the directory's lock.
 const (
 	KeyFile        = "key.pem"
 	StandaloneFile = "standalone.pem"
@@ -32,11 +29,18 @@ const (
 	LandmarkFile = "landmark.pem"
 	// PreviousLandmarkFile serves clients that do not have the new certificate's landmark yet.
 	PreviousLandmarkFile = "previous-landmark.pem"
-	orderFile            = "order.json"
+	// The plain files have no CERTIFICATE PROPERTIES block, which GnuTLS and Java refuse.
+	PlainStandaloneFile = "standalone-plain.pem"
+	PlainLandmarkFile   = "landmark-plain.pem"
+	orderFile           = "order.json"
+	// deployPendingFile exists from a change until the deploy hook succeeds.
+	deployPendingFile = ".deploy-pending"
 
 	orderVersion = 1
 	publicMode   = 0o644
 )
+
+var plainFiles = map[string]string{StandaloneFile: PlainStandaloneFile, LandmarkFile: PlainLandmarkFile}
 
 // orderState describes the order that produced StandaloneFile.
 type orderState struct {
@@ -61,100 +65,108 @@ func readOrderState(path string) (orderState, error) {
 	return state, err
 }
 
-// saveStandaloneCertificate replaces the certificate in directory. After a crash before the second
-// write, the next run renews again or fetches LandmarkFile again; after one between the writes, the
-// serial in orderFile differs and the next run orders a new certificate.
-func saveStandaloneCertificate(directory string, certificate []byte, state orderState, keepPrevious bool) error {
-	previousPath := filepath.Join(directory, PreviousLandmarkFile)
-	err := os.Rename(filepath.Join(directory, LandmarkFile), previousPath)
-	if !keepPrevious && (err == nil || errors.Is(err, fs.ErrNotExist)) {
-		err = os.Remove(previousPath)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+func (r *requester) findPath(file string) string { return filepath.Join(r.OutputDirectory, file) }
+
+// runLocked calls action while it holds the lock of the output directory, after it has recovered from a crash.
+func (r *requester) runLocked(action func() error) error {
+	if err := durablefile.CreateDirectory(vfs.Default, r.OutputDirectory, 0o755); err != nil {
 		return err
 	}
-	if err := durablefile.Write(filepath.Join(directory, StandaloneFile), certificate, publicMode); err != nil {
-		return err
-	}
-	encoded, err := json.Marshal(state)
+	lock, err := exclusive.LockDirectory(r.OutputDirectory)
 	if err != nil {
 		return err
 	}
-	return durablefile.Write(filepath.Join(directory, orderFile), append(encoded, '\n'), publicMode)
+	defer lock.Close()
+	if err := durablefile.RecoverSet(r.OutputDirectory); err != nil {
+		return err
+	}
+	return action()
 }
 
-// loadOrCreateKey never replaces an existing key, even one that a concurrent run has just created.
-func loadOrCreateKey(path, keyType string) (crypto.Signer, error) {
-	key, err := secretfile.ReadPrivateKey(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		if err = createKey(path, cmp.Or(keyType, "p256")); err == nil {
-			key, err = secretfile.ReadPrivateKey(path)
+func newPublicFile(content []byte) *durablefile.File {
+	return &durablefile.File{Content: content, Mode: publicMode}
+}
+
+// saveFiles changes all files, and their plain copies, at once. A crash leaves all of the old or all of the new ones.
+func (r *requester) saveFiles(files durablefile.Set) error {
+	for name, plainName := range plainFiles {
+		if file, isChanged := files[name]; file != nil {
+			plain, err := encodePlainPEM(file.Content)
+			if err != nil {
+				return err
+			}
+			files[plainName] = newPublicFile(plain)
+		} else if isChanged {
+			files[plainName] = nil
 		}
 	}
-	if err != nil {
-		return nil, err
+	if r.DeployHook != "" {
+		files[deployPendingFile] = newPublicFile(nil)
 	}
-	if actual := describeKey(key.Public()); keyType != "" && actual != keyType {
-		return nil, fmt.Errorf("%s has type %s, but --key-type is %s; move the file away to get a new key", path, actual, keyType)
+	if err := durablefile.WriteSet(r.OutputDirectory, files); err != nil {
+		return err
 	}
-	return key, nil
+	if r.OnChange != nil {
+		r.OnChange()
+	}
+	return nil
 }
 
-func createKey(path, keyType string) error {
-	key, err := generateKey(keyType)
+func encodePlainPEM(data []byte) (plain []byte, err error) {
+	certificates, err := acmeclient.ParseCertificates(data)
+	for _, certificate := range certificates {
+		plain = append(plain, pem.EncodeToMemory(&pem.Block{Type: mtc.PEMTypeCertificate, Bytes: certificate.Raw})...)
+	}
+	return plain, err
+}
+
+// restorePlainFiles writes the plain copy of each readable certificate file, if it is missing or different.
+func (r *requester) restorePlainFiles() error {
+	files := durablefile.Set{}
+	for name, plainName := range plainFiles {
+		actual, _ := os.ReadFile(r.findPath(plainName))
+		if expected, err := inputfile.Load(r.findPath(name), encodePlainPEM); err == nil && !bytes.Equal(actual, expected) {
+			files[plainName] = newPublicFile(expected)
+		}
+	}
+	if len(files) == 0 {
+		return nil
+	}
+	return r.saveFiles(files)
+}
+
+// saveStandaloneCertificate replaces the certificate, and KeyFile too if r.key is new.
+func (r *requester) saveStandaloneCertificate(certificate []byte, state orderState, keepPrevious bool) error {
+	encodedState, err := json.Marshal(state)
 	if err != nil {
 		return err
 	}
-	encoded, err := secretfile.MarshalPrivateKey(key)
+	files := durablefile.Set{StandaloneFile: newPublicFile(certificate), orderFile: newPublicFile(append(encodedState, '\n')), LandmarkFile: nil}
+	if !keepPrevious || r.key.isNew {
+		files[PreviousLandmarkFile] = nil
+	} else if previous, err := os.ReadFile(r.findPath(LandmarkFile)); err == nil {
+		files[PreviousLandmarkFile] = newPublicFile(previous)
+	}
+	if r.key.isNew {
+		if err := r.addKeyFiles(files); err != nil {
+			return err
+		}
+	}
+	return r.saveFiles(files)
+}
+
+// addKeyFiles adds r.key to files, and a copy of the key that it replaces.
+func (r *requester) addKeyFiles(files durablefile.Set) error {
+	encoded, err := secretfile.MarshalPrivateKey(r.key.Signer)
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
-		return err
+	files[KeyFile] = &durablefile.File{Content: encoded, Mode: secretfile.Mode}
+	replaced, err := os.ReadFile(r.findPath(KeyFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
 	}
-	// The key is complete and durable before it has its name, and before anything is signed with it.
-	temporaryPath := filepath.Join(filepath.Dir(path), durablefile.TemporaryPrefix+rand.Text())
-	if err := durablefile.Write(temporaryPath, encoded, secretfile.Mode); err != nil {
-		return err
-	}
-	defer os.Remove(temporaryPath)
-	if err := os.Link(temporaryPath, path); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return durablefile.SyncDirectory(vfs.Default, filepath.Dir(path))
-}
-
-func generateKey(keyType string) (crypto.Signer, error) {
-	switch keyType {
-	case "p256":
-		return ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	case "p384":
-		return ecdsa.GenerateKey(elliptic.P384(), rand.Reader)
-	case "rsa2048":
-		return rsa.GenerateKey(rand.Reader, 2048)
-	case "rsa3072":
-		return rsa.GenerateKey(rand.Reader, 3072)
-	case "rsa4096":
-		return rsa.GenerateKey(rand.Reader, 4096)
-	case "mldsa44":
-		return mldsa.GenerateKey(mldsa.MLDSA44())
-	case "mldsa65":
-		return mldsa.GenerateKey(mldsa.MLDSA65())
-	case "mldsa87":
-		return mldsa.GenerateKey(mldsa.MLDSA87())
-	}
-	return nil, fmt.Errorf("key type is %q, expected p256, p384, rsa2048, rsa3072, rsa4096, mldsa44, mldsa65 or mldsa87", keyType)
-}
-
-// describeKey is the inverse of generateKey.
-func describeKey(publicKey crypto.PublicKey) string {
-	switch key := publicKey.(type) {
-	case *ecdsa.PublicKey:
-		return fmt.Sprint("p", key.Params().BitSize)
-	case *rsa.PublicKey:
-		return fmt.Sprint("rsa", key.N.BitLen())
-	case *mldsa.PublicKey:
-		return strings.ToLower(strings.ReplaceAll(key.Parameters().String(), "-", ""))
-	}
-	return fmt.Sprintf("%T", publicKey)
+	digest := sha256.Sum256(replaced)
+	files[fmt.Sprintf("replaced-key-%x.pem", digest[:8])] = &durablefile.File{Content: replaced, Mode: secretfile.Mode}
+	return err
 }

@@ -81,6 +81,8 @@ func TestRunKeepsKeysAndCurrentCertificate(t *testing.T) {
 	expectFailure(t, other, "has type p256")
 	other = config
 	other.AgreeToTerms = false
+	runAndLoad(t, other) // The account has agreed.
+	other.AccountKeyPath = filepath.Join(t.TempDir(), "new-account.pem")
 	expectFailure(t, other, "--agree-to-terms")
 	other = config
 	other.Wait = true

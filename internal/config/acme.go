@@ -16,7 +16,7 @@ const defaultEvidenceRetentionDays = 2*366 + 7
 
 // ACME holds the settings of the frontends.
 type ACME struct {
-	URL                     string `toml:"url" comment:"Public base URL that all frontends share. The ACME directory is URL/directory. Account URLs contain it, so it cannot change."`
+	URL                     string `toml:"url" comment:"Public base URL that all frontends share. The ACME directory is URL/directory. Account URLs contain it, so a change makes subscribers register again."`
 	CAAIdentity             string `toml:"caa_identity" comment:"Issuer domain name that CAA records use to authorize this CA."`
 	TermsOfService          string `toml:"terms_of_service" comment:"If not empty, the URL of the terms to which a new account must agree."`
 	Website                 string `toml:"website" comment:"If not empty, a URL that describes the CA."`

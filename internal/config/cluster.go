@@ -9,6 +9,7 @@ import (
 
 	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/profile"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/validation"
 	"heliotrope.example/mtca/mtc"
 )
@@ -25,27 +26,39 @@ type Cluster struct {
 	Policy       profile.Config `toml:"policy"`
 	RateLimits   quota.Limits   `toml:"rate_limits" comment:"Each limit allows a burst of count events, and then count events per period."`
 	Sequencer    Sequencer      `toml:"sequencer"`
+	Cosigners    Cosigners      `toml:"cosigners,omitempty" comment:"Mirrors from the list of Chrome's root program, besides those of this file."`
 	Storage      Storage        `toml:"storage" comment:"mtca init copies this table to the node file of each sequencer replica, reader and mirror."`
+	Backup       Backup         `toml:"backup" comment:"With a directory or an S3 endpoint, each shard and the sequencer is backed up continuously."`
 	Frontends    []Machine      `toml:"frontends" comment:"Frontends serve ACME. Nodes are named by position (frontend-1, ...): only append to each list."`
 	Shards       []Shard        `toml:"shards" comment:"Each shard is a Raft group that stores accounts and orders."`
 	Readers      []Machine      `toml:"readers" comment:"Readers serve the log, landmarks, CRLs and proofs."`
 	Perspectives []Perspective  `toml:"perspectives,omitempty" comment:"Remote perspectives repeat each validation from another network."`
 	Mirrors      []Mirror       `toml:"mirrors" comment:"Mirrors copy, check and cosign the log. One with a public_key and no public_listen belongs to another operator."`
+
+	Generations   map[string]uint64   `toml:"generations,omitempty" comment:"Set by mtca init --update: how often each node was added, replaced or removed. Nodes refuse the certificate of an earlier generation."`
+	InitialVoters map[string][]uint64 `toml:"initial_voters,omitempty" comment:"Set by mtca init --update: the replicas with which a Raft group was created, once its voters have changed."`
 }
 
 // CA holds the identity of the CA.
 type CA struct {
-	ID                ID         `toml:"id" comment:"Trust anchor ID of the CA: your private enterprise number and at least one more arc. Fixed by mtca init."`
-	SignatureScheme   mtc.Scheme `toml:"signature_scheme" comment:"ml-dsa-44, or ed25519-padded, which only mtca mirrors accept. Fixed by mtca init."`
-	MirrorQuorum      int        `toml:"mirror_quorum" comment:"Number of mirrors that must cosign before a certificate is issued: more than half of them."`
-	AccountShardCount int        `toml:"account_shard_count" comment:"Accounts are stored on the first account_shard_count shards. Fixed by mtca init, where 0 means all."`
+	ID                ID          `toml:"id" comment:"Trust anchor ID of the CA: your private enterprise number and at least one more arc. Fixed by mtca init."`
+	SignatureScheme   mtc.Scheme  `toml:"signature_scheme" comment:"ml-dsa-44, or ed25519-padded, which only mtca mirrors accept. Fixed by mtca init."`
+	MirrorQuorum      int         `toml:"mirror_quorum" comment:"Number of mirrors that must cosign before a certificate is issued: more than half of them."`
+	AccountShardCount int         `toml:"account_shard_count" comment:"Accounts are stored on the first account_shard_count shards. Fixed by mtca init, where 0 means all."`
+	KeyFile           string      `toml:"key_file,omitempty" comment:"The key that mtca init gives the CA, such as a file of mtca-pkcs11. If empty, it generates one."`
+	State             CAState     `toml:"state,omitempty" comment:"\"retired\" once a successor has taken over and the certificates of this CA have expired."`
+	Successors        []Successor `toml:"successors,omitempty" comment:"The CAs that may take over with a new key, each with id, key_file and a state, which may also be \"reserve\". Only append."`
 }
 
 // Log says where the public reads the log.
 type Log struct {
 	URL          string   `toml:"url" comment:"Public base URL of the readers. Log number N is served at URL/N."`
+	FormerURLs   []string `toml:"former_urls,omitempty" comment:"Every earlier value of url. Certificates name them, so CRLs do too. Keep them reachable."`
 	FallbackURLs []string `toml:"fallback_urls" comment:"Base URLs of single readers, which a restarted mirror tries when url does not answer."`
 }
+
+// ListNamedURLs returns every base URL that a certificate may name, the current one first.
+func (l *Log) ListNamedURLs() []string { return append([]string{l.URL}, l.FormerURLs...) }
 
 // Machine is the location of one node.
 type Machine struct {
@@ -54,12 +67,20 @@ type Machine struct {
 	// PublicListen and StatusListen, if set, replace the defaults that `mtca init` writes to the node file.
 	PublicListen string `toml:"public_listen,omitempty"`
 	StatusListen string `toml:"status_listen,omitempty"`
+	// Standby makes a replica follow its group without a vote.
+	Standby bool `toml:"standby,omitempty"`
+	// Retired removes a frontend, a reader or a replica from the cluster. Its entry stays, so that later nodes keep their names.
+	Retired bool `toml:"retired,omitempty"`
 }
 
 // Shard is one Raft group of the shard role.
 type Shard struct {
 	// Standby keeps new orders away from an added shard until every frontend knows it and can serve them.
-	Standby  bool      `toml:"standby,omitempty"`
+	Standby bool `toml:"standby,omitempty"`
+	// Successor is the number, from 1, of the shard that takes this one's accounts. With it, this one gets no new orders.
+	Successor int `toml:"successor,omitempty"`
+	// Retired removes the replicas from the cluster, once Successor has the records. The entry stays, as IDs contain its position.
+	Retired  bool      `toml:"retired,omitempty"`
 	Replicas []Machine `toml:"replicas"`
 }
 
@@ -71,6 +92,8 @@ type Mirror struct {
 	MonitoringURL string `toml:"monitoring_url,omitempty"`
 	// PublicKey is empty only in the input of `mtca init`, which then generates a key.
 	PublicKey PublicKey `toml:"public_key,omitempty"`
+	// KeyFile, if set, is the key that `mtca init` gives the mirror instead of a new one.
+	KeyFile string `toml:"key_file,omitempty"`
 	// From and Until, if set, bound the mirror's membership in the policy, for its replacement.
 	From  time.Time `toml:"from,omitempty"`
 	Until time.Time `toml:"until,omitempty"`
@@ -86,6 +109,7 @@ func (m Mirror) GetMonitoringURL() string { return cmp.Or(m.MonitoringURL, m.URL
 func NewCluster() *Cluster {
 	return &Cluster{
 		Storage:    newStorage(),
+		Backup:     newBackup(),
 		Version:    FormatVersion,
 		CA:         CA{SignatureScheme: mtc.SchemeMLDSA44, MirrorQuorum: 3},
 		ACME:       ACME{EvidenceRetentionDays: defaultEvidenceRetentionDays},
@@ -121,29 +145,35 @@ func (c *Cluster) CountOrderShards() int {
 }
 
 // GetLogURL returns the tlog-tiles prefix of the current log.
-func (c *Cluster) GetLogURL() string { return fmt.Sprintf("%s/%d", c.Log.URL, c.Sequencer.LogNumber) }
+func (c *Cluster) GetLogURL() string { return c.FormatLogURL(c.Log.URL) }
 
-// GetLogOrigin returns the checkpoint origin of the current log.
-func (c *Cluster) GetLogOrigin() string {
-	return mtc.LogOrigin(c.CA.ID.TrustAnchorID, c.Sequencer.LogNumber)
+// FormatLogURL returns the tlog-tiles prefix of the current log below a base URL of the readers.
+func (c *Cluster) FormatLogURL(baseURL string) string {
+	number := c.Sequencer.LogNumber
+	return fmt.Sprintf("%s/%d", c.ListCAs()[sequencerapi.FindCAIndex(number)].FormatPrefixURL(baseURL), sequencerapi.ToPublicLog(number))
 }
 
 // GetMirrorLogURL returns the tlog-tiles prefix of the copy of the current log on mirror.
 func (c *Cluster) GetMirrorLogURL(mirror Mirror) string {
-	return mirror.GetMonitoringURL() + "/" + mtc.OriginHash(c.GetLogOrigin())
+	return mirror.GetMonitoringURL() + "/" + mtc.OriginHash(c.FormatOrigin(c.Sequencer.LogNumber))
 }
 
 func (c *Cluster) check(problems *checker) {
+	c.checkValues(problems)
+	c.checkSafety(problems)
+}
+
+func (c *Cluster) checkValues(problems *checker) {
 	problems.require(c.Version == FormatVersion, "version", c.Version, fmt.Sprint(FormatVersion))
 	problems.require(c.DataRoot == "" || filepath.IsAbs(c.DataRoot), "data_root", c.DataRoot, "an absolute path")
-	checkCosigner(problems, "ca", c.CA.ID, "")
-	if err := mtc.CheckCAID(c.CA.ID.TrustAnchorID); err != nil {
-		problems.add("ca.id: %v", err)
-	}
+	c.checkCAs(problems)
 	problems.require(c.CA.SignatureScheme == mtc.SchemeMLDSA44 || c.CA.SignatureScheme == mtc.SchemeEd25519Padded,
 		"ca.signature_scheme", string(c.CA.SignatureScheme), `"ml-dsa-44" or "ed25519-padded"`)
 	requireRange(problems, "ca.account_shard_count", c.CA.AccountShardCount, 0, c.CountOrderShards())
 	problems.requireURL("log.url", c.Log.URL, "http", "https")
+	for index, url := range c.Log.FormerURLs {
+		problems.requireURL(fmt.Sprintf("log.former_urls[%d]", index+1), url, "http", "https")
+	}
 	for index, url := range c.Log.FallbackURLs {
 		problems.requireURL(fmt.Sprintf("log.fallback_urls[%d]", index+1), url, "http", "https")
 	}
@@ -157,7 +187,9 @@ func (c *Cluster) check(problems *checker) {
 	c.Sequencer.check(problems)
 	problems.require(c.Development || c.Sequencer.InitialLog == InitialLog{}, "sequencer.initial_log.size", c.Sequencer.InitialLog.Size,
 		"no initial log outside mtca dev, because the CA has not validated its entries")
+	c.Cosigners.check(problems)
 	c.Storage.check(problems)
+	c.Backup.check(problems)
 	c.checkMembers(problems)
 	c.checkMirrors(problems)
 }
@@ -170,8 +202,9 @@ func (c *Cluster) checkMirrors(problems *checker) {
 		key := fmt.Sprintf("mirrors[%d]", index+1)
 		checkCosigner(problems, key, mirror.ID, mirror.PublicKey)
 		problems.require(!ids[mirror.ID], key+".id", mirror.ID, "a trust anchor ID that no other mirror has")
-		problems.require(!mirror.ID.IsInArc(c.CA.ID.TrustAnchorID),
-			key+".id", mirror.ID, "an ID outside the arc of ca.id, which is reserved for logs and landmarks") // draft, Section 5.1
+		problems.require(!slices.ContainsFunc(c.ListCAs(), func(ca ListedCA) bool { return mirror.ID.IsInArc(ca.ID.TrustAnchorID) }),
+			key+".id", mirror.ID, "an ID outside the arc of ca.id and of each successor, which is reserved for logs and landmarks") // draft, Section 5.1
+		checkKeyFile(problems, key, mirror.KeyFile)
 		problems.requireURL(key+".url", mirror.URL, "http", "https")
 		if mirror.MonitoringURL != "" {
 			problems.requireURL(key+".monitoring_url", mirror.MonitoringURL, "http", "https")

@@ -52,26 +52,33 @@ func listMembers(role Role, prefix, group, key string, machines []Machine) []Mem
 	return members
 }
 
-// ListShardReplicas returns the replicas of the shard with the index shardIndex.
+func omitRetired(members []Member) []Member {
+	return slices.DeleteFunc(members, func(member Member) bool { return member.Retired })
+}
+
+// ListShardReplicas returns the replicas of the shard with the index shardIndex. A retired one has none.
 func (c *Cluster) ListShardReplicas(shardIndex int) []Member {
+	if c.Shards[shardIndex].Retired {
+		return nil
+	}
 	group := fmt.Sprintf("shard-%d", shardIndex+1)
 	members := listMembers(RoleShard, group, group, fmt.Sprintf("shards[%d].replicas", shardIndex+1), c.Shards[shardIndex].Replicas)
 	for index := range members {
 		members[index].ShardIndex = shardIndex
 	}
-	return members
+	return omitRetired(members)
 }
 
-// ListRole returns the nodes of role, in the order of the cluster file. It omits other operators' mirrors.
+// ListRole returns the nodes of role, in the order of the cluster file. It omits retired nodes and other operators' mirrors.
 func (c *Cluster) ListRole(role Role) []Member {
 	var members []Member
 	switch role {
 	case RoleFrontend:
-		return listMembers(role, "frontend", "", "frontends", c.Frontends)
+		return omitRetired(listMembers(role, "frontend", "", "frontends", c.Frontends))
 	case RoleSequencer:
-		return listMembers(role, "sequencer", "sequencer", "sequencer.replicas", c.Sequencer.Replicas)
+		return omitRetired(listMembers(role, "sequencer", "sequencer", "sequencer.replicas", c.Sequencer.Replicas))
 	case RoleReader:
-		return listMembers(role, "reader", "", "readers", c.Readers)
+		return omitRetired(listMembers(role, "reader", "", "readers", c.Readers))
 	case RolePerspective:
 		var machines []Machine
 		for _, perspective := range c.Perspectives {
@@ -113,12 +120,14 @@ func (c *Cluster) checkMembers(problems *checker) {
 	requireRange(problems, "number of frontends", len(c.Frontends), 1, maxListLength)
 	requireRange(problems, "number of shards", len(c.Shards), 1, maxListLength)
 	requireRange(problems, "number of readers", len(c.Readers), 1, maxListLength)
-	checkGroupSize := func(key string, size int) {
-		problems.require(size == 3 || size == 5, "number of "+key, size, "3 or 5")
+	for _, role := range []Role{RoleFrontend, RoleReader} {
+		problems.require(len(c.ListRole(role)) > 0, fmt.Sprintf("number of %ss that are not retired", role), 0, "at least 1")
 	}
-	checkGroupSize("sequencer.replicas", len(c.Sequencer.Replicas))
+	checkReplicas(problems, "sequencer.replicas", c.Sequencer.Replicas)
 	for index, shard := range c.Shards {
-		checkGroupSize(fmt.Sprintf("shards[%d].replicas", index+1), len(shard.Replicas))
+		if c.checkShardSuccessor(problems, index); !shard.Retired {
+			checkReplicas(problems, fmt.Sprintf("shards[%d].replicas", index+1), shard.Replicas)
+		}
 		problems.require(shard.Standby == (index >= max(1, c.CountOrderShards())), fmt.Sprintf("shards[%d].standby", index+1),
 			shard.Standby, "standby shards at the end of the list, after at least one other")
 	}
@@ -136,6 +145,8 @@ func (m Member) check(problems *checker) {
 	if m.Role != RoleMirror {
 		problems.requireAddress(m.key+".address", m.Address)
 	}
+	problems.require(!m.Retired, m.key+".retired", m.Retired, "no value, because a perspective is removed from the end of its list")
+	problems.require(!m.Standby || m.Group != "", m.key+".standby", m.Standby, "no value, because only a replica has a vote")
 	if m.StatusListen != "" {
 		problems.requireListenAddress(m.key+".status_listen", m.StatusListen)
 	}

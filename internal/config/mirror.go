@@ -23,7 +23,7 @@ type MirroredCA struct {
 	URLs                []string          `toml:"urls" comment:"Base URLs of the CA's readers, which serve log number N at URL/N. A restarted mirror asks them for the sealed size."`
 	PeerURLs            []string          `toml:"peer_urls" comment:"Base URLs of the CA's other mirrors, whose checkpoints a restarted mirror compares with its own."`
 	LogNumbers          []uint16          `toml:"log_numbers" comment:"The log numbers to accept, at most 16. Empty means the first 16 that the CA certificate allows."`
-	MinimumIndexes      map[string]uint64 `toml:"minimum_indexes,omitempty,inline" comment:"By log number, the index at which the mirror joins a pruned log. It neither stores nor vouches for earlier entries."`
+	MinimumIndexes      map[string]uint64 `toml:"minimum_indexes,omitempty,inline" comment:"By log number, the index at which the mirror joins a pruned log. It neither stores nor checks earlier entries."`
 	FloorFromCheckpoint bool              `toml:"floor_from_checkpoint" comment:"Set for a CA that does not run mtca: a restarted mirror then asks urls for /checkpoint instead of /sealed-size."`
 }
 

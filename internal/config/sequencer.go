@@ -3,12 +3,13 @@ package config
 import (
 	"time"
 
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 )
 
 // Sequencer holds the settings and the replicas of the sequencer.
 type Sequencer struct {
-	LogNumber        uint16     `toml:"log_number" comment:"Number of the log that receives new entries."`
+	LogNumber        uint16     `toml:"log_number" comment:"Number of the log that receives new entries. The logs of the first successor have the numbers 6 to 10, and so on."`
 	LandmarkInterval Duration   `toml:"landmark_interval" comment:"Time between landmarks."`
 	InitialLog       InitialLog `toml:"initial_log,omitzero,inline" comment:"Set by mtca dev --initial-log: the generated entries that start log 1."`
 	Replicas         []Machine  `toml:"replicas" comment:"The sequencer is one Raft group, whose replicas hold the CA key."`
@@ -22,7 +23,7 @@ type InitialLog struct {
 }
 
 // TrustedLogCount is the number of logs, from 1, that the CA certificate and the mirrors accept from the start.
-const TrustedLogCount = mtc.DefaultMaxLogNumber
+const TrustedLogCount = sequencerapi.LogsPerCA
 
 // Limits of Sequencer.LandmarkInterval.
 const (
@@ -31,6 +32,5 @@ const (
 )
 
 func (s *Sequencer) check(problems *checker) {
-	requireRange(problems, "sequencer.log_number", s.LogNumber, 1, TrustedLogCount)
 	requireRange(problems, "sequencer.landmark_interval", s.LandmarkInterval.Duration, MinLandmarkInterval, MaxLandmarkInterval)
 }

@@ -48,23 +48,24 @@ func (r Role) StoresLog() bool { return r == RoleSequencer || r == RoleReader ||
 func (s *Storage) check(problems *checker) {
 	problems.require(s.RetentionDays == 0 || minRetentionDays <= s.RetentionDays && s.RetentionDays <= maxRetentionDays,
 		"storage.retention_days", s.RetentionDays, fmt.Sprintf("0, or %d to %d", minRetentionDays, maxRetentionDays))
-	if s.S3.Endpoint != "" {
-		s.S3.check(problems)
-	} else {
-		problems.require(s.S3.Bucket == "", "storage.s3.endpoint", "", "a URL, because storage.s3.bucket is set")
-	}
+	s.S3.check(problems, "storage.s3")
 }
 
-func (s *S3) check(problems *checker) {
-	problems.requireURL("storage.s3.endpoint", s.Endpoint, "http", "https")
-	if endpoint, err := url.Parse(s.Endpoint); err == nil {
-		problems.require(endpoint.Path == "", "storage.s3.endpoint", s.Endpoint, "a URL without a path")
+// check checks the settings of the TOML table with the name table.
+func (s S3) check(problems *checker, table string) {
+	if s.Endpoint == "" {
+		problems.require(s.Bucket == "", table+".endpoint", "", "a URL, because "+table+".bucket is set")
+		return
 	}
-	problems.require(s.Region != "", "storage.s3.region", "", "a region")
-	problems.require(s3utils.CheckValidBucketName(s.Bucket) == nil, "storage.s3.bucket", s.Bucket, "a valid bucket name")
-	problems.require(s.Prefix == "" || fs.ValidPath(s.Prefix), "storage.s3.prefix", s.Prefix, "a relative path without a final slash")
-	problems.require(s.AccessKeyID != "", "storage.s3.access_key_id", "", "an access key ID")
-	problems.require(s.SecretKeyFile != "", "storage.s3.secret_key_file", "", "a path")
-	requireRange(problems, "storage.s3.local_mib", s.LocalMiB, 0, 1<<30)
-	requireRange(problems, "storage.s3.cache_mib", s.CacheMiB, 0, 1<<20)
+	problems.requireURL(table+".endpoint", s.Endpoint, "http", "https")
+	if endpoint, err := url.Parse(s.Endpoint); err == nil {
+		problems.require(endpoint.Path == "", table+".endpoint", s.Endpoint, "a URL without a path")
+	}
+	problems.require(s.Region != "", table+".region", "", "a region")
+	problems.require(s3utils.CheckValidBucketName(s.Bucket) == nil, table+".bucket", s.Bucket, "a valid bucket name")
+	problems.require(s.Prefix == "" || fs.ValidPath(s.Prefix), table+".prefix", s.Prefix, "a relative path without a final slash")
+	problems.require(s.AccessKeyID != "", table+".access_key_id", "", "an access key ID")
+	problems.require(s.SecretKeyFile != "", table+".secret_key_file", "", "a path")
+	requireRange(problems, table+".local_mib", s.LocalMiB, 0, 1<<30)
+	requireRange(problems, table+".cache_mib", s.CacheMiB, 0, 1<<20)
 }

@@ -13,19 +13,28 @@ func (c *Cluster) CheckSuccessor(previous *Cluster) error {
 	requireUnchanged := func(key string, value, previousValue any) {
 		problems.require(value == previousValue, key, value, fmt.Sprintf("%v, because it cannot change", previousValue))
 	}
+	requireUnchanged("development", c.Development, previous.Development)
 	requireUnchanged("ca.id", c.CA.ID, previous.CA.ID)
 	requireUnchanged("ca.signature_scheme", string(c.CA.SignatureScheme), string(previous.CA.SignatureScheme))
 	requireUnchanged("ca.account_shard_count", c.CA.AccountShardCount, previous.CA.AccountShardCount)
 	requireUnchanged("sequencer.initial_log.root", c.Sequencer.InitialLog.Root, previous.Sequencer.InitialLog.Root)
-	requireUnchanged("number of sequencer.replicas", len(c.Sequencer.Replicas), len(previous.Sequencer.Replicas))
 	problems.require(len(c.Shards) >= len(previous.Shards), "number of shards", len(c.Shards),
-		fmt.Sprintf("at least %d, because each shard holds issuance records", len(previous.Shards)))
-	for index := range min(len(c.Shards), len(previous.Shards)) {
-		requireUnchanged(fmt.Sprintf("number of shards[%d].replicas", index+1),
-			len(c.Shards[index].Replicas), len(previous.Shards[index].Replicas))
-	}
+		fmt.Sprintf("at least %d, because the entry of a retired shard stays", len(previous.Shards)))
+	c.checkRetiredShards(&problems, previous)
+	c.checkInitialVoters(&problems, previous)
+	c.checkCAOrder(&problems, previous)
 	c.checkMirrorIdentities(&problems, previous)
+	c.checkGenerations(&problems, previous)
+	c.Log.checkNamedURLs(&problems, previous.Log.ListNamedURLs(), "earlier certificates name")
 	return problems.getError()
+}
+
+// checkNamedURLs checks that the log keeps urls. A CRL covers only the certificates that name one of its URLs.
+func (l *Log) checkNamedURLs(problems *checker, urls []string, reason string) {
+	for _, url := range urls {
+		problems.require(slices.Contains(l.ListNamedURLs(), url), "log.url", l.URL,
+			fmt.Sprintf(`%q there or in log.former_urls, because %s it; see "Move the log to another URL" in docs/runbook.md`, url, reason))
+	}
 }
 
 // checkMirrorIdentities checks that an ID keeps its key (draft, Section 5.3.3), and that the directory of one of the
@@ -51,6 +60,17 @@ func (c *Cluster) CheckTrust(trust *verify.Trust) error {
 	}
 	var problems checker
 	problems.require(c.CA.ID.TrustAnchorID == policy.CA().ID, "ca.id", c.CA.ID, policy.CA().ID.String()+", as in the CA certificate")
+	var trustedIDs, listedIDs []ID
+	for _, successor := range policy.ListCAs()[1:] {
+		trustedIDs = append(trustedIDs, ID{successor.CA().ID})
+	}
+	for _, successor := range c.CA.Successors {
+		listedIDs = append(listedIDs, successor.ID)
+	}
+	problems.require(slices.Equal(listedIDs, trustedIDs), "ca.successors", listedIDs, fmt.Sprint(trustedIDs, ", as in successor_certificates"))
+	if !c.Development { // The URL of mtca dev follows --base-port.
+		c.Log.checkNamedURLs(&problems, policy.CA().PrefixURLs, "the CA certificate names")
+	}
 	problems.require(c.CA.MirrorQuorum >= trust.Quorum, "ca.mirror_quorum", c.CA.MirrorQuorum,
 		fmt.Sprintf("at least %d, which relying parties require", trust.Quorum))
 	for index, mirror := range c.Mirrors {

@@ -5,8 +5,6 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
-
-	"heliotrope.example/mtca/internal/validation"
 )
 
 // Validation holds the settings of domain validation and CAA checking.
@@ -60,13 +58,5 @@ func (c *Cluster) checkPolicy(problems *checker) {
 		for line := range strings.SplitSeq(err.Error(), "\n") {
 			problems.add("policy.%s", line)
 		}
-	}
-	// With these settings, somebody who does not control a name could validate it.
-	if v := &c.Validation; c.Policy.IsPublic() {
-		const reason = ", because policy.allowed_suffixes is empty"
-		problems.require(!c.Development, "development", c.Development, "false"+reason)
-		problems.require(v.HTTP01Port == validation.DefaultHTTPPort, "validation.http01_port", v.HTTP01Port, "80"+reason)
-		problems.require(v.TLSPort == validation.DefaultTLSPort, "validation.tls_port", v.TLSPort, "443"+reason)
-		problems.require(len(v.AllowedRanges) == 0, "validation.allowed_ranges", v.AllowedRanges, "none"+reason)
 	}
 }

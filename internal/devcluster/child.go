@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -25,17 +27,35 @@ type Child struct {
 	Endpoints  *Endpoints
 	Supervisor *Process
 
+	// original holds the supervisor's children by node name. Unlike a PID, a handle never refers to a later process.
+	original map[string]*os.Process
+
 	mutex     sync.Mutex
 	restarted map[string]*Process // by node name
 }
 
-// StartChild runs `program dev --data-dir directory flags...` and waits until the cluster can issue.
+// RemoveOverriddenFlags returns flags without each --NAME=VALUE or --NAME VALUE whose NAME occurs again later.
+func RemoveOverriddenFlags(flags []string) (kept []string) {
+	isOverridden := false
+	for index, argument := range flags {
+		if name, _, _ := strings.Cut(argument, "="); strings.HasPrefix(name, "--") {
+			isOverridden = slices.ContainsFunc(flags[index+1:], func(later string) bool { return later == name || strings.HasPrefix(later, name+"=") })
+		}
+		if !isOverridden {
+			kept = append(kept, argument)
+		}
+	}
+	return kept
+}
+
+// StartChild runs `program dev --data-dir directory flags...` and waits until the cluster can issue. A flag overrides
+// an earlier one of the same name, so that callers can put their defaults first.
 func StartChild(ctx context.Context, program, directory string, flags ...string) (*Child, error) {
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return nil, err
 	}
 	endpointsPath, logPath := filepath.Join(directory, EndpointsFile), filepath.Join(directory, "dev.log")
-	supervisor, err := StartProcess(append([]string{program, "dev", "--data-dir", directory}, flags...), logPath)
+	supervisor, err := StartProcess(append([]string{program, "dev", "--data-dir", directory}, RemoveOverriddenFlags(flags)...), logPath)
 	if err != nil {
 		return nil, err
 	}
@@ -45,7 +65,13 @@ func StartChild(ctx context.Context, program, directory string, flags ...string)
 		// A killed supervisor leaves its file behind.
 		endpoints, err := ReadEndpoints(endpointsPath)
 		if err == nil && endpoints.SupervisorPID == supervisor.PID() {
-			return &Child{Endpoints: endpoints, Supervisor: supervisor, restarted: map[string]*Process{}}, nil
+			child := &Child{Endpoints: endpoints, Supervisor: supervisor, original: map[string]*os.Process{}, restarted: map[string]*Process{}}
+			for _, node := range endpoints.Nodes {
+				if node.PID != 0 {
+					child.original[node.Name], _ = os.FindProcess(node.PID) // It cannot fail on Unix.
+				}
+			}
+			return child, nil
 		}
 		if err == nil || errors.Is(err, fs.ErrNotExist) {
 			select {
@@ -68,10 +94,11 @@ func (c *Child) SignalNode(node Node, signal syscall.Signal) error {
 		process.Signal(signal)
 		return nil
 	}
-	if node.PID == 0 {
+	process := c.original[node.Name]
+	if process == nil {
 		return fmt.Errorf("%s has not been started", node.Name)
 	}
-	if err := syscall.Kill(node.PID, signal); err != nil && !errors.Is(err, syscall.ESRCH) {
+	if err := process.Signal(signal); err != nil && !errors.Is(err, os.ErrProcessDone) {
 		return fmt.Errorf("sending %v to %s: %w", signal, node.Name, err)
 	}
 	return nil
@@ -123,7 +150,8 @@ func (c *Child) isRunning(node Node) bool {
 	if process := c.getRestarted(node); process != nil {
 		return process.GetState() == nil
 	}
-	return node.PID != 0 && syscall.Kill(node.PID, 0) == nil
+	process := c.original[node.Name]
+	return process != nil && process.Signal(syscall.Signal(0)) == nil
 }
 
 // Stop stops the supervisor and all nodes, and waits for them.

@@ -15,6 +15,7 @@ import (
 	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/node/nodeapi"
 	"heliotrope.example/mtca/internal/provision"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -84,7 +85,8 @@ func ReadEndpoints(path string) (*Endpoints, error) {
 func (e *Endpoints) ListLogServers() (readers []string, mirrors map[string]string) {
 	trimLogName := func(logURL string) string { return logURL[:strings.LastIndexByte(logURL, '/')] }
 	for _, logURL := range e.ReaderLogURLs {
-		readers = append(readers, trimLogName(logURL))
+		baseURL, _, _ := strings.Cut(trimLogName(logURL), sequencerapi.SuccessorPathPrefix)
+		readers = append(readers, baseURL)
 	}
 	mirrors = map[string]string{}
 	for _, mirror := range e.Mirrors {
@@ -132,7 +134,7 @@ func DescribeCluster(cluster *config.Cluster, directory, program string) (*Endpo
 			endpoints.StatusPageURL = cmp.Or(endpoints.StatusPageURL, settings.GetStatusBaseURL()+"/")
 		case config.RoleReader:
 			endpoints.ReaderLogURLs = append(endpoints.ReaderLogURLs,
-				fmt.Sprintf("http://%s/%d", settings.Listen.Public, cluster.Sequencer.LogNumber))
+				cluster.FormatLogURL("http://"+settings.Listen.Public))
 		case config.RoleMirror:
 			mirror := cluster.Mirrors[member.Number-1]
 			endpoints.Mirrors = append(endpoints.Mirrors, Mirror{mirror.ID.TrustAnchorID, member.Name, mirror.PublicKey, cluster.GetMirrorLogURL(mirror)})

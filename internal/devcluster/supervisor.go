@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/exclusive"
 	"heliotrope.example/mtca/internal/node/nodeapi"
 	"heliotrope.example/mtca/internal/testdns"
@@ -167,6 +168,10 @@ func (s *supervisor) checkReady(ctx context.Context) error {
 	for index, status := range statuses {
 		if node := s.endpoints.Nodes[index]; status.Ready && status.PID != node.PID {
 			return fmt.Errorf("process %d, which is not of this cluster, answers at %s", status.PID, node.StatusURL)
+		}
+		// The leader's last probes may date from before the mirrors were ready.
+		if status.Role == config.RoleSequencer && status.Leader && status.Outage != "" {
+			return fmt.Errorf("%s cannot issue: %s", status.Name, status.Outage)
 		}
 	}
 	return nodeapi.CheckReady(statuses)

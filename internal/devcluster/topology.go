@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"net/netip"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"heliotrope.example/mtca/internal/config"
@@ -104,6 +105,7 @@ func (o *Options) buildCluster(previous *config.Cluster) (*config.Cluster, error
 	cluster.Development = true
 	cluster.CA.ID.TrustAnchorID, _ = mtc.ParseTrustAnchorID("32473.1") // 32473 is the enterprise number for documentation (RFC 5612).
 	cluster.CA.SignatureScheme = cmp.Or(o.SignatureScheme, previous.CA.SignatureScheme)
+	cluster.CA.State, cluster.CA.Successors = previous.CA.State, previous.CA.Successors
 	cluster.ACME.URL = fmt.Sprintf("https://localhost:%d", o.BasePort+frontendPortOffset)
 	cluster.ACME.CAAIdentity = "heliotrope.test"
 	cluster.Validation.Resolvers = []string{cmp.Or(o.Resolver, o.getAddress(dnsPortOffset))}
@@ -121,7 +123,14 @@ func (o *Options) buildCluster(previous *config.Cluster) (*config.Cluster, error
 	}
 	o.addNodes(cluster, cmp.Or(o.FrontendCount, len(previous.Frontends), 2), cmp.Or(o.ShardCount, len(previous.Shards), 2))
 	if o.SettingsFile != "" {
-		return cluster, cluster.Merge(o.SettingsFile)
+		if err := cluster.Merge(o.SettingsFile); err != nil {
+			return nil, err
+		}
+	}
+	for _, url := range previous.Log.ListNamedURLs() { // Another base port moves the log.
+		if url != "" && !slices.Contains(cluster.Log.ListNamedURLs(), url) {
+			cluster.Log.FormerURLs = append(cluster.Log.FormerURLs, url)
+		}
 	}
 	return cluster, cluster.Check()
 }
@@ -154,7 +163,9 @@ func (o *Options) addNodes(cluster *config.Cluster, frontendCount, shardCount in
 
 // provisionCluster creates the files of the cluster or, if the directory holds one, adapts them to the options.
 func (o *Options) provisionCluster() (*config.Cluster, error) {
-	apply := provision.Update
+	apply := func(cluster *config.Cluster, directory string) ([]string, error) {
+		return provision.Update(cluster, directory)
+	}
 	previous, err := config.LoadCluster(filepath.Join(o.Directory, provision.RecordFile))
 	switch {
 	case errors.Is(err, fs.ErrNotExist):

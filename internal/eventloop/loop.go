@@ -6,12 +6,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"heliotrope.example/mtca/internal/parallelism"
+	"heliotrope.example/mtca/internal/timeutil"
 )
 
 // Loop serializes callbacks. Its methods may be called from any goroutine and never block.
 type Loop interface {
-	// Now returns the wall clock, which may step in either direction.
-	Now() time.Time
+	Clock
 	// Monotonic returns the time since an arbitrary instant. It never decreases.
 	Monotonic() time.Duration
 	// Post runs callback on the loop, after every callback posted earlier.
@@ -21,10 +23,15 @@ type Loop interface {
 	After(delay time.Duration, callback func()) (cancel func())
 	// Go runs work, which may block, off the loop, and then done on the loop.
 	Go(work, done func())
+	// IsCPUScarce reports whether the machine is near saturation, so that larger batches are worth their delay.
+	IsCPUScarce() bool
 }
 
 // Runner is the Loop of a real process.
 type Runner struct {
+	// Clock is the system clock. It may be replaced before any other goroutine reads it.
+	Clock
+	parallelism.Meter
 	startTime time.Time
 	wake      chan struct{}
 	finished  sync.WaitGroup // the loop goroutine and all work started by Go
@@ -38,7 +45,9 @@ type Runner struct {
 
 // New starts a loop.
 func New() *Runner {
-	r := &Runner{startTime: time.Now(), wake: make(chan struct{}, 1)}
+	// Multiples of a period in Monotonic are then the ticks of the process, if the period divides a second.
+	startTime := time.Now().Add(timeutil.UntilTick(time.Second) - time.Second)
+	r := &Runner{Clock: SystemClock{}, startTime: startTime, wake: make(chan struct{}, 1)}
 	r.finished.Go(r.run)
 	return r
 }
@@ -58,9 +67,6 @@ func (r *Runner) run() {
 		clear(callbacks)
 	}
 }
-
-// Now implements Loop.
-func (r *Runner) Now() time.Time { return time.Now() }
 
 // Monotonic implements Loop.
 func (r *Runner) Monotonic() time.Duration { return time.Since(r.startTime) }

@@ -3,6 +3,7 @@ package frontend
 import (
 	"crypto/sha256"
 	"encoding/base64"
+	"reflect"
 	"sync/atomic"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"heliotrope.example/mtca/internal/frontend/jws"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/workerpool"
 )
 
 const (
@@ -44,13 +46,21 @@ func newAccountCache() *accountCache {
 // getLeasedAccount returns a version of the account that was current at some time during the
 // request, or nil if the account does not exist.
 func (f *Frontend) getLeasedAccount(e *exchange, id shardapi.AccountID) (*account, error) {
-	lease, found := f.accounts.GetIfPresent(id)
-	if !found || e.startTime.Sub(lease.startTime) >= shardapi.AccountLease {
-		return f.fetchAccount(id, e.getTimeout())
+	if lease := e.lease; lease != nil && lease.account.ID == id && e.startTime.Sub(lease.startTime) < renewAfter {
+		return lease.account, nil
 	}
-	if e.startTime.Sub(lease.startTime) >= renewAfter && !lease.renewing.Swap(true) {
+	return f.getLeasedAccountAt(id, e.startTime, e.getTimeout())
+}
+
+// getLeasedAccountAt returns a version of the account that was current at some time since startTime, or nil.
+func (f *Frontend) getLeasedAccountAt(id shardapi.AccountID, startTime time.Time, timeout time.Duration) (*account, error) {
+	lease, found := f.accounts.GetIfPresent(id)
+	if !found || startTime.Sub(lease.startTime) >= shardapi.AccountLease {
+		return f.fetchAccount(id, timeout)
+	}
+	if startTime.Sub(lease.startTime) >= renewAfter && !lease.renewing.Swap(true) {
 		// After a failure the lease expires, and the next request reports the error.
-		go func() { _, _ = f.fetchAccount(id, shardapi.AccountLease) }()
+		go workerpool.LogPanic(f.config.Logger, func() { _, _ = f.fetchAccount(id, shardapi.AccountLease) })
 	}
 	return lease.account, nil
 }
@@ -67,7 +77,8 @@ func (f *Frontend) fetchAccount(id shardapi.AccountID, timeout time.Duration) (*
 		return nil, err
 	}
 	lease := &accountLease{startTime: startTime}
-	if previous, found := f.accounts.GetIfPresent(id); found && previous.account.Version == reply.Account.Version {
+	// Equal versions would not do: a shard that has lost updates reuses their numbers.
+	if previous, found := f.accounts.GetIfPresent(id); found && reflect.DeepEqual(previous.account.Account, reply.Account) {
 		lease.account = previous.account
 	} else if lease.account, err = f.prepareAccount(reply.Account); err != nil {
 		return nil, err

@@ -3,7 +3,6 @@ package frontend
 import (
 	"bytes"
 	"crypto/sha256"
-	"encoding/binary"
 	"encoding/json/jsontext"
 	"encoding/json/v2"
 	"net/http"
@@ -17,7 +16,7 @@ import (
 )
 
 func (f *Frontend) selectKeyShard(thumbprint shardapi.Thumbprint) uint16 {
-	return uint16(binary.BigEndian.Uint64(thumbprint[:]) % uint64(f.settings.Load().AccountShardCount))
+	return thumbprint.SelectShard(f.settings.Load().AccountShardCount)
 }
 
 // followAccountKeys fills f.accountKeys from the first shardCount shards until Close.

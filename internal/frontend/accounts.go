@@ -7,9 +7,9 @@ import (
 	"net/mail"
 	"slices"
 	"strings"
-	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/frontend/jws"
 	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/shard/shardapi"
@@ -27,6 +27,9 @@ func (f *Frontend) createAccount(e *exchange) error {
 	if err := e.decodePayload(&request); err != nil {
 		return err
 	}
+	if _, err := f.getIssuanceSettings(); err != nil && !request.OnlyReturnExisting {
+		return err
+	}
 	thumbprint, err := e.key.ComputeThumbprint()
 	if err != nil {
 		return err
@@ -37,11 +40,13 @@ func (f *Frontend) createAccount(e *exchange) error {
 		switch {
 		case err != nil:
 			return err
-		case owner != nil && owner.Deactivated:
-			return newDeactivatedProblem()
-		case owner != nil && f.isKeyBlocked(owner.keyHash):
-			return newCompromisedKeyProblem()
 		case owner != nil:
+			if err := owner.checkStatus(); err != nil {
+				return err
+			}
+			if f.isKeyBlocked(owner.keyHash) {
+				return newCompromisedKeyProblem()
+			}
 			return f.writeAccount(e, http.StatusOK, owner.Account)
 		case request.OnlyReturnExisting:
 			return acme.NewProblem(acme.AccountDoesNotExist, "no account has this key")
@@ -84,7 +89,7 @@ func (f *Frontend) buildAccount(e *exchange, request *acme.AccountRequest, thumb
 	return &shardapi.Account{
 		ID: shardapi.NewAccountID(f.selectKeyShard(thumbprint)), PublicKeyInfo: e.key.PublicKeyInfo, Thumbprint: thumbprint,
 		Contact: request.Contact, TermsAgreed: request.TermsOfServiceAgreed,
-		ExternalBinding: request.ExternalAccountBinding, CreatedAt: time.Now().Unix(),
+		ExternalBinding: request.ExternalAccountBinding, CreatedAt: f.config.Clock.Now().Unix(), ClientAddress: audit.EncodeAddress(e.Address),
 	}, nil
 }
 
@@ -216,8 +221,13 @@ func (f *Frontend) updateAccount(e *exchange, change func(*shardapi.Account) (bo
 		switch {
 		case err != nil || !changed:
 			return current, err
-		case current.Deactivated || current.Thumbprint != e.account.Thumbprint:
-			return nil, acme.NewProblem(acme.Unauthorized, "account was deactivated or changed its key during the request")
+		case current.Deactivated || current.Suspended || current.Thumbprint != e.account.Thumbprint:
+			return nil, acme.NewProblem(acme.Unauthorized, "account was deactivated or suspended, or changed its key, during the request")
+		}
+		if next.ClientAddress = audit.EncodeAddress(e.Address); !next.Deactivated {
+			if err := f.checkAccountChangeLimit(next.ID); err != nil {
+				return nil, err
+			}
 		}
 		reply, err := shardapi.UpdateAccount.Call(f.getShard(next.ID.Shard()), &next, e.getTimeout())
 		if err != nil {

@@ -52,16 +52,20 @@ func (f *Frontend) authenticate(e *exchange, message *jws.Message, allowed signe
 	if err := e.key.Verify(f.verifier, message); err != nil {
 		return acme.NewProblem(acme.Malformed, "%v", err)
 	}
+	e.isVerified = true
 	e.ReleaseBody()
 	if !f.redeemNonce(e, header.Nonce) {
 		return describeBadNonce(header.Nonce)
 	}
-	if e.account != nil && e.account.Deactivated {
-		return newDeactivatedProblem()
-	}
-	if e.account != nil && f.isKeyBlocked(e.account.keyHash) {
-		return acme.NewProblem(acme.Unauthorized, "account key was reported as compromised; register an account with a new key").
-			WithStatus(http.StatusUnauthorized)
+	if e.account != nil {
+		if err := e.account.checkStatus(); err != nil {
+			return err
+		}
+		if f.isKeyBlocked(e.account.keyHash) {
+			return acme.NewProblem(acme.Unauthorized, "account key was reported as compromised; register an account with a new key").
+				WithStatus(http.StatusUnauthorized)
+		}
+		e.work.Client.Account = identifyAccount(e.account.ID)
 	}
 	e.payload = message.Payload
 	return nil
@@ -122,7 +126,7 @@ func (f *Frontend) redeemNonce(e *exchange, text string) bool {
 		return f.nonces.Redeem(parsed)
 	}
 	frontends := f.settings.Load().Frontends
-	if int(parsed.Frontend()) >= len(frontends) {
+	if int(parsed.Frontend()) >= len(frontends) || frontends[parsed.Frontend()] == nil {
 		return false
 	}
 	reply, err := redeemNonce.Call(frontends[parsed.Frontend()], &redeemRequest{parsed}, min(redeemTimeout, e.getTimeout()))
@@ -142,5 +146,6 @@ func (e *exchange) requireOwner(owner shardapi.AccountID) error {
 	if e.account.ID != owner {
 		return acme.NewProblem(acme.Unauthorized, "the resource belongs to another account")
 	}
+	e.gate.ConfirmStep(&e.work)
 	return nil
 }

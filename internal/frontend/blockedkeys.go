@@ -29,7 +29,7 @@ func (f *Frontend) isKeyBlocked(hash mtc.Hash) bool {
 	return f.blockedKeys.contains(hash) || f.settings.Load().Policy.IsKeyBlocked(hash)
 }
 
-// followBlockedKeys copies the blocked keys from the readers until Close.
+// followBlockedKeys copies the blocked keys and the number of the current log from the readers until Close.
 func (f *Frontend) followBlockedKeys() {
 	const retryDelay = 200 * time.Millisecond
 	var request readerapi.BlockedKeysRequest
@@ -40,6 +40,7 @@ func (f *Frontend) followBlockedKeys() {
 			_ = timeutil.Sleep(f.ctx, retryDelay) // The loop condition checks f.ctx.
 			continue
 		}
+		f.currentLog.Store(uint32(keys.LogNumber))
 		for _, hash := range keys.Hashes {
 			f.blockedKeys.add(hash)
 		}

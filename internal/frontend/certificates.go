@@ -15,6 +15,7 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/mtc"
 )
@@ -62,8 +63,11 @@ func (f *Frontend) fetchIssuedEntry(e *exchange) (*issuedEntry, error) {
 	if err != nil {
 		return nil, err
 	}
-	if reply.Issuance == nil {
+	switch {
+	case reply.Issuance == nil:
 		return nil, newNotFound("certificate")
+	case reply.Issuance.HasExpired(reply.State.GetTime()):
+		return nil, newExpired()
 	}
 	return newIssuedEntry(reply.State, reply.Issuance), nil
 }
@@ -73,6 +77,7 @@ func (f *Frontend) fetchIssuedEntry(e *exchange) (*issuedEntry, error) {
 func (f *Frontend) serveCertificate(e *exchange) error {
 	// If another request's entry finalized the order, the proof for this frontend's entry fails.
 	if recent := f.recent.take(e); recent != nil && recent.issuance != nil && len(e.payload) == 0 &&
+		!recent.issuance.HasExpired(f.config.Clock.Now()) &&
 		f.writeStandalone(e, newIssuedEntry(recent.state, recent.issuance), f.settings.Load().Readers) == nil {
 		return nil
 	}
@@ -84,22 +89,25 @@ func (f *Frontend) serveCertificate(e *exchange) error {
 }
 
 func (f *Frontend) writeStandalone(e *exchange, issued *issuedEntry, reader rpc.Caller) error {
+	ca, err := f.findIssuer(issued.serial.LogNumber())
+	if err != nil {
+		return err
+	}
 	proof, err := readerapi.Prove.Call(reader, &readerapi.SerialRequest{Serial: issued.serial}, e.getTimeout())
 	if err != nil {
 		return err
 	}
-	signed, err := f.getSignedSubtree(e, reader, issued.serial, proof.Subtree)
+	signed, err := f.getSignedSubtree(e, reader, ca, issued.serial, proof.Subtree)
 	if err != nil {
 		return err
 	}
 	if err := issued.checkProof(proof.Subtree, signed.hash, proof.Proof); err != nil {
 		return err
 	}
-	if err := f.writeCertificate(e, issued, signed.encoder, proof.Proof, f.standaloneProperties); err != nil {
+	if err := f.writeCertificate(e, ca, issued, signed.encoder, proof.Proof, ca.standaloneProperties); err != nil {
 		return err
 	}
 	e.response.Links = append(e.response.Links, formatLink(f.urls.formatOrder(pathLandmark, issued.order), "acme-optional-alternate"))
-	f.metrics.observeIssuance(issued.order.CreatedAt())
 	return nil
 }
 
@@ -117,9 +125,13 @@ func (f *Frontend) queryReaders(query func(reader rpc.Caller) error) error {
 	case errors.Is(err, errBadProof):
 		return fmt.Errorf("%w: %w", rpc.ErrUnavailable, err)
 	case errors.Is(err, rpc.ErrRejected):
-		return acme.NewProblem(acme.Malformed, "certificate has expired and is no longer served").WithStatus(http.StatusNotFound)
+		return newExpired()
 	}
 	return err
+}
+
+func newExpired() *acme.Problem {
+	return acme.NewProblem(acme.Malformed, "certificate has expired and is no longer served").WithStatus(http.StatusNotFound)
 }
 
 // checkProof is the last check of I4 before a certificate leaves the CA.
@@ -131,7 +143,7 @@ func (i *issuedEntry) checkProof(subtree mtc.Subtree, subtreeHash mtc.Hash, proo
 }
 
 // getSignedSubtree returns subtree with the cosignatures of the batch record that certified serial.
-func (f *Frontend) getSignedSubtree(e *exchange, reader rpc.Caller, serial mtc.Serial, subtree mtc.Subtree) (*signedSubtree, error) {
+func (f *Frontend) getSignedSubtree(e *exchange, reader rpc.Caller, ca *issuer, serial mtc.Serial, subtree mtc.Subtree) (*signedSubtree, error) {
 	key := subtreeKey{serial.LogNumber(), subtree}
 	if cached, found := f.subtrees.GetIfPresent(key); found {
 		return cached, nil
@@ -142,9 +154,9 @@ func (f *Frontend) getSignedSubtree(e *exchange, reader rpc.Caller, serial mtc.S
 			return nil, err
 		}
 		selected := record.SelectSubtree(serial.Index())
-		index := slices.IndexFunc(selected.Cosignatures, func(c mtc.Cosignature) bool { return c.CosignerID == f.config.CA.ID() })
-		origin := mtc.LogOrigin(f.config.CA.ID(), key.logNumber)
-		if index < 0 || f.config.CA.VerifySubtree(origin, subtree, selected.Hash, selected.Cosignatures[index].Signature) != nil {
+		index := slices.IndexFunc(selected.Cosignatures, func(c mtc.Cosignature) bool { return c.CosignerID == ca.ID() })
+		origin := ca.FormatOrigin(key.logNumber)
+		if index < 0 || ca.VerifySubtree(origin, subtree, selected.Hash, selected.Cosignatures[index].Signature) != nil {
 			return nil, fmt.Errorf("%w: subtree %v lacks the CA's cosignature", errBadProof, subtree)
 		}
 		encoder, err := mtc.NewPEMEncoder(subtree, selected.Cosignatures)
@@ -153,19 +165,19 @@ func (f *Frontend) getSignedSubtree(e *exchange, reader rpc.Caller, serial mtc.S
 }
 
 // writeCertificate sends the certificate in the format that the client can use.
-func (f *Frontend) writeCertificate(e *exchange, issued *issuedEntry, encoder *mtc.PEMEncoder, proof []mtc.Hash, properties []byte) (err error) {
+func (f *Frontend) writeCertificate(e *exchange, ca *issuer, issued *issuedEntry, encoder *mtc.PEMEncoder, proof []mtc.Hash, properties []byte) (err error) {
 	r := e.response
 	r.Status, r.ContentType, r.Body = http.StatusOK, acme.MediaTypeChain, r.BorrowBuffer()
 	withProperties := acceptsProperties(e.Accept)
 	if withProperties {
 		r.ContentType, r.Body = acme.MediaTypeChainWithProperties, append(r.Body, properties...)
 	}
-	if r.Body, err = encoder.AppendCertificate(r.Body, issued.entry, issued.publicKeyInfo, issued.serial, proof); err != nil {
+	if r.Body, err = encoder.AppendCertificate(r.Body, issued.entry, issued.publicKeyInfo, sequencerapi.ToPublicSerial(issued.serial), proof); err != nil {
 		return err
 	}
 	// certbot rejects a chain of one certificate. For other clients the CA certificate only enlarges handshakes.
 	if !withProperties && strings.HasPrefix(e.UserAgent, "CertbotACMEClient") {
-		r.Body = append(r.Body, f.config.CACertificate...)
+		r.Body = append(r.Body, ca.certificatePEM...)
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/admission"
 	"heliotrope.example/mtca/internal/frontend/httpsserver"
 	"heliotrope.example/mtca/internal/frontend/jws"
 	"heliotrope.example/mtca/internal/rpc"
@@ -18,7 +19,7 @@ import (
 const (
 	// holdTimeout is how long a response waits for a final result, so that most clients never poll.
 	holdTimeout = 4500 * time.Millisecond
-	// responseTimeout bounds all calls that one request makes, and so rides out a failover.
+	// responseTimeout bounds all calls that one request makes, and is longer than a failover.
 	responseTimeout = 5500 * time.Millisecond
 )
 
@@ -27,12 +28,21 @@ type exchange struct {
 	*httpsserver.Request
 	response  *httpsserver.Response
 	startTime time.Time
+	gate      *admission.Gate
 
 	// The router and the authentication set these fields.
 	resource string // the path after the endpoint's name and a slash
 	payload  []byte
-	account  *account // if a "kid" signed the request
-	key      *jws.Key // the key that signed the request
+	lease    *accountLease // of the account that "kid" names, if that is cached
+	account  *account      // if a "kid" signed the request
+	key      *jws.Key      // the key that signed the request
+	work     admission.Work
+	// isVerified means that key has signed the request. Handlers set subject.
+	isVerified bool
+	subject    auditSubject
+
+	// hasDeferredJob is set once a job of this request has found no slot.
+	hasDeferredJob bool
 }
 
 // getTimeout returns the time left for calls.
@@ -42,6 +52,9 @@ func (e *exchange) getTimeout() time.Duration { return responseTimeout - time.Si
 func (e *exchange) getHoldTime() time.Duration { return holdTimeout - time.Since(e.startTime) }
 
 func (e *exchange) decodePayload(payload any) error {
+	if string(e.payload) == "{}" {
+		return nil
+	}
 	if err := json.Unmarshal(e.payload, payload); err != nil {
 		return acme.NewProblem(acme.Malformed, "JWS payload is invalid: %.300s", err.Error())
 	}
@@ -67,16 +80,18 @@ func (e *exchange) writeJSON(status int, object any) (err error) {
 	return err
 }
 
+// writeEncoded responds with the JSON that encode appends.
+func (e *exchange) writeEncoded(status int, encode func([]byte) []byte) {
+	e.response.Status, e.response.ContentType, e.response.Body = status, acme.MediaTypeJSON, encode(e.response.BorrowBuffer())
+}
+
 func newNotFound(object string) *acme.Problem {
 	return acme.NewProblem(acme.Malformed, "%s not found", object).WithStatus(http.StatusNotFound)
 }
 
-// drawRetryAfterSeconds spreads Retry-After, so that refused clients do not return together.
-func drawRetryAfterSeconds() int { return 2 + rand.IntN(4) }
-
 func newUnavailable(detail string) *acme.Problem {
 	problem := acme.NewProblem(acme.ServerInternal, "%s; retry later", detail).WithStatus(http.StatusServiceUnavailable)
-	problem.RetryAfterSeconds = drawRetryAfterSeconds()
+	problem.RetryAfterSeconds = 2 + rand.IntN(4) // Refused clients must not return together.
 	return problem
 }
 

@@ -6,9 +6,12 @@ import (
 	"encoding/base64"
 	"errors"
 	"net/http"
+	"net/netip"
+	"slices"
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/validation"
 	"heliotrope.example/mtca/mtc"
@@ -32,22 +35,18 @@ func (f *Frontend) finalizeOrder(e *exchange) error {
 		}
 		state = reply.State
 	}
-	if state.Status(time.Now()) == acme.StatusProcessing {
+	if state.CurrentStatus() == acme.StatusProcessing {
 		state = f.holdOrder(e, state)
 	}
-	switch status := state.Status(time.Now()); {
-	case status == acme.StatusProcessing || status == acme.StatusValid:
-		return f.writeOrder(e, http.StatusOK, state)
-	case state.Finalization.Problem != nil:
-		return state.Finalization.Problem
-	default:
-		return acme.NewProblem(acme.OrderNotReady, "order is %s, expected ready", status)
+	if status := state.CurrentStatus(); status != acme.StatusProcessing && status != acme.StatusValid {
+		return state.DescribeRefusal()
 	}
+	return f.writeOrder(e, http.StatusOK, state)
 }
 
 // checkFinalization returns the order and, if it is ready, the public key of the CSR.
 func (f *Frontend) checkFinalization(e *exchange, csr string) (*shardapi.OrderState, []byte, error) {
-	if recent := f.recent.take(e); recent != nil && recent.state.Status(time.Now()) == acme.StatusReady {
+	if recent := f.recent.take(e); recent != nil && recent.state.CurrentStatus() == acme.StatusReady {
 		// A refusal applies only if the order is still ready, which takes a read.
 		if publicKeyInfo, err := f.checkReadyOrder(e, csr, &recent.state.Order); err == nil {
 			return recent.state, publicKeyInfo, nil
@@ -57,7 +56,7 @@ func (f *Frontend) checkFinalization(e *exchange, csr string) (*shardapi.OrderSt
 	if err != nil {
 		return nil, nil, err
 	}
-	if reply.State.Status(time.Now()) != acme.StatusReady {
+	if reply.State.CurrentStatus() != acme.StatusReady {
 		return reply.State, nil, nil
 	}
 	publicKeyInfo, err := f.checkReadyOrder(e, csr, &reply.State.Order)
@@ -66,6 +65,7 @@ func (f *Frontend) checkFinalization(e *exchange, csr string) (*shardapi.OrderSt
 
 // checkReadyOrder applies the rate limits, checks the CSR, and returns the public key to certify.
 func (f *Frontend) checkReadyOrder(e *exchange, encoded string, order *shardapi.Order) ([]byte, error) {
+	e.subject.identifiers = order.Identifiers
 	if err := f.checkFinalizationLimits(e, order); err != nil {
 		return nil, err
 	}
@@ -73,7 +73,7 @@ func (f *Frontend) checkReadyOrder(e *exchange, encoded string, order *shardapi.
 	if err != nil {
 		return nil, acme.NewProblem(acme.BadCSR, `"csr" is not DER in base64url without padding: %v`, err)
 	}
-	publicKeyInfo, problem := f.settings.Load().Policy.CheckCSR(der, order.Identifiers)
+	publicKeyInfo, problem := f.settings.Load().Policy.CheckCSR(f.verifier, der, order.Identifiers)
 	if problem != nil {
 		return nil, problem
 	}
@@ -90,9 +90,9 @@ func (f *Frontend) checkReadyOrder(e *exchange, encoded string, order *shardapi.
 
 func (f *Frontend) newFinalizationJob(e *exchange, state *shardapi.OrderState, publicKeyInfo []byte) job[shardapi.OrderReply] {
 	type reply = shardapi.OrderReply
-	id, accountURL := state.Order.ID, e.account.url
+	id, accountURL, client, address := state.Order.ID, e.account.url, e.work.Client, e.Address
 	send := func(request *shardapi.FinalizeRequest, timeout time.Duration) (*reply, error) {
-		request.Issuance.Order, request.Issuance.PublicKeyInfo = id, publicKeyInfo
+		request.Issuance.Order, request.Issuance.PublicKeyInfo, request.Issuance.ClientAddress = id, publicKeyInfo, audit.EncodeAddress(address)
 		current, err := shardapi.FinalizeOrder.Call(f.getShard(id.Shard()), request, timeout)
 		switch {
 		case err != nil:
@@ -102,8 +102,9 @@ func (f *Frontend) newFinalizationJob(e *exchange, state *shardapi.OrderState, p
 		case current.State.Serial != 0 && request.Stage == shardapi.FinalizationSequenced:
 			f.recent.put(current.State, &request.Issuance)
 		}
-		if request.Job != 0 && request.Job == current.State.Finalization.Job {
+		if request.Job != 0 && request.Job == current.State.Finalization.Job && state.Finalization.RefusingLog == 0 {
 			f.chargeCertificate(&current.State.Order)
+			f.reportCertificate(client, &current.State.Order)
 		}
 		return current, nil
 	}
@@ -113,7 +114,10 @@ func (f *Frontend) newFinalizationJob(e *exchange, state *shardapi.OrderState, p
 			return send(&shardapi.FinalizeRequest{Stage: shardapi.FinalizationStarted}, timeout)
 		},
 		check: func(ctx context.Context) (func() (*reply, error), error) {
-			request, err := f.prepareIssuance(ctx, accountURL, state, publicKeyInfo)
+			request, err := f.prepareIssuance(ctx, address, accountURL, state, publicKeyInfo)
+			if err == nil {
+				err = f.checkNotSuspended(state.Order.Account)
+			}
 			return func() (*reply, error) { return send(request, commitTimeout) }, err
 		},
 	}
@@ -122,29 +126,59 @@ func (f *Frontend) newFinalizationJob(e *exchange, state *shardapi.OrderState, p
 // prepareIssuance checks every name against the current policy and its CAA records, whatever the
 // age of its authorization, and builds the log entry.
 func (f *Frontend) prepareIssuance(
-	ctx context.Context, accountURL string, state *shardapi.OrderState, publicKeyInfo []byte,
+	ctx context.Context, address netip.Addr, accountURL string, state *shardapi.OrderState, publicKeyInfo []byte,
 ) (*shardapi.FinalizeRequest, error) {
-	order, policy := &state.Order, f.settings.Load().Policy
+	order := &state.Order
 	names := make([]validation.CAAName, len(order.Identifiers))
 	for i, identifier := range order.Identifiers {
 		names[i] = validation.CAAName{Identifier: identifier, Type: state.Validations[i].Type}
 	}
-	checkTime := time.Now()
+	checkTime := f.config.Clock.Now()
 	evidence, problem := f.config.Validator.CheckCAA(ctx, accountURL, names)
 	if problem != nil {
 		if validation.IsLocalFailure(problem) {
+			f.recordUndecided(audit.KindCAAUndecided, address, order, order.Identifiers, evidence, problem)
 			return nil, problem
 		}
-		return &shardapi.FinalizeRequest{Stage: shardapi.FinalizationFailed, Problem: problem}, nil
+		return &shardapi.FinalizeRequest{
+			Stage: shardapi.FinalizationFailed, Issuance: shardapi.Issuance{CAAEvidence: evidence}, Problem: problem, Forbidden: listForbidden(order, problem),
+		}, nil
 	}
-	entry, err := policy.BuildEntry(order.Profile, order.Identifiers, publicKeyInfo, time.Now())
-	if problem, policyChanged := errors.AsType[*acme.Problem](err); policyChanged {
-		return &shardapi.FinalizeRequest{Stage: shardapi.FinalizationFailed, Problem: problem}, nil
+	settings, err := f.getIssuanceSettings() // A reload during the CAA check applies.
+	if err != nil {
+		return nil, err
+	}
+	ca, policy, err := f.selectPolicy(settings, &state.Finalization)
+	if err != nil {
+		return nil, err
+	}
+	entry, err := policy.BuildEntry(order.Profile, order.Identifiers, publicKeyInfo, f.config.Clock.Now())
+	if err != nil {
+		problem, policyChanged := errors.AsType[*acme.Problem](err)
+		if !policyChanged { // Every attempt would fail alike.
+			f.config.Logger.Error("building a log entry failed", "order", order.ID, "error", err)
+			problem = acme.NewProblem(acme.ServerInternal, "the CA could not build a conforming certificate for this order")
+		}
+		return &shardapi.FinalizeRequest{Stage: shardapi.FinalizationFailed, Issuance: shardapi.Issuance{CAAEvidence: evidence}, Problem: problem}, nil
 	}
 	return &shardapi.FinalizeRequest{
 		Stage:            shardapi.FinalizationSequenced,
-		Issuance:         shardapi.Issuance{Entry: entry, LeafHash: mtc.HashLeaf(entry), CAATime: checkTime.Unix(), CAAEvidence: evidence},
+		Issuance:         shardapi.Issuance{Entry: entry, LeafHash: mtc.HashLeaf(entry), CAATime: checkTime.Unix(), CAAEvidence: evidence, CAIndex: uint8(ca)},
 		WaitMilliseconds: uint16(shardapi.MaxWait.Milliseconds()),
 		Job:              shardapi.NewJobID(),
-	}, err
+		Expiry:           state.Expiry().Unix(),
+	}, nil
+}
+
+// listForbidden returns the indexes of the identifiers whose CAA records, according to problem, forbid only the
+// method of their validation.
+func listForbidden(order *shardapi.Order, problem *acme.Problem) (indexes []int) {
+	for index, identifier := range order.Identifiers {
+		if slices.ContainsFunc(problem.Subproblems, func(cause *acme.Problem) bool {
+			return cause != nil && cause.AllowsOtherMethod && cause.Identifier != nil && *cause.Identifier == identifier
+		}) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
 }

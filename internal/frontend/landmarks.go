@@ -6,6 +6,7 @@ import (
 
 	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -20,8 +21,11 @@ const maxLandmarkDownloads = 512
 // exists. The download must not delay standalone certificates (draft-ietf-plants-merkle-tree-certs-09,
 // Section 9.1), so an overloaded frontend also answers 202, and calls no shard or reader.
 func (f *Frontend) serveLandmarkCertificate(e *exchange) error {
-	defer f.landmarkDownloadCount.Add(-1)
-	if f.landmarkDownloadCount.Add(1) > maxLandmarkDownloads || f.gate.IsOverloaded() {
+	slot, ok := f.landmarkSlots.Acquire(e.work.Client, 1)
+	if ok {
+		defer slot.Release()
+	}
+	if !ok || f.gate.IsOverloaded(e.work.Client) {
 		e.postponeDownload(overloadDelaySeconds, overloadDelaySeconds)
 		return nil
 	}
@@ -48,8 +52,12 @@ func (f *Frontend) writeLandmarkRelative(e *exchange, issued *issuedEntry, reade
 	if err != nil {
 		return err
 	}
-	properties := mtc.NewLandmarkProperties(f.config.CA.ID(), issued.serial.LogNumber(), proof.Landmark)
-	return f.writeCertificate(e, issued, encoder, proof.Proof, properties.MarshalPEM())
+	ca, err := f.findIssuer(issued.serial.LogNumber())
+	if err != nil {
+		return err
+	}
+	properties := mtc.NewLandmarkProperties(ca.ID(), sequencerapi.ToPublicLog(issued.serial.LogNumber()), proof.Landmark)
+	return f.writeCertificate(e, ca, issued, encoder, proof.Proof, properties.MarshalPEM())
 }
 
 func (e *exchange) postponeDownload(delaySeconds, jitterSeconds int) {

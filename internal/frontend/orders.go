@@ -2,51 +2,55 @@ package frontend
 
 import (
 	"crypto/rand"
-	"crypto/sha256"
-	"encoding/binary"
 	"net/http"
 	"strings"
-	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 )
 
 // createOrder implements newOrder (RFC 8555, Section 7.4).
 func (f *Frontend) createOrder(e *exchange) error {
+	if !f.validationSlots.HasRoom(e.work.Client) || !f.finalizationSlots.HasRoom(e.work.Client) {
+		return newTooManyJobsProblem()
+	}
 	var request acme.OrderRequest
 	if err := e.decodePayload(&request); err != nil {
 		return err
 	}
+	e.subject.identifiers = request.Identifiers
 	if request.NotBefore != "" || request.NotAfter != "" {
 		return acme.NewProblem(acme.Malformed, `"notBefore" and "notAfter" are not supported; choose a "profile" instead`)
 	}
-	settings := f.settings.Load()
+	settings, err := f.getIssuanceSettings()
+	if err != nil {
+		return err
+	}
 	identifiers, problem := settings.Policy.CheckIdentifiers(request.Profile, request.Identifiers)
 	if problem != nil {
 		return problem
 	}
 	create := shardapi.CreateOrderRequest{Order: shardapi.Order{
 		Account: e.account.ID, Identifiers: identifiers, Profile: request.Profile, Replaces: request.Replaces,
-	}}
-	shard := selectOrderShard(e.account.ID, identifiers[0], settings.OrderShardCount)
+	}, ClientAddress: audit.EncodeAddress(e.Address)}
 	var isRenewalDue bool
 	if request.Replaces != "" {
 		replaced, err := f.findReplacedCertificate(e, &create.Order)
 		if err != nil {
 			return err
 		}
-		create.Replaced, shard = &replaced.Issuance.Order, replaced.Issuance.Order.Shard()
-		isRenewalDue = !time.Now().Before(suggestRenewal(replaced).SuggestedWindow.Start)
+		if replaced.Issuance != nil { // Otherwise its account is unknown, and this is an ordinary order.
+			create.Replaced = &replaced.Issuance.Order
+			isRenewalDue = !f.config.Clock.Now().Before(suggestRenewal(replaced.Serial, replaced.Entry.NotBefore, replaced.Entry.NotAfter, replaced.Status).SuggestedWindow.Start)
+		}
 	}
 	if err := f.checkOrderLimits(e, &create.Order, isRenewalDue); err != nil {
 		return err
 	}
-	create.Order.ID = shardapi.NewOrderID(shard, time.Now())
 	rand.Read(create.Order.TokenSeed[:])
-	f.gate.Charge(len(identifiers) - 1) // Each name takes its own requests and validation.
-	reply, err := shardapi.CreateOrder.Call(f.getShard(shard), &create, e.getTimeout())
+	reply, err := f.storeOrder(e, settings, &create)
 	if err != nil {
 		return err
 	}
@@ -54,21 +58,14 @@ func (f *Frontend) createOrder(e *exchange) error {
 		return acme.NewProblem(acme.AlreadyReplaced, "another order replaces certificate %s", request.Replaces)
 	}
 	f.recent.put(reply.State, nil)
-	if reply.Congested || f.jobSlots.IsNearlyFull() {
+	f.gate.GrantCredit(reply.State.Order.ID, len(identifiers))
+	if reply.Congested {
 		f.gate.ReportCongestion()
 	}
 	if !reply.State.Order.Renewal {
 		f.limiter.Charge(quota.OrdersPerAccount, e.account.url)
 	}
 	return f.writeOrder(e, http.StatusCreated, reply.State)
-}
-
-// selectOrderShard spreads even one account over all shards, and sends a renewal to the shard
-// that holds its reusable authorizations.
-func selectOrderShard(owner shardapi.AccountID, first acme.Identifier, shardCount int) uint16 {
-	var buffer [280]byte
-	hash := sha256.Sum256(append(append(buffer[:0], owner[:]...), first.Value...))
-	return uint16(binary.BigEndian.Uint64(hash[:]) % uint64(shardCount))
 }
 
 // fetchOrder returns the order in the request's path, which the request's account must own.
@@ -107,7 +104,7 @@ func (f *Frontend) holdOrder(e *exchange, state *shardapi.OrderState) *shardapi.
 	for e.getHoldTime() > 0 {
 		var reply *shardapi.OrderReply
 		var err error
-		switch status := state.Status(time.Now()); {
+		switch status := state.CurrentStatus(); {
 		case status == acme.StatusProcessing && state.Finalization.Stage == shardapi.FinalizationStarted:
 			reply, err = f.newFinalizationJob(e, state, state.Finalization.PublicKeyInfo).start(f, e)()
 		case status == acme.StatusProcessing:
@@ -134,8 +131,8 @@ func (e *exchange) getWaitMilliseconds() uint16 {
 func (f *Frontend) resumeValidations(e *exchange, state *shardapi.OrderState) bool {
 	var waits []func() (*shardapi.AuthorizationReply, error)
 	for i := range state.Validations {
-		if started := &state.Validations[i]; isValidationRunning(&state.Order, started) {
-			resumed := f.newValidationJob(e.account, &state.Order, state.Order.AuthorizationID(i), state.Order.Identifiers[i], started.Type)
+		if started := &state.Validations[i]; isValidationRunning(started, started.Status(&state.Order, state.GetTime())) {
+			resumed := f.newValidationJob(e, &state.Order, state.Order.AuthorizationID(i), state.Order.Identifiers[i], *started)
 			waits = append(waits, resumed.start(f, e))
 		}
 	}
@@ -151,7 +148,7 @@ func (f *Frontend) resumeValidations(e *exchange, state *shardapi.OrderState) bo
 func (f *Frontend) writeOrder(e *exchange, status int, state *shardapi.OrderState) error {
 	order := &state.Order
 	object := acme.Order{
-		Status: state.Status(time.Now()), Expires: state.Expiry().UTC(), Identifiers: order.Identifiers,
+		Status: state.CurrentStatus(), Expires: state.Expiry().UTC(), Identifiers: order.Identifiers,
 		Profile: order.Profile, Replaces: order.Replaces,
 		Authorizations: make([]string, len(order.Identifiers)), Finalize: f.urls.formatOrder(pathFinalize, order.ID),
 	}
@@ -167,7 +164,8 @@ func (f *Frontend) writeOrder(e *exchange, status int, state *shardapi.OrderStat
 		object.Error = describeOrderFailure(state)
 	}
 	e.response.Location = f.urls.formatOrder(pathOrder, order.ID)
-	return e.writeJSON(status, &object)
+	e.writeEncoded(status, object.AppendJSON)
+	return nil
 }
 
 // describeOrderFailure returns the cause of an invalid order.
@@ -204,6 +202,10 @@ func (f *Frontend) listOrders(e *exchange) error {
 	}
 	var list acme.OrderList
 	for shard := after.Shard(); f.getShard(shard) != nil; shard++ {
+		if f.settings.Load().IsRetired(shard) {
+			after = shardapi.OrderID{}
+			continue
+		}
 		page, err := shardapi.ListOrders.Call(f.getShard(shard), &shardapi.ListOrdersRequest{Account: e.account.ID, After: after}, e.getTimeout())
 		if err != nil {
 			return err

@@ -47,10 +47,10 @@ func (f *Frontend) checkDomainLimit(order *shardapi.Order) *acme.Problem {
 // for this lookup on all shards; its own shard marks the others.
 func (f *Frontend) exemptRenewal(e *exchange, order *shardapi.Order, problem *acme.Problem) error {
 	control, err := f.fetchControl(e, order.Identifiers)
-	if err == nil && !control.Renewal {
-		return problem
+	if control.Renewal {
+		return nil
 	}
-	return err
+	return cmp.Or[error](err, problem)
 }
 
 // checkValidationLimit and checkFinalizationLimits apply to the orders that were created before a
@@ -81,8 +81,6 @@ func (f *Frontend) checkFinalizationLimits(e *exchange, order *shardapi.Order) e
 func (f *Frontend) chargeCertificate(order *shardapi.Order) {
 	f.limiter.Charge(quota.CertificatesPerNameSet, quota.FormatNameSet(order.Identifiers))
 	if !order.Renewal {
-		for _, domain := range quota.ListRegisteredDomains(order.Identifiers) {
-			f.limiter.Charge(quota.CertificatesPerDomain, domain)
-		}
+		f.limiter.Charge(quota.CertificatesPerDomain, quota.ListRegisteredDomains(order.Identifiers)...)
 	}
 }

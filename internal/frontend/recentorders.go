@@ -59,7 +59,7 @@ func (r *recentOrders) getPendingAuthorization(id shardapi.AuthorizationID, owne
 	if recent == nil || int(id.Index) >= len(recent.state.Validations) || recent.state.Validations[id.Index].Stage != shardapi.ValidationPending {
 		return nil
 	}
-	return &shardapi.AuthorizationReply{Order: &recent.state.Order, Identifier: recent.state.Order.Identifiers[id.Index]}
+	return &shardapi.AuthorizationReply{Order: &recent.state.Order, Identifier: recent.state.Order.Identifiers[id.Index], Time: recent.state.Time}
 }
 
 // updateValidation records a shard's reply about the authorization id.

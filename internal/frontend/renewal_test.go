@@ -5,14 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 )
 
-func newTestRecord(index uint64, notBefore time.Time, status readerapi.SerialStatus) *issuanceRecord {
-	entry := &mtc.TBSEntry{NotBefore: notBefore, NotAfter: notBefore.Add(168 * time.Hour)}
-	return &issuanceRecord{Serial: mtc.NewSerial(1, index), Entry: entry, Status: &status}
+func suggestTestRenewal(index uint64, notBefore time.Time, status readerapi.SerialStatus) *acme.RenewalInfo {
+	return suggestRenewal(mtc.NewSerial(1, index), notBefore, notBefore.Add(168*time.Hour), &status)
 }
 
 func TestRenewalWindowsAreSpreadEvenlyOverTheirPeriod(t *testing.T) {
@@ -30,7 +30,7 @@ func TestRenewalWindowsAreSpreadEvenlyOverTheirPeriod(t *testing.T) {
 	} {
 		var counts [bucketCount]int
 		for index := range uint64(certificateCount) {
-			window := suggestRenewal(newTestRecord(10_000_000_000+index, notBefore, test.status)).SuggestedWindow
+			window := suggestTestRenewal(10_000_000_000+index, notBefore, test.status).SuggestedWindow
 			if window.Start.Before(test.start) || window.End.After(test.start.Add(test.period)) || window.End.Sub(window.Start) != test.period/windowsPerPeriod {
 				t.Fatalf("%s: the window is %v, expected a sixteenth of the %v from %v", name, window, test.period, test.start)
 			}
@@ -45,7 +45,7 @@ func TestRenewalWindowsAreSpreadEvenlyOverTheirPeriod(t *testing.T) {
 func TestRenewalWindowIsNeverEmpty(t *testing.T) {
 	for periodSeconds := range int64(40) {
 		status := readerapi.SerialStatus{RenewalWindow: &sequencerapi.RenewalWindow{WindowStart: 1000, WindowEnd: 1000 + periodSeconds}}
-		window := suggestRenewal(newTestRecord(uint64(periodSeconds), time.Unix(0, 0), status)).SuggestedWindow
+		window := suggestTestRenewal(uint64(periodSeconds), time.Unix(0, 0), status).SuggestedWindow
 		if !window.Start.Before(window.End) || window.Start.Unix() < 1000 || window.End.Unix() > 1000+max(periodSeconds, 1) {
 			t.Errorf("a period of %d s has the window %v", periodSeconds, window)
 		}

@@ -2,6 +2,8 @@ package frontend
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/sha256"
 	"encoding/base64"
 	"math/rand/v2"
 	"net/http"
@@ -9,6 +11,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/shard/shardapi"
@@ -32,12 +35,20 @@ func (f *Frontend) revokeCertificate(e *exchange) error {
 	if err != nil {
 		return err
 	}
+	e.subject = record.getAuditSubject()
 	if err := f.authorizeRevocation(e, record, request.Reason); err != nil {
 		return err
 	}
 	// Only a signature of the key proves that the requester has it. Otherwise anyone who replays a
 	// CSR could block the key of another subscriber.
 	blockKey := request.Reason == sequencerapi.ReasonKeyCompromise && e.account == nil
+	// The first record precedes the change, so that no crash leaves a revocation without one. Repetitions add none.
+	isChange := !record.Status.Revoked || blockKey && !f.blockedKeys.contains(record.Entry.PublicKeyInfoHash)
+	if isChange {
+		if err := f.recordRevocation(e, audit.KindRevocationRequested, record, request.Reason, blockKey); err != nil {
+			return err
+		}
+	}
 	settings := f.settings.Load()
 	reply, err := sequencerapi.Revoke.Call(settings.Sequencer, &sequencerapi.RevokeRequest{
 		Serial: record.Serial, Reason: request.Reason, BlockKey: blockKey, RequestID: rand.Uint64(),
@@ -47,6 +58,11 @@ func (f *Frontend) revokeCertificate(e *exchange) error {
 	}
 	if blockKey {
 		f.blockedKeys.add(record.Entry.PublicKeyInfoHash)
+	}
+	if !reply.AlreadyRevoked || blockKey && isChange {
+		if err := f.recordRevocation(e, audit.KindCertificateRevoked, record, request.Reason, blockKey); err != nil {
+			f.config.Logger.Error("the audit trail lacks the outcome of a revocation", "serial", record.Serial.Format(), "error", err)
+		}
 	}
 	if reply.AlreadyRevoked {
 		return acme.NewProblem(acme.AlreadyRevoked, "certificate is already revoked")
@@ -67,13 +83,20 @@ func (f *Frontend) fetchByCertificate(e *exchange, encoded string) (*issuanceRec
 	if err != nil {
 		return nil, acme.NewProblem(acme.Malformed, "not a certificate of this CA: %.300s", err.Error())
 	}
-	record, err := f.fetchIssuance(certificate.Serial, e.getTimeout())
+	record, err := f.fetchIssuance(f.findClusterSerial(certificate), e.getTimeout())
+	if err == nil && record != nil && record.Issuance != nil {
+		// A shard that has lost entries may hold another order at the same position, whose account has no authority here.
+		var logged *issuanceRecord
+		if logged, err = f.fetchLoggedEntry(record.Serial, e.getTimeout()); logged == nil || !bytes.Equal(logged.Encoded, record.Encoded) {
+			record = logged
+		}
+	}
 	switch {
 	case err != nil:
 		return nil, err
-	case record == nil || !bytes.Equal(record.Issuance.Entry, certificate.Entry):
+	case record == nil || !bytes.Equal(record.Encoded, certificate.Entry):
 		return nil, newNotFound("certificate")
-	case time.Now().After(record.Entry.NotAfter):
+	case f.config.Clock.Now().After(record.Entry.NotAfter):
 		return nil, acme.NewProblem(acme.Unauthorized, "certificate has expired")
 	}
 	return record, nil
@@ -83,12 +106,12 @@ func (f *Frontend) fetchByCertificate(e *exchange, encoded string) (*issuanceRec
 // authorizations for all of its identifiers.
 func (f *Frontend) authorizeRevocation(e *exchange, record *issuanceRecord, reason int) error {
 	if e.account == nil {
-		if !bytes.Equal(e.key.PublicKeyInfo, record.Issuance.PublicKeyInfo) {
+		if sha256.Sum256(e.key.PublicKeyInfo) != record.Entry.PublicKeyInfoHash {
 			return acme.NewProblem(acme.Unauthorized, `"jwk" is not the key of the certificate`)
 		}
 		return nil
 	}
-	if e.account.ID == record.Issuance.Account {
+	if record.Issuance != nil && e.account.ID == record.Issuance.Account {
 		return nil
 	}
 	identifiers, err := record.listIdentifiers()
@@ -96,12 +119,10 @@ func (f *Frontend) authorizeRevocation(e *exchange, record *issuanceRecord, reas
 		return err
 	}
 	control, err := f.fetchControl(e, identifiers)
-	if err != nil {
-		return err
-	}
 	for i, validatedAt := range control.Times {
-		if time.Since(time.Unix(validatedAt, 0)) > shardapi.ValidationLifetime {
-			return acme.NewProblem(acme.Unauthorized, "account did not order the certificate and has no valid authorization for %s", identifiers[i].Value)
+		if f.config.Clock.Now().Sub(time.Unix(validatedAt, 0)) > shardapi.ValidationLifetime {
+			return cmp.Or[error](err, acme.NewProblem(acme.Unauthorized,
+				"account did not order the certificate and has no valid authorization for %s", identifiers[i].Value))
 		}
 	}
 	if reason == sequencerapi.ReasonKeyCompromise {

@@ -23,10 +23,14 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/audit"
+	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/frontend/httpsserver"
 	"heliotrope.example/mtca/internal/frontend/quota"
+	"heliotrope.example/mtca/internal/frontend/routing"
 	"heliotrope.example/mtca/internal/profile"
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/validation"
@@ -45,10 +49,10 @@ func (acceptingValidator) CheckCAA(context.Context, string, []validation.CAAName
 	return nil, nil
 }
 
-type unavailableCaller struct{}
+type overloadedCaller struct{}
 
-func (unavailableCaller) Send(_ uint16, _ []byte, _ time.Duration, done func([]byte, error)) {
-	done(nil, rpc.ErrUnavailable)
+func (overloadedCaller) Send(_ uint16, _ []byte, _ time.Duration, done func([]byte, error)) {
+	done(nil, rpc.ErrOverloaded)
 }
 
 func answerWith[Request, Reply any](mux *rpc.Mux, method *rpc.Method[Request, Reply], build func(*Request) Reply) {
@@ -92,12 +96,17 @@ func newStatelessShard(publicKeyInfo []byte) rpc.Caller {
 
 func newTestFrontend(t testing.TB, shard rpc.Caller) *Frontend {
 	caID, mux := testutil.Must(mtc.ParseTrustAnchorID("32473.1")), rpc.NewMux()
+	loop := eventloop.New()
+	t.Cleanup(loop.Stop)
+	newGroup := func(member rpc.Caller) *rpc.GroupCaller { return rpc.NewGroupCaller(loop, []rpc.Caller{member}) }
 	frontend, err := New(Config{
+		Recorder:   testutil.Must(audit.NewRecorder(audit.RecorderConfig{SpoolDirectory: t.TempDir(), Now: time.Now, Logger: slog.New(slog.DiscardHandler)})),
 		WaitForCPU: runtime.Gosched,
-		BaseURL:    testBaseURL, CA: testutil.Must(mtc.NewSigner(caID, testutil.Must(mtc.GenerateKey(mtc.SchemeEd25519Padded)))).Verifier(),
+		BaseURL:    testBaseURL, CAs: sequencerapi.CAList{{Verifier: testutil.Must(mtc.NewSigner(caID, testutil.Must(mtc.GenerateKey(mtc.SchemeEd25519Padded)))).Verifier()}},
 		Validator: acceptingValidator{}, MaxJobCount: 16, Mux: mux, Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
 	}, Settings{
-		Shards: []rpc.Caller{shard}, AccountShardCount: 1, OrderShardCount: 1, Sequencer: unavailableCaller{}, Readers: unavailableCaller{},
+		Groups:            routing.Groups{Shards: []*rpc.GroupCaller{newGroup(shard)}, Sequencer: newGroup(overloadedCaller{}), Readers: newGroup(overloadedCaller{})},
+		AccountShardCount: 1, OrderShardCount: 1,
 		Frontends: []rpc.Caller{rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}}, Limits: quota.NewLoadTestLimits(),
 		Policy: testutil.Must(profile.New(profile.Config{CAID: caID, AllowedSuffixes: []string{"test"}})),
 	})

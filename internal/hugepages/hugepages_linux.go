@@ -1,6 +1,7 @@
 package hugepages
 
 import (
+	"runtime"
 	"runtime/debug"
 
 	"golang.org/x/sys/unix"
@@ -10,6 +11,8 @@ const (
 	maxAdvisedBytes = 1 << 30
 	// The kernel refuses a mapping that exceeds the memory, and the runtime then ends the process.
 	memoryDivisor = 4
+	// The runtime clears a whole object if any of its pages has been used, so one large object could become resident.
+	pieceBytes = 8 << 20
 )
 
 // AdviseHeap asks the kernel to back the heap's first gibibyte with huge pages, whenever the heap
@@ -21,6 +24,11 @@ func AdviseHeap() {
 	var system unix.Sysinfo_t
 	_ = unix.Sysinfo(&system)                                                               // It fails only for an invalid pointer.
 	size := min(maxAdvisedBytes, uint64(system.Totalram)*uint64(system.Unit)/memoryDivisor) //nolint:unconvert // Totalram has 32 bits on some platforms.
-	_ = unix.Madvise(make([]byte, size), unix.MADV_HUGEPAGE)                                // It fails on a kernel without huge pages.
+	pieces := make([][]byte, size/pieceBytes)
+	for index := range pieces {
+		pieces[index] = make([]byte, pieceBytes)
+		_ = unix.Madvise(pieces[index], unix.MADV_HUGEPAGE) // It fails on a kernel without huge pages.
+	}
+	runtime.KeepAlive(pieces)
 	debug.FreeOSMemory()
 }

@@ -20,27 +20,36 @@ import (
 const MaxSize = 64 << 20
 
 // Read returns the contents of a file of at most MaxSize bytes.
-func Read(path string) ([]byte, error) {
+func Read(path string) ([]byte, error) { return readFile(path, MaxSize) }
+
+func readFile(path string, sizeLimit int) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	return ReadAll(file, path)
+	return readAll(file, path, sizeLimit)
 }
 
 // ReadAll is Read for an open file, which errors call name.
-func ReadAll(file io.Reader, name string) ([]byte, error) {
-	data, err := io.ReadAll(io.LimitReader(file, MaxSize+1))
-	if len(data) > MaxSize {
-		return nil, fmt.Errorf("%s is larger than the limit of %d bytes", name, MaxSize)
+func ReadAll(file io.Reader, name string) ([]byte, error) { return readAll(file, name, MaxSize) }
+
+func readAll(file io.Reader, name string, sizeLimit int) ([]byte, error) {
+	data, err := io.ReadAll(io.LimitReader(file, int64(sizeLimit)+1))
+	if len(data) > sizeLimit {
+		return nil, fmt.Errorf("%s is larger than the limit of %d bytes", name, sizeLimit)
 	}
 	return data, err
 }
 
 // Load reads a file and parses it. Errors name the file.
 func Load[T any](path string, parse func(data []byte) (T, error)) (value T, err error) {
-	data, err := Read(path)
+	return LoadWithLimit(path, MaxSize, parse)
+}
+
+// LoadWithLimit is Load for a file of at most sizeLimit bytes.
+func LoadWithLimit[T any](path string, sizeLimit int, parse func(data []byte) (T, error)) (value T, err error) {
+	data, err := readFile(path, sizeLimit)
 	if err != nil {
 		return value, err
 	}

@@ -14,10 +14,11 @@ import (
 	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/mtc"
 )
 
 const (
-	// recordsPerFile makes files of about 20 MB, the unit of deletion and of the start-up scan.
+	// recordsPerFile makes files of about 10 MB, the unit of deletion and of the start-up scan.
 	recordsPerFile  = 1024
 	batchFileSuffix = ".batches"
 )
@@ -45,6 +46,38 @@ type BatchStore struct {
 type batchFile struct {
 	start  uint64
 	frames []frame // nil until first use, except in the last file
+	// coverKinds is parallel to a prefix of frames. It knows the records that were appended or used for a proof.
+	coverKinds []coverKind
+}
+
+// coverKind tells how the subtrees of a record follow from its interval.
+type coverKind uint8
+
+const (
+	coverUnknown coverKind = iota
+	coverSingle
+	coverPair
+)
+
+func (f *batchFile) setCoverKind(position int, kind coverKind) {
+	for len(f.coverKinds) <= position {
+		f.coverKinds = append(f.coverKinds, coverUnknown)
+	}
+	f.coverKinds[position] = kind
+}
+
+func getCoverKind(record *sequencerapi.BatchRecord) coverKind {
+	if record.Subtrees[1].Subtree.Size() == 0 {
+		return coverSingle
+	}
+	return coverPair
+}
+
+func (k coverKind) cover(start, end uint64) [2]mtc.Subtree {
+	if k == coverSingle {
+		return sequencerapi.CoverWithSingle(start, end)
+	}
+	return sequencerapi.CoverWithPair(start, end)
 }
 
 func openBatchStore(fs vfs.FS, directory string) (*BatchStore, error) {
@@ -180,6 +213,7 @@ func (s *BatchStore) Append(record *sequencerapi.BatchRecord) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	last := s.files[len(s.files)-1]
+	last.setCoverKind(len(last.frames), getCoverKind(record))
 	last.frames = append(last.frames, added)
 	return nil
 }
@@ -205,6 +239,35 @@ func (s *BatchStore) FindInterval(index uint64) (start, end uint64, err error) {
 	return found.start, found.end, s.recordDamage(source, err)
 }
 
+// FindSubtree returns the subtree that certifies index. It reads a record at most once.
+func (s *BatchStore) FindSubtree(index uint64) (mtc.Subtree, error) {
+	source, found, err := s.findFrame(index)
+	if err != nil {
+		return mtc.Subtree{}, s.recordDamage(source, err)
+	}
+	kind := coverUnknown
+	s.mutex.RLock()
+	if found.position < len(source.coverKinds) {
+		kind = source.coverKinds[found.position]
+	}
+	s.mutex.RUnlock()
+	if kind == coverUnknown {
+		record, err := s.Read(index)
+		if err != nil {
+			return mtc.Subtree{}, err
+		}
+		kind = getCoverKind(record)
+		s.mutex.Lock()
+		source.setCoverKind(found.position, kind)
+		s.mutex.Unlock()
+	}
+	cover := kind.cover(found.start, found.end)
+	if cover[0].Contains(index) {
+		return cover[0], nil
+	}
+	return cover[1], nil
+}
+
 // Read returns the record that contains index.
 func (s *BatchStore) Read(index uint64) (*sequencerapi.BatchRecord, error) {
 	source, found, err := s.findFrame(index)
@@ -216,31 +279,37 @@ func (s *BatchStore) Read(index uint64) (*sequencerapi.BatchRecord, error) {
 		return nil, err
 	}
 	defer file.Close()
-	record, err := readRecord[sequencerapi.BatchRecord](file, found)
+	record, err := readRecord[sequencerapi.BatchRecord](file, found.frame)
 	return record, s.recordDamage(source, err)
 }
 
-func (s *BatchStore) findFrame(index uint64) (source *batchFile, found frame, err error) {
+// foundFrame is a frame with its position in batchFile.frames.
+type foundFrame struct {
+	frame
+	position int
+}
+
+func (s *BatchStore) findFrame(index uint64) (source *batchFile, found foundFrame, err error) {
 	s.mutex.RLock()
 	position := sort.Search(len(s.files), func(i int) bool { return s.files[i].start > index }) - 1
 	if position < 0 {
 		s.mutex.RUnlock()
-		return nil, frame{}, fmt.Errorf("%w: index %d has expired", ErrNoBatch, index)
+		return nil, found, fmt.Errorf("%w: index %d has expired", ErrNoBatch, index)
 	}
 	source, frames, isLast := s.files[position], s.files[position].frames, position == len(s.files)-1
 	s.mutex.RUnlock()
 	if frames == nil {
 		if frames, err = s.indexFile(source); err != nil {
-			return source, frame{}, err
+			return source, found, err
 		}
 	}
 	switch i := sort.Search(len(frames), func(i int) bool { return frames[i].end > index }); {
 	case i < len(frames):
-		return source, frames[i], nil
+		return source, foundFrame{frames[i], i}, nil
 	case isLast:
-		return source, frame{}, fmt.Errorf("the stored batch records end before index %d", index)
+		return source, found, fmt.Errorf("the stored batch records end before index %d", index)
 	default:
-		return source, frame{}, fmt.Errorf("%w: %s ends before index %d", tilestore.ErrCorrupt, s.formatPath(source.start), index)
+		return source, found, fmt.Errorf("%w: %s ends before index %d", tilestore.ErrCorrupt, s.formatPath(source.start), index)
 	}
 }
 

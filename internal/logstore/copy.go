@@ -145,11 +145,16 @@ func (c *Copier) fetchBatches(log *Log, start, end uint64, consume func(*sequenc
 
 func (c *Copier) copyEntries(log *Log, target Target, done func(error)) {
 	c.fetchEntries(log, log.Tiles.Size(), target.Size, func(start uint64, reply *sequencerapi.EntriesReply) (uint64, error) {
-		if len(reply.SegmentRoots) > 0 {
-			return log.skipPruned(reply, target)
-		}
-		return log.appendVerified(start, reply, target)
+		return log.addEntries(start, reply, target)
 	}, done)
+}
+
+// addEntries stores the reply to a request for the entries from start.
+func (l *Log) addEntries(start uint64, reply *sequencerapi.EntriesReply, target Target) (end uint64, err error) {
+	if len(reply.SegmentRoots) > 0 {
+		return l.skipPruned(reply, target)
+	}
+	return l.appendVerified(start, reply, target)
 }
 
 // skipPruned adopts the segment roots of reply if they lead to the target's root.

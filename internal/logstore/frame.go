@@ -1,7 +1,6 @@
 package logstore
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -20,7 +19,8 @@ import (
 // order, the interval's start and end (8 bytes each), and the payload size, the payload's CRC-32 and
 // the CRC-32 of the preceding fields (4 bytes each).
 const (
-	formatVersion = 1
+	// Version 1 differs only in that it has no batch record of several entries with a single subtree.
+	formatVersion = 2
 	// The magic holds the version twice, so that a flipped bit does not pass for a newer format.
 	versionBase     = 'b'
 	fileMagic       = "mtcare" + string(versionBase+formatVersion) + string(rune(formatVersion))
@@ -78,10 +78,11 @@ func scanFrames(file io.ReaderAt, start uint64) ([]frame, error) {
 		return nil, err
 	}
 	name, version := len(magic)-2, magic[len(magic)-1]
-	if string(magic[:name]) == fileMagic[:name] && magic[name] == versionBase+version && version > formatVersion {
-		return nil, fmt.Errorf("file has format version %d; this program reads version %d", version, formatVersion)
+	isIntact := string(magic[:name]) == fileMagic[:name] && magic[name] == versionBase+version && version > 0
+	if isIntact && version > formatVersion {
+		return nil, fmt.Errorf("file has format version %d; this program reads versions up to %d", version, formatVersion)
 	}
-	if !bytes.Equal(magic, []byte(fileMagic)) {
+	if !isIntact {
 		return nil, fmt.Errorf("%w: file begins with %q, expected %q", tilestore.ErrCorrupt, magic, fileMagic)
 	}
 	frames := []frame{}

@@ -3,6 +3,8 @@ package logstore
 import (
 	"errors"
 	"io/fs"
+	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -15,11 +17,28 @@ import (
 // the store's directory, from which an operator can restore the sequencer.
 const headFileName = "head"
 
+// headsPerFile bounds the file to about a megabyte. Appending costs half as much as replacing it.
+const headsPerFile = 64
+
+// headWriter appends to the head file.
+type headWriter struct {
+	mutex sync.Mutex
+	file  vfs.File // nil before the first write, and after a failed one
+	last  frame
+}
+
+func (w *headWriter) close() (err error) {
+	if w.file != nil {
+		err, w.file = w.file.Close(), nil
+	}
+	return err
+}
+
 func (s *Store) formatPath(name string) string {
 	return s.options.Tiles.FS.PathJoin(s.options.Tiles.Directory, name)
 }
 
-// ReadHead returns the head of the last WriteHead, or an empty one if it is missing or damaged.
+// ReadHead returns the head of the last WriteHead, or an earlier or empty one if it is missing or damaged.
 func (s *Store) ReadHead() (*sequencerapi.Head, error) {
 	file, err := s.options.Tiles.FS.Open(s.formatPath(headFileName))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -30,8 +49,10 @@ func (s *Store) ReadHead() (*sequencerapi.Head, error) {
 	defer file.Close()
 	head := &sequencerapi.Head{}
 	frames, err := scanFrames(file, 0)
-	if len(frames) > 0 {
-		head, err = readRecord[sequencerapi.Head](file, frames[0])
+	for _, candidate := range slices.Backward(frames) {
+		if head, err = readRecord[sequencerapi.Head](file, candidate); !errors.Is(err, tilestore.ErrCorrupt) {
+			break
+		}
 	}
 	if errors.Is(err, tilestore.ErrCorrupt) {
 		s.options.Logger.Warn("ignoring a corrupt head file", "error", err)
@@ -41,16 +62,35 @@ func (s *Store) ReadHead() (*sequencerapi.Head, error) {
 }
 
 // WriteHead durably replaces the head. After a crash, ReadHead returns the old or the new one.
-func (s *Store) WriteHead(head *sequencerapi.Head) error {
-	fs, path := s.options.Tiles.FS, s.formatPath(headFileName)
+func (s *Store) WriteHead(head *sequencerapi.Head) (err error) {
+	w := &s.heads
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.file == nil || w.last.end >= headsPerFile {
+		err = s.replaceHeadFile(head)
+	} else if w.last, err = writeFrame(w.file, w.last.nextOffset(), w.last.end, w.last.end+1, head); err == nil {
+		err = w.file.SyncData()
+	}
+	if err != nil { // The kernel may have dropped the write, so the next one starts a new file.
+		return errors.Join(err, w.close())
+	}
+	return nil
+}
+
+func (s *Store) replaceHeadFile(head *sequencerapi.Head) (err error) {
+	w, fs, path := &s.heads, s.options.Tiles.FS, s.formatPath(headFileName)
+	if err := w.close(); err != nil {
+		return err
+	}
 	file, err := fs.Create(path+".new", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
+	w.file = file
 	if _, err = file.WriteAt([]byte(fileMagic), 0); err == nil {
-		_, err = writeFrame(file, int64(len(fileMagic)), 0, 1, head)
+		w.last, err = writeFrame(file, int64(len(fileMagic)), 0, 1, head)
 	}
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(err, file.Sync()); err != nil {
 		return err
 	}
 	if err := fs.Rename(path+".new", path); err != nil {

@@ -20,15 +20,21 @@ const (
 	maxConcurrentFetches = 64
 )
 
-// Serve answers FetchEntries and FetchBatches, off the loop, from the store that getStore returns.
+// Serve answers GetLogVersion and, off the loop, FetchEntries and FetchBatches from the store that getStore returns.
 // getStore is called on any goroutine and returns nil while the node has no usable store.
 func Serve(mux *rpc.Mux, loop eventloop.Loop, getStore func() *Store) {
 	server := &fetchServer{loop: loop, getStore: getStore}
 	sequencerapi.FetchEntries.Handle(mux, func(request *sequencerapi.EntriesRequest, reply func(*sequencerapi.EntriesReply, error)) {
-		serveFetch(server, request.LogNumber, reply, func(log *Log) (*sequencerapi.EntriesReply, error) { return log.readEntries(request) })
+		serveFetch(server, request.LogNumber, reply, func(log *Log) (*sequencerapi.EntriesReply, error) {
+			entries, _, err := log.readEntries(request)
+			return entries, err
+		})
 	})
 	sequencerapi.FetchBatches.Handle(mux, func(request *sequencerapi.BatchesRequest, reply func(*sequencerapi.BatchList, error)) {
 		serveFetch(server, request.LogNumber, reply, func(log *Log) (*sequencerapi.BatchList, error) { return log.readBatches(request) })
+	})
+	sequencerapi.GetLogVersion.Handle(mux, func(_ *rpc.Empty, reply func(*sequencerapi.LogVersionReply, error)) {
+		reply(&sequencerapi.LogVersionReply{Version: sequencerapi.LogVersion}, nil)
 	})
 }
 
@@ -60,17 +66,16 @@ func serveFetch[Reply any](s *fetchServer, logNumber uint16, reply func(*Reply, 
 	}, func() {})
 }
 
-func (l *Log) readEntries(request *sequencerapi.EntriesRequest) (*sequencerapi.EntriesReply, error) {
+// readEntries also returns the index after the reply's last entry.
+func (l *Log) readEntries(request *sequencerapi.EntriesRequest) (reply *sequencerapi.EntriesReply, end uint64, err error) {
 	if size := l.Tiles.Size(); request.Start >= request.TreeSize || request.TreeSize > size {
-		return nil, fmt.Errorf("entries [%d, %d) are not in the tree of size %d", request.Start, request.TreeSize, size)
+		return nil, 0, fmt.Errorf("entries [%d, %d) are not in the tree of size %d", request.Start, request.TreeSize, size)
 	}
-	reply := &sequencerapi.EntriesReply{}
-	end := request.Start
-	var err error
+	reply, end = &sequencerapi.EntriesReply{}, request.Start
 	if minimumIndex := l.Tiles.MinimumIndex(); end < minimumIndex {
 		reply.SegmentRoots = l.Tiles.SegmentRoots()[:minimumIndex/l.Tiles.SegmentSize()]
 		reply.Proof, err = l.Tiles.ProveConsistency(mtc.Subtree{End: minimumIndex}, request.TreeSize)
-		return reply, err
+		return reply, minimumIndex, err
 	}
 	for byteCount := 0; end < request.TreeSize && end-request.Start < maxReplyEntries && byteCount < maxReplyBytes; {
 		start := end
@@ -82,13 +87,13 @@ func (l *Log) readEntries(request *sequencerapi.EntriesRequest) (*sequencerapi.E
 			tile.Entries, err = l.Tiles.ReadEntries(start, end)
 		}
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		reply.Tiles = append(reply.Tiles, tile)
 		byteCount += tile.Msgsize()
 	}
 	reply.Proof, err = l.Tiles.ProveConsistency(mtc.Subtree{End: end}, request.TreeSize)
-	return reply, err
+	return reply, end, err
 }
 
 func (l *Log) readBatches(request *sequencerapi.BatchesRequest) (*sequencerapi.BatchList, error) {

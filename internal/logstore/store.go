@@ -32,6 +32,7 @@ type Options struct {
 // Store is the logs of one CA. It is safe for concurrent use.
 type Store struct {
 	options Options
+	heads   headWriter
 
 	mutex  sync.RWMutex
 	logs   []*Log // log number n has index n-1
@@ -167,7 +168,9 @@ func (s *Store) Close() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.closed = true
-	var err error
+	s.heads.mutex.Lock()
+	defer s.heads.mutex.Unlock()
+	err := s.heads.close()
 	for _, log := range s.logs {
 		err = errors.Join(err, log.Tiles.Close(), log.Batches.close())
 	}
@@ -181,8 +184,11 @@ func (l *Log) VerifyRoot(size uint64, expected mtc.Hash) error {
 
 // VerifyInterval checks the hashes of the two subtrees that cover [start, end).
 func (l *Log) VerifyInterval(start, end uint64, expected [2]mtc.Hash) error {
-	left, right := mtc.CoverInterval(start, end)
-	return errors.Join(l.verifySubtree(left, expected[0]), l.verifySubtree(right, expected[1]))
+	return l.verifyCover(sequencerapi.CoverWithPair(start, end), expected)
+}
+
+func (l *Log) verifyCover(cover [2]mtc.Subtree, expected [2]mtc.Hash) error {
+	return errors.Join(l.verifySubtree(cover[0], expected[0]), l.verifySubtree(cover[1], expected[1]))
 }
 
 func (l *Log) verifySubtree(subtree mtc.Subtree, expected mtc.Hash) error {
@@ -195,9 +201,9 @@ func (l *Log) verifySubtree(subtree mtc.Subtree, expected mtc.Hash) error {
 
 // VerifyBatch checks that record's subtrees cover its interval and are part of the log.
 func (l *Log) VerifyBatch(record *sequencerapi.BatchRecord) error {
-	left, right := mtc.CoverInterval(min(record.Start, record.End), record.End)
-	if record.LogNumber != l.Number || record.Start >= record.End || record.Subtrees[0].Subtree != left || record.Subtrees[1].Subtree != right {
+	cover := [2]mtc.Subtree{record.Subtrees[0].Subtree, record.Subtrees[1].Subtree}
+	if record.LogNumber != l.Number || record.Start >= record.End || cover != getCoverKind(record).cover(record.Start, record.End) {
 		return fmt.Errorf("%w: batch record [%d, %d) of log %d is malformed", tilestore.ErrConflict, record.Start, record.End, record.LogNumber)
 	}
-	return l.VerifyInterval(record.Start, record.End, [2]mtc.Hash{record.Subtrees[0].Hash, record.Subtrees[1].Hash})
+	return l.verifyCover(cover, [2]mtc.Hash{record.Subtrees[0].Hash, record.Subtrees[1].Hash})
 }

@@ -103,7 +103,7 @@ func TestLogsAreIndependentAndOpenedLazily(t *testing.T) {
 	second.log.Origin = mtc.LogOrigin(c.log.Signer.ID(), 2)
 	c.mirror.Configure = func(config *mirror.Config) {
 		config.Logs = append(config.Logs, config.Logs[0])
-		config.Logs[1].Origin = second.log.Origin
+		config.Logs[1].Origin, config.Logs[1].SourcePath = second.log.Origin, "/2"
 	}
 	c.mirror.Restart(c.mirror.Disk)
 	c.mirror.WaitUntilReady()

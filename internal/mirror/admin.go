@@ -22,7 +22,7 @@ func (m *Mirror) DiscardPending(origin string) (LogStatus, error) {
 }
 
 // OverrideFloor lets the mirror cosign without having reached its floors, until the next restart.
-// The operator vouches that the disk holds everything that the mirror has signed.
+// The operator asserts that the disk holds everything that the mirror has signed.
 func (m *Mirror) OverrideFloor() {
 	for _, log := range m.logs {
 		log.setFloor(&floor{})

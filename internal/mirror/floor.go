@@ -1,10 +1,14 @@
 package mirror
 
 import (
+	"cmp"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
+	"heliotrope.example/mtca/internal/mirror/mirrorapi"
 	"heliotrope.example/mtca/internal/mirror/mirrorclient"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
@@ -74,7 +78,12 @@ func (l *mirroredLog) queryFloor(attempt int) {
 		})
 		return
 	}
-	mirrorclient.FetchSealedSize(l.config.Loop, source, l.SourcePath, func(size uint64, err error) {
+	var nonce mirrorapi.Nonce
+	if _, err := io.ReadFull(cmp.Or(l.config.Random, rand.Reader), nonce[:]); err != nil {
+		onAnswer(err)
+		return
+	}
+	mirrorclient.FetchSealedSize(l.config.Loop, source, l.SourcePath, l.Origin, l.Verifier, nonce, func(size uint64, err error) {
 		result.size = size
 		onAnswer(err)
 	})

@@ -1,12 +1,14 @@
 package mirror_test
 
 import (
+	"bytes"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
 	"heliotrope.example/mtca/internal/mirror"
+	"heliotrope.example/mtca/internal/mirror/mirrorclient"
 	"heliotrope.example/mtca/internal/mirror/mirrortest"
 	"heliotrope.example/mtca/internal/sim/simenv"
 )
@@ -150,5 +152,54 @@ func TestDiscardPendingUnlocksOnlyWhatWasNotCosigned(t *testing.T) {
 			c.mirror.WaitForResult(900)
 			c.mirror.Audit(900)
 		})
+	}
+}
+
+// alteringTransport passes each successful response body through alter.
+type alteringTransport struct {
+	mirrorclient.Transport
+	alter func(body []byte) []byte
+}
+
+func (t alteringTransport) Send(request *mirrorclient.Request, done func(*mirrorclient.Response, error)) {
+	t.Transport.Send(request, func(response *mirrorclient.Response, err error) {
+		if err == nil {
+			response.Body = t.alter(response.Body)
+		}
+		done(response, err)
+	})
+}
+
+func TestForgedOrReplayedSealedSizeIsNoFloor(t *testing.T) {
+	c := newClient(t, 900)
+	c.cosign(0, 100)
+	var recorded []byte
+	restartBehindProxy := func(disk *simenv.Disk, alter func([]byte) []byte) {
+		c.mirror.Configure = func(config *mirror.Config) {
+			config.Logs[0].Sources[0] = alteringTransport{config.Logs[0].Sources[0], alter}
+		}
+		c.mirror.Restart(disk)
+		c.cluster.Run(time.Minute)
+	}
+	c.log.Seal(100)
+	restartBehindProxy(c.mirror.Disk, func(body []byte) []byte {
+		recorded = body
+		return body
+	})
+	c.mirror.WaitUntilReady()
+	oldDisk := c.mirror.Disk.Clone()
+	c.log.Seal(600)
+	c.cosign(100, 600)
+	for name, alter := range map[string]func([]byte) []byte{
+		"replayed": func([]byte) []byte { return recorded },
+		"unsigned": func([]byte) []byte { return []byte("100\n") },
+		"changed": func(body []byte) []byte {
+			return append(bytes.Clone(recorded[:min(8, len(recorded))]), body[min(8, len(body)):]...)
+		},
+	} {
+		restartBehindProxy(oldDisk.Clone(), alter)
+		if c.mirror.Server.Status().Ready {
+			t.Errorf("%s: a mirror that cosigned size 600 is ready at size 100", name)
+		}
 	}
 }

@@ -9,6 +9,7 @@ package mirror
 import (
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -38,6 +39,8 @@ type Config struct {
 	Logs       []LogConfig
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer // may be nil
+	// Random supplies the nonces of floor queries, on the loop. Nil means crypto/rand.
+	Random io.Reader
 }
 
 // LogConfig describes one log that the mirror accepts. A log that is never used has no files.
@@ -63,7 +66,6 @@ type Mirror struct {
 	mux     http.ServeMux
 	metrics *metrics
 
-	uploads         uploadTracker
 	subtreeLimiter  *rate.Limiter
 	faultLogLimiter rate.Sometimes
 }

@@ -24,7 +24,7 @@ const (
 	KindInvalidCheckpoint Kind = "invalid_checkpoint" // a required signature or the origin is wrong
 	KindInvalidEntry      Kind = "invalid_entry"      // a logged entry cannot be decoded
 	KindLagging           Kind = "lagging"            // a source stays behind for longer than MaxLag
-	KindUnavailable       Kind = "unavailable"        // a source serves no checkpoint
+	KindUnavailable       Kind = "unavailable"        // a source serves no checkpoint, or only status 429
 )
 
 // IsProblem reports whether the kind needs an operator's attention.
@@ -36,6 +36,8 @@ func (k Kind) IsProblem() bool {
 type Event struct {
 	Time time.Time `json:"time"`
 	Kind Kind      `json:"kind"`
+	// CAID is set by a caller that follows several CAs.
+	CAID mtc.TrustAnchorID `json:"ca_id,omitzero"`
 	// Source is "ca" or "mirror <ID>".
 	Source    string `json:"source"`
 	LogNumber uint16 `json:"log_number"`

@@ -158,5 +158,8 @@ func classifyReadError(err error) error {
 	if errors.Is(err, logclient.ErrCorrupt) {
 		return &problem{kind: KindCorruptData, err: err}
 	}
+	if errors.Is(err, logclient.ErrRateLimited) {
+		return &problem{kind: KindUnavailable, err: err}
+	}
 	return &problem{kind: KindWithheldTile, err: err}
 }

@@ -44,6 +44,8 @@ type Config struct {
 	MaxLag time.Duration
 	// Concurrency is the number of bundles that are read from each source at once, each with two requests.
 	Concurrency int
+	// Contact is as in logclient.Client.WithContact.
+	Contact string
 	// Report receives the events, one at a time. An error stops the monitor, which
 	// repeats the event after a restart.
 	Report func(Event) error
@@ -88,7 +90,14 @@ func New(config Config) (*Monitor, error) {
 
 func (m *Monitor) addSources() error {
 	httpClient, ca := logclient.NewHTTPClient(2*m.config.Concurrency), m.config.Policy.CA()
-	caClient, err := logclient.New(m.config.LogURL, httpClient)
+	newClient := func(logURL string) (*logclient.Client, error) {
+		client, err := logclient.New(logURL, httpClient)
+		if err != nil {
+			return nil, err
+		}
+		return client.WithContact(m.config.Contact)
+	}
+	caClient, err := newClient(m.config.LogURL)
 	if err != nil {
 		return err
 	}
@@ -110,7 +119,7 @@ func (m *Monitor) addSources() error {
 		var followers []*follower
 		for i := range logCount {
 			originHash := mtc.OriginHash(mtc.LogOrigin(ca.ID, m.firstLogNumber+i))
-			client, err := logclient.New(strings.TrimRight(m.config.MirrorURLs[id], "/")+"/"+originHash, httpClient)
+			client, err := newClient(strings.TrimRight(m.config.MirrorURLs[id], "/") + "/" + originHash)
 			if err != nil {
 				return fmt.Errorf("mirror %v: %w", id, err)
 			}
@@ -168,6 +177,9 @@ func runSteps(ctx context.Context, followers []*follower, steps ...func(*followe
 			}
 			if found, isProblem := errors.AsType[*problem](err); isProblem {
 				f.reportProblem(found)
+				if errors.Is(found.err, logclient.ErrRateLimited) { // The source's other logs would each wait as long.
+					return f.monitor.saveState()
+				}
 			} else if err != nil {
 				return err
 			}
@@ -191,7 +203,8 @@ func (m *Monitor) reportEvent(event Event) {
 // send one request to a server that is briefly behind or overloaded.
 func retryRequest[T any](ctx context.Context, operation func() (T, error)) (value T, err error) {
 	for _, delay := range []time.Duration{100 * time.Millisecond, time.Second} {
-		if value, err = operation(); err == nil || errors.Is(err, logclient.ErrCorrupt) || timeutil.Sleep(ctx, delay) != nil {
+		if value, err = operation(); err == nil || errors.Is(err, logclient.ErrCorrupt) || errors.Is(err, logclient.ErrRateLimited) ||
+			timeutil.Sleep(ctx, delay) != nil {
 			return value, err
 		}
 	}

@@ -13,22 +13,23 @@ import (
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/inputfile"
 	"heliotrope.example/mtca/internal/secretfile"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
 )
 
 // keys is the checked content of the key and certificate files of a node. A field that the role does not use is zero.
 type keys struct {
-	// signer is the CA's on a sequencer, and the mirror's on a mirror.
-	signer            *mtc.Signer
-	signingKey        crypto.Signer // of signer
+	// signingKeys has the key of a mirror. On a sequencer it is parallel to cas, with nil for a CA that is not online.
+	signingKeys       []crypto.Signer
+	cas               sequencerapi.CAList
 	publicCertificate *tls.Certificate
 	// trust is what relying parties have; policy is its parsed form, with the CA certificate.
 	trust       *verify.Trust
 	policy      *verify.Policy
 	mirroredCAs []*mtc.CA // in the order of mirror.cas
 
-	// identity is the public key of the CA, or of a mirror.
+	// identity is the public key of the first CA, or of a mirror.
 	identity            config.PublicKey
 	internalCertificate *tls.Certificate
 	internalRoots       *x509.CertPool
@@ -55,7 +56,7 @@ func loadKeys(settings *config.Node) (*keys, error) {
 		problems = append(problems, err)
 	}
 	load("trust", files.Trust, func() error { return loaded.loadTrust(settings) })
-	load("signing_key", files.SigningKey, func() error { return loaded.loadSigner(settings) })
+	load("signing_key", files.SigningKey, func() error { return loaded.loadSigningKeys(settings) })
 	load("internal_certificate", files.InternalCertificate, func() error { return loaded.loadInternalTLS(settings) })
 	load("public_certificate", files.PublicCertificate, func() (err error) {
 		loaded.publicCertificate, err = secretfile.ReadKeyPair(files.PublicCertificate, files.PublicKey)
@@ -78,32 +79,21 @@ func (k *keys) loadTrust(settings *config.Node) (err error) {
 	if k.policy, err = verify.NewPolicy(k.trust); err != nil {
 		return err
 	}
-	k.identity, err = config.NewPublicKey(k.policy.CA().PublicKey)
-	return err
-}
-
-func (k *keys) loadSigner(settings *config.Node) error {
-	path := settings.Files.SigningKey
-	key, err := secretfile.ReadPrivateKey(path)
-	if err != nil {
+	var certificates [][]byte
+	for _, text := range k.trust.ListCertificates() {
+		blocks, err := inputfile.DecodeBlocks([]byte(text), mtc.PEMTypeCertificate)
+		if err != nil {
+			return err
+		}
+		certificates = append(certificates, blocks[0].Bytes)
+	}
+	if k.cas, err = sequencerapi.ParseCAList(certificates...); err != nil {
 		return err
 	}
-	publicKey, err := config.NewPublicKey(key.Public())
-	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+	for i, listed := range settings.Cluster.ListCAs() {
+		k.cas[i].IsOnline = listed.State == config.CAOnline
 	}
-	var id config.ID
-	var source string
-	if settings.Mirror != nil {
-		id, source = settings.Mirror.ID, "mirror.public_key"
-	} else {
-		id, source = settings.Cluster.CA.ID, "the CA certificate in "+settings.Files.Trust
-	}
-	if k.identity != "" && publicKey != k.identity {
-		return fmt.Errorf("%s is not the key of cosigner %s: it does not match %s", path, id, source)
-	}
-	k.signingKey = key
-	k.signer, err = mtc.NewSigner(id.TrustAnchorID, key)
+	k.identity, err = config.NewPublicKey(k.policy.CA().PublicKey)
 	return err
 }
 
@@ -121,22 +111,24 @@ func (k *keys) loadInternalTLS(settings *config.Node) (err error) {
 		return fmt.Errorf("%s holds no PEM certificate", files.InternalRoots)
 	}
 	leaf := k.internalCertificate.Leaf
-	if _, err := leaf.Verify(x509.VerifyOptions{Roots: k.internalRoots, DNSName: settings.Member.GetHost()}); err != nil {
+	options := x509.VerifyOptions{Roots: k.internalRoots, DNSName: settings.Member.GetHost(), CurrentTime: selectValidationTime(time.Now(), leaf)}
+	if _, err := leaf.Verify(options); err != nil {
 		return fmt.Errorf("checking %s against %s: %w", files.InternalCertificate, files.InternalRoots, err)
 	}
 	if units := leaf.Subject.OrganizationalUnit; !slices.Equal(units, []string{string(settings.Role)}) {
 		return fmt.Errorf("%s is a certificate for the role %q, expected %q", files.InternalCertificate, units, settings.Role)
 	}
-	return nil
-}
-
-// getCACertificate returns the CA certificate in DER.
-func (k *keys) getCACertificate() ([]byte, error) {
-	certificates, err := inputfile.DecodeBlocks([]byte(k.trust.CACertificate), mtc.PEMTypeCertificate)
-	if err != nil {
-		return nil, err
+	identity, err := config.ParseIdentity(leaf)
+	if err == nil && identity.Name != settings.Name {
+		err = fmt.Errorf("it is the certificate of %q, expected %q", identity.Name, settings.Name)
 	}
-	return certificates[0].Bytes, nil
+	if err == nil {
+		err = settings.Cluster.CheckIdentity(identity, 0)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", files.InternalCertificate, err)
+	}
+	return nil
 }
 
 // newInternalTLSConfig returns the configuration of both ends of a connection between nodes.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"reflect"
 	"testing"
 	"time"
 
@@ -20,12 +21,13 @@ func TestReplicaWithABlockedLoopIsNotReady(t *testing.T) {
 		loop: eventloop.New(), mux: rpc.NewMux(), internalListener: testutil.Must(net.Listen("tcp", "127.0.0.1:0")),
 	}
 	defer n.loop.Stop()
+	n.configuration.Store(new(nodeapi.Configuration))
 	n.internalServer = rpc.NewServer(n.mux, n.newInternalServerTLSConfig())
 	n.role.Store(&role{getStatus: func() nodeapi.RoleStatus { return nodeapi.RoleStatus{Ready: true, Leader: true} }})
 	defer n.serveInternal()()
 	waitForStatus := func(expected nodeapi.RoleStatus) {
 		testutil.WaitUntil(t, time.Minute, func() error {
-			if status := n.getStatus().RoleStatus; status != expected {
+			if status := n.getStatus().RoleStatus; !reflect.DeepEqual(status, expected) {
 				return fmt.Errorf("status = %+v, expected %+v", status, expected)
 			}
 			return nil

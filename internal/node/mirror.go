@@ -19,9 +19,13 @@ import (
 )
 
 func (n *node) startMirror() (*role, error) {
+	signer, err := mtc.NewSigner(n.config.Mirror.ID.TrustAnchorID, n.keys.signingKeys[0])
+	if err != nil {
+		return nil, err
+	}
 	mirrorConfig := mirror.Config{
 		Loop: n.loop, FS: vfs.Default, Directory: n.config.DataDirectory,
-		Signer: n.keys.signer, Logger: n.logger, Registerer: n.registry,
+		Signer: signer, Logger: n.logger, Registerer: n.registry,
 	}
 	var maintained []maintenance.Log // parallel to mirrorConfig.Logs
 	for index, settings := range n.config.Mirror.CAs {
@@ -48,17 +52,24 @@ func (n *node) startMirror() (*role, error) {
 		}
 		return maintained
 	})
+	disconnect := n.connectTokens(func(int) mtc.TrustAnchorID { return signer.ID() })
 	n.servePublic(server)
 	return &role{
 		getStatus: func() nodeapi.RoleStatus {
 			status := server.Status()
+			if err := n.keys.checkSigningKey(0); err != nil {
+				status.Ready, status.Reason = false, "the mirror cannot sign: "+err.Error()
+			}
 			return nodeapi.RoleStatus{Ready: status.Ready, Reason: status.Reason, Details: status}
 		},
 		overrideFloor: func() error {
 			server.OverrideFloor()
 			return nil
 		},
-		close: server.Close,
+		close: func() error {
+			defer disconnect()
+			return server.Close()
+		},
 	}, nil
 }
 
@@ -84,8 +95,9 @@ func listMirroredLogs(settings config.MirroredCA, ca *mtc.CA, archives archives)
 	for _, number := range settings.ListLogNumbers(ca) {
 		origin := mtc.LogOrigin(ca.ID, number)
 		logs = append(logs, mirror.LogConfig{
-			Origin: origin, Verifier: verifier, Peers: peers, StoreOptions: tilestore.Options{Archive: archives.getArchive(origin)},
-			Sources: sources, SourcePath: fmt.Sprintf("/%d", number), FloorFromCheckpoint: settings.FloorFromCheckpoint,
+			Origin: origin, Verifier: verifier, Peers: peers,
+			StoreOptions: tilestore.Options{Archive: archives.getArchive(origin), ScheduleSeal: tilestore.NewSealScheduler()},
+			Sources:      sources, SourcePath: fmt.Sprintf("/%d", number), FloorFromCheckpoint: settings.FloorFromCheckpoint,
 		})
 	}
 	return logs, nil

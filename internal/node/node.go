@@ -4,7 +4,6 @@ package node
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -21,10 +20,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"heliotrope.example/mtca/internal/admin"
+	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/hugepages"
+	"heliotrope.example/mtca/internal/node/nodeapi"
 	"heliotrope.example/mtca/internal/parallelism"
+	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/telemetry"
 )
@@ -43,6 +45,7 @@ type node struct {
 	probe     *parallelism.Probe
 	mux       *rpc.Mux
 	admin     *admin.Server
+	recorder  *audit.Recorder
 	statusMux *http.ServeMux
 	// publicListener is nil if the role has none. It does no TLS: see newPublicTLSConfig and servePublic.
 	publicListener net.Listener
@@ -54,13 +57,16 @@ type node struct {
 	internalServer   *rpc.Server
 	shutDownPublic   func(context.Context) error // set by servePublic and serveReadOnly
 	peers            peerSet
+	membership       membership
 	failures         chan error
-	stopMaintenance  func() // set by startMaintenance
+	stopMaintenance  func()         // set by startMaintenance
+	backup           *backupService // set by startBackup
 
 	reloadMutex   sync.Mutex
-	currentConfig atomic.Pointer[config.Node] // as of the last reload
-	currentKeys   atomic.Pointer[keys]        // as of the last reload
-	role          atomic.Pointer[role]        // nil until the role has started
+	currentConfig atomic.Pointer[config.Node]           // as of the last reload
+	currentKeys   atomic.Pointer[keys]                  // as of the last reload
+	configuration atomic.Pointer[nodeapi.Configuration] // as of the last attempt to reload
+	role          atomic.Pointer[role]                  // nil until the role has started
 	stopping      atomic.Bool
 	stalled       atomic.Bool // set by reportStall
 }
@@ -89,11 +95,18 @@ func Serve(ctx context.Context, configPath string) error {
 
 	// The collector counts this untouched, pointer-free block as live, which adds its size to the heap goal at no
 	// cost in resident memory. Without it a node with a small live heap collects many times per second.
-	ballast := make([]byte, n.config.GCHeadroomMiB<<20)
+	headroomMiB := n.config.GCHeadroomMiB
+	if n.config.Role == config.RoleFrontend {
+		headroomMiB = max(headroomMiB-frontendTableMiB, 0)
+	}
+	ballast := make([]byte, headroomMiB<<20)
 	defer runtime.KeepAlive(ballast)
 	hugepages.AdviseHeap()
 	return n.run(ctx, hangups)
 }
+
+// frontendTableMiB is the size of the tables of rate limits, account keys and nonces, which add to the heap goal as a ballast does.
+const frontendTableMiB = 76
 
 func newNode(configPath string) (*node, error) {
 	settings, err := config.LoadNode(configPath)
@@ -106,11 +119,16 @@ func newNode(configPath string) (*node, error) {
 	}
 	n := &node{
 		config: settings, keys: nodeKeys, configPath: configPath,
-		registry: telemetry.NewRegistry(), mux: rpc.NewMux(), failures: make(chan error, 1),
+		registry: telemetry.NewRegistry(), mux: rpc.NewMux(), failures: make(chan error, 1), membership: newMembership(),
 	}
 	if n.archives, err = loadArchives(settings); err != nil {
 		return nil, err
 	}
+	digests, err := n.computeDigests(settings.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	n.configuration.Store(&nodeapi.Configuration{Digests: digests})
 	n.currentConfig.Store(settings)
 	n.currentKeys.Store(nodeKeys)
 	n.logLevel.Set(settings.LogLevel)
@@ -118,7 +136,8 @@ func newNode(configPath string) (*node, error) {
 	n.admin = admin.NewServer(nodeKeys.adminToken, n.logger)
 	n.statusMux = telemetry.NewMux(n.registry)
 	n.internalServer = rpc.NewServer(n.mux, n.newInternalServerTLSConfig())
-	n.peers.dialer = rpc.NewDialer(func() *tls.Config { return n.currentKeys.Load().newInternalTLSConfig() })
+	n.internalServer.SetAuthorizer(n.authorizeClient)
+	n.peers.dialer, n.peers.newHooks = rpc.NewDialer(n.newInternalTLSConfig), n.newPeerHooks
 	return n, nil
 }
 
@@ -126,9 +145,17 @@ func (n *node) run(ctx context.Context, hangups <-chan os.Signal) error {
 	n.loop = eventloop.New()
 	defer n.loop.Stop()
 	defer n.peers.close()
+	if n.config.Role == config.RoleFrontend {
+		n.peers.dialer.AlignFrames(n.loop.IsCPUScarce, readerapi.GetBatch.ID()) // All downloads of a round wait for its record.
+	}
+	n.startClock()
+	stopAudit, err := n.startAudit()
+	if err != nil {
+		return err
+	}
+	defer stopAudit()
 	defer n.serveStatus().Close()
 
-	var err error
 	if n.probe, err = parallelism.NewProbe(); err != nil {
 		return err
 	}
@@ -137,7 +164,9 @@ func (n *node) run(ctx context.Context, hangups <-chan os.Signal) error {
 	if err != nil {
 		return fmt.Errorf("starting %s: %w", n.config.Name, err)
 	}
+	n.recordConfiguration(audit.KindNodeStarted, n.config, nil)
 	n.publishRole(started)
+	n.loop.Post(n.reportClock)
 	stopRPC := n.serveInternal()
 	// This follows the role's start, because libraries size their tables by GOMAXPROCS.
 	// As for the runtime, an explicit value is fixed. It trades CPU time for latency (journal/storm.md).
@@ -150,8 +179,10 @@ func (n *node) run(ctx context.Context, hangups <-chan os.Signal) error {
 	err = n.waitForStop(ctx, hangups)
 	n.logger.Info("node stopping", "error", err)
 	n.stopping.Store(true)
+	n.spoolRecord(audit.NewNodeRecord(audit.KindNodeStopped, nil, err))
 	n.drain(started)
 	stopRPC()
+	n.stopBackup()
 	if n.stopMaintenance != nil {
 		n.stopMaintenance()
 	}
@@ -166,9 +197,7 @@ func (n *node) waitForStop(ctx context.Context, hangups <-chan os.Signal) error 
 		case err := <-n.failures:
 			return err
 		case <-hangups:
-			if _, err := n.reload(); err != nil {
-				n.logger.Error("reload failed; the previous configuration stays in effect", "error", err)
-			}
+			_, _ = n.reload() // It logs its error, and the status shows it.
 		}
 	}
 }

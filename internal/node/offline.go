@@ -35,7 +35,7 @@ func (n *node) listStoredLogs() (logs []storedLog) {
 			}
 		}
 	case config.RoleSequencer, config.RoleReader:
-		for number := uint16(1); number <= config.TrustedLogCount; number++ {
+		for number := uint16(1); number <= n.config.Cluster.GetLogCount(); number++ {
 			logs = append(logs, storedLog{number, n.getLogOrigin(number), logstore.GetTileDirectory(vfs.Default, n.getLogStoreOptions().Directory, number)})
 		}
 	}

@@ -9,9 +9,12 @@ import (
 
 // peerSet holds the clients of the peers that the node has called.
 type peerSet struct {
-	dialer  *rpc.Dialer
-	mutex   sync.Mutex
-	clients map[clientKey]*rpc.Client
+	dialer   *rpc.Dialer
+	newHooks func(config.Member) rpc.PeerHooks
+	mutex    sync.Mutex
+	clients  map[clientKey]*rpc.Client
+	// leaderCallers holds a *rpc.GroupCaller by the name of each Raft group that the node has called.
+	leaderCallers sync.Map
 }
 
 type clientKey struct {
@@ -28,11 +31,12 @@ func (p *peerSet) getClient(member config.Member, forAppends bool) *rpc.Client {
 	}
 	key := clientKey{member.Name, forAppends}
 	if p.clients[key] == nil {
-		p.clients[key] = p.dialer.Dial(member.Address)
+		p.clients[key] = p.dialer.DialPeer(member.Address, p.newHooks(member))
 	}
 	return p.clients[key]
 }
 
+// updateAddresses also closes the clients of the nodes that cluster lacks.
 func (p *peerSet) updateAddresses(cluster *config.Cluster) {
 	addresses := make(map[string]string)
 	for _, member := range cluster.ListMembers() {
@@ -43,7 +47,18 @@ func (p *peerSet) updateAddresses(cluster *config.Cluster) {
 	for key, client := range p.clients {
 		if address, found := addresses[key.nodeName]; found {
 			client.SetAddress(address)
+		} else {
+			client.Close()
+			delete(p.clients, key)
 		}
+	}
+}
+
+func (p *peerSet) closeUnauthorized() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, client := range p.clients {
+		client.CloseUnauthorized()
 	}
 }
 
@@ -72,18 +87,30 @@ func (n *node) getCallers(members []config.Member) []rpc.Caller {
 	return callers
 }
 
-// newGroupCaller returns a caller for the leader of members, or for any one of them that answers.
+// newGroupCaller returns a caller for any one of members that answers or, if they are the replicas of a Raft group, for
+// its leader. The latter follows the group's later changes.
 func (n *node) newGroupCaller(members []config.Member) *rpc.GroupCaller {
-	return rpc.NewGroupCaller(n.loop, n.getCallers(members))
+	group := members[0].Group
+	if group == "" {
+		return rpc.NewGroupCaller(n.loop, n.getCallers(members))
+	}
+	caller, _ := n.peers.leaderCallers.LoadOrStore(group, rpc.NewGroupCaller(n.loop, n.getReplicaCallers(members)))
+	return caller.(*rpc.GroupCaller)
 }
 
-// getRaftPeers returns the other replicas of this node's Raft group, by Raft ID.
-func (n *node) getRaftPeers(forAppends bool) map[uint64]rpc.Caller {
-	peers := make(map[uint64]rpc.Caller)
-	for _, member := range n.config.Cluster.ListRole(n.config.Role) {
-		if member.Group == n.config.Member.Group && member.Name != n.config.Name {
-			peers[uint64(member.Number)] = n.peers.getClient(member, forAppends)
+// getReplicaCallers returns the callers by replica number, from 1. That of a retired replica is nil.
+func (n *node) getReplicaCallers(replicas []config.Member) []rpc.Caller {
+	callers := make([]rpc.Caller, replicas[len(replicas)-1].Number)
+	for _, member := range replicas {
+		callers[member.Number-1] = n.getCaller(member)
+	}
+	return callers
+}
+
+func (n *node) updateLeaderCallers(cluster *config.Cluster) {
+	for group, caller := range n.peers.leaderCallers.Range {
+		if replicas := cluster.ListGroup(group.(string)); len(replicas) > 0 {
+			caller.(*rpc.GroupCaller).SetMembers(n.getReplicaCallers(replicas))
 		}
 	}
-	return peers
 }

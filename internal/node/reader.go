@@ -10,13 +10,9 @@ import (
 )
 
 func (n *node) startReader() (*role, error) {
-	certificate, err := n.keys.getCACertificate()
-	if err != nil {
-		return nil, err
-	}
 	server, err := reader.Start(reader.Config{
 		Loop: n.loop, Mux: n.mux, Sequencer: n.newGroupCaller(n.config.Cluster.ListRole(config.RoleSequencer)),
-		Tiles: n.getLogStoreOptions(), GetArchive: n.getLogArchive, CACertificate: certificate, Logger: n.logger, Registerer: n.registry,
+		Tiles: n.getLiveLogStoreOptions(), GetArchive: n.getLogArchive, CAs: n.keys.cas, Logger: n.logger, Registerer: n.registry,
 	})
 	if err != nil {
 		return nil, err
@@ -29,6 +25,8 @@ func (n *node) startReader() (*role, error) {
 			roleStatus := nodeapi.RoleStatus{Ready: status.Ready, Details: status}
 			if !status.Ready {
 				roleStatus.Reason = cmp.Or(status.Error, "catching up with the sequencer")
+			} else if status.Error != "" {
+				roleStatus.Outage = "following the sequencer fails: " + status.Error
 			}
 			return roleStatus
 		},

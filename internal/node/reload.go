@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"heliotrope.example/mtca/internal/admin"
+	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/node/nodeapi"
 )
@@ -17,11 +18,11 @@ func isReloadable(key string) bool {
 	switch key {
 	case "log_level", "files.internal_roots", "files.internal_certificate", "files.internal_key",
 		"files.public_certificate", "files.public_key",
-		"frontends", "shards", "readers", "sequencer.replicas",
+		"frontends", "shards", "readers", "sequencer.replicas", "generations", "initial_voters",
 		"acme.terms_of_service", "acme.website", "acme.external_account_keys_file", "acme.external_account_required":
 		return true
 	}
-	return strings.HasPrefix(key, "policy.") || strings.HasPrefix(key, "rate_limits.")
+	return strings.HasPrefix(key, "policy.") || strings.HasPrefix(key, "cosigners.") || strings.HasPrefix(key, "rate_limits.") || strings.HasPrefix(key, "backup.")
 }
 
 // publishRole makes the status and the common admin operations of started available.
@@ -37,10 +38,30 @@ func (n *node) publishRole(started *role) {
 	}
 }
 
-// reload reads the configuration and the keys again. After an error, nothing has changed.
+// reload reads the configuration and the keys again. After an error the previous ones stay in effect, but a frontend
+// stops issuing if the files hold another policy than it has loaded.
 func (n *node) reload() (*nodeapi.ReloadReply, error) {
 	n.reloadMutex.Lock()
 	defer n.reloadMutex.Unlock()
+	previous := n.currentConfig.Load()
+	reply, err := n.applyConfiguration()
+	n.recordConfiguration(audit.KindConfigurationReloaded, previous, err)
+	if err == nil {
+		return reply, nil
+	}
+	if started := n.role.Load(); started.suspend != nil && !n.isPolicyCurrent() {
+		started.suspend()
+		err = fmt.Errorf("%w; this frontend issues nothing until a reload succeeds", err)
+	}
+	failed := *n.configuration.Load()
+	failed.ReloadError = err.Error()
+	n.configuration.Store(&failed)
+	n.logger.Error("reload failed; the previous configuration stays in effect", "error", err)
+	return nil, err
+}
+
+// applyConfiguration changes nothing if it returns an error.
+func (n *node) applyConfiguration() (*nodeapi.ReloadReply, error) {
 	settings, err := config.LoadNode(n.configPath)
 	if err != nil {
 		return nil, err
@@ -60,21 +81,40 @@ func (n *node) reload() (*nodeapi.ReloadReply, error) {
 		if err := settings.Cluster.CheckSuccessor(n.currentConfig.Load().Cluster); err != nil {
 			return nil, err
 		}
+		if err := n.checkRetiredShards(settings.Cluster); err != nil {
+			return nil, err
+		}
 		changedKeys = append(changedKeys, config.ListChangedKeys(n.config.Cluster, settings.Cluster)...)
+	}
+	digests, err := n.computeDigests(settings.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	applyBackup, err := n.prepareBackup(settings)
+	if err != nil {
+		return nil, err
+	}
+	applyPeers, err := n.preparePeers(settings.Cluster)
+	if err != nil {
+		return nil, err
 	}
 	if started := n.role.Load(); started.reload != nil {
 		if err := started.reload(settings); err != nil {
 			return nil, err
 		}
 	}
+	applyBackup()
+	applyPeers()
 	n.currentConfig.Store(settings)
 	n.currentKeys.Store(nodeKeys)
 	n.logLevel.Set(settings.LogLevel)
 	if settings.Cluster != nil {
 		n.peers.updateAddresses(settings.Cluster)
-		n.internalServer.CloseUntrusted(nodeKeys.internalRoots)
+		n.updateLeaderCallers(settings.Cluster)
+		n.closeUnauthorized()
 	}
 	reply := &nodeapi.ReloadReply{RestartKeys: slices.DeleteFunc(changedKeys, isReloadable)}
+	n.configuration.Store(&nodeapi.Configuration{Digests: digests, RestartKeys: reply.RestartKeys})
 	n.logger.Info("configuration reloaded", "restart_keys", reply.RestartKeys)
 	return reply, nil
 }

@@ -8,6 +8,7 @@ import (
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/node/nodeapi"
 	"heliotrope.example/mtca/internal/parallelism"
+	"heliotrope.example/mtca/internal/raftgroup"
 )
 
 // role connects a running role to its process. getStatus and close are required. No function is called on the event
@@ -23,6 +24,12 @@ type role struct {
 	close func() error
 	// reload applies the keys for which isReloadable is true. Clients from getCaller follow changed addresses by themselves.
 	reload func(*config.Node) error
+	// replica is nil outside a Raft group.
+	replica *raftgroup.Replica
+	// suspend stops issuance until the next reload.
+	suspend func()
+	// reportClock receives the result of CheckClock when it changes. It alone is called on the event loop.
+	reportClock func(error)
 	// overrideFloor lifts the wait that follows a restart.
 	overrideFloor func() error
 }
@@ -37,8 +44,10 @@ func (n *node) startRole() (*role, error) {
 	case config.RoleSequencer:
 		return n.startSequencer()
 	case config.RoleReader:
+		n.probeReplicas(config.RoleSequencer)
 		return n.startReader()
 	case config.RoleFrontend:
+		n.probeReplicas(config.RoleShard, config.RoleSequencer)
 		return n.startFrontend()
 	case config.RoleShard:
 		return n.startShard()
@@ -50,10 +59,13 @@ func (n *node) startRole() (*role, error) {
 // governThreads adapts GOMAXPROCS to the load of started until ctx ends.
 func (n *node) governThreads(ctx context.Context, started *role) {
 	workload := parallelism.Requests
-	if n.config.Role == config.RoleSequencer || n.config.Role == config.RoleMirror {
+	switch n.config.Role {
+	case config.RoleSequencer, config.RoleMirror:
 		workload = parallelism.Pipeline
+	case config.RoleFrontend:
+		workload = parallelism.Frontend
 	}
-	parallelism.Run(ctx, workload, func() time.Duration {
+	parallelism.Run(ctx, workload, &n.loop.Meter, func() time.Duration {
 		startTime := time.Now()
 		n.probe.WaitForCPU()
 		if started.estimateCPUDelay == nil {

@@ -8,9 +8,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-
 	"heliotrope.example/mtca/internal/admin"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/eventloop"
@@ -22,14 +19,18 @@ import (
 func (n *node) getStatus() nodeapi.Status {
 	status := nodeapi.Status{
 		Name: n.config.Name, Role: n.config.Role, Group: n.config.Member.Group,
-		Version: telemetry.GetVersion(), PID: os.Getpid(), RoleStatus: nodeapi.RoleStatus{Reason: "starting"},
+		Version: telemetry.GetVersion(), ProtocolVersion: nodeapi.ProtocolVersion, PID: os.Getpid(), RoleStatus: nodeapi.RoleStatus{Reason: "starting"},
+		Configuration: *n.configuration.Load(), CAs: n.describeCAs(),
 	}
 	if started := n.role.Load(); started != nil {
 		status.RoleStatus = started.getStatus()
+		n.applyClockStatus(&status.RoleStatus)
+		n.applyBackupStatus(&status.RoleStatus)
 	}
 	if n.stalled.Load() {
 		status.Ready, status.Leader, status.Reason = false, false, eventloop.ErrStalled.Error()
 	}
+	n.applyMembershipStatus(&status.RoleStatus)
 	if n.stopping.Load() {
 		status.Ready, status.Reason = false, "stopping"
 	}
@@ -39,7 +40,7 @@ func (n *node) getStatus() nodeapi.Status {
 // serveStatus starts the server of the status address.
 func (n *node) serveStatus() *http.Server {
 	n.registerMetrics()
-	n.statusMux.Handle("POST "+admin.PathPrefix, n.admin)
+	n.statusMux.HandleFunc("POST "+admin.PathPrefix, n.serveAdmin)
 	n.statusMux.HandleFunc("GET /status", func(writer http.ResponseWriter, _ *http.Request) {
 		n.writeJSON(writer, n.getStatus())
 	})
@@ -72,13 +73,18 @@ func (n *node) registerStatusMethod() {
 	})
 }
 
-// collectClusterStatus returns the status of every node that has an internal address; on a mirror, only its own.
+// collectClusterStatus returns the status of every node that has an internal address. A mirror or a perspective,
+// which may not call the others, reports only on itself.
 func (n *node) collectClusterStatus() []nodeapi.Status {
-	cluster := n.currentConfig.Load().Cluster
-	if cluster == nil {
+	if !slices.Contains(rpc.ListStatusRoles(), rpc.Role(n.config.Role)) {
 		return []nodeapi.Status{n.getStatus()}
 	}
-	members := slices.DeleteFunc(cluster.ListMembers(), func(member config.Member) bool { return member.Address == "" })
+	members := n.currentConfig.Load().Cluster.ListMembers()
+	return n.fetchStatuses(slices.DeleteFunc(members, func(member config.Member) bool { return member.Address == "" }))
+}
+
+// fetchStatuses calls members in parallel, so it takes at most nodeapi.StatusTimeout.
+func (n *node) fetchStatuses(members []config.Member) []nodeapi.Status {
 	statuses := make([]nodeapi.Status, len(members))
 	var calls sync.WaitGroup
 	for index, member := range members {
@@ -95,18 +101,4 @@ func (n *node) collectClusterStatus() []nodeapi.Status {
 	}
 	calls.Wait()
 	return statuses
-}
-
-func (n *node) registerMetrics() {
-	labels := prometheus.Labels{"node": n.config.Name, "role": string(n.config.Role), "group": n.config.Member.Group}
-	register := func(name, help string, getValue func() float64) {
-		promauto.With(n.registry).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, getValue)
-	}
-	toNumber := map[bool]float64{true: 1}
-	register("mtca_node_ready", "1 while the node does its job.", func() float64 { return toNumber[n.getStatus().Ready] })
-	register("mtca_node_leader", "1 while the node leads its Raft group.", func() float64 { return toNumber[n.getStatus().Leader] })
-	if n.keys.internalCertificate != nil || n.keys.publicCertificate != nil {
-		register("mtca_node_tls_expiry_timestamp_seconds", "Earliest expiry of the node's TLS certificates.",
-			func() float64 { return float64(n.currentKeys.Load().getEarliestExpiry().Unix()) })
-	}
 }

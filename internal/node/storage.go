@@ -30,16 +30,20 @@ func loadArchives(settings *config.Node) (archives, error) {
 	if settings.Storage.S3.Endpoint == "" {
 		return archives{}, nil
 	}
-	s3 := settings.Storage.S3
+	bucket, err := openBucket(settings.Storage.S3, "storage.s3")
+	return archives{bucket, path.Join(settings.Storage.S3.Prefix, settings.Name)}, err
+}
+
+// openBucket returns a client for the settings of the TOML table with the name table.
+func openBucket(s3 config.S3, table string) (*s3archive.Bucket, error) {
 	secret, err := secretfile.Read(s3.SecretKeyFile)
 	if err != nil {
-		return archives{}, fmt.Errorf("storage.s3.secret_key_file: %w", err)
+		return nil, fmt.Errorf("%s.secret_key_file: %w", table, err)
 	}
-	bucket, err := s3archive.NewBucket(s3archive.Config{
+	return s3archive.NewBucket(s3archive.Config{
 		Endpoint: s3.Endpoint, Region: s3.Region, Bucket: s3.Bucket, CacheBytes: s3.CacheMiB << 20,
 		AccessKeyID: s3.AccessKeyID, SecretAccessKey: strings.Trim(string(secret), "\uFEFF \t\r\n"),
 	})
-	return archives{bucket, path.Join(s3.Prefix, settings.Name)}, err
 }
 
 // getArchive returns the archive of the log with origin, or nil.
@@ -57,18 +61,28 @@ func (n *node) getLogStoreOptions() tilestore.Options {
 	return tilestore.Options{FS: vfs.Default, Directory: filepath.Join(n.config.DataDirectory, "logs")}
 }
 
+// getLiveLogStoreOptions is getLogStoreOptions for a running node, whose rounds must not wait for a segment's seal.
+func (n *node) getLiveLogStoreOptions() tilestore.Options {
+	options := n.getLogStoreOptions()
+	options.ScheduleSeal = tilestore.NewSealScheduler()
+	return options
+}
+
 func (n *node) getLogOrigin(logNumber uint16) string {
-	return mtc.LogOrigin(n.config.Cluster.CA.ID.TrustAnchorID, logNumber)
+	return n.config.Cluster.FormatOrigin(logNumber)
 }
 
 func (n *node) getLogArchive(logNumber uint16) tilestore.Archive {
+	if logNumber > n.config.Cluster.GetLogCount() { // The node reports that it lacks the CA.
+		return nil
+	}
 	return n.archives.getArchive(n.getLogOrigin(logNumber))
 }
 
 // listMaintainedLogs describes the logs of a reader or sequencer replica, which repairs its own segments over RPC. A log
 // is published as far as it has batch records.
 func (n *node) listMaintainedLogs(store *logstore.Store) (logs []maintenance.Log) {
-	for number := uint16(1); store != nil && store.GetLog(number) != nil; number++ {
+	for number := uint16(1); store != nil && store.GetLog(number) != nil && number <= n.config.Cluster.GetLogCount(); number++ {
 		log := store.GetLog(number)
 		logs = append(logs, maintenance.Log{Origin: n.getLogOrigin(number), Store: log.Tiles, PublishedSize: log.Batches.End()})
 	}
@@ -86,7 +100,7 @@ func (n *node) startMaintenance(listLogs func() []maintenance.Log) {
 	}, n.logger, n.registry)
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
-	group.Go(func() { maintainer.Run(ctx, listLogs) })
+	group.Go(func() { maintainer.Run(ctx, n.loop, listLogs) })
 	n.stopMaintenance = func() {
 		cancel()
 		group.Wait()

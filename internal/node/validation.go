@@ -2,10 +2,9 @@ package node
 
 import (
 	"path/filepath"
-	"time"
+	"strings"
 
 	"heliotrope.example/mtca/internal/config"
-	"heliotrope.example/mtca/internal/node/nodeapi"
 	"heliotrope.example/mtca/internal/profile"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/validation"
@@ -17,11 +16,12 @@ func (n *node) newValidationConfig() validation.Config {
 		Resolvers:              cluster.Validation.Resolvers,
 		RequireDNSSEC:          !cluster.Development,
 		AllowIsolatedResolvers: !cluster.Policy.IsPublic(),
-		CAAIdentities:          []string{cluster.ACME.CAAIdentity},
+		CAAIdentities:          []string{strings.ToLower(cluster.ACME.CAAIdentity)},
 		AllowedRanges:          cluster.Validation.AllowedRanges,
 		HTTPPort:               cluster.Validation.HTTP01Port,
 		TLSPort:                cluster.Validation.TLSPort,
 		MaxConcurrent:          cluster.Validation.MaxConcurrent,
+		Clock:                  n.loop,
 		Logger:                 n.logger,
 		Registerer:             n.registry,
 	}
@@ -46,17 +46,15 @@ func (n *node) startPerspective() (*role, error) {
 		return nil, err
 	}
 	validator.ServePerspective(n.mux)
+	dependencies := n.startDependencyMonitor(validator)
 	return &role{
-		getStatus: func() nodeapi.RoleStatus { return getValidatorStatus(validator) },
-		close:     func() error { validator.Close(); return nil },
+		getStatus: dependencies.getStatus,
+		close: func() error {
+			dependencies.stop()
+			validator.Close()
+			return nil
+		},
 	}, nil
-}
-
-func getValidatorStatus(validator *validation.Validator) nodeapi.RoleStatus {
-	if err := validator.Err(); err != nil {
-		return nodeapi.RoleStatus{Reason: err.Error()}
-	}
-	return nodeapi.RoleStatus{Ready: true}
 }
 
 // newPolicy returns a frontend's issuance policy.
@@ -65,14 +63,19 @@ func (n *node) newPolicy(cluster *config.Cluster) (*profile.Policy, error) {
 	settings.CAID = cluster.CA.ID.TrustAnchorID
 	settings.AllowedRanges = cluster.Validation.AllowedRanges
 	settings.CACertificateURL = cluster.Log.URL + "/ca.der"
-	var crlURLs [sequencerapi.CRLPartitionCount]string
-	for partition := range crlURLs {
-		crlURLs[partition] = sequencerapi.FormatCRLURL(cluster.Log.URL, partition)
-	}
-	settings.CRLURL = func(notAfter time.Time) string { return crlURLs[sequencerapi.SelectCRLPartition(notAfter)] }
+	settings.CRLURLs = sequencerapi.ListCRLURLs(cluster.Log.URL)
 	settings.BlockedNamesFile = n.resolveClusterPath(settings.BlockedNamesFile)
 	settings.BlockedKeysFile = n.resolveClusterPath(settings.BlockedKeysFile)
 	return profile.New(settings)
+}
+
+// listSuccessorPolicies returns policy for each successor that the node had at its start.
+func (n *node) listSuccessorPolicies(policy *profile.Policy, cluster *config.Cluster) (policies []*profile.Policy) {
+	for _, ca := range n.keys.cas[1:] {
+		prefixURL := ca.Index.FormatPrefixURL(cluster.Log.URL, ca.ID())
+		policies = append(policies, policy.ForCA(ca.ID(), prefixURL+"/ca.der", sequencerapi.ListCRLURLs(prefixURL)))
+	}
+	return policies
 }
 
 // resolveClusterPath resolves a path of the cluster file, which may be empty or relative to that file.

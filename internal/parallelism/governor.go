@@ -9,13 +9,18 @@ import (
 	"runtime"
 	"syscall"
 	"time"
+
+	"heliotrope.example/mtca/internal/timeutil"
 )
 
 const (
 	sampleInterval = 50 * time.Millisecond
 	// idleSampleInterval applies while the process uses less than idleUsage cores.
-	idleSampleInterval = 100 * time.Millisecond
+	idleSampleInterval = 200 * time.Millisecond
 	idleUsage          = 0.2
+	// dormantSampleInterval applies below dormantUsage, except to a Frontend.
+	dormantSampleInterval = time.Second
+	dormantUsage          = 0.01
 
 	// One sample with more queueing than maxDelay is a burst, such as the certificates of one round.
 	// Two in a row double the limit, and three lift it. It is below the delay at which a frontend sheds load.
@@ -27,6 +32,10 @@ const (
 	window            = time.Second
 	targetUtilization = 0.75
 	maxUtilization    = 0.88
+	// While the machine's cores are scarce, a process aims at scarceUtilization and has no spare thread.
+	scarceUtilization = 0.85
+	// Nor has it one below lightUsage cores.
+	lightUsage = 0.1
 	// An order queues about a dozen times, so a mean above maxMeanDelay raises the limit too.
 	maxMeanDelay = 15 * time.Millisecond
 
@@ -44,12 +53,17 @@ const (
 	// Pipeline has serial stages beside parallel bursts. A stage that waits for a thread lowers the
 	// throughput while the threads are still partly idle (journal/mirror-uploads.md).
 	Pipeline
+	// Frontend is Requests in a process that must follow a step from no load at once.
+	Frontend
+	// LoadGenerator is Requests without a limit while cores are spare, because its queueing counts as the server's latency.
+	LoadGenerator
 )
 
 // governor decides the limit from samples.
 type governor struct {
 	workload        Workload
 	limit, maxLimit int
+	hasScarceCores  bool
 	smoothedUsage   float64 // in cores
 	delayedCount    int     // consecutive samples above maxDelay
 	hold            time.Duration
@@ -67,20 +81,24 @@ func (g *governor) addSample(elapsed, cpuTime, delay time.Duration) int {
 	}
 	g.smoothedUsage += (cpuTime.Seconds() - g.smoothedUsage*elapsed.Seconds()) / max(smoothingTime, elapsed).Seconds()
 	usage := g.cpuTime.Seconds() / g.elapsed.Seconds()
-	needed := int(math.Ceil(usage / targetUtilization))
-	if usage > idleUsage {
-		needed++ // A collection or compaction that starts takes this thread, not one that serves requests.
+	// A collection or compaction that starts takes the spare thread, not one that serves requests.
+	utilization, spareCount := targetUtilization, 1
+	if g.hasScarceCores || usage <= lightUsage {
+		utilization, spareCount = scarceUtilization, 0
 	}
+	needed := int(math.Ceil(usage/utilization)) + spareCount
 	switch {
 	case g.delayedCount > 2, g.workload == Pipeline && g.smoothedUsage > maxPipelineUsage:
 		g.limit, g.hold = g.maxLimit, holdTime
+	case g.workload == LoadGenerator && !g.hasScarceCores:
+		g.limit = g.maxLimit
 	case g.delayedCount == 2:
 		g.limit, g.hold = 2*g.limit, holdTime
 	case g.elapsed < window:
 		return g.limit
 	case g.delay > time.Duration(g.sampleCount)*maxMeanDelay:
 		g.limit, g.hold = max(g.limit+1, needed), holdTime
-	case usage > idleUsage && usage > maxUtilization*float64(g.limit-1):
+	case usage > lightUsage && usage > maxUtilization*float64(g.limit-spareCount):
 		g.limit = needed
 	case g.hold == 0:
 		g.limit = min(g.limit, needed)
@@ -93,17 +111,26 @@ func (g *governor) addSample(elapsed, cpuTime, delay time.Duration) int {
 // Run adjusts GOMAXPROCS, never above its default, until ctx ends. measureDelay returns how
 // long a request that arrives now would wait for the CPU. Unlike CPU time, that also shows a
 // lack of threads on a machine whose cores other processes use too.
-func Run(ctx context.Context, workload Workload, measureDelay func() time.Duration) {
+func Run(ctx context.Context, workload Workload, meter *Meter, measureDelay func() time.Duration) {
 	maxLimit := runtime.GOMAXPROCS(0)
 	defer runtime.SetDefaultGOMAXPROCS()
 	g := governor{workload: workload, limit: maxLimit, maxLimit: maxLimit}
 	lastTime, lastCPUTime, interval := time.Now(), ReadCPUTime(), sampleInterval
 	for ctx.Err() == nil {
-		time.Sleep(interval)
+		time.Sleep(timeutil.UntilTick(interval))
 		now, cpuTime := time.Now(), ReadCPUTime()
 		var delay time.Duration
-		if interval = idleSampleInterval; (cpuTime - lastCPUTime).Seconds() > idleUsage*now.Sub(lastTime).Seconds() {
+		usage := (cpuTime - lastCPUTime).Seconds() / now.Sub(lastTime).Seconds()
+		if usage > lightUsage {
+			g.hasScarceCores = meter.IsCPUScarce()
+		}
+		switch {
+		case usage > idleUsage:
 			interval, delay = sampleInterval, measureDelay()
+		case usage < dormantUsage && workload != Frontend:
+			interval = dormantSampleInterval
+		default:
+			interval = idleSampleInterval
 		}
 		previous := g.limit
 		if g.addSample(now.Sub(lastTime), cpuTime-lastCPUTime, delay) > previous || g.limit == g.maxLimit {

@@ -3,6 +3,8 @@ package parallelism
 import (
 	"testing"
 	"time"
+
+	"github.com/prometheus/procfs"
 )
 
 // loadStep is a period of constant load, and the limit at its end.
@@ -15,7 +17,7 @@ type loadStep struct {
 }
 
 func TestLimitFollowsTheLoad(t *testing.T) {
-	checkLimits(t, Requests, []loadStep{
+	checkLimits(t, governor{workload: Requests}, []loadStep{
 		{"idle", window, 0, 0, 1},
 		{"one burst", sampleInterval, 1, 100 * time.Millisecond, 1},
 		{"after the burst", window - sampleInterval, 0.5, 0, 2},
@@ -30,18 +32,47 @@ func TestLimitFollowsTheLoad(t *testing.T) {
 }
 
 func TestBusyPipelineHasNoLimit(t *testing.T) {
-	checkLimits(t, Pipeline, []loadStep{
-		{"light load", 2 * window, 0.2, 0, 1},
+	checkLimits(t, governor{workload: Pipeline}, []loadStep{
+		{"light load", 2 * window, 0.05, 0, 1},
 		{"one burst", sampleInterval, 1, 0, 1},
 		{"busy without queueing", smoothingTime, 0.8, 0, 32},
 		{"still busy", 2 * holdTime, 0.6, 0, 32},
-		{"light load again", holdTime + 2*window, 0.2, 0, 1},
+		{"light load again", holdTime + 2*window, 0.05, 0, 1},
 	})
 }
 
-func checkLimits(t *testing.T, workload Workload, steps []loadStep) {
+func TestFrontendHasNoSpareThreadWhileCoresAreScarce(t *testing.T) {
+	checkLimits(t, governor{workload: Frontend, hasScarceCores: true}, []loadStep{
+		{"below one core", window, 0.8, 0, 1},
+		{"busy without queueing", window, 0.95, 0, 2},
+		{"queueing", 3 * sampleInterval, 2, time.Second, 32},
+		{"settled", holdTime + window, 5, 0, 6},
+		{"steady short queues", window, 5, 20 * time.Millisecond, 7},
+	})
+}
+
+func TestCPUIsScarceFromNearSaturationUntilTheLoadHasClearlyFallen(t *testing.T) {
+	var meter Meter
+	counters := procfs.CPUStat{Idle: 1000}
+	for _, step := range []struct {
+		utilization float64
+		duration    time.Duration
+		expected    bool
+	}{{0.7, time.Minute, false}, {1, meterInterval, false}, {0.8, time.Minute, false}, {0.95, time.Minute, true}, {0.8, time.Minute, true}, {0.6, time.Minute, false}} {
+		for range step.duration / meterInterval {
+			counters.User, counters.Steal = counters.User+step.utilization/2, counters.Steal+step.utilization/2
+			counters.Idle += 1 - step.utilization
+			meter.addCounters(meterInterval, []procfs.CPUStat{counters})
+		}
+		if meter.isScarce != step.expected {
+			t.Errorf("after %v at a utilization of %v, isScarce = %v", step.duration, step.utilization, meter.isScarce)
+		}
+	}
+}
+
+func checkLimits(t *testing.T, g governor, steps []loadStep) {
 	t.Helper()
-	g := governor{workload: workload, limit: 32, maxLimit: 32}
+	g.limit, g.maxLimit = 32, 32
 	for _, step := range steps {
 		for range step.duration / sampleInterval {
 			g.addSample(sampleInterval, time.Duration(step.cores*float64(sampleInterval)), step.delay)
@@ -50,4 +81,9 @@ func checkLimits(t *testing.T, workload Workload, steps []loadStep) {
 			t.Errorf("%s: limit = %d, expected %d", step.name, g.limit, step.expected)
 		}
 	}
+}
+
+func TestLoadGeneratorHasALimitOnlyWhileCoresAreScarce(t *testing.T) {
+	checkLimits(t, governor{workload: LoadGenerator}, []loadStep{{"spare cores", 2 * window, 5, 0, 32}})
+	checkLimits(t, governor{workload: LoadGenerator, hasScarceCores: true}, []loadStep{{"scarce cores", 2 * window, 5, 0, 6}})
 }

@@ -2,13 +2,17 @@ package parallelism
 
 import (
 	"errors"
+	"io"
 	"os"
+
+	"heliotrope.example/mtca/internal/socketloop"
 )
 
 // Probe passes a byte through a pipe. The byte takes the path of a request through the kernel's
 // list of ready sockets and the scheduler's queues; a timer alone would miss the former.
 type Probe struct {
 	reader, writer *os.File
+	input          io.Writer // of writer
 	received       chan struct{}
 }
 
@@ -18,11 +22,11 @@ func NewProbe() (*Probe, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Probe{reader: reader, writer: writer, received: make(chan struct{}, 1)}
+	p := &Probe{reader: reader, writer: writer, input: socketloop.NewRawStream(writer), received: make(chan struct{}, 1)}
 	go func() {
 		defer close(p.received)
-		for buffer := make([]byte, 1); ; p.received <- struct{}{} {
-			if _, err := reader.Read(buffer); err != nil {
+		for output, buffer := socketloop.NewRawStream(reader), make([]byte, 1); ; p.received <- struct{}{} {
+			if _, err := output.Read(buffer); err != nil {
 				return
 			}
 		}
@@ -32,7 +36,7 @@ func NewProbe() (*Probe, error) {
 
 // WaitForCPU returns when a byte written now has been read, or the probe is closed.
 func (p *Probe) WaitForCPU() {
-	if _, err := p.writer.Write([]byte{0}); err == nil {
+	if _, err := p.input.Write([]byte{0}); err == nil {
 		<-p.received
 	}
 }

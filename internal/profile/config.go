@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/weppos/publicsuffix-go/publicsuffix"
+
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -37,8 +39,8 @@ type Config struct {
 	// CACertificateURL serves the CA certificate in DER. If it is empty, certificates lack the
 	// authority information access extension, which the Baseline Requirements demand.
 	CACertificateURL string `toml:"-"`
-	// CRLURL returns the CRL distribution point of a certificate. If it is nil, certificates have none.
-	CRLURL func(notAfter time.Time) string `toml:"-"`
+	// CRLURLs holds the CRL distribution points, of which each certificate gets one. If it is empty, certificates have none.
+	CRLURLs []string `toml:"-"`
 }
 
 // Profile is one choice that an order can make (draft-ietf-acme-profiles).
@@ -51,8 +53,17 @@ func (p Profile) getLifetime() time.Duration {
 	return time.Duration(p.LifetimeHours) * time.Hour
 }
 
-// IsPublic reports whether the CA issues for all public names, which rules out the settings that only a private CA may use.
-func (c *Config) IsPublic() bool { return len(c.AllowedSuffixes) == 0 }
+// IsPublic reports whether the CA issues for the public's names: for all, or for all below a suffix such as "com".
+// That rules out the settings that only a private CA may use.
+func (c *Config) IsPublic() bool {
+	return len(c.AllowedSuffixes) == 0 || slices.ContainsFunc(c.AllowedSuffixes, isPublicSuffix)
+}
+
+// isPublicSuffix reports whether an ICANN registry offers the names below suffix. Those below home.arpa are private.
+func isPublicSuffix(suffix string) bool {
+	rule := publicsuffix.DefaultList.Find(suffix, &publicsuffix.FindOptions{IgnorePrivate: true})
+	return rule != nil && rule.Decompose(suffix)[1] == "" && !isWithinDomain(suffix, "arpa")
+}
 
 // withDefaults returns c with the built-in profiles, unless it has its own.
 func (c Config) withDefaults() Config {
@@ -82,8 +93,9 @@ func (c *Config) Check() error {
 	}
 	// Baseline Requirements, Section 6.1.1.3. The list is too large to be part of the program.
 	if config.IsPublic() && config.BlockedKeysFile == "" {
-		errs = append(errs, errors.New(`blocked_keys_file is empty, but a CA for all public names must refuse the Debian weak keys; `+
-			`create the file with "mtca hash-keys", or limit the CA with allowed_suffixes`))
+		errs = append(errs, errors.New(`blocked_keys_file is empty, but a CA for public names must refuse the Debian weak keys `+
+			`(Baseline Requirements, Section 6.1.1.3); `+
+			`create the file with "mtca hash-keys", or limit the CA to your own domains with allowed_suffixes`))
 	}
 	for _, suffix := range config.AllowedSuffixes {
 		if err := checkNameSyntax(suffix); err != nil {

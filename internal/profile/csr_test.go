@@ -14,6 +14,7 @@ import (
 	"crypto/x509/pkix"
 	"encoding/asn1"
 	"fmt"
+	"log/slog"
 	"math/big"
 	"net"
 	"slices"
@@ -22,8 +23,11 @@ import (
 	"testing"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/sigverify"
 	"heliotrope.example/mtca/internal/testutil"
 )
+
+var testVerifier = sigverify.New(slog.Default(), nil)
 
 var getSupportedKeys = sync.OnceValue(func() map[string]crypto.Signer {
 	return map[string]crypto.Signer{
@@ -47,11 +51,11 @@ func TestCSRKeysAndSignatures(t *testing.T) {
 	for name, key := range getSupportedKeys() {
 		for _, algorithm := range append(algorithms[name], 0) {
 			der := createCSR(key, algorithm)
-			publicKeyInfo, problem := policy.CheckCSR(der, newIdentifiers("a.com"))
+			publicKeyInfo, problem := policy.CheckCSR(testVerifier, der, newIdentifiers("a.com"))
 			if problem != nil || !bytes.Equal(publicKeyInfo, marshalKey(key)) {
 				t.Errorf("%s with %s: problem %v or an incorrect key", name, algorithm, problem)
 			}
-			_, problem = policy.CheckCSR(bytes.Replace(der, []byte("a.com"), []byte("b.com"), 1), newIdentifiers("b.com"))
+			_, problem = policy.CheckCSR(testVerifier, bytes.Replace(der, []byte("a.com"), []byte("b.com"), 1), newIdentifiers("b.com"))
 			checkProblem(t, name+" with a changed name", problem, acme.BadCSR, "signature is invalid")
 		}
 	}
@@ -81,7 +85,7 @@ func TestCSRRejections(t *testing.T) {
 		"Ed25519":       {createCSR(ed25519.NewKeyFromSeed(make([]byte, 32)), 0), "ed25519"},
 		"SHA-1":         {createCSR(key, x509.ECDSAWithSHA1), "signature algorithm"},
 	} {
-		_, problem := policy.CheckCSR(test.der, newIdentifiers("a.com"))
+		_, problem := policy.CheckCSR(testVerifier, test.der, newIdentifiers("a.com"))
 		checkProblem(t, name, problem, acme.BadCSR, test.expected)
 	}
 }
@@ -113,7 +117,7 @@ func TestCSRNames(t *testing.T) {
 				template.DNSNames = append(template.DNSNames, name)
 			}
 		}
-		_, problem := policy.CheckCSR(testutil.Must(x509.CreateCertificateRequest(rand.Reader, &template, key)), newIdentifiers(strings.Fields(test.order)...))
+		_, problem := policy.CheckCSR(testVerifier, testutil.Must(x509.CreateCertificateRequest(rand.Reader, &template, key)), newIdentifiers(strings.Fields(test.order)...))
 		checkProblem(t, fmt.Sprint(test), problem, acme.BadCSR, test.expected)
 	}
 }
@@ -209,28 +213,18 @@ func FuzzParseCertificateRequest(f *testing.F) {
 	})
 }
 
+// BenchmarkCheckCSR repeats each key, so its signature is cheap. Package sigverify measures first uses.
 func BenchmarkCheckCSR(b *testing.B) {
-	identifiers := newIdentifiers("a.com")
-	run := func(name string, requests [][]byte) {
+	policy, identifiers := newPolicy(b, Config{}), newIdentifiers("a.com")
+	for name, key := range getSupportedKeys() {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()
-			var policy *Policy
-			for index := 0; b.Loop(); index++ {
-				if index%len(requests) == 0 && (index == 0 || len(requests) > 1) {
-					policy = newPolicy(b, Config{}) // It has seen no key.
-				}
-				if _, problem := policy.CheckCSR(requests[index%len(requests)], identifiers); problem != nil {
+			der := createCSR(key, 0)
+			for b.Loop() {
+				if _, problem := policy.CheckCSR(testVerifier, der, identifiers); problem != nil {
 					b.Fatal(problem)
 				}
 			}
 		})
-	}
-	requests := make([][]byte, 1000)
-	for index := range requests {
-		requests[index] = createCSR(newP256Key(), 0)
-	}
-	run("P-256/new-key", requests)
-	for _, name := range []string{"P-256", "RSA-2048", "ML-DSA-44"} {
-		run(name+"/same-key", [][]byte{createCSR(getSupportedKeys()[name], 0)})
 	}
 }

@@ -2,6 +2,7 @@ package profile
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"time"
 
@@ -52,7 +53,7 @@ func (p *Policy) BuildEntry(profileName string, identifiers []acme.Identifier, p
 	if err := fields.SetPublicKey(publicKeyInfo); err != nil {
 		return nil, err
 	}
-	if fields.Extensions, err = p.marshalExtensions(identifiers, fields.NotAfter); err != nil {
+	if fields.Extensions, err = p.marshalExtensions(identifiers); err != nil {
 		return nil, err
 	}
 	entry, err := fields.Marshal()
@@ -65,14 +66,15 @@ func (p *Policy) BuildEntry(profileName string, identifiers []acme.Identifier, p
 	return entry, nil
 }
 
-func (p *Policy) marshalExtensions(identifiers []acme.Identifier, notAfter time.Time) ([]byte, error) {
+func (p *Policy) marshalExtensions(identifiers []acme.Identifier) ([]byte, error) {
 	const typicalSize = 384
 	builder := cryptobyte.NewBuilder(make([]byte, 0, typicalSize))
 	builder.AddASN1(asn1.SEQUENCE, func(extensions *cryptobyte.Builder) {
 		extensions.AddBytes(p.constantExtensions)
-		if p.config.CRLURL != nil {
+		if urls := p.config.CRLURLs; len(urls) > 0 {
+			// A random choice divides any set of certificates evenly, even one with the same key, names or expiry.
 			addExtension(extensions, oidCRLDistributionPoints, false, func(value *cryptobyte.Builder) {
-				addNested(value, p.config.CRLURL(notAfter), asn1.SEQUENCE, asn1.SEQUENCE, tagDistributionPoint, tagFullName, tagURI)
+				addNested(value, urls[rand.IntN(len(urls))], asn1.SEQUENCE, asn1.SEQUENCE, tagDistributionPoint, tagFullName, tagURI)
 			})
 		}
 		// The extension is critical because the subject is empty (RFC 5280, Section 4.2.1.6).

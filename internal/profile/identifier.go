@@ -14,6 +14,7 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/ipfilter"
+	"heliotrope.example/mtca/verify"
 )
 
 const (
@@ -50,6 +51,23 @@ func (p *Policy) checkEachIdentifier(identifiers []acme.Identifier) *acme.Proble
 		}
 	}
 	return acme.CombineProblems(problems)
+}
+
+// ParseIdentifier returns a name, a wildcard name or an address that an operator typed, in the form that orders hold.
+func ParseIdentifier(text string) (acme.Identifier, error) {
+	text = strings.TrimSpace(text)
+	if address, err := netip.ParseAddr(text); err == nil {
+		return acme.Identifier{Type: acme.IdentifierIP, Value: address.Unmap().String()}, nil
+	}
+	base := strings.TrimPrefix(text, "*.")
+	normalized, err := verify.NormalizeName(base)
+	if err == nil {
+		err = checkNameSyntax(normalized)
+	}
+	if err != nil {
+		return acme.Identifier{}, fmt.Errorf("%.256q is neither a DNS name nor an IP address: %w", text, err)
+	}
+	return acme.Identifier{Type: acme.IdentifierDNS, Value: strings.TrimSuffix(text, base) + normalized}, nil
 }
 
 // NormalizeIdentifiers returns a sorted copy without duplicates, with DNS names in lower case.
@@ -108,7 +126,7 @@ func (p *Policy) checkName(name string) error {
 // 3.2.2.6 and 4.2.2). Within an allowed suffix, any top-level domain counts as one.
 func (p *Policy) checkSuffix(name string) error {
 	options := publicsuffix.FindOptions{IgnorePrivate: true}
-	if p.config.IsPublic() {
+	if len(p.config.AllowedSuffixes) == 0 {
 		if topLevelDomain := name[strings.LastIndexByte(name, '.')+1:]; slices.Contains(unsupportedDomains, topLevelDomain) {
 			return fmt.Errorf("names below .%s are not supported", topLevelDomain)
 		}

@@ -58,11 +58,11 @@ func (p *Policy) lintEntry(entry []byte, identifiers []acme.Identifier, publicKe
 	case fields.PublicKeyInfoHash != sha256.Sum256(publicKeyInfo) || !bytes.Contains(publicKeyInfo, fields.PublicKeyAlgorithm):
 		return errors.New("its public key is not the requested one")
 	}
-	return p.lintExtensions(fields.Extensions, identifiers, fields.NotAfter)
+	return p.lintExtensions(fields.Extensions, identifiers)
 }
 
 // lintExtensions requires exactly the profile's extensions, in its order.
-func (p *Policy) lintExtensions(input cryptobyte.String, identifiers []acme.Identifier, notAfter time.Time) error {
+func (p *Policy) lintExtensions(input cryptobyte.String, identifiers []acme.Identifier) error {
 	list := unwrapElements(input, asn1.SEQUENCE)
 	if string(readExtension(&list, oidKeyUsage, true)) != "\x03\x02\x07\x80" {
 		return errors.New("keyUsage is not critical with digitalSignature alone")
@@ -82,10 +82,10 @@ func (p *Policy) lintExtensions(input cryptobyte.String, identifiers []acme.Iden
 			return errors.New("authorityInfoAccess is not the CA certificate's URL alone")
 		}
 	}
-	if p.config.CRLURL != nil {
+	if len(p.config.CRLURLs) > 0 {
 		url := readExtension(&list, oidCRLDistributionPoints, false, asn1.SEQUENCE, asn1.SEQUENCE, tagDistributionPoint, tagFullName, tagURI)
-		if len(url) == 0 || string(url) != p.config.CRLURL(notAfter) {
-			return errors.New("cRLDistributionPoints is not the URL of the certificate's CRL alone")
+		if !slices.ContainsFunc(p.config.CRLURLs, func(allowed string) bool { return allowed == string(url) }) {
+			return errors.New("cRLDistributionPoints is not the URL of one of the CA's CRLs alone")
 		}
 	}
 	if !hasExactNames(readExtension(&list, oidSubjectAltName, true, asn1.SEQUENCE), identifiers) {

@@ -10,17 +10,15 @@ import (
 	"maps"
 	"slices"
 
-	"heliotrope.example/mtca/internal/sigverify"
 	"heliotrope.example/mtca/mtc"
 )
 
 // Policy is safe for concurrent use.
 type Policy struct {
-	config          Config
-	blockedNames    *nameBlocklist
-	blockedKeys     keyBlocklist
-	requestVerifier *sigverify.Verifier
-	issuer          []byte
+	config       Config
+	blockedNames *nameBlocklist
+	blockedKeys  keyBlocklist
+	issuer       []byte
 	// constantExtensions holds the encoded extensions that are the same in every certificate.
 	constantExtensions []byte
 }
@@ -36,18 +34,43 @@ func New(config Config) (*Policy, error) {
 	p := &Policy{
 		config:             config.withDefaults(),
 		blockedNames:       newNameBlocklist(),
-		blockedKeys:        make(keyBlocklist),
-		requestVerifier:    sigverify.NewRequestVerifier(),
 		issuer:             mtc.MarshalIssuerName(config.CAID),
 		constantExtensions: marshalConstantExtensions(&config),
 	}
 	if err := readListFile(config.BlockedNamesFile, p.blockedNames.addEntry); err != nil {
 		return nil, fmt.Errorf("blocked_names_file: %w", err)
 	}
-	if err := readListFile(config.BlockedKeysFile, p.blockedKeys.addEntry); err != nil {
-		return nil, fmt.Errorf("blocked_keys_file: %w", err)
+	var err error
+	if p.blockedKeys, err = config.readBlockedKeys(config.BlockedKeysFile); err != nil {
+		return nil, err
 	}
 	return p, nil
+}
+
+// ForCA returns the same policy for another CA. The parameters are as in Config.
+func (p *Policy) ForCA(caID mtc.TrustAnchorID, certificateURL string, crlURLs []string) *Policy {
+	changed := *p
+	changed.config.CAID, changed.config.CACertificateURL, changed.config.CRLURLs = caID, certificateURL, crlURLs
+	changed.issuer, changed.constantExtensions = mtc.MarshalIssuerName(caID), marshalConstantExtensions(&changed.config)
+	return &changed
+}
+
+// CheckBlockedKeys returns the error that New would if BlockedKeysFile were at path.
+func (c *Config) CheckBlockedKeys(path string) error {
+	_, err := c.readBlockedKeys(path)
+	return err
+}
+
+func (c *Config) readBlockedKeys(path string) (keyBlocklist, error) {
+	keys := make(keyBlocklist)
+	if err := readListFile(path, keys.addEntry); err != nil {
+		return nil, fmt.Errorf("blocked_keys_file: %w", err)
+	}
+	if c.IsPublic() && len(keys) == 0 {
+		return nil, fmt.Errorf("blocked_keys_file: %s lists no key, but a CA for public names must refuse the Debian weak keys "+
+			`(Baseline Requirements, Section 6.1.1.3); create the list with "mtca hash-keys"`, path)
+	}
+	return keys, nil
 }
 
 // Profiles returns the description of each profile by name, for the ACME directory.
@@ -71,3 +94,6 @@ func (p *Policy) findProfile(name string) (Profile, error) {
 	}
 	return profile, nil
 }
+
+// IsPublic is Config.IsPublic.
+func (p *Policy) IsPublic() bool { return p.config.IsPublic() }

@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/testutil"
@@ -22,9 +21,9 @@ func newPolicy(t testing.TB, config Config) *Policy {
 	t.Helper()
 	config.CAID = testutil.Must(mtc.ParseTrustAnchorID("32473.1"))
 	config.CACertificateURL = "http://log.example.com/ca.der"
-	config.CRLURL = func(time.Time) string { return "http://log.example.com/crl/1.crl" }
+	config.CRLURLs = []string{"http://log.example.com/crl/1.crl"}
 	if config.BlockedKeysFile == "" {
-		config.BlockedKeysFile = writeFile(t, "# no keys")
+		config.BlockedKeysFile = writeFile(t, strings.Repeat("00", 32))
 	}
 	policy, err := New(config)
 	if err != nil {

@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"strings"
 
 	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/crypto/cryptobyte/asn1"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/encoding/unicode/utf32"
 
 	"heliotrope.example/mtca/internal/acme"
 )
@@ -16,7 +19,17 @@ const (
 	oidCommonName       = "\x55\x04\x03"                         // 2.5.4.3
 	oidExtensionRequest = "\x2a\x86\x48\x86\xf7\x0d\x01\x09\x0e" // 1.2.840.113549.1.9.14
 
-	tagAttributes = asn1.Tag(0xa0)
+	tagAttributes      = asn1.Tag(0xa0)
+	tagVisibleString   = asn1.Tag(26)
+	tagUniversalString = asn1.Tag(28)
+	tagBMPString       = asn1.Tag(30)
+
+	// Types of GeneralName (RFC 5280, Section 4.2.1.6).
+	tagOtherName     = asn1.Tag(0xa0)
+	tagX400Address   = asn1.Tag(0xa3)
+	tagDirectoryName = asn1.Tag(0xa4)
+	tagEDIPartyName  = asn1.Tag(0xa5)
+	tagRegisteredID  = asn1.Tag(0x88)
 )
 
 // certificateRequest holds the parts of a PKCS #10 request (RFC 2986) that the CA uses. It is parsed
@@ -24,7 +37,7 @@ const (
 type certificateRequest struct {
 	signedPart, publicKeyInfo, signature []byte
 	signatureAlgorithm                   x509.SignatureAlgorithm
-	// identifiers holds every common name and subject alternative name, not normalized.
+	// identifiers holds the common names and subject alternative names, not normalized.
 	identifiers []acme.Identifier
 }
 
@@ -40,10 +53,11 @@ func parseCertificateRequest(der []byte) (request certificateRequest, err error)
 		!outer.ReadASN1BitStringAsBytes(&request.signature) || !outer.Empty() {
 		return request, newSyntaxError("outer structure")
 	}
-	// RFC 2986 defines only version 0, but widely used clients send 2, so the value is ignored.
+	// RFC 2986 defines only version 0, but widely used clients send 2, so the value is ignored. Some omit an
+	// empty list of attributes.
 	info := unwrapElements(signedPart, asn1.SEQUENCE)
 	if !info.SkipASN1(asn1.INTEGER) || !info.ReadASN1(&subject, asn1.SEQUENCE) || !info.ReadASN1Element(&publicKeyInfo, asn1.SEQUENCE) ||
-		!info.ReadASN1(&attributes, tagAttributes) || !info.Empty() {
+		!info.ReadOptionalASN1(&attributes, nil, tagAttributes) || !info.Empty() {
 		return request, newSyntaxError("CertificationRequestInfo")
 	}
 	request.signedPart, request.publicKeyInfo, request.signatureAlgorithm = signedPart, publicKeyInfo, identifySignatureAlgorithm(algorithm)
@@ -55,6 +69,7 @@ func parseCertificateRequest(der []byte) (request certificateRequest, err error)
 }
 
 func (r *certificateRequest) parseSubject(subject cryptobyte.String) error {
+	var name string // the last common name so far
 	for !subject.Empty() {
 		var set cryptobyte.String
 		if !subject.ReadASN1(&set, asn1.SET) {
@@ -70,13 +85,36 @@ func (r *certificateRequest) parseSubject(subject cryptobyte.String) error {
 			if string(oid) != oidCommonName || len(value) == 0 {
 				continue
 			}
-			if tag != asn1.UTF8String && tag != asn1.PrintableString && tag != asn1.IA5String && tag != asn1.T61String {
-				return fmt.Errorf("the CSR's common name has the ASN.1 type %d; use UTF8String", tag)
+			// An earlier common name may be a directory's container, as in CN=Users,CN=a.example. Without a dot or a
+			// colon it is no identifier.
+			if strings.ContainsAny(name, ".:") {
+				r.addCommonName(name)
 			}
-			r.addCommonName(string(value))
+			var err error
+			if name, err = decodeString(tag, value); err != nil {
+				return err
+			}
 		}
 	}
+	if name != "" {
+		r.addCommonName(name)
+	}
 	return nil
+}
+
+// decodeString returns a common name in UTF-8. Bytes that it cannot decode match no identifier.
+func decodeString(tag asn1.Tag, value []byte) (string, error) {
+	switch tag {
+	case asn1.UTF8String, asn1.PrintableString, asn1.IA5String, asn1.T61String, tagVisibleString:
+		return string(value), nil
+	case tagBMPString: // crypto/x509, too, drops the terminator that some encoders include.
+		name, err := unicode.UTF16(unicode.BigEndian, unicode.IgnoreBOM).NewDecoder().String(string(value))
+		return strings.TrimSuffix(name, "\x00"), err
+	case tagUniversalString:
+		return utf32.UTF32(utf32.BigEndian, utf32.IgnoreBOM).NewDecoder().String(string(value))
+	default:
+		return "", fmt.Errorf("the CSR's common name has the ASN.1 type %d; use UTF8String", tag)
+	}
 }
 
 func (r *certificateRequest) addCommonName(name string) {
@@ -93,7 +131,8 @@ func (r *certificateRequest) parseAttributes(attributes cryptobyte.String) error
 		if !attributes.ReadASN1(&attribute, asn1.SEQUENCE) {
 			return newSyntaxError("list of attributes")
 		}
-		if !skipOID(&attribute, oidExtensionRequest) {
+		const emptySet = "\x31\x00"
+		if !skipOID(&attribute, oidExtensionRequest) || string(attribute) == emptySet {
 			continue
 		}
 		extensions := unwrapElements(attribute, asn1.SET, asn1.SEQUENCE)
@@ -130,6 +169,8 @@ func (r *certificateRequest) parseAlternativeNames(names cryptobyte.String) erro
 			r.identifiers = append(r.identifiers, acme.Identifier{Type: acme.IdentifierDNS, Value: string(name)})
 		case tag == tagIPAddress && isAddress:
 			r.identifiers = append(r.identifiers, acme.Identifier{Type: acme.IdentifierIP, Value: address.String()})
+		case tag == tagOtherName, tag == tagX400Address, tag == tagDirectoryName, tag == tagEDIPartyName, tag == tagRegisteredID:
+			// These are no ACME identifiers, and are ignored like the subject's other attributes.
 		default:
 			return errors.New("the CSR requests a name, such as an e-mail address or a URI, that is not a DNS name or an IP address")
 		}
@@ -138,7 +179,7 @@ func (r *certificateRequest) parseAlternativeNames(names cryptobyte.String) erro
 }
 
 // identifySignatureAlgorithm maps the contents of an AlgorithmIdentifier with one of the encodings in
-// the Baseline Requirements, Section 7.1.3.2, or in RFC 9881.
+// the Baseline Requirements, Section 7.1.3.2, or in RFC 9881, or with a variant that a tool writes.
 func identifySignatureAlgorithm(contents []byte) x509.SignatureAlgorithm {
 	const (
 		ecdsa = "\x06\x08\x2a\x86\x48\xce\x3d\x04\x03"     // 1.2.840.10045.4.3.N
@@ -149,13 +190,18 @@ func identifySignatureAlgorithm(contents []byte) x509.SignatureAlgorithm {
 		pssHash = pkcs1 + "\x0a\x30\x34\xa0\x0f\x30\x0d" + nist + "\x02"
 		pssMask = null + "\xa1\x1c\x30\x1a" + pkcs1 + "\x08\x30\x0d" + nist + "\x02"
 		pssSalt = null + "\xa2\x03\x02\x01"
+		// The same without the hashes' parameters (RFC 4055, Section 2.1).
+		shortHash = pkcs1 + "\x0a\x30\x30\xa0\x0d\x30\x0b" + nist + "\x02"
+		shortMask = "\xa1\x1a\x30\x18" + pkcs1 + "\x08\x30\x0b" + nist + "\x02"
+		shortSalt = "\xa2\x03\x02\x01"
 	)
 	switch string(contents) {
-	case ecdsa + "\x02":
+	// RFC 5758, Section 3.2 omits the parameters, but Mbed TLS 2 writes NULL.
+	case ecdsa + "\x02", ecdsa + "\x02" + null:
 		return x509.ECDSAWithSHA256
-	case ecdsa + "\x03":
+	case ecdsa + "\x03", ecdsa + "\x03" + null:
 		return x509.ECDSAWithSHA384
-	case ecdsa + "\x04":
+	case ecdsa + "\x04", ecdsa + "\x04" + null:
 		return x509.ECDSAWithSHA512
 	// RFC 4055, Section 5 requires accepting absent parameters too.
 	case pkcs1 + "\x0b" + null, pkcs1 + "\x0b":
@@ -164,11 +210,11 @@ func identifySignatureAlgorithm(contents []byte) x509.SignatureAlgorithm {
 		return x509.SHA384WithRSA
 	case pkcs1 + "\x0d" + null, pkcs1 + "\x0d":
 		return x509.SHA512WithRSA
-	case pssHash + "\x01" + pssMask + "\x01" + pssSalt + "\x20":
+	case pssHash + "\x01" + pssMask + "\x01" + pssSalt + "\x20", shortHash + "\x01" + shortMask + "\x01" + shortSalt + "\x20":
 		return x509.SHA256WithRSAPSS
-	case pssHash + "\x02" + pssMask + "\x02" + pssSalt + "\x30":
+	case pssHash + "\x02" + pssMask + "\x02" + pssSalt + "\x30", shortHash + "\x02" + shortMask + "\x02" + shortSalt + "\x30":
 		return x509.SHA384WithRSAPSS
-	case pssHash + "\x03" + pssMask + "\x03" + pssSalt + "\x40":
+	case pssHash + "\x03" + pssMask + "\x03" + pssSalt + "\x40", shortHash + "\x03" + shortMask + "\x03" + shortSalt + "\x40":
 		return x509.SHA512WithRSAPSS
 	case nist + "\x03\x11":
 		return x509.MLDSA44

@@ -71,17 +71,24 @@ func describeNode(cluster *config.Cluster, member config.Member) *config.Node {
 }
 
 func describeMirror(cluster *config.Cluster, mirror config.Mirror) *config.MirrorSettings {
-	ca := config.MirroredCA{
-		CertificateFile: CACertificateFile,
-		URLs:            append([]string{cluster.Log.URL}, cluster.Log.FallbackURLs...),
-	}
-	if index := cluster.Sequencer.InitialLog.MinimumIndex; index > 0 {
-		ca.MinimumIndexes = map[string]uint64{"1": index}
-	}
-	for _, peer := range cluster.Mirrors {
-		if peer.ID != mirror.ID {
-			ca.PeerURLs = append(ca.PeerURLs, peer.GetMonitoringURL())
+	settings := &config.MirrorSettings{ID: mirror.ID, PublicKey: mirror.PublicKey}
+	for _, listed := range cluster.ListCAs() {
+		if listed.State != config.CAOnline {
+			continue
 		}
+		ca := config.MirroredCA{CertificateFile: listed.FormatFileName(CACertificateFile)}
+		for _, url := range append([]string{cluster.Log.URL}, cluster.Log.FallbackURLs...) {
+			ca.URLs = append(ca.URLs, listed.FormatPrefixURL(url))
+		}
+		if index := cluster.Sequencer.InitialLog.MinimumIndex; index > 0 && listed.Index == 0 {
+			ca.MinimumIndexes = map[string]uint64{"1": index}
+		}
+		for _, peer := range cluster.Mirrors {
+			if peer.ID != mirror.ID {
+				ca.PeerURLs = append(ca.PeerURLs, peer.GetMonitoringURL())
+			}
+		}
+		settings.CAs = append(settings.CAs, ca)
 	}
-	return &config.MirrorSettings{ID: mirror.ID, PublicKey: mirror.PublicKey, CAs: []config.MirroredCA{ca}}
+	return settings
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -49,7 +50,7 @@ func (o *output) getPath(path string) string { return filepath.Join(o.directory,
 // write writes the files in the order in which they were added, and returns the paths of those that changed.
 func (o *output) write() ([]string, error) {
 	for _, file := range o.files {
-		mayReplace := o.replacing && filepath.Base(file.path) != signingKeyFile
+		mayReplace := o.replacing && !strings.HasPrefix(filepath.Base(file.path), signingKeyPrefix)
 		if _, err := os.Lstat(o.getPath(file.path)); err == nil && !mayReplace {
 			return nil, fmt.Errorf("%s already exists; nothing was written", o.getPath(file.path))
 		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {

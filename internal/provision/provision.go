@@ -3,7 +3,6 @@ package provision
 
 import (
 	"cmp"
-	"crypto"
 	"crypto/rand"
 	"crypto/x509/pkix"
 	"errors"
@@ -12,7 +11,6 @@ import (
 	"path/filepath"
 
 	"heliotrope.example/mtca/internal/config"
-	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
 )
 
@@ -24,7 +22,7 @@ const (
 	TLSRootFile = "tls-root.pem"
 )
 
-// Files that only this package reads. They do not include the CA key.
+// Files that only this package reads. They do not include the first CA's key.
 const (
 	// RecordFile is the cluster file as of the last run. It is written last, so its presence marks a complete directory.
 	RecordFile          = "provisioning/cluster.toml"
@@ -37,7 +35,8 @@ const (
 const (
 	NodeFile                = "node.toml"
 	clusterFile             = "cluster.toml"
-	signingKeyFile          = "signing.key"
+	signingKeyPrefix        = "signing"
+	signingKeyFile          = config.SigningKeyFile
 	internalRootsFile       = "internal-roots.pem"
 	internalCertificateFile = "internal.pem"
 	internalKeyFile         = "internal.key"
@@ -49,11 +48,12 @@ const (
 // provisioner holds what the directories of all nodes are made from.
 type provisioner struct {
 	output
-	cluster       *config.Cluster
-	trust         *verify.Trust
-	internalRoots []byte // PEM
-	internalRoot  *tlsRoot
-	publicRoot    *tlsRoot
+	cluster        *config.Cluster
+	caCertificates []string      // PEM, parallel to cluster.ListCAs
+	trust          *verify.Trust // with all of caCertificates
+	internalRoots  []byte        // PEM
+	internalRoot   *tlsRoot
+	publicRoot     *tlsRoot
 }
 
 // Create generates all keys of cluster and writes its files under directory. It completes cluster with the values that
@@ -61,6 +61,10 @@ type provisioner struct {
 func Create(cluster *config.Cluster, directory string) ([]string, error) {
 	p := &provisioner{output: output{directory: directory}, cluster: cluster}
 	cluster.CA.AccountShardCount = cmp.Or(cluster.CA.AccountShardCount, cluster.CountOrderShards())
+	cluster.InitialVoters = nil
+	if len(cluster.ListShardIndexes()) < len(cluster.Shards) {
+		return nil, errors.New("a new cluster cannot have a retired shard; remove its entry")
+	}
 	if err := p.createSigningKeys(); err != nil {
 		return nil, err
 	}
@@ -82,15 +86,11 @@ func (p *provisioner) createSigningKeys() error {
 			return err
 		}
 	}
-	caKey, err := p.createSigningKey(p.cluster.ListRole(config.RoleSequencer)...)
-	if err != nil {
+	p.trust = &verify.Trust{Quorum: p.cluster.CA.MirrorQuorum}
+	if err := p.addCAs(p.cluster); err != nil {
 		return err
 	}
-	if p.trust, err = createTrust(p.cluster, caKey); err != nil {
-		return err
-	}
-	p.addPublic(CACertificateFile, []byte(p.trust.CACertificate))
-	return p.addTrust(".")
+	return p.addTrustFiles()
 }
 
 func (p *provisioner) createMirrorKey(member config.Member) error {
@@ -99,25 +99,13 @@ func (p *provisioner) createMirrorKey(member config.Member) error {
 		return fmt.Errorf("mirrors[%d] has both public_key and public_listen: remove public_key to generate a key, "+
 			"or public_listen if another operator runs the mirror", member.Number)
 	}
-	key, err := p.createSigningKey(member)
+	key, publicKey, err := prepareSigningKey(p.cluster.CA.SignatureScheme, mirror.ID, mirror.KeyFile)
 	if err != nil {
 		return err
 	}
-	mirror.PublicKey, err = config.NewPublicKey(key.Public())
+	p.addSecret(filepath.Join(member.Name, signingKeyFile), key)
+	mirror.PublicKey, err = config.NewPublicKey(publicKey)
 	return err
-}
-
-func (p *provisioner) createSigningKey(holders ...config.Member) (crypto.Signer, error) {
-	key, err := mtc.GenerateKey(p.cluster.CA.SignatureScheme)
-	if err != nil {
-		return nil, err
-	}
-	for _, holder := range holders {
-		if err := p.addKey(filepath.Join(holder.Name, signingKeyFile), key); err != nil {
-			return nil, err
-		}
-	}
-	return key, nil
 }
 
 func (p *provisioner) createRoots() (err error) {
@@ -141,14 +129,12 @@ func (p *provisioner) addInternalRoot() (err error) {
 	return p.addKey(internalRootKeyFile, p.internalRoot.key)
 }
 
-// addNode adds every file of member's directory but its signing key and its cluster file.
+// addNode adds every file of member's directory but its signing keys, its CA certificates and its cluster file.
 func (p *provisioner) addNode(member config.Member) error {
 	p.addSecret(filepath.Join(member.Name, adminTokenFile), []byte(rand.Text()+"\n"))
-	if member.Role == config.RoleMirror {
-		p.addPublic(filepath.Join(member.Name, CACertificateFile), []byte(p.trust.CACertificate))
-	} else {
+	if member.Role != config.RoleMirror {
 		p.addPublic(filepath.Join(member.Name, internalRootsFile), p.internalRoots)
-		if err := errors.Join(p.addTrust(member.Name), p.addInternalCertificate(member)); err != nil {
+		if err := p.addInternalCertificate(member); err != nil {
 			return err
 		}
 	}
@@ -167,7 +153,7 @@ func (p *provisioner) addNodeFile(member config.Member, node *config.Node) error
 func (p *provisioner) addInternalCertificate(member config.Member) error {
 	return p.internalRoot.issueLeaf(&p.output,
 		filepath.Join(member.Name, internalCertificateFile), filepath.Join(member.Name, internalKeyFile),
-		pkix.Name{CommonName: member.Name, OrganizationalUnit: []string{string(member.Role)}}, member.GetHost())
+		p.cluster.GetSubject(member), member.GetHost())
 }
 
 // addPublicCertificate does nothing unless the public reaches member by HTTPS.
@@ -200,10 +186,13 @@ func (p *provisioner) finish() ([]string, error) {
 func openProvisioner(directory string) (*provisioner, error) {
 	p := &provisioner{output: output{directory: directory, replacing: true}}
 	var err error
-	if p.cluster, err = config.LoadCluster(p.getPath(RecordFile)); err != nil {
+	if p.cluster, err = config.LoadRecord(p.getPath(RecordFile)); err != nil {
 		return nil, fmt.Errorf("%s is not an output directory of mtca init: %w", directory, err)
 	}
 	if p.trust, err = verify.LoadTrust(p.getPath(TrustFile)); err != nil {
+		return nil, err
+	}
+	if err := p.readCACertificates(); err != nil {
 		return nil, err
 	}
 	if p.internalRoots, err = os.ReadFile(p.getPath(rootsRecordFile)); err != nil {

@@ -53,7 +53,7 @@ func TestSecretsArePrivateAndOnlySequencersHoldTheCAKey(t *testing.T) {
 			holders = append(holders, filepath.Dir(path))
 		}
 	}
-	if slices.Sort(holders); !slices.Equal(holders, []string{"sequencer-1", "sequencer-2", "sequencer-3"}) {
+	if slices.Sort(holders); !slices.Equal(holders, []string{"sequencer-1", "sequencer-2", "sequencer-3", "sequencer-4", "sequencer-5"}) {
 		t.Errorf("the CA key is in %q, expected it on the sequencers only", holders)
 	}
 }
@@ -161,7 +161,7 @@ func TestNewMirrorDoesNotReplaceTheKeyOfARemovedOne(t *testing.T) {
 func TestMirrorCannotTakeAnIDOfTheCA(t *testing.T) {
 	cluster := loadExample(t)
 	ca := config.MirroredCA{CertificateFile: filepath.Join(createCluster(t, cluster), CACertificateFile), URLs: []string{cluster.Log.URL}}
-	_, err := CreateMirror(t.TempDir(), cluster.CA.ID.TrustAnchorID, config.Listen{Public: ":80", Status: ":81"}, ca)
+	_, err := CreateMirror(t.TempDir(), cluster.CA.ID.TrustAnchorID, "", config.Listen{Public: ":80", Status: ":81"}, ca)
 	if err == nil || !strings.Contains(err.Error(), "in the arc of CA 32473.1") {
 		t.Errorf("the error is %v, expected one about the CA's arc", err)
 	}

@@ -1,32 +1,13 @@
 package provision
 
 import (
-	"crypto"
+	"errors"
 	"path/filepath"
 	"time"
 
 	"heliotrope.example/mtca/internal/config"
-	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
 )
-
-const caLifetime = 10 * 365 * 24 * time.Hour
-
-// createTrust returns the CA certificate for caKey with the mirror policy of cluster.
-func createTrust(cluster *config.Cluster, caKey crypto.Signer) (*verify.Trust, error) {
-	now := time.Now().Truncate(time.Second)
-	certificate, err := mtc.CreateCACertificate(mtc.CA{
-		ID: cluster.CA.ID.TrustAnchorID, PublicKey: caKey.Public(), PrefixURLs: []string{cluster.Log.URL},
-		NotBefore: now.Add(-24 * time.Hour), NotAfter: now.Add(caLifetime),
-	})
-	if err != nil {
-		return nil, err
-	}
-	trust := &verify.Trust{CACertificate: string(encodeCertificate(certificate)), Quorum: cluster.CA.MirrorQuorum}
-	trust.Cosigners = listCosigners(cluster, now)
-	_, err = verify.NewPolicy(trust)
-	return trust, err
-}
 
 // listCosigners returns the mirrors that relying parties may require at a time.
 func listCosigners(cluster *config.Cluster, now time.Time) (cosigners []verify.Cosigner) {
@@ -36,9 +17,42 @@ func listCosigners(cluster *config.Cluster, now time.Time) (cosigners []verify.C
 	return cosigners
 }
 
-// addTrust adds the trust configuration to the directory at path.
-func (p *provisioner) addTrust(path string) error {
-	text, err := p.trust.Marshal()
-	p.addPublic(filepath.Join(path, TrustFile), text)
-	return err
+// addTrustFiles publishes the CAs, and the mirror policy once every unexpired certificate satisfies it. Relying parties
+// get the CAs that are not retired, and nodes all, because they still verify the old logs.
+func (p *provisioner) addTrustFiles() error {
+	p.trust.Cosigners = listCosigners(p.cluster, time.Now())
+	if _, err := verify.NewPolicy(p.trust); err != nil {
+		return err
+	}
+	var online, reserve []string
+	var errs []error
+	addTrust := func(path string, certificates ...string) {
+		text, err := p.trust.WithCertificates(certificates...).Marshal()
+		p.addPublic(path, text)
+		errs = append(errs, err)
+	}
+	for _, ca := range p.cluster.ListCAs() {
+		certificate := p.caCertificates[ca.Index]
+		switch ca.State {
+		case config.CAOnline:
+			online = append(online, certificate)
+		case config.CAReserve:
+			reserve = append(reserve, certificate)
+		}
+		if ca.Index > 0 {
+			addTrust(ca.FormatFileName(TrustFile), certificate)
+		}
+		for _, mirror := range p.cluster.ListRole(config.RoleMirror) {
+			if ca.State == config.CAOnline {
+				p.addPublic(filepath.Join(mirror.Name, ca.FormatFileName(CACertificateFile)), []byte(certificate))
+			}
+		}
+	}
+	addTrust(TrustFile, append(online, reserve...)...) // A snapshot needs the revocation list of the first.
+	for _, member := range p.cluster.ListMembers() {
+		if member.Role != config.RoleMirror {
+			addTrust(filepath.Join(member.Name, TrustFile), p.caCertificates...)
+		}
+	}
+	return errors.Join(errs...)
 }

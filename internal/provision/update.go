@@ -13,9 +13,9 @@ import (
 )
 
 // Update applies a changed cluster file to the directory that Create wrote. It writes the directories of new nodes,
-// every node's copy of the cluster file and, for a node that moved, its node file and internal certificate. It never
-// replaces a signing key. It returns the paths that changed, relative to directory.
-func Update(cluster *config.Cluster, directory string) ([]string, error) {
+// every node's copy of the cluster file and, for a node that moved or is in replacedNames, its node file and an internal
+// certificate of the next generation. It never replaces a signing key. It returns the paths that changed, relative to directory.
+func Update(cluster *config.Cluster, directory string, replacedNames ...string) ([]string, error) {
 	p, err := openProvisioner(directory)
 	if err != nil {
 		return nil, err
@@ -23,7 +23,16 @@ func Update(cluster *config.Cluster, directory string) ([]string, error) {
 	previous := p.cluster
 	p.cluster = cluster
 	inheritFixedValues(cluster, previous)
-	if err := errors.Join(cluster.CheckSuccessor(previous), cluster.CheckTrust(p.trust), cluster.CheckMirrorChanges(previous, time.Now())); err != nil {
+	if err := cluster.AdvanceGenerations(previous, replacedNames); err != nil {
+		return nil, err
+	}
+	cluster.RecordInitialVoters(previous)
+	successorError := cluster.CheckSuccessor(previous)
+	if err := p.addCAs(previous); err != nil {
+		return nil, errors.Join(successorError, err)
+	}
+	if err := errors.Join(successorError, cluster.CheckRemovedReplicas(previous), cluster.CheckTrust(p.trust),
+		cluster.CheckMirrorChanges(previous, time.Now())); err != nil {
 		return nil, err
 	}
 	// mtca dev updates a stopped cluster, in which no frontend can lag behind another.
@@ -45,22 +54,10 @@ func Update(cluster *config.Cluster, directory string) ([]string, error) {
 			return nil, err
 		}
 	}
-	if err := p.updateTrust(); err != nil {
+	if err := p.addTrustFiles(); err != nil {
 		return nil, err
 	}
 	return p.finish()
-}
-
-// updateTrust publishes the mirror policy once every unexpired certificate satisfies it.
-func (p *provisioner) updateTrust() error {
-	p.trust.Cosigners = listCosigners(p.cluster, time.Now())
-	err := p.addTrust(".")
-	for _, member := range p.cluster.ListMembers() {
-		if member.Role != config.RoleMirror {
-			err = errors.Join(err, p.addTrust(member.Name))
-		}
-	}
-	return err
 }
 
 // inheritFixedValues completes cluster as Create completed previous.
@@ -74,7 +71,7 @@ func inheritFixedValues(cluster, previous *config.Cluster) {
 }
 
 func (p *provisioner) updateNode(member, previousMember config.Member, previous *config.Cluster) error {
-	if member.GetHost() != previousMember.GetHost() {
+	if p.cluster.Generations[member.Name] != previous.Generations[member.Name] {
 		if err := p.addInternalCertificate(member); err != nil {
 			return err
 		}

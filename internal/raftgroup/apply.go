@@ -18,7 +18,11 @@ func (s *session) applyEntries(m *raftpb.Message) {
 			s.fail(fmt.Errorf("applying entry %v: %w", getPosition(entry), err))
 			return
 		}
-		if s.completePending(results); s.detached {
+		s.completePending(results)
+		if !s.detached {
+			s.adoptMembership(s.applied.Membership)
+		}
+		if s.flushFullBuffer(); s.detached {
 			return
 		}
 	}
@@ -30,32 +34,48 @@ func (s *session) applyEntry(entry *raftpb.Entry) (results []any, err error) {
 	if err != nil {
 		return nil, err
 	}
-	batch := s.state.db.NewIndexedBatch()
-	defer batch.Close()
 	applied := s.applied
 	applied.Position = getPosition(entry)
-	switch kind {
-	case entryEmpty:
-	case entryCommands:
-		results, err = s.applyCommands(batch, payload)
-	case entryOverride:
-		err = s.applyOverride(batch, payload, &applied)
-	default:
-		err = fmt.Errorf("entry kind %d needs a newer version of this program", kind)
-	}
+	err = s.state.update(&applied, func(batch *pebble.Batch) (err error) {
+		switch kind {
+		case entryEmpty:
+		case entryCommands:
+			results, err = s.applyCommands(batch, payload)
+		case entryOverride:
+			err = s.applyOverride(batch, payload, &applied)
+		case entryMembership:
+			applied.Membership, err = decodeMembershipEntry(applied.Position, payload)
+		default:
+			err = fmt.Errorf("entry kind %d needs a newer version of this program", kind)
+		}
+		return err
+	})
 	if err != nil {
-		return nil, err
-	}
-	if err := batch.Set([]byte(appliedKey), rpc.Encode(&applied), nil); err != nil {
-		return nil, err
-	}
-	// The batch becomes durable with a later flush. After a crash, disk.open finds the applied
-	// record of the last flush and Raft hands out the entries after it again.
-	if err := commitSorted(s.state.db, batch); err != nil {
 		return nil, err
 	}
 	s.applied = applied
 	return results, nil
+}
+
+// update stores what write writes, and then applied, atomically. They become durable with a later flush. After
+// a crash, disk.open finds the applied record of the last flush and Raft hands out the entries after it again.
+func (s *stateStore) update(applied *appliedRecord, write func(*pebble.Batch) error) error {
+	if s.buffer != nil {
+		return s.buffer.Update(func() error {
+			err := write(nil)
+			s.buffer.Set([]byte(appliedKey), rpc.Encode(applied))
+			return err
+		})
+	}
+	batch := s.db.NewIndexedBatch()
+	defer batch.Close()
+	if err := write(batch); err != nil {
+		return err
+	}
+	if err := batch.Set([]byte(appliedKey), rpc.Encode(applied), nil); err != nil {
+		return err
+	}
+	return commitSorted(s.db, batch)
 }
 
 func (s *session) applyCommands(batch *pebble.Batch, payload []byte) (results []any, err error) {
@@ -75,6 +95,9 @@ func (s *session) applyCommands(batch *pebble.Batch, payload []byte) (results []
 		if s.leaderTerm != 0 {
 			results = append(results, result)
 		}
+	}
+	if observer, ok := s.config.StateMachine.(EntryObserver); ok {
+		observer.FinishEntry()
 	}
 	s.replica.metrics.commands.Add(float64(commandCount))
 	return results, nil

@@ -40,6 +40,9 @@ func (s *session) compactLog() {
 		return err
 	}, func() {
 		s.flushedIndex = flushIndex
+		if current := s.selectFirstSegment(); current.number < first.number {
+			first = current // A snapshot of the state before the flush is being exported.
+		}
 		dropped := s.log.dropSegments(first)
 		s.runWork(func() error { return s.disk.writer.removeSegments(dropped) }, func() { s.compacting = false })
 	})
@@ -55,7 +58,7 @@ func (s *session) selectFirstSegment() *segment {
 	for len(segments) > 1 {
 		logBytes -= segments[0].size
 		lastIndex := segments[1].previous.Index
-		if logBytes < limit || lastIndex > s.applied.Position.Index ||
+		if logBytes < limit || lastIndex > s.applied.Position.Index || s.isNeededByBackup(lastIndex, logBytes) ||
 			logBytes < maxRetentionFactor*limit && s.isNeededByPeer(lastIndex) {
 			break
 		}

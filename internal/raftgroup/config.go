@@ -42,6 +42,12 @@ type OverrideObserver interface {
 	ApplyOverride(batch *pebble.Batch) error
 }
 
+// EntryObserver is implemented by a StateMachine that combines writes of the commands of one Raft entry.
+type EntryObserver interface {
+	// FinishEntry follows the last Apply of an entry, and its writes are atomic with theirs.
+	FinishEntry()
+}
+
 // ExternalState is implemented by a StateMachine that keeps data outside the state database. That
 // data may be ahead of the database after Load, so Apply must write it idempotently.
 type ExternalState interface {
@@ -85,6 +91,15 @@ type Config struct {
 	// AppendPeers holds second connections to Peers, for log entries, so that no heartbeat or vote
 	// waits behind them. Without it, they travel through Peers.
 	AppendPeers map[uint64]rpc.Caller
+	// Standby holds the replicas, among ID and Peers, that should follow the log without a vote.
+	Standby ReplicaSet
+	// InitialVoters are the voters until the group commits a change. They must be the same on all replicas, and
+	// for the life of the group. The default is ID and Peers.
+	InitialVoters ReplicaSet
+	// ListDependency, unless it is nil, returns the replicas of the group named DependencyName, whose leader this
+	// group's leader calls. A replica that cannot reach it is unfit for CauseDependency.
+	ListDependency func() []rpc.Caller
+	DependencyName string
 	// Preferred makes the leader hand over to this replica once it has kept up for Limits.HandoverDelay.
 	Preferred    bool
 	Mux          *rpc.Mux
@@ -98,6 +113,9 @@ type Config struct {
 	// 100 ms later, which halves the messages per entry. It is off for a state machine that waits
 	// for followers to apply, as the sequencer does (journal/raft-write-path.md).
 	DeferCommitNotices bool
+	// BufferWrites is for a state machine that writes much, mostly in key order. It gets a nil batch, writes to
+	// Replica.Buffer, and reads through that, BufferedState and SharedState.ReadBuffered, even in Load.
+	BufferWrites bool
 	// TunePebble, unless it is nil, adjusts the options of the state database.
 	TunePebble func(*pebble.Options)
 	Limits     Limits
@@ -105,7 +123,7 @@ type Config struct {
 
 // Limits are the sizes and delays of a replica. A zero field has its default.
 type Limits struct {
-	// MaxLinger is the longest interval between Raft entries under load (default 20 ms).
+	// MaxLinger is the longest interval between Raft entries under load (default 40 ms).
 	MaxLinger time.Duration
 	// SegmentBytes is the size at which the log starts a new file (default 16 MiB).
 	SegmentBytes int64
@@ -119,7 +137,7 @@ type Limits struct {
 
 func (c Config) applyDefaults() Config {
 	c.Limits = Limits{
-		MaxLinger:          cmp.Or(c.Limits.MaxLinger, 20*time.Millisecond),
+		MaxLinger:          cmp.Or(c.Limits.MaxLinger, 40*time.Millisecond),
 		SegmentBytes:       cmp.Or(c.Limits.SegmentBytes, 16<<20),
 		RetainedLogBytes:   cmp.Or(c.Limits.RetainedLogBytes, 256<<20),
 		SnapshotChunkBytes: cmp.Or(c.Limits.SnapshotChunkBytes, 1<<20),
@@ -138,8 +156,8 @@ func (c Config) validate() error {
 	if c.Loop == nil || c.FS == nil || c.Directory == "" || c.Mux == nil || c.StateMachine == nil || c.Logger == nil {
 		return errors.New("raftgroup: Config needs Loop, FS, Directory, Mux, StateMachine and Logger")
 	}
-	if _, found := c.Peers[0]; found || c.ID == 0 {
-		return fmt.Errorf("raftgroup: group %q has a replica with ID 0; replica numbers start at 1", c.Group)
+	if _, found := c.Peers[0]; found || c.ID == 0 || c.ID > MaxReplicaID {
+		return fmt.Errorf("raftgroup: group %q has a replica number outside 1 to %d", c.Group, MaxReplicaID)
 	}
 	return nil
 }

@@ -87,7 +87,7 @@ func (s *session) offerSnapshot(m *raftpb.Message) {
 
 func (s *session) requestChunk(d *download, startKey []byte, attempt int) {
 	request := &chunkRequest{s.replica.makeAddress(d.sourceID), d.id, startKey}
-	methodReadChunk.Go(s.config.Peers[d.sourceID], request, chunkTimeout, func(received *chunk, err error) {
+	methodReadChunk.Go(s.replica.getPeer(d.sourceID), request, chunkTimeout, func(received *chunk, err error) {
 		if err == nil && received.Checksum != computeChecksum(received.Batch, received.NextKey) {
 			err = errors.New("chunk fails its checksum")
 		}
@@ -121,7 +121,7 @@ func (s *session) writeChunk(d *download) {
 	var applied appliedRecord
 	s.runWork(func() (err error) {
 		if err = d.state.writeBatch(received.Batch); err == nil && isLast {
-			if err = d.state.flush(); err == nil {
+			if err = d.state.flushMemtable(); err == nil {
 				applied, err = d.state.readFlushedRecord()
 			}
 		}
@@ -194,11 +194,12 @@ func (s *session) stepSnapshot(m *raftpb.Message, p position) {
 
 // switchState continues with an installed snapshot.
 func (s *session) switchState(d *download) (ok bool) {
-	for _, id := range s.replica.peerIDs {
+	for id := range s.exports {
 		s.closeExport(id)
 	}
 	s.removeState(s.state)
 	s.state, s.applied, s.download = d.state, d.applied, nil
+	s.adoptMembership(s.applied.Membership)
 	s.replica.sharedState.Store(s.state)
 	s.replica.metrics.snapshots.Inc()
 	s.config.Logger.Info("installed a snapshot", "position", s.applied.Position)

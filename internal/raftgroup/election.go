@@ -17,7 +17,10 @@ const (
 	jitterTicks   = 3
 	// A pre-vote changes no state, so it is repeated sooner.
 	preVoteTicks = 2
-	// A leader steps down when a period of checkQuorumTicks passes without a quorum's answers.
+	// An unfit replica campaigns unfitTicks later, and so only if no fitter one can win.
+	unfitTicks = 10
+	// A leader steps down after resignTicks without a quorum's answers. Raft checks that only once in checkQuorumTicks.
+	resignTicks      = 10
 	checkQuorumTicks = 8
 	// A leader applies only its own durable entries, so it hands over when its disk stalls.
 	stalledWriteTimeout = 1500 * time.Millisecond
@@ -35,6 +38,8 @@ type electionState struct {
 	// leaderlessTerms counts the terms since a leader was known. It lengthens the timeout, so that
 	// an election ends even if disks are slower than electionTicks.
 	leaderlessTerms int
+	// skipsHeartbeats is set in every other tick of an idle leader. Heartbeats are the largest cost of an idle group.
+	skipsHeartbeats bool
 }
 
 func (s *session) startNode() {
@@ -51,6 +56,7 @@ func (s *session) startNode() {
 		CheckQuorum:               true,
 		PreVote:                   true,
 		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
 		Logger:                    newRaftLogger(s.config.Logger),
 	})
 	if err != nil {
@@ -58,7 +64,7 @@ func (s *session) startNode() {
 		return
 	}
 	s.node = node
-	s.checkFloor()
+	s.checkFloorAndSave()
 	s.resetElectionTimer(preVoteTicks)
 }
 
@@ -68,11 +74,17 @@ func (s *session) resetElectionTimer(tickCount int) {
 
 func (s *session) tickElection() {
 	if s.leaderTerm != 0 {
+		s.election.skipsHeartbeats = !s.election.skipsHeartbeats && s.isIdle()
 		s.node.Tick()
+		if !s.hearsQuorum() {
+			s.resign()
+			return
+		}
 		if s.writes.busy && s.config.Loop.Monotonic()-s.writes.startTime > stalledWriteTimeout {
 			s.transferLeadership()
 		} else {
 			s.tickHandover()
+			s.tickMembershipChange()
 		}
 		return
 	}
@@ -80,14 +92,36 @@ func (s *session) tickElection() {
 	if s.election.silentTicks == leaseTicks {
 		s.logIgnored(s.node.ForgetLeader())
 	}
+	timeoutTicks := s.election.timeoutTicks
+	if s.hasFitterPeer(raft.None) {
+		timeoutTicks += unfitTicks
+	}
 	// A replica could not serve before it has applied its backlog, which Campaign would also scan.
-	if s.election.silentTicks >= s.election.timeoutTicks && s.applied.Position.Index >= s.node.BasicStatus().GetCommit() {
+	if s.election.silentTicks >= timeoutTicks && s.applied.Position.Index >= s.node.BasicStatus().GetCommit() {
 		s.campaign()
 	}
 }
 
+// hearsQuorum counts a tick of a leader, and reports whether a quorum has answered within resignTicks.
+func (s *session) hearsQuorum() bool {
+	heardCount := 1
+	for _, id := range s.voterIDs {
+		if s.peers[id].silentTicks++; s.peers[id].silentTicks <= resignTicks {
+			heardCount++
+		}
+	}
+	return heardCount > s.getVoters().Count()/2
+}
+
+// resign ticks until Raft has checked the quorum, because it has no other way to step down within a term.
+func (s *session) resign() {
+	for i := 0; i < 2*checkQuorumTicks && s.node.BasicStatus().RaftState == raft.StateLeader; i++ {
+		s.node.Tick()
+	}
+}
+
 func (s *session) campaign() {
-	if s.restart.atFloor && (s.download == nil || s.download.complete) {
+	if s.restart.atFloor && s.getVoters().Contains(s.config.ID) && (s.download == nil || s.download.complete) {
 		s.logIgnored(s.node.Campaign())
 		s.resetElectionTimer(preVoteTicks)
 	}
@@ -102,8 +136,14 @@ func (s *session) stepPeerMessage(m *raftpb.Message) {
 	case raftpb.MsgPreVote:
 		if m.GetFrom() == s.leaderID && m.GetTerm() > s.hardState.Term {
 			s.logIgnored(s.node.ForgetLeader()) // The leader has stepped down.
+			s.resetElectionTimer(1)
 		}
 		if s.winsTieAgainst(m) {
+			return
+		}
+	case raftpb.MsgTimeoutNow:
+		// A leader that is no fitter has found no better follower.
+		if s.peers[m.GetFrom()].fitness.Causes < s.replica.unfitCauses && s.hasFitterPeer(m.GetFrom()) {
 			return
 		}
 	case raftpb.MsgHeartbeatResp:
@@ -145,25 +185,33 @@ func (s *session) observeRole(state *raft.SoftState) {
 		leaderTerm = s.hardState.Term
 	}
 	if leaderTerm != s.leaderTerm {
-		s.leaderTerm, s.handover.stableTime = leaderTerm, 0
+		hasLostQuorum := leaderTerm == 0 && s.leaderTerm == s.hardState.Term
+		s.leaderTerm, s.change = leaderTerm, changeState{}
+		for _, peer := range s.peers {
+			peer.silentTicks = 0
+		}
+		s.resetHandoverTimers()
 		s.resetElectionTimer(electionTicks)
 		s.failPending()
 		s.setServing(false)
 		if leaderTerm != 0 {
 			s.abortDownload()
+		} else if hasLostQuorum {
+			s.campaign() // The followers may still hear this replica. Its pre-vote tells them not to wait for a timeout.
 		}
 	}
 }
 
 func (s *session) updateServing() {
 	overridePending := s.hardState.Override > s.applied.Override
+	serving := s.leaderTerm != 0 && s.applied.Position.Term == s.leaderTerm && !overridePending && s.checkHistory()
+	if s.serving && !serving {
+		s.failPending() // No request succeeds after SetLeader(false).
+	}
 	if s.leaderTerm != 0 && overridePending {
-		if s.serving {
-			s.failPending() // No request succeeds after SetLeader(false).
-		}
 		s.proposeOverride()
 	}
-	s.setServing(s.leaderTerm != 0 && s.applied.Position.Term == s.leaderTerm && !overridePending)
+	s.setServing(serving)
 }
 
 func (s *session) setServing(serving bool) {

@@ -13,9 +13,10 @@ const entryHeaderBytes = 5
 type entryKind byte
 
 const (
-	entryEmpty    entryKind = iota // no payload
-	entryCommands                  // commands, each after its length as a uvarint
-	entryOverride                  // an override number as a uvarint
+	entryEmpty      entryKind = iota // no payload
+	entryCommands                    // commands, each after its length as a uvarint
+	entryOverride                    // an override number as a uvarint
+	entryMembership                  // a membership without its position
 )
 
 func computeChecksum(parts ...[]byte) (checksum uint32) {

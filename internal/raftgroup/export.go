@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
 
 	"heliotrope.example/mtca/internal/rpc"
 )
@@ -39,11 +40,16 @@ func (s *session) serveChunk(request *chunkRequest, reply func(*chunk, error)) {
 			return
 		}
 		s.closeExport(receiverID)
-		e = &export{
-			downloadID: request.DownloadID, sourceTerm: s.hardState.Term, appliedIndex: s.applied.Position.Index,
-			snapshot: s.state.db.NewSnapshot(),
-		}
+		e = &export{downloadID: request.DownloadID, sourceTerm: s.hardState.Term, snapshot: s.state.db.NewSnapshot()}
 		s.exports[receiverID] = e
+		// The snapshot lacks the write buffer, but the log has all entries after the last flush.
+		applied, err := s.state.readAppliedRecord(e.snapshot, false)
+		if err != nil {
+			reply(nil, err)
+			s.fail(err)
+			return
+		}
+		e.appliedIndex = applied.Position.Index
 	}
 	e.lastUseTime = s.config.Loop.Monotonic()
 	result := &chunk{SourceTerm: e.sourceTerm, AppliedIndex: e.appliedIndex}
@@ -54,12 +60,14 @@ func (s *session) serveChunk(request *chunkRequest, reply func(*chunk, error)) {
 	}, func() { reply(result, err) })
 }
 
+// fillChunk reuses the memory of result.Batch.
 func (e *export) fillChunk(result *chunk, startKey []byte, chunkBytes int) error {
 	iterator, err := e.snapshot.NewIter(nil)
 	if err != nil {
 		return err
 	}
 	var batch pebble.Batch
+	err = batch.SetRepr(append(result.Batch[:0], make([]byte, batchrepr.HeaderLen)...))
 	for iterator.SeekGE(startKey); iterator.Valid() && err == nil; iterator.Next() {
 		if batch.Len() >= chunkBytes && !batch.Empty() {
 			result.NextKey = slices.Clone(iterator.Key())

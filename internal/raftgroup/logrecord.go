@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"heliotrope.example/mtca/internal/rpc"
 )
 
 // A log record is the length of its body (4 bytes), the body's CRC-32C (4) and the body: a kind
@@ -19,7 +21,7 @@ type recordKind byte
 
 const (
 	recordSegment   recordKind = iota + 1 // term and index of segment.previous, segment.reset
-	recordHardState                       // term, vote, override
+	recordHardState                       // term, vote, override; see hardState.encode
 	recordEntry                           // term, index, 0; the entry's data
 )
 
@@ -34,6 +36,33 @@ type hardState struct {
 	Term, Vote uint64
 	// Override is the number of the latest known operator override, or 0.
 	Override uint64
+	// Incomplete means that the replica joined with an empty disk and has not reached its floor since.
+	Incomplete bool
+	// Membership is the newest that is known to be committed.
+	Membership membership
+}
+
+// encode gives the record a byte for Incomplete and then the membership. It omits trailing zero values.
+func (h *hardState) encode() logRecord {
+	record := logRecord{kind: recordHardState, numbers: [3]uint64{h.Term, h.Vote, h.Override}}
+	switch {
+	case h.Incomplete:
+		record.data = []byte{1}
+	case h.Membership != membership{}:
+		record.data = []byte{0}
+	}
+	if h.Membership != (membership{}) {
+		record.data = append(record.data, rpc.Encode(&h.Membership)...)
+	}
+	return record
+}
+
+func (r *logRecord) decodeHardState() (state hardState, err error) {
+	state = hardState{Term: r.numbers[0], Vote: r.numbers[1], Override: r.numbers[2], Incomplete: len(r.data) > 0 && r.data[0] != 0}
+	if len(r.data) > 1 {
+		_, err = state.Membership.UnmarshalMsg(r.data[1:])
+	}
+	return state, err
 }
 
 // segment is one file of the log: a recordSegment, a recordHardState and any further records.

@@ -42,7 +42,7 @@ func (w *logWriter) addRecord(record logRecord) entryLocation {
 
 func (w *logWriter) addHardState(state hardState) {
 	w.hardState = state
-	w.addRecord(logRecord{kind: recordHardState, numbers: [3]uint64{state.Term, state.Vote, state.Override}})
+	w.addRecord(state.encode())
 }
 
 func (w *logWriter) addEntry(entry *raftpb.Entry) {

@@ -7,13 +7,18 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z address) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *address) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.Group)
 	o = msgp.AppendUint64(o, z.From)
 	o = msgp.AppendUint64(o, z.To)
+	o, err = z.Membership.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Membership")
+		return
+	}
 	return
 }
 
@@ -50,6 +55,14 @@ func (z *address) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Membership.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Membership")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -63,22 +76,27 @@ func (z *address) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z address) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Group) + msgp.Uint64Size + msgp.Uint64Size
+func (z *address) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Group) + msgp.Uint64Size + msgp.Uint64Size + z.Membership.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *appliedRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.Group)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Position.Term)
 	o = msgp.AppendUint64(o, z.Position.Index)
 	o = msgp.AppendUint64(o, z.Override)
+	o, err = z.Membership.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Membership")
+		return
+	}
 	return
 }
 
@@ -141,6 +159,14 @@ func (z *appliedRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Membership.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Membership")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -155,7 +181,7 @@ func (z *appliedRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *appliedRecord) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Group) + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Group) + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Membership.Msgsize()
 	return
 }
 
@@ -244,11 +270,11 @@ func (z *chunkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendString(o, z.Address.Group)
-	o = msgp.AppendUint64(o, z.Address.From)
-	o = msgp.AppendUint64(o, z.Address.To)
+	o, err = z.Address.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Address")
+		return
+	}
 	o = msgp.AppendUint64(o, z.DownloadID)
 	o = msgp.AppendBytes(o, z.StartKey)
 	return
@@ -263,44 +289,10 @@ func (z *chunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Address.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Address")
 			return
-		}
-		for zb0002 > 0 {
-			z.Address.Group, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Address", "Group")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Address.From, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Address", "From")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Address.To, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Address", "To")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -335,20 +327,20 @@ func (z *chunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *chunkRequest) Msgsize() (s int) {
-	s = 1 + 1 + msgp.StringPrefixSize + len(z.Address.Group) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.StartKey)
+	s = 1 + z.Address.Msgsize() + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.StartKey)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendString(o, z.Address.Group)
-	o = msgp.AppendUint64(o, z.Address.From)
-	o = msgp.AppendUint64(o, z.Address.To)
+	// array header, size 10
+	o = append(o, 0x9a)
+	o, err = z.Address.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Address")
+		return
+	}
 	o = msgp.AppendUint64(o, z.Override)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Messages)))
 	for za0001 := range z.Messages {
@@ -360,6 +352,15 @@ func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Applied)
 	o = msgp.AppendBool(o, z.Preferred)
+	o = msgp.AppendBool(o, z.Unready)
+	o, err = z.Fitness.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Fitness")
+		return
+	}
+	o = msgp.AppendInt(o, z.BackoffCount)
+	o = msgp.AppendInt(o, z.LatencyBackoffCount)
+	o = msgp.AppendUint64(o, uint64(z.Target))
 	return
 }
 
@@ -372,44 +373,10 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Address.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Address")
 			return
-		}
-		for zb0002 > 0 {
-			z.Address.Group, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Address", "Group")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Address.From, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Address", "From")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Address.To, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Address", "To")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -422,16 +389,16 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Messages")
 			return
 		}
-		if cap(z.Messages) >= int(zb0003) {
-			z.Messages = (z.Messages)[:zb0003]
+		if cap(z.Messages) >= int(zb0002) {
+			z.Messages = (z.Messages)[:zb0002]
 		} else {
-			z.Messages = make([]message, zb0003)
+			z.Messages = make([]message, zb0002)
 		}
 		for za0001 := range z.Messages {
 			bts, err = z.Messages[za0001].UnmarshalMsg(bts)
@@ -459,6 +426,50 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Unready, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unready")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Fitness.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fitness")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.BackoffCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BackoffCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LatencyBackoffCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LatencyBackoffCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Target")
+				return
+			}
+			z.Target = ReplicaSet(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -473,11 +484,176 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *envelope) Msgsize() (s int) {
-	s = 1 + 1 + msgp.StringPrefixSize + len(z.Address.Group) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 1 + z.Address.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Messages {
 		s += z.Messages[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + z.Fitness.Msgsize() + msgp.IntSize + msgp.IntSize + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z fitness) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint32(o, uint32(z.Causes))
+	o = msgp.AppendInt(o, z.ClientCount)
+	o = msgp.AppendDuration(o, z.Latency)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *fitness) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Causes")
+				return
+			}
+			z.Causes = Cause(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ClientCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClientCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Latency, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Latency")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z fitness) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.IntSize + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *membership) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Position.Term)
+	o = msgp.AppendUint64(o, z.Position.Index)
+	o = msgp.AppendUint64(o, uint64(z.Voters))
+	o = msgp.AppendUint64(o, uint64(z.Joining))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *membership) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position")
+			return
+		}
+		for zb0002 > 0 {
+			z.Position.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position", "Term")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Position.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position", "Index")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Voters")
+				return
+			}
+			z.Voters = ReplicaSet(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Joining")
+				return
+			}
+			z.Joining = ReplicaSet(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *membership) Msgsize() (s int) {
+	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -699,15 +875,128 @@ func (z position) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
+func (z probeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
+	o = msgp.AppendBool(o, z.Leader)
+	o = msgp.AppendDuration(o, z.Interval)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *probeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Leader, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Leader")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Interval, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Interval")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z probeReply) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z probeRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Client)
+	o = msgp.AppendDuration(o, z.Interval)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *probeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Client, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Client")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Interval, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Interval")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z probeRequest) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Client) + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.Term)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Last.Term)
 	o = msgp.AppendUint64(o, z.Last.Index)
+	o = msgp.AppendBool(o, z.Incomplete)
+	o = msgp.AppendUint64(o, z.Override)
+	o, err = z.Membership.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Membership")
+		return
+	}
 	return
 }
 
@@ -762,6 +1051,30 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Incomplete, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Incomplete")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Override, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Override")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Membership.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Membership")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -776,7 +1089,7 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *report) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + z.Membership.Msgsize()
 	return
 }
 

@@ -18,9 +18,6 @@ const (
 	// Propose and Read fail with rpc.ErrOverloaded while this much is unanswered.
 	maxPendingBytes = 64 << 20
 	maxPendingCount = 1 << 17
-	// After a batch of n requests, the next one waits n times lingerPerRequest, up to MaxLinger.
-	// Batches therefore grow once requests arrive faster than one per lingerPerRequest.
-	lingerPerRequest = 2 * time.Millisecond
 )
 
 // pendingEntry holds the callers that wait for one log index to be applied.
@@ -38,6 +35,7 @@ type proposalQueue struct {
 	data           []byte       // the entry for open.commands
 	flushScheduled bool
 	nextFlushTime  time.Duration
+	pacer          rpc.Pacer
 
 	proposed         []*pendingEntry
 	unconfirmedReads []*pendingEntry // index numbers the ReadIndex request
@@ -92,7 +90,7 @@ func (s *session) admitRequest() error {
 		queue.flushScheduled = false
 		s.flushProposals()
 	}
-	if delay := queue.nextFlushTime - s.config.Loop.Monotonic(); delay > 0 {
+	if delay := s.getFlushDelay(); delay > 0 {
 		s.after(delay, flush)
 	} else {
 		s.post(flush)
@@ -111,7 +109,7 @@ func (s *session) flushProposals() {
 	queue.open = pendingEntry{}
 	queue.pendingCount -= requestCount
 	queue.pendingBytes -= pending.byteCount
-	queue.nextFlushTime = s.config.Loop.Monotonic() + min(time.Duration(requestCount)*lingerPerRequest, s.config.Limits.MaxLinger)
+	s.scheduleNextBatch(requestCount)
 	if len(pending.commands) > 0 {
 		s.proposeEntry(queue.data, pending)
 		return

@@ -81,7 +81,9 @@ func (s *session) acceptAppend(m *raftpb.Message) {
 	if len(request.entries) > 0 {
 		s.last = getPosition(request.entries[len(request.entries)-1])
 	}
-	s.checkFloor()
+	if s.checkFloor() {
+		request.hardState = new(s.hardState)
+	}
 	s.enqueueWrite(request)
 }
 
@@ -119,7 +121,10 @@ func (s *session) startWrite() {
 		changes, err = s.disk.write(requests)
 		return err
 	}, func() {
-		s.replica.metrics.writeSeconds.Observe((s.config.Loop.Monotonic() - queue.startTime).Seconds())
+		duration := s.config.Loop.Monotonic() - queue.startTime
+		s.replica.metrics.writeSeconds.Observe(duration.Seconds())
+		s.measurements.writeCount++
+		s.measurements.writeTime += duration
 		s.log.applyChanges(changes)
 		for _, request := range requests {
 			if request.install != nil && !s.switchState(request.install) {

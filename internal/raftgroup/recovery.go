@@ -41,7 +41,7 @@ func (s *session) fail(cause error) {
 	r.metrics.failures.Inc()
 	r.session, r.releasing = nil, s
 	if isCorruption(cause) {
-		r.haltedReport = &report{} // The disk is as good as empty.
+		r.haltedReport = &report{Incomplete: true} // The disk is as good as empty.
 	} else if s.opened {
 		r.haltedReport = s.makeReport()
 	}

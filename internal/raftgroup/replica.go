@@ -1,11 +1,10 @@
 package raftgroup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,13 +32,22 @@ type Status struct {
 	Applied  uint64
 	// Reason says why Ready is false.
 	Reason string
+	// Unfit holds the reasons of SetUnfit that are in effect.
+	Unfit string `json:",omitempty"`
+	// Voters is empty until the disk is open. Target holds the voters according to the configuration.
+	Voters, Target ReplicaSet
+	// Changing means that Voters differs from Target, or that a change is under way.
+	Changing bool `json:",omitzero"`
+	// Awaited holds the replicas for which a leader waits before it changes Voters.
+	Awaited ReplicaSet `json:",omitzero"`
 }
 
-// Replica is one member of a group. Status, ShareState and Close may be called from any goroutine,
-// and all other methods only on the loop.
+// Replica is one member of a group. Status, SetUnfit, GetProbeInterval, ShareState and Close may be
+// called from any goroutine, and all other methods only on the loop.
 type Replica struct {
 	config  Config
-	peerIDs []uint64 // sorted, without config.ID
+	listed  ReplicaSet // config.ID and config.Peers
+	peerIDs []uint64   // listed, without config.ID
 	metrics *metrics
 
 	session *session // nil after a failure, until the next attempt to open the disk
@@ -51,6 +59,13 @@ type Replica struct {
 	// haltedReport, unless it is nil, answers restarted peers while no session is open. The replica
 	// acknowledges nothing meanwhile, so the end of its last session's log stays an upper bound.
 	haltedReport *report
+
+	unfitReasons map[Cause]string
+	unfitCauses  Cause  // the union of the keys of unfitReasons
+	unfitSummary string // its values
+
+	clients      clientSet
+	busyDeadline atomic.Int64 // the monotonic time until which the group counts as busy
 
 	sharedState atomic.Pointer[stateStore] // the latest that was open
 
@@ -65,10 +80,15 @@ func Start(config Config) (*Replica, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	r := &Replica{config: config.applyDefaults(), status: Status{Reason: "opening storage"}}
-	r.peerIDs = slices.DeleteFunc(slices.Sorted(maps.Keys(config.Peers)), func(id uint64) bool { return id == config.ID })
+	r := &Replica{config: config.applyDefaults(), status: Status{Reason: "opening storage"}, unfitReasons: make(map[Cause]string)}
+	r.indexPeers()
+	r.config.InitialVoters = cmp.Or(config.InitialVoters, r.listed)
 	r.metrics = newMetrics(config.Registerer, r.Status)
+	r.clients.deadlines = make(map[string]time.Duration)
 	r.registerHandlers()
+	if config.ListDependency != nil {
+		r.probeDependency()
+	}
 	config.Loop.Post(r.openSession)
 	return r, nil
 }
@@ -142,7 +162,7 @@ func (r *Replica) Halt(err error) {
 	}
 }
 
-// TransferLeadership asks the most up-to-date follower to take over, if this replica leads.
+// TransferLeadership asks the best follower to take over, if this replica leads.
 func (r *Replica) TransferLeadership() {
 	if s := r.session; s != nil {
 		s.post(s.transferLeadership)

@@ -57,6 +57,21 @@ func TestFailoverTakesAboutOneSecond(t *testing.T) {
 	}
 }
 
+func TestLeaderThatHearsNobodyIsReplacedWithoutAnElectionTimeout(t *testing.T) {
+	g := startTestGroup(t, 3)
+	for range 20 {
+		g.commit(1)
+		g.Run(g.DrawDuration(4 * time.Second))
+		oldLeader, followers := g.splitRoles()
+		for _, follower := range followers {
+			g.Block(follower.Name, oldLeader.Name)
+		}
+		g.waitUntil(1700*time.Millisecond, "another replica leads", func() bool { return g.findLeader() != nil && g.findLeader() != oldLeader })
+		g.Heal()
+		g.checkConvergence()
+	}
+}
+
 // Replicas that resume together tick together, and draw the same jitter in a quarter of the elections.
 func TestSimultaneousCandidatesDoNotSplitTheVote(t *testing.T) {
 	g := startTestGroup(t, 3)

@@ -14,7 +14,7 @@ import (
 )
 
 // Compaction never reads most old tables again, so damage could collect on all replicas unnoticed.
-// A scrub reads one table at a time, at about 170 GiB a day.
+// A scrub reads one table at a time, at about 135 GiB a day.
 const (
 	minScrubInterval    = 10 * time.Second
 	scrubBytesPerSecond = 2 << 20
@@ -48,8 +48,14 @@ func (s *session) scrubTable(previous pebble.TableNum) {
 		}
 		return nil
 	}, func() {
-		s.after(max(minScrubInterval, time.Duration(table.Size/scrubBytesPerSecond)*time.Second), func() { s.scrubTable(table.FileNum) })
+		s.scheduleScrub(table)
 	})
+}
+
+// scheduleScrub checks the table after previous. The delay is random, so that replicas do not scrub together.
+func (s *session) scheduleScrub(previous pebble.SSTableInfo) {
+	minimum := max(minScrubInterval, time.Duration(previous.Size/scrubBytesPerSecond)*time.Second)
+	s.after(minimum+time.Duration(s.config.Random.Int64N(int64(minimum/2))), func() { s.scrubTable(previous.FileNum) })
 }
 
 // listTables returns the tables of db, newest first.

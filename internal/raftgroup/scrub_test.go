@@ -16,19 +16,18 @@ func TestScrubReplacesEveryTableThatFailsTheOfflineCheck(t *testing.T) {
 	g.commit(150)
 	g.Run(time.Second)
 	member := g.members[0]
-	backup := member.Disk.Clone()
-	tables := slices.DeleteFunc(backup.ListFiles(), func(name string) bool { return !strings.HasSuffix(name, ".sst") })
 	latentCount := 0
-	for range 40 {
-		damaged, name := backup.Clone(), tables[g.Random.IntN(len(tables))]
-		damaged.FlipBit(name, g.Random.Int())
+	for range 100 {
+		damaged := member.Disk.Clone() // A snapshot would replace the tables of an old disk.
+		tables := slices.DeleteFunc(damaged.ListFiles(), func(name string) bool { return !strings.HasSuffix(name, ".sst") })
+		damaged.FlipBit(tables[g.Random.IntN(len(tables))], g.Random.Int())
 		member.restartWithDisk(damaged)
 		g.checkConvergence()
 		if g.checkCopyOfDisk(member) == nil {
 			continue
 		}
 		latentCount++
-		g.Run(time.Duration(len(tables)+1) * minScrubInterval)
+		g.Run(time.Duration(len(tables)+1) * minScrubInterval * 3 / 2)
 		g.checkConvergence()
 		if err := g.checkCopyOfDisk(member); err != nil {
 			t.Fatalf("after a scrub of all tables: %v", err)

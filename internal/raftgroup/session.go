@@ -7,7 +7,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
+
+	"heliotrope.example/mtca/internal/timeutil"
 )
 
 const (
@@ -41,14 +44,20 @@ type session struct {
 	applied appliedRecord
 
 	restart      restartRule
+	history      historyCheck
+	loss         lossEvidence
 	election     electionState
 	handover     handoverState
+	measurements measurements
 	writes       writeQueue
 	proposals    proposalQueue
-	peers        map[uint64]*peerLink
+	change       changeState
+	peers        map[uint64]*peerLink // of every replica that has been listed or a voter
+	voterIDs     []uint64             // sorted, without config.ID
 	download     *download
 	exports      map[uint64]*export // by the ID of the receiving replica
 	compacting   bool
+	bufferFlush  bufferFlush
 	flushedIndex uint64 // a lower bound of the durable applied index
 
 	leaderID   uint64
@@ -64,11 +73,9 @@ func (r *Replica) openSession() {
 		replica: r, config: &r.config, startTime: r.config.Loop.Monotonic(),
 		peers: make(map[uint64]*peerLink), exports: make(map[uint64]*export),
 	}
-	for _, id := range r.peerIDs {
-		s.peers[id] = &peerLink{}
-	}
 	s.fence = newFence(r.config.FS, func(err error) { s.post(func() { s.fail(err) }) })
 	s.disk = &disk{config: s.config, fence: s.fence}
+	s.applyMembership()
 	r.session = s
 	var contents *diskContents
 	s.runWork(func() (err error) {
@@ -79,6 +86,8 @@ func (r *Replica) openSession() {
 		r.sharedState.Store(s.state)
 		s.hardState, s.last = contents.hardState, contents.log.getLast()
 		s.opened = true
+		s.applyMembership()
+		s.adoptMembership(s.applied.Membership)
 		s.startStateMachine()
 	})
 }
@@ -89,8 +98,8 @@ func (s *session) startStateMachine() {
 	external, ok := s.config.StateMachine.(ExternalState)
 	if s.repairing = ok && errors.Is(err, ErrExternalBehind); !s.repairing {
 		if s.checkLoad(err) {
-			s.after(minScrubInterval, func() { s.scrubTable(0) })
-			s.tick()
+			s.scheduleScrub(pebble.SSTableInfo{})
+			s.tick(1)
 		}
 		return
 	}
@@ -110,14 +119,34 @@ func (s *session) checkLoad(err error) (ok bool) {
 	return !s.detached
 }
 
-func (s *session) tick() {
-	s.after(tickInterval, s.tick)
-	s.tickRestartRule()
-	if s.node != nil {
-		s.tickElection()
-		s.expireExports()
-		s.compactLog()
+// tick advances the timeouts by tickCount ticks.
+func (s *session) tick(tickCount int) {
+	for ; tickCount > 0 && !s.detached; tickCount-- {
+		s.tickRestartRule()
+		if s.node != nil {
+			s.tickMeasurements()
+			s.tickElection()
+			s.expireExports()
+			s.compactLog()
+			s.processReady()
+		}
 	}
+	delay := s.replica.UntilNextTick()
+	s.after(delay, func() { s.tick(int((delay + tickInterval - 1) / tickInterval)) })
+}
+
+// UntilNextTick returns the time until the replica next wakes up, so that its owner can use the same wake-up. An idle
+// replica does so only for every other tick.
+func (r *Replica) UntilNextTick() time.Duration {
+	now, interval := r.config.Loop.Monotonic(), tickInterval
+	if s := r.session; s != nil && r.Status().Ready && s.isIdle() && s.election.silentTicks <= 2 {
+		interval *= 2
+	}
+	return timeutil.UntilMultiple(now, interval)
+}
+
+func (s *session) isIdle() bool {
+	return s.config.Loop.Monotonic()-s.measurements.progressTime > maxBusyGap
 }
 
 // run executes one event of the session and then everything that Raft asks for as a result.
@@ -174,12 +203,18 @@ func (s *session) runWork(work func() error, done func()) {
 }
 
 func (s *session) computeStatus() Status {
-	status := Status{Leader: s.serving, LeaderID: s.leaderID, Term: s.hardState.Term, Applied: s.applied.Position.Index}
+	status := Status{Leader: s.serving, LeaderID: s.leaderID, Term: s.hardState.Term, Applied: s.applied.Position.Index, Unfit: s.replica.unfitSummary}
+	if s.opened {
+		status.Voters, status.Target, status.Awaited = s.getVoters(), s.replica.getTarget(), s.change.awaited
+		status.Changing = s.isChanging()
+	}
 	switch {
 	case !s.opened:
 		status.Reason = "opening storage"
 	case s.repairing:
 		status.Reason = "copying missing data from other replicas"
+	case s.restart.lossReason != "":
+		status.Reason = s.restart.lossReason
 	case s.node == nil:
 		status.Reason = fmt.Sprintf("waiting for replicas %v to report their logs", s.listSilentPeers())
 	case s.download != nil:
@@ -188,6 +223,8 @@ func (s *session) computeStatus() Status {
 		status.Reason = fmt.Sprintf("catching up from %v to the floor %v", s.last, s.restart.floor)
 	case s.leaderID == raft.None:
 		status.Reason = "no leader"
+	case s.leaderTerm != 0 && s.getObjection() != "":
+		status.Reason = s.getObjection()
 	case s.applied.Position.Term != s.hardState.Term || s.leaderTerm != 0 && !s.serving:
 		status.Reason = "applying the log"
 	default:

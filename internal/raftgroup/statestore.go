@@ -1,14 +1,18 @@
 package raftgroup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/writebuffer"
 )
 
 const appliedKey = "\x01applied"
@@ -16,6 +20,7 @@ const appliedKey = "\x01applied"
 // stateStore is a state database. It has no write-ahead log, because the Raft log is one.
 type stateStore struct {
 	db         *pebble.DB
+	buffer     *writebuffer.Buffer // nil without Config.BufferWrites
 	options    *pebble.Options
 	path       string
 	group      string
@@ -23,6 +28,9 @@ type stateStore struct {
 	fence      *fence
 	// guard covers the uses of db off the loop.
 	guard workGuard
+	// backupExports has the *export of each open Snapshot as a key.
+	backupExports sync.Map
+	retainedIndex atomic.Uint64 // set by Replica.RetainLog
 }
 
 func makePebbleOptions(config *Config, fence *fence) *pebble.Options {
@@ -43,6 +51,11 @@ func makePebbleOptions(config *Config, fence *fence) *pebble.Options {
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.Experimental.ReadSamplingMultiplier = -1 // Reads do not trigger compactions.
 	options.Experimental.SpanPolicyFunc = splitAtFirstByte
+	if config.BufferWrites {
+		options.CacheSize -= 2 * int64(options.MemTableSize) // The buffer's two layers are outside the cache.
+		// Most files go straight to the lowest level. The others should collect above it, not be merged into it.
+		options.LBaseMaxBytes = 32 << 20
+	}
 	if config.TunePebble != nil {
 		config.TunePebble(options)
 	}
@@ -99,21 +112,43 @@ func openStateStore(config *Config, fence *fence, path string, create bool) (*st
 		}
 		return nil, err
 	}
-	return &stateStore{db: db, options: options, path: path, group: config.Group, fence: fence}, nil
+	state := &stateStore{db: db, options: options, path: path, group: config.Group, fence: fence}
+	if config.BufferWrites {
+		state.buffer = writebuffer.New(db, options, fence.PathJoin(path, "ingest"))
+	}
+	return state, nil
 }
 
 // flush makes all applied entries durable.
 func (s *stateStore) flush() error {
+	if s.buffer == nil {
+		return s.flushMemtable()
+	}
+	return s.guard.run(func() error {
+		err := s.buffer.Flush()
+		if err != nil {
+			err = fmt.Errorf("%w: %w", ErrStorage, err)
+		}
+		return cmp.Or(s.fence.getError(), err) // Behind an active fence, the files of a flush are incomplete.
+	})
+}
+
+func (s *stateStore) flushMemtable() error {
 	return s.guard.run(func() error { return errors.Join(s.db.Flush(), s.fence.getError()) })
 }
 
 // readFlushedRecord returns the applied record that a crash would leave.
 func (s *stateStore) readFlushedRecord() (appliedRecord, error) {
+	return s.readAppliedRecord(s.db, true)
+}
+
+// readAppliedRecord reads from the database or from one of its snapshots.
+func (s *stateStore) readAppliedRecord(reader pebble.Reader, skipsMemtables bool) (appliedRecord, error) {
 	// Every replica starts from the same empty snapshot.
-	record := &appliedRecord{Group: s.group, Position: position{Term: 1, Index: 1}}
+	record := &appliedRecord{Group: s.group, Position: position{Term: initialTerm, Index: 1}}
 	err := s.guard.run(func() error {
-		iterator, err := s.db.NewIter(&pebble.IterOptions{
-			LowerBound: []byte(appliedKey), UpperBound: []byte(appliedKey + "\x00"), OnlyReadGuaranteedDurable: true,
+		iterator, err := reader.NewIter(&pebble.IterOptions{
+			LowerBound: []byte(appliedKey), UpperBound: []byte(appliedKey + "\x00"), OnlyReadGuaranteedDurable: skipsMemtables,
 		})
 		if err != nil {
 			return err
@@ -130,6 +165,11 @@ func (s *stateStore) readFlushedRecord() (appliedRecord, error) {
 }
 
 func (s *stateStore) close() (err error) {
-	s.guard.close(func() { err = s.db.Close() })
+	s.guard.close(func() {
+		for e := range s.backupExports.Range {
+			e.(*export).close()
+		}
+		err = s.db.Close()
+	})
 	return err
 }

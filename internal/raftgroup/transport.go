@@ -17,9 +17,15 @@ import (
 type peerLink struct {
 	appends, otherMessages []message // queued until flushOutbox
 	lastHeardTime          time.Duration
-	// applied and preferred are those of its last envelope.
-	applied       uint64
-	preferred     bool
+	silentTicks            int // of this replica as the leader, since lastHeardTime
+	// applied, ready, preferred, fitness and target are those of its last envelope.
+	applied          uint64
+	ready, preferred bool
+	fitness          fitness
+	target           ReplicaSet
+	// superiorTime is how long it has been fitter than this replica in the current leader term.
+	superiorTime  time.Duration
+	roundTrips    samples
 	offeredCommit uint64 // the highest commit index in an append for it, sent or not
 }
 
@@ -27,6 +33,7 @@ func (r *Replica) registerHandlers() {
 	methodStep.Handle(r.config.Mux, func(request *envelope, _ func(*rpc.Empty, error)) {
 		r.dispatch(request.Address, func(s *session) { s.receive(request) }, func(error) {})
 	})
+	methodProbe.Handle(r.config.Mux, r.handleProbe)
 	methodReport.Handle(r.config.Mux, func(request *address, reply func(*report, error)) {
 		r.dispatch(*request, func(s *session) { reply(s.makeReport(), nil) }, func(err error) {
 			if r.haltedReport != nil && errors.Is(err, errNotOpen) {
@@ -52,19 +59,32 @@ func (r *Replica) dispatch(source address, handle func(*session), refuse func(er
 		} else if s := r.session; s == nil || !s.opened {
 			refuse(errNotOpen)
 		} else {
+			if source.Membership != s.hardState.Membership {
+				s.run(func() { s.adoptMembership(source.Membership) })
+			}
+			if s.detached {
+				refuse(errNotOpen)
+			}
 			s.run(func() { handle(s) })
 		}
 	})
 }
 
 func (r *Replica) makeAddress(to uint64) address {
-	return address{Group: r.config.Group, From: r.config.ID, To: to}
+	header := address{Group: r.config.Group, From: r.config.ID, To: to}
+	if r.session != nil {
+		header.Membership = r.session.hardState.Membership
+	}
+	return header
 }
 
 func (r *Replica) checkAddress(a address) error {
-	if a.Group != r.config.Group || a.To != r.config.ID || !slices.Contains(r.peerIDs, a.From) {
+	if a.Group != r.config.Group || a.To != r.config.ID {
 		return fmt.Errorf("%w: a request from replica %d to replica %d of group %q reached replica %d of group %q",
 			rpc.ErrRejected, a.From, a.To, a.Group, r.config.ID, r.config.Group)
+	}
+	if !slices.Contains(r.peerIDs, a.From) {
+		return fmt.Errorf("%w: the cluster file of replica %d of group %q lacks replica %d", rpc.ErrRejected, a.To, a.Group, a.From)
 	}
 	return nil
 }
@@ -75,6 +95,11 @@ func (s *session) receive(received *envelope) {
 	}
 	peer := s.peers[received.Address.From]
 	peer.lastHeardTime, peer.applied, peer.preferred = s.config.Loop.Monotonic(), received.Applied, received.Preferred
+	peer.silentTicks = 0
+	peer.ready, peer.fitness, peer.target = !received.Unready, received.Fitness, received.Target
+	if received.Address.From == s.leaderID {
+		s.handover.backoffCount, s.handover.latencyBackoffCount = received.BackoffCount, received.LatencyBackoffCount
+	}
 	s.adoptOverride(received.Override)
 	for i := range received.Messages {
 		m, err := decodeMessage(&received.Messages[i], received.Address)
@@ -82,7 +107,7 @@ func (s *session) receive(received *envelope) {
 			s.config.Logger.Warn("dropping a Raft message", "from", received.Address.From, "error", err)
 			continue
 		}
-		if s.admitAppend(m) && s.admitBelowFloor(m) && s.admitDuringDownload(m) {
+		if s.admitFromSender(m) && s.admitAppend(m) && s.admitBelowFloor(m) && s.admitDuringDownload(m) {
 			s.stepPeerMessage(m)
 			s.processReady() // Each message is evaluated by the state that the previous one left.
 		}
@@ -103,6 +128,9 @@ func (s *session) logIgnored(err error) {
 
 // send queues a message until flushOutbox.
 func (s *session) send(m *raftpb.Message) {
+	if !s.replica.listed.Contains(m.GetTo()) {
+		return
+	}
 	if m.GetType() == raftpb.MsgSnap {
 		// The message only tells the follower to start a download. Reporting a failure makes Raft
 		// repeat it after each heartbeat, until the follower acknowledges the snapshot.
@@ -110,6 +138,10 @@ func (s *session) send(m *raftpb.Message) {
 		m.LogTerm, m.Index = m.GetSnapshot().GetMetadata().Term, m.GetSnapshot().GetMetadata().Index
 	}
 	peer := s.peers[m.GetTo()]
+	// A heartbeat with a context confirms reads.
+	if m.GetType() == raftpb.MsgHeartbeat && s.election.skipsHeartbeats && len(m.GetContext()) == 0 && peer.applied == s.last.Index {
+		return
+	}
 	if m.GetType() != raftpb.MsgApp {
 		peer.otherMessages = append(peer.otherMessages, encodeMessage(m))
 		return
@@ -143,7 +175,9 @@ func (s *session) flushOutbox(isReady bool) {
 			if len(*messages) > 0 {
 				methodStep.Notify(caller, &envelope{
 					Address: s.replica.makeAddress(id), Override: s.hardState.Override, Messages: *messages,
-					Applied: s.applied.Position.Index, Preferred: s.config.Preferred && isReady,
+					Applied: s.applied.Position.Index, Preferred: s.config.Preferred && isReady && s.replica.unfitCauses == 0,
+					Unready: !isReady, Fitness: s.getFitness(), Target: s.replica.getTarget(),
+					BackoffCount: s.handover.backoffCount, LatencyBackoffCount: s.handover.latencyBackoffCount,
 				})
 				clear(*messages)
 				*messages = (*messages)[:0]

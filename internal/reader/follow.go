@@ -3,11 +3,11 @@ package reader
 import (
 	"context"
 	"fmt"
-	"reflect"
 	"slices"
 	"time"
 
 	"heliotrope.example/mtca/internal/logstore"
+	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/tilestore/tilehttp"
@@ -20,7 +20,7 @@ const (
 	callTimeout = 5 * time.Second
 	retryDelay  = 200 * time.Millisecond
 	// maintenanceInterval paces the checks for new CRLs, expired revocations and damaged files.
-	maintenanceInterval = 250 * time.Millisecond
+	maintenanceInterval = 200 * time.Millisecond
 )
 
 // callSequencer is Method.Call that also ends when the reader closes.
@@ -60,17 +60,35 @@ func (r *Reader) sleepWhileOpen(duration time.Duration) (isOpen bool) {
 	return timeutil.Sleep(r.ctx, duration) == nil
 }
 
+// followerProgress tells a reader that lags from one whose log is idle.
+type followerProgress struct {
+	headTime time.Time // when the last head that is completely copied arrived
+	pollTime time.Time // since when the follower waits for a change of that head; zero while it copies
+}
+
+// isCurrent reports whether the view has every entry that was certified readerapi.WaitTimeout before now.
+func (p *followerProgress) isCurrent(now time.Time) bool {
+	return now.Sub(p.headTime) < readerapi.WaitTimeout*3/4 || !p.pollTime.IsZero() && now.Sub(p.pollTime) > readerapi.WaitTimeout/4
+}
+
+// mayLack reports whether serial, for which the caller has waited, may be certified although v lacks it.
+func (r *Reader) mayLack(v *view, serial mtc.Serial) bool {
+	return !v.ready || !v.hasSerial(serial) && (r.failure.Load() != nil || !r.progress.Load().isCurrent(time.Now()) || r.view.Load().hasSerial(serial))
+}
+
 // followSequencer copies each head of the sequencer until the reader closes.
 func (r *Reader) followSequencer() {
 	for version := uint64(0); ; {
 		// Version 0 gives a linearizable head, the floor of a restarted reader.
 		head, err := callSequencer(r, sequencerapi.GetHead, &sequencerapi.HeadRequest{Version: version})
-		isComplete := false
+		isComplete, headTime := false, time.Now()
 		if err == nil {
+			r.progress.Store(&followerProgress{headTime: r.progress.Load().headTime})
 			isComplete, err = r.copyHead(head)
 		}
 		if version = 0; isComplete {
 			version = head.Version
+			r.progress.Store(&followerProgress{headTime: headTime, pollTime: time.Now()})
 		}
 		if err == nil {
 			r.failure.Store(nil)
@@ -170,10 +188,14 @@ func (r *Reader) verifyCheckpoint(logNumber uint16, head sequencerapi.LogHead) e
 	if err != nil {
 		return fmt.Errorf("checkpoint of log %d: %w", logNumber, err)
 	}
-	if expected := (mtc.Checkpoint{Origin: mtc.LogOrigin(r.ca.ID, logNumber), Size: head.Size, Root: head.Root}); checkpoint.Checkpoint != expected {
+	ca, err := r.config.CAs.FindByLog(logNumber)
+	if err != nil {
+		return err
+	}
+	if expected := (mtc.Checkpoint{Origin: ca.FormatOrigin(logNumber), Size: head.Size, Root: head.Root}); checkpoint.Checkpoint != expected {
 		return fmt.Errorf("the sequencer sent the checkpoint %+v, expected %+v", checkpoint.Checkpoint, expected)
 	}
-	_, err = r.verifier.VerifyCheckpoint(checkpoint)
+	_, err = ca.VerifyCheckpoint(checkpoint)
 	return err
 }
 
@@ -217,7 +239,7 @@ func (r *Reader) fetchEvents(current *view, end sequencerapi.EventPosition) (*se
 		return nil, fmt.Errorf("the sequencer has no events from position %#x, which its head announced", current.head.NextEvent)
 	}
 	if last != nil && len(list.Events) > 0 && list.Events[0].Position == last.Position {
-		if !reflect.DeepEqual(&list.Events[0], last) {
+		if !list.Events[0].Equal(last) {
 			return nil, fmt.Errorf("the sequencer's event at position %#x differs from the reader's: the sequencer has lost state; "+
 				"keep a copy of this reader's data directory, and start it on an empty one", last.Position)
 		}
@@ -239,7 +261,7 @@ func (r *Reader) addEvents(next *view, list *sequencerapi.EventList) {
 
 // runMaintenance does the work that must not delay followSequencer, until the reader closes.
 func (r *Reader) runMaintenance() {
-	for delay := maintenanceInterval; r.sleepWhileOpen(delay); {
+	for delay := maintenanceInterval; r.sleepWhileOpen(timeutil.UntilTick(delay)); {
 		delay = maintenanceInterval
 		if err := r.copyCRLs(); err != nil {
 			r.config.Logger.Debug("copying the CRLs failed; retrying", "error", err)

@@ -11,6 +11,7 @@ import (
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/internal/workerpool"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -25,6 +26,7 @@ func (r *Reader) registerHandlers(mux *rpc.Mux) {
 		return v.proveLandmark(serial, r.config.Loop.Now())
 	})
 	readerapi.GetStatus.Handle(mux, r.handleGetStatus)
+	readerapi.GetRenewalStatus.Handle(mux, r.handleGetRenewalStatus)
 	readerapi.LookUp.Handle(mux, r.handleLookUp)
 	readerapi.ListLandmarks.Handle(mux, r.handleListLandmarks)
 	readerapi.ListBlockedKeys.Handle(mux, r.handleListBlockedKeys)
@@ -53,7 +55,11 @@ func (r *Reader) runJobs(jobs <-chan func()) {
 func enqueueRead[Reply any](jobs chan<- func(), reply func(*Reply, error), read func() (*Reply, error)) {
 	select {
 	case jobs <- func() {
-		result, err := read()
+		var result *Reply
+		err := workerpool.CatchPanic(func() (err error) {
+			result, err = read()
+			return err
+		})
 		if errors.Is(err, logstore.ErrNoBatch) || errors.Is(err, tilestore.ErrPruned) {
 			err = fmt.Errorf("%w: %w", rpc.ErrRejected, err)
 		} else if err != nil {
@@ -94,22 +100,12 @@ func handleSerial[Reply any](r *Reader, mux *rpc.Mux, method *rpc.Method[readera
 	})
 }
 
-// selectSubtree returns which of the subtrees that cover [start, end) contains index.
-func selectSubtree(start, end, index uint64) (side int, subtree mtc.Subtree) {
-	left, right := mtc.CoverInterval(start, end)
-	if left.Contains(index) {
-		return 0, left
-	}
-	return 1, right
-}
-
 func (v *view) proveInclusion(serial mtc.Serial) (*readerapi.ProveReply, error) {
 	log := v.logs[serial.LogNumber()-1]
-	start, end, err := log.Batches.FindInterval(serial.Index())
+	subtree, err := log.Batches.FindSubtree(serial.Index())
 	if err != nil {
 		return nil, err
 	}
-	_, subtree := selectSubtree(start, end, serial.Index())
 	proof, err := log.Tiles.ProveInclusion(subtree, serial.Index())
 	return &readerapi.ProveReply{Subtree: subtree, Proof: proof}, err
 }
@@ -124,7 +120,7 @@ func (r *Reader) handleGetStatus(request *readerapi.StatusRequest, reply func(*r
 	serial := request.Serial
 	r.waitForView(r.lookupWaiters, func(v *view) bool { return v.hasSerial(serial) && v.head.NextEvent >= request.MinEvent }, func(v *view) {
 		switch {
-		case !v.ready || v.head.NextEvent < request.MinEvent || !v.hasSerial(serial) && r.failure.Load() != nil:
+		case r.mayLack(v, serial) || v.head.NextEvent < request.MinEvent:
 			reply(nil, errCatchingUp)
 		case !v.hasSerial(serial):
 			reply(&readerapi.SerialStatus{}, nil)
@@ -147,13 +143,13 @@ func (r *Reader) getRevocationStatus(v *view, serial mtc.Serial) *readerapi.Seri
 
 func (r *Reader) readStatus(v *view, serial mtc.Serial) (*readerapi.SerialStatus, error) {
 	status := r.getRevocationStatus(v, serial)
-	record, err := v.readBatch(serial)
+	ranges, err := r.readOrigins(v, serial)
 	if errors.Is(err, logstore.ErrNoBatch) {
 		return status, nil
 	} else if err != nil {
 		return nil, err
 	}
-	if status.Location = sequencerapi.Locate(record.Ranges, serial); status.Location.Found {
+	if status.Location = sequencerapi.Locate(ranges, serial); status.Location.Found {
 		return status, nil
 	}
 	// After a restore, a shard may claim an entry later than its batch record was made.
@@ -176,7 +172,7 @@ func (r *Reader) handleListBlockedKeys(request *readerapi.BlockedKeysRequest, re
 			reply(nil, errCatchingUp)
 			return
 		}
-		blocked := &readerapi.BlockedKeys{Next: request.Start}
+		blocked := &readerapi.BlockedKeys{Next: request.Start, LogNumber: uint16(len(v.head.Logs))}
 		for _, event := range listKeys(v) {
 			blocked.Hashes, blocked.Next = append(blocked.Hashes, event.BlockedKey.Hash), event.Position+1
 		}

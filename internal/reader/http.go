@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
@@ -17,45 +16,58 @@ import (
 )
 
 const (
-	contentTypeText = "text/plain; charset=utf-8"
+	contentTypeText   = "text/plain; charset=utf-8"
+	contentTypeBinary = "application/octet-stream"
 	// A checkpoint is cached for less time than a landmark list, so that it is rarely the older one.
 	cacheCheckpoint  = "public, max-age=1"
 	cacheMutable     = "public, max-age=5"
 	cacheCertificate = "public, max-age=86400"
-	// sealedSizeTimeout keeps requests from accumulating while the sequencer is unreachable.
-	sealedSizeTimeout = 3 * time.Second
 )
 
 // Serve is the publichttp.Handler of the CA prefix URL. It routes the paths of mtc-tlog, "Serving
 // Issuance Logs", and those of docs/log.md.
 func (r *Reader) Serve(request publichttp.Request) publichttp.Response {
+	ca := r.cas[0]
+	for _, successor := range r.cas[1:] {
+		if rest, found := strings.CutPrefix(request.Path, successor.pathPrefix); found && strings.HasPrefix(rest, "/") {
+			ca, request.Path = successor, rest
+			break
+		}
+	}
 	switch name, isCRL := strings.CutPrefix(request.Path, "/crl/"); {
 	case isCRL:
-		return r.serveCRL(name)
+		return ca.serveCRL(name)
 	case request.Path == "/ca.der":
-		return publichttp.NewResponse("application/pkix-cert", cacheCertificate, r.config.CACertificate)
+		return publichttp.NewResponse("application/pkix-cert", cacheCertificate, ca.Certificate)
 	case request.Path == "/revoked-ranges":
-		return r.serveRevokedRanges()
+		return r.serveRevokedRanges(ca)
 	}
 	digits, _, hasResource := strings.Cut(strings.TrimPrefix(request.Path, "/"), "/")
 	number, err := mtc.ParseDecimal(digits)
-	if last := r.ca.MaxSerial.LogNumber(); !hasResource || err != nil || number == 0 || number > uint64(last) {
-		return publichttp.NewError(http.StatusNotFound, "the path does not start with a log number from 1 to "+strconv.Itoa(int(last)))
+	if !hasResource || err != nil || number == 0 || number > sequencerapi.LogsPerCA {
+		return publichttp.NewError(http.StatusNotFound, "the path does not start with a log number from 1 to "+strconv.Itoa(sequencerapi.LogsPerCA))
 	}
 	request.Path = request.Path[1+len(digits):]
-	return r.serveLog(uint16(number), request)
+	return r.serveLog(ca, ca.Index.GetFirstLog()+uint16(number)-1, request)
 }
 
-// serveLog serves the paths below the prefix URL of a log number that the CA may use.
-func (r *Reader) serveLog(logNumber uint16, request publichttp.Request) publichttp.Response {
+// serveLog serves the paths below the prefix URL of a log that ca may use, given its cluster number.
+func (r *Reader) serveLog(ca *servedCA, logNumber uint16, request publichttp.Request) publichttp.Response {
 	current, path := r.view.Load(), request.Path
 	switch {
-	case path == "/sealed-size":
-		return r.serveSealedSize(logNumber)
+	case !ca.IsOnline && strings.HasPrefix(path, mirrorapi.PathSealedSize+"/"):
+		return newOfflineError()
+	case strings.HasPrefix(path, mirrorapi.PathSealedSize):
+		return r.serveSealedSize(logNumber, path)
+	case path == "/revocations", path == "/revocations/header":
+		return ca.serveRevocationList(path == "/revocations/header")
 	case path == "/revoked-ranges":
-		return r.serveRevokedRanges()
+		return r.serveRevokedRanges(ca)
 	case !current.ready:
 		return newCatchingUpError()
+	case int(logNumber) > len(current.logs) && logNumber == ca.Index.GetFirstLog() && path == "/landmarks":
+		// Log 1 is a CA's current log from the start (draft-ietf-plants-merkle-tree-certs-09, Section 5.2).
+		return publichttp.NewResponse(contentTypeText, cacheMutable, mtc.MarshalLandmarks(nil, r.config.Loop.Now()))
 	case int(logNumber) > len(current.logs):
 		return publichttp.NewError(http.StatusNotFound, "this log number is not in use yet")
 	}
@@ -75,6 +87,10 @@ func (r *Reader) serveLog(logNumber uint16, request publichttp.Request) publicht
 // newCatchingUpError returns the response of a reader that is below its floor.
 func newCatchingUpError() publichttp.Response {
 	return publichttp.NewError(http.StatusServiceUnavailable, "the reader is catching up")
+}
+
+func newOfflineError() publichttp.Response {
+	return publichttp.NewError(http.StatusNotFound, "this CA is in reserve or retired, and signs nothing")
 }
 
 func serveCheckpoint(head *sequencerapi.LogHead) publichttp.Response {
@@ -102,6 +118,9 @@ type landmarkDocument struct {
 
 // serveLandmarks lists the active landmarks and the newest expired one (mtc-tlog, "Landmarks").
 func (r *Reader) serveLandmarks(v *view, log *publishedLog) publichttp.Response {
+	if r.config.Loop.CheckClock() != nil {
+		return publichttp.NewError(http.StatusServiceUnavailable, "the reader's clock is not confirmed")
+	}
 	now := r.config.Loop.Now()
 	first, last := v.events.FindExpiredLandmark(log.Number, now.Unix()).Number, v.events.GetLatestLandmark(log.Number).Number
 	document := log.landmarks.Load()
@@ -123,49 +142,39 @@ type revokedRangeDocument struct {
 	body       []byte
 }
 
-func (r *Reader) serveRevokedRanges() publichttp.Response {
+func (r *Reader) serveRevokedRanges(ca *servedCA) publichttp.Response {
 	current := r.view.Load()
 	if !current.ready {
 		return newCatchingUpError()
 	}
-	document := r.revokedRanges.Load()
+	document := ca.revokedRanges.Load()
 	if ranges := current.events.RevokedRanges; document == nil || document.rangeCount != len(ranges) {
-		var list mtc.RevokedRangeList
+		var all []mtc.SerialRange
 		for _, revoked := range ranges {
-			list.Ranges = append(list.Ranges, mtc.SerialRange{Start: revoked.Start, End: revoked.End})
+			all = append(all, mtc.SerialRange{Start: revoked.Start, End: revoked.End})
 		}
-		body, err := json.Marshal(list)
+		body, err := json.Marshal(mtc.RevokedRangeList{Ranges: ca.Index.ToPublicRanges(all)})
 		if err != nil {
 			return publichttp.NewError(http.StatusInternalServerError, err.Error())
 		}
 		document = &revokedRangeDocument{len(ranges), body}
-		r.revokedRanges.Store(document)
+		ca.revokedRanges.Store(document)
 	}
 	return publichttp.NewResponse("application/json", cacheMutable, document.body)
 }
 
-func (r *Reader) serveCRL(name string) publichttp.Response {
+func (ca *servedCA) serveCRL(name string) publichttp.Response {
 	digits, hasSuffix := strings.CutSuffix(name, ".crl")
 	partition, err := mtc.ParseDecimal(digits)
 	if !hasSuffix || err != nil || partition >= sequencerapi.CRLPartitionCount {
 		return publichttp.NewError(http.StatusNotFound, "CRLs are named 0.crl to "+strconv.Itoa(sequencerapi.CRLPartitionCount-1)+".crl")
 	}
-	crls := r.crls.Load()
+	if !ca.IsOnline {
+		return newOfflineError()
+	}
+	crls := ca.crls.Load()
 	if crls == nil {
 		return publichttp.NewError(http.StatusServiceUnavailable, "the reader has not received the CRLs yet")
 	}
 	return publichttp.NewResponse("application/pkix-crl", cacheMutable, crls.partitions[partition])
-}
-
-// serveSealedSize gives a restarted mirror its floor. It does not wait for the reader's own floor.
-func (r *Reader) serveSealedSize(logNumber uint16) publichttp.Response {
-	query := r.joinSealedSizeQuery(logNumber)
-	select {
-	case <-query.done:
-		if query.err == nil {
-			return publichttp.NewResponse(contentTypeText, publichttp.CacheNever, mirrorapi.MarshalSize(query.reply.Size))
-		}
-	case <-time.After(sealedSizeTimeout):
-	}
-	return publichttp.NewError(http.StatusServiceUnavailable, "the sequencer has no leader that answers")
 }

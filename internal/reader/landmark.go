@@ -30,6 +30,15 @@ func (v *view) proveLandmark(serial mtc.Serial, now time.Time) (*readerapi.Landm
 	return &readerapi.LandmarkProof{Ready: true, Landmark: landmark.Number, Subtree: subtree, SubtreeHash: landmark.SubtreeHashes[side], Proof: proof}, err
 }
 
+// selectSubtree returns which of the subtrees that cover [start, end) contains index.
+func selectSubtree(start, end, index uint64) (side int, subtree mtc.Subtree) {
+	left, right := mtc.CoverInterval(start, end)
+	if left.Contains(index) {
+		return 0, left
+	}
+	return 1, right
+}
+
 // computeLandmarkJitter returns the time after the next landmark over which subscribers are spread,
 // when it is due after delay and entryCount entries wait for it. Half of delay alone would bring
 // back the latest subscribers all at once (journal/landmark-downloads.md).

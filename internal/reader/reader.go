@@ -4,13 +4,15 @@
 package reader
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -36,28 +38,27 @@ type Config struct {
 	// Tiles configures the log store (see logstore.Options).
 	Tiles      tilestore.Options
 	GetArchive func(logNumber uint16) tilestore.Archive // may be nil
-	// CACertificate is in DER.
-	CACertificate []byte
-	Logger        *slog.Logger
-	Registerer    prometheus.Registerer // may be nil
+	CAs        sequencerapi.CAList
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer // may be nil
 }
 
 // Reader is a running reader. All methods are safe for concurrent use.
 type Reader struct {
-	config   Config
-	ca       *mtc.CA
-	verifier *mtc.Verifier
-	store    *logstore.Store
-	events   *logstore.EventFile
+	config Config
+	cas    []*servedCA // parallel to config.CAs
+	store  *logstore.Store
+	events *logstore.EventFile
 
 	view        atomic.Pointer[view] // replaced by the follower only
 	revocations revocationTable
-	crls        atomic.Pointer[crlSet]
 	crlNumber   atomic.Uint64         // the latest that the sequencer has announced
 	failure     atomic.Pointer[error] // of the follower's last step; nil after a success
+	progress    atomic.Pointer[followerProgress]
 	sealedSizes sealedSizeQueries
 
-	revokedRanges atomic.Pointer[revokedRangeDocument]
+	tileSummaries  summaryCache[*tileValidity]
+	batchSummaries summaryCache[[]sequencerapi.IndexRange]
 
 	// Proofs for issuance have their own queue and workers, so that no other request delays them.
 	proofWaiters, lookupWaiters, keyWaiters *longpoll.Queue
@@ -66,6 +67,15 @@ type Reader struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+}
+
+// servedCA holds the documents that one CA signs. They stay nil unless it is online.
+type servedCA struct {
+	*sequencerapi.CA
+	pathPrefix     string
+	crls           atomic.Pointer[crlSet]
+	revocationList atomic.Pointer[revocationList]
+	revokedRanges  atomic.Pointer[revokedRangeDocument]
 }
 
 // view is an immutable snapshot of what the reader holds on its disk.
@@ -104,11 +114,9 @@ func Start(config Config) (r *Reader, err error) {
 		proofJobs:     make(chan func(), maxQueuedJobs),
 		lookupJobs:    make(chan func(), maxQueuedJobs),
 	}
-	if r.ca, err = mtc.ParseCACertificate(config.CACertificate); err != nil {
-		return nil, fmt.Errorf("CA certificate: %w", err)
-	}
-	if r.verifier, err = mtc.NewVerifier(r.ca.ID, r.ca.PublicKey); err != nil {
-		return nil, err
+	r.progress.Store(new(followerProgress))
+	for _, ca := range config.CAs {
+		r.cas = append(r.cas, &servedCA{CA: ca, pathPrefix: ca.Index.FormatPrefixURL("", ca.ID())})
 	}
 	if r.store, err = logstore.Open(logstore.Options{Tiles: config.Tiles, GetArchive: config.GetArchive, Logger: config.Logger}); err != nil {
 		return nil, err
@@ -120,6 +128,11 @@ func Start(config Config) (r *Reader, err error) {
 	r.registerHandlers(config.Mux)
 	r.registerMetrics()
 	r.goroutines.Go(r.followSequencer)
+	for _, ca := range r.cas {
+		if ca.IsOnline {
+			r.goroutines.Go(func() { r.followRevocationList(ca) })
+		}
+	}
 	r.goroutines.Go(r.runMaintenance)
 	for range max(2, runtime.GOMAXPROCS(0)) {
 		r.goroutines.Go(func() { r.runJobs(r.proofJobs) })
@@ -165,6 +178,9 @@ type Status struct {
 	Landmark     uint64 `json:"landmark"`
 	LandmarkSize uint64 `json:"landmark_size"`
 	CRLNumber    uint64 `json:"crl_number"`
+	// CRLTime and RevocationListTime are the Unix times at which the oldest served documents were issued, or 0 without them.
+	CRLTime            int64 `json:"crl_time"`
+	RevocationListTime int64 `json:"revocation_list_time"`
 }
 
 // Status returns the reader's current status.
@@ -178,9 +194,15 @@ func (r *Reader) Status() Status {
 		landmark := current.events.GetLatestLandmark(status.LogNumber)
 		status.Size, status.Landmark, status.LandmarkSize = current.getSize(status.LogNumber), landmark.Number, landmark.Size
 	}
-	if crls := r.crls.Load(); crls != nil {
-		status.CRLNumber = crls.number
+	var crlNumbers []uint64
+	var crlTimes, listTimes []int64
+	for _, ca := range r.cas {
+		if ca.IsOnline {
+			crls, list := cmp.Or(ca.crls.Load(), &crlSet{thisUpdate: time.Unix(0, 0)}), cmp.Or(ca.revocationList.Load(), &revocationList{time: time.Unix(0, 0)})
+			crlNumbers, crlTimes, listTimes = append(crlNumbers, crls.number), append(crlTimes, crls.thisUpdate.Unix()), append(listTimes, list.time.Unix())
+		}
 	}
+	status.CRLNumber, status.CRLTime, status.RevocationListTime = slices.Min(crlNumbers), slices.Min(crlTimes), slices.Min(listTimes)
 	return status
 }
 
@@ -191,6 +213,9 @@ func (r *Reader) registerMetrics() {
 	}
 	addGauge("published_size", "Size of the current log's published checkpoint.", func(status Status) float64 { return float64(status.Size) })
 	addGauge("landmark_size", "Size of the current log's latest landmark.", func(status Status) float64 { return float64(status.LandmarkSize) })
+	addGauge("crl_timestamp_seconds", "thisUpdate of the served CRLs, or 0 without any.", func(status Status) float64 { return float64(status.CRLTime) })
+	addGauge("revocation_list_timestamp_seconds", "Time of the served revocation list, or 0 without one.",
+		func(status Status) float64 { return float64(status.RevocationListTime) })
 	addGauge("following", "1 while the reader receives the sequencer's head.", func(status Status) float64 {
 		if status.Error != "" || !status.Ready {
 			return 0

@@ -1,8 +1,12 @@
 package reader
 
 import (
+	"crypto/x509"
+	"errors"
+	"fmt"
 	"maps"
 	"sync"
+	"time"
 
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/mtc"
@@ -78,20 +82,30 @@ func (r *Reader) compactEvents() error {
 // sequencer in any case.
 type crlSet struct {
 	number     uint64
+	thisUpdate time.Time
 	partitions [sequencerapi.CRLPartitionCount][]byte
 }
 
 // copyCRLs replaces the CRLs if the sequencer has announced later ones.
-func (r *Reader) copyCRLs() error {
+func (r *Reader) copyCRLs() (err error) {
+	for _, ca := range r.cas {
+		if ca.IsOnline {
+			err = errors.Join(err, r.copyCRLSet(ca))
+		}
+	}
+	return err
+}
+
+func (r *Reader) copyCRLSet(ca *servedCA) error {
 	copied := &crlSet{number: r.crlNumber.Load()}
-	if current := r.crls.Load(); copied.number == 0 || current != nil && copied.number <= current.number {
+	if current := ca.crls.Load(); copied.number == 0 || current != nil && copied.number <= current.number {
 		return nil
 	}
 	for partition := range copied.partitions {
 		var crl []byte
 		for size := uint64(1); uint64(len(crl)) < size; {
 			reply, err := callSequencer(r, sequencerapi.FetchCRL,
-				&sequencerapi.CRLRequest{Number: copied.number, Partition: uint8(partition), Offset: uint64(len(crl))})
+				&sequencerapi.CRLRequest{Number: copied.number, Partition: uint8(partition), Offset: uint64(len(crl)), CAIndex: ca.Index})
 			if err != nil {
 				return err
 			}
@@ -99,6 +113,11 @@ func (r *Reader) copyCRLs() error {
 		}
 		copied.partitions[partition] = crl
 	}
-	r.crls.Store(copied)
+	first, err := x509.ParseRevocationList(copied.partitions[0])
+	if err != nil {
+		return fmt.Errorf("CRL number %d: %w", copied.number, err)
+	}
+	copied.thisUpdate = first.ThisUpdate
+	ca.crls.Store(copied)
 	return nil
 }

@@ -1,14 +1,22 @@
 package reader
 
 import (
+	"net/http"
 	"sync"
 	"time"
 
+	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/publichttp"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 )
 
-// sealedSizeInterval separates the queries for one log, whatever the rate of public requests.
-const sealedSizeInterval = 20 * time.Millisecond
+const (
+	// sealedSizeInterval separates the queries for one log, whatever the rate of public requests.
+	// Each may cost the sequencer a signature.
+	sealedSizeInterval = 100 * time.Millisecond
+	// sealedSizeTimeout keeps requests from accumulating while the sequencer is unreachable.
+	sealedSizeTimeout = 3 * time.Second
+)
 
 // sealedSizeQueries coalesces requests for the sealed size. A request shares only a query that starts
 // after its arrival, so every answer is linearizable.
@@ -19,12 +27,34 @@ type sealedSizeQueries struct {
 }
 
 type sealedSizeQuery struct {
-	done  chan struct{}
-	reply *sequencerapi.SealedSizeReply
-	err   error
+	nonces mirrorapi.NonceTree // guarded by the mutex until the query starts, and then constant
+	done   chan struct{}
+	reply  *sequencerapi.SealedSizeReply
+	err    error
 }
 
-func (r *Reader) joinSealedSizeQuery(logNumber uint16) *sealedSizeQuery {
+// serveSealedSize gives a restarted mirror its floor. It does not wait for the reader's own floor. A
+// path without a nonce gets the size as unsigned text.
+func (r *Reader) serveSealedSize(logNumber uint16, path string) publichttp.Response {
+	nonce, hasNonce := mirrorapi.ParseSealedSizePath(path)
+	if !hasNonce && path != mirrorapi.PathSealedSize {
+		return publichttp.NewError(http.StatusNotFound, "the nonce is not 32 lower-case hexadecimal digits")
+	}
+	query, nonceIndex := r.joinSealedSizeQuery(logNumber, nonce, hasNonce)
+	select {
+	case <-query.done:
+		if query.err == nil && !hasNonce {
+			return publichttp.NewResponse(contentTypeText, publichttp.CacheNever, mirrorapi.MarshalSize(query.reply.Size))
+		}
+		if query.err == nil && len(query.reply.Signature) > 0 {
+			return publichttp.NewResponse(contentTypeBinary, publichttp.CacheNever, query.nonces.MarshalSealedSize(nonceIndex, query.reply.Size, query.reply.Signature))
+		}
+	case <-time.After(sealedSizeTimeout):
+	}
+	return publichttp.NewError(http.StatusServiceUnavailable, "the sequencer has no leader that answers")
+}
+
+func (r *Reader) joinSealedSizeQuery(logNumber uint16, nonce mirrorapi.Nonce, hasNonce bool) (query *sealedSizeQuery, nonceIndex int64) {
 	queries := &r.sealedSizes
 	queries.mutex.Lock()
 	defer queries.mutex.Unlock()
@@ -33,15 +63,18 @@ func (r *Reader) joinSealedSizeQuery(logNumber uint16) *sealedSizeQuery {
 		query = &sealedSizeQuery{done: make(chan struct{})}
 		queries.next[logNumber] = query
 	}
+	if hasNonce {
+		nonceIndex = query.nonces.Add(nonce)
+	}
 	if !isRunning {
 		go r.runSealedSizeQueries(logNumber)
 	}
-	return query
+	return query, nonceIndex
 }
 
 func (r *Reader) runSealedSizeQueries(logNumber uint16) {
 	for query := r.sealedSizes.takeNext(logNumber); query != nil; query = r.sealedSizes.takeNext(logNumber) {
-		query.reply, query.err = callSequencer(r, sequencerapi.GetSealedSize, &sequencerapi.SealedSizeRequest{LogNumber: logNumber})
+		query.reply, query.err = callSequencer(r, sequencerapi.GetSealedSize, &sequencerapi.SealedSizeRequest{LogNumber: logNumber, NonceRoot: query.nonces.HashRoot()})
 		close(query.done)
 		r.sleepWhileOpen(sealedSizeInterval)
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,18 +17,28 @@ const reconnectInterval = 200 * time.Millisecond
 
 // Dialer creates the clients of one process, which adapt their batching to their total load.
 type Dialer struct {
-	getTLSConfig func() *tls.Config
-	pacer        pacer
+	getTLSConfig  func() *tls.Config
+	pacer         *framePacer
+	urgentMethods []uint16
 }
 
 // NewDialer returns a Dialer whose clients call getTLSConfig for each connection, so that certificates and roots can
 // change. Unless the result sets ServerName, they expect the host of their address in the server's certificate.
-func NewDialer(getTLSConfig func() *tls.Config) *Dialer { return &Dialer{getTLSConfig: getTLSConfig} }
+func NewDialer(getTLSConfig func() *tls.Config) *Dialer {
+	return &Dialer{getTLSConfig: getTLSConfig, pacer: newFramePacer()}
+}
+
+// AlignFrames must precede Dial. Under load the clients then send once per batch period (see Pacer), except for requests to
+// urgentMethods. Those should be rare, and hold up many others.
+func (d *Dialer) AlignFrames(isCPUScarce func() bool, urgentMethods ...uint16) {
+	d.pacer.isCPUScarce, d.urgentMethods = isCPUScarce, urgentMethods
+}
 
 // Client is a Caller for one node. It reconnects in the background. After a failure, calls fail
 // at once with ErrUnavailable until the node answers again.
 type Client struct {
 	dialer *Dialer
+	hooks  PeerHooks
 	close  context.CancelCauseFunc
 
 	mutex   sync.Mutex
@@ -37,8 +48,13 @@ type Client struct {
 
 // Dial returns a client for address without waiting for the connection.
 func (d *Dialer) Dial(address string) *Client {
+	return d.DialPeer(address, PeerHooks{Authorize: authorizeAll})
+}
+
+// DialPeer is Dial for a node whose certificate can lose its authority.
+func (d *Dialer) DialPeer(address string, hooks PeerHooks) *Client {
 	ctx, cancel := context.WithCancelCause(context.Background())
-	c := &Client{dialer: d, close: cancel, address: address, session: newSession(ctx, address, &d.pacer)}
+	c := &Client{dialer: d, hooks: hooks, close: cancel, address: address, session: newSession(ctx, address, d.pacer)}
 	go c.maintainSession(ctx, c.session)
 	return c
 }
@@ -46,7 +62,7 @@ func (d *Dialer) Dial(address string) *Client {
 func (c *Client) maintainSession(ctx context.Context, next *session) {
 	for {
 		startTime := time.Now()
-		next.run(c.dialer.getTLSConfig(), func() {
+		next.run(c.dialer.getTLSConfig(), c.hooks, func() {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			c.session = next
@@ -56,7 +72,7 @@ func (c *Client) maintainSession(ctx context.Context, next *session) {
 			return
 		}
 		c.mutex.Lock()
-		next = newSession(ctx, c.address, &c.dialer.pacer)
+		next = newSession(ctx, c.address, c.dialer.pacer)
 		c.mutex.Unlock()
 	}
 }
@@ -68,6 +84,8 @@ func (c *Client) Send(method uint16, request []byte, timeout time.Duration, done
 	c.mutex.Unlock()
 	if err := current.send(method, request, timeout, done); err != nil && done != nil {
 		done(nil, err)
+	} else if slices.Contains(c.dialer.urgentMethods, method) {
+		current.requests.flush()
 	}
 }
 

@@ -1,21 +1,34 @@
 package rpc
 
 import (
+	"io"
 	"net"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/credentials"
+
+	"heliotrope.example/mtca/internal/socketloop"
 )
+
+// maxUnansweredTime is how long a server reads without sending. It is less than a quiet client waits before a probe.
+const maxUnansweredTime = 300 * time.Millisecond
 
 // observedConn reports every read, so that a large frame on a slow link counts as progress.
 type observedConn struct {
 	net.Conn
+	stream io.ReadWriter
 	onRead func()
 }
 
+func newObservedConn(conn net.Conn, onRead func()) observedConn {
+	return observedConn{conn, socketloop.NewRawStream(conn), onRead}
+}
+
+func (c observedConn) Write(data []byte) (int, error) { return c.stream.Write(data) }
+
 func (c observedConn) Read(buffer []byte) (int, error) {
-	size, err := c.Conn.Read(buffer)
+	size, err := c.stream.Read(buffer)
 	if size > 0 {
 		c.onRead()
 	}
@@ -29,7 +42,7 @@ type observingCredentials struct {
 
 func (c observingCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	connection := &serverConnection{startTime: time.Now()}
-	secured, info, err := c.TransportCredentials.ServerHandshake(observedConn{raw, connection.acknowledgeRead})
+	secured, info, err := c.TransportCredentials.ServerHandshake(newObservedConn(raw, connection.acknowledgeRead))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -51,7 +64,7 @@ func (c *serverConnection) acknowledgeRead() {
 	now, replies := time.Since(c.startTime), c.replies.Load()
 	if since := time.Duration(c.unansweredSince.Load()); since == 0 {
 		c.unansweredSince.Store(int64(now))
-	} else if replies != nil && now-since > probeAfterChecks*checkInterval {
+	} else if replies != nil && now-since > maxUnansweredTime {
 		replies.flush()
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/tinylib/msgp/msgp"
+
+	"heliotrope.example/mtca/internal/workerpool"
 )
 
 // Caller sends encoded requests to one node or group.
@@ -84,13 +86,13 @@ func (m *Method[Request, Reply]) Call(caller Caller, request *Request, timeout t
 	var result struct {
 		reply []byte
 		err   error
+		done  workerpool.Event
 	}
-	done := make(chan struct{})
 	caller.Send(m.id, m.encodeRequest(request), timeout, func(reply []byte, err error) {
 		result.reply, result.err = reply, err
-		close(done)
+		result.done.Set()
 	})
-	<-done
+	result.done.Wait()
 	return m.parseReply(result.reply, result.err)
 }
 

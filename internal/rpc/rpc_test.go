@@ -151,24 +151,57 @@ func TestServerRefusesOtherRolesAndUnknownCertificates(t *testing.T) {
 	}
 }
 
-func TestStreamEndsWhenItsRootIsRetired(t *testing.T) {
-	config, replies := newTLSConfig(t, RoleFrontend), make(chan func(), 1)
-	server, address := serveEcho(t, config, func(request *acme.Identifier, reply func(*acme.Identifier, error)) {
-		replies <- func() { reply(request, nil) }
-	})
-	client := dial(t, config, address)
-	go func() {
-		reply := <-replies
-		server.CloseUntrusted(config.ClientCAs)
-		reply()
-		<-replies
-		server.CloseUntrusted(x509.NewCertPool())
-	}()
-	if err := callEcho(client, "trusted", testTimeout); err != nil {
-		t.Fatal(err)
-	}
-	if err := callEcho(client, "retired", testTimeout); !errors.Is(err, ErrUnavailable) || !strings.Contains(err.Error(), "unknown authority") {
-		t.Errorf("error = %v, expected ErrUnavailable with the verification error", err)
+func TestStreamEndsWhenEitherSideLosesItsAuthority(t *testing.T) {
+	for _, side := range []string{"client", "server"} {
+		t.Run(side, func(t *testing.T) {
+			var replaced, excluded atomic.Bool
+			newAuthorizer := func(peerSide string) Authorizer {
+				return func([]*x509.Certificate) error {
+					if replaced.Load() && peerSide == side {
+						return NotMemberError(side + " was replaced")
+					}
+					return nil
+				}
+			}
+			config, mux, replies := newTLSConfig(t, RoleFrontend), NewMux(), make(chan func(), 1)
+			echo.Handle(mux, func(request *acme.Identifier, reply func(*acme.Identifier, error)) {
+				replies <- func() { reply(request, nil) }
+			})
+			server, listener := NewServer(mux, config), listen(t)
+			server.SetAuthorizer(newAuthorizer("client"))
+			go func() { _ = server.Serve(listener) }()
+			defer server.Close()
+			hooks := PeerHooks{newAuthorizer("server"), func(err error) { excluded.Store(err != nil) }}
+			client := NewDialer(config.Clone).DialPeer(listener.Addr().String(), hooks)
+			defer client.Close()
+			go func() {
+				for _, isReplaced := range []bool{false, true} {
+					reply := <-replies
+					replaced.Store(isReplaced)
+					server.CloseUnauthorized()
+					client.CloseUnauthorized()
+					if !isReplaced {
+						reply()
+					}
+				}
+			}()
+			if err := callEcho(client, "authorized", testTimeout); err != nil {
+				t.Fatal(err)
+			}
+			later := NewDialer(config.Clone)
+			for _, getClient := range []func() *Client{
+				func() *Client { return client }, func() *Client { return later.DialPeer(listener.Addr().String(), hooks) },
+			} {
+				caller := getClient()
+				if err := callEcho(caller, "replaced", testTimeout); !errors.Is(err, ErrUnavailable) || !strings.Contains(err.Error(), side+" was replaced") {
+					t.Errorf("error = %v, expected ErrUnavailable with the cause", err)
+				}
+				caller.Close()
+			}
+			if excluded.Load() != (side == "client") {
+				t.Errorf("the client's exclusion is %v after the replacement of the %s", excluded.Load(), side)
+			}
+		})
 	}
 }
 

@@ -19,9 +19,10 @@ import (
 
 // Server answers the calls of other nodes.
 type Server struct {
-	mux   *Mux
-	pacer pacer
-	grpc  *grpc.Server
+	mux       *Mux
+	pacer     *framePacer
+	grpc      *grpc.Server
+	authorize Authorizer
 	// suspension is the cause for which calls are refused, or nil.
 	suspension atomic.Pointer[error]
 
@@ -31,7 +32,7 @@ type Server struct {
 
 // serverStream is the stream of one client.
 type serverStream struct {
-	chain   []*x509.Certificate // as the client sent it
+	chain   []*x509.Certificate // verified, from the leaf to the root
 	role    Role
 	replies *batcher
 	cancel  context.CancelCauseFunc
@@ -40,7 +41,7 @@ type serverStream struct {
 // NewServer returns a server for mux. tlsConfig must require and verify client certificates;
 // a stream without a verified one is refused.
 func NewServer(mux *Mux, tlsConfig *tls.Config) *Server {
-	s := &Server{mux: mux, streams: make(map[*serverStream]struct{}), grpc: grpc.NewServer(
+	s := &Server{mux: mux, pacer: newFramePacer(), authorize: authorizeAll, streams: make(map[*serverStream]struct{}), grpc: grpc.NewServer(
 		grpc.Creds(observingCredentials{credentials.NewTLS(tlsConfig)}),
 		grpc.ForceServerCodecV2(frameCodec{}),
 		grpc.MaxRecvMsgSize(maxQueuedBytes),
@@ -81,20 +82,6 @@ func (s *Server) SetSuspension(cause error) {
 	})
 }
 
-// CloseUntrusted ends the streams of clients whose certificate does not verify against roots. TLS
-// checks a certificate only in the handshake, and a stream can last for years.
-func (s *Server) CloseUntrusted(roots *x509.CertPool) {
-	s.visitStreams(func(stream *serverStream) {
-		options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
-		for _, intermediate := range stream.chain[1:] {
-			options.Intermediates.AddCert(intermediate)
-		}
-		if _, err := stream.chain[0].Verify(options); err != nil {
-			stream.cancel(err)
-		}
-	})
-}
-
 func (s *Server) visitStreams(visit func(*serverStream)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -123,15 +110,18 @@ func (s *Server) serveStream(_ any, transport grpc.ServerStream) error {
 	}
 	ctx, cancel := context.WithCancelCause(transport.Context())
 	defer cancel(nil)
-	stream := &serverStream{chain: connection.State.PeerCertificates, role: role, replies: newBatcher(&s.pacer), cancel: cancel}
+	stream := &serverStream{chain: connection.State.VerifiedChains[0], role: role, replies: newBatcher(s.pacer), cancel: cancel}
 	defer s.addStream(stream)()
+	if err := s.authorize(stream.chain); err != nil { // It follows addStream, so that no change is missed.
+		return err
+	}
 	if err := transport.SendHeader(nil); err != nil {
 		return err
 	}
 	connection.replies.Store(stream.replies)
 	go func() {
 		cancel(receiveRecords(transport.RecvMsg, func(request record) {
-			if ctx.Err() == nil { // A client that does not read can block SendMsg after CloseUntrusted.
+			if ctx.Err() == nil { // A client that does not read can block SendMsg after CloseUnauthorized.
 				s.dispatch(stream, request)
 			}
 		}))

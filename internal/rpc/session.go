@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"net"
 	"sync"
@@ -11,6 +12,9 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
+
+	"heliotrope.example/mtca/internal/timeutil"
 )
 
 const (
@@ -19,11 +23,13 @@ const (
 	// dialTimeout ends an attempt before TCP repeats its SYN at intervals of more than a second.
 	dialTimeout = 1500 * time.Millisecond
 	// While a session awaits an answer, it checks timeouts and the peer's liveness this often.
-	checkInterval = 100 * time.Millisecond
+	checkInterval = 200 * time.Millisecond
 	// A peer that sends no byte is probed after probeAfterChecks checks, and given up after
 	// failAfterChecks. Counting checks instead of time tolerates a pause of the own process.
-	probeAfterChecks = 2
-	failAfterChecks  = 12
+	probeAfterChecks = 1
+	failAfterChecks  = 6
+	// Both take quietChecks longer while nobody waits for a prompt reply, which saves an idle cluster most probes.
+	quietChecks = 3
 )
 
 type pendingCall struct {
@@ -38,16 +44,19 @@ type session struct {
 	cancel   context.CancelCauseFunc
 	requests *batcher
 	received atomic.Bool // bytes arrived since the last check
+	// serverChain is the verified chain of the server, or nil before the handshake.
+	serverChain atomic.Pointer[[]*x509.Certificate]
 
 	mutex        sync.Mutex
 	pending      map[uint64]pendingCall
 	lastID       uint64
-	checking     bool // a check is scheduled
-	silentChecks int
+	checking     bool  // a check is scheduled
+	silentChecks int   // negative during the quiet checks
+	isProbed     bool  // a probe has followed the last call
 	failure      error // once set, pending stays empty
 }
 
-func newSession(ctx context.Context, address string, pacer *pacer) *session {
+func newSession(ctx context.Context, address string, pacer *framePacer) *session {
 	s := &session{address: address, requests: newBatcher(pacer), pending: make(map[uint64]pendingCall)}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	return s
@@ -70,10 +79,11 @@ func (s *session) send(method uint16, request []byte, timeout time.Duration, don
 	}
 	if done != nil {
 		s.pending[id] = pendingCall{time.Now().Add(timeout), done}
+		s.silentChecks, s.isProbed = max(s.silentChecks, 0), false
 	}
 	if !s.checking {
 		s.checking = true
-		time.AfterFunc(checkInterval, s.checkProgress)
+		time.AfterFunc(timeutil.UntilTick(checkInterval), s.checkProgress)
 	}
 	return nil
 }
@@ -90,18 +100,23 @@ func (s *session) checkProgress() {
 		}
 	}
 	s.silentChecks++
-	if s.received.Swap(false) {
+	hasReceived := s.received.Swap(false)
+	if hasReceived {
 		s.silentChecks = 0
+		if s.isProbed || len(s.pending) == 0 { // Any pending calls are long polls.
+			s.silentChecks = -quietChecks
+		}
 	}
 	switch s.silentChecks {
 	case probeAfterChecks:
 		s.requests.add(record{tag: methodProbe})
+		s.isProbed = true
 	case failAfterChecks:
 		s.cancel(fmt.Errorf("no response for %v", failAfterChecks*checkInterval))
 	}
-	s.checking = s.failure == nil && (len(s.pending) > 0 || s.silentChecks > 0)
+	s.checking = s.failure == nil && (len(s.pending) > 0 || !hasReceived)
 	if s.checking {
-		time.AfterFunc(checkInterval, s.checkProgress)
+		time.AfterFunc(timeutil.UntilTick(checkInterval), s.checkProgress)
 	}
 	s.mutex.Unlock()
 	for _, call := range expired {
@@ -111,8 +126,8 @@ func (s *session) checkProgress() {
 
 // run connects, calls connected, exchanges frames until the session fails, and then fails all
 // pending calls.
-func (s *session) run(tlsConfig *tls.Config, connected func()) {
-	s.cancel(s.connect(tlsConfig, connected))
+func (s *session) run(tlsConfig *tls.Config, hooks PeerHooks, connected func()) {
+	s.cancel(s.connect(tlsConfig, hooks, connected))
 	failure := fmt.Errorf("%w: %s: %w", ErrUnavailable, s.address, context.Cause(s.ctx))
 	s.mutex.Lock()
 	s.failure = failure
@@ -130,7 +145,7 @@ func (s *session) failPending(err error) {
 	}
 }
 
-func (s *session) connect(tlsConfig *tls.Config, connected func()) error {
+func (s *session) connect(tlsConfig *tls.Config, hooks PeerHooks, connected func()) error {
 	connection, err := grpc.NewClient("passthrough:///"+s.address,
 		grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)),
 		grpc.WithContextDialer(s.dial),
@@ -141,11 +156,11 @@ func (s *session) connect(tlsConfig *tls.Config, connected func()) error {
 	if err != nil {
 		return err
 	}
-	s.cancel(s.exchangeFrames(connection, connected)) // It precedes Close, which could block otherwise; see dial.
+	s.cancel(s.exchangeFrames(connection, hooks, connected)) // It precedes Close, which could block otherwise; see dial.
 	return connection.Close()
 }
 
-func (s *session) exchangeFrames(connection *grpc.ClientConn, connected func()) error {
+func (s *session) exchangeFrames(connection *grpc.ClientConn, hooks PeerHooks, connected func()) error {
 	timer := time.AfterFunc(connectTimeout, func() { s.cancel(fmt.Errorf("no connection within %v", connectTimeout)) })
 	defer timer.Stop()
 	description := describeStream(nil)
@@ -154,14 +169,26 @@ func (s *session) exchangeFrames(connection *grpc.ClientConn, connected func()) 
 	if err != nil {
 		return err
 	}
-	if _, err := stream.Header(); err != nil {
+	header, err := stream.Header() // It is nil if the server has refused the stream.
+	if err != nil {
 		return err
 	}
 	timer.Stop()
+	server, _ := peer.FromContext(stream.Context())
+	chain := server.AuthInfo.(credentials.TLSInfo).State.VerifiedChains[0]
+	s.serverChain.Store(&chain)
 	connected()
+	if err := hooks.Authorize(chain); err != nil { // It follows connected, so that no change is missed.
+		return err
+	}
+	if header != nil {
+		hooks.reportMembership(nil)
+	}
 	// A send error also ends the stream, whose receiving side then reports the cause.
 	go func() { _ = s.requests.run(s.ctx, stream.SendMsg) }()
-	return receiveRecords(stream.RecvMsg, s.completeCall)
+	err = decodeStreamError(receiveRecords(stream.RecvMsg, s.completeCall))
+	hooks.reportMembership(err)
+	return err
 }
 
 func (s *session) completeCall(reply record) {
@@ -189,5 +216,5 @@ func (s *session) dial(ctx context.Context, address string) (net.Conn, error) {
 		_ = connection.(*net.TCPConn).SetLinger(0) // Both fail only if gRPC has closed the connection.
 		_ = connection.Close()
 	})
-	return observedConn{connection, func() { s.received.Store(true) }}, nil
+	return newObservedConn(connection, func() { s.received.Store(true) }), nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
@@ -20,21 +21,29 @@ type Config struct {
 	Tiles      tilestore.Options
 	GetArchive func(logNumber uint16) tilestore.Archive // may be nil
 
-	// CACertificate is the DER certificate of Key.
-	CACertificate []byte
-	// Key is used concurrently and off the loop, so it may block.
-	Key crypto.Signer
-	// PrefixURL is the public CA prefix URL, which CRLs name as their distribution point.
+	CAs sequencerapi.CAList
+	// Keys is parallel to CAs, and has a key for each online one, which may be a FallibleKey. A key is used
+	// concurrently and off the loop, so it may block.
+	Keys []crypto.Signer
+	// PrefixURL is the public prefix URL of the first CA, below which are the distribution points that CRLs name.
 	PrefixURL string
+	// FormerPrefixURLs are those that earlier certificates name. CRLs name them too.
+	FormerPrefixURLs []string
 
 	Mirrors      []Mirror
 	MirrorQuorum int
 	// ListReaders returns the readers, which a new leader asks for evidence of a rollback.
 	ListReaders func() []rpc.Caller
+	// ReportCRLs, unless it is nil, is called on the loop with each signed set of CRLs.
+	ReportCRLs func(number uint64, revocationCount, rangeCount int)
+	// ReportKeyScan, unless it is nil, is called on the loop with the certificates that were revoked for a blocked key.
+	ReportKeyScan func([]sequencerapi.Revocation)
 
 	LandmarkInterval time.Duration
-	InitialLog       InitialLog
-	Limits           Limits
+	// EvidenceRetention is how long shards keep an issuance record, which LocateSerial must find.
+	EvidenceRetention time.Duration
+	InitialLog        InitialLog
+	Limits            Limits
 }
 
 // InitialLog describes entries that every node's store holds before the first start, such as a
@@ -46,7 +55,7 @@ type InitialLog struct {
 
 // Limits are the bounds of rounds and of admission (I6). A zero field has its default.
 type Limits struct {
-	// RoundInterval is the least time between the starts of two rounds (default 250 ms).
+	// RoundInterval is the length of a slot, in which at most one round starts (default 256 ms). Under load it shrinks to a quarter.
 	RoundInterval time.Duration
 	// MaxUncertifiedEntries stops runs while the mirrors are that far behind (default 1,000,000).
 	MaxUncertifiedEntries uint64
@@ -57,7 +66,7 @@ type Limits struct {
 
 func (l Limits) withDefaults() Limits {
 	return Limits{
-		RoundInterval:         cmp.Or(l.RoundInterval, 250*time.Millisecond),
+		RoundInterval:         cmp.Or(l.RoundInterval, 256*time.Millisecond),
 		MaxUncertifiedEntries: cmp.Or(l.MaxUncertifiedEntries, 1_000_000),
 		MaxRoundDuration:      cmp.Or(l.MaxRoundDuration, 20*time.Second),
 	}

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -12,16 +13,25 @@ import (
 
 func (s *Sequencer) registerHandlers(mux *rpc.Mux) {
 	sequencerapi.Submit.Handle(mux, func(run *sequencerapi.Run, reply func(*sequencerapi.SubmitReply, error)) {
-		encoded := s.encodeCommand(&command{Run: run}) // off the loop, which limits the log's rate
+		encoded, err := s.encodeRun(run)
+		if err != nil {
+			s.metrics.refusedRuns.Inc()
+			reply(nil, err)
+			return
+		}
 		postToLeader(s, reply, func(l *leader) { l.handleSubmit(run, encoded, reply) })
 	})
 	handleAsLeader(s, mux, sequencerapi.AwaitCertified, (*leader).handleAwaitCertified)
+	handleAsLeader(s, mux, sequencerapi.GetShardPosition, (*leader).handleGetShardPosition)
 	handleAsLeader(s, mux, sequencerapi.LocateSerial, (*leader).handleLocateSerial)
 	handleAsLeader(s, mux, sequencerapi.GetHead, (*leader).handleGetHead)
 	handleAsLeader(s, mux, sequencerapi.GetSealedSize, (*leader).handleGetSealedSize)
 	handleAsLeader(s, mux, sequencerapi.FetchEvents, (*leader).handleFetchEvents)
 	handleAsLeader(s, mux, sequencerapi.FetchCRL, (*leader).handleFetchCRL)
+	handleAsLeader(s, mux, sequencerapi.FetchRevocationList, (*leader).handleFetchRevocationList)
 	handleAsLeader(s, mux, sequencerapi.Revoke, (*leader).handleRevoke)
+	handleAsLeader(s, mux, sequencerapi.RevokeSerials, (*leader).handleRevokeSerials)
+	handleAsLeader(s, mux, sequencerapi.SearchNames, (*leader).handleSearchNames)
 	handleAsLeader(s, mux, sequencerapi.RevokeRange, (*leader).handleRevokeRange)
 	handleAsLeader(s, mux, sequencerapi.SetRenewalWindow, (*leader).handleSetRenewalWindow)
 	handleAsLeader(s, mux, sequencerapi.MoveToNextLog, (*leader).handleMoveToNextLog)
@@ -91,15 +101,33 @@ func (l *leader) handleSubmit(run *sequencerapi.Run, encoded []byte, reply func(
 			entryCount, run.FirstSequence, sequencerapi.MaxRunEntries, uint64(mtc.MaxTreeSize)))
 		return
 	}
-	if err := l.checkAdmission(); err != nil {
+	// Entries that stay in their shards lose nothing, whereas logged ones have a deadline for their signature.
+	if err := cmp.Or(markUnavailable(l.getAuthority(l.log.Number).checkKey()), l.checkAdmission()); err != nil {
 		l.metrics.refusedRuns.Inc()
 		reply(nil, err)
 		return
 	}
+	late, err := l.machine.listLateClaims(l.replica.State(), run)
+	if err != nil {
+		reply(nil, markUnavailable(err))
+		return
+	}
 	l.proposedEntryCount += entryCount
-	l.proposeEncoded(encoded, func(result any, err error) {
+	nextRunDelay, finishRun := l.schedule.addRun(l.loop.Monotonic(), run.Shard, entryCount)
+	finish := func(result any, err error) {
 		l.proposedEntryCount -= entryCount
+		finishRun()
+		if submitted, isReply := result.(*sequencerapi.SubmitReply); isReply {
+			submitted.NextRunDelay = int64(nextRunDelay)
+		}
 		replyWithResult(reply)(result, err)
+	}
+	l.revokeLateEntries(late, func(err error) {
+		if err != nil {
+			finish(nil, err)
+			return
+		}
+		l.proposeEncoded(encoded, finish)
 	})
 }
 
@@ -141,6 +169,14 @@ func readSpans(store *logstore.Store, outcomes []outcome) (*sequencerapi.AwaitCe
 		if spans[i].LeafHashes, err = store.GetLog(found.FirstSerial.LogNumber()).Tiles.ReadLeafHashes(start, start+found.Count); err != nil {
 			return nil, markUnavailable(err)
 		}
+		for offset, hash := range spans[i].LeafHashes {
+			if found.expired && hash != mtc.HashLeaf(mtc.NullEntry()) {
+				spans[i].LeafHashes[offset] = mtc.Hash{}
+			}
+		}
+		for _, serial := range found.revoked {
+			spans[i].LeafHashes[serial-found.FirstSerial] = mtc.Hash{}
+		}
 	}
 	return &sequencerapi.AwaitCertifiedReply{Spans: spans}, nil
 }
@@ -161,7 +197,11 @@ func (s *Sequencer) handleConfirmRoot(request *sequencerapi.ConfirmRequest, repl
 			return
 		}
 		root, err := s.machine.getCurrentStore().Tiles.Root(request.Size)
-		reply(&sequencerapi.ConfirmReply{Root: root}, markUnavailable(err))
+		confirmation := &sequencerapi.ConfirmReply{Root: root}
+		if now, clockErr := s.readClock(); clockErr == nil {
+			confirmation.Time = now
+		}
+		reply(confirmation, markUnavailable(err))
 	})
 }
 
@@ -207,15 +247,6 @@ func (s *Sequencer) buildHead() (*sequencerapi.Head, error) {
 	return head, nil
 }
 
-func (l *leader) handleGetSealedSize(request *sequencerapi.SealedSizeRequest, reply func(*sequencerapi.SealedSizeReply, error)) {
-	replyLinearizably(l, reply, func() (*sequencerapi.SealedSizeReply, error) {
-		if request.LogNumber == 0 || request.LogNumber > l.machine.getLogNumber() {
-			return &sequencerapi.SealedSizeReply{}, nil
-		}
-		return &sequencerapi.SealedSizeReply{Size: l.machine.Logs[request.LogNumber-1].Seal.Size}, nil
-	})
-}
-
 func (l *leader) handleFetchEvents(request *sequencerapi.EventsRequest, reply func(*sequencerapi.EventList, error)) {
 	list, err := listEvents(l.replica.State(), request.Start, min(request.End, l.machine.NextEvent))
 	reply(list, markUnavailable(err))
@@ -225,11 +256,14 @@ func (l *leader) handleFetchEvents(request *sequencerapi.EventsRequest, reply fu
 const maxCRLReplyBytes = 1 << 20
 
 func (l *leader) handleFetchCRL(request *sequencerapi.CRLRequest, reply func(*sequencerapi.CRLReply, error)) {
-	if l.crls == nil || request.Number != l.crls.Number || request.Partition >= sequencerapi.CRLPartitionCount {
+	if l.crls == nil || request.Number != l.crls.Number || int(request.Partition) >= len(l.crls.partitions[request.CAIndex]) {
 		reply(nil, newRejection("partition %d of CRL number %d is not current", request.Partition, request.Number))
 		return
 	}
-	crl := l.crls.partitions[request.Partition]
-	data := crl[min(request.Offset, uint64(len(crl))):]
-	reply(&sequencerapi.CRLReply{Size: uint64(len(crl)), Data: data[:min(len(data), maxCRLReplyBytes)]}, nil)
+	reply(selectDocumentPart(l.crls.partitions[request.CAIndex][request.Partition], request.Offset), nil)
+}
+
+func selectDocumentPart(document []byte, offset uint64) *sequencerapi.CRLReply {
+	data := document[min(offset, uint64(len(document))):]
+	return &sequencerapi.CRLReply{Size: uint64(len(document)), Data: data[:min(len(data), maxCRLReplyBytes)]}
 }

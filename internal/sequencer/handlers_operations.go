@@ -57,18 +57,13 @@ func (l *leader) handleRevoke(request *sequencerapi.RevokeRequest, reply func(*s
 }
 
 func (l *leader) revokeEntry(request *sequencerapi.RevokeRequest, entry []byte, reply func(*sequencerapi.RevokeReply, error)) {
-	notAfter, keyHash, err := mtc.SummarizeEntry(entry)
+	revocation, keyHash, err := sequencerapi.NewRevocation(request.Serial, entry, request.Reason)
 	if err != nil {
 		reply(nil, newRejection("%s is not a certificate: %v", request.Serial.Describe(), err))
 		return
 	}
-	revocation := &revocationCommand{Revocation: sequencerapi.Revocation{
-		Serial: request.Serial, Reason: request.Reason, NotAfter: notAfter, RequestID: request.RequestID,
-	}}
-	if request.BlockKey {
-		revocation.BlockedKey = &sequencerapi.BlockedKey{Hash: keyHash}
-	}
-	l.proposeChecked(&command{Revocation: revocation}, replyWithResult(reply))
+	revocation.RequestID = request.RequestID
+	l.proposeChecked(&command{Revocation: new(newRevocationCommand(revocation, keyHash, request.BlockKey))}, replyWhenListed(l, reply))
 }
 
 // checkSerialRange refuses a range that includes serial numbers yet to be issued, since a mistyped
@@ -86,7 +81,7 @@ func (l *leader) handleRevokeRange(revoked *sequencerapi.RevokedRange, reply fun
 		reply(nil, err)
 		return
 	}
-	l.proposeChecked(&command{RevokedRange: revoked}, replyWithResult(reply))
+	l.proposeChecked(&command{RevokedRange: revoked}, replyWhenListed(l, reply))
 }
 
 func (l *leader) handleSetRenewalWindow(window *sequencerapi.RenewalWindow, reply func(*rpc.Empty, error)) {
@@ -110,8 +105,8 @@ func (l *leader) handleSetRenewalWindow(window *sequencerapi.RenewalWindow, repl
 // handleMoveToNextLog holds back runs until the log is complete. If that takes longer than a long
 // poll, the state machine refuses with rpc.ErrUnavailable, and the caller's retry extends the wait.
 func (l *leader) handleMoveToNextLog(request *sequencerapi.NextLogRequest, reply func(*rpc.Empty, error)) {
-	if last := l.ca.MaxSerial.LogNumber(); request.LogNumber >= last {
-		reply(nil, newRejection("log %d cannot be closed: the CA certificate allows no log number above %d", request.LogNumber, last))
+	if err := l.checkNextLog(request); err != nil {
+		reply(nil, err)
 		return
 	}
 	move := func(bool) { l.propose(&command{NextLog: request}, replyWithResult(reply)) }
@@ -122,6 +117,20 @@ func (l *leader) handleMoveToNextLog(request *sequencerapi.NextLogRequest, reply
 	l.drainDeadline = l.loop.Monotonic() + 2*sequencerapi.LongPollTimeout
 	l.longPolls.Wait(func() bool { return !l.isActive() || l.proposedEntryCount == 0 && l.machine.isComplete() }, move)
 	l.advance()
+}
+
+func (l *leader) checkNextLog(request *sequencerapi.NextLogRequest) error {
+	if request.NextCA == 0 {
+		if sequencerapi.ToPublicLog(request.LogNumber) >= sequencerapi.LogsPerCA {
+			return newRejection("log %d cannot be closed: the CA certificate allows no log number above %d", request.LogNumber, sequencerapi.LogsPerCA)
+		}
+		return nil
+	}
+	if request.NextCA <= sequencerapi.FindCAIndex(request.LogNumber) {
+		return newRejection("CA %d does not follow that of log %d", request.NextCA, request.LogNumber)
+	}
+	_, err := l.findSigningAuthority(request.NextCA.GetFirstLog())
+	return markUnavailable(err)
 }
 
 func (l *leader) handleRestore(step *sequencerapi.RestoreStep, reply func(*sequencerapi.Progress, error)) {

@@ -5,13 +5,12 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/logstore"
-	"heliotrope.example/mtca/internal/mirror/mirrorclient"
 	"heliotrope.example/mtca/internal/rpc"
 )
 
 const (
 	// quorumLossDelay is how long a round may fail on errors, and the rollback check may last,
-	// before runs are refused as overload. Shards ride out anything shorter by retrying.
+	// before runs are refused as overload. Shards retry during a shorter failure.
 	quorumLossDelay = 2 * time.Second
 	// retryDelay follows a failed step of the leader.
 	retryDelay = 200 * time.Millisecond
@@ -32,12 +31,19 @@ type leader struct {
 	check              rollbackCheck
 	uploaders          mirrorUploaders
 	closedLogUploaders []mirrorUploaders // log number n has index n-1
-	round              *round            // for the last committed seal; nil until that is signed
-	nextRound          time.Duration     // the earliest start of the next one
-	crls               *signedCRLs       // nil until the first are signed
+	versions           []nodeVersion     // see startVersionCheck
+	schedule           schedule
+	wakeTime           time.Duration // of the last timer of advanceAt
+	// rounds are contiguous, and the last is for the newest signed seal. All others were open when it was signed.
+	rounds      []*round
+	offers      mirrorOffers
+	checkedSize uint64      // see getCheckedSize
+	crls        *signedCRLs // nil until the first are signed
+
+	revocationLists revocationLists
 
 	// Each task runs one step at a time.
-	sealTask, signTask, closedLogTask, certifyTask, landmarkTask, crlTask, keyScanTask task
+	sealTask, signTask, closedLogTask, deadlineTask, certifyTask, landmarkTask, crlTask, keyScanTask task
 }
 
 func newLeader(s *Sequencer) *leader {
@@ -48,10 +54,9 @@ func newLeader(s *Sequencer) *leader {
 		s.logger.Error("the sequencer has halted; see docs/runbook.md", "reason", s.machine.HaltReason)
 		return l
 	}
-	l.uploaders = l.newUploaders(l.log, func(mirrorIndex int, result *mirrorclient.Result) {
-		l.round.results[mirrorIndex] = result
-		l.advance()
-	})
+	l.schedule, l.offers = newSchedule(l.startTime, s.config.Limits.RoundInterval), newMirrorOffers(len(s.config.Mirrors))
+	l.uploaders = l.newUploaders(l.log, l.handleStored, l.handleCosigned)
+	l.startVersionCheck()
 	l.startRollbackCheck()
 	return l
 }
@@ -74,21 +79,28 @@ func (l *leader) advance() {
 	}
 	// Restarted mirrors wait for the last seal before they answer the rollback check.
 	l.advanceSigning()
+	l.advanceOffers()
+	l.advanceDeadlineCheck()
 	l.advanceClosedLogs()
 	if !l.check.passed {
 		l.advanceRollbackCheck()
+		return
+	}
+	if l.loop.CheckClock() != nil { // The time decides which mirrors count, what is due, and which entries a key scan skips.
 		return
 	}
 	l.advanceCertification()
 	l.advanceSealing()
 	l.advanceLandmarks()
 	l.advanceKeyScan()
+	l.advanceRevocationList()
 	l.advanceCRLs()
 }
 
 // checkAdmission returns why the leader accepts no runs, or nil (I6).
 func (l *leader) checkAdmission() error {
 	log, now := l.machine.getCurrentLog(), l.loop.Monotonic()
+	open := l.listOpenRounds()
 	uncertifiedCount := log.Size + l.proposedEntryCount - log.CertifiedSize
 	switch {
 	case l.halted:
@@ -101,13 +113,13 @@ func (l *leader) checkAdmission() error {
 		return fmt.Errorf("%w: the sequencer is moving to the next log", rpc.ErrUnavailable)
 	case uncertifiedCount >= l.config.Limits.MaxUncertifiedEntries:
 		return fmt.Errorf("%w: %d entries are waiting for cosignatures", rpc.ErrOverloaded, uncertifiedCount)
-	case l.round == nil || l.round.start != log.CertifiedSize || log.Seal.Size <= log.CertifiedSize:
+	case len(open) == 0:
 		return nil
 	}
-	duration := now - l.round.startTime
+	duration := now - open[0].startTime
 	if duration > l.config.Limits.MaxRoundDuration || duration > quorumLossDelay && !l.hasHealthyQuorum() {
 		return fmt.Errorf("%w: fewer than %d mirrors have cosigned size %d within %v",
-			rpc.ErrOverloaded, l.config.MirrorQuorum, log.Seal.Size, duration.Round(time.Second))
+			rpc.ErrOverloaded, l.config.MirrorQuorum, open[0].checkpoint.Size, duration.Round(time.Second))
 	}
 	return nil
 }
@@ -165,6 +177,14 @@ func (l *leader) post(callback func()) {
 			callback()
 		}
 	})
+}
+
+// advanceAt runs advance at a monotonic time in the future, unless a timer runs it before.
+func (l *leader) advanceAt(wakeTime time.Duration) {
+	if now := l.loop.Monotonic(); l.wakeTime <= now || wakeTime < l.wakeTime {
+		l.wakeTime = wakeTime
+		l.after(wakeTime-now, l.advance)
+	}
 }
 
 // after is post with a delay.

@@ -16,12 +16,13 @@ func (l *leader) advanceLandmarks() {
 	}
 	l.startTask(&l.landmarkTask, "allocate landmark", func(finish func(error)) {
 		runOffLoop(l, func() ([2]mtc.Hash, error) {
-			_, hashes, err := proveInterval(l.log, latest.Size, mtc.Checkpoint{Size: head.Size, Root: head.Root})
-			return hashes, err
+			return proveSubtrees(l.log, sequencerapi.CoverWithPair(latest.Size, head.Size), mtc.Checkpoint{Size: head.Size, Root: head.Root})
 		}, finish, func(hashes [2]mtc.Hash) {
-			l.commit(&command{Landmark: &sequencerapi.LandmarkRecord{
+			retentionSeconds := max(rangeRetentionSeconds, int64(l.config.EvidenceRetention.Seconds()))
+			allocation := &command{EvidenceRetentionSeconds: retentionSeconds, Landmark: &sequencerapi.LandmarkRecord{
 				LogNumber: l.log.Number, Number: latest.Number + 1, Size: head.Size, SubtreeHashes: hashes, AllocatedAt: now,
-			}}, finish)
+			}}
+			l.commitConfirmed(&seal{LogNumber: l.log.Number, Size: head.Size, Root: head.Root}, allocation, finish)
 		})
 	})
 }

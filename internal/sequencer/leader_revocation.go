@@ -56,7 +56,12 @@ func (l *leader) continueKeyScan(scan *keyScan, logNumber uint16, start uint64, 
 			proceed(nil)
 			return
 		}
-		l.commit(&command{KeyScan: &keyScanResult{Revocations: matches}}, proceed)
+		l.commit(&command{KeyScan: &keyScanResult{Revocations: matches}}, func(err error) {
+			if err == nil && l.config.ReportKeyScan != nil {
+				l.config.ReportKeyScan(matches)
+			}
+			proceed(err)
+		})
 	})
 }
 
@@ -64,11 +69,17 @@ func (l *leader) continueKeyScan(scan *keyScan, logNumber uint16, start uint64, 
 func (s *keyScan) findMatches(log *logstore.Log, start, end uint64) (matches []sequencerapi.Revocation, err error) {
 	entries, err := log.Tiles.ReadEntries(start, end)
 	for i, entry := range entries {
-		if notAfter, keyHash, err := mtc.SummarizeEntry(entry); err == nil && s.keys[keyHash] {
-			matches = append(matches, sequencerapi.Revocation{
-				Serial: mtc.NewSerial(log.Number, start+uint64(i)), Reason: sequencerapi.ReasonKeyCompromise, NotAfter: notAfter,
-			})
+		if _, keyHash, err := mtc.SummarizeEntry(entry); err == nil && s.keys[keyHash] {
+			matches = appendRevocation(matches, mtc.NewSerial(log.Number, start+uint64(i)), entry, sequencerapi.ReasonKeyCompromise)
 		}
 	}
 	return matches, err
+}
+
+// appendRevocation appends nothing for an entry that is not a certificate.
+func appendRevocation(revocations []sequencerapi.Revocation, serial mtc.Serial, entry []byte, reason int) []sequencerapi.Revocation {
+	if revocation, _, err := sequencerapi.NewRevocation(serial, entry, reason); err == nil {
+		return append(revocations, revocation)
+	}
+	return revocations
 }

@@ -18,8 +18,8 @@ const (
 	// lateAnswerTimeout is how long the check waits for the remaining nodes once a quorum of mirrors has
 	// answered. Later answers are still examined, and can still halt the sequencer.
 	lateAnswerTimeout = 250 * time.Millisecond
-	// lateQueryInterval paces the queries to nodes that have not answered when the check passes.
-	lateQueryInterval = 2 * time.Second
+	// queryInterval paces the queries to nodes that have not answered, and lateQueryInterval does once the check has passed.
+	queryInterval, lateQueryInterval = 100 * time.Millisecond, 2 * time.Second
 )
 
 // rollbackCheck looks for proof that the whole group has lost committed state, which Raft cannot
@@ -60,7 +60,7 @@ func (l *leader) queryUntilAnswered(query func(done func(error))) {
 			if err != nil && l.check.passed {
 				l.after(lateQueryInterval, attempt)
 			} else if err != nil {
-				l.after(tickInterval, attempt)
+				l.after(queryInterval, attempt)
 			}
 			l.advance()
 		})
@@ -69,8 +69,9 @@ func (l *leader) queryUntilAnswered(query func(done func(error))) {
 }
 
 func (l *leader) queryMirror(index int, done func(error)) {
-	mirror, origin := l.config.Mirrors[index], mtc.LogOrigin(l.ca.ID, l.log.Number)
-	mirrorclient.FetchCheckpoint(l.loop, cmp.Or(mirror.MonitoringTransport, mirror.Transport), "/"+mtc.OriginHash(origin), origin, l.signer.Verifier(),
+	ca := l.getAuthority(l.log.Number)
+	mirror, origin := l.config.Mirrors[index], ca.FormatOrigin(l.log.Number)
+	mirrorclient.FetchCheckpoint(l.loop, cmp.Or(mirror.MonitoringTransport, mirror.Transport), "/"+mtc.OriginHash(origin), origin, ca.Verifier,
 		func(checkpoint *mtc.SignedCheckpoint, err error) {
 			if err != nil || !l.isActive() {
 				done(err)
@@ -167,7 +168,7 @@ func (l *leader) checkAnswer(findContradiction func() (string, error), done func
 // advanceRollbackCheck passes the check with a linearizable read after the answers.
 func (l *leader) advanceRollbackCheck() {
 	check, now := &l.check, l.loop.Monotonic()
-	if !l.config.hasQuorum(check.answered, l.loop.Now()) {
+	if !l.config.hasPolicyQuorum(check.answered, l.loop.Now()) {
 		return
 	}
 	if check.quorumTime == 0 {

@@ -13,37 +13,56 @@ import (
 // confirmTimeout is how long a replica waits for the entries of a tree that it is asked to confirm.
 const confirmTimeout = time.Second
 
-// advanceSealing starts a round for all entries so far, once the previous round is complete.
+// advanceSealing starts a round for all entries so far, once the previous round is complete or can be overlapped. It also
+// replaces stalled rounds, so that the entries behind them are signed before their deadlines.
 func (l *leader) advanceSealing() {
-	log, now := l.machine.getCurrentLog(), l.loop.Monotonic()
+	log, now, open := l.machine.getCurrentLog(), l.loop.Monotonic(), l.listOpenRounds()
+	isStalled := len(open) > 0 && now-open[0].startTime > l.config.Limits.MaxRoundDuration
+	canOverlap := l.canOverlap(open) && open[len(open)-1].checkpoint.Size == log.Seal.Size
 	// Mirrors refuse a seal below a checkpoint that they hold, so its round could never complete.
-	isWaiting := log.Seal.Size > log.CertifiedSize && log.Seal.Size >= l.check.largestSize
-	if log.Size <= max(log.Seal.Size, log.CertifiedSize) || isWaiting || now < l.nextRound {
+	isWaiting := log.Seal.Size > log.CertifiedSize && log.Seal.Size >= l.check.largestSize && !canOverlap && !isStalled
+	if log.Size <= max(log.Seal.Size, log.CertifiedSize) || isWaiting {
+		return
+	}
+	if sealTime := l.schedule.getSealTime(now); now < sealTime {
+		l.advanceAt(sealTime)
 		return
 	}
 	proposed := &seal{LogNumber: l.log.Number, Size: log.Size, Root: log.Root}
 	l.startTask(&l.sealTask, "seal", func(finish func(error)) {
-		l.nextRound = now + l.config.Limits.RoundInterval
-		l.after(l.config.Limits.RoundInterval, l.advance)
-		l.confirmRoot(proposed, func(err error) {
-			if err != nil {
-				finish(err)
-				return
-			}
-			l.commit(&command{Seal: proposed}, finish)
+		l.schedule.addSeal(now, log.Size-log.Seal.Size, l.loop.IsCPUScarce())
+		l.commitConfirmed(proposed, &command{Seal: proposed}, func(err error) {
+			l.schedule.addSealDuration(l.loop.Monotonic() - now)
+			finish(err)
 		})
+	})
+}
+
+// commitConfirmed commits c once another replica has confirmed the root of tree, and the time. The times of seals and
+// landmarks never decrease, so a wrong one would persist.
+func (l *leader) commitConfirmed(tree *seal, c *command, finish func(error)) {
+	l.confirmRoot(tree, func(err error) {
+		if err != nil {
+			finish(err)
+			return
+		}
+		l.commit(c, finish)
 	})
 }
 
 // confirmRoot succeeds once another replica has computed the proposed root too (I2). If instead a
 // majority agrees on another root, this replica halts.
 func (l *leader) confirmRoot(proposed *seal, done func(error)) {
-	awaitedCount, confirmed := len(l.peers), false
+	peers := l.replica.ListPeers()
+	awaitedCount, confirmed := len(peers), false
 	otherRoots := make(map[mtc.Hash]int)
 	var failures error
 	countAnswer := func(reply *sequencerapi.ConfirmReply, err error) {
 		if confirmed {
 			return
+		}
+		if err == nil && reply.Root == proposed.Root {
+			err = checkClockOffset(l.loop.Now().Unix(), reply.Time, "another replica")
 		}
 		if confirmed = err == nil && reply.Root == proposed.Root; confirmed {
 			done(nil)
@@ -51,7 +70,7 @@ func (l *leader) confirmRoot(proposed *seal, done func(error)) {
 		}
 		if err == nil {
 			err = fmt.Errorf("another replica has the root %v for size %d, this one %v", reply.Root, proposed.Size, proposed.Root)
-			if otherRoots[reply.Root]++; otherRoots[reply.Root] > (len(l.peers)+1)/2 {
+			if otherRoots[reply.Root]++; otherRoots[reply.Root] > (len(peers)+1)/2 {
 				l.replica.Halt(fmt.Errorf("%w: a majority disagrees: %w", raftgroup.ErrCorrupt, err))
 				return
 			}
@@ -62,7 +81,7 @@ func (l *leader) confirmRoot(proposed *seal, done func(error)) {
 		}
 	}
 	request := &sequencerapi.ConfirmRequest{LogNumber: proposed.LogNumber, Size: proposed.Size}
-	for _, peer := range l.peers {
+	for _, peer := range peers {
 		sequencerapi.ConfirmRoot.Go(peer, request, 2*confirmTimeout, func(reply *sequencerapi.ConfirmReply, err error) {
 			l.post(func() { countAnswer(reply, err) })
 		})

@@ -1,22 +1,24 @@
 package sequencer
 
 import (
+	"slices"
+
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/mirror/mirrorclient"
-	"heliotrope.example/mtca/mtc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 )
 
 // mirrorUploaders is parallel to config.Mirrors, with nil for a retired mirror.
 type mirrorUploaders []*mirrorclient.Uploader
 
-func (l *leader) newUploaders(log *logstore.Log, onCosigned func(mirrorIndex int, result *mirrorclient.Result)) mirrorUploaders {
+func (l *leader) newUploaders(log *logstore.Log, onStored func(size uint64) bool, onCosigned func(mirrorIndex int, result *mirrorclient.Result)) mirrorUploaders {
 	uploaders := make(mirrorUploaders, len(l.config.Mirrors))
 	for i, mirror := range l.config.Mirrors {
 		if !mirror.isRetired(l.loop.Now()) {
 			uploaders[i] = mirrorclient.NewUploader(mirrorclient.Config{
-				Loop: l.loop, Transport: mirror.Transport, Verifier: mirror.Verifier, Origin: mtc.LogOrigin(l.ca.ID, log.Number), Store: log.Tiles,
-				Logger:     l.logger.With("mirror", mirror.Verifier.ID(), "log_number", log.Number),
-				OnCosigned: func(result mirrorclient.Result) { onCosigned(i, &result) },
+				Loop: l.loop, Transport: mirror.Transport, Verifier: mirror.Verifier, Origin: l.getAuthority(log.Number).FormatOrigin(log.Number), Store: log.Tiles,
+				Logger:   l.logger.With("mirror", mirror.Verifier.ID(), "log_number", log.Number),
+				OnStored: onStored, OnCosigned: func(result mirrorclient.Result) { onCosigned(i, &result) },
 			})
 		}
 	}
@@ -24,10 +26,9 @@ func (l *leader) newUploaders(log *logstore.Log, onCosigned func(mirrorIndex int
 }
 
 func (u mirrorUploaders) setTarget(signed *round) {
-	target := mirrorclient.Target{Checkpoint: signed.checkpoint, Subtrees: [2]mtc.Subtree{signed.subtrees[0].Subtree, signed.subtrees[1].Subtree}}
 	for _, uploader := range u {
 		if uploader != nil {
-			uploader.SetTarget(target)
+			uploader.SetTarget(signed.getTarget())
 		}
 	}
 }
@@ -57,13 +58,13 @@ func (l *leader) advanceClosedLogs() {
 		return
 	}
 	sealed := l.machine.Logs[log.Number-1].Seal
-	if sealed.Size == 0 {
+	if sealed.Size == 0 || !l.getAuthority(log.Number).IsOnline {
 		l.closedLogUploaders = append(l.closedLogUploaders, nil)
 		return
 	}
 	l.startTask(&l.closedLogTask, "sign closed log", func(finish func(error)) {
-		runOffLoop(l, func() (*round, error) { return l.signSeal(log, sealed, sealed.Size) }, finish, func(signed *round) {
-			uploaders := l.newUploaders(log, func(int, *mirrorclient.Result) {})
+		runOffLoop(l, func() (*round, error) { return l.signSeal(log, sealed, sealed.Size, sequencerapi.CoverWithPair) }, finish, func(signed *round) {
+			uploaders := l.newUploaders(log, nil, func(int, *mirrorclient.Result) {})
 			uploaders.setTarget(signed)
 			l.closedLogUploaders = append(l.closedLogUploaders, uploaders)
 			finish(nil)
@@ -71,10 +72,30 @@ func (l *leader) advanceClosedLogs() {
 	})
 }
 
-func (l *leader) hasHealthyQuorum() bool {
+// handleStored reports whether an open round of that size still needs cosignatures.
+func (l *leader) handleStored(size uint64) (isNeeded bool) {
+	l.advance()
+	return slices.ContainsFunc(l.listOpenRounds(), func(r *round) bool { return r.checkpoint.Size == size && l.selectCosigners(r) == nil })
+}
+
+func (l *leader) handleCosigned(mirrorIndex int, result *mirrorclient.Result) {
+	for _, r := range l.rounds {
+		if r.checkpoint.Size == result.Size && r.getTarget().Subtrees == result.Subtrees {
+			r.results[mirrorIndex] = result
+		}
+	}
+	l.advance()
+}
+
+func (l *leader) hasHealthyQuorum() bool { return l.hasHealthyQuorumAt(0) }
+
+func (l *leader) isStoredByQuorum(r *round) bool { return l.hasHealthyQuorumAt(r.checkpoint.Size) }
+
+// hasHealthyQuorumAt reports whether a quorum of mirrors has cosigned size or more, and has no error.
+func (l *leader) hasHealthyQuorumAt(size uint64) bool {
 	healthy := make([]bool, len(l.uploaders))
 	for i, uploader := range l.uploaders {
-		healthy[i] = uploader != nil && uploader.Status().Error == ""
+		healthy[i] = uploader != nil && uploader.Status().Error == "" && uploader.Status().CosignedSize >= size
 	}
-	return l.config.hasQuorum(healthy, l.loop.Now())
+	return l.config.HasQuorum(healthy, l.loop.Now())
 }

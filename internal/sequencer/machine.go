@@ -123,12 +123,17 @@ func (m *machine) dispatch(batch *pebble.Batch, c *command) (result any, err err
 	case c.Seal != nil:
 		return m.applySeal(*c.Seal, c.Time)
 	case c.Certification != nil:
-		return m.applyCertification(batch, c.Certification)
+		return m.applyCertification(batch, c.Certification, m.getCurrentLog().Seal)
+	case c.EarlierCertification != nil:
+		return m.applyEarlierCertification(batch, c.EarlierCertification)
 	case c.Landmark != nil:
-		return m.applyLandmark(batch, c.Landmark, c.Time)
+		return m.applyLandmark(batch, c.Landmark, c.Time, c.EvidenceRetentionSeconds)
 	case c.Revocation != nil:
 		return m.applyRevocation(batch, c.Revocation, c.Time)
+	case len(c.Revocations) > 0:
+		return nil, m.applyRevocations(batch, c.Revocations, c.Time)
 	case c.KeyScan != nil:
+		m.CheckedSerial = max(m.CheckedSerial, c.CheckedSerial)
 		return nil, m.applyKeyScan(batch, c.KeyScan, c.Time)
 	case c.RevokedRange != nil:
 		return m.applyRevokedRange(batch, *c.RevokedRange, c.Time)
@@ -178,17 +183,29 @@ func (m *machine) applySeal(proposed seal, now int64) (any, error) {
 	return nil, nil
 }
 
-// applyCertification accepts the first record for the uncertified part of the last seal (I4).
-func (m *machine) applyCertification(batch *pebble.Batch, certified *certification) (any, error) {
+// applyEarlierCertification is applyCertification for a round that later seals may overlap.
+func (m *machine) applyEarlierCertification(batch *pebble.Batch, certified *certification) (any, error) {
 	log, record := m.getCurrentLog(), &certified.Record
-	if record.LogNumber != m.getLogNumber() || record.Start != log.CertifiedSize || record.End != log.Seal.Size || record.Start == record.End {
+	if record.LogNumber != m.getLogNumber() || record.End <= log.CertifiedSize || record.End >= log.Seal.Size {
+		return m.applyCertification(batch, certified, log.Seal)
+	}
+	if err := m.getCurrentStore().VerifyRoot(record.End, certified.Root); err != nil {
+		return nil, fmt.Errorf("this replica disagrees with a certified checkpoint: %w", err)
+	}
+	return m.applyCertification(batch, certified, seal{Size: record.End, Root: certified.Root})
+}
+
+// applyCertification accepts the first record for the uncertified part of sealed (I4).
+func (m *machine) applyCertification(batch *pebble.Batch, certified *certification, sealed seal) (any, error) {
+	log, record := m.getCurrentLog(), &certified.Record
+	if record.LogNumber != m.getLogNumber() || record.Start != log.CertifiedSize || record.End != sealed.Size || record.Start == record.End {
 		return newRefusal(rpc.ErrRejected, "the batch record [%d, %d) of log %d is obsolete", record.Start, record.End, record.LogNumber), nil
 	}
 	if err := m.getCurrentStore().Batches.Append(record); err != nil {
 		return nil, err
 	}
 	log.CertifiedSize = record.End
-	return nil, m.setPublished(batch, sequencerapi.LogHead{Size: record.End, Root: log.Seal.Root, Checkpoint: certified.Checkpoint})
+	return nil, m.setPublished(batch, sequencerapi.LogHead{Size: record.End, Root: sealed.Root, Checkpoint: certified.Checkpoint})
 }
 
 func (m *machine) setPublished(batch *pebble.Batch, head sequencerapi.LogHead) error {

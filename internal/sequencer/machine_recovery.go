@@ -28,14 +28,18 @@ func (m *machine) applyNextLog(request *sequencerapi.NextLogRequest, now int64) 
 	case !request.Abandon && !m.isComplete():
 		return newRefusal(rpc.ErrUnavailable, "log %d has entries that are not certified or in no landmark", current), nil
 	}
-	if _, err := m.store.OpenLog(request.LogNumber + 1); err != nil {
+	next := max(request.LogNumber+1, request.NextCA.GetFirstLog())
+	if _, err := m.store.OpenLog(next); err != nil {
 		return nil, err
 	}
 	if m.HaltReason != "" {
 		m.HaltReason, m.SkipDeadline = "", now+recoveryPeriodSeconds
+		m.skipCRLNumbers(now)
 	}
-	m.Logs = append(m.Logs, logState{Root: mtc.HashEmpty()})
-	m.published = append(m.published, sequencerapi.LogHead{})
+	for m.getLogNumber() < next {
+		m.Logs = append(m.Logs, logState{Root: mtc.HashEmpty()})
+		m.published = append(m.published, sequencerapi.LogHead{})
+	}
 	m.NextEvent = sequencerapi.GetFirstEvent(m.getLogNumber())
 	return nil, nil
 }
@@ -56,6 +60,7 @@ func (m *machine) applyRestore(batch *pebble.Batch, step *sequencerapi.RestoreSt
 	}
 	if step.Resume && m.HaltReason != "" {
 		m.HaltReason, m.SkipDeadline, m.ClaimDeadline = "", 0, now+recoveryPeriodSeconds
+		m.skipCRLNumbers(now)
 	}
 	log := m.getCurrentLog()
 	return &sequencerapi.Progress{

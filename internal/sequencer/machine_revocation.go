@@ -7,10 +7,28 @@ import (
 
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/mtc"
 )
 
 // maxRevokedRanges bounds the list that every relying party downloads.
 const maxRevokedRanges = 4096
+
+func newRevocationCommand(revocation sequencerapi.Revocation, keyHash mtc.Hash, blockKey bool) revocationCommand {
+	c := revocationCommand{Revocation: revocation}
+	if blockKey {
+		c.BlockedKey = &sequencerapi.BlockedKey{Hash: keyHash}
+	}
+	return c
+}
+
+func (m *machine) applyRevocations(batch *pebble.Batch, commands []revocationCommand, now int64) error {
+	for i := range commands {
+		if _, err := m.applyRevocation(batch, &commands[i], now); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 func (m *machine) applyRevocation(batch *pebble.Batch, c *revocationCommand, now int64) (any, error) {
 	isOwn, err := m.revokeCertificate(batch, c.Revocation, now)
@@ -33,12 +51,16 @@ func (m *machine) revokeCertificate(batch *pebble.Batch, revocation sequencerapi
 	}
 	revocation.RevokedAt = now
 	if previous != nil {
-		if previous.Reason == sequencerapi.ReasonKeyCompromise || revocation.Reason != sequencerapi.ReasonKeyCompromise {
+		if !replacesReason(previous.Reason, revocation.Reason) {
 			return previous.RequestID == revocation.RequestID && revocation.RequestID != 0, nil
 		}
 		revocation.RevokedAt = previous.RevokedAt
 	}
 	return true, m.addEvent(batch, sequencerapi.Event{Revocation: &revocation})
+}
+
+func replacesReason(previous, next int) bool {
+	return previous != sequencerapi.ReasonKeyCompromise && next == sequencerapi.ReasonKeyCompromise
 }
 
 func (m *machine) applyKeyScan(batch *pebble.Batch, result *keyScanResult, now int64) error {
@@ -72,9 +94,16 @@ func (m *machine) applyRenewalWindow(batch *pebble.Batch, window *sequencerapi.R
 	return m.addEvent(batch, sequencerapi.Event{RenewalWindow: window})
 }
 
-// applyCRL numbers a set of CRLs. The number is at least the time in milliseconds, so that it also
+// applyCRL numbers a set of CRLs or a revocation list. The number is at least the time in milliseconds, so that it also
 // increases across a rollback.
 func (m *machine) applyCRL(nextEvent sequencerapi.EventPosition, now int64) crlRecord {
 	m.CRL = crlRecord{Number: max(m.CRL.Number+1, uint64(max(now, 0))*1000), ThisUpdate: now, NextEvent: nextEvent}
 	return m.CRL
+}
+
+// skipCRLNumbers passes the numbers that a rollback may have lost, also under a clock that was ahead of this leader's.
+// Readers ignore a CRL whose number is not above that of their own.
+func (m *machine) skipCRLNumbers(now int64) {
+	const marginSeconds = 30
+	m.CRL.Number = max(m.CRL.Number, uint64(max(now, 0)+marginSeconds)*1000)
 }

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"crypto"
 	"errors"
 	"slices"
 	"strconv"
@@ -110,6 +111,36 @@ func TestSealsOnlyGrow(t *testing.T) {
 	}
 	if sealed := m.getCurrentLog().Seal; sealed.Size != 4 || sealed.Timestamp != testTime {
 		t.Errorf("after the clock stepped back the seal is %+v, expected size 4 and timestamp %d", sealed, testTime)
+	}
+}
+
+func TestEarlierSealIsCertifiedInOrderAndWithItsOwnRoot(t *testing.T) {
+	m := newTestMachine(t, vfs.NewMem(), "/")
+	var seals []*seal
+	for i := range uint64(3) {
+		m.mustApply(t, command{Run: newRun(t, 2*i, 2)})
+		seals = append(seals, m.newSeal())
+		m.mustApply(t, command{Seal: seals[i]})
+	}
+	certify := func(start uint64, sealed *seal) *certification {
+		return &certification{Record: sequencerapi.BatchRecord{LogNumber: 1, Start: start, End: sealed.Size}, Root: sealed.Root}
+	}
+	for name, refused := range map[string]command{
+		"the command of version 1": {Certification: certify(0, seals[0])},
+		"a gap":                    {EarlierCertification: certify(2, seals[1])},
+		"an end beyond the seal":   {EarlierCertification: certify(0, &seal{Size: 7})},
+	} {
+		if m.mustApply(t, refused) == nil {
+			t.Fatalf("a record with %s was accepted", name)
+		}
+	}
+	m.mustApply(t, command{EarlierCertification: certify(0, seals[0])})
+	if head := m.published[0]; head.Size != 2 || head.Root != seals[0].Root {
+		t.Errorf("the published head is %+v, expected that of %+v", head, seals[0])
+	}
+	wrongRoot := &command{EarlierCertification: certify(2, &seal{Size: 4, Root: seals[2].Root})}
+	if _, err := m.applyEncoded(rpc.Encode(wrongRoot)); !errors.Is(err, tilestore.ErrConflict) {
+		t.Errorf("applying a record with another root: %v, expected a conflict", err)
 	}
 }
 
@@ -260,8 +291,9 @@ func BenchmarkKeyScan(b *testing.B) {
 func BenchmarkSignCRLs(b *testing.B) {
 	key, keyErr := mtc.GenerateKey(mtc.SchemeMLDSA44)
 	certificate, err := mtc.CreateCACertificate(mtc.CA{ID: "\x01", PublicKey: key.Public(), NotAfter: time.Unix(testTime, 0)})
-	l := &leader{Sequencer: &Sequencer{config: Config{CACertificate: certificate, Key: key}}}
-	if err := errors.Join(keyErr, err, l.loadIdentity()); err != nil {
+	cas, parseErr := sequencerapi.ParseCAList(certificate)
+	l := &leader{Sequencer: &Sequencer{config: Config{CAs: cas, Keys: []crypto.Signer{key}}}}
+	if err := errors.Join(keyErr, err, parseErr, l.loadAuthorities()); err != nil {
 		b.Fatal(err)
 	}
 	for _, count := range []int{0, 100_000} {
@@ -271,7 +303,7 @@ func BenchmarkSignCRLs(b *testing.B) {
 		}
 		b.Run(strconv.Itoa(count), func(b *testing.B) {
 			for b.Loop() {
-				if _, err := l.signCRLs(crlRecord{Number: 1, ThisUpdate: testTime}, revocations); err != nil {
+				if _, err := l.signCRLs(l.authorities[0], crlRecord{Number: 1, ThisUpdate: testTime}, revocations, nil); err != nil {
 					b.Fatal(err)
 				}
 			}

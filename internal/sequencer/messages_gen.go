@@ -5,19 +5,21 @@ package sequencer
 import (
 	"github.com/tinylib/msgp/msgp"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/mtc"
 )
 
 // MarshalMsg implements msgp.Marshaler
 func (z *certification) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Record.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Record")
 		return
 	}
 	o = msgp.AppendBytes(o, z.Checkpoint)
+	o = msgp.AppendBytes(o, (z.Root)[:])
 	return
 }
 
@@ -46,6 +48,14 @@ func (z *certification) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = msgp.ReadExactBytes(bts, (z.Root)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Root")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -60,15 +70,15 @@ func (z *certification) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *certification) Msgsize() (s int) {
-	s = 1 + z.Record.Msgsize() + msgp.BytesPrefixSize + len(z.Checkpoint)
+	s = 1 + z.Record.Msgsize() + msgp.BytesPrefixSize + len(z.Checkpoint) + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendInt64(o, z.Time)
 	if z.Run == nil {
 		o = msgp.AppendNil(o)
@@ -91,14 +101,11 @@ func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Certification == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Certification.Record.MarshalMsg(o)
+		o, err = z.Certification.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Certification", "Record")
+			err = msgp.WrapError(err, "Certification")
 			return
 		}
-		o = msgp.AppendBytes(o, z.Certification.Checkpoint)
 	}
 	if z.Landmark == nil {
 		o = msgp.AppendNil(o)
@@ -194,6 +201,36 @@ func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, uint64(z.CheckedSerial))
+	o = msgp.AppendInt64(o, z.EvidenceRetentionSeconds)
+	if z.EarlierCertification == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.EarlierCertification.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "EarlierCertification")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Revocations)))
+	for za0002 := range z.Revocations {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Revocations[za0002].Revocation.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Revocations", za0002, "Revocation")
+			return
+		}
+		if z.Revocations[za0002].BlockedKey == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Revocations[za0002].BlockedKey.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Revocations", za0002, "BlockedKey")
+				return
+			}
+		}
+	}
 	return
 }
 
@@ -262,36 +299,10 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Certification == nil {
 				z.Certification = new(certification)
 			}
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Certification.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Certification")
 				return
-			}
-			for zb0002 > 0 {
-				bts, err = z.Certification.Record.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Certification", "Record")
-					return
-				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				z.Certification.Checkpoint, bts, err = msgp.ReadBytesBytes(bts, z.Certification.Checkpoint)
-				if err != nil {
-					err = msgp.WrapError(err, "Certification", "Checkpoint")
-					return
-				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				for ; zb0002 > 0; zb0002-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -326,19 +337,19 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Revocation == nil {
 				z.Revocation = new(revocationCommand)
 			}
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Revocation")
 				return
 			}
-			for zb0003 > 0 {
+			for zb0002 > 0 {
 				bts, err = z.Revocation.Revocation.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Revocation", "Revocation")
 					return
 				}
-				if zb0003--; zb0003 == 0 {
+				if zb0002--; zb0002 == 0 {
 					break
 				}
 				if msgp.IsNil(bts) {
@@ -357,10 +368,10 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						return
 					}
 				}
-				if zb0003--; zb0003 == 0 {
+				if zb0002--; zb0002 == 0 {
 					break
 				}
-				for ; zb0003 > 0; zb0003-- {
+				for ; zb0002 > 0; zb0002-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -382,23 +393,23 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.KeyScan == nil {
 				z.KeyScan = new(keyScanResult)
 			}
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "KeyScan")
 				return
 			}
-			for zb0004 > 0 {
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for zb0003 > 0 {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "KeyScan", "Revocations")
 					return
 				}
-				if cap(z.KeyScan.Revocations) >= int(zb0005) {
-					z.KeyScan.Revocations = (z.KeyScan.Revocations)[:zb0005]
+				if cap(z.KeyScan.Revocations) >= int(zb0004) {
+					z.KeyScan.Revocations = (z.KeyScan.Revocations)[:zb0004]
 				} else {
-					z.KeyScan.Revocations = make([]sequencerapi.Revocation, zb0005)
+					z.KeyScan.Revocations = make([]sequencerapi.Revocation, zb0004)
 				}
 				for za0001 := range z.KeyScan.Revocations {
 					bts, err = z.KeyScan.Revocations[za0001].UnmarshalMsg(bts)
@@ -407,7 +418,7 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						return
 					}
 				}
-				if zb0004--; zb0004 == 0 {
+				if zb0003--; zb0003 == 0 {
 					break
 				}
 				z.KeyScan.ScannedKeyCount, bts, err = msgp.ReadIntBytes(bts)
@@ -415,10 +426,10 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "KeyScan", "ScannedKeyCount")
 					return
 				}
-				if zb0004--; zb0004 == 0 {
+				if zb0003--; zb0003 == 0 {
 					break
 				}
-				for ; zb0004 > 0; zb0004-- {
+				for ; zb0003 > 0; zb0003-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -478,19 +489,19 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.CRL == nil {
 				z.CRL = new(crlRecord)
 			}
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "CRL")
 				return
 			}
-			for zb0006 > 0 {
+			for zb0005 > 0 {
 				z.CRL.Number, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "CRL", "Number")
 					return
 				}
-				if zb0006--; zb0006 == 0 {
+				if zb0005--; zb0005 == 0 {
 					break
 				}
 				z.CRL.ThisUpdate, bts, err = msgp.ReadInt64Bytes(bts)
@@ -498,7 +509,7 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "CRL", "ThisUpdate")
 					return
 				}
-				if zb0006--; zb0006 == 0 {
+				if zb0005--; zb0005 == 0 {
 					break
 				}
 				bts, err = z.CRL.NextEvent.UnmarshalMsg(bts)
@@ -506,10 +517,10 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "CRL", "NextEvent")
 					return
 				}
-				if zb0006--; zb0006 == 0 {
+				if zb0005--; zb0005 == 0 {
 					break
 				}
-				for ; zb0006 > 0; zb0006-- {
+				for ; zb0005 > 0; zb0005-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -567,6 +578,103 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0006 uint64
+			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CheckedSerial")
+				return
+			}
+			z.CheckedSerial = mtc.Serial(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.EvidenceRetentionSeconds, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EvidenceRetentionSeconds")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.EarlierCertification = nil
+		} else {
+			if z.EarlierCertification == nil {
+				z.EarlierCertification = new(certification)
+			}
+			bts, err = z.EarlierCertification.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EarlierCertification")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revocations")
+			return
+		}
+		if cap(z.Revocations) >= int(zb0007) {
+			z.Revocations = (z.Revocations)[:zb0007]
+		} else {
+			z.Revocations = make([]revocationCommand, zb0007)
+		}
+		for za0002 := range z.Revocations {
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Revocations", za0002)
+				return
+			}
+			for zb0008 > 0 {
+				bts, err = z.Revocations[za0002].Revocation.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Revocations", za0002, "Revocation")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				if msgp.IsNil(bts) {
+					bts, err = msgp.ReadNilBytes(bts)
+					if err != nil {
+						return
+					}
+					z.Revocations[za0002].BlockedKey = nil
+				} else {
+					if z.Revocations[za0002].BlockedKey == nil {
+						z.Revocations[za0002].BlockedKey = new(sequencerapi.BlockedKey)
+					}
+					bts, err = z.Revocations[za0002].BlockedKey.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Revocations", za0002, "BlockedKey")
+						return
+					}
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				for ; zb0008 > 0; zb0008-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -581,7 +689,7 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *command) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size
+	s = 3 + msgp.Int64Size
 	if z.Run == nil {
 		s += msgp.NilSize
 	} else {
@@ -595,7 +703,7 @@ func (z *command) Msgsize() (s int) {
 	if z.Certification == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + z.Certification.Record.Msgsize() + msgp.BytesPrefixSize + len(z.Certification.Checkpoint)
+		s += z.Certification.Msgsize()
 	}
 	if z.Landmark == nil {
 		s += msgp.NilSize
@@ -646,6 +754,21 @@ func (z *command) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Restore.Msgsize()
+	}
+	s += msgp.Uint64Size + msgp.Int64Size
+	if z.EarlierCertification == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.EarlierCertification.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Revocations {
+		s += 1 + z.Revocations[za0002].Revocation.Msgsize()
+		if z.Revocations[za0002].BlockedKey == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Revocations[za0002].BlockedKey.Msgsize()
+		}
 	}
 	return
 }
@@ -1032,8 +1155,8 @@ func (z *seal) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendInt(o, z.Version)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Logs)))
 	for za0001 := range z.Logs {
@@ -1068,6 +1191,7 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.ClaimDeadline)
 	o = msgp.AppendInt64(o, z.SkipDeadline)
 	o = msgp.AppendUint64(o, z.UnclaimedCount)
+	o = msgp.AppendUint64(o, uint64(z.CheckedSerial))
 	return
 }
 
@@ -1215,6 +1339,18 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CheckedSerial")
+				return
+			}
+			z.CheckedSerial = mtc.Serial(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1233,7 +1369,7 @@ func (z *state) Msgsize() (s int) {
 	for za0001 := range z.Logs {
 		s += z.Logs[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + z.NextEvent.Msgsize() + z.LastRevocation.Msgsize() + msgp.IntSize + 1 + msgp.Uint64Size + msgp.Int64Size + z.CRL.NextEvent.Msgsize() + msgp.StringPrefixSize + len(z.HaltReason) + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size
+	s += msgp.Int64Size + z.NextEvent.Msgsize() + z.LastRevocation.Msgsize() + msgp.IntSize + 1 + msgp.Uint64Size + msgp.Int64Size + z.CRL.NextEvent.Msgsize() + msgp.StringPrefixSize + len(z.HaltReason) + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

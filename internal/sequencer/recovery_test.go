@@ -134,6 +134,23 @@ func TestLostRevocationHaltsTheSequencer(t *testing.T) {
 	cluster.CheckCertificates(shard.Issue(1)...)
 }
 
+func TestCRLsContinueAfterARestoreUnderAnEarlierClock(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	orders := shard.Issue(2)
+	cluster.DownloadLandmarkRelative(orders[0], cluster.Readers...)
+	rollBack := backUp(cluster.Replicas...)
+	cluster.StepClock(20 * time.Second)
+	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: orders[0].Serial})
+	waitForCRLEntry(t, cluster, orders[0])
+	cluster.StepClock(-20 * time.Second)
+	rollBack()
+	waitForHalt(t, cluster, "landmarks or revocations")
+	_, err := cluster.NewAdmin().RestoreLog(t.Context())
+	testutil.RequireNoError(t, err)
+	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: orders[1].Serial, RequestID: 1})
+	waitForCRLEntry(t, cluster, orders[1])
+}
+
 func TestNextLogEndsAHalt(t *testing.T) {
 	cluster, shard := startCluster(t, sequencertest.Options{})
 	shard.Issue(100)

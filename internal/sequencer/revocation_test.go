@@ -46,7 +46,7 @@ func waitForStatus(cluster *sequencertest.Cluster, serial mtc.Serial, minEvent s
 // fetchCRL returns the verified CRL of order's partition, or nil, and its entry for order, or nil.
 func fetchCRL(t *testing.T, cluster *sequencertest.Cluster, order *sequencertest.Order) (*x509.RevocationList, *x509.RevocationListEntry) {
 	t.Helper()
-	status, header, body := cluster.Readers[1].Get(sequencerapi.FormatCRLURL("", sequencerapi.SelectCRLPartition(order.NotAfter)))
+	status, header, body := cluster.Readers[1].Get(order.GetCRLPath())
 	if status == http.StatusServiceUnavailable {
 		return nil, nil
 	}
@@ -113,7 +113,7 @@ func TestCRLsListRevocationsUntilAfterExpiry(t *testing.T) {
 	order := shard.Issue(1)[0]
 	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: order.Serial, Reason: 4})
 	first, entry := waitForCRLEntry(t, cluster, order)
-	url := sequencerapi.FormatCRLURL(cluster.Readers[0].URL, sequencerapi.SelectCRLPartition(order.NotAfter))
+	url := cluster.Readers[0].URL + order.GetCRLPath()
 	if last := first.Extensions[len(first.Extensions)-1]; entry.ReasonCode != 4 || !last.Critical || !strings.Contains(string(last.Value), url) {
 		t.Errorf("the CRL has reason %d and the last extension %+v; expected 4 and the distribution point %s", entry.ReasonCode, last, url)
 	}

@@ -7,9 +7,8 @@
 package sequencer
 
 import (
-	"crypto/x509"
+	"cmp"
 	"errors"
-	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -19,18 +18,18 @@ import (
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/longpoll"
+	"heliotrope.example/mtca/internal/mirror/mirrorclient"
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
-	"heliotrope.example/mtca/mtc"
 )
 
 const (
-	// tickInterval paces retries, the check for due landmarks and CRLs, and Status.
-	tickInterval = 100 * time.Millisecond
 	// maxWaitingRequests is far above the number of shards, readers and replicas, which wait for one
 	// reply at a time.
 	maxWaitingRequests = 4096
+	// maxLinger is short, because the schedule already batches runs, and each command of a round waits for the previous one.
+	maxLinger = time.Millisecond
 )
 
 // Sequencer is one replica. Unless a comment says otherwise, its fields and methods belong to the loop.
@@ -38,10 +37,7 @@ type Sequencer struct {
 	config      Config
 	loop        eventloop.Loop
 	logger      *slog.Logger
-	ca          *mtc.CA
-	certificate *x509.Certificate
-	signer      *mtc.Signer
-	peers       []rpc.Caller // in order of their replica numbers
+	authorities []*authority // parallel to config.CAs
 	metrics     *metrics
 
 	replica *raftgroup.Replica
@@ -55,6 +51,11 @@ type Sequencer struct {
 	syncing    bool
 	syncedSize uint64 // the size of the current log when the last background Sync began
 	repairing  bool
+
+	mirrorProbes []*mirrorclient.Probe // parallel to config.Mirrors
+	mirrorOutage string                // why the mirrors that respond to this replica are no quorum, or ""
+	// keyOutage says why the key of the current CA fails, and otherKeyOutage that of another one.
+	keyOutage, otherKeyOutage string
 
 	changePosted bool
 	// confirmations wait for applied entries, and longPolls for any other change.
@@ -73,38 +74,24 @@ func Start(config Config) (*Sequencer, error) {
 		confirmations: longpoll.NewQueue(loop, confirmTimeout, maxWaitingRequests),
 		longPolls:     longpoll.NewQueue(loop, sequencerapi.LongPollTimeout, maxWaitingRequests),
 	}
-	for _, id := range slices.Sorted(maps.Keys(config.Raft.Peers)) {
-		if id != config.Raft.ID {
-			s.peers = append(s.peers, config.Raft.Peers[id])
-		}
-	}
-	if len(s.peers) == 0 {
+	if !slices.ContainsFunc(slices.Collect(maps.Keys(config.Raft.Peers)), func(id uint64) bool { return id != config.Raft.ID }) {
 		return nil, errors.New("the sequencer needs more than one replica, because a second one confirms every root")
 	}
-	if err := s.loadIdentity(); err != nil {
+	if err := s.loadAuthorities(); err != nil {
 		return nil, err
 	}
 	s.status.Store(&Status{})
 	s.metrics = newMetrics(s)
 	config.Raft.StateMachine = raftAdapter{s}
+	config.Raft.Limits.MaxLinger = cmp.Or(config.Raft.Limits.MaxLinger, maxLinger)
 	var err error
 	if s.replica, err = raftgroup.Start(config.Raft); err != nil {
 		return nil, err
 	}
 	s.registerHandlers(config.Raft.Mux)
+	s.useMirrors(config.Mirrors)
 	s.tick()
 	return s, nil
-}
-
-func (s *Sequencer) loadIdentity() (err error) {
-	if s.ca, err = mtc.ParseCACertificate(s.config.CACertificate); err != nil {
-		return fmt.Errorf("CA certificate: %w", err)
-	}
-	if s.certificate, err = x509.ParseCertificate(s.config.CACertificate); err != nil {
-		return fmt.Errorf("CA certificate: %w", err)
-	}
-	s.signer, err = mtc.NewSigner(s.ca.ID, s.config.Key)
-	return err
 }
 
 // Replica returns the Raft replica, for OverrideFloor and TransferLeadership.
@@ -130,14 +117,18 @@ func (s *Sequencer) Close() error {
 	return errors.Join(err, <-stopped)
 }
 
+// tick paces retries, the check for due landmarks and CRLs, and Status.
 func (s *Sequencer) tick() {
-	s.cancelTick = s.loop.After(tickInterval, s.tick)
+	s.cancelTick = s.loop.After(s.replica.UntilNextTick(), s.tick)
 	if s.loaded {
 		s.maintainStore()
 	}
 	if s.leader != nil {
 		s.leader.advance()
 	}
+	s.probeMirrors()
+	s.updateFitness()
+	s.updateKeyFitness()
 	s.updateStatus()
 }
 
@@ -166,7 +157,7 @@ func (s *Sequencer) setLeader(isLeader bool) {
 		s.leader.stop()
 		s.leader = nil
 	}
-	if isLeader && !s.stopped {
+	if _, err := s.config.CAs.FindByLog(s.getCurrentLogNumber()); err == nil && isLeader && !s.stopped {
 		s.leader = newLeader(s)
 	}
 	s.postChange()
@@ -174,13 +165,12 @@ func (s *Sequencer) setLeader(isLeader bool) {
 
 // propose replicates c, and calls done with its result or refusal.
 func (s *Sequencer) propose(c *command, done func(result any, err error)) {
-	s.proposeEncoded(s.encodeCommand(c), done)
-}
-
-// encodeCommand sets the time of c and encodes it. It may run off the loop.
-func (s *Sequencer) encodeCommand(c *command) []byte {
-	c.Time = s.loop.Now().Unix()
-	return rpc.Encode(c)
+	var err error
+	if c.Time, err = s.readClock(); err != nil {
+		done(nil, err)
+		return
+	}
+	s.proposeEncoded(rpc.Encode(c), done)
 }
 
 func (s *Sequencer) proposeEncoded(encoded []byte, done func(result any, err error)) {

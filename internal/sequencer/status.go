@@ -1,6 +1,10 @@
 package sequencer
 
 import (
+	"cmp"
+	"fmt"
+	"slices"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -9,8 +13,8 @@ import (
 
 // Status describes a replica. It is at most one tick old.
 type Status struct {
-	// Ready is false, with a Reason, while the replica catches up, the sequencer has halted, or the
-	// leader accepts no runs.
+	// Ready is false, with a Reason, while the replica catches up, the sequencer has halted, the CA
+	// key fails, or the leader accepts no runs.
 	Ready  bool   `json:"-"`
 	Reason string `json:"-"`
 	Leader bool   `json:"-"`
@@ -26,6 +30,12 @@ type Status struct {
 	LandmarkSize  uint64 `json:"landmark_size"`
 	// UnscannedKeyCount is the number of blocked keys whose other certificates may not be revoked yet.
 	UnscannedKeyCount int `json:"unscanned_key_count"`
+	// MirrorOutage is empty while a quorum of mirrors responds to this replica and, if it leads, accepts its uploads.
+	MirrorOutage string `json:"mirror_outage,omitempty"`
+	// KeyWarnings describes the failures of the keys of CAs other than the current one.
+	KeyWarnings []string `json:"-"`
+	// HasOutdatedPeer is set on a leader to which a replica or reader last reported the first version.
+	HasOutdatedPeer bool `json:"-"`
 	// Mirrors is empty except on the leader.
 	Mirrors []MirrorStatus `json:"mirrors,omitempty"`
 }
@@ -52,7 +62,7 @@ func (s *Sequencer) Status() Status {
 }
 
 func (s *Sequencer) updateStatus() {
-	status := &Status{Leader: s.leader != nil, Reason: "the state is not loaded"}
+	status := &Status{Leader: s.leader != nil, Reason: "the state is not loaded", MirrorOutage: s.mirrorOutage}
 	defer s.status.Store(status)
 	if !s.loaded {
 		return
@@ -67,19 +77,52 @@ func (s *Sequencer) updateStatus() {
 		if err := l.checkAdmission(); err != nil {
 			status.Reason = err.Error()
 		}
-		for i, uploader := range l.uploaders {
-			if uploader != nil {
-				mirror := uploader.Status()
-				status.Mirrors = append(status.Mirrors, MirrorStatus{s.config.Mirrors[i].Verifier.ID(), mirror.CosignedSize, mirror.Excluded, mirror.Error})
-			}
-		}
+		l.describeMirrors(status)
+		status.HasOutdatedPeer = slices.Contains(l.versions, versionOutdated)
+	}
+	status.Reason, status.KeyWarnings = cmp.Or(m.HaltReason, s.keyOutage, status.Reason), s.listPrematureRetirements()
+	if s.otherKeyOutage != "" {
+		status.KeyWarnings = append(status.KeyWarnings, s.otherKeyOutage)
 	}
 	status.Ready = status.Reason == ""
+}
+
+// describeMirrors combines the probes with the uploads, which a mirror that responds may still refuse.
+func (l *leader) describeMirrors(status *Status) {
+	usable := make([]bool, len(l.uploaders))
+	var failingIDs []mtc.TrustAnchorID
+	for i, uploader := range l.uploaders {
+		if uploader == nil {
+			continue
+		}
+		id, mirror := l.config.Mirrors[i].Verifier.ID(), uploader.Status()
+		if err := l.mirrorProbes[i].Err(); err != nil && mirror.Error == "" {
+			mirror.Error = err.Error()
+		}
+		if usable[i] = mirror.Error == "" && !mirror.Excluded; !usable[i] {
+			failingIDs = append(failingIDs, id)
+		}
+		status.Mirrors = append(status.Mirrors, MirrorStatus{id, mirror.CosignedSize, mirror.Excluded, mirror.Error})
+	}
+	if status.MirrorOutage == "" && len(failingIDs) > 0 && !l.config.HasQuorum(usable, l.loop.Now()) {
+		status.MirrorOutage = fmt.Sprintf("%s accept uploads; %v fail", l.config.describeShortage(usable, l.loop.Now()), failingIDs)
+	}
+}
+
+// ListMirrorFailures describes each mirror that does not cosign.
+func (s *Status) ListMirrorFailures() (failures []string) {
+	for _, mirror := range s.Mirrors {
+		if mirror.Error != "" || mirror.Excluded {
+			failures = append(failures, fmt.Sprintf("mirror %v fails: %s", mirror.ID, cmp.Or(mirror.Error, "it claims a checkpoint beyond the log")))
+		}
+	}
+	return failures
 }
 
 type metrics struct {
 	roundSeconds prometheus.Histogram
 	refusedRuns  prometheus.Counter
+	addMirror    func(Mirror) // registers the gauges of a mirror, unless they exist
 }
 
 func newMetrics(s *Sequencer) *metrics {
@@ -96,9 +139,18 @@ func newMetrics(s *Sequencer) *metrics {
 	addGauge("halted", "1 after a rollback was detected.", nil, func(status *Status) uint64 { return countTrue(status.Halted) })
 	addGauge("unscanned_keys", "Blocked keys whose other certificates may not be revoked yet.", nil,
 		func(status *Status) uint64 { return uint64(status.UnscannedKeyCount) })
-	for _, mirror := range s.config.Mirrors {
+	mirrorIDs := make(map[mtc.TrustAnchorID]bool)
+	addMirror := func(mirror Mirror) {
+		if mirrorIDs[mirror.Verifier.ID()] {
+			return
+		}
+		mirrorIDs[mirror.Verifier.ID()] = true
+		labels := prometheus.Labels{"mirror": mirror.Verifier.ID().String(), "source": "cluster"}
+		if mirror.IsOutsidePolicy {
+			labels["source"] = "list"
+		}
 		addMirrorGauge := func(name, help string, read func(*Status, MirrorStatus) uint64) {
-			addGauge(name, help+" It is 0 except on the leader.", prometheus.Labels{"mirror": mirror.Verifier.ID().String()}, func(status *Status) uint64 {
+			addGauge(name, help+" It is 0 except on the leader.", labels, func(status *Status) uint64 {
 				for _, candidate := range status.Mirrors {
 					if candidate.ID == mirror.Verifier.ID() {
 						return read(status, candidate)
@@ -108,13 +160,16 @@ func newMetrics(s *Sequencer) *metrics {
 			})
 		}
 		addMirrorGauge("mirror_lag_entries", "Sealed entries that the mirror has not cosigned.",
-			func(status *Status, m MirrorStatus) uint64 { return status.SealedSize - m.CosignedSize })
-		addMirrorGauge("mirror_failing", "1 if the last upload to the mirror failed.",
+			func(status *Status, m MirrorStatus) uint64 {
+				return status.SealedSize - min(m.CosignedSize, status.SealedSize)
+			})
+		addMirrorGauge("mirror_failing", "1 if the last upload to the mirror, or its last probe, failed.",
 			func(_ *Status, m MirrorStatus) uint64 { return countTrue(m.Error != "") })
 		addMirrorGauge("mirror_excluded", "1 while the mirror claims a checkpoint beyond the log.",
 			func(_ *Status, m MirrorStatus) uint64 { return countTrue(m.Excluded) })
 	}
 	return &metrics{
+		addMirror: addMirror,
 		roundSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "mtca_sequencer_round_seconds", Help: "Time from the CA's signature of a seal to its committed batch record.",
 			Buckets: prometheus.ExponentialBuckets(0.005, 2, 13),
@@ -132,11 +187,11 @@ func countTrue(value bool) uint64 {
 	return 0
 }
 
-// GetSeal returns the last seal that this replica has applied, or size 0. It must be called on the loop.
-func (s *Sequencer) GetSeal() (size uint64, root mtc.Hash, timestamp uint64) {
-	if !s.loaded {
+// GetSeal returns the last seal of a log that this replica has applied, or size 0. It must be called on the loop.
+func (s *Sequencer) GetSeal(logNumber uint16) (size uint64, root mtc.Hash, timestamp uint64) {
+	if !s.loaded || logNumber > s.machine.getLogNumber() {
 		return 0, root, 0
 	}
-	sealed := s.machine.getCurrentLog().Seal
+	sealed := s.machine.Logs[logNumber-1].Seal
 	return sealed.Size, sealed.Root, sealed.Timestamp
 }

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -97,7 +98,7 @@ func (s *Sequencer) closeStore() error {
 }
 
 func (s *Sequencer) newCopier() *logstore.Copier {
-	return &logstore.Copier{Loop: s.loop, Source: rpc.NewGroupCaller(s.loop, s.peers), Store: s.Store()}
+	return &logstore.Copier{Loop: s.loop, Source: rpc.NewGroupCaller(s.loop, s.replica.ListPeers()), Store: s.Store()}
 }
 
 func (s *Sequencer) cancelDownload() {
@@ -136,5 +137,5 @@ func (s *Sequencer) maintainStore() {
 
 const (
 	syncIntervalEntries = 4096
-	repairInterval      = 10 * tickInterval
+	repairInterval      = time.Second
 )

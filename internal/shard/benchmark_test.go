@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"log/slog"
 	mathrand "math/rand/v2"
+	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -33,6 +35,8 @@ type benchmarkGroup struct {
 	leader     rpc.Caller
 	leaderLoop *eventloop.Runner
 	accounts   []shardapi.AccountID
+	// directory is that of one replica.
+	directory string
 }
 
 func startBenchmarkGroup(b *testing.B) *benchmarkGroup {
@@ -44,12 +48,14 @@ func startBenchmarkGroup(b *testing.B) *benchmarkGroup {
 		peers[uint64(i+1)] = rpc.LocalCaller{Mux: mux, Role: rpc.RoleShard}
 	}
 	shards, loops := make([]*Shard, len(muxes)), make([]*eventloop.Runner, len(muxes))
+	g := &benchmarkGroup{B: b}
 	for i, mux := range muxes {
+		g.directory = b.TempDir()
 		loops[i] = eventloop.New()
 		b.Cleanup(loops[i].Stop)
 		config := Config{
 			Raft: raftgroup.Config{
-				Loop: loops[i], FS: vfs.Default, Directory: b.TempDir(), Group: "shard", ID: uint64(i + 1), Peers: peers, Mux: mux,
+				Loop: loops[i], FS: vfs.Default, Directory: g.directory, Group: "shard", ID: uint64(i + 1), Peers: peers, Mux: mux,
 				Logger: slog.New(slog.NewTextHandler(b.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
 			},
 			Sequencer: rpc.LocalCaller{Mux: sequencerMux, Role: rpc.RoleShard}, IssuanceRetention: testRetention,
@@ -59,7 +65,6 @@ func startBenchmarkGroup(b *testing.B) *benchmarkGroup {
 		testutil.RequireNoError(b, err)
 		b.Cleanup(func() { loops[i].Run(shards[i].replica.Stop) })
 	}
-	g := &benchmarkGroup{B: b}
 	testutil.WaitUntil(b, time.Minute, func() error {
 		index := slices.IndexFunc(shards, func(s *Shard) bool { return s.replica.Status().Leader && s.replica.Status().Ready })
 		if index < 0 {
@@ -103,8 +108,8 @@ func (g *benchmarkGroup) createAccounts() {
 }
 
 // placeOrder makes the calls of a frontend for one new name, with records of typical sizes, and then
-// calls done. Half of the orders read their account, whose lease has expired.
-func (g *benchmarkGroup) placeOrder(account shardapi.AccountID, readsAccount bool, done func()) {
+// calls done. Half of the orders read their account, whose lease has expired. replaced may be nil.
+func (g *benchmarkGroup) placeOrder(account shardapi.AccountID, readsAccount bool, replaced *shardapi.OrderID, done func()) shardapi.OrderID {
 	name := fmt.Sprintf("%x.example.test", makeRandomBytes(6, ""))
 	order := shardapi.Order{
 		ID: shardapi.NewOrderID(0, time.Now()), Account: account, TokenSeed: [16]byte(makeRandomBytes(16, "")),
@@ -123,7 +128,7 @@ func (g *benchmarkGroup) placeOrder(account shardapi.AccountID, readsAccount boo
 	if readsAccount {
 		startCall(g, shardapi.GetAccount, &shardapi.AccountRequest{ID: account}, func(*shardapi.AccountReply) {})
 	}
-	startCall(g, shardapi.CreateOrder, &shardapi.CreateOrderRequest{Order: order}, func(*shardapi.OrderReply) {
+	startCall(g, shardapi.CreateOrder, &shardapi.CreateOrderRequest{Order: order, Replaced: replaced}, func(*shardapi.OrderReply) {
 		go func() { // The frontend's work stays off the leader's loop.
 			id := order.AuthorizationID(0)
 			startCall(g, shardapi.GetAuthorization, &id, func(*shardapi.AuthorizationReply) {})
@@ -133,6 +138,18 @@ func (g *benchmarkGroup) placeOrder(account shardapi.AccountID, readsAccount boo
 			}, func(reply *shardapi.AuthorizationReply) { go finalize(reply) })
 		}()
 	})
+	return order.ID
+}
+
+// sumTableBytes returns the size of one replica's state database.
+func (g *benchmarkGroup) sumTableBytes() (byteCount int64) {
+	paths, _ := filepath.Glob(filepath.Join(g.directory, "state-*", "*.sst"))
+	for _, path := range paths {
+		if info, err := os.Stat(path); err == nil { // A compaction may have deleted it.
+			byteCount += info.Size()
+		}
+	}
+	return byteCount
 }
 
 // readLoopCPUTime returns the CPU time of the leader's loop since the first call.
@@ -147,25 +164,77 @@ func (g *benchmarkGroup) readLoopCPUTime() time.Duration {
 
 // BenchmarkOrders reports the CPU time per order of the leader's loop, and of all three replicas with
 // the caller. An iteration is a second of 20,000 orders from Zipf accounts.
-func BenchmarkOrders(b *testing.B) {
+func BenchmarkOrders(b *testing.B) { benchmarkOrders(b, false) }
+
+// BenchmarkRenewals is BenchmarkOrders in whose second half each order replaces a random one of the first.
+func BenchmarkRenewals(b *testing.B) { benchmarkOrders(b, true) }
+
+func benchmarkOrders(b *testing.B, renews bool) {
 	const rate = 20_000
 	g := startBenchmarkGroup(b)
-	accounts := mathrand.NewZipf(mathrand.New(mathrand.NewPCG(1, 1)), 1.01, 1, benchmarkAccountCount-1)
-	orderCount, startTime, startCPU, startLoopCPU := b.N*rate, time.Now(), parallelism.ReadCPUTime(), g.readLoopCPUTime()
+	orderCount, startCPU, startLoopCPU := b.N*rate, parallelism.ReadCPUTime(), g.readLoopCPUTime()
+	g.placeOrders(orderCount, rate, renews)
+	b.ReportMetric(float64((parallelism.ReadCPUTime()-startCPU).Microseconds())/float64(orderCount), "cpu-us/order")
+	b.ReportMetric(float64((g.readLoopCPUTime()-startLoopCPU).Microseconds())/float64(orderCount), "loop-us/order")
+	b.ReportMetric(float64(g.sumTableBytes())/float64(orderCount), "stored-B/order")
+}
+
+// runAtRate calls start count times, rate times per second while fewer than twice that many are in progress, and
+// returns when all have called done.
+func runAtRate(count, rate int, start func(index int, done func())) {
 	var group sync.WaitGroup
-	inProgress := make(chan struct{}, 2*rate)
-	for index := range orderCount {
+	startTime, inProgress := time.Now(), make(chan struct{}, 2*rate)
+	for index := range count {
 		if index%50 == 0 {
-			time.Sleep(time.Until(startTime.Add(time.Duration(index) * time.Second / rate)))
+			time.Sleep(time.Until(startTime.Add(time.Duration(index) * time.Second / time.Duration(rate))))
 		}
 		inProgress <- struct{}{}
 		group.Add(1)
-		g.placeOrder(g.accounts[accounts.Uint64()], index%2 == 0, func() {
+		start(index, func() {
 			<-inProgress
 			group.Done()
 		})
 	}
 	group.Wait()
-	b.ReportMetric(float64((parallelism.ReadCPUTime()-startCPU).Microseconds())/float64(orderCount), "cpu-us/order")
-	b.ReportMetric(float64((g.readLoopCPUTime()-startLoopCPU).Microseconds())/float64(orderCount), "loop-us/order")
+}
+
+func (g *benchmarkGroup) placeOrders(count, rate int, renews bool) []shardapi.OrderID {
+	accounts := mathrand.NewZipf(mathrand.New(mathrand.NewPCG(1, 1)), 1.01, 1, benchmarkAccountCount-1)
+	orders, renewalOrder := make([]shardapi.OrderID, count), mathrand.Perm(count/2)
+	runAtRate(count, rate, func(index int, done func()) {
+		var replaced *shardapi.OrderID
+		if renews && index >= count/2 {
+			replaced = &orders[renewalOrder[index-count/2]]
+		}
+		orders[index] = g.placeOrder(g.accounts[accounts.Uint64()], index%2 == 0, replaced, done)
+	})
+	return orders
+}
+
+// BenchmarkUncachedPolls reports how long the leader's loop and the polls wait. An iteration is a second of 17,000 polls
+// of random orders that have left the cache, beside 5,000 new orders.
+func BenchmarkUncachedPolls(b *testing.B) {
+	const pollRate, orderRate, uncachedCount = 17_000, 5000, 400_000
+	g := startBenchmarkGroup(b)
+	uncached := g.placeOrders(uncachedCount+maxCachedIdentifiers, 15_000, false)[:uncachedCount]
+	var group sync.WaitGroup
+	group.Go(func() { g.placeOrders(b.N*orderRate, orderRate, true) })
+	latencies, loopDelays, startTime := make([]time.Duration, b.N*pollRate), []time.Duration(nil), time.Now()
+	runAtRate(len(latencies), pollRate, func(index int, done func()) {
+		if postTime := time.Now(); index%100 == 0 {
+			g.leaderLoop.Post(func() { loopDelays = append(loopDelays, time.Since(postTime)) })
+		}
+		request := &shardapi.OrderRequest{ID: uncached[mathrand.IntN(uncachedCount)]}
+		startCall(g, shardapi.GetOrder, request, func(reply *shardapi.OrderReply) {
+			if reply != nil && reply.State.Serial == 0 {
+				b.Errorf("order %v has no serial number", request.ID)
+			}
+			latencies[index] = time.Since(startTime) - time.Duration(index)*time.Second/pollRate
+			done()
+		})
+	})
+	group.Wait()
+	slices.Sort(latencies)
+	b.ReportMetric(float64(latencies[len(latencies)*99/100].Milliseconds()), "poll-p99-ms")
+	b.ReportMetric(float64(slices.Max(loopDelays).Milliseconds()), "loop-max-ms")
 }

@@ -1,16 +1,18 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/tinylib/msgp/msgp"
 
+	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/writebuffer"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -25,6 +27,9 @@ func registerHandler[Request, Reply any](
 	synchronize func(request *Request, done func(error)),
 	respond func(request *Request, reply func(*Reply, error)) error,
 ) {
+	if shardapi.IsMovedMethod(method.ID()) {
+		synchronize = refuseAfterMove(s, refuseBeforeImport(s, synchronize))
+	}
 	method.Handle(mux, newHandler(s, synchronize, respond))
 }
 
@@ -74,7 +79,11 @@ func synchronizeRead[Request any](s *Shard) func(*Request, func(error)) {
 }
 
 func synchronizeWrite[Request msgp.Marshaler](s *Shard, kind byte) func(Request, func(error)) {
-	return func(request Request, done func(error)) { s.propose(kind, request, done) }
+	return func(request Request, done func(error)) { s.propose(kind, s.loop.Now(), request, done) }
+}
+
+func synchronizeTimedRead[Request any](s *Shard) func(*Request, func(error)) {
+	return func(_ *Request, done func(error)) { s.readTimed(done) }
 }
 
 // reportReadError makes the replica reopen its disk after a failed read, so that another one leads.
@@ -87,9 +96,9 @@ func (s *Shard) reportReadError(err error) error {
 }
 
 // readOffLoop calls read with state, and handles its error as reportReadError does.
-func (s *Shard) readOffLoop(state raftgroup.SharedState, read func(pebble.Reader) error) error {
-	return state.Read(func(reader pebble.Reader) error {
-		err := read(reader)
+func (s *Shard) readOffLoop(state raftgroup.SharedState, read func(*writebuffer.Buffer) error) error {
+	return state.ReadBuffered(func(buffer *writebuffer.Buffer) error {
+		err := read(buffer)
 		if err == nil {
 			return nil
 		}
@@ -104,7 +113,9 @@ func (s *Shard) readOffLoop(state raftgroup.SharedState, read func(pebble.Reader
 
 func (s *Shard) registerHandlers(mux *rpc.Mux) {
 	s.registerAccountHandlers(mux)
-	createOrder := newHandler(s, s.proposeOrder, func(request *shardapi.CreateOrderRequest, reply func(*shardapi.OrderReply, error)) error {
+	s.registerMoveHandlers(mux)
+	s.registerIncidentHandlers(mux)
+	createOrder := newHandler(s, synchronizeCached(s, appendReusedOrders, s.proposeOrder), func(request *shardapi.CreateOrderRequest, reply func(*shardapi.OrderReply, error)) error {
 		return s.respondWithOrder(&shardapi.OrderRequest{ID: request.Order.ID}, reply)
 	})
 	shardapi.CreateOrder.Handle(mux, func(request *shardapi.CreateOrderRequest, reply func(*shardapi.OrderReply, error)) {
@@ -114,13 +125,13 @@ func (s *Shard) registerHandlers(mux *rpc.Mux) {
 		}
 		createOrder(request, reply)
 	})
-	registerHandler(s, mux, shardapi.GetOrder, synchronizeRead[shardapi.OrderRequest](s), s.respondToOrderRead)
-	registerHandler(s, mux, shardapi.GetAuthorization, synchronizeRead[shardapi.AuthorizationID](s), respondWith(s.readAuthorization))
-	registerHandler(s, mux, shardapi.RecordValidation, synchronizeWrite[*shardapi.ValidationRequest](s, commandRecordValidation),
+	registerHandler(s, mux, shardapi.GetOrder, synchronizeTimedRead[shardapi.OrderRequest](s), s.respondToOrderRead)
+	registerHandler(s, mux, shardapi.GetAuthorization, synchronizeTimedRead[shardapi.AuthorizationID](s), s.respondToAuthorizationRead)
+	registerHandler(s, mux, shardapi.RecordValidation, synchronizeCached(s, appendValidatedOrder, s.proposeValidation),
 		respondWith(func(request *shardapi.ValidationRequest) (*shardapi.AuthorizationReply, error) {
-			return s.readAuthorization(&request.ID)
+			return s.state.newView(s.replica.BufferedState()).readAuthorization(request.ID)
 		}))
-	registerHandler(s, mux, shardapi.FinalizeOrder, s.proposeFinalization,
+	registerHandler(s, mux, shardapi.FinalizeOrder, synchronizeCached(s, appendFinalizedOrder, s.proposeFinalization),
 		func(request *shardapi.FinalizeRequest, reply func(*shardapi.OrderReply, error)) error {
 			if s.leader.handleBacklogGrowth(); s.leader == nil {
 				return errors.New("reading the backlog failed") // The replica has halted.
@@ -128,15 +139,28 @@ func (s *Shard) registerHandlers(mux *rpc.Mux) {
 			return s.respondWithOrder(&shardapi.OrderRequest{ID: request.Issuance.Order, WaitMilliseconds: request.WaitMilliseconds}, reply)
 		})
 	registerHandler(s, mux, shardapi.GetIssuance, synchronizeRead[shardapi.Position](s),
-		respondWith(func(position *shardapi.Position) (*shardapi.IssuanceReply, error) {
-			issuance, err := getIssuance(s.replica.State(), *position)
-			return &shardapi.IssuanceReply{Issuance: issuance}, err
+		respondWithRecord(s, &s.orderReads, func(reader writebuffer.Reader, position *shardapi.Position) (*shardapi.IssuanceReply, error) {
+			return readLoggedIssuance(reader, makePositionKey(tableIssuances, position.Epoch, position.Sequence))
 		}))
-	registerHandler(s, mux, shardapi.ListOrders, synchronizeRead[shardapi.ListOrdersRequest](s),
-		respondWith(func(request *shardapi.ListOrdersRequest) (*shardapi.ListOrdersReply, error) {
-			return s.state.listOrders(s.replica.State(), s.loop.Now(), request)
-		}))
-	registerHandler(s, mux, shardapi.GetControl, synchronizeRead[shardapi.ControlRequest](s), respondWith(s.readControl))
+	registerHandler(s, mux, shardapi.ListOrders, synchronizeTimedRead[shardapi.ListOrdersRequest](s),
+		func(request *shardapi.ListOrdersRequest, reply func(*shardapi.ListOrdersReply, error)) error {
+			queueOrderRead(s, func(v orderView) (*shardapi.ListOrdersReply, error) { return v.listOrders(request) }, reply)
+			return nil
+		})
+	registerHandler(s, mux, shardapi.GetControl, synchronizeTimedRead[shardapi.ControlRequest](s),
+		func(request *shardapi.ControlRequest, reply func(*shardapi.ControlReply, error)) error {
+			queueOrderRead(s, func(v orderView) (*shardapi.ControlReply, error) { return s.readControl(v, request) }, reply)
+			return nil
+		})
+}
+
+// readLoggedIssuance omits a record whose position belongs to another entry in the log.
+func readLoggedIssuance(reader writebuffer.Reader, key []byte) (*shardapi.IssuanceReply, error) {
+	issuance, err := getRecord[shardapi.Issuance](reader, key)
+	if issuance != nil && issuance.IsDisplaced {
+		issuance = nil
+	}
+	return &shardapi.IssuanceReply{Issuance: issuance}, err
 }
 
 func (s *Shard) registerAccountHandlers(mux *rpc.Mux) {
@@ -149,13 +173,13 @@ func (s *Shard) registerAccountHandlers(mux *rpc.Mux) {
 			return s.respondWithAccount(account.ID, reply)
 		})
 	registerHandler(s, mux, shardapi.GetKeyClaim, synchronizeRead[shardapi.KeyRequest](s),
-		respondWith(func(request *shardapi.KeyRequest) (*shardapi.KeyClaim, error) {
-			return getKeyClaim(s.replica.State(), request.Thumbprint)
+		respondWithRecord(s, &s.accountReads, func(reader writebuffer.Reader, request *shardapi.KeyRequest) (*shardapi.KeyClaim, error) {
+			return getKeyClaim(reader, request.Thumbprint)
 		}))
 	registerHandler(s, mux, shardapi.ClaimKey, synchronizeWrite[*shardapi.ClaimRequest](s, commandClaimKey),
 		respondWith(func(request *shardapi.ClaimRequest) (*shardapi.KeyClaim, error) {
 			s.keyHashWaiters.Notify()
-			return getKeyClaim(s.replica.State(), request.Thumbprint)
+			return getKeyClaim(s.replica.BufferedState(), request.Thumbprint)
 		}))
 	registerHandler(s, mux, shardapi.ListKeyHashes, synchronizeRead[shardapi.KeyHashesRequest](s), s.respondWithKeyHashes)
 }
@@ -165,87 +189,100 @@ func (s *Shard) prepareOrder(order *shardapi.Order) error {
 	if order.ID.Shard() != s.config.Number || len(order.Identifiers) == 0 || len(order.Identifiers) > shardapi.MaxIdentifierCount {
 		return fmt.Errorf("%w: order for shard %d has %d identifiers", rpc.ErrRejected, order.ID.Shard(), len(order.Identifiers))
 	}
-	return s.readOffLoop(s.replica.ShareState(), func(reader pebble.Reader) error { return s.state.findReusable(reader, order, s.loop.Now()) })
+	return s.readOffLoop(s.replica.ShareState(), func(buffer *writebuffer.Buffer) error {
+		return s.state.findReusable(buffer.Latest(), order, s.loop.Now())
+	})
+}
+
+func appendReusedOrders(dst []shardapi.OrderID, request *shardapi.CreateOrderRequest) []shardapi.OrderID {
+	for _, reused := range request.Order.Reused {
+		dst = append(dst, reused.Order)
+	}
+	return dst
+}
+
+func appendValidatedOrder(dst []shardapi.OrderID, request *shardapi.ValidationRequest) []shardapi.OrderID {
+	return append(dst, request.ID.Order)
+}
+
+func appendFinalizedOrder(dst []shardapi.OrderID, request *shardapi.FinalizeRequest) []shardapi.OrderID {
+	return append(dst, request.Issuance.Order)
 }
 
 func (s *Shard) proposeOrder(request *shardapi.CreateOrderRequest, done func(error)) {
-	var err error
-	if s.leader != nil { // Otherwise Propose names the leader.
-		if err = s.leader.admitOrder(); err == nil {
-			err = s.reportReadError(s.state.confirmReused(s.replica.State(), &request.Order))
+	s.proposeTimed(commandCreateOrder, request, done, func(l *leader) error {
+		if s.state.move.IsStarted {
+			return s.makeMovedError()
 		}
-	}
-	if err != nil {
-		done(err)
-		return
-	}
-	s.propose(commandCreateOrder, request, done)
+		if err := cmp.Or(l.checkTimestamp("order", request.Order.ID.CreatedAt()), l.admitOrder()); err != nil {
+			return err
+		}
+		return s.reportReadError(s.state.confirmReused(s.replica.BufferedState(), &request.Order, l.stampTime))
+	})
+}
+
+func (s *Shard) proposeValidation(request *shardapi.ValidationRequest, done func(error)) {
+	s.proposeTimed(commandRecordValidation, request, done, func(l *leader) error {
+		if request.Validation.Stage != shardapi.ValidationSucceeded {
+			return nil
+		}
+		return l.checkTimestamp("validation", time.Unix(request.Validation.Time, 0))
+	})
 }
 
 func (s *Shard) proposeFinalization(request *shardapi.FinalizeRequest, done func(error)) {
-	var err error
-	switch {
-	case request.Stage == shardapi.FinalizationSequenced && mtc.HashLeaf(request.Issuance.Entry) != request.Issuance.LeafHash:
-		err = fmt.Errorf("%w: entry of order %v does not match its leaf hash", rpc.ErrRejected, request.Issuance.Order)
-	case s.leader != nil:
-		err = s.leader.admitFinalization()
-	}
-	if err != nil {
-		done(err)
-		return
-	}
-	s.propose(commandFinalizeOrder, request, done)
+	s.proposeTimed(commandFinalizeOrder, request, done, func(l *leader) error {
+		if request.Stage != shardapi.FinalizationSequenced {
+			return l.admitFinalization()
+		}
+		if request.Expiry != 0 && l.stampTime.Unix() > request.Expiry { // A reply may have shown the order as invalid.
+			problem := acme.NewProblem(acme.OrderNotReady, "order expired at %s", time.Unix(request.Expiry, 0).UTC().Format(time.RFC3339))
+			*request = shardapi.FinalizeRequest{Stage: shardapi.FinalizationFailed, Issuance: request.Issuance, Problem: problem}
+			return nil
+		}
+		if mtc.HashLeaf(request.Issuance.Entry) != request.Issuance.LeafHash {
+			return fmt.Errorf("%w: entry of order %v does not match its leaf hash", rpc.ErrRejected, request.Issuance.Order)
+		}
+		return cmp.Or(l.checkTimestamp("CAA check", time.Unix(request.Issuance.CAATime, 0)), l.admitFinalization())
+	})
 }
 
 // respondWithOrder replies with the state of an order, after the wait that request asks for.
 func (s *Shard) respondWithOrder(request *shardapi.OrderRequest, reply func(*shardapi.OrderReply, error)) error {
-	reader := s.replica.State()
-	current, err := s.state.getOrderState(reader, request.ID)
-	if err != nil {
-		return err
+	result, err := s.state.newView(s.replica.BufferedState()).readOrder(request)
+	if err == nil {
+		s.releaseOrder(request, result, reply)
 	}
-	result := &shardapi.OrderReply{State: current, Congested: s.queueDelay > congestionDelay}
-	switch {
-	case current == nil || current.Finalization.Stage != shardapi.FinalizationSequenced:
-	case current.Serial == 0 && request.WaitMilliseconds > 0:
+	return err
+}
+
+// releaseOrder replies with result, unless request asks to wait for the certification of its entry.
+func (s *Shard) releaseOrder(request *shardapi.OrderRequest, result *shardapi.OrderReply, reply func(*shardapi.OrderReply, error)) {
+	if current := result.State; request.WaitMilliseconds > 0 && s.leader != nil &&
+		current != nil && current.Finalization.Stage == shardapi.FinalizationSequenced && current.Serial == 0 {
 		wait := min(time.Duration(request.WaitMilliseconds)*time.Millisecond, shardapi.MaxWait)
 		s.leader.addWaiter(waiter{request.ID, current.Finalization.Position, s.loop.Monotonic() + wait, reply})
-		return nil
-	case current.Serial != 0 && request.WithIssuance:
-		if result.Issuance, err = getIssuance(reader, current.Finalization.Position); err != nil {
-			return err
-		}
+		return
 	}
+	result.Congested = s.queueDelay > congestionDelay
 	reply(result, nil)
-	return nil
 }
 
-func (s *Shard) readAuthorization(id *shardapi.AuthorizationID) (*shardapi.AuthorizationReply, error) {
-	stored, err := s.state.getAuthorization(s.replica.State(), *id)
-	if stored == nil {
-		return &shardapi.AuthorizationReply{}, err
-	}
-	return &shardapi.AuthorizationReply{
-		Order:      &shardapi.Order{ID: stored.order.ID, Account: stored.order.Account, TokenSeed: stored.order.TokenSeed},
-		Identifier: stored.order.Identifiers[id.Index],
-		Validation: stored.validations[id.Index].Validation,
-	}, nil
-}
-
-func (s *Shard) readControl(request *shardapi.ControlRequest) (*shardapi.ControlReply, error) {
-	reader, now := s.replica.State(), s.loop.Now()
+// readControl runs off the loop.
+func (s *Shard) readControl(v orderView, request *shardapi.ControlRequest) (*shardapi.ControlReply, error) {
+	reader, now := v.reader, v.metadata.getTime()
 	reply := &shardapi.ControlReply{Times: make([]int64, len(request.Identifiers))}
 	for i, identifier := range request.Identifiers {
 		record, err := s.state.findRecent(reader, hashIdentifiers(kindControl, request.Account, identifier), now)
-		confirmed := false
+		var source *storedOrder
 		if record != nil && record.ID != nil {
-			confirmed, err = s.state.confirmControl(reader, *record.ID, request.Account, identifier)
+			source, err = v.findControl(*record.ID, request.Account, identifier)
 		}
 		if err != nil {
 			return nil, err
 		}
-		if confirmed {
-			reply.Times[i] = record.Time
+		if source != nil {
+			reply.Times[i] = source.validations[record.ID.Index].Validation.GetLifetimeStart()
 		}
 	}
 	var err error

@@ -3,6 +3,7 @@ package shard
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"testing"
 	"time"
 
@@ -11,18 +12,22 @@ import (
 
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/internal/writebuffer"
 )
 
-func openTestDatabase(t *testing.T) *pebble.DB {
-	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+func openTestBuffer(t *testing.T) *writebuffer.Buffer {
+	options := &pebble.Options{FS: vfs.NewMem(), FormatMajorVersion: pebble.FormatTableFormatV6}
+	options.EnsureDefaults()
+	db, err := pebble.Open("", options)
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { testutil.RequireNoError(t, db.Close()) })
-	return db
+	return writebuffer.New(db, options, "ingest")
 }
 
-func loadTestState(t *testing.T, db *pebble.DB) *state {
+// loadTestState completes the writes so far, and loads their state as a restart does.
+func loadTestState(t *testing.T, buffer *writebuffer.Buffer) *state {
 	s := new(state)
-	testutil.RequireNoError(t, s.load(db))
+	testutil.RequireNoError(t, errors.Join(buffer.Update(func() error { return nil }), buffer.Flush(), s.load(buffer)))
 	return s
 }
 
@@ -32,9 +37,9 @@ func hashNumber(number int) indexHash {
 }
 
 // checkIndexTime takes 0 as the time of a missing record.
-func checkIndexTime(t *testing.T, s *state, db *pebble.DB, number int, expected int64) {
+func checkIndexTime(t *testing.T, s *state, buffer *writebuffer.Buffer, number int, expected int64) {
 	t.Helper()
-	record, err := s.index.findRecord(db, hashNumber(number))
+	record, err := s.index.findRecord(buffer, hashNumber(number))
 	if err != nil || (record == nil) != (expected == 0) || record != nil && record.Time != expected {
 		t.Fatalf("record %d is %+v with error %v, expected time %d", number, record, err, expected)
 	}
@@ -42,49 +47,43 @@ func checkIndexTime(t *testing.T, s *state, db *pebble.DB, number int, expected 
 
 func TestIndexFindsTheLatestRecordAcrossGenerationsAndRestarts(t *testing.T) {
 	const recordCount, replacedCount = 140_000, 1000
-	db := openTestDatabase(t)
-	s, batch := loadTestState(t, db), db.NewBatch()
+	buffer := openTestBuffer(t)
+	s := loadTestState(t, buffer)
 	for number := range recordCount + replacedCount {
-		testutil.RequireNoError(t, s.putIndexRecord(batch, 1, hashNumber(number%recordCount), &indexRecord{Time: int64(1 + number/recordCount)}))
+		testutil.RequireNoError(t, s.putIndexRecord(buffer, 1, hashNumber(number%recordCount), &indexRecord{Time: int64(1 + number/recordCount)}))
 	}
-	testutil.RequireNoError(t, batch.Commit(pebble.NoSync))
-	restarted := loadTestState(t, db)
+	restarted := loadTestState(t, buffer)
 	if count := len(*restarted.index.generations.Load()); count != 2 || restarted.index.setBitCount != s.index.setBitCount {
 		t.Fatalf("%d generations and %d set bits after a restart, expected 2 and %d", count, restarted.index.setBitCount, s.index.setBitCount)
 	}
 	for _, replica := range []*state{s, restarted} {
 		for number := range replacedCount {
-			checkIndexTime(t, replica, db, number, 2)
-			checkIndexTime(t, replica, db, replacedCount+number*(recordCount/replacedCount-1), 1)
-			checkIndexTime(t, replica, db, recordCount+number, 0)
+			checkIndexTime(t, replica, buffer, number, 2)
+			checkIndexTime(t, replica, buffer, replacedCount+number*(recordCount/replacedCount-1), 1)
+			checkIndexTime(t, replica, buffer, recordCount+number, 0)
 		}
 	}
 }
 
 func TestIndexOfQuietShardExpires(t *testing.T) {
-	db, now := openTestDatabase(t), time.Unix(1_800_000_000, 0)
-	s := loadTestState(t, db)
+	buffer, now := openTestBuffer(t), time.Unix(1_800_000_000, 0)
+	s := loadTestState(t, buffer)
 	s.metadata.ExpiryClock = now.Unix()
-	apply := func(write func(*pebble.Batch) error) {
-		batch := db.NewIndexedBatch()
-		testutil.RequireNoError(t, write(batch))
-		testutil.RequireNoError(t, batch.Commit(pebble.NoSync))
-	}
 	expireFor := func(duration time.Duration) {
 		for range duration / maxExpiryStep {
 			now = now.Add(maxExpiryStep)
-			apply(func(batch *pebble.Batch) error { return s.expireRecords(batch, now, &expireCommand{}) })
+			testutil.RequireNoError(t, s.expireRecords(buffer, now, &expireCommand{}))
 		}
 	}
-	apply(func(batch *pebble.Batch) error {
-		return s.putIndexRecord(batch, now.Unix(), hashNumber(0), &indexRecord{Time: 1})
-	})
+	testutil.RequireNoError(t, s.putIndexRecord(buffer, now.Unix(), hashNumber(0), &indexRecord{Time: 1}))
 	expireFor(shardapi.OrderRetention)
-	checkIndexTime(t, loadTestState(t, db), db, 0, 1)
+	checkIndexTime(t, loadTestState(t, buffer), buffer, 0, 1)
 	expireFor(24*time.Hour + maxExpiryStep)
-	checkIndexTime(t, s, db, 0, 0)
-	testutil.RequireNoError(t, scanRange(db, []byte{tableIndex}, []byte{tableFilters + 1}, func(key, _ []byte) (bool, error) {
-		t.Errorf("key %q remains", key)
-		return true, nil
-	}))
+	checkIndexTime(t, s, buffer, 0, 0)
+	for _, table := range []byte{tableIndex, tableFilters} {
+		testutil.RequireNoError(t, buffer.Scan([]byte{table}, []byte{table + 1}, func(key, _ []byte) (bool, error) {
+			t.Errorf("key %q remains", key)
+			return true, nil
+		}))
+	}
 }

@@ -2,11 +2,11 @@ package shard
 
 import (
 	"encoding/binary"
-
-	"github.com/cockroachdb/pebble/v2"
+	"errors"
 
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/writebuffer"
 )
 
 const (
@@ -16,24 +16,23 @@ const (
 	maxKeyHashWaiterCount = 4096
 )
 
-// appendKeyHash adds the key of a claim to the list that frontends follow, in the batch of that claim.
-func (s *state) appendKeyHash(batch *pebble.Batch, hash shardapi.KeyHash) error {
-	if err := batch.Set(makeKeyHashKey(s.metadata.ClaimCount), binary.BigEndian.AppendUint64(nil, uint64(hash)), nil); err != nil {
-		return err
-	}
+// appendKeyHash adds the key of a claim to the list that frontends follow, in the update of that claim.
+func (s *state) appendKeyHash(buffer *writebuffer.Buffer, hash shardapi.KeyHash) error {
+	key, value := makeKeyHashKey(s.metadata.ClaimCount), binary.BigEndian.AppendUint64(nil, uint64(hash))
+	buffer.Set(key, value)
 	s.metadata.ClaimCount++
-	return s.putMetadata(batch)
+	return errors.Join(s.journalWrite(buffer, key, value), s.putMetadata(buffer))
 }
 
-func (s *state) listKeyHashes(reader pebble.Reader, request *shardapi.KeyHashesRequest) (*shardapi.KeyHashesReply, error) {
-	page := &shardapi.KeyHashesReply{Epoch: uint16(len(s.metadata.Streams) - 1)}
+func (s *state) listKeyHashes(reader writebuffer.Reader, request *shardapi.KeyHashesRequest) (*shardapi.KeyHashesReply, error) {
+	page := &shardapi.KeyHashesReply{Epoch: s.metadata.getEpoch()}
 	var start uint64
 	if request.Epoch == page.Epoch && request.Start <= s.metadata.ClaimCount {
 		start = request.Start
 	}
 	page.Next = min(start+keyHashPageSize, s.metadata.ClaimCount)
 	page.Complete = page.Next == s.metadata.ClaimCount
-	return page, scanRange(reader, makeKeyHashKey(start), makeKeyHashKey(page.Next), func(_, value []byte) (bool, error) {
+	return page, reader.Scan(makeKeyHashKey(start), makeKeyHashKey(page.Next), func(_, value []byte) (bool, error) {
 		page.Hashes = append(page.Hashes, shardapi.KeyHash(binary.BigEndian.Uint64(value)))
 		return true, nil
 	})
@@ -47,7 +46,7 @@ func (s *Shard) respondWithKeyHashes(request *shardapi.KeyHashesRequest, reply f
 			reply(nil, rpc.NotLeaderError{})
 			return
 		}
-		page, err := s.state.listKeyHashes(s.replica.State(), request)
+		page, err := s.state.listKeyHashes(s.replica.BufferedState(), request)
 		reply(page, s.reportReadError(err))
 	})
 	return nil

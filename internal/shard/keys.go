@@ -2,18 +2,17 @@ package shard
 
 import (
 	"encoding/binary"
-	"errors"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/tinylib/msgp/msgp"
 
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/writebuffer"
 )
 
 // The first byte of a key selects its table. Every table that expires starts with a time or a
-// sequence number, so expiry is a range delete.
+// sequence number, so expiry is a range delete. Package audit has the tables 'A' to 'F'.
 const (
 	tableMetadata      = 'm' // -> metadata
 	tableAccounts      = 'a' // account ID -> Account
@@ -24,7 +23,12 @@ const (
 	tableSpans         = 's' // last position -> span
 	tableIndex         = 'c' // generation, indexHash -> indexRecord
 	tableFilters       = 'f' // closed generation -> close time, Bloom filter
+	tableOverrides     = 'r' // part -> OverrideList
 	tableAccountOrders = 'l' // day, partition, account ID, order ID -> nothing
+
+	tableMoves          = 'p' // -> moveState; source shard -> ImportProgress
+	tableMovedIssuances = 'g' // retired shard, position -> Issuance
+	tableJournal        = 'z' // number -> the preceding moveState.Digest (8 bytes), a key that was written during the move
 )
 
 // The parts of an order are separate keys, so that no write grows with the number of names.
@@ -32,7 +36,7 @@ const (
 	partOrder        = 0 // -> Order
 	partValidation   = 1 // identifier index -> validationRecord
 	partFinalization = 2 // -> Finalization
-	partReplacement  = 3 // -> the ID of the order that renews this one
+	partReplacement  = 3 // -> the ID of the order that renews this one, up to metadata.LastVersion1Order
 )
 
 const orderKeySize = 1 + len(shardapi.OrderID{}) + 1
@@ -66,7 +70,7 @@ func makePositionKey(table byte, epoch uint16, sequence uint64) []byte {
 func toDay(t time.Time) uint32 { return uint32(max(t.Unix(), 0) / (24 * 60 * 60)) }
 
 func makeNumberKey(table byte, number uint32) []byte {
-	return binary.BigEndian.AppendUint32(append(make([]byte, 0, 40), table), number)
+	return binary.BigEndian.AppendUint32(append(make([]byte, 0, 37), table), number)
 }
 
 func makeIndexKey(generation uint32, hash indexHash) []byte {
@@ -86,40 +90,25 @@ func appendAccountOrder(prefix []byte, account shardapi.AccountID, order shardap
 	return append(append(prefix, account[:]...), order[:]...)
 }
 
+func parseAccountOrderKey(key []byte) (day uint32, account shardapi.AccountID, order shardapi.OrderID) {
+	day, _ = parsePartitionKey(key)
+	return day, shardapi.AccountID(key[9:]), shardapi.OrderID(key[9+len(account):])
+}
+
 // getRecord returns the record at key, or nil.
-func getRecord[T any, P rpc.Message[T]](reader pebble.Reader, key []byte) (*T, error) {
-	value, closer, err := reader.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	}
-	if err != nil {
+func getRecord[T any, P rpc.Message[T]](reader writebuffer.Reader, key []byte) (*T, error) {
+	value, err := reader.Get(key)
+	if value == nil || err != nil {
 		return nil, err
 	}
-	// Records may alias their encoding, which Pebble reuses after Close.
-	record, err := rpc.Decode[T, P](append([]byte(nil), value...))
-	return record, errors.Join(err, closer.Close())
+	return rpc.Decode[T, P](value)
 }
 
-// scanRange calls visit with the keys in [lower, upper) in order, until it returns false or an
-// error. key and value are valid only during the call.
-func scanRange(reader pebble.Reader, lower, upper []byte, visit func(key, value []byte) (bool, error)) error {
-	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-	if err != nil {
-		return err
-	}
-	for more := iterator.First(); more; more = more && err == nil && iterator.Next() {
-		var value []byte
-		if value, err = iterator.ValueAndErr(); err == nil {
-			more, err = visit(iterator.Key(), value)
-		}
-	}
-	return errors.Join(err, iterator.Close())
-}
-
-// putRecord adds a write of record to batch.
-func (s *state) putRecord(batch *pebble.Batch, key []byte, record msgp.Marshaler) (err error) {
+// putRecord writes record at key.
+func (s *state) putRecord(buffer *writebuffer.Buffer, key []byte, record msgp.Marshaler) (err error) {
 	if s.scratch, err = record.MarshalMsg(s.scratch[:0]); err != nil {
 		return err
 	}
-	return batch.Set(key, s.scratch, nil)
+	buffer.Set(key, s.scratch)
+	return s.journalWrite(buffer, key, s.scratch)
 }

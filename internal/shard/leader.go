@@ -12,9 +12,10 @@ import (
 // The backlog is the finalized entries that await certification. New orders are refused first, so
 // that accepted ones can still be finalized.
 const (
-	// A backlog older than stallTime, which outlasts a sequencer failover, may hold stalledBacklogLimit
-	// entries. A few clients therefore wait out an outage instead of being refused.
-	stallTime           = 5 * time.Second
+	// A backlog older than stallTime may hold stalledBacklogLimit entries. A few clients therefore wait out an outage
+	// instead of being refused. In a shorter stall the CPUs validate new orders, which would otherwise all return
+	// when it ends (journal/backlog.md).
+	stallTime           = 15 * time.Second
 	stalledBacklogLimit = 1000
 	orderBacklogLimit   = 100_000
 	backlogLimit        = 200_000
@@ -30,6 +31,17 @@ type leader struct {
 	*Shard
 	stopped   bool
 	submitter submitter
+	audit     auditLeader
+	isMoving  bool // see resumeMove
+	// isImportChecked means that the successor has told this leader that its import is not complete. Only the seal changes that.
+	isImportChecked bool
+	// completeImports caches the sources whose ImportProgress on this shard is complete.
+	completeImports map[uint16]bool
+
+	// stampTime is the time of the next command, and proposedTime that of the last time command. Outside the start of an
+	// era, stampTime is at least the shard's time.
+	stampTime, proposedTime time.Time
+	isStartingEra           bool
 
 	// backlogMarks holds, oldest first, the times at which the uncertified entries were finalized.
 	backlogMarks []backlogMark
@@ -53,14 +65,17 @@ type waiter struct {
 }
 
 func startLeader(s *Shard) *leader {
-	l := &leader{Shard: s}
+	l := &leader{Shard: s, stampTime: s.state.metadata.getTime(), completeImports: map[uint16]bool{}}
 	l.submitter.leader = l
 	l.after(0, l.handleBacklogGrowth)
+	l.startAudit()
+	l.after(0, l.resumeMove)
 	return l
 }
 
 func (l *leader) stop() {
 	l.stopped = true
+	l.stopAudit()
 	l.metrics.backlog.Set(0)
 	for _, held := range l.waiters {
 		held.reply(nil, rpc.NotLeaderError{})
@@ -150,7 +165,7 @@ func (l *leader) releaseWaiters() {
 	now := l.loop.Monotonic()
 	var readError error
 	l.waiters = slices.DeleteFunc(l.waiters, func(held waiter) bool {
-		if readError != nil || now < held.deadline && !l.state.isCertified(held.position) {
+		if readError != nil || now < held.deadline && !l.state.metadata.isCertified(held.position) {
 			return false
 		}
 		readError = l.respondWithOrder(&shardapi.OrderRequest{ID: held.order}, held.reply)

@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *certifiedCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint16(o, z.Epoch)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
 	for za0001 := range z.Spans {
@@ -29,6 +29,27 @@ func (z *certifiedCommand) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Rejected", za0002)
 			return
 		}
+	}
+	o = msgp.AppendBool(o, z.SetsTime)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Displaced)))
+	for za0003 := range z.Displaced {
+		o, err = z.Displaced[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Displaced", za0003)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Reopened)))
+	for za0004 := range z.Reopened {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Reopened[za0004].ID.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Reopened", za0004, "ID")
+			return
+		}
+		o = msgp.AppendBytes(o, z.Reopened[za0004].PublicKeyInfo)
+		o = msgp.AppendUint16(o, z.Reopened[za0004].LogNumber)
 	}
 	return
 }
@@ -92,6 +113,90 @@ func (z *certifiedCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SetsTime, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SetsTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Displaced")
+			return
+		}
+		if cap(z.Displaced) >= int(zb0004) {
+			z.Displaced = (z.Displaced)[:zb0004]
+		} else {
+			z.Displaced = make([]shardapi.OrderID, zb0004)
+		}
+		for za0003 := range z.Displaced {
+			bts, err = z.Displaced[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Displaced", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reopened")
+			return
+		}
+		if cap(z.Reopened) >= int(zb0005) {
+			z.Reopened = (z.Reopened)[:zb0005]
+		} else {
+			z.Reopened = make([]reopenedOrder, zb0005)
+		}
+		for za0004 := range z.Reopened {
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reopened", za0004)
+				return
+			}
+			for zb0006 > 0 {
+				bts, err = z.Reopened[za0004].ID.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Reopened", za0004, "ID")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				z.Reopened[za0004].PublicKeyInfo, bts, err = msgp.ReadBytesBytes(bts, z.Reopened[za0004].PublicKeyInfo)
+				if err != nil {
+					err = msgp.WrapError(err, "Reopened", za0004, "PublicKeyInfo")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				z.Reopened[za0004].LogNumber, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Reopened", za0004, "LogNumber")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				for ; zb0006 > 0; zb0006-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -113,6 +218,14 @@ func (z *certifiedCommand) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Rejected {
 		s += z.Rejected[za0002].Msgsize()
+	}
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0003 := range z.Displaced {
+		s += z.Displaced[za0003].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.Reopened {
+		s += 1 + z.Reopened[za0004].ID.Msgsize() + msgp.BytesPrefixSize + len(z.Reopened[za0004].PublicKeyInfo) + msgp.Uint16Size
 	}
 	return
 }
@@ -241,8 +354,8 @@ func (z *indexRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint8(o, z.Version)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Streams)))
 	for za0001 := range z.Streams {
@@ -255,6 +368,15 @@ func (z *metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.ExpiryClock)
 	o = msgp.AppendUint64(o, z.ClaimCount)
 	o = msgp.AppendUint32(o, z.IndexGeneration)
+	o = msgp.AppendInt64(o, z.Time)
+	o = msgp.AppendUint32(o, z.Era)
+	o, err = z.LastVersion1Order.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "LastVersion1Order")
+		return
+	}
+	o = msgp.AppendInt64(o, z.NewestReplacedTime)
+	o = msgp.AppendUint16(o, z.FencedEpoch)
 	return
 }
 
@@ -354,6 +476,46 @@ func (z *metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Era, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Era")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.LastVersion1Order.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastVersion1Order")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NewestReplacedTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NewestReplacedTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FencedEpoch, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FencedEpoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -368,7 +530,215 @@ func (z *metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *metadata) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Streams) * (22 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Int64Size + msgp.Uint64Size + msgp.Uint32Size
+	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Streams) * (22 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Int64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Int64Size + msgp.Uint32Size + z.LastVersion1Order.Msgsize() + msgp.Int64Size + msgp.Uint16Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z moveCommand) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint16(o, z.Successor)
+	o = msgp.AppendUint64(o, z.Digest)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *moveCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Successor, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Successor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Digest, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Digest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z moveCommand) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *moveState) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendBool(o, z.IsStarted)
+	o = msgp.AppendBool(o, z.IsSealed)
+	o = msgp.AppendUint16(o, z.Successor)
+	o = msgp.AppendUint64(o, z.JournalCount)
+	o = msgp.AppendInt64(o, z.ImportTime)
+	o = msgp.AppendUint64(o, z.Digest)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *moveState) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.IsStarted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsStarted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsSealed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsSealed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Successor, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Successor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.JournalCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "JournalCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ImportTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ImportTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Digest, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Digest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *moveState) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.Uint16Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *reopenedOrder) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.ID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	o = msgp.AppendBytes(o, z.PublicKeyInfo)
+	o = msgp.AppendUint16(o, z.LogNumber)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *reopenedOrder) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.ID.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.PublicKeyInfo, bts, err = msgp.ReadBytesBytes(bts, z.PublicKeyInfo)
+		if err != nil {
+			err = msgp.WrapError(err, "PublicKeyInfo")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LogNumber, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LogNumber")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *reopenedOrder) Msgsize() (s int) {
+	s = 1 + z.ID.Msgsize() + msgp.BytesPrefixSize + len(z.PublicKeyInfo) + msgp.Uint16Size
 	return
 }
 
@@ -512,14 +882,15 @@ func (z stream) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *validationRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Validation.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Validation")
 		return
 	}
 	o = msgp.AppendBytes(o, z.Evidence)
+	o = msgp.AppendBool(o, z.IsForbidden)
 	return
 }
 
@@ -548,6 +919,14 @@ func (z *validationRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsForbidden, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsForbidden")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -562,6 +941,6 @@ func (z *validationRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *validationRecord) Msgsize() (s int) {
-	s = 1 + z.Validation.Msgsize() + msgp.BytesPrefixSize + len(z.Evidence)
+	s = 1 + z.Validation.Msgsize() + msgp.BytesPrefixSize + len(z.Evidence) + msgp.BoolSize
 	return
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/tinylib/msgp/msgp"
 
+	"heliotrope.example/mtca/internal/audit"
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/longpoll"
 	"heliotrope.example/mtca/internal/raftgroup"
@@ -24,12 +25,20 @@ type Config struct {
 	// Number is the index of the shard in its cluster.
 	Number    uint16
 	Sequencer rpc.Caller
+	// Topology is needed only for the retirement of a shard.
+	Topology Topology
 	// IssuanceRetention is how long issuance records and their evidence are kept.
 	IssuanceRetention time.Duration
+	// AuditArchive, unless it is nil, receives the segments of the audit trail beyond the newest AuditLocalBytes.
+	AuditArchive    audit.ObjectStore
+	AuditLocalBytes int64
 }
 
 // Shard is one replica of a shard. Unless a method says otherwise, it must be called on the loop.
 type Shard struct {
+	// RestrictionCount counts the applied commands that withdrew an account's authority. Any goroutine may read it.
+	RestrictionCount atomic.Uint64
+
 	config  Config
 	loop    eventloop.Loop
 	logger  *slog.Logger
@@ -38,29 +47,37 @@ type Shard struct {
 	state   state
 	leases  leaseTracker
 	leader  *leader // nil unless this replica leads
+	// isHistoryChecked means that CheckHistory has passed in the current leadership. No entry is submitted before.
+	isHistoryChecked bool
 	// keyHashWaiters holds the ListKeyHashes calls that wait for the next claim.
 	keyHashWaiters *longpoll.Queue
 	// queueDelay is how long the latest request waited for the loop.
 	queueDelay time.Duration
-	// Downloads have their own queue, so that they delay no account read.
-	accountReads, downloadReads readQueue
+	// Polls of old orders have their own queue, so that they delay no account read and no command.
+	accountReads, orderReads, prefetchReads readQueue
 	// queuedCount is the number of requests that wait for the loop or for an account read.
 	queuedCount atomic.Int64
+	searchCount int    // of audit queries in progress
 	command     []byte // the buffer in which propose encodes
 }
 
 // Start starts a replica, which joins its group in the background.
 func Start(config Config) (*Shard, error) {
-	s := &Shard{config: config, loop: config.Raft.Loop, logger: config.Raft.Logger, metrics: newMetrics(config.Raft.Registerer)}
+	s := &Shard{config: config, loop: config.Raft.Loop, logger: config.Raft.Logger, metrics: newMetrics(config.Raft.Registerer, config.Raft.Loop.Now())}
 	s.leases.loop = s.loop
 	s.keyHashWaiters = longpoll.NewQueue(s.loop, shardapi.MaxWait, maxKeyHashWaiterCount)
-	s.state = state{shard: config.Number, onAccountRestricted: s.leases.withholdAccount}
-	config.Raft.StateMachine, config.Raft.DeferCommitNotices = s, true
+	s.state = state{shard: config.Number, onAccountsImported: s.leases.withholdAll, onAccountRestricted: func(id shardapi.AccountID) {
+		s.leases.withholdAccount(id)
+		s.RestrictionCount.Add(1)
+	}}
+	config.Raft.StateMachine, config.Raft.DeferCommitNotices, config.Raft.BufferWrites = s, true, true
 	var err error
 	if s.replica, err = raftgroup.Start(config.Raft); err != nil {
 		return nil, err
 	}
 	s.registerHandlers(config.Raft.Mux)
+	s.registerAuditHandlers(config.Raft.Mux)
+	s.metrics.activity.Serve(config.Raft.Mux)
 	s.loop.After(expiryInterval, s.proposeExpiry)
 	return s, nil
 }
@@ -70,18 +87,21 @@ func Start(config Config) (*Shard, error) {
 func (s *Shard) Replica() *raftgroup.Replica { return s.replica }
 
 // Load implements raftgroup.StateMachine.
-func (s *Shard) Load(reader pebble.Reader) error {
+func (s *Shard) Load(pebble.Reader) error {
 	s.leases.withholdAll()
-	return s.state.load(reader)
+	return s.state.load(s.replica.Buffer())
 }
 
 // Apply implements raftgroup.StateMachine.
-func (s *Shard) Apply(batch *pebble.Batch, command []byte) (any, error) {
-	return nil, s.state.apply(batch, command)
+func (s *Shard) Apply(_ *pebble.Batch, command []byte) (any, error) {
+	return nil, s.state.apply(s.replica.Buffer(), command)
 }
 
+// FinishEntry implements raftgroup.EntryObserver.
+func (s *Shard) FinishEntry() { s.state.finishEntry(s.replica.Buffer()) }
+
 // ApplyOverride implements raftgroup.OverrideObserver.
-func (s *Shard) ApplyOverride(batch *pebble.Batch) error { return s.state.startEpoch(batch) }
+func (s *Shard) ApplyOverride(*pebble.Batch) error { return s.state.startEpoch(s.replica.Buffer()) }
 
 // SetLeader implements raftgroup.StateMachine.
 func (s *Shard) SetLeader(isLeader bool) {
@@ -94,14 +114,19 @@ func (s *Shard) SetLeader(isLeader bool) {
 	}
 }
 
-// propose replicates a command. When done runs without an error, the state includes its effect.
-func (s *Shard) propose(kind byte, message msgp.Marshaler, done func(error)) {
+// propose replicates a command with the time now. When done runs without an error, the state includes its effect.
+func (s *Shard) propose(kind byte, now time.Time, message msgp.Marshaler, done func(error)) {
 	var err error
-	if s.command, err = appendCommand(s.command[:0], kind, s.loop.Now(), message); err != nil {
+	if s.command, err = appendCommand(s.command[:0], kind, now, message); err != nil {
 		done(err)
 		return
 	}
-	s.replica.Propose(s.command, func(_ any, err error) { done(err) })
+	report := func(_ any, err error) { done(err) }
+	if s.leader == nil {
+		s.replica.Propose(s.command, report) // It names the leader.
+	} else {
+		s.leader.proposeAudited(s.command, report)
+	}
 }
 
 // proposeExpiry runs on every replica, so that frequent changes of leader do not postpone it.
@@ -110,9 +135,9 @@ func (s *Shard) proposeExpiry() {
 	if s.leader == nil {
 		return
 	}
-	s.propose(commandExpire, &expireCommand{int64(s.config.IssuanceRetention.Seconds())}, func(err error) {
+	s.proposeTimed(commandExpire, &expireCommand{int64(s.config.IssuanceRetention.Seconds())}, func(err error) {
 		if err != nil {
 			s.logger.Warn("deleting expired records failed; the next attempt catches up", "error", err)
 		}
-	})
+	}, nil)
 }

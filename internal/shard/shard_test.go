@@ -3,11 +3,10 @@ package shard
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/eventloop"
@@ -29,6 +28,8 @@ type fixture struct {
 	machine *simenv.Machine
 	shard   *Shard
 	caller  rpc.Caller
+	// hasSuccessor is set by addSuccessor.
+	hasSuccessor bool
 	fakeSequencer
 }
 
@@ -54,7 +55,7 @@ func newFixture(t *testing.T) *fixture {
 				Loop: p, FS: p.FS, Directory: "raft", Group: "shard", ID: 1, Mux: p.Mux, Logger: p.Logger,
 				Random: p.Random, TunePebble: simenv.TunePebble,
 			},
-			Sequencer: p.Dial("sequencer"), IssuanceRetention: testRetention,
+			Sequencer: p.Dial("sequencer"), IssuanceRetention: testRetention, Topology: testTopology{p, f},
 		})
 		if err != nil {
 			t.Fatal(err)
@@ -73,6 +74,9 @@ func newFixture(t *testing.T) *fixture {
 func (f *fakeSequencer) register(mux *rpc.Mux, loop eventloop.Loop) {
 	sequencerapi.Submit.Handle(mux, func(run *sequencerapi.Run, reply func(*sequencerapi.SubmitReply, error)) {
 		loop.Post(func() { reply(f.appendRun(run, loop.Now())) })
+	})
+	sequencerapi.GetShardPosition.Handle(mux, func(_ *sequencerapi.ShardRequest, reply func(*sequencerapi.ShardPosition, error)) {
+		loop.Post(func() { reply(&sequencerapi.ShardPosition{NextSequence: uint64(len(f.leaves))}, nil) })
 	})
 	sequencerapi.AwaitCertified.Handle(mux, func(request *sequencerapi.AwaitCertifiedRequest, reply func(*sequencerapi.AwaitCertifiedReply, error)) {
 		loop.After(250*time.Millisecond, func() {
@@ -160,7 +164,7 @@ func (f *fixture) finalize(order *shardapi.Order, key string) {
 func (f *fixture) checkStatus(order *shardapi.Order, expected acme.Status) *shardapi.OrderReply {
 	f.Helper()
 	reply := call(f, shardapi.GetOrder, &shardapi.OrderRequest{ID: order.ID, WithIssuance: true})
-	if status := reply.State.Status(f.getTime()); status != expected {
+	if status := reply.State.CurrentStatus(); status != expected {
 		f.Fatalf("order for %v is %s, expected %s", order.Identifiers, status, expected)
 	}
 	return reply
@@ -195,7 +199,7 @@ func TestOrderGetsOneLeafAcrossRetriesAndPowerLoss(t *testing.T) {
 	}
 }
 
-func TestUncachedDownloadEqualsTheCachedOne(t *testing.T) {
+func TestUncachedOrdersAreReadOffTheLoop(t *testing.T) {
 	f := newFixture(t)
 	var cached []*shardapi.OrderReply
 	for _, name := range []string{"a.test", "b.test"} {
@@ -208,9 +212,7 @@ func TestUncachedDownloadEqualsTheCachedOne(t *testing.T) {
 	f.stalled = true
 	uncertified := f.createReadyOrder("d.test")
 	f.finalize(uncertified, "d.test")
-	if err := f.shard.state.orders.reset(f.shard.replica.State()); err != nil {
-		t.Fatal(err)
-	}
+	f.shard.state.orders.evictAll()
 	if reply := f.checkStatus(uncertified, acme.StatusProcessing); reply.Issuance != nil {
 		t.Errorf("an uncertified order has the issuance %+v", reply.Issuance)
 	}
@@ -220,12 +222,61 @@ func TestUncachedDownloadEqualsTheCachedOne(t *testing.T) {
 			actual.State.Order.Account != expected.State.Order.Account {
 			t.Errorf("download has %+v, expected %+v", actual.State, expected.State)
 		}
-		if actual.State.Validations != nil {
-			t.Error("the download was read through the cache")
-		}
 	}
 	if reply := f.checkStatus(ready, acme.StatusReady); reply.Issuance != nil {
 		t.Errorf("a ready order has the issuance %+v", reply.Issuance)
+	}
+	if status := call(f, shardapi.GetAuthorization, new(ready.AuthorizationID(0))).CurrentStatus(); status != acme.StatusValid {
+		t.Errorf("the authorization is %s, expected valid", status)
+	}
+	if listed := call(f, shardapi.ListOrders, &shardapi.ListOrdersRequest{Account: testAccount}).Orders; len(listed) != 4 {
+		t.Errorf("%d orders are listed, expected 4", len(listed))
+	}
+	if loadedCount := len(f.shard.state.orders.orders); loadedCount > 0 {
+		t.Errorf("%d orders were read on the loop, through the cache", loadedCount)
+	}
+	f.stalled = false
+	if held := call(f, shardapi.GetOrder, &shardapi.OrderRequest{ID: uncertified.ID, WaitMilliseconds: 2000}); held.State.Serial == 0 {
+		t.Error("the reply for an uncached order was not held until its certification")
+	}
+}
+
+func TestCommandsFindTheirOldOrdersInTheCache(t *testing.T) {
+	f := newFixture(t)
+	pending, ready := f.createOrder("a.test"), f.createReadyOrder("b.test")
+	for name, write := range map[string]func(){
+		"validation":   func() { f.recordValidation(pending.AuthorizationID(0), shardapi.ValidationSucceeded) },
+		"reuse":        func() { f.createOrder("b.test") },
+		"finalization": func() { f.finalize(ready, "key") },
+	} {
+		f.shard.state.orders.evictAll()
+		f.world.Run(time.Second)
+		f.shard.prefetchReads.running = true // This holds the reads.
+		var queuedCount, cachedCount int
+		f.machine.Process().After(time.Second, func() {
+			queuedCount, cachedCount = len(f.shard.prefetchReads.reads), len(f.shard.state.orders.orders)
+			f.shard.runReads(&f.shard.prefetchReads)
+		})
+		if write(); queuedCount != 1 || cachedCount != 0 {
+			t.Errorf("%s: %d reads were queued and %d orders read on the loop, expected 1 and 0", name, queuedCount, cachedCount)
+		}
+	}
+	f.checkStatus(pending, acme.StatusReady)
+}
+
+func TestPrefetchOfAnOrderThatWasCachedMeanwhileIsDropped(t *testing.T) {
+	id := shardapi.OrderID{15: 1}
+	cache := newOrderCache(id)
+	for _, isChanged := range []bool{true, false} {
+		reads := cache.startPrefetches([]shardapi.OrderID{id})
+		reads[0].stored = &storedOrder{order: shardapi.Order{ID: id}}
+		if isChanged {
+			cache.insert(&storedOrder{order: shardapi.Order{ID: id}})
+			cache.evictOldest()
+		}
+		if cache.finishPrefetches(reads); cache.covers(id) == isChanged {
+			t.Errorf("the order is cached: %v, after a change: %v", cache.covers(id), isChanged)
+		}
 	}
 }
 
@@ -323,6 +374,25 @@ func TestOrderFailsWhenTheLogHoldsAnotherLeaf(t *testing.T) {
 	f.world.Run(time.Second)
 	if reply := f.checkStatus(order, acme.StatusInvalid); reply.Issuance != nil || reply.State.Serial != 0 {
 		t.Errorf("reply = %+v, expected no certificate", reply)
+	} else if problem := reply.State.DescribeRefusal(); problem.Status != http.StatusForbidden {
+		t.Errorf("another finalize request gets %d, expected a final 403: %v", problem.Status, problem)
+	}
+}
+
+// The serial number at that position is another subscriber's, so the record must not answer for it.
+func TestDisplacedEntryHasNoIssuanceRecord(t *testing.T) {
+	f := newFixture(t)
+	displaced, logged := f.createReadyOrder("displaced.test"), f.createReadyOrder("logged.test")
+	f.leaves = []mtc.Hash{mtc.HashLeaf([]byte("an entry that the shard has lost"))}
+	f.finalize(displaced, "key")
+	f.finalize(logged, "key")
+	f.world.Run(time.Second)
+	f.checkStatus(displaced, acme.StatusInvalid)
+	f.checkStatus(logged, acme.StatusValid)
+	for sequence, expected := range []bool{false, true} {
+		if issuance := call(f, shardapi.GetIssuance, &shardapi.Position{Sequence: uint64(sequence)}).Issuance; (issuance != nil) != expected {
+			t.Errorf("sequence number %d has the record %+v, expected one: %t", sequence, issuance, expected)
+		}
 	}
 }
 
@@ -409,6 +479,21 @@ func TestDeactivationIsWithheldUntilLeasesExpire(t *testing.T) {
 	}
 }
 
+func TestAccountThatChangesDuringItsReadIsNotCached(t *testing.T) {
+	f := newFixture(t)
+	account := &shardapi.Account{ID: testAccount}
+	call(f, shardapi.ClaimKey, &shardapi.ClaimRequest{Claim: shardapi.KeyClaim{Account: testAccount}, NewAccount: account})
+	for version := range uint64(3) {
+		changeCount := f.shard.state.accounts.changeCount
+		outdated := call(f, shardapi.GetAccount, &shardapi.AccountRequest{ID: testAccount}).Account
+		call(f, shardapi.UpdateAccount, outdated)
+		f.shard.state.accounts.insert(outdated, changeCount)
+		if current := call(f, shardapi.GetAccount, &shardapi.AccountRequest{ID: testAccount}).Account; current.Version != version+1 {
+			t.Fatalf("the account has version %d, expected %d", current.Version, version+1)
+		}
+	}
+}
+
 func TestRecordsExpireAtABoundedRate(t *testing.T) {
 	f := newFixture(t)
 	order := f.createReadyOrder("a.test")
@@ -437,8 +522,7 @@ func TestRecordsExpireAtABoundedRate(t *testing.T) {
 
 // Each partition holds every third ID, so a page takes its IDs from all of them.
 func TestOrderListMergesPartitions(t *testing.T) {
-	db := openTestDatabase(t)
-	batch, startTime := db.NewBatch(), time.Unix(1_800_000_000, 0)
+	buffer, startTime := openTestBuffer(t), time.Unix(1_800_000_000, 0)
 	var expected []shardapi.OrderID
 	for i := range 4 * listPageSize {
 		s := state{metadata: metadata{Streams: []stream{{Next: uint64(i % 3 * partitionSize)}}}}
@@ -448,12 +532,17 @@ func TestOrderListMergesPartitions(t *testing.T) {
 			order.Account = testAccount
 			expected = append(expected, order.ID)
 		}
-		testutil.RequireNoError(t, s.indexOrder(batch, &order))
+		testutil.RequireNoError(t, buffer.Update(func() error {
+			s.indexOrder(buffer, &order)
+			return nil
+		}))
+		if i == 3*listPageSize/2 { // The first page has flushed and buffered IDs.
+			testutil.RequireNoError(t, buffer.Flush())
+		}
 	}
-	testutil.RequireNoError(t, batch.Commit(pebble.NoSync))
 	request := &shardapi.ListOrdersRequest{Account: testAccount}
 	for _, page := range [][]shardapi.OrderID{expected[:listPageSize], expected[listPageSize:], nil} {
-		ids, err := findOrderIDs(db, toDay(request.After.CreatedAt()), request)
+		ids, err := findOrderIDs(buffer.Latest(), toDay(request.After.CreatedAt()), request)
 		if err != nil || !slices.Equal(ids, page) {
 			t.Fatalf("the page after %v has %d IDs and error %v, expected %d others", request.After, len(ids), err, len(page))
 		}

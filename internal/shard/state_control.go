@@ -4,16 +4,18 @@ import (
 	"crypto/sha256"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/writebuffer"
 )
 
 // The kinds of records in the index.
 const (
 	kindControl = 0 // the latest successful validation of an identifier by an account
 	kindNameSet = 1 // the latest finalized order of an account for exactly some identifiers
+	// kindReplacement is the latest order that renews a given one. As a part of that old order, it would make
+	// compaction rewrite all orders since.
+	kindReplacement = 2
 )
 
 // maxRecordAge is a day more than OrderRetention, as the last generation of the index is closed daily.
@@ -30,8 +32,13 @@ func hashIdentifiers(kind byte, account shardapi.AccountID, identifiers ...acme.
 	return indexHash(hash[:])
 }
 
+func hashReplacedOrder(id shardapi.OrderID) indexHash {
+	hash := sha256.Sum256(append([]byte{kindReplacement}, id[:]...))
+	return indexHash(hash[:])
+}
+
 // findRecent returns the record for hash if it is at most maxRecordAge old, or nil. It may run off the loop.
-func (s *state) findRecent(reader pebble.Reader, hash indexHash, now time.Time) (*indexRecord, error) {
+func (s *state) findRecent(reader writebuffer.Reader, hash indexHash, now time.Time) (*indexRecord, error) {
 	record, err := s.index.findRecord(reader, hash)
 	if record == nil || now.Sub(time.Unix(record.Time, 0)) > maxRecordAge {
 		return nil, err
@@ -39,16 +46,19 @@ func (s *state) findRecent(reader pebble.Reader, hash indexHash, now time.Time) 
 	return record, err
 }
 
-// confirmControl reports whether id is an authorization of account for identifier that succeeded and
-// was not deactivated.
-func (s *state) confirmControl(reader pebble.Reader, id shardapi.AuthorizationID, account shardapi.AccountID, identifier acme.Identifier) (bool, error) {
-	source, err := s.getAuthorization(reader, id)
-	return source != nil && source.order.Account == account && source.order.Identifiers[id.Index] == identifier &&
-		source.validations[id.Index].Validation.Stage == shardapi.ValidationSucceeded, err
+// findControl returns the order that created the authorization id, if that authorization is of account for identifier,
+// succeeded in this era and was not deactivated. Otherwise it returns nil.
+func (v orderView) findControl(id shardapi.AuthorizationID, account shardapi.AccountID, identifier acme.Identifier) (*storedOrder, error) {
+	source, err := v.getAuthorization(id)
+	if source == nil || source.order.Era < v.metadata.Era || source.order.Account != account || source.order.Identifiers[id.Index] != identifier ||
+		source.validations[id.Index].Validation.Stage != shardapi.ValidationSucceeded {
+		return nil, err
+	}
+	return source, nil
 }
 
 // isRenewal reports whether account finalized an order for exactly identifiers within maxRecordAge.
-func (s *state) isRenewal(reader pebble.Reader, account shardapi.AccountID, identifiers []acme.Identifier, now time.Time) (bool, error) {
+func (s *state) isRenewal(reader writebuffer.Reader, account shardapi.AccountID, identifiers []acme.Identifier, now time.Time) (bool, error) {
 	record, err := s.findRecent(reader, hashIdentifiers(kindNameSet, account, identifiers...), now)
 	return record != nil, err
 }
@@ -56,7 +66,7 @@ func (s *state) isRenewal(reader pebble.Reader, account shardapi.AccountID, iden
 // findReusable sets order.Renewal, and order.Reused to candidates for confirmReused. The leader does
 // this before it proposes the order, so that only one replica searches the indexes. The order's status
 // follows later changes of a reused authorization, so a stale result is harmless. It runs off the loop.
-func (s *state) findReusable(reader pebble.Reader, order *shardapi.Order, now time.Time) (err error) {
+func (s *state) findReusable(reader writebuffer.Reader, order *shardapi.Order, now time.Time) (err error) {
 	order.Reused = nil
 	allValidated := true
 	for i, identifier := range order.Identifiers {
@@ -78,17 +88,20 @@ func (s *state) findReusable(reader pebble.Reader, order *shardapi.Order, now ti
 	return err
 }
 
-// confirmReused removes the candidates from order.Reused that confirmControl rejects.
-func (s *state) confirmReused(reader pebble.Reader, order *shardapi.Order) error {
+// confirmReused removes the candidates from order.Reused that findControl rejects, that CAA records forbade, or
+// that are too old at now.
+func (s *state) confirmReused(reader writebuffer.Reader, order *shardapi.Order, now time.Time) error {
 	anyConfirmed := false
 	for i, id := range order.Reused {
 		if id == (shardapi.AuthorizationID{}) {
 			continue
 		}
-		confirmed, err := s.confirmControl(reader, id, order.Account, order.Identifiers[i])
+		source, err := s.newView(reader).findControl(id, order.Account, order.Identifiers[i])
 		if err != nil {
 			return err
 		}
+		confirmed := source != nil && !source.validations[id.Index].IsForbidden &&
+			s.metadata.getOrderTime(&source.order, now).Sub(time.Unix(source.validations[id.Index].Validation.GetLifetimeStart(), 0)) <= shardapi.ReusePeriod
 		if anyConfirmed = anyConfirmed || confirmed; !confirmed {
 			order.Reused[i] = shardapi.AuthorizationID{}
 		}

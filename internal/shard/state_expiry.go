@@ -4,9 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/writebuffer"
 )
 
 const (
@@ -16,36 +15,53 @@ const (
 	maxExpiryStep = 2 * expiryInterval
 )
 
-func (s *state) expireRecords(batch *pebble.Batch, now time.Time, command *expireCommand) error {
+func (m *metadata) getTime() time.Time { return time.Unix(m.Time, 0) }
+
+func (s *state) setTime(buffer *writebuffer.Buffer, now time.Time, fencedEpoch uint16) error {
+	if now.Unix() < s.metadata.Time || fencedEpoch != 0 {
+		s.metadata.Era++
+	}
+	s.metadata.Time, s.metadata.FencedEpoch = now.Unix(), max(s.metadata.FencedEpoch, fencedEpoch)
+	return s.putMetadata(buffer)
+}
+
+// getOrderTime returns the time from which the statuses of order and of its authorizations derive when that of the shard is now.
+func (m *metadata) getOrderTime(order *shardapi.Order, now time.Time) time.Time {
+	if order.Era < m.Era {
+		return order.Expiry().Add(2 * shardapi.ValidationLifetime)
+	}
+	return now
+}
+
+func (s *state) expireRecords(buffer *writebuffer.Buffer, now time.Time, command *expireCommand) error {
 	if s.metadata.ExpiryClock == 0 || now.Unix() <= s.metadata.ExpiryClock {
 		return nil
 	}
 	previousDay := toDay(time.Unix(s.metadata.ExpiryClock, 0))
 	s.metadata.ExpiryClock = min(now.Unix(), s.metadata.ExpiryClock+int64(maxExpiryStep.Seconds()))
 	cutoff := time.Unix(s.metadata.ExpiryClock, 0).Add(-shardapi.OrderRetention)
-	err := errors.Join(
-		batch.DeleteRange([]byte{tableOrders}, makeOrderKey(shardapi.FirstOrderID(s.shard, cutoff), partOrder), nil),
-		s.index.deleteGenerations(batch, cutoff.Unix()),
-		batch.DeleteRange([]byte{tableAccountOrders}, makeNumberKey(tableAccountOrders, toDay(cutoff)), nil),
-		s.orders.reset(batch),
-		s.putMetadata(batch),
-	)
+	buffer.DeleteRange([]byte{tableOrders}, makeOrderKey(shardapi.FirstOrderID(s.shard, cutoff), partOrder))
+	buffer.DeleteRange([]byte{tableAccountOrders}, makeNumberKey(tableAccountOrders, toDay(cutoff)))
+	s.index.deleteGenerations(buffer, cutoff.Unix())
+	s.orders.evictAll()
+	err := s.putMetadata(buffer)
 	// On a quiet shard, a generation would otherwise never be full, and so never expire.
-	if s.index.setBitCount > 0 && toDay(time.Unix(s.metadata.ExpiryClock, 0)) != previousDay {
-		err = errors.Join(err, s.closeGeneration(batch, now.Unix()))
+	isNewDay := toDay(time.Unix(s.metadata.ExpiryClock, 0)) != previousDay
+	if s.index.setBitCount > 0 && isNewDay {
+		err = errors.Join(err, s.closeGeneration(buffer, now.Unix()))
 	}
 	// A span must outlast the orders that it certifies.
 	issuanceCutoff := min(cutoff.Unix(), s.metadata.ExpiryClock-command.IssuanceRetentionSeconds)
 	for _, expired := range s.metadata.Streams {
-		err = errors.Join(err, expireIssuances(batch, expired.Epoch, issuanceCutoff))
+		err = errors.Join(err, expireIssuances(buffer, expired.Epoch, issuanceCutoff))
 	}
-	return err
+	return errors.Join(err, s.expireAudit(buffer, isNewDay, issuanceCutoff), s.expireMovedIssuances(buffer, issuanceCutoff))
 }
 
 // expireIssuances deletes the issuance records of epoch that were certified before cutoff.
-func expireIssuances(batch *pebble.Batch, epoch uint16, cutoff int64) error {
+func expireIssuances(buffer *writebuffer.Buffer, epoch uint16, cutoff int64) error {
 	var end uint64
-	err := scanSpans(batch, epoch, 0, func(oldest span) bool {
+	err := scanSpans(buffer, epoch, 0, func(oldest span) bool {
 		if oldest.Time < cutoff {
 			end = oldest.FirstSequence + oldest.Count
 		}
@@ -54,8 +70,8 @@ func expireIssuances(batch *pebble.Batch, epoch uint16, cutoff int64) error {
 	if err != nil || end == 0 {
 		return err
 	}
-	return errors.Join(
-		batch.DeleteRange(makePositionKey(tableIssuances, epoch, 0), makePositionKey(tableIssuances, epoch, end), nil),
-		batch.DeleteRange(makePositionKey(tableSpans, epoch, 0), makePositionKey(tableSpans, epoch, end), nil),
-	)
+	for _, table := range []byte{tableIssuances, tableSpans} {
+		buffer.DeleteRange(makePositionKey(table, epoch, 0), makePositionKey(table, epoch, end))
+	}
+	return nil
 }

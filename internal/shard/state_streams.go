@@ -2,14 +2,14 @@ package shard
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/writebuffer"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -18,12 +18,14 @@ type epochSpan struct {
 	span
 }
 
+func (m *metadata) getEpoch() uint16 { return uint16(len(m.Streams) - 1) }
+
 // findStream returns the stream of epoch, or nil.
-func (s *state) findStream(epoch uint16) *stream {
-	if int(epoch) >= len(s.metadata.Streams) {
+func (m *metadata) findStream(epoch uint16) *stream {
+	if int(epoch) >= len(m.Streams) {
 		return nil
 	}
-	return &s.metadata.Streams[epoch]
+	return &m.Streams[epoch]
 }
 
 // findBacklog returns the oldest stream with uncertified entries, or an empty one.
@@ -45,48 +47,51 @@ func (s *state) countEntries() (finalized, certified uint64) {
 	return finalized, certified
 }
 
-func (s *state) isCertified(position shardapi.Position) bool {
-	return position.Sequence < s.findStream(position.Epoch).Certified
+func (m *metadata) isCertified(position shardapi.Position) bool {
+	return position.Sequence < m.findStream(position.Epoch).Certified
 }
 
 // appendIssuance completes issuance from its order and appends it to the current stream.
-func (s *state) appendIssuance(batch *pebble.Batch, issuance *shardapi.Issuance) (shardapi.Position, error) {
-	stored, err := s.orders.get(batch, issuance.Order)
+func (s *state) appendIssuance(buffer *writebuffer.Buffer, issuance *shardapi.Issuance) (shardapi.Position, error) {
+	stored, err := s.orders.get(buffer, issuance.Order)
 	if err != nil {
 		return shardapi.Position{}, err
 	}
 	issuance.Account = stored.order.Account
+	if !s.getCertificateTrail().IsStarted() { // An earlier version drops it, and all replicas must derive the same record.
+		issuance.ClientAddress = nil
+	}
 	issuance.Validations = make([]shardapi.Evidence, len(stored.validations))
 	oldest := issuance.CAATime
 	for i := range issuance.Validations {
-		record, err := s.getValidation(batch, stored, i)
+		record, err := s.newView(buffer).getValidation(stored, i)
 		if err != nil {
 			return shardapi.Position{}, err
 		}
 		issuance.Validations[i] = shardapi.Evidence{Type: record.Validation.Type, Time: record.Validation.Time, Detail: record.Evidence}
-		oldest = min(oldest, record.Validation.Time)
+		oldest = min(oldest, record.Validation.GetLifetimeStart())
 	}
 	issuance.Deadline = time.Unix(oldest, 0).Add(shardapi.ValidationLifetime).Unix()
 
 	current := &s.metadata.Streams[len(s.metadata.Streams)-1]
 	position := shardapi.Position{Epoch: current.Epoch, Sequence: current.Next}
 	current.Next++
-	if err := s.putRecord(batch, makePositionKey(tableIssuances, position.Epoch, position.Sequence), issuance); err != nil {
+	if err := s.putRecord(buffer, makePositionKey(tableIssuances, position.Epoch, position.Sequence), issuance); err != nil {
 		return position, err
 	}
-	return position, s.putMetadata(batch)
+	return position, s.putMetadata(buffer)
 }
 
-func getIssuance(reader pebble.Reader, position shardapi.Position) (*shardapi.Issuance, error) {
+func getIssuance(reader writebuffer.Reader, position shardapi.Position) (*shardapi.Issuance, error) {
 	return getRecord[shardapi.Issuance](reader, makePositionKey(tableIssuances, position.Epoch, position.Sequence))
 }
 
 // scanIssuances calls visit with the records of epoch in [start, end) until it returns false.
 // The record is valid only during the call.
-func scanIssuances(reader pebble.Reader, epoch uint16, start, end uint64, visit func(*shardapi.Issuance) bool) error {
+func scanIssuances(reader writebuffer.Reader, epoch uint16, start, end uint64, visit func(*shardapi.Issuance) bool) error {
 	var issuance shardapi.Issuance
 	lower, upper := makePositionKey(tableIssuances, epoch, start), makePositionKey(tableIssuances, epoch, end)
-	return scanRange(reader, lower, upper, func(_, value []byte) (bool, error) {
+	return reader.Scan(lower, upper, func(_, value []byte) (bool, error) {
 		_, err := issuance.UnmarshalMsg(value)
 		return err == nil && visit(&issuance), err
 	})
@@ -94,9 +99,9 @@ func scanIssuances(reader pebble.Reader, epoch uint16, start, end uint64, visit 
 
 // scanSpans calls visit with the spans of epoch from the one that contains start, until it
 // returns false.
-func scanSpans(reader pebble.Reader, epoch uint16, start uint64, visit func(span) bool) error {
+func scanSpans(reader writebuffer.Reader, epoch uint16, start uint64, visit func(span) bool) error {
 	lower, upper := makePositionKey(tableSpans, epoch, start), makePositionKey(tableSpans, epoch, math.MaxUint64)
-	return scanRange(reader, lower, upper, func(_, value []byte) (bool, error) {
+	return reader.Scan(lower, upper, func(_, value []byte) (bool, error) {
 		var visited span
 		_, err := visited.UnmarshalMsg(value)
 		return err == nil && visit(visited), err
@@ -104,13 +109,13 @@ func scanSpans(reader pebble.Reader, epoch uint16, start uint64, visit func(span
 }
 
 // findSerial returns the serial number of the entry at position, or 0 before its certification.
-func (s *state) findSerial(reader pebble.Reader, position shardapi.Position) (mtc.Serial, error) {
-	if !s.isCertified(position) {
+func (v orderView) findSerial(position shardapi.Position) (mtc.Serial, error) {
+	if !v.metadata.isCertified(position) {
 		return 0, nil
 	}
-	last := &s.lastSpan
+	last := v.lastSpan
 	if last.epoch != position.Epoch || !last.contains(position.Sequence) {
-		found, err := findSpan(reader, position)
+		found, err := findSpan(v.reader, position)
 		if *last = (epochSpan{epoch: position.Epoch, span: found}); err != nil || !found.contains(position.Sequence) {
 			return 0, cmp.Or(err, fmt.Errorf("certified position %+v has no span", position))
 		}
@@ -119,7 +124,7 @@ func (s *state) findSerial(reader pebble.Reader, position shardapi.Position) (mt
 }
 
 // findSpan returns the span that contains position, if there is one.
-func findSpan(reader pebble.Reader, position shardapi.Position) (found span, err error) {
+func findSpan(reader writebuffer.Reader, position shardapi.Position) (found span, err error) {
 	err = scanSpans(reader, position.Epoch, position.Sequence, func(first span) bool {
 		found = first
 		return false
@@ -135,30 +140,58 @@ func (s span) getSerial(sequence uint64) mtc.Serial {
 
 // recordCertified makes orders valid (I4). A command that does not start at the stream's
 // certified position is a duplicate.
-func (s *state) recordCertified(batch *pebble.Batch, now time.Time, command *certifiedCommand) error {
-	certified := s.findStream(command.Epoch)
+func (s *state) recordCertified(buffer *writebuffer.Buffer, now time.Time, command *certifiedCommand) error {
+	if command.SetsTime {
+		return s.setTime(buffer, now, command.Epoch)
+	}
+	certified := s.metadata.findStream(command.Epoch)
 	if certified == nil || len(command.Spans) == 0 || command.Spans[0].FirstSequence != certified.Certified {
 		return nil
 	}
 	for _, added := range command.Spans {
 		added.Time = now.Unix()
 		certified.Certified += added.Count
-		if err := s.putRecord(batch, makePositionKey(tableSpans, command.Epoch, certified.Certified-1), &added); err != nil {
+		if err := s.putRecord(buffer, makePositionKey(tableSpans, command.Epoch, certified.Certified-1), &added); err != nil {
 			return err
 		}
 	}
+	if err := s.reopenOrders(buffer, command.Reopened); err != nil {
+		return err
+	}
+	displaced := command.Displaced // in the order of Rejected
 	for _, id := range command.Rejected {
 		problem := acme.NewProblem(acme.ServerInternal, "the log refused the entry, because its validation expired or its key was blocked meanwhile; place a new order")
-		if err := s.setFinalization(batch, id, shardapi.Finalization{Stage: shardapi.FinalizationFailed, Problem: problem}); err != nil {
+		if len(displaced) > 0 && displaced[0] == id {
+			displaced, problem = displaced[1:], acme.NewProblem(acme.ServerInternal, "the entry was not logged, because the CA has lost stored data; place a new order")
+			if err := s.markDisplaced(buffer, id); err != nil {
+				return err
+			}
+		}
+		if err := s.setFinalization(buffer, id, shardapi.Finalization{Stage: shardapi.FinalizationFailed, Problem: problem}); err != nil {
 			return err
 		}
 	}
-	return s.putMetadata(batch)
+	return errors.Join(s.auditOutcomes(buffer, now, command), s.putMetadata(buffer))
+}
+
+// markDisplaced keeps the issuance record of the sequenced order id from answering for another order's certificate.
+func (s *state) markDisplaced(buffer *writebuffer.Buffer, id shardapi.OrderID) error {
+	stored, err := s.orders.get(buffer, id)
+	if stored == nil {
+		return err
+	}
+	position := stored.finalization.Position
+	issuance, err := getIssuance(buffer, position)
+	if issuance == nil {
+		return err
+	}
+	issuance.IsDisplaced = true
+	return s.putRecord(buffer, makePositionKey(tableIssuances, position.Epoch, position.Sequence), issuance)
 }
 
 // startEpoch starts a new stream, because the sequencer may know later sequence numbers of the
 // current one from entries that a rollback lost.
-func (s *state) startEpoch(batch *pebble.Batch) error {
+func (s *state) startEpoch(buffer *writebuffer.Buffer) error {
 	s.metadata.Streams = append(s.metadata.Streams, stream{Epoch: uint16(len(s.metadata.Streams))})
-	return s.putMetadata(batch)
+	return s.putMetadata(buffer)
 }

@@ -4,15 +4,18 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/mtc"
 )
 
 const (
-	// runInterval is the least time between two runs, which is small against a round of the sequencer.
+	// runInterval is the time between two runs unless the sequencer schedules them, which it does up to maxRunDelay ahead.
 	runInterval = 50 * time.Millisecond
+	maxRunDelay = time.Second
 	maxRunBytes = sequencerapi.MaxRunBytes / 4
 	callTimeout = 5 * time.Second
 	retryDelay  = 200 * time.Millisecond
@@ -31,6 +34,9 @@ type submitter struct {
 
 // resume starts the loops that have work.
 func (s *submitter) resume() {
+	if !s.isHistoryChecked {
+		return
+	}
 	s.submitRun()
 	s.awaitOutcome()
 }
@@ -40,7 +46,7 @@ func (s *submitter) submitRun() {
 	if s.submitting || backlog.Certified == backlog.Next {
 		return
 	}
-	run := &sequencerapi.Run{Shard: s.config.Number, Epoch: backlog.Epoch, FirstSequence: backlog.Certified}
+	run := &sequencerapi.Run{Shard: s.config.Number, Epoch: backlog.Epoch, FirstSequence: backlog.Certified, DecidedSequence: backlog.Certified}
 	if s.hasNext && s.next.Epoch == backlog.Epoch {
 		run.FirstSequence = s.next.Sequence
 	}
@@ -48,9 +54,9 @@ func (s *submitter) submitRun() {
 		return
 	}
 	byteCount := 0
-	err := scanIssuances(s.replica.State(), run.Epoch, run.FirstSequence, backlog.Next, func(issuance *shardapi.Issuance) bool {
+	err := scanIssuances(s.replica.BufferedState(), run.Epoch, run.FirstSequence, backlog.Next, func(issuance *shardapi.Issuance) bool {
 		run.Entries = append(run.Entries, sequencerapi.RunEntry{
-			Entry: bytes.Clone(issuance.Entry), LeafHash: issuance.LeafHash, Deadline: issuance.Deadline,
+			Entry: bytes.Clone(issuance.Entry), LeafHash: issuance.LeafHash, Deadline: issuance.Deadline, CAIndex: sequencerapi.CAIndex(issuance.CAIndex),
 		})
 		byteCount += len(issuance.Entry)
 		return len(run.Entries) < sequencerapi.MaxRunEntries && byteCount < maxRunBytes
@@ -58,7 +64,11 @@ func (s *submitter) submitRun() {
 	if s.reportReadError(err) != nil {
 		return
 	}
+	if s.loop.CheckClock() == nil {
+		run.Time = s.loop.Now().Unix()
+	}
 	s.submitting = true
+	startTime := s.loop.Monotonic()
 	sequencerapi.Submit.Go(s.config.Sequencer, run, callTimeout, func(reply *sequencerapi.SubmitReply, err error) {
 		delay := runInterval
 		switch {
@@ -67,13 +77,18 @@ func (s *submitter) submitRun() {
 			delay = retryDelay
 		case byteCount >= maxRunBytes:
 			delay = 0
+		case reply.NextRunDelay > 0:
+			delay = min(time.Duration(reply.NextRunDelay), maxRunDelay)
 		}
-		s.after(delay, func() {
+		s.after(0, func() {
 			if err == nil {
 				s.next, s.hasNext = shardapi.Position{Epoch: run.Epoch, Sequence: reply.NextSequence}, true
+				delay -= s.loop.Monotonic() - startTime
 			}
-			s.submitting = false
-			s.submitRun()
+			s.after(max(delay, 0), func() {
+				s.submitting = false
+				s.submitRun()
+			})
 		})
 	})
 }
@@ -104,7 +119,11 @@ func (s *submitter) awaitOutcome() {
 // recordOutcome commits what the sequencer reported, and then calls finish with the delay before
 // the next call.
 func (s *submitter) recordOutcome(epoch uint16, spans []sequencerapi.Span, finish func(time.Duration)) {
-	command, err := s.compareSpans(epoch, spans)
+	if s.advanceTime() != nil {
+		finish(retryDelay)
+		return
+	}
+	command, issued, err := s.compareSpans(epoch, spans)
 	if err != nil || len(command.Spans) == 0 {
 		if err != nil {
 			s.logger.Error("the sequencer's reply is unusable", "error", err)
@@ -113,7 +132,7 @@ func (s *submitter) recordOutcome(epoch uint16, spans []sequencerapi.Span, finis
 		finish(runInterval)
 		return
 	}
-	s.propose(commandCertified, command, func(err error) {
+	s.proposeTimed(commandCertified, command, func(err error) {
 		if err != nil || s.stopped {
 			finish(retryDelay)
 			return
@@ -122,16 +141,20 @@ func (s *submitter) recordOutcome(epoch uint16, spans []sequencerapi.Span, finis
 			s.metrics.certified.Add(float64(certified.Count))
 		}
 		s.metrics.rejected.Add(float64(len(command.Rejected)))
+		s.metrics.observeIssuances(issued, s.loop.Now())
 		s.handleBacklogDecrease()
 		finish(0)
-	})
+	}, nil)
+	s.replica.Hurry()
 }
 
 // compareSpans checks the logged leaf hashes against the backlog of epoch. It ignores entries
-// beyond the backlog, which the sequencer has only after a rollback of this shard.
-func (s *submitter) compareSpans(epoch uint16, spans []sequencerapi.Span) (*certifiedCommand, error) {
-	backlog := *s.state.findStream(epoch)
+// beyond the backlog, which the sequencer has only after a rollback of this shard. It also returns the
+// orders that the command makes valid.
+func (s *submitter) compareSpans(epoch uint16, spans []sequencerapi.Span) (*certifiedCommand, []shardapi.OrderID, error) {
+	backlog := *s.state.metadata.findStream(epoch)
 	command := &certifiedCommand{Epoch: epoch}
+	var issued []shardapi.OrderID
 	next := backlog.Certified
 	for _, reported := range spans {
 		hashes := reported.LeafHashes[:min(uint64(len(reported.LeafHashes)), backlog.Next-next)]
@@ -139,21 +162,28 @@ func (s *submitter) compareSpans(epoch uint16, spans []sequencerapi.Span) (*cert
 			break
 		}
 		if reported.FirstSequence != next {
-			return nil, fmt.Errorf("span starts at sequence %d, expected %d", reported.FirstSequence, next)
+			return nil, nil, fmt.Errorf("span starts at sequence %d, expected %d", reported.FirstSequence, next)
 		}
 		count := uint64(len(hashes))
-		err := scanIssuances(s.replica.State(), epoch, next, next+count, func(issuance *shardapi.Issuance) bool {
-			if issuance.LeafHash != hashes[0] {
+		err := scanIssuances(s.replica.BufferedState(), epoch, next, next+count, func(issuance *shardapi.Issuance) bool {
+			if reopened, isReopened := findReopening(issuance, reported.FirstSerial.LogNumber(), hashes[0]); isReopened {
+				command.Reopened = append(command.Reopened, reopened)
+			} else if issuance.LeafHash != hashes[0] || issuance.HasExpired(s.stampTime) {
 				command.Rejected = append(command.Rejected, issuance.Order)
+				if !slices.Contains([]mtc.Hash{issuance.LeafHash, {}, mtc.HashLeaf(mtc.NullEntry())}, hashes[0]) {
+					command.Displaced = append(command.Displaced, issuance.Order)
+				}
+			} else {
+				issued = append(issued, issuance.Order)
 			}
 			hashes = hashes[1:]
 			return true
 		})
 		if err != nil || len(hashes) > 0 {
-			return nil, errors.Join(s.reportReadError(err), fmt.Errorf("%d issuance records from sequence %d were not read", len(hashes), next))
+			return nil, nil, errors.Join(s.reportReadError(err), fmt.Errorf("%d issuance records from sequence %d were not read", len(hashes), next))
 		}
 		command.Spans = append(command.Spans, span{FirstSequence: next, Count: count, FirstSerial: reported.FirstSerial})
 		next += count
 	}
-	return command, nil
+	return command, issued, nil
 }

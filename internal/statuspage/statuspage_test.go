@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -60,9 +61,10 @@ func TestBadQueriesAreRefusedBeforeAnyCall(t *testing.T) {
 
 func FuzzParseQuery(f *testing.F) {
 	f.Add([]byte(" 1/42\r\n"))
+	f.Add([]byte("32473.3/1/42"))
 	f.Add([]byte("-----BEGIN CERTIFICATE-----\nMAA=\n-----END CERTIFICATE-----"))
 	f.Fuzz(func(t *testing.T, text []byte) {
-		if parsed, err := parseQuery(text); err == nil && parsed.certificate == nil && parsed.serial.LogNumber() == 0 {
+		if parsed, err := parseQuery(text, listCAs(config.CAOnline)); err == nil && parsed.certificate == nil && parsed.serial.LogNumber() == 0 {
 			t.Errorf("%q is accepted as %s", text, parsed.serial.Describe())
 		}
 	})

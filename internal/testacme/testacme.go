@@ -6,7 +6,6 @@ import (
 	"encoding/pem"
 	"io"
 	"log"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
@@ -19,6 +18,8 @@ import (
 	"github.com/letsencrypt/pebble/v2/db"
 	"github.com/letsencrypt/pebble/v2/va"
 	"github.com/letsencrypt/pebble/v2/wfe"
+
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 // Server is a running Pebble, which rejects 5% of good nonces.
@@ -35,7 +36,7 @@ type Server struct {
 func Start(t *testing.T, resolver string, intercept func(writer http.ResponseWriter, request *http.Request, next http.Handler)) *Server {
 	t.Setenv("PEBBLE_VA_NOSLEEP", "1")
 	t.Setenv("PEBBLE_AUTHZREUSE", "100")
-	server := &Server{HTTP01Address: FindFreeAddress(t), TLSRootPath: filepath.Join(t.TempDir(), "root.pem")}
+	server := &Server{HTTP01Address: testutil.ReserveAddress(t), TLSRootPath: filepath.Join(t.TempDir(), "root.pem")}
 	logger, store := log.New(io.Discard, "", 0), db.NewMemoryStore()
 	authority := ca.New(logger, store, "", "ecdsa", 0, 1, map[string]ca.Profile{"default": {}})
 	validator := va.New(logger, int(server.HTTP01Address.Port()), 0, true, resolver, store)
@@ -62,14 +63,4 @@ func Start(t *testing.T, resolver string, intercept func(writer http.ResponseWri
 		t.Fatal(err)
 	}
 	return server
-}
-
-// FindFreeAddress returns a loopback address on which nothing listens.
-func FindFreeAddress(t *testing.T) netip.AddrPort {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
-	return listener.Addr().(*net.TCPAddr).AddrPort()
 }

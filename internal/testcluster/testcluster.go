@@ -48,7 +48,7 @@ type Cluster struct {
 	flags []string
 }
 
-// BuildProgram returns the path of "mtca" or "mtca-sim", built from the current source into Go's build cache.
+// BuildProgram returns the path of "mtca", "mtca-sim" or "mtca-pkcs11", built from the current source into Go's build cache.
 // The test must then end within testTimeout.
 func BuildProgram(t testing.TB, name string) string {
 	t.Helper()
@@ -62,7 +62,9 @@ func BuildProgram(t testing.TB, name string) string {
 }
 
 // programBuilds runs the go command once per program, because it takes a second of CPU time even if nothing changed.
-var programBuilds = map[string]func() (path string, err error){"mtca": memoizeBuild("mtca"), "mtca-sim": memoizeBuild("mtca-sim")}
+var programBuilds = map[string]func() (path string, err error){
+	"mtca": memoizeBuild("mtca"), "mtca-sim": memoizeBuild("mtca-sim"), "mtca-pkcs11": memoizeBuild("mtca-pkcs11"),
+}
 
 func memoizeBuild(name string) func() (path string, err error) {
 	return sync.OnceValues(func() (string, error) {
@@ -89,7 +91,13 @@ func enforceTestTimeout(t testing.TB) {
 // Start runs `mtca dev` with the additional flags until the test ends. If the test fails, it logs the end of each log.
 func Start(t testing.TB, flags ...string) *Cluster {
 	t.Helper()
-	c := &Cluster{Program: BuildProgram(t, "mtca"), BasePort: testutil.ReservePorts(t), Directory: t.TempDir(), t: t}
+	return StartProgram(t, BuildProgram(t, "mtca"), flags...)
+}
+
+// StartProgram is Start with the mtca at the path program.
+func StartProgram(t testing.TB, program string, flags ...string) *Cluster {
+	t.Helper()
+	c := &Cluster{Program: program, BasePort: testutil.ReservePorts(t), Directory: t.TempDir(), t: t}
 	c.flags = append([]string{
 		"--base-port", strconv.Itoa(c.BasePort), "--http01-port", strconv.Itoa(c.BasePort + FreePortOffset),
 	}, flags...)

@@ -59,6 +59,9 @@ func (s *Server) buildResponse(buffer, nameBuffer, query []byte, overTCP bool) [
 	if end == 0 {
 		return buffer[:0]
 	}
+	if string(name) != "localhost" {
+		s.queryCount.Add(1)
+	}
 	response := append(buffer[:0], query[:end]...)
 	clear(response[6:headerSize])
 	response, responseCode := s.appendAnswers(response, name, binary.BigEndian.Uint16(query[end-4:]))
@@ -88,7 +91,7 @@ func (s *Server) buildResponse(buffer, nameBuffer, query []byte, overTCP bool) [
 func (s *Server) appendAnswers(response, name []byte, recordType uint16) (_ []byte, responseCode int) {
 	ownerOffset := headerSize
 	for range maxAliasCount {
-		if string(name) != "test" && !bytes.HasSuffix(name, []byte(".test")) {
+		if string(name) != "test" && !bytes.HasSuffix(name, []byte(".test")) && !bytes.HasSuffix(name, []byte(".arpa")) {
 			return response, dns.RcodeRefused
 		}
 		records, responseCode := s.findRecords(name, recordType)
@@ -123,6 +126,11 @@ func (s *Server) appendRecords(response, name []byte, ownerOffset int, records [
 		hasAddress = hasAddress || record.recordType == dns.TypeA || record.recordType == dns.TypeAAAA
 		if record.recordType == recordType {
 			response = appendRecord(response, ownerOffset, record)
+		}
+	}
+	if recordType == dns.TypeTXT && s.config.ResolveText != nil {
+		if value := s.config.ResolveText(name); value != "" {
+			response = appendRecord(response, ownerOffset, &record{recordType: recordType, data: append([]byte{byte(len(value))}, value...)})
 		}
 	}
 	if hasAddress || recordType != dns.TypeA && recordType != dns.TypeAAAA {

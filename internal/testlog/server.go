@@ -3,18 +3,20 @@ package testlog
 import (
 	"bytes"
 	"cmp"
-	"encoding/json/v2"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"heliotrope.example/mtca/internal/reader/landmarkproof"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore/tilehttp"
 	"heliotrope.example/mtca/mtc"
+	"heliotrope.example/mtca/verify"
 )
 
 // Server serves logs on loopback as a CA does, at "/<log number>", and as a
@@ -22,7 +24,10 @@ import (
 type Server struct {
 	URL string
 
+	revocationNumber atomic.Uint64 // of the last list
+
 	mutex        sync.Mutex
+	revocations  map[string][]byte       // by path; those of the last Publish apply to all logs
 	logs         map[string]http.Handler // by first path element
 	filter       Filter
 	requestCount int
@@ -37,7 +42,11 @@ type View struct {
 	Size    uint64        // default: the log's size at the time of Publish
 	Signers []*mtc.Signer // default: the CA and the first three mirrors
 	Time    time.Time     // selects the active landmarks; default: now
-	Revoked []mtc.SerialRange
+	// The contents of the revocation list, which has the next number and is dated Time.
+	Revoked          []mtc.SerialRange
+	RevokedSerials   []mtc.Serial
+	Expired          verify.ExpiredSizes
+	ActiveSuccessors []mtc.TrustAnchorID
 }
 
 // NewServer starts a server without logs.
@@ -56,9 +65,9 @@ func (s *Server) Publish(log *Log, view View) string {
 		view.Signers = log.ca.SelectSigners(0, 1, 2)
 	}
 	landmarks := append([]mtc.Landmark{{}}, log.ListLandmarks()...)
+	header, serials := s.signRevocations(log.ca, view)
 	documents := map[string][]byte{
-		"/landmarks":      mtc.MarshalLandmarks(landmarks, cmp.Or(view.Time, time.Now())),
-		"/revoked-ranges": testutil.Must(json.Marshal(mtc.RevokedRangeList{Ranges: view.Revoked})),
+		"/landmarks": mtc.MarshalLandmarks(landmarks, cmp.Or(view.Time, time.Now())),
 	}
 	if size > 0 {
 		documents["/checkpoint"] = log.SignCheckpoint(size, view.Signers).Marshal()
@@ -66,6 +75,13 @@ func (s *Server) Publish(log *Log, view View) string {
 	mux := http.NewServeMux()
 	for path, document := range documents {
 		mux.HandleFunc(path, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(document) })
+	}
+	for _, path := range []string{"/revocations", "/revocations/header"} {
+		mux.HandleFunc(path, func(w http.ResponseWriter, _ *http.Request) {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			_, _ = w.Write(s.revocations[path])
+		})
 	}
 	tileHandler := tilehttp.NewHandler(log.Store, func() uint64 { return size })
 	mux.Handle("/tile/", tileHandler)
@@ -79,8 +95,22 @@ func (s *Server) Publish(log *Log, view View) string {
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.revocations = map[string][]byte{"/revocations": slices.Concat(header, serials), "/revocations/header": header}
 	s.logs[fmt.Sprint(log.Number)], s.logs[mtc.OriginHash(log.Origin())] = mux, mux
 	return fmt.Sprintf("%s/%d", s.URL, log.Number)
+}
+
+func (s *Server) signRevocations(ca *CA, view View) (header, serials []byte) {
+	list := verify.RevocationList{Ranges: view.Revoked, Revocations: verify.Revocations{
+		Number: s.revocationNumber.Add(1), Time: cmp.Or(view.Time, time.Now()), Expired: view.Expired, Serials: new(verify.SerialSet),
+		ActiveSuccessors: view.ActiveSuccessors,
+	}}
+	for _, serial := range view.RevokedSerials {
+		list.Serials.Add(serial)
+	}
+	header, serials, err := list.Sign(ca.Signer)
+	testutil.RequireNoError(ca.t, err)
+	return header, serials
 }
 
 // SetFilter sets or, with nil, removes the filter of all responses.

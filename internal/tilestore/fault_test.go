@@ -15,9 +15,13 @@ import (
 
 // getSyncSizes returns sizes that cover each kind of write: partial and full tile records, and
 // one and several completed segments, with and without a tail.
-func getSyncSizes() []uint64 { return []uint64{3, 200, 600, 1024, 1030, 1100, 3200, 3300} }
+func getSyncSizes() []uint64 { return []uint64{3, 200, 600, 1024, 1030, 1100, 2100, 3200, 3300} }
 
 func TestCrashAtEveryOperationKeepsSynchronizedEntries(t *testing.T) {
+	runWithEachSealMode(t, checkCrashAtEveryOperation)
+}
+
+func checkCrashAtEveryOperation(t *testing.T, seals *sealQueue) {
 	log, fs, random := newReferenceLog(3400), vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 0))
 	var syncedSize uint64
 	checkCrash := func(errorfs.Op) error {
@@ -35,21 +39,24 @@ func TestCrashAtEveryOperationKeepsSynchronizedEntries(t *testing.T) {
 		}
 		return nil
 	}
-	store, err := Open(getTestOptions(errorfs.Wrap(fs, errorfs.InjectorFunc(checkCrash))))
+	store, err := Open(seals.getOptions(errorfs.Wrap(fs, errorfs.InjectorFunc(checkCrash))))
 	testutil.RequireNoError(t, err)
 	for _, size := range getSyncSizes() {
 		testutil.RequireNoError(t, errors.Join(log.appendTo(store, size), store.Sync()))
 		syncedSize = size
+		seals.advance()
 	}
 	testutil.RequireNoError(t, checkCrash(errorfs.Op{}))
 }
 
 // Every operation fails in turn, and so does the first attempt to recover.
-func TestFailedWriteIsStickyUntilRecover(t *testing.T) {
+func TestFailedWriteIsStickyUntilRecover(t *testing.T) { runWithEachSealMode(t, checkFailedWrites) }
+
+func checkFailedWrites(t *testing.T, seals *sealQueue) {
 	log := newReferenceLog(3400)
 	for failingOperation, hasFailed := 0, true; hasFailed; failingOperation++ {
 		fs, countdown := vfs.NewCrashableMem(), -1
-		store := openStore(t, getTestOptions(errorfs.Wrap(fs, errorfs.InjectorFunc(func(errorfs.Op) error {
+		store := openStore(t, seals.getOptions(errorfs.Wrap(fs, errorfs.InjectorFunc(func(errorfs.Op) error {
 			if countdown--; countdown == -1 {
 				return errorfs.ErrInjected
 			}
@@ -58,6 +65,7 @@ func TestFailedWriteIsStickyUntilRecover(t *testing.T) {
 		countdown, hasFailed = failingOperation, false
 		for _, size := range getSyncSizes() {
 			testutil.RequireNoError(t, log.appendTo(store, size))
+			seals.advance()
 			if store.Sync() != nil {
 				hasFailed, countdown = true, failingOperation%3
 				for _, err := range []error{store.Sync(), log.appendTo(store, size+1), store.Recover(), store.Sync()} {

@@ -10,6 +10,9 @@ import (
 // bundlesPerWorker is the least compression work, about 2 ms, that justifies a goroutine.
 const bundlesPerWorker = 8
 
+// maxExpectedEntrySize keeps a large entry from reserving room for a tile of such entries.
+const maxExpectedEntrySize = 512
+
 // memorySegment is a segment that has no segment file yet. Its slices only grow.
 type memorySegment struct {
 	number  uint64
@@ -31,7 +34,10 @@ func (m *memorySegment) getRoot() mtc.Hash { return m.tree.levels[m.height][0] }
 // appendEntries adds entries that do not extend beyond the current tile.
 func (m *memorySegment) appendEntries(entries [][]byte, leafHashes []mtc.Hash) {
 	if m.partial == nil {
-		m.partial = make([]byte, 0, measureBundle(entries))
+		// Room for the whole tile saves copying it several times when it arrives in small parts.
+		length := measureBundle(entries)
+		missingLength := (TileWidth - len(entries)) * min(length/max(len(entries), 1), maxExpectedEntrySize)
+		m.partial = make([]byte, 0, length+missingLength+missingLength/8)
 	}
 	m.partial = EncodeBundle(m.partial, entries)
 	m.tree.appendLeaves(leafHashes...)

@@ -47,6 +47,8 @@ func (s *Store) SkipTo(segmentRoots []mtc.Hash) error {
 	defer s.appendMutex.Unlock()
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
+	s.sealMutex.Lock()
+	defer s.sealMutex.Unlock()
 	count := uint64(len(segmentRoots))
 	if size := s.Size(); count<<s.height <= size {
 		return fmt.Errorf("cannot skip to index %d, the size is %d", count<<s.height, size)
@@ -56,7 +58,7 @@ func (s *Store) SkipTo(segmentRoots []mtc.Hash) error {
 		return fmt.Errorf("%w: the first %d segment roots differ", ErrConflict, len(known))
 	}
 	return s.runWrite(func() error {
-		// Recovery: the manifest alone defines the new state. replayTail ignores the old tail file.
+		// Recovery: the manifest alone defines the new state. replayTail skips the records of the old tail file.
 		if err := (manifest{s.height, segmentRoots}).write(s.directory); err != nil {
 			return err
 		}

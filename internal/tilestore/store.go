@@ -1,7 +1,7 @@
 // Package tilestore stores a Merkle tree log and reads it as tiles (c2sp.org/tlog-tiles) and proofs.
 //
 // The log is divided into segments of 2^SegmentHeight entries. A complete segment is an immutable
-// file. The incomplete last segment is held in memory and recorded in an append-only tail file.
+// file. The segments that have no file yet are held in memory and recorded in an append-only tail file.
 // The root of every segment, and the tree above those roots, are always in memory.
 // docs/formats.md describes the files.
 package tilestore
@@ -43,6 +43,10 @@ type Options struct {
 	Archive Archive
 	// Logger, if not nil, reports data that recovery discards.
 	Logger *slog.Logger
+	// ScheduleSeal, if not nil, arranges one later call of seal, which writes the file of a complete
+	// segment and may run after Close. Until then the segment stays in the tail file. If it is nil,
+	// Sync writes the segment's file itself.
+	ScheduleSeal func(seal func())
 }
 
 // Store is a log on disk. All methods are safe for concurrent use, and none leaves a goroutine
@@ -55,12 +59,18 @@ type Store struct {
 	logger    *slog.Logger
 	suffixes  suffixCache
 
-	// Lock order: appendMutex, syncMutex, mutex. No I/O happens under mutex.
+	scheduleSeal func(seal func())
+
+	// Lock order: appendMutex, syncMutex, sealMutex, mutex. No I/O happens under mutex.
 	appendMutex sync.Mutex
 
 	syncMutex sync.Mutex
 	roots     *rootsFile  // guarded by syncMutex
 	tail      *tailWriter // guarded by syncMutex; nil until the first Sync
+	// isSealPending is guarded by syncMutex. At most one call of sealDeferred is scheduled or running.
+	isSealPending bool
+
+	sealMutex sync.Mutex // held while the file of an unsealed segment is written
 
 	mutex sync.RWMutex
 	// minimumIndex <= sealedCount<<height <= size. The first two are segment boundaries.
@@ -90,6 +100,8 @@ func Open(options Options) (*Store, error) {
 		height:    manifest.segmentHeight,
 		files:     newSegmentFiles(directory, cmp.Or(options.OpenFileLimit, defaultOpenFileLimit), options.Archive),
 		logger:    cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+
+		scheduleSeal: options.ScheduleSeal,
 	}
 	if err = s.recoverRoots(manifest.prunedRoots); err == nil {
 		err = s.replayTail()
@@ -104,6 +116,8 @@ func Open(options Options) (*Store, error) {
 func (s *Store) Close() error {
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
+	s.sealMutex.Lock()
+	defer s.sealMutex.Unlock()
 	s.setFailure(ErrClosed)
 	return errors.Join(s.closeTail(), s.roots.close(), s.files.close())
 }

@@ -3,11 +3,10 @@ package tilestore
 import (
 	"errors"
 	"fmt"
-	"slices"
 )
 
-// Sync makes every entry that was appended before the call durable. It costs one fsync unless a
-// segment was completed. After an error every write fails until Recover or Open succeeds.
+// Sync makes every entry that was appended before the call durable. It costs one fsync unless it
+// seals a segment. After an error every write fails until Recover or Open succeeds.
 func (s *Store) Sync() error {
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
@@ -50,9 +49,18 @@ func (s *Store) runWrite(write func() error) error {
 
 func (s *Store) writeUnsynced() error {
 	s.unsyncedBytes.Store(0)
-	complete, last := s.collectUnsealed()
-	if len(complete) == 0 && s.tail != nil {
-		return s.tail.appendRecords(last)
+	complete, snapshots := s.collectUnsealed()
+	if s.tail != nil && len(complete) == 0 {
+		return s.tail.appendRecords(snapshots)
+	}
+	// A second complete segment is not deferred, which bounds memory if sealing falls behind.
+	if s.tail != nil && len(complete) == 1 && s.scheduleSeal != nil {
+		err := s.tail.appendRecords(snapshots)
+		if err == nil && !s.isSealPending {
+			s.isSealPending = true
+			s.scheduleSeal(s.sealDeferred)
+		}
+		return err
 	}
 	// The first Sync after Open also comes here. What Open read may have been only in the page
 	// cache, even marked clean by a failed fsync, so the tail is written again in a new file.
@@ -61,39 +69,21 @@ func (s *Store) writeUnsynced() error {
 	}
 	err := s.closeTail()
 	if err == nil {
-		s.tail, err = replaceTail(s.directory, last)
+		s.tail, err = replaceTail(s.directory, snapshots[len(complete):])
 	}
 	return err
 }
 
-// collectUnsealed returns the complete segments that have no file, and the entries after them.
-func (s *Store) collectUnsealed() (complete []*memorySegment, last segmentSnapshot) {
+// collectUnsealed returns the complete segments that are not sealed, and a snapshot of each
+// unsealed segment, complete or not.
+func (s *Store) collectUnsealed() (complete []*memorySegment, snapshots []segmentSnapshot) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	complete = slices.Clone(s.unsealed)
-	if s.size%s.SegmentSize() == 0 {
-		return complete, segmentSnapshot{firstIndex: s.size}
-	}
-	return complete[:len(complete)-1], complete[len(complete)-1].takeSnapshot()
-}
-
-// sealSegments writes the files of complete segments and releases their memory.
-//
-// Recovery: a segment is durable once its directory is synchronized. Its root record is written
-// only then and is not synchronized, because recoverRoots reads a missing root from the segment.
-// Until replaceTail, the old tail file starts below the sealed size, and replayTail ignores it.
-func (s *Store) sealSegments(segments []*memorySegment) error {
-	for _, segment := range segments {
-		if err := s.files.write(segment); err != nil {
-			return err
+	for _, segment := range s.unsealed {
+		if segment.isComplete() {
+			complete = append(complete, segment)
 		}
+		snapshots = append(snapshots, segment.takeSnapshot())
 	}
-	if err := s.files.syncDirectory(); err != nil {
-		return err
-	}
-	s.mutex.Lock()
-	s.sealedCount += uint64(len(segments))
-	s.unsealed = slices.Delete(s.unsealed, 0, len(segments))
-	s.mutex.Unlock()
-	return s.roots.write(s.SegmentRoots())
+	return complete, snapshots
 }

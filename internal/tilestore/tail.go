@@ -55,11 +55,13 @@ func parseTailRecord(data []byte) (tailRecord, int) {
 }
 
 // replayTail appends the longest run of intact records that continues the sealed segments.
+// It skips the records of sealed segments.
 func (s *Store) replayTail() error {
+	sealedSize := s.size
 	data, err := s.directory.readFile(tailName)
 	for len(data) > 0 && err == nil {
 		record, length := parseTailRecord(data)
-		if length == 0 || !s.replayRecord(record) {
+		if length == 0 || record.firstIndex >= sealedSize && !s.replayRecord(record) {
 			s.logger.Warn("ignoring the end of the tile store's tail file: it is incomplete, damaged or superseded",
 				"directory", s.directory.path, "size", s.size, "ignored_bytes", len(data))
 			break
@@ -86,21 +88,25 @@ func (s *Store) replayRecord(record tailRecord) bool {
 	return err == nil
 }
 
-// tailWriter appends to the tail file of one segment.
+// tailWriter appends to the tail file.
 type tailWriter struct {
 	file         vfs.File
-	entryCount   int    // entries of the segment that the file holds
+	firstIndex   uint64 // of the last segment in the file
+	entryCount   int    // entries of that segment that the file holds
 	partialBytes int    // length of the bundle of the last entryCount%TileWidth of them
 	buffer       []byte // reused between writes
 }
 
-// replaceTail starts a tail file that holds segment.
+// replaceTail starts a tail file that holds segments.
 //
 // Recovery: a crash leaves the old tail file or the new one, and each holds every synchronized
 // entry that is not in a durable segment file.
-func replaceTail(d directory, segment segmentSnapshot) (*tailWriter, error) {
+func replaceTail(d directory, segments []segmentSnapshot) (*tailWriter, error) {
 	t := &tailWriter{}
-	file, err := d.replaceFile(tailName, func(w io.Writer) error { return t.writeRecords(w, segment) })
+	file, err := d.replaceFile(tailName, func(w io.Writer) error {
+		_, err := w.Write(t.encodeRecords(segments))
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -108,22 +114,36 @@ func replaceTail(d directory, segment segmentSnapshot) (*tailWriter, error) {
 	return t, d.sync()
 }
 
-// appendRecords makes the entries of segment durable.
+// appendRecords makes the entries of segments durable.
 //
 // Recovery: replayTail stops at the first incomplete record, which follows all synchronized ones.
-func (t *tailWriter) appendRecords(segment segmentSnapshot) error {
-	if len(segment.leaves) == t.entryCount {
+func (t *tailWriter) appendRecords(segments []segmentSnapshot) error {
+	data := t.encodeRecords(segments)
+	if len(data) == 0 {
 		return nil
 	}
-	if err := t.writeRecords(t.file, segment); err != nil {
+	if _, err := t.file.Write(data); err != nil {
 		return err
 	}
 	return t.file.SyncData()
 }
 
-// writeRecords writes the entries of segment from entryCount on.
-func (t *tailWriter) writeRecords(w io.Writer, segment segmentSnapshot) error {
-	data := t.buffer[:0]
+// encodeRecords returns the records of the entries that the file lacks, and counts them as written.
+func (t *tailWriter) encodeRecords(segments []segmentSnapshot) []byte {
+	t.buffer = t.buffer[:0]
+	for _, segment := range segments {
+		if segment.firstIndex > t.firstIndex {
+			t.firstIndex, t.entryCount, t.partialBytes = segment.firstIndex, 0, 0
+		}
+		if segment.firstIndex == t.firstIndex {
+			t.buffer = t.encodeSegmentRecords(t.buffer, segment)
+		}
+	}
+	return t.buffer
+}
+
+// encodeSegmentRecords appends to data the records of segment from entryCount on.
+func (t *tailWriter) encodeSegmentRecords(data []byte, segment segmentSnapshot) []byte {
 	appendRecord := func(start, end int, bundle []byte) {
 		data = tailRecord{segment.firstIndex + uint64(start), segment.leaves[start:end], bundle}.appendTo(data)
 		t.entryCount = end
@@ -138,9 +158,7 @@ func (t *tailWriter) writeRecords(w io.Writer, segment segmentSnapshot) error {
 		appendRecord(t.entryCount, len(segment.leaves), segment.partial[t.partialBytes:])
 		t.partialBytes = len(segment.partial)
 	}
-	t.buffer = data
-	_, err := w.Write(data)
-	return err
+	return data
 }
 
 // closeTail makes the next Sync start a new tail file. The caller holds syncMutex.

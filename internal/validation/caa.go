@@ -12,10 +12,10 @@ import (
 )
 
 // CheckCAA checks the CAA records of every DNS name in names, for the account at accountURL. It
-// returns evidence for DecodeEvidence, or a problem with one subproblem for each name that failed.
+// returns evidence for DecodeEvidence, and a problem with one subproblem for each name that failed.
 // A lookup error forbids issuance. Like Validate, it needs no deadline in ctx.
 func (v *Validator) CheckCAA(ctx context.Context, accountURL string, names []CAAName) ([]byte, *acme.Problem) {
-	evidence := newEvidence(MethodCAA)
+	evidence := newEvidence(MethodCAA, v.config.Clock.Now())
 	return v.runCheck(ctx, v.caaSlots, &evidence, func() *acme.Problem {
 		if problem := v.checkCAANames(ctx, accountURL, names, &evidence); problem != nil || len(v.config.Perspectives) == 0 {
 			return problem
@@ -59,14 +59,17 @@ func (v *Validator) checkCAAName(ctx context.Context, search caaSearch, accountU
 	if len(answer.CAA) == 0 {
 		return nil
 	}
-	issuance := caaIssuance{identities: v.config.CAAIdentities, accountURL: accountURL, method: name.Type, wildcard: wildcard}
-	if err := issuance.checkRecords(answer.CAA); err != nil {
-		// The Baseline Requirements, Section 4.2.2.1 demand a record of each prevented issuance.
-		v.config.Logger.Info("CAA prevented an issuance", "name", name.Identifier.Value, "account", accountURL, "records", describeCAASet(owner, answer))
-		return acme.NewProblem(acme.CAA, "the CAA records of %s forbid issuance for %s: %v", owner, name.Identifier.Value, err)
-	}
 	if !slices.ContainsFunc(evidence.RecordSets, func(set RecordSet) bool { return set.Name == owner }) {
 		evidence.RecordSets = append(evidence.RecordSets, describeCAASet(owner, answer))
+	}
+	issuance := caaIssuance{identities: v.config.CAAIdentities, accountURL: accountURL, method: name.Type, wildcard: wildcard}
+	if err := issuance.checkRecords(answer.CAA); err != nil {
+		problem := acme.NewProblem(acme.CAA, "the CAA records of %s forbid issuance for %s: %v", owner, name.Identifier.Value, err)
+		problem.AllowsOtherMethod = slices.ContainsFunc(ChallengeTypes(name.Identifier), func(method acme.ChallengeType) bool {
+			issuance.method = method
+			return issuance.checkRecords(answer.CAA) == nil
+		})
+		return problem
 	}
 	return nil
 }

@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"heliotrope.example/mtca/internal/eventloop"
+	"heliotrope.example/mtca/internal/socketloop"
 )
 
 // Defaults of Config.
@@ -27,7 +30,7 @@ type Config struct {
 	RequireDNSSEC bool
 	// AllowIsolatedResolvers exempts those that cannot answer for the root zone, as in a private network.
 	AllowIsolatedResolvers bool
-	// CAAIdentities lists the issuer domain names that authorize this CA in a CAA record.
+	// CAAIdentities lists the issuer domain names that authorize this CA in a CAA or dns-persist-01 record, in lower case.
 	CAAIdentities []string
 	// AllowedRanges lists the reserved address ranges to which validation may connect.
 	AllowedRanges []netip.Prefix
@@ -43,7 +46,9 @@ type Config struct {
 
 	// Dial opens TCP connections to subscribers, after the address passed ipfilter.Check.
 	// Nil selects the operating system's sockets.
-	Dial       func(ctx context.Context, address netip.AddrPort, timeout time.Duration) (net.Conn, error)
+	Dial func(ctx context.Context, address netip.AddrPort, timeout time.Duration) (net.Conn, error)
+	// Clock is nil for the system clock.
+	Clock      eventloop.Clock
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -54,7 +59,8 @@ func (c *Config) setDefaults() {
 	c.MaxConcurrent = cmp.Or(c.MaxConcurrent, DefaultMaxConcurrent)
 	c.ResponseTimeout = cmp.Or(c.ResponseTimeout, DefaultResponseTimeout)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	c.Clock = cmp.Or[eventloop.Clock](c.Clock, eventloop.SystemClock{})
 	if c.Dial == nil {
-		c.Dial = dialTCP
+		c.Dial = socketloop.Dial
 	}
 }

@@ -12,6 +12,8 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/ipfilter"
+	"heliotrope.example/mtca/internal/socketloop"
+	"heliotrope.example/mtca/internal/tlsclient"
 	"heliotrope.example/mtca/internal/validation/resolver"
 )
 
@@ -31,7 +33,7 @@ func (c *subscriberConn) Close() error {
 }
 
 // connect opens a TCP connection to host, a DNS name or an IP address. It tries one IPv6 address
-// and then one IPv4 address. It is the only caller of Config.Dial, and passes it only addresses
+// and then one IPv4 address. Config.Dial gets only addresses
 // that findAddresses checked, so a changed DNS answer cannot bypass the filter.
 func (v *Validator) connect(ctx context.Context, host string, port int) (*subscriberConn, *acme.Problem) {
 	addresses, problem := v.findAddresses(ctx, host)
@@ -58,8 +60,14 @@ func (v *Validator) dialAddress(ctx context.Context, address netip.AddrPort) (*s
 	if err := conn.SetDeadline(time.Now().Add(v.config.ResponseTimeout)); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
-	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
-	return &subscriberConn{Conn: conn, address: address, stopWatcher: stop}, nil
+	return &subscriberConn{Conn: conn, address: address, stopWatcher: socketloop.CloseAtEnd(ctx, conn)}, nil
+}
+
+// startTLS makes a handshake that does not authenticate the server. It may replace conn with another
+// connection to the same address, so the caller closes both conn and the result.
+func (v *Validator) startTLS(ctx context.Context, conn *subscriberConn, serverName string, protocols ...string) (*tlsclient.Conn, error) {
+	redial := func() (net.Conn, error) { return v.dialAddress(ctx, conn.address) }
+	return tlsclient.Connect(ctx, conn, redial, tlsclient.Options{ServerName: serverName, NextProtos: protocols})
 }
 
 // findAddresses returns the first permitted address of each family, IPv6 first, or a problem.
@@ -110,7 +118,7 @@ func describeNetworkError(err error) string {
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return "the connection closed before the response was complete"
 	}
-	if operationError, ok := errors.AsType[*net.OpError](err); ok {
+	if operationError, ok := errors.AsType[*net.OpError](err); ok && operationError.Addr != nil { // A TLS alert has no address.
 		err = operationError.Err
 	}
 	if code, ok := errors.AsType[syscall.Errno](err); ok {

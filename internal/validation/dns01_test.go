@@ -73,7 +73,7 @@ func TestDNSTimeout(t *testing.T) {
 }
 
 func FuzzDecodeEvidence(f *testing.F) {
-	evidence := newEvidence(MethodCAA)
+	evidence := newEvidence(MethodCAA, time.Now())
 	evidence.RecordSets = []RecordSet{{Name: "a.test", Records: []string{"b"}}}
 	f.Add(evidence.encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {

@@ -43,23 +43,45 @@ func signZone(t *testing.T, records []string) (key *dns.DNSKEY, zoneText string)
 		}
 	}
 	sets = append(sets, parse(fmt.Sprintf("%s 60 IN NSEC test. %s", previous, previousTypes)))
-	for _, record := range sets {
+	return key, signRecords(t, key, private.(crypto.Signer), sets)
+}
+
+// signRecords returns each record, which is a whole set, and its signature in the syntax of a zone file.
+func signRecords(t *testing.T, key *dns.DNSKEY, private crypto.Signer, records []dns.RR) (zoneText string) {
+	for _, record := range records {
 		signature := &dns.RRSIG{
-			Hdr: dns.RR_Header{Ttl: 60}, Algorithm: key.Algorithm, KeyTag: key.KeyTag(), SignerName: "test.",
+			Hdr: dns.RR_Header{Ttl: 60}, Algorithm: key.Algorithm, KeyTag: key.KeyTag(), SignerName: key.Hdr.Name,
 			Inception: uint32(time.Now().Add(-time.Hour).Unix()), Expiration: uint32(time.Now().Add(time.Hour).Unix()),
 		}
-		if err := signature.Sign(private.(crypto.Signer), []dns.RR{record}); err != nil {
+		if err := signature.Sign(private, []dns.RR{record}); err != nil {
 			t.Fatal(err)
 		}
 		zoneText += record.String() + "\n" + signature.String() + "\n"
 	}
-	return key, zoneText
+	return zoneText
 }
 
 // startUnbound runs deploy/unbound.conf with key as its only trust anchor. It reads the zone from a
 // file in place of a name server, refuses all other names, and so sends no query of its own. Each of
 // settings is another line of the server clause.
 func startUnbound(t *testing.T, key *dns.DNSKEY, zoneText string, settings ...string) (address string) {
+	return runUnbound(t, zoneText, fmt.Sprintf(`
+    trust-anchor: %q
+    local-zone: "." refuse
+    local-zone: "test." transparent
+%s
+auth-zone:
+    name: "test."
+    zonefile: "zone"
+    for-downstream: no
+    for-upstream: yes
+    fallback-enabled: no
+`, strings.ReplaceAll(key.String(), "\t", " "), strings.Join(settings, "\n")))
+}
+
+// runUnbound runs deploy/unbound.conf on loopback, with zoneText in the file "zone". settings continues
+// the server clause, and must keep Unbound from the public root servers.
+func runUnbound(t *testing.T, zoneText, settings string) (address string) {
 	t.Setenv("PATH", os.Getenv("PATH")+":/usr/sbin")
 	program := testutil.RequireProgram(t, "unbound")
 	deployed, err := filepath.Abs("../../deploy/unbound.conf")
@@ -81,17 +103,8 @@ server:
     pidfile: ""
     use-syslog: no
     trust-anchor-signaling: no
-    trust-anchor: %q
-    local-zone: "." refuse
-    local-zone: "test." transparent
 %s
-auth-zone:
-    name: "test."
-    zonefile: "zone"
-    for-downstream: no
-    for-upstream: yes
-    fallback-enabled: no
-`, deployed, port, directory, strings.ReplaceAll(key.String(), "\t", " "), strings.Join(settings, "\n"))
+`, deployed, port, directory, settings)
 	for name, text := range map[string]string{"unbound.conf": configuration, "zone": zoneText} {
 		if err := os.WriteFile(filepath.Join(directory, name), []byte(text), 0o600); err != nil {
 			t.Fatal(err)
@@ -104,7 +117,7 @@ auth-zone:
 	}
 	t.Cleanup(func() { _ = command.Wait() })
 	testutil.WaitUntil(t, time.Minute, func() error {
-		_, err := dns.Exchange(new(dns.Msg).SetQuestion("test.", dns.TypeSOA), address)
+		_, err := dns.Exchange(new(dns.Msg).SetQuestion("localhost.", dns.TypeA), address)
 		return err
 	})
 	return address

@@ -16,14 +16,35 @@ const (
 	maxEvidenceRecordCount = 8
 )
 
-func newEvidence(method string) Evidence {
-	return Evidence{Version: evidenceVersion, Time: time.Now().Unix(), Method: method}
+func newEvidence(method string, now time.Time) Evidence {
+	return Evidence{Version: evidenceVersion, Time: now.Unix(), Method: method}
 }
 
-func (e *Evidence) recordQuorum(corroborating []Perspective, perspectiveCount int) {
-	e.PerspectiveCount = perspectiveCount
-	for _, perspective := range corroborating {
-		e.Perspectives = append(e.Perspectives, perspective.Name)
+// The values of Dissent.Result.
+const (
+	ResultRefused     = "refused"
+	ResultUnavailable = "unavailable"
+	// ResultNotAwaited means that the other perspectives had decided the check first.
+	ResultNotAwaited = "not awaited"
+)
+
+// recordResults requires for each of perspectives its result, which is zero if none has arrived.
+func (e *Evidence) recordResults(perspectives []Perspective, results []perspectiveResult) {
+	e.PerspectiveCount = len(perspectives)
+	for index, result := range results {
+		dissent := Dissent{Name: perspectives[index].Name, Result: ResultUnavailable}
+		switch {
+		case result.err != nil:
+			dissent.Detail = truncateText(result.err.Error())
+		case result.verdict == nil:
+			dissent.Result = ResultNotAwaited
+		case result.verdict.Corroborated:
+			e.Perspectives = append(e.Perspectives, dissent.Name)
+			continue
+		case result.verdict.Problem != nil:
+			dissent.Result, dissent.Detail = ResultRefused, truncateText(result.verdict.Problem.Error())
+		}
+		e.Dissents = append(e.Dissents, dissent)
 	}
 }
 

@@ -2,8 +2,10 @@ package validation
 
 import (
 	"bufio"
+	"compress/gzip"
+	"compress/zlib"
 	"context"
-	"crypto/tls"
+	"encoding/base64"
 	"fmt"
 	"io"
 	"net"
@@ -11,6 +13,8 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
+	"unicode"
 
 	"heliotrope.example/mtca/internal/acme"
 )
@@ -20,7 +24,7 @@ const (
 	userAgent           = "Heliotrope validation (mtca)"
 
 	maxRedirectCount   = 10
-	maxRedirectURLSize = 2000
+	maxRedirectURLSize = 8000 // RFC 9110, Section 4.1
 	// maxResponseSize bounds all bytes of one response, its header and interim responses included.
 	maxResponseSize = 64 << 10
 	// maxBodySize leaves room for white space after a key authorization of 87 bytes.
@@ -30,13 +34,6 @@ const (
 	localTimeoutFactor = 4
 )
 
-// httpResponse is the part of a response that validation needs.
-type httpResponse struct {
-	status   int
-	location string
-	body     string // read only with status 200; at most maxBodySize+1 bytes
-}
-
 // validateHTTP performs http-01 (RFC 8555, Section 8.3; Baseline Requirements, Section 3.2.2.4.19).
 func (v *Validator) validateHTTP(ctx context.Context, request *Request, evidence *Evidence) *acme.Problem {
 	target := &url.URL{Scheme: "http", Host: request.Identifier.Value, Path: challengePathPrefix + request.Token}
@@ -44,11 +41,16 @@ func (v *Validator) validateHTTP(ctx context.Context, request *Request, evidence
 		target.Host = "[" + target.Host + "]"
 	}
 	port := v.config.HTTPPort
+	var user *url.Userinfo
 	timeout := localTimeoutFactor * v.config.ResponseTimeout
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
+	deadline := time.Now().Add(timeout)
 	for redirectCount := 0; ; redirectCount++ {
-		response, problem := v.fetchURL(ctx, target, port, evidence)
+		if redirectCount == 1 { // The timeouts of its steps bound the first request, which so saves the cost of a context.
+			bounded, cancel := context.WithDeadline(ctx, deadline)
+			defer cancel()
+			ctx = bounded
+		}
+		response, problem := v.fetchURL(ctx, target, user, port, evidence)
 		if problem != nil {
 			if ctx.Err() != nil && !IsLocalFailure(problem) {
 				return acme.NewProblem(acme.Connection, "fetching %s: timeout; the validation took longer than %s", target, timeout)
@@ -65,7 +67,8 @@ func (v *Validator) validateHTTP(ctx context.Context, request *Request, evidence
 		if err != nil {
 			return acme.NewProblem(acme.Connection, "fetching %s: invalid redirect to %q: %v", target, truncateText(response.location), err)
 		}
-		target, port = next, nextPort
+		target, port, user = next, nextPort, next.User
+		target.User = nil // The password stays out of problems and evidence.
 	}
 }
 
@@ -76,16 +79,42 @@ func isPermittedRedirect(status int) bool {
 }
 
 func checkChallengeResponse(target *url.URL, response httpResponse, keyAuthorization string) *acme.Problem {
+	body := response.decodeBody()
 	switch {
 	case response.status != http.StatusOK:
 		return acme.NewProblem(acme.Unauthorized, "%s answered with HTTP status %d, expected 200", target, response.status)
-	case len(response.body) > maxBodySize:
+	case len(body) > maxBodySize:
 		return acme.NewProblem(acme.Unauthorized, "%s answered with more than %d bytes, expected the key authorization", target, maxBodySize)
-	case strings.TrimRight(response.body, " \t\r\n") != keyAuthorization:
-		return acme.NewProblem(acme.Unauthorized, "%s answered with %q, expected the key authorization %q",
-			target, truncateText(response.body), keyAuthorization)
+	case strings.TrimRightFunc(body, unicode.IsSpace) == keyAuthorization:
+		return nil
+	case response.coding != "":
+		return acme.NewProblem(acme.Unauthorized, "%s answered with %q and Content-Encoding %q, expected the key authorization %q, plain or with gzip or deflate",
+			target, truncateText(body), truncateText(response.coding), keyAuthorization)
 	}
-	return nil
+	return acme.NewProblem(acme.Unauthorized, "%s answered with %q, expected the key authorization %q", target, truncateText(body), keyAuthorization)
+}
+
+// decodeBody returns at most maxBodySize+1 bytes. Some servers compress although the request excludes it,
+// and others name a coding that they do not apply, so a body that cannot be decoded is returned as it is.
+func (r httpResponse) decodeBody() string {
+	var reader io.Reader
+	var err error
+	switch strings.ToLower(r.coding) { // RFC 9110, Section 8.4.1
+	case "gzip", "x-gzip":
+		reader, err = gzip.NewReader(strings.NewReader(r.body))
+	case "deflate":
+		reader, err = zlib.NewReader(strings.NewReader(r.body))
+	default:
+		return r.body
+	}
+	if err != nil {
+		return r.body
+	}
+	decoded, err := io.ReadAll(io.LimitReader(reader, maxBodySize+1))
+	if err != nil {
+		return r.body
+	}
+	return string(decoded)
 }
 
 // resolveRedirect returns the URL and the port that a Location header names.
@@ -116,7 +145,6 @@ func (v *Validator) resolveRedirect(base *url.URL, location string) (*url.URL, i
 		return nil, 0, fmt.Errorf("host %q has no name in ASCII", truncateText(target.Host))
 	}
 	target.Host = strings.ToLower(target.Host)
-	target.User = nil
 	target.RawQuery = escapeQuery(target.RawQuery)
 	return target, port, nil
 }
@@ -139,7 +167,7 @@ func isNotVisibleASCII(character rune) bool {
 }
 
 // fetchURL sends one GET request on a new connection.
-func (v *Validator) fetchURL(ctx context.Context, target *url.URL, port int, evidence *Evidence) (httpResponse, *acme.Problem) {
+func (v *Validator) fetchURL(ctx context.Context, target *url.URL, user *url.Userinfo, port int, evidence *Evidence) (httpResponse, *acme.Problem) {
 	host := strings.TrimSuffix(target.Hostname(), ".")
 	conn, problem := v.connect(ctx, host, port)
 	if problem != nil {
@@ -155,9 +183,14 @@ func (v *Validator) fetchURL(ctx context.Context, target *url.URL, port int, evi
 	var stream net.Conn = conn
 	if target.Scheme == "https" {
 		// The subscriber may not have a valid certificate yet; the key authorization is the proof.
-		stream = tls.Client(conn, &tls.Config{ServerName: host, InsecureSkipVerify: true, MinVersion: tls.VersionTLS12})
+		client, err := v.startTLS(ctx, conn, host)
+		if err != nil {
+			return httpResponse{}, newNetworkProblem(acme.Connection, err, "fetching %s from %s", target, conn.address)
+		}
+		defer client.Close()
+		stream = client
 	}
-	response, err := v.exchangeHTTP(stream, target)
+	response, err := v.exchangeHTTP(stream, target, user)
 	if err != nil {
 		return httpResponse{}, newNetworkProblem(acme.Connection, err, "fetching %s from %s", target, conn.address)
 	}
@@ -165,41 +198,31 @@ func (v *Validator) fetchURL(ctx context.Context, target *url.URL, port int, evi
 }
 
 // exchangeHTTP requires a target that url.Parse accepted, which excludes control characters.
-func (v *Validator) exchangeHTTP(stream io.ReadWriter, target *url.URL) (httpResponse, error) {
-	request := "GET " + target.RequestURI() + " HTTP/1.1\r\nHost: " + target.Host +
-		"\r\nUser-Agent: " + userAgent + "\r\nAccept: */*\r\nAccept-Encoding: identity\r\nConnection: close\r\n\r\n"
-	if _, err := io.WriteString(stream, request); err != nil {
+func (v *Validator) exchangeHTTP(stream io.ReadWriter, target *url.URL, user *url.Userinfo) (httpResponse, error) {
+	buffers := v.buffers.Get().(*httpBuffers)
+	defer v.buffers.Put(buffers)
+	request := append(append(buffers.request[:0], "GET "...), target.RequestURI()...)
+	request = append(append(request, " HTTP/1.1\r\nHost: "...), target.Host...)
+	if user != nil {
+		password, _ := user.Password()
+		request = base64.StdEncoding.AppendEncode(append(request, "\r\nAuthorization: Basic "...), []byte(user.Username()+":"+password))
+	}
+	request = append(request, "\r\nUser-Agent: "+userAgent+"\r\nAccept: */*\r\nAccept-Encoding: identity\r\nConnection: close\r\n\r\n"...)
+	if _, err := stream.Write(request); err != nil {
 		return httpResponse{}, err
 	}
-	limited := &io.LimitedReader{R: stream, N: maxResponseSize}
-	reader := v.readers.Get().(*bufio.Reader)
-	defer v.readers.Put(reader)
-	reader.Reset(limited)
-	response, err := readResponse(reader)
-	if limited.N == 0 {
+	buffers.limited = io.LimitedReader{R: stream, N: maxResponseSize}
+	buffers.reader.Reset(&buffers.limited)
+	response, err := readResponse(&buffers.reader)
+	if buffers.limited.N == 0 {
 		return httpResponse{}, fmt.Errorf("the response has more than %d bytes", maxResponseSize)
 	}
 	return response, err
 }
 
-func readResponse(reader *bufio.Reader) (httpResponse, error) {
-	for {
-		response, err := http.ReadResponse(reader, nil) //nolint:bodyclose // The caller closes the connection.
-		if err != nil {
-			return httpResponse{}, err
-		}
-		if response.StatusCode/100 == 1 {
-			continue
-		}
-		result := httpResponse{status: response.StatusCode}
-		if locations := response.Header["Location"]; len(locations) > 0 {
-			result.location = locations[len(locations)-1] // The Baseline Requirements demand the final value.
-		}
-		if result.status != http.StatusOK {
-			return result, nil
-		}
-		body, err := io.ReadAll(io.LimitReader(response.Body, maxBodySize+1))
-		result.body = string(body)
-		return result, err
-	}
+// httpBuffers holds the memory of one exchange.
+type httpBuffers struct {
+	limited io.LimitedReader
+	reader  bufio.Reader
+	request [320]byte
 }

@@ -2,6 +2,7 @@ package validation
 
 import (
 	"bufio"
+	"compress/gzip"
 	"context"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"net/netip"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -86,12 +88,12 @@ func TestHTTPRequestAndEvidence(t *testing.T) {
 }
 
 func TestHTTPRedirects(t *testing.T) {
-	var location string
+	var location atomic.Value
 	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		remaining, err := strconv.Atoi(request.URL.Path[1:])
 		switch {
 		case err != nil:
-			writer.Header().Set("Location", location)
+			writer.Header().Set("Location", location.Load().(string))
 			writer.WriteHeader(http.StatusMovedPermanently)
 		case remaining > 0:
 			http.Redirect(writer, request, fmt.Sprint("/", remaining-1), []int{302, 307, 308}[remaining%3])
@@ -110,9 +112,9 @@ func TestHTTPRedirects(t *testing.T) {
 		{"ftp://b.test/0", `scheme "ftp"`},
 		{"http://b.test:0/0", "port 0"},
 		{"http:///0", "no name"},
-		{"/" + strings.Repeat("a", 2000), "2001 bytes"},
+		{"/" + strings.Repeat("a", 8000), "8001 bytes"},
 	} {
-		location = test.location
+		location.Store(test.location)
 		encoded, problem := fixture.validate(acme.ChallengeHTTP01, "a.test")
 		if test.detail != "" {
 			checkProblem(t, problem, acme.Connection, test.detail)
@@ -120,7 +122,7 @@ func TestHTTPRedirects(t *testing.T) {
 		}
 		checkProblem(t, problem, "", "")
 		if connections := mustDecodeEvidence(t, encoded).Connections; !strings.Contains(connections[len(connections)-1].RedirectURL, "/0") {
-			t.Errorf("redirect to %s: the evidence %+v lacks the final URL", location, connections)
+			t.Errorf("redirect to %s: the evidence %+v lacks the final URL", test.location, connections)
 		}
 	}
 }
@@ -130,6 +132,7 @@ func TestHTTPRedirects(t *testing.T) {
 func FuzzHTTPResponse(f *testing.F) {
 	f.Add(formatResponse(200, testKeyAuthorization))
 	f.Add(formatResponse(200, strings.Repeat("€", 100)))
+	f.Add(formatEncodedResponse("gzip", compressText(gzip.NewWriter, testKeyAuthorization)))
 	f.Add("HTTP/1.1 200 OK\r\n" + strings.Repeat("€", 100) + "\r\n\r\n")
 	for _, location := range []string{"/?\xff\t", "/?\xff \u0085#\xff", "http://\xff.test/", "http://[::1%25%0a]/", "\xff:"} {
 		f.Add("HTTP/1.1 302 Found\r\nLocation: " + location + "\r\n\r\n")
@@ -138,7 +141,7 @@ func FuzzHTTPResponse(f *testing.F) {
 	f.Fuzz(func(t *testing.T, response string) {
 		dialer.responses["192.0.2.1:80"], dialer.dialed = response, nil
 		_, problem := fixture.Validate(t.Context(), newRequest(acme.ChallengeHTTP01, "192.0.2.1"))
-		if problem == nil && !strings.Contains(response, testKeyAuthorization) && !strings.Contains(strings.ToLower(response), "chunked") {
+		if problem == nil && !strings.Contains(response, testKeyAuthorization) && !strings.Contains(strings.ToLower(response), "-encoding") {
 			t.Fatal("the validation passed without the key authorization")
 		}
 		if problem != nil && (!utf8.ValidString(problem.Detail) || strings.ContainsFunc(problem.Detail, unicode.IsControl)) {
@@ -191,7 +194,7 @@ func TestSlowRedirectsAreTheSubscribersFailure(t *testing.T) {
 	})
 }
 
-// Without Accept-Encoding a server may choose any coding (RFC 9110, Section 12.5.3), and http.ReadResponse decodes none.
+// Without Accept-Encoding a server may choose any coding (RFC 9110, Section 12.5.3).
 func TestHTTPRequestExcludesCompression(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.Header.Get("Accept-Encoding") == "identity" {

@@ -3,7 +3,7 @@ package validation
 import "heliotrope.example/mtca/internal/acme"
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false
-//msgp:vartuple Request CAAName CAARequest Verdict Evidence Connection RecordSet
+//msgp:vartuple Request CAAName CAARequest Verdict Evidence Connection RecordSet Dissent
 //msgp:limit arrays:128
 
 // Request describes one challenge.
@@ -14,6 +14,12 @@ type Request struct {
 	Token            string
 	KeyAuthorization string
 	AccountURL       string
+	// The remaining fields are for dns-persist-01. SkippedLabelCount selects an ancestor of Identifier, and a record must
+	// persist until RequiredUntil, in Unix seconds.
+	SkippedLabelCount uint8
+	RequiredUntil     int64
+	// AcceptDigest lets the record name the account by accountdigest, which the Baseline Requirements do not.
+	AcceptDigest bool
 }
 
 // CAAName is an identifier of an order and the method that validated it.
@@ -34,7 +40,7 @@ type Verdict struct {
 	Problem      *acme.Problem
 }
 
-// Evidence records a successful validation or CAA check.
+// Evidence records a validation or CAA check.
 type Evidence struct {
 	Version uint8 `json:"version"`
 	// Time is the start of the check, in Unix seconds.
@@ -46,9 +52,21 @@ type Evidence struct {
 	Connections []Connection `json:"connections,omitempty"`
 	// RecordSets holds the matching TXT record, or each relevant CAA record set that exists.
 	RecordSets []RecordSet `json:"record_sets,omitempty"`
-	// Perspectives names the remote perspectives that formed the quorum, of PerspectiveCount asked.
+	// Perspectives names the remote perspectives that corroborated the result, of PerspectiveCount asked.
 	Perspectives     []string `json:"perspectives,omitempty"`
 	PerspectiveCount int      `json:"perspective_count,omitzero"`
+	// Dissents holds the result of each other perspective.
+	Dissents []Dissent `json:"other_perspectives,omitempty"`
+	// PersistUntil is that parameter of the record of dns-persist-01, or 0.
+	PersistUntil int64 `json:"persist_until,omitzero"`
+}
+
+// Dissent is the result of a perspective that did not corroborate a check.
+type Dissent struct {
+	Name string `json:"name"`
+	// Result is ResultRefused, ResultUnavailable or ResultNotAwaited.
+	Result string `json:"result"`
+	Detail string `json:"detail,omitempty"`
 }
 
 // Connection is one connection to the subscriber.

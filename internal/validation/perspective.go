@@ -72,6 +72,8 @@ func corroborateCheck[R any](ctx context.Context, v *Validator, method *rpc.Meth
 			results <- perspectiveResult{index, verdict, err}
 		})
 	}
+	received := make([]perspectiveResult, len(perspectives))
+	defer evidence.recordResults(perspectives, received)
 	var corroborating []Perspective
 	notRefusing := slices.Clone(perspectives)
 	for range perspectives {
@@ -82,12 +84,12 @@ func corroborateCheck[R any](ctx context.Context, v *Validator, method *rpc.Meth
 			return newLocalFailure("waiting for remote perspectives: %v", ctx.Err())
 		}
 		perspective := perspectives[result.index]
+		received[result.index] = result
 		v.metrics.countCorroboration(perspective.Name, result)
 		switch {
 		case result.err != nil:
 		case result.verdict.Corroborated:
 			if corroborating = append(corroborating, perspective); hasQuorum(corroborating, len(perspectives)) {
-				evidence.recordQuorum(corroborating, len(perspectives))
 				return nil
 			}
 		case result.verdict.Problem != nil:
@@ -95,8 +97,9 @@ func corroborateCheck[R any](ctx context.Context, v *Validator, method *rpc.Meth
 			v.config.Logger.Info("perspective did not corroborate", "perspective", perspective.Name, "method", evidence.Method, "problem", problem)
 			notRefusing = slices.DeleteFunc(notRefusing, func(other Perspective) bool { return other.Name == perspective.Name })
 			if !hasQuorum(notRefusing, len(perspectives)) {
-				problem.Detail = fmt.Sprintf("from the remote network perspective %s (%s): %s", perspective.Name, perspective.Registry, problem.Detail)
-				return problem
+				refusal := *problem
+				refusal.Detail = fmt.Sprintf("from the remote network perspective %s (%s): %s", perspective.Name, perspective.Registry, problem.Detail)
+				return &refusal
 			}
 		}
 	}

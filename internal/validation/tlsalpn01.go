@@ -2,9 +2,9 @@ package validation
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
-	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/asn1"
@@ -39,6 +39,8 @@ func (v *Validator) validateTLSALPN(ctx context.Context, request *Request, evide
 		}
 		serverName = strings.TrimSuffix(reverseName, ".")
 	}
+	ctx, cancel := context.WithTimeout(ctx, localTimeoutFactor*v.config.ResponseTimeout)
+	defer cancel()
 	conn, problem := v.connect(ctx, host, v.config.TLSPort)
 	if problem != nil {
 		return problem
@@ -46,15 +48,12 @@ func (v *Validator) validateTLSALPN(ctx context.Context, request *Request, evide
 	defer conn.Close()
 	evidence.Connections = []Connection{{Address: conn.address.String()}}
 
-	client := tls.Client(conn, &tls.Config{
-		ServerName:         serverName,
-		NextProtos:         []string{alpnProtocol},
-		MinVersion:         tls.VersionTLS12, // RFC 8737, Section 4
-		InsecureSkipVerify: true,             // checkChallengeCertificate checks the self-signed certificate.
-	})
-	if err := client.HandshakeContext(ctx); err != nil {
-		return newNetworkProblem(acme.TLS, err, "TLS handshake with %s at %s", host, conn.address)
+	// The handshake needs TLS 1.2 or later (RFC 8737, Section 4). checkChallengeCertificate checks the certificate.
+	client, err := v.startTLS(ctx, conn, serverName, alpnProtocol)
+	if err != nil {
+		return newNetworkProblem(acme.TLS, cmp.Or(ctx.Err(), err), "TLS handshake with %s at %s", host, conn.address)
 	}
+	defer client.Close()
 	state := client.ConnectionState()
 	if state.NegotiatedProtocol != alpnProtocol {
 		return acme.NewProblem(acme.Unauthorized, "%s at %s did not negotiate the ALPN protocol %q", host, conn.address, alpnProtocol)

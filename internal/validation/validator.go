@@ -1,9 +1,9 @@
 // Package validation checks control of identifiers (RFC 8555, Section 8; RFC 8737; RFC 8738;
-// draft-ietf-acme-dns-account-label) and CAA records (RFC 8659; RFC 8657).
+// draft-ietf-acme-dns-account-label; draft-ietf-acme-dns-persist) and CAA records (RFC 8659; RFC 8657).
 package validation
 
 import (
-	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +16,7 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/validation/resolver"
+	"heliotrope.example/mtca/internal/workerpool"
 )
 
 // Validator validates challenges and checks CAA records. It is safe for concurrent use.
@@ -23,7 +24,7 @@ type Validator struct {
 	config   Config
 	resolver *resolver.Client
 	metrics  metrics
-	readers  sync.Pool // of *bufio.Reader
+	buffers  sync.Pool // of *httpBuffers
 	// The limits are separate so that unresponsive subscribers cannot block finalization.
 	validationSlots, caaSlots *semaphore.Weighted
 }
@@ -44,7 +45,7 @@ func New(config Config) (*Validator, error) {
 	return &Validator{
 		config:          config,
 		resolver:        client,
-		readers:         sync.Pool{New: func() any { return bufio.NewReader(nil) }},
+		buffers:         sync.Pool{New: func() any { return new(httpBuffers) }},
 		metrics:         newMetrics(config.Registerer),
 		validationSlots: semaphore.NewWeighted(int64(config.MaxConcurrent)),
 		caaSlots:        semaphore.NewWeighted(int64(config.MaxConcurrent)),
@@ -62,22 +63,22 @@ func (v *Validator) Close() {
 // ChallengeTypes returns the methods that can validate identifier.
 func ChallengeTypes(identifier acme.Identifier) []acme.ChallengeType {
 	if identifier.Type == acme.IdentifierIP {
-		return []acme.ChallengeType{acme.ChallengeHTTP01, acme.ChallengeTLSALPN01}
+		return []acme.ChallengeType{acme.ChallengeHTTP01, acme.ChallengeTLSALPN01, acme.ChallengeDNSPersist01}
 	}
 	if _, wildcard := identifier.SplitWildcard(); wildcard {
-		return []acme.ChallengeType{acme.ChallengeDNS01, acme.ChallengeDNSAccount01}
+		return []acme.ChallengeType{acme.ChallengeDNS01, acme.ChallengeDNSAccount01, acme.ChallengeDNSPersist01}
 	}
-	return []acme.ChallengeType{acme.ChallengeHTTP01, acme.ChallengeDNS01, acme.ChallengeTLSALPN01, acme.ChallengeDNSAccount01}
+	return []acme.ChallengeType{acme.ChallengeHTTP01, acme.ChallengeDNS01, acme.ChallengeTLSALPN01, acme.ChallengeDNSAccount01, acme.ChallengeDNSPersist01}
 }
 
-// Validate performs one challenge. It returns evidence for DecodeEvidence, or a problem. A problem
+// Validate performs one challenge. It returns evidence for DecodeEvidence, and a problem if it failed. A problem
 // for which IsLocalFailure is true says nothing about the subscriber, and the call can be repeated.
 // It needs no deadline in ctx: it has its own timeouts, which count against the party that is slow.
 func (v *Validator) Validate(ctx context.Context, request Request) ([]byte, *acme.Problem) {
 	if !slices.Contains(ChallengeTypes(request.Identifier), request.Type) {
 		return nil, acme.NewProblem(acme.Malformed, "challenge type %q cannot validate %q", request.Type, request.Identifier.Value)
 	}
-	evidence := newEvidence(string(request.Type))
+	evidence := newEvidence(string(request.Type), v.config.Clock.Now())
 	evidence.Identifier = request.Identifier.Value
 	return v.runCheck(ctx, v.validationSlots, &evidence, func() *acme.Problem {
 		if problem := v.validateLocally(ctx, &request, &evidence); problem != nil || len(v.config.Perspectives) == 0 {
@@ -93,26 +94,36 @@ func (v *Validator) validateLocally(ctx context.Context, request *Request, evide
 		return v.validateHTTP(ctx, request, evidence)
 	case acme.ChallengeTLSALPN01:
 		return v.validateTLSALPN(ctx, request, evidence)
+	case acme.ChallengeDNSPersist01:
+		return v.validatePersistentRecord(ctx, request, evidence)
 	default:
 		return v.validateDNS(ctx, request, evidence)
 	}
 }
 
 // runCheck calls check, which fills in evidence, in one of slots. A check that ctx interrupted is a
-// local failure.
+// local failure. A local failure has evidence only if remote perspectives took part.
 func (v *Validator) runCheck(ctx context.Context, slots *semaphore.Weighted, evidence *Evidence, check func() *acme.Problem) (_ []byte, problem *acme.Problem) {
 	defer func() { v.metrics.countCheck(evidence.Method, problem) }()
 	if !slots.TryAcquire(1) {
 		return nil, newLocalFailure("%d checks are already in progress", v.config.MaxConcurrent)
 	}
 	defer slots.Release(1)
-	switch problem = check(); {
-	case problem == nil:
-		return evidence.encode(), nil
-	case ctx.Err() != nil:
+	// A resolver on the same machine judges DNSSEC signatures by the system clock, so a wrong one voids the result.
+	clockError := v.config.Clock.CheckClock()
+	panicked := clockError == nil && workerpool.LogPanic(v.config.Logger, func() { problem = check() })
+	clockError = cmp.Or(clockError, v.config.Clock.CheckClock())
+	switch {
+	case clockError != nil:
+		return nil, newLocalFailure("%v", clockError)
+	case panicked:
+		return nil, acme.NewProblem(acme.ServerInternal, "internal error")
+	case problem != nil && ctx.Err() != nil:
 		return nil, newLocalFailure("the check was interrupted: %v", ctx.Err())
-	default:
+	case IsLocalFailure(problem) && evidence.PerspectiveCount == 0:
 		return nil, problem
+	default:
+		return evidence.encode(), problem
 	}
 }
 

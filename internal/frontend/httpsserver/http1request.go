@@ -10,21 +10,13 @@ import (
 	"strconv"
 	"sync"
 	"time"
-
-	"github.com/valyala/fasthttp"
 )
 
 // http1Parser holds the buffers for reading one request.
 type http1Parser struct {
 	reader *bufio.Reader
-	parsed fasthttp.Request
-	text   []byte
+	head   requestHead
 }
-
-// chunkedLength is fasthttp's ContentLength of a chunked body. That of a request without a body is negative too.
-const chunkedLength = -1
-
-var errChunkLine = errors.New("a chunk or its size does not end with CRLF")
 
 var parserPool = sync.Pool{New: func() any { return &http1Parser{reader: bufio.NewReaderSize(nil, MaxHeaderSize)} }}
 
@@ -40,9 +32,8 @@ func (c *http1Connection) readRequest() (keepAlive bool) {
 		c.request = Request{Address: c.address, ErrorStatus: c.selectErrorStatus(err)}
 		c.source.HasUnreadInput.Store(c.request.ErrorStatus != http.StatusRequestTimeout)
 	} else {
-		keepAlive = parser.parsed.Header.IsHTTP11() && !parser.parsed.Header.ConnectionClose()
+		keepAlive = parser.head.isHTTP11 && !parser.head.hasClose
 	}
-	parser.parsed.Reset()
 	if rest, _ := parser.reader.Peek(parser.reader.Buffered()); keepAlive && slices.ContainsFunc(rest, isRequestByte) {
 		c.pipelined = parser
 	} else {
@@ -56,38 +47,36 @@ func (c *http1Connection) readRequest() (keepAlive bool) {
 func isRequestByte(value byte) bool { return value != '\r' && value != '\n' }
 
 func (c *http1Connection) parseRequest(parser *http1Parser) error {
-	// The first read returns one byte, and fasthttp would parse it in vain.
-	if _, err := parser.reader.Peek(2); err != nil {
+	if err := c.source.payDebt(); err != nil { // No read of the socket precedes a pipelined request.
 		return err
 	}
-	if err := parser.parsed.Header.Read(parser.reader); err != nil {
+	if err := parser.head.read(parser.reader); err != nil {
 		return err
 	}
-	if parser.parsed.Header.ContentLength() > MaxBodySize {
-		return fasthttp.ErrBodyTooLarge
-	}
-	if parser.parsed.MayContinue() { // RFC 9110, Section 10.1.1
+	if parser.head.expectsContinue {
 		if err := c.write([]byte("HTTP/1.1 100 Continue\r\n\r\n"), time.Now()); err != nil {
 			return err
 		}
 	}
-	parser.copyHeader(&c.request)
+	parser.head.copyTo(&c.request)
 	c.request.borrowBuffer()
-	if length := parser.parsed.Header.ContentLength(); length != chunkedLength {
-		return parser.appendBody(&c.request, length)
+	if parser.head.isChunked {
+		return parser.readChunks(c)
 	}
-	return parser.readChunks(&c.request)
+	return parser.appendBody(c, parser.head.contentLength)
 }
 
-// appendBody grows request.Body as length more bytes arrive. fasthttp would allocate the announced
-// length at once, so that a header alone could hold MaxBodySize on every connection.
-func (p *http1Parser) appendBody(request *Request, length int) error {
+// appendBody grows the body as length more bytes arrive, so that a header alone cannot hold MaxBodySize on every connection.
+func (p *http1Parser) appendBody(c *http1Connection, length int) error {
 	for length > 0 {
 		if _, err := p.reader.Peek(1); err != nil {
 			return err
 		}
 		arrived, _ := p.reader.Peek(min(length, p.reader.Buffered()))
-		request.Body = append(request.Body, arrived...)
+		c.request.Body = append(c.request.Body, arrived...)
+		if size := cap(c.request.Body); size > requestBufferSize {
+			c.source.setHTTPBytes(MaxHeaderSize + size)
+		}
 		count, _ := p.reader.Discard(len(arrived))
 		length -= count
 	}
@@ -95,7 +84,7 @@ func (p *http1Parser) appendBody(request *Request, length int) error {
 }
 
 // readChunks implements RFC 9112, Section 7.1. net/http's reader would not refuse a large chunk before it has arrived.
-func (p *http1Parser) readChunks(request *Request) error {
+func (p *http1Parser) readChunks(c *http1Connection) error {
 	for {
 		line, err := p.readChunkLine()
 		if err != nil {
@@ -107,54 +96,52 @@ func (p *http1Parser) readChunks(request *Request) error {
 		case err != nil:
 			return err
 		case size == 0:
-			return p.parsed.Header.ReadTrailer(p.reader)
-		case size > uint64(MaxBodySize-len(request.Body)):
-			return fasthttp.ErrBodyTooLarge
+			return p.skipTrailer()
+		case size > uint64(MaxBodySize-len(c.request.Body)):
+			return errBodyTooLarge
 		}
-		if err := p.appendBody(request, int(size)); err != nil {
+		if err := p.appendBody(c, int(size)); err != nil {
 			return err
 		}
 		if rest, err := p.readChunkLine(); err != nil || len(rest) > 0 {
-			return cmp.Or(err, errChunkLine)
+			return cmp.Or(err, errMalformed)
 		}
 	}
+}
+
+// skipTrailer discards the trailer section (RFC 9112, Section 7.1.2).
+func (p *http1Parser) skipTrailer() error {
+	for size := 0; size <= MaxHeaderSize; {
+		line, err := p.readChunkLine()
+		if err != nil || len(line) == 0 {
+			return err
+		}
+		if _, _, ok := splitField(line); !ok {
+			return errMalformed
+		}
+		size += len(line)
+	}
+	return bufio.ErrBufferFull
 }
 
 func (p *http1Parser) readChunkLine() ([]byte, error) {
 	line, err := p.reader.ReadSlice('\n')
 	if line = bytes.TrimSuffix(line, []byte("\r\n")); err == nil && bytes.ContainsAny(line, "\r\n") {
-		err = errChunkLine
+		err = errMalformed
 	}
 	return line, err
 }
 
 func (c *http1Connection) selectErrorStatus(err error) int {
-	_, isHeaderTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err)
 	switch {
-	case isHeaderTooLarge:
+	case errors.Is(err, bufio.ErrBufferFull):
 		return http.StatusRequestHeaderFieldsTooLarge
-	case errors.Is(err, fasthttp.ErrBodyTooLarge):
+	case errors.Is(err, errBodyTooLarge):
 		return http.StatusRequestEntityTooLarge
+	case errors.Is(err, errOverShare):
+		return http.StatusServiceUnavailable
 	case time.Until(c.readDeadline) <= 0:
 		return http.StatusRequestTimeout
 	}
 	return http.StatusBadRequest
-}
-
-// copyHeader leaves no reference to the parser in request. Its strings share one allocation.
-func (p *http1Parser) copyHeader(request *Request) {
-	header := &p.parsed.Header
-	path := header.RequestURI()
-	if !bytes.HasPrefix(path, []byte("/")) { // the absolute form of RFC 9112, Section 3.2.2
-		path = p.parsed.URI().RequestURI()
-	}
-	values := [...][]byte{header.Method(), path, header.ContentType(), header.UserAgent(), bytes.Join(header.PeekAll("Accept"), []byte(","))}
-	p.text = p.text[:0]
-	for _, value := range values {
-		p.text = append(p.text, value...)
-	}
-	text := string(p.text)
-	for index, field := range [...]*string{&request.Method, &request.Path, &request.ContentType, &request.UserAgent, &request.Accept} {
-		*field, text = text[:len(values[index])], text[len(values[index]):]
-	}
 }

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
-	"heliotrope.example/mtca/internal/connectionlimit"
+	"heliotrope.example/mtca/internal/workerpool"
 )
 
 const (
@@ -28,6 +28,8 @@ const (
 	// Reading pauses while maxUnsentBytes are unsent, so only the open streams can add more. Responses
 	// do not pause: a busy process runs the writer only a few times per second.
 	maxUnsentBytes = 256 << 10
+	// maxIdleBufferSize is what a connection without streams keeps for its next responses.
+	maxIdleBufferSize = 4 << 10
 
 	// The initial values of RFC 9113, Section 6.5.2. No frame exceeds frameSize in either direction.
 	initialWindow   = 65535
@@ -42,18 +44,18 @@ const (
 type http2Connection struct {
 	server  *Server
 	secured net.Conn
-	source  *connectionlimit.Connection
+	source  *meter
 	address netip.Addr
 	// framer reads without the mutex, and writes to unsent with it.
 	framer *http2.Framer
-	wake   chan struct{} // tells the writer to look at unsent
 
 	mutex sync.Mutex
 	// changed signals that a send window grew, unsent shrank, a stream was reset or closed was set.
-	changed     sync.Cond
-	unsent      bytes.Buffer
-	encoder     *hpack.Encoder
-	headerBlock bytes.Buffer
+	changed sync.Cond
+	// hasOutput signals that unsent has bytes or closed was set.
+	hasOutput      sync.Cond
+	unsent         bytes.Buffer
+	hasSentHeaders bool
 	// streams keeps a reset stream until its handler returns, so resets cannot multiply handlers.
 	streams      map[uint32]*http2Stream
 	lastStreamID uint32
@@ -62,20 +64,20 @@ type http2Connection struct {
 	// The client may send receiveWindow - bufferedBytes - releasedBytes more.
 	bufferedBytes, releasedBytes int
 	checkingTimeouts             bool
-	slowBytes                    int64 // the share of this connection in Server.slowBytes
-	draining                     bool  // GOAWAY is sent; the connection closes after the last stream
-	closed                       bool  // nothing more is added to unsent
+	// heldBytes is the sum over the streams, and sendingBytes the capacity of the writer's buffer.
+	heldBytes, sendingBytes int
+	draining                bool // GOAWAY is sent; the connection closes after the last stream
+	closed                  bool // nothing more is added to unsent
 }
 
 // serveHTTP2 returns when the connection has ended.
-func (s *Server) serveHTTP2(secured net.Conn) {
+func (s *Server) serveHTTP2(secured net.Conn, source *meter) {
 	c := &http2Connection{
-		server: s, secured: secured, source: connectionlimit.Unwrap(secured), address: getAddress(secured),
-		wake: make(chan struct{}, 1), streams: make(map[uint32]*http2Stream),
+		server: s, secured: secured, source: source, address: getAddress(secured),
+		streams:    make(map[uint32]*http2Stream),
 		sendWindow: initialWindow, streamWindow: initialWindow,
 	}
-	c.changed.L = &c.mutex
-	c.encoder = hpack.NewEncoder(&c.headerBlock)
+	c.changed.L, c.hasOutput.L = &c.mutex, &c.mutex
 	reader := bufio.NewReader(secured)
 	c.framer = http2.NewFramer(&c.unsent, reader)
 	c.framer.ReadMetaHeaders = hpack.NewDecoder(headerTableSize, nil)
@@ -89,17 +91,23 @@ func (s *Server) serveHTTP2(secured net.Conn) {
 		http2.Setting{ID: http2.SettingInitialWindowSize, Val: receiveWindow},
 	)
 	_ = c.framer.WriteWindowUpdate(0, receiveWindow-initialWindow)
-	var writer sync.WaitGroup
-	writer.Go(c.writeFrames)
-	defer writer.Wait()
+	var writerEnd workerpool.Event
+	s.workers.Go(func() {
+		s.abortOnPanic(source.Connection, c.writeFrames)
+		writerEnd.Set()
+	})
+	defer writerEnd.Wait()
 	defer context.AfterFunc(s.stopping, c.drain)()
 
 	code := http2.ErrCodeNo
-	err := c.readFrames(reader)
+	var err error
+	s.abortOnPanic(source.Connection, func() { err = c.readFrames(reader) })
 	if violation, ok := errors.AsType[http2.ConnectionError](err); ok {
 		code = http2.ErrCode(violation)
 	} else if errors.Is(err, http2.ErrFrameTooLarge) {
 		code = http2.ErrCodeFrameSize
+	} else if errors.Is(err, errOverShare) {
+		code = http2.ErrCodeEnhanceYourCalm
 	}
 	c.mutex.Lock()
 	defer c.unlock()
@@ -120,14 +128,13 @@ func (c *http2Connection) unlock() {
 	c.mutex.Unlock()
 }
 
-// wakeWriter does nothing without work for the writer.
+// wakeWriter charges the buffers, and does nothing else without work for the writer.
 func (c *http2Connection) wakeWriter() {
-	if c.unsent.Len() == 0 && !c.closed {
-		return
+	if !c.closed {
+		c.source.setHTTPBytes(c.heldBytes + c.unsent.Cap() + c.sendingBytes)
 	}
-	select {
-	case c.wake <- struct{}{}:
-	default:
+	if c.unsent.Len() > 0 || c.closed {
+		c.hasOutput.Broadcast()
 	}
 }
 
@@ -135,6 +142,7 @@ func (c *http2Connection) wakeWriter() {
 func (c *http2Connection) waitForChange() {
 	c.wakeWriter()
 	c.changed.Wait()
+	c.source.addCost(frameCost) // One frame can wake every stream.
 }
 
 func (c *http2Connection) close() {
@@ -156,14 +164,17 @@ func (c *http2Connection) writeFrames() {
 	defer c.secured.Close()
 	var sending bytes.Buffer
 	for closed := false; !closed; sending.Reset() {
-		<-c.wake
 		c.mutex.Lock()
+		for c.unsent.Len() == 0 && !c.closed {
+			c.hasOutput.Wait()
+		}
 		if c.unsent.Len() < maxUnsentBytes {
 			c.mutex.Unlock()
 			runtime.Gosched() // Handlers that are about to respond join this write.
 			c.mutex.Lock()
 		}
 		sending, c.unsent, closed = c.unsent, sending, c.closed
+		c.sendingBytes = sending.Cap()
 		if sending.Len() > maxUnsentBytes {
 			c.changed.Broadcast()
 		}
@@ -172,15 +183,21 @@ func (c *http2Connection) writeFrames() {
 		if err == nil {
 			_, err = c.secured.Write(sending.Bytes())
 		}
+		if sending.Cap() == bufferSize { // Such a buffer holds a certificate, and the next one may be another connection's.
+			bufferPool.Put((*[bufferSize]byte)(sending.Bytes()[:bufferSize]))
+			sending = bytes.Buffer{}
+		}
+		c.mutex.Lock()
+		c.sendingBytes = sending.Cap()
 		if err != nil {
-			c.mutex.Lock()
 			c.close()
-			c.mutex.Unlock()
-			return
+			closed = true
+		} else if isIdle := len(c.streams) == 0 && c.unsent.Len() == 0; isIdle && sending.Cap()+c.unsent.Cap() > maxIdleBufferSize {
+			sending, c.unsent, c.sendingBytes = bytes.Buffer{}, bytes.Buffer{}, 0
+		} else if sending.Cap() > 4*max(sending.Len(), maxUnsentBytes) { // The burst is over.
+			sending, c.sendingBytes = bytes.Buffer{}, 0
 		}
-		if sending.Cap() > 4*max(sending.Len(), maxUnsentBytes) {
-			sending = bytes.Buffer{} // The burst is over.
-		}
+		c.unlock()
 	}
 }
 
@@ -200,7 +217,12 @@ func (c *http2Connection) readFrames(reader *bufio.Reader) error {
 		if err := c.processFrame(frame, err); err != nil {
 			return err
 		}
+		c.source.addCost(frameCost)
+		if err := c.source.payDebt(); err != nil {
+			return err
+		}
 		if reader.Buffered() == 0 {
+			c.source.waitTime = 0 // It has delayed no request that is still to come.
 			if err := c.secured.SetReadDeadline(time.Now().Add(idleTimeout)); err != nil {
 				return err
 			}
@@ -254,10 +276,7 @@ func (c *http2Connection) applySetting(setting http2.Setting) error {
 	if err := setting.Valid(); err != nil {
 		return err
 	}
-	switch setting.ID {
-	case http2.SettingHeaderTableSize:
-		c.encoder.SetMaxDynamicTableSize(setting.Val)
-	case http2.SettingInitialWindowSize:
+	if setting.ID == http2.SettingInitialWindowSize {
 		c.streamWindow = int64(setting.Val)
 		c.changed.Broadcast()
 	}

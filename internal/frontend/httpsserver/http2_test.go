@@ -5,11 +5,13 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -29,9 +31,14 @@ type frameClient struct {
 
 func (s *testServer) dialHTTP2(t testing.TB, settings ...http2.Setting) *frameClient {
 	t.Helper()
+	return s.dialHTTP2From(t, "127.0.0.1", settings...)
+}
+
+func (s *testServer) dialHTTP2From(t testing.TB, source string, settings ...http2.Setting) *frameClient {
+	t.Helper()
 	config := s.clientTLS.Clone()
 	config.NextProtos = []string{"h2"}
-	conn := testutil.Must(tls.Dial("tcp", s.address, config))
+	conn := testutil.Must(tls.DialWithDialer(&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(source)}}, "tcp", s.address, config))
 	t.Cleanup(func() { conn.NetConn().Close() })
 	c := &frameClient{http2.NewFramer(conn, conn), t, conn}
 	c.AllowIllegalWrites, c.ReadMetaHeaders = true, hpack.NewDecoder(headerTableSize, nil)
@@ -118,17 +125,28 @@ func TestResponseObeysBothWindows(t *testing.T) {
 }
 
 func TestResponseThatWaitsForItsWindowDoesNotWakeTheWriter(t *testing.T) {
-	c := &http2Connection{wake: make(chan struct{}, 1)}
-	c.changed.L = &c.mutex
-	c.mutex.Lock()
-	go func() {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
+	synctest.Test(t, func(t *testing.T) {
+		c := &http2Connection{source: new(meter)}
+		c.changed.L, c.hasOutput.L = &c.mutex, &c.mutex
+		var isWoken atomic.Bool
+		go func() {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.hasOutput.Wait()
+			isWoken.Store(true)
+		}()
+		synctest.Wait()
+		go func() {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.waitForChange()
+		}()
+		if synctest.Wait(); isWoken.Load() {
+			t.Error("the writer was woken without unsent bytes")
+		}
 		c.changed.Broadcast()
-	}()
-	if c.waitForChange(); len(c.wake) > 0 {
-		t.Error("the writer was woken without unsent bytes")
-	}
+		c.hasOutput.Broadcast()
+	})
 }
 
 func TestResetStreamsCountUntilTheirHandlersReturn(t *testing.T) {
@@ -229,26 +247,21 @@ func TestServerStopsReadingFromAClientThatDoesNotRead(t *testing.T) {
 	t.Errorf("the server read %d bytes of PING frames without sending their acknowledgements", limit)
 }
 
-func TestSlowStreamsShareOneMemoryLimit(t *testing.T) {
+func TestBlockedStreamsShareOneMemoryLimit(t *testing.T) {
 	t.Parallel()
-	server := startServer(t, 10, echoRequest)
-	server.slowBytes.Store(maxSlowBytes) // as if other connections held it
-	modest, excessive := server.dialHTTP2(t, setWindow(0)), server.dialHTTP2(t, setWindow(0))
+	server := startConfiguredServer(t, Config{Handler: echoRequest, MaxConnectionCount: 10, MaxBufferedBytes: 2 << 20})
+	modest, excessive := server.dialHTTP2From(t, "127.0.0.2", setWindow(0)), server.dialHTTP2(t, setWindow(0))
 	modest.check(writeRequest(modest.Framer, 1, true))
+	readFrame[*http2.MetaHeadersFrame](modest)
 	startTime := time.Now()
-	for id := uint32(1); id < 100; id += 2 {
-		excessive.check(writeRequest(excessive.Framer, id, true))
+	for id := uint32(1); id < 200; id += 2 {
+		_ = writeRequest(excessive.Framer, id, true) // The server may have closed the connection already.
 	}
 	if excessive.waitForClose(); time.Since(startTime) >= writeTimeout {
 		t.Error("only the write timeout closed the connection")
 	}
 	modest.check(modest.WriteWindowUpdate(1, initialWindow))
 	readFrame[*http2.DataFrame](modest)
-	for server.slowBytes.Load() != maxSlowBytes {
-		if time.Sleep(timeoutCheckInterval); time.Since(startTime) > clientTimeout {
-			t.Fatalf("%d bytes remain counted", server.slowBytes.Load()-maxSlowBytes)
-		}
-	}
 }
 
 // FuzzHTTP2 checks that any input gets well-formed frames, and that the connection ends with the input.

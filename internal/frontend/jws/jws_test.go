@@ -10,6 +10,7 @@ import (
 	"crypto/rsa"
 	"crypto/x509"
 	"fmt"
+	"log/slog"
 	"runtime"
 	"strings"
 	"testing"
@@ -19,6 +20,8 @@ import (
 	"heliotrope.example/mtca/internal/sigverify"
 	"heliotrope.example/mtca/internal/testutil"
 )
+
+var testVerifier = sigverify.New(slog.Default(), nil)
 
 // signWithJOSE signs with an independent implementation.
 func signWithJOSE(algorithm string, key any, options *jose.SignerOptions) []byte {
@@ -48,7 +51,7 @@ func TestVerifyAcceptsOnlyTheSignedMessage(t *testing.T) {
 	for algorithm, body := range bodies {
 		message := testutil.Must(Parse(body, nil))
 		key := testutil.Must(ParsePublicKeyInfo(testutil.Must(ParseJWK(message.Header.JWK)).PublicKeyInfo))
-		if err := key.Verify(sigverify.NewAccountVerifier(), message); err != nil || string(message.Payload) != `{"field":1}` {
+		if err := key.Verify(testVerifier, message); err != nil || string(message.Payload) != `{"field":1}` {
 			t.Errorf("%s: payload %q, error %v", algorithm, message.Payload, err)
 		}
 		for name, alter := range map[string]func(*Message){
@@ -58,7 +61,7 @@ func TestVerifyAcceptsOnlyTheSignedMessage(t *testing.T) {
 			"algorithm": func(m *Message) { m.Header.Algorithm = "none" },
 		} {
 			altered := testutil.Must(Parse(body, nil))
-			if alter(altered); key.Verify(sigverify.NewAccountVerifier(), altered) == nil {
+			if alter(altered); key.Verify(testVerifier, altered) == nil {
 				t.Errorf("%s: accepted an altered %s", algorithm, name)
 			}
 		}
@@ -101,6 +104,24 @@ func TestParseNamesTheCause(t *testing.T) {
 	}
 }
 
+func TestParseRefusesEveryMemberThatIsNotStrictJSON(t *testing.T) {
+	valid := string(formatJWS(`{"kid":"k"}`, "", nil))
+	for _, member := range []string{
+		`"x":NaN`, `"x":-inf`, `"x":01`, `"x":1.`, `"x":+1`, `"x":1e`, `"x":"\q"`, `"x":"\ud800"`, "\"x\":\"\xff\"", "\"x\":\"\x01\"",
+		`"x":1,"x":2`, `"x":{"y":1,"y":2}`, `"kid":null,"payload":null`, `"k\u0069d":"a","p\u0061yload":""`,
+	} {
+		for _, body := range [][]byte{[]byte("{" + member + "," + valid[1:]), formatJWS("{"+member+`,"kid":"k"}`, "", nil)} {
+			if _, err := Parse(body, nil); err == nil {
+				t.Errorf("accepted %q in %s", member, body)
+			}
+		}
+	}
+	escaped := testutil.Must(Parse(formatJWS(` { "k\u0069d" : "a\/b", "x": [1.5e3, null] } `, "", nil), nil))
+	if escaped.Header.KeyID != "a/b" {
+		t.Errorf("KeyID = %q, expected a/b", escaped.Header.KeyID)
+	}
+}
+
 func TestParseJWKRefusesUnsupportedKeys(t *testing.T) {
 	for name, key := range map[string]any{
 		"private":   testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)),
@@ -122,7 +143,7 @@ func FuzzParse(f *testing.F) {
 			return
 		}
 		key, err := ParseJWK(message.Header.JWK)
-		if err != nil || key.Verify(sigverify.NewAccountVerifier(), message) != nil {
+		if err != nil || key.Verify(testVerifier, message) != nil {
 			return
 		}
 		header, _, _ := bytes.Cut(message.signingInput, []byte("."))
@@ -138,7 +159,7 @@ func FuzzParse(f *testing.F) {
 }
 
 func TestNestedSyntaxErrorAllocatesLittle(t *testing.T) {
-	for _, depth := range []int{maxUncheckedContainers, 299, 100_000} {
+	for _, depth := range []int{8, 299, 100_000} {
 		body := []byte(strings.Repeat("[", depth) + "t" + strings.Repeat("\x00", 100_000))
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
@@ -146,6 +167,15 @@ func TestNestedSyntaxErrorAllocatesLittle(t *testing.T) {
 		runtime.ReadMemStats(&after)
 		if size := after.TotalAlloc - before.TotalAlloc; err == nil || size > 32<<20 {
 			t.Errorf("depth %d: error %v after allocating %d bytes", depth, err, size)
+		}
+	}
+}
+
+func TestNestingIsLimitedButNotTheNumberOfObjects(t *testing.T) {
+	nest := func(depth int) string { return strings.Repeat("[", depth) + strings.Repeat("]", depth) }
+	for text, isAllowed := range map[string]bool{nest(300): true, nest(301): false, "[" + strings.Repeat(`{"a":"[["},`, 1000) + "0]": true} {
+		if err := checkNesting([]byte(text)); (err == nil) != isAllowed {
+			t.Errorf("%d bytes that start with %.10s: error %v", len(text), text, err)
 		}
 	}
 }

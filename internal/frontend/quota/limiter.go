@@ -1,7 +1,8 @@
-// Package quota enforces rate limits across frontends without a call on the request path. Each
-// subject is counted by the one frontend that its hash selects. That frontend tells all others when
-// the subject reaches its limit, so a check is a local lookup. The counts are soft state: a restart
-// forgets some, and concurrent requests can pass a limit by the few that are in flight.
+// Package quota enforces rate limits across frontends. Each
+// subject is counted by two frontends that its hash selects, or by the next ones while those are unreachable.
+// They tell all others when the subject reaches its limit, so a check is a local lookup. The counts are in memory,
+// and a frontend copies its share from the others when it starts, and hands it over when it stops. Concurrent requests can pass a limit by the few
+// that are in flight.
 package quota
 
 import (
@@ -17,41 +18,21 @@ import (
 	"heliotrope.example/mtca/internal/rpc"
 )
 
-//go:generate go tool msgp -file limiter.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:vartuple charge chargeList block
-//msgp:ignore Limiter settings
-
 // The tables take 32 MiB and 4 MiB.
 const (
 	countedSubjectCount = 1 << 21
 	blockedSubjectCount = 1 << 18
 )
 
-var (
-	chargeSubjects = rpc.NewMethod[chargeList, rpc.Empty](510, "frontend.ChargeSubjects", rpc.RoleFrontend)
-	blockSubject   = rpc.NewMethod[block, rpc.Empty](511, "frontend.BlockSubject", rpc.RoleFrontend)
-)
-
-type charge struct {
-	Key    uint64
-	Count  int64
-	Period time.Duration
-}
-
-type chargeList struct{ Charges []charge }
-
-type block struct {
-	Key      uint64
-	Duration time.Duration
-}
-
 type settings struct {
+	limiter   *Limiter
 	limits    Limits
-	frontends []*peer
+	frontends []*peer // without the retired ones
 }
 
 // Limiter is one frontend's part of the rate limits. It is safe for concurrent use.
 type Limiter struct {
+	number    uint16    // of this frontend
 	startTime time.Time // the origin of all times below
 	settings  atomic.Pointer[settings]
 	// prompt allows the charges that are sent at once.
@@ -63,24 +44,39 @@ type Limiter struct {
 	lastBlockEnd atomic.Int64
 }
 
-// NewLimiter returns a limiter that answers the other frontends on mux. It needs a call of Reload.
-func NewLimiter(mux *rpc.Mux) *Limiter {
-	l := &Limiter{startTime: time.Now(), refillTimes: newTable(countedSubjectCount), blockEnds: newTable(blockedSubjectCount)}
+// NewLimiter returns the limiter of the frontend with number, which answers the others on mux. It needs a call of Reload.
+func NewLimiter(mux *rpc.Mux, number uint16) *Limiter {
+	l := &Limiter{number: number, startTime: time.Now(), refillTimes: newTable(countedSubjectCount), blockEnds: newTable(blockedSubjectCount)}
 	l.prompt = rate.NewLimiter(promptChargeRate, promptChargeBurst)
-	chargeSubjects.Handle(mux, func(request *chargeList, _ func(*rpc.Empty, error)) {
+	chargeSubjects.Handle(mux, func(request *chargeList, reply func(*chargeReply, error)) {
+		var result chargeReply
 		for i := range request.Charges {
-			l.applyCharge(&request.Charges[i])
+			if reached := l.applyCharge(&request.Charges[i]); reached != nil {
+				result.Blocks = append(result.Blocks, *reached)
+			}
 		}
+		reply(&result, nil)
 	})
 	blockSubject.Handle(mux, func(request *block, _ func(*rpc.Empty, error)) { l.applyBlock(request) })
+	listCounts.Handle(mux, func(request *countsRequest, reply func(*countPage, error)) {
+		go func() { reply(l.listCounts(l.settings.Load(), request), nil) }()
+	})
+	storeCounts.Handle(mux, func(page *countPage, reply func(*rpc.Empty, error)) {
+		go func() {
+			l.mergeCounts(page)
+			reply(&rpc.Empty{}, nil)
+		}()
+	})
 	return l
 }
 
-// Reload sets the limits and the list of all frontends, this one included, in the same order everywhere.
+// Reload sets the limits and the frontends by number, this one included. A retired one is nil.
 func (l *Limiter) Reload(limits Limits, frontends []rpc.Caller) {
-	next := &settings{limits: limits}
-	for _, caller := range frontends {
-		next.frontends = append(next.frontends, &peer{caller: caller, interval: time.Duration(len(frontends)) * chargeInterval})
+	next := &settings{limiter: l, limits: limits}
+	for number, caller := range frontends {
+		if caller != nil {
+			next.frontends = append(next.frontends, &peer{number: uint16(number), caller: caller, settings: next})
+		}
 	}
 	l.settings.Store(next)
 }
@@ -91,31 +87,46 @@ func (s *settings) describeSubject(kind Kind, subject string) charge {
 	var buffer [256]byte
 	input := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer[:0], uint64(count)), uint64(period))
 	hash := sha256.Sum256(append(append(input, kind...), subject...))
-	return charge{binary.BigEndian.Uint64(hash[:]), count, period}
+	return charge{Key: binary.BigEndian.Uint64(hash[:]), Count: count, Period: period}
 }
 
-// Charge counts one event of subject.
-func (l *Limiter) Charge(kind Kind, subject string) {
+// Charge counts one event of each subject. Up to promptChargeRate it returns when the owners have the counts and this
+// frontend has the resulting blocks, so a client's next request meets the limit, even if this frontend then stops.
+func (l *Limiter) Charge(kind Kind, subjects ...string) {
 	current := l.settings.Load()
-	request := current.describeSubject(kind, subject)
-	current.frontends[(request.Key>>32)%uint64(len(current.frontends))].addCharge(request, l.prompt.Allow())
+	var result *promptResult
+	if l.prompt.AllowN(time.Now(), len(subjects)) {
+		result = newPromptResult(len(subjects) * ownerCount)
+	}
+	for _, subject := range subjects {
+		request := current.describeSubject(kind, subject)
+		for request.rank = range ownerCount {
+			current.sendCharge(request, result)
+		}
+	}
+	result.wait()
 }
 
-func (l *Limiter) applyCharge(request *charge) {
+// applyCharge returns the block that it announced, or nil.
+func (l *Limiter) applyCharge(request *charge) *block {
 	now, interval := time.Since(l.startTime), request.Period/time.Duration(max(request.Count, 1))
 	refillTime := l.refillTimes.update(request.Key, func(current time.Duration) time.Duration {
 		return min(max(current, now)+interval, now+request.Period+interval)
 	})
-	if wait := refillTime + interval - request.Period - now; wait > 0 {
-		for _, frontend := range l.settings.Load().frontends {
-			blockSubject.Notify(frontend.caller, &block{request.Key, wait})
-		}
+	wait := refillTime + interval - request.Period - now
+	if wait <= 0 {
+		return nil
 	}
+	reached := &block{request.Key, wait}
+	for _, frontend := range l.settings.Load().frontends {
+		blockSubject.Notify(frontend.caller, reached)
+	}
+	return reached
 }
 
 func (l *Limiter) applyBlock(request *block) {
 	end := time.Since(l.startTime) + request.Duration
-	l.blockEnds.update(request.Key, func(current time.Duration) time.Duration { return max(current, end) })
+	l.blockEnds.extend(request.Key, end)
 	for last := l.lastBlockEnd.Load(); last < int64(end) && !l.lastBlockEnd.CompareAndSwap(last, int64(end)); {
 		last = l.lastBlockEnd.Load()
 	}

@@ -1,7 +1,10 @@
 package quota
 
 import (
+	"cmp"
+	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -11,18 +14,69 @@ import (
 	"heliotrope.example/mtca/internal/rpc"
 )
 
-func newLimiters(limits Limits) (limiters []*Limiter) {
-	var frontends []rpc.Caller
-	for range 3 {
-		mux := rpc.NewMux()
-		limiters = append(limiters, NewLimiter(mux))
-		frontends = append(frontends, rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend})
+// testFrontend is a frontend that a test can stop and start. It has no mux while it is stopped.
+type testFrontend struct {
+	*Limiter
+	mux   *rpc.Mux
+	delay time.Duration // of each request to it
+}
+
+func (f *testFrontend) Send(method uint16, request []byte, timeout time.Duration, done func([]byte, error)) {
+	caller := rpc.LocalCaller{Mux: cmp.Or(f.mux, rpc.NewMux()), Role: rpc.RoleFrontend}
+	if f.delay == 0 {
+		caller.Send(method, request, timeout, done)
+		return
 	}
-	for _, limiter := range limiters {
-		limiter.Reload(limits, frontends)
+	request = slices.Clone(request)
+	time.AfterFunc(f.delay, func() { caller.Send(method, request, timeout, done) })
+}
+
+type testCluster struct {
+	limits    Limits
+	frontends []*testFrontend
+	callers   []rpc.Caller
+}
+
+func newTestCluster(limits Limits, frontendCount int) *testCluster {
+	c := &testCluster{limits: limits}
+	for number := range frontendCount {
+		c.frontends = append(c.frontends, new(testFrontend))
+		c.callers = append(c.callers, c.frontends[number])
+	}
+	for number := range frontendCount {
+		c.start(number)
+	}
+	return c
+}
+
+func (c *testCluster) start(number int) {
+	frontend := c.frontends[number]
+	frontend.mux = rpc.NewMux()
+	frontend.Limiter = NewLimiter(frontend.mux, uint16(number))
+	frontend.Reload(c.limits, c.callers)
+	frontend.Restore(context.Background())
+}
+
+func (c *testCluster) stop(number int) { c.frontends[number].mux = nil }
+
+func (c *testCluster) retire(number int) {
+	c.stop(number)
+	c.callers[number] = nil
+	for _, limiter := range c.listRunning() {
+		limiter.Reload(c.limits, c.callers)
+	}
+}
+
+func (c *testCluster) listRunning() (limiters []*Limiter) {
+	for _, frontend := range c.frontends {
+		if frontend.mux != nil {
+			limiters = append(limiters, frontend.Limiter)
+		}
 	}
 	return limiters
 }
+
+func newLimiters(limits Limits) []*Limiter { return newTestCluster(limits, 3).listRunning() }
 
 // exhaustLimit spreads requests over all frontends and returns how many were allowed.
 func exhaustLimit(limiters []*Limiter, subject string) (count int, problem *acme.Problem) {
@@ -67,6 +121,36 @@ func TestLimitHoldsAcrossFrontendsAndRefills(t *testing.T) {
 	})
 }
 
+func TestLimitIsExactForConsecutiveRequestsWhenFrontendsAreSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limits := NewDefaultLimits()
+		limits.OrdersPerAccount = Limit{Count: 5, PeriodHours: 24}
+		cluster := newTestCluster(limits, 3)
+		for _, frontend := range cluster.frontends {
+			frontend.delay = maxChargeWait / 4
+		}
+		if count, _ := exhaustLimit(cluster.listRunning()[:1], "busy"); count != 5 {
+			t.Errorf("allowed %d orders, expected 5", count)
+		}
+		synctest.Sleep(maxChargeWait)
+	})
+}
+
+func TestRequestsWaitOnlyOnceForAnOwnerThatTimesOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newTestCluster(NewDefaultLimits(), ownerCount)
+		cluster.frontends[1].delay = callTimeout - time.Millisecond
+		for _, expected := range []time.Duration{maxChargeWait, 0} {
+			startTime := time.Now()
+			cluster.frontends[0].Charge(OrdersPerAccount, "busy")
+			if elapsed := time.Since(startTime); elapsed != expected {
+				t.Errorf("Charge took %v, expected %v", elapsed, expected)
+			}
+			synctest.Sleep(callTimeout)
+		}
+	})
+}
+
 func TestChargesBeyondThePromptRateAreDelayedButAllCount(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const count = 10 * promptChargeBurst
@@ -84,6 +168,60 @@ func TestChargesBeyondThePromptRateAreDelayedButAllCount(t *testing.T) {
 			t.Errorf("the subject is not blocked after %d charges", count)
 		}
 	})
+}
+
+func TestLimitHoldsWhileFrontendsFail(t *testing.T) {
+	const frontendCount, subjectCount, limit, earlyCount = 5, 40, 5, 2
+	restartAll := func(c *testCluster) {
+		for number := range frontendCount {
+			c.start(number)
+		}
+	}
+	for name, test := range map[string]struct{ before, between func(*testCluster) }{
+		"one stops":           {between: func(c *testCluster) { c.stop(1) }},
+		"all but one stopped": {before: func(c *testCluster) { c.stop(0); c.stop(1); c.stop(3); c.stop(4) }},
+		"one returns":         {func(c *testCluster) { c.stop(2) }, func(c *testCluster) { c.start(2); c.stop(3) }},
+		"one is retired":      {between: func(c *testCluster) { c.retire(0) }},
+		"rolling restart":     {between: restartAll},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				limits := NewDefaultLimits()
+				limits.OrdersPerAccount = Limit{Count: limit, PeriodHours: 24}
+				cluster := newTestCluster(limits, frontendCount)
+				if test.before != nil {
+					test.before(cluster)
+				}
+				for index := range subjectCount * earlyCount {
+					cluster.listRunning()[0].Charge(OrdersPerAccount, fmt.Sprint(index%subjectCount))
+				}
+				if test.between != nil {
+					test.between(cluster)
+				}
+				for index := range subjectCount {
+					synctest.Sleep(time.Second) // This keeps all charges prompt.
+					if count, _ := exhaustLimit(cluster.listRunning(), fmt.Sprint(index)); count != limit-earlyCount {
+						t.Errorf("subject %d: allowed %d more, expected %d", index, count, limit-earlyCount)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestRestartedFrontendKnowsTheBlockedSubjects(t *testing.T) {
+	limits := NewDefaultLimits()
+	limits.OrdersPerAccount.Count = 5
+	cluster := newTestCluster(limits, 3)
+	if count, problem := exhaustLimit(cluster.listRunning(), "busy"); problem == nil {
+		t.Fatalf("allowed %d orders, expected 5", count)
+	}
+	for number, frontend := range cluster.frontends {
+		cluster.start(number)
+		if !frontend.HasBlocks() || frontend.Check(OrdersPerAccount, "busy") == nil {
+			t.Errorf("frontend %d allows the subject after its restart", number)
+		}
+	}
 }
 
 func TestFullTableKeepsTheLatestTimes(t *testing.T) {

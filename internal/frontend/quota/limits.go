@@ -81,7 +81,7 @@ func (l *Limits) Check() error {
 			errs = append(errs, fmt.Errorf("rate_limits.%s.%s = %d: expected 1 to %d", kind, key, value, maximum))
 		}
 	}
-	for _, kind := range []Kind{AccountsPerAddress, OrdersPerAccount, CertificatesPerDomain, CertificatesPerNameSet, FailedValidations} {
+	for _, kind := range listKinds() {
 		limit := l.getLimit(kind)
 		require(kind, "count", limit.Count, maxCount)
 		require(kind, "period_hours", limit.PeriodHours, maxPeriodHours)

@@ -218,3 +218,288 @@ func (z *chargeList) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize + (len(z.Charges) * (18 + msgp.Uint64Size + msgp.Int64Size + msgp.DurationSize))
 	return
 }
+
+// MarshalMsg implements msgp.Marshaler
+func (z *chargeReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Blocks)))
+	for za0001 := range z.Blocks {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Blocks[za0001].Key)
+		o = msgp.AppendDuration(o, z.Blocks[za0001].Duration)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *chargeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Blocks")
+			return
+		}
+		if cap(z.Blocks) >= int(zb0002) {
+			z.Blocks = (z.Blocks)[:zb0002]
+		} else {
+			z.Blocks = make([]block, zb0002)
+		}
+		for za0001 := range z.Blocks {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Blocks", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.Blocks[za0001].Key, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Blocks", za0001, "Key")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Blocks[za0001].Duration, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Blocks", za0001, "Duration")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *chargeReply) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Blocks) * (14 + msgp.Uint64Size + msgp.DurationSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *countPage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Refills)))
+	for za0001 := range z.Refills {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Refills[za0001].Key)
+		o = msgp.AppendDuration(o, z.Refills[za0001].Duration)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Blocks)))
+	for za0002 := range z.Blocks {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Blocks[za0002].Key)
+		o = msgp.AppendDuration(o, z.Blocks[za0002].Duration)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *countPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Refills")
+			return
+		}
+		if cap(z.Refills) >= int(zb0002) {
+			z.Refills = (z.Refills)[:zb0002]
+		} else {
+			z.Refills = make([]block, zb0002)
+		}
+		for za0001 := range z.Refills {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Refills", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.Refills[za0001].Key, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Refills", za0001, "Key")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Refills[za0001].Duration, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Refills", za0001, "Duration")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Blocks")
+			return
+		}
+		if cap(z.Blocks) >= int(zb0004) {
+			z.Blocks = (z.Blocks)[:zb0004]
+		} else {
+			z.Blocks = make([]block, zb0004)
+		}
+		for za0002 := range z.Blocks {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Blocks", za0002)
+				return
+			}
+			for zb0005 > 0 {
+				z.Blocks[za0002].Key, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Blocks", za0002, "Key")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.Blocks[za0002].Duration, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Blocks", za0002, "Duration")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *countPage) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Refills) * (14 + msgp.Uint64Size + msgp.DurationSize)) + msgp.ArrayHeaderSize + (len(z.Blocks) * (14 + msgp.Uint64Size + msgp.DurationSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z countsRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint16(o, z.Number)
+	o = msgp.AppendUint8(o, z.Page)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *countsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Number, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Number")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Page, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Page")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z countsRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.Uint8Size
+	return
+}

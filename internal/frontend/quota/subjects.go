@@ -8,7 +8,6 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/profile"
-	"heliotrope.example/mtca/verify"
 )
 
 // FormatAddress returns the subject of an address. It groups the IPv6 addresses that one subscriber typically controls.
@@ -51,43 +50,38 @@ func ListRegisteredDomains(identifiers []acme.Identifier) []string {
 
 // checkSubject returns an error if no request has subject, so that an override for it would never apply.
 func checkSubject(kind Kind, subject string) error {
-	expected := subject
+	var expected string
 	switch accountURL, name, hasName := strings.Cut(subject, " "); kind {
 	case AccountsPerAddress, CertificatesPerDomain:
-		identifier := parseIdentifier(strings.TrimSuffix(subject, "/48"))
-		if strings.Contains(identifier.Value, "/") || kind == AccountsPerAddress && identifier.Type != acme.IdentifierIP {
+		identifier, err := profile.ParseIdentifier(strings.TrimSuffix(subject, "/48"))
+		if err != nil || kind == AccountsPerAddress && identifier.Type != acme.IdentifierIP {
 			return fmt.Errorf("expected an IPv4 address, an IPv6 /48 or, in %s, a registered domain", CertificatesPerDomain)
 		}
 		expected = ListRegisteredDomains([]acme.Identifier{identifier})[0]
 	case CertificatesPerNameSet:
 		var identifiers []acme.Identifier
 		for name := range strings.SplitSeq(subject, ",") {
-			identifiers = append(identifiers, parseIdentifier(name))
+			identifier, err := profile.ParseIdentifier(name)
+			if err != nil {
+				return err
+			}
+			identifiers = append(identifiers, identifier)
 		}
 		expected = FormatNameSet(profile.NormalizeIdentifiers(identifiers))
 	default:
 		if !strings.HasPrefix(accountURL, "https://") || hasName != (kind == FailedValidations) {
 			return fmt.Errorf("expected an account URL, followed in %s by a space and a name", FailedValidations)
 		}
-		if hasName {
-			expected = FormatValidation(accountURL, parseIdentifier(name))
+		if expected = subject; hasName {
+			identifier, err := profile.ParseIdentifier(name)
+			if err != nil {
+				return err
+			}
+			expected = FormatValidation(accountURL, identifier)
 		}
 	}
 	if subject != expected {
 		return fmt.Errorf("expected the key %q", expected)
 	}
 	return nil
-}
-
-// parseIdentifier returns a name or an address that an operator typed in the form that orders hold.
-func parseIdentifier(text string) acme.Identifier {
-	text = strings.TrimSpace(text)
-	if address, err := netip.ParseAddr(text); err == nil {
-		return acme.Identifier{Type: acme.IdentifierIP, Value: address.Unmap().String()}
-	}
-	base := strings.TrimPrefix(text, "*.")
-	if normalized, err := verify.NormalizeName(base); err == nil {
-		text = strings.TrimSuffix(text, base) + normalized
-	}
-	return acme.Identifier{Type: acme.IdentifierDNS, Value: text}
 }

@@ -2,6 +2,7 @@ package quota
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -20,6 +21,8 @@ type slot struct {
 type table struct {
 	sets  [][setSize]slot
 	locks [lockCount]sync.Mutex
+	// isUsed is set by the first write. Until then a scan would only fault pages in.
+	isUsed atomic.Bool
 }
 
 func newTable(capacity int) *table { return &table{sets: make([][setSize]slot, capacity/setSize)} }
@@ -44,10 +47,35 @@ func (t *table) update(key uint64, change func(time.Duration) time.Duration) tim
 	next := change(current)
 	if next != current {
 		*target = slot{key, next}
+		if !t.isUsed.Load() {
+			t.isUsed.Store(true)
+		}
 	}
 	return next
 }
 
+// extend sets the time of key to end, unless it is later.
+func (t *table) extend(key uint64, end time.Duration) {
+	t.update(key, func(current time.Duration) time.Duration { return max(current, end) })
+}
+
 func (t *table) get(key uint64) time.Duration {
 	return t.update(key, func(current time.Duration) time.Duration { return current })
+}
+
+// visitPart calls visit with each key whose time is after now, in one of partCount equal parts of the table.
+func (t *table) visitPart(part, partCount int, now time.Duration, visit func(key uint64, remaining time.Duration)) {
+	if !t.isUsed.Load() {
+		return
+	}
+	for index := part * len(t.sets) / partCount; index < (part+1)*len(t.sets)/partCount; index++ {
+		t.locks[index%lockCount].Lock()
+		set := t.sets[index]
+		t.locks[index%lockCount].Unlock()
+		for _, element := range set {
+			if element.time > now {
+				visit(element.key, element.time-now)
+			}
+		}
+	}
 }

@@ -25,6 +25,13 @@ const (
 	PathSealedSize = "/sealed-size"
 )
 
+// HeaderGzipMembers has the value GzipMembersMultiple in the responses of a mirror that reads every member of a
+// gzip stream (RFC 1952, section 2.2). It is no part of tlog-mirror, and some mirrors read only the first.
+const (
+	HeaderGzipMembers   = "Mtca-Gzip-Members"
+	GzipMembersMultiple = "multiple"
+)
+
 // Content types of request and response bodies.
 const (
 	ContentTypeText       = "text/plain; charset=utf-8"

@@ -120,7 +120,9 @@ func ReadBundle(dst []byte, body io.Reader, entryCount int) (_ []byte, err error
 }
 
 func appendRead(dst []byte, source io.Reader, size int) ([]byte, error) {
-	dst = slices.Grow(dst, size)
+	if size > cap(dst)-len(dst) {
+		dst = slices.Grow(dst, max(size, len(dst))) // Smaller steps would copy a large package five times.
+	}
 	count, err := io.ReadFull(source, dst[len(dst):len(dst)+size])
 	return dst[:len(dst)+count], err
 }

@@ -39,14 +39,17 @@ func FetchCheckpoint(loop eventloop.Loop, transport Transport, logPath, origin s
 	}, done)
 }
 
-// FetchSealedSize gets <logPath>/sealed-size from an mtca reader and calls done on the loop.
-func FetchSealedSize(loop eventloop.Loop, transport Transport, logPath string, done func(uint64, error)) {
-	request := &Request{Path: logPath + mirrorapi.PathSealedSize, Timeout: fetchTimeout}
+// FetchSealedSize gets the sealed size from an mtca reader and calls done on the loop. The size has a
+// verified signature of logVerifier for the given origin and nonce, which must be new and random.
+func FetchSealedSize(loop eventloop.Loop, transport Transport, logPath, origin string, logVerifier *mtc.Verifier,
+	nonce mirrorapi.Nonce, done func(uint64, error),
+) {
+	request := &Request{Path: logPath + mirrorapi.FormatSealedSizePath(nonce), Timeout: fetchTimeout}
 	exchangeMessages(loop, transport, request, func(response *Response) (uint64, error) {
 		if response.StatusCode != http.StatusOK {
 			return 0, response.newStatusError()
 		}
-		return mirrorapi.ParseSize(response.Body)
+		return mirrorapi.VerifySealedSize(logVerifier, origin, nonce, response.Body)
 	}, done)
 }
 

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"strings"
 	"time"
 
@@ -31,6 +32,9 @@ type Request struct {
 	// Timeout bounds the time without progress: between writes of the body, and from the last
 	// write to the end of the response.
 	Timeout time.Duration
+	// OnSent, if not nil, is called on any goroutine when the request has left, which a new connection delays.
+	// It may be called late, several times or never.
+	OnSent func()
 }
 
 // NewHTTPRequest builds the net/http form of r. stream supplies the output of r.WriteBody, if set.
@@ -58,6 +62,7 @@ func (r *Request) NewHTTPRequest(ctx context.Context, prefix string, stream io.R
 // Response is a complete HTTP response.
 type Response struct {
 	StatusCode int
+	Header     http.Header
 	Body       []byte // at most mirrorapi.MaxTextSize bytes
 }
 
@@ -90,9 +95,10 @@ func NewHTTPTransport(prefix string) *HTTPTransport {
 func newConnectionPool() *http.Transport {
 	// HTTP/2 stays off: a timeout then closes the connection, so a dead one is never reused.
 	return &http.Transport{
-		DialContext:     (&net.Dialer{Timeout: connectTimeout}).DialContext,
-		IdleConnTimeout: idleTimeout,
-		WriteBufferSize: 2 * streamBufferSize,
+		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
+		IdleConnTimeout:     idleTimeout,
+		MaxIdleConnsPerHost: 4, // for add-checkpoint, two sign-subtree requests and a probe
+		WriteBufferSize:     2 * streamBufferSize,
 	}
 }
 
@@ -114,6 +120,9 @@ func (t *HTTPTransport) roundTrip(request *Request) (*Response, error) {
 		stream, stop = startBodyStream(request.WriteBody, func() { timer.Reset(request.Timeout) })
 		defer stop()
 	}
+	if request.OnSent != nil {
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { request.OnSent() }})
+	}
 	httpRequest, err := request.NewHTTPRequest(ctx, t.prefix, stream)
 	if err != nil {
 		return nil, err
@@ -127,7 +136,7 @@ func (t *HTTPTransport) roundTrip(request *Request) (*Response, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read response of %s: %w", httpRequest.URL.Redacted(), err)
 	}
-	return &Response{StatusCode: response.StatusCode, Body: body}, nil
+	return &Response{StatusCode: response.StatusCode, Header: response.Header, Body: body}, nil
 }
 
 // startBodyStream runs writeBody on its own goroutine. stop ends that goroutine and waits for it,

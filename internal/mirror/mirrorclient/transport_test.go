@@ -99,8 +99,8 @@ func TestFetchAcceptsOnlyWhatTheLogSigned(t *testing.T) {
 		{200, log.SignCheckpoint(10).Marshal(), "size 10", "error"},
 		{200, otherCA.SignCheckpoint(10).Marshal(), "error", "error"},
 		{200, otherLog.SignCheckpoint(10).Marshal(), "error", "error"},
-		{200, mirrorapi.MarshalSize(7), "error", "size 7"},
-		{404, mirrorapi.MarshalSize(0), "none", "error"}, // a wrong URL must not give the floor 0
+		{200, mirrorapi.MarshalSize(7), "error", "error"}, // not signed
+		{404, mirrorapi.MarshalSize(0), "none", "error"},  // a wrong URL must not give the floor 0
 		{503, log.SignCheckpoint(10).Marshal(), "error", "error"},
 		{302, log.SignCheckpoint(10).Marshal(), "error", "error"},
 	} {
@@ -117,7 +117,9 @@ func TestFetchAcceptsOnlyWhatTheLogSigned(t *testing.T) {
 		} else if err == nil {
 			checkpointResult = "none"
 		}
-		if size, err := waitForCallback(func(done func(uint64, error)) { mirrorclient.FetchSealedSize(loop, transport, "/1", done) }); err == nil {
+		if size, err := waitForCallback(func(done func(uint64, error)) {
+			mirrorclient.FetchSealedSize(loop, transport, "/1", log.Origin, log.Signer.Verifier(), mirrorapi.Nonce{}, done)
+		}); err == nil {
 			sealedSizeResult = fmt.Sprint("size ", size)
 		}
 		if checkpointResult != test.checkpointResult || sealedSizeResult != test.sealedSizeResult {

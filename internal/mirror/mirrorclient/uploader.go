@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"heliotrope.example/mtca/internal/eventloop"
@@ -32,17 +33,22 @@ const (
 	// minUploadDelay and maxUploadDelay bound Uploader.uploadDelay.
 	minUploadDelay = 10 * time.Millisecond
 	maxUploadDelay = 10 * time.Second
+	// maxSigningCount bounds the targets whose sign-subtree requests are unanswered.
+	maxSigningCount = 4
 )
 
 // Config configures an Uploader.
 type Config struct {
-	Loop       eventloop.Loop
-	Transport  Transport     // to the mirror's submission prefix
-	Verifier   *mtc.Verifier // the mirror's cosigner
-	Origin     string
-	Store      *tilestore.Store // holds every entry of every target
-	OnCosigned func(Result)     // runs on the loop, once per target, only while it is the newest
-	Logger     *slog.Logger
+	Loop      eventloop.Loop
+	Transport Transport     // to the mirror's submission prefix
+	Verifier  *mtc.Verifier // the mirror's cosigner
+	Origin    string
+	Store     *tilestore.Store // holds every entry of every target
+	Logger    *slog.Logger
+	// OnStored runs on the loop when the mirror has cosigned the checkpoint of a target. It reports whether the subtrees
+	// are still needed if that target is not the newest. It may be nil.
+	OnStored   func(size uint64) (isNeeded bool)
+	OnCosigned func(Result) // runs on the loop, at most once per target, in any order
 }
 
 // Target is what a mirror is asked to store and cosign.
@@ -72,27 +78,32 @@ type Status struct {
 // Uploader keeps one mirror up to date with the newest target. It holds no queue, only a cursor
 // into the tile store, so a slow mirror costs constant memory. Its methods run on the loop.
 //
-// One attempt is add-checkpoint, add-entries until the mirror cosigns, and sign-subtree. A new
-// target never cancels an attempt, because a slow mirror would then never finish one.
+// One attempt is add-checkpoint, and add-entries until the mirror cosigns. The sign-subtree requests
+// overlap the next attempt. A new target never cancels an attempt, because a slow mirror would then
+// never finish one. Such a mirror skips targets instead.
 type Uploader struct {
 	config Config
 	status Status
 
-	target   *Target // the newest; nil before the first
-	reported *Target // the last one passed to OnCosigned
+	target *Target // the newest; nil before the first
+	// requested is the last one whose subtrees were requested, unless that has failed, and reported the last one that succeeded.
+	requested, reported *Target
+	signingCount        int
 
 	// What is known of the mirror. Every 409 corrects it, backwards too.
 	pendingSize  uint64
 	cursor       uint64 // the mirror's next entry, or unknownCursor
 	ticket       []byte // for an upload to pendingSize
 	packageLimit int
+	// readsMembers means that its last response allowed several gzip members. It is set off the loop.
+	readsMembers atomic.Bool
 	// uploadDelay is the time after which add-entries follows an unanswered add-checkpoint. It doubles
 	// whenever add-entries arrives too early, and halves in about 180 attempts.
 	uploadDelay time.Duration
 
 	conflictCount int
 	retryDelay    time.Duration
-	idle          bool   // up to date, with only the probe timer running
+	idle          bool   // the mirror has stored the newest target, and the probe timer is running
 	cancelTimer   func() // of the last retry, probe or upload timer
 	stopped       bool
 }
@@ -136,7 +147,8 @@ type attempt struct {
 }
 
 // startAttempt sends add-checkpoint for the newest target. If the mirror is up to date but distant,
-// add-entries follows before the response, which saves one of a round's three round trips.
+// add-entries follows before the response, which saves one of a round's three round trips. It must not
+// overtake add-checkpoint, because the mirror then closes the connection, and the next one starts slowly.
 func (u *Uploader) startAttempt() {
 	u.idle = false
 	started := &attempt{target: u.target, pendingCount: 1}
@@ -146,8 +158,12 @@ func (u *Uploader) startAttempt() {
 			guardCallback(u, u.continueAttempt)(started, started.err)
 		}
 	}
-	if u.cursor == u.pendingSize {
-		u.uploadDelay = max(minUploadDelay, u.uploadDelay-u.uploadDelay/256)
+	canUploadEarly := u.cursor == u.pendingSize
+	scheduleUpload := func() {
+		if !canUploadEarly || u.stopped {
+			return
+		}
+		canUploadEarly, u.uploadDelay = false, max(minUploadDelay, u.uploadDelay-u.uploadDelay/256)
 		u.cancelTimer = u.config.Loop.After(u.uploadDelay, func() {
 			started.pendingCount++
 			u.requestAddEntries(started.target, func(reply uploadReply, err error) {
@@ -158,7 +174,8 @@ func (u *Uploader) startAttempt() {
 			})
 		})
 	}
-	u.requestAddCheckpoint(started.target, u.pendingSize, func(conflictSize *uint64, err error) {
+	u.requestAddCheckpoint(started.target, u.pendingSize, func() { u.config.Loop.Post(scheduleUpload) }, func(conflictSize *uint64, err error) {
+		canUploadEarly = false
 		u.cancelTimer()
 		started.conflictSize = conflictSize
 		countResponse(err)
@@ -221,7 +238,7 @@ func (u *Uploader) handleUploadReply(target *Target, reply uploadReply) {
 		u.resumeUpload(target, min(u.cursor, size), reply)
 	default:
 		u.cursor, u.status.CosignedSize = size, size
-		u.signSubtrees(target, reply.signature)
+		u.finishAttempt(target, reply.signature)
 	}
 }
 
@@ -240,44 +257,24 @@ func (u *Uploader) resumeUpload(target *Target, start uint64, reply uploadReply)
 	}
 }
 
-// signSubtrees requests both subtree cosignatures in parallel, if they are still of use.
-func (u *Uploader) signSubtrees(target *Target, checkpointSignature mtc.NoteSignature) {
-	if target != u.target || target == u.reported {
-		u.finishAttempt()
-		return
-	}
-	result := Result{Size: target.Checkpoint.Size, Subtrees: target.Subtrees, CheckpointSignature: checkpointSignature}
-	reference := &mtc.SignedCheckpoint{Checkpoint: target.Checkpoint.Checkpoint, Signatures: []mtc.NoteSignature{checkpointSignature}}
-	remaining := len(target.Subtrees)
-	var failure error
-	for index, subtree := range target.Subtrees {
-		u.requestSubtreeSignature(reference, subtree, func(signature []byte, err error) {
-			result.SubtreeSignatures[index], failure = signature, errors.Join(failure, err)
-			if remaining--; remaining == 0 {
-				guardCallback(u, func(result Result) { u.report(target, result) })(result, failure)
-			}
-		})
-	}
-}
-
-func (u *Uploader) report(target *Target, result Result) {
-	if target == u.target {
-		u.reported = target
-		u.config.OnCosigned(result) // may call SetTarget or Stop
-	}
-	if !u.stopped {
-		u.finishAttempt()
-	}
-}
-
 // finishAttempt continues with a newer target, or else probes periodically, so that a mirror that
 // restarts with an old or empty disk catches up while the log is idle.
-func (u *Uploader) finishAttempt() {
-	if u.status.Error != "" {
-		u.config.Logger.Info("mirror recovered", "size", u.status.CosignedSize)
+func (u *Uploader) finishAttempt(target *Target, checkpointSignature mtc.NoteSignature) {
+	u.conflictCount = 0
+	isNeeded := u.config.OnStored != nil && u.config.OnStored(target.Checkpoint.Size) // may call SetTarget or Stop
+	switch {
+	case u.stopped:
+		return
+	case target == u.reported || target != u.target && !isNeeded:
+		u.recordSuccess()
+	case target == u.requested:
+	case u.signingCount >= maxSigningCount:
+		u.retryLater(fmt.Errorf("the sign-subtree requests of %d checkpoints are unanswered", u.signingCount))
+		return
+	default:
+		u.signSubtrees(target, checkpointSignature)
 	}
-	u.status.Error, u.conflictCount, u.retryDelay = "", 0, minRetryDelay
-	if u.target != u.reported {
+	if target != u.target {
 		u.startAttempt()
 		return
 	}
@@ -288,13 +285,64 @@ func (u *Uploader) finishAttempt() {
 	})
 }
 
-// retryLater starts again at add-checkpoint, with the then newest target, after a backoff.
-func (u *Uploader) retryLater(err error) {
+// signSubtrees requests both subtree cosignatures in parallel.
+func (u *Uploader) signSubtrees(target *Target, checkpointSignature mtc.NoteSignature) {
+	u.requested = target
+	u.signingCount++
+	result := Result{Size: target.Checkpoint.Size, Subtrees: target.Subtrees, CheckpointSignature: checkpointSignature}
+	reference := &mtc.SignedCheckpoint{Checkpoint: target.Checkpoint.Checkpoint, Signatures: []mtc.NoteSignature{checkpointSignature}}
+	remaining := len(target.Subtrees)
+	var failure error
+	for index, subtree := range target.Subtrees {
+		u.requestSubtreeSignature(reference, subtree, func(signature []byte, err error) {
+			result.SubtreeSignatures[index], failure = signature, errors.Join(failure, err)
+			if remaining--; remaining == 0 {
+				u.config.Loop.Post(func() { u.finishSigning(target, result, failure) }) // Empty subtrees complete within this call.
+			}
+		})
+	}
+}
+
+func (u *Uploader) finishSigning(target *Target, result Result, err error) {
+	u.signingCount--
+	if err != nil && target == u.requested {
+		u.requested = nil
+	}
+	switch {
+	case u.stopped:
+	case err == nil:
+		if target == u.requested {
+			u.reported = target
+		}
+		u.recordSuccess()
+		u.config.OnCosigned(result)
+	case u.idle && u.requested == nil:
+		u.idle = false
+		u.cancelTimer()
+		u.retryLater(err)
+	default:
+		u.recordFailure(err) // Requests for the newest target are in progress, or follow the attempt in progress.
+	}
+}
+
+func (u *Uploader) recordSuccess() {
+	if u.status.Error != "" {
+		u.config.Logger.Info("mirror recovered", "size", u.status.CosignedSize)
+	}
+	u.status.Error, u.retryDelay = "", minRetryDelay
+}
+
+func (u *Uploader) recordFailure(err error) {
 	if u.status.Error == "" {
 		u.config.Logger.Warn("upload to mirror failed; retrying", "error", err)
 	}
 	u.status.Error = err.Error()
 	u.status.FailureCount++
+}
+
+// retryLater starts again at add-checkpoint, with the then newest target, after a backoff.
+func (u *Uploader) retryLater(err error) {
+	u.recordFailure(err)
 	u.cursor, u.conflictCount = unknownCursor, 0
 	u.cancelTimer = u.config.Loop.After(u.retryDelay, u.startAttempt)
 	u.retryDelay = min(2*u.retryDelay, maxRetryDelay)

@@ -45,7 +45,7 @@ type Mirror struct {
 	Intercept http.HandlerFunc
 
 	Uploader *mirrorclient.Uploader
-	Results  []mirrorclient.Result
+	Results  []mirrorclient.Result // without those that a larger one has overtaken
 
 	cluster *Cluster
 }
@@ -74,10 +74,15 @@ func NewCluster(t testing.TB, log *Log, mirrorCount int) *Cluster {
 
 func (c *Cluster) runSequencer(process *simenv.Process) (stop func()) {
 	for _, m := range c.Mirrors {
+		var largestSize uint64
 		m.Uploader = mirrorclient.NewUploader(mirrorclient.Config{
 			Loop: process, Transport: c.dial(process, m.Name, m.getHandler), Verifier: m.Signer.Verifier(), Origin: c.Log.Origin,
 			Store: c.Log.Store, Logger: process.Logger,
-			OnCosigned: func(result mirrorclient.Result) { m.Results = append(m.Results, result) },
+			OnCosigned: func(result mirrorclient.Result) {
+				if result.Size >= largestSize {
+					m.Results, largestSize = append(m.Results, result), result.Size
+				}
+			},
 		})
 	}
 	return nil

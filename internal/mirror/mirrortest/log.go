@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -86,9 +87,19 @@ func (l *Log) Seal(size uint64) mirrorclient.Target {
 }
 
 func (l *Log) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	number, path, _ := strings.Cut(request.URL.Path[1:], "/")
+	nonce, hasNonce := mirrorapi.ParseSealedSizePath("/" + path)
 	switch size := l.SealedSize.Load(); {
-	case request.URL.Path == "/1"+mirrorapi.PathSealedSize:
-		_, _ = writer.Write(mirrorapi.MarshalSize(size))
+	case hasNonce:
+		origin := mtc.LogOrigin(l.Signer.ID(), uint16(testutil.Must(mtc.ParseDecimal(number))))
+		if origin != l.Origin {
+			size = 0
+		}
+		var nonces mirrorapi.NonceTree
+		index := nonces.Add(nonce)
+		signature, err := mirrorapi.SignSealedSize(l.Signer, origin, size, nonces.HashRoot())
+		testutil.RequireNoError(l.t, err)
+		_, _ = writer.Write(nonces.MarshalSealedSize(index, size, signature))
 	case request.URL.Path == "/1"+mirrorapi.PathCheckpoint && size > 0:
 		_, _ = writer.Write(l.SignCheckpoint(size).Marshal())
 	default:

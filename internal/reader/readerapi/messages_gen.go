@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *BlockedKeys) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Hashes)))
 	for za0006 := range z.Hashes {
 		o = msgp.AppendBytes(o, (z.Hashes[za0006])[:])
@@ -22,6 +22,7 @@ func (z *BlockedKeys) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Next")
 		return
 	}
+	o = msgp.AppendUint16(o, z.LogNumber)
 	return
 }
 
@@ -63,6 +64,14 @@ func (z *BlockedKeys) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LogNumber, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LogNumber")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -77,7 +86,7 @@ func (z *BlockedKeys) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BlockedKeys) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Hashes) * (32 * (msgp.ByteSize))) + z.Next.Msgsize()
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Hashes) * (32 * (msgp.ByteSize))) + z.Next.Msgsize() + msgp.Uint16Size
 	return
 }
 
@@ -141,8 +150,8 @@ func (z *BlockedKeysRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EntryReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendBytes(o, z.Entry)
 	if z.Batch == nil {
 		o = msgp.AppendNil(o)
@@ -167,6 +176,7 @@ func (z *EntryReport) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Status")
 		return
 	}
+	o = msgp.AppendBool(o, z.IsCurrent)
 	return
 }
 
@@ -243,6 +253,14 @@ func (z *EntryReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsCurrent, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsCurrent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -263,7 +281,7 @@ func (z *EntryReport) Msgsize() (s int) {
 	} else {
 		s += z.Batch.Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.BatchProof) * (32 * (msgp.ByteSize))) + z.Landmark.Msgsize() + z.Status.Msgsize()
+	s += msgp.ArrayHeaderSize + (len(z.BatchProof) * (32 * (msgp.ByteSize))) + z.Landmark.Msgsize() + z.Status.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -522,6 +540,90 @@ func (z *ProveReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ProveReply) Msgsize() (s int) {
 	s = 1 + (*subtree)(&z.Subtree).Msgsize() + msgp.ArrayHeaderSize + (len(z.Proof) * (32 * (msgp.ByteSize)))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RenewalStatus) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendBool(o, z.IsFound)
+	o = msgp.AppendBool(o, z.IsExpired)
+	o = msgp.AppendInt64(o, z.NotBefore)
+	o = msgp.AppendInt64(o, z.NotAfter)
+	o, err = z.Status.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Status")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RenewalStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.IsFound, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsFound")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsExpired, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsExpired")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NotBefore, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NotBefore")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NotAfter, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NotAfter")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Status.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Status")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RenewalStatus) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + z.Status.Msgsize()
 	return
 }
 

@@ -95,6 +95,8 @@ type BlockedKeysRequest struct {
 type BlockedKeys struct {
 	Hashes []mtc.Hash
 	Next   sequencerapi.EventPosition
+	// LogNumber is the current log, whose CA new entries must name.
+	LogNumber uint16
 }
 
 // EntryReport is all that a reader holds about one entry.
@@ -104,6 +106,8 @@ type EntryReport struct {
 	BatchProof []mtc.Hash
 	Landmark   LandmarkProof
 	Status     SerialStatus // without Location
+	// IsCurrent is set if the report reflects all that the sequencer had committed when the request arrived.
+	IsCurrent bool
 }
 
 // Landmarks lists landmarks, newest first.

@@ -5,11 +5,11 @@ package sequenceradmin
 import (
 	"context"
 	"log/slog"
-	"math/rand/v2"
 	"net/http"
 	"time"
 
 	"heliotrope.example/mtca/internal/admin"
+	"heliotrope.example/mtca/internal/mirror/mirrorclient"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/mtc"
@@ -17,27 +17,16 @@ import (
 
 // The operations of a sequencer node.
 const (
-	Revoke           admin.Operation[RevokeRequest, RevokeReply]   = "revoke"
 	RevokeRange      admin.Operation[mtc.SerialRange, admin.Empty] = "revoke-range"
 	SetRenewalWindow admin.Operation[RenewalWindow, admin.Empty]   = "set-renewal-window"
 	MoveToNextLog    admin.Operation[NextLogRequest, admin.Empty]  = "next-log"
+	PlanNextCA       admin.Operation[NextCARequest, NextCAPlan]    = "plan-next-ca"
+	MoveToNextCA     admin.Operation[NextCARequest, NextCAPlan]    = "next-ca"
 	RestoreLog       admin.Operation[admin.Empty, RestoreReport]   = "restore-log"
 )
 
 // callTimeout covers a failover, and the last round before a move to the next log.
 const callTimeout = 30 * time.Second
-
-// RevokeRequest is described by sequencerapi.RevokeRequest.
-type RevokeRequest struct {
-	Serial   mtc.Serial `json:"serial"`
-	Reason   int        `json:"reason"`
-	BlockKey bool       `json:"block_key"`
-}
-
-// RevokeReply is described by sequencerapi.RevokeReply.
-type RevokeReply struct {
-	AlreadyRevoked bool `json:"already_revoked"`
-}
 
 // RenewalWindow is described by sequencerapi.RenewalWindow.
 type RenewalWindow struct {
@@ -47,36 +36,50 @@ type RenewalWindow struct {
 	ExplanationURL string          `json:"explanation_url"`
 }
 
+// AddSubjects lets the audit trail index the request.
+func (w *RenewalWindow) AddSubjects(subjects *admin.Subjects) { subjects.Range = w.Serials }
+
 // NextLogRequest is described by sequencerapi.NextLogRequest.
 type NextLogRequest struct {
 	LogNumber uint16 `json:"log_number"`
 	Abandon   bool   `json:"abandon"`
 }
 
+// LogList is what the previews of irreversible operations need.
+type LogList struct {
+	// Logs starts with log 1 and ends with the current log.
+	Logs []LogSummary `json:"logs"`
+}
+
+// LogSummary is described by sequencerapi.LogHead.
+type LogSummary struct {
+	Size        uint64 `json:"size"`
+	ExpiredSize uint64 `json:"expired_size"`
+}
+
 // Service carries out the operations. Its methods block.
 type Service struct {
 	// Sequencer calls the leader.
 	Sequencer rpc.Caller
-	// The remaining fields serve RestoreLog.
+	// ListShards returns a caller for the leader of each shard that is not retired.
+	ListShards func() []rpc.Caller
+	// The remaining fields serve RestoreLog and MoveToNextCA.
 	ListReaders  func() []rpc.Caller
 	MirrorURLs   []string
 	MirrorQuorum int
-	CAVerifier   *mtc.Verifier
+	CAs          sequencerapi.CAList
 	HTTPClient   *http.Client // may be nil
 	Logger       *slog.Logger
+
+	MirrorTransports []mirrorclient.Transport // to the submission prefixes, parallel to MirrorURLs
+	HasMirrorQuorum  func(selected []bool) bool
+	// CheckNodes returns an error unless the nodes of the cluster can do their parts for ca.
+	CheckNodes func(ca *sequencerapi.CA, skipsUnreachable bool) error
 }
 
 // Register adds the operations to server.
 func (s *Service) Register(server *admin.Server) {
-	Revoke.Handle(server, func(_ context.Context, request *RevokeRequest) (*RevokeReply, error) {
-		reply, err := sequencerapi.Revoke.Call(s.Sequencer, &sequencerapi.RevokeRequest{
-			Serial: request.Serial, Reason: request.Reason, BlockKey: request.BlockKey, RequestID: rand.Uint64(),
-		}, callTimeout)
-		if err != nil {
-			return nil, err
-		}
-		return &RevokeReply{AlreadyRevoked: reply.AlreadyRevoked}, nil
-	})
+	s.RegisterRevocation(server)
 	RevokeRange.Handle(server, func(_ context.Context, serials *mtc.SerialRange) (*admin.Empty, error) {
 		return forwardOperation(s, sequencerapi.RevokeRange, &sequencerapi.RevokedRange{Start: serials.Start, End: serials.End})
 	})
@@ -89,7 +92,21 @@ func (s *Service) Register(server *admin.Server) {
 	MoveToNextLog.Handle(server, func(_ context.Context, request *NextLogRequest) (*admin.Empty, error) {
 		return forwardOperation(s, sequencerapi.MoveToNextLog, &sequencerapi.NextLogRequest{LogNumber: request.LogNumber, Abandon: request.Abandon})
 	})
+	PlanNextCA.HandleQuery(server, s.planNextCA)
+	MoveToNextCA.Handle(server, s.moveToNextCA)
 	RestoreLog.Handle(server, func(ctx context.Context, _ *admin.Empty) (*RestoreReport, error) { return s.RestoreLog(ctx) })
+}
+
+func (s *Service) listLogs(context.Context, *admin.Empty) (*LogList, error) {
+	head, err := sequencerapi.GetHead.Call(s.Sequencer, &sequencerapi.HeadRequest{}, callTimeout)
+	if err != nil {
+		return nil, err
+	}
+	list := &LogList{}
+	for _, log := range head.Logs {
+		list.Logs = append(list.Logs, LogSummary{Size: log.Size, ExpiredSize: log.ExpiredSize})
+	}
+	return list, nil
 }
 
 func forwardOperation[Request any](s *Service, method *rpc.Method[Request, rpc.Empty], request *Request) (*admin.Empty, error) {

@@ -120,7 +120,11 @@ func (r *restore) selectMirror(ctx context.Context) error {
 
 // fetchCheckpoint returns size 0 for a mirror that has no checkpoint yet.
 func (r *restore) fetchCheckpoint(ctx context.Context, mirrorURL string) (mirrorCheckpoint, error) {
-	origin := mtc.LogOrigin(r.CAVerifier.ID(), r.progress.LogNumber)
+	ca, err := r.CAs.FindByLog(r.progress.LogNumber)
+	if err != nil {
+		return mirrorCheckpoint{}, err
+	}
+	origin := ca.FormatOrigin(r.progress.LogNumber)
 	client, err := logclient.New(mirrorURL+"/"+mtc.OriginHash(origin), r.HTTPClient)
 	if err != nil {
 		return mirrorCheckpoint{}, err
@@ -133,7 +137,7 @@ func (r *restore) fetchCheckpoint(ctx context.Context, mirrorURL string) (mirror
 	} else if err != nil {
 		return mirrorCheckpoint{}, err
 	}
-	signature, err := r.CAVerifier.VerifyCheckpoint(checkpoint)
+	signature, err := ca.VerifyCheckpoint(checkpoint)
 	if err == nil && checkpoint.Origin != origin {
 		err = fmt.Errorf("the checkpoint has origin %q, expected %q", checkpoint.Origin, origin)
 	}

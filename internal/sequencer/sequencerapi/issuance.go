@@ -52,14 +52,19 @@ type Run struct {
 	Shard, Epoch  uint16
 	FirstSequence uint64
 	Entries       []RunEntry
+	Time          int64 // the clock of the shard's leader in Unix seconds, or 0
+	// The shard knows the outcome of the sequence numbers below DecidedSequence, which it sends again only after a restore.
+	DecidedSequence uint64
 }
 
 // RunEntry is the log entry of one finalized order. The log receives a null entry instead if
-// Deadline has passed, LeafHash is not the hash of Entry, or the certificate key is blocked.
+// Deadline is too near, the validity period is out of bounds, LeafHash is not the hash of Entry, the
+// certificate key is blocked, or the log belongs to another CA.
 type RunEntry struct {
 	Entry    []byte `msg:",zerocopy"`
 	LeafHash mtc.Hash
-	Deadline int64 // Unix seconds; the earliest expiry of the order's validation and CAA results
+	Deadline int64   // Unix seconds; the earliest expiry of the order's validation and CAA results
+	CAIndex  CAIndex // of the issuer in Entry
 }
 
 // SubmitReply carries the sequence number that the next new entry must have. If it is below the
@@ -67,6 +72,9 @@ type RunEntry struct {
 // That includes acknowledged entries, after an operator has restored the sequencer.
 type SubmitReply struct {
 	NextSequence uint64
+	// NextRunDelay is the time in nanoseconds from this run's departure to that of the next one, which then arrives just before a
+	// seal. It is 0 if the sequencer does not schedule runs.
+	NextRunDelay int64
 }
 
 // AwaitCertifiedRequest names the first entry whose outcome the shard does not know.
@@ -81,8 +89,8 @@ type AwaitCertifiedReply struct {
 }
 
 // Span is the outcome of entries with consecutive sequence and serial numbers. An order is valid
-// exactly if its leaf hash equals the one here. An entry that a move to the next log abandoned
-// has the zero hash.
+// exactly if its leaf hash equals the one here. An entry that a move to the next log abandoned,
+// or that is revoked, has the zero hash.
 type Span struct {
 	FirstSequence uint64
 	FirstSerial   mtc.Serial
@@ -105,7 +113,7 @@ type Location struct {
 type BatchRecord struct {
 	LogNumber  uint16
 	Start, End uint64
-	Subtrees   [2]SignedSubtree // mtc.CoverInterval(Start, End)
+	Subtrees   [2]SignedSubtree // CoverWithSingle or CoverWithPair of (Start, End)
 	Ranges     []IndexRange     // the origins of the entries, from which a restore rebuilds high-water marks
 }
 
@@ -141,4 +149,6 @@ type IndexRange struct {
 	FirstSequence uint64
 	FirstSerial   mtc.Serial
 	Count         uint64
+	// Deadline is the earliest of the entries' deadlines for their first signature, in Unix seconds, or 0 if it is unknown.
+	Deadline int64
 }

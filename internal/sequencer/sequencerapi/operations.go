@@ -30,6 +30,7 @@ type ConfirmRequest struct {
 // ConfirmReply holds the root of the requested tree.
 type ConfirmReply struct {
 	Root mtc.Hash
+	Time int64 // the replica's clock in Unix seconds, or 0 if it may be wrong
 }
 
 // NextLogRequest closes the log with LogNumber, unless it is closed already.
@@ -38,6 +39,8 @@ type NextLogRequest struct {
 	// Abandon gives up the entries that are not certified, whose orders become invalid. Without it,
 	// the sequencer first certifies them and allocates a last landmark.
 	Abandon bool
+	// NextCA, unless it is 0, is the later CA whose first log follows. The logs between stay empty.
+	NextCA CAIndex
 }
 
 // Progress is the committed state of the current log.

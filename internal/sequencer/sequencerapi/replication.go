@@ -1,6 +1,7 @@
 package sequencerapi
 
 import (
+	"reflect"
 	"time"
 
 	"heliotrope.example/mtca/internal/rpc"
@@ -9,15 +10,17 @@ import (
 
 //msgp:vartuple HeadRequest Head LogHead SealedSizeRequest SealedSizeReply CRLRequest CRLReply
 //msgp:vartuple EntriesRequest EntriesReply EntryTile BatchesRequest BatchList Event LandmarkRecord BlockedKey
-//msgp:vartuple EventsRequest EventList
+//msgp:vartuple EventsRequest EventList RevocationListRequest RevocationListReply LogVersionReply
 
 var (
 	// GetHead returns what readers may publish.
-	GetHead = rpc.NewMethod[HeadRequest, Head](210, "sequencer.GetHead", rpc.RoleReader, rpc.RoleSequencer)
+	GetHead = rpc.NewMethod[HeadRequest, Head](210, "sequencer.GetHead", rpc.RoleReader, rpc.RoleSequencer, rpc.RoleFrontend)
 	// GetSealedSize is a linearizable read of the largest tree size that the CA may have signed.
 	GetSealedSize = rpc.NewMethod[SealedSizeRequest, SealedSizeReply](211, "sequencer.GetSealedSize", rpc.RoleReader)
 	// FetchCRL returns a part of a signed CRL.
 	FetchCRL = rpc.NewMethod[CRLRequest, CRLReply](212, "sequencer.FetchCRL", rpc.RoleReader)
+	// FetchRevocationList returns a part of the encoded verify.RevocationList.
+	FetchRevocationList = rpc.NewMethod[RevocationListRequest, RevocationListReply](219, "sequencer.FetchRevocationList", rpc.RoleReader)
 
 	// FetchEntries returns log entries. Every sequencer replica and reader answers it, and the
 	// other fetch methods, from its own disk.
@@ -26,7 +29,17 @@ var (
 	FetchBatches = rpc.NewMethod[BatchesRequest, BatchList](214, "sequencer.FetchBatches", rpc.RoleSequencer, rpc.RoleReader)
 	// FetchEvents returns events.
 	FetchEvents = rpc.NewMethod[EventsRequest, EventList](215, "sequencer.FetchEvents", rpc.RoleReader, rpc.RoleSequencer)
+	// GetLogVersion returns the LogVersion of a replica or reader. One of version 1 does not know the method.
+	GetLogVersion = rpc.NewMethod[rpc.Empty, LogVersionReply](230, "sequencer.GetLogVersion", rpc.RoleSequencer)
 )
+
+// LogVersion numbers the commands and batch records that a node understands.
+const LogVersion = 2
+
+// LogVersionReply holds a node's LogVersion.
+type LogVersionReply struct {
+	Version int
+}
 
 // HeadRequest asks for a head other than the one with Version, for up to LongPollTimeout.
 // Version 0 makes the read linearizable and immediate.
@@ -55,11 +68,13 @@ type LogHead struct {
 // SealedSizeRequest names a log.
 type SealedSizeRequest struct {
 	LogNumber uint16
+	NonceRoot mtc.Hash // of a mirrorapi.NonceTree; zero asks for no signature
 }
 
 // SealedSizeReply holds 0 for a log without a seal.
 type SealedSizeReply struct {
-	Size uint64
+	Size      uint64
+	Signature []byte // from mirrorapi.SignSealedSize
 }
 
 // CRLRequest asks for the DER bytes from Offset of one partition's CRL with Number.
@@ -67,12 +82,26 @@ type CRLRequest struct {
 	Number    uint64
 	Partition uint8
 	Offset    uint64
+	CAIndex   CAIndex
 }
 
 // CRLReply holds at least one byte of a CRL of Size bytes.
 type CRLReply struct {
 	Size uint64
 	Data []byte
+}
+
+// RevocationListRequest asks for the bytes from Offset of the list with Number. With Offset 0 it
+// instead waits for a list with a higher number, for up to LongPollTimeout.
+type RevocationListRequest struct {
+	Number, Offset uint64
+	CAIndex        CAIndex
+}
+
+// RevocationListReply holds a part of the list with Number, which is 0 after a timeout.
+type RevocationListReply struct {
+	Number uint64
+	Part   CRLReply
 }
 
 // EntriesRequest asks for entries from Start of the tree with TreeSize entries.
@@ -123,6 +152,20 @@ type Event struct {
 	BlockedKey    *BlockedKey
 	RevokedRange  *RevokedRange
 	RenewalWindow *RenewalWindow
+}
+
+// Equal reports whether two copies describe the same event. A copy that passed through a node of the first version has
+// no Revocation.CRLOrdinal.
+func (e *Event) Equal(other *Event) bool {
+	normalize := func(event Event) Event {
+		if event.Revocation != nil {
+			revocation := *event.Revocation
+			revocation.CRLOrdinal = uint8(revocation.GetCRLPartition()) + 1
+			event.Revocation = &revocation
+		}
+		return event
+	}
+	return reflect.DeepEqual(normalize(*e), normalize(*other))
 }
 
 // LandmarkRecord is a landmark with the hashes of its two subtrees.

@@ -3,8 +3,10 @@ package sequencerapi
 import (
 	"fmt"
 	"maps"
+	"path"
 	"slices"
-	"time"
+	"strconv"
+	"strings"
 
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/mtc"
@@ -61,6 +63,34 @@ type Revocation struct {
 	RevokedAt int64 // Unix seconds
 	NotAfter  int64 // Unix seconds
 	RequestID uint64
+	// CRLOrdinal is 1 more than the partition that the certificate names, or 0. See GetCRLPartition.
+	CRLOrdinal uint8
+}
+
+// NewRevocation returns the record, without RevokedAt, for the certificate with a log entry, and the hash of its key.
+func NewRevocation(serial mtc.Serial, entry []byte, reason int) (Revocation, mtc.Hash, error) {
+	fields, err := mtc.ParseEntry(entry)
+	if err != nil {
+		return Revocation{}, mtc.Hash{}, err
+	}
+	revocation := Revocation{Serial: serial, Reason: reason, NotAfter: fields.NotAfter.Unix()}
+	urls, _ := fields.CRLDistributionPoints() // A malformed certificate must remain revocable.
+	for _, url := range urls {
+		partition, err := strconv.ParseUint(strings.TrimSuffix(path.Base(url), ".crl"), 10, 8)
+		if err == nil && partition < CRLPartitionCount {
+			revocation.CRLOrdinal = uint8(partition) + 1
+		}
+	}
+	return revocation, fields.PublicKeyInfoHash, nil
+}
+
+// GetCRLPartition returns the partition of the CRL that lists the certificate. Format version 1 stores none, because
+// its certificates name the partition of the hour in which they expire.
+func (r *Revocation) GetCRLPartition() int {
+	if r.CRLOrdinal > 0 {
+		return int(r.CRLOrdinal) - 1
+	}
+	return int(uint64(r.NotAfter) / 3600 % CRLPartitionCount)
 }
 
 // RevokedRange revokes the serial numbers in [Start, End) (draft-ietf-plants-merkle-tree-certs-09,
@@ -81,13 +111,26 @@ type RenewalWindow struct {
 // CRLPartitionCount is the number of CRLs that together list every revoked certificate.
 const CRLPartitionCount = 16
 
-// SelectCRLPartition returns the partition of a certificate. It depends on the expiry because a
-// certificate's serial number is unknown when its log entry is built.
-func SelectCRLPartition(notAfter time.Time) int {
-	return int(uint64(notAfter.Unix()) / 3600 % CRLPartitionCount)
+// ListCRLURLs returns the distribution point of each partition under a CA prefix URL.
+func ListCRLURLs(prefixURL string) []string {
+	urls := make([]string, CRLPartitionCount)
+	for partition := range urls {
+		urls[partition] = FormatCRLURL(prefixURL, partition)
+	}
+	return urls
 }
 
 // FormatCRLURL returns the distribution point of a partition under a CA prefix URL.
 func FormatCRLURL(prefixURL string, partition int) string {
 	return fmt.Sprintf("%s/crl/%d.crl", prefixURL, partition)
+}
+
+// FormatRevocationReason returns the name of a reason in ListRevocationReasons, or else its number.
+func FormatRevocationReason(reason int) string {
+	for name, code := range ListRevocationReasons() {
+		if code == reason {
+			return name
+		}
+	}
+	return fmt.Sprint(reason)
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
@@ -16,6 +17,7 @@ import (
 	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/logclient"
 	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
@@ -35,6 +37,11 @@ type Order struct {
 // IsValid reports whether the log holds the order's entry.
 func (o *Order) IsValid() bool { return o.LoggedHash == o.LeafHash }
 
+// GetCRLPath returns the path of the CRL that the certificate names.
+func (o *Order) GetCRLPath() string {
+	return strings.TrimPrefix(testutil.Must(testutil.Must(mtc.ParseEntry(o.Entry)).CRLDistributionPoints())[0], "http://log.test")
+}
+
 // Shard submits orders as a shard does.
 type Shard struct {
 	cluster *Cluster
@@ -50,7 +57,9 @@ type Shard struct {
 
 // NewShard returns a shard without orders.
 func (c *Cluster) NewShard(number uint16) *Shard {
-	policy, err := profile.New(profile.Config{CAID: c.CA.ID(), AllowedSuffixes: []string{"test"}, CACertificateURL: "http://log.test/ca.der"})
+	policy, err := profile.New(profile.Config{
+		CAID: c.CA.ID(), AllowedSuffixes: []string{"test"}, CACertificateURL: "http://log.test/ca.der", CRLURLs: sequencerapi.ListCRLURLs("http://log.test"),
+	})
 	c.check(err)
 	return &Shard{cluster: c, number: number, policy: policy, Sequencer: c.Dial(rpc.RoleShard, c.Replicas...), PublicKeyInfo: c.NewPublicKeyInfo()}
 }
@@ -84,6 +93,9 @@ func (s *Shard) Finalize(count int) []*Order {
 // TrySubmit sends consecutive orders as one run, and returns the next sequence number.
 func (s *Shard) TrySubmit(orders []*Order) (uint64, error) {
 	run := &sequencerapi.Run{Shard: s.number, FirstSequence: orders[0].Sequence}
+	for run.DecidedSequence < uint64(len(s.Orders)) && s.Orders[run.DecidedSequence].Serial != 0 {
+		run.DecidedSequence++
+	}
 	for _, order := range orders {
 		run.Entries = append(run.Entries, order.RunEntry)
 	}

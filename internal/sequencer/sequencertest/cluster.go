@@ -28,6 +28,8 @@ import (
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer"
 	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
@@ -73,12 +75,13 @@ type Node struct {
 	// Signer is set on a mirror.
 	Signer *mtc.Signer
 
-	cluster  *Cluster
-	role     rpc.Role
-	run      func(*process) (stop func() error, err error)
-	process  atomic.Pointer[process]
-	isolated atomic.Bool
-	diskFull atomic.Bool
+	cluster   *Cluster
+	role      rpc.Role
+	run       func(*process) (stop func() error, err error)
+	process   atomic.Pointer[process]
+	isolated  atomic.Bool
+	diskFull  atomic.Bool
+	diskStall sync.RWMutex
 }
 
 // process is one run of a node. It is the node's event loop.
@@ -177,7 +180,7 @@ func (c *Cluster) startReplica(p *process, id uint64) (stop func() error, err er
 			Loop: p, FS: p.node.mountDisk(), Directory: "/raft", Group: "sequencer", ID: id, Peers: make(map[uint64]rpc.Caller), Mux: p.mux, Logger: p.logger,
 			TunePebble: func(options *pebble.Options) { options.CacheSize, options.MemTableSize = 8<<20, 1<<20 },
 		},
-		Tiles: c.getTileOptions(p), CACertificate: c.CACertificate, Key: c.caKey, PrefixURL: c.Readers[0].URL, MirrorQuorum: 3,
+		Tiles: c.getTileOptions(p), CAs: c.listCAs(), Keys: []crypto.Signer{c.caKey}, PrefixURL: c.Readers[0].URL, MirrorQuorum: 3,
 		ListReaders:      func() []rpc.Caller { return p.node.dial(p.node.role, c.Readers) },
 		LandmarkInterval: time.Hour, Limits: sequencer.Limits{RoundInterval: time.Millisecond},
 	}
@@ -200,7 +203,7 @@ func (c *Cluster) startReplica(p *process, id uint64) (stop func() error, err er
 func (c *Cluster) startReader(p *process) (func() error, error) {
 	server, err := reader.Start(reader.Config{
 		Loop: p, Mux: p.mux, Sequencer: rpc.NewGroupCaller(p, p.node.dial(p.node.role, c.Replicas)),
-		Tiles: c.getTileOptions(p), CACertificate: c.CACertificate, Logger: p.logger,
+		Tiles: c.getTileOptions(p), CAs: c.listCAs(), Logger: p.logger,
 	})
 	p.reader, p.handler = server, publichttp.Handler(server.Serve)
 	return server.Close, err
@@ -257,8 +260,16 @@ func (n *Node) BackUp() *vfs.MemFS { return n.Disk.CrashClone(vfs.CrashCloneCfg{
 // SetDiskFull makes every write to the node's disk fail, or succeed again.
 func (n *Node) SetDiskFull(isFull bool) { n.diskFull.Store(isFull) }
 
+// StallDisk blocks every operation on the node's disk until resume is called.
+func (n *Node) StallDisk() (resume func()) {
+	n.diskStall.Lock()
+	return n.diskStall.Unlock
+}
+
 func (n *Node) mountDisk() vfs.FS {
 	return errorfs.Wrap(n.Disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		n.diskStall.RLock()
+		defer n.diskStall.RUnlock()
 		if n.diskFull.Load() && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			return syscall.ENOSPC
 		}
@@ -334,7 +345,7 @@ func (c *Cluster) NewAdmin() *sequenceradmin.Service {
 	service := &sequenceradmin.Service{
 		Sequencer:    c.Dial(rpc.RoleSequencer, c.Replicas...),
 		ListReaders:  func() []rpc.Caller { return c.client.dial(rpc.RoleSequencer, c.Readers) },
-		MirrorQuorum: 3, CAVerifier: c.CA.Verifier(), Logger: slog.New(slog.DiscardHandler),
+		MirrorQuorum: 3, CAs: c.listCAs(), Logger: slog.New(slog.DiscardHandler),
 	}
 	for _, node := range c.Mirrors {
 		service.MirrorURLs = append(service.MirrorURLs, node.URL)
@@ -373,4 +384,8 @@ func (c *Cluster) WaitForStatus(description string, matches func(sequencer.Statu
 func (c *Cluster) WaitForLeader() *Node {
 	c.t.Helper()
 	return c.WaitForStatus("a leader is ready", func(status sequencer.Status) bool { return status.Leader && status.Ready })
+}
+
+func (c *Cluster) listCAs() sequencerapi.CAList {
+	return testutil.Must(sequencerapi.ParseCAList(c.CACertificate))
 }

@@ -11,7 +11,7 @@ import (
 //msgp:vartuple Account KeyClaim AccountRequest AccountReply KeyRequest ClaimRequest KeyHashesRequest KeyHashesReply
 
 // AccountLease is how long a frontend may authenticate requests with an account that it read,
-// counted from the start of the read. A shard withholds a changed key or a deactivation for longer.
+// counted from the start of the read. A shard withholds a changed key, a deactivation or a suspension for longer.
 const AccountLease = 2 * time.Second
 
 // Account is a stored ACME account.
@@ -27,6 +27,10 @@ type Account struct {
 	// ExternalBinding is the JWS of RFC 8555, Section 7.3.4, if there was one.
 	ExternalBinding []byte
 	CreatedAt       int64 // Unix seconds
+	// Suspended is set by an operator, and unlike Deactivated is reversible.
+	Suspended bool
+	// ClientAddress is that of the request that made this version, for the audit trail.
+	ClientAddress []byte
 }
 
 // KeyClaim is the key index entry of one key, on the shard that the thumbprint selects. It counts

@@ -21,6 +21,11 @@ type OrderID [16]byte
 // Thumbprint is the RFC 7638 SHA-256 thumbprint of an account key.
 type Thumbprint [sha256.Size]byte
 
+// SelectShard returns the shard, among the first accountShardCount, that has the claim on the key.
+func (t Thumbprint) SelectShard(accountShardCount int) uint16 {
+	return uint16(binary.BigEndian.Uint64(t[:]) % uint64(accountShardCount))
+}
+
 // NewAccountID returns a random ID on shard.
 func NewAccountID(shard uint16) (id AccountID) {
 	binary.BigEndian.PutUint16(id[:], shard)
@@ -54,6 +59,9 @@ func (id OrderID) CreatedAt() time.Time {
 
 func (id AccountID) String() string { return idEncoding.EncodeToString(id[:]) }
 func (id OrderID) String() string   { return idEncoding.EncodeToString(id[:]) }
+
+// AppendTo appends the result of String.
+func (id OrderID) AppendTo(text []byte) []byte { return idEncoding.AppendEncode(text, id[:]) }
 
 // ParseAccountID reverses AccountID.String.
 func ParseAccountID(text string) (id AccountID, ok bool) {

@@ -13,8 +13,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Account) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendUint64(o, z.Version)
 	o = msgp.AppendBytes(o, z.PublicKeyInfo)
@@ -27,6 +27,8 @@ func (z *Account) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.TermsAgreed)
 	o = msgp.AppendBytes(o, z.ExternalBinding)
 	o = msgp.AppendInt64(o, z.CreatedAt)
+	o = msgp.AppendBool(o, z.Suspended)
+	o = msgp.AppendBytes(o, z.ClientAddress)
 	return
 }
 
@@ -124,6 +126,22 @@ func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Suspended, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Suspended")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ClientAddress, bts, err = msgp.ReadBytesBytes(bts, z.ClientAddress)
+		if err != nil {
+			err = msgp.WrapError(err, "ClientAddress")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -142,7 +160,7 @@ func (z *Account) Msgsize() (s int) {
 	for za0004 := range z.Contact {
 		s += msgp.StringPrefixSize + len(z.Contact[za0004])
 	}
-	s += msgp.BoolSize + msgp.BytesPrefixSize + len(z.ExternalBinding) + msgp.Int64Size
+	s += msgp.BoolSize + msgp.BytesPrefixSize + len(z.ExternalBinding) + msgp.Int64Size + msgp.BoolSize + msgp.BytesPrefixSize + len(z.ClientAddress)
 	return
 }
 
@@ -338,8 +356,8 @@ func (z *AuthorizationID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *AuthorizationReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	if z.Order == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -359,6 +377,7 @@ func (z *AuthorizationReply) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Validation")
 		return
 	}
+	o = msgp.AppendInt64(o, z.Time)
 	return
 }
 
@@ -406,6 +425,14 @@ func (z *AuthorizationReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -426,7 +453,7 @@ func (z *AuthorizationReply) Msgsize() (s int) {
 	} else {
 		s += z.Order.Msgsize()
 	}
-	s += z.Identifier.Msgsize() + z.Validation.Msgsize()
+	s += z.Identifier.Msgsize() + z.Validation.Msgsize() + msgp.Int64Size
 	return
 }
 
@@ -745,8 +772,8 @@ func (z *ControlRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CreateOrderRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Order.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Order")
@@ -757,6 +784,7 @@ func (z *CreateOrderRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	} else {
 		o = msgp.AppendBytes(o, (*z.Replaced)[:])
 	}
+	o = msgp.AppendBytes(o, z.ClientAddress)
 	return
 }
 
@@ -796,6 +824,14 @@ func (z *CreateOrderRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ClientAddress, bts, err = msgp.ReadBytesZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClientAddress")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -816,6 +852,7 @@ func (z *CreateOrderRequest) Msgsize() (s int) {
 	} else {
 		s += msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
 	}
+	s += msgp.BytesPrefixSize + len(z.ClientAddress)
 	return
 }
 
@@ -888,8 +925,8 @@ func (z *Evidence) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Finalization) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint8(o, uint8(z.Stage))
 	o = msgp.AppendBytes(o, z.PublicKeyInfo)
 	// array header, size 2
@@ -906,6 +943,7 @@ func (z *Finalization) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint32(o, uint32(z.Job))
+	o = msgp.AppendUint16(o, z.RefusingLog)
 	return
 }
 
@@ -1003,6 +1041,14 @@ func (z *Finalization) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RefusingLog, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RefusingLog")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1023,7 +1069,7 @@ func (z *Finalization) Msgsize() (s int) {
 	} else {
 		s += z.Problem.Msgsize()
 	}
-	s += msgp.Uint32Size
+	s += msgp.Uint32Size + msgp.Uint16Size
 	return
 }
 
@@ -1058,8 +1104,8 @@ func (z FinalizationStage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FinalizeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint8(o, uint8(z.Stage))
 	o, err = z.Issuance.MarshalMsg(o)
 	if err != nil {
@@ -1077,6 +1123,11 @@ func (z *FinalizeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint16(o, z.WaitMilliseconds)
 	o = msgp.AppendUint32(o, uint32(z.Job))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Forbidden)))
+	for za0001 := range z.Forbidden {
+		o = msgp.AppendInt(o, z.Forbidden[za0001])
+	}
+	o = msgp.AppendInt64(o, z.Expiry)
 	return
 }
 
@@ -1148,6 +1199,35 @@ func (z *FinalizeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Forbidden")
+			return
+		}
+		if cap(z.Forbidden) >= int(zb0004) {
+			z.Forbidden = (z.Forbidden)[:zb0004]
+		} else {
+			z.Forbidden = make([]int, zb0004)
+		}
+		for za0001 := range z.Forbidden {
+			z.Forbidden[za0001], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Forbidden", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Expiry, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Expiry")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1168,15 +1248,360 @@ func (z *FinalizeRequest) Msgsize() (s int) {
 	} else {
 		s += z.Problem.Msgsize()
 	}
-	s += msgp.Uint16Size + msgp.Uint32Size
+	s += msgp.Uint16Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Forbidden) * (msgp.IntSize)) + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ImportCursor) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendBytes(o, z.Key)
+	o = msgp.AppendUint64(o, z.JournalCount)
+	o = msgp.AppendUint64(o, z.Digest)
+	o = msgp.AppendUint64(o, z.FenceCount)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ImportCursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Key, bts, err = msgp.ReadBytesBytes(bts, z.Key)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.JournalCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "JournalCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Digest, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Digest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FenceCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FenceCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ImportCursor) Msgsize() (s int) {
+	s = 1 + msgp.BytesPrefixSize + len(z.Key) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ImportProgress) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Next.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Next")
+		return
+	}
+	o = msgp.AppendUint64(o, z.RecordCount)
+	o = msgp.AppendBool(o, z.IsComplete)
+	o = msgp.AppendBool(o, z.HasOverrides)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ImportProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Next.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Next")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RecordCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecordCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsComplete, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsComplete")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasOverrides, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasOverrides")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ImportProgress) Msgsize() (s int) {
+	s = 1 + z.Next.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z ImportQuery) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendUint16(o, z.Source)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ImportQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Source, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Source")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ImportQuery) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ImportRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o = msgp.AppendUint16(o, z.Source)
+	o, err = z.Start.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Start")
+		return
+	}
+	o, err = z.Next.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Next")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
+	for za0001 := range z.Records {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendBytes(o, z.Records[za0001].Key)
+		o = msgp.AppendBytes(o, z.Records[za0001].Value)
+	}
+	o = msgp.AppendBool(o, z.IsLast)
+	o = msgp.AppendBool(o, z.IsRestart)
+	o = msgp.AppendBool(o, z.IsFence)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ImportRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Source, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Source")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Start.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Start")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Next.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Next")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Records")
+			return
+		}
+		if cap(z.Records) >= int(zb0002) {
+			z.Records = (z.Records)[:zb0002]
+		} else {
+			z.Records = make([]MovedRecord, zb0002)
+		}
+		for za0001 := range z.Records {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Records", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.Records[za0001].Key, bts, err = msgp.ReadBytesBytes(bts, z.Records[za0001].Key)
+				if err != nil {
+					err = msgp.WrapError(err, "Records", za0001, "Key")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Records[za0001].Value, bts, err = msgp.ReadBytesBytes(bts, z.Records[za0001].Value)
+				if err != nil {
+					err = msgp.WrapError(err, "Records", za0001, "Value")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsLast, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsLast")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsRestart, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsRestart")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsFence, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsFence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ImportRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + z.Start.Msgsize() + z.Next.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Records {
+		s += 1 + msgp.BytesPrefixSize + len(z.Records[za0001].Key) + msgp.BytesPrefixSize + len(z.Records[za0001].Value)
+	}
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Issuance) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendBytes(o, z.Entry)
 	o = msgp.AppendBytes(o, (z.LeafHash)[:])
 	o = msgp.AppendInt64(o, z.Deadline)
@@ -1193,6 +1618,9 @@ func (z *Issuance) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt64(o, z.Validations[za0004].Time)
 		o = msgp.AppendBytes(o, z.Validations[za0004].Detail)
 	}
+	o = msgp.AppendUint8(o, z.CAIndex)
+	o = msgp.AppendBytes(o, z.ClientAddress)
+	o = msgp.AppendBool(o, z.IsDisplaced)
 	return
 }
 
@@ -1328,6 +1756,30 @@ func (z *Issuance) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.CAIndex, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CAIndex")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ClientAddress, bts, err = msgp.ReadBytesZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClientAddress")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsDisplaced, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsDisplaced")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1346,6 +1798,7 @@ func (z *Issuance) Msgsize() (s int) {
 	for za0004 := range z.Validations {
 		s += 1 + msgp.StringPrefixSize + len(string(z.Validations[za0004].Type)) + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Validations[za0004].Detail)
 	}
+	s += msgp.Uint8Size + msgp.BytesPrefixSize + len(z.ClientAddress) + msgp.BoolSize
 	return
 }
 
@@ -1866,10 +2319,145 @@ func (z *ListOrdersRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *MovedPosition) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint16(o, z.Shard)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint16(o, z.Position.Epoch)
+	o = msgp.AppendUint64(o, z.Position.Sequence)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *MovedPosition) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Shard, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shard")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position")
+			return
+		}
+		for zb0002 > 0 {
+			z.Position.Epoch, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position", "Epoch")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Position.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position", "Sequence")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *MovedPosition) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + 1 + msgp.Uint16Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *MovedRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, z.Key)
+	o = msgp.AppendBytes(o, z.Value)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *MovedRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Key, bts, err = msgp.ReadBytesBytes(bts, z.Key)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Value, bts, err = msgp.ReadBytesBytes(bts, z.Value)
+		if err != nil {
+			err = msgp.WrapError(err, "Value")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *MovedRecord) Msgsize() (s int) {
+	s = 1 + msgp.BytesPrefixSize + len(z.Key) + msgp.BytesPrefixSize + len(z.Value)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendBytes(o, (z.Account)[:])
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Identifiers)))
@@ -1891,6 +2479,7 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Profile)
 	o = msgp.AppendString(o, z.Replaces)
 	o = msgp.AppendBool(o, z.Renewal)
+	o = msgp.AppendUint32(o, z.Era)
 	return
 }
 
@@ -2019,6 +2608,14 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Era, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Era")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2037,7 +2634,7 @@ func (z *Order) Msgsize() (s int) {
 	for za0003 := range z.Identifiers {
 		s += z.Identifiers[za0003].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (len(z.Reused) * (13 + (16 * (msgp.ByteSize)) + msgp.Uint8Size)) + msgp.StringPrefixSize + len(z.Profile) + msgp.StringPrefixSize + len(z.Replaces) + msgp.BoolSize
+	s += msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (len(z.Reused) * (13 + (16 * (msgp.ByteSize)) + msgp.Uint8Size)) + msgp.StringPrefixSize + len(z.Profile) + msgp.StringPrefixSize + len(z.Replaces) + msgp.BoolSize + msgp.Uint32Size
 	return
 }
 
@@ -2241,8 +2838,8 @@ func (z *OrderRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *OrderState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Order.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Order")
@@ -2262,6 +2859,7 @@ func (z *OrderState) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, uint64(z.Serial))
+	o = msgp.AppendInt64(o, z.Time)
 	return
 }
 
@@ -2323,6 +2921,14 @@ func (z *OrderState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2341,7 +2947,255 @@ func (z *OrderState) Msgsize() (s int) {
 	for za0001 := range z.Validations {
 		s += z.Validations[za0001].Msgsize()
 	}
-	s += z.Finalization.Msgsize() + msgp.Uint64Size
+	s += z.Finalization.Msgsize() + msgp.Uint64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Override) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendString(o, z.Limit)
+	o = msgp.AppendString(o, z.Subject)
+	o = msgp.AppendInt64(o, z.Count)
+	o = msgp.AppendString(o, z.Comment)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Override) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Limit, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Limit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Subject, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Subject")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Count, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Count")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Comment, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Comment")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Override) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Limit) + msgp.StringPrefixSize + len(z.Subject) + msgp.Int64Size + msgp.StringPrefixSize + len(z.Comment)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *OverrideChange) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Override.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Override")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Version)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OverrideChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Override.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Override")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *OverrideChange) Msgsize() (s int) {
+	s = 1 + z.Override.Msgsize() + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *OverrideList) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Version)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Overrides)))
+	for za0001 := range z.Overrides {
+		o, err = z.Overrides[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Overrides", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OverrideList) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Overrides")
+			return
+		}
+		if cap(z.Overrides) >= int(zb0002) {
+			z.Overrides = (z.Overrides)[:zb0002]
+		} else {
+			z.Overrides = make([]Override, zb0002)
+		}
+		for za0001 := range z.Overrides {
+			bts, err = z.Overrides[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Overrides", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *OverrideList) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Overrides {
+		s += z.Overrides[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z OverridesRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendUint64(o, z.Version)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OverridesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z OverridesRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size
 	return
 }
 
@@ -2399,6 +3253,171 @@ func (z Position) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *SerialsReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Serials)))
+	for za0001 := range z.Serials {
+		o = msgp.AppendUint64(o, uint64(z.Serials[za0001]))
+	}
+	o = msgp.AppendInt(o, z.UncertifiedCount)
+	if z.Last == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendBytes(o, (*z.Last)[:])
+	}
+	o = msgp.AppendBool(o, z.HasAccount)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SerialsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Serials")
+			return
+		}
+		if cap(z.Serials) >= int(zb0002) {
+			z.Serials = (z.Serials)[:zb0002]
+		} else {
+			z.Serials = make([]mtc.Serial, zb0002)
+		}
+		for za0001 := range z.Serials {
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Serials", za0001)
+					return
+				}
+				z.Serials[za0001] = mtc.Serial(zb0003)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.UncertifiedCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UncertifiedCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Last = nil
+		} else {
+			if z.Last == nil {
+				z.Last = new(OrderID)
+			}
+			bts, err = msgp.ReadExactBytes(bts, (*z.Last)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Last")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasAccount, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasAccount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SerialsReply) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Serials) * (msgp.Uint64Size)) + msgp.IntSize
+	if z.Last == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
+	}
+	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *SuspensionRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, (z.ID)[:])
+	o = msgp.AppendBool(o, z.Suspended)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SuspensionRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Suspended, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Suspended")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SuspensionRequest) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (12 * (msgp.ByteSize)) + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Thumbprint) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendBytes(o, (z)[:])
@@ -2425,8 +3444,8 @@ func (z *Thumbprint) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Validation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint8(o, uint8(z.Stage))
 	o = msgp.AppendString(o, string(z.Type))
 	o = msgp.AppendInt64(o, z.Time)
@@ -2440,6 +3459,8 @@ func (z *Validation) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint32(o, uint32(z.Job))
+	o = msgp.AppendUint8(o, z.SkippedLabelCount)
+	o = msgp.AppendUint16(o, z.Shortening)
 	return
 }
 
@@ -2515,6 +3536,22 @@ func (z *Validation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SkippedLabelCount, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SkippedLabelCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Shortening, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shortening")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2535,15 +3572,15 @@ func (z *Validation) Msgsize() (s int) {
 	} else {
 		s += z.Problem.Msgsize()
 	}
-	s += msgp.Uint32Size
+	s += msgp.Uint32Size + msgp.Uint8Size + msgp.Uint16Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ValidationRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendBytes(o, (z.ID.Order)[:])
@@ -2554,6 +3591,7 @@ func (z *ValidationRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBytes(o, z.Evidence)
+	o = msgp.AppendBytes(o, z.ClientAddress)
 	return
 }
 
@@ -2616,6 +3654,14 @@ func (z *ValidationRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ClientAddress, bts, err = msgp.ReadBytesZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClientAddress")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2630,7 +3676,7 @@ func (z *ValidationRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ValidationRequest) Msgsize() (s int) {
-	s = 1 + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint8Size + z.Validation.Msgsize() + msgp.BytesPrefixSize + len(z.Evidence)
+	s = 1 + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint8Size + z.Validation.Msgsize() + msgp.BytesPrefixSize + len(z.Evidence) + msgp.BytesPrefixSize + len(z.ClientAddress)
 	return
 }
 

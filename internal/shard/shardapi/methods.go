@@ -18,6 +18,8 @@ type CreateOrderRequest struct {
 	Order Order
 	// Replaced is the order of the certificate that Order.Replaces names.
 	Replaced *OrderID
+	// ClientAddress is that of the request, for the audit trail.
+	ClientAddress []byte `msg:",zerocopy"`
 }
 
 // OrderRequest reads an order.
@@ -25,7 +27,7 @@ type OrderRequest struct {
 	ID OrderID
 	// WaitMilliseconds holds the reply while the order's entry awaits certification.
 	WaitMilliseconds uint16
-	// WithIssuance adds the issuance record of a valid order, whose validations the reply may then lack.
+	// WithIssuance adds the issuance record of a valid order.
 	WithIssuance bool
 }
 
@@ -43,6 +45,17 @@ type AuthorizationReply struct {
 	Order      *Order
 	Identifier acme.Identifier
 	Validation Validation
+	Time       int64 // as OrderState.Time
+}
+
+// CurrentStatus returns the status that the shard has committed, which never goes back.
+func (r *AuthorizationReply) CurrentStatus() acme.Status {
+	now := parseShardTime(r.Time)
+	status := r.Validation.Status(r.Order, now)
+	if status == acme.StatusValid && now.After(r.Validation.Expiry(r.Order)) {
+		return acme.StatusExpired
+	}
+	return status
 }
 
 // ValidationRequest moves an authorization to a later stage. The first result wins.
@@ -50,6 +63,8 @@ type ValidationRequest struct {
 	ID         AuthorizationID
 	Validation Validation
 	Evidence   []byte `msg:",zerocopy"`
+	// ClientAddress is that of the request, for the audit trail.
+	ClientAddress []byte `msg:",zerocopy"`
 }
 
 // FinalizeRequest moves a ready order to a later stage. The first public key wins.
@@ -61,6 +76,11 @@ type FinalizeRequest struct {
 	Problem          *acme.Problem // in FinalizationFailed
 	WaitMilliseconds uint16
 	Job              JobID // in FinalizationSequenced
+	// Forbidden holds, in FinalizationFailed, the indexes of the identifiers whose CAA records forbid the method of their
+	// validation. New orders do not reuse those authorizations.
+	Forbidden []int
+	// Expiry is OrderState.Expiry in Unix seconds, in FinalizationSequenced. It is 0 if the frontend's version sends none.
+	Expiry int64
 }
 
 // IssuanceReply holds an issuance record, or nil if it does not exist.

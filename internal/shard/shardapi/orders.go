@@ -2,6 +2,7 @@ package shardapi
 
 import (
 	"math/rand/v2"
+	"net/http"
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
@@ -18,8 +19,12 @@ const (
 	OrderLifetime = 24 * time.Hour
 	// ReusePeriod is the time from a validation within which new orders reuse it.
 	ReusePeriod = 7 * time.Hour
-	// ValidationLifetime is the time from a validation within which its entry must be logged.
+	// ValidationLifetime is the time from a validation within which its entry must be signed.
 	ValidationLifetime = 8 * time.Hour
+	// SigningReserve is the last part of ValidationLifetime, in which subscribers see the authorization as expired.
+	// It exceeds the time that the sequencer requires for the signature. Only CurrentStatus and Expiry include it:
+	// the state machine uses Status, so that replicas of all versions apply a command alike.
+	SigningReserve = 10 * time.Minute
 	// OrderRetention outlasts the order and its certificate. The order is deleted afterwards.
 	OrderRetention = 10 * 24 * time.Hour
 	// MaxIdentifierCount is the number of values of AuthorizationID.Index.
@@ -42,6 +47,8 @@ type Order struct {
 	// Renewal means that the account recently finalized an order for exactly these identifiers. The
 	// shard sets it if it holds that order, and the frontend if it found the order on another shard.
 	Renewal bool
+	// Era is the number of times that the shard had set its time back when it created the order.
+	Era uint32
 }
 
 // AuthorizationID names the authorization that an order created for one of its identifiers.
@@ -81,6 +88,10 @@ type Validation struct {
 	Time    int64 // Unix seconds at the start of the successful validation, or 0
 	Problem *acme.Problem
 	Job     JobID // in ValidationFailed
+	// SkippedLabelCount selects the ancestor of the identifier at which dns-persist-01 validates.
+	SkippedLabelCount uint8
+	// Shortening is the number of seconds by which persistUntil precedes the end of ValidationLifetime, or 0.
+	Shortening uint16
 }
 
 // JobID is a nonzero random number that is stored with the result of a check. Several frontends may run
@@ -90,10 +101,23 @@ type JobID uint32
 // NewJobID returns a random JobID.
 func NewJobID() JobID { return JobID(rand.Uint32() | 1) }
 
-// Expiry returns when the authorization ends. order is the order that created it.
+// Expiry returns when the authorization ends for subscribers. order is the order that created it.
 func (v *Validation) Expiry(order *Order) time.Time {
+	return v.addLifetime(order, ValidationLifetime-SigningReserve)
+}
+
+// GetLifetimeStart returns the Unix time from which ValidationLifetime and ReusePeriod count after a successful validation.
+func (v *Validation) GetLifetimeStart() int64 { return v.Time - int64(v.Shortening) }
+
+// LimitLifetime makes ValidationLifetime end by a Unix time that is not before v.Time.
+func (v *Validation) LimitLifetime(until int64) {
+	v.Shortening = uint16(max(v.Time+int64(ValidationLifetime.Seconds())-until, 0))
+}
+
+// addLifetime returns the end of lifetime after a successful validation, or without one the expiry of order.
+func (v *Validation) addLifetime(order *Order, lifetime time.Duration) time.Time {
 	if v.Time != 0 {
-		return time.Unix(v.Time, 0).Add(ValidationLifetime)
+		return time.Unix(v.GetLifetimeStart(), 0).Add(lifetime)
 	}
 	return order.Expiry()
 }
@@ -105,7 +129,7 @@ func (v *Validation) Status(order *Order, now time.Time) acme.Status {
 		return acme.StatusInvalid
 	case v.Stage == ValidationDeactivated:
 		return acme.StatusDeactivated
-	case now.After(v.Expiry(order)):
+	case now.After(v.addLifetime(order, ValidationLifetime)):
 		return acme.StatusExpired
 	case v.Stage == ValidationSucceeded:
 		return acme.StatusValid
@@ -122,7 +146,7 @@ type Position struct {
 // FinalizationStage is the progress of an order after a finalize request.
 type FinalizationStage uint8
 
-// An order moves only to a later stage.
+// An order moves only to a later stage, except that it returns to FinalizationStarted if another CA has taken over.
 const (
 	FinalizationNone FinalizationStage = iota
 	// FinalizationStarted is stored only for a slow CAA check, so that any frontend resumes it.
@@ -138,6 +162,9 @@ type Finalization struct {
 	Position      Position      // in FinalizationSequenced
 	Problem       *acme.Problem // in FinalizationFailed
 	Job           JobID         // in FinalizationSequenced
+	// RefusingLog is set in FinalizationStarted if that log has refused an entry of the order, which named another CA.
+	// Job is then that of the refused entry.
+	RefusingLog uint16
 }
 
 // OrderState is all that determines the status of an order.
@@ -147,9 +174,43 @@ type OrderState struct {
 	Finalization Finalization
 	// Serial is nonzero once a committed batch record certifies the order's entry.
 	Serial mtc.Serial
+	// Time is the shard's committed time for this order, in Unix seconds. It never decreases.
+	Time int64
 }
 
-// Status returns the status of the order (RFC 8555, Section 7.1.6).
+// CurrentStatus returns the status that the shard has committed, which never goes back.
+func (s *OrderState) CurrentStatus() acme.Status {
+	now := s.GetTime()
+	if s.Finalization.Stage < FinalizationSequenced && now.After(s.Expiry()) {
+		return acme.StatusInvalid
+	}
+	return s.Status(now)
+}
+
+// GetTime returns the time from which the statuses of the order and its validations derive.
+func (s *OrderState) GetTime() time.Time { return parseShardTime(s.Time) }
+
+func parseShardTime(seconds int64) time.Time {
+	if seconds == 0 { // The shard runs a version that commits no time.
+		return time.Now()
+	}
+	return time.Unix(seconds, 0)
+}
+
+// DescribeRefusal returns the answer to a finalize request for an order that is neither processing nor valid. The stored
+// cause may be a server error, but repeating the request cannot help, so the answer never is one.
+func (s *OrderState) DescribeRefusal() *acme.Problem {
+	switch cause := s.Finalization.Problem; {
+	case cause == nil:
+		return acme.NewProblem(acme.OrderNotReady, "order is %s, expected ready", s.CurrentStatus())
+	case cause.Status >= http.StatusInternalServerError:
+		return acme.NewProblem(acme.OrderNotReady, "order is invalid: %s", cause.Detail)
+	default:
+		return cause
+	}
+}
+
+// Status returns the status of the order at now (RFC 8555, Section 7.1.6).
 func (s *OrderState) Status(now time.Time) acme.Status {
 	switch {
 	case s.Finalization.Stage == FinalizationFailed:
@@ -207,4 +268,15 @@ type Issuance struct {
 	CAATime       int64      // Unix seconds
 	CAAEvidence   []byte     `msg:",zerocopy"`
 	Validations   []Evidence // by identifier
+	CAIndex       uint8      // the sequencerapi.CAIndex of the issuer in Entry
+	// ClientAddress is that of the finalize request, for the audit trail.
+	ClientAddress []byte `msg:",zerocopy"`
+	// IsDisplaced means that the log has another entry, which the shard has lost, for the position of this one.
+	IsDisplaced bool
+}
+
+// HasExpired reports whether the certificate has expired at now.
+func (i *Issuance) HasExpired(now time.Time) bool {
+	_, notAfter, err := mtc.ReadEntryValidity(i.Entry)
+	return err == nil && notAfter < now.Unix()
 }

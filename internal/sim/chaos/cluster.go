@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 
 	"heliotrope.example/mtca/internal/config"
@@ -28,7 +29,21 @@ type cluster struct {
 	volumes map[string]*volume // by node name
 	// recorders are the proxies in front of the mirrors, followed by their history files.
 	recorders []io.Closer
+	// mirrorWriters holds the history file of each mirror by node name.
+	mirrorWriters map[string]*history.Writer
+	// routes holds the address or URL that stands for another in the configuration of a node.
+	routes map[route]string
+
+	greedy           GreedyConfig
+	historyDirectory string
+	greedyMutex      sync.Mutex
+	greedyResults    []GreedyResult
+
+	clockMutex      sync.Mutex
+	unnoticedClocks []string
 }
+
+type route struct{ from, target string }
 
 // startCluster lets "mtca dev" create the cluster, and then restarts each node with its own copy of
 // the configuration, in which every peer's address is a link of the network.
@@ -37,7 +52,7 @@ func startCluster(ctx context.Context, config *Config, withVolumes bool) (_ *clu
 	if err != nil {
 		return nil, err
 	}
-	c := &cluster{Child: child, nodes: slices.Clone(child.Endpoints.Nodes), network: newNetwork(), volumes: map[string]*volume{}}
+	c := &cluster{Child: child, nodes: slices.Clone(child.Endpoints.Nodes), network: newNetwork(), volumes: map[string]*volume{}, greedy: config.Greedy}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, c.Close())
@@ -46,18 +61,33 @@ func startCluster(ctx context.Context, config *Config, withVolumes bool) (_ *clu
 	if err := c.stopNodes(c.nodes); err != nil {
 		return nil, err
 	}
-	if err := c.rewriteConfiguration(filepath.Join(config.Directory, HistoryDirectory), withVolumes); err != nil {
+	c.historyDirectory = filepath.Join(config.Directory, HistoryDirectory)
+	c.mirrorWriters, c.routes = map[string]*history.Writer{}, map[route]string{}
+	if err := c.rewriteConfiguration(withVolumes); err != nil {
 		return nil, err
 	}
-	if config.ServerCPUs != "" {
-		for index, node := range c.nodes {
-			c.nodes[index].Command = append([]string{"taskset", "--cpu-list", config.ServerCPUs}, node.Command...)
+	if config.Script.ShiftsClocks() {
+		if err := c.enableClockFaults(ctx, config); err != nil {
+			return nil, err
 		}
+	}
+	for index, node := range c.nodes {
+		if config.FileLimit != 0 {
+			node.Command = append([]string{"prlimit", fmt.Sprint("--nofile=", config.FileLimit)}, node.Command...)
+		}
+		c.nodes[index].Command = confineToCPUs(config.selectCPUs(node), node.Command)
 	}
 	if err := c.startNodes(c.nodes); err != nil {
 		return nil, err
 	}
 	return c, c.waitUntilRecovered(ctx)
+}
+
+func (c *Config) selectCPUs(node devcluster.Node) string {
+	if c.LogCPUs != "" && (node.Role == config.RoleReader || node.Role == config.RoleMirror) {
+		return c.LogCPUs
+	}
+	return c.ServerCPUs
 }
 
 // closeRecorders completes the mirrors' history. The sequencer cannot reach a mirror afterwards.
@@ -116,18 +146,26 @@ func (r *router) routeAddress(address string) string {
 	if to == "" || to == r.from || r.err != nil {
 		return address
 	}
-	address, r.err = r.cluster.network.addLink(r.from, to, address)
-	return address
+	key := route{r.from, address}
+	if r.cluster.routes[key] == "" {
+		r.cluster.routes[key], r.err = r.cluster.network.addLink(r.from, to, address)
+	}
+	return r.cluster.routes[key]
 }
 
-// routeURL accepts the URLs of "mtca dev", which have no path.
+// routeURL accepts the HTTP URLs of "mtca dev".
 func (r *router) routeURL(text string) string {
-	return "http://" + r.routeAddress(strings.TrimPrefix(text, "http://"))
+	address, _, _ := strings.Cut(strings.TrimPrefix(text, "http://"), "/")
+	return strings.Replace(text, address, r.routeAddress(address), 1)
 }
 
 // recordURL returns the URL of a recording proxy for the mirror at text. The proxy is on the
 // sequencer's side of the link, so it also sees what a partition keeps from the mirror.
-func (r *router) recordURL(text string, writers map[string]*history.Writer) string {
+func (r *router) recordURL(text string) string {
+	key := route{r.from, text}
+	if proxyURL, found := r.cluster.routes[key]; found {
+		return proxyURL
+	}
 	address := strings.TrimPrefix(text, "http://")
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -135,12 +173,13 @@ func (r *router) recordURL(text string, writers map[string]*history.Writer) stri
 		return text
 	}
 	name := r.owners[address]
-	proxy := mirrorproxy.Start(listener, name, &url.URL{Scheme: "http", Host: r.routeAddress(address)}, writers[name])
+	proxy := mirrorproxy.Start(listener, name, &url.URL{Scheme: "http", Host: r.routeAddress(address)}, r.cluster.mirrorWriters[name])
 	r.cluster.recorders = slices.Insert(r.cluster.recorders, 0, io.Closer(proxy))
-	return "http://" + listener.Addr().String()
+	r.cluster.routes[key] = "http://" + listener.Addr().String()
+	return r.cluster.routes[key]
 }
 
-func (r *router) routeNode(settings *config.Node, writers map[string]*history.Writer) {
+func (r *router) routeNode(settings *config.Node) {
 	if settings.Mirror != nil {
 		for _, ca := range settings.Mirror.CAs {
 			for _, urls := range [][]string{ca.URLs, ca.PeerURLs} {
@@ -162,16 +201,16 @@ func (r *router) routeNode(settings *config.Node, writers map[string]*history.Wr
 	}
 	for index := range settings.Cluster.Mirrors {
 		if mirror := &settings.Cluster.Mirrors[index]; settings.Role == config.RoleSequencer {
-			mirror.URL = r.recordURL(mirror.URL, writers)
+			mirror.URL = r.recordURL(mirror.URL)
 		} else {
 			mirror.URL = r.routeURL(mirror.URL)
 		}
 	}
 }
 
-func (c *cluster) rewriteConfiguration(historyDirectory string, withVolumes bool) error {
+func (c *cluster) rewriteConfiguration(withVolumes bool) error {
 	var allSettings []*config.Node
-	owners, writers := map[string]string{}, map[string]*history.Writer{}
+	owners, writers := map[string]string{}, c.mirrorWriters
 	for _, node := range c.nodes {
 		settings, err := config.LoadNode(node.ConfigFile)
 		if err != nil {
@@ -179,8 +218,8 @@ func (c *cluster) rewriteConfiguration(historyDirectory string, withVolumes bool
 		}
 		allSettings = append(allSettings, settings)
 		owners[settings.Listen.Internal], owners[settings.Listen.Public] = node.Name, node.Name
-		if node.Role == config.RoleMirror {
-			if writers[node.Name], err = history.Create(historyDirectory, node.Name); err != nil {
+		if node.Role == config.RoleMirror && writers[node.Name] == nil {
+			if writers[node.Name], err = history.Create(c.historyDirectory, node.Name); err != nil {
 				return err
 			}
 			c.recorders = append(c.recorders, writers[node.Name])
@@ -189,7 +228,7 @@ func (c *cluster) rewriteConfiguration(historyDirectory string, withVolumes bool
 	for index, settings := range allSettings {
 		node := &c.nodes[index]
 		r := router{cluster: c, from: node.Name, owners: owners}
-		if r.routeNode(settings, writers); r.err != nil {
+		if r.routeNode(settings); r.err != nil {
 			return r.err
 		}
 		if withVolumes && node.Role != config.RoleFrontend {

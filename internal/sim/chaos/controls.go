@@ -4,9 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
+	"slices"
+	"syscall"
 	"time"
 
+	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/devcluster"
+	"heliotrope.example/mtca/internal/provision"
 	"heliotrope.example/mtca/internal/sim/history"
 )
 
@@ -47,6 +52,50 @@ func (c *Controls) WaitUntilRecovered(ctx context.Context) error {
 	return c.runner.waitUntilRecovered(ctx)
 }
 
+// AdoptUpdate follows "mtca init --update" in a run without volumes. It gives the nodes their new files, without a reload, and
+// updates Endpoints. It returns the added nodes, which are not started, and the removed ones, which go on running.
+func (c *Controls) AdoptUpdate() (added, removed []devcluster.Node, err error) {
+	r, directory := c.runner, c.GetDirectory()
+	settings, err := config.LoadCluster(filepath.Join(directory, provision.RecordFile))
+	if err != nil {
+		return nil, nil, err
+	}
+	updated, err := devcluster.DescribeCluster(settings, directory, r.config.Program)
+	if err != nil {
+		return nil, nil, err
+	}
+	previous := r.nodes
+	r.nodes, r.Endpoints.ReaderLogURLs = updated.Nodes, updated.ReaderLogURLs
+	if err := r.rewriteConfiguration(false); err != nil {
+		return nil, nil, err
+	}
+	c.Endpoints.Nodes, c.Endpoints.ReaderLogURLs = r.nodes, updated.ReaderLogURLs
+	c.Endpoints.Mirrors, r.Endpoints.Mirrors = updated.Mirrors, updated.Mirrors
+	return subtractNodes(r.nodes, previous), subtractNodes(previous, r.nodes), nil
+}
+
+func subtractNodes(nodes, omitted []devcluster.Node) []devcluster.Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node devcluster.Node) bool {
+		return slices.ContainsFunc(omitted, func(other devcluster.Node) bool { return other.Name == node.Name })
+	})
+}
+
+// GetDirectory returns the cluster's output directory of "mtca init".
+func (c *Controls) GetDirectory() string {
+	return filepath.Join(c.runner.config.Directory, clusterDirectory)
+}
+
+// StartNodes starts nodes, which are stopped or new.
+func (c *Controls) StartNodes(nodes ...devcluster.Node) error { return c.runner.startNodes(nodes) }
+
+// StopNodes ends nodes gracefully, one after the other.
+func (c *Controls) StopNodes(nodes ...devcluster.Node) (err error) {
+	for _, node := range nodes {
+		err = errors.Join(err, c.runner.StopNode(node, syscall.SIGTERM))
+	}
+	return err
+}
+
 // injectFault undoes a partial injection before it returns an error.
 func (r *runner) injectFault(kind string, injection *injection) (*ActiveFault, error) {
 	repair, err := listFaultKinds()[kind].inject(injection)
@@ -73,10 +122,14 @@ func (f *ActiveFault) Repair() error {
 	return f.repair()
 }
 
-// runProcedure runs Config.Procedure, and waits for the recovery.
-func (r *runner) runProcedure(ctx context.Context, clients *history.Writer) error {
+func (r *runner) newControls(clients *history.Writer) *Controls {
 	endpoints := *r.Endpoints
 	endpoints.Nodes = r.nodes
-	r.config.Procedure(&Controls{Endpoints: &endpoints, History: clients, runner: r})
+	return &Controls{Endpoints: &endpoints, History: clients, runner: r}
+}
+
+// runProcedure runs Config.Procedure, and waits for the recovery.
+func (r *runner) runProcedure(ctx context.Context, clients *history.Writer) error {
+	r.config.Procedure(r.newControls(clients))
 	return r.waitUntilRecovered(ctx)
 }

@@ -38,7 +38,11 @@ type criterion struct {
 // Evaluate sets result.Verdicts, and returns an error if one of them or a promise failed. Without
 // withPerformance it evaluates only correctness.
 func (s Scenario) Evaluate(result *Result, withPerformance bool) (err error) {
-	for _, criterion := range slices.Concat(listCommonCriteria(), s.criteria) {
+	criteria := slices.Concat(listCommonCriteria(), s.criteria)
+	if s.Script.ShiftsClocks() {
+		criteria = append(criteria, requireNoticedClocks(), requireTested(check.Timestamps))
+	}
+	for _, criterion := range criteria {
 		if criterion.performance && !withPerformance {
 			continue
 		}
@@ -109,8 +113,8 @@ func requireGoodput(fraction float64) criterion {
 
 func requireOnlyRefusals() criterion {
 	return criterion{"every miss is a refusal with Retry-After", true, func(r *Result) (bool, string) {
-		refusedCount := r.Load.Orders.Outcomes[load.OutcomeRefused] + r.Load.Flood.Outcomes[load.OutcomeRefused]
-		otherCount := r.Load.Orders.CountMisses() + r.Load.Flood.CountMisses() - refusedCount
+		refusedCount := r.Load.Orders.Outcomes[load.OutcomeRefused] + r.Load.Failing.Outcomes[load.OutcomeRefused] + r.Load.Flood.Outcomes[load.OutcomeRefused]
+		otherCount := r.Load.Orders.CountMisses() + r.Load.Failing.CountMisses() + r.Load.Flood.CountMisses() - refusedCount
 		return otherCount == 0 && r.Load.Traffic.MissingRetryAfter == 0,
 			fmt.Sprintf("%d refused, %d without Retry-After, %d other misses", refusedCount, r.Load.Traffic.MissingRetryAfter, otherCount)
 	}}

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"testing"
+	"time"
 
 	"heliotrope.example/mtca/internal/sim/check"
 	"heliotrope.example/mtca/internal/sim/load"
@@ -54,6 +55,45 @@ func TestEachCriterionCanFail(t *testing.T) {
 			if verdict.Passed == (verdict.Criterion == expected) {
 				t.Errorf("with a violation of %q, the verdict is %+v", expected, verdict)
 			}
+		}
+	}
+}
+
+func TestBacklogCriteria(t *testing.T) {
+	// 100 orders arrive in each second. None is delivered from second 10 to 20, and then 25 more than arrive.
+	newResult := func() *Result {
+		result := &Result{Faults: []FaultResult{{Start: 10, End: 20}}, Load: &load.Report{}}
+		for index := range 80 {
+			second := load.Second{Delivered: 100, Orders: load.Tally{Outcomes: map[load.Outcome]int64{load.OutcomeIssued: 100}}}
+			if index >= 10 && index < 20 {
+				second.Delivered = 0
+			} else if index >= 20 && index < 60 {
+				second.Delivered = 125
+			}
+			result.Load.Timeline = append(result.Load.Timeline, second)
+		}
+		return result
+	}
+	for name, test := range map[string]struct {
+		change                      func(timeline []load.Second)
+		expectsOnTime, expectsDrain bool
+	}{
+		"late orders during the fault": {func(timeline []load.Second) { timeline[19].Orders.Late = 100 }, true, true},
+		"1% late in two intervals":     {func(timeline []load.Second) { timeline[29].Orders.Late, timeline[30].Orders.Late = 10, 10 }, true, true},
+		"1.1% late in one interval":    {func(timeline []load.Second) { timeline[35].Orders.Late = 11 }, false, true},
+		"drained after 51 s":           {func(timeline []load.Second) { timeline[59].Delivered, timeline[70].Delivered = 100, 125 }, true, false},
+		"drained by timeouts": {func(timeline []load.Second) {
+			timeline[10].Orders.Outcomes = map[load.Outcome]int64{load.OutcomeIssued: 75, load.OutcomeTimeout: 25}
+			timeline[20].Delivered = 100
+		}, true, false},
+	} {
+		result := newResult()
+		test.change(result.Load.Timeline)
+		if passed, measured := requireLatencyTargetAfterFault().evaluate(result); passed != test.expectsOnTime {
+			t.Errorf("%s: the latency verdict is %v with %s", name, passed, measured)
+		}
+		if passed, measured := limitBacklogTime(50 * time.Second).evaluate(result); passed != test.expectsDrain {
+			t.Errorf("%s: the backlog verdict is %v with %s", name, passed, measured)
 		}
 	}
 }

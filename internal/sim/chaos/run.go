@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net/http/httptest"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"time"
@@ -37,10 +39,18 @@ type Config struct {
 	// Program is the mtca binary, and DevFlags are passed to its "dev" command.
 	Program  string
 	DevFlags []string
+	// Source is the checkout from which the nodes are built if Script has clock faults.
+	Source string
 	// ServerCPUs, if not empty, is the list of CPUs to which taskset confines the nodes.
-	ServerCPUs string
+	// LogCPUs replaces it for readers and mirrors.
+	ServerCPUs, LogCPUs string
+	// FileLimit, if not 0, is the RLIMIT_NOFILE of the nodes.
+	FileLimit int
+	Greedy    GreedyConfig
 	// Directory is an empty directory for the cluster and the history.
 	Directory string
+	// DNSListen, if valid, is where the load generator serves DNS. DevFlags must make it the cluster's resolver.
+	DNSListen netip.AddrPort
 	// Workload.Seed also determines the targets of the faults.
 	Workload load.Workload
 	Script   Script
@@ -48,6 +58,8 @@ type Config struct {
 	Demand *Demand
 	// Procedure, if not nil, runs after Script while the load continues. It may call runtime.Goexit, as a test does.
 	Procedure func(*Controls)
+	// Preparation, unless it is nil, runs before the load starts.
+	Preparation func(*Controls)
 	// Output receives one line per fault.
 	Output io.Writer
 }
@@ -64,14 +76,19 @@ func (d *Demand) isOverload() bool { return d != nil && d.Ordinary+d.Flood > 1 }
 
 // Result describes a run.
 type Result struct {
-	Script string        `json:"script"`
-	Faults []FaultResult `json:"faults"`
+	Script string         `json:"script"`
+	Faults []FaultResult  `json:"faults"`
+	Greedy []GreedyResult `json:"greedy,omitempty"`
+	// UnnoticedClocks describes the targets of clock faults that did not report them.
+	UnnoticedClocks []string `json:"unnoticed_clocks,omitempty"`
 	// Capacity, in certificates per second, is measured only for a Demand.
 	Capacity float64 `json:"capacity_per_second,omitzero"`
 	// SlowestRecovery is the longest time from the end of a step's faults until all nodes had caught up.
 	SlowestRecovery float64 `json:"slowest_recovery_seconds"`
 	// Incomplete is why the script did not finish, or the cluster did not recover from it.
 	Incomplete string `json:"incomplete,omitempty"`
+	// OrdersByAccountShard is indexed by shard, from 0.
+	OrdersByAccountShard map[uint16]ShardOrders `json:"orders_by_account_shard"`
 	// Promises is the result of checking the history against the final logs.
 	Promises []check.Verdict `json:"promises"`
 	// Verdicts is set by Scenario.Evaluate.
@@ -88,15 +105,20 @@ type FaultResult struct {
 	Start     float64 `json:"start_seconds"`
 	End       float64 `json:"end_seconds"`
 	Recovered float64 `json:"recovered_seconds"`
+	// HandoverSeconds is the time from Start until another replica led the first node's group, or 0 if none did before End.
+	HandoverSeconds float64 `json:"handover_seconds,omitzero"`
+	// NewTermCount is the number of Raft terms that all groups began from the start of the fault's step until Recovered.
+	NewTermCount int `json:"new_term_count,omitzero"`
 }
 
 type runner struct {
 	*cluster
-	config *Config
-	random *rand.Rand
-	faults *history.Writer
-	start  time.Time
-	result Result
+	config    *Config
+	random    *rand.Rand
+	faults    *history.Writer
+	generator *load.Generator
+	start     time.Time
+	result    Result
 }
 
 // Run starts a cluster, runs the script under load, and checks the history against the final logs.
@@ -112,6 +134,10 @@ func Run(ctx context.Context, config Config) (_ *Result, err error) {
 		return nil, err
 	}
 	if err := errors.Join(r.recordHistory(ctx), r.closeRecorders(), ctx.Err()); err != nil {
+		return nil, err
+	}
+	r.result.Greedy, r.result.UnnoticedClocks = r.greedyResults, r.unnoticedClocks
+	if r.result.OrdersByAccountShard, err = r.countOrdersByAccountShard(); err != nil {
 		return nil, err
 	}
 	return &r.result, r.checkHistory(ctx)
@@ -153,6 +179,7 @@ func (r *runner) recordHistory(ctx context.Context) (err error) {
 	}
 	defer progress.Close()
 	config := load.Config{Workload: r.config.Workload, Progress: progress}
+	config.DNSListen = r.config.DNSListen
 	config.FillFromEndpoints(r.Endpoints)
 	config.Duration, config.Retry = maxRunTime, config.Retry && !r.config.Demand.isOverload()
 	if config.History, err = history.Create(r.getHistoryDirectory(), clientPartition); err != nil {
@@ -163,11 +190,20 @@ func (r *runner) recordHistory(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.faults.Close()) }()
+	if r.config.Preparation != nil {
+		r.config.Preparation(r.newControls(config.History))
+	}
 	generator, err := load.New(config)
 	if err != nil {
 		return err
 	}
 	defer generator.Close()
+	if generator.DNS() != nil {
+		control := httptest.NewServer(generator.DNS().ControlHandler())
+		defer control.Close()
+		r.Endpoints.DNSControlURL = control.URL
+	}
+	r.generator = generator
 	if err := generator.Prepare(ctx); err != nil {
 		return err
 	}
@@ -175,6 +211,9 @@ func (r *runner) recordHistory(ctx context.Context) (err error) {
 		if err := r.applyDemand(ctx, generator); err != nil {
 			return err
 		}
+	}
+	if err := generator.PrepareStock(ctx, config.WarmUp+r.config.Script.estimateDuration()); err != nil {
+		return err
 	}
 	if r.config.Demand.isOverload() {
 		defer r.recordOverload(r.faults.Now())
@@ -204,6 +243,18 @@ func (r *runner) recordHistory(ctx context.Context) (err error) {
 		r.result.Incomplete = incomplete.Error()
 	}
 	return nil
+}
+
+// estimateDuration allows each step of faults 10 s for its recovery.
+func (s Script) estimateDuration() (total time.Duration) {
+	for _, step := range s {
+		longest := step.Sleep
+		for _, fault := range step.Faults {
+			longest = max(longest, fault.Delay+fault.Duration+10*time.Second)
+		}
+		total += longest
+	}
+	return total
 }
 
 func (r *runner) applyDemand(ctx context.Context, generator *load.Generator) (err error) {
@@ -245,7 +296,7 @@ func (r *runner) runFaults(ctx context.Context, faults []Fault) error {
 	if err != nil {
 		return err
 	}
-	results := make([]FaultResult, len(faults))
+	results, termSum := make([]FaultResult, len(faults)), r.sumTerms(ctx)
 	var group errgroup.Group
 	for index, fault := range faults {
 		group.Go(func() error { return r.runFault(ctx, fault, injections[index], &results[index]) })
@@ -255,7 +306,9 @@ func (r *runner) runFaults(ctx context.Context, faults []Fault) error {
 	}
 	if err == nil {
 		now, end := time.Since(r.start).Seconds(), 0.0
+		newTermCount := r.sumTerms(ctx) - termSum
 		for index := range results {
+			results[index].NewTermCount = newTermCount
 			results[index].Recovered, end = now, max(end, results[index].End)
 		}
 		r.result.SlowestRecovery = max(r.result.SlowestRecovery, now-end)
@@ -273,7 +326,11 @@ func (r *runner) resolveTargets(ctx context.Context, faults []Fault) (injections
 		statuses, taken := devcluster.CollectStatuses(ctx, r.nodes), map[string]bool{}
 		for index, fault := range faults {
 			random := rand.New(rand.NewPCG(seed, uint64(index)))
-			targets, err := selectNodes(r.nodes, statuses, fault.Targets, taken, random)
+			excluded := taken
+			if isGreedy(fault.Kind) { // A greedy client can accompany any other fault.
+				excluded = map[string]bool{}
+			}
+			targets, err := selectNodes(r.nodes, statuses, fault.Targets, excluded, random)
 			if err != nil {
 				return err
 			}
@@ -285,12 +342,14 @@ func (r *runner) resolveTargets(ctx context.Context, faults []Fault) (injections
 }
 
 func (r *runner) runFault(ctx context.Context, fault Fault, injection *injection, result *FaultResult) error {
+	_ = timeutil.Sleep(ctx, fault.Delay) // The sleep for the duration reports the end of ctx.
 	active, err := r.injectFault(fault.Kind, injection)
 	if err != nil {
 		*result = FaultResult{Kind: fault.Kind, Nodes: fault.Targets}
 		return err
 	}
-	err = errors.Join(timeutil.Sleep(ctx, fault.Duration), active.Repair())
+	active.result.HandoverSeconds, err = r.sleepAndTimeHandover(ctx, injection.targets[0], fault.Duration)
+	err = errors.Join(err, active.Repair())
 	*result = active.result
 	return err
 }

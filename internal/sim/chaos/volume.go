@@ -73,7 +73,13 @@ func (v *volume) dropUnsyncedWrites() error {
 	if err := v.unmount(); err != nil {
 		return err
 	}
-	return v.mount()
+	if err := v.mount(); err != nil {
+		return err
+	}
+	if err := v.syncWrites(); err != nil {
+		return fmt.Errorf("%s is still shut down; if another mount namespace holds it, run under unshare --mount: %w", v.path, err)
+	}
+	return nil
 }
 
 func (v *volume) getFillerPath() string { return filepath.Join(v.path, "filler") }

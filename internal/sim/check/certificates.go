@@ -1,6 +1,7 @@
 package check
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/pem"
@@ -22,6 +23,7 @@ type certificate struct {
 	leafHash     tlog.Hash
 	start, end   uint64
 	proof        torchwood.RecordInSubtreeProof
+	issuerName   []byte
 	cosignatures map[string][]byte // by cosigner name
 }
 
@@ -30,7 +32,7 @@ func parseCertificate(der []byte) (*certificate, error) {
 	if err != nil {
 		return nil, err
 	}
-	parsed := &certificate{serial: serial(outer.SerialNumber.Uint64()), cosignatures: map[string][]byte{}}
+	parsed := &certificate{serial: serial(outer.SerialNumber.Uint64()), issuerName: outer.RawIssuer, cosignatures: map[string][]byte{}}
 	input := cryptobyte.String(outer.Signature)
 	var extensions, hashes, cosignatures cryptobyte.String
 	if !outer.SerialNumber.IsUint64() || !input.ReadUint16LengthPrefixed(&extensions) ||
@@ -94,6 +96,11 @@ func (c *checker) verifyCertificate(text []byte) error {
 	if err != nil {
 		return err
 	}
+	caIndex := slices.IndexFunc(c.keys.cas, func(ca *cosigner) bool { return bytes.Equal(ca.issuerName, parsed.issuerName) })
+	if caIndex < 0 {
+		return fmt.Errorf("serial %v has an issuer that is not trusted", parsed.serial)
+	}
+	parsed.serial += newSerial(uint16(caIndex*trustedLogCount), 0)
 	signed := subtree{c.keys.formatOrigin(parsed.serial.logNumber()), int64(parsed.start), int64(parsed.end)}
 	hash, err := c.hashFinalSubtree(signed)
 	if err == nil {
@@ -112,9 +119,9 @@ func (c *checker) verifyCertificate(text []byte) error {
 		case signer == nil: // Clients ignore unknown cosigners.
 		case !signer.verifySubtree(0, signed, hash, signature):
 			return fmt.Errorf("serial %v has an invalid cosignature of %s", parsed.serial, name)
-		case signer == c.keys.ca:
+		case signer == c.keys.cas[caIndex]:
 			hasCASignature = true
-		default:
+		case signer.issuerName == nil:
 			mirrorCount++
 		}
 	}

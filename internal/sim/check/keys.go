@@ -2,6 +2,7 @@ package check
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/mldsa"
 	"crypto/sha256"
@@ -13,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 
 	"filippo.io/torchwood"
 	"golang.org/x/crypto/cryptobyte"
@@ -30,14 +32,16 @@ const (
 
 // keySet is the content of trust.json.
 type keySet struct {
-	ca        *cosigner
-	cosigners map[string]*cosigner // by name; includes ca
+	// cas holds the CA and its successors. The logs of each follow the trustedLogCount logs of the previous one.
+	cas       []*cosigner
+	cosigners map[string]*cosigner // by name; includes cas
 	quorum    int
 }
 
 // cosigner is a note.Verifier for both signature schemes. torchwood's own has ML-DSA-44 only.
 type cosigner struct {
 	name          string
+	issuerName    []byte // of a CA
 	keyHash       uint32
 	verifyMessage func(message, signature []byte) bool
 }
@@ -56,8 +60,9 @@ func loadKeySet(path string) (*keySet, error) {
 
 func parseKeySet(data []byte) (*keySet, error) {
 	var file struct {
-		CACertificate string `json:"ca_certificate"`
-		Quorum        int    `json:"quorum"`
+		CACertificate string   `json:"ca_certificate"`
+		Successors    []string `json:"successor_certificates"`
+		Quorum        int      `json:"quorum"`
 		Cosigners     []struct {
 			ID        string `json:"id"`
 			PublicKey []byte `json:"public_key"`
@@ -69,11 +74,15 @@ func parseKeySet(data []byte) (*keySet, error) {
 	if file.Quorum < 1 || file.Quorum > len(file.Cosigners) {
 		return nil, fmt.Errorf("quorum is %d, expected 1 to %d", file.Quorum, len(file.Cosigners))
 	}
-	ca, err := parseCACertificate(file.CACertificate)
-	if err != nil {
-		return nil, fmt.Errorf("ca_certificate: %w", err)
+	keys := &keySet{cosigners: map[string]*cosigner{}, quorum: file.Quorum}
+	for _, text := range append([]string{file.CACertificate}, file.Successors...) {
+		ca, err := parseCACertificate(text)
+		if err != nil {
+			return nil, fmt.Errorf("ca_certificate: %w", err)
+		}
+		keys.cas, keys.cosigners[ca.name] = append(keys.cas, ca), ca
 	}
-	keys := &keySet{ca: ca, cosigners: map[string]*cosigner{ca.name: ca}, quorum: file.Quorum}
+	var err error
 	for _, mirror := range file.Cosigners {
 		name := enterpriseName + mirror.ID
 		if keys.cosigners[name], err = newCosigner(name, mirror.PublicKey); err != nil {
@@ -99,7 +108,11 @@ func parseCACertificate(text string) (*cosigner, error) {
 		!id.SkipASN1(asn1.OBJECT_IDENTIFIER) || !id.ReadASN1(&id, tagRelativeOID) {
 		return nil, fmt.Errorf("subject %q is not a trust anchor ID", certificate.Subject)
 	}
-	return newCosigner(formatCosignerName(id), certificate.RawSubjectPublicKeyInfo)
+	ca, err := newCosigner(formatCosignerName(id), certificate.RawSubjectPublicKeyInfo)
+	if err == nil {
+		ca.issuerName = certificate.RawSubject
+	}
+	return ca, err
 }
 
 // formatCosignerName returns "" if the binary trust anchor ID is malformed.
@@ -171,17 +184,34 @@ func (k *keySet) Verifier(name string, keyHash uint32) (note.Verifier, error) {
 	return nil, &note.UnknownVerifierError{Name: name, KeyHash: keyHash}
 }
 
-// formatOrigin returns the origin of a log of the CA (mtc-tlog, Serving Issuance Logs).
+// findCA returns the CA of a log, and the number that the CA gives it.
+func (k *keySet) findCA(logNumber uint16) (*cosigner, int) {
+	index := min((int(logNumber)-1)/trustedLogCount, len(k.cas)-1)
+	return k.cas[index], int(logNumber) - index*trustedLogCount
+}
+
+// formatOrigin returns the origin of a log (mtc-tlog, Serving Issuance Logs).
 func (k *keySet) formatOrigin(logNumber uint16) string {
-	return fmt.Sprintf("%s.0.%d", k.ca.name, logNumber)
+	ca, number := k.findCA(logNumber)
+	return fmt.Sprintf("%s.0.%d", ca.name, number)
+}
+
+// formatReaderPath returns the path of a log below the base URL of a reader.
+func (k *keySet) formatReaderPath(logNumber uint16) string {
+	ca, number := k.findCA(logNumber)
+	if ca == k.cas[0] {
+		return fmt.Sprint(number)
+	}
+	return fmt.Sprintf("ca/%s/%d", strings.TrimPrefix(ca.name, enterpriseName), number)
 }
 
 // signedCheckpoint is a checkpoint with at least one valid signature.
 type signedCheckpoint struct {
 	torchwood.Checkpoint
-	hasCASignature bool
-	caTimestamp    int64
-	mirrors        []*cosigner // that signed it
+	hasCASignature  bool
+	caTimestamp     int64
+	latestTimestamp int64       // of all signatures
+	mirrors         []*cosigner // that signed it
 }
 
 func (k *keySet) openCheckpoint(text []byte) (*signedCheckpoint, error) {
@@ -192,11 +222,14 @@ func (k *keySet) openCheckpoint(text []byte) (*signedCheckpoint, error) {
 	signed := new(signedCheckpoint)
 	signed.Checkpoint, err = torchwood.ParseCheckpoint(opened.Text)
 	for _, signature := range opened.Sigs {
-		if signature.Name != k.ca.name {
-			signed.mirrors = append(signed.mirrors, k.cosigners[signature.Name])
-		} else if err == nil {
-			signed.hasCASignature = true
-			signed.caTimestamp, err = torchwood.CosignatureTimestamp(signature)
+		timestamp, timestampError := torchwood.CosignatureTimestamp(signature)
+		signed.latestTimestamp, err = max(signed.latestTimestamp, timestamp), cmp.Or(err, timestampError)
+		if signer := k.cosigners[signature.Name]; signer.issuerName == nil {
+			signed.mirrors = append(signed.mirrors, signer)
+		} else if !strings.HasPrefix(signed.Origin, signer.name+".0.") {
+			err = cmp.Or(err, fmt.Errorf("CA %s has signed a checkpoint of %s", signer.name, signed.Origin))
+		} else {
+			signed.hasCASignature, signed.caTimestamp = true, timestamp
 		}
 	}
 	return signed, err

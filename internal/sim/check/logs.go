@@ -41,7 +41,7 @@ func (c *checker) openLogs(ctx context.Context) error {
 		return errors.New("name the servers with --endpoints, or with --reader and --mirror")
 	}
 	var firstError error
-	for number, isUsed := uint16(1), false; number <= trustedLogCount || isUsed; number++ {
+	for number, isUsed := uint16(1), false; int(number) <= trustedLogCount*len(c.keys.cas) || isUsed; number++ {
 		log, err := c.newFinalLog(number)
 		if err != nil {
 			return err
@@ -73,7 +73,7 @@ func (c *checker) newFinalLog(number uint16) (*finalLog, error) {
 		log.sources, errs = append(log.sources, source), append(errs, err)
 	}
 	for _, prefix := range c.config.Readers {
-		addSource(prefix, fmt.Sprint(number), "")
+		addSource(prefix, c.keys.formatReaderPath(number), "")
 	}
 	for _, name := range slices.Sorted(maps.Keys(c.config.Mirrors)) {
 		addSource(c.config.Mirrors[name], fmt.Sprintf("%x", sha256.Sum256([]byte(log.origin))), name)

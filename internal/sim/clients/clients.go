@@ -134,7 +134,11 @@ func (s *simulation) runClient(ctx context.Context) (result outcome, err error) 
 	if result.beforeRefresh, err = verifySite(client.verifier, site); err != nil {
 		return result, err
 	}
-	snapshot, err := s.readers[rand.IntN(len(s.readers))].UpdateSnapshot(ctx, p.policy, client.snapshot, p.options)
+	var changeError error
+	options := p.options
+	options.OnChangedLandmarks = func(_ uint16, err error) { changeError = err }
+	snapshot, err := s.readers[rand.IntN(len(s.readers))].UpdateSnapshot(ctx, p.policy, client.snapshot, options)
+	err = errors.Join(err, changeError)
 	if errors.Is(err, logclient.ErrFork) || errors.Is(err, logclient.ErrCorrupt) || errors.Is(err, verify.ErrUntrusted) {
 		return result, fmt.Errorf("%w: %w", errWrongAnswer, err)
 	}

@@ -93,7 +93,7 @@ type Order struct {
 	Invalid bool
 	// MustFail marks an order whose challenge response was wrong on purpose. No leaf may exist for it.
 	MustFail bool
-	// Flood marks an order of the flooding account, to which no latency promise applies.
+	// Flood marks an order of the flooding account or of a saturating setup, to which no latency promise applies.
 	Flood bool
 	// URL is the Digest of the order's URL.
 	URL Digest

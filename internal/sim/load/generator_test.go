@@ -19,6 +19,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"heliotrope.example/mtca/internal/testacme"
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 func parseWorkload(t *testing.T, flags string) (workload Workload) {
@@ -31,7 +32,7 @@ func parseWorkload(t *testing.T, flags string) (workload Workload) {
 
 // newConfig returns a short run against Pebble, which resolves through the generator's DNS server.
 func newConfig(t *testing.T, flags string, intercept func(http.ResponseWriter, *http.Request, http.Handler)) Config {
-	dnsAddress := testacme.FindFreeAddress(t)
+	dnsAddress := testutil.ReserveAddress(t)
 	server := testacme.Start(t, dnsAddress.String(), intercept)
 	return Config{
 		Target: Target{
@@ -51,6 +52,9 @@ func runLoad(t *testing.T, config Config) *Report {
 	}
 	defer generator.Close()
 	if err := generator.Prepare(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if err := generator.PrepareStock(t.Context(), config.WarmUp+config.Duration); err != nil {
 		t.Fatal(err)
 	}
 	report, err := generator.Run(t.Context())
@@ -79,9 +83,10 @@ func TestMixedLoad(t *testing.T) {
 	config := newConfig(t, "--account-keys p256,p384,rsa2048 --certificate-keys p256,p384,rsa4096,mldsa44 --name-counts 1,3 "+
 		"--clients http1,http2,new --fail-fraction 0.2 --reuse-fraction 0.3 --reuse-sites 20 --flood-rate 10 --lazy-accounts", nil)
 	// The first frontend is down.
-	config.Frontends = []string{testacme.FindFreeAddress(t).String(), strings.Split(config.Directory, "/")[2]}
+	config.Frontends = []string{testutil.ReserveAddress(t).String(), strings.Split(config.Directory, "/")[2]}
 	report := runLoad(t, config)
-	expectOutcomes(t, report.Orders, OutcomeIssued, OutcomeExpectedFailure)
+	expectOutcomes(t, report.Orders, OutcomeIssued)
+	expectOutcomes(t, report.Failing, OutcomeExpectedFailure)
 	expectOutcomes(t, report.Flood, OutcomeIssued)
 	if report.ReusedAuthorizations == 0 || report.ProofsVerified || report.Summary.P99 == nil || report.VerifyUnit <= 0 ||
 		report.Traffic.SentBytes == 0 || report.Summary.Server.PeakMemoryBytes == 0 {
@@ -167,9 +172,21 @@ func TestWrongAnswersAreDetected(t *testing.T) {
 			t.Errorf("%d certificates were accepted, expected 1", issued)
 		}
 	})
+	t.Run("renewal that replaces nothing", func(t *testing.T) {
+		report := runLoad(t, newConfig(t, "--renewal-fraction 0.5 --rate 10", func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+			recorder := httptest.NewRecorder()
+			next.ServeHTTP(recorder, request)
+			maps.Copy(writer.Header(), recorder.Header())
+			writer.WriteHeader(recorder.Code)
+			fmt.Fprint(writer, strings.Replace(recorder.Body.String(), `"replaces"`, `"other"`, 1))
+		}))
+		if wrongCount := report.Orders.Outcomes[OutcomeWrong]; wrongCount == 0 || wrongCount != report.Renewals {
+			t.Errorf("%d of %d renewals were wrong, expected all", wrongCount, report.Renewals)
+		}
+	})
 	t.Run("no validation", func(t *testing.T) {
 		t.Setenv("PEBBLE_VA_ALWAYS_VALID", "1")
-		expectOutcomes(t, runLoad(t, newConfig(t, "--fail-fraction 0.5", nil)).Orders, OutcomeIssued, OutcomeWrong)
+		expectOutcomes(t, runLoad(t, newConfig(t, "--fail-fraction 0.5", nil)).Failing, OutcomeWrong)
 	})
 }
 

@@ -12,10 +12,10 @@ import (
 )
 
 func FuzzParseSite(f *testing.F) {
-	f.Add(newSite(7, netip.MustParseAddr("127.1.2.3"), true).listNames(2)[1], uint32(7), true)
-	f.Add("a.test", uint32(math.MaxUint32), false)
-	f.Fuzz(func(t *testing.T, name string, account uint32, mustFail bool) {
-		sites := []site{newSite(account, netip.MustParseAddr("10.0.0.255"), mustFail)}
+	f.Add(newSite(7, netip.MustParseAddr("127.1.2.3"), defectHang).listNames(2)[1], uint32(7), uint8(1))
+	f.Add("a.test", uint32(math.MaxUint32), uint8(0))
+	f.Fuzz(func(t *testing.T, name string, account uint32, defect uint8) {
+		sites := []site{newSite(account, netip.MustParseAddr("10.0.0.255"), siteDefect(defect%3))}
 		if parsed, ok := parseSite(name); ok {
 			sites = append(sites, parsed)
 		}
@@ -73,13 +73,13 @@ func FuzzDecodeCertificate(f *testing.F) {
 	f.Add(bytes.Repeat([]byte{0xfb}, 100))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		encoded := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: data})
-		if decoded, err := decodeCertificate(encoded); err != nil || !bytes.Equal(decoded, data) {
+		if decoded, err := decodeCertificate(nil, encoded); err != nil || !bytes.Equal(decoded, data) {
 			t.Errorf("%q decodes as %x, error %v", encoded, decoded, err)
 		}
-		if _, err := decodeCertificate(encoded[:len(encoded)-2]); err == nil {
+		if _, err := decodeCertificate(nil, encoded[:len(encoded)-2]); err == nil {
 			t.Error("a truncated certificate was accepted")
 		}
-		if decoded, err := decodeCertificate(data); err == nil && len(decoded) >= len(data) {
+		if decoded, err := decodeCertificate(nil, data); err == nil && len(decoded) >= len(data) {
 			t.Errorf("%q decodes as %x", data, decoded)
 		}
 	})

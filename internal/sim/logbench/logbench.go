@@ -47,15 +47,16 @@ type Report struct {
 	CPUMicroseconds map[string]float64 `json:"cpu_microseconds"`
 }
 
-// Run offers rate entries per second for duration to a cluster whose log is empty.
-func Run(ctx context.Context, endpoints *devcluster.Endpoints, rate float64, duration time.Duration) (*Report, error) {
+// Run offers rate entries per second for duration to a cluster whose log is empty. The latencies omit the entries of the
+// first part, warmUp, in which the connections to distant mirrors leave TCP slow start.
+func Run(ctx context.Context, endpoints *devcluster.Endpoints, rate float64, duration, warmUp time.Duration) (*Report, error) {
 	streamSize := uint64(math.Ceil(rate * duration.Seconds() / streamCount))
 	report := &Report{EntryCount: streamSize * streamCount, OfferedRate: rate}
 	shard, err := loadShardConfig(endpoints)
 	if err != nil {
 		return nil, err
 	}
-	source, err := loggen.NewEntrySource(shard.Cluster.CA.ID.TrustAnchorID, report.EntryCount, time.Now())
+	source, err := loggen.NewCurrentEntrySource(shard.Cluster.CA.ID.TrustAnchorID, time.Now())
 	if err != nil {
 		return nil, err
 	}
@@ -77,6 +78,7 @@ func Run(ctx context.Context, endpoints *devcluster.Endpoints, rate float64, dur
 		streams[index] = &stream{
 			sequencer: sequencer, shard: uint16(len(shard.Cluster.Shards) + 1 + index), source: source,
 			firstIndex: uint64(index) * streamSize, size: streamSize, startTime: startTime, rate: rate / streamCount,
+			firstMeasured: min(uint64(rate*warmUp.Seconds()/streamCount), streamSize-1),
 		}
 		streams[index].start(groupContext, group)
 	}

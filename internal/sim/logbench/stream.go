@@ -1,6 +1,7 @@
 package logbench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,6 +37,8 @@ type stream struct {
 	size       uint64
 	startTime  time.Time
 	rate       float64
+	// firstMeasured is the sequence number of the first entry after the warm-up.
+	firstMeasured uint64
 
 	byteCount int             // written by submitRuns
 	latencies []time.Duration // written by checkOutcomes
@@ -58,8 +61,9 @@ func (s *stream) getArrivalTime(sequence uint64) time.Time {
 // to submitted.
 func (s *stream) submitRuns(ctx context.Context, submitted chan<- []mtc.Hash) error {
 	var buffer loggen.EntryBuffer
+	var runTime time.Time
 	for next := uint64(0); next < s.size; {
-		if err := timeutil.Sleep(ctx, time.Until(s.getArrivalTime(next).Add(runInterval))); err != nil {
+		if err := timeutil.Sleep(ctx, max(time.Until(s.getArrivalTime(next)), time.Until(runTime))); err != nil {
 			return err
 		}
 		end := min(1+uint64(time.Since(s.startTime).Seconds()*s.rate), next+maxRunSize, s.size)
@@ -70,8 +74,13 @@ func (s *stream) submitRuns(ctx context.Context, submitted chan<- []mtc.Hash) er
 			run.Entries[index] = sequencerapi.RunEntry{Entry: entry, LeafHash: leafHashes[index], Deadline: deadline}
 			s.byteCount += len(entry)
 		}
-		if err := s.submitRun(ctx, run); err != nil {
+		runTime = time.Now()
+		reply, err := s.submitRun(ctx, run)
+		if err != nil {
 			return fmt.Errorf("submit sequence numbers [%d, %d) of shard %d: %w", next, end, s.shard, err)
+		}
+		if len(entries) < maxRunSize {
+			runTime = runTime.Add(cmp.Or(time.Duration(reply.NextRunDelay), runInterval))
 		}
 		select {
 		case submitted <- leafHashes:
@@ -83,13 +92,13 @@ func (s *stream) submitRuns(ctx context.Context, submitted chan<- []mtc.Hash) er
 	return nil
 }
 
-func (s *stream) submitRun(ctx context.Context, run *sequencerapi.Run) error {
+func (s *stream) submitRun(ctx context.Context, run *sequencerapi.Run) (*sequencerapi.SubmitReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	for {
-		_, err := sequencerapi.Submit.Call(s.sequencer, run, callTimeout)
+		reply, err := sequencerapi.Submit.Call(s.sequencer, run, callTimeout)
 		if !errors.Is(err, rpc.ErrOverloaded) || timeutil.Sleep(ctx, runInterval) != nil {
-			return err
+			return reply, err
 		}
 	}
 }
@@ -111,7 +120,7 @@ func (s *stream) checkOutcomes(ctx context.Context, submitted <-chan []mtc.Hash)
 			if certified[0] != expected {
 				return fmt.Errorf("sequence number %d of shard %d has the leaf hash %v, expected %v", sequence, s.shard, certified[0], expected)
 			}
-			if sequence%latencySampleInterval == 0 {
+			if sequence >= s.firstMeasured && (sequence-s.firstMeasured)%latencySampleInterval == 0 {
 				s.latencies = append(s.latencies, certificationTime.Sub(s.getArrivalTime(sequence)))
 			}
 			sequence, certified = sequence+1, certified[1:]

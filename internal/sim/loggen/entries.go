@@ -43,9 +43,19 @@ type template struct {
 // have two and one has five; seven have a P-256 key and three an RSA key. The public key hash is
 // a pseudorandom value that is unique to the index, so no certificate exists for an entry.
 type EntrySource struct {
-	templates      []template // each equally likely
-	firstNotBefore int64      // Unix seconds
-	lifetime       time.Duration
+	templates        []template // each equally likely
+	firstNotBefore   int64      // Unix seconds
+	lifetime         time.Duration
+	entriesPerSecond uint64
+}
+
+// NewCurrentEntrySource returns entries that were all built at now, so that a sequencer accepts any number of them.
+func NewCurrentEntrySource(caID mtc.TrustAnchorID, now time.Time) (*EntrySource, error) {
+	source, err := NewEntrySource(caID, 0, now)
+	if err == nil {
+		source.entriesPerSecond = mtc.MaxTreeSize
+	}
+	return source, err
 }
 
 // NewEntrySource returns the entries of a log of the CA caID that reaches size at endTime.
@@ -58,7 +68,7 @@ func NewEntrySource(caID mtc.TrustAnchorID, size uint64, endTime time.Time) (*En
 	if err != nil {
 		return nil, err
 	}
-	source := &EntrySource{}
+	source := &EntrySource{entriesPerSecond: entriesPerSecond}
 	for _, prefixes := range listNamePrefixes() {
 		for _, publicKeyInfo := range publicKeyInfos {
 			for labelLength := minLabelLength; labelLength < minLabelLength+labelLengthCount; labelLength++ {
@@ -145,8 +155,8 @@ func (s *EntrySource) Generate(buffer *EntryBuffer, start, end uint64) [][]byte 
 	data, entries := buffer.data[:0], buffer.entries[:0]
 	validity := make([]byte, 0, validitySize)
 	for index := start; index < end; index++ {
-		if index == start || index%entriesPerSecond == 0 {
-			notBefore := time.Unix(s.firstNotBefore+int64(index/entriesPerSecond), 0).UTC()
+		if index == start || index%s.entriesPerSecond == 0 {
+			notBefore := time.Unix(s.firstNotBefore+int64(index/s.entriesPerSecond), 0).UTC()
 			validity = append(notBefore.AppendFormat(validity[:0], utcTimeLayout), byte(asn1.UTCTime), byte(len(utcTimeLayout)))
 			validity = notBefore.Add(s.lifetime).AppendFormat(validity, utcTimeLayout)
 		}

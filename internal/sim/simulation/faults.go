@@ -33,6 +33,8 @@ func listFaultKinds() []faultKind {
 		{"loss of the only quorum", (*faultInjector).loseOnlyQuorum},
 		{"bad network", (*faultInjector).degradeNetwork},
 		{"clock step", (*faultInjector).stepClock},
+		{"clock step of a frontend", (*faultInjector).stepFrontendClock},
+		{"long outage", (*faultInjector).startLongOutage},
 		{"slow disk", (*faultInjector).slowDisk},
 		{"full disk", (*faultInjector).fillDisk},
 		{"crash at a disk operation", (*faultInjector).scheduleDiskCrash},
@@ -49,19 +51,28 @@ func listFaultKinds() []faultKind {
 // rate, which finds rare combinations sooner than one fixed mix does.
 type faultInjector struct {
 	*cluster
-	kinds       []faultKind
-	maxInterval time.Duration
-	backups     map[*node][]*simenv.Disk
-	stopped     bool
+	kinds        []faultKind
+	maxInterval  time.Duration
+	backups      map[*node][]backup
+	clockOffsets []time.Duration // all that were drawn
+	lastStepped  *node           // its clock stays wrong after the faults stop
+	stopped      bool
 }
 
 func startFaults(c *cluster) *faultInjector {
-	f := &faultInjector{cluster: c, maxInterval: 200 * time.Millisecond << c.Random.IntN(4), backups: make(map[*node][]*simenv.Disk)}
+	f := &faultInjector{cluster: c, maxInterval: 200 * time.Millisecond << c.Random.IntN(4), backups: make(map[*node][]backup)}
 	kinds := listFaultKinds()
 	c.Random.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
 	f.kinds = kinds[:1+c.Random.IntN(len(kinds))]
 	f.after(time.Second, f.injectNext)
 	f.after(backupInterval, f.takeBackups)
+	if len(c.audits) > 1 {
+		f.after(2*time.Second, f.failTokens)
+	}
+	if c.shape.machineCount > 0 {
+		f.after(2*time.Second, func() { f.changeMembers(c.sequencers) })
+		f.after(2*time.Second, func() { f.changeMembers(c.shard) })
+	}
 	return f
 }
 
@@ -76,6 +87,9 @@ func (f *faultInjector) after(limit time.Duration, callback func()) {
 
 func (f *faultInjector) injectNext() {
 	f.after(f.maxInterval, f.injectNext)
+	for _, n := range slices.Concat(f.sequencers.nodes, f.shard.nodes) {
+		n.hasJoined = n.hasJoined || n.replica.Status().Applied > 1 // An empty disk is at index 1.
+	}
 	kind, target := f.kinds[f.Random.IntN(len(f.kinds))], f.drawNode()
 	f.logger.Info("fault: "+kind.name, "machine", target.Name)
 	kind.inject(f, target)
@@ -99,12 +113,18 @@ func (f *faultInjector) stop() {
 	f.logger.Info("faults stop")
 	f.Heal()
 	f.Network = simenv.NetworkConditions{Latency: f.Network.Latency}
-	for _, n := range f.listNodes() {
+	for _, n := range slices.Concat(f.sequencers.machines, f.shard.machines, f.mirrors) {
 		n.Disk.Intercept, n.WorkLatency = nil, time.Millisecond
-		if n.key != nil {
-			n.key.intercept = nil
+		for _, key := range n.keys {
+			key.intercept, key.failure = nil, nil
+		}
+		if n != f.lastStepped && n.ClockOffset.Abs() > maxClockDrift/2 {
+			n.ClockOffset = 0
 		}
 		n.Resume()
+	}
+	for _, n := range f.listNodes() {
+		f.reloadFile(n)
 		n.Start()
 	}
 }
@@ -170,10 +190,10 @@ func (f *faultInjector) loseOnlyQuorum(target *node) {
 			f.Isolate(n.Name)
 		}
 	}
-	backup := target.Disk.Clone()
+	disk := target.Disk.Clone()
 	isolate(others[:len(others)/2])
 	f.after(maxFaultLength, func() {
-		f.replaceDisk(target, backup.Clone)
+		f.replaceDisk(target, disk.Clone)
 		f.Heal()
 		f.after(f.drawLength(), func() { isolate(others[len(others)/2:]) })
 		f.after(2*maxFaultLength, f.Heal)
@@ -186,12 +206,6 @@ func (f *faultInjector) degradeNetwork(*node) {
 		Latency: f.Network.Latency, MaxDelay: f.drawLength(),
 		DelayProbability: drawProbability(), LossProbability: drawProbability(), DuplicateProbability: drawProbability(),
 	}
-}
-
-// stepClock stays below the lifetime of a validation, so that every order must still succeed.
-func (f *faultInjector) stepClock(n *node) {
-	limit := []time.Duration{5 * time.Second, time.Hour}[f.Random.IntN(2)]
-	n.ClockOffset = f.DrawDuration(2*limit) - limit
 }
 
 func (f *faultInjector) slowDisk(n *node) {
@@ -265,14 +279,14 @@ func (f *faultInjector) takeBackups() {
 	f.after(2*backupInterval, f.takeBackups)
 	for _, n := range f.listNodes() {
 		if f.DrawChance(0.5) {
-			f.backups[n] = append(f.backups[n], n.Disk.Clone())
+			f.backups[n] = append(f.backups[n], backup{n.Disk.Clone(), n.file})
 		}
 	}
 }
 
 func (f *faultInjector) restoreOldDisk(n *node) {
 	if backups := f.backups[n]; len(backups) > 0 {
-		f.replaceDisk(n, backups[f.Random.IntN(len(backups))].Clone)
+		f.restoreBackup(n, backups[f.Random.IntN(len(backups))])
 	}
 }
 
@@ -282,9 +296,18 @@ func (f *faultInjector) replaceDisk(n *node, makeDisk func() *simenv.Disk) {
 		if other := g.damaged; other != nil && other != n && (g.hasLatentDamage || other.Process() == nil || other.isDamaged()) {
 			return
 		}
-		g.damaged = n
+		nonempty := slices.DeleteFunc(g.selectNodes(g.initialVoters), func(other *node) bool { return other == n || !other.hasJoined })
+		if len(nonempty) <= g.initialVoters.Count()/2 || !g.file.listed.Contains(n.id) {
+			return // A majority of empty disks needs an operator, and a retired replica never catches up.
+		}
+		if g.damaged != n {
+			g.damaged = n
+			g.rollbackCount++
+		}
 	} else {
-		n.key.durableSize = 0
+		for _, key := range n.keys {
+			key.durableSize = 0
+		}
 	}
 	f.logger.Info("replaced a disk", "machine", n.Name)
 	f.crash(n, n.Kill)

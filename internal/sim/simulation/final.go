@@ -2,11 +2,13 @@ package simulation
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
@@ -25,7 +27,9 @@ func (c *cluster) checkRecovery(isFinished func() bool) {
 	}
 	c.checkReplicasEqual(c.sequencers)
 	c.checkReplicasEqual(c.shard)
-	c.checkLog()
+	for _, audit := range c.audits {
+		audit.checkLog()
+	}
 }
 
 func (c *cluster) hasConverged() bool {
@@ -34,12 +38,17 @@ func (c *cluster) hasConverged() bool {
 		return false
 	}
 	status := leader.sequencer.Status()
-	return status.Ready && status.CertifiedSize == status.Size && status.Size == c.audit.published &&
-		!slices.ContainsFunc(c.mirrors, func(n *node) bool {
-			mirror := n.mirror.Status()
-			return !mirror.Ready || mirror.Logs[0].CosignedSize != status.Size
-		}) &&
+	return status.Ready && status.CertifiedSize == status.Size && status.Size == c.findAuditor(status.LogNumber).published &&
+		!slices.ContainsFunc(c.monitors, (*monitor).isBehind) &&
 		!slices.ContainsFunc(slices.Concat(c.sequencers.nodes, c.shard.nodes), (*node).isDamaged)
+}
+
+// isBehind reports whether the monitor or a mirror lacks a part of the log.
+func (m *monitor) isBehind() bool {
+	return m.published < uint64(len(m.signingTimes)) || m.checkedEvent != m.nextEvent || slices.ContainsFunc(m.mirrors, func(n *node) bool {
+		mirror := n.mirror.Status()
+		return !mirror.Ready || mirror.Logs[sequencerapi.FindCAIndex(m.logNumber)].CosignedSize != m.published
+	})
 }
 
 // isDamaged reads all data of a running replica, which makes it find and repair any damage.
@@ -48,8 +57,8 @@ func (n *node) isDamaged() bool {
 		return true
 	}
 	_, err := hashState(n)
-	if err == nil && n.sequencer != nil {
-		_, err = readAllEntries(n.sequencer.Store().GetLog(1).Tiles)
+	for number := uint16(1); err == nil && n.sequencer != nil && n.sequencer.Store().GetLog(number) != nil; number++ {
+		_, err = readAllEntries(n.sequencer.Store().GetLog(number).Tiles)
 	}
 	return err != nil
 }
@@ -57,7 +66,7 @@ func (n *node) isDamaged() bool {
 func (g *group) hasConverged() bool {
 	return !slices.ContainsFunc(g.nodes, func(n *node) bool {
 		status := n.replica.Status()
-		return !status.Ready || status.Applied != g.nodes[0].replica.Status().Applied
+		return !status.Ready || status.Changing || status.Applied != g.nodes[0].replica.Status().Applied
 	})
 }
 
@@ -90,11 +99,21 @@ func (c *cluster) checkReplicasEqual(g *group) {
 }
 
 func hashState(n *node) (string, error) {
+	digest := sha256.New()
+	if n.sequencer == nil {
+		var err error
+		for table := range byte(0xff) {
+			err = errors.Join(err, n.replica.BufferedState().Scan([]byte{table}, []byte{table + 1}, func(key, value []byte) (bool, error) {
+				fmt.Fprintf(digest, "%x=%x\n", key, value)
+				return true, nil
+			}))
+		}
+		return string(digest.Sum(nil)), err
+	}
 	iterator, err := n.replica.State().NewIter(nil)
 	if err != nil {
 		return "", err
 	}
-	digest := sha256.New()
 	for iterator.First(); iterator.Valid(); iterator.Next() {
 		fmt.Fprintf(digest, "%x=%x\n", iterator.Key(), iterator.Value())
 	}
@@ -106,50 +125,61 @@ func hashState(n *node) (string, error) {
 
 // checkLog compares every signature ever made and every answer to a client with the final log,
 // and that log with every copy.
-func (c *cluster) checkLog() {
-	entries, err := readAllEntries(c.mirrors[0].mirror.GetStore(c.origin))
+func (a *auditor) checkLog() {
+	entries, err := readAllEntries(a.mirrors[0].mirror.GetStore(a.origin))
 	if err != nil {
-		c.report("I3", "reading the log from %s: %v", c.mirrors[0].Name, err)
+		a.report("I3", "reading the log from %s: %v", a.mirrors[0].Name, err)
 		return
 	}
-	leafHashes := c.checkEntries(entries)
-	for signed := range c.audit.signers {
+	leafHashes := a.checkEntries(entries)
+	for signed := range a.signers {
 		if signed.subtree.End > uint64(len(entries)) || mtc.HashLeaves(leafHashes[signed.subtree.Start:signed.subtree.End]) != signed.hash {
-			c.report("I1", "the signed statement %v is not in the final log of %d entries", signed, len(entries))
+			a.report("I1", "the signed statement %v is not in the final log of %d entries", signed, len(entries))
 		}
 	}
-	for _, n := range slices.Concat(c.mirrors, c.sequencers.nodes) {
+	for _, n := range slices.Concat(a.mirrors, a.sequencers.nodes) {
 		var store *tilestore.Store
 		if n.mirror != nil {
-			store = n.mirror.GetStore(c.origin)
+			store = n.mirror.GetStore(a.origin)
 		} else {
-			store = n.sequencer.Store().GetLog(1).Tiles
+			store = n.sequencer.Store().GetLog(a.logNumber).Tiles
 		}
 		copied, err := readAllEntries(store)
 		if err != nil || !slices.EqualFunc(copied, entries, slices.Equal) {
-			c.report("equality of logs", "%s has %d entries and error %v, expected the same %d as %s", n.Name, len(copied), err, len(entries), c.mirrors[0].Name)
+			a.report("equality of logs", "%s has %d entries and error %v, expected the same %d as %s", n.Name, len(copied), err, len(entries), a.mirrors[0].Name)
 		}
 	}
 }
 
 func readAllEntries(store *tilestore.Store) ([][]byte, error) {
+	if store == nil { // A mirror has no files for an empty log.
+		return nil, nil
+	}
 	return store.ReadEntries(0, store.Size())
 }
 
-// checkEntries checks that the log holds exactly one entry of each valid order, and nothing else.
-func (c *cluster) checkEntries(entries [][]byte) (leafHashes []mtc.Hash) {
+// checkEntries checks that the log holds exactly one entry of each valid order. The others are null entries, or
+// revoked or expired entries of failed orders.
+func (a *auditor) checkEntries(entries [][]byte) (leafHashes []mtc.Hash) {
 	logged := make(map[*expectation]bool)
 	for index, entry := range entries {
 		leafHashes = append(leafHashes, mtc.HashLeaf(entry))
-		owner := c.audit.entries[string(entry)]
-		if owner == nil || owner.serial != mtc.NewSerial(1, uint64(index)) {
-			c.report("I5", "index %d holds an entry of %+v", index, owner)
+		offered, found := a.entries[string(entry)]
+		switch {
+		case slices.Equal(entry, mtc.NullEntry()):
+			a.counts["null entry"]++
+		case offered.issuer != sequencerapi.FindCAIndex(a.logNumber):
+			a.report("issuer", "index %d of log %d holds an entry that names CA %d", index, a.logNumber, offered.issuer)
+		case !found || logged[offered.expectation] || offered.serial != 0 && offered.serial != mtc.NewSerial(a.logNumber, uint64(index)):
+			a.report("I5", "index %d holds an entry of %+v", index, offered.expectation)
+		default:
+			a.checkTimes(index, offered)
+			logged[offered.expectation] = true
 		}
-		logged[owner] = true
 	}
-	for _, owner := range c.audit.entries {
-		if owner.serial != 0 && !logged[owner] {
-			c.report("I5", "the log lacks the entry of %+v", owner)
+	for _, offered := range a.entries {
+		if offered.serial.LogNumber() == a.logNumber && !logged[offered.expectation] {
+			a.report("I5", "the log lacks the entry of %+v", offered.expectation)
 		}
 	}
 	return leafHashes

@@ -15,9 +15,7 @@ type observingHandler struct {
 	attributes []slog.Attr
 }
 
-func (*observingHandler) Enabled(_ context.Context, level slog.Level) bool {
-	return level >= slog.LevelInfo
-}
+func (*observingHandler) Enabled(context.Context, slog.Level) bool { return true }
 
 func (h *observingHandler) Handle(ctx context.Context, record slog.Record) error {
 	h.cluster.counts[record.Message]++
@@ -29,7 +27,10 @@ func (h *observingHandler) Handle(ctx context.Context, record slog.Record) error
 		})
 		h.cluster.report("absence of panics", "%v %v", h.attributes, attributes)
 	}
-	if h.next == nil {
+	if record.Message == "leader changed" || record.Message == "joining the group" {
+		h.cluster.observeReplica(h.attributes[0].Value.String(), record)
+	}
+	if h.next == nil || record.Level < slog.LevelInfo {
 		return nil
 	}
 	record.Time = time.Time{}

@@ -19,11 +19,17 @@ type monitor struct {
 	leader  rpc.Caller
 	// checkedSize is the end of the last checked batch record.
 	checkedSize uint64
+	// nextEvent is that of the last head, and checkedEvent the end of the last checked events.
+	nextEvent, checkedEvent sequencerapi.EventPosition
 }
 
 func (c *cluster) startMonitor() {
 	c.AddMachine("monitor", rpc.RoleReader, func(p *simenv.Process) func() {
-		(&monitor{auditor: c.audit, process: p, leader: p.DialLeader(c.sequencers.listNames())}).pollHead()
+		for _, audit := range c.audits {
+			started := &monitor{auditor: audit, process: p, leader: p.DialLeader(c.sequencers.listNames())}
+			c.monitors = append(c.monitors, started)
+			started.pollHead()
+		}
 		return nil
 	}).Start()
 }
@@ -34,17 +40,46 @@ func (m *monitor) pollHead() {
 		if err != nil {
 			return
 		}
-		size := head.Logs[0].Size
+		var log sequencerapi.LogHead
+		if int(m.logNumber) <= len(head.Logs) {
+			log = head.Logs[m.logNumber-1]
+		}
+		size := log.Size
 		if size < m.published {
 			m.report("I7", "the published size fell from %d to %d", m.published, size)
 		}
 		m.published = size
 		m.checkBacklog()
+		m.checkPublishedCheckpoint(log)
 		if size > m.checkedSize {
 			m.fetchBatches(size)
-			m.fetchLandmarks(head.NextEvent)
+		}
+		if m.nextEvent = head.NextEvent; m.nextEvent > m.checkedEvent {
+			m.fetchEvents(head.NextEvent)
 		}
 	})
+}
+
+// checkPublishedCheckpoint checks that head is a seal, with a note that the CA and a quorum have signed.
+func (m *monitor) checkPublishedCheckpoint(head sequencerapi.LogHead) {
+	if head.Size == 0 {
+		return
+	}
+	note, err := mtc.ParseSignedCheckpoint(head.Checkpoint)
+	if err != nil || note.Size != head.Size || note.Root != head.Root || m.seals[head.Size].hash != head.Root {
+		m.report("I1", "the published head has size %d and root %v, but the note is %.100q and the seal %v", head.Size, head.Root, head.Checkpoint, m.seals[head.Size])
+		return
+	}
+	signerIDs := make(map[mtc.TrustAnchorID]bool)
+	for _, line := range note.Signatures {
+		signature := line.Signature[len(line.Signature)-mtc.SignatureSize:]
+		if signed := m.signatures[[ed25519.SignatureSize]byte(signature)]; signed.statement == (statement{mtc.Subtree{End: head.Size}, head.Root, line.Timestamp()}) {
+			signerIDs[signed.signerID] = true
+		}
+	}
+	if !signerIDs[m.ca.verifier.ID()] || len(signerIDs) <= mirrorQuorum {
+		m.report("I4", "the published checkpoint of size %d has valid cosignatures of %v", head.Size, signerIDs)
+	}
 }
 
 // checkBacklog allows for the one run that crosses the limit.
@@ -57,7 +92,7 @@ func (m *monitor) checkBacklog() {
 }
 
 func (m *monitor) fetchBatches(size uint64) {
-	request := &sequencerapi.BatchesRequest{LogNumber: 1, Start: m.checkedSize, End: size}
+	request := &sequencerapi.BatchesRequest{LogNumber: m.logNumber, Start: m.checkedSize, End: size}
 	sequencerapi.FetchBatches.Go(m.leader, request, callTimeout, func(list *sequencerapi.BatchList, err error) {
 		if err != nil {
 			return
@@ -75,6 +110,13 @@ func (a *auditor) checkBatchRecord(record *sequencerapi.BatchRecord) {
 		a.report("I4", "the batch record from index %d ended at %d, and now at %d", record.Start, end, record.End)
 	}
 	a.batchEnds[record.Start] = record.End
+	switch cover := [2]mtc.Subtree{record.Subtrees[0].Subtree, record.Subtrees[1].Subtree}; {
+	case cover == sequencerapi.CoverWithPair(record.Start, record.End):
+	case cover != sequencerapi.CoverWithSingle(record.Start, record.End):
+		a.report("I4", "the batch record [%d, %d) has the subtrees %v", record.Start, record.End, cover)
+	case a.shape.reportsVersion1:
+		a.report("compatibility", "the batch record [%d, %d) has a single subtree, which version 1 refuses", record.Start, record.End)
+	}
 	for _, subtree := range record.Subtrees {
 		signerIDs := make(map[mtc.TrustAnchorID]bool)
 		for _, cosignature := range subtree.Cosignatures {
@@ -89,13 +131,22 @@ func (a *auditor) checkBatchRecord(record *sequencerapi.BatchRecord) {
 	}
 }
 
-func (m *monitor) fetchLandmarks(end sequencerapi.EventPosition) {
+func (m *monitor) fetchEvents(end sequencerapi.EventPosition) {
 	sequencerapi.FetchEvents.Go(m.leader, &sequencerapi.EventsRequest{End: end}, callTimeout, func(list *sequencerapi.EventList, err error) {
 		if err != nil {
 			return
 		}
+		m.checkedEvent = max(m.checkedEvent, min(list.Next, end))
 		for _, event := range list.Events {
+			if event.Revocation != nil {
+				m.revoked[event.Revocation.Serial] = true
+				continue
+			}
 			landmark := event.Landmark
+			if landmark.LogNumber != m.logNumber {
+				continue
+			}
+			m.checkTimestamp("a landmark", time.Unix(landmark.Expiry, 0).Add(-maxLifetime))
 			if landmark.Number == uint64(len(m.landmarks))+1 {
 				m.landmarks = append(m.landmarks, landmark.Size)
 			}

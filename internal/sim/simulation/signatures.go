@@ -1,14 +1,17 @@
 package simulation
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/ed25519"
 	"fmt"
 	"io"
 	"math/bits"
 	"slices"
+	"time"
 
 	"golang.org/x/crypto/cryptobyte"
+	"golang.org/x/crypto/cryptobyte/asn1"
 
 	"heliotrope.example/mtca/internal/mirror"
 	"heliotrope.example/mtca/internal/tilestore"
@@ -44,6 +47,7 @@ type recordingKey struct {
 	// intercept, unless it is nil, is called before each signature, and returns a function to call
 	// after it, or nil.
 	intercept func() (after func())
+	failure   error // of its token
 
 	cosignedSize uint64 // of a mirror's largest checkpoint
 	durableSize  uint64 // entries that were seen on a mirror's disk; reset when it is rolled back
@@ -51,34 +55,59 @@ type recordingKey struct {
 
 func (k *recordingKey) Public() crypto.PublicKey { return k.key.Public() }
 
+// Err implements sequencer.FallibleKey.
+func (k *recordingKey) Err() error { return k.failure }
+
 func (k *recordingKey) Sign(_ io.Reader, message []byte, _ crypto.SignerOpts) ([]byte, error) {
 	if k.intercept != nil {
 		if after := k.intercept(); after != nil {
 			defer after()
 		}
 	}
+	for _, other := range k.node.keys {
+		if k.node.group == nil && bytes.Contains(message, []byte(other.audit.origin)) { // A mirror has one key for all logs.
+			k = other
+		}
+	}
+	if k.failure != nil {
+		return nil, k.failure
+	}
 	signature := ed25519.Sign(k.key, message)
-	// Any other message is a CRL.
-	if signed, ok := parseStatement(message); ok && k.node.Process() != nil {
+	if k.node.Process() == nil {
+		return signature, nil
+	}
+	if signed, ok := parseStatement(message); ok {
+		if !bytes.Contains(message, []byte(k.audit.origin)) {
+			k.audit.report("I1", "%s signed for another CA's log with the key of %v", k.node.Name, k.verifier.ID())
+		}
 		k.audit.recordSignature(k, signed, signature)
+	} else {
+		k.audit.checkOtherSignature(k, message)
 	}
 	return signature, nil
 }
 
-// auditor checks what keys sign against what replicas have committed and mirrors have stored.
+// auditor checks what keys sign for one log against what replicas have committed and mirrors have stored.
 type auditor struct {
 	*cluster
+	ca        *cosigner
+	origin    string
+	logNumber uint16
+
 	confirmedRoots map[mtc.Hash]bool
 	seals          map[uint64]statement // by size, as replicas applied them
 	// signers holds a bit for the CA and for each mirror that has signed a statement.
 	signers    map[statement]uint
 	signatures map[[ed25519.SignatureSize]byte]signatureRecord
-	signedSize uint64 // the largest that the CA has signed
+	// signingTimes holds, by index, the true time of the first checkpoint that the CA signed with that entry.
+	signingTimes    []time.Time
+	revocationLists map[uint64]string // the signed contents, by number
 
-	entries   map[string]*expectation // by log entry
+	entries   map[string]offeredEntry // by log entry
 	batchEnds map[uint64]uint64       // by start, as the sequencer has published them
 	published uint64                  // the size of the last published head
 	landmarks []uint64                // their sizes
+	revoked   map[mtc.Serial]bool
 }
 
 type signatureRecord struct {
@@ -88,24 +117,28 @@ type signatureRecord struct {
 
 // expectation is what clients were told about an order, which may have offered several entries.
 type expectation struct {
-	name   string
-	serial mtc.Serial // 0 until the order is valid
+	name        string
+	serial      mtc.Serial // 0 until the order is valid
+	hasFailed   bool
+	startTime   time.Time
+	outageCount int // of the cluster at startTime, or -1 for an entry that must be refused
 }
 
 const caSignerBit = 1 << mirrorCount
 
-func newAuditor(c *cluster) *auditor {
+func newAuditor(c *cluster, ca *cosigner, logNumber uint16) *auditor {
 	return &auditor{
-		cluster: c, confirmedRoots: make(map[mtc.Hash]bool), seals: make(map[uint64]statement), signers: make(map[statement]uint),
-		signatures: make(map[[ed25519.SignatureSize]byte]signatureRecord), entries: make(map[string]*expectation),
-		batchEnds: make(map[uint64]uint64),
+		cluster: c, ca: ca, origin: mtc.LogOrigin(ca.verifier.ID(), 1), logNumber: logNumber,
+		confirmedRoots: make(map[mtc.Hash]bool), seals: make(map[uint64]statement), signers: make(map[statement]uint),
+		signatures: make(map[[ed25519.SignatureSize]byte]signatureRecord), entries: make(map[string]offeredEntry), revoked: make(map[mtc.Serial]bool),
+		batchEnds: make(map[uint64]uint64), revocationLists: make(map[uint64]string),
 	}
 }
 
 // observeSeals runs between all events, so it sees each seal that a replica could sign.
 func (a *auditor) observeSeals() {
-	for _, n := range a.sequencers.nodes {
-		size, root, timestamp := n.sequencer.GetSeal()
+	for _, n := range a.sequencers.machines {
+		size, root, timestamp := n.sequencer.GetSeal(a.logNumber)
 		sealed := statement{mtc.Subtree{End: size}, root, timestamp}
 		if size == 0 || a.seals[size] == sealed {
 			continue
@@ -118,6 +151,7 @@ func (a *auditor) observeSeals() {
 				a.report("I1", "%s applied the seal %v, which contradicts %v", n.Name, sealed, other)
 			}
 		}
+		a.checkTimestamp("a seal", time.Unix(int64(timestamp), 0))
 		a.seals[size] = sealed
 	}
 }
@@ -139,9 +173,36 @@ func (a *auditor) checkCASignature(n *node, signed statement) {
 		if sealed := a.seals[signed.subtree.End]; sealed != signed {
 			a.report("I1", "%s signed the checkpoint %v, but the committed seal is %v", n.Name, signed, sealed)
 		}
-		a.signedSize = max(a.signedSize, signed.subtree.End)
-	} else if signed.subtree.End > a.signedSize {
-		a.report("I1", "%s signed the subtree %v beyond the last checkpoint, of size %d", n.Name, signed.subtree, a.signedSize)
+		a.recordSignedSize(signed.subtree.End)
+	} else if signed.subtree.End > uint64(len(a.signingTimes)) {
+		a.report("I1", "%s signed the subtree %v beyond the last checkpoint, of size %d", n.Name, signed.subtree, len(a.signingTimes))
+	}
+}
+
+// checkOtherSignature checks a signed message that is not a cosignature.
+func (a *auditor) checkOtherSignature(key *recordingKey, message cryptobyte.String) {
+	if key.cosigner == a.ca && message.PeekASN1Tag(asn1.SEQUENCE) {
+		return // a CRL
+	}
+	var label []byte
+	var name cryptobyte.String
+	var value uint64 // both statements begin with one
+	ok := key.cosigner == a.ca && message.ReadBytes(&label, len(mtc.LabelSealedSize)) && message.ReadUint8LengthPrefixed(&name) && message.ReadUint64(&value)
+	switch n := key.node; {
+	case ok && mtc.StatementLabel(label) == mtc.LabelSealedSize:
+		if _, isSealed := a.seals[value]; value > 0 && !isSealed {
+			a.report("I1", "%s signed the sealed size %d, which no committed seal has", n.Name, value)
+		}
+	case ok && mtc.StatementLabel(label) == mtc.LabelRevocations:
+		if applied := n.sequencer.GetCRLNumber(); value == 0 || value > applied {
+			a.report("I1", "%s signed revocation list %d, but the last committed number is %d", n.Name, value, applied)
+		}
+		if other, found := a.revocationLists[value]; found && other != string(message) {
+			a.report("I1", "%s signed other contents for revocation list %d", n.Name, value)
+		}
+		a.revocationLists[value] = string(message)
+	default:
+		a.report("I1", "%s signed a message of an unknown type, with the label %q", n.Name, label)
 	}
 }
 
@@ -173,8 +234,8 @@ func (a *auditor) checkMirrorSignature(key *recordingKey, signed statement) {
 
 // recordValid is called when a client learns the serial number of an order.
 func (a *auditor) recordValid(order *expectation, serial mtc.Serial) {
-	if order.serial != 0 && order.serial != serial {
-		a.report("I5", "%s has serial %d, after serial %d", order.name, serial, order.serial)
+	if order.hasFailed || order.serial != 0 && order.serial != serial {
+		a.report("I5", "%s has serial %d, after a failure or serial %d", order.name, serial, order.serial)
 	}
 	if order.serial == serial {
 		return

@@ -5,6 +5,7 @@ package simulation
 import (
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"runtime/debug"
 	"time"
 )
@@ -28,7 +29,9 @@ type Result struct {
 }
 
 // Run simulates one seed. Nodes and faults log to logHandler unless it is nil.
-func Run(seed uint64, logHandler slog.Handler) (result Result) {
+func Run(seed uint64, logHandler slog.Handler) Result { return runShaped(seed, logHandler, drawShape) }
+
+func runShaped(seed uint64, logHandler slog.Handler, selectShape func(*rand.Rand) shape) (result Result) {
 	c := newCluster(seed, logHandler)
 	defer func() {
 		if value := recover(); value != nil {
@@ -37,12 +40,23 @@ func Run(seed uint64, logHandler slog.Handler) (result Result) {
 		result = Result{c.violation, c.TraceHash(), c.counts}
 		c.Close()
 	}()
-	c.build(drawShape(c.Random))
+	c.obeysFaultModel = true
+	drawn := selectShape(c.Random)
+	if seed%3 != 1 {
+		drawn.machineCount = 5 + c.Random.IntN(2)
+	}
+	if seed%5 == 2 {
+		c.addSuccessor()
+	}
+	c.build(drawn)
 	workload, faults := startWorkload(c), startFaults(c)
 	c.run(minFaultDuration + c.DrawDuration(maxFaultDuration-minFaultDuration))
 	faults.stop()
 	workload.stop()
 	c.checkRecovery(workload.isFinished)
+	if c.shape.reportsVersion1 && c.counts["overlapping a round"] > 0 {
+		c.report("compatibility", "rounds overlapped, which version 1 cannot certify")
+	}
 	return result
 }
 
@@ -58,7 +72,9 @@ func (c *cluster) run(duration time.Duration) { c.runUntil(duration, func() bool
 // runUntil checks the cluster after every event, until condition holds, a check fails or timeout passes.
 func (c *cluster) runUntil(timeout time.Duration, condition func() bool) (satisfied bool) {
 	return c.RunUntil(timeout, func() bool {
-		c.audit.observeSeals()
+		for _, audit := range c.audits {
+			audit.observeSeals()
+		}
 		if c.eventCount++; c.eventCount > maxEventCount {
 			c.report("liveness", "more than %d events", maxEventCount)
 		}

@@ -1,21 +1,24 @@
 package simulation
 
 import (
+	"flag"
 	"runtime/debug"
 	"testing"
 )
 
-const testSeedCount = 60
+var testSeedCount = flag.Uint64("seeds", 60, "the number of seeds of TestSeeds")
 
 func TestSeeds(t *testing.T) {
-	summary := RunSeeds(t.Context(), 1, testSeedCount, func(seed uint64, result Result) {
+	summary := RunSeeds(t.Context(), 1, *testSeedCount, func(seed uint64, result Result) {
 		if result.Violation != nil {
 			t.Errorf("%v\nreplay: go run ./cmd/mtca-sim simulate --seed %d", result.Violation, seed)
 		}
 	})
 	expectedEvents := []string{
 		"certified entry", "installed a snapshot", "discarding the corrupt disk", "failed sync", "crashed after a signature",
-		"handing over to the preferred replica",
+		"handing over to the preferred replica", "failed entry", "null entry", "overlapping a round",
+		"membership changed", "retired replicas", "restored an old cluster file",
+		"moved to the successor", "reopened order", "fault: failed token",
 	}
 	for _, kind := range listFaultKinds() {
 		expectedEvents = append(expectedEvents, "fault: "+kind.name)
@@ -24,6 +27,19 @@ func TestSeeds(t *testing.T) {
 		if summary.Counts[event] == 0 {
 			t.Errorf("no seed reached the event %q", event)
 		}
+	}
+}
+
+func TestRareSeeds(t *testing.T) {
+	for _, firstSeed := range []uint64{
+		7025026, 7063915, 7084639, // A handover drops a shard's time command, and the same leader then finalizes an expired order.
+		8061499, // The revocation of a late entry expires before its submitter asks for the outcome.
+	} {
+		RunSeeds(t.Context(), firstSeed, 1, func(seed uint64, result Result) {
+			if result.Violation != nil {
+				t.Errorf("seed %d: %v", seed, result.Violation)
+			}
+		})
 	}
 }
 

@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
@@ -29,27 +30,48 @@ func (c *cluster) dialMirror(process *simenv.Process, target *node) mirrorclient
 	}
 }
 
+// uploadTransport is the sequencer's transport to a mirror. It adds delay to each round trip.
+type uploadTransport struct {
+	cluster *cluster
+	process *simenv.Process
+	target  *node
+	delay   time.Duration
+}
+
+func (t uploadTransport) Send(request *mirrorclient.Request, done func(*mirrorclient.Response, error)) {
+	if shouldDrop := t.cluster.shouldDropRequest; shouldDrop != nil && shouldDrop(t.target, request) {
+		t.process.After(request.Timeout, func() { done(nil, rpc.ErrUnavailable) })
+		return
+	}
+	t.cluster.dialMirror(t.process, t.target).Send(request, func(response *mirrorclient.Response, err error) {
+		t.process.After(t.delay, func() { done(response, err) })
+	})
+}
+
 // sealedSizeTransport stands in for a reader's GET /1/sealed-size. Readers use goroutines, so the
 // real one cannot run here.
 type sealedSizeTransport struct {
-	cluster *cluster
+	audit   *auditor
 	process *simenv.Process
 }
 
 func (t sealedSizeTransport) Send(request *mirrorclient.Request, done func(*mirrorclient.Response, error)) {
+	var nonces mirrorapi.NonceTree
+	nonce, _ := mirrorapi.ParseSealedSizePath(strings.TrimPrefix(request.Path, "/1"))
+	index := nonces.Add(nonce)
 	serve := func(server *simenv.Process, reply func([]byte, error)) {
-		signedSize := t.cluster.audit.signedSize
-		leader := server.DialLeader(t.cluster.sequencers.listNames())
-		sequencerapi.GetSealedSize.Go(leader, &sequencerapi.SealedSizeRequest{LogNumber: 1}, callTimeout,
+		signedSize := uint64(len(t.audit.signingTimes))
+		leader := server.DialLeader(t.audit.sequencers.listNames())
+		sequencerapi.GetSealedSize.Go(leader, &sequencerapi.SealedSizeRequest{LogNumber: t.audit.logNumber, NonceRoot: nonces.HashRoot()}, callTimeout,
 			func(sealed *sequencerapi.SealedSizeReply, err error) {
 				if err != nil {
 					reply(nil, fmt.Errorf("%w: %w", rpc.ErrUnavailable, err))
 					return
 				}
 				if sealed.Size < signedSize {
-					t.cluster.report("I7", "the sealed size is %d after the CA signed size %d", sealed.Size, signedSize)
+					t.audit.report("I7", "the sealed size is %d after the CA signed size %d", sealed.Size, signedSize)
 				}
-				reply(mirrorapi.MarshalSize(sealed.Size), nil)
+				reply(nonces.MarshalSealedSize(index, sealed.Size, sealed.Signature), nil)
 			})
 	}
 	t.process.Exchange(readerName, []byte(request.Path), request.Timeout, serve, func(body []byte, err error) {
@@ -68,6 +90,10 @@ type confirmationRecorder struct {
 }
 
 func (r confirmationRecorder) Send(method uint16, request []byte, timeout time.Duration, done func([]byte, error)) {
+	if method == sequencerapi.GetLogVersion.ID() && r.audit.shape.reportsVersion1 {
+		rpc.LocalCaller{Mux: rpc.NewMux(), Role: rpc.RoleSequencer}.Send(method, request, timeout, done)
+		return
+	}
 	if method != sequencerapi.ConfirmRoot.ID() {
 		r.Caller.Send(method, request, timeout, done)
 		return

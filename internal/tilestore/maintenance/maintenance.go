@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/internal/timeutil"
 	"heliotrope.example/mtca/logclient"
@@ -24,8 +25,8 @@ const (
 	// A pass that has nothing to do makes no system call.
 	passInterval = time.Second
 	retryDelay   = 5 * time.Second
-	// scrubInterval separates the checks of two segments. Each takes under 0.1 s of CPU, and 250
-	// million entries take 3 days.
+	// scrubInterval is the mean time between the checks of two segments. Each takes under 0.1 s of CPU,
+	// and 250 million entries take 3 days.
 	scrubInterval = time.Minute
 )
 
@@ -76,6 +77,7 @@ type logMaintainer struct {
 	offloadedSize uint64        // sealed size at the last complete offload; 0 after a repair
 	scrubCursor   uint64        // starts at random, so that frequent restarts skip no segment
 	lastScrub     time.Time
+	scrubDelay    time.Duration // from lastScrub to the next check
 }
 
 // New returns a Maintainer. registerer may be nil.
@@ -97,14 +99,18 @@ func New(policy Policy, logger *slog.Logger, registerer prometheus.Registerer) *
 }
 
 // Run maintains the logs that listLogs returns until ctx is done.
-func (m *Maintainer) Run(ctx context.Context, listLogs func() []Log) {
+func (m *Maintainer) Run(ctx context.Context, clock eventloop.Clock, listLogs func() []Log) {
 	for {
 		delay := passInterval
 		for _, log := range listLogs() {
 			if log.Store == nil {
 				continue
 			}
-			if err := m.maintainLog(ctx, log, time.Now()); err != nil && ctx.Err() == nil {
+			var now time.Time // With a wrong clock nothing has expired, but repairs continue.
+			if clock.CheckClock() == nil {
+				now = clock.Now()
+			}
+			if err := m.maintainLog(ctx, log, now); err != nil && ctx.Err() == nil {
 				m.logger.Error("storage maintenance failed; retrying", "origin", log.Origin, "error", err)
 				m.failures.WithLabelValues(log.Origin).Inc()
 				delay = retryDelay
@@ -124,7 +130,7 @@ func (m *Maintainer) maintainLog(ctx context.Context, log Log, now time.Time) er
 	if state == nil || state.Store != log.Store {
 		state = &logMaintainer{
 			policy: m.policy, logger: m.logger.With("origin", log.Origin), httpClient: m.httpClient,
-			scrubCursor: uint64(rand.Uint32()), lastScrub: now,
+			scrubCursor: uint64(rand.Uint32()), lastScrub: now, scrubDelay: drawScrubDelay(),
 		}
 		m.logs[log.Origin] = state
 	}
@@ -133,13 +139,20 @@ func (m *Maintainer) maintainLog(ctx context.Context, log Log, now time.Time) er
 		state.pruneSegments(ctx, now), state.offloadSegments(ctx))
 }
 
+// drawScrubDelay is random, so that copies of the log that start together do not scrub together.
+func drawScrubDelay() time.Duration { return scrubInterval/2 + rand.N(scrubInterval) }
+
 // scrubSegment checks the next local segment, so that damage is found before a client reads it.
 func (m *logMaintainer) scrubSegment(now time.Time) error {
 	start, end := m.Store.FirstLocalIndex(), m.getSealedSize()
-	if now.Sub(m.lastScrub) < scrubInterval || start >= end {
+	if now.Sub(m.lastScrub) < m.scrubDelay {
 		return nil
 	}
-	m.lastScrub = now
+	// The timer runs without a segment too, because all copies seal their first one at the same time.
+	m.lastScrub, m.scrubDelay = now, drawScrubDelay()
+	if start >= end {
+		return nil
+	}
 	m.scrubCursor++
 	size := m.Store.SegmentSize()
 	return m.Store.CheckSegment(start/size + m.scrubCursor%((end-start)/size))

@@ -73,6 +73,29 @@ func TestFailedScrubDoesNotHoldUpPruning(t *testing.T) {
 	}
 }
 
+func TestCopiesThatStartTogetherScrubAtDifferentTimes(t *testing.T) {
+	const copyCount = 100
+	emptyStore, fullStore := storetest.Create(t, tilestore.Options{}, nil), storetest.Create(t, tilestore.Options{}, storetest.NewEntries(t, segmentSize))
+	scrubCounts := make(map[int]int) // by second
+	for range copyCount {
+		state := &logMaintainer{Log: Log{Store: emptyStore}, lastScrub: getTime(0), scrubDelay: drawScrubDelay()}
+		for second := 0; state.scrubCursor == 0; second++ {
+			if second == 300 { // All copies seal their first segments.
+				state.Store = fullStore
+			}
+			if err := state.scrubSegment(getTime(0).Add(time.Duration(second) * time.Second)); err != nil {
+				t.Fatal(err)
+			}
+			scrubCounts[second] += int(state.scrubCursor)
+		}
+	}
+	for second, count := range scrubCounts {
+		if count > copyCount/4 {
+			t.Errorf("%d of %d copies scrub in second %d", count, copyCount, second)
+		}
+	}
+}
+
 func TestRetentionPolicy(t *testing.T) {
 	const size = 10 * segmentSize
 	for name, test := range map[string]struct {
@@ -157,7 +180,7 @@ func TestScrubFindsDamageAndRepairSkipsBadSources(t *testing.T) {
 	maintainer, now := newMaintainer(Policy{}), time.Now()
 	for range 4 { // the first pass only starts the interval
 		_ = maintainer.maintainLog(t.Context(), log, now)
-		now = now.Add(scrubInterval)
+		now = now.Add(2 * scrubInterval)
 	}
 	if maintainer.maintainLog(t.Context(), log, now) == nil || !slices.Equal(log.Store.CorruptSegments(), []uint64{1}) {
 		t.Fatalf("corrupt segments are %v without an intact source", log.Store.CorruptSegments())

@@ -10,8 +10,9 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// maxPrunedPerPass bounds the segments that one pass reads for pruning, to a few seconds of work.
-const maxPrunedPerPass = 64
+// maxPrunedPerPass bounds the segments that one pass reads for pruning, to a fraction of a core. That
+// still prunes several times as fast as a storm issues.
+const maxPrunedPerPass = 8
 
 // segmentExpiry is the latest notAfter, in Unix seconds, of the segment that ends at end.
 type segmentExpiry struct {

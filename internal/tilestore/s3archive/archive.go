@@ -2,7 +2,6 @@
 package s3archive
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -94,15 +93,14 @@ func (a *Archive) Put(ctx context.Context, name string, data []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
 	key := a.prefix + name
-	_, err := a.bucket.client.Client.PutObject(ctx, a.bucket.name, key, bytes.NewReader(data), int64(len(data)),
-		minio.PutObjectOptions{ContentType: "application/octet-stream", SendContentMd5: true, DisableMultipart: true})
+	err := a.bucket.PutObject(ctx, key, data)
 	for cached := range a.bucket.cache.Keys() { // a repaired segment replaces a damaged object
 		if cached.key == key {
 			a.bucket.cache.Invalidate(cached)
 		}
 	}
 	if err != nil {
-		return a.bucket.describeError("write", key, err)
+		return err
 	}
 	_, err = a.bucket.fetchRange(ctx, objectRange{key, int64(len(data) - 1), 1})
 	return err

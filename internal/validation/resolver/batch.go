@@ -4,19 +4,21 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"log/slog"
 	"math/rand/v2"
 	"net"
+	"net/netip"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/net/ipv4"
+	"heliotrope.example/mtca/internal/socketloop"
+	"heliotrope.example/mtca/internal/workerpool"
 )
 
 const (
 	// firstRetransmitDelay doubles with each retransmission.
 	firstRetransmitDelay = 500 * time.Millisecond
-	receiveBufferCount   = 16
-	typicalQuerySize     = 64
 	// truncatedFlag is the TC bit in the third byte of a message.
 	truncatedFlag = 0x02
 )
@@ -28,6 +30,8 @@ type batch struct {
 	servers []string
 	timeout time.Duration
 	lookups []*Lookup
+	// probesRecursion is set if the names are those of subscribers, who get the blame for a timeout or SERVFAIL.
+	probesRecursion bool
 
 	finishedCount atomic.Int32
 	// hasResponse tells a silent domain from a silent resolver. Until it is set, each retransmission
@@ -44,9 +48,12 @@ func (b *batch) run(ctx context.Context) {
 	defer b.cancel()
 	err := b.startAttempts()
 	for _, lookup := range b.lookups {
-		if lookup.needsTCP.Load() { // The resolver has the answer, so the domain is not at fault.
+		switch {
+		case lookup.needsTCP.Load(): // The resolver has the answer, so the domain is not at fault.
 			lookup.finish(Answer{}, errNoTCPResponse)
-		} else {
+		case lookup.sawFailure.Load() && errors.Is(err, errTimeout):
+			lookup.finish(Answer{}, errServerFailure)
+		default:
 			lookup.finish(Answer{}, err)
 		}
 	}
@@ -62,12 +69,19 @@ func (b *batch) startAttempts() error {
 	next := rand.IntN(len(servers))
 	unreachable := make(chan struct{})
 	activeCount, unreachableCount := 0, 0
+	var probes map[string]<-chan struct{} // the latest one of each server that got a retransmission
 	startAttempt := func() {
-		server, withProbe := servers[next%len(servers)], activeCount > 0 && !b.hasResponse.Load()
+		server, isRetransmission := servers[next%len(servers)], activeCount > 0
+		if isRetransmission && b.probesRecursion {
+			if probes == nil {
+				probes = make(map[string]<-chan struct{})
+			}
+			probes[server] = b.client.monitors[server].startProbe()
+		}
 		next++
 		activeCount++
 		go func() {
-			b.exchangeUDP(server, withProbe)
+			b.failOnPanic(func() { b.exchangeUDP(server, isRetransmission) })
 			select {
 			case unreachable <- struct{}{}:
 			case <-b.ctx.Done():
@@ -100,7 +114,26 @@ func (b *batch) startAttempts() error {
 	if b.client.ctx.Err() != nil || !b.hasResponse.Load() {
 		return ErrUnavailable
 	}
+	if int(b.finishedCount.Load()) == len(b.lookups) {
+		return errTimeout // No lookup gets this error, so no probe is waited for.
+	}
+	state := recursionUnknown
+	for server, probeDone := range probes {
+		state = max(state, b.client.monitors[server].waitForState(probeDone))
+	}
+	if state == recursionFailing {
+		return errNoRecursion
+	}
 	return errTimeout
+}
+
+// failOnPanic calls work, which parses responses. After a panic in it the open lookups fail, without blaming their domains.
+func (b *batch) failOnPanic(work func()) {
+	if workerpool.LogPanic(slog.Default(), work) {
+		for _, lookup := range b.lookups {
+			b.finishLookup(lookup, Answer{}, ErrUnavailable)
+		}
+	}
 }
 
 func (b *batch) finishLookup(lookup *Lookup, answer Answer, err error) {
@@ -109,75 +142,59 @@ func (b *batch) finishLookup(lookup *Lookup, answer Answer, err error) {
 	}
 }
 
-// dialServer returns a connection and the function that closes it. It also closes when b.ctx ends.
-func (b *batch) dialServer(network, server string) (_ net.Conn, closeConn func(), _ error) {
-	var dialer net.Dialer
-	conn, err := dialer.DialContext(b.ctx, network, server)
-	if err != nil {
-		return nil, nil, err
-	}
-	stop := context.AfterFunc(b.ctx, func() { _ = conn.Close() })
-	return conn, func() { stop(); _ = conn.Close() }, nil
-}
+// datagramBuffer has one byte more than a response may have, which reveals a larger datagram.
+type datagramBuffer [maxUDPSize + 1]byte
 
-type receiveBuffers [receiveBufferCount]ipv4.Message
+var datagramPool = sync.Pool{New: func() any { return new(datagramBuffer) }}
 
-func newReceiveBuffers() *receiveBuffers {
-	var buffers receiveBuffers
-	for index := range buffers {
-		buffers[index].Buffers = [][]byte{make([]byte, maxUDPSize+1)} // The last byte reveals a larger datagram.
+func dialUDP(ctx context.Context, server string) (net.Conn, error) {
+	if address, err := netip.ParseAddrPort(server); err == nil {
+		return socketloop.DialUDP(address)
 	}
-	return &buffers
+	return new(net.Dialer).DialContext(ctx, "udp", server) // The server has a name.
 }
 
 // exchangeUDP sends the unanswered questions to server, with consecutive IDs from a random one, and
 // handles responses until b.ctx ends or the server proves unreachable.
-func (b *batch) exchangeUDP(server string, withProbe bool) {
-	conn, closeConn, err := b.dialServer("udp", server)
+func (b *batch) exchangeUDP(server string, isRetransmission bool) {
+	withProbe := isRetransmission && !b.hasResponse.Load()
+	conn, err := dialUDP(b.ctx, server)
 	if err != nil {
 		return
 	}
-	defer closeConn()
-	packetConn := ipv4.NewPacketConn(conn.(*net.UDPConn))
+	defer conn.Close()
+	defer socketloop.CloseAtEnd(b.ctx, conn)()
+	buffer := datagramPool.Get().(*datagramBuffer)
+	defer datagramPool.Put(buffer)
 	firstID := uint16(rand.Uint32())
-	unsent := b.encodeQueries(firstID)
-	if withProbe {
-		unsent = append(unsent, ipv4.Message{Buffers: [][]byte{appendQuery(nil, firstID+uint16(len(b.lookups)), newRootQuestion())}})
+	err = b.sendQueries(conn, buffer, firstID, isRetransmission)
+	if err == nil && withProbe {
+		_, err = conn.Write(appendQuery(buffer[:0], firstID+uint16(len(b.lookups)), newRootQuestion()))
 	}
-	for len(unsent) > 0 {
-		sentCount, err := packetConn.WriteBatch(unsent, 0)
-		if err != nil {
-			return
-		}
-		unsent = unsent[sentCount:]
-	}
-	buffers := b.client.buffers.Get().(*receiveBuffers)
-	defer b.client.buffers.Put(buffers)
-	for b.ctx.Err() == nil {
-		receivedCount, err := packetConn.ReadBatch(buffers[:], 0)
-		if err != nil {
-			return
-		}
-		for _, message := range buffers[:receivedCount] {
-			b.handleResponse(server, message.Buffers[0][:message.N], firstID)
-		}
+	for err == nil && b.ctx.Err() == nil {
+		var size int
+		size, err = conn.Read(buffer[:])
+		b.handleResponse(server, buffer[:size], firstID)
 	}
 }
 
-func (b *batch) encodeQueries(firstID uint16) []ipv4.Message {
-	messages := make([]ipv4.Message, 0, len(b.lookups))
-	queries := make([][]byte, len(b.lookups))
-	buffer := make([]byte, 0, typicalQuerySize*len(b.lookups))
+// sendQueries passes each run of queries with the same size to the kernel at once. A retransmission sends them one by one,
+// because some network devices drop what they should segment.
+func (b *batch) sendQueries(conn net.Conn, buffer *datagramBuffer, firstID uint16, isRetransmission bool) error {
+	run, size := buffer[:0], 1
 	for index, lookup := range b.lookups {
 		if lookup.finished.Load() || lookup.isContinuing.Load() {
 			continue
 		}
-		start := len(buffer)
-		buffer = appendQuery(buffer, firstID+uint16(index), lookup.question)
-		queries[index] = buffer[start:]
-		messages = append(messages, ipv4.Message{Buffers: queries[index : index+1]})
+		end := len(run)
+		if run = appendQuery(run, firstID+uint16(index), lookup.question); len(run)-end != size || isRetransmission {
+			if err := socketloop.WriteDatagrams(conn, run[:end], size); err != nil {
+				return err
+			}
+			run, size = append(run[:0], run[end:]...), len(run)-end
+		}
 	}
-	return messages
+	return socketloop.WriteDatagrams(conn, run, size)
 }
 
 func (b *batch) handleResponse(server string, response []byte, firstID uint16) {
@@ -199,9 +216,11 @@ func (b *batch) handleResponse(server string, response []byte, firstID uint16) {
 	b.hasResponse.Store(true)
 	switch {
 	case index >= len(b.lookups): // the probe
+	case errors.Is(err, errServerFailure) && b.probesRecursion:
+		b.confirmFailure(server, b.lookups[index])
 	case !errors.Is(err, errTruncated) && answer.alias == "":
 		b.finishLookup(b.lookups[index], answer, err)
 	case !b.lookups[index].isContinuing.Swap(true):
-		go b.continueLookup(server, b.lookups[index], answer, err)
+		go b.failOnPanic(func() { b.continueLookup(server, b.lookups[index], answer, err) })
 	}
 }

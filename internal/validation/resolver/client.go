@@ -7,13 +7,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"heliotrope.example/mtca/internal/socketloop"
+	"heliotrope.example/mtca/internal/timeutil"
+	"heliotrope.example/mtca/internal/workerpool"
 )
 
 const (
-	// batchInterval is the least time between two batches that are not full. An idle client sends at once.
+	// batchInterval is the least time between two batches that are not full, under a light load. An idle client sends at once.
 	batchInterval = 10 * time.Millisecond
 	// maxBatchSize keeps a burst well within the default socket buffer of a resolver.
 	maxBatchSize = 64
@@ -24,16 +29,17 @@ var (
 	ErrUnavailable = errors.New("no DNS resolver is available")
 
 	errTimeout       = errors.New("the query timed out; check the domain's name servers")
+	errNoRecursion   = fmt.Errorf("%w: the resolver is overloaded or cannot reach the root name servers", ErrUnavailable)
 	errNoTCPResponse = fmt.Errorf("%w over TCP", ErrUnavailable)
 )
 
 // Client looks up records. It is safe for concurrent use. Callers bound the lookups in progress.
 type Client struct {
-	servers atomic.Pointer[[]string] // the resolvers that lookups may use
-	timeout time.Duration
-	ctx     context.Context // ends at Close
-	cancel  context.CancelFunc
-	buffers sync.Pool // of *receiveBuffers
+	servers  atomic.Pointer[[]string]     // the resolvers that lookups may use
+	monitors map[string]*recursionMonitor // by resolver; not changed after New
+	timeout  time.Duration
+	ctx      context.Context // ends at Close
+	cancel   context.CancelFunc
 
 	mutex     sync.Mutex
 	queued    map[Question]*Lookup // not sent yet; fewer than maxBatchSize
@@ -48,8 +54,11 @@ func New(servers []string, timeout time.Duration) (*Client, error) {
 	}
 	c := &Client{timeout: timeout, queued: make(map[Question]*Lookup, maxBatchSize)}
 	c.servers.Store(&servers)
+	c.monitors = make(map[string]*recursionMonitor)
+	for _, server := range servers {
+		c.monitors[server] = &recursionMonitor{client: c, server: server}
+	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.buffers.New = func() any { return newReceiveBuffers() }
 	c.timer = time.AfterFunc(time.Hour, c.flushQueue)
 	c.timer.Stop()
 	return c, nil
@@ -63,11 +72,12 @@ func (c *Client) Close() {
 // Lookup is a question in progress. Callers that ask it before it is sent share one Lookup.
 type Lookup struct {
 	question     Question
-	aliasCount   int           // the aliases that followAlias followed to reach question
-	isContinuing atomic.Bool   // continueLookup is running, so no query is retransmitted
-	needsTCP     atomic.Bool   // a response was truncated, and none has arrived over TCP
-	finished     atomic.Bool   // set by the one goroutine that then writes the result
-	done         chan struct{} // closed once answer and err are written
+	aliasCount   int              // the aliases that followAlias followed to reach question
+	isContinuing atomic.Bool      // continueLookup is running, so no query is retransmitted
+	needsTCP     atomic.Bool      // a response was truncated, and none has arrived over TCP
+	sawFailure   atomic.Bool      // a resolver has answered with SERVFAIL
+	finished     atomic.Bool      // set by the one goroutine that then writes the result
+	done         workerpool.Event // set once answer and err are written
 	answer       Answer
 	err          error
 }
@@ -88,11 +98,19 @@ func (c *Client) Start(question Question) *Lookup {
 	c.queued[question] = lookup
 	switch len(c.queued) {
 	case 1:
-		c.timer.Reset(batchInterval - time.Since(c.lastFlush))
+		c.timer.Reset(c.getFlushDelay())
 	case maxBatchSize:
 		go c.takeBatch().run(c.ctx)
 	}
 	return lookup
+}
+
+// getFlushDelay puts the batches of a busy process on every second tick of the socket loop, when a thread wakes anyway.
+func (c *Client) getFlushDelay() time.Duration {
+	if tick := socketloop.GetTickInterval(); tick > 0 {
+		return timeutil.UntilMultiple(time.Duration(time.Now().UnixNano()), 2*tick)
+	}
+	return batchInterval - time.Since(c.lastFlush)
 }
 
 func (c *Client) flushQueue() {
@@ -110,13 +128,14 @@ func (c *Client) takeBatch() *batch {
 	for _, lookup := range c.queued {
 		lookups = append(lookups, lookup)
 	}
+	slices.SortFunc(lookups, func(a, b *Lookup) int { return len(a.question.Name) - len(b.question.Name) }) // See sendQueries.
 	clear(c.queued)
 	c.lastFlush = time.Now()
-	return &batch{client: c, servers: *c.servers.Load(), timeout: c.timeout, lookups: lookups}
+	return &batch{client: c, servers: *c.servers.Load(), timeout: c.timeout, lookups: lookups, probesRecursion: true}
 }
 
 func newLookup(question Question) *Lookup {
-	return &Lookup{question: question, done: make(chan struct{})}
+	return &Lookup{question: question}
 }
 
 // finish sets the result, and reports whether it was the first one.
@@ -125,16 +144,14 @@ func (l *Lookup) finish(answer Answer, err error) bool {
 		return false
 	}
 	l.answer, l.err = answer, err
-	close(l.done)
+	l.done.Set()
 	return true
 }
 
 // Wait returns the result. The answer is shared, so the caller must not modify it.
 func (l *Lookup) Wait(ctx context.Context) (Answer, error) {
-	select {
-	case <-l.done:
-		return l.answer, l.err
-	case <-ctx.Done():
+	if !l.done.WaitContext(ctx) {
 		return Answer{}, ctx.Err()
 	}
+	return l.answer, l.err
 }

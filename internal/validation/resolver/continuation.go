@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
+
+	"heliotrope.example/mtca/internal/socketloop"
 )
 
 // maxAliasCount bounds the aliases that one lookup follows itself, in addition to those that the resolver follows.
@@ -31,6 +34,22 @@ func (b *batch) continueLookup(server string, lookup *Lookup, answer Answer, err
 	}
 }
 
+// confirmFailure handles SERVFAIL from server, which an overloaded resolver may send too. The failure counts
+// against the domain when it is repeated and the resolver's other recursions succeed. Until then the query
+// is retransmitted.
+func (b *batch) confirmFailure(server string, lookup *Lookup) {
+	isRepeated, monitor := lookup.sawFailure.Swap(true), b.client.monitors[server]
+	probeDone := monitor.startProbe()
+	if !isRepeated {
+		return
+	}
+	go func() {
+		if monitor.waitForState(probeDone) != recursionFailing {
+			b.finishLookup(lookup, Answer{}, errServerFailure)
+		}
+	}()
+}
+
 // followAlias asks the question of lookup about the name at which partial ends, within the timeout of b.
 func (b *batch) followAlias(lookup *Lookup, partial Answer) (Answer, error) {
 	if lookup.aliasCount == maxAliasCount {
@@ -38,18 +57,19 @@ func (b *batch) followAlias(lookup *Lookup, partial Answer) (Answer, error) {
 	}
 	next := newLookup(Question{Name: partial.alias, Type: lookup.question.Type})
 	next.aliasCount = lookup.aliasCount + 1
-	(&batch{client: b.client, servers: b.servers, timeout: b.timeout, lookups: []*Lookup{next}}).run(b.ctx)
+	(&batch{client: b.client, servers: b.servers, timeout: b.timeout, lookups: []*Lookup{next}, probesRecursion: true}).run(b.ctx)
 	answer, err := next.Wait(b.ctx)
 	answer.Authenticated = answer.Authenticated && partial.Authenticated
 	return answer, err
 }
 
 func (b *batch) exchangeTCP(server string, query []byte) ([]byte, error) {
-	conn, closeConn, err := b.dialServer("tcp", server)
+	conn, err := new(net.Dialer).DialContext(b.ctx, "tcp", server)
 	if err != nil {
 		return nil, err
 	}
-	defer closeConn()
+	defer conn.Close()
+	defer socketloop.CloseAtEnd(b.ctx, conn)()
 	if _, err := conn.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(query))), query...)); err != nil {
 		return nil, err
 	}

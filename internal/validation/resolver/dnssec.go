@@ -21,20 +21,20 @@ func newRootQuestion() Question { return Question{Type: dnsmessage.TypeSOA} }
 // RequireDNSSEC checks the resolvers before it returns, and then periodically until Close. The root
 // zone is signed, so a resolver that answers for it without the AD bit does not validate. It gets no
 // lookup until it sets the bit. A resolver that cannot answer for the root keeps its previous state,
-// which at first is usable only with allowIsolated.
+// which at first is usable only with allowIsolated. With allowIsolated, so does one that has its own root zone.
 func (c *Client) RequireDNSSEC(allowIsolated bool, logger *slog.Logger) {
 	configured := *c.servers.Load()
 	if !allowIsolated {
 		c.servers.Store(new([]string))
 	}
-	c.checkDNSSEC(configured, logger)
+	c.checkDNSSEC(configured, allowIsolated, logger)
 	go func() {
 		for {
 			select {
 			case <-c.ctx.Done():
 				return
 			case <-time.After(dnssecCheckInterval):
-				c.checkDNSSEC(configured, logger)
+				c.checkDNSSEC(configured, allowIsolated, logger)
 			}
 		}
 	}()
@@ -49,7 +49,7 @@ func (c *Client) Err() error {
 }
 
 // checkDNSSEC sets c.servers to the usable ones among configured.
-func (c *Client) checkDNSSEC(configured []string, logger *slog.Logger) {
+func (c *Client) checkDNSSEC(configured []string, allowIsolated bool, logger *slog.Logger) {
 	lookups := make([]*Lookup, len(configured))
 	var checks sync.WaitGroup
 	for index, server := range configured {
@@ -60,8 +60,12 @@ func (c *Client) checkDNSSEC(configured []string, logger *slog.Logger) {
 	checks.Wait()
 	var usable []string
 	for index, server := range configured {
+		if lookups[index].err == nil {
+			c.monitors[server].reachesRoot.Store(true)
+		}
 		wasUsable := slices.Contains(*c.servers.Load(), server)
-		if lookup := lookups[index]; lookup.answer.Authenticated || lookup.err != nil && wasUsable {
+		lookup := lookups[index]
+		if lookup.answer.Authenticated || (lookup.err != nil || allowIsolated && lookup.answer.isAuthoritative) && wasUsable {
 			usable = append(usable, server)
 		} else if wasUsable {
 			logger.Error("the resolver does not validate DNSSEC, and is not used until it does", "resolver", server)

@@ -17,6 +17,8 @@ func TestResolverThatDoesNotValidateIsNotUsed(t *testing.T) {
 		reply := makeReply(query, "192.0.2.1")
 		if query.Question[0].Name == "." {
 			reply.Rcode, reply.AuthenticatedData = rootHeader.Load().Rcode, rootHeader.Load().AuthenticatedData
+			reply.Authoritative = rootHeader.Load().Authoritative
+			reply.Answer = []dns.RR{&dns.SOA{Hdr: dns.RR_Header{Name: ".", Rrtype: dns.TypeSOA, Class: dns.ClassINET}, Ns: ".", Mbox: "."}}
 		}
 		_ = writer.WriteMsg(reply)
 	})
@@ -26,13 +28,15 @@ func TestResolverThatDoesNotValidateIsNotUsed(t *testing.T) {
 		expected error
 	}{
 		{dns.MsgHdr{Rcode: dns.RcodeRefused}, nil},
+		{dns.MsgHdr{Authoritative: true}, nil},
 		{dns.MsgHdr{}, ErrUnavailable},
+		{dns.MsgHdr{Authoritative: true}, ErrUnavailable},
 		{dns.MsgHdr{Rcode: dns.RcodeServerFailure}, ErrUnavailable},
 		{dns.MsgHdr{AuthenticatedData: true}, nil},
 		{dns.MsgHdr{Rcode: dns.RcodeServerFailure}, nil},
 	} {
 		rootHeader.Store(&step.header)
-		client.checkDNSSEC([]string{server}, logger)
+		client.checkDNSSEC([]string{server}, true, logger)
 		_, err := client.Start(testQuestion).Wait(t.Context())
 		if !errors.Is(err, step.expected) || (client.Err() == nil) != (step.expected == nil) {
 			t.Errorf("step %d: lookup error %v and client error %v, expected %v", index, err, client.Err(), step.expected)

@@ -1,0 +1,8 @@
+package config
+
+import "testing"
+
+func TestClusterFileIsNotTakenForANodeFile(t *testing.T) {
+	_, err := LoadNode("../../deploy/cluster.toml")
+	checkErrorMentions(t, err, "is a cluster file")
+}

@@ -1,0 +1,95 @@
+package provision
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/secretfile"
+	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/verify"
+)
+
+func TestOnlyTheLatestMachineOfANodeIsAMember(t *testing.T) {
+	original := loadExample(t)
+	directory := createCluster(t, original)
+	readIdentity := func(name string) config.Identity {
+		pair := testutil.Must(secretfile.ReadKeyPair(filepath.Join(directory, name, internalCertificateFile), filepath.Join(directory, name, internalKeyFile)))
+		return testutil.Must(config.ParseIdentity(pair.Leaf))
+	}
+	update := func(readerCount int, replacedNames ...string) *config.Cluster {
+		cluster := loadExample(t)
+		cluster.Readers = cluster.Readers[:readerCount]
+		testutil.Must(Update(cluster, directory, replacedNames...))
+		return testutil.Must(config.LoadCluster(filepath.Join(directory, "frontend-1", clusterFile)))
+	}
+	checkError := func(description string, err error, expected string) {
+		t.Helper()
+		if !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("%s: the error is %v, expected %q", description, err, expected)
+		}
+	}
+	first := readIdentity("reader-2")
+	testutil.Must(RotateInternalTLS(directory, RenewCertificates))
+	checkError("before a renewal", update(2).CheckIdentity(first, 0), "<nil>")
+	checkError("removed", update(1).CheckIdentity(first, 0), "is not a reader")
+	checkError("removed and added again", update(2).CheckIdentity(first, 0), "replaced by generation 2")
+
+	second := readIdentity("reader-2")
+	replaced := update(2, "reader-2")
+	testutil.Must(RotateInternalTLS(directory, RenewCertificates))
+	third := readIdentity("reader-2")
+	checkError("replaced at the same address", replaced.CheckIdentity(second, 0), "replaced by generation 3")
+	checkError("the renewed replacement", replaced.CheckIdentity(third, 3), "<nil>")
+	checkError("the replacement at a peer with an old file", original.CheckIdentity(third, 0), "<nil>")
+	checkError("its predecessor at that peer", original.CheckIdentity(second, 3), "replaced by generation 3")
+	checkError("a reload of the old file", original.CheckSuccessor(replaced), "generations.reader-2 = 0: expected at least 3")
+
+	// The first release moved a node without a generation.
+	original.Readers[1].Address = "edge3.ca.example.com:7410"
+	checkError("moved without a generation", original.CheckIdentity(first, 0), "replaced by the node at edge3")
+
+	_, err := Update(loadExample(t), directory, "mirror-1")
+	checkError("a mirror", err, `cannot replace "mirror-1"`)
+}
+
+func TestUpdateRepairsAClusterThatIsNowRefused(t *testing.T) {
+	unsafe := loadExample(t)
+	unsafe.Sequencer.Replicas[1].Address = "node1.ca.example.com:7401"
+	unsafe.Sequencer.Replicas[2].Address = "node1.ca.example.com:7402"
+	directory := createCluster(t, unsafe)
+	path := filepath.Join(directory, "sequencer-1", NodeFile)
+	if _, err := config.LoadNode(path); err == nil {
+		t.Fatal("a node accepts three of five replicas on one host")
+	}
+	testutil.Must(Update(loadExample(t), directory))
+	testutil.Must(config.LoadNode(path))
+}
+
+func TestLogKeepsEveryURLThatCertificatesName(t *testing.T) {
+	directory := createCluster(t, loadExample(t))
+	trust := testutil.Must(verify.LoadTrust(filepath.Join(directory, TrustFile)))
+	const first, second, third = "http://log.example.com", "http://second.example.com", "http://third.example.com"
+	for _, step := range []struct {
+		log      config.Log
+		expected string
+	}{
+		{config.Log{URL: second}, "earlier certificates name"},
+		{config.Log{URL: second, FormerURLs: []string{first}}, "<nil>"},
+		{config.Log{URL: third, FormerURLs: []string{first}}, second},
+		{config.Log{URL: first, FormerURLs: []string{second}}, "<nil>"},
+	} {
+		cluster := loadExample(t)
+		cluster.Log = step.log
+		if _, err := Update(cluster, directory); !strings.Contains(fmt.Sprint(err), step.expected) {
+			t.Errorf("%+v: the error is %v, expected %q", step.log, err, step.expected)
+		}
+	}
+	edited := loadExample(t)
+	edited.Log.URL = second
+	if err := edited.CheckTrust(trust); err == nil {
+		t.Error("a node would start with a log.url that was edited by hand")
+	}
+}

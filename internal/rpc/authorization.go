@@ -1,0 +1,73 @@
+package rpc
+
+import (
+	"crypto/x509"
+	"errors"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// Authorizer returns an error unless the holder of a chain, which TLS has verified, may be a peer now. TLS checks a
+// certificate only in the handshake, and a connection can last for years.
+type Authorizer func(chain []*x509.Certificate) error
+
+func authorizeAll([]*x509.Certificate) error { return nil }
+
+// NotMemberError is an Authorizer's statement that a node has been replaced or removed. Unlike other errors, it
+// reaches PeerHooks.ReportMembership of that node.
+type NotMemberError string
+
+func (e NotMemberError) Error() string { return string(e) }
+
+// GRPCStatus gives the error a code that nothing else on a stream has.
+func (e NotMemberError) GRPCStatus() *status.Status {
+	return status.New(codes.PermissionDenied, string(e))
+}
+
+// decodeStreamError reverses GRPCStatus.
+func decodeStreamError(err error) error {
+	if received := status.Convert(err); received.Code() == codes.PermissionDenied {
+		return NotMemberError(received.Message())
+	}
+	return err
+}
+
+// PeerHooks connects a Client to the membership of the cluster.
+type PeerHooks struct {
+	// Authorize checks the server before any request is sent to it.
+	Authorize Authorizer
+	// ReportMembership, if set, receives nil when an authorized server accepts a stream, and the NotMemberError when
+	// one refuses or ends it.
+	ReportMembership func(error)
+}
+
+func (h PeerHooks) reportMembership(err error) {
+	if h.ReportMembership != nil && (err == nil || errors.As(err, new(NotMemberError))) {
+		h.ReportMembership(err)
+	}
+}
+
+// SetAuthorizer must precede Serve. Without it, every verified client is authorized.
+func (s *Server) SetAuthorizer(authorize Authorizer) { s.authorize = authorize }
+
+// CloseUnauthorized ends the streams of the clients that the Authorizer now refuses.
+func (s *Server) CloseUnauthorized() {
+	s.visitStreams(func(stream *serverStream) {
+		if err := s.authorize(stream.chain); err != nil {
+			stream.cancel(err)
+		}
+	})
+}
+
+// CloseUnauthorized ends the connection if the Authorizer now refuses its server.
+func (c *Client) CloseUnauthorized() {
+	c.mutex.Lock()
+	current := c.session
+	c.mutex.Unlock()
+	if chain := current.serverChain.Load(); chain != nil {
+		if err := c.hooks.Authorize(*chain); err != nil {
+			current.cancel(err)
+		}
+	}
+}

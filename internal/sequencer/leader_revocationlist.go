@@ -1,0 +1,202 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/mtc"
+	"heliotrope.example/mtca/verify"
+)
+
+const (
+	// revocationListRefreshSeconds is far below logclient.DefaultMaxRevocationAge.
+	revocationListRefreshSeconds = 5 * 60
+	// The pause after each list bounds the lists per second, and gives each reader 10 MB/s to copy them.
+	minRevocationListPause     = 5 * time.Millisecond
+	revocationListPausePerByte = 100 * time.Nanosecond
+)
+
+// revocationScope names the revocations of a committed crlRecord: those below nextEvent.
+type revocationScope struct {
+	nextEvent sequencerapi.EventPosition
+	ranges    []sequencerapi.RevokedRange
+}
+
+func (m *machine) getRevocationScope() revocationScope {
+	return revocationScope{m.NextEvent, m.events.RevokedRanges}
+}
+
+// includes reports whether s has every revocation that m has applied.
+func (s revocationScope) includes(m *machine) bool {
+	return m.LastRevocation < s.nextEvent && len(s.ranges) == len(m.events.RevokedRanges)
+}
+
+// listRanges returns the ranges that have an unexpired entry.
+func (s revocationScope) listRanges(expired verify.ExpiredSizes) (ranges []mtc.SerialRange) {
+	for _, revoked := range s.ranges {
+		if serials := (mtc.SerialRange{Start: revoked.Start, End: revoked.End}); !expired.ContainsRange(serials) {
+			ranges = append(ranges, serials)
+		}
+	}
+	return ranges
+}
+
+func (m *machine) listExpiredSizes() (expired verify.ExpiredSizes) {
+	for _, log := range m.Logs {
+		expired = append(expired, log.ExpiredSize)
+	}
+	return expired
+}
+
+// revocationLists is the leader's state for the lists that relying parties put in their snapshots.
+type revocationLists struct {
+	task task
+	// serials holds the single revocations below nextEvent, by CA and in public numbers. It belongs to the running task.
+	serials   []verify.SerialSet
+	nextEvent sequencerapi.EventPosition
+	// A reader may still be copying previous. Each is zero until it is signed.
+	current, previous signedRevocationList
+}
+
+type signedRevocationList struct {
+	crlRecord
+	scope     revocationScope
+	documents map[sequencerapi.CAIndex][]byte // for each CA whose key worked
+}
+
+// advanceRevocationList issues a list at the start of a leadership, after revocations, and periodically.
+// The key signs only after the record with its number, time and contents is committed (I1).
+func (l *leader) advanceRevocationList() {
+	lists, signers := &l.revocationLists, l.listSigningAuthorities()
+	age := l.loop.Now().Unix() - lists.current.ThisUpdate
+	isCurrent := lists.current.scope.includes(&l.machine) && max(age, -age) < revocationListRefreshSeconds
+	if len(signers) == 0 || isCurrent && hasEachDocument(signers, lists.current.documents) {
+		return
+	}
+	if lists.serials == nil {
+		lists.serials = make([]verify.SerialSet, len(l.authorities))
+	}
+	l.startTask(&lists.task, "issue the revocation list", func(finish func(error)) {
+		l.commitRevocationScope(finish, func(record crlRecord, scope revocationScope) {
+			add := func(revocation *sequencerapi.Revocation) {
+				lists.serials[sequencerapi.FindCAIndex(revocation.Serial.LogNumber())].Add(sequencerapi.ToPublicSerial(revocation.Serial))
+			}
+			l.visitRevocations(lists.nextEvent, scope.nextEvent, add, finish, func() {
+				lists.nextEvent = scope.nextEvent
+				// The sizes are read after the events, so they cover every event that was deleted meanwhile.
+				expired := l.machine.listExpiredSizes()
+				runOffLoop(l, func() (signedRevocationList, error) { return l.signRevocationLists(signers, record, scope, expired) }, finish, func(signed signedRevocationList) {
+					lists.previous, lists.current = lists.current, signed
+					pause := minRevocationListPause
+					for _, document := range signed.documents {
+						pause += time.Duration(len(document)) * revocationListPausePerByte
+					}
+					lists.task.notBefore = l.loop.Monotonic() + pause
+					l.after(pause, l.advance)
+					finish(nil)
+				})
+			})
+		})
+	})
+}
+
+// commitRevocationScope commits a record for the revocations that are applied now.
+func (l *leader) commitRevocationScope(fail func(error), done func(crlRecord, revocationScope)) {
+	if err := l.loop.CheckClock(); err != nil {
+		fail(err)
+		return
+	}
+	scope := l.machine.getRevocationScope()
+	l.propose(&command{CRL: &crlRecord{NextEvent: scope.nextEvent}}, func(result any, err error) {
+		if err != nil {
+			fail(err)
+			return
+		}
+		done(result.(crlRecord), scope)
+	})
+}
+
+// visitRevocations reads the events in [start, end), one list per turn of the loop.
+func (l *leader) visitRevocations(start, end sequencerapi.EventPosition, visit func(*sequencerapi.Revocation), fail func(error), done func()) {
+	l.post(func() {
+		list, err := listEvents(l.replica.State(), start, end)
+		if err != nil {
+			fail(err)
+			return
+		}
+		for _, event := range list.Events {
+			if event.Revocation != nil {
+				visit(event.Revocation)
+			}
+		}
+		if list.Next == end {
+			done()
+			return
+		}
+		l.visitRevocations(list.Next, end, visit, fail, done)
+	})
+}
+
+// signRevocationLists runs off the loop.
+func (l *leader) signRevocationLists(signers []*authority, record crlRecord, scope revocationScope, expired verify.ExpiredSizes) (signedRevocationList, error) {
+	signed := signedRevocationList{record, scope, make(map[sequencerapi.CAIndex][]byte)}
+	for _, ca := range signers {
+		serials, ownExpired := &l.revocationLists.serials[ca.Index], expired[min(int(ca.Index.GetFirstLog()-1), len(expired)):]
+		ownExpired = ownExpired[:min(sequencerapi.LogsPerCA, len(ownExpired))]
+		serials.RemoveExpired(ownExpired)
+		list := verify.RevocationList{Ranges: ca.Index.ToPublicRanges(scope.listRanges(expired)), Revocations: verify.Revocations{
+			Number: record.Number, Time: time.Unix(record.ThisUpdate, 0), Expired: ownExpired, Serials: serials,
+		}}
+		// Without this statement, a client cannot tell a CA in reserve from one whose list a proxy withholds.
+		for _, later := range l.authorities[ca.Index+1 : max(ca.Index, sequencerapi.FindCAIndex(l.log.Number))+1] {
+			if later.IsOnline {
+				list.ActiveSuccessors = append(list.ActiveSuccessors, later.ID())
+			}
+		}
+		header, encoded, err := list.Sign(ca.signer)
+		if err != nil {
+			return signed, err
+		}
+		signed.documents[ca.Index] = slices.Concat(header, encoded)
+	}
+	return signed, nil
+}
+
+// replyWhenListed is replyWithResult for a revocation. It delays a success until the signed list has the
+// revocation, so that the caller's next snapshot does, but for at most sequencerapi.LongPollTimeout.
+func replyWhenListed[Reply any](l *leader, reply func(*Reply, error)) func(any, error) {
+	return func(result any, err error) {
+		nextEvent, lists := l.machine.NextEvent, &l.revocationLists
+		l.longPolls.Wait(func() bool {
+			return err != nil || !l.isActive() || lists.current.NextEvent >= nextEvent || lists.current.scope.includes(&l.machine)
+		}, func(bool) { replyWithResult(reply)(result, err) })
+	}
+}
+
+func (l *leader) handleFetchRevocationList(request *sequencerapi.RevocationListRequest, reply func(*sequencerapi.RevocationListReply, error)) {
+	lists := &l.revocationLists
+	l.longPolls.Wait(func() bool {
+		return request.Offset > 0 || !l.isActive() || lists.current.Number > request.Number && lists.current.documents[request.CAIndex] != nil
+	}, func(isReady bool) {
+		switch {
+		case !l.isActive():
+			reply(nil, l.newNotLeaderError())
+		case !isReady:
+			reply(&sequencerapi.RevocationListReply{}, nil)
+		case request.Offset == 0 || request.Number == lists.current.Number:
+			reply(lists.current.selectPart(request), nil)
+		case request.Number == lists.previous.Number:
+			reply(lists.previous.selectPart(request), nil)
+		default:
+			reply(nil, newRejection("revocation list number %d is not current", request.Number))
+		}
+	})
+}
+
+func (s *signedRevocationList) selectPart(request *sequencerapi.RevocationListRequest) *sequencerapi.RevocationListReply {
+	return &sequencerapi.RevocationListReply{Number: s.Number, Part: *selectDocumentPart(s.documents[request.CAIndex], request.Offset)}
+}
+
+// GetCRLNumber returns the number of the last crlRecord that this replica has applied. It must be called on the loop.
+func (s *Sequencer) GetCRLNumber() uint64 { return s.machine.CRL.Number }

@@ -1,0 +1,80 @@
+package sequencer_test
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/sequencer/sequencertest"
+	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/verify"
+)
+
+func parseRevocationList(t *testing.T, cluster *sequencertest.Cluster, document []byte) *verify.RevocationList {
+	t.Helper()
+	list, serials, err := verify.ParseRevocationHeader(cluster.CA.Verifier(), document)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, list.DecodeSerials(serials, nil))
+	return list
+}
+
+// waitForRevocationList returns the first list of the first reader that matches.
+func waitForRevocationList(t *testing.T, cluster *sequencertest.Cluster, description string, matches func(*verify.RevocationList) bool) (list *verify.RevocationList) {
+	t.Helper()
+	cluster.WaitUntil("the revocation list "+description, func() bool {
+		status, _, body := cluster.Readers[0].Get("/1/revocations")
+		if status != http.StatusOK {
+			return false
+		}
+		list = parseRevocationList(t, cluster, body)
+		return matches(list)
+	})
+	return list
+}
+
+func TestRevocationIsListedBeforeItIsAcknowledged(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	caller := cluster.Dial(rpc.RoleReader, cluster.Replicas...)
+	for i, order := range shard.Issue(20) {
+		startTime := time.Now()
+		revoke(t, cluster, sequencerapi.RevokeRequest{Serial: order.Serial})
+		hasTimedOut := time.Since(startTime) >= sequencerapi.LongPollTimeout
+		reply := testutil.Must(sequencerapi.FetchRevocationList.Call(caller, &sequencerapi.RevocationListRequest{}, sequencertest.Timeout))
+		if list := parseRevocationList(t, cluster, reply.Part.Data); list.Serials.Len() != uint64(i+1) && !hasTimedOut {
+			t.Fatalf("after %d revocations the list has %d", i+1, list.Serials.Len())
+		}
+	}
+}
+
+func TestRevocationListCoversAllLogsUntilExpiry(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	empty := waitForRevocationList(t, cluster, "exists", func(*verify.RevocationList) bool { return true })
+	cluster.StepClock(3 * time.Hour)
+	waitForRevocationList(t, cluster, "of an idle CA is signed again", func(list *verify.RevocationList) bool { return list.Time.Sub(empty.Time) >= 3*time.Hour })
+
+	orders := shard.Issue(2)
+	testutil.RequireNoError(t, moveToNextLog(cluster, 1, false))
+	later := shard.Issue(1)[0]
+	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: orders[0].Serial})
+	testutil.Must(sequencerapi.RevokeRange.Call(cluster.NewAdmin().Sequencer, &sequencerapi.RevokedRange{Start: orders[1].Serial, End: orders[1].Serial + 1}, sequencertest.Timeout))
+	sequencertest.StopNodes(cluster.WaitForLeader())
+	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: later.Serial})
+	list := waitForRevocationList(t, cluster, "has the last revocation", func(list *verify.RevocationList) bool { return list.Serials.Contains(later.Serial) })
+	if !list.Serials.Contains(orders[0].Serial) || len(list.Ranges) != 1 || list.Number <= empty.Number {
+		t.Fatalf("the list of a new leader is %+v with %d serial numbers, expected 2 and a range", list, list.Serials.Len())
+	}
+
+	cluster.StepClock(10 * 24 * time.Hour)
+	shard.Issue(1)
+	cluster.WaitUntil("the expired entries are known", func() bool {
+		cluster.StepClock(5 * time.Minute)
+		return waitForRevocationList(t, cluster, "is current", func(list *verify.RevocationList) bool {
+			return cluster.Now().Sub(list.Time) < 5*time.Minute
+		}).Expired.Contains(orders[1].Serial)
+	})
+	if list = waitForRevocationList(t, cluster, "exists", func(*verify.RevocationList) bool { return true }); list.Serials.Contains(orders[0].Serial) || len(list.Ranges) > 0 {
+		t.Errorf("the list %+v still has expired revocations", list)
+	}
+}

@@ -1,0 +1,58 @@
+package logclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"heliotrope.example/mtca/verify"
+)
+
+// DefaultMaxRevocationAge is how long an old revocation list can be replayed to a client that has
+// seen no newer one. The CA signs a list every 5 minutes; the rest allows for outages and wrong clocks.
+const DefaultMaxRevocationAge = 2 * time.Hour
+
+// ErrStale reports a revocation list whose time is too far from the client's.
+var ErrStale = errors.New("the revocation list is not current")
+
+// fetchRevocations returns the CA's current list, to which it adds the serial numbers of previous.
+// While those are unchanged it downloads only the header.
+func (u *snapshotUpdate) fetchRevocations(ctx context.Context, client *Client, previous *verify.Revocations) (*verify.RevocationList, error) {
+	if previous.Serials != nil {
+		list, err := fetchDocument(ctx, client, "/revocations/header", verify.MaxRevocationHeaderSize, func(header []byte) (*verify.RevocationList, error) {
+			list, _, err := u.parseRevocationHeader(header, previous)
+			return list, err
+		})
+		if err != nil {
+			return nil, err
+		}
+		if list.SerialsHash == previous.SerialsHash {
+			list.Serials = previous.Serials
+			return list, nil
+		}
+	}
+	const sizeLimit = verify.MaxRevocationHeaderSize + verify.MaxRevokedSerialsSize
+	return fetchDocument(ctx, client, "/revocations", sizeLimit, func(document []byte) (*verify.RevocationList, error) {
+		list, serials, err := u.parseRevocationHeader(document, previous)
+		if err != nil {
+			return nil, err
+		}
+		return list, list.DecodeSerials(serials, previous.Serials)
+	})
+}
+
+// parseRevocationHeader is verify.ParseRevocationHeader for a list that is current and not older than previous.
+func (u *snapshotUpdate) parseRevocationHeader(document []byte, previous *verify.Revocations) (*verify.RevocationList, []byte, error) {
+	list, rest, err := verify.ParseRevocationHeader(u.policy.CAVerifier(), document)
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case list.Number < previous.Number:
+		return nil, nil, fmt.Errorf("%w: its revocation list has number %d, but the snapshot has number %d", ErrBehind, list.Number, previous.Number)
+	case u.Time.Sub(list.Time).Abs() > u.MaxRevocationAge:
+		return nil, nil, fmt.Errorf("%w: it is dated %s, more than %v from the local time %s",
+			ErrStale, list.Time.Format(time.RFC3339), u.MaxRevocationAge, u.Time.UTC().Format(time.RFC3339))
+	}
+	return list, rest, nil
+}
