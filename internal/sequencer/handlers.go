@@ -16,6 +16,7 @@ func (s *Sequencer) registerHandlers(mux *rpc.Mux) {
 		postToLeader(s, reply, func(l *leader) { l.handleSubmit(run, encoded, reply) })
 	})
 	handleAsLeader(s, mux, sequencerapi.AwaitCertified, (*leader).handleAwaitCertified)
+	handleAsLeader(s, mux, sequencerapi.GetShardPosition, (*leader).handleGetShardPosition)
 	handleAsLeader(s, mux, sequencerapi.LocateSerial, (*leader).handleLocateSerial)
 	handleAsLeader(s, mux, sequencerapi.GetHead, (*leader).handleGetHead)
 	handleAsLeader(s, mux, sequencerapi.GetSealedSize, (*leader).handleGetSealedSize)
