@@ -105,6 +105,8 @@ func newTestFrontend(t testing.TB, shard rpc.Caller) *Frontend {
 		t.Fatal(err)
 	}
 	t.Cleanup(frontend.Close)
+	frontend.blockedKeys.confirmationTime.Store(new(time.Now().AddDate(1, 0, 0))) // The fixture has no reader.
+	frontend.blockedKeys.loaded.Store(true)
 	return frontend
 }
 
