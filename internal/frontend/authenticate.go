@@ -63,6 +63,9 @@ func (f *Frontend) authenticate(e *exchange, message *jws.Message, allowed signe
 		return acme.NewProblem(acme.Unauthorized, "account key was reported as compromised; register an account with a new key").
 			WithStatus(http.StatusUnauthorized)
 	}
+	if e.account != nil {
+		e.work.Client.Account = identifyAccount(e.account.ID)
+	}
 	e.payload = message.Payload
 	return nil
 }
@@ -142,5 +145,6 @@ func (e *exchange) requireOwner(owner shardapi.AccountID) error {
 	if e.account.ID != owner {
 		return acme.NewProblem(acme.Unauthorized, "the resource belongs to another account")
 	}
+	e.gate.ConfirmStep(&e.work)
 	return nil
 }

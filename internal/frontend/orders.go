@@ -15,6 +15,9 @@ import (
 
 // createOrder implements newOrder (RFC 8555, Section 7.4).
 func (f *Frontend) createOrder(e *exchange) error {
+	if !f.validationSlots.HasRoom(e.work.Client) || !f.finalizationSlots.HasRoom(e.work.Client) {
+		return newTooManyJobsProblem()
+	}
 	var request acme.OrderRequest
 	if err := e.decodePayload(&request); err != nil {
 		return err
@@ -45,7 +48,6 @@ func (f *Frontend) createOrder(e *exchange) error {
 	}
 	create.Order.ID = shardapi.NewOrderID(shard, time.Now())
 	rand.Read(create.Order.TokenSeed[:])
-	f.gate.Charge(len(identifiers) - 1) // Each name takes its own requests and validation.
 	reply, err := shardapi.CreateOrder.Call(f.getShard(shard), &create, e.getTimeout())
 	if err != nil {
 		return err
@@ -54,7 +56,8 @@ func (f *Frontend) createOrder(e *exchange) error {
 		return acme.NewProblem(acme.AlreadyReplaced, "another order replaces certificate %s", request.Replaces)
 	}
 	f.recent.put(reply.State, nil)
-	if reply.Congested || f.jobSlots.IsNearlyFull() {
+	f.gate.GrantCredit(reply.State.Order.ID, len(identifiers))
+	if reply.Congested {
 		f.gate.ReportCongestion()
 	}
 	if !reply.State.Order.Renewal {
