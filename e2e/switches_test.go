@@ -86,6 +86,7 @@ func TestNoSwitchSkipsACheck(t *testing.T) {
 		"internal/node Development":              "the resolver of .test, which has no chain of trust, is not asked to prove DNSSEC",
 		"internal/raftgroup DisableWAL":          "the state database is rebuilt from the synchronized Raft log",
 		"internal/raftgroup NoSync":              "the same",
+		"internal/clock InsecureSkipVerify":      "VerifyConnection checks all but the validity period, for reading the clock of a peer",
 		"internal/validation InsecureSkipVerify": "the key authorization is the proof, not the subscriber's certificate",
 	}
 	found := slices.Concat(listBooleanSettings(reflect.TypeFor[config.Cluster]()), listBooleanSettings(reflect.TypeFor[config.Node]()))

@@ -4,7 +4,6 @@ package node
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -118,7 +117,7 @@ func newNode(configPath string) (*node, error) {
 	n.admin = admin.NewServer(nodeKeys.adminToken, n.logger)
 	n.statusMux = telemetry.NewMux(n.registry)
 	n.internalServer = rpc.NewServer(n.mux, n.newInternalServerTLSConfig())
-	n.peers.dialer = rpc.NewDialer(func() *tls.Config { return n.currentKeys.Load().newInternalTLSConfig() })
+	n.peers.dialer = rpc.NewDialer(n.newInternalTLSConfig)
 	return n, nil
 }
 
@@ -126,6 +125,7 @@ func (n *node) run(ctx context.Context, hangups <-chan os.Signal) error {
 	n.loop = eventloop.New()
 	defer n.loop.Stop()
 	defer n.peers.close()
+	n.startClock()
 	defer n.serveStatus().Close()
 
 	var err error
@@ -138,6 +138,7 @@ func (n *node) run(ctx context.Context, hangups <-chan os.Signal) error {
 		return fmt.Errorf("starting %s: %w", n.config.Name, err)
 	}
 	n.publishRole(started)
+	n.loop.Post(n.reportClock)
 	stopRPC := n.serveInternal()
 	// This follows the role's start, because libraries size their tables by GOMAXPROCS.
 	// As for the runtime, an explicit value is fixed. It trades CPU time for latency (journal/storm.md).
