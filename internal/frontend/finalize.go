@@ -124,7 +124,11 @@ func (f *Frontend) newFinalizationJob(e *exchange, state *shardapi.OrderState, p
 func (f *Frontend) prepareIssuance(
 	ctx context.Context, accountURL string, state *shardapi.OrderState, publicKeyInfo []byte,
 ) (*shardapi.FinalizeRequest, error) {
-	order, policy := &state.Order, f.settings.Load().Policy
+	settings, err := f.getIssuanceSettings()
+	if err != nil {
+		return nil, err
+	}
+	order, policy := &state.Order, settings.Policy
 	names := make([]validation.CAAName, len(order.Identifiers))
 	for i, identifier := range order.Identifiers {
 		names[i] = validation.CAAName{Identifier: identifier, Type: state.Validations[i].Type}

@@ -128,7 +128,6 @@ func New(config Config, settings Settings) (*Frontend, error) {
 	if err := f.Reload(settings); err != nil {
 		return nil, err
 	}
-	f.metrics.activity.Serve(config.Mux)
 	redeemNonce.Handle(config.Mux, func(request *redeemRequest, reply func(*redeemReply, error)) {
 		reply(&redeemReply{Accepted: nonces.Redeem(request.Nonce)}, nil)
 	})

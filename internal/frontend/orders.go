@@ -22,7 +22,10 @@ func (f *Frontend) createOrder(e *exchange) error {
 	if request.NotBefore != "" || request.NotAfter != "" {
 		return acme.NewProblem(acme.Malformed, `"notBefore" and "notAfter" are not supported; choose a "profile" instead`)
 	}
-	settings := f.settings.Load()
+	settings, err := f.getIssuanceSettings()
+	if err != nil {
+		return err
+	}
 	identifiers, problem := settings.Policy.CheckIdentifiers(request.Profile, request.Identifiers)
 	if problem != nil {
 		return problem
@@ -43,7 +46,7 @@ func (f *Frontend) createOrder(e *exchange) error {
 	if err := f.checkOrderLimits(e, &create.Order, isRenewalDue); err != nil {
 		return err
 	}
-	create.Order.ID = shardapi.NewOrderID(shard, time.Now())
+	create.Order.ID = shardapi.NewOrderID(shard, e.startTime)
 	rand.Read(create.Order.TokenSeed[:])
 	f.gate.Charge(len(identifiers) - 1) // Each name takes its own requests and validation.
 	reply, err := shardapi.CreateOrder.Call(f.getShard(shard), &create, e.getTimeout())

@@ -29,6 +29,8 @@ func (n *node) startReader() (*role, error) {
 			roleStatus := nodeapi.RoleStatus{Ready: status.Ready, Details: status}
 			if !status.Ready {
 				roleStatus.Reason = cmp.Or(status.Error, "catching up with the sequencer")
+			} else if status.Error != "" {
+				roleStatus.Outage = "following the sequencer fails: " + status.Error
 			}
 			return roleStatus
 		},
