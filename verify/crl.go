@@ -36,11 +36,13 @@ var oidIssuingDistributionPoint = asn1.ObjectIdentifier{2, 5, 29, 28}
 // STRING of mtc.AppendSerialRanges. It is derived from a random UUID, under an arc that needs no registration.
 var OIDRevokedRanges = asn1.ObjectIdentifier{1, 2, 840, 113556, 1, 8000, 2554, 57506, 5573, 55811, 18133, 33284, 12777622, 16417771, 1}
 
+var errCRLScope = errors.New("the issuingDistributionPoint is not a URL with at most onlyContainsUserCerts")
+
 // CRL is a certificate revocation list whose signature was verified. It is immutable.
 type CRL struct {
 	issuerName []byte
-	// url is the distribution point of the certificates that the list covers. Empty means all certificates.
-	url                    string
+	// urls names the distribution point of the certificates that the list covers. Empty means all certificates.
+	urls                   []string
 	thisUpdate, nextUpdate time.Time
 	revocationTimes        map[mtc.Serial]time.Time
 	revokedRanges          []mtc.SerialRange
@@ -77,7 +79,7 @@ func (p *Policy) parseCRL(der []byte) (*CRL, error) {
 		return nil, fmt.Errorf("the signature of CA %v is invalid: %w", p.ca.ID, err)
 	}
 	crl := &CRL{issuerName: p.issuerName, thisUpdate: list.ThisUpdate, nextUpdate: list.NextUpdate, revocationTimes: make(map[mtc.Serial]time.Time)}
-	if crl.url, err = findCRLScope(list.Extensions); err != nil {
+	if crl.urls, err = findCRLScope(list.Extensions); err != nil {
 		return nil, err
 	}
 	if crl.revokedRanges, err = FindRevokedRanges(list); err != nil {
@@ -94,25 +96,31 @@ func (p *Policy) parseCRL(der []byte) (*CRL, error) {
 	return crl, nil
 }
 
-// findCRLScope returns the URL of the issuingDistributionPoint (RFC 5280, Section 5.2.5). It refuses every
+// findCRLScope returns the URLs of the issuingDistributionPoint (RFC 5280, Section 5.2.5). It refuses every
 // other restriction, such as that of a delta CRL, because such a list may omit a revoked certificate.
-func findCRLScope(extensions []pkix.Extension) (string, error) {
-	var url cryptobyte.String
+func findCRLScope(extensions []pkix.Extension) (urls []string, _ error) {
 	for _, extension := range extensions {
 		if !extension.Id.Equal(oidIssuingDistributionPoint) {
 			if extension.Critical {
-				return "", fmt.Errorf("the critical extension %v is not supported", extension.Id)
+				return nil, fmt.Errorf("the critical extension %v is not supported", extension.Id)
 			}
 			continue
 		}
 		var point, name, fullName cryptobyte.String
 		if value := cryptobyte.String(extension.Value); !value.ReadASN1(&point, cryptobyteasn1.SEQUENCE) ||
-			!point.ReadASN1(&name, tagDistributionPoint) || !name.ReadASN1(&fullName, tagFullName) || !fullName.ReadASN1(&url, tagURI) || url.Empty() ||
+			!point.ReadASN1(&name, tagDistributionPoint) || !name.ReadASN1(&fullName, tagFullName) || fullName.Empty() ||
 			!point.SkipOptionalASN1(tagOnlyUserCertificates) || !point.Empty() {
-			return "", errors.New("the issuingDistributionPoint is not a URL with at most onlyContainsUserCerts")
+			return nil, errCRLScope
+		}
+		for !fullName.Empty() {
+			var url cryptobyte.String
+			if !fullName.ReadASN1(&url, tagURI) || url.Empty() {
+				return nil, errCRLScope
+			}
+			urls = append(urls, string(url))
 		}
 	}
-	return string(url), nil
+	return urls, nil
 }
 
 // FindRevokedRanges returns the ranges in the OIDRevokedRanges extension of list, if it has one.
@@ -143,7 +151,8 @@ func checkCRLs(crls []*CRL, result *Result, now time.Time) error {
 		}
 		// A CRL from after the certificate's expiry may have dropped its entry.
 		isCurrent := !now.After(crl.nextUpdate) && !crl.thisUpdate.After(certificate.NotAfter)
-		isCovered = isCovered || isCurrent && (crl.url == "" || slices.Contains(certificate.CRLDistributionPoints, crl.url))
+		isNamed := slices.ContainsFunc(crl.urls, func(url string) bool { return slices.Contains(certificate.CRLDistributionPoints, url) })
+		isCovered = isCovered || isCurrent && (len(crl.urls) == 0 || isNamed)
 	}
 	if !isCovered {
 		return fmt.Errorf("%w for the certificate, whose distribution points are %q", ErrNoCurrentCRL, certificate.CRLDistributionPoints)

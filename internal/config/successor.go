@@ -37,14 +37,15 @@ func (c *Cluster) CheckSuccessor(previous *Cluster) error {
 
 // checkReplicaAddresses refuses reordered shards or replicas. A node's name, and with it its data, follows from its position.
 func (c *Cluster) checkReplicaAddresses(problems *checker, previous *Cluster) {
-	previousNames := map[string]string{}
+	addresses, previousNames := c.mapAddresses(), map[string]string{}
 	for _, member := range previous.ListMembers() {
 		if member.Group != "" {
 			previousNames[strings.ToLower(member.Address)] = member.Name
 		}
 	}
 	for _, member := range c.ListMembers() {
-		if name, found := previousNames[strings.ToLower(member.Address)]; found && name != member.Name {
+		name, found := previousNames[strings.ToLower(member.Address)]
+		if found && !strings.EqualFold(addresses[name], member.Address) { // Check reports a shared address.
 			problems.add("%s has the address %s, which belonged to %s: expected shards and replicas in their earlier order, "+
 				"and an unused address for a node that moves", member.Name, member.Address, name)
 		}

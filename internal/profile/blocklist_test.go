@@ -54,7 +54,7 @@ func TestInvalidBlocklistsAreErrors(t *testing.T) {
 		{Config{BlockedNamesFile: writeFile(t, "b\xfccher.de")}, "line 1"},
 		{Config{BlockedNamesFile: writeFile(t, "# Comment\ra.com\r")}, "CR alone"},
 		{Config{BlockedNamesFile: t.TempDir() + "/absent"}, "no such file"},
-		{Config{BlockedKeysFile: writeFile(t, "abababababababababababababababababababababababababababababababab")}, "empty"},
+		{Config{BlockedKeysFile: writeFile(t, "")}, "empty"},
 		{Config{BlockedKeysFile: writeFile(t, "abcd")}, "SHA-256"},
 	} {
 		test.config.CAID, test.config.AllowedSuffixes = "\x01", []string{"test"}

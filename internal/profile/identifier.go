@@ -120,7 +120,7 @@ var getSuffixParents = sync.OnceValue(func() map[string]bool {
 // 3.2.2.6 and 4.2.2). Within an allowed suffix, any top-level domain counts as one.
 func (p *Policy) checkSuffix(name string) error {
 	options := publicsuffix.FindOptions{IgnorePrivate: true}
-	if p.config.IsPublic() {
+	if len(p.config.AllowedSuffixes) == 0 {
 		if topLevelDomain := name[strings.LastIndexByte(name, '.')+1:]; slices.Contains(unsupportedDomains, topLevelDomain) {
 			return fmt.Errorf("names below .%s are not supported", topLevelDomain)
 		}
