@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -32,13 +34,28 @@ type Child struct {
 	restarted map[string]*Process // by node name
 }
 
-// StartChild runs `program dev --data-dir directory flags...` and waits until the cluster can issue.
+// removeOverriddenFlags returns flags without each --NAME=VALUE or --NAME VALUE whose NAME occurs again later.
+func removeOverriddenFlags(flags []string) (kept []string) {
+	isOverridden := false
+	for index, argument := range flags {
+		if name, _, _ := strings.Cut(argument, "="); strings.HasPrefix(name, "--") {
+			isOverridden = slices.ContainsFunc(flags[index+1:], func(later string) bool { return later == name || strings.HasPrefix(later, name+"=") })
+		}
+		if !isOverridden {
+			kept = append(kept, argument)
+		}
+	}
+	return kept
+}
+
+// StartChild runs `program dev --data-dir directory flags...` and waits until the cluster can issue. A flag overrides
+// an earlier one of the same name, so that callers can put their defaults first.
 func StartChild(ctx context.Context, program, directory string, flags ...string) (*Child, error) {
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return nil, err
 	}
 	endpointsPath, logPath := filepath.Join(directory, EndpointsFile), filepath.Join(directory, "dev.log")
-	supervisor, err := StartProcess(append([]string{program, "dev", "--data-dir", directory}, flags...), logPath)
+	supervisor, err := StartProcess(append([]string{program, "dev", "--data-dir", directory}, removeOverriddenFlags(flags)...), logPath)
 	if err != nil {
 		return nil, err
 	}
