@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/base64"
 	"sync/atomic"
@@ -67,8 +68,10 @@ func (f *Frontend) fetchAccount(id shardapi.AccountID, timeout time.Duration) (*
 		return nil, err
 	}
 	lease := &accountLease{startTime: startTime}
-	if previous, found := f.accounts.GetIfPresent(id); found && previous.account.Version == reply.Account.Version {
-		lease.account = previous.account
+	// Only the parsed key is reused: a restored shard gives other contents the same version again.
+	if previous, found := f.accounts.GetIfPresent(id); found && bytes.Equal(previous.account.PublicKeyInfo, reply.Account.PublicKeyInfo) {
+		lease.account = new(*previous.account)
+		lease.account.Account = reply.Account
 	} else if lease.account, err = f.prepareAccount(reply.Account); err != nil {
 		return nil, err
 	}

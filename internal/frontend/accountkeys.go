@@ -67,7 +67,7 @@ func (f *Frontend) findKeyOwner(e *exchange, thumbprint shardapi.Thumbprint) (sh
 			return *claim, nil, nil
 		}
 		// A key change is in progress or was abandoned. A new version of the account makes it fail.
-		if _, err := shardapi.UpdateAccount.Call(f.getShard(claimant.ID.Shard()), claimant.Account, e.getTimeout()); err != nil {
+		if _, err := f.storeAccount(e, new(*claimant.Account)); err != nil {
 			return *claim, nil, err
 		}
 	}

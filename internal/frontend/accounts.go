@@ -3,6 +3,7 @@ package frontend
 import (
 	"bytes"
 	"crypto/sha256"
+	"math/rand/v2"
 	"net/http"
 	"net/mail"
 	"slices"
@@ -19,6 +20,7 @@ const (
 	maxContactCount  = 10
 	maxContactLength = 320
 	maxBindingSize   = 4 << 10
+	maxUpdateIDCount = 32
 )
 
 // createAccount implements newAccount (RFC 8555, Section 7.3).
@@ -200,7 +202,7 @@ func (e *exchange) requireAccountResource(text string) error {
 }
 
 // updateAccount applies change to the current version of the request's account, and repeats that
-// after a concurrent update until change reports that nothing is left to change.
+// only if a concurrent update is known to have prevented it.
 func (f *Frontend) updateAccount(e *exchange, change func(*shardapi.Account) (bool, error)) (*shardapi.Account, error) {
 	fetched, err := f.fetchAccount(e.account.ID, e.getTimeout())
 	if err != nil {
@@ -219,14 +221,30 @@ func (f *Frontend) updateAccount(e *exchange, change func(*shardapi.Account) (bo
 		case current.Deactivated || current.Thumbprint != e.account.Thumbprint:
 			return nil, acme.NewProblem(acme.Unauthorized, "account was deactivated or changed its key during the request")
 		}
-		reply, err := shardapi.UpdateAccount.Call(f.getShard(next.ID.Shard()), &next, e.getTimeout())
-		if err != nil {
+		if current, err = f.storeAccount(e, &next); err != nil {
 			return nil, err
 		}
-		if current = reply.Account; current == nil {
-			return nil, newNotFound("account")
+		if slices.Contains(current.UpdateIDs, next.UpdateIDs[0]) {
+			return &next, nil
+		}
+		// After a single update, change can tell from the contents whether anything is left to do.
+		if current.Version-next.Version > uint64(max(len(current.UpdateIDs), 1)) {
+			return nil, newUnavailable("concurrent updates of the account hide whether this one took effect")
 		}
 	}
+}
+
+// storeAccount gives next a new update ID, stores it if its version is current, and returns the current account.
+func (f *Frontend) storeAccount(e *exchange, next *shardapi.Account) (*shardapi.Account, error) {
+	next.UpdateIDs = append([]uint64{rand.Uint64()}, next.UpdateIDs[:min(len(next.UpdateIDs), maxUpdateIDCount-1)]...)
+	reply, err := shardapi.UpdateAccount.Call(f.getShard(next.ID.Shard()), next, e.getTimeout())
+	if err != nil {
+		return nil, err
+	}
+	if reply.Account == nil {
+		return nil, newNotFound("account")
+	}
+	return reply.Account, nil
 }
 
 func (f *Frontend) writeAccount(e *exchange, status int, stored *shardapi.Account) error {

@@ -2,8 +2,6 @@ package frontend
 
 import (
 	"context"
-	"crypto/ecdsa"
-	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/x509"
 	"encoding/base64"
@@ -126,12 +124,11 @@ func (d directTransport) RoundTrip(_ context.Context, request acmeclient.Request
 		strings.ContainsAny(response.Location+strings.Join(response.Links, ""), "\r\n\x00 "):
 		return nil, fmt.Errorf("status %d, location %q, links %q, body %s", response.Status, response.Location, response.Links, response.Body)
 	}
-	return &acmeclient.Response{StatusCode: response.Status, Nonce: response.Nonce, Body: response.Body}, nil
+	return &acmeclient.Response{StatusCode: response.Status, Nonce: response.Nonce, Location: response.Location, Body: response.Body}, nil
 }
 
 // FuzzServe sends each input as a GET, as a request body, and as the payload of requests that an account and a key sign.
 func FuzzServe(f *testing.F) {
-	generateKey := func() *ecdsa.PrivateKey { return testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)) }
 	key := generateKey()
 	frontend := newTestFrontend(f, newStatelessShard(testutil.Must(x509.MarshalPKIXPublicKey(key.Public()))))
 	client := &acmeclient.Client{Transport: directTransport{frontend}, Directory: &acme.Directory{NewNonce: testBaseURL + pathNewNonce}}

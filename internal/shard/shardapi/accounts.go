@@ -27,6 +27,9 @@ type Account struct {
 	// ExternalBinding is the JWS of RFC 8555, Section 7.3.4, if there was one.
 	ExternalBinding []byte
 	CreatedAt       int64 // Unix seconds
+	// UpdateIDs holds the random IDs of the latest updates, newest first and without gaps. A frontend finds in
+	// it whether a repeated UpdateAccount call has committed.
+	UpdateIDs []uint64
 }
 
 // KeyClaim is the key index entry of one key, on the shard that the thumbprint selects. It counts

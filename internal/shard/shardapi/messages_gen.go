@@ -13,8 +13,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Account) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendUint64(o, z.Version)
 	o = msgp.AppendBytes(o, z.PublicKeyInfo)
@@ -27,6 +27,10 @@ func (z *Account) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.TermsAgreed)
 	o = msgp.AppendBytes(o, z.ExternalBinding)
 	o = msgp.AppendInt64(o, z.CreatedAt)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.UpdateIDs)))
+	for za0005 := range z.UpdateIDs {
+		o = msgp.AppendUint64(o, z.UpdateIDs[za0005])
+	}
 	return
 }
 
@@ -124,6 +128,27 @@ func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UpdateIDs")
+			return
+		}
+		if cap(z.UpdateIDs) >= int(zb0003) {
+			z.UpdateIDs = (z.UpdateIDs)[:zb0003]
+		} else {
+			z.UpdateIDs = make([]uint64, zb0003)
+		}
+		for za0005 := range z.UpdateIDs {
+			z.UpdateIDs[za0005], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UpdateIDs", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -142,7 +167,7 @@ func (z *Account) Msgsize() (s int) {
 	for za0004 := range z.Contact {
 		s += msgp.StringPrefixSize + len(z.Contact[za0004])
 	}
-	s += msgp.BoolSize + msgp.BytesPrefixSize + len(z.ExternalBinding) + msgp.Int64Size
+	s += msgp.BoolSize + msgp.BytesPrefixSize + len(z.ExternalBinding) + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.UpdateIDs) * (msgp.Uint64Size))
 	return
 }
 
