@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"syscall"
 	"time"
 
 	"heliotrope.example/mtca/internal/durablefile"
@@ -56,6 +57,7 @@ func (c *snapshotCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	original, _ := os.Stat(c.Out) // loadPrevious reports the error.
 	previous, err := c.loadPrevious()
 	if err != nil {
 		return fmt.Errorf("%w; not overwriting it", err)
@@ -84,10 +86,30 @@ func (c *snapshotCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := durablefile.Write(c.Out, data, 0o644); err != nil {
+	if err := c.replaceOutput(original, data); err != nil {
 		return err
 	}
 	return c.printSummary(snapshot)
+}
+
+// replaceOutput writes data unless another run has replaced the file original, which is nil if there was none.
+func (c *snapshotCommand) replaceOutput(original fs.FileInfo, data []byte) error {
+	file, err := os.OpenFile(c.Out, os.O_RDONLY|os.O_CREATE, 0o644) // An empty file counts as no snapshot.
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return fmt.Errorf("lock %s: %w", c.Out, err)
+	}
+	current, err := os.Stat(c.Out)
+	if err != nil {
+		return err
+	}
+	if current.Size() > 0 && (!os.SameFile(original, current) || !original.ModTime().Equal(current.ModTime())) {
+		return fmt.Errorf("another process replaced %s during this run; not overwriting it", c.Out)
+	}
+	return durablefile.Write(c.Out, data, 0o644)
 }
 
 // loadPrevious returns nil if the output file is absent or empty.

@@ -88,6 +88,9 @@ func (f *Frontend) changeKey(e *exchange) error {
 	if err != nil {
 		return err
 	}
+	if err := f.confirmAccountKey(e); err != nil {
+		return err
+	}
 	thumbprint, err := key.ComputeThumbprint()
 	if err != nil {
 		return err

@@ -178,6 +178,11 @@ func (f *Frontend) serveAccount(e *exchange) error {
 	if err := checkContacts(request.Contact); err != nil {
 		return err
 	}
+	if request.Status == acme.StatusDeactivated {
+		if err := f.confirmAccountKey(e); err != nil {
+			return err
+		}
+	}
 	updated, err := f.updateAccount(e, func(stored *shardapi.Account) (bool, error) {
 		deactivate := request.Status == acme.StatusDeactivated && !stored.Deactivated
 		setContact := request.Contact != nil && !slices.Equal(request.Contact, stored.Contact)

@@ -60,8 +60,11 @@ func (f *Frontend) authenticate(e *exchange, message *jws.Message, allowed signe
 		return newDeactivatedProblem()
 	}
 	if e.account != nil && f.isKeyBlocked(e.account.keyHash) {
-		return acme.NewProblem(acme.Unauthorized, "account key was reported as compromised; register an account with a new key").
-			WithStatus(http.StatusUnauthorized)
+		return newBlockedAccountProblem()
+	}
+	// A POST-as-GET needs only a loaded list, so that certificates can be downloaded while the sequencer is down.
+	if err := f.CheckBlockedKeys(); err != nil && (len(message.Payload) > 0 || !f.IsReady()) {
+		return err
 	}
 	e.payload = message.Payload
 	return nil

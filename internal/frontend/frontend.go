@@ -166,7 +166,7 @@ func (f *Frontend) Reload(settings Settings) error {
 }
 
 // IsReady reports whether the frontend has reached a reader and loaded the blocked keys.
-func (f *Frontend) IsReady() bool { return f.blockedKeys.loaded.Load() }
+func (f *Frontend) IsReady() bool { return f.blockedKeys.confirmationTime.Load() != nil }
 
 // Close ends the background work. Another frontend resumes unfinished validations.
 func (f *Frontend) Close() {

@@ -28,9 +28,12 @@ func (f *Frontend) fetchIssuance(serial mtc.Serial, timeout time.Duration) (*iss
 	if err != nil {
 		return nil, err
 	}
-	location, err := sequencerapi.LocateSerial.Call(f.settings.Load().Sequencer, &sequencerapi.SerialRequest{Serial: serial}, time.Until(deadline))
-	if err != nil {
-		return nil, err
+	location := &status.Location
+	if !location.Found { // The reader may lag, so only a linearizable read shows that there is no certificate.
+		location, err = sequencerapi.LocateSerial.Call(f.settings.Load().Sequencer, &sequencerapi.SerialRequest{Serial: serial}, time.Until(deadline))
+		if err != nil {
+			return nil, err
+		}
 	}
 	shard := f.getShard(location.Shard)
 	if !location.Found || shard == nil {

@@ -62,7 +62,10 @@ func suggestRenewal(record *issuanceRecord) *acme.RenewalInfo {
 		end = time.Unix(record.Status.RevokedAt, 0).Add(-time.Hour)
 		start = end.Add(-time.Hour)
 	case moved != nil:
-		start, end, info.ExplanationURL = time.Unix(moved.WindowStart, 0), time.Unix(moved.WindowEnd, 0), moved.ExplanationURL
+		// The last sixth of the lifetime is left for retries. A period that starts in it or later does not apply.
+		if limit := record.Entry.NotAfter.Add(-third / 2).Unix(); moved.WindowStart < limit {
+			start, end, info.ExplanationURL = time.Unix(moved.WindowStart, 0), time.Unix(min(moved.WindowEnd, limit), 0), moved.ExplanationURL
+		}
 	}
 	periodSeconds := max(end.Unix()-start.Unix(), 1)
 	widthSeconds := max(periodSeconds/windowsPerPeriod, 1)

@@ -51,3 +51,13 @@ func TestRenewalWindowIsNeverEmpty(t *testing.T) {
 		}
 	}
 }
+
+func TestMovedRenewalWindowEndsBeforeTheExpiry(t *testing.T) {
+	for index := range int64(400) {
+		moved := &sequencerapi.RenewalWindow{WindowStart: index * 3600, WindowEnd: (index + 400) * 3600}
+		record := newTestRecord(uint64(index), time.Unix(0, 0), readerapi.SerialStatus{RenewalWindow: moved})
+		if window := suggestRenewal(record).SuggestedWindow; !window.End.Before(record.Entry.NotAfter) {
+			t.Fatalf("the period %+v gives the window %v, expected one before %v", moved, window, record.Entry.NotAfter)
+		}
+	}
+}

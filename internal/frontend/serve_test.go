@@ -90,12 +90,13 @@ func newStatelessShard(publicKeyInfo []byte) rpc.Caller {
 
 func newTestFrontend(t testing.TB, shard rpc.Caller) *Frontend {
 	caID, mux := testutil.Must(mtc.ParseTrustAnchorID("32473.1")), rpc.NewMux()
+	log := newFakeLog()
 	frontend, err := New(Config{
 		WaitForCPU: runtime.Gosched,
 		BaseURL:    testBaseURL, CA: testutil.Must(mtc.NewSigner(caID, testutil.Must(mtc.GenerateKey(mtc.SchemeEd25519Padded)))).Verifier(),
 		Validator: acceptingValidator{}, MaxJobCount: 16, Mux: mux, Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
 	}, Settings{
-		Shards: []rpc.Caller{shard}, AccountShardCount: 1, OrderShardCount: 1, Sequencer: unavailableCaller{}, Readers: unavailableCaller{},
+		Shards: []rpc.Caller{shard}, AccountShardCount: 1, OrderShardCount: 1, Sequencer: log, Readers: log,
 		Frontends: []rpc.Caller{rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}}, Limits: quota.NewLoadTestLimits(),
 		Policy: testutil.Must(profile.New(profile.Config{CAID: caID, AllowedSuffixes: []string{"test"}})),
 	})
@@ -103,6 +104,7 @@ func newTestFrontend(t testing.TB, shard rpc.Caller) *Frontend {
 		t.Fatal(err)
 	}
 	t.Cleanup(frontend.Close)
+	testutil.WaitUntil(t, time.Minute, frontend.CheckBlockedKeys)
 	return frontend
 }
 

@@ -7,13 +7,17 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heliotrope.example/mtca/internal/durablefile"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/tilestore"
 )
 
 // A sequencer replica keeps its head and events in the Raft state. A reader keeps them in files of
 // the store's directory, from which an operator can restore the sequencer.
-const headFileName = "head"
+const (
+	headFileName = "head"
+	crlFileName  = "crls"
+)
 
 func (s *Store) formatPath(name string) string {
 	return s.options.Tiles.FS.PathJoin(s.options.Tiles.Directory, name)
@@ -21,34 +25,52 @@ func (s *Store) formatPath(name string) string {
 
 // ReadHead returns the head of the last WriteHead, or an empty one if it is missing or damaged.
 func (s *Store) ReadHead() (*sequencerapi.Head, error) {
-	file, err := s.options.Tiles.FS.Open(s.formatPath(headFileName))
+	return readRecordFile[sequencerapi.Head](s, headFileName)
+}
+
+// ReadCRLs is ReadHead for the set of the last WriteCRLs.
+func (s *Store) ReadCRLs() (*sequencerapi.CRLSet, error) {
+	return readRecordFile[sequencerapi.CRLSet](s, crlFileName)
+}
+
+func readRecordFile[T any, P rpc.Message[T]](s *Store, name string) (*T, error) {
+	file, err := s.options.Tiles.FS.Open(s.formatPath(name))
 	if errors.Is(err, fs.ErrNotExist) {
-		return &sequencerapi.Head{}, nil
+		return new(T), nil
 	} else if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	head := &sequencerapi.Head{}
+	record := new(T)
 	frames, err := scanFrames(file, 0)
 	if len(frames) > 0 {
-		head, err = readRecord[sequencerapi.Head](file, frames[0])
+		record, err = readRecord[T, P](file, frames[0])
 	}
 	if errors.Is(err, tilestore.ErrCorrupt) {
-		s.options.Logger.Warn("ignoring a corrupt head file", "error", err)
-		return &sequencerapi.Head{}, nil
+		s.options.Logger.Warn("ignoring a corrupt "+name+" file", "error", err)
+		return new(T), nil
 	}
-	return head, err
+	return record, err
 }
 
 // WriteHead durably replaces the head. After a crash, ReadHead returns the old or the new one.
 func (s *Store) WriteHead(head *sequencerapi.Head) error {
-	fs, path := s.options.Tiles.FS, s.formatPath(headFileName)
+	return writeRecordFile(s, headFileName, head)
+}
+
+// WriteCRLs is WriteHead for a reader's CRLs.
+func (s *Store) WriteCRLs(crls *sequencerapi.CRLSet) error {
+	return writeRecordFile(s, crlFileName, crls)
+}
+
+func writeRecordFile[T any, P rpc.Message[T]](s *Store, name string, record P) error {
+	fs, path := s.options.Tiles.FS, s.formatPath(name)
 	file, err := fs.Create(path+".new", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	if _, err = file.WriteAt([]byte(fileMagic), 0); err == nil {
-		_, err = writeFrame(file, int64(len(fileMagic)), 0, 1, head)
+		_, err = writeFrame(file, int64(len(fileMagic)), 0, 1, record)
 	}
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err

@@ -56,7 +56,11 @@ func (n *node) newFrontendRole(server *frontend.Frontend, public *httpsserver.Se
 			if !server.IsReady() {
 				return nodeapi.RoleStatus{Reason: "waiting for a reader"}
 			}
-			return getValidatorStatus(validator)
+			status := getValidatorStatus(validator)
+			if err := server.CheckBlockedKeys(); err != nil {
+				status.Warnings = append(status.Warnings, "refusing signed requests other than POST-as-GET: "+err.Error())
+			}
+			return status
 		},
 		estimateCPUDelay: server.EstimateCPUDelay,
 		drain: func(ctx context.Context) {

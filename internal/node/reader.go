@@ -29,6 +29,8 @@ func (n *node) startReader() (*role, error) {
 			roleStatus := nodeapi.RoleStatus{Ready: status.Ready, Details: status}
 			if !status.Ready {
 				roleStatus.Reason = cmp.Or(status.Error, "catching up with the sequencer")
+			} else if status.CRLNumber == 0 {
+				roleStatus.Ready, roleStatus.Reason = false, "waiting for CRLs, which the sequencer signs once it reaches a quorum of mirrors"
 			}
 			return roleStatus
 		},

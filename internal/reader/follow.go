@@ -64,6 +64,7 @@ func (r *Reader) sleepWhileOpen(duration time.Duration) (isOpen bool) {
 func (r *Reader) followSequencer() {
 	for version := uint64(0); ; {
 		// Version 0 gives a linearizable head, the floor of a restarted reader.
+		requestTime := r.config.Loop.Monotonic()
 		head, err := callSequencer(r, sequencerapi.GetHead, &sequencerapi.HeadRequest{Version: version})
 		isComplete := false
 		if err == nil {
@@ -71,6 +72,7 @@ func (r *Reader) followSequencer() {
 		}
 		if version = 0; isComplete {
 			version = head.Version
+			r.confirmationTime.Store(&requestTime)
 		}
 		if err == nil {
 			r.failure.Store(nil)
@@ -104,6 +106,9 @@ func (r *Reader) copyHead(head *sequencerapi.Head) (isComplete bool, err error) 
 		}
 	}
 	isComplete = next.head.NextEvent >= head.NextEvent
+	if isComplete && !next.ready {
+		r.loadCRLs()
+	}
 	next.ready = next.ready || isComplete
 	r.publishView(next)
 	return isComplete, nil

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sort"
+	"time"
 
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/longpoll"
@@ -64,6 +65,19 @@ func enqueueRead[Reply any](jobs chan<- func(), reply func(*Reply, error), read 
 	default:
 		reply(nil, fmt.Errorf("%w: %d requests are queued", rpc.ErrUnavailable, cap(jobs)))
 	}
+}
+
+// checkViewAge returns for how long the view may have missed events, and an error if that exceeds readerapi.MaxViewAge.
+func (r *Reader) checkViewAge() (time.Duration, error) {
+	confirmationTime := r.confirmationTime.Load()
+	if confirmationTime == nil {
+		return 0, errCatchingUp
+	}
+	age := r.config.Loop.Monotonic() - *confirmationTime
+	if age > readerapi.MaxViewAge {
+		return age, fmt.Errorf("%w: the sequencer has not confirmed the reader's revocations for over %v", rpc.ErrUnavailable, readerapi.MaxViewAge)
+	}
+	return age, nil
 }
 
 // waitForView calls done, on any goroutine, with the first view that satisfies isCurrent, or else
@@ -147,6 +161,9 @@ func (r *Reader) getRevocationStatus(v *view, serial mtc.Serial) *readerapi.Seri
 
 func (r *Reader) readStatus(v *view, serial mtc.Serial) (*readerapi.SerialStatus, error) {
 	status := r.getRevocationStatus(v, serial)
+	if _, err := r.checkViewAge(); err != nil && !status.Revoked { // A revocation is permanent, so it is never stale.
+		return nil, err
+	}
 	record, err := v.readBatch(serial)
 	if errors.Is(err, logstore.ErrNoBatch) {
 		return status, nil
@@ -171,12 +188,20 @@ func (r *Reader) handleListBlockedKeys(request *readerapi.BlockedKeysRequest, re
 		keys = keys[sort.Search(len(keys), func(i int) bool { return keys[i].Position >= request.Start }):]
 		return keys[:min(len(keys), maxListedKeys)]
 	}
-	r.waitForView(r.keyWaiters, func(v *view) bool { return !request.Wait || len(listKeys(v)) > 0 }, func(v *view) {
-		if !v.ready {
+	r.waitForView(r.keyWaiters, func(v *view) bool {
+		return v.head.NextEvent >= request.MinEvent && (!request.Wait || len(listKeys(v)) > 0)
+	}, func(*view) {
+		age, err := r.checkViewAge()
+		if err != nil {
+			reply(nil, err)
+			return
+		}
+		v := r.view.Load() // at least as recent as age
+		if !v.ready || v.head.NextEvent < request.MinEvent {
 			reply(nil, errCatchingUp)
 			return
 		}
-		blocked := &readerapi.BlockedKeys{Next: request.Start}
+		blocked := &readerapi.BlockedKeys{AgeNanoseconds: int64(age), Next: request.Start}
 		for _, event := range listKeys(v) {
 			blocked.Hashes, blocked.Next = append(blocked.Hashes, event.BlockedKey.Hash), event.Position+1
 		}

@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -57,6 +58,9 @@ type Reader struct {
 	crlNumber      atomic.Uint64         // the latest that the sequencer has announced
 	failure        atomic.Pointer[error] // of the follower's last step; nil after a success
 	sealedSizes    sealedSizeQueries
+
+	// confirmationTime is the monotonic time of the request for the last head that is completely copied, or nil.
+	confirmationTime atomic.Pointer[time.Duration]
 
 	revokedRanges atomic.Pointer[revokedRangeDocument]
 
@@ -175,6 +179,8 @@ func (r *Reader) Status() Status {
 	status := Status{Ready: current.ready, LogNumber: uint16(len(current.head.Logs))}
 	if failure := r.failure.Load(); failure != nil {
 		status.Error = (*failure).Error()
+	} else if _, err := r.checkViewAge(); err != nil && r.confirmationTime.Load() != nil {
+		status.Error = err.Error()
 	}
 	if status.LogNumber > 0 {
 		landmark := current.events.GetLatestLandmark(status.LogNumber)

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 )
@@ -74,31 +76,54 @@ func (r *Reader) compactEvents() error {
 	})
 }
 
-// crlSet holds the DER CRL of each partition. It is not stored, because a restarted reader needs the
-// sequencer in any case.
+// crlSet holds the DER CRL of each partition.
 type crlSet struct {
-	number     uint64
+	number uint64
+	// isFromDisk marks the set of an earlier run, whose number a restored sequencer may never exceed.
+	isFromDisk bool
 	partitions [sequencerapi.CRLPartitionCount][]byte
+}
+
+func (s *crlSet) isReplacedBy(number uint64) bool {
+	return number > s.number || s.isFromDisk && number != s.number
 }
 
 // copyCRLs replaces the CRLs if the sequencer has announced later ones.
 func (r *Reader) copyCRLs() error {
 	copied := &crlSet{number: r.crlNumber.Load()}
-	if current := r.crls.Load(); copied.number == 0 || current != nil && copied.number <= current.number {
+	if current := r.crls.Load(); copied.number == 0 || current != nil && !current.isReplacedBy(copied.number) {
 		return nil
 	}
+	var fetches errgroup.Group
 	for partition := range copied.partitions {
-		var crl []byte
-		for size := uint64(1); uint64(len(crl)) < size; {
-			reply, err := callSequencer(r, sequencerapi.FetchCRL,
-				&sequencerapi.CRLRequest{Number: copied.number, Partition: uint8(partition), Offset: uint64(len(crl))})
-			if err != nil {
-				return err
+		fetches.Go(func() error {
+			var crl []byte
+			for size := uint64(1); uint64(len(crl)) < size; {
+				reply, err := callSequencer(r, sequencerapi.FetchCRL,
+					&sequencerapi.CRLRequest{Number: copied.number, Partition: uint8(partition), Offset: uint64(len(crl))})
+				if err != nil {
+					return err
+				}
+				crl, size = append(crl, reply.Data...), reply.Size
 			}
-			crl, size = append(crl, reply.Data...), reply.Size
-		}
-		copied.partitions[partition] = crl
+			copied.partitions[partition] = crl
+			return nil
+		})
 	}
-	r.crls.Store(copied)
-	return nil
+	if err := fetches.Wait(); err != nil {
+		return err
+	}
+	err := r.store.WriteCRLs(&sequencerapi.CRLSet{Number: copied.number, Partitions: copied.partitions[:]})
+	r.crls.Store(copied) // also if the disk is full
+	return err
+}
+
+// loadCRLs publishes the stored CRLs, because a new leader signs none until it reaches a quorum of mirrors.
+func (r *Reader) loadCRLs() {
+	stored, err := r.store.ReadCRLs()
+	if err != nil {
+		r.config.Logger.Warn("reading the stored CRLs failed", "error", err)
+	} else if len(stored.Partitions) == sequencerapi.CRLPartitionCount {
+		r.crls.CompareAndSwap(nil, &crlSet{number: stored.Number, isFromDisk: true, partitions: [sequencerapi.CRLPartitionCount][]byte(stored.Partitions)})
+	}
 }

@@ -22,9 +22,9 @@ func (s *Sequencer) registerHandlers(mux *rpc.Mux) {
 	handleAsLeader(s, mux, sequencerapi.FetchEvents, (*leader).handleFetchEvents)
 	handleAsLeader(s, mux, sequencerapi.FetchCRL, (*leader).handleFetchCRL)
 	handleAsLeader(s, mux, sequencerapi.FetchRevocationList, (*leader).handleFetchRevocationList)
-	handleAsLeader(s, mux, sequencerapi.Revoke, (*leader).handleRevoke)
-	handleAsLeader(s, mux, sequencerapi.RevokeRange, (*leader).handleRevokeRange)
-	handleAsLeader(s, mux, sequencerapi.SetRenewalWindow, (*leader).handleSetRenewalWindow)
+	handleAsLeader(s, mux, sequencerapi.Revoke, withCurrentState((*leader).handleRevoke))
+	handleAsLeader(s, mux, sequencerapi.RevokeRange, withCurrentState((*leader).handleRevokeRange))
+	handleAsLeader(s, mux, sequencerapi.SetRenewalWindow, withCurrentState((*leader).handleSetRenewalWindow))
 	handleAsLeader(s, mux, sequencerapi.MoveToNextLog, (*leader).handleMoveToNextLog)
 	handleAsLeader(s, mux, sequencerapi.Restore, (*leader).handleRestore)
 	sequencerapi.ConfirmRoot.Handle(mux, func(request *sequencerapi.ConfirmRequest, reply func(*sequencerapi.ConfirmReply, error)) {
@@ -74,6 +74,22 @@ func replyLinearizably[Reply any](l *leader, reply func(*Reply, error), read fun
 		}
 		reply(read())
 	})
+}
+
+// withCurrentState delays handler until the state includes every committed command, so that a deposed leader rejects nothing.
+func withCurrentState[Request, Reply any](handler func(*leader, *Request, func(*Reply, error))) func(*leader, *Request, func(*Reply, error)) {
+	return func(l *leader, request *Request, reply func(*Reply, error)) {
+		l.replica.Read(func(err error) {
+			switch {
+			case err != nil:
+				reply(nil, err)
+			case !l.isActive():
+				reply(nil, l.newNotLeaderError())
+			default:
+				handler(l, request, reply)
+			}
+		})
+	}
 }
 
 // markUnavailable makes callers repeat a request that failed on this replica's disk.
@@ -171,7 +187,13 @@ func (l *leader) handleGetHead(request *sequencerapi.HeadRequest, reply func(*se
 		replyLinearizably(l, reply, l.buildHead)
 		return
 	}
-	l.longPolls.Wait(func() bool { return l.leader == nil || l.getHeadVersion() != request.Version }, func(bool) { reply(l.buildHead()) })
+	l.longPolls.Wait(func() bool { return l.leader == nil || l.getHeadVersion() != request.Version }, func(hasChanged bool) {
+		if hasChanged {
+			reply(l.buildHead())
+			return
+		}
+		replyLinearizably(l, reply, l.buildHead) // A deposed leader must not confirm that nothing has changed.
+	})
 }
 
 // getHeadVersion sums everything in the head that changes, all of which only grows within one
@@ -217,11 +239,12 @@ func (l *leader) handleFetchEvents(request *sequencerapi.EventsRequest, reply fu
 const maxCRLReplyBytes = 1 << 20
 
 func (l *leader) handleFetchCRL(request *sequencerapi.CRLRequest, reply func(*sequencerapi.CRLReply, error)) {
-	if l.crls == nil || request.Number != l.crls.Number || request.Partition >= sequencerapi.CRLPartitionCount {
+	crls := l.findCRLs(request.Number)
+	if crls == nil || request.Partition >= sequencerapi.CRLPartitionCount {
 		reply(nil, newRejection("partition %d of CRL number %d is not current", request.Partition, request.Number))
 		return
 	}
-	reply(selectDocumentPart(l.crls.partitions[request.Partition], request.Offset), nil)
+	reply(selectDocumentPart(crls.partitions[request.Partition], request.Offset), nil)
 }
 
 func selectDocumentPart(document []byte, offset uint64) *sequencerapi.CRLReply {

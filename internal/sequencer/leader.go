@@ -36,6 +36,8 @@ type leader struct {
 	nextRound          time.Duration     // the earliest start of the next one
 	crls               *signedCRLs       // nil until the first are signed
 
+	// supersededCRLs holds the sets that a reader may still be copying.
+	supersededCRLs  []*signedCRLs
 	revocationLists revocationLists
 
 	// Each task runs one step at a time.

@@ -29,13 +29,16 @@ const (
 	// that set took, so that a mass revocation does not occupy a core.
 	minCRLPause    = 500 * time.Millisecond
 	crlPauseFactor = 10
+	// crlIdleTimeout is how long a superseded set is kept after its replacement or its last fetch.
+	crlIdleTimeout = 5 * time.Second
 )
 
 // signedCRLs holds the DER CRL of each partition.
 type signedCRLs struct {
 	crlRecord
-	scope      revocationScope
-	partitions [sequencerapi.CRLPartitionCount][]byte
+	lastUseTime time.Duration
+	scope       revocationScope
+	partitions  [sequencerapi.CRLPartitionCount][]byte
 }
 
 // advanceCRLs issues CRLs at the start of a leadership, after revocations, and periodically. The
@@ -54,12 +57,33 @@ func (l *leader) advanceCRLs() {
 				runOffLoop(l, func() (*signedCRLs, error) { return l.signCRLs(record, revocations, ranges) }, finish, func(signed *signedCRLs) {
 					now := l.loop.Monotonic()
 					signed.scope = scope
+					l.supersedeCRLs(now)
 					l.crls, l.crlTask.notBefore = signed, now+minCRLPause+crlPauseFactor*min(now-startTime, time.Minute)
 					finish(nil)
 				})
 			})
 		})
 	})
+}
+
+// supersedeCRLs keeps the current set for readers that have yet to finish it, and drops idle sets.
+func (l *leader) supersedeCRLs(now time.Duration) {
+	l.supersededCRLs = slices.DeleteFunc(l.supersededCRLs, func(set *signedCRLs) bool { return now-set.lastUseTime > crlIdleTimeout })
+	if l.crls != nil {
+		l.crls.lastUseTime = now
+		l.supersededCRLs = append(l.supersededCRLs, l.crls)
+	}
+}
+
+// findCRLs returns the set with number, or nil, and restarts its idle timeout.
+func (l *leader) findCRLs(number uint64) *signedCRLs {
+	for _, set := range append([]*signedCRLs{l.crls}, l.supersededCRLs...) {
+		if set != nil && set.Number == number {
+			set.lastUseTime = l.loop.Monotonic()
+			return set
+		}
+	}
+	return nil
 }
 
 // signCRLs runs off the loop.

@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *BlockedKeys) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Hashes)))
 	for za0006 := range z.Hashes {
 		o = msgp.AppendBytes(o, (z.Hashes[za0006])[:])
@@ -22,6 +22,7 @@ func (z *BlockedKeys) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Next")
 		return
 	}
+	o = msgp.AppendInt64(o, z.AgeNanoseconds)
 	return
 }
 
@@ -63,6 +64,14 @@ func (z *BlockedKeys) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AgeNanoseconds, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AgeNanoseconds")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -77,21 +86,26 @@ func (z *BlockedKeys) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BlockedKeys) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Hashes) * (32 * (msgp.ByteSize))) + z.Next.Msgsize()
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Hashes) * (32 * (msgp.ByteSize))) + z.Next.Msgsize() + msgp.Int64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *BlockedKeysRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Start.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Start")
 		return
 	}
 	o = msgp.AppendBool(o, z.Wait)
+	o, err = z.MinEvent.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "MinEvent")
+		return
+	}
 	return
 }
 
@@ -120,6 +134,14 @@ func (z *BlockedKeysRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.MinEvent.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MinEvent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -134,7 +156,7 @@ func (z *BlockedKeysRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BlockedKeysRequest) Msgsize() (s int) {
-	s = 1 + z.Start.Msgsize() + msgp.BoolSize
+	s = 1 + z.Start.Msgsize() + msgp.BoolSize + z.MinEvent.Msgsize()
 	return
 }
 

@@ -23,6 +23,9 @@ type subtree struct{ Start, End uint64 }
 // WaitTimeout is how long a reader waits for a serial number or event that it has not copied yet.
 const WaitTimeout = time.Second
 
+// MaxViewAge bounds the age of the state from which a reader says that a certificate is not revoked or a key is not blocked.
+const MaxViewAge = 10 * time.Second
+
 var (
 	// Prove returns the inclusion proof of an entry in the subtree that certified it. It returns
 	// rpc.ErrRejected once the entry has expired and its batch record is deleted.
@@ -86,8 +89,9 @@ type SerialStatus struct {
 
 // BlockedKeysRequest asks for the keys blocked at or after Start, which is 0 or a reply's Next.
 type BlockedKeysRequest struct {
-	Start sequencerapi.EventPosition
-	Wait  bool // wait for a key if there is none
+	Start    sequencerapi.EventPosition
+	Wait     bool                       // wait for a key if there is none
+	MinEvent sequencerapi.EventPosition // as in StatusRequest
 }
 
 // BlockedKeys holds SHA-256 hashes of SubjectPublicKeyInfo structures. An empty list means that
@@ -95,6 +99,8 @@ type BlockedKeysRequest struct {
 type BlockedKeys struct {
 	Hashes []mtc.Hash
 	Next   sequencerapi.EventPosition
+	// AgeNanoseconds is for how long the reader may have missed keys.
+	AgeNanoseconds int64
 }
 
 // EntryReport is all that a reader holds about one entry.

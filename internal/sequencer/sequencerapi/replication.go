@@ -9,11 +9,11 @@ import (
 
 //msgp:vartuple HeadRequest Head LogHead SealedSizeRequest SealedSizeReply CRLRequest CRLReply
 //msgp:vartuple EntriesRequest EntriesReply EntryTile BatchesRequest BatchList Event LandmarkRecord BlockedKey
-//msgp:vartuple EventsRequest EventList RevocationListRequest RevocationListReply
+//msgp:vartuple EventsRequest EventList RevocationListRequest RevocationListReply CRLSet
 
 var (
 	// GetHead returns what readers may publish.
-	GetHead = rpc.NewMethod[HeadRequest, Head](210, "sequencer.GetHead", rpc.RoleReader, rpc.RoleSequencer)
+	GetHead = rpc.NewMethod[HeadRequest, Head](210, "sequencer.GetHead", rpc.RoleFrontend, rpc.RoleReader, rpc.RoleSequencer)
 	// GetSealedSize is a linearizable read of the largest tree size that the CA may have signed.
 	GetSealedSize = rpc.NewMethod[SealedSizeRequest, SealedSizeReply](211, "sequencer.GetSealedSize", rpc.RoleReader)
 	// FetchCRL returns a part of a signed CRL.
@@ -77,6 +77,12 @@ type CRLRequest struct {
 type CRLReply struct {
 	Size uint64
 	Data []byte
+}
+
+// CRLSet holds the DER CRL of each partition, as a reader stores them.
+type CRLSet struct {
+	Number     uint64
+	Partitions [][]byte
 }
 
 // RevocationListRequest asks for the bytes from Offset of the list with Number. With Offset 0 it

@@ -1,0 +1,82 @@
+package sequencer_test
+
+import (
+	"errors"
+	"net/http"
+	"testing"
+	"time"
+
+	"heliotrope.example/mtca/internal/reader/readerapi"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/sequencer/sequencertest"
+	"heliotrope.example/mtca/internal/testutil"
+)
+
+func TestSupersededCRLsCanStillBeCopied(t *testing.T) {
+	t.Parallel()
+	cluster := sequencertest.Start(t, sequencertest.Options{})
+	order, leader := cluster.NewShard(0).Issue(1)[0], cluster.Dial(rpc.RoleReader, cluster.Replicas...)
+	var number uint64
+	cluster.WaitUntil("the reader has CRLs", func() bool {
+		number = cluster.Readers[1].ReaderStatus().CRLNumber
+		return number != 0
+	})
+	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: order.Serial})
+	waitForCRLEntry(t, cluster, order)
+	_, err := sequencerapi.FetchCRL.Call(leader, &sequencerapi.CRLRequest{Number: number}, sequencertest.Timeout)
+	testutil.RequireNoError(t, err)
+}
+
+func TestRestartedReaderHasCRLsWhenItIsReady(t *testing.T) {
+	t.Parallel()
+	cluster := sequencertest.Start(t, sequencertest.Options{})
+	reader := cluster.Readers[0]
+	cluster.WaitUntil("the reader has CRLs", func() bool { return reader.ReaderStatus().CRLNumber != 0 })
+	sequencertest.StopNodes(reader)
+	sequencertest.StartNodes(reader)
+	cluster.WaitUntil("the reader is ready", func() bool { return reader.ReaderStatus().Ready })
+	if status, _, body := reader.Get("/crl/0.crl"); status != http.StatusOK {
+		t.Errorf("the CRL has status %d: %s", status, body)
+	}
+}
+
+func TestStaleReaderServesOnlyRevocationsAndSignedData(t *testing.T) {
+	t.Parallel()
+	cluster := sequencertest.Start(t, sequencertest.Options{})
+	orders, reader := cluster.NewShard(0).Issue(2), cluster.Readers[1]
+	waitForStatus(cluster, orders[0].Serial, revoke(t, cluster, sequencerapi.RevokeRequest{Serial: orders[0].Serial}).NextEvent)
+	waitForCRLEntry(t, cluster, orders[0])
+	sequencertest.StopNodes(cluster.Replicas...)
+	caller := cluster.Dial(rpc.RoleFrontend, reader)
+	cluster.WaitUntil("the reader refuses to answer from stale state", func() bool {
+		_, statusError := readerapi.GetStatus.Call(caller, &readerapi.StatusRequest{Serial: orders[1].Serial}, time.Second)
+		_, keysError := readerapi.ListBlockedKeys.Call(caller, &readerapi.BlockedKeysRequest{}, time.Second)
+		return errors.Is(statusError, rpc.ErrUnavailable) && errors.Is(keysError, rpc.ErrUnavailable)
+	})
+	if status, err := readerapi.GetStatus.Call(caller, &readerapi.StatusRequest{Serial: orders[0].Serial}, sequencertest.Timeout); err != nil || !status.Revoked {
+		t.Errorf("the revoked certificate has status %+v and error %v", status, err)
+	}
+	for _, path := range []string{"/crl/0.crl", "/1/checkpoint", "/1/revocations"} {
+		if status, _, _ := reader.Get(path); status != http.StatusOK {
+			t.Errorf("GET %s has status %d, expected 200", path, status)
+		}
+	}
+	sequencertest.StartNodes(cluster.Replicas...)
+	_, err := readerapi.ListBlockedKeys.Call(caller, &readerapi.BlockedKeysRequest{}, sequencertest.Timeout)
+	testutil.RequireNoError(t, err)
+}
+
+// The leader cannot tell the loss of its followers from a successor that has logged more entries.
+func TestLeaderWithoutQuorumRejectsNoRevocation(t *testing.T) {
+	t.Parallel()
+	cluster := sequencertest.Start(t, sequencertest.Options{})
+	unknown, leader := cluster.NewShard(0).Issue(1)[0].Serial+1, cluster.WaitForLeader()
+	for _, replica := range cluster.Replicas {
+		replica.SetIsolated(replica != leader)
+	}
+	_, err := sequencerapi.Revoke.Call(cluster.Dial(rpc.RoleFrontend, leader), &sequencerapi.RevokeRequest{Serial: unknown}, time.Second)
+	if err == nil || errors.Is(err, rpc.ErrRejected) {
+		t.Errorf("the revocation has the error %v, expected one that the caller retries", err)
+	}
+}

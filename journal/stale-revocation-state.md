@@ -1,0 +1,19 @@
+# Answers from stale revocation state
+
+Independent tests of revocation, of the clients and of recorded histories (model-labelled) found these.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A reader 60 ms away published 0 of 180 revocations. | It fetched 16 CRLs in turn, and the leader served only the newest set. | Parallel fetches; the leader keeps a set while it is being fetched. | `TestSupersededCRLsCanStillBeCopied` |
+| A blocked key took over its account at a restarted frontend. | An empty list counted as "not blocked". | 503 until the list is loaded. Key changes and deactivations read it linearizably. | `TestFrontendWithoutBlockedKeysRefusesSignedRequests`, `TestDeactivationReadsBlockedKeysLinearizably` |
+| A reader that was cut off hid revocations and blocked keys. | A stale answer was a success, so the frontend stayed with it. | Readers and frontends bound the age of their copies. | `TestStaleReaderServesOnlyRevocationsAndSignedData`, `TestFrontendWithStaleBlockedKeysRefusesChanges` |
+| A restarted reader was ready without CRLs. | They were only in memory. | The file `crls`. A reader without any is not ready. | `TestRestartedReaderHasCRLsWhenItIsReady`, `TestReaderWithoutCRLsIsNotReady` |
+| A deposed leader said "not in the log". | It read its own state. | A linearizable read comes first. | `TestLeaderWithoutQuorumRejectsNoRevocation` |
+| A slow `mtca snapshot` overwrote a newer file. | No lock | It locks the file, and fails if another run replaced it. | `TestSnapshotRunKeepsTheFileOfAnOverlappingRun` |
+| A moved renewal window began after the expiry. | No comparison with the validity | The period is cut. | `TestMovedRenewalWindowEndsBeforeTheExpiry` |
+| Renewal information failed as soon as the sequencer had no leader. | The frontend ignored the reader's location. | It asks the sequencer only if the reader has none. | `TestIssuanceLookupNeedsNoSequencer` |
+
+## Cost
+From 10 s into an outage of the sequencer, renewal information of unrevoked certificates gets 503: a reader cannot tell that outage
+from its own partition. From 20 s, so do new accounts and orders. Key changes and deactivations need the sequencer's leader. A
+revocation takes one more round trip among the replicas, and a reader writes each set of CRLs to disk.
