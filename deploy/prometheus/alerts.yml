@@ -57,6 +57,11 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} is down or not ready." }
+      - alert: ClockWrong
+        expr: abs(mtca_node_clock_offset_seconds) > 5
+        for: 1m
+        labels: { severity: ticket }
+        annotations: { summary: "The clock of {{ $labels.node }} differs from those of its peers by {{ $value | humanizeDuration }}." }
       - alert: TLSCertificateExpiring
         expr: mtca_node_tls_expiry_timestamp_seconds - time() < 14 * 86400
         labels: { severity: ticket }

@@ -6,6 +6,7 @@ tests:
     interval: 1m
     input_series:
       - { series: 'up{job="mtca"}', values: 1x180 }
+      - { series: mtca_node_clock_offset_seconds, values: -0.5x180 }
       - { series: mtca_node_ready, values: 1x180 }
       - { series: 'mtca_node_leader{group="sequencer",node="sequencer-1"}', values: 1x180 }
       - { series: 'mtca_node_leader{group="sequencer",node="sequencer-2"}', values: 0x180 }
@@ -33,6 +34,7 @@ tests:
     input_series:
       - { series: 'up{job="mtca"}', values: 0x180 }
       - { series: 'mtca_node_leader{group="sequencer"}', values: 0x180 }
+      - { series: mtca_node_clock_offset_seconds, values: -5400x180 }
       - { series: mtca_node_tls_expiry_timestamp_seconds, values: 90000x180 }
       - { series: mtca_sequencer_halted, values: 1x180 }
       - { series: 'mtca_sequencer_mirror_excluded{mirror="a"}', values: 1x180 }
@@ -52,4 +54,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 3h
-        exp_samples: [{ labels: "{}", value: 15 }]
+        exp_samples: [{ labels: "{}", value: 16 }]

@@ -10,8 +10,7 @@ import (
 
 // Loop serializes callbacks. Its methods may be called from any goroutine and never block.
 type Loop interface {
-	// Now returns the wall clock, which may step in either direction.
-	Now() time.Time
+	Clock
 	// Monotonic returns the time since an arbitrary instant. It never decreases.
 	Monotonic() time.Duration
 	// Post runs callback on the loop, after every callback posted earlier.
@@ -25,6 +24,8 @@ type Loop interface {
 
 // Runner is the Loop of a real process.
 type Runner struct {
+	// Clock is the system clock. It may be replaced before any other goroutine reads it.
+	Clock
 	startTime time.Time
 	wake      chan struct{}
 	finished  sync.WaitGroup // the loop goroutine and all work started by Go
@@ -38,7 +39,7 @@ type Runner struct {
 
 // New starts a loop.
 func New() *Runner {
-	r := &Runner{startTime: time.Now(), wake: make(chan struct{}, 1)}
+	r := &Runner{Clock: SystemClock{}, startTime: time.Now(), wake: make(chan struct{}, 1)}
 	r.finished.Go(r.run)
 	return r
 }
@@ -58,9 +59,6 @@ func (r *Runner) run() {
 		clear(callbacks)
 	}
 }
-
-// Now implements Loop.
-func (r *Runner) Now() time.Time { return time.Now() }
 
 // Monotonic implements Loop.
 func (r *Runner) Monotonic() time.Duration { return time.Since(r.startTime) }

@@ -8,7 +8,6 @@ import (
 	"net/mail"
 	"slices"
 	"strings"
-	"time"
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/frontend/jws"
@@ -86,7 +85,7 @@ func (f *Frontend) buildAccount(e *exchange, request *acme.AccountRequest, thumb
 	return &shardapi.Account{
 		ID: shardapi.NewAccountID(f.selectKeyShard(thumbprint)), PublicKeyInfo: e.key.PublicKeyInfo, Thumbprint: thumbprint,
 		Contact: request.Contact, TermsAgreed: request.TermsOfServiceAgreed,
-		ExternalBinding: request.ExternalAccountBinding, CreatedAt: time.Now().Unix(),
+		ExternalBinding: request.ExternalAccountBinding, CreatedAt: f.config.Clock.Now().Unix(),
 	}, nil
 }
 

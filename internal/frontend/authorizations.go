@@ -47,7 +47,7 @@ func (f *Frontend) serveAuthorization(e *exchange) error {
 	}
 	base, wildcard := current.Identifier.SplitWildcard()
 	object := acme.Authorization{
-		Status:     current.Validation.Status(current.Order, time.Now()),
+		Status:     current.Validation.Status(current.Order, f.config.Clock.Now()),
 		Expires:    current.Validation.Expiry(current.Order).UTC(),
 		Identifier: base, Wildcard: wildcard,
 	}
@@ -73,7 +73,7 @@ func (f *Frontend) deactivateAuthorization(e *exchange, id shardapi.Authorizatio
 	current, err := f.recordValidation(id, shardapi.Validation{Stage: shardapi.ValidationDeactivated}, nil, e.getTimeout())
 	if err == nil && current.Validation.Stage != shardapi.ValidationDeactivated {
 		err = acme.NewProblem(acme.Malformed, "authorization is %s; only a pending or valid one can be deactivated",
-			current.Validation.Status(current.Order, time.Now()))
+			current.Validation.Status(current.Order, f.config.Clock.Now()))
 	}
 	return current, err
 }
@@ -99,7 +99,7 @@ func (f *Frontend) serveChallenge(e *exchange) error {
 	} else if current, err = f.startValidation(e, id, current, challengeType); err != nil {
 		return err
 	}
-	if status := current.Validation.Status(current.Order, time.Now()); len(e.payload) > 0 && (status == acme.StatusExpired || status == acme.StatusDeactivated) {
+	if status := current.Validation.Status(current.Order, f.config.Clock.Now()); len(e.payload) > 0 && (status == acme.StatusExpired || status == acme.StatusDeactivated) {
 		return acme.NewProblem(acme.Malformed, "authorization is %s", status)
 	}
 	object := f.describeChallenge(e, id, current, challengeType)
@@ -112,7 +112,7 @@ func (f *Frontend) serveChallenge(e *exchange) error {
 func (f *Frontend) startValidation(
 	e *exchange, id shardapi.AuthorizationID, current *shardapi.AuthorizationReply, challengeType acme.ChallengeType,
 ) (*shardapi.AuthorizationReply, error) {
-	if current.Validation.Status(current.Order, time.Now()) != acme.StatusPending {
+	if current.Validation.Status(current.Order, f.config.Clock.Now()) != acme.StatusPending {
 		return current, nil
 	}
 	if problem := f.checkValidationLimit(e, current.Identifier); problem != nil {
@@ -124,7 +124,7 @@ func (f *Frontend) startValidation(
 // resumeValidation holds a poll until a started validation is final. The frontend that started
 // it may be dead, so this one validates too; the first result wins.
 func (f *Frontend) resumeValidation(e *exchange, id shardapi.AuthorizationID, current *shardapi.AuthorizationReply) *shardapi.AuthorizationReply {
-	if !isValidationRunning(current.Order, &current.Validation) {
+	if !f.isValidationRunning(current.Order, &current.Validation) {
 		return current
 	}
 	next, err := f.newValidationJob(e.account, current.Order, id, current.Identifier, current.Validation.Type).start(f, e)()
@@ -134,8 +134,8 @@ func (f *Frontend) resumeValidation(e *exchange, id shardapi.AuthorizationID, cu
 	return next
 }
 
-func isValidationRunning(order *shardapi.Order, v *shardapi.Validation) bool {
-	return v.Stage == shardapi.ValidationStarted && v.Status(order, time.Now()) == acme.StatusPending
+func (f *Frontend) isValidationRunning(order *shardapi.Order, v *shardapi.Validation) bool {
+	return v.Stage == shardapi.ValidationStarted && v.Status(order, f.config.Clock.Now()) == acme.StatusPending
 }
 
 func (f *Frontend) newValidationJob(
@@ -148,7 +148,7 @@ func (f *Frontend) newValidationJob(
 			return f.recordValidation(id, shardapi.Validation{Stage: shardapi.ValidationStarted, Type: challengeType}, nil, timeout)
 		},
 		check: func(ctx context.Context) (func() (*reply, error), error) {
-			result := shardapi.Validation{Stage: shardapi.ValidationSucceeded, Type: challengeType, Time: time.Now().Unix()}
+			result := shardapi.Validation{Stage: shardapi.ValidationSucceeded, Type: challengeType, Time: f.config.Clock.Now().Unix()}
 			token := deriveToken(order, id.Index)
 			evidence, problem := f.config.Validator.Validate(ctx, validation.Request{
 				Identifier: identifier, Type: challengeType, Token: token,
@@ -160,7 +160,7 @@ func (f *Frontend) newValidationJob(
 				}
 				result = shardapi.Validation{Stage: shardapi.ValidationFailed, Type: challengeType, Problem: problem, Job: shardapi.NewJobID()}
 			}
-			f.metrics.validations.WithLabelValues(string(challengeType), string(result.Status(order, time.Now()))).Inc()
+			f.metrics.validations.WithLabelValues(string(challengeType), string(result.Status(order, f.config.Clock.Now()))).Inc()
 			return func() (*reply, error) {
 				current, err := f.recordValidation(id, result, evidence, commitTimeout)
 				if err == nil && result.Job != 0 && result.Job == current.Validation.Job {
@@ -212,7 +212,7 @@ func (f *Frontend) describeChallenge(
 	case result.Type != challengeType:
 	case result.Time != 0:
 		object.Status, object.Validated = acme.StatusValid, time.Unix(result.Time, 0).UTC()
-	case isValidationRunning(current.Order, result):
+	case f.isValidationRunning(current.Order, result):
 		object.Status, e.response.RetryAfterSeconds = acme.StatusProcessing, 1
 	default:
 		object.Status, object.Error = acme.StatusInvalid, result.Problem

@@ -32,10 +32,10 @@ func (f *Frontend) finalizeOrder(e *exchange) error {
 		}
 		state = reply.State
 	}
-	if state.Status(time.Now()) == acme.StatusProcessing {
+	if state.Status(f.config.Clock.Now()) == acme.StatusProcessing {
 		state = f.holdOrder(e, state)
 	}
-	switch status := state.Status(time.Now()); {
+	switch status := state.Status(f.config.Clock.Now()); {
 	case status == acme.StatusProcessing || status == acme.StatusValid:
 		return f.writeOrder(e, http.StatusOK, state)
 	case state.Finalization.Problem != nil:
@@ -47,7 +47,7 @@ func (f *Frontend) finalizeOrder(e *exchange) error {
 
 // checkFinalization returns the order and, if it is ready, the public key of the CSR.
 func (f *Frontend) checkFinalization(e *exchange, csr string) (*shardapi.OrderState, []byte, error) {
-	if recent := f.recent.take(e); recent != nil && recent.state.Status(time.Now()) == acme.StatusReady {
+	if recent := f.recent.take(e); recent != nil && recent.state.Status(f.config.Clock.Now()) == acme.StatusReady {
 		// A refusal applies only if the order is still ready, which takes a read.
 		if publicKeyInfo, err := f.checkReadyOrder(e, csr, &recent.state.Order); err == nil {
 			return recent.state, publicKeyInfo, nil
@@ -57,7 +57,7 @@ func (f *Frontend) checkFinalization(e *exchange, csr string) (*shardapi.OrderSt
 	if err != nil {
 		return nil, nil, err
 	}
-	if reply.State.Status(time.Now()) != acme.StatusReady {
+	if reply.State.Status(f.config.Clock.Now()) != acme.StatusReady {
 		return reply.State, nil, nil
 	}
 	publicKeyInfo, err := f.checkReadyOrder(e, csr, &reply.State.Order)
@@ -129,7 +129,7 @@ func (f *Frontend) prepareIssuance(
 	for i, identifier := range order.Identifiers {
 		names[i] = validation.CAAName{Identifier: identifier, Type: state.Validations[i].Type}
 	}
-	checkTime := time.Now()
+	checkTime := f.config.Clock.Now()
 	evidence, problem := f.config.Validator.CheckCAA(ctx, accountURL, names)
 	if problem != nil {
 		if validation.IsLocalFailure(problem) {
@@ -137,7 +137,7 @@ func (f *Frontend) prepareIssuance(
 		}
 		return &shardapi.FinalizeRequest{Stage: shardapi.FinalizationFailed, Problem: problem}, nil
 	}
-	entry, err := policy.BuildEntry(order.Profile, order.Identifiers, publicKeyInfo, time.Now())
+	entry, err := policy.BuildEntry(order.Profile, order.Identifiers, publicKeyInfo, f.config.Clock.Now())
 	if problem, policyChanged := errors.AsType[*acme.Problem](err); policyChanged {
 		return &shardapi.FinalizeRequest{Stage: shardapi.FinalizationFailed, Problem: problem}, nil
 	}

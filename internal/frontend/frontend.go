@@ -4,6 +4,7 @@
 package frontend
 
 import (
+	"cmp"
 	"context"
 	"encoding/json/v2"
 	"log/slog"
@@ -15,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/frontend/admission"
 	"heliotrope.example/mtca/internal/frontend/keyfilter"
 	"heliotrope.example/mtca/internal/frontend/nonce"
@@ -47,6 +49,8 @@ type Config struct {
 	// WaitForCPU blocks for as long as a request that arrives now would wait to be read.
 	WaitForCPU func()
 	Mux        *rpc.Mux
+	// Clock is nil for the system clock.
+	Clock      eventloop.Clock
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -111,6 +115,7 @@ type Frontend struct {
 
 // New starts a frontend.
 func New(config Config, settings Settings) (*Frontend, error) {
+	config.Clock = cmp.Or[eventloop.Clock](config.Clock, eventloop.SystemClock{})
 	nonces, err := nonce.NewIssuer(config.Number)
 	if err != nil {
 		return nil, err

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"net/http"
 	"strings"
-	"time"
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/frontend/quota"
@@ -38,12 +37,12 @@ func (f *Frontend) createOrder(e *exchange) error {
 			return err
 		}
 		create.Replaced, shard = &replaced.Issuance.Order, replaced.Issuance.Order.Shard()
-		isRenewalDue = !time.Now().Before(suggestRenewal(replaced).SuggestedWindow.Start)
+		isRenewalDue = !f.config.Clock.Now().Before(suggestRenewal(replaced).SuggestedWindow.Start)
 	}
 	if err := f.checkOrderLimits(e, &create.Order, isRenewalDue); err != nil {
 		return err
 	}
-	create.Order.ID = shardapi.NewOrderID(shard, time.Now())
+	create.Order.ID = shardapi.NewOrderID(shard, f.config.Clock.Now())
 	rand.Read(create.Order.TokenSeed[:])
 	f.gate.Charge(len(identifiers) - 1) // Each name takes its own requests and validation.
 	reply, err := shardapi.CreateOrder.Call(f.getShard(shard), &create, e.getTimeout())
@@ -107,7 +106,7 @@ func (f *Frontend) holdOrder(e *exchange, state *shardapi.OrderState) *shardapi.
 	for e.getHoldTime() > 0 {
 		var reply *shardapi.OrderReply
 		var err error
-		switch status := state.Status(time.Now()); {
+		switch status := state.Status(f.config.Clock.Now()); {
 		case status == acme.StatusProcessing && state.Finalization.Stage == shardapi.FinalizationStarted:
 			reply, err = f.newFinalizationJob(e, state, state.Finalization.PublicKeyInfo).start(f, e)()
 		case status == acme.StatusProcessing:
@@ -134,7 +133,7 @@ func (e *exchange) getWaitMilliseconds() uint16 {
 func (f *Frontend) resumeValidations(e *exchange, state *shardapi.OrderState) bool {
 	var waits []func() (*shardapi.AuthorizationReply, error)
 	for i := range state.Validations {
-		if started := &state.Validations[i]; isValidationRunning(&state.Order, started) {
+		if started := &state.Validations[i]; f.isValidationRunning(&state.Order, started) {
 			resumed := f.newValidationJob(e.account, &state.Order, state.Order.AuthorizationID(i), state.Order.Identifiers[i], started.Type)
 			waits = append(waits, resumed.start(f, e))
 		}
@@ -151,7 +150,7 @@ func (f *Frontend) resumeValidations(e *exchange, state *shardapi.OrderState) bo
 func (f *Frontend) writeOrder(e *exchange, status int, state *shardapi.OrderState) error {
 	order := &state.Order
 	object := acme.Order{
-		Status: state.Status(time.Now()), Expires: state.Expiry().UTC(), Identifiers: order.Identifiers,
+		Status: state.Status(f.config.Clock.Now()), Expires: state.Expiry().UTC(), Identifiers: order.Identifiers,
 		Profile: order.Profile, Replaces: order.Replaces,
 		Authorizations: make([]string, len(order.Identifiers)), Finalize: f.urls.formatOrder(pathFinalize, order.ID),
 	}

@@ -73,7 +73,7 @@ func (f *Frontend) fetchByCertificate(e *exchange, encoded string) (*issuanceRec
 		return nil, err
 	case record == nil || !bytes.Equal(record.Issuance.Entry, certificate.Entry):
 		return nil, newNotFound("certificate")
-	case time.Now().After(record.Entry.NotAfter):
+	case f.config.Clock.Now().After(record.Entry.NotAfter):
 		return nil, acme.NewProblem(acme.Unauthorized, "certificate has expired")
 	}
 	return record, nil
@@ -100,7 +100,7 @@ func (f *Frontend) authorizeRevocation(e *exchange, record *issuanceRecord, reas
 		return err
 	}
 	for i, validatedAt := range control.Times {
-		if time.Since(time.Unix(validatedAt, 0)) > shardapi.ValidationLifetime {
+		if f.config.Clock.Now().Sub(time.Unix(validatedAt, 0)) > shardapi.ValidationLifetime {
 			return acme.NewProblem(acme.Unauthorized, "account did not order the certificate and has no valid authorization for %s", identifiers[i].Value)
 		}
 	}

@@ -107,6 +107,11 @@ func (f *Frontend) dispatch(e *exchange, target endpoint) (err error) {
 		return e.refuseMethod("GET, HEAD, POST")
 	}
 
+	// The directory and nonces do not depend on the time.
+	if (target.signer != signerNone || target.hasResource) && f.config.Clock.CheckClock() != nil {
+		return newUnavailable("this server's clock is not confirmed")
+	}
+
 	// Admission precedes the signature check, so that a refusal is cheap.
 	var client string
 	if message != nil && message.Header.KeyID != "" {

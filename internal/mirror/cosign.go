@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"net/http"
 	"sync"
 
 	"heliotrope.example/mtca/internal/tilestore"
@@ -106,6 +107,9 @@ func (l *mirroredLog) prepareCosigning(view *logView, checkpoint mtc.Checkpoint)
 
 // cosign signs checkpoint with a timestamp that is not zero and never precedes that of previous.
 func (l *mirroredLog) cosign(checkpoint *mtc.SignedCheckpoint, previous *cosignedCheckpoint) (*cosignedCheckpoint, error) {
+	if err := l.config.Loop.CheckClock(); err != nil {
+		return nil, newStatusError(http.StatusServiceUnavailable, "%v", err)
+	}
 	timestamp := uint64(max(1, l.config.Loop.Now().Unix()))
 	if previous != nil {
 		timestamp = max(timestamp, previous.getSignature().Timestamp())

@@ -31,6 +31,7 @@ func (n *node) startFrontend() (*role, error) {
 		CA:            n.keys.policy.CAVerifier(),
 		CACertificate: []byte(n.keys.trust.CACertificate),
 		Validator:     validator,
+		Clock:         n.loop,
 		MaxJobCount:   jobCount,
 		WaitForCPU:    n.probe.WaitForCPU,
 		Mux:           n.mux, Logger: n.logger, Registerer: n.registry,
@@ -46,7 +47,10 @@ func (n *node) startFrontend() (*role, error) {
 		Handler: server.Serve, AdmitHandshake: server.AdmitHandshake,
 		TLS: n.newPublicTLSConfig(), MaxConnectionCount: connectionCount, Logger: n.logger,
 	})
-	n.runServer("public", public.Serve)
+	n.runServer("public", func() error {
+		n.waitForClock()
+		return public.Serve()
+	})
 	return n.newFrontendRole(server, public, validator), nil
 }
 

@@ -121,7 +121,8 @@ func (k *keys) loadInternalTLS(settings *config.Node) (err error) {
 		return fmt.Errorf("%s holds no PEM certificate", files.InternalRoots)
 	}
 	leaf := k.internalCertificate.Leaf
-	if _, err := leaf.Verify(x509.VerifyOptions{Roots: k.internalRoots, DNSName: settings.Member.GetHost()}); err != nil {
+	options := x509.VerifyOptions{Roots: k.internalRoots, DNSName: settings.Member.GetHost(), CurrentTime: selectValidationTime(time.Now(), leaf)}
+	if _, err := leaf.Verify(options); err != nil {
 		return fmt.Errorf("checking %s against %s: %w", files.InternalCertificate, files.InternalRoots, err)
 	}
 	if units := leaf.Subject.OrganizationalUnit; !slices.Equal(units, []string{string(settings.Role)}) {

@@ -145,11 +145,19 @@ func (n *node) newPublicTLSConfig() *tls.Config {
 	}
 }
 
+// newInternalTLSConfig checks the certificates of peers at the confirmed time.
+func (n *node) newInternalTLSConfig() *tls.Config {
+	current := n.currentKeys.Load()
+	settings := current.newInternalTLSConfig()
+	settings.Time = func() time.Time { return selectValidationTime(n.loop.Now(), current.internalCertificate.Leaf) }
+	return settings
+}
+
 func (n *node) newInternalServerTLSConfig() *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
-			return n.currentKeys.Load().newInternalTLSConfig(), nil
+			return n.newInternalTLSConfig(), nil
 		},
 	}
 }

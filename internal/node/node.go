@@ -4,7 +4,6 @@ package node
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -124,7 +123,7 @@ func newNode(configPath string) (*node, error) {
 	n.internalServer = rpc.NewServer(n.mux, n.newInternalServerTLSConfig())
 	n.internalServer.SetAuthorizer(n.authorizeClient)
 	n.peers.newHooks, n.effectiveConfig = n.newPeerHooks, settings
-	n.peers.dialer = rpc.NewDialer(func() *tls.Config { return n.currentKeys.Load().newInternalTLSConfig() })
+	n.peers.dialer = rpc.NewDialer(n.newInternalTLSConfig)
 	return n, nil
 }
 
@@ -132,6 +131,7 @@ func (n *node) run(ctx context.Context, hangups <-chan os.Signal) error {
 	n.loop = eventloop.New()
 	defer n.loop.Stop()
 	defer n.peers.close()
+	n.startClock()
 	defer n.serveStatus().Close()
 
 	var err error
@@ -144,6 +144,7 @@ func (n *node) run(ctx context.Context, hangups <-chan os.Signal) error {
 		return fmt.Errorf("starting %s: %w", n.config.Name, err)
 	}
 	n.publishRole(started)
+	n.loop.Post(n.reportClock)
 	stopRPC := n.serveInternal()
 	go n.closeExpiredPeers(ctx)
 	// This follows the role's start, because libraries size their tables by GOMAXPROCS.

@@ -33,6 +33,13 @@ func (n *node) newReplicaRole(replica *raftgroup.Replica, getStatus func() nodea
 		getStatus: getStatus,
 		close:     closeRole,
 		drain:     func(ctx context.Context) { n.transferLeadership(ctx, replica) },
+		reportClock: func(err error) {
+			var reason string
+			if err != nil {
+				reason = err.Error()
+			}
+			replica.SetUnfit(raftgroup.CauseClock, reason)
+		},
 		overrideFloor: func() error {
 			n.loop.Post(replica.OverrideFloor)
 			return nil

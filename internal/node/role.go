@@ -23,6 +23,8 @@ type role struct {
 	close func() error
 	// reload applies the keys for which isReloadable is true. Clients from getCaller follow changed addresses by themselves.
 	reload func(*config.Node) error
+	// reportClock receives the result of CheckClock when it changes. It alone is called on the event loop.
+	reportClock func(error)
 	// overrideFloor lifts the wait that follows a restart.
 	overrideFloor func() error
 }

@@ -86,7 +86,7 @@ func (n *node) startMaintenance(listLogs func() []maintenance.Log) {
 	}, n.logger, n.registry)
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
-	group.Go(func() { maintainer.Run(ctx, listLogs) })
+	group.Go(func() { maintainer.Run(ctx, n.loop, listLogs) })
 	n.stopMaintenance = func() {
 		cancel()
 		group.Wait()

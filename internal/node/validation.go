@@ -22,6 +22,7 @@ func (n *node) newValidationConfig() validation.Config {
 		HTTPPort:               cluster.Validation.HTTP01Port,
 		TLSPort:                cluster.Validation.TLSPort,
 		MaxConcurrent:          cluster.Validation.MaxConcurrent,
+		Clock:                  n.loop,
 		Logger:                 n.logger,
 		Registerer:             n.registry,
 	}

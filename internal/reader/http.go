@@ -102,6 +102,9 @@ type landmarkDocument struct {
 
 // serveLandmarks lists the active landmarks and the newest expired one (mtc-tlog, "Landmarks").
 func (r *Reader) serveLandmarks(v *view, log *publishedLog) publichttp.Response {
+	if r.config.Loop.CheckClock() != nil {
+		return publichttp.NewError(http.StatusServiceUnavailable, "the reader's clock is not confirmed")
+	}
 	now := r.config.Loop.Now()
 	first, last := v.events.FindExpiredLandmark(log.Number, now.Unix()).Number, v.events.GetLatestLandmark(log.Number).Number
 	document := log.landmarks.Load()

@@ -185,3 +185,15 @@ func BenchmarkProve(b *testing.B) {
 		})
 	}
 }
+
+func TestUnconfirmedClockRefusesOnlyTheLandmarkList(t *testing.T) {
+	t.Parallel()
+	cluster := sequencertest.Start(t, sequencertest.Options{})
+	reader := cluster.Readers[0]
+	cluster.NewShard(0).Issue(1)
+	cluster.WaitForCheckpoint(1, 1, reader)
+	reader.SetClockUnconfirmed(true)
+	checkResponses(t, reader, expectedResponse{path: "/1/landmarks", status: 503}, expectedResponse{path: "/1/checkpoint", status: 200})
+	reader.SetClockUnconfirmed(false)
+	checkResponses(t, reader, expectedResponse{path: "/1/landmarks", status: 200})
+}

@@ -83,6 +83,9 @@ func (l *leader) advance() {
 		l.advanceRollbackCheck()
 		return
 	}
+	if l.loop.CheckClock() != nil { // The time decides which mirrors count, what is due, and which entries a key scan skips.
+		return
+	}
 	l.advanceCertification()
 	l.advanceSealing()
 	l.advanceLandmarks()

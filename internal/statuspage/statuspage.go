@@ -98,7 +98,11 @@ func (s *server) serveLookup(writer http.ResponseWriter, request *http.Request) 
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return
 	}
-	result, err := s.lookUp(parsed, time.Now())
+	if err := s.Loop.CheckClock(); err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	result, err := s.lookUp(parsed, s.Loop.Now())
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"heliotrope.example/mtca/internal/eventloop"
 )
 
 // Defaults of Config.
@@ -43,7 +45,9 @@ type Config struct {
 
 	// Dial opens TCP connections to subscribers, after the address passed ipfilter.Check.
 	// Nil selects the operating system's sockets.
-	Dial       func(ctx context.Context, address netip.AddrPort, timeout time.Duration) (net.Conn, error)
+	Dial func(ctx context.Context, address netip.AddrPort, timeout time.Duration) (net.Conn, error)
+	// Clock is nil for the system clock.
+	Clock      eventloop.Clock
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -53,6 +57,7 @@ func (c *Config) setDefaults() {
 	c.TLSPort = cmp.Or(c.TLSPort, DefaultTLSPort)
 	c.MaxConcurrent = cmp.Or(c.MaxConcurrent, DefaultMaxConcurrent)
 	c.ResponseTimeout = cmp.Or(c.ResponseTimeout, DefaultResponseTimeout)
+	c.Clock = cmp.Or[eventloop.Clock](c.Clock, eventloop.SystemClock{})
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	if c.Dial == nil {
 		c.Dial = dialTCP

@@ -116,6 +116,7 @@ func (v *Validator) runCheck(ctx context.Context, slots *semaphore.Weighted, evi
 	}
 	defer slots.Release(1)
 	pauseCount := v.pauses.countPauses()
+	check = v.requireConfirmedClock(check)
 	switch problem = check(); {
 	case problem == nil:
 		return evidence.encode(), nil
@@ -149,4 +150,20 @@ func newNetworkProblem(problemType acme.ProblemType, err error, format string, a
 		}
 	}
 	return acme.NewProblem(problemType, "%s: %s", operation, describeNetworkError(err))
+}
+
+// requireConfirmedClock makes check a local failure if the clock is unconfirmed before or after it, because a resolver on
+// the same machine verifies DNSSEC signatures by the system clock.
+func (v *Validator) requireConfirmedClock(check func() *acme.Problem) func() *acme.Problem {
+	return func() (problem *acme.Problem) {
+		err := v.config.Clock.CheckClock()
+		if err == nil {
+			problem = check()
+			err = v.config.Clock.CheckClock()
+		}
+		if err != nil {
+			return newLocalFailure("%v", err)
+		}
+		return problem
+	}
 }

@@ -5,6 +5,7 @@ package sequencertest
 import (
 	"cmp"
 	"crypto"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -79,6 +80,9 @@ type Node struct {
 	process  atomic.Pointer[process]
 	isolated atomic.Bool
 	diskFull atomic.Bool
+
+	clockOffset        atomic.Int64
+	isClockUnconfirmed atomic.Bool
 }
 
 // process is one run of a node. It is the node's event loop.
@@ -93,7 +97,22 @@ type process struct {
 	stop    func() error
 }
 
-func (p *process) Now() time.Time { return p.node.cluster.Now() }
+func (p *process) Now() time.Time {
+	return p.node.cluster.Now().Add(time.Duration(p.node.clockOffset.Load()))
+}
+
+func (p *process) CheckClock() error {
+	if p.node.isClockUnconfirmed.Load() {
+		return errors.New("the clock is not confirmed")
+	}
+	return nil
+}
+
+// SetClockOffset shifts the wall clock of this node alone, without an error of CheckClock.
+func (n *Node) SetClockOffset(offset time.Duration) { n.clockOffset.Store(int64(offset)) }
+
+// SetClockUnconfirmed makes CheckClock fail on this node.
+func (n *Node) SetClockUnconfirmed(isUnconfirmed bool) { n.isClockUnconfirmed.Store(isUnconfirmed) }
 
 // Start starts a cluster that runs until the test ends, and waits until it is ready.
 func Start(t testing.TB, options Options) *Cluster {

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/rpc"
 )
 
@@ -52,7 +53,7 @@ func (m *Machine) Start() {
 	m.releaseProcess()
 	p := &Process{
 		FS: m.Disk.mount(), Mux: rpc.NewMux(), Random: rand.New(rand.NewPCG(m.world.Random.Uint64(), 0)),
-		Logger: slog.New(m.world.logHandler).With("machine", m.Name), machine: m,
+		Logger: slog.New(m.world.logHandler).With("machine", m.Name), Clock: systemClock{m}, machine: m,
 	}
 	m.process = p
 	p.stop = m.program(p)
@@ -103,6 +104,8 @@ func (m *Machine) Resume() {
 
 // Process is one run of a machine's program. It implements eventloop.Loop.
 type Process struct {
+	// Clock is the machine's system clock, unless the program replaces it.
+	eventloop.Clock
 	FS     vfs.FS
 	Mux    *rpc.Mux
 	Random *rand.Rand
@@ -121,8 +124,11 @@ func (p *Process) IsAlive() bool { return !p.dead.Load() }
 // IsPaused reports whether the process is paused.
 func (p *Process) IsPaused() bool { return p.paused }
 
-// Now implements eventloop.Loop.
-func (p *Process) Now() time.Time { return p.machine.world.Now().Add(p.machine.ClockOffset) }
+// systemClock is the eventloop.Clock that trusts the clock of a machine.
+type systemClock struct{ machine *Machine }
+
+func (c systemClock) Now() time.Time    { return c.machine.world.Now().Add(c.machine.ClockOffset) }
+func (c systemClock) CheckClock() error { return nil }
 
 // Monotonic implements eventloop.Loop.
 func (p *Process) Monotonic() time.Duration { return p.machine.world.Elapsed() }

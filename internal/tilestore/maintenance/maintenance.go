@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/internal/timeutil"
 	"heliotrope.example/mtca/logclient"
@@ -97,14 +98,18 @@ func New(policy Policy, logger *slog.Logger, registerer prometheus.Registerer) *
 }
 
 // Run maintains the logs that listLogs returns until ctx is done.
-func (m *Maintainer) Run(ctx context.Context, listLogs func() []Log) {
+func (m *Maintainer) Run(ctx context.Context, clock eventloop.Clock, listLogs func() []Log) {
 	for {
 		delay := passInterval
 		for _, log := range listLogs() {
 			if log.Store == nil {
 				continue
 			}
-			if err := m.maintainLog(ctx, log, time.Now()); err != nil && ctx.Err() == nil {
+			var now time.Time // With a wrong clock nothing has expired, but repairs continue.
+			if clock.CheckClock() == nil {
+				now = clock.Now()
+			}
+			if err := m.maintainLog(ctx, log, now); err != nil && ctx.Err() == nil {
 				m.logger.Error("storage maintenance failed; retrying", "origin", log.Origin, "error", err)
 				m.failures.WithLabelValues(log.Origin).Inc()
 				delay = retryDelay
