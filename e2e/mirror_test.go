@@ -59,7 +59,7 @@ func TestOverrideFloorLetsMirrorServeWithoutTheCA(t *testing.T) {
 	if _, err := testcluster.FetchCheckpoint(t.Context(), cluster.Mirrors[0].LogURL); err == nil {
 		t.Fatal("the mirror serves a checkpoint below its floor")
 	}
-	cluster.RunCommand("admin", "override-floor", "--config", cluster.GetNode("mirror-1").ConfigFile, "--accept-data-loss")
+	cluster.RunCommand("admin", "override-floor", "--config", cluster.GetNode("mirror-1").ConfigFile, "--accept-data-loss", "--origin", expected.Origin)
 	if served, err := testcluster.FetchCheckpoint(t.Context(), cluster.Mirrors[0].LogURL); err != nil || served.Checkpoint != expected {
 		t.Fatalf("checkpoint is %v with error %v, expected %v", served, err, expected)
 	}

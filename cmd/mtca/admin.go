@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"heliotrope.example/mtca/internal/admin"
+	"heliotrope.example/mtca/internal/mirror"
 	"heliotrope.example/mtca/internal/node/nodeapi"
 )
 
@@ -71,7 +72,8 @@ func (c *reloadCommand) Run(ctx context.Context) error {
 
 type overrideFloorCommand struct {
 	nodeFlags
-	AcceptDataLoss bool `help:"Confirm that whatever only the unreachable nodes hold may be lost."`
+	AcceptDataLoss bool     `help:"Confirm that whatever only the unreachable nodes hold may be lost."`
+	Origin         []string `help:"Required on a mirror: the origin of a log, as /status lists it. May be repeated."`
 }
 
 func (overrideFloorCommand) Help() string {
@@ -86,7 +88,11 @@ func (c *overrideFloorCommand) Run(ctx context.Context) error {
 	if !c.AcceptDataLoss {
 		return usageError{errors.New("override-floor can lose acknowledged writes; confirm it with --accept-data-loss")}
 	}
-	if _, err := callOperation(ctx, c.nodeFlags, nodeapi.OverrideFloor, &admin.Empty{}); err != nil {
+	if len(c.Origin) > 0 {
+		if _, err := callOperation(ctx, c.nodeFlags, mirror.OverrideLogFloors, &mirror.OverrideRequest{Origins: c.Origin}); err != nil {
+			return err
+		}
+	} else if _, err := callOperation(ctx, c.nodeFlags, nodeapi.OverrideFloor, &admin.Empty{}); err != nil {
 		return err
 	}
 	fmt.Println("The node no longer waits for its peers.")

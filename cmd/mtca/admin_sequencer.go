@@ -200,7 +200,10 @@ func (c *nextLogCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-type restoreLogCommand struct{ nodeFlags }
+type restoreLogCommand struct {
+	nodeFlags
+	AcceptDataLoss bool `help:"Continue although no reader holds the log: later revocations are lost, and landmark numbers may be used again."`
+}
 
 func (restoreLogCommand) Help() string {
 	return `A sequencer halts when a mirror or reader proves that all of its replicas have lost state. This command copies
@@ -213,7 +216,7 @@ Example:
 
 func (c *restoreLogCommand) Run(ctx context.Context) error {
 	fmt.Fprintln(os.Stderr, `Restoring. The log of the node reports the progress as "restoring entries".`)
-	report, err := callOperation(ctx, c.nodeFlags, sequenceradmin.RestoreLog, &admin.Empty{})
+	report, err := callOperation(ctx, c.nodeFlags, sequenceradmin.RestoreLog, &sequenceradmin.RestoreRequest{AcceptDataLoss: c.AcceptDataLoss})
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,14 @@
 package mirror
 
-import "heliotrope.example/mtca/internal/admin"
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+
+	"heliotrope.example/mtca/internal/admin"
+	"heliotrope.example/mtca/internal/tilestore"
+)
 
 // DiscardPending is the admin operation that calls Mirror.DiscardPending.
 const DiscardPending admin.Operation[DiscardPendingRequest, LogStatus] = "discard-pending"
@@ -21,10 +29,40 @@ func (m *Mirror) DiscardPending(origin string) (LogStatus, error) {
 	return log.getStatus(), err
 }
 
-// OverrideFloor lets the mirror cosign without having reached its floors, until the next restart.
-// The operator vouches that the disk holds everything that the mirror has signed.
-func (m *Mirror) OverrideFloor() {
-	for _, log := range m.logs {
+// OverrideLogFloors is the admin operation that calls Mirror.OverrideFloor.
+const OverrideLogFloors admin.Operation[OverrideRequest, admin.Empty] = "override-log-floors"
+
+// OverrideRequest selects the logs of OverrideLogFloors.
+type OverrideRequest struct {
+	Origins []string `json:"origins"`
+}
+
+// OverrideFloor lets the mirror cosign the logs with origins without having reached their floors,
+// until the next restart. The operator vouches that the disk holds everything that the mirror has
+// signed of them. After an error nothing has changed.
+func (m *Mirror) OverrideFloor(origins ...string) error {
+	if len(origins) == 0 {
+		var waiting []string
+		for _, log := range m.logs {
+			if err := log.view.Load().floorError; err != nil {
+				waiting = append(waiting, fmt.Sprintf("%s (%v)", log.Origin, err))
+			}
+		}
+		return fmt.Errorf("on a mirror, override-floor needs --origin for each log; below their floors: %s", cmp.Or(strings.Join(waiting, ", "), "none"))
+	}
+	var logs []*mirroredLog
+	for _, origin := range origins {
+		log, err := m.findLog(origin)
+		if err != nil {
+			return err
+		}
+		if err := log.view.Load().floorError; errors.Is(err, tilestore.ErrConflict) {
+			return fmt.Errorf("the floor of %s cannot be overridden: %w", origin, err)
+		}
+		logs = append(logs, log)
+	}
+	for _, log := range logs {
 		log.setFloor(&floor{})
 	}
+	return nil
 }

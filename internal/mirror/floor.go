@@ -21,7 +21,7 @@ const (
 	floorWarningAttempt = 20
 )
 
-var errFloorUnknown = errors.New("waiting for the log's operator to report its size")
+var errFloorUnknown = errors.New("waiting for the log's operator to report its size, or for a peer")
 
 // floor is what a restarted mirror must hold before it signs. It has only ever signed checkpoints
 // that the log signed first, so a size that is read after the restart covers all of them.
@@ -47,7 +47,7 @@ func (f *floor) check(storage *storage, size uint64) error {
 	for _, checkpoint := range f.checkpoints {
 		if err := checkRoot(storage.store, checkpoint); errors.Is(err, tilestore.ErrConflict) {
 			return fmt.Errorf("the log has signed another branch, which a peer holds: %w", err)
-		} else if err != nil {
+		} else if err != nil && !errors.Is(err, tilestore.ErrPruned) { // A stale peer may be below the minimum index.
 			return fmt.Errorf("the stored root of size %d is unreadable", checkpoint.Size)
 		}
 	}
@@ -89,9 +89,14 @@ func (l *mirroredLog) queryFloor(attempt int) {
 	})
 }
 
-// queryPeers completes result with the checkpoints of the peers that answer. They guard against a
-// log that was rolled back together with this mirror.
+// queryPeers completes result with the checkpoints of the peers. A sealed size comes from a log that
+// has ruled out its own rollback, so silent peers are skipped. A published checkpoint proves no such
+// thing and may lag, so with FloorFromCheckpoint every peer must answer, and pending checkpoints count.
 func (l *mirroredLog) queryPeers(result *floor) {
+	if l.FloorFromCheckpoint {
+		l.queryPendingCheckpoints(result, l.Peers)
+		return
+	}
 	remaining := len(l.Peers) + 1
 	finishOne := func() {
 		if remaining--; remaining == 0 {
@@ -107,6 +112,36 @@ func (l *mirroredLog) queryPeers(result *floor) {
 		})
 	}
 	finishOne()
+}
+
+// queryPendingCheckpoints adds the pending checkpoint of each of peers to result, and then the mirror's
+// own, which covers a cosignature that was lost with the newest slot of the state file.
+func (l *mirroredLog) queryPendingCheckpoints(result *floor, peers []mirrorclient.Transport) {
+	onAnswer := func(checkpoint *mtc.SignedCheckpoint, err error) {
+		if err != nil {
+			l.rejectionLogLimiter.Do(func() { l.logger.Warn("cannot determine the floor; retrying", "error", err) })
+			l.config.Loop.After(maxFloorRetryDelay, func() { l.queryPendingCheckpoints(result, peers) })
+			return
+		}
+		result.addCheckpoint(checkpoint)
+		l.queryPendingCheckpoints(result, peers[1:])
+	}
+	switch view := l.view.Load(); {
+	case view.floorError == nil: // overridden or closed
+	case !view.isLoaded:
+		onAnswer(nil, errNotLoaded)
+	case len(peers) == 0:
+		result.addCheckpoint(view.pending)
+		l.config.Loop.Go(func() { l.setFloor(result) }, func() {})
+	default:
+		mirrorclient.FetchPendingCheckpoint(l.config.Loop, peers[0], l.Origin, l.Verifier, func(checkpoint *mtc.SignedCheckpoint, err error) {
+			if errors.Is(err, errors.ErrUnsupported) {
+				mirrorclient.FetchCheckpoint(l.config.Loop, peers[0], l.path, l.Origin, l.Verifier, onAnswer)
+				return
+			}
+			onAnswer(checkpoint, err)
+		})
+	}
 }
 
 func (l *mirroredLog) setFloor(floor *floor) {

@@ -120,7 +120,9 @@ func TestOverrideFloorEndsTheWait(t *testing.T) {
 	c.mirror.Restart(c.mirror.Disk)
 	c.cluster.Run(time.Minute)
 	requireStatus(t, c.mirror.Get("/checkpoint"), http.StatusServiceUnavailable, "")
-	c.mirror.Server.OverrideFloor()
+	if err := c.mirror.Server.OverrideFloor(c.log.Origin); err != nil {
+		t.Fatal(err)
+	}
 	c.mirror.Audit(100)
 	c.cosign(100, 300)
 }
@@ -202,4 +204,51 @@ func TestForgedOrReplayedSealedSizeIsNoFloor(t *testing.T) {
 			t.Errorf("%s: a mirror that cosigned size 600 is ready at size 100", name)
 		}
 	}
+}
+
+func TestOverrideFloorAppliesOnlyToNamedLogs(t *testing.T) {
+	c := newClient(t, 600)
+	const otherOrigin = "example.test/other"
+	c.mirror.Configure = func(config *mirror.Config) {
+		other := config.Logs[0]
+		other.Origin = otherOrigin
+		config.Logs = append(config.Logs, other)
+	}
+	c.log.Seal(600)
+	c.mirror.Restart(c.mirror.Disk)
+	c.cluster.Run(time.Second)
+	if err := c.mirror.Server.OverrideFloor(); err == nil || !strings.Contains(err.Error(), c.log.Origin) {
+		t.Errorf("override without an origin: %v, expected an error that lists the logs", err)
+	}
+	if err := c.mirror.Server.OverrideFloor(otherOrigin); err != nil {
+		t.Fatal(err)
+	}
+	requireStatus(t, c.mirror.Get("/checkpoint"), http.StatusServiceUnavailable, "floor of 600")
+}
+
+func TestFloorFromCheckpointIncludesEveryPendingCheckpoint(t *testing.T) {
+	cluster := startCluster(t, 600, 2)
+	restarted, peer := cluster.Mirrors[0], cluster.Mirrors[1]
+	restarted.Configure = func(config *mirror.Config) { config.Logs[0].FloorFromCheckpoint = true }
+	cluster.Certify(100)
+	oldDisk := restarted.Disk.Clone()
+	cluster.Certify(600)
+	lagging := cluster.Log.Fork(100)
+	lagging.Seal(100)
+	cluster.RestartCA(lagging)
+	peer.Kill()
+	restarted.Restart(oldDisk)
+	cluster.Run(time.Minute)
+	requireStatus(t, restarted.Get("/checkpoint"), http.StatusServiceUnavailable, "for a peer")
+	peer.Start()
+	cluster.Run(time.Minute)
+	requireStatus(t, restarted.Get("/checkpoint"), http.StatusServiceUnavailable, "floor of 600")
+
+	// This is the state after the loss of the newest slot, which held a cosignature for size 300.
+	c := newClient(t, 300)
+	c.mirror.Configure = restarted.Configure
+	c.addCheckpoint(0, 300)
+	c.mirror.Restart(c.mirror.Disk)
+	c.cluster.Run(time.Second)
+	requireStatus(t, c.mirror.Get("/checkpoint"), http.StatusServiceUnavailable, "floor of 300")
 }

@@ -116,6 +116,22 @@ func (l *mirroredLog) handleCheckpoint(writer http.ResponseWriter, _ *http.Reque
 	return newTextResponse(view.cosigned.note), nil
 }
 
+func (l *mirroredLog) handlePendingCheckpoint(http.ResponseWriter, *http.Request) (response, error) {
+	view := l.view.Load()
+	if view.pending == nil {
+		return response{statusCode: http.StatusNoContent}, view.checkLoaded()
+	}
+	return newTextResponse(view.pending.Marshal()), view.checkLoaded()
+}
+
+func (l *mirroredLog) handleStoredCheckpoint(http.ResponseWriter, *http.Request) (response, error) {
+	view := l.view.Load()
+	if view.cosigned == nil || view.isIncomplete {
+		return response{statusCode: http.StatusNoContent}, view.checkLoaded()
+	}
+	return newTextResponse(view.cosigned.withoutCosignature().Marshal()), view.checkLoaded()
+}
+
 // serveTile serves tiles even below the floor: they never change, so an old disk has none wrong.
 // A tile that such a disk lacks gets 503, because the mirror may have served it before.
 func (l *mirroredLog) serveTile(writer http.ResponseWriter, request *http.Request) {

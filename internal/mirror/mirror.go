@@ -91,6 +91,8 @@ func New(config Config) (*Mirror, error) {
 	m.route(http.MethodPost, "", mirrorapi.PathSignSubtree, m.handleSignSubtree)
 	for _, log := range m.logs {
 		m.route(http.MethodGet, log.path, mirrorapi.PathCheckpoint, log.handleCheckpoint)
+		m.route(http.MethodGet, log.path, mirrorapi.PathPendingCheckpoint, log.handlePendingCheckpoint)
+		m.route(http.MethodGet, log.path, mirrorapi.PathStoredCheckpoint, log.handleStoredCheckpoint)
 		m.mux.Handle(log.path+"/tile/", http.StripPrefix(log.path, http.HandlerFunc(log.serveTile)))
 		log.recoverStorage()
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"heliotrope.example/mtca/internal/admin"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/inputfile"
 	"heliotrope.example/mtca/internal/mirror"
@@ -42,6 +43,9 @@ func (n *node) startMirror() (*role, error) {
 		status, err := server.DiscardPending(request.Origin)
 		return &status, err
 	})
+	mirror.OverrideLogFloors.Handle(n.admin, func(_ context.Context, request *mirror.OverrideRequest) (*admin.Empty, error) {
+		return &admin.Empty{}, server.OverrideFloor(request.Origins...)
+	})
 	n.startMaintenance(func() []maintenance.Log {
 		for index, status := range server.Status().Logs {
 			maintained[index].Store, maintained[index].PublishedSize = server.GetStore(status.Origin), status.CosignedSize
@@ -54,11 +58,8 @@ func (n *node) startMirror() (*role, error) {
 			status := server.Status()
 			return nodeapi.RoleStatus{Ready: status.Ready, Reason: status.Reason, Details: status}
 		},
-		overrideFloor: func() error {
-			server.OverrideFloor()
-			return nil
-		},
-		close: server.Close,
+		overrideFloor: func() error { return server.OverrideFloor() },
+		close:         server.Close,
 	}, nil
 }
 

@@ -66,6 +66,9 @@ func (r *Reader) followSequencer() {
 		// Version 0 gives a linearizable head, the floor of a restarted reader.
 		requestTime := r.config.Loop.Monotonic()
 		head, err := callSequencer(r, sequencerapi.GetHead, &sequencerapi.HeadRequest{Version: version})
+		if err == nil && version == 0 {
+			err = r.verifyHistory(head)
+		}
 		isComplete := false
 		if err == nil {
 			isComplete, err = r.copyHead(head)
@@ -223,8 +226,7 @@ func (r *Reader) fetchEvents(current *view, end sequencerapi.EventPosition) (*se
 	}
 	if last != nil && len(list.Events) > 0 && list.Events[0].Position == last.Position {
 		if !reflect.DeepEqual(&list.Events[0], last) {
-			return nil, fmt.Errorf("the sequencer's event at position %#x differs from the reader's: the sequencer has lost state; "+
-				"keep a copy of this reader's data directory, and start it on an empty one", last.Position)
+			return nil, newRollbackError("the sequencer's event at position %#x differs from the reader's", last.Position)
 		}
 		list.Events = list.Events[1:]
 	}
@@ -239,7 +241,8 @@ func (r *Reader) addEvents(next *view, list *sequencerapi.EventList) {
 			r.revocations.put(event.Revocation)
 		}
 	}
-	next.head.NextEvent = list.Next
+	lastEvents := slices.Concat(next.head.LastEvents, list.Events[max(0, len(list.Events)-lastEventCount):])
+	next.head.NextEvent, next.head.LastEvents = list.Next, lastEvents[max(0, len(lastEvents)-lastEventCount):]
 }
 
 // runMaintenance does the work that must not delay followSequencer, until the reader closes.

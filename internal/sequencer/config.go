@@ -33,6 +33,8 @@ type Config struct {
 	MirrorQuorum int
 	// ListReaders returns the readers, which a new leader asks for evidence of a rollback.
 	ListReaders func() []rpc.Caller
+	// LogNumber is the latest log that the operator knows to have been opened. It survives a rollback.
+	LogNumber uint16
 
 	LandmarkInterval time.Duration
 	InitialLog       InitialLog

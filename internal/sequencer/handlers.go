@@ -15,20 +15,23 @@ func (s *Sequencer) registerHandlers(mux *rpc.Mux) {
 		encoded := s.encodeCommand(&command{Run: run}) // off the loop, which limits the log's rate
 		postToLeader(s, reply, func(l *leader) { l.handleSubmit(run, encoded, reply) })
 	})
-	handleAsLeader(s, mux, sequencerapi.AwaitCertified, (*leader).handleAwaitCertified)
-	handleAsLeader(s, mux, sequencerapi.LocateSerial, (*leader).handleLocateSerial)
-	handleAsLeader(s, mux, sequencerapi.GetHead, (*leader).handleGetHead)
-	handleAsLeader(s, mux, sequencerapi.GetSealedSize, (*leader).handleGetSealedSize)
-	handleAsLeader(s, mux, sequencerapi.FetchEvents, (*leader).handleFetchEvents)
-	handleAsLeader(s, mux, sequencerapi.FetchCRL, (*leader).handleFetchCRL)
-	handleAsLeader(s, mux, sequencerapi.FetchRevocationList, (*leader).handleFetchRevocationList)
-	handleAsLeader(s, mux, sequencerapi.Revoke, withCurrentState((*leader).handleRevoke))
-	handleAsLeader(s, mux, sequencerapi.RevokeRange, withCurrentState((*leader).handleRevokeRange))
-	handleAsLeader(s, mux, sequencerapi.SetRenewalWindow, withCurrentState((*leader).handleSetRenewalWindow))
+	handleAsVerifiedLeader(s, mux, sequencerapi.AwaitCertified, (*leader).handleAwaitCertified)
+	handleAsVerifiedLeader(s, mux, sequencerapi.LocateSerial, (*leader).handleLocateSerial)
+	handleAsVerifiedLeader(s, mux, sequencerapi.GetHead, (*leader).handleGetHead)
+	handleAsVerifiedLeader(s, mux, sequencerapi.GetSealedSize, (*leader).handleGetSealedSize)
+	handleAsVerifiedLeader(s, mux, sequencerapi.FetchEvents, (*leader).handleFetchEvents)
+	handleAsVerifiedLeader(s, mux, sequencerapi.FetchCRL, (*leader).handleFetchCRL)
+	handleAsVerifiedLeader(s, mux, sequencerapi.FetchRevocationList, (*leader).handleFetchRevocationList)
+	handleAsVerifiedLeader(s, mux, sequencerapi.Revoke, withCurrentState((*leader).handleRevoke))
+	handleAsVerifiedLeader(s, mux, sequencerapi.RevokeRange, withCurrentState((*leader).handleRevokeRange))
+	handleAsVerifiedLeader(s, mux, sequencerapi.SetRenewalWindow, withCurrentState((*leader).handleSetRenewalWindow))
 	handleAsLeader(s, mux, sequencerapi.MoveToNextLog, (*leader).handleMoveToNextLog)
 	handleAsLeader(s, mux, sequencerapi.Restore, (*leader).handleRestore)
 	sequencerapi.ConfirmRoot.Handle(mux, func(request *sequencerapi.ConfirmRequest, reply func(*sequencerapi.ConfirmReply, error)) {
 		s.loop.Post(func() { s.handleConfirmRoot(request, reply) })
+	})
+	sequencerapi.GetContinuity.Handle(mux, func(_ *rpc.Empty, reply func(*sequencerapi.Continuity, error)) {
+		s.loop.Post(func() { s.handleGetContinuity(reply) })
 	})
 	logstore.Serve(mux, s.loop, s.Store)
 }
@@ -214,8 +217,8 @@ func (s *Sequencer) getCRLNumber() uint64 {
 }
 
 func (s *Sequencer) buildHead() (*sequencerapi.Head, error) {
-	if s.leader == nil {
-		return nil, s.newNotLeaderError()
+	if err := s.checkHistory(); err != nil {
+		return nil, err
 	}
 	head := &sequencerapi.Head{
 		Version: s.getHeadVersion(), Logs: slices.Clone(s.machine.published), NextEvent: s.machine.NextEvent,

@@ -114,6 +114,13 @@ func (l *leader) handleMoveToNextLog(request *sequencerapi.NextLogRequest, reply
 		reply(nil, newRejection("log %d cannot be closed: the CA certificate allows no log number above %d", request.LogNumber, last))
 		return
 	}
+	if isCurrentLog := request.LogNumber == l.log.Number; isCurrentLog && request.Abandon && !l.history.isVerified {
+		l.abandonUnverifiedLog(request, replyWithResult(reply))
+		return
+	} else if isCurrentLog && !l.halted && !l.history.isVerified {
+		reply(nil, l.checkHistory())
+		return
+	}
 	move := func(bool) { l.propose(&command{NextLog: request}, replyWithResult(reply)) }
 	if request.Abandon || l.halted || request.LogNumber != l.log.Number {
 		move(true)

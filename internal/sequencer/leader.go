@@ -25,10 +25,13 @@ type leader struct {
 	halted    bool
 	startTime time.Duration
 	ended     bool
+	// initialContinuity is Sequencer.continuity at the start.
+	initialContinuity *continuity
 
 	proposedEntryCount uint64        // in runs that are not applied yet
 	drainDeadline      time.Duration // until then, runs wait for a move to the next log
 
+	history            historyCheck
 	check              rollbackCheck
 	uploaders          mirrorUploaders
 	closedLogUploaders []mirrorUploaders // log number n has index n-1
@@ -47,6 +50,7 @@ type leader struct {
 func newLeader(s *Sequencer) *leader {
 	l := &leader{
 		Sequencer: s, log: s.machine.getCurrentStore(), halted: s.machine.HaltReason != "", startTime: s.loop.Monotonic(),
+		initialContinuity: s.continuity,
 	}
 	if l.halted {
 		s.logger.Error("the sequencer has halted; see docs/runbook.md", "reason", s.machine.HaltReason)
@@ -56,12 +60,13 @@ func newLeader(s *Sequencer) *leader {
 		l.round.results[mirrorIndex] = result
 		l.advance()
 	})
+	l.startHistoryCheck()
 	l.startRollbackCheck()
 	return l
 }
 
 func (l *leader) isCurrent() bool {
-	return l.log.Number == l.machine.getLogNumber() && l.halted == (l.machine.HaltReason != "")
+	return l.log.Number == l.machine.getLogNumber() && l.halted == (l.machine.HaltReason != "") && l.initialContinuity == l.continuity
 }
 
 func (l *leader) isActive() bool { return !l.ended && l.isCurrent() }
@@ -74,6 +79,10 @@ func (l *leader) stop() {
 // advance starts whatever is due. It runs after every change of state and on every tick.
 func (l *leader) advance() {
 	if l.halted || !l.isActive() {
+		return
+	}
+	if !l.history.isVerified {
+		l.advanceHistoryCheck()
 		return
 	}
 	// Restarted mirrors wait for the last seal before they answer the rollback check.
@@ -103,6 +112,8 @@ func (l *leader) checkAdmission() error {
 		return l.machine.refuseHalted().error
 	case !l.check.passed && now-l.startTime < quorumLossDelay:
 		return fmt.Errorf("%w: the new leader is checking for a rollback", rpc.ErrUnavailable)
+	case !l.history.isVerified:
+		return fmt.Errorf("%w: %s", rpc.ErrOverloaded, l.describeHistoryCheck())
 	case !l.check.passed:
 		return fmt.Errorf("%w: the rollback check is waiting for the checkpoints of %d mirrors", rpc.ErrOverloaded, l.config.MirrorQuorum)
 	case now < l.drainDeadline:

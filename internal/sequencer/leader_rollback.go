@@ -42,8 +42,15 @@ func (l *leader) startRollbackCheck() {
 			l.queryUntilAnswered(func(done func(error)) { l.queryMirror(i, done) })
 		}
 	}
-	for _, reader := range l.config.ListReaders() {
-		l.queryUntilAnswered(func(done func(error)) { l.queryReader(reader, done) })
+	readers := l.config.ListReaders()
+	l.history.readerAnswered = make([]bool, len(readers))
+	for i, reader := range readers {
+		l.queryUntilAnswered(func(done func(error)) {
+			l.queryReader(reader, func(err error) {
+				l.history.readerAnswered[i] = err == nil
+				done(err)
+			})
+		})
 	}
 }
 
@@ -99,6 +106,7 @@ func (l *leader) queryReader(reader rpc.Caller, done func(error)) {
 				done(err)
 				return
 			}
+			l.history.readerLogCount = max(l.history.readerLogCount, len(head.Logs))
 			l.checkAnswer(func() (string, error) { return l.checkReaderHead(head) }, done)
 		})
 	})
@@ -131,6 +139,14 @@ func (l *leader) checkReaderHead(head *sequencerapi.Head) (contradiction string,
 			head.Logs[logNumber-1].Size, logNumber, l.machine.getPublishedSize()), nil
 	case head.NextEvent > l.machine.NextEvent:
 		return fmt.Sprintf("a reader holds %d landmarks or revocations that the sequencer lacks", head.NextEvent-l.machine.NextEvent), nil
+	}
+	differing, err := head.FindDifferingEvent(l.log.Number, func(start, end sequencerapi.EventPosition) (*sequencerapi.EventList, error) {
+		return listEvents(l.replica.State(), start, end)
+	})
+	if err != nil {
+		return "", err
+	} else if differing != nil {
+		return fmt.Sprintf("a reader holds another landmark or revocation at position %#x", differing.Position), nil
 	}
 	return l.checkPrefix("a reader", head.Logs[logNumber-1].Size, head.Logs[logNumber-1].Root)
 }
@@ -167,7 +183,9 @@ func (l *leader) checkAnswer(findContradiction func() (string, error), done func
 // advanceRollbackCheck passes the check with a linearizable read after the answers.
 func (l *leader) advanceRollbackCheck() {
 	check, now := &l.check, l.loop.Monotonic()
-	if !l.config.hasQuorum(check.answered, l.loop.Now()) {
+	// Restarted mirrors cannot reach a floor above the last seal, but all have reported their disks.
+	isSealLost := check.largestSize > l.machine.getCurrentLog().Seal.Size && len(l.listAwaitedNodes()) == 0
+	if !isSealLost && !l.config.hasQuorum(check.answered, l.loop.Now()) {
 		return
 	}
 	if check.quorumTime == 0 {

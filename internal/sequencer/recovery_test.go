@@ -300,13 +300,17 @@ func TestReaderRefusesReusedEventPositions(t *testing.T) {
 	cluster.DownloadLandmarkRelative(orders[0], witness)
 	rollBack := backUp(append(slices.Clone(cluster.Replicas), cluster.Readers[1])...)
 	waitForStatus(cluster, orders[0].Serial, revoke(t, cluster, sequencerapi.RevokeRequest{Serial: orders[0].Serial}).NextEvent)
-	witness.SetIsolated(true)
+	returnDisk := backUp(witness)
+	eraseDisks(witness)
 	rollBack()
-	for _, order := range orders[1:] {
-		revoke(t, cluster, sequencerapi.RevokeRequest{Serial: order.Serial})
-	}
-	witness.SetIsolated(false)
+	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: orders[1].Serial}) // Both have the same number of events.
+	returnDisk()
 	cluster.WaitUntil("the reader reports the difference", func() bool { return strings.Contains(witness.ReaderStatus().Error, "has lost state") })
+	if witness.ReaderStatus().Ready {
+		t.Error("the reader is ready with events that differ from the sequencer's")
+	}
+	backUp(cluster.Replicas...)
+	waitForHalt(t, cluster, "another landmark or revocation")
 }
 
 func TestRestoreAcrossALostMoveToTheNextLog(t *testing.T) {

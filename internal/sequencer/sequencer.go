@@ -50,6 +50,10 @@ type Sequencer struct {
 	leader  *leader // nil unless this replica leads
 	stopped bool
 
+	continuity *continuity
+	// logAfterAbandon is the log that abandonUnverifiedLog has opened, until the history is verified.
+	logAfterAbandon uint16
+
 	store      atomic.Pointer[logstore.Store] // machine.store, for other goroutines
 	download   *logstore.Copier               // of the last FetchExternal
 	syncing    bool
@@ -68,7 +72,7 @@ func Start(config Config) (*Sequencer, error) {
 	config.Limits = config.Limits.withDefaults()
 	loop := config.Raft.Loop
 	s := &Sequencer{
-		config: config, loop: loop, logger: config.Raft.Logger,
+		config: config, loop: loop, logger: config.Raft.Logger, continuity: &continuity{},
 		machine:       machine{initialLog: config.InitialLog},
 		confirmations: longpoll.NewQueue(loop, confirmTimeout, maxWaitingRequests),
 		longPolls:     longpoll.NewQueue(loop, sequencerapi.LongPollTimeout, maxWaitingRequests),
@@ -138,6 +142,7 @@ func (s *Sequencer) tick() {
 	if s.leader != nil {
 		s.leader.advance()
 	}
+	s.advanceContinuity()
 	s.updateStatus()
 }
 

@@ -74,6 +74,10 @@ func (s *Sequencer) updateStatus() {
 			}
 		}
 	}
+	// A leader of an earlier version fails the query.
+	if status.Reason == "" && !s.continuity.isContinuous && !s.continuity.hasQueryFailed {
+		status.Reason = "waiting for the leader to rule out a rollback"
+	}
 	status.Ready = status.Reason == ""
 }
 

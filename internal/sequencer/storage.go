@@ -17,6 +17,7 @@ type raftAdapter struct{ *Sequencer }
 
 func (a raftAdapter) Load(database pebble.Reader) error {
 	a.cancelDownload()
+	a.resetContinuity(a.continuity.isLossSuspected)
 	err := a.openStore()
 	if err == nil {
 		err = a.machine.load(database)
@@ -26,13 +27,20 @@ func (a raftAdapter) Load(database pebble.Reader) error {
 }
 
 func (a raftAdapter) Apply(batch *pebble.Batch, command []byte) (any, error) {
+	wasHalted := a.machine.HaltReason != ""
 	result, err := a.machine.apply(batch, command)
+	if wasHalted != (a.machine.HaltReason != "") {
+		a.resetContinuity(true)
+	}
 	a.loaded = err == nil
 	a.postChange()
 	return result, classifyStoreError(err)
 }
 
-func (a raftAdapter) SetLeader(isLeader bool) { a.setLeader(isLeader) }
+func (a raftAdapter) SetLeader(isLeader bool) {
+	a.logAfterAbandon = 0 // Another leader may sign in that log.
+	a.setLeader(isLeader)
+}
 
 func (a raftAdapter) SyncExternal() error {
 	if store := a.Store(); store != nil {

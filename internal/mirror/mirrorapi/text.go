@@ -25,6 +25,13 @@ const (
 	PathSealedSize = "/sealed-size"
 )
 
+// Paths below a log's prefix on a mirror, which are specific to mtca. They give the checkpoints on
+// its disk with only the log's signature, or status 204, also while the mirror is below its floor.
+const (
+	PathPendingCheckpoint = "/pending-checkpoint"
+	PathStoredCheckpoint  = "/stored-checkpoint" // the mirror checkpoint, if its entries are present
+)
+
 // Content types of request and response bodies.
 const (
 	ContentTypeText       = "text/plain; charset=utf-8"

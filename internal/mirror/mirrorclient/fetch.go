@@ -25,18 +25,22 @@ func FetchCheckpoint(loop eventloop.Loop, transport Transport, logPath, origin s
 		if response.StatusCode != http.StatusOK {
 			return nil, response.newStatusError()
 		}
-		checkpoint, err := mtc.ParseSignedCheckpoint(response.Body)
-		if err != nil {
-			return nil, err
-		}
-		if checkpoint.Origin != origin {
-			return nil, fmt.Errorf("checkpoint has origin %q, expected %q", checkpoint.Origin, origin)
-		}
-		if _, err := logVerifier.VerifyCheckpoint(checkpoint); err != nil {
-			return nil, err
-		}
-		return checkpoint, nil
+		return parseCheckpoint(response.Body, origin, logVerifier)
 	}, done)
+}
+
+func parseCheckpoint(note []byte, origin string, logVerifier *mtc.Verifier) (*mtc.SignedCheckpoint, error) {
+	checkpoint, err := mtc.ParseSignedCheckpoint(note)
+	if err != nil {
+		return nil, err
+	}
+	if checkpoint.Origin != origin {
+		return nil, fmt.Errorf("checkpoint has origin %q, expected %q", checkpoint.Origin, origin)
+	}
+	if _, err := logVerifier.VerifyCheckpoint(checkpoint); err != nil {
+		return nil, err
+	}
+	return checkpoint, nil
 }
 
 // FetchSealedSize gets the sealed size from an mtca reader and calls done on the loop. The size has a

@@ -17,11 +17,11 @@ import (
 
 // The operations of a sequencer node.
 const (
-	Revoke           admin.Operation[RevokeRequest, RevokeReply]   = "revoke"
-	RevokeRange      admin.Operation[mtc.SerialRange, admin.Empty] = "revoke-range"
-	SetRenewalWindow admin.Operation[RenewalWindow, admin.Empty]   = "set-renewal-window"
-	MoveToNextLog    admin.Operation[NextLogRequest, admin.Empty]  = "next-log"
-	RestoreLog       admin.Operation[admin.Empty, RestoreReport]   = "restore-log"
+	Revoke           admin.Operation[RevokeRequest, RevokeReply]    = "revoke"
+	RevokeRange      admin.Operation[mtc.SerialRange, admin.Empty]  = "revoke-range"
+	SetRenewalWindow admin.Operation[RenewalWindow, admin.Empty]    = "set-renewal-window"
+	MoveToNextLog    admin.Operation[NextLogRequest, admin.Empty]   = "next-log"
+	RestoreLog       admin.Operation[RestoreRequest, RestoreReport] = "restore-log"
 )
 
 // callTimeout covers a failover, and the last round before a move to the next log.
@@ -90,7 +90,7 @@ func (s *Service) Register(server *admin.Server) {
 	MoveToNextLog.Handle(server, func(_ context.Context, request *NextLogRequest) (*admin.Empty, error) {
 		return forwardOperation(s, sequencerapi.MoveToNextLog, &sequencerapi.NextLogRequest{LogNumber: request.LogNumber, Abandon: request.Abandon})
 	})
-	RestoreLog.Handle(server, func(ctx context.Context, _ *admin.Empty) (*RestoreReport, error) { return s.RestoreLog(ctx) })
+	RestoreLog.Handle(server, s.RunRestore)
 }
 
 func forwardOperation[Request any](s *Service, method *rpc.Method[Request, rpc.Empty], request *Request) (*admin.Empty, error) {

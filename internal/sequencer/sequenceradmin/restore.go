@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/mirror/mirrorclient"
 	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
@@ -23,6 +26,12 @@ const (
 	concurrentBundles = 32
 )
 
+// RestoreRequest holds the options of a restore.
+type RestoreRequest struct {
+	// AcceptDataLoss permits a restore although no reader holds the log.
+	AcceptDataLoss bool `json:"accept_data_loss,omitzero"`
+}
+
 // RestoreReport describes a completed restore.
 type RestoreReport struct {
 	LogNumber    uint16 `json:"log_number"`
@@ -36,10 +45,12 @@ type RestoreReport struct {
 // restore is one attempt. Every step is committed, so the next attempt continues an interrupted one.
 type restore struct {
 	*Service
+	request  *RestoreRequest
 	progress *sequencerapi.Progress
 
 	mirror    mirrorCheckpoint // the largest
-	reader    rpc.Caller       // the one that holds most
+	pending   mirrorCheckpoint // the largest pending one, whose entries may be lost
+	readers   []rpc.Caller     // those that hold the log; the first holds most
 	published sequencerapi.LogHead
 	nextEvent sequencerapi.EventPosition
 }
@@ -55,13 +66,18 @@ type mirrorCheckpoint struct {
 // log: the entries from a mirror, and the batch records, high-water marks, landmarks and
 // revocations from a reader. It then ends the halt, and the leader repeats its rollback check.
 func (s *Service) RestoreLog(ctx context.Context) (*RestoreReport, error) {
-	r := &restore{Service: s}
+	return s.RunRestore(ctx, &RestoreRequest{})
+}
+
+// RunRestore is RestoreLog with options.
+func (s *Service) RunRestore(ctx context.Context, request *RestoreRequest) (*RestoreReport, error) {
+	r := &restore{Service: s, request: request}
 	if err := r.commit(&sequencerapi.RestoreStep{}); err != nil {
 		return nil, err
 	}
 	previousSize := r.progress.Size
 	for _, step := range []func(context.Context) error{
-		r.selectMirror, r.selectReader, r.restoreEntries, r.restoreBatches, r.restoreHead, r.restoreEvents,
+		r.selectMirror, r.selectReader, r.restoreEntries, r.restoreBatches, r.restoreHead, r.restoreEvents, r.checkPending,
 	} {
 		if err := step(ctx); err != nil {
 			return nil, err
@@ -85,9 +101,14 @@ func (r *restore) commit(step *sequencerapi.RestoreStep) error {
 // with the others and with the sequencer's log.
 func (r *restore) selectMirror(ctx context.Context) error {
 	answers, errs := make([]mirrorCheckpoint, len(r.MirrorURLs)), make([]error, len(r.MirrorURLs))
+	pending := make([]mirrorCheckpoint, len(r.MirrorURLs))
 	var group sync.WaitGroup
 	for i, url := range r.MirrorURLs {
-		group.Go(func() { answers[i], errs[i] = r.fetchCheckpoint(ctx, url) })
+		group.Go(func() {
+			if answers[i], errs[i] = r.fetchCheckpoint(ctx, url, mirrorapi.PathStoredCheckpoint); errs[i] == nil {
+				pending[i], errs[i] = r.fetchCheckpoint(ctx, url, mirrorapi.PathPendingCheckpoint)
+			}
+		})
 	}
 	group.Wait()
 	prefixes := []mirrorCheckpoint{{Checkpoint: mtc.Checkpoint{Size: r.progress.Size, Root: r.progress.Root}, url: "the sequencer"}}
@@ -95,6 +116,9 @@ func (r *restore) selectMirror(ctx context.Context) error {
 	for i, answer := range answers {
 		if errs[i] == nil {
 			prefixes = append(prefixes, answer)
+			if pending[i].Size > r.pending.Size {
+				r.pending = pending[i]
+			}
 			if answer.Size > r.mirror.Size {
 				r.mirror = answer
 			}
@@ -118,29 +142,53 @@ func (r *restore) selectMirror(ctx context.Context) error {
 	return nil
 }
 
-// fetchCheckpoint returns size 0 for a mirror that has no checkpoint yet.
-func (r *restore) fetchCheckpoint(ctx context.Context, mirrorURL string) (mirrorCheckpoint, error) {
+// fetchCheckpoint returns size 0 for a mirror that has no checkpoint yet. For a mirror that does not
+// serve path, it returns the mirror checkpoint.
+func (r *restore) fetchCheckpoint(ctx context.Context, mirrorURL, path string) (mirrorCheckpoint, error) {
 	origin := mtc.LogOrigin(r.CAVerifier.ID(), r.progress.LogNumber)
 	client, err := logclient.New(mirrorURL+"/"+mtc.OriginHash(origin), r.HTTPClient)
-	if err != nil {
+	if err = errors.Join(err, ctx.Err()); err != nil {
 		return mirrorCheckpoint{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
-	checkpoint, err := client.FetchCheckpoint(ctx)
-	if errors.Is(err, logclient.ErrNotFound) {
+	var checkpoint *mtc.SignedCheckpoint
+	finished := make(chan error, 1)
+	mirrorclient.NewHTTPTransport(client.URL()).Send(&mirrorclient.Request{Path: path, Timeout: queryTimeout}, func(response *mirrorclient.Response, err error) {
+		if err == nil {
+			checkpoint, err = response.ParseCheckpoint(origin, r.CAVerifier)
+		}
+		finished <- err
+	})
+	if err = <-finished; errors.Is(err, errors.ErrUnsupported) && path != mirrorapi.PathCheckpoint {
+		return r.fetchCheckpoint(ctx, mirrorURL, mirrorapi.PathCheckpoint)
+	} else if err != nil && !errors.Is(err, errors.ErrUnsupported) {
+		return mirrorCheckpoint{}, fmt.Errorf("%s: %w", client.URL(), err)
+	} else if checkpoint == nil {
 		return mirrorCheckpoint{}, nil
-	} else if err != nil {
-		return mirrorCheckpoint{}, err
 	}
 	signature, err := r.CAVerifier.VerifyCheckpoint(checkpoint)
-	if err == nil && checkpoint.Origin != origin {
-		err = fmt.Errorf("the checkpoint has origin %q, expected %q", checkpoint.Origin, origin)
+	return mirrorCheckpoint{checkpoint.Checkpoint, signature.Timestamp(), client.URL(), client.NewTree(checkpoint.Checkpoint)}, err
+}
+
+// checkPending keeps the halt if new entries would give a signed size a second root.
+func (r *restore) checkPending(context.Context) error {
+	if r.pending.Size <= r.progress.Size {
+		return nil
 	}
-	if err != nil {
-		return mirrorCheckpoint{}, fmt.Errorf("%s: %w", client.URL(), err)
+	return fmt.Errorf("log %d is restored to size %d, but cannot continue: %s holds a checkpoint of size %d whose entries no mirror serves; "+
+		"start any stopped mirror and repeat the command, or run next-log --from %[1]d --abandon", r.progress.LogNumber, r.progress.Size, r.pending.url, r.pending.Size)
+}
+
+// callReaders returns the first successful reply of r.readers.
+func callReaders[Request, Reply any](r *restore, method *rpc.Method[Request, Reply], request *Request) (*Reply, error) {
+	var failures error
+	for _, reader := range r.readers {
+		reply, err := method.Call(reader, request, callTimeout)
+		if err == nil {
+			return reply, nil
+		}
+		failures = errors.Join(failures, err)
 	}
-	return mirrorCheckpoint{checkpoint.Checkpoint, signature.Timestamp(), client.URL(), client.NewTree(checkpoint.Checkpoint)}, nil
+	return nil, fmt.Errorf("no reader supplies %+v: %w", *request, failures)
 }
 
 // selectReader needs every reader, because any one of them may be alone in having published a
@@ -150,17 +198,22 @@ func (r *restore) selectReader(context.Context) error {
 	for i, reader := range r.ListReaders() {
 		head, err := readerapi.GetStoredHead.Call(reader, &rpc.Empty{}, queryTimeout)
 		if err != nil {
-			return fmt.Errorf("reader %d does not answer; start it, on an empty disk if its own is lost: %w", i+1, err)
+			return fmt.Errorf("reader %d does not answer; start it with its own data directory, which may hold the only copy of a revocation, or an empty one if that is destroyed: %w", i+1, err)
 		}
 		if len(head.Logs) < int(logNumber) {
 			continue
 		}
 		published, nextEvent := head.Logs[logNumber-1], min(head.NextEvent, sequencerapi.GetFirstEvent(logNumber+1))
 		if nextEvent > r.nextEvent || nextEvent == r.nextEvent && published.Size > r.published.Size {
-			r.reader, r.published, r.nextEvent = reader, published, nextEvent
+			r.readers, r.published, r.nextEvent = slices.Insert(r.readers, 0, reader), published, nextEvent
+		} else {
+			r.readers = append(r.readers, reader)
 		}
 	}
 	switch {
+	case len(r.readers) == 0 && r.mirror.Size > 0 && !r.request.AcceptDataLoss:
+		return fmt.Errorf("no reader holds log %d, so its revocations and landmarks since the backup are lost; start a reader with its own data directory, "+
+			"or run next-log --from %[1]d --abandon, or add --accept-data-loss, after which published landmark numbers may get other contents", logNumber)
 	case r.published.Size > max(r.mirror.Size, r.progress.Size):
 		return fmt.Errorf("a reader has published size %d, but the largest checkpoint of the mirrors that answered has size %d", r.published.Size, r.mirror.Size)
 	case r.published.ExpiredSize > r.progress.CertifiedSize:
@@ -215,8 +268,8 @@ func (r *restore) downloadEntries(ctx context.Context, start uint64) (entries []
 
 func (r *restore) restoreBatches(ctx context.Context) error {
 	for r.progress.CertifiedSize < r.published.Size && ctx.Err() == nil {
-		list, err := sequencerapi.FetchBatches.Call(r.reader,
-			&sequencerapi.BatchesRequest{LogNumber: r.progress.LogNumber, Start: r.progress.CertifiedSize, End: r.published.Size}, callTimeout)
+		list, err := callReaders(r, sequencerapi.FetchBatches,
+			&sequencerapi.BatchesRequest{LogNumber: r.progress.LogNumber, Start: r.progress.CertifiedSize, End: r.published.Size})
 		if err != nil {
 			return err
 		}
@@ -235,7 +288,10 @@ func (r *restore) restoreHead(context.Context) error {
 
 func (r *restore) restoreEvents(ctx context.Context) error {
 	for r.progress.NextEvent < r.nextEvent && ctx.Err() == nil {
-		list, err := sequencerapi.FetchEvents.Call(r.reader, &sequencerapi.EventsRequest{Start: r.progress.NextEvent, End: r.nextEvent}, callTimeout)
+		list, err := callReaders(r, sequencerapi.FetchEvents, &sequencerapi.EventsRequest{Start: r.progress.NextEvent, End: r.nextEvent})
+		if err == nil {
+			err = r.reserveRevokedIndexes(list.Events)
+		}
 		if err != nil {
 			return err
 		}
@@ -244,4 +300,24 @@ func (r *restore) restoreEvents(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// reserveRevokedIndexes appends null entries up to the last index that events revoke. Such an index
+// belonged to an entry that no mirror received, and another certificate must not get it.
+func (r *restore) reserveRevokedIndexes(events []sequencerapi.Event) error {
+	var end mtc.Serial
+	for _, event := range events {
+		if event.Revocation != nil {
+			end = max(end, event.Revocation.Serial+1)
+		} else if event.RevokedRange != nil {
+			end = max(end, event.RevokedRange.End)
+		}
+	}
+	for end.LogNumber() == r.progress.LogNumber && r.progress.Size < end.Index() {
+		entries := slices.Repeat([][]byte{mtc.NullEntry()}, int(min(end.Index()-r.progress.Size, sequencerapi.MaxRunEntries)))
+		if err := r.commit(&sequencerapi.RestoreStep{Entries: &sequencerapi.RestoredEntries{FirstIndex: r.progress.Size, Entries: entries}}); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -720,6 +720,59 @@ func (z ConfirmRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Continuity) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBool(o, z.IsContinuous)
+	o = msgp.AppendBool(o, z.IsVerifiedLeader)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Continuity) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.IsContinuous, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsContinuous")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsVerifiedLeader, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsVerifiedLeader")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Continuity) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *EntriesReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -1459,8 +1512,8 @@ func (z EventsRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Head) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Version)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Logs)))
 	for za0001 := range z.Logs {
@@ -1473,6 +1526,14 @@ func (z *Head) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.NextEvent))
 	o = msgp.AppendUint64(o, z.CRLNumber)
 	o = msgp.AppendInt64(o, z.LandmarkInterval)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LastEvents)))
+	for za0002 := range z.LastEvents {
+		o, err = z.LastEvents[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "LastEvents", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -1542,6 +1603,27 @@ func (z *Head) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastEvents")
+			return
+		}
+		if cap(z.LastEvents) >= int(zb0004) {
+			z.LastEvents = (z.LastEvents)[:zb0004]
+		} else {
+			z.LastEvents = make([]Event, zb0004)
+		}
+		for za0002 := range z.LastEvents {
+			bts, err = z.LastEvents[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastEvents", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1560,7 +1642,10 @@ func (z *Head) Msgsize() (s int) {
 	for za0001 := range z.Logs {
 		s += z.Logs[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize
+	for za0002 := range z.LastEvents {
+		s += z.LastEvents[za0002].Msgsize()
+	}
 	return
 }
 

@@ -43,6 +43,8 @@ type Head struct {
 	NextEvent        EventPosition
 	CRLNumber        uint64 // of the CRLs that FetchCRL returns; 0 until they are signed
 	LandmarkInterval int64  // nanoseconds
+	// LastEvents is set only in the stored head of a reader.
+	LastEvents []Event
 }
 
 // LogHead is the certified part of one log.

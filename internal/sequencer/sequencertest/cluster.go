@@ -143,6 +143,9 @@ func Start(t testing.TB, options Options) *Cluster {
 		StartNodes(nodes...)
 	}
 	c.WaitForLeader()
+	for _, replica := range c.Replicas {
+		c.WaitUntil(replica.Name+" is ready", func() bool { return replica.Status().Ready })
+	}
 	return c
 }
 

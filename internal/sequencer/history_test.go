@@ -1,0 +1,208 @@
+package sequencer_test
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer"
+	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/sequencer/sequencertest"
+	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/mtc"
+)
+
+func eraseDisks(nodes ...*sequencertest.Node) {
+	sequencertest.StopNodes(nodes...)
+	for _, node := range nodes {
+		node.Disk = vfs.NewCrashableMem()
+	}
+	sequencertest.StartNodes(nodes...)
+}
+
+// requireLeaderAwaits fails if a leader becomes ready instead of waiting for the named node.
+func requireLeaderAwaits(t *testing.T, cluster *sequencertest.Cluster, nodeName string) {
+	t.Helper()
+	cluster.WaitForStatus("the leader waits for "+nodeName, func(status sequencer.Status) bool {
+		if status.Leader && status.Ready {
+			t.Fatalf("the leader is ready without an answer from %s", nodeName)
+		}
+		return strings.Contains(status.Reason, "not ruled out") && strings.Contains(status.Reason, nodeName)
+	})
+	requireNoFinalAnswer(t, cluster)
+}
+
+func requireNoFinalAnswer(t *testing.T, cluster *sequencertest.Cluster) {
+	t.Helper()
+	const timeout = 300 * time.Millisecond
+	caller := cluster.Dial(rpc.RoleReader, cluster.Replicas...)
+	_, headErr := sequencerapi.GetHead.Call(caller, &sequencerapi.HeadRequest{}, timeout)
+	_, sizeErr := sequencerapi.GetSealedSize.Call(caller, &sequencerapi.SealedSizeRequest{LogNumber: 1}, timeout)
+	_, locateErr := sequencerapi.LocateSerial.Call(caller, &sequencerapi.SerialRequest{Serial: mtc.NewSerial(1, 1)}, timeout)
+	_, closeErr := sequencerapi.MoveToNextLog.Call(cluster.NewAdmin().Sequencer, &sequencerapi.NextLogRequest{LogNumber: 1}, timeout)
+	if errs := []error{headErr, sizeErr, locateErr, closeErr}; slices.Contains(errs, nil) {
+		t.Fatalf("GetHead, GetSealedSize, LocateSerial and MoveToNextLog returned %v, expected only errors", errs)
+	}
+}
+
+func restoreLog(t *testing.T, cluster *sequencertest.Cluster, haltReason string) {
+	t.Helper()
+	waitForHalt(t, cluster, haltReason)
+	requireNoFinalAnswer(t, cluster)
+	_, err := cluster.NewAdmin().RestoreLog(t.Context())
+	testutil.RequireNoError(t, err)
+}
+
+func TestRestartedGroupWaitsForEveryMirror(t *testing.T) {
+	t.Parallel()
+	for name, expected := range map[string]mtc.Serial{"mirrors return": mtc.NewSerial(1, 2), "log is abandoned": mtc.NewSerial(2, 0)} {
+		t.Run(name, func(t *testing.T) {
+			cluster, shard := startCluster(t, sequencertest.Options{})
+			shard.Issue(1)
+			cluster.WaitForCheckpoint(1, 1, cluster.Readers...)
+			rollBack := backUp(slices.Concat(cluster.Replicas, cluster.Readers, cluster.Mirrors[2:3])...)
+			cluster.WaitForLeader()
+			cluster.WaitForCheckpoint(1, 1, cluster.Mirrors...)
+			waitForReplicas(cluster, 1)
+			sequencertest.StopNodes(cluster.Mirrors[3:]...)
+			shard.Issue(1)
+			sequencertest.StopNodes(cluster.Mirrors[:2]...)
+			rollBack()
+			sequencertest.StartNodes(cluster.Mirrors[3:]...)
+			requireLeaderAwaits(t, cluster, "mirror 32473.2.1")
+			if expected.LogNumber() == 1 {
+				sequencertest.StartNodes(cluster.Mirrors[:2]...) // Now all mirrors are below their floors.
+				restoreLog(t, cluster, "checkpoint of size 2")
+			} else {
+				testutil.RequireNoError(t, moveToNextLog(cluster, 1, true))
+			}
+			checkConsecutive(t, shard.Issue(1), expected)
+		})
+	}
+}
+
+func TestRestartedGroupWaitsForEveryReader(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	order := shard.Issue(1)[0]
+	cluster.DownloadLandmarkRelative(order, cluster.Readers...)
+	rollBack := backUp(cluster.Replicas...)
+	waitForStatus(cluster, order.Serial, revoke(t, cluster, sequencerapi.RevokeRequest{Serial: order.Serial}).NextEvent)
+	sequencertest.StopNodes(cluster.Readers...)
+	rollBack()
+	requireLeaderAwaits(t, cluster, "reader 1")
+	sequencertest.StartNodes(cluster.Readers...)
+	restoreLog(t, cluster, "landmarks or revocations")
+	waitForCRLEntry(t, cluster, order)
+	cluster.CheckCertificates(shard.Issue(1)...)
+}
+
+func TestLeaderChangeNeedsOnlyAQuorumOfMirrors(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	shard.Issue(1)
+	cluster.WaitForCheckpoint(1, 1, cluster.Mirrors...)
+	sequencertest.StopNodes(slices.Concat(cluster.Mirrors[:2], cluster.Readers)...)
+	for _, replica := range cluster.Replicas {
+		sequencertest.StopNodes(replica)
+		shard.Issue(1)
+		sequencertest.StartNodes(replica)
+		cluster.WaitUntil(replica.Name+" is ready", func() bool { return replica.Status().Ready })
+	}
+}
+
+// uploadFilter fails add-entries requests while isBlocking is set.
+type uploadFilter struct {
+	mirrorclient.Transport
+	isBlocking, hasPending *atomic.Bool
+}
+
+func (f uploadFilter) Send(request *mirrorclient.Request, done func(*mirrorclient.Response, error)) {
+	if f.isBlocking.Load() && request.Path == mirrorapi.PathAddEntries {
+		done(nil, errors.New("add-entries is blocked"))
+		return
+	}
+	f.Transport.Send(request, func(response *mirrorclient.Response, err error) {
+		if parsed, parseErr := mirrorapi.ParseAddCheckpointRequest(request.Body); parseErr == nil && parsed.Checkpoint.Size == 2 && err == nil && len(response.Body) == 0 {
+			f.hasPending.Store(true)
+		}
+		done(response, err)
+	})
+}
+
+func TestLostPendingCheckpointGetsNoSecondRoot(t *testing.T) {
+	var isBlocking, hasPending atomic.Bool
+	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
+		for i, mirror := range config.Mirrors {
+			config.Mirrors[i].Transport = uploadFilter{mirror.Transport, &isBlocking, &hasPending}
+		}
+	}})
+	shard.Issue(1)
+	cluster.WaitForCheckpoint(1, 1, slices.Concat(cluster.Readers, cluster.Mirrors)...)
+	rollBack := backUp(cluster.Replicas...)
+	cluster.WaitForLeader()
+	isBlocking.Store(true)
+	shard.Submit(shard.Finalize(1))
+	cluster.WaitUntil("a mirror holds a pending checkpoint of size 2", hasPending.Load)
+	rollBack()
+	isBlocking.Store(false)
+	waitForHalt(t, cluster, "checkpoint of size 2")
+	if _, err := cluster.NewAdmin().RestoreLog(t.Context()); err == nil || !strings.Contains(err.Error(), "next-log --from 1 --abandon") {
+		t.Fatalf("RestoreLog: %v, expected a refusal that names next-log", err)
+	}
+	testutil.RequireNoError(t, moveToNextLog(cluster, 1, true))
+	checkConsecutive(t, shard.Issue(1), mtc.NewSerial(2, 0))
+}
+
+func TestMirrorsRevealALostMoveToTheNextLog(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	shard.Issue(1)
+	rollBack := backUp(slices.Concat(cluster.Replicas, cluster.Readers)...)
+	testutil.RequireNoError(t, moveToNextLog(cluster, 1, false))
+	shard.Issue(1)
+	rollBack()
+	waitForHalt(t, cluster, "holds log 2")
+}
+
+func TestRestoreWithEmptyReadersNeedsConfirmation(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	rollBack := backUp(cluster.Replicas...)
+	shard.Issue(2)
+	sequencertest.StopNodes(cluster.Replicas...)
+	eraseDisks(cluster.Readers...)
+	rollBack()
+	waitForHalt(t, cluster, "checkpoint of size 2")
+	if _, err := cluster.NewAdmin().RestoreLog(t.Context()); err == nil || !strings.Contains(err.Error(), "no reader holds log 1") {
+		t.Fatalf("RestoreLog: %v, expected a refusal", err)
+	}
+	if cluster.Readers[0].ReaderStatus().Ready {
+		t.Error("an empty reader is ready with the state of a halted sequencer")
+	}
+	_, err := cluster.NewAdmin().RunRestore(t.Context(), &sequenceradmin.RestoreRequest{AcceptDataLoss: true})
+	testutil.RequireNoError(t, err)
+	checkConsecutive(t, shard.Issue(1), mtc.NewSerial(1, 2))
+}
+
+func TestRestoreDoesNotReuseARevokedIndex(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	first := shard.Issue(1)[0]
+	rollBack := backUp(cluster.Replicas...)
+	cluster.WaitForLeader()
+	sequencertest.StopNodes(cluster.Mirrors...)
+	lost := shard.Finalize(1)
+	shard.Submit(lost)
+	waitForStatus(cluster, first.Serial, revoke(t, cluster, sequencerapi.RevokeRequest{Serial: first.Serial + 1}).NextEvent)
+	rollBack()
+	sequencertest.StartNodes(cluster.Mirrors...)
+	restoreLog(t, cluster, "landmarks or revocations")
+	shard.Submit(lost)
+	shard.AwaitCertified(lost)
+	checkConsecutive(t, lost, first.Serial+2)
+}
