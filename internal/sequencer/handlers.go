@@ -17,7 +17,7 @@ func (s *Sequencer) registerHandlers(mux *rpc.Mux) {
 	})
 	handleAsVerifiedLeader(s, mux, sequencerapi.AwaitCertified, (*leader).handleAwaitCertified)
 	handleAsVerifiedLeader(s, mux, sequencerapi.LocateSerial, (*leader).handleLocateSerial)
-	handleAsVerifiedLeader(s, mux, sequencerapi.GetHead, (*leader).handleGetHead)
+	handleAsLeader(s, mux, sequencerapi.GetHead, (*leader).handleGetHead)
 	handleAsVerifiedLeader(s, mux, sequencerapi.GetSealedSize, (*leader).handleGetSealedSize)
 	handleAsVerifiedLeader(s, mux, sequencerapi.FetchEvents, (*leader).handleFetchEvents)
 	handleAsVerifiedLeader(s, mux, sequencerapi.FetchCRL, (*leader).handleFetchCRL)
@@ -186,16 +186,22 @@ func (s *Sequencer) handleConfirmRoot(request *sequencerapi.ConfirmRequest, repl
 }
 
 func (l *leader) handleGetHead(request *sequencerapi.HeadRequest, reply func(*sequencerapi.Head, error)) {
+	buildHead := func() (*sequencerapi.Head, error) {
+		if err := l.checkHistory(); err != nil && (!request.AllowRollback || l.leader == nil) {
+			return nil, err
+		}
+		return l.buildHead(), nil
+	}
 	if request.Version == 0 {
-		replyLinearizably(l, reply, l.buildHead)
+		replyLinearizably(l, reply, buildHead)
 		return
 	}
-	l.longPolls.Wait(func() bool { return l.leader == nil || l.getHeadVersion() != request.Version }, func(hasChanged bool) {
+	l.longPolls.Wait(func() bool { return l.checkHistory() != nil || l.getHeadVersion() != request.Version }, func(hasChanged bool) {
 		if hasChanged {
-			reply(l.buildHead())
+			reply(buildHead())
 			return
 		}
-		replyLinearizably(l, reply, l.buildHead) // A deposed leader must not confirm that nothing has changed.
+		replyLinearizably(l, reply, buildHead) // A deposed leader must not confirm that nothing has changed.
 	})
 }
 
@@ -216,10 +222,7 @@ func (s *Sequencer) getCRLNumber() uint64 {
 	return s.leader.crls.Number
 }
 
-func (s *Sequencer) buildHead() (*sequencerapi.Head, error) {
-	if err := s.checkHistory(); err != nil {
-		return nil, err
-	}
+func (s *Sequencer) buildHead() *sequencerapi.Head {
 	head := &sequencerapi.Head{
 		Version: s.getHeadVersion(), Logs: slices.Clone(s.machine.published), NextEvent: s.machine.NextEvent,
 		CRLNumber: s.getCRLNumber(), LandmarkInterval: int64(s.config.LandmarkInterval),
@@ -230,7 +233,7 @@ func (s *Sequencer) buildHead() (*sequencerapi.Head, error) {
 		}
 		head.Logs[i].ExpiredSize = s.machine.Logs[i].ExpiredSize
 	}
-	return head, nil
+	return head
 }
 
 func (l *leader) handleFetchEvents(request *sequencerapi.EventsRequest, reply func(*sequencerapi.EventList, error)) {

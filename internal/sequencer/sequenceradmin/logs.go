@@ -23,7 +23,7 @@ type LogSummary struct {
 }
 
 func (s *Service) listLogs(context.Context, *admin.Empty) (*LogList, error) {
-	head, err := sequencerapi.GetHead.Call(s.Sequencer, &sequencerapi.HeadRequest{}, callTimeout)
+	head, err := sequencerapi.GetHead.Call(s.Sequencer, &sequencerapi.HeadRequest{AllowRollback: true}, callTimeout)
 	if err != nil {
 		return nil, err
 	}

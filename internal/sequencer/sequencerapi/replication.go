@@ -34,6 +34,8 @@ var (
 // Version 0 makes the read linearizable and immediate.
 type HeadRequest struct {
 	Version uint64
+	// AllowRollback, with Version 0, also accepts a state that may be rolled back. It is for operators.
+	AllowRollback bool
 }
 
 // Head describes the committed state that readers publish.
