@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -66,7 +67,7 @@ func TestKubernetesClusterFileIsAccepted(t *testing.T) {
 	runProgram(t, "..", testcluster.BuildProgram(t, "mtca"), "init", "--cluster", "deploy/kubernetes/cluster.toml", "--out", directory)
 	settings, err := config.LoadNode(filepath.Join(directory, "frontend-2", "node.toml"))
 	testutil.RequireNoError(t, err)
-	if expected := (config.Listen{Public: ":8080", Internal: ":7400", Status: ":8400"}); settings.Listen != expected {
+	if expected := (config.Listen{Public: ":8080", Internal: ":7400", Status: ":8400"}); !reflect.DeepEqual(settings.Listen, expected) {
 		t.Errorf("frontend-2 listens on %+v, but the manifests use %+v", settings.Listen, expected)
 	}
 }

@@ -1,5 +1,8 @@
 # Admission control
 
+The figures on shares between clients come from an unreleased build that also had speed changes, the storm mix and the `greedy-` scenarios.
+They were not measured again.
+
 ## Problem
 
 At 5 times its capacity a cluster should still deliver 85% of that capacity, answer every request within 6 s, and keep
@@ -12,6 +15,8 @@ one flooding account from delaying the others. Three things work against it:
 
 All figures are single runs on a busy 32-core machine. The time of a P-256 verification varied between 65 and 95 µs from
 run to run, and capacity with it.
+
+[Charging every client](#charging-every-client) describes the present design. The sections before it describe its predecessor.
 
 ## First gates
 
@@ -183,3 +188,71 @@ target. The gate also hid its queue from the [thread governor](parallelism.md), 
 
 Other jobs ran during the first two rows. At 8,000/s the gate from before the collapse was fixed missed 24,909 of 56,000, and the
 last row none. What remains is the first use of about 4 GB of memory in a virtual machine, and 7,000 handshakes in one second.
+
+## Charging every client
+
+That gate knew only new orders and handshakes. Everything else went ahead of them without a bound, and its fairness key was the
+unverified `kid`. Four HTTP/2 connections that reset streams left 1 to 4% of ordinary orders within 10 s. Hanging sites filled the one
+pool of jobs, which the gate took for congestion and answered by refusing everybody.
+
+The replacement has one identity (a network, then an account), one unit (estimated CPU time), and one tree that `Queue` and `Pool`
+share. [docs/admission.md](../docs/admission.md) has the rules. These were the choices:
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Identity | The account alone: 80 accounts would be 80 shares. | Accounts divide their network's share. An unverified `kid` can then harm only its own network, so a refusal still precedes the signature check. |
+| Credit on any frontend | A MAC in the order ID: it needs a shared key, and leaves 32 random bits, about one collision an hour at 50,000/s. A counter per account: a forged `kid` spends it. | A table per frontend, keyed by the order's secret ID. An unknown ID borrows from its network's small allowance, which is returned once the order proves to be the signer's. |
+| Work before admission | Refusing at once: a closed loop then gets all the CPU. Delaying all refusals: an open loop opens connections. | The connection pays for it, and an admitted request prepays a few refusals. |
+| A job without a slot | Waiting: a goroutine and a timer for each of 48,000 hanging names. Preempting the oldest: under sustained pressure no hanging site would get its verdict. | It is stored as started, and a poll runs it. |
+| Shares of what cannot be taken back | A fixed fraction, which limits a load test or protects nobody. | A client may hold a multiple of what is still free. |
+
+### What the first version got wrong
+
+`greedy-all` runs 21 to 24 clients at once, beside ordinary orders at 60% of the capacity of 2 cores. The figures are single runs,
+as the share of ordinary orders within 10 s. "Shared" is a 32-core machine with a load of 40 to 100, and "quiet" an 8-core virtual
+machine whose capacity varied between 1,200 and 2,600/s. Only large differences count, and the load generator changed meanwhile.
+
+| Version | Evidence for the change, from a trace of the ticks | Shared | Quiet |
+|---|---|---|---|
+| First | | 40, 85% | |
+| Only a network's own handshakes shorten its request queue; networks share one allowance of unpaid input | The queue was at its minimum of 128, full of ordinary orders. 17 networks were each forgiven 50 ms every 2 s. | 60, 82, 84% | |
+| A connection whose payment times out is closed | 5,000 pollers that went on after each timeout still made 6,000 requests per second. `greedy-polls`: 95% before and after on the shared machine. | 84% | 66%; polls 98% |
+| Networks that complete orders count 8 times | A fifth of the ordinary orders came over HTTP/2 from one address, which got the share of one poller. | | 82%; polls 100% |
+| Handshakes yield to a long queue of requests | Each arrival behind a backlog dialed, and at one handshake per order the capacity was below the load. | 99.1% | 89% |
+| Newest first only if small clients wait long | A greedy client's old handshakes made the order LIFO for all. | | 90% |
+| A queue's turn follows its present weight; a delay counts up to 120 ms | After one order of 100 names no request was admitted for a second. | 99.5% | |
+| A network without waiting work has its full share | New subscribers' handshakes got 3% of the turns. | 96% | 79%, at twice the capacity |
+
+I had merged the shards' congestion into the CPU budget. By reading, a congested shard would then have delayed the steps of admitted
+orders and closed connections, so it has a budget of its own again, for requests only.
+
+Pausing input is wrong for a pooled client that is alone. In `flood` a stall lowered the budget, 680 connections paused, the generator
+dialed more, and 54% of the capacity was delivered. An issuing network's input and steps now wait only while another network does.
+
+Tried and dropped: charging a queue the smaller of its last and its next item's cost, so that a small payment does not wait behind
+a large one. In virtual time a client with large requests then delayed ordinary handshakes by 2 s.
+
+### What remains
+
+`unread-responses` and `unknown-accounts` first gave 69 and 95%, with two clusters on the quiet machine and each generator on the same
+2 cores as its greedy client. With cores of their own they gave 100%. I did not establish that the sharing was the cause.
+
+| Scenario | Before: capacity/s, delivered | After |
+|---|---|---|
+| `flood`, quiet | 1,354, 85%; others' orders 97.2% | 1,951, 76%; 99.5% |
+| `flood`, shared | 1,133, 69%; 92.7%. 1,309, 83%; 96.8% | 1,441, 96%; 100%. Before the last changes 54 and 76%, with 79 and 84% of the others' orders |
+| `overload`, shared | 1,225, 79%. 1,318, 75% | 1,198, 67%, before handshakes had a burst. 1,076, 90% |
+| `overload`, quiet | | 2,272, 82% |
+| `overload --clients http2`, quiet | 1,702, 78% | 3,383, 57%, with both cores busy. Orders had become cheaper meanwhile, so twice as many were refused. |
+| `overload --clients http2`, shared | 1,707, 89%. 998, 38% | 1,743, 58%. 1,204, 44%. The servers obtained only 1.3 to 1.5 cores in all but the 89% run |
+
+All clients at once remain a miss. Their first seconds cost more than is charged, the ordinary orders form a backlog, and its
+dials use up the remaining slack. In one such run an ordinary HTTP/2 connection was closed for unpaid input.
+
+In one profile at 1,500 orders/s, admission, the connections' accounting and the framing check took 2.3% of the frontend, or 1.2% of
+all servers, without subtracting the old gate.
+
+- Accepting and closing a connection is not charged. Beside all clients that took 10 to 15% of the frontend.
+- A network pays the same for a finalization whose CSR is expensive to check.
+- Remote perspectives bound their checks for all frontends together, without shares.
+- The mechanism has about as many constants as its predecessor. Most are costs and bounds; two budgets are controlled.

@@ -13,3 +13,6 @@ from the busy shared machine.
 
 Not changed: each frame that may open a window wakes all waiting responses of its connection, at most 1,000, for at most
 15 s. Queueing the bodies on their streams would avoid that, at the cost of a copy.
+
+fastjson is gone: it also accepted `NaN`, invalid escapes and duplicate members. With `jsontext`, parsing a usual JWS takes 2.2 to 2.7 µs instead
+of 1.8 to 2.1. The limit for slow HTTP/2 streams became a [share of all buffers](admission-control.md#charging-every-client).

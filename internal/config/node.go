@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"path/filepath"
 	"slices"
 )
@@ -28,9 +29,10 @@ type Node struct {
 
 // Listen holds the addresses that a node listens on.
 type Listen struct {
-	Public   string `toml:"public,omitempty" comment:"Subscribers, clients and monitors connect here."`
-	Internal string `toml:"internal,omitempty" comment:"Other nodes of the cluster connect here, with mutual TLS."`
-	Status   string `toml:"status" comment:"Plain HTTP without authentication: the status page, /status, /metrics and /debug/pprof/. Never make it public."`
+	Public         string         `toml:"public,omitempty" comment:"Subscribers, clients and monitors connect here."`
+	TrustedProxies []netip.Prefix `toml:"trusted_proxies,omitempty" comment:"Load balancers whose connections to listen.public start with a PROXY protocol v2 header, which names the client."`
+	Internal       string         `toml:"internal,omitempty" comment:"Other nodes of the cluster connect here, with mutual TLS."`
+	Status         string         `toml:"status" comment:"Plain HTTP without authentication: the status page, /status, /metrics and /debug/pprof/. Never make it public."`
 }
 
 // Files names the other files of a node.
@@ -144,6 +146,11 @@ func (n *Node) check(problems *checker) {
 	}
 	if n.Listen.Public != "" {
 		problems.requireListenAddress("listen.public", n.Listen.Public)
+	}
+	for _, proxy := range n.Listen.TrustedProxies {
+		problems.require(n.Listen.Public != "", "listen.trusted_proxies", proxy.String(), "no value without listen.public")
+		// A trusted peer can claim any address, and so evade every limit.
+		problems.require(proxy.Bits() > 0 && !proxy.Addr().Is4In6(), "listen.trusted_proxies", proxy.String(), "the range of the load balancers, such as 10.0.0.0/24")
 	}
 	if n.Listen.Internal != "" {
 		problems.requireListenAddress("listen.internal", n.Listen.Internal)

@@ -1,15 +1,13 @@
 package connectionlimit
 
 import (
-	"net"
-
 	"golang.org/x/sys/unix"
 )
 
 // IsClosedByPeer reports whether the client has closed or reset the connection. Unlike a read, it
 // shows that while earlier input is still unread.
 func (c *Connection) IsClosedByPeer() bool {
-	raw, err := c.Conn.(*net.TCPConn).SyscallConn()
+	raw, err := c.Conn.(socket).SyscallConn()
 	if err != nil {
 		return true
 	}

@@ -3,6 +3,7 @@
 package exclusive
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -30,10 +31,12 @@ func retryWhileBusy(busy syscall.Errno, acquire func() error) error {
 	}
 }
 
-// Listen binds the TCP address.
+// Listen binds the TCP address. It declines Multipath TCP, whose sockets take no filter.
 func Listen(address string) (listener net.Listener, err error) {
+	var config net.ListenConfig
+	config.SetMultipathTCP(false)
 	err = retryWhileBusy(syscall.EADDRINUSE, func() (err error) {
-		listener, err = net.Listen("tcp", address)
+		listener, err = config.Listen(context.Background(), "tcp", address)
 		return err
 	})
 	return listener, err

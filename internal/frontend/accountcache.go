@@ -11,6 +11,7 @@ import (
 
 	"heliotrope.example/mtca/internal/frontend/jws"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/workerpool"
 )
 
 const (
@@ -51,7 +52,7 @@ func (f *Frontend) getLeasedAccount(e *exchange, id shardapi.AccountID) (*accoun
 	}
 	if e.startTime.Sub(lease.startTime) >= renewAfter && !lease.renewing.Swap(true) {
 		// After a failure the lease expires, and the next request reports the error.
-		go func() { _, _ = f.fetchAccount(id, shardapi.AccountLease) }()
+		go workerpool.LogPanic(f.config.Logger, func() { _, _ = f.fetchAccount(id, shardapi.AccountLease) })
 	}
 	return lease.account, nil
 }

@@ -66,6 +66,9 @@ func (f *Frontend) authenticate(e *exchange, message *jws.Message, allowed signe
 	if err := f.CheckBlockedKeys(); err != nil && (len(message.Payload) > 0 || !f.IsReady()) {
 		return err
 	}
+	if e.account != nil {
+		e.work.Client.Account = identifyAccount(e.account.ID)
+	}
 	e.payload = message.Payload
 	return nil
 }
@@ -145,5 +148,6 @@ func (e *exchange) requireOwner(owner shardapi.AccountID) error {
 	if e.account.ID != owner {
 		return acme.NewProblem(acme.Unauthorized, "the resource belongs to another account")
 	}
+	e.gate.ConfirmStep(&e.work)
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/admission"
 	"heliotrope.example/mtca/internal/frontend/httpsserver"
 	"heliotrope.example/mtca/internal/frontend/jws"
 	"heliotrope.example/mtca/internal/rpc"
@@ -27,12 +28,17 @@ type exchange struct {
 	*httpsserver.Request
 	response  *httpsserver.Response
 	startTime time.Time
+	gate      *admission.Gate
 
 	// The router and the authentication set these fields.
 	resource string // the path after the endpoint's name and a slash
 	payload  []byte
 	account  *account // if a "kid" signed the request
 	key      *jws.Key // the key that signed the request
+	work     admission.Work
+
+	// hasDeferredJob is set once a job of this request has found no slot.
+	hasDeferredJob bool
 }
 
 // getTimeout returns the time left for calls.

@@ -90,7 +90,7 @@ func (f *Frontend) checkReadyOrder(e *exchange, encoded string, order *shardapi.
 
 func (f *Frontend) newFinalizationJob(e *exchange, state *shardapi.OrderState, publicKeyInfo []byte) job[shardapi.OrderReply] {
 	type reply = shardapi.OrderReply
-	id, accountURL := state.Order.ID, e.account.url
+	id, accountURL, client := state.Order.ID, e.account.url, e.work.Client
 	send := func(request *shardapi.FinalizeRequest, timeout time.Duration) (*reply, error) {
 		request.Issuance.Order, request.Issuance.PublicKeyInfo = id, publicKeyInfo
 		current, err := shardapi.FinalizeOrder.Call(f.getShard(id.Shard()), request, timeout)
@@ -104,6 +104,7 @@ func (f *Frontend) newFinalizationJob(e *exchange, state *shardapi.OrderState, p
 		}
 		if request.Job != 0 && request.Job == current.State.Finalization.Job {
 			f.chargeCertificate(&current.State.Order)
+			f.reportCertificate(client, &current.State.Order)
 		}
 		return current, nil
 	}

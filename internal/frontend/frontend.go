@@ -8,16 +8,15 @@ import (
 	"context"
 	"encoding/json/v2"
 	"log/slog"
-	"net/netip"
+	"runtime"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/admission"
 	"heliotrope.example/mtca/internal/eventloop"
-	"heliotrope.example/mtca/internal/frontend/admission"
 	"heliotrope.example/mtca/internal/frontend/keyfilter"
 	"heliotrope.example/mtca/internal/frontend/nonce"
 	"heliotrope.example/mtca/internal/frontend/quota"
@@ -102,9 +101,9 @@ type Frontend struct {
 	accountKeys *keyfilter.Filter
 	limiter     *quota.Limiter
 	gate        *admission.Gate
-	// requestSlots and jobSlots are shared fairly between accounts.
-	requestSlots, jobSlots *admission.Pool
-	landmarkDownloadCount  atomic.Int32
+	// Finalizations have their own slots, so that sites that hang delay no validated order.
+	requestSlots, validationSlots, finalizationSlots *admission.Slots
+	landmarkSlots                                    *admission.Slots
 	// jobs holds the validations and finalizations in progress, which outlive their requests.
 	jobs jobSet
 
@@ -120,11 +119,14 @@ func New(config Config, settings Settings) (*Frontend, error) {
 	if err != nil {
 		return nil, err
 	}
+	cpuCount := runtime.GOMAXPROCS(0)
 	f := &Frontend{
 		config: config, urls: urlSet{config.BaseURL}, metrics: newMetrics(config.Registerer),
 		nonces: nonces, verifier: sigverify.NewAccountVerifier(), accounts: newAccountCache(), subtrees: newSubtreeCache(),
-		limiter: quota.NewLimiter(config.Mux), gate: admission.NewGate(),
-		requestSlots: admission.NewPool(maxRequestCount), jobSlots: admission.NewPool(config.MaxJobCount),
+		limiter: quota.NewLimiter(config.Mux), gate: admission.NewGate(cpuCount),
+		requestSlots:    admission.NewSlots(min(requestSlotsPerCPU*cpuCount, maxRequestSlots)),
+		landmarkSlots:   admission.NewSlots(maxLandmarkDownloads),
+		validationSlots: admission.NewSlots(config.MaxJobCount), finalizationSlots: admission.NewSlots(config.MaxJobCount),
 		jobs:                 jobSet{running: make(map[jobKey]*runningJob)},
 		directoryLink:        formatLink(config.BaseURL+pathDirectory, "index"),
 		overloadedBody:       marshalProblem(newUnavailable("the service is overloaded")),
@@ -143,15 +145,6 @@ func New(config Config, settings Settings) (*Frontend, error) {
 	f.background.Go(func() { f.gate.Run(f.ctx, config.WaitForCPU) })
 	return f, nil
 }
-
-// AdmitHandshake waits until the CPU has time for a TLS handshake with address, and reports false
-// if that takes too long. A handshake comes before any request can be refused.
-func (f *Frontend) AdmitHandshake(address netip.Addr) bool {
-	return f.gate.AdmitHandshake(quota.FormatAddress(address))
-}
-
-// EstimateCPUDelay returns how long new work waits for admission because the CPU is busy.
-func (f *Frontend) EstimateCPUDelay() time.Duration { return f.gate.EstimateCPUDelay() }
 
 // Reload applies settings to later requests.
 func (f *Frontend) Reload(settings Settings) error {

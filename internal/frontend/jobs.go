@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/admission"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/workerpool"
 )
@@ -16,8 +18,6 @@ const (
 	slowCheckDelay = 500 * time.Millisecond
 	// commitTimeout is how long a job tries to store its result.
 	commitTimeout = 10 * time.Second
-	// A job waits slotTimeout for a free slot, so that one lost packet does not fail accepted orders.
-	slotTimeout = 3 * time.Second
 )
 
 // job is a check of a subscriber's servers whose result a shard stores. It continues after its
@@ -37,6 +37,8 @@ type jobKey struct {
 	keyHash [sha256.Size]byte
 }
 
+func (k *jobKey) isFinalization() bool { return k.keyHash != [sha256.Size]byte{} }
+
 // runningJob holds the result of a job once done is closed.
 type runningJob struct {
 	done  chan struct{}
@@ -51,54 +53,74 @@ type jobSet struct {
 	running map[jobKey]*runningJob
 }
 
-// join returns the job with key, which it starts unless it is running.
-func (s *jobSet) join(key jobKey, run func() (any, error)) *runningJob {
+// join returns the job with key. Unless that is running, it starts it in one of the slots of client, or returns nil.
+func (s *jobSet) join(key jobKey, slots *admission.Slots, client admission.Client, run func(admission.Slot) (any, error)) *runningJob {
 	s.mutex.Lock()
-	running, found := s.running[key]
-	if !found {
-		running = &runningJob{done: make(chan struct{})}
-		s.running[key] = running
+	if running, found := s.running[key]; found {
+		s.mutex.Unlock()
+		return running
 	}
+	slot, ok := slots.Acquire(client, 1)
+	if !ok {
+		s.mutex.Unlock()
+		return nil
+	}
+	running := &runningJob{done: make(chan struct{})}
+	s.running[key] = running
 	s.mutex.Unlock()
-	if !found {
-		s.workers.Go(func() {
-			running.reply, running.err = run()
-			s.mutex.Lock()
-			delete(s.running, key)
-			s.mutex.Unlock()
-			close(running.done)
+	s.workers.Go(func() {
+		running.err = workerpool.CatchPanic(func() (err error) {
+			running.reply, err = run(slot)
+			return err
 		})
-	}
+		s.mutex.Lock()
+		delete(s.running, key)
+		s.mutex.Unlock()
+		close(running.done)
+	})
 	return running
 }
 
 // start runs the job unless it is running, and returns a function that waits for its result.
 // When the hold time of e ends first, that function returns the stored state instead.
 func (j job[Reply]) start(f *Frontend, e *exchange) (wait func() (*Reply, error)) {
-	accountURL := e.account.url
-	running := f.jobs.join(j.key, func() (any, error) { return j.run(f, accountURL) })
+	slots := f.validationSlots
+	if j.key.isFinalization() {
+		slots = f.finalizationSlots
+	}
+	running := f.jobs.join(j.key, slots, e.work.Client, func(slot admission.Slot) (any, error) { return j.run(f, slot) })
+	if running == nil {
+		return func() (*Reply, error) { return j.deferToPoll(e) }
+	}
 	return func() (*Reply, error) {
 		timer := time.NewTimer(e.getHoldTime())
 		defer timer.Stop()
 		select {
 		case <-running.done:
-			return running.reply.(*Reply), running.err
+			reply, _ := running.reply.(*Reply) // nil after a panic
+			return reply, running.err
 		case <-timer.C:
 			return j.markStarted(e.getTimeout())
 		}
 	}
 }
 
-func (j job[Reply]) run(f *Frontend, accountURL string) (*Reply, error) {
-	slot, ok := f.jobSlots.AcquireWithin(accountURL, slotTimeout)
-	if !ok {
-		return nil, newUnavailable("too many validations are in progress")
+// deferToPoll stores the start of a job that has no slot, so that a later poll runs it and nothing waits in memory.
+// If the start is already stored it returns an error, after which a poll answers with the state that it has read.
+func (j job[Reply]) deferToPoll(e *exchange) (*Reply, error) {
+	if len(e.payload) == 0 || e.hasDeferredJob {
+		return nil, newTooManyJobsProblem()
 	}
-	// If this write fails, the waiting request repeats it before it answers "processing".
-	timer := time.AfterFunc(slowCheckDelay, func() { _, _ = j.markStarted(holdTimeout) })
-	commit, err := j.check(context.Background()) // The validator has its own timeouts.
-	timer.Stop()
-	slot.Release()
+	e.hasDeferredJob = true
+	return j.markStarted(e.getTimeout())
+}
+
+func newTooManyJobsProblem() *acme.Problem {
+	return newUnavailable("too many validations or CAA checks of this account or address are in progress")
+}
+
+func (j job[Reply]) run(f *Frontend, slot admission.Slot) (*Reply, error) {
+	commit, err := j.runCheck(f, slot)
 	switch {
 	case f.ctx.Err() != nil: // The shutdown may have failed the check.
 		return nil, newUnavailable("the frontend is shutting down")
@@ -106,4 +128,12 @@ func (j job[Reply]) run(f *Frontend, accountURL string) (*Reply, error) {
 		return nil, err
 	}
 	return commit()
+}
+
+func (j job[Reply]) runCheck(f *Frontend, slot admission.Slot) (commit func() (*Reply, error), err error) {
+	defer slot.Release()
+	// If this write fails, the waiting request repeats it before it answers "processing".
+	timer := time.AfterFunc(slowCheckDelay, func() { workerpool.LogPanic(f.config.Logger, func() { _, _ = j.markStarted(holdTimeout) }) })
+	defer timer.Stop()
+	return j.check(context.Background()) // The validator has its own timeouts.
 }

@@ -20,8 +20,11 @@ const maxLandmarkDownloads = 512
 // exists. The download must not delay standalone certificates (draft-ietf-plants-merkle-tree-certs-09,
 // Section 9.1), so an overloaded frontend also answers 202, and calls no shard or reader.
 func (f *Frontend) serveLandmarkCertificate(e *exchange) error {
-	defer f.landmarkDownloadCount.Add(-1)
-	if f.landmarkDownloadCount.Add(1) > maxLandmarkDownloads || f.gate.IsOverloaded() {
+	slot, ok := f.landmarkSlots.Acquire(e.work.Client, 1)
+	if ok {
+		defer slot.Release()
+	}
+	if !ok || f.gate.IsOverloaded(e.work.Client) {
 		e.postponeDownload(overloadDelaySeconds, overloadDelaySeconds)
 		return nil
 	}

@@ -1,33 +1,43 @@
 package frontend
 
 import (
-	"context"
 	"net/http"
+	"net/netip"
 	"testing"
 	"time"
 
-	"heliotrope.example/mtca/internal/frontend/admission"
+	"heliotrope.example/mtca/internal/admission"
 	"heliotrope.example/mtca/internal/frontend/httpsserver"
+	"heliotrope.example/mtca/internal/shard/shardapi"
 )
 
+type ignoringWaiter struct{}
+
+func (ignoringWaiter) Resume(bool) {}
+
 func TestLandmarkDownloadYieldsToWaitingOrders(t *testing.T) {
-	// The gate does not run, so requests beyond its initial budget wait. The frontend has no shard or reader.
-	f := &Frontend{gate: admission.NewGate()}
-	if f.gate.IsOverloaded() {
-		t.Fatal("an idle gate is overloaded")
+	subscriber := newTestAccount(t)
+	f, busy := subscriber.frontend, admission.IdentifyAddress(subscriber.address)
+	for range 2 { // The first uses up the budget for the rest of the test, and the second waits.
+		f.gate.Submit(&admission.Work{Client: busy, Cost: 24 * time.Hour}, ignoringWaiter{}, time.Now().Add(time.Hour))
 	}
-	stopped, cancel := context.WithCancel(t.Context())
-	cancel()
-	defer f.gate.Run(stopped, nil) // refuses the waiting request
-	go func() {
-		for f.gate.AdmitRequest("client") {
-		}
-	}()
-	for !f.gate.IsOverloaded() {
-		time.Sleep(time.Millisecond)
+	download := func(client admission.Client) (*httpsserver.Response, error) {
+		e := &exchange{response: new(httpsserver.Response), work: admission.Work{Client: client}}
+		return e.response, f.serveLandmarkCertificate(e)
 	}
-	e := &exchange{response: new(httpsserver.Response)}
-	if err := f.serveLandmarkCertificate(e); err != nil || e.response.Status != http.StatusAccepted || e.response.RetryAfterSeconds < overloadDelaySeconds {
-		t.Errorf("response is %+v, error %v; expected status 202 with Retry-After", e.response, err)
+	if response, err := download(busy); err != nil || response.Status != http.StatusAccepted || response.RetryAfterSeconds < overloadDelaySeconds {
+		t.Errorf("response is %+v, error %v; expected status 202 with Retry-After", response, err)
+	}
+	if _, err := download(admission.IdentifyAddress(netip.MustParseAddr("192.0.2.1"))); err == nil {
+		t.Error("the download of another address was postponed, expected the error for its missing order")
+	}
+}
+
+func TestLandmarkDownloadThatIsNotAdmittedIsPostponed(t *testing.T) {
+	subscriber := newTestAccount(t)
+	subscriber.frontend.gate.Wait(&admission.Work{Cost: 24 * time.Hour})
+	response := subscriber.post(t, pathLandmark+"/"+shardapi.NewOrderID(0, time.Now()).String(), "")
+	if response.Status != http.StatusAccepted || response.RetryAfterSeconds < overloadDelaySeconds {
+		t.Errorf("response is %+v, expected status 202 with Retry-After", response)
 	}
 }

@@ -14,6 +14,9 @@ import (
 
 // createOrder implements newOrder (RFC 8555, Section 7.4).
 func (f *Frontend) createOrder(e *exchange) error {
+	if !f.validationSlots.HasRoom(e.work.Client) || !f.finalizationSlots.HasRoom(e.work.Client) {
+		return newTooManyJobsProblem()
+	}
 	var request acme.OrderRequest
 	if err := e.decodePayload(&request); err != nil {
 		return err
@@ -44,7 +47,6 @@ func (f *Frontend) createOrder(e *exchange) error {
 	}
 	create.Order.ID = shardapi.NewOrderID(shard, f.config.Clock.Now())
 	rand.Read(create.Order.TokenSeed[:])
-	f.gate.Charge(len(identifiers) - 1) // Each name takes its own requests and validation.
 	reply, err := shardapi.CreateOrder.Call(f.getShard(shard), &create, e.getTimeout())
 	if err != nil {
 		return err
@@ -53,7 +55,8 @@ func (f *Frontend) createOrder(e *exchange) error {
 		return acme.NewProblem(acme.AlreadyReplaced, "another order replaces certificate %s", request.Replaces)
 	}
 	f.recent.put(reply.State, nil)
-	if reply.Congested || f.jobSlots.IsNearlyFull() {
+	f.gate.GrantCredit(reply.State.Order.ID, len(identifiers))
+	if reply.Congested {
 		f.gate.ReportCongestion()
 	}
 	if !reply.State.Order.Renewal {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json/jsontext"
 	"encoding/json/v2"
+	"math/rand/v2"
 	"net/http"
 	"strings"
 	"time"
@@ -11,11 +12,8 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/frontend/httpsserver"
 	"heliotrope.example/mtca/internal/frontend/jws"
-	"heliotrope.example/mtca/internal/frontend/quota"
+	"heliotrope.example/mtca/internal/workerpool"
 )
-
-// maxRequestCount bounds the requests in progress. Held responses make up most of them.
-const maxRequestCount = 100_000
 
 // signer says who may sign the requests of an endpoint.
 type signer uint8
@@ -30,33 +28,33 @@ type endpoint struct {
 	handle      func(*Frontend, *exchange) error
 	signer      signer
 	hasResource bool
-	// startsWork marks the requests that an overloaded frontend sheds.
-	startsWork bool
+	class       class
 }
 
 var endpoints = map[string]endpoint{
-	pathDirectory:     {handle: (*Frontend).serveDirectory},
-	pathNewNonce:      {handle: (*Frontend).serveNonce},
-	pathRenewalInfo:   {handle: (*Frontend).serveRenewalInfo, hasResource: true, startsWork: true},
-	pathNewAccount:    {handle: (*Frontend).createAccount, signer: signerKey, startsWork: true},
+	pathDirectory:     {handle: (*Frontend).serveDirectory, class: classStatic},
+	pathNewNonce:      {handle: (*Frontend).serveNonce, class: classStatic},
+	pathRenewalInfo:   {handle: (*Frontend).serveRenewalInfo, hasResource: true, class: classLookup},
+	pathNewAccount:    {handle: (*Frontend).createAccount, signer: signerKey},
 	pathAccount:       {handle: (*Frontend).serveAccount, signer: signerAccount, hasResource: true},
 	pathKeyChange:     {handle: (*Frontend).changeKey, signer: signerAccount},
-	pathOrderList:     {handle: (*Frontend).listOrders, signer: signerAccount, hasResource: true, startsWork: true},
-	pathNewOrder:      {handle: (*Frontend).createOrder, signer: signerAccount, startsWork: true},
-	pathOrder:         {handle: (*Frontend).serveOrder, signer: signerAccount, hasResource: true},
-	pathAuthorization: {handle: (*Frontend).serveAuthorization, signer: signerAccount, hasResource: true},
-	pathChallenge:     {handle: (*Frontend).serveChallenge, signer: signerAccount, hasResource: true},
-	pathFinalize:      {handle: (*Frontend).finalizeOrder, signer: signerAccount, hasResource: true},
-	pathCertificate:   {handle: (*Frontend).serveCertificate, signer: signerAccount, hasResource: true},
-	pathLandmark:      {handle: (*Frontend).serveLandmarkCertificate, signer: signerAccount, hasResource: true},
-	pathRevoke:        {handle: (*Frontend).revokeCertificate, signer: signerAccount | signerKey},
+	pathOrderList:     {handle: (*Frontend).listOrders, signer: signerAccount, hasResource: true},
+	pathNewOrder:      {handle: (*Frontend).createOrder, signer: signerAccount, class: classNewOrder},
+	pathOrder:         {handle: (*Frontend).serveOrder, signer: signerAccount, hasResource: true, class: classOrderStep},
+	pathAuthorization: {handle: (*Frontend).serveAuthorization, signer: signerAccount, hasResource: true, class: classAuthorizationStep},
+	pathChallenge:     {handle: (*Frontend).serveChallenge, signer: signerAccount, hasResource: true, class: classAuthorizationStep},
+	pathFinalize:      {handle: (*Frontend).finalizeOrder, signer: signerAccount, hasResource: true, class: classOrderStep},
+	pathCertificate:   {handle: (*Frontend).serveCertificate, signer: signerAccount, hasResource: true, class: classOrderStep},
+	pathLandmark:      {handle: (*Frontend).serveLandmarkCertificate, signer: signerAccount, hasResource: true, class: classLandmark},
+	pathRevoke:        {handle: (*Frontend).revokeCertificate, signer: signerAccount | signerKey, class: classRevocation},
 }
 
 // Serve is an httpsserver.Handler.
 func (f *Frontend) Serve(request *httpsserver.Request, response *httpsserver.Response) {
-	e := &exchange{Request: request, response: response, startTime: time.Now()}
-	name, resource, hasResource := strings.Cut(strings.TrimPrefix(e.Path, "/"), "/")
-	name, e.resource = e.Path[:min(len(name)+1, len(e.Path))], resource
+	e := &exchange{Request: request, response: response, startTime: time.Now().Add(-request.WaitTime), gate: f.gate}
+	path, _, _ := strings.Cut(e.Path, "?") // No resource has parameters.
+	name, resource, hasResource := strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	name, e.resource = path[:min(len(name)+1, len(path))], resource
 	target, found := endpoints[name]
 
 	var err error
@@ -66,7 +64,7 @@ func (f *Frontend) Serve(request *httpsserver.Request, response *httpsserver.Res
 	case !found || target.hasResource != hasResource:
 		name, err = "", newNotFound("resource")
 	default:
-		err = f.dispatch(e, target)
+		err = workerpool.CatchPanic(func() error { return f.dispatch(e, target) })
 	}
 	if err != nil {
 		f.writeError(e, err)
@@ -84,6 +82,8 @@ func (f *Frontend) Serve(request *httpsserver.Request, response *httpsserver.Res
 func describeUnreadableRequest(status int) *acme.Problem {
 	problem := acme.NewProblem(acme.Malformed, "request is not valid HTTP")
 	switch status {
+	case http.StatusServiceUnavailable:
+		return newUnavailable("the service is overloaded")
 	case http.StatusRequestEntityTooLarge:
 		problem = acme.NewProblem(acme.Malformed, "request body exceeds %d bytes", httpsserver.MaxBodySize)
 	case http.StatusRequestHeaderFieldsTooLarge:
@@ -101,10 +101,14 @@ func (f *Frontend) dispatch(e *exchange, target endpoint) (err error) {
 		if message, err = parseRequest(e); err != nil {
 			return err
 		}
-	case target.signer != signerNone:
-		return e.refuseMethod("POST")
-	case e.Method != http.MethodGet && e.Method != http.MethodHead:
-		return e.refuseMethod("GET, HEAD, POST")
+	case e.Method == http.MethodOptions:
+		e.response.Status, e.response.Allow, e.response.IsPreflight = http.StatusNoContent, target.listMethods(), true
+		return nil
+	case target.signer != signerNone || e.Method != http.MethodGet && e.Method != http.MethodHead:
+		e.response.Allow = target.listMethods()
+		return acme.NewProblem(acme.Malformed, "method %.16q is not allowed", e.Method).WithStatus(http.StatusMethodNotAllowed)
+	case target.class == classStatic:
+		return target.handle(f, e)
 	}
 
 	// The directory and nonces do not depend on the time.
@@ -112,18 +116,13 @@ func (f *Frontend) dispatch(e *exchange, target endpoint) (err error) {
 		return newUnavailable("this server's clock is not confirmed")
 	}
 
-	// Admission precedes the signature check, so that a refusal is cheap.
-	var client string
-	if message != nil && message.Header.KeyID != "" {
-		client = message.Header.KeyID
-	} else {
-		client = quota.FormatAddress(e.Address)
-	}
-	if target.startsWork && !f.gate.AdmitRequest(client) {
-		f.refuseOverloaded(e)
+	f.describeWork(e, target.class, message)
+	if !f.gate.Wait(&e.work) {
+		f.refuseOverloaded(e, target.class)
 		return nil
 	}
-	slot, ok := f.requestSlots.Acquire(client)
+	e.IsAdmitted = true
+	slot, ok := f.requestSlots.Acquire(e.work.Client, e.work.Size)
 	if !ok {
 		return newUnavailable("too many requests are in progress")
 	}
@@ -135,18 +134,28 @@ func (f *Frontend) dispatch(e *exchange, target endpoint) (err error) {
 			return err
 		}
 	}
-	return target.handle(f, e)
+	if err := target.handle(f, e); err != nil {
+		return err
+	}
+	f.gate.ConfirmStep(&e.work) // An order from f.recent does not pass requireOwner.
+	return nil
 }
 
 // refuseOverloaded allocates nothing, because an overloaded frontend refuses most requests.
-func (f *Frontend) refuseOverloaded(e *exchange) {
+func (f *Frontend) refuseOverloaded(e *exchange, requestClass class) {
+	if requestClass == classLandmark {
+		e.postponeDownload(overloadDelaySeconds, overloadDelaySeconds)
+		return
+	}
 	e.response.Status, e.response.ContentType = http.StatusServiceUnavailable, acme.MediaTypeProblem
-	e.response.RetryAfterSeconds, e.response.Body = drawRetryAfterSeconds(), f.overloadedBody
+	e.response.RetryAfterSeconds, e.response.Body = e.work.SelectRetryAfter(time.Since(e.startTime), rand.Uint32()), f.overloadedBody
 }
 
-func (e *exchange) refuseMethod(allowed string) error {
-	e.response.Allow = allowed
-	return acme.NewProblem(acme.Malformed, "method %.16q is not allowed", e.Method).WithStatus(http.StatusMethodNotAllowed)
+func (target endpoint) listMethods() string {
+	if target.signer != signerNone {
+		return "POST"
+	}
+	return "GET, HEAD, POST"
 }
 
 func (f *Frontend) writeError(e *exchange, err error) {

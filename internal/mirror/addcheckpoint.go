@@ -27,11 +27,11 @@ func (m *Mirror) handleAddCheckpoint(writer http.ResponseWriter, httpRequest *ht
 		return response{}, newStatusError(http.StatusBadRequest, "old size %d exceeds checkpoint size %d", request.OldSize, checkpoint.Size)
 	}
 	checkpoint.Signatures = []mtc.NoteSignature{logSignature} // the others are unverified
-	return log.advancePending(request)
+	return log.advancePending(request, getShare(httpRequest))
 }
 
 // advancePending compares the old size, checks the proof and stores the checkpoint, atomically.
-func (l *mirroredLog) advancePending(request *mirrorapi.AddCheckpointRequest) (response, error) {
+func (l *mirroredLog) advancePending(request *mirrorapi.AddCheckpointRequest, share *requestShare) (response, error) {
 	view, err := l.beginWrite()
 	if err != nil {
 		return response{}, err
@@ -48,6 +48,7 @@ func (l *mirroredLog) advancePending(request *mirrorapi.AddCheckpointRequest) (r
 		return response{}, err
 	}
 	if view.pending == nil || request.Checkpoint.Size > request.OldSize {
+		share.protect()
 		// Recovery: a crash leaves the old pending checkpoint or the new one, which extends it.
 		// The client learns which from a 409.
 		view.pending = request.Checkpoint

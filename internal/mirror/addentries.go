@@ -36,8 +36,7 @@ type upload struct {
 func (m *Mirror) handleAddEntries(writer http.ResponseWriter, request *http.Request) (response, error) {
 	// net/http would otherwise wait for the rest of the body before it sends an early response.
 	writer.Header().Set("Connection", "close")
-	slot := m.uploads.admit(writer)
-	defer m.uploads.release(slot)
+	setReadTimeout(writer, clientTimeout)
 
 	u, err := m.readUpload(request)
 	if err != nil {
@@ -59,7 +58,8 @@ func (m *Mirror) handleAddEntries(writer http.ResponseWriter, request *http.Requ
 	}
 	return u.receivePackages(writer, func(entryCount int) {
 		m.metrics.entries.Add(float64(entryCount))
-		m.uploads.recordProgress(slot)
+		setReadTimeout(writer, clientTimeout)
+		u.body.share.resetMemory(uploadOverhead)
 	})
 }
 
@@ -99,7 +99,7 @@ func keepConnection(writer http.ResponseWriter) { writer.Header().Del("Connectio
 
 // readUpload reads the header of a request.
 func (m *Mirror) readUpload(request *http.Request) (*upload, error) {
-	body, err := newUploadBody(request.Body, request.Header.Get("Content-Encoding"))
+	body, err := newUploadBody(getShare(request), request.Header.Get("Content-Encoding"))
 	if err != nil {
 		return nil, err
 	}
@@ -128,6 +128,9 @@ func (u *upload) savePackage(received *entryPackage) error {
 	}
 	if err := verifySubtree(received.Subtree, received.root, u.checkpoint, received.proof); err != nil {
 		return err
+	}
+	if received.Subtree.End > u.storage.store.Size() {
+		u.body.share.protect()
 	}
 	if err := u.log.appendEntries(u.storage, received); err != nil {
 		return err

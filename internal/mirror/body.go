@@ -3,6 +3,7 @@ package mirror
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"net/http"
@@ -20,6 +21,8 @@ const (
 	typicalEntrySize = 320
 	// maxMemberSize bounds a gzip member that is kept, both compressed and decompressed.
 	maxMemberSize = 1 << 20
+	// uploadOverhead estimates the buffers and the decompressor of an upload.
+	uploadOverhead = 192 << 10
 )
 
 // entryPackage is a package that is not yet authenticated.
@@ -55,6 +58,7 @@ func (p *entryPackage) setEntries(bundle []byte) (err error) {
 // Compression would cost the mirror more than everything else. So when a full bundle arrives as
 // a gzip member of its own, as mirrorclient sends it, that member is stored as it is.
 type uploadBody struct {
+	share    *requestShare
 	source   *bufio.Reader  // reads from recorder
 	recorder memberRecorder // the compressed bytes of the current member
 	member   *gzip.Reader   // nil if the body is not compressed
@@ -64,8 +68,9 @@ type uploadBody struct {
 	decoded bytes.Buffer // decompressed, but not yet read
 }
 
-func newUploadBody(body io.Reader, contentEncoding string) (*uploadBody, error) {
-	b := &uploadBody{recorder: memberRecorder{source: body}}
+func newUploadBody(share *requestShare, contentEncoding string) (*uploadBody, error) {
+	share.resetMemory(uploadOverhead)
+	b := &uploadBody{share: share, recorder: memberRecorder{source: share}}
 	b.source = bufio.NewReaderSize(&b.recorder, readBufferSize)
 	switch strings.ToLower(contentEncoding) {
 	case "", "identity":
@@ -109,10 +114,9 @@ func (b *uploadBody) decodeMore() {
 	count, err := b.member.Read(available[:cap(available)])
 	b.decoded.Write(available[:count])
 	if errors.Is(err, io.EOF) {
-		b.inMember = false
-	} else {
-		b.err = err
+		b.inMember, err = false, nil
 	}
+	b.err = cmp.Or(err, b.share.addBytes(count))
 }
 
 // readPackage fills received, whose position is set, with the next package.

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"heliotrope.example/mtca/internal/connectionlimit"
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
 	"heliotrope.example/mtca/internal/tilestore/tilehttp"
 )
@@ -51,10 +52,12 @@ func newErrorResponse(err error) response {
 	return response{refusal.statusCode, mirrorapi.ContentTypeText, []byte(refusal.message + "\n")}
 }
 
-// route registers handler, which may set headers on its writer but must not write to it.
-func (m *Mirror) route(method, prefix, endpoint string, handler func(http.ResponseWriter, *http.Request) (response, error)) {
+// handlerFunc may set headers on its writer but must not write to it.
+type handlerFunc func(http.ResponseWriter, *http.Request) (response, error)
+
+func (m *Mirror) route(method, prefix, endpoint string, handler handlerFunc) {
 	m.mux.HandleFunc(method+" "+prefix+endpoint, func(writer http.ResponseWriter, request *http.Request) {
-		result, err := handler(writer, request)
+		result, err := m.callHandler(handler, writer, request)
 		if err != nil {
 			if _, isRefusal := errors.AsType[*statusError](err); !isRefusal {
 				m.faultLogLimiter.Do(func() { m.config.Logger.Warn("request failed", "endpoint", endpoint, "error", err) })
@@ -64,6 +67,18 @@ func (m *Mirror) route(method, prefix, endpoint string, handler func(http.Respon
 		m.metrics.requests.WithLabelValues(endpoint, strconv.Itoa(result.statusCode)).Inc()
 		writeResponse(writer, result)
 	})
+}
+
+// callHandler makes the body of a POST request a requestShare, which ends before the response is written.
+func (m *Mirror) callHandler(handler handlerFunc, writer http.ResponseWriter, request *http.Request) (response, error) {
+	if request.Method != http.MethodPost {
+		return handler(writer, request)
+	}
+	share := &requestShare{ReadCloser: request.Body, connection: connectionlimit.FindConnection(request)}
+	defer share.resetMemory(0)
+	charged := *request // net/http inspects the body of the original.
+	charged.Body = share
+	return handler(writer, &charged)
 }
 
 func writeResponse(writer http.ResponseWriter, result response) {

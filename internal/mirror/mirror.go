@@ -66,7 +66,6 @@ type Mirror struct {
 	mux     http.ServeMux
 	metrics *metrics
 
-	uploads         uploadTracker
 	subtreeLimiter  *rate.Limiter
 	faultLogLimiter rate.Sometimes
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/workerpool"
 )
 
 // readAheadCount bounds the packages, each of at most maxMemberSize bytes, that wait to be saved.
@@ -26,7 +27,8 @@ func (b *uploadBody) readPackages(header *mirrorapi.UploadHeader, interruptRead 
 			defer close(packages)
 			for position := range header.Packages() {
 				received := &entryPackage{PackageRange: position}
-				if readError = b.readPackage(received); readError != nil {
+				readError = workerpool.CatchPanic(func() error { return b.readPackage(received) })
+				if readError != nil {
 					return
 				}
 				unsaved.Add(1)

@@ -3,15 +3,18 @@ package mirror_test
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"sync"
 	"testing"
 	"time"
 
+	"heliotrope.example/mtca/internal/connectionlimit"
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
 	"heliotrope.example/mtca/internal/testutil"
 )
@@ -47,8 +50,13 @@ func (u stalledUpload) requireStatusCode(t *testing.T, expected int) {
 	}
 }
 
+const connectionCapacity = 50
+
 func startServer(t *testing.T, c *client) *httptest.Server {
-	server := httptest.NewServer(c.mirror.Server)
+	server := httptest.NewUnstartedServer(c.mirror.Server)
+	server.Listener = connectionlimit.NewPreemptiveListener(server.Listener, connectionCapacity, nil)
+	connectionlimit.TrackRequests(server.Config)
+	server.Start()
 	t.Cleanup(server.Close)
 	return server
 }
@@ -66,36 +74,52 @@ func TestInvalidPackageInterruptsReadAhead(t *testing.T) {
 		requireStatusCode(t, http.StatusUnprocessableEntity)
 }
 
-func TestIdleUploadsAreInterruptedBeforeProductiveOnes(t *testing.T) {
-	const slotCount, idleCount = 16, 40
+func waitForNextEntry(t *testing.T, c *client, expected uint64) {
+	t.Helper()
+	testutil.WaitUntil(t, time.Minute, func() error {
+		if nextEntry := c.mirror.GetStatus().NextEntry; nextEntry != expected {
+			return fmt.Errorf("next entry is %d, expected %d", nextEntry, expected)
+		}
+		return nil
+	})
+}
+
+// finish sends the rest of the entries, and requires a cosignature.
+func (u stalledUpload) finish(t *testing.T, parts [][]byte) {
+	t.Helper()
+	_, err := u.Write(bytes.Join(parts, nil))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, u.Conn.(*net.TCPConn).CloseWrite())
+	u.requireStatusCode(t, http.StatusOK)
+}
+
+func TestIdleUploadsDoNotInterruptOneThatHasOnlyStarted(t *testing.T) {
+	c := newClient(t, 600)
+	c.addCheckpoint(0, 600)
+	server, parts := startServer(t, c), c.buildUpload(0, 600, nil)
+	started := startStalledUpload(t, server, parts[0])
+	for range connectionCapacity - 2 {
+		startStalledUpload(t, server, parts[0])
+	}
+	startStalledUpload(t, server, c.buildUpload(300, 600, nil)[0]).requireStatusCode(t, http.StatusConflict)
+	started.finish(t, parts[1:])
+	c.mirror.Audit(600)
+}
+
+func TestOnlyAnUploadOfNewEntriesOutlastsOtherConnections(t *testing.T) {
 	c := newClient(t, 600)
 	c.addCheckpoint(0, 600)
 	server, parts := startServer(t, c), c.buildUpload(0, 600, nil)
 	productive := startStalledUpload(t, server, bytes.Join(parts[:5], nil))
-	testutil.WaitUntil(t, time.Minute, func() error {
-		if nextEntry := c.mirror.GetStatus().NextEntry; nextEntry != 512 {
-			return fmt.Errorf("next entry is %d", nextEntry)
-		}
-		return nil
-	})
-
-	statusCodes := make(chan int, idleCount)
-	for range idleCount {
-		idle := startStalledUpload(t, server, parts[0])
-		go func() {
-			statusCode, _ := idle.readStatusCode() // 0 for those that stay
-			statusCodes <- statusCode
-		}()
+	waitForNextEntry(t, c, 512)
+	replayed := startStalledUpload(t, server, bytes.Join(parts[:5], nil))
+	for range 3 * connectionCapacity {
+		startStalledUpload(t, server, parts[0])
 	}
-	for range 1 + idleCount - slotCount {
-		if statusCode := <-statusCodes; statusCode != http.StatusBadRequest {
-			t.Fatalf("an idle upload ended with status %d, expected 400", statusCode)
-		}
+	if statusCode, err := replayed.readStatusCode(); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("the replay has status %d and error %v, expected an eviction", statusCode, err)
 	}
-	_, err := productive.Write(bytes.Join(parts[5:], nil))
-	testutil.RequireNoError(t, err)
-	testutil.RequireNoError(t, productive.Conn.(*net.TCPConn).CloseWrite())
-	productive.requireStatusCode(t, http.StatusOK)
+	productive.finish(t, parts[5:])
 	c.mirror.Audit(600)
 }
 

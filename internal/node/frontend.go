@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 
 	"heliotrope.example/mtca/internal/acme"
@@ -13,6 +14,9 @@ import (
 	"heliotrope.example/mtca/internal/node/nodeapi"
 	"heliotrope.example/mtca/internal/validation"
 )
+
+// bufferedBytesPerCPU and maxBufferedBytes bound the incomplete requests and unsent responses of a frontend.
+const bufferedBytesPerCPU, maxBufferedBytes = 64 << 20, 256 << 20
 
 func (n *node) startFrontend() (*role, error) {
 	settings, err := n.newFrontendSettings(n.config.Cluster)
@@ -43,8 +47,9 @@ func (n *node) startFrontend() (*role, error) {
 	frontend.LookUpEvidence.Handle(n.admin, func(_ context.Context, request *frontend.EvidenceRequest) (*frontend.EvidenceReport, error) {
 		return server.FetchEvidence(request.Serial)
 	})
+	n.registry.MustRegister(server.Gate())
 	public := httpsserver.New(n.publicListener, httpsserver.Config{
-		Handler: server.Serve, AdmitHandshake: server.AdmitHandshake,
+		Handler: server.Serve, Gate: server.Gate(), MaxBufferedBytes: min(bufferedBytesPerCPU*int64(runtime.GOMAXPROCS(0)), maxBufferedBytes),
 		TLS: n.newPublicTLSConfig(), MaxConnectionCount: connectionCount, Logger: n.logger,
 	})
 	n.runServer("public", func() error {
@@ -66,7 +71,7 @@ func (n *node) newFrontendRole(server *frontend.Frontend, public *httpsserver.Se
 			}
 			return status
 		},
-		estimateCPUDelay: server.EstimateCPUDelay,
+		estimateCPUDelay: server.Gate().EstimateCPUDelay,
 		drain: func(ctx context.Context) {
 			if err := public.Shutdown(ctx); err != nil {
 				n.logger.Warn("requests were still in progress at shutdown", "error", err)

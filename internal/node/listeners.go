@@ -8,9 +8,11 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"syscall"
 	"time"
 
+	"heliotrope.example/mtca/internal/admission"
 	"heliotrope.example/mtca/internal/connectionlimit"
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/exclusive"
@@ -49,6 +51,10 @@ func (n *node) openListeners() (closeAll func(), err error) {
 	n.statusListener = listen("listen.status", n.config.Listen.Status)
 	n.internalListener = listen("listen.internal", n.config.Listen.Internal)
 	n.publicListener = listen("listen.public", n.config.Listen.Public)
+	if proxies := n.config.Listen.TrustedProxies; n.publicListener != nil && len(proxies) > 0 {
+		n.publicListener = connectionlimit.NewProxyListener(n.publicListener, proxies, n.logger)
+		opened[len(opened)-1] = n.publicListener
+	}
 	return func() {
 		for _, listener := range opened {
 			listener.Close()
@@ -98,10 +104,14 @@ func (n *node) newHTTPServer(handler http.Handler) *http.Server {
 // servePublic serves handler on the public listener, with TLS if the node has a public certificate, until the role
 // has drained. Deadlines for responses and long uploads are the handler's job.
 func (n *node) servePublic(handler http.Handler) {
-	server, listener := n.newHTTPServer(handler), n.limitPublicListener()
+	server := n.newHTTPServer(handler)
+	listener, stopGate := n.limitPublicListener()
 	server.TLSConfig, server.ReadTimeout = n.newPublicTLSConfig(), publicReadTimeout
 	connectionlimit.TrackRequests(server)
-	n.shutDownPublic = func(ctx context.Context) error { return errors.Join(server.Shutdown(ctx), server.Close()) }
+	n.shutDownPublic = func(ctx context.Context) error {
+		stopGate()
+		return errors.Join(server.Shutdown(ctx), server.Close())
+	}
 	n.runServer("public", func() error {
 		if n.keys.publicCertificate == nil {
 			return server.Serve(listener)
@@ -116,15 +126,22 @@ func (n *node) serveReadOnly(handler publichttp.Handler) {
 		n.servePublic(handler)
 		return
 	}
-	server := publichttp.NewServer(n.limitPublicListener(), handler, n.logger)
-	n.shutDownPublic = server.Shutdown
+	listener, stopGate := n.limitPublicListener()
+	server := publichttp.NewServer(listener, handler, n.logger)
+	n.shutDownPublic = func(ctx context.Context) error {
+		stopGate()
+		return server.Shutdown(ctx)
+	}
 	n.runServer("public", server.Serve)
 }
 
 // limitPublicListener gives connections half of the file descriptors, because the log cannot be written or read
 // without the rest.
-func (n *node) limitPublicListener() *connectionlimit.Listener {
-	return connectionlimit.NewListener(n.publicListener, countFileDescriptors()/2)
+func (n *node) limitPublicListener() (_ *connectionlimit.Listener, stopGate func()) {
+	gate := admission.NewGate(runtime.GOMAXPROCS(0))
+	ctx, cancel := context.WithCancel(context.Background())
+	go gate.Run(ctx, n.probe.WaitForCPU)
+	return connectionlimit.NewPreemptiveListener(n.publicListener, countFileDescriptors()/2, gate), cancel
 }
 
 func (n *node) stopPublic(ctx context.Context) {

@@ -7,6 +7,9 @@ import (
 	"net/http"
 	"strings"
 	"time"
+
+	"heliotrope.example/mtca/internal/admission"
+	"heliotrope.example/mtca/internal/connectionlimit"
 )
 
 // writeTimeout bounds how long a slow client holds a response.
@@ -23,6 +26,8 @@ type Request struct {
 	// Path is neither decoded nor normalized, so each resource has one path. It excludes the query.
 	Path        string
 	AcceptsGzip bool
+	// Client is charged for the work. It is zero for a server without a connectionlimit.Listener.
+	Client admission.Client
 }
 
 // Response is the result of a Handler.
@@ -35,8 +40,8 @@ type Response struct {
 	IsGzip       bool
 	// Body is sent as the concatenation of its parts. The parts may be shared between responses, but not the list.
 	Body [][]byte
-	// Release, if not nil, is called once, when the body is no longer needed.
-	Release func()
+	// OwnedSize is the memory of the parts that are not shared. The client is charged for it until it has read them.
+	OwnedSize int
 }
 
 // NewResponse returns a response with status 200.
@@ -49,11 +54,11 @@ func NewError(status int, message string) Response {
 	return Response{Status: status, ContentType: "text/plain; charset=utf-8", CacheControl: CacheNever, Body: [][]byte{[]byte(message + "\n")}}
 }
 
-func (h Handler) buildResponse(method, path, acceptEncoding string) Response {
+func (h Handler) buildResponse(client admission.Client, method, path, acceptEncoding string) Response {
 	if method != http.MethodGet && method != http.MethodHead {
 		return NewError(http.StatusMethodNotAllowed, "the log is read with GET or HEAD")
 	}
-	return h(Request{Path: path, AcceptsGzip: acceptsGzip(acceptEncoding)})
+	return h(Request{Path: path, AcceptsGzip: acceptsGzip(acceptEncoding), Client: client})
 }
 
 // acceptsGzip reports whether acceptEncoding lists gzip with a weight above zero (RFC 9110, Section 12.5.3).
@@ -93,8 +98,11 @@ func (r *Response) countBodyBytes() (size int) {
 	return size
 }
 
-func (r *Response) releaseBody() {
-	if r.Release != nil {
-		r.Release()
+// chargeMemory adds the memory of the body to connection, or with the sign -1 removes it. The write to an evicted
+// connection fails.
+func (r *Response) chargeMemory(connection *connectionlimit.Connection, sign int) {
+	const partSize = 24 // a slice header
+	if size := r.OwnedSize + partSize*max(len(r.Body)-1, 0); size > 0 {
+		_ = connection.AddMemory(sign * size)
 	}
 }

@@ -7,6 +7,9 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"heliotrope.example/mtca/internal/admission"
+	"heliotrope.example/mtca/internal/connectionlimit"
 )
 
 // writeBufferSize holds a checkpoint or a typical entry bundle with its response header.
@@ -14,8 +17,16 @@ const writeBufferSize = 32 << 10
 
 // ServeHTTP implements http.Handler.
 func (h Handler) ServeHTTP(w http.ResponseWriter, request *http.Request) {
-	response := h.buildResponse(request.Method, request.URL.EscapedPath(), strings.Join(request.Header.Values("Accept-Encoding"), ","))
-	defer response.releaseBody()
+	var client admission.Client
+	connection := connectionlimit.FindConnection(request)
+	if connection != nil {
+		client = connection.Client
+	}
+	response := h.buildResponse(client, request.Method, request.URL.EscapedPath(), strings.Join(request.Header.Values("Accept-Encoding"), ","))
+	if connection != nil {
+		response.chargeMemory(connection, 1)
+		defer response.chargeMemory(connection, -1)
+	}
 	size := response.countBodyBytes()
 	response.visitHeaders(w.Header().Set)
 	w.Header().Set("Content-Length", strconv.Itoa(size))

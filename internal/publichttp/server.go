@@ -8,18 +8,19 @@ import (
 	"math"
 	"net"
 	"net/http"
-	"runtime/debug"
 	"time"
 
 	"github.com/valyala/fasthttp"
 
 	"heliotrope.example/mtca/internal/connectionlimit"
+	"heliotrope.example/mtca/internal/workerpool"
 )
 
 const (
 	// maxRequestSize bounds a request's header, and separately its body, which no Handler reads.
 	maxRequestSize = 16 << 10
 	readTimeout    = 10 * time.Second
+	requestCost    = 5 * time.Microsecond
 	idleTimeout    = 2 * time.Minute
 )
 
@@ -66,14 +67,35 @@ func (s *Server) serveRequest(ctx *fasthttp.RequestCtx) {
 	connection := connectionlimit.Unwrap(ctx.Conn())
 	connection.BeginRequest()
 	defer connection.EndRequest()
-	defer func() { // fasthttp would let a panic end the process
-		if cause := recover(); cause != nil {
-			s.logger.Error("handler panicked", "path", string(ctx.RequestURI()), "cause", cause, "stack", string(debug.Stack()))
-			setResponse(ctx, NewError(http.StatusInternalServerError, "internal error"))
+	if connection.AdmitRequest(requestCost) != nil {
+		setResponse(ctx, NewError(http.StatusServiceUnavailable, "the connection was evicted")) // The socket may still be open.
+		return
+	}
+	// No Handler reads a body, and fasthttp would take one with the coding "identity" for the next request.
+	if hasTransferEncoding(ctx.Request.Header.RawHeaders()) {
+		ctx.SetConnectionClose()
+		refuseRequest(ctx, fasthttp.ErrUnsupportedTransferEncoding)
+		return
+	}
+	var response Response
+	panicked := workerpool.LogPanic(s.logger, func() {
+		acceptEncoding := bytes.Join(ctx.Request.Header.PeekAll("Accept-Encoding"), []byte(","))
+		response = s.handler.buildResponse(connection.Client, string(ctx.Method()), string(ctx.URI().PathOriginal()), string(acceptEncoding))
+	})
+	if panicked {
+		response = NewError(http.StatusInternalServerError, "internal error")
+	}
+	setResponse(ctx, response)
+}
+
+func hasTransferEncoding(fields []byte) bool {
+	const prefix = "transfer-encoding:"
+	for line := range bytes.Lines(fields) {
+		if len(line) >= len(prefix) && bytes.EqualFold(line[:len(prefix)], []byte(prefix)) {
+			return true
 		}
-	}()
-	acceptEncoding := bytes.Join(ctx.Request.Header.PeekAll("Accept-Encoding"), []byte(","))
-	setResponse(ctx, s.handler.buildResponse(string(ctx.Method()), string(ctx.URI().PathOriginal()), string(acceptEncoding)))
+	}
+	return false
 }
 
 // refuseRequest answers a request that could not be read.
@@ -87,7 +109,8 @@ func refuseRequest(ctx *fasthttp.RequestCtx, err error) {
 }
 
 func setResponse(ctx *fasthttp.RequestCtx, response Response) {
-	stream := &bodyStream{response.Body, response}
+	stream := &bodyStream{response.Body, response, connectionlimit.Unwrap(ctx.Conn())}
+	response.chargeMemory(stream.connection, 1)
 	ctx.SetStatusCode(response.Status)
 	ctx.Response.Header.DisableNormalizing()
 	response.visitHeaders(ctx.Response.Header.Set)
@@ -97,10 +120,11 @@ func setResponse(ctx *fasthttp.RequestCtx, response Response) {
 // bodyStream gives fasthttp a body without a copy. fasthttp closes it after the write, a failed one too.
 type bodyStream struct {
 	net.Buffers
-	response Response
+	response   Response
+	connection *connectionlimit.Connection
 }
 
 func (b *bodyStream) Close() error {
-	b.response.releaseBody()
+	b.response.chargeMemory(b.connection, -1)
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -13,6 +14,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"heliotrope.example/mtca/internal/connectionlimit"
 	"heliotrope.example/mtca/internal/testutil"
@@ -34,7 +36,7 @@ func (l *failingListener) Accept() (net.Conn, error) {
 
 func startServer(t *testing.T, handler Handler) (address string) {
 	listener := testutil.Must(net.Listen("tcp", "127.0.0.1:0"))
-	server := NewServer(connectionlimit.NewListener(&failingListener{Listener: listener}, 100), handler, slog.New(slog.DiscardHandler))
+	server := NewServer(connectionlimit.NewPreemptiveListener(&failingListener{Listener: listener}, 100, nil), handler, slog.New(slog.DiscardHandler))
 	served := make(chan error)
 	go func() { served <- server.Serve() }()
 	t.Cleanup(func() {
@@ -48,8 +50,11 @@ func startServer(t *testing.T, handler Handler) (address string) {
 func runOnBothServers(t *testing.T, handler Handler, run func(t *testing.T, address string)) {
 	t.Run("Server", func(t *testing.T) { run(t, startServer(t, handler)) })
 	t.Run("net/http", func(t *testing.T) {
-		server := httptest.NewServer(handler)
-		defer server.Close()
+		server := httptest.NewUnstartedServer(handler)
+		server.Listener = connectionlimit.NewPreemptiveListener(server.Listener, 100, nil)
+		connectionlimit.TrackRequests(server.Config)
+		server.Start()
+		t.Cleanup(server.Close)
 		run(t, server.Listener.Addr().String())
 	})
 }
@@ -112,26 +117,87 @@ func TestBothServersGiveTheSameResponses(t *testing.T) {
 	})
 }
 
-func TestBodyIsReleasedAfterItsWrite(t *testing.T) {
-	large, released := bytes.Repeat([]byte("x"), 32<<20), make(chan struct{}, 1)
+func TestLargestHolderOfUnreadResponsesIsEvicted(t *testing.T) {
+	large := bytes.Repeat([]byte("x"), 16<<20)
 	handler := func(Request) Response {
 		response := NewResponse("text/plain", CacheNever, large)
-		response.Release = func() { released <- struct{}{} }
+		response.OwnedSize = connectionlimit.MaxMemorySize / 3
 		return response
 	}
 	runOnBothServers(t, handler, func(t *testing.T, address string) {
-		for _, requestLine := range []string{"GET /", "HEAD /"} {
-			fetchResponse(address, requestLine)
-			<-released
+		startDownload := func(source string) io.Reader {
+			transport := &http.Transport{DialContext: (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(source)}}).DialContext}
+			t.Cleanup(transport.CloseIdleConnections)
+			response, err := (&http.Client{Transport: transport}).Get("http://" + address)
+			testutil.RequireNoError(t, err)
+			t.Cleanup(func() { response.Body.Close() })
+			return response.Body
 		}
-		stalled := sendRequest(address, "GET /")
-		testutil.Must(stalled.Read(make([]byte, 1)))
-		if len(released) > 0 {
-			t.Error("the body was released before the client received it")
+		for range 4 { // A complete response is no longer charged.
+			testutil.Must(io.Copy(io.Discard, startDownload("127.0.0.2")))
 		}
-		stalled.Close()
-		<-released
+		other, evicted := startDownload("127.0.0.2"), startDownload("127.0.0.3")
+		for range 3 {
+			startDownload("127.0.0.3")
+		}
+		if _, err := io.Copy(io.Discard, evicted); err == nil {
+			t.Error("the oldest response of the largest holder is complete, expected an eviction")
+		}
+		testutil.Must(io.Copy(io.Discard, other))
 	})
+}
+
+// lateClosingListener has connections whose Close waits for release, as that of a busy process can.
+type lateClosingListener struct {
+	net.Listener
+	release chan struct{}
+}
+
+type lateClosingConn struct {
+	*net.TCPConn
+	release chan struct{}
+}
+
+func (l lateClosingListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return lateClosingConn{conn.(*net.TCPConn), l.release}, nil
+}
+
+func (c lateClosingConn) Close() error {
+	select {
+	case <-c.release:
+	case <-time.After(time.Second):
+	}
+	return c.TCPConn.Close()
+}
+
+func TestEvictedConnectionGetsNoEmptySuccess(t *testing.T) {
+	for name, serve := range map[string]func(*connectionlimit.Listener) error{
+		"Server": func(listener *connectionlimit.Listener) error {
+			return NewServer(listener, echoRequest, slog.New(slog.DiscardHandler)).Serve()
+		},
+		"net/http": func(listener *connectionlimit.Listener) error {
+			server := &http.Server{Handler: Handler(echoRequest)}
+			connectionlimit.TrackRequests(server)
+			return server.Serve(listener)
+		},
+	} {
+		inner := lateClosingListener{testutil.Must(net.Listen("tcp", "127.0.0.1:0")), make(chan struct{})}
+		listener := connectionlimit.NewPreemptiveListener(inner, 1, nil)
+		go serve(listener) //nolint:errcheck // It ends with the listener.
+		evicted := testutil.Must(net.Dial("tcp", inner.Addr().String()))
+		successor := sendRequest(inner.Addr().String(), "GET /a")
+		testutil.Must(successor.Read(make([]byte, 1)))
+		_, _ = io.WriteString(evicted, "GET /a HTTP/1.1\r\nHost: log.test\r\n\r\n")
+		if line, _ := bufio.NewReader(evicted).ReadString('\n'); strings.Contains(line, "200") {
+			t.Errorf("%s answered an evicted connection with %q", name, line)
+		}
+		close(inner.release)
+		testutil.RequireNoError(t, errors.Join(listener.Close(), evicted.Close(), successor.Close()))
+	}
 }
 
 func TestServerContinuesAfterBadRequests(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/internal/workerpool"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -54,7 +55,11 @@ func (r *Reader) runJobs(jobs <-chan func()) {
 func enqueueRead[Reply any](jobs chan<- func(), reply func(*Reply, error), read func() (*Reply, error)) {
 	select {
 	case jobs <- func() {
-		result, err := read()
+		var result *Reply
+		err := workerpool.CatchPanic(func() (err error) {
+			result, err = read()
+			return err
+		})
 		if errors.Is(err, logstore.ErrNoBatch) || errors.Is(err, tilestore.ErrPruned) {
 			err = fmt.Errorf("%w: %w", rpc.ErrRejected, err)
 		} else if err != nil {

@@ -10,8 +10,6 @@ import (
 	"os"
 	"strconv"
 	"time"
-
-	"heliotrope.example/mtca/internal/connectionlimit"
 )
 
 // writeDeadlineSlack is how much longer than writeTimeout a write may take, so that few responses move the deadline.
@@ -22,7 +20,7 @@ const writeDeadlineSlack = 5 * time.Second
 type http1Connection struct {
 	server  *Server
 	secured *tls.Conn
-	source  *connectionlimit.Connection
+	source  *meter
 	address netip.Addr
 
 	// Moving a socket's deadline costs as much as parsing a request. socketReadDeadline may therefore be
@@ -40,10 +38,10 @@ type http1Connection struct {
 }
 
 // serveHTTP1 returns when the connection has ended. socketDeadline is the present read deadline of secured.
-func (s *Server) serveHTTP1(secured *tls.Conn, socketDeadline time.Time) {
+func (s *Server) serveHTTP1(secured *tls.Conn, source *meter, socketDeadline time.Time) {
 	defer secured.Close()
 	c := &http1Connection{
-		server: s, secured: secured, source: connectionlimit.Unwrap(secured), address: getAddress(secured),
+		server: s, secured: secured, source: source, address: getAddress(secured),
 		socketReadDeadline: socketDeadline,
 	}
 	c.setReadDeadline(time.Now().Add(ReadTimeout))
@@ -62,17 +60,20 @@ func (c *http1Connection) waitForRequest() error {
 	for count == 1 && !isRequestByte(c.firstByte[0]) {
 		count, err = c.Read(c.firstByte[:])
 	}
-	if c.isIdle, c.hasFirstByte = false, count == 1; c.hasFirstByte {
-		return nil
+	if c.isIdle, c.hasFirstByte = false, count == 1; c.hasFirstByte || errors.Is(err, errOverShare) {
+		return nil // TLS repeats the error, which then gets a response.
 	}
 	return err
 }
 
 // serveRequest reads and answers one request, and reports whether the connection can carry another.
 func (c *http1Connection) serveRequest() bool {
-	c.setReadDeadline(time.Now().Add(ReadTimeout))
+	c.setReadDeadline(time.Now().Add(ReadTimeout - c.source.waitTime))
 	c.request = Request{Address: c.address}
 	keepAlive := c.readRequest()
+	c.request.WaitTime = c.source.takeWaitTime()
+	c.source.addCost(responseCost)
+	c.source.setHTTPBytes(0)
 	c.server.handleRequest(c.source, &c.request, &c.response)
 
 	now := time.Now()

@@ -80,8 +80,6 @@ func TestLastRequestClosesTheConnection(t *testing.T) {
 	for text, status := range map[string]int{
 		"GET / HTTP/1.0\r\n\r\n": 200,
 		"GET / HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n" + getRequest: 200,
-		// RFC 9112, Section 6.1
-		"POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 5\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n" + getRequest: 200,
 		"GET / HTTP/1.1\r\n\r\n": 400,
 		"POST / HTTP/1.1\r\nHost: a\r\nContent-Length: x\r\n\r\n" + getRequest:                 400,
 		"POST / HTTP/1.1\r\nHost: a\r\nExpect: 100-continue\r\nContent-Length: 999999\r\n\r\n": 413,
@@ -97,6 +95,13 @@ const (
 	postPrefix    = "POST / HTTP/1.1\r\nHost: a\r\n"
 	chunkedHeader = postPrefix + "Transfer-Encoding: chunked\r\n\r\n"
 )
+
+// "curl --http1.0" offers no other protocol.
+func TestClientThatNegotiatesHTTP10IsServed(t *testing.T) {
+	server := startServer(t, 10, echoRequest)
+	server.clientTLS.NextProtos = []string{"http/1.0"}
+	server.dialHTTP1(t).exchangeText(t, "GET / HTTP/1.0\r\n\r\n", 200, "")
+}
 
 // A proxy could find the end of each of these requests elsewhere, so nothing after it may count as a request.
 func TestAmbiguousFramingIsRefused(t *testing.T) {
@@ -115,11 +120,28 @@ func TestAmbiguousFramingIsRefused(t *testing.T) {
 		chunkedHeader + "1\r\nx\n0\r\n\r\n",
 		chunkedHeader + "+0\r\n\r\n",
 		chunkedHeader + "0\r\n",
+		chunkedHeader + "0\r\nA: b\n\r\n",
+		chunkedHeader + "0\r\nA: b\r\n c\r\n\r\n",
+		postPrefix + "Transfer-Encoding: identity\r\n\r\n",
+		postPrefix + "Transfer-Encoding: identity\r\nContent-Length: 0\r\n\r\n",
+		postPrefix + "Content-Length: 5\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n",
+		postPrefix + "Transfer-Encoding:\r\n chunked\r\n\r\n0\r\n\r\n",
+		postPrefix + "A: b\r\n Content-Length: 9\r\n\r\n",
+		postPrefix + "Content Length: 9\r\n\r\n",
+		postPrefix + "A: b\nContent-Length: 0\r\n\r\n",
+		postPrefix + "\n",
 	} {
 		client := server.dialHTTP1(t)
-		client.exchangeText(t, text+getRequest, http.StatusBadRequest, "")
-		client.requireClosed(t)
+		t.Run(text, func(t *testing.T) {
+			client.exchangeText(t, text+getRequest, http.StatusBadRequest, "")
+			client.requireClosed(t)
+		})
 	}
+}
+
+func TestBareLineFeedsAreAnsweredWithoutATimeout(t *testing.T) {
+	client := startServer(t, 10, echoRequest).dialHTTP1(t)
+	client.exchangeText(t, "GET / HTTP/1.1\nHost: a\n\n", http.StatusBadRequest, "")
 }
 
 func TestChunkedBodyHasTheSameSizeLimit(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+	"golang.org/x/net/http/httpguts"
 )
 
 // http1Parser holds the buffers for reading one request.
@@ -56,8 +57,10 @@ func (c *http1Connection) readRequest() (keepAlive bool) {
 func isRequestByte(value byte) bool { return value != '\r' && value != '\n' }
 
 func (c *http1Connection) parseRequest(parser *http1Parser) error {
-	// The first read returns one byte, and fasthttp would parse it in vain.
-	if _, err := parser.reader.Peek(2); err != nil {
+	if err := c.source.payDebt(); err != nil { // No read of the socket precedes a pipelined request.
+		return err
+	}
+	if err := bufferHead(parser.reader); err != nil {
 		return err
 	}
 	if err := parser.parsed.Header.Read(parser.reader); err != nil {
@@ -74,20 +77,23 @@ func (c *http1Connection) parseRequest(parser *http1Parser) error {
 	parser.copyHeader(&c.request)
 	c.request.borrowBuffer()
 	if length := parser.parsed.Header.ContentLength(); length != chunkedLength {
-		return parser.appendBody(&c.request, length)
+		return parser.appendBody(c, length)
 	}
-	return parser.readChunks(&c.request)
+	return parser.readChunks(c)
 }
 
 // appendBody grows request.Body as length more bytes arrive. fasthttp would allocate the announced
 // length at once, so that a header alone could hold MaxBodySize on every connection.
-func (p *http1Parser) appendBody(request *Request, length int) error {
+func (p *http1Parser) appendBody(c *http1Connection, length int) error {
 	for length > 0 {
 		if _, err := p.reader.Peek(1); err != nil {
 			return err
 		}
 		arrived, _ := p.reader.Peek(min(length, p.reader.Buffered()))
-		request.Body = append(request.Body, arrived...)
+		c.request.Body = append(c.request.Body, arrived...)
+		if size := cap(c.request.Body); size > requestBufferSize {
+			c.source.setHTTPBytes(MaxHeaderSize + size)
+		}
 		count, _ := p.reader.Discard(len(arrived))
 		length -= count
 	}
@@ -95,7 +101,7 @@ func (p *http1Parser) appendBody(request *Request, length int) error {
 }
 
 // readChunks implements RFC 9112, Section 7.1. net/http's reader would not refuse a large chunk before it has arrived.
-func (p *http1Parser) readChunks(request *Request) error {
+func (p *http1Parser) readChunks(c *http1Connection) error {
 	for {
 		line, err := p.readChunkLine()
 		if err != nil {
@@ -107,17 +113,32 @@ func (p *http1Parser) readChunks(request *Request) error {
 		case err != nil:
 			return err
 		case size == 0:
-			return p.parsed.Header.ReadTrailer(p.reader)
-		case size > uint64(MaxBodySize-len(request.Body)):
+			return p.skipTrailer()
+		case size > uint64(MaxBodySize-len(c.request.Body)):
 			return fasthttp.ErrBodyTooLarge
 		}
-		if err := p.appendBody(request, int(size)); err != nil {
+		if err := p.appendBody(c, int(size)); err != nil {
 			return err
 		}
 		if rest, err := p.readChunkLine(); err != nil || len(rest) > 0 {
 			return cmp.Or(err, errChunkLine)
 		}
 	}
+}
+
+// skipTrailer discards the trailer section (RFC 9112, Section 7.1.2).
+func (p *http1Parser) skipTrailer() error {
+	for size := 0; size <= MaxHeaderSize; {
+		line, err := p.readChunkLine()
+		if err != nil || len(line) == 0 {
+			return err
+		}
+		if name, _, ok := bytes.Cut(line, []byte(":")); !ok || !httpguts.ValidHeaderFieldName(string(name)) {
+			return errAmbiguousFraming
+		}
+		size += len(line)
+	}
+	return bufio.ErrBufferFull
 }
 
 func (p *http1Parser) readChunkLine() ([]byte, error) {
@@ -131,10 +152,12 @@ func (p *http1Parser) readChunkLine() ([]byte, error) {
 func (c *http1Connection) selectErrorStatus(err error) int {
 	_, isHeaderTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err)
 	switch {
-	case isHeaderTooLarge:
+	case isHeaderTooLarge || errors.Is(err, bufio.ErrBufferFull):
 		return http.StatusRequestHeaderFieldsTooLarge
 	case errors.Is(err, fasthttp.ErrBodyTooLarge):
 		return http.StatusRequestEntityTooLarge
+	case errors.Is(err, errOverShare):
+		return http.StatusServiceUnavailable
 	case time.Until(c.readDeadline) <= 0:
 		return http.StatusRequestTimeout
 	}

@@ -14,8 +14,6 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
-
-	"heliotrope.example/mtca/internal/connectionlimit"
 )
 
 const (
@@ -28,6 +26,8 @@ const (
 	// Reading pauses while maxUnsentBytes are unsent, so only the open streams can add more. Responses
 	// do not pause: a busy process runs the writer only a few times per second.
 	maxUnsentBytes = 256 << 10
+	// maxIdleBufferSize is what a connection without streams keeps for its next responses.
+	maxIdleBufferSize = 4 << 10
 
 	// The initial values of RFC 9113, Section 6.5.2. No frame exceeds frameSize in either direction.
 	initialWindow   = 65535
@@ -42,7 +42,7 @@ const (
 type http2Connection struct {
 	server  *Server
 	secured net.Conn
-	source  *connectionlimit.Connection
+	source  *meter
 	address netip.Addr
 	// framer reads without the mutex, and writes to unsent with it.
 	framer *http2.Framer
@@ -62,15 +62,16 @@ type http2Connection struct {
 	// The client may send receiveWindow - bufferedBytes - releasedBytes more.
 	bufferedBytes, releasedBytes int
 	checkingTimeouts             bool
-	slowBytes                    int64 // the share of this connection in Server.slowBytes
-	draining                     bool  // GOAWAY is sent; the connection closes after the last stream
-	closed                       bool  // nothing more is added to unsent
+	// heldBytes is the sum over the streams, and sendingBytes the capacity of the writer's buffer.
+	heldBytes, sendingBytes int
+	draining                bool // GOAWAY is sent; the connection closes after the last stream
+	closed                  bool // nothing more is added to unsent
 }
 
 // serveHTTP2 returns when the connection has ended.
-func (s *Server) serveHTTP2(secured net.Conn) {
+func (s *Server) serveHTTP2(secured net.Conn, source *meter) {
 	c := &http2Connection{
-		server: s, secured: secured, source: connectionlimit.Unwrap(secured), address: getAddress(secured),
+		server: s, secured: secured, source: source, address: getAddress(secured),
 		wake: make(chan struct{}, 1), streams: make(map[uint32]*http2Stream),
 		sendWindow: initialWindow, streamWindow: initialWindow,
 	}
@@ -90,16 +91,19 @@ func (s *Server) serveHTTP2(secured net.Conn) {
 	)
 	_ = c.framer.WriteWindowUpdate(0, receiveWindow-initialWindow)
 	var writer sync.WaitGroup
-	writer.Go(c.writeFrames)
+	writer.Go(func() { s.abortOnPanic(source.Connection, c.writeFrames) })
 	defer writer.Wait()
 	defer context.AfterFunc(s.stopping, c.drain)()
 
 	code := http2.ErrCodeNo
-	err := c.readFrames(reader)
+	var err error
+	s.abortOnPanic(source.Connection, func() { err = c.readFrames(reader) })
 	if violation, ok := errors.AsType[http2.ConnectionError](err); ok {
 		code = http2.ErrCode(violation)
 	} else if errors.Is(err, http2.ErrFrameTooLarge) {
 		code = http2.ErrCodeFrameSize
+	} else if errors.Is(err, errOverShare) {
+		code = http2.ErrCodeEnhanceYourCalm
 	}
 	c.mutex.Lock()
 	defer c.unlock()
@@ -120,8 +124,11 @@ func (c *http2Connection) unlock() {
 	c.mutex.Unlock()
 }
 
-// wakeWriter does nothing without work for the writer.
+// wakeWriter charges the buffers, and does nothing else without work for the writer.
 func (c *http2Connection) wakeWriter() {
+	if !c.closed {
+		c.source.setHTTPBytes(c.heldBytes + c.unsent.Cap() + c.sendingBytes)
+	}
 	if c.unsent.Len() == 0 && !c.closed {
 		return
 	}
@@ -135,6 +142,7 @@ func (c *http2Connection) wakeWriter() {
 func (c *http2Connection) waitForChange() {
 	c.wakeWriter()
 	c.changed.Wait()
+	c.source.addCost(frameCost) // One frame can wake every stream.
 }
 
 func (c *http2Connection) close() {
@@ -164,6 +172,7 @@ func (c *http2Connection) writeFrames() {
 			c.mutex.Lock()
 		}
 		sending, c.unsent, closed = c.unsent, sending, c.closed
+		c.sendingBytes = sending.Cap()
 		if sending.Len() > maxUnsentBytes {
 			c.changed.Broadcast()
 		}
@@ -172,15 +181,17 @@ func (c *http2Connection) writeFrames() {
 		if err == nil {
 			_, err = c.secured.Write(sending.Bytes())
 		}
+		c.mutex.Lock()
+		c.sendingBytes = sending.Cap()
 		if err != nil {
-			c.mutex.Lock()
 			c.close()
-			c.mutex.Unlock()
-			return
+			closed = true
+		} else if isIdle := len(c.streams) == 0 && c.unsent.Len() == 0; isIdle && sending.Cap()+c.unsent.Cap() > maxIdleBufferSize {
+			sending, c.unsent, c.sendingBytes = bytes.Buffer{}, bytes.Buffer{}, 0
+		} else if sending.Cap() > 4*max(sending.Len(), maxUnsentBytes) { // The burst is over.
+			sending, c.sendingBytes = bytes.Buffer{}, 0
 		}
-		if sending.Cap() > 4*max(sending.Len(), maxUnsentBytes) {
-			sending = bytes.Buffer{} // The burst is over.
-		}
+		c.unlock()
 	}
 }
 
@@ -200,7 +211,12 @@ func (c *http2Connection) readFrames(reader *bufio.Reader) error {
 		if err := c.processFrame(frame, err); err != nil {
 			return err
 		}
+		c.source.addCost(frameCost)
+		if err := c.source.payDebt(); err != nil {
+			return err
+		}
 		if reader.Buffered() == 0 {
+			c.source.waitTime = 0 // It has delayed no request that is still to come.
 			if err := c.secured.SetReadDeadline(time.Now().Add(idleTimeout)); err != nil {
 				return err
 			}

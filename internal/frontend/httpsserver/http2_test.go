@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"strings"
@@ -29,9 +30,14 @@ type frameClient struct {
 
 func (s *testServer) dialHTTP2(t testing.TB, settings ...http2.Setting) *frameClient {
 	t.Helper()
+	return s.dialHTTP2From(t, "127.0.0.1", settings...)
+}
+
+func (s *testServer) dialHTTP2From(t testing.TB, source string, settings ...http2.Setting) *frameClient {
+	t.Helper()
 	config := s.clientTLS.Clone()
 	config.NextProtos = []string{"h2"}
-	conn := testutil.Must(tls.Dial("tcp", s.address, config))
+	conn := testutil.Must(tls.DialWithDialer(&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(source)}}, "tcp", s.address, config))
 	t.Cleanup(func() { conn.NetConn().Close() })
 	c := &frameClient{http2.NewFramer(conn, conn), t, conn}
 	c.AllowIllegalWrites, c.ReadMetaHeaders = true, hpack.NewDecoder(headerTableSize, nil)
@@ -118,7 +124,7 @@ func TestResponseObeysBothWindows(t *testing.T) {
 }
 
 func TestResponseThatWaitsForItsWindowDoesNotWakeTheWriter(t *testing.T) {
-	c := &http2Connection{wake: make(chan struct{}, 1)}
+	c := &http2Connection{source: new(meter), wake: make(chan struct{}, 1)}
 	c.changed.L = &c.mutex
 	c.mutex.Lock()
 	go func() {
@@ -229,26 +235,21 @@ func TestServerStopsReadingFromAClientThatDoesNotRead(t *testing.T) {
 	t.Errorf("the server read %d bytes of PING frames without sending their acknowledgements", limit)
 }
 
-func TestSlowStreamsShareOneMemoryLimit(t *testing.T) {
+func TestBlockedStreamsShareOneMemoryLimit(t *testing.T) {
 	t.Parallel()
-	server := startServer(t, 10, echoRequest)
-	server.slowBytes.Store(maxSlowBytes) // as if other connections held it
-	modest, excessive := server.dialHTTP2(t, setWindow(0)), server.dialHTTP2(t, setWindow(0))
+	server := startConfiguredServer(t, Config{Handler: echoRequest, MaxConnectionCount: 10, MaxBufferedBytes: 2 << 20})
+	modest, excessive := server.dialHTTP2From(t, "127.0.0.2", setWindow(0)), server.dialHTTP2(t, setWindow(0))
 	modest.check(writeRequest(modest.Framer, 1, true))
+	readFrame[*http2.MetaHeadersFrame](modest)
 	startTime := time.Now()
-	for id := uint32(1); id < 100; id += 2 {
-		excessive.check(writeRequest(excessive.Framer, id, true))
+	for id := uint32(1); id < 200; id += 2 {
+		_ = writeRequest(excessive.Framer, id, true) // The server may have closed the connection already.
 	}
 	if excessive.waitForClose(); time.Since(startTime) >= writeTimeout {
 		t.Error("only the write timeout closed the connection")
 	}
 	modest.check(modest.WriteWindowUpdate(1, initialWindow))
 	readFrame[*http2.DataFrame](modest)
-	for server.slowBytes.Load() != maxSlowBytes {
-		if time.Sleep(timeoutCheckInterval); time.Since(startTime) > clientTimeout {
-			t.Fatalf("%d bytes remain counted", server.slowBytes.Load()-maxSlowBytes)
-		}
-	}
 }
 
 // FuzzHTTP2 checks that any input gets well-formed frames, and that the connection ends with the input.

@@ -3,20 +3,27 @@ package httpsserver
 import (
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 )
 
+// The estimated memory of a stream beyond its header fields and bodies, without and with a goroutine.
+const streamOverhead, blockedStreamOverhead = 1 << 10, 16 << 10
+
 // http2Stream is one request. The connection's mutex guards it, except that request and response
 // belong to the handler once dispatched is set.
 type http2Stream struct {
-	id            uint32
-	request       Request
-	response      Response
-	waitStart     time.Time // zero unless the stream waits for the client
-	contentLength int       // -1 if the request has none
+	id              uint32
+	request         Request
+	response        Response
+	waitStart       time.Time // zero unless the stream waits for the client
+	heldBytes       int       // see setHeldBytes
+	headerSize      int
+	expectsContinue bool
+	contentLength   int // -1 if the request has none
 	// windowChange is the send window minus the connection's streamWindow.
 	windowChange             int64
 	ended, dispatched, reset bool // ended: the client has sent END_STREAM
@@ -48,8 +55,11 @@ func (c *http2Connection) receiveHeaders(frame *http2.MetaHeadersFrame) error {
 		return http2.StreamError{StreamID: id, Code: http2.ErrCodeRefusedStream}
 	}
 	c.lastStreamID = id
-	stream := &http2Stream{id: id, contentLength: -1, request: Request{Address: c.address}}
-	if !stream.readFields(frame.Fields) && !frame.Truncated {
+	c.source.addCost(responseCost)
+	stream := &http2Stream{id: id, contentLength: -1, request: Request{Address: c.address, WaitTime: c.source.takeWaitTime()}}
+	isWellFormed := stream.readFields(frame.Fields)
+	c.source.addCost(byteCost * time.Duration(stream.headerSize)) // One compressed byte can stand for a large field.
+	if !isWellFormed && !frame.Truncated {
 		return http2.StreamError{StreamID: id, Code: http2.ErrCodeProtocol}
 	}
 	c.streams[id] = stream
@@ -59,17 +69,23 @@ func (c *http2Connection) receiveHeaders(frame *http2.MetaHeadersFrame) error {
 		c.dispatch(stream, http.StatusRequestHeaderFieldsTooLarge)
 	case frame.StreamEnded():
 		return c.endRequest(stream)
+	case stream.contentLength > MaxBodySize:
+		c.dispatch(stream, http.StatusRequestEntityTooLarge)
 	default:
 		c.startWaiting(stream)
+		c.setHeldBytes(stream, streamOverhead+stream.headerSize)
+		if stream.expectsContinue { // RFC 9110, Section 10.1.1
+			c.writeHeaders(id, &Response{Status: http.StatusContinue}, false)
+		}
 	}
 	return nil
 }
 
 // readFields reports whether fields are a well-formed request (RFC 9113, Sections 8.2.2 and 8.3.1).
 func (s *http2Stream) readFields(fields []hpack.HeaderField) bool {
-	request, hasScheme, size := &s.request, false, uint32(0)
+	request, hasScheme := &s.request, false
 	for _, field := range fields {
-		size += field.Size()
+		s.headerSize += int(field.Size())
 		switch field.Name {
 		case ":method":
 			request.Method = field.Value
@@ -88,9 +104,12 @@ func (s *http2Stream) readFields(fields []hpack.HeaderField) bool {
 			request.Accept += field.Value
 		case "content-length":
 			length, err := strconv.ParseUint(field.Value, 10, 31)
-			if s.contentLength = int(length); err != nil {
+			if err != nil || s.contentLength >= 0 && s.contentLength != int(length) {
 				return false
 			}
+			s.contentLength = int(length)
+		case "expect":
+			s.expectsContinue = strings.EqualFold(field.Value, "100-continue")
 		case "te":
 			if field.Value != "trailers" {
 				return false
@@ -99,7 +118,7 @@ func (s *http2Stream) readFields(fields []hpack.HeaderField) bool {
 			return false
 		}
 	}
-	if size > MaxHeaderSize {
+	if s.headerSize > MaxHeaderSize {
 		request.ErrorStatus = http.StatusRequestHeaderFieldsTooLarge
 	}
 	return hasScheme && request.Method != "" && request.Path != ""
@@ -129,6 +148,7 @@ func (c *http2Connection) receiveData(frame *http2.DataFrame) error {
 	}
 	stream.request.Body = append(stream.request.Body, data...)
 	c.bufferedBytes += len(data)
+	c.setHeldBytes(stream, streamOverhead+stream.headerSize+cap(stream.request.Body))
 	if len(stream.request.Body) > MaxBodySize {
 		stream.ended = frame.StreamEnded()
 		c.dispatch(stream, http.StatusRequestEntityTooLarge)
@@ -172,7 +192,13 @@ func (c *http2Connection) resetStream(id uint32) {
 	}
 }
 
+// setHeldBytes records the memory of a stream that waits for the client. In the handler, admission bounds it instead.
+func (c *http2Connection) setHeldBytes(stream *http2Stream, size int) {
+	c.heldBytes, stream.heldBytes = c.heldBytes+size-stream.heldBytes, size
+}
+
 func (c *http2Connection) releaseBody(stream *http2Stream) {
+	c.setHeldBytes(stream, 0)
 	c.bufferedBytes -= len(stream.request.Body)
 	c.releaseBytes(len(stream.request.Body))
 }
@@ -182,7 +208,7 @@ func (c *http2Connection) dispatch(stream *http2Stream, errorStatus int) {
 	stream.dispatched, stream.waitStart, stream.request.ErrorStatus = true, time.Time{}, errorStatus
 	c.server.workers.Go(func() {
 		c.server.handleRequest(c.source, &stream.request, &stream.response)
-		c.respond(stream, &stream.response)
+		c.server.abortOnPanic(c.source.Connection, func() { c.respond(stream, &stream.response) })
 		stream.response.releaseBuffer()
 	})
 }
@@ -195,17 +221,17 @@ func (c *http2Connection) respond(stream *http2Stream, response *Response) {
 	c.mutex.Lock()
 	defer c.unlock()
 	defer delete(c.streams, stream.id)
+	defer c.setHeldBytes(stream, 0)
 	if stream.reset || c.closed {
 		return
 	}
-	_ = c.framer.WriteHeaders(http2.HeadersFrameParam{
-		StreamID: stream.id, BlockFragment: c.encodeHeaders(response), EndHeaders: true, EndStream: len(body) == 0,
-	})
+	c.writeHeaders(stream.id, response, len(body) == 0)
 	for len(body) > 0 && !stream.reset && !c.closed {
 		size := min(int64(len(body)), frameSize, c.sendWindow, c.streamWindow+stream.windowChange)
 		if size <= 0 {
 			if stream.waitStart.IsZero() {
 				c.startWaiting(stream)
+				c.setHeldBytes(stream, blockedStreamOverhead+stream.headerSize+cap(response.Body))
 			}
 			c.waitForChange()
 			continue
@@ -219,6 +245,12 @@ func (c *http2Connection) respond(stream *http2Stream, response *Response) {
 	}
 }
 
+func (c *http2Connection) writeHeaders(streamID uint32, response *Response, endsStream bool) {
+	_ = c.framer.WriteHeaders(http2.HeadersFrameParam{
+		StreamID: streamID, BlockFragment: c.encodeHeaders(response), EndHeaders: true, EndStream: endsStream,
+	})
+}
+
 // encodeHeaders returns a header block, which is far below frameSize and valid until the next call.
 func (c *http2Connection) encodeHeaders(response *Response) []byte {
 	c.headerBlock.Reset()
@@ -228,6 +260,9 @@ func (c *http2Connection) encodeHeaders(response *Response) []byte {
 		_ = c.encoder.WriteField(hpack.HeaderField{Name: name, Value: value, Sensitive: unique})
 	}
 	add(":status", strconv.Itoa(response.Status))
+	if response.Status == http.StatusContinue {
+		return c.headerBlock.Bytes()
+	}
 	response.visitHeaders(func(name headerName, value string) { add(name.lowerCase, value) })
 	if response.Status != http.StatusNoContent {
 		add("content-length", strconv.Itoa(len(response.Body)))

@@ -21,8 +21,12 @@ type Request struct {
 	// Body has spare capacity, which the handler may use until ReleaseBody.
 	Body    []byte
 	Address netip.Addr
-	// ErrorStatus is 400, 408, 413 or 431 if the request could not be read. The other fields may then be empty.
+	// ErrorStatus is 400, 408, 413, 431 or 503 if the request could not be read. The other fields may then be empty.
 	ErrorStatus int
+	// WaitTime is how long the server paused before it read the request.
+	WaitTime time.Duration
+	// The handler sets IsAdmitted if the request has passed the gate. Otherwise its connection pays for it.
+	IsAdmitted bool
 
 	buffer *[requestBufferSize]byte
 }
@@ -49,12 +53,14 @@ func (r *Request) ReleaseBody() {
 // Response holds the parts of a response that ACME uses. An empty field is not sent, and no
 // header value may contain a line break.
 type Response struct {
-	Status            int
-	ContentType       string
-	Location          string
-	Nonce             string
-	CacheControl      string
-	Allow             string
+	Status       int
+	ContentType  string
+	Location     string
+	Nonce        string
+	CacheControl string
+	Allow        string
+	// IsPreflight adds the fields that allow the methods of Allow in a cross-origin request.
+	IsPreflight       bool
 	Links             []string
 	RetryAfterSeconds int
 	Body              []byte
@@ -116,6 +122,12 @@ func (r *Response) visitHeaders(add func(name headerName, value string)) {
 	addUnlessEmpty(headerName{"Cache-Control", "cache-control"}, r.CacheControl)
 	addUnlessEmpty(headerName{"Allow", "allow"}, r.Allow)
 	add(headerName{"Access-Control-Allow-Origin", "access-control-allow-origin"}, "*") // RFC 8555, Section 6.1
+	add(headerName{"Access-Control-Expose-Headers", "access-control-expose-headers"}, "Link, Location, Replay-Nonce, Retry-After")
+	if r.IsPreflight {
+		add(headerName{"Access-Control-Allow-Methods", "access-control-allow-methods"}, r.Allow)
+		add(headerName{"Access-Control-Allow-Headers", "access-control-allow-headers"}, "*")
+		add(headerName{"Access-Control-Max-Age", "access-control-max-age"}, "86400")
+	}
 	if r.RetryAfterSeconds > 0 {
 		add(headerName{"Retry-After", "retry-after"}, strconv.Itoa(r.RetryAfterSeconds))
 	}

@@ -11,10 +11,9 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
-	"runtime/debug"
-	"sync/atomic"
 	"time"
 
+	"heliotrope.example/mtca/internal/admission"
 	"heliotrope.example/mtca/internal/connectionlimit"
 	"heliotrope.example/mtca/internal/workerpool"
 )
@@ -38,21 +37,22 @@ const (
 // Config configures a Server.
 type Config struct {
 	Handler Handler
-	// AdmitHandshake may delay the TLS handshake of a new connection. False closes the connection.
-	AdmitHandshake func(netip.Addr) bool
-	TLS            *tls.Config
+	// Gate admits handshakes, and input that no admitted request pays for.
+	Gate *admission.Gate
+	TLS  *tls.Config
 	// MaxConnectionCount must leave file descriptors for the rest of the process.
 	MaxConnectionCount int
-	Logger             *slog.Logger
+	// MaxBufferedBytes bounds the incomplete requests and unsent responses of all connections.
+	MaxBufferedBytes int64
+	Logger           *slog.Logger
 }
 
 // Server serves one listener.
 type Server struct {
-	config    Config
-	listener  *connectionlimit.Listener
-	slowBytes atomic.Int64 // see maxSlowBytes
-	date      dateCache
-	workers   workerpool.Pool // for handshakes, HTTP/1.1 connections and HTTP/2 requests
+	config   Config
+	listener *connectionlimit.Listener
+	date     dateCache
+	workers  workerpool.Pool // for handshakes, HTTP/1.1 connections and HTTP/2 requests
 	// stopping ends at Shutdown.
 	stopping context.Context
 	stop     context.CancelFunc
@@ -61,12 +61,12 @@ type Server struct {
 // New returns a server that owns listener.
 func New(listener net.Listener, config Config) *Server {
 	config.TLS = config.TLS.Clone()
-	config.TLS.NextProtos = []string{"h2", "http/1.1"}
+	config.TLS.NextProtos = []string{"h2", "http/1.1", "http/1.0"}
 	// Small initial records would split a certificate into several system calls.
 	config.TLS.DynamicRecordSizingDisabled = true
-	s := &Server{
-		config: config, listener: connectionlimit.NewListener(listener, config.MaxConnectionCount),
-	}
+	s := &Server{config: config, listener: connectionlimit.NewListener(listener, config.MaxConnectionCount)}
+	s.listener.SetMemorySize(config.MaxBufferedBytes)
+	s.listener.DropRefusedNetworks(listener)
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	return s
 }
@@ -82,30 +82,32 @@ func (s *Server) Serve() error {
 		if err != nil {
 			return err
 		}
-		s.workers.Go(func() { s.routeConnection(connectionlimit.Unwrap(accepted)) })
+		source := connectionlimit.Unwrap(accepted)
+		s.workers.Go(func() { s.abortOnPanic(source, func() { s.routeConnection(source) }) })
 	}
 }
 
 // routeConnection completes the handshake and passes the connection to the server of its protocol.
 func (s *Server) routeConnection(accepted *connectionlimit.Connection) {
+	source := s.newMeter(accepted)
 	accepted.BeginRequest() // A connection that waits for the server is not idle.
-	admitted := s.config.AdmitHandshake(getAddress(accepted))
+	admitted := s.config.Gate.Wait(&admission.Work{Client: source.Client, Kind: admission.Handshake, Cost: handshakeCost})
 	accepted.EndRequest()
 	if !admitted || accepted.IsClosedByPeer() {
 		accepted.Close()
 		return
 	}
-	secured := tls.Server(accepted, s.config.TLS)
+	secured := tls.Server(source, s.config.TLS)
 	deadline := time.Now().Add(handshakeTimeout)
 	err := errors.Join(accepted.SetDeadline(deadline), secured.HandshakeContext(s.stopping))
-	switch {
+	switch source.isEstablished = true; {
 	case err != nil:
 		s.config.Logger.Debug("TLS handshake failed", "address", getAddress(accepted), "error", err)
 		accepted.Close()
 	case secured.ConnectionState().NegotiatedProtocol == "h2":
-		go s.serveHTTP2(secured)
+		go s.abortOnPanic(accepted, func() { s.serveHTTP2(secured, source) })
 	default:
-		s.serveHTTP1(secured, deadline)
+		s.serveHTTP1(secured, source, deadline)
 	}
 }
 
@@ -127,24 +129,25 @@ func (s *Server) Shutdown(ctx context.Context) error {
 }
 
 // handleRequest overwrites response with the answer to a request on source.
-func (s *Server) handleRequest(source *connectionlimit.Connection, request *Request, response *Response) {
+func (s *Server) handleRequest(source *meter, request *Request, response *Response) {
 	source.BeginRequest()
 	defer source.EndRequest()
 	*response = Response{Links: response.linkArray[:0]}
-	s.callHandler(request, response)
+	if workerpool.LogPanic(s.config.Logger, func() { s.config.Handler(request, response) }) {
+		*response = Response{Status: http.StatusInternalServerError}
+	}
 	request.ReleaseBody()
+	if request.IsAdmitted {
+		source.creditRequest()
+	}
 	if response.RetryAfterSeconds > 0 {
 		source.DeferEviction(time.Duration(response.RetryAfterSeconds) * time.Second)
 	}
 }
 
-// callHandler keeps a panic from ending the requests of other clients.
-func (s *Server) callHandler(request *Request, response *Response) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			s.config.Logger.Error("handler panicked", "path", request.Path, "cause", cause, "stack", string(debug.Stack()))
-			*response = Response{Status: http.StatusInternalServerError}
-		}
-	}()
-	s.config.Handler(request, response)
+// abortOnPanic calls serve, and closes source if that panics. Every goroutine of a connection runs inside it.
+func (s *Server) abortOnPanic(source *connectionlimit.Connection, serve func()) {
+	if workerpool.LogPanic(s.config.Logger, serve) {
+		_ = source.Abort()
+	}
 }

@@ -9,12 +9,12 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"net/netip"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"heliotrope.example/mtca/internal/admission"
 	"heliotrope.example/mtca/internal/testutil"
 )
 
@@ -32,14 +32,23 @@ func echoRequest(request *Request, response *Response) {
 
 func startServer(t testing.TB, capacity int, handler Handler) *testServer {
 	t.Helper()
+	return startConfiguredServer(t, Config{Handler: handler, MaxConnectionCount: capacity, MaxBufferedBytes: 1 << 30})
+}
+
+// startConfiguredServer adds TLS, a logger and, unless config has one, a gate that sees an idle CPU.
+func startConfiguredServer(t testing.TB, config Config) *testServer {
+	t.Helper()
 	certificateSource := httptest.NewTLSServer(nil) // for its certificate
 	certificateSource.Close()
 	listener := testutil.Must(net.Listen("tcp", "127.0.0.1:0"))
-	server := New(listener, Config{
-		Handler: handler, AdmitHandshake: func(netip.Addr) bool { return true },
-		TLS: certificateSource.TLS, MaxConnectionCount: capacity, Logger: slog.New(slog.DiscardHandler),
-	})
+	config.TLS, config.Logger = certificateSource.TLS, slog.New(slog.DiscardHandler)
 	var serving sync.WaitGroup
+	if config.Gate == nil {
+		config.Gate = admission.NewGate(32)
+		ctx := t.Context()
+		serving.Go(func() { config.Gate.Run(ctx, func() {}) })
+	}
+	server := New(listener, config)
 	serving.Go(func() {
 		if err := server.Serve(); err != nil {
 			t.Error(err)

@@ -101,6 +101,24 @@ func TestParseNamesTheCause(t *testing.T) {
 	}
 }
 
+func TestParseRefusesEveryMemberThatIsNotStrictJSON(t *testing.T) {
+	valid := string(formatJWS(`{"kid":"k"}`, "", nil))
+	for _, member := range []string{
+		`"x":NaN`, `"x":-inf`, `"x":01`, `"x":1.`, `"x":+1`, `"x":1e`, `"x":"\q"`, `"x":"\ud800"`, "\"x\":\"\xff\"", "\"x\":\"\x01\"",
+		`"x":1,"x":2`, `"x":{"y":1,"y":2}`, `"kid":null,"payload":null`, `"k\u0069d":"a","p\u0061yload":""`,
+	} {
+		for _, body := range [][]byte{[]byte("{" + member + "," + valid[1:]), formatJWS("{"+member+`,"kid":"k"}`, "", nil)} {
+			if _, err := Parse(body, nil); err == nil {
+				t.Errorf("accepted %q in %s", member, body)
+			}
+		}
+	}
+	escaped := testutil.Must(Parse(formatJWS(` { "k\u0069d" : "a\/b", "x": [1.5e3, null] } `, "", nil), nil))
+	if escaped.Header.KeyID != "a/b" {
+		t.Errorf("KeyID = %q, expected a/b", escaped.Header.KeyID)
+	}
+}
+
 func TestParseJWKRefusesUnsupportedKeys(t *testing.T) {
 	for name, key := range map[string]any{
 		"private":   testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)),
@@ -138,7 +156,7 @@ func FuzzParse(f *testing.F) {
 }
 
 func TestNestedSyntaxErrorAllocatesLittle(t *testing.T) {
-	for _, depth := range []int{maxUncheckedContainers, 299, 100_000} {
+	for _, depth := range []int{8, 299, 100_000} {
 		body := []byte(strings.Repeat("[", depth) + "t" + strings.Repeat("\x00", 100_000))
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
@@ -146,6 +164,15 @@ func TestNestedSyntaxErrorAllocatesLittle(t *testing.T) {
 		runtime.ReadMemStats(&after)
 		if size := after.TotalAlloc - before.TotalAlloc; err == nil || size > 32<<20 {
 			t.Errorf("depth %d: error %v after allocating %d bytes", depth, err, size)
+		}
+	}
+}
+
+func TestNestingIsLimitedButNotTheNumberOfObjects(t *testing.T) {
+	nest := func(depth int) string { return strings.Repeat("[", depth) + strings.Repeat("]", depth) }
+	for text, isAllowed := range map[string]bool{nest(300): true, nest(301): false, "[" + strings.Repeat(`{"a":"[["},`, 1000) + "0]": true} {
+		if err := checkNesting([]byte(text)); (err == nil) != isAllowed {
+			t.Errorf("%d bytes that start with %.10s: error %v", len(text), text, err)
 		}
 	}
 }

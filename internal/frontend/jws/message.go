@@ -3,6 +3,7 @@ package jws
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/sha512"
@@ -13,16 +14,10 @@ import (
 	"hash"
 	"slices"
 	"strings"
-
-	"github.com/valyala/fastjson"
+	"sync"
 )
 
-// maxUncheckedContainers exceeds the objects and arrays of any usual JWS or protected header.
-const maxUncheckedContainers = 8
-
 var encoding = base64.RawURLEncoding.Strict()
-
-var parserPool fastjson.ParserPool
 
 // Header is the protected header.
 type Header struct {
@@ -42,11 +37,10 @@ type Message struct {
 // Parse decodes the flattened JSON serialization. It keeps the data for verifying the signature in
 // scratch, if that has twice the capacity of body's length. Header and Payload alias neither.
 func Parse(body, scratch []byte) (*Message, error) {
-	parser := parserPool.Get()
-	defer parserPool.Put(parser)
-	var members [5]*fastjson.Value
-	if err := parseObject(parser, body, members[:], "protected", "payload", "signature", "header", "signatures"); err != nil {
-		return nil, fmt.Errorf("JWS %w", err)
+	names := [...]string{"protected", "payload", "signature", "header", "signatures"}
+	var members [len(names)]jsontext.Value
+	if err := parseObject(body, names[:], members[:]); err != nil {
+		return nil, fmt.Errorf("JWS is not a valid JSON object: %.200s", err.Error())
 	}
 	switch {
 	case members[4] != nil:
@@ -56,11 +50,11 @@ func Parse(body, scratch []byte) (*Message, error) {
 	}
 	var text, decoded [3][]byte
 	buffer := slices.Grow(scratch[:0], 2*len(body))
-	for i, name := range [...]string{"protected", "payload", "signature"} {
-		if members[i] == nil || members[i].Type() != fastjson.TypeString {
+	for i, name := range names[:3] {
+		if members[i].Kind() != '"' {
 			return nil, fmt.Errorf("JWS lacks the string %q", name)
 		}
-		text[i] = members[i].GetStringBytes()
+		text[i] = unquoteString(members[i])
 		part, err := encoding.AppendDecode(buffer, text[i])
 		// The decoder skips line breaks, which RFC 7515 forbids.
 		if err != nil || encoding.EncodedLen(len(part)) != len(text[i]) {
@@ -69,31 +63,35 @@ func Parse(body, scratch []byte) (*Message, error) {
 		decoded[i], buffer = slices.Clip(part), part[len(part):]
 	}
 	m := &Message{Payload: bytes.Clone(decoded[1]), signature: decoded[2], signingInput: append(append(append(buffer, text[0]...), '.'), text[1]...)}
-	if err := m.Header.parse(parser, decoded[0]); err != nil {
+	if err := m.Header.parse(decoded[0]); err != nil {
 		return nil, fmt.Errorf("JWS protected header %w", err)
+	}
+	if err := checkNesting(m.Payload); err != nil {
+		return nil, fmt.Errorf("JWS payload is invalid: %w", err)
 	}
 	return m, nil
 }
 
-func (h *Header) parse(parser *fastjson.Parser, encoded []byte) error {
+func (h *Header) parse(encoded []byte) error {
 	names := [...]string{"alg", "kid", "nonce", "url", "jwk", "crit", "b64"}
-	var members [len(names)]*fastjson.Value
-	if err := parseObject(parser, encoded, members[:], names[:]...); err != nil {
-		return err
+	var members [len(names)]jsontext.Value
+	if err := parseObject(encoded, names[:], members[:]); err != nil {
+		return fmt.Errorf("is not a valid JSON object: %.200s", err.Error())
 	}
 	var values strings.Builder // one allocation for all
 	values.Grow(len(encoded))
 	for i, field := range [...]*string{&h.Algorithm, &h.KeyID, &h.Nonce, &h.URL} {
-		if members[i] != nil && members[i].Type() != fastjson.TypeString {
+		if members[i] == nil {
+			continue
+		}
+		if members[i].Kind() != '"' {
 			return fmt.Errorf("has %q, which is not a string", names[i])
 		}
 		start := values.Len()
-		values.Write(members[i].GetStringBytes())
+		values.Write(unquoteString(members[i]))
 		*field = values.String()[start:]
 	}
-	if members[4] != nil {
-		h.JWK = members[4].MarshalTo(nil)
-	}
+	h.JWK = bytes.Clone(members[4])
 	switch {
 	case members[5] != nil || members[6] != nil: // ACME allows no extension.
 		return errors.New(`has "crit" or "b64"`)
@@ -103,34 +101,75 @@ func (h *Header) parse(parser *fastjson.Parser, encoded []byte) error {
 	return nil
 }
 
-// parseObject stores in members, which are valid until parser is used again, the values of names.
-// It leaves out null values.
-func parseObject(parser *fastjson.Parser, encoded []byte, members []*fastjson.Value, names ...string) error {
-	// At each level of nesting fastjson copies its error message, which can quote the whole input.
-	if bytes.Count(encoded, []byte("{"))+bytes.Count(encoded, []byte("[")) > maxUncheckedContainers {
-		if _, err := jsontext.NewDecoder(bytes.NewBuffer(encoded)).ReadValue(); err != nil {
-			return fmt.Errorf("is not a valid JSON object: %.200s", err.Error())
+// objectParser reads from a bytes.Buffer, which jsontext does without a copy.
+type objectParser struct {
+	input   bytes.Buffer
+	decoder jsontext.Decoder
+}
+
+var parserPool = sync.Pool{New: func() any { return new(objectParser) }}
+
+// parseObject requires encoded to be one I-JSON object (RFC 7493): valid UTF-8, and no duplicate name at
+// any depth. It stores the values of names, except null, in members, as subslices of encoded.
+func parseObject(encoded []byte, names []string, members []jsontext.Value) error {
+	if err := checkNesting(encoded); err != nil {
+		return err
+	}
+	parser := parserPool.Get().(*objectParser)
+	defer parserPool.Put(parser)
+	parser.input = *bytes.NewBuffer(encoded)
+	decoder := &parser.decoder
+	decoder.Reset(&parser.input)
+	if token, err := decoder.ReadToken(); err != nil || token.Kind() != '{' {
+		return cmp.Or(err, errors.New("it does not start with {"))
+	}
+	for decoder.PeekKind() != '}' {
+		name, err := decoder.ReadValue()
+		if err != nil {
+			return err
+		}
+		index := slices.Index(names, string(unquoteString(name)))
+		value, err := decoder.ReadValue()
+		if err != nil {
+			return err
+		}
+		if end := int(decoder.InputOffset()); index >= 0 && value.Kind() != 'n' {
+			members[index] = encoded[end-len(value) : end]
 		}
 	}
-	var object *fastjson.Object
-	value, err := parser.ParseBytes(encoded)
-	if err == nil {
-		object, err = value.Object()
+	if _, err := decoder.ReadToken(); err != nil {
+		return err
 	}
-	if err != nil {
-		return fmt.Errorf("is not a valid JSON object: %.200s", err.Error())
+	if len(bytes.TrimLeft(encoded[decoder.InputOffset():], " \t\r\n")) > 0 {
+		return errors.New("text follows the final }")
 	}
-	object.Visit(func(name []byte, member *fastjson.Value) {
-		index := slices.Index(names, string(name))
-		switch {
-		case index < 0:
-		case members[index] != nil:
-			err = fmt.Errorf("has a duplicate %q", names[index])
-		case member.Type() != fastjson.TypeNull:
-			members[index] = member
+	return nil
+}
+
+// maxNestingDepth bounds the stack of the recursive JSON decoders, which would otherwise take megabytes per request.
+const maxNestingDepth = 300
+
+// checkNesting leaves syntax errors to the decoder that follows, which stops at the same byte.
+func checkNesting(encoded []byte) error {
+	if bytes.Count(encoded, []byte("["))+bytes.Count(encoded, []byte("{")) <= maxNestingDepth {
+		return nil
+	}
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(encoded))
+	for _, err := decoder.ReadToken(); err == nil; _, err = decoder.ReadToken() {
+		if decoder.StackDepth() > maxNestingDepth {
+			return fmt.Errorf("it is nested more than %d levels deep", maxNestingDepth)
 		}
-	})
-	return err
+	}
+	return nil
+}
+
+// unquoteString returns the contents of a valid JSON string. It copies them only if they have an escape.
+func unquoteString(quoted jsontext.Value) []byte {
+	if bytes.IndexByte(quoted, '\\') < 0 {
+		return quoted[1 : len(quoted)-1]
+	}
+	unquoted, _ := jsontext.AppendUnquote(nil, quoted)
+	return unquoted
 }
 
 // VerifyMAC checks the MAC of an external account binding (RFC 8555, Section 7.3.4).

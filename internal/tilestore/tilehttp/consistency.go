@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 
+	"heliotrope.example/mtca/internal/admission"
 	"heliotrope.example/mtca/internal/publichttp"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
@@ -15,14 +16,17 @@ import (
 // It is an extension of this project (journal/snapshot-refresh.md).
 const ConsistencyPathPrefix = "/consistency-proof/"
 
-func (h *handler) serveConsistencyProof(sizes string) publichttp.Response {
+// proofCost is for the tiles that a proof typically reads.
+const proofCost = 4 * readCost
+
+func (h *handler) serveConsistencyProof(client admission.Client, sizes string) publichttp.Response {
 	oldField, newField, _ := strings.Cut(sizes, "-")
 	oldSize, oldErr := mtc.ParseDecimal(oldField)
 	newSize, newErr := mtc.ParseDecimal(newField)
 	if size := h.publishedSize(); oldErr != nil || newErr != nil || oldSize == 0 || oldSize >= newSize || newSize > size {
 		return publichttp.NewError(http.StatusNotFound, "expected two increasing tree sizes from 1 to "+strconv.FormatUint(size, 10))
 	}
-	return h.serveImmutable(oldSize <= h.store.FirstLocalIndex(), func() ([]byte, error) {
+	return h.serveImmutable(client, proofCost, oldSize <= h.store.FirstLocalIndex(), func() ([]byte, error) {
 		proof, err := h.store.ProveConsistency(mtc.Subtree{End: oldSize}, newSize)
 		return tilestore.AppendHashes(nil, proof), err
 	})

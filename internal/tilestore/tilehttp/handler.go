@@ -7,28 +7,29 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"time"
 
-	"golang.org/x/sync/semaphore"
-
+	"heliotrope.example/mtca/internal/admission"
 	"heliotrope.example/mtca/internal/publichttp"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
 
 const (
-	maxArchiveReads = 32
-	// maxResponseBytes bounds the memory that slow clients hold.
-	maxResponseBytes = 128 << 20
+	maxArchiveReads    = 32
+	maxWaitingRequests = 4096
+	maxWaitDuration    = 2 * time.Second
+	// The cost of a read is readCost, plus 1 for each entry that it has to decompress or compress.
+	readCost = 16
 )
 
 type handler struct {
 	store         *tilestore.Store
 	publishedSize func() uint64
 
-	// The limiters bound the CPU and disk that requests use, and are released before a response is
+	// The semaphores divide the CPU and disk between clients, and are released before a response is
 	// written. A slow archive has its own, so that it cannot delay reads of recent tiles.
-	localReads, archiveReads readLimiter
-	responseBytes            *semaphore.Weighted
+	localReads, archiveReads *admission.Semaphore
 }
 
 // NewHandler returns a handler for paths that start with /tile/ or ConsistencyPathPrefix; the caller
@@ -41,15 +42,14 @@ func newHandler(store *tilestore.Store, publishedSize func() uint64) *handler {
 	return &handler{
 		store:         store,
 		publishedSize: publishedSize,
-		localReads:    newReadLimiter(max(2, runtime.GOMAXPROCS(0)/2)),
-		archiveReads:  newReadLimiter(maxArchiveReads),
-		responseBytes: semaphore.NewWeighted(maxResponseBytes),
+		localReads:    admission.NewSemaphore(max(2, runtime.GOMAXPROCS(0)/2), maxWaitingRequests, maxWaitDuration),
+		archiveReads:  admission.NewSemaphore(maxArchiveReads, maxWaitingRequests, maxWaitDuration),
 	}
 }
 
 func (h *handler) serveRequest(request publichttp.Request) publichttp.Response {
 	if sizes, isProof := strings.CutPrefix(request.Path, ConsistencyPathPrefix); isProof {
-		return h.serveConsistencyProof(sizes)
+		return h.serveConsistencyProof(request.Client, sizes)
 	}
 	tile, ok := ParsePath(request.Path)
 	if !ok {
@@ -59,7 +59,11 @@ func (h *handler) serveRequest(request publichttp.Request) publichttp.Response {
 		return publichttp.NewError(http.StatusNotFound, "the tile is beyond the tree of size "+strconv.FormatUint(size, 10))
 	}
 	isArchived := tile.Level < 2 && getStartIndex(tile) < h.store.FirstLocalIndex() // higher levels are in memory
-	response := h.serveImmutable(isArchived, func() ([]byte, error) { return h.readTile(tile, request.AcceptsGzip) })
+	cost := readCost
+	if tile.Level == mtc.EntriesLevel && (tile.Width < mtc.TileWidth || !request.AcceptsGzip) {
+		cost += tile.Width
+	}
+	response := h.serveImmutable(request.Client, cost, isArchived, func() ([]byte, error) { return h.readTile(tile, request.AcceptsGzip) })
 	if tile.Level == mtc.EntriesLevel && response.Status == http.StatusOK {
 		response.HasEncodings, response.IsGzip = true, request.AcceptsGzip
 	}
@@ -67,26 +71,21 @@ func (h *handler) serveRequest(request publichttp.Request) publichttp.Response {
 }
 
 // serveImmutable responds with the result of read, which runs within the limits.
-func (h *handler) serveImmutable(isArchived bool, read func() ([]byte, error)) publichttp.Response {
-	limiter := h.localReads
+func (h *handler) serveImmutable(client admission.Client, cost int, isArchived bool, read func() ([]byte, error)) publichttp.Response {
+	reads := h.localReads
 	if isArchived {
-		limiter = h.archiveReads
+		reads = h.archiveReads
 	}
-	if !limiter.acquire() {
+	if !reads.Acquire(client, int64(cost)) {
 		return publichttp.NewError(http.StatusServiceUnavailable, "too many tile requests are waiting")
 	}
-	defer limiter.release()
+	defer reads.Release()
 	body, err := read()
 	if err != nil {
 		return NewReadError(err)
 	}
-	// A partial tile may be the prefix of a larger allocation.
-	size := int64(cap(body))
-	if !h.responseBytes.TryAcquire(size) {
-		return publichttp.NewError(http.StatusServiceUnavailable, "too many tile responses are in progress")
-	}
 	response := publichttp.NewResponse("application/octet-stream", "public, max-age=31536000, immutable", body)
-	response.Release = func() { h.responseBytes.Release(size) }
+	response.OwnedSize = cap(body) // A partial tile may be the prefix of a larger allocation.
 	return response
 }
 

@@ -4,19 +4,19 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
 	"filippo.io/torchwood"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/mod/sumdb/tlog"
-	"golang.org/x/sync/semaphore"
 
+	"heliotrope.example/mtca/internal/admission"
 	"heliotrope.example/mtca/internal/publichttp"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/internal/tilestore/storetest"
@@ -136,37 +136,39 @@ func TestBundleEncodingFollowsAcceptEncoding(t *testing.T) {
 	}
 }
 
-// stalledWriter is a client that does not read its response until resume is closed.
-type stalledWriter struct {
-	http.ResponseWriter
-	resume chan struct{}
-}
-
-func (w stalledWriter) Write(data []byte) (int, error) {
-	<-w.resume
-	return io.Discard.Write(data)
-}
-
-func TestSlowClientsHoldOnlyBoundedMemory(t *testing.T) {
+func TestPartialBundlesOfOneClientDoNotDelayAnotherClient(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const stalledCount, tileSize = 100, 8192
-		store := storetest.Create(t, tilestore.Options{}, storetest.NewEntries(t, 256))
-		limited, resume := newHandler(store, store.Size), make(chan struct{})
-		limited.responseBytes = semaphore.NewWeighted(stalledCount*tileSize + 100)
-		h := publichttp.Handler(limited.serveRequest)
-		var group sync.WaitGroup
-		for range stalledCount {
-			group.Go(func() {
-				h.ServeHTTP(stalledWriter{httptest.NewRecorder(), resume}, httptest.NewRequest(http.MethodGet, "/tile/0/000", nil))
+		store := storetest.Create(t, tilestore.Options{}, storetest.NewEntries(t, 255))
+		h := newHandler(store, store.Size)
+		h.localReads = admission.NewSemaphore(1, 100, maxWaitDuration)
+		h.localReads.Acquire(admission.Client{}, readCost)
+		var requests sync.WaitGroup
+		var servedCount atomic.Int32
+		for range 200 {
+			requests.Go(func() {
+				response := h.serveRequest(publichttp.Request{Path: "/tile/entries/000.p/255", Client: admission.Client{Network: 1}})
+				if response.Status == http.StatusOK && response.OwnedSize >= len(response.Body[0]) {
+					servedCount.Add(1)
+				}
 			})
 		}
 		synctest.Wait()
-		statuses := []int{sendRequest(h, http.MethodGet, "/tile/1/000.p/1", "").Code, sendRequest(h, http.MethodGet, "/tile/0/000", "").Code}
-		close(resume)
-		group.Wait()
-		statuses = append(statuses, sendRequest(h, http.MethodGet, "/tile/0/000", "").Code)
-		if expected := []int{http.StatusOK, http.StatusServiceUnavailable, http.StatusOK}; !slices.Equal(statuses, expected) {
-			t.Errorf("statuses are %v, expected %v", statuses, expected)
+		requests.Go(func() {
+			response := h.serveImmutable(admission.Client{Network: 2}, readCost, false, func() ([]byte, error) {
+				if count := servedCount.Load(); count > 1 {
+					t.Errorf("%d earlier requests were served first, expected at most 1", count)
+				}
+				return nil, nil
+			})
+			if response.Status != http.StatusOK {
+				t.Errorf("status is %d with a full queue, expected 200", response.Status)
+			}
+		})
+		synctest.Wait()
+		h.localReads.Release()
+		requests.Wait()
+		if count := servedCount.Load(); count != 99 {
+			t.Errorf("%d requests of the first client were served, expected the 99 that stayed in the queue", count)
 		}
 	})
 }
@@ -175,8 +177,8 @@ func TestRequestIsRefusedWhileStoreIsBusy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := storetest.Create(t, tilestore.Options{}, storetest.NewEntries(t, 1))
 		h := newHandler(store, store.Size)
-		h.localReads = newReadLimiter(1)
-		h.localReads.acquire()
+		h.localReads = admission.NewSemaphore(1, maxWaitingRequests, maxWaitDuration)
+		h.localReads.Acquire(admission.Client{}, readCost)
 		response := sendRequest(publichttp.Handler(h.serveRequest), http.MethodGet, "/tile/0/000.p/1", "")
 		if response.Code != http.StatusServiceUnavailable || response.Header().Get("Retry-After") == "" {
 			t.Errorf("status is %d with headers %v", response.Code, response.Header())

@@ -1,0 +1,88 @@
+package admission
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"strconv"
+	"testing"
+	"time"
+)
+
+// simulateBacklog offers orders at 80% of the capacity. After 5 s the CPUs need stallTime for other work, as when a
+// sequencer resumes. A refused client observes Retry-After. It returns the fraction of the next 10 s of arrivals
+// that were admitted within 6 s, which leaves 4 s for the order itself.
+func simulateBacklog(stallTime time.Duration, drawClient func(*rand.Rand) Client) float64 {
+	const cost, arrivalInterval = 2 * orderCost, 1250 * time.Microsecond
+	s := &simulation{gate: NewGate(testCPUCount), start: time.Unix(1e9, 0)}
+	s.now = s.start
+	stallStart, random := s.start.Add(5*time.Second), rand.New(rand.NewPCG(1, 1))
+	retries := map[time.Time][]func(){}
+	var orderCount, measuredCount, onTimeCount int
+	startOrder := func() {
+		orderCount++
+		work := Work{Client: drawClient(random), Cost: cost, IsOrder: true, Path: "/new-order", Payload: binary.AppendVarint(nil, int64(orderCount))}
+		arrivalTime := s.now
+		isMeasured := !arrivalTime.Before(stallStart) && arrivalTime.Sub(stallStart) < 10*time.Second
+		if isMeasured {
+			measuredCount++
+		}
+		var attempt func()
+		var attemptTime time.Time
+		finish := funcWaiter(func(admitted bool) {
+			if !admitted {
+				retryTime := s.now.Add(time.Duration(work.SelectRetryAfter(s.now.Sub(attemptTime), random.Uint32())) * time.Second)
+				retries[retryTime] = append(retries[retryTime], attempt)
+				return
+			}
+			s.backlog, s.completed = s.backlog+cost, append(s.completed, work)
+			if isMeasured && s.now.Sub(arrivalTime) <= 6*time.Second {
+				onTimeCount++
+			}
+		})
+		attempt = func() {
+			work.Kind, attemptTime = Request, s.now
+			if verdict := s.gate.Submit(&work, finish, s.now); verdict != Queued {
+				finish(verdict == Admitted)
+			}
+		}
+		attempt()
+	}
+	for s.now.Sub(stallStart) < 20*time.Second {
+		for time.Duration(orderCount)*arrivalInterval < s.now.Sub(s.start) {
+			startOrder()
+		}
+		for _, attempt := range retries[s.now] {
+			attempt()
+		}
+		if elapsed := s.now.Sub(stallStart); elapsed >= 0 && elapsed < stallTime {
+			s.backlog += testCPUCount * time.Millisecond * 9 / 10
+		}
+		s.runFor(time.Millisecond)
+	}
+	return float64(onTimeCount) / float64(measuredCount)
+}
+
+func TestBacklogMakesFewArrivalsLate(t *testing.T) {
+	drawAccount := func(random *rand.Rand) uint64 { return 1 + rand.NewZipf(random, 1.01, 1, 999).Uint64() }
+	for name, drawClient := range map[string]func(*rand.Rand) Client{
+		"one network": func(random *rand.Rand) Client { return Client{1, drawAccount(random)} },
+		"subscribers behind one address": func(random *rand.Rand) Client {
+			if random.IntN(100) < 40 {
+				return Client{1, SelectAnonymousAccount(strconv.Itoa(random.Int()))}
+			}
+			return Client{1, 1<<32 + drawAccount(random)}
+		},
+		"many networks": func(random *rand.Rand) Client { return Client{random.Uint64(), 1} },
+		"providers and subscribers": func(random *rand.Rand) Client {
+			if random.IntN(100) < 45 {
+				return Client{random.Uint64N(32), drawAccount(random)}
+			}
+			return Client{random.Uint64(), 1}
+		},
+	} {
+		const expected = 0.985
+		if fraction := simulateBacklog(4*time.Second, drawClient); fraction < expected {
+			t.Errorf("with %s, %.3f of the orders were admitted in time, expected %.2f", name, fraction, expected)
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package admission
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	tickInterval = 10 * time.Millisecond
+
+	// The initial budget is admitted before any delay is known, so it does not grow with the CPU count.
+	minBudget, initialBudget = 4 * time.Millisecond, 32 * time.Millisecond
+	// maxBudgetPerCPU keeps work that is cheaper than its estimate from inflating the budget.
+	maxBudgetPerCPU = 16 * tickInterval
+
+	// targetDelay is the mean wait for the CPU under overload. An order waits about ten times.
+	targetDelay = 40 * time.Millisecond
+	// A longer delay is mostly a pause, such as a collection, for which the long tick has already made room.
+	maxDelaySample = 3 * targetDelay
+	// smoothingTime spans a certification round, whose certificates all need the CPU at once.
+	smoothingTime = 250 * time.Millisecond
+	// A tick that is late by less than idleDelay shows an idle CPU, whatever a pause has added to the mean.
+	idleDelay = 4 * time.Millisecond
+	// The factors by which an idle CPU and a congested backend change the budget in one tick.
+	growthFactor, congestionFactor = 1.05, 0.85
+)
+
+// budget is the cost that a Gate admits per tick.
+type budget struct {
+	size, maxSize time.Duration
+	// balance is what is left in this tick. A negative balance is taken from later ticks.
+	balance time.Duration
+}
+
+func (b *budget) isHalfUsed() bool { return b.balance <= b.size/2 }
+
+func (b *budget) getGrowthFactor() float64 {
+	return growthFactor + float64(time.Millisecond)/float64(b.size)
+}
+
+// refill multiplies the size by factor, and starts a tick.
+func (b *budget) refill(factor float64) {
+	b.size = min(max(time.Duration(float64(b.size)*factor), minBudget), b.maxSize)
+	b.balance = min(b.balance, 0) + b.size
+}
+
+// cpuBudget follows the wait for the CPU. A tick lasts longer by that wait, so a constant size already lowers
+// the rate as the CPU's queue grows. The size only corrects the mean, slowly enough not to oscillate, although
+// most of an order's work comes half a second after its admission.
+type cpuBudget struct {
+	budget
+	meanDelay time.Duration
+}
+
+// renew starts a tick after one that was late by delay.
+func (b *cpuBudget) renew(delay time.Duration) {
+	elapsed := (tickInterval + delay).Seconds()
+	b.meanDelay += time.Duration(float64(min(delay, maxDelaySample)-b.meanDelay) * elapsed / (smoothingTime.Seconds() + elapsed))
+	// In one second the size changes by the ratio of targetDelay to the mean delay.
+	factor := math.Pow(float64(targetDelay)/float64(max(b.meanDelay, idleDelay)), min(elapsed, 1))
+	switch {
+	case b.balance > 0:
+		factor = min(factor, 1)
+	case delay < idleDelay:
+		factor = b.getGrowthFactor()
+	case b.balance < -b.size: // This tick admits nothing in any case, and a smaller size would outlast the debt.
+		factor = max(factor, 1)
+	}
+	b.refill(factor)
+}
+
+// backendBudget follows the congestion of the shards. Only work of the kind Request uses it, so congestion delays
+// neither the orders that were admitted nor the handshakes and input that carry refusals.
+type backendBudget struct {
+	budget
+	isCongested bool // during this tick
+}
+
+func (b *backendBudget) renew() {
+	factor := 1.0
+	switch {
+	case b.isCongested: // A size far above the demand would take many ticks to have an effect.
+		factor = min(congestionFactor, 2*float64(b.size-b.balance)/float64(b.size))
+	case b.isHalfUsed():
+		factor = b.getGrowthFactor()
+	}
+	b.isCongested = false
+	b.refill(factor)
+}

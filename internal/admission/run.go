@@ -1,0 +1,38 @@
+package admission
+
+import (
+	"context"
+	"time"
+)
+
+// Wait submits work, and blocks until it is admitted or refused: for about 2 s at most, 3 s for a retry or 10 s for a handshake.
+func (g *Gate) Wait(work *Work) bool {
+	waiter := waiterPool.Get().(channelWaiter)
+	defer waiterPool.Put(waiter)
+	verdict := g.Submit(work, waiter, time.Now())
+	return verdict == Admitted || verdict == Queued && <-waiter
+}
+
+// Run calls Tick until ctx ends, and sleeps while the budget is hardly used. waitForCPU blocks for as long as a request
+// that arrives now would wait to be read. At the end Run refuses all waiters; later work is admitted, and meets a closed server.
+func (g *Gate) Run(ctx context.Context, waitForCPU func()) {
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-g.wake:
+		}
+		for isBusy := true; isBusy && ctx.Err() == nil; {
+			startTime := time.Now()
+			time.Sleep(tickInterval)
+			waitForCPU()
+			now := time.Now()
+			isBusy = g.Tick(now.Sub(startTime)-tickInterval, now)
+		}
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.isStopped = true
+	for _, queue := range g.queues {
+		queue.RefuseBefore(time.Now())
+	}
+}

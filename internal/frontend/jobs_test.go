@@ -1,0 +1,73 @@
+package frontend
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/base64"
+	"net/http"
+	"net/netip"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/frontend/httpsserver"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/internal/validation"
+)
+
+// hangingValidator blocks in http-01 validations until release is closed.
+type hangingValidator struct {
+	acceptingValidator
+	started, release chan struct{}
+}
+
+func (v hangingValidator) Validate(_ context.Context, request validation.Request) ([]byte, *acme.Problem) {
+	if request.Type == acme.ChallengeHTTP01 {
+		v.started <- struct{}{}
+		<-v.release
+	}
+	return nil, nil
+}
+
+func TestHangingSitesDelayOnlyTheirOwnOrders(t *testing.T) {
+	hanging := newTestAccount(t)
+	validator := hangingValidator{started: make(chan struct{}), release: make(chan struct{})}
+	hanging.frontend.config.Validator = validator
+	var held sync.WaitGroup
+	defer held.Wait()
+	defer close(validator.release)
+	newOrderPath := func() string { return "/" + shardapi.NewOrderID(0, time.Now()).String() }
+	check := func(subject string, response *httpsserver.Response, status int, text string) {
+		t.Helper()
+		if response.Status != status || !strings.Contains(string(response.Body), text) {
+			t.Errorf("%s: status %d and body %s, expected %d and %q", subject, response.Status, response.Body, status, text)
+		}
+	}
+
+	for isFull := false; !isFull; {
+		responses := make(chan *httpsserver.Response, 1)
+		held.Go(func() { responses <- hanging.post(t, pathChallenge+newOrderPath()+"/0/http-01", "{}") })
+		select {
+		case <-validator.started:
+		case response := <-responses:
+			check("a challenge without a slot", response, http.StatusOK, `"processing"`)
+			isFull = true
+		}
+	}
+	const newOrder = `{"identifiers":[{"type":"dns","value":"a.test"}]}`
+	check("a further order", hanging.post(t, pathNewOrder, newOrder), http.StatusServiceUnavailable, "too many validations")
+	key := testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
+	csr := testutil.Must(x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{DNSNames: []string{"a.test"}}, key))
+	check("a validated order", hanging.post(t, pathFinalize+newOrderPath(), `{"csr":"`+base64.RawURLEncoding.EncodeToString(csr)+`"}`), http.StatusOK, `"valid"`)
+
+	other := *hanging
+	other.address = netip.MustParseAddr("192.0.2.1")
+	check("an order from another address", other.post(t, pathNewOrder, newOrder), http.StatusCreated, `"pending"`)
+	check("a challenge from another address", other.post(t, pathChallenge+newOrderPath()+"/0/dns-01", "{}"), http.StatusOK, `"valid"`)
+}
