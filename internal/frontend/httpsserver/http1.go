@@ -12,9 +12,6 @@ import (
 	"time"
 )
 
-// writeDeadlineSlack is how much longer than writeTimeout a write may take, so that few responses move the deadline.
-const writeDeadlineSlack = 5 * time.Second
-
 // http1Connection serves RFC 9112 on one goroutine. It holds no buffer while it waits for a request or
 // for the handler, so all connections share the few buffers that are in the processor's cache.
 type http1Connection struct {
@@ -26,7 +23,6 @@ type http1Connection struct {
 	// Moving a socket's deadline costs as much as parsing a request. socketReadDeadline may therefore be
 	// before readDeadline, but never after it, and Read moves it when it expires early.
 	readDeadline, socketReadDeadline time.Time
-	socketWriteDeadline              time.Time
 
 	isIdle       bool // no byte of the next request has arrived
 	firstByte    [1]byte
@@ -83,7 +79,8 @@ func (c *http1Connection) serveRequest() bool {
 	defer bufferPool.Put(buffer)
 	message := c.appendResponse(buffer[:0], keepAlive, now)
 	c.response.releaseBuffer()
-	return c.write(message, now) == nil && keepAlive
+	_, err := c.secured.Write(message)
+	return err == nil && keepAlive
 }
 
 // setReadDeadline ignores errors, which only a closed connection has, because the next read reports them.
@@ -111,17 +108,6 @@ func (c *http1Connection) Read(buffer []byte) (int, error) {
 		}
 	}
 	return 0, net.ErrClosed
-}
-
-func (c *http1Connection) write(message []byte, now time.Time) error {
-	if c.socketWriteDeadline.Sub(now) < writeTimeout {
-		c.socketWriteDeadline = now.Add(writeTimeout + writeDeadlineSlack)
-		if err := c.secured.SetWriteDeadline(c.socketWriteDeadline); err != nil {
-			return err
-		}
-	}
-	_, err := c.secured.Write(message)
-	return err
 }
 
 func (c *http1Connection) appendResponse(message []byte, keepAlive bool, now time.Time) []byte {

@@ -70,7 +70,7 @@ func (c *http1Connection) parseRequest(parser *http1Parser) error {
 		return fasthttp.ErrBodyTooLarge
 	}
 	if parser.parsed.MayContinue() { // RFC 9110, Section 10.1.1
-		if err := c.write([]byte("HTTP/1.1 100 Continue\r\n\r\n"), time.Now()); err != nil {
+		if _, err := c.secured.Write([]byte("HTTP/1.1 100 Continue\r\n\r\n")); err != nil {
 			return err
 		}
 	}

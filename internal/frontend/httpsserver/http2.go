@@ -29,6 +29,9 @@ const (
 	// maxIdleBufferSize is what a connection without streams keeps for its next responses.
 	maxIdleBufferSize = 4 << 10
 
+	// maxHeaderListSize is announced to the client. Above it, the connection may fail instead of the request.
+	maxHeaderListSize = 4 * MaxHeaderSize
+
 	// The initial values of RFC 9113, Section 6.5.2. No frame exceeds frameSize in either direction.
 	initialWindow   = 65535
 	frameSize       = 16 << 10
@@ -49,7 +52,7 @@ type http2Connection struct {
 	wake   chan struct{} // tells the writer to look at unsent
 
 	mutex sync.Mutex
-	// changed signals that a send window grew, unsent shrank, a stream was reset or closed was set.
+	// changed signals that unsent shrank or closed was set.
 	changed     sync.Cond
 	unsent      bytes.Buffer
 	encoder     *hpack.Encoder
@@ -80,7 +83,7 @@ func (s *Server) serveHTTP2(secured net.Conn, source *meter) {
 	reader := bufio.NewReader(secured)
 	c.framer = http2.NewFramer(&c.unsent, reader)
 	c.framer.ReadMetaHeaders = hpack.NewDecoder(headerTableSize, nil)
-	c.framer.MaxHeaderListSize = 2 * MaxHeaderSize // Above it, the connection fails instead of the request.
+	c.framer.MaxHeaderListSize = maxHeaderListSize
 	c.framer.SetMaxReadFrameSize(frameSize)
 	c.framer.SetReuseFrames()
 
@@ -88,6 +91,7 @@ func (s *Server) serveHTTP2(secured net.Conn, source *meter) {
 	_ = c.framer.WriteSettings(
 		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxStreamCount},
 		http2.Setting{ID: http2.SettingInitialWindowSize, Val: receiveWindow},
+		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: maxHeaderListSize},
 	)
 	_ = c.framer.WriteWindowUpdate(0, receiveWindow-initialWindow)
 	var writer sync.WaitGroup
@@ -138,16 +142,33 @@ func (c *http2Connection) wakeWriter() {
 	}
 }
 
-// waitForChange releases the mutex until changed is signaled.
-func (c *http2Connection) waitForChange() {
+// waitForSignal releases the mutex until condition is signaled.
+func (c *http2Connection) waitForSignal(condition *sync.Cond) {
 	c.wakeWriter()
-	c.changed.Wait()
-	c.source.addCost(frameCost) // One frame can wake every stream.
+	condition.Wait()
+	c.source.addCost(frameCost)
+}
+
+// resumeStreams resumes as many blocked responses as the send windows allow.
+func (c *http2Connection) resumeStreams() {
+	available := c.sendWindow
+	for _, stream := range c.streams {
+		if available <= 0 {
+			return
+		}
+		if size := min(stream.blockedSize, c.streamWindow+stream.windowChange); size > 0 && !stream.reset {
+			available -= size
+			stream.resumed.Signal()
+		}
+	}
 }
 
 func (c *http2Connection) close() {
 	c.closed = true
 	c.changed.Broadcast()
+	for _, stream := range c.streams {
+		stream.resumed.Signal()
+	}
 }
 
 func (c *http2Connection) drain() {
@@ -177,10 +198,7 @@ func (c *http2Connection) writeFrames() {
 			c.changed.Broadcast()
 		}
 		c.mutex.Unlock()
-		err := c.secured.SetWriteDeadline(time.Now().Add(writeTimeout))
-		if err == nil {
-			_, err = c.secured.Write(sending.Bytes())
-		}
+		_, err := c.secured.Write(sending.Bytes())
 		c.mutex.Lock()
 		c.sendingBytes = sending.Cap()
 		if err != nil {
@@ -229,7 +247,7 @@ func (c *http2Connection) processFrame(frame http2.Frame, err error) error {
 	c.mutex.Lock()
 	defer c.unlock()
 	for c.unsent.Len() > maxUnsentBytes && !c.closed {
-		c.waitForChange()
+		c.waitForSignal(&c.changed)
 	}
 	if c.closed {
 		return net.ErrClosed
@@ -248,6 +266,7 @@ func (c *http2Connection) processFrame(frame http2.Frame, err error) error {
 	case *http2.SettingsFrame:
 		if !frame.IsAck() {
 			err = errors.Join(frame.ForeachSetting(c.applySetting), c.framer.WriteSettingsAck())
+			c.resumeStreams()
 		}
 	case *http2.PingFrame:
 		if !frame.IsAck() {
@@ -275,13 +294,12 @@ func (c *http2Connection) applySetting(setting http2.Setting) error {
 		c.encoder.SetMaxDynamicTableSize(setting.Val)
 	case http2.SettingInitialWindowSize:
 		c.streamWindow = int64(setting.Val)
-		c.changed.Broadcast()
 	}
 	return nil
 }
 
 func (c *http2Connection) receiveWindowUpdate(frame *http2.WindowUpdateFrame) error {
-	defer c.changed.Broadcast()
+	defer c.resumeStreams()
 	if frame.StreamID == 0 {
 		if c.sendWindow += int64(frame.Increment); c.sendWindow > maxWindow {
 			return http2.ConnectionError(http2.ErrCodeFlowControl)

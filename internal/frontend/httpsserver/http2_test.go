@@ -132,7 +132,7 @@ func TestResponseThatWaitsForItsWindowDoesNotWakeTheWriter(t *testing.T) {
 		defer c.mutex.Unlock()
 		c.changed.Broadcast()
 	}()
-	if c.waitForChange(); len(c.wake) > 0 {
+	if c.waitForSignal(&c.changed); len(c.wake) > 0 {
 		t.Error("the writer was woken without unsent bytes")
 	}
 }

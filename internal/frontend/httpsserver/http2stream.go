@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -25,7 +26,10 @@ type http2Stream struct {
 	expectsContinue bool
 	contentLength   int // -1 if the request has none
 	// windowChange is the send window minus the connection's streamWindow.
-	windowChange             int64
+	windowChange int64
+	// blockedSize is the rest of a response that waits for resumed, which signals that it can be sent or dropped.
+	blockedSize              int64
+	resumed                  sync.Cond
 	ended, dispatched, reset bool // ended: the client has sent END_STREAM
 }
 
@@ -42,13 +46,16 @@ func (c *http2Connection) findStream(id uint32) (*http2Stream, error) {
 
 func (c *http2Connection) receiveHeaders(frame *http2.MetaHeadersFrame) error {
 	id := frame.StreamID
+	hasTrailers := frame.StreamEnded() && len(frame.PseudoFields()) == 0
 	switch stream := c.streams[id]; {
 	case stream != nil && (stream.ended || stream.reset):
 		return http2.StreamError{StreamID: id, Code: http2.ErrCodeStreamClosed}
-	case stream != nil && frame.StreamEnded() && len(frame.PseudoFields()) == 0: // trailers
+	case stream != nil && hasTrailers:
 		return c.endRequest(stream)
 	case stream != nil:
 		return http2.StreamError{StreamID: id, Code: http2.ErrCodeProtocol}
+	case hasTrailers && id%2 == 1 && id <= c.lastStreamID: // sent before the client saw RST_STREAM (RFC 9113, Section 5.1)
+		return nil
 	case id%2 == 0 || id <= c.lastStreamID:
 		return http2.ConnectionError(http2.ErrCodeProtocol)
 	case c.draining || len(c.streams) >= maxStreamCount:
@@ -185,7 +192,10 @@ func (c *http2Connection) resetStream(id uint32) {
 		return
 	}
 	stream.reset = true
-	c.changed.Broadcast()
+	if stream.blockedSize > 0 {
+		stream.resumed.Signal()
+		c.resumeStreams() // The stream may have been resumed for a part of the window.
+	}
 	if !stream.dispatched {
 		c.releaseBody(stream)
 		delete(c.streams, id)
@@ -233,7 +243,9 @@ func (c *http2Connection) respond(stream *http2Stream, response *Response) {
 				c.startWaiting(stream)
 				c.setHeldBytes(stream, blockedStreamOverhead+stream.headerSize+cap(response.Body))
 			}
-			c.waitForChange()
+			stream.resumed.L, stream.blockedSize = &c.mutex, int64(len(body))
+			c.waitForSignal(&stream.resumed)
+			stream.blockedSize = 0
 			continue
 		}
 		c.sendWindow, stream.windowChange = c.sendWindow-size, stream.windowChange-size

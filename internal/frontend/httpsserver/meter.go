@@ -38,9 +38,8 @@ type meter struct {
 	server *Server
 	debt   atomic.Int64 // a time.Duration of CPU time
 
-	// Only the reading goroutine uses these fields.
-	isEstablished bool          // the handshake is complete
-	waitTime      time.Duration // for payments, since the last request
+	isEstablished bool          // the handshake is complete; set before a second goroutine starts
+	waitTime      time.Duration // for payments, since the last request; only the reading goroutine uses it
 
 	// The sizes of the buffers of TLS, which never shrink, and of HTTP, and what is charged for their sum.
 	tlsBytes, httpBytes, chargedBytes atomic.Int64
@@ -72,6 +71,16 @@ func (m *meter) Read(buffer []byte) (int, error) {
 		return 0, err
 	}
 	return count, err
+}
+
+// Write sets the deadline below TLS, which also writes from Read, to answer a key update.
+func (m *meter) Write(buffer []byte) (int, error) {
+	if m.isEstablished {
+		if err := m.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+			return 0, err
+		}
+	}
+	return m.Connection.Write(buffer)
 }
 
 func (m *meter) addCost(cost time.Duration) { m.debt.Add(int64(cost)) }

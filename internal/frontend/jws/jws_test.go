@@ -9,6 +9,7 @@ import (
 	"crypto/rand"
 	"crypto/rsa"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"runtime"
 	"strings"
@@ -128,6 +129,14 @@ func TestParseJWKRefusesUnsupportedKeys(t *testing.T) {
 		if _, err := ParseJWK(testutil.Must(jose.JSONWebKey{Key: key}.MarshalJSON())); err == nil {
 			t.Errorf("accepted a %s key", name)
 		}
+	}
+}
+
+// go-jose would validate this key, with an exponentiation that the sender chooses.
+func TestPrivateJWKIsRefusedBeforeItIsDecoded(t *testing.T) {
+	_, err := ParseJWK([]byte(`{"kty":"RSA","n":"Dw","e":"AQAB","d":"AQ","p":"BQ","q":"Aw"}`))
+	if !errors.Is(err, errPrivateKey) {
+		t.Errorf("ParseJWK returned %v, expected %v", err, errPrivateKey)
 	}
 }
 

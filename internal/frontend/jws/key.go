@@ -20,6 +20,8 @@ import (
 // An RSA key of another size is refused before its signature is checked (RFC 8555, Section 6.2).
 const minRSABits, maxRSABits = 2048, 4096
 
+var errPrivateKey = errors.New(`it has the private member "d"`)
+
 // ListAccountAlgorithms returns the algorithms of account keys. ML-DSA keys sign only the
 // revocation requests of their own certificates.
 func ListAccountAlgorithms() []string { return []string{"ES256", "ES384", "RS256"} }
@@ -64,9 +66,13 @@ func decodeJWK(encoded []byte) (crypto.PublicKey, error) {
 		Type      string `json:"kty"`
 		Algorithm string `json:"alg"`
 		Public    string `json:"pub"`
+		Private   any    `json:"d"`
 	}
 	if err := json.Unmarshal(encoded, &pair); err != nil {
 		return nil, err
+	}
+	if pair.Private != nil { // go-jose would validate an RSA private key, which can take 60 ms.
+		return nil, errPrivateKey
 	}
 	if pair.Type != "AKP" {
 		var key jose.JSONWebKey
