@@ -41,6 +41,7 @@ func TestRestoreFromBackupCannotFork(t *testing.T) {
 	cluster.WaitForLeader("shard-1")
 
 	cluster.StartNodes(cluster.ListNames(config.RoleSequencer)...)
+	acceptDataLoss(t, cluster, "sequencer-1")
 	testutil.WaitUntil(t, testcluster.Timeout, func() error {
 		status := cluster.GetStatus("sequencer-1")
 		if details, _ := status.Details.(map[string]any); details["halted"] != true || status.Ready {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -9,6 +10,8 @@ import (
 	"heliotrope.example/mtca/internal/node/nodeapi"
 	"heliotrope.example/mtca/internal/raftgroup"
 )
+
+const overrideTimeout = 20 * time.Second
 
 // newRaftConfig returns the configuration of this node's replica, without a state machine.
 func (n *node) newRaftConfig() raftgroup.Config {
@@ -41,8 +44,17 @@ func (n *node) newReplicaRole(replica *raftgroup.Replica, getStatus func() nodea
 			replica.SetUnfit(raftgroup.CauseClock, reason)
 		},
 		overrideFloor: func() error {
-			n.loop.Post(replica.OverrideFloor)
-			return nil
+			if replica.Status().Ready {
+				return nil // The replica waits for nothing, as after an override on another one.
+			}
+			result := make(chan error, 1)
+			n.loop.Post(func() { replica.RequestOverride(func(err error) { result <- err }) })
+			select {
+			case err := <-result:
+				return err
+			case <-time.After(overrideTimeout):
+				return fmt.Errorf("the override is not stored after %v, and stays requested: %s", overrideTimeout, replica.Status().Reason)
+			}
 		},
 	}
 }

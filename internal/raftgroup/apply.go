@@ -3,6 +3,7 @@ package raftgroup
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -33,7 +34,7 @@ func (s *session) applyEntry(entry *raftpb.Entry) (results []any, err error) {
 	batch := s.state.db.NewIndexedBatch()
 	defer batch.Close()
 	applied := s.applied
-	applied.Position = getPosition(entry)
+	applied.Position, applied.Lineage = getPosition(entry), extendLineage(applied.Lineage, applied.Position, entry.GetTerm())
 	switch kind {
 	case entryEmpty:
 	case entryCommands:
@@ -53,6 +54,9 @@ func (s *session) applyEntry(entry *raftpb.Entry) (results []any, err error) {
 	// record of the last flush and Raft hands out the entries after it again.
 	if err := commitSorted(s.state.db, batch); err != nil {
 		return nil, err
+	}
+	if entry.GetTerm() >= s.applied.Position.Term+historyTermGap || applied.Override != s.applied.Override {
+		s.flushAppliedRecord()
 	}
 	s.applied = applied
 	return results, nil
@@ -86,6 +90,9 @@ func (s *session) applyOverride(batch *pebble.Batch, payload []byte, applied *ap
 		return nil // Two successive leaders proposed the same override.
 	}
 	applied.Override = number
+	if applied.Lineage = slices.Clone(applied.Lineage); len(applied.Lineage) > 0 {
+		applied.Lineage[len(applied.Lineage)-1].Overridden = true
+	}
 	if observer, ok := s.config.StateMachine.(OverrideObserver); ok {
 		return observer.ApplyOverride(batch)
 	}

@@ -55,6 +55,8 @@ type ExternalState interface {
 	FetchExternal(sourceID uint64, snapshot pebble.Reader, done func(error))
 	// DiscardExternal deletes the external state, on the loop. Load follows.
 	DiscardExternal() error
+	// RenameExternal is DiscardExternal for data that may be the only copy: it appends suffix to the name of its directory.
+	RenameExternal(suffix string) error
 }
 
 // The classes of errors from which a replica recovers without an operator.

@@ -65,6 +65,9 @@ func (d *disk) open() (*diskContents, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := d.removeObsoleteFiles(); err != nil {
+		return nil, err
+	}
 	contents := &diskContents{state, applied, log, d.writer.hardState}
 	contents.hardState.Term = max(contents.hardState.Term, log.getLast().Term)
 	return contents, nil
@@ -77,36 +80,70 @@ func (d *disk) openCurrentState() (*stateStore, error) {
 		return nil, err
 	}
 	d.marker = marker
-	if value != "" {
-		if err := d.parseMarker(value); err != nil {
-			return nil, err
-		}
-	}
 	// The marker must be durable before the directory that its predecessor names is deleted.
 	if err := durablefile.SyncDirectory(fs, d.config.Directory); err != nil {
 		return nil, err
 	}
-	names, err := fs.List(d.config.Directory)
-	if err != nil {
+	if value != "" {
+		if err := d.parseMarker(value); err != nil {
+			return nil, err
+		}
+		return d.openState(d.lastGeneration, false)
+	}
+	if err := checkDirectoryUnused(fs, d.config.Directory); err != nil {
 		return nil, err
 	}
-	slices.Sort(names)
-	for _, name := range names {
-		path := fs.PathJoin(d.config.Directory, name)
-		if strings.HasPrefix(name, stateDirectoryPrefix) && path != d.getStatePath(d.lastGeneration) {
-			if err := fs.RemoveAll(path); err != nil {
-				return nil, err
-			}
-		}
-	}
-	if value != "" {
-		return d.openState(d.lastGeneration, false)
+	if err := d.removeObsoleteFiles(); err != nil {
+		return nil, err
 	}
 	state, err := d.createState()
 	if err != nil {
 		return nil, err
 	}
 	return state, d.selectState(state)
+}
+
+// checkDirectoryUnused verifies that a directory without a marker holds only what an interrupted first start leaves.
+func checkDirectoryUnused(fs vfs.FS, directory string) error {
+	names, err := fs.List(directory)
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		if name != "log" && !strings.HasPrefix(name, stateDirectoryPrefix) {
+			continue
+		}
+		files, err := fs.List(fs.PathJoin(directory, name))
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(files, func(file string) bool { return name == "log" || strings.HasSuffix(file, ".sst") }) {
+			return fmt.Errorf("%w: %s has data in %s, but lacks its empty file marker.%s.*", ErrCorrupt, directory, name, stateMarkerName)
+		}
+	}
+	return nil
+}
+
+// removeObsoleteFiles deletes the other state databases and the segments before a gap. The caller has verified that the
+// remaining files are complete.
+func (d *disk) removeObsoleteFiles() error {
+	fs := d.config.FS
+	names, err := fs.List(d.config.Directory)
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		path := fs.PathJoin(d.config.Directory, name)
+		if strings.HasPrefix(name, stateDirectoryPrefix) && path != d.getStatePath(d.lastGeneration) {
+			err = errors.Join(err, fs.RemoveAll(path))
+		}
+	}
+	for _, number := range d.writer.obsoleteNumbers {
+		err = errors.Join(err, fs.Remove(d.writer.getSegmentPath(number)))
+	}
+	return err
 }
 
 // parseMarker sets lastGeneration from the value of the state marker.

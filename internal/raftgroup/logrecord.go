@@ -19,7 +19,7 @@ type recordKind byte
 
 const (
 	recordSegment   recordKind = iota + 1 // term and index of segment.previous, segment.reset
-	recordHardState                       // term, vote, override
+	recordHardState                       // term, vote, override; a byte of flags, unless it is 0
 	recordEntry                           // term, index, 0; the entry's data
 )
 
@@ -34,6 +34,38 @@ type hardState struct {
 	Term, Vote uint64
 	// Override is the number of the latest known operator override, or 0.
 	Override uint64
+	// Incomplete means that the replica joined with an empty disk and has not reached its floor since.
+	Incomplete bool
+	// OverridePending means that an operator gave this replica an override that it has not applied.
+	OverridePending bool
+}
+
+const (
+	flagIncomplete = 1 << iota
+	flagOverridePending
+)
+
+func (h *hardState) encodeRecord() logRecord {
+	record := logRecord{kind: recordHardState, numbers: [3]uint64{h.Term, h.Vote, h.Override}}
+	var flags byte
+	if h.Incomplete {
+		flags |= flagIncomplete
+	}
+	if h.OverridePending {
+		flags |= flagOverridePending
+	}
+	if flags != 0 {
+		record.data = []byte{flags}
+	}
+	return record
+}
+
+func (r *logRecord) decodeHardState() hardState {
+	state := hardState{Term: r.numbers[0], Vote: r.numbers[1], Override: r.numbers[2]}
+	if len(r.data) > 0 {
+		state.Incomplete, state.OverridePending = r.data[0]&flagIncomplete != 0, r.data[0]&flagOverridePending != 0
+	}
+	return state
 }
 
 // segment is one file of the log: a recordSegment, a recordHardState and any further records.

@@ -59,7 +59,7 @@ func (w *logWriter) replay() (*logStore, error) {
 	return log, nil
 }
 
-// listSegments returns the last consecutive segment numbers, and deletes the segments before a gap.
+// listSegments returns the last consecutive segment numbers, and sets obsoleteNumbers to the others.
 func (w *logWriter) listSegments() (numbers []uint64, err error) {
 	names, err := w.fs.List(w.directory)
 	if err != nil {
@@ -75,11 +75,7 @@ func (w *logWriter) listSegments() (numbers []uint64, err error) {
 	for first > 0 && numbers[first-1] == numbers[first]-1 {
 		first--
 	}
-	for _, number := range numbers[:first] {
-		if err := w.fs.Remove(w.getSegmentPath(number)); err != nil {
-			return nil, err
-		}
-	}
+	w.obsoleteNumbers = numbers[:first]
 	return numbers[first:], nil
 }
 
@@ -103,7 +99,7 @@ func (w *logWriter) replaySegment(log *logStore, number uint64, contents []byte)
 		case size == 0:
 			return offset, nil
 		case record.kind == recordHardState:
-			w.hardState = hardState{record.numbers[0], record.numbers[1], record.numbers[2]}
+			w.hardState = record.decodeHardState()
 		case record.kind == recordEntry && p.Index > 0 && p.Index-1 <= log.getLast().Index:
 			log.applyChange(logChange{p.Index, entryLocation{term: p.Term, segment: s, offset: int64(offset), size: size}})
 		default:

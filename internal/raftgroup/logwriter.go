@@ -18,6 +18,9 @@ type logWriter struct {
 	directory    string
 	segmentBytes int64
 
+	// obsoleteNumbers holds the segments that replay found before a gap.
+	obsoleteNumbers []uint64
+
 	hardState hardState
 	last      position
 	active    *segment
@@ -42,7 +45,7 @@ func (w *logWriter) addRecord(record logRecord) entryLocation {
 
 func (w *logWriter) addHardState(state hardState) {
 	w.hardState = state
-	w.addRecord(logRecord{kind: recordHardState, numbers: [3]uint64{state.Term, state.Vote, state.Override}})
+	w.addRecord(state.encodeRecord())
 }
 
 func (w *logWriter) addEntry(entry *raftpb.Entry) {
@@ -109,7 +112,7 @@ func (w *logWriter) openForReading(s *segment) (err error) {
 }
 
 // removeSegments deletes files whose entries are in the flushed state. If a crash brings some of
-// them back, replay deletes those that do not adjoin the rest.
+// them back, disk.open deletes those that do not adjoin the rest.
 func (w *logWriter) removeSegments(segments []*segment) error {
 	for _, s := range segments {
 		w.mutex.Lock()

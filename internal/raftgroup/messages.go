@@ -9,7 +9,7 @@ import (
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
 //msgp:replace Cause with:uint32
-//msgp:vartuple position address fitness envelope message wireEntry report chunkRequest chunk appliedRecord
+//msgp:vartuple position address fitness envelope message wireEntry report chunkRequest chunk appliedRecord historyStart
 
 var (
 	methodStep      = rpc.NewMethod[envelope, rpc.Empty](100, "raftgroup.Step", rpc.RoleShard, rpc.RoleSequencer)
@@ -31,6 +31,15 @@ func (p position) compare(other position) int {
 
 func (p position) String() string { return fmt.Sprintf("(term %d, index %d)", p.Term, p.Index) }
 
+// historyStart describes the first entry of a history.
+type historyStart struct {
+	Term uint64
+	// Previous is the position of the entry before it.
+	Previous position
+	// Overridden means that an override was applied in this history. Only an appliedRecord sets it.
+	Overridden bool
+}
+
 type address struct {
 	Group string
 	From  uint64
@@ -48,6 +57,8 @@ type envelope struct {
 	// Preferred means that the sender has Config.Preferred and is ready.
 	Preferred bool
 	Fitness   fitness
+	// Lineage is that of the sender's whole log.
+	Lineage []historyStart
 }
 
 // fitness is how well a replica would serve as the leader.
@@ -77,6 +88,14 @@ type wireEntry struct {
 type report struct {
 	Term uint64
 	Last position
+	// Incomplete means that the replica's data was lost or damaged, and that it has not caught up since.
+	Incomplete bool
+	// Waiting means that the replica has not joined the group.
+	Waiting bool
+	// KnownOverride is hardState.Override. PendingOverride is the same if hardState.OverridePending is set, and else 0.
+	KnownOverride   uint64
+	PendingOverride uint64
+	Applied         appliedRecord
 }
 
 // chunkRequest asks for a part of a snapshot. Repeating it gives the same answer.
@@ -108,4 +127,6 @@ type appliedRecord struct {
 	Position position
 	// Override is the highest override number in an applied entry.
 	Override uint64
+	// Lineage is that of the applied entries.
+	Lineage []historyStart
 }

@@ -71,14 +71,22 @@ func (z address) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *appliedRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.Group)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Position.Term)
 	o = msgp.AppendUint64(o, z.Position.Index)
 	o = msgp.AppendUint64(o, z.Override)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lineage)))
+	for za0001 := range z.Lineage {
+		o, err = z.Lineage[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lineage", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -141,6 +149,27 @@ func (z *appliedRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lineage")
+			return
+		}
+		if cap(z.Lineage) >= int(zb0003) {
+			z.Lineage = (z.Lineage)[:zb0003]
+		} else {
+			z.Lineage = make([]historyStart, zb0003)
+		}
+		for za0001 := range z.Lineage {
+			bts, err = z.Lineage[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lineage", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -155,7 +184,10 @@ func (z *appliedRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *appliedRecord) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Group) + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Group) + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Lineage {
+		s += z.Lineage[za0001].Msgsize()
+	}
 	return
 }
 
@@ -342,8 +374,8 @@ func (z *chunkRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendString(o, z.Address.Group)
@@ -363,6 +395,14 @@ func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 1
 	o = append(o, 0x91)
 	o = msgp.AppendUint32(o, uint32(z.Fitness.Causes))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lineage)))
+	for za0002 := range z.Lineage {
+		o, err = z.Lineage[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lineage", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -492,6 +532,27 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lineage")
+			return
+		}
+		if cap(z.Lineage) >= int(zb0006) {
+			z.Lineage = (z.Lineage)[:zb0006]
+		} else {
+			z.Lineage = make([]historyStart, zb0006)
+		}
+		for za0002 := range z.Lineage {
+			bts, err = z.Lineage[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lineage", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -510,7 +571,10 @@ func (z *envelope) Msgsize() (s int) {
 	for za0001 := range z.Messages {
 		s += z.Messages[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint32Size
+	s += msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint32Size + msgp.ArrayHeaderSize
+	for za0002 := range z.Lineage {
+		s += z.Lineage[za0002].Msgsize()
+	}
 	return
 }
 
@@ -559,6 +623,97 @@ func (z *fitness) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z fitness) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *historyStart) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Term)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Previous.Term)
+	o = msgp.AppendUint64(o, z.Previous.Index)
+	o = msgp.AppendBool(o, z.Overridden)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *historyStart) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Term")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Previous")
+			return
+		}
+		for zb0002 > 0 {
+			z.Previous.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Previous", "Term")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Previous.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Previous", "Index")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Overridden, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Overridden")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *historyStart) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -782,13 +937,22 @@ func (z position) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.Term)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Last.Term)
 	o = msgp.AppendUint64(o, z.Last.Index)
+	o = msgp.AppendBool(o, z.Incomplete)
+	o = msgp.AppendBool(o, z.Waiting)
+	o = msgp.AppendUint64(o, z.KnownOverride)
+	o = msgp.AppendUint64(o, z.PendingOverride)
+	o, err = z.Applied.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Applied")
+		return
+	}
 	return
 }
 
@@ -843,6 +1007,46 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Incomplete, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Incomplete")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Waiting, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Waiting")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.KnownOverride, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KnownOverride")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.PendingOverride, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PendingOverride")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Applied.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Applied")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -857,7 +1061,7 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *report) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + z.Applied.Msgsize()
 	return
 }
 

@@ -55,9 +55,10 @@ func (w *writeRequest) needsDisk() bool {
 // writeQueue groups the requests that arrive during one fsync into the next. maxInFlightBytes and
 // admitAppend bound it on a follower, and maxPendingBytes on a leader.
 type writeQueue struct {
-	requests  []writeRequest
-	busy      bool
-	startTime time.Duration
+	requests   []writeRequest
+	inProgress []writeRequest // not yet in the log store
+	busy       bool
+	startTime  time.Duration
 }
 
 // admitAppend drops appends while the disk is stalled. Raft's flow control does not count the empty
@@ -76,13 +77,11 @@ func (s *session) acceptAppend(m *raftpb.Message) {
 	}
 	if m.GetSnapshot() != nil {
 		request.install = s.download
-		s.last = s.download.applied.Position
+		s.last, s.lineage = s.download.applied.Position, s.download.applied.Lineage
 	}
-	if len(request.entries) > 0 {
-		s.last = getPosition(request.entries[len(request.entries)-1])
-	}
-	s.checkFloor()
+	s.trackEntries(request.entries)
 	s.enqueueWrite(request)
+	s.checkFloor()
 }
 
 func (s *session) deliverResponses(m *raftpb.Message) {
@@ -113,7 +112,7 @@ func (s *session) startWrite() {
 	if len(requests) == 0 {
 		return
 	}
-	*queue = writeQueue{busy: true, startTime: s.config.Loop.Monotonic()}
+	*queue = writeQueue{inProgress: requests, busy: true, startTime: s.config.Loop.Monotonic()}
 	var changes []logChange
 	s.runWork(func() (err error) {
 		changes, err = s.disk.write(requests)
@@ -121,6 +120,7 @@ func (s *session) startWrite() {
 	}, func() {
 		s.replica.metrics.writeSeconds.Observe((s.config.Loop.Monotonic() - queue.startTime).Seconds())
 		s.log.applyChanges(changes)
+		queue.inProgress = nil
 		for _, request := range requests {
 			if request.install != nil && !s.switchState(request.install) {
 				return

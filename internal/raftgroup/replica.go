@@ -46,7 +46,9 @@ type Replica struct {
 	// releasing is the failed session while its files are being closed.
 	releasing         *session
 	stopped           bool
-	overrideRequested bool // OverrideFloor was called while session could not act on it
+	overrideRequested bool        // OverrideFloor was called while session could not act on it
+	overrideDone      func(error) // of the RequestOverride in progress
+	haltCause         error       // of the last session that failed
 	reopenDelay       time.Duration
 	unfitCauses       Cause
 	// haltedReport, unless it is nil, answers restarted peers while no session is open. The replica
@@ -150,12 +152,15 @@ func (r *Replica) TransferLeadership() {
 	}
 }
 
-// OverrideFloor is the operator's statement that the replicas that do not answer are lost. The
-// replica stops waiting for them, and for a healthy group before it discards a corrupt disk.
-// Commands that only they hold are lost; see OverrideObserver.
+// OverrideFloor is the operator's statement that the replicas that do not answer, and the data of empty
+// ones, are lost. The replica stops waiting for them and starts a new history. Commands that only they
+// hold are lost; see OverrideObserver. A replica with damaged data refuses.
 func (r *Replica) OverrideFloor() {
-	r.config.Logger.Warn("the operator overrides the restart rule")
-	r.overrideRequested = true
+	r.RequestOverride(func(err error) {
+		if err != nil {
+			r.config.Logger.Error("the override failed", "error", err)
+		}
+	})
 }
 
 // Status returns the replica's current status.
@@ -174,6 +179,7 @@ func (r *Replica) setStatus(status Status) {
 // Stop ends the replica and closes its files. It blocks until disk operations in progress end.
 func (r *Replica) Stop() {
 	r.stopped = true
+	r.finishOverride(errNotOpen)
 	if s := r.session; s != nil {
 		r.session, r.releasing = nil, s
 		s.detach()

@@ -16,6 +16,8 @@ import (
 //  2. It joins in a term above every reported one, which voids its old votes and the leader's
 //     record of its log.
 //  3. Until its log reaches the floor, it neither campaigns nor votes for a candidate below it.
+//
+// A disk of another history gives no floor, and nor do the reports of a group that has lost a majority; see describeLoss.
 type restartRule struct {
 	// queries holds the current round. Each round starts after the session did, so its reports
 	// cover everything that the replica acknowledged before.
@@ -25,6 +27,9 @@ type restartRule struct {
 	atFloor  bool     // only becomes true
 	// overridden makes a round complete without the peers that fail to answer.
 	overridden bool
+	// suspectsLoss means that the last complete round gave no floor. lossReason says why, from the second such round.
+	suspectsLoss bool
+	lossReason   string
 }
 
 type peerQuery struct {
@@ -35,10 +40,11 @@ type peerQuery struct {
 
 func (s *session) tickRestartRule() {
 	rule := &s.restart
-	if s.replica.overrideRequested {
+	if s.replica.overrideRequested && rule.hasFloor == (s.node != nil) {
 		s.replica.overrideRequested, rule.overridden, rule.queries = false, true, nil
 		if rule.hasFloor {
-			s.adoptOverride(s.makeOverrideNumber())
+			s.raiseTerm(s.makeHistoryTerm(s.hardState.Term))
+			s.storeOverride()
 		}
 	}
 	if rule.atFloor {
@@ -85,20 +91,26 @@ func (s *session) finishRound() {
 	if s.restart.queries == nil {
 		return
 	}
-	var highest report
 	for _, query := range s.restart.queries {
-		if query.report == nil {
-			if !s.restart.overridden || query.err == nil {
-				return
-			}
-			continue
-		}
-		highest.Term = max(highest.Term, query.report.Term)
-		if query.report.Last.compare(highest.Last) > 0 {
-			highest.Last = query.report.Last
+		if query.report == nil && (!s.restart.overridden || query.err == nil) {
+			return
 		}
 	}
-	s.setFloor(&highest)
+	summary := s.summarizeRound()
+	reason := s.describeLoss(&summary)
+	s.recordLoss(reason)
+	switch {
+	case reason == "":
+		s.setFloor(&summary.highest, !s.isMajority(summary.joinedCount))
+	case s.restart.overridden:
+		s.replica.overrideRequested = s.replica.overrideDone != nil // The next session continues the override.
+		s.failWithOtherHistory()
+	default:
+		for _, id := range s.replica.peerIDs {
+			s.requestRejoinEntry(id, s.restart.queries[id])
+		}
+		s.restart.queries = nil
+	}
 }
 
 // requestRejoinEntry asks a peer that answers, in case it leads, to stand in for those that do not.
@@ -108,36 +120,57 @@ func (s *session) requestRejoinEntry(id uint64, query *peerQuery) {
 		s.post(func() {
 			query.inFlight = false
 			// Once the replica has joined, its own acknowledgment may have committed the entry.
-			if err == nil && !s.restart.hasFloor {
-				s.setFloor(answer)
+			if err != nil || s.restart.hasFloor {
+				return
 			}
+			// A quorum follows this leader, so its history holds even if a wrong clock gave it the lower terms.
+			if own := s.makeReport(); answer.supersedes(own) || own.supersedes(answer) {
+				s.failWithOtherHistory()
+				return
+			}
+			s.setFloor(answer, false)
 		})
 	})
 }
 
-func (s *session) setFloor(highest *report) {
+// setFloor joins the group or lowers the floor. mayBeRestored means that no running majority vouches for the reports.
+func (s *session) setFloor(highest *report, mayBeRestored bool) {
 	rule := &s.restart
-	rule.queries = nil
+	rule.queries, rule.lossReason = nil, ""
 	if rule.hasFloor {
 		// The only holder of an uncommitted floor may have lost it since.
-		if highest.Last.compare(rule.floor) < 0 {
+		if s.node != nil && highest.Last.compare(rule.floor) < 0 {
+			if highest.PendingOverride != 0 {
+				s.raiseTerm(highest.Term)
+				s.adoptOverride(highest.PendingOverride)
+			}
 			rule.floor = highest.Last
 			s.checkFloor()
 		}
 		return
 	}
 	rule.hasFloor, rule.floor = true, highest.Last
+	s.hardState.Incomplete = s.makeReport().isEmpty() && s.last.compare(rule.floor) < 0
+	s.hardState.Override = max(s.hardState.Override, highest.PendingOverride)
 	s.hardState.Term, s.hardState.Vote = max(s.hardState.Term, highest.Term)+1, raft.None
+	if mayBeRestored || rule.overridden {
+		s.hardState.Term = s.makeHistoryTerm(s.hardState.Term)
+	}
 	if rule.overridden {
-		s.hardState.Override = s.makeOverrideNumber()
+		s.storeOverride()
 	}
 	s.config.Logger.Info("joining the group", "term", s.hardState.Term, "last", s.last, "floor", rule.floor)
 	s.enqueueWrite(writeRequest{hardState: new(s.hardState), done: s.startNode})
 }
 
+// checkFloor must follow the request that writes the last entry, so that no crash leaves a short log without Incomplete.
 func (s *session) checkFloor() {
 	if rule := &s.restart; !rule.atFloor && s.last.compare(rule.floor) >= 0 {
-		rule.atFloor, rule.queries = true, nil
+		rule.atFloor, rule.queries, rule.lossReason = true, nil, ""
+		if s.hardState.Incomplete {
+			s.hardState.Incomplete = false
+			s.enqueueWrite(writeRequest{hardState: new(s.hardState)})
+		}
 	}
 }
 
@@ -161,9 +194,16 @@ func (s *session) makeReport() *report {
 	if s.repairing {
 		// A damaged replica counts as an empty one. It can supply its log to nobody, and its repair
 		// may need a leader.
-		return &report{Term: s.hardState.Term}
+		return &report{Term: s.hardState.Term, Incomplete: true, Waiting: true}
 	}
-	return &report{Term: s.hardState.Term, Last: s.last}
+	own := &report{
+		Term: s.hardState.Term, Last: s.last, Incomplete: s.hardState.Incomplete, Waiting: !s.restart.hasFloor,
+		KnownOverride: max(s.hardState.Override, s.applied.Override), Applied: s.applied,
+	}
+	if s.hardState.OverridePending {
+		own.PendingOverride = s.hardState.Override
+	}
+	return own
 }
 
 func (s *session) commitRejoinEntry(reply func(*report, error)) {
@@ -172,7 +212,10 @@ func (s *session) commitRejoinEntry(reply func(*report, error)) {
 		return
 	}
 	committed := &report{Term: s.leaderTerm, Last: position{s.leaderTerm, s.last.Index + 1}}
-	s.proposeEntry(startEntry(nil, entryEmpty), &pendingEntry{reads: []func(error){func(err error) { reply(committed, err) }}})
+	s.proposeEntry(startEntry(nil, entryEmpty), &pendingEntry{reads: []func(error){func(err error) {
+		committed.KnownOverride, committed.Applied = s.hardState.Override, s.applied
+		reply(committed, err)
+	}}})
 }
 
 // makeOverrideNumber returns a number above those of all earlier overrides. Terms supply that

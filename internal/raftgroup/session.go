@@ -38,6 +38,7 @@ type session struct {
 	hardState hardState     // may be ahead of the disk; nothing that depends on it is sent until it is not
 	// last is the end of the log, including entries that are not yet durable.
 	last    position
+	lineage lineage // of the log up to last
 	applied appliedRecord
 
 	restart      restartRule
@@ -78,6 +79,7 @@ func (r *Replica) openSession() {
 		s.state, s.log, s.applied = contents.state, contents.log, contents.applied
 		r.sharedState.Store(s.state)
 		s.hardState, s.last = contents.hardState, contents.log.getLast()
+		s.loadLineage()
 		s.opened = true
 		s.startStateMachine()
 	})
@@ -95,6 +97,7 @@ func (s *session) startStateMachine() {
 		return
 	}
 	s.config.Logger.Warn("repairing external state", "error", err)
+	s.replica.finishOverride(makeOverrideError(err.Error()))
 	external.FetchExternal(raft.None, s.state.db, func(err error) {
 		if isCorruption(err) || isTransient(err) {
 			s.fail(err)
@@ -113,7 +116,8 @@ func (s *session) checkLoad(err error) (ok bool) {
 func (s *session) tick() {
 	s.after(tickInterval, s.tick)
 	s.tickRestartRule()
-	if s.node != nil {
+	if s.node != nil && !s.detached {
+		s.retireOverride()
 		s.tickElection()
 		s.expireExports()
 		s.compactLog()
@@ -180,6 +184,8 @@ func (s *session) computeStatus() Status {
 		status.Reason = "opening storage"
 	case s.repairing:
 		status.Reason = "copying missing data from other replicas"
+	case s.restart.lossReason != "":
+		status.Reason = s.restart.lossReason
 	case s.node == nil:
 		status.Reason = fmt.Sprintf("waiting for replicas %v to report their logs", s.listSilentPeers())
 	case s.download != nil:

@@ -66,6 +66,8 @@ func (m externalMachine) DiscardExternal() error {
 	return nil
 }
 
+func (m externalMachine) RenameExternal(string) error { return m.DiscardExternal() }
+
 func TestExternalState(t *testing.T) {
 	tests := map[string]struct {
 		inject             func(*testGroup, *testMember, *externalCounter)

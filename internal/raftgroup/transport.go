@@ -84,7 +84,7 @@ func (s *session) receive(received *envelope) {
 			s.config.Logger.Warn("dropping a Raft message", "from", received.Address.From, "error", err)
 			continue
 		}
-		if s.admitAppend(m) && s.admitBelowFloor(m) && s.admitDuringDownload(m) {
+		if s.admitLineage(m, received.Lineage) && s.admitAppend(m) && s.admitBelowFloor(m) && s.admitDuringDownload(m) {
 			s.stepPeerMessage(m)
 			s.processReady() // Each message is evaluated by the state that the previous one left.
 		}
@@ -144,7 +144,7 @@ func (s *session) flushOutbox(isReady bool) {
 		flush := func(messages *[]message, caller rpc.Caller) {
 			if len(*messages) > 0 {
 				methodStep.Notify(caller, &envelope{
-					Address: s.replica.makeAddress(id), Override: s.hardState.Override, Messages: *messages,
+					Address: s.replica.makeAddress(id), Override: s.hardState.Override, Messages: *messages, Lineage: s.lineage,
 					Applied: s.applied.Position.Index, Preferred: s.config.Preferred && isReady && s.replica.unfitCauses == 0,
 					Fitness: s.getFitness(),
 				})

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
@@ -72,6 +73,13 @@ func (a raftAdapter) DiscardExternal() error {
 		a.logger.Warn("closing the corrupt log store failed", "error", err)
 	}
 	return a.config.Tiles.FS.RemoveAll(a.config.Tiles.Directory)
+}
+
+func (a raftAdapter) RenameExternal(suffix string) error {
+	if err := a.closeStore(); err != nil {
+		a.logger.Warn("closing the log store failed", "error", err)
+	}
+	return durablefile.RenameWithSuffix(a.config.Tiles.FS, a.config.Tiles.Directory, suffix)
 }
 
 // classifyStoreError lets a replica whose log is damaged, or differs from the committed one, discard

@@ -1,0 +1,93 @@
+package raftgroup
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// overrideAdvice ends each Status.Reason of a group that waits for an operator because it has lost data.
+const overrideAdvice = `acknowledged writes may be lost; to continue without them, run "mtca admin override-floor --accept-data-loss" on this node`
+
+// initialTerm is the term of an empty disk. A replica joins in a higher one.
+const initialTerm = 1
+
+// isEmpty reports whether the replica has none of what it may have acknowledged, or only a part.
+func (r *report) isEmpty() bool { return r.Term <= initialTerm || r.Incomplete }
+
+// roundSummary combines the reports of one round of the restart rule, including the replica's own.
+type roundSummary struct {
+	// highest has the highest Term, the highest Last of another replica that is not superseded, and the
+	// highest PendingOverride that no replica has applied.
+	highest report
+	// lostIDs holds the replicas that are empty or superseded.
+	lostIDs, supersededIDs []uint64
+	joinedCount            int
+	// hasEntries means that a replica has held an entry, so the group is not new.
+	hasEntries bool
+}
+
+func (s *session) summarizeRound() (summary roundSummary) {
+	reports := map[uint64]*report{s.config.ID: s.makeReport()}
+	for id, query := range s.restart.queries {
+		if query.report != nil {
+			reports[id] = query.report
+		}
+	}
+	ids, highest := slices.Sorted(maps.Keys(reports)), &summary.highest
+	for _, id := range ids {
+		current := reports[id]
+		highest.Term = max(highest.Term, current.Term)
+		summary.hasEntries = summary.hasEntries || current.Incomplete || current.Last.Term > initialTerm
+		if slices.ContainsFunc(ids, func(otherID uint64) bool { return reports[otherID].supersedes(current) }) {
+			summary.lostIDs, summary.supersededIDs = append(summary.lostIDs, id), append(summary.supersededIDs, id)
+			continue
+		}
+		if current.isEmpty() {
+			summary.lostIDs = append(summary.lostIDs, id)
+		}
+		if !current.Waiting {
+			summary.joinedCount++
+		}
+		if id != s.config.ID && current.Last.compare(highest.Last) > 0 {
+			highest.Last = current.Last
+		}
+		if !slices.ContainsFunc(ids, func(otherID uint64) bool { return reports[otherID].Applied.Override >= current.PendingOverride }) {
+			highest.PendingOverride = max(highest.PendingOverride, current.PendingOverride)
+		}
+	}
+	return summary
+}
+
+func (s *session) isMajority(replicaCount int) bool {
+	return replicaCount > (len(s.replica.peerIDs)+1)/2
+}
+
+// describeLoss returns why the reports of a round give no floor, or "". A majority of empty or superseded disks
+// may have been the only quorum of a command.
+func (s *session) describeLoss(summary *roundSummary) string {
+	isAccepted := s.restart.overridden || summary.highest.PendingOverride != 0
+	if !isAccepted && summary.hasEntries && s.isMajority(len(summary.lostIDs)) {
+		var detail string
+		if len(summary.supersededIDs) > 0 {
+			detail = fmt.Sprintf(" (another replica has a history that started later than that of %v)", summary.supersededIDs)
+		}
+		return fmt.Sprintf("replicas %v of %d have lost their data%s, so %s", summary.lostIDs, len(s.replica.peerIDs)+1, detail, overrideAdvice)
+	}
+	if slices.Contains(summary.supersededIDs, s.config.ID) {
+		return errOtherHistory.Error() + "; waiting for a leader to commit without this replica"
+	}
+	return ""
+}
+
+// recordLoss takes the result of describeLoss. The first round with a loss may include reports from before a new group
+// started, so only the second one changes the status.
+func (s *session) recordLoss(reason string) {
+	rule := &s.restart
+	if rule.suspectsLoss && reason != rule.lossReason {
+		if rule.lossReason = reason; reason != "" {
+			s.config.Logger.Warn("the replica cannot join its group", "reason", reason)
+		}
+	}
+	rule.suspectsLoss = reason != ""
+}

@@ -1,0 +1,132 @@
+package raftgroup
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"heliotrope.example/mtca/internal/sim/simenv"
+)
+
+// commitOnMajority commits two commands on all replicas, and three more on the leader and holderCount-1 others.
+// It stops the holders, so that they can be started with any disks.
+func commitOnMajority(t *testing.T, replicaCount, holderCount int) (g *testGroup, holders, lagging []*testMember) {
+	g = startTestGroup(t, replicaCount)
+	g.commit(2)
+	g.checkConvergence()
+	leader, followers := g.splitRoles()
+	holders, lagging = append([]*testMember{leader}, followers[:holderCount-1]...), followers[holderCount-1:]
+	for _, member := range lagging {
+		g.Isolate(member.Name)
+	}
+	g.commit(3)
+	for _, member := range holders {
+		member.Kill()
+	}
+	g.Heal()
+	return g, holders, lagging
+}
+
+func (g *testGroup) checkWaitsForOperator(member *testMember) {
+	g.t.Helper()
+	g.checkNoLeaderAmong(g.members...)
+	if reason := member.replica.Status().Reason; !strings.Contains(reason, "have lost their data") || !strings.Contains(reason, "--accept-data-loss") {
+		g.t.Fatalf("%s has the reason %q, expected the loss and the command", member.Name, reason)
+	}
+}
+
+func TestMajorityOfEmptyDisksWaitsForOverride(t *testing.T) {
+	for _, counts := range [][2]int{{3, 2}, {5, 3}, {5, 4}} {
+		for _, target := range []string{"erased", "running survivor", "restarted survivor"} {
+			t.Run(fmt.Sprint(counts, target), func(t *testing.T) {
+				g, erased, survivors := commitOnMajority(t, counts[0], counts[1])
+				for _, member := range erased {
+					member.restartWithDisk(simenv.NewDisk())
+				}
+				g.checkWaitsForOperator(erased[0])
+				overridden := survivors[0]
+				switch target {
+				case "erased":
+					overridden = erased[0]
+				case "restarted survivor":
+					overridden.restartWithDisk(overridden.Disk)
+					g.checkWaitsForOperator(overridden)
+				}
+				overridden.replica.OverrideFloor()
+				g.acknowledged = g.acknowledged[:2]
+				g.checkConvergence()
+				if expected := append(slices.Clone(g.acknowledged), "override"); !slices.Equal(overridden.list.commands, expected) {
+					t.Fatalf("commands = %q, expected %q", overridden.list.commands, expected)
+				}
+
+				// The override does not cover a later loss.
+				for _, member := range g.members {
+					if member != overridden {
+						member.restartWithDisk(simenv.NewDisk())
+					}
+				}
+				g.waitUntil(2*time.Second, "the leader steps down", func() bool { return g.findLeader() == nil })
+				g.checkWaitsForOperator(erased[1])
+			})
+		}
+	}
+}
+
+func TestMinorityOfEmptyDisksRecoversByItself(t *testing.T) {
+	g, holders, _ := commitOnMajority(t, 5, 3)
+	holders[0].restartWithDisk(simenv.NewDisk())
+	holders[1].restartWithDisk(simenv.NewDisk())
+	holders[2].Start()
+	g.checkConvergence()
+}
+
+func TestWaitEndsWhenDiskIsMountedAgain(t *testing.T) {
+	g, holders, _ := commitOnMajority(t, 3, 2)
+	disk := holders[0].Disk
+	for _, member := range holders {
+		member.restartWithDisk(simenv.NewDisk())
+	}
+	g.checkWaitsForOperator(holders[0])
+	holders[0].restartWithDisk(disk)
+	g.checkConvergence()
+}
+
+func TestReplicaThatHasNotCaughtUpCountsAsEmpty(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		t.Run(fmt.Sprint("restarts=", restarts), func(t *testing.T) {
+			g, holders, _ := commitOnMajority(t, 3, 2)
+			first, second := holders[0], holders[1]
+			first.restartWithDisk(simenv.NewDisk())
+			second.Start()
+			g.waitUntil(time.Second, "the erased replica has its floor", func() bool {
+				return strings.Contains(first.replica.Status().Reason, "to the floor")
+			})
+			second.Kill()
+			g.Run(time.Second)
+			if restarts {
+				first.restartWithDisk(first.Disk)
+			}
+			second.restartWithDisk(simenv.NewDisk())
+			g.checkWaitsForOperator(first)
+		})
+	}
+}
+
+func TestNewGroupStartsInAnyOrderAndAfterCrashes(t *testing.T) {
+	for _, replicaCount := range []int{3, 5} {
+		for crashTime := time.Duration(0); crashTime < 800*time.Millisecond; crashTime += 9 * time.Millisecond {
+			g := newTestGroup(t, replicaCount)
+			for _, member := range g.members {
+				g.Run(130 * time.Millisecond)
+				member.Start()
+			}
+			g.Run(crashTime)
+			for _, member := range g.members {
+				member.CutPower()
+			}
+			g.startAll()
+		}
+	}
+}

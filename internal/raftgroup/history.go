@@ -1,0 +1,148 @@
+package raftgroup
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// historyTermGap is the least difference between the first term of a history and the term before it.
+	historyTermGap = 1 << 16
+	// maxHistoryTermJitter bounds the random part of the first term of a history.
+	maxHistoryTermJitter = 1 << 32
+	maxLineageLength     = 32
+)
+
+// errOtherHistory marks a disk with commands that the group has lost through a restore or an override.
+var errOtherHistory = errors.New("the local data belongs to another history of the group")
+
+// lineage lists the starts of the latest histories of a log, oldest first. A history starts whenever the group may have
+// lost committed entries: at an override, and when a replica joins while no majority runs. A lineage is never modified in place.
+type lineage = []historyStart
+
+// GetHistory identifies the history of the applied state, and says whether an override was applied in it. No restore
+// repeats an id. It is 0 until the group has started a history, and during Apply it is the same on all replicas.
+func (r *Replica) GetHistory() (id uint64, isOverridden bool) {
+	if r.session == nil || len(r.session.applied.Lineage) == 0 {
+		return 0, false
+	}
+	start := r.session.applied.Lineage[len(r.session.applied.Lineage)-1]
+	return start.Term, start.Overridden
+}
+
+// extendLineage returns the lineage of a log whose entries after previous are replaced by one of term.
+func extendLineage(starts lineage, previous position, term uint64) lineage {
+	for len(starts) > 0 && starts[len(starts)-1].Previous.Index >= previous.Index {
+		starts = starts[:len(starts)-1]
+	}
+	if term < previous.Term+historyTermGap {
+		return starts
+	}
+	return append(slices.Clone(starts[max(len(starts)+1-maxLineageLength, 0):]), historyStart{Term: term, Previous: previous})
+}
+
+// excludesPosition reports whether starts proves that its log lacks the entry at p, and always will.
+func excludesPosition(starts lineage, p position) bool {
+	return slices.ContainsFunc(starts, func(start historyStart) bool {
+		return p.Term < start.Term && (p.Term > start.Previous.Term || p.Index > start.Previous.Index)
+	})
+}
+
+// supersedes reports whether r has committed a history that lacks committed entries of other. The commit index is
+// not stored, so all entries of a replica that has missed an override count as committed.
+func (r *report) supersedes(other *report) bool {
+	return excludesPosition(r.Applied.Lineage, other.Applied.Position) ||
+		r.Applied.Override > other.KnownOverride && excludesPosition(r.Applied.Lineage, other.Last)
+}
+
+// makeHistoryTerm returns the first term of a history, which identifies it. The wall clock puts it above the terms of
+// histories that no present disk knows. The random part keeps it distinct from them if the clock is behind highestTerm.
+func (s *session) makeHistoryTerm(highestTerm uint64) uint64 {
+	now := uint64(max(s.config.Loop.Now().UnixMicro(), 0))
+	term := max(highestTerm+historyTermGap, now)
+	return term + s.config.Random.Uint64N(min(historyTermGap+(term-now)/16, maxHistoryTermJitter))
+}
+
+// raiseTerm makes a replica that has joined a follower in term, unless it has reached that term.
+func (s *session) raiseTerm(term uint64) {
+	if term > s.hardState.Term {
+		id := new(s.config.ID) // Raft adopts the higher term of any response.
+		s.step(&raftpb.Message{Type: new(raftpb.MsgHeartbeatResp), From: id, To: id, Term: &term})
+		s.processReady()
+	}
+}
+
+// loadLineage sets the lineage of the log from the applied record and the entries after it.
+func (s *session) loadLineage() {
+	previous := s.applied.Position
+	s.lineage = s.applied.Lineage
+	for _, entry := range s.log.entries[previous.Index-s.log.base.Index:] {
+		s.lineage = extendLineage(s.lineage, previous, entry.term)
+		previous = position{entry.term, previous.Index + 1}
+	}
+}
+
+// trackEntries updates last and lineage for entries that are about to be written.
+func (s *session) trackEntries(entries []*raftpb.Entry) {
+	for _, entry := range entries {
+		if index := entry.GetIndex() - 1; index != s.last.Index {
+			s.last = position{s.findTerm(index), index}
+		}
+		s.lineage, s.last = extendLineage(s.lineage, s.last, entry.GetTerm()), getPosition(entry)
+	}
+}
+
+// findTerm returns the term of the entry at index, durable or not, which must be between the applied and the last one.
+func (s *session) findTerm(index uint64) uint64 {
+	for _, request := range slices.Backward(slices.Concat(s.writes.inProgress, s.writes.requests)) {
+		if len(request.entries) > 0 && request.entries[0].GetIndex() <= index {
+			return request.entries[index-request.entries[0].GetIndex()].GetTerm()
+		}
+		if request.install != nil {
+			return request.install.applied.Position.Term
+		}
+	}
+	term, err := s.log.Term(index)
+	if err != nil {
+		panic(fmt.Errorf("reading the term of log entry %d: %w", index, err))
+	}
+	return term
+}
+
+// admitLineage keeps the replica from voting for, or acknowledging, a log that lacks entries which it has committed.
+// Raft assumes that there is no such log, and acknowledges its commit index without comparing terms.
+func (s *session) admitLineage(m *raftpb.Message, senderLineage lineage) bool {
+	isExcluded := excludesPosition(senderLineage, s.applied.Position)
+	switch m.GetType() {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap, raftpb.MsgTimeoutNow:
+		if m.GetTerm() < s.hardState.Term {
+			return true // Raft only tells the sender that it is deposed.
+		}
+		if isExcluded {
+			s.failWithOtherHistory()
+		}
+	default:
+		return true
+	}
+	// While committed entries are being applied, it is open whether the excluded ones are among them.
+	return !isExcluded && (!excludesPosition(senderLineage, s.last) || s.node.BasicStatus().GetCommit() <= s.applied.Position.Index)
+}
+
+func (s *session) failWithOtherHistory() {
+	s.fail(fmt.Errorf("%w: it is applied up to %v, and its log ends at %v", errOtherHistory, s.applied.Position, s.last))
+}
+
+// flushAppliedRecord makes the start of a history durable, so that the replica reports it after a crash.
+func (s *session) flushAppliedRecord() {
+	state := s.state
+	s.runWork(func() error {
+		if err := state.flush(); !errors.Is(err, errNotOpen) { // A snapshot may have replaced the state.
+			return err
+		}
+		return nil
+	}, func() {})
+}
