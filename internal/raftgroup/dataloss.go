@@ -91,3 +91,18 @@ func (s *session) recordLoss(reason string) {
 	}
 	rule.suspectsLoss = reason != ""
 }
+
+// reportedLoss keeps the leader of term from serving. An override ends that term.
+type reportedLoss struct {
+	term   uint64
+	reason string
+}
+
+// ReportLoss makes a leader serve nothing more in its term, because evidence from another party shows that the
+// group has lost committed commands. The state machine must repeat its check under every leader.
+func (r *Replica) ReportLoss(evidence string) {
+	if s := r.session; s != nil {
+		s.loss = reportedLoss{term: s.leaderTerm, reason: evidence + ", so " + overrideAdvice}
+		s.post(func() { s.config.Logger.Warn("waiting for an operator", "reason", s.loss.reason) }) // updateServing follows every event.
+	}
+}

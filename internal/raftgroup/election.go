@@ -163,13 +163,14 @@ func (s *session) observeRole(state *raft.SoftState) {
 
 func (s *session) updateServing() {
 	overridePending := s.hardState.Override > s.applied.Override
+	serving := s.leaderTerm != 0 && s.applied.Position.Term == s.leaderTerm && !overridePending && s.leaderTerm != s.loss.term
+	if s.serving && !serving {
+		s.failPending() // No request succeeds after SetLeader(false).
+	}
 	if s.leaderTerm != 0 && overridePending {
-		if s.serving {
-			s.failPending() // No request succeeds after SetLeader(false).
-		}
 		s.proposeOverride()
 	}
-	s.setServing(s.leaderTerm != 0 && s.applied.Position.Term == s.leaderTerm && !overridePending)
+	s.setServing(serving)
 }
 
 func (s *session) setServing(serving bool) {

@@ -43,3 +43,10 @@ func (s *session) retireOverride() {
 		s.enqueueWrite(writeRequest{hardState: new(s.hardState)})
 	}
 }
+
+// RepeatOverride makes a leader commit another override entry before it serves again.
+func (r *Replica) RepeatOverride() {
+	if s := r.session; s != nil {
+		s.post(func() { s.adoptOverride(s.makeOverrideNumber()) })
+	}
+}

@@ -42,6 +42,7 @@ type session struct {
 	applied appliedRecord
 
 	restart      restartRule
+	loss         reportedLoss
 	election     electionState
 	handover     handoverState
 	writes       writeQueue
@@ -194,6 +195,8 @@ func (s *session) computeStatus() Status {
 		status.Reason = fmt.Sprintf("catching up from %v to the floor %v", s.last, s.restart.floor)
 	case s.leaderID == raft.None:
 		status.Reason = "no leader"
+	case s.leaderTerm != 0 && s.leaderTerm == s.loss.term:
+		status.Reason = s.loss.reason
 	case s.applied.Position.Term != s.hardState.Term || s.leaderTerm != 0 && !s.serving:
 		status.Reason = "applying the log"
 	default:

@@ -16,6 +16,7 @@ func (s *Sequencer) registerHandlers(mux *rpc.Mux) {
 		postToLeader(s, reply, func(l *leader) { l.handleSubmit(run, encoded, reply) })
 	})
 	handleAsVerifiedLeader(s, mux, sequencerapi.AwaitCertified, (*leader).handleAwaitCertified)
+	handleAsVerifiedLeader(s, mux, sequencerapi.GetShardPosition, (*leader).handleGetShardPosition)
 	handleAsVerifiedLeader(s, mux, sequencerapi.LocateSerial, (*leader).handleLocateSerial)
 	handleAsLeader(s, mux, sequencerapi.GetHead, (*leader).handleGetHead)
 	handleAsVerifiedLeader(s, mux, sequencerapi.GetSealedSize, (*leader).handleGetSealedSize)

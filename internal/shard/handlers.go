@@ -187,6 +187,8 @@ func (s *Shard) proposeFinalization(request *shardapi.FinalizeRequest, done func
 	switch {
 	case request.Stage == shardapi.FinalizationSequenced && mtc.HashLeaf(request.Issuance.Entry) != request.Issuance.LeafHash:
 		err = fmt.Errorf("%w: entry of order %v does not match its leaf hash", rpc.ErrRejected, request.Issuance.Order)
+	case s.leader != nil && !s.isHistoryChecked():
+		err = errHistoryUnchecked
 	case s.leader != nil:
 		err = s.leader.admitFinalization()
 	}

@@ -38,6 +38,8 @@ type Shard struct {
 	state   state
 	leases  leaseTracker
 	leader  *leader // nil unless this replica leads
+	// checkedHistoryID is the last history that has passed checkHistory. No order is finalized in another.
+	checkedHistoryID uint64
 	// keyHashWaiters holds the ListKeyHashes calls that wait for the next claim.
 	keyHashWaiters *longpoll.Queue
 	// queueDelay is how long the latest request waited for the loop.
@@ -77,6 +79,11 @@ func (s *Shard) Load(reader pebble.Reader) error {
 
 // Apply implements raftgroup.StateMachine.
 func (s *Shard) Apply(batch *pebble.Batch, command []byte) (any, error) {
+	defer func(previousNext uint64) {
+		if s.state.getLastStream().Next > previousNext { // Its leader has checked the history, so later ones need not.
+			s.checkedHistoryID, _ = s.replica.GetHistory()
+		}
+	}(s.state.getLastStream().Next)
 	return nil, s.state.apply(batch, command)
 }
 
@@ -91,6 +98,7 @@ func (s *Shard) SetLeader(isLeader bool) {
 	}
 	if isLeader {
 		s.leader = startLeader(s)
+		s.checkHistory(s.leader, 0)
 	}
 }
 

@@ -74,6 +74,9 @@ func (f *fakeSequencer) register(mux *rpc.Mux, loop eventloop.Loop) {
 	sequencerapi.Submit.Handle(mux, func(run *sequencerapi.Run, reply func(*sequencerapi.SubmitReply, error)) {
 		loop.Post(func() { reply(f.appendRun(run, loop.Now())) })
 	})
+	sequencerapi.GetShardPosition.Handle(mux, func(_ *sequencerapi.ShardRequest, reply func(*sequencerapi.ShardPosition, error)) {
+		loop.Post(func() { reply(&sequencerapi.ShardPosition{NextSequence: uint64(len(f.leaves))}, nil) })
+	})
 	sequencerapi.AwaitCertified.Handle(mux, func(request *sequencerapi.AwaitCertifiedRequest, reply func(*sequencerapi.AwaitCertifiedReply, error)) {
 		loop.After(250*time.Millisecond, func() {
 			first := request.FirstSequence

@@ -1,0 +1,29 @@
+package sequencer
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+)
+
+func (l *leader) handleGetShardPosition(request *sequencerapi.ShardRequest, reply func(*sequencerapi.ShardPosition, error)) {
+	replyLinearizably(l, reply, func() (*sequencerapi.ShardPosition, error) {
+		position := new(sequencerapi.ShardPosition)
+		lower, last := makeStreamKey(newStreamID(request.Shard, 0)), makeStreamKey(newStreamID(request.Shard, math.MaxUint16))
+		err := visitKeys(l.replica.State(), lower, append(last, 0), func(iterator *pebble.Iterator) error {
+			if !iterator.Last() {
+				return nil
+			}
+			mark, err := rpc.Decode[stream](iterator.Value())
+			if err == nil {
+				position.Epoch, position.NextSequence = binary.BigEndian.Uint16(iterator.Key()[len(last)-2:]), mark.NextSequence
+			}
+			return err
+		})
+		return position, markUnavailable(err)
+	})
+}

@@ -1,0 +1,20 @@
+package sequencerapi
+
+import "heliotrope.example/mtca/internal/rpc"
+
+//msgp:vartuple ShardRequest ShardPosition
+
+// GetShardPosition returns how far the entries of a shard are in the log. A shard that has finalized
+// fewer has lost data.
+var GetShardPosition = rpc.NewMethod[ShardRequest, ShardPosition](207, "sequencer.GetShardPosition", rpc.RoleShard)
+
+// ShardRequest names a shard by its index.
+type ShardRequest struct {
+	Shard uint16
+}
+
+// ShardPosition is a shard's highest epoch in the log and the next sequence number in it, or zero.
+type ShardPosition struct {
+	Epoch        uint16
+	NextSequence uint64
+}

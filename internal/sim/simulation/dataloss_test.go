@@ -1,0 +1,146 @@
+package simulation
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"heliotrope.example/mtca/internal/sim/simenv"
+)
+
+func restartWithDisks(nodes []*node, getDisk func(*node) *simenv.Disk) {
+	for _, n := range nodes {
+		n.Kill()
+		n.Disk = getDisk(n)
+	}
+	for _, n := range nodes {
+		n.Start()
+	}
+}
+
+func makeEmptyDisk(*node) *simenv.Disk { return simenv.NewDisk() }
+
+// overrideDataLoss checks that g has no leader and asks for an override, and gives it.
+func (s scenario) overrideDataLoss(g *group) {
+	s.t.Helper()
+	if s.runUntil(20*time.Second, func() bool { return g.findLeader() != nil }) {
+		s.t.Fatalf("%s leads without an override", g.findLeader().Name)
+	}
+	index := slices.IndexFunc(g.nodes, func(n *node) bool { return strings.Contains(n.replica.Status().Reason, "--accept-data-loss") })
+	if index < 0 {
+		s.t.Fatalf("no replica asks for an override (violation: %v)\n%s", s.violation, s.describeNodes())
+	}
+	g.nodes[index].replica.OverrideFloor()
+}
+
+// forgetOrdersAfter gives up the acknowledged orders after the first keptCount.
+func (s scenario) forgetOrdersAfter(keptCount int) {
+	for index := keptCount; index < len(s.orders); index++ {
+		s.orders[index] = &order{}
+	}
+}
+
+func TestMajorityOfErasedReplicasWaitsForOverride(t *testing.T) {
+	eraseMajority := func(s scenario, g *group) {
+		leader, followers := splitRoles(g)
+		s.Isolate(followers[1].Name)
+		s.issue(3)
+		restartWithDisks([]*node{leader, followers[0]}, makeEmptyDisk)
+		s.Heal()
+		s.overrideDataLoss(g)
+	}
+	t.Run("shard", func(t *testing.T) {
+		s := startScenario(t)
+		eraseMajority(s, s.shard)
+		s.forgetOrdersAfter(2)
+		s.issue(4)
+		s.finish()
+	})
+	t.Run("sequencer", func(t *testing.T) {
+		s := startScenario(t)
+		eraseMajority(s, s.sequencers)
+		if !s.RunUntil(recoveryTimeout, func() bool { return s.sequencers.nodes[0].sequencer.Status().Halted }) {
+			t.Errorf("the sequencer has not halted\n%s", s.describeNodes())
+		}
+	})
+}
+
+func TestShardWithOnlyEmptyDisksWaitsForOverride(t *testing.T) {
+	s := startScenario(t)
+	restartWithDisks(s.shard.nodes, makeEmptyDisk)
+	s.Run(5 * time.Second)
+	s.overrideDataLoss(s.shard)
+	s.forgetOrdersAfter(0)
+	s.issue(3)
+	s.finish()
+}
+
+// restoreShardBackups makes the shard forget 3 logged orders, while the sequencer is cut off.
+func (s scenario) restoreShardBackups() {
+	backups := make(map[*node]*simenv.Disk)
+	for _, n := range s.shard.nodes {
+		backups[n] = n.Disk.Clone()
+	}
+	s.issue(3)
+	s.forgetOrdersAfter(2)
+	for _, n := range s.shard.nodes {
+		for _, name := range s.sequencers.listNames() {
+			s.Block(n.Name, name)
+		}
+	}
+	restartWithDisks(s.shard.nodes, func(n *node) *simenv.Disk { return backups[n] })
+}
+
+func TestShardWithOnlyOldDisksWaitsForOverride(t *testing.T) {
+	s := startScenario(t)
+	s.restoreShardBackups()
+	s.Heal()
+	s.run(5 * time.Second)
+	s.overrideDataLoss(s.shard)
+	s.issue(4)
+	s.finish()
+}
+
+func TestSequencerWithOnlyEmptyDisksHalts(t *testing.T) {
+	s := startScenario(t)
+	restartWithDisks(s.sequencers.nodes, makeEmptyDisk)
+	signatureCount := len(s.audit.signers)
+	s.startOrder()
+	s.Run(20 * time.Second)
+	if status := s.sequencers.nodes[0].sequencer.Status(); !status.Halted || len(s.audit.signers) != signatureCount {
+		t.Errorf("status = %+v with %d new statements signed, expected a halt and none", status, len(s.audit.signers)-signatureCount)
+	}
+}
+
+func TestRepeatedRestoreFromOneBackupReusesNoEpoch(t *testing.T) {
+	s := startScenario(t)
+	s.Run(time.Second)
+	restored := s.shard.nodes[0]
+	backup := restored.Disk.Clone()
+	for range 3 {
+		restartWithDisks(s.shard.nodes, func(n *node) *simenv.Disk {
+			if n == restored {
+				return backup.Clone()
+			}
+			return simenv.NewDisk()
+		})
+		s.forgetOrdersAfter(2)
+		s.overrideDataLoss(s.shard)
+		s.issue(3)
+	}
+	s.finish()
+}
+
+func TestSequencerDiskFromBeforeOverrideIsSetAside(t *testing.T) {
+	s := startScenario(t)
+	stopped, erased := s.loseOnlyQuorum(s.sequencers)
+	erased.replica.OverrideFloor()
+	s.Run(10 * time.Second)
+	stopped.Start()
+	s.Run(20 * time.Second)
+	isKept := slices.ContainsFunc(stopped.Disk.ListFiles(), func(name string) bool { return strings.Contains(name, ".superseded-") })
+	if actual, expected := stopped.sequencer.Status(), erased.sequencer.Status(); !isKept || !stopped.replica.Status().Ready || actual.Size != expected.Size {
+		t.Errorf("data kept = %t, status = %+v; expected a copy of the log of %d entries", isKept, actual, expected.Size)
+	}
+}
