@@ -7,6 +7,6 @@ The shard took its next epoch and sequence number from its own state, which the 
 asks the sequencer, and finalizes nothing before the answer. If that is ahead, the shard waits for an override, and then starts epochs until one is unused.
 
 Asking after every election would make each change of leader depend on the sequencer, so an applied finalization counts as proof of the check.
-The cost: after a start of the whole shard, finalization needs a sequencer leader. Accounts are served meanwhile, from a state that may be old.
+The cost: after a start of the whole shard, finalization needs a sequencer leader. A shard with data serves accounts meanwhile, from a state that may be old; an empty one waits.
 
 Tests: `TestRepeatedRestoreFromOneBackupReusesNoEpoch`, `TestShardWithOnlyOldDisksWaitsForOverride`, `TestShardThatLostItsDisksWaitsForOperator`.

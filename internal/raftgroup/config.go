@@ -59,6 +59,13 @@ type ExternalState interface {
 	RenameExternal(suffix string) error
 }
 
+// ServingChecker is a StateMachine that compares its state with the records of another party.
+type ServingChecker interface {
+	// CheckServing returns why the leader must serve nothing, or "". It is called after every event of a leader that
+	// has applied its log, and at least once per tick.
+	CheckServing() (objection string)
+}
+
 // The classes of errors from which a replica recovers without an operator.
 var (
 	// ErrCorrupt marks damaged local data. The replica discards its disk and rejoins, once the

@@ -6,8 +6,8 @@ import (
 	"slices"
 )
 
-// overrideAdvice ends each Status.Reason of a group that waits for an operator because it has lost data.
-const overrideAdvice = `acknowledged writes may be lost; to continue without them, run "mtca admin override-floor --accept-data-loss" on this node`
+// OverrideAdvice ends each Status.Reason of a group that waits for an operator because it has lost data.
+const OverrideAdvice = `acknowledged writes may be lost; to continue without them, run "mtca admin override-floor --accept-data-loss" on this node`
 
 // initialTerm is the term of an empty disk. A replica joins in a higher one.
 const initialTerm = 1
@@ -72,7 +72,7 @@ func (s *session) describeLoss(summary *roundSummary) string {
 		if len(summary.supersededIDs) > 0 {
 			detail = fmt.Sprintf(" (another replica has a history that started later than that of %v)", summary.supersededIDs)
 		}
-		return fmt.Sprintf("replicas %v of %d have lost their data%s, so %s", summary.lostIDs, len(s.replica.peerIDs)+1, detail, overrideAdvice)
+		return fmt.Sprintf("replicas %v of %d have lost their data%s, so %s", summary.lostIDs, len(s.replica.peerIDs)+1, detail, OverrideAdvice)
 	}
 	if slices.Contains(summary.supersededIDs, s.config.ID) {
 		return errOtherHistory.Error() + "; waiting for a leader to commit without this replica"
@@ -92,17 +92,10 @@ func (s *session) recordLoss(reason string) {
 	rule.suspectsLoss = reason != ""
 }
 
-// reportedLoss keeps the leader of term from serving. An override ends that term.
-type reportedLoss struct {
-	term   uint64
-	reason string
-}
-
-// ReportLoss makes a leader serve nothing more in its term, because evidence from another party shows that the
-// group has lost committed commands. The state machine must repeat its check under every leader.
-func (r *Replica) ReportLoss(evidence string) {
-	if s := r.session; s != nil {
-		s.loss = reportedLoss{term: s.leaderTerm, reason: evidence + ", so " + overrideAdvice}
-		s.post(func() { s.config.Logger.Warn("waiting for an operator", "reason", s.loss.reason) }) // updateServing follows every event.
+// checkServing returns why a leader that has applied its log must serve nothing, or "".
+func (s *session) checkServing() string {
+	if checker, ok := s.config.StateMachine.(ServingChecker); ok {
+		return checker.CheckServing()
 	}
+	return ""
 }

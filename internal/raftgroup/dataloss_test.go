@@ -130,3 +130,20 @@ func TestNewGroupStartsInAnyOrderAndAfterCrashes(t *testing.T) {
 		}
 	}
 }
+
+// A replica that has reported its empty disk to a new group, but never joined it, has lost nothing.
+func TestCrashDuringFirstStartIsNoLossOfData(t *testing.T) {
+	g := newTestGroup(t, 3)
+	late, erased := g.members[0], g.members[1]
+	g.Block(late.Name, erased.Name)
+	for _, member := range g.members {
+		member.Start()
+	}
+	g.Run(5 * time.Second)
+	late.Kill()
+	g.Heal()
+	g.Run(5 * time.Second)
+	erased.restartWithDisk(simenv.NewDisk())
+	late.Start()
+	g.checkConvergence()
+}

@@ -163,7 +163,11 @@ func (s *session) observeRole(state *raft.SoftState) {
 
 func (s *session) updateServing() {
 	overridePending := s.hardState.Override > s.applied.Override
-	serving := s.leaderTerm != 0 && s.applied.Position.Term == s.leaderTerm && !overridePending && s.leaderTerm != s.loss.term
+	serving := s.leaderTerm != 0 && s.applied.Position.Term == s.leaderTerm && !overridePending
+	if s.objection = ""; serving {
+		s.objection = s.checkServing()
+		serving = s.objection == ""
+	}
 	if s.serving && !serving {
 		s.failPending() // No request succeeds after SetLeader(false).
 	}

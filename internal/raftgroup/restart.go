@@ -27,6 +27,9 @@ type restartRule struct {
 	atFloor  bool     // only becomes true
 	// overridden makes a round complete without the peers that fail to answer.
 	overridden bool
+	// awaitsFirstJoin means that the group is new and that a replica has not joined it yet. No leader is elected meanwhile,
+	// because that replica's empty disk would count as a lost one.
+	awaitsFirstJoin bool
 	// suspectsLoss means that the last complete round gave no floor. lossReason says why, from the second such round.
 	suspectsLoss bool
 	lossReason   string
@@ -101,6 +104,7 @@ func (s *session) finishRound() {
 	s.recordLoss(reason)
 	switch {
 	case reason == "":
+		s.restart.awaitsFirstJoin = !summary.hasEntries && !s.restart.overridden && summary.joinedCount <= len(s.replica.peerIDs)
 		s.setFloor(&summary.highest, !s.isMajority(summary.joinedCount))
 	case s.restart.overridden:
 		s.replica.overrideRequested = s.replica.overrideDone != nil // The next session continues the override.
@@ -145,6 +149,8 @@ func (s *session) setFloor(highest *report, mayBeRestored bool) {
 				s.adoptOverride(highest.PendingOverride)
 			}
 			rule.floor = highest.Last
+		}
+		if s.node != nil {
 			s.checkFloor()
 		}
 		return
@@ -165,6 +171,9 @@ func (s *session) setFloor(highest *report, mayBeRestored bool) {
 
 // checkFloor must follow the request that writes the last entry, so that no crash leaves a short log without Incomplete.
 func (s *session) checkFloor() {
+	if s.restart.awaitsFirstJoin && s.last.Term <= initialTerm {
+		return
+	}
 	if rule := &s.restart; !rule.atFloor && s.last.compare(rule.floor) >= 0 {
 		rule.atFloor, rule.queries, rule.lossReason = true, nil, ""
 		if s.hardState.Incomplete {
@@ -197,7 +206,7 @@ func (s *session) makeReport() *report {
 		return &report{Term: s.hardState.Term, Incomplete: true, Waiting: true}
 	}
 	own := &report{
-		Term: s.hardState.Term, Last: s.last, Incomplete: s.hardState.Incomplete, Waiting: !s.restart.hasFloor,
+		Term: s.hardState.Term, Last: s.last, Incomplete: s.hardState.Incomplete, Waiting: s.node == nil,
 		KnownOverride: max(s.hardState.Override, s.applied.Override), Applied: s.applied,
 	}
 	if s.hardState.OverridePending {

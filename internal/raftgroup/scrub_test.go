@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 	"testing"
@@ -19,9 +20,9 @@ func TestScrubReplacesEveryTableThatFailsTheOfflineCheck(t *testing.T) {
 	backup := member.Disk.Clone()
 	tables := slices.DeleteFunc(backup.ListFiles(), func(name string) bool { return !strings.HasSuffix(name, ".sst") })
 	latentCount := 0
-	for range 40 {
-		damaged, name := backup.Clone(), tables[g.Random.IntN(len(tables))]
-		damaged.FlipBit(name, g.Random.Int())
+	for name, bit := range g.drawBitOfEachBlock(backup, tables) {
+		damaged := backup.Clone()
+		damaged.FlipBit(name, bit)
 		member.restartWithDisk(damaged)
 		g.checkConvergence()
 		if g.checkCopyOfDisk(member) == nil {
@@ -36,6 +37,24 @@ func TestScrubReplacesEveryTableThatFailsTheOfflineCheck(t *testing.T) {
 	}
 	if latentCount == 0 {
 		t.Error("no flipped bit survived the start of the replica and failed the offline check")
+	}
+}
+
+// drawBitOfEachBlock yields a random bit of each 32 bytes of the named files. A filter block is twice as long.
+func (g *testGroup) drawBitOfEachBlock(disk *simenv.Disk, names []string) iter.Seq2[string, int] {
+	const stride = 32 * 8
+	return func(yield func(string, int) bool) {
+		for _, name := range names {
+			info, err := disk.MountDurableCopy().Stat(name)
+			if err != nil {
+				g.t.Fatal(err)
+			}
+			for bit := 0; bit < 8*int(info.Size()); bit += stride {
+				if !yield(name, bit+g.Random.IntN(stride)) {
+					return
+				}
+			}
+		}
 	}
 }
 

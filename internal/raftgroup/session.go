@@ -42,7 +42,7 @@ type session struct {
 	applied appliedRecord
 
 	restart      restartRule
-	loss         reportedLoss
+	objection    string // the last result of checkServing
 	election     electionState
 	handover     handoverState
 	writes       writeQueue
@@ -189,14 +189,16 @@ func (s *session) computeStatus() Status {
 		status.Reason = s.restart.lossReason
 	case s.node == nil:
 		status.Reason = fmt.Sprintf("waiting for replicas %v to report their logs", s.listSilentPeers())
+	case s.restart.awaitsFirstJoin && !s.restart.atFloor:
+		status.Reason = "waiting for all replicas to join the new group"
 	case s.download != nil:
 		status.Reason = fmt.Sprintf("copying a snapshot from replica %d", s.download.sourceID)
 	case !s.restart.atFloor:
 		status.Reason = fmt.Sprintf("catching up from %v to the floor %v", s.last, s.restart.floor)
 	case s.leaderID == raft.None:
 		status.Reason = "no leader"
-	case s.leaderTerm != 0 && s.leaderTerm == s.loss.term:
-		status.Reason = s.loss.reason
+	case s.objection != "":
+		status.Reason = s.objection
 	case s.applied.Position.Term != s.hardState.Term || s.leaderTerm != 0 && !s.serving:
 		status.Reason = "applying the log"
 	default:

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 )
@@ -12,6 +13,16 @@ import (
 const historyTimeout = 1500 * time.Millisecond
 
 var errHistoryUnchecked = fmt.Errorf("%w: the shard is asking the sequencer for its last sequence number", rpc.ErrUnavailable)
+
+// historyCheck asks the sequencer how far it has logged this shard's entries. It has only entries that the shard has
+// committed, so a position beyond the shard's proves a loss, which the replicas cannot tell if all their disks are old or empty.
+type historyCheck struct {
+	historyID uint64
+	inFlight  bool
+	// unknownMethodCount is the number of replies without a handler.
+	unknownMethodCount int
+	logged             *sequencerapi.ShardPosition // nil until the sequencer has answered
+}
 
 // isHistoryChecked reports whether the sequence numbers of the group's current history are known to be unused.
 func (s *Shard) isHistoryChecked() bool {
@@ -21,48 +32,76 @@ func (s *Shard) isHistoryChecked() bool {
 
 func (s *state) getLastStream() stream { return s.metadata.Streams[len(s.metadata.Streams)-1] }
 
-// checkHistory asks the sequencer how far it has logged this shard's entries. It has only entries that the shard has
-// committed, so a position beyond the shard's proves a loss, which the replicas cannot tell if all their disks are old or empty.
-// unknownCount is the number of earlier replies without a handler.
-func (s *Shard) checkHistory(l *leader, unknownCount int) {
-	if s.leader != l || s.isHistoryChecked() {
-		return
+func (s *state) isBehind(logged *sequencerapi.ShardPosition) bool {
+	own := s.getLastStream()
+	return cmp.Or(cmp.Compare(logged.Epoch, own.Epoch), cmp.Compare(logged.NextSequence, own.Next)) > 0
+}
+
+// isEmpty reports whether the shard has never stored a key claim or an order.
+func (s *state) isEmpty() bool { return s.metadata.ClaimCount == 0 && s.metadata.ExpiryClock == 0 }
+
+// CheckServing implements raftgroup.ServingChecker. Only an empty shard waits for the sequencer's answer, so that an
+// outage of the sequencer stops no account.
+func (s *Shard) CheckServing() string {
+	if s.isHistoryChecked() {
+		return ""
 	}
-	retry := func() { s.loop.After(retryDelay, func() { s.checkHistory(l, unknownCount) }) }
+	id, isOverridden := s.replica.GetHistory()
+	if s.historyCheck == nil || s.historyCheck.historyID != id {
+		s.historyCheck = &historyCheck{historyID: id}
+	}
+	switch check := s.historyCheck; {
+	case check.inFlight:
+	case check.logged == nil:
+		s.fetchLoggedPosition(check)
+	case !s.state.isBehind(check.logged):
+		s.checkedHistoryID = id
+		return ""
+	case isOverridden:
+		s.skipUsedEpoch(check)
+	default:
+		own := s.state.getLastStream()
+		return fmt.Sprintf("the log has %d entries of this shard's epoch %d, but its replicas know only %d of epoch %d, so %s",
+			check.logged.NextSequence, check.logged.Epoch, own.Next, own.Epoch, raftgroup.OverrideAdvice)
+	}
+	if s.state.isEmpty() && !isOverridden {
+		return "asking the sequencer whether this empty shard is new"
+	}
+	return ""
+}
+
+func (s *Shard) fetchLoggedPosition(check *historyCheck) {
+	check.inFlight = true
 	request := &sequencerapi.ShardRequest{Shard: s.config.Number}
 	sequencerapi.GetShardPosition.Go(s.config.Sequencer, request, historyTimeout, func(logged *sequencerapi.ShardPosition, err error) {
 		s.loop.Post(func() {
 			if rpc.IsUnknownMethod(err) {
 				// The sequencer is too old to tell. A single such reply may come from a starting node.
-				if unknownCount++; unknownCount > 1 {
+				if check.unknownMethodCount++; check.unknownMethodCount > 1 {
 					logged, err = new(sequencerapi.ShardPosition), nil
 				}
 			}
 			if err != nil {
-				retry()
+				s.loop.After(retryDelay, func() { check.inFlight = false })
 				return
 			}
-			s.replica.Read(func(err error) { // A deposed leader would mistake its successor's entries for a loss.
-				if err != nil || s.leader != l {
-					retry()
-					return
-				}
-				s.compareLoggedPosition(logged)
-			})
+			check.inFlight, check.logged = false, logged
 		})
 	})
 }
 
-func (s *Shard) compareLoggedPosition(logged *sequencerapi.ShardPosition) {
-	own := s.state.getLastStream()
-	switch id, isOverridden := s.replica.GetHistory(); {
-	case cmp.Or(cmp.Compare(logged.Epoch, own.Epoch), cmp.Compare(logged.NextSequence, own.Next)) <= 0:
-		s.checkedHistoryID = id
-	case isOverridden:
-		s.logger.Warn("starting another epoch, because a lost history has used this one", "epoch", own.Epoch)
-		s.replica.RepeatOverride()
-	default:
-		s.replica.ReportLoss(fmt.Sprintf("the log has %d entries of this shard's epoch %d, but its replicas know only %d of epoch %d",
-			logged.NextSequence, logged.Epoch, own.Next, own.Epoch))
+// skipUsedEpoch starts another epoch if a lost history has used the current one.
+func (s *Shard) skipUsedEpoch(check *historyCheck) {
+	if s.leader == nil {
+		return
 	}
+	check.inFlight = true
+	s.loop.Post(func() {
+		s.replica.Read(func(err error) { // A deposed leader would mistake its successor's entries for a loss.
+			if check.inFlight = false; err == nil && s.state.isBehind(check.logged) {
+				s.logger.Warn("starting another epoch, because a lost history has used this one", "epoch", s.state.getLastStream().Epoch)
+				s.replica.RepeatOverride()
+			}
+		})
+	})
 }

@@ -38,8 +38,9 @@ type Shard struct {
 	state   state
 	leases  leaseTracker
 	leader  *leader // nil unless this replica leads
-	// checkedHistoryID is the last history that has passed checkHistory. No order is finalized in another.
+	// checkedHistoryID is the last history that has passed its historyCheck. No order is finalized in another.
 	checkedHistoryID uint64
+	historyCheck     *historyCheck
 	// keyHashWaiters holds the ListKeyHashes calls that wait for the next claim.
 	keyHashWaiters *longpoll.Queue
 	// queueDelay is how long the latest request waited for the loop.
@@ -98,7 +99,6 @@ func (s *Shard) SetLeader(isLeader bool) {
 	}
 	if isLeader {
 		s.leader = startLeader(s)
-		s.checkHistory(s.leader, 0)
 	}
 }
 

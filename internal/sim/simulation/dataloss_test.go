@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/sim/simenv"
 )
 
@@ -69,7 +71,6 @@ func TestMajorityOfErasedReplicasWaitsForOverride(t *testing.T) {
 func TestShardWithOnlyEmptyDisksWaitsForOverride(t *testing.T) {
 	s := startScenario(t)
 	restartWithDisks(s.shard.nodes, makeEmptyDisk)
-	s.Run(5 * time.Second)
 	s.overrideDataLoss(s.shard)
 	s.forgetOrdersAfter(0)
 	s.issue(3)
@@ -100,6 +101,28 @@ func TestShardWithOnlyOldDisksWaitsForOverride(t *testing.T) {
 	s.overrideDataLoss(s.shard)
 	s.issue(4)
 	s.finish()
+}
+
+func TestOrderThatWouldReuseALoggedSequenceNumberNamesTheLoss(t *testing.T) {
+	s := startScenario(t)
+	s.restoreShardBackups()
+	var finalized *order
+	s.prepareOrder(shardapi.AccountID{}, func(o *order) { finalized = o })
+	s.waitUntil("an order is ready", s.isIdle)
+	var problem *acme.Problem
+	callUntilAnswered(s.client, shardapi.FinalizeOrder, s.makeFinalization(finalized), func(reply *shardapi.OrderReply) {
+		problem = reply.State.Finalization.Problem
+	})
+	if s.runUntil(5*time.Second, s.isIdle) {
+		t.Fatal("the shard finalized an order before the sequencer had answered")
+	}
+	s.Heal()
+	s.Run(10 * time.Second)
+	s.overrideDataLoss(s.shard)
+	s.waitUntil("the finalization is answered", s.isIdle)
+	if problem == nil || !strings.Contains(problem.Detail, "lost stored data") {
+		t.Errorf("the order has the problem %v, expected the loss as its cause", problem)
+	}
 }
 
 func TestSequencerWithOnlyEmptyDisksHalts(t *testing.T) {
