@@ -135,13 +135,11 @@ func TestNewGroupStartsInAnyOrderAndAfterCrashes(t *testing.T) {
 func TestCrashDuringFirstStartIsNoLossOfData(t *testing.T) {
 	g := newTestGroup(t, 3)
 	late, erased := g.members[0], g.members[1]
-	g.Block(late.Name, erased.Name)
 	for _, member := range g.members {
 		member.Start()
+		g.Run(tickInterval / 5)
 	}
-	g.Run(5 * time.Second)
-	late.Kill()
-	g.Heal()
+	late.Kill() // It has answered the others, and has not repeated its own queries yet.
 	g.Run(5 * time.Second)
 	erased.restartWithDisk(simenv.NewDisk())
 	late.Start()

@@ -33,6 +33,18 @@ func (r *Replica) GetHistory() (id uint64, isOverridden bool) {
 	return start.Term, start.Overridden
 }
 
+// GetOverrideID identifies the last history of the applied state in which an override was applied. It is 0 if none is known.
+func (r *Replica) GetOverrideID() uint64 {
+	if r.session != nil {
+		for _, start := range slices.Backward(r.session.applied.Lineage) {
+			if start.Overridden {
+				return start.Term
+			}
+		}
+	}
+	return 0
+}
+
 // extendLineage returns the lineage of a log whose entries after previous are replaced by one of term.
 func extendLineage(starts lineage, previous position, term uint64) lineage {
 	for len(starts) > 0 && starts[len(starts)-1].Previous.Index >= previous.Index {

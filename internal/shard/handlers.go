@@ -172,6 +172,7 @@ func (s *Shard) proposeOrder(request *shardapi.CreateOrderRequest, done func(err
 	var err error
 	if s.leader != nil { // Otherwise Propose names the leader.
 		if err = s.leader.admitOrder(); err == nil {
+			request.Order.OverrideID = s.replica.GetOverrideID()
 			err = s.reportReadError(s.state.confirmReused(s.replica.State(), &request.Order))
 		}
 	}
@@ -190,7 +191,9 @@ func (s *Shard) proposeFinalization(request *shardapi.FinalizeRequest, done func
 	case s.leader != nil && !s.isHistoryChecked():
 		err = errHistoryUnchecked
 	case s.leader != nil:
-		err = s.leader.admitFinalization()
+		if err = s.leader.admitFinalization(); err == nil {
+			err = s.reportReadError(s.state.failIfOverridden(s.replica.State(), request, s.replica.GetOverrideID()))
+		}
 	}
 	if err != nil {
 		done(err)

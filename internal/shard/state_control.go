@@ -85,7 +85,7 @@ func (s *state) confirmReused(reader pebble.Reader, order *shardapi.Order) error
 		if id == (shardapi.AuthorizationID{}) {
 			continue
 		}
-		confirmed, err := s.confirmReusable(reader, id, order.Account, order.Identifiers[i])
+		confirmed, err := s.confirmReusable(reader, id, order, order.Identifiers[i])
 		if err != nil {
 			return err
 		}

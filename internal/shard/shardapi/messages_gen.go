@@ -1893,8 +1893,8 @@ func (z *ListOrdersRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendBytes(o, (z.Account)[:])
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Identifiers)))
@@ -1916,6 +1916,7 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Profile)
 	o = msgp.AppendString(o, z.Replaces)
 	o = msgp.AppendBool(o, z.Renewal)
+	o = msgp.AppendUint64(o, z.OverrideID)
 	return
 }
 
@@ -2044,6 +2045,14 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.OverrideID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OverrideID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2062,7 +2071,7 @@ func (z *Order) Msgsize() (s int) {
 	for za0003 := range z.Identifiers {
 		s += z.Identifiers[za0003].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (len(z.Reused) * (13 + (16 * (msgp.ByteSize)) + msgp.Uint8Size)) + msgp.StringPrefixSize + len(z.Profile) + msgp.StringPrefixSize + len(z.Replaces) + msgp.BoolSize
+	s += msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (len(z.Reused) * (13 + (16 * (msgp.ByteSize)) + msgp.Uint8Size)) + msgp.StringPrefixSize + len(z.Profile) + msgp.StringPrefixSize + len(z.Replaces) + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 

@@ -42,6 +42,8 @@ type Order struct {
 	// Renewal means that the account recently finalized an order for exactly these identifiers. The
 	// shard sets it if it holds that order, and the frontend if it found the order on another shard.
 	Renewal bool
+	// OverrideID identifies the shard's last override before the order, or is 0. The shard sets it.
+	OverrideID uint64
 }
 
 // AuthorizationID names the authorization that an order created for one of its identifiers.

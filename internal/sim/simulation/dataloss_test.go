@@ -125,6 +125,37 @@ func TestOrderThatWouldReuseALoggedSequenceNumberNamesTheLoss(t *testing.T) {
 	}
 }
 
+func TestOverrideGivesNoOrderASecondLeaf(t *testing.T) {
+	s := startScenario(t)
+	var repeated *order
+	s.prepareOrder(shardapi.AccountID{}, func(o *order) { repeated = o })
+	s.waitUntil("an order is ready", s.isIdle)
+	s.Run(time.Second)
+	leader, followers := splitRoles(s.shard)
+	s.Isolate(followers[1].Name)
+	s.finalizeOrder(repeated, func() {})
+	s.waitUntil("the order is valid", s.isIdle)
+	restartWithDisks([]*node{leader, followers[0]}, makeEmptyDisk)
+	s.Heal()
+	s.overrideDataLoss(s.shard)
+
+	callUntilAnswered(s.client, shardapi.FinalizeOrder, s.makeFinalization(repeated), func(reply *shardapi.OrderReply) {
+		if stage := reply.State.Finalization.Stage; stage != shardapi.FinalizationFailed {
+			t.Errorf("the second finalization has stage %v, expected a failure", stage)
+		}
+	})
+	renewal := shardapi.Order{ID: shardapi.FirstOrderID(0, s.Now()), Identifiers: []acme.Identifier{{Type: acme.IdentifierDNS, Value: repeated.name}}}
+	callUntilAnswered(s.client, shardapi.CreateOrder, &shardapi.CreateOrderRequest{Order: renewal}, func(reply *shardapi.OrderReply) {
+		if reused := reply.State.Order.Reused; reused != nil {
+			t.Errorf("a new order reuses the authorizations %v from before the override", reused)
+		}
+	})
+	s.waitUntil("the shard answers", s.isIdle)
+	s.forgetOrdersAfter(2)
+	s.issue(2)
+	s.finish()
+}
+
 func TestSequencerWithOnlyEmptyDisksHalts(t *testing.T) {
 	s := startScenario(t)
 	restartWithDisks(s.sequencers.nodes, makeEmptyDisk)

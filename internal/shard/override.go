@@ -1,0 +1,29 @@
+package shard
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+)
+
+// An override may lose the finalization of any earlier order, and the deactivation of any earlier authorization. The leader
+// enforces the consequences before it proposes a command, so that replicas of all versions apply the same log alike.
+
+// predatesOverride reports whether order was created before the override overrideID.
+func predatesOverride(order *shardapi.Order, overrideID uint64) bool {
+	return overrideID != 0 && order.OverrideID != overrideID
+}
+
+// failIfOverridden makes request fail its order if that predates an override, because the log may have its leaf already (I5).
+func (s *state) failIfOverridden(reader pebble.Reader, request *shardapi.FinalizeRequest, overrideID uint64) error {
+	if overrideID == 0 {
+		return nil
+	}
+	stored, err := s.orders.get(reader, request.Issuance.Order)
+	if stored != nil && predatesOverride(&stored.order, overrideID) {
+		request.Stage, request.Job = shardapi.FinalizationFailed, 0
+		request.Problem = acme.NewProblem(acme.ServerInternal, "the CA has lost stored data since this order was created; place a new order")
+	}
+	return err
+}
