@@ -24,7 +24,7 @@ func TestCSRWithTheKeyOfAnotherAccountIsRefused(t *testing.T) {
 	other := first.registerAccount(t, oldKey)
 	checkRefused(first, oldKey)
 	first.registerAccount(t, rsaKey)
-	changeKey(t, other, newKey) // This outlasts the lag of the other frontend.
+	changeKey(t, other, newKey)
 	for _, key := range []crypto.Signer{rsaKey, newKey} {
 		checkRefused(s.selectFrontend(1), key)
 	}

@@ -52,12 +52,9 @@ RFC 8555, Section 11.1 forbids the key of "any known account key pair". Boulder 
 |---|---|
 | Read the key index | a linearizable read on another shard, which also makes every order depend on that shard |
 | Compare with the frontend's cached accounts | none, but the answer depends on the frontend |
-| A Bloom filter on each frontend that follows the shards' claims; read only on a match | one SHA-256, which the blocked keys need anyway, and 46 ns |
+| A Bloom filter on each frontend that follows the shards' claims; read only on a match | one SHA-256, which the blocked keys need anyway, and 46 ns; but it lags |
 
-**Choice.** The filter. With 40 million keys in its 32 MiB, 5.5% of other keys match and pay for the read
-(`BenchmarkMatches`). Until a starting frontend has caught up, every key matches. It then downloads about 9 bytes per
-account, which was not timed at that size. Polls are held, and at least 250 ms apart, so a key can pass at another frontend
-for about that long after its registration.
+**Choice.** The read. The filter came first, and [let new keys pass](account-key-certified.md).
 
 ## Debian weak keys
 

@@ -11,8 +11,6 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/frontend/jws"
-	"heliotrope.example/mtca/internal/frontend/keyfilter"
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 )
 
@@ -20,21 +18,10 @@ func (f *Frontend) selectKeyShard(thumbprint shardapi.Thumbprint) uint16 {
 	return uint16(binary.BigEndian.Uint64(thumbprint[:]) % uint64(f.settings.Load().AccountShardCount))
 }
 
-// followAccountKeys fills f.accountKeys from the first shardCount shards until Close.
-func (f *Frontend) followAccountKeys(shardCount int) {
-	f.accountKeys = keyfilter.New(shardCount)
-	for number := range uint16(shardCount) {
-		f.background.Go(func() { f.accountKeys.Follow(f.ctx, func() rpc.Caller { return f.getShard(number) }, f.config.Logger) })
-	}
-}
-
-// isAccountKey reports whether any account, a deactivated one included, has the key with the SHA-256 keyHash.
-func (f *Frontend) isAccountKey(e *exchange, publicKeyInfo []byte, keyHash [sha256.Size]byte) (bool, error) {
-	if bytes.Equal(publicKeyInfo, e.account.PublicKeyInfo) { // The filter may lag.
+// isAccountKey reports whether any account, a deactivated one included, has the key. It is linearizable.
+func (f *Frontend) isAccountKey(e *exchange, publicKeyInfo []byte) (bool, error) {
+	if bytes.Equal(publicKeyInfo, e.account.PublicKeyInfo) {
 		return true, nil
-	}
-	if !f.accountKeys.Matches(shardapi.TruncateKeyHash(keyHash)) {
-		return false, nil
 	}
 	key, err := jws.ParsePublicKeyInfo(publicKeyInfo)
 	if err != nil || !slices.Contains(jws.ListAccountAlgorithms(), key.Algorithm) {
@@ -76,7 +63,6 @@ func (f *Frontend) findKeyOwner(e *exchange, thumbprint shardapi.Thumbprint) (sh
 // claimKey reports whether request.Claim on key holds afterwards.
 func (f *Frontend) claimKey(e *exchange, key *jws.Key, request *shardapi.ClaimRequest) (bool, error) {
 	request.KeyHash = shardapi.TruncateKeyHash(sha256.Sum256(key.PublicKeyInfo))
-	f.accountKeys.Add(request.KeyHash)
 	current, err := shardapi.ClaimKey.Call(f.getShard(f.selectKeyShard(request.Thumbprint)), request, e.getTimeout())
 	return err == nil && *current == request.Claim, err
 }

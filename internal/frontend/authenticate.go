@@ -56,11 +56,10 @@ func (f *Frontend) authenticate(e *exchange, message *jws.Message, allowed signe
 	if !f.redeemNonce(e, header.Nonce) {
 		return describeBadNonce(header.Nonce)
 	}
-	if e.account != nil && e.account.Deactivated {
-		return newDeactivatedProblem()
-	}
-	if e.account != nil && f.isKeyBlocked(e.account.keyHash) {
-		return newBlockedAccountProblem()
+	if e.account != nil {
+		if err := f.checkAccountStatus(e.account); err != nil {
+			return err
+		}
 	}
 	// A POST-as-GET needs only a loaded list, so that certificates can be downloaded while the sequencer is down.
 	if err := f.CheckBlockedKeys(); err != nil && (len(message.Payload) > 0 || !f.IsReady()) {
@@ -70,6 +69,17 @@ func (f *Frontend) authenticate(e *exchange, message *jws.Message, allowed signe
 		e.work.Client.Account = identifyAccount(e.account.ID)
 	}
 	e.payload = message.Payload
+	return nil
+}
+
+// checkAccountStatus refuses an account that is deactivated or has a blocked key.
+func (f *Frontend) checkAccountStatus(owner *account) error {
+	switch {
+	case owner.Deactivated:
+		return newDeactivatedProblem()
+	case f.isKeyBlocked(owner.keyHash):
+		return newBlockedAccountProblem()
+	}
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/base64"
@@ -21,11 +22,6 @@ func (f *Frontend) fetchAuthorization(e *exchange, text string) (shardapi.Author
 	shard := f.getShard(id.Order.Shard())
 	if !ok || shard == nil {
 		return id, nil, newNotFound("authorization")
-	}
-	if len(e.payload) > 0 { // A write follows, whose reply has the current state.
-		if recent := f.recent.getPendingAuthorization(id, e.account.ID); recent != nil {
-			return id, recent, nil
-		}
 	}
 	current, err := shardapi.GetAuthorization.Call(shard, &id, e.getTimeout())
 	if err := f.recordAuthorization(id, current, err); err != nil {
@@ -118,7 +114,7 @@ func (f *Frontend) startValidation(
 	if problem := f.checkValidationLimit(e, current.Identifier); problem != nil {
 		return nil, problem
 	}
-	return f.newValidationJob(e.account, current.Order, id, current.Identifier, challengeType).start(f, e)()
+	return f.newValidationJob(e.account, current.Order, id, current.Identifier, shardapi.Validation{Type: challengeType}).start(f, e)()
 }
 
 // resumeValidation holds a poll until a started validation is final. The frontend that started
@@ -127,7 +123,7 @@ func (f *Frontend) resumeValidation(e *exchange, id shardapi.AuthorizationID, cu
 	if !f.isValidationRunning(current.Order, &current.Validation) {
 		return current
 	}
-	next, err := f.newValidationJob(e.account, current.Order, id, current.Identifier, current.Validation.Type).start(f, e)()
+	next, err := f.newValidationJob(e.account, current.Order, id, current.Identifier, current.Validation).start(f, e)()
 	if err != nil { // A poll is never refused; the next one resumes the validation again.
 		return current
 	}
@@ -138,21 +134,24 @@ func (f *Frontend) isValidationRunning(order *shardapi.Order, v *shardapi.Valida
 	return v.Stage == shardapi.ValidationStarted && v.Status(order, f.config.Clock.Now()) == acme.StatusPending
 }
 
+// newValidationJob takes the type from started, and the thumbprint too if it has one, so that a key change
+// does not affect a challenge in progress (RFC 8555, Section 7.3.5).
 func (f *Frontend) newValidationJob(
-	owner *account, order *shardapi.Order, id shardapi.AuthorizationID, identifier acme.Identifier, challengeType acme.ChallengeType,
+	owner *account, order *shardapi.Order, id shardapi.AuthorizationID, identifier acme.Identifier, started shardapi.Validation,
 ) job[shardapi.AuthorizationReply] {
 	type reply = shardapi.AuthorizationReply
+	challengeType, thumbprint := started.Type, cmp.Or(started.Thumbprint, owner.thumbprint)
 	return job[reply]{
 		key: jobKey{order: id.Order, index: id.Index},
 		markStarted: func(timeout time.Duration) (*reply, error) {
-			return f.recordValidation(id, shardapi.Validation{Stage: shardapi.ValidationStarted, Type: challengeType}, nil, timeout)
+			return f.recordValidation(id, shardapi.Validation{Stage: shardapi.ValidationStarted, Type: challengeType, Thumbprint: thumbprint}, nil, timeout)
 		},
 		check: func(ctx context.Context) (func() (*reply, error), error) {
 			result := shardapi.Validation{Stage: shardapi.ValidationSucceeded, Type: challengeType, Time: f.config.Clock.Now().Unix()}
 			token := deriveToken(order, id.Index)
 			evidence, problem := f.config.Validator.Validate(ctx, validation.Request{
 				Identifier: identifier, Type: challengeType, Token: token,
-				KeyAuthorization: token + "." + owner.thumbprint, AccountURL: owner.url,
+				KeyAuthorization: token + "." + thumbprint, AccountURL: owner.url,
 			})
 			if problem != nil {
 				if validation.IsLocalFailure(problem) {

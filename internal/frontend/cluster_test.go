@@ -150,9 +150,3 @@ func checkProblem(t *testing.T, err error, expected acme.ProblemType) {
 		t.Fatalf("error is %v, expected a problem of type %s", err, expected)
 	}
 }
-
-// newFakeSequencer returns the handlers of a sequencer and a reader.
-func newFakeSequencer() *rpc.Mux {
-	mux := rpc.NewMux()
-	return mux
-}

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/base64"
@@ -9,10 +10,14 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/validation"
 	"heliotrope.example/mtca/mtc"
 )
+
+// commitAttemptCount divides commitTimeout into attempts that each outlast shardapi.MaxWait.
+const commitAttemptCount = 3
 
 // finalizeOrder implements RFC 8555, Section 7.4. A repeated request, even with another CSR,
 // returns the order that the first one finalized.
@@ -26,7 +31,7 @@ func (f *Frontend) finalizeOrder(e *exchange) error {
 		return err
 	}
 	if publicKeyInfo != nil {
-		reply, err := f.newFinalizationJob(e, state, publicKeyInfo).start(f, e)()
+		reply, err := f.newFinalizationJob(e, state, publicKeyInfo, e.startTime).start(f, e)()
 		if err != nil {
 			return err
 		}
@@ -77,18 +82,38 @@ func (f *Frontend) checkReadyOrder(e *exchange, encoded string, order *shardapi.
 	if problem != nil {
 		return nil, problem
 	}
-	keyHash := sha256.Sum256(publicKeyInfo)
-	if f.blockedKeys.contains(keyHash) {
-		return nil, acme.NewProblem(acme.BadCSR, "the public key was reported as compromised")
-	}
-	isAccountKey, err := f.isAccountKey(e, publicKeyInfo, keyHash)
-	if isAccountKey {
-		return nil, acme.NewProblem(acme.BadCSR, "the CSR has the key of an account; a certificate needs a key of its own (RFC 8555, Section 11.1)")
-	}
-	return publicKeyInfo, err
+	return publicKeyInfo, f.checkCertificateKey(e, publicKeyInfo)
 }
 
-func (f *Frontend) newFinalizationJob(e *exchange, state *shardapi.OrderState, publicKeyInfo []byte) job[shardapi.OrderReply] {
+// checkCertificateKey refuses a key that is blocked or belongs to an account.
+func (f *Frontend) checkCertificateKey(e *exchange, publicKeyInfo []byte) error {
+	if f.isKeyBlocked(sha256.Sum256(publicKeyInfo)) {
+		return acme.NewProblem(acme.BadCSR, "the public key was reported as compromised")
+	}
+	isAccountKey, err := f.isAccountKey(e, publicKeyInfo)
+	if isAccountKey {
+		return acme.NewProblem(acme.BadCSR, "the CSR has the key of an account; a certificate needs a key of its own (RFC 8555, Section 11.1)")
+	}
+	return err
+}
+
+// repeatRequestChecks applies the checks of a finalize request by owner to the current state.
+func (f *Frontend) repeatRequestChecks(owner shardapi.AccountID, publicKeyInfo []byte) (err error) {
+	e := &exchange{startTime: time.Now()}
+	if e.account, err = f.getLeasedAccount(e, owner); err != nil {
+		return err
+	}
+	if e.account == nil {
+		return acme.NewProblem(acme.AccountDoesNotExist, "the order's account does not exist")
+	}
+	if err := cmp.Or(f.checkAccountStatus(e.account), f.CheckBlockedKeys()); err != nil {
+		return err
+	}
+	return f.checkCertificateKey(e, publicKeyInfo)
+}
+
+// newFinalizationJob takes the start of the request that passed checkReadyOrder, or the zero time to resume a finalization.
+func (f *Frontend) newFinalizationJob(e *exchange, state *shardapi.OrderState, publicKeyInfo []byte, requestTime time.Time) job[shardapi.OrderReply] {
 	type reply = shardapi.OrderReply
 	id, accountURL, client := state.Order.ID, e.account.url, e.work.Client
 	send := func(request *shardapi.FinalizeRequest, timeout time.Duration) (*reply, error) {
@@ -114,38 +139,61 @@ func (f *Frontend) newFinalizationJob(e *exchange, state *shardapi.OrderState, p
 			return send(&shardapi.FinalizeRequest{Stage: shardapi.FinalizationStarted}, timeout)
 		},
 		check: func(ctx context.Context) (func() (*reply, error), error) {
-			request, err := f.prepareIssuance(ctx, accountURL, state, publicKeyInfo)
-			return func() (*reply, error) { return send(request, commitTimeout) }, err
+			issuance, problem := f.checkCAA(ctx, accountURL, state)
+			if problem != nil && validation.IsLocalFailure(problem) {
+				return nil, problem
+			}
+			return func() (current *reply, err error) {
+				if problem != nil {
+					return send(&shardapi.FinalizeRequest{Stage: shardapi.FinalizationFailed, Problem: problem}, commitTimeout)
+				}
+				// Each attempt follows its own checks. The shard ignores a refusal if an earlier attempt has committed.
+				jobID := shardapi.NewJobID()
+				for range commitAttemptCount {
+					var request *shardapi.FinalizeRequest
+					if request, err = f.prepareIssuance(&state.Order, issuance, publicKeyInfo, requestTime); err != nil {
+						return nil, err
+					}
+					if request.Stage == shardapi.FinalizationSequenced {
+						request.Job = jobID
+					}
+					if current, err = send(request, commitTimeout/commitAttemptCount); !errors.Is(err, rpc.ErrUnavailable) {
+						break
+					}
+				}
+				return current, err
+			}, nil
 		},
 	}
 }
 
-// prepareIssuance checks every name against the current policy and its CAA records, whatever the
-// age of its authorization, and builds the log entry.
-func (f *Frontend) prepareIssuance(
-	ctx context.Context, accountURL string, state *shardapi.OrderState, publicKeyInfo []byte,
-) (*shardapi.FinalizeRequest, error) {
-	order, policy := &state.Order, f.settings.Load().Policy
-	names := make([]validation.CAAName, len(order.Identifiers))
-	for i, identifier := range order.Identifiers {
+// checkCAA checks the CAA records of every name, whatever the age of its authorization, and returns the evidence.
+func (f *Frontend) checkCAA(ctx context.Context, accountURL string, state *shardapi.OrderState) (shardapi.Issuance, *acme.Problem) {
+	names := make([]validation.CAAName, len(state.Order.Identifiers))
+	for i, identifier := range state.Order.Identifiers {
 		names[i] = validation.CAAName{Identifier: identifier, Type: state.Validations[i].Type}
 	}
 	checkTime := f.config.Clock.Now()
 	evidence, problem := f.config.Validator.CheckCAA(ctx, accountURL, names)
-	if problem != nil {
-		if validation.IsLocalFailure(problem) {
-			return nil, problem
-		}
+	return shardapi.Issuance{CAATime: checkTime.Unix(), CAAEvidence: evidence}, problem
+}
+
+// prepareIssuance checks the order against the current policy, and adds the log entry to issuance. The checks
+// of the finalize request count only for slowCheckDelay after requestTime, while that request is still unanswered.
+func (f *Frontend) prepareIssuance(
+	order *shardapi.Order, issuance shardapi.Issuance, publicKeyInfo []byte, requestTime time.Time,
+) (_ *shardapi.FinalizeRequest, err error) {
+	if time.Since(requestTime) >= slowCheckDelay {
+		err = f.repeatRequestChecks(order.Account, publicKeyInfo)
+	}
+	if err == nil {
+		issuance.Entry, err = f.settings.Load().Policy.BuildEntry(order.Profile, order.Identifiers, publicKeyInfo, f.config.Clock.Now())
+	}
+	if problem, ok := errors.AsType[*acme.Problem](err); ok && problem.Status < http.StatusInternalServerError {
 		return &shardapi.FinalizeRequest{Stage: shardapi.FinalizationFailed, Problem: problem}, nil
 	}
-	entry, err := policy.BuildEntry(order.Profile, order.Identifiers, publicKeyInfo, f.config.Clock.Now())
-	if problem, policyChanged := errors.AsType[*acme.Problem](err); policyChanged {
-		return &shardapi.FinalizeRequest{Stage: shardapi.FinalizationFailed, Problem: problem}, nil
-	}
+	issuance.LeafHash = mtc.HashLeaf(issuance.Entry)
 	return &shardapi.FinalizeRequest{
-		Stage:            shardapi.FinalizationSequenced,
-		Issuance:         shardapi.Issuance{Entry: entry, LeafHash: mtc.HashLeaf(entry), CAATime: checkTime.Unix(), CAAEvidence: evidence},
-		WaitMilliseconds: uint16(shardapi.MaxWait.Milliseconds()),
-		Job:              shardapi.NewJobID(),
+		Stage: shardapi.FinalizationSequenced, Issuance: issuance, WaitMilliseconds: uint16(shardapi.MaxWait.Milliseconds()),
 	}, err
 }

@@ -17,7 +17,6 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/admission"
 	"heliotrope.example/mtca/internal/eventloop"
-	"heliotrope.example/mtca/internal/frontend/keyfilter"
 	"heliotrope.example/mtca/internal/frontend/nonce"
 	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/profile"
@@ -98,7 +97,6 @@ type Frontend struct {
 	subtrees    *subtreeCache
 	recent      recentOrders
 	blockedKeys blockedKeySet
-	accountKeys *keyfilter.Filter
 	limiter     *quota.Limiter
 	gate        *admission.Gate
 	// Finalizations have their own slots, so that sites that hang delay no validated order.
@@ -141,7 +139,6 @@ func New(config Config, settings Settings) (*Frontend, error) {
 	})
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	f.background.Go(f.followBlockedKeys)
-	f.followAccountKeys(settings.AccountShardCount)
 	f.background.Go(func() { f.gate.Run(f.ctx, config.WaitForCPU) })
 	return f, nil
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"net/http"
 	"strings"
+	"time"
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/frontend/quota"
@@ -111,7 +112,7 @@ func (f *Frontend) holdOrder(e *exchange, state *shardapi.OrderState) *shardapi.
 		var err error
 		switch status := state.Status(f.config.Clock.Now()); {
 		case status == acme.StatusProcessing && state.Finalization.Stage == shardapi.FinalizationStarted:
-			reply, err = f.newFinalizationJob(e, state, state.Finalization.PublicKeyInfo).start(f, e)()
+			reply, err = f.newFinalizationJob(e, state, state.Finalization.PublicKeyInfo, time.Time{}).start(f, e)()
 		case status == acme.StatusProcessing:
 			reply, err = f.fetchOrder(e, shardapi.OrderRequest{WaitMilliseconds: e.getWaitMilliseconds()})
 		case status == acme.StatusPending && f.resumeValidations(e, state):
@@ -137,7 +138,7 @@ func (f *Frontend) resumeValidations(e *exchange, state *shardapi.OrderState) bo
 	var waits []func() (*shardapi.AuthorizationReply, error)
 	for i := range state.Validations {
 		if started := &state.Validations[i]; f.isValidationRunning(&state.Order, started) {
-			resumed := f.newValidationJob(e.account, &state.Order, state.Order.AuthorizationID(i), state.Order.Identifiers[i], started.Type)
+			resumed := f.newValidationJob(e.account, &state.Order, state.Order.AuthorizationID(i), state.Order.Identifiers[i], *started)
 			waits = append(waits, resumed.start(f, e))
 		}
 	}

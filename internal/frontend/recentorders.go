@@ -15,7 +15,7 @@ const (
 )
 
 // recentOrder is an immutable and possibly stale copy of an order in progress. It saves the read
-// before a write, whose precondition the shard checks, and before a download, whose proof is
+// before a finalization, whose precondition the shard checks, and before a download, whose proof is
 // checked. It never answers a poll.
 type recentOrder struct {
 	state *shardapi.OrderState
@@ -51,15 +51,6 @@ func (r *recentOrders) take(e *exchange) *recentOrder {
 		return recent
 	}
 	return nil
-}
-
-// getPendingAuthorization returns the authorization id if it was pending when this frontend last saw it, or nil.
-func (r *recentOrders) getPendingAuthorization(id shardapi.AuthorizationID, owner shardapi.AccountID) *shardapi.AuthorizationReply {
-	recent := r.get(id.Order, owner)
-	if recent == nil || int(id.Index) >= len(recent.state.Validations) || recent.state.Validations[id.Index].Stage != shardapi.ValidationPending {
-		return nil
-	}
-	return &shardapi.AuthorizationReply{Order: &recent.state.Order, Identifier: recent.state.Order.Identifiers[id.Index]}
 }
 
 // updateValidation records a shard's reply about the authorization id.

@@ -116,7 +116,7 @@ func (s *Shard) registerHandlers(mux *rpc.Mux) {
 	})
 	registerHandler(s, mux, shardapi.GetOrder, synchronizeRead[shardapi.OrderRequest](s), s.respondToOrderRead)
 	registerHandler(s, mux, shardapi.GetAuthorization, synchronizeRead[shardapi.AuthorizationID](s), respondWith(s.readAuthorization))
-	registerHandler(s, mux, shardapi.RecordValidation, synchronizeWrite[*shardapi.ValidationRequest](s, commandRecordValidation),
+	registerHandler(s, mux, shardapi.RecordValidation, s.proposeValidation,
 		respondWith(func(request *shardapi.ValidationRequest) (*shardapi.AuthorizationReply, error) {
 			return s.readAuthorization(&request.ID)
 		}))
@@ -181,6 +181,37 @@ func (s *Shard) proposeOrder(request *shardapi.CreateOrderRequest, done func(err
 		return
 	}
 	s.propose(commandCreateOrder, request, done)
+}
+
+// proposeValidation lets only the started challenge decide its authorization (RFC 8555, Section 7.1.6). The leader
+// enforces that, and not the state machine, so that replicas of different versions apply the same commands alike.
+func (s *Shard) proposeValidation(request *shardapi.ValidationRequest, done func(error)) {
+	l := s.leader
+	if l == nil || request.Validation.Stage == shardapi.ValidationDeactivated {
+		s.propose(commandRecordValidation, request, done)
+		return
+	}
+	stored, err := s.state.getAuthorization(s.replica.State(), request.ID)
+	if err != nil {
+		done(s.reportReadError(err))
+		return
+	}
+	started := l.proposedStarts[request.ID]
+	if stored != nil && stored.validations[request.ID.Index].Validation.Stage == shardapi.ValidationStarted {
+		started = stored.validations[request.ID.Index].Validation
+	}
+	switch {
+	case started.Stage == shardapi.ValidationStarted && started.Type != request.Validation.Type:
+		s.propose(commandRecordValidation, &shardapi.ValidationRequest{ID: request.ID, Validation: started}, done)
+	case request.Validation.Stage == shardapi.ValidationStarted:
+		l.proposedStarts[request.ID] = request.Validation
+		s.propose(commandRecordValidation, request, func(err error) {
+			delete(l.proposedStarts, request.ID)
+			done(err)
+		})
+	default:
+		s.propose(commandRecordValidation, request, done)
+	}
 }
 
 func (s *Shard) proposeFinalization(request *shardapi.FinalizeRequest, done func(error)) {

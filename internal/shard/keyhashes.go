@@ -16,7 +16,7 @@ const (
 	maxKeyHashWaiterCount = 4096
 )
 
-// appendKeyHash adds the key of a claim to the list that frontends follow, in the batch of that claim.
+// appendKeyHash adds the key of a claim to the list that frontends of the previous release follow, in the batch of that claim.
 func (s *state) appendKeyHash(batch *pebble.Batch, hash shardapi.KeyHash) error {
 	if err := batch.Set(makeKeyHashKey(s.metadata.ClaimCount), binary.BigEndian.AppendUint64(nil, uint64(hash)), nil); err != nil {
 		return err

@@ -34,6 +34,9 @@ type leader struct {
 	// backlogMarks holds, oldest first, the times at which the uncertified entries were finalized.
 	backlogMarks []backlogMark
 
+	// proposedStarts holds the starts of validations that are proposed and not yet applied.
+	proposedStarts map[shardapi.AuthorizationID]shardapi.Validation
+
 	waiters         []waiter
 	checkingWaiters bool // a call of releaseWaiters is scheduled
 }
@@ -53,7 +56,7 @@ type waiter struct {
 }
 
 func startLeader(s *Shard) *leader {
-	l := &leader{Shard: s}
+	l := &leader{Shard: s, proposedStarts: make(map[shardapi.AuthorizationID]shardapi.Validation)}
 	l.submitter.leader = l
 	l.after(0, l.handleBacklogGrowth)
 	return l

@@ -512,8 +512,8 @@ func (z stream) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *validationRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Validation.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Validation")
@@ -521,6 +521,15 @@ func (z *validationRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBytes(o, z.Evidence)
 	o = msgp.AppendBool(o, z.IsForbidden)
+	if z.Previous == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Previous.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Previous")
+			return
+		}
+	}
 	return
 }
 
@@ -557,6 +566,25 @@ func (z *validationRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Previous = nil
+		} else {
+			if z.Previous == nil {
+				z.Previous = new(shardapi.AuthorizationID)
+			}
+			bts, err = z.Previous.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Previous")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -572,5 +600,10 @@ func (z *validationRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *validationRecord) Msgsize() (s int) {
 	s = 1 + z.Validation.Msgsize() + msgp.BytesPrefixSize + len(z.Evidence) + msgp.BoolSize
+	if z.Previous == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Previous.Msgsize()
+	}
 	return
 }

@@ -45,6 +45,8 @@ type validationRecord struct {
 	Validation  shardapi.Validation
 	Evidence    []byte
 	IsForbidden bool // by CAA records, so that no new order reuses it
+	// Previous is the authorization that this one displaced from the index when it succeeded.
+	Previous *shardapi.AuthorizationID
 }
 
 // indexRecord is a value of the hashIndex.

@@ -39,6 +39,27 @@ func (s *state) findRecent(reader pebble.Reader, hash indexHash, now time.Time) 
 	return record, err
 }
 
+// indexPrevious replaces the deactivated authorization in the index by the latest earlier one that is still valid, if any.
+// No later authorization links to those that it skips, so each is skipped once.
+func (s *state) indexPrevious(batch *pebble.Batch, now time.Time, hash indexHash, deactivated *validationRecord) error {
+	next := indexRecord{Time: deactivated.Validation.Time}
+	for id := deactivated.Previous; id != nil && next.ID == nil; {
+		source, err := s.getAuthorization(batch, *id)
+		if err != nil {
+			return err
+		}
+		if source == nil || now.After(source.validations[id.Index].Validation.Expiry(&source.order)) {
+			break
+		}
+		record := &source.validations[id.Index]
+		if record.Validation.Stage == shardapi.ValidationSucceeded {
+			next = indexRecord{Time: record.Validation.Time, ID: id}
+		}
+		id = record.Previous
+	}
+	return s.putIndexRecord(batch, now.Unix(), hash, &next)
+}
+
 // confirmControl reports whether id is an authorization of account for identifier that succeeded and
 // was not deactivated.
 func (s *state) confirmControl(reader pebble.Reader, id shardapi.AuthorizationID, account shardapi.AccountID, identifier acme.Identifier) (bool, error) {

@@ -112,11 +112,23 @@ func (s *state) recordValidation(batch *pebble.Batch, now time.Time, request *sh
 	default:
 		return nil
 	}
-	if err := s.putRecord(batch, makeValidationKey(request.ID), record); err != nil || next.Stage != shardapi.ValidationSucceeded {
+	hash := hashIdentifiers(kindControl, stored.order.Account, stored.order.Identifiers[request.ID.Index])
+	latest, err := s.index.findRecord(batch, hash)
+	if err != nil {
 		return err
 	}
-	hash := hashIdentifiers(kindControl, stored.order.Account, stored.order.Identifiers[request.ID.Index])
-	return s.putIndexRecord(batch, now.Unix(), hash, &indexRecord{Time: next.Time, ID: &request.ID})
+	if latest != nil && next.Stage == shardapi.ValidationSucceeded {
+		record.Previous = latest.ID
+	}
+	switch err := s.putRecord(batch, makeValidationKey(request.ID), record); {
+	case err != nil:
+		return err
+	case next.Stage == shardapi.ValidationSucceeded:
+		return s.putIndexRecord(batch, now.Unix(), hash, &indexRecord{Time: next.Time, ID: &request.ID})
+	case next.Stage == shardapi.ValidationDeactivated && latest != nil && latest.ID != nil && *latest.ID == request.ID:
+		return s.indexPrevious(batch, now, hash, record)
+	}
+	return nil
 }
 
 func (s *state) finalizeOrder(batch *pebble.Batch, now time.Time, request *shardapi.FinalizeRequest) error {

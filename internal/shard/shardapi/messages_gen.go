@@ -2459,8 +2459,8 @@ func (z *Thumbprint) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Validation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint8(o, uint8(z.Stage))
 	o = msgp.AppendString(o, string(z.Type))
 	o = msgp.AppendInt64(o, z.Time)
@@ -2474,6 +2474,7 @@ func (z *Validation) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint32(o, uint32(z.Job))
+	o = msgp.AppendString(o, z.Thumbprint)
 	return
 }
 
@@ -2549,6 +2550,14 @@ func (z *Validation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Thumbprint, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Thumbprint")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2569,7 +2578,7 @@ func (z *Validation) Msgsize() (s int) {
 	} else {
 		s += z.Problem.Msgsize()
 	}
-	s += msgp.Uint32Size
+	s += msgp.Uint32Size + msgp.StringPrefixSize + len(z.Thumbprint)
 	return
 }
 

@@ -83,6 +83,8 @@ type Validation struct {
 	Time    int64 // Unix seconds at the start of the successful validation, or 0
 	Problem *acme.Problem
 	Job     JobID // in ValidationFailed
+	// Thumbprint is that of the account key which answered the challenge, in base64url. It is set in ValidationStarted.
+	Thumbprint string
 }
 
 // JobID is a nonzero random number that is stored with the result of a check. Several frontends may run

@@ -1,0 +1,39 @@
+package frontend
+
+import (
+	"sync"
+	"time"
+
+	"heliotrope.example/mtca/internal/reader/readerapi"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/mtc"
+)
+
+// newFakeSequencer returns the handlers of a sequencer that certifies at once, and of a reader. Each shard has its own log.
+func newFakeSequencer() *rpc.Mux {
+	mux, mutex, entries := rpc.NewMux(), new(sync.Mutex), make(map[uint16][]sequencerapi.RunEntry)
+	answerWith(mux, sequencerapi.Submit, func(run *sequencerapi.Run) sequencerapi.SubmitReply {
+		mutex.Lock()
+		defer mutex.Unlock()
+		entries[run.Shard] = append(entries[run.Shard][:run.FirstSequence], run.Entries...)
+		return sequencerapi.SubmitReply{NextSequence: uint64(len(entries[run.Shard]))}
+	})
+	answerWith(mux, sequencerapi.AwaitCertified, func(request *sequencerapi.AwaitCertifiedRequest) sequencerapi.AwaitCertifiedReply {
+		mutex.Lock()
+		defer mutex.Unlock()
+		span := sequencerapi.Span{FirstSequence: request.FirstSequence, FirstSerial: mtc.NewSerial(request.Shard+1, request.FirstSequence)}
+		for _, entry := range entries[request.Shard][request.FirstSequence:] {
+			span.LeafHashes = append(span.LeafHashes, entry.LeafHash)
+		}
+		return sequencerapi.AwaitCertifiedReply{Spans: []sequencerapi.Span{span}}
+	})
+	answerWith(mux, sequencerapi.GetHead, func(*sequencerapi.HeadRequest) (head sequencerapi.Head) { return head })
+	answerWith(mux, readerapi.ListBlockedKeys, func(request *readerapi.BlockedKeysRequest) (keys readerapi.BlockedKeys) {
+		if request.Wait {
+			time.Sleep(100 * time.Millisecond)
+		}
+		return keys
+	})
+	return mux
+}

@@ -1,0 +1,45 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+)
+
+func TestStartedChallengeAcceptsNoResultOfAnotherType(t *testing.T) {
+	for _, delay := range []time.Duration{0, time.Second} { // Without a delay, the start has not been applied yet.
+		f := newFixture(t)
+		id := f.createOrder("a.test").AuthorizationID(0)
+		started := &shardapi.ValidationRequest{ID: id, Validation: shardapi.Validation{Stage: shardapi.ValidationStarted, Type: acme.ChallengeHTTP01}}
+		shardapi.RecordValidation.Go(f.caller, started, time.Second, func(*shardapi.AuthorizationReply, error) {})
+		f.world.Run(delay)
+		failed := &shardapi.ValidationRequest{ID: id, Validation: shardapi.Validation{Stage: shardapi.ValidationFailed, Type: acme.ChallengeDNS01}}
+		if stored := call(f, shardapi.RecordValidation, failed).Validation; stored.Stage != shardapi.ValidationStarted || stored.Type != acme.ChallengeHTTP01 {
+			t.Errorf("after %v the validation is %+v, expected the started one", delay, stored)
+		}
+		if stage := f.recordValidation(id, shardapi.ValidationSucceeded); stage != shardapi.ValidationSucceeded {
+			t.Errorf("stage is %d, expected the result of the started challenge", stage)
+		}
+	}
+}
+
+func TestDeactivationLeavesEarlierAuthorizationsInEffect(t *testing.T) {
+	f := newFixture(t)
+	var ids []shardapi.AuthorizationID
+	for range 4 {
+		ids = append(ids, f.createOrder("a.test").AuthorizationID(0))
+	}
+	for _, id := range ids {
+		f.recordValidation(id, shardapi.ValidationSucceeded)
+	}
+	for _, step := range []struct{ deactivated, expected int }{{2, 3}, {3, 1}, {1, 0}, {0, -1}} {
+		f.recordValidation(ids[step.deactivated], shardapi.ValidationDeactivated)
+		order := f.createOrder("a.test")
+		control := call(f, shardapi.GetControl, &shardapi.ControlRequest{Account: testAccount, Identifiers: order.Identifiers})
+		if isValid := step.expected >= 0; isValid != (control.Times[0] != 0) || isValid != (order.Reused != nil) || isValid && order.Reused[0] != ids[step.expected] {
+			t.Errorf("after step %+v the order reuses %v and the control time is %d", step, order.Reused, control.Times[0])
+		}
+	}
+}
