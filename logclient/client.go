@@ -39,10 +39,12 @@ const (
 // ErrNotFound reports that a server does not have, or no longer has, a resource.
 var ErrNotFound = errors.New("not found")
 
-// Client reads one log from one server. It is safe for concurrent use.
+// Client reads one log from one server. It is safe for concurrent use. It waits
+// as Retry-After asks, and repeats a request after status 429.
 type Client struct {
 	url        string // without a trailing slash
 	httpClient *http.Client
+	backoff    *backoff // shared by the clients of one server
 	// lastCheckpoint spares concurrent or frequent updates the same signature checks.
 	lastCheckpoint atomic.Pointer[verifiedCheckpoint]
 }
@@ -57,7 +59,7 @@ func New(logURL string, httpClient *http.Client) (*Client, error) {
 	if httpClient == nil {
 		httpClient = NewHTTPClient(maxConcurrentRequests)
 	}
-	return &Client{url: strings.TrimRight(logURL, "/"), httpClient: httpClient}, nil
+	return &Client{url: strings.TrimRight(logURL, "/"), httpClient: httpClient, backoff: newBackoff()}, nil
 }
 
 // NewHTTPClient returns an HTTP client that keeps up to connectionCount idle
@@ -92,7 +94,7 @@ func (c *Client) LogNumber() uint16 {
 // WithLogNumber returns the client for another log under the same CA prefix URL.
 // LogNumber must not be 0.
 func (c *Client) WithLogNumber(logNumber uint16) *Client {
-	return &Client{url: c.url[:strings.LastIndexByte(c.url, '/')+1] + strconv.Itoa(int(logNumber)), httpClient: c.httpClient}
+	return &Client{url: c.url[:strings.LastIndexByte(c.url, '/')+1] + strconv.Itoa(int(logNumber)), httpClient: c.httpClient, backoff: c.backoff}
 }
 
 // FetchCheckpoint returns the server's checkpoint, whose signatures and origin
@@ -151,7 +153,15 @@ func fetchDocument[T any](ctx context.Context, c *Client, path string, sizeLimit
 
 // fetch returns a resource of at most sizeLimit bytes after decompression. It
 // overwrites buffer, which may be nil, if the resource fits.
-func (c *Client) fetch(ctx context.Context, path string, sizeLimit int64, buffer []byte) ([]byte, error) {
+func (c *Client) fetch(ctx context.Context, path string, sizeLimit int64, buffer []byte) (body []byte, err error) {
+	err = c.backoff.run(ctx, func() (err error) {
+		body, err = c.fetchOnce(ctx, path, sizeLimit, buffer)
+		return err
+	})
+	return body, err
+}
+
+func (c *Client) fetchOnce(ctx context.Context, path string, sizeLimit int64, buffer []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.url+path, nil)
@@ -165,7 +175,7 @@ func (c *Client) fetch(ctx context.Context, path string, sizeLimit int64, buffer
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return nil, readStatusError(response)
+		return nil, wrapRetryError(readStatusError(response), response)
 	}
 	body, err := readBody(response, sizeLimit, buffer)
 	if err != nil {

@@ -13,7 +13,7 @@ import (
 )
 
 type inspectCommand struct {
-	Trust string `placeholder:"FILE" help:"Trust configuration. With it, each signature is checked and marked."`
+	Trust *string `placeholder:"FILE" help:"Trust configuration. With it, each signature is checked and marked."`
 	logURLFlag
 	Index *uint64  `placeholder:"N" help:"Fetch and print the log entry with this index. Needs --trust."`
 	JSON  bool     `help:"Print one JSON object per item."`
@@ -31,12 +31,12 @@ Examples:
 }
 
 func (c *inspectCommand) Run(ctx context.Context) (err error) {
-	if (c.Index == nil) == (len(c.Files) == 0) || (c.Index != nil && c.Trust == "") {
+	if (c.Index == nil) == (len(c.Files) == 0) || (c.Index != nil && c.Trust == nil) {
 		return usageError{errors.New("expected either files, or --index with --trust")}
 	}
 	var inspector inspect.Inspector
-	if c.Trust != "" {
-		if inspector.Policy, err = (trustFlag{c.Trust}).loadPolicy(); err != nil {
+	if c.Trust != nil {
+		if inspector.Policy, err = (trustFlag{*c.Trust}).loadPolicy(); err != nil {
 			return err
 		}
 	}

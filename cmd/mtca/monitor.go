@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"runtime/debug"
+	"strings"
 	"time"
 
 	"heliotrope.example/mtca/internal/exclusive"
@@ -17,7 +18,7 @@ type monitorCommand struct {
 	trustFlag
 	logURLFlag
 	StateDir    string            `required:"" placeholder:"DIR" help:"Directory for the position to resume from and for fork evidence. Created if missing."`
-	Watch       []string          `placeholder:"DOMAIN" help:"Report certificates for these domains and their subdomains."`
+	Watch       []string          `sep:"none" placeholder:"DOMAIN" help:"Report certificates for these domains and their subdomains."`
 	Mirror      map[string]string `placeholder:"ID=URL" help:"Monitoring prefix of a mirror, in place of its \"url\" in the trust configuration. An empty URL skips the mirror."`
 	Once        bool              `help:"Audit up to the current checkpoints and exit, with 1 if there was a problem."`
 	Interval    time.Duration     `default:"10s" help:"Pause between two passes over a source."`
@@ -71,8 +72,11 @@ func (c *monitorCommand) Run(ctx context.Context) error {
 
 func (c *monitorCommand) buildConfig() (monitor.Config, error) {
 	config := monitor.Config{
-		StateDirectory: c.StateDir, WatchedDomains: c.Watch, StartIndex: c.StartIndex, MaxLag: c.MaxLag,
+		StateDirectory: c.StateDir, StartIndex: c.StartIndex, MaxLag: c.MaxLag,
 		Concurrency: int(c.Concurrency), Report: c.printEvent,
+	}
+	for _, value := range c.Watch { // kong would drop an empty value, such as an unset variable.
+		config.WatchedDomains = append(config.WatchedDomains, strings.Split(strings.TrimSuffix(value, ","), ",")...)
 	}
 	if c.Interval <= 0 {
 		return config, fmt.Errorf("--interval is %v, expected a positive duration", c.Interval)

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"encoding/json/v2"
 	"testing"
 	"time"
 
+	"heliotrope.example/mtca/internal/monitor"
 	"heliotrope.example/mtca/internal/testlog"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
@@ -35,4 +37,17 @@ func TestVerifyChecksEveryName(t *testing.T) {
 	checkCommand(t, "verify --trust trust.json --name host-5.example --name HOST-5.example standalone.der", 0)
 	checkCommand(t, "verify --trust trust.json --name wrong.example --name host-5.example standalone.der", exitFailure, "name mismatch")
 	checkCommand(t, "verify --trust trust.json --name host-5.example --name wrong.example standalone.der", exitFailure, "name mismatch")
+}
+
+func TestRequestedCheckIsNeverSkipped(t *testing.T) {
+	ca := prepareTrust(t)
+	log := ca.NewLog(1)
+	log.Grow(1, "example", time.Now())
+	note := string(log.SignCheckpoint(1, ca.SelectSigners()).Marshal())
+	evidence := testutil.Must(json.Marshal(monitor.Evidence{Version: 1, Smaller: note, Larger: note}))
+	writeFile(t, "fork.json", evidence)
+	checkCommand(t, "inspect --trust= fork.json", exitUsage, "no such file")
+	writeFile(t, "fork.json", append(evidence, "\n-----BEGIN X-----\n-----END X-----\n"...))
+	checkCommand(t, "inspect --trust trust.json fork.json", exitFailure, "fork evidence")
+	checkCommand(t, "monitor --trust trust.json --state-dir state --once --watch= --log-url "+ca.NewServer().Publish(log, testlog.View{}), exitUsage, "watched domain")
 }

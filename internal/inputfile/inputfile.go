@@ -91,6 +91,9 @@ func DecodeBlocks(data []byte, derType string) ([]*pem.Block, error) {
 	if len(blocks) == 0 {
 		return nil, errors.New("input has no PEM block and is not a complete DER value")
 	}
+	if endCount := bytes.Count(text, []byte("-----END ")); endCount > len(blocks) {
+		return nil, fmt.Errorf("input has %d PEM END lines, but only %d intact BEGIN lines", endCount, len(blocks))
+	}
 	return blocks, nil
 }
 

@@ -28,17 +28,16 @@ func (i Inspector) DescribeFile(data []byte) ([]Item, error) {
 		return []Item{item}, err
 	}
 	blocks, blocksErr := inputfile.DecodeBlocks(data, mtc.PEMTypeCertificate)
-	if blocksErr == nil {
-		return i.describeBlocks(blocks)
-	}
 	text, err := inputfile.DecodeText(data)
 	if err != nil {
 		return nil, err
 	}
 	text = bytes.TrimSpace(bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")))
 	switch {
-	case bytes.HasPrefix(text, []byte("{")):
+	case bytes.HasPrefix(text, []byte("{")): // first, so that no appended block hides false evidence
 		return i.describeEvidence(text)
+	case blocksErr == nil:
+		return i.describeBlocks(blocks)
 	case bytes.Contains(text, []byte("\n— ")):
 		checkpoint, err := mtc.ParseSignedCheckpoint(append(text, '\n'))
 		if err != nil {

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,12 +32,20 @@ type bundleResult struct {
 
 // auditCopy downloads and hashes the source's copy up to its checkpoint.
 func (f *follower) auditCopy(ctx context.Context) error {
+	unprovenErr := f.resolveUnproven(ctx)
+	if _, isProblem := errors.AsType[*problem](unprovenErr); unprovenErr != nil && !isProblem {
+		return unprovenErr
+	}
 	if f.checkpoint == nil {
 		return nil
 	}
 	if !f.state.hasProgress && f.state.AuditedSize >= f.checkpoint.Size {
 		f.recordProgress(f.state.AuditedSize, nil)
 	}
+	if err := f.checkLoss(); err != nil {
+		return err
+	}
+	sampleErr := f.checkSample(ctx)
 	for f.state.AuditedSize < f.checkpoint.Size {
 		start := f.state.AuditedSize
 		end, findings, auditErr := f.auditChunk(ctx, start, min(start/chunkSize*chunkSize+chunkSize, f.checkpoint.Size))
@@ -50,7 +59,7 @@ func (f *follower) auditCopy(ctx context.Context) error {
 			return classifyReadError(auditErr)
 		}
 	}
-	if err := f.checkLag(); err != nil {
+	if err := cmp.Or(sampleErr, unprovenErr, f.checkLag()); err != nil {
 		return err
 	}
 	f.reportRecovery()
@@ -146,6 +155,9 @@ func (f *follower) recordProgress(auditedSize uint64, findings []finding) {
 		progress.LatestSize = f.log.Latest.Size
 	}
 	message := fmt.Sprintf("audited %d of %d entries", progress.AuditedSize, progress.TreeSize)
+	if f.startIndex > 0 {
+		message += fmt.Sprintf(", except those below index %d", f.startIndex)
+	}
 	if progress.TreeSize < progress.LatestSize {
 		message += fmt.Sprintf("; the source is %d entries behind", progress.LatestSize-progress.TreeSize)
 	}

@@ -23,8 +23,9 @@ const (
 	KindWithheldTile      Kind = "withheld_tile"      // a source does not serve a tile of a signed tree
 	KindInvalidCheckpoint Kind = "invalid_checkpoint" // a required signature or the origin is wrong
 	KindInvalidEntry      Kind = "invalid_entry"      // a logged entry cannot be decoded
-	KindLagging           Kind = "lagging"            // a source stays behind for longer than MaxLag
-	KindUnavailable       Kind = "unavailable"        // a source serves no checkpoint
+	KindLagging           Kind = "lagging"            // a source stays behind for longer than MaxLag, or has lost entries
+	KindUnavailable       Kind = "unavailable"        // a source serves no checkpoint, or only status 429
+	KindGap               Kind = "gap"                // a checkpoint at or below StartIndex cannot be proven consistent
 )
 
 // IsProblem reports whether the kind needs an operator's attention.
@@ -43,7 +44,7 @@ type Event struct {
 
 	Certificate  *Certificate `json:"certificate,omitempty"`   // for KindCertificate
 	Progress     *Progress    `json:"progress,omitempty"`      // for KindProgress
-	EvidenceFile string       `json:"evidence_file,omitempty"` // for KindFork
+	EvidenceFile string       `json:"evidence_file,omitempty"` // for KindFork and KindGap
 }
 
 // Certificate describes an entry that names a watched domain.

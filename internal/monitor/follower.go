@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ type follower struct {
 	mirror     *mtc.Verifier // nil for the CA
 	logNumber  uint16
 	client     *logclient.Client
+	startIndex uint64
 
 	// log and state are guarded by monitor.mutex. Only this follower changes state.
 	log   *logState
@@ -25,6 +27,10 @@ type follower struct {
 	// checkpoint is the source's verified checkpoint, a prefix of log.Latest. Its
 	// size is 0 if the source has none. It is nil if updateCheckpoint failed.
 	checkpoint *mtc.Checkpoint
+	// requestTime precedes the request for checkpoint.
+	requestTime time.Time
+	// isUnused is set if the source did not serve the log, and no other source had done so.
+	isUnused bool
 	// merged is the last checkpoint that was shown to be a prefix of log.Latest.
 	merged mtc.Checkpoint
 }
@@ -33,22 +39,39 @@ func (m *Monitor) newFollower(sourceName string, mirror *mtc.Verifier, logNumber
 	f := &follower{monitor: m, sourceName: sourceName, mirror: mirror, logNumber: logNumber, client: client}
 	f.log, f.state = m.state.getSource(logNumber, sourceName)
 	if logNumber == m.firstLogNumber {
-		f.state.AuditedSize = max(f.state.AuditedSize, m.config.StartIndex)
+		f.startIndex = m.config.StartIndex
+	}
+	if f.startIndex < f.log.SkippedSize {
+		f.log.restartAudit()
+	}
+	if f.startIndex > f.state.AuditedSize {
+		f.state.AuditedSize, f.log.SkippedSize = f.startIndex, f.startIndex
 	}
 	return f
 }
 
 // updateCheckpoint fetches and checks the source's checkpoint.
 func (f *follower) updateCheckpoint(ctx context.Context) error {
-	f.checkpoint = nil
+	f.checkpoint, f.requestTime = nil, time.Now()
 	signed, err := f.client.FetchCheckpoint(ctx)
-	isExpected := f.logNumber == f.monitor.firstLogNumber || f.getLatest() != nil
-	if err != nil && isExpected && !errors.Is(err, logclient.ErrNotFound) {
-		signed, err = retryRequest(ctx, func() (*mtc.SignedCheckpoint, error) { return f.client.FetchCheckpoint(ctx) })
+	f.isUnused = err != nil && f.logNumber != f.monitor.firstLogNumber && f.getLatest() == nil
+	isFinal := func() bool { // A cache may briefly serve an earlier checkpoint, which is no loss.
+		if errors.Is(err, logclient.ErrNotFound) {
+			return !f.hasLostEntries(0)
+		}
+		return err == nil && !f.hasLostEntries(signed.Size)
+	}
+	if !f.isUnused && !isFinal() {
+		_, _ = retryRequest(ctx, func() (bool, error) {
+			if signed, err = f.client.FetchCheckpoint(ctx); isFinal() {
+				return true, nil
+			}
+			return false, cmp.Or(err, logclient.ErrBehind)
+		})
 	}
 	switch {
-	case err != nil && !isExpected:
-		return nil // nothing shows that this log number is in use
+	case f.isUnused:
+		return nil
 	case errors.Is(err, logclient.ErrNotFound) && f.mirror == nil:
 		// The CA serves landmarks even for an empty log, which tells it from a wrong URL.
 		if _, err := f.client.FetchLandmarks(ctx, time.Now()); err != nil {
@@ -64,6 +87,34 @@ func (f *follower) updateCheckpoint(ctx context.Context) error {
 	return f.acceptCheckpoint(ctx, signed)
 }
 
+// confirmUnused asks again for a log that another source has served meanwhile.
+func (f *follower) confirmUnused(ctx context.Context) error {
+	if f.isUnused && f.getLatest() != nil {
+		return f.updateCheckpoint(ctx)
+	}
+	return nil
+}
+
+// hasLostEntries reports whether a checkpoint of the given size lacks audited entries. The CA's URL may lead to
+// several readers, so there it only counts as lag.
+func (f *follower) hasLostEntries(size uint64) bool {
+	return f.mirror != nil && max(size, f.startIndex) < f.state.AuditedSize
+}
+
+// checkLoss returns a problem, once, if the mirror has lost entries. They are audited again when they return.
+func (f *follower) checkLoss() error {
+	size, auditedSize := f.checkpoint.Size, f.state.AuditedSize
+	if !f.hasLostEntries(size) {
+		return nil
+	}
+	found := &problem{kind: KindLagging, err: fmt.Errorf("its size is %d, but it had served %d entries", size, auditedSize)}
+	f.reportProblem(found) // before a state without the loss can be saved
+	f.monitor.mutex.Lock()
+	defer f.monitor.mutex.Unlock()
+	f.state.AuditedSize = max(size, f.startIndex)
+	return found
+}
+
 func (f *follower) acceptCheckpoint(ctx context.Context, signed *mtc.SignedCheckpoint) error {
 	policy := f.monitor.config.Policy
 	if origin := mtc.LogOrigin(policy.CA().ID, f.logNumber); signed.Origin != origin {
@@ -74,6 +125,9 @@ func (f *follower) acceptCheckpoint(ctx context.Context, signed *mtc.SignedCheck
 	}
 	// The CA's signature alone makes an inconsistent checkpoint a fork, so this comes first.
 	if err := f.mergeCheckpoint(ctx, signed); err != nil {
+		if found, isProblem := errors.AsType[*problem](err); !isProblem || found.kind != KindFork {
+			f.keepUnproven(signed)
+		}
 		return err
 	}
 	var err error
@@ -109,7 +163,7 @@ func (f *follower) checkLag() error {
 	if state.LagTarget == 0 {
 		state.LagTarget, state.LagStart = latest.Size, getSigningTime(f.monitor.config.Policy.CAVerifier(), latest)
 	}
-	if lag := time.Since(state.LagStart); lag > f.monitor.config.MaxLag {
+	if lag := f.requestTime.Sub(state.LagStart); lag > f.monitor.config.MaxLag {
 		return &problem{kind: KindLagging, err: fmt.Errorf("its size is %d, %d entries behind; the log had %d entries %v ago",
 			size, latest.Size-size, state.LagTarget, lag.Round(time.Second))}
 	}
@@ -157,6 +211,9 @@ func (f *follower) reportEvent(event Event) {
 func classifyReadError(err error) error {
 	if errors.Is(err, logclient.ErrCorrupt) {
 		return &problem{kind: KindCorruptData, err: err}
+	}
+	if errors.Is(err, logclient.ErrRateLimited) {
+		return &problem{kind: KindUnavailable, err: err}
 	}
 	return &problem{kind: KindWithheldTile, err: err}
 }

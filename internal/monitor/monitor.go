@@ -124,7 +124,7 @@ func (m *Monitor) addSources() error {
 // RunOnce audits every source up to its current checkpoint, and returns the number of problems reported so far.
 func (m *Monitor) RunOnce(ctx context.Context) (problemCount int, err error) {
 	// Lag is relative to the largest checkpoint, so collect all checkpoints first.
-	for _, step := range []func(*follower, context.Context) error{(*follower).updateCheckpoint, (*follower).auditCopy} {
+	for _, step := range []func(*follower, context.Context) error{(*follower).updateCheckpoint, (*follower).confirmUnused, (*follower).auditCopy} {
 		err = m.forEachSource(ctx, func(ctx context.Context, followers []*follower) error { return runSteps(ctx, followers, step) })
 		if err != nil {
 			break
@@ -168,6 +168,9 @@ func runSteps(ctx context.Context, followers []*follower, steps ...func(*followe
 			}
 			if found, isProblem := errors.AsType[*problem](err); isProblem {
 				f.reportProblem(found)
+				if errors.Is(found.err, logclient.ErrRateLimited) { // The source's other logs would each wait as long.
+					return f.monitor.saveState()
+				}
 			} else if err != nil {
 				return err
 			}
@@ -191,7 +194,8 @@ func (m *Monitor) reportEvent(event Event) {
 // send one request to a server that is briefly behind or overloaded.
 func retryRequest[T any](ctx context.Context, operation func() (T, error)) (value T, err error) {
 	for _, delay := range []time.Duration{100 * time.Millisecond, time.Second} {
-		if value, err = operation(); err == nil || errors.Is(err, logclient.ErrCorrupt) || timeutil.Sleep(ctx, delay) != nil {
+		if value, err = operation(); err == nil || errors.Is(err, logclient.ErrCorrupt) || errors.Is(err, logclient.ErrRateLimited) ||
+			timeutil.Sleep(ctx, delay) != nil {
 			return value, err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -109,9 +110,10 @@ func TestWatchedCertificatesAreReportedOnceAcrossRestarts(t *testing.T) {
 	next.Append(f.ca.NewEntry("*.watched.example", now))
 	f.publishEverywhere(f.log)
 	f.publishEverywhere(next)
+	var repeatedCount atomic.Int32
 	f.mirrors[0].SetFilter(func(path string, body []byte) []byte {
-		if strings.HasPrefix(path, "/tile/entries/001") {
-			t.Errorf("%s is fetched again after a restart", path)
+		if "/tile/entries/000" <= path && path <= "/tile/entries/002" && !strings.Contains(path, ".p/") && repeatedCount.Add(1) > 1 {
+			t.Errorf("%s is fetched again after a restart, in addition to the sample", path)
 		}
 		return body
 	})

@@ -36,6 +36,10 @@ type logState struct {
 	// ReportedSize is the number of entries whose watched names have been reported.
 	ReportedSize uint64                  `json:"reported_size"`
 	Sources      map[string]*sourceState `json:"sources"`
+	// SkippedSize is the number of leading entries that a start index may have kept from the audit.
+	SkippedSize uint64 `json:"skipped_size,omitzero"`
+
+	reportedGaps []mtc.Checkpoint // by this process
 }
 
 // sourceState belongs to one source's copy of one log.
@@ -47,6 +51,10 @@ type sourceState struct {
 	LagStart  time.Time `json:"lag_start,omitzero"`
 	// EvidenceFile is set while the source serves a fork, so that one fork yields one file.
 	EvidenceFile string `json:"evidence_file,omitempty"`
+	// Unproven holds the source's CA-signed checkpoints that are proven neither consistent nor forked.
+	Unproven []storedCheckpoint `json:"unproven_checkpoints,omitempty"`
+	// FailedSample is the index of an audited entry that could not be read again.
+	FailedSample *uint64 `json:"failed_sample,omitzero"`
 
 	// reportedKind is the ongoing problem that this process has reported, if any.
 	reportedKind Kind
@@ -87,11 +95,20 @@ func parseState(data []byte, policy *verify.Policy) (*state, error) {
 		if log == nil || log.Sources == nil || slices.Contains(slices.Collect(maps.Values(log.Sources)), nil) {
 			return nil, fmt.Errorf("log %d has a null or missing source", number)
 		}
-		if log.Latest.SignedCheckpoint == nil {
-			continue
+		var checkpoints []storedCheckpoint
+		if log.Latest.SignedCheckpoint != nil {
+			checkpoints = append(checkpoints, log.Latest)
 		}
-		if _, err := policy.CAVerifier().VerifyCheckpoint(log.Latest.SignedCheckpoint); err != nil {
-			return nil, fmt.Errorf("the state is damaged or belongs to another CA: %w", err)
+		for _, source := range log.Sources {
+			checkpoints = append(checkpoints, source.Unproven...)
+		}
+		for _, stored := range checkpoints {
+			if stored.SignedCheckpoint == nil {
+				return nil, fmt.Errorf("log %d has a null checkpoint", number)
+			}
+			if _, err := policy.CAVerifier().VerifyCheckpoint(stored.SignedCheckpoint); err != nil {
+				return nil, fmt.Errorf("the state is damaged or belongs to another CA: %w", err)
+			}
 		}
 	}
 	return parsed, nil
@@ -105,13 +122,17 @@ func (s *state) setWatchedDomains(domains []string) {
 	}
 	if slices.ContainsFunc(domains, isNew) {
 		for _, log := range s.Logs {
-			log.ReportedSize = 0
-			for _, source := range log.Sources {
-				source.AuditedSize = 0
-			}
+			log.restartAudit()
 		}
 	}
 	s.WatchedDomains = domains
+}
+
+func (l *logState) restartAudit() {
+	l.ReportedSize, l.SkippedSize = 0, 0
+	for _, source := range l.Sources {
+		source.AuditedSize = 0
+	}
 }
 
 // getSource returns the state of a log and of one source's copy, and creates what is missing.

@@ -2,10 +2,15 @@ package monitor
 
 import (
 	"fmt"
+	"net/netip"
+	"regexp"
 	"strings"
 
 	"heliotrope.example/mtca/verify"
 )
+
+// domainPattern excludes a numeric last label, as in a malformed IPv4 address.
+var domainPattern = regexp.MustCompile(`^([\w-]+\.)*[\w-]*[a-z][\w-]*$`)
 
 // watchlist matches the names in certificates against watched domains.
 type watchlist struct {
@@ -17,11 +22,15 @@ type watchlist struct {
 func newWatchlist(domains []string) (watchlist, error) {
 	list := watchlist{make(map[string]bool), make(map[string]bool)}
 	for _, domain := range domains {
+		if address, err := netip.ParseAddr(strings.TrimSuffix(strings.TrimPrefix(domain, "["), "]")); err == nil && address.Zone() == "" {
+			list.domains[address.Unmap().String()] = true
+			continue
+		}
 		name, err := verify.NormalizeName(strings.TrimPrefix(strings.TrimPrefix(domain, "*"), "."))
 		if err != nil {
 			return watchlist{}, err
 		}
-		if name == "" || strings.ContainsAny(name, "*/@ \t\r\n") {
+		if !domainPattern.MatchString(name) {
 			return watchlist{}, fmt.Errorf("watched domain %q is not a domain name or IP address", domain)
 		}
 		list.domains[name] = true

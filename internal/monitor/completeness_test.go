@@ -1,0 +1,179 @@
+package monitor
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"heliotrope.example/mtca/internal/testlog"
+	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/mtc"
+)
+
+// setFilters makes every source answer 404 for the paths that isMissing selects.
+func (f *fixture) setFilters(isMissing func(path string) bool) {
+	for _, server := range append(f.mirrors, f.reader) {
+		server.SetFilter(func(path string, body []byte) []byte {
+			if isMissing(path) {
+				return nil
+			}
+			return body
+		})
+	}
+}
+
+func TestShorterForkIsProvenOnceTheLongerBranchReturns(t *testing.T) {
+	f := newFixture(t)
+	f.checkProblems()
+	fork := f.log.Fork(700)
+	fork.Grow(10, "fork.example", time.Now())
+	f.publishEverywhere(fork)
+	f.runOnce()
+	f.publishEverywhere(f.log)
+	forks := f.runOnce()[KindFork]
+	if len(forks) == 0 {
+		t.Fatal("no fork is reported")
+	}
+	testutil.RequireNoError(t, testutil.Must(ParseEvidence(testutil.Must(os.ReadFile(forks[0].EvidenceFile)))).Verify(f.ca.Signer.Verifier()))
+	f.checkProblems()
+}
+
+func TestEverySpellingOfAnAddressIsWatched(t *testing.T) {
+	for _, spelling := range []string{"2001:db8::1", "2001:0DB8:0:0:0:0:0:1", "[2001:db8::0001]"} {
+		if list, err := newWatchlist([]string{spelling}); err != nil || !list.matchesName("2001:db8::1") {
+			t.Errorf("%q does not match 2001:db8::1; error %v", spelling, err)
+		}
+	}
+	for _, value := range []string{"bank.test:443", "a.test;b.test", "a..test", "fe80::1%eth0", "192.0.2.01", "https://bank.test"} {
+		if _, err := newWatchlist([]string{value}); err == nil {
+			t.Errorf("%q is accepted, although no certificate can match it", value)
+		}
+	}
+}
+
+func TestSkippedEntriesAreAuditedWithoutTheStartIndex(t *testing.T) {
+	f := newFixture(t)
+	f.config.StartIndex = 1005
+	f.checkProblems()
+	index := f.log.Append(f.ca.NewEntry("watched.example", time.Now()))
+	f.publishEverywhere(f.log)
+	f.config.StartIndex = 0
+	if serials := listSerials(f.checkProblems()[KindCertificate]); !slices.Equal(serials, []mtc.Serial{mtc.NewSerial(1, index)}) {
+		t.Errorf("the run without a start index reports %v, expected entry %d", serials, index)
+	}
+}
+
+func TestLaterLogThatOnlyMirrorsServeIsAProblem(t *testing.T) {
+	f := newFixture(t)
+	next := f.ca.NewLog(2)
+	next.Grow(1, "example", time.Now())
+	f.publishEverywhere(next)
+	// The mirrors answer only after the CA has been asked for the log after that one.
+	caHasAnswered := make(chan struct{})
+	release := sync.OnceFunc(func() { close(caHasAnswered) })
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if strings.HasPrefix(request.URL.Path, "/3/") {
+			release()
+		}
+		if strings.HasPrefix(request.URL.Path, "/2/") {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		f.reader.ServeHTTP(writer, request)
+	}))
+	defer proxy.Close()
+	f.config.LogURL = proxy.URL + "/1"
+	for _, mirror := range f.mirrors {
+		mirror.SetFilter(func(_ string, body []byte) []byte {
+			<-caHasAnswered
+			return body
+		})
+	}
+	f.checkProblems("unavailable at ca")
+}
+
+func TestMirrorThatLostAuditedEntriesIsReportedAndAuditedAgain(t *testing.T) {
+	f := newFixture(t)
+	f.checkProblems()
+	f.publishAtMirror(0, f.log, 300)
+	f.checkProblems("lagging at mirror 32473.2.1")
+	f.publishAtMirror(0, f.log, 0)
+	f.mirrors[0].SetFilter(func(path string, body []byte) []byte {
+		if path == "/tile/entries/002" {
+			return nil
+		}
+		return body
+	})
+	f.checkProblems("withheld_tile at mirror 32473.2.1")
+}
+
+func TestDurationOfTheAuditIsNotLag(t *testing.T) {
+	f := newFixture(t)
+	f.publishAtMirror(0, f.log, 900)
+	f.config.Report = func(Event) error { return nil }
+	monitor := testutil.Must(New(f.config))
+	mirror := monitor.sources[1][0]
+	testutil.RequireNoError(t, errors.Join(monitor.sources[0][0].updateCheckpoint(t.Context()), mirror.updateCheckpoint(t.Context())))
+	mirror.state.LagTarget, mirror.state.LagStart, monitor.config.MaxLag = 1000, time.Now(), 0
+	testutil.RequireNoError(t, mirror.auditCopy(t.Context()))
+}
+
+func TestPrunedCheckpointIsReportedOnceAndKept(t *testing.T) {
+	f := newFixture(t)
+	f.checkProblems()
+	f.log.Grow(1000, "example", time.Now())
+	f.log.Grow(1, "watched.example", time.Now())
+	f.publishEverywhere(f.log)
+	f.setFilters(func(path string) bool { return strings.HasPrefix(path, "/tile/0/003") })
+	f.config.StartIndex = 1024
+	events := f.runOnce()
+	if len(events[KindGap]) != 1 || len(events[KindCertificate]) != 1 || len(events[KindWithheldTile]) > 0 {
+		t.Fatalf("events are %v, expected one gap and one certificate", events)
+	}
+	kept := testutil.Must(filepath.Glob(filepath.Join(f.config.StateDirectory, "unproven-*")))
+	if len(kept) != 1 || testutil.Must(mtc.ParseSignedCheckpoint(testutil.Must(os.ReadFile(kept[0])))).Size != 1000 {
+		t.Errorf("the kept files are %q, expected the checkpoint of size 1000", kept)
+	}
+	f.checkProblems()
+}
+
+func TestDeletionAfterTheAuditIsAProblemUnlessTheEntriesHaveExpired(t *testing.T) {
+	f := newFixture(t)
+	f.checkProblems()
+	f.mirrors[0].SetFilter(func(path string, body []byte) []byte {
+		if strings.HasPrefix(path, "/tile/entries/") {
+			return nil
+		}
+		return body
+	})
+	f.checkProblems("withheld_tile at mirror 32473.2.1")
+	f.log.AllocateLandmark(time.Now().AddDate(0, 0, -60))
+	f.reader.Publish(f.log, testlog.View{})
+	f.checkProblems()
+}
+
+func TestRateLimitOnlySlowsTheAudit(t *testing.T) {
+	f := newFixture(t)
+	var requestCount atomic.Int32
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if strings.HasSuffix(request.URL.Path, "/tile/entries/001") && requestCount.Add(1) <= 4 {
+			writer.Header().Set("Retry-After", time.Now().UTC().Format(time.RFC1123)) // as Sunlight does
+			writer.WriteHeader(http.StatusTooManyRequests)
+			return
+		}
+		f.mirrors[0].ServeHTTP(writer, request)
+	}))
+	defer proxy.Close()
+	f.config.MirrorURLs[f.ca.Mirrors[0].ID()] = proxy.URL
+	if f.checkProblems(); requestCount.Load() != 5 {
+		t.Errorf("the limited bundle was requested %d times, expected 5", requestCount.Load())
+	}
+}
