@@ -48,8 +48,6 @@ left Nagle's algorithm on, so its reset discarded them before they were sent.
   of a server. The manual says so.
 - The status address answers any `Host`, because Prometheus and Kubernetes reach it by name. Its admin operations need the token.
 - `discard-pending` moves a store with abandoned entries aside instead of shortening it, so the CA uploads the whole log.
-- A signature line with a name of more than 255 bytes makes a note malformed, although signed-note sets no limit. No
-  cosigner may have such a name.
 
 ## Structure
 

@@ -5,20 +5,25 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"time"
 
 	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
 )
 
+// minPrunedAge is the age of a landmark's expiry from which its tiles may be pruned. Logs keep an entry for at
+// least 35 days after its own expiry, which is up to 7 days before that of its landmark.
+const minPrunedAge = (35 - 7) * 24 * time.Hour
+
 // logUpdate brings one log of a snapshot to a verified checkpoint.
 type logUpdate struct {
+	*snapshotUpdate
 	client     *Client
 	logNumber  uint16
 	checkpoint mtc.Checkpoint
 	previous   logSnapshot
-	// onChangedLandmarks is SnapshotOptions.OnChangedLandmarks.
-	onChangedLandmarks func(logNumber uint16, err error)
 }
 
 // run returns the log's new state. landmarks is the result of FetchLandmarks.
@@ -26,12 +31,13 @@ func (u *logUpdate) run(ctx context.Context, landmarks []mtc.Landmark, landmarkL
 	// Neither list of landmarks is signed, so the forged one may be the previous one. It must not block all later
 	// updates, and with them revocations. Every hash is still checked against the checkpoint.
 	changeError := u.checkLandmarks(landmarks)
-	if changeError != nil && u.checkpoint.Size <= u.previous.state.Size {
+	if changeError != nil && u.checkpoint.Size <= u.previous.state.Size && !u.hasLaterList {
 		return logSnapshot{}, changeError
 	}
 	tree := u.client.NewTree(u.checkpoint)
-	if err := u.checkPreviousHashes(ctx, tree); err != nil {
-		return logSnapshot{}, err
+	consistencyError := u.checkPreviousHashes(ctx, tree)
+	if consistencyError != nil && (!errors.Is(consistencyError, ErrNotFound) || !u.mayBePruned()) {
+		return logSnapshot{}, consistencyError
 	}
 	landmarks = landmarks[:min(len(landmarks), 1+landmarkLimit)]
 	for len(landmarks) > 1 && landmarks[len(landmarks)-1].Size > u.checkpoint.Size {
@@ -60,10 +66,22 @@ func (u *logUpdate) run(ctx context.Context, landmarks []mtc.Landmark, landmarkL
 		LogNumber: u.logNumber, Size: u.checkpoint.Size, Root: u.checkpoint.Root,
 		Expiry: landmarks[len(landmarks)-1].Expiry, Checksum: verify.ChecksumSubtrees(subtrees),
 	}
-	if changeError != nil && u.onChangedLandmarks != nil {
-		u.onChangedLandmarks(u.logNumber, changeError)
+	if changeError != nil && u.OnChangedLandmarks != nil {
+		u.OnChangedLandmarks(u.logNumber, changeError)
+	}
+	if consistencyError != nil && u.OnPrunedCheckpoint != nil {
+		u.OnPrunedCheckpoint(u.logNumber, consistencyError)
 	}
 	return logSnapshot{state, subtrees}, nil
+}
+
+// mayBePruned reports whether the previous checkpoint is so old that a server need not have its tiles.
+func (u *logUpdate) mayBePruned() bool {
+	expiry := time.Unix(int64(min(u.previous.state.Expiry, math.MaxInt64/2)), 0)
+	if u.previous.state.Expiry == 0 { // The log had no landmark.
+		expiry = u.previousTime
+	}
+	return len(u.previous.subtrees) == 0 && u.landmarkTime.Sub(expiry) > minPrunedAge
 }
 
 // listSubtrees returns the two subtrees of each of landmarks[1:], without hashes.

@@ -27,7 +27,8 @@ var (
 
 // SnapshotOptions holds the parameters of UpdateSnapshot.
 type SnapshotOptions struct {
-	// Time determines which landmarks are active, and the age of the revocation list. Zero means now.
+	// Time determines which landmarks are active, and the age of the revocation list. Zero means now, but then
+	// a landmark also counts as active until the time of that list, in case the local clock is ahead.
 	Time time.Time
 	// MaxRevocationAge bounds the difference between Time and that of the revocation list, in either
 	// direction. Zero means DefaultMaxRevocationAge.
@@ -35,12 +36,16 @@ type SnapshotOptions struct {
 	// MaxLandmarks bounds the landmarks of all logs together. The newest are left
 	// out (draft, Section 7.4). Zero means DefaultMaxLandmarks.
 	MaxLandmarks int
-	// OnSkippedLog, if not nil, receives the failure of a log other than the
-	// client's own. The snapshot keeps that log's previous subtrees until they expire.
+	// OnSkippedLog, if not nil, receives the failure of a log that a later one has replaced, or of one that neither the
+	// client's URL nor the previous snapshot names. The snapshot keeps that log's previous subtrees until they expire.
 	OnSkippedLog func(logNumber uint16, err error)
 	// OnChangedLandmarks, if not nil, receives the contradiction when a log's landmarks replace different ones of the
-	// previous snapshot. That needs a larger checkpoint that extends the previous one; otherwise the update fails.
+	// previous snapshot. That needs a checkpoint that extends the previous one, and either a larger size or a later
+	// revocation list; otherwise the update fails.
 	OnChangedLandmarks func(logNumber uint16, err error)
+	// OnPrunedCheckpoint, if not nil, is called when the server lacks the tiles that link a log's checkpoint to the previous
+	// one, whose landmarks expired so long ago that the tiles may be pruned. The log is then read as for a new snapshot.
+	OnPrunedCheckpoint func(logNumber uint16, err error)
 }
 
 // logSnapshot is the part of a snapshot that belongs to one log.
@@ -54,6 +59,12 @@ type snapshotUpdate struct {
 	SnapshotOptions
 	policy *verify.Policy
 	logs   map[uint16]logSnapshot
+	// landmarkTime selects the active landmarks.
+	landmarkTime time.Time
+	// previousTime is that of the previous snapshot's revocation list, or zero.
+	previousTime time.Time
+	// hasLaterList is true if the server has shown a revocation list that was signed after the previous snapshot's.
+	hasLaterList bool
 }
 
 // UpdateSnapshot returns a snapshot with the CA's active landmarks and all its
@@ -69,20 +80,24 @@ func (c *Client) UpdateSnapshot(ctx context.Context, policy *verify.Policy, prev
 	if previous.CAID != "" && previous.CAID != policy.CA().ID {
 		return nil, fmt.Errorf("the previous snapshot belongs to CA %v, but the trusted CA is %v", previous.CAID, policy.CA().ID)
 	}
-	if options.Time.IsZero() {
+	usesLocalClock := options.Time.IsZero()
+	if usesLocalClock {
 		options.Time = time.Now()
 	}
 	options.MaxLandmarks = cmp.Or(options.MaxLandmarks, DefaultMaxLandmarks)
 	options.MaxRevocationAge = cmp.Or(options.MaxRevocationAge, DefaultMaxRevocationAge)
-	update := &snapshotUpdate{options, policy, splitSnapshot(previous, options.Time)}
-	if err := update.updateLog(ctx, c); err != nil {
-		return nil, err
+	previousList := cmp.Or(previous.Revocations, &verify.Revocations{})
+	update := &snapshotUpdate{SnapshotOptions: options, policy: policy, landmarkTime: options.Time, previousTime: previousList.Time}
+	revocations, revocationError := update.fetchRevocations(ctx, c, previousList)
+	if revocationError == nil {
+		update.hasLaterList = revocations.Number > previousList.Number
+		if usesLocalClock && revocations.Time.Before(options.Time) {
+			update.landmarkTime = revocations.Time
+		}
 	}
-	if c.LogNumber() != 0 {
-		update.updateOtherLogs(ctx, c)
-	}
-	revocations, err := update.fetchRevocations(ctx, c, cmp.Or(previous.Revocations, &verify.Revocations{}))
-	if err != nil {
+	update.logs = splitSnapshot(previous, update.landmarkTime)
+	// The failure of a log comes first: it shows a fork, or that the URL is a mirror's.
+	if err := cmp.Or(update.updateLogs(ctx, c), revocationError); err != nil {
 		return nil, err
 	}
 	return update.joinSnapshot(previous, revocations), nil
@@ -106,35 +121,57 @@ func splitSnapshot(snapshot *verify.Snapshot, now time.Time) map[uint16]logSnaps
 	return logs
 }
 
-// updateOtherLogs updates the earlier logs that may have active landmarks, and
-// the later logs up to the first unused log number.
-func (u *snapshotUpdate) updateOtherLogs(ctx context.Context, client *Client) {
-	ca, ownNumber := u.policy.CA(), int(client.LogNumber())
-	for number := int(ca.MinSerial.LogNumber()); number <= int(ca.MaxSerial.LogNumber()); number++ {
-		log, wasKnown := u.logs[uint16(number)]
-		if number == ownNumber || (number < ownNumber && wasKnown && len(log.subtrees) == 0) {
-			continue
+// updateLogs updates the client's log and, if its URL ends in a log number, all others up to the first unused number.
+// A failure is only a warning once a later log has answered: a closed log may never satisfy the client again,
+// and must not withhold later landmarks and revocations.
+func (u *snapshotUpdate) updateLogs(ctx context.Context, client *Client) error {
+	if client.LogNumber() == 0 {
+		landmarks, err := client.FetchLandmarks(ctx, u.landmarkTime)
+		if errors.Is(err, ErrNotFound) {
+			return fmt.Errorf("%w; a snapshot needs the CA's log URL, because mirrors serve no landmarks or revocations", err)
+		} else if err != nil {
+			return err
 		}
-		err := u.updateLog(ctx, client.WithLogNumber(uint16(number)))
-		if err != nil && (wasKnown || !errors.Is(err, ErrNotFound)) && u.OnSkippedLog != nil {
-			u.OnSkippedLog(uint16(number), err)
+		return u.updateLog(ctx, client, landmarks)
+	}
+	ca, ownNumber := u.policy.CA(), client.LogNumber()
+	lastRequired := slices.Max(append(slices.Collect(maps.Keys(u.logs)), ownNumber))
+	failures := make(map[uint16]error)
+	var fatalError error
+	for i := int(min(ca.MinSerial.LogNumber(), ownNumber)); i <= int(max(ca.MaxSerial.LogNumber(), ownNumber)); i++ {
+		number, source := uint16(i), client
+		if number != ownNumber {
+			source = client.WithLogNumber(number)
 		}
-		if _, isKnown := u.logs[uint16(number)]; !isKnown && number > ownNumber {
-			return
+		log, isKnown := u.logs[number]
+		landmarks, err := source.FetchLandmarks(ctx, u.landmarkTime)
+		isInUse := err == nil
+		if isExpired := number < ownNumber && len(landmarks) == 1 && len(log.subtrees) == 0; isInUse && !isExpired {
+			err = u.updateLog(ctx, source, landmarks)
+		}
+		switch {
+		case err == nil:
+			fatalError = nil
+		case isKnown || number == ownNumber:
+			failures[number], fatalError = err, err
+		case isInUse || !errors.Is(err, ErrNotFound):
+			failures[number] = err
+		}
+		if !isInUse && number >= lastRequired {
+			break
 		}
 	}
+	if fatalError == nil && u.OnSkippedLog != nil {
+		for _, number := range slices.Sorted(maps.Keys(failures)) {
+			u.OnSkippedLog(number, failures[number])
+		}
+	}
+	return fatalError
 }
 
-// updateLog replaces one element of u.logs, or changes nothing.
-func (u *snapshotUpdate) updateLog(ctx context.Context, client *Client) error {
-	// The landmarks come first, so that the checkpoint usually covers them all.
-	landmarks, err := client.FetchLandmarks(ctx, u.Time)
-	if errors.Is(err, ErrNotFound) && client.LogNumber() == 0 {
-		return fmt.Errorf("%w; a snapshot needs the CA's log URL, because mirrors serve no landmarks or revocations", err)
-	}
-	if err != nil {
-		return err
-	}
+// updateLog replaces one element of u.logs, or changes nothing. landmarks was fetched
+// before the call, so that the checkpoint usually covers them all.
+func (u *snapshotUpdate) updateLog(ctx context.Context, client *Client, landmarks []mtc.Landmark) error {
 	checkpoint, err := client.fetchVerifiedCheckpoint(ctx, u.policy)
 	if _, isKnown := u.logs[client.LogNumber()]; errors.Is(err, ErrNotFound) && !isKnown && landmarks[len(landmarks)-1].Number == 0 {
 		return nil // the log is empty
@@ -149,7 +186,7 @@ func (u *snapshotUpdate) updateLog(ctx context.Context, client *Client) error {
 			landmarkLimit -= countLandmarks(other.subtrees)
 		}
 	}
-	update := logUpdate{client, logNumber, checkpoint.Checkpoint, u.logs[logNumber], u.OnChangedLandmarks}
+	update := logUpdate{u, client, logNumber, checkpoint.Checkpoint, u.logs[logNumber]}
 	log, err := update.run(ctx, landmarks, max(landmarkLimit, 0))
 	if err != nil {
 		return fmt.Errorf("log %d: %w", logNumber, err)

@@ -62,6 +62,16 @@ func (s NoteSignature) AppendLine(dst []byte) []byte {
 	return append(dst, '\n')
 }
 
+// AddSignatures appends the lines of the keys that have none yet, and reports whether there was one.
+func (c *SignedCheckpoint) AddSignatures(signatures ...NoteSignature) (hasChanged bool) {
+	for _, added := range signatures {
+		if !slices.ContainsFunc(c.Signatures, func(s NoteSignature) bool { return s.Name == added.Name && s.KeyID == added.KeyID }) {
+			c.Signatures, hasChanged = append(c.Signatures, added), true
+		}
+	}
+	return hasChanged
+}
+
 // Marshal returns the checkpoint as a signed note.
 func (c *SignedCheckpoint) Marshal() []byte {
 	note := fmt.Appendf(nil, "%s\n%d\n%v\n\n", c.Origin, c.Size, c.Root)
@@ -136,12 +146,12 @@ func parseSignatureLine(line string) (NoteSignature, error) {
 	if !hasPrefix || !hasNewline || !hasSeparator {
 		return NoteSignature{}, errors.New("expected an em dash, a key name, a signature and a newline")
 	}
-	if err := checkName(name); err != nil {
-		return NoteSignature{}, err
+	if !isKeyName(name) { // signed-note sets no limit on the length, and an unknown signer may have any name.
+		return NoteSignature{}, fmt.Errorf("key name %.300q is empty, or has a space, a plus sign or a control character", name)
 	}
 	decoded, err := DecodeBase64(encoded)
 	if err != nil || len(decoded) <= noteKeyIDSize {
-		return NoteSignature{}, fmt.Errorf("signature of %q is not the base64 encoding of a key ID and a signature", name)
+		return NoteSignature{}, fmt.Errorf("signature of %.300q is not the base64 encoding of a key ID and a signature", name)
 	}
 	return NoteSignature{strings.Clone(name), binary.BigEndian.Uint32(decoded), decoded[noteKeyIDSize:]}, nil
 }
@@ -156,10 +166,14 @@ func checkNoteEncoding(note []byte) error {
 	return nil
 }
 
+func isKeyName(name string) bool {
+	isForbidden := func(r rune) bool { return r < ' ' || r == '+' || unicode.IsSpace(r) }
+	return name != "" && utf8.ValidString(name) && !strings.ContainsFunc(name, isForbidden)
+}
+
 // checkName checks a cosigner name or log origin (tlog-cosignature, Cosigners).
 func checkName(name string) error {
-	isForbidden := func(r rune) bool { return r < ' ' || r == '+' || unicode.IsSpace(r) }
-	if name == "" || len(name) > maxNameLength || !utf8.ValidString(name) || strings.ContainsFunc(name, isForbidden) {
+	if !isKeyName(name) || len(name) > maxNameLength {
 		return fmt.Errorf("name %.300q is not 1 to %d bytes of UTF-8 without spaces, plus signs or control characters",
 			name, maxNameLength)
 	}

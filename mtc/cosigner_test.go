@@ -164,6 +164,11 @@ func TestMalformedCheckpointsAreRejected(t *testing.T) {
 	}
 }
 
+func TestUnknownSignerMayHaveALongName(t *testing.T) {
+	_, err := ParseSignedCheckpoint([]byte(testNote + "— " + strings.Repeat("w", maxNameLength+1) + " AAAAAQI=\n"))
+	testutil.RequireNoError(t, err)
+}
+
 func FuzzParseSignedCheckpoint(f *testing.F) {
 	f.Add([]byte(testNote))
 	f.Fuzz(func(t *testing.T, data []byte) {

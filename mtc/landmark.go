@@ -111,5 +111,8 @@ func parseLandmarkLine(line string, number uint64) (Landmark, error) {
 	if (number == 0) != (size == 0) || (number == 0 && expiry != 0) {
 		return Landmark{}, errors.New("landmark 0 must have size 0 and expiry 0, and no other may have size 0")
 	}
+	if number > size { // Sizes increase strictly from 0.
+		return Landmark{}, fmt.Errorf("landmark %d cannot have the smaller size %d", number, size)
+	}
 	return Landmark{number, size, expiry}, nil
 }

@@ -31,7 +31,7 @@ func TestLandmarksDocument(t *testing.T) {
 func TestMalformedLandmarksAreRejected(t *testing.T) {
 	for _, document := range []string{
 		"", "0\n", "0\n0 0", "0\r\n0 0\r\n", "0\n0  0\n", "0\n0 0\n\n", "00\n0 0\n", "0\n5 0\n", "0\n0 1\n", "1\n0 0\n",
-		"1\n5 200\n", "1\n5 200\n0 0\n0 0\n", "9\n5 200\n5 50\n", "9\n5 40\n4 50\n", "9\n281474976710656 50\n", "281474976710656\n5 50\n",
+		"1\n5 200\n", "1\n5 200\n0 0\n0 0\n", "3\n5 200\n5 50\n", "3\n5 40\n4 50\n", "6\n5 200\n4 50\n", "9\n281474976710656 50\n", "281474976710656\n5 50\n",
 	} {
 		if _, err := ParseLandmarks([]byte(document), time.Unix(100, 0)); err == nil {
 			t.Errorf("document %q is accepted", document)

@@ -239,3 +239,12 @@ func FuzzRecordClientHello(f *testing.F) {
 		}
 	})
 }
+
+func TestServerAvoidsACertificateThatIsAboutToExpire(t *testing.T) {
+	s := newSite(t, testlog.Lifetime-time.Hour)
+	config := NewClientConfig(s.verifiers[1], testName)
+	config.NextProtos = AppendTrustAnchorProtocols(nil, s.verifiers[1].TrustAnchorIDs())
+	config.Time = func() time.Time { return time.Now().Add(2 * time.Hour) }
+	_, err := dialServer(s.startServer(t, &tls.Config{}), config)
+	testutil.RequireNoError(t, err)
+}

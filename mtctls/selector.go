@@ -8,6 +8,8 @@ import (
 	"time"
 )
 
+const expiryMargin = 6 * time.Hour
+
 // Selector picks a server's certificate for each handshake. It is safe for concurrent use.
 //
 // Keep the previous certificate's landmark-relative form after a renewal: clients
@@ -47,6 +49,7 @@ func (s *Selector) SetCredentials(credentials []Credential) error {
 //  2. standalone certificates that match a requested trust anchor;
 //  3. all standalone certificates.
 //
+// A certificate in its last 6 hours is considered only if all are, because the client's clock may be ahead.
 // If none is valid and fits, it returns the newest standalone certificate.
 func (s *Selector) GetCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 	requested := readTrustAnchors(hello)
@@ -59,7 +62,11 @@ func (s *Selector) GetCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate,
 		leaf := credential.Certificate.Leaf
 		isUsable := !now.Before(leaf.NotBefore) && !now.After(leaf.NotAfter) && hello.SupportsCertificate(&credential.Certificate) == nil
 		isRequested := slices.ContainsFunc(requested, credential.Properties.Matches)
-		if rank := rankCredential(credential.Standalone, isUsable, isRequested); rank > bestRank {
+		rank := rankCredential(credential.Standalone, isUsable, isRequested)
+		if rank >= rankStandalone && leaf.NotAfter.Sub(now) > expiryMargin {
+			rank += rankRequestedLandmark
+		}
+		if rank > bestRank {
 			best, bestRank = &credential.Certificate, rank
 		}
 	}

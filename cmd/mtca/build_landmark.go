@@ -54,6 +54,14 @@ func (c *buildLandmarkCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if c.MirrorURL != "" {
+		// BuildLandmarkCertificate checks only the source of the tiles, and the list of landmarks does not name its log.
+		checkpoint, err := client.FetchCheckpoint(ctx)
+		if err != nil {
+			return err
+		}
+		if origin := mtc.LogOrigin(policy.CA().ID, certificate.Serial.LogNumber()); checkpoint.Origin != origin {
+			return fmt.Errorf("%s serves the log %q, but the certificate is in %q", client.URL(), checkpoint.Origin, origin)
+		}
 		if client, err = logclient.New(c.MirrorURL, nil); err != nil {
 			return usageError{err}
 		}

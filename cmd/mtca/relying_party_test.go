@@ -161,3 +161,20 @@ func TestInspectEachKindOfInput(t *testing.T) {
 	writeFile(t, "checkpoint", []byte(strings.Replace(note, "\n17\n", "\n18\n", 1)))
 	checkCommand(t, "inspect --trust trust.json checkpoint", 0, ", invalid")
 }
+
+func TestBuildLandmarkRefusesTheLandmarksOfAnotherLog(t *testing.T) {
+	t.Chdir(t.TempDir())
+	ca := testlog.NewCA(t, mtc.SchemeEd25519Padded)
+	server, logs := ca.NewServer(), []*testlog.Log{ca.NewLog(1), ca.NewLog(2)}
+	var urls []string
+	for i, log := range logs {
+		log.Grow(4+i, "example", time.Now())
+		log.AllocateLandmark(time.Now())
+		urls = append(urls, server.Publish(log, testlog.View{}))
+	}
+	writeFile(t, "trust.json", testutil.Must(ca.Trust.Marshal()))
+	writeFile(t, "standalone.der", logs[1].BuildStandalone(2))
+	command := "build-landmark --trust trust.json --out landmark.pem standalone.der --mirror-url " + server.URL + "/" + mtc.OriginHash(logs[1].Origin())
+	checkCommand(t, command+" --log-url "+urls[0], exitFailure, "but the certificate is in")
+	checkCommand(t, command+" --log-url "+urls[1], 0)
+}

@@ -78,6 +78,9 @@ func (c *snapshotCommand) Run(ctx context.Context) error {
 		OnChangedLandmarks: func(logNumber uint16, err error) {
 			fmt.Fprintf(os.Stderr, "mtca: warning: replacing the landmarks of log %d: %v\n", logNumber, err)
 		},
+		OnPrunedCheckpoint: func(logNumber uint16, err error) {
+			fmt.Fprintf(os.Stderr, "mtca: warning: reading log %d as a new client, because the tiles of its expired checkpoint are pruned: %v\n", logNumber, err)
+		},
 	})
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package reader
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"reflect"
@@ -143,6 +144,8 @@ func (r *Reader) copyLogs(next *view, heads []sequencerapi.LogHead) error {
 				return err
 			}
 			merged[i].Size, merged[i].Root, merged[i].Checkpoint, hasChanged = head.Size, head.Root, head.Checkpoint, true
+		} else if note := mergeCosignatures(merged[i].Checkpoint, head.Checkpoint); note != nil {
+			merged[i].Checkpoint, hasChanged = note, true
 		}
 	}
 	if !hasChanged && !hasExpired {
@@ -170,6 +173,20 @@ func (r *Reader) copyLogs(next *view, heads []sequencerapi.LogHead) error {
 		r.revocations.deleteExpired(merged)
 	}
 	return nil
+}
+
+// mergeCosignatures returns stored with the signatures that only received has, or nil if there are none or
+// the notes are of different checkpoints.
+func mergeCosignatures(stored, received []byte) []byte {
+	if bytes.Equal(stored, received) {
+		return nil
+	}
+	merged, storedError := mtc.ParseSignedCheckpoint(stored)
+	added, receivedError := mtc.ParseSignedCheckpoint(received)
+	if storedError != nil || receivedError != nil || merged.Checkpoint != added.Checkpoint || !merged.AddSignatures(added.Signatures...) {
+		return nil
+	}
+	return merged.Marshal()
 }
 
 // verifyCheckpoint checks that the CA has signed the size and root of head.

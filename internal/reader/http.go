@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
@@ -100,12 +101,15 @@ type landmarkDocument struct {
 	body        []byte
 }
 
-// serveLandmarks lists the active landmarks and the newest expired one (mtc-tlog, "Landmarks").
+// landmarkClockTolerance is how far a client's clock may be behind, and still find an expired landmark in the list.
+const landmarkClockTolerance = 6 * time.Hour
+
+// serveLandmarks lists the landmarks back to the newest that expired over landmarkClockTolerance ago (mtc-tlog, "Landmarks").
 func (r *Reader) serveLandmarks(v *view, log *publishedLog) publichttp.Response {
 	if r.config.Loop.CheckClock() != nil {
 		return publichttp.NewError(http.StatusServiceUnavailable, "the reader's clock is not confirmed")
 	}
-	now := r.config.Loop.Now()
+	now := r.config.Loop.Now().Add(-landmarkClockTolerance)
 	first, last := v.events.FindExpiredLandmark(log.Number, now.Unix()).Number, v.events.GetLatestLandmark(log.Number).Number
 	document := log.landmarks.Load()
 	if document == nil || document.first != first || document.last != last {

@@ -213,6 +213,9 @@ func (s *Sequencer) getHeadVersion() uint64 {
 	for _, head := range s.machine.published {
 		version += head.Size
 	}
+	if s.leader != nil {
+		version += s.leader.supplements.changeCount
+	}
 	return version
 }
 
@@ -233,6 +236,7 @@ func (s *Sequencer) buildHead() *sequencerapi.Head {
 			head.Logs[i].Root = mtc.HashEmpty()
 		}
 		head.Logs[i].ExpiredSize = s.machine.Logs[i].ExpiredSize
+		head.Logs[i].Checkpoint = s.leader.supplements.getPublishedNote(uint16(i+1), &head.Logs[i])
 	}
 	return head
 }

@@ -261,3 +261,39 @@ func checkForgeries(t *testing.T, policy *verify.Policy, snapshot *verify.Snapsh
 		}
 	}
 }
+
+func TestClientWhoseClockIsBehindFindsAnExpiredLandmark(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	cluster.DownloadLandmarkRelative(shard.Issue(1)[0], cluster.Readers[0])
+	expiry := time.Unix(int64(fetchLandmarks(t, cluster)[1].Expiry), 0)
+	cluster.StepClock(expiry.Add(time.Minute).Sub(cluster.Now()))
+	_, _, document := cluster.Readers[0].Get("/1/landmarks")
+	_, err := mtc.ParseLandmarks(document, expiry.Add(-time.Hour))
+	testutil.RequireNoError(t, err)
+}
+
+// The last rounds of the closed log 1 and the idle log 2 have the cosignature of mirror 1, which mirror 6 then replaces.
+func TestLastCheckpointsSatisfyALaterPolicy(t *testing.T) {
+	replacementTime := time.Now().Add(day)
+	cluster, shard := startCluster(t, sequencertest.Options{MirrorCount: 6, Configure: func(config *sequencer.Config) {
+		config.Mirrors[0].Until, config.Mirrors[5].From = replacementTime, replacementTime
+	}})
+	sequencertest.StopNodes(cluster.Mirrors[3:]...)
+	shard.Issue(1)
+	testutil.RequireNoError(t, moveToNextLog(cluster, 1, false))
+	shard.Issue(1)
+	sequencertest.StartNodes(cluster.Mirrors[3:]...)
+	cluster.StepClock(8 * day)
+	for _, policy := range []*verify.Policy{cluster.NewPolicy(cluster.Mirrors[1:]...), cluster.NewPolicy(cluster.Mirrors[:5]...)} {
+		for _, path := range []string{"/1/checkpoint", "/2/checkpoint"} {
+			cluster.WaitUntil(path+" satisfies the policy", func() bool {
+				_, _, note := cluster.Readers[0].Get(path)
+				checkpoint, err := mtc.ParseSignedCheckpoint(note)
+				if err == nil {
+					_, err = policy.VerifyCheckpoint(checkpoint)
+				}
+				return err == nil
+			})
+		}
+	}
+}

@@ -42,6 +42,7 @@ type leader struct {
 	// supersededCRLs holds the sets that a reader may still be copying.
 	supersededCRLs  []*signedCRLs
 	revocationLists revocationLists
+	supplements     checkpointSupplements
 
 	// Each task runs one step at a time.
 	sealTask, signTask, closedLogTask, certifyTask, landmarkTask, crlTask, keyScanTask task
@@ -51,6 +52,7 @@ func newLeader(s *Sequencer) *leader {
 	l := &leader{
 		Sequencer: s, log: s.machine.getCurrentStore(), halted: s.machine.HaltReason != "", startTime: s.loop.Monotonic(),
 		initialContinuity: s.continuity,
+		supplements:       newCheckpointSupplements(),
 	}
 	if l.halted {
 		s.logger.Error("the sequencer has halted; see docs/runbook.md", "reason", s.machine.HaltReason)
@@ -97,6 +99,7 @@ func (l *leader) advance() {
 	}
 	l.advanceCertification()
 	l.advanceSealing()
+	l.advanceSupplements()
 	l.advanceLandmarks()
 	l.advanceKeyScan()
 	l.advanceRevocationList()

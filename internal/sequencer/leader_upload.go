@@ -63,7 +63,8 @@ func (l *leader) advanceClosedLogs() {
 	}
 	l.startTask(&l.closedLogTask, "sign closed log", func(finish func(error)) {
 		runOffLoop(l, func() (*round, error) { return l.signSeal(log, sealed, sealed.Size) }, finish, func(signed *round) {
-			uploaders := l.newUploaders(log, func(int, *mirrorclient.Result) {})
+			l.supplements.closedRounds[log.Number] = signed
+			uploaders := l.newUploaders(log, func(mirrorIndex int, result *mirrorclient.Result) { signed.results[mirrorIndex] = result })
 			uploaders.setTarget(signed)
 			l.closedLogUploaders = append(l.closedLogUploaders, uploaders)
 			finish(nil)

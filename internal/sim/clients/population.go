@@ -55,6 +55,7 @@ func newPopulation(ctx context.Context, config *Config, client *logclient.Client
 	}
 	if excess := len(landmarks) - 1 - config.ActiveLandmarks; excess > 0 {
 		p.options.Time = time.Unix(int64(landmarks[excess].Expiry)+1, 0)
+		p.options.MaxRevocationAge = time.Until(p.options.Time).Abs() + logclient.DefaultMaxRevocationAge
 	}
 	for len(landmarks) > 1 && !landmarks[1].IsActive(p.options.Time) {
 		landmarks = landmarks[1:]
