@@ -88,6 +88,7 @@ func writeResponse(writer http.ResponseWriter, result response) {
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Cache-Control", "no-store")
 	header.Set("Accept-Encoding", "gzip") // of add-entries (tlog-mirror, Request Body)
+	header.Set(mirrorapi.HeaderGzipMembers, mirrorapi.GzipMembersMultiple)
 	if result.statusCode == http.StatusServiceUnavailable || result.statusCode == http.StatusTooManyRequests {
 		header.Set("Retry-After", "1")
 	}

@@ -46,12 +46,22 @@ func EncodeBundle(destination []byte, entries [][]byte) []byte {
 // a gzip stream (RFC 1952, section 2.2), so they can surround the results of ReadBundle.
 func AppendGzipMember(destination, data []byte) []byte {
 	buffer := bytes.NewBuffer(destination)
+	_ = WriteGzipMember(buffer, func(member io.Writer) error { // writes to a bytes.Buffer do not fail
+		_, err := member.Write(data)
+		return err
+	})
+	return buffer.Bytes()
+}
+
+// WriteGzipMember compresses all that write writes into one gzip member.
+func WriteGzipMember(destination io.Writer, write func(member io.Writer) error) error {
 	writer := gzipWriters.Get().(*gzip.Writer)
 	defer gzipWriters.Put(writer)
-	writer.Reset(buffer)
-	_, _ = writer.Write(data) // writes to a bytes.Buffer do not fail
-	_ = writer.Close()
-	return buffer.Bytes()
+	writer.Reset(destination)
+	if err := write(writer); err != nil {
+		return err
+	}
+	return writer.Close()
 }
 
 // DecompressBundle returns the contents of a gzip stream, up to MaxBundleSize bytes.

@@ -32,6 +32,13 @@ const (
 	PathStoredCheckpoint  = "/stored-checkpoint" // the mirror checkpoint, if its entries are present
 )
 
+// HeaderGzipMembers has the value GzipMembersMultiple in the responses of a mirror that reads every member of a
+// gzip stream (RFC 1952, section 2.2). It is no part of tlog-mirror, and some mirrors read only the first.
+const (
+	HeaderGzipMembers   = "Mtca-Gzip-Members"
+	GzipMembersMultiple = "multiple"
+)
+
 // Content types of request and response bodies.
 const (
 	ContentTypeText       = "text/plain; charset=utf-8"

@@ -11,7 +11,7 @@ import (
 )
 
 // The functions in this file encode requests and check responses. They do most of it off the loop, where
-// only the immutable u.config may be used.
+// only the immutable u.config and u.readsMembers may be used.
 
 // postText builds a text body off the loop and exchanges it.
 func postText[T any](u *Uploader, path string, build func() ([]byte, error), decode func(*Response) (T, error), done func(T, error)) {
@@ -39,6 +39,7 @@ func (u *Uploader) requestAddCheckpoint(target *Target, oldSize uint64, done fun
 		}
 		return request.Marshal(), err
 	}, func(response *Response) (*uint64, error) {
+		u.observeHeader(response)
 		switch response.StatusCode {
 		case http.StatusOK:
 			return nil, nil
@@ -49,6 +50,10 @@ func (u *Uploader) requestAddCheckpoint(target *Target, oldSize uint64, done fun
 			return nil, response.newStatusError()
 		}
 	}, done)
+}
+
+func (u *Uploader) observeHeader(response *Response) {
+	u.readsMembers.Store(response.Header.Get(mirrorapi.HeaderGzipMembers) == mirrorapi.GzipMembersMultiple)
 }
 
 // uploadReply is a response to add-entries from which the upload can continue.
@@ -66,12 +71,18 @@ func (r *uploadReply) isBehind(target *Target) bool {
 
 // requestAddEntries sends the entries from the cursor.
 func (u *Uploader) requestAddEntries(target *Target, done func(uploadReply, error)) {
-	size, packageLimit := target.Checkpoint.Size, u.packageLimit
+	size, packageLimit, readsMembers := target.Checkpoint.Size, u.packageLimit, u.readsMembers.Load()
 	header := mirrorapi.UploadHeader{Origin: u.config.Origin, Start: min(u.cursor, size), End: size, Ticket: u.ticket}
 	request := &Request{Path: mirrorapi.PathAddEntries, Timeout: requestTimeout, WriteBody: func(body io.Writer) error {
-		return writeUpload(body, u.config.Store, &header, packageLimit)
+		if readsMembers {
+			return writeUpload(body, u.config.Store, &header, packageLimit, true)
+		}
+		return tilestore.WriteGzipMember(body, func(member io.Writer) error {
+			return writeUpload(member, u.config.Store, &header, packageLimit, false)
+		})
 	}}
 	exchangeMessages(u.config.Loop, u.config.Transport, request, func(response *Response) (reply uploadReply, err error) {
+		u.observeHeader(response)
 		switch response.StatusCode {
 		case http.StatusOK:
 			cosigned := &mtc.SignedCheckpoint{Checkpoint: target.Checkpoint.Checkpoint}
@@ -90,11 +101,15 @@ func (u *Uploader) requestAddEntries(target *Target, done func(uploadReply, erro
 	}, done)
 }
 
-// writeUpload writes the header and at most packageLimit packages, holding one at a time. The body
-// is a sequence of gzip members (RFC 1952, section 2.2), so that a full bundle goes out as it is
-// stored: it is compressed once, however many mirrors receive it.
-func writeUpload(body io.Writer, store *tilestore.Store, header *mirrorapi.UploadHeader, packageLimit int) error {
-	buffer := tilestore.AppendGzipMember(nil, header.Marshal())
+// writeUpload writes the header and at most packageLimit packages, holding one at a time. With
+// asMembers each part is a gzip member (RFC 1952, section 2.2), so that a full bundle goes out as it is
+// stored: it is compressed once, however many mirrors receive it. Otherwise nothing is compressed.
+func writeUpload(body io.Writer, store *tilestore.Store, header *mirrorapi.UploadHeader, packageLimit int, asMembers bool) error {
+	appendPart := func(destination, part []byte) []byte { return append(destination, part...) }
+	if asMembers {
+		appendPart = tilestore.AppendGzipMember
+	}
+	buffer := appendPart(nil, header.Marshal())
 	if _, err := body.Write(buffer); err != nil {
 		return err
 	}
@@ -106,27 +121,25 @@ func writeUpload(body io.Writer, store *tilestore.Store, header *mirrorapi.Uploa
 		if err != nil {
 			return err
 		}
-		if buffer, err = appendCompressedBundle(buffer[:0], store, position); err != nil {
-			return err
+		if asMembers && position.EntryCount() == mirrorapi.PackageWidth {
+			bundle, err := store.ReadBundle(position.FirstIndex / mirrorapi.PackageWidth)
+			if err != nil {
+				return err
+			}
+			buffer = append(buffer[:0], bundle...)
+		} else {
+			entries, err := store.ReadEntries(position.FirstIndex, position.Subtree.End)
+			if err != nil {
+				return err
+			}
+			buffer = appendPart(buffer[:0], tilestore.EncodeBundle(nil, entries))
 		}
-		buffer = tilestore.AppendGzipMember(buffer, mirrorapi.AppendProof(nil, proof))
+		buffer = appendPart(buffer, mirrorapi.AppendProof(nil, proof))
 		if _, err := body.Write(buffer); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func appendCompressedBundle(dst []byte, store *tilestore.Store, position mirrorapi.PackageRange) ([]byte, error) {
-	if position.EntryCount() == mirrorapi.PackageWidth {
-		bundle, err := store.ReadBundle(position.FirstIndex / mirrorapi.PackageWidth)
-		return append(dst, bundle...), err
-	}
-	entries, err := store.ReadEntries(position.FirstIndex, position.Subtree.End)
-	if err != nil {
-		return nil, err
-	}
-	return tilestore.AppendGzipMember(dst, tilestore.EncodeBundle(nil, entries)), nil
 }
 
 // requestSubtreeSignature passes done the mirror's verified cosignature, or nil for an empty subtree.

@@ -58,6 +58,7 @@ func (r *Request) NewHTTPRequest(ctx context.Context, prefix string, stream io.R
 // Response is a complete HTTP response.
 type Response struct {
 	StatusCode int
+	Header     http.Header
 	Body       []byte // at most mirrorapi.MaxTextSize bytes
 }
 
@@ -127,7 +128,7 @@ func (t *HTTPTransport) roundTrip(request *Request) (*Response, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read response of %s: %w", httpRequest.URL.Redacted(), err)
 	}
-	return &Response{StatusCode: response.StatusCode, Body: body}, nil
+	return &Response{StatusCode: response.StatusCode, Header: response.Header, Body: body}, nil
 }
 
 // startBodyStream runs writeBody on its own goroutine. stop ends that goroutine and waits for it,

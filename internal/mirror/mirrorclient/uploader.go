@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"heliotrope.example/mtca/internal/eventloop"
@@ -86,6 +87,8 @@ type Uploader struct {
 	cursor       uint64 // the mirror's next entry, or unknownCursor
 	ticket       []byte // for an upload to pendingSize
 	packageLimit int
+	// readsMembers means that its last response allowed several gzip members. It is set off the loop.
+	readsMembers atomic.Bool
 	// uploadDelay is the time after which add-entries follows an unanswered add-checkpoint. It doubles
 	// whenever add-entries arrives too early, and halves in about 180 attempts.
 	uploadDelay time.Duration

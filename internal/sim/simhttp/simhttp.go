@@ -55,7 +55,7 @@ func (t Transport) exchange(request *mirrorclient.Request, stream []byte, done f
 		}
 		handler, recorder := t.GetHandler(), httptest.NewRecorder()
 		server.Go(func() { handler.ServeHTTP(recorder, httpRequest) }, func() {
-			responses = append(responses, &mirrorclient.Response{StatusCode: recorder.Code, Body: recorder.Body.Bytes()})
+			responses = append(responses, &mirrorclient.Response{StatusCode: recorder.Code, Header: recorder.Header(), Body: recorder.Body.Bytes()})
 			reply(binary.BigEndian.AppendUint16([]byte{byte(len(responses) - 1)}, uint16(recorder.Code)), nil)
 		})
 	}
