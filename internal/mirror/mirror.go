@@ -52,6 +52,8 @@ type LogConfig struct {
 	SourcePath string
 	// FloorFromCheckpoint is for a log whose sources have no /sealed-size.
 	FloorFromCheckpoint bool
+	// JoinIndex is where the mirror joined a pruned log. It has never stored the earlier entries.
+	JoinIndex uint64
 	// Peers are the monitoring prefixes of the log's other mirrors.
 	Peers []mirrorclient.Transport
 	// StoreOptions configures the tile store, except for its FS, Directory and Logger.

@@ -39,7 +39,7 @@ func (m *Mirror) handleSignSubtree(writer http.ResponseWriter, httpRequest *http
 	if err := verifySubtree(request.Subtree, request.Hash, request.Checkpoint, request.Proof); err != nil {
 		return response{}, err
 	}
-	if err := view.checkSubtreeStored(request.Subtree, request.Hash); err != nil {
+	if err := view.checkSubtreeStored(request.Subtree, request.Hash, log.JoinIndex); err != nil {
 		return response{}, err
 	}
 	sign := func() ([]byte, error) { return m.config.Signer.SignSubtree(log.Origin, request.Subtree, request.Hash) }
@@ -58,13 +58,17 @@ func canCoverBatch(subtree mtc.Subtree, size uint64) bool {
 }
 
 // checkSubtreeStored checks that the subtree is on disk now. The request's checkpoint only shows
-// that it once was.
-func (v *logView) checkSubtreeStored(subtree mtc.Subtree, hash mtc.Hash) error {
+// that it once was. A batch's subtree can start before the batch, so it may include entries that the
+// mirror has pruned, but none below joinIndex, which may be unexpired.
+func (v *logView) checkSubtreeStored(subtree mtc.Subtree, hash mtc.Hash, joinIndex uint64) error {
 	if err := v.checkCosigning(); err != nil {
 		return err
 	}
 	if v.cosigned == nil || subtree.End > v.cosigned.Size {
 		return newStatusError(http.StatusServiceUnavailable, "subtree %v is beyond the mirror checkpoint of size %d", subtree, v.getCosignedSize())
+	}
+	if minimum := v.storage.store.MinimumIndex(); subtree.Start < minimum && (subtree.End <= minimum || subtree.Start < joinIndex) {
+		return newStatusError(http.StatusGone, "subtree %v starts below the mirror's minimum index %d", subtree, minimum)
 	}
 	stored, err := v.storage.store.HashSubtree(subtree)
 	if err == nil && stored != hash {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"heliotrope.example/mtca/internal/mirror"
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
@@ -78,4 +79,18 @@ func TestSigningRateLimitExemptsEveryBatchOfTheCA(t *testing.T) {
 	}
 	c.cluster.Run(time.Second)
 	requireStatus(t, c.signSubtree(4, 6, reference), http.StatusOK, "")
+}
+
+func TestSubtreeBelowTheMinimumIndexIsNotCosigned(t *testing.T) {
+	for joinIndex, straddlingStatus := range map[uint64]int{0: 200, 512: 410} {
+		c := newClient(t, 1100)
+		c.mirror.Configure = func(config *mirror.Config) { config.Logs[0].JoinIndex = joinIndex }
+		c.mirror.Restart(c.mirror.Disk)
+		c.mirror.WaitUntilReady()
+		reference := c.cosign(0, 1100)
+		testutil.RequireNoError(t, c.mirror.Server.GetStore(c.log.Origin).Prune(t.Context(), 512))
+		requireStatus(t, c.signSubtree(0, 512, reference), 410, "minimum index 512")
+		requireStatus(t, c.signSubtree(0, 1024, reference), straddlingStatus, "")
+		requireStatus(t, c.signSubtree(512, 1024, reference), 200, "")
+	}
 }

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"fmt"
-	"path"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -87,6 +86,7 @@ func listMirroredLogs(settings config.MirroredCA, ca *mtc.CA, archives archives)
 		logs = append(logs, mirror.LogConfig{
 			Origin: origin, Verifier: verifier, Peers: peers, StoreOptions: tilestore.Options{Archive: archives.getArchive(origin)},
 			Sources: sources, SourcePath: fmt.Sprintf("/%d", number), FloorFromCheckpoint: settings.FloorFromCheckpoint,
+			JoinIndex: settings.MinimumIndexes[fmt.Sprint(number)],
 		})
 	}
 	return logs, nil
@@ -95,7 +95,7 @@ func listMirroredLogs(settings config.MirroredCA, ca *mtc.CA, archives archives)
 // describeMirrorMaintenance lists the CA's readers, and then the other mirrors, as the sources of log.
 func describeMirrorMaintenance(settings config.MirroredCA, log mirror.LogConfig) maintenance.Log {
 	maintained := maintenance.Log{
-		Origin: log.Origin, Verifier: log.Verifier, JoinIndex: settings.MinimumIndexes[path.Base(log.SourcePath)],
+		Origin: log.Origin, Verifier: log.Verifier, JoinIndex: log.JoinIndex,
 	}
 	for _, url := range settings.URLs {
 		maintained.SourceURLs = append(maintained.SourceURLs, url+log.SourcePath)
