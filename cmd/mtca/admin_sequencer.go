@@ -155,8 +155,9 @@ func (c *setRenewalWindowCommand) Run(ctx context.Context) error {
 
 type nextLogCommand struct {
 	nodeFlags
-	From    uint16 `required:"" placeholder:"LOG" help:"The number of the log to close. Repeating the command therefore closes no second log."`
-	Abandon bool   `help:"Do not wait for the mirrors: orders whose entries are not certified become invalid. Required after a halt."`
+	From            uint16 `required:"" placeholder:"LOG" help:"The number of the log to close. Repeating the command therefore closes no second log."`
+	Abandon         bool   `help:"Do not wait for the mirrors: orders whose entries are not certified become invalid. Required after a halt."`
+	NextLogIsUnused bool   `help:"State that the CA has never opened the next log, so that it starts although a mirror cannot confirm that."`
 	confirmationFlag
 }
 
@@ -193,7 +194,8 @@ func (c *nextLogCommand) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	if _, err := callOperation(ctx, c.nodeFlags, sequenceradmin.MoveToNextLog, &sequenceradmin.NextLogRequest{LogNumber: c.From, Abandon: c.Abandon}); err != nil {
+	request := &sequenceradmin.NextLogRequest{LogNumber: c.From, Abandon: c.Abandon, IsNextLogUnused: c.NextLogIsUnused}
+	if _, err := callOperation(ctx, c.nodeFlags, sequenceradmin.MoveToNextLog, request); err != nil {
 		return err
 	}
 	fmt.Printf("Log %d is closed. Set sequencer.log_number in the cluster file to the current log.\n", c.From)

@@ -52,6 +52,9 @@ func (l *mirroredLog) advancePending(request *mirrorapi.AddCheckpointRequest, sh
 		// Recovery: a crash leaves the old pending checkpoint or the new one, which extends it.
 		// The client learns which from a 409.
 		view.pending = request.Checkpoint
+		if view.discarded != nil && view.discarded.Size <= view.pending.Size {
+			view.discarded = nil
+		}
 		err = l.saveView(view)
 	}
 	return newTextResponse(nil), err

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -134,10 +135,11 @@ func (l *mirroredLog) handleCheckpoint(writer http.ResponseWriter, _ *http.Reque
 
 func (l *mirroredLog) handlePendingCheckpoint(http.ResponseWriter, *http.Request) (response, error) {
 	view := l.view.Load()
-	if view.pending == nil {
+	largest := cmp.Or(view.discarded, view.pending)
+	if largest == nil {
 		return response{statusCode: http.StatusNoContent}, view.checkLoaded()
 	}
-	return newTextResponse(view.pending.Marshal()), view.checkLoaded()
+	return newTextResponse(largest.Marshal()), view.checkLoaded()
 }
 
 func (l *mirroredLog) handleStoredCheckpoint(http.ResponseWriter, *http.Request) (response, error) {

@@ -48,6 +48,9 @@ type logView struct {
 	// These two survive a restart. cosigned is a prefix of pending; either may be nil.
 	pending  *mtc.SignedCheckpoint // carries only the log's signature
 	cosigned *cosignedCheckpoint
+	// discarded is a former pending checkpoint, until pending has reached its size. It also survives a
+	// restart, and keeps a restored log from signing a second root for that size.
+	discarded *mtc.SignedCheckpoint
 
 	isIncomplete bool  // the store has lost entries of cosigned, and awaits their upload
 	floorError   error // why the mirror is below its floor; once nil it stays nil
@@ -101,7 +104,7 @@ func (l *mirroredLog) saveView(view logView) error {
 		l.view.Store(&current)
 		view.storage = current.storage
 	}
-	state := durableState{pending: view.pending}
+	state := durableState{pending: view.pending, discarded: view.discarded}
 	if view.cosigned != nil {
 		state.cosigned = view.cosigned.SignedCheckpoint
 	}
@@ -134,6 +137,9 @@ func (l *mirroredLog) discardPending() error {
 	defer l.endWrite()
 	if view.storage == nil {
 		return nil
+	}
+	if view.getPendingSize() > view.getCosignedSize() && view.discarded == nil {
+		view.discarded = view.pending
 	}
 	view.pending, view.storage = nil, l.newStorage(view.storage.store)
 	if view.cosigned != nil {

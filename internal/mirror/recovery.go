@@ -81,7 +81,7 @@ func (l *mirroredLog) readState(view *logView) (*stateFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	view.pending = state.pending
+	view.pending, view.discarded = state.pending, state.discarded
 	if state.cosigned != nil {
 		if _, err := l.config.Signer.Verifier().VerifyCheckpoint(state.cosigned); err != nil {
 			return nil, fmt.Errorf("directory %s belongs to a mirror with another ID or key: %w", l.directory, err)

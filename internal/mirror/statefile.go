@@ -20,16 +20,17 @@ import (
 const (
 	stateFileName = "state"
 	stateVersion  = 1
-	// stateSlotSize fits two notes with three signatures in all, and names of 255 bytes.
+	// stateSlotSize fits three notes with four signatures in all, and names of 255 bytes.
 	stateSlotSize = 16 << 10
 )
 
 var errDamagedSlot = errors.New("checksum mismatch")
 
-// durableState is what a log keeps besides its tiles. Either checkpoint may be nil.
+// durableState is what a log keeps besides its tiles. Each checkpoint may be nil.
 type durableState struct {
-	pending  *mtc.SignedCheckpoint // with the log's signature
-	cosigned *mtc.SignedCheckpoint // with the log's signature, then the mirror's
+	pending   *mtc.SignedCheckpoint // with the log's signature
+	cosigned  *mtc.SignedCheckpoint // with the log's signature, then the mirror's
+	discarded *mtc.SignedCheckpoint // with the log's signature
 }
 
 // stateFile stores a durableState in two slots that are overwritten alternately. Unlike a rename,
@@ -106,7 +107,7 @@ func marshalStateSlot(sequence uint64, state durableState) ([]byte, error) {
 	builder := cryptobyte.NewFixedBuilder(slot[crc32.Size:crc32.Size])
 	builder.AddUint16(stateVersion)
 	builder.AddUint64(sequence)
-	for _, checkpoint := range []*mtc.SignedCheckpoint{state.pending, state.cosigned} {
+	for _, checkpoint := range []*mtc.SignedCheckpoint{state.pending, state.cosigned, state.discarded} {
 		builder.AddUint16LengthPrefixed(func(note *cryptobyte.Builder) {
 			if checkpoint != nil {
 				note.AddBytes(checkpoint.Marshal())
@@ -132,6 +133,9 @@ func parseStateSlot(slot []byte) (sequence uint64, state durableState, err error
 	}
 	if state.cosigned, err = readStoredCheckpoint(&input, 2); err != nil {
 		return 0, state, fmt.Errorf("mirror checkpoint: %w", err)
+	}
+	if state.discarded, err = readStoredCheckpoint(&input, 1); err != nil {
+		return 0, state, fmt.Errorf("discarded checkpoint: %w", err)
 	}
 	return sequence, state, nil
 }

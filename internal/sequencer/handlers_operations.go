@@ -114,6 +114,12 @@ func (l *leader) handleMoveToNextLog(request *sequencerapi.NextLogRequest, reply
 		reply(nil, newRejection("log %d cannot be closed: the CA certificate allows no log number above %d", request.LogNumber, last))
 		return
 	}
+	if request.IsNextLogUnused {
+		if err := l.acceptUnusedLog(request.LogNumber); err != nil {
+			reply(nil, err)
+			return
+		}
+	}
 	if isCurrentLog := request.LogNumber == l.log.Number; isCurrentLog && request.Abandon && !l.history.isVerified {
 		l.abandonUnverifiedLog(request, replyWithResult(reply))
 		return

@@ -2,6 +2,7 @@ package sequencer_test
 
 import (
 	"errors"
+	"net/http"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -48,7 +49,8 @@ func requireNoFinalAnswer(t *testing.T, cluster *sequencertest.Cluster) {
 	_, headErr := sequencerapi.GetHead.Call(caller, &sequencerapi.HeadRequest{}, timeout)
 	_, sizeErr := sequencerapi.GetSealedSize.Call(caller, &sequencerapi.SealedSizeRequest{LogNumber: 1}, timeout)
 	_, locateErr := sequencerapi.LocateSerial.Call(caller, &sequencerapi.SerialRequest{Serial: mtc.NewSerial(1, 1)}, timeout)
-	_, closeErr := sequencerapi.MoveToNextLog.Call(cluster.NewAdmin().Sequencer, &sequencerapi.NextLogRequest{LogNumber: 1}, timeout)
+	closing := &sequencerapi.NextLogRequest{LogNumber: cluster.WaitForStatus("a replica leads", func(status sequencer.Status) bool { return status.Leader }).Status().LogNumber}
+	_, closeErr := sequencerapi.MoveToNextLog.Call(cluster.NewAdmin().Sequencer, closing, timeout)
 	if errs := []error{headErr, sizeErr, locateErr, closeErr}; slices.Contains(errs, nil) {
 		t.Fatalf("GetHead, GetSealedSize, LocateSerial and MoveToNextLog returned %v, expected only errors", errs)
 	}
@@ -60,6 +62,12 @@ func restoreLog(t *testing.T, cluster *sequencertest.Cluster, haltReason string)
 	requireNoFinalAnswer(t, cluster)
 	_, err := cluster.NewAdmin().RestoreLog(t.Context())
 	testutil.RequireNoError(t, err)
+}
+
+func moveToUnusedLog(cluster *sequencertest.Cluster, closedLogNumber uint16) error {
+	request := &sequencerapi.NextLogRequest{LogNumber: closedLogNumber, Abandon: true, IsNextLogUnused: true}
+	_, err := sequencerapi.MoveToNextLog.Call(cluster.NewAdmin().Sequencer, request, sequencertest.Timeout)
+	return err
 }
 
 func TestRestartedGroupWaitsForEveryMirror(t *testing.T) {
@@ -83,7 +91,7 @@ func TestRestartedGroupWaitsForEveryMirror(t *testing.T) {
 				sequencertest.StartNodes(cluster.Mirrors[:2]...) // Now all mirrors are below their floors.
 				restoreLog(t, cluster, "checkpoint of size 2")
 			} else {
-				testutil.RequireNoError(t, moveToNextLog(cluster, 1, true))
+				testutil.RequireNoError(t, moveToUnusedLog(cluster, 1))
 			}
 			checkConsecutive(t, shard.Issue(1), expected)
 		})
@@ -154,6 +162,10 @@ func TestLostPendingCheckpointGetsNoSecondRoot(t *testing.T) {
 	rollBack()
 	isBlocking.Store(false)
 	waitForHalt(t, cluster, "checkpoint of size 2")
+	for _, mirror := range cluster.Mirrors {
+		testutil.RequireNoError(t, mirror.DiscardPending(1))
+	}
+	backUp(cluster.Mirrors...)
 	if _, err := cluster.NewAdmin().RestoreLog(t.Context()); err == nil || !strings.Contains(err.Error(), "next-log --from 1 --abandon") {
 		t.Fatalf("RestoreLog: %v, expected a refusal that names next-log", err)
 	}
@@ -205,4 +217,59 @@ func TestRestoreDoesNotReuseARevokedIndex(t *testing.T) {
 	shard.Submit(lost)
 	shard.AwaitCertified(lost)
 	checkConsecutive(t, lost, first.Serial+2)
+}
+
+func TestAbandonDoesNotAssumeThatTheNextLogIsUnused(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	shard.Issue(1)
+	cluster.WaitForCheckpoint(1, 1, cluster.Mirrors...)
+	rollBack := backUp(slices.Concat(cluster.Replicas, cluster.Readers, cluster.Mirrors[2:])...)
+	testutil.RequireNoError(t, moveToNextLog(cluster, 1, false))
+	shard.Issue(1)
+	cluster.WaitForCheckpoint(2, 1, cluster.Mirrors...)
+	sequencertest.StopNodes(cluster.Mirrors[:2]...)
+	rollBack()
+	testutil.RequireNoError(t, moveToNextLog(cluster, 1, true))
+	// Only the two stopped mirrors know that log 2 is in use.
+	cluster.WaitForStatus("only two mirrors are silent", func(status sequencer.Status) bool {
+		return status.Leader && status.LogNumber == 2 && (status.Ready || strings.Contains(status.Reason, "waiting for mirror") && strings.Count(status.Reason, "mirror 32473") == 2)
+	})
+	requireLeaderAwaits(t, cluster, "mirror 32473.2.1")
+	sequencertest.StartNodes(cluster.Mirrors[:2]...)
+	waitForHalt(t, cluster, "checkpoint of size 1, but log 2")
+}
+
+// notFoundTransport answers the requests that match with status 404.
+type notFoundTransport struct {
+	mirrorclient.Transport
+	matches func(*mirrorclient.Request) bool
+}
+
+func (n notFoundTransport) Send(request *mirrorclient.Request, done func(*mirrorclient.Response, error)) {
+	if n.matches(request) {
+		done(&mirrorclient.Response{StatusCode: http.StatusNotFound}, nil)
+		return
+	}
+	n.Transport.Send(request, done)
+}
+
+func TestMirrorWithoutExtensionsIsChecked(t *testing.T) {
+	var isBehindGateway atomic.Bool
+	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
+		for i, mirror := range config.Mirrors {
+			config.Mirrors[i].Transport = notFoundTransport{mirror.Transport, func(request *mirrorclient.Request) bool {
+				return strings.HasSuffix(request.Path, mirrorapi.PathPendingCheckpoint) || i == 0 && isBehindGateway.Load()
+			}}
+		}
+	}})
+	shard.Issue(1)
+	cluster.WaitForCheckpoint(1, 1, cluster.Mirrors...)
+	isBehindGateway.Store(true)
+	rollBack := backUp(slices.Concat(cluster.Replicas, cluster.Readers)...)
+	requireLeaderAwaits(t, cluster, "status 404 for the log")
+	isBehindGateway.Store(false)
+	testutil.RequireNoError(t, moveToNextLog(cluster, 1, false))
+	shard.Issue(1)
+	rollBack()
+	waitForHalt(t, cluster, "holds log 2")
 }

@@ -88,7 +88,7 @@ func (l *leader) queryContinuity(peer rpc.Caller, done func(error)) {
 
 // queryPendingCheckpoints compares the state with the mirror's pending checkpoints, from logNumber on.
 func (l *leader) queryPendingCheckpoints(mirror Mirror, logNumber uint16, done func(error)) {
-	holder, origin := "mirror "+mirror.Verifier.ID().String(), mtc.LogOrigin(l.ca.ID, logNumber)
+	origin := mtc.LogOrigin(l.ca.ID, logNumber)
 	queryNextLog := func(err error) {
 		if err != nil || !l.isActive() || logNumber >= l.ca.MaxSerial.LogNumber() || logNumber-l.log.Number >= maxQueriedLogs {
 			done(err)
@@ -102,44 +102,87 @@ func (l *leader) queryPendingCheckpoints(mirror Mirror, logNumber uint16, done f
 			case !l.isActive():
 			case errors.Is(err, errors.ErrUnsupported):
 				l.queryPendingSize(mirror, logNumber, queryNextLog)
-			case pending == nil:
-				queryNextLog(err)
+			case err != nil:
+				done(err)
 			default:
-				l.checkAnswer(func() (string, error) {
-					if logNumber > l.log.Number {
-						return fmt.Sprintf("%s holds log %d, but the current log is %d", holder, logNumber, l.log.Number), nil
-					}
-					return l.checkPrefix(holder, pending.Size, pending.Root)
-				}, func(err error) {
-					l.check.largestSize = max(l.check.largestSize, pending.Size)
-					queryNextLog(err)
-				})
+				l.checkMirrorCheckpoint(mirror, logNumber, pending, queryNextLog)
 			}
 		})
 }
 
-// queryPendingSize is for a mirror that implements only tlog-mirror. The size is unsigned, so a
-// larger one than the log's delays the check but does not halt the sequencer.
+// queryPendingSize is for a mirror that implements only tlog-mirror. The size is unsigned and has no
+// root, so one beyond the last seal delays the check until the mirror shows that checkpoint.
 func (l *leader) queryPendingSize(mirror Mirror, logNumber uint16, done func(error)) {
-	mirrorclient.FetchPendingSize(l.loop, mirror.Transport, mtc.LogOrigin(l.ca.ID, logNumber), func(size uint64, err error) {
-		if size > 0 && (logNumber > l.log.Number || size > l.machine.getCurrentLog().Size) {
-			err = fmt.Errorf("it claims pending size %d of log %d, which the sequencer lacks", size, logNumber)
+	origin := mtc.LogOrigin(l.ca.ID, logNumber)
+	mirrorclient.FetchPendingSize(l.loop, mirror.Transport, origin, func(size uint64, err error) {
+		switch isLaterLog := logNumber > l.log.Number; {
+		case !l.isActive():
+		case errors.Is(err, mirrorclient.ErrUnknownOrigin) && isLaterLog:
+			done(nil) // For the current log, the status may come from a gateway whose mirror is down.
+		case err != nil || size == 0 || !isLaterLog && size <= l.machine.getCurrentLog().Seal.Size:
+			done(err)
+		default:
+			mirrorclient.FetchCheckpoint(l.loop, cmp.Or(mirror.MonitoringTransport, mirror.Transport), "/"+mtc.OriginHash(origin), origin, l.signer.Verifier(),
+				func(cosigned *mtc.SignedCheckpoint, _ error) {
+					l.checkMirrorCheckpoint(mirror, logNumber, cosigned, func(err error) {
+						if cosigned == nil || cosigned.Size < size {
+							err = fmt.Errorf("it claims pending size %d of log %d, which the sequencer has not sealed", size, logNumber)
+						}
+						done(err)
+					})
+				})
+		}
+	})
+}
+
+// checkMirrorCheckpoint halts the sequencer if checkpoint, which may be nil, contradicts its state.
+func (l *leader) checkMirrorCheckpoint(mirror Mirror, logNumber uint16, checkpoint *mtc.SignedCheckpoint, done func(error)) {
+	if checkpoint == nil || !l.isActive() {
+		done(nil)
+		return
+	}
+	holder := "mirror " + mirror.Verifier.ID().String()
+	l.checkAnswer(func() (string, error) {
+		if logNumber > l.log.Number {
+			return fmt.Sprintf("%s holds log %d, but the current log is %d", holder, logNumber, l.log.Number), nil
+		}
+		return l.checkPrefix(holder, checkpoint.Size, checkpoint.Root)
+	}, func(err error) {
+		if err == nil {
+			l.check.largestSize = max(l.check.largestSize, checkpoint.Size)
 		}
 		done(err)
 	})
 }
 
 func (l *leader) advanceHistoryCheck() {
-	history := &l.history
+	history, log := &l.history, l.machine.getCurrentLog()
 	continuousCount := history.continuousPeerCount + int(countTrue(l.continuity.isContinuous))
 	hasContinuousMajority := !l.continuity.isLossSuspected && continuousCount > (len(l.peers)+1)/2
 	// What a silent mirror holds of an abandoned log cannot conflict with a log that was never opened before.
-	isUnusedLog := l.logAfterAbandon == l.log.Number && l.config.LogNumber < l.log.Number && history.readerLogCount < int(l.log.Number)
-	if l.check.contradictionCount == 0 && (hasContinuousMajority || len(l.listAwaitedNodes()) == 0 || isUnusedLog && l.hasReadersAndQuorum()) {
-		history.isVerified, l.logAfterAbandon = true, 0
+	isUnusedLog := l.unusedLogNumber == l.log.Number && log.Size == 0 && history.readerLogCount < int(l.log.Number)
+	hasEvidence := hasContinuousMajority || len(l.listAwaitedNodes()) == 0 || isUnusedLog && l.hasReadersAndQuorum()
+	switch {
+	case !hasEvidence || l.check.contradictionCount > 0:
+	case l.check.largestSize > log.Seal.Size:
+		l.restoreSeal(l.check.largestSize)
+	default:
+		history.isVerified = true
+		if l.unusedLogNumber <= l.log.Number {
+			l.unusedLogNumber = 0
+		}
 		l.continuity.isContinuous, l.continuity.isLossSuspected = true, false
 		l.postChange()
 	}
+}
+
+// restoreSeal commits the lost seal of a mirror's checkpoint, so that no restarted mirror gets a floor below it.
+func (l *leader) restoreSeal(size uint64) {
+	l.startTask(&l.sealTask, "restore seal", func(finish func(error)) {
+		runOffLoop(l, func() (mtc.Hash, error) { return l.log.Tiles.Root(size) }, finish, func(root mtc.Hash) {
+			l.commit(&command{Seal: &seal{LogNumber: l.log.Number, Size: size, Root: root}}, finish)
+		})
+	})
 }
 
 // hasReadersAndQuorum reports whether every reader and a quorum of mirrors have answered.
@@ -206,12 +249,7 @@ func (l *leader) abandonUnverifiedLog(request *sequencerapi.NextLogRequest, done
 			done(nil, err)
 			return
 		}
-		l.propose(&command{NextLog: request}, func(result any, err error) {
-			if err == nil {
-				l.logAfterAbandon = request.LogNumber + 1
-			}
-			done(result, err)
-		})
+		l.propose(&command{NextLog: request}, done)
 	}
 	if l.halted {
 		closeLog(nil, nil)
@@ -219,4 +257,15 @@ func (l *leader) abandonUnverifiedLog(request *sequencerapi.NextLogRequest, done
 	}
 	// After a halt, shards may skip the sequence numbers that the sequencer has lost.
 	l.propose(&command{HaltReason: "the operator is abandoning a log whose rollback is not ruled out"}, closeLog)
+}
+
+// acceptUnusedLog records the operator's statement that no history has opened the log after logNumber.
+func (l *leader) acceptUnusedLog(logNumber uint16) error {
+	switch {
+	case logNumber == l.log.Number && l.config.LogNumber > logNumber:
+		return newRejection("log %d is not unused: sequencer.log_number is %d", logNumber+1, l.config.LogNumber)
+	case logNumber == l.log.Number, logNumber+1 == l.log.Number && !l.history.isVerified:
+		l.unusedLogNumber = logNumber + 1
+	}
+	return nil
 }

@@ -183,9 +183,7 @@ func (l *leader) checkAnswer(findContradiction func() (string, error), done func
 // advanceRollbackCheck passes the check with a linearizable read after the answers.
 func (l *leader) advanceRollbackCheck() {
 	check, now := &l.check, l.loop.Monotonic()
-	// Restarted mirrors cannot reach a floor above the last seal, but all have reported their disks.
-	isSealLost := check.largestSize > l.machine.getCurrentLog().Seal.Size && len(l.listAwaitedNodes()) == 0
-	if !isSealLost && !l.config.hasQuorum(check.answered, l.loop.Now()) {
+	if !l.config.hasQuorum(check.answered, l.loop.Now()) {
 		return
 	}
 	if check.quorumTime == 0 {

@@ -51,8 +51,8 @@ type Sequencer struct {
 	stopped bool
 
 	continuity *continuity
-	// logAfterAbandon is the log that abandonUnverifiedLog has opened, until the history is verified.
-	logAfterAbandon uint16
+	// unusedLogNumber is set by acceptUnusedLog, until the leadership ends or may sign in that log.
+	unusedLogNumber uint16
 
 	store      atomic.Pointer[logstore.Store] // machine.store, for other goroutines
 	download   *logstore.Copier               // of the last FetchExternal

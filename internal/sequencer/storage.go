@@ -39,7 +39,7 @@ func (a raftAdapter) Apply(batch *pebble.Batch, command []byte) (any, error) {
 }
 
 func (a raftAdapter) SetLeader(isLeader bool) {
-	a.logAfterAbandon = 0 // Another leader may sign in that log.
+	a.unusedLogNumber = 0 // Another leader may sign in that log.
 	a.setLeader(isLeader)
 }
 

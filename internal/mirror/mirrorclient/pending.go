@@ -11,6 +11,9 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
+// ErrUnknownOrigin is the result of FetchPendingSize for status 404.
+var ErrUnknownOrigin = errors.New("status 404 for the log's origin")
+
 // FetchPendingCheckpoint is FetchCheckpoint for the largest checkpoint on a mirror's disk. The error
 // is errors.ErrUnsupported if the mirror does not serve mirrorapi.PathPendingCheckpoint for origin.
 func FetchPendingCheckpoint(loop eventloop.Loop, transport Transport, origin string, logVerifier *mtc.Verifier, done func(*mtc.SignedCheckpoint, error)) {
@@ -42,8 +45,10 @@ func FetchPendingSize(loop eventloop.Loop, transport Transport, origin string, d
 	}}
 	exchangeMessages(loop, transport, request, func(response *Response) (uint64, error) {
 		switch response.StatusCode {
-		case http.StatusOK, http.StatusNotFound, http.StatusUnprocessableEntity: // size 0, unknown origin, no checkpoint
+		case http.StatusOK, http.StatusUnprocessableEntity: // size 0, no checkpoint
 			return 0, nil
+		case http.StatusNotFound:
+			return 0, ErrUnknownOrigin
 		case http.StatusConflict:
 			info, err := mirrorapi.ParseMirrorInfo(response.Body)
 			if err != nil {

@@ -49,8 +49,9 @@ type RenewalWindow struct {
 
 // NextLogRequest is described by sequencerapi.NextLogRequest.
 type NextLogRequest struct {
-	LogNumber uint16 `json:"log_number"`
-	Abandon   bool   `json:"abandon"`
+	LogNumber       uint16 `json:"log_number"`
+	Abandon         bool   `json:"abandon"`
+	IsNextLogUnused bool   `json:"next_log_is_unused,omitzero"`
 }
 
 // Service carries out the operations. Its methods block.
@@ -88,7 +89,9 @@ func (s *Service) Register(server *admin.Server) {
 		})
 	})
 	MoveToNextLog.Handle(server, func(_ context.Context, request *NextLogRequest) (*admin.Empty, error) {
-		return forwardOperation(s, sequencerapi.MoveToNextLog, &sequencerapi.NextLogRequest{LogNumber: request.LogNumber, Abandon: request.Abandon})
+		return forwardOperation(s, sequencerapi.MoveToNextLog, &sequencerapi.NextLogRequest{
+			LogNumber: request.LogNumber, Abandon: request.Abandon, IsNextLogUnused: request.IsNextLogUnused,
+		})
 	})
 	RestoreLog.Handle(server, s.RunRestore)
 }

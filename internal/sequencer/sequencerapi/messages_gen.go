@@ -2035,10 +2035,11 @@ func (z *LogHead) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z NextLogRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint16(o, z.LogNumber)
 	o = msgp.AppendBool(o, z.Abandon)
+	o = msgp.AppendBool(o, z.IsNextLogUnused)
 	return
 }
 
@@ -2067,6 +2068,14 @@ func (z *NextLogRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsNextLogUnused, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsNextLogUnused")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2081,7 +2090,7 @@ func (z *NextLogRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z NextLogRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.BoolSize
+	s = 1 + msgp.Uint16Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

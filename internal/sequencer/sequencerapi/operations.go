@@ -38,6 +38,9 @@ type NextLogRequest struct {
 	// Abandon gives up the entries that are not certified, whose orders become invalid. Without it,
 	// the sequencer first certifies them and allocates a last landmark.
 	Abandon bool
+	// IsNextLogUnused is the operator's statement that the next log was not opened before a rollback.
+	// It takes the place of the answers of silent mirrors.
+	IsNextLogUnused bool
 }
 
 // Progress is the committed state of the current log.

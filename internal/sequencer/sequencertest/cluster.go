@@ -92,6 +92,7 @@ type process struct {
 	mux     *rpc.Mux
 	logger  *slog.Logger
 	reader  *reader.Reader
+	mirror  *mirror.Mirror
 	handler http.Handler
 	replica *sequencer.Sequencer
 	stop    func() error
@@ -237,7 +238,7 @@ func (c *Cluster) startMirror(p *process) (func() error, error) {
 		})
 	}
 	server, err := mirror.New(config)
-	p.handler = server
+	p.mirror, p.handler = server, server
 	return server.Close, err
 }
 
@@ -291,6 +292,12 @@ func (n *Node) mountDisk() vfs.FS {
 // ReaderStatus returns the status of a running reader.
 func (n *Node) ReaderStatus() reader.Status {
 	return n.process.Load().reader.Status()
+}
+
+// DiscardPending runs the admin operation on a running mirror.
+func (n *Node) DiscardPending(logNumber uint16) error {
+	_, err := n.process.Load().mirror.DiscardPending(mtc.LogOrigin(n.cluster.CA.ID(), logNumber))
+	return err
 }
 
 // SetIsolated disconnects the node from all RPCs and from HTTP requests to it, or connects it again.
