@@ -75,6 +75,13 @@ func (b browserTab) lookUp(query string, fragments ...string) {
 	b.waitForText("#result", fragments...)
 }
 
+// sumRatePlot returns the number of certificates under the rate plot.
+func (b browserTab) sumRatePlot() string {
+	b.t.Helper()
+	return b.evaluateScript(`Math.round([...document.querySelectorAll("#rate-plot .readout")]
+		.reduce((sum, readout) => sum + 5 * Number(readout.textContent.split("rate ")[1]), 0))`)
+}
+
 func TestStatusPageInChromium(t *testing.T) {
 	t.Parallel()
 	chromium := testutil.RequireProgram(t, "chromium")
@@ -90,8 +97,7 @@ func TestStatusPageInChromium(t *testing.T) {
 	tab.waitForText("#latency-plot", " · p50 ", " · p99 ")
 	tab.waitForText("#groups", cluster.WaitForLeader("sequencer")+" leader", cluster.WaitForLeader("shard-1")+" leader", "reader-2 ready")
 	waitForCondition(t, "the area under the rate plot is the number of certificates", func() bool {
-		return fmt.Sprint(len(certificates)) == tab.evaluateScript(`Math.round([...document.querySelectorAll("#rate-plot .readout")]
-			.reduce((sum, readout) => sum + 5 * Number(readout.textContent.split("rate ")[1]), 0))`)
+		return fmt.Sprint(len(certificates)) == tab.sumRatePlot()
 	})
 
 	checkLookups(t, tab, cluster, certificates[len(certificates)/2])
@@ -145,7 +151,7 @@ func checkFailureDisplay(t *testing.T, tab browserTab, cluster *testcluster.Clus
 	subscriber.Client.Retry = true
 	tab.lookUp(formatSerial(obtainCertificate(t, subscriber, "degraded.test")), "Valid", "degraded.test")
 	tab.waitForText("#mirrors", fmt.Sprintf("32473.2.4 Current %d 0", size+1), fmt.Sprintf("32473.2.5 Failing %d 1", size))
-	tab.waitForText("#problems", "reader-1 is unreachable", "Mirror 32473.2.5")
+	tab.waitForText("#problems", "reader-1 is unreachable", "mirror 32473.2.5")
 	tab.waitForText("#health", "Degraded")
 
 	cluster.KillNodes("sequencer-1", "sequencer-2")

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -27,7 +28,8 @@ type statusCommand struct {
 }
 
 func (statusCommand) Help() string {
-	return `The exit code is 0 if every node is ready and every Raft group has a leader, and 1 otherwise.
+	return `If the CA is degraded or not issuing, its problems follow the table on standard error, the worst first.
+The exit code is 0 if the CA can issue, every node does its job and all frontends have the same policy, and 1 otherwise.
 
 Examples:
   mtca status --data-dir dev-data
@@ -52,15 +54,31 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		if err != nil && finished {
 			return err
 		}
-		problem := nodeapi.CheckReady(statuses)
+		health := nodeapi.AssessHealth(statuses)
+		var problem error
+		if health.GetSeverity() > nodeapi.SeverityWarning {
+			problem = errors.New(describeHealth(health))
+		}
 		if err == nil && (problem == nil || finished) {
-			return errors.Join(c.printStatuses(statuses), problem)
+			err = errors.Join(c.printStatuses(statuses), problem)
+			if problem == nil && len(health.Problems) > 0 {
+				fmt.Fprintln(os.Stderr, describeHealth(health))
+			}
+			return err
 		}
 		if time.Since(progressTime) >= statusProgressInterval {
 			progressTime = time.Now()
 			fmt.Fprintf(os.Stderr, "Waiting:\n%v\n", errors.Join(err, problem))
 		}
 	}
+}
+
+func describeHealth(health *nodeapi.Health) string {
+	lines := []string{health.Summarize() + ":"}
+	for _, problem := range health.Problems {
+		lines = append(lines, problem.Text)
+	}
+	return strings.Join(lines, "\n  ")
 }
 
 func (c *statusCommand) collectDevelopmentStatuses(ctx context.Context) ([]nodeapi.Status, error) {
@@ -80,23 +98,20 @@ func (c *statusCommand) printStatuses(statuses []nodeapi.Status) error {
 	for _, status := range statuses {
 		state, raftRole := "ready", "-"
 		switch {
-		case status.PID == 0:
+		case !status.IsReachable():
 			state = "unreachable"
 		case !status.Ready:
 			state = "not ready"
+		case status.Outage != "":
+			state = "cannot issue"
 		}
 		switch {
 		case status.Leader:
 			raftRole = "leader"
-		case status.Group != "" && status.PID != 0:
+		case status.Group != "" && status.IsReachable():
 			raftRole = "follower"
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", status.Name, state, raftRole, status.Version)
-	}
-	for _, status := range statuses {
-		for _, warning := range status.Warnings {
-			fmt.Fprintf(table, "Warning: %s: %s\n", status.Name, warning)
-		}
 	}
 	return table.Flush()
 }

@@ -42,13 +42,25 @@ groups:
   # Without a quorum, issuance waits.
   - name: mtca-availability
     rules:
-      - alert: IssuanceStalled
-        expr: max(mtca_shard_backlog_entries) > 0 and max(changes(mtca_sequencer_certified_size[2m])) == 0
+      # The metric comes from the sequencer's replicas, so its absence is an outage too.
+      - alert: NotIssuing
+        expr: max(mtca_cluster_can_issue) == 0 or absent(mtca_cluster_can_issue)
         for: 1m
         labels: { severity: page }
-        annotations: { summary: "Finalized orders wait, and the certified log does not grow." }
+        annotations: { summary: "The CA cannot issue. mtca status names the cause." }
+      - alert: Degraded
+        expr: max(mtca_cluster_healthy) == 0 and max(mtca_cluster_can_issue) == 1
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "The CA issues, but mtca status lists a problem." }
+      - alert: IssuanceStalled
+        expr: min_over_time(mtca_shard_backlog_entries[2m]) > 0 and changes(mtca_shard_certified_entries_total[2m]) == 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "Finalized orders of {{ $labels.instance }} wait, and none is certified." }
       - alert: GroupWithoutLeader
-        expr: max by (group) (mtca_node_leader{group!=""}) == 0
+        # A failed scrape removes the series, so the groups are those of the last day.
+        expr: group by (group) (last_over_time(mtca_node_leader{group!=""}[1d])) unless max by (group) (mtca_node_leader) == 1
         for: 1m
         labels: { severity: page }
         annotations: { summary: "The Raft group {{ $labels.group }} has no leader." }
@@ -67,11 +79,27 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "A TLS certificate of {{ $labels.node }} expires within 14 days." }
 
+  # All nodes apply the operator's current configuration.
+  - name: mtca-configuration
+    rules:
+      - alert: ReloadFailed
+        expr: mtca_node_reload_failed == 1
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.node }} could not load its changed configuration." }
+      - alert: ConfigurationDiffers
+        expr: max(mtca_cluster_configuration_mismatch) == 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "Nodes run different cluster files, policies or block lists." }
+
   # Clients with old snapshots verify every certificate. They fall back to the standalone form without landmarks.
   - name: mtca-relying-parties
     rules:
       - alert: LandmarkOverdue
-        expr: max(mtca_sequencer_certified_size offset 2h) > max(mtca_reader_landmark_size)
+        expr: >
+          max(mtca_sequencer_certified_size offset 2h) > max(mtca_reader_landmark_size)
+          and max(mtca_sequencer_log_number offset 2h) == max(mtca_sequencer_log_number)
         for: 10m
         labels: { severity: ticket }
         annotations: { summary: "No published landmark covers entries that are two hours old." }
@@ -81,16 +109,19 @@ groups:
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} does not receive new checkpoints, landmarks or CRLs." }
 
-  # 99% of requests are issued within 10 seconds.
+  # 99% of requests are issued within 10 seconds. An order that the CA refuses with a server error is a miss.
   - name: mtca-latency
     rules:
       - alert: IssuanceSlow
         expr: >
           sum(rate(mtca_frontend_issuance_duration_seconds_bucket{le=~"10(.0)?"}[10m]))
-          / sum(rate(mtca_frontend_issuance_duration_seconds_count[10m])) < 0.99
+          / (
+            sum(rate(mtca_frontend_issuance_duration_seconds_count[10m]))
+            + (sum(rate(mtca_frontend_requests_total{endpoint=~"new-order|challenge|finalize",status=~"5.."}[10m])) or vector(0))
+          ) < 0.99
         for: 10m
         labels: { severity: page }
-        annotations: { summary: "More than 1% of certificates take longer than 10 s." }
+        annotations: { summary: "More than 1% of orders are refused or take longer than 10 s." }
       - alert: RequestsRefused
         expr: sum(rate(mtca_frontend_requests_total{status=~"5.."}[5m])) / sum(rate(mtca_frontend_requests_total[5m])) > 0.01
         for: 5m

@@ -8,6 +8,13 @@ tests:
       - { series: 'up{job="mtca"}', values: 1x180 }
       - { series: mtca_node_clock_offset_seconds, values: -0.5x180 }
       - { series: mtca_node_ready, values: 1x180 }
+      - { series: mtca_node_reload_failed, values: 0x180 }
+      - { series: 'mtca_cluster_can_issue{instance="a"}', values: 1x180 }
+      - { series: 'mtca_cluster_can_issue{instance="partitioned"}', values: 0x180 }
+      - { series: mtca_cluster_healthy, values: 1x170 0x5 1x5 }
+      - { series: mtca_cluster_configuration_mismatch, values: 0x170 1x5 0x5 }
+      - { series: mtca_sequencer_log_number, values: 1x180 }
+      - { series: mtca_shard_certified_entries_total, values: 0+100x180 }
       - { series: 'mtca_node_leader{group="sequencer",node="sequencer-1"}', values: 1x180 }
       - { series: 'mtca_node_leader{group="sequencer",node="sequencer-2"}', values: 0x180 }
       - { series: 'mtca_node_leader{node="reader-1"}', values: 0x180 }
@@ -29,12 +36,53 @@ tests:
     promql_expr_test:
       - { expr: 'max_over_time(ALERTS{alertstate="firing"}[3h])', eval_time: 3h, exp_samples: [] }
 
-  - name: a broken cluster raises every alert
+  - name: refusals and one stalled shard raise alerts, and a move to the next log does not
+    interval: 1m
+    input_series:
+      - { series: mtca_cluster_can_issue, values: 1x180 }
+      - { series: mtca_cluster_healthy, values: 0x180 }
+      - { series: 'mtca_frontend_issuance_duration_seconds_bucket{le="10"}', values: 0+1000x180 }
+      - { series: mtca_frontend_issuance_duration_seconds_count, values: 0+1000x180 }
+      - { series: 'mtca_frontend_requests_total{endpoint="order",status="200"}', values: 0+8000x180 }
+      - { series: 'mtca_frontend_requests_total{endpoint="new-order",status="503"}', values: 0+50x180 }
+      - { series: 'mtca_shard_backlog_entries{instance="a"}', values: 5x180 }
+      - { series: 'mtca_shard_certified_entries_total{instance="a"}', values: 100x180 }
+      - { series: 'mtca_shard_certified_entries_total{instance="b"}', values: 0+100x180 }
+      - { series: mtca_sequencer_log_number, values: 1x119 2x60 }
+      - { series: mtca_sequencer_certified_size, values: 9000+100x119 0+100x60 }
+      - { series: mtca_reader_landmark_size, values: 9000+100x119 0x60 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3h
+        exp_samples:
+          - { labels: '{alertname="Degraded"}', value: 1 }
+          - { labels: '{alertname="IssuanceSlow"}', value: 1 }
+          - { labels: '{alertname="IssuanceStalled"}', value: 1 }
+
+  - name: a group whose replicas are all down has no leader
+    interval: 1m
+    input_series:
+      - { series: 'mtca_node_leader{group="sequencer"}', values: 1x10 stale }
+      - { series: 'mtca_node_leader{group="shard-1"}', values: 1x180 }
+      - { series: mtca_cluster_can_issue, values: 1x10 stale }
+    promql_expr_test:
+      - expr: count by (alertname, group) (ALERTS{alertstate="firing"})
+        eval_time: 3h
+        exp_samples:
+          - { labels: '{alertname="GroupWithoutLeader",group="sequencer"}', value: 1 }
+          - { labels: '{alertname="NotIssuing"}', value: 1 }
+
+  - name: a broken cluster raises every alert but Degraded
     interval: 1m
     input_series:
       - { series: 'up{job="mtca"}', values: 0x180 }
       - { series: 'mtca_node_leader{group="sequencer"}', values: 0x180 }
       - { series: mtca_node_clock_offset_seconds, values: -5400x180 }
+      - { series: mtca_node_reload_failed, values: 1x180 }
+      - { series: mtca_cluster_can_issue, values: 0x180 }
+      - { series: mtca_cluster_configuration_mismatch, values: 1x180 }
+      - { series: mtca_sequencer_log_number, values: 1x180 }
+      - { series: mtca_shard_certified_entries_total, values: 100x180 }
       - { series: mtca_node_tls_expiry_timestamp_seconds, values: 90000x180 }
       - { series: mtca_sequencer_halted, values: 1x180 }
       - { series: 'mtca_sequencer_mirror_excluded{mirror="a"}', values: 1x180 }
@@ -54,4 +102,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 3h
-        exp_samples: [{ labels: "{}", value: 16 }]
+        exp_samples: [{ labels: "{}", value: 19 }]

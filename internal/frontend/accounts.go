@@ -28,6 +28,9 @@ func (f *Frontend) createAccount(e *exchange) error {
 	if err := e.decodePayload(&request); err != nil {
 		return err
 	}
+	if _, err := f.getIssuanceSettings(); err != nil && !request.OnlyReturnExisting {
+		return err
+	}
 	thumbprint, err := e.key.ComputeThumbprint()
 	if err != nil {
 		return err

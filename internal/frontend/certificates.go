@@ -99,7 +99,6 @@ func (f *Frontend) writeStandalone(e *exchange, issued *issuedEntry, reader rpc.
 		return err
 	}
 	e.response.Links = append(e.response.Links, formatLink(f.urls.formatOrder(pathLandmark, issued.order), "acme-optional-alternate"))
-	f.metrics.observeIssuance(issued.order.CreatedAt())
 	return nil
 }
 

@@ -182,12 +182,13 @@ func (f *Frontend) checkCAA(ctx context.Context, accountURL string, state *shard
 // of the finalize request count only for slowCheckDelay after requestTime, while that request is still unanswered.
 func (f *Frontend) prepareIssuance(
 	order *shardapi.Order, issuance shardapi.Issuance, publicKeyInfo []byte, requestTime time.Time,
-) (_ *shardapi.FinalizeRequest, err error) {
-	if time.Since(requestTime) >= slowCheckDelay {
+) (*shardapi.FinalizeRequest, error) {
+	settings, err := f.getIssuanceSettings()
+	if err == nil && time.Since(requestTime) >= slowCheckDelay {
 		err = f.repeatRequestChecks(order.Account, publicKeyInfo)
 	}
 	if err == nil {
-		issuance.Entry, err = f.settings.Load().Policy.BuildEntry(order.Profile, order.Identifiers, publicKeyInfo, f.config.Clock.Now())
+		issuance.Entry, err = settings.Policy.BuildEntry(order.Profile, order.Identifiers, publicKeyInfo, f.config.Clock.Now())
 	}
 	if problem, ok := errors.AsType[*acme.Problem](err); ok && problem.Status < http.StatusInternalServerError {
 		return &shardapi.FinalizeRequest{Stage: shardapi.FinalizationFailed, Problem: problem}, nil

@@ -78,6 +78,8 @@ type Settings struct {
 type activeSettings struct {
 	Settings
 	directory []byte
+	// isSuspended is set by Suspend.
+	isSuspended bool
 }
 
 // Frontend answers ACME requests.
@@ -133,7 +135,6 @@ func New(config Config, settings Settings) (*Frontend, error) {
 	if err := f.Reload(settings); err != nil {
 		return nil, err
 	}
-	f.metrics.activity.Serve(config.Mux)
 	redeemNonce.Handle(config.Mux, func(request *redeemRequest, reply func(*redeemReply, error)) {
 		reply(&redeemReply{Accepted: nonces.Redeem(request.Nonce)}, nil)
 	})
@@ -156,7 +157,7 @@ func (f *Frontend) Reload(settings Settings) error {
 		return err
 	}
 	f.limiter.Reload(settings.Limits, settings.Frontends)
-	f.settings.Store(&activeSettings{settings, directory})
+	f.settings.Store(&activeSettings{Settings: settings, directory: directory})
 	return nil
 }
 

@@ -9,16 +9,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-
-	"heliotrope.example/mtca/internal/frontend/activity"
 )
 
 type metrics struct {
-	requests         *prometheus.CounterVec
-	requestDuration  *prometheus.HistogramVec
-	validations      *prometheus.CounterVec
-	issuanceDuration prometheus.Histogram
-	activity         activity.Recorder
+	requests        *prometheus.CounterVec
+	requestDuration *prometheus.HistogramVec
+	validations     *prometheus.CounterVec
 	// series holds the resolved metrics of each seriesKey, because a lookup by labels is slow.
 	series sync.Map
 }
@@ -46,9 +42,6 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		validations: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "mtca_frontend_validations_total", Help: "Completed validations by challenge type and result.",
 		}, []string{"type", "result"}),
-		issuanceDuration: factory.NewHistogram(prometheus.HistogramOpts{
-			Name: "mtca_frontend_issuance_duration_seconds", Help: "Time from newOrder to each download of a standalone certificate.", Buckets: buckets,
-		}),
 	}
 }
 
@@ -65,11 +58,4 @@ func (m *metrics) observeRequest(path string, e *exchange) {
 	series := found.(*requestSeries)
 	series.count.Inc()
 	series.duration.Observe(time.Since(e.startTime).Seconds())
-}
-
-// observeIssuance counts the download of a standalone certificate whose order was created at createdAt.
-func (m *metrics) observeIssuance(createdAt time.Time) {
-	now := time.Now()
-	m.issuanceDuration.Observe(now.Sub(createdAt).Seconds())
-	m.activity.Record(now, now.Sub(createdAt))
 }

@@ -25,7 +25,10 @@ func (f *Frontend) createOrder(e *exchange) error {
 	if request.NotBefore != "" || request.NotAfter != "" {
 		return acme.NewProblem(acme.Malformed, `"notBefore" and "notAfter" are not supported; choose a "profile" instead`)
 	}
-	settings := f.settings.Load()
+	settings, err := f.getIssuanceSettings()
+	if err != nil {
+		return err
+	}
 	identifiers, problem := settings.Policy.CheckIdentifiers(request.Profile, request.Identifiers)
 	if problem != nil {
 		return problem
@@ -46,7 +49,7 @@ func (f *Frontend) createOrder(e *exchange) error {
 	if err := f.checkOrderLimits(e, &create.Order, isRenewalDue); err != nil {
 		return err
 	}
-	create.Order.ID = shardapi.NewOrderID(shard, f.config.Clock.Now())
+	create.Order.ID = shardapi.NewOrderID(shard, f.config.Clock.Now().Add(-time.Since(e.startTime))) // The wait for admission counts as latency.
 	rand.Read(create.Order.TokenSeed[:])
 	reply, err := shardapi.CreateOrder.Call(f.getShard(shard), &create, e.getTimeout())
 	if err != nil {

@@ -60,18 +60,23 @@ func (n *node) startFrontend() (*role, error) {
 }
 
 func (n *node) newFrontendRole(server *frontend.Frontend, public *httpsserver.Server, validator *validation.Validator) *role {
+	dependencies := n.startDependencyMonitor(validator)
 	return &role{
 		getStatus: func() nodeapi.RoleStatus {
+			if server.IsSuspended() {
+				return nodeapi.RoleStatus{Reason: "the issuance policy was replaced, and the reload failed"}
+			}
 			if !server.IsReady() {
 				return nodeapi.RoleStatus{Reason: "waiting for a reader"}
 			}
-			status := getValidatorStatus(validator)
+			status := dependencies.getStatus()
 			if err := server.CheckBlockedKeys(); err != nil {
-				status.Warnings = append(status.Warnings, "refusing signed requests other than POST-as-GET: "+err.Error())
+				status.Outage = "refusing signed requests other than POST-as-GET: " + err.Error()
 			}
 			return status
 		},
 		estimateCPUDelay: server.Gate().EstimateCPUDelay,
+		suspend:          server.Suspend,
 		drain: func(ctx context.Context) {
 			if err := public.Shutdown(ctx); err != nil {
 				n.logger.Warn("requests were still in progress at shutdown", "error", err)
@@ -85,6 +90,7 @@ func (n *node) newFrontendRole(server *frontend.Frontend, public *httpsserver.Se
 			return server.Reload(settings)
 		},
 		close: func() error {
+			dependencies.stop()
 			server.Close()
 			validator.Close()
 			return nil

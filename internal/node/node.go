@@ -23,6 +23,7 @@ import (
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/hugepages"
+	"heliotrope.example/mtca/internal/node/nodeapi"
 	"heliotrope.example/mtca/internal/parallelism"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/telemetry"
@@ -58,9 +59,10 @@ type node struct {
 	stopMaintenance  func() // set by startMaintenance
 
 	reloadMutex   sync.Mutex
-	currentConfig atomic.Pointer[config.Node] // as of the last reload
-	currentKeys   atomic.Pointer[keys]        // as of the last reload
-	role          atomic.Pointer[role]        // nil until the role has started
+	currentConfig atomic.Pointer[config.Node]           // as of the last reload
+	currentKeys   atomic.Pointer[keys]                  // as of the last reload
+	configuration atomic.Pointer[nodeapi.Configuration] // as of the last attempt to reload
+	role          atomic.Pointer[role]                  // nil until the role has started
 	stopping      atomic.Bool
 	stalled       atomic.Bool // set by reportStall
 
@@ -114,6 +116,11 @@ func newNode(configPath string) (*node, error) {
 	if n.archives, err = loadArchives(settings); err != nil {
 		return nil, err
 	}
+	digests, err := n.computeDigests(settings.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	n.configuration.Store(&nodeapi.Configuration{Digests: digests})
 	n.currentConfig.Store(settings)
 	n.currentKeys.Store(nodeKeys)
 	n.logLevel.Set(settings.LogLevel)
@@ -174,9 +181,7 @@ func (n *node) waitForStop(ctx context.Context, hangups <-chan os.Signal) error 
 		case err := <-n.failures:
 			return err
 		case <-hangups:
-			if _, err := n.reload(); err != nil {
-				n.logger.Error("reload failed; the previous configuration stays in effect", "error", err)
-			}
+			_, _ = n.reload() // It logs its error, and the status shows it.
 		}
 	}
 }

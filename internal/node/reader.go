@@ -31,6 +31,8 @@ func (n *node) startReader() (*role, error) {
 				roleStatus.Reason = cmp.Or(status.Error, "catching up with the sequencer")
 			} else if status.CRLNumber == 0 {
 				roleStatus.Ready, roleStatus.Reason = false, "waiting for CRLs, which the sequencer signs once it reaches a quorum of mirrors"
+			} else if status.Error != "" {
+				roleStatus.Outage = "following the sequencer fails: " + status.Error
 			}
 			return roleStatus
 		},

@@ -36,10 +36,28 @@ func (n *node) publishRole(started *role) {
 	}
 }
 
-// reload reads the configuration and the keys again. After an error, nothing has changed.
+// reload reads the configuration and the keys again. After an error the previous ones stay in effect, but a frontend
+// stops issuing if the files hold another policy than it has loaded.
 func (n *node) reload() (*nodeapi.ReloadReply, error) {
 	n.reloadMutex.Lock()
 	defer n.reloadMutex.Unlock()
+	reply, err := n.applyConfiguration()
+	if err == nil {
+		return reply, nil
+	}
+	if started := n.role.Load(); started.suspend != nil && !n.isPolicyCurrent() {
+		started.suspend()
+		err = fmt.Errorf("%w; this frontend issues nothing until a reload succeeds", err)
+	}
+	failed := *n.configuration.Load()
+	failed.ReloadError = err.Error()
+	n.configuration.Store(&failed)
+	n.logger.Error("reload failed; the previous configuration stays in effect", "error", err)
+	return nil, err
+}
+
+// applyConfiguration changes nothing if it returns an error.
+func (n *node) applyConfiguration() (*nodeapi.ReloadReply, error) {
 	settings, err := config.LoadNode(n.configPath)
 	if err != nil {
 		return nil, err
@@ -63,6 +81,10 @@ func (n *node) reload() (*nodeapi.ReloadReply, error) {
 	if err != nil {
 		return nil, err
 	}
+	digests, err := n.computeDigests(settings.Cluster)
+	if err != nil {
+		return nil, err
+	}
 	if started := n.role.Load(); started.reload != nil {
 		if err := started.reload(effective); err != nil {
 			return nil, err
@@ -77,6 +99,7 @@ func (n *node) reload() (*nodeapi.ReloadReply, error) {
 		n.closeUnauthorized()
 	}
 	reply := &nodeapi.ReloadReply{RestartKeys: restartKeys}
+	n.configuration.Store(&nodeapi.Configuration{Digests: digests, RestartKeys: restartKeys})
 	n.logger.Info("configuration reloaded", "restart_keys", reply.RestartKeys)
 	return reply, nil
 }

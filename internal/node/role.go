@@ -25,6 +25,8 @@ type role struct {
 	reload func(*config.Node) error
 	// reportClock receives the result of CheckClock when it changes. It alone is called on the event loop.
 	reportClock func(error)
+	// suspend stops issuance until the next reload.
+	suspend func()
 	// overrideFloor lifts the wait that follows a restart.
 	overrideFloor func() error
 }

@@ -31,9 +31,13 @@ func (n *node) startSequencer() (*role, error) {
 		operations.MirrorURLs = append(operations.MirrorURLs, mirror.GetMonitoringURL())
 	}
 	operations.Register(n.admin)
+	mirrorMonitor := replica.StartMirrorMonitor()
 	return n.newReplicaRole(replica.Replica(), func() nodeapi.RoleStatus {
 		status := replica.Status()
-		return nodeapi.RoleStatus{Ready: status.Ready, Reason: status.Reason, Leader: status.Leader, Details: status}
+		outage, warnings := mirrorMonitor.AssessMirrors(&status)
+		return nodeapi.RoleStatus{
+			Ready: status.Ready, Reason: status.Reason, Leader: status.Leader, Details: status, Outage: outage, Warnings: warnings,
+		}
 	}, replica.Close), nil
 }
 

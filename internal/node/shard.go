@@ -25,6 +25,9 @@ func (n *node) startShard() (*role, error) {
 	replica := started.Replica()
 	return n.newReplicaRole(replica, func() nodeapi.RoleStatus {
 		status := replica.Status()
-		return nodeapi.RoleStatus{Ready: status.Ready, Reason: status.Reason, Leader: status.Leader, Details: status}
+		return nodeapi.RoleStatus{
+			Ready: status.Ready, Reason: status.Reason, Leader: status.Leader, Details: status,
+			StoresNoAccounts: n.config.Member.ShardIndex >= int(n.config.Cluster.CA.AccountShardCount),
+		}
 	}, replica.Close), nil
 }

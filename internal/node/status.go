@@ -8,9 +8,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-
 	"heliotrope.example/mtca/internal/admin"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/eventloop"
@@ -23,6 +20,7 @@ func (n *node) getStatus() nodeapi.Status {
 	status := nodeapi.Status{
 		Name: n.config.Name, Role: n.config.Role, Group: n.config.Member.Group,
 		Version: telemetry.GetVersion(), PID: os.Getpid(), RoleStatus: nodeapi.RoleStatus{Reason: "starting"},
+		Configuration: *n.configuration.Load(),
 	}
 	if started := n.role.Load(); started != nil {
 		status.RoleStatus = started.getStatus()
@@ -81,6 +79,11 @@ func (n *node) collectClusterStatus() []nodeapi.Status {
 		return []nodeapi.Status{n.getStatus()}
 	}
 	members := slices.DeleteFunc(cluster.ListMembers(), func(member config.Member) bool { return member.Address == "" })
+	return n.fetchStatuses(members)
+}
+
+// fetchStatuses calls members in parallel, so it takes at most nodeapi.StatusTimeout.
+func (n *node) fetchStatuses(members []config.Member) []nodeapi.Status {
 	statuses := make([]nodeapi.Status, len(members))
 	var calls sync.WaitGroup
 	for index, member := range members {
@@ -97,18 +100,4 @@ func (n *node) collectClusterStatus() []nodeapi.Status {
 	}
 	calls.Wait()
 	return statuses
-}
-
-func (n *node) registerMetrics() {
-	labels := prometheus.Labels{"node": n.config.Name, "role": string(n.config.Role), "group": n.config.Member.Group}
-	register := func(name, help string, getValue func() float64) {
-		promauto.With(n.registry).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, getValue)
-	}
-	toNumber := map[bool]float64{true: 1}
-	register("mtca_node_ready", "1 while the node does its job.", func() float64 { return toNumber[n.getStatus().Ready] })
-	register("mtca_node_leader", "1 while the node leads its Raft group.", func() float64 { return toNumber[n.getStatus().Leader] })
-	if n.keys.internalCertificate != nil || n.keys.publicCertificate != nil {
-		register("mtca_node_tls_expiry_timestamp_seconds", "Earliest expiry of the node's TLS certificates.",
-			func() float64 { return float64(n.currentKeys.Load().getEarliestExpiry().Unix()) })
-	}
 }

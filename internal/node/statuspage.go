@@ -15,10 +15,9 @@ func (n *node) registerStatusPage() {
 	}
 	listRole := func(role config.Role) []config.Member { return n.currentConfig.Load().Cluster.ListRole(role) }
 	statuspage.Register(n.statusMux, statuspage.Config{
-		NodeName: n.config.Name, Policy: n.keys.policy, MirrorQuorum: n.config.Cluster.CA.MirrorQuorum,
-		CollectStatuses: n.collectClusterStatus,
-		ListFrontends:   func() []rpc.Caller { return n.getCallers(listRole(config.RoleFrontend)) },
-		ListReaders:     func() []rpc.Caller { return n.getCallers(listRole(config.RoleReader)) },
-		Loop:            n.loop,
+		NodeName: n.config.Name, Policy: n.keys.policy, Loop: n.loop,
+		CollectStatuses:   n.collectClusterStatus,
+		ListShardReplicas: func() []rpc.Caller { return n.getCallers(listRole(config.RoleShard)) },
+		ListReaders:       func() []rpc.Caller { return n.getCallers(listRole(config.RoleReader)) },
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/config"
-	"heliotrope.example/mtca/internal/node/nodeapi"
 	"heliotrope.example/mtca/internal/profile"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/validation"
@@ -47,17 +46,15 @@ func (n *node) startPerspective() (*role, error) {
 		return nil, err
 	}
 	validator.ServePerspective(n.mux)
+	dependencies := n.startDependencyMonitor(validator)
 	return &role{
-		getStatus: func() nodeapi.RoleStatus { return getValidatorStatus(validator) },
-		close:     func() error { validator.Close(); return nil },
+		getStatus: dependencies.getStatus,
+		close: func() error {
+			dependencies.stop()
+			validator.Close()
+			return nil
+		},
 	}, nil
-}
-
-func getValidatorStatus(validator *validation.Validator) nodeapi.RoleStatus {
-	if err := validator.Err(); err != nil {
-		return nodeapi.RoleStatus{Reason: err.Error()}
-	}
-	return nodeapi.RoleStatus{Ready: true}
 }
 
 // newPolicy returns a frontend's issuance policy.

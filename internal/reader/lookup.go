@@ -2,15 +2,21 @@ package reader
 
 import (
 	"errors"
+	"time"
 
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 )
 
-// maxListedLandmarks is the number of landmarks that the status page shows.
-const maxListedLandmarks = 6
+const (
+	// maxListedLandmarks is the number of landmarks that the status page shows.
+	maxListedLandmarks = 6
+	// lookupHeadTimeout and readerapi.WaitTimeout together are within the timeout of the status page.
+	lookupHeadTimeout = 3 * time.Second
+)
 
 func (r *Reader) handleListLandmarks(_ *rpc.Empty, reply func(*readerapi.Landmarks, error)) {
 	v := r.view.Load()
@@ -25,21 +31,27 @@ func (r *Reader) handleListLandmarks(_ *rpc.Empty, reply func(*readerapi.Landmar
 	reply(list, nil)
 }
 
+// handleLookUp asks the sequencer for its head, because a reader that is cut off takes seconds to notice.
 func (r *Reader) handleLookUp(request *readerapi.SerialRequest, reply func(*readerapi.EntryReport, error)) {
 	serial := request.Serial
-	r.waitForView(r.lookupWaiters, func(v *view) bool { return v.hasSerial(serial) }, func(v *view) {
-		switch {
-		case v.hasSerial(serial):
-			enqueueRead(r.lookupJobs, reply, func() (*readerapi.EntryReport, error) { return r.buildEntryReport(v, serial) })
-		case !v.ready || r.failure.Load() != nil:
-			reply(nil, errCatchingUp)
-		default:
-			reply(&readerapi.EntryReport{}, nil)
+	sequencerapi.GetHead.Go(r.config.Sequencer, &sequencerapi.HeadRequest{}, lookupHeadTimeout, func(head *sequencerapi.Head, err error) {
+		isCurrent := func(v *view) bool {
+			return err == nil && v.head.NextEvent >= head.NextEvent && (v.hasSerial(serial) || !(&view{ready: true, head: *head}).hasSerial(serial))
 		}
+		r.waitForView(r.lookupWaiters, func(v *view) bool { return err != nil || isCurrent(v) }, func(v *view) {
+			switch {
+			case !v.ready:
+				reply(nil, errCatchingUp)
+			case v.hasSerial(serial):
+				enqueueRead(r.lookupJobs, reply, func() (*readerapi.EntryReport, error) { return r.buildEntryReport(v, serial, isCurrent(v)) })
+			default:
+				reply(&readerapi.EntryReport{IsCurrent: isCurrent(v)}, nil)
+			}
+		})
 	})
 }
 
-func (r *Reader) buildEntryReport(v *view, serial mtc.Serial) (*readerapi.EntryReport, error) {
+func (r *Reader) buildEntryReport(v *view, serial mtc.Serial, isCurrent bool) (*readerapi.EntryReport, error) {
 	tiles, index := v.logs[serial.LogNumber()-1].Tiles, serial.Index()
 	entries, err := tiles.ReadEntries(index, index+1)
 	if err != nil {
@@ -49,7 +61,7 @@ func (r *Reader) buildEntryReport(v *view, serial mtc.Serial) (*readerapi.EntryR
 	if err != nil {
 		return nil, err
 	}
-	report := &readerapi.EntryReport{Entry: entries[0], Landmark: *landmark, Status: *r.getRevocationStatus(v, serial)}
+	report := &readerapi.EntryReport{Entry: entries[0], Landmark: *landmark, Status: *r.getRevocationStatus(v, serial), IsCurrent: isCurrent}
 	record, err := v.readBatch(serial)
 	if errors.Is(err, logstore.ErrNoBatch) {
 		return report, nil

@@ -1,8 +1,13 @@
 package shard
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"heliotrope.example/mtca/internal/shard/activity"
+	"heliotrope.example/mtca/internal/shard/shardapi"
 )
 
 // metrics describes the work of a replica while it leads.
@@ -11,9 +16,12 @@ type metrics struct {
 	certified prometheus.Counter
 	rejected  prometheus.Counter
 	shed      prometheus.Counter
+
+	issuanceDuration prometheus.Histogram
+	activity         *activity.Recorder
 }
 
-func newMetrics(registerer prometheus.Registerer) *metrics {
+func newMetrics(registerer prometheus.Registerer, now time.Time) *metrics {
 	factory := promauto.With(registerer)
 	return &metrics{
 		backlog: factory.NewGauge(prometheus.GaugeOpts{
@@ -28,5 +36,20 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		shed: factory.NewCounter(prometheus.CounterOpts{
 			Name: "mtca_shard_shed_requests_total", Help: "New orders and finalizations refused because of the backlog.",
 		}),
+		// Only a shard knows when an order becomes valid. The name is the one that users' queries have.
+		issuanceDuration: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "mtca_frontend_issuance_duration_seconds", Help: "Time from the arrival of newOrder until the order is valid, once per order.",
+			Buckets: []float64{0.01, 0.05, 0.1, 0.25, 0.5, 0.75, 1, 1.5, 2, 3, 6, 10, 30},
+		}),
+		activity: activity.NewRecorder(now),
+	}
+}
+
+// observeIssuances counts orders that became valid at now.
+func (m *metrics) observeIssuances(orders []shardapi.OrderID, now time.Time) {
+	for _, order := range orders {
+		latency := max(now.Sub(order.CreatedAt()), 0) // The frontend's clock may be ahead.
+		m.issuanceDuration.Observe(latency.Seconds())
+		m.activity.Record(now, latency)
 	}
 }

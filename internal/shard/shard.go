@@ -54,7 +54,8 @@ type Shard struct {
 
 // Start starts a replica, which joins its group in the background.
 func Start(config Config) (*Shard, error) {
-	s := &Shard{config: config, loop: config.Raft.Loop, logger: config.Raft.Logger, metrics: newMetrics(config.Raft.Registerer)}
+	s := &Shard{config: config, loop: config.Raft.Loop, logger: config.Raft.Logger, metrics: newMetrics(config.Raft.Registerer, config.Raft.Loop.Now())}
+	s.metrics.activity.Serve(config.Raft.Mux)
 	s.leases.loop = s.loop
 	s.keyHashWaiters = longpoll.NewQueue(s.loop, shardapi.MaxWait, maxKeyHashWaiterCount)
 	s.state = state{shard: config.Number, onAccountRestricted: s.leases.withholdAccount}

@@ -104,7 +104,7 @@ func (s *submitter) awaitOutcome() {
 // recordOutcome commits what the sequencer reported, and then calls finish with the delay before
 // the next call.
 func (s *submitter) recordOutcome(epoch uint16, spans []sequencerapi.Span, finish func(time.Duration)) {
-	command, err := s.compareSpans(epoch, spans)
+	command, issued, err := s.compareSpans(epoch, spans)
 	if err != nil || len(command.Spans) == 0 {
 		if err != nil {
 			s.logger.Error("the sequencer's reply is unusable", "error", err)
@@ -122,6 +122,7 @@ func (s *submitter) recordOutcome(epoch uint16, spans []sequencerapi.Span, finis
 			s.metrics.certified.Add(float64(certified.Count))
 		}
 		s.metrics.rejected.Add(float64(len(command.Rejected)))
+		s.metrics.observeIssuances(issued, s.loop.Now())
 		s.handleBacklogDecrease()
 		finish(0)
 	})
@@ -129,9 +130,11 @@ func (s *submitter) recordOutcome(epoch uint16, spans []sequencerapi.Span, finis
 
 // compareSpans checks the logged leaf hashes against the backlog of epoch. It ignores entries
 // beyond the backlog, which the sequencer has only after a rollback of this shard.
-func (s *submitter) compareSpans(epoch uint16, spans []sequencerapi.Span) (*certifiedCommand, error) {
+// It also returns the orders that the command makes valid.
+func (s *submitter) compareSpans(epoch uint16, spans []sequencerapi.Span) (*certifiedCommand, []shardapi.OrderID, error) {
 	backlog := *s.state.findStream(epoch)
 	command := &certifiedCommand{Epoch: epoch}
+	var issued []shardapi.OrderID
 	next := backlog.Certified
 	for _, reported := range spans {
 		hashes := reported.LeafHashes[:min(uint64(len(reported.LeafHashes)), backlog.Next-next)]
@@ -139,21 +142,23 @@ func (s *submitter) compareSpans(epoch uint16, spans []sequencerapi.Span) (*cert
 			break
 		}
 		if reported.FirstSequence != next {
-			return nil, fmt.Errorf("span starts at sequence %d, expected %d", reported.FirstSequence, next)
+			return nil, nil, fmt.Errorf("span starts at sequence %d, expected %d", reported.FirstSequence, next)
 		}
 		count := uint64(len(hashes))
 		err := scanIssuances(s.replica.State(), epoch, next, next+count, func(issuance *shardapi.Issuance) bool {
 			if issuance.LeafHash != hashes[0] {
 				command.Rejected = append(command.Rejected, issuance.Order)
+			} else {
+				issued = append(issued, issuance.Order)
 			}
 			hashes = hashes[1:]
 			return true
 		})
 		if err != nil || len(hashes) > 0 {
-			return nil, errors.Join(s.reportReadError(err), fmt.Errorf("%d issuance records from sequence %d were not read", len(hashes), next))
+			return nil, nil, errors.Join(s.reportReadError(err), fmt.Errorf("%d issuance records from sequence %d were not read", len(hashes), next))
 		}
 		command.Spans = append(command.Spans, span{FirstSequence: next, Count: count, FirstSerial: reported.FirstSerial})
 		next += count
 	}
-	return command, nil
+	return command, issued, nil
 }

@@ -9,38 +9,15 @@ import (
 	"heliotrope.example/mtca/internal/inspect"
 	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
 )
 
-// query is a serial number, or a pasted certificate and its serial number.
-type query struct {
-	serial      mtc.Serial
-	der         []byte
-	certificate *mtc.Certificate // nil for a serial number
-}
-
-func parseQuery(text []byte) (parsed *query, err error) {
-	parsed = new(query)
-	if !bytes.Contains(text, []byte("-----BEGIN")) {
-		parsed.serial, err = mtc.ParseSerial(string(bytes.TrimSpace(text)))
-		return parsed, err
-	}
-	certificates, err := verify.DecodeCertificates(text)
-	if err != nil {
-		return nil, err
-	}
-	parsed.der = certificates[0]
-	if parsed.certificate, err = mtc.ParseCertificate(parsed.der); err != nil {
-		return nil, fmt.Errorf("not a Merkle Tree Certificate: %w", err)
-	}
-	parsed.serial = parsed.certificate.Serial
-	return parsed, nil
-}
-
 // lookupResult is the document at /api/lookup.
 type lookupResult struct {
 	verdict
+	Time   int64          `json:"time"`
 	Serial string         `json:"serial"` // hexadecimal, because JavaScript numbers have only 53 bits
 	Log    uint16         `json:"log"`
 	Index  uint64         `json:"index"`
@@ -48,28 +25,32 @@ type lookupResult struct {
 	Proofs []proofDiagram `json:"proofs"`
 }
 
-// verdict is the outcome of a look-up: "valid", "expired", "revoked", "invalid", "null entry", "pruned" or "not found".
+// verdict is the outcome of a look-up: "valid", "expired", "revoked", "invalid", "null entry", "pruned", "not found"
+// or, if the readers' data does not decide, "unknown".
 type verdict struct {
 	State  string `json:"state"`
 	Detail string `json:"detail"`
 }
 
+const staleReaderDetail = "no reader could confirm with the sequencer that its data is current"
+
 // lookUp returns an error only if the readers do not answer, or if their answer does not verify.
 func (s *server) lookUp(q *query, now time.Time) (*lookupResult, error) {
-	result := &lookupResult{Serial: fmt.Sprintf("%#x", uint64(q.serial)), Log: q.serial.LogNumber(), Index: q.serial.Index()}
-	report, err := readerapi.LookUp.Call(s.newReaderCaller(), &readerapi.SerialRequest{Serial: q.serial}, lookupTimeout)
+	result := &lookupResult{Time: now.Unix(), Serial: fmt.Sprintf("%#x", uint64(q.serial)), Log: q.serial.LogNumber(), Index: q.serial.Index()}
+	report, err := s.fetchReport(q.serial)
 	switch {
-	case errors.Is(err, rpc.ErrRejected):
-		result.verdict = verdict{"pruned", "the entry has expired, and the readers no longer store it"}
-		return result, nil
 	case err != nil:
 		return nil, fmt.Errorf("no reader answers: %w", err)
 	case q.certificate != nil:
 		err = s.describeCertificate(result, q, report, now)
-	case len(report.Entry) == 0:
+	case report.isPruned:
+		result.verdict = verdict{"pruned", "the readers no longer store the entry at this index"}
+	case len(report.Entry) > 0:
+		err = s.describeEntry(result, report, now)
+	case report.IsCurrent:
 		result.verdict = verdict{"not found", "the log has no certified entry at this index"}
 	default:
-		err = describeEntry(result, report, now)
+		result.verdict = verdict{"unknown", "the readers have no entry at this index, but " + staleReaderDetail}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the reader's answer for %s does not verify: %w", q.serial.Describe(), err)
@@ -77,8 +58,61 @@ func (s *server) lookUp(q *query, now time.Time) (*lookupResult, error) {
 	return result, nil
 }
 
+// entryReport is the answer of a reader. It is otherwise empty if isPruned is set.
+type entryReport struct {
+	readerapi.EntryReport
+	isPruned bool
+}
+
+// getRank orders reports by how much they establish.
+func (r *entryReport) getRank() int {
+	switch {
+	case r.Status.Revoked:
+		return 3
+	case len(r.Entry) > 0:
+		return 2
+	case r.isPruned:
+		return 1
+	}
+	return 0
+}
+
+// fetchReport asks all readers, and returns the first current report, or else the best one.
+func (s *server) fetchReport(serial mtc.Serial) (best *entryReport, err error) {
+	type answer struct {
+		report *readerapi.EntryReport
+		err    error
+	}
+	readers := s.ListReaders()
+	answers := make(chan answer, len(readers))
+	for _, reader := range readers {
+		readerapi.LookUp.Go(reader, &readerapi.SerialRequest{Serial: serial}, lookupTimeout,
+			func(report *readerapi.EntryReport, err error) { answers <- answer{report, err} })
+	}
+	for range readers {
+		received := <-answers
+		report := &entryReport{isPruned: errors.Is(received.err, rpc.ErrRejected)}
+		if received.err == nil {
+			report.EntryReport = *received.report
+		} else if !report.isPruned {
+			err = received.err
+			continue
+		}
+		if report.IsCurrent {
+			return report, nil
+		}
+		if best == nil || report.getRank() > best.getRank() {
+			best = report
+		}
+	}
+	if best == nil {
+		return nil, err
+	}
+	return best, nil
+}
+
 // describeEntry verifies and describes the proofs that the log has for an entry.
-func describeEntry(result *lookupResult, report *readerapi.EntryReport, now time.Time) (err error) {
+func (s *server) describeEntry(result *lookupResult, report *entryReport, now time.Time) (err error) {
 	if result.Entry, err = inspect.DescribeEntry(report.Entry); err != nil {
 		return err
 	}
@@ -91,6 +125,10 @@ func describeEntry(result *lookupResult, report *readerapi.EntryReport, now time
 			return fmt.Errorf("the proof gives hash %v for subtree %v, expected %v", actual, proof.Subtree, expected)
 		}
 		diagram.Landmark = landmarkNumber
+		diagram.verifyCosignatures(s.Policy, result.Log, &proof)
+		if landmarkNumber == 0 && len(diagram.Cosigners) == 0 {
+			return fmt.Errorf("subtree %v has no valid cosignature", proof.Subtree)
+		}
 		result.Proofs = append(result.Proofs, diagram)
 		return nil
 	}
@@ -105,13 +143,14 @@ func describeEntry(result *lookupResult, report *readerapi.EntryReport, now time
 	return err
 }
 
-// describeCertificate verifies a pasted certificate as a relying party that holds its landmark would, and compares it
-// with the log. It describes the log's entry if both succeed, and otherwise what the certificate claims.
-func (s *server) describeCertificate(result *lookupResult, q *query, report *readerapi.EntryReport, now time.Time) error {
+// describeCertificate verifies a pasted certificate, and compares it with the log. It describes the log's entry if
+// both succeed, and otherwise what the certificate claims.
+func (s *server) describeCertificate(result *lookupResult, q *query, report *entryReport, now time.Time) error {
+	// A landmark with the subtree of a standalone certificate would keep Verify from checking the cosignatures.
 	snapshot, landmark := new(verify.Snapshot), report.Landmark
-	if landmark.Ready {
+	if _, isStandalone := q.certificate.Proof.FindSignature(s.Policy.CA().ID); landmark.Ready && !isStandalone {
 		snapshot.Subtrees = append(snapshot.Subtrees, verify.TrustedSubtree{
-			LogNumber: q.serial.LogNumber(), Landmark: landmark.Landmark,
+			LogNumber: q.certificate.Serial.LogNumber(), Landmark: landmark.Landmark,
 			Start: landmark.Subtree.Start, End: landmark.Subtree.End, Hash: landmark.SubtreeHash,
 		})
 	}
@@ -120,20 +159,36 @@ func (s *server) describeCertificate(result *lookupResult, q *query, report *rea
 		return err
 	}
 	_, verifyErr := verifier.Verify(q.der, verify.Options{Time: now})
+	lacksLandmark := errors.Is(verifyErr, verify.ErrUnknownLandmark) && !landmark.Ready
 	switch {
-	case verifyErr != nil && !errors.Is(verifyErr, verify.ErrValidity):
+	case lacksLandmark && report.isPruned:
+		result.verdict = verdict{"unknown", "the certificate was not verified: it needs a landmark, and the readers no longer store its index"}
+	case lacksLandmark && !report.IsCurrent:
+		result.verdict = verdict{"unknown", "the certificate was not verified: the readers lack its landmark, and " + staleReaderDetail}
+	case verifyErr != nil && !errors.Is(verifyErr, verify.ErrValidity): // Verify checks the proof before the time.
 		result.verdict = verdict{"invalid", verifyErr.Error()}
+	case report.isPruned && verifyErr != nil:
+		result.verdict = verdict{"pruned", "the cosignatures verify, but the readers no longer store the entry, and the certificate is " + verifyErr.Error()}
+	case report.isPruned:
+		result.verdict = verdict{"unknown", "the certificate verifies, but it may be revoked: the readers no longer store its index"}
+	case len(report.Entry) == 0 && !report.IsCurrent:
+		result.verdict = verdict{"unknown", "the certificate verifies, but the readers lack its entry, and " + staleReaderDetail}
 	case len(report.Entry) == 0:
-		result.verdict = verdict{"not found", "the certificate verifies, but the reader has no entry at its index"}
+		result.verdict = verdict{"not found", "the certificate verifies, but the log has no certified entry at its index"}
 	case !bytes.Equal(report.Entry, q.certificate.Entry):
 		result.verdict = verdict{"invalid", "the certificate verifies, but the log has another entry at its index"}
 	default:
-		return describeEntry(result, report, now)
+		err = s.describeEntry(result, report, now)
+		if result.State == "valid" && verifyErr != nil { // The CA certificate is outside its validity period.
+			result.verdict = verdict{"invalid", verifyErr.Error()}
+		}
+		return err
 	}
 	// A certificate too malformed to be described or drawn already has the verdict of Verify.
 	result.Entry, _ = inspect.DescribeEntry(q.certificate.Entry)
 	if diagram, err := newProofDiagram(q.serial.Index(), q.certificate.Entry, &q.certificate.Proof); err == nil {
-		if len(diagram.Cosigners) == 0 && diagram.Path[0].Hash == landmark.SubtreeHash {
+		diagram.verifyCosignatures(s.Policy, result.Log, &q.certificate.Proof)
+		if len(q.certificate.Proof.Cosignatures) == 0 && diagram.Path[0].treeNode == (treeNode{landmark.Subtree, landmark.SubtreeHash}) {
 			diagram.Landmark = landmark.Landmark
 		}
 		result.Proofs = append(result.Proofs, diagram)
@@ -142,7 +197,7 @@ func (s *server) describeCertificate(result *lookupResult, q *query, report *rea
 }
 
 // classifyEntry returns the verdict for an entry that is in the log.
-func classifyEntry(report *readerapi.EntryReport, now time.Time) verdict {
+func classifyEntry(report *entryReport, now time.Time) verdict {
 	entry, err := mtc.ParseEntry(report.Entry)
 	switch {
 	case errors.Is(err, mtc.ErrNullEntry):
@@ -151,11 +206,13 @@ func classifyEntry(report *readerapi.EntryReport, now time.Time) verdict {
 		return verdict{"invalid", err.Error()}
 	case report.Status.Revoked:
 		revokedAt := time.Unix(report.Status.RevokedAt, 0).UTC().Format(time.RFC3339)
-		return verdict{"revoked", fmt.Sprintf("in the log, and revoked at %s with reason code %d", revokedAt, report.Status.Reason)}
+		return verdict{"revoked", fmt.Sprintf("in the log, and revoked at %s with the reason %s", revokedAt, sequencerapi.FormatRevocationReason(report.Status.Reason))}
 	case now.Unix() > entry.NotAfter.Unix(): // The period includes all of its last second.
 		return verdict{"expired", "in the log, and past its validity period"}
 	case now.Before(entry.NotBefore):
 		return verdict{"invalid", "in the log, but its validity period has not begun"}
+	case !report.IsCurrent:
+		return verdict{"unknown", "in the log and within its validity period, but it may be revoked: " + staleReaderDetail}
 	default:
 		return verdict{"valid", "in the log, within its validity period, and not revoked"}
 	}

@@ -6,19 +6,21 @@ import (
 	"sync"
 	"time"
 
-	"heliotrope.example/mtca/internal/frontend/activity"
 	"heliotrope.example/mtca/internal/node/nodeapi"
 	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/shard/activity"
 	"heliotrope.example/mtca/mtc"
 )
 
 // overview is the document at /api/overview. Times are Unix seconds.
 type overview struct {
-	Time         int64             `json:"time"`
-	NodeName     string            `json:"node_name"`
-	CAID         mtc.TrustAnchorID `json:"ca_id"`
-	MirrorQuorum int               `json:"mirror_quorum"`
+	Time     int64             `json:"time"`
+	NodeName string            `json:"node_name"`
+	CAID     mtc.TrustAnchorID `json:"ca_id"`
+	// Health is nodeapi.Health.Summarize. Problems has the worst first.
+	Health   string    `json:"health"`
+	Problems []problem `json:"problems"`
 	// Nodes includes the sequencer's leader, whose details hold the tree size and the state of each mirror.
 	Nodes    []nodeapi.Status `json:"nodes"`
 	Issuance []sample         `json:"issuance"`
@@ -27,12 +29,19 @@ type overview struct {
 	LandmarkError string     `json:"landmark_error"`
 }
 
-// sample describes the certificates that the reachable frontends delivered in the interval that ends at Time.
+type problem struct {
+	Text     string `json:"text"`
+	IsOutage bool   `json:"is_outage"`
+}
+
+// sample describes the certificates that were issued in the interval that ends at Time.
 type sample struct {
 	Time       int64   `json:"time"`
 	Rate       float64 `json:"rate"`
 	P50Seconds float64 `json:"p50,omitzero"`
 	P99Seconds float64 `json:"p99,omitzero"`
+	// IsIncomplete is set if a shard replica is unreachable or has started since, so that the rate may be too low.
+	IsIncomplete bool `json:"is_incomplete,omitzero"`
 }
 
 type landmark struct {
@@ -45,7 +54,7 @@ type landmark struct {
 // collectOverview asks all nodes in parallel, so it takes at most nodeapi.StatusTimeout.
 func (s *server) collectOverview() *overview {
 	now := time.Now()
-	result := &overview{Time: now.Unix(), NodeName: s.NodeName, CAID: s.Policy.CA().ID, MirrorQuorum: s.MirrorQuorum}
+	result := &overview{Time: now.Unix(), NodeName: s.NodeName, CAID: s.Policy.CA().ID}
 	var calls sync.WaitGroup
 	calls.Go(func() { result.Nodes = s.CollectStatuses() })
 	calls.Go(func() { result.Issuance = s.collectIssuance(now) })
@@ -56,6 +65,11 @@ func (s *server) collectOverview() *overview {
 		}
 	})
 	calls.Wait()
+	health := nodeapi.AssessHealth(result.Nodes)
+	result.Health = health.Summarize()
+	for _, found := range health.Problems {
+		result.Problems = append(result.Problems, problem{found.Text, found.Severity == nodeapi.SeverityOutage})
+	}
 	return result
 }
 
@@ -80,11 +94,16 @@ func callAll[Reply any](method *rpc.Method[rpc.Empty, Reply], nodes []rpc.Caller
 }
 
 func (s *server) collectIssuance(now time.Time) (samples []sample) {
-	reports, _ := callAll(activity.Fetch, s.ListFrontends())
+	reports, err := callAll(activity.Fetch, s.ListShardReplicas())
+	var firstComplete int64
+	for _, report := range reports {
+		firstComplete = max(firstComplete, report.FirstComplete)
+	}
 	for _, interval := range activity.MergeReports(reports, now) {
 		samples = append(samples, sample{
 			Time: (interval.Number + 1) * activity.IntervalSeconds, Rate: float64(interval.CountCertificates()) / activity.IntervalSeconds,
 			P50Seconds: interval.EstimateQuantile(0.5).Seconds(), P99Seconds: interval.EstimateQuantile(0.99).Seconds(),
+			IsIncomplete: err != nil || interval.Number < firstComplete,
 		})
 	}
 	return samples

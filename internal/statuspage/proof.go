@@ -1,6 +1,11 @@
 package statuspage
 
-import "heliotrope.example/mtca/mtc"
+import (
+	"slices"
+
+	"heliotrope.example/mtca/mtc"
+	"heliotrope.example/mtca/verify"
+)
 
 // proofDiagram is an inclusion proof as the page draws it.
 type proofDiagram struct {
@@ -9,6 +14,8 @@ type proofDiagram struct {
 	// The root is trusted because of Cosigners in the standalone form, and of Landmark in the other.
 	Cosigners []mtc.TrustAnchorID `json:"cosigners"`
 	Landmark  uint64              `json:"landmark,omitzero"`
+	// UnverifiedCosigners have a signature in the proof that is wrong, or whose key is not in the trust configuration.
+	UnverifiedCosigners []mtc.TrustAnchorID `json:"unverified_cosigners"`
 }
 
 type treeNode struct {
@@ -23,9 +30,6 @@ type pathNode struct {
 }
 
 func newProofDiagram(index uint64, entry []byte, proof *mtc.Proof) (diagram proofDiagram, err error) {
-	for _, cosignature := range proof.Cosignatures {
-		diagram.Cosigners = append(diagram.Cosigners, cosignature.CosignerID)
-	}
 	// Without its last hash, the proof in a subtree is the proof in the child that contains index.
 	leafHash, hashes := mtc.HashLeaf(entry), proof.InclusionProof
 	for node := (pathNode{treeNode: treeNode{Subtree: proof.Subtree}}); ; hashes = hashes[:len(hashes)-1] {
@@ -40,5 +44,20 @@ func newProofDiagram(index uint64, entry []byte, proof *mtc.Proof) (diagram proo
 			child, sibling = sibling, child
 		}
 		node = pathNode{treeNode{Subtree: child}, &treeNode{sibling, hashes[len(hashes)-1]}}
+	}
+}
+
+// verifyCosignatures sorts the cosigners of proof by whether they signed the root of the diagram.
+func (d *proofDiagram) verifyCosignatures(policy *verify.Policy, logNumber uint16, proof *mtc.Proof) {
+	origin, root := mtc.LogOrigin(policy.CA().ID, logNumber), d.Path[0]
+	verifiers := append(policy.Mirrors(), policy.CAVerifier())
+	for _, cosignature := range proof.Cosignatures {
+		if slices.ContainsFunc(verifiers, func(verifier *mtc.Verifier) bool {
+			return verifier.ID() == cosignature.CosignerID && verifier.VerifySubtree(origin, root.Subtree, root.Hash, cosignature.Signature) == nil
+		}) {
+			d.Cosigners = append(d.Cosigners, cosignature.CosignerID)
+		} else {
+			d.UnverifiedCosigners = append(d.UnverifiedCosigners, cosignature.CosignerID)
+		}
 	}
 }

@@ -38,13 +38,12 @@ var assets embed.FS
 
 // Config connects the page to a cluster. Its functions follow a reload of the cluster file.
 type Config struct {
-	NodeName        string
-	Policy          *verify.Policy
-	MirrorQuorum    int
-	Loop            eventloop.Loop
-	CollectStatuses func() []nodeapi.Status
-	ListFrontends   func() []rpc.Caller
-	ListReaders     func() []rpc.Caller
+	NodeName          string
+	Policy            *verify.Policy
+	Loop              eventloop.Loop
+	CollectStatuses   func() []nodeapi.Status
+	ListShardReplicas func() []rpc.Caller
+	ListReaders       func() []rpc.Caller
 }
 
 type server struct {
@@ -54,8 +53,8 @@ type server struct {
 }
 
 // Register serves the page at /, and what it loads under /assets/ and /api/.
-func Register(mux *http.ServeMux, config Config) {
-	s := &server{Config: config, lookups: semaphore.NewWeighted(maxConcurrentLookups)}
+func Register(mux *http.ServeMux, settings Config) {
+	s := &server{Config: settings, lookups: semaphore.NewWeighted(maxConcurrentLookups)}
 	handle := func(pattern string, handler http.HandlerFunc) {
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			writer.Header().Set("Content-Security-Policy", contentSecurityPolicy)
@@ -109,8 +108,6 @@ func (s *server) serveLookup(writer http.ResponseWriter, request *http.Request) 
 	}
 	writeJSON(writer, result)
 }
-
-func (s *server) newReaderCaller() rpc.Caller { return rpc.NewGroupCaller(s.Loop, s.ListReaders()) }
 
 func writeJSON(writer http.ResponseWriter, value any) {
 	writer.Header().Set("Content-Type", "application/json")

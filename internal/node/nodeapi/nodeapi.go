@@ -2,6 +2,7 @@
 package nodeapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,28 @@ type Status struct {
 	Version string      `json:"version"`
 	PID     int         `json:"pid"`
 	RoleStatus
+	Configuration Configuration `json:"configuration,omitzero"`
+}
+
+// IsReachable reports whether the node itself supplied s.
+func (s *Status) IsReachable() bool { return s.PID != 0 }
+
+// CanIssue reports whether the node does its part of an issuance. In a Raft group only the leader has one.
+func (s *Status) CanIssue() bool { return s.Ready && s.Outage == "" && (s.Leader || s.Group == "") }
+
+func (s *Status) describeFailure() string { return cmp.Or(s.Outage, s.Reason) }
+
+// ClusterFilePart is the key of the cluster file in Configuration.Digests.
+const ClusterFilePart = "the cluster file"
+
+// Configuration describes the files that a node has loaded.
+type Configuration struct {
+	// Digests identifies, by name, each part of the configuration that must be the same on all nodes that load it.
+	Digests map[string]string `json:"digests,omitempty"`
+	// ReloadError is set if the last reload failed.
+	ReloadError string `json:"reload_error,omitempty"`
+	// RestartKeys lists the changed keys that the last successful reload could not apply.
+	RestartKeys []string `json:"restart_keys,omitempty"`
 }
 
 // RoleStatus is the part of Status that the role supplies.
@@ -35,8 +58,12 @@ type RoleStatus struct {
 	Reason string `json:"reason,omitempty"`
 	// Leader is true exactly when the node leads its Raft group.
 	Leader bool `json:"leader"`
+	// Outage names a dependency whose failure keeps the node from issuing, even if the node is ready.
+	Outage string `json:"outage,omitempty"`
 	// Warnings lists the failures that the node tolerates.
 	Warnings []string `json:"warnings,omitempty"`
+	// StoresNoAccounts marks a replica of a shard that stores only orders.
+	StoresNoAccounts bool `json:"stores_no_accounts,omitzero"`
 	// Details is a JSON object that is particular to the role.
 	Details any `json:"details,omitempty"`
 }

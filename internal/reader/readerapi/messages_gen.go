@@ -163,8 +163,8 @@ func (z *BlockedKeysRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EntryReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendBytes(o, z.Entry)
 	if z.Batch == nil {
 		o = msgp.AppendNil(o)
@@ -189,6 +189,7 @@ func (z *EntryReport) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Status")
 		return
 	}
+	o = msgp.AppendBool(o, z.IsCurrent)
 	return
 }
 
@@ -265,6 +266,14 @@ func (z *EntryReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsCurrent, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsCurrent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -285,7 +294,7 @@ func (z *EntryReport) Msgsize() (s int) {
 	} else {
 		s += z.Batch.Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.BatchProof) * (32 * (msgp.ByteSize))) + z.Landmark.Msgsize() + z.Status.Msgsize()
+	s += msgp.ArrayHeaderSize + (len(z.BatchProof) * (32 * (msgp.ByteSize))) + z.Landmark.Msgsize() + z.Status.Msgsize() + msgp.BoolSize
 	return
 }
 

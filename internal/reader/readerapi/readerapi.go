@@ -110,6 +110,8 @@ type EntryReport struct {
 	BatchProof []mtc.Hash
 	Landmark   LandmarkProof
 	Status     SerialStatus // without Location
+	// IsCurrent is set if the report reflects all that the sequencer had committed when the request arrived.
+	IsCurrent bool
 }
 
 // Landmarks lists landmarks, newest first.

@@ -1,10 +1,10 @@
 // Sends the look-up form to /api/lookup, and shows the entry and its proofs.
 
 import { createBadge, createElement, fetchJSON } from "./dom.js";
-import { capitalizeText, formatCount } from "./format.js";
+import { capitalizeText, formatClock, formatCount } from "./format.js";
 import { drawProof } from "./proof.js";
 
-const severities = { valid: "good", expired: "warning", revoked: "bad", invalid: "bad" };
+const severities = { valid: "good", expired: "warning", unknown: "warning", revoked: "bad", invalid: "bad" };
 const [form, query, output] = ["lookup", "query", "result"].map((id) => document.getElementById(id));
 
 function createVerdict(severity, state, detail) {
@@ -20,11 +20,18 @@ function createFields({ serial, log, index, entry = {} }) {
     createElement("div", {}, createElement("dt", {}, label), createElement("dd", {}, value))));
 }
 
-function createProofFigure({ path, cosigners, landmark }) {
+function describeSignatures(verified, unverified) {
+  const sentences = [];
+  if (verified.length > 0) sentences.push(`The root has signatures of ${verified.join(", ")}.`);
+  if (unverified.length > 0) sentences.push(`The signatures in the name of ${unverified.join(", ")} do not verify.`);
+  return sentences.join(" ");
+}
+
+function createProofFigure({ path, cosigners, unverified_cosigners: unverified, landmark }) {
   const size = `${path.length - 1} ${path.length === 2 ? "hash" : "hashes"}`;
-  const [title, trust] = cosigners.length > 0
-    ? ["Standalone proof", `The root has signatures of ${cosigners.join(", ")}.`]
-    : ["Landmark-relative proof", landmark ? `The root is a subtree of landmark ${formatCount(landmark)}.` : "No landmark has this root."];
+  const [title, trust] = cosigners.length + unverified.length > 0
+    ? ["Standalone proof", describeSignatures(cosigners, unverified)]
+    : ["Landmark-relative proof", landmark ? `The root is a subtree of landmark ${formatCount(landmark)}.` : "No known landmark has this root."];
   const note = path.length === 1 ? "The subtree has one entry, which is its own root. " : "";
   return createElement("figure", {}, createElement("figcaption", {},
     createElement("h3", {}, `${title}, ${size}`), createElement("p", { class: "muted" }, note, trust)));
@@ -36,27 +43,38 @@ function createLegend() {
 }
 
 function showResult(result) {
-  output.replaceChildren(createVerdict(severities[result.state] ?? "neutral", result.state, result.detail), createFields(result));
+  const detail = `${result.detail} (as of ${formatClock(result.time)})`;
+  output.replaceChildren(createVerdict(severities[result.state] ?? "neutral", result.state, detail), createFields(result));
   if (result.proofs.length === 0) return;
   const figures = result.proofs.map(createProofFigure);
   output.append(createElement("div", { class: "proofs" }, ...figures), createLegend());
   figures.forEach((figure, index) => figure.append(drawProof(result.proofs[index].path, figure.clientWidth)));
 }
 
+// Counts the changes of the input and the submissions. Only the answer to the latest one is shown.
+let generation = 0;
+
+function clearResult() {
+  output.replaceChildren();
+  form.ariaBusy = false;
+  return ++generation;
+}
+
 form.addEventListener("submit", async (event) => {
   event.preventDefault();
-  const button = form.querySelector("button");
-  if (button.disabled) return; // A second request could be answered before the first.
-  button.disabled = true;
-  output.replaceChildren();
+  const submitted = clearResult();
+  form.ariaBusy = true;
+  query.select(); // The next paste replaces this input.
   try {
-    showResult(await fetchJSON("api/lookup", { method: "POST", body: query.value }));
+    const result = await fetchJSON("api/lookup", { method: "POST", body: query.value });
+    if (submitted === generation) showResult(result);
   } catch (error) {
-    output.replaceChildren(createVerdict("bad", "error", error.message));
-  } finally {
-    button.disabled = false;
+    if (submitted === generation) output.replaceChildren(createVerdict("bad", "error", error.message));
   }
+  if (submitted === generation) form.ariaBusy = false;
 });
+
+query.addEventListener("input", clearResult);
 
 query.addEventListener("keydown", (event) => {
   if (event.key !== "Enter" || event.shiftKey) return;

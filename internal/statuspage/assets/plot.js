@@ -1,7 +1,8 @@
-import { createShape } from "./dom.js";
+import { createShape, updateChildren } from "./dom.js";
 import { formatClock } from "./format.js";
 
-const margin = { top: 22, right: 4, bottom: 22, left: 54 };
+const margin = { top: 22, right: 4, bottom: 22, minLeft: 40 };
+const characterWidth = 7;
 const minLabelSpacing = 64;
 
 // Returns the smallest of 1, 2 and 5 times a power of ten that is at least value.
@@ -10,26 +11,28 @@ function roundStep(value) {
   return magnitude * [1, 2, 5, 10].find((factor) => factor * magnitude >= value);
 }
 
-function createScales(svg, samples, keys) {
+function createScales(svg, samples, keys, formatValue) {
   const maximum = Math.max(...keys.flatMap((key) => samples.map((sample) => sample[key] ?? 0))) || 1;
   const step = roundStep(maximum / 4);
   const stepCount = Math.ceil(maximum / step);
   const [start, end] = [samples[0].time, samples.at(-1).time];
   const [right, bottom] = [svg.clientWidth - margin.right, svg.clientHeight - margin.bottom];
+  const labelLengths = Array.from({ length: stepCount + 1 }, (_, index) => formatValue(index * step).length);
+  const left = Math.max(margin.minLeft, 10 + characterWidth * Math.max(...labelLengths));
   return {
-    step, stepCount, start, end, right, bottom,
-    getX: (time) => margin.left + ((right - margin.left) * (time - start)) / (end - start),
+    step, stepCount, start, end, left, right, bottom,
+    getX: (time) => left + ((right - left) * (time - start)) / (end - start),
     getY: (value) => bottom - ((bottom - margin.top) * value) / (step * stepCount),
   };
 }
 
-function createAxes({ step, stepCount, start, end, right, bottom, getX, getY }, formatValue) {
+function createAxes({ step, stepCount, start, end, left, right, bottom, getX, getY }, formatValue) {
   const shapes = [];
   for (let index = 0; index <= stepCount; index++) {
     const y = getY(index * step);
     shapes.push(
-      createShape("line", { class: "grid", x1: margin.left, x2: right, y1: y, y2: y }),
-      createShape("text", { x: margin.left - 8, y: y + 4, "text-anchor": "end" }, formatValue(index * step)),
+      createShape("line", { class: "grid", x1: left, x2: right, y1: y, y2: y }),
+      createShape("text", { x: left - 8, y: y + 4, "text-anchor": "end" }, formatValue(index * step)),
     );
   }
   const timeStep = 60 * Math.ceil(minLabelSpacing / (getX(start + 60) - getX(start)));
@@ -37,6 +40,14 @@ function createAxes({ step, stepCount, start, end, right, bottom, getX, getY }, 
     shapes.push(createShape("text", { x: getX(time), y: bottom + 18, "text-anchor": "middle" }, formatClock(time).slice(0, 5)));
   }
   return shapes;
+}
+
+// The incomplete samples are the oldest ones, or all.
+function createIncompleteBand(samples, { left, bottom, getX }) {
+  const last = samples.findLast((sample) => sample.is_incomplete);
+  if (!last) return [];
+  const band = { class: "incomplete", x: left, y: margin.top, width: getX(last.time) - left, height: bottom - margin.top };
+  return [createShape("rect", band), createShape("text", { class: "note", x: left, y: 12 }, `Shaded: incomplete until ${formatClock(last.time)}`)];
 }
 
 // A sample without a value leaves a gap in the line.
@@ -68,17 +79,17 @@ function createReadouts(samples, keys, { right, bottom, getX }, formatValue) {
 
 // Draws one line for each of keys, which name fields of samples and classes of the style sheet.
 export function drawPlot(svg, samples, keys, formatValue) {
-  if (svg.clientWidth <= margin.left + margin.right) return;
-  const scales = createScales(svg, samples, keys);
-  const shapes = createAxes(scales, formatValue);
+  if (svg.clientWidth < 2 * minLabelSpacing) return;
+  const scales = createScales(svg, samples, keys, formatValue);
+  const shapes = [...createIncompleteBand(samples, scales), ...createAxes(scales, formatValue)];
   for (const key of keys) {
     const path = buildPath(samples, key, scales);
-    if (keys.length === 1) shapes.push(createShape("path", { class: `area ${key}`, d: `${path}V${scales.bottom}H${margin.left}Z` }));
+    if (keys.length === 1) shapes.push(createShape("path", { class: `area ${key}`, d: `${path}V${scales.bottom}H${scales.left}Z` }));
     shapes.push(createShape("path", { class: `line ${key}`, d: path }), ...createDots(samples, key, scales));
   }
   if (samples.every((sample) => sample.rate === 0)) {
-    const position = { x: (margin.left + scales.right) / 2, y: scales.bottom / 2, "text-anchor": "middle" };
-    shapes.push(createShape("text", position, "No certificate in the last 10 minutes"));
+    const position = { x: (scales.left + scales.right) / 2, y: scales.bottom / 2, "text-anchor": "middle" };
+    shapes.push(createShape("text", position, "No certificate in 10 minutes"));
   }
-  svg.replaceChildren(...shapes, ...createReadouts(samples, keys, scales, formatValue));
+  updateChildren(svg, ...shapes, ...createReadouts(samples, keys, scales, formatValue));
 }

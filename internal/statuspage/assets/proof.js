@@ -10,8 +10,11 @@ const characterWidth = 7.3;
 
 // Returns the longest label of a node that has at most maxLength characters.
 function formatEntries({ start, end }, maxLength) {
-  if (end - start === 1) return [`entry ${formatCount(start)}`].find((label) => label.length <= maxLength) ?? "1 entry";
-  return [`${formatCount(start)} – ${formatCount(end - 1)}`].find((label) => label.length <= maxLength) ?? `${formatCount(end - start)} entries`;
+  const rounded = (end - start).toLocaleString("en-US", { notation: "compact" });
+  const labels = end - start === 1
+    ? [`entry ${formatCount(start)}`, formatCount(start), "1 entry"]
+    : [`${formatCount(start)} – ${formatCount(end - 1)}`, `${formatCount(end - start)} entries`, `${rounded} entries`];
+  return labels.find((label) => label.length <= maxLength) ?? labels.at(-1);
 }
 
 function createNode(node, kind, centerX, y, width) {
@@ -20,7 +23,7 @@ function createNode(node, kind, centerX, y, width) {
     createShape("title", {}, `Subtree [${node.start}, ${node.end}), hash ${node.hash}`),
     createShape("rect", { x: centerX - width / 2, y, width, height: nodeHeight, rx: 7 }),
     createShape("text", { x: centerX, y: y + 15, class: "hash" }, `${node.hash.slice(0, Math.min(14, maxLength - 2))}…`),
-    createShape("text", { x: centerX, y: y + 29, class: "entries" }, formatEntries(node, maxLength * 1.2)));
+    createShape("text", { x: centerX, y: y + 29, class: "entries" }, formatEntries(node, maxLength * 1.1)));
 }
 
 // path leads from the root of the subtree to the leaf. The drawing is width pixels wide.

@@ -1,5 +1,6 @@
-// Package activity counts the certificates that a frontend delivered in the last ten minutes, by latency, for the
-// plots of the status page. It has no timer and a fixed size, so it costs one increment per certificate.
+// Package activity counts the certificates that a shard replica issued as the leader in the last ten minutes, by
+// latency, for the plots of the status page. It has no timer and a fixed size, so it costs one increment
+// per certificate.
 package activity
 
 import (
@@ -20,20 +21,25 @@ const (
 	firstBound  = 10 * time.Millisecond
 )
 
-// Fetch returns the intervals in which a frontend delivered a certificate.
-var Fetch = rpc.NewMethod[rpc.Empty, Report](590, "frontend.FetchActivity", rpc.ListStatusRoles()...)
+// Fetch returns the intervals in which a replica issued a certificate.
+var Fetch = rpc.NewMethod[rpc.Empty, Report](590, "shard.FetchActivity", rpc.ListStatusRoles()...)
 
 // getIntervalNumber returns the number of the interval that contains now.
 func getIntervalNumber(now time.Time) int64 { return now.Unix() / IntervalSeconds }
 
-// Recorder is safe for concurrent use. Its zero value is empty.
+// Recorder is safe for concurrent use.
 type Recorder struct {
+	startTime time.Time
+
 	mutex sync.Mutex
 	// intervals[n % len] is interval n, or an older one. The additional element is the incomplete interval.
 	intervals [IntervalCount + 1]Interval
 }
 
-// Record counts a certificate that was delivered at now, latency after its order was created.
+// NewRecorder returns a recorder that knows nothing about the time before now.
+func NewRecorder(now time.Time) *Recorder { return &Recorder{startTime: now} }
+
+// Record counts a certificate that was issued at now, latency after its order was created.
 func (r *Recorder) Record(now time.Time, latency time.Duration) {
 	bucket := int(math.Ceil(math.Log(float64(max(latency, firstBound))/float64(firstBound)) / math.Log(bucketRatio)))
 	number := getIntervalNumber(now)
@@ -54,7 +60,7 @@ func (r *Recorder) Serve(mux *rpc.Mux) {
 func (r *Recorder) buildReport() *Report {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	report := new(Report)
+	report := &Report{FirstComplete: getIntervalNumber(r.startTime) + 1}
 	for i := range r.intervals {
 		if r.intervals[i].Number != 0 {
 			report.Intervals = append(report.Intervals, r.intervals[i])
@@ -82,7 +88,7 @@ func MergeReports(reports []*Report, now time.Time) []Interval {
 	return merged
 }
 
-// CountCertificates returns the number of certificates that were delivered in the interval.
+// CountCertificates returns the number of certificates that were issued in the interval.
 func (i *Interval) CountCertificates() (total uint64) {
 	for _, count := range i.Counts {
 		total += uint64(count)

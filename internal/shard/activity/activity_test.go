@@ -35,7 +35,7 @@ func TestRecorderKeepsOnlyRecentIntervals(t *testing.T) {
 	var recorder Recorder
 	for range 3 * IntervalCount {
 		now = now.Add(IntervalSeconds * time.Second)
-		recorder.Record(now, -time.Second) // Another frontend, whose clock is ahead, created the order.
+		recorder.Record(now, -time.Second) // A frontend whose clock is ahead created the order.
 		recorder.Record(now, 24*time.Hour)
 	}
 	reports := []*Report{recorder.buildReport()}

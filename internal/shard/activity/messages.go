@@ -6,9 +6,13 @@ package activity
 const bucketCount = 70
 
 // Report holds intervals in no particular order.
-type Report struct{ Intervals []Interval }
+type Report struct {
+	Intervals []Interval
+	// FirstComplete is the number of the first interval that began after the start of the replica.
+	FirstComplete int64
+}
 
-// Interval is a histogram of the latencies of the certificates that were delivered in IntervalSeconds.
+// Interval is a histogram of the latencies of the certificates that were issued in IntervalSeconds.
 type Interval struct {
 	Number int64 // the Unix time of its start, divided by IntervalSeconds
 	Counts [bucketCount]uint32

@@ -77,8 +77,8 @@ func (z *Interval) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Intervals)))
 	for za0001 := range z.Intervals {
 		// array header, size 2
@@ -89,6 +89,7 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint32(o, z.Intervals[za0001].Counts[za0002])
 		}
 	}
+	o = msgp.AppendInt64(o, z.FirstComplete)
 	return
 }
 
@@ -160,6 +161,14 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.FirstComplete, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FirstComplete")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -174,6 +183,6 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Report) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Intervals) * (15 + msgp.Int64Size + (bucketCount * (msgp.Uint32Size))))
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Intervals) * (15 + msgp.Int64Size + (bucketCount * (msgp.Uint32Size)))) + msgp.Int64Size
 	return
 }

@@ -1,0 +1,160 @@
+package e2e
+
+import (
+	"bytes"
+	"encoding/pem"
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/devcluster"
+	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/testcluster"
+	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/mtc"
+)
+
+// pasteText inserts text at the selection of the look-up field, as a paste does.
+func (b browserTab) pasteText(text string) {
+	b.t.Helper()
+	b.evaluateScript(`(document.getElementById("query").focus(), document.execCommand("insertText", false, %q))`, text)
+}
+
+func (b browserTab) readText(selector string) string {
+	b.t.Helper()
+	return b.evaluateScript(`document.querySelector(%q).innerText`, selector)
+}
+
+// waitForRefresh waits until the page shows a later overview than now.
+func (b browserTab) waitForRefresh() {
+	b.t.Helper()
+	previous := b.readText("#identity")
+	waitForCondition(b.t, "the page refreshes", func() bool { return b.readText("#identity") != previous })
+}
+
+func TestStatusPageShowsNothingStaleOrUnverified(t *testing.T) {
+	t.Parallel()
+	chromium := testutil.RequireProgram(t, "chromium")
+	cluster := testcluster.Start(t, "--shards", "1", "--landmark-interval", "1s")
+	subscriber := cluster.NewSubscriber(t)
+	subscriber.Client.Retry = true
+	valid, revoked := obtainCertificate(t, subscriber, "valid.test"), obtainCertificate(t, subscriber, "revoked.test")
+	runSequencerCommand(cluster, "revoke", "--serial", formatSerial(revoked), "--reason", "superseded")
+	page := openBrowserTab(t, chromium, cluster.StatusPageURL)
+	runCase := func(name string, check func(*testing.T, browserTab)) {
+		t.Run(name, func(t *testing.T) { check(t, browserTab{t, page.ctx}) })
+	}
+
+	runCase("second paste", func(t *testing.T, tab browserTab) {
+		tab.lookUp(string(valid.PEM), "Valid", "valid.test")
+		tab.pasteText(string(revoked.PEM))
+		checkEqual(t, "result after the input changed", tab.readText("#result"), "")
+		tab.evaluateScript(`document.querySelector("button").click()`)
+		tab.waitForText("#result", "Revoked", "reason superseded", "revoked.test")
+	})
+	runCase("serial number forms", func(_ *testing.T, tab browserTab) {
+		tab.lookUp(fmt.Sprint(uint64(valid.Serial)), "Valid", "valid.test")
+		tab.lookUp(fmt.Sprintf("serial=%014X", uint64(revoked.Serial)), "Revoked", "revoked.test")
+		tab.lookUp("1/23,693", "Not found")
+	})
+	runCase("quoted PEM", func(_ *testing.T, tab browserTab) {
+		tab.lookUp("> "+strings.ReplaceAll(string(valid.PEM), "\n", "\n> "), "Valid", "valid.test")
+	})
+	runCase("altered certificate", func(t *testing.T, tab browserTab) {
+		altered := bytes.Replace(valid.Certificate.Raw, []byte("valid.test"), []byte("other.test"), 1)
+		tab.lookUp(string(pem.EncodeToMemory(&pem.Block{Type: mtc.PEMTypeCertificate, Bytes: altered})), "Invalid", "other.test")
+		if text := tab.readText("#result"); strings.Contains(text, "has signatures") || !strings.Contains(text, "do not verify") {
+			t.Errorf("the result is %q, expected that no signature verifies", text)
+		}
+	})
+	runCase("selection", func(t *testing.T, tab browserTab) {
+		tab.waitForText("#mirrors", "32473.2.1")
+		for selector, expected := range map[string]string{"#mirrors td": "32473.2.1", "#identity": "CA 32473."} {
+			tab.evaluateScript(`(node => getSelection().setBaseAndExtent(node, 0, node, 9))(document.querySelector(%q).firstChild)`, selector)
+			tab.waitForRefresh()
+			checkEqual(t, "selection after a refresh", tab.evaluateScript("getSelection()"), expected)
+		}
+	})
+	runCase("labels at 320 pixels", checkNarrowLabels)
+	runCase("history", func(t *testing.T, tab browserTab) {
+		waitForTotal := func() {
+			waitForCondition(t, "the rate plot has both certificates", func() bool { return tab.sumRatePlot() == "2" })
+		}
+		waitForTotal()
+		cluster.KillNodes("frontend-1", "frontend-2")
+		cluster.StartNodes("frontend-1", "frontend-2")
+		cluster.WaitUntilReady()
+		tab.waitForRefresh()
+		tab.waitForRefresh()
+		waitForTotal()
+		before, leader := tab.evaluateScript(`document.querySelector("#rate-plot .note").textContent`), cluster.WaitForLeader("shard-1")
+		cluster.KillNodes(leader)
+		tab.waitForText("#figures", "Certificates per second ≥ 0")
+		cluster.StartNodes(leader)
+		tab.waitForText("#figures", "Certificates per second 0")
+		if after := tab.evaluateScript(`document.querySelector("#rate-plot .note").textContent`); after == before {
+			t.Errorf("the plot still says %q after the restart of %s", after, leader)
+		}
+	})
+	runCase("stale readers", func(_ *testing.T, tab browserTab) {
+		readers, sequencers := cluster.ListNames(config.RoleReader), cluster.ListNames(config.RoleSequencer)
+		pauseNodes := func(names []string) { // A process runs on until one of its threads handles the signal.
+			cluster.SignalNodes(syscall.SIGSTOP, names...)
+			nodes := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node devcluster.Node) bool { return !slices.Contains(names, node.Name) })
+			waitForCondition(tab.t, "the nodes are paused", func() bool {
+				return !slices.ContainsFunc(devcluster.CollectStatuses(t.Context(), nodes), func(status nodeapi.Status) bool { return status.IsReachable() })
+			})
+		}
+		pauseNodes(readers)
+		runSequencerCommand(cluster, "revoke", "--serial", formatSerial(valid))
+		pauseNodes(sequencers)
+		defer cluster.SignalNodes(syscall.SIGCONT, sequencers...)
+		cluster.SignalNodes(syscall.SIGCONT, readers...)
+		waitForCondition(tab.t, "a reader answers", func() bool {
+			tab.lookUp(formatSerial(valid))
+			waitForCondition(tab.t, "the look-up ends", func() bool { return tab.readText("#result") != "" })
+			return !strings.HasPrefix(tab.readText("#result"), "Error")
+		})
+		tab.waitForText("#result", "Unknown", "it may be revoked")
+	})
+	runCase("paused resolver", func(_ *testing.T, tab browserTab) {
+		cluster.WaitUntilReady()
+		tab.waitForText("#health", "Healthy")
+		cluster.Child.Supervisor.Signal(syscall.SIGSTOP) // The resolver runs in "mtca dev".
+		defer cluster.Child.Supervisor.Signal(syscall.SIGCONT)
+		tab.waitForText("#health, #problems", "Not issuing", "no DNS resolver responds")
+	})
+	runCase("cause first", func(_ *testing.T, tab browserTab) {
+		tab.waitForText("#health", "Healthy")
+		cluster.KillNodes("mirror-1", "mirror-2", "mirror-3", "frontend-2", "reader-2", "shard-1-1")
+		tab.waitForText("#health, #problems li:first-child", "Not issuing", "fewer than 3 mirrors")
+	})
+}
+
+// checkNarrowLabels draws the largest figures that the CA is designed for, and checks that no label is clipped.
+func checkNarrowLabels(t *testing.T, tab browserTab) {
+	testutil.RequireNoError(t, chromedp.Do(tab.ctx, chromedp.EmulateViewport(320, 740)))
+	tab.evaluateScript(`Promise.all([import("./assets/plot.js"), import("./assets/proof.js"), import("./assets/format.js")]).then(([plot, proof, format]) => {
+		const section = document.getElementById("rate-plot").parentNode, svg = document.getElementById("rate-plot").cloneNode();
+		svg.id = "";
+		const node = (start, end) => ({start, end, hash: "W".repeat(44)}), first = 9_999_999_000;
+		const path = [node(first, first + 180_000_000), {...node(first, first + 1), sibling: node(first + 1, first + 134_217_729)}];
+		const drawings = [svg, proof.drawProof(path, section.clientWidth - 24)];
+		section.append(...drawings);
+		plot.drawPlot(svg, [0, 1, 2].map(index => ({time: 300 * index, rate: 1_200_000})), ["rate"], format.formatRate);
+		const isClipped = text => {
+			const [inner, outer] = [text, text.parentNode.querySelector(":scope.node > rect") ?? text.ownerSVGElement].map(e => e.getBoundingClientRect());
+			return inner.left < outer.left - 0.5 || inner.right > outer.right + 0.5;
+		};
+		document.body.dataset.clipped = JSON.stringify([...document.querySelectorAll("svg text")].filter(isClipped).map(text => text.textContent));
+		drawings.forEach(drawing => drawing.remove());
+	})`)
+	waitForCondition(t, "the labels are measured", func() bool { return tab.evaluateScript("document.body.dataset.clipped") != "undefined" })
+	checkEqual(t, "clipped labels", tab.evaluateScript("document.body.dataset.clipped"), "[]")
+	checkEqual(t, "overflow", tab.evaluateScript("document.documentElement.scrollWidth - document.documentElement.clientWidth"), "0")
+}

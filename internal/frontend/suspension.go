@@ -1,0 +1,21 @@
+package frontend
+
+// Suspend refuses new accounts, orders and finalizations until the next Reload, because the operator has replaced the
+// policy and the frontend could not load the new one. Downloads and revocations continue.
+func (f *Frontend) Suspend() {
+	suspended := *f.settings.Load()
+	suspended.isSuspended = true
+	f.settings.Store(&suspended)
+}
+
+// IsSuspended reports whether Suspend is in effect.
+func (f *Frontend) IsSuspended() bool { return f.settings.Load().isSuspended }
+
+// getIssuanceSettings returns the settings for a decision that the policy governs, or a problem after Suspend.
+func (f *Frontend) getIssuanceSettings() (*activeSettings, error) {
+	settings := f.settings.Load()
+	if settings.isSuspended {
+		return nil, newUnavailable("this server has not loaded the current issuance policy")
+	}
+	return settings, nil
+}

@@ -1,0 +1,66 @@
+package mirrorclient
+
+import (
+	"fmt"
+	"math"
+	"net/http"
+	"time"
+
+	"heliotrope.example/mtca/internal/eventloop"
+	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+)
+
+const (
+	// probeTimeout leaves a distant mirror time for a new TLS connection.
+	probeTimeout = 5 * time.Second
+	// A probe is overdue after minOverdueTime, or after twice the duration of the last successful one.
+	minOverdueTime = 1500 * time.Millisecond
+)
+
+// Probe finds out whether a mirror responds, whatever the log holds. It gets the checkpoint's path below the
+// submission prefix, because the monitoring prefix may be a cache that outlives the mirror. Any status but a
+// server error counts: a mirror answers 404 before its first checkpoint, or if its prefixes differ. Its methods
+// run on the loop.
+type Probe struct {
+	loop      eventloop.Loop
+	transport Transport
+
+	inFlight     bool
+	startTime    time.Duration // of the latest request
+	lastDuration time.Duration // of the last successful request
+	err          error         // of the last completed request
+}
+
+// NewProbe returns a probe that sends nothing until Send. transport leads to the submission prefix.
+func NewProbe(loop eventloop.Loop, transport Transport) *Probe {
+	return &Probe{loop: loop, transport: transport, startTime: math.MinInt64 / 2}
+}
+
+// IsDue reports whether no request is in flight, and none has started within interval.
+func (p *Probe) IsDue(interval time.Duration) bool {
+	return !p.inFlight && p.loop.Monotonic()-p.startTime >= interval
+}
+
+// Send starts a request, which must be due. logPath is as for FetchCheckpoint.
+func (p *Probe) Send(logPath string) {
+	p.inFlight, p.startTime = true, p.loop.Monotonic()
+	p.transport.Send(&Request{Path: logPath + mirrorapi.PathCheckpoint, Timeout: probeTimeout}, func(response *Response, err error) {
+		if err == nil && response.StatusCode >= http.StatusInternalServerError {
+			err = response.newStatusError()
+		}
+		p.loop.Post(func() {
+			p.inFlight, p.err = false, err
+			if err == nil {
+				p.lastDuration = p.loop.Monotonic() - p.startTime
+			}
+		})
+	})
+}
+
+// Err returns why the mirror does not respond, or nil.
+func (p *Probe) Err() error {
+	if limit := max(minOverdueTime, 2*p.lastDuration); p.err == nil && p.inFlight && p.loop.Monotonic()-p.startTime > limit {
+		return fmt.Errorf("no response within %v", limit.Round(time.Millisecond))
+	}
+	return p.err
+}

@@ -1,0 +1,110 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/timeutil"
+	"heliotrope.example/mtca/internal/validation"
+)
+
+const (
+	dependencyProbeInterval = time.Second
+	// maxComparedFrontends bounds the calls of each frontend during an outage that all of them share.
+	maxComparedFrontends = 4
+)
+
+// dependencyMonitor probes what a frontend or a perspective needs for validation, also while no order arrives.
+type dependencyMonitor struct {
+	node      *node
+	validator *validation.Validator
+	status    atomic.Pointer[nodeapi.RoleStatus] // as of the last probe
+	stop      context.CancelFunc
+}
+
+func (n *node) startDependencyMonitor(validator *validation.Validator) *dependencyMonitor {
+	ctx, stop := context.WithCancel(context.Background())
+	m := &dependencyMonitor{node: n, validator: validator, stop: stop}
+	m.status.Store(&nodeapi.RoleStatus{Ready: true})
+	go func() {
+		for ; ctx.Err() == nil; _ = timeutil.Sleep(ctx, dependencyProbeInterval) { // The condition checks ctx.
+			m.probe()
+		}
+	}()
+	return m
+}
+
+func (m *dependencyMonitor) getStatus() nodeapi.RoleStatus {
+	if err := m.validator.Err(); err != nil {
+		return nodeapi.RoleStatus{Reason: err.Error()}
+	}
+	return *m.status.Load()
+}
+
+func (m *dependencyMonitor) probe() {
+	status := nodeapi.RoleStatus{Ready: true}
+	isFrontend := m.node.config.Role == config.RoleFrontend
+	var unavailablePerspectives []string
+	var calls sync.WaitGroup
+	if isFrontend {
+		calls.Go(func() { unavailablePerspectives = m.listUnavailablePerspectives() })
+	}
+	responsive, unresponsive := m.validator.ProbeResolvers()
+	calls.Wait()
+	if len(unavailablePerspectives) > 0 {
+		names := strings.Join(unavailablePerspectives, ", ")
+		if m.validator.HasQuorumWithout(unavailablePerspectives) {
+			status.Warnings = append(status.Warnings, "validating without "+names)
+		} else {
+			status.Outage = "the remote perspectives have no quorum without " + names
+		}
+	}
+	if len(unresponsive) > 0 {
+		if addresses := strings.Join(unresponsive, ", "); len(responsive) > 0 {
+			status.Warnings = append(status.Warnings, "no response from the DNS resolver at "+addresses)
+		} else {
+			status.Outage = fmt.Sprintf("no DNS resolver responds (%s)", addresses)
+		}
+	}
+	// A load balancer then prefers the other frontends. If all share the outage, they stay ready for downloads
+	// and revocations.
+	if isFrontend && status.Outage != "" {
+		status.Ready = m.status.Load().Ready
+		m.storeStatus(status) // The comparison may take another timeout.
+		status.Ready = !m.canAnotherFrontendIssue()
+	}
+	m.storeStatus(status)
+}
+
+func (m *dependencyMonitor) storeStatus(status nodeapi.RoleStatus) {
+	if !status.Ready {
+		status.Reason = status.Outage
+	}
+	m.status.Store(&status)
+}
+
+func (m *dependencyMonitor) listUnavailablePerspectives() (names []string) {
+	for _, status := range m.node.fetchStatuses(m.node.config.Cluster.ListRole(config.RolePerspective)) {
+		if !status.CanIssue() {
+			names = append(names, status.Name)
+		}
+	}
+	return names
+}
+
+// canAnotherFrontendIssue asks the frontends that follow this one in the cluster file.
+func (m *dependencyMonitor) canAnotherFrontendIssue() bool {
+	settings := m.node.currentConfig.Load()
+	frontends := settings.Cluster.ListRole(config.RoleFrontend)
+	index := slices.Index(frontends, settings.Member)
+	others := slices.Concat(frontends[index+1:], frontends[:index])
+	statuses := m.node.fetchStatuses(others[:min(len(others), maxComparedFrontends)])
+	return slices.ContainsFunc(statuses, func(status nodeapi.Status) bool { return status.CanIssue() })
+}

@@ -1,0 +1,72 @@
+package node
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/singleflight"
+
+	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/node/nodeapi"
+)
+
+func convertToGauge(value bool) float64 {
+	if value {
+		return 1
+	}
+	return 0
+}
+
+func (n *node) registerMetrics() {
+	labels := prometheus.Labels{"node": n.config.Name, "role": string(n.config.Role), "group": n.config.Member.Group}
+	register := func(name, help string, getValue func() float64) {
+		promauto.With(n.registry).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, getValue)
+	}
+	registerFlag := func(name, help string, isSet func(nodeapi.Status) bool) {
+		register(name, help, func() float64 { return convertToGauge(isSet(n.getStatus())) })
+	}
+	registerFlag("mtca_node_ready", "1 while the node does its job.", func(s nodeapi.Status) bool { return s.Ready })
+	registerFlag("mtca_node_leader", "1 while the node leads its Raft group.", func(s nodeapi.Status) bool { return s.Leader })
+	registerFlag("mtca_node_reload_failed", "1 if the last reload failed.",
+		func(s nodeapi.Status) bool { return s.Configuration.ReloadError != "" })
+	registerFlag("mtca_node_restart_required", "1 if the last reload found changes that need a restart.",
+		func(s nodeapi.Status) bool { return len(s.Configuration.RestartKeys) > 0 })
+	if n.keys.internalCertificate != nil || n.keys.publicCertificate != nil {
+		register("mtca_node_tls_expiry_timestamp_seconds", "Earliest expiry of the node's TLS certificates.",
+			func() float64 { return float64(n.currentKeys.Load().getEarliestExpiry().Unix()) })
+	}
+	// A scrape calls every node, so only the sequencer's few replicas report. Without them nothing is issued.
+	if n.config.Role == config.RoleSequencer {
+		n.registry.MustRegister(&healthCollector{node: n})
+	}
+}
+
+var (
+	canIssueMetric = prometheus.NewDesc("mtca_cluster_can_issue", "1 if the CA can issue, as this node sees it.", nil, nil)
+	healthyMetric  = prometheus.NewDesc("mtca_cluster_healthy", "1 if mtca status lists no problem.", nil, nil)
+	mismatchMetric = prometheus.NewDesc("mtca_cluster_configuration_mismatch", "1 if nodes run different configurations.", nil, nil)
+)
+
+// healthCollector assesses the cluster at each scrape.
+type healthCollector struct {
+	node        *node
+	assessments singleflight.Group // Concurrent scrapes share one round of calls.
+}
+
+// Describe implements prometheus.Collector.
+func (c *healthCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	descriptions <- canIssueMetric
+	descriptions <- healthyMetric
+	descriptions <- mismatchMetric
+}
+
+// Collect implements prometheus.Collector.
+func (c *healthCollector) Collect(metrics chan<- prometheus.Metric) {
+	result, _, _ := c.assessments.Do("", func() (any, error) { return nodeapi.AssessHealth(c.node.collectClusterStatus()), nil })
+	health := result.(*nodeapi.Health)
+	send := func(description *prometheus.Desc, value bool) {
+		metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, convertToGauge(value))
+	}
+	send(canIssueMetric, health.CanIssue())
+	send(healthyMetric, len(health.Problems) == 0)
+	send(mismatchMetric, health.HasConfigurationMismatch)
+}

@@ -1,0 +1,166 @@
+package nodeapi
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"heliotrope.example/mtca/internal/config"
+)
+
+// Severity ranks a Problem.
+type Severity int
+
+// The severities, in ascending order.
+const (
+	SeverityNone Severity = iota
+	// SeverityWarning is for what may last through a rolling restart, or is up to another operator.
+	SeverityWarning
+	// SeverityFault is for a node of the CA that does not do its job.
+	SeverityFault
+	// SeverityOutage is for a cause that alone stops all issuance.
+	SeverityOutage
+)
+
+// Problem is one reason why a cluster is not healthy.
+type Problem struct {
+	Severity Severity
+	Text     string
+}
+
+// Health is the state of a cluster, as `mtca status`, the status page and the metrics report it.
+type Health struct {
+	// Problems is in descending order of severity. Among outages, a cause precedes its consequences.
+	Problems []Problem
+	// HasConfigurationMismatch is true if two nodes have loaded different versions of a file.
+	HasConfigurationMismatch bool
+}
+
+// GetSeverity returns the severity of the worst problem.
+func (h *Health) GetSeverity() Severity {
+	if len(h.Problems) == 0 {
+		return SeverityNone
+	}
+	return h.Problems[0].Severity
+}
+
+// CanIssue reports whether a new order can result in a certificate.
+func (h *Health) CanIssue() bool { return h.GetSeverity() < SeverityOutage }
+
+// Summarize returns "healthy", "degraded" or "not issuing".
+func (h *Health) Summarize() string {
+	return [...]string{"healthy", "degraded", "degraded", "not issuing"}[h.GetSeverity()]
+}
+
+func (h *Health) addProblem(severity Severity, format string, arguments ...any) {
+	h.Problems = append(h.Problems, Problem{severity, fmt.Sprintf(format, arguments...)})
+}
+
+// AssessHealth is the definition of "can issue": the sequencer, a shard that stores accounts, a reader and a frontend
+// each have a node that is ready, has no outage and, in a Raft group, leads. A role without a node in statuses is not
+// assessed, because a mirror reports only on itself.
+func AssessHealth(statuses []Status) *Health {
+	health := new(Health)
+	for _, role := range []config.Role{config.RoleSequencer, config.RoleShard, config.RoleReader, config.RoleFrontend} {
+		health.assessRole(role, slices.DeleteFunc(slices.Clone(statuses), func(status Status) bool { return status.Role != role }))
+	}
+	for _, status := range statuses {
+		health.assessNode(&status)
+	}
+	health.compareConfigurations(statuses)
+	slices.SortStableFunc(health.Problems, func(a, b Problem) int { return cmp.Compare(b.Severity, a.Severity) })
+	return health
+}
+
+// assessRole adds an outage if none of nodes can issue, and otherwise a fault for each Raft group without a leader.
+func (h *Health) assessRole(role config.Role, nodes []Status) {
+	severity := SeverityOutage
+	if len(nodes) == 0 || slices.ContainsFunc(nodes, func(node Status) bool { return node.CanIssue() && !node.StoresNoAccounts }) {
+		severity = SeverityFault
+	}
+	groups := make(map[string][]Status)
+	for _, node := range nodes {
+		groups[node.Group] = append(groups[node.Group], node)
+	}
+	for _, name := range slices.Sorted(maps.Keys(groups)) {
+		members := groups[name]
+		reachable := slices.DeleteFunc(slices.Clone(members), func(node Status) bool { return !node.IsReachable() })
+		leaderIndex := slices.IndexFunc(members, func(node Status) bool { return node.Leader })
+		switch {
+		case slices.ContainsFunc(members, func(node Status) bool { return node.CanIssue() }):
+		case name != "" && leaderIndex < 0:
+			h.addProblem(severity, "%s has no leader; %d of %d replicas are reachable", name, len(reachable), len(members))
+		case name != "":
+			h.addProblem(severity, "%s cannot issue: %s", name, members[leaderIndex].describeFailure())
+		case len(reachable) == 0:
+			h.addProblem(severity, "no %s is reachable", role)
+		default:
+			h.addProblem(severity, "no %s is available: %s", role, reachable[0].describeFailure())
+		}
+	}
+}
+
+func (h *Health) assessNode(node *Status) {
+	switch {
+	case !node.IsReachable():
+		h.addProblem(SeverityFault, "%s is unreachable: %s", node.Name, node.Reason)
+	case node.Leader && !node.CanIssue(): // assessRole has named the cause.
+	case !node.Ready:
+		h.addProblem(SeverityFault, "%s is not ready: %s", node.Name, node.Reason)
+	case node.Outage != "":
+		h.addProblem(SeverityFault, "%s: %s", node.Name, node.Outage)
+	}
+	if failure := node.Configuration.ReloadError; failure != "" {
+		h.addProblem(SeverityFault, "%s failed to reload its configuration: %s", node.Name, failure)
+	}
+	for _, warning := range node.Warnings {
+		h.addProblem(SeverityWarning, "%s: %s", node.Name, warning)
+	}
+	if keys := node.Configuration.RestartKeys; len(keys) > 0 {
+		h.addProblem(SeverityWarning, "%s needs a restart to apply %s", node.Name, strings.Join(keys, ", "))
+	}
+}
+
+// compareConfigurations adds a problem for each part of the configuration whose digest differs between nodes. It
+// compares only nodes of one program version, because versions encode the same settings differently.
+func (h *Health) compareConfigurations(statuses []Status) {
+	type partKey struct{ part, version string }
+	nodeNames := make(map[partKey]map[string][]string) // by digest
+	for _, node := range statuses {
+		for part, digest := range node.Configuration.Digests {
+			key := partKey{part, node.Version}
+			if nodeNames[key] == nil {
+				nodeNames[key] = make(map[string][]string)
+			}
+			nodeNames[key][digest] = append(nodeNames[key][digest], node.Name)
+		}
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(nodeNames), func(a, b partKey) int {
+		return cmp.Or(cmp.Compare(a.part, b.part), cmp.Compare(a.version, b.version))
+	}) {
+		if len(nodeNames[key]) == 1 {
+			continue
+		}
+		var variants []string
+		for digest, names := range nodeNames[key] {
+			variants = append(variants, fmt.Sprintf("%s (%s)", formatNames(names), digest))
+		}
+		slices.Sort(variants)
+		severity := SeverityFault // The same order can get different answers.
+		if key.part == ClusterFilePart {
+			severity = SeverityWarning
+		}
+		h.addProblem(severity, "nodes run different versions of %s: %s", key.part, strings.Join(variants, "; "))
+		h.HasConfigurationMismatch = true
+	}
+}
+
+func formatNames(names []string) string {
+	const maxListedNames = 3
+	if len(names) > maxListedNames {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:maxListedNames], ", "), len(names)-maxListedNames)
+	}
+	return strings.Join(names, ", ")
+}

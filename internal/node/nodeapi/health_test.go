@@ -1,0 +1,62 @@
+package nodeapi
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"heliotrope.example/mtca/internal/config"
+)
+
+// newHealthyCluster returns a cluster in which each first replica leads, and shard-2 stores no accounts.
+func newHealthyCluster() (statuses []Status) {
+	for name := range strings.FieldsSeq("sequencer-1 sequencer-2 shard-1-1 shard-1-2 shard-2-1 frontend-1 frontend-2 reader-1 reader-2") {
+		role, _, _ := strings.Cut(name, "-")
+		status := Status{Name: name, Role: config.Role(role), PID: 1, RoleStatus: RoleStatus{Ready: true}}
+		if status.Role == config.RoleSequencer || status.Role == config.RoleShard {
+			status.Group, status.Leader = name[:len(name)-2], strings.HasSuffix(name, "-1")
+			status.StoresNoAccounts = status.Group == "shard-2"
+		}
+		status.Configuration.Digests = map[string]string{ClusterFilePart: "a", "list": "a"}
+		statuses = append(statuses, status)
+	}
+	return statuses
+}
+
+func TestHealthRanksProblems(t *testing.T) {
+	stop := func(s *Status) { *s = Status{Name: s.Name, Role: s.Role, Group: s.Group} }
+	setOutage := func(s *Status) { s.Outage = "cause" }
+	for _, test := range []struct {
+		names            string
+		edit             func(*Status)
+		expectedSeverity Severity
+		expectedFirst    string
+	}{
+		{"", stop, SeverityNone, ""},
+		{"sequencer-2", stop, SeverityFault, "sequencer-2 is unreachable"},
+		{"sequencer-1 frontend-1", stop, SeverityOutage, "sequencer has no leader; 1 of 2"},
+		{"shard-2-1", stop, SeverityFault, "shard-2 has no leader"},
+		{"shard-1-1", stop, SeverityOutage, "shard-1 has no leader"},
+		{"reader-1 reader-2", stop, SeverityOutage, "no reader is reachable"},
+		{"reader-1", setOutage, SeverityFault, "reader-1: cause"},
+		{"reader-1 reader-2 sequencer-1", setOutage, SeverityOutage, "sequencer cannot issue: cause"},
+		{"frontend-1 frontend-2", setOutage, SeverityOutage, "no frontend is available: cause"},
+		{"sequencer-1", func(s *Status) { s.Warnings = []string{"cause"} }, SeverityWarning, "sequencer-1: cause"},
+		{"reader-1", func(s *Status) { s.Configuration.ReloadError = "cause" }, SeverityFault, "reader-1 failed to reload"},
+		{"reader-1", func(s *Status) { s.Configuration.RestartKeys = []string{"key"} }, SeverityWarning, "reader-1 needs a restart to apply key"},
+		{"reader-1", func(s *Status) { s.Configuration.Digests["list"] = "b" }, SeverityFault, "nodes run different versions of list: reader-1 (b); "},
+		{"reader-1", func(s *Status) { s.Configuration.Digests[ClusterFilePart] = "b" }, SeverityWarning, "nodes run different versions of the cluster"},
+		{"reader-1", func(s *Status) { s.Version, s.Configuration.Digests["list"] = "v2", "b" }, SeverityNone, ""},
+	} {
+		statuses := newHealthyCluster()
+		for index := range statuses {
+			if slices.Contains(strings.Fields(test.names), statuses[index].Name) {
+				test.edit(&statuses[index])
+			}
+		}
+		health := AssessHealth(statuses)
+		if health.GetSeverity() != test.expectedSeverity || len(health.Problems) > 0 && !strings.HasPrefix(health.Problems[0].Text, test.expectedFirst) {
+			t.Errorf("%s: problems = %v, expected first {%d %s}", test.names, health.Problems, test.expectedSeverity, test.expectedFirst)
+		}
+	}
+}

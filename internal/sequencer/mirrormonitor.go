@@ -1,0 +1,92 @@
+package sequencer
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/mtc"
+)
+
+const (
+	mirrorProbeInterval = 3 * time.Second
+	// mirrorPollInterval separates two readings of the probes' results.
+	mirrorPollInterval = 250 * time.Millisecond
+)
+
+// MirrorMonitor probes the mirrors, because uploads reveal no failure while the log is idle.
+type MirrorMonitor struct {
+	sequencer   *Sequencer
+	probes      []*mirrorclient.Probe   // parallel to Config.Mirrors; they belong to the loop
+	probeErrors atomic.Pointer[[]error] // parallel to probes
+}
+
+// StartMirrorMonitor probes until s stops. It may be called from any goroutine.
+func (s *Sequencer) StartMirrorMonitor() *MirrorMonitor {
+	m := &MirrorMonitor{sequencer: s}
+	for _, mirror := range s.config.Mirrors {
+		m.probes = append(m.probes, mirrorclient.NewProbe(s.loop, mirror.Transport))
+	}
+	m.probeErrors.Store(new(make([]error, len(m.probes))))
+	s.loop.Post(m.pollProbes)
+	return m
+}
+
+// pollProbes probes only the mirrors in the status, which lists none on a follower.
+func (m *MirrorMonitor) pollProbes() {
+	s := m.sequencer
+	if s.stopped {
+		return
+	}
+	s.loop.After(mirrorPollInterval, m.pollProbes)
+	status, probeErrors := s.status.Load(), make([]error, len(m.probes))
+	for i, probe := range m.probes {
+		if status.findMirror(s.config.Mirrors[i]) == nil {
+			continue
+		}
+		interval := mirrorProbeInterval
+		if probeErrors[i] = probe.Err(); probeErrors[i] != nil {
+			interval = time.Second
+		}
+		if probe.IsDue(interval) {
+			probe.Send("/" + mtc.OriginHash(mtc.LogOrigin(s.ca.ID, status.LogNumber)))
+		}
+	}
+	m.probeErrors.Store(&probeErrors)
+}
+
+func (s *Status) findMirror(mirror Mirror) *MirrorStatus {
+	if i := slices.IndexFunc(s.Mirrors, func(status MirrorStatus) bool { return status.ID == mirror.Verifier.ID() }); i >= 0 {
+		return &s.Mirrors[i]
+	}
+	return nil
+}
+
+// AssessMirrors adds the probes' errors to status.Mirrors. It returns a warning for each mirror that fails, and an
+// outage if the others are no quorum. It may be called from any goroutine.
+func (m *MirrorMonitor) AssessMirrors(status *Status) (outage string, warnings []string) {
+	config := &m.sequencer.config
+	status.Mirrors = slices.Clone(status.Mirrors)
+	usable := make([]bool, len(config.Mirrors))
+	var failingIDs []mtc.TrustAnchorID
+	for i, err := range *m.probeErrors.Load() {
+		mirror := status.findMirror(config.Mirrors[i])
+		if mirror == nil {
+			continue
+		}
+		if err != nil && mirror.Error == "" {
+			mirror.Error = err.Error()
+		}
+		if usable[i] = mirror.Error == "" && !mirror.Excluded; !usable[i] {
+			failingIDs = append(failingIDs, mirror.ID)
+			warnings = append(warnings, fmt.Sprintf("mirror %v fails: %s", mirror.ID, cmp.Or(mirror.Error, "it claims a checkpoint beyond the log")))
+		}
+	}
+	if len(failingIDs) > 0 && !config.hasQuorum(usable, m.sequencer.loop.Now()) {
+		outage = fmt.Sprintf("fewer than %d mirrors that satisfy the cosigner policy are available; %v fail", config.MirrorQuorum, failingIDs)
+	}
+	return outage, warnings
+}
