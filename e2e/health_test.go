@@ -168,3 +168,21 @@ func TestEachIssuanceIsCountedOnce(t *testing.T) {
 	obtainCertificate(t, subscriber, "second.test")
 	checkEqual(t, "issuances", sumMetric(t, cluster, "mtca_frontend_issuance_duration_seconds_count", cluster.ListNames()...), 2)
 }
+
+func TestStatusAddressRefusesForeignHostNames(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, "--shards", "1")
+	for _, test := range []struct {
+		host, path string
+		expected   int
+	}{
+		{"rebound.test", "api/overview", http.StatusMisdirectedRequest}, {"rebound.test:80", "debug/pprof/", http.StatusMisdirectedRequest},
+		{"rebound.test", "ready", http.StatusOK}, {"LOCALHOST:8400", "status", http.StatusOK}, {"[::1]:8400", "metrics", http.StatusOK},
+	} {
+		request := testutil.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, cluster.StatusPageURL+test.path, nil))
+		request.Host = test.host
+		response := testutil.Must(http.DefaultClient.Do(request))
+		response.Body.Close()
+		checkEqual(t, test.host+"/"+test.path, response.StatusCode, test.expected)
+	}
+}

@@ -21,7 +21,8 @@ import (
 var ErrNoCurrentCRL = fmt.Errorf("%w: no current CRL", ErrUntrusted)
 
 const (
-	pemTypeCRL = "X509 CRL"
+	// PEMTypeCRL is the label of a CRL (RFC 7468, Section 6).
+	PEMTypeCRL = "X509 CRL"
 
 	// The context-specific tags of an issuingDistributionPoint.
 	tagDistributionPoint    = cryptobyteasn1.Tag(0xa0)
@@ -50,14 +51,14 @@ type CRL struct {
 
 // DecodeCRLs returns the CRLs in a PEM or DER file. Each must be a complete CRL that the CA signed.
 func (p *Policy) DecodeCRLs(data []byte) ([]*CRL, error) {
-	blocks, err := inputfile.DecodeBlocks(data, pemTypeCRL)
+	blocks, err := inputfile.DecodeBlocks(data, PEMTypeCRL)
 	if err != nil {
 		return nil, err
 	}
 	crls := make([]*CRL, len(blocks))
 	for i, block := range blocks {
-		if block.Type != pemTypeCRL {
-			return nil, fmt.Errorf("PEM block %d has type %.64q, expected %s", i+1, block.Type, pemTypeCRL)
+		if block.Type != PEMTypeCRL {
+			return nil, fmt.Errorf("PEM block %d has type %.64q, expected %s", i+1, block.Type, PEMTypeCRL)
 		}
 		if crls[i], err = p.parseCRL(block.Bytes); err != nil {
 			return nil, fmt.Errorf("CRL %d: %w", i+1, err)
@@ -74,12 +75,11 @@ func (p *Policy) parseCRL(der []byte) (*CRL, error) {
 	if !bytes.Equal(list.RawIssuer, p.issuerName) {
 		return nil, fmt.Errorf("the issuer is not CA %v", p.ca.ID)
 	}
-	signer := x509.Certificate{PublicKey: p.ca.PublicKey}
-	if err := signer.CheckSignature(list.SignatureAlgorithm, list.RawTBSRevocationList, list.Signature); err != nil {
+	if err := CheckCRLSignature(p.CAVerifier(), list); err != nil {
 		return nil, fmt.Errorf("the signature of CA %v is invalid: %w", p.ca.ID, err)
 	}
 	crl := &CRL{issuerName: p.issuerName, thisUpdate: list.ThisUpdate, nextUpdate: list.NextUpdate, revocationTimes: make(map[mtc.Serial]time.Time)}
-	if crl.urls, err = findCRLScope(list.Extensions); err != nil {
+	if crl.urls, err = FindCRLScope(list.Extensions); err != nil {
 		return nil, err
 	}
 	if crl.revokedRanges, err = FindRevokedRanges(list); err != nil {
@@ -96,9 +96,15 @@ func (p *Policy) parseCRL(der []byte) (*CRL, error) {
 	return crl, nil
 }
 
-// findCRLScope returns the URLs of the issuingDistributionPoint (RFC 5280, Section 5.2.5). It refuses every
+// CheckCRLSignature checks that the key of ca signed list.
+func CheckCRLSignature(ca *mtc.Verifier, list *x509.RevocationList) error {
+	signer := x509.Certificate{PublicKey: ca.PublicKey()}
+	return signer.CheckSignature(list.SignatureAlgorithm, list.RawTBSRevocationList, list.Signature)
+}
+
+// FindCRLScope returns the URLs of the issuingDistributionPoint (RFC 5280, Section 5.2.5). It refuses every
 // other restriction, such as that of a delta CRL, because such a list may omit a revoked certificate.
-func findCRLScope(extensions []pkix.Extension) (urls []string, _ error) {
+func FindCRLScope(extensions []pkix.Extension) (urls []string, _ error) {
 	for _, extension := range extensions {
 		if !extension.Id.Equal(oidIssuingDistributionPoint) {
 			if extension.Critical {

@@ -17,7 +17,7 @@ type inspectCommand struct {
 	logURLFlag
 	Index *uint64  `placeholder:"N" help:"Fetch and print the log entry with this index. Needs --trust."`
 	JSON  bool     `help:"Print one JSON object per item."`
-	Files []string `arg:"" optional:"" name:"FILE" help:"Certificate, CA certificate, log entry, checkpoint or fork evidence."`
+	Files []string `arg:"" optional:"" name:"FILE" help:"Certificate, CA certificate, CRL, log entry, checkpoint or fork evidence."`
 }
 
 func (*inspectCommand) Help() string {

@@ -1,7 +1,11 @@
 package main
 
 import (
+	"crypto/rand"
+	"crypto/x509"
 	"encoding/json/v2"
+	"encoding/pem"
+	"math/big"
 	"testing"
 	"time"
 
@@ -50,4 +54,20 @@ func TestRequestedCheckIsNeverSkipped(t *testing.T) {
 	writeFile(t, "fork.json", append(evidence, "\n-----BEGIN X-----\n-----END X-----\n"...))
 	checkCommand(t, "inspect --trust trust.json fork.json", exitFailure, "fork evidence")
 	checkCommand(t, "monitor --trust trust.json --state-dir state --once --watch= --log-url "+ca.NewServer().Publish(log, testlog.View{}), exitUsage, "watched domain")
+}
+
+func TestInspectPrintsACRL(t *testing.T) {
+	ca := prepareTrust(t)
+	block, _ := pem.Decode([]byte(ca.Trust.CACertificate))
+	der := testutil.Must(x509.CreateRevocationList(rand.Reader, &x509.RevocationList{
+		Number: big.NewInt(77), ThisUpdate: time.Now(), NextUpdate: time.Now().Add(time.Hour),
+		RevokedCertificateEntries: []x509.RevocationListEntry{{SerialNumber: big.NewInt(1<<48 + 42), RevocationTime: time.Now(), ReasonCode: 1}},
+	}, testutil.Must(x509.ParseCertificate(block.Bytes)), ca.Key))
+	for _, file := range [][]byte{der, pem.EncodeToMemory(&pem.Block{Type: "X509 CRL", Bytes: der})} {
+		writeFile(t, "list.crl", file)
+		checkCommand(t, "inspect --trust trust.json --json list.crl", 0, `"type":"CRL"`, `"number":"77"`, `"signature":"valid"`, "log 1 index 42", "keyCompromise")
+	}
+	der[len(der)-1] ^= 1
+	writeFile(t, "list.crl", der)
+	checkCommand(t, "inspect --trust trust.json --json list.crl", 0, `"signature":"invalid"`)
 }

@@ -55,22 +55,14 @@ func parseDocument(text []byte, target document) error {
 	}
 	var problems checker
 	var unknownKeys *toml.StrictMissingError
-	var syntaxError *toml.DecodeError
 	switch err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target); {
 	case errors.As(err, &unknownKeys):
 		for _, unknown := range unknownKeys.Errors {
 			line, _ := unknown.Position()
-			problems.add("line %d: unknown key %s", line, strings.Join(unknown.Key(), "."))
+			problems.add("line %d: unknown key %s", line, formatKey(unknown.Key()))
 		}
-	case errors.As(err, &syntaxError):
-		line, column := syntaxError.Position()
-		if _, isSecret := target.(*externalAccountKeys); isSecret {
-			// The excerpt would copy the MAC keys of the adjacent lines into the node's log.
-			return fmt.Errorf(`line %d, column %d: %w; expected KEY_ID = "MAC key"`, line, column, err)
-		}
-		return fmt.Errorf("line %d: %w\n%s", line, err, syntaxError.String())
 	case err != nil:
-		return err
+		return describeDecodeError(text, target, err)
 	}
 	target.check(&problems)
 	return problems.getError()
@@ -88,10 +80,15 @@ func ListChangedKeys[T Cluster | Node](before, after *T) (keys []string) {
 	return keys
 }
 
+func getKeyName(field reflect.StructField) string {
+	name, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
+	return name
+}
+
 func visitChangedKeys(prefix string, before, after reflect.Value, visit func(key string, before, after reflect.Value)) {
 	for index := range before.NumField() {
 		field := before.Type().Field(index)
-		name, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
+		name := getKeyName(field)
 		switch {
 		case name == "" || name == "-":
 		case field.Type.Kind() == reflect.Struct && !field.Type.Implements(reflect.TypeFor[fmt.Stringer]()):

@@ -1,8 +1,9 @@
-// Package inspect describes certificates, log entries, checkpoints and fork evidence for people.
+// Package inspect describes certificates, CRLs, log entries, checkpoints and fork evidence for people.
 package inspect
 
 import (
 	"bytes"
+	"crypto/x509"
 	"encoding/pem"
 	"fmt"
 	"slices"
@@ -19,7 +20,7 @@ type Inspector struct {
 	Policy *verify.Policy
 }
 
-// DescribeFile describes the objects in a file: PEM blocks, a DER certificate, a
+// DescribeFile describes the objects in a file: PEM blocks, a DER certificate or CRL, a
 // binary log entry, a checkpoint, or fork evidence.
 func (i Inspector) DescribeFile(data []byte) ([]Item, error) {
 	// An entry begins with the 16-bit length of its extensions, which are short. No text begins with a zero byte.
@@ -28,6 +29,9 @@ func (i Inspector) DescribeFile(data []byte) ([]Item, error) {
 		return []Item{item}, err
 	}
 	blocks, blocksErr := inputfile.DecodeBlocks(data, mtc.PEMTypeCertificate)
+	if _, err := x509.ParseRevocationList(data); err == nil && blocksErr == nil {
+		blocks[0].Type = verify.PEMTypeCRL
+	}
 	text, err := inputfile.DecodeText(data)
 	if err != nil {
 		return nil, err
@@ -45,7 +49,7 @@ func (i Inspector) DescribeFile(data []byte) ([]Item, error) {
 		}
 		return []Item{i.describeCheckpoint(checkpoint)}, nil
 	}
-	return nil, fmt.Errorf("not a log entry, checkpoint, fork evidence or certificate: %w", blocksErr)
+	return nil, fmt.Errorf("not a log entry, checkpoint, fork evidence, CRL or certificate: %w", blocksErr)
 }
 
 func (i Inspector) describeBlocks(blocks []*pem.Block) ([]Item, error) {
@@ -55,6 +59,8 @@ func (i Inspector) describeBlocks(blocks []*pem.Block) ([]Item, error) {
 		switch block.Type {
 		case mtc.PEMTypeCertificate:
 			items[blockIndex], err = i.describeCertificate(block.Bytes)
+		case verify.PEMTypeCRL:
+			items[blockIndex], err = i.describeCRL(block.Bytes)
 		case mtc.PEMTypeProperties:
 			items[blockIndex], err = describeProperties(block.Bytes)
 		default:

@@ -53,7 +53,7 @@ func (n *node) serveStatus() *http.Server {
 		}
 	})
 	n.registerStatusPage()
-	server := n.newHTTPServer(n.statusMux)
+	server := n.newHTTPServer(restrictHosts(n.statusMux, n.config.Listen.Status, n.config.Member.Address))
 	n.runServer("status", func() error { return server.Serve(n.statusListener) })
 	return server
 }
