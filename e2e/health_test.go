@@ -181,7 +181,8 @@ func TestStatusAddressRefusesForeignHostNames(t *testing.T) {
 	} {
 		request := testutil.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, cluster.StatusPageURL+test.path, nil))
 		request.Host = test.host
-		response := testutil.Must(http.DefaultClient.Do(request))
+		response, err := http.DefaultClient.Do(request)
+		testutil.RequireNoError(t, err)
 		response.Body.Close()
 		checkEqual(t, test.host+"/"+test.path, response.StatusCode, test.expected)
 	}

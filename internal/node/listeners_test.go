@@ -21,6 +21,7 @@ func TestReplicaWithABlockedLoopIsNotReady(t *testing.T) {
 		loop: eventloop.New(), mux: rpc.NewMux(), internalListener: testutil.Must(net.Listen("tcp", "127.0.0.1:0")),
 	}
 	defer n.loop.Stop()
+	n.configuration.Store(new(nodeapi.Configuration))
 	n.internalServer = rpc.NewServer(n.mux, n.newInternalServerTLSConfig())
 	n.role.Store(&role{getStatus: func() nodeapi.RoleStatus { return nodeapi.RoleStatus{Ready: true, Leader: true} }})
 	defer n.serveInternal()()

@@ -27,7 +27,7 @@ func (n *node) startShard() (*role, error) {
 		status := replica.Status()
 		return nodeapi.RoleStatus{
 			Ready: status.Ready, Reason: status.Reason, Leader: status.Leader, Details: status,
-			StoresNoAccounts: n.config.Member.ShardIndex >= int(n.config.Cluster.CA.AccountShardCount),
+			StoresNoAccounts: n.config.Member.ShardIndex >= n.config.Cluster.CA.AccountShardCount,
 		}
 	}, replica.Close), nil
 }

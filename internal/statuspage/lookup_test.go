@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/testlog"
@@ -37,6 +38,8 @@ func encodePEM(der []byte) string {
 }
 
 func TestLookupStatesOnlyWhatItVerified(t *testing.T) {
+	loop := eventloop.New()
+	defer loop.Stop()
 	ca := testlog.NewCA(t, mtc.SchemeMLDSA44)
 	log := ca.NewLog(1)
 	log.Append(ca.NewEntry("first.test", time.Now().Add(-time.Hour)), ca.NewEntry("expired.test", time.Now().AddDate(0, 0, -9)))
@@ -84,7 +87,7 @@ func TestLookupStatesOnlyWhatItVerified(t *testing.T) {
 			readers = append(readers, newReader(report))
 		}
 		mux, response := http.NewServeMux(), httptest.NewRecorder()
-		Register(mux, Config{Policy: testutil.Must(verify.NewPolicy(ca.Trust)), ListReaders: func() []rpc.Caller { return readers }})
+		Register(mux, Config{Loop: loop, Policy: testutil.Must(verify.NewPolicy(ca.Trust)), ListReaders: func() []rpc.Caller { return readers }})
 		mux.ServeHTTP(response, httptest.NewRequest(http.MethodPost, "/api/lookup", strings.NewReader(test.query)))
 		var result struct {
 			State, Detail string
