@@ -13,6 +13,7 @@ The state keeps version 1: its new members are optional.
 | A long audit made a healthy source `lagging`. | A checkpoint from before the audit was compared with the time after it. | Lag ends at the request for the checkpoint. | `TestDurationOfTheAuditIsNotLag` |
 | After pruning, all sources were blamed and nothing was audited. | The saved checkpoint needed pruned tiles. | At or below `--start-index` that is one `gap`, and the checkpoint is kept in a file. | `TestPrunedCheckpointIsReportedOnceAndKept` |
 | Deletion after the audit went unnoticed. | Each part was read once. | Each pass reads one random bundle again. | `TestDeletionAfterTheAuditIsAProblemUnlessTheEntriesHaveExpired` |
+| A power loss lost an event in a redirected output. | Only the state was synchronized. | Standard output is synchronized first, if it is a file. | `TestEventsAreFlushedBeforeTheStateIsSaved` |
 | Status 429 was reported as `withheld_tile`. | It counted as a failed attempt. | `logclient` obeys `Retry-After`. | `TestRateLimitOnlySlowsTheAudit` |
 
 Two designs for the sample were dropped. Treating only 410 as pruning accuses object stores, which answer 404. Auditing again from a failed

@@ -1,12 +1,12 @@
-# `mtca request` left certificates that a server must not send
+# `mtca request` kept files that clients reject
 
-Found by an independent test of the clients (model-labelled).
+**Found by** an independent test of the clients (model-labelled), which checked the earlier fixes of that command.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| After the runbook's mass replacement, a site that had renewed in time sent its revoked `previous-landmark.pem`. | That file was judged only at the renewal, where an early window counted as usable. | It is not kept after a window in the first third of the lifetime, or with an explanation. Each run removes it if its window has changed since. "The window has ended" would remove every one within hours. | `TestRequestCommand` |
-| Overlapping runs left another certificate as `landmark.pem`, for good. | No lock, and only the file's existence was checked. | Runs lock the directory, compare the serial number before they save, and repair the derived files. | `TestWaitingRunDoesNotSaveAReplacedCertificate`, `TestConcurrentRunsOrderOneCertificate`, `TestRunRepairsDerivedFiles` |
-| The manual's server did not start without one of the optional files. | `LoadCredentials` required all. | It skips a missing one if another has a standalone certificate. | `TestRequestCommand` |
+| A certificate older than 2.3 days stayed in `previous-landmark.pem` after its window was moved, and was sent after its revocation. | The first fix recognized a moved window only by an explanation or an early start. | `order.json` records the first window, and any other counts as moved. | `TestCertificateWhoseWindowMovedLateIsNotKept` |
+| A changed character in a proof stayed until the renewal. | Only names, key and serial number were compared. | `order.json` records each certificate's checksum. | `TestCertificateWithADamagedProofIsReplaced` |
+| `--webroot` under umask 027 gave 403, also in later runs. | The modes relied on the umask. | What the command creates is readable for all. | `TestWebrootIsReadableUnderAnyUmask` |
 
-`order.json` gains a field. Without it, the first run removes `previous-landmark.pem`, and clients get the standalone form instead.
-A certificate that is revoked without notice after its replacement is still sent until the next run.
+The cost is one more request for renewal information per certificate. A directory of the first version has no checksums until its next
+renewal, and loses its `previous-landmark.pem` once, which costs some clients a larger handshake.

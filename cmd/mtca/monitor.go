@@ -75,6 +75,9 @@ func (c *monitorCommand) buildConfig() (monitor.Config, error) {
 		StateDirectory: c.StateDir, StartIndex: c.StartIndex, MaxLag: c.MaxLag,
 		Concurrency: int(c.Concurrency), Report: c.printEvent,
 	}
+	if info, err := os.Stdout.Stat(); err == nil && info.Mode().IsRegular() {
+		config.Flush = os.Stdout.Sync
+	}
 	for _, value := range c.Watch { // kong would drop an empty value, such as an unset variable.
 		config.WatchedDomains = append(config.WatchedDomains, strings.Split(strings.TrimSuffix(value, ","), ",")...)
 	}

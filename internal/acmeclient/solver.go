@@ -1,11 +1,14 @@
 package acmeclient
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net"
 	"net/http"
 	"os"
@@ -68,10 +71,29 @@ func (WebrootSolver) ChallengeType() acme.ChallengeType { return acme.ChallengeH
 // Present implements Solver.
 func (s WebrootSolver) Present(_ context.Context, _ acme.Identifier, token, keyAuthorization string) (func(), error) {
 	path := filepath.Join(s.Directory, HTTP01PathPrefix, token)
-	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+	if err := createPublicDirectory(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
-	return func() { os.Remove(path) }, os.WriteFile(path, []byte(keyAuthorization), 0o644)
+	return func() { os.Remove(path) }, cmp.Or(os.WriteFile(path, []byte(keyAuthorization), 0o644), os.Chmod(path, 0o644))
+}
+
+// createPublicDirectory is os.MkdirAll without the umask, which could exclude the web server's user. It changes no existing directory.
+func createPublicDirectory(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := createPublicDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, 0o755); err != nil {
+		return err
+	}
+	// A web root may pass its group on.
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	return os.Chmod(path, info.Mode()&fs.ModeSetgid|0o755)
 }
 
 // DNSSolver answers dns-01 (RFC 8555, Section 8.4).

@@ -42,13 +42,14 @@ func (r *requester) repairDerivedFiles(ctx context.Context, state *orderState) e
 		info, err := r.fetchRenewalInfo(ctx, acmeclient.FormatCertificateID(previous.AuthorityKeyId, previous.SerialNumber))
 		return err != nil || info.SuggestedWindow.Start.Unix() == state.PreviousWindowStart
 	}
-	return errors.Join(r.removeStaleFile(LandmarkFile, hasSameSerial), r.removeStaleFile(PreviousLandmarkFile, hasSameWindow))
+	return errors.Join(r.removeStaleFile(state, LandmarkFile, hasSameSerial), r.removeStaleFile(state, PreviousLandmarkFile, hasSameWindow))
 }
 
 // removeStaleFile keeps file only if it holds a certificate for the current names and key, which isCurrent accepts.
-func (r *requester) removeStaleFile(file string, isCurrent func(*x509.Certificate) bool) error {
+func (r *requester) removeStaleFile(state *orderState, file string, isCurrent func(*x509.Certificate) bool) error {
 	leaf, err := r.loadLeaf(file)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && acmeclient.CheckCertificate(leaf, r.Names, r.publicKeyInfo) == nil && isCurrent(leaf) {
+	if errors.Is(err, fs.ErrNotExist) || err == nil && state.matchesChecksum(file, leaf) &&
+		acmeclient.CheckCertificate(leaf, r.Names, r.publicKeyInfo) == nil && isCurrent(leaf) {
 		return nil
 	}
 	fmt.Fprintf(r.Output, "Removing %s, which is damaged, replaced or revoked.\n", r.findPath(file))

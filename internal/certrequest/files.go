@@ -8,6 +8,8 @@ import (
 	"crypto/mldsa"
 	"crypto/rand"
 	"crypto/rsa"
+	"crypto/sha256"
+	"crypto/x509"
 	"encoding/json/v2"
 	"errors"
 	"fmt"
@@ -49,6 +51,27 @@ type orderState struct {
 	LandmarkURL string `json:"landmark_url,omitempty"`
 	// PreviousWindowStart is the start of the replaced certificate's renewal window at its replacement, in Unix seconds.
 	PreviousWindowStart int64 `json:"previous_window_start,omitzero"`
+	// WindowStart is the start of this certificate's renewal window when a run first saw it, or 0.
+	WindowStart int64 `json:"window_start,omitzero"`
+	// Checksums holds the checksum of each certificate by file name. A file without one is not checked.
+	Checksums map[string]string `json:"checksums,omitempty"`
+}
+
+// computeChecksum covers the proof, which a subscriber without a snapshot cannot verify.
+func computeChecksum(leaf *x509.Certificate) string {
+	return fmt.Sprintf("%x", sha256.Sum256(leaf.Raw))
+}
+
+func (s *orderState) matchesChecksum(file string, leaf *x509.Certificate) bool {
+	return s.Checksums[file] == "" || s.Checksums[file] == computeChecksum(leaf)
+}
+
+func (s *orderState) save(directory string) error {
+	encoded, err := json.Marshal(s, json.Deterministic(true))
+	if err != nil {
+		return err
+	}
+	return durablefile.Write(filepath.Join(directory, orderFile), append(encoded, '\n'), publicMode)
 }
 
 // readOrderState returns the zero value if there is no file.
@@ -80,11 +103,7 @@ func saveStandaloneCertificate(directory string, certificate []byte, state order
 	if err := durablefile.Write(filepath.Join(directory, StandaloneFile), certificate, publicMode); err != nil {
 		return err
 	}
-	encoded, err := json.Marshal(state)
-	if err != nil {
-		return err
-	}
-	return durablefile.Write(filepath.Join(directory, orderFile), append(encoded, '\n'), publicMode)
+	return state.save(directory)
 }
 
 // loadOrCreateKey never replaces an existing key, even one that a concurrent run has just created.

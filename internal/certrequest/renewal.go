@@ -25,6 +25,8 @@ type assessment struct {
 	replaces string
 	// windowStart is the start of the suggested renewal window in Unix seconds, or 0.
 	windowStart int64
+	// landmarkChecksum is that of LandmarkFile, or empty.
+	landmarkChecksum string
 }
 
 // assessSavedCertificate refuses to replace an unreadable certificate, or one for other names, without Force.
@@ -39,7 +41,9 @@ func (r *requester) assessSavedCertificate(ctx context.Context) (result assessme
 	lifetime := leaf.NotAfter.Sub(leaf.NotBefore)
 	renewalTime, now := leaf.NotBefore.Add(lifetime/2), time.Now()
 	result.isUsable = acmeclient.CheckCertificate(leaf, r.Names, r.publicKeyInfo) == nil
-	isUnchanged := result.isUsable && state == r.describeOrder(leaf, state.LandmarkURL, state.PreviousWindowStart)
+	result.landmarkChecksum = state.Checksums[LandmarkFile]
+	isUnchanged := result.isUsable && state.AccountURL == r.account.URL && state.Profile == r.Profile &&
+		state.Serial == leaf.SerialNumber.Text(16) && state.matchesChecksum(StandaloneFile, leaf)
 
 	id := acmeclient.FormatCertificateID(leaf.AuthorityKeyId, leaf.SerialNumber)
 	if info, err := r.fetchRenewalInfo(ctx, id); err != nil {
@@ -47,8 +51,9 @@ func (r *requester) assessSavedCertificate(ctx context.Context) (result assessme
 	} else {
 		// The last sixth of the lifetime is left for retries, whatever the server suggests.
 		renewalTime = slices.MinFunc([]time.Time{info.SuggestedWindow.Start, leaf.NotAfter.Add(-lifetime / 6)}, time.Time.Compare)
-		// A window in the past is how a server reports a revocation. An early or explained one announces it.
-		isMoved := info.ExplanationURL != "" || info.SuggestedWindow.Start.Before(leaf.NotBefore.Add(lifetime/3-time.Second))
+		// A window in the past is how a server reports a revocation. A changed, early or explained one announces it.
+		isMoved := info.SuggestedWindow.Start.Unix() != state.WindowStart || info.ExplanationURL != "" ||
+			info.SuggestedWindow.Start.Before(leaf.NotBefore.Add(lifetime/3-time.Second))
 		result.isUsable = result.isUsable && now.Before(info.SuggestedWindow.End) && !isMoved
 		result.windowStart = info.SuggestedWindow.Start.Unix()
 		if isUnchanged {
@@ -60,6 +65,22 @@ func (r *requester) assessSavedCertificate(ctx context.Context) (result assessme
 		fmt.Fprintf(r.Output, "%s is current; a run after %s renews it, and --force does so now.\n", r.findPath(StandaloneFile), renewalTime.Format(time.RFC3339))
 	}
 	return result, nil
+}
+
+// recordWindow stores the first renewal window that the server suggests, so that later runs notice a change.
+func (r *requester) recordWindow(ctx context.Context, state *orderState) error {
+	if state.WindowStart != 0 {
+		return nil
+	}
+	leaf, err := r.loadLeaf(StandaloneFile)
+	if err != nil {
+		return err
+	}
+	if info, err := r.fetchRenewalInfo(ctx, acmeclient.FormatCertificateID(leaf.AuthorityKeyId, leaf.SerialNumber)); err == nil {
+		state.WindowStart = info.SuggestedWindow.Start.Unix()
+		return state.save(r.OutputDirectory)
+	}
+	return nil // The next run asks again.
 }
 
 func (r *requester) readSavedCertificate() (*x509.Certificate, orderState, error) {

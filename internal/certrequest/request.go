@@ -101,7 +101,7 @@ func (r *requester) updateCertificate(ctx context.Context) (*orderState, error) 
 			return nil, err
 		}
 	}
-	return state, r.repairDerivedFiles(ctx, state)
+	return state, errors.Join(r.repairDerivedFiles(ctx, state), r.recordWindow(ctx, state))
 }
 
 // lockOutputDirectory waits until no other run changes the directory, or until ctx ends.
@@ -145,13 +145,6 @@ func (r *requester) connect(ctx context.Context) error {
 
 func (r *requester) findPath(file string) string { return filepath.Join(r.OutputDirectory, file) }
 
-func (r *requester) describeOrder(leaf *x509.Certificate, landmarkURL string, previousWindowStart int64) orderState {
-	return orderState{
-		Version: orderVersion, AccountURL: r.account.URL, Profile: r.Profile, Serial: leaf.SerialNumber.Text(16),
-		LandmarkURL: landmarkURL, PreviousWindowStart: previousWindowStart,
-	}
-}
-
 func (r *requester) obtainCertificate(ctx context.Context, saved assessment) (*orderState, error) {
 	request := acme.OrderRequest{Profile: r.Profile, Replaces: saved.replaces}
 	var template x509.CertificateRequest
@@ -193,7 +186,11 @@ func (r *requester) obtainCertificate(ctx context.Context, saved assessment) (*o
 	if err != nil {
 		return nil, fmt.Errorf("%s returned a bad certificate: %w", order.Certificate, err)
 	}
-	state := r.describeOrder(leaf, download.OptionalAlternateURL, saved.windowStart)
+	state := orderState{
+		Version: orderVersion, AccountURL: r.account.URL, Profile: r.Profile, Serial: leaf.SerialNumber.Text(16),
+		LandmarkURL: download.OptionalAlternateURL, PreviousWindowStart: saved.windowStart,
+		Checksums: map[string]string{StandaloneFile: computeChecksum(leaf), PreviousLandmarkFile: saved.landmarkChecksum},
+	}
 	if err := saveStandaloneCertificate(r.OutputDirectory, download.PEM, state, saved.isUsable); err != nil {
 		return nil, err
 	}
@@ -264,6 +261,14 @@ func (r *requester) fetchLandmarkCertificate(ctx context.Context, state *orderSt
 	defer lock.Close()
 	if current, err := r.loadLeaf(StandaloneFile); err != nil || current.SerialNumber.Cmp(leaf.SerialNumber) != 0 {
 		return 0, cmp.Or(err, fmt.Errorf("another run has replaced the certificate with serial number %s", state.Serial))
+	}
+	saved, err := readOrderState(r.findPath(orderFile)) // Another run may have changed it.
+	if err == nil && saved.Checksums != nil {
+		saved.Checksums[LandmarkFile] = computeChecksum(leaf)
+		err = saved.save(r.OutputDirectory)
+	}
+	if err != nil {
+		return 0, err
 	}
 	if err := durablefile.Write(r.findPath(LandmarkFile), download.PEM, publicMode); err != nil {
 		return 0, err

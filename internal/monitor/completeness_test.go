@@ -177,3 +177,12 @@ func TestRateLimitOnlySlowsTheAudit(t *testing.T) {
 		t.Errorf("the limited bundle was requested %d times, expected 5", requestCount.Load())
 	}
 }
+
+func TestEventsAreFlushedBeforeTheStateIsSaved(t *testing.T) {
+	f := newFixture(t)
+	f.config.Report, f.config.Flush = func(Event) error { return nil }, func() error { return os.ErrClosed }
+	_, err := testutil.Must(New(f.config)).RunOnce(t.Context())
+	if saved := testutil.Must(os.ReadDir(f.config.StateDirectory)); !errors.Is(err, os.ErrClosed) || len(saved) > 0 {
+		t.Errorf("RunOnce returns %v and saves %v, expected the error of Flush and no file", err, saved)
+	}
+}

@@ -47,6 +47,8 @@ type Config struct {
 	// Report receives the events, one at a time. An error stops the monitor, which
 	// repeats the event after a restart.
 	Report func(Event) error
+	// Flush, if not nil, makes the reported events durable. It precedes each save of the state.
+	Flush func() error
 }
 
 // Monitor follows one CA.

@@ -161,6 +161,11 @@ func (m *Monitor) saveState() error {
 	if err != nil || string(data) == m.savedState {
 		return err
 	}
+	if m.config.Flush != nil {
+		if err := m.config.Flush(); err != nil {
+			return err
+		}
+	}
 	if err := durablefile.Write(filepath.Join(m.config.StateDirectory, stateFileName), data, 0o644); err != nil {
 		return err
 	}

@@ -1,0 +1,85 @@
+package certrequest
+
+import (
+	"bytes"
+	"encoding/json/v2"
+	"encoding/pem"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/testutil"
+)
+
+// startLandmarkServer serves each certificate as its own landmark-relative form. All renewal windows open
+// at windowStart, in Unix seconds.
+func startLandmarkServer(t *testing.T, windowStart *atomic.Int64) Config {
+	var certificate atomic.Pointer[[]byte]
+	config, _ := startServer(t, func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		switch {
+		case request.URL.Path == "/landmark":
+			_, _ = writer.Write(*certificate.Load())
+		case request.Method == http.MethodGet && strings.Contains(request.URL.Path, "renewalInfo/"):
+			var info acme.RenewalInfo
+			info.SuggestedWindow.Start = time.Unix(windowStart.Load(), 0)
+			info.SuggestedWindow.End = info.SuggestedWindow.Start.Add(time.Hour)
+			_ = json.MarshalWrite(writer, info)
+		default:
+			writer.Header().Add("Link", `</landmark>; rel="acme-optional-alternate"`)
+			recorder := httptest.NewRecorder()
+			next.ServeHTTP(recorder, request)
+			if body := recorder.Body.Bytes(); bytes.HasPrefix(body, []byte("-----BEGIN")) {
+				certificate.Store(&body)
+			}
+			for name, values := range recorder.Header() {
+				writer.Header()[name] = append(writer.Header()[name], values...)
+			}
+			writer.WriteHeader(recorder.Code)
+			_, _ = writer.Write(recorder.Body.Bytes())
+		}
+	})
+	return config
+}
+
+func TestCertificateWhoseWindowMovedLateIsNotKept(t *testing.T) {
+	var windowStart atomic.Int64
+	windowStart.Store(time.Now().AddDate(10, 0, 0).Unix())
+	config := startLandmarkServer(t, &windowStart)
+	config.Force = true
+	runAndLoad(t, config)
+	runAndLoad(t, config)
+	previousPath := filepath.Join(config.OutputDirectory, PreviousLandmarkFile)
+	testutil.Must(os.Stat(previousPath))
+	windowStart.Add(-3600)
+	runAndLoad(t, config)
+	if _, err := os.Stat(previousPath); err == nil {
+		t.Errorf("%s holds a certificate whose window was moved", PreviousLandmarkFile)
+	}
+}
+
+func TestCertificateWithADamagedProofIsReplaced(t *testing.T) {
+	var windowStart atomic.Int64
+	windowStart.Store(time.Now().AddDate(10, 0, 0).Unix())
+	config := startLandmarkServer(t, &windowStart)
+	forced := config
+	forced.Force = true
+	runAndLoad(t, config)
+	runAndLoad(t, forced)
+	for _, file := range []string{LandmarkFile, PreviousLandmarkFile, StandaloneFile} {
+		path := filepath.Join(config.OutputDirectory, file)
+		block, rest := pem.Decode(testutil.Must(os.ReadFile(path)))
+		block.Bytes[len(block.Bytes)-1] ^= 1
+		damaged := append(pem.EncodeToMemory(block), rest...)
+		testutil.RequireNoError(t, os.WriteFile(path, damaged, publicMode))
+		runAndLoad(t, config)
+		if saved, err := os.ReadFile(path); bytes.Equal(saved, damaged) || err != nil && file != PreviousLandmarkFile {
+			t.Errorf("%s is not repaired; error %v", file, err)
+		}
+	}
+}
