@@ -12,6 +12,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -24,6 +26,8 @@ const (
 	ownerFileName      = "owner.json"
 	ownerFormatVersion = 1
 )
+
+var errOwnerCorrupt = errors.New(ownerFileName + " is corrupt")
 
 // owner identifies the only node that may use a data directory. Any copy of its own directory is acceptable to a
 // node, however old: its role catches up before it answers.
@@ -38,17 +42,20 @@ type owner struct {
 }
 
 func newOwner(settings *config.Node, nodeKeys *keys) owner {
-	hashText := func(text string) string { return fmt.Sprintf("%.8x", sha256.Sum256([]byte(text))) }
 	result := owner{Version: ownerFormatVersion, Name: settings.Name, Role: settings.Role, KeyHash: hashText(string(nodeKeys.identity))}
-	result.Checksum = hashText(fmt.Sprint(result.Version, result))
+	result.Checksum = result.computeChecksum()
 	return result
 }
+
+func hashText(text string) string { return fmt.Sprintf("%.8x", sha256.Sum256([]byte(text))) }
+
+func (o owner) computeChecksum() string { return hashText(fmt.Sprint(o.Version, o)) }
 
 func (o owner) String() string { return fmt.Sprintf("%s %q of key %s", o.Role, o.Name, o.KeyHash) }
 
 // claimDataDirectory creates the directory at path if need be, locks it until the result is closed, and checks that
-// it is empty or belongs to expected.
-func claimDataDirectory(path string, expected owner) (io.Closer, error) {
+// it is empty or belongs to expected. If its stamp is corrupt, it calls handleCorruptOwner, unless that is nil, and checks again.
+func claimDataDirectory(path string, expected owner, handleCorruptOwner func(cause error) error) (io.Closer, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, fmt.Errorf("data_dir: %w", err)
 	}
@@ -56,7 +63,13 @@ func claimDataDirectory(path string, expected owner) (io.Closer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("data_dir: %w", err)
 	}
-	if err := checkOwner(path, expected); err != nil {
+	err = checkOwner(path, expected)
+	if errors.Is(err, errOwnerCorrupt) && handleCorruptOwner != nil {
+		if err = handleCorruptOwner(err); err == nil {
+			err = checkOwner(path, expected)
+		}
+	}
+	if err != nil {
 		lock.Close()
 		return nil, fmt.Errorf("data_dir %s: %w", path, err)
 	}
@@ -70,9 +83,12 @@ func checkOwner(path string, expected owner) error {
 	}
 	stamp = append(stamp, '\n')
 	text, err := os.ReadFile(filepath.Join(path, ownerFileName))
-	if errors.Is(err, fs.ErrNotExist) {
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
 		return writeOwner(path, stamp)
-	} else if err != nil {
+	case errors.Is(err, syscall.EIO):
+		return fmt.Errorf("%w: %w", errOwnerCorrupt, err)
+	case err != nil:
 		return err
 	}
 	if differsInOneBit(text, stamp) {
@@ -82,7 +98,9 @@ func checkOwner(path string, expected owner) error {
 	var actual owner
 	switch err := json.Unmarshal(text, &actual); {
 	case err != nil:
-		return fmt.Errorf("%s is corrupt: %w", ownerFileName, err)
+		return fmt.Errorf("%w: %w", errOwnerCorrupt, err)
+	case actual.Version <= ownerFormatVersion && actual.Checksum != actual.computeChecksum():
+		return fmt.Errorf("%w: its checksum is %q, expected %q", errOwnerCorrupt, actual.Checksum, actual.computeChecksum())
 	case actual.Version != ownerFormatVersion:
 		return fmt.Errorf("has format version %d, but this program reads version %d", actual.Version, ownerFormatVersion)
 	case actual.String() != expected.String():
@@ -100,13 +118,41 @@ func differsInOneBit(left, right []byte) bool {
 	return len(left) == len(right) && bitCount == 1
 }
 
+// isDataName reports whether name, in a data directory, may be read by the node's role.
+func isDataName(name string) bool {
+	return name != "lost+found" && !strings.HasPrefix(name, durablefile.TemporaryPrefix) && !strings.Contains(name, durablefile.SupersededInfix)
+}
+
+// renameUnownedData sets aside the contents of a data directory whose stamp is corrupt, because they may be another
+// node's. The stamp is the last, so the next start continues after a crash.
+func renameUnownedData(path, suffix string) error {
+	entries, err := os.ReadDir(path)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if name := entry.Name(); isDataName(name) && name != ownerFileName {
+			if err := durablefile.RenameWithSuffix(vfs.Default, filepath.Join(path, name), suffix); err != nil {
+				return err
+			}
+		}
+	}
+	return durablefile.RenameWithSuffix(vfs.Default, filepath.Join(path, ownerFileName), suffix)
+}
+
+func (n *node) handleCorruptOwner(cause error) error {
+	suffix := durablefile.MakeSupersededSuffix(time.Now())
+	n.logger.Warn("setting the local data aside and starting empty", "error", cause, "suffix", suffix)
+	return renameUnownedData(n.config.DataDirectory, suffix)
+}
+
 func writeOwner(path string, stamp []byte) error {
 	entries, err := os.ReadDir(path)
 	if err != nil {
 		return err
 	}
 	for _, entry := range entries {
-		if name := entry.Name(); name != "lost+found" && !strings.HasPrefix(name, durablefile.TemporaryPrefix) {
+		if name := entry.Name(); isDataName(name) {
 			return fmt.Errorf("holds %s but no %s, so it is not a node's data directory", name, ownerFileName)
 		}
 	}

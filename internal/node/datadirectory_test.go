@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -35,6 +36,30 @@ func TestOwnerStampSurvivesFlippedBit(t *testing.T) {
 		}
 		if repaired, err := os.ReadFile(path); !bytes.Equal(repaired, stamp) {
 			t.Fatalf("%q became %q, error %v", damaged, repaired, err)
+		}
+	}
+}
+
+func TestDataWithCorruptOwnerStampIsSetAside(t *testing.T) {
+	own := newOwner(&config.Node{Name: "shard-1-2", Role: config.RoleShard}, &keys{identity: "key"})
+	for _, stamp := range []string{"", "{}", `{"version":1,"name":"shard-9-9"}`, "\x00\x00"} {
+		directory := t.TempDir()
+		for name, contents := range map[string]string{ownerFileName: stamp, "raft": "data"} {
+			if err := os.WriteFile(filepath.Join(directory, name), []byte(contents), 0o644); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if _, err := claimDataDirectory(directory, own, nil); !errors.Is(err, errOwnerCorrupt) {
+			t.Fatalf("%q: an offline command has the error %v, expected %v", stamp, err, errOwnerCorrupt)
+		}
+		lock, err := claimDataDirectory(directory, own, func(error) error { return renameUnownedData(directory, ".superseded-1") })
+		if err != nil {
+			t.Fatalf("%q: %v", stamp, err)
+		}
+		lock.Close()
+		kept, err := os.ReadFile(filepath.Join(directory, "raft.superseded-1"))
+		if err := errors.Join(err, checkOwner(directory, own)); err != nil || string(kept) != "data" {
+			t.Errorf("%q: the renamed file holds %q, with error %v", stamp, kept, err)
 		}
 	}
 }

@@ -86,7 +86,7 @@ func Serve(ctx context.Context, configPath string) error {
 	if err != nil {
 		return err
 	}
-	lock, err := claimDataDirectory(n.config.DataDirectory, newOwner(n.config, n.keys))
+	lock, err := claimDataDirectory(n.config.DataDirectory, newOwner(n.config, n.keys), n.handleCorruptOwner)
 	if err != nil {
 		return err
 	}

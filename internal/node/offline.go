@@ -52,7 +52,7 @@ func runOffline(configPath string, createDirectory bool, work func(*node) error)
 	if _, err := os.Stat(filepath.Join(n.config.DataDirectory, ownerFileName)); err != nil && !createDirectory {
 		return fmt.Errorf("data_dir %s is not the directory of a node that has run: %w", n.config.DataDirectory, err)
 	}
-	lock, err := claimDataDirectory(n.config.DataDirectory, newOwner(n.config, n.keys))
+	lock, err := claimDataDirectory(n.config.DataDirectory, newOwner(n.config, n.keys), nil)
 	if err != nil {
 		return err
 	}

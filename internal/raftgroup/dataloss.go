@@ -35,6 +35,7 @@ func (s *session) summarizeRound() (summary roundSummary) {
 		}
 	}
 	ids, highest := slices.Sorted(maps.Keys(reports)), &summary.highest
+	var holders []*report
 	for _, id := range ids {
 		current := reports[id]
 		highest.Term = max(highest.Term, current.Term)
@@ -49,14 +50,24 @@ func (s *session) summarizeRound() (summary roundSummary) {
 		if !current.Waiting {
 			summary.joinedCount++
 		}
-		if id != s.config.ID && current.Last.compare(highest.Last) > 0 {
-			highest.Last = current.Last
+		if id != s.config.ID {
+			holders = append(holders, current)
 		}
 		if !slices.ContainsFunc(ids, func(otherID uint64) bool { return reports[otherID].Applied.Override >= current.PendingOverride }) {
 			highest.PendingOverride = max(highest.PendingOverride, current.PendingOverride)
 		}
 	}
+	for _, holder := range holders {
+		// An override also gives up a log whose replica is halted.
+		if holder.Last.compare(highest.Last) > 0 && (!holder.LogOnly || !s.isLossAccepted(&summary)) {
+			highest.Last = holder.Last
+		}
+	}
 	return summary
+}
+
+func (s *session) isLossAccepted(summary *roundSummary) bool {
+	return s.restart.overridden || summary.highest.PendingOverride != 0
 }
 
 func (s *session) isMajority(replicaCount int) bool {
@@ -66,8 +77,7 @@ func (s *session) isMajority(replicaCount int) bool {
 // describeLoss returns why the reports of a round give no floor, or "". A majority of empty or superseded disks
 // may have been the only quorum of a command.
 func (s *session) describeLoss(summary *roundSummary) string {
-	isAccepted := s.restart.overridden || summary.highest.PendingOverride != 0
-	if !isAccepted && summary.hasEntries && s.isMajority(len(summary.lostIDs)) {
+	if !s.isLossAccepted(summary) && summary.hasEntries && s.isMajority(len(summary.lostIDs)) {
 		var detail string
 		if len(summary.supersededIDs) > 0 {
 			detail = fmt.Sprintf(" (another replica has a history that started later than that of %v)", summary.supersededIDs)

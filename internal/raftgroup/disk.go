@@ -42,15 +42,16 @@ type diskContents struct {
 }
 
 func (d *disk) open() (*diskContents, error) {
-	fs := d.config.FS
-	d.writer = &logWriter{
-		fs: fs, directory: fs.PathJoin(d.config.Directory, "log"), segmentBytes: d.config.Limits.SegmentBytes,
-		readFiles: make(map[uint64]vfs.File),
-	}
-	if err := durablefile.CreateDirectory(fs, d.writer.directory, 0o700); err != nil {
+	hasMarker, err := d.openDirectory()
+	if err != nil {
 		return nil, err
 	}
-	state, err := d.openCurrentState()
+	var state *stateStore
+	if hasMarker {
+		state, err = d.openState(d.lastGeneration, false)
+	} else {
+		state, err = d.createFirstState()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -73,24 +74,43 @@ func (d *disk) open() (*diskContents, error) {
 	return contents, nil
 }
 
-func (d *disk) openCurrentState() (*stateStore, error) {
-	fs := d.config.FS
-	marker, value, err := atomicfs.LocateMarker(fs, d.config.Directory, stateMarkerName)
+// openLogOnly leaves the current state database closed.
+func (d *disk) openLogOnly() (*logStore, error) {
+	if _, err := d.openDirectory(); err != nil {
+		return nil, err
+	}
+	log, err := d.writer.replay()
 	if err != nil {
 		return nil, err
 	}
+	// createState needs the directory of the next generation, which an interrupted download may have left.
+	return log, d.removeOtherStates()
+}
+
+// openDirectory sets writer, marker and lastGeneration.
+func (d *disk) openDirectory() (hasMarker bool, err error) {
+	fs := d.config.FS
+	d.writer = &logWriter{
+		fs: fs, directory: fs.PathJoin(d.config.Directory, "log"), segmentBytes: d.config.Limits.SegmentBytes,
+		readFiles: make(map[uint64]vfs.File),
+	}
+	if err := durablefile.CreateDirectory(fs, d.writer.directory, 0o700); err != nil {
+		return false, err
+	}
+	marker, value, err := atomicfs.LocateMarker(fs, d.config.Directory, stateMarkerName)
+	if err != nil {
+		return false, err
+	}
 	d.marker = marker
 	// The marker must be durable before the directory that its predecessor names is deleted.
-	if err := durablefile.SyncDirectory(fs, d.config.Directory); err != nil {
-		return nil, err
+	if err := durablefile.SyncDirectory(fs, d.config.Directory); err != nil || value == "" {
+		return false, err
 	}
-	if value != "" {
-		if err := d.parseMarker(value); err != nil {
-			return nil, err
-		}
-		return d.openState(d.lastGeneration, false)
-	}
-	if err := checkDirectoryUnused(fs, d.config.Directory); err != nil {
+	return true, d.parseMarker(value)
+}
+
+func (d *disk) createFirstState() (*stateStore, error) {
+	if err := checkDirectoryUnused(d.config.FS, d.config.Directory); err != nil {
 		return nil, err
 	}
 	if err := d.removeObsoleteFiles(); err != nil {
@@ -128,6 +148,14 @@ func checkDirectoryUnused(fs vfs.FS, directory string) error {
 // removeObsoleteFiles deletes the other state databases and the segments before a gap. The caller has verified that the
 // remaining files are complete.
 func (d *disk) removeObsoleteFiles() error {
+	err := d.removeOtherStates()
+	for _, number := range d.writer.obsoleteNumbers {
+		err = errors.Join(err, d.config.FS.Remove(d.writer.getSegmentPath(number)))
+	}
+	return err
+}
+
+func (d *disk) removeOtherStates() error {
 	fs := d.config.FS
 	names, err := fs.List(d.config.Directory)
 	if err != nil {
@@ -139,9 +167,6 @@ func (d *disk) removeObsoleteFiles() error {
 		if strings.HasPrefix(name, stateDirectoryPrefix) && path != d.getStatePath(d.lastGeneration) {
 			err = errors.Join(err, fs.RemoveAll(path))
 		}
-	}
-	for _, number := range d.writer.obsoleteNumbers {
-		err = errors.Join(err, fs.Remove(d.writer.getSegmentPath(number)))
 	}
 	return err
 }

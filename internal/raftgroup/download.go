@@ -68,7 +68,11 @@ func (s *session) offerSnapshot(m *raftpb.Message) {
 		s.stepSnapshot(m, offered) // The leader has missed an acknowledgment; Raft repeats it.
 		return
 	}
-	d := &download{id: s.config.Random.Uint64(), sourceID: m.GetFrom()}
+	s.startDownload(m.GetFrom())
+}
+
+func (s *session) startDownload(sourceID uint64) {
+	d := &download{id: s.config.Random.Uint64(), sourceID: sourceID}
 	s.download = d
 	s.config.Logger.Info("copying a snapshot", "source", d.sourceID)
 	var state *stateStore
@@ -99,7 +103,7 @@ func (s *session) requestChunk(d *download, startKey []byte, attempt int) {
 			case err == nil:
 				d.received, d.appliedIndex = received, received.AppliedIndex
 				s.writeChunk(d)
-			case attempt < maxChunkAttempts && !errors.Is(err, rpc.ErrRejected) && s.isPeerActive(d.sourceID):
+			case attempt < maxChunkAttempts && !errors.Is(err, rpc.ErrRejected) && (s.isLogOnly || s.isPeerActive(d.sourceID)):
 				s.after(tickInterval, func() { s.requestChunk(d, startKey, attempt+1) })
 			default:
 				s.failDownload(err)
@@ -131,7 +135,11 @@ func (s *session) writeChunk(d *download) {
 		return err
 	}, func() {
 		d.writing, d.applied = false, applied
-		if isLast && s.download == d {
+		switch {
+		case !isLast || s.download != d:
+		case s.isLogOnly:
+			s.replaceDamagedState(d)
+		default:
 			s.fetchExternalState(d)
 		}
 		s.writeChunk(d)

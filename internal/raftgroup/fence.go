@@ -74,6 +74,15 @@ func (f *fence) OpenDir(name string) (vfs.File, error) {
 	return f.openForWriting(func() (vfs.File, error) { return f.FS.OpenDir(name) })
 }
 
+// Open returns a file that activates the fence when a block is unreadable. Pebble would only pass the error on.
+func (f *fence) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	return &checkedFile{File: file, fence: f}, nil
+}
+
 func (f *fence) Link(oldName, newName string) error {
 	return f.attempt(func() error { return f.FS.Link(oldName, newName) })
 }
@@ -96,6 +105,25 @@ func (f *fence) RemoveAll(name string) error {
 }
 
 func (f *fence) Unwrap() vfs.FS { return f.FS }
+
+type checkedFile struct {
+	vfs.File
+	fence *fence
+}
+
+func (f *checkedFile) Read(buffer []byte) (int, error) { return f.checkRead(f.File.Read(buffer)) }
+
+func (f *checkedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	return f.checkRead(f.File.ReadAt(buffer, offset))
+}
+
+func (f *checkedFile) checkRead(count int, err error) (int, error) {
+	if err = classifyReadError(err); errors.Is(err, errUnreadable) {
+		err = fmt.Errorf("%w, in the state database: %w", err, errStateCorrupt)
+		f.fence.activate(err)
+	}
+	return count, err
+}
 
 type fencedFile struct {
 	vfs.File

@@ -115,7 +115,7 @@ func (r *logRecord) getPosition() position { return position{r.numbers[0], r.num
 func (s *segment) readEntry(offset int64, size int) (*raftpb.Entry, error) {
 	encoded := make([]byte, size)
 	if _, err := s.file.ReadAt(encoded, offset); err != nil {
-		return nil, fmt.Errorf("%w: log segment %d, offset %d: %w", ErrStorage, s.number, offset, err)
+		return nil, fmt.Errorf("%w: log segment %d, offset %d: %w", ErrStorage, s.number, offset, classifyReadError(err))
 	}
 	record, parsedSize := parseRecord(encoded)
 	if parsedSize != size {

@@ -134,5 +134,6 @@ func readFile(fs vfs.FS, path string) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	return io.ReadAll(file)
+	contents, err := io.ReadAll(file)
+	return contents, classifyReadError(err)
 }

@@ -96,6 +96,8 @@ type report struct {
 	KnownOverride   uint64
 	PendingOverride uint64
 	Applied         appliedRecord
+	// LogOnly means that the state database is damaged. Applied then has only the position before the log.
+	LogOnly bool
 }
 
 // chunkRequest asks for a part of a snapshot. Repeating it gives the same answer.

@@ -937,8 +937,8 @@ func (z position) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.Term)
 	// array header, size 2
 	o = append(o, 0x92)
@@ -953,6 +953,7 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Applied")
 		return
 	}
+	o = msgp.AppendBool(o, z.LogOnly)
 	return
 }
 
@@ -1047,6 +1048,14 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LogOnly, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LogOnly")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1061,7 +1070,7 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *report) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + z.Applied.Msgsize()
+	s = 1 + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + z.Applied.Msgsize() + msgp.BoolSize
 	return
 }
 

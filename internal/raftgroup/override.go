@@ -10,7 +10,7 @@ func (r *Replica) RequestOverride(done func(error)) {
 	switch {
 	case r.overrideDone != nil:
 		done(errors.New("another override is in progress"))
-	case r.session == nil && r.haltCause != nil && !errors.Is(r.haltCause, errOtherHistory), r.session != nil && r.session.repairing:
+	case r.session == nil && r.haltCause != nil && !errors.Is(r.haltCause, errOtherHistory), r.session != nil && (r.session.repairing || r.session.isLogOnly):
 		done(makeOverrideError(r.Status().Reason))
 	default:
 		r.config.Logger.Warn("the operator overrides the restart rule")

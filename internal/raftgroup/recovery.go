@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"heliotrope.example/mtca/internal/durablefile"
+	"heliotrope.example/mtca/internal/rpc"
 )
 
 const (
@@ -18,10 +19,27 @@ const (
 	// Joining deposes the leader (restart rule, step 2), so a replica that keeps failing afterwards
 	// waits longer. A session that lasts for maxRejoinDelay resets the delay.
 	maxRejoinDelay = 16 * time.Second
+	// unhealthyCountPerRepair times minReopenDelay outlasts an election.
+	unhealthyCountPerRepair = 12
 )
 
 // errPanic marks a violated assertion. Reopening rebuilds all memory and repeats the restart rule.
 var errPanic = errors.New("panic")
+
+var (
+	// errStateCorrupt marks damage in the state database, which leaves the log intact.
+	errStateCorrupt = fmt.Errorf("%w", ErrCorrupt)
+	// errUnreadable marks a read that failed with EIO. That is damage, unless the whole device is only absent for a while.
+	errUnreadable = fmt.Errorf("%w", ErrCorrupt)
+)
+
+// classifyReadError marks the error of a read from a damaged block.
+func classifyReadError(err error) error {
+	if errors.Is(err, syscall.EIO) {
+		return fmt.Errorf("%w: %w", errUnreadable, err)
+	}
+	return err
+}
 
 func isCorruption(err error) bool {
 	return errors.Is(err, ErrCorrupt) || pebble.IsCorruptionError(err)
@@ -41,13 +59,19 @@ func (s *session) fail(cause error) {
 	r := s.replica
 	r.config.Logger.Error("replica halted", "error", cause)
 	r.metrics.failures.Inc()
-	r.session, r.releasing = nil, s
-	r.haltCause = cause
+	r.session, r.haltCause = nil, cause
 	isUnusable := isCorruption(cause) || errors.Is(cause, errOtherHistory)
-	if isUnusable {
-		// The disk is as good as empty.
-		r.haltedReport = &report{Term: s.hardState.Term, Incomplete: true, Waiting: true, KnownOverride: s.applied.Override}
-	} else if s.opened {
+	r.unusable = &unusableDisk{lossReport: report{Term: s.hardState.Term, Incomplete: true, Waiting: true, KnownOverride: s.applied.Override}}
+	isStateDamaged := errors.Is(cause, errStateCorrupt) || pebble.IsCorruptionError(cause)
+	switch {
+	case isStateDamaged && s.opened:
+		r.haltedReport = s.makeReport()
+		r.haltedReport.LogOnly = true
+	case isStateDamaged:
+		r.haltedReport = nil // until openLogOnly has read the log
+	case isUnusable:
+		r.haltedReport = new(r.unusable.lossReport)
+	case s.opened:
 		r.haltedReport = s.makeReport()
 	}
 	if !errors.Is(cause, errOtherHistory) || !r.overrideRequested {
@@ -63,11 +87,12 @@ func (s *session) fail(cause error) {
 	if r.config.Loop.Monotonic()-s.startTime > maxRejoinDelay {
 		r.reopenDelay = 0
 	}
-	r.config.Loop.Go(s.release, func() {
-		r.releasing = nil
+	s.releaseInBackground(func() {
 		switch {
+		case isStateDamaged:
+			r.openLogOnly()
 		case isUnusable:
-			r.awaitHealthyGroup()
+			r.awaitHealthyGroup(r.unusable)
 		case isTransient(cause):
 			r.retryLater(maxDelay, r.openSession)
 		}
@@ -79,36 +104,58 @@ func (r *Replica) retryLater(maxDelay time.Duration, attempt func()) {
 	r.config.Loop.After(r.reopenDelay, attempt)
 }
 
+// unusableDisk describes the disk of a halted replica that has to be repaired or replaced.
+type unusableDisk struct {
+	// lossReport reports the disk as empty.
+	lossReport report
+	// unhealthyCount is the number of times that no leader has committed without this replica.
+	unhealthyCount int
+}
+
 // awaitHealthyGroup discards an unusable disk once a leader has committed an entry without this
 // replica. A fault that all replicas share, such as a bug, therefore deletes nothing.
-func (r *Replica) awaitHealthyGroup() {
-	if r.stopped {
+func (r *Replica) awaitHealthyGroup(unusable *unusableDisk) {
+	if r.stopped || r.unusable != unusable {
 		return
 	}
+	renameDisk := func() { r.renameDisk(durablefile.MakeSupersededSuffix(r.config.Loop.Now())) }
 	if r.overrideRequested {
-		r.renameDisk(r.makeSupersededSuffix())
+		renameDisk()
 		return
 	}
-	healthy, awaitedCount := false, len(r.peerIDs)+1
-	mayBeOnlyCopy := errors.Is(r.haltCause, errOtherHistory)
-	countAnswer := func() {
-		if awaitedCount--; awaitedCount > 0 {
-			return
+	r.callPeers(methodRejoin, func(answers map[uint64]*report) {
+		mayBeOnlyCopy := errors.Is(r.haltCause, errOtherHistory)
+		for _, answer := range answers {
+			mayBeOnlyCopy = mayBeOnlyCopy || answer.KnownOverride > unusable.lossReport.KnownOverride
 		}
 		switch {
-		case !healthy:
-			r.config.Loop.After(minReopenDelay, r.awaitHealthyGroup)
+		case r.unusable != unusable:
+		case len(answers) == 0:
+			r.handleUnhealthyGroup(unusable)
 		case mayBeOnlyCopy:
-			r.renameDisk(r.makeSupersededSuffix())
+			r.haltedReport = &unusable.lossReport
+			r.endRecovery(renameDisk)
 		default:
-			r.discardDisk()
+			r.haltedReport = &unusable.lossReport
+			r.endRecovery(r.discardDisk)
+		}
+	})
+}
+
+// callPeers calls method on all other replicas, and then done with the successful answers by ID.
+func (r *Replica) callPeers(method *rpc.Method[address, report], done func(map[uint64]*report)) {
+	answers, awaitedCount := make(map[uint64]*report), len(r.peerIDs)+1
+	countAnswer := func() {
+		if awaitedCount--; awaitedCount == 0 {
+			done(answers)
 		}
 	}
 	for _, id := range r.peerIDs {
-		methodRejoin.Go(r.config.Peers[id], new(r.makeAddress(id)), callTimeout, func(answer *report, err error) {
+		method.Go(r.config.Peers[id], new(r.makeAddress(id)), callTimeout, func(answer *report, err error) {
 			r.config.Loop.Post(func() {
-				healthy = healthy || err == nil
-				mayBeOnlyCopy = mayBeOnlyCopy || err == nil && answer.KnownOverride > r.haltedReport.KnownOverride
+				if err == nil {
+					answers[id] = answer
+				}
 				countAnswer()
 			})
 		})
@@ -116,8 +163,43 @@ func (r *Replica) awaitHealthyGroup() {
 	countAnswer()
 }
 
-func (r *Replica) makeSupersededSuffix() string {
-	return ".superseded-" + r.config.Loop.Now().UTC().Format("20060102T150405.000000Z")
+// handleUnhealthyGroup tries to make use of the disk whenever the others have had time to elect a leader.
+func (r *Replica) handleUnhealthyGroup(unusable *unusableDisk) {
+	r.config.Loop.After(minReopenDelay, func() { r.awaitHealthyGroup(unusable) })
+	if unusable.unhealthyCount++; unusable.unhealthyCount%unhealthyCountPerRepair != 0 {
+		return
+	}
+	if r.session != nil {
+		r.session.findStateSource()
+	} else {
+		r.retryUnreadableDisk()
+	}
+}
+
+func (r *Replica) retryUnreadableDisk() {
+	if errors.Is(r.haltCause, errUnreadable) {
+		r.endRecovery(r.openSession)
+	}
+}
+
+// endRecovery stops awaitHealthyGroup, closes the session of a damaged state if there is one, and calls next.
+func (r *Replica) endRecovery(next func()) {
+	s := r.session
+	if r.unusable = nil; s == nil {
+		next()
+		return
+	}
+	s.detach()
+	s.releaseInBackground(next)
+}
+
+func (s *session) releaseInBackground(next func()) {
+	r := s.replica
+	r.session, r.releasing = nil, s
+	r.config.Loop.Go(s.release, func() {
+		r.releasing = nil
+		next()
+	})
 }
 
 // renameDisk keeps all local data under names with suffix, and reopens the replica empty. A crash in between
@@ -162,7 +244,7 @@ func (r *Replica) discardDisk() {
 	}, func() {
 		if err != nil {
 			r.setStatus(Status{Reason: fmt.Sprintf("halted: discarding the corrupt disk: %v", err)})
-			r.retryLater(maxReopenDelay, r.awaitHealthyGroup)
+			r.retryLater(maxReopenDelay, r.discardDisk)
 			return
 		}
 		r.openSession()

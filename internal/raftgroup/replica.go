@@ -46,9 +46,10 @@ type Replica struct {
 	// releasing is the failed session while its files are being closed.
 	releasing         *session
 	stopped           bool
-	overrideRequested bool        // OverrideFloor was called while session could not act on it
-	overrideDone      func(error) // of the RequestOverride in progress
-	haltCause         error       // of the last session that failed
+	overrideRequested bool          // OverrideFloor was called while session could not act on it
+	overrideDone      func(error)   // of the RequestOverride in progress
+	haltCause         error         // of the last session that failed
+	unusable          *unusableDisk // of the last session that failed, until its recovery ends
 	reopenDelay       time.Duration
 	unfitCauses       Cause
 	// haltedReport, unless it is nil, answers restarted peers while no session is open. The replica

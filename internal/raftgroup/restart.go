@@ -207,7 +207,7 @@ func (s *session) makeReport() *report {
 	}
 	own := &report{
 		Term: s.hardState.Term, Last: s.last, Incomplete: s.hardState.Incomplete, Waiting: s.node == nil,
-		KnownOverride: max(s.hardState.Override, s.applied.Override), Applied: s.applied,
+		KnownOverride: max(s.hardState.Override, s.applied.Override), Applied: s.applied, LogOnly: s.isLogOnly,
 	}
 	if s.hardState.OverridePending {
 		own.PendingOverride = s.hardState.Override

@@ -25,6 +25,7 @@ type session struct {
 
 	startTime time.Duration
 	opened    bool // disk, state and log are set
+	isLogOnly bool // the state database is damaged, so opened stays false
 	repairing bool // Load has found the external state behind the state database
 	detached  bool // no callback of the session runs any more
 	// guard covers all work off the loop, so that release can wait for it.
@@ -58,10 +59,7 @@ type session struct {
 	serving    bool   // the argument of the last SetLeader call
 }
 
-func (r *Replica) openSession() {
-	if r.stopped {
-		return
-	}
+func (r *Replica) newSession() *session {
 	s := &session{
 		replica: r, config: &r.config, startTime: r.config.Loop.Monotonic(),
 		peers: make(map[uint64]*peerLink), exports: make(map[uint64]*export),
@@ -72,6 +70,14 @@ func (r *Replica) openSession() {
 	s.fence = newFence(r.config.FS, func(err error) { s.post(func() { s.fail(err) }) })
 	s.disk = &disk{config: s.config, fence: s.fence}
 	r.session = s
+	return s
+}
+
+func (r *Replica) openSession() {
+	if r.stopped {
+		return
+	}
+	s := r.newSession()
 	var contents *diskContents
 	s.runWork(func() (err error) {
 		contents, err = s.disk.open()
@@ -181,6 +187,8 @@ func (s *session) runWork(work func() error, done func()) {
 func (s *session) computeStatus() Status {
 	status := Status{Leader: s.serving, LeaderID: s.leaderID, Term: s.hardState.Term, Applied: s.applied.Position.Index}
 	switch {
+	case s.isLogOnly:
+		status.Reason = "halted: " + s.replica.haltCause.Error()
 	case !s.opened:
 		status.Reason = "opening storage"
 	case s.repairing:

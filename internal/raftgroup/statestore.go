@@ -54,7 +54,7 @@ func makePebbleOptions(config *Config, fence *fence) *pebble.Options {
 	options.EventListener = &pebble.EventListener{
 		BackgroundError: func(err error) { fence.activate(fmt.Errorf("%w: %w", ErrStorage, err)) },
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
-			fence.activate(fmt.Errorf("%w: %s: %w", ErrCorrupt, info.Path, info.Details))
+			fence.activate(fmt.Errorf("%w: %s: %w", errStateCorrupt, info.Path, info.Details))
 		},
 	}
 	if external, ok := config.StateMachine.(ExternalState); ok {
@@ -95,7 +95,7 @@ func openStateStore(config *Config, fence *fence, path string, create bool) (*st
 	if err != nil {
 		if !isTransient(err) || errors.Is(err, fs.ErrNotExist) {
 			// Pebble does not mark every missing or unparsable file as corruption.
-			return nil, fmt.Errorf("%w: opening %s: %w", ErrCorrupt, path, err)
+			return nil, fmt.Errorf("%w: opening %s: %w", errStateCorrupt, path, err)
 		}
 		return nil, err
 	}

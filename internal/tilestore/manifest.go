@@ -59,7 +59,12 @@ func loadManifest(d directory, newSegmentHeight int) (manifest, error) {
 		return manifest{}, err
 	}
 	if data != nil {
-		return parseManifest(data)
+		m, err := parseManifest(data)
+		if err != nil {
+			return manifest{}, err
+		}
+		// A copy may omit an empty directory. Segments that it held are missing ones, and get repaired.
+		return m, d.getChild(segmentsDirectoryName).create()
 	}
 	m := manifest{segmentHeight: newSegmentHeight}
 	if err := m.validate(); err != nil {

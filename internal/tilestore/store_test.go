@@ -126,6 +126,13 @@ func TestOpenReadsNoSegment(t *testing.T) {
 	}
 }
 
+func TestStoreOpensWithoutSegmentsDirectory(t *testing.T) {
+	options, log := getTestOptions(vfs.NewMem()), newReferenceLog(1<<testSegmentHeight+1)
+	testutil.RequireNoError(t, openStore(t, options).Close())
+	testutil.RequireNoError(t, options.FS.RemoveAll(options.FS.PathJoin(testDirectory, segmentsDirectoryName)))
+	testutil.RequireNoError(t, log.compare(createStore(t, options, log)))
+}
+
 func TestInvalidCallsChangeNothing(t *testing.T) {
 	const size = testSegmentSize + 300
 	log := newReferenceLog(size)

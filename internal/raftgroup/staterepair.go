@@ -1,0 +1,74 @@
+package raftgroup
+
+import (
+	"errors"
+	"slices"
+)
+
+// A state database can be damaged long before a read finds out, and meanwhile another disk may be lost. The log of the
+// damaged replica may then hold the only copy of committed entries. So the replica keeps reporting its log, and if the
+// group cannot commit without it, replaces only the database, with that of any peer from which the log continues.
+
+// openLogOnly starts a session that has no state database, and answers no request but for the report of its log.
+func (r *Replica) openLogOnly() {
+	if r.stopped {
+		return
+	}
+	s := r.newSession()
+	s.isLogOnly = true
+	var log *logStore
+	s.runWork(func() (err error) {
+		log, err = s.disk.openLogOnly()
+		return err
+	}, func() {
+		// The flushed state covered the base of the log, so that is committed.
+		s.log, s.last, s.applied.Position = log, log.getLast(), log.base
+		s.hardState = s.disk.writer.hardState
+		s.hardState.Term = max(s.hardState.Term, s.last.Term)
+		r.haltedReport = s.makeReport()
+		r.awaitHealthyGroup(r.unusable)
+	})
+}
+
+// findStateSource copies the state of the first peer that has a usable one.
+func (s *session) findStateSource() {
+	r := s.replica
+	r.callPeers(methodReport, func(reports map[uint64]*report) {
+		if s.detached || s.download != nil {
+			return
+		}
+		index := slices.IndexFunc(r.peerIDs, func(id uint64) bool {
+			return reports[id] != nil && !reports[id].LogOnly && s.canContinueFrom(&reports[id].Applied)
+		})
+		if index >= 0 {
+			r.haltedReport = s.makeReport()
+			s.startDownload(r.peerIDs[index])
+			return
+		}
+		if len(reports) == len(r.peerIDs) {
+			r.haltedReport = &r.unusable.lossReport // The log is of no use to anybody.
+		}
+		r.retryUnreadableDisk()
+	})
+}
+
+// canContinueFrom reports whether the log and a state with the record applied lack nothing that the damaged disk had.
+func (s *session) canContinueFrom(applied *appliedRecord) bool {
+	p := applied.Position
+	term, err := s.log.Term(p.Index)
+	isContinued := err == nil && term == p.Term || p.compare(s.last) > 0
+	return isContinued && p.Term > initialTerm && !(&report{Applied: *applied}).supersedes(s.makeReport())
+}
+
+// replaceDamagedState reopens the disk with the state of a complete download. A crash leaves the old or the new marker.
+func (s *session) replaceDamagedState(d *download) {
+	if !s.canContinueFrom(&d.applied) {
+		s.failDownload(errors.New("the source has lost the state that it reported"))
+		return
+	}
+	s.replica.unusable = nil
+	s.runWork(func() error { return s.disk.selectState(d.state) }, func() {
+		s.config.Logger.Warn("replaced the damaged state database", "position", d.applied.Position)
+		s.replica.endRecovery(s.replica.openSession)
+	})
+}
