@@ -134,6 +134,16 @@ func SummarizeEntry(entry []byte) (notAfter int64, publicKeyInfoHash Hash, err e
 	return expiry.Unix(), fields.publicKeyInfoHash, nil
 }
 
+// ReadEntryValidity returns the validity period of a log entry in Unix seconds, without allocating.
+func ReadEntryValidity(entry []byte) (notBefore, notAfter int64, err error) {
+	fields, err := splitEntry(entry)
+	if err != nil {
+		return 0, 0, err
+	}
+	start, expiry, err := parseValidity(fields.validity)
+	return start.Unix(), expiry.Unix(), err
+}
+
 // entryFields holds the encoded fields of a tbs_cert_entry. They alias the input.
 type entryFields struct {
 	entryExtensions           []byte

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"heliotrope.example/mtca/internal/secretfile"
+	"time"
 )
 
 // defaultEvidenceRetentionDays is the two years after expiry that the Baseline Requirements demand (Section 5.4.3).
@@ -23,6 +24,11 @@ type ACME struct {
 	ExternalAccountKeysFile string `toml:"external_account_keys_file" comment:"TOML file of KEY_ID = \"MAC key in base64url\" lines, on each frontend, relative to its cluster file."`
 	ExternalAccountRequired bool   `toml:"external_account_required" comment:"Refuse a new account without an external account binding."`
 	EvidenceRetentionDays   int    `toml:"evidence_retention_days" comment:"How long shards keep the validation evidence of a certificate."`
+}
+
+// GetEvidenceRetention returns EvidenceRetentionDays as a duration.
+func (a ACME) GetEvidenceRetention() time.Duration {
+	return time.Duration(a.EvidenceRetentionDays) * 24 * time.Hour
 }
 
 func (a *ACME) check(problems *checker) {

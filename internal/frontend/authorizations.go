@@ -43,7 +43,7 @@ func (f *Frontend) serveAuthorization(e *exchange) error {
 	}
 	base, wildcard := current.Identifier.SplitWildcard()
 	object := acme.Authorization{
-		Status:     current.Validation.Status(current.Order, f.config.Clock.Now()),
+		Status:     current.CurrentStatus(),
 		Expires:    current.Validation.Expiry(current.Order).UTC(),
 		Identifier: base, Wildcard: wildcard,
 	}
@@ -69,7 +69,7 @@ func (f *Frontend) deactivateAuthorization(e *exchange, id shardapi.Authorizatio
 	current, err := f.recordValidation(id, shardapi.Validation{Stage: shardapi.ValidationDeactivated}, nil, e.getTimeout())
 	if err == nil && current.Validation.Stage != shardapi.ValidationDeactivated {
 		err = acme.NewProblem(acme.Malformed, "authorization is %s; only a pending or valid one can be deactivated",
-			current.Validation.Status(current.Order, f.config.Clock.Now()))
+			current.CurrentStatus())
 	}
 	return current, err
 }
@@ -95,7 +95,7 @@ func (f *Frontend) serveChallenge(e *exchange) error {
 	} else if current, err = f.startValidation(e, id, current, challengeType); err != nil {
 		return err
 	}
-	if status := current.Validation.Status(current.Order, f.config.Clock.Now()); len(e.payload) > 0 && (status == acme.StatusExpired || status == acme.StatusDeactivated) {
+	if status := current.CurrentStatus(); len(e.payload) > 0 && (status == acme.StatusExpired || status == acme.StatusDeactivated) {
 		return acme.NewProblem(acme.Malformed, "authorization is %s", status)
 	}
 	object := f.describeChallenge(e, id, current, challengeType)
@@ -108,7 +108,7 @@ func (f *Frontend) serveChallenge(e *exchange) error {
 func (f *Frontend) startValidation(
 	e *exchange, id shardapi.AuthorizationID, current *shardapi.AuthorizationReply, challengeType acme.ChallengeType,
 ) (*shardapi.AuthorizationReply, error) {
-	if current.Validation.Status(current.Order, f.config.Clock.Now()) != acme.StatusPending {
+	if current.CurrentStatus() != acme.StatusPending {
 		return current, nil
 	}
 	if problem := f.checkValidationLimit(e, current.Identifier); problem != nil {
@@ -120,7 +120,7 @@ func (f *Frontend) startValidation(
 // resumeValidation holds a poll until a started validation is final. The frontend that started
 // it may be dead, so this one validates too; the first result wins.
 func (f *Frontend) resumeValidation(e *exchange, id shardapi.AuthorizationID, current *shardapi.AuthorizationReply) *shardapi.AuthorizationReply {
-	if !f.isValidationRunning(current.Order, &current.Validation) {
+	if !isValidationRunning(current.Order, &current.Validation, current.GetTime()) {
 		return current
 	}
 	next, err := f.newValidationJob(e.account, current.Order, id, current.Identifier, current.Validation).start(f, e)()
@@ -130,8 +130,8 @@ func (f *Frontend) resumeValidation(e *exchange, id shardapi.AuthorizationID, cu
 	return next
 }
 
-func (f *Frontend) isValidationRunning(order *shardapi.Order, v *shardapi.Validation) bool {
-	return v.Stage == shardapi.ValidationStarted && v.Status(order, f.config.Clock.Now()) == acme.StatusPending
+func isValidationRunning(order *shardapi.Order, v *shardapi.Validation, now time.Time) bool {
+	return v.Stage == shardapi.ValidationStarted && v.Status(order, now) == acme.StatusPending
 }
 
 // newValidationJob takes the type from started, and the thumbprint too if it has one, so that a key change
@@ -211,7 +211,7 @@ func (f *Frontend) describeChallenge(
 	case result.Type != challengeType:
 	case result.Time != 0:
 		object.Status, object.Validated = acme.StatusValid, time.Unix(result.Time, 0).UTC()
-	case f.isValidationRunning(current.Order, result):
+	case isValidationRunning(current.Order, result, current.GetTime()):
 		object.Status, e.response.RetryAfterSeconds = acme.StatusProcessing, 1
 	default:
 		object.Status, object.Error = acme.StatusInvalid, result.Problem

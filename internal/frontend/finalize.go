@@ -37,22 +37,18 @@ func (f *Frontend) finalizeOrder(e *exchange) error {
 		}
 		state = reply.State
 	}
-	if state.Status(f.config.Clock.Now()) == acme.StatusProcessing {
+	if state.CurrentStatus() == acme.StatusProcessing {
 		state = f.holdOrder(e, state)
 	}
-	switch status := state.Status(f.config.Clock.Now()); {
-	case status == acme.StatusProcessing || status == acme.StatusValid:
-		return f.writeOrder(e, http.StatusOK, state)
-	case state.Finalization.Problem != nil:
-		return state.Finalization.Problem
-	default:
-		return acme.NewProblem(acme.OrderNotReady, "order is %s, expected ready", status)
+	if status := state.CurrentStatus(); status != acme.StatusProcessing && status != acme.StatusValid {
+		return state.DescribeRefusal()
 	}
+	return f.writeOrder(e, http.StatusOK, state)
 }
 
 // checkFinalization returns the order and, if it is ready, the public key of the CSR.
 func (f *Frontend) checkFinalization(e *exchange, csr string) (*shardapi.OrderState, []byte, error) {
-	if recent := f.recent.take(e); recent != nil && recent.state.Status(f.config.Clock.Now()) == acme.StatusReady {
+	if recent := f.recent.take(e); recent != nil && recent.state.CurrentStatus() == acme.StatusReady {
 		// A refusal applies only if the order is still ready, which takes a read.
 		if publicKeyInfo, err := f.checkReadyOrder(e, csr, &recent.state.Order); err == nil {
 			return recent.state, publicKeyInfo, nil
@@ -62,7 +58,7 @@ func (f *Frontend) checkFinalization(e *exchange, csr string) (*shardapi.OrderSt
 	if err != nil {
 		return nil, nil, err
 	}
-	if reply.State.Status(f.config.Clock.Now()) != acme.StatusReady {
+	if reply.State.CurrentStatus() != acme.StatusReady {
 		return reply.State, nil, nil
 	}
 	publicKeyInfo, err := f.checkReadyOrder(e, csr, &reply.State.Order)
@@ -189,6 +185,11 @@ func (f *Frontend) prepareIssuance(
 	}
 	if err == nil {
 		issuance.Entry, err = settings.Policy.BuildEntry(order.Profile, order.Identifiers, publicKeyInfo, f.config.Clock.Now())
+		if _, policyChanged := errors.AsType[*acme.Problem](err); err != nil && !policyChanged { // Every attempt would fail alike.
+			f.config.Logger.Error("building a log entry failed", "order", order.ID, "error", err)
+			problem := acme.NewProblem(acme.ServerInternal, "the CA could not build a conforming certificate for this order")
+			return &shardapi.FinalizeRequest{Stage: shardapi.FinalizationFailed, Problem: problem}, nil
+		}
 	}
 	if problem, ok := errors.AsType[*acme.Problem](err); ok && problem.Status < http.StatusInternalServerError {
 		return &shardapi.FinalizeRequest{Stage: shardapi.FinalizationFailed, Problem: problem}, nil

@@ -113,7 +113,7 @@ func (f *Frontend) holdOrder(e *exchange, state *shardapi.OrderState) *shardapi.
 	for e.getHoldTime() > 0 {
 		var reply *shardapi.OrderReply
 		var err error
-		switch status := state.Status(f.config.Clock.Now()); {
+		switch status := state.CurrentStatus(); {
 		case status == acme.StatusProcessing && state.Finalization.Stage == shardapi.FinalizationStarted:
 			reply, err = f.newFinalizationJob(e, state, state.Finalization.PublicKeyInfo, time.Time{}).start(f, e)()
 		case status == acme.StatusProcessing:
@@ -140,7 +140,7 @@ func (e *exchange) getWaitMilliseconds() uint16 {
 func (f *Frontend) resumeValidations(e *exchange, state *shardapi.OrderState) bool {
 	var waits []func() (*shardapi.AuthorizationReply, error)
 	for i := range state.Validations {
-		if started := &state.Validations[i]; f.isValidationRunning(&state.Order, started) {
+		if started := &state.Validations[i]; isValidationRunning(&state.Order, started, state.GetTime()) {
 			resumed := f.newValidationJob(e.account, &state.Order, state.Order.AuthorizationID(i), state.Order.Identifiers[i], *started)
 			waits = append(waits, resumed.start(f, e))
 		}
@@ -157,7 +157,7 @@ func (f *Frontend) resumeValidations(e *exchange, state *shardapi.OrderState) bo
 func (f *Frontend) writeOrder(e *exchange, status int, state *shardapi.OrderState) error {
 	order := &state.Order
 	object := acme.Order{
-		Status: state.Status(f.config.Clock.Now()), Expires: state.Expiry().UTC(), Identifiers: order.Identifiers,
+		Status: state.CurrentStatus(), Expires: state.Expiry().UTC(), Identifiers: order.Identifiers,
 		Profile: order.Profile, Replaces: order.Replaces,
 		Authorizations: make([]string, len(order.Identifiers)), Finalize: f.urls.formatOrder(pathFinalize, order.ID),
 	}

@@ -47,9 +47,10 @@ func (n *node) buildSequencerConfig() (built sequencer.Config, err error) {
 		Raft:  n.newRaftConfig(),
 		Tiles: n.getLogStoreOptions(), GetArchive: n.getLogArchive, Key: n.keys.signingKey, PrefixURL: cluster.Log.URL, FormerPrefixURLs: cluster.Log.FormerURLs,
 		MirrorQuorum: cluster.CA.MirrorQuorum, LandmarkInterval: cluster.Sequencer.LandmarkInterval.Duration,
-		LogNumber:   cluster.Sequencer.LogNumber,
-		InitialLog:  sequencer.InitialLog{Size: cluster.Sequencer.InitialLog.Size, Root: cluster.Sequencer.InitialLog.Root},
-		ListReaders: func() []rpc.Caller { return n.getCallers(n.currentConfig.Load().Cluster.ListRole(config.RoleReader)) },
+		LogNumber:         cluster.Sequencer.LogNumber,
+		InitialLog:        sequencer.InitialLog{Size: cluster.Sequencer.InitialLog.Size, Root: cluster.Sequencer.InitialLog.Root},
+		ListReaders:       func() []rpc.Caller { return n.getCallers(n.currentConfig.Load().Cluster.ListRole(config.RoleReader)) },
+		EvidenceRetention: cluster.ACME.GetEvidenceRetention(),
 	}
 	for index, mirror := range cluster.Mirrors {
 		verifier, err := mirror.PublicKey.NewVerifier(mirror.ID)

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"time"
-
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/node/nodeapi"
 	"heliotrope.example/mtca/internal/shard"
@@ -16,7 +14,7 @@ func (n *node) startShard() (*role, error) {
 			Raft:              n.newRaftConfig(),
 			Number:            uint16(n.config.Member.ShardIndex),
 			Sequencer:         n.newGroupCaller(n.config.Cluster.ListRole(config.RoleSequencer)),
-			IssuanceRetention: time.Duration(n.config.Cluster.ACME.EvidenceRetentionDays) * 24 * time.Hour,
+			IssuanceRetention: n.config.Cluster.ACME.GetEvidenceRetention(),
 		})
 	})
 	if err != nil {

@@ -37,8 +37,10 @@ type Config struct {
 	LogNumber uint16
 
 	LandmarkInterval time.Duration
-	InitialLog       InitialLog
-	Limits           Limits
+	// EvidenceRetention is how long shards keep an issuance record, which LocateSerial must find.
+	EvidenceRetention time.Duration
+	InitialLog        InitialLog
+	Limits            Limits
 }
 
 // InitialLog describes entries that every node's store holds before the first start, such as a

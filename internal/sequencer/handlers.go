@@ -12,7 +12,12 @@ import (
 
 func (s *Sequencer) registerHandlers(mux *rpc.Mux) {
 	sequencerapi.Submit.Handle(mux, func(run *sequencerapi.Run, reply func(*sequencerapi.SubmitReply, error)) {
-		encoded := s.encodeCommand(&command{Run: run}) // off the loop, which limits the log's rate
+		encoded, err := s.encodeRun(run)
+		if err != nil {
+			s.metrics.refusedRuns.Inc()
+			reply(nil, err)
+			return
+		}
 		postToLeader(s, reply, func(l *leader) { l.handleSubmit(run, encoded, reply) })
 	})
 	handleAsVerifiedLeader(s, mux, sequencerapi.AwaitCertified, (*leader).handleAwaitCertified)
@@ -117,10 +122,22 @@ func (l *leader) handleSubmit(run *sequencerapi.Run, encoded []byte, reply func(
 		reply(nil, err)
 		return
 	}
+	late, err := l.machine.listLateClaims(l.replica.State(), run)
+	if err != nil {
+		reply(nil, markUnavailable(err))
+		return
+	}
 	l.proposedEntryCount += entryCount
-	l.proposeEncoded(encoded, func(result any, err error) {
+	finish := func(result any, err error) {
 		l.proposedEntryCount -= entryCount
 		replyWithResult(reply)(result, err)
+	}
+	l.revokeLateEntries(late, func(err error) {
+		if err != nil {
+			finish(nil, err)
+			return
+		}
+		l.proposeEncoded(encoded, finish)
 	})
 }
 
@@ -162,6 +179,14 @@ func readSpans(store *logstore.Store, outcomes []outcome) (*sequencerapi.AwaitCe
 		if spans[i].LeafHashes, err = store.GetLog(found.FirstSerial.LogNumber()).Tiles.ReadLeafHashes(start, start+found.Count); err != nil {
 			return nil, markUnavailable(err)
 		}
+		for offset, hash := range spans[i].LeafHashes {
+			if found.expired && hash != mtc.HashLeaf(mtc.NullEntry()) {
+				spans[i].LeafHashes[offset] = mtc.Hash{}
+			}
+		}
+		for _, serial := range found.revoked {
+			spans[i].LeafHashes[serial-found.FirstSerial] = mtc.Hash{}
+		}
 	}
 	return &sequencerapi.AwaitCertifiedReply{Spans: spans}, nil
 }
@@ -182,7 +207,11 @@ func (s *Sequencer) handleConfirmRoot(request *sequencerapi.ConfirmRequest, repl
 			return
 		}
 		root, err := s.machine.getCurrentStore().Tiles.Root(request.Size)
-		reply(&sequencerapi.ConfirmReply{Root: root}, markUnavailable(err))
+		confirmation := &sequencerapi.ConfirmReply{Root: root}
+		if now, clockErr := s.readClock(); clockErr == nil {
+			confirmation.Time = now
+		}
+		reply(confirmation, markUnavailable(err))
 	})
 }
 

@@ -227,7 +227,11 @@ func (p disagreeingPeer) Send(method uint16, request []byte, timeout time.Durati
 	}
 	p.Caller.Send(method, request, timeout, func(reply []byte, err error) {
 		if err == nil {
-			reply[len(reply)-1] ^= 1
+			var confirmation *sequencerapi.ConfirmReply
+			if confirmation, err = rpc.Decode[sequencerapi.ConfirmReply](reply); err == nil {
+				confirmation.Root[0] ^= 1
+				reply = rpc.Encode(confirmation)
+			}
 		}
 		done(reply, err)
 	})

@@ -37,6 +37,7 @@ type leader struct {
 	closedLogUploaders []mirrorUploaders // log number n has index n-1
 	round              *round            // for the last committed seal; nil until that is signed
 	nextRound          time.Duration     // the earliest start of the next one
+	checkedSize        uint64            // see getCheckedSize
 	crls               *signedCRLs       // nil until the first are signed
 
 	// supersededCRLs holds the sets that a reader may still be copying.
@@ -45,7 +46,7 @@ type leader struct {
 	supplements     checkpointSupplements
 
 	// Each task runs one step at a time.
-	sealTask, signTask, closedLogTask, certifyTask, landmarkTask, crlTask, keyScanTask task
+	sealTask, signTask, closedLogTask, deadlineTask, certifyTask, landmarkTask, crlTask, keyScanTask task
 }
 
 func newLeader(s *Sequencer) *leader {
@@ -89,6 +90,7 @@ func (l *leader) advance() {
 	}
 	// Restarted mirrors wait for the last seal before they answer the rollback check.
 	l.advanceSigning()
+	l.advanceDeadlineCheck()
 	l.advanceClosedLogs()
 	if !l.check.passed {
 		l.advanceRollbackCheck()

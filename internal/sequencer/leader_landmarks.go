@@ -19,9 +19,11 @@ func (l *leader) advanceLandmarks() {
 			_, hashes, err := proveInterval(l.log, latest.Size, mtc.Checkpoint{Size: head.Size, Root: head.Root})
 			return hashes, err
 		}, finish, func(hashes [2]mtc.Hash) {
-			l.commit(&command{Landmark: &sequencerapi.LandmarkRecord{
+			retentionSeconds := max(rangeRetentionSeconds, int64(l.config.EvidenceRetention.Seconds()))
+			allocation := &command{EvidenceRetentionSeconds: retentionSeconds, Landmark: &sequencerapi.LandmarkRecord{
 				LogNumber: l.log.Number, Number: latest.Number + 1, Size: head.Size, SubtreeHashes: hashes, AllocatedAt: now,
-			}}, finish)
+			}}
+			l.commitConfirmed(&seal{LogNumber: l.log.Number, Size: head.Size, Root: head.Root}, allocation, finish)
 		})
 	})
 }

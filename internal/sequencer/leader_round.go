@@ -17,9 +17,18 @@ import (
 type round struct {
 	start      uint64 // the certified size when the round began
 	startTime  time.Duration
+	signedBy   int64                         // a Unix time after the CA's signature on any clock; 0 until the leader's is confirmed
 	checkpoint *mtc.SignedCheckpoint         // with the CA's signature only
 	subtrees   [2]sequencerapi.SignedSubtree // with the CA's signature only
 	results    []*mirrorclient.Result        // parallel to config.Mirrors
+}
+
+// getOpenRound returns the last signed round unless it is certified, and otherwise nil.
+func (l *leader) getOpenRound() *round {
+	if l.round == nil || l.round.checkpoint.Size <= l.machine.getCurrentLog().CertifiedSize {
+		return nil
+	}
+	return l.round
 }
 
 // advanceSigning signs the last seal and hands it to the mirrors. The seal comes from the applied
@@ -31,7 +40,11 @@ func (l *leader) advanceSigning() {
 	}
 	l.startTask(&l.signTask, "sign", func(finish func(error)) {
 		runOffLoop(l, func() (*round, error) { return l.signSeal(l.log, log.Seal, log.CertifiedSize) }, finish, func(signed *round) {
-			l.round, signed.startTime = signed, l.loop.Monotonic()
+			signed.startTime = l.loop.Monotonic()
+			if replaced := l.getOpenRound(); replaced != nil {
+				signed.startTime = replaced.startTime // If it has stalled, admission stays closed.
+			}
+			l.round = signed
 			l.stopUploaders(func(i int) bool { return l.config.Mirrors[i].isRetired(l.loop.Now()) })
 			l.uploaders.setTarget(signed)
 			finish(nil)
@@ -92,10 +105,11 @@ func proveInterval(log *logstore.Log, start uint64, tree mtc.Checkpoint) (subtre
 	return subtrees, hashes, nil
 }
 
-// advanceCertification commits the batch record of the round once a quorum has cosigned (I4).
+// advanceCertification commits the batch record of the round once a quorum has cosigned (I4), and its late
+// entries are revoked.
 func (l *leader) advanceCertification() {
 	log, current := l.machine.getCurrentLog(), l.round
-	if current == nil || current.checkpoint.Size != log.Seal.Size || log.Seal.Size == log.CertifiedSize {
+	if current == nil || current.checkpoint.Size != log.Seal.Size || log.Seal.Size == log.CertifiedSize || l.getCheckedSize() < log.Seal.Size {
 		return
 	}
 	cosigned := make([]bool, len(current.results))

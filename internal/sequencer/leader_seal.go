@@ -13,11 +13,14 @@ import (
 // confirmTimeout is how long a replica waits for the entries of a tree that it is asked to confirm.
 const confirmTimeout = time.Second
 
-// advanceSealing starts a round for all entries so far, once the previous round is complete.
+// advanceSealing starts a round for all entries so far, once the previous round is complete. It also replaces a
+// stalled round, so that the entries behind it are signed before their deadlines.
 func (l *leader) advanceSealing() {
 	log, now := l.machine.getCurrentLog(), l.loop.Monotonic()
+	open := l.getOpenRound()
+	isStalled := open != nil && open.checkpoint.Size == log.Seal.Size && now-open.startTime > l.config.Limits.MaxRoundDuration
 	// Mirrors refuse a seal below a checkpoint that they hold, so its round could never complete.
-	isWaiting := log.Seal.Size > log.CertifiedSize && log.Seal.Size >= l.check.largestSize
+	isWaiting := log.Seal.Size > log.CertifiedSize && log.Seal.Size >= l.check.largestSize && !isStalled
 	if log.Size <= max(log.Seal.Size, log.CertifiedSize) || isWaiting || now < l.nextRound {
 		return
 	}
@@ -25,13 +28,19 @@ func (l *leader) advanceSealing() {
 	l.startTask(&l.sealTask, "seal", func(finish func(error)) {
 		l.nextRound = now + l.config.Limits.RoundInterval
 		l.after(l.config.Limits.RoundInterval, l.advance)
-		l.confirmRoot(proposed, func(err error) {
-			if err != nil {
-				finish(err)
-				return
-			}
-			l.commit(&command{Seal: proposed}, finish)
-		})
+		l.commitConfirmed(proposed, &command{Seal: proposed}, finish)
+	})
+}
+
+// commitConfirmed commits c once another replica has confirmed the root of tree, and the time. The times of seals and
+// landmarks never decrease, so a wrong one would persist.
+func (l *leader) commitConfirmed(tree *seal, c *command, finish func(error)) {
+	l.confirmRoot(tree, func(err error) {
+		if err != nil {
+			finish(err)
+			return
+		}
+		l.commit(c, finish)
 	})
 }
 
@@ -44,6 +53,9 @@ func (l *leader) confirmRoot(proposed *seal, done func(error)) {
 	countAnswer := func(reply *sequencerapi.ConfirmReply, err error) {
 		if confirmed {
 			return
+		}
+		if err == nil && reply.Root == proposed.Root {
+			err = checkClockOffset(l.loop.Now().Unix(), reply.Time, "another replica")
 		}
 		if confirmed = err == nil && reply.Root == proposed.Root; confirmed {
 			done(nil)

@@ -125,7 +125,7 @@ func (m *machine) dispatch(batch *pebble.Batch, c *command) (result any, err err
 	case c.Certification != nil:
 		return m.applyCertification(batch, c.Certification)
 	case c.Landmark != nil:
-		return m.applyLandmark(batch, c.Landmark, c.Time)
+		return m.applyLandmark(batch, c.Landmark, c.Time, c.EvidenceRetentionSeconds)
 	case c.Revocation != nil:
 		return m.applyRevocation(batch, c.Revocation, c.Time)
 	case c.KeyScan != nil:

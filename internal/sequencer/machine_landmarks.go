@@ -1,6 +1,8 @@
 package sequencer
 
 import (
+	"time"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"heliotrope.example/mtca/internal/rpc"
@@ -16,7 +18,8 @@ const (
 	// recordRetentionSeconds is how long batch records and revocations outlive their certificates.
 	// It exceeds crlRetentionSeconds.
 	recordRetentionSeconds = 2 * daySeconds
-	// rangeRetentionSeconds is how long after a certificate's expiry LocateSerial finds it.
+	// rangeRetentionSeconds is how long after a certificate's expiry a shard can learn its serial number.
+	// LocateSerial finds it for that long, or for the retention of its evidence.
 	rangeRetentionSeconds = 90 * daySeconds
 	// recoveryPeriodSeconds is how long shards have to contact a sequencer that has left a halt.
 	// It exceeds the life of a validation result, so an entry that comes later is not logged.
@@ -24,7 +27,7 @@ const (
 )
 
 // applyLandmark appends a landmark (draft-ietf-plants-merkle-tree-certs-09, Section 6.4.2).
-func (m *machine) applyLandmark(batch *pebble.Batch, landmark *sequencerapi.LandmarkRecord, now int64) (any, error) {
+func (m *machine) applyLandmark(batch *pebble.Batch, landmark *sequencerapi.LandmarkRecord, now, evidenceRetentionSeconds int64) (any, error) {
 	latest := m.events.GetLatestLandmark(m.getLogNumber())
 	if landmark.LogNumber != m.getLogNumber() || landmark.Number != latest.Number+1 ||
 		landmark.Size <= latest.Size || landmark.Size > m.getCurrentLog().CertifiedSize {
@@ -37,19 +40,18 @@ func (m *machine) applyLandmark(batch *pebble.Batch, landmark *sequencerapi.Land
 		return nil, err
 	}
 	// Deletion cannot be undone, so the clock of a frontend must agree with that of the leader.
-	return nil, m.deleteExpired(batch, min(now, m.MaxNotAfter-maxLifetimeSeconds))
+	return nil, m.deleteExpired(batch, min(now, m.MaxNotAfter-maxLifetimeSeconds), evidenceRetentionSeconds)
 }
 
 // deleteExpired deletes what is no longer needed at a Unix time. The landmarks tell which entries
 // have expired.
-func (m *machine) deleteExpired(batch *pebble.Batch, now int64) error {
+func (m *machine) deleteExpired(batch *pebble.Batch, now, evidenceRetentionSeconds int64) error {
 	if m.UnclaimedCount > 0 && now >= m.ClaimDeadline {
 		m.UnclaimedCount = 0
 		if err := batch.DeleteRange([]byte{prefixUnclaimed}, []byte{prefixUnclaimed + 1}, nil); err != nil {
 			return err
 		}
 	}
-	var firstRetained mtc.Serial
 	for i := range m.Logs {
 		log, logNumber := &m.Logs[i], uint16(i+1)
 		expiredSize := m.events.FindExpiredLandmark(logNumber, now-recordRetentionSeconds).Size
@@ -62,12 +64,27 @@ func (m *machine) deleteExpired(batch *pebble.Batch, now int64) error {
 				return err
 			}
 		}
-		if size := m.events.FindExpiredLandmark(logNumber, now-rangeRetentionSeconds).Size; size > 0 {
-			firstRetained = mtc.NewSerial(logNumber, size)
+	}
+	checksAllocation := evidenceRetentionSeconds != 0 // The commands of earlier versions have no retention.
+	if end := m.findExpiredSerial(now-max(rangeRetentionSeconds, evidenceRetentionSeconds), checksAllocation); end != 0 {
+		if err := batch.DeleteRange(makeSerialKey(0), makeSerialKey(end), nil); err != nil {
+			return err
 		}
 	}
-	if firstRetained == 0 {
-		return nil
+	if end := m.findExpiredSerial(now-rangeRetentionSeconds, checksAllocation); end != 0 {
+		return deleteRanges(batch, end)
 	}
-	return deleteRanges(batch, firstRetained)
+	return nil
+}
+
+// findExpiredSerial returns the end of the last landmark that had expired at a Unix time, or 0. A landmark of only null
+// entries may expire long before its allocation, so checksAllocation also requires that to precede the time.
+func (m *machine) findExpiredSerial(expiredAt int64, checksAllocation bool) mtc.Serial {
+	for logNumber := m.getLogNumber(); logNumber > 0; logNumber-- {
+		landmark := m.events.FindExpiredLandmark(logNumber, expiredAt)
+		if landmark.Size > 0 && (!checksAllocation || time.Unix(0, landmark.AllocatedAt).Unix() <= expiredAt) {
+			return mtc.NewSerial(logNumber, landmark.Size)
+		}
+	}
+	return 0
 }

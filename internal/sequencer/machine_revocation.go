@@ -48,6 +48,7 @@ func (m *machine) applyKeyScan(batch *pebble.Batch, result *keyScanResult, now i
 		}
 	}
 	m.ScannedKeyCount = max(m.ScannedKeyCount, result.ScannedKeyCount)
+	m.CheckedSerial = max(m.CheckedSerial, result.CheckedSerial)
 	return nil
 }
 

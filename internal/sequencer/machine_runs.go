@@ -15,6 +15,8 @@ import (
 
 const (
 	notAdmitted = math.MinInt64
+	// noDeadline marks a range of null entries, or of a restored entry, which the CA has signed already.
+	noDeadline = math.MaxInt64
 	// examineChunkSize is the number of entries that are worth a goroutine: about 0.4 ms of work.
 	examineChunkSize = 512
 )
@@ -48,9 +50,10 @@ func (m *machine) applyRun(batch *pebble.Batch, run *sequencerapi.Run, now int64
 // appendRun logs entries, whose shard and first sequence number are in origin.
 func (m *machine) appendRun(batch *pebble.Batch, origin sequencerapi.IndexRange, entries []sequencerapi.RunEntry, now int64) error {
 	logged, leafHashes := make([][]byte, len(entries)), make([]mtc.Hash, len(entries))
+	origin.Deadline = noDeadline
 	for i, notAfter := range m.checkEntries(entries, now) {
 		if entry := &entries[i]; notAfter != notAdmitted {
-			m.MaxNotAfter = max(m.MaxNotAfter, notAfter)
+			m.MaxNotAfter, origin.Deadline = max(m.MaxNotAfter, notAfter), min(origin.Deadline, entry.Deadline)
 			logged[i], leafHashes[i] = entry.Entry, entry.LeafHash
 		} else {
 			logged[i] = mtc.NullEntry()
@@ -119,6 +122,7 @@ func (m *machine) claimEntries(batch *pebble.Batch, origin sequencerapi.IndexRan
 		}
 		m.UnclaimedCount--
 		origin.FirstSequence, origin.FirstSerial, origin.Count = origin.FirstSequence+uint64(newCount), claimed, 1
+		origin.Deadline = noDeadline
 		if err := m.putRange(batch, origin); err != nil {
 			return err
 		}
@@ -128,13 +132,20 @@ func (m *machine) claimEntries(batch *pebble.Batch, origin sequencerapi.IndexRan
 }
 
 // takeUnclaimed removes and returns the first unclaimed entry with leafHash, or returns 0.
-func takeUnclaimed(batch *pebble.Batch, leafHash mtc.Hash) (serial mtc.Serial, err error) {
-	err = visitKeys(batch, makeUnclaimedKey(leafHash, 0), makeUnclaimedKey(leafHash, math.MaxUint64), func(iterator *pebble.Iterator) error {
-		if !iterator.First() {
-			return nil
+func takeUnclaimed(batch *pebble.Batch, leafHash mtc.Hash) (mtc.Serial, error) {
+	serial, err := findUnclaimed(batch, leafHash)
+	if serial == 0 {
+		return 0, err
+	}
+	return serial, batch.Delete(makeUnclaimedKey(leafHash, serial), nil)
+}
+
+func findUnclaimed(database pebble.Reader, leafHash mtc.Hash) (serial mtc.Serial, err error) {
+	err = visitKeys(database, makeUnclaimedKey(leafHash, 0), makeUnclaimedKey(leafHash, math.MaxUint64), func(iterator *pebble.Iterator) error {
+		if iterator.First() {
+			serial = mtc.Serial(binary.BigEndian.Uint64(iterator.Key()[1+mtc.HashSize:]))
 		}
-		serial = mtc.Serial(binary.BigEndian.Uint64(iterator.Key()[1+mtc.HashSize:]))
-		return batch.Delete(iterator.Key(), nil)
+		return nil
 	})
 	return serial, err
 }

@@ -5,6 +5,7 @@ package sequencer
 import (
 	"github.com/tinylib/msgp/msgp"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/mtc"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -67,8 +68,8 @@ func (z *certification) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendInt64(o, z.Time)
 	if z.Run == nil {
 		o = msgp.AppendNil(o)
@@ -132,17 +133,11 @@ func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.KeyScan == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendArrayHeader(o, uint32(len(z.KeyScan.Revocations)))
-		for za0001 := range z.KeyScan.Revocations {
-			o, err = z.KeyScan.Revocations[za0001].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "KeyScan", "Revocations", za0001)
-				return
-			}
+		o, err = z.KeyScan.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "KeyScan")
+			return
 		}
-		o = msgp.AppendInt(o, z.KeyScan.ScannedKeyCount)
 	}
 	if z.RevokedRange == nil {
 		o = msgp.AppendNil(o)
@@ -194,6 +189,7 @@ func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendInt64(o, z.EvidenceRetentionSeconds)
 	return
 }
 
@@ -382,49 +378,10 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.KeyScan == nil {
 				z.KeyScan = new(keyScanResult)
 			}
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.KeyScan.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "KeyScan")
 				return
-			}
-			for zb0004 > 0 {
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "KeyScan", "Revocations")
-					return
-				}
-				if cap(z.KeyScan.Revocations) >= int(zb0005) {
-					z.KeyScan.Revocations = (z.KeyScan.Revocations)[:zb0005]
-				} else {
-					z.KeyScan.Revocations = make([]sequencerapi.Revocation, zb0005)
-				}
-				for za0001 := range z.KeyScan.Revocations {
-					bts, err = z.KeyScan.Revocations[za0001].UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "KeyScan", "Revocations", za0001)
-						return
-					}
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				z.KeyScan.ScannedKeyCount, bts, err = msgp.ReadIntBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "KeyScan", "ScannedKeyCount")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				for ; zb0004 > 0; zb0004-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -478,19 +435,19 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.CRL == nil {
 				z.CRL = new(crlRecord)
 			}
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "CRL")
 				return
 			}
-			for zb0006 > 0 {
+			for zb0004 > 0 {
 				z.CRL.Number, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "CRL", "Number")
 					return
 				}
-				if zb0006--; zb0006 == 0 {
+				if zb0004--; zb0004 == 0 {
 					break
 				}
 				z.CRL.ThisUpdate, bts, err = msgp.ReadInt64Bytes(bts)
@@ -498,7 +455,7 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "CRL", "ThisUpdate")
 					return
 				}
-				if zb0006--; zb0006 == 0 {
+				if zb0004--; zb0004 == 0 {
 					break
 				}
 				bts, err = z.CRL.NextEvent.UnmarshalMsg(bts)
@@ -506,10 +463,10 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "CRL", "NextEvent")
 					return
 				}
-				if zb0006--; zb0006 == 0 {
+				if zb0004--; zb0004 == 0 {
 					break
 				}
-				for ; zb0006 > 0; zb0006-- {
+				for ; zb0004 > 0; zb0004-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -567,6 +524,14 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.EvidenceRetentionSeconds, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EvidenceRetentionSeconds")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -615,11 +580,7 @@ func (z *command) Msgsize() (s int) {
 	if z.KeyScan == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.ArrayHeaderSize
-		for za0001 := range z.KeyScan.Revocations {
-			s += z.KeyScan.Revocations[za0001].Msgsize()
-		}
-		s += msgp.IntSize
+		s += z.KeyScan.Msgsize()
 	}
 	if z.RevokedRange == nil {
 		s += msgp.NilSize
@@ -647,6 +608,7 @@ func (z *command) Msgsize() (s int) {
 	} else {
 		s += z.Restore.Msgsize()
 	}
+	s += msgp.Int64Size
 	return
 }
 
@@ -719,8 +681,8 @@ func (z *crlRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *keyScanResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Revocations)))
 	for za0001 := range z.Revocations {
 		o, err = z.Revocations[za0001].MarshalMsg(o)
@@ -730,6 +692,7 @@ func (z *keyScanResult) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendInt(o, z.ScannedKeyCount)
+	o = msgp.AppendUint64(o, uint64(z.CheckedSerial))
 	return
 }
 
@@ -771,6 +734,18 @@ func (z *keyScanResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CheckedSerial")
+				return
+			}
+			z.CheckedSerial = mtc.Serial(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -789,7 +764,7 @@ func (z *keyScanResult) Msgsize() (s int) {
 	for za0001 := range z.Revocations {
 		s += z.Revocations[za0001].Msgsize()
 	}
-	s += msgp.IntSize
+	s += msgp.IntSize + msgp.Uint64Size
 	return
 }
 
@@ -1032,8 +1007,8 @@ func (z *seal) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendInt(o, z.Version)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Logs)))
 	for za0001 := range z.Logs {
@@ -1068,6 +1043,7 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.ClaimDeadline)
 	o = msgp.AppendInt64(o, z.SkipDeadline)
 	o = msgp.AppendUint64(o, z.UnclaimedCount)
+	o = msgp.AppendUint64(o, uint64(z.CheckedSerial))
 	return
 }
 
@@ -1215,6 +1191,18 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CheckedSerial")
+				return
+			}
+			z.CheckedSerial = mtc.Serial(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1233,7 +1221,7 @@ func (z *state) Msgsize() (s int) {
 	for za0001 := range z.Logs {
 		s += z.Logs[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + z.NextEvent.Msgsize() + z.LastRevocation.Msgsize() + msgp.IntSize + 1 + msgp.Uint64Size + msgp.Int64Size + z.CRL.NextEvent.Msgsize() + msgp.StringPrefixSize + len(z.HaltReason) + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size
+	s += msgp.Int64Size + z.NextEvent.Msgsize() + z.LastRevocation.Msgsize() + msgp.IntSize + 1 + msgp.Uint64Size + msgp.Int64Size + z.CRL.NextEvent.Msgsize() + msgp.StringPrefixSize + len(z.HaltReason) + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

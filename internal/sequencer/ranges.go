@@ -53,6 +53,9 @@ func listSerialRanges(database pebble.Reader, start, end mtc.Serial) (ranges []s
 type outcome struct {
 	sequencerapi.IndexRange
 	abandoned bool
+	// expired is true once the revocations of the entries are deleted, so that any of them may have been late.
+	expired bool
+	revoked []mtc.Serial
 }
 
 // listOutcomes returns consecutive outcomes from a sequence number.
@@ -73,6 +76,7 @@ func (m *machine) listOutcomes(database pebble.Reader, id streamID, sequence uin
 		logNumber, index := next.FirstSerial.LogNumber(), next.FirstSerial.Index()
 		if certifiedSize := m.Logs[logNumber-1].CertifiedSize; index < certifiedSize {
 			next.Count = min(next.Count, certifiedSize-index)
+			next.expired = index < m.Logs[logNumber-1].ExpiredSize
 		} else if next.abandoned = logNumber < m.getLogNumber(); !next.abandoned {
 			return false
 		}
@@ -83,12 +87,27 @@ func (m *machine) listOutcomes(database pebble.Reader, id streamID, sequence uin
 	if err == nil && len(outcomes) == 0 {
 		err = deleted
 	}
+	for i := 0; err == nil && i < len(outcomes); i++ {
+		outcomes[i].revoked, err = listRevokedSerials(database, outcomes[i].FirstSerial, outcomes[i].FirstSerial+mtc.Serial(outcomes[i].Count))
+	}
 	return outcomes, err
 }
 
-// deleteRanges deletes the ranges below serial, which is the boundary of a range.
+// listRevokedSerials returns the serial numbers in [start, end) that are revoked singly.
+func listRevokedSerials(database pebble.Reader, start, end mtc.Serial) (revoked []mtc.Serial, err error) {
+	err = visitKeys(database, makeRevocationKey(start, 0), makeRevocationKey(end, 0), func(iterator *pebble.Iterator) error {
+		for valid := iterator.First(); valid; valid = iterator.Next() {
+			revoked = append(revoked, mtc.Serial(binary.BigEndian.Uint64(iterator.Key()[1:])))
+		}
+		return nil
+	})
+	return revoked, err
+}
+
+// deleteRanges deletes the map from sequence numbers to the serial numbers below serial, which is the
+// boundary of a range.
 func deleteRanges(batch *pebble.Batch, serial mtc.Serial) error {
-	err := visitKeys(batch, []byte{prefixStream}, []byte{prefixStream + 1}, func(iterator *pebble.Iterator) error {
+	return visitKeys(batch, []byte{prefixStream}, []byte{prefixStream + 1}, func(iterator *pebble.Iterator) error {
 		for valid := iterator.First(); valid; valid = iterator.Next() {
 			mark, err := rpc.Decode[stream](iterator.Value())
 			if err != nil {
@@ -100,10 +119,6 @@ func deleteRanges(batch *pebble.Batch, serial mtc.Serial) error {
 		}
 		return nil
 	})
-	if err != nil {
-		return err
-	}
-	return batch.DeleteRange(makeSerialKey(0), makeSerialKey(serial), nil)
 }
 
 // deleteSequenceRanges finds the first retained range of a stream by bisection, because an hour of a

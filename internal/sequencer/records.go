@@ -8,11 +8,12 @@ import (
 //go:generate go tool msgp -file records.go -o messages_gen.go -io=false -tests=false -unexported
 //msgp:vartuple command seal certification crlRecord keyScanResult revocationCommand state logState stream
 //msgp:replace mtc.Hash with:[32]byte
+//msgp:replace mtc.Serial with:uint64
 
 // stateVersion is the format version of the state database.
 const stateVersion = 1
 
-// command is one Raft record. Exactly one field besides Time is set.
+// command is one Raft record. Exactly one field of the second group is set.
 type command struct {
 	Time int64 // the leader's clock in Unix seconds, the only clock of the state machine
 
@@ -28,6 +29,9 @@ type command struct {
 	HaltReason    string
 	NextLog       *sequencerapi.NextLogRequest
 	Restore       *sequencerapi.RestoreStep
+
+	// EvidenceRetentionSeconds accompanies Landmark.
+	EvidenceRetentionSeconds int64
 }
 
 // seal is a checkpoint that the CA key may sign once it is committed (I1).
@@ -49,10 +53,12 @@ type revocationCommand struct {
 	BlockedKey *sequencerapi.BlockedKey
 }
 
-// keyScanResult is a part of the search for certificates with blocked keys.
+// keyScanResult holds revocations that the leader decided: a part of the search for certificates with
+// blocked keys, or entries that were signed too late.
 type keyScanResult struct {
 	Revocations     []sequencerapi.Revocation
-	ScannedKeyCount int // set in the last part
+	ScannedKeyCount int        // set in the last part
+	CheckedSerial   mtc.Serial // raises state.CheckedSerial
 }
 
 // crlRecord fixes the number and contents of one set of CRLs (I1): the revocations below NextEvent.
@@ -78,6 +84,9 @@ type state struct {
 	// that were lost in a rollback which was not restored.
 	ClaimDeadline, SkipDeadline int64
 	UnclaimedCount              uint64
+
+	// Every entry of its log below CheckedSerial was signed before its deadline, or is revoked.
+	CheckedSerial mtc.Serial
 }
 
 // logState holds the sizes of one log: ExpiredSize <= CertifiedSize <= Seal.Size <= Size, except

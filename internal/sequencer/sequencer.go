@@ -177,15 +177,14 @@ func (s *Sequencer) setLeader(isLeader bool) {
 	s.postChange()
 }
 
-// propose replicates c, and calls done with its result or refusal.
+// propose replicates c, and calls done with its result or refusal. Only a halt does not depend on the time.
 func (s *Sequencer) propose(c *command, done func(result any, err error)) {
-	s.proposeEncoded(s.encodeCommand(c), done)
-}
-
-// encodeCommand sets the time of c and encodes it. It may run off the loop.
-func (s *Sequencer) encodeCommand(c *command) []byte {
-	c.Time = s.loop.Now().Unix()
-	return rpc.Encode(c)
+	var err error
+	if c.Time, err = s.readClock(); err != nil && c.HaltReason == "" {
+		done(nil, err)
+		return
+	}
+	s.proposeEncoded(rpc.Encode(c), done)
 }
 
 func (s *Sequencer) proposeEncoded(encoded []byte, done func(result any, err error)) {

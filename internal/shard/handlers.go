@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -73,6 +74,10 @@ func synchronizeRead[Request any](s *Shard) func(*Request, func(error)) {
 	return func(_ *Request, done func(error)) { s.replica.Read(done) }
 }
 
+func synchronizeTimedRead[Request any](s *Shard) func(*Request, func(error)) {
+	return func(_ *Request, done func(error)) { s.readTimed(done) }
+}
+
 func synchronizeWrite[Request msgp.Marshaler](s *Shard, kind byte) func(Request, func(error)) {
 	return func(request Request, done func(error)) { s.propose(kind, request, done) }
 }
@@ -114,8 +119,8 @@ func (s *Shard) registerHandlers(mux *rpc.Mux) {
 		}
 		createOrder(request, reply)
 	})
-	registerHandler(s, mux, shardapi.GetOrder, synchronizeRead[shardapi.OrderRequest](s), s.respondToOrderRead)
-	registerHandler(s, mux, shardapi.GetAuthorization, synchronizeRead[shardapi.AuthorizationID](s), respondWith(s.readAuthorization))
+	registerHandler(s, mux, shardapi.GetOrder, synchronizeTimedRead[shardapi.OrderRequest](s), s.respondToOrderRead)
+	registerHandler(s, mux, shardapi.GetAuthorization, synchronizeTimedRead[shardapi.AuthorizationID](s), respondWith(s.readAuthorization))
 	registerHandler(s, mux, shardapi.RecordValidation, s.proposeValidation,
 		respondWith(func(request *shardapi.ValidationRequest) (*shardapi.AuthorizationReply, error) {
 			return s.readAuthorization(&request.ID)
@@ -132,11 +137,11 @@ func (s *Shard) registerHandlers(mux *rpc.Mux) {
 			issuance, err := getIssuance(s.replica.State(), *position)
 			return &shardapi.IssuanceReply{Issuance: issuance}, err
 		}))
-	registerHandler(s, mux, shardapi.ListOrders, synchronizeRead[shardapi.ListOrdersRequest](s),
+	registerHandler(s, mux, shardapi.ListOrders, synchronizeTimedRead[shardapi.ListOrdersRequest](s),
 		respondWith(func(request *shardapi.ListOrdersRequest) (*shardapi.ListOrdersReply, error) {
-			return s.state.listOrders(s.replica.State(), s.loop.Now(), request)
+			return s.state.listOrders(s.replica.State(), s.state.getTime(), request)
 		}))
-	registerHandler(s, mux, shardapi.GetControl, synchronizeRead[shardapi.ControlRequest](s), respondWith(s.readControl))
+	registerHandler(s, mux, shardapi.GetControl, synchronizeTimedRead[shardapi.ControlRequest](s), respondWith(s.readControl))
 }
 
 func (s *Shard) registerAccountHandlers(mux *rpc.Mux) {
@@ -169,18 +174,20 @@ func (s *Shard) prepareOrder(order *shardapi.Order) error {
 }
 
 func (s *Shard) proposeOrder(request *shardapi.CreateOrderRequest, done func(error)) {
-	var err error
-	if s.leader != nil { // Otherwise Propose names the leader.
-		if err = s.leader.admitOrder(); err == nil {
-			request.Order.OverrideID = s.replica.GetOverrideID()
-			err = s.reportReadError(s.state.confirmReused(s.replica.State(), &request.Order))
+	s.proposeTimed(commandCreateOrder, request, done, func(l *leader) (replacement shardapi.OrderID, err error) {
+		if err := cmp.Or(l.checkTimestamp("order", request.Order.ID.CreatedAt()), l.admitOrder()); err != nil {
+			return replacement, err
 		}
-	}
-	if err != nil {
-		done(err)
-		return
-	}
-	s.propose(commandCreateOrder, request, done)
+		request.Order.Era, request.Order.OverrideID = s.state.metadata.Era, s.replica.GetOverrideID()
+		err = s.state.confirmReused(s.replica.State(), &request.Order)
+		if err == nil && request.Replaced != nil {
+			var replaced *storedOrder
+			if replaced, err = s.state.orders.get(s.replica.State(), *request.Replaced); replaced != nil {
+				replacement = replaced.replacement
+			}
+		}
+		return replacement, s.reportReadError(err)
+	})
 }
 
 // proposeValidation lets only the started challenge decide its authorization (RFC 8555, Section 7.1.6). The leader
@@ -188,7 +195,7 @@ func (s *Shard) proposeOrder(request *shardapi.CreateOrderRequest, done func(err
 func (s *Shard) proposeValidation(request *shardapi.ValidationRequest, done func(error)) {
 	l := s.leader
 	if l == nil || request.Validation.Stage == shardapi.ValidationDeactivated {
-		s.propose(commandRecordValidation, request, done)
+		s.proposeValidationCommand(request, done)
 		return
 	}
 	stored, err := s.state.getAuthorization(s.replica.State(), request.ID)
@@ -202,35 +209,54 @@ func (s *Shard) proposeValidation(request *shardapi.ValidationRequest, done func
 	}
 	switch {
 	case started.Stage == shardapi.ValidationStarted && started.Type != request.Validation.Type:
-		s.propose(commandRecordValidation, &shardapi.ValidationRequest{ID: request.ID, Validation: started}, done)
+		s.proposeValidationCommand(&shardapi.ValidationRequest{ID: request.ID, Validation: started}, done)
 	case request.Validation.Stage == shardapi.ValidationStarted:
 		l.proposedStarts[request.ID] = request.Validation
-		s.propose(commandRecordValidation, request, func(err error) {
+		s.proposeValidationCommand(request, func(err error) {
 			delete(l.proposedStarts, request.ID)
 			done(err)
 		})
 	default:
-		s.propose(commandRecordValidation, request, done)
+		s.proposeValidationCommand(request, done)
 	}
 }
 
 func (s *Shard) proposeFinalization(request *shardapi.FinalizeRequest, done func(error)) {
-	var err error
-	switch {
-	case request.Stage == shardapi.FinalizationSequenced && mtc.HashLeaf(request.Issuance.Entry) != request.Issuance.LeafHash:
-		err = fmt.Errorf("%w: entry of order %v does not match its leaf hash", rpc.ErrRejected, request.Issuance.Order)
-	case s.leader != nil && !s.isHistoryChecked():
-		err = errHistoryUnchecked
-	case s.leader != nil:
-		if err = s.leader.admitFinalization(); err == nil {
+	s.proposeTimed(commandFinalizeOrder, request, done, func(l *leader) (shardapi.OrderID, error) {
+		err := l.checkIssuance(request)
+		if err == nil && !s.isHistoryChecked() {
+			err = errHistoryUnchecked
+		}
+		if err == nil {
+			err = l.admitFinalization()
+		}
+		if err == nil {
 			err = s.reportReadError(s.state.failIfOverridden(s.replica.State(), request, s.replica.GetOverrideID()))
 		}
+		return request.Issuance.Order, err
+	})
+}
+
+// proposeValidationCommand proposes request as it is.
+func (s *Shard) proposeValidationCommand(request *shardapi.ValidationRequest, done func(error)) {
+	s.proposeTimed(commandRecordValidation, request, done, func(l *leader) (shardapi.OrderID, error) {
+		if request.Validation.Stage != shardapi.ValidationSucceeded {
+			return request.ID.Order, nil
+		}
+		return request.ID.Order, l.checkTimestamp("validation", time.Unix(request.Validation.Time, 0))
+	})
+}
+
+// checkIssuance checks the entry and the CAA time of request, if it has them.
+func (l *leader) checkIssuance(request *shardapi.FinalizeRequest) error {
+	switch issuance := &request.Issuance; {
+	case request.Stage != shardapi.FinalizationSequenced:
+		return nil
+	case mtc.HashLeaf(issuance.Entry) != issuance.LeafHash:
+		return fmt.Errorf("%w: entry of order %v does not match its leaf hash", rpc.ErrRejected, issuance.Order)
+	default:
+		return l.checkTimestamp("CAA check", time.Unix(issuance.CAATime, 0))
 	}
-	if err != nil {
-		done(err)
-		return
-	}
-	s.propose(commandFinalizeOrder, request, done)
 }
 
 // respondWithOrder replies with the state of an order, after the wait that request asks for.
@@ -265,11 +291,12 @@ func (s *Shard) readAuthorization(id *shardapi.AuthorizationID) (*shardapi.Autho
 		Order:      &shardapi.Order{ID: stored.order.ID, Account: stored.order.Account, TokenSeed: stored.order.TokenSeed},
 		Identifier: stored.order.Identifiers[id.Index],
 		Validation: stored.validations[id.Index].Validation,
+		Time:       s.state.getOrderTime(&stored.order, s.state.getTime()).Unix(),
 	}, nil
 }
 
 func (s *Shard) readControl(request *shardapi.ControlRequest) (*shardapi.ControlReply, error) {
-	reader, now := s.replica.State(), s.loop.Now()
+	reader, now := s.replica.State(), s.state.getTime()
 	reply := &shardapi.ControlReply{Times: make([]int64, len(request.Identifiers))}
 	for i, identifier := range request.Identifiers {
 		record, err := s.state.findRecent(reader, hashIdentifiers(kindControl, request.Account, identifier), now)

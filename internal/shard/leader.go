@@ -31,6 +31,11 @@ type leader struct {
 	stopped   bool
 	submitter submitter
 
+	// stampTime is the time of the next command, and proposedTime that of the last time command. Outside the start of an
+	// era, stampTime is at least the shard's time.
+	stampTime, proposedTime time.Time
+	isStartingEra           bool
+
 	// backlogMarks holds, oldest first, the times at which the uncertified entries were finalized.
 	backlogMarks []backlogMark
 
@@ -56,7 +61,7 @@ type waiter struct {
 }
 
 func startLeader(s *Shard) *leader {
-	l := &leader{Shard: s, proposedStarts: make(map[shardapi.AuthorizationID]shardapi.Validation)}
+	l := &leader{Shard: s, stampTime: s.state.getTime(), proposedStarts: make(map[shardapi.AuthorizationID]shardapi.Validation)}
 	l.submitter.leader = l
 	l.after(0, l.handleBacklogGrowth)
 	return l

@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *certifiedCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint16(o, z.Epoch)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
 	for za0001 := range z.Spans {
@@ -30,6 +30,8 @@ func (z *certifiedCommand) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.SetsTime)
+	o = msgp.AppendUint32(o, z.Era)
 	return
 }
 
@@ -92,6 +94,22 @@ func (z *certifiedCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SetsTime, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SetsTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Era, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Era")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -114,6 +132,7 @@ func (z *certifiedCommand) Msgsize() (s int) {
 	for za0002 := range z.Rejected {
 		s += z.Rejected[za0002].Msgsize()
 	}
+	s += msgp.BoolSize + msgp.Uint32Size
 	return
 }
 
@@ -241,8 +260,8 @@ func (z *indexRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint8(o, z.Version)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Streams)))
 	for za0001 := range z.Streams {
@@ -255,6 +274,8 @@ func (z *metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.ExpiryClock)
 	o = msgp.AppendUint64(o, z.ClaimCount)
 	o = msgp.AppendUint32(o, z.IndexGeneration)
+	o = msgp.AppendInt64(o, z.Time)
+	o = msgp.AppendUint32(o, z.Era)
 	return
 }
 
@@ -354,6 +375,22 @@ func (z *metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Era, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Era")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -368,7 +405,7 @@ func (z *metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *metadata) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Streams) * (22 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Int64Size + msgp.Uint64Size + msgp.Uint32Size
+	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Streams) * (22 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Int64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Int64Size + msgp.Uint32Size
 	return
 }
 

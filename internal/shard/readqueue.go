@@ -76,7 +76,7 @@ func (s *Shard) respondToOrderRead(request *shardapi.OrderRequest, reply func(*s
 		return err
 	}, func(err error) {
 		if err == nil && result == nil { // The order is not valid, or does not exist.
-			newHandler(s, synchronizeRead[shardapi.OrderRequest](s), s.respondWithOrder)(request, reply)
+			newHandler(s, synchronizeTimedRead[shardapi.OrderRequest](s), s.respondWithOrder)(request, reply)
 			return
 		}
 		reply(result, err)

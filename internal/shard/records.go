@@ -23,6 +23,10 @@ type metadata struct {
 	ClaimCount uint64
 	// IndexGeneration is the number of the last generation of the hashIndex.
 	IndexGeneration uint32
+	// Time, in Unix seconds, decides which orders and authorizations have expired. It decreases only when Era increases,
+	// which expires all those of earlier eras.
+	Time int64
+	Era  uint32
 }
 
 // stream is the sequence of entries that one epoch sends to the sequencer.
@@ -59,8 +63,12 @@ type indexRecord struct {
 type certifiedCommand struct {
 	Epoch uint16
 	Spans []span
-	// Rejected lists the orders whose leaf is not the entry that the shard sent.
+	// Rejected lists the orders whose leaf is not the entry that the shard sent, or is revoked or expired.
 	Rejected []shardapi.OrderID
+	// SetsTime makes this a time command, which sets metadata.Time and metadata.Era. It has no spans, and so no effect in
+	// versions without those fields.
+	SetsTime bool
+	Era      uint32
 }
 
 // expireCommand deletes the records that are past their retention.

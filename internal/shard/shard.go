@@ -105,8 +105,13 @@ func (s *Shard) SetLeader(isLeader bool) {
 
 // propose replicates a command. When done runs without an error, the state includes its effect.
 func (s *Shard) propose(kind byte, message msgp.Marshaler, done func(error)) {
+	s.proposeAt(kind, s.loop.Now(), message, done)
+}
+
+// proposeAt is propose with stamp as the time of the command.
+func (s *Shard) proposeAt(kind byte, stamp time.Time, message msgp.Marshaler, done func(error)) {
 	var err error
-	if s.command, err = appendCommand(s.command[:0], kind, s.loop.Now(), message); err != nil {
+	if s.command, err = appendCommand(s.command[:0], kind, stamp, message); err != nil {
 		done(err)
 		return
 	}
@@ -116,7 +121,7 @@ func (s *Shard) propose(kind byte, message msgp.Marshaler, done func(error)) {
 // proposeExpiry runs on every replica, so that frequent changes of leader do not postpone it.
 func (s *Shard) proposeExpiry() {
 	s.loop.After(expiryInterval, s.proposeExpiry)
-	if s.leader == nil {
+	if s.leader == nil || s.loop.CheckClock() != nil {
 		return
 	}
 	s.propose(commandExpire, &expireCommand{int64(s.config.IssuanceRetention.Seconds())}, func(err error) {

@@ -163,7 +163,7 @@ func (f *fixture) finalize(order *shardapi.Order, key string) {
 func (f *fixture) checkStatus(order *shardapi.Order, expected acme.Status) *shardapi.OrderReply {
 	f.Helper()
 	reply := call(f, shardapi.GetOrder, &shardapi.OrderRequest{ID: order.ID, WithIssuance: true})
-	if status := reply.State.Status(f.getTime()); status != expected {
+	if status := reply.State.CurrentStatus(); status != expected {
 		f.Fatalf("order for %v is %s, expected %s", order.Identifiers, status, expected)
 	}
 	return reply

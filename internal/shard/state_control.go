@@ -60,11 +60,11 @@ func (s *state) indexPrevious(batch *pebble.Batch, now time.Time, hash indexHash
 	return s.putIndexRecord(batch, now.Unix(), hash, &next)
 }
 
-// confirmControl reports whether id is an authorization of account for identifier that succeeded and
-// was not deactivated.
+// confirmControl reports whether id is an authorization of account for identifier that succeeded in
+// the current era and was not deactivated.
 func (s *state) confirmControl(reader pebble.Reader, id shardapi.AuthorizationID, account shardapi.AccountID, identifier acme.Identifier) (bool, error) {
 	source, err := s.getAuthorization(reader, id)
-	return source != nil && source.order.Account == account && source.order.Identifiers[id.Index] == identifier &&
+	return source != nil && source.order.Era >= s.metadata.Era && source.order.Account == account && source.order.Identifiers[id.Index] == identifier &&
 		source.validations[id.Index].Validation.Stage == shardapi.ValidationSucceeded, err
 }
 

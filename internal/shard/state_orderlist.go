@@ -70,7 +70,7 @@ func (s *state) listOrders(reader pebble.Reader, now time.Time, request *shardap
 		if err != nil {
 			return nil, err
 		}
-		if current != nil && current.Status(now) != acme.StatusInvalid {
+		if current != nil && current.CurrentStatus() != acme.StatusInvalid {
 			reply.Orders = append(reply.Orders, id)
 		}
 	}

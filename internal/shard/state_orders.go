@@ -42,6 +42,7 @@ func (s *state) getOrderState(reader pebble.Reader, id shardapi.OrderID) (*shard
 		Order:        stored.order,
 		Validations:  make([]shardapi.Validation, len(stored.validations)),
 		Finalization: stored.finalization,
+		Time:         s.getOrderTime(&stored.order, s.getTime()).Unix(),
 	}
 	for i := range result.Validations {
 		record, err := s.getValidation(reader, stored, i)

@@ -57,16 +57,15 @@ func (s *state) appendIssuance(batch *pebble.Batch, issuance *shardapi.Issuance)
 	}
 	issuance.Account = stored.order.Account
 	issuance.Validations = make([]shardapi.Evidence, len(stored.validations))
-	oldest := issuance.CAATime
+	issuance.Deadline = time.Unix(issuance.CAATime, 0).Add(shardapi.CAALifetime).Unix()
 	for i := range issuance.Validations {
 		record, err := s.getValidation(batch, stored, i)
 		if err != nil {
 			return shardapi.Position{}, err
 		}
 		issuance.Validations[i] = shardapi.Evidence{Type: record.Validation.Type, Time: record.Validation.Time, Detail: record.Evidence}
-		oldest = min(oldest, record.Validation.Time)
+		issuance.Deadline = min(issuance.Deadline, record.Validation.Expiry(&stored.order).Add(shardapi.SigningReserve).Unix())
 	}
-	issuance.Deadline = time.Unix(oldest, 0).Add(shardapi.ValidationLifetime).Unix()
 
 	current := &s.metadata.Streams[len(s.metadata.Streams)-1]
 	position := shardapi.Position{Epoch: current.Epoch, Sequence: current.Next}
@@ -136,6 +135,10 @@ func (s span) getSerial(sequence uint64) mtc.Serial {
 // recordCertified makes orders valid (I4). A command that does not start at the stream's
 // certified position is a duplicate.
 func (s *state) recordCertified(batch *pebble.Batch, now time.Time, command *certifiedCommand) error {
+	if command.SetsTime {
+		s.metadata.Time, s.metadata.Era = now.Unix(), command.Era
+		return s.putMetadata(batch)
+	}
 	certified := s.findStream(command.Epoch)
 	if certified == nil || len(command.Spans) == 0 || command.Spans[0].FirstSequence != certified.Certified {
 		return nil
@@ -148,7 +151,7 @@ func (s *state) recordCertified(batch *pebble.Batch, now time.Time, command *cer
 		}
 	}
 	for _, id := range command.Rejected {
-		problem := acme.NewProblem(acme.ServerInternal, "the log refused the entry, because its validation expired or its key was blocked meanwhile; place a new order")
+		problem := acme.NewProblem(acme.ServerInternal, "the log refused the entry, because its validation or validity period expired, or its key was blocked meanwhile; place a new order")
 		if err := s.setFinalization(batch, id, shardapi.Finalization{Stage: shardapi.FinalizationFailed, Problem: problem}); err != nil {
 			return err
 		}

@@ -40,7 +40,7 @@ func (s *submitter) submitRun() {
 	if s.submitting || backlog.Certified == backlog.Next {
 		return
 	}
-	run := &sequencerapi.Run{Shard: s.config.Number, Epoch: backlog.Epoch, FirstSequence: backlog.Certified}
+	run := &sequencerapi.Run{Shard: s.config.Number, Epoch: backlog.Epoch, FirstSequence: backlog.Certified, DecidedSequence: backlog.Certified}
 	if s.hasNext && s.next.Epoch == backlog.Epoch {
 		run.FirstSequence = s.next.Sequence
 	}
@@ -57,6 +57,9 @@ func (s *submitter) submitRun() {
 	})
 	if s.reportReadError(err) != nil {
 		return
+	}
+	if s.loop.CheckClock() == nil {
+		run.Time = s.loop.Now().Unix()
 	}
 	s.submitting = true
 	sequencerapi.Submit.Go(s.config.Sequencer, run, callTimeout, func(reply *sequencerapi.SubmitReply, err error) {
@@ -104,6 +107,10 @@ func (s *submitter) awaitOutcome() {
 // recordOutcome commits what the sequencer reported, and then calls finish with the delay before
 // the next call.
 func (s *submitter) recordOutcome(epoch uint16, spans []sequencerapi.Span, finish func(time.Duration)) {
+	if s.advanceTime() != nil {
+		finish(retryDelay)
+		return
+	}
 	command, issued, err := s.compareSpans(epoch, spans)
 	if err != nil || len(command.Spans) == 0 {
 		if err != nil {
@@ -146,7 +153,7 @@ func (s *submitter) compareSpans(epoch uint16, spans []sequencerapi.Span) (*cert
 		}
 		count := uint64(len(hashes))
 		err := scanIssuances(s.replica.State(), epoch, next, next+count, func(issuance *shardapi.Issuance) bool {
-			if issuance.LeafHash != hashes[0] {
+			if issuance.LeafHash != hashes[0] || issuance.HasExpired(s.stampTime) {
 				command.Rejected = append(command.Rejected, issuance.Order)
 			} else {
 				issued = append(issued, issuance.Order)

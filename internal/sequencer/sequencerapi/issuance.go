@@ -52,10 +52,14 @@ type Run struct {
 	Shard, Epoch  uint16
 	FirstSequence uint64
 	Entries       []RunEntry
+	Time          int64 // the clock of the shard's leader in Unix seconds, or 0
+	// The shard knows the outcome of the sequence numbers below DecidedSequence, which it sends again only after a restore.
+	DecidedSequence uint64
 }
 
 // RunEntry is the log entry of one finalized order. The log receives a null entry instead if
-// Deadline has passed, LeafHash is not the hash of Entry, or the certificate key is blocked.
+// Deadline is too near, the validity period is out of bounds, LeafHash is not the hash of Entry, or the
+// certificate key is blocked.
 type RunEntry struct {
 	Entry    []byte `msg:",zerocopy"`
 	LeafHash mtc.Hash
@@ -81,8 +85,8 @@ type AwaitCertifiedReply struct {
 }
 
 // Span is the outcome of entries with consecutive sequence and serial numbers. An order is valid
-// exactly if its leaf hash equals the one here. An entry that a move to the next log abandoned
-// has the zero hash.
+// exactly if its leaf hash equals the one here. An entry that a move to the next log abandoned,
+// or that is revoked, has the zero hash.
 type Span struct {
 	FirstSequence uint64
 	FirstSerial   mtc.Serial
@@ -141,4 +145,6 @@ type IndexRange struct {
 	FirstSequence uint64
 	FirstSerial   mtc.Serial
 	Count         uint64
+	// Deadline is the earliest of the entries' deadlines for their first signature, in Unix seconds, or 0 if it is unknown.
+	Deadline int64
 }

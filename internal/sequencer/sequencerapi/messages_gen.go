@@ -625,9 +625,10 @@ func (z *CRLSet) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ConfirmReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendBytes(o, (z.Root)[:])
+	o = msgp.AppendInt64(o, z.Time)
 	return
 }
 
@@ -648,6 +649,14 @@ func (z *ConfirmReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -662,7 +671,7 @@ func (z *ConfirmReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ConfirmReply) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
+	s = 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Int64Size
 	return
 }
 
@@ -1705,13 +1714,14 @@ func (z HeadRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *IndexRange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint16(o, z.Shard)
 	o = msgp.AppendUint16(o, z.Epoch)
 	o = msgp.AppendUint64(o, z.FirstSequence)
 	o = msgp.AppendUint64(o, uint64(z.FirstSerial))
 	o = msgp.AppendUint64(o, z.Count)
+	o = msgp.AppendInt64(o, z.Deadline)
 	return
 }
 
@@ -1768,6 +1778,14 @@ func (z *IndexRange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Deadline, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Deadline")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1782,7 +1800,7 @@ func (z *IndexRange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *IndexRange) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint16Size + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 
@@ -3024,8 +3042,8 @@ func (z RevokedRange) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Run) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint16(o, z.Shard)
 	o = msgp.AppendUint16(o, z.Epoch)
 	o = msgp.AppendUint64(o, z.FirstSequence)
@@ -3037,6 +3055,8 @@ func (z *Run) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendInt64(o, z.Time)
+	o = msgp.AppendUint64(o, z.DecidedSequence)
 	return
 }
 
@@ -3094,6 +3114,22 @@ func (z *Run) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DecidedSequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DecidedSequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3112,6 +3148,7 @@ func (z *Run) Msgsize() (s int) {
 	for za0001 := range z.Entries {
 		s += z.Entries[za0001].Msgsize()
 	}
+	s += msgp.Int64Size + msgp.Uint64Size
 	return
 }
 

@@ -30,6 +30,7 @@ type ConfirmRequest struct {
 // ConfirmReply holds the root of the requested tree.
 type ConfirmReply struct {
 	Root mtc.Hash
+	Time int64 // the replica's clock in Unix seconds, or 0 if it is not confirmed
 }
 
 // NextLogRequest closes the log with LogNumber, unless it is closed already.

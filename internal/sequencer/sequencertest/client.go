@@ -84,6 +84,9 @@ func (s *Shard) Finalize(count int) []*Order {
 // TrySubmit sends consecutive orders as one run, and returns the next sequence number.
 func (s *Shard) TrySubmit(orders []*Order) (uint64, error) {
 	run := &sequencerapi.Run{Shard: s.number, FirstSequence: orders[0].Sequence}
+	for run.DecidedSequence < uint64(len(s.Orders)) && s.Orders[run.DecidedSequence].Serial != 0 {
+		run.DecidedSequence++
+	}
 	for _, order := range orders {
 		run.Entries = append(run.Entries, order.RunEntry)
 	}

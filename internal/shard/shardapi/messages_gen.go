@@ -363,8 +363,8 @@ func (z *AuthorizationID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *AuthorizationReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	if z.Order == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -384,6 +384,7 @@ func (z *AuthorizationReply) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Validation")
 		return
 	}
+	o = msgp.AppendInt64(o, z.Time)
 	return
 }
 
@@ -431,6 +432,14 @@ func (z *AuthorizationReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -451,7 +460,7 @@ func (z *AuthorizationReply) Msgsize() (s int) {
 	} else {
 		s += z.Order.Msgsize()
 	}
-	s += z.Identifier.Msgsize() + z.Validation.Msgsize()
+	s += z.Identifier.Msgsize() + z.Validation.Msgsize() + msgp.Int64Size
 	return
 }
 
@@ -1893,8 +1902,8 @@ func (z *ListOrdersRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendBytes(o, (z.Account)[:])
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Identifiers)))
@@ -1917,6 +1926,7 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Replaces)
 	o = msgp.AppendBool(o, z.Renewal)
 	o = msgp.AppendUint64(o, z.OverrideID)
+	o = msgp.AppendUint32(o, z.Era)
 	return
 }
 
@@ -2053,6 +2063,14 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Era, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Era")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2071,7 +2089,7 @@ func (z *Order) Msgsize() (s int) {
 	for za0003 := range z.Identifiers {
 		s += z.Identifiers[za0003].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (len(z.Reused) * (13 + (16 * (msgp.ByteSize)) + msgp.Uint8Size)) + msgp.StringPrefixSize + len(z.Profile) + msgp.StringPrefixSize + len(z.Replaces) + msgp.BoolSize + msgp.Uint64Size
+	s += msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (len(z.Reused) * (13 + (16 * (msgp.ByteSize)) + msgp.Uint8Size)) + msgp.StringPrefixSize + len(z.Profile) + msgp.StringPrefixSize + len(z.Replaces) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint32Size
 	return
 }
 
@@ -2275,8 +2293,8 @@ func (z *OrderRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *OrderState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Order.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Order")
@@ -2296,6 +2314,7 @@ func (z *OrderState) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, uint64(z.Serial))
+	o = msgp.AppendInt64(o, z.Time)
 	return
 }
 
@@ -2357,6 +2376,14 @@ func (z *OrderState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2375,7 +2402,7 @@ func (z *OrderState) Msgsize() (s int) {
 	for za0001 := range z.Validations {
 		s += z.Validations[za0001].Msgsize()
 	}
-	s += z.Finalization.Msgsize() + msgp.Uint64Size
+	s += z.Finalization.Msgsize() + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 

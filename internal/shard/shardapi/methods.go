@@ -43,6 +43,15 @@ type AuthorizationReply struct {
 	Order      *Order
 	Identifier acme.Identifier
 	Validation Validation
+	Time       int64 // as OrderState.Time
+}
+
+// GetTime returns the time from which the status of the authorization derives.
+func (r *AuthorizationReply) GetTime() time.Time { return parseShardTime(r.Time) }
+
+// CurrentStatus returns the status that the shard has committed, which never goes back.
+func (r *AuthorizationReply) CurrentStatus() acme.Status {
+	return r.Validation.Status(r.Order, r.GetTime())
 }
 
 // ValidationRequest moves an authorization to a later stage. The first result wins.

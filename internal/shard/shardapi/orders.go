@@ -2,6 +2,7 @@ package shardapi
 
 import (
 	"math/rand/v2"
+	"net/http"
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
@@ -18,8 +19,12 @@ const (
 	OrderLifetime = 24 * time.Hour
 	// ReusePeriod is the time from a validation within which new orders reuse it.
 	ReusePeriod = 7 * time.Hour
-	// ValidationLifetime is the time from a validation within which its entry must be logged.
+	// ValidationLifetime is the time from a validation within which its order must be finalized.
 	ValidationLifetime = 8 * time.Hour
+	// SigningReserve follows ValidationLifetime, so that the CA can sign the entry of an order that is finalized at its end.
+	SigningReserve = 10 * time.Minute
+	// CAALifetime is the time from a CAA check within which the CA must sign (Baseline Requirements, Section 4.2.2.1).
+	CAALifetime = 8 * time.Hour
 	// OrderRetention outlasts the order and its certificate. The order is deleted afterwards.
 	OrderRetention = 10 * 24 * time.Hour
 	// MaxIdentifierCount is the number of values of AuthorizationID.Index.
@@ -44,6 +49,8 @@ type Order struct {
 	Renewal bool
 	// OverrideID identifies the shard's last override before the order, or is 0. The shard sets it.
 	OverrideID uint64
+	// Era is the number of times that the shard had set its time back when it created the order.
+	Era uint32
 }
 
 // AuthorizationID names the authorization that an order created for one of its identifiers.
@@ -151,9 +158,37 @@ type OrderState struct {
 	Finalization Finalization
 	// Serial is nonzero once a committed batch record certifies the order's entry.
 	Serial mtc.Serial
+	// Time is the shard's committed time for this order, in Unix seconds.
+	Time int64
 }
 
-// Status returns the status of the order (RFC 8555, Section 7.1.6).
+// CurrentStatus returns the status that the shard has committed, which never goes back.
+func (s *OrderState) CurrentStatus() acme.Status { return s.Status(s.GetTime()) }
+
+// GetTime returns the time from which the statuses of the order and its validations derive.
+func (s *OrderState) GetTime() time.Time { return parseShardTime(s.Time) }
+
+func parseShardTime(seconds int64) time.Time {
+	if seconds == 0 { // The shard runs a version that commits no time.
+		return time.Now()
+	}
+	return time.Unix(seconds, 0)
+}
+
+// DescribeRefusal returns the answer to a finalize request for an order that is neither processing nor valid. The stored
+// cause may be a server error, but repeating the request cannot help, so the answer never is one.
+func (s *OrderState) DescribeRefusal() *acme.Problem {
+	switch cause := s.Finalization.Problem; {
+	case cause == nil:
+		return acme.NewProblem(acme.OrderNotReady, "order is %s, expected ready", s.CurrentStatus())
+	case cause.Status >= http.StatusInternalServerError:
+		return acme.NewProblem(acme.OrderNotReady, "order is invalid: %s", cause.Detail)
+	default:
+		return cause
+	}
+}
+
+// Status returns the status of the order at now (RFC 8555, Section 7.1.6).
 func (s *OrderState) Status(now time.Time) acme.Status {
 	switch {
 	case s.Finalization.Stage == FinalizationFailed:
@@ -203,7 +238,7 @@ type Evidence struct {
 type Issuance struct {
 	Entry    []byte   `msg:",zerocopy"`
 	LeafHash mtc.Hash // as the frontend computed it
-	// Deadline is when the oldest validation or the CAA check expires, in Unix seconds.
+	// Deadline, in Unix seconds, is the latest time for the first signature: the end of CAALifetime or of a SigningReserve.
 	Deadline      int64
 	PublicKeyInfo []byte `msg:",zerocopy"`
 	Order         OrderID
@@ -211,4 +246,10 @@ type Issuance struct {
 	CAATime       int64      // Unix seconds
 	CAAEvidence   []byte     `msg:",zerocopy"`
 	Validations   []Evidence // by identifier
+}
+
+// HasExpired reports whether the certificate has expired at now.
+func (i *Issuance) HasExpired(now time.Time) bool {
+	_, notAfter, err := mtc.ReadEntryValidity(i.Entry)
+	return err == nil && notAfter < now.Unix()
 }

@@ -36,6 +36,7 @@ type World struct {
 	machines   []*Machine
 	blocked    map[link]bool
 	trace      hash.Hash64
+	skipped    time.Duration
 
 	// mutex covers the fields below, because Pebble calls back from its own goroutines while the
 	// simulation waits for it.
@@ -87,7 +88,12 @@ func (w *World) Elapsed() time.Duration {
 }
 
 // Now returns the true wall clock.
-func (w *World) Now() time.Time { return time.Unix(startUnixSeconds, 0).Add(w.Elapsed()).UTC() }
+func (w *World) Now() time.Time {
+	return time.Unix(startUnixSeconds, 0).Add(w.Elapsed() + w.skipped).UTC()
+}
+
+// SkipTime advances the true wall clock but no timer, as if every machine had been suspended for duration.
+func (w *World) SkipTime(duration time.Duration) { w.skipped += duration }
 
 // After schedules callback outside any process.
 func (w *World) After(delay time.Duration, callback func()) { w.schedule(nil, delay, callback) }

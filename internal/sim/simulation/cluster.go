@@ -37,15 +37,17 @@ type shape struct {
 	raftLimits                        raftgroup.Limits
 	// preferredID is the preferred leader of both groups. It may name no replica.
 	preferredID uint64
+	// trustsClocks leaves out the comparison of clocks, to test the rules that do not depend on it.
+	trustsClocks bool
 }
 
 func drawShape(random *rand.Rand) shape {
 	sizes := []int{3, 3, 5}
 	segmentBytes := int64(256) << random.IntN(8)
-	return shape{sizes[random.IntN(len(sizes))], sizes[random.IntN(len(sizes))], raftgroup.Limits{
+	return shape{sequencerCount: sizes[random.IntN(len(sizes))], shardReplicaCount: sizes[random.IntN(len(sizes))], raftLimits: raftgroup.Limits{
 		SegmentBytes: segmentBytes, RetainedLogBytes: segmentBytes, SnapshotChunkBytes: 512 << random.IntN(8),
 		HandoverDelay: 100 * time.Millisecond << random.IntN(5),
-	}, random.Uint64N(6)}
+	}, preferredID: random.Uint64N(6)}
 }
 
 // node is a machine and the role of its latest process. Only the fields of that role are set.
@@ -99,6 +101,10 @@ type cluster struct {
 	sequencers, shard *group
 	mirrors           []*node
 	reader            *simenv.Machine
+
+	// frontendOffset is the error of one frontend's clock. Another frontend has the true time.
+	frontendOffset time.Duration
+	outageCount    int // of those that lasted for hours
 }
 
 func newCluster(seed uint64, logHandler slog.Handler) *cluster {
@@ -181,11 +187,13 @@ func makeStoreOptions() tilestore.Options {
 }
 
 func (c *cluster) startShard(n *node, p *simenv.Process) (stop func()) {
+	c.startClock(n, p)
 	n.replica = requireValue(shard.Start(shard.Config{Raft: c.makeRaftConfig(n, p), Sequencer: p.DialLeader(c.sequencers.listNames())})).Replica()
 	return n.replica.Stop
 }
 
 func (c *cluster) startSequencer(n *node, p *simenv.Process) (stop func()) {
+	c.startClock(n, p)
 	epoch := time.Unix(0, 0)
 	config := sequencer.Config{
 		Raft: c.makeRaftConfig(n, p), Tiles: makeStoreOptions(), Key: n.key, PrefixURL: "http://ca.test",

@@ -110,7 +110,7 @@ func TestOrderThatWouldReuseALoggedSequenceNumberNamesTheLoss(t *testing.T) {
 	s.prepareOrder(shardapi.AccountID{}, func(o *order) { finalized = o })
 	s.waitUntil("an order is ready", s.isIdle)
 	var problem *acme.Problem
-	callUntilAnswered(s.client, shardapi.FinalizeOrder, s.makeFinalization(finalized), func(reply *shardapi.OrderReply) {
+	callUntilAnswered(s.client, shardapi.FinalizeOrder, s.makeFinalization(finalized, s.Now()), func(reply *shardapi.OrderReply) {
 		problem = reply.State.Finalization.Problem
 	})
 	if s.runUntil(5*time.Second, s.isIdle) {
@@ -139,7 +139,7 @@ func TestOverrideGivesNoOrderASecondLeaf(t *testing.T) {
 	s.Heal()
 	s.overrideDataLoss(s.shard)
 
-	callUntilAnswered(s.client, shardapi.FinalizeOrder, s.makeFinalization(repeated), func(reply *shardapi.OrderReply) {
+	callUntilAnswered(s.client, shardapi.FinalizeOrder, s.makeFinalization(repeated, s.Now()), func(reply *shardapi.OrderReply) {
 		if stage := reply.State.Finalization.Stage; stage != shardapi.FinalizationFailed {
 			t.Errorf("the second finalization has stage %v, expected a failure", stage)
 		}

@@ -33,6 +33,8 @@ func listFaultKinds() []faultKind {
 		{"loss of the only quorum", (*faultInjector).loseOnlyQuorum},
 		{"bad network", (*faultInjector).degradeNetwork},
 		{"clock step", (*faultInjector).stepClock},
+		{"clock step of a frontend", (*faultInjector).stepFrontendClock},
+		{"long outage", (*faultInjector).startLongOutage},
 		{"slow disk", (*faultInjector).slowDisk},
 		{"full disk", (*faultInjector).fillDisk},
 		{"crash at a disk operation", (*faultInjector).scheduleDiskCrash},
@@ -53,6 +55,9 @@ type faultInjector struct {
 	maxInterval time.Duration
 	backups     map[*node][]*simenv.Disk
 	stopped     bool
+
+	clockOffsets []time.Duration // all that were drawn
+	lastStepped  *node           // its clock stays wrong after the faults stop
 }
 
 func startFaults(c *cluster) *faultInjector {
@@ -103,6 +108,9 @@ func (f *faultInjector) stop() {
 		n.Disk.Intercept, n.WorkLatency = nil, time.Millisecond
 		if n.key != nil {
 			n.key.intercept = nil
+		}
+		if n != f.lastStepped && n.ClockOffset.Abs() > maxClockDrift/2 {
+			n.ClockOffset = 0
 		}
 		n.Resume()
 		n.Start()
@@ -186,12 +194,6 @@ func (f *faultInjector) degradeNetwork(*node) {
 		Latency: f.Network.Latency, MaxDelay: f.drawLength(),
 		DelayProbability: drawProbability(), LossProbability: drawProbability(), DuplicateProbability: drawProbability(),
 	}
-}
-
-// stepClock stays below the lifetime of a validation, so that every order must still succeed.
-func (f *faultInjector) stepClock(n *node) {
-	limit := []time.Duration{5 * time.Second, time.Hour}[f.Random.IntN(2)]
-	n.ClockOffset = f.DrawDuration(2*limit) - limit
 }
 
 func (f *faultInjector) slowDisk(n *node) {

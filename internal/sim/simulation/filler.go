@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"fmt"
-	"time"
 
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
@@ -33,9 +32,25 @@ func (c *cluster) startFillerProcess() *simenv.Process {
 	return machine.Process()
 }
 
+// makeRunEntry sometimes returns an entry that the sequencer must refuse, which a shard would not send.
 func (c *cluster) makeRunEntry(number int) sequencerapi.RunEntry {
-	entry := c.makeEntry(&expectation{name: fmt.Sprint("filler entry ", number)})
-	return sequencerapi.RunEntry{Entry: entry, LeafHash: mtc.HashLeaf(entry), Deadline: c.Now().Add(8 * time.Hour).Unix()}
+	offered := offeredEntry{
+		expectation: &expectation{name: fmt.Sprint("filler entry ", number), startTime: c.Now(), outageCount: c.outageCount},
+		notBefore:   c.Now().Add(-backdate), notAfter: c.Now().Add(entryLifetime), deadline: c.Now().Add(caaLifetime),
+	}
+	if c.DrawChance(0.03) {
+		offered.outageCount = -1 // It may fail at once.
+		switch c.Random.IntN(3) {
+		case 0:
+			offered.notBefore = c.Now().Add(backdate)
+		case 1:
+			offered.notBefore = c.Now().Add(-maxBackdate)
+		default:
+			offered.notAfter = offered.notBefore.Add(maxLifetime)
+		}
+	}
+	entry := c.makeEntry(offered)
+	return sequencerapi.RunEntry{Entry: entry, LeafHash: mtc.HashLeaf(entry), Deadline: offered.deadline.Unix()}
 }
 
 func startFiller(c *cluster) *filler {
@@ -56,7 +71,7 @@ func (f *filler) submitRun() {
 		}
 	}
 	first := min(max(f.acknowledgedCount+f.Random.IntN(10)-8, 0), len(f.entries)-1)
-	run := &sequencerapi.Run{Shard: fillerShard, FirstSequence: uint64(first), Entries: f.entries[first:]}
+	run := &sequencerapi.Run{Shard: fillerShard, FirstSequence: uint64(first), Entries: f.entries[first:], Time: f.Now().Unix()}
 	sequencerapi.Submit.Go(f.leader, run, callTimeout, func(reply *sequencerapi.SubmitReply, err error) {
 		if err == nil {
 			if int(reply.NextSequence) < f.acknowledgedCount {
@@ -78,10 +93,11 @@ func (f *filler) awaitOutcome() {
 		for _, span := range reply.Spans {
 			for i, leafHash := range span.LeafHashes {
 				entry := f.entries[f.certifiedCount]
-				if leafHash != entry.LeafHash {
-					f.report("I5", "filler entry %d is logged with another leaf hash", f.certifiedCount)
+				if owner := f.audit.entries[string(entry.Entry)].expectation; leafHash == entry.LeafHash {
+					f.audit.recordValid(owner, span.FirstSerial+mtc.Serial(i))
+				} else {
+					f.audit.recordFailed(owner)
 				}
-				f.audit.recordValid(f.audit.entries[string(entry.Entry)], span.FirstSerial+mtc.Serial(i))
 				f.certifiedCount++
 			}
 		}

@@ -34,7 +34,7 @@ func (c *cluster) hasConverged() bool {
 		return false
 	}
 	status := leader.sequencer.Status()
-	return status.Ready && status.CertifiedSize == status.Size && status.Size == c.audit.published &&
+	return status.Ready && status.CertifiedSize == status.Size && status.Size == c.audit.published && c.audit.checkedEvent == c.audit.nextEvent &&
 		!slices.ContainsFunc(c.mirrors, func(n *node) bool {
 			mirror := n.mirror.Status()
 			return !mirror.Ready || mirror.Logs[0].CosignedSize != status.Size
@@ -136,20 +136,25 @@ func readAllEntries(store *tilestore.Store) ([][]byte, error) {
 	return store.ReadEntries(0, store.Size())
 }
 
-// checkEntries checks that the log holds exactly one entry of each valid order, and nothing else.
+// checkEntries checks that the log holds exactly one entry of each valid order. The others are null entries, or
+// revoked or expired entries of failed orders.
 func (c *cluster) checkEntries(entries [][]byte) (leafHashes []mtc.Hash) {
 	logged := make(map[*expectation]bool)
 	for index, entry := range entries {
 		leafHashes = append(leafHashes, mtc.HashLeaf(entry))
-		owner := c.audit.entries[string(entry)]
-		if owner == nil || owner.serial != mtc.NewSerial(1, uint64(index)) {
-			c.report("I5", "index %d holds an entry of %+v", index, owner)
+		switch offered, found := c.audit.entries[string(entry)]; {
+		case slices.Equal(entry, mtc.NullEntry()):
+			c.counts["null entry"]++
+		case !found || logged[offered.expectation] || offered.serial != 0 && offered.serial != mtc.NewSerial(1, uint64(index)):
+			c.report("I5", "index %d holds an entry of %+v", index, offered.expectation)
+		default:
+			c.audit.checkTimes(index, offered)
+			logged[offered.expectation] = true
 		}
-		logged[owner] = true
 	}
-	for _, owner := range c.audit.entries {
-		if owner.serial != 0 && !logged[owner] {
-			c.report("I5", "the log lacks the entry of %+v", owner)
+	for _, offered := range c.audit.entries {
+		if offered.serial != 0 && !logged[offered.expectation] {
+			c.report("I5", "the log lacks the entry of %+v", offered.expectation)
 		}
 	}
 	return leafHashes

@@ -19,9 +19,13 @@ type scenario struct {
 }
 
 func startScenario(t *testing.T) scenario {
+	return startShapedScenario(t, shape{sequencerCount: 3, shardReplicaCount: 3})
+}
+
+func startShapedScenario(t *testing.T, selected shape) scenario {
 	c := newCluster(1, slog.NewTextHandler(t.Output(), nil))
 	t.Cleanup(c.Close)
-	c.build(shape{sequencerCount: 3, shardReplicaCount: 3})
+	c.build(selected)
 	c.startMonitor()
 	s := scenario{newClient(c), t}
 	s.issue(2)
@@ -191,7 +195,7 @@ func TestDeposedShardLeaderAnswersNothingFromStaleState(t *testing.T) {
 	recordOrder := func(_ *shardapi.OrderReply, err error) { outcomes = append(outcomes, err) }
 	shardapi.GetAccount.Go(target, &shardapi.AccountRequest{ID: account.ID}, callTimeout, func(_ *shardapi.AccountReply, err error) { recordOrder(nil, err) })
 	shardapi.GetOrder.Go(target, &shardapi.OrderRequest{ID: ready.id}, callTimeout, recordOrder)
-	shardapi.FinalizeOrder.Go(target, s.makeFinalization(ready), callTimeout, recordOrder)
+	shardapi.FinalizeOrder.Go(target, s.makeFinalization(ready, s.Now()), callTimeout, recordOrder)
 	former.Resume()
 	if !former.replica.Status().Leader {
 		t.Fatal("the former leader has already stepped down")

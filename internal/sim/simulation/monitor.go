@@ -42,7 +42,9 @@ func (m *monitor) pollHead() {
 		m.checkBacklog()
 		if size > m.checkedSize {
 			m.fetchBatches(size)
-			m.fetchLandmarks(head.NextEvent)
+		}
+		if m.nextEvent = head.NextEvent; m.nextEvent > m.checkedEvent {
+			m.fetchEvents(head.NextEvent)
 		}
 	})
 }
@@ -89,13 +91,19 @@ func (a *auditor) checkBatchRecord(record *sequencerapi.BatchRecord) {
 	}
 }
 
-func (m *monitor) fetchLandmarks(end sequencerapi.EventPosition) {
+func (m *monitor) fetchEvents(end sequencerapi.EventPosition) {
 	sequencerapi.FetchEvents.Go(m.leader, &sequencerapi.EventsRequest{End: end}, callTimeout, func(list *sequencerapi.EventList, err error) {
 		if err != nil {
 			return
 		}
+		m.checkedEvent = max(m.checkedEvent, min(list.Next, end))
 		for _, event := range list.Events {
+			if event.Revocation != nil {
+				m.revoked[event.Revocation.Serial] = true
+				continue
+			}
 			landmark := event.Landmark
+			m.checkTimestamp("a landmark", time.Unix(landmark.Expiry, 0).Add(-maxLifetime))
 			if landmark.Number == uint64(len(m.landmarks))+1 {
 				m.landmarks = append(m.landmarks, landmark.Size)
 			}

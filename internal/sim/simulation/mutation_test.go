@@ -28,15 +28,15 @@ func listMutations() []mutation {
 	)
 	return []mutation{
 		{
-			"signing before the seal commit", "sequencer/leader_seal.go", "l.commit(&command{Seal: proposed}, finish)",
+			"signing before the seal commit", "sequencer/leader_seal.go", "l.commitConfirmed(proposed, &command{Seal: proposed}, finish)",
 			`early := *proposed
 			early.Timestamp = uint64(l.loop.Now().Unix())
 			_, _ = l.signSeal(l.log, early, log.CertifiedSize)
-			l.commit(&command{Seal: proposed}, finish)`,
+			l.commitConfirmed(proposed, &command{Seal: proposed}, finish)`,
 			".", "TestSeeds", "I1 violated",
 		},
 		{
-			"sealing without confirmation", "sequencer/leader_seal.go", "l.confirmRoot(proposed, func(err error) {",
+			"sealing without confirmation", "sequencer/leader_seal.go", "l.confirmRoot(tree, func(err error) {",
 			"func(done func(error)) { done(nil) }(func(err error) {", ".", "TestSeeds", "I2 violated",
 		},
 		{
@@ -88,8 +88,39 @@ func listMutations() []mutation {
 	}
 }
 
+func listTimeMutations() []mutation {
+	const (
+		deadlines, shardTime       = "sequencer/leader_deadlines.go", "shard/leader_time.go"
+		sequencerTests, shardTests = "../../sequencer", "../../shard"
+	)
+	return []mutation{
+		{"post-dated entry", deadlines, "notBefore > now ||", "", ".", "TestSeeds", "validity violated"},
+		{"validity too long", deadlines, "notAfter-notBefore >= maxLifetimeSeconds ||", "", ".", "TestSeeds", "validity violated"},
+		{"entry backdated too far", deadlines, "notBefore+maxBackdateSeconds, ", "", ".", "TestSeeds", "deadline violated"},
+		{"deadline too far ahead", deadlines, "|| entry.Deadline > now+maxDeadlineSeconds+signingMarginSeconds", "", sequencerTests, "TestEntriesWithTimes", "in the future"},
+		{"no margin for signing", deadlines, "deadline < now+admissionMarginSeconds", "deadline < now", sequencerTests, "TestEntriesWithTimes", "no time left"},
+		{"late signature ignored", deadlines, "checked.Deadline >= signedBy", "true", ".", "TestStopOfAllSequencers", "deadline violated"},
+		{"revoked entry delivered", "sequencer/handlers.go", "range found.revoked", "range found.revoked[:0]", ".", "TestStopOfAllSequencers", "deadline violated"},
+		{"certification before the deadline check", "sequencer/leader_round.go", "|| l.getCheckedSize() < log.Seal.Size", "", ".", "TestStopOfAllSequencers", "deadline violated"},
+		{"stalled round never replaced", "sequencer/leader_seal.go", "&& !isStalled", "&& (!isStalled || true)", ".", "TestOrdersOutlast", "there was time to sign"},
+		{"signature never recorded", deadlines, "l.machine.CheckedSerial < checked &&", "false &&", ".", "TestOrdersOutlast", "there was time to sign"},
+		{"late claim after a restore", deadlines, "m.UnclaimedCount > 0 &&", "false &&", sequencerTests, "TestRestoredEntry", "true if not"},
+		{"sequencer stamps with an unconfirmed clock", deadlines, "markUnavailable(s.loop.CheckClock())", "nil", ".", "TestSuspensionOfAll", "deadline violated"},
+		{"run without the shard's time", deadlines, "now, run.Time,", "now, 0,", ".", "TestUndetectedClockStep", "I5 violated"},
+		{"seal without a second clock", "sequencer/leader_seal.go", "reply.Time,", "0,", ".", "TestUndetectedClockStep", "timestamp violated"},
+		{"shard stamps with an unconfirmed clock", shardTime, "l.loop.CheckClock(); err != nil", "l.loop.CheckClock(); false", ".", "TestShardWithAWrongClock", "I5 violated"},
+		{"frontend's timestamps trusted", shardTime, "age > maxTimestampAge || age < -maxTimestampLead", "false", ".", "TestSeeds", "I5 violated"},
+		{"shard's time follows the clock back", shardTime, "case now.After(l.stampTime):", "default:", shardTests, "TestStatusNeverGoesBack", "expected invalid"},
+		{"orders outlive their era", shardTime, "order.Era < s.metadata.Era", "false", shardTests, "TestStatusNeverGoesBack", "expected invalid"},
+		{"no new era", shardTime, "l.stampTime.Sub(now) > maxTimeHold", "false", shardTests, "TestIssuanceResumes", "expected pending"},
+		{"stored server error as the answer", "shard/shardapi/orders.go", "cause.Status >= http.StatusInternalServerError", "cause.Status > http.StatusInternalServerError", ".", "TestSeeds", "final answer violated"},
+		{"null entries forgotten early", "sequencer/machine_landmarks.go", "evidenceRetentionSeconds != 0", "false", sequencerTests, "TestOutcomeOfNullEntries", "expected the null entry"},
+		{"expired certificate delivered", "shard/submitter.go", "|| issuance.HasExpired(s.stampTime)", "", shardTests, "TestOrderFailsIfItsCertificate", "expected invalid"},
+	}
+}
+
 func TestMutationsAreDetected(t *testing.T) {
-	for _, m := range listMutations() {
+	for _, m := range append(listMutations(), listTimeMutations()...) {
 		t.Run(m.name, func(t *testing.T) {
 			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-timeout=5m", "-overlay", writeOverlay(t, m), "-run", "^"+m.testName, m.testPackage)
 			output, err := command.CombinedOutput()

@@ -7,11 +7,13 @@ import (
 	"io"
 	"math/bits"
 	"slices"
+	"time"
 
 	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/crypto/cryptobyte/asn1"
 
 	"heliotrope.example/mtca/internal/mirror"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
@@ -79,12 +81,16 @@ type auditor struct {
 	signers         map[statement]uint
 	signatures      map[[ed25519.SignatureSize]byte]signatureRecord
 	revocationLists map[uint64]string // the signed contents, by number
-	signedSize      uint64            // the largest that the CA has signed
+	// signingTimes holds, by index, the true time of the first checkpoint that the CA signed with that entry.
+	signingTimes []time.Time
 
-	entries   map[string]*expectation // by log entry
+	entries   map[string]offeredEntry // by log entry
 	batchEnds map[uint64]uint64       // by start, as the sequencer has published them
 	published uint64                  // the size of the last published head
 	landmarks []uint64                // their sizes
+	revoked   map[mtc.Serial]bool
+	// nextEvent is that of the last head, and checkedEvent the end of the last checked events.
+	nextEvent, checkedEvent sequencerapi.EventPosition
 }
 
 type signatureRecord struct {
@@ -94,8 +100,11 @@ type signatureRecord struct {
 
 // expectation is what clients were told about an order, which may have offered several entries.
 type expectation struct {
-	name   string
-	serial mtc.Serial // 0 until the order is valid
+	name        string
+	serial      mtc.Serial // 0 until the order is valid
+	hasFailed   bool
+	startTime   time.Time
+	outageCount int // of the cluster at startTime, or -1 for an entry that must be refused
 }
 
 const caSignerBit = 1 << mirrorCount
@@ -103,7 +112,7 @@ const caSignerBit = 1 << mirrorCount
 func newAuditor(c *cluster) *auditor {
 	return &auditor{
 		cluster: c, confirmedRoots: make(map[mtc.Hash]bool), seals: make(map[uint64]statement), signers: make(map[statement]uint),
-		signatures: make(map[[ed25519.SignatureSize]byte]signatureRecord), entries: make(map[string]*expectation),
+		signatures: make(map[[ed25519.SignatureSize]byte]signatureRecord), entries: make(map[string]offeredEntry), revoked: make(map[mtc.Serial]bool),
 		batchEnds: make(map[uint64]uint64), revocationLists: make(map[uint64]string),
 	}
 }
@@ -124,6 +133,7 @@ func (a *auditor) observeSeals() {
 				a.report("I1", "%s applied the seal %v, which contradicts %v", n.Name, sealed, other)
 			}
 		}
+		a.checkTimestamp("a seal", time.Unix(int64(timestamp), 0))
 		a.seals[size] = sealed
 	}
 }
@@ -145,9 +155,9 @@ func (a *auditor) checkCASignature(n *node, signed statement) {
 		if sealed := a.seals[signed.subtree.End]; sealed != signed {
 			a.report("I1", "%s signed the checkpoint %v, but the committed seal is %v", n.Name, signed, sealed)
 		}
-		a.signedSize = max(a.signedSize, signed.subtree.End)
-	} else if signed.subtree.End > a.signedSize {
-		a.report("I1", "%s signed the subtree %v beyond the last checkpoint, of size %d", n.Name, signed.subtree, a.signedSize)
+		a.recordSignedSize(signed.subtree.End)
+	} else if signed.subtree.End > uint64(len(a.signingTimes)) {
+		a.report("I1", "%s signed the subtree %v beyond the last checkpoint, of size %d", n.Name, signed.subtree, len(a.signingTimes))
 	}
 }
 
@@ -179,8 +189,8 @@ func (a *auditor) checkMirrorSignature(key *recordingKey, signed statement) {
 
 // recordValid is called when a client learns the serial number of an order.
 func (a *auditor) recordValid(order *expectation, serial mtc.Serial) {
-	if order.serial != 0 && order.serial != serial {
-		a.report("I5", "%s has serial %d, after serial %d", order.name, serial, order.serial)
+	if order.hasFailed || order.serial != 0 && order.serial != serial {
+		a.report("I5", "%s has serial %d, after a failure or serial %d", order.name, serial, order.serial)
 	}
 	if order.serial == serial {
 		return

@@ -15,7 +15,7 @@ func TestSeeds(t *testing.T) {
 	})
 	expectedEvents := []string{
 		"certified entry", "installed a snapshot", "discarding the corrupt disk", "failed sync", "crashed after a signature",
-		"handing over to the preferred replica",
+		"handing over to the preferred replica", "failed entry", "null entry", "late entry",
 	}
 	for _, kind := range listFaultKinds() {
 		expectedEvents = append(expectedEvents, "fault: "+kind.name)

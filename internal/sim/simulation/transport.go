@@ -42,7 +42,7 @@ func (t sealedSizeTransport) Send(request *mirrorclient.Request, done func(*mirr
 	nonce, _ := mirrorapi.ParseSealedSizePath(strings.TrimPrefix(request.Path, "/1"))
 	index := nonces.Add(nonce)
 	serve := func(server *simenv.Process, reply func([]byte, error)) {
-		signedSize := t.cluster.audit.signedSize
+		signedSize := uint64(len(t.cluster.audit.signingTimes))
 		leader := server.DialLeader(t.cluster.sequencers.listNames())
 		sequencerapi.GetSealedSize.Go(leader, &sequencerapi.SealedSizeRequest{LogNumber: 1, NonceRoot: nonces.HashRoot()}, callTimeout,
 			func(sealed *sequencerapi.SealedSizeReply, err error) {

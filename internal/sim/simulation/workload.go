@@ -1,17 +1,12 @@
 package simulation
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
-	"fmt"
 	"time"
 
-	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/sim/simenv"
-	"heliotrope.example/mtca/mtc"
 )
 
 const (
@@ -38,10 +33,35 @@ func newClient(c *cluster) *client {
 // callUntilAnswered repeats an idempotent call. Each attempt starts at a random replica, so that
 // deposed leaders receive requests too.
 func callUntilAnswered[Request, Reply any](c *client, method *rpc.Method[Request, Reply], request *Request, done func(*Reply)) {
+	repeatCall(c, method, func() *Request { return request }, done)
+}
+
+// callWithTimestamp is callUntilAnswered for a request that build stamps with the clock of a frontend. The subscriber
+// starts again, at either frontend, if an attempt fails with a timestamp that is far from the true time.
+func callWithTimestamp[Request, Reply any](c *client, method *rpc.Method[Request, Reply], build func(now time.Time) *Request, done func(*Reply)) {
+	var request *Request
+	var timestamp time.Time
+	repeatCall(c, method, func() *Request {
+		if request == nil || c.Now().Sub(timestamp).Abs() > timeTolerance/2 {
+			timestamp = c.readFrontendClock()
+			request = build(timestamp)
+		}
+		return request
+	}, done)
+}
+
+func (c *client) readFrontendClock() time.Time {
+	if c.DrawChance(0.5) {
+		return c.Now().Add(c.frontendOffset)
+	}
+	return c.Now()
+}
+
+func repeatCall[Request, Reply any](c *client, method *rpc.Method[Request, Reply], getRequest func() *Request, done func(*Reply)) {
 	c.activeCount++
 	var attempt func(replicaIndex int)
 	attempt = func(replicaIndex int) {
-		method.Go(c.process.Dial(c.shard.nodes[replicaIndex].Name), request, callTimeout, func(reply *Reply, err error) {
+		method.Go(c.process.Dial(c.shard.nodes[replicaIndex].Name), getRequest(), callTimeout, func(reply *Reply, err error) {
 			hint, _ := errors.AsType[rpc.NotLeaderError](err)
 			switch {
 			case err == nil:
@@ -55,111 +75,6 @@ func callUntilAnswered[Request, Reply any](c *client, method *rpc.Method[Request
 		})
 	}
 	attempt(c.Random.IntN(len(c.shard.nodes)))
-}
-
-type order struct {
-	expectation
-	id shardapi.OrderID
-	// progress is the highest that the shard has acknowledged.
-	progress int
-}
-
-// The values of order.progress.
-const (
-	orderCreated = iota + 1
-	orderValidated
-	orderFinalized
-	orderDecided
-)
-
-func getProgress(state *shardapi.OrderState) int {
-	switch {
-	case state == nil:
-		return 0
-	case state.Serial != 0 || state.Finalization.Stage == shardapi.FinalizationFailed:
-		return orderDecided
-	case state.Finalization.Stage == shardapi.FinalizationSequenced:
-		return orderFinalized
-	case state.Validations[0].Stage == shardapi.ValidationSucceeded:
-		return orderValidated
-	}
-	return orderCreated
-}
-
-// observeOrder checks the reply to a call that implies minimumProgress.
-func (c *client) observeOrder(o *order, minimumProgress int, state *shardapi.OrderState) {
-	progress := getProgress(state)
-	if progress < minimumProgress {
-		c.report("I7", "%s has progress %d after progress %d was acknowledged", o.name, progress, minimumProgress)
-		return
-	}
-	o.progress = max(o.progress, progress)
-	if state.Serial != 0 && state.Finalization.Stage != shardapi.FinalizationFailed {
-		c.audit.recordValid(&o.expectation, state.Serial)
-	} else if progress == orderDecided {
-		c.report("I5", "%s failed with %v", o.name, state.Finalization.Problem)
-	}
-}
-
-// prepareOrder creates an order and validates its name.
-func (c *client) prepareOrder(account shardapi.AccountID, done func(*order)) {
-	o := &order{id: shardapi.FirstOrderID(0, c.Now()), expectation: expectation{name: fmt.Sprintf("order-%d.test", len(c.orders))}}
-	binary.BigEndian.PutUint64(o.id[8:], uint64(len(c.orders)))
-	c.orders = append(c.orders, o)
-	creation := &shardapi.CreateOrderRequest{Order: shardapi.Order{
-		ID: o.id, Account: account, Identifiers: []acme.Identifier{{Type: acme.IdentifierDNS, Value: o.name}},
-	}}
-	callUntilAnswered(c, shardapi.CreateOrder, creation, func(reply *shardapi.OrderReply) {
-		c.observeOrder(o, orderCreated, reply.State)
-		validation := &shardapi.ValidationRequest{
-			ID:         shardapi.AuthorizationID{Order: o.id},
-			Validation: shardapi.Validation{Stage: shardapi.ValidationSucceeded, Time: c.Now().Unix()},
-		}
-		callUntilAnswered(c, shardapi.RecordValidation, validation, func(*shardapi.AuthorizationReply) {
-			o.progress = max(o.progress, orderValidated)
-			done(o)
-		})
-	})
-}
-
-// makeEntry returns a log entry that no other call returns, and tells the auditor whose it is.
-func (c *cluster) makeEntry(owner *expectation) []byte {
-	entry := requireValue((&mtc.TBSEntry{
-		Issuer: mtc.MarshalIssuerName(c.ca.verifier.ID()), NotBefore: c.Now().Truncate(time.Second), NotAfter: c.Now().Truncate(time.Second).Add(24 * time.Hour),
-		PublicKeyAlgorithm: []byte{0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70}, // Ed25519
-		PublicKeyInfoHash:  sha256.Sum256(fmt.Append(nil, len(c.audit.entries))),
-	}).Marshal())
-	c.audit.entries[string(entry)] = owner
-	return entry
-}
-
-func (c *client) makeFinalization(o *order) *shardapi.FinalizeRequest {
-	entry := c.makeEntry(&o.expectation)
-	return &shardapi.FinalizeRequest{
-		Stage: shardapi.FinalizationSequenced, WaitMilliseconds: 1000,
-		Issuance: shardapi.Issuance{Order: o.id, Entry: entry, LeafHash: mtc.HashLeaf(entry), CAATime: c.Now().Unix()},
-	}
-}
-
-// finalizeOrder calls done once the order is decided.
-func (c *client) finalizeOrder(o *order, done func()) {
-	var poll func(*shardapi.OrderReply)
-	poll = func(reply *shardapi.OrderReply) {
-		if c.observeOrder(o, orderFinalized, reply.State); o.progress == orderDecided {
-			done()
-			return
-		}
-		callUntilAnswered(c, shardapi.GetOrder, &shardapi.OrderRequest{ID: o.id, WaitMilliseconds: 1000}, poll)
-	}
-	callUntilAnswered(c, shardapi.FinalizeOrder, c.makeFinalization(o), poll)
-}
-
-func (c *client) rereadOrder(o *order) {
-	if minimumProgress := o.progress; minimumProgress > 0 {
-		callUntilAnswered(c, shardapi.GetOrder, &shardapi.OrderRequest{ID: o.id}, func(reply *shardapi.OrderReply) {
-			c.observeOrder(o, minimumProgress, reply.State)
-		})
-	}
 }
 
 func (c *client) createAccount(number byte, done func(*shardapi.Account)) {
@@ -216,7 +131,9 @@ func (w *workload) runSubscriber(account *shardapi.Account) {
 		if w.DrawChance(0.3) {
 			w.finalizeOrder(o, func() {}) // A second frontend, with another entry.
 		}
-		w.finalizeOrder(o, func() { w.rereadOrder(o) })
+		if w.DrawChance(0.85) { // The others stay ready until they expire.
+			w.finalizeOrder(o, func() { w.rereadOrder(o) })
+		}
 		w.process.After(w.DrawDuration(maxThinkTime), func() { w.runSubscriber(account) })
 	})
 }

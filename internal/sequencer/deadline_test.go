@@ -1,0 +1,155 @@
+package sequencer_test
+
+import (
+	"crypto"
+	"io"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"heliotrope.example/mtca/internal/sequencer"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/sequencer/sequencertest"
+	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/mtc"
+)
+
+func TestEntriesWithTimesOutOfBoundsAreNotLogged(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	cases := []struct {
+		name                          string
+		notBefore, lifetime, deadline time.Duration
+		isValid                       bool
+	}{
+		{"ordinary", -time.Hour, 7*day - time.Second, 8 * time.Hour, true},
+		{"backdated by 23 hours", -23 * time.Hour, 2 * day, time.Hour, true},
+		{"post-dated", 30 * time.Minute, 7*day - time.Second, time.Hour, false},
+		{"backdated by 25 hours", -25 * time.Hour, 2 * day, time.Hour, false},
+		{"one second too long", -time.Hour, 7 * day, time.Hour, false},
+		{"expired", -7 * time.Hour, 6 * time.Hour, time.Hour, false},
+		{"validated in the future", -time.Hour, day, 9 * time.Hour, false},
+		{"no time left to sign", -time.Hour, day, 3 * time.Minute, false},
+	}
+	orders, now := shard.Finalize(len(cases)), cluster.Now().Truncate(time.Second)
+	for i, test := range cases {
+		entry, err := mtc.ParseEntry(orders[i].Entry)
+		testutil.RequireNoError(t, err)
+		entry.NotBefore, entry.NotAfter = now.Add(test.notBefore).UTC(), now.Add(test.notBefore+test.lifetime).UTC()
+		encoded, err := entry.Marshal()
+		testutil.RequireNoError(t, err)
+		orders[i].RunEntry = sequencerapi.RunEntry{Entry: encoded, LeafHash: mtc.HashLeaf(encoded), Deadline: now.Add(test.deadline).Unix()}
+	}
+	shard.Submit(orders)
+	shard.AwaitCertified(orders)
+	for i, test := range cases {
+		if isNull := orders[i].LoggedHash == mtc.HashLeaf(mtc.NullEntry()); orders[i].IsValid() != test.isValid || isNull == test.isValid {
+			t.Errorf("%s: valid is %v, expected %v, or else a null entry", test.name, orders[i].IsValid(), test.isValid)
+		}
+	}
+}
+
+// blockingKey makes every signature wait while mutex is locked.
+type blockingKey struct {
+	crypto.Signer
+	mutex *sync.RWMutex
+}
+
+func (k blockingKey) Sign(random io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
+	k.mutex.RLock()
+	defer k.mutex.RUnlock()
+	return k.Signer.Sign(random, message, options)
+}
+
+func TestEntrySignedAfterItsDeadlineIsRevokedAndNotDelivered(t *testing.T) {
+	var mutex sync.RWMutex
+	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) { config.Key = blockingKey{config.Key, &mutex} }})
+	shard.Issue(1)
+	late := shard.Finalize(1)
+	func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		shard.Submit(late)
+		cluster.StepClock(25 * time.Hour)
+	}()
+	if shard.AwaitCertified(late); late[0].IsValid() {
+		t.Fatal("an entry that was signed 24 hours after its deadline is valid")
+	}
+	waitForCRLEntry(t, cluster, late[0])
+	cluster.CheckCertificates(shard.Issue(1)...)
+}
+
+// The mirrors' checkpoint proves that the CA signed the entries, but not when.
+func TestRestoredEntryIsNotDeliveredAfterItsDeadline(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	rollBack := backUp(slices.Concat(cluster.Replicas, cluster.Readers)...)
+	delivered := shard.Issue(1)[0]
+	undecided := shard.Finalize(1)[0]
+	shard.Submit(shard.Orders[1:])
+	cluster.WaitForCheckpoint(1, 2, cluster.Mirrors...)
+	rollBack()
+	cluster.StepClock(25 * time.Hour)
+	waitForHalt(t, cluster, "holds a checkpoint of size 2")
+	_, err := cluster.NewAdmin().RestoreLog(t.Context())
+	testutil.RequireNoError(t, err)
+	shard.Issue(1)
+	shard.AwaitCertified(shard.Orders)
+	if !delivered.IsValid() || undecided.IsValid() {
+		t.Fatalf("valid: %v if delivered before the rollback and %v if not; expected only the former", delivered.IsValid(), undecided.IsValid())
+	}
+	waitForCRLEntry(t, cluster, undecided)
+}
+
+func TestSerialIsLocatedForTheRetentionOfItsEvidence(t *testing.T) {
+	const retention = 739 * day
+	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) { config.EvidenceRetention = retention }})
+	first := shard.Issue(1)[0]
+	cluster.DownloadLandmarkRelative(first, cluster.Readers...)
+	for _, step := range []struct {
+		elapsed   time.Duration
+		isLocated bool
+	}{{retention, true}, {8 * day, false}} {
+		cluster.StepClock(step.elapsed)
+		cluster.DownloadLandmarkRelative(shard.Issue(1)[0], cluster.Readers...)
+		location, err := sequencerapi.LocateSerial.Call(shard.Sequencer, &sequencerapi.SerialRequest{Serial: first.Serial}, sequencertest.Timeout)
+		if testutil.RequireNoError(t, err); location.Found != step.isLocated {
+			t.Errorf("after %v more, the location is %+v, expected Found = %v", step.elapsed, location, step.isLocated)
+		}
+	}
+}
+
+func TestOutcomeOfNullEntriesOutlastsTheNextLandmark(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	refused := shard.Finalize(1)
+	refused[0].Deadline = 0
+	shard.Submit(refused)
+	cluster.WaitForStatus("the null entry has a landmark", func(status sequencer.Status) bool { return status.LandmarkSize == 1 })
+	cluster.StepClock(2 * time.Hour)
+	cluster.DownloadLandmarkRelative(cluster.NewShard(7).Issue(1)[0], cluster.Readers...)
+	reply, err := sequencerapi.AwaitCertified.Call(shard.Sequencer, &sequencerapi.AwaitCertifiedRequest{}, sequencertest.Timeout)
+	if err != nil || len(reply.Spans) != 1 || reply.Spans[0].LeafHashes[0] != mtc.HashLeaf(mtc.NullEntry()) {
+		t.Errorf("the outcome is %+v with error %v, expected the null entry", reply, err)
+	}
+}
+
+func TestLeaderWithAWrongClockLogsAndDatesNothing(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	issued := shard.Issue(1)[0]
+	setUnconfirmed := func(isUnconfirmed bool) {
+		for _, replica := range cluster.Replicas {
+			replica.SetClockUnconfirmed(isUnconfirmed)
+		}
+	}
+	setUnconfirmed(true)
+	_, revokeError := sequencerapi.Revoke.Call(shard.Sequencer, &sequencerapi.RevokeRequest{Serial: issued.Serial}, time.Second)
+	setUnconfirmed(false)
+	waiting := shard.Finalize(1)
+	run := &sequencerapi.Run{FirstSequence: 1, Entries: []sequencerapi.RunEntry{waiting[0].RunEntry}, Time: cluster.Now().Add(-2 * day).Unix()}
+	_, submitError := sequencerapi.Submit.Call(shard.Sequencer, run, time.Second)
+	if revokeError == nil || submitError == nil {
+		t.Errorf("the errors are %v for a revocation and %v for a run, expected two refusals", revokeError, submitError)
+	}
+	shard.Submit(waiting)
+	shard.AwaitCertified(waiting)
+	cluster.CheckCertificates(waiting...)
+}

@@ -1,0 +1,203 @@
+package sequencer
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"heliotrope.example/mtca/internal/logstore"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/mtc"
+)
+
+// An entry is issued by the first CA signature over it, which must precede the entry's deadline (Baseline Requirements,
+// Section 4.2.2.1; Chrome Quantum-resistant Root Program Policy, Section 2.4.3.2). The leader enforces that twice: it logs
+// only entries with time to spare, and it certifies none that it may have signed too late without first revoking it.
+// Both decisions travel in commands that every version applies alike.
+
+// Durations in seconds.
+const (
+	// maxClockOffsetSeconds is the largest accepted difference between the clocks of two nodes.
+	maxClockOffsetSeconds = 60
+	// signingMarginSeconds covers the clock offsets from a frontend to a shard, and from there to the sequencer.
+	signingMarginSeconds = 2 * maxClockOffsetSeconds
+	// admissionMarginSeconds leaves time for a stalled round and a failover between the append and the signature.
+	admissionMarginSeconds = signingMarginSeconds + 3*60
+	// maxDeadlineSeconds is the lifetime of a CAA result.
+	maxDeadlineSeconds = 8 * 60 * 60
+	// maxBackdateSeconds is the longest time from notBefore to the first signature.
+	maxBackdateSeconds = daySeconds
+	// assumedDeadlineSeconds follows notBefore, which is backdated by an hour, if a range was stored without a deadline.
+	assumedDeadlineSeconds = 60*60 + admissionMarginSeconds
+)
+
+const (
+	// deadlineChunkEntries bounds the memory of one step of the deadline check, and the size of its command.
+	deadlineChunkEntries = 16384
+	// reasonSuperseded is the CRLReason for a certificate that was not issued in accordance with the rules (Baseline
+	// Requirements, Section 4.9.1.1).
+	reasonSuperseded = 4
+)
+
+// readClock returns the time in Unix seconds, unless it may be wrong. It may run off the loop.
+func (s *Sequencer) readClock() (int64, error) {
+	return s.loop.Now().Unix(), markUnavailable(s.loop.CheckClock())
+}
+
+// checkClockOffset compares now with the clock of another node, which is 0 if that node does not report it.
+func checkClockOffset(now, other int64, otherName string) error {
+	if offset := time.Duration(now-other) * time.Second; other != 0 && offset.Abs() > maxClockOffsetSeconds*time.Second {
+		return fmt.Errorf("%w: the clock of the sequencer's leader differs by %v from that of %s", rpc.ErrUnavailable, offset, otherName)
+	}
+	return nil
+}
+
+// encodeRun returns the command for run. It runs off the loop, which limits the log's rate.
+func (s *Sequencer) encodeRun(run *sequencerapi.Run) ([]byte, error) {
+	now, err := s.readClock()
+	if err == nil {
+		// With a wrong time the entries would become null entries, whereas the shard keeps those of a refused run.
+		err = checkClockOffset(now, run.Time, "the shard's leader")
+	}
+	if err != nil {
+		return nil, err
+	}
+	for i := range run.Entries {
+		run.Entries[i].Deadline = computeDeadline(&run.Entries[i], now)
+	}
+	return rpc.Encode(&command{Time: now, Run: run}), nil
+}
+
+// computeDeadline returns the latest time for the first signature over entry, or 0 to log a null entry instead.
+func computeDeadline(entry *sequencerapi.RunEntry, now int64) int64 {
+	notBefore, notAfter, err := mtc.ReadEntryValidity(entry.Entry)
+	// RFC 5280 includes both ends in the validity period.
+	if err != nil || notBefore > now || notAfter-notBefore >= maxLifetimeSeconds || entry.Deadline > now+maxDeadlineSeconds+signingMarginSeconds {
+		return 0
+	}
+	deadline := min(entry.Deadline, notBefore+maxBackdateSeconds, notAfter)
+	if deadline < now+admissionMarginSeconds {
+		return 0
+	}
+	return deadline
+}
+
+// getCheckedSize returns the size below which every entry of the current log was signed in time, or is revoked.
+func (l *leader) getCheckedSize() uint64 {
+	size := max(l.checkedSize, l.machine.getCurrentLog().CertifiedSize)
+	if recorded := l.machine.CheckedSerial; recorded.LogNumber() == l.log.Number {
+		return max(size, recorded.Index())
+	}
+	return size
+}
+
+// advanceDeadlineCheck compares the time of the round's signature with the deadlines of its entries. An earlier leader may
+// have signed them sooner, but only a committed record counts as evidence of that.
+func (l *leader) advanceDeadlineCheck() {
+	current := l.getOpenRound()
+	if current == nil {
+		return
+	}
+	if current.signedBy == 0 {
+		now, err := l.readClock()
+		if err != nil {
+			return
+		}
+		current.signedBy = now + signingMarginSeconds
+	}
+	if start, size := l.getCheckedSize(), current.checkpoint.Size; start < size {
+		l.startTask(&l.deadlineTask, "check deadlines", func(finish func(error)) {
+			l.checkDeadlines(start, min(size, start+deadlineChunkEntries), current.signedBy, finish)
+		})
+		return
+	}
+	// The batch record is the usual evidence. A stalled round gets its own, for the next leader.
+	checked := mtc.NewSerial(l.log.Number, current.checkpoint.Size)
+	if l.machine.CheckedSerial < checked && l.loop.Monotonic()-current.startTime > quorumLossDelay {
+		l.startTask(&l.deadlineTask, "record the signature", func(finish func(error)) {
+			l.commit(&command{KeyScan: &keyScanResult{CheckedSerial: checked}}, finish)
+		})
+	}
+}
+
+// checkDeadlines revokes the entries in [start, end) that share a run with a deadline before signedBy.
+func (l *leader) checkDeadlines(start, end uint64, signedBy int64, finish func(error)) {
+	complete := func(err error) {
+		if err == nil {
+			l.checkedSize = max(l.checkedSize, end)
+		}
+		finish(err)
+	}
+	ranges, err := listSerialRanges(l.replica.State(), mtc.NewSerial(l.log.Number, start), mtc.NewSerial(l.log.Number, end))
+	late := slices.DeleteFunc(ranges, func(checked sequencerapi.IndexRange) bool { return checked.Deadline >= signedBy })
+	if err != nil || len(late) == 0 {
+		complete(err)
+		return
+	}
+	runOffLoop(l, func() ([]sequencerapi.Revocation, error) { return listLateEntries(l.log, late, start, end, signedBy) }, finish,
+		func(revocations []sequencerapi.Revocation) { l.revokeLateEntries(revocations, complete) })
+}
+
+// listLateEntries returns a revocation for each certificate in [start, end) that is in one of the ranges. It runs off the loop.
+func listLateEntries(log *logstore.Log, ranges []sequencerapi.IndexRange, start, end uint64, signedBy int64) (late []sequencerapi.Revocation, err error) {
+	entries, err := log.Tiles.ReadEntries(start, end)
+	if err != nil {
+		return nil, err
+	}
+	for _, covered := range ranges {
+		first := covered.FirstSerial.Index()
+		for index := max(first, start); index < min(first+covered.Count, end); index++ {
+			notBefore, _, err := mtc.ReadEntryValidity(entries[index-start])
+			if err == nil && (covered.Deadline != 0 || notBefore+assumedDeadlineSeconds < signedBy) {
+				late = appendSupersession(late, mtc.NewSerial(log.Number, index), entries[index-start])
+			}
+		}
+	}
+	return late, nil
+}
+
+// revokeLateEntries is needed although no subscriber receives these certificates, because anyone can build the
+// landmark-relative ones from the log.
+func (l *leader) revokeLateEntries(revocations []sequencerapi.Revocation, done func(error)) {
+	if len(revocations) == 0 {
+		done(nil)
+		return
+	}
+	l.proposeChecked(&command{KeyScan: &keyScanResult{Revocations: revocations}}, func(_ any, err error) {
+		if err == nil {
+			l.logger.Error("revoked entries whose first signature may have followed their deadline; see docs/runbook.md",
+				"count", len(revocations), "first", revocations[0].Serial.Format())
+		}
+		done(err)
+	})
+}
+
+// listLateClaims returns a revocation for each restored entry that run would claim after its deadline for an
+// undecided order. The rollback has lost the time of its first signature, and perhaps its revocation.
+func (m *machine) listLateClaims(database pebble.Reader, run *sequencerapi.Run) (late []sequencerapi.Revocation, err error) {
+	for i := 0; m.UnclaimedCount > 0 && i < len(run.Entries); i++ {
+		entry := &run.Entries[i]
+		if entry.Deadline != 0 || run.FirstSequence+uint64(i) < run.DecidedSequence {
+			continue
+		}
+		serial, err := findUnclaimed(database, entry.LeafHash)
+		if err != nil {
+			return nil, err
+		}
+		if serial != 0 {
+			late = appendSupersession(late, serial, entry.Entry)
+		}
+	}
+	return late, nil
+}
+
+// appendSupersession appends the revocation of a late entry, or nothing for an entry that is not a certificate.
+func appendSupersession(revocations []sequencerapi.Revocation, serial mtc.Serial, entry []byte) []sequencerapi.Revocation {
+	if _, notAfter, err := mtc.ReadEntryValidity(entry); err == nil {
+		return append(revocations, sequencerapi.Revocation{Serial: serial, Reason: reasonSuperseded, NotAfter: notAfter})
+	}
+	return revocations
+}

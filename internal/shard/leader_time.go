@@ -1,0 +1,138 @@
+package shard
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+)
+
+// Every status derives from metadata.Time, which only a time command changes. The leader stamps no other command with an
+// earlier time, so an order that any reply has shown as expired can make no further progress, whatever the clocks say.
+// The effect of a command depends only on its stamp, so replicas of versions without metadata.Time reach the same state.
+
+const (
+	// maxTimeHold is how far the clock may be behind the shard's time, which then stands still. Beyond it the shard's time
+	// was wrong, and a new era begins.
+	maxTimeHold = 5 * time.Minute
+	// A frontend's timestamp may be maxTimestampLead ahead of the leader's clock, and maxTimestampAge behind it. The
+	// latter exceeds the duration of a check and of the attempts to store its result.
+	maxTimestampLead = time.Minute
+	maxTimestampAge  = 5 * time.Minute
+)
+
+var errStartingEra = fmt.Errorf("%w: the shard is expiring its open orders", rpc.ErrUnavailable)
+
+// advanceTime moves l.stampTime to the clock. It fails while the leader must stamp nothing.
+func (l *leader) advanceTime() error {
+	now := l.loop.Now().Truncate(time.Second)
+	if err := l.loop.CheckClock(); err != nil {
+		return fmt.Errorf("%w: %w", rpc.ErrUnavailable, err)
+	}
+	switch {
+	case l.isStartingEra:
+		return errStartingEra
+	case l.stampTime.Sub(now) > maxTimeHold:
+		l.startEra(now)
+		return errStartingEra
+	case now.After(l.stampTime):
+		l.stampTime = now
+	}
+	return nil
+}
+
+// startEra sets the shard's time back to now, and expires the open orders, whose timestamps cannot be trusted.
+func (l *leader) startEra(now time.Time) {
+	l.logger.Error("the shard's time is ahead of the clock; setting it back, and expiring all open orders", "shard_time", l.stampTime, "clock", now)
+	l.isStartingEra = true
+	l.proposeTime(now, l.state.metadata.Era+1, func(err error) {
+		if l.isStartingEra = false; err == nil {
+			l.stampTime = now
+		}
+	})
+}
+
+func (l *leader) proposeTime(now time.Time, era uint32, done func(error)) {
+	l.proposedTime = now
+	l.proposeAt(commandCertified, now, &certifiedCommand{SetsTime: true, Era: era}, func(err error) {
+		if err != nil { // Raft drops proposals during a handover, after which this leader may go on.
+			l.proposedTime = time.Time{}
+		}
+		done(err)
+	})
+}
+
+// proposeTimed proposes a command whose effect depends on the time, unless admit returns an error. admit also returns the
+// order whose status decides the effect, or the zero ID.
+func (s *Shard) proposeTimed(kind byte, message msgp.Marshaler, done func(error), admit func(*leader) (shardapi.OrderID, error)) {
+	l := s.leader
+	if l == nil {
+		s.replica.Read(done) // It names the leader.
+		return
+	}
+	var subject shardapi.OrderID
+	var stamp time.Time
+	err := l.advanceTime()
+	if err == nil {
+		subject, err = admit(l)
+	}
+	if err == nil {
+		stamp, err = l.selectStamp(subject)
+	}
+	if err != nil {
+		done(err)
+		return
+	}
+	if l.stampTime.After(l.proposedTime) {
+		l.proposeTime(l.stampTime, s.state.metadata.Era, func(error) {}) // After a failure, the next request repeats it.
+	}
+	l.proposeAt(kind, stamp, message, done)
+}
+
+// selectStamp returns the time for a command that depends on the status of the order id.
+func (l *leader) selectStamp(id shardapi.OrderID) (time.Time, error) {
+	if l.state.metadata.Era == 0 || id == (shardapi.OrderID{}) {
+		return l.stampTime, nil
+	}
+	stored, err := l.state.orders.get(l.replica.State(), id)
+	if stored == nil {
+		return l.stampTime, l.reportReadError(err)
+	}
+	return l.state.getOrderTime(&stored.order, l.stampTime), nil
+}
+
+// getOrderTime returns the time from which the statuses of order and of its authorizations derive when that of the shard is now.
+func (s *state) getOrderTime(order *shardapi.Order, now time.Time) time.Time {
+	if order.Era < s.metadata.Era {
+		return order.Expiry().Add(2 * shardapi.ValidationLifetime)
+	}
+	return now
+}
+
+func (s *state) getTime() time.Time { return time.Unix(s.metadata.Time, 0) }
+
+// readTimed is a linearizable read after which the shard's time is current.
+func (s *Shard) readTimed(done func(error)) {
+	if l := s.leader; l != nil {
+		if err := l.advanceTime(); err != nil {
+			done(err)
+			return
+		}
+		if l.stampTime.After(s.state.getTime()) {
+			l.proposeTime(l.stampTime, s.state.metadata.Era, done)
+			return
+		}
+	}
+	s.replica.Read(done)
+}
+
+// checkTimestamp refuses the request of a frontend whose clock is wrong, before that can fail an order or extend a deadline.
+func (l *leader) checkTimestamp(name string, timestamp time.Time) error {
+	if age := l.loop.Now().Sub(timestamp); age > maxTimestampAge || age < -maxTimestampLead {
+		return fmt.Errorf("%w: the time of the %s is %v from the shard's clock", rpc.ErrUnavailable, name, -age.Round(time.Second))
+	}
+	return nil
+}

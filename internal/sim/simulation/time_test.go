@@ -1,0 +1,122 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"heliotrope.example/mtca/internal/shard/shardapi"
+)
+
+// startOrderUntilLogged returns a new order once the sequencer has appended its entry.
+func (s scenario) startOrderUntilLogged() *order {
+	s.t.Helper()
+	leader := s.sequencers.findLeader().sequencer
+	size := leader.Status().Size
+	s.startOrder()
+	s.waitUntil("the entry is logged", func() bool { return leader.Status().Size > size })
+	return s.orders[len(s.orders)-1]
+}
+
+func (s scenario) restartSequencers(outage time.Duration) {
+	for _, n := range s.sequencers.nodes {
+		n.CutPower()
+	}
+	s.skipTime(outage)
+	for _, n := range s.sequencers.nodes {
+		n.Start()
+	}
+}
+
+// During the outage of the mirrors the CA signs what it has, and records that for the next leader.
+func TestOrdersOutlastALongOutageOfMirrorsAndSequencers(t *testing.T) {
+	s := startScenario(t)
+	for _, mirror := range s.mirrors[:mirrorQuorum] {
+		mirror.Kill()
+	}
+	orders := []*order{s.startOrderUntilLogged()}
+	s.run(500 * time.Millisecond) // The round starts, and stalls.
+	orders = append(orders, s.startOrderUntilLogged())
+	s.run(30 * time.Second)
+	s.restartSequencers(12 * time.Hour)
+	for _, mirror := range s.mirrors {
+		mirror.Start()
+	}
+	s.finish()
+	for _, o := range orders {
+		if o.serial == 0 {
+			t.Errorf("%s failed, although there was time to sign it", o.name)
+		}
+	}
+}
+
+func TestStopOfAllSequencersBetweenSealAndSignature(t *testing.T) {
+	s := startScenario(t)
+	sealCount := len(s.audit.seals)
+	s.startOrder()
+	s.waitUntil("the entry is sealed", func() bool { return len(s.audit.seals) > sealCount })
+	s.restartSequencers(12 * time.Hour)
+	if s.finish(); s.counts["late entry"] != 1 {
+		t.Errorf("%d entries were signed late and revoked, expected 1", s.counts["late entry"])
+	}
+}
+
+// The monotonic clock stands still, so the leader's time is wrong until its peers confirm the step.
+func TestSuspensionOfAllMachinesJustBeforeASignature(t *testing.T) {
+	s := startScenario(t)
+	s.run(5 * time.Second) // The leader signs its CRLs.
+	s.sequencers.findLeader().key.runBeforeNextSignature(func() { s.skipTime(12 * time.Hour) })
+	s.startOrder()
+	if s.finish(); s.counts["late entry"] != 1 {
+		t.Errorf("%d entries were signed late and revoked, expected 1", s.counts["late entry"])
+	}
+}
+
+// Here no node compares clocks, so the leader believes its own.
+func TestUndetectedClockStepOfTheSequencerOnlyDelaysOrders(t *testing.T) {
+	s := startShapedScenario(t, shape{sequencerCount: 3, shardReplicaCount: 3, trustsClocks: true})
+	s.run(time.Second) // The status is updated once per tick.
+	leader := s.sequencers.findLeader()
+	size := leader.sequencer.Status().Size
+	leader.ClockOffset = 2 * day
+	s.startOrder()
+	s.run(20 * time.Second)
+	if leader.ClockOffset = 0; leader.sequencer.Status().Size != size {
+		t.Error("the leader accepted a run with a wrong time")
+	}
+	s.issue(1)
+
+	// The second entry waits for the round of the first, so its seal follows the step.
+	for _, mirror := range s.mirrors {
+		mirror.Pause()
+	}
+	s.startOrderUntilLogged()
+	s.run(time.Second)
+	s.startOrderUntilLogged()
+	s.run(time.Second)
+	leader.ClockOffset = 2 * day
+	for _, mirror := range s.mirrors {
+		mirror.Resume()
+	}
+	s.run(time.Second)
+	leader.ClockOffset = 0
+	s.finish()
+}
+
+func TestShardWithAWrongClockExpiresNothing(t *testing.T) {
+	s := startScenario(t)
+	var ready *order
+	s.prepareOrder(shardapi.AccountID{}, func(o *order) { ready = o })
+	s.waitUntil("an order is ready", s.isIdle)
+	for i, n := range s.shard.nodes {
+		n.Kill()
+		n.ClockOffset = day * time.Duration(2+i)
+		n.Start()
+	}
+	s.rereadOrder(ready)
+	s.run(10 * time.Second)
+	for _, n := range s.shard.nodes {
+		n.ClockOffset = 0
+	}
+	s.finalizeOrder(ready, func() {})
+	s.finish()
+}
