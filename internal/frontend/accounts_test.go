@@ -7,6 +7,7 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/testutil"
 )
@@ -84,7 +85,7 @@ func TestCachedAccountYieldsToAnotherWithTheSameVersion(t *testing.T) {
 	testutil.RequireNoError(t, first.setContact(owner, "lost"))
 	second.checkContact(owner, "lost")
 
-	restored := startShard(t, 0, unavailableCaller{})
+	restored := startShard(t, 0, rpc.LocalCaller{Mux: newFakeSequencer(), Role: rpc.RoleShard})
 	testutil.Must(shardapi.ClaimKey.Call(restored, &shardapi.ClaimRequest{
 		Thumbprint: backup.Thumbprint, Claim: shardapi.KeyClaim{Account: id}, NewAccount: backup,
 	}, responseTimeout))

@@ -91,8 +91,8 @@ type testNode struct {
 	shards []*interceptor
 }
 
-// startNodes starts two frontends that share shardCount shards.
-func startNodes(t *testing.T, shardCount int) (first, second *testNode) {
+// startNodes starts two frontends that share shardCount shards, and applies changes to their settings.
+func startNodes(t *testing.T, shardCount int, changes ...func(*Settings)) (first, second *testNode) {
 	t.Parallel()
 	sequencer := newFakeSequencer()
 	nodes, shards, frontends := make([]*testNode, 2), make([]rpc.Caller, shardCount), make([]rpc.Caller, 2)
@@ -112,6 +112,9 @@ func startNodes(t *testing.T, shardCount int) (first, second *testNode) {
 			for _, caller := range shards {
 				connection := &interceptor{Caller: caller}
 				node.shards, settings.Shards = append(node.shards, connection), append(settings.Shards, connection)
+			}
+			for _, change := range changes {
+				change(settings)
 			}
 		})
 		testutil.RequireNoError(t, node.client.FetchDirectory(t.Context(), testBaseURL+pathDirectory))

@@ -35,7 +35,7 @@ func (f *Frontend) FetchEvidence(serial mtc.Serial) (*EvidenceReport, error) {
 	if err != nil {
 		return nil, err
 	}
-	if record == nil {
+	if record == nil || record.Issuance == nil {
 		return nil, fmt.Errorf("no issuance record exists for %s", serial.Describe())
 	}
 	issuance := record.Issuance

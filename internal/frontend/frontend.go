@@ -106,6 +106,8 @@ type Frontend struct {
 	landmarkSlots                                    *admission.Slots
 	// jobs holds the validations and finalizations in progress, which outlive their requests.
 	jobs jobSet
+	// usedShardCount is the highest OrderShardCount so far. The first establishedShardCount shards are known to be established.
+	usedShardCount, establishedShardCount atomic.Int64
 
 	ctx        context.Context // ends at Close
 	cancel     context.CancelFunc
@@ -156,6 +158,7 @@ func (f *Frontend) Reload(settings Settings) error {
 	if err != nil {
 		return err
 	}
+	raiseCount(&f.usedShardCount, int64(settings.OrderShardCount))
 	f.limiter.Reload(settings.Limits, settings.Frontends)
 	f.settings.Store(&activeSettings{Settings: settings, directory: directory})
 	return nil

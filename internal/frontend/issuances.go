@@ -1,13 +1,15 @@
 package frontend
 
 import (
+	"bytes"
+	"errors"
+	"fmt"
 	"net/netip"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/reader/readerapi"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/mtc"
@@ -15,60 +17,75 @@ import (
 
 // issuanceRecord is what the CA knows about one serial number.
 type issuanceRecord struct {
-	Serial   mtc.Serial
+	Serial  mtc.Serial
+	Encoded []byte // of Entry
+	Entry   *mtc.TBSEntry
+	Status  *readerapi.SerialStatus // with the location
+	// Issuance is set by loadIssuance, unless the shard has lost the record or deleted it.
 	Issuance *shardapi.Issuance
-	Entry    *mtc.TBSEntry
-	Status   *readerapi.SerialStatus
 }
 
-// fetchIssuance returns the record of the certificate with serial, or nil if there is none.
-func (f *Frontend) fetchIssuance(serial mtc.Serial, timeout time.Duration) (*issuanceRecord, error) {
-	deadline := time.Now().Add(timeout)
-	status, err := readerapi.GetStatus.Call(f.settings.Load().Readers, &readerapi.StatusRequest{Serial: serial}, timeout)
+// fetchLoggedRecord returns the record of the certificate with serial, or nil if there is none. It takes the entry
+// from the log, which a shard's restore does not affect, and asks the shard only if the reader lacks it.
+func (f *Frontend) fetchLoggedRecord(serial mtc.Serial, timeout time.Duration) (*issuanceRecord, error) {
+	settings, deadline := f.settings.Load(), time.Now().Add(timeout)
+	status, err := readerapi.GetStatus.Call(settings.Readers, &readerapi.StatusRequest{Serial: serial}, timeout)
 	if err != nil {
 		return nil, err
 	}
-	location := &status.Location
-	if !location.Found { // The reader may lag, so only a linearizable read shows that there is no certificate.
-		location, err = sequencerapi.LocateSerial.Call(f.settings.Load().Sequencer, &sequencerapi.SerialRequest{Serial: serial}, time.Until(deadline))
-		if err != nil {
+	if !status.Location.Found { // The reader may lag, so only a linearizable read shows that there is no certificate.
+		location, err := sequencerapi.LocateSerial.Call(settings.Sequencer, &sequencerapi.SerialRequest{Serial: serial}, time.Until(deadline))
+		if err != nil || !location.Found {
 			return nil, err
 		}
+		status.Location = *location
 	}
-	shard := f.getShard(location.Shard)
-	if !location.Found || shard == nil {
+	record := &issuanceRecord{Serial: serial, Status: status}
+	report, err := readerapi.LookUp.Call(settings.Readers, &readerapi.SerialRequest{Serial: serial}, time.Until(deadline))
+	isPruned := errors.Is(err, rpc.ErrRejected)
+	switch {
+	case err != nil && !isPruned:
+		return nil, err
+	case err == nil && len(report.Entry) > 0:
+		record.Encoded = report.Entry
+	default:
+		if err := f.loadIssuance(record, time.Until(deadline)); err != nil || record.Issuance == nil && isPruned {
+			return nil, err
+		}
+		if record.Issuance == nil {
+			return nil, fmt.Errorf("%w: the reader does not have %s yet", rpc.ErrUnavailable, serial.Describe())
+		}
+		record.Encoded = record.Issuance.Entry
+	}
+	if bytes.Equal(record.Encoded, mtc.NullEntry()) {
 		return nil, nil
 	}
-	reply, err := shardapi.GetIssuance.Call(shard, &shardapi.Position{Epoch: location.Epoch, Sequence: location.Sequence}, time.Until(deadline))
-	if err != nil || reply.Issuance == nil {
-		return nil, err
-	}
-	entry, err := mtc.ParseEntry(reply.Issuance.Entry)
-	return &issuanceRecord{serial, reply.Issuance, entry, status}, err
+	record.Entry, err = mtc.ParseEntry(record.Encoded)
+	return record, err
 }
 
-// fetchControl merges what all shards know about the request's account and identifiers.
-func (f *Frontend) fetchControl(e *exchange, identifiers []acme.Identifier) (*shardapi.ControlReply, error) {
-	shards := f.settings.Load().Shards
-	replies := make([]*shardapi.ControlReply, len(shards))
-	var calls errgroup.Group
-	for i, shard := range shards {
-		calls.Go(func() (err error) {
-			replies[i], err = shardapi.GetControl.Call(shard, &shardapi.ControlRequest{Account: e.account.ID, Identifiers: identifiers}, e.getTimeout())
-			return err
-		})
+// loadIssuance sets record.Issuance. It ignores a record for another entry than the logged one, which a restored shard may hold.
+func (f *Frontend) loadIssuance(record *issuanceRecord, timeout time.Duration) error {
+	location := record.Status.Location
+	shard := f.getShard(location.Shard)
+	if shard == nil || record.Issuance != nil {
+		return nil
 	}
-	if err := calls.Wait(); err != nil {
+	reply, err := shardapi.GetIssuance.Call(shard, &shardapi.Position{Epoch: location.Epoch, Sequence: location.Sequence}, timeout)
+	if err == nil && reply.Issuance != nil && (record.Encoded == nil || bytes.Equal(record.Encoded, reply.Issuance.Entry)) {
+		record.Issuance = reply.Issuance
+	}
+	return err
+}
+
+// fetchIssuance is fetchLoggedRecord followed by loadIssuance.
+func (f *Frontend) fetchIssuance(serial mtc.Serial, timeout time.Duration) (*issuanceRecord, error) {
+	deadline := time.Now().Add(timeout)
+	record, err := f.fetchLoggedRecord(serial, timeout)
+	if record == nil || err != nil {
 		return nil, err
 	}
-	merged := &shardapi.ControlReply{Times: make([]int64, len(identifiers))}
-	for _, reply := range replies {
-		merged.Renewal = merged.Renewal || reply.Renewal
-		for i, validatedAt := range reply.Times {
-			merged.Times[i] = max(merged.Times[i], validatedAt)
-		}
-	}
-	return merged, nil
+	return record, f.loadIssuance(record, time.Until(deadline))
 }
 
 // listIdentifiers returns the identifiers that the certificate names.

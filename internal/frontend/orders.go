@@ -2,14 +2,14 @@ package frontend
 
 import (
 	"crypto/rand"
-	"crypto/sha256"
-	"encoding/binary"
+	"errors"
 	"net/http"
 	"strings"
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/frontend/quota"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 )
 
@@ -33,30 +33,24 @@ func (f *Frontend) createOrder(e *exchange) error {
 	if problem != nil {
 		return problem
 	}
-	create := shardapi.CreateOrderRequest{Order: shardapi.Order{
-		Account: e.account.ID, Identifiers: identifiers, Profile: request.Profile, Replaces: request.Replaces,
-	}}
-	shard := selectOrderShard(e.account.ID, identifiers[0], settings.OrderShardCount)
-	var isRenewalDue bool
-	if request.Replaces != "" {
-		replaced, err := f.findReplacedCertificate(e, &create.Order)
-		if err != nil {
-			return err
-		}
-		create.Replaced, shard = &replaced.Issuance.Order, replaced.Issuance.Order.Shard()
-		isRenewalDue = !f.config.Clock.Now().Before(suggestRenewal(replaced).SuggestedWindow.Start)
-	}
-	if err := f.checkOrderLimits(e, &create.Order, isRenewalDue); err != nil {
-		return err
-	}
-	create.Order.ID = shardapi.NewOrderID(shard, f.config.Clock.Now().Add(-time.Since(e.startTime))) // The wait for admission counts as latency.
-	rand.Read(create.Order.TokenSeed[:])
-	reply, err := shardapi.CreateOrder.Call(f.getShard(shard), &create, e.getTimeout())
+	order := shardapi.Order{Account: e.account.ID, Identifiers: identifiers, Profile: request.Profile, Replaces: request.Replaces}
+	createdAt := f.config.Clock.Now().Add(-time.Since(e.startTime)) // The wait for admission counts as latency.
+	order.ID = shardapi.NewOrderID(selectOrderShard(e.account.ID, identifiers[0], settings.OrderShardCount), createdAt)
+	rand.Read(order.TokenSeed[:])
+	replaced, isRenewalDue, err := f.findReplacedOrder(e, &order)
 	if err != nil {
 		return err
 	}
-	if reply.State == nil {
-		return acme.NewProblem(acme.AlreadyReplaced, "another order replaces certificate %s", request.Replaces)
+	order.Renewal = f.isRenewalOnFormerShard(&order, settings)
+	if err := f.checkOrderLimits(e, &order, isRenewalDue); err != nil {
+		return err
+	}
+	reply, err := f.storeOrder(e, &order, replaced)
+	if err != nil {
+		return err
+	}
+	if reply.IsEstablished {
+		raiseCount(&f.establishedShardCount, int64(order.ID.Shard())+1)
 	}
 	f.recent.put(reply.State, nil)
 	f.gate.GrantCredit(reply.State.Order.ID, len(identifiers))
@@ -67,14 +61,6 @@ func (f *Frontend) createOrder(e *exchange) error {
 		f.limiter.Charge(quota.OrdersPerAccount, e.account.url)
 	}
 	return f.writeOrder(e, http.StatusCreated, reply.State)
-}
-
-// selectOrderShard spreads even one account over all shards, and sends a renewal to the shard
-// that holds its reusable authorizations.
-func selectOrderShard(owner shardapi.AccountID, first acme.Identifier, shardCount int) uint16 {
-	var buffer [280]byte
-	hash := sha256.Sum256(append(append(buffer[:0], owner[:]...), first.Value...))
-	return uint16(binary.BigEndian.Uint64(hash[:]) % uint64(shardCount))
 }
 
 // fetchOrder returns the order in the request's path, which the request's account must own.
@@ -210,7 +196,10 @@ func (f *Frontend) listOrders(e *exchange) error {
 	}
 	var list acme.OrderList
 	for shard := after.Shard(); f.getShard(shard) != nil; shard++ {
-		page, err := shardapi.ListOrders.Call(f.getShard(shard), &shardapi.ListOrdersRequest{Account: e.account.ID, After: after}, e.getTimeout())
+		page, err := shardapi.ListOrders.Call(f.getShard(shard), &shardapi.ListOrdersRequest{Account: e.account.ID, After: after}, f.getShardTimeout(e, shard))
+		if errors.Is(err, rpc.ErrUnavailable) && f.isUnusedStandby(shard) {
+			break
+		}
 		if err != nil {
 			return err
 		}

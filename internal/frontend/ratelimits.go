@@ -26,7 +26,7 @@ func (f *Frontend) checkOrderLimits(e *exchange, order *shardapi.Order, isRenewa
 		}
 	}
 	problem := cmp.Or(f.limiter.Check(quota.OrdersPerAccount, e.account.url), f.checkDomainLimit(order))
-	if problem == nil {
+	if problem == nil || order.Renewal {
 		return nil
 	}
 	err := f.exemptRenewal(e, order, problem)
@@ -46,7 +46,7 @@ func (f *Frontend) checkDomainLimit(order *shardapi.Order) *acme.Problem {
 // exemptRenewal returns problem unless order is a renewal. Only an order that would be refused pays
 // for this lookup on all shards; its own shard marks the others.
 func (f *Frontend) exemptRenewal(e *exchange, order *shardapi.Order, problem *acme.Problem) error {
-	control, err := f.fetchControl(e, order.Identifiers)
+	control, err := f.fetchControl(e, order.Identifiers, showsRenewal)
 	if err == nil && !control.Renewal {
 		return problem
 	}
@@ -66,9 +66,9 @@ func (f *Frontend) checkFinalizationLimits(e *exchange, order *shardapi.Order) e
 	if !f.limiter.HasBlocks() {
 		return nil
 	}
-	if order.Replaces == "" {
-		if problem := f.limiter.Check(quota.CertificatesPerNameSet, quota.FormatNameSet(order.Identifiers)); problem != nil {
-			return problem
+	if problem := f.limiter.Check(quota.CertificatesPerNameSet, quota.FormatNameSet(order.Identifiers)); problem != nil {
+		if _, isRenewalDue, err := f.findReplacedOrder(e, order); !isRenewalDue {
+			return cmp.Or[error](err, problem)
 		}
 	}
 	if problem := f.checkDomainLimit(order); problem != nil && !order.Renewal {

@@ -33,7 +33,7 @@ func (f *Frontend) fetchByCertificateID(e *exchange, id string) (*issuanceRecord
 	if mtc.TrustAnchorID(keyID) != f.config.CA.ID() || !serial.IsUint64() {
 		return nil, newNotFound("certificate " + id)
 	}
-	record, err := f.fetchIssuance(mtc.Serial(serial.Uint64()), e.getTimeout())
+	record, err := f.fetchLoggedRecord(mtc.Serial(serial.Uint64()), e.getTimeout())
 	if record == nil && err == nil {
 		return nil, newNotFound("certificate " + id)
 	}
@@ -76,19 +76,30 @@ func suggestRenewal(record *issuanceRecord) *acme.RenewalInfo {
 	return &info
 }
 
-// findReplacedCertificate checks the "replaces" field of a new order (RFC 9773, Section 5), and returns
-// the record of that certificate.
-func (f *Frontend) findReplacedCertificate(e *exchange, order *shardapi.Order) (*issuanceRecord, error) {
-	record, err := f.fetchByCertificateID(e, order.Replaces)
-	if err != nil {
-		return nil, err
+// findReplacedOrder checks the "replaces" field of order (RFC 9773, Section 5). It returns the order of that certificate, or nil
+// if there is none or its shard has lost it, and whether the replacement is exempt from the name set limit.
+func (f *Frontend) findReplacedOrder(e *exchange, order *shardapi.Order) (replaced *shardapi.OrderID, isRenewalDue bool, err error) {
+	if order.Replaces == "" {
+		return nil, false, nil
 	}
-	if record.Issuance.Account != order.Account {
-		return nil, acme.NewProblem(acme.Unauthorized, `the certificate in "replaces" belongs to another account`)
+	record, err := f.fetchByCertificateID(e, order.Replaces)
+	if err == nil {
+		err = f.loadIssuance(record, e.getTimeout())
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	if record.Issuance != nil && record.Issuance.Account != order.Account {
+		return nil, false, acme.NewProblem(acme.Unauthorized, `the certificate in "replaces" belongs to another account`)
 	}
 	identifiers, err := record.listIdentifiers()
 	if err == nil && !slices.ContainsFunc(identifiers, func(old acme.Identifier) bool { return slices.Contains(order.Identifiers, old) }) {
 		err = acme.NewProblem(acme.Malformed, `the certificate in "replaces" has none of the order's identifiers`)
 	}
-	return record, err
+	if err != nil || record.Issuance == nil {
+		return nil, false, err
+	}
+	// Only the stored order makes the replacement unique.
+	replaced, now := &record.Issuance.Order, f.config.Clock.Now()
+	return replaced, !now.Before(suggestRenewal(record).SuggestedWindow.Start) && now.Sub(replaced.CreatedAt()) < shardapi.OrderRetention, nil
 }

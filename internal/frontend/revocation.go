@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/base64"
 	"math/rand/v2"
 	"net/http"
@@ -67,11 +68,11 @@ func (f *Frontend) fetchByCertificate(e *exchange, encoded string) (*issuanceRec
 	if err != nil {
 		return nil, acme.NewProblem(acme.Malformed, "not a certificate of this CA: %.300s", err.Error())
 	}
-	record, err := f.fetchIssuance(certificate.Serial, e.getTimeout())
+	record, err := f.fetchLoggedRecord(certificate.Serial, e.getTimeout())
 	switch {
 	case err != nil:
 		return nil, err
-	case record == nil || !bytes.Equal(record.Issuance.Entry, certificate.Entry):
+	case record == nil || !bytes.Equal(record.Encoded, certificate.Entry):
 		return nil, newNotFound("certificate")
 	case f.config.Clock.Now().After(record.Entry.NotAfter):
 		return nil, acme.NewProblem(acme.Unauthorized, "certificate has expired")
@@ -83,26 +84,29 @@ func (f *Frontend) fetchByCertificate(e *exchange, encoded string) (*issuanceRec
 // authorizations for all of its identifiers.
 func (f *Frontend) authorizeRevocation(e *exchange, record *issuanceRecord, reason int) error {
 	if e.account == nil {
-		if !bytes.Equal(e.key.PublicKeyInfo, record.Issuance.PublicKeyInfo) {
+		if sha256.Sum256(e.key.PublicKeyInfo) != record.Entry.PublicKeyInfoHash {
 			return acme.NewProblem(acme.Unauthorized, `"jwk" is not the key of the certificate`)
 		}
 		return nil
 	}
-	if e.account.ID == record.Issuance.Account {
-		return nil
+	if err := f.loadIssuance(record, e.getTimeout()); err != nil || record.Issuance != nil && e.account.ID == record.Issuance.Account {
+		return err
 	}
 	identifiers, err := record.listIdentifiers()
 	if err != nil {
 		return err
 	}
-	control, err := f.fetchControl(e, identifiers)
+	findUnauthorized := func(control *shardapi.ControlReply) int {
+		return slices.IndexFunc(control.Times, func(validatedAt int64) bool {
+			return f.config.Clock.Now().Sub(time.Unix(validatedAt, 0)) > shardapi.ValidationLifetime
+		})
+	}
+	control, err := f.fetchControl(e, identifiers, func(control *shardapi.ControlReply) bool { return findUnauthorized(control) < 0 })
 	if err != nil {
 		return err
 	}
-	for i, validatedAt := range control.Times {
-		if f.config.Clock.Now().Sub(time.Unix(validatedAt, 0)) > shardapi.ValidationLifetime {
-			return acme.NewProblem(acme.Unauthorized, "account did not order the certificate and has no valid authorization for %s", identifiers[i].Value)
-		}
+	if index := findUnauthorized(control); index >= 0 {
+		return acme.NewProblem(acme.Unauthorized, "account is not known to have ordered the certificate, and has no valid authorization for %s", identifiers[index].Value)
 	}
 	if reason == sequencerapi.ReasonKeyCompromise {
 		return acme.NewProblem(acme.BadRevocationReason, "only the certificate's key or account can report keyCompromise")

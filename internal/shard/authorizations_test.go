@@ -43,3 +43,20 @@ func TestDeactivationLeavesEarlierAuthorizationsInEffect(t *testing.T) {
 		}
 	}
 }
+
+func TestShardIsEstablishedOnceItsFirstOrderNoLongerCountsForRenewals(t *testing.T) {
+	f := newFixture(t)
+	for _, step := range []struct {
+		hourCount int
+		expected  bool
+	}{{0, false}, {10 * 24, false}, {26, true}} {
+		for range step.hourCount / 2 {
+			f.advanceClock(maxExpiryStep)
+			f.shard.loop.Post(func() { f.shard.propose(commandExpire, &expireCommand{}, func(error) {}) })
+			f.world.Run(100 * time.Millisecond)
+		}
+		if reply := call(f, shardapi.CreateOrder, f.newOrderRequest("a.test")); reply.IsEstablished != step.expected {
+			t.Errorf("IsEstablished is %t after step %+v", reply.IsEstablished, step)
+		}
+	}
+}

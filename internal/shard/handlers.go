@@ -142,6 +142,7 @@ func (s *Shard) registerHandlers(mux *rpc.Mux) {
 			return s.state.listOrders(s.replica.State(), s.state.getTime(), request)
 		}))
 	registerHandler(s, mux, shardapi.GetControl, synchronizeTimedRead[shardapi.ControlRequest](s), respondWith(s.readControl))
+	registerHandler(s, mux, shardapi.ClaimReplacement, synchronizeWrite[*shardapi.ReplacementClaim](s, commandClaimReplacement), respondWith(s.readReplacement))
 }
 
 func (s *Shard) registerAccountHandlers(mux *rpc.Mux) {
@@ -266,7 +267,7 @@ func (s *Shard) respondWithOrder(request *shardapi.OrderRequest, reply func(*sha
 	if err != nil {
 		return err
 	}
-	result := &shardapi.OrderReply{State: current, Congested: s.queueDelay > congestionDelay}
+	result := &shardapi.OrderReply{State: current, Congested: s.queueDelay > congestionDelay, IsEstablished: s.state.isEstablished()}
 	switch {
 	case current == nil || current.Finalization.Stage != shardapi.FinalizationSequenced:
 	case current.Serial == 0 && request.WaitMilliseconds > 0:

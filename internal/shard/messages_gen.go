@@ -260,8 +260,8 @@ func (z *indexRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint8(o, z.Version)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Streams)))
 	for za0001 := range z.Streams {
@@ -276,6 +276,7 @@ func (z *metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, z.IndexGeneration)
 	o = msgp.AppendInt64(o, z.Time)
 	o = msgp.AppendUint32(o, z.Era)
+	o = msgp.AppendInt64(o, z.FirstOrderTime)
 	return
 }
 
@@ -391,6 +392,14 @@ func (z *metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.FirstOrderTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FirstOrderTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -405,7 +414,7 @@ func (z *metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *metadata) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Streams) * (22 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Int64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Int64Size + msgp.Uint32Size
+	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Streams) * (22 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Int64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Int64Size + msgp.Uint32Size + msgp.Int64Size
 	return
 }
 

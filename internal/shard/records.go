@@ -27,6 +27,8 @@ type metadata struct {
 	// which expires all those of earlier eras.
 	Time int64
 	Era  uint32
+	// FirstOrderTime is the initial ExpiryClock, or 0 if an earlier version stored the first order.
+	FirstOrderTime int64
 }
 
 // stream is the sequence of entries that one epoch sends to the sequencer.

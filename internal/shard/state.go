@@ -23,6 +23,7 @@ const (
 	commandFinalizeOrder    = 5
 	commandCertified        = 6
 	commandExpire           = 7
+	commandClaimReplacement = 8
 
 	commandHeaderSize = 1 + 8
 )
@@ -85,6 +86,8 @@ func (s *state) apply(batch *pebble.Batch, command []byte) error {
 		return applyMessage(batch, command, s.recordCertified)
 	case commandExpire:
 		return applyMessage(batch, command, s.expireRecords)
+	case commandClaimReplacement:
+		return applyMessage(batch, command, s.claimReplacement)
 	default:
 		return fmt.Errorf("command kind %d is unknown to this version", kind)
 	}

@@ -74,6 +74,11 @@ func (s *state) isRenewal(reader pebble.Reader, account shardapi.AccountID, iden
 	return record != nil, err
 }
 
+// isEstablished reports whether the shard's first order is older than any record of a renewal.
+func (s *state) isEstablished() bool {
+	return s.metadata.ExpiryClock-s.metadata.FirstOrderTime > int64(maxRecordAge.Seconds())
+}
+
 // findReusable sets order.Renewal, and order.Reused to candidates for confirmReused. The leader does
 // this before it proposes the order, so that only one replica searches the indexes. The order's status
 // follows later changes of a reused authorization, so a stale result is harmless. It runs off the loop.

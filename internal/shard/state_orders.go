@@ -69,6 +69,7 @@ func (s *state) createOrder(batch *pebble.Batch, now time.Time, request *shardap
 	}
 	if s.metadata.ExpiryClock == 0 {
 		s.metadata.ExpiryClock = min(now.Unix(), order.ID.CreatedAt().Unix())
+		s.metadata.FirstOrderTime = s.metadata.ExpiryClock
 		if err := s.putMetadata(batch); err != nil {
 			return err
 		}
@@ -78,25 +79,6 @@ func (s *state) createOrder(batch *pebble.Batch, now time.Time, request *shardap
 		return err
 	}
 	return s.indexOrder(batch, order)
-}
-
-// markReplaced records that the order replacement renews the order id, unless another order that
-// is not invalid does (RFC 9773, Section 5).
-func (s *state) markReplaced(batch *pebble.Batch, now time.Time, id, replacement shardapi.OrderID) (bool, error) {
-	stored, err := s.orders.get(batch, id)
-	if stored == nil {
-		return err == nil, err
-	}
-	previous, err := s.getOrderState(batch, stored.replacement)
-	if err != nil || previous != nil && previous.Status(now) != acme.StatusInvalid {
-		return false, err
-	}
-	if stored, err = s.orders.get(batch, id); err != nil {
-		return false, err
-	}
-	stored.replacement = replacement
-	err = s.putRecord(batch, makeOrderKey(id, partReplacement), &stored.replacement)
-	return err == nil, err
 }
 
 func (s *state) recordValidation(batch *pebble.Batch, now time.Time, request *shardapi.ValidationRequest) error {

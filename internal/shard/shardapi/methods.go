@@ -8,17 +8,23 @@ import (
 )
 
 //msgp:vartuple CreateOrderRequest OrderRequest OrderReply AuthorizationReply ValidationRequest FinalizeRequest
-//msgp:vartuple IssuanceReply ListOrdersRequest ListOrdersReply ControlRequest ControlReply
+//msgp:vartuple IssuanceReply ListOrdersRequest ListOrdersReply ControlRequest ControlReply ReplacementClaim ReplacementReply
 
 // MaxWait is the longest time for which a shard holds a reply until the order is certified.
 const MaxWait = 2 * time.Second
 
-// CreateOrderRequest stores an order. An order with Replaces must be on the shard of Replaced.
+// CreateOrderRequest stores an order.
 type CreateOrderRequest struct {
 	Order Order
-	// Replaced is the order of the certificate that Order.Replaces names.
+	// Replaced is the order of the certificate that Order.Replaces names, if it is on this shard and not claimed separately.
 	Replaced *OrderID
 }
+
+// ReplacementClaim makes Replacement, an order on any shard, the one that renews Replaced, if Previous is that now.
+type ReplacementClaim struct{ Replaced, Previous, Replacement OrderID }
+
+// ReplacementReply names the order whose claim holds.
+type ReplacementReply struct{ ID OrderID }
 
 // OrderRequest reads an order.
 type OrderRequest struct {
@@ -35,6 +41,8 @@ type OrderReply struct {
 	Issuance *Issuance
 	// Congested asks the frontend to admit fewer orders, because requests queue for the shard's CPU.
 	Congested bool
+	// IsEstablished means that the shard has received orders for longer than an order counts for a renewal.
+	IsEstablished bool
 }
 
 // AuthorizationReply holds one authorization. Order lacks Identifiers and Reused, and is nil if
@@ -105,15 +113,16 @@ type ControlReply struct {
 
 // The order calls. All are linearizable and idempotent, and a write returns the resulting state.
 var (
-	// CreateOrder returns no state if another order that is not invalid replaces the same
+	// CreateOrder returns no state if another order that may not be invalid replaces the same
 	// certificate, and rpc.ErrOverloaded while issuance is stalled.
 	CreateOrder      = rpc.NewMethod[CreateOrderRequest, OrderReply](410, "shard.CreateOrder", rpc.RoleFrontend)
 	GetOrder         = rpc.NewMethod[OrderRequest, OrderReply](411, "shard.GetOrder", rpc.RoleFrontend)
 	GetAuthorization = rpc.NewMethod[AuthorizationID, AuthorizationReply](412, "shard.GetAuthorization", rpc.RoleFrontend)
 	RecordValidation = rpc.NewMethod[ValidationRequest, AuthorizationReply](413, "shard.RecordValidation", rpc.RoleFrontend)
 	// FinalizeOrder returns rpc.ErrOverloaded while the backlog of uncertified entries is full.
-	FinalizeOrder = rpc.NewMethod[FinalizeRequest, OrderReply](414, "shard.FinalizeOrder", rpc.RoleFrontend)
-	GetIssuance   = rpc.NewMethod[Position, IssuanceReply](415, "shard.GetIssuance", rpc.RoleFrontend, rpc.RoleSequencer)
-	ListOrders    = rpc.NewMethod[ListOrdersRequest, ListOrdersReply](416, "shard.ListOrders", rpc.RoleFrontend)
-	GetControl    = rpc.NewMethod[ControlRequest, ControlReply](417, "shard.GetControl", rpc.RoleFrontend)
+	FinalizeOrder    = rpc.NewMethod[FinalizeRequest, OrderReply](414, "shard.FinalizeOrder", rpc.RoleFrontend)
+	GetIssuance      = rpc.NewMethod[Position, IssuanceReply](415, "shard.GetIssuance", rpc.RoleFrontend, rpc.RoleSequencer)
+	ListOrders       = rpc.NewMethod[ListOrdersRequest, ListOrdersReply](416, "shard.ListOrders", rpc.RoleFrontend)
+	GetControl       = rpc.NewMethod[ControlRequest, ControlReply](417, "shard.GetControl", rpc.RoleFrontend)
+	ClaimReplacement = rpc.NewMethod[ReplacementClaim, ReplacementReply](418, "shard.ClaimReplacement", rpc.RoleFrontend)
 )

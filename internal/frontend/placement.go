@@ -1,0 +1,99 @@
+package frontend
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+)
+
+const (
+	// replacementClaimLifetime is the age after which an order that has claimed a certificate will not be stored anymore.
+	replacementClaimLifetime = 2 * responseTimeout
+	replacementPollInterval  = 50 * time.Millisecond
+	// optionalShardTimeout bounds the wait for a shard without which a request can continue.
+	optionalShardTimeout = time.Second
+)
+
+// selectOrderShard spreads even one account over all shards, and sends a renewal to the shard
+// that holds its reusable authorizations.
+func selectOrderShard(owner shardapi.AccountID, first acme.Identifier, shardCount int) uint16 {
+	var buffer [280]byte
+	hash := sha256.Sum256(append(append(buffer[:0], owner[:]...), first.Value...))
+	return uint16(binary.BigEndian.Uint64(hash[:]) % uint64(shardCount))
+}
+
+// listFormerShards returns the other shards that selectOrderShard may have chosen for order's names before shards were added.
+func (f *Frontend) listFormerShards(order *shardapi.Order, settings *activeSettings) (shards []uint16) {
+	for count := max(settings.AccountShardCount, int(f.establishedShardCount.Load())); count < settings.OrderShardCount; count++ {
+		if shard := selectOrderShard(order.Account, order.Identifiers[0], count); shard != order.ID.Shard() && !slices.Contains(shards, shard) {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
+func raiseCount(count *atomic.Int64, minimum int64) {
+	for current := count.Load(); current < minimum && !count.CompareAndSwap(current, minimum); {
+		current = count.Load()
+	}
+}
+
+// isUnusedStandby reports whether shard has been a standby for as long as this frontend runs. It may not have started yet.
+func (f *Frontend) isUnusedStandby(shard uint16) bool { return int64(shard) >= f.usedShardCount.Load() }
+
+// getShardTimeout returns the time for a call to shard within a query of all shards.
+func (f *Frontend) getShardTimeout(e *exchange, shard uint16) time.Duration {
+	if f.isUnusedStandby(shard) {
+		return min(e.getTimeout(), optionalShardTimeout)
+	}
+	return e.getTimeout()
+}
+
+// storeOrder stores order. replaced is the order of the certificate that it replaces, or nil.
+func (f *Frontend) storeOrder(e *exchange, order *shardapi.Order, replaced *shardapi.OrderID) (*shardapi.OrderReply, error) {
+	shard := f.getShard(order.ID.Shard())
+	if replaced != nil && replaced.Shard() == order.ID.Shard() { // One write is enough, unless another order has claimed the certificate.
+		reply, err := shardapi.CreateOrder.Call(shard, &shardapi.CreateOrderRequest{Order: *order, Replaced: replaced}, e.getTimeout())
+		if err != nil || reply.State != nil {
+			return reply, err
+		}
+	}
+	if replaced != nil {
+		if err := f.claimReplacement(e, order, *replaced); err != nil {
+			return nil, err
+		}
+	}
+	return shardapi.CreateOrder.Call(shard, &shardapi.CreateOrderRequest{Order: *order}, e.getTimeout())
+}
+
+// claimReplacement makes order, which is not stored yet, the only replacement of the order replaced that is not invalid (RFC 9773, Section 5).
+func (f *Frontend) claimReplacement(e *exchange, order *shardapi.Order, replaced shardapi.OrderID) error {
+	claim := shardapi.ReplacementClaim{Replaced: replaced, Replacement: order.ID}
+	for e.getHoldTime() > 0 {
+		holder, err := shardapi.ClaimReplacement.Call(f.getShard(replaced.Shard()), &claim, e.getTimeout())
+		if err != nil || holder.ID == order.ID {
+			return err
+		}
+		shard, now := f.getShard(holder.ID.Shard()), f.config.Clock.Now()
+		if shard == nil { // Another frontend already uses an added shard.
+			break
+		}
+		reply, err := shardapi.GetOrder.Call(shard, &shardapi.OrderRequest{ID: holder.ID}, e.getTimeout())
+		switch {
+		case err != nil:
+			return err
+		case reply.State != nil && reply.State.CurrentStatus() != acme.StatusInvalid:
+			return acme.NewProblem(acme.AlreadyReplaced, "another order replaces certificate %s", order.Replaces)
+		case reply.State != nil || now.Sub(holder.ID.CreatedAt()) >= replacementClaimLifetime:
+			claim.Previous = holder.ID
+		default:
+			time.Sleep(replacementPollInterval)
+		}
+	}
+	return newUnavailable("another order that replaces the certificate is being stored")
+}

@@ -1,0 +1,128 @@
+package frontend
+
+import (
+	"encoding/base64"
+	"fmt"
+	"math/big"
+	"testing"
+	"time"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/frontend/quota"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/testutil"
+)
+
+// obtain returns the RFC 9773 identifier of a new certificate for names.
+func (n *testNode) obtain(owner *acmeclient.Account, names ...string) string {
+	n.t.Helper()
+	order := n.prepareOrder(owner, names...)
+	testutil.RequireNoError(n.t, n.finalize(owner, order, generateKey()))
+	serial := new(big.Int).SetUint64(uint64(n.waitForOrder(order, acme.StatusValid).Serial))
+	return base64.RawURLEncoding.EncodeToString([]byte(n.config.CA.ID())) + "." + base64.RawURLEncoding.EncodeToString(serial.Bytes())
+}
+
+func newReplacement(certificateID string, names ...string) acme.OrderRequest {
+	request := newOrderRequest(names...)
+	request.Replaces = certificateID
+	return request
+}
+
+// findName returns a name that starts with prefix, and whose orders by owner go to shard if there are two.
+func (n *testNode) findName(owner *acmeclient.Account, prefix string, shard uint16) string {
+	id, _ := n.urls.parseAccount(owner.URL)
+	for i := 0; ; i++ {
+		if name := fmt.Sprint(prefix, i, ".site.test"); selectOrderShard(id, acme.Identifier{Value: name}, 2) == shard {
+			return name
+		}
+	}
+}
+
+func (n *testNode) postOrder(owner *acmeclient.Account, request acme.OrderRequest) error {
+	return n.post(owner, testBaseURL+pathNewOrder, request, nil)
+}
+
+func TestReplacementReusesAuthorizationsAndIsUniqueAcrossShards(t *testing.T) {
+	node, _ := startNodes(t, 2)
+	owner := node.registerAccount(generateKey())
+	kept, added := node.findName(owner, "z", 0), node.findName(owner, "a", 1)
+	old := node.obtain(owner, kept)
+	node.prepareOrder(owner, added, kept)
+	order := node.createOrder(owner, newReplacement(old, added, kept))
+	if order.Status != acme.StatusReady {
+		t.Fatalf("the replacement is %s, expected ready", order.Status)
+	}
+	checkProblem(t, node.postOrder(owner, newReplacement(old, kept)), acme.AlreadyReplaced)
+	checkProblem(t, node.postOrder(owner, newReplacement(old, added, kept)), acme.AlreadyReplaced)
+	testutil.RequireNoError(t, node.post(owner, order.Authorizations[0], map[string]acme.Status{"status": acme.StatusDeactivated}, nil))
+	node.createOrder(owner, newReplacement(old, kept))
+	checkProblem(t, node.postOrder(owner, newReplacement(old, added, kept)), acme.AlreadyReplaced)
+}
+
+func TestClaimOfAReplacementThatWasNeverStoredExpires(t *testing.T) {
+	node, _ := startNodes(t, 2)
+	owner := node.registerAccount(generateKey())
+	name := node.findName(owner, "a", 0)
+	request := newReplacement(node.obtain(owner, name), name)
+	record := testutil.Must(node.fetchByCertificateID(&exchange{startTime: time.Now()}, request.Replaces))
+	testutil.RequireNoError(t, node.loadIssuance(record, responseTimeout))
+	claim := shardapi.ReplacementClaim{Replaced: record.Issuance.Order}
+	storeClaim := func(createdAt time.Time) {
+		claim.Previous, claim.Replacement = claim.Replacement, shardapi.NewOrderID(1, createdAt)
+		testutil.Must(shardapi.ClaimReplacement.Call(node.getShard(0), &claim, responseTimeout))
+	}
+	storeClaim(time.Now().Add(time.Hour))
+	checkProblem(t, node.postOrder(owner, request), acme.ServerInternal)
+	storeClaim(time.Now().Add(-replacementClaimLifetime))
+	node.createOrder(owner, request)
+}
+
+func TestReplacementBeforeItsWindowMeetsTheNameSetLimit(t *testing.T) {
+	node, _ := startNodes(t, 1, func(settings *Settings) {
+		settings.Limits.CertificatesPerNameSet = quota.Limit{Count: 1, PeriodHours: 1}
+	})
+	owner := node.registerAccount(generateKey())
+	order := node.createOrder(owner, newReplacement(node.obtain(owner, "a.test", "b.test"), "a.test"))
+	node.obtain(owner, "a.test")
+	checkProblem(t, node.finalize(owner, order, generateKey()), acme.RateLimited)
+}
+
+func TestStandbyShardThatHasNotStartedFailsNoRequest(t *testing.T) {
+	node, _ := startNodes(t, 1, func(settings *Settings) {
+		settings.Shards = append(settings.Shards, rpc.Caller(unavailableCaller{}))
+		settings.Limits.CertificatesPerDomain = quota.Limit{Count: 1, PeriodHours: 1}
+	})
+	owner := node.registerAccount(generateKey())
+	node.obtain(owner, "a.site.test")
+	node.obtain(owner, "a.site.test")
+	checkProblem(t, node.postOrder(owner, newOrderRequest("b.site.test")), acme.RateLimited)
+	var account acme.Account
+	var list acme.OrderList
+	testutil.RequireNoError(t, node.post(owner, owner.URL, nil, &account))
+	if err := node.post(owner, account.Orders, nil, &list); err != nil || len(list.Orders) != 2 {
+		t.Errorf("the orders list is %q with the error %v, expected 2 orders", list.Orders, err)
+	}
+
+	// A shard that has received orders is needed, even if it is a standby again.
+	for _, count := range []int{2, 1} {
+		node.changeSettings(func(settings *Settings) { settings.OrderShardCount = count })
+	}
+	checkProblem(t, node.post(owner, account.Orders, nil, nil), acme.ServerInternal)
+}
+
+func TestRenewalIsNotChargedAfterAShardIsAdded(t *testing.T) {
+	node, _ := startNodes(t, 2, func(settings *Settings) {
+		settings.AccountShardCount, settings.OrderShardCount = 1, 1
+		settings.Limits.OrdersPerAccount = quota.Limit{Count: 2, PeriodHours: 1}
+		settings.Limits.CertificatesPerDomain = settings.Limits.OrdersPerAccount
+	})
+	owner := node.registerAccount(generateKey())
+	name := node.findName(owner, "a", 1)
+	node.obtain(owner, name)
+	node.changeSettings(func(settings *Settings) { settings.OrderShardCount = 2 })
+	node.obtain(owner, name)
+	node.obtain(owner, "new.site.test")
+	checkProblem(t, node.postOrder(owner, newOrderRequest("third.site.test")), acme.RateLimited)
+}
