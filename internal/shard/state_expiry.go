@@ -34,7 +34,8 @@ func (s *state) expireRecords(batch *pebble.Batch, now time.Time, command *expir
 	if s.index.setBitCount > 0 && toDay(time.Unix(s.metadata.ExpiryClock, 0)) != previousDay {
 		err = errors.Join(err, s.closeGeneration(batch, now.Unix()))
 	}
-	// A span must outlast the orders that it certifies.
+	// A span lasts as long as the orders that it certifies.
+	s.lastSpan = epochSpan{}
 	issuanceCutoff := min(cutoff.Unix(), s.metadata.ExpiryClock-command.IssuanceRetentionSeconds)
 	for _, expired := range s.metadata.Streams {
 		err = errors.Join(err, expireIssuances(batch, expired.Epoch, issuanceCutoff))

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"errors"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -52,7 +53,10 @@ func (s *state) getOrderState(reader pebble.Reader, id shardapi.OrderID) (*shard
 		result.Validations[i] = record.Validation
 	}
 	if stored.finalization.Stage == shardapi.FinalizationSequenced {
-		result.Serial, err = s.findSerial(reader, stored.finalization.Position)
+		// An order expires by the frontend's time in its ID, which may be later than the shard's time in its span.
+		if result.Serial, err = s.findSerial(reader, stored.finalization.Position); errors.Is(err, errSpanDeleted) {
+			return nil, nil
+		}
 	}
 	return result, err
 }

@@ -2,7 +2,7 @@ package shard
 
 import (
 	"cmp"
-	"fmt"
+	"errors"
 	"math"
 	"time"
 
@@ -102,6 +102,9 @@ func scanSpans(reader pebble.Reader, epoch uint16, start uint64, visit func(span
 	})
 }
 
+// errSpanDeleted means that a certified position is past its retention.
+var errSpanDeleted = errors.New("the span is deleted")
+
 // findSerial returns the serial number of the entry at position, or 0 before its certification.
 func (s *state) findSerial(reader pebble.Reader, position shardapi.Position) (mtc.Serial, error) {
 	if !s.isCertified(position) {
@@ -111,7 +114,7 @@ func (s *state) findSerial(reader pebble.Reader, position shardapi.Position) (mt
 	if last.epoch != position.Epoch || !last.contains(position.Sequence) {
 		found, err := findSpan(reader, position)
 		if *last = (epochSpan{epoch: position.Epoch, span: found}); err != nil || !found.contains(position.Sequence) {
-			return 0, cmp.Or(err, fmt.Errorf("certified position %+v has no span", position))
+			return 0, cmp.Or(err, errSpanDeleted)
 		}
 	}
 	return last.getSerial(position.Sequence), nil

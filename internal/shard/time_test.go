@@ -136,3 +136,28 @@ func TestNewEraEndsReuseAndReplacement(t *testing.T) {
 		t.Errorf("a third order replaces the certificate: %+v", third)
 	}
 }
+
+func TestOrderThatOutlivesItsSpanCountsAsDeleted(t *testing.T) {
+	f := newFixture(t)
+	f.shard.config.IssuanceRetention = shardapi.OrderRetention
+	creation := f.newOrderRequest("a.test")
+	creation.Order.ID = shardapi.NewOrderID(0, f.getTime().Add(30*time.Second))
+	order := &call(f, shardapi.CreateOrder, creation).State.Order
+	f.recordValidation(order.AuthorizationID(0), shardapi.ValidationSucceeded)
+	f.finalize(order, "key")
+	f.world.Run(time.Second)
+	f.checkStatus(order, acme.StatusValid)
+	target := f.getTime().Add(shardapi.OrderRetention + 10*time.Second)
+	for range shardapi.OrderRetention/maxExpiryStep + 1 {
+		f.advanceClock(target.Sub(f.getTime()))
+		f.machine.Process().Post(f.shard.proposeExpiry)
+		f.world.Run(10 * time.Millisecond)
+	}
+	for range 2 { // The restart empties the caches.
+		if reply, err := tryCall(f, shardapi.GetOrder, &shardapi.OrderRequest{ID: order.ID}); err != nil || reply.State != nil {
+			t.Errorf("the reply is %+v with error %v, expected no order", reply, err)
+		}
+		f.machine.CutPower()
+		f.machine.Start()
+	}
+}
