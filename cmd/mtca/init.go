@@ -47,10 +47,10 @@ func (c *initCommand) Run() error {
 	}
 	if c.Update {
 		changed, err := provision.Update(cluster, c.Out, c.Replace...)
-		if err == nil {
-			printChangedFiles(c.Out, changed)
+		if err != nil {
+			return err
 		}
-		return err
+		return reportChangedFiles(c.Out, changed)
 	}
 	if _, err := provision.Create(cluster, c.Out); err != nil {
 		return err
@@ -123,8 +123,13 @@ Example:
 
 func (c *rotateTLSCommand) Run() error {
 	changed, err := provision.RotateInternalTLS(c.Directory, c.Step)
-	if err == nil {
-		printChangedFiles(c.Directory, changed)
+	if err != nil {
+		return err
 	}
-	return err
+	return reportChangedFiles(c.Directory, changed)
+}
+
+func reportChangedFiles(directory string, paths []string) error {
+	printChangedFiles(directory, paths)
+	return provision.ConfirmReported(directory)
 }

@@ -163,7 +163,11 @@ func (o *Options) addNodes(cluster *config.Cluster, frontendCount, shardCount in
 // provisionCluster creates the files of the cluster or, if the directory holds one, adapts them to the options.
 func (o *Options) provisionCluster() (*config.Cluster, error) {
 	apply := func(cluster *config.Cluster, directory string) ([]string, error) {
-		return provision.Update(cluster, directory)
+		changed, err := provision.Update(cluster, directory)
+		if err != nil {
+			return nil, err
+		}
+		return changed, provision.ConfirmReported(directory) // The nodes read their files in place.
 	}
 	previous, err := config.LoadCluster(filepath.Join(o.Directory, provision.RecordFile))
 	switch {

@@ -199,7 +199,10 @@ func (p *provisioner) finish() ([]string, error) {
 // openProvisioner reads the state that Create left in directory.
 func openProvisioner(directory string) (*provisioner, error) {
 	p := &provisioner{output: output{directory: directory, replacing: true}}
-	var err error
+	err := p.resumePending()
+	if err != nil {
+		return nil, err
+	}
 	if p.cluster, err = config.LoadRecord(p.getPath(RecordFile)); err != nil {
 		return nil, fmt.Errorf("%s is not an output directory of mtca init: %w", directory, err)
 	}
