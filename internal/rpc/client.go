@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"heliotrope.example/mtca/internal/hostdial"
 	"heliotrope.example/mtca/internal/timeutil"
 )
 
@@ -18,11 +19,14 @@ const reconnectInterval = 200 * time.Millisecond
 type Dialer struct {
 	getTLSConfig func() *tls.Config
 	pacer        pacer
+	hosts        hostdial.Dialer
 }
 
 // NewDialer returns a Dialer whose clients call getTLSConfig for each connection, so that certificates and roots can
 // change. Unless the result sets ServerName, they expect the host of their address in the server's certificate.
-func NewDialer(getTLSConfig func() *tls.Config) *Dialer { return &Dialer{getTLSConfig: getTLSConfig} }
+func NewDialer(getTLSConfig func() *tls.Config) *Dialer {
+	return &Dialer{getTLSConfig: getTLSConfig, hosts: hostdial.Dialer{Timeout: dialTimeout}}
+}
 
 // Client is a Caller for one node. It reconnects in the background. After a failure, calls fail
 // at once with ErrUnavailable until the node answers again.
@@ -44,7 +48,7 @@ func (d *Dialer) Dial(address string) *Client {
 // DialPeer is Dial for a node whose certificate can lose its authority.
 func (d *Dialer) DialPeer(address string, hooks PeerHooks) *Client {
 	ctx, cancel := context.WithCancelCause(context.Background())
-	c := &Client{dialer: d, hooks: hooks, close: cancel, address: address, session: newSession(ctx, address, &d.pacer)}
+	c := &Client{dialer: d, hooks: hooks, close: cancel, address: address, session: newSession(ctx, address, d)}
 	go c.maintainSession(ctx, c.session)
 	return c
 }
@@ -62,7 +66,7 @@ func (c *Client) maintainSession(ctx context.Context, next *session) {
 			return
 		}
 		c.mutex.Lock()
-		next = newSession(ctx, c.address, &c.dialer.pacer)
+		next = newSession(ctx, c.address, c.dialer)
 		c.mutex.Unlock()
 	}
 }

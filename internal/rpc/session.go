@@ -36,6 +36,7 @@ type pendingCall struct {
 // session is one connection of a Client, with the calls that await a reply on it.
 type session struct {
 	address  string
+	dialer   *Dialer
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
 	requests *batcher
@@ -51,8 +52,8 @@ type session struct {
 	failure      error // once set, pending stays empty
 }
 
-func newSession(ctx context.Context, address string, pacer *pacer) *session {
-	s := &session{address: address, requests: newBatcher(pacer), pending: make(map[uint64]pendingCall)}
+func newSession(ctx context.Context, address string, dialer *Dialer) *session {
+	s := &session{address: address, dialer: dialer, requests: newBatcher(&dialer.pacer), pending: make(map[uint64]pendingCall)}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	return s
 }
@@ -195,7 +196,7 @@ func (s *session) completeCall(reply record) {
 }
 
 func (s *session) dial(ctx context.Context, address string) (net.Conn, error) {
-	connection, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", address)
+	connection, err := s.dialer.hosts.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

@@ -6,11 +6,11 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"strings"
 	"time"
 
+	"heliotrope.example/mtca/internal/hostdial"
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
 )
 
@@ -85,13 +85,14 @@ type HTTPTransport struct {
 
 // NewHTTPTransport returns a transport to an http or https URL prefix.
 func NewHTTPTransport(prefix string) *HTTPTransport {
-	return &HTTPTransport{prefix: strings.TrimSuffix(prefix, "/"), uploads: newConnectionPool(), smallRequests: newConnectionPool()}
+	dialer := &hostdial.Dialer{Timeout: connectTimeout}
+	return &HTTPTransport{prefix: strings.TrimSuffix(prefix, "/"), uploads: newConnectionPool(dialer), smallRequests: newConnectionPool(dialer)}
 }
 
-func newConnectionPool() *http.Transport {
+func newConnectionPool(dialer *hostdial.Dialer) *http.Transport {
 	// HTTP/2 stays off: a timeout then closes the connection, so a dead one is never reused.
 	return &http.Transport{
-		DialContext:     (&net.Dialer{Timeout: connectTimeout}).DialContext,
+		DialContext:     dialer.DialContext,
 		IdleConnTimeout: idleTimeout,
 		WriteBufferSize: 2 * streamBufferSize,
 	}
