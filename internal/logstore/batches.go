@@ -184,6 +184,27 @@ func (s *BatchStore) Append(record *sequencerapi.BatchRecord) error {
 	return nil
 }
 
+// DeleteFrom deletes the records that end after index. After a crash, those of the last remaining
+// file are back unless an Append has overwritten the first.
+func (s *BatchStore) DeleteFrom(index uint64) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	for s.failure == nil && len(s.files) > 1 && s.files[len(s.files)-1].start > index {
+		if err := s.fs.Remove(s.formatPath(s.files[len(s.files)-1].start)); err != nil {
+			return err
+		}
+		s.mutex.Lock()
+		s.files = slices.Clip(s.files[:len(s.files)-1])
+		s.mutex.Unlock()
+		s.failure = s.recoverTail() // It also makes the removal durable.
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	last := s.files[len(s.files)-1]
+	last.frames = slices.Clip(last.frames[:sort.Search(len(last.frames), func(i int) bool { return last.frames[i].end > index })])
+	return s.failure
+}
+
 // Sync makes all appended records durable.
 func (s *BatchStore) Sync() error {
 	s.writeMutex.Lock()

@@ -59,10 +59,21 @@ func (c *Copier) copyLog(number uint16, targets []Target, done func(error)) {
 			}, next)
 		},
 		func(next func(error)) {
-			c.fetchBatches(log, log.Batches.End(), target.CertifiedSize, log.Batches.Append, next)
+			c.fetchBatches(log, log.Batches.End(), target.CertifiedSize, log.replaceBatch, next)
 		},
 		func(next func(error)) { c.copyLog(number+1, targets, next) },
 	)
+}
+
+// replaceBatch appends record in place of those that it overlaps, which a restored sequencer has not
+// seen. If that leaves a gap, it fails, and the next copy starts earlier.
+func (l *Log) replaceBatch(record *sequencerapi.BatchRecord) error {
+	if end := l.Batches.End(); record.Start < end && end < record.End {
+		if err := l.Batches.DeleteFrom(record.Start); err != nil {
+			return err
+		}
+	}
+	return l.Batches.Append(record)
 }
 
 // runSteps runs asynchronous steps in order until one fails.

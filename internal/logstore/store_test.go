@@ -328,3 +328,33 @@ func BenchmarkCopy(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*entryCount), "ns/entry")
 }
+
+func TestCopyReplacesRecordsWithOtherBoundaries(t *testing.T) {
+	const size = 2*recordsPerFile + 4
+	fs := vfs.NewCrashableMem()
+	destination, copied := openStore(t, fs)
+	extendLog(t, copied, "entry", size/2-1)
+	source, log := openStore(t, vfs.NewMem())
+	target := extendLog(t, log, "entry", size/2)
+	testutil.RequireNoError(t, log.Batches.DeleteFrom(size-8))
+	for _, bounds := range [][2]uint64{{size - 8, size - 5}, {size - 5, size}} { // The second spans two of the destination's files.
+		record := &sequencerapi.BatchRecord{LogNumber: 1, Start: bounds[0], End: bounds[1]}
+		record.Subtrees[0].Subtree, record.Subtrees[1].Subtree = mtc.CoverInterval(record.Start, record.End)
+		for i, signed := range record.Subtrees {
+			record.Subtrees[i].Hash = testutil.Must(log.Tiles.HashSubtree(signed.Subtree))
+		}
+		testutil.RequireNoError(t, log.Batches.Append(record))
+	}
+	err := copyTarget(source, destination, target)
+	for attempt := 0; err != nil && attempt < 2; attempt++ {
+		err = copyTarget(source, destination, target)
+	}
+	testutil.RequireNoError(t, err)
+	_, copied = openStore(t, fs.CrashClone(vfs.CrashCloneCfg{}))
+	checkBatches(t, copied, 0, size-8)
+	for index := uint64(size - 8); index < size; index++ {
+		if record, expected := testutil.Must(copied.Batches.Read(index)), testutil.Must(log.Batches.Read(index)); record.Start != expected.Start || record.End != expected.End {
+			t.Errorf("the record of index %d is [%d, %d), expected [%d, %d)", index, record.Start, record.End, expected.Start, expected.End)
+		}
+	}
+}
