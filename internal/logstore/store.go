@@ -113,15 +113,25 @@ func (s *Store) openLog(number uint16) (*Log, error) {
 	return &Log{Number: number, Tiles: tiles, Batches: batches}, nil
 }
 
+func (o Options) getTileOptions(number uint16) tilestore.Options {
+	options := o.Tiles
+	if o.GetArchive != nil {
+		options.Archive = o.GetArchive(number)
+	}
+	options.Directory, options.Logger = GetTileDirectory(options.FS, options.Directory, number), o.Logger
+	return options
+}
+
+// Truncate deletes the entries from index size of a log, which no batch record may cover. The store must be closed.
+func (s *Store) Truncate(number uint16, size uint64) error {
+	return tilestore.Truncate(s.options.getTileOptions(number), size)
+}
+
 // openTiles replaces a tile store that is too damaged to open by an empty one, which the owner
 // fills from its peers. The damaged files stay on disk, in case no peer has the log.
 func (s *Store) openTiles(number uint16) (*tilestore.Store, error) {
-	options := s.options.Tiles
-	directory := GetTileDirectory(options.FS, options.Directory, number)
-	if s.options.GetArchive != nil {
-		options.Archive = s.options.GetArchive(number)
-	}
-	options.Directory, options.Logger = directory, s.options.Logger
+	options := s.options.getTileOptions(number)
+	directory := options.Directory
 	tiles, err := tilestore.Open(options)
 	if !errors.Is(err, tilestore.ErrCorrupt) {
 		return tiles, err
