@@ -39,7 +39,7 @@ func TestIncidentEveryCANodeRestoredFromBackup(t *testing.T) {
 		sequencers := r.listGroup("sequencer")
 		r.waitForReason(sequencers, "rollback detected")
 		time.Sleep(2 * time.Second) // Orders keep arriving at the halted sequencer.
-		runProgram(t, "", testcluster.BuildProgram(t, "mtca"), "admin", "restore-log", "--config", sequencers[0].ConfigFile)
+		runProgram(t, "", testcluster.BuildProgram(t, "mtca"), "admin", "restore-log", "--accept-data-loss", "--config", sequencers[0].ConfigFile)
 		r.waitUntilIssuing()
 		if size := r.fetchPublishedSize(); size <= sizeBeforeLoss {
 			t.Errorf("the restored log has %d entries, expected more than %d", size, sizeBeforeLoss)

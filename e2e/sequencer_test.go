@@ -86,7 +86,11 @@ func TestRestoreLogAfterRollback(t *testing.T) {
 			certificates = append(certificates, issueCertificates(t, cluster)...)
 			cluster.WaitUntilLogged(certificates)
 			rollBack()
-			if output := runSequencerCommand(cluster, "restore-log"); !strings.Contains(output, fmt.Sprint("to size ", len(certificates), ",")) {
+			var flags []string
+			if slices.Contains(roles, config.RoleReader) {
+				flags = []string{"--accept-data-loss"}
+			}
+			if output := runSequencerCommand(cluster, "restore-log", flags...); !strings.Contains(output, fmt.Sprint("to size ", len(certificates), ",")) {
 				t.Fatalf("restore-log printed %q, expected size %d", output, len(certificates))
 			}
 			cluster.WaitUntilReady()

@@ -31,7 +31,3 @@ A reader that was unreachable during the check, and was alone in holding a lost 
 events at those positions without notice. It now fetches its last event again and stops if that differs
 (`TestReaderRefusesReusedEventPositions`). A hash chain over all events would detect more, but expired revocations are
 deleted, which breaks the chain for a new reader.
-
-## Not solved
-A state that is more than 9 days behind cannot be restored, because readers have deleted the batch records in between.
-The way out is the next log number.

@@ -158,6 +158,7 @@ type nextLogCommand struct {
 	From            uint16 `required:"" placeholder:"LOG" help:"The number of the log to close. Repeating the command therefore closes no second log."`
 	Abandon         bool   `help:"Do not wait for the mirrors: orders whose entries are not certified become invalid. Required after a halt."`
 	NextLogIsUnused bool   `help:"State that the CA has never opened the next log, so that it starts although a mirror cannot confirm that."`
+	AcceptDataLoss  bool   `help:"After a halt, abandon the log although its lost entries cannot be restored first. They can then be revoked only by range."`
 	confirmationFlag
 }
 
@@ -194,7 +195,7 @@ func (c *nextLogCommand) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	request := &sequenceradmin.NextLogRequest{LogNumber: c.From, Abandon: c.Abandon, IsNextLogUnused: c.NextLogIsUnused}
+	request := &sequenceradmin.NextLogRequest{LogNumber: c.From, Abandon: c.Abandon, IsNextLogUnused: c.NextLogIsUnused, AcceptDataLoss: c.AcceptDataLoss}
 	if _, err := callOperation(ctx, c.nodeFlags, sequenceradmin.MoveToNextLog, request); err != nil {
 		return err
 	}
@@ -204,7 +205,8 @@ func (c *nextLogCommand) Run(ctx context.Context) error {
 
 type restoreLogCommand struct {
 	nodeFlags
-	AcceptDataLoss bool `help:"Continue although no reader holds the log: later revocations are lost, and landmark numbers may be used again."`
+	ReadersAreCurrent bool `xor:"readers" help:"State that no reader has lost its disk or runs on an old one, although some have restarted."`
+	AcceptDataLoss    bool `xor:"readers" help:"Continue although the readers may have lost revocations and landmarks. The log may then get no further landmark."`
 }
 
 func (restoreLogCommand) Help() string {
@@ -218,11 +220,18 @@ Example:
 
 func (c *restoreLogCommand) Run(ctx context.Context) error {
 	fmt.Fprintln(os.Stderr, `Restoring. The log of the node reports the progress as "restoring entries".`)
-	report, err := callOperation(ctx, c.nodeFlags, sequenceradmin.RestoreLog, &sequenceradmin.RestoreRequest{AcceptDataLoss: c.AcceptDataLoss})
+	request := &sequenceradmin.RestoreRequest{AreReadersCurrent: c.ReadersAreCurrent, AcceptDataLoss: c.AcceptDataLoss}
+	report, err := callOperation(ctx, c.nodeFlags, sequenceradmin.RestoreLog, request)
 	if err != nil {
 		return err
 	}
 	fmt.Printf("Restored log %d from size %d to size %d, with batch records up to index %d. The halt has ended.\n",
 		report.LogNumber, report.PreviousSize, report.Size, report.CertifiedSize)
+	if report.AreReadersBehind {
+		fmt.Println("No reader had the last entries. If a reader has lost data, repeat the revocations since its disk's date.")
+	}
+	if report.HasLostLandmarks {
+		fmt.Printf("Log %d gets no further landmark, because the next numbers may be in use. Run next-log --from %[1]d.\n", report.LogNumber)
+	}
 	return nil
 }

@@ -120,7 +120,7 @@ func (f *Frontend) queryReaders(query func(reader rpc.Caller) error) error {
 	case errors.Is(err, errBadProof):
 		return fmt.Errorf("%w: %w", rpc.ErrUnavailable, err)
 	case errors.Is(err, rpc.ErrRejected):
-		return newExpired()
+		return acme.NewProblem(acme.Malformed, "certificate has expired, or was abandoned with its log, and is no longer served").WithStatus(http.StatusNotFound)
 	}
 	return err
 }

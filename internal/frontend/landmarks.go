@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 
+	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/mtc"
@@ -39,6 +40,9 @@ func (f *Frontend) writeLandmarkRelative(e *exchange, issued *issuedEntry, reade
 	proof, err := readerapi.ProveLandmark.Call(reader, &readerapi.SerialRequest{Serial: issued.serial}, e.getTimeout())
 	if err != nil {
 		return err
+	}
+	if proof.IsUnobtainable {
+		return acme.NewProblem(acme.Malformed, "the log gets no further landmark; use the standalone certificate").WithStatus(http.StatusNotFound)
 	}
 	if !proof.Ready {
 		e.postponeDownload(proof.RetryAfterSeconds, proof.JitterSeconds)

@@ -122,6 +122,9 @@ func (r *Replica) State() pebble.Reader {
 	return r.session.state.db
 }
 
+// FlushState makes the entries before the one that is being applied durable. It blocks, and only Apply may call it.
+func (r *Replica) FlushState() error { return r.session.state.flush() }
+
 // SharedState is a state database for reads off the loop. It follows the applied state until the
 // replica closes or replaces that database, so it never returns to an earlier one.
 type SharedState struct{ store *stateStore }

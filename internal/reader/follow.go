@@ -139,6 +139,9 @@ func (r *Reader) copyLogs(next *view, heads []sequencerapi.LogHead) error {
 		if head.ExpiredSize > merged[i].ExpiredSize {
 			merged[i].ExpiredSize, hasExpired = head.ExpiredSize, true
 		}
+		if head.HasLostLandmarks && !merged[i].HasLostLandmarks {
+			merged[i].HasLostLandmarks, hasChanged = true, true
+		}
 		if head.Size > merged[i].Size {
 			if err := r.verifyCheckpoint(uint16(i+1), head); err != nil {
 				return err

@@ -32,7 +32,12 @@ func (r *Reader) registerHandlers(mux *rpc.Mux) {
 	readerapi.ListBlockedKeys.Handle(mux, r.handleListBlockedKeys)
 
 	// The sequencer calls these for its rollback check and a restore, also while the reader catches up.
-	readerapi.GetStoredHead.Handle(mux, func(_ *rpc.Empty, reply func(*sequencerapi.Head, error)) { reply(&r.view.Load().head, nil) })
+	readerapi.GetStoredHead.Handle(mux, func(_ *rpc.Empty, reply func(*sequencerapi.Head, error)) {
+		current := r.view.Load()
+		head := current.head
+		head.IsComplete = current.ready
+		reply(&head, nil)
+	})
 	sequencerapi.FetchEvents.Handle(mux, func(request *sequencerapi.EventsRequest, reply func(*sequencerapi.EventList, error)) {
 		enqueueRead(r.lookupJobs, reply, func() (*sequencerapi.EventList, error) { return r.events.Read(request.Start, request.End) })
 	})
@@ -134,7 +139,11 @@ func (v *view) proveInclusion(serial mtc.Serial) (*readerapi.ProveReply, error) 
 }
 
 func (v *view) readBatch(serial mtc.Serial) (*readerapi.BatchRecord, error) {
-	return v.logs[serial.LogNumber()-1].Batches.Read(serial.Index())
+	record, err := v.logs[serial.LogNumber()-1].Batches.Read(serial.Index())
+	if err == nil && record.IsAbandoned {
+		return nil, fmt.Errorf("%w: %s was abandoned with its log", logstore.ErrNoBatch, serial.Describe())
+	}
+	return record, err
 }
 
 // handleGetStatus calls a serial number unknown only if the reader is following the sequencer and

@@ -18,6 +18,9 @@ const (
 func (v *view) proveLandmark(serial mtc.Serial, now time.Time) (*readerapi.LandmarkProof, error) {
 	logNumber, index := serial.LogNumber(), serial.Index()
 	if latest := v.events.GetLatestLandmark(logNumber); index >= latest.Size {
+		if v.head.NextEvent >= sequencerapi.GetFirstEvent(logNumber+1) || v.head.Logs[logNumber-1].HasLostLandmarks {
+			return &readerapi.LandmarkProof{IsUnobtainable: true, RetryAfterSeconds: int(maxLandmarkJitter / time.Second)}, nil
+		}
 		interval := time.Duration(v.head.LandmarkInterval)
 		delay := latest.GetDelayToNext(now.UnixNano(), interval)
 		jitter := computeLandmarkJitter(delay, interval, v.getSize(logNumber)-latest.Size)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/sequencer"
+	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
 	"heliotrope.example/mtca/internal/testutil"
@@ -90,7 +91,7 @@ func TestRestoredEntryIsNotDeliveredAfterItsDeadline(t *testing.T) {
 	rollBack()
 	cluster.StepClock(25 * time.Hour)
 	waitForHalt(t, cluster, "holds a checkpoint of size 2")
-	_, err := cluster.NewAdmin().RestoreLog(t.Context())
+	_, err := cluster.NewAdmin().RunRestore(t.Context(), &sequenceradmin.RestoreRequest{AcceptDataLoss: true})
 	testutil.RequireNoError(t, err)
 	shard.Issue(1)
 	shard.AwaitCertified(shard.Orders)

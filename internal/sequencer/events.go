@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/mtc"
@@ -36,13 +37,22 @@ func (m *machine) indexEvent(event *sequencerapi.Event) {
 }
 
 func (m *machine) loadEvents(database pebble.Reader) error {
-	for start := sequencerapi.EventPosition(0); start < m.NextEvent; {
+	m.events, m.blockedKeys = logstore.EventIndex{}, make(map[mtc.Hash]bool)
+	return m.visitEvents(database, 0, func(event *sequencerapi.Event) error {
+		m.indexEvent(event)
+		return nil
+	})
+}
+
+// visitEvents calls visit with each event from position start.
+func (m *machine) visitEvents(database pebble.Reader, start sequencerapi.EventPosition, visit func(*sequencerapi.Event) error) error {
+	for start < m.NextEvent {
 		list, err := listEvents(database, start, m.NextEvent)
+		for i := 0; err == nil && i < len(list.Events); i++ {
+			err = visit(&list.Events[i])
+		}
 		if err != nil {
 			return err
-		}
-		for i := range list.Events {
-			m.indexEvent(&list.Events[i])
 		}
 		start = list.Next
 	}

@@ -25,7 +25,7 @@ func (s *Sequencer) registerHandlers(mux *rpc.Mux) {
 	handleAsVerifiedLeader(s, mux, sequencerapi.LocateSerial, (*leader).handleLocateSerial)
 	handleAsLeader(s, mux, sequencerapi.GetHead, (*leader).handleGetHead)
 	handleAsVerifiedLeader(s, mux, sequencerapi.GetSealedSize, (*leader).handleGetSealedSize)
-	handleAsVerifiedLeader(s, mux, sequencerapi.FetchEvents, (*leader).handleFetchEvents)
+	handleAsLeader(s, mux, sequencerapi.FetchEvents, (*leader).handleFetchEvents)
 	handleAsVerifiedLeader(s, mux, sequencerapi.FetchCRL, (*leader).handleFetchCRL)
 	handleAsVerifiedLeader(s, mux, sequencerapi.FetchRevocationList, (*leader).handleFetchRevocationList)
 	handleAsVerifiedLeader(s, mux, sequencerapi.Revoke, withCurrentState((*leader).handleRevoke))
@@ -271,6 +271,10 @@ func (s *Sequencer) buildHead() *sequencerapi.Head {
 }
 
 func (l *leader) handleFetchEvents(request *sequencerapi.EventsRequest, reply func(*sequencerapi.EventList, error)) {
+	if err := l.checkHistory(); err != nil && !request.AllowRollback {
+		reply(nil, err)
+		return
+	}
 	list, err := listEvents(l.replica.State(), request.Start, min(request.End, l.machine.NextEvent))
 	reply(list, markUnavailable(err))
 }

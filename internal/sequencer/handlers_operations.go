@@ -114,6 +114,10 @@ func (l *leader) handleMoveToNextLog(request *sequencerapi.NextLogRequest, reply
 		reply(nil, newRejection("log %d cannot be closed: the CA certificate allows no log number above %d", request.LogNumber, last))
 		return
 	}
+	if l.halted && request.Abandon && request.LogNumber == l.log.Number && !request.IsSalvaged {
+		reply(nil, newRejection("the sequencer has halted, and what it lost of log %d is not restored yet; repeat the command", l.log.Number))
+		return
+	}
 	if request.IsNextLogUnused {
 		if err := l.acceptUnusedLog(request.LogNumber); err != nil {
 			reply(nil, err)
@@ -128,8 +132,20 @@ func (l *leader) handleMoveToNextLog(request *sequencerapi.NextLogRequest, reply
 		return
 	}
 	move := func(bool) { l.propose(&command{NextLog: request}, replyWithResult(reply)) }
-	if request.Abandon || l.halted || request.LogNumber != l.log.Number {
+	if l.halted || request.LogNumber != l.log.Number {
 		move(true)
+		return
+	}
+	if request.Abandon {
+		l.abandonDeadline = l.loop.Monotonic() + 2*sequencerapi.LongPollTimeout
+		l.longPolls.Wait(func() bool { return !l.isActive() || !l.certifyTask.running && !l.needsLandmark() }, func(bool) {
+			if !l.isActive() { // It may have halted.
+				reply(nil, l.newNotLeaderError())
+				return
+			}
+			move(true)
+		})
+		l.advance()
 		return
 	}
 	l.drainDeadline = l.loop.Monotonic() + 2*sequencerapi.LongPollTimeout
@@ -138,5 +154,17 @@ func (l *leader) handleMoveToNextLog(request *sequencerapi.NextLogRequest, reply
 }
 
 func (l *leader) handleRestore(step *sequencerapi.RestoreStep, reply func(*sequencerapi.Progress, error)) {
-	l.propose(&command{Restore: step}, replyWithResult(reply))
+	l.propose(&command{Restore: step}, replyWithResult(func(progress *sequencerapi.Progress, err error) {
+		if err == nil {
+			latest := l.machine.events.GetLatestLandmark(progress.LogNumber)
+			progress.IsLandmarkDue = latest.GetDelayToNext(l.loop.Now().UnixNano(), l.config.LandmarkInterval) == 0
+		}
+		reply(progress, err)
+	}))
+}
+
+func (l *leader) advanceDeferredEvents() {
+	if l.machine.HasDeferredEvents {
+		l.startTask(&l.deferredTask, "repeat revocations", func(finish func(error)) { l.commit(&command{AddDeferredEvents: true}, finish) })
+	}
 }

@@ -60,7 +60,7 @@ func restoreLog(t *testing.T, cluster *sequencertest.Cluster, haltReason string)
 	t.Helper()
 	waitForHalt(t, cluster, haltReason)
 	requireNoFinalAnswer(t, cluster)
-	_, err := cluster.NewAdmin().RestoreLog(t.Context())
+	_, err := cluster.NewAdmin().RunRestore(t.Context(), &sequenceradmin.RestoreRequest{AreReadersCurrent: true})
 	testutil.RequireNoError(t, err)
 }
 

@@ -22,6 +22,7 @@ const (
 	prefixEvent      = 'E' // position: sequencerapi.Event
 	prefixRevocation = 'V' // serial number, position: sequencerapi.Revocation
 	prefixUnclaimed  = 'U' // leaf hash, serial number: nothing
+	prefixDeferred   = 'D' // hash of the value: sequencerapi.Event
 )
 
 // streamID is a shard number followed by an epoch.

@@ -30,6 +30,7 @@ type leader struct {
 
 	proposedEntryCount uint64        // in runs that are not applied yet
 	drainDeadline      time.Duration // until then, runs wait for a move to the next log
+	abandonDeadline    time.Duration // until then, the leader only allocates the last landmark
 
 	history            historyCheck
 	check              rollbackCheck
@@ -47,6 +48,7 @@ type leader struct {
 
 	// Each task runs one step at a time.
 	sealTask, signTask, closedLogTask, deadlineTask, certifyTask, landmarkTask, crlTask, keyScanTask task
+	abandonedTask, deferredTask                                                                      task
 }
 
 func newLeader(s *Sequencer) *leader {
@@ -69,7 +71,7 @@ func newLeader(s *Sequencer) *leader {
 }
 
 func (l *leader) isCurrent() bool {
-	return l.log.Number == l.machine.getLogNumber() && l.halted == (l.machine.HaltReason != "") && l.initialContinuity == l.continuity
+	return l.log == l.machine.getCurrentStore() && l.halted == (l.machine.HaltReason != "") && l.initialContinuity == l.continuity
 }
 
 func (l *leader) isActive() bool { return !l.ended && l.isCurrent() }
@@ -88,6 +90,10 @@ func (l *leader) advance() {
 		l.advanceHistoryCheck()
 		return
 	}
+	if l.loop.Monotonic() < l.abandonDeadline {
+		l.advanceLandmarks()
+		return
+	}
 	// Restarted mirrors wait for the last seal before they answer the rollback check.
 	l.advanceSigning()
 	l.advanceDeadlineCheck()
@@ -101,6 +107,8 @@ func (l *leader) advance() {
 	}
 	l.advanceCertification()
 	l.advanceSealing()
+	l.advanceAbandonedEntries()
+	l.advanceDeferredEvents()
 	l.advanceSupplements()
 	l.advanceLandmarks()
 	l.advanceKeyScan()

@@ -240,7 +240,7 @@ func handleAsVerifiedLeader[Request, Reply any](s *Sequencer, mux *rpc.Mux, meth
 
 // abandonUnverifiedLog closes the current log of a sequencer that has halted, or waits for a mirror.
 func (l *leader) abandonUnverifiedLog(request *sequencerapi.NextLogRequest, done func(any, error)) {
-	if !l.halted && (l.loop.Monotonic()-l.startTime < quorumLossDelay || !l.hasReadersAndQuorum()) {
+	if !l.halted && (l.loop.Monotonic()-l.startTime < quorumLossDelay || !l.hasReadersAndQuorum() || l.check.contradictionCount > 0) {
 		done(nil, l.checkHistory())
 		return
 	}
@@ -255,6 +255,7 @@ func (l *leader) abandonUnverifiedLog(request *sequencerapi.NextLogRequest, done
 		closeLog(nil, nil)
 		return
 	}
+	request.SignedSize = l.check.largestSize
 	// After a halt, shards may skip the sequence numbers that the sequencer has lost.
 	l.propose(&command{HaltReason: "the operator is abandoning a log whose rollback is not ruled out"}, closeLog)
 }

@@ -10,8 +10,8 @@ import (
 func (l *leader) advanceLandmarks() {
 	latest, head := l.machine.events.GetLatestLandmark(l.log.Number), l.machine.published[l.log.Number-1]
 	now := l.loop.Now().UnixNano()
-	isLast := l.loop.Monotonic() < l.drainDeadline && head.Size == l.machine.getCurrentLog().Size
-	if head.Size <= latest.Size || !isLast && latest.GetDelayToNext(now, l.config.LandmarkInterval) > 0 {
+	isLast := l.loop.Monotonic() < l.drainDeadline && head.Size == l.machine.getCurrentLog().Size || l.loop.Monotonic() < l.abandonDeadline
+	if !l.needsLandmark() || !isLast && latest.GetDelayToNext(now, l.config.LandmarkInterval) > 0 {
 		return
 	}
 	l.startTask(&l.landmarkTask, "allocate landmark", func(finish func(error)) {
@@ -26,4 +26,9 @@ func (l *leader) advanceLandmarks() {
 			l.commitConfirmed(&seal{LogNumber: l.log.Number, Size: head.Size, Root: head.Root}, allocation, finish)
 		})
 	})
+}
+
+// needsLandmark reports whether certified entries await a landmark that the log can still get.
+func (l *leader) needsLandmark() bool {
+	return !l.machine.hasLostLandmarks() && l.machine.getPublishedSize() > l.machine.events.GetLatestLandmark(l.log.Number).Size
 }

@@ -112,11 +112,7 @@ func (l *leader) advanceCertification() {
 	if current == nil || current.checkpoint.Size != log.Seal.Size || log.Seal.Size == log.CertifiedSize || l.getCheckedSize() < log.Seal.Size {
 		return
 	}
-	cosigned := make([]bool, len(current.results))
-	for i, result := range current.results {
-		cosigned[i] = result != nil
-	}
-	selected := l.config.selectQuorum(cosigned, l.loop.Now())
+	selected := l.selectCosigners(current)
 	if selected == nil {
 		return
 	}
@@ -135,14 +131,32 @@ func (l *leader) advanceCertification() {
 	})
 }
 
+// selectCosigners returns a quorum of the mirrors that have cosigned current, or nil.
+func (l *leader) selectCosigners(current *round) []bool {
+	cosigned := make([]bool, len(current.results))
+	for i, result := range current.results {
+		cosigned[i] = result != nil
+	}
+	return l.config.selectQuorum(cosigned, l.loop.Now())
+}
+
+// marshalNote returns the checkpoint with the signatures of the CA and the selected mirrors.
+func (r *round) marshalNote(selected []bool) []byte {
+	note := mtc.SignedCheckpoint{Checkpoint: r.checkpoint.Checkpoint, Signatures: slices.Clone(r.checkpoint.Signatures)}
+	for i, result := range r.results {
+		if selected[i] {
+			note.Signatures = append(note.Signatures, result.CheckpointSignature)
+		}
+	}
+	return note.Marshal()
+}
+
 func (l *leader) buildCertification(current *round, selected []bool) (*certification, error) {
 	record := sequencerapi.BatchRecord{LogNumber: l.log.Number, Start: current.start, End: current.checkpoint.Size, Subtrees: current.subtrees}
-	note := mtc.SignedCheckpoint{Checkpoint: current.checkpoint.Checkpoint, Signatures: slices.Clone(current.checkpoint.Signatures)}
 	for i, result := range current.results {
 		if !selected[i] {
 			continue
 		}
-		note.Signatures = append(note.Signatures, result.CheckpointSignature)
 		for side, signature := range result.SubtreeSignatures {
 			if subtree := &record.Subtrees[side]; subtree.Subtree.Size() > 0 {
 				added := mtc.Cosignature{CosignerID: l.config.Mirrors[i].Verifier.ID(), Signature: signature}
@@ -153,5 +167,5 @@ func (l *leader) buildCertification(current *round, selected []bool) (*certifica
 	}
 	var err error
 	record.Ranges, err = listSerialRanges(l.replica.State(), mtc.NewSerial(record.LogNumber, record.Start), mtc.NewSerial(record.LogNumber, record.End))
-	return &certification{Record: record, Checkpoint: note.Marshal()}, err
+	return &certification{Record: record, Checkpoint: current.marshalNote(selected)}, err
 }

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -70,6 +71,39 @@ func (l *leader) advanceClosedLogs() {
 			finish(nil)
 		})
 	})
+}
+
+// advanceAbandonedEntries publishes the last seal of an abandoned log once a quorum has cosigned it, so
+// that readers end on the same checkpoint as the mirrors.
+func (l *leader) advanceAbandonedEntries() {
+	for i, log := range l.machine.Logs {
+		number := uint16(i + 1)
+		last := l.supplements.closedRounds[number]
+		if last == nil || log.Seal.Size <= log.CertifiedSize {
+			continue
+		}
+		selected, store := l.selectCosigners(last), l.machine.store.GetLog(number)
+		if selected == nil {
+			continue
+		}
+		l.startTask(&l.abandonedTask, "publish abandoned entries", func(finish func(error)) {
+			runOffLoop(l, func() (record sequencerapi.BatchRecord, err error) {
+				record = sequencerapi.BatchRecord{LogNumber: number, Start: log.CertifiedSize, End: log.Seal.Size, IsAbandoned: true}
+				subtrees, hashes, err := proveInterval(store, record.Start, last.checkpoint.Checkpoint)
+				for side, subtree := range subtrees {
+					record.Subtrees[side] = sequencerapi.SignedSubtree{Subtree: subtree, Hash: hashes[side]}
+				}
+				return record, err
+			}, finish, func(record sequencerapi.BatchRecord) {
+				var err error
+				if record.Ranges, err = listSerialRanges(l.replica.State(), mtc.NewSerial(number, record.Start), mtc.NewSerial(number, record.End)); err != nil {
+					finish(err)
+					return
+				}
+				l.commit(&command{Certification: &certification{Record: record, Checkpoint: last.marshalNote(selected)}}, finish)
+			})
+		})
+	}
 }
 
 func (l *leader) hasHealthyQuorum() bool {

@@ -10,6 +10,7 @@ import (
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -21,6 +22,8 @@ import (
 type machine struct {
 	store      *logstore.Store
 	initialLog InitialLog
+	// truncateStore replaces store by one whose current log has no entries beyond the state's.
+	truncateStore func() error
 
 	// The fields below mirror the state database.
 	state
@@ -95,7 +98,6 @@ func (m *machine) load(database pebble.Reader) error {
 		}
 		m.published = append(m.published, *head)
 	}
-	m.events, m.blockedKeys = logstore.EventIndex{}, make(map[mtc.Hash]bool)
 	return m.loadEvents(database)
 }
 
@@ -136,6 +138,8 @@ func (m *machine) dispatch(batch *pebble.Batch, c *command) (result any, err err
 		return nil, m.applyRenewalWindow(batch, c.RenewalWindow)
 	case c.CRL != nil:
 		return m.applyCRL(c.CRL.NextEvent, c.Time), nil
+	case c.AddDeferredEvents:
+		return nil, m.applyDeferredEvents(batch, c.Time)
 	case c.HaltReason != "":
 		m.HaltReason = c.HaltReason
 		return nil, nil
@@ -154,12 +158,18 @@ func (m *machine) getCurrentStore() *logstore.Log { return m.store.GetLog(m.getL
 
 // appendEntries extends the current log.
 func (m *machine) appendEntries(entries [][]byte, leafHashes []mtc.Hash) (err error) {
-	log, tiles := m.getCurrentLog(), m.getCurrentStore().Tiles
-	if err := tiles.Append(log.Size, entries, leafHashes); err != nil {
+	log := m.getCurrentLog()
+	err = m.getCurrentStore().Tiles.Append(log.Size, entries, leafHashes)
+	if log.HasStaleEntries && errors.Is(err, tilestore.ErrConflict) {
+		if err = m.truncateStore(); err == nil {
+			err = m.getCurrentStore().Tiles.Append(log.Size, entries, leafHashes)
+		}
+	}
+	if err != nil {
 		return err
 	}
 	log.Size += uint64(len(entries))
-	log.Root, err = tiles.Root(log.Size)
+	log.Root, err = m.getCurrentStore().Tiles.Root(log.Size)
 	return err
 }
 
@@ -178,20 +188,32 @@ func (m *machine) applySeal(proposed seal, now int64) (any, error) {
 	return nil, nil
 }
 
-// applyCertification accepts the first record for the uncertified part of the last seal (I4).
+// applyCertification accepts the first record for the uncertified part of a log's last seal (I4).
 func (m *machine) applyCertification(batch *pebble.Batch, certified *certification) (any, error) {
-	log, record := m.getCurrentLog(), &certified.Record
-	if record.LogNumber != m.getLogNumber() || record.Start != log.CertifiedSize || record.End != log.Seal.Size || record.Start == record.End {
+	record := &certified.Record
+	if record.LogNumber == 0 || record.LogNumber > m.getLogNumber() {
+		return newRefusal(rpc.ErrRejected, "the batch record is for the unknown log %d", record.LogNumber), nil
+	}
+	log := &m.Logs[record.LogNumber-1]
+	if record.IsAbandoned != (record.LogNumber < m.getLogNumber()) || record.Start != log.CertifiedSize || record.End != log.Seal.Size || record.Start >= record.End {
 		return newRefusal(rpc.ErrRejected, "the batch record [%d, %d) of log %d is obsolete", record.Start, record.End, record.LogNumber), nil
 	}
-	if err := m.getCurrentStore().Batches.Append(record); err != nil {
+	if err := m.appendBatch(record); err != nil {
 		return nil, err
 	}
-	log.CertifiedSize = record.End
-	return nil, m.setPublished(batch, sequencerapi.LogHead{Size: record.End, Root: log.Seal.Root, Checkpoint: certified.Checkpoint})
+	return nil, m.setPublished(batch, record.LogNumber, sequencerapi.LogHead{Size: record.End, Root: log.Seal.Root, Checkpoint: certified.Checkpoint})
 }
 
-func (m *machine) setPublished(batch *pebble.Batch, head sequencerapi.LogHead) error {
-	m.published[len(m.published)-1] = head
-	return batch.Set(makePublishedKey(m.getLogNumber()), rpc.Encode(&head), nil)
+func (m *machine) appendBatch(record *sequencerapi.BatchRecord) error {
+	log := &m.Logs[record.LogNumber-1]
+	if log.CertifiedSize = record.End; record.IsAbandoned {
+		log.AbandonedCount += record.End - record.Start
+	}
+	return m.store.GetLog(record.LogNumber).Batches.Append(record)
+}
+
+func (m *machine) setPublished(batch *pebble.Batch, logNumber uint16, head sequencerapi.LogHead) error {
+	head.HasLostLandmarks = head.HasLostLandmarks || m.published[logNumber-1].HasLostLandmarks
+	m.published[logNumber-1] = head
+	return batch.Set(makePublishedKey(logNumber), rpc.Encode(&head), nil)
 }

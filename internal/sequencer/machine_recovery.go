@@ -13,8 +13,13 @@ import (
 
 // isComplete reports whether the current log is certified and covered by landmarks up to its end.
 func (m *machine) isComplete() bool {
+	if m.hasLostLandmarks() {
+		return m.getPublishedSize() == m.getCurrentLog().Size
+	}
 	return m.events.GetLatestLandmark(m.getLogNumber()).Size == m.getCurrentLog().Size
 }
+
+func (m *machine) hasLostLandmarks() bool { return m.published[len(m.published)-1].HasLostLandmarks }
 
 // applyNextLog closes the current log (draft-ietf-plants-merkle-tree-certs-09, Section 12.2.1).
 func (m *machine) applyNextLog(request *sequencerapi.NextLogRequest, now int64) (any, error) {
@@ -32,12 +37,25 @@ func (m *machine) applyNextLog(request *sequencerapi.NextLogRequest, now int64) 
 		return nil, err
 	}
 	if m.HaltReason != "" {
-		m.HaltReason, m.SkipDeadline = "", now+recoveryPeriodSeconds
+		if err := m.lowerSeal(request.SignedSize); err != nil {
+			return nil, err
+		}
+		m.HaltReason, m.SkipDeadline, m.ClaimDeadline = "", now+recoveryPeriodSeconds, now+recoveryPeriodSeconds
 	}
 	m.Logs = append(m.Logs, logState{Root: mtc.HashEmpty()})
 	m.published = append(m.published, sequencerapi.LogHead{})
 	m.NextEvent = sequencerapi.GetFirstEvent(m.getLogNumber())
 	return nil, nil
+}
+
+// lowerSeal withdraws a seal that the CA may never have signed, because the lost state may conflict with it.
+func (m *machine) lowerSeal(signedSize uint64) (err error) {
+	log := m.getCurrentLog()
+	if size := max(signedSize, log.CertifiedSize); size < log.Seal.Size {
+		log.Seal.Size = size
+		log.Seal.Root, err = m.getCurrentStore().Tiles.Root(size)
+	}
+	return err
 }
 
 // applyRestore trusts the caller to have verified entries against a checkpoint of the CA. It checks
@@ -60,6 +78,7 @@ func (m *machine) applyRestore(batch *pebble.Batch, step *sequencerapi.RestoreSt
 	log := m.getCurrentLog()
 	return &sequencerapi.Progress{
 		LogNumber: m.getLogNumber(), Size: log.Size, Root: log.Root, CertifiedSize: log.CertifiedSize, NextEvent: m.NextEvent,
+		SealedSize: log.Seal.Size,
 	}, nil
 }
 
@@ -83,9 +102,31 @@ func (m *machine) restoreData(batch *pebble.Batch, step *sequencerapi.RestoreSte
 		}
 	}
 	if step.Events != nil {
-		return m.restoreEvents(batch, step.Events)
+		if err := m.restoreEvents(batch, step.Events); err != nil {
+			return err
+		}
 	}
-	return nil
+	if err := m.skipExpiredBatches(step.ExpiredSize); err != nil {
+		return err
+	}
+	if err := m.discardUncommitted(batch, step); err != nil || !step.HasLostLandmarks {
+		return err
+	}
+	head := m.published[m.getLogNumber()-1]
+	head.HasLostLandmarks = true
+	return m.setPublished(batch, m.getLogNumber(), head)
+}
+
+func (m *machine) skipExpiredBatches(expiredSize uint64) error {
+	log := m.getCurrentLog()
+	if expiredSize <= log.CertifiedSize {
+		return nil
+	}
+	if expiredSize > log.Size {
+		return newConflict("expired size %d is beyond the log size %d", expiredSize, log.Size)
+	}
+	log.ExpiredSize, log.CertifiedSize = expiredSize, expiredSize
+	return m.getCurrentStore().Batches.DeleteBefore(expiredSize)
 }
 
 func (m *machine) restoreEntries(batch *pebble.Batch, restored *sequencerapi.RestoredEntries) error {
@@ -102,8 +143,7 @@ func (m *machine) restoreEntries(batch *pebble.Batch, restored *sequencerapi.Res
 		}
 		m.MaxNotAfter = max(m.MaxNotAfter, notAfter)
 		if restored.Unclaimed {
-			m.UnclaimedCount++
-			if err := batch.Set(makeUnclaimedKey(leafHashes[i], mtc.NewSerial(m.getLogNumber(), size+uint64(i))), nil, nil); err != nil {
+			if err := m.markUnclaimed(batch, leafHashes[i], size+uint64(i)); err != nil {
 				return err
 			}
 		}
@@ -134,8 +174,33 @@ func (m *machine) restoreBatch(batch *pebble.Batch, record *sequencerapi.BatchRe
 			return err
 		}
 	}
-	log.CertifiedSize = record.End
-	return store.Batches.Append(record)
+	if err := m.markUnlocatedEntries(batch, record); err != nil {
+		return err
+	}
+	return m.appendBatch(record)
+}
+
+// markUnlocatedEntries lets shards claim the entries of record that were unclaimed when it was made,
+// after an earlier restore.
+func (m *machine) markUnlocatedEntries(batch *pebble.Batch, record *sequencerapi.BatchRecord) error {
+	ranges, err := listSerialRanges(batch, mtc.NewSerial(record.LogNumber, record.Start), mtc.NewSerial(record.LogNumber, record.End))
+	start := record.Start
+	for _, next := range append(ranges, sequencerapi.IndexRange{FirstSerial: mtc.NewSerial(record.LogNumber, record.End)}) {
+		var leafHashes []mtc.Hash
+		if end := next.FirstSerial.Index(); err == nil && start < end {
+			leafHashes, err = m.getCurrentStore().Tiles.ReadLeafHashes(start, end)
+		}
+		for i, leafHash := range leafHashes {
+			err = errors.Join(err, m.markUnclaimed(batch, leafHash, start+uint64(i)))
+		}
+		start = next.FirstSerial.Index() + next.Count
+	}
+	return err
+}
+
+func (m *machine) markUnclaimed(batch *pebble.Batch, leafHash mtc.Hash, index uint64) error {
+	m.UnclaimedCount++
+	return batch.Set(makeUnclaimedKey(leafHash, mtc.NewSerial(m.getLogNumber(), index)), nil, nil)
 }
 
 func (m *machine) restoreHead(batch *pebble.Batch, head *sequencerapi.RestoredHead) error {
@@ -156,7 +221,7 @@ func (m *machine) restoreHead(batch *pebble.Batch, head *sequencerapi.RestoredHe
 	if err := store.VerifyRoot(head.Published.Size, head.Published.Root); err != nil {
 		return err
 	}
-	return m.setPublished(batch, head.Published)
+	return m.setPublished(batch, m.getLogNumber(), head.Published)
 }
 
 func (m *machine) restoreEvents(batch *pebble.Batch, list *sequencerapi.EventList) error {

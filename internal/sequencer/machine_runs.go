@@ -40,7 +40,9 @@ func (m *machine) applyRun(batch *pebble.Batch, run *sequencerapi.Run, now int64
 	entries := run.Entries[min(added.FirstSequence-run.FirstSequence, uint64(len(run.Entries))):]
 	nextSequence := added.FirstSequence + uint64(len(entries))
 	if m.UnclaimedCount > 0 && now < m.ClaimDeadline {
-		err = m.claimEntries(batch, added, entries, now)
+		if err = m.claimSkippedEntries(batch, run, len(run.Entries)-len(entries)); err == nil {
+			err = m.claimEntries(batch, added, entries, now)
+		}
 	} else if len(entries) > 0 {
 		err = m.appendRun(batch, added, entries, now)
 	}
@@ -127,6 +129,32 @@ func (m *machine) claimEntries(batch *pebble.Batch, origin sequencerapi.IndexRan
 			return err
 		}
 		origin.FirstSequence, entries = origin.FirstSequence+1, entries[newCount+1:]
+	}
+	return nil
+}
+
+// claimSkippedEntries handles the first count entries of run, which are below the high-water mark. A
+// restore moves that past the entries whose claims after an earlier restore are in no batch record.
+func (m *machine) claimSkippedEntries(batch *pebble.Batch, run *sequencerapi.Run, count int) error {
+	id := newStreamID(run.Shard, run.Epoch)
+	for i, entry := range run.Entries[:count] {
+		claim := sequencerapi.IndexRange{Shard: run.Shard, Epoch: run.Epoch, FirstSequence: run.FirstSequence + uint64(i), Count: 1, Deadline: noDeadline}
+		isMapped := false
+		err := visitSequenceRanges(batch, id, claim.FirstSequence, func(found *sequencerapi.IndexRange) bool {
+			isMapped = claim.FirstSequence-found.FirstSequence < found.Count
+			return false
+		})
+		if err == nil && !isMapped {
+			claim.FirstSerial, err = takeUnclaimed(batch, entry.LeafHash)
+		}
+		if err == nil && claim.FirstSerial != 0 {
+			m.UnclaimedCount--
+			encoded := rpc.Encode(&claim)
+			err = errors.Join(batch.Set(makeSequenceKey(id, claim.FirstSequence), encoded, nil), batch.Set(makeSerialKey(claim.FirstSerial), encoded, nil))
+		}
+		if err != nil {
+			return err
+		}
 	}
 	return nil
 }

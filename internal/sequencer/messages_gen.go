@@ -68,8 +68,8 @@ func (z *certification) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendInt64(o, z.Time)
 	if z.Run == nil {
 		o = msgp.AppendNil(o)
@@ -190,6 +190,7 @@ func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendInt64(o, z.EvidenceRetentionSeconds)
+	o = msgp.AppendBool(o, z.AddDeferredEvents)
 	return
 }
 
@@ -532,6 +533,14 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AddDeferredEvents, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AddDeferredEvents")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -608,7 +617,7 @@ func (z *command) Msgsize() (s int) {
 	} else {
 		s += z.Restore.Msgsize()
 	}
-	s += msgp.Int64Size
+	s += msgp.Int64Size + msgp.BoolSize
 	return
 }
 
@@ -771,8 +780,8 @@ func (z *keyScanResult) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *logState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.Size)
 	o = msgp.AppendBytes(o, (z.Root)[:])
 	o, err = z.Seal.MarshalMsg(o)
@@ -782,6 +791,8 @@ func (z *logState) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.CertifiedSize)
 	o = msgp.AppendUint64(o, z.ExpiredSize)
+	o = msgp.AppendUint64(o, z.AbandonedCount)
+	o = msgp.AppendBool(o, z.HasStaleEntries)
 	return
 }
 
@@ -834,6 +845,22 @@ func (z *logState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AbandonedCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AbandonedCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasStaleEntries, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasStaleEntries")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -848,7 +875,7 @@ func (z *logState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *logState) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + z.Seal.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + z.Seal.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -1007,8 +1034,8 @@ func (z *seal) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendInt(o, z.Version)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Logs)))
 	for za0001 := range z.Logs {
@@ -1044,6 +1071,7 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.SkipDeadline)
 	o = msgp.AppendUint64(o, z.UnclaimedCount)
 	o = msgp.AppendUint64(o, uint64(z.CheckedSerial))
+	o = msgp.AppendBool(o, z.HasDeferredEvents)
 	return
 }
 
@@ -1203,6 +1231,14 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasDeferredEvents, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasDeferredEvents")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1221,7 +1257,7 @@ func (z *state) Msgsize() (s int) {
 	for za0001 := range z.Logs {
 		s += z.Logs[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + z.NextEvent.Msgsize() + z.LastRevocation.Msgsize() + msgp.IntSize + 1 + msgp.Uint64Size + msgp.Int64Size + z.CRL.NextEvent.Msgsize() + msgp.StringPrefixSize + len(z.HaltReason) + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size
+	s += msgp.Int64Size + z.NextEvent.Msgsize() + z.LastRevocation.Msgsize() + msgp.IntSize + 1 + msgp.Uint64Size + msgp.Int64Size + z.CRL.NextEvent.Msgsize() + msgp.StringPrefixSize + len(z.HaltReason) + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

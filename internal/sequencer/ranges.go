@@ -74,7 +74,7 @@ func (m *machine) listOutcomes(database pebble.Reader, id streamID, sequence uin
 		next := outcome{IndexRange: *found}
 		next.FirstSequence, next.FirstSerial, next.Count = sequence, found.FirstSerial+mtc.Serial(offset), min(found.Count-offset, remaining)
 		logNumber, index := next.FirstSerial.LogNumber(), next.FirstSerial.Index()
-		if certifiedSize := m.Logs[logNumber-1].CertifiedSize; index < certifiedSize {
+		if certifiedSize := m.Logs[logNumber-1].CertifiedSize - m.Logs[logNumber-1].AbandonedCount; index < certifiedSize {
 			next.Count = min(next.Count, certifiedSize-index)
 			next.expired = index < m.Logs[logNumber-1].ExpiredSize
 		} else if next.abandoned = logNumber < m.getLogNumber(); !next.abandoned {

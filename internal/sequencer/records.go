@@ -32,6 +32,8 @@ type command struct {
 
 	// EvidenceRetentionSeconds accompanies Landmark.
 	EvidenceRetentionSeconds int64
+	// AddDeferredEvents stands for a field of the second group.
+	AddDeferredEvents bool
 }
 
 // seal is a checkpoint that the CA key may sign once it is committed (I1).
@@ -86,7 +88,8 @@ type state struct {
 	UnclaimedCount              uint64
 
 	// Every entry of its log below CheckedSerial was signed before its deadline, or is revoked.
-	CheckedSerial mtc.Serial
+	CheckedSerial     mtc.Serial
+	HasDeferredEvents bool
 }
 
 // logState holds the sizes of one log: ExpiredSize <= CertifiedSize <= Seal.Size <= Size, except
@@ -97,6 +100,10 @@ type logState struct {
 	Seal          seal
 	CertifiedSize uint64
 	ExpiredSize   uint64
+	// AbandonedCount is the length of a closed log's last batch record, if that only publishes abandoned entries.
+	AbandonedCount uint64
+	// HasStaleEntries means that a restore has lowered Size, so the store may hold other entries beyond it.
+	HasStaleEntries bool
 }
 
 // stream is the high-water mark of one epoch of a shard (I5).

@@ -2,6 +2,7 @@ package sequencer_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer"
+	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
 	"heliotrope.example/mtca/internal/testutil"
@@ -46,7 +48,7 @@ func waitForHalt(t *testing.T, cluster *sequencertest.Cluster, expectedReason st
 }
 
 func moveToNextLog(cluster *sequencertest.Cluster, logNumber uint16, abandon bool) error {
-	_, err := sequencerapi.MoveToNextLog.Call(cluster.NewAdmin().Sequencer, &sequencerapi.NextLogRequest{LogNumber: logNumber, Abandon: abandon}, sequencertest.Timeout)
+	_, err := cluster.NewAdmin().CloseLog(context.Background(), &sequenceradmin.NextLogRequest{LogNumber: logNumber, Abandon: abandon})
 	return err
 }
 
@@ -112,7 +114,7 @@ func TestRestoreFromMirrorsAlone(t *testing.T) {
 	shard.Issue(300)
 	rollBack()
 	waitForHalt(t, cluster, "holds a checkpoint of size 300")
-	_, err := cluster.NewAdmin().RestoreLog(t.Context())
+	_, err := cluster.NewAdmin().RunRestore(t.Context(), &sequenceradmin.RestoreRequest{AcceptDataLoss: true})
 	testutil.RequireNoError(t, err)
 	shard.Issue(1)
 	shard.AwaitCertified(shard.Orders)
@@ -145,7 +147,13 @@ func TestNextLogEndsAHalt(t *testing.T) {
 	if err := moveToNextLog(cluster, 1, false); !errors.Is(err, rpc.ErrRejected) {
 		t.Fatalf("move out of a halt without abandon: %v, expected a rejection", err)
 	}
-	testutil.RequireNoError(t, moveToNextLog(cluster, 1, true))
+	sequencertest.StopNodes(cluster.Mirrors[:3]...)
+	if err := moveToNextLog(cluster, 1, true); err == nil || !strings.Contains(err.Error(), "--accept-data-loss") {
+		t.Fatalf("abandoning entries that cannot be restored: %v, expected a refusal", err)
+	}
+	_, err := cluster.NewAdmin().CloseLog(t.Context(), &sequenceradmin.NextLogRequest{LogNumber: 1, Abandon: true, AcceptDataLoss: true})
+	testutil.RequireNoError(t, err)
+	sequencertest.StartNodes(cluster.Mirrors[:3]...)
 
 	// The lost entries are not logged a second time, and their certificates stay available.
 	checkConsecutive(t, shard.Issue(3), mtc.NewSerial(2, 0))
@@ -311,6 +319,14 @@ func TestReaderRefusesReusedEventPositions(t *testing.T) {
 	}
 	backUp(cluster.Replicas...)
 	waitForHalt(t, cluster, "another landmark or revocation")
+
+	if _, err := cluster.NewAdmin().RestoreLog(t.Context()); err == nil || !strings.Contains(err.Error(), "readers [1] hold events") {
+		t.Fatalf("RestoreLog: %v, expected a refusal that names the reader", err)
+	}
+	eraseDisks(witness)
+	restoreLog(t, cluster, "another landmark or revocation")
+	waitForCRLEntry(t, cluster, orders[0])
+	waitForCRLEntry(t, cluster, orders[1])
 }
 
 func TestRestoreAcrossALostMoveToTheNextLog(t *testing.T) {

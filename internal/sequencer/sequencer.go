@@ -77,6 +77,7 @@ func Start(config Config) (*Sequencer, error) {
 		confirmations: longpoll.NewQueue(loop, confirmTimeout, maxWaitingRequests),
 		longPolls:     longpoll.NewQueue(loop, sequencerapi.LongPollTimeout, maxWaitingRequests),
 	}
+	s.machine.truncateStore = s.truncateStore
 	for _, id := range slices.Sorted(maps.Keys(config.Raft.Peers)) {
 		if id != config.Raft.ID {
 			s.peers = append(s.peers, config.Raft.Peers[id])

@@ -103,6 +103,23 @@ func (s *Sequencer) openStore() error {
 	return err
 }
 
+// truncateStore implements machine.truncateStore.
+//
+// Recovery: the flush comes first, so that no start expects or replays the entries that are removed.
+func (s *Sequencer) truncateStore() error {
+	store := s.Store()
+	if err := s.replica.FlushState(); err != nil {
+		return err
+	}
+	if err := s.closeStore(); err != nil {
+		return err
+	}
+	if err := store.Truncate(s.machine.getLogNumber(), s.machine.getCurrentLog().Size); err != nil {
+		return err
+	}
+	return s.openStore()
+}
+
 func (s *Sequencer) closeStore() error {
 	s.cancelDownload()
 	s.loaded = false

@@ -301,8 +301,8 @@ func (z *EntryReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LandmarkProof) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendBool(o, z.Ready)
 	o = msgp.AppendInt(o, z.RetryAfterSeconds)
 	o = msgp.AppendUint64(o, z.Landmark)
@@ -317,6 +317,7 @@ func (z *LandmarkProof) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBytes(o, (z.Proof[za0002])[:])
 	}
 	o = msgp.AppendInt(o, z.JitterSeconds)
+	o = msgp.AppendBool(o, z.IsUnobtainable)
 	return
 }
 
@@ -398,6 +399,14 @@ func (z *LandmarkProof) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsUnobtainable, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsUnobtainable")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -412,7 +421,7 @@ func (z *LandmarkProof) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LandmarkProof) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.IntSize + msgp.Uint64Size + (*subtree)(&z.Subtree).Msgsize() + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (len(z.Proof) * (32 * (msgp.ByteSize))) + msgp.IntSize
+	s = 1 + msgp.BoolSize + msgp.IntSize + msgp.Uint64Size + (*subtree)(&z.Subtree).Msgsize() + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (len(z.Proof) * (32 * (msgp.ByteSize))) + msgp.IntSize + msgp.BoolSize
 	return
 }
 

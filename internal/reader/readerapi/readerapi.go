@@ -68,7 +68,8 @@ type LandmarkProof struct {
 	Subtree           mtc.Subtree
 	SubtreeHash       mtc.Hash
 	Proof             []mtc.Hash
-	JitterSeconds     int // if not Ready; the most that is added to RetryAfterSeconds at random
+	JitterSeconds     int  // if not Ready; the most that is added to RetryAfterSeconds at random
+	IsUnobtainable    bool // the log gets no further landmark
 }
 
 // StatusRequest names a serial number. The reply reflects at least the events below MinEvent,

@@ -52,6 +52,8 @@ type NextLogRequest struct {
 	LogNumber       uint16 `json:"log_number"`
 	Abandon         bool   `json:"abandon"`
 	IsNextLogUnused bool   `json:"next_log_is_unused,omitzero"`
+	// AcceptDataLoss abandons the log of a halted sequencer although its lost entries cannot be restored.
+	AcceptDataLoss bool `json:"accept_data_loss,omitzero"`
 }
 
 // Service carries out the operations. Its methods block.
@@ -88,11 +90,7 @@ func (s *Service) Register(server *admin.Server) {
 			WindowStart: window.Start.Unix(), WindowEnd: window.End.Unix(), ExplanationURL: window.ExplanationURL,
 		})
 	})
-	MoveToNextLog.Handle(server, func(_ context.Context, request *NextLogRequest) (*admin.Empty, error) {
-		return forwardOperation(s, sequencerapi.MoveToNextLog, &sequencerapi.NextLogRequest{
-			LogNumber: request.LogNumber, Abandon: request.Abandon, IsNextLogUnused: request.IsNextLogUnused,
-		})
-	})
+	MoveToNextLog.Handle(server, s.CloseLog)
 	RestoreLog.Handle(server, s.RunRestore)
 }
 

@@ -12,7 +12,6 @@ import (
 
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
 	"heliotrope.example/mtca/internal/mirror/mirrorclient"
-	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/logclient"
@@ -28,8 +27,10 @@ const (
 
 // RestoreRequest holds the options of a restore.
 type RestoreRequest struct {
-	// AcceptDataLoss permits a restore although no reader holds the log.
-	AcceptDataLoss bool `json:"accept_data_loss,omitzero"`
+	// Unless every reader has run since before the rollback, their state may be older than what they
+	// published. AreReadersCurrent states that it is not, and AcceptDataLoss accepts that it may be.
+	AreReadersCurrent bool `json:"readers_are_current,omitzero"`
+	AcceptDataLoss    bool `json:"accept_data_loss,omitzero"`
 }
 
 // RestoreReport describes a completed restore.
@@ -40,6 +41,9 @@ type RestoreReport struct {
 	// CertifiedSize is the end of the restored batch records. A new round certifies the rest.
 	CertifiedSize uint64 `json:"certified_size"`
 	MirrorURL     string `json:"mirror_url"`
+	// AreReadersBehind means that no reader had the last entries, nor therefore any event that followed them.
+	AreReadersBehind bool `json:"readers_are_behind,omitzero"`
+	HasLostLandmarks bool `json:"has_lost_landmarks,omitzero"`
 }
 
 // restore is one attempt. Every step is committed, so the next attempt continues an interrupted one.
@@ -53,6 +57,11 @@ type restore struct {
 	readers   []rpc.Caller     // those that hold the log; the first holds most
 	published sequencerapi.LogHead
 	nextEvent sequencerapi.EventPosition
+
+	areReadersComplete bool
+	foreignReaders     []int // the numbers of those that hold events of another history
+	// isSalvage keeps null entries out of a log that is abandoned, and skipsLandmarks its landmarks.
+	isSalvage, skipsLandmarks bool
 }
 
 type mirrorCheckpoint struct {
@@ -76,17 +85,49 @@ func (s *Service) RunRestore(ctx context.Context, request *RestoreRequest) (*Res
 		return nil, err
 	}
 	previousSize := r.progress.Size
-	for _, step := range []func(context.Context) error{
-		r.selectMirror, r.selectReader, r.restoreEntries, r.restoreBatches, r.restoreHead, r.restoreEvents, r.checkPending,
-	} {
-		if err := step(ctx); err != nil {
-			return nil, err
-		}
-	}
-	if err := r.commit(&sequencerapi.RestoreStep{Resume: true}); err != nil {
+	if err := runSteps(ctx, r.restoreData, r.checkPending, r.checkForeignReaders); err != nil {
 		return nil, err
 	}
-	return &RestoreReport{r.progress.LogNumber, previousSize, r.progress.Size, r.progress.CertifiedSize, r.mirror.url}, nil
+	report := &RestoreReport{
+		LogNumber: r.progress.LogNumber, PreviousSize: previousSize, Size: r.progress.Size, CertifiedSize: r.progress.CertifiedSize, MirrorURL: r.mirror.url,
+	}
+	if err := r.assessLoss(report); err != nil {
+		return nil, err
+	}
+	return report, r.commit(&sequencerapi.RestoreStep{HasLostLandmarks: report.HasLostLandmarks, Resume: true})
+}
+
+func (r *restore) restoreData(ctx context.Context) error {
+	return runSteps(ctx, r.selectMirror, r.selectReader, r.restoreEntries, r.restoreBatches, r.restoreHead, r.restoreEvents)
+}
+
+func runSteps(ctx context.Context, steps ...func(context.Context) error) error {
+	for _, step := range steps {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// assessLoss sets what report may have lost with the readers' disks, unless the operator must accept that first.
+func (r *restore) assessLoss(report *RestoreReport) error {
+	if r.areReadersComplete || r.request.AreReadersCurrent {
+		return nil
+	}
+	report.AreReadersBehind = r.mirror.Size > r.progress.CertifiedSize
+	report.HasLostLandmarks = report.AreReadersBehind && r.progress.IsLandmarkDue
+	finding := fmt.Sprintf("the readers hold log %d up to size %d of %d, and not all have run since the rollback", report.LogNumber, r.published.Size, r.mirror.Size)
+	if len(r.readers) == 0 && r.mirror.Size > 0 {
+		finding = fmt.Sprint("no reader holds log ", report.LogNumber)
+	} else if !report.HasLostLandmarks {
+		return nil
+	}
+	if r.request.AcceptDataLoss {
+		return nil
+	}
+	return fmt.Errorf("%s, so later revocations and landmarks may be lost; start each reader with its newest data directory, and add "+
+		"--readers-are-current if none was lost or restored, or else --accept-data-loss, after which the log may get no further landmark", finding)
 }
 
 func (r *restore) commit(step *sequencerapi.RestoreStep) error {
@@ -111,7 +152,7 @@ func (r *restore) selectMirror(ctx context.Context) error {
 		})
 	}
 	group.Wait()
-	prefixes := []mirrorCheckpoint{{Checkpoint: mtc.Checkpoint{Size: r.progress.Size, Root: r.progress.Root}, url: "the sequencer"}}
+	var prefixes []mirrorCheckpoint
 	r.mirror.Root = mtc.HashEmpty()
 	for i, answer := range answers {
 		if errs[i] == nil {
@@ -124,22 +165,55 @@ func (r *restore) selectMirror(ctx context.Context) error {
 			}
 		}
 	}
-	if answerCount := len(prefixes) - 1; answerCount < r.MirrorQuorum {
+	if answerCount := len(prefixes); answerCount < r.MirrorQuorum {
 		return fmt.Errorf("%d mirrors answered, but only %d are sure to include the last certified checkpoint: %w", answerCount, r.MirrorQuorum, errors.Join(errs...))
 	}
 	for _, prefix := range prefixes {
-		if prefix.Size == 0 || prefix.Size > r.mirror.Size {
-			continue // A longer log of the sequencer is checked by restoreHead.
-		}
-		hashes, err := r.mirror.tree.HashSubtrees(ctx, mtc.Subtree{End: prefix.Size})
-		if err != nil {
+		if err := r.checkPrefix(ctx, prefix); err != nil {
 			return err
 		}
-		if hashes[0] != prefix.Root {
-			return fmt.Errorf("the log has forked: the first %d entries of %s differ from those of %s; move to the next log", prefix.Size, prefix.url, r.mirror.url)
+	}
+	err := r.compareSequencer(ctx)
+	if errors.Is(err, errForked) && r.progress.Size > max(r.progress.SealedSize, r.progress.CertifiedSize) {
+		r.Logger.Warn("discarding the unsealed entries of the backup, which differ from the mirrors'", "size", r.progress.Size, "sealed_size", r.progress.SealedSize)
+		if err = r.commit(&sequencerapi.RestoreStep{DiscardedRoot: r.progress.Root}); err == nil {
+			err = r.compareSequencer(ctx)
 		}
 	}
-	return nil
+	return err
+}
+
+var errForked = errors.New("the log has forked")
+
+func (r *restore) compareSequencer(ctx context.Context) (err error) {
+	prefix := mirrorCheckpoint{Checkpoint: mtc.Checkpoint{Size: min(r.progress.Size, r.mirror.Size)}, url: "the sequencer"}
+	if prefix.Root, err = r.fetchRoot(prefix.Size); err != nil {
+		return err
+	}
+	return r.checkPrefix(ctx, prefix)
+}
+
+// fetchRoot returns the root of the sequencer's first size entries.
+func (r *restore) fetchRoot(size uint64) (mtc.Hash, error) {
+	if size == r.progress.Size {
+		return r.progress.Root, nil
+	}
+	reply, err := sequencerapi.ConfirmRoot.Call(r.Sequencer, &sequencerapi.ConfirmRequest{LogNumber: r.progress.LogNumber, Size: size}, callTimeout)
+	if err != nil {
+		return mtc.Hash{}, err
+	}
+	return reply.Root, nil
+}
+
+func (r *restore) checkPrefix(ctx context.Context, prefix mirrorCheckpoint) error {
+	if prefix.Size == 0 {
+		return nil
+	}
+	hashes, err := r.mirror.tree.HashSubtrees(ctx, mtc.Subtree{End: prefix.Size})
+	if err == nil && hashes[0] != prefix.Root {
+		err = fmt.Errorf("%w: the first %d entries of %s differ from those of %s; move to the next log", errForked, prefix.Size, prefix.url, r.mirror.url)
+	}
+	return err
 }
 
 // fetchCheckpoint returns size 0 for a mirror that has no checkpoint yet. For a mirror that does not
@@ -172,58 +246,18 @@ func (r *restore) fetchCheckpoint(ctx context.Context, mirrorURL, path string) (
 // checkPending keeps the halt if new entries would give a signed size a second root.
 func (r *restore) checkPending(context.Context) error {
 	if r.pending.Size <= r.progress.Size {
-		return nil
+		if root, err := r.fetchRoot(r.pending.Size); err != nil || r.pending.Size == 0 || root == r.pending.Root {
+			return err
+		}
 	}
 	return fmt.Errorf("log %d is restored to size %d, but cannot continue: %s holds a checkpoint of size %d whose entries no mirror serves; "+
 		"start any stopped mirror and repeat the command, or run next-log --from %[1]d --abandon", r.progress.LogNumber, r.progress.Size, r.pending.url, r.pending.Size)
 }
 
-// callReaders returns the first successful reply of r.readers.
-func callReaders[Request, Reply any](r *restore, method *rpc.Method[Request, Reply], request *Request) (*Reply, error) {
-	var failures error
-	for _, reader := range r.readers {
-		reply, err := method.Call(reader, request, callTimeout)
-		if err == nil {
-			return reply, nil
-		}
-		failures = errors.Join(failures, err)
-	}
-	return nil, fmt.Errorf("no reader supplies %+v: %w", *request, failures)
-}
-
-// selectReader needs every reader, because any one of them may be alone in having published a
-// landmark or a revocation.
-func (r *restore) selectReader(context.Context) error {
-	logNumber := r.progress.LogNumber
-	for i, reader := range r.ListReaders() {
-		head, err := readerapi.GetStoredHead.Call(reader, &rpc.Empty{}, queryTimeout)
-		if err != nil {
-			return fmt.Errorf("reader %d does not answer; start it with its own data directory, which may hold the only copy of a revocation, or an empty one if that is destroyed: %w", i+1, err)
-		}
-		if len(head.Logs) < int(logNumber) {
-			continue
-		}
-		published, nextEvent := head.Logs[logNumber-1], min(head.NextEvent, sequencerapi.GetFirstEvent(logNumber+1))
-		if nextEvent > r.nextEvent || nextEvent == r.nextEvent && published.Size > r.published.Size {
-			r.readers, r.published, r.nextEvent = slices.Insert(r.readers, 0, reader), published, nextEvent
-		} else {
-			r.readers = append(r.readers, reader)
-		}
-	}
-	switch {
-	case len(r.readers) == 0 && r.mirror.Size > 0 && !r.request.AcceptDataLoss:
-		return fmt.Errorf("no reader holds log %d, so its revocations and landmarks since the backup are lost; start a reader with its own data directory, "+
-			"or run next-log --from %[1]d --abandon, or add --accept-data-loss, after which published landmark numbers may get other contents", logNumber)
-	case r.published.Size > max(r.mirror.Size, r.progress.Size):
-		return fmt.Errorf("a reader has published size %d, but the largest checkpoint of the mirrors that answered has size %d", r.published.Size, r.mirror.Size)
-	case r.published.ExpiredSize > r.progress.CertifiedSize:
-		return fmt.Errorf("the sequencer's state is too old: it ends at index %d, and readers keep batch records from index %d; move to the next log",
-			r.progress.CertifiedSize, r.published.ExpiredSize)
-	}
-	return nil
-}
-
 func (r *restore) restoreEntries(ctx context.Context) error {
+	if r.published.Size > max(r.mirror.Size, r.progress.Size) {
+		return fmt.Errorf("a reader has published size %d, but the largest checkpoint of the mirrors that answered has size %d", r.published.Size, r.mirror.Size)
+	}
 	for r.progress.Size < r.mirror.Size {
 		start := r.progress.Size
 		entries, err := r.downloadEntries(ctx, start)
@@ -267,6 +301,9 @@ func (r *restore) downloadEntries(ctx context.Context, start uint64) (entries []
 }
 
 func (r *restore) restoreBatches(ctx context.Context) error {
+	if err := r.commit(&sequencerapi.RestoreStep{ExpiredSize: r.published.ExpiredSize}); err != nil {
+		return err
+	}
 	for r.progress.CertifiedSize < r.published.Size && ctx.Err() == nil {
 		list, err := callReaders(r, sequencerapi.FetchBatches,
 			&sequencerapi.BatchesRequest{LogNumber: r.progress.LogNumber, Start: r.progress.CertifiedSize, End: r.published.Size})
@@ -289,12 +326,13 @@ func (r *restore) restoreHead(context.Context) error {
 func (r *restore) restoreEvents(ctx context.Context) error {
 	for r.progress.NextEvent < r.nextEvent && ctx.Err() == nil {
 		list, err := callReaders(r, sequencerapi.FetchEvents, &sequencerapi.EventsRequest{Start: r.progress.NextEvent, End: r.nextEvent})
-		if err == nil {
+		if err == nil && !r.isSalvage {
 			err = r.reserveRevokedIndexes(list.Events)
 		}
 		if err != nil {
 			return err
 		}
+		list.Events = slices.DeleteFunc(list.Events, func(event sequencerapi.Event) bool { return r.skipsLandmarks && event.Landmark != nil })
 		if err := r.commit(&sequencerapi.RestoreStep{Events: list}); err != nil {
 			return err
 		}
@@ -307,11 +345,7 @@ func (r *restore) restoreEvents(ctx context.Context) error {
 func (r *restore) reserveRevokedIndexes(events []sequencerapi.Event) error {
 	var end mtc.Serial
 	for _, event := range events {
-		if event.Revocation != nil {
-			end = max(end, event.Revocation.Serial+1)
-		} else if event.RevokedRange != nil {
-			end = max(end, event.RevokedRange.End)
-		}
+		end = max(end, event.GetRevokedEnd())
 	}
 	for end.LogNumber() == r.progress.LogNumber && r.progress.Size < end.Index() {
 		entries := slices.Repeat([][]byte{mtc.NullEntry()}, int(min(end.Index()-r.progress.Size, sequencerapi.MaxRunEntries)))

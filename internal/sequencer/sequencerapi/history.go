@@ -1,10 +1,12 @@
 package sequencerapi
 
 import (
+	"cmp"
 	"reflect"
 	"slices"
 
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/mtc"
 )
 
 //msgp:vartuple Continuity
@@ -29,10 +31,38 @@ func (h *Head) FindDifferingEvent(logNumber uint16, listEvents func(start, end E
 	if err != nil {
 		return nil, err
 	}
-	for _, event := range list.Events {
-		if slices.ContainsFunc(h.LastEvents, func(own Event) bool { return own.Position == event.Position && !reflect.DeepEqual(own, event) }) {
-			return &event, nil
+	differing, _ := FindDifference(list.Events, h.LastEvents)
+	return differing, nil
+}
+
+// FindDifference returns the first of events for whose position others has another event, or nil. It
+// also counts the equal events before that. Both lists are in order.
+func FindDifference(events, others []Event) (differing *Event, equalCount int) {
+	for _, event := range events {
+		index, found := slices.BinarySearchFunc(others, event.Position, func(other Event, position EventPosition) int {
+			return cmp.Compare(other.Position, position)
+		})
+		if found && !reflect.DeepEqual(others[index], event) {
+			return &event, equalCount
+		} else if found {
+			equalCount++
 		}
 	}
-	return nil, nil
+	return nil, equalCount
+}
+
+// GetRevokedEnd returns the serial number after the last one that e revokes, or 0.
+func (e *Event) GetRevokedEnd() mtc.Serial {
+	if e.Revocation != nil {
+		return e.Revocation.Serial + 1
+	} else if e.RevokedRange != nil {
+		return e.RevokedRange.End
+	}
+	return 0
+}
+
+// IsDeferrable reports whether e blocks a key, or revokes only entries below certifiedEnd, which every history shares.
+func (e *Event) IsDeferrable(certifiedEnd mtc.Serial) bool {
+	end := e.GetRevokedEnd()
+	return e.BlockedKey != nil || end != 0 && end <= certifiedEnd
 }

@@ -111,6 +111,8 @@ type BatchRecord struct {
 	Start, End uint64
 	Subtrees   [2]SignedSubtree // mtc.CoverInterval(Start, End)
 	Ranges     []IndexRange     // the origins of the entries, from which a restore rebuilds high-water marks
+	// IsAbandoned marks the record that lets readers publish the end of an abandoned log. It has no cosignatures.
+	IsAbandoned bool
 }
 
 // SignedSubtree is a subtree with the cosignatures of the CA and a quorum of mirrors, in the

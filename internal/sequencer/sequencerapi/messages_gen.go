@@ -13,10 +13,10 @@ func (z *AwaitCertifiedReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 1
 	o = append(o, 0x91)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
-	for za0013 := range z.Spans {
-		o, err = z.Spans[za0013].MarshalMsg(o)
+	for za0014 := range z.Spans {
+		o, err = z.Spans[za0014].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Spans", za0013)
+			err = msgp.WrapError(err, "Spans", za0014)
 			return
 		}
 	}
@@ -43,10 +43,10 @@ func (z *AwaitCertifiedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		} else {
 			z.Spans = make([]Span, zb0002)
 		}
-		for za0013 := range z.Spans {
-			bts, err = z.Spans[za0013].UnmarshalMsg(bts)
+		for za0014 := range z.Spans {
+			bts, err = z.Spans[za0014].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Spans", za0013)
+				err = msgp.WrapError(err, "Spans", za0014)
 				return
 			}
 		}
@@ -68,8 +68,8 @@ func (z *AwaitCertifiedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AwaitCertifiedReply) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
-	for za0013 := range z.Spans {
-		s += z.Spans[za0013].Msgsize()
+	for za0014 := range z.Spans {
+		s += z.Spans[za0014].Msgsize()
 	}
 	return
 }
@@ -206,8 +206,8 @@ func (z *BatchList) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *BatchRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint16(o, z.LogNumber)
 	o = msgp.AppendUint64(o, z.Start)
 	o = msgp.AppendUint64(o, z.End)
@@ -227,6 +227,7 @@ func (z *BatchRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.IsAbandoned)
 	return
 }
 
@@ -304,6 +305,14 @@ func (z *BatchRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsAbandoned, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsAbandoned")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -326,6 +335,7 @@ func (z *BatchRecord) Msgsize() (s int) {
 	for za0002 := range z.Ranges {
 		s += z.Ranges[za0002].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -1460,10 +1470,11 @@ func (z EventPosition) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z EventsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, uint64(z.Start))
 	o = msgp.AppendUint64(o, uint64(z.End))
+	o = msgp.AppendBool(o, z.AllowRollback)
 	return
 }
 
@@ -1500,6 +1511,14 @@ func (z *EventsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AllowRollback, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AllowRollback")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1514,15 +1533,15 @@ func (z *EventsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z EventsRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Head) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.Version)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Logs)))
 	for za0001 := range z.Logs {
@@ -1543,6 +1562,7 @@ func (z *Head) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.IsComplete)
 	return
 }
 
@@ -1633,6 +1653,14 @@ func (z *Head) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsComplete, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsComplete")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1655,6 +1683,7 @@ func (z *Head) Msgsize() (s int) {
 	for za0002 := range z.LastEvents {
 		s += z.LastEvents[za0002].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -1982,12 +2011,13 @@ func (z *Location) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LogHead) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.Size)
 	o = msgp.AppendBytes(o, (z.Root)[:])
 	o = msgp.AppendBytes(o, z.Checkpoint)
 	o = msgp.AppendUint64(o, z.ExpiredSize)
+	o = msgp.AppendBool(o, z.HasLostLandmarks)
 	return
 }
 
@@ -2032,6 +2062,14 @@ func (z *LogHead) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasLostLandmarks, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasLostLandmarks")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2046,18 +2084,20 @@ func (z *LogHead) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LogHead) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.Checkpoint) + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.Checkpoint) + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z NextLogRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *NextLogRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint16(o, z.LogNumber)
 	o = msgp.AppendBool(o, z.Abandon)
 	o = msgp.AppendBool(o, z.IsNextLogUnused)
+	o = msgp.AppendBool(o, z.IsSalvaged)
+	o = msgp.AppendUint64(o, z.SignedSize)
 	return
 }
 
@@ -2094,6 +2134,22 @@ func (z *NextLogRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsSalvaged, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsSalvaged")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SignedSize, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SignedSize")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2107,21 +2163,23 @@ func (z *NextLogRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z NextLogRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.BoolSize + msgp.BoolSize
+func (z *NextLogRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint16(o, z.LogNumber)
 	o = msgp.AppendUint64(o, z.Size)
 	o = msgp.AppendBytes(o, (z.Root)[:])
 	o = msgp.AppendUint64(o, z.CertifiedSize)
 	o = msgp.AppendUint64(o, uint64(z.NextEvent))
+	o = msgp.AppendUint64(o, z.SealedSize)
+	o = msgp.AppendBool(o, z.IsLandmarkDue)
 	return
 }
 
@@ -2178,6 +2236,22 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SealedSize, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SealedSize")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsLandmarkDue, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsLandmarkDue")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2192,7 +2266,7 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Progress) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -2287,8 +2361,8 @@ func (z *RenewalWindow) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RestoreStep) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 10
+	o = append(o, 0x9a)
 	if z.Entries == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -2325,6 +2399,26 @@ func (z *RestoreStep) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.Resume)
+	o = msgp.AppendUint64(o, z.ExpiredSize)
+	o = msgp.AppendBytes(o, (z.DiscardedRoot)[:])
+	if z.DiscardedEvent == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.DiscardedEvent.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "DiscardedEvent")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.DeferredEvents)))
+	for za0003 := range z.DeferredEvents {
+		o, err = z.DeferredEvents[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "DeferredEvents", za0003)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.HasLostLandmarks)
 	return
 }
 
@@ -2423,6 +2517,70 @@ func (z *RestoreStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ExpiredSize, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ExpiredSize")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.DiscardedRoot)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "DiscardedRoot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.DiscardedEvent = nil
+		} else {
+			if z.DiscardedEvent == nil {
+				z.DiscardedEvent = new(Event)
+			}
+			bts, err = z.DiscardedEvent.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DiscardedEvent")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DeferredEvents")
+			return
+		}
+		if cap(z.DeferredEvents) >= int(zb0003) {
+			z.DeferredEvents = (z.DeferredEvents)[:zb0003]
+		} else {
+			z.DeferredEvents = make([]Event, zb0003)
+		}
+		for za0003 := range z.DeferredEvents {
+			bts, err = z.DeferredEvents[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DeferredEvents", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasLostLandmarks, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasLostLandmarks")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2456,6 +2614,16 @@ func (z *RestoreStep) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Events.Msgsize()
+	}
+	s += msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
+	if z.DiscardedEvent == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.DiscardedEvent.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.DeferredEvents {
+		s += z.DeferredEvents[za0003].Msgsize()
 	}
 	s += msgp.BoolSize
 	return

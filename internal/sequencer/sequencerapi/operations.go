@@ -42,6 +42,10 @@ type NextLogRequest struct {
 	// IsNextLogUnused is the operator's statement that the next log was not opened before a rollback.
 	// It takes the place of the answers of silent mirrors.
 	IsNextLogUnused bool
+	// IsSalvaged confirms that the caller has restored what it could. A halted sequencer requires it.
+	IsSalvaged bool
+	// SignedSize is the largest size of the log that the CA is known to have signed. After a halt, no larger seal is kept.
+	SignedSize uint64
 }
 
 // Progress is the committed state of the current log.
@@ -51,16 +55,30 @@ type Progress struct {
 	Root          mtc.Hash
 	CertifiedSize uint64
 	NextEvent     EventPosition
+	SealedSize    uint64
+	// IsLandmarkDue is false in the interval of the latest landmark, in which no other was allocated.
+	IsLandmarkDue bool
 }
 
-// RestoreStep returns lost data to the current log. Its fields are applied in order, and data that
-// the sequencer has already is skipped.
+// RestoreStep returns lost data to the current log. Its fields are applied in order, except that Resume is
+// last. Data that the sequencer has already is skipped.
 type RestoreStep struct {
 	Entries *RestoredEntries
 	Batches []BatchRecord
 	Head    *RestoredHead
 	Events  *EventList
 	Resume  bool // end the halt
+
+	// ExpiredSize skips the batch records that the readers have deleted.
+	ExpiredSize uint64
+	// A backup may end with commands that its group never committed. If the log has DiscardedRoot, its
+	// unsealed entries are removed. If it has DiscardedEvent, that event and all later ones are removed.
+	DiscardedRoot  mtc.Hash
+	DiscardedEvent *Event
+	// DeferredEvents are revocations whose positions are taken. They get new ones after the halt.
+	DeferredEvents []Event
+	// HasLostLandmarks ends the allocation of landmarks in the log.
+	HasLostLandmarks bool
 }
 
 // RestoredEntries are consecutive log entries.

@@ -45,8 +45,9 @@ type Head struct {
 	NextEvent        EventPosition
 	CRLNumber        uint64 // of the CRLs that FetchCRL returns; 0 until they are signed
 	LandmarkInterval int64  // nanoseconds
-	// LastEvents is set only in the stored head of a reader.
+	// The remaining fields are set only in the stored head of a reader.
 	LastEvents []Event
+	IsComplete bool // it has reached its floor, so it holds all that it ever published
 }
 
 // LogHead is the certified part of one log.
@@ -56,6 +57,8 @@ type LogHead struct {
 	Checkpoint []byte // the note for Size with the CA's and a mirror quorum's signatures; empty at size 0
 	// Every entry below ExpiredSize has expired, so its batch record and revocation may be deleted.
 	ExpiredSize uint64
+	// HasLostLandmarks means that the log gets no further landmark, because the next numbers may be in use.
+	HasLostLandmarks bool
 }
 
 // SealedSizeRequest names a log.
@@ -176,7 +179,8 @@ type BlockedKey struct {
 
 // EventsRequest asks for events with positions in [Start, End).
 type EventsRequest struct {
-	Start, End EventPosition
+	Start, End    EventPosition
+	AllowRollback bool // as in HeadRequest
 }
 
 // EventList holds all retained events from the requested start to Next.

@@ -1,0 +1,307 @@
+package sequencer_test
+
+import (
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/internal/reader/readerapi"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer"
+	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/sequencer/sequencertest"
+	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/mtc"
+)
+
+// snapshotReplicas copies the disks of the running replicas once they have size entries. The returned
+// function restarts them from those copies, and may be called repeatedly.
+func snapshotReplicas(cluster *sequencertest.Cluster, size uint64) (rollBack func()) {
+	var disks []*vfs.MemFS
+	for _, replica := range cluster.Replicas {
+		cluster.WaitUntil(replica.Name+" has all entries", func() bool { return replica.Status().Size == size })
+		disks = append(disks, replica.BackUp())
+	}
+	return func() {
+		sequencertest.StopNodes(cluster.Replicas...)
+		for i, replica := range cluster.Replicas {
+			replica.Disk = disks[i].CrashClone(vfs.CrashCloneCfg{})
+		}
+		sequencertest.StartNodes(cluster.Replicas...)
+	}
+}
+
+// submissionFilter drops the POST requests to mirrors while isBlocking is set, and otherwise records the
+// largest checkpoint of log 1 in them.
+type submissionFilter struct {
+	isBlocking  atomic.Bool
+	largestSize atomic.Uint64
+}
+
+type filteredTransport struct {
+	mirrorclient.Transport
+	*submissionFilter
+}
+
+func (f *submissionFilter) getOptions() sequencertest.Options {
+	return sequencertest.Options{Configure: func(config *sequencer.Config) {
+		config.Limits.MaxRoundDuration = sequencertest.Timeout
+		for i, mirror := range config.Mirrors {
+			config.Mirrors[i].Transport, config.Mirrors[i].MonitoringTransport = filteredTransport{mirror.Transport, f}, mirror.Transport
+		}
+	}}
+}
+
+// stopBlocking first stops the replicas, so that nothing of their history leaves.
+func (f *submissionFilter) stopBlocking(cluster *sequencertest.Cluster) {
+	sequencertest.StopNodes(cluster.Replicas...)
+	f.isBlocking.Store(false)
+}
+
+func (f filteredTransport) Send(request *mirrorclient.Request, done func(*mirrorclient.Response, error)) {
+	if f.isBlocking.Load() {
+		return
+	}
+	if parsed, err := mirrorapi.ParseAddCheckpointRequest(request.Body); err == nil && strings.HasSuffix(parsed.Checkpoint.Origin, ".1") &&
+		parsed.Checkpoint.Size > f.largestSize.Load() {
+		f.largestSize.Store(parsed.Checkpoint.Size)
+	}
+	f.Transport.Send(request, done)
+}
+
+func waitForSeal(cluster *sequencertest.Cluster, size uint64) {
+	for _, replica := range cluster.Replicas {
+		cluster.WaitUntil(replica.Name+" has the seal", func() bool { return replica.Status().SealedSize == size })
+	}
+}
+
+func setIsolated(isolated bool, nodes ...*sequencertest.Node) {
+	for _, node := range nodes {
+		node.SetIsolated(isolated)
+	}
+}
+
+func proveLandmark(cluster *sequencertest.Cluster, order *sequencertest.Order) *readerapi.LandmarkProof {
+	return testutil.Must(readerapi.ProveLandmark.Call(cluster.Dial(rpc.RoleFrontend, cluster.Readers...), &readerapi.SerialRequest{Serial: order.Serial}, sequencertest.Timeout))
+}
+
+// A second history gives the backup an end that the log never had, as an uncommitted run does.
+func TestRestoreDiscardsUnsealedEntriesOfTheBackup(t *testing.T) {
+	var filter submissionFilter
+	cluster, shard := startCluster(t, filter.getOptions())
+	shard.Issue(1)
+	filter.isBlocking.Store(true)
+	shard.Submit(shard.Finalize(1)) // Its round delays the next seal.
+	waitForSeal(cluster, 2)
+	undoRun := snapshotReplicas(cluster, 2)
+	uncommitted := shard.Finalize(300)
+	shard.Submit(uncommitted)
+	waitForStatus(cluster, mtc.NewSerial(1, 0), revoke(t, cluster, sequencerapi.RevokeRequest{Serial: mtc.NewSerial(1, 0)}).NextEvent)
+	sequencertest.StopNodes(cluster.Readers...)
+	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: mtc.NewSerial(1, 2)})
+	restoreBackup := snapshotReplicas(cluster, 302)
+
+	filter.stopBlocking(cluster)
+	undoRun()
+	sequencertest.StartNodes(cluster.Readers...)
+	restoreLog(t, cluster, "landmarks or revocations")
+	other := cluster.NewShard(1)
+	other.Issue(5000) // enough for the replicas to synchronize their stores
+	cluster.WaitForCheckpoint(1, 5002, cluster.Readers...)
+
+	restoreBackup()
+	restoreLog(t, cluster, "rollback detected")
+	shard.Submit(uncommitted)
+	shard.AwaitCertified(shard.Orders)
+	checkConsecutive(t, uncommitted, mtc.NewSerial(1, 5002))
+	waitForReplicas(cluster, 5302)
+	backUp(cluster.Replicas...) // The replay after a crash must not meet the discarded run.
+	cluster.CheckCertificates(slices.Concat(shard.Issue(1), uncommitted[:1], other.Orders[:1])...)
+	next := revoke(t, cluster, sequencerapi.RevokeRequest{Serial: uncommitted[1].Serial}).NextEvent
+	if !waitForStatus(cluster, mtc.NewSerial(1, 0), next).Revoked || waitForStatus(cluster, other.Orders[0].Serial, next).Revoked {
+		t.Error("expected index 0 to be revoked, and not the certificate at the index of a discarded entry")
+	}
+}
+
+func TestRestoreReplacesEventsOfTheBackup(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	orders := shard.Issue(2)
+	for _, reader := range cluster.Readers {
+		cluster.DownloadLandmarkRelative(orders[0], reader)
+	}
+	undoRevocation := snapshotReplicas(cluster, 2)
+	sequencertest.StopNodes(cluster.Readers...)
+	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: orders[0].Serial})
+	restoreBackup := snapshotReplicas(cluster, 2)
+	undoRevocation()
+	sequencertest.StartNodes(cluster.Readers...)
+	waitForStatus(cluster, orders[1].Serial, revoke(t, cluster, sequencerapi.RevokeRequest{Serial: orders[1].Serial}).NextEvent)
+
+	restoreBackup()
+	restoreLog(t, cluster, "rollback detected: a reader")
+	waitForCRLEntry(t, cluster, orders[1])
+	waitForCRLEntry(t, cluster, orders[0])
+	cluster.CheckCertificates(shard.Issue(1)...)
+}
+
+func TestSecondRestoreFromOneBackupKeepsClaims(t *testing.T) {
+	t.Parallel()
+	for name, laterCount := range map[string]int{"idle shard": 0, "later run": 1} {
+		t.Run(name, func(t *testing.T) {
+			cluster, shard := startCluster(t, sequencertest.Options{})
+			shard.Issue(1)
+			cluster.WaitForCheckpoint(1, 1, cluster.Readers...)
+			rollBack := snapshotReplicas(cluster, 1)
+			sequencertest.StopNodes(cluster.Readers...)
+			claimed := shard.Issue(1)
+			rollBack()
+			sequencertest.StartNodes(cluster.Readers...)
+			restoreLog(t, cluster, "checkpoint of size 2")
+			cluster.WaitForCheckpoint(1, 2, cluster.Readers...) // The batch record precedes the claim.
+			shard.Submit(claimed)
+			if laterCount > 0 {
+				shard.Issue(laterCount)
+				cluster.WaitForCheckpoint(1, 3, cluster.Readers...)
+			}
+			rollBack()
+			restoreLog(t, cluster, "rollback detected")
+			shard.Submit(claimed)
+			shard.Issue(1)
+			shard.AwaitCertified(shard.Orders)
+			checkConsecutive(t, shard.Orders, mtc.NewSerial(1, 0))
+		})
+	}
+}
+
+func TestRestoreFromBackupOlderThanTheBatchRecords(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	shard.Issue(1)
+	rollBack := snapshotReplicas(cluster, 1)
+	var recent *sequencertest.Order
+	for _, step := range []time.Duration{time.Hour, 10 * day} {
+		cluster.StepClock(step)
+		recent = shard.Issue(3)[0]
+		for _, reader := range cluster.Readers {
+			cluster.DownloadLandmarkRelative(recent, reader)
+		}
+	}
+	waitForStatus(cluster, recent.Serial, revoke(t, cluster, sequencerapi.RevokeRequest{Serial: recent.Serial}).NextEvent)
+	eraseDisks(cluster.Readers...) // They delete records only in files of 1,024, but copy none that has expired.
+	cluster.WaitForCheckpoint(1, 7, cluster.Readers...)
+	rollBack()
+	restoreLog(t, cluster, "rollback detected")
+	eraseDisks(cluster.Readers...)
+	waitForCRLEntry(t, cluster, recent)
+	next := shard.Issue(1)
+	checkConsecutive(t, next, mtc.NewSerial(1, 7))
+	cluster.CheckCertificates(recent, next[0])
+}
+
+func TestLostLandmarkNumbersAreNotUsedAgain(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	cluster.DownloadLandmarkRelative(shard.Issue(1)[0], cluster.Readers...)
+	rollBack := backUp(slices.Concat(cluster.Replicas, cluster.Readers)...)
+	cluster.StepClock(time.Hour)
+	cluster.DownloadLandmarkRelative(shard.Issue(1)[0], cluster.Readers...)
+	last := shard.Issue(1)[0]
+	rollBack()
+	waitForHalt(t, cluster, "holds a checkpoint of size")
+	if _, err := cluster.NewAdmin().RestoreLog(t.Context()); err == nil || !strings.Contains(err.Error(), "--accept-data-loss") {
+		t.Fatalf("RestoreLog with old readers: %v, expected a refusal", err)
+	}
+	_, err := cluster.NewAdmin().RunRestore(t.Context(), &sequenceradmin.RestoreRequest{AcceptDataLoss: true})
+	testutil.RequireNoError(t, err)
+	cluster.CheckCertificates(shard.Issue(1)...)
+	testutil.RequireNoError(t, moveToNextLog(cluster, 1, false))
+	cluster.DownloadLandmarkRelative(shard.Issue(1)[0], cluster.Readers...)
+	if proof := proveLandmark(cluster, last); proof.Ready || !proof.IsUnobtainable {
+		t.Errorf("the landmark proof of %s is %+v, expected a final refusal", last.Serial.Describe(), proof)
+	}
+}
+
+func TestAbandonKeepsWhatReadersAndMirrorsHold(t *testing.T) {
+	t.Parallel()
+	for name, hasMirrors := range map[string]bool{"with mirrors": true, "without mirrors": false} {
+		t.Run(name, func(t *testing.T) {
+			cluster, shard := startCluster(t, sequencertest.Options{})
+			first := shard.Issue(1)[0]
+			rollBack := snapshotReplicas(cluster, 1)
+			cluster.StepClock(time.Hour)
+			shard.PublicKeyInfo = cluster.NewPublicKeyInfo()
+			lost := shard.Issue(1)[0]
+			cluster.DownloadLandmarkRelative(lost, cluster.Readers...)
+			request := sequencerapi.RevokeRequest{Serial: lost.Serial, Reason: sequencerapi.ReasonKeyCompromise, BlockKey: true}
+			waitForStatus(cluster, lost.Serial, revoke(t, cluster, request).NextEvent)
+			rollBack()
+			waitForHalt(t, cluster, "rollback detected")
+			setIsolated(!hasMirrors, cluster.Mirrors...)
+			_, err := cluster.NewAdmin().CloseLog(t.Context(), &sequenceradmin.NextLogRequest{LogNumber: 1, Abandon: true, AcceptDataLoss: !hasMirrors})
+			testutil.RequireNoError(t, err)
+			setIsolated(false, cluster.Mirrors...)
+			eraseDisks(cluster.Readers...)
+
+			waitForCRLEntry(t, cluster, lost)
+			blocked := shard.Finalize(1)
+			shard.Submit(blocked)
+			if shard.AwaitCertified(blocked); blocked[0].IsValid() {
+				t.Error("the blocked key is certified again")
+			}
+			if cluster.CheckCertificates(first); hasMirrors {
+				cluster.CheckCertificates(lost)
+				cluster.DownloadLandmarkRelative(lost, cluster.Readers...)
+			}
+		})
+	}
+}
+
+func TestAbandonSignsNoSealOfAnotherHistory(t *testing.T) {
+	var filter submissionFilter
+	cluster, shard := startCluster(t, filter.getOptions())
+	shard.Issue(1)
+	cluster.WaitForCheckpoint(1, 1, cluster.Mirrors...)
+	undoSeal := snapshotReplicas(cluster, 1)
+	filter.isBlocking.Store(true)
+	shard.Submit(shard.Finalize(2))
+	waitForSeal(cluster, 3)
+	restoreBackup := snapshotReplicas(cluster, 3)
+	filter.stopBlocking(cluster)
+	undoSeal()
+	other := cluster.NewShard(1)
+	other.Issue(1)
+
+	restoreBackup()
+	waitForHalt(t, cluster, "rollback detected")
+	_, err := cluster.NewAdmin().CloseLog(t.Context(), &sequenceradmin.NextLogRequest{LogNumber: 1, Abandon: true, AcceptDataLoss: true})
+	testutil.RequireNoError(t, err)
+	other.Issue(1)
+	cluster.WaitForCheckpoint(2, 1, cluster.Mirrors...)
+	if size := filter.largestSize.Load(); size != 2 {
+		t.Errorf("the CA has sent a checkpoint of size %d of log 1, expected only sizes up to 2", size)
+	}
+}
+
+func TestAbandonedLogEndsAlikeEverywhere(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	cluster.DownloadLandmarkRelative(shard.Issue(1)[0], cluster.Readers...)
+	delivered := shard.Issue(1)[0]
+	sequencertest.StopNodes(cluster.Mirrors[:3]...)
+	abandoned := shard.Finalize(1)
+	shard.Submit(abandoned)
+	waitForSeal(cluster, 3)
+	testutil.RequireNoError(t, moveToNextLog(cluster, 1, true))
+	cluster.DownloadLandmarkRelative(delivered, cluster.Readers...)
+	sequencertest.StartNodes(cluster.Mirrors[:3]...)
+	cluster.WaitForCheckpoint(1, 3, slices.Concat(cluster.Readers, cluster.Mirrors)...)
+	eraseDisks(cluster.Readers[0], cluster.Replicas[0])
+	cluster.WaitForCheckpoint(1, 3, cluster.Readers[0])
+	if shard.AwaitCertified(abandoned); abandoned[0].IsValid() || !proveLandmark(cluster, abandoned[0]).IsUnobtainable {
+		t.Error("the abandoned entry is reported as certified, or as awaiting a landmark")
+	}
+}

@@ -1,0 +1,41 @@
+package sequenceradmin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"heliotrope.example/mtca/internal/admin"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+)
+
+// CloseLog moves to the next log. Before it abandons the log of a halted sequencer, it restores what
+// mirrors and readers hold of it.
+func (s *Service) CloseLog(ctx context.Context, request *NextLogRequest) (*admin.Empty, error) {
+	closing := &sequencerapi.NextLogRequest{LogNumber: request.LogNumber, Abandon: request.Abandon, IsNextLogUnused: request.IsNextLogUnused}
+	reply, refusal := forwardOperation(s, sequencerapi.MoveToNextLog, closing)
+	r := &restore{Service: s, isSalvage: true}
+	// Only a halted sequencer accepts a step.
+	if !request.Abandon || !errors.Is(refusal, rpc.ErrRejected) || r.commit(&sequencerapi.RestoreStep{}) != nil || r.progress.LogNumber != request.LogNumber {
+		return reply, refusal
+	}
+	err := r.restoreData(ctx)
+	switch {
+	case err == nil && r.checkPending(ctx) == nil:
+		closing.SignedSize = max(r.mirror.Size, r.pending.Size)
+	case err == nil:
+		closing.SignedSize = r.mirror.Size
+	case request.AcceptDataLoss:
+		s.Logger.Warn("restoring only the revocations of the abandoned log", "error", err)
+		r.skipsLandmarks = true
+		err = runSteps(ctx, r.selectReader, r.restoreEvents)
+	default:
+		err = fmt.Errorf("%w; log %d is not closed: with --accept-data-loss it keeps its revocations, but the sequencer gives up the lost entries", err, request.LogNumber)
+	}
+	if err != nil {
+		return nil, err
+	}
+	closing.IsSalvaged = true
+	return forwardOperation(s, sequencerapi.MoveToNextLog, closing)
+}
