@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"fmt"
 
 	"heliotrope.example/mtca/internal/config"
@@ -22,7 +23,13 @@ func (n *node) startSequencer() (*role, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.startMaintenance(func() []maintenance.Log { return n.listMaintainedLogs(replica.Store()) })
+	n.startMaintenance(func() []maintenance.Log {
+		logs := n.listMaintainedLogs(replica.Store())
+		for index := range logs {
+			logs[index].ReleaseEntries = func(ctx context.Context) (uint64, error) { return replica.ReleaseEntries(ctx, uint16(index+1)) }
+		}
+		return logs
+	})
 	operations := &sequenceradmin.Service{
 		Sequencer: n.newGroupCaller(n.config.Cluster.ListRole(config.RoleSequencer)), ListReaders: sequencerConfig.ListReaders,
 		MirrorQuorum: sequencerConfig.MirrorQuorum, CAVerifier: n.keys.signer.Verifier(), Logger: n.logger,

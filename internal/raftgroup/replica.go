@@ -141,6 +141,14 @@ func (s SharedState) Read(read func(pebble.Reader) error) error {
 	return s.store.guard.run(func() error { return read(s.store.db) })
 }
 
+// Flush makes every entry that was applied before the call durable. It blocks, so the loop must not call it.
+func (s SharedState) Flush() error {
+	if s.store == nil {
+		return errNotOpen
+	}
+	return s.store.flush()
+}
+
 // Halt takes the replica out of its group and reports err in Status. It recovers from ErrCorrupt
 // and ErrStorage; any other error needs a restart of the process.
 func (r *Replica) Halt(err error) {

@@ -82,10 +82,10 @@ func (a raftAdapter) RenameExternal(suffix string) error {
 	return durablefile.RenameWithSuffix(a.config.Tiles.FS, a.config.Tiles.Directory, suffix)
 }
 
-// classifyStoreError lets a replica whose log is damaged, or differs from the committed one, discard
-// its disk and copy that of a healthy majority.
+// classifyStoreError lets a replica whose log is damaged, differs from the committed one, or is pruned
+// beyond its state, discard its disk and copy that of a healthy majority.
 func classifyStoreError(err error) error {
-	if errors.Is(err, tilestore.ErrCorrupt) || errors.Is(err, tilestore.ErrConflict) {
+	if errors.Is(err, tilestore.ErrCorrupt) || errors.Is(err, tilestore.ErrConflict) || errors.Is(err, tilestore.ErrPruned) {
 		return fmt.Errorf("%w: %w", raftgroup.ErrCorrupt, err)
 	}
 	return err

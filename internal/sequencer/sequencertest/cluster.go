@@ -289,6 +289,9 @@ func (n *Node) mountDisk() vfs.FS {
 	}))
 }
 
+// GetSequencer returns the sequencer of a running replica.
+func (n *Node) GetSequencer() *sequencer.Sequencer { return n.process.Load().replica }
+
 // ReaderStatus returns the status of a running reader.
 func (n *Node) ReaderStatus() reader.Status {
 	return n.process.Load().reader.Status()

@@ -45,6 +45,9 @@ type Log struct {
 	Store  *tilestore.Store // nil while the log has none
 	// PublishedSize is the size of the node's checkpoint. Later entries are never pruned.
 	PublishedSize uint64
+	// ReleaseEntries, if not nil, is called before the minimum index rises. It returns the index from
+	// which the durable state of the store's owner needs the entries.
+	ReleaseEntries func(context.Context) (uint64, error)
 
 	// SourceURLs are tlog-tiles prefixes of other copies of the log, which need not be trusted.
 	// Without any, repair is left to the store's owner.

@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"net/http"
@@ -104,6 +105,26 @@ func TestRetentionPolicy(t *testing.T) {
 		}
 		storetest.RequireEntries(t, store, entries)
 	}
+}
+
+func TestPruningKeepsWhatTheOwnerNeeds(t *testing.T) {
+	neededIndex, releaseErr := uint64(2*segmentSize-1), errors.New("the flush failed")
+	log := Log{
+		Store: storetest.Create(t, tilestore.Options{}, newDatedEntries(t, 10*segmentSize)), PublishedSize: 10 * segmentSize,
+		ReleaseEntries: func(context.Context) (uint64, error) { return neededIndex, releaseErr },
+	}
+	maintainer := newMaintainer(Policy{Retention: 35 * day})
+	requireMinimumIndex := func(expected uint64) {
+		t.Helper()
+		if err := maintainer.maintainLog(t.Context(), log, getTime(63)); !errors.Is(err, releaseErr) || log.Store.MinimumIndex() != expected {
+			t.Errorf("minimum index is %d, expected %d; error %v", log.Store.MinimumIndex(), expected, err)
+		}
+	}
+	requireMinimumIndex(0)
+	releaseErr = nil
+	requireMinimumIndex(segmentSize)
+	neededIndex = 10 * segmentSize
+	requireMinimumIndex(3 * segmentSize)
 }
 
 // startSource serves a checkpoint of store if signer is not nil, and like a static server only the tiles of that size.

@@ -25,6 +25,13 @@ func (m *logMaintainer) pruneSegments(ctx context.Context, now time.Time) error 
 		return nil
 	}
 	index, err := m.findMinimumIndex(ctx, now, min(m.PublishedSize, m.Store.Size()))
+	if minimumIndex := m.Store.MinimumIndex(); index > minimumIndex && m.ReleaseEntries != nil {
+		neededIndex, releaseErr := m.ReleaseEntries(ctx)
+		if releaseErr != nil {
+			return errors.Join(err, releaseErr)
+		}
+		index = max(minimumIndex, min(index, neededIndex-neededIndex%m.Store.SegmentSize()))
+	}
 	if index == m.prunedIndex {
 		return err
 	}

@@ -1,0 +1,66 @@
+package sequencer_test
+
+import (
+	"testing"
+	"time"
+
+	"heliotrope.example/mtca/internal/sequencer/sequencertest"
+	"heliotrope.example/mtca/internal/testutil"
+)
+
+// pruneReleased prunes log 1 of replica as far as the replica permits, once that is at least minimumIndex.
+func pruneReleased(t *testing.T, cluster *sequencertest.Cluster, replica *sequencertest.Node, minimumIndex uint64) {
+	t.Helper()
+	var index uint64
+	cluster.WaitUntil(replica.Name+" releases its entries", func() bool {
+		var err error
+		index, err = replica.GetSequencer().ReleaseEntries(t.Context(), 1)
+		testutil.RequireNoError(t, err)
+		return index >= minimumIndex
+	})
+	testutil.RequireNoError(t, replica.GetSequencer().Store().GetLog(1).Tiles.Prune(t.Context(), index))
+}
+
+// issueAndPrune extends a log of 100 entries to 900, of which every replica prunes the first 512.
+func issueAndPrune(t *testing.T, cluster *sequencertest.Cluster, shard *sequencertest.Shard, replicas ...*sequencertest.Node) {
+	t.Helper()
+	shard.Issue(500)
+	cluster.StepClock(time.Hour)
+	cluster.DownloadLandmarkRelative(shard.Orders[599], cluster.Readers...)
+	shard.Issue(300)
+	for _, replica := range replicas {
+		pruneReleased(t, cluster, replica, 600)
+		if index := replica.GetSequencer().Store().GetLog(1).Tiles.MinimumIndex(); index != 512 {
+			t.Fatalf("%s has minimum index %d, expected 512: the next landmark starts at 600", replica.Name, index)
+		}
+	}
+}
+
+func TestGroupSurvivesACrashAfterPruning(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	shard.Issue(100)
+	issueAndPrune(t, cluster, shard, cluster.Replicas...)
+	sequencertest.StopNodes(cluster.Replicas...)
+	sequencertest.StartNodes(cluster.Replicas...)
+	order := shard.Issue(1)[0]
+	cluster.StepClock(time.Hour)
+	cluster.DownloadLandmarkRelative(order, cluster.Readers...)
+}
+
+// An interrupted copy of a snapshot leaves such a store, as did the pruning of earlier versions.
+func TestReplicaRecoversFromAStoreThatIsPrunedBeyondItsState(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	shard.Issue(100)
+	replica := cluster.Replicas[0]
+	cluster.WaitUntil("the replica has the entries", func() bool { return replica.Status().Size == 100 })
+	_, err := replica.GetSequencer().ReleaseEntries(t.Context(), 1)
+	testutil.RequireNoError(t, err)
+	shard.Issue(500)
+	cluster.WaitUntil("the replica has the entries", func() bool { return replica.Status().Size == 600 })
+	tiles := replica.GetSequencer().Store().GetLog(1).Tiles
+	testutil.RequireNoError(t, tiles.Sync())
+	testutil.RequireNoError(t, tiles.Prune(t.Context(), 512))
+	sequencertest.StopNodes(replica)
+	sequencertest.StartNodes(replica)
+	cluster.WaitUntil("the replica is ready", func() bool { return replica.Status().Ready && replica.Status().Size == 600 })
+}
