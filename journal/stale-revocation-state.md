@@ -8,6 +8,7 @@ Independent tests of revocation, of the clients and of recorded histories (model
 | A blocked key took over its account at a restarted frontend. | An empty list counted as "not blocked". | 503 until the list is loaded. Key changes and deactivations read it linearizably. | `TestFrontendWithoutBlockedKeysRefusesSignedRequests`, `TestDeactivationReadsBlockedKeysLinearizably` |
 | A reader that was cut off hid revocations and blocked keys. | A stale answer was a success, so the frontend stayed with it. | Readers and frontends bound the age of their copies. | `TestStaleReaderServesOnlyRevocationsAndSignedData`, `TestFrontendWithStaleBlockedKeysRefusesChanges` |
 | A restarted reader was ready without CRLs. | They were only in memory. | The file `crls`. A reader without any is not ready. | `TestRestartedReaderHasCRLsWhenItIsReady`, `TestReaderWithoutCRLsIsNotReady` |
+| With that fix, a restarted reader briefly served its outdated CRLs (found by reading). | It loaded the file whatever the leader announced. | It loads only the announced set, or any if there is none. | `TestRestartedReaderDoesNotServeItsOutdatedCRLs` |
 | A deposed leader said "not in the log". | It read its own state. | A linearizable read comes first. | `TestLeaderWithoutQuorumRejectsNoRevocation` |
 | A slow `mtca snapshot` overwrote a newer file. | No lock | It locks the file, and fails if another run replaced it. | `TestSnapshotRunKeepsTheFileOfAnOverlappingRun` |
 | A moved renewal window began after the expiry. | No comparison with the validity | The period is cut. | `TestMovedRenewalWindowEndsBeforeTheExpiry` |

@@ -20,6 +20,9 @@ import (
 // ErrNoCurrentCRL wraps ErrUntrusted. None of Options.CRLs says whether the certificate is revoked.
 var ErrNoCurrentCRL = fmt.Errorf("%w: no current CRL", ErrUntrusted)
 
+// MaxCRLFileSize is the limit of mtca verify. It holds a CRL of 40 million entries, of 40 bytes each.
+const MaxCRLFileSize = 2_000_000_000
+
 const (
 	// PEMTypeCRL is the label of a CRL (RFC 7468, Section 6).
 	PEMTypeCRL = "X509 CRL"

@@ -132,13 +132,13 @@ func (c *verifyCommand) loadVerifier() (*verify.Verifier, error) {
 func loadCRLs(policy *verify.Policy, path string) (crls []*verify.CRL, err error) {
 	entries, err := os.ReadDir(path)
 	if err != nil {
-		return inputfile.Load(path, policy.DecodeCRLs)
+		return inputfile.LoadWithLimit(path, verify.MaxCRLFileSize, policy.DecodeCRLs)
 	}
 	if len(entries) == 0 {
 		return nil, fmt.Errorf("the directory %s is empty", path)
 	}
 	for _, entry := range entries {
-		loaded, err := inputfile.Load(filepath.Join(path, entry.Name()), policy.DecodeCRLs)
+		loaded, err := inputfile.LoadWithLimit(filepath.Join(path, entry.Name()), verify.MaxCRLFileSize, policy.DecodeCRLs)
 		if err != nil {
 			return nil, err
 		}

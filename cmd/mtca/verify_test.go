@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/x509"
 	"encoding/json/v2"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"heliotrope.example/mtca/internal/inputfile"
 	"heliotrope.example/mtca/internal/monitor"
 	"heliotrope.example/mtca/internal/testlog"
 	"heliotrope.example/mtca/internal/testutil"
@@ -70,4 +72,20 @@ func TestInspectPrintsACRL(t *testing.T) {
 	der[len(der)-1] ^= 1
 	writeFile(t, "list.crl", der)
 	checkCommand(t, "inspect --trust trust.json --json list.crl", 0, `"signature":"invalid"`)
+}
+
+// Text before the PEM block stands in for 1.7 million entries, which take seconds to encode and parse.
+func TestVerifyReadsACRLBeyondTheLimitOfOtherFiles(t *testing.T) {
+	ca := prepareTrust(t)
+	log := ca.NewLog(1)
+	log.Grow(1, "example", time.Now())
+	writeFile(t, "standalone.der", log.BuildStandalone(0))
+	issuer, _ := pem.Decode([]byte(ca.Trust.CACertificate))
+	crl := testutil.Must(x509.CreateRevocationList(rand.Reader, &x509.RevocationList{
+		Number: big.NewInt(1), ThisUpdate: time.Now(), NextUpdate: time.Now().Add(time.Hour),
+		RevokedCertificateEntries: []x509.RevocationListEntry{{SerialNumber: big.NewInt(int64(mtc.NewSerial(1, 0))), RevocationTime: time.Now()}},
+	}, testutil.Must(x509.ParseCertificate(issuer.Bytes)), ca.Key))
+	padding := append(bytes.Repeat([]byte("x"), inputfile.MaxSize), '\n')
+	writeFile(t, "large.crl", append(padding, pem.EncodeToMemory(&pem.Block{Type: "X509 CRL", Bytes: crl})...))
+	checkCommand(t, "verify --trust trust.json --crl large.crl standalone.der", exitFailure, "a CRL lists")
 }

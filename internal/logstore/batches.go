@@ -3,6 +3,7 @@ package logstore
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sort"
 	"strconv"
@@ -40,11 +41,15 @@ type BatchStore struct {
 	mutex   sync.RWMutex
 	files   []*batchFile // ascending and never empty; only the last one grows
 	damaged *batchFile   // a file in which a read found damage, or nil
+	// expiredSize is the largest index of DeleteBefore.
+	expiredSize uint64
 }
 
 type batchFile struct {
 	start  uint64
 	frames []frame // nil until first use, except in the last file
+	// isMissing marks the records from start to the next file, which no file holds until a repair.
+	isMissing bool
 }
 
 func openBatchStore(fs vfs.FS, directory string) (*BatchStore, error) {
@@ -232,9 +237,9 @@ func (s *BatchStore) Read(index uint64) (*sequencerapi.BatchRecord, error) {
 	if err != nil {
 		return nil, s.recordDamage(source, err)
 	}
-	file, err := s.fs.Open(s.formatPath(source.start))
+	file, err := s.openFile(source)
 	if err != nil {
-		return nil, err
+		return nil, s.recordDamage(source, err)
 	}
 	defer file.Close()
 	record, err := readRecord[sequencerapi.BatchRecord](file, found)
@@ -265,8 +270,16 @@ func (s *BatchStore) findFrame(index uint64) (source *batchFile, found frame, er
 	}
 }
 
-func (s *BatchStore) indexFile(target *batchFile) ([]frame, error) {
+func (s *BatchStore) openFile(target *batchFile) (vfs.File, error) {
 	file, err := s.fs.Open(s.formatPath(target.start))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %w", tilestore.ErrCorrupt, err)
+	}
+	return file, err
+}
+
+func (s *BatchStore) indexFile(target *batchFile) ([]frame, error) {
+	file, err := s.openFile(target)
 	if err != nil {
 		return nil, err
 	}
@@ -282,7 +295,8 @@ func (s *BatchStore) indexFile(target *batchFile) ([]frame, error) {
 }
 
 // DeleteBefore deletes the files whose records all end at or before index, which must be the
-// boundary of a record. If index is beyond End, the next record starts there.
+// boundary of a record. If index is beyond End, the next record starts there. If the first file starts
+// after index, the records before it are lost, not expired, and it marks them for repair.
 func (s *BatchStore) DeleteBefore(index uint64) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
@@ -300,11 +314,26 @@ func (s *BatchStore) DeleteBefore(index uint64) error {
 		s.mutex.Lock()
 		s.files = s.files[1:]
 		s.mutex.Unlock()
-		if err := s.fs.Remove(s.formatPath(expired.start)); err != nil {
+		if err := s.fs.Remove(s.formatPath(expired.start)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.expiredSize = max(s.expiredSize, index)
+	if first := s.files[0]; first.start > s.expiredSize {
+		s.markMissing(0, s.expiredSize)
+	} else if first.isMissing && first.start < s.expiredSize { // Peers may have deleted the earlier records.
+		s.files = s.files[1:]
+		s.markMissing(0, s.expiredSize)
+	}
 	return nil
+}
+
+// markMissing inserts a missing file at position in files, and marks it for repair. The caller holds both mutexes.
+func (s *BatchStore) markMissing(position int, start uint64) {
+	s.damaged = &batchFile{start: start, isMissing: true}
+	s.files = slices.Insert(s.files, position, s.damaged)
 }
 
 func (s *BatchStore) close() error {

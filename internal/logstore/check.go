@@ -2,6 +2,7 @@ package logstore
 
 import (
 	"fmt"
+	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,11 +15,20 @@ func GetTileDirectory(fs vfs.FS, root string, number uint16) string {
 }
 
 // CheckBatches verifies the checksums of a log's batch records, in a store that is not open, and
-// that the records are contiguous. It changes nothing.
+// that the records are contiguous, in a reader's store from the expired size of its head. It changes nothing.
 func CheckBatches(fs vfs.FS, root string, number uint16) error {
 	s := &BatchStore{fs: fs, directory: fs.PathJoin(root, formatLogDirectory(number), batchDirectoryName)}
 	if err := s.listFiles(); err != nil {
 		return err
+	}
+	head, err := (&Store{options: Options{Tiles: tilestore.Options{FS: fs, Directory: root}, Logger: slog.New(slog.DiscardHandler)}}).ReadHead()
+	if err != nil {
+		return err
+	}
+	if int(number) <= len(head.Logs) && len(s.files) > 0 {
+		if start, expiredSize := s.files[0].start, head.Logs[number-1].ExpiredSize; start > expiredSize {
+			return fmt.Errorf("%w: %s has no file with the unexpired records [%d, %d)", tilestore.ErrCorrupt, s.directory, expiredSize, start)
+		}
 	}
 	for i, file := range s.files {
 		// Damage to the last file cannot be told from an interrupted write, and only shortens it.

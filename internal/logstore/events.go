@@ -11,9 +11,6 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// MaxRenewalWindows is how many of the latest renewal windows apply.
-const MaxRenewalWindows = 1024
-
 // EventIndex holds the events that are kept in memory: all but revocations of single certificates.
 // Add never changes an element, so a copy of the struct is a stable snapshot.
 type EventIndex struct {
@@ -38,7 +35,6 @@ func (x *EventIndex) Add(event *sequencerapi.Event) {
 		x.RevokedRanges = append(x.RevokedRanges, *event.RevokedRange)
 	case event.RenewalWindow != nil:
 		x.RenewalWindows = append(x.RenewalWindows, *event.RenewalWindow)
-		x.RenewalWindows = x.RenewalWindows[max(0, len(x.RenewalWindows)-MaxRenewalWindows):]
 	}
 }
 

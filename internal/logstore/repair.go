@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/tilestore"
 )
@@ -46,13 +47,24 @@ func (c *Copier) repairSegment(log *Log, number uint64, done func(error)) {
 	})
 }
 
+var errFileComplete = errors.New("the records fill a file")
+
+// repairBatches writes one file, even if [start, end) also covers missing ones.
 func (c *Copier) repairBatches(log *Log, start, end uint64, done func(error)) {
 	var records []*sequencerapi.BatchRecord
 	runSteps(done, func(next func(error)) {
 		c.fetchBatches(log, start, end, func(record *sequencerapi.BatchRecord) error {
+			if len(records) == recordsPerFile {
+				return errFileComplete
+			}
 			records = append(records, record)
 			return nil
-		}, next)
+		}, func(err error) {
+			if errors.Is(err, errFileComplete) {
+				err = nil
+			}
+			next(err)
+		})
 	}, func(next func(error)) {
 		c.run(func() error { return log.Batches.rewriteDamagedFile(records) }, next)
 	})
@@ -104,15 +116,19 @@ func (s *BatchStore) rewriteDamagedFile(records []*sequencerapi.BatchRecord) err
 		written, err = writeFrame(file, offset, records[i].Start, records[i].End, records[i])
 		offset = written.nextOffset()
 	}
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(err, file.Sync(), file.Close(), durablefile.SyncDirectory(s.fs, s.directory)); err != nil {
 		return fmt.Errorf("rewriting %s: %w", s.formatPath(start), err)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.damaged != s.files[len(s.files)-1] {
-		s.damaged.frames = nil
-	}
+	repaired, position := s.damaged, slices.Index(s.files, s.damaged)
 	s.damaged = nil
+	if position+1 < len(s.files) {
+		repaired.frames, repaired.isMissing = nil, false
+		if repairedEnd := records[len(records)-1].End; repairedEnd < end {
+			s.markMissing(position+1, repairedEnd)
+		}
+	}
 	return nil
 }
 

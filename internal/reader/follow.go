@@ -110,8 +110,8 @@ func (r *Reader) copyHead(head *sequencerapi.Head) (isComplete bool, err error) 
 		}
 	}
 	isComplete = next.head.NextEvent >= head.NextEvent
-	if isComplete && !next.ready {
-		r.loadCRLs()
+	if isComplete && r.crls.Load() == nil && (!next.ready || head.CRLNumber == 0) {
+		r.loadCRLs(head.CRLNumber)
 	}
 	next.ready = next.ready || isComplete
 	r.publishView(next)

@@ -118,12 +118,13 @@ func (r *Reader) copyCRLs() error {
 	return err
 }
 
-// loadCRLs publishes the stored CRLs, because a new leader signs none until it reaches a quorum of mirrors.
-func (r *Reader) loadCRLs() {
+// loadCRLs publishes the stored CRLs unless the sequencer has others. announcedNumber is 0 while a new leader
+// has not reached a quorum of mirrors.
+func (r *Reader) loadCRLs(announcedNumber uint64) {
 	stored, err := r.store.ReadCRLs()
 	if err != nil {
 		r.config.Logger.Warn("reading the stored CRLs failed", "error", err)
-	} else if len(stored.Partitions) == sequencerapi.CRLPartitionCount {
+	} else if len(stored.Partitions) == sequencerapi.CRLPartitionCount && (announcedNumber == 0 || announcedNumber == stored.Number) {
 		r.crls.CompareAndSwap(nil, &crlSet{number: stored.Number, isFromDisk: true, partitions: [sequencerapi.CRLPartitionCount][]byte(stored.Partitions)})
 	}
 }

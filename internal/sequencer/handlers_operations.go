@@ -86,13 +86,23 @@ func (l *leader) handleRevokeRange(revoked *sequencerapi.RevokedRange, reply fun
 		reply(nil, err)
 		return
 	}
-	l.proposeChecked(&command{RevokedRange: revoked}, replyWhenListed(l, reply))
+	done := replyWhenListed(l, reply)
+	l.proposeChecked(&command{RevokedRange: revoked}, func(result any, err error) {
+		if errors.Is(err, errRangeLimit) {
+			l.proposeChecked(&command{MergedRange: revoked}, done)
+			return
+		}
+		done(result, err)
+	})
 }
 
 func (l *leader) handleSetRenewalWindow(window *sequencerapi.RenewalWindow, reply func(*rpc.Empty, error)) {
 	err := l.checkSerialRange(window.Start, window.End)
 	if window.WindowStart >= window.WindowEnd {
 		err = errors.Join(err, newRejection("the renewal window must end after its start"))
+	}
+	if l.machine.countRenewalWindows() >= maxRenewalWindows {
+		err = errors.Join(err, newRejection("the limit of %d renewal windows with unexpired certificates is reached", maxRenewalWindows))
 	}
 	if explanation := window.ExplanationURL; explanation != "" {
 		parsed, parseErr := url.Parse(explanation)

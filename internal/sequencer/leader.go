@@ -43,6 +43,7 @@ type leader struct {
 
 	// supersededCRLs holds the sets that a reader may still be copying.
 	supersededCRLs  []*signedCRLs
+	crlEntries      crlEntries
 	revocationLists revocationLists
 	supplements     checkpointSupplements
 

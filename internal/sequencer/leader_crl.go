@@ -1,13 +1,9 @@
 package sequencer
 
 import (
-	"crypto/rand"
-	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/asn1"
 	"fmt"
-	"maps"
-	"math/big"
 	"slices"
 	"time"
 
@@ -41,6 +37,17 @@ type signedCRLs struct {
 	partitions  [sequencerapi.CRLPartitionCount][]byte
 }
 
+// crlEntries holds the single revocations below nextEvent. It belongs to the running task.
+type crlEntries struct {
+	partitions [sequencerapi.CRLPartitionCount][]crlEntry
+	nextEvent  sequencerapi.EventPosition
+}
+
+func (e *crlEntries) add(revocation *sequencerapi.Revocation) {
+	partition := &e.partitions[sequencerapi.SelectCRLPartition(time.Unix(revocation.NotAfter, 0))]
+	*partition = append(*partition, crlEntry{revocation.Serial, revocation.RevokedAt, revocation.NotAfter, revocation.Reason})
+}
+
 // advanceCRLs issues CRLs at the start of a leadership, after revocations, and periodically. The
 // key signs only after the record with their number and contents is committed (I1).
 func (l *leader) advanceCRLs() {
@@ -52,9 +59,10 @@ func (l *leader) advanceCRLs() {
 	l.startTask(&l.crlTask, "issue CRLs", func(finish func(error)) {
 		startTime := l.loop.Monotonic()
 		l.commitRevocationScope(finish, func(record crlRecord, scope revocationScope) {
-			revocations, ranges := make(map[mtc.Serial]*sequencerapi.Revocation), scope.listRanges(l.machine.listExpiredSizes())
-			l.visitRevocations(0, scope.nextEvent, func(revocation *sequencerapi.Revocation) { revocations[revocation.Serial] = revocation }, finish, func() {
-				runOffLoop(l, func() (*signedCRLs, error) { return l.signCRLs(record, revocations, ranges) }, finish, func(signed *signedCRLs) {
+			l.visitRevocations(l.crlEntries.nextEvent, scope.nextEvent, l.crlEntries.add, finish, func() {
+				l.crlEntries.nextEvent = scope.nextEvent
+				expired := l.machine.listExpiredSizes()
+				runOffLoop(l, func() (*signedCRLs, error) { return l.signCRLs(record, scope, expired) }, finish, func(signed *signedCRLs) {
 					now := l.loop.Monotonic()
 					signed.scope = scope
 					l.supersedeCRLs(now)
@@ -87,9 +95,9 @@ func (l *leader) findCRLs(number uint64) *signedCRLs {
 }
 
 // signCRLs runs off the loop.
-func (l *leader) signCRLs(record crlRecord, revocations map[mtc.Serial]*sequencerapi.Revocation, ranges []mtc.SerialRange) (*signedCRLs, error) {
+func (l *leader) signCRLs(record crlRecord, scope revocationScope, expired verify.ExpiredSizes) (*signedCRLs, error) {
 	var extensions []pkix.Extension
-	if len(ranges) > 0 {
+	if ranges := scope.listRanges(expired); len(ranges) > 0 {
 		// It is not critical, because other verifiers would then refuse the CRL for all certificates.
 		value, err := asn1.Marshal(mtc.AppendSerialRanges(nil, ranges))
 		if err != nil {
@@ -97,25 +105,15 @@ func (l *leader) signCRLs(record crlRecord, revocations map[mtc.Serial]*sequence
 		}
 		extensions = append(extensions, pkix.Extension{Id: verify.OIDRevokedRanges, Value: value})
 	}
-	var entries [sequencerapi.CRLPartitionCount][]x509.RevocationListEntry
-	for _, serial := range slices.Sorted(maps.Keys(revocations)) {
-		if revocation := revocations[serial]; revocation.NotAfter+crlRetentionSeconds >= record.ThisUpdate {
-			partition := sequencerapi.SelectCRLPartition(time.Unix(revocation.NotAfter, 0))
-			entries[partition] = append(entries[partition], x509.RevocationListEntry{
-				SerialNumber: new(big.Int).SetUint64(uint64(serial)), RevocationTime: time.Unix(revocation.RevokedAt, 0), ReasonCode: revocation.Reason,
-			})
-		}
-	}
-	signed, thisUpdate := &signedCRLs{crlRecord: record}, time.Unix(record.ThisUpdate, 0)
+	signed, entries := &signedCRLs{crlRecord: record}, &l.crlEntries.partitions
 	for partition := range entries {
 		distributionPoint, err := marshalDistributionPoint(append([]string{l.config.PrefixURL}, l.config.FormerPrefixURLs...), partition)
 		if err != nil {
 			return nil, err
 		}
-		if signed.partitions[partition], err = x509.CreateRevocationList(rand.Reader, &x509.RevocationList{
-			Number: new(big.Int).SetUint64(record.Number), ThisUpdate: thisUpdate, NextUpdate: thisUpdate.Add(crlValidity),
-			RevokedCertificateEntries: entries[partition], ExtraExtensions: append([]pkix.Extension{distributionPoint}, extensions...),
-		}, l.certificate, l.config.Key); err != nil {
+		entries[partition] = compactCRLEntries(entries[partition], expired)
+		signed.partitions[partition], err = createCRL(l.certificate, l.config.Key, record, entries[partition], append([]pkix.Extension{distributionPoint}, extensions...))
+		if err != nil {
 			return nil, fmt.Errorf("signing the CRL of partition %d: %w", partition, err)
 		}
 	}

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -32,14 +33,23 @@ func (s revocationScope) includes(m *machine) bool {
 	return m.LastRevocation < s.nextEvent && len(s.ranges) == len(m.events.RevokedRanges)
 }
 
-// listRanges returns the ranges that have an unexpired entry.
+// listRanges returns the union of the ranges that have an unexpired entry.
 func (s revocationScope) listRanges(expired verify.ExpiredSizes) (ranges []mtc.SerialRange) {
 	for _, revoked := range s.ranges {
 		if serials := (mtc.SerialRange{Start: revoked.Start, End: revoked.End}); !expired.ContainsRange(serials) {
 			ranges = append(ranges, serials)
 		}
 	}
-	return ranges
+	slices.SortFunc(ranges, func(a, b mtc.SerialRange) int { return cmp.Compare(a.Start, b.Start) })
+	merged := ranges[:0]
+	for _, next := range ranges {
+		if last := len(merged) - 1; last >= 0 && next.Start <= merged[last].End {
+			merged[last].End = max(merged[last].End, next.End)
+		} else {
+			merged = append(merged, next)
+		}
+	}
+	return merged
 }
 
 func (m *machine) listExpiredSizes() (expired verify.ExpiredSizes) {

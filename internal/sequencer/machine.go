@@ -133,7 +133,9 @@ func (m *machine) dispatch(batch *pebble.Batch, c *command) (result any, err err
 	case c.KeyScan != nil:
 		return nil, m.applyKeyScan(batch, c.KeyScan, c.Time)
 	case c.RevokedRange != nil:
-		return m.applyRevokedRange(batch, *c.RevokedRange, c.Time)
+		return m.applyRevokedRange(batch, *c.RevokedRange, false, c.Time)
+	case c.MergedRange != nil:
+		return m.applyRevokedRange(batch, *c.MergedRange, true, c.Time)
 	case c.RenewalWindow != nil:
 		return nil, m.applyRenewalWindow(batch, c.RenewalWindow)
 	case c.CRL != nil:

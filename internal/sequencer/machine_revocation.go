@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -9,8 +10,15 @@ import (
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 )
 
-// maxRevokedRanges bounds the list that every relying party downloads.
-const maxRevokedRanges = 4096
+const (
+	// maxRevokedRanges bounds the list that every relying party downloads.
+	maxRevokedRanges = 4096
+	// maxRenewalWindows bounds the windows that have an unexpired certificate.
+	maxRenewalWindows = 4096
+)
+
+var errRangeLimit = fmt.Errorf("%w: the limit of %d revoked ranges with unexpired certificates is reached; "+
+	"extend or join earlier ranges, or revoke single certificates", rpc.ErrRejected, maxRevokedRanges)
 
 func (m *machine) applyRevocation(batch *pebble.Batch, c *revocationCommand, now int64) (any, error) {
 	isOwn, err := m.revokeCertificate(batch, c.Revocation, now)
@@ -52,7 +60,8 @@ func (m *machine) applyKeyScan(batch *pebble.Batch, result *keyScanResult, now i
 	return nil
 }
 
-func (m *machine) applyRevokedRange(batch *pebble.Batch, revoked sequencerapi.RevokedRange, now int64) (any, error) {
+// applyRevokedRange counts every earlier range against the limit, or with isMerged only those that relying parties would receive.
+func (m *machine) applyRevokedRange(batch *pebble.Batch, revoked sequencerapi.RevokedRange, isMerged bool, now int64) (any, error) {
 	contains := func(existing sequencerapi.RevokedRange) bool {
 		return existing.Start <= revoked.Start && revoked.End <= existing.End
 	}
@@ -60,10 +69,24 @@ func (m *machine) applyRevokedRange(batch *pebble.Batch, revoked sequencerapi.Re
 		return nil, nil
 	}
 	if len(m.events.RevokedRanges) >= maxRevokedRanges {
-		return newRefusal(rpc.ErrRejected, "the limit of %d revoked ranges is reached", maxRevokedRanges), nil
+		extended := revocationScope{ranges: append(slices.Clip(m.events.RevokedRanges), revoked)}
+		if !isMerged || len(extended.listRanges(m.listExpiredSizes())) > maxRevokedRanges {
+			return refusal{errRangeLimit}, nil
+		}
 	}
 	revoked.RevokedAt = now
 	return nil, m.addEvent(batch, sequencerapi.Event{RevokedRange: &revoked})
+}
+
+// countRenewalWindows returns how many windows have an unexpired certificate.
+func (m *machine) countRenewalWindows() (count int) {
+	expired := m.listExpiredSizes()
+	for _, window := range m.events.RenewalWindows {
+		if !expired.Contains(window.End - 1) {
+			count++
+		}
+	}
+	return count
 }
 
 func (m *machine) applyRenewalWindow(batch *pebble.Batch, window *sequencerapi.RenewalWindow) error {

@@ -265,13 +265,12 @@ func BenchmarkSignCRLs(b *testing.B) {
 		b.Fatal(err)
 	}
 	for _, count := range []int{0, 100_000} {
-		revocations := make(map[mtc.Serial]*sequencerapi.Revocation)
 		for i := range count {
-			revocations[mtc.NewSerial(1, uint64(i))] = &sequencerapi.Revocation{Reason: 4, RevokedAt: testTime, NotAfter: testTime + int64(i)}
+			l.crlEntries.add(&sequencerapi.Revocation{Serial: mtc.NewSerial(1, uint64(i)), Reason: 4, RevokedAt: testTime, NotAfter: testTime + int64(i)})
 		}
 		b.Run(strconv.Itoa(count), func(b *testing.B) {
 			for b.Loop() {
-				if _, err := l.signCRLs(crlRecord{Number: 1, ThisUpdate: testTime}, revocations, nil); err != nil {
+				if _, err := l.signCRLs(crlRecord{Number: 1, ThisUpdate: testTime}, revocationScope{}, nil); err != nil {
 					b.Fatal(err)
 				}
 			}

@@ -119,7 +119,7 @@ func (m *machine) applyDeferredEvents(batch *pebble.Batch, now int64) error {
 			case event.Revocation != nil:
 				_, err = m.revokeCertificate(batch, *event.Revocation, now)
 			case event.RevokedRange != nil:
-				_, err = m.applyRevokedRange(batch, *event.RevokedRange, now)
+				_, err = m.applyRevokedRange(batch, *event.RevokedRange, true, now)
 			case event.BlockedKey != nil && !m.blockedKeys[event.BlockedKey.Hash]:
 				err = m.addEvent(batch, *event)
 			}

@@ -68,8 +68,8 @@ func (z *certification) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendInt64(o, z.Time)
 	if z.Run == nil {
 		o = msgp.AppendNil(o)
@@ -191,6 +191,15 @@ func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.EvidenceRetentionSeconds)
 	o = msgp.AppendBool(o, z.AddDeferredEvents)
+	if z.MergedRange == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.MergedRange.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "MergedRange")
+			return
+		}
+	}
 	return
 }
 
@@ -541,6 +550,25 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.MergedRange = nil
+		} else {
+			if z.MergedRange == nil {
+				z.MergedRange = new(sequencerapi.RevokedRange)
+			}
+			bts, err = z.MergedRange.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MergedRange")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -555,7 +583,7 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *command) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size
+	s = 3 + msgp.Int64Size
 	if z.Run == nil {
 		s += msgp.NilSize
 	} else {
@@ -618,6 +646,11 @@ func (z *command) Msgsize() (s int) {
 		s += z.Restore.Msgsize()
 	}
 	s += msgp.Int64Size + msgp.BoolSize
+	if z.MergedRange == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.MergedRange.Msgsize()
+	}
 	return
 }
 

@@ -34,6 +34,9 @@ type command struct {
 	EvidenceRetentionSeconds int64
 	// AddDeferredEvents stands for a field of the second group.
 	AddDeferredEvents bool
+	// MergedRange follows a RevokedRange that the limit refused. As a separate command it stops a replica of an
+	// earlier version, which would otherwise refuse it too and diverge.
+	MergedRange *sequencerapi.RevokedRange
 }
 
 // seal is a checkpoint that the CA key may sign once it is committed (I1).

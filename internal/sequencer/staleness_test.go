@@ -80,3 +80,22 @@ func TestLeaderWithoutQuorumRejectsNoRevocation(t *testing.T) {
 		t.Errorf("the revocation has the error %v, expected one that the caller retries", err)
 	}
 }
+
+func TestRestartedReaderDoesNotServeItsOutdatedCRLs(t *testing.T) {
+	t.Parallel()
+	cluster := sequencertest.Start(t, sequencertest.Options{})
+	order, reader := cluster.NewShard(0).Issue(1)[0], cluster.Readers[0]
+	cluster.WaitUntil("the reader has CRLs", func() bool { return reader.ReaderStatus().CRLNumber != 0 })
+	sequencertest.StopNodes(reader)
+	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: order.Serial})
+	current, _ := waitForCRLEntry(t, cluster, order)
+	sequencertest.StartNodes(reader)
+	var number uint64
+	cluster.WaitUntil("the reader has CRLs again", func() bool {
+		number = reader.ReaderStatus().CRLNumber
+		return number != 0
+	})
+	if number < current.Number.Uint64() {
+		t.Errorf("the reader serves CRL number %d, but the sequencer has %d", number, current.Number)
+	}
+}
