@@ -7,20 +7,40 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/node/nodeapi"
 	"heliotrope.example/mtca/internal/raftgroup"
+	"heliotrope.example/mtca/internal/rpc"
 )
 
 const overrideTimeout = 20 * time.Second
 
 // newRaftConfig returns the configuration of this node's replica, without a state machine.
 func (n *node) newRaftConfig() raftgroup.Config {
-	return raftgroup.Config{
+	built := raftgroup.Config{
 		Loop: n.loop, FS: vfs.Default, Directory: n.getRaftDirectory(),
 		Group: n.config.Member.Group, ID: uint64(n.config.Member.Number), Preferred: n.config.Cluster.IsPreferredLeader(n.config.Member),
 		Peers: n.getRaftPeers(false), AppendPeers: n.getRaftPeers(true),
 		Mux: n.mux, Logger: n.logger, Registerer: n.registry,
 	}
+	if n.config.Role == config.RoleShard {
+		built.DependencyName = "the sequencer"
+		built.ListDependency = func() []rpc.Caller {
+			return n.getCallers(n.currentConfig.Load().Cluster.ListRole(config.RoleSequencer))
+		}
+	}
+	return built
+}
+
+// probeReplicas shows all replicas of roles that this node reaches them.
+func (n *node) probeReplicas(roles ...config.Role) {
+	prober := &raftgroup.Prober{Loop: n.loop, Client: n.config.Name, ListReplicas: func() (replicas []rpc.Caller) {
+		for _, role := range roles {
+			replicas = append(replicas, n.getCallers(n.currentConfig.Load().Cluster.ListRole(role))...)
+		}
+		return replicas
+	}}
+	prober.Start()
 }
 
 // transferLeadership returns once replica does not lead, or after a second.

@@ -41,8 +41,10 @@ func (n *node) startRole() (*role, error) {
 	case config.RoleSequencer:
 		return n.startSequencer()
 	case config.RoleReader:
+		n.probeReplicas(config.RoleSequencer)
 		return n.startReader()
 	case config.RoleFrontend:
+		n.probeReplicas(config.RoleShard, config.RoleSequencer)
 		return n.startFrontend()
 	case config.RoleShard:
 		return n.startShard()

@@ -95,10 +95,14 @@ type Config struct {
 	// waits behind them. Without it, they travel through Peers.
 	AppendPeers map[uint64]rpc.Caller
 	// Preferred makes the leader hand over to this replica once it has kept up for Limits.HandoverDelay.
-	Preferred    bool
-	Mux          *rpc.Mux
-	StateMachine StateMachine
-	Logger       *slog.Logger
+	Preferred bool
+	// ListDependency, unless it is nil, returns the replicas of the group named DependencyName, whose leader this
+	// group's leader calls. A replica that cannot reach it is unfit for CauseDependency.
+	ListDependency func() []rpc.Caller
+	DependencyName string
+	Mux            *rpc.Mux
+	StateMachine   StateMachine
+	Logger         *slog.Logger
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 	// Random supplies election jitter. It may be nil.

@@ -71,7 +71,7 @@ func (s *session) resetElectionTimer(tickCount int) {
 func (s *session) tickElection() {
 	if s.leaderTerm != 0 {
 		s.node.Tick()
-		if s.writes.busy && s.config.Loop.Monotonic()-s.writes.startTime > stalledWriteTimeout || s.hasFitterFollower() {
+		if s.writes.busy && s.config.Loop.Monotonic()-s.writes.startTime > stalledWriteTimeout {
 			s.transferLeadership()
 		} else {
 			s.tickHandover()
@@ -151,7 +151,8 @@ func (s *session) observeRole(state *raft.SoftState) {
 		leaderTerm = s.hardState.Term
 	}
 	if leaderTerm != s.leaderTerm {
-		s.leaderTerm, s.handover.stableTime = leaderTerm, 0
+		s.leaderTerm = leaderTerm
+		s.resetHandoverTimers()
 		s.resetElectionTimer(electionTicks)
 		s.failPending()
 		s.setServing(false)

@@ -1,15 +1,25 @@
 package raftgroup
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+	"time"
+)
 
 // Cause is a reason for which a replica is unfit to lead. Each is one bit, and a higher bit is more
 // severe. The values travel between replicas.
 type Cause uint32
 
 const (
+	// CauseDependency means that the replica cannot reach the nodes that a leader calls. All replicas
+	// may be about to observe the same outage, so the leader waits for their next probes.
+	CauseDependency Cause = 1 << 8
 	// CauseClock means that the replica's wall clock is wrong. The leader hands over at once.
 	CauseClock Cause = 1 << 16
 )
+
+// A replica is much slower than another if its latency exceeds twice the other's by slowMargin.
+const slowMargin = 40 * time.Millisecond
 
 // SetUnfit declares the replica unfit to lead for cause, or withdraws cause if reason is empty. It may
 // be called from any goroutine, and repeatedly. An unfit replica hands over, leaves elections to
@@ -29,6 +39,42 @@ func (r *Replica) setUnfit(cause Cause, reason string) {
 	}
 }
 
+// deficit is the most significant respect in which one fitness is worse than another.
+type deficit int
+
+const (
+	deficitNone deficit = iota
+	deficitLatency
+	deficitReachability
+	deficitClock
+)
+
+func (d deficit) String() string { return [...]string{"none", "latency", "reachability", "clock"}[d] }
+
+// compareAvailability is positive if f can serve more than other, regardless of latency.
+func (f fitness) compareAvailability(other fitness) int {
+	return cmp.Or(cmp.Compare(other.Causes, f.Causes), cmp.Compare(f.ClientCount, other.ClientCount))
+}
+
+// findDeficit returns why a leader with f should hand over to a replica with other.
+func (f fitness) findDeficit(other fitness) deficit {
+	switch order := f.compareAvailability(other); {
+	case f.Causes&^other.Causes&CauseClock != 0:
+		return deficitClock
+	case order < 0:
+		return deficitReachability
+	case order == 0 && other.Latency > 0 && f.Latency > 2*other.Latency+slowMargin:
+		return deficitLatency
+	}
+	return deficitNone
+}
+
+// canReplace reports whether a preferred replica with f may take over from a leader with other. Its
+// margin is half that of findDeficit, so that it does not hand over again at once.
+func (f fitness) canReplace(other fitness) bool {
+	return f.Causes == 0 && f.compareAvailability(other) >= 0 && f.Latency <= other.Latency*3/2+slowMargin/2
+}
+
 // hasFitterPeer reports whether this replica is unfit, and a peer other than exceptID was less so when
 // it was last heard.
 func (s *session) hasFitterPeer(exceptID uint64) bool {
@@ -38,12 +84,5 @@ func (s *session) hasFitterPeer(exceptID uint64) bool {
 }
 
 func (s *session) getFitness() fitness {
-	return fitness{Causes: s.replica.unfitCauses}
-}
-
-// hasFitterFollower reports whether this leader is unfit, and an active follower is less so.
-func (s *session) hasFitterFollower() bool {
-	return slices.ContainsFunc(s.replica.peerIDs, func(id uint64) bool {
-		return s.peers[id].fitness.Causes < s.replica.unfitCauses && s.isPeerActive(id)
-	})
+	return fitness{Causes: s.replica.unfitCauses, ClientCount: s.measurements.clientCount, Latency: s.measurements.latency}
 }

@@ -3,16 +3,18 @@ package raftgroup
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"heliotrope.example/mtca/internal/rpc"
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
 //msgp:replace Cause with:uint32
-//msgp:vartuple position address fitness envelope message wireEntry report chunkRequest chunk appliedRecord historyStart
+//msgp:vartuple position address fitness envelope message wireEntry report chunkRequest chunk appliedRecord historyStart probeRequest probeReply
 
 var (
 	methodStep      = rpc.NewMethod[envelope, rpc.Empty](100, "raftgroup.Step", rpc.RoleShard, rpc.RoleSequencer)
+	methodProbe     = rpc.NewMethod[probeRequest, probeReply](104, "raftgroup.Probe", rpc.RoleShard, rpc.RoleSequencer, rpc.RoleFrontend, rpc.RoleReader)
 	methodReport    = rpc.NewMethod[address, report](101, "raftgroup.Report", rpc.RoleShard, rpc.RoleSequencer)
 	methodRejoin    = rpc.NewMethod[address, report](102, "raftgroup.Rejoin", rpc.RoleShard, rpc.RoleSequencer)
 	methodReadChunk = rpc.NewMethod[chunkRequest, chunk](103, "raftgroup.ReadChunk", rpc.RoleShard, rpc.RoleSequencer)
@@ -59,11 +61,20 @@ type envelope struct {
 	Fitness   fitness
 	// Lineage is that of the sender's whole log.
 	Lineage []historyStart
+	// Unready is the inverse of the sender's Status.Ready.
+	Unready bool
+	// BackoffCount and LatencyBackoffCount are those of the sender's handoverState.
+	BackoffCount        int
+	LatencyBackoffCount int
 }
 
-// fitness is how well a replica would serve as the leader.
+// fitness is how well a replica would serve as the leader. The fields are in order of significance.
 type fitness struct {
 	Causes Cause
+	// ClientCount is the number of other nodes whose probes reach the replica.
+	ClientCount int
+	// Latency estimates the duration of a commit with the replica as the leader. It is 0 if unknown.
+	Latency time.Duration
 }
 
 // message holds the fields of raftpb.Message that a group with static membership uses.
@@ -121,6 +132,19 @@ type chunk struct {
 	// AppliedIndex identifies the snapshot's contents. DownloadID does not: a delayed first request
 	// creates another snapshot under the same ID after the sender has restarted.
 	AppliedIndex uint64
+}
+
+type probeRequest struct {
+	// Client is Prober.Client, or empty from a replica of the same group.
+	Client string
+	// Interval is the time until the client's next probe.
+	Interval time.Duration
+}
+
+type probeReply struct {
+	Leader bool
+	// Interval is the replica's GetProbeInterval.
+	Interval time.Duration
 }
 
 // appliedRecord is stored in the state database, in the same batch as the commands it covers.

@@ -374,8 +374,8 @@ func (z *chunkRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 10
+	o = append(o, 0x9a)
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendString(o, z.Address.Group)
@@ -392,9 +392,11 @@ func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Applied)
 	o = msgp.AppendBool(o, z.Preferred)
-	// array header, size 1
-	o = append(o, 0x91)
-	o = msgp.AppendUint32(o, uint32(z.Fitness.Causes))
+	o, err = z.Fitness.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Fitness")
+		return
+	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Lineage)))
 	for za0002 := range z.Lineage {
 		o, err = z.Lineage[za0002].MarshalMsg(o)
@@ -403,6 +405,9 @@ func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Unready)
+	o = msgp.AppendInt(o, z.BackoffCount)
+	o = msgp.AppendInt(o, z.LatencyBackoffCount)
 	return
 }
 
@@ -502,46 +507,24 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Fitness.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Fitness")
 			return
 		}
-		for zb0004 > 0 {
-			{
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Fitness", "Causes")
-					return
-				}
-				z.Fitness.Causes = Cause(zb0005)
-			}
-			if zb0004--; zb0004 == 0 {
-				break
-			}
-			for ; zb0004 > 0; zb0004-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Lineage")
 			return
 		}
-		if cap(z.Lineage) >= int(zb0006) {
-			z.Lineage = (z.Lineage)[:zb0006]
+		if cap(z.Lineage) >= int(zb0004) {
+			z.Lineage = (z.Lineage)[:zb0004]
 		} else {
-			z.Lineage = make([]historyStart, zb0006)
+			z.Lineage = make([]historyStart, zb0004)
 		}
 		for za0002 := range z.Lineage {
 			bts, err = z.Lineage[za0002].UnmarshalMsg(bts)
@@ -549,6 +532,30 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Lineage", za0002)
 				return
 			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Unready, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unready")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.BackoffCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BackoffCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LatencyBackoffCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LatencyBackoffCount")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -571,19 +578,22 @@ func (z *envelope) Msgsize() (s int) {
 	for za0001 := range z.Messages {
 		s += z.Messages[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint32Size + msgp.ArrayHeaderSize
+	s += msgp.Uint64Size + msgp.BoolSize + z.Fitness.Msgsize() + msgp.ArrayHeaderSize
 	for za0002 := range z.Lineage {
 		s += z.Lineage[za0002].Msgsize()
 	}
+	s += msgp.BoolSize + msgp.IntSize + msgp.IntSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z fitness) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint32(o, uint32(z.Causes))
+	o = msgp.AppendInt(o, z.ClientCount)
+	o = msgp.AppendDuration(o, z.Latency)
 	return
 }
 
@@ -608,6 +618,22 @@ func (z *fitness) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ClientCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClientCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Latency, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Latency")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -622,7 +648,7 @@ func (z *fitness) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z fitness) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size
+	s = 1 + msgp.Uint32Size + msgp.IntSize + msgp.DurationSize
 	return
 }
 
@@ -931,6 +957,112 @@ func (z *position) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z position) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z probeReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBool(o, z.Leader)
+	o = msgp.AppendDuration(o, z.Interval)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *probeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Leader, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Leader")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Interval, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Interval")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z probeReply) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z probeRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Client)
+	o = msgp.AppendDuration(o, z.Interval)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *probeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Client, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Client")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Interval, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Interval")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z probeRequest) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Client) + msgp.DurationSize
 	return
 }
 

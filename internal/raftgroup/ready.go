@@ -118,7 +118,10 @@ func (s *session) startWrite() {
 		changes, err = s.disk.write(requests)
 		return err
 	}, func() {
-		s.replica.metrics.writeSeconds.Observe((s.config.Loop.Monotonic() - queue.startTime).Seconds())
+		duration := s.config.Loop.Monotonic() - queue.startTime
+		s.replica.metrics.writeSeconds.Observe(duration.Seconds())
+		s.measurements.writeCount++
+		s.measurements.writeTime += duration
 		s.log.applyChanges(changes)
 		queue.inProgress = nil
 		for _, request := range requests {

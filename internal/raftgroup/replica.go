@@ -35,8 +35,8 @@ type Status struct {
 	Reason string
 }
 
-// Replica is one member of a group. Status, ShareState and Close may be called from any goroutine,
-// and all other methods only on the loop.
+// Replica is one member of a group. Status, SetUnfit, GetProbeInterval, ShareState and Close may be called from any
+// goroutine, and all other methods only on the loop.
 type Replica struct {
 	config  Config
 	peerIDs []uint64 // sorted, without config.ID
@@ -56,7 +56,9 @@ type Replica struct {
 	// acknowledges nothing meanwhile, so the end of its last session's log stays an upper bound.
 	haltedReport *report
 
-	sharedState atomic.Pointer[stateStore] // the latest that was open
+	clients      clientSet
+	busyDeadline atomic.Int64               // the monotonic time until which the group counts as busy
+	sharedState  atomic.Pointer[stateStore] // the latest that was open
 
 	statusMutex sync.Mutex
 	status      Status
@@ -72,7 +74,11 @@ func Start(config Config) (*Replica, error) {
 	r := &Replica{config: config.applyDefaults(), status: Status{Reason: "opening storage"}}
 	r.peerIDs = slices.DeleteFunc(slices.Sorted(maps.Keys(config.Peers)), func(id uint64) bool { return id == config.ID })
 	r.metrics = newMetrics(config.Registerer, r.Status)
+	r.clients.deadlines = make(map[string]time.Duration)
 	r.registerHandlers()
+	if config.ListDependency != nil {
+		r.probeDependency()
+	}
 	config.Loop.Post(r.openSession)
 	return r, nil
 }

@@ -46,6 +46,7 @@ type session struct {
 	objection    string // the last result of checkServing
 	election     electionState
 	handover     handoverState
+	measurements measurements
 	writes       writeQueue
 	proposals    proposalQueue
 	peers        map[uint64]*peerLink
@@ -125,6 +126,7 @@ func (s *session) tick() {
 	s.tickRestartRule()
 	if s.node != nil && !s.detached {
 		s.retireOverride()
+		s.tickMeasurements()
 		s.tickElection()
 		s.expireExports()
 		s.compactLog()

@@ -17,10 +17,13 @@ import (
 type peerLink struct {
 	appends, otherMessages []message // queued until flushOutbox
 	lastHeardTime          time.Duration
-	// applied, preferred and fitness are those of its last envelope.
-	applied       uint64
-	preferred     bool
-	fitness       fitness
+	// applied, ready, preferred and fitness are those of its last envelope.
+	applied          uint64
+	ready, preferred bool
+	fitness          fitness
+	// superiorTime is how long it has been fitter than this replica in the current leader term.
+	superiorTime  time.Duration
+	roundTrips    samples
 	offeredCommit uint64 // the highest commit index in an append for it, sent or not
 }
 
@@ -28,6 +31,7 @@ func (r *Replica) registerHandlers() {
 	methodStep.Handle(r.config.Mux, func(request *envelope, _ func(*rpc.Empty, error)) {
 		r.dispatch(request.Address, func(s *session) { s.receive(request) }, func(error) {})
 	})
+	methodProbe.Handle(r.config.Mux, r.handleProbe)
 	methodReport.Handle(r.config.Mux, func(request *address, reply func(*report, error)) {
 		r.dispatch(*request, func(s *session) { reply(s.makeReport(), nil) }, func(err error) {
 			if r.haltedReport != nil && errors.Is(err, errNotOpen) {
@@ -76,7 +80,10 @@ func (s *session) receive(received *envelope) {
 	}
 	peer := s.peers[received.Address.From]
 	peer.lastHeardTime, peer.applied, peer.preferred = s.config.Loop.Monotonic(), received.Applied, received.Preferred
-	peer.fitness = received.Fitness
+	peer.ready, peer.fitness = !received.Unready, received.Fitness
+	if received.Address.From == s.leaderID {
+		s.handover.backoffCount, s.handover.latencyBackoffCount = received.BackoffCount, received.LatencyBackoffCount
+	}
 	s.adoptOverride(received.Override)
 	for i := range received.Messages {
 		m, err := decodeMessage(&received.Messages[i], received.Address)
@@ -146,7 +153,8 @@ func (s *session) flushOutbox(isReady bool) {
 				methodStep.Notify(caller, &envelope{
 					Address: s.replica.makeAddress(id), Override: s.hardState.Override, Messages: *messages, Lineage: s.lineage,
 					Applied: s.applied.Position.Index, Preferred: s.config.Preferred && isReady && s.replica.unfitCauses == 0,
-					Fitness: s.getFitness(),
+					Fitness: s.getFitness(), Unready: !isReady,
+					BackoffCount: s.handover.backoffCount, LatencyBackoffCount: s.handover.latencyBackoffCount,
 				})
 				clear(*messages)
 				*messages = (*messages)[:0]

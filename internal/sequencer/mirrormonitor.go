@@ -5,19 +5,13 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/mtc"
 )
 
-const (
-	mirrorProbeInterval = 3 * time.Second
-	// mirrorPollInterval separates two readings of the probes' results.
-	mirrorPollInterval = 250 * time.Millisecond
-)
-
-// MirrorMonitor probes the mirrors, because uploads reveal no failure while the log is idle.
+// MirrorMonitor probes the mirrors, because uploads reveal no failure while the log is idle, and a follower makes none.
 type MirrorMonitor struct {
 	sequencer   *Sequencer
 	probes      []*mirrorclient.Probe   // parallel to Config.Mirrors; they belong to the loop
@@ -35,27 +29,31 @@ func (s *Sequencer) StartMirrorMonitor() *MirrorMonitor {
 	return m
 }
 
-// pollProbes probes only the mirrors in the status, which lists none on a follower.
+// pollProbes declares the replica unfit to lead while the mirrors that respond to it are no quorum.
 func (m *MirrorMonitor) pollProbes() {
 	s := m.sequencer
 	if s.stopped {
 		return
 	}
-	s.loop.After(mirrorPollInterval, m.pollProbes)
-	status, probeErrors := s.status.Load(), make([]error, len(m.probes))
+	s.loop.After(tickInterval, m.pollProbes)
+	probeErrors, responding := make([]error, len(m.probes)), make([]bool, len(m.probes))
 	for i, probe := range m.probes {
-		if status.findMirror(s.config.Mirrors[i]) == nil {
-			continue
-		}
-		interval := mirrorProbeInterval
-		if probeErrors[i] = probe.Err(); probeErrors[i] != nil {
-			interval = time.Second
-		}
-		if probe.IsDue(interval) {
-			probe.Send("/" + mtc.OriginHash(mtc.LogOrigin(s.ca.ID, status.LogNumber)))
-		}
+		probeErrors[i] = probe.Err()
+		responding[i] = probeErrors[i] == nil
 	}
 	m.probeErrors.Store(&probeErrors)
+	reason, interval := "", s.replica.GetProbeInterval()
+	if slices.Contains(responding, false) {
+		if interval = raftgroup.ProbeInterval; !s.config.hasQuorum(responding, s.loop.Now()) {
+			reason = "no quorum of mirrors responds"
+		}
+	}
+	s.replica.SetUnfit(raftgroup.CauseDependency, reason)
+	for _, probe := range m.probes {
+		if probe.IsDue(interval) {
+			probe.Send("/" + mtc.OriginHash(mtc.LogOrigin(s.ca.ID, max(s.status.Load().LogNumber, 1))))
+		}
+	}
 }
 
 func (s *Status) findMirror(mirror Mirror) *MirrorStatus {

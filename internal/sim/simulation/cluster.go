@@ -188,7 +188,15 @@ func makeStoreOptions() tilestore.Options {
 
 func (c *cluster) startShard(n *node, p *simenv.Process) (stop func()) {
 	c.startClock(n, p)
-	n.replica = requireValue(shard.Start(shard.Config{Raft: c.makeRaftConfig(n, p), Sequencer: p.DialLeader(c.sequencers.listNames())})).Replica()
+	config := shard.Config{Raft: c.makeRaftConfig(n, p), Sequencer: p.DialLeader(c.sequencers.listNames())}
+	config.Raft.DependencyName = c.sequencers.name
+	config.Raft.ListDependency = func() (replicas []rpc.Caller) {
+		for _, replica := range c.sequencers.nodes {
+			replicas = append(replicas, p.Dial(replica.Name))
+		}
+		return replicas
+	}
+	n.replica = requireValue(shard.Start(config)).Replica()
 	return n.replica.Stop
 }
 
@@ -213,6 +221,7 @@ func (c *cluster) startSequencer(n *node, p *simenv.Process) (stop func()) {
 	}
 	started := requireValue(sequencer.Start(config))
 	n.sequencer, n.replica = started, started.Replica()
+	started.StartMirrorMonitor()
 	return func() { _ = started.Stop() } // The disk of a dead process refuses the final writes.
 }
 

@@ -2,17 +2,13 @@ package simulation
 
 import (
 	"runtime/debug"
+	"slices"
 	"testing"
 )
 
 const testSeedCount = 60
 
 func TestSeeds(t *testing.T) {
-	summary := RunSeeds(t.Context(), 1, testSeedCount, func(seed uint64, result Result) {
-		if result.Violation != nil {
-			t.Errorf("%v\nreplay: go run ./cmd/mtca-sim simulate --seed %d", result.Violation, seed)
-		}
-	})
 	expectedEvents := []string{
 		"certified entry", "installed a snapshot", "discarding the corrupt disk", "failed sync", "crashed after a signature",
 		"handing over to the preferred replica", "failed entry", "null entry", "late entry",
@@ -20,10 +16,22 @@ func TestSeeds(t *testing.T) {
 	for _, kind := range listFaultKinds() {
 		expectedEvents = append(expectedEvents, "fault: "+kind.name)
 	}
-	for _, event := range expectedEvents {
-		if summary.Counts[event] == 0 {
-			t.Errorf("no seed reached the event %q", event)
+	runSeedsUntilEvents(t, 1, expectedEvents)
+}
+
+// runSeedsUntilEvents runs testSeedCount seeds, and more until each event has occurred. Any change of the code shifts all
+// schedules, so no fixed number of seeds is certain to reach a rare event.
+func runSeedsUntilEvents(t *testing.T, firstSeed uint64, events []string) {
+	for seed := firstSeed; len(events) > 0 && !t.Failed(); seed += testSeedCount {
+		if seed-firstSeed >= 20*testSeedCount {
+			t.Fatalf("no seed from %d to %d reached the events %q", firstSeed, seed-1, events)
 		}
+		summary := RunSeeds(t.Context(), seed, testSeedCount, func(seed uint64, result Result) {
+			if result.Violation != nil {
+				t.Errorf("%v\nreplay: go run ./cmd/mtca-sim simulate --seed %d", result.Violation, seed)
+			}
+		})
+		events = slices.DeleteFunc(events, func(event string) bool { return summary.Counts[event] > 0 })
 	}
 }
 

@@ -1,0 +1,91 @@
+package raftgroup
+
+import (
+	"slices"
+	"time"
+)
+
+const maxSampleCount = 3
+
+// samples holds the latest values of a measurement, oldest first.
+type samples []time.Duration
+
+func (s *samples) add(value time.Duration) {
+	if len(*s) == maxSampleCount {
+		*s = slices.Delete(*s, 0, 1)
+	}
+	*s = append(*s, value)
+}
+
+func (s *samples) getMean() (mean time.Duration) {
+	for _, value := range *s {
+		mean += value / time.Duration(len(*s))
+	}
+	return mean
+}
+
+// measurements are the parts of a replica's fitness that it determines itself, once per tick.
+type measurements struct {
+	clientCount int
+	latency     time.Duration
+
+	appliedIndex uint64        // at the last tick
+	progressTime time.Duration // of the last tick at which appliedIndex had grown
+	probeTime    time.Duration // of the last probes to the peers
+
+	// writeLatencies has one mean per tick with log writes. All replicas write the same entries, so their
+	// values are comparable.
+	writeLatencies samples
+	// writeCount log writes have completed since the last tick, in writeTime.
+	writeCount int
+	writeTime  time.Duration
+}
+
+func (s *session) tickMeasurements() {
+	m, now := &s.measurements, s.config.Loop.Monotonic()
+	if index := s.applied.Position.Index; index != m.appliedIndex {
+		if now-m.progressTime <= maxBusyGap {
+			s.replica.busyDeadline.Store(int64(now + busyTime))
+		}
+		m.appliedIndex, m.progressTime = index, now
+	}
+	if s.replica.isBusy() && now-m.probeTime >= ProbeInterval {
+		m.probeTime = now
+		s.probePeers()
+	}
+	if m.writeCount > 0 {
+		m.writeLatencies.add(m.writeTime / time.Duration(m.writeCount))
+	} else if age := now - s.writes.startTime; s.writes.busy && age > m.writeLatencies.getMean() {
+		m.writeLatencies.add(age)
+	}
+	m.writeCount, m.writeTime = 0, 0
+	m.clientCount, m.latency = s.replica.clients.countActive(now), s.estimateLatency()
+}
+
+// probePeers measures round trips, which Raft has none of between followers.
+func (s *session) probePeers() {
+	startTime := s.config.Loop.Monotonic()
+	for _, id := range s.replica.peerIDs {
+		methodProbe.Go(s.config.Peers[id], &probeRequest{}, callTimeout, func(_ *probeReply, err error) {
+			roundTrip := s.config.Loop.Monotonic() - startTime
+			if err != nil {
+				roundTrip = callTimeout
+			}
+			s.config.Loop.Post(func() { s.peers[id].roundTrips.add(roundTrip) })
+		})
+	}
+}
+
+// estimateLatency returns the duration of a log write plus that of a round trip to a quorum, or 0 if the
+// round trips are not known.
+func (s *session) estimateLatency() time.Duration {
+	roundTrips := append(make([]time.Duration, 0, 5), 0) // The replica is part of the quorum.
+	for _, id := range s.replica.peerIDs {
+		if len(s.peers[id].roundTrips) == 0 {
+			return 0
+		}
+		roundTrips = append(roundTrips, slices.Min(s.peers[id].roundTrips)) // Only a lasting delay counts.
+	}
+	slices.Sort(roundTrips)
+	return s.measurements.writeLatencies.getMean() + roundTrips[len(roundTrips)/2]
+}

@@ -1,0 +1,122 @@
+package raftgroup
+
+import (
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"heliotrope.example/mtca/internal/eventloop"
+	"heliotrope.example/mtca/internal/rpc"
+)
+
+const (
+	// ProbeInterval paces the probes from which replicas derive their fitness, while their group is busy
+	// or a probe has failed. idleProbeInterval applies otherwise.
+	ProbeInterval     = 500 * time.Millisecond
+	idleProbeInterval = 3 * time.Second
+	// A group is busy for busyTime after entries were applied in two ticks at most maxBusyGap apart.
+	busyTime   = 5 * time.Second
+	maxBusyGap = 2 * time.Second
+)
+
+// GetProbeInterval returns the interval at which the owner must check what it reports as CauseDependency.
+// It may be called from any goroutine.
+func (r *Replica) GetProbeInterval() time.Duration {
+	if r.isBusy() {
+		return ProbeInterval
+	}
+	return idleProbeInterval
+}
+
+func (r *Replica) isBusy() bool {
+	return r.config.Loop.Monotonic() < time.Duration(r.busyDeadline.Load())
+}
+
+// clientSet holds the nodes whose probes reach a replica, with the time at which the next one is overdue.
+type clientSet struct {
+	mutex     sync.Mutex
+	deadlines map[string]time.Duration
+}
+
+// handleProbe runs off the loop, so that the load of a leader does not count as network delay.
+func (r *Replica) handleProbe(request *probeRequest, reply func(*probeReply, error)) {
+	if request.Client != "" {
+		r.clients.mutex.Lock()
+		r.clients.deadlines[request.Client] = r.config.Loop.Monotonic() + min(request.Interval, idleProbeInterval) + callTimeout
+		r.clients.mutex.Unlock()
+	}
+	reply(&probeReply{Leader: r.Status().Leader, Interval: r.GetProbeInterval()}, nil)
+}
+
+func (c *clientSet) countActive(now time.Duration) int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	maps.DeleteFunc(c.deadlines, func(_ string, deadline time.Duration) bool { return deadline < now })
+	return len(c.deadlines)
+}
+
+// Prober shows replicas that a client node reaches them, so that a leader hands over to a follower that
+// more clients reach. Its fields belong to the loop.
+type Prober struct {
+	Loop eventloop.Loop
+	// Client names the node. It is unique in the cluster.
+	Client string
+	// ListReplicas returns all replicas of the groups that the node calls.
+	ListReplicas func() []rpc.Caller
+
+	// onRound, unless it is nil, receives the outcome of each round.
+	onRound func(hasLeader bool)
+	// interval is the time from the next round to the one after it.
+	interval time.Duration
+}
+
+// Start probes until the loop stops. It may be called from any goroutine.
+func (p *Prober) Start() {
+	p.interval = ProbeInterval
+	p.Loop.Post(p.startRound)
+}
+
+// startRound probes all replicas at once, so that they notice the end of this node at the same time.
+func (p *Prober) startRound() {
+	p.Loop.After(p.interval, p.startRound)
+	replicas := p.ListReplicas()
+	awaitedCount, hasLeader, interval := len(replicas), false, idleProbeInterval
+	countReply := func(reply *probeReply, err error) {
+		if awaitedCount--; err == nil {
+			interval = min(interval, max(reply.Interval, ProbeInterval))
+		}
+		mayLead := err == nil && reply.Leader || rpc.IsUnknownMethod(err) // A replica of the first version cannot tell.
+		isFirstLeader := mayLead && !hasLeader
+		hasLeader = hasLeader || isFirstLeader
+		if p.onRound != nil && (isFirstLeader || awaitedCount == 0 && !hasLeader) {
+			p.onRound(hasLeader)
+		}
+		if awaitedCount == 0 {
+			if p.interval = interval; !hasLeader {
+				p.interval = ProbeInterval
+			}
+		}
+	}
+	request := &probeRequest{Client: p.Client, Interval: p.interval}
+	for _, replica := range replicas {
+		methodProbe.Go(replica, request, callTimeout, func(reply *probeReply, err error) {
+			p.Loop.Post(func() { countReply(reply, err) })
+		})
+	}
+}
+
+// probeDependency keeps the replica unfit while it reaches no leader among Config.ListDependency.
+func (r *Replica) probeDependency() {
+	prober := &Prober{
+		Loop: r.config.Loop, Client: fmt.Sprint(r.config.Group, "/", r.config.ID), ListReplicas: r.config.ListDependency,
+		onRound: func(hasLeader bool) {
+			reason := ""
+			if !hasLeader {
+				reason = "no leader of " + r.config.DependencyName + " responds"
+			}
+			r.setUnfit(CauseDependency, reason)
+		},
+	}
+	prober.Start()
+}
