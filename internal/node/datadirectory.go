@@ -42,14 +42,11 @@ type owner struct {
 }
 
 func newOwner(settings *config.Node, nodeKeys *keys) owner {
+	hashText := func(text string) string { return fmt.Sprintf("%.8x", sha256.Sum256([]byte(text))) }
 	result := owner{Version: ownerFormatVersion, Name: settings.Name, Role: settings.Role, KeyHash: hashText(string(nodeKeys.identity))}
-	result.Checksum = result.computeChecksum()
+	result.Checksum = hashText(fmt.Sprint(result.Version, result))
 	return result
 }
-
-func hashText(text string) string { return fmt.Sprintf("%.8x", sha256.Sum256([]byte(text))) }
-
-func (o owner) computeChecksum() string { return hashText(fmt.Sprint(o.Version, o)) }
 
 func (o owner) String() string { return fmt.Sprintf("%s %q of key %s", o.Role, o.Name, o.KeyHash) }
 
@@ -99,8 +96,8 @@ func checkOwner(path string, expected owner) error {
 	switch err := json.Unmarshal(text, &actual); {
 	case err != nil:
 		return fmt.Errorf("%w: %w", errOwnerCorrupt, err)
-	case actual.Version <= ownerFormatVersion && actual.Checksum != actual.computeChecksum():
-		return fmt.Errorf("%w: its checksum is %q, expected %q", errOwnerCorrupt, actual.Checksum, actual.computeChecksum())
+	case actual.Version == 0:
+		return fmt.Errorf("%w: it has no version", errOwnerCorrupt)
 	case actual.Version != ownerFormatVersion:
 		return fmt.Errorf("has format version %d, but this program reads version %d", actual.Version, ownerFormatVersion)
 	case actual.String() != expected.String():

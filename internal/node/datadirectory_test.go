@@ -42,7 +42,7 @@ func TestOwnerStampSurvivesFlippedBit(t *testing.T) {
 
 func TestDataWithCorruptOwnerStampIsSetAside(t *testing.T) {
 	own := newOwner(&config.Node{Name: "shard-1-2", Role: config.RoleShard}, &keys{identity: "key"})
-	for _, stamp := range []string{"", "{}", `{"version":1,"name":"shard-9-9"}`, "\x00\x00"} {
+	for _, stamp := range []string{"", "{}", `{"version":1,"na`, "\x00\x00"} {
 		directory := t.TempDir()
 		for name, contents := range map[string]string{ownerFileName: stamp, "raft": "data"} {
 			if err := os.WriteFile(filepath.Join(directory, name), []byte(contents), 0o644); err != nil {
