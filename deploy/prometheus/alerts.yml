@@ -9,6 +9,7 @@ groups:
         annotations: { summary: "The sequencer found proof that it lost state, and signs nothing." }
       - alert: MirrorAheadOfLog
         expr: max by (mirror) (mtca_sequencer_mirror_excluded) == 1
+        for: 2m # A deposed leader excludes every mirror until it steps down.
         labels: { severity: page }
         annotations: { summary: "Mirror {{ $labels.mirror }} claims a checkpoint beyond the log." }
       - alert: ReplicaHalted

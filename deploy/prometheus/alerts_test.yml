@@ -20,7 +20,7 @@ tests:
       - { series: 'mtca_node_leader{node="reader-1"}', values: 0x180 }
       - { series: mtca_node_tls_expiry_timestamp_seconds, values: 9000000x180 }
       - { series: mtca_sequencer_halted, values: 0x180 }
-      - { series: 'mtca_sequencer_mirror_excluded{mirror="a"}', values: 0x180 }
+      - { series: 'mtca_sequencer_mirror_excluded{mirror="a"}', values: 0x170 1 0x9 }
       - { series: 'mtca_sequencer_mirror_failing{mirror="a"}', values: 0x170 1x5 0x5 }
       - { series: mtca_sequencer_certified_size, values: 0+100x180 }
       - { series: mtca_reader_landmark_size, values: 0x59 6000x59 12000x59 18000 }
