@@ -34,9 +34,12 @@ func TestIncidentEveryCANodeRestoredFromBackup(t *testing.T) {
 		r.waitForEntries(100)
 		backup := r.injectFault("old-disk", "sequencer", "shard", "reader", "frontend")
 		r.waitForEntries(100)
+		// A log that loses a signed checkpoint before any mirror has its entries cannot continue
+		// (TestLostPendingCheckpointGetsNoSecondRoot), so the loss falls between two rounds.
+		pause, sequencers := r.injectFault("pause", "shard"), r.listGroup("sequencer")
+		r.waitUntilCertified(sequencers)
 		sizeBeforeLoss := r.fetchPublishedSize()
-		r.repairFaults(backup)
-		sequencers := r.listGroup("sequencer")
+		r.repairFaults(backup, pause)
 		r.waitForReason(sequencers, "rollback detected")
 		time.Sleep(2 * time.Second) // Orders keep arriving at the halted sequencer.
 		runProgram(t, "", testcluster.BuildProgram(t, "mtca"), "admin", "restore-log", "--accept-data-loss", "--config", sequencers[0].ConfigFile)

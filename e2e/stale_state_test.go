@@ -42,10 +42,11 @@ func TestFrontendWithoutBlockedKeysRefusesSignedRequests(t *testing.T) {
 func TestReaderWithoutCRLsIsNotReady(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t)
-	mirrors, replicas := cluster.ListNames(config.RoleMirror), cluster.ListNames(config.RoleSequencer)
-	cluster.KillNodes(slices.Concat(mirrors, replicas, []string{"reader-1"})...)
+	// With one mirror more, the next leader would pass its rollback check and sign CRLs.
+	mirrors, leader := cluster.ListNames(config.RoleMirror)[:3], cluster.WaitForLeader("sequencer")
+	cluster.KillNodes(slices.Concat(mirrors, []string{leader, "reader-1"})...)
 	testutil.RequireNoError(t, os.RemoveAll(cluster.GetNode("reader-1").DataDirectory))
-	cluster.StartNodes(append(replicas, "reader-1")...)
+	cluster.StartNodes(leader, "reader-1")
 	waitForCondition(t, "the reader waits for CRLs", func() bool {
 		status := cluster.GetStatus("reader-1")
 		if status.Ready {

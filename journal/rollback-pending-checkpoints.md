@@ -7,4 +7,5 @@
 - **Fix.** Mirrors serve `/pending-checkpoint`, which the check reads from all of them. `restore-log` keeps the halt if no mirror
   has the entries of such a checkpoint.
 - **Cost.** A rollback in the middle of a round can cost a log number.
-- **Test.** `TestLostPendingCheckpointGetsNoSecondRoot`.
+- **Test.** `TestLostPendingCheckpointGetsNoSecondRoot`. `TestIncidentEveryCANodeRestoredFromBackup` met this case now and then, and
+  expected `restore-log` to succeed, which needs the fork. Its loss now falls between two rounds.
