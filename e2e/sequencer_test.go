@@ -209,3 +209,24 @@ func TestReplaceMirror(t *testing.T) {
 		t.Errorf("cosigners %q, expected %q", cosigners, expected)
 	}
 }
+
+func TestCertificatesStayRevocableAfterRestoreWithoutReaders(t *testing.T) {
+	t.Parallel()
+	s := startACMEServer(t)
+	owner := s.newAccount(t)
+	owner.obtain(t, "before.restore.test")
+	rollBack := backUpNodes(t, s.Cluster, s.ListNames(config.RoleSequencer, config.RoleReader))
+	var certificates []*testcluster.Certificate
+	for i := range 3 {
+		certificates = append(certificates, owner.obtain(t, fmt.Sprintf("lost-%d.restore.test", i)))
+	}
+	rollBack()
+	runSequencerCommand(s.Cluster, "restore-log", "--accept-data-loss")
+	s.WaitUntilReady()
+	// No shard has a new order, so none submits its entries again.
+	for i, certificate := range certificates {
+		checkEqual(t, "validated name", s.fetchEvidence(t, certificate).Validations[0].Identifier, fmt.Sprintf("lost-%d.restore.test", i))
+		checkEqual(t, "status of revokeCert", s.revoke(t, owner.signer, certificate, 4).StatusCode, http.StatusOK)
+		s.waitUntilRevoked(t, certificate, 4)
+	}
+}

@@ -35,7 +35,7 @@ func (f *Frontend) fetchLoggedRecord(serial mtc.Serial, timeout time.Duration) (
 	}
 	if !status.Location.Found { // The reader may lag, so only a linearizable read shows that there is no certificate.
 		location, err := sequencerapi.LocateSerial.Call(settings.Sequencer, &sequencerapi.SerialRequest{Serial: serial}, time.Until(deadline))
-		if err != nil || !location.Found {
+		if err != nil || !location.Found && !location.IsLogged {
 			return nil, err
 		}
 		status.Location = *location
@@ -66,16 +66,32 @@ func (f *Frontend) fetchLoggedRecord(serial mtc.Serial, timeout time.Duration) (
 
 // loadIssuance sets record.Issuance. It ignores a record for another entry than the logged one, which a restored shard may hold.
 func (f *Frontend) loadIssuance(record *issuanceRecord, timeout time.Duration) error {
-	location := record.Status.Location
-	shard := f.getShard(location.Shard)
-	if shard == nil || record.Issuance != nil {
+	if record.Issuance != nil {
 		return nil
 	}
-	reply, err := shardapi.GetIssuance.Call(shard, &shardapi.Position{Epoch: location.Epoch, Sequence: location.Sequence}, timeout)
-	if err == nil && reply.Issuance != nil && (record.Encoded == nil || bytes.Equal(record.Encoded, reply.Issuance.Entry)) {
-		record.Issuance = reply.Issuance
+	acceptReply := func(reply *shardapi.IssuanceReply, err error) error {
+		if err == nil && reply.Issuance != nil && (record.Encoded == nil || bytes.Equal(record.Encoded, reply.Issuance.Entry)) {
+			record.Issuance = reply.Issuance
+		}
+		return err
 	}
-	return err
+	if location := record.Status.Location; location.Found {
+		shard := f.getShard(location.Shard)
+		if shard == nil {
+			return nil
+		}
+		return acceptReply(shardapi.GetIssuance.Call(shard, &shardapi.Position{Epoch: location.Epoch, Sequence: location.Sequence}, timeout))
+	}
+	// A restored sequencer knows the shard only of an entry that a reader had, or that the shard has submitted again.
+	var failures error
+	shards := f.settings.Load().Shards
+	for _, shard := range shards {
+		err := acceptReply(shardapi.FindIssuance.Call(shard, &shardapi.SerialRequest{Serial: record.Serial}, timeout/time.Duration(len(shards))))
+		if failures = errors.Join(failures, err); record.Issuance != nil {
+			return nil
+		}
+	}
+	return failures
 }
 
 // fetchIssuance is fetchLoggedRecord followed by loadIssuance.

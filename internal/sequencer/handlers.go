@@ -194,7 +194,9 @@ func readSpans(store *logstore.Store, outcomes []outcome) (*sequencerapi.AwaitCe
 func (l *leader) handleLocateSerial(request *sequencerapi.SerialRequest, reply func(*sequencerapi.Location, error)) {
 	replyLinearizably(l, reply, func() (*sequencerapi.Location, error) {
 		ranges, err := listSerialRanges(l.replica.State(), request.Serial, max(request.Serial, request.Serial+1))
-		return new(sequencerapi.Locate(ranges, request.Serial)), markUnavailable(err)
+		location, logNumber := sequencerapi.Locate(ranges, request.Serial), request.Serial.LogNumber()
+		location.IsLogged = logNumber > 0 && logNumber <= l.machine.getLogNumber() && request.Serial.Index() < l.machine.Logs[logNumber-1].Size
+		return &location, markUnavailable(err)
 	})
 }
 

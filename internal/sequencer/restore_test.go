@@ -1,6 +1,7 @@
 package sequencer_test
 
 import (
+	"net/http"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -304,4 +305,47 @@ func TestAbandonedLogEndsAlikeEverywhere(t *testing.T) {
 	if shard.AwaitCertified(abandoned); abandoned[0].IsValid() || !proveLandmark(cluster, abandoned[0]).IsUnobtainable {
 		t.Error("the abandoned entry is reported as certified, or as awaiting a landmark")
 	}
+}
+
+// prunedTileTransport answers as mirrors do that have pruned the first tile.
+type prunedTileTransport struct{}
+
+func (prunedTileTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if strings.HasSuffix(request.URL.Path, "/tile/0/000") {
+		return &http.Response{StatusCode: http.StatusGone, Body: http.NoBody, Request: request}, nil
+	}
+	return http.DefaultTransport.RoundTrip(request)
+}
+
+func TestMirrorBelowThePrunedIndexDoesNotBlockARestore(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	shard.Issue(100)
+	stale := cluster.Mirrors[4]
+	cluster.WaitForCheckpoint(1, 100, stale)
+	sequencertest.StopNodes(stale)
+	shard.Issue(420)
+	rollBack := snapshotReplicas(cluster, 520)
+	shard.Issue(10)
+	rollBack()
+	waitForHalt(t, cluster, "rollback detected")
+	sequencertest.StartNodes(stale)
+	service := cluster.NewAdmin()
+	service.HTTPClient = &http.Client{Transport: prunedTileTransport{}}
+	_, err := service.RestoreLog(t.Context())
+	testutil.RequireNoError(t, err)
+	checkConsecutive(t, shard.Issue(1), mtc.NewSerial(1, 530))
+}
+
+func TestRestoreReadsFromEveryReader(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	rollBack := snapshotReplicas(cluster, 0)
+	order := shard.Issue(1)[0]
+	for _, reader := range cluster.Readers {
+		cluster.DownloadLandmarkRelative(order, reader)
+	}
+	rollBack()
+	waitForHalt(t, cluster, "rollback detected")
+	flipBits(t, cluster.Readers[0].Disk, sequencertest.LogDirectory, func(path string) bool { return strings.HasSuffix(path, ".batches") })
+	restoreLog(t, cluster, "rollback detected")
+	checkConsecutive(t, shard.Issue(1), mtc.NewSerial(1, 1))
 }

@@ -137,6 +137,11 @@ func (s *Shard) registerHandlers(mux *rpc.Mux) {
 			issuance, err := getIssuance(s.replica.State(), *position)
 			return &shardapi.IssuanceReply{Issuance: issuance}, err
 		}))
+	registerHandler(s, mux, shardapi.FindIssuance, synchronizeRead[shardapi.SerialRequest](s),
+		respondWith(func(request *shardapi.SerialRequest) (*shardapi.IssuanceReply, error) {
+			issuance, err := s.state.findIssuance(s.replica.State(), request.Serial)
+			return &shardapi.IssuanceReply{Issuance: issuance}, err
+		}))
 	registerHandler(s, mux, shardapi.ListOrders, synchronizeTimedRead[shardapi.ListOrdersRequest](s),
 		respondWith(func(request *shardapi.ListOrdersRequest) (*shardapi.ListOrdersReply, error) {
 			return s.state.listOrders(s.replica.State(), s.state.getTime(), request)

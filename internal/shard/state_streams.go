@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"sort"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -127,6 +128,26 @@ func findSpan(reader pebble.Reader, position shardapi.Position) (found span, err
 		return false
 	})
 	return found, err
+}
+
+// findIssuance returns the record with serial, or nil. Within an epoch, serial numbers grow with sequence numbers.
+func (s *state) findIssuance(reader pebble.Reader, serial mtc.Serial) (issuance *shardapi.Issuance, err error) {
+	for _, searched := range s.metadata.Streams {
+		var candidate span // the first that ends after serial
+		sort.Search(int(searched.Certified), func(sequence int) bool {
+			found, readErr := findSpan(reader, shardapi.Position{Epoch: searched.Epoch, Sequence: uint64(sequence)})
+			err = cmp.Or(err, readErr)
+			if found.Count > 0 && found.FirstSerial+mtc.Serial(found.Count) <= serial {
+				return false
+			}
+			candidate = found
+			return true
+		})
+		if offset := uint64(serial - candidate.FirstSerial); err == nil && offset < candidate.Count {
+			return getIssuance(reader, shardapi.Position{Epoch: searched.Epoch, Sequence: candidate.FirstSequence + offset})
+		}
+	}
+	return nil, err
 }
 
 func (s span) contains(sequence uint64) bool { return sequence-s.FirstSequence < s.Count }

@@ -169,7 +169,8 @@ func (r *restore) selectMirror(ctx context.Context) error {
 		return fmt.Errorf("%d mirrors answered, but only %d are sure to include the last certified checkpoint: %w", answerCount, r.MirrorQuorum, errors.Join(errs...))
 	}
 	for _, prefix := range prefixes {
-		if err := r.checkPrefix(ctx, prefix); err != nil {
+		// A stale mirror may be below the minimum index. The leader compares every mirror again after the halt.
+		if err := r.checkPrefix(ctx, prefix); err != nil && !errors.Is(err, logclient.ErrNotFound) {
 			return err
 		}
 	}

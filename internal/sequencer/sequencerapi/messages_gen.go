@@ -1940,12 +1940,13 @@ func (z *LandmarkRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Location) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendBool(o, z.Found)
 	o = msgp.AppendUint16(o, z.Shard)
 	o = msgp.AppendUint16(o, z.Epoch)
 	o = msgp.AppendUint64(o, z.Sequence)
+	o = msgp.AppendBool(o, z.IsLogged)
 	return
 }
 
@@ -1990,6 +1991,14 @@ func (z *Location) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsLogged, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsLogged")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2004,7 +2013,7 @@ func (z *Location) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Location) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.Uint16Size + msgp.Uint16Size + msgp.Uint64Size
+	s = 1 + msgp.BoolSize + msgp.Uint16Size + msgp.Uint16Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

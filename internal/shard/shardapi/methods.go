@@ -5,13 +5,19 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/mtc"
 )
 
 //msgp:vartuple CreateOrderRequest OrderRequest OrderReply AuthorizationReply ValidationRequest FinalizeRequest
-//msgp:vartuple IssuanceReply ListOrdersRequest ListOrdersReply ControlRequest ControlReply ReplacementClaim ReplacementReply
+//msgp:vartuple SerialRequest IssuanceReply ListOrdersRequest ListOrdersReply ControlRequest ControlReply ReplacementClaim ReplacementReply
 
 // MaxWait is the longest time for which a shard holds a reply until the order is certified.
 const MaxWait = 2 * time.Second
+
+// SerialRequest names a certified entry.
+type SerialRequest struct {
+	Serial mtc.Serial
+}
 
 // CreateOrderRequest stores an order.
 type CreateOrderRequest struct {
@@ -121,6 +127,7 @@ var (
 	RecordValidation = rpc.NewMethod[ValidationRequest, AuthorizationReply](413, "shard.RecordValidation", rpc.RoleFrontend)
 	// FinalizeOrder returns rpc.ErrOverloaded while the backlog of uncertified entries is full.
 	FinalizeOrder    = rpc.NewMethod[FinalizeRequest, OrderReply](414, "shard.FinalizeOrder", rpc.RoleFrontend)
+	FindIssuance     = rpc.NewMethod[SerialRequest, IssuanceReply](425, "shard.FindIssuance", rpc.RoleFrontend)
 	GetIssuance      = rpc.NewMethod[Position, IssuanceReply](415, "shard.GetIssuance", rpc.RoleFrontend, rpc.RoleSequencer)
 	ListOrders       = rpc.NewMethod[ListOrdersRequest, ListOrdersReply](416, "shard.ListOrders", rpc.RoleFrontend)
 	GetControl       = rpc.NewMethod[ControlRequest, ControlReply](417, "shard.GetControl", rpc.RoleFrontend)
