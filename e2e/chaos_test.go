@@ -59,7 +59,7 @@ func TestMixedLoad(t *testing.T) {
 }
 
 func runScenario(t *testing.T, name string, flags ...string) (result chaos.Result) {
-	runSimulator(t, &result, append([]string{"chaos", "--scenario", name, "--short", "--correctness-only"}, flags...)...)
+	runSimulator(t, &result, append([]string{"chaos", "--scenario", name, "--short", "--correctness-only", "--source=.."}, flags...)...)
 	if len(result.Faults) == 0 && result.Capacity == 0 || len(result.Verdicts) == 0 || len(result.Promises) == 0 {
 		t.Errorf("the run has %d faults, a measured capacity of %.0f, %d verdicts and %d promises",
 			len(result.Faults), result.Capacity, len(result.Verdicts), len(result.Promises))
@@ -79,6 +79,9 @@ func TestChaosScenarios(t *testing.T) {
 	for _, name := range listScenarios(false) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			if err := chaos.CheckClockFaults(); err != nil && name == "wrong-clocks" {
+				testutil.SkipUnlessCI(t, "%v", err)
+			}
 			runScenario(t, name)
 		})
 	}

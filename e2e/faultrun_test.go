@@ -26,7 +26,13 @@ type faultRun struct {
 // recordFaultRun runs procedure, and checks the history against the final logs. workloadFlags are those of "mtca-sim load".
 func recordFaultRun(t *testing.T, procedure func(*faultRun), workloadFlags ...string) *chaos.Result {
 	t.Helper()
-	config := chaos.Config{Program: testcluster.BuildProgram(t, "mtca"), Directory: t.TempDir(), Output: t.Output()}
+	return recordFaultRunWith(t, chaos.Config{}, procedure, workloadFlags...)
+}
+
+// recordFaultRunWith is recordFaultRun with the script and the source of config.
+func recordFaultRunWith(t *testing.T, config chaos.Config, procedure func(*faultRun), workloadFlags ...string) *chaos.Result {
+	t.Helper()
+	config.Program, config.Directory, config.Output = testcluster.BuildProgram(t, "mtca"), t.TempDir(), t.Output()
 	basePort := testutil.ReservePorts(t)
 	config.DevFlags = []string{"--shards=1", fmt.Sprint("--base-port=", basePort), fmt.Sprint("--http01-port=", basePort+testcluster.FreePortOffset)}
 	defaults := []string{"--rate=100", "--accounts=20", "--warm-up=1s", "--retry", "--order-timeout=15s", "--fail-fraction=0.01"}

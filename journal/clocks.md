@@ -47,7 +47,14 @@ On a busy 32-core machine, `go test ./internal/clock -bench .`: `Now` 55 ns, `ti
 - A frontend accepted connections before its first comparison, so a rolling restart gave a few clients 503.
 - The timeout for optional peers counted from the last answer, which a mirror's interval already exceeds.
 
+## Shifting the clock of a process
+
+Go calls the vDSO directly, so libfaketime has no effect, and time namespaces do not cover the wall clock. Rewriting
+`time.Now` in the project's source would miss `crypto/tls`. Replacing it in the standard library rebuilds every package. An
+overlay that adds two files to `cmd/mtca` redirects the runtime's pointer to `clock_gettime`, and costs one link step.
+
 ## Tests
 
 The tests of `internal/clock`, `TestUnfitLeaderHandsOverAtOnceAndIsNotPreferred` and `TestWrongClockBeforeOrDuringACheckDecidesNothing`.
-The figures above are from an unreleased branch, whose clock faults for `mtca-sim chaos` are not in this tree.
+On real processes: the scenario `wrong-clocks` and `TestNodeWithAWrongClockRefusesOnlyWhatDependsOnTheTime`. The figures above were
+measured on the unreleased branch from which this code was taken.

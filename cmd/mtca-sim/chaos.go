@@ -22,6 +22,7 @@ type chaosCommand struct {
 	Volumes         bool   `group:"Faults" help:"Let the scenario use full-disk, slow-disk and power-loss, which need root on Linux."`
 	CorrectnessOnly bool   `group:"Faults" help:"Skip the criteria that depend on the speed of the machine."`
 	PrintScript     bool   `group:"Faults" help:"Print the script and exit."`
+	Source          string `default:"." group:"Faults" placeholder:"DIR" help:"The checkout from which mtca is built for clock faults."`
 
 	clusterFlags     `group:"Cluster"`
 	ServerCPUs       string                                                                               `name:"server-cpus" group:"Cluster" placeholder:"LIST" help:"Run the nodes on these CPUs, as in 0-1, with taskset. Start mtca-sim itself on the others."`
@@ -63,7 +64,7 @@ func (c *chaosCommand) Run(ctx context.Context) error {
 		return nil
 	}
 	config := chaos.Config{
-		Directory: c.Directory, Workload: c.Workload, Script: scenario.Script, Output: os.Stderr,
+		Directory: c.Directory, Source: c.Source, Workload: c.Workload, Script: scenario.Script, Output: os.Stderr,
 		DevFlags: slices.Concat(scenario.DevFlags, c.listDevFlags()), ServerCPUs: c.ServerCPUs, Demand: scenario.Demand,
 	}
 	if config.Program, err = c.findProgram(); err != nil {

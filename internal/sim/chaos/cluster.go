@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 
 	"heliotrope.example/mtca/internal/config"
@@ -28,6 +29,9 @@ type cluster struct {
 	volumes map[string]*volume // by node name
 	// recorders are the proxies in front of the mirrors, followed by their history files.
 	recorders []io.Closer
+
+	clockMutex      sync.Mutex
+	unnoticedClocks []string
 }
 
 // startCluster lets "mtca dev" create the cluster, and then restarts each node with its own copy of
@@ -48,6 +52,11 @@ func startCluster(ctx context.Context, config *Config, withVolumes bool) (_ *clu
 	}
 	if err := c.rewriteConfiguration(filepath.Join(config.Directory, HistoryDirectory), withVolumes); err != nil {
 		return nil, err
+	}
+	if config.Script.ShiftsClocks() {
+		if err := c.enableClockFaults(ctx, config); err != nil {
+			return nil, err
+		}
 	}
 	if config.ServerCPUs != "" {
 		for index, node := range c.nodes {

@@ -38,7 +38,11 @@ type criterion struct {
 // Evaluate sets result.Verdicts, and returns an error if one of them or a promise failed. Without
 // withPerformance it evaluates only correctness.
 func (s Scenario) Evaluate(result *Result, withPerformance bool) (err error) {
-	for _, criterion := range slices.Concat(listCommonCriteria(), s.criteria) {
+	criteria := slices.Concat(listCommonCriteria(), s.criteria)
+	if s.Script.ShiftsClocks() {
+		criteria = append(criteria, requireNoticedClocks(), requireTested(check.Timestamps))
+	}
+	for _, criterion := range criteria {
 		if criterion.performance && !withPerformance {
 			continue
 		}

@@ -45,10 +45,11 @@ type faultKind struct {
 	// inject returns when the fault is in effect. The caller calls a non-nil repair even after an error.
 	inject      func(*injection) (repair func() error, err error)
 	needsVolume bool
+	shiftsClock bool
 }
 
 func listFaultKinds() map[string]faultKind {
-	return map[string]faultKind{
+	return addClockFaults(map[string]faultKind{
 		"kill":           {inject: func(i *injection) (func() error, error) { return i.stopAndChange(nil) }},
 		"stop":           {inject: (*injection).stopGracefully},
 		"pause":          {inject: (*injection).pauseNodes},
@@ -65,7 +66,7 @@ func listFaultKinds() map[string]faultKind {
 		"power-loss":     {inject: func(i *injection) (func() error, error) { return i.stopAndChange(i.dropUnsyncedWrites) }, needsVolume: true},
 		"slow-disk":      {inject: (*injection).stallDisks, needsVolume: true},
 		"full-disk":      {inject: (*injection).fillDisks, needsVolume: true},
-	}
+	})
 }
 
 // stopAndChange kills the targets and applies change, if not nil, to each. The repair starts them.

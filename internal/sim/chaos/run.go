@@ -37,6 +37,8 @@ type Config struct {
 	// Program is the mtca binary, and DevFlags are passed to its "dev" command.
 	Program  string
 	DevFlags []string
+	// Source is the checkout from which the nodes are built if Script has clock faults.
+	Source string
 	// ServerCPUs, if not empty, is the list of CPUs to which taskset confines the nodes.
 	ServerCPUs string
 	// Directory is an empty directory for the cluster and the history.
@@ -66,6 +68,8 @@ func (d *Demand) isOverload() bool { return d != nil && d.Ordinary+d.Flood > 1 }
 type Result struct {
 	Script string        `json:"script"`
 	Faults []FaultResult `json:"faults"`
+	// UnnoticedClocks describes the targets of clock faults that did not report them.
+	UnnoticedClocks []string `json:"unnoticed_clocks,omitempty"`
 	// Capacity, in certificates per second, is measured only for a Demand.
 	Capacity float64 `json:"capacity_per_second,omitzero"`
 	// SlowestRecovery is the longest time from the end of a step's faults until all nodes had caught up.
@@ -114,6 +118,7 @@ func Run(ctx context.Context, config Config) (_ *Result, err error) {
 	if err := errors.Join(r.recordHistory(ctx), r.closeRecorders(), ctx.Err()); err != nil {
 		return nil, err
 	}
+	r.result.UnnoticedClocks = r.unnoticedClocks
 	return &r.result, r.checkHistory(ctx)
 }
 

@@ -80,10 +80,11 @@ func listScenarios() map[string]scenarioDefinition {
 		"mirror-outage": {writeMirrorOutage, nil, []criterion{
 			requireTested(check.Outage), limitRequestTime(6 * time.Second), requireFlatMemory(), requireFullRateWithin(10 * time.Second),
 		}},
-		"old-disks":   {func(w *scriptWriter) { writeDiskReplacements(w, "old-disk") }, nil, []criterion{requireLatencyTarget()}},
-		"empty-disks": {func(w *scriptWriter) { writeDiskReplacements(w, "empty-disk") }, nil, []criterion{requireLatencyTarget()}},
-		"bad-disks":   {writeBadDisks, nil, nil},
-		"random":      {writeRandomFaults, nil, nil},
+		"old-disks":    {func(w *scriptWriter) { writeDiskReplacements(w, "old-disk") }, nil, []criterion{requireLatencyTarget()}},
+		"empty-disks":  {func(w *scriptWriter) { writeDiskReplacements(w, "empty-disk") }, nil, []criterion{requireLatencyTarget()}},
+		"wrong-clocks": {writeWrongClocks, oneShard, failover},
+		"bad-disks":    {writeBadDisks, nil, nil},
+		"random":       {writeRandomFaults, nil, nil},
 	}
 }
 
@@ -189,7 +190,7 @@ func writeRandomFaults(w *scriptWriter) {
 	var kinds []string
 	for _, kind := range slices.Sorted(maps.Keys(listFaultKinds())) {
 		// For a few seconds, a delayed link is the same as a partition.
-		if kind != "delayed-link" && (w.Volumes || !listFaultKinds()[kind].needsVolume) {
+		if kind != "delayed-link" && !listFaultKinds()[kind].shiftsClock && (w.Volumes || !listFaultKinds()[kind].needsVolume) {
 			kinds = append(kinds, kind)
 		}
 	}

@@ -89,6 +89,10 @@ func listSignatureMutations() []mutation {
 			forked.Request = f.exchanges[2].Mirror.Request
 		}},
 		{"seal timestamp decreases", []Promise{SealTimestamps}, func(f *fixture) { f.addCheckpointExchange(f.log, 250, 5199, 200) }},
+		{"post-dated checkpoint", []Promise{Timestamps}, func(f *fixture) { f.addCheckpointExchange(f.log, 250, 6100, 200) }},
+		{"post-dated cosignature", []Promise{Timestamps}, func(f *fixture) { f.addUploadExchange(f.log, 250, 130*second).Call = makeCall(30*second, 200, "") }},
+		{"post-dated notBefore", []Promise{Timestamps}, func(f *fixture) { f.orders[3].Scheduled = -100 * second }},
+		{"notBefore 2 hours before the order", []Promise{Timestamps}, func(f *fixture) { f.orders[3].Scheduled = 7200 * second }},
 		{"mirror cosigns a smaller size", []Promise{MirrorOrder}, func(f *fixture) { f.addUploadExchange(f.log, 150, 30*second) }},
 		{"concurrent cosignatures in either order", nil, func(f *fixture) { f.addUploadExchange(f.log, 150, 10*second+1) }},
 		{"quorum of 2", []Promise{Certificates}, func(f *fixture) { f.clients[0].Certificate = f.buildCertificate(f.log, f.ca.SelectSigners(0, 1)) }},
@@ -126,7 +130,7 @@ func listLogMutations() []mutation {
 			f.log = f.log.Fork(logSize - 1)
 			f.orders = f.orders[:logSize-1]
 			f.log.Append(mtc.NullEntry())
-			f.log.AllocateLandmark(time.Now().Add(-time.Hour))
+			f.log.AllocateLandmark(time.Unix(0, 0).Add(-time.Hour))
 			f.clients[0].Certificate = f.buildCertificate(f.log, f.ca.SelectSigners(0, 1, 2))
 			f.publishLog(f.log)
 		}},
@@ -250,10 +254,10 @@ func (f *fixture) checkOnMachines(machineCount int) (merged *Summary) {
 
 func TestMergedSummaries(t *testing.T) {
 	f := newFixture(t, mtc.SchemeEd25519Padded)
-	expectOutcome(t, f.checkOnMachines(5).Evaluate(true), Passed, NoFork, CopiesAgree, Certificates, Logged, Stored, OneLeaf, OrderedLeaves, Landmarks, DurableAccount, Latency)
+	expectOutcome(t, f.checkOnMachines(5).Evaluate(true), Passed, NoFork, Timestamps, CopiesAgree, Certificates, Logged, Stored, OneLeaf, OrderedLeaves, Landmarks, DurableAccount, Latency)
 	// Four machines read only two mirrors.
 	merged := f.checkOnMachines(4)
-	expectOutcome(t, merged.Evaluate(false), Passed, NoFork, CopiesAgree, Certificates, Logged, OneLeaf, Landmarks, DurableAccount, Latency)
+	expectOutcome(t, merged.Evaluate(false), Passed, NoFork, Timestamps, CopiesAgree, Certificates, Logged, OneLeaf, Landmarks, DurableAccount, Latency)
 	if err := merged.Merge(f.checkOnMachines(1)); err == nil || !strings.Contains(err.Error(), "clients-0") {
 		t.Errorf("merging a partition twice returned %v", err)
 	}
@@ -324,7 +328,7 @@ func FuzzParsers(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if parsed, err := parseEntry(data); err == nil {
-			_, _ = parsed.parseNotAfter()
+			_, _, _ = parsed.parseValidity()
 			parsed.computeNamesDigest()
 		}
 		if summary, err := ParseSummary(data); err == nil {

@@ -53,14 +53,12 @@ func parseEntry(encoded []byte) (parsed entry, err error) {
 	return parsed, nil
 }
 
-// parseNotAfter returns Unix seconds.
-func (e entry) parseNotAfter() (int64, error) {
-	var notAfter time.Time
+func (e entry) parseValidity() (notBefore, notAfter time.Time, err error) {
 	validity := e.validity
-	if !validity.SkipASN1(asn1.UTCTime) || !validity.ReadASN1UTCTime(&notAfter) {
-		return 0, fmt.Errorf("validity is %q, expected two UTCTime values", e.validity)
+	if !validity.ReadASN1UTCTime(&notBefore) || !validity.ReadASN1UTCTime(&notAfter) {
+		err = fmt.Errorf("validity is %q, expected two UTCTime values", e.validity)
 	}
-	return notAfter.Unix(), nil
+	return notBefore, notAfter, err
 }
 
 // computeNamesDigest returns the value of history.Order.Names, or 0 if the entry has no names or one that is not a DNS name.

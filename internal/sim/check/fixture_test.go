@@ -107,7 +107,7 @@ func generatePublicKey() []byte {
 }
 
 func (f *fixture) buildEntry(name string, publicKeyInfo []byte) []byte {
-	decoded := testutil.Must(mtc.ParseEntry(f.ca.NewEntry(name, time.Now())))
+	decoded := testutil.Must(mtc.ParseEntry(f.ca.NewEntry(name, time.Unix(0, 0))))
 	f.checkError(decoded.SetPublicKey(publicKeyInfo))
 	return testutil.Must(decoded.Marshal())
 }
@@ -189,14 +189,16 @@ func (f *fixture) addExchange(endpoint string, call history.Call, request, respo
 func (f *fixture) addCheckpointExchange(log *testlog.Log, size, timestamp uint64, status int) {
 	signed := log.SignCheckpoint(size, nil)
 	signed.Signatures = append(signed.Signatures, testutil.Must(f.ca.Signer.SignCheckpoint(signed.Checkpoint, timestamp)))
-	f.addExchange("add-checkpoint", makeCall(0, status, ""), append([]byte("old 0\n\n"), signed.Marshal()...), nil)
+	f.addExchange("add-checkpoint", makeCall(6000*second, status, ""), append([]byte("old 0\n\n"), signed.Marshal()...), nil)
 }
 
-func (f *fixture) addUploadExchange(log *testlog.Log, size uint64, start history.Time) {
+func (f *fixture) addUploadExchange(log *testlog.Log, size uint64, start history.Time) *history.MirrorExchange {
 	request := append([]byte{byte(len(log.Origin()))}, log.Origin()...)
 	request = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(request, 0), size)
-	_, signatureLine, _ := bytes.Cut(log.SignCheckpoint(size, f.ca.Mirrors[:1]).Marshal(), []byte("\n\n"))
-	f.addExchange("add-entries", makeCall(start, 200, ""), request, signatureLine)
+	signed := log.SignCheckpoint(size, nil)
+	signed.Signatures = append(signed.Signatures, testutil.Must(f.ca.Mirrors[0].SignCheckpoint(signed.Checkpoint, uint64(start/second)+1)))
+	_, signatureLine, _ := bytes.Cut(signed.Marshal(), []byte("\n\n"))
+	return f.addExchange("add-entries", makeCall(start, 200, ""), request, signatureLine)
 }
 
 // addSubtreeExchange takes the subtree from log, and the checkpoint from the final log.

@@ -2,6 +2,7 @@ package check
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/mldsa"
 	"crypto/sha256"
@@ -179,9 +180,10 @@ func (k *keySet) formatOrigin(logNumber uint16) string {
 // signedCheckpoint is a checkpoint with at least one valid signature.
 type signedCheckpoint struct {
 	torchwood.Checkpoint
-	hasCASignature bool
-	caTimestamp    int64
-	mirrors        []*cosigner // that signed it
+	hasCASignature  bool
+	caTimestamp     int64
+	latestTimestamp int64       // of all signatures
+	mirrors         []*cosigner // that signed it
 }
 
 func (k *keySet) openCheckpoint(text []byte) (*signedCheckpoint, error) {
@@ -192,11 +194,12 @@ func (k *keySet) openCheckpoint(text []byte) (*signedCheckpoint, error) {
 	signed := new(signedCheckpoint)
 	signed.Checkpoint, err = torchwood.ParseCheckpoint(opened.Text)
 	for _, signature := range opened.Sigs {
+		timestamp, timestampError := torchwood.CosignatureTimestamp(signature)
+		signed.latestTimestamp, err = max(signed.latestTimestamp, timestamp), cmp.Or(err, timestampError)
 		if signature.Name != k.ca.name {
 			signed.mirrors = append(signed.mirrors, k.cosigners[signature.Name])
-		} else if err == nil {
-			signed.hasCASignature = true
-			signed.caTimestamp, err = torchwood.CosignatureTimestamp(signature)
+		} else {
+			signed.hasCASignature, signed.caTimestamp = true, timestamp
 		}
 	}
 	return signed, err

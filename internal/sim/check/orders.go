@@ -37,6 +37,8 @@ type orderState struct {
 	// status is the highest that a client saw, for the first time at statusTime.
 	status     orderStatus
 	statusTime history.Time
+	// The client worked on the order from start to end. Both are zero for the order of a probe account.
+	start, end history.Time
 	mustFail   bool
 	// isDeactivated means that the only finalize request followed the account's deactivation.
 	isDeactivated bool
@@ -52,7 +54,7 @@ type orderState struct {
 
 func (p *partition) checkOrder(order *history.Order) {
 	finished := order.Scheduled + history.Time(order.Finished)
-	state := &orderState{url: order.URL, names: order.Names, statusTime: finished, mustFail: order.MustFail}
+	state := &orderState{url: order.URL, names: order.Names, statusTime: finished, start: order.Scheduled, end: finished, mustFail: order.MustFail}
 	switch {
 	case order.Invalid:
 		state.status = statusInvalid
@@ -178,6 +180,7 @@ func (p *partition) applyOrderRead(state *orderState, read *history.OrderRead) e
 
 func (c *checker) matchLeaf(order *orderState, found leaf) {
 	order.leafCount++
+	c.checkNotBefore(order, found)
 	if order.names != 0 && found.names != order.names {
 		c.summary.addViolation(Logged, "serial %v has the key of order %016x, but other names", found.serial, order.url)
 	}

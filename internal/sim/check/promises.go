@@ -15,6 +15,7 @@ type Promise string
 const (
 	NoFork         Promise = "no-fork"
 	SealTimestamps Promise = "seal-timestamps"
+	Timestamps     Promise = "timestamps"
 	MirrorOrder    Promise = "mirror-order"
 	CopiesAgree    Promise = "copies-agree"
 	Certificates   Promise = "certificates"
@@ -43,6 +44,7 @@ func listDefinitions() []definition {
 	return []definition{
 		{NoFork, "every signed checkpoint and subtree is part of the final log", "statements"},
 		{SealTimestamps, "a larger checkpoint of the CA has no earlier timestamp", "checkpoints"},
+		{Timestamps, "no signature is post-dated, and notBefore lies in the hour before the order", "timestamps"},
 		{MirrorOrder, "no mirror cosigns a smaller checkpoint than before", "cosignatures"},
 		{CopiesAgree, "readers and mirrors serve one cosigned checkpoint, and entries that hash to it", "copies"},
 		{Certificates, "a received certificate verifies offline, with a quorum of cosignatures", "certificates"},

@@ -21,6 +21,7 @@ type leaf struct {
 	serial     serial
 	key, names history.Digest
 	hash       leafHashPrefix
+	notBefore  history.Time
 }
 
 // rangeResult is what a range of entries contributes to the checks.
@@ -113,19 +114,23 @@ func (c *checker) visitEntry(log *finalLog, index int64, encoded []byte, result 
 	}
 	result.leafCount++
 	if landmarkIndex := log.findLandmark(index); landmarkIndex < len(log.landmarks) {
-		notAfter, err := parsed.parseNotAfter()
+		_, notAfter, err := parsed.parseValidity()
 		if err != nil {
 			return err
 		}
-		result.latestNotAfter[landmarkIndex] = max(result.latestNotAfter[landmarkIndex], notAfter)
+		result.latestNotAfter[landmarkIndex] = max(result.latestNotAfter[landmarkIndex], notAfter.Unix())
 	}
 	isOrdered := c.ordersByKey[parsed.key] != nil
 	if !isOrdered && len(c.unvalidatedNames) == 0 {
 		return nil
 	}
 	if names := parsed.computeNamesDigest(); isOrdered || c.unvalidatedNames[names] {
+		notBefore, _, err := parsed.parseValidity()
+		if err != nil {
+			return err
+		}
 		hash := tlog.RecordHash(encoded)
-		result.leaves = append(result.leaves, leaf{newSerial(log.number, index), parsed.key, names, leafHashPrefix(hash[:])})
+		result.leaves = append(result.leaves, leaf{newSerial(log.number, index), parsed.key, names, leafHashPrefix(hash[:]), history.Time(notBefore.UnixMicro())})
 	}
 	return nil
 }

@@ -75,6 +75,7 @@ func (c *checker) checkAddCheckpoint(exchange *history.MirrorExchange) error {
 	signed, err := c.checkSignedCheckpoint(text)
 	if err == nil && signed.hasCASignature {
 		c.sealTimestamps[subtree{signed.Origin, 0, signed.N}] = signed.caTimestamp
+		c.checkSigningTime(exchange, signed)
 	}
 	return err
 }
@@ -93,9 +94,11 @@ func (c *checker) checkAddEntries(exchange *history.MirrorExchange) error {
 		return err
 	}
 	checkpoint := torchwood.Checkpoint{Origin: tree.origin, Tree: tlog.Tree{N: tree.end, Hash: root}}
-	if _, err := c.keys.openCheckpoint(fmt.Appendf(nil, "%v\n%s", checkpoint, exchange.Response)); err != nil {
+	signed, err := c.keys.openCheckpoint(fmt.Appendf(nil, "%v\n%s", checkpoint, exchange.Response))
+	if err != nil {
 		return fmt.Errorf("response does not cosign the final log: %w", err)
 	}
+	c.checkSigningTime(exchange, signed)
 	c.cosignings = append(c.cosignings, cosigning{exchange.Mirror, tree, exchange.Call})
 	return nil
 }

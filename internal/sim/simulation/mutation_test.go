@@ -59,15 +59,15 @@ func listMutations() []mutation {
 		{"restart rule removed, erased replica", "raftgroup/restart.go", joinRule, joinAtOnce, ".", "TestErasedReplica", "leads without the committed entries"},
 		{"restart rule removed, paused leader", "raftgroup/restart.go", joinRule, joinAtOnce, raftTests, "TestRolledBackReplica", "error = <nil>"},
 		{
-			"floor from all but one replica", "raftgroup/restart.go", "if !s.restart.overridden || query.err == nil {",
-			"if len(s.listSilentPeers()) > 1 {", raftTests, "TestAcknowledgmentDelayed", "lacks a committed command",
+			"floor from all but one replica", "raftgroup/restart.go", "(!s.restart.overridden || query.err == nil)",
+			"len(s.listSilentPeers()) > 1", raftTests, "TestAcknowledgmentDelayed", "lacks a committed command",
 		},
 		{
 			"no new term after a restart", "raftgroup/restart.go", "max(s.hardState.Term, highest.Term)+1", "max(s.hardState.Term, highest.Term)",
 			raftTests, "TestStaleMatchIndex", "applied its uncommitted tail",
 		},
 		{
-			"floor never lowered", "raftgroup/restart.go", "if highest.Last.compare(rule.floor) < 0 {", "if false {",
+			"floor never lowered", "raftgroup/restart.go", "highest.Last.compare(rule.floor) < 0", "false",
 			raftTests, "TestFloorIsLowered", "timeout of",
 		},
 		{
@@ -101,7 +101,7 @@ func listTimeMutations() []mutation {
 		{"no margin for signing", deadlines, "deadline < now+admissionMarginSeconds", "deadline < now", sequencerTests, "TestEntriesWithTimes", "no time left"},
 		{"late signature ignored", deadlines, "checked.Deadline >= signedBy", "true", ".", "TestStopOfAllSequencers", "deadline violated"},
 		{"revoked entry delivered", "sequencer/handlers.go", "range found.revoked", "range found.revoked[:0]", ".", "TestStopOfAllSequencers", "deadline violated"},
-		{"certification before the deadline check", "sequencer/leader_round.go", "|| l.getCheckedSize() < log.Seal.Size", "", ".", "TestStopOfAllSequencers", "deadline violated"},
+		{"certification before the deadline check", "sequencer/leader_round.go", "|| l.getCheckedSize() < log.Seal.Size", "", ".", "TestLateEntryIsNot", "precedes the revocation"},
 		{"stalled round never replaced", "sequencer/leader_seal.go", "&& !isStalled", "&& (!isStalled || true)", ".", "TestOrdersOutlast", "there was time to sign"},
 		{"signature never recorded", deadlines, "l.machine.CheckedSerial < checked &&", "false &&", ".", "TestOrdersOutlast", "there was time to sign"},
 		{"late claim after a restore", deadlines, "m.UnclaimedCount > 0 &&", "false &&", sequencerTests, "TestRestoredEntry", "true if not"},

@@ -120,3 +120,29 @@ func TestShardWithAWrongClockExpiresNothing(t *testing.T) {
 	s.finalizeOrder(ready, func() {})
 	s.finish()
 }
+
+// A silent mirror delays the new leader's rollback check, and so the revocation, until after the cosignatures.
+func TestLateEntryIsNotCertifiedBeforeItsRevocation(t *testing.T) {
+	s := startScenario(t)
+	leader, sealCount := s.sequencers.findLeader(), len(s.audit.seals)
+	s.mirrors[0].Pause()
+	s.startOrder()
+	s.waitUntil("the entry is sealed", func() bool { return len(s.audit.seals) > sealCount })
+	leader.Kill()
+	for _, n := range s.sequencers.nodes {
+		n.WorkLatency = 50 * time.Millisecond // Only the revocation reads the entries.
+	}
+	s.skipTime(12 * time.Hour)
+	s.waitUntil("the entry is certified", func() bool {
+		successor := s.sequencers.findLeader()
+		return successor != nil && successor.sequencer.Store().GetLog(1).Batches.End() == uint64(len(s.orders))
+	})
+	if s.counts["revoked entries whose first signature may have followed their deadline; see docs/runbook.md"] == 0 {
+		t.Error("the batch record precedes the revocation")
+	}
+	s.mirrors[0].Resume()
+	leader.Start()
+	if s.finish(); s.counts["late entry"] != 1 {
+		t.Errorf("%d entries were signed late and revoked, expected 1", s.counts["late entry"])
+	}
+}
