@@ -60,7 +60,7 @@ func listMutations() []mutation {
 		{"restart rule removed, paused leader", "raftgroup/restart.go", joinRule, joinAtOnce, raftTests, "TestRolledBackReplica", "error = <nil>"},
 		{
 			"floor from all but one replica", "raftgroup/restart.go", "(!s.restart.overridden || query.err == nil)",
-			"len(s.listSilentPeers()) > 1", raftTests, "TestAcknowledgmentDelayed", "lacks a committed command",
+			"(len(s.listSilentPeers()) > 1 || !s.summarizeRound().hasEntries)", raftTests, "TestAcknowledgmentDelayed", "lacks a committed command",
 		},
 		{
 			"no new term after a restart", "raftgroup/restart.go", "max(s.hardState.Term, highest.Term)+1", "max(s.hardState.Term, highest.Term)",

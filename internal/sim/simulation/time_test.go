@@ -123,6 +123,12 @@ func TestShardWithAWrongClockExpiresNothing(t *testing.T) {
 
 // A silent mirror delays the new leader's rollback check, and so the revocation, until after the cosignatures.
 func TestLateEntryIsNotCertifiedBeforeItsRevocation(t *testing.T) {
+	for latency := time.Millisecond; latency < 300*time.Millisecond; latency *= 2 {
+		t.Run(latency.String(), func(t *testing.T) { checkRevocationPrecedesCertification(t, latency) })
+	}
+}
+
+func checkRevocationPrecedesCertification(t *testing.T, workLatency time.Duration) {
 	s := startScenario(t)
 	leader, sealCount := s.sequencers.findLeader(), len(s.audit.seals)
 	s.mirrors[0].Pause()
@@ -130,7 +136,7 @@ func TestLateEntryIsNotCertifiedBeforeItsRevocation(t *testing.T) {
 	s.waitUntil("the entry is sealed", func() bool { return len(s.audit.seals) > sealCount })
 	leader.Kill()
 	for _, n := range s.sequencers.nodes {
-		n.WorkLatency = 50 * time.Millisecond // Only the revocation reads the entries.
+		n.WorkLatency = workLatency // Only the revocation reads the entries.
 	}
 	s.skipTime(12 * time.Hour)
 	s.waitUntil("the entry is certified", func() bool {

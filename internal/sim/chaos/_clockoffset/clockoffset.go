@@ -10,7 +10,7 @@ import (
 )
 
 // clockOffset starts with the offset in seconds, as a little-endian int64. The fault injector changes it.
-var clockOffset []byte
+var clockOffset []byte //nolint:unused // readShiftedClock, in assembly, reads it.
 
 // systemClockFunction is the address of the vDSO's clock_gettime.
 var systemClockFunction uintptr
