@@ -39,6 +39,9 @@ const (
 // ErrNotFound reports that a server does not have, or no longer has, a resource.
 var ErrNotFound = errors.New("not found")
 
+// ErrPruned is the ErrNotFound of a resource below the server's minimum index (status 410).
+var ErrPruned = fmt.Errorf("%w", ErrNotFound)
+
 // Client reads one log from one server. It is safe for concurrent use. It waits
 // as Retry-After asks, and repeats a request after status 429.
 type Client struct {
@@ -213,7 +216,9 @@ func readStatusError(response *http.Response) error {
 	detail, _ := io.ReadAll(io.LimitReader(response.Body, 1024))
 	message := fmt.Sprintf("status %d %.200q", response.StatusCode, bytes.TrimSpace(detail))
 	switch response.StatusCode {
-	case http.StatusNotFound, http.StatusGone, http.StatusForbidden: // object stores answer 403 for a missing key
+	case http.StatusGone:
+		return fmt.Errorf("GET %s: %w (%s)", response.Request.URL, ErrPruned, message)
+	case http.StatusNotFound, http.StatusForbidden: // object stores answer 403 for a missing key
 		return fmt.Errorf("GET %s: %w (%s)", response.Request.URL, ErrNotFound, message)
 	}
 	return fmt.Errorf("GET %s: %s", response.Request.URL, message)

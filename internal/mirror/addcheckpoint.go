@@ -27,6 +27,7 @@ func (m *Mirror) handleAddCheckpoint(writer http.ResponseWriter, httpRequest *ht
 		return response{}, newStatusError(http.StatusBadRequest, "old size %d exceeds checkpoint size %d", request.OldSize, checkpoint.Size)
 	}
 	checkpoint.Signatures = []mtc.NoteSignature{logSignature} // the others are unverified
+	log.announceSize(checkpoint.Size)
 	return log.advancePending(request, getShare(httpRequest))
 }
 
@@ -51,10 +52,7 @@ func (l *mirroredLog) advancePending(request *mirrorapi.AddCheckpointRequest, sh
 		share.protect()
 		// Recovery: a crash leaves the old pending checkpoint or the new one, which extends it.
 		// The client learns which from a 409.
-		view.pending = request.Checkpoint
-		if view.discarded != nil && view.discarded.Size <= view.pending.Size {
-			view.discarded = nil
-		}
+		view.setPending(request.Checkpoint)
 		err = l.saveView(view)
 	}
 	return newTextResponse(nil), err

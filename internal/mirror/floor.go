@@ -47,7 +47,7 @@ func (f *floor) check(storage *storage, size uint64) error {
 	for _, checkpoint := range f.checkpoints {
 		if err := checkRoot(storage.store, checkpoint); errors.Is(err, tilestore.ErrConflict) {
 			return fmt.Errorf("the log has signed another branch, which a peer holds: %w", err)
-		} else if err != nil && !errors.Is(err, tilestore.ErrPruned) { // A stale peer may be below the minimum index.
+		} else if err != nil && !storage.isExpired(err) { // A stale peer may be below the minimum index.
 			return fmt.Errorf("the stored root of size %d is unreadable", checkpoint.Size)
 		}
 	}

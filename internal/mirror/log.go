@@ -30,6 +30,8 @@ type mirroredLog struct {
 
 	// view is replaced only under mutex, and read without it, so reads never wait for the disk.
 	view atomic.Pointer[logView]
+	// announcedSize is that of the largest checkpoint with the log's signature in a request, accepted or not.
+	announcedSize atomic.Uint64
 
 	// mutex serializes writes. It is never held while waiting for a client.
 	mutex     sync.Mutex
@@ -63,6 +65,8 @@ type storage struct {
 	store     *tilestore.Store
 	tiles     http.Handler
 	ticketKey ticketKey
+	// Damage in the first toleratedCount segments, which the CA has pruned, does not stop signatures.
+	toleratedCount atomic.Uint64
 }
 
 func newMirroredLog(config *Config, logConfig LogConfig) *mirroredLog {
@@ -181,6 +185,14 @@ func (v *logView) getPendingSize() uint64 {
 	return v.pending.Size
 }
 
+// setPending replaces the pending checkpoint by one that extends it.
+func (v *logView) setPending(checkpoint *mtc.SignedCheckpoint) {
+	v.pending = checkpoint
+	if v.discarded != nil && v.discarded.Size <= checkpoint.Size {
+		v.discarded = nil
+	}
+}
+
 func (v *logView) getCosignedSize() uint64 {
 	if v.cosigned == nil {
 		return 0
@@ -216,7 +228,7 @@ func (v *logView) checkCosigning() error {
 		return v.failure
 	}
 	if v.storage != nil {
-		if numbers := v.storage.store.CorruptSegments(); len(numbers) > 0 {
+		if numbers := v.storage.listBlockingSegments(); len(numbers) > 0 {
 			return newStatusError(http.StatusServiceUnavailable, "repairing %d damaged segments, from number %d", len(numbers), numbers[0])
 		}
 	}

@@ -29,8 +29,9 @@ func (n *node) startMirror() (*role, error) {
 		if err != nil {
 			return nil, fmt.Errorf("mirror.cas[%d]: %w", index+1, err)
 		}
-		mirrorConfig.Logs = append(mirrorConfig.Logs, logs...)
 		for _, log := range logs {
+			log.StoreOptions.PreservesSkipped = n.config.Storage.RetentionDays == 0
+			mirrorConfig.Logs = append(mirrorConfig.Logs, log)
 			maintained = append(maintained, describeMirrorMaintenance(settings, log))
 		}
 	}
@@ -47,7 +48,8 @@ func (n *node) startMirror() (*role, error) {
 	})
 	n.startMaintenance(func() []maintenance.Log {
 		for index, status := range server.Status().Logs {
-			maintained[index].Store, maintained[index].PublishedSize = server.GetStore(status.Origin), status.CosignedSize
+			log, current := &maintained[index], server.GetMaintainedStore(status.Origin)
+			log.Store, log.Mirror, log.PublishedSize = current.Store, current, status.CosignedSize
 		}
 		return maintained
 	})
@@ -101,7 +103,7 @@ func describeMirrorMaintenance(settings config.MirroredCA, log mirror.LogConfig)
 		maintained.SourceURLs = append(maintained.SourceURLs, url+log.SourcePath)
 	}
 	for _, url := range settings.PeerURLs {
-		maintained.SourceURLs = append(maintained.SourceURLs, url+"/"+mtc.OriginHash(log.Origin))
+		maintained.PeerURLs = append(maintained.PeerURLs, url+"/"+mtc.OriginHash(log.Origin))
 	}
 	return maintained
 }

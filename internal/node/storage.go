@@ -54,7 +54,7 @@ func (n *node) getRaftDirectory() string { return filepath.Join(n.config.DataDir
 
 // getLogStoreOptions configures the log store of a reader or sequencer.
 func (n *node) getLogStoreOptions() tilestore.Options {
-	return tilestore.Options{FS: vfs.Default, Directory: filepath.Join(n.config.DataDirectory, "logs")}
+	return tilestore.Options{FS: vfs.Default, Directory: filepath.Join(n.config.DataDirectory, "logs"), PreservesSkipped: n.config.Storage.RetentionDays == 0}
 }
 
 func (n *node) getLogOrigin(logNumber uint16) string {

@@ -2,7 +2,9 @@ package tilestore
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io/fs"
 
 	"heliotrope.example/mtca/mtc"
 )
@@ -70,6 +72,9 @@ func loadManifest(d directory, newSegmentHeight int) (manifest, error) {
 	if err := m.validate(); err != nil {
 		return manifest{}, err
 	}
+	if err := checkNeverPruned(d); err != nil {
+		return manifest{}, err
+	}
 	// Recovery: the manifest is written last, so an interrupted creation is repeated.
 	if err := d.create(); err != nil {
 		return manifest{}, err
@@ -78,4 +83,17 @@ func loadManifest(d directory, newSegmentHeight int) (manifest, error) {
 		return manifest{}, err
 	}
 	return m, m.write(d)
+}
+
+// checkNeverPruned returns ErrCorrupt if a store without a manifest has had segments but lacks the
+// first. Only the manifest said which are pruned.
+func checkNeverPruned(d directory) error {
+	roots, err := d.readFile(rootsName)
+	if len(roots) == 0 {
+		return err
+	}
+	if _, err = d.fs.Stat(d.getChild(segmentsDirectoryName).join(formatSegmentName(0))); errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: the manifest and segment 0 are missing", ErrCorrupt)
+	}
+	return err
 }

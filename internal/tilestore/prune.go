@@ -56,6 +56,9 @@ func (s *Store) SkipTo(segmentRoots []mtc.Hash) error {
 		return fmt.Errorf("%w: the first %d segment roots differ", ErrConflict, len(known))
 	}
 	return s.runWrite(func() error {
+		if err := s.preserveEntries(); err != nil {
+			return err
+		}
 		// Recovery: the manifest alone defines the new state. replayTail ignores the old tail file.
 		if err := (manifest{s.height, segmentRoots}).write(s.directory); err != nil {
 			return err
@@ -71,6 +74,20 @@ func (s *Store) SkipTo(segmentRoots []mtc.Hash) error {
 		}
 		return s.files.removeLocalPruned()
 	})
+}
+
+// preserveEntries clones the store before a skip, because it may be the last copy of its entries. The
+// caller holds appendMutex and syncMutex.
+func (s *Store) preserveEntries() error {
+	if !s.preservesSkipped || s.Size() == s.MinimumIndex() {
+		return nil
+	}
+	path := fmt.Sprintf("%s.skipped-%d", s.directory.path, s.Size())
+	if exists, err := Exists(s.directory.fs, path); exists || err != nil {
+		return err
+	}
+	s.logger.Warn("keeping a clone of the tile store, which skips to the minimum index of its source", "directory", path)
+	return Clone(s.directory.fs, s.directory.path, path)
 }
 
 // setPrunedCount sets the minimum index. The caller holds mutex.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"math/rand/v2"
@@ -99,6 +100,29 @@ func TestSkipToRejectsAnotherLogOrASmallerSize(t *testing.T) {
 	}
 	if store.SkipTo(roots[:1]) == nil || store.Size() != testSegmentSize+1 {
 		t.Errorf("SkipTo a smaller size succeeded or changed the size to %d", store.Size())
+	}
+}
+
+func TestSkipPreservesTheEntriesOfAStoreThatIsNeverPruned(t *testing.T) {
+	const size = testSegmentSize + 300
+	log, options := newReferenceLog(4*testSegmentSize), getTestOptions(vfs.NewMem())
+	options.PreservesSkipped = true
+	store := openStore(t, options)
+	testutil.RequireNoError(t, errors.Join(log.appendTo(store, size), store.Sync(), store.SkipTo(log.levels[testSegmentHeight][:3])))
+	options.Directory += fmt.Sprint(".skipped-", size)
+	if clone := openStore(t, options); clone.Size() != size || log.compare(clone) != nil {
+		t.Errorf("the clone has size %d, expected %d; error %v", clone.Size(), size, log.compare(clone))
+	}
+}
+
+func TestMissingManifestOfAPrunedStoreIsCorruption(t *testing.T) {
+	for minimumIndex, expected := range map[uint64]error{0: nil, testSegmentSize: ErrCorrupt} {
+		options := getTestOptions(vfs.NewMem())
+		store := createStore(t, options, newReferenceLog(3*testSegmentSize))
+		testutil.RequireNoError(t, errors.Join(store.Prune(t.Context(), minimumIndex), options.FS.Remove(store.directory.join(manifestName))))
+		if _, err := Open(options); !errors.Is(err, expected) {
+			t.Errorf("minimum index %d: error is %v, expected %v", minimumIndex, err, expected)
+		}
 	}
 }
 

@@ -41,6 +41,8 @@ type Options struct {
 	OpenFileLimit int
 	// Archive, if not nil, receives the segments that Offload moves, and serves reads of them.
 	Archive Archive
+	// PreservesSkipped makes SkipTo keep a clone of a store that has entries, for an owner that never prunes.
+	PreservesSkipped bool
 	// Logger, if not nil, reports data that recovery discards.
 	Logger *slog.Logger
 }
@@ -54,6 +56,8 @@ type Store struct {
 	files     *segmentFiles
 	logger    *slog.Logger
 	suffixes  suffixCache
+
+	preservesSkipped bool
 
 	// Lock order: appendMutex, syncMutex, mutex. No I/O happens under mutex.
 	appendMutex sync.Mutex
@@ -90,6 +94,8 @@ func Open(options Options) (*Store, error) {
 		height:    manifest.segmentHeight,
 		files:     newSegmentFiles(directory, cmp.Or(options.OpenFileLimit, defaultOpenFileLimit), options.Archive),
 		logger:    cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+
+		preservesSkipped: options.PreservesSkipped,
 	}
 	if err = s.recoverRoots(manifest.prunedRoots); err == nil {
 		err = s.replayTail()

@@ -164,6 +164,11 @@ func (u *Uploader) startAttempt() {
 	u.requestAddCheckpoint(started.target, u.pendingSize, func(conflictSize *uint64, err error) {
 		u.cancelTimer()
 		started.conflictSize = conflictSize
+		if errors.Is(err, tilestore.ErrPruned) {
+			// No request was sent, so no 409 would tell when the mirror has caught up from other sources.
+			err = fmt.Errorf("the mirror's pending size %d is below the minimum index: %w", u.pendingSize, err)
+			u.pendingSize = started.target.Checkpoint.Size
+		}
 		countResponse(err)
 	})
 }

@@ -1,6 +1,6 @@
 // Package maintenance runs the background work of a node's tile stores. It verifies sealed
 // segments, repairs damaged ones from other copies of the log, prunes expired ones, moves old ones
-// to the archive, and joins a pruned log.
+// to the archive, and lets a mirror join or catch up with a pruned log.
 package maintenance
 
 import (
@@ -49,12 +49,26 @@ type Log struct {
 	// which the durable state of the store's owner needs the entries.
 	ReleaseEntries func(context.Context) (uint64, error)
 
-	// SourceURLs are tlog-tiles prefixes of other copies of the log, which need not be trusted.
-	// Without any, repair is left to the store's owner.
-	SourceURLs []string
-	Verifier   *mtc.Verifier // of the sources' checkpoints
+	// SourceURLs and PeerURLs are the tlog-tiles prefixes of the CA's copies of the log and of those
+	// of mirrors. What they serve is verified. Without any, repair is left to the store's owner.
+	SourceURLs, PeerURLs []string
+	Verifier             *mtc.Verifier // of their checkpoints
 	// A store that is shorter than JoinIndex skips to it.
 	JoinIndex uint64
+	Mirror    Mirror // nil unless the store is a mirror's
+}
+
+// Mirror is the owner of a store that the CA fills by uploads.
+type Mirror interface {
+	// GetCheckpoints returns the largest size that the CA has signed in a request, and the mirror's
+	// pending and cosigned checkpoints. One that does not exist has size 0.
+	GetCheckpoints() (announcedSize uint64, pending, cosigned mtc.Checkpoint)
+	// AdoptCheckpoint makes checkpoint, whose tree starts with the first prefixSize stored entries, the
+	// pending one, if that is among those entries.
+	AdoptCheckpoint(checkpoint *mtc.SignedCheckpoint, prefixSize uint64) error
+	// TolerateDamage says that the CA has pruned the first segmentCount segments, and that no other copy
+	// supplies the damaged ones among them.
+	TolerateDamage(segmentCount uint64)
 }
 
 // Maintainer looks after the stores of one node.
@@ -80,6 +94,12 @@ type logMaintainer struct {
 	offloadedSize uint64        // sealed size at the last complete offload; 0 after a repair
 	scrubCursor   uint64        // starts at random, so that frequent restarts skip no segment
 	lastScrub     time.Time
+
+	lostCount     uint64 // the CA has pruned this many segments, and no source supplied the last of them
+	lostPassCount int    // passes that have not tried to repair those
+
+	lastSize       uint64 // of the store, after the last pass
+	stallPassCount int    // consecutive passes in which the CA has uploaded nothing that it announced
 }
 
 // New returns a Maintainer. registerer may be nil.
@@ -137,7 +157,7 @@ func (m *Maintainer) maintainLog(ctx context.Context, log Log, now time.Time) er
 		m.logs[log.Origin] = state
 	}
 	state.Log = log
-	return errors.Join(state.joinLog(ctx), state.scrubSegment(now), state.repairSegments(ctx),
+	return errors.Join(state.joinLog(ctx), state.catchUp(ctx), state.scrubSegment(now), state.repairSegments(ctx),
 		state.pruneSegments(ctx, now), state.offloadSegments(ctx))
 }
 

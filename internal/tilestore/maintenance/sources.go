@@ -5,19 +5,36 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/logclient"
 	"heliotrope.example/mtca/mtc"
 )
 
-// trySources calls attempt with each source until it succeeds.
-func (m *logMaintainer) trySources(task string, attempt func(*logclient.Client) error) error {
-	errs := []error{fmt.Errorf("%s: failed with all %d sources", task, len(m.SourceURLs))}
-	for _, url := range m.SourceURLs {
-		source, err := logclient.New(url, m.httpClient)
+// lostRetryPassCount separates the attempts to repair a segment that the CA has pruned.
+const lostRetryPassCount = 60
+
+// source is another copy of the log, at its checkpoint. It need not have the partial tiles of any
+// other size (tlog-tiles, "Partial Tiles").
+type source struct {
+	*logclient.Tree
+	checkpoint *mtc.SignedCheckpoint // with the log's signature only
+	isPeer     bool
+}
+
+// errSourceBehind means that a source's checkpoint does not cover the requested entries.
+var errSourceBehind = errors.New("the checkpoint is too small")
+
+// trySources calls attempt with each source that has at least minimumSize entries, until it succeeds.
+func (m *logMaintainer) trySources(ctx context.Context, task string, minimumSize uint64, attempt func(source) error) error {
+	urls := slices.Concat(m.SourceURLs, m.PeerURLs)
+	errs := []error{fmt.Errorf("%s: failed with all %d sources", task, len(urls))}
+	for index, url := range urls {
+		opened, err := m.openSource(ctx, url, minimumSize)
 		if err == nil {
-			err = attempt(source)
+			opened.isPeer = index >= len(m.SourceURLs)
+			err = attempt(opened)
 		}
 		if err == nil {
 			m.logger.Warn("fetched from another copy of the log", "task", task, "source", url)
@@ -28,45 +45,81 @@ func (m *logMaintainer) trySources(task string, attempt func(*logclient.Client) 
 	return errors.Join(errs...)
 }
 
-// fetchTree returns the tree of the source's checkpoint, which has at least minimumSize entries. A
-// source need not have the partial tiles of any other size (tlog-tiles, "Partial Tiles").
-func (m *logMaintainer) fetchTree(ctx context.Context, source *logclient.Client, minimumSize uint64) (*logclient.Tree, error) {
-	checkpoint, err := source.FetchCheckpoint(ctx)
+func (m *logMaintainer) openSource(ctx context.Context, url string, minimumSize uint64) (source, error) {
+	client, err := logclient.New(url, m.httpClient)
 	if err != nil {
-		return nil, err
+		return source{}, err
 	}
-	if _, err := m.Verifier.VerifyCheckpoint(checkpoint); err != nil {
-		return nil, fmt.Errorf("checkpoint of %s: %w", source.URL(), err)
+	checkpoint, err := client.FetchCheckpoint(ctx)
+	if err != nil {
+		return source{}, err
 	}
-	if checkpoint.Origin != m.Origin || checkpoint.Size < minimumSize {
-		return nil, fmt.Errorf("%s has a checkpoint of %q with size %d", source.URL(), checkpoint.Origin, checkpoint.Size)
+	signature, err := m.Verifier.VerifyCheckpoint(checkpoint)
+	switch {
+	case err != nil:
+		return source{}, fmt.Errorf("checkpoint of %s: %w", url, err)
+	case checkpoint.Origin != m.Origin:
+		return source{}, fmt.Errorf("%s has a checkpoint of %q", url, checkpoint.Origin)
+	case checkpoint.Size < minimumSize:
+		return source{}, fmt.Errorf("%w: %s has size %d", errSourceBehind, url, checkpoint.Size)
 	}
-	return source.NewTree(checkpoint.Checkpoint), nil
+	checkpoint.Signatures = []mtc.NoteSignature{signature}
+	return source{Tree: client.NewTree(checkpoint.Checkpoint), checkpoint: checkpoint}, nil
 }
 
+// verifyPrefix returns tilestore.ErrConflict unless the first size entries of s have root.
+func (s source) verifyPrefix(ctx context.Context, size uint64, root mtc.Hash) error {
+	hashes, err := s.HashSubtrees(ctx, mtc.Subtree{End: size})
+	if err == nil && hashes[0] != root {
+		return fmt.Errorf("%w: the root of size %d is %v at the source, expected %v", tilestore.ErrConflict, size, hashes[0], root)
+	}
+	return err
+}
+
+// fetchSegmentRoots returns the roots of the segments below end.
+func (s source) fetchSegmentRoots(ctx context.Context, end, segmentSize uint64) ([]mtc.Hash, error) {
+	var segments []mtc.Subtree
+	for start := uint64(0); start < end; start += segmentSize {
+		segments = append(segments, mtc.Subtree{Start: start, End: start + segmentSize})
+	}
+	return s.HashSubtrees(ctx, segments...)
+}
+
+// repairSegments starts with the newest segment, which is the likeliest to hold unexpired entries.
 func (m *logMaintainer) repairSegments(ctx context.Context) (firstErr error) {
-	for _, number := range m.Store.CorruptSegments() {
+	m.lostPassCount++
+	skippedCount := m.lostCount
+	if m.lostPassCount >= lostRetryPassCount {
+		m.lostPassCount, skippedCount = 0, 0
+	}
+	for _, number := range slices.Backward(m.Store.CorruptSegments()) {
 		m.offloadedSize = 0 // a repaired segment is local again
-		if len(m.SourceURLs) == 0 || ctx.Err() != nil {
+		if len(m.SourceURLs)+len(m.PeerURLs) == 0 || number < skippedCount || ctx.Err() != nil {
 			break
 		}
-		firstErr = cmp.Or(firstErr, m.trySources(fmt.Sprintf("repair segment %d", number), func(source *logclient.Client) error {
-			return m.repairSegment(ctx, number, source)
-		}))
+		isPrunedByCA := false
+		err := m.trySources(ctx, fmt.Sprintf("repair segment %d", number), (number+1)*m.Store.SegmentSize(), func(from source) error {
+			err := m.repairSegment(ctx, number, from)
+			isPrunedByCA = isPrunedByCA || !from.isPeer && errors.Is(err, logclient.ErrPruned)
+			return err
+		})
+		if err != nil && isPrunedByCA {
+			m.lostCount = max(m.lostCount, number+1)
+		}
+		firstErr = cmp.Or(firstErr, err)
+	}
+	if m.Mirror != nil {
+		m.Mirror.TolerateDamage(m.lostCount)
 	}
 	return firstErr
 }
 
 // repairSegment authenticates each bundle as it arrives, so a source cannot fill memory with wrong
 // ones. RepairSegment then compares them with the store's own root.
-func (m *logMaintainer) repairSegment(ctx context.Context, number uint64, source *logclient.Client) error {
-	tree, err := m.fetchTree(ctx, source, (number+1)*m.Store.SegmentSize())
-	if err != nil {
-		return err
-	}
+func (m *logMaintainer) repairSegment(ctx context.Context, number uint64, from source) error {
 	buffer := new([]byte)
 	return m.Store.RepairSegment(number, func(tileIndex uint64) ([]byte, error) {
-		entries, err := tree.ReadBundle(ctx, tileIndex, buffer)
+		entries, err := from.ReadBundle(ctx, tileIndex, buffer)
 		return tilestore.AppendGzipMember(nil, tilestore.EncodeBundle(nil, entries)), err
 	})
 }
@@ -78,16 +131,8 @@ func (m *logMaintainer) joinLog(ctx context.Context) error {
 	if m.Store.Size() >= end {
 		return nil
 	}
-	return m.trySources(fmt.Sprintf("join the log at index %d", end), func(source *logclient.Client) error {
-		tree, err := m.fetchTree(ctx, source, end)
-		if err != nil {
-			return err
-		}
-		var segments []mtc.Subtree
-		for start := uint64(0); start < end; start += segmentSize {
-			segments = append(segments, mtc.Subtree{Start: start, End: start + segmentSize})
-		}
-		roots, err := tree.HashSubtrees(ctx, segments...)
+	return m.trySources(ctx, fmt.Sprintf("join the log at index %d", end), end, func(from source) error {
+		roots, err := from.fetchSegmentRoots(ctx, end, segmentSize)
 		if err != nil {
 			return err
 		}

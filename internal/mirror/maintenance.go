@@ -1,0 +1,77 @@
+package mirror
+
+import (
+	"errors"
+	"slices"
+
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/mtc"
+)
+
+// MaintainedStore is a log's current tile store, as maintenance.Mirror. The mirror may close and replace the store.
+type MaintainedStore struct {
+	Store *tilestore.Store
+	log   *mirroredLog
+}
+
+// GetMaintainedStore returns the store of the log with origin, if it has one.
+func (m *Mirror) GetMaintainedStore(origin string) MaintainedStore {
+	log, _ := m.findLog(origin) // Store is nil after an error.
+	return MaintainedStore{m.GetStore(origin), log}
+}
+
+// GetCheckpoints implements maintenance.Mirror.
+func (s MaintainedStore) GetCheckpoints() (announcedSize uint64, pending, cosigned mtc.Checkpoint) {
+	view := s.log.view.Load()
+	if view.pending != nil {
+		pending = view.pending.Checkpoint
+	}
+	if view.cosigned != nil {
+		cosigned = view.cosigned.Checkpoint
+	}
+	return s.log.announcedSize.Load(), pending, cosigned
+}
+
+// announceSize never lowers announcedSize, because anyone can send an old checkpoint.
+func (l *mirroredLog) announceSize(size uint64) {
+	for previous := l.announcedSize.Load(); previous < size && !l.announcedSize.CompareAndSwap(previous, size); {
+		previous = l.announcedSize.Load()
+	}
+}
+
+// AdoptCheckpoint implements maintenance.Mirror. The stored entries take the place of the consistency
+// proof. If they are pruned, the operator or a majority of the mirrors has vouched for the skip.
+func (s MaintainedStore) AdoptCheckpoint(checkpoint *mtc.SignedCheckpoint, prefixSize uint64) error {
+	view, err := s.log.beginWrite()
+	if err != nil {
+		return err
+	}
+	defer s.log.endWrite()
+	if view.storage == nil || view.storage.store != s.Store || view.pending == nil || view.pending.Size >= prefixSize {
+		return nil
+	}
+	if err := checkRoot(s.Store, view.pending.Checkpoint); err != nil && !errors.Is(err, tilestore.ErrPruned) {
+		return err
+	}
+	view.setPending(checkpoint)
+	// Recovery: after a crash the pending checkpoint is still below prefixSize, so maintenance calls again.
+	return s.log.saveView(view)
+}
+
+// TolerateDamage implements maintenance.Mirror.
+func (s MaintainedStore) TolerateDamage(segmentCount uint64) {
+	if storage := s.log.view.Load().storage; storage != nil && storage.store == s.Store {
+		storage.toleratedCount.Store(segmentCount)
+	}
+}
+
+// listBlockingSegments returns the damaged segments that must be repaired before the mirror signs.
+func (s *storage) listBlockingSegments() []uint64 {
+	return slices.DeleteFunc(s.store.CorruptSegments(), func(number uint64) bool { return number < s.toleratedCount.Load() })
+}
+
+// isExpired reports whether the error of a read concerns only entries that the mirror need not hold.
+func (s *storage) isExpired(err error) bool {
+	corrupt, isCorrupt := errors.AsType[*tilestore.CorruptSegmentError](err)
+	return errors.Is(err, tilestore.ErrPruned) || isCorrupt && corrupt.Number < s.toleratedCount.Load()
+}

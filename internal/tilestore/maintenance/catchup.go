@@ -1,0 +1,163 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/logclient"
+	"heliotrope.example/mtca/mtc"
+)
+
+// maxStallPassCount outlasts the longest delay between two attempts of the CA's uploader.
+const maxStallPassCount = 3
+
+// catchUp does for a mirror what a CA cannot once it has pruned the mirror's position: it supplies
+// the missing segments, and a pending checkpoint from which the CA has a consistency proof.
+func (m *logMaintainer) catchUp(ctx context.Context) error {
+	if m.Mirror == nil || m.Store.Err() != nil {
+		return nil
+	}
+	announcedSize, pending, cosigned := m.Mirror.GetCheckpoints()
+	size := m.Store.Size()
+	if m.stallPassCount++; size != m.lastSize || announcedSize < m.getSegmentEnd(size) {
+		m.lastSize, m.stallPassCount = size, 0
+	}
+	var err error
+	if m.stallPassCount >= maxStallPassCount {
+		err = m.fetchNextSegment(ctx, pending, cosigned)
+	}
+	if sealedSize := m.getSealedSize(); 0 < pending.Size && pending.Size < sealedSize {
+		err = errors.Join(err, m.advancePending(ctx, sealedSize))
+	}
+	return err
+}
+
+func (m *logMaintainer) getSegmentEnd(index uint64) uint64 {
+	return index - index%m.Store.SegmentSize() + m.Store.SegmentSize()
+}
+
+// fetchNextSegment completes the store's last segment from any source, or skips what all have pruned.
+func (m *logMaintainer) fetchNextSegment(ctx context.Context, pending, cosigned mtc.Checkpoint) error {
+	end := m.getSegmentEnd(m.Store.Size())
+	var pruned []source
+	hasSource := false
+	err := m.trySources(ctx, fmt.Sprintf("copy the entries below index %d", end), end, func(from source) error {
+		hasSource = true
+		for _, own := range []mtc.Checkpoint{cosigned, pending} {
+			if 0 < own.Size && own.Size <= from.checkpoint.Size {
+				if err := from.verifyPrefix(ctx, own.Size, own.Root); err != nil && !errors.Is(err, logclient.ErrPruned) {
+					return err
+				}
+			}
+		}
+		err := m.copySegment(ctx, from, end)
+		if errors.Is(err, logclient.ErrPruned) {
+			pruned = append(pruned, from)
+		}
+		return err
+	})
+	switch {
+	case err == nil:
+		m.lastSize = end // Unless the CA uploads more, the next pass continues.
+		return m.Store.Sync()
+	case len(pruned) > 0 && !pruned[0].isPeer:
+		return m.skipPruned(ctx, pruned, cosigned)
+	case !hasSource && errors.Is(err, errSourceBehind):
+		return nil // The segment is not published yet.
+	}
+	return err
+}
+
+func (m *logMaintainer) copySegment(ctx context.Context, from source, end uint64) error {
+	size, buffer := m.Store.Size(), new([]byte)
+	if size >= end {
+		return nil // The CA's upload has resumed.
+	}
+	root, err := m.Store.Root(size)
+	if err == nil && size > 0 {
+		err = from.verifyPrefix(ctx, size, root)
+	}
+	if err != nil {
+		return err
+	}
+	for start := size - size%tilestore.TileWidth; start < end; start += tilestore.TileWidth {
+		entries, err := from.ReadBundle(ctx, start/tilestore.TileWidth, buffer)
+		if err == nil {
+			err = m.Store.Append(start, entries, tilestore.HashEntries(entries))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// skipPruned skips to the lowest minimum index of sources, the first of which is the CA's.
+//
+// The word of the CA is not enough, because it could then have entries cosigned that no mirror ever
+// saw. Half of the peers must have cosigned and pruned the same entries. If the mirror's own
+// checkpoint is among them, nobody can prove it consistent any more, so it takes a majority of all
+// mirrors, which no other branch can have had.
+func (m *logMaintainer) skipPruned(ctx context.Context, sources []source, cosigned mtc.Checkpoint) error {
+	end := uint64(math.MaxUint64)
+	for _, pruned := range sources {
+		minimumIndex, err := m.findSourceMinimumIndex(ctx, pruned)
+		if err != nil {
+			return err
+		}
+		end = min(end, minimumIndex)
+	}
+	roots, err := sources[0].fetchSegmentRoots(ctx, end, m.Store.SegmentSize())
+	if err != nil {
+		return err
+	}
+	root := mtc.HashLeaves(roots)
+	peers := slices.DeleteFunc(slices.Clone(sources), func(s source) bool { return !s.isPeer || s.verifyPrefix(ctx, end, root) != nil })
+	requiredCount := max(1, (len(m.PeerURLs)+1)/2)
+	if cosigned.Size > 0 && cosigned.Size <= sources[0].checkpoint.Size && sources[0].verifyPrefix(ctx, cosigned.Size, cosigned.Root) != nil {
+		requiredCount = (len(m.PeerURLs)+1)/2 + 1
+	}
+	if len(peers) < requiredCount {
+		return fmt.Errorf("the CA has pruned the entries [%d, %d), which %d peers confirm and %d must; see minimum_indexes",
+			m.Store.Size(), end, len(peers), requiredCount)
+	}
+	m.logger.Warn("skipping entries that the CA and the peers have pruned", "size", m.Store.Size(), "minimum_index", end, "peer_count", len(peers))
+	m.lastSize = end
+	return m.Store.SkipTo(roots)
+}
+
+// findSourceMinimumIndex returns the end of the last segment that from has pruned entirely.
+func (m *logMaintainer) findSourceMinimumIndex(ctx context.Context, from source) (index uint64, failure error) {
+	segmentSize, buffer := m.Store.SegmentSize(), new([]byte)
+	count := sort.Search(int(from.checkpoint.Size/segmentSize), func(number int) bool {
+		_, err := from.ReadBundle(ctx, uint64(number+1)*segmentSize/tilestore.TileWidth-1, buffer)
+		if err != nil && !errors.Is(err, logclient.ErrPruned) {
+			failure = err
+		}
+		return !errors.Is(err, logclient.ErrPruned)
+	})
+	// A segment that fails to be read counts as present, which can only lower the result.
+	if index = uint64(count) * segmentSize; index > m.Store.Size() {
+		return index, nil
+	}
+	return 0, errors.Join(fmt.Errorf("a source has pruned part of the segment at index %d; see minimum_indexes", m.Store.Size()), failure)
+}
+
+// advancePending replaces a pending checkpoint that the first sealedSize entries have passed.
+func (m *logMaintainer) advancePending(ctx context.Context, sealedSize uint64) error {
+	root, err := m.Store.Root(sealedSize)
+	if err != nil {
+		return err
+	}
+	return m.trySources(ctx, "advance the pending checkpoint", sealedSize, func(from source) error {
+		if err := from.verifyPrefix(ctx, sealedSize, root); err != nil {
+			return err
+		}
+		return m.Mirror.AdoptCheckpoint(from.checkpoint, sealedSize)
+	})
+}
