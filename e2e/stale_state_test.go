@@ -35,7 +35,7 @@ func TestFrontendWithoutBlockedKeysRefusesSignedRequests(t *testing.T) {
 
 	s.KillNodes(readers...)
 	waitForCondition(t, "the frontend's status reports the stale list", func() bool {
-		return strings.Contains(strings.Join(s.GetStatus("frontend-1").Warnings, "\n"), "blocked keys")
+		return strings.Contains(s.GetStatus("frontend-1").Outage, "blocked keys")
 	})
 }
 

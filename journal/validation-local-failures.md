@@ -9,4 +9,8 @@ Found by independent tests of the ACME state, the protocols and the operator's t
 | A second `dns-01` for one name failed on the first one's record. | Unbound cached it for 60 s. | It caches for 5 s, and the CA asks again once a wrong answer has expired. A shorter TTL alone would leave a window. | A wrong record fails up to 6 s later. More queries reach root and top-level servers. | `TestCachedRecordOfAnEarlierChallengeIsNotFinal` |
 | A rolling restart of the perspectives gave 503. | Two restarts broke two calls of one check. | Without a quorum, failed calls are repeated once. Draining would not cover a crash. | None | `TestCheckSurvivesARollingRestartOfThePerspectives` |
 
-A loss of connectivity beyond the first router still looks like a site's timeout, if the resolver answers from its cache.
+An independent test of the core (model-labelled) found two cases that this missed. A lost link looks like a site's silence, so a timeout or an
+unreachable host now counts only while the route exists and its interface has a carrier (`TestLostLinkIsALocalFailure`). With two resolvers the
+repeated TXT lookup could meet the other cache, so it is repeated once for each (`TestCachedRecordAtEachResolverIsNotFinal`).
+
+A loss of connectivity at or beyond the first router still looks like a site's timeout, if the resolver answers from its cache.

@@ -35,18 +35,18 @@ func (c *Cluster) CheckSuccessor(previous *Cluster) error {
 	return problems.getError()
 }
 
-// checkReplicaAddresses refuses reordered shards or replicas. A node's name, and with it its data, follows from its position.
+// checkReplicaAddresses refuses reordered shards or nodes. A node's name, and with it its data, follows from its position.
 func (c *Cluster) checkReplicaAddresses(problems *checker, previous *Cluster) {
 	addresses, previousNames := c.mapAddresses(), map[string]string{}
 	for _, member := range previous.ListMembers() {
-		if member.Group != "" {
+		if member.Address != "" {
 			previousNames[strings.ToLower(member.Address)] = member.Name
 		}
 	}
 	for _, member := range c.ListMembers() {
 		name, found := previousNames[strings.ToLower(member.Address)]
 		if found && !strings.EqualFold(addresses[name], member.Address) { // Check reports a shared address.
-			problems.add("%s has the address %s, which belonged to %s: expected shards and replicas in their earlier order, "+
+			problems.add("%s has the address %s, which belonged to %s: expected all lists in their earlier order, "+
 				"and an unused address for a node that moves", member.Name, member.Address, name)
 		}
 	}

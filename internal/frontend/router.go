@@ -12,6 +12,7 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/frontend/httpsserver"
 	"heliotrope.example/mtca/internal/frontend/jws"
+	"heliotrope.example/mtca/internal/publichttp"
 	"heliotrope.example/mtca/internal/workerpool"
 )
 
@@ -52,6 +53,7 @@ var endpoints = map[string]endpoint{
 // Serve is an httpsserver.Handler.
 func (f *Frontend) Serve(request *httpsserver.Request, response *httpsserver.Response) {
 	e := &exchange{Request: request, response: response, startTime: time.Now().Add(-request.WaitTime), gate: f.gate}
+	e.Path = publichttp.TrimBasePath(e.Path, f.config.BaseURL)
 	path, _, _ := strings.Cut(e.Path, "?") // No resource has parameters.
 	name, resource, hasResource := strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	name, e.resource = path[:min(len(name)+1, len(path))], resource

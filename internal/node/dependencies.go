@@ -91,7 +91,7 @@ func (m *dependencyMonitor) storeStatus(status nodeapi.RoleStatus) {
 }
 
 func (m *dependencyMonitor) listUnavailablePerspectives() (names []string) {
-	for _, status := range m.node.fetchStatuses(m.node.config.Cluster.ListRole(config.RolePerspective)) {
+	for _, status := range m.node.fetchStatuses(m.node.currentConfig.Load().Cluster.ListRole(config.RolePerspective)) {
 		if !status.CanIssue() {
 			names = append(names, status.Name)
 		}

@@ -84,10 +84,13 @@ func (n *node) newFrontendRole(server *frontend.Frontend, public *httpsserver.Se
 		},
 		reload: func(reloaded *config.Node) error {
 			settings, err := n.newFrontendSettings(reloaded.Cluster)
-			if err != nil {
-				return err
+			if err == nil {
+				err = server.Reload(settings)
 			}
-			return server.Reload(settings)
+			if err == nil {
+				validator.SetPerspectives(n.listPerspectives(reloaded.Cluster))
+			}
+			return err
 		},
 		close: func() error {
 			dependencies.stop()

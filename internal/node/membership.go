@@ -124,6 +124,13 @@ func (n *node) recordExclusion(replicaName string, cause error) {
 	m.exclusions[replicaName] = cause
 }
 
+// clearExclusions forgets the refusals of an earlier certificate, which a dead replica would never withdraw.
+func (n *node) clearExclusions() {
+	n.membership.mutex.Lock()
+	defer n.membership.mutex.Unlock()
+	clear(n.membership.exclusions)
+}
+
 // checkOwnMembership returns an error while a sequencer replica refuses this node. It is no rpc.NotMemberError, which
 // would tell a client that it is the one refused.
 func (n *node) checkOwnMembership() error {

@@ -41,3 +41,19 @@ func TestRetiredRootLosesItsAuthority(t *testing.T) {
 		}
 	}
 }
+
+func TestNewCertificateEndsTheExclusionOfTheEarlierOne(t *testing.T) {
+	directory := t.TempDir()
+	cluster := testutil.Must(config.LoadCluster("../../deploy/cluster.toml"))
+	testutil.Must(provision.Create(cluster, directory))
+	n := testutil.Must(newNode(filepath.Join(directory, "reader-1", provision.NodeFile)))
+	n.role.Store(new(role))
+	n.internalServer = rpc.NewServer(rpc.NewMux(), n.newInternalServerTLSConfig())
+	n.recordExclusion("sequencer-3", errors.New("replaced"))
+	if testutil.Must(n.reload()); n.checkOwnMembership() == nil {
+		t.Error("a reload of the same certificate ended the exclusion")
+	}
+	testutil.Must(provision.Update(cluster, directory, "reader-1"))
+	testutil.Must(n.reload())
+	testutil.RequireNoError(t, n.checkOwnMembership())
+}

@@ -19,6 +19,8 @@ type clientKey struct {
 	nodeName string
 	// forAppends selects the second connection between two replicas.
 	forAppends bool
+	// fixedAddress is set for a perspective, whose client must not follow it to another registry's region.
+	fixedAddress string
 }
 
 func (p *peerSet) getClient(member config.Member, forAppends bool) *rpc.Client {
@@ -27,7 +29,10 @@ func (p *peerSet) getClient(member config.Member, forAppends bool) *rpc.Client {
 	if p.clients == nil {
 		p.clients = make(map[clientKey]*rpc.Client)
 	}
-	key := clientKey{member.Name, forAppends}
+	key := clientKey{nodeName: member.Name, forAppends: forAppends}
+	if member.Role == config.RolePerspective {
+		key.fixedAddress = member.Address
+	}
 	if p.clients[key] == nil {
 		p.clients[key] = p.dialer.DialPeer(member.Address, p.newHooks(member))
 	}
@@ -43,7 +48,7 @@ func (p *peerSet) updateAddresses(cluster *config.Cluster) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for key, client := range p.clients {
-		if address, found := addresses[key.nodeName]; found {
+		if address, found := addresses[key.nodeName]; found && (key.fixedAddress == "" || key.fixedAddress == address) {
 			client.SetAddress(address)
 		} else {
 			client.Close()

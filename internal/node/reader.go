@@ -5,6 +5,7 @@ import (
 
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/publichttp"
 	"heliotrope.example/mtca/internal/reader"
 	"heliotrope.example/mtca/internal/tilestore/maintenance"
 )
@@ -22,7 +23,11 @@ func (n *node) startReader() (*role, error) {
 		return nil, err
 	}
 	n.startMaintenance(func() []maintenance.Log { return n.listMaintainedLogs(server.Store()) })
-	n.serveReadOnly(server.Serve)
+	prefixURLs := n.config.Cluster.Log.ListNamedURLs()
+	n.serveReadOnly(func(request publichttp.Request) publichttp.Response {
+		request.Path = publichttp.TrimBasePath(request.Path, prefixURLs...)
+		return server.Serve(request)
+	})
 	return &role{
 		getStatus: func() nodeapi.RoleStatus {
 			status := server.Status()

@@ -12,8 +12,10 @@ import (
 )
 
 // isReloadable reports whether a change of key takes effect without a restart.
-func isReloadable(key string) bool {
+func (n *node) isReloadable(key string) bool {
 	switch key {
+	case "perspectives": // It also holds the resolvers of each.
+		return n.config.Role != config.RolePerspective
 	case "log_level", "files.internal_roots", "files.internal_certificate", "files.internal_key",
 		"files.public_certificate", "files.public_key",
 		"frontends", "shards", "readers", "sequencer.replicas", "generations",
@@ -77,7 +79,7 @@ func (n *node) applyConfiguration() (*nodeapi.ReloadReply, error) {
 			return nil, err
 		}
 	}
-	effective, restartKeys, err := n.effectiveConfig.MergeReloaded(settings, isReloadable)
+	effective, restartKeys, err := n.effectiveConfig.MergeReloaded(settings, n.isReloadable)
 	if err != nil {
 		return nil, err
 	}
@@ -92,7 +94,9 @@ func (n *node) applyConfiguration() (*nodeapi.ReloadReply, error) {
 	}
 	n.effectiveConfig = effective
 	n.currentConfig.Store(settings)
-	n.currentKeys.Store(nodeKeys)
+	if previous := n.currentKeys.Swap(nodeKeys).internalCertificate; previous != nil && !previous.Leaf.Equal(nodeKeys.internalCertificate.Leaf) {
+		n.clearExclusions()
+	}
 	n.logLevel.Set(settings.LogLevel)
 	if settings.Cluster != nil {
 		n.peers.updateAddresses(settings.Cluster)

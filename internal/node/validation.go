@@ -30,12 +30,15 @@ func (n *node) newValidationConfig() validation.Config {
 // newValidator returns a frontend's validator, which consults every perspective of the cluster file.
 func (n *node) newValidator() (*validation.Validator, error) {
 	settings := n.newValidationConfig()
-	for index, member := range n.config.Cluster.ListRole(config.RolePerspective) {
-		settings.Perspectives = append(settings.Perspectives, validation.Perspective{
-			Name: member.Name, Registry: n.config.Cluster.Perspectives[index].Registry, Caller: n.getCaller(member),
-		})
-	}
+	settings.Perspectives = n.listPerspectives(n.config.Cluster)
 	return validation.New(settings)
+}
+
+func (n *node) listPerspectives(cluster *config.Cluster) (perspectives []validation.Perspective) {
+	for index, member := range cluster.ListRole(config.RolePerspective) {
+		perspectives = append(perspectives, validation.Perspective{Name: member.Name, Registry: cluster.Perspectives[index].Registry, Caller: n.getCaller(member)})
+	}
+	return perspectives
 }
 
 func (n *node) startPerspective() (*role, error) {

@@ -2,7 +2,9 @@ package provision
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -109,5 +111,35 @@ func TestPublishedQuorumGrowsWithTheMirrors(t *testing.T) {
 	testutil.RequireNoError(t, p.updateTrust())
 	if len(p.trust.Cosigners) != 7 || p.trust.Quorum != 4 {
 		t.Errorf("the policy is %d of %d, expected 4 of 7", p.trust.Quorum, len(p.trust.Cosigners))
+	}
+}
+
+func TestUpdateRefusesTheRemovalOfAFrontendThatIsNotLast(t *testing.T) {
+	directory, cluster := createCluster(t, loadExample(t)), loadExample(t)
+	cluster.Frontends = cluster.Frontends[1:]
+	if _, err := Update(cluster, directory); !strings.Contains(fmt.Sprint(err), "which belonged to frontend-2") {
+		t.Errorf("the error is %v, expected one that names the earlier node of the address", err)
+	}
+}
+
+func TestChangedHostRenewsOnlyGeneratedPublicCertificates(t *testing.T) {
+	directory, cluster := createCluster(t, loadExample(t)), loadExample(t)
+	own := testutil.Must(os.ReadFile(filepath.Join(directory, "frontend-2", internalCertificateFile)))
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "frontend-2", publicCertificateFile), own, 0o644))
+	cluster.ACME.URL = "https://renamed.example.com"
+	changed := testutil.Must(Update(cluster, directory))
+	if !slices.Contains(changed, filepath.Join("frontend-1", publicCertificateFile)) || slices.Contains(changed, filepath.Join("frontend-2", publicKeyFile)) {
+		t.Errorf("the update changed %q, expected the public certificate of only frontend-1", changed)
+	}
+}
+
+func TestUpdateLeavesTheSequencerThePublishedPolicy(t *testing.T) {
+	cluster := loadExample(t)
+	p := testutil.Must(openProvisioner(createCluster(t, cluster)))
+	p.cluster.Mirrors = p.cluster.Mirrors[1:]
+	testutil.RequireNoError(t, p.updateTrust())
+	changed := testutil.Must(p.write())
+	if !slices.Contains(changed, TrustFile) || slices.Contains(changed, filepath.Join("sequencer-1", TrustFile)) {
+		t.Errorf("the update changed %q, expected %s but not the sequencer's copy", changed, TrustFile)
 	}
 }

@@ -54,13 +54,14 @@ func Update(cluster *config.Cluster, directory string, replacedNames ...string) 
 	return p.finish()
 }
 
-// updateTrust publishes the mirror policy once every unexpired certificate satisfies it.
+// updateTrust publishes the mirror policy once every unexpired certificate satisfies it. The sequencer keeps the
+// earlier one, because only the operator knows when relying parties have had the new one for 30 days.
 func (p *provisioner) updateTrust() error {
 	p.trust.Cosigners = listCosigners(p.cluster, time.Now())
 	p.trust.Quorum = max(p.trust.Quorum, len(p.trust.Cosigners)/2+1) // Any two quorums must intersect.
 	err := p.addTrust(".")
 	for _, member := range p.cluster.ListMembers() {
-		if member.Role != config.RoleMirror {
+		if member.Role != config.RoleMirror && member.Role != config.RoleSequencer {
 			err = errors.Join(err, p.addTrust(member.Name))
 		}
 	}
@@ -84,7 +85,7 @@ func (p *provisioner) updateNode(member, previousMember config.Member, previous 
 		}
 	}
 	node, previousNode := describeNode(p.cluster, member), describeNode(previous, previousMember)
-	if node.Files.PublicCertificate != previousNode.Files.PublicCertificate {
+	if node.Files.PublicCertificate != previousNode.Files.PublicCertificate || p.hasOutdatedPublicCertificate(member) {
 		if err := p.addPublicCertificate(member); err != nil {
 			return err
 		}
@@ -97,6 +98,14 @@ func (p *provisioner) updateNode(member, previousMember config.Member, previous 
 		return err
 	}
 	return p.addNodeFile(member, merged)
+}
+
+// hasOutdatedPublicCertificate reports whether member has a generated certificate for another host than that of its
+// public URL. A certificate that the operator supplied is never replaced.
+func (p *provisioner) hasOutdatedPublicCertificate(member config.Member) bool {
+	pair, err := secretfile.ReadKeyPair(p.getPath(filepath.Join(member.Name, publicCertificateFile)), p.getPath(filepath.Join(member.Name, publicKeyFile)))
+	publicURL := getPublicURL(p.cluster, member)
+	return err == nil && publicURL != nil && pair.Leaf.CheckSignatureFrom(p.publicRoot.certificate) == nil && pair.Leaf.VerifyHostname(publicURL.Hostname()) != nil
 }
 
 // RotationStep is one step of replacing the internal TLS certificates. After each, the operator copies the changed

@@ -106,3 +106,16 @@ func (r *Response) chargeMemory(connection *connectionlimit.Connection, sign int
 		_ = connection.AddMemory(sign * size)
 	}
 }
+
+// TrimBasePath removes from path the path of the first of baseURLs that contains it. A proxy may have done so already.
+func TrimBasePath(path string, baseURLs ...string) string {
+	for _, baseURL := range baseURLs {
+		_, address, _ := strings.Cut(baseURL, "://")
+		if start := strings.IndexByte(address, '/'); start >= 0 {
+			if rest, found := strings.CutPrefix(path, address[start:]); found && strings.HasPrefix(rest, "/") {
+				return rest
+			}
+		}
+	}
+	return path
+}

@@ -36,12 +36,11 @@ func (m *MirrorMonitor) pollProbes() {
 		return
 	}
 	s.loop.After(tickInterval, m.pollProbes)
-	probeErrors, responding := make([]error, len(m.probes)), make([]bool, len(m.probes))
+	m.publishErrors()
+	responding := make([]bool, len(m.probes))
 	for i, probe := range m.probes {
-		probeErrors[i] = probe.Err()
-		responding[i] = probeErrors[i] == nil
+		responding[i] = probe.Err() == nil
 	}
-	m.probeErrors.Store(&probeErrors)
 	reason, interval := "", s.replica.GetProbeInterval()
 	if slices.Contains(responding, false) {
 		if interval = raftgroup.ProbeInterval; !s.config.hasQuorum(responding, s.loop.Now()) {
@@ -51,9 +50,17 @@ func (m *MirrorMonitor) pollProbes() {
 	s.replica.SetUnfit(raftgroup.CauseDependency, reason)
 	for _, probe := range m.probes {
 		if probe.IsDue(interval) {
-			probe.Send("/" + mtc.OriginHash(mtc.LogOrigin(s.ca.ID, max(s.status.Load().LogNumber, 1))))
+			probe.Send("/"+mtc.OriginHash(mtc.LogOrigin(s.ca.ID, max(s.status.Load().LogNumber, 1))), m.publishErrors)
 		}
 	}
+}
+
+func (m *MirrorMonitor) publishErrors() {
+	probeErrors := make([]error, len(m.probes))
+	for i, probe := range m.probes {
+		probeErrors[i] = probe.Err()
+	}
+	m.probeErrors.Store(&probeErrors)
 }
 
 func (s *Status) findMirror(mirror Mirror) *MirrorStatus {

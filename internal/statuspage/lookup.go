@@ -125,7 +125,7 @@ func (s *server) describeEntry(result *lookupResult, report *entryReport, now ti
 			return fmt.Errorf("the proof gives hash %v for subtree %v, expected %v", actual, proof.Subtree, expected)
 		}
 		diagram.Landmark = landmarkNumber
-		diagram.verifyCosignatures(s.Policy, result.Log, &proof)
+		diagram.verifyCosignatures(s.GetPolicy(), result.Log, &proof)
 		if landmarkNumber == 0 && len(diagram.Cosigners) == 0 {
 			return fmt.Errorf("subtree %v has no valid cosignature", proof.Subtree)
 		}
@@ -148,13 +148,13 @@ func (s *server) describeEntry(result *lookupResult, report *entryReport, now ti
 func (s *server) describeCertificate(result *lookupResult, q *query, report *entryReport, now time.Time) error {
 	// A landmark with the subtree of a standalone certificate would keep Verify from checking the cosignatures.
 	snapshot, landmark := new(verify.Snapshot), report.Landmark
-	if _, isStandalone := q.certificate.Proof.FindSignature(s.Policy.CA().ID); landmark.Ready && !isStandalone {
+	if _, isStandalone := q.certificate.Proof.FindSignature(s.GetPolicy().CA().ID); landmark.Ready && !isStandalone {
 		snapshot.Subtrees = append(snapshot.Subtrees, verify.TrustedSubtree{
 			LogNumber: q.certificate.Serial.LogNumber(), Landmark: landmark.Landmark,
 			Start: landmark.Subtree.Start, End: landmark.Subtree.End, Hash: landmark.SubtreeHash,
 		})
 	}
-	verifier, err := s.Policy.NewVerifier(snapshot)
+	verifier, err := s.GetPolicy().NewVerifier(snapshot)
 	if err != nil {
 		return err
 	}
@@ -187,7 +187,7 @@ func (s *server) describeCertificate(result *lookupResult, q *query, report *ent
 	// A certificate too malformed to be described or drawn already has the verdict of Verify.
 	result.Entry, _ = inspect.DescribeEntry(q.certificate.Entry)
 	if diagram, err := newProofDiagram(q.serial.Index(), q.certificate.Entry, &q.certificate.Proof); err == nil {
-		diagram.verifyCosignatures(s.Policy, result.Log, &q.certificate.Proof)
+		diagram.verifyCosignatures(s.GetPolicy(), result.Log, &q.certificate.Proof)
 		if len(q.certificate.Proof.Cosignatures) == 0 && diagram.Path[0].treeNode == (treeNode{landmark.Subtree, landmark.SubtreeHash}) {
 			diagram.Landmark = landmark.Landmark
 		}

@@ -87,7 +87,7 @@ func TestLookupStatesOnlyWhatItVerified(t *testing.T) {
 			readers = append(readers, newReader(report))
 		}
 		mux, response := http.NewServeMux(), httptest.NewRecorder()
-		Register(mux, Config{Loop: loop, Policy: testutil.Must(verify.NewPolicy(ca.Trust)), ListReaders: func() []rpc.Caller { return readers }})
+		Register(mux, Config{Loop: loop, GetPolicy: func() *verify.Policy { return ca.Policy }, ListReaders: func() []rpc.Caller { return readers }})
 		mux.ServeHTTP(response, httptest.NewRequest(http.MethodPost, "/api/lookup", strings.NewReader(test.query)))
 		var result struct {
 			State, Detail string

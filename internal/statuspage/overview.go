@@ -54,7 +54,7 @@ type landmark struct {
 // collectOverview asks all nodes in parallel, so it takes at most nodeapi.StatusTimeout.
 func (s *server) collectOverview() *overview {
 	now := time.Now()
-	result := &overview{Time: now.Unix(), NodeName: s.NodeName, CAID: s.Policy.CA().ID}
+	result := &overview{Time: now.Unix(), NodeName: s.NodeName, CAID: s.GetPolicy().CA().ID}
 	var calls sync.WaitGroup
 	calls.Go(func() { result.Nodes = s.CollectStatuses() })
 	calls.Go(func() { result.Issuance = s.collectIssuance(now) })

@@ -39,7 +39,7 @@ var assets embed.FS
 // Config connects the page to a cluster. Its functions follow a reload of the cluster file.
 type Config struct {
 	NodeName          string
-	Policy            *verify.Policy
+	GetPolicy         func() *verify.Policy
 	Loop              eventloop.Loop
 	CollectStatuses   func() []nodeapi.Status
 	ListShardReplicas func() []rpc.Caller

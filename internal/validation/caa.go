@@ -17,7 +17,7 @@ import (
 func (v *Validator) CheckCAA(ctx context.Context, accountURL string, names []CAAName) ([]byte, *acme.Problem) {
 	evidence := newEvidence(MethodCAA)
 	return v.runCheck(ctx, v.caaSlots, &evidence, func() *acme.Problem {
-		if problem := v.checkCAANames(ctx, accountURL, names, &evidence); problem != nil || len(v.config.Perspectives) == 0 {
+		if problem := v.checkCAANames(ctx, accountURL, names, &evidence); problem != nil {
 			return problem
 		}
 		return corroborateCheck(ctx, v, checkCAAMethod, &CAARequest{AccountURL: accountURL, Names: names}, &evidence)

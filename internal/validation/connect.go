@@ -29,6 +29,11 @@ type subscriberConn struct {
 	stopWatcher func() bool
 }
 
+func (c *subscriberConn) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	return count, attributeToLink(err, c.address)
+}
+
 func (c *subscriberConn) Close() error {
 	c.stopWatcher()
 	return c.Conn.Close()
@@ -57,7 +62,7 @@ func (v *Validator) dialAddress(ctx context.Context, address netip.AddrPort) (*s
 		return nil, errNoLocalPort
 	}
 	if err != nil {
-		return nil, err
+		return nil, attributeToLink(err, address)
 	}
 	if err := conn.SetDeadline(time.Now().Add(v.config.ResponseTimeout)); err != nil {
 		return nil, errors.Join(err, conn.Close())

@@ -39,18 +39,19 @@ func (v *Validator) validateDNS(ctx context.Context, request *Request, evidence 
 	return nil
 }
 
-// lookUpText returns the TXT records of name. An answer without expected may be the one that the resolver cached
-// for an earlier challenge, so the lookup is repeated if that answer expires within the response timeout.
+// lookUpText returns the TXT records of name. An answer without expected may be one that a resolver cached for an earlier
+// challenge, so the lookup is repeated, once for each resolver, while the answer expires within the response timeout.
 func (v *Validator) lookUpText(ctx context.Context, name, expected string) (resolver.Answer, error) {
-	question := resolver.Question{Name: name, Type: resolver.TypeTXT}
-	answer, err := v.resolver.Start(question).Wait(ctx)
-	if len(answer.Texts) == 0 || slices.Contains(answer.Texts, expected) || answer.TTL >= v.config.ResponseTimeout {
-		return answer, err
+	deadline := time.Now().Add(v.config.ResponseTimeout)
+	for remainingCount := len(v.config.Resolvers); ; remainingCount-- {
+		answer, err := v.resolver.Start(resolver.Question{Name: name, Type: resolver.TypeTXT}).Wait(ctx)
+		if len(answer.Texts) == 0 || slices.Contains(answer.Texts, expected) || remainingCount == 0 || answer.TTL >= time.Until(deadline) {
+			return answer, err
+		}
+		if err := timeutil.Sleep(ctx, answer.TTL+time.Second); err != nil { // A TTL is rounded down.
+			return answer, err
+		}
 	}
-	if err := timeutil.Sleep(ctx, answer.TTL+time.Second); err != nil { // A TTL is rounded down.
-		return answer, err
-	}
-	return v.resolver.Start(question).Wait(ctx)
 }
 
 // deriveAccountLabel returns the label of draft-ietf-acme-dns-account-label, Section 3.2.

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
+	"net"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -97,4 +98,27 @@ func FuzzDecodeEvidence(f *testing.F) {
 			mustDecodeEvidence(t, evidence.encode())
 		}
 	})
+}
+
+func TestCachedRecordAtEachResolverIsNotFinal(t *testing.T) {
+	var queryCount atomic.Int32
+	var addresses []string
+	for range 2 {
+		socket := testutil.Must(net.ListenPacket("udp", "127.0.0.1:0"))
+		server := &dns.Server{PacketConn: socket, Handler: dns.HandlerFunc(func(writer dns.ResponseWriter, query *dns.Msg) {
+			reply, value := (&dns.Msg{MsgHdr: dns.MsgHdr{RecursionAvailable: true}}).SetReply(query), computeTXTValue()
+			if question := query.Question[0]; question.Qtype == dns.TypeTXT {
+				if queryCount.Add(1) <= 2 {
+					value = "earlier"
+				}
+				reply.Answer = []dns.RR{testutil.Must(dns.NewRR(fmt.Sprintf("%s 0 TXT %s", question.Name, value)))}
+			}
+			_ = writer.WriteMsg(reply)
+		})}
+		go func() { _ = server.ActivateAndServe() }()
+		defer socket.Close()
+		addresses = append(addresses, socket.LocalAddr().String())
+	}
+	_, problem := newFixture(t, Config{Resolvers: addresses}).validate(acme.ChallengeDNS01, "a.test")
+	checkProblem(t, problem, "", "")
 }

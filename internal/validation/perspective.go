@@ -9,11 +9,15 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/timeutil"
 )
 
 // remoteTimeoutFactor times the response timeout bounds a remote check. It exceeds localTimeoutFactor, so
 // that a perspective reports a slow subscriber as a refusal, and not as its own failure.
 const remoteTimeoutFactor = localTimeoutFactor + 1
+
+// reconnectDelay lets an rpc.Client connect again. Until then its calls fail at once.
+const reconnectDelay = 500 * time.Millisecond
 
 var (
 	validateMethod = rpc.NewMethod[Request, Verdict](600, "validation.Validate", rpc.RoleFrontend)
@@ -27,6 +31,9 @@ type Perspective struct {
 	Registry string
 	Caller   rpc.Caller
 }
+
+// SetPerspectives replaces Config.Perspectives for later checks. The list must be empty or allow a quorum.
+func (v *Validator) SetPerspectives(perspectives []Perspective) { v.perspectives.Store(&perspectives) }
 
 // ServePerspective makes v answer the corroboration requests of frontends.
 func (v *Validator) ServePerspective(mux *rpc.Mux) {
@@ -66,7 +73,10 @@ type perspectiveResult struct {
 // corroborateCheck repeats a successful check at every perspective, and returns as soon as the outcome
 // is certain. The subscriber is at fault only if the refusals alone make the quorum impossible.
 func corroborateCheck[R any](ctx context.Context, v *Validator, method *rpc.Method[R, Verdict], request *R, evidence *Evidence) *acme.Problem {
-	perspectives := v.config.Perspectives
+	perspectives := *v.perspectives.Load()
+	if len(perspectives) == 0 {
+		return nil
+	}
 	results := make(chan perspectiveResult, len(perspectives))
 	deadline, pendingCount := time.Now().Add(v.getRemoteTimeout()), 0
 	callPerspective := func(index int) {
@@ -110,7 +120,8 @@ func corroborateCheck[R any](ctx context.Context, v *Validator, method *rpc.Meth
 			}
 		}
 		// A rolling restart can interrupt several calls of one check, so each failed call is repeated once.
-		if resultCount == len(perspectives) && time.Until(deadline) > v.config.ResponseTimeout {
+		if resultCount == len(perspectives) && len(failedIndexes) > 0 && time.Until(deadline) > v.config.ResponseTimeout &&
+			timeutil.Sleep(ctx, reconnectDelay) == nil {
 			for _, index := range failedIndexes {
 				callPerspective(index)
 			}

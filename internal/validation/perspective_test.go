@@ -2,6 +2,7 @@ package validation
 
 import (
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -123,4 +124,29 @@ func TestPerspectivesCannotOverruleThePrimary(t *testing.T) {
 	checkProblem(t, problem, acme.Unauthorized, "no TXT record")
 	_, problem = primary.checkCAA("a.test")
 	checkProblem(t, problem, acme.CAA, "forbid")
+}
+
+// reconnectingCaller fails all calls for the time that an rpc.Client takes to reconnect after the first.
+type reconnectingCaller struct {
+	rpc.Caller
+	getFailureTime func() time.Time
+}
+
+func (c reconnectingCaller) Send(method uint16, request []byte, timeout time.Duration, done func([]byte, error)) {
+	if time.Since(c.getFailureTime()) < 200*time.Millisecond {
+		done(nil, rpc.ErrUnavailable)
+	} else {
+		c.Caller.Send(method, request, timeout, done)
+	}
+}
+
+func TestCheckSurvivesTheLossOfAllConnections(t *testing.T) {
+	var perspectives []Perspective
+	for _, registry := range []string{"ARIN", "RIPE", "APNIC"} {
+		perspective := newPerspective(t, registry, registry, "agrees")
+		perspective.Caller = reconnectingCaller{perspective.Caller, sync.OnceValue(time.Now)}
+		perspectives = append(perspectives, perspective)
+	}
+	_, problem := newFixture(t, Config{Perspectives: perspectives}).checkCAA("a.test")
+	checkProblem(t, problem, "", "")
 }

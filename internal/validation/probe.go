@@ -7,7 +7,7 @@ func (v *Validator) ProbeResolvers() (responsive, unresponsive []string) { retur
 
 // HasQuorumWithout reports whether a check can be corroborated without the perspectives called names.
 func (v *Validator) HasQuorumWithout(names []string) bool {
-	all := v.config.Perspectives
+	all := *v.perspectives.Load()
 	available := slices.DeleteFunc(slices.Clone(all), func(perspective Perspective) bool { return slices.Contains(names, perspective.Name) })
 	return len(all) == 0 || hasQuorum(available, len(all))
 }

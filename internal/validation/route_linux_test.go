@@ -12,8 +12,8 @@ import (
 	"heliotrope.example/mtca/internal/testutil"
 )
 
-// The test runs itself in a new network namespace, which has no route.
-func TestMissingRouteIsALocalFailure(t *testing.T) {
+// enterEmptyNamespace runs the test again in a new network namespace, and reports whether this is that run.
+func enterEmptyNamespace(t *testing.T) bool {
 	const variable = "MTCA_TEST_EMPTY_NAMESPACE"
 	if os.Getenv(variable) == "" {
 		unshare := testutil.RequireProgram(t, "unshare")
@@ -25,10 +25,17 @@ func TestMissingRouteIsALocalFailure(t *testing.T) {
 		if output, err := command.CombinedOutput(); err != nil {
 			t.Fatalf("%v: %s", err, output)
 		}
-		return
+		return false
 	}
 	if slices.ContainsFunc(testutil.Must(net.Interfaces()), func(device net.Interface) bool { return device.Flags&net.FlagUp != 0 }) {
 		t.Fatal("a network interface is up, expected a new network namespace")
+	}
+	return true
+}
+
+func TestMissingRouteIsALocalFailure(t *testing.T) {
+	if !enterEmptyNamespace(t) {
+		return
 	}
 	allowed := []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24"), netip.MustParsePrefix("2001:db8::/32")}
 	validator := testutil.Must(New(Config{Resolvers: []string{"127.0.0.1:53"}, AllowedRanges: allowed}))

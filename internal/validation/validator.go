@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -21,12 +22,13 @@ import (
 
 // Validator validates challenges and checks CAA records. It is safe for concurrent use.
 type Validator struct {
-	config   Config
-	resolver *resolver.Client
-	metrics  metrics
-	pauses   *pauseDetector
-	cancel   context.CancelFunc // stops pauses
-	readers  sync.Pool          // of *bufio.Reader
+	config       Config
+	resolver     *resolver.Client
+	metrics      metrics
+	pauses       *pauseDetector
+	cancel       context.CancelFunc // stops pauses
+	readers      sync.Pool          // of *bufio.Reader
+	perspectives atomic.Pointer[[]Perspective]
 	// The limits are separate so that unresponsive subscribers cannot block finalization.
 	validationSlots, caaSlots *semaphore.Weighted
 }
@@ -47,7 +49,7 @@ func New(config Config) (*Validator, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	pauses := &pauseDetector{lastCheck: time.Now()}
 	go pauses.watchProcess(ctx)
-	return &Validator{
+	v := &Validator{
 		config:          config,
 		resolver:        client,
 		pauses:          pauses,
@@ -56,7 +58,9 @@ func New(config Config) (*Validator, error) {
 		metrics:         newMetrics(config.Registerer),
 		validationSlots: semaphore.NewWeighted(int64(config.MaxConcurrent)),
 		caaSlots:        semaphore.NewWeighted(int64(config.MaxConcurrent)),
-	}, nil
+	}
+	v.SetPerspectives(config.Perspectives)
+	return v, nil
 }
 
 // Err returns an error while Config.RequireDNSSEC leaves no resolver. DNS lookups are then local failures.
@@ -89,7 +93,7 @@ func (v *Validator) Validate(ctx context.Context, request Request) ([]byte, *acm
 	evidence := newEvidence(string(request.Type))
 	evidence.Identifier = request.Identifier.Value
 	return v.runCheck(ctx, v.validationSlots, &evidence, func() *acme.Problem {
-		if problem := v.validateLocally(ctx, &request, &evidence); problem != nil || len(v.config.Perspectives) == 0 {
+		if problem := v.validateLocally(ctx, &request, &evidence); problem != nil {
 			return problem
 		}
 		return corroborateCheck(ctx, v, validateMethod, new(request), &evidence)

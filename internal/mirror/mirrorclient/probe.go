@@ -41,8 +41,8 @@ func (p *Probe) IsDue(interval time.Duration) bool {
 	return !p.inFlight && p.loop.Monotonic()-p.startTime >= interval
 }
 
-// Send starts a request, which must be due. logPath is as for FetchCheckpoint.
-func (p *Probe) Send(logPath string) {
+// Send starts a request, which must be due, and calls done on the loop after it. logPath is as for FetchCheckpoint.
+func (p *Probe) Send(logPath string, done func()) {
 	p.inFlight, p.startTime = true, p.loop.Monotonic()
 	p.transport.Send(&Request{Path: logPath + mirrorapi.PathCheckpoint, Timeout: probeTimeout}, func(response *Response, err error) {
 		if err == nil && response.StatusCode >= http.StatusInternalServerError {
@@ -53,6 +53,7 @@ func (p *Probe) Send(logPath string) {
 			if err == nil {
 				p.lastDuration = p.loop.Monotonic() - p.startTime
 			}
+			done()
 		})
 	})
 }
