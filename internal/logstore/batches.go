@@ -144,6 +144,12 @@ func (s *BatchStore) End() uint64 {
 	return end
 }
 
+func (s *BatchStore) getExpiredSize() uint64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.expiredSize
+}
+
 func (s *BatchStore) describeTail() (end uint64, nextOffset int64, recordCount int) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
@@ -168,11 +174,7 @@ func (s *BatchStore) Append(record *sequencerapi.BatchRecord) error {
 		return fmt.Errorf("batch record [%d, %d) does not follow the stored records, which end at %d", record.Start, record.End, end)
 	}
 	if recordCount >= recordsPerFile {
-		// Only the last file may have a torn tail, so the previous one is made durable first.
-		if err := s.syncTail(); err != nil {
-			return err
-		}
-		if err := s.startFile(end); err != nil {
+		if err := s.completeTail(); err != nil {
 			return err
 		}
 		offset = int64(len(fileMagic))
@@ -187,6 +189,15 @@ func (s *BatchStore) Append(record *sequencerapi.BatchRecord) error {
 	last := s.files[len(s.files)-1]
 	last.frames = append(last.frames, added)
 	return nil
+}
+
+// completeTail continues in a new file. Only the last file may have a torn end, so it first makes the
+// current one durable.
+func (s *BatchStore) completeTail() error {
+	if err := s.syncTail(); err != nil {
+		return err
+	}
+	return s.startFile(s.End())
 }
 
 // DeleteFrom deletes the records that end after index. After a crash, those of the last remaining

@@ -38,7 +38,8 @@ type Target struct {
 }
 
 // Copy extends log number n to at least targets[n-1] and synchronizes the store. If the stored log
-// is not consistent with its target, the error is tilestore.ErrConflict.
+// is not consistent with its target, the error is tilestore.ErrConflict. If the source has pruned the end
+// of a target, it is tilestore.ErrPruned.
 func (c *Copier) Copy(targets []Target, done func(error)) { c.copyLog(1, targets, done) }
 
 func (c *Copier) copyLog(number uint16, targets []Target, done func(error)) {
@@ -59,7 +60,7 @@ func (c *Copier) copyLog(number uint16, targets []Target, done func(error)) {
 			}, next)
 		},
 		func(next func(error)) {
-			c.fetchBatches(log, log.Batches.End(), target.CertifiedSize, log.replaceBatch, next)
+			c.fetchBatches(log, log.Batches.End(), target.CertifiedSize, log.replaceBatch, log.Batches.DeleteBefore, next)
 		},
 		func(next func(error)) { c.copyLog(number+1, targets, next) },
 	)
@@ -135,11 +136,17 @@ func (c *Copier) fetchEntries(log *Log, start, treeSize uint64, consume func(uin
 	}, consume, done)
 }
 
-// fetchBatches passes the verified records in [start, end) to consume, off the loop.
-func (c *Copier) fetchBatches(log *Log, start, end uint64, consume func(*sequencerapi.BatchRecord) error, done func(error)) {
+// fetchBatches passes the verified records in [start, end) to consume, off the loop. If the source says
+// that some have expired, it calls skipExpired with their end, and continues there.
+func (c *Copier) fetchBatches(log *Log, start, end uint64, consume func(*sequencerapi.BatchRecord) error,
+	skipExpired func(uint64) error, done func(error),
+) {
 	fetchRange(c, sequencerapi.FetchBatches, start, end, func(start uint64) *sequencerapi.BatchesRequest {
-		return &sequencerapi.BatchesRequest{LogNumber: log.Number, Start: start, End: end}
+		return &sequencerapi.BatchesRequest{LogNumber: log.Number, Start: start, End: end, AcceptsExpiredSize: true}
 	}, func(next uint64, reply *sequencerapi.BatchList) (uint64, error) {
+		if reply.ExpiredSize > next {
+			return reply.ExpiredSize, skipExpired(reply.ExpiredSize)
+		}
 		for i := range reply.Records {
 			record := &reply.Records[i]
 			if err := log.VerifyBatch(record); err != nil {
@@ -166,6 +173,9 @@ func (c *Copier) copyEntries(log *Log, target Target, done func(error)) {
 // skipPruned adopts the segment roots of reply if they lead to the target's root.
 func (l *Log) skipPruned(reply *sequencerapi.EntriesReply, target Target) (end uint64, err error) {
 	end = uint64(len(reply.SegmentRoots)) * l.Tiles.SegmentSize()
+	if end > target.Size {
+		return 0, fmt.Errorf("%w: the source has log %d from index %d, beyond the target size %d", tilestore.ErrPruned, l.Number, end, target.Size)
+	}
 	if err := mtc.VerifyConsistencyProof(mtc.Subtree{End: end}, mtc.HashLeaves(reply.SegmentRoots), target.Size, target.Root, reply.Proof); err != nil {
 		return 0, fmt.Errorf("pruned segments of log %d: %w", l.Number, err)
 	}

@@ -2,6 +2,7 @@ package logstore
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -64,13 +65,20 @@ func (s *Store) WriteCRLs(crls *sequencerapi.CRLSet) error {
 }
 
 func writeRecordFile[T any, P rpc.Message[T]](s *Store, name string, record P) error {
-	fs, path := s.options.Tiles.FS, s.formatPath(name)
+	return replaceFile(s.options.Tiles.FS, s.formatPath(name), func(file io.WriterAt) error {
+		_, err := writeFrame(file, int64(len(fileMagic)), 0, 1, record)
+		return err
+	})
+}
+
+// replaceFile atomically and durably gives the file at path the magic, and the frames that writeFrames adds.
+func replaceFile(fs vfs.FS, path string, writeFrames func(io.WriterAt) error) error {
 	file, err := fs.Create(path+".new", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	if _, err = file.WriteAt([]byte(fileMagic), 0); err == nil {
-		_, err = writeFrame(file, int64(len(fileMagic)), 0, 1, record)
+		err = writeFrames(file)
 	}
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
@@ -78,5 +86,5 @@ func writeRecordFile[T any, P rpc.Message[T]](s *Store, name string, record P) e
 	if err := fs.Rename(path+".new", path); err != nil {
 		return err
 	}
-	return durablefile.SyncDirectory(fs, s.options.Tiles.Directory)
+	return durablefile.SyncDirectory(fs, fs.PathDir(path))
 }

@@ -3,37 +3,42 @@ package logstore
 import (
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/tilestore"
 )
 
-// Repair replaces one file in which a read has found damage, if there is one.
+// Repair replaces one file in which a read has found damage, if there is one. The files take turns, so
+// that one which the source lacks blocks no other.
 func (c *Copier) Repair(done func(error)) {
+	var repairs []func()
 	for _, log := range c.Store.listLogs() {
-		if numbers := log.Tiles.CorruptSegments(); len(numbers) > 0 {
-			c.Store.options.Logger.Warn("repairing a corrupt segment", "log_number", log.Number, "segment", numbers[0])
-			c.repairSegment(log, numbers[0], done)
-			return
+		for _, number := range log.Tiles.CorruptSegments() {
+			repairs = append(repairs, func() { c.repairSegment(log, number, done) })
 		}
 		if start, end := log.Batches.getDamagedRange(); start < end {
-			c.Store.options.Logger.Warn("repairing corrupt batch records", "log_number", log.Number, "start", start, "end", end)
-			c.repairBatches(log, start, end, done)
-			return
+			repairs = append(repairs, func() { c.repairBatches(log, done) })
 		}
 	}
-	done(nil)
+	if len(repairs) == 0 {
+		done(nil)
+		return
+	}
+	repairs[c.Store.repairCount.Add(1)%uint64(len(repairs))]()
 }
 
 func (c *Copier) repairSegment(log *Log, number uint64, done func(error)) {
+	c.Store.options.Logger.Warn("repairing a corrupt segment", "log_number", log.Number, "segment", number)
 	start, end := number*log.Tiles.SegmentSize(), (number+1)*log.Tiles.SegmentSize()
 	bundles := make(map[uint64][]byte)
 	runSteps(done, func(next func(error)) {
 		c.fetchEntries(log, start, end, func(index uint64, reply *sequencerapi.EntriesReply) (uint64, error) {
+			if len(reply.SegmentRoots) > 0 {
+				return 0, fmt.Errorf("the source has pruned segment %d", number)
+			}
 			for _, tile := range reply.Tiles {
 				bundles[index/tilestore.TileWidth] = tile.Bundle
 				index += tilestore.TileWidth
@@ -50,15 +55,22 @@ func (c *Copier) repairSegment(log *Log, number uint64, done func(error)) {
 var errFileComplete = errors.New("the records fill a file")
 
 // repairBatches writes one file, even if [start, end) also covers missing ones.
-func (c *Copier) repairBatches(log *Log, start, end uint64, done func(error)) {
+func (c *Copier) repairBatches(log *Log, done func(error)) {
 	var records []*sequencerapi.BatchRecord
 	runSteps(done, func(next func(error)) {
+		c.run(log.Batches.completeDamagedTail, next)
+	}, func(next func(error)) {
+		start, end := log.Batches.getDamagedRange()
+		c.Store.options.Logger.Warn("repairing corrupt batch records", "log_number", log.Number, "start", start, "end", end)
 		c.fetchBatches(log, start, end, func(record *sequencerapi.BatchRecord) error {
 			if len(records) == recordsPerFile {
 				return errFileComplete
 			}
 			records = append(records, record)
 			return nil
+		}, func(expiredSize uint64) error {
+			records = nil
+			return log.Batches.expireDamagedFile(expiredSize)
 		}, func(err error) {
 			if errors.Is(err, errFileComplete) {
 				err = nil
@@ -97,37 +109,62 @@ func (s *BatchStore) getDamagedRange() (start, end uint64) {
 	return s.damaged.start, end
 }
 
-// rewriteDamagedFile overwrites the file that is marked for repair with its first records. Every
-// node encodes a record alike, so intact frames keep their bytes, and a crash adds no damage.
+// completeDamagedTail ends the appends to the file that is marked for repair, so that it can be replaced.
+func (s *BatchStore) completeDamagedTail() error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if start, end := s.getDamagedRange(); start < end && start == s.files[len(s.files)-1].start {
+		return s.completeTail()
+	}
+	return nil
+}
+
+// expireDamagedFile is DeleteBefore for an index that the source of a repair has reported. The damaged
+// file cannot be written again from its start, so its records from index on become a missing file.
+func (s *BatchStore) expireDamagedFile(index uint64) error {
+	s.writeMutex.Lock()
+	s.mutex.Lock()
+	var err error
+	if position := slices.Index(s.files, s.damaged); position >= 0 && position+1 < len(s.files) && !s.damaged.isMissing && s.damaged.start < index {
+		s.damaged.isMissing = true
+		err = s.fs.Remove(s.formatPath(s.damaged.start))
+	}
+	s.mutex.Unlock()
+	s.writeMutex.Unlock()
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return errors.Join(err, s.DeleteBefore(index))
+}
+
+// rewriteDamagedFile replaces the file that is marked for repair by one with its first records. Every
+// node encodes a record alike, so a concurrent read finds its frame in either.
 func (s *BatchStore) rewriteDamagedFile(records []*sequencerapi.BatchRecord) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	start, end := s.getDamagedRange()
-	if s.failure != nil || start == end || records[0].Start != start { // The file may have expired meanwhile.
+	// The file may have expired meanwhile, or have become the last one again.
+	if s.failure != nil || start == end || len(records) == 0 || records[0].Start != start || start == s.files[len(s.files)-1].start {
 		return s.failure
 	}
-	file, err := s.fs.OpenReadWrite(s.formatPath(start), vfs.WriteCategoryUnspecified)
-	if err != nil {
+	err := replaceFile(s.fs, s.formatPath(start), func(file io.WriterAt) (err error) {
+		for i, offset := 0, int64(len(fileMagic)); i < len(records) && err == nil; i++ {
+			var written frame
+			written, err = writeFrame(file, offset, records[i].Start, records[i].End, records[i])
+			offset = written.nextOffset()
+		}
 		return err
-	}
-	_, err = file.WriteAt([]byte(fileMagic), 0)
-	for i, offset := 0, int64(len(fileMagic)); i < len(records) && err == nil; i++ {
-		var written frame
-		written, err = writeFrame(file, offset, records[i].Start, records[i].End, records[i])
-		offset = written.nextOffset()
-	}
-	if err := errors.Join(err, file.Sync(), file.Close(), durablefile.SyncDirectory(s.fs, s.directory)); err != nil {
+	})
+	if err != nil {
 		return fmt.Errorf("rewriting %s: %w", s.formatPath(start), err)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	repaired, position := s.damaged, slices.Index(s.files, s.damaged)
 	s.damaged = nil
-	if position+1 < len(s.files) {
-		repaired.frames, repaired.isMissing = nil, false
-		if repairedEnd := records[len(records)-1].End; repairedEnd < end {
-			s.markMissing(position+1, repairedEnd)
-		}
+	repaired.frames, repaired.isMissing = nil, false
+	if repairedEnd := records[len(records)-1].End; repairedEnd < end {
+		s.markMissing(position+1, repairedEnd)
 	}
 	return nil
 }

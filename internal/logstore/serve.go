@@ -69,7 +69,9 @@ func (l *Log) readEntries(request *sequencerapi.EntriesRequest) (*sequencerapi.E
 	var err error
 	if minimumIndex := l.Tiles.MinimumIndex(); end < minimumIndex {
 		reply.SegmentRoots = l.Tiles.SegmentRoots()[:minimumIndex/l.Tiles.SegmentSize()]
-		reply.Proof, err = l.Tiles.ProveConsistency(mtc.Subtree{End: minimumIndex}, request.TreeSize)
+		if minimumIndex <= request.TreeSize {
+			reply.Proof, err = l.Tiles.ProveConsistency(mtc.Subtree{End: minimumIndex}, request.TreeSize)
+		}
 		return reply, err
 	}
 	for byteCount := 0; end < request.TreeSize && end-request.Start < maxReplyEntries && byteCount < maxReplyBytes; {
@@ -92,6 +94,9 @@ func (l *Log) readEntries(request *sequencerapi.EntriesRequest) (*sequencerapi.E
 }
 
 func (l *Log) readBatches(request *sequencerapi.BatchesRequest) (*sequencerapi.BatchList, error) {
+	if expiredSize := l.Batches.getExpiredSize(); request.AcceptsExpiredSize && request.Start < expiredSize {
+		return &sequencerapi.BatchList{ExpiredSize: expiredSize}, nil
+	}
 	reply := &sequencerapi.BatchList{}
 	for index, byteCount := request.Start, 0; index < request.End && byteCount < maxReplyBytes; {
 		record, err := l.Batches.Read(index)

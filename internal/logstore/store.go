@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
@@ -36,6 +37,8 @@ type Store struct {
 	mutex  sync.RWMutex
 	logs   []*Log // log number n has index n-1
 	closed bool
+
+	repairCount atomic.Uint64 // calls of Copier.Repair that found damage
 }
 
 // Log is one issuance log.

@@ -65,12 +65,21 @@ func (n *node) getLogArchive(logNumber uint16) tilestore.Archive {
 	return n.archives.getArchive(n.getLogOrigin(logNumber))
 }
 
-// listMaintainedLogs describes the logs of a reader or sequencer replica, which repairs its own segments over RPC. A log
-// is published as far as it has batch records.
+// listMaintainedLogs describes the logs of a reader or sequencer replica, which repairs its own segments over RPC. The
+// mirrors and readers may still have those that the sequencer has pruned. A log is published as far as it has batch records.
 func (n *node) listMaintainedLogs(store *logstore.Store) (logs []maintenance.Log) {
 	for number := uint16(1); store != nil && store.GetLog(number) != nil; number++ {
 		log := store.GetLog(number)
-		logs = append(logs, maintenance.Log{Origin: n.getLogOrigin(number), Store: log.Tiles, PublishedSize: log.Batches.End()})
+		maintained := maintenance.Log{
+			Origin: n.getLogOrigin(number), Store: log.Tiles, PublishedSize: log.Batches.End(), Verifier: n.keys.policy.CAVerifier(),
+		}
+		for _, mirror := range n.config.Cluster.Mirrors {
+			maintained.PeerURLs = append(maintained.PeerURLs, mirror.GetMonitoringURL()+"/"+mtc.OriginHash(maintained.Origin))
+		}
+		for _, url := range n.config.Cluster.Log.FallbackURLs {
+			maintained.PeerURLs = append(maintained.PeerURLs, fmt.Sprintf("%s/%d", url, number))
+		}
+		logs = append(logs, maintained)
 	}
 	return logs
 }

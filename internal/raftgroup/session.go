@@ -109,6 +109,8 @@ func (s *session) startStateMachine() {
 	external.FetchExternal(raft.None, s.state.db, func(err error) {
 		if isCorruption(err) || isTransient(err) {
 			s.fail(err)
+		} else if err != nil {
+			s.config.Logger.Warn("fetching external state failed; retrying", "error", err)
 		}
 		s.after(minReopenDelay, s.startStateMachine)
 	})

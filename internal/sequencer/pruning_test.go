@@ -64,3 +64,17 @@ func TestReplicaRecoversFromAStoreThatIsPrunedBeyondItsState(t *testing.T) {
 	sequencertest.StartNodes(replica)
 	cluster.WaitUntil("the replica is ready", func() bool { return replica.Status().Ready && replica.Status().Size == 600 })
 }
+
+func TestReplicaWithoutItsLogStoreRecoversAfterItsPeersHavePruned(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	shard.Issue(100)
+	replica := cluster.Replicas[2]
+	cluster.WaitUntil("the replica has the entries", func() bool { return replica.Status().Size == 100 })
+	_, err := replica.GetSequencer().ReleaseEntries(t.Context(), 1)
+	testutil.RequireNoError(t, err)
+	sequencertest.StopNodes(replica)
+	testutil.RequireNoError(t, replica.Disk.RemoveAll(sequencertest.LogDirectory))
+	issueAndPrune(t, cluster, shard, cluster.Replicas[:2]...)
+	sequencertest.StartNodes(replica)
+	cluster.WaitUntil("the replica is ready", func() bool { return replica.Status().Ready && replica.Status().Size == 900 })
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -82,7 +83,7 @@ func (s *Store) preserveEntries() error {
 	if !s.preservesSkipped || s.Size() == s.MinimumIndex() {
 		return nil
 	}
-	path := fmt.Sprintf("%s.skipped-%d", s.directory.path, s.Size())
+	path := fmt.Sprintf("%s%s%d", s.directory.path, durablefile.SupersededInfix, s.Size())
 	if exists, err := Exists(s.directory.fs, path); exists || err != nil {
 		return err
 	}

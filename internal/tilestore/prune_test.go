@@ -109,7 +109,7 @@ func TestSkipPreservesTheEntriesOfAStoreThatIsNeverPruned(t *testing.T) {
 	options.PreservesSkipped = true
 	store := openStore(t, options)
 	testutil.RequireNoError(t, errors.Join(log.appendTo(store, size), store.Sync(), store.SkipTo(log.levels[testSegmentHeight][:3])))
-	options.Directory += fmt.Sprint(".skipped-", size)
+	options.Directory += fmt.Sprint(".superseded-", size)
 	if clone := openStore(t, options); clone.Size() != size || log.compare(clone) != nil {
 		t.Errorf("the clone has size %d, expected %d; error %v", clone.Size(), size, log.compare(clone))
 	}

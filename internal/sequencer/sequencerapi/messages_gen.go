@@ -139,8 +139,8 @@ func (z AwaitCertifiedRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *BatchList) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
 	for za0001 := range z.Records {
 		o, err = z.Records[za0001].MarshalMsg(o)
@@ -149,6 +149,7 @@ func (z *BatchList) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.ExpiredSize)
 	return
 }
 
@@ -182,6 +183,14 @@ func (z *BatchList) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ExpiredSize, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ExpiredSize")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -200,6 +209,7 @@ func (z *BatchList) Msgsize() (s int) {
 	for za0001 := range z.Records {
 		s += z.Records[za0001].Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 
@@ -340,13 +350,14 @@ func (z *BatchRecord) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z BatchesRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *BatchesRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint16(o, z.LogNumber)
 	o = msgp.AppendUint64(o, z.Start)
 	o = msgp.AppendUint64(o, z.End)
+	o = msgp.AppendBool(o, z.AcceptsExpiredSize)
 	return
 }
 
@@ -383,6 +394,14 @@ func (z *BatchesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AcceptsExpiredSize, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AcceptsExpiredSize")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -396,8 +415,8 @@ func (z *BatchesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z BatchesRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size
+func (z *BatchesRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

@@ -115,7 +115,8 @@ type EntriesRequest struct {
 type EntriesReply struct {
 	Tiles []EntryTile
 	Proof []mtc.Hash
-	// If the first requested entry is pruned, the roots of all pruned segments replace Tiles.
+	// If the first requested entry is pruned, the roots of all pruned segments replace Tiles. If they
+	// extend beyond the requested tree, there is no proof.
 	SegmentRoots []mtc.Hash
 }
 
@@ -130,11 +131,15 @@ type EntryTile struct {
 type BatchesRequest struct {
 	LogNumber  uint16
 	Start, End uint64
+	// AcceptsExpiredSize permits a reply with ExpiredSize.
+	AcceptsExpiredSize bool
 }
 
 // BatchList holds consecutive batch records.
 type BatchList struct {
 	Records []BatchRecord
+	// If the first requested record has expired, the start of the unexpired ones replaces Records.
+	ExpiredSize uint64
 }
 
 // EventPosition orders events. Its high 16 bits are the log number that was current, so that
