@@ -35,7 +35,7 @@ func (r *Reader) registerHandlers(mux *rpc.Mux) {
 	readerapi.GetStoredHead.Handle(mux, func(_ *rpc.Empty, reply func(*sequencerapi.Head, error)) {
 		current := r.view.Load()
 		head := current.head
-		head.IsComplete = current.ready
+		head.IsComplete, head.CRLNumber = current.ready, r.getHighestCRLNumber()
 		reply(&head, nil)
 	})
 	sequencerapi.FetchEvents.Handle(mux, func(request *sequencerapi.EventsRequest, reply func(*sequencerapi.EventList, error)) {
@@ -169,6 +169,9 @@ func (r *Reader) getRevocationStatus(v *view, serial mtc.Serial) *readerapi.Seri
 		status.Revoked, status.Reason, status.RevokedAt = true, single.reason, single.revokedAt
 	} else if revoked := v.events.FindRevokedRange(serial); revoked != nil {
 		status.Revoked, status.RevokedAt = true, revoked.RevokedAt
+	}
+	if status.Revoked && r.config.Loop.CheckClock() == nil { // All clocks may have been ahead.
+		status.RevokedAt = min(status.RevokedAt, r.config.Loop.Now().Unix())
 	}
 	return status
 }

@@ -51,13 +51,14 @@ type Reader struct {
 	store    *logstore.Store
 	events   *logstore.EventFile
 
-	view           atomic.Pointer[view] // replaced by the follower only
-	revocations    revocationTable
-	crls           atomic.Pointer[crlSet]
-	revocationList atomic.Pointer[revocationList]
-	crlNumber      atomic.Uint64         // the latest that the sequencer has announced
-	failure        atomic.Pointer[error] // of the follower's last step; nil after a success
-	sealedSizes    sealedSizeQueries
+	view            atomic.Pointer[view] // replaced by the follower only
+	revocations     revocationTable
+	crls            atomic.Pointer[crlSet]
+	revocationList  atomic.Pointer[revocationList]
+	crlNumber       atomic.Uint64         // the latest that the sequencer has announced
+	storedCRLNumber uint64                // of the CRLs that were on the disk at the start, or 0
+	failure         atomic.Pointer[error] // of the follower's last step; nil after a success
+	sealedSizes     sealedSizeQueries
 
 	// confirmationTime is the monotonic time of the request for the last head that is completely copied, or nil.
 	confirmationTime atomic.Pointer[time.Duration]
@@ -120,6 +121,9 @@ func Start(config Config) (r *Reader, err error) {
 	}
 	if err := r.loadView(); err != nil {
 		return nil, errors.Join(err, r.store.Close())
+	}
+	if stored, err := r.store.ReadCRLs(); err == nil { // loadCRLs reports an error.
+		r.storedCRLNumber = stored.Number
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.registerHandlers(config.Mux)

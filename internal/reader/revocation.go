@@ -88,6 +88,18 @@ func (s *crlSet) isReplacedBy(number uint64) bool {
 	return number > s.number || s.isFromDisk && number != s.number
 }
 
+// getHighestCRLNumber returns the highest number of a CRL or revocation list that the reader has, or had at its start.
+func (r *Reader) getHighestCRLNumber() uint64 {
+	number := r.storedCRLNumber
+	if crls := r.crls.Load(); crls != nil {
+		number = max(number, crls.number)
+	}
+	if list := r.revocationList.Load(); list != nil {
+		number = max(number, list.number)
+	}
+	return number
+}
+
 // copyCRLs replaces the CRLs if the sequencer has announced later ones.
 func (r *Reader) copyCRLs() error {
 	copied := &crlSet{number: r.crlNumber.Load()}

@@ -78,6 +78,7 @@ func createCRL(issuer *x509.Certificate, key crypto.Signer, record crlRecord, en
 				buffer := make([]byte, 0, maxCRLEntrySize)
 				for _, entry := range entries {
 					if isListed(entry) {
+						entry.revokedAt = min(entry.revokedAt, record.ThisUpdate) // All clocks may have been ahead.
 						b.AddBytes(entry.encode(buffer))
 					}
 				}

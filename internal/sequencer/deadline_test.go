@@ -2,12 +2,15 @@ package sequencer_test
 
 import (
 	"crypto"
+	"errors"
 	"io"
+	"math"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer"
 	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
@@ -142,12 +145,17 @@ func TestLeaderWithAWrongClockLogsAndDatesNothing(t *testing.T) {
 		}
 	}
 	setUnconfirmed(true)
-	_, revokeError := sequencerapi.Revoke.Call(shard.Sequencer, &sequencerapi.RevokeRequest{Serial: issued.Serial}, time.Second)
+	_, revokeError := sequencerapi.Revoke.Call(cluster.Dial(rpc.RoleFrontend, cluster.Replicas...), &sequencerapi.RevokeRequest{Serial: issued.Serial}, time.Second)
+	events := testutil.Must(sequencerapi.FetchEvents.Call(cluster.Dial(rpc.RoleReader, cluster.Replicas...),
+		&sequencerapi.EventsRequest{End: math.MaxUint64}, sequencertest.Timeout))
+	if slices.ContainsFunc(events.Events, func(event sequencerapi.Event) bool { return event.Revocation != nil }) {
+		t.Error("a revocation has the date of an unconfirmed clock")
+	}
 	setUnconfirmed(false)
 	waiting := shard.Finalize(1)
 	run := &sequencerapi.Run{FirstSequence: 1, Entries: []sequencerapi.RunEntry{waiting[0].RunEntry}, Time: cluster.Now().Add(-2 * day).Unix()}
 	_, submitError := sequencerapi.Submit.Call(shard.Sequencer, run, time.Second)
-	if revokeError == nil || submitError == nil {
+	if !errors.Is(revokeError, rpc.ErrUnavailable) || !errors.Is(submitError, rpc.ErrUnavailable) {
 		t.Errorf("the errors are %v for a revocation and %v for a run, expected two refusals", revokeError, submitError)
 	}
 	shard.Submit(waiting)

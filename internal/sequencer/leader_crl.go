@@ -51,7 +51,7 @@ func (e *crlEntries) add(revocation *sequencerapi.Revocation) {
 // advanceCRLs issues CRLs at the start of a leadership, after revocations, and periodically. The
 // key signs only after the record with their number and contents is committed (I1).
 func (l *leader) advanceCRLs() {
-	if l.crls != nil && l.crls.scope.includes(&l.machine) {
+	if l.crls != nil && l.crls.Number >= l.check.minCRLNumber && l.crls.scope.includes(&l.machine) {
 		if age := l.loop.Now().Unix() - l.crls.ThisUpdate; -maxClockSkewSeconds < age && age < crlRefreshSeconds {
 			return
 		}

@@ -80,7 +80,7 @@ type signedRevocationList struct {
 func (l *leader) advanceRevocationList() {
 	lists := &l.revocationLists
 	age := l.loop.Now().Unix() - lists.current.ThisUpdate
-	if lists.current.scope.includes(&l.machine) && max(age, -age) < revocationListRefreshSeconds {
+	if lists.current.Number >= l.check.minCRLNumber && lists.current.scope.includes(&l.machine) && max(age, -age) < revocationListRefreshSeconds {
 		return
 	}
 	l.startTask(&lists.task, "issue the revocation list", func(finish func(error)) {
@@ -105,7 +105,7 @@ func (l *leader) advanceRevocationList() {
 // commitRevocationScope commits a record for the revocations that are applied now.
 func (l *leader) commitRevocationScope(fail func(error), done func(crlRecord, revocationScope)) {
 	scope := l.machine.getRevocationScope()
-	l.propose(&command{CRL: &crlRecord{NextEvent: scope.nextEvent}}, func(result any, err error) {
+	l.propose(&command{CRL: &crlRecord{Number: l.check.minCRLNumber, NextEvent: scope.nextEvent}}, func(result any, err error) {
 		if err != nil {
 			fail(err)
 			return

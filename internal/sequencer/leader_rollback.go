@@ -30,6 +30,7 @@ type rollbackCheck struct {
 	contradictionCount int           // answers that contradict the state, pending a linearizable read
 	quorumTime         time.Duration // when a quorum had answered; 0 before
 	largestSize        uint64        // of the mirrors' checkpoints
+	minCRLNumber       uint64        // see skipCRLNumbers
 	task               task
 	passed             bool
 }
@@ -107,9 +108,23 @@ func (l *leader) queryReader(reader rpc.Caller, done func(error)) {
 				return
 			}
 			l.history.readerLogCount = max(l.history.readerLogCount, len(head.Logs))
+			l.skipCRLNumbers(head.CRLNumber)
 			l.checkAnswer(func() (string, error) { return l.checkReaderHead(head) }, done)
 		})
 	})
+}
+
+// skipCRLNumbers makes the next CRLs and revocation list follow a number that a reader holds, if the state has lost it.
+func (l *leader) skipCRLNumbers(held uint64) {
+	// The reader may lack the last numbers. The clock covers those, unless the numbers are ahead of it.
+	const margin = 1_000_000
+	if held <= l.machine.CRL.Number {
+		return
+	}
+	if int64(held) > l.loop.Now().UnixMilli() {
+		held += margin
+	}
+	l.check.minCRLNumber = max(l.check.minCRLNumber, held+1)
 }
 
 // checkPrefix returns how a checkpoint of the CA contradicts the current log, or "".

@@ -139,7 +139,7 @@ func (m *machine) dispatch(batch *pebble.Batch, c *command) (result any, err err
 	case c.RenewalWindow != nil:
 		return nil, m.applyRenewalWindow(batch, c.RenewalWindow)
 	case c.CRL != nil:
-		return m.applyCRL(c.CRL.NextEvent, c.Time), nil
+		return m.applyCRL(c.CRL, c.Time), nil
 	case c.AddDeferredEvents:
 		return nil, m.applyDeferredEvents(batch, c.Time)
 	case c.HaltReason != "":

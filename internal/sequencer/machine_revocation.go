@@ -98,7 +98,7 @@ func (m *machine) applyRenewalWindow(batch *pebble.Batch, window *sequencerapi.R
 
 // applyCRL numbers a set of CRLs. The number is at least the time in milliseconds, so that it also
 // increases across a rollback.
-func (m *machine) applyCRL(nextEvent sequencerapi.EventPosition, now int64) crlRecord {
-	m.CRL = crlRecord{Number: max(m.CRL.Number+1, uint64(max(now, 0))*1000), ThisUpdate: now, NextEvent: nextEvent}
+func (m *machine) applyCRL(proposed *crlRecord, now int64) crlRecord {
+	m.CRL = crlRecord{Number: max(m.CRL.Number+1, proposed.Number, uint64(max(now, 0))*1000), ThisUpdate: now, NextEvent: proposed.NextEvent}
 	return m.CRL
 }

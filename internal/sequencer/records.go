@@ -68,7 +68,7 @@ type keyScanResult struct {
 
 // crlRecord fixes the number and contents of one set of CRLs (I1): the revocations below NextEvent.
 type crlRecord struct {
-	Number     uint64 // set when the record is applied
+	Number     uint64 // a lower bound until the record is applied
 	ThisUpdate int64  // set when the record is applied
 	NextEvent  sequencerapi.EventPosition
 }

@@ -38,7 +38,8 @@ var (
 	GetStatus = rpc.NewMethod[StatusRequest, SerialStatus](303, "reader.GetStatus", rpc.RoleFrontend, rpc.RoleSequencer)
 	// ListBlockedKeys returns compromised keys. The reply is empty after sequencerapi.LongPollTimeout.
 	ListBlockedKeys = rpc.NewMethod[BlockedKeysRequest, BlockedKeys](304, "reader.ListBlockedKeys", rpc.RoleFrontend)
-	// GetStoredHead returns the head on the reader's disk, also while the reader catches up.
+	// GetStoredHead returns the head on the reader's disk, also while the reader catches up. Its CRLNumber is the
+	// highest of the reader's CRLs and revocation list.
 	GetStoredHead = rpc.NewMethod[rpc.Empty, sequencerapi.Head](305, "reader.GetStoredHead", rpc.RoleSequencer)
 	// LookUp returns an entry with its proofs, for the status page. It returns rpc.ErrRejected for a pruned entry.
 	LookUp = rpc.NewMethod[SerialRequest, EntryReport](306, "reader.LookUp", rpc.ListStatusRoles()...)
