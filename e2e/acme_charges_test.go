@@ -71,3 +71,28 @@ func TestCheckThatTwoFrontendsRunIsChargedOnce(t *testing.T) {
 	s.waitUntilOrderIsLimited(t, quota.FailedValidations, owner, newOrderRequest("failed.test"))
 	s.waitUntilOrderIsLimited(t, quota.CertificatesPerNameSet, owner, newOrderRequest("issued.test"))
 }
+
+func TestRateLimitsHoldWhileFrontendsRestartAndStop(t *testing.T) {
+	t.Parallel()
+	s := startACMEServer(t)
+	s.reloadFrontends(t, func(cluster *config.Cluster) {
+		cluster.RateLimits.OrdersPerAccount = quota.Limit{Count: 2, PeriodHours: 24}
+	})
+	second := s.selectFrontend(1)
+	owners := make([]*account, 16) // Each frontend is the first owner of some.
+	for i := range owners {
+		owners[i] = second.newAccount(t)
+		owners[i].createOrder(t, newOrderRequest("a.test"))
+	}
+	for _, name := range []string{"frontend-1", "frontend-2"} {
+		s.KillNodes(name)
+		s.StartNodes(name)
+		s.WaitUntilReady(name)
+	}
+	s.KillNodes("frontend-1")
+	for _, owner := range owners {
+		owner.createOrder(t, newOrderRequest("a.test"))
+		second.post(t, owner.signer, s.directory.NewOrder, newOrderRequest("a.test")).
+			checkProblem(t, http.StatusTooManyRequests, acme.RateLimited, string(quota.OrdersPerAccount))
+	}
+}

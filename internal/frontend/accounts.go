@@ -54,14 +54,18 @@ func (f *Frontend) createAccount(e *exchange) error {
 				return err
 			}
 		}
+		reservation, err := f.reserveEvent(e, []quota.Demand{{Kind: quota.AccountsPerAddress, Subject: quota.FormatAddress(e.Address)}}, nil)
+		if err != nil {
+			return err
+		}
 		claimed, err := f.claimKey(e, e.key, &shardapi.ClaimRequest{
 			Thumbprint: thumbprint, Previous: claim, Claim: shardapi.KeyClaim{Account: created.ID}, NewAccount: created,
 		})
+		reservation.Settle(claimed)
 		if err != nil {
 			return err
 		}
 		if claimed {
-			f.limiter.Charge(quota.AccountsPerAddress, quota.FormatAddress(e.Address))
 			return f.writeAccount(e, http.StatusCreated, created)
 		}
 	}
@@ -81,9 +85,6 @@ func (f *Frontend) buildAccount(e *exchange, request *acme.AccountRequest, thumb
 	}
 	if err := f.checkExternalBinding(e, request.ExternalAccountBinding); err != nil {
 		return nil, err
-	}
-	if problem := f.limiter.Check(quota.AccountsPerAddress, quota.FormatAddress(e.Address)); problem != nil {
-		return nil, problem
 	}
 	return &shardapi.Account{
 		ID: shardapi.NewAccountID(f.selectKeyShard(thumbprint)), PublicKeyInfo: e.key.PublicKeyInfo, Thumbprint: thumbprint,

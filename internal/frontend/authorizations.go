@@ -111,9 +111,6 @@ func (f *Frontend) startValidation(
 	if current.CurrentStatus() != acme.StatusPending {
 		return current, nil
 	}
-	if problem := f.checkValidationLimit(e, current.Identifier); problem != nil {
-		return nil, problem
-	}
 	return f.newValidationJob(e.account, current.Order, id, current.Identifier, shardapi.Validation{Type: challengeType}).start(f, e)()
 }
 
@@ -146,7 +143,8 @@ func (f *Frontend) newValidationJob(
 		markStarted: func(timeout time.Duration) (*reply, error) {
 			return f.recordValidation(id, shardapi.Validation{Stage: shardapi.ValidationStarted, Type: challengeType, Thumbprint: thumbprint}, nil, timeout)
 		},
-		check: func(ctx context.Context) (func() (*reply, error), error) {
+		reserve: func(e *exchange) (*quota.Reservation, error) { return f.reserveValidation(e, identifier) },
+		check: func(ctx context.Context, reservation *quota.Reservation) (func() (*reply, error), error) {
 			result := shardapi.Validation{Stage: shardapi.ValidationSucceeded, Type: challengeType, Time: f.config.Clock.Now().Unix()}
 			token := deriveToken(order, id.Index)
 			evidence, problem := f.config.Validator.Validate(ctx, validation.Request{
@@ -162,9 +160,7 @@ func (f *Frontend) newValidationJob(
 			f.metrics.validations.WithLabelValues(string(challengeType), string(result.Status(order, f.config.Clock.Now()))).Inc()
 			return func() (*reply, error) {
 				current, err := f.recordValidation(id, result, evidence, commitTimeout)
-				if err == nil && result.Job != 0 && result.Job == current.Validation.Job {
-					f.limiter.Charge(quota.FailedValidations, quota.FormatValidation(owner.url, identifier))
-				}
+				reservation.Settle(err == nil && result.Job != 0 && result.Job == current.Validation.Job)
 				return current, err
 			}, nil
 		},

@@ -100,7 +100,7 @@ func startNodes(t *testing.T, shardCount int, changes ...func(*Settings)) (first
 		shards[number] = startShard(t, uint16(number), rpc.LocalCaller{Mux: sequencer, Role: rpc.RoleShard})
 	}
 	for number := range nodes {
-		frontend := newTestFrontend(t, shards[0])
+		frontend := newNumberedFrontend(t, shards[0], uint16(number))
 		nodes[number] = &testNode{Frontend: frontend, t: t, client: &acmeclient.Client{Transport: directTransport{frontend}}}
 		frontends[number] = rpc.LocalCaller{Mux: frontend.config.Mux, Role: rpc.RoleFrontend}
 	}

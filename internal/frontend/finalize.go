@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/validation"
@@ -32,6 +33,12 @@ func (f *Frontend) finalizeOrder(e *exchange) error {
 	}
 	if publicKeyInfo != nil {
 		reply, err := f.newFinalizationJob(e, state, publicKeyInfo, e.startTime).start(f, e)()
+		if problem, ok := errors.AsType[*acme.Problem](err); ok && problem.Type == acme.RateLimited {
+			// The certificate that reached the limit may be that of this order.
+			if reply, err = f.fetchOrder(e, shardapi.OrderRequest{}); err == nil && reply.State.CurrentStatus() == acme.StatusReady {
+				return problem
+			}
+		}
 		if err != nil {
 			return err
 		}
@@ -65,11 +72,8 @@ func (f *Frontend) checkFinalization(e *exchange, csr string) (*shardapi.OrderSt
 	return reply.State, publicKeyInfo, err
 }
 
-// checkReadyOrder applies the rate limits, checks the CSR, and returns the public key to certify.
+// checkReadyOrder checks the CSR, and returns the public key to certify.
 func (f *Frontend) checkReadyOrder(e *exchange, encoded string, order *shardapi.Order) ([]byte, error) {
-	if err := f.checkFinalizationLimits(e, order); err != nil {
-		return nil, err
-	}
 	der, err := base64.RawURLEncoding.DecodeString(encoded)
 	if err != nil {
 		return nil, acme.NewProblem(acme.BadCSR, `"csr" is not DER in base64url without padding: %v`, err)
@@ -123,10 +127,6 @@ func (f *Frontend) newFinalizationJob(e *exchange, state *shardapi.OrderState, p
 		case current.State.Serial != 0 && request.Stage == shardapi.FinalizationSequenced:
 			f.recent.put(current.State, &request.Issuance)
 		}
-		if request.Job != 0 && request.Job == current.State.Finalization.Job {
-			f.chargeCertificate(&current.State.Order)
-			f.reportCertificate(client, &current.State.Order)
-		}
 		return current, nil
 	}
 	return job[reply]{
@@ -134,7 +134,8 @@ func (f *Frontend) newFinalizationJob(e *exchange, state *shardapi.OrderState, p
 		markStarted: func(timeout time.Duration) (*reply, error) {
 			return send(&shardapi.FinalizeRequest{Stage: shardapi.FinalizationStarted}, timeout)
 		},
-		check: func(ctx context.Context) (func() (*reply, error), error) {
+		reserve: func(e *exchange) (*quota.Reservation, error) { return f.reserveCertificate(e, &state.Order) },
+		check: func(ctx context.Context, reservation *quota.Reservation) (func() (*reply, error), error) {
 			issuance, problem := f.checkCAA(ctx, accountURL, state)
 			if problem != nil && validation.IsLocalFailure(problem) {
 				return nil, problem
@@ -156,6 +157,10 @@ func (f *Frontend) newFinalizationJob(e *exchange, state *shardapi.OrderState, p
 					if current, err = send(request, commitTimeout/commitAttemptCount); !errors.Is(err, rpc.ErrUnavailable) {
 						break
 					}
+				}
+				if err == nil && current.State.Finalization.Job == jobID {
+					reservation.Settle(true)
+					f.reportCertificate(client, &current.State.Order)
 				}
 				return current, err
 			}, nil

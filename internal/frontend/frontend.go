@@ -125,7 +125,7 @@ func New(config Config, settings Settings) (*Frontend, error) {
 	f := &Frontend{
 		config: config, urls: urlSet{config.BaseURL}, metrics: newMetrics(config.Registerer),
 		nonces: nonces, verifier: sigverify.NewAccountVerifier(), accounts: newAccountCache(), subtrees: newSubtreeCache(),
-		limiter: quota.NewLimiter(config.Mux), gate: admission.NewGate(cpuCount),
+		limiter: quota.NewLimiter(config.Mux, config.Number), gate: admission.NewGate(cpuCount),
 		requestSlots:    admission.NewSlots(min(requestSlotsPerCPU*cpuCount, maxRequestSlots)),
 		landmarkSlots:   admission.NewSlots(maxLandmarkDownloads),
 		validationSlots: admission.NewSlots(config.MaxJobCount), finalizationSlots: admission.NewSlots(config.MaxJobCount),
@@ -142,6 +142,7 @@ func New(config Config, settings Settings) (*Frontend, error) {
 	})
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	f.background.Go(f.followBlockedKeys)
+	f.background.Go(func() { f.limiter.Run(f.ctx) })
 	f.background.Go(func() { f.gate.Run(f.ctx, config.WaitForCPU) })
 	return f, nil
 }
@@ -166,6 +167,9 @@ func (f *Frontend) Reload(settings Settings) error {
 
 // IsReady reports whether the frontend has reached a reader and loaded the blocked keys.
 func (f *Frontend) IsReady() bool { return f.blockedKeys.confirmationTime.Load() != nil }
+
+// HasRateLimitCounts reports whether the frontend has copied its counts from the others that answer.
+func (f *Frontend) HasRateLimitCounts() bool { return f.limiter.IsLoaded() }
 
 // Close ends the background work. Another frontend resumes unfinished validations.
 func (f *Frontend) Close() {

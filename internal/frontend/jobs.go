@@ -8,6 +8,7 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/admission"
+	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/workerpool"
 )
@@ -24,8 +25,10 @@ const (
 // request has ended, and concurrent requests share it. Reply is the shard's reply.
 type job[Reply any] struct {
 	key jobKey
-	// check returns the function that stores its result.
-	check func(ctx context.Context) (commit func() (*Reply, error), err error)
+	// reserve applies the rate limits. Its exchange has only an account.
+	reserve func(*exchange) (*quota.Reservation, error)
+	// check returns the function that stores its result, and settles reservation if that result counts.
+	check func(ctx context.Context, reservation *quota.Reservation) (commit func() (*Reply, error), err error)
 	// markStarted stores that the check has started, so that a poll on any frontend resumes it.
 	markStarted func(timeout time.Duration) (*Reply, error)
 }
@@ -88,7 +91,8 @@ func (j job[Reply]) start(f *Frontend, e *exchange) (wait func() (*Reply, error)
 	if j.key.isFinalization() {
 		slots = f.finalizationSlots
 	}
-	running := f.jobs.join(j.key, slots, e.work.Client, func(slot admission.Slot) (any, error) { return j.run(f, slot) })
+	owner := e.account
+	running := f.jobs.join(j.key, slots, e.work.Client, func(slot admission.Slot) (any, error) { return j.run(f, slot, owner) })
 	if running == nil {
 		return func() (*Reply, error) { return j.deferToPoll(e) }
 	}
@@ -119,8 +123,16 @@ func newTooManyJobsProblem() *acme.Problem {
 	return newUnavailable("too many validations or CAA checks of this account or address are in progress")
 }
 
-func (j job[Reply]) run(f *Frontend, slot admission.Slot) (*Reply, error) {
-	commit, err := j.runCheck(f, slot)
+func (j job[Reply]) run(f *Frontend, slot admission.Slot, owner *account) (*Reply, error) {
+	releaseSlot := sync.OnceFunc(slot.Release)
+	defer releaseSlot()
+	reservation, err := j.reserve(&exchange{startTime: time.Now(), account: owner})
+	if err != nil {
+		return nil, err
+	}
+	defer reservation.Settle(false)
+	commit, err := j.runCheck(f, reservation)
+	releaseSlot()
 	switch {
 	case f.ctx.Err() != nil: // The shutdown may have failed the check.
 		return nil, newUnavailable("the frontend is shutting down")
@@ -130,10 +142,9 @@ func (j job[Reply]) run(f *Frontend, slot admission.Slot) (*Reply, error) {
 	return commit()
 }
 
-func (j job[Reply]) runCheck(f *Frontend, slot admission.Slot) (commit func() (*Reply, error), err error) {
-	defer slot.Release()
+func (j job[Reply]) runCheck(f *Frontend, reservation *quota.Reservation) (commit func() (*Reply, error), err error) {
 	// If this write fails, the waiting request repeats it before it answers "processing".
 	timer := time.AfterFunc(slowCheckDelay, func() { workerpool.LogPanic(f.config.Logger, func() { _, _ = j.markStarted(holdTimeout) }) })
 	defer timer.Stop()
-	return j.check(context.Background()) // The validator has its own timeouts.
+	return j.check(context.Background(), reservation) // The validator has its own timeouts.
 }

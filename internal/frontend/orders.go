@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
-	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 )
@@ -42,10 +41,12 @@ func (f *Frontend) createOrder(e *exchange) error {
 		return err
 	}
 	order.Renewal = f.isRenewalOnFormerShard(&order, settings)
-	if err := f.checkOrderLimits(e, &order, isRenewalDue); err != nil {
+	reservation, err := f.reserveOrder(e, &order, isRenewalDue)
+	if err != nil {
 		return err
 	}
 	reply, err := f.storeOrder(e, &order, replaced)
+	reservation.Settle(err == nil && !reply.State.Order.Renewal)
 	if err != nil {
 		return err
 	}
@@ -56,9 +57,6 @@ func (f *Frontend) createOrder(e *exchange) error {
 	f.gate.GrantCredit(reply.State.Order.ID, len(identifiers))
 	if reply.Congested {
 		f.gate.ReportCongestion()
-	}
-	if !reply.State.Order.Renewal {
-		f.limiter.Charge(quota.OrdersPerAccount, e.account.url)
 	}
 	return f.writeOrder(e, http.StatusCreated, reply.State)
 }

@@ -1,88 +1,116 @@
 package frontend
 
 import (
-	"cmp"
+	"math/rand/v2"
+	"time"
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 )
 
-// checkOrderLimits refuses a new order that a rate limit forbids, and marks one that passes only as
-// a renewal. isRenewalDue means that the order replaces a certificate whose renewal window has opened.
-func (f *Frontend) checkOrderLimits(e *exchange, order *shardapi.Order, isRenewalDue bool) error {
-	if !f.limiter.HasBlocks() {
-		return nil
-	}
-	for _, identifier := range order.Identifiers {
-		if problem := f.checkValidationLimit(e, identifier); problem != nil {
-			return problem
+const (
+	// maxReservationWait bounds the wait, from the start of a request, for events in progress that hold the rest of an allowance.
+	maxReservationWait      = 3 * time.Second
+	reservationPollInterval = 100 * time.Millisecond
+)
+
+// reserveEvent applies demands to one event. After a refusal, selectMode may exempt the event from that kind of limit
+// by returning another mode than quota.Enforce. It may be nil.
+func (f *Frontend) reserveEvent(e *exchange, demands []quota.Demand, selectMode func(quota.Kind) (quota.Mode, error)) (*quota.Reservation, error) {
+	for enforced := make(map[quota.Kind]bool); ; {
+		reservation, refusal := f.limiter.Reserve(demands, e.getTimeout())
+		if refusal == nil {
+			return reservation, nil
 		}
+		if selectMode != nil && !enforced[refusal.Kind] {
+			mode, err := selectMode(refusal.Kind)
+			if err != nil {
+				return nil, err
+			}
+			if enforced[refusal.Kind] = mode == quota.Enforce; mode != quota.Enforce {
+				for i := range demands {
+					if demands[i].Kind == refusal.Kind {
+						demands[i].Mode = mode
+					}
+				}
+				continue
+			}
+		}
+		switch {
+		case refusal.Problem != nil:
+			return nil, refusal.Problem
+		case time.Since(e.startTime) >= maxReservationWait:
+			return nil, newUnavailable("requests in progress may reach the limit " + string(refusal.Kind))
+		}
+		time.Sleep(reservationPollInterval/2 + rand.N(reservationPollInterval))
+	}
+}
+
+// reserveOrder applies the rate limits to a new order, and marks one that passes only as a renewal. isRenewalDue means that
+// the order replaces a certificate whose renewal window has opened.
+func (f *Frontend) reserveOrder(e *exchange, order *shardapi.Order, isRenewalDue bool) (*quota.Reservation, error) {
+	var demands []quota.Demand
+	for _, identifier := range order.Identifiers {
+		demands = append(demands, newValidationDemand(e.account, identifier, quota.CheckOnly))
 	}
 	// A certificate can be replaced only once, so a mass replacement is never refused.
 	if !isRenewalDue {
-		if problem := f.limiter.Check(quota.CertificatesPerNameSet, quota.FormatNameSet(order.Identifiers)); problem != nil {
-			return problem
+		demands = append(demands, newNameSetDemand(order, quota.CheckOnly))
+	}
+	if !order.Renewal {
+		demands = append(demands, quota.Demand{Kind: quota.OrdersPerAccount, Subject: e.account.url})
+	}
+	return f.reserveEvent(e, appendDomainDemands(demands, order, quota.CheckOnly), func(kind quota.Kind) (mode quota.Mode, err error) {
+		if kind != quota.OrdersPerAccount && kind != quota.CertificatesPerDomain {
+			return quota.Enforce, nil
 		}
-	}
-	problem := cmp.Or(f.limiter.Check(quota.OrdersPerAccount, e.account.url), f.checkDomainLimit(order))
-	if problem == nil || order.Renewal {
-		return nil
-	}
-	err := f.exemptRenewal(e, order, problem)
-	order.Renewal = err == nil
-	return err
+		mode, err = f.selectRenewalMode(e, order)
+		order.Renewal = mode == quota.Ignore
+		return mode, err
+	})
 }
 
-func (f *Frontend) checkDomainLimit(order *shardapi.Order) *acme.Problem {
-	for _, domain := range quota.ListRegisteredDomains(order.Identifiers) {
-		if problem := f.limiter.Check(quota.CertificatesPerDomain, domain); problem != nil {
-			return problem
+// reserveCertificate and reserveValidation apply to the orders that were created before a limit was reached, of which there may be any number.
+func (f *Frontend) reserveCertificate(e *exchange, order *shardapi.Order) (*quota.Reservation, error) {
+	demands := appendDomainDemands([]quota.Demand{newNameSetDemand(order, quota.Enforce)}, order, quota.Enforce)
+	return f.reserveEvent(e, demands, func(kind quota.Kind) (quota.Mode, error) {
+		if kind == quota.CertificatesPerDomain {
+			return f.selectRenewalMode(e, order)
 		}
-	}
-	return nil
-}
-
-// exemptRenewal returns problem unless order is a renewal. Only an order that would be refused pays
-// for this lookup on all shards; its own shard marks the others.
-func (f *Frontend) exemptRenewal(e *exchange, order *shardapi.Order, problem *acme.Problem) error {
-	control, err := f.fetchControl(e, order.Identifiers, showsRenewal)
-	if err == nil && !control.Renewal {
-		return problem
-	}
-	return err
-}
-
-// checkValidationLimit and checkFinalizationLimits apply to the orders that were created before a
-// limit was reached, of which there may be any number.
-func (f *Frontend) checkValidationLimit(e *exchange, identifier acme.Identifier) *acme.Problem {
-	if !f.limiter.HasBlocks() {
-		return nil
-	}
-	return f.limiter.Check(quota.FailedValidations, quota.FormatValidation(e.account.url, identifier))
-}
-
-func (f *Frontend) checkFinalizationLimits(e *exchange, order *shardapi.Order) error {
-	if !f.limiter.HasBlocks() {
-		return nil
-	}
-	if problem := f.limiter.Check(quota.CertificatesPerNameSet, quota.FormatNameSet(order.Identifiers)); problem != nil {
 		if _, isRenewalDue, err := f.findReplacedOrder(e, order); !isRenewalDue {
-			return cmp.Or[error](err, problem)
+			return quota.Enforce, err
 		}
-	}
-	if problem := f.checkDomainLimit(order); problem != nil && !order.Renewal {
-		return f.exemptRenewal(e, order, problem)
-	}
-	return nil
+		return quota.CountOnly, nil
+	})
 }
 
-// chargeCertificate is called once for an order, after its entry was committed.
-func (f *Frontend) chargeCertificate(order *shardapi.Order) {
-	f.limiter.Charge(quota.CertificatesPerNameSet, quota.FormatNameSet(order.Identifiers))
+func (f *Frontend) reserveValidation(e *exchange, identifier acme.Identifier) (*quota.Reservation, error) {
+	return f.reserveEvent(e, []quota.Demand{newValidationDemand(e.account, identifier, quota.Enforce)}, nil)
+}
+
+// selectRenewalMode returns quota.Ignore if any shard knows order as a renewal.
+func (f *Frontend) selectRenewalMode(e *exchange, order *shardapi.Order) (quota.Mode, error) {
+	if control, err := f.fetchControl(e, order.Identifiers, showsRenewal); err != nil || !control.Renewal {
+		return quota.Enforce, err
+	}
+	return quota.Ignore, nil
+}
+
+func newValidationDemand(owner *account, identifier acme.Identifier, mode quota.Mode) quota.Demand {
+	return quota.Demand{Kind: quota.FailedValidations, Subject: quota.FormatValidation(owner.url, identifier), Mode: mode}
+}
+
+func newNameSetDemand(order *shardapi.Order, mode quota.Mode) quota.Demand {
+	return quota.Demand{Kind: quota.CertificatesPerNameSet, Subject: quota.FormatNameSet(order.Identifiers), Mode: mode}
+}
+
+// appendDomainDemands appends nothing for a renewal.
+func appendDomainDemands(demands []quota.Demand, order *shardapi.Order, mode quota.Mode) []quota.Demand {
 	if !order.Renewal {
 		for _, domain := range quota.ListRegisteredDomains(order.Identifiers) {
-			f.limiter.Charge(quota.CertificatesPerDomain, domain)
+			demands = append(demands, quota.Demand{Kind: quota.CertificatesPerDomain, Subject: domain, Mode: mode})
 		}
 	}
+	return demands
 }

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/netip"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -89,15 +90,19 @@ func newStatelessShard(publicKeyInfo []byte) rpc.Caller {
 }
 
 func newTestFrontend(t testing.TB, shard rpc.Caller) *Frontend {
+	return newNumberedFrontend(t, shard, 0)
+}
+
+func newNumberedFrontend(t testing.TB, shard rpc.Caller, number uint16) *Frontend {
 	caID, mux := testutil.Must(mtc.ParseTrustAnchorID("32473.1")), rpc.NewMux()
 	log := newFakeLog()
 	frontend, err := New(Config{
-		WaitForCPU: runtime.Gosched,
-		BaseURL:    testBaseURL, CA: testutil.Must(mtc.NewSigner(caID, testutil.Must(mtc.GenerateKey(mtc.SchemeEd25519Padded)))).Verifier(),
+		Number: number, WaitForCPU: runtime.Gosched,
+		BaseURL: testBaseURL, CA: testutil.Must(mtc.NewSigner(caID, testutil.Must(mtc.GenerateKey(mtc.SchemeEd25519Padded)))).Verifier(),
 		Validator: acceptingValidator{}, MaxJobCount: 16, Mux: mux, Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
 	}, Settings{
 		Shards: []rpc.Caller{shard}, AccountShardCount: 1, OrderShardCount: 1, Sequencer: log, Readers: log,
-		Frontends: []rpc.Caller{rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}}, Limits: quota.NewLoadTestLimits(),
+		Frontends: slices.Repeat([]rpc.Caller{rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}}, int(number)+1), Limits: quota.NewLoadTestLimits(),
 		Policy: testutil.Must(profile.New(profile.Config{CAID: caID, AllowedSuffixes: []string{"test"}})),
 	})
 	if err != nil {

@@ -69,6 +69,9 @@ func (n *node) newFrontendRole(server *frontend.Frontend, public *httpsserver.Se
 			if !server.IsReady() {
 				return nodeapi.RoleStatus{Reason: "waiting for a reader"}
 			}
+			if !server.HasRateLimitCounts() {
+				return nodeapi.RoleStatus{Reason: "copying the counts of the rate limits from other frontends"}
+			}
 			status := dependencies.getStatus()
 			if err := server.CheckBlockedKeys(); err != nil {
 				status.Outage = "refusing signed requests other than POST-as-GET: " + err.Error()

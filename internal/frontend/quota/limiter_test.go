@@ -1,8 +1,10 @@
 package quota
 
 import (
+	"context"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,88 +13,232 @@ import (
 	"heliotrope.example/mtca/internal/rpc"
 )
 
-func newLimiters(limits Limits) (limiters []*Limiter) {
-	var frontends []rpc.Caller
-	for range 3 {
-		mux := rpc.NewMux()
-		limiters = append(limiters, NewLimiter(mux))
-		frontends = append(frontends, rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend})
-	}
-	for _, limiter := range limiters {
-		limiter.Reload(limits, frontends)
-	}
-	return limiters
+// testFrontend is a limiter that can be cut off and restarted.
+type testFrontend struct {
+	limiter  *Limiter
+	mux      atomic.Pointer[rpc.Mux]
+	isCutOff atomic.Bool
+	stop     context.CancelFunc
 }
 
-// exhaustLimit spreads requests over all frontends and returns how many were allowed.
-func exhaustLimit(limiters []*Limiter, subject string) (count int, problem *acme.Problem) {
-	for ; count < 1000; count++ {
-		limiter := limiters[count%len(limiters)]
-		if problem = limiter.Check(OrdersPerAccount, subject); problem != nil {
-			break
-		}
-		limiter.Charge(OrdersPerAccount, subject)
+type testLink struct{ from, to *testFrontend }
+
+func (l testLink) Send(method uint16, request []byte, timeout time.Duration, done func([]byte, error)) {
+	if mux := l.to.mux.Load(); mux == nil || l.from != l.to && (l.from.isCutOff.Load() || l.to.isCutOff.Load()) {
+		done(nil, rpc.ErrUnavailable)
+	} else {
+		rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}.Send(method, request, timeout, done)
 	}
-	return count, problem
+}
+
+type testCluster struct {
+	t         *testing.T
+	limits    Limits
+	frontends []*testFrontend
+}
+
+const settlingTime = (inheritanceProbeCount + 2) * probeInterval
+
+func runCluster(t *testing.T, limit Limit, test func(*testing.T, *testCluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &testCluster{t: t, limits: NewDefaultLimits(), frontends: []*testFrontend{{}, {}, {}}}
+		c.limits.OrdersPerAccount = limit
+		for number := range c.frontends {
+			c.start(number)
+		}
+		synctest.Sleep(settlingTime)
+		test(t, c)
+	})
+}
+
+// start gives the frontend with number an empty limiter.
+func (c *testCluster) start(number int) {
+	frontend, mux := c.frontends[number], rpc.NewMux()
+	if frontend.stop != nil {
+		frontend.stop()
+	}
+	ctx, stop := context.WithCancel(c.t.Context())
+	frontend.limiter, frontend.stop = NewLimiter(mux, uint16(number)), stop
+	frontend.mux.Store(mux)
+	c.reload(frontend)
+	go frontend.limiter.Run(ctx)
+	synctest.Wait()
+}
+
+func (c *testCluster) reload(frontends ...*testFrontend) {
+	for _, frontend := range frontends {
+		var links []rpc.Caller
+		for _, other := range c.frontends {
+			links = append(links, testLink{frontend, other})
+		}
+		frontend.limiter.Reload(c.limits, links)
+	}
+}
+
+func (c *testCluster) reserve(number int, name string) (*Reservation, *Refusal) {
+	return c.frontends[number].limiter.Reserve([]Demand{{Kind: OrdersPerAccount, Subject: name}}, time.Second)
+}
+
+// countAllowed spreads up to maxCount events over the frontends that are not cut off.
+func (c *testCluster) countAllowed(name string, maxCount int) (count int, refusal *Refusal) {
+	for attempt := 0; count < maxCount; attempt++ {
+		if number := attempt % len(c.frontends); !c.frontends[number].isCutOff.Load() {
+			var reservation *Reservation
+			if reservation, refusal = c.reserve(number, name); refusal != nil {
+				break
+			}
+			reservation.Settle(true)
+			synctest.Sleep(time.Duration(len(c.frontends)) * chargeInterval)
+			count++
+		}
+	}
+	return count, refusal
+}
+
+// checkAllowed uses enough subjects for every choice of owners to occur.
+func (c *testCluster) checkAllowed(maxCount, expected int) {
+	c.t.Helper()
+	for index := range 50 {
+		if count, _ := c.countAllowed(fmt.Sprint(index), maxCount); count != expected {
+			c.t.Fatalf("subject %d was allowed %d events, expected %d", index, count, expected)
+		}
+	}
 }
 
 func TestLimitHoldsAcrossFrontendsAndRefills(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		limits := NewDefaultLimits()
-		limits.OrdersPerAccount = Limit{Count: 4, PeriodHours: 1, Overrides: map[string]int64{"large": 60}}
-		limiters := newLimiters(limits)
-		if limiters[0].HasBlocks() {
-			t.Error("HasBlocks is true before any request")
-		}
+	runCluster(t, Limit{Count: 4, PeriodHours: 1, Overrides: map[string]int64{"large": 60}}, func(t *testing.T, c *testCluster) {
 		for _, step := range []struct {
 			wait                        time.Duration
 			subject                     string
 			expectedCount, retrySeconds int
 		}{
 			{0, "small", 4, 900},
-			{0, "large", 60, 60},
 			{899 * time.Second, "small", 0, 1},
 			{time.Second, "small", 1, 900},
+			{0, "large", 60, 60},
 			{24 * time.Hour, "small", 4, 900},
 		} {
 			time.Sleep(step.wait)
-			count, problem := exhaustLimit(limiters, step.subject)
-			if count != step.expectedCount || problem.Type != acme.RateLimited || problem.RetryAfterSeconds != step.retrySeconds {
-				t.Errorf("%+v: allowed %d, then %+v", step, count, problem)
+			count, refusal := c.countAllowed(step.subject, 1000)
+			if count != step.expectedCount || refusal.Problem.Type != acme.RateLimited || refusal.Problem.RetryAfterSeconds != step.retrySeconds {
+				t.Errorf("%+v: allowed %d, then %+v", step, count, refusal.Problem)
 			}
-			if !limiters[2].HasBlocks() || limiters[1].Check(FailedValidations, step.subject) != nil {
-				t.Errorf("%+v: expected a block of this kind only", step)
+			if _, refusal := c.frontends[1].limiter.Reserve([]Demand{{FailedValidations, step.subject, CheckOnly}}, time.Second); refusal != nil {
+				t.Errorf("%+v: expected a refusal of this kind only", step)
 			}
+		}
+	})
+}
+
+func TestEventsInProgressHoldTheAllowance(t *testing.T) {
+	runCluster(t, Limit{Count: 2, PeriodHours: 24}, func(t *testing.T, c *testCluster) {
+		checkOpen := func() {
+			t.Helper()
+			if _, refusal := c.reserve(2, "a"); refusal == nil || refusal.Problem != nil {
+				t.Fatalf("refusal is %+v, expected one without a problem", refusal)
+			}
+		}
+		released, _ := c.reserve(0, "a")
+		c.reserve(1, "a") // Its frontend dies.
+		checkOpen()
+		released.Settle(false)
+		released.Settle(true)
+		if count, _ := c.countAllowed("a", 10); count != 1 {
+			t.Errorf("%d events were allowed beside a hold, expected 1", count)
+		}
+		checkOpen()
+		synctest.Sleep(holdLifetime + probeInterval)
+		if count, refusal := c.countAllowed("a", 10); count != 1 || refusal.Problem == nil {
+			t.Errorf("%d events were allowed after the hold's expiry, expected 1 and then a problem", count)
+		}
+	})
+}
+
+func TestCountsSurviveTheLossOfOneFrontendAtATime(t *testing.T) {
+	for name, fault := range map[string]func(*testCluster){
+		"stop": func(c *testCluster) { c.frontends[0].isCutOff.Store(true) },
+		"rolling restart": func(c *testCluster) {
+			for number := range c.frontends {
+				c.start(number)
+			}
+		},
+		"stop, then restarts": func(c *testCluster) {
+			c.frontends[0].isCutOff.Store(true)
+			for _, number := range []int{1, 2} {
+				synctest.Sleep(settlingTime)
+				c.start(number)
+			}
+		},
+		"addition": func(c *testCluster) {
+			c.frontends = append(c.frontends, new(testFrontend))
+			c.reload(c.frontends[:3]...)
+			c.start(3)
+		},
+		"removal, then a restart": func(c *testCluster) {
+			c.frontends = c.frontends[:2]
+			c.reload(c.frontends...)
+			synctest.Sleep(settlingTime)
+			c.start(0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, Limit{Count: 5, PeriodHours: 24}, func(_ *testing.T, c *testCluster) {
+				c.checkAllowed(3, 3)
+				fault(c)
+				c.checkAllowed(10, 2)
+			})
+		})
+	}
+}
+
+func TestFrontendThatWasCutOffLearnsTheMissedCounts(t *testing.T) {
+	runCluster(t, Limit{Count: 5, PeriodHours: 24}, func(_ *testing.T, c *testCluster) {
+		c.frontends[0].isCutOff.Store(true)
+		c.checkAllowed(3, 3)
+		synctest.Sleep(settlingTime)
+		c.frontends[0].isCutOff.Store(false)
+		synctest.Sleep(settlingTime)
+		c.checkAllowed(10, 2)
+	})
+}
+
+func TestChangedLimitKeepsTheCounts(t *testing.T) {
+	runCluster(t, Limit{Count: 6, PeriodHours: 24}, func(_ *testing.T, c *testCluster) {
+		c.checkAllowed(4, 4)
+		for _, step := range []struct{ count, expected int }{{5, 1}, {4, 0}, {8, 3}} {
+			c.limits.OrdersPerAccount.Count = int64(step.count)
+			c.reload(c.frontends...)
+			c.checkAllowed(10, step.expected)
 		}
 	})
 }
 
 func TestChargesBeyondThePromptRateAreDelayedButAllCount(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const count = 10 * promptChargeBurst
-		limits := NewDefaultLimits()
-		limits.OrdersPerAccount = Limit{Count: count, PeriodHours: 1}
-		limiters := newLimiters(limits)
+	const count = 10 * promptChargeBurst
+	runCluster(t, Limit{Count: count, PeriodHours: 24}, func(t *testing.T, c *testCluster) {
+		caller := c.frontends[0].limiter.settings.Load()
+		number := int(caller.findOwners(caller.describeSubject(OrdersPerAccount, "busy").Key)[0].number+1) % len(c.frontends)
 		for range count {
-			limiters[0].Charge(OrdersPerAccount, "busy")
+			reservation, _ := c.reserve(number, "busy")
+			reservation.Settle(true)
 		}
-		if problem := limiters[1].Check(OrdersPerAccount, "busy"); problem != nil {
-			t.Errorf("before the lists were sent: %v", problem)
+		if _, refusal := c.reserve(1, "busy"); refusal == nil || refusal.Problem != nil {
+			t.Errorf("before the lists were sent, the refusal is %+v, expected one without a problem", refusal)
 		}
-		synctest.Sleep(time.Duration(len(limiters)) * chargeInterval)
-		if limiters[1].Check(OrdersPerAccount, "busy") == nil {
-			t.Errorf("the subject is not blocked after %d charges", count)
+		synctest.Sleep(time.Duration(len(c.frontends)) * chargeInterval)
+		if _, refusal := c.reserve(1, "busy"); refusal == nil || refusal.Problem == nil {
+			t.Errorf("the subject is not at its limit after %d charges", count)
 		}
 	})
 }
 
 func TestFullTableKeepsTheLatestTimes(t *testing.T) {
-	times := newTable(setSize)
-	times.update(0, func(time.Duration) time.Duration { return time.Hour })
+	counts := make(table, 1)
+	counts.put(usage{0, time.Hour, 1}, 0)
 	for key := range uint64(1000) {
-		times.update(key+1, func(time.Duration) time.Duration { return time.Second })
+		counts.put(usage{key + 1, time.Second, 1}, 0)
 	}
-	if actual := fmt.Sprint(times.get(0), times.get(1000), times.get(500)); actual != "1h0m0s 1s 0s" {
+	if actual := fmt.Sprint(counts.getRemaining(0, 1, 0), counts.getRemaining(1000, 1, 0), counts.getRemaining(500, 1, 0)); actual != "1h0m0s 1s 0s" {
 		t.Errorf("times of the heavy, newest and an evicted key = %s", actual)
 	}
 }

@@ -3,21 +3,27 @@
 package quota
 
 import (
+	"time"
+
 	"github.com/tinylib/msgp/msgp"
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z block) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *demand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Key)
-	o = msgp.AppendDuration(o, z.Duration)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Subject.Key)
+	o = msgp.AppendInt64(o, z.Subject.Count)
+	o = msgp.AppendDuration(o, z.Subject.Period)
+	o = msgp.AppendBool(o, z.NeedsHold)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *block) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *demand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -25,17 +31,51 @@ func (z *block) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		z.Key, bts, err = msgp.ReadUint64Bytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Key")
+			err = msgp.WrapError(err, "Subject")
 			return
+		}
+		for zb0002 > 0 {
+			z.Subject.Key, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Subject", "Key")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Subject.Count, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Subject", "Count")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Subject.Period, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Subject", "Period")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Duration, bts, err = msgp.ReadDurationBytes(bts)
+		z.NeedsHold, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Duration")
+			err = msgp.WrapError(err, "NeedsHold")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -54,13 +94,438 @@ func (z *block) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z block) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.DurationSize
+func (z *demand) Msgsize() (s int) {
+	s = 1 + 1 + msgp.Uint64Size + msgp.Int64Size + msgp.DurationSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z charge) MarshalMsg(b []byte) (o []byte, err error) {
+func (z pageRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint16(o, z.Number)
+	o = msgp.AppendUint8(o, z.Page)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *pageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Number, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Number")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Page, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Page")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z pageRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *reserveReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Waits)))
+	for za0001 := range z.Waits {
+		o = msgp.AppendDuration(o, z.Waits[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *reserveReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Waits")
+			return
+		}
+		if cap(z.Waits) >= int(zb0002) {
+			z.Waits = (z.Waits)[:zb0002]
+		} else {
+			z.Waits = make([]time.Duration, zb0002)
+		}
+		for za0001 := range z.Waits {
+			z.Waits[za0001], bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Waits", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *reserveReply) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Waits) * (msgp.DurationSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *reserveRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.HoldID)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Demands)))
+	for za0001 := range z.Demands {
+		o, err = z.Demands[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Demands", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *reserveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.HoldID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HoldID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Demands")
+			return
+		}
+		if cap(z.Demands) >= int(zb0002) {
+			z.Demands = (z.Demands)[:zb0002]
+		} else {
+			z.Demands = make([]demand, zb0002)
+		}
+		for za0001 := range z.Demands {
+			bts, err = z.Demands[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Demands", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *reserveRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Demands {
+		s += z.Demands[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *settlement) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Subject.Key)
+	o = msgp.AppendInt64(o, z.Subject.Count)
+	o = msgp.AppendDuration(o, z.Subject.Period)
+	o = msgp.AppendUint64(o, z.HoldID)
+	o = msgp.AppendBool(o, z.IsCharge)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *settlement) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Subject")
+			return
+		}
+		for zb0002 > 0 {
+			z.Subject.Key, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Subject", "Key")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Subject.Count, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Subject", "Count")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Subject.Period, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Subject", "Period")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HoldID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HoldID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsCharge, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsCharge")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *settlement) Msgsize() (s int) {
+	s = 1 + 1 + msgp.Uint64Size + msgp.Int64Size + msgp.DurationSize + msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *settlementList) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Settlements)))
+	for za0001 := range z.Settlements {
+		// array header, size 3
+		o = append(o, 0x93)
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint64(o, z.Settlements[za0001].Subject.Key)
+		o = msgp.AppendInt64(o, z.Settlements[za0001].Subject.Count)
+		o = msgp.AppendDuration(o, z.Settlements[za0001].Subject.Period)
+		o = msgp.AppendUint64(o, z.Settlements[za0001].HoldID)
+		o = msgp.AppendBool(o, z.Settlements[za0001].IsCharge)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *settlementList) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Settlements")
+			return
+		}
+		if cap(z.Settlements) >= int(zb0002) {
+			z.Settlements = (z.Settlements)[:zb0002]
+		} else {
+			z.Settlements = make([]settlement, zb0002)
+		}
+		for za0001 := range z.Settlements {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Settlements", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Settlements", za0001, "Subject")
+					return
+				}
+				for zb0004 > 0 {
+					z.Settlements[za0001].Subject.Key, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Settlements", za0001, "Subject", "Key")
+						return
+					}
+					if zb0004--; zb0004 == 0 {
+						break
+					}
+					z.Settlements[za0001].Subject.Count, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Settlements", za0001, "Subject", "Count")
+						return
+					}
+					if zb0004--; zb0004 == 0 {
+						break
+					}
+					z.Settlements[za0001].Subject.Period, bts, err = msgp.ReadDurationBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Settlements", za0001, "Subject", "Period")
+						return
+					}
+					if zb0004--; zb0004 == 0 {
+						break
+					}
+					for ; zb0004 > 0; zb0004-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Settlements[za0001].HoldID, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Settlements", za0001, "HoldID")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Settlements[za0001].IsCharge, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Settlements", za0001, "IsCharge")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *settlementList) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Settlements) * (25 + 18 + msgp.Uint64Size + msgp.Int64Size + msgp.DurationSize + msgp.Uint64Size + msgp.BoolSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z subject) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
@@ -71,7 +536,7 @@ func (z charge) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *charge) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *subject) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -116,29 +581,91 @@ func (z *charge) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z charge) Msgsize() (s int) {
+func (z subject) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.DurationSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *chargeList) MarshalMsg(b []byte) (o []byte, err error) {
+func (z usage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Key)
+	o = msgp.AppendDuration(o, z.Remaining)
+	o = msgp.AppendDuration(o, z.Interval)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Key, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Remaining, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Remaining")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Interval, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Interval")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z usage) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *usagePage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
 	o = append(o, 0x91)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Charges)))
-	for za0001 := range z.Charges {
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Usages)))
+	for za0001 := range z.Usages {
 		// array header, size 3
 		o = append(o, 0x93)
-		o = msgp.AppendUint64(o, z.Charges[za0001].Key)
-		o = msgp.AppendInt64(o, z.Charges[za0001].Count)
-		o = msgp.AppendDuration(o, z.Charges[za0001].Period)
+		o = msgp.AppendUint64(o, z.Usages[za0001].Key)
+		o = msgp.AppendDuration(o, z.Usages[za0001].Remaining)
+		o = msgp.AppendDuration(o, z.Usages[za0001].Interval)
 	}
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *chargeList) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *usagePage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -149,41 +676,41 @@ func (z *chargeList) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Charges")
+			err = msgp.WrapError(err, "Usages")
 			return
 		}
-		if cap(z.Charges) >= int(zb0002) {
-			z.Charges = (z.Charges)[:zb0002]
+		if cap(z.Usages) >= int(zb0002) {
+			z.Usages = (z.Usages)[:zb0002]
 		} else {
-			z.Charges = make([]charge, zb0002)
+			z.Usages = make([]usage, zb0002)
 		}
-		for za0001 := range z.Charges {
+		for za0001 := range z.Usages {
 			var zb0003 uint32
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Charges", za0001)
+				err = msgp.WrapError(err, "Usages", za0001)
 				return
 			}
 			for zb0003 > 0 {
-				z.Charges[za0001].Key, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Usages[za0001].Key, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Charges", za0001, "Key")
+					err = msgp.WrapError(err, "Usages", za0001, "Key")
 					return
 				}
 				if zb0003--; zb0003 == 0 {
 					break
 				}
-				z.Charges[za0001].Count, bts, err = msgp.ReadInt64Bytes(bts)
+				z.Usages[za0001].Remaining, bts, err = msgp.ReadDurationBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Charges", za0001, "Count")
+					err = msgp.WrapError(err, "Usages", za0001, "Remaining")
 					return
 				}
 				if zb0003--; zb0003 == 0 {
 					break
 				}
-				z.Charges[za0001].Period, bts, err = msgp.ReadDurationBytes(bts)
+				z.Usages[za0001].Interval, bts, err = msgp.ReadDurationBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Charges", za0001, "Period")
+					err = msgp.WrapError(err, "Usages", za0001, "Interval")
 					return
 				}
 				if zb0003--; zb0003 == 0 {
@@ -214,7 +741,7 @@ func (z *chargeList) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *chargeList) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Charges) * (18 + msgp.Uint64Size + msgp.Int64Size + msgp.DurationSize))
+func (z *usagePage) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Usages) * (24 + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize))
 	return
 }

@@ -1,53 +1,50 @@
 package quota
 
-import (
-	"sync"
-	"time"
-)
+import "time"
 
-const (
-	setSize   = 8
-	lockCount = 64
-)
+const setSize = 8
 
+// slot holds when the allowance of a subject is complete again (generic cell rate algorithm).
 type slot struct {
-	key  uint64
-	time time.Duration
+	key        uint64
+	refillTime time.Duration
+	interval   time.Duration // that refillTime was computed with
 }
 
-// table maps keys to future times in fixed memory. When a set is full, it forgets the key with
-// the earliest time, which is the subject furthest from its limit.
-type table struct {
-	sets  [][setSize]slot
-	locks [lockCount]sync.Mutex
-}
+// table holds slots in fixed memory. When a set is full, it forgets the slot with the earliest
+// time, which is the subject furthest from its limit.
+type table [][setSize]slot
 
-func newTable(capacity int) *table { return &table{sets: make([][setSize]slot, capacity/setSize)} }
-
-// update replaces the time of key, which is 0 if it is absent, by the result of change, unless
-// that is the same.
-func (t *table) update(key uint64, change func(time.Duration) time.Duration) time.Duration {
-	index := key % uint64(len(t.sets))
-	t.locks[index%lockCount].Lock()
-	defer t.locks[index%lockCount].Unlock()
-	set := &t.sets[index]
-	target, current := &set[0], time.Duration(0)
+// find returns the slot of key, or else the one that it would displace.
+func (t table) find(key uint64) *slot {
+	set := &t[key%uint64(len(t))]
+	target := &set[0]
 	for i := range set {
 		if set[i].key == key {
-			target, current = &set[i], set[i].time
-			break
+			return &set[i]
 		}
-		if set[i].time < target.time {
+		if set[i].refillTime < target.refillTime {
 			target = &set[i]
 		}
 	}
-	next := change(current)
-	if next != current {
-		*target = slot{key, next}
-	}
-	return next
+	return target
 }
 
-func (t *table) get(key uint64) time.Duration {
-	return t.update(key, func(current time.Duration) time.Duration { return current })
+// getRemaining returns the time from now until the allowance of key is complete, if it grows by one event per interval.
+// The number of counted events is independent of interval, so a changed limit keeps it.
+func (t table) getRemaining(key uint64, interval, now time.Duration) time.Duration {
+	found := t.find(key)
+	if found.key != key || found.refillTime <= now {
+		return 0
+	}
+	if found.interval != interval {
+		const maxRemaining = float64(2 * maxPeriodHours * time.Hour)
+		remaining := min(float64(found.refillTime-now)/float64(found.interval)*float64(interval), maxRemaining)
+		*found = slot{key, now + time.Duration(remaining), interval}
+	}
+	return found.refillTime - now
+}
+
+func (t table) put(counted usage, now time.Duration) {
+	*t.find(counted.Key) = slot{counted.Key, now + counted.Remaining, counted.Interval}
 }

@@ -1,0 +1,20 @@
+# Rate limits lapsed
+
+**Found by** earlier fault tests, a review of the documented limits and an independent test of ACME (all model-labelled). With one of three frontends
+stopped, a third of the names got 12 certificates under a limit of 5. A restart forgot that frontend's counts, all concurrent requests passed a limit,
+and lowering a limit reset its counts.
+
+**Cause.** One frontend counted each subject, after the event, under a key that included the limit. The others only learned when it was reached.
+
+**Fix.** Two frontends count each subject, selected by rendezvous hashing among those that answer. Before an event, the first one sets one event of the allowance
+aside, until the outcome arrives or 45 s pass. A request that only such holds prevent waits, since a 429 could be wrong. A frontend copies its counts from
+the others when it starts, when it inherits subjects, and before one whose call has failed asks it again. A count stores its rate, and is rescaled.
+
+Counting in the shards would also survive a stop of all frontends. It was rejected on paper: three more Raft writes per order, each on another shard.
+
+**Cost.** Three more rounds of calls per order. With `mtca-sim load --dev --rate 4000 --duration 15s` on 32 cores, the medians of three runs were 1,365 instead
+of 1,296 µs of CPU per certificate, which is within the noise, and a p50 of 0.40 instead of 0.37 s. The table takes 48 instead of 36 MiB. A frontend that stops
+responding delays the requests that ask it by up to 1 s. During an upgrade, frontends of the two versions count separately.
+
+**Tests.** `TestConcurrentRequestsDoNotPassALimit`, `TestRateLimitsHoldWhileFrontendsRestartAndStop`, `TestCountsSurviveTheLossOfOneFrontendAtATime`,
+`TestFrontendThatWasCutOffLearnsTheMissedCounts`, `TestEventsInProgressHoldTheAllowance`, `TestChangedLimitKeepsTheCounts`.
