@@ -7,7 +7,7 @@ import (
 )
 
 // keyScanChunkEntries bounds the memory of one step of a key scan, and the size of its command.
-const keyScanChunkEntries = 16384
+const keyScanChunkEntries = 2048
 
 // keyScan is a search of the unexpired entries for the keys that were blocked since the last one.
 // An index by key would cost every issuance a random write; a scan costs only when keys are blocked,
