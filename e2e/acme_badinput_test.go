@@ -292,7 +292,7 @@ func (s *acmeServer) sendIncomplete(address, text string) (*acmeResponse, error)
 
 func TestOversizedNestedAndSlowRequestsAreRefusedInBoundedMemory(t *testing.T) {
 	t.Parallel()
-	const requestCount, maxPeakKiB = 64, 512 << 10
+	const requestCount, maxPeakKiB = 64, 256 << 10
 	s := startACMEServer(t)
 	owner := s.newAccount(t)
 	checkAll := func(status int, detail string, post func(*acmeServer, int) (*acmeResponse, error)) func(*testing.T, *acmeServer) {

@@ -109,7 +109,8 @@ func (r *signedRequest) encode() jsontext.Value {
 	return testutil.Must(json.Marshal(members))
 }
 
-// postRequest repeats a request that a busy machine or a failover made fail, unless an edit chose its nonce.
+// postRequest repeats a request that admission control refused. Only after a fault does it repeat one that got another 503,
+// or badNonce for a fresh nonce.
 func (s *acmeServer) postRequest(ctx context.Context, by signer, url string, payload any, edits ...func(*signedRequest)) (*acmeResponse, error) {
 	for deadline := time.Now().Add(testcluster.Timeout); ; {
 		response, err := s.sendRequest(ctx, http.MethodHead, s.directory.NewNonce, nil, nil)
@@ -125,7 +126,9 @@ func (s *acmeServer) postRequest(ctx context.Context, by signer, url string, pay
 			return nil, err
 		}
 		isNonceLost := request.protected["nonce"] == nonce && bytes.Contains(response.body, []byte(acme.BadNonce))
-		if !isNonceLost && response.StatusCode != http.StatusServiceUnavailable || time.Now().After(deadline) {
+		isUnavailable := response.StatusCode == http.StatusServiceUnavailable
+		isOverloaded := isUnavailable && bytes.Contains(response.body, []byte("the service is overloaded"))
+		if isRepeatable := isOverloaded || s.HasHadFault() && (isNonceLost || isUnavailable); !isRepeatable || time.Now().After(deadline) {
 			return response, nil
 		}
 		s.t.Logf("repeating POST %s after %s", url, response.body)

@@ -192,6 +192,7 @@ func TestReplaceMirror(t *testing.T) {
 		cluster.StartNodes(name)
 		cluster.WaitUntilReady(cluster.ListNames(config.RoleSequencer)...)
 	}
+	load.WaitForProgress()
 	load.Stop()
 	cluster.WaitUntilReady()
 	time.Sleep(time.Until(changeTime))

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -44,9 +45,13 @@ type Cluster struct {
 	// LoadBalancer starts with the frontends of the first `mtca dev`.
 	LoadBalancer LoadBalancer
 
-	t     testing.TB
-	flags []string
+	t           testing.TB
+	flags       []string
+	hasHadFault atomic.Bool
 }
+
+// HasHadFault reports whether the test has signaled, stopped or started a node. Any goroutine may call it.
+func (c *Cluster) HasHadFault() bool { return c.hasHadFault.Load() }
 
 // BuildProgram returns the path of "mtca" or "mtca-sim", built from the current source into Go's build cache.
 // The test must then end within testTimeout.
@@ -155,6 +160,7 @@ func (c *Cluster) ListNames(roles ...config.Role) (names []string) {
 
 func (c *Cluster) applyToNodes(names []string, action func(devcluster.Node) error) {
 	c.t.Helper()
+	c.hasHadFault.Store(true)
 	for _, name := range names {
 		if err := action(c.GetNode(name)); err != nil {
 			c.t.Fatal(err)

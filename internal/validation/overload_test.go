@@ -5,6 +5,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -138,4 +139,30 @@ auth-zone:
 			}
 		}
 	}
+}
+
+// A low infra-cache-max-rtt makes Unbound give up on a name server within seconds, and not after minutes.
+func TestResolverAsksANameServerAgainAfterAnOutage(t *testing.T) {
+	var isReachable atomic.Bool
+	var queryCount atomic.Int64
+	address := startUnboundWithUpstream(t, "infra-cache-max-rtt: 800", func(writer dns.ResponseWriter, query *dns.Msg) {
+		if queryCount.Add(1); isReachable.Load() {
+			_ = writer.WriteMsg((&dns.Msg{MsgHdr: dns.MsgHdr{Authoritative: true}}).SetReply(query))
+		}
+	})
+	var nameCount int
+	waitForCode := func(expected int, isCached bool) {
+		testutil.WaitUntil(t, time.Minute, func() error {
+			nameCount++
+			previousCount := queryCount.Load()
+			reply, err := dns.Exchange(new(dns.Msg).SetQuestion(fmt.Sprintf("site%d.test.", nameCount), dns.TypeA), address)
+			if err == nil && (reply.Rcode != expected || isCached && queryCount.Load() != previousCount) {
+				err = fmt.Errorf("response code %d after %d upstream queries, expected %d", reply.Rcode, queryCount.Load()-previousCount, expected)
+			}
+			return err
+		})
+	}
+	waitForCode(dns.RcodeServerFailure, true)
+	isReachable.Store(true)
+	waitForCode(dns.RcodeSuccess, false)
 }

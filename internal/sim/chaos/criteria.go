@@ -68,8 +68,7 @@ func listCommonCriteria() []criterion {
 			return issued > 0 && r.Load.WrongAnswers == 0, fmt.Sprintf("%d issued, %d wrong", issued, r.Load.WrongAnswers)
 		}},
 		requireTested(check.Stored),
-		// A challenge also fails if the generator is too slow to answer it.
-		{name: "no correct order fails permanently", performance: true, evaluate: func(r *Result) (bool, string) {
+		{name: "no correct order fails permanently", evaluate: func(r *Result) (bool, string) {
 			invalid, failed := r.Load.Orders.Outcomes[load.OutcomeInvalid], r.Load.Orders.Outcomes[load.OutcomeError]
 			return invalid+failed == 0, fmt.Sprintf("%d invalid, %d other errors", invalid, failed)
 		}},
