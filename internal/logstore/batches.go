@@ -85,7 +85,7 @@ func (s *BatchStore) listFiles() error {
 // recoverTail opens the last file, whose end a crash may have torn.
 func (s *BatchStore) recoverTail() error {
 	last := s.files[len(s.files)-1]
-	file, err := s.fs.OpenReadWrite(s.formatPath(last.start), vfs.WriteCategoryUnspecified)
+	file, err := openForAppend(s.fs, s.formatPath(last.start))
 	if err != nil {
 		return err
 	}
@@ -286,7 +286,7 @@ func (s *BatchStore) openFile(target *batchFile) (vfs.File, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w: %w", tilestore.ErrCorrupt, err)
 	}
-	return file, err
+	return file, classifyReadError(err)
 }
 
 func (s *BatchStore) indexFile(target *batchFile) ([]frame, error) {

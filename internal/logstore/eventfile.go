@@ -47,7 +47,7 @@ func (l listFile) appendList(list *sequencerapi.EventList) (listFile, error) {
 // OpenEventFile opens the store's event file and passes each of its lists to visit. Damage shortens
 // the file, and the reader fetches the rest again.
 func (s *Store) OpenEventFile(visit func(*sequencerapi.EventList)) (*EventFile, error) {
-	file, err := s.options.Tiles.FS.OpenReadWrite(s.formatPath(eventFileName), vfs.WriteCategoryUnspecified)
+	file, err := openForAppend(s.options.Tiles.FS, s.formatPath(eventFileName))
 	if err != nil {
 		return nil, err
 	}

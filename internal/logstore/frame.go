@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/tinylib/msgp/msgp"
 
+	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/tilestore"
 )
@@ -56,12 +57,19 @@ func (f frame) write(file io.WriterAt, payload []byte) error {
 	return err
 }
 
+func classifyReadError(err error) error {
+	if durablefile.IsUnreadable(err) {
+		return fmt.Errorf("%w: %w", tilestore.ErrCorrupt, err)
+	}
+	return err
+}
+
 // readPayload returns the frame's payload, or tilestore.ErrCorrupt if it is truncated or damaged.
 func (f frame) readPayload(file io.ReaderAt) ([]byte, error) {
 	payload := make([]byte, f.size)
 	count, err := file.ReadAt(payload, f.offset+frameHeaderSize)
 	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
+		return nil, classifyReadError(err)
 	}
 	if count < len(payload) || crc32.ChecksumIEEE(payload) != f.checksum {
 		return nil, fmt.Errorf("%w: record [%d, %d) does not match its checksum", tilestore.ErrCorrupt, f.start, f.end)
@@ -75,7 +83,7 @@ func scanFrames(file io.ReaderAt, start uint64) ([]frame, error) {
 	var header [frameHeaderSize]byte
 	magic := header[:len(fileMagic)]
 	if _, err := file.ReadAt(magic, 0); err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
+		return nil, classifyReadError(err)
 	}
 	name, version := len(magic)-2, magic[len(magic)-1]
 	if string(magic[:name]) == fileMagic[:name] && magic[name] == versionBase+version && version > formatVersion {
@@ -88,7 +96,7 @@ func scanFrames(file io.ReaderAt, start uint64) ([]frame, error) {
 	for offset := int64(len(fileMagic)); ; {
 		count, err := file.ReadAt(header[:], offset)
 		if err != nil && !errors.Is(err, io.EOF) {
-			return nil, err
+			return nil, classifyReadError(err)
 		}
 		next := frame{
 			start: binary.BigEndian.Uint64(header[0:]), end: binary.BigEndian.Uint64(header[8:]), offset: offset,
@@ -101,6 +109,14 @@ func scanFrames(file io.ReaderAt, start uint64) ([]frame, error) {
 		frames = append(frames, next)
 		start, offset = next.end, next.nextOffset()
 	}
+}
+
+// openForAppend opens or creates a file for recoverFrames.
+func openForAppend(fs vfs.FS, path string) (vfs.File, error) {
+	if err := durablefile.ReplaceUnreadable(fs, path); err != nil {
+		return nil, err
+	}
+	return fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 }
 
 // recoverFrames returns the frames of file before the first damaged one, which later appends

@@ -8,9 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"heliotrope.example/mtca/internal/mirror"
 	"heliotrope.example/mtca/internal/mirror/mirrortest"
 	"heliotrope.example/mtca/internal/sim/simenv"
 	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/internal/tilestore/storetest"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -206,4 +208,19 @@ func TestDirectoryOfAnotherKeyIsNotUsed(t *testing.T) {
 	}
 	requireStatus(t, c.mirror.Get("/checkpoint"), http.StatusServiceUnavailable, "")
 	requireStatus(t, c.addEntries(10, 10), http.StatusServiceUnavailable, "")
+}
+
+func TestUnreadableBlockIsRepaired(t *testing.T) {
+	for _, name := range []string{"state", "tiles/manifest", "tiles/roots", "tiles/tail"} {
+		cluster := startCluster(t, 2000, 1)
+		cluster.Certify(700)
+		m := cluster.Mirrors[0]
+		m.Configure = func(config *mirror.Config) {
+			config.FS = &storetest.BadBlockFS{FS: config.FS, Path: config.FS.PathJoin(config.Directory, mtc.OriginHash(cluster.Log.Origin), name)}
+		}
+		m.Restart(m.Disk)
+		cluster.Certify(1500)
+		cluster.Certify(2000)
+		m.Audit(2000)
+	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"io/fs"
 	"log/slog"
 	"slices"
@@ -48,18 +47,16 @@ type stateFile struct {
 func openStateFile(fileSystem vfs.FS, directory string, logger *slog.Logger) (*stateFile, durableState, error) {
 	f := &stateFile{fs: fileSystem, directory: directory}
 	var newest durableState
-	file, err := fileSystem.Open(f.getPath())
+	if err := durablefile.ReplaceUnreadable(fileSystem, f.getPath()); err != nil {
+		return nil, newest, err
+	}
+	data, err := durablefile.ReadDamaged(fileSystem, f.getPath())
 	if errors.Is(err, fs.ErrNotExist) {
 		return f, newest, nil
 	} else if err != nil {
 		return nil, newest, err
 	}
-	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, 2*stateSlotSize))
-	if err != nil {
-		return nil, newest, err
-	}
-	for slot := range slices.Chunk(data, stateSlotSize) {
+	for slot := range slices.Chunk(data[:min(len(data), 2*stateSlotSize)], stateSlotSize) {
 		sequence, state, err := parseStateSlot(slot)
 		switch {
 		case errors.Is(err, errDamagedSlot):

@@ -12,7 +12,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -83,7 +82,7 @@ func checkOwner(path string, expected owner) error {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return writeOwner(path, stamp)
-	case errors.Is(err, syscall.EIO):
+	case durablefile.IsUnreadable(err):
 		return fmt.Errorf("%w: %w", errOwnerCorrupt, err)
 	case err != nil:
 		return err

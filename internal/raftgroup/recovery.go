@@ -35,7 +35,7 @@ var (
 
 // classifyReadError marks the error of a read from a damaged block.
 func classifyReadError(err error) error {
-	if errors.Is(err, syscall.EIO) {
+	if durablefile.IsUnreadable(err) {
 		return fmt.Errorf("%w: %w", errUnreadable, err)
 	}
 	return err

@@ -50,21 +50,14 @@ func (d directory) create() error { return durablefile.CreateDirectory(d.fs, d.p
 
 func (d directory) sync() error { return durablefile.SyncDirectory(d.fs, d.path) }
 
-// readFile returns the contents of the named file, or nil if it does not exist.
+// readFile returns the contents of the named file, or nil if it does not exist. An unreadable block
+// fails its checksum like any other damage.
 func (d directory) readFile(name string) ([]byte, error) {
-	file, err := d.fs.Open(d.join(name))
+	data, err := durablefile.ReadDamaged(d.fs, d.join(name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
-	} else if err != nil {
-		return nil, err
 	}
-	info, err := file.Stat()
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	data := make([]byte, info.Size())
-	_, err = io.ReadFull(file, data)
-	return data, errors.Join(err, file.Close())
+	return data, err
 }
 
 // writeFile atomically and durably replaces the named file.

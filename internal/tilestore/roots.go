@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -26,6 +27,9 @@ type rootsFile struct {
 // write stores the roots from validCount on, without synchronizing them.
 func (r *rootsFile) write(roots []mtc.Hash) (err error) {
 	if r.file == nil {
+		if err := durablefile.ReplaceUnreadable(r.directory.fs, r.directory.join(rootsName)); err != nil {
+			return err
+		}
 		if r.file, err = r.directory.fs.OpenReadWrite(r.directory.join(rootsName), writeCategory); err != nil {
 			r.file = nil
 			return err

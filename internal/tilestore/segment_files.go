@@ -15,6 +15,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heliotrope.example/mtca/internal/durablefile"
 )
 
 const (
@@ -90,7 +92,9 @@ func (f *segmentFiles) readLocal(number uint64, buffer []byte, offset int64) err
 		slot.mutex.RUnlock()
 		slot.mutex.Lock()
 		defer slot.mutex.Unlock()
-		if err := f.openInSlot(slot, number); err != nil {
+		if err := f.openInSlot(slot, number); durablefile.IsUnreadable(err) {
+			return f.describeReadError(number, err)
+		} else if err != nil {
 			return err
 		}
 	}
@@ -114,7 +118,7 @@ func (f *segmentFiles) describeReadError(number uint64, err error) error {
 		return nil
 	case errors.Is(err, io.EOF):
 		return f.reportCorrupt(number, "the file is truncated")
-	case errors.Is(err, syscall.EIO):
+	case durablefile.IsUnreadable(err):
 		return f.reportCorrupt(number, err.Error())
 	default:
 		return fmt.Errorf("read segment %d: %w", number, err)

@@ -23,7 +23,7 @@ func (s *Store) Recover() error {
 	if err := s.Err(); errors.Is(err, ErrClosed) {
 		return err
 	}
-	_ = s.closeTail() // the file is about to be replaced
+	_ = errors.Join(s.closeTail(), s.roots.close()) // both files are about to be written again
 	s.roots.validCount = int(s.MinimumIndex() >> s.height)
 	s.setFailure(s.describeWriteError(s.writeUnsynced()))
 	return s.Err()
