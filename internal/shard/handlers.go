@@ -135,12 +135,12 @@ func (s *Shard) registerHandlers(mux *rpc.Mux) {
 	registerHandler(s, mux, shardapi.GetIssuance, synchronizeRead[shardapi.Position](s),
 		respondWith(func(position *shardapi.Position) (*shardapi.IssuanceReply, error) {
 			issuance, err := getIssuance(s.replica.State(), *position)
-			return &shardapi.IssuanceReply{Issuance: issuance}, err
+			return newIssuanceReply(issuance), err
 		}))
 	registerHandler(s, mux, shardapi.FindIssuance, synchronizeRead[shardapi.SerialRequest](s),
 		respondWith(func(request *shardapi.SerialRequest) (*shardapi.IssuanceReply, error) {
 			issuance, err := s.state.findIssuance(s.replica.State(), request.Serial)
-			return &shardapi.IssuanceReply{Issuance: issuance}, err
+			return newIssuanceReply(issuance), err
 		}))
 	registerHandler(s, mux, shardapi.ListOrders, synchronizeTimedRead[shardapi.ListOrdersRequest](s),
 		respondWith(func(request *shardapi.ListOrdersRequest) (*shardapi.ListOrdersReply, error) {

@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *certifiedCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint16(o, z.Epoch)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
 	for za0001 := range z.Spans {
@@ -32,6 +32,10 @@ func (z *certifiedCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.SetsTime)
 	o = msgp.AppendUint32(o, z.Era)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.NullSequences)))
+	for za0003 := range z.NullSequences {
+		o = msgp.AppendUint64(o, z.NullSequences[za0003])
+	}
 	return
 }
 
@@ -110,6 +114,27 @@ func (z *certifiedCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NullSequences")
+			return
+		}
+		if cap(z.NullSequences) >= int(zb0004) {
+			z.NullSequences = (z.NullSequences)[:zb0004]
+		} else {
+			z.NullSequences = make([]uint64, zb0004)
+		}
+		for za0003 := range z.NullSequences {
+			z.NullSequences[za0003], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NullSequences", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -132,7 +157,7 @@ func (z *certifiedCommand) Msgsize() (s int) {
 	for za0002 := range z.Rejected {
 		s += z.Rejected[za0002].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Uint32Size
+	s += msgp.BoolSize + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.NullSequences) * (msgp.Uint64Size))
 	return
 }
 

@@ -71,6 +71,8 @@ type certifiedCommand struct {
 	// versions without those fields.
 	SetsTime bool
 	Era      uint32
+	// NullSequences lists the sequence numbers for which the log has a null entry.
+	NullSequences []uint64
 }
 
 // expireCommand deletes the records that are past their retention.

@@ -180,7 +180,25 @@ func (s *state) recordCertified(batch *pebble.Batch, now time.Time, command *cer
 			return err
 		}
 	}
+	for _, sequence := range command.NullSequences {
+		issuance, err := getIssuance(batch, shardapi.Position{Epoch: command.Epoch, Sequence: sequence})
+		if issuance != nil {
+			issuance.IsNull = true
+			err = s.putRecord(batch, makePositionKey(tableIssuances, command.Epoch, sequence), issuance)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	return s.putMetadata(batch)
+}
+
+// newIssuanceReply omits the record of a null entry, which nothing else tells from a certificate once the log is pruned.
+func newIssuanceReply(issuance *shardapi.Issuance) *shardapi.IssuanceReply {
+	if issuance == nil || issuance.IsNull {
+		return &shardapi.IssuanceReply{}
+	}
+	return &shardapi.IssuanceReply{Issuance: issuance}
 }
 
 // startEpoch starts a new stream, because the sequencer may know later sequence numbers of the

@@ -8,6 +8,7 @@ import (
 
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/mtc"
 )
 
 const (
@@ -142,7 +143,7 @@ func (s *submitter) compareSpans(epoch uint16, spans []sequencerapi.Span) (*cert
 	backlog := *s.state.findStream(epoch)
 	command := &certifiedCommand{Epoch: epoch}
 	var issued []shardapi.OrderID
-	next := backlog.Certified
+	next, nullHash := backlog.Certified, mtc.HashLeaf(mtc.NullEntry())
 	for _, reported := range spans {
 		hashes := reported.LeafHashes[:min(uint64(len(reported.LeafHashes)), backlog.Next-next)]
 		if len(hashes) == 0 {
@@ -157,6 +158,9 @@ func (s *submitter) compareSpans(epoch uint16, spans []sequencerapi.Span) (*cert
 				command.Rejected = append(command.Rejected, issuance.Order)
 			} else {
 				issued = append(issued, issuance.Order)
+			}
+			if hashes[0] == nullHash {
+				command.NullSequences = append(command.NullSequences, next+count-uint64(len(hashes)))
 			}
 			hashes = hashes[1:]
 			return true

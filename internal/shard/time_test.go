@@ -161,3 +161,19 @@ func TestOrderThatOutlivesItsSpanCountsAsDeleted(t *testing.T) {
 		f.machine.Start()
 	}
 }
+
+func TestNullEntryHasNoIssuanceRecord(t *testing.T) {
+	f := newFixture(t)
+	f.stalled = true
+	f.finalize(f.createReadyOrder("late.test"), "key")
+	f.world.SkipTime(9 * time.Hour)
+	f.finalize(f.createReadyOrder("timely.test"), "key")
+	f.stalled = false
+	f.world.Run(2 * time.Second)
+	for sequence, isExpected := range []bool{false, true} {
+		reply := call(f, shardapi.GetIssuance, &shardapi.Position{Sequence: uint64(sequence)})
+		if isNull := f.leaves[sequence] == mtc.HashLeaf(mtc.NullEntry()); isNull == isExpected || (reply.Issuance != nil) != isExpected {
+			t.Errorf("sequence number %d: null entry: %v, record: %+v", sequence, isNull, reply.Issuance)
+		}
+	}
+}

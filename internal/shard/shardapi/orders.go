@@ -246,6 +246,8 @@ type Issuance struct {
 	CAATime       int64      // Unix seconds
 	CAAEvidence   []byte     `msg:",zerocopy"`
 	Validations   []Evidence // by identifier
+	// IsNull means that the log has a null entry instead. The record stays, because runs have no gaps.
+	IsNull bool
 }
 
 // HasExpired reports whether the certificate has expired at now.
