@@ -16,6 +16,8 @@ DURATION ?= 60s
 LOAD_FLAGS ?=
 # Setting of `make test`, such as -v or -json.
 TEST_FLAGS ?=
+# Setting of `make test-race`.
+RACE_PACKAGES ?= ./...
 # Setting of `make simulate`.
 SEEDS ?= 100000
 
@@ -47,7 +49,7 @@ test-short: ## Run the tests that start no cluster.
 	$(GO) test -short ./...
 
 test-race: ## Run the tests that start no cluster under the race detector, which needs a C compiler.
-	$(GO) test -short -race -timeout 30m ./...
+	$(GO) test -short -race -timeout 30m $(RACE_PACKAGES)
 
 test-mutations: ## Check that each of a list of deliberate bugs makes a test fail.
 	$(GO) test -count=1 -timeout 60m -tags mutation -run TestMutations -v ./internal/sim/simulation

@@ -26,8 +26,9 @@ type devCommand struct {
 }
 
 func (devCommand) Help() string {
-	return `Every node is its own process, with the code, durability and validation of production. The cluster issues
-for names under .test. DIR/endpoints.json appears when it can issue. A node that exits is not restarted.
+	return `Every node is its own process, with the code, durability and validation of production, except that its resolver
+needs no DNSSEC and that it connects to loopback. The cluster issues for names under .test.
+DIR/endpoints.json appears when it can issue. A node that exits is not restarted.
 
 Examples:
   mtca dev --data-dir dev-data
