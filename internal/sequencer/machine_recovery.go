@@ -91,6 +91,13 @@ func (m *machine) restoreData(batch *pebble.Batch, step *sequencerapi.RestoreSte
 			return err
 		}
 	}
+	if log := m.getCurrentLog(); len(step.Batches) > 0 && step.ReplacedCertifiedSize == log.CertifiedSize && step.Batches[0].Start < log.CertifiedSize {
+		// Recovery: a replica that crashes before it has the new records copies them from another.
+		log.CertifiedSize = step.Batches[0].Start
+		if err := m.getCurrentStore().Batches.DeleteFrom(log.CertifiedSize); err != nil {
+			return err
+		}
+	}
 	for i := range step.Batches {
 		if err := m.restoreBatch(batch, &step.Batches[i]); err != nil {
 			return err

@@ -349,3 +349,26 @@ func TestRestoreReadsFromEveryReader(t *testing.T) {
 	restoreLog(t, cluster, "rollback detected")
 	checkConsecutive(t, shard.Issue(1), mtc.NewSerial(1, 1))
 }
+
+func TestRestoreReplacesBatchRecordsWithOtherBoundaries(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	shard.Issue(1)
+	cluster.WaitForCheckpoint(1, 1, cluster.Readers...)
+	restoreEarlier := snapshotReplicas(cluster, 1)
+	sequencertest.StopNodes(cluster.Readers...)
+	shard.Issue(1)
+	waitForReplicas(cluster, 2)
+	restoreLater := snapshotReplicas(cluster, 2)
+	shard.Issue(1)
+	restoreEarlier()
+	sequencertest.StartNodes(cluster.Readers...)
+	restoreLog(t, cluster, "rollback detected")
+	cluster.WaitForCheckpoint(1, 3, cluster.Readers...) // with one record for indexes 1 and 2
+
+	restoreLater()
+	restoreLog(t, cluster, "rollback detected")
+	checkConsecutive(t, shard.Issue(1), mtc.NewSerial(1, 3))
+	backUp(cluster.Replicas...)
+	eraseDisks(cluster.Readers...)
+	cluster.CheckCertificates(shard.Orders...)
+}

@@ -1,9 +1,12 @@
 package sequenceradmin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -226,14 +229,11 @@ func (r *restore) fetchCheckpoint(ctx context.Context, mirrorURL, path string) (
 		return mirrorCheckpoint{}, err
 	}
 	var checkpoint *mtc.SignedCheckpoint
-	finished := make(chan error, 1)
-	mirrorclient.NewHTTPTransport(client.URL()).Send(&mirrorclient.Request{Path: path, Timeout: queryTimeout}, func(response *mirrorclient.Response, err error) {
-		if err == nil {
-			checkpoint, err = response.ParseCheckpoint(origin, r.CAVerifier)
-		}
-		finished <- err
-	})
-	if err = <-finished; errors.Is(err, errors.ErrUnsupported) && path != mirrorapi.PathCheckpoint {
+	response, err := r.fetchText(ctx, client.URL()+path)
+	if err == nil {
+		checkpoint, err = response.ParseCheckpoint(origin, r.CAVerifier)
+	}
+	if errors.Is(err, errors.ErrUnsupported) && path != mirrorapi.PathCheckpoint {
 		return r.fetchCheckpoint(ctx, mirrorURL, mirrorapi.PathCheckpoint)
 	} else if err != nil && !errors.Is(err, errors.ErrUnsupported) {
 		return mirrorCheckpoint{}, fmt.Errorf("%s: %w", client.URL(), err)
@@ -242,6 +242,22 @@ func (r *restore) fetchCheckpoint(ctx context.Context, mirrorURL, path string) (
 	}
 	signature, err := r.CAVerifier.VerifyCheckpoint(checkpoint)
 	return mirrorCheckpoint{checkpoint.Checkpoint, signature.Timestamp(), client.URL(), client.NewTree(checkpoint.Checkpoint)}, err
+}
+
+func (r *restore) fetchText(ctx context.Context, url string) (*mirrorclient.Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := cmp.Or(r.HTTPClient, http.DefaultClient).Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, mirrorapi.MaxTextSize))
+	return &mirrorclient.Response{StatusCode: response.StatusCode, Body: body}, err
 }
 
 // checkPending keeps the halt if new entries would give a signed size a second root.
@@ -306,16 +322,37 @@ func (r *restore) restoreBatches(ctx context.Context) error {
 		return err
 	}
 	for r.progress.CertifiedSize < r.published.Size && ctx.Err() == nil {
-		list, err := callReaders(r, sequencerapi.FetchBatches,
-			&sequencerapi.BatchesRequest{LogNumber: r.progress.LogNumber, Start: r.progress.CertifiedSize, End: r.published.Size})
+		records, err := r.fetchBatches(r.progress.CertifiedSize)
 		if err != nil {
 			return err
 		}
-		if err := r.commit(&sequencerapi.RestoreStep{Batches: list.Records}); err != nil {
+		if err := r.commit(&sequencerapi.RestoreStep{Batches: records, ReplacedCertifiedSize: r.progress.CertifiedSize}); err != nil {
 			return err
 		}
 	}
 	return ctx.Err()
+}
+
+// fetchBatches returns a reader's records from the last boundary up to start that the sequencer's have too.
+// They differ if the backup is from before another restore, which certified the same entries again.
+func (r *restore) fetchBatches(start uint64) ([]sequencerapi.BatchRecord, error) {
+	for {
+		request := &sequencerapi.BatchesRequest{LogNumber: r.progress.LogNumber, Start: start, End: r.published.Size}
+		list, err := callReaders(r, sequencerapi.FetchBatches, request)
+		if err != nil {
+			return nil, err
+		} else if len(list.Records) == 0 || list.Records[0].Start > start {
+			return nil, fmt.Errorf("the reader's batch records lack index %d", start)
+		} else if list.Records[0].Start == start {
+			return list.Records, nil
+		}
+		request.Start, request.End = list.Records[0].Start, list.Records[0].Start+1
+		own, err := sequencerapi.FetchBatches.Call(r.Sequencer, request, callTimeout)
+		if err != nil {
+			return nil, err
+		}
+		start = own.Records[0].Start
+	}
 }
 
 func (r *restore) restoreHead(context.Context) error {

@@ -2389,8 +2389,8 @@ func (z *RenewalWindow) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RestoreStep) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	if z.Entries == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -2447,6 +2447,7 @@ func (z *RestoreStep) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.HasLostLandmarks)
+	o = msgp.AppendUint64(o, z.ReplacedCertifiedSize)
 	return
 }
 
@@ -2609,6 +2610,14 @@ func (z *RestoreStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ReplacedCertifiedSize, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReplacedCertifiedSize")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2653,7 +2662,7 @@ func (z *RestoreStep) Msgsize() (s int) {
 	for za0003 := range z.DeferredEvents {
 		s += z.DeferredEvents[za0003].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.Uint64Size
 	return
 }
 

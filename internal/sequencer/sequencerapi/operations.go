@@ -79,6 +79,8 @@ type RestoreStep struct {
 	DeferredEvents []Event
 	// HasLostLandmarks ends the allocation of landmarks in the log.
 	HasLostLandmarks bool
+	// If the certified size is ReplacedCertifiedSize, Batches replace the stored records from their start, which must be a boundary of those.
+	ReplacedCertifiedSize uint64
 }
 
 // RestoredEntries are consecutive log entries.

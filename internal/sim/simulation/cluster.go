@@ -39,6 +39,10 @@ type shape struct {
 	preferredID uint64
 	// trustsClocks leaves out the comparison of clocks, to test the rules that do not depend on it.
 	trustsClocks bool
+	// laterLogCount is the number of logs after the first that mirrors accept.
+	laterLogCount uint16
+	// readerNames are the machines that the sequencer's rollback check asks.
+	readerNames []string
 }
 
 func drawShape(random *rand.Rand) shape {
@@ -208,7 +212,7 @@ func (c *cluster) startSequencer(n *node, p *simenv.Process) (stop func()) {
 		CACertificate: requireValue(mtc.CreateCACertificate(mtc.CA{
 			ID: c.ca.verifier.ID(), PublicKey: c.ca.key.Public(), NotBefore: epoch, NotAfter: epoch.AddDate(100, 0, 0),
 		})),
-		MirrorQuorum: mirrorQuorum, ListReaders: func() []rpc.Caller { return nil }, LandmarkInterval: 2 * time.Second,
+		MirrorQuorum: mirrorQuorum, ListReaders: func() []rpc.Caller { return dialAll(p, c.shape.readerNames) }, LandmarkInterval: 2 * time.Second,
 		Limits: sequencer.Limits{MaxUncertifiedEntries: maxUncertifiedEntries},
 	}
 	config.Tiles.FS, config.Tiles.Directory = p.FS, "/data/logs"
@@ -226,17 +230,21 @@ func (c *cluster) startSequencer(n *node, p *simenv.Process) (stop func()) {
 }
 
 func (c *cluster) startMirror(n *node, p *simenv.Process) (stop func()) {
-	log := mirror.LogConfig{
-		Origin: c.origin, Verifier: c.ca.verifier, StoreOptions: makeStoreOptions(),
-		Sources: []mirrorclient.Transport{sealedSizeTransport{c, p}}, SourcePath: "/1",
-	}
+	var peers []mirrorclient.Transport
 	for _, peer := range c.mirrors {
 		if peer != n {
-			log.Peers = append(log.Peers, c.dialMirror(p, peer))
+			peers = append(peers, c.dialMirror(p, peer))
 		}
 	}
+	var logs []mirror.LogConfig
+	for number := uint16(1); number <= 1+c.shape.laterLogCount; number++ {
+		logs = append(logs, mirror.LogConfig{
+			Origin: mtc.LogOrigin(c.ca.verifier.ID(), number), Verifier: c.ca.verifier, StoreOptions: makeStoreOptions(), Peers: peers,
+			Sources: []mirrorclient.Transport{sealedSizeTransport{c, p, number}}, SourcePath: fmt.Sprint("/", number),
+		})
+	}
 	started := requireValue(mirror.New(mirror.Config{
-		Loop: p, FS: p.FS, Directory: mirrorDirectory, Logs: []mirror.LogConfig{log}, Logger: p.Logger,
+		Loop: p, FS: p.FS, Directory: mirrorDirectory, Logs: logs, Logger: p.Logger,
 		Signer: requireValue(mtc.NewSigner(n.key.verifier.ID(), n.key)),
 		Random: rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, p.Random.Uint64()))),
 	}))

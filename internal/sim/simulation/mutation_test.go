@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"testing"
 )
 
@@ -119,8 +120,25 @@ func listTimeMutations() []mutation {
 	}
 }
 
+func listRollbackMutations() []mutation {
+	const history, restore = "sequencer/leader_history.go", "sequencer/sequenceradmin/restore.go"
+	const seeds, sequencerTests = "TestRollbackSeeds", "../../sequencer"
+	return []mutation{
+		{"restarted replicas count as continuous", history, "!l.continuity.isLossSuspected && continuousCount > (len(l.peers)+1)/2", "continuousCount >= 0", ".", seeds, " violated"},
+		{"silent mirrors count as consent", history, "len(l.listAwaitedNodes()) == 0 ||", "l.hasReadersAndQuorum() ||", ".", seeds, "no fork violated"},
+		{"silent readers count as consent", history, "if !isAnswered {", "if !isAnswered && false {", ".", seeds, "(events|I7) violated"},
+		{"pending checkpoints ignored", "mirror/mirrorclient/pending.go", "mirrorapi.PathPendingCheckpoint, Timeout", "mirrorapi.PathStoredCheckpoint, Timeout", ".", seeds, "no fork violated"},
+		{"later logs ignored", history, "logNumber-l.log.Number >= maxQueriedLogs", "true", sequencerTests, "TestMirrorsRevealALostMove", "has halted"},
+		{"next log assumed unused", history, "l.unusedLogNumber == l.log.Number", "l.log.Number > 1", sequencerTests, "TestAbandonDoesNotAssume", "ready without an answer"},
+		{"abandon without a restore", "sequencer/handlers_operations.go", "!request.IsSalvaged", "false", ".", seeds, "(events|I7|I5) violated"},
+		{"uncommitted run kept", restore, "errors.Is(err, errForked) &&", "false &&", sequencerTests, "TestRestoreDiscardsUnsealed", "has forked"},
+		{"restored entries never claimed", "sequencer/machine_runs.go", "m.UnclaimedCount > 0 && now < m.ClaimDeadline", "false", ".", seeds, "I5 violated"},
+		{"lost landmark numbers used again", restore, "HasLostLandmarks: report.HasLostLandmarks, ", "", sequencerTests, "TestLostLandmarkNumbers", "expected a final refusal"},
+	}
+}
+
 func TestMutationsAreDetected(t *testing.T) {
-	for _, m := range append(listMutations(), listTimeMutations()...) {
+	for _, m := range slices.Concat(listMutations(), listTimeMutations(), listRollbackMutations()) {
 		t.Run(m.name, func(t *testing.T) {
 			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-timeout=5m", "-overlay", writeOverlay(t, m), "-run", "^"+m.testName, m.testPackage)
 			output, err := command.CombinedOutput()

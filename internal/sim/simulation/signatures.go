@@ -64,7 +64,9 @@ func (k *recordingKey) Sign(_ io.Reader, message []byte, _ crypto.SignerOpts) ([
 	if k.node.Process() == nil {
 		return signature, nil
 	}
-	if signed, ok := parseStatement(message); ok {
+	if k.audit.checkMessage != nil {
+		k.audit.checkMessage(k, message)
+	} else if signed, ok := parseStatement(message); ok {
 		k.audit.recordSignature(k, signed, signature)
 	} else {
 		k.audit.checkOtherSignature(k, message)
@@ -75,6 +77,9 @@ func (k *recordingKey) Sign(_ io.Reader, message []byte, _ crypto.SignerOpts) ([
 // auditor checks what keys sign against what replicas have committed and mirrors have stored.
 type auditor struct {
 	*cluster
+	// checkMessage, unless it is nil, replaces the checks of signatures, which assume one log and one history.
+	checkMessage func(*recordingKey, []byte)
+
 	confirmedRoots map[mtc.Hash]bool
 	seals          map[uint64]statement // by size, as replicas applied them
 	// signers holds a bit for the CA and for each mirror that has signed a statement.

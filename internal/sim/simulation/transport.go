@@ -16,6 +16,13 @@ import (
 
 const callTimeout = 3 * time.Second
 
+func dialAll(process *simenv.Process, names []string) (callers []rpc.Caller) {
+	for _, name := range names {
+		callers = append(callers, process.Dial(name))
+	}
+	return callers
+}
+
 // dialMirror returns the transport from process to a mirror's handler.
 func (c *cluster) dialMirror(process *simenv.Process, target *node) mirrorclient.Transport {
 	return simhttp.Transport{
@@ -30,21 +37,22 @@ func (c *cluster) dialMirror(process *simenv.Process, target *node) mirrorclient
 	}
 }
 
-// sealedSizeTransport stands in for a reader's GET /1/sealed-size. Readers use goroutines, so the
+// sealedSizeTransport stands in for a reader's GET /N/sealed-size. Readers use goroutines, so the
 // real one cannot run here.
 type sealedSizeTransport struct {
-	cluster *cluster
-	process *simenv.Process
+	cluster   *cluster
+	process   *simenv.Process
+	logNumber uint16
 }
 
 func (t sealedSizeTransport) Send(request *mirrorclient.Request, done func(*mirrorclient.Response, error)) {
 	var nonces mirrorapi.NonceTree
-	nonce, _ := mirrorapi.ParseSealedSizePath(strings.TrimPrefix(request.Path, "/1"))
+	nonce, _ := mirrorapi.ParseSealedSizePath(strings.TrimPrefix(request.Path, fmt.Sprint("/", t.logNumber)))
 	index := nonces.Add(nonce)
 	serve := func(server *simenv.Process, reply func([]byte, error)) {
 		signedSize := uint64(len(t.cluster.audit.signingTimes))
 		leader := server.DialLeader(t.cluster.sequencers.listNames())
-		sequencerapi.GetSealedSize.Go(leader, &sequencerapi.SealedSizeRequest{LogNumber: 1, NonceRoot: nonces.HashRoot()}, callTimeout,
+		sequencerapi.GetSealedSize.Go(leader, &sequencerapi.SealedSizeRequest{LogNumber: t.logNumber, NonceRoot: nonces.HashRoot()}, callTimeout,
 			func(sealed *sequencerapi.SealedSizeReply, err error) {
 				if err != nil {
 					reply(nil, fmt.Errorf("%w: %w", rpc.ErrUnavailable, err))

@@ -1,0 +1,305 @@
+package simulation
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer"
+	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
+	"heliotrope.example/mtca/internal/sim/simenv"
+	"heliotrope.example/mtca/mtc"
+)
+
+var (
+	firstRollbackSeed = flag.Uint64("rollback-seed", 1, "the first seed of TestRollbackSeeds")
+	rollbackSeedCount = flag.Uint64("rollback-count", 40, "the number of seeds of TestRollbackSeeds; a single one prints all logs")
+)
+
+const (
+	episodeCount = 3
+	// stableMirrorCount mirrors are never rolled back, so every quorum includes one.
+	stableMirrorCount = 3
+	// maxAbsence bounds the time for which a mirror or the reader is away after a rollback.
+	maxAbsence = 12 * time.Second
+	// maxMessageDelay has passed before a lost group is restored.
+	maxMessageDelay = 200 * time.Millisecond
+)
+
+// TestRollbackSeeds loses the whole sequencer group repeatedly, and recovers it by the runbook.
+func TestRollbackSeeds(t *testing.T) {
+	var mutex sync.Mutex
+	counts := make(map[string]int)
+	t.Run("seed", func(t *testing.T) {
+		for offset := range *rollbackSeedCount {
+			seed := *firstRollbackSeed + offset
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				var logHandler slog.Handler
+				if *rollbackSeedCount == 1 {
+					logHandler = slog.NewTextHandler(t.Output(), nil)
+				}
+				r := runRollbacks(seed, logHandler)
+				if r.violation != nil {
+					t.Errorf("%v\nreplay: go test ./internal/sim/simulation -run TestRollbackSeeds -rollback-count 1 -rollback-seed %d", r.violation, seed)
+				}
+				mutex.Lock()
+				defer mutex.Unlock()
+				for name, count := range r.counts {
+					counts[name] += count
+				}
+			})
+		}
+	})
+	expectedEvents := []string{"restore from one backup", "old disks everywhere", "loss of a majority", "next-log", "restore-log", "next-log --abandon", "override-floor"}
+	for _, event := range expectedEvents {
+		if t.Logf("%s: %d", event, counts[event]); counts[event] == 0 && *rollbackSeedCount > 1 {
+			t.Errorf("no seed reached the event %q", event)
+		}
+	}
+}
+
+// rollbackRun injects the faults of one seed, and acts as its operator.
+type rollbackRun struct {
+	*rollbackAuditor
+	operator *sequenceradmin.Service
+	backups  []map[*node]*simenv.Disk
+	// absentUntil is when the last stopped node returns.
+	absentUntil time.Duration
+	httpMutex   sync.Mutex
+}
+
+func runRollbacks(seed uint64, logHandler slog.Handler) *rollbackRun {
+	c := newCluster(seed, logHandler)
+	defer c.Close()
+	selected := drawShape(c.Random)
+	selected.shardReplicaCount, selected.trustsClocks = 0, true
+	selected.laterLogCount, selected.readerNames = mtc.DefaultMaxLogNumber-1, []string{rollbackReaderName}
+	r := &rollbackRun{rollbackAuditor: startRollbackAuditor(c, selected)}
+	r.connectOperator()
+	r.Network = simenv.NetworkConditions{Latency: r.Network.Latency, MaxDelay: maxMessageDelay, DelayProbability: 0.2 * r.Random.Float64()}
+	r.recoverSequencer()
+	for episode := 0; episode < episodeCount && r.violation == nil && r.highestLogNumber < mtc.DefaultMaxLogNumber-1; episode++ {
+		r.runNormally()
+		r.loseSequencer()
+		r.recoverSequencer()
+	}
+	if r.violation == nil {
+		r.finish()
+	}
+	return r
+}
+
+// blockingCaller runs the simulation until each call has its reply.
+type blockingCaller struct {
+	*rollbackRun
+	process *simenv.Process
+	target  rpc.Caller
+}
+
+func (b blockingCaller) Send(method uint16, request []byte, timeout time.Duration, done func([]byte, error)) {
+	isDone := false
+	b.process.Post(func() {
+		b.target.Send(method, request, timeout, func(reply []byte, err error) {
+			isDone = true
+			done(reply, err)
+		})
+	})
+	for !isDone {
+		b.RunUntil(timeout, func() bool { return isDone })
+	}
+}
+
+func (r *rollbackRun) connectOperator() {
+	machine := r.AddMachine("operator", rpc.RoleSequencer, func(*simenv.Process) func() { return nil })
+	machine.Start()
+	process := machine.Process()
+	r.operator = &sequenceradmin.Service{
+		Sequencer:    blockingCaller{r, process, process.DialLeader(r.sequencers.listNames())},
+		ListReaders:  func() []rpc.Caller { return []rpc.Caller{blockingCaller{r, process, process.Dial(rollbackReaderName)}} },
+		MirrorQuorum: mirrorQuorum, CAVerifier: r.ca.verifier, HTTPClient: &http.Client{Transport: r}, Logger: r.logger,
+	}
+	for _, n := range r.mirrors {
+		r.operator.MirrorURLs = append(r.operator.MirrorURLs, "http://"+n.Name)
+	}
+}
+
+// RoundTrip serves the operator's reads from a mirror, without advancing the time.
+func (r *rollbackRun) RoundTrip(request *http.Request) (*http.Response, error) {
+	r.httpMutex.Lock()
+	defer r.httpMutex.Unlock()
+	target := r.mirrors[slices.IndexFunc(r.mirrors, func(n *node) bool { return n.Name == request.URL.Host })]
+	if target.Process() == nil {
+		return nil, rpc.ErrUnavailable
+	}
+	recorder := httptest.NewRecorder()
+	target.mirror.ServeHTTP(recorder, request)
+	response := recorder.Result()
+	response.Request = request
+	return response, nil
+}
+
+// stopFor starts machine again after a random part of limit.
+func (r *rollbackRun) stopFor(machine *simenv.Machine, limit time.Duration) {
+	machine.Kill()
+	absence := r.DrawDuration(limit)
+	r.absentUntil = max(r.absentUntil, r.Elapsed()+absence)
+	r.After(absence, machine.Start)
+}
+
+// runNormally takes backups between ordinary faults and moves to the next log.
+func (r *rollbackRun) runNormally() {
+	for range 2 + r.Random.IntN(3) {
+		leader := r.sequencers.findLeader()
+		switch choice := r.Random.IntN(10); {
+		case choice < 3 && leader != nil: // Its disk gets commands that are never committed.
+			for _, peer := range r.sequencers.nodes {
+				r.Block(leader.Name, peer.Name)
+			}
+		case choice < 6:
+			r.stopFor(r.mirrors[r.Random.IntN(mirrorCount)].Machine, 2*time.Second)
+		case choice == 6 && leader != nil && r.highestLogNumber < mtc.DefaultMaxLogNumber-2:
+			r.counts["next-log"]++
+			_, _ = r.operator.CloseLog(context.Background(), &sequenceradmin.NextLogRequest{LogNumber: leader.sequencer.Status().LogNumber}) // It may time out.
+		}
+		r.runUntilViolation(r.DrawDuration(2 * time.Second))
+		backup := make(map[*node]*simenv.Disk)
+		for _, n := range slices.Concat(r.sequencers.nodes, r.mirrors[stableMirrorCount:]) {
+			backup[n] = n.Disk.Clone()
+		}
+		r.backups = append(r.backups, backup)
+		if r.DrawChance(0.5) {
+			r.runUntilViolation(r.DrawDuration(2 * time.Second))
+		}
+		r.Heal()
+	}
+	if r.DrawChance(0.5) { // Only some mirrors get the last checkpoints.
+		for _, n := range r.mirrors {
+			if r.DrawChance(0.6) {
+				r.Isolate(n.Name)
+			}
+		}
+	}
+	r.runUntilViolation(r.DrawDuration(time.Second))
+}
+
+// loseSequencer rolls back at least a majority of the replicas, and perhaps mirrors too.
+func (r *rollbackRun) loseSequencer() {
+	backup := r.backups[len(r.backups)-1-r.Random.IntN(1+r.Random.IntN(len(r.backups)))]
+	replicas := slices.Clone(r.sequencers.nodes)
+	r.Random.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
+	kind := []string{"restore from one backup", "old disks everywhere", "loss of a majority"}[r.Random.IntN(3)]
+	r.logger.Info(kind)
+	if kind == "loss of a majority" {
+		survivors := replicas[:len(replicas)/2]
+		for _, n := range survivors {
+			r.Isolate(n.Name)
+		}
+		r.runUntilViolation(r.DrawDuration(3 * time.Second))
+		replicas = replicas[len(survivors):]
+	}
+	for _, n := range replicas {
+		n.Kill()
+	}
+	r.runUntilViolation(2 * maxMessageDelay)
+	r.Heal()
+	for index, n := range r.mirrors {
+		if index >= stableMirrorCount && r.DrawChance(0.4) {
+			r.stopFor(n.Machine, time.Second)
+			n.Disk = backup[n].Clone()
+		} else if r.DrawChance(0.3) {
+			r.stopFor(n.Machine, maxAbsence)
+		}
+	}
+	if r.DrawChance(0.3) {
+		r.stopFor(r.readerMachine, maxAbsence)
+	}
+	for index, n := range replicas {
+		if n.Disk = simenv.NewDisk(); kind == "old disks everywhere" || kind == "restore from one backup" && index == 0 {
+			n.Disk = backup[n].Clone()
+		}
+		n.Start()
+	}
+}
+
+// recoverSequencer follows docs/runbook.md until a leader has stayed ready for a second.
+func (r *rollbackRun) recoverSequencer() {
+	var history []string
+	restoredLogs := make(map[uint16]bool)
+	for deadline, readyCount := r.Elapsed()+3*recoveryTimeout, 0; readyCount < 3 && r.violation == nil; r.runUntilViolation(500 * time.Millisecond) {
+		if r.Elapsed() > deadline {
+			r.report("liveness", "no recovery after %q\n%s", history, r.describeNodes())
+		}
+		var status sequencer.Status
+		if leader := r.sequencers.findLeader(); leader != nil {
+			status = leader.sequencer.Status()
+		}
+		if readyCount++; !status.Ready {
+			readyCount = 0
+		}
+		for _, n := range r.sequencers.nodes {
+			if n.Process() != nil && strings.Contains(n.replica.Status().Reason, "--accept-data-loss") {
+				r.counts["override-floor"]++
+				n.Process().Post(n.replica.OverrideFloor)
+				break
+			}
+		}
+		if status.Halted {
+			history = append(history, fmt.Sprint(status.Reason, ": ", r.endHalt(status, restoredLogs)))
+		}
+	}
+}
+
+func (r *rollbackRun) endHalt(status sequencer.Status, restoredLogs map[uint16]bool) (err error) {
+	abandon := func() error {
+		r.logger.Info("next-log --abandon")
+		_, err := r.operator.CloseLog(context.Background(), &sequenceradmin.NextLogRequest{LogNumber: status.LogNumber, Abandon: true})
+		return err
+	}
+	if r.DrawChance(0.2) { // The command is interrupted.
+		if leader := r.sequencers.findLeader(); leader != nil {
+			r.After(r.DrawDuration(30*time.Millisecond), func() { r.stopFor(leader.Machine, time.Second) })
+		}
+	}
+	if isClosed := strings.Contains(status.Reason, "but the current log is"); isClosed && restoredLogs[status.LogNumber] {
+		return abandon()
+	}
+	r.logger.Info("restore-log")
+	_, err = r.operator.RestoreLog(context.Background())
+	switch {
+	case err == nil:
+		restoredLogs[status.LogNumber] = true
+	case r.Elapsed() <= r.absentUntil: // The operator first starts every node.
+	case strings.Contains(err.Error(), "next-log --from"):
+		return abandon()
+	case strings.Contains(err.Error(), "forked"):
+		// A backup of an earlier history may hold a seal that no stable mirror ever saw.
+		if !r.hasLostSeal() {
+			r.report("restore", "%v", err)
+		}
+		r.hasAcceptedLoss = true
+		_, err = r.operator.CloseLog(context.Background(), &sequenceradmin.NextLogRequest{LogNumber: status.LogNumber, Abandon: true, AcceptDataLoss: true})
+	}
+	return err
+}
+
+func (r *rollbackRun) finish() {
+	r.isStopping = true
+	for deadline := r.Elapsed() + maxAbsence + recoveryTimeout; r.violation == nil && (r.Elapsed() <= r.absentUntil || !r.isIdle()); r.runUntilViolation(monitorInterval) {
+		if r.Elapsed() > deadline {
+			r.report("liveness", "the work is unfinished\n%s", r.describeNodes())
+		}
+	}
+	if r.violation == nil {
+		r.checkFinalLogs()
+	}
+}
