@@ -35,7 +35,7 @@ func (f *Frontend) fetchLoggedRecord(serial mtc.Serial, timeout time.Duration) (
 	}
 	if !status.Location.Found { // The reader may lag, so only a linearizable read shows that there is no certificate.
 		location, err := sequencerapi.LocateSerial.Call(settings.Sequencer, &sequencerapi.SerialRequest{Serial: serial}, time.Until(deadline))
-		if err != nil || !location.Found && !location.IsLogged {
+		if err != nil || !location.Found && !location.IsOriginUnknown {
 			return nil, err
 		}
 		status.Location = *location

@@ -195,7 +195,8 @@ func (l *leader) handleLocateSerial(request *sequencerapi.SerialRequest, reply f
 	replyLinearizably(l, reply, func() (*sequencerapi.Location, error) {
 		ranges, err := listSerialRanges(l.replica.State(), request.Serial, max(request.Serial, request.Serial+1))
 		location, logNumber := sequencerapi.Locate(ranges, request.Serial), request.Serial.LogNumber()
-		location.IsLogged = logNumber > 0 && logNumber <= l.machine.getLogNumber() && request.Serial.Index() < l.machine.Logs[logNumber-1].Size
+		location.IsOriginUnknown = !location.Found && logNumber > 0 && logNumber <= l.machine.getLogNumber() &&
+			request.Serial.Index() < l.machine.Logs[logNumber-1].Size
 		return &location, markUnavailable(err)
 	})
 }

@@ -103,8 +103,8 @@ type Location struct {
 	Found        bool
 	Shard, Epoch uint16
 	Sequence     uint64
-	// IsLogged is set by LocateSerial. After a restore, the origin of a logged entry may be unknown.
-	IsLogged bool
+	// IsOriginUnknown is set by LocateSerial, instead of Found, for a restored entry that no shard has claimed.
+	IsOriginUnknown bool
 }
 
 // BatchRecord certifies the entries in [Start, End) of a log. The records of a log are contiguous.

@@ -1965,7 +1965,7 @@ func (z *Location) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint16(o, z.Shard)
 	o = msgp.AppendUint16(o, z.Epoch)
 	o = msgp.AppendUint64(o, z.Sequence)
-	o = msgp.AppendBool(o, z.IsLogged)
+	o = msgp.AppendBool(o, z.IsOriginUnknown)
 	return
 }
 
@@ -2010,9 +2010,9 @@ func (z *Location) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.IsLogged, bts, err = msgp.ReadBoolBytes(bts)
+		z.IsOriginUnknown, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "IsLogged")
+			err = msgp.WrapError(err, "IsOriginUnknown")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
