@@ -182,14 +182,25 @@ func (r *rollbackRun) runNormally() {
 		}
 		r.Heal()
 	}
-	if r.DrawChance(0.5) { // Only some mirrors get the last checkpoints.
-		for _, n := range r.mirrors {
-			if r.DrawChance(0.6) {
-				r.Isolate(n.Name)
-			}
+	r.runUntilViolation(r.DrawDuration(time.Second))
+}
+
+// signForOneMirror lets a single stable mirror receive the next checkpoint, and perhaps its entries.
+func (r *rollbackRun) signForOneMirror() (witness *node) {
+	witness = r.mirrors[r.Random.IntN(stableMirrorCount)]
+	for _, n := range r.mirrors {
+		if n != witness {
+			r.Isolate(n.Name)
 		}
 	}
-	r.runUntilViolation(r.DrawDuration(time.Second))
+	r.runUntilViolation(r.DrawDuration(maxMessageDelay))
+	logIndex := max(r.highestLogNumber, 1) - 1
+	size := witness.mirror.Status().Logs[logIndex].PendingSize
+	r.RunUntil(time.Second, func() bool { return witness.mirror.Status().Logs[logIndex].PendingSize > size })
+	if r.DrawChance(0.5) {
+		r.runUntilViolation(maxMessageDelay)
+	}
+	return witness
 }
 
 // loseSequencer rolls back at least a majority of the replicas, and perhaps mirrors too.
@@ -207,6 +218,11 @@ func (r *rollbackRun) loseSequencer() {
 		r.runUntilViolation(r.DrawDuration(3 * time.Second))
 		replicas = replicas[len(survivors):]
 	}
+	var witness *node
+	if r.DrawChance(0.5) {
+		witness = r.signForOneMirror()
+		r.Isolate(witness.Name)
+	}
 	for _, n := range replicas {
 		n.Kill()
 	}
@@ -216,7 +232,7 @@ func (r *rollbackRun) loseSequencer() {
 		if index >= stableMirrorCount && r.DrawChance(0.4) {
 			r.stopFor(n.Machine, time.Second)
 			n.Disk = backup[n].Clone()
-		} else if r.DrawChance(0.3) {
+		} else if n == witness && r.DrawChance(0.7) || r.DrawChance(0.15) {
 			r.stopFor(n.Machine, maxAbsence)
 		}
 	}
@@ -270,7 +286,8 @@ func (r *rollbackRun) endHalt(status sequencer.Status, restoredLogs map[uint16]b
 			r.After(r.DrawDuration(30*time.Millisecond), func() { r.stopFor(leader.Machine, time.Second) })
 		}
 	}
-	if isClosed := strings.Contains(status.Reason, "but the current log is"); isClosed && restoredLogs[status.LogNumber] {
+	if isClosed := strings.Contains(status.Reason, "but the current log is"); isClosed && restoredLogs[status.LogNumber] ||
+		len(restoredLogs) == 0 && r.highestLogNumber == 1 && r.DrawChance(0.1) {
 		return abandon()
 	}
 	r.logger.Info("restore-log")
