@@ -10,3 +10,5 @@
 - **Cost.** The first start, and each restart of a majority of the replicas, waits for every mirror and reader. A mirror that
   cannot return then costs a log number.
 - **Test.** `TestRestartedGroupWaitsForEveryMirror`; `TestLeaderChangeNeedsOnlyAQuorumOfMirrors` for the ordinary case.
+- **Left.** If every mirror and reader that held a checkpoint is rolled back with the sequencer, the cluster is in a state that it once
+  had, and no check can tell (`TestKnownIssueRollbackOfEveryNodeForksTheLog`). Intact shards could be further witnesses; that was not tried.

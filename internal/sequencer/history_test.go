@@ -273,3 +273,16 @@ func TestMirrorWithoutExtensionsIsChecked(t *testing.T) {
 	rollBack()
 	waitForHalt(t, cluster, "holds log 2")
 }
+
+// No node is left that knows the first checkpoint (journal/rollback-silent-mirrors.md).
+func TestKnownIssueRollbackOfEveryNodeForksTheLog(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	rollBack := backUp(slices.Concat(cluster.Replicas, cluster.Readers, cluster.Mirrors)...)
+	first := shard.Issue(1)[0]
+	rollBack()
+	var violation error
+	if second := cluster.NewShard(1).Issue(1)[0]; second.Serial == first.Serial {
+		violation = errors.New("two certificates have one serial number")
+	}
+	testutil.ExpectFailure(t, violation, "one serial number")
+}
