@@ -36,15 +36,20 @@ func (f *floor) addCheckpoint(checkpoint *mtc.SignedCheckpoint) {
 	}
 }
 
-// check returns nil if the first size entries of storage reach the floor.
-func (f *floor) check(storage *storage, size uint64) error {
+// check returns nil if the first size entries of the view's storage reach the floor.
+func (f *floor) check(view *logView, size uint64) error {
 	if f == nil {
 		return errFloorUnknown
 	}
 	if size < f.size {
 		return fmt.Errorf("the mirror has size %d, below its floor of %d", size, f.size)
 	}
+	storage := view.storage
 	for _, checkpoint := range f.checkpoints {
+		// All that the mirror may have forgotten extends its cosigned checkpoint, so it need not wait for the archive.
+		if checkpoint.Size < view.getCosignedSize() && storage.store.IsRootArchived(checkpoint.Size) {
+			continue
+		}
 		if err := checkRoot(storage.store, checkpoint); errors.Is(err, tilestore.ErrConflict) {
 			return fmt.Errorf("the log has signed another branch, which a peer holds: %w", err)
 		} else if err != nil && !storage.isExpired(err) { // A stale peer may be below the minimum index.
@@ -169,7 +174,7 @@ func (l *mirroredLog) updateFloorStatus(view *logView, size uint64) {
 	if previous == nil {
 		return
 	}
-	view.floorError = l.floor.check(view.storage, size)
+	view.floorError = l.floor.check(view, size)
 	if errors.Is(view.floorError, tilestore.ErrConflict) && !errors.Is(previous, tilestore.ErrConflict) {
 		l.logger.Error("not cosigning", "error", view.floorError)
 	}

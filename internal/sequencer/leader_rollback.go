@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/mirror/mirrorclient"
 	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
@@ -27,7 +28,7 @@ const (
 type rollbackCheck struct {
 	answered           []bool        // the mirrors whose checkpoint is a prefix of the log
 	pendingCount       int           // nodes that have neither answered nor failed yet
-	contradictionCount int           // answers that contradict the state, pending a linearizable read
+	contradictionCount int           // answers that may contradict the state, pending a linearizable read or the archive
 	quorumTime         time.Duration // when a quorum had answered; 0 before
 	largestSize        uint64        // of the mirrors' checkpoints
 	minCRLNumber       uint64        // see skipCRLNumbers
@@ -132,8 +133,33 @@ func (l *leader) checkPrefix(holder string, size uint64, root mtc.Hash) (contrad
 	if logSize := l.machine.getCurrentLog().Size; size > logSize {
 		return fmt.Sprintf("%s holds a checkpoint of size %d, but log %d has %d entries", holder, size, l.log.Number, logSize), nil
 	}
-	if err = l.log.VerifyRoot(size, root); errors.Is(err, tilestore.ErrConflict) {
-		return fmt.Sprintf("%s holds a checkpoint of size %d that is not a prefix of log %d", holder, size, l.log.Number), nil
+	if l.log.Tiles.IsRootArchived(size) {
+		l.checkArchivedPrefix(holder, size, root)
+		return "", nil
+	}
+	return compareRoot(l.log, holder, size, root)
+}
+
+// checkArchivedPrefix compares a root off the loop, until the archive answers. Only a size beyond the
+// published one delays the checks: a conflict below it is a fork that has already been cosigned.
+func (l *leader) checkArchivedPrefix(holder string, size uint64, root mtc.Hash) {
+	log, heldCount := l.log, int(countTrue(size > l.machine.getPublishedSize()))
+	l.check.contradictionCount += heldCount
+	var attempt func()
+	attempt = func() {
+		runOffLoop(l, func() (string, error) { return compareRoot(log, holder, size, root) },
+			func(error) { l.after(lateQueryInterval, attempt) },
+			func(contradiction string) {
+				l.check.contradictionCount -= heldCount
+				l.checkAnswer(func() (string, error) { return contradiction, nil }, func(error) { l.advance() })
+			})
+	}
+	attempt()
+}
+
+func compareRoot(log *logstore.Log, holder string, size uint64, root mtc.Hash) (contradiction string, err error) {
+	if err = log.VerifyRoot(size, root); errors.Is(err, tilestore.ErrConflict) {
+		return fmt.Sprintf("%s holds a checkpoint of size %d that is not a prefix of log %d", holder, size, log.Number), nil
 	} else if errors.Is(err, tilestore.ErrPruned) {
 		return "", nil // The checkpoint is older than anything that a rollback could have lost.
 	}

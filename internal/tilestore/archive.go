@@ -31,7 +31,7 @@ func (s *Store) Offload(ctx context.Context, localBytes int64) error {
 	if s.files.archive == nil {
 		return errors.New("the tile store has no archive")
 	}
-	numbers, firstLocal, err := s.selectForOffload(localBytes)
+	numbers, err := s.selectForOffload(localBytes)
 	if err != nil {
 		return err
 	}
@@ -47,34 +47,56 @@ func (s *Store) Offload(ctx context.Context, localBytes int64) error {
 	for _, number := range numbers {
 		group.Go(func() error { return s.offloadSegment(ctx, number) })
 	}
-	s.files.firstLocal.Store(firstLocal)
-	return group.Wait()
+	return errors.Join(group.Wait(), s.findFirstLocal())
 }
 
-// FirstLocalIndex returns the index below which entries are pruned or, as of the last Offload, archived.
+// FirstLocalIndex returns the index from which no entry is pruned or archived.
 func (s *Store) FirstLocalIndex() uint64 {
 	return max(s.MinimumIndex(), s.files.firstLocal.Load()<<s.height)
 }
 
-// selectForOffload returns the local segments that exceed the limit, and the first that stays.
-func (s *Store) selectForOffload(localBytes int64) (numbers []uint64, firstLocal uint64, err error) {
+// IsRootArchived reports whether Root may wait for the archive at size.
+func (s *Store) IsRootArchived(size uint64) bool {
+	return size%s.SegmentSize() != 0 && s.MinimumIndex() < size && size < s.FirstLocalIndex()
+}
+
+// findFirstLocal sets FirstLocalIndex from the files that exist.
+func (s *Store) findFirstLocal() error {
+	if s.files.archive == nil {
+		return nil
+	}
+	_, first := s.getSealedRange()
+	numbers, err := s.files.list()
+	if err != nil {
+		return err
+	}
+	for _, number := range slices.Backward(numbers) {
+		if number+1 == first {
+			first = number
+		}
+	}
+	s.files.firstLocal.Store(first)
+	return nil
+}
+
+// selectForOffload returns the local segments that exceed the limit.
+func (s *Store) selectForOffload(localBytes int64) (numbers []uint64, err error) {
 	start, end := s.getSealedRange()
 	if numbers, err = s.files.list(); err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	numbers = slices.DeleteFunc(numbers, func(number uint64) bool { return number < start || number >= end })
-	for firstLocal = end; len(numbers) > 0; numbers = numbers[:len(numbers)-1] {
+	for ; len(numbers) > 0; numbers = numbers[:len(numbers)-1] {
 		newest := numbers[len(numbers)-1]
 		info, err := s.directory.fs.Stat(s.files.directory.join(formatSegmentName(newest)))
 		if err != nil {
-			return nil, 0, err
+			return nil, err
 		}
 		if localBytes -= info.Size(); localBytes < 0 {
 			break
 		}
-		firstLocal = newest
 	}
-	return numbers, firstLocal, nil
+	return numbers, nil
 }
 
 func (s *Store) syncRoots() error {
@@ -101,6 +123,9 @@ func (s *Store) offloadSegment(ctx context.Context, number uint64) error {
 	}
 	if err := s.files.archive.Put(ctx, formatSegmentName(number), data); err != nil {
 		return fmt.Errorf("archive segment %d: %w", number, err)
+	}
+	for first := s.files.firstLocal.Load(); first <= number && !s.files.firstLocal.CompareAndSwap(first, number+1); {
+		first = s.files.firstLocal.Load()
 	}
 	// Recovery: if the removal is lost, the next Offload uploads the same bytes again.
 	return s.files.remove(number)

@@ -34,7 +34,7 @@ type segmentFiles struct {
 	slots       []fileSlot
 	isClosed    atomic.Bool
 	prunedCount atomic.Uint64 // files of lower numbers may have been removed
-	firstLocal  atomic.Uint64 // lower numbers are archived, as of the last Offload
+	firstLocal  atomic.Uint64 // lower numbers may be archived
 
 	corruptMutex sync.Mutex
 	corrupt      map[uint64]struct{}

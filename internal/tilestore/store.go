@@ -98,7 +98,7 @@ func Open(options Options) (*Store, error) {
 		preservesSkipped: options.PreservesSkipped,
 	}
 	if err = s.recoverRoots(manifest.prunedRoots); err == nil {
-		err = s.replayTail()
+		err = errors.Join(s.replayTail(), s.findFirstLocal())
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open tile store %s: %w", options.Directory, err), s.files.close())

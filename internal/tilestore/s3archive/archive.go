@@ -125,10 +125,13 @@ func (b *Bucket) fetchRange(ctx context.Context, requested objectRange) (data []
 		return nil, err
 	}
 	body, _, header, err := b.client.GetObject(ctx, b.name, requested.key, options)
-	switch code := minio.ToErrorResponse(err).Code; {
-	case code == minio.NoSuchKey:
+	switch response := minio.ToErrorResponse(err); {
+	case response.Code == minio.NoSuchKey && response.XMLName.Local == "":
+		// minio gives that code to every 404, such as that of a gateway without a route.
+		return nil, errors.New("status 404 without an S3 error document")
+	case response.Code == minio.NoSuchKey:
 		return nil, fs.ErrNotExist
-	case code == minio.InvalidRange:
+	case response.Code == minio.InvalidRange:
 		return nil, io.EOF
 	case err != nil:
 		// The cause is not wrapped: a closed connection's io.EOF would mean a truncated object.

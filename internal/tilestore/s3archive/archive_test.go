@@ -33,7 +33,7 @@ func newArchive(t *testing.T, config s3archive.Config, prefix string) *s3archive
 
 // startRangeServer answers every read with the same body and Content-Range, and accepts every write.
 func startRangeServer(t *testing.T, contentRange string) *s3archive.Archive {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+	return startServer(t, func(w http.ResponseWriter, request *http.Request) {
 		_, _ = io.Copy(io.Discard, request.Body)
 		w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
 		if contentRange != "" {
@@ -41,7 +41,11 @@ func startRangeServer(t *testing.T, contentRange string) *s3archive.Archive {
 			w.WriteHeader(http.StatusPartialContent)
 		}
 		_, _ = w.Write([]byte("0123456789"))
-	}))
+	})
+}
+
+func startServer(t *testing.T, handler http.HandlerFunc) *s3archive.Archive {
+	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
 	return newArchive(t, s3archive.Config{Endpoint: server.URL, Region: "test", Bucket: "bucket", AccessKeyID: "key", SecretAccessKey: "secret"}, "node")
 }
@@ -54,6 +58,18 @@ func TestResponseWithAnotherRangeIsNotData(t *testing.T) {
 	} {
 		if err := startRangeServer(t, contentRange).ReadAt("a", make([]byte, 10), 20); !strings.Contains(fmt.Sprint(err), expected) {
 			t.Errorf("Content-Range %q: error is %v, expected %s", contentRange, err, expected)
+		}
+	}
+}
+
+func TestOnlyAnS3ErrorDocumentMeansThatAnObjectIsMissing(t *testing.T) {
+	for body, isMissing := range map[string]bool{
+		"": false, "default backend - 404": false, "<html><body>Not Found</body></html>": false,
+		"<Error><Code>NoSuchBucket</Code></Error>": false, "<Error><Code>NoSuchKey</Code></Error>": true,
+	} {
+		archive := startServer(t, func(w http.ResponseWriter, _ *http.Request) { http.Error(w, body, http.StatusNotFound) })
+		if err := archive.ReadAt("a", make([]byte, 1), 0); err == nil || errors.Is(err, fs.ErrNotExist) != isMissing {
+			t.Errorf("status 404 with the body %q: error is %v", body, err)
 		}
 	}
 }

@@ -1,0 +1,36 @@
+package sequencer_test
+
+import (
+	"errors"
+	"testing"
+
+	"heliotrope.example/mtca/internal/sequencer"
+	"heliotrope.example/mtca/internal/sequencer/sequencertest"
+	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/internal/tilestore/storetest"
+)
+
+func TestLeaderIssuesWithASilentArchiveAndALaggingMirror(t *testing.T) {
+	archive := &storetest.Archive{} // The replicas write identical objects.
+	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
+		config.GetArchive = func(uint16) tilestore.Archive { return archive }
+	}})
+	shard.Issue(100)
+	cluster.WaitForCheckpoint(1, 100, cluster.Mirrors...)
+	cluster.Mirrors[4].SetDiskFull(true)
+	shard.Issue(500)
+	for _, replica := range cluster.Replicas {
+		cluster.WaitUntil("the replica has the entries", func() bool { return replica.Status().Size == 600 })
+		_, err := replica.GetSequencer().ReleaseEntries(t.Context(), 1)
+		tiles := replica.GetSequencer().Store().GetLog(1).Tiles
+		testutil.RequireNoError(t, errors.Join(err, tiles.Offload(t.Context(), 0), tiles.Recover())) // Recover makes the removals durable.
+	}
+	sequencertest.StopNodes(cluster.Replicas...)
+	requestCount := archive.CountRequests()
+	defer archive.StartOutage(true)()
+	sequencertest.StartNodes(cluster.Replicas...)
+	cluster.WaitForLeader()
+	shard.Issue(1)
+	cluster.WaitUntil("the leader reads the archive", func() bool { return archive.CountRequests() > requestCount })
+}

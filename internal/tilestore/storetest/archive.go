@@ -1,0 +1,87 @@
+package storetest
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"sync"
+)
+
+// ErrUnavailable is the error of an Archive during an outage.
+var ErrUnavailable = errors.New("the archive is unavailable")
+
+// Archive is a tilestore.Archive in memory. The zero value is empty and available.
+type Archive struct {
+	mutex        sync.Mutex
+	objects      map[string][]byte
+	outageEnd    chan struct{} // nil unless there is an outage
+	isSilent     bool
+	requestCount int
+}
+
+// StartOutage makes requests fail until the result is called. If isSilent, they also block until then.
+func (a *Archive) StartOutage(isSilent bool) (end func()) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.outageEnd, a.isSilent = make(chan struct{}), isSilent
+	return sync.OnceFunc(func() {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		close(a.outageEnd)
+		a.outageEnd = nil
+	})
+}
+
+// CountRequests returns the number of requests so far, failed and blocked ones included.
+func (a *Archive) CountRequests() int {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.requestCount
+}
+
+func (a *Archive) serveRequest(serve func() error) error {
+	a.mutex.Lock()
+	a.requestCount++
+	outageEnd, isSilent := a.outageEnd, a.isSilent
+	if outageEnd == nil {
+		defer a.mutex.Unlock()
+		return serve()
+	}
+	a.mutex.Unlock()
+	if isSilent {
+		<-outageEnd
+	}
+	return ErrUnavailable
+}
+
+// Put implements tilestore.Archive.
+func (a *Archive) Put(_ context.Context, name string, data []byte) error {
+	return a.serveRequest(func() error {
+		if a.objects == nil {
+			a.objects = map[string][]byte{}
+		}
+		a.objects[name] = bytes.Clone(data)
+		return nil
+	})
+}
+
+// ReadAt implements tilestore.Archive.
+func (a *Archive) ReadAt(name string, buffer []byte, offset int64) error {
+	return a.serveRequest(func() error {
+		if a.objects[name] == nil {
+			return fs.ErrNotExist
+		}
+		_, err := bytes.NewReader(a.objects[name]).ReadAt(buffer, offset)
+		return err
+	})
+}
+
+// RemoveBefore implements tilestore.Archive.
+func (a *Archive) RemoveBefore(_ context.Context, name string) error {
+	return a.serveRequest(func() error {
+		maps.DeleteFunc(a.objects, func(key string, _ []byte) bool { return key < name })
+		return nil
+	})
+}
