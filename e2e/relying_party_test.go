@@ -149,6 +149,10 @@ func (r relyingParty) checkSimulatedClients() {
 		report.LandmarkRelativeBefore == 0 || report.LandmarkRelativeBefore == 200 {
 		r.t.Errorf("the report is %s, error %v: %s", output, err, &stderr)
 	}
+	// To leave out the older landmarks, the clients set their time days ahead of the revocation list's.
+	if output, err := exec.Command(command.Path, append(command.Args[1:], "--active-landmarks=1")...).CombinedOutput(); err != nil {
+		r.t.Errorf("with one active landmark: %v: %s", err, output)
+	}
 }
 
 // runMonitor audits once, and returns the exit code and the sources of each kind of event.
