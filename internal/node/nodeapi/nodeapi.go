@@ -81,14 +81,14 @@ func FetchClusterStatus(ctx context.Context, baseURL string) ([]Status, error) {
 	return statuses, err
 }
 
-// CheckReady returns nil if all nodes are ready without an outage, and each Raft group has a leader. Otherwise it lists what is missing.
+// CheckReady returns nil if all nodes are ready and each Raft group has a leader that can issue. Otherwise it lists what is missing.
 func CheckReady(statuses []Status) error {
 	var problems []error
 	hasLeader := map[string]bool{}
 	for _, status := range statuses {
 		if !status.Ready {
 			problems = append(problems, fmt.Errorf("%s is not ready: %s", status.Name, status.Reason))
-		} else if status.Outage != "" {
+		} else if status.Leader && status.Outage != "" { // Another node may await a resolver that starts later.
 			problems = append(problems, fmt.Errorf("%s cannot issue: %s", status.Name, status.Outage))
 		}
 		hasLeader[status.Group] = hasLeader[status.Group] || status.Leader
