@@ -146,6 +146,7 @@ func (f *Frontend) newFinalizationJob(e *exchange, state *shardapi.OrderState, p
 				}
 				// Each attempt follows its own checks. The shard ignores a refusal if an earlier attempt has committed.
 				jobID := shardapi.NewJobID()
+				issuance.HasPassedLimit = reservation.HasExemption()
 				for range commitAttemptCount {
 					var request *shardapi.FinalizeRequest
 					if request, err = f.prepareIssuance(&state.Order, issuance, publicKeyInfo, requestTime); err != nil {

@@ -57,7 +57,8 @@ func (f *Frontend) getShardTimeout(e *exchange, shard uint16) time.Duration {
 // storeOrder stores order. replaced is the order of the certificate that it replaces, or nil.
 func (f *Frontend) storeOrder(e *exchange, order *shardapi.Order, replaced *shardapi.OrderID) (*shardapi.OrderReply, error) {
 	shard := f.getShard(order.ID.Shard())
-	if replaced != nil && replaced.Shard() == order.ID.Shard() { // One write is enough, unless another order has claimed the certificate.
+	// One write is enough, unless the replaced order may be deleted, or another order has claimed it.
+	if replaced != nil && replaced.Shard() == order.ID.Shard() && order.Expiry().Sub(replaced.CreatedAt()) < shardapi.OrderRetention {
 		reply, err := shardapi.CreateOrder.Call(shard, &shardapi.CreateOrderRequest{Order: *order, Replaced: replaced}, e.getTimeout())
 		if err != nil || reply.State != nil {
 			return reply, err

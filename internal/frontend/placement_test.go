@@ -10,6 +10,7 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/frontend/quota"
+	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/testutil"
@@ -18,7 +19,11 @@ import (
 // obtain returns the RFC 9773 identifier of a new certificate for names.
 func (n *testNode) obtain(owner *acmeclient.Account, names ...string) string {
 	n.t.Helper()
-	order := n.prepareOrder(owner, names...)
+	return n.complete(owner, n.prepareOrder(owner, names...))
+}
+
+func (n *testNode) complete(owner *acmeclient.Account, order *acmeclient.Order) string {
+	n.t.Helper()
 	testutil.RequireNoError(n.t, n.finalize(owner, order, generateKey()))
 	serial := new(big.Int).SetUint64(uint64(n.waitForOrder(order, acme.StatusValid).Serial))
 	return base64.RawURLEncoding.EncodeToString([]byte(n.config.CA.ID())) + "." + base64.RawURLEncoding.EncodeToString(serial.Bytes())
@@ -125,4 +130,26 @@ func TestRenewalIsNotChargedAfterAShardIsAdded(t *testing.T) {
 	node.obtain(owner, name)
 	node.obtain(owner, "new.site.test")
 	checkProblem(t, node.postOrder(owner, newOrderRequest("third.site.test")), acme.RateLimited)
+}
+
+func TestRevocationLoopEndsAtTheNameSetLimit(t *testing.T) {
+	node, _ := startNodes(t, 1, func(settings *Settings) {
+		settings.Limits.CertificatesPerNameSet = quota.Limit{Count: 1, PeriodHours: 24}
+		log, mux := settings.Readers, rpc.NewMux()
+		answerWith(mux, readerapi.LookUp, func(request *readerapi.SerialRequest) readerapi.EntryReport {
+			return *testutil.Must(readerapi.LookUp.Call(log, request, responseTimeout))
+		})
+		answerWith(mux, readerapi.GetStatus, func(request *readerapi.StatusRequest) readerapi.SerialStatus {
+			status := testutil.Must(readerapi.GetStatus.Call(log, request, responseTimeout))
+			status.Revoked, status.RevokedAt = true, time.Now().Unix()
+			return *status
+		})
+		answerWith(mux, readerapi.ListBlockedKeys, func(request *readerapi.BlockedKeysRequest) readerapi.BlockedKeys {
+			return *testutil.Must(readerapi.ListBlockedKeys.Call(log, request, responseTimeout))
+		})
+		settings.Readers = rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}
+	})
+	owner := node.registerAccount(generateKey())
+	second := node.complete(owner, node.createOrder(owner, newReplacement(node.obtain(owner, "a.test"), "a.test")))
+	checkProblem(t, node.postOrder(owner, newReplacement(second, "a.test")), acme.RateLimited)
 }

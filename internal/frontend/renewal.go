@@ -99,7 +99,10 @@ func (f *Frontend) findReplacedOrder(e *exchange, order *shardapi.Order) (replac
 	if err != nil || record.Issuance == nil {
 		return nil, false, err
 	}
-	// Only the stored order makes the replacement unique.
+	if record.Issuance.HasPassedLimit { // Its subscriber could otherwise revoke and replace without end.
+		record.Status.Revoked = false
+	}
+	// A deleted replacement can be repeated, so only a certificate that is younger than any of those is exempt.
 	replaced, now := &record.Issuance.Order, f.config.Clock.Now()
 	return replaced, !now.Before(suggestRenewal(record).SuggestedWindow.Start) && now.Sub(replaced.CreatedAt()) < shardapi.OrderRetention, nil
 }

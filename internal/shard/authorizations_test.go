@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/eventloop"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 )
 
@@ -50,13 +52,48 @@ func TestShardIsEstablishedOnceItsFirstOrderNoLongerCountsForRenewals(t *testing
 		hourCount int
 		expected  bool
 	}{{0, false}, {10 * 24, false}, {26, true}} {
-		for range step.hourCount / 2 {
-			f.advanceClock(maxExpiryStep)
-			f.shard.loop.Post(func() { f.shard.propose(commandExpire, &expireCommand{}, func(error) {}) })
-			f.world.Run(100 * time.Millisecond)
-		}
+		f.advanceExpiry(time.Duration(step.hourCount) * time.Hour)
 		if reply := call(f, shardapi.CreateOrder, f.newOrderRequest("a.test")); reply.IsEstablished != step.expected {
 			t.Errorf("IsEstablished is %t after step %+v", reply.IsEstablished, step)
 		}
 	}
 }
+
+func TestOrderThatArrivesDuringARestartReusesAuthorizations(t *testing.T) {
+	for delay := 100 * time.Microsecond; delay < 100*time.Millisecond; delay *= 2 {
+		f := newFixture(t)
+		f.createReadyOrder("a.test")
+		f.machine.CutPower()
+		f.machine.Start()
+		f.world.Run(delay)
+		if f.shard.leader != nil {
+			break
+		}
+		var reply *shardapi.OrderReply
+		caller, isDone := rpc.LocalCaller{Mux: f.machine.Process().Mux, Role: rpc.RoleFrontend}, false
+		// The request is read now, and waits for the loop until the replica leads.
+		loop := &delayingLoop{Loop: f.shard.loop}
+		f.shard.loop = loop
+		shardapi.CreateOrder.Go(caller, f.newOrderRequest("a.test"), time.Second, func(result *shardapi.OrderReply, _ error) { reply, isDone = result, true })
+		f.shard.loop = loop.Loop
+		f.world.Run(time.Second)
+		for _, callback := range loop.callbacks {
+			f.shard.loop.Post(callback)
+		}
+		f.world.RunUntil(time.Minute, func() bool { return isDone })
+		if reply != nil && reply.State.Order.Reused == nil {
+			t.Fatalf("an order that arrived %v after the start reuses no authorization", delay)
+		}
+		if f.createOrder("a.test").Reused == nil {
+			t.Fatal("the repeated request reuses no authorization")
+		}
+	}
+}
+
+// delayingLoop collects the callbacks of Post.
+type delayingLoop struct {
+	eventloop.Loop
+	callbacks []func()
+}
+
+func (l *delayingLoop) Post(callback func()) { l.callbacks = append(l.callbacks, callback) }

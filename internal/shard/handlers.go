@@ -112,7 +112,16 @@ func (s *Shard) registerHandlers(mux *rpc.Mux) {
 	createOrder := newHandler(s, s.proposeOrder, func(request *shardapi.CreateOrderRequest, reply func(*shardapi.OrderReply, error)) error {
 		return s.respondWithOrder(&shardapi.OrderRequest{ID: request.Order.ID}, reply)
 	})
+	refuseOrder := newHandler(s, synchronizeRead[shardapi.CreateOrderRequest](s), // A follower's error names the leader.
+		func(_ *shardapi.CreateOrderRequest, reply func(*shardapi.OrderReply, error)) error {
+			reply(nil, fmt.Errorf("%w: the order arrived before this replica led", rpc.ErrUnavailable))
+			return nil
+		})
 	shardapi.CreateOrder.Handle(mux, func(request *shardapi.CreateOrderRequest, reply func(*shardapi.OrderReply, error)) {
+		if !s.isLeading.Load() { // The indexes may be behind, even if this replica leads once the loop has the request.
+			refuseOrder(request, reply)
+			return
+		}
 		if err := s.prepareOrder(&request.Order); err != nil {
 			reply(nil, err)
 			return
@@ -120,7 +129,7 @@ func (s *Shard) registerHandlers(mux *rpc.Mux) {
 		createOrder(request, reply)
 	})
 	registerHandler(s, mux, shardapi.GetOrder, synchronizeTimedRead[shardapi.OrderRequest](s), s.respondToOrderRead)
-	registerHandler(s, mux, shardapi.GetAuthorization, synchronizeTimedRead[shardapi.AuthorizationID](s), respondWith(s.readAuthorization))
+	registerHandler(s, mux, shardapi.GetAuthorization, synchronizeTimedRead[shardapi.AuthorizationID](s), s.respondToAuthorizationRead)
 	registerHandler(s, mux, shardapi.RecordValidation, s.proposeValidation,
 		respondWith(func(request *shardapi.ValidationRequest) (*shardapi.AuthorizationReply, error) {
 			return s.readAuthorization(&request.ID)
@@ -142,10 +151,7 @@ func (s *Shard) registerHandlers(mux *rpc.Mux) {
 			issuance, err := s.state.findIssuance(s.replica.State(), request.Serial)
 			return newIssuanceReply(issuance), err
 		}))
-	registerHandler(s, mux, shardapi.ListOrders, synchronizeTimedRead[shardapi.ListOrdersRequest](s),
-		respondWith(func(request *shardapi.ListOrdersRequest) (*shardapi.ListOrdersReply, error) {
-			return s.state.listOrders(s.replica.State(), s.state.getTime(), request)
-		}))
+	registerHandler(s, mux, shardapi.ListOrders, synchronizeTimedRead[shardapi.ListOrdersRequest](s), s.respondWithOrderList)
 	registerHandler(s, mux, shardapi.GetControl, synchronizeTimedRead[shardapi.ControlRequest](s), respondWith(s.readControl))
 	registerHandler(s, mux, shardapi.ClaimReplacement, synchronizeWrite[*shardapi.ReplacementClaim](s, commandClaimReplacement), respondWith(s.readReplacement))
 }
@@ -275,7 +281,7 @@ func (s *Shard) respondWithOrder(request *shardapi.OrderRequest, reply func(*sha
 	result := &shardapi.OrderReply{State: current, Congested: s.queueDelay > congestionDelay, IsEstablished: s.state.isEstablished()}
 	switch {
 	case current == nil || current.Finalization.Stage != shardapi.FinalizationSequenced:
-	case current.Serial == 0 && request.WaitMilliseconds > 0:
+	case mustWait(request, current):
 		wait := min(time.Duration(request.WaitMilliseconds)*time.Millisecond, shardapi.MaxWait)
 		s.leader.addWaiter(waiter{request.ID, current.Finalization.Position, s.loop.Monotonic() + wait, reply})
 		return nil
@@ -288,8 +294,17 @@ func (s *Shard) respondWithOrder(request *shardapi.OrderRequest, reply func(*sha
 	return nil
 }
 
+// mustWait reports whether the reply to request is held for the certification of current.
+func mustWait(request *shardapi.OrderRequest, current *shardapi.OrderState) bool {
+	return current.Finalization.Stage == shardapi.FinalizationSequenced && current.Serial == 0 && request.WaitMilliseconds > 0
+}
+
 func (s *Shard) readAuthorization(id *shardapi.AuthorizationID) (*shardapi.AuthorizationReply, error) {
-	stored, err := s.state.getAuthorization(s.replica.State(), *id)
+	return s.state.describeAuthorization(s.replica.State(), *id)
+}
+
+func (s *state) describeAuthorization(reader pebble.Reader, id shardapi.AuthorizationID) (*shardapi.AuthorizationReply, error) {
+	stored, err := s.getAuthorization(reader, id)
 	if stored == nil {
 		return &shardapi.AuthorizationReply{}, err
 	}
@@ -297,7 +312,7 @@ func (s *Shard) readAuthorization(id *shardapi.AuthorizationID) (*shardapi.Autho
 		Order:      &shardapi.Order{ID: stored.order.ID, Account: stored.order.Account, TokenSeed: stored.order.TokenSeed},
 		Identifier: stored.order.Identifiers[id.Index],
 		Validation: stored.validations[id.Index].Validation,
-		Time:       s.state.getOrderTime(&stored.order, s.state.getTime()).Unix(),
+		Time:       s.getOrderTime(&stored.order, s.getTime()).Unix(),
 	}, nil
 }
 

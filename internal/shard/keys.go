@@ -25,6 +25,7 @@ const (
 	tableIndex         = 'c' // generation, indexHash -> indexRecord
 	tableFilters       = 'f' // closed generation -> close time, Bloom filter
 	tableAccountOrders = 'l' // day, partition, account ID, order ID -> nothing
+	tableReplacements  = 'r' // order ID -> a copy of partReplacement that outlasts the order
 )
 
 // The parts of an order are separate keys, so that no write grows with the number of names.
@@ -52,6 +53,10 @@ func makeKeyHashKey(claimNumber uint64) []byte {
 func makeOrderKey(id shardapi.OrderID, part byte) []byte {
 	key := make([]byte, 0, orderKeySize+1)
 	return append(append(append(key, tableOrders), id[:]...), part)
+}
+
+func makeReplacementKey(id shardapi.OrderID) []byte {
+	return append([]byte{tableReplacements}, id[:]...)
 }
 
 func makeValidationKey(id shardapi.AuthorizationID) []byte {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -66,8 +67,21 @@ func (c *orderCache) covers(id shardapi.OrderID) bool {
 	return c.orders[id] != nil || bytes.Compare(id[:], c.highestUncached[:]) > 0
 }
 
-// get returns the order with id, or nil.
+// coversWithSources is covers for id and for the orders whose authorizations it reuses.
+func (c *orderCache) coversWithSources(id shardapi.OrderID) bool {
+	if stored := c.orders[id]; stored != nil {
+		return !slices.ContainsFunc(stored.order.Reused, func(reused shardapi.AuthorizationID) bool {
+			return reused != shardapi.AuthorizationID{} && !c.covers(reused.Order)
+		})
+	}
+	return c.covers(id)
+}
+
+// get returns the order with id, or nil. The zero cache keeps nothing.
 func (c *orderCache) get(reader pebble.Reader, id shardapi.OrderID) (*storedOrder, error) {
+	if c.orders == nil {
+		return readOrder(reader, id)
+	}
 	if stored := c.orders[id]; stored != nil || c.covers(id) {
 		return stored, nil
 	}

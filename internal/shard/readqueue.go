@@ -1,11 +1,19 @@
 package shard
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"heliotrope.example/mtca/internal/raftgroup"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 )
+
+// With the batch in progress, maxQueuedOrderReads leaves half of maxQueuedCount to other requests.
+const maxQueuedOrderReads = maxQueuedCount / 4
 
 // queuedRead belongs to a request that has passed its linearizable read or its command.
 type queuedRead struct {
@@ -64,22 +72,60 @@ func (s *Shard) respondWithAccount(id shardapi.AccountID, reply func(*shardapi.A
 	return nil
 }
 
-// respondToOrderRead answers the download of an older certificate off the loop, and leaves the order cache
-// to the orders in progress. After a landmark such downloads outnumber new orders (journal/landmark-downloads.md).
+// queueOrderRead replies with the result of read, which runs off the loop on a snapshot and without the order cache.
+func queueOrderRead[Reply any](s *Shard, read func(*state, pebble.Reader) (*Reply, error), reply func(*Reply, error)) {
+	if len(s.orderReads.reads) >= maxQueuedOrderReads {
+		reply(nil, fmt.Errorf("%w: %d reads of older orders are queued", rpc.ErrOverloaded, maxQueuedOrderReads))
+		return
+	}
+	var result *Reply
+	s.queueRead(&s.orderReads, func(reader pebble.Reader) error {
+		snapshot := reader.(*pebble.DB).NewSnapshot()
+		stored, err := getRecord[metadata](snapshot, makeMetadataKey())
+		if err == nil {
+			result, err = read(&state{metadata: *cmp.Or(stored, new(metadata))}, snapshot)
+		}
+		return errors.Join(err, snapshot.Close())
+	}, func(err error) { reply(result, err) })
+}
+
+// respondToOrderRead reads an older order off the loop, and leaves the order cache to the orders in
+// progress. After a landmark, downloads of such orders outnumber new orders (journal/landmark-downloads.md).
 func (s *Shard) respondToOrderRead(request *shardapi.OrderRequest, reply func(*shardapi.OrderReply, error)) error {
-	if !request.WithIssuance || s.state.orders.covers(request.ID) {
+	if s.state.orders.coversWithSources(request.ID) {
 		return s.respondWithOrder(request, reply)
 	}
-	var result *shardapi.OrderReply
-	s.queueRead(&s.downloadReads, func(reader pebble.Reader) (err error) {
-		result, err = readValidOrder(reader, request.ID)
-		return err
-	}, func(err error) {
-		if err == nil && result == nil { // The order is not valid, or does not exist.
+	queueOrderRead(s, func(view *state, reader pebble.Reader) (*shardapi.OrderReply, error) {
+		if request.WithIssuance {
+			if result, err := readValidOrder(reader, request.ID); result != nil || err != nil {
+				return result, err
+			}
+		}
+		current, err := view.getOrderState(reader, request.ID)
+		return &shardapi.OrderReply{State: current}, err
+	}, func(result *shardapi.OrderReply, err error) {
+		if err == nil && result.State != nil && mustWait(request, result.State) {
 			newHandler(s, synchronizeTimedRead[shardapi.OrderRequest](s), s.respondWithOrder)(request, reply)
 			return
 		}
 		reply(result, err)
 	})
+	return nil
+}
+
+func (s *Shard) respondToAuthorizationRead(id *shardapi.AuthorizationID, reply func(*shardapi.AuthorizationReply, error)) error {
+	if s.state.orders.covers(id.Order) {
+		return respondWith(s.readAuthorization)(id, reply)
+	}
+	queueOrderRead(s, func(view *state, reader pebble.Reader) (*shardapi.AuthorizationReply, error) {
+		return view.describeAuthorization(reader, *id)
+	}, reply)
+	return nil
+}
+
+func (s *Shard) respondWithOrderList(request *shardapi.ListOrdersRequest, reply func(*shardapi.ListOrdersReply, error)) error {
+	queueOrderRead(s, func(view *state, reader pebble.Reader) (*shardapi.ListOrdersReply, error) {
+		return view.listOrders(reader, view.getTime(), request)
+	}, reply)
 	return nil
 }

@@ -38,6 +38,8 @@ type Shard struct {
 	state   state
 	leases  leaseTracker
 	leader  *leader // nil unless this replica leads
+	// isLeading tells other goroutines whether leader is set.
+	isLeading atomic.Bool
 	// checkedHistoryID is the last history that has passed its historyCheck. No order is finalized in another.
 	checkedHistoryID uint64
 	historyCheck     *historyCheck
@@ -45,8 +47,8 @@ type Shard struct {
 	keyHashWaiters *longpoll.Queue
 	// queueDelay is how long the latest request waited for the loop.
 	queueDelay time.Duration
-	// Downloads have their own queue, so that they delay no account read.
-	accountReads, downloadReads readQueue
+	// Older orders have their own queue, so that they delay no account read.
+	accountReads, orderReads readQueue
 	// queuedCount is the number of requests that wait for the loop or for an account read.
 	queuedCount atomic.Int64
 	command     []byte // the buffer in which propose encodes
@@ -94,6 +96,7 @@ func (s *Shard) ApplyOverride(batch *pebble.Batch) error { return s.state.startE
 
 // SetLeader implements raftgroup.StateMachine.
 func (s *Shard) SetLeader(isLeader bool) {
+	s.isLeading.Store(isLeader)
 	if s.leader != nil {
 		s.leader.stop()
 		s.leader = nil

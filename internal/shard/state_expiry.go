@@ -37,6 +37,8 @@ func (s *state) expireRecords(batch *pebble.Batch, now time.Time, command *expir
 	// A span lasts as long as the orders that it certifies.
 	s.lastSpan = epochSpan{}
 	issuanceCutoff := min(cutoff.Unix(), s.metadata.ExpiryClock-command.IssuanceRetentionSeconds)
+	oldestOrder := shardapi.FirstOrderID(s.shard, time.Unix(issuanceCutoff, 0).Add(-shardapi.OrderLifetime))
+	err = errors.Join(err, batch.DeleteRange([]byte{tableReplacements}, makeReplacementKey(oldestOrder), nil))
 	for _, expired := range s.metadata.Streams {
 		err = errors.Join(err, expireIssuances(batch, expired.Epoch, issuanceCutoff))
 	}

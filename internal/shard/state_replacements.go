@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -26,20 +27,32 @@ func (s *state) markReplaced(batch *pebble.Batch, now time.Time, id, replacement
 	return err == nil, err
 }
 
+// getReplacement returns the order id, or nil if it is deleted, and the order that renews it, or the zero ID.
+func (s *state) getReplacement(reader pebble.Reader, id shardapi.OrderID) (*storedOrder, shardapi.OrderID, error) {
+	stored, err := s.orders.get(reader, id)
+	if stored != nil {
+		return stored, stored.replacement, nil
+	}
+	var replacement *shardapi.OrderID
+	if err == nil {
+		replacement, err = getRecord[shardapi.OrderID](reader, makeReplacementKey(id))
+	}
+	return nil, *cmp.Or(replacement, new(shardapi.OrderID)), err
+}
+
 func (s *state) claimReplacement(batch *pebble.Batch, _ time.Time, claim *shardapi.ReplacementClaim) error {
-	stored, err := s.orders.get(batch, claim.Replaced)
-	if stored == nil || stored.replacement != claim.Previous {
+	stored, replacement, err := s.getReplacement(batch, claim.Replaced)
+	if err != nil || replacement != claim.Previous {
+		return err
+	}
+	if err := s.putRecord(batch, makeReplacementKey(claim.Replaced), &claim.Replacement); err != nil || stored == nil {
 		return err
 	}
 	stored.replacement = claim.Replacement
 	return s.putRecord(batch, makeOrderKey(claim.Replaced, partReplacement), &stored.replacement)
 }
 
-// readReplacement lets any claim on an order succeed that is past its retention.
 func (s *Shard) readReplacement(claim *shardapi.ReplacementClaim) (*shardapi.ReplacementReply, error) {
-	stored, err := s.state.orders.get(s.replica.State(), claim.Replaced)
-	if stored == nil {
-		return &shardapi.ReplacementReply{ID: claim.Replacement}, err
-	}
-	return &shardapi.ReplacementReply{ID: stored.replacement}, nil
+	_, replacement, err := s.state.getReplacement(s.replica.State(), claim.Replaced)
+	return &shardapi.ReplacementReply{ID: replacement}, err
 }

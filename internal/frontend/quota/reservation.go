@@ -123,6 +123,11 @@ func (i *reservationItem) describeRefusal() *Refusal {
 	return &Refusal{Kind: i.Kind, Problem: problem}
 }
 
+// HasExemption reports whether the event counts against a limit that may not refuse it.
+func (r *Reservation) HasExemption() bool {
+	return slices.ContainsFunc(r.items, func(item reservationItem) bool { return item.Mode == CountOnly })
+}
+
 // Settle ends the reservation, and counts the event if it has occurred. Later calls have no effect.
 func (r *Reservation) Settle(hasOccurred bool) {
 	if len(r.items) == 0 {

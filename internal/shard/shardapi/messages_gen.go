@@ -1209,8 +1209,8 @@ func (z *FinalizeRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Issuance) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendBytes(o, z.Entry)
 	o = msgp.AppendBytes(o, (z.LeafHash)[:])
 	o = msgp.AppendInt64(o, z.Deadline)
@@ -1228,6 +1228,7 @@ func (z *Issuance) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBytes(o, z.Validations[za0004].Detail)
 	}
 	o = msgp.AppendBool(o, z.IsNull)
+	o = msgp.AppendBool(o, z.HasPassedLimit)
 	return
 }
 
@@ -1371,6 +1372,14 @@ func (z *Issuance) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasPassedLimit, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasPassedLimit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1389,7 +1398,7 @@ func (z *Issuance) Msgsize() (s int) {
 	for za0004 := range z.Validations {
 		s += 1 + msgp.StringPrefixSize + len(string(z.Validations[za0004].Type)) + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Validations[za0004].Detail)
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -248,6 +248,8 @@ type Issuance struct {
 	Validations   []Evidence // by identifier
 	// IsNull means that the log has a null entry instead. The record stays, because runs have no gaps.
 	IsNull bool
+	// HasPassedLimit marks a replacement that the name set limit would have refused.
+	HasPassedLimit bool
 }
 
 // HasExpired reports whether the certificate has expired at now.
