@@ -111,3 +111,8 @@ func (r *DamagedReader) Read(buffer []byte) (count int, err error) {
 
 // Close releases the file.
 func (r *DamagedReader) Close() error { return r.file.Close() }
+
+// IsDiskFull reports whether err means that the file system or a quota has no space left.
+func IsDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}

@@ -163,6 +163,14 @@ func (r *Replica) Halt(err error) {
 	}
 }
 
+// HaltCause returns why the replica is halted, or nil. It must be called on the loop.
+func (r *Replica) HaltCause() error {
+	if r.session != nil {
+		return nil
+	}
+	return r.haltCause
+}
+
 // TransferLeadership asks the most up-to-date follower to take over, if this replica leads.
 func (r *Replica) TransferLeadership() {
 	if s := r.session; s != nil {

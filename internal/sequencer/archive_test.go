@@ -2,7 +2,12 @@ package sequencer_test
 
 import (
 	"errors"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"heliotrope.example/mtca/internal/sequencer"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
@@ -33,4 +38,26 @@ func TestLeaderIssuesWithASilentArchiveAndALaggingMirror(t *testing.T) {
 	cluster.WaitForLeader()
 	shard.Issue(1)
 	cluster.WaitUntil("the leader reads the archive", func() bool { return archive.CountRequests() > requestCount })
+}
+
+func TestReplicaThatStartsOnAFullDiskOpensItsLogForArchiving(t *testing.T) {
+	var isFull atomic.Bool
+	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
+		config.Raft.FS = errorfs.Wrap(config.Raft.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if config.Raft.ID == 1 && isFull.Load() && op.Kind == errorfs.OpFileWrite {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+	}})
+	shard.Issue(1)
+	replica := cluster.Replicas[0]
+	sequencertest.StopNodes(replica)
+	isFull.Store(true)
+	sequencertest.StartNodes(replica)
+	cluster.WaitUntil("the halted replica opens its log store", func() bool {
+		return replica.GetSequencer().Store() != nil && strings.Contains(replica.Status().Reason, "no space left")
+	})
+	isFull.Store(false)
+	cluster.WaitUntil("the replica is ready", func() bool { return replica.Status().Ready })
 }

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/longpoll"
@@ -139,6 +140,8 @@ func (s *Sequencer) tick() {
 	s.cancelTick = s.loop.After(tickInterval, s.tick)
 	if s.loaded {
 		s.maintainStore()
+	} else if s.Store() == nil && durablefile.IsDiskFull(s.replica.HaltCause()) {
+		_ = s.openStore() // Only archiving its segments makes room. Load reports a failure.
 	}
 	if s.leader != nil {
 		s.leader.advance()

@@ -26,7 +26,7 @@ type Archive interface {
 
 // Offload moves the oldest sealed segments to Options.Archive until the local ones take at most
 // localBytes. A segment that fails verification stays, and is listed in CorruptSegments. Offload
-// must not run concurrently with itself or Prune.
+// must not run concurrently with itself or Prune. Both also work after a failed write.
 func (s *Store) Offload(ctx context.Context, localBytes int64) error {
 	if s.files.archive == nil {
 		return errors.New("the tile store has no archive")
@@ -34,13 +34,6 @@ func (s *Store) Offload(ctx context.Context, localBytes int64) error {
 	numbers, err := s.selectForOffload(localBytes)
 	if err != nil {
 		return err
-	}
-	if len(numbers) > 0 {
-		// Recovery: Open does not consult the archive for the end of the log, so the root record
-		// of a segment is durable before its local file is removed.
-		if err := s.syncRoots(); err != nil {
-			return err
-		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(uploadConcurrency)
@@ -99,18 +92,6 @@ func (s *Store) selectForOffload(localBytes int64) (numbers []uint64, err error)
 	return numbers, nil
 }
 
-func (s *Store) syncRoots() error {
-	s.syncMutex.Lock()
-	defer s.syncMutex.Unlock()
-	return s.runWrite(func() error {
-		// Open may have read records that a failed fsync left only in the page cache.
-		if !s.roots.hasSynced {
-			s.roots.validCount = int(s.MinimumIndex() >> s.height)
-		}
-		return s.roots.sync(s.SegmentRoots())
-	})
-}
-
 func (s *Store) offloadSegment(ctx context.Context, number uint64) error {
 	if err := ctx.Err(); err != nil {
 		return err
@@ -119,6 +100,11 @@ func (s *Store) offloadSegment(ctx context.Context, number uint64) error {
 	if errors.Is(err, ErrCorrupt) {
 		return nil
 	} else if err != nil {
+		return err
+	}
+	// Recovery: Open does not consult the archive for the end of the log, so the root record
+	// of a segment is durable before its local file is removed.
+	if err := s.runReclaim(func() error { return s.syncRoots(number + 1) }); err != nil {
 		return err
 	}
 	if err := s.files.archive.Put(ctx, formatSegmentName(number), data); err != nil {

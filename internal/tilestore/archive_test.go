@@ -2,9 +2,13 @@ package tilestore
 
 import (
 	"errors"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"heliotrope.example/mtca/internal/testutil"
 )
@@ -24,4 +28,61 @@ func TestFirstLocalIndexFollowsTheFilesDuringAnOutage(t *testing.T) {
 			t.Errorf("the %s store has first local index %d, expected %d", name, index, 2*testSegmentSize)
 		}
 	}
+}
+
+// fillDisk returns fs, on which no file can be created from the call of fill until a segment is removed.
+func fillDisk(fs vfs.FS) (_ vfs.FS, fill func()) {
+	var isFull atomic.Bool
+	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRemove && strings.HasSuffix(op.Path, segmentSuffix) {
+			isFull.Store(false)
+		} else if op.Kind == errorfs.OpCreate && isFull.Load() {
+			return syscall.ENOSPC
+		}
+		return nil
+	})), func() { isFull.Store(true) }
+}
+
+func TestOffloadAndPruneFreeAFullDisk(t *testing.T) {
+	const size = 4*testSegmentSize + 10
+	for name, freeSpace := range map[string]func(*Store) error{
+		"Offload": func(store *Store) error { return store.Offload(t.Context(), 0) },
+		"Prune":   func(store *Store) error { return store.Prune(t.Context(), 2*testSegmentSize) },
+	} {
+		log, disk := newReferenceLog(size), vfs.NewCrashableMem()
+		fs, fill := fillDisk(disk)
+		options, _ := getArchiveOptions(fs)
+		store := createStore(t, options, newReferenceLog(3*testSegmentSize))
+		fill()
+		if err := errors.Join(log.appendTo(store, size), store.Sync(), store.Recover()); !errors.Is(err, syscall.ENOSPC) {
+			t.Fatalf("error is %v, expected ENOSPC", err)
+		}
+		if err := errors.Join(freeSpace(store), store.Recover()); err != nil {
+			t.Errorf("%s: %v", name, err)
+			continue
+		}
+		options.FS = disk.CrashClone(vfs.CrashCloneCfg{})
+		if store = openStore(t, options); store.Size() != size || log.compare(store) != nil {
+			t.Errorf("%s: size is %d after a crash, error %v", name, store.Size(), log.compare(store))
+		}
+	}
+}
+
+func TestCrashWhilePruningAFullDiskKeepsTheLaterEntries(t *testing.T) {
+	const size = 3*testSegmentSize + 10
+	log, disk, isPruning := newReferenceLog(size), vfs.NewCrashableMem(), false
+	fs, fill := fillDisk(errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error {
+		if isPruning {
+			store := openStore(t, getTestOptions(disk.CrashClone(vfs.CrashCloneCfg{})))
+			if err := errors.Join(store.Prune(t.Context(), 2*testSegmentSize), log.compare(store)); err != nil || store.Size() != size {
+				t.Errorf("size is %d after a crash, error %v", store.Size(), err)
+			}
+		}
+		return nil
+	})))
+	store := createStore(t, getTestOptions(fs), log)
+	fill()
+	isPruning = true
+	testutil.RequireNoError(t, store.Prune(t.Context(), 2*testSegmentSize))
+	isPruning = false
 }

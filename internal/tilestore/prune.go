@@ -2,6 +2,7 @@ package tilestore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -13,31 +14,39 @@ import (
 // sealed segment, and deletes the segments below the minimum index, archived ones included. Their
 // roots remain, and so does every tile of the levels above them.
 func (s *Store) Prune(ctx context.Context, index uint64) error {
-	if err := s.raiseMinimumIndex(index); err != nil {
+	if err := s.runReclaim(func() error { return s.raiseMinimumIndex(index) }); err != nil {
 		return err
 	}
 	return s.files.removePruned(ctx)
 }
 
 func (s *Store) raiseMinimumIndex(index uint64) error {
-	s.syncMutex.Lock()
-	defer s.syncMutex.Unlock()
 	roots := s.SegmentRoots()
 	prunedCount := min(index>>s.height, uint64(len(roots)))
 	if prunedCount<<s.height <= s.MinimumIndex() {
 		return nil
 	}
-	return s.runWrite(func() error {
-		// Recovery: the manifest is durable before a file is removed. The next Prune removes the
-		// files that a crash leaves behind.
-		if err := (manifest{s.height, roots[:prunedCount]}).write(s.directory); err != nil {
-			return err
+	// Recovery: the manifest is durable before a file is removed. The next Prune removes the
+	// files that a crash leaves behind.
+	pruned := manifest{s.height, roots[:prunedCount]}
+	err := pruned.write(s.directory)
+	if durablefile.IsDiskFull(err) {
+		// Only the removal makes room. Recovery: a crash leaves missing segments with known roots,
+		// which are repaired or pruned like any damaged ones.
+		if err = s.syncRoots(prunedCount); err == nil {
+			err = s.files.removeLocalBefore(prunedCount)
 		}
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.setPrunedCount(prunedCount)
-		return nil
-	})
+		if err == nil {
+			err = errors.Join(s.files.syncDirectory(), pruned.write(s.directory))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.setPrunedCount(prunedCount)
+	return nil
 }
 
 // SkipTo lets a store join a pruned log. segmentRoots are the roots of the log's first segments,
@@ -73,7 +82,7 @@ func (s *Store) SkipTo(segmentRoots []mtc.Hash) error {
 		if err := s.closeTail(); err != nil {
 			return err
 		}
-		return s.files.removeLocalPruned()
+		return s.files.removeLocalBefore(count)
 	})
 }
 
@@ -98,16 +107,16 @@ func (s *Store) setPrunedCount(count uint64) {
 }
 
 func (f *segmentFiles) removePruned(ctx context.Context) error {
-	if err := f.removeLocalPruned(); err != nil || f.archive == nil {
+	if err := f.removeLocalBefore(f.prunedCount.Load()); err != nil || f.archive == nil {
 		return err
 	}
 	return f.archive.RemoveBefore(ctx, formatSegmentName(f.prunedCount.Load()))
 }
 
-func (f *segmentFiles) removeLocalPruned() error {
+func (f *segmentFiles) removeLocalBefore(end uint64) error {
 	numbers, err := f.list()
 	for _, number := range numbers {
-		if err == nil && number < f.prunedCount.Load() {
+		if err == nil && number < end {
 			err = f.remove(number)
 		}
 	}

@@ -18,10 +18,10 @@ const (
 // rootsFile is an array of checksummed segment roots. It spares Open a read of every segment.
 // The records of pruned segments are unused: the manifest holds those roots.
 type rootsFile struct {
-	directory  directory
-	file       vfs.File // nil until the first write
-	validCount int      // leading records that need no write
-	hasSynced  bool
+	directory   directory
+	file        vfs.File // nil until the first write
+	validCount  int      // leading records that need no write
+	syncedCount int      // leading records that this process has written and synchronized
 }
 
 // write stores the roots from validCount on, without synchronizing them.
@@ -46,13 +46,23 @@ func (r *rootsFile) write(roots []mtc.Hash) (err error) {
 	return nil
 }
 
-// sync is write, made durable.
-func (r *rootsFile) sync(roots []mtc.Hash) error {
-	if err := r.write(roots); err != nil {
+// syncRoots makes the first count records durable. It overwrites them in place, which needs no free
+// space. The caller holds syncMutex.
+func (s *Store) syncRoots(count uint64) error {
+	r := s.roots
+	if int(count) <= r.syncedCount {
+		return nil
+	}
+	// A failed fsync may have left the others only in the page cache.
+	r.validCount = min(int(count), max(r.syncedCount, int(s.MinimumIndex()>>s.height)))
+	if err := r.write(s.SegmentRoots()[:count]); err != nil {
 		return err
 	}
-	r.hasSynced = true
-	return errors.Join(r.file.SyncData(), r.directory.sync())
+	if err := errors.Join(r.file.SyncData(), r.directory.sync()); err != nil {
+		return err
+	}
+	r.syncedCount = int(count)
+	return nil
 }
 
 func (r *rootsFile) close() error {

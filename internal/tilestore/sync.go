@@ -48,6 +48,17 @@ func (s *Store) runWrite(write func() error) error {
 	return s.Err()
 }
 
+// runReclaim calls write, which leads to free space, under syncMutex. Recover may need that space, so an
+// earlier failure does not prevent write, which must not rely on what has failed. It may be repeated after an error.
+func (s *Store) runReclaim(write func() error) error {
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	if err := s.Err(); errors.Is(err, ErrClosed) {
+		return err
+	}
+	return s.describeWriteError(write())
+}
+
 func (s *Store) writeUnsynced() error {
 	s.unsyncedBytes.Store(0)
 	complete, last := s.collectUnsealed()
