@@ -5,7 +5,7 @@ Independent tests of revocation, of the clients and of recorded histories (model
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | A reader 60 ms away published 0 of 180 revocations. | It fetched 16 CRLs in turn, and the leader served only the newest set. | Parallel fetches; the leader keeps a set while it is being fetched. | `TestSupersededCRLsCanStillBeCopied` |
-| A blocked key took over its account at a restarted frontend. | An empty list counted as "not blocked". | 503 until the list is loaded. Key changes and deactivations read it linearizably. | `TestFrontendWithoutBlockedKeysRefusesSignedRequests`, `TestDeactivationReadsBlockedKeysLinearizably` |
+| A blocked key took over its account at a restarted frontend. | An empty list counted as "not blocked". | 503 until the list is loaded. Key changes, deactivations and revocations read it linearizably. | `TestFrontendWithoutBlockedKeysRefusesSignedRequests`, `TestDeactivationReadsBlockedKeysLinearizably`, `TestRevocationByAnAccountReadsBlockedKeysLinearizably` |
 | A reader that was cut off hid revocations and blocked keys. | A stale answer was a success, so the frontend stayed with it. | Readers and frontends bound the age of their copies. | `TestStaleReaderServesOnlyRevocationsAndSignedData`, `TestFrontendWithStaleBlockedKeysRefusesChanges` |
 | A restarted reader was ready without CRLs. | They were only in memory. | The file `crls`. A reader without any is not ready. | `TestRestartedReaderHasCRLsWhenItIsReady`, `TestReaderWithoutCRLsIsNotReady` |
 | With that fix, a restarted reader briefly served its outdated CRLs (found by reading). | It loaded the file whatever the leader announced. | It loads only the announced set, or any if there is none. | `TestRestartedReaderDoesNotServeItsOutdatedCRLs` |
@@ -18,3 +18,8 @@ Independent tests of revocation, of the clients and of recorded histories (model
 From 10 s into an outage of the sequencer, renewal information of unrevoked certificates gets 503: a reader cannot tell that outage
 from its own partition. From 20 s, so do new accounts and orders. Key changes and deactivations need the sequencer's leader. A
 revocation takes one more round trip among the replicas, and a reader writes each set of CRLs to disk.
+
+## What the age limits leave
+Within the limits an answer can still be stale. In a recorded history with 61 faults, an isolated frontend let a blocked key read its account 4 times
+in 1,666, and 3 of 1,278 renewal windows ignored a revocation from about 4 s before. Closing that gap needs either the leader for each request, which ends
+renewal information in every election, or a revocation that waits out the lease of each silent reader and frontend. Neither was built.

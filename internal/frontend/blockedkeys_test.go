@@ -47,23 +47,28 @@ func replaceLogCallers(frontend *Frontend, readers, sequencer rpc.Caller) {
 	frontend.settings.Store(&settings)
 }
 
-// startAccountFrontend returns a frontend with one account, the hash of its key, and a function that posts to its URL.
-func startAccountFrontend(t *testing.T) (frontend *Frontend, keyHash mtc.Hash, post func(payload string) (status int)) {
+// startAccountFrontend returns a frontend with one account, the hash of its key, and a function that posts to path,
+// or to the account's URL if path is empty.
+func startAccountFrontend(t *testing.T, path string) (frontend *Frontend, keyHash mtc.Hash, post func(payload string) (status int)) {
 	key := testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
 	publicKeyInfo := testutil.Must(x509.MarshalPKIXPublicKey(key.Public()))
 	frontend = newTestFrontend(t, newStatelessShard(publicKeyInfo))
 	client := &acmeclient.Client{Transport: directTransport{frontend}, Directory: &acme.Directory{NewNonce: testBaseURL + pathNewNonce}}
 	account := testutil.Must(acmeclient.NewAccount(key))
 	account.URL = frontend.urls.formatAccount(pathAccount, shardapi.AccountID{})
+	url := account.URL
+	if path != "" {
+		url = testBaseURL + path
+	}
 	return frontend, sha256.Sum256(publicKeyInfo), func(payload string) int {
-		request, _, err := client.SignRequest(t.Context(), account, account.URL, []byte(payload))
+		request, _, err := client.SignRequest(t.Context(), account, url, []byte(payload))
 		testutil.RequireNoError(t, err)
 		return testutil.Must(client.Transport.RoundTrip(t.Context(), request)).StatusCode
 	}
 }
 
 func TestFrontendWithStaleBlockedKeysRefusesChanges(t *testing.T) {
-	frontend, _, post := startAccountFrontend(t)
+	frontend, _, post := startAccountFrontend(t, "")
 	mux := rpc.NewMux()
 	readerapi.ListBlockedKeys.Handle(mux, func(_ *readerapi.BlockedKeysRequest, reply func(*readerapi.BlockedKeys, error)) {
 		time.AfterFunc(10*time.Millisecond, func() { reply(&readerapi.BlockedKeys{AgeNanoseconds: int64(maxBlockedKeyAge)}, nil) })
@@ -83,11 +88,20 @@ func TestFrontendWithStaleBlockedKeysRefusesChanges(t *testing.T) {
 }
 
 func TestDeactivationReadsBlockedKeysLinearizably(t *testing.T) {
-	frontend, keyHash, post := startAccountFrontend(t)
+	frontend, keyHash, post := startAccountFrontend(t, "")
 	log := newFakeLog(keyHash)
 	replaceLogCallers(frontend, log, log)
 	if status := post(`{"status":"deactivated"}`); status != http.StatusUnauthorized {
 		t.Errorf("a deactivation with a key that was just blocked has status %d, expected 401", status)
+	}
+}
+
+func TestRevocationByAnAccountReadsBlockedKeysLinearizably(t *testing.T) {
+	frontend, keyHash, post := startAccountFrontend(t, pathRevoke)
+	log := newFakeLog(keyHash)
+	replaceLogCallers(frontend, log, log)
+	if status := post(`{"certificate":"MAA"}`); status != http.StatusUnauthorized {
+		t.Errorf("a revocation with a key that was just blocked has status %d, expected 401", status)
 	}
 }
 

@@ -29,6 +29,11 @@ func (f *Frontend) revokeCertificate(e *exchange) error {
 	if !slices.Contains(subscriberReasons, request.Reason) {
 		return acme.NewProblem(acme.BadRevocationReason, "reason is %d, expected one of %v", request.Reason, subscriberReasons)
 	}
+	if e.account != nil {
+		if err := f.confirmAccountKey(e); err != nil {
+			return err
+		}
+	}
 	record, err := f.fetchByCertificate(e, request.Certificate)
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package sequencer_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -32,6 +33,7 @@ func expireCertificates(cluster *sequencertest.Cluster, shard *sequencertest.Sha
 	for range 2 {
 		cluster.StepClock(10 * day)
 		order = shard.Issue(1)[0]
+		cluster.StepClock(time.Hour) // The landmark of this interval may precede the order.
 		cluster.DownloadLandmarkRelative(order, cluster.Readers[0])
 	}
 	return order
@@ -39,7 +41,11 @@ func expireCertificates(cluster *sequencertest.Cluster, shard *sequencertest.Sha
 
 func TestOnlyDisjointUnexpiredRangesCountAgainstTheLimit(t *testing.T) {
 	cluster, shard := startCluster(t, sequencertest.Options{})
-	shard.Issue(2*operationLimit + 4)
+	const runSize = 256 // One run of all entries can outlast an election timeout on a slow machine.
+	for range 2*operationLimit/runSize + 1 {
+		shard.Submit(shard.Finalize(runSize))
+	}
+	shard.Issue(1)
 	caller := cluster.Dial(rpc.RoleSequencer, cluster.Replicas...)
 	revokeOne := func(index int) error {
 		serial := mtc.NewSerial(1, uint64(index))

@@ -16,15 +16,18 @@ import (
 func TestSupersededCRLsCanStillBeCopied(t *testing.T) {
 	t.Parallel()
 	cluster := sequencertest.Start(t, sequencertest.Options{})
-	order, leader := cluster.NewShard(0).Issue(1)[0], cluster.Dial(rpc.RoleReader, cluster.Replicas...)
-	var number uint64
-	cluster.WaitUntil("the reader has CRLs", func() bool {
-		number = cluster.Readers[1].ReaderStatus().CRLNumber
-		return number != 0
-	})
-	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: order.Serial})
-	waitForCRLEntry(t, cluster, order)
-	_, err := sequencerapi.FetchCRL.Call(leader, &sequencerapi.CRLRequest{Number: number}, sequencertest.Timeout)
+	shard, leader := cluster.NewShard(0), cluster.Dial(rpc.RoleReader, cluster.Replicas...)
+	var err error
+	for range 10 { // A change of leader discards all sets, so it needs another pair of them.
+		orders := shard.Issue(2)
+		revoke(t, cluster, sequencerapi.RevokeRequest{Serial: orders[0].Serial})
+		superseded, _ := waitForCRLEntry(t, cluster, orders[0])
+		revoke(t, cluster, sequencerapi.RevokeRequest{Serial: orders[1].Serial})
+		waitForCRLEntry(t, cluster, orders[1])
+		if _, err = sequencerapi.FetchCRL.Call(leader, &sequencerapi.CRLRequest{Number: superseded.Number.Uint64()}, sequencertest.Timeout); err == nil {
+			break
+		}
+	}
 	testutil.RequireNoError(t, err)
 }
 
