@@ -9,6 +9,7 @@ import (
 	"encoding/json/v2"
 	"log/slog"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -19,6 +20,7 @@ import (
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/frontend/nonce"
 	"heliotrope.example/mtca/internal/frontend/quota"
+	"heliotrope.example/mtca/internal/frontend/routing"
 	"heliotrope.example/mtca/internal/profile"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sigverify"
@@ -78,6 +80,7 @@ type Settings struct {
 type activeSettings struct {
 	Settings
 	directory []byte
+	routes    []*routing.Route // for Shards
 	// isSuspended is set by Suspend.
 	isSuspended bool
 }
@@ -100,6 +103,7 @@ type Frontend struct {
 	recent      recentOrders
 	blockedKeys blockedKeySet
 	limiter     *quota.Limiter
+	router      *routing.Router
 	gate        *admission.Gate
 	// Finalizations have their own slots, so that sites that hang delay no validated order.
 	requestSlots, validationSlots, finalizationSlots *admission.Slots
@@ -125,7 +129,7 @@ func New(config Config, settings Settings) (*Frontend, error) {
 	f := &Frontend{
 		config: config, urls: urlSet{config.BaseURL}, metrics: newMetrics(config.Registerer),
 		nonces: nonces, verifier: sigverify.NewAccountVerifier(), accounts: newAccountCache(), subtrees: newSubtreeCache(),
-		limiter: quota.NewLimiter(config.Mux, config.Number), gate: admission.NewGate(cpuCount),
+		limiter: quota.NewLimiter(config.Mux, config.Number), router: routing.NewRouter(config.Mux), gate: admission.NewGate(cpuCount),
 		requestSlots:    admission.NewSlots(min(requestSlotsPerCPU*cpuCount, maxRequestSlots)),
 		landmarkSlots:   admission.NewSlots(maxLandmarkDownloads),
 		validationSlots: admission.NewSlots(config.MaxJobCount), finalizationSlots: admission.NewSlots(config.MaxJobCount),
@@ -142,6 +146,7 @@ func New(config Config, settings Settings) (*Frontend, error) {
 	})
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	f.background.Go(f.followBlockedKeys)
+	f.background.Go(func() { f.router.Monitor(f.ctx) })
 	f.background.Go(func() { f.limiter.Run(f.ctx) })
 	f.background.Go(func() { f.gate.Run(f.ctx, config.WaitForCPU) })
 	return f, nil
@@ -161,7 +166,9 @@ func (f *Frontend) Reload(settings Settings) error {
 	}
 	raiseCount(&f.usedShardCount, int64(settings.OrderShardCount))
 	f.limiter.Reload(settings.Limits, settings.Frontends)
-	f.settings.Store(&activeSettings{Settings: settings, directory: directory})
+	number := int(f.config.Number)
+	routes := f.router.Reload(settings.Shards, slices.Concat(settings.Frontends[:number], settings.Frontends[number+1:]))
+	f.settings.Store(&activeSettings{Settings: settings, routes: routes, directory: directory})
 	return nil
 }
 
@@ -180,7 +187,7 @@ func (f *Frontend) Close() {
 
 // getShard returns the caller for a shard number that came from a client, or nil.
 func (f *Frontend) getShard(number uint16) rpc.Caller {
-	if shards := f.settings.Load().Shards; int(number) < len(shards) {
+	if shards := f.settings.Load().routes; int(number) < len(shards) {
 		return shards[number]
 	}
 	return nil

@@ -84,7 +84,7 @@ func (f *Frontend) loadIssuance(record *issuanceRecord, timeout time.Duration) e
 	}
 	// A restored sequencer knows the shard only of an entry that a reader had, or that the shard has submitted again.
 	var failures error
-	shards := f.settings.Load().Shards
+	shards := f.settings.Load().routes
 	for _, shard := range shards {
 		err := acceptReply(shardapi.FindIssuance.Call(shard, &shardapi.SerialRequest{Serial: record.Serial}, timeout/time.Duration(len(shards))))
 		if failures = errors.Join(failures, err); record.Issuance != nil {

@@ -3,6 +3,7 @@ package frontend
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -27,10 +28,47 @@ func selectOrderShard(owner shardapi.AccountID, first acme.Identifier, shardCoun
 	return uint16(binary.BigEndian.Uint64(hash[:]) % uint64(shardCount))
 }
 
+// selectWorkingShard is selectOrderShard, but spreads the orders of a shard that is down over the others.
+func selectWorkingShard(order *shardapi.Order, settings *activeSettings) uint16 {
+	shard := selectOrderShard(order.Account, order.Identifiers[0], settings.OrderShardCount)
+	if !settings.routes[shard].IsDown() {
+		return shard
+	}
+	var working []uint16
+	for number := range uint16(settings.OrderShardCount) {
+		if !settings.routes[number].IsDown() {
+			working = append(working, number)
+		}
+	}
+	if len(working) == 0 {
+		return shard
+	}
+	return working[selectOrderShard(order.Account, order.Identifiers[0], len(working))]
+}
+
+// InspectShards returns a warning for each shard in use that this frontend does not reach itself. isIsolated means that it
+// reaches none of them, and none of the other frontends.
+func (f *Frontend) InspectShards() (warnings []string, isIsolated bool) {
+	isIsolated = f.limiter.IsIsolated()
+	for number, route := range f.settings.Load().routes {
+		switch {
+		case f.isUnusedStandby(uint16(number)):
+		case route.IsDown():
+			warnings = append(warnings, fmt.Sprint("no answer from shard-", number+1))
+		case route.IsRelayed():
+			warnings, isIsolated = append(warnings, fmt.Sprint("another frontend relays the calls to shard-", number+1)), false
+		default:
+			isIsolated = false
+		}
+	}
+	return warnings, isIsolated
+}
+
 // listFormerShards returns the other shards that selectOrderShard may have chosen for order's names before shards were added.
 func (f *Frontend) listFormerShards(order *shardapi.Order, settings *activeSettings) (shards []uint16) {
 	for count := max(settings.AccountShardCount, int(f.establishedShardCount.Load())); count < settings.OrderShardCount; count++ {
-		if shard := selectOrderShard(order.Account, order.Identifiers[0], count); shard != order.ID.Shard() && !slices.Contains(shards, shard) {
+		if shard := selectOrderShard(order.Account, order.Identifiers[0], count); shard != order.ID.Shard() &&
+			!slices.Contains(shards, shard) && !settings.routes[shard].IsDown() {
 			shards = append(shards, shard)
 		}
 	}

@@ -153,3 +153,24 @@ func TestRevocationLoopEndsAtTheNameSetLimit(t *testing.T) {
 	second := node.complete(owner, node.createOrder(owner, newReplacement(node.obtain(owner, "a.test"), "a.test")))
 	checkProblem(t, node.postOrder(owner, newReplacement(second, "a.test")), acme.RateLimited)
 }
+
+func TestNewOrdersAvoidOrRelayAroundAnUnreachableShard(t *testing.T) {
+	first, second := startNodes(t, 2, func(settings *Settings) { settings.AccountShardCount = 1 })
+	owner := first.registerAccount(generateKey())
+	name := first.findName(owner, "a", 1)
+	for _, step := range []struct {
+		cutOff        *testNode
+		expectedShard uint16
+	}{{first, 1}, {second, 0}} {
+		step.cutOff.changeSettings(func(settings *Settings) { settings.Shards = []rpc.Caller{settings.Shards[0], unavailableCaller{}} })
+		var order *acmeclient.Order
+		testutil.WaitUntil(t, 30*time.Second, func() (err error) {
+			order, err = first.client.CreateOrder(t.Context(), owner, newOrderRequest(name))
+			return err
+		})
+		if shard := getOrderID(order).Shard(); shard != step.expectedShard {
+			t.Errorf("the order is on shard %d, expected %d", shard, step.expectedShard)
+		}
+		first.complete(owner, first.validateOrder(owner, order))
+	}
+}

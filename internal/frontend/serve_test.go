@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"encoding/json/jsontext"
 	"encoding/json/v2"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -109,7 +110,12 @@ func newNumberedFrontend(t testing.TB, shard rpc.Caller, number uint16) *Fronten
 		t.Fatal(err)
 	}
 	t.Cleanup(frontend.Close)
-	testutil.WaitUntil(t, time.Minute, frontend.CheckBlockedKeys)
+	testutil.WaitUntil(t, time.Minute, func() error {
+		if !frontend.HasRateLimitCounts() {
+			return errors.New("the frontend is copying the counts of the rate limits")
+		}
+		return frontend.CheckBlockedKeys()
+	})
 	return frontend
 }
 

@@ -72,7 +72,12 @@ func (n *node) newFrontendRole(server *frontend.Frontend, public *httpsserver.Se
 			if !server.HasRateLimitCounts() {
 				return nodeapi.RoleStatus{Reason: "copying the counts of the rate limits from other frontends"}
 			}
+			warnings, isIsolated := server.InspectShards()
+			if isIsolated {
+				return nodeapi.RoleStatus{Reason: "no shard and no other frontend answers"}
+			}
 			status := dependencies.getStatus()
+			status.Warnings = slices.Concat(status.Warnings, warnings)
 			if err := server.CheckBlockedKeys(); err != nil {
 				status.Outage = "refusing signed requests other than POST-as-GET: " + err.Error()
 			}

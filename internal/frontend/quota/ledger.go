@@ -23,6 +23,7 @@ type ledger struct {
 
 	mutex      sync.Mutex
 	counts     table
+	hasCounts  bool // Until it is set, a scan would only fault pages in.
 	holdEnds   map[holdKey]time.Duration
 	holdCounts map[uint64]int64 // of holdEnds, by subject
 }
@@ -79,6 +80,7 @@ func (l *ledger) settle(settlements []settlement) {
 		counted, interval := settled.Subject, settled.Subject.getInterval()
 		l.removeHold(holdKey{counted.Key, settled.HoldID})
 		if settled.IsCharge {
+			l.hasCounts = true
 			l.counts.put(usage{counted.Key, l.getRemaining(counted, now) + interval, interval}, now)
 		}
 	}
@@ -109,6 +111,9 @@ func (l *ledger) expireHolds() {
 func (l *ledger) listPage(page int) (usages []usage) {
 	now := l.lock()
 	defer l.mutex.Unlock()
+	if !l.hasCounts {
+		return nil
+	}
 	sets := l.counts[page*len(l.counts)/pageCount : (page+1)*len(l.counts)/pageCount]
 	for i := range sets {
 		for _, counted := range &sets[i] {
@@ -126,6 +131,7 @@ func (l *ledger) merge(usages []usage) {
 	defer l.mutex.Unlock()
 	for _, other := range usages {
 		if other.Interval > 0 && other.Remaining > l.counts.getRemaining(other.Key, other.Interval, now) {
+			l.hasCounts = true
 			l.counts.put(other, now)
 		}
 	}

@@ -53,6 +53,12 @@ func (l *Limiter) Run(ctx context.Context) {
 // IsLoaded reports whether the frontend has the counts of all others that answer.
 func (l *Limiter) IsLoaded() bool { return l.isLoaded.Load() }
 
+// IsIsolated reports whether there are other frontends, and none of them answers.
+func (l *Limiter) IsIsolated() bool {
+	frontends := l.settings.Load().frontends
+	return len(frontends) > 1 && !slices.ContainsFunc(frontends, func(p *peer) bool { return p.number != l.number && !p.isFailing.Load() })
+}
+
 func (l *Limiter) copyCounts(ctx context.Context, source *peer) {
 	for index := range uint8(pageCount) {
 		page, err := listUsage.CallContext(ctx, source.caller, &pageRequest{Number: l.number, Page: index}, 2*callTimeout)

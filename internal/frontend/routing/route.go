@@ -1,0 +1,126 @@
+package routing
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+)
+
+const (
+	probeTimeout = time.Second
+	// downAfter is the outage after which a shard counts as down. It exceeds a change of leader, for which requests wait.
+	downAfter = 5 * time.Second
+	// downTimeout bounds a request for a shard that is down. It leaves time to reconnect to one that has just returned.
+	downTimeout = time.Second
+	// maxAskedFrontends bounds the frontends that are asked at once to relay.
+	maxAskedFrontends = 3
+)
+
+// Route is an rpc.Caller for one shard.
+type Route struct {
+	shard  uint16
+	direct atomic.Pointer[rpc.Caller]
+	// failureTime is the start of the first probe that failed since the shard's last direct answer, or nil.
+	failureTime atomic.Pointer[time.Time]
+	// relay carries the requests, unless it is nil.
+	relay     atomic.Pointer[relay]
+	isProbing atomic.Bool
+}
+
+// relay is an rpc.Caller for a shard through another frontend.
+type relay struct {
+	frontend rpc.Caller
+	shard    uint16
+}
+
+func (r *relay) Send(method uint16, request []byte, timeout time.Duration, done func([]byte, error)) {
+	relayCall.Go(r.frontend, &relayRequest{r.shard, method, request, timeout}, timeout, func(reply *relayReply, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		done(reply.Reply, nil)
+	})
+}
+
+func (r *Route) getDirect() rpc.Caller { return *r.direct.Load() }
+
+func (r *Route) hasLongOutage() bool {
+	failureTime := r.failureTime.Load()
+	return failureTime != nil && time.Since(*failureTime) >= downAfter
+}
+
+// IsDown reports whether the shard has not answered for downAfter, directly or through another frontend.
+func (r *Route) IsDown() bool { return r.hasLongOutage() && r.relay.Load() == nil }
+
+// IsRelayed reports whether the shard has for downAfter answered only other frontends.
+func (r *Route) IsRelayed() bool { return r.hasLongOutage() && r.relay.Load() != nil }
+
+// Send implements rpc.Caller, without one-way requests.
+func (r *Route) Send(method uint16, request []byte, timeout time.Duration, done func([]byte, error)) {
+	switch current := r.relay.Load(); {
+	case current != nil:
+		current.Send(method, request, timeout, done)
+	case r.failureTime.Load() == nil:
+		r.getDirect().Send(method, request, timeout, done)
+	default:
+		if r.hasLongOutage() {
+			timeout = min(timeout, downTimeout)
+		}
+		r.getDirect().Send(method, request, timeout, func(reply []byte, err error) {
+			if !errors.Is(err, rpc.ErrUnavailable) { // The shard is only slow.
+				r.failureTime.Store(nil)
+			}
+			done(reply, err)
+		})
+	}
+}
+
+// isAnswering makes a cheap call that only a working shard answers.
+func isAnswering(shard rpc.Caller) bool {
+	_, err := shardapi.GetAccount.Call(shard, &shardapi.AccountRequest{}, probeTimeout)
+	return !errors.Is(err, rpc.ErrUnavailable)
+}
+
+// probe updates the state of the route. frontends are those that can relay.
+func (r *Route) probe(frontends []rpc.Caller) {
+	startTime := time.Now()
+	if isAnswering(r.getDirect()) {
+		r.failureTime.Store(nil)
+		r.relay.Store(nil)
+		return
+	}
+	r.failureTime.CompareAndSwap(nil, &startTime)
+	if current := r.relay.Load(); current == nil || !isAnswering(current) {
+		r.relay.Store(nil)
+		r.relay.Store(r.findRelay(frontends))
+	}
+}
+
+// findRelay returns the first of some random frontends that reaches the shard, or nil.
+func (r *Route) findRelay(frontends []rpc.Caller) *relay {
+	frontends = slices.Clone(frontends)
+	rand.Shuffle(len(frontends), func(i, j int) { frontends[i], frontends[j] = frontends[j], frontends[i] })
+	frontends = frontends[:min(len(frontends), maxAskedFrontends)]
+	results := make(chan *relay, len(frontends))
+	for _, frontend := range frontends {
+		go func() {
+			candidate := &relay{frontend, r.shard}
+			if !isAnswering(candidate) {
+				candidate = nil
+			}
+			results <- candidate
+		}()
+	}
+	for range frontends {
+		if found := <-results; found != nil {
+			return found
+		}
+	}
+	return nil
+}

@@ -1,0 +1,113 @@
+package routing
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"heliotrope.example/mtca/internal/eventloop"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+)
+
+const requestTimeout = 5500 * time.Millisecond
+
+type testLink struct {
+	mux   *rpc.Mux
+	isCut atomic.Bool
+}
+
+func (l *testLink) Send(method uint16, request []byte, timeout time.Duration, done func([]byte, error)) {
+	if l.isCut.Load() {
+		done(nil, rpc.ErrUnavailable)
+		return
+	}
+	rpc.LocalCaller{Mux: l.mux, Role: rpc.RoleFrontend}.Send(method, request, timeout, done)
+}
+
+// testFrontend has a route to one shard, which returns any account, and a link to one other frontend.
+type testFrontend struct {
+	route       *Route
+	shard, peer testLink
+}
+
+func runFrontends(t *testing.T, test func(t *testing.T, first, second *testFrontend)) {
+	synctest.Test(t, func(t *testing.T) {
+		loop, shard, muxes := eventloop.New(), rpc.NewMux(), []*rpc.Mux{rpc.NewMux(), rpc.NewMux()}
+		t.Cleanup(func() {
+			synctest.Sleep(requestTimeout) // The last probes end.
+			loop.Stop()
+		})
+		shardapi.GetAccount.Handle(shard, func(_ *shardapi.AccountRequest, reply func(*shardapi.AccountReply, error)) {
+			reply(&shardapi.AccountReply{Account: &shardapi.Account{Version: 7}}, nil)
+		})
+		frontends := make([]testFrontend, len(muxes))
+		for index, mux := range muxes {
+			frontend, router := &frontends[index], NewRouter(mux)
+			frontend.shard.mux, frontend.peer.mux = shard, muxes[1-index]
+			frontend.route = router.Reload([]rpc.Caller{rpc.NewGroupCaller(loop, []rpc.Caller{&frontend.shard})}, []rpc.Caller{&frontend.peer})[0]
+			go router.Monitor(t.Context())
+		}
+		test(t, &frontends[0], &frontends[1])
+	})
+}
+
+func (f *testFrontend) checkCall(t *testing.T, expectedError error, maxDuration time.Duration) {
+	t.Helper()
+	startTime := time.Now()
+	reply, err := shardapi.GetAccount.Call(f.route, &shardapi.AccountRequest{}, requestTimeout)
+	if elapsed := time.Since(startTime); !errors.Is(err, expectedError) || err == nil && reply.Account.Version != 7 || elapsed > maxDuration {
+		t.Errorf("reply %+v and error %v after %v, expected error %v within %v", reply, err, elapsed, expectedError, maxDuration)
+	}
+}
+
+func (f *testFrontend) checkState(t *testing.T, expectedDown, expectedRelayed bool) {
+	t.Helper()
+	if isDown, isRelayed := f.route.IsDown(), f.route.IsRelayed(); isDown != expectedDown || isRelayed != expectedRelayed {
+		t.Errorf("IsDown is %t and IsRelayed is %t, expected %t and %t", isDown, isRelayed, expectedDown, expectedRelayed)
+	}
+}
+
+func TestRequestsWaitForAChangeOfLeaderButNotForAShardThatIsDown(t *testing.T) {
+	runFrontends(t, func(t *testing.T, first, second *testFrontend) {
+		setCut := func(isCut bool) {
+			first.shard.isCut.Store(isCut)
+			second.shard.isCut.Store(isCut)
+		}
+		setCut(true)
+		synctest.Sleep(2 * time.Second)
+		time.AfterFunc(2*time.Second, func() { setCut(false) })
+		first.checkCall(t, nil, requestTimeout)
+		first.checkState(t, false, false)
+
+		synctest.Sleep(time.Minute)
+		setCut(true)
+		synctest.Sleep(downAfter + probeInterval)
+		first.checkState(t, true, false)
+		first.checkCall(t, rpc.ErrUnavailable, downTimeout)
+		setCut(false)
+		first.checkCall(t, nil, 0)
+		synctest.Sleep(2 * probeInterval)
+		second.checkState(t, false, false)
+	})
+}
+
+func TestFrontendThatIsCutOffRelaysThroughAnother(t *testing.T) {
+	runFrontends(t, func(t *testing.T, first, second *testFrontend) {
+		first.shard.isCut.Store(true)
+		synctest.Sleep(probeTimeout + 2*probeInterval)
+		first.checkCall(t, nil, 0)
+		synctest.Sleep(time.Minute)
+		first.checkState(t, false, true)
+		second.checkState(t, false, false)
+
+		first.peer.isCut.Store(true)
+		synctest.Sleep(probeTimeout + 2*probeInterval)
+		first.checkState(t, true, false)
+		first.shard.isCut.Store(false)
+		synctest.Sleep(2 * probeInterval)
+		first.checkState(t, false, false)
+	})
+}

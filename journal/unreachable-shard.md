@@ -1,0 +1,17 @@
+# An unreachable shard stopped orders that did not need it
+
+**Found by** earlier fault tests (model-labelled). With one of two shards stopped, 75% of new orders failed, each after 5.5 s, and under load nearly all. A frontend
+that was cut off from one shard stayed ready, and 31% of orders missed 10 s.
+
+**Cause.** An order's shard was fixed by its hash, and a frontend kept no state about a shard's failures.
+
+**Fix.** Each frontend probes every shard four times a second. After a failed probe it looks for another frontend that reaches the shard, and relays its calls
+through that one. If there is none for 5 s, new orders go to the other shards, and other calls get 1 s. A shorter delay would turn each election into lost
+authorizations and renewals. The status warns of both cases, and a frontend that reaches no shard and no other frontend is not ready.
+
+**What remains.** Accounts on the stopped shard cannot order. And since [a finalization reads the key's shard](account-key-certified.md), half of the remaining
+finalizations get 503 if one of two shards is down, until the client tries another key. With clients that keep their key, the share of orders that complete is
+thus no higher than before. Only a second copy of the key index could change that, which was not built.
+
+**Tests.** `TestShardThatIsDownStopsOnlyTheRequestsThatNeedIt`, `TestNewOrdersAvoidOrRelayAroundAnUnreachableShard`,
+`TestRequestsWaitForAChangeOfLeaderButNotForAShardThatIsDown`, `TestFrontendThatIsCutOffRelaysThroughAnother`.
