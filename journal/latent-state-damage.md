@@ -12,6 +12,10 @@ intact and could hold the only copy of committed entries. With an empty second d
 | The damaged replica votes and leads without applying, until a follower has its log | Not built. It cannot help when two states are damaged, and it needs a second kind of leader. |
 | **It reports its log, and replaces only its state with any peer's** | Chosen. It needs no leader, and reuses the snapshot transfer. |
 
+## What failed
+The first version never repaired a sequencer that found the damage at its start, as two simulation seeds showed: the copy's flush tried to
+synchronize a log store that was not open. `TestSequencerWithDamagedStateSuppliesItsLog` covers it.
+
 ## Cost
 While a state is damaged, a restarted replica may have to wait for the repair, which starts after 3 s. If every other replica is further behind
 than the retained log, the entries between exist only in the damaged database. The replica then counts as empty, as before.

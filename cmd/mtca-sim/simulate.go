@@ -21,7 +21,8 @@ func (*simulateCommand) Help() string {
 	return `Examples:
 
   mtca-sim simulate --count 100000
-  mtca-sim simulate --seed 4711      # replay one seed`
+  mtca-sim simulate --seed 4711      # replay one seed
+  mtca-sim simulate --seed 1000000000 --count 1000   # with losses of data, and an operator`
 }
 
 func (c *simulateCommand) Run(ctx context.Context) error {

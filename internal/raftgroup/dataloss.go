@@ -35,12 +35,15 @@ func (s *session) summarizeRound() (summary roundSummary) {
 		}
 	}
 	ids, highest := slices.Sorted(maps.Keys(reports)), &summary.highest
+	// The most recent log has all committed entries of its history, even if it has not applied the start of that history.
+	newest := reports[slices.MaxFunc(ids, func(a, b uint64) int { return reports[a].Last.compare(reports[b].Last) })]
 	var holders []*report
 	for _, id := range ids {
 		current := reports[id]
 		highest.Term = max(highest.Term, current.Term)
 		summary.hasEntries = summary.hasEntries || current.Incomplete || current.Last.Term > initialTerm
-		if slices.ContainsFunc(ids, func(otherID uint64) bool { return reports[otherID].supersedes(current) }) {
+		if excludesPosition(newest.Lineage, current.Applied.Position) ||
+			slices.ContainsFunc(ids, func(otherID uint64) bool { return reports[otherID].supersedes(current) }) {
 			summary.lostIDs, summary.supersededIDs = append(summary.lostIDs, id), append(summary.supersededIDs, id)
 			continue
 		}

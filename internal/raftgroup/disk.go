@@ -28,6 +28,8 @@ type disk struct {
 	fence  *fence
 	marker *atomicfs.Marker
 	writer *logWriter
+	// damagedStatePath is set by openLogOnly.
+	damagedStatePath string
 
 	mutex          sync.Mutex
 	stores         []*stateStore // all that are open
@@ -83,6 +85,7 @@ func (d *disk) openLogOnly() (*logStore, error) {
 	if err != nil {
 		return nil, err
 	}
+	d.damagedStatePath = d.getStatePath(d.lastGeneration)
 	// createState needs the directory of the next generation, which an interrupted download may have left.
 	return log, d.removeOtherStates()
 }
@@ -164,7 +167,7 @@ func (d *disk) removeOtherStates() error {
 	slices.Sort(names)
 	for _, name := range names {
 		path := fs.PathJoin(d.config.Directory, name)
-		if strings.HasPrefix(name, stateDirectoryPrefix) && path != d.getStatePath(d.lastGeneration) {
+		if strings.HasPrefix(name, stateDirectoryPrefix) && !strings.Contains(name, durablefile.SupersededInfix) && path != d.getStatePath(d.lastGeneration) {
 			err = errors.Join(err, fs.RemoveAll(path))
 		}
 	}

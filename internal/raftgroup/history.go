@@ -53,7 +53,12 @@ func extendLineage(starts lineage, previous position, term uint64) lineage {
 	if term < previous.Term+historyTermGap {
 		return starts
 	}
-	return append(slices.Clone(starts[max(len(starts)+1-maxLineageLength, 0):]), historyStart{Term: term, Previous: previous})
+	if starts = slices.Clone(starts); len(starts) >= maxLineageLength {
+		// Most histories are restarts that lost nothing, so those go first.
+		index := max(slices.IndexFunc(starts, func(start historyStart) bool { return !start.Overridden }), 0)
+		starts = slices.Delete(starts, index, index+1)
+	}
+	return append(starts, historyStart{Term: term, Previous: previous})
 }
 
 // excludesPosition reports whether starts proves that its log lacks the entry at p, and always will.

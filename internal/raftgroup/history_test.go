@@ -151,6 +151,63 @@ func TestEarlierHistoryWithHigherTermsDoesNotReplaceMajority(t *testing.T) {
 	g.checkConvergence()
 }
 
+func TestOverrideOnTheOnlyReplicaOfTheLatestHistoryReplacesTheOthers(t *testing.T) {
+	g := startTestGroup(t, 3)
+	backup := g.cloneFlushedDisk(g.members[0])
+	g.commit(2)
+	earlierDisks := []*simenv.Disk{g.cloneFlushedDisk(g.members[1]), g.cloneFlushedDisk(g.members[2])}
+	g.startFromBackup(backup)
+	requireErrorIs(t, g.requestOverride(g.members[0]), nil)
+	g.acknowledged = nil
+	g.startAll()
+	g.commit(2)
+	for i, disk := range append([]*simenv.Disk{g.cloneFlushedDisk(g.members[0])}, earlierDisks...) {
+		g.members[i].restartWithDisk(disk)
+	}
+	g.checkWaitsForOperator(g.members[0])
+	requireErrorIs(t, g.requestOverride(g.members[0]), nil)
+	g.checkDataIsRenamed(g.members[1])
+}
+
+func TestBackupWithAnUnappliedLaterHistoryWaitsForOverride(t *testing.T) {
+	g := startTestGroup(t, 3)
+	g.commit(2)
+	disks := []*simenv.Disk{g.cloneFlushedDisk(g.members[0]), g.cloneFlushedDisk(g.members[1]), nil}
+	g.startFromBackup(simenv.NewDisk())
+	g.acknowledged = nil
+	g.members[1].Start()
+	g.members[2].Start()
+	g.waitUntil(5*time.Second, "a replica has written the first entry", func() bool {
+		s := g.members[2].replica.session
+		return s != nil && s.opened && s.log.getLast().Index > 1
+	})
+	disks[2] = g.members[2].Disk.Clone()
+	for i, disk := range disks {
+		g.members[i].restartWithDisk(disk)
+	}
+	g.checkWaitsForOperator(g.members[2])
+	requireErrorIs(t, g.requestOverride(g.members[2]), nil)
+	g.checkDataIsRenamed(g.members[0])
+}
+
+func TestOverrideIsRememberedAfterManyHistories(t *testing.T) {
+	g := startTestGroup(t, 3)
+	g.startFromBackup(g.cloneFlushedDisk(g.members[0]))
+	requireErrorIs(t, g.requestOverride(g.members[0]), nil)
+	g.startAll()
+	g.commit(1)
+	expected := g.findLeader().replica.GetOverrideID()
+	for range maxLineageLength + 1 {
+		for _, member := range g.members {
+			member.Kill()
+		}
+		g.startAll()
+	}
+	if actual := g.findLeader().replica.GetOverrideID(); actual != expected || actual == 0 {
+		t.Errorf("the override has the ID %d, expected %d", actual, expected)
+	}
+}
+
 func TestMissingFileOnAllReplicasDeletesNothing(t *testing.T) {
 	for _, name := range []string{"marker.state.000001.v1-1", "log/0000000000000002.log"} {
 		t.Run(name, func(t *testing.T) {

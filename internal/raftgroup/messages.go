@@ -109,6 +109,8 @@ type report struct {
 	Applied         appliedRecord
 	// LogOnly means that the state database is damaged. Applied then has only the position before the log.
 	LogOnly bool
+	// Lineage is that of the log up to Last.
+	Lineage []historyStart
 }
 
 // chunkRequest asks for a part of a snapshot. Repeating it gives the same answer.

@@ -1069,8 +1069,8 @@ func (z probeRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.Term)
 	// array header, size 2
 	o = append(o, 0x92)
@@ -1086,6 +1086,14 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.LogOnly)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lineage)))
+	for za0001 := range z.Lineage {
+		o, err = z.Lineage[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lineage", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -1188,6 +1196,27 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lineage")
+			return
+		}
+		if cap(z.Lineage) >= int(zb0003) {
+			z.Lineage = (z.Lineage)[:zb0003]
+		} else {
+			z.Lineage = make([]historyStart, zb0003)
+		}
+		for za0001 := range z.Lineage {
+			bts, err = z.Lineage[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lineage", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1202,7 +1231,10 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *report) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + z.Applied.Msgsize() + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + z.Applied.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Lineage {
+		s += z.Lineage[za0001].Msgsize()
+	}
 	return
 }
 

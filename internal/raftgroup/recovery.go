@@ -110,6 +110,8 @@ type unusableDisk struct {
 	lossReport report
 	// unhealthyCount is the number of times that no leader has committed without this replica.
 	unhealthyCount int
+	// isLossAccepted means that an override, on any replica, has given up the history of the disk.
+	isLossAccepted bool
 }
 
 // awaitHealthyGroup discards an unusable disk once a leader has committed an entry without this
@@ -119,7 +121,7 @@ func (r *Replica) awaitHealthyGroup(unusable *unusableDisk) {
 		return
 	}
 	renameDisk := func() { r.renameDisk(durablefile.MakeSupersededSuffix(r.config.Loop.Now())) }
-	if r.overrideRequested {
+	if r.overrideRequested || unusable.isLossAccepted {
 		renameDisk()
 		return
 	}

@@ -50,8 +50,10 @@ type Replica struct {
 	overrideDone      func(error)   // of the RequestOverride in progress
 	haltCause         error         // of the last session that failed
 	unusable          *unusableDisk // of the last session that failed, until its recovery ends
-	reopenDelay       time.Duration
-	unfitCauses       Cause
+	// hasReplacedState means that the state is a peer's and has not been loaded yet. That peer has its external state too.
+	hasReplacedState bool
+	reopenDelay      time.Duration
+	unfitCauses      Cause
 	// haltedReport, unless it is nil, answers restarted peers while no session is open. The replica
 	// acknowledges nothing meanwhile, so the end of its last session's log stays an upper bound.
 	haltedReport *report

@@ -106,9 +106,11 @@ func (s *session) finishRound() {
 	case reason == "":
 		s.restart.awaitsFirstJoin = !summary.hasEntries && !s.restart.overridden && summary.joinedCount <= len(s.replica.peerIDs)
 		s.setFloor(&summary.highest, !s.isMajority(summary.joinedCount))
-	case s.restart.overridden:
-		s.replica.overrideRequested = s.replica.overrideDone != nil // The next session continues the override.
+	case s.isLossAccepted(&summary):
+		// The disk is superseded, and a leader may need this replica's vote. The next session continues an override.
+		s.replica.overrideRequested = s.replica.overrideDone != nil
 		s.failWithOtherHistory()
+		s.replica.unusable.isLossAccepted = true
 	default:
 		for _, id := range s.replica.peerIDs {
 			s.requestRejoinEntry(id, s.restart.queries[id])
@@ -200,14 +202,15 @@ func (s *session) admitBelowFloor(m *raftpb.Message) bool {
 // makeReport includes entries that are not yet durable here, because the restarted replica may
 // have acknowledged them.
 func (s *session) makeReport() *report {
-	if s.repairing {
+	if s.repairing && !s.replica.hasReplacedState {
 		// A damaged replica counts as an empty one. It can supply its log to nobody, and its repair
 		// may need a leader.
 		return &report{Term: s.hardState.Term, Incomplete: true, Waiting: true}
 	}
 	own := &report{
 		Term: s.hardState.Term, Last: s.last, Incomplete: s.hardState.Incomplete, Waiting: s.node == nil,
-		KnownOverride: max(s.hardState.Override, s.applied.Override), Applied: s.applied, LogOnly: s.isLogOnly,
+		KnownOverride: max(s.hardState.Override, s.applied.Override), Applied: s.applied, Lineage: s.lineage,
+		LogOnly: s.isLogOnly || s.repairing,
 	}
 	if s.hardState.OverridePending {
 		own.PendingOverride = s.hardState.Override

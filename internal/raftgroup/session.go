@@ -98,7 +98,7 @@ func (s *session) startStateMachine() {
 	err := s.config.StateMachine.Load(s.state.db)
 	external, ok := s.config.StateMachine.(ExternalState)
 	if s.repairing = ok && errors.Is(err, ErrExternalBehind); !s.repairing {
-		if s.checkLoad(err) {
+		if s.replica.hasReplacedState = false; s.checkLoad(err) {
 			s.after(minScrubInterval, func() { s.scrubTable(0) })
 			s.tick()
 		}

@@ -3,6 +3,8 @@ package raftgroup
 import (
 	"errors"
 	"slices"
+
+	"heliotrope.example/mtca/internal/durablefile"
 )
 
 // A state database can be damaged long before a read finds out, and meanwhile another disk may be lost. The log of the
@@ -16,6 +18,9 @@ func (r *Replica) openLogOnly() {
 	}
 	s := r.newSession()
 	s.isLogOnly = true
+	// The external state may not be open, so no flush synchronizes it. Load finds out if it is behind.
+	s.disk.config = new(r.config)
+	s.disk.config.StateMachine = nil
 	var log *logStore
 	s.runWork(func() (err error) {
 		log, err = s.disk.openLogOnly()
@@ -38,7 +43,9 @@ func (s *session) findStateSource() {
 			return
 		}
 		index := slices.IndexFunc(r.peerIDs, func(id uint64) bool {
-			return reports[id] != nil && !reports[id].LogOnly && s.canContinueFrom(&reports[id].Applied)
+			source := reports[id]
+			return source != nil && !source.LogOnly && s.canContinueFrom(&source.Applied) &&
+				(!source.isEmpty() || source.Applied.Position.Term > initialTerm)
 		})
 		if index >= 0 {
 			r.haltedReport = s.makeReport()
@@ -57,18 +64,26 @@ func (s *session) canContinueFrom(applied *appliedRecord) bool {
 	p := applied.Position
 	term, err := s.log.Term(p.Index)
 	isContinued := err == nil && term == p.Term || p.compare(s.last) > 0
-	return isContinued && p.Term > initialTerm && !(&report{Applied: *applied}).supersedes(s.makeReport())
+	return isContinued && !(&report{Applied: *applied}).supersedes(s.makeReport())
 }
 
-// replaceDamagedState reopens the disk with the state of a complete download. A crash leaves the old or the new marker.
+// replaceDamagedState reopens the disk with the state of a complete download. The damaged one is set aside, because
+// it may be ahead of a log that was cut. A crash before the marker has moved repeats the repair.
 func (s *session) replaceDamagedState(d *download) {
 	if !s.canContinueFrom(&d.applied) {
 		s.failDownload(errors.New("the source has lost the state that it reported"))
 		return
 	}
 	s.replica.unusable = nil
-	s.runWork(func() error { return s.disk.selectState(d.state) }, func() {
-		s.config.Logger.Warn("replaced the damaged state database", "position", d.applied.Position)
+	suffix := durablefile.MakeSupersededSuffix(s.config.Loop.Now())
+	s.runWork(func() error {
+		if err := durablefile.RenameWithSuffix(s.config.FS, s.disk.damagedStatePath, suffix); err != nil {
+			return err
+		}
+		return s.disk.selectState(d.state)
+	}, func() {
+		s.config.Logger.Warn("replaced the damaged state database", "position", d.applied.Position, "kept", s.disk.damagedStatePath+suffix)
+		s.replica.hasReplacedState = true
 		s.replica.endRecovery(s.replica.openSession)
 	})
 }

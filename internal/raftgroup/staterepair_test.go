@@ -3,6 +3,7 @@ package raftgroup
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -38,6 +39,9 @@ func TestLogOfReplicaWithDamagedStateSurvivesSecondDiskFault(t *testing.T) {
 				g.startAll()
 				g.commit(1)
 				g.checkConvergence()
+				if !slices.ContainsFunc(holders, func(member *testMember) bool { return len(listFilesWith(member, "/state-1.superseded-")) > 0 }) {
+					t.Error("no replica has kept its damaged state")
+				}
 			})
 		}
 	}

@@ -29,6 +29,8 @@ const (
 	mirrorDirectory = "/data"
 	// maxUncertifiedEntries is low enough for the filler to reach.
 	maxUncertifiedEntries = 50
+	// wholeLogBytes exceeds the Raft log of any seed.
+	wholeLogBytes = 1 << 30
 )
 
 // shape is the part of the configuration that varies between seeds.
@@ -45,11 +47,17 @@ type shape struct {
 	readerNames []string
 }
 
+func (s *shape) keepsWholeLog() bool { return s.raftLimits.RetainedLogBytes == wholeLogBytes }
+
 func drawShape(random *rand.Rand) shape {
 	sizes := []int{3, 3, 5}
 	segmentBytes := int64(256) << random.IntN(8)
+	retainedBytes := segmentBytes
+	if segmentBytes >= 16<<10 {
+		retainedBytes = wholeLogBytes
+	}
 	return shape{sequencerCount: sizes[random.IntN(len(sizes))], shardReplicaCount: sizes[random.IntN(len(sizes))], raftLimits: raftgroup.Limits{
-		SegmentBytes: segmentBytes, RetainedLogBytes: segmentBytes, SnapshotChunkBytes: 512 << random.IntN(8),
+		SegmentBytes: segmentBytes, RetainedLogBytes: retainedBytes, SnapshotChunkBytes: 512 << random.IntN(8),
 		HandoverDelay: 100 * time.Millisecond << random.IntN(5),
 	}, preferredID: random.Uint64N(6)}
 }
@@ -62,6 +70,8 @@ type node struct {
 	sequencer *sequencer.Sequencer
 	mirror    *mirror.Mirror
 	key       *recordingKey // of a sequencer replica or a mirror
+	// isAbsent makes its processes run no role.
+	isAbsent bool
 }
 
 type group struct {
@@ -72,6 +82,10 @@ type group struct {
 	damaged *node
 	// hasLatentDamage keeps damaged for good: no read is certain to reach every block of a table.
 	hasLatentDamage bool
+	// withDamagedTable is the one replica whose tables may be damaged in addition, because its log has all entries.
+	withDamagedTable *node
+	// isRecovering is set from a loss beyond the fault model until the operator is done, and hasLostData from then on too.
+	isRecovering, hasLostData bool
 }
 
 func (g *group) listNames() (names []string) {
@@ -98,6 +112,7 @@ type cluster struct {
 	eventCount int
 	counts     map[string]int
 	audit      *auditor
+	hasMonitor bool
 
 	shape             shape
 	ca                *cosigner
@@ -163,7 +178,12 @@ func (c *cluster) build(s shape) {
 
 func (c *cluster) addNode(name string, role rpc.Role, start func(*node, *simenv.Process) func()) *node {
 	n := &node{}
-	n.Machine = c.AddMachine(name, role, func(p *simenv.Process) func() { return start(n, p) })
+	n.Machine = c.AddMachine(name, role, func(p *simenv.Process) func() {
+		if n.isAbsent {
+			return nil
+		}
+		return start(n, p)
+	})
 	return n
 }
 

@@ -186,6 +186,25 @@ func TestRepeatedRestoreFromOneBackupReusesNoEpoch(t *testing.T) {
 	s.finish()
 }
 
+func TestSequencerWithDamagedStateSuppliesItsLog(t *testing.T) {
+	s := startScenario(t)
+	s.Run(time.Second)
+	backups := make(map[*node]*simenv.Disk)
+	for _, n := range s.sequencers.nodes {
+		backups[n] = n.Disk.Clone()
+	}
+	damaged, rolledBack := s.loseOnlyQuorum(s.sequencers)
+	rolledBack.restartWithDisk(backups[rolledBack], false)
+	for _, name := range damaged.Disk.ListFiles() {
+		if strings.HasSuffix(name, ".sst") {
+			damaged.Disk.FlipBit(name, 0)
+		}
+	}
+	damaged.Start()
+	s.issue(1)
+	s.finish()
+}
+
 func TestSequencerDiskFromBeforeOverrideIsSetAside(t *testing.T) {
 	s := startScenario(t)
 	stopped, erased := s.loseOnlyQuorum(s.sequencers)

@@ -83,7 +83,7 @@ func (a *auditor) checkTimes(index int, entry offeredEntry) {
 		a.report("deadline", "%s is valid, but was signed at %v, with the deadline %v and notBefore %v", entry.name, signedAt, entry.deadline, entry.notBefore)
 	case isLate && isUsable:
 		a.report("deadline", "index %d is not revoked, but was signed at %v, with the deadline %v", index, signedAt, entry.deadline)
-	case entry.serial == 0 && (isUsable || !entry.hasFailed):
+	case entry.serial == 0 && !entry.isAtRisk && (isUsable || !entry.hasFailed):
 		a.report("I5", "index %d holds an entry of %+v, which is not valid", index, entry.expectation)
 	case isLate:
 		a.counts["late entry"]++

@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"time"
 
+	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/sim/simenv"
 )
 
@@ -43,8 +44,17 @@ func listFaultKinds() []faultKind {
 		{"old disk", (*faultInjector).restoreOldDisk},
 		{"empty disk", func(f *faultInjector, n *node) { f.replaceDisk(n, simenv.NewDisk) }},
 		{"flipped bit", (*faultInjector).flipBit},
+		{"damage to the only quorum", (*faultInjector).damageOnlyQuorum},
 		{"leadership transfer", (*faultInjector).transferLeadership},
 	}
+}
+
+// listTransientFaultKinds leaves out the faults that lose data or concern time.
+func listTransientFaultKinds() []faultKind {
+	lasting := []string{
+		"loss of the only quorum", "damage to the only quorum", "old disk", "empty disk", "flipped bit", "clock step", "clock step of a frontend", "long outage",
+	}
+	return slices.DeleteFunc(listFaultKinds(), func(kind faultKind) bool { return slices.Contains(lasting, kind.name) })
 }
 
 // faultInjector draws faults until stop. Each seed uses its own subset of the kinds and its own
@@ -60,9 +70,8 @@ type faultInjector struct {
 	lastStepped  *node           // its clock stays wrong after the faults stop
 }
 
-func startFaults(c *cluster) *faultInjector {
+func startFaults(c *cluster, kinds []faultKind) *faultInjector {
 	f := &faultInjector{cluster: c, maxInterval: 200 * time.Millisecond << c.Random.IntN(4), backups: make(map[*node][]*simenv.Disk)}
-	kinds := listFaultKinds()
 	c.Random.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
 	f.kinds = kinds[:1+c.Random.IntN(len(kinds))]
 	f.after(time.Second, f.injectNext)
@@ -296,18 +305,51 @@ func (f *faultInjector) replaceDisk(n *node, makeDisk func() *simenv.Disk) {
 // flipBit damages a stopped replica's Raft log, state database or log store. It leaves out the
 // files that Pebble deletes in the background, whose presence is not deterministic.
 func (f *faultInjector) flipBit(n *node) {
+	f.flipBitInFile(n, func(name string) bool { return !strings.Contains(name, "/state-") || isTable(name) })
+}
+
+func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
+
+// damageOnlyQuorum lets a bare majority commit, damages a table of one member, and rolls another one back.
+func (f *faultInjector) damageOnlyQuorum(target *node) {
+	if target.group == nil || !f.shape.keepsWholeLog() {
+		return
+	}
+	others := slices.DeleteFunc(f.shuffleNodes(target.group), func(n *node) bool { return n == target })
+	rolledBack := others[len(others)-1]
+	backup := rolledBack.Disk.Clone()
+	for _, n := range others[:len(others)/2] {
+		f.Isolate(n.Name)
+	}
+	f.after(maxFaultLength, func() {
+		f.flipBitInFile(target, isTable)
+		f.replaceDisk(rolledBack, []func() *simenv.Disk{backup.Clone, simenv.NewDisk}[f.Random.IntN(2)])
+		f.Heal()
+	})
+}
+
+func (f *faultInjector) flipBitInFile(n *node, isEligible func(name string) bool) {
 	if n.group == nil {
 		return
 	}
+	g := n.group
+	wasDamaged := g.damaged == n
 	f.replaceDisk(n, func() *simenv.Disk {
 		names := slices.DeleteFunc(n.Disk.ListFiles(), func(name string) bool {
-			return strings.Contains(name, "/state-") && !strings.HasSuffix(name, ".sst")
+			return !isEligible(name) || strings.Contains(name, durablefile.SupersededInfix)
 		})
 		if len(names) > 0 {
 			name := names[f.Random.IntN(len(names))]
 			f.logger.Info("flipped a bit", "machine", n.Name, "file", name)
 			n.Disk.FlipBit(name, f.Random.Int())
-			n.group.hasLatentDamage = n.group.hasLatentDamage || strings.HasSuffix(name, ".sst")
+			switch {
+			case !isTable(name):
+			case f.shape.keepsWholeLog() && !wasDamaged && (g.withDamagedTable == nil || g.withDamagedTable == n):
+				f.logger.Info("allowed another disk fault beside a damaged table")
+				g.withDamagedTable, g.damaged = n, nil
+			default:
+				g.hasLatentDamage = true
+			}
 		}
 		return n.Disk
 	})

@@ -34,7 +34,7 @@ func (c *cluster) hasConverged() bool {
 		return false
 	}
 	status := leader.sequencer.Status()
-	return status.Ready && status.CertifiedSize == status.Size && status.Size == c.audit.published && c.audit.checkedEvent == c.audit.nextEvent &&
+	return status.Ready && status.CertifiedSize == status.Size && (!c.hasMonitor || status.Size == c.audit.published && c.audit.checkedEvent == c.audit.nextEvent) &&
 		!slices.ContainsFunc(c.mirrors, func(n *node) bool {
 			mirror := n.mirror.Status()
 			return !mirror.Ready || mirror.Logs[0].CosignedSize != status.Size
@@ -112,12 +112,8 @@ func (c *cluster) checkLog() {
 		c.report("I3", "reading the log from %s: %v", c.mirrors[0].Name, err)
 		return
 	}
-	leafHashes := c.checkEntries(entries)
-	for signed := range c.audit.signers {
-		if signed.subtree.End > uint64(len(entries)) || mtc.HashLeaves(leafHashes[signed.subtree.Start:signed.subtree.End]) != signed.hash {
-			c.report("I1", "the signed statement %v is not in the final log of %d entries", signed, len(entries))
-		}
-	}
+	c.checkEntries(entries)
+	c.checkSignedStatements(entries)
 	for _, n := range slices.Concat(c.mirrors, c.sequencers.nodes) {
 		var store *tilestore.Store
 		if n.mirror != nil {
@@ -132,16 +128,30 @@ func (c *cluster) checkLog() {
 	}
 }
 
+func (c *cluster) checkSignedStatements(entries [][]byte) {
+	var leafHashes []mtc.Hash
+	for _, entry := range entries {
+		leafHashes = append(leafHashes, mtc.HashLeaf(entry))
+	}
+	for signed, signers := range c.audit.signers {
+		if signers == caSignerBit && c.audit.excused[signed] {
+			continue
+		}
+		if signed.subtree.End > uint64(len(entries)) || mtc.HashLeaves(leafHashes[signed.subtree.Start:signed.subtree.End]) != signed.hash {
+			c.report("I1", "the signed statement %v is not in the final log of %d entries", signed, len(entries))
+		}
+	}
+}
+
 func readAllEntries(store *tilestore.Store) ([][]byte, error) {
 	return store.ReadEntries(0, store.Size())
 }
 
 // checkEntries checks that the log holds exactly one entry of each valid order. The others are null entries, or
 // revoked or expired entries of failed orders.
-func (c *cluster) checkEntries(entries [][]byte) (leafHashes []mtc.Hash) {
+func (c *cluster) checkEntries(entries [][]byte) {
 	logged := make(map[*expectation]bool)
 	for index, entry := range entries {
-		leafHashes = append(leafHashes, mtc.HashLeaf(entry))
 		switch offered, found := c.audit.entries[string(entry)]; {
 		case slices.Equal(entry, mtc.NullEntry()):
 			c.counts["null entry"]++
@@ -157,5 +167,4 @@ func (c *cluster) checkEntries(entries [][]byte) (leafHashes []mtc.Hash) {
 			c.report("I5", "the log lacks the entry of %+v", offered.expectation)
 		}
 	}
-	return leafHashes
 }

@@ -22,6 +22,7 @@ type monitor struct {
 }
 
 func (c *cluster) startMonitor() {
+	c.hasMonitor = true
 	c.AddMachine("monitor", rpc.RoleReader, func(p *simenv.Process) func() {
 		(&monitor{auditor: c.audit, process: p, leader: p.DialLeader(c.sequencers.listNames())}).pollHead()
 		return nil

@@ -138,7 +138,7 @@ func listRollbackMutations() []mutation {
 }
 
 func TestMutationsAreDetected(t *testing.T) {
-	for _, m := range slices.Concat(listMutations(), listTimeMutations(), listRollbackMutations()) {
+	for _, m := range slices.Concat(listMutations(), listTimeMutations(), listRollbackMutations(), listRecoveryMutations()) {
 		t.Run(m.name, func(t *testing.T) {
 			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-timeout=5m", "-overlay", writeOverlay(t, m), "-run", "^"+m.testName, m.testPackage)
 			output, err := command.CombinedOutput()

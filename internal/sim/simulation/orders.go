@@ -48,6 +48,11 @@ func (c *client) getProgress(state *shardapi.OrderState) int {
 // observeOrder checks the reply to a call that implies minimumProgress.
 func (c *client) observeOrder(o *order, minimumProgress int, state *shardapi.OrderState) {
 	progress := c.getProgress(state)
+	if o.isAtRisk && (progress < minimumProgress || progress == orderDecided && state.CurrentStatus() != acme.StatusValid) {
+		c.counts["lost order"]++
+		o.progress = orderDecided
+		return
+	}
 	if progress < minimumProgress {
 		c.report("I7", "%s has progress %d after progress %d was acknowledged", o.name, progress, minimumProgress)
 		return
@@ -69,6 +74,7 @@ func (c *client) observeOrder(o *order, minimumProgress int, state *shardapi.Ord
 func (c *client) prepareOrder(account shardapi.AccountID, done func(*order)) {
 	number := len(c.orders)
 	o := &order{expectation: expectation{name: fmt.Sprintf("order-%d.test", number), startTime: c.Now(), outageCount: c.outageCount}}
+	o.isAtRisk = c.shard.isRecovering
 	c.orders = append(c.orders, o)
 	callWithTimestamp(c, shardapi.CreateOrder, func(now time.Time) *shardapi.CreateOrderRequest {
 		o.id = shardapi.FirstOrderID(0, now)

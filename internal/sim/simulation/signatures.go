@@ -82,6 +82,8 @@ type auditor struct {
 
 	confirmedRoots map[mtc.Hash]bool
 	seals          map[uint64]statement // by size, as replicas applied them
+	// allSeals also has those that a loss has replaced, and excused the statements that were signed before a loss.
+	allSeals, excused map[statement]bool
 	// signers holds a bit for the CA and for each mirror that has signed a statement.
 	signers         map[statement]uint
 	signatures      map[[ed25519.SignatureSize]byte]signatureRecord
@@ -105,9 +107,11 @@ type signatureRecord struct {
 
 // expectation is what clients were told about an order, which may have offered several entries.
 type expectation struct {
-	name        string
-	serial      mtc.Serial // 0 until the order is valid
-	hasFailed   bool
+	name      string
+	serial    mtc.Serial // 0 until the order is valid
+	hasFailed bool
+	// isAtRisk means that the shard may have lost any part of the order, which may still have only one entry.
+	isAtRisk    bool
 	startTime   time.Time
 	outageCount int // of the cluster at startTime, or -1 for an entry that must be refused
 }
@@ -118,7 +122,7 @@ func newAuditor(c *cluster) *auditor {
 	return &auditor{
 		cluster: c, confirmedRoots: make(map[mtc.Hash]bool), seals: make(map[uint64]statement), signers: make(map[statement]uint),
 		signatures: make(map[[ed25519.SignatureSize]byte]signatureRecord), entries: make(map[string]offeredEntry), revoked: make(map[mtc.Serial]bool),
-		batchEnds: make(map[uint64]uint64), revocationLists: make(map[uint64]string),
+		allSeals: make(map[statement]bool), excused: make(map[statement]bool), batchEnds: make(map[uint64]uint64), revocationLists: make(map[uint64]string),
 	}
 }
 
@@ -134,12 +138,13 @@ func (a *auditor) observeSeals() {
 			a.report("I2", "%s applied a seal of size %d that no second replica confirmed", n.Name, size)
 		}
 		for otherSize, other := range a.seals {
-			if otherSize == size || otherSize < size && other.timestamp > timestamp || otherSize > size && other.timestamp < timestamp {
+			contradicts := otherSize == size || otherSize < size && other.timestamp > timestamp || otherSize > size && other.timestamp < timestamp
+			if contradicts && !a.sequencers.hasLostData {
 				a.report("I1", "%s applied the seal %v, which contradicts %v", n.Name, sealed, other)
 			}
 		}
 		a.checkTimestamp("a seal", time.Unix(int64(timestamp), 0))
-		a.seals[size] = sealed
+		a.seals[size], a.allSeals[sealed] = sealed, true
 	}
 }
 
@@ -157,8 +162,8 @@ func (a *auditor) recordSignature(key *recordingKey, signed statement, signature
 
 func (a *auditor) checkCASignature(n *node, signed statement) {
 	if signed.timestamp != 0 {
-		if sealed := a.seals[signed.subtree.End]; sealed != signed {
-			a.report("I1", "%s signed the checkpoint %v, but the committed seal is %v", n.Name, signed, sealed)
+		if !a.allSeals[signed] {
+			a.report("I1", "%s signed the checkpoint %v, but the committed seal is %v", n.Name, signed, a.seals[signed.subtree.End])
 		}
 		a.recordSignedSize(signed.subtree.End)
 	} else if signed.subtree.End > uint64(len(a.signingTimes)) {
@@ -177,10 +182,7 @@ func (a *auditor) checkMirrorSignature(key *recordingKey, signed statement) {
 	if size <= key.durableSize {
 		return
 	}
-	options := makeStoreOptions()
-	options.FS = key.node.Disk.MountDurableCopy()
-	options.Directory = mirror.GetStoreDirectory(options.FS, mirrorDirectory, a.origin)
-	store, err := tilestore.Open(options)
+	store, err := a.openDurableStore(key.node)
 	var hash mtc.Hash
 	if err == nil {
 		defer store.Close()
@@ -190,6 +192,14 @@ func (a *auditor) checkMirrorSignature(key *recordingKey, signed statement) {
 		a.report("I3", "%s signed %v, but its synchronized data gives hash %v and error %v", key.node.Name, signed, hash, err)
 	}
 	key.durableSize = size
+}
+
+// openDurableStore opens a copy of what the mirror n has synchronized.
+func (c *cluster) openDurableStore(n *node) (*tilestore.Store, error) {
+	options := makeStoreOptions()
+	options.FS = n.Disk.MountDurableCopy()
+	options.Directory = mirror.GetStoreDirectory(options.FS, mirrorDirectory, c.origin)
+	return tilestore.Open(options)
 }
 
 // recordValid is called when a client learns the serial number of an order.

@@ -38,7 +38,11 @@ func Run(seed uint64, logHandler slog.Handler) (result Result) {
 		c.Close()
 	}()
 	c.build(drawShape(c.Random))
-	workload, faults := startWorkload(c), startFaults(c)
+	if seed >= FirstRecoverySeed {
+		c.runRecoveries()
+		return result
+	}
+	workload, faults := startWorkload(c), startFaults(c, listFaultKinds())
 	c.run(minFaultDuration + c.DrawDuration(maxFaultDuration-minFaultDuration))
 	faults.stop()
 	workload.stop()

@@ -50,7 +50,7 @@ func (t sealedSizeTransport) Send(request *mirrorclient.Request, done func(*mirr
 	nonce, _ := mirrorapi.ParseSealedSizePath(strings.TrimPrefix(request.Path, fmt.Sprint("/", t.logNumber)))
 	index := nonces.Add(nonce)
 	serve := func(server *simenv.Process, reply func([]byte, error)) {
-		signedSize := uint64(len(t.cluster.audit.signingTimes))
+		signedSize := t.cluster.audit.getBindingSize()
 		leader := server.DialLeader(t.cluster.sequencers.listNames())
 		sequencerapi.GetSealedSize.Go(leader, &sequencerapi.SealedSizeRequest{LogNumber: t.logNumber, NonceRoot: nonces.HashRoot()}, callTimeout,
 			func(sealed *sequencerapi.SealedSizeReply, err error) {

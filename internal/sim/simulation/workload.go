@@ -116,17 +116,22 @@ func startWorkload(c *cluster) *workload {
 	return w
 }
 
+// runSubscriber places orders for account, or for no account if that is nil.
 func (w *workload) runSubscriber(account *shardapi.Account) {
 	if w.stopped {
 		return
 	}
-	if w.DrawChance(0.05) {
+	if account != nil && w.DrawChance(0.05) {
 		w.deactivateAccount(*account, func() {
 			callUntilAnswered(w.client, shardapi.GetAccount, &shardapi.AccountRequest{ID: account.ID}, w.checkDeactivated)
 		})
 		return
 	}
-	w.prepareOrder(account.ID, func(o *order) {
+	var accountID shardapi.AccountID
+	if account != nil {
+		accountID = account.ID
+	}
+	w.prepareOrder(accountID, func(o *order) {
 		w.rereadOrder(w.orders[w.Random.IntN(len(w.orders))])
 		if w.DrawChance(0.3) {
 			w.finalizeOrder(o, func() {}) // A second frontend, with another entry.

@@ -1,0 +1,26 @@
+//go:build mutation
+
+package simulation
+
+func listRecoveryMutations() []mutation {
+	const seeds, raftTests = "TestRecoverySeeds", "../../raftgroup"
+	return []mutation{
+		{"histories without an identity", "raftgroup/history.go", "if term < previous.Term+historyTermGap {", "if true {", ".", seeds, " violated"},
+		{"disk of another history accepted", "raftgroup/history.go", "return p.Term < start.Term &&", "return false && p.Term < start.Term &&", ".", seeds, " violated"},
+		{
+			"lost majority ignored", "raftgroup/dataloss.go", "summary.hasEntries && s.isMajority(len(summary.lostIDs))", "false",
+			".", "TestMajorityOfErased", "leads without an override",
+		},
+		{
+			"override not stored", "raftgroup/logrecord.go", "flags |= flagOverridePending", "flags |= 0",
+			raftTests, "TestDiskFromBeforeRestore", "timeout of",
+		},
+		{"shard's position unchecked", "shard/history.go", "case !s.state.isBehind(check.logged):", "case true:", ".", seeds, " violated"},
+		{"used epoch not skipped", "shard/history.go", "s.replica.RepeatOverride()", "s.checkedHistoryID = check.historyID", ".", seeds, " violated"},
+		{"order from before an override finalized", "shard/override.go", "return overrideID != 0 &&", "return false &&", ".", seeds, "I5 violated"},
+		{
+			"log of a damaged state given up", "raftgroup/recovery.go", "errors.Is(cause, errStateCorrupt) || pebble.IsCorruptionError(cause)", "false",
+			".", "TestSeeds", " violated",
+		},
+	}
+}
