@@ -22,11 +22,13 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 
+	"heliotrope.example/mtca/internal/timeutil"
 	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
 )
 
 const (
+	// requestTimeout starts again whenever a response has advanced by 64 KiB.
 	requestTimeout = 30 * time.Second
 	// maxDocumentSize bounds the landmarks and a landmark proof.
 	maxDocumentSize = 32 << 20
@@ -165,8 +167,8 @@ func (c *Client) fetch(ctx context.Context, path string, sizeLimit int64, buffer
 }
 
 func (c *Client) fetchOnce(ctx context.Context, path string, sizeLimit int64, buffer []byte) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
+	ctx, timer := timeutil.StartTransfer(ctx, requestTimeout)
+	defer timer.Stop()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.url+path, nil)
 	if err != nil {
 		return nil, err
@@ -180,7 +182,7 @@ func (c *Client) fetchOnce(ctx context.Context, path string, sizeLimit int64, bu
 	if response.StatusCode != http.StatusOK {
 		return nil, wrapRetryError(readStatusError(response), response)
 	}
-	body, err := readBody(response, sizeLimit, buffer)
+	body, err := readBody(response, timer, sizeLimit, buffer)
 	if err != nil {
 		return nil, fmt.Errorf("GET %s: %w", request.URL, err)
 	}
@@ -190,7 +192,7 @@ func (c *Client) fetchOnce(ctx context.Context, path string, sizeLimit int64, bu
 // gzipReaders decompress entry bundles faster than net/http does (journal/monitor-audit.md).
 var gzipReaders = sync.Pool{New: func() any { return new(gzip.Reader) }}
 
-func readBody(response *http.Response, sizeLimit int64, buffer []byte) ([]byte, error) {
+func readBody(response *http.Response, timer *timeutil.TransferTimer, sizeLimit int64, buffer []byte) ([]byte, error) {
 	var source io.Reader = response.Body
 	if strings.EqualFold(response.Header.Get("Content-Encoding"), "gzip") {
 		decompressor := gzipReaders.Get().(*gzip.Reader)
@@ -202,7 +204,7 @@ func readBody(response *http.Response, sizeLimit int64, buffer []byte) ([]byte, 
 	}
 	body := bytes.NewBuffer(buffer[:0])
 	body.Grow(int(min(max(response.ContentLength, 0), sizeLimit)) + bytes.MinRead)
-	if _, err := body.ReadFrom(io.LimitReader(source, sizeLimit+1)); err != nil {
+	if _, err := body.ReadFrom(io.LimitReader(timer.Observe(source), sizeLimit+1)); err != nil {
 		return nil, err
 	}
 	if int64(body.Len()) > sizeLimit {

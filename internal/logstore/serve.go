@@ -3,6 +3,7 @@ package logstore
 import (
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/rpc"
@@ -15,6 +16,8 @@ const (
 	// A reply ends with the tile or record that reaches one of these bounds.
 	maxReplyEntries = 1 << 16
 	maxReplyBytes   = 4 << 20
+	// maxReadDuration, even if the last read doubles it, lets a reply from a slow archive begin within its caller's timeout.
+	maxReadDuration = 750 * time.Millisecond
 	// maxConcurrentFetches is far above the number of readers and replicas, each of which fetches
 	// sequentially.
 	maxConcurrentFetches = 64
@@ -25,7 +28,7 @@ const (
 func Serve(mux *rpc.Mux, loop eventloop.Loop, getStore func() *Store) {
 	server := &fetchServer{loop: loop, getStore: getStore}
 	sequencerapi.FetchEntries.Handle(mux, func(request *sequencerapi.EntriesRequest, reply func(*sequencerapi.EntriesReply, error)) {
-		serveFetch(server, request.LogNumber, reply, func(log *Log) (*sequencerapi.EntriesReply, error) { return log.readEntries(request) })
+		serveFetch(server, request.LogNumber, reply, func(log *Log) (*sequencerapi.EntriesReply, error) { return log.readEntries(request, loop) })
 	})
 	sequencerapi.FetchBatches.Handle(mux, func(request *sequencerapi.BatchesRequest, reply func(*sequencerapi.BatchList, error)) {
 		serveFetch(server, request.LogNumber, reply, func(log *Log) (*sequencerapi.BatchList, error) { return log.readBatches(request) })
@@ -60,7 +63,7 @@ func serveFetch[Reply any](s *fetchServer, logNumber uint16, reply func(*Reply, 
 	}, func() {})
 }
 
-func (l *Log) readEntries(request *sequencerapi.EntriesRequest) (*sequencerapi.EntriesReply, error) {
+func (l *Log) readEntries(request *sequencerapi.EntriesRequest, loop eventloop.Loop) (*sequencerapi.EntriesReply, error) {
 	if size := l.Tiles.Size(); request.Start >= request.TreeSize || request.TreeSize > size {
 		return nil, fmt.Errorf("entries [%d, %d) are not in the tree of size %d", request.Start, request.TreeSize, size)
 	}
@@ -74,20 +77,25 @@ func (l *Log) readEntries(request *sequencerapi.EntriesRequest) (*sequencerapi.E
 		}
 		return reply, err
 	}
-	for byteCount := 0; end < request.TreeSize && end-request.Start < maxReplyEntries && byteCount < maxReplyBytes; {
-		start := end
-		end = min(start-start%tilestore.TileWidth+tilestore.TileWidth, request.TreeSize)
-		var tile sequencerapi.EntryTile
-		if end-start == tilestore.TileWidth {
-			tile.Bundle, err = l.Tiles.ReadBundle(start / tilestore.TileWidth)
-		} else {
-			tile.Entries, err = l.Tiles.ReadEntries(start, end)
+	limit, deadline := min(request.TreeSize, end-end%tilestore.TileWidth+maxReplyEntries), loop.Monotonic()+maxReadDuration
+	for byteCount := 0; end < limit && byteCount < maxReplyBytes && (end == request.Start || loop.Monotonic() < deadline); {
+		tileIndex := end / tilestore.TileWidth
+		if tileEnd := min((tileIndex+1)*tilestore.TileWidth, limit); tileEnd-end < tilestore.TileWidth {
+			var tile sequencerapi.EntryTile
+			if tile.Entries, err = l.Tiles.ReadEntries(end, tileEnd); err != nil {
+				return nil, err
+			}
+			reply.Tiles, end, byteCount = append(reply.Tiles, tile), tileEnd, byteCount+tile.Msgsize()
+			continue
 		}
+		// Each read is at most as large as all earlier ones together.
+		bundles, err := l.Tiles.ReadBundles(tileIndex, min(tileIndex+uint64(max(1, len(reply.Tiles))), limit/tilestore.TileWidth), maxReplyBytes-byteCount)
 		if err != nil {
 			return nil, err
 		}
-		reply.Tiles = append(reply.Tiles, tile)
-		byteCount += tile.Msgsize()
+		for _, bundle := range bundles {
+			reply.Tiles, end, byteCount = append(reply.Tiles, sequencerapi.EntryTile{Bundle: bundle}), end+tilestore.TileWidth, byteCount+len(bundle)
+		}
 	}
 	reply.Proof, err = l.Tiles.ProveConsistency(mtc.Subtree{End: end}, request.TreeSize)
 	return reply, err

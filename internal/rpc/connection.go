@@ -11,13 +11,13 @@ import (
 // observedConn reports every read, so that a large frame on a slow link counts as progress.
 type observedConn struct {
 	net.Conn
-	onRead func()
+	onRead func(byteCount int)
 }
 
 func (c observedConn) Read(buffer []byte) (int, error) {
 	size, err := c.Conn.Read(buffer)
 	if size > 0 {
-		c.onRead()
+		c.onRead(size)
 	}
 	return size, err
 }
@@ -47,7 +47,7 @@ type serverConnection struct {
 	unansweredSince atomic.Int64
 }
 
-func (c *serverConnection) acknowledgeRead() {
+func (c *serverConnection) acknowledgeRead(int) {
 	now, replies := time.Since(c.startTime), c.replies.Load()
 	if since := time.Duration(c.unansweredSince.Load()); since == 0 {
 		c.unansweredSince.Store(int64(now))

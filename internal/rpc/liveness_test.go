@@ -94,6 +94,34 @@ func TestLargeRequestOnASlowLinkIsNotSilence(t *testing.T) {
 	}
 }
 
+// Each reply takes twice the timeout to arrive, and the second waits for the first.
+func TestRepliesOnASlowLinkOutlastTheirTimeout(t *testing.T) {
+	t.Parallel()
+	const bytesPerSecond, timeout = 1 << 20, 2 * time.Second
+	config := newTLSConfig(t, RoleFrontend)
+	large := &acme.Identifier{Value: strings.Repeat("x", 4*bytesPerSecond)}
+	address := startServer(t, config, func(request *acme.Identifier, reply func(*acme.Identifier, error)) {
+		if request.Value == large.Value[:1] {
+			reply(large, nil)
+		} else if request.Value != "never answered" {
+			reply(request, nil)
+		}
+	})
+	client := dial(t, config, startProxy(t, address, func(byteCount int) bool {
+		time.Sleep(time.Duration(byteCount) * time.Second / bytesPerSecond)
+		return true
+	}))
+	testutil.RequireNoError(t, callEcho(client, "connect", testTimeout))
+	results := make(chan error, 2)
+	for range cap(results) {
+		echo.Go(client, &acme.Identifier{Value: large.Value[:1]}, timeout, func(_ *acme.Identifier, err error) { results <- err })
+	}
+	if err := callEcho(client, "never answered", timeout); err == nil || !strings.Contains(err.Error(), "timed out") {
+		t.Errorf("error = %v, expected the timeout of a call without a reply", err)
+	}
+	testutil.RequireNoError(t, errors.Join(<-results, <-results))
+}
+
 func TestSuspendedServerFailsCallsAndKeepsTheConnection(t *testing.T) {
 	config, arrived := newTLSConfig(t, RoleFrontend), make(chan struct{})
 	server, address := serveEcho(t, config, func(request *acme.Identifier, reply func(*acme.Identifier, error)) {

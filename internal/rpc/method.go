@@ -15,7 +15,8 @@ import (
 type Caller interface {
 	// Send never blocks, and takes ownership of request. It calls done exactly once, on any
 	// goroutine and possibly before it returns; done must not block. After timeout the error is
-	// ErrUnavailable. A nil done makes the request one-way: it may be lost without notice.
+	// ErrUnavailable. The time that a large reply takes to arrive over a slow link does not count.
+	// A nil done makes the request one-way: it may be lost without notice.
 	Send(method uint16, request []byte, timeout time.Duration, done func(reply []byte, err error))
 }
 

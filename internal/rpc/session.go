@@ -26,6 +26,8 @@ const (
 	// failAfterChecks. Counting checks instead of time tolerates a pause of the own process.
 	probeAfterChecks = 2
 	failAfterChecks  = 12
+	// minTransferBytes of one frame make it a transfer, during which the timeouts of calls do not run.
+	minTransferBytes = 16 << 10
 )
 
 type pendingCall struct {
@@ -41,6 +43,10 @@ type session struct {
 	cancel   context.CancelCauseFunc
 	requests *batcher
 	received atomic.Bool // bytes arrived since the last check
+	// frameBytes counts the bytes that have arrived since the last complete frame.
+	frameBytes atomic.Int64
+	// isSameFrame means that no frame was completed since the last check.
+	isSameFrame atomic.Bool
 	// serverChain is the verified chain of the server, or nil before the handshake.
 	serverChain atomic.Pointer[[]*x509.Certificate]
 
@@ -48,6 +54,7 @@ type session struct {
 	pending      map[uint64]pendingCall
 	lastID       uint64
 	checking     bool // a check is scheduled
+	lastCheck    time.Time
 	silentChecks int
 	failure      error // once set, pending stays empty
 }
@@ -77,7 +84,7 @@ func (s *session) send(method uint16, request []byte, timeout time.Duration, don
 		s.pending[id] = pendingCall{time.Now().Add(timeout), done}
 	}
 	if !s.checking {
-		s.checking = true
+		s.checking, s.lastCheck = true, time.Now()
 		time.AfterFunc(checkInterval, s.checkProgress)
 	}
 	return nil
@@ -87,13 +94,20 @@ func (s *session) send(method uint16, request []byte, timeout time.Duration, don
 func (s *session) checkProgress() {
 	now := time.Now()
 	var expired []pendingCall
+	// A timeout would discard what has arrived, and the repeated call would fare no better. Every reply
+	// waits for the frame, whose size is bounded, and silence still ends the session.
+	isTransferring := s.isSameFrame.Swap(true) && s.frameBytes.Load() >= minTransferBytes
 	s.mutex.Lock()
 	for id, call := range s.pending {
-		if now.After(call.deadline) {
+		if isTransferring {
+			call.deadline = call.deadline.Add(now.Sub(s.lastCheck))
+			s.pending[id] = call
+		} else if now.After(call.deadline) {
 			expired = append(expired, call)
 			delete(s.pending, id)
 		}
 	}
+	s.lastCheck = now
 	s.silentChecks++
 	if s.received.Swap(false) {
 		s.silentChecks = 0
@@ -176,7 +190,11 @@ func (s *session) exchangeFrames(connection *grpc.ClientConn, hooks PeerHooks, c
 	}
 	// A send error also ends the stream, whose receiving side then reports the cause.
 	go func() { _ = s.requests.run(s.ctx, stream.SendMsg) }()
-	err = decodeStreamError(receiveRecords(stream.RecvMsg, s.completeCall))
+	err = decodeStreamError(receiveRecords(func(frame any) error {
+		s.frameBytes.Store(0)
+		s.isSameFrame.Store(false)
+		return stream.RecvMsg(frame)
+	}, s.completeCall))
 	hooks.reportMembership(err)
 	return err
 }
@@ -206,5 +224,8 @@ func (s *session) dial(ctx context.Context, address string) (net.Conn, error) {
 		_ = connection.(*net.TCPConn).SetLinger(0) // Both fail only if gRPC has closed the connection.
 		_ = connection.Close()
 	})
-	return observedConn{connection, func() { s.received.Store(true) }}, nil
+	return observedConn{connection, func(byteCount int) {
+		s.received.Store(true)
+		s.frameBytes.Add(int64(byteCount))
+	}}, nil
 }

@@ -56,6 +56,17 @@ func (s *Store) ReadBundle(tileIndex uint64) ([]byte, error) {
 	}
 }
 
+// ReadBundles is ReadBundle for tiles from start, at least one and at most up to end. It spares an archive the two
+// requests per bundle. The result ends with the bundle that reaches maxBytes, or earlier.
+func (s *Store) ReadBundles(start, end uint64, maxBytes int) ([][]byte, error) {
+	segment, tile, err := s.locateTile(start)
+	if err == nil && segment.isSealed && start < end && start*TileWidth < s.FirstLocalIndex() {
+		return segment.sealed.readBundles(tile, int(min(end-start, uint64(segment.sealed.layout.tileCount()-tile))), maxBytes)
+	}
+	bundle, err := s.ReadBundle(start)
+	return [][]byte{bundle}, err
+}
+
 // checkRange checks that nodes [start, end) of a tree level are complete.
 func (s *Store) checkRange(level int, start, end uint64) error {
 	if size := s.Size(); level < 0 || start > end || end > size>>level {

@@ -36,14 +36,6 @@ func (s sealedSegment) verifyBlock(block []byte, offset int64) ([]byte, error) {
 	return contents, nil
 }
 
-func (s sealedSegment) readBlock(offset int64, size int) ([]byte, error) {
-	block := make([]byte, size)
-	if err := s.readAt(block, offset); err != nil {
-		return nil, err
-	}
-	return s.verifyBlock(block, offset)
-}
-
 // parseSegmentHeader returns the concatenated tile roots of an intact header of the given segment.
 func parseSegmentHeader(header []byte, layout segmentLayout, number uint64) ([]byte, bool) {
 	body, ok := verifyChecksum(header, 0)
@@ -101,16 +93,44 @@ func (s sealedSegment) readLeafHashes(tile int) ([]byte, error) {
 
 // readBundle returns the compressed bundle of a tile.
 func (s sealedSegment) readBundle(tile int) ([]byte, error) {
-	indexBlock, err := s.readBlock(int64(s.layout.locateTile(tile)+indexBlockOffset), s.layout.indexBlockSize())
+	bundles, err := s.readBundles(tile, 1, 0)
 	if err != nil {
 		return nil, err
 	}
-	location := indexBlock[len(indexBlock)-bundleLocationSize:]
-	offset, length := int64(binary.BigEndian.Uint64(location)), binary.BigEndian.Uint32(location[8:])
-	if offset < 0 || length > MaxBundleSize {
-		return nil, s.files.reportCorrupt(s.number, fmt.Sprintf("tile %d has a bundle of %d bytes at offset %d", tile, length, offset))
+	return bundles[0], nil
+}
+
+// readBundles returns the compressed bundles of up to count tiles, with two reads. They end with the
+// one that reaches maxBytes.
+func (s sealedSegment) readBundles(firstTile, count, maxBytes int) ([][]byte, error) {
+	indexOffset, indexSize, recordSize := s.layout.locateTile(firstTile)+indexBlockOffset, s.layout.indexBlockSize(), s.layout.tileRecordSize()
+	records := make([]byte, (count-1)*recordSize+indexSize)
+	if err := s.readAt(records, int64(indexOffset)); err != nil {
+		return nil, err
 	}
-	return s.readBlock(offset, int(length)+checksumSize)
+	var bounds []int64 // of adjacent blocks
+	for i := 0; i < count && (i == 0 || bounds[i]-bounds[0] < int64(maxBytes)); i++ {
+		indexBlock, err := s.verifyBlock(records[i*recordSize:][:indexSize], int64(indexOffset+i*recordSize))
+		if err != nil {
+			return nil, err
+		}
+		location := indexBlock[len(indexBlock)-bundleLocationSize:]
+		offset, length := int64(binary.BigEndian.Uint64(location)), binary.BigEndian.Uint32(location[8:])
+		if i == 0 {
+			bounds = append(bounds, offset)
+		}
+		if offset < 0 || offset != bounds[i] || length > MaxBundleSize {
+			return nil, s.files.reportCorrupt(s.number, fmt.Sprintf("tile %d has a bundle of %d bytes at offset %d", firstTile+i, length, offset))
+		}
+		bounds = append(bounds, offset+int64(length)+checksumSize)
+	}
+	bundles := make([][]byte, len(bounds)-1)
+	blocks := make([]byte, bounds[len(bundles)]-bounds[0])
+	err := s.readAt(blocks, bounds[0])
+	for i := 0; i < len(bundles) && err == nil; i++ {
+		bundles[i], err = s.verifyBlock(blocks[bounds[i]-bounds[0]:bounds[i+1]-bounds[0]], bounds[i])
+	}
+	return bundles, err
 }
 
 // readEntries returns the TileWidth entries of a tile.

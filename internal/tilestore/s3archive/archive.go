@@ -14,12 +14,16 @@ import (
 	"github.com/maypok86/otter/v2"
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"heliotrope.example/mtca/internal/timeutil"
 )
 
 const (
-	readTimeout  = 10 * time.Second
-	writeTimeout = 5 * time.Minute
-	attemptCount = 3
+	// readTimeout and writeTimeout start again whenever a transfer has advanced.
+	readTimeout   = 10 * time.Second
+	writeTimeout  = time.Minute
+	removeTimeout = 5 * time.Minute
+	attemptCount  = 3
 	// maxIdleConnections exceeds the concurrent reads of a log. minio keeps 16, and would close the rest.
 	maxIdleConnections = 64
 	cacheItemSize      = 128 // approximate memory of a cached range, beyond its bytes
@@ -91,11 +95,11 @@ func (b *Bucket) NewArchive(prefix string) *Archive { return &Archive{b, prefix 
 // Put uploads an object, which is not empty, in one request with a digest that the server checks. It
 // then reads the last byte back, so that no local file is removed for a bucket that cannot serve it.
 func (a *Archive) Put(ctx context.Context, name string, data []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
-	defer cancel()
+	ctx, timer := timeutil.StartTransfer(ctx, writeTimeout)
+	defer timer.Stop()
 	key := a.prefix + name
 	_, err := a.bucket.client.Client.PutObject(ctx, a.bucket.name, key, bytes.NewReader(data), int64(len(data)),
-		minio.PutObjectOptions{ContentType: "application/octet-stream", SendContentMd5: true, DisableMultipart: true})
+		minio.PutObjectOptions{ContentType: "application/octet-stream", SendContentMd5: true, DisableMultipart: true, Progress: uploadProgress{timer}})
 	for cached := range a.bucket.cache.Keys() { // a repaired segment replaces a damaged object
 		if cached.key == key {
 			a.bucket.cache.Invalidate(cached)
@@ -108,6 +112,11 @@ func (a *Archive) Put(ctx context.Context, name string, data []byte) error {
 	return err
 }
 
+// uploadProgress is the reader to which minio passes the bytes that it sends.
+type uploadProgress struct{ timer *timeutil.TransferTimer }
+
+func (p uploadProgress) Read(sent []byte) (int, error) { return p.timer.Write(sent) }
+
 // ReadAt makes at most one range request, which concurrent reads of the same range share.
 func (a *Archive) ReadAt(name string, buffer []byte, offset int64) error {
 	data, err := a.bucket.cache.Get(context.Background(), objectRange{a.prefix + name, offset, len(buffer)},
@@ -118,8 +127,8 @@ func (a *Archive) ReadAt(name string, buffer []byte, offset int64) error {
 
 func (b *Bucket) fetchRange(ctx context.Context, requested objectRange) (data []byte, err error) {
 	defer func() { err = b.describeError("read", requested.key, err) }()
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
+	ctx, timer := timeutil.StartTransfer(ctx, readTimeout)
+	defer timer.Stop()
 	var options minio.GetObjectOptions
 	if err := options.SetRange(requested.offset, requested.offset+int64(requested.length)-1); err != nil {
 		return nil, err
@@ -142,7 +151,7 @@ func (b *Bucket) fetchRange(ctx context.Context, requested objectRange) (data []
 		return nil, err
 	}
 	data = make([]byte, requested.length)
-	if _, err := io.ReadFull(body, data); err != nil {
+	if _, err := io.ReadFull(timer.Observe(body), data); err != nil {
 		return nil, errors.New(err.Error())
 	}
 	return data, nil
@@ -166,7 +175,7 @@ func checkContentRange(contentRange string, requested objectRange) error {
 
 // RemoveBefore relies on S3 listing keys in ascending order.
 func (a *Archive) RemoveBefore(ctx context.Context, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, removeTimeout)
 	defer cancel()
 	client := a.bucket.client.Client
 	for object := range client.ListObjectsIter(ctx, a.bucket.name, minio.ListObjectsOptions{Prefix: a.prefix}) {

@@ -74,6 +74,22 @@ func TestOnlyAnS3ErrorDocumentMeansThatAnObjectIsMissing(t *testing.T) {
 	}
 }
 
+// The response takes 12 s, and the read timeout is 10 s.
+func TestSlowRangeOutlastsTheReadTimeout(t *testing.T) {
+	t.Parallel()
+	const partSize, partCount = 128 << 10, 12
+	archive := startServer(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+		w.Header().Set("Content-Range", fmt.Sprintf("bytes 0-%d/*", partSize*partCount-1))
+		w.WriteHeader(http.StatusPartialContent)
+		for range partCount {
+			time.Sleep(time.Second)
+			_, _ = w.Write(make([]byte, partSize))
+		}
+	})
+	testutil.RequireNoError(t, archive.ReadAt("a", make([]byte, partSize*partCount), 0))
+}
+
 func TestSegmentsStayLocalIfServerIgnoresRanges(t *testing.T) {
 	entries := storetest.NewEntries(t, tilestore.TileWidth)
 	store := storetest.Create(t, tilestore.Options{Archive: startRangeServer(t, "")}, entries)
