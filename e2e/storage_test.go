@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -164,6 +165,7 @@ func TestSegmentsAreArchivedAndThenPruned(t *testing.T) {
 		t.Helper()
 		testutil.WaitUntil(t, testcluster.Timeout, func() error {
 			keys, local := server.ListKeys(t, "ca/"), listFilesWithSuffix(t, cluster.Directory, ".seg")
+			keys = slices.DeleteFunc(keys, func(key string) bool { return strings.HasSuffix(key, "/pruned") })
 			if len(keys) != countPerNode*nodeCount || len(local) != 0 {
 				return fmt.Errorf("the objects are %v and the local segments are %v", keys, local)
 			}

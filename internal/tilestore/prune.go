@@ -17,7 +17,10 @@ func (s *Store) Prune(ctx context.Context, index uint64) error {
 	if err := s.runReclaim(func() error { return s.raiseMinimumIndex(index) }); err != nil {
 		return err
 	}
-	return s.files.removePruned(ctx)
+	if err := s.files.removeLocalBefore(s.files.prunedCount.Load()); err != nil {
+		return err
+	}
+	return s.pruneArchive(ctx)
 }
 
 func (s *Store) raiseMinimumIndex(index uint64) error {
@@ -104,13 +107,6 @@ func (s *Store) preserveEntries() error {
 func (s *Store) setPrunedCount(count uint64) {
 	s.minimumIndex = count << s.height
 	s.files.prunedCount.Store(count)
-}
-
-func (f *segmentFiles) removePruned(ctx context.Context) error {
-	if err := f.removeLocalBefore(f.prunedCount.Load()); err != nil || f.archive == nil {
-		return err
-	}
-	return f.archive.RemoveBefore(ctx, formatSegmentName(f.prunedCount.Load()))
 }
 
 func (f *segmentFiles) removeLocalBefore(end uint64) error {

@@ -126,6 +126,25 @@ func TestMissingManifestOfAPrunedStoreIsCorruption(t *testing.T) {
 	}
 }
 
+func TestOldDiskLearnsWhatItHasPrunedFromTheArchive(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	options, archive := getArchiveOptions(fs)
+	store := createStore(t, options, newReferenceLog(5*testSegmentSize))
+	testutil.RequireNoError(t, errors.Join(store.Offload(t.Context(), 0), store.Prune(t.Context(), testSegmentSize), store.files.syncDirectory()))
+	options.FS = fs.CrashClone(vfs.CrashCloneCfg{})
+	restored := openStore(t, options)
+	requireIndex := func(expectedCount uint64) {
+		t.Helper()
+		if index, err := restored.FindArchivedMinimum(); err != nil || index != expectedCount*testSegmentSize {
+			t.Errorf("the index is %d, expected %d segments; error %v", index, expectedCount, err)
+		}
+	}
+	delete(archive.objects, formatSegmentName(1)) // A lost object is damage.
+	requireIndex(1)
+	testutil.RequireNoError(t, errors.Join(store.Prune(t.Context(), 3*testSegmentSize), restored.Prune(t.Context(), 0)))
+	requireIndex(3)
+}
+
 func TestCrashDuringSkipOffloadAndPruneLosesNothing(t *testing.T) {
 	const size = 6*testSegmentSize + 10
 	log, fs, random := newReferenceLog(size), vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 0))

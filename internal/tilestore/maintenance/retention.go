@@ -25,6 +25,10 @@ func (m *logMaintainer) pruneSegments(ctx context.Context, now time.Time) error 
 		return nil
 	}
 	index, err := m.findMinimumIndex(ctx, now, min(m.PublishedSize, m.Store.Size()))
+	if len(m.Store.CorruptSegments()) > 0 {
+		archivedIndex, archiveErr := m.Store.FindArchivedMinimum()
+		index, err = max(index, archivedIndex), errors.Join(err, archiveErr)
+	}
 	if minimumIndex := m.Store.MinimumIndex(); index > minimumIndex && m.ReleaseEntries != nil {
 		neededIndex, releaseErr := m.ReleaseEntries(ctx)
 		if releaseErr != nil {
