@@ -18,8 +18,9 @@ type checkStorageCommand struct {
 }
 
 func (checkStorageCommand) Help() string {
-	return `Stop the node first. The command recomputes every hash of the node's logs, and verifies the checksums of its
-batch records, Raft log and state database. It changes nothing, and exits with 1 if it finds damage.
+	return `Stop the node first. The command recomputes every hash of the node's logs, verifies the checksums of its
+other files, and compares them with what the node has confirmed. It changes nothing, and exits
+with 1 if it finds damage.
 
 Example:
   mtca admin check-storage --config /etc/mtca/reader-1/node.toml`

@@ -1,11 +1,12 @@
 package logstore
 
 import (
+	"errors"
 	"fmt"
-	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/tilestore"
 )
 
@@ -14,47 +15,63 @@ func GetTileDirectory(fs vfs.FS, root string, number uint16) string {
 	return fs.PathJoin(root, formatLogDirectory(number), tileDirectoryName)
 }
 
-// CheckBatches verifies the checksums of a log's batch records, in a store that is not open, and
-// that the records are contiguous, in a reader's store from the expired size of its head. It changes nothing.
-func CheckBatches(fs vfs.FS, root string, number uint16) error {
+// CheckBatches verifies that the batch records of a log, in a store that is not open, are intact and
+// contiguous, and cover what target needs. It changes nothing.
+func CheckBatches(fs vfs.FS, root string, number uint16, target Target) error {
 	s := &BatchStore{fs: fs, directory: fs.PathJoin(root, formatLogDirectory(number), batchDirectoryName)}
 	if err := s.listFiles(); err != nil {
 		return err
 	}
-	head, err := (&Store{options: Options{Tiles: tilestore.Options{FS: fs, Directory: root}, Logger: slog.New(slog.DiscardHandler)}}).ReadHead()
-	if err != nil {
-		return err
-	}
-	if int(number) <= len(head.Logs) && len(s.files) > 0 {
-		if start, expiredSize := s.files[0].start, head.Logs[number-1].ExpiredSize; start > expiredSize {
-			return fmt.Errorf("%w: %s has no file with the unexpired records [%d, %d)", tilestore.ErrCorrupt, s.directory, expiredSize, start)
-		}
+	if target.ExpiredSize < target.CertifiedSize && (len(s.files) == 0 || s.files[0].start > target.ExpiredSize) {
+		return fmt.Errorf("%w: %s has no file with the unexpired record at index %d", tilestore.ErrCorrupt, s.directory, target.ExpiredSize)
 	}
 	for i, file := range s.files {
-		// Damage to the last file cannot be told from an interrupted write, and only shortens it.
+		end := target.CertifiedSize // What follows in the last file may be an interrupted write.
 		if i+1 < len(s.files) {
-			if err := checkFrames(fs, s.formatPath(file.start), file.start, s.files[i+1].start); err != nil {
-				return fmt.Errorf("%s: %w", s.formatPath(file.start), err)
-			}
+			end = s.files[i+1].start
+		}
+		if err := checkFrames(fs, s.formatPath(file.start), file.start, end); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// checkFrames checks that the records of a file are intact and cover [start, end).
+// CheckReaderFiles verifies the head, events and CRLs of a reader's store that is not open, and returns
+// what the head says that its logs hold. It changes nothing.
+func CheckReaderFiles(fs vfs.FS, root string) ([]Target, error) {
+	head, err := readStrictRecordFile[sequencerapi.Head](fs, fs.PathJoin(root, headFileName))
+	eventPath := fs.PathJoin(root, eventFileName)
+	if err != nil {
+		return nil, err
+	}
+	if info, err := fs.Stat(eventPath); len(head.Logs) == 0 && err == nil && info.Size() > int64(len(fileMagic)) {
+		return nil, fmt.Errorf("%w: %s has events, but no file %s", tilestore.ErrCorrupt, root, headFileName)
+	}
+	_, err = readStrictRecordFile[sequencerapi.CRLSet](fs, fs.PathJoin(root, crlFileName))
+	return ListTargets(head.Logs), errors.Join(err, checkFrames(fs, eventPath, 0, uint64(head.NextEvent)))
+}
+
+// checkFrames checks that a file has intact records for [start, end).
 func checkFrames(fs vfs.FS, path string, start, end uint64) error {
+	if start >= end {
+		return nil
+	}
 	file, err := fs.Open(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	frames, err := scanFrames(file, start)
-	for i := 0; i < len(frames) && err == nil; i++ {
+	for i := 0; i < len(frames) && start < end && err == nil; i++ {
 		_, err = frames[i].readPayload(file)
 		start = frames[i].end
 	}
-	if err == nil && start != end {
-		err = fmt.Errorf("%w: the records end at index %d, expected %d", tilestore.ErrCorrupt, start, end)
+	if err == nil && start < end {
+		err = fmt.Errorf("%w: the records end at %d, expected %d", tilestore.ErrCorrupt, start, end)
 	}
-	return err
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
 }

@@ -37,6 +37,15 @@ type Target struct {
 	ExpiredSize   uint64 // where the first needed batch record starts
 }
 
+// ListTargets returns what a reader with heads must hold.
+func ListTargets(heads []sequencerapi.LogHead) []Target {
+	targets := make([]Target, len(heads))
+	for i, head := range heads {
+		targets[i] = Target{Size: head.Size, Root: head.Root, CertifiedSize: head.Size, ExpiredSize: head.ExpiredSize}
+	}
+	return targets
+}
+
 // Copy extends log number n to at least targets[n-1] and synchronizes the store. If the stored log
 // is not consistent with its target, the error is tilestore.ErrConflict. If the source has pruned the end
 // of a target, it is tilestore.ErrPruned.

@@ -2,6 +2,7 @@ package logstore
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 
@@ -35,23 +36,33 @@ func (s *Store) ReadCRLs() (*sequencerapi.CRLSet, error) {
 }
 
 func readRecordFile[T any, P rpc.Message[T]](s *Store, name string) (*T, error) {
-	file, err := s.options.Tiles.FS.Open(s.formatPath(name))
-	if errors.Is(err, fs.ErrNotExist) {
-		return new(T), nil
-	} else if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	record := new(T)
-	frames, err := scanFrames(file, 0)
-	if len(frames) > 0 {
-		record, err = readRecord[T, P](file, frames[0])
-	}
+	record, err := readStrictRecordFile[T, P](s.options.Tiles.FS, s.formatPath(name))
 	if errors.Is(err, tilestore.ErrCorrupt) {
 		s.options.Logger.Warn("ignoring a corrupt "+name+" file", "error", err)
 		return new(T), nil
 	}
 	return record, err
+}
+
+// readStrictRecordFile returns an empty record for a missing file, and tilestore.ErrCorrupt for a damaged one.
+func readStrictRecordFile[T any, P rpc.Message[T]](fileSystem vfs.FS, path string) (record *T, err error) {
+	file, err := fileSystem.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return new(T), nil
+	} else if err != nil {
+		return nil, classifyReadError(err)
+	}
+	defer file.Close()
+	frames, err := scanFrames(file, 0)
+	if len(frames) > 0 {
+		record, err = readRecord[T, P](file, frames[0])
+	} else if err == nil {
+		err = fmt.Errorf("%w: the file has no intact record", tilestore.ErrCorrupt)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return record, nil
 }
 
 // WriteHead durably replaces the head. After a crash, ReadHead returns the old or the new one.

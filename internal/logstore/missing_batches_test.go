@@ -6,7 +6,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore"
 )
@@ -28,22 +27,17 @@ func TestMissingBatchFilesAreRepairedAndNotExpired(t *testing.T) {
 			fs := vfs.NewCrashableMem()
 			destination, log := openStore(t, fs)
 			testutil.RequireNoError(t, copyTarget(source, destination, target))
-			writeHead := func(expiredSize uint64) {
-				testutil.RequireNoError(t, destination.WriteHead(&sequencerapi.Head{Logs: []sequencerapi.LogHead{{ExpiredSize: expiredSize}}}))
-			}
-			writeHead(0)
 			fs = fs.CrashClone(vfs.CrashCloneCfg{})
 			for _, start := range test.missingStarts {
 				testutil.RequireNoError(t, fs.Remove(log.Batches.formatPath(start)))
 			}
-			if err := CheckBatches(fs, "/logs", 1); !errors.Is(err, tilestore.ErrCorrupt) {
+			if err := CheckBatches(fs, "/logs", 1, target); !errors.Is(err, tilestore.ErrCorrupt) {
 				t.Errorf("the check has the error %v, expected corruption", err)
 			}
 
 			destination, log = openStore(t, fs)
 			testutil.RequireNoError(t, copyTarget(source, destination, target))
 			testutil.RequireNoError(t, log.Batches.DeleteBefore(test.expiredSize))
-			writeHead(test.expiredSize)
 			if _, err := log.Batches.Read(test.missingStarts[0] + test.expiredSize); !errors.Is(err, tilestore.ErrCorrupt) {
 				t.Fatalf("a missing record has the error %v, expected corruption", err)
 			}
@@ -51,7 +45,7 @@ func TestMissingBatchFilesAreRepairedAndNotExpired(t *testing.T) {
 				testutil.RequireNoError(t, runCopier(source, destination, (*Copier).Repair))
 			}
 			checkBatches(t, log, test.expiredSize, target.Size)
-			testutil.RequireNoError(t, CheckBatches(fs.CrashClone(vfs.CrashCloneCfg{}), "/logs", 1))
+			testutil.RequireNoError(t, CheckBatches(fs.CrashClone(vfs.CrashCloneCfg{}), "/logs", 1, Target{CertifiedSize: target.Size, ExpiredSize: test.expiredSize}))
 		})
 	}
 }

@@ -8,12 +8,14 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/mirror"
 	"heliotrope.example/mtca/internal/raftgroup"
+	"heliotrope.example/mtca/internal/sequencer"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
@@ -99,23 +101,70 @@ type ProgressFunc func(log LogReport, entryCount uint64)
 func CheckStorage(ctx context.Context, configPath string, reportProgress ProgressFunc) (*StorageReport, error) {
 	report := &StorageReport{}
 	return report, runOffline(configPath, false, func(n *node) error {
-		for _, log := range n.listStoredLogs() {
-			if _, err := os.Stat(log.directory); errors.Is(err, fs.ErrNotExist) {
+		targets := n.checkState(report)
+		for index, log := range n.listStoredLogs() {
+			var target logstore.Target
+			if index < len(targets) {
+				target = targets[index]
+			}
+			if _, err := os.Stat(log.directory); errors.Is(err, fs.ErrNotExist) && target.Size == 0 {
 				continue
 			}
-			report.addProblem(log.directory, n.checkTiles(ctx, log, report, reportProgress))
+			report.addProblem(log.directory, n.checkTiles(ctx, log, target, report, reportProgress))
 			if n.config.Role != config.RoleMirror {
-				report.addProblem("batch records", logstore.CheckBatches(vfs.Default, n.getLogStoreOptions().Directory, log.number))
+				report.addProblem("batch records", logstore.CheckBatches(vfs.Default, n.getLogStoreOptions().Directory, log.number, target))
 			}
-		}
-		if _, err := os.Stat(n.getRaftDirectory()); !errors.Is(err, fs.ErrNotExist) {
-			report.addProblem("Raft", raftgroup.CheckDirectory(vfs.Default, n.getRaftDirectory()))
 		}
 		return ctx.Err()
 	})
 }
 
-func (n *node) checkTiles(ctx context.Context, log storedLog, report *StorageReport, reportProgress ProgressFunc) error {
+// checkState verifies the files in which the node records what it has confirmed, and returns what its logs must
+// therefore hold, in the order of listStoredLogs.
+func (n *node) checkState(report *StorageReport) (targets []logstore.Target) {
+	var err error
+	switch n.config.Role {
+	case config.RoleMirror:
+		for _, log := range n.listStoredLogs() {
+			cosigned, err := mirror.CheckState(vfs.Default, n.config.DataDirectory, log.origin)
+			report.addProblem("state", err)
+			targets = append(targets, logstore.Target{Size: cosigned.Size, Root: cosigned.Root})
+		}
+	case config.RoleReader:
+		if _, err = os.Stat(n.getLogStoreOptions().Directory); err == nil {
+			targets, err = logstore.CheckReaderFiles(vfs.Default, n.getLogStoreOptions().Directory)
+		}
+		report.addProblem("state", err)
+	case config.RoleSequencer:
+		report.addProblem("Raft", raftgroup.CheckDirectory(vfs.Default, n.getRaftDirectory(), func(state pebble.Reader, hasLaterCommands bool) error {
+			targets, err = sequencer.ReadTargets(state)
+			for i := 0; i < len(targets) && hasLaterCommands; i++ {
+				targets[i].ExpiredSize = targets[i].CertifiedSize // Those commands may have deleted records.
+			}
+			return err
+		}))
+	case config.RoleShard:
+		report.addProblem("Raft", raftgroup.CheckDirectory(vfs.Default, n.getRaftDirectory()))
+	}
+	return targets
+}
+
+// checkTarget compares the entries of store with what the node has recorded of them.
+func checkTarget(store *tilestore.Store, target logstore.Target) error {
+	if store.Size() < target.Size {
+		return fmt.Errorf("%w: it has %d entries, but the node has confirmed %d", tilestore.ErrCorrupt, store.Size(), target.Size)
+	}
+	if target.Size <= store.MinimumIndex() {
+		return nil
+	}
+	root, err := store.Root(target.Size)
+	if err == nil && root != target.Root {
+		return fmt.Errorf("%w: the root of size %d is %v, but the node has confirmed %v", tilestore.ErrConflict, target.Size, root, target.Root)
+	}
+	return err
+}
+
+func (n *node) checkTiles(ctx context.Context, log storedLog, target logstore.Target, report *StorageReport, reportProgress ProgressFunc) error {
 	if exists, err := tilestore.Exists(vfs.Default, log.directory); !exists { // Open would create a store.
 		return errors.Join(errors.New("the tile store has no manifest"), err)
 	}
@@ -132,5 +181,5 @@ func (n *node) checkTiles(ctx context.Context, log storedLog, report *StorageRep
 	root, rootErr := store.Root(store.Size())
 	logReport.Root = root
 	report.Logs = append(report.Logs, logReport)
-	return errors.Join(err, rootErr)
+	return errors.Join(err, rootErr, checkTarget(store, target))
 }

@@ -104,7 +104,8 @@ func (r *Reader) copyHead(head *sequencerapi.Head) (isComplete bool, err error) 
 		return false, err
 	}
 	r.publishView(next)
-	if next.head.NextEvent < head.NextEvent {
+	hasNewEvents := next.head.NextEvent < head.NextEvent
+	if hasNewEvents {
 		if err := r.copyEvents(&next, head.NextEvent); err != nil {
 			return false, err
 		}
@@ -115,7 +116,10 @@ func (r *Reader) copyHead(head *sequencerapi.Head) (isComplete bool, err error) 
 	}
 	next.ready = next.ready || isComplete
 	r.publishView(next)
-	return isComplete, nil
+	if hasNewEvents { // Only check-storage reads NextEvent, to tell damaged events from an interrupted write.
+		err = r.store.WriteHead(&sequencerapi.Head{Logs: next.head.Logs, NextEvent: next.head.NextEvent})
+	}
+	return isComplete && err == nil, err
 }
 
 func (r *Reader) publishView(next view) {
@@ -154,16 +158,13 @@ func (r *Reader) copyLogs(next *view, heads []sequencerapi.LogHead) error {
 	if !hasChanged && !hasExpired {
 		return nil
 	}
-	targets := make([]logstore.Target, len(merged))
-	for i, head := range merged {
-		targets[i] = logstore.Target{Size: head.Size, Root: head.Root, CertifiedSize: head.Size, ExpiredSize: head.ExpiredSize}
-	}
+	targets := logstore.ListTargets(merged)
 	if err := r.runCopier(func(copier *logstore.Copier, done func(error)) { copier.Copy(targets, done) }); err != nil {
 		return err
 	}
 	// Recovery: the entries and batch records are durable before the head that names them, and the
 	// head before anything is published. After a crash the first copy verifies them against it.
-	if err := r.store.WriteHead(&sequencerapi.Head{Logs: merged}); err != nil {
+	if err := r.store.WriteHead(&sequencerapi.Head{Logs: merged, NextEvent: next.head.NextEvent}); err != nil {
 		return err
 	}
 	next.head.Logs = merged

@@ -1,0 +1,64 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/testcluster"
+	"heliotrope.example/mtca/internal/testutil"
+)
+
+func TestCheckStorageFindsDamageToEveryKindOfFile(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, "--initial-log", generateExpiredLog(t, segmentSize+100))
+	load := cluster.StartLoad(t, true)
+	load.WaitForProgress()
+	names := cluster.ListNames(config.RoleSequencer, config.RoleShard, config.RoleReader, config.RoleMirror)
+	cluster.KillNodes(names...)
+	for _, name := range names {
+		requireStorageCheck(t, cluster, name, true, "No damage") // A crash is no damage.
+	}
+	cluster.StartNodes(names...)
+	load.WaitForProgress()
+	cluster.WaitUntilLogged(load.Stop())
+	cluster.WaitUntilReady()
+	cluster.StopNodes(cluster.ListNames()...)
+
+	tiles := []string{"tiles/", "tiles/manifest", "tiles/tail", "tiles/segments/*.seg"}
+	raft := []string{"raft/", "raft/marker.state.*", "raft/log/*.log", "raft/state-*/", "raft/state-*/MANIFEST-*", "raft/state-*/marker.manifest.*", "raft/state-*/*.sst"}
+	logs := append(addPrefix("logs/log-1/", tiles), "logs/", "logs/log-1/batches/", "logs/log-1/batches/*.batches")
+	for name, patterns := range map[string][]string{
+		"mirror-1":    append(addPrefix("*/", tiles), "*/state"),
+		"reader-1":    append([]string{"logs/head", "logs/events"}, logs...),
+		"sequencer-1": append(logs, raft...),
+		"shard-1-1":   raft,
+	} {
+		for _, pattern := range patterns {
+			paths := testutil.Must(filepath.Glob(filepath.Join(cluster.GetNode(name).DataDirectory, pattern)))
+			if len(paths) == 0 {
+				t.Fatalf("%s has no file %s", name, pattern)
+			}
+			path, aside := paths[len(paths)-1], filepath.Join(cluster.Directory, "aside")
+			t.Run(name+"/"+pattern, func(t *testing.T) {
+				testutil.RequireNoError(t, os.Rename(path, aside))
+				requireStorageCheck(t, cluster, name, false, "is damaged")
+				if original, err := os.ReadFile(aside); err == nil && len(original) > 0 {
+					testutil.RequireNoError(t, os.WriteFile(path, original, 0o600))
+					damageFile(t, path, func(size int) int { return size / 4 })
+					requireStorageCheck(t, cluster, name, false, "is damaged")
+				}
+				testutil.RequireNoError(t, os.Rename(aside, path))
+			})
+		}
+		requireStorageCheck(t, cluster, name, true, "No damage")
+	}
+}
+
+func addPrefix(prefix string, names []string) (prefixed []string) {
+	for _, name := range names {
+		prefixed = append(prefixed, prefix+name)
+	}
+	return prefixed
+}
