@@ -139,11 +139,16 @@ func TestPrunedLogSurvivesEmptyAndDamagedDisks(t *testing.T) {
 // generateExpiredLog returns the directory of a log whose entries were all issued 50 days ago.
 func generateExpiredLog(t *testing.T, size uint64) string {
 	t.Helper()
+	return generateExpiredSegments(t, size, tilestore.DefaultSegmentHeight)
+}
+
+func generateExpiredSegments(t *testing.T, size uint64, segmentHeight int) string {
+	t.Helper()
 	caID, _ := mtc.ParseTrustAnchorID("32473.1")
 	source, err := loggen.NewEntrySource(caID, size, time.Now().AddDate(0, 0, -50))
 	testutil.RequireNoError(t, err)
 	directory := t.TempDir()
-	store, err := tilestore.Open(tilestore.Options{FS: vfs.Default, Directory: directory})
+	store, err := tilestore.Open(tilestore.Options{FS: vfs.Default, Directory: directory, SegmentHeight: segmentHeight})
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, (&loggen.Job{Source: source, Size: size, KeepCount: size}).Run(t.Context(), store))
 	testutil.RequireNoError(t, store.Close())
@@ -184,4 +189,30 @@ func TestSegmentsAreArchivedAndThenPruned(t *testing.T) {
 	waitForObjects(1)
 	waitForEntry(t, cluster, segmentSize)
 	obtainCertificate(t, cluster.NewSubscriber(t), "pruned.test")
+}
+
+func TestOpenSegmentsStayWithinTheDescriptorLimit(t *testing.T) {
+	t.Parallel()
+	testutil.RequireProgram(t, "prlimit")
+	const descriptorLimit = 256
+	cluster := testcluster.Start(t, "--initial-log", generateExpiredSegments(t, descriptorLimit*mtc.TileWidth, mtc.TileHeight))
+	names := cluster.ListNames(config.RoleReader, config.RoleMirror)
+	cluster.StopNodes(names...)
+	for index := range cluster.Nodes {
+		if node := &cluster.Nodes[index]; slices.Contains(names, node.Name) {
+			node.Command = append([]string{"prlimit", fmt.Sprint("--nofile=", descriptorLimit)}, node.Command...)
+		}
+	}
+	cluster.StartNodes(names...)
+	subscriber := cluster.NewSubscriber(t)
+	waitForEntry(t, cluster, obtainCertificate(t, subscriber, "first.test").Serial.Index())
+	for _, url := range listLogURLs(cluster) {
+		client := testutil.Must(logclient.New(url, logclient.NewHTTPClient(1)))
+		tree := client.NewTree(testutil.Must(client.FetchCheckpoint(t.Context())).Checkpoint)
+		for number := range uint64(descriptorLimit) {
+			_, err := tree.ReadBundle(t.Context(), number, new([]byte))
+			testutil.RequireNoError(t, err)
+		}
+	}
+	obtainCertificate(t, subscriber, "second.test")
 }

@@ -12,7 +12,6 @@ import (
 	"heliotrope.example/mtca/internal/mirror"
 	"heliotrope.example/mtca/internal/mirror/mirrorclient"
 	"heliotrope.example/mtca/internal/node/nodeapi"
-	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/internal/tilestore/maintenance"
 	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
@@ -25,15 +24,19 @@ func (n *node) startMirror() (*role, error) {
 	}
 	var maintained []maintenance.Log // parallel to mirrorConfig.Logs
 	for index, settings := range n.config.Mirror.CAs {
-		logs, err := listMirroredLogs(settings, n.keys.mirroredCAs[index], n.archives)
+		logs, err := listMirroredLogs(settings, n.keys.mirroredCAs[index])
 		if err != nil {
 			return nil, fmt.Errorf("mirror.cas[%d]: %w", index+1, err)
 		}
 		for _, log := range logs {
-			log.StoreOptions.PreservesSkipped = n.config.Storage.RetentionDays == 0
 			mirrorConfig.Logs = append(mirrorConfig.Logs, log)
 			maintained = append(maintained, describeMirrorMaintenance(settings, log))
 		}
+	}
+	for index := range mirrorConfig.Logs {
+		log := &mirrorConfig.Logs[index]
+		log.StoreOptions = n.getTileOptions(len(mirrorConfig.Logs))
+		log.StoreOptions.Archive = n.archives.getArchive(log.Origin)
 	}
 	server, err := mirror.New(mirrorConfig)
 	if err != nil {
@@ -76,7 +79,7 @@ func loadMirroredCAs(settings *config.MirrorSettings) ([]*mtc.CA, error) {
 	return cas, nil
 }
 
-func listMirroredLogs(settings config.MirroredCA, ca *mtc.CA, archives archives) ([]mirror.LogConfig, error) {
+func listMirroredLogs(settings config.MirroredCA, ca *mtc.CA) ([]mirror.LogConfig, error) {
 	verifier, err := mtc.NewVerifier(ca.ID, ca.PublicKey)
 	if err != nil {
 		return nil, err
@@ -86,7 +89,7 @@ func listMirroredLogs(settings config.MirroredCA, ca *mtc.CA, archives archives)
 	for _, number := range settings.ListLogNumbers(ca) {
 		origin := mtc.LogOrigin(ca.ID, number)
 		logs = append(logs, mirror.LogConfig{
-			Origin: origin, Verifier: verifier, Peers: peers, StoreOptions: tilestore.Options{Archive: archives.getArchive(origin)},
+			Origin: origin, Verifier: verifier, Peers: peers,
 			Sources: sources, SourcePath: fmt.Sprintf("/%d", number), FloorFromCheckpoint: settings.FloorFromCheckpoint,
 			JoinIndex: settings.MinimumIndexes[fmt.Sprint(number)],
 		})

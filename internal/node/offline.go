@@ -168,7 +168,7 @@ func (n *node) checkTiles(ctx context.Context, log storedLog, target logstore.Ta
 	if exists, err := tilestore.Exists(vfs.Default, log.directory); !exists { // Open would create a store.
 		return errors.Join(errors.New("the tile store has no manifest"), err)
 	}
-	store, err := tilestore.Open(tilestore.Options{FS: vfs.Default, Directory: log.directory, Archive: n.archives.getArchive(log.origin)})
+	store, err := tilestore.Open(tilestore.Options{FS: vfs.Default, Directory: log.directory, OpenFileLimit: n.getTileOptions(1).OpenFileLimit, Archive: n.archives.getArchive(log.origin)})
 	if err != nil {
 		return err
 	}

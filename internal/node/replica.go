@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heliotrope.example/mtca/internal/config"
@@ -22,6 +23,10 @@ func (n *node) newRaftConfig() raftgroup.Config {
 		Group: n.config.Member.Group, ID: uint64(n.config.Member.Number), Preferred: n.config.Cluster.IsPreferredLeader(n.config.Member),
 		Peers: n.getRaftPeers(false), AppendPeers: n.getRaftPeers(true),
 		Mux: n.mux, Logger: n.logger, Registerer: n.registry,
+		// Two databases are open while a snapshot is copied.
+		TunePebble: func(options *pebble.Options) {
+			options.MaxOpenFiles = min(options.MaxOpenFiles, countFileDescriptors()/4)
+		},
 	}
 	if n.config.Role == config.RoleShard {
 		built.DependencyName = "the sequencer"

@@ -54,7 +54,21 @@ func (n *node) getRaftDirectory() string { return filepath.Join(n.config.DataDir
 
 // getLogStoreOptions configures the log store of a reader or sequencer.
 func (n *node) getLogStoreOptions() tilestore.Options {
-	return tilestore.Options{FS: vfs.Default, Directory: filepath.Join(n.config.DataDirectory, "logs"), PreservesSkipped: n.config.Storage.RetentionDays == 0}
+	options := n.getTileOptions(config.TrustedLogCount)
+	options.FS, options.Directory = vfs.Default, filepath.Join(n.config.DataDirectory, "logs")
+	return options
+}
+
+// getTileOptions configures each tile store of a node that may have logCount logs.
+func (n *node) getTileOptions(logCount int) tilestore.Options {
+	return tilestore.Options{
+		OpenFileLimit: limitOpenSegments(countFileDescriptors(), logCount), PreservesSkipped: n.config.Storage.RetentionDays == 0,
+	}
+}
+
+// limitOpenSegments shares a quarter of a node's descriptors among its logs. Half may be public connections.
+func limitOpenSegments(descriptorCount, logCount int) int {
+	return min(max(1, descriptorCount/4/logCount), tilestore.DefaultOpenFileLimit)
 }
 
 func (n *node) getLogOrigin(logNumber uint16) string {

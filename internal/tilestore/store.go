@@ -26,8 +26,8 @@ const (
 	TileWidth = mtc.TileWidth
 	// DefaultSegmentHeight, the largest supported, gives segments of 65,536 entries.
 	DefaultSegmentHeight = 16
-
-	defaultOpenFileLimit = 4096
+	// DefaultOpenFileLimit is the default of Options.OpenFileLimit.
+	DefaultOpenFileLimit = 4096
 )
 
 // Options configures Open.
@@ -92,7 +92,7 @@ func Open(options Options) (*Store, error) {
 	s := &Store{
 		directory: directory,
 		height:    manifest.segmentHeight,
-		files:     newSegmentFiles(directory, cmp.Or(options.OpenFileLimit, defaultOpenFileLimit), options.Archive),
+		files:     newSegmentFiles(directory, cmp.Or(options.OpenFileLimit, DefaultOpenFileLimit), options.Archive),
 		logger:    cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 
 		preservesSkipped: options.PreservesSkipped,
