@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"path/filepath"
+	"reflect"
 	"slices"
 )
 
@@ -141,7 +142,7 @@ func (n *Node) check(problems *checker) {
 	n.checkRoleKeys(problems)
 	if n.Role.StoresLog() {
 		n.Storage.check(problems)
-	} else if n.Storage != (Storage{}) && n.Storage != newStorage() {
+	} else if !reflect.DeepEqual(n.Storage, Storage{}) && !reflect.DeepEqual(n.Storage, newStorage()) {
 		problems.add("role = %q: expected no [storage] table, because the role stores no log", n.Role)
 	}
 	if n.Listen.Public != "" {

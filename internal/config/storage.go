@@ -3,9 +3,14 @@ package config
 import (
 	"fmt"
 	"io/fs"
+	"maps"
+	"math"
 	"net/url"
+	"slices"
 
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"heliotrope.example/mtca/mtc"
 )
 
 const (
@@ -20,6 +25,9 @@ type Storage struct {
 	// deletion is irreversible and tlog-tiles allows it only under a published retention policy.
 	// See journal/tile-store-archive.md.
 	RetentionDays int `toml:"retention_days" comment:"Delete entries this many days after they expire: at least 35. With 0, the node keeps every entry."`
+	// SafeToPruneBefore is the value of that name in Chrome's cosigners.json (Chrome Quantum-resistant Root
+	// Program Policy, Section 2.5.1.3), by CA ID.
+	SafeToPruneBefore map[string]uint64 `toml:"safe_to_prune_before,omitempty,inline" comment:"By CA ID, the serial number from which nothing is pruned, as a root program publishes it. A CA that issues for public names prunes nothing without it."`
 	// An archive bounds the local disk of an unpruned log. It is off by default because it needs
 	// a bucket, and makes a read of an old entry a network request.
 	S3 S3 `toml:"s3" comment:"With an endpoint, old segments of the log move to S3-compatible storage."`
@@ -42,12 +50,29 @@ func newStorage() Storage {
 	return Storage{S3: S3{Region: "us-east-1", LocalMiB: 8 << 10, CacheMiB: 64}}
 }
 
+// GetPruningLimit returns the index from which the node must keep a log of the CA with caID.
+func (n *Node) GetPruningLimit(caID mtc.TrustAnchorID, logNumber uint16) uint64 {
+	limits := n.Storage.SafeToPruneBefore
+	serial := mtc.Serial(limits[caID.String()]) // A CA that the table lacks keeps everything.
+	switch isPublic := n.Cluster != nil && n.Cluster.Policy.IsPublic(); {
+	case len(limits) == 0 && !isPublic, logNumber < serial.LogNumber():
+		return math.MaxUint64
+	case logNumber == serial.LogNumber():
+		return serial.Index()
+	}
+	return 0
+}
+
 // StoresLog reports whether nodes of the role hold a copy of the log.
 func (r Role) StoresLog() bool { return r == RoleSequencer || r == RoleReader || r == RoleMirror }
 
 func (s *Storage) check(problems *checker) {
 	problems.require(s.RetentionDays == 0 || minRetentionDays <= s.RetentionDays && s.RetentionDays <= maxRetentionDays,
 		"storage.retention_days", s.RetentionDays, fmt.Sprintf("0, or %d to %d", minRetentionDays, maxRetentionDays))
+	for _, text := range slices.Sorted(maps.Keys(s.SafeToPruneBefore)) {
+		id, err := mtc.ParseTrustAnchorID(text)
+		problems.require(err == nil && id.String() == text, "storage.safe_to_prune_before", text, "CA IDs as keys")
+	}
 	if s.S3.Endpoint != "" {
 		s.S3.check(problems)
 	} else {

@@ -2,8 +2,11 @@ package config
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
+
+	"heliotrope.example/mtca/mtc"
 )
 
 func TestStorageSettingsAreChecked(t *testing.T) {
@@ -12,6 +15,7 @@ func TestStorageSettingsAreChecked(t *testing.T) {
 		"retention_days = 34: expected 0, or 35": func(s *Storage) { s.RetentionDays = 34 },
 		"retention_days = -1":                    func(s *Storage) { s.RetentionDays = -1 },
 		"because storage.s3.bucket is set":       func(s *Storage) { s.S3.Endpoint = "" },
+		"CA IDs as keys":                         func(s *Storage) { s.SafeToPruneBefore = map[string]uint64{"ca": 1} },
 		"without a path":                         func(s *Storage) { s.S3.Endpoint += "/bucket" },
 		"an http or https URL":                   func(s *Storage) { s.S3.Endpoint = "s3.test" },
 		"a valid bucket name":                    func(s *Storage) { s.S3.Bucket = "a/b" },
@@ -27,6 +31,29 @@ func TestStorageSettingsAreChecked(t *testing.T) {
 		storage.check(&problems)
 		if err := problems.getError(); !strings.Contains(fmt.Sprint(err), expected) {
 			t.Errorf("error is %v, expected %q", err, expected)
+		}
+	}
+}
+
+func TestPruningLimitFollowsTheRootProgram(t *testing.T) {
+	const all = math.MaxUint64
+	caID, _ := mtc.ParseTrustAnchorID("32473.1")
+	serial := uint64(mtc.NewSerial(2, 700))
+	for name, test := range map[string]struct {
+		cluster  *Cluster
+		limits   map[string]uint64
+		expected [3]uint64 // for logs 1 to 3
+	}{
+		"mirror without a value":    {nil, nil, [3]uint64{all, all, all}},
+		"public CA without a value": {NewCluster(), nil, [3]uint64{}},
+		"value in log 2":            {NewCluster(), map[string]uint64{"32473.1": serial}, [3]uint64{all, 700, 0}},
+		"value of another CA":       {nil, map[string]uint64{"32473.9": serial}, [3]uint64{}},
+	} {
+		node := Node{Cluster: test.cluster, Storage: Storage{SafeToPruneBefore: test.limits}}
+		for index, expected := range test.expected {
+			if limit := node.GetPruningLimit(caID, uint16(index+1)); limit != expected {
+				t.Errorf("%s: the limit of log %d is %d, expected %d", name, index+1, limit, expected)
+			}
 		}
 	}
 }

@@ -22,12 +22,15 @@ func (n *node) startMirror() (*role, error) {
 		Loop: n.loop, FS: vfs.Default, Directory: n.config.DataDirectory,
 		Signer: n.keys.signer, Logger: n.logger, Registerer: n.registry,
 	}
-	var maintained []maintenance.Log // parallel to mirrorConfig.Logs
+	// Both are parallel to mirrorConfig.Logs.
+	var maintained []maintenance.Log
+	var logNumbers []uint16
 	for index, settings := range n.config.Mirror.CAs {
 		logs, err := listMirroredLogs(settings, n.keys.mirroredCAs[index])
 		if err != nil {
 			return nil, fmt.Errorf("mirror.cas[%d]: %w", index+1, err)
 		}
+		logNumbers = append(logNumbers, settings.ListLogNumbers(n.keys.mirroredCAs[index])...)
 		for _, log := range logs {
 			mirrorConfig.Logs = append(mirrorConfig.Logs, log)
 			maintained = append(maintained, describeMirrorMaintenance(settings, log))
@@ -53,6 +56,7 @@ func (n *node) startMirror() (*role, error) {
 		for index, status := range server.Status().Logs {
 			log, current := &maintained[index], server.GetMaintainedStore(status.Origin)
 			log.Store, log.Mirror, log.PublishedSize = current.Store, current, status.CosignedSize
+			log.PruningLimit = n.getPruningLimit(log.Verifier.ID(), logNumbers[index])
 		}
 		return maintained
 	})

@@ -16,7 +16,7 @@ func (n *node) isReloadable(key string) bool {
 	switch key {
 	case "perspectives": // It also holds the resolvers of each.
 		return n.config.Role != config.RolePerspective
-	case "log_level", "files.internal_roots", "files.internal_certificate", "files.internal_key",
+	case "log_level", "storage.safe_to_prune_before", "files.internal_roots", "files.internal_certificate", "files.internal_key",
 		"files.public_certificate", "files.public_key",
 		"frontends", "shards", "readers", "sequencer.replicas", "generations",
 		"acme.terms_of_service", "acme.website", "acme.external_account_keys_file", "acme.external_account_required":

@@ -86,6 +86,7 @@ func (n *node) listMaintainedLogs(store *logstore.Store) (logs []maintenance.Log
 		log := store.GetLog(number)
 		maintained := maintenance.Log{
 			Origin: n.getLogOrigin(number), Store: log.Tiles, PublishedSize: log.Batches.End(), Verifier: n.keys.policy.CAVerifier(),
+			PruningLimit: n.getPruningLimit(n.config.Cluster.CA.ID.TrustAnchorID, number),
 		}
 		for _, mirror := range n.config.Cluster.Mirrors {
 			maintained.PeerURLs = append(maintained.PeerURLs, mirror.GetMonitoringURL()+"/"+mtc.OriginHash(maintained.Origin))
@@ -96,6 +97,11 @@ func (n *node) listMaintainedLogs(store *logstore.Store) (logs []maintenance.Log
 		logs = append(logs, maintained)
 	}
 	return logs
+}
+
+// getPruningLimit follows reloads of the configuration.
+func (n *node) getPruningLimit(caID mtc.TrustAnchorID, logNumber uint16) *uint64 {
+	return new(n.currentConfig.Load().GetPruningLimit(caID, logNumber))
 }
 
 // startMaintenance looks after the tile stores that listLogs returns, until the node stops. listLogs is called on

@@ -50,6 +50,9 @@ func describeNode(cluster *config.Cluster, member config.Member) *config.Node {
 	}
 	if member.Role.StoresLog() {
 		node.Storage = cluster.Storage
+		if cluster.Policy.IsPublic() && len(node.Storage.SafeToPruneBefore) == 0 { // A mirror cannot tell that the CA is public.
+			node.Storage.SafeToPruneBefore = map[string]uint64{cluster.CA.ID.String(): 0}
+		}
 	}
 	if member.Role == config.RoleMirror {
 		node.Mirror = describeMirror(cluster, cluster.Mirrors[member.Number-1])

@@ -45,6 +45,8 @@ type Log struct {
 	Store  *tilestore.Store // nil while the log has none
 	// PublishedSize is the size of the node's checkpoint. Later entries are never pruned.
 	PublishedSize uint64
+	// PruningLimit, if not nil, is the index from which no entry is pruned, however old.
+	PruningLimit *uint64
 	// ReleaseEntries, if not nil, is called before the minimum index rises. It returns the index from
 	// which the durable state of the store's owner needs the entries.
 	ReleaseEntries func(context.Context) (uint64, error)

@@ -107,6 +107,17 @@ func TestRetentionPolicy(t *testing.T) {
 	}
 }
 
+func TestPruningStopsAtItsLimit(t *testing.T) {
+	log := Log{Store: storetest.Create(t, tilestore.Options{}, newDatedEntries(t, 10*segmentSize)), PublishedSize: 10 * segmentSize}
+	maintainer := newMaintainer(Policy{Retention: 35 * day})
+	for _, step := range []struct{ limit, prunedCount uint64 }{{0, 0}, {2*segmentSize - 1, 1}, {2 * segmentSize, 2}, {9 * segmentSize, 3}} {
+		log.PruningLimit = &step.limit
+		if err := maintainer.maintainLog(t.Context(), log, getTime(63)); err != nil || log.Store.MinimumIndex() != step.prunedCount*segmentSize {
+			t.Errorf("limit %d: minimum index %d, error %v", step.limit, log.Store.MinimumIndex(), err)
+		}
+	}
+}
+
 func TestPruningKeepsWhatTheOwnerNeeds(t *testing.T) {
 	neededIndex, releaseErr := uint64(2*segmentSize-1), errors.New("the flush failed")
 	log := Log{

@@ -55,7 +55,11 @@ func (m *logMaintainer) pruneSegments(ctx context.Context, now time.Time) error 
 // Otherwise it would stop pruning for good once the other copies of the log have pruned it.
 func (m *logMaintainer) findMinimumIndex(ctx context.Context, now time.Time, size uint64) (uint64, error) {
 	index, segmentSize, sealedSize := m.Store.MinimumIndex(), m.Store.SegmentSize(), m.getSealedSize()
-	for end, count := index+segmentSize, 0; end <= min(size, sealedSize) && count < maxPrunedPerPass && ctx.Err() == nil; end += segmentSize {
+	limit := min(size, sealedSize)
+	if m.PruningLimit != nil {
+		limit = min(limit, *m.PruningLimit)
+	}
+	for end, count := index+segmentSize, 0; end <= limit && count < maxPrunedPerPass && ctx.Err() == nil; end += segmentSize {
 		isExpired, err := m.isPastRetention(end, now, size)
 		if corrupt, ok := errors.AsType[*tilestore.CorruptSegmentError](err); ok && corrupt.Number == end/segmentSize-1 {
 			continue

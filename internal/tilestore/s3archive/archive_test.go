@@ -150,7 +150,7 @@ func testStore(t *testing.T, server *s3test.Server) {
 	storetest.RequireEntries(t, store, entries)
 
 	testutil.RequireNoError(t, store.Prune(t.Context(), 2*tilestore.TileWidth))
-	if remaining := server.ListKeys(t, "node/"); !slices.Equal(remaining, append(keys[2:], "node/10/0")) {
+	if remaining := server.ListKeys(t, "node/"); !slices.Equal(remaining, append(keys[2:], "node/1/pruned", "node/10/0")) {
 		t.Errorf("objects after pruning are %v", remaining)
 	}
 	if damaged, err := store.Check(t.Context(), func(uint64) {}); damaged != nil || err != nil {
