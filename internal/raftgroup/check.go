@@ -69,14 +69,12 @@ func checkLogFiles(fs vfs.FS, directory string) (*logStore, error) {
 		if _, err := w.replaySegment(log, number, contents); err != nil {
 			return nil, fmt.Errorf("%w: %s: %w", ErrCorrupt, path, err)
 		}
-		for offset, size := 0, 0; offset < len(contents); offset += size {
-			if _, size = parseRecord(contents[offset:]); size > 0 {
-				continue
-			}
-			if i < len(numbers)-1 || !isTornWrite(contents, offset) {
-				return nil, fmt.Errorf("%w: %s fails its checksum at offset %d", ErrCorrupt, path, offset)
-			}
-			break
+		offset := 0
+		for _, size := parseRecord(contents); size > 0; _, size = parseRecord(contents[offset:]) {
+			offset += size
+		}
+		if offset < len(contents) && (i < len(numbers)-1 || !isTornWrite(contents, offset)) {
+			return nil, fmt.Errorf("%w: %s fails its checksum at offset %d", ErrCorrupt, path, offset)
 		}
 	}
 	return log, nil
