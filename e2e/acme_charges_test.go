@@ -96,3 +96,19 @@ func TestRateLimitsHoldWhileFrontendsRestartAndStop(t *testing.T) {
 			checkProblem(t, http.StatusTooManyRequests, acme.RateLimited, string(quota.OrdersPerAccount))
 	}
 }
+
+func TestRateLimitsHoldAfterARestartOfAllFrontends(t *testing.T) {
+	t.Parallel()
+	s := startACMEServer(t)
+	s.reloadFrontends(t, func(cluster *config.Cluster) {
+		cluster.RateLimits.OrdersPerAccount = quota.Limit{Count: 2, PeriodHours: 24}
+	})
+	owner, frontends := s.newAccount(t), s.ListNames(config.RoleFrontend)
+	owner.createOrder(t, newOrderRequest("a.test"))
+	s.StopNodes(frontends...)
+	s.StartNodes(frontends...)
+	s.WaitUntilReady(frontends...)
+	owner.createOrder(t, newOrderRequest("a.test"))
+	s.post(t, owner.signer, s.directory.NewOrder, newOrderRequest("a.test")).
+		checkProblem(t, http.StatusTooManyRequests, acme.RateLimited, string(quota.OrdersPerAccount))
+}

@@ -9,12 +9,14 @@ and lowering a limit reset its counts.
 **Fix.** Two frontends count each subject, selected by rendezvous hashing among those that answer. Before an event, the first one sets one event of the allowance
 aside, until the outcome arrives or 45 s pass. A request that only such holds prevent waits, since a 429 could be wrong. A frontend copies its counts from
 the others when it starts, when it inherits subjects, and before one whose call has failed asks it again. A count stores its rate, and is rescaled.
+Each frontend also saves its counts every minute and when it stops.
 
-Counting in the shards would also survive a stop of all frontends. It was rejected on paper: three more Raft writes per order, each on another shard.
+Counting in the shards would lose nothing when both owners crash. It was rejected on paper: three more Raft writes per order, each on another shard.
 
 **Cost.** Three more rounds of calls per order. With `mtca-sim load --dev --rate 4000 --duration 15s` on 32 cores, the medians of three runs were 1,365 instead
 of 1,296 µs of CPU per certificate, which is within the noise, and a p50 of 0.40 instead of 0.37 s. The table takes 48 instead of 36 MiB. A frontend that stops
 responding delays the requests that ask it by up to 1 s. During an upgrade, frontends of the two versions count separately.
 
 **Tests.** `TestConcurrentRequestsDoNotPassALimit`, `TestRateLimitsHoldWhileFrontendsRestartAndStop`, `TestCountsSurviveTheLossOfOneFrontendAtATime`,
-`TestFrontendThatWasCutOffLearnsTheMissedCounts`, `TestEventsInProgressHoldTheAllowance`, `TestChangedLimitKeepsTheCounts`.
+`TestFrontendThatWasCutOffLearnsTheMissedCounts`, `TestEventsInProgressHoldTheAllowance`, `TestChangedLimitKeepsTheCounts`,
+`TestRateLimitsHoldAfterARestartOfAllFrontends`.

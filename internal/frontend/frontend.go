@@ -1,5 +1,5 @@
 // Package frontend is the ACME server (RFC 8555). It authenticates requests, validates domains,
-// applies the issuance policy and assembles certificates. It stores nothing: every frontend serves
+// applies the issuance policy and assembles certificates. It stores no ACME object: every frontend serves
 // every URL, and resumes the work that another one left unfinished.
 package frontend
 
@@ -44,6 +44,8 @@ type Config struct {
 	// CACertificate is the CA certificate in PEM.
 	CACertificate []byte
 	Validator     Validator
+	// CountsFile keeps the counts of the rate limits across a stop of all frontends. It may be empty.
+	CountsFile string
 	// MaxJobCount bounds the validations and CAA checks in progress.
 	MaxJobCount int
 	// WaitForCPU blocks for as long as a request that arrives now would wait to be read.
@@ -147,6 +149,12 @@ func New(config Config, settings Settings) (*Frontend, error) {
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	f.background.Go(f.followBlockedKeys)
 	f.background.Go(func() { f.router.Monitor(f.ctx) })
+	if config.CountsFile != "" {
+		if err := f.limiter.Load(config.CountsFile); err != nil {
+			config.Logger.Warn("ignoring the saved counts of the rate limits", "error", err)
+		}
+		f.background.Go(f.saveCounts)
+	}
 	f.background.Go(func() { f.limiter.Run(f.ctx) })
 	f.background.Go(func() { f.gate.Run(f.ctx, config.WaitForCPU) })
 	return f, nil

@@ -7,13 +7,25 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/timeutil"
 )
 
 const (
 	// maxReservationWait bounds the wait, from the start of a request, for events in progress that hold the rest of an allowance.
 	maxReservationWait      = 3 * time.Second
 	reservationPollInterval = 100 * time.Millisecond
+	countsSaveInterval      = time.Minute
 )
+
+// saveCounts writes Config.CountsFile periodically, and once more at Close.
+func (f *Frontend) saveCounts() {
+	for isRunning := true; isRunning; {
+		isRunning = timeutil.Sleep(f.ctx, countsSaveInterval) == nil
+		if err := f.limiter.Save(f.config.CountsFile); err != nil {
+			f.config.Logger.Warn("saving the counts of the rate limits failed", "error", err)
+		}
+	}
+}
 
 // reserveEvent applies demands to one event. After a refusal, selectMode may exempt the event from that kind of limit
 // by returning another mode than quota.Enforce. It may be nil.

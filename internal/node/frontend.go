@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"runtime"
 	"slices"
 
@@ -34,6 +35,7 @@ func (n *node) startFrontend() (*role, error) {
 		BaseURL:       n.config.Cluster.ACME.URL,
 		CA:            n.keys.policy.CAVerifier(),
 		CACertificate: []byte(n.keys.trust.CACertificate),
+		CountsFile:    filepath.Join(n.config.DataDirectory, "rate-limits"),
 		Validator:     validator,
 		Clock:         n.loop,
 		MaxJobCount:   jobCount,

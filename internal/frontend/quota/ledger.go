@@ -21,11 +21,11 @@ type holdKey struct{ subjectKey, holdID uint64 }
 type ledger struct {
 	startTime time.Time // the origin of all times below
 
-	mutex      sync.Mutex
-	counts     table
-	hasCounts  bool // Until it is set, a scan would only fault pages in.
-	holdEnds   map[holdKey]time.Duration
-	holdCounts map[uint64]int64 // of holdEnds, by subject
+	mutex       sync.Mutex
+	counts      table
+	changeCount uint64 // of counts
+	holdEnds    map[holdKey]time.Duration
+	holdCounts  map[uint64]int64 // of holdEnds, by subject
 }
 
 func newLedger() *ledger {
@@ -80,7 +80,7 @@ func (l *ledger) settle(settlements []settlement) {
 		counted, interval := settled.Subject, settled.Subject.getInterval()
 		l.removeHold(holdKey{counted.Key, settled.HoldID})
 		if settled.IsCharge {
-			l.hasCounts = true
+			l.changeCount++
 			l.counts.put(usage{counted.Key, l.getRemaining(counted, now) + interval, interval}, now)
 		}
 	}
@@ -107,11 +107,17 @@ func (l *ledger) expireHolds() {
 	}
 }
 
+func (l *ledger) getChangeCount() uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.changeCount
+}
+
 // listPage returns the counts in one of pageCount parts of the table.
 func (l *ledger) listPage(page int) (usages []usage) {
 	now := l.lock()
 	defer l.mutex.Unlock()
-	if !l.hasCounts {
+	if l.changeCount == 0 { // A scan would only fault pages in.
 		return nil
 	}
 	sets := l.counts[page*len(l.counts)/pageCount : (page+1)*len(l.counts)/pageCount]
@@ -131,7 +137,7 @@ func (l *ledger) merge(usages []usage) {
 	defer l.mutex.Unlock()
 	for _, other := range usages {
 		if other.Interval > 0 && other.Remaining > l.counts.getRemaining(other.Key, other.Interval, now) {
-			l.hasCounts = true
+			l.changeCount++
 			l.counts.put(other, now)
 		}
 	}

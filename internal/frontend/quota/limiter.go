@@ -1,4 +1,4 @@
-// Package quota enforces rate limits across frontends. Each subject is counted in memory by the two frontends
+// Package quota enforces rate limits across frontends. Each subject is counted by the two frontends
 // that its hash selects among those that answer. Before an event, the first of them sets a part of the allowance
 // aside, so concurrent requests cannot pass a limit. A frontend that starts or has missed calls copies its
 // counts from the others (journal/rate-limits-lapsed.md).
@@ -27,10 +27,11 @@ type Limiter struct {
 	number   uint16 // of this frontend
 	settings atomic.Pointer[settings]
 	// prompt allows the settlements that are sent at once.
-	prompt         *rate.Limiter
-	ledger         *ledger
-	isLoaded       atomic.Bool
-	refreshWaiters chan func(*rpc.Empty, error)
+	prompt           *rate.Limiter
+	ledger           *ledger
+	savedChangeCount uint64 // of ledger
+	isLoaded         atomic.Bool
+	refreshWaiters   chan func(*rpc.Empty, error)
 }
 
 // NewLimiter returns the limiter of the frontend with number, which answers the others on mux. It needs calls of Reload and Run.

@@ -7,7 +7,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:vartuple subject demand reserveRequest reserveReply settlement settlementList pageRequest usage usagePage
+//msgp:vartuple subject demand reserveRequest reserveReply settlement settlementList pageRequest usage usagePage countsFile
 
 // The previous release used the method numbers 510 and 511.
 var (
@@ -67,3 +67,10 @@ type usage struct {
 }
 
 type usagePage struct{ Usages []usage }
+
+// countsFile is followed by its CRC-32 on disk.
+type countsFile struct {
+	Version         uint8
+	UnixNanoseconds int64 // from which each Remaining counts
+	Usages          []usage
+}

@@ -9,6 +9,122 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *countsFile) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint8(o, z.Version)
+	o = msgp.AppendInt64(o, z.UnixNanoseconds)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Usages)))
+	for za0001 := range z.Usages {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint64(o, z.Usages[za0001].Key)
+		o = msgp.AppendDuration(o, z.Usages[za0001].Remaining)
+		o = msgp.AppendDuration(o, z.Usages[za0001].Interval)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *countsFile) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Version, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.UnixNanoseconds, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnixNanoseconds")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Usages")
+			return
+		}
+		if cap(z.Usages) >= int(zb0002) {
+			z.Usages = (z.Usages)[:zb0002]
+		} else {
+			z.Usages = make([]usage, zb0002)
+		}
+		for za0001 := range z.Usages {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Usages", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.Usages[za0001].Key, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Usages", za0001, "Key")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Usages[za0001].Remaining, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Usages", za0001, "Remaining")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Usages[za0001].Interval, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Usages", za0001, "Interval")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *countsFile) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Usages) * (24 + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *demand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
