@@ -158,7 +158,7 @@ type nextLogCommand struct {
 	From            uint16 `required:"" placeholder:"LOG" help:"The number of the log to close. Repeating the command therefore closes no second log."`
 	Abandon         bool   `help:"Do not wait for the mirrors: orders whose entries are not certified become invalid. Required after a halt."`
 	NextLogIsUnused bool   `help:"State that the CA has never opened the next log, so that it starts although a mirror cannot confirm that."`
-	AcceptDataLoss  bool   `help:"After a halt, abandon the log although its lost entries cannot be restored first. They can then be revoked only by range."`
+	AcceptDataLoss  bool   `help:"After a halt, abandon the log although a mirror is silent, or its lost entries cannot be restored. They can then be revoked only by range."`
 	confirmationFlag
 }
 

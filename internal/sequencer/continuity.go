@@ -1,6 +1,8 @@
 package sequencer
 
 import (
+	"time"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"heliotrope.example/mtca/internal/rpc"
@@ -18,7 +20,7 @@ type continuity struct {
 	// isLossSuspected follows a halt or an override, which continuous peers may not have applied yet.
 	isLossSuspected bool
 
-	isQuerying, hasQueryFailed bool
+	isQuerying bool
 }
 
 // resetContinuity also invalidates the leader and the query that refer to the previous value.
@@ -44,13 +46,33 @@ func (s *Sequencer) advanceContinuity() {
 		return
 	}
 	queried.isQuerying = true
-	sequencerapi.GetContinuity.Go(s.config.Raft.Peers[before.LeaderID], &rpc.Empty{}, 2*sequencerapi.LongPollTimeout, func(reply *sequencerapi.Continuity, err error) {
+	s.fetchContinuity(s.config.Raft.Peers[before.LeaderID], 2*sequencerapi.LongPollTimeout, func(reply *sequencerapi.Continuity, err error) {
 		s.loop.Post(func() {
-			queried.hasQueryFailed = err != nil
 			if err == nil && reply.IsVerifiedLeader && s.replica.Status().Term == before.Term {
 				queried.isContinuous, queried.isLossSuspected = true, false
 			}
 			s.loop.After(tickInterval, func() { queried.isQuerying = false })
+		})
+	})
+}
+
+// fetchContinuity calls done on any goroutine. A replica of a version without GetContinuity counts as continuous, so
+// that an upgrade needs no more mirrors than that version did. Only its answer to ConfirmRoot shows the version.
+func (s *Sequencer) fetchContinuity(peer rpc.Caller, timeout time.Duration, done func(*sequencerapi.Continuity, error)) {
+	request := &sequencerapi.ConfirmRequest{LogNumber: s.machine.getLogNumber()}
+	sequencerapi.GetContinuity.Go(peer, &rpc.Empty{}, timeout, func(reply *sequencerapi.Continuity, err error) {
+		if err == nil {
+			done(reply, nil)
+			return
+		}
+		s.loop.Post(func() {
+			sequencerapi.ConfirmRoot.Go(peer, request, confirmTimeout, func(confirmation *sequencerapi.ConfirmReply, confirmErr error) {
+				if confirmErr == nil && !confirmation.ReportsContinuity {
+					done(&sequencerapi.Continuity{IsContinuous: true, IsVerifiedLeader: true}, nil)
+					return
+				}
+				done(nil, err)
+			})
 		})
 	})
 }

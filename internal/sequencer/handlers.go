@@ -210,7 +210,7 @@ func (s *Sequencer) handleConfirmRoot(request *sequencerapi.ConfirmRequest, repl
 			return
 		}
 		root, err := s.machine.getCurrentStore().Tiles.Root(request.Size)
-		confirmation := &sequencerapi.ConfirmReply{Root: root}
+		confirmation := &sequencerapi.ConfirmReply{Root: root, ReportsContinuity: true}
 		if now, clockErr := s.readClock(); clockErr == nil {
 			confirmation.Time = now
 		}

@@ -286,3 +286,82 @@ func TestKnownIssueRollbackOfEveryNodeForksTheLog(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, violation, "one serial number")
 }
+
+func TestReplayedHaltNeedsNoAnswerFromEveryMirror(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
+		config.Raft.Preferred, config.Raft.Limits.HandoverDelay = config.Raft.ID == 1, 100*time.Millisecond
+	}})
+	rollBack := backUp(cluster.Replicas...)
+	order := shard.Issue(1)[0]
+	rollBack()
+	restoreLog(t, cluster, "rollback detected")
+	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: order.Serial})
+	waitForReplicas(cluster, 1)
+	sequencertest.StopNodes(cluster.Mirrors[0])
+	for range 3 { // The preferred replica wins at once, or else becomes continuous as a follower.
+		cluster.WaitUntil("the preferred replica leads", func() bool { return cluster.Replicas[0].Status().Leader && cluster.Replicas[0].Status().Ready })
+		backUp(cluster.Replicas[0])
+	}
+	shard.Issue(1)
+}
+
+// earlierVersionPeer answers as a replica without GetContinuity does, while isEarlier is set.
+type earlierVersionPeer struct {
+	rpc.Caller
+	isEarlier *atomic.Bool
+}
+
+func (p earlierVersionPeer) Send(method uint16, request []byte, timeout time.Duration, done func([]byte, error)) {
+	switch isEarlier := p.isEarlier.Load(); {
+	case isEarlier && method == sequencerapi.GetContinuity.ID():
+		done(nil, rpc.ErrUnavailable)
+	case isEarlier && method == sequencerapi.ConfirmRoot.ID():
+		p.Caller.Send(method, request, timeout, func(encoded []byte, err error) {
+			if reply, decodeErr := rpc.Decode[sequencerapi.ConfirmReply](encoded); err == nil && decodeErr == nil {
+				encoded = rpc.Encode(&sequencerapi.ConfirmReply{Root: reply.Root})
+			}
+			done(encoded, err)
+		})
+	default:
+		p.Caller.Send(method, request, timeout, done)
+	}
+}
+
+func TestUpgradeNeedsOnlyAQuorumOfMirrors(t *testing.T) {
+	var isEarlier [3]atomic.Bool
+	for i := range isEarlier {
+		isEarlier[i].Store(true)
+	}
+	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
+		for id, peer := range config.Raft.Peers {
+			config.Raft.Peers[id] = earlierVersionPeer{peer, &isEarlier[id-1]}
+		}
+	}})
+	shard.Issue(1)
+	sequencertest.StopNodes(cluster.Mirrors[0])
+	for i, replica := range cluster.Replicas {
+		sequencertest.StopNodes(replica)
+		isEarlier[i].Store(false)
+		sequencertest.StartNodes(replica)
+		cluster.WaitUntil(replica.Name+" is ready", func() bool { return replica.Status().Ready })
+		shard.Issue(1)
+	}
+}
+
+func TestRemovedReaderIsNotAwaited(t *testing.T) {
+	var isRemoved atomic.Bool
+	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
+		readers := config.ListReaders()
+		config.ListReaders = func() []rpc.Caller {
+			if isRemoved.Load() {
+				return readers[:1]
+			}
+			return readers
+		}
+	}})
+	sequencertest.StopNodes(cluster.Readers[1])
+	backUp(cluster.Replicas...)
+	requireLeaderAwaits(t, cluster, "reader 2")
+	isRemoved.Store(true)
+	shard.Issue(1)
+}

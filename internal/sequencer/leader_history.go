@@ -74,7 +74,7 @@ func (l *leader) retryUntilVerified(delay time.Duration, query func(done func(er
 }
 
 func (l *leader) queryContinuity(peer rpc.Caller, done func(error)) {
-	sequencerapi.GetContinuity.Go(peer, &rpc.Empty{}, confirmTimeout, func(reply *sequencerapi.Continuity, err error) {
+	l.fetchContinuity(peer, confirmTimeout, func(reply *sequencerapi.Continuity, err error) {
 		l.post(func() {
 			if err == nil && reply.IsContinuous {
 				l.history.continuousPeerCount++

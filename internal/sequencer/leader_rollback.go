@@ -44,11 +44,10 @@ func (l *leader) startRollbackCheck() {
 			l.queryUntilAnswered(func(done func(error)) { l.queryMirror(i, done) })
 		}
 	}
-	readers := l.config.ListReaders()
-	l.history.readerAnswered = make([]bool, len(readers))
-	for i, reader := range readers {
+	l.history.readerAnswered = make([]bool, len(l.config.ListReaders()))
+	for i := range l.history.readerAnswered {
 		l.queryUntilAnswered(func(done func(error)) {
-			l.queryReader(reader, func(err error) {
+			l.queryReader(i, func(err error) {
 				l.history.readerAnswered[i] = err == nil
 				done(err)
 			})
@@ -101,8 +100,14 @@ func (l *leader) queryMirror(index int, done func(error)) {
 		})
 }
 
-func (l *leader) queryReader(reader rpc.Caller, done func(error)) {
-	readerapi.GetStoredHead.Go(reader, &rpc.Empty{}, confirmTimeout, func(head *sequencerapi.Head, err error) {
+// queryReader looks the reader up each time, because a reload may have replaced or removed it.
+func (l *leader) queryReader(index int, done func(error)) {
+	readers := l.config.ListReaders()
+	if index >= len(readers) {
+		done(nil)
+		return
+	}
+	readerapi.GetStoredHead.Go(readers[index], &rpc.Empty{}, confirmTimeout, func(head *sequencerapi.Head, err error) {
 		l.post(func() {
 			if err != nil {
 				done(err)

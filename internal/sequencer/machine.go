@@ -24,6 +24,8 @@ type machine struct {
 	initialLog InitialLog
 	// truncateStore replaces store by one whose current log has no entries beyond the state's.
 	truncateStore func() error
+	// hasCopiedEntries means that the store may hold entries of a snapshot that was not installed.
+	hasCopiedEntries bool
 
 	// The fields below mirror the state database.
 	state
@@ -162,7 +164,7 @@ func (m *machine) getCurrentStore() *logstore.Log { return m.store.GetLog(m.getL
 func (m *machine) appendEntries(entries [][]byte, leafHashes []mtc.Hash) (err error) {
 	log := m.getCurrentLog()
 	err = m.getCurrentStore().Tiles.Append(log.Size, entries, leafHashes)
-	if log.HasStaleEntries && errors.Is(err, tilestore.ErrConflict) {
+	if (log.HasStaleEntries || m.hasCopiedEntries) && errors.Is(err, tilestore.ErrConflict) {
 		if err = m.truncateStore(); err == nil {
 			err = m.getCurrentStore().Tiles.Append(log.Size, entries, leafHashes)
 		}

@@ -78,7 +78,7 @@ func (m *machine) applyRestore(batch *pebble.Batch, step *sequencerapi.RestoreSt
 	log := m.getCurrentLog()
 	return &sequencerapi.Progress{
 		LogNumber: m.getLogNumber(), Size: log.Size, Root: log.Root, CertifiedSize: log.CertifiedSize, NextEvent: m.NextEvent,
-		SealedSize: log.Seal.Size,
+		SealedSize: log.Seal.Size, HasUnmarkedEntries: log.UnmarkedEnd > log.CertifiedSize,
 	}, nil
 }
 
@@ -110,6 +110,13 @@ func (m *machine) restoreData(batch *pebble.Batch, step *sequencerapi.RestoreSte
 	}
 	if step.Events != nil {
 		if err := m.restoreEvents(batch, step.Events); err != nil {
+			return err
+		}
+	}
+	if log := m.getCurrentLog(); step.MarkUnclaimed && log.UnmarkedEnd > log.CertifiedSize {
+		end := min(log.UnmarkedEnd, log.Size)
+		log.UnmarkedEnd = max(log.CertifiedSize, end-min(end, sequencerapi.MaxRunEntries))
+		if err := m.markUnlocatedEntries(batch, log.UnmarkedEnd, end); err != nil {
 			return err
 		}
 	}
@@ -155,6 +162,9 @@ func (m *machine) restoreEntries(batch *pebble.Batch, restored *sequencerapi.Res
 			}
 		}
 	}
+	if !restored.Unclaimed && len(entries) > 0 {
+		m.getCurrentLog().UnmarkedEnd = size + uint64(len(entries))
+	}
 	if err := m.appendEntries(entries, leafHashes); err != nil {
 		return errors.Join(errAppendFailed, err)
 	}
@@ -181,18 +191,18 @@ func (m *machine) restoreBatch(batch *pebble.Batch, record *sequencerapi.BatchRe
 			return err
 		}
 	}
-	if err := m.markUnlocatedEntries(batch, record); err != nil {
+	if err := m.markUnlocatedEntries(batch, record.Start, record.End); err != nil {
 		return err
 	}
 	return m.appendBatch(record)
 }
 
-// markUnlocatedEntries lets shards claim the entries of record that were unclaimed when it was made,
-// after an earlier restore.
-func (m *machine) markUnlocatedEntries(batch *pebble.Batch, record *sequencerapi.BatchRecord) error {
-	ranges, err := listSerialRanges(batch, mtc.NewSerial(record.LogNumber, record.Start), mtc.NewSerial(record.LogNumber, record.End))
-	start := record.Start
-	for _, next := range append(ranges, sequencerapi.IndexRange{FirstSerial: mtc.NewSerial(record.LogNumber, record.End)}) {
+// markUnlocatedEntries lets shards claim the entries in [start, end) that no range covers. In a batch
+// record, those were unclaimed when it was made, after an earlier restore.
+func (m *machine) markUnlocatedEntries(batch *pebble.Batch, start, end uint64) error {
+	endSerial := mtc.NewSerial(m.getLogNumber(), end)
+	ranges, err := listSerialRanges(batch, mtc.NewSerial(m.getLogNumber(), start), endSerial)
+	for _, next := range append(ranges, sequencerapi.IndexRange{FirstSerial: endSerial}) {
 		var leafHashes []mtc.Hash
 		if end := next.FirstSerial.Index(); err == nil && start < end {
 			leafHashes, err = m.getCurrentStore().Tiles.ReadLeafHashes(start, end)

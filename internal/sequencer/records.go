@@ -107,6 +107,8 @@ type logState struct {
 	AbandonedCount uint64
 	// HasStaleEntries means that a restore has lowered Size, so the store may hold other entries beyond it.
 	HasStaleEntries bool
+	// UnmarkedEnd follows the restored entries that were not marked as unclaimed, because a reader had their batch records.
+	UnmarkedEnd uint64
 }
 
 // stream is the high-water mark of one epoch of a shard (I5).

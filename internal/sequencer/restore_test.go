@@ -242,6 +242,10 @@ func TestAbandonKeepsWhatReadersAndMirrorsHold(t *testing.T) {
 			waitForStatus(cluster, lost.Serial, revoke(t, cluster, request).NextEvent)
 			rollBack()
 			waitForHalt(t, cluster, "rollback detected")
+			cluster.Mirrors[0].SetIsolated(true)
+			if err := moveToNextLog(cluster, 1, true); err == nil || !strings.Contains(err.Error(), "silent mirror") {
+				t.Fatalf("abandoning without an answer from one mirror: %v, expected a refusal", err)
+			}
 			setIsolated(!hasMirrors, cluster.Mirrors...)
 			_, err := cluster.NewAdmin().CloseLog(t.Context(), &sequenceradmin.NextLogRequest{LogNumber: 1, Abandon: true, AcceptDataLoss: !hasMirrors})
 			testutil.RequireNoError(t, err)
@@ -371,4 +375,62 @@ func TestRestoreReplacesBatchRecordsWithOtherBoundaries(t *testing.T) {
 	backUp(cluster.Replicas...)
 	eraseDisks(cluster.Readers...)
 	cluster.CheckCertificates(shard.Orders...)
+}
+
+func TestRepeatedRestoreWithFewerRecordsLogsNothingAgain(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	shard.Issue(1)
+	cluster.WaitForCheckpoint(1, 1, cluster.Readers...)
+	rollBack := snapshotReplicas(cluster, 1)
+	sequencertest.StopNodes(cluster.Readers[1])
+	shard.Issue(20)
+	cluster.WaitForCheckpoint(1, 21, cluster.Readers[0])
+	rollBack()
+	waitForHalt(t, cluster, "rollback detected")
+	sequencertest.StartNodes(cluster.Readers[1])
+	service := cluster.NewAdmin()
+	readers := service.ListReaders()
+	service.ListReaders = func() []rpc.Caller {
+		return []rpc.Caller{methodFilter{readers[0], sequencerapi.FetchBatches.ID()}, readers[1]}
+	}
+	if _, err := service.RestoreLog(t.Context()); err == nil {
+		t.Fatal("the restore succeeded without the batch records")
+	}
+	eraseDisks(cluster.Readers[0])
+	restoreLog(t, cluster, "rollback detected")
+	shard.Issue(1)
+	shard.AwaitCertified(shard.Orders)
+	checkConsecutive(t, shard.Orders, mtc.NewSerial(1, 0))
+}
+
+// methodFilter fails the calls of one method.
+type methodFilter struct {
+	rpc.Caller
+	method uint16
+}
+
+func (f methodFilter) Send(method uint16, request []byte, timeout time.Duration, done func([]byte, error)) {
+	if method == f.method {
+		done(nil, rpc.ErrUnavailable)
+		return
+	}
+	f.Caller.Send(method, request, timeout, done)
+}
+
+func TestRestoreTakesRecordsAndEventsFromDifferentReaders(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	revoked := shard.Issue(1)[0]
+	cluster.DownloadLandmarkRelative(revoked, cluster.Readers...)
+	rollBack := snapshotReplicas(cluster, 1)
+	waitForStatus(cluster, revoked.Serial, revoke(t, cluster, sequencerapi.RevokeRequest{Serial: revoked.Serial}).NextEvent)
+	sequencertest.StopNodes(cluster.Readers[0])
+	shard.Issue(1)
+	cluster.WaitForCheckpoint(1, 2, cluster.Readers[1])
+	sequencertest.StopNodes(slices.Concat(cluster.Replicas, cluster.Readers)...)
+	testutil.RequireNoError(t, cluster.Readers[1].Disk.Remove(sequencertest.LogDirectory+"/events"))
+	rollBack()
+	sequencertest.StartNodes(cluster.Readers...)
+	restoreLog(t, cluster, "rollback detected")
+	cluster.WaitForLeader()
+	waitForCRLEntry(t, cluster, revoked)
 }

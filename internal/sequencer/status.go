@@ -74,8 +74,7 @@ func (s *Sequencer) updateStatus() {
 			}
 		}
 	}
-	// A leader of an earlier version fails the query.
-	if status.Reason == "" && !s.continuity.isContinuous && !s.continuity.hasQueryFailed {
+	if status.Reason == "" && !s.continuity.isContinuous {
 		status.Reason = "waiting for the leader to rule out a rollback"
 	}
 	status.Ready = status.Reason == ""

@@ -28,10 +28,13 @@ func (a raftAdapter) Load(database pebble.Reader) error {
 }
 
 func (a raftAdapter) Apply(batch *pebble.Batch, command []byte) (any, error) {
-	wasHalted := a.machine.HaltReason != ""
+	wasHalted, crlNumber := a.machine.HaltReason != "", a.machine.CRL.Number
 	result, err := a.machine.apply(batch, command)
 	if wasHalted != (a.machine.HaltReason != "") {
 		a.resetContinuity(true)
+	} else if a.machine.CRL.Number != crlNumber {
+		// Every leader numbers CRLs once it has verified the history, so an earlier halt or override was only replayed.
+		a.continuity.isLossSuspected = false
 	}
 	a.loaded = err == nil
 	a.postChange()
@@ -59,6 +62,7 @@ func (a raftAdapter) FetchExternal(_ uint64, snapshot pebble.Reader, done func(e
 		a.loop.Post(func() { done(err) })
 		return
 	}
+	a.machine.hasCopiedEntries = true
 	download := a.newCopier()
 	a.download = download
 	download.Copy(target.listTargets(), func(err error) {
@@ -117,7 +121,10 @@ func (s *Sequencer) truncateStore() error {
 	if err := store.Truncate(s.machine.getLogNumber(), s.machine.getCurrentLog().Size); err != nil {
 		return err
 	}
-	return s.openStore()
+	if err := s.openStore(); err != nil {
+		return err
+	}
+	return s.machine.getCurrentStore().Batches.DeleteFrom(s.machine.getCurrentLog().CertifiedSize)
 }
 
 func (s *Sequencer) closeStore() error {

@@ -22,6 +22,8 @@ func (s *Service) CloseLog(ctx context.Context, request *NextLogRequest) (*admin
 	}
 	err := r.restoreData(ctx)
 	switch {
+	case err == nil && r.mirrorErrors != nil && !request.AcceptDataLoss:
+		err = fmt.Errorf("log %d is not closed: a silent mirror may hold further entries, which only --accept-data-loss gives up: %w", request.LogNumber, r.mirrorErrors)
 	case err == nil && r.checkPending(ctx) == nil:
 		closing.SignedSize = max(r.mirror.Size, r.pending.Size)
 	case err == nil:
@@ -29,7 +31,7 @@ func (s *Service) CloseLog(ctx context.Context, request *NextLogRequest) (*admin
 	case request.AcceptDataLoss:
 		s.Logger.Warn("restoring only the revocations of the abandoned log", "error", err)
 		r.skipsLandmarks = true
-		err = runSteps(ctx, r.selectReader, r.restoreEvents)
+		err = runSteps(ctx, r.selectReader, r.markUnclaimed, r.restoreEvents)
 	default:
 		err = fmt.Errorf("%w; log %d is not closed: with --accept-data-loss it keeps its revocations, but the sequencer gives up the lost entries", err, request.LogNumber)
 	}

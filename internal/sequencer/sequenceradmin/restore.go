@@ -57,11 +57,12 @@ type restore struct {
 
 	mirror    mirrorCheckpoint // the largest
 	pending   mirrorCheckpoint // the largest pending one, whose entries may be lost
-	readers   []rpc.Caller     // those that hold the log; the first holds most
+	readers   []rpc.Caller     // those that hold the log; the first holds the most events
 	published sequencerapi.LogHead
 	nextEvent sequencerapi.EventPosition
 
 	areReadersComplete bool
+	mirrorErrors       error // of the mirrors that did not answer
 	foreignReaders     []int // the numbers of those that hold events of another history
 	// isSalvage keeps null entries out of a log that is abandoned, and skipsLandmarks its landmarks.
 	isSalvage, skipsLandmarks bool
@@ -101,7 +102,7 @@ func (s *Service) RunRestore(ctx context.Context, request *RestoreRequest) (*Res
 }
 
 func (r *restore) restoreData(ctx context.Context) error {
-	return runSteps(ctx, r.selectMirror, r.selectReader, r.restoreEntries, r.restoreBatches, r.restoreHead, r.restoreEvents)
+	return runSteps(ctx, r.selectMirror, r.selectReader, r.restoreEntries, r.restoreBatches, r.markUnclaimed, r.restoreHead, r.restoreEvents)
 }
 
 func runSteps(ctx context.Context, steps ...func(context.Context) error) error {
@@ -168,8 +169,9 @@ func (r *restore) selectMirror(ctx context.Context) error {
 			}
 		}
 	}
+	r.mirrorErrors = errors.Join(errs...)
 	if answerCount := len(prefixes); answerCount < r.MirrorQuorum {
-		return fmt.Errorf("%d mirrors answered, but only %d are sure to include the last certified checkpoint: %w", answerCount, r.MirrorQuorum, errors.Join(errs...))
+		return fmt.Errorf("%d mirrors answered, but only %d are sure to include the last certified checkpoint: %w", answerCount, r.MirrorQuorum, r.mirrorErrors)
 	}
 	for _, prefix := range prefixes {
 		// A stale mirror may be below the minimum index. The leader compares every mirror again after the halt.
@@ -353,6 +355,14 @@ func (r *restore) fetchBatches(start uint64) ([]sequencerapi.BatchRecord, error)
 		}
 		start = own.Records[0].Start
 	}
+}
+
+// markUnclaimed covers the entries for which an earlier attempt had counted on another reader's batch records.
+func (r *restore) markUnclaimed(ctx context.Context) (err error) {
+	for r.progress.HasUnmarkedEntries && err == nil {
+		err = cmp.Or(ctx.Err(), r.commit(&sequencerapi.RestoreStep{MarkUnclaimed: true}))
+	}
+	return err
 }
 
 func (r *restore) restoreHead(context.Context) error {

@@ -80,10 +80,14 @@ func (r *restore) selectReader(context.Context) error {
 		case state.differing != nil && state.differing.Position < confirmedEnd:
 			r.foreignReaders = append(r.foreignReaders, state.number)
 			err = errors.Join(err, r.deferRevocations(state))
-		case state.nextEvent > r.nextEvent || state.nextEvent == r.nextEvent && state.published.Size > r.published.Size:
-			r.readers, r.published, r.nextEvent, discarded = slices.Insert(r.readers, 0, state.Caller), state.published, state.nextEvent, state.differing
+			continue
+		case state.nextEvent > r.nextEvent:
+			r.readers, r.nextEvent, discarded = slices.Insert(r.readers, 0, state.Caller), state.nextEvent, state.differing
 		default:
 			r.readers = append(r.readers, state.Caller)
+		}
+		if state.published.Size > r.published.Size { // The reader with the most events need not have the most records.
+			r.published = state.published
 		}
 	}
 	if err != nil || discarded == nil {

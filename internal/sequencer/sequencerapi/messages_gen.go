@@ -654,10 +654,11 @@ func (z *CRLSet) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ConfirmReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendBytes(o, (z.Root)[:])
 	o = msgp.AppendInt64(o, z.Time)
+	o = msgp.AppendBool(o, z.ReportsContinuity)
 	return
 }
 
@@ -686,6 +687,14 @@ func (z *ConfirmReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ReportsContinuity, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReportsContinuity")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -700,7 +709,7 @@ func (z *ConfirmReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ConfirmReply) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Int64Size
+	s = 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Int64Size + msgp.BoolSize
 	return
 }
 
@@ -2199,8 +2208,8 @@ func (z *NextLogRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint16(o, z.LogNumber)
 	o = msgp.AppendUint64(o, z.Size)
 	o = msgp.AppendBytes(o, (z.Root)[:])
@@ -2208,6 +2217,7 @@ func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.NextEvent))
 	o = msgp.AppendUint64(o, z.SealedSize)
 	o = msgp.AppendBool(o, z.IsLandmarkDue)
+	o = msgp.AppendBool(o, z.HasUnmarkedEntries)
 	return
 }
 
@@ -2280,6 +2290,14 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasUnmarkedEntries, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasUnmarkedEntries")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2294,7 +2312,7 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Progress) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -2389,8 +2407,8 @@ func (z *RenewalWindow) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RestoreStep) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	if z.Entries == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -2448,6 +2466,7 @@ func (z *RestoreStep) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.HasLostLandmarks)
 	o = msgp.AppendUint64(o, z.ReplacedCertifiedSize)
+	o = msgp.AppendBool(o, z.MarkUnclaimed)
 	return
 }
 
@@ -2618,6 +2637,14 @@ func (z *RestoreStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MarkUnclaimed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MarkUnclaimed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2662,7 +2689,7 @@ func (z *RestoreStep) Msgsize() (s int) {
 	for za0003 := range z.DeferredEvents {
 		s += z.DeferredEvents[za0003].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Uint64Size
+	s += msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

@@ -31,6 +31,8 @@ type ConfirmRequest struct {
 type ConfirmReply struct {
 	Root mtc.Hash
 	Time int64 // the replica's clock in Unix seconds, or 0 if it is not confirmed
+	// ReportsContinuity is false only in the replies of earlier versions.
+	ReportsContinuity bool
 }
 
 // NextLogRequest closes the log with LogNumber, unless it is closed already.
@@ -58,6 +60,8 @@ type Progress struct {
 	SealedSize    uint64
 	// IsLandmarkDue is false in the interval of the latest landmark, in which no other was allocated.
 	IsLandmarkDue bool
+	// HasUnmarkedEntries means that a step with MarkUnclaimed is needed.
+	HasUnmarkedEntries bool
 }
 
 // RestoreStep returns lost data to the current log. Its fields are applied in order, except that Resume is
@@ -81,6 +85,8 @@ type RestoreStep struct {
 	HasLostLandmarks bool
 	// If the certified size is ReplacedCertifiedSize, Batches replace the stored records from their start, which must be a boundary of those.
 	ReplacedCertifiedSize uint64
+	// MarkUnclaimed makes some of the entries unclaimed whose batch records were expected but have not come.
+	MarkUnclaimed bool
 }
 
 // RestoredEntries are consecutive log entries.

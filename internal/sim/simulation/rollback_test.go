@@ -68,6 +68,32 @@ func TestRollbackSeeds(t *testing.T) {
 	}
 }
 
+// The survivor has uncommitted runs in its Raft log, and other entries at their indexes in its store.
+func TestMajorityIsLostWhileTheSurvivorCopiesASnapshot(t *testing.T) {
+	for seed := range uint64(12) {
+		c := newCluster(seed, nil)
+		r := startRollbackRun(c)
+		survivor, others := splitRoles(r.sequencers)
+		for _, peer := range others {
+			r.Block(survivor.Name, peer.Name)
+		}
+		r.runUntilViolation(10 * time.Second)
+		size := survivor.sequencer.Status().Size
+		r.Heal()
+		r.RunUntil(recoveryTimeout, func() bool {
+			store := survivor.sequencer.Store()
+			return store != nil && store.GetLog(1).Tiles.Size() > size
+		})
+		restartWithDisks(others, makeEmptyDisk)
+		if r.recoverSequencer(); r.violation == nil {
+			r.finish()
+		}
+		if c.Close(); r.violation != nil {
+			t.Fatalf("seed %d: %v", seed, r.violation)
+		}
+	}
+}
+
 // rollbackRun injects the faults of one seed, and acts as its operator.
 type rollbackRun struct {
 	*rollbackAuditor
@@ -78,9 +104,7 @@ type rollbackRun struct {
 	httpMutex   sync.Mutex
 }
 
-func runRollbacks(seed uint64, logHandler slog.Handler) *rollbackRun {
-	c := newCluster(seed, logHandler)
-	defer c.Close()
+func startRollbackRun(c *cluster) *rollbackRun {
 	selected := drawShape(c.Random)
 	selected.shardReplicaCount, selected.trustsClocks = 0, true
 	selected.laterLogCount, selected.readerNames = mtc.DefaultMaxLogNumber-1, []string{rollbackReaderName}
@@ -88,6 +112,13 @@ func runRollbacks(seed uint64, logHandler slog.Handler) *rollbackRun {
 	r.connectOperator()
 	r.Network = simenv.NetworkConditions{Latency: r.Network.Latency, MaxDelay: maxMessageDelay, DelayProbability: 0.2 * r.Random.Float64()}
 	r.recoverSequencer()
+	return r
+}
+
+func runRollbacks(seed uint64, logHandler slog.Handler) *rollbackRun {
+	c := newCluster(seed, logHandler)
+	defer c.Close()
+	r := startRollbackRun(c)
 	for episode := 0; episode < episodeCount && r.violation == nil && r.highestLogNumber < mtc.DefaultMaxLogNumber-1; episode++ {
 		r.runNormally()
 		r.loseSequencer()
