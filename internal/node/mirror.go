@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -53,12 +54,13 @@ func (n *node) startMirror() (*role, error) {
 		return &admin.Empty{}, server.OverrideFloor(request.Origins...)
 	})
 	n.startMaintenance(func() []maintenance.Log {
+		logs := slices.Clone(maintained)
 		for index, status := range server.Status().Logs {
-			log, current := &maintained[index], server.GetMaintainedStore(status.Origin)
+			log, current := &logs[index], server.GetMaintainedStore(status.Origin)
 			log.Store, log.Mirror, log.PublishedSize = current.Store, current, status.CosignedSize
 			log.PruningLimit = n.getPruningLimit(log.Verifier.ID(), logNumbers[index])
 		}
-		return maintained
+		return logs
 	})
 	n.servePublic(server)
 	return &role{

@@ -105,7 +105,7 @@ func (n *node) getPruningLimit(caID mtc.TrustAnchorID, logNumber uint16) *uint64
 }
 
 // startMaintenance looks after the tile stores that listLogs returns, until the node stops. listLogs is called on
-// another goroutine.
+// other goroutines, concurrently.
 func (n *node) startMaintenance(listLogs func() []maintenance.Log) {
 	storage := n.config.Storage
 	maintainer := maintenance.New(maintenance.Policy{

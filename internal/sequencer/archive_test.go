@@ -61,3 +61,21 @@ func TestReplicaThatStartsOnAFullDiskOpensItsLogForArchiving(t *testing.T) {
 	isFull.Store(false)
 	cluster.WaitUntil("the replica is ready", func() bool { return replica.Status().Ready })
 }
+
+func TestReplicaThatNeedsTheArchiveForItsReplayStartsAfterTheOutage(t *testing.T) {
+	archive := &storetest.Archive{}
+	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
+		config.GetArchive = func(uint16) tilestore.Archive { return archive }
+	}})
+	shard.Issue(300)
+	replica := cluster.Replicas[0]
+	cluster.WaitUntil("the replica has the entries", func() bool { return replica.Status().Size == 300 })
+	tiles := replica.GetSequencer().Store().GetLog(1).Tiles
+	testutil.RequireNoError(t, errors.Join(tiles.Sync(), tiles.Offload(t.Context(), 0), tiles.Recover()))
+	sequencertest.StopNodes(replica)
+	endOutage := archive.StartOutage(false)
+	sequencertest.StartNodes(replica)
+	cluster.WaitUntil("the replica halts", func() bool { return strings.Contains(replica.Status().Reason, storetest.ErrUnavailable.Error()) })
+	endOutage()
+	cluster.WaitUntil("the replica is ready", func() bool { return replica.Status().Ready })
+}

@@ -87,10 +87,12 @@ func (a raftAdapter) RenameExternal(suffix string) error {
 }
 
 // classifyStoreError lets a replica whose log is damaged, differs from the committed one, or is pruned
-// beyond its state, discard its disk and copy that of a healthy majority.
+// beyond its state, discard its disk and copy that of a healthy majority. One that needs the archive tries again.
 func classifyStoreError(err error) error {
 	if errors.Is(err, tilestore.ErrCorrupt) || errors.Is(err, tilestore.ErrConflict) || errors.Is(err, tilestore.ErrPruned) {
 		return fmt.Errorf("%w: %w", raftgroup.ErrCorrupt, err)
+	} else if errors.Is(err, tilestore.ErrArchiveUnavailable) {
+		return fmt.Errorf("%w: %w", raftgroup.ErrStorage, err)
 	}
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -20,6 +21,8 @@ type Archive interface {
 	// ReadAt fills buffer. It returns fs.ErrNotExist for a missing object and io.EOF for one
 	// that is too short; any other error is temporary.
 	ReadAt(name string, buffer []byte, offset int64) error
+	// Probe is ReadAt for the first byte of an object, never from a cache.
+	Probe(ctx context.Context, name string) error
 	// RemoveBefore deletes every object whose name sorts before name.
 	RemoveBefore(ctx context.Context, name string) error
 }
@@ -27,7 +30,9 @@ type Archive interface {
 // Offload moves the oldest sealed segments to Options.Archive until the local ones take at most
 // localBytes. A segment that fails verification stays, and is listed in CorruptSegments. Offload
 // must not run concurrently with itself or Prune. Both also work after a failed write.
-func (s *Store) Offload(ctx context.Context, localBytes int64) error {
+//
+// The segments that Root needs for pinnedSizes stay too, beyond localBytes.
+func (s *Store) Offload(ctx context.Context, localBytes int64, pinnedSizes ...uint64) error {
 	if s.files.archive == nil {
 		return errors.New("the tile store has no archive")
 	}
@@ -38,7 +43,9 @@ func (s *Store) Offload(ctx context.Context, localBytes int64) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(uploadConcurrency)
 	for _, number := range numbers {
-		group.Go(func() error { return s.offloadSegment(ctx, number) })
+		if !slices.ContainsFunc(pinnedSizes, func(size uint64) bool { return size>>s.height == number && size%s.SegmentSize() != 0 }) {
+			group.Go(func() error { return s.offloadSegment(ctx, number) })
+		}
 	}
 	return errors.Join(group.Wait(), s.findFirstLocal())
 }
@@ -51,6 +58,18 @@ func (s *Store) FirstLocalIndex() uint64 {
 // IsRootArchived reports whether Root may wait for the archive at size.
 func (s *Store) IsRootArchived(size uint64) bool {
 	return size%s.SegmentSize() != 0 && s.MinimumIndex() < size && size < s.FirstLocalIndex()
+}
+
+// ProbeSegment lists a sealed segment in CorruptSegments if it has neither a file nor an object.
+func (s *Store) ProbeSegment(ctx context.Context, number uint64) error {
+	err := s.files.readLocal(number, make([]byte, 1), 0)
+	if s.files.archive != nil && errors.Is(err, fs.ErrNotExist) {
+		err = s.files.describeArchiveError(number, s.files.archive.Probe(ctx, formatSegmentName(number)))
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return s.files.reportMissing(number)
+	}
+	return err
 }
 
 // findFirstLocal sets FirstLocalIndex from the files that exist.

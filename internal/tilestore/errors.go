@@ -15,6 +15,8 @@ var (
 	ErrPruned = errors.New("data is pruned")
 	// ErrOutOfRange means that a read, or the start of an append, is beyond the end of the log.
 	ErrOutOfRange = errors.New("beyond the end of the log")
+	// ErrArchiveUnavailable means that a read of the archive has failed, and may succeed later.
+	ErrArchiveUnavailable = errors.New("the archive is unavailable")
 	// ErrClosed means that Close was called.
 	ErrClosed = errors.New("tile store is closed")
 )

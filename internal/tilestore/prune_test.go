@@ -48,6 +48,10 @@ func (a *memoryArchive) ReadAt(name string, buffer []byte, offset int64) error {
 	return err
 }
 
+func (a *memoryArchive) Probe(_ context.Context, name string) error {
+	return a.ReadAt(name, make([]byte, 1), 0)
+}
+
 func (a *memoryArchive) RemoveBefore(_ context.Context, name string) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

@@ -17,6 +17,9 @@ func (s *Store) CorruptSegments() []uint64 {
 	return slices.DeleteFunc(s.files.listCorrupt(), func(number uint64) bool { return number >= end })
 }
 
+// RepairCount returns how many segments RepairSegment has made local since Open.
+func (s *Store) RepairCount() uint64 { return s.repairCount.Load() }
+
 // RepairSegment writes the file of a sealed segment again, from the entries of source. The source
 // need not be trusted: entries that do not hash to the segment's root give ErrConflict.
 func (s *Store) RepairSegment(number uint64, source BundleSource) error {
@@ -38,6 +41,7 @@ func (s *Store) RepairSegment(number uint64, source BundleSource) error {
 		if err := s.files.write(segment); err != nil {
 			return err
 		}
+		s.repairCount.Add(1)
 		return s.files.syncDirectory()
 	})
 }

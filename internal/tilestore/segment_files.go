@@ -78,9 +78,16 @@ func (f *segmentFiles) list() ([]uint64, error) {
 func (f *segmentFiles) readAt(number uint64, buffer []byte, offset int64) error {
 	err := f.readLocal(number, buffer, offset)
 	if f.archive != nil && errors.Is(err, fs.ErrNotExist) {
-		return f.describeReadError(number, f.archive.ReadAt(formatSegmentName(number), buffer, offset))
+		return f.describeArchiveError(number, f.archive.ReadAt(formatSegmentName(number), buffer, offset))
 	}
 	return err
+}
+
+func (f *segmentFiles) describeArchiveError(number uint64, err error) error {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, io.EOF) {
+		err = fmt.Errorf("%w: %w", ErrArchiveUnavailable, err)
+	}
+	return f.describeReadError(number, err)
 }
 
 func (f *segmentFiles) readLocal(number uint64, buffer []byte, offset int64) error {

@@ -75,6 +75,7 @@ type Store struct {
 	upper        hashTree         // its leaves are the roots of all complete segments
 	failure      error            // a failed write until Recover, or ErrClosed
 
+	repairCount   atomic.Uint64
 	unsyncedBytes atomic.Int64 // memory appended since the last Sync began
 }
 

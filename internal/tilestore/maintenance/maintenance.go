@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -47,7 +48,7 @@ type Log struct {
 	PublishedSize uint64
 	// PruningLimit, if not nil, is the index from which no entry is pruned, however old.
 	PruningLimit *uint64
-	// ReleaseEntries, if not nil, is called before the minimum index rises. It returns the index from
+	// ReleaseEntries, if not nil, is called before entries are pruned or archived. It returns the index from
 	// which the durable state of the store's owner needs the entries.
 	ReleaseEntries func(context.Context) (uint64, error)
 
@@ -78,6 +79,7 @@ type Maintainer struct {
 	policy     Policy
 	logger     *slog.Logger
 	httpClient *http.Client
+	tasks      []task
 	logs       map[string]*logMaintainer // by origin
 
 	minimumIndex, corruptSegments *prometheus.GaugeVec
@@ -91,11 +93,16 @@ type logMaintainer struct {
 	logger     *slog.Logger
 	httpClient *http.Client
 
-	expiry        segmentExpiry // of the oldest segment, once read
-	prunedIndex   uint64        // the minimum index below which files are known to be deleted
-	offloadedSize uint64        // sealed size at the last complete offload; 0 after a repair
-	scrubCursor   uint64        // starts at random, so that frequent restarts skip no segment
-	lastScrub     time.Time
+	expiry      segmentExpiry // of the oldest segment, once read
+	prunedIndex uint64        // the minimum index below which files are known to be deleted
+	scrubCursor uint64        // starts at random, so that frequent restarts skip no segment
+	lastScrub   time.Time
+
+	releasedSize    uint64       // the sealed size before the last ReleaseEntries of an offload
+	offloaded       offloadInput // of the last complete offload
+	probeCursor     uint64       // like scrubCursor
+	lastProbe       time.Time
+	isLossSuspected bool // the last probe found a missing object
 
 	lostCount     uint64 // the CA has pruned this many segments, and no source supplied the last of them
 	lostPassCount int    // passes that have not tried to repair those
@@ -109,6 +116,7 @@ func New(policy Policy, logger *slog.Logger, registerer prometheus.Registerer) *
 	factory, labels := promauto.With(registerer), []string{"origin"}
 	return &Maintainer{
 		policy: policy, logger: logger, logs: make(map[string]*logMaintainer),
+		tasks:      []task{(*logMaintainer).completeStore, (*logMaintainer).maintainOldSegments},
 		httpClient: logclient.NewHTTPClient(1),
 		minimumIndex: factory.NewGaugeVec(prometheus.GaugeOpts{
 			Name: "mtca_storage_minimum_index", Help: "Index of the first entry that is not pruned.",
@@ -122,8 +130,19 @@ func New(policy Policy, logger *slog.Logger, registerer prometheus.Registerer) *
 	}
 }
 
-// Run maintains the logs that listLogs returns until ctx is done.
+// Run maintains the logs that listLogs returns until ctx is done. Each task has its own goroutine and
+// state, so that no repair waits for the archive. listLogs is called concurrently.
 func (m *Maintainer) Run(ctx context.Context, clock eventloop.Clock, listLogs func() []Log) {
+	var group sync.WaitGroup
+	for _, selected := range m.tasks {
+		runner := *m
+		runner.tasks, runner.logs = []task{selected}, make(map[string]*logMaintainer)
+		group.Go(func() { runner.runPasses(ctx, clock, listLogs) })
+	}
+	group.Wait()
+}
+
+func (m *Maintainer) runPasses(ctx context.Context, clock eventloop.Clock, listLogs func() []Log) {
 	for {
 		delay := passInterval
 		for _, log := range listLogs() {
@@ -154,13 +173,27 @@ func (m *Maintainer) maintainLog(ctx context.Context, log Log, now time.Time) er
 	if state == nil || state.Store != log.Store {
 		state = &logMaintainer{
 			policy: m.policy, logger: m.logger.With("origin", log.Origin), httpClient: m.httpClient,
-			scrubCursor: uint64(rand.Uint32()), lastScrub: now,
+			scrubCursor: uint64(rand.Uint32()), lastScrub: now, probeCursor: uint64(rand.Uint32()),
 		}
 		m.logs[log.Origin] = state
 	}
 	state.Log = log
-	return errors.Join(state.joinLog(ctx), state.catchUp(ctx), state.scrubSegment(now), state.repairSegments(ctx),
-		state.pruneSegments(ctx, now), state.offloadSegments(ctx))
+	var err error
+	for _, runTask := range m.tasks {
+		err = errors.Join(err, runTask(state, ctx, now))
+	}
+	return err
+}
+
+// task is a sequence of steps that must not run concurrently.
+type task func(*logMaintainer, context.Context, time.Time) error
+
+func (m *logMaintainer) completeStore(ctx context.Context, now time.Time) error {
+	return errors.Join(m.joinLog(ctx), m.catchUp(ctx), m.scrubSegment(now), m.repairSegments(ctx))
+}
+
+func (m *logMaintainer) maintainOldSegments(ctx context.Context, now time.Time) error {
+	return errors.Join(m.pruneSegments(ctx, now), m.offloadSegments(ctx), m.probeArchive(ctx, now))
 }
 
 // scrubSegment checks the next local segment, so that damage is found before a client reads it.
@@ -173,18 +206,6 @@ func (m *logMaintainer) scrubSegment(now time.Time) error {
 	m.scrubCursor++
 	size := m.Store.SegmentSize()
 	return m.Store.CheckSegment(start/size + m.scrubCursor%((end-start)/size))
-}
-
-func (m *logMaintainer) offloadSegments(ctx context.Context) error {
-	sealedSize := m.getSealedSize()
-	if !m.policy.HasArchive || sealedSize == m.offloadedSize {
-		return nil
-	}
-	if err := m.Store.Offload(ctx, m.policy.LocalBytes); err != nil {
-		return err
-	}
-	m.offloadedSize = sealedSize
-	return nil
 }
 
 func (m *logMaintainer) getSealedSize() uint64 {

@@ -93,7 +93,6 @@ func (m *logMaintainer) repairSegments(ctx context.Context) (firstErr error) {
 		m.lostPassCount, skippedCount = 0, 0
 	}
 	for _, number := range slices.Backward(m.Store.CorruptSegments()) {
-		m.offloadedSize = 0 // a repaired segment is local again
 		if len(m.SourceURLs)+len(m.PeerURLs) == 0 || number < skippedCount || ctx.Err() != nil {
 			break
 		}

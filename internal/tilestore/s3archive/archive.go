@@ -125,6 +125,12 @@ func (a *Archive) ReadAt(name string, buffer []byte, offset int64) error {
 	return err
 }
 
+// Probe reads the first byte, because the response to a HEAD request has no error document.
+func (a *Archive) Probe(ctx context.Context, name string) error {
+	_, err := a.bucket.fetchRange(ctx, objectRange{a.prefix + name, 0, 1})
+	return err
+}
+
 func (b *Bucket) fetchRange(ctx context.Context, requested objectRange) (data []byte, err error) {
 	defer func() { err = b.describeError("read", requested.key, err) }()
 	ctx, timer := timeutil.StartTransfer(ctx, readTimeout)

@@ -10,7 +10,7 @@ import (
 )
 
 // ErrUnavailable is the error of an Archive during an outage.
-var ErrUnavailable = errors.New("the archive is unavailable")
+var ErrUnavailable = errors.New("simulated outage")
 
 // Archive is a tilestore.Archive in memory. The zero value is empty and available.
 type Archive struct {
@@ -76,6 +76,11 @@ func (a *Archive) ReadAt(name string, buffer []byte, offset int64) error {
 		_, err := bytes.NewReader(a.objects[name]).ReadAt(buffer, offset)
 		return err
 	})
+}
+
+// Probe implements tilestore.Archive.
+func (a *Archive) Probe(_ context.Context, name string) error {
+	return a.ReadAt(name, make([]byte, 1), 0)
 }
 
 // RemoveBefore implements tilestore.Archive.

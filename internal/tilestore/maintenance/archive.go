@@ -1,0 +1,54 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"heliotrope.example/mtca/internal/tilestore"
+)
+
+// maxProbedDamage is the number of damaged segments at which the search for more waits for their repair.
+const maxProbedDamage = 128
+
+// offloadInput changes whenever another segment may be due for the archive.
+type offloadInput struct{ sealedSize, publishedSegment, repairCount uint64 }
+
+// offloadSegments leaves on the disk what the node reads when it starts and when it extends its checkpoint.
+func (m *logMaintainer) offloadSegments(ctx context.Context) error {
+	input := offloadInput{m.getSealedSize(), m.PublishedSize / m.Store.SegmentSize(), m.Store.RepairCount()}
+	if !m.policy.HasArchive || input == m.offloaded {
+		return nil
+	}
+	if m.ReleaseEntries != nil && input.sealedSize != m.releasedSize {
+		// An archived entry is not lost, and only archiving ends a failure that a full disk causes.
+		if _, err := m.ReleaseEntries(ctx); err == nil {
+			m.releasedSize = input.sealedSize
+		}
+	}
+	if err := m.Store.Offload(ctx, m.policy.LocalBytes, m.PublishedSize); err != nil {
+		return err
+	}
+	m.offloaded = input
+	return nil
+}
+
+// probeArchive checks that the next archived segment still exists. Objects are rarely lost alone, so after
+// a missing one it continues up to one that exists.
+func (m *logMaintainer) probeArchive(ctx context.Context, now time.Time) error {
+	start, end := m.Store.MinimumIndex()/m.Store.SegmentSize(), m.Store.FirstLocalIndex()/m.Store.SegmentSize()
+	isDue := now.Sub(m.lastProbe).Abs() >= scrubInterval
+	for ; start < end && (isDue || m.isLossSuspected && len(m.Store.CorruptSegments()) < maxProbedDamage); isDue = false {
+		m.lastProbe = now
+		m.probeCursor++
+		number := start + m.probeCursor%(end-start)
+		wasListed := slices.Contains(m.Store.CorruptSegments(), number)
+		err := m.Store.ProbeSegment(ctx, number)
+		if m.isLossSuspected = errors.Is(err, tilestore.ErrCorrupt) && !wasListed; !errors.Is(err, tilestore.ErrCorrupt) {
+			return err
+		}
+		m.logger.Warn("an archived segment is missing", "segment", number)
+	}
+	return nil
+}

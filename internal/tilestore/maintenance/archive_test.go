@@ -1,0 +1,86 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heliotrope.example/mtca/internal/eventloop"
+	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/internal/tilestore/storetest"
+)
+
+func TestArchivingFlushesTheOwnerAndKeepsThePublishedRootLocal(t *testing.T) {
+	archive, releaseCount := &storetest.Archive{}, 0
+	log := Log{Store: storetest.Create(t, tilestore.Options{Archive: archive}, storetest.NewEntries(t, 3*segmentSize)), PublishedSize: segmentSize + 10}
+	log.ReleaseEntries = func(context.Context) (uint64, error) {
+		if releaseCount++; archive.CountRequests() > 0 {
+			t.Error("the archive had a request before the flush")
+		}
+		return 0, nil
+	}
+	maintainer := newMaintainer(Policy{HasArchive: true})
+	testutil.RequireNoError(t, maintainer.maintainLog(t.Context(), log, getTime(0)))
+	endOutage := archive.StartOutage(false)
+	if _, err := log.Store.Root(log.PublishedSize); err != nil || releaseCount != 1 {
+		t.Errorf("%d flushes, expected 1; error of the published root: %v", releaseCount, err)
+	}
+	endOutage()
+	log.PublishedSize = 3 * segmentSize
+	testutil.RequireNoError(t, maintainer.maintainLog(t.Context(), log, getTime(0)))
+	defer archive.StartOutage(false)()
+	if _, err := log.Store.Root(segmentSize + 10); !errors.Is(err, storetest.ErrUnavailable) {
+		t.Errorf("error is %v, expected that the segment is archived once the checkpoint has passed it", err)
+	}
+}
+
+func TestLostObjectsAreFoundWithoutAClientAndReplaced(t *testing.T) {
+	entries, archive, signer := storetest.NewEntries(t, 4*segmentSize), &storetest.Archive{}, newSigner(t)
+	log := Log{Origin: testOrigin, Verifier: signer.Verifier(), Store: storetest.Create(t, tilestore.Options{Archive: archive}, entries)}
+	maintainer := newMaintainer(Policy{HasArchive: true})
+	testutil.RequireNoError(t, errors.Join(maintainer.maintainLog(t.Context(), log, getTime(0)), archive.RemoveBefore(t.Context(), "z")))
+	now := getTime(0).Add(scrubInterval)
+	if err := maintainer.maintainLog(t.Context(), log, now); !slices.Equal(log.Store.CorruptSegments(), []uint64{0, 1, 2, 3}) {
+		t.Fatalf("corrupt segments are %v, error %v", log.Store.CorruptSegments(), err)
+	}
+	log.SourceURLs = []string{startSource(t, storetest.Create(t, tilestore.Options{}, entries), signer)}
+	testutil.RequireNoError(t, maintainer.maintainLog(t.Context(), log, now))
+	storetest.RequireEntries(t, log.Store, entries)
+	if index := log.Store.FirstLocalIndex(); index != 4*segmentSize {
+		t.Errorf("the first local index is %d after the repair", index)
+	}
+}
+
+func TestSilentArchiveDelaysNoRepair(t *testing.T) {
+	entries, archive, signer, fs := storetest.NewEntries(t, 2*segmentSize), &storetest.Archive{}, newSigner(t), vfs.NewMem()
+	log := Log{
+		Origin: testOrigin, Verifier: signer.Verifier(), Store: storetest.Create(t, tilestore.Options{FS: fs, Archive: archive}, entries),
+		SourceURLs: []string{startSource(t, storetest.Create(t, tilestore.Options{}, entries), signer)},
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer cancel()
+	defer archive.StartOutage(true)()
+	group.Go(func() {
+		newMaintainer(Policy{HasArchive: true}).Run(ctx, eventloop.SystemClock{}, func() []Log { return []Log{log} })
+	})
+	testutil.WaitUntil(t, time.Minute, func() error {
+		if archive.CountRequests() < 2 {
+			return errors.New("the uploads have not started")
+		}
+		return nil
+	})
+	file := testutil.Must(fs.OpenReadWrite(storetest.Directory+"/segments/0000000000000.seg", vfs.WriteCategoryUnspecified))
+	testutil.Must(file.WriteAt([]byte("damage"), 0))
+	if err := errors.Join(file.Close(), log.Store.CheckSegment(0)); !errors.Is(err, tilestore.ErrCorrupt) {
+		t.Fatalf("error is %v, expected ErrCorrupt", err)
+	}
+	testutil.WaitUntil(t, time.Minute, func() error { return log.Store.CheckSegment(0) })
+}
