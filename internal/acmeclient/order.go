@@ -74,10 +74,12 @@ func (c *Client) completeAuthorization(ctx context.Context, account *Account, ur
 		return fmt.Errorf("challenge token %q is not base64url", challenge.Token)
 	}
 	cleanUp, err := solver.Present(ctx, authorization.Identifier, challenge.Token, account.KeyAuthorization(challenge.Token))
+	if cleanUp != nil { // also after an error, which may have come after the record was added
+		defer cleanUp()
+	}
 	if err != nil {
 		return err
 	}
-	defer cleanUp()
 
 	response, err := c.Post(ctx, account, challenge.URL, struct{}{}, challenge)
 	if err != nil {

@@ -2,18 +2,21 @@ package certrequest
 
 import (
 	"bytes"
+	"context"
 	"encoding/json/v2"
 	"encoding/pem"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/testutil"
 )
 
@@ -81,5 +84,29 @@ func TestCertificateWithADamagedProofIsReplaced(t *testing.T) {
 		if saved, err := os.ReadFile(path); bytes.Equal(saved, damaged) || err != nil && file != PreviousLandmarkFile {
 			t.Errorf("%s is not repaired; error %v", file, err)
 		}
+	}
+}
+
+func TestExistingAccountRenewsWithoutAgreeingAgain(t *testing.T) {
+	config, _ := startServer(t, nil)
+	first := runAndLoad(t, config)
+	config.AgreeToTerms, config.Force = false, true
+	if runAndLoad(t, config).Leaf.Equal(first.Leaf) {
+		t.Error("the certificate was not renewed")
+	}
+}
+
+func TestInterruptedDNSHookIsUndone(t *testing.T) {
+	config, _ := startServer(t, nil)
+	var actions []string
+	config.Names = []string{"a.test"}
+	config.Solver = acmeclient.DNSSolver{ChangeRecord: func(_ context.Context, action, _, _ string) error {
+		if actions = append(actions, action); action == "add" {
+			return context.Canceled
+		}
+		return nil
+	}}
+	if expectFailure(t, config, "canceled"); !slices.Equal(actions, []string{"add", "remove"}) {
+		t.Errorf("the hook ran for %q, expected add and remove", actions)
 	}
 }

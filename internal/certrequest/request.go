@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
@@ -123,8 +124,11 @@ func (r *requester) connect(ctx context.Context) error {
 		return err
 	}
 	r.client.Retry = true
-	if terms := r.client.Directory.Meta.TermsOfService; terms != "" && !r.AgreeToTerms {
-		return fmt.Errorf("the server has terms of service at %q; pass --agree-to-terms to accept them", terms)
+	terms := r.client.Directory.Meta.TermsOfService
+	needsAccount := terms != "" && !r.AgreeToTerms // Changed terms block no existing account.
+	termsErr := fmt.Errorf("the server has terms of service at %q; pass --agree-to-terms to accept them", terms)
+	if _, err := os.Stat(r.AccountKeyPath); needsAccount && errors.Is(err, fs.ErrNotExist) {
+		return termsErr
 	}
 	accountKey, err := loadOrCreateKey(r.AccountKeyPath, "")
 	if err != nil {
@@ -139,7 +143,10 @@ func (r *requester) connect(ctx context.Context) error {
 	if r.publicKeyInfo, err = x509.MarshalPKIXPublicKey(r.key.Public()); err != nil {
 		return err
 	}
-	_, err = r.client.Register(ctx, r.account, acme.AccountRequest{Contact: r.Contact, TermsOfServiceAgreed: r.AgreeToTerms})
+	_, err = r.client.Register(ctx, r.account, acme.AccountRequest{Contact: r.Contact, TermsOfServiceAgreed: r.AgreeToTerms, OnlyReturnExisting: needsAccount})
+	if problem, isProblem := errors.AsType[*acme.Problem](err); isProblem && problem.Type == acme.AccountDoesNotExist {
+		return termsErr
+	}
 	return err
 }
 

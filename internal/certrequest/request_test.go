@@ -80,7 +80,9 @@ func TestRunKeepsKeysAndCurrentCertificate(t *testing.T) {
 	other.KeyType = "rsa2048"
 	expectFailure(t, other, "has type p256")
 	other = config
-	other.AgreeToTerms = false
+	other.AgreeToTerms, other.AccountKeyPath = false, filepath.Join(t.TempDir(), "new.pem")
+	expectFailure(t, other, "--agree-to-terms")
+	other.AccountKeyPath = filepath.Join(config.OutputDirectory, KeyFile) // a key without an account
 	expectFailure(t, other, "--agree-to-terms")
 	other = config
 	other.Wait = true

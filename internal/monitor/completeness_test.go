@@ -186,3 +186,25 @@ func TestEventsAreFlushedBeforeTheStateIsSaved(t *testing.T) {
 		t.Errorf("RunOnce returns %v and saves %v, expected the error of Flush and no file", err, saved)
 	}
 }
+
+// One of two readers behind the CA's URL lags, and happens to get all three requests for the newest bundle.
+func TestKnownIssueLaggingReaderCountsAsWithholding(t *testing.T) {
+	f := newFixture(t)
+	lagging := f.ca.NewServer()
+	lagging.Publish(f.log, testlog.View{Size: 900})
+	var requestCount atomic.Int32
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if strings.Contains(request.URL.Path, "/tile/entries/003.p/") && requestCount.Add(1) <= 3 {
+			lagging.ServeHTTP(writer, request)
+		} else {
+			f.reader.ServeHTTP(writer, request)
+		}
+	}))
+	defer proxy.Close()
+	f.config.LogURL = proxy.URL + "/1"
+	var violation error
+	for _, event := range f.runOnce()[KindWithheldTile] {
+		violation = errors.New(event.Source + " is accused: " + event.Message)
+	}
+	testutil.ExpectFailure(t, violation, "ca is accused")
+}
