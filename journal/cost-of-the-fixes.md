@@ -1,0 +1,11 @@
+# What the correctness fixes cost
+
+`mtca-sim load --dev --rate 4000 --duration 40s --warm-up 10s --accounts 20000` on an otherwise idle 32-core AMD EPYC virtual machine, in
+alternating runs. Every order finished within 10 s.
+
+| Commit | Server CPU per certificate | p50 | p99 |
+|---|---|---|---|
+| 58bd425 | 1,233, 1,105 and 1,110 µs | 0.32 s in each run | 0.49, 0.53 and 0.54 s |
+| 27f5649 | 1,284, 1,249 and 1,337 µs | 0.40, 0.40 and 0.41 s | 0.58, 0.63 and 0.59 s |
+
+The median CPU time grew by 16%, most of it in the frontends. The fixes were not measured one by one. Each bug's entry states its cost in availability.
