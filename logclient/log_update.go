@@ -28,6 +28,9 @@ type logUpdate struct {
 
 // run returns the log's new state. landmarks is the result of FetchLandmarks.
 func (u *logUpdate) run(ctx context.Context, landmarks []mtc.Landmark, landmarkLimit int) (logSnapshot, error) {
+	if extended := u.appendPreviousLandmarks(landmarks); u.checkLandmarks(extended) == nil {
+		landmarks = extended
+	}
 	// Neither list of landmarks is signed, so the forged one may be the previous one. It must not block all later
 	// updates, and with them revocations. Every hash is still checked against the checkpoint.
 	changeError := u.checkLandmarks(landmarks)
@@ -73,6 +76,22 @@ func (u *logUpdate) run(ctx context.Context, landmarks []mtc.Landmark, landmarkL
 		u.OnPrunedCheckpoint(u.logNumber, consistencyError)
 	}
 	return logSnapshot{state, subtrees}, nil
+}
+
+// appendPreviousLandmarks returns landmarks followed by the later ones of the previous snapshot, which the list
+// of a cache or a lagging reader lacks.
+func (u *logUpdate) appendPreviousLandmarks(landmarks []mtc.Landmark) []mtc.Landmark {
+	extended, servedCount := slices.Clone(landmarks), len(landmarks)
+	for _, old := range u.previous.subtrees {
+		switch last := &extended[len(extended)-1]; {
+		case old.End <= last.Size:
+		case old.Landmark == last.Number+1:
+			extended = append(extended, mtc.Landmark{Number: old.Landmark, Size: old.End, Expiry: max(last.Expiry, u.previous.state.Expiry)})
+		case old.Landmark == last.Number && len(extended) > servedCount:
+			last.Size = old.End
+		}
+	}
+	return extended
 }
 
 // mayBePruned reports whether the previous checkpoint is so old that a server need not have its tiles.

@@ -142,3 +142,24 @@ func TestOnlyALongExpiredSnapshotContinuesAfterPrunedTiles(t *testing.T) {
 		}
 	}
 }
+
+func TestLaggingListOfLandmarksRemovesNone(t *testing.T) {
+	f := newFixture(t)
+	addLandmarks(f.log, "example", 10)
+	cached := mtc.MarshalLandmarks(f.log.ListLandmarks(), time.Now())
+	addLandmarks(f.log, "example", 1, 13)
+	previous := f.publishAndUpdate(t, nil, testlog.View{})
+	f.server.SetFilter(func(path string, body []byte) []byte {
+		if path == "/landmarks" {
+			return cached
+		}
+		return body
+	})
+	for _, addedCount := range []int{0, 5} {
+		f.log.Grow(addedCount, "example", time.Now())
+		updated := f.publishAndUpdate(t, previous, testlog.View{})
+		if !slices.Equal(updated.Subtrees, previous.Subtrees) || updated.Logs[0].Expiry != previous.Logs[0].Expiry {
+			t.Errorf("with %d more entries the snapshot is %+v, expected the landmarks of %+v", addedCount, updated, previous)
+		}
+	}
+}

@@ -101,6 +101,10 @@ func (l *leader) advance() {
 	l.advanceClosedLogs()
 	if !l.check.passed {
 		l.advanceRollbackCheck()
+		// A verified history has every revocation, so clients can refresh while the mirrors are down.
+		if l.loop.CheckClock() == nil && !l.machine.HasDeferredEvents && l.check.contradictionCount == 0 {
+			l.advanceRevocationList()
+		}
 		return
 	}
 	if l.loop.CheckClock() != nil { // The time decides which mirrors count, what is due, and which entries a key scan skips.

@@ -102,3 +102,17 @@ func TestRestartedReaderDoesNotServeItsOutdatedCRLs(t *testing.T) {
 		t.Errorf("the reader serves CRL number %d, but the sequencer has %d", number, current.Number)
 	}
 }
+
+func TestNewLeaderSignsTheRevocationListWithoutMirrors(t *testing.T) {
+	t.Parallel()
+	cluster := sequencertest.Start(t, sequencertest.Options{})
+	order, reader := cluster.NewShard(0).Issue(1)[0], cluster.Readers[0]
+	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: order.Serial})
+	sequencertest.StopNodes(cluster.Mirrors[:3]...)
+	sequencertest.StopNodes(cluster.WaitForLeader(), reader)
+	sequencertest.StartNodes(reader)
+	cluster.WaitUntil("the reader has a revocation list", func() bool {
+		status, _, _ := reader.Get("/1/revocations")
+		return status == http.StatusOK && reader.ReaderStatus().Ready
+	})
+}
