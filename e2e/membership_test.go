@@ -118,3 +118,20 @@ func TestReplacedMachineLosesItsAuthority(t *testing.T) {
 	}
 	obtainCertificate(t, cluster.NewSubscriber(t), "after.test")
 }
+
+func TestRetiredFrontendLeavesNoEntryInTheStatus(t *testing.T) {
+	t.Parallel()
+	s := testcluster.Start(t, "--frontends=3", "--shards=1")
+	reloadOthers := func() {
+		reloadNodes(t, s, slices.DeleteFunc(s.ListNames(config.RoleFrontend, config.RoleShard, config.RoleSequencer, config.RoleReader),
+			func(name string) bool { return name == "frontend-2" })...)
+	}
+	s.StopNodes("frontend-2", "frontend-3")
+	var last config.Machine
+	updateCluster(t, s, func(cluster *config.Cluster) { last, cluster.Frontends = cluster.Frontends[2], cluster.Frontends[:2] })
+	reloadOthers()
+	updateCluster(t, s, func(cluster *config.Cluster) { cluster.Frontends[1] = last })
+	reloadOthers()
+	s.StartNodes("frontend-2")
+	s.RunCommand("status", "--config", s.GetNode("frontend-1").ConfigFile, "--wait=1m")
+}

@@ -14,6 +14,7 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/frontend/jws"
 	"heliotrope.example/mtca/internal/profile"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
@@ -201,4 +202,23 @@ func TestKeyOfAnAccountFromAnotherFrontendIsNotCertified(t *testing.T) {
 	}
 	testutil.RequireNoError(t, second.finalize(owner, order, generateKey()))
 	second.waitForOrder(order, acme.StatusValid)
+}
+
+func TestKnownIssueFinalizationNeedsTheShardOfItsKey(t *testing.T) {
+	node, _ := startNodes(t, 2)
+	generateKeyOnShard := func(shard uint16) *ecdsa.PrivateKey {
+		for {
+			key := generateKey()
+			if node.selectKeyShard(testutil.Must(testutil.Must(jws.ParsePublicKeyInfo(encodeKey(key))).ComputeThumbprint())) == shard {
+				return key
+			}
+		}
+	}
+	owner := node.registerAccount(generateKeyOnShard(0))
+	order := node.prepareOrder(owner, node.findName(owner, "a", 0))
+	node.changeSettings(func(settings *Settings) {
+		settings.Shards, settings.Frontends = []rpc.Caller{settings.Shards[0], unavailableCaller{}}, settings.Frontends[:1]
+	})
+	testutil.ExpectFailure(t, node.finalize(owner, order, generateKeyOnShard(1)), "unavailable")
+	testutil.RequireNoError(t, node.finalize(owner, order, generateKeyOnShard(0)))
 }

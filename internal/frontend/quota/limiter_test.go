@@ -11,6 +11,7 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 // testFrontend is a limiter that can be cut off and restarted.
@@ -199,6 +200,18 @@ func TestFrontendThatWasCutOffLearnsTheMissedCounts(t *testing.T) {
 		c.frontends[0].isCutOff.Store(false)
 		synctest.Sleep(settlingTime)
 		c.checkAllowed(10, 2)
+	})
+}
+
+func TestKnownIssuePartitionedFrontendsCountSeparately(t *testing.T) {
+	runCluster(t, Limit{Count: 5, PeriodHours: 24}, func(t *testing.T, c *testCluster) {
+		c.frontends[0].isCutOff.Store(true)
+		count, _ := c.countAllowed("a", 10)
+		var violation error
+		if _, refusal := c.reserve(0, "a"); refusal == nil {
+			violation = fmt.Errorf("the frontend that is cut off allows event %d", count+1)
+		}
+		testutil.ExpectFailure(t, violation, "allows event 6")
 	})
 }
 
