@@ -163,3 +163,20 @@ func TestLaggingListOfLandmarksRemovesNone(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownIssueForgedLandmarksMakeAClientRequestWhatItCannotVerify(t *testing.T) {
+	f := newFixture(t)
+	forged := f.log.Fork(0)
+	addLandmarks(f.log, "example", 10, 10)
+	for _, interval := range [][2]uint64{{0, 3}, {3, 20}} {
+		forged.Append(testutil.Must(f.log.Store.ReadEntries(interval[0], interval[1]))...)
+		forged.AllocateLandmark(time.Now())
+	}
+	f.server.Publish(forged, testlog.View{})
+	verifier := testutil.Must(f.Policy.NewVerifier(testutil.Must(f.updateSnapshot(t, nil, time.Now()))))
+	var violation error
+	if der, properties := f.log.BuildLandmarkRelative(5); slices.ContainsFunc(verifier.TrustAnchorIDs(), properties.Matches) {
+		_, violation = verifier.Verify(der, verify.Options{})
+	}
+	testutil.ExpectFailure(t, violation, "unknown landmark")
+}

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/x509"
+	"errors"
 	"net/http"
 	"testing"
 	"time"
@@ -124,4 +125,15 @@ func TestIssuanceLookupNeedsNoSequencer(t *testing.T) {
 	if _, err := frontend.fetchIssuance(mtc.NewSerial(1, 0), time.Minute); err != nil || !isShardCalled {
 		t.Errorf("the lookup has the error %v, and called the shard: %t", err, isShardCalled)
 	}
+}
+
+func TestKnownIssueBlockedKeyWorksWhileAFrontendLags(t *testing.T) {
+	frontend, keyHash, post := startAccountFrontend(t, "")
+	log := newFakeLog(keyHash)
+	replaceLogCallers(frontend, log, log)
+	var violation error
+	if post("") == http.StatusOK {
+		violation = errors.New("the blocked key reads its account")
+	}
+	testutil.ExpectFailure(t, violation, "reads its account")
 }
