@@ -91,27 +91,3 @@ func DecodeBundle(compressed []byte) ([][]byte, error) {
 	}
 	return mtc.ParseBundle(data, TileWidth)
 }
-
-// memoryBundle is a full bundle that is compressed once, by the first caller that needs it.
-type memoryBundle struct {
-	mutex      sync.Mutex
-	raw        []byte // exactly one of raw and compressed is not nil
-	compressed []byte
-}
-
-func (b *memoryBundle) compress() []byte {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.compressed == nil {
-		b.compressed = AppendGzipMember(make([]byte, 0, len(b.raw)/3), b.raw)
-		b.raw = nil
-	}
-	return b.compressed
-}
-
-// getContents returns the bundle in the one form that it currently has.
-func (b *memoryBundle) getContents() (raw, compressed []byte) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.raw, b.compressed
-}

@@ -41,8 +41,8 @@ func (s *Store) Check(ctx context.Context, reportProgress func(entryCount uint64
 		})
 	}
 	err := cmp.Or(group.Wait(), ctx.Err())
-	if err == nil {
-		err = s.checkLeafHashes(end<<s.height, s.Size())
+	for index, size := end<<s.height, s.Size(); index < size && err == nil; index += TileWidth {
+		err = s.checkLeafHashes(index, min(index+TileWidth, size))
 	}
 	slices.SortFunc(damaged, func(a, b *CorruptSegmentError) int { return cmp.Compare(a.Number, b.Number) })
 	return damaged, err
@@ -50,13 +50,24 @@ func (s *Store) Check(ctx context.Context, reportProgress func(entryCount uint64
 
 // CheckSegment is Check for one sealed segment, which it lists in CorruptSegments if it is damaged.
 func (s *Store) CheckSegment(number uint64) error {
-	_, err := s.readVerifiedSegment(number)
+	_, err := s.verifySegment(number, false)
 	return err
 }
 
-// readVerifiedSegment returns the file of a sealed segment, after checking that it is, byte for
-// byte, what its bundles produce, and that they hash to the segment's root.
+// readVerifiedSegment returns the file of a sealed segment that passes verifySegment.
 func (s *Store) readVerifiedSegment(number uint64) ([]byte, error) {
+	segment, err := s.verifySegment(number, true)
+	if err != nil {
+		return nil, err
+	}
+	var file bytes.Buffer
+	_, err = encodeSegment(&file, segment)
+	return file.Bytes(), err
+}
+
+// verifySegment checks that the file of a sealed segment is, byte for byte, what its bundles produce,
+// and that they hash to the segment's root.
+func (s *Store) verifySegment(number uint64, keepsBundles bool) (*memorySegment, error) {
 	view, err := s.locateSegment(number << s.height)
 	if err != nil {
 		return nil, err
@@ -65,7 +76,7 @@ func (s *Store) readVerifiedSegment(number uint64) ([]byte, error) {
 		return nil, fmt.Errorf("%w: segment %d is not sealed", ErrOutOfRange, number)
 	}
 	sealed := view.sealed
-	segment, err := rebuildSegment(number, s.height, func(tileIndex uint64) ([]byte, error) {
+	segment, err := rebuildSegment(number, s.height, keepsBundles, func(tileIndex uint64) ([]byte, error) {
 		return sealed.readBundle(int(tileIndex) % sealed.layout.tileCount())
 	})
 	if errors.Is(err, errInvalidBundle) || err == nil && segment.getRoot() != sealed.root {
@@ -74,17 +85,15 @@ func (s *Store) readVerifiedSegment(number uint64) ([]byte, error) {
 		return nil, err
 	}
 	var expected bytes.Buffer
-	if err := encodeSegment(&expected, segment); err != nil {
-		return nil, err
-	}
+	encodeHashes(&expected, segment)
 	stored := make([]byte, sealed.layout.locateTile(sealed.layout.tileCount())) // readBundle has checked the rest
 	if err := sealed.readAt(stored, 0); err != nil {
 		return nil, err
 	}
-	if !bytes.HasPrefix(expected.Bytes(), stored) {
+	if !bytes.Equal(expected.Bytes(), stored) {
 		return nil, s.files.reportCorrupt(number, "the stored hashes differ from those of the entries")
 	}
-	return expected.Bytes(), nil
+	return segment, nil
 }
 
 func (s *Store) checkLeafHashes(start, end uint64) error {

@@ -81,7 +81,7 @@ func measureBundle(entries [][]byte) int {
 func compressBundles(bundles []*memoryBundle) {
 	var pending []*memoryBundle
 	for _, bundle := range bundles {
-		if raw, _ := bundle.getContents(); raw != nil {
+		if bundle.getRaw() != nil {
 			pending = append(pending, bundle)
 		}
 	}

@@ -2,6 +2,7 @@ package tilestore
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 
 	"heliotrope.example/mtca/mtc"
@@ -45,6 +46,16 @@ func (s *Store) ReadBundle(tileIndex uint64) ([]byte, error) {
 	if err := s.checkRange(TileHeight, tileIndex, tileIndex+1); err != nil {
 		return nil, err
 	}
+	compressed, err := s.readFullBundle(tileIndex)
+	if errors.Is(err, errSpillLost) { // A Sync may be between replacing the tail file and recording that.
+		s.syncMutex.Lock()
+		defer s.syncMutex.Unlock()
+		return s.readFullBundle(tileIndex)
+	}
+	return compressed, err
+}
+
+func (s *Store) readFullBundle(tileIndex uint64) ([]byte, error) {
 	segment, tile, err := s.locateTile(tileIndex)
 	switch {
 	case err != nil:
@@ -52,7 +63,7 @@ func (s *Store) ReadBundle(tileIndex uint64) ([]byte, error) {
 	case segment.isSealed:
 		return segment.sealed.readBundle(tile)
 	default:
-		return segment.memory.bundles[tile].compress(), nil
+		return segment.memory.bundles[tile].load()
 	}
 }
 
@@ -135,9 +146,12 @@ func (s *Store) readTileEntries(tileIndex uint64) ([][]byte, error) {
 	if tile == len(segment.memory.bundles) {
 		return mtc.ParseBundle(bytes.Clone(segment.memory.partial), len(segment.memory.leaves)%TileWidth)
 	}
-	raw, compressed := segment.memory.bundles[tile].getContents()
-	if raw != nil {
+	if raw := segment.memory.bundles[tile].getRaw(); raw != nil {
 		return mtc.ParseBundle(bytes.Clone(raw), TileWidth)
+	}
+	compressed, err := s.ReadBundle(tileIndex)
+	if err != nil {
+		return nil, err
 	}
 	return DecodeBundle(compressed)
 }

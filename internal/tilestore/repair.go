@@ -27,7 +27,7 @@ func (s *Store) RepairSegment(number uint64, source BundleSource) error {
 	if number >= uint64(len(roots)) {
 		return fmt.Errorf("%w: segment %d, %d are sealed", ErrOutOfRange, number, len(roots))
 	}
-	segment, err := rebuildSegment(number, s.height, source)
+	segment, err := rebuildSegment(number, s.height, true, source)
 	if err != nil {
 		return fmt.Errorf("repair segment %d: %w", number, err)
 	}
@@ -46,8 +46,8 @@ func (s *Store) RepairSegment(number uint64, source BundleSource) error {
 	})
 }
 
-// rebuildSegment hashes the entries of a complete segment.
-func rebuildSegment(number uint64, height int, source BundleSource) (*memorySegment, error) {
+// rebuildSegment hashes the entries of a complete segment. Without keepsBundles, it keeps only their lengths.
+func rebuildSegment(number uint64, height int, keepsBundles bool, source BundleSource) (*memorySegment, error) {
 	segment := newMemorySegment(number, height)
 	for tileIndex := number << (height - TileHeight); !segment.isComplete(); tileIndex++ {
 		compressed, err := source(tileIndex)
@@ -59,6 +59,9 @@ func rebuildSegment(number uint64, height int, source BundleSource) (*memorySegm
 			return nil, fmt.Errorf("%w %d: %w", errInvalidBundle, tileIndex, err)
 		}
 		segment.completeTile(compressed, HashEntries(entries))
+		if !keepsBundles {
+			segment.bundles[len(segment.bundles)-1] = &memoryBundle{spill: &bundleLocation{length: len(compressed)}}
+		}
 	}
 	return segment, nil
 }

@@ -169,8 +169,10 @@ func (f *segmentFiles) evict(number uint64) error {
 
 // write creates or replaces the file of a complete segment. It is durable after syncDirectory.
 func (f *segmentFiles) write(segment *memorySegment) error {
-	file, err := f.directory.replaceFile(formatSegmentName(segment.number), func(w io.Writer) error {
-		return encodeSegment(w, segment)
+	var hasLostBundle bool
+	file, err := f.directory.replaceFile(formatSegmentName(segment.number), func(w io.Writer) (err error) {
+		hasLostBundle, err = encodeSegment(w, segment)
+		return err
 	})
 	if err != nil {
 		return err
@@ -178,7 +180,9 @@ func (f *segmentFiles) write(segment *memorySegment) error {
 	err = errors.Join(file.Close(), f.evict(segment.number))
 	f.corruptMutex.Lock()
 	defer f.corruptMutex.Unlock()
-	delete(f.corrupt, segment.number)
+	if delete(f.corrupt, segment.number); hasLostBundle {
+		f.corrupt[segment.number] = struct{}{}
+	}
 	return err
 }
 

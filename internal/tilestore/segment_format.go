@@ -72,29 +72,41 @@ func seedBlockChecksum(segmentRoot mtc.Hash, offset int64) uint32 {
 	return binary.BigEndian.Uint32(segmentRoot[:]) ^ uint32(offset)
 }
 
-// encodeSegment writes the file of a complete segment.
-func encodeSegment(w io.Writer, segment *memorySegment) error {
+// encodeSegment writes the file of a complete segment. If a bundle is lost, so is its block in the file.
+func encodeSegment(w io.Writer, segment *memorySegment) (hasLostBundle bool, err error) {
 	compressBundles(segment.bundles)
 	layout, root := segmentLayout{segment.height}, segment.getRoot()
 	buffered := bufio.NewWriterSize(w, min(writeBufferSize, 2*layout.locateTile(layout.tileCount())))
 
 	// A bufio.Writer keeps its first error, and Flush returns it.
+	encodeHashes(buffered, segment)
+	offset := int64(layout.locateTile(layout.tileCount()))
+	var data []byte
+	for _, bundle := range segment.bundles {
+		compressed, isLost, err := bundle.loadForWrite()
+		if err != nil {
+			return false, err
+		}
+		data = appendChecksum(append(data[:0], compressed...), 0, seedBlockChecksum(root, offset))
+		invalidateChecksum(data, isLost)
+		_, _ = buffered.Write(data)
+		offset, hasLostBundle = offset+int64(len(data)), hasLostBundle || isLost
+	}
+	return hasLostBundle, buffered.Flush()
+}
+
+// encodeHashes writes the part of a segment's file before the bundles, of which it needs only the lengths.
+// w keeps its errors.
+func encodeHashes(w io.Writer, segment *memorySegment) {
+	layout := segmentLayout{segment.height}
 	data := AppendHashes(layout.appendHeaderPrefix(nil, segment.number), segment.tree.levels[TileHeight])
-	_, _ = buffered.Write(appendChecksum(data, 0, 0))
-	firstBundleOffset := int64(layout.locateTile(layout.tileCount()))
-	offset := firstBundleOffset
+	_, _ = w.Write(appendChecksum(data, 0, 0))
+	offset := int64(layout.locateTile(layout.tileCount()))
 	for tile, bundle := range segment.bundles {
 		data = appendTileRecord(data[:0], segment, tile, offset)
-		_, _ = buffered.Write(data)
-		offset += int64(len(bundle.compress()) + checksumSize)
+		_, _ = w.Write(data)
+		offset += int64(bundle.compress() + checksumSize)
 	}
-	offset = firstBundleOffset
-	for _, bundle := range segment.bundles {
-		data = appendChecksum(append(data[:0], bundle.compress()...), 0, seedBlockChecksum(root, offset))
-		_, _ = buffered.Write(data)
-		offset += int64(len(data))
-	}
-	return buffered.Flush()
 }
 
 // appendTileRecord encodes the record of a tile into the empty slice record.
@@ -112,7 +124,7 @@ func appendTileRecord(record []byte, segment *memorySegment, tile int, bundleOff
 				record = append(record, levels[level][tile>>(level-TileHeight)^1][:]...)
 			}
 			record = binary.BigEndian.AppendUint64(record, uint64(bundleOffset))
-			record = binary.BigEndian.AppendUint32(record, uint32(len(segment.bundles[tile].compress())))
+			record = binary.BigEndian.AppendUint32(record, uint32(segment.bundles[tile].compress()))
 			finishBlock()
 		}
 		record = AppendHashes(record, levels[0][tile*TileWidth+block*blockWidth:][:blockWidth])

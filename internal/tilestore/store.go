@@ -39,6 +39,8 @@ type Options struct {
 	SegmentHeight int
 	// OpenFileLimit bounds the segment files that stay open. The default is 4,096.
 	OpenFileLimit int
+	// ResidentBytes is the offset in the tail file beyond which bundles are not kept in memory. The default is 64 MiB.
+	ResidentBytes int64
 	// Archive, if not nil, receives the segments that Offload moves, and serves reads of them.
 	Archive Archive
 	// PreservesSkipped makes SkipTo keep a clone of a store that has entries, for an owner that never prunes.
@@ -58,6 +60,7 @@ type Store struct {
 	suffixes  suffixCache
 
 	preservesSkipped bool
+	residentBytes    int64
 
 	// Lock order: appendMutex, syncMutex, mutex. No I/O happens under mutex.
 	appendMutex sync.Mutex
@@ -97,6 +100,7 @@ func Open(options Options) (*Store, error) {
 		logger:    cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 
 		preservesSkipped: options.PreservesSkipped,
+		residentBytes:    cmp.Or(options.ResidentBytes, defaultResidentBytes),
 	}
 	if err = s.recoverRoots(manifest.prunedRoots); err == nil {
 		err = errors.Join(s.replayTail(), s.findFirstLocal())

@@ -15,8 +15,8 @@ func (s *Store) Sync() error {
 }
 
 // Recover is Sync for a store whose write has failed, for example on a full disk. It relies on no
-// file that the failure may have affected: it writes the unsealed entries, which are all still in
-// memory, to new files. On success the store accepts writes again and has lost nothing.
+// write that the failure may have affected: it writes the unsealed entries, which are in memory or
+// were synchronized before, to new files. On success the store accepts writes again and has lost nothing.
 func (s *Store) Recover() error {
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
@@ -72,7 +72,7 @@ func (s *Store) writeUnsynced() error {
 	}
 	err := s.closeTail()
 	if err == nil {
-		s.tail, err = replaceTail(s.directory, last)
+		s.tail, err = s.replaceTail(last)
 	}
 	return err
 }

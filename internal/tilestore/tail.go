@@ -1,18 +1,29 @@
 package tilestore
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"io"
+	"io/fs"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/mtc"
 )
 
 const (
 	tailName       = "tail"
 	tailHeaderSize = 8 + 2 + 4 // first index, entry count, bundle length
+	// tileRecordPrefixSize is the offset of the bundle in the record of a full tile.
+	tileRecordPrefixSize = tailHeaderSize + TileWidth*hashSize
+	// defaultResidentBytes of the tail file hold a whole segment of ordinary entries more than twice.
+	defaultResidentBytes = 64 << 20
+	// tailWriteSize is the amount of records at which a Sync writes them before it encodes more.
+	tailWriteSize = 8 << 20
 )
 
 // tailRecord holds entries of one tile. A record of TileWidth entries has a compressed bundle and
@@ -33,13 +44,18 @@ func (r tailRecord) appendTo(data []byte) []byte {
 	return appendChecksum(data, start, 0)
 }
 
+// measureTailRecord returns where the bundle of the record with header starts, and the record's length.
+func measureTailRecord(header []byte) (bundleOffset int, length int64) {
+	bundleOffset = tailHeaderSize + hashSize*int(binary.BigEndian.Uint16(header[8:]))
+	return bundleOffset, int64(bundleOffset) + int64(binary.BigEndian.Uint32(header[10:])) + checksumSize
+}
+
 // parseTailRecord returns the record at the start of data and its length, or 0 if it is not intact.
 func parseTailRecord(data []byte) (tailRecord, int) {
 	if len(data) < tailHeaderSize {
 		return tailRecord{}, 0
 	}
-	bundleOffset := tailHeaderSize + hashSize*int(binary.BigEndian.Uint16(data[8:]))
-	length := int64(bundleOffset) + int64(binary.BigEndian.Uint32(data[10:])) + checksumSize
+	bundleOffset, length := measureTailRecord(data)
 	if length > int64(len(data)) {
 		return tailRecord{}, 0
 	}
@@ -56,24 +72,55 @@ func parseTailRecord(data []byte) (tailRecord, int) {
 
 // replayTail appends the longest run of intact records that continues the sealed segments.
 func (s *Store) replayTail() error {
-	data, err := s.directory.readFile(tailName)
-	for len(data) > 0 && err == nil {
+	file, err := durablefile.OpenDamaged(s.directory.fs, s.directory.join(tailName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	source := bufio.NewReaderSize(file, int(min(file.Size, writeBufferSize)))
+	var data []byte
+	for offset := int64(0); offset < file.Size; offset += int64(len(data)) {
+		if data, err = readTailRecord(data[:0], source, file.Size-offset); err != nil {
+			return err
+		}
 		record, length := parseTailRecord(data)
-		if length == 0 || !s.replayRecord(record) {
+		if length == 0 || !s.replayRecord(record, offset) {
 			s.logger.Warn("ignoring the end of the tile store's tail file: it is incomplete, damaged or superseded",
-				"directory", s.directory.path, "size", s.size, "ignored_bytes", len(data))
+				"directory", s.directory.path, "size", s.size, "ignored_bytes", file.Size-offset)
 			break
 		}
-		data = data[length:]
 	}
-	return err
+	return nil
 }
 
-// replayRecord applies record if it continues the log.
-func (s *Store) replayRecord(record tailRecord) bool {
+// readTailRecord reads the next record into buffer, or nothing if its length is impossible.
+func readTailRecord(buffer []byte, source *bufio.Reader, remainingBytes int64) ([]byte, error) {
+	if remainingBytes < tailHeaderSize {
+		return nil, nil
+	}
+	header, err := source.Peek(tailHeaderSize)
+	if err != nil {
+		return nil, err
+	}
+	_, length := measureTailRecord(header)
+	if length > min(remainingBytes, 2*MaxBundleSize) {
+		return nil, nil
+	}
+	buffer = slices.Grow(buffer, int(length))[:length]
+	_, err = io.ReadFull(source, buffer)
+	return buffer, err
+}
+
+// replayRecord applies the record at offset if it continues the log.
+func (s *Store) replayRecord(record tailRecord, offset int64) bool {
 	count, width := len(record.leafHashes), s.size%TileWidth
 	if count == TileWidth && record.firstIndex == s.size-width && len(record.bundle) > 0 {
-		s.extendLog(func(m *memorySegment) { m.completeTile(bytes.Clone(record.bundle), record.leafHashes) })
+		s.extendLog(func(m *memorySegment) {
+			m.completeTile(bytes.Clone(record.bundle), record.leafHashes)
+			m.bundles[len(m.bundles)-1].moveTo(s.directory, offset+tileRecordPrefixSize, s.residentBytes)
+		})
 		return true
 	}
 	if count == 0 || int(width)+count >= TileWidth || record.firstIndex != s.size {
@@ -88,24 +135,29 @@ func (s *Store) replayRecord(record tailRecord) bool {
 
 // tailWriter appends to the tail file of one segment.
 type tailWriter struct {
-	file         vfs.File
-	entryCount   int    // entries of the segment that the file holds
-	partialBytes int    // length of the bundle of the last entryCount%TileWidth of them
-	buffer       []byte // reused between writes
+	directory     directory
+	residentBytes int64
+	file          vfs.File
+	size          int64
+	bundleOffsets []int64 // of the full tiles of the last writeRecords
+	entryCount    int     // entries of the segment that the file holds
+	partialBytes  int     // length of the bundle of the last entryCount%TileWidth of them
+	buffer        []byte  // reused between writes
 }
 
 // replaceTail starts a tail file that holds segment.
 //
 // Recovery: a crash leaves the old tail file or the new one, and each holds every synchronized
 // entry that is not in a durable segment file.
-func replaceTail(d directory, segment segmentSnapshot) (*tailWriter, error) {
-	t := &tailWriter{}
-	file, err := d.replaceFile(tailName, func(w io.Writer) error { return t.writeRecords(w, segment) })
+func (s *Store) replaceTail(segment segmentSnapshot) (*tailWriter, error) {
+	t := &tailWriter{directory: s.directory, residentBytes: s.residentBytes}
+	file, err := s.directory.replaceFile(tailName, func(w io.Writer) error { return t.writeRecords(w, segment) })
 	if err != nil {
 		return nil, err
 	}
 	t.file = file
-	return t, d.sync()
+	t.moveBundles(segment)
+	return t, s.directory.sync()
 }
 
 // appendRecords makes the entries of segment durable.
@@ -115,31 +167,55 @@ func (t *tailWriter) appendRecords(segment segmentSnapshot) error {
 	if len(segment.leaves) == t.entryCount {
 		return nil
 	}
-	if err := t.writeRecords(t.file, segment); err != nil {
-		return err
+	err := t.writeRecords(t.file, segment)
+	if err == nil {
+		err = t.file.SyncData()
 	}
-	return t.file.SyncData()
+	if err == nil {
+		t.moveBundles(segment)
+	}
+	return err
+}
+
+// moveBundles lets the bundles of the last writeRecords spill, once they are durable in the tail file.
+func (t *tailWriter) moveBundles(segment segmentSnapshot) {
+	for i, bundle := range segment.bundles[len(segment.bundles)-len(t.bundleOffsets):] {
+		bundle.moveTo(t.directory, t.bundleOffsets[i], t.residentBytes)
+	}
 }
 
 // writeRecords writes the entries of segment from entryCount on.
 func (t *tailWriter) writeRecords(w io.Writer, segment segmentSnapshot) error {
-	data := t.buffer[:0]
+	t.bundleOffsets = t.bundleOffsets[:0]
 	appendRecord := func(start, end int, bundle []byte) {
-		data = tailRecord{segment.firstIndex + uint64(start), segment.leaves[start:end], bundle}.appendTo(data)
+		t.buffer = tailRecord{segment.firstIndex + uint64(start), segment.leaves[start:end], bundle}.appendTo(t.buffer)
 		t.entryCount = end
 	}
 	firstTile := t.entryCount / TileWidth
 	compressBundles(segment.bundles[firstTile:])
 	for tile := firstTile; tile < len(segment.bundles); tile++ {
-		appendRecord(tile*TileWidth, (tile+1)*TileWidth, segment.bundles[tile].compress())
+		compressed, isLost, err := segment.bundles[tile].loadForWrite()
+		if err == nil && len(t.buffer) >= tailWriteSize {
+			err = t.writeBuffer(w)
+		}
+		if err != nil {
+			return err
+		}
+		t.bundleOffsets = append(t.bundleOffsets, t.size+int64(len(t.buffer))+tileRecordPrefixSize)
+		appendRecord(tile*TileWidth, (tile+1)*TileWidth, compressed)
+		invalidateChecksum(t.buffer, isLost)
 		t.partialBytes = 0
 	}
 	if t.entryCount < len(segment.leaves) {
 		appendRecord(t.entryCount, len(segment.leaves), segment.partial[t.partialBytes:])
 		t.partialBytes = len(segment.partial)
 	}
-	t.buffer = data
-	_, err := w.Write(data)
+	return t.writeBuffer(w)
+}
+
+func (t *tailWriter) writeBuffer(w io.Writer) error {
+	_, err := w.Write(t.buffer)
+	t.size, t.buffer = t.size+int64(len(t.buffer)), t.buffer[:0]
 	return err
 }
 

@@ -41,7 +41,7 @@ func (s *Store) truncateFiles(size uint64) error {
 		last.appendEntries(entries, HashEntries(entries))
 	}
 	// Open ignores this tail file for as long as the segment with its first index is sealed.
-	tail, err := replaceTail(s.directory, last.takeSnapshot())
+	tail, err := s.replaceTail(last.takeSnapshot())
 	if tail != nil {
 		err = errors.Join(err, tail.file.Close())
 	}
