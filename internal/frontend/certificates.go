@@ -62,11 +62,8 @@ func (f *Frontend) fetchIssuedEntry(e *exchange) (*issuedEntry, error) {
 	if err != nil {
 		return nil, err
 	}
-	switch {
-	case reply.Issuance == nil:
+	if reply.Issuance == nil {
 		return nil, newNotFound("certificate")
-	case reply.Issuance.HasExpired(f.config.Clock.Now()):
-		return nil, newExpired()
 	}
 	return newIssuedEntry(reply.State, reply.Issuance), nil
 }
@@ -76,7 +73,6 @@ func (f *Frontend) fetchIssuedEntry(e *exchange) (*issuedEntry, error) {
 func (f *Frontend) serveCertificate(e *exchange) error {
 	// If another request's entry finalized the order, the proof for this frontend's entry fails.
 	if recent := f.recent.take(e); recent != nil && recent.issuance != nil && len(e.payload) == 0 &&
-		!recent.issuance.HasExpired(f.config.Clock.Now()) &&
 		f.writeStandalone(e, newIssuedEntry(recent.state, recent.issuance), f.settings.Load().Readers) == nil {
 		return nil
 	}
@@ -123,10 +119,6 @@ func (f *Frontend) queryReaders(query func(reader rpc.Caller) error) error {
 		return acme.NewProblem(acme.Malformed, "certificate has expired, or was abandoned with its log, and is no longer served").WithStatus(http.StatusNotFound)
 	}
 	return err
-}
-
-func newExpired() *acme.Problem {
-	return acme.NewProblem(acme.Malformed, "certificate has expired and is no longer served").WithStatus(http.StatusNotFound)
 }
 
 // checkProof is the last check of I4 before a certificate leaves the CA.
