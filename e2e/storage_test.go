@@ -144,8 +144,13 @@ func generateExpiredLog(t *testing.T, size uint64) string {
 
 func generateExpiredSegments(t *testing.T, size uint64, segmentHeight int) string {
 	t.Helper()
+	return generateSegments(t, size, segmentHeight, time.Now().AddDate(0, 0, -50))
+}
+
+func generateSegments(t *testing.T, size uint64, segmentHeight int, endTime time.Time) string {
+	t.Helper()
 	caID, _ := mtc.ParseTrustAnchorID("32473.1")
-	source, err := loggen.NewEntrySource(caID, size, time.Now().AddDate(0, 0, -50))
+	source, err := loggen.NewEntrySource(caID, size, endTime)
 	testutil.RequireNoError(t, err)
 	directory := t.TempDir()
 	store, err := tilestore.Open(tilestore.Options{FS: vfs.Default, Directory: directory, SegmentHeight: segmentHeight})
@@ -155,15 +160,21 @@ func generateExpiredSegments(t *testing.T, size uint64, segmentHeight int) strin
 	return directory
 }
 
+func formatArchiveSettings(t *testing.T, server *s3test.Server, endpoint string, localMiB int) string {
+	t.Helper()
+	secretFile := filepath.Join(t.TempDir(), "secret")
+	testutil.RequireNoError(t, os.WriteFile(secretFile, []byte(server.Config.SecretAccessKey+"\r\n"), 0o600))
+	return fmt.Sprintf("[storage.s3]\nendpoint = %q\nbucket = %q\nprefix = 'ca'\naccess_key_id = %q\nsecret_key_file = %q\nlocal_mib = %d\n",
+		endpoint, server.Config.Bucket, server.Config.AccessKeyID, secretFile, localMiB)
+}
+
 func TestSegmentsAreArchivedAndThenPruned(t *testing.T) {
 	t.Parallel()
 	// The log's second segment ends with new entries, which keep it from being pruned.
 	const size = 2*segmentSize - 10
 	testcluster.BuildProgram(t, "mtca") // skips a short test before the server starts
-	server, secretFile := s3test.Start(t), filepath.Join(t.TempDir(), "secret")
-	testutil.RequireNoError(t, os.WriteFile(secretFile, []byte(server.Config.SecretAccessKey+"\r\n"), 0o600))
-	settings := fmt.Sprintf("[storage.s3]\nendpoint = %q\nbucket = %q\nprefix = 'ca'\naccess_key_id = %q\nsecret_key_file = %q\nlocal_mib = 0\n",
-		server.Config.Endpoint, server.Config.Bucket, server.Config.AccessKeyID, secretFile)
+	server := s3test.Start(t)
+	settings := formatArchiveSettings(t, server, server.Config.Endpoint, 0)
 	cluster := testcluster.Start(t, "--initial-log", generateExpiredLog(t, size), testcluster.WithSettings(t, settings))
 	nodeCount := len(cluster.ListNames(config.RoleSequencer, config.RoleReader, config.RoleMirror))
 	waitForObjects := func(countPerNode int) {
