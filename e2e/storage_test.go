@@ -200,6 +200,10 @@ func TestSegmentsAreArchivedAndThenPruned(t *testing.T) {
 	waitForObjects(1)
 	waitForEntry(t, cluster, segmentSize)
 	obtainCertificate(t, cluster.NewSubscriber(t), "pruned.test")
+
+	cluster.StopNodes("reader-1")
+	testutil.RequireNoError(t, server.Process.Kill())
+	requireStorageCheck(t, cluster, "reader-1", false, "the check is incomplete")
 }
 
 func TestOpenSegmentsStayWithinTheDescriptorLimit(t *testing.T) {

@@ -110,7 +110,11 @@ func CheckStorage(ctx context.Context, configPath string, reportProgress Progres
 			if _, err := os.Stat(log.directory); errors.Is(err, fs.ErrNotExist) && target.Size == 0 {
 				continue
 			}
-			report.addProblem(log.directory, n.checkTiles(ctx, log, target, report, reportProgress))
+			err := n.checkTiles(ctx, log, target, report, reportProgress)
+			if errors.Is(err, tilestore.ErrArchiveUnavailable) {
+				return fmt.Errorf("the check is incomplete; repeat it when the bucket answers: %w", err)
+			}
+			report.addProblem(log.directory, err)
 			if n.config.Role != config.RoleMirror {
 				report.addProblem("batch records", logstore.CheckBatches(vfs.Default, n.getLogStoreOptions().Directory, log.number, target))
 			}
