@@ -9,7 +9,7 @@ that was cut off from one shard stayed ready, and 31% of orders missed 10 s.
 through that one. If there is none for 5 s, new orders go to the other shards, and other calls get 1 s. A shorter delay would turn each election into lost
 authorizations and renewals. The status warns of both cases, and a frontend that reaches no shard and no other frontend is not ready.
 
-**Cost.** An order that avoids its shard neither reuses that shard's authorizations nor offers its own to later orders, and may be charged although it is a renewal.
+**Cost.** An order that avoids its shard neither reuses that shard's authorizations nor offers its own to later orders.
 A recorded history with 39 faults had 17 such extra validations among 1,314 reusable authorizations.
 
 **What remains.** Accounts on the stopped shard cannot order. And since [a finalization reads the key's shard](account-key-certified.md), half of the remaining

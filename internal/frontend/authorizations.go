@@ -139,6 +139,10 @@ func (f *Frontend) newValidationJob(
 	type reply = shardapi.AuthorizationReply
 	challengeType, thumbprint := started.Type, cmp.Or(started.Thumbprint, owner.thumbprint)
 	return job[reply]{
+		isResumed: started.Stage == shardapi.ValidationStarted,
+		fail: func(problem *acme.Problem) (*reply, error) {
+			return f.recordValidation(id, shardapi.Validation{Stage: shardapi.ValidationFailed, Type: challengeType, Problem: problem}, nil, commitTimeout)
+		},
 		key: jobKey{order: id.Order, index: id.Index},
 		markStarted: func(timeout time.Duration) (*reply, error) {
 			return f.recordValidation(id, shardapi.Validation{Stage: shardapi.ValidationStarted, Type: challengeType, Thumbprint: thumbprint}, nil, timeout)

@@ -57,8 +57,8 @@ func (f *Frontend) finalizeOrder(e *exchange) error {
 func (f *Frontend) checkFinalization(e *exchange, csr string) (*shardapi.OrderState, []byte, error) {
 	if recent := f.recent.take(e); recent != nil && recent.state.CurrentStatus() == acme.StatusReady {
 		// A refusal applies only if the order is still ready, which takes a read.
-		if publicKeyInfo, err := f.checkReadyOrder(e, csr, &recent.state.Order); err == nil {
-			return recent.state, publicKeyInfo, nil
+		if publicKeyInfo, err := f.checkReadyOrder(e, csr, &recent.state.Order); err == nil || errors.Is(err, rpc.ErrUnavailable) {
+			return recent.state, publicKeyInfo, err
 		}
 	}
 	reply, err := f.fetchOrder(e, shardapi.OrderRequest{})
@@ -129,7 +129,11 @@ func (f *Frontend) newFinalizationJob(e *exchange, state *shardapi.OrderState, p
 		}
 		return current, nil
 	}
+	fail := func(problem *acme.Problem) (*reply, error) {
+		return send(&shardapi.FinalizeRequest{Stage: shardapi.FinalizationFailed, Problem: problem}, commitTimeout)
+	}
 	return job[reply]{
+		isResumed: requestTime.IsZero(), fail: fail,
 		key: jobKey{order: id, keyHash: sha256.Sum256(publicKeyInfo)},
 		markStarted: func(timeout time.Duration) (*reply, error) {
 			return send(&shardapi.FinalizeRequest{Stage: shardapi.FinalizationStarted}, timeout)
@@ -142,24 +146,27 @@ func (f *Frontend) newFinalizationJob(e *exchange, state *shardapi.OrderState, p
 			}
 			return func() (current *reply, err error) {
 				if problem != nil {
-					return send(&shardapi.FinalizeRequest{Stage: shardapi.FinalizationFailed, Problem: problem}, commitTimeout)
+					return fail(problem)
 				}
 				// Each attempt follows its own checks. The shard ignores a refusal if an earlier attempt has committed.
 				jobID := shardapi.NewJobID()
 				issuance.HasPassedLimit = reservation.HasExemption()
+				wasSent := false
 				for range commitAttemptCount {
 					var request *shardapi.FinalizeRequest
 					if request, err = f.prepareIssuance(&state.Order, issuance, publicKeyInfo, requestTime); err != nil {
-						return nil, err
+						break
 					}
 					if request.Stage == shardapi.FinalizationSequenced {
-						request.Job = jobID
+						request.Job, wasSent = jobID, true
 					}
 					if current, err = send(request, commitTimeout/commitAttemptCount); !errors.Is(err, rpc.ErrUnavailable) {
 						break
 					}
 				}
-				if err == nil && current.State.Finalization.Job == jobID {
+				if err != nil && wasSent {
+					f.settleWhenKnown(reservation, id, jobID)
+				} else if err == nil && current.State.Finalization.Job == jobID {
 					reservation.Settle(true)
 					f.reportCertificate(client, &current.State.Order)
 				}

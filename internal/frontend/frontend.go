@@ -114,6 +114,8 @@ type Frontend struct {
 	jobs jobSet
 	// usedShardCount is the highest OrderShardCount so far. The first establishedShardCount shards are known to be established.
 	usedShardCount, establishedShardCount atomic.Int64
+	// unknownOutcomeCount is the number of goroutines of settleWhenKnown.
+	unknownOutcomeCount atomic.Int64
 
 	ctx        context.Context // ends at Close
 	cancel     context.CancelFunc

@@ -3,6 +3,7 @@ package frontend
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"sync"
 	"time"
 
@@ -29,6 +30,9 @@ type job[Reply any] struct {
 	reserve func(*exchange) (*quota.Reservation, error)
 	// check returns the function that stores its result, and settles reservation if that result counts.
 	check func(ctx context.Context, reservation *quota.Reservation) (commit func() (*Reply, error), err error)
+	// fail stores a refusal as the result. It applies if isResumed, since no response to a poll can report one.
+	fail      func(*acme.Problem) (*Reply, error)
+	isResumed bool
 	// markStarted stores that the check has started, so that a poll on any frontend resumes it.
 	markStarted func(timeout time.Duration) (*Reply, error)
 }
@@ -127,6 +131,9 @@ func (j job[Reply]) run(f *Frontend, slot admission.Slot, owner *account) (*Repl
 	releaseSlot := sync.OnceFunc(slot.Release)
 	defer releaseSlot()
 	reservation, err := j.reserve(&exchange{startTime: time.Now(), account: owner})
+	if problem, ok := errors.AsType[*acme.Problem](err); ok && problem.Type == acme.RateLimited && j.isResumed {
+		return j.fail(problem)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -34,7 +34,8 @@ func (f *Frontend) createOrder(e *exchange) error {
 	}
 	order := shardapi.Order{Account: e.account.ID, Identifiers: identifiers, Profile: request.Profile, Replaces: request.Replaces}
 	createdAt := f.config.Clock.Now().Add(-time.Since(e.startTime)) // The wait for admission counts as latency.
-	order.ID = shardapi.NewOrderID(selectWorkingShard(&order, settings), createdAt)
+	shard, isDiverted := selectWorkingShard(&order, settings)
+	order.ID, order.IsDiverted = shardapi.NewOrderID(shard, createdAt), isDiverted
 	rand.Read(order.TokenSeed[:])
 	replaced, isRenewalDue, err := f.findReplacedOrder(e, &order)
 	if err != nil {

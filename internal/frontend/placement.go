@@ -29,10 +29,10 @@ func selectOrderShard(owner shardapi.AccountID, first acme.Identifier, shardCoun
 }
 
 // selectWorkingShard is selectOrderShard, but spreads the orders of a shard that is down over the others.
-func selectWorkingShard(order *shardapi.Order, settings *activeSettings) uint16 {
-	shard := selectOrderShard(order.Account, order.Identifiers[0], settings.OrderShardCount)
+func selectWorkingShard(order *shardapi.Order, settings *activeSettings) (shard uint16, isDiverted bool) {
+	shard = selectOrderShard(order.Account, order.Identifiers[0], settings.OrderShardCount)
 	if !settings.routes[shard].IsDown() {
-		return shard
+		return shard, false
 	}
 	var working []uint16
 	for number := range uint16(settings.OrderShardCount) {
@@ -41,9 +41,9 @@ func selectWorkingShard(order *shardapi.Order, settings *activeSettings) uint16 
 		}
 	}
 	if len(working) == 0 {
-		return shard
+		return shard, false
 	}
-	return working[selectOrderShard(order.Account, order.Identifiers[0], len(working))]
+	return working[selectOrderShard(order.Account, order.Identifiers[0], len(working))], true
 }
 
 // InspectShards returns a warning for each shard in use that this frontend does not reach itself. isIsolated means that it
@@ -103,6 +103,10 @@ func (f *Frontend) storeOrder(e *exchange, order *shardapi.Order, replaced *shar
 		}
 	}
 	if replaced != nil {
+		// A claim for an order on a shard that does not answer would hold until that shard returns.
+		if _, err := shardapi.GetOrder.Call(shard, &shardapi.OrderRequest{ID: order.ID}, e.getTimeout()); err != nil {
+			return nil, err
+		}
 		if err := f.claimReplacement(e, order, *replaced); err != nil {
 			return nil, err
 		}

@@ -12,9 +12,10 @@ import (
 
 const (
 	// maxReservationWait bounds the wait, from the start of a request, for events in progress that hold the rest of an allowance.
-	maxReservationWait      = 3 * time.Second
-	reservationPollInterval = 100 * time.Millisecond
-	countsSaveInterval      = time.Minute
+	maxReservationWait                            = 3 * time.Second
+	reservationPollInterval                       = 100 * time.Millisecond
+	countsSaveInterval                            = time.Minute
+	maxUnknownOutcomeCount, unknownOutcomeTimeout = 1 << 14, time.Hour
 )
 
 // saveCounts writes Config.CountsFile periodically, and once more at Close.
@@ -53,7 +54,7 @@ func (f *Frontend) reserveEvent(e *exchange, demands []quota.Demand, selectMode 
 		case refusal.Problem != nil:
 			return nil, refusal.Problem
 		case time.Since(e.startTime) >= maxReservationWait:
-			return nil, newUnavailable("requests in progress may reach the limit " + string(refusal.Kind))
+			return nil, newUnavailable("the CA cannot tell yet whether the limit " + string(refusal.Kind) + " is reached")
 		}
 		time.Sleep(reservationPollInterval/2 + rand.N(reservationPollInterval))
 	}
@@ -71,7 +72,7 @@ func (f *Frontend) reserveOrder(e *exchange, order *shardapi.Order, isRenewalDue
 		demands = append(demands, newNameSetDemand(order, quota.CheckOnly))
 	}
 	if !order.Renewal {
-		demands = append(demands, quota.Demand{Kind: quota.OrdersPerAccount, Subject: e.account.url})
+		demands = appendExemptibleDemand(demands, order, quota.Demand{Kind: quota.OrdersPerAccount, Subject: e.account.url})
 	}
 	return f.reserveEvent(e, appendDomainDemands(demands, order, quota.CheckOnly), func(kind quota.Kind) (mode quota.Mode, err error) {
 		if kind != quota.OrdersPerAccount && kind != quota.CertificatesPerDomain {
@@ -121,8 +122,39 @@ func newNameSetDemand(order *shardapi.Order, mode quota.Mode) quota.Demand {
 func appendDomainDemands(demands []quota.Demand, order *shardapi.Order, mode quota.Mode) []quota.Demand {
 	if !order.Renewal {
 		for _, domain := range quota.ListRegisteredDomains(order.Identifiers) {
-			demands = append(demands, quota.Demand{Kind: quota.CertificatesPerDomain, Subject: domain, Mode: mode})
+			demands = appendExemptibleDemand(demands, order, quota.Demand{Kind: quota.CertificatesPerDomain, Subject: domain, Mode: mode})
 		}
 	}
 	return demands
+}
+
+// appendExemptibleDemand appends demand, whose limit exempts renewals. A diverted order may be one, so it is counted separately.
+func appendExemptibleDemand(demands []quota.Demand, order *shardapi.Order, demand quota.Demand) []quota.Demand {
+	if order.IsDiverted {
+		demands = append(demands, quota.Demand{Kind: demand.Kind, Subject: demand.Subject, Mode: quota.CheckOnly})
+		demand.IsSeparate = true
+	}
+	return append(demands, demand)
+}
+
+// settleWhenKnown takes over the reservation of a finalization whose write had no reply, and settles it once the shard shows the outcome.
+func (f *Frontend) settleWhenKnown(reservation *quota.Reservation, id shardapi.OrderID, jobID shardapi.JobID) {
+	if f.unknownOutcomeCount.Add(1) > maxUnknownOutcomeCount {
+		f.unknownOutcomeCount.Add(-1)
+		return
+	}
+	detached, deadline := reservation.Detach(), time.Now().Add(unknownOutcomeTimeout)
+	go func() {
+		defer f.unknownOutcomeCount.Add(-1)
+		// A write that was queued during the outage can commit after the first read.
+		for readCount := 0; readCount < 2 && time.Now().Before(deadline) && timeutil.Sleep(f.ctx, time.Second) == nil; {
+			if reply, err := shardapi.GetOrder.CallContext(f.ctx, f.getShard(id.Shard()), &shardapi.OrderRequest{ID: id}, responseTimeout); err == nil {
+				if readCount++; reply.State != nil && reply.State.Finalization.Job == jobID {
+					detached.Settle(true)
+					return
+				}
+			}
+		}
+		detached.Settle(false)
+	}()
 }

@@ -124,7 +124,7 @@ func TestLimitHoldsAcrossFrontendsAndRefills(t *testing.T) {
 			if count != step.expectedCount || refusal.Problem.Type != acme.RateLimited || refusal.Problem.RetryAfterSeconds != step.retrySeconds {
 				t.Errorf("%+v: allowed %d, then %+v", step, count, refusal.Problem)
 			}
-			if _, refusal := c.frontends[1].limiter.Reserve([]Demand{{FailedValidations, step.subject, CheckOnly}}, time.Second); refusal != nil {
+			if _, refusal := c.frontends[1].limiter.Reserve([]Demand{{Kind: FailedValidations, Subject: step.subject, Mode: CheckOnly}}, time.Second); refusal != nil {
 				t.Errorf("%+v: expected a refusal of this kind only", step)
 			}
 		}

@@ -30,6 +30,8 @@ type Demand struct {
 	Kind    Kind
 	Subject string
 	Mode    Mode
+	// IsSeparate selects a second allowance of the same size, for events that may be exempt. Its refusal is never final.
+	IsSeparate bool
 }
 
 // Refusal names a limit that does not allow an event.
@@ -61,6 +63,9 @@ func (l *Limiter) Reserve(demands []Demand, timeout time.Duration) (*Reservation
 	r := &Reservation{limiter: l, settings: l.settings.Load(), holdID: rand.Uint64(), items: make([]reservationItem, len(demands))}
 	for i, demanded := range demands {
 		r.items[i] = reservationItem{Demand: demanded, subject: r.settings.describeSubject(demanded.Kind, demanded.Subject), wait: waitForHolds}
+		if demanded.IsSeparate {
+			r.items[i].subject.Key = ^r.items[i].subject.Key
+		}
 		if demanded.Mode == CountOnly || demanded.Mode == Ignore {
 			r.items[i].wait, r.items[i].isAnswered = 0, true
 		}
@@ -112,7 +117,7 @@ func (r *Reservation) askOwners(timeout time.Duration) (hasFailure bool) {
 }
 
 func (i *reservationItem) describeRefusal() *Refusal {
-	if i.wait == waitForHolds {
+	if i.wait == waitForHolds || i.IsSeparate {
 		return &Refusal{Kind: i.Kind}
 	}
 	seconds := int(math.Ceil(i.wait.Seconds()))
@@ -126,6 +131,13 @@ func (i *reservationItem) describeRefusal() *Refusal {
 // HasExemption reports whether the event counts against a limit that may not refuse it.
 func (r *Reservation) HasExemption() bool {
 	return slices.ContainsFunc(r.items, func(item reservationItem) bool { return item.Mode == CountOnly })
+}
+
+// Detach moves the reservation to the result.
+func (r *Reservation) Detach() *Reservation {
+	detached := *r
+	r.items = nil
+	return &detached
 }
 
 // Settle ends the reservation, and counts the event if it has occurred. Later calls have no effect.

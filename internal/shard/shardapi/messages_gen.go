@@ -1921,8 +1921,8 @@ func (z *ListOrdersRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendBytes(o, (z.Account)[:])
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Identifiers)))
@@ -1946,6 +1946,7 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Renewal)
 	o = msgp.AppendUint64(o, z.OverrideID)
 	o = msgp.AppendUint32(o, z.Era)
+	o = msgp.AppendBool(o, z.IsDiverted)
 	return
 }
 
@@ -2090,6 +2091,14 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsDiverted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsDiverted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2108,7 +2117,7 @@ func (z *Order) Msgsize() (s int) {
 	for za0003 := range z.Identifiers {
 		s += z.Identifiers[za0003].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (len(z.Reused) * (13 + (16 * (msgp.ByteSize)) + msgp.Uint8Size)) + msgp.StringPrefixSize + len(z.Profile) + msgp.StringPrefixSize + len(z.Replaces) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint32Size
+	s += msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (len(z.Reused) * (13 + (16 * (msgp.ByteSize)) + msgp.Uint8Size)) + msgp.StringPrefixSize + len(z.Profile) + msgp.StringPrefixSize + len(z.Replaces) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize
 	return
 }
 

@@ -51,6 +51,8 @@ type Order struct {
 	OverrideID uint64
 	// Era is the number of times that the shard had set its time back when it created the order.
 	Era uint32
+	// IsDiverted means that the shard which its names select was down, so Renewal may be wrongly false.
+	IsDiverted bool
 }
 
 // AuthorizationID names the authorization that an order created for one of its identifiers.
