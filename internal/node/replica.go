@@ -69,11 +69,8 @@ func (n *node) newReplicaRole(replica *raftgroup.Replica, getStatus func() nodea
 			replica.SetUnfit(raftgroup.CauseClock, reason)
 		},
 		overrideFloor: func() error {
-			if replica.Status().Ready {
-				return nil // The replica waits for nothing, as after an override on another one.
-			}
 			result := make(chan error, 1)
-			n.loop.Post(func() { replica.RequestOverride(func(err error) { result <- err }) })
+			n.loop.Post(func() { replica.OverrideUnlessServing(func(err error) { result <- err }) })
 			select {
 			case err := <-result:
 				return err

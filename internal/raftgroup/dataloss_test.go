@@ -74,6 +74,38 @@ func TestMajorityOfEmptyDisksWaitsForOverride(t *testing.T) {
 	}
 }
 
+func TestOverrideOnReadyReplicaActsOnlyIfTheGroupIsLost(t *testing.T) {
+	for _, isLeader := range []bool{false, true} {
+		t.Run(fmt.Sprint("leader=", isLeader), func(t *testing.T) {
+			g := startTestGroup(t, 3)
+			g.commit(1)
+			g.checkConvergence()
+			survivor, followers := g.splitRoles()
+			if !isLeader {
+				survivor = followers[0]
+			}
+			override := func() {
+				outcome := new(errPending)
+				survivor.Process().Post(func() { survivor.replica.OverrideUnlessServing(func(err error) { *outcome = err }) })
+				requireErrorIs(t, g.awaitOutcome(outcome), nil)
+				g.checkConvergence()
+			}
+			if override(); slices.Contains(survivor.list.commands, "override") {
+				t.Fatal("a group that serves has applied an override")
+			}
+			for _, member := range g.members {
+				if member != survivor {
+					member.restartWithDisk(simenv.NewDisk())
+				}
+			}
+			if !survivor.replica.Status().Ready {
+				t.Fatal("the survivor has noticed the loss already")
+			}
+			override()
+		})
+	}
+}
+
 func TestMinorityOfEmptyDisksRecoversByItself(t *testing.T) {
 	g, holders, _ := commitOnMajority(t, 5, 3)
 	holders[0].restartWithDisk(simenv.NewDisk())

@@ -18,6 +18,28 @@ func (r *Replica) RequestOverride(done func(error)) {
 	}
 }
 
+// OverrideUnlessServing is RequestOverride, but does nothing if a leader proves that the group serves, as it does after an
+// override on another replica. Status.Ready is no proof, because it outlasts the loss of the quorum.
+func (r *Replica) OverrideUnlessServing(done func(error)) {
+	finish := func(isServing bool) {
+		if isServing {
+			done(nil)
+		} else {
+			r.RequestOverride(done)
+		}
+	}
+	switch s := r.session; {
+	case s == nil || !r.Status().Ready:
+		finish(false)
+	case s.serving:
+		r.Read(func(err error) { finish(err == nil) })
+	default:
+		r.callPeers(methodRejoin, func(answers map[uint64]*report) {
+			finish(answers[s.leaderID] != nil && s.peers[s.leaderID].ready)
+		})
+	}
+}
+
 func makeOverrideError(reason string) error {
 	return fmt.Errorf("the replica cannot use its data (%s); repair the disk, unpack a complete backup, or move the data directory away to start empty", reason)
 }

@@ -9,6 +9,7 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/sim/simenv"
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 func restartWithDisks(nodes []*node, getDisk func(*node) *simenv.Disk) {
@@ -79,10 +80,7 @@ func TestShardWithOnlyEmptyDisksWaitsForOverride(t *testing.T) {
 
 // restoreShardBackups makes the shard forget 3 logged orders, while the sequencer is cut off.
 func (s scenario) restoreShardBackups() {
-	backups := make(map[*node]*simenv.Disk)
-	for _, n := range s.shard.nodes {
-		backups[n] = n.Disk.Clone()
-	}
+	backups := s.shard.cloneDisks()
 	s.issue(3)
 	s.forgetOrdersAfter(2)
 	for _, n := range s.shard.nodes {
@@ -101,6 +99,23 @@ func TestShardWithOnlyOldDisksWaitsForOverride(t *testing.T) {
 	s.overrideDataLoss(s.shard)
 	s.issue(4)
 	s.finish()
+}
+
+// No other node has a record of the deactivation, so nothing shows that the disks are old.
+func TestKnownIssueShardWithOnlyOldDisksForgetsDeactivation(t *testing.T) {
+	s := startScenario(t)
+	var account *shardapi.Account
+	s.createAccount(1, func(created *shardapi.Account) { account = created })
+	s.waitUntil("an account exists", s.isIdle)
+	s.Run(time.Second)
+	backups := s.shard.cloneDisks()
+	s.deactivateAccount(*account, func() {})
+	s.waitUntil("the account is deactivated", s.isIdle)
+	restartWithDisks(s.shard.nodes, func(n *node) *simenv.Disk { return backups[n] })
+	s.Run(10 * time.Second)
+	callUntilAnswered(s.client, shardapi.GetAccount, &shardapi.AccountRequest{ID: account.ID}, s.checkDeactivated)
+	s.run(10 * time.Second)
+	testutil.ExpectFailure(t, s.violation, "after its deactivation")
 }
 
 func TestOrderThatWouldReuseALoggedSequenceNumberNamesTheLoss(t *testing.T) {
@@ -189,10 +204,7 @@ func TestRepeatedRestoreFromOneBackupReusesNoEpoch(t *testing.T) {
 func TestSequencerWithDamagedStateSuppliesItsLog(t *testing.T) {
 	s := startScenario(t)
 	s.Run(time.Second)
-	backups := make(map[*node]*simenv.Disk)
-	for _, n := range s.sequencers.nodes {
-		backups[n] = n.Disk.Clone()
-	}
+	backups := s.sequencers.cloneDisks()
 	damaged, rolledBack := s.loseOnlyQuorum(s.sequencers)
 	rolledBack.restartWithDisk(backups[rolledBack], false)
 	for _, name := range damaged.Disk.ListFiles() {

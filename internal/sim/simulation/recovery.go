@@ -73,11 +73,10 @@ func (r *recovery) injectFaults(event func()) {
 
 func (r *recovery) recoverFromLoss(g *group) {
 	r.eventCount = 0 // The limit applies to each loss.
-	earlierDisks, stableCount := make(map[*node]*simenv.Disk), 0
+	var earlierDisks map[*node]*simenv.Disk
+	stableCount := 0
 	r.injectFaults(func() {
-		for _, n := range g.nodes {
-			earlierDisks[n] = n.Disk.Clone()
-		}
+		earlierDisks = g.cloneDisks()
 		kinds := listLossKinds()
 		kind := kinds[r.Random.IntN(len(kinds))]
 		r.logger.Info("loss: "+kind.name, "group", g.name)
@@ -148,6 +147,14 @@ func (r *recovery) overrideWaits(g *group) (hasOverridden bool) {
 		}
 	}
 	return hasOverridden
+}
+
+func (g *group) cloneDisks() map[*node]*simenv.Disk {
+	disks := make(map[*node]*simenv.Disk)
+	for _, n := range g.nodes {
+		disks[n] = n.Disk.Clone()
+	}
+	return disks
 }
 
 func (g *group) isReady() bool {

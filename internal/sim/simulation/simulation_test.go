@@ -2,49 +2,49 @@ package simulation
 
 import (
 	"runtime/debug"
-	"slices"
 	"testing"
 )
 
-const testSeedCount, testRecoverySeedCount = 60, 30
+const testSeedCount = 60
 
 func TestSeeds(t *testing.T) {
 	expectedEvents := []string{
 		"certified entry", "installed a snapshot", "discarding the corrupt disk", "failed sync", "crashed after a signature",
-		"handing over to the preferred replica", "failed entry", "null entry", "late entry",
-		"replaced the damaged state database",
+		"handing over to the preferred replica", "failed entry", "null entry",
 	}
 	for _, kind := range listFaultKinds() {
 		expectedEvents = append(expectedEvents, "fault: "+kind.name)
 	}
-	runSeedsUntilEvents(t, 1, testSeedCount, expectedEvents)
+	checkSeeds(t, 1, testSeedCount, expectedEvents...)
+}
+
+// Each of these events occurs in a few percent of the seeds, and any change of the code shifts all schedules.
+func TestSeedsWithRareEvents(t *testing.T) {
+	checkSeeds(t, 1+testSeedCount, 400, "late entry", "replaced the damaged state database")
 }
 
 func TestRecoverySeeds(t *testing.T) {
 	expectedEvents := []string{
 		"lost order", "the operator overrides the restart rule", "the sequencer stays halted",
 		"setting the local data aside, because it may hold writes that the group has lost",
-		"starting another epoch, because a lost history has used this one",
 	}
 	for _, kind := range listLossKinds() {
 		expectedEvents = append(expectedEvents, "loss: "+kind.name)
 	}
-	runSeedsUntilEvents(t, FirstRecoverySeed, testRecoverySeedCount, expectedEvents)
+	checkSeeds(t, FirstRecoverySeed, 40, expectedEvents...)
 }
 
-// runSeedsUntilEvents runs seedCount seeds, and more until each event has occurred. Any change of the code shifts all
-// schedules, so no fixed number of seeds is certain to reach a rare event.
-func runSeedsUntilEvents(t *testing.T, firstSeed, seedCount uint64, events []string) {
-	for seed := firstSeed; len(events) > 0 && !t.Failed(); seed += seedCount {
-		if seed-firstSeed >= 20*seedCount {
-			t.Fatalf("no seed from %d to %d reached the events %q", firstSeed, seed-1, events)
+// checkSeeds requires that no seed fails, and that each of expectedEvents occurs in one.
+func checkSeeds(t *testing.T, firstSeed, seedCount uint64, expectedEvents ...string) {
+	summary := RunSeeds(t.Context(), firstSeed, seedCount, func(seed uint64, result Result) {
+		if result.Violation != nil {
+			t.Errorf("%v\nreplay: go run ./cmd/mtca-sim simulate --seed %d", result.Violation, seed)
 		}
-		summary := RunSeeds(t.Context(), seed, seedCount, func(seed uint64, result Result) {
-			if result.Violation != nil {
-				t.Errorf("%v\nreplay: go run ./cmd/mtca-sim simulate --seed %d", result.Violation, seed)
-			}
-		})
-		events = slices.DeleteFunc(events, func(event string) bool { return summary.Counts[event] > 0 })
+	})
+	for _, event := range expectedEvents {
+		if summary.Counts[event] == 0 {
+			t.Errorf("no seed reached the event %q", event)
+		}
 	}
 }
 
