@@ -175,7 +175,7 @@ func TestSegmentsAreArchivedAndThenPruned(t *testing.T) {
 	testcluster.BuildProgram(t, "mtca") // skips a short test before the server starts
 	server := s3test.Start(t)
 	settings := formatArchiveSettings(t, server, server.Config.Endpoint, 0)
-	cluster := testcluster.Start(t, "--initial-log", generateExpiredLog(t, size), testcluster.WithSettings(t, settings))
+	cluster := testcluster.Start(t, "--landmark-interval=2s", "--initial-log", generateExpiredLog(t, size), testcluster.WithSettings(t, settings))
 	nodeCount := len(cluster.ListNames(config.RoleSequencer, config.RoleReader, config.RoleMirror))
 	waitForObjects := func(countPerNode int) {
 		t.Helper()

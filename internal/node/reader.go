@@ -22,7 +22,13 @@ func (n *node) startReader() (*role, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.startMaintenance(func() []maintenance.Log { return n.listMaintainedLogs(server.Store()) })
+	n.startMaintenance(func() []maintenance.Log {
+		logs := n.listMaintainedLogs(server.Store())
+		for index := range logs {
+			logs[index].LandmarkSize = server.GetLandmarkSize(uint16(index + 1))
+		}
+		return logs
+	})
 	prefixURLs := n.config.Cluster.Log.ListNamedURLs()
 	n.serveReadOnly(func(request publichttp.Request) publichttp.Response {
 		request.Path = publichttp.TrimBasePath(request.Path, prefixURLs...)

@@ -157,6 +157,11 @@ func (r *Reader) loadView() error {
 // Store returns the reader's log store.
 func (r *Reader) Store() *logstore.Store { return r.store }
 
+// GetLandmarkSize returns the size of the latest landmark of a log.
+func (r *Reader) GetLandmarkSize(logNumber uint16) uint64 {
+	return r.view.Load().events.GetLatestLandmark(logNumber).Size
+}
+
 // Close stops the reader. Requests in progress may fail.
 func (r *Reader) Close() error {
 	r.cancel()

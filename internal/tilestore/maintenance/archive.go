@@ -13,11 +13,11 @@ import (
 const maxProbedDamage = 128
 
 // offloadInput changes whenever another segment may be due for the archive.
-type offloadInput struct{ sealedSize, publishedSegment, repairCount uint64 }
+type offloadInput struct{ sealedSize, publishedSegment, landmarkSegment, repairCount uint64 }
 
-// offloadSegments leaves on the disk what the node reads when it starts and when it extends its checkpoint.
+// offloadSegments leaves on the disk what the node reads when it starts and when it extends its checkpoint or landmarks.
 func (m *logMaintainer) offloadSegments(ctx context.Context) error {
-	input := offloadInput{m.getSealedSize(), m.PublishedSize / m.Store.SegmentSize(), m.Store.RepairCount()}
+	input := offloadInput{m.getSealedSize(), m.PublishedSize / m.Store.SegmentSize(), m.LandmarkSize / m.Store.SegmentSize(), m.Store.RepairCount()}
 	if !m.policy.HasArchive || input == m.offloaded {
 		return nil
 	}
@@ -27,7 +27,7 @@ func (m *logMaintainer) offloadSegments(ctx context.Context) error {
 			m.releasedSize = input.sealedSize
 		}
 	}
-	if err := m.Store.Offload(ctx, m.policy.LocalBytes, m.PublishedSize); err != nil {
+	if err := m.Store.Offload(ctx, m.policy.LocalBytes, m.PublishedSize, m.LandmarkSize); err != nil {
 		return err
 	}
 	m.offloaded = input

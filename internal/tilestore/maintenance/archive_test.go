@@ -14,6 +14,7 @@ import (
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/internal/tilestore/storetest"
+	"heliotrope.example/mtca/mtc"
 )
 
 func TestArchivingFlushesTheOwnerAndKeepsThePublishedRootLocal(t *testing.T) {
@@ -37,6 +38,20 @@ func TestArchivingFlushesTheOwnerAndKeepsThePublishedRootLocal(t *testing.T) {
 	defer archive.StartOutage(false)()
 	if _, err := log.Store.Root(segmentSize + 10); !errors.Is(err, storetest.ErrUnavailable) {
 		t.Errorf("error is %v, expected that the segment is archived once the checkpoint has passed it", err)
+	}
+}
+
+func TestNextLandmarkIsVerifiableWithoutTheArchive(t *testing.T) {
+	const landmarkSize, size = 2*segmentSize - 10, 2*segmentSize + 10
+	archive := &storetest.Archive{}
+	log := Log{Store: storetest.Create(t, tilestore.Options{Archive: archive}, storetest.NewEntries(t, size)), PublishedSize: size, LandmarkSize: landmarkSize}
+	testutil.RequireNoError(t, newMaintainer(Policy{HasArchive: true}).maintainLog(t.Context(), log, getTime(0)))
+	defer archive.StartOutage(false)()
+	left, right := mtc.CoverInterval(landmarkSize, size)
+	for _, subtree := range []mtc.Subtree{left, right} {
+		if _, err := log.Store.HashSubtree(subtree); err != nil {
+			t.Errorf("subtree %v: %v", subtree, err)
+		}
 	}
 }
 

@@ -46,6 +46,8 @@ type Log struct {
 	Store  *tilestore.Store // nil while the log has none
 	// PublishedSize is the size of the node's checkpoint. Later entries are never pruned.
 	PublishedSize uint64
+	// LandmarkSize is where a reader starts to verify the next landmark, before any later event. Otherwise it is 0.
+	LandmarkSize uint64
 	// PruningLimit, if not nil, is the index from which no entry is pruned, however old.
 	PruningLimit *uint64
 	// ReleaseEntries, if not nil, is called before entries are pruned or archived. It returns the index from
