@@ -109,7 +109,13 @@ func FetchCheckpoint(ctx context.Context, logURL string) (*mtc.SignedCheckpoint,
 
 // WaitUntilLogged waits until every reader and mirror serves the same checkpoint, whose entries include those of
 // certificates, and returns that checkpoint. Issuance must have stopped.
-func (c *Cluster) WaitUntilLogged(certificates []*Certificate) (checkpoint mtc.Checkpoint) {
+func (c *Cluster) WaitUntilLogged(certificates []*Certificate) mtc.Checkpoint {
+	c.t.Helper()
+	return c.WaitUntilLoggedFrom(0, certificates)
+}
+
+// WaitUntilLoggedFrom is WaitUntilLogged for a log that may be pruned below minimumIndex, which starts a tile.
+func (c *Cluster) WaitUntilLoggedFrom(minimumIndex uint64, certificates []*Certificate) (checkpoint mtc.Checkpoint) {
 	c.t.Helper()
 	logURLs := append([]string(nil), c.ReaderLogURLs...)
 	for _, mirror := range c.Mirrors {
@@ -121,7 +127,7 @@ func (c *Cluster) WaitUntilLogged(certificates []*Certificate) (checkpoint mtc.C
 	}
 	testutil.WaitUntil(c.t, Timeout, func() error {
 		for index, logURL := range logURLs {
-			current, err := checkLogged(c.t.Context(), logURL, results)
+			current, err := checkLogged(c.t.Context(), logURL, minimumIndex, results)
 			if err != nil {
 				return fmt.Errorf("%s: %w", logURL, err)
 			}
@@ -136,7 +142,7 @@ func (c *Cluster) WaitUntilLogged(certificates []*Certificate) (checkpoint mtc.C
 }
 
 // checkLogged checks that the entry of each certificate is at its index in the log at logURL.
-func checkLogged(ctx context.Context, logURL string, certificates []*verify.Result) (mtc.Checkpoint, error) {
+func checkLogged(ctx context.Context, logURL string, minimumIndex uint64, certificates []*verify.Result) (mtc.Checkpoint, error) {
 	client, err := logclient.New(logURL, nil)
 	if err != nil {
 		return mtc.Checkpoint{}, err
@@ -146,7 +152,7 @@ func checkLogged(ctx context.Context, logURL string, certificates []*verify.Resu
 		return mtc.Checkpoint{}, err
 	}
 	tree := client.NewTree(signed.Checkpoint)
-	var leafHashes []mtc.Hash
+	leafHashes := make([]mtc.Hash, minimumIndex)
 	for uint64(len(leafHashes)) < signed.Size {
 		entries, err := tree.ReadBundle(ctx, uint64(len(leafHashes))/mtc.TileWidth, new([]byte))
 		if err != nil {
