@@ -63,6 +63,11 @@ func (n *Node) GetPruningLimit(caID mtc.TrustAnchorID, logNumber uint16) uint64 
 	return 0
 }
 
+// MayRetainLonger reports whether the node's policy can keep an entry that another node has rightly pruned.
+func (n *Node) MayRetainLonger() bool {
+	return n.Storage.RetentionDays != minRetentionDays || len(n.Storage.SafeToPruneBefore) > 0 || n.Cluster != nil && n.Cluster.Policy.IsPublic()
+}
+
 // StoresLog reports whether nodes of the role hold a copy of the log.
 func (r Role) StoresLog() bool { return r == RoleSequencer || r == RoleReader || r == RoleMirror }
 

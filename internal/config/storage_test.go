@@ -57,3 +57,14 @@ func TestPruningLimitFollowsTheRootProgram(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheShortestRetentionDiscardsSkippedEntries(t *testing.T) {
+	for index, node := range []Node{
+		{Storage: Storage{RetentionDays: 35}}, {}, {Storage: Storage{RetentionDays: 3650}}, {Storage: Storage{RetentionDays: 35}, Cluster: NewCluster()},
+		{Storage: Storage{RetentionDays: 35, SafeToPruneBefore: map[string]uint64{"32473.1": 0}}},
+	} {
+		if retains := node.MayRetainLonger(); retains != (index > 0) {
+			t.Errorf("%+v: MayRetainLonger is %t", node.Storage, retains)
+		}
+	}
+}

@@ -158,7 +158,8 @@ func (c *Copier) fetchBatches(log *Log, start, end uint64, consume func(*sequenc
 		}
 		for i := range reply.Records {
 			record := &reply.Records[i]
-			if err := log.VerifyBatch(record); err != nil {
+			// A record can outlive its entries, whose certificates have then long expired.
+			if err := log.VerifyBatch(record); err != nil && (!errors.Is(err, tilestore.ErrPruned) || errors.Is(err, tilestore.ErrConflict)) {
 				return 0, err
 			}
 			if err := consume(record); err != nil {

@@ -83,3 +83,12 @@ func TestPrunedSegmentBlocksNoOtherRepair(t *testing.T) {
 	}
 	checkBatches(t, log, 512, target.Size)
 }
+
+func TestCopyAcceptsRecordsOfPrunedEntries(t *testing.T) {
+	source, sourceLog := openStore(t, vfs.NewMem())
+	target := extendLog(t, sourceLog, "entry", 500)
+	testutil.RequireNoError(t, errors.Join(source.Sync(), sourceLog.Tiles.Prune(t.Context(), 512)))
+	destination, log := openStore(t, vfs.NewMem())
+	testutil.RequireNoError(t, copyTarget(source, destination, target))
+	checkBatches(t, log, 512, target.Size)
+}

@@ -62,7 +62,8 @@ func (n *node) getLogStoreOptions() tilestore.Options {
 // getTileOptions configures each tile store of a node that may have logCount logs.
 func (n *node) getTileOptions(logCount int) tilestore.Options {
 	return tilestore.Options{
-		OpenFileLimit: limitOpenSegments(countFileDescriptors(), logCount), PreservesSkipped: n.config.Storage.RetentionDays == 0,
+		OpenFileLimit:    limitOpenSegments(countFileDescriptors(), logCount),
+		PreservesSkipped: func() bool { return n.config.MayRetainLonger() || n.currentConfig.Load().MayRetainLonger() },
 	}
 }
 

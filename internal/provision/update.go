@@ -97,6 +97,9 @@ func (p *provisioner) updateNode(member, previousMember config.Member, previous 
 	if err != nil {
 		return err
 	}
+	if len(merged.Storage.SafeToPruneBefore) == 0 && merged.Storage.RetentionDays > 0 { // Earlier versions wrote no limit.
+		merged.Storage.SafeToPruneBefore = node.Storage.SafeToPruneBefore
+	}
 	return p.addNodeFile(member, merged)
 }
 

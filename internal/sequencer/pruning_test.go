@@ -1,11 +1,20 @@
 package sequencer_test
 
 import (
+	"errors"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heliotrope.example/mtca/internal/logstore"
+	"heliotrope.example/mtca/internal/sequencer"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
 	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/internal/tilestore/storetest"
+	"heliotrope.example/mtca/mtc"
 )
 
 // pruneReleased prunes log 1 of replica as far as the replica permits, once that is at least minimumIndex.
@@ -77,4 +86,35 @@ func TestReplicaWithoutItsLogStoreRecoversAfterItsPeersHavePruned(t *testing.T) 
 	issueAndPrune(t, cluster, shard, cluster.Replicas[:2]...)
 	sequencertest.StartNodes(replica)
 	cluster.WaitUntil("the replica is ready", func() bool { return replica.Status().Ready && replica.Status().Size == 900 })
+}
+
+func TestKnownIssueEmptiedReplicaNeedsTheEndOfTheInitialLog(t *testing.T) {
+	entries, isSeeding := storetest.NewEntries(t, 100), true
+	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
+		config.InitialLog = sequencer.InitialLog{Size: 100, Root: mtc.HashLeaves(tilestore.HashEntries(entries))}
+		if options := config.Tiles; isSeeding {
+			options.Directory = logstore.GetTileDirectory(options.FS, options.Directory, 1)
+			testutil.RequireNoError(t, storetest.Create(t, options, entries).Close())
+		}
+	}})
+	isSeeding = false
+	order := shard.Issue(500)[499]
+	cluster.StepClock(time.Hour)
+	cluster.DownloadLandmarkRelative(order, cluster.Readers...)
+	for _, replica := range cluster.Replicas {
+		pruneReleased(t, cluster, replica, 600)
+	}
+	replica := cluster.Replicas[0]
+	sequencertest.StopNodes(replica)
+	replica.Disk = vfs.NewCrashableMem()
+	sequencertest.StartNodes(replica)
+	var err error
+	cluster.WaitUntil("the replica is ready or has halted", func() bool {
+		status := replica.Status()
+		if strings.HasPrefix(status.Reason, "halted") {
+			err = errors.New(status.Reason)
+		}
+		return status.Ready || err != nil
+	})
+	testutil.ExpectFailure(t, err, "beyond the target size 100")
 }

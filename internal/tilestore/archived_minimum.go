@@ -50,6 +50,9 @@ func (s *Store) pruneArchive(ctx context.Context) error {
 	if s.files.archive == nil || count == 0 {
 		return nil
 	}
+	if err := s.checkNoClone(); err != nil {
+		return err
+	}
 	recordedCount, err := s.readArchivedCount()
 	if err == nil && recordedCount < count {
 		record := AppendHashes(binary.BigEndian.AppendUint64(nil, count), s.SegmentRoots()[count-1:count])

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/mtc"
@@ -92,7 +93,7 @@ func (s *Store) SkipTo(segmentRoots []mtc.Hash) error {
 // preserveEntries clones the store before a skip, because it may be the last copy of its entries. The
 // caller holds appendMutex and syncMutex.
 func (s *Store) preserveEntries() error {
-	if !s.preservesSkipped || s.Size() == s.MinimumIndex() {
+	if s.preservesSkipped == nil || !s.preservesSkipped() || s.Size() == s.MinimumIndex() {
 		return nil
 	}
 	path := fmt.Sprintf("%s%s%d", s.directory.path, durablefile.SupersededInfix, s.Size())
@@ -101,6 +102,18 @@ func (s *Store) preserveEntries() error {
 	}
 	s.logger.Warn("keeping a clone of the tile store, which skips to the minimum index of its source", "directory", path)
 	return Clone(s.directory.fs, s.directory.path, path)
+}
+
+// checkNoClone returns an error while a clone of preserveEntries exists, whose segments may be in the archive.
+func (s *Store) checkNoClone() error {
+	fs, path := s.directory.fs, s.directory.path
+	names, err := fs.List(fs.PathDir(path))
+	for _, name := range names {
+		if strings.HasPrefix(name, fs.PathBase(path)+durablefile.SupersededInfix) {
+			return fmt.Errorf("no object is deleted from the archive while %s exists", fs.PathJoin(fs.PathDir(path), name))
+		}
+	}
+	return err
 }
 
 // setPrunedCount sets the minimum index. The caller holds mutex.

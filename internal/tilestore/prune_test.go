@@ -110,12 +110,29 @@ func TestSkipToRejectsAnotherLogOrASmallerSize(t *testing.T) {
 func TestSkipPreservesTheEntriesOfAStoreThatIsNeverPruned(t *testing.T) {
 	const size = testSegmentSize + 300
 	log, options := newReferenceLog(4*testSegmentSize), getTestOptions(vfs.NewMem())
-	options.PreservesSkipped = true
+	options.PreservesSkipped = func() bool { return true }
 	store := openStore(t, options)
 	testutil.RequireNoError(t, errors.Join(log.appendTo(store, size), store.Sync(), store.SkipTo(log.levels[testSegmentHeight][:3])))
 	options.Directory += fmt.Sprint(".superseded-", size)
 	if clone := openStore(t, options); clone.Size() != size || log.compare(clone) != nil {
 		t.Errorf("the clone has size %d, expected %d; error %v", clone.Size(), size, log.compare(clone))
+	}
+}
+
+func TestArchivedSegmentsOfAPreservedStoreAreKept(t *testing.T) {
+	const size = 2 * testSegmentSize
+	log := newReferenceLog(4 * testSegmentSize)
+	options, archive := getArchiveOptions(vfs.NewMem())
+	options.PreservesSkipped = func() bool { return true }
+	store := openStore(t, options)
+	testutil.RequireNoError(t, errors.Join(log.appendTo(store, size), store.Sync(), store.Offload(t.Context(), 0, size), store.SkipTo(log.levels[testSegmentHeight][:3])))
+	options.Directory += fmt.Sprint(".superseded-", size)
+	if err, cloneErr := store.Prune(t.Context(), 0), log.compare(openStore(t, options)); err == nil || cloneErr != nil {
+		t.Errorf("Prune has the error %v, and the clone %v", err, cloneErr)
+	}
+	testutil.RequireNoError(t, errors.Join(options.FS.RemoveAll(options.Directory), store.Prune(t.Context(), 0)))
+	if archive.objects[formatSegmentName(0)] != nil {
+		t.Error("the archive keeps a segment after the clone was deleted")
 	}
 }
 

@@ -43,8 +43,9 @@ type Options struct {
 	ResidentBytes int64
 	// Archive, if not nil, receives the segments that Offload moves, and serves reads of them.
 	Archive Archive
-	// PreservesSkipped makes SkipTo keep a clone of a store that has entries, for an owner that never prunes.
-	PreservesSkipped bool
+	// PreservesSkipped, if not nil, reports whether SkipTo must keep a clone of a store that has entries, because
+	// the owner's policy may retain them.
+	PreservesSkipped func() bool
 	// Logger, if not nil, reports data that recovery discards.
 	Logger *slog.Logger
 }
@@ -59,7 +60,7 @@ type Store struct {
 	logger    *slog.Logger
 	suffixes  suffixCache
 
-	preservesSkipped bool
+	preservesSkipped func() bool
 	residentBytes    int64
 
 	// Lock order: appendMutex, syncMutex, mutex. No I/O happens under mutex.

@@ -1,35 +1,43 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"sort"
+	"time"
 
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/logclient"
 	"heliotrope.example/mtca/mtc"
 )
 
-// maxStallPassCount outlasts the longest delay between two attempts of the CA's uploader.
-const maxStallPassCount = 3
+const (
+	// maxStallPassCount outlasts the longest delay between two attempts of the CA's uploader.
+	maxStallPassCount = 3
+	// silentSourceTimeout is how long a source that may hold the last copy of some entries can be down before they are skipped.
+	silentSourceTimeout = 10 * time.Minute
+	// shortestRetention is the least Policy.Retention of any node.
+	shortestRetention = 35 * 24 * time.Hour
+)
 
 // catchUp does for a mirror what a CA cannot once it has pruned the mirror's position: it supplies
 // the missing segments, and a pending checkpoint from which the CA has a consistency proof.
-func (m *logMaintainer) catchUp(ctx context.Context) error {
+func (m *logMaintainer) catchUp(ctx context.Context, now time.Time) error {
 	if m.Mirror == nil || m.Store.Err() != nil {
 		return nil
 	}
 	announcedSize, pending, cosigned := m.Mirror.GetCheckpoints()
 	size := m.Store.Size()
 	if m.stallPassCount++; size != m.lastSize || announcedSize < m.getSegmentEnd(size) {
-		m.lastSize, m.stallPassCount = size, 0
+		m.lastSize, m.stallPassCount, m.firstSkipAttempt = size, 0, time.Time{}
 	}
 	var err error
 	if m.stallPassCount >= maxStallPassCount {
-		err = m.fetchNextSegment(ctx, pending, cosigned)
+		err = m.fetchNextSegment(ctx, now, pending, cosigned)
 	}
 	if sealedSize := m.getSealedSize(); 0 < pending.Size && pending.Size < sealedSize {
 		err = errors.Join(err, m.advancePending(ctx, sealedSize))
@@ -42,7 +50,7 @@ func (m *logMaintainer) getSegmentEnd(index uint64) uint64 {
 }
 
 // fetchNextSegment completes the store's last segment from any source, or skips what all have pruned.
-func (m *logMaintainer) fetchNextSegment(ctx context.Context, pending, cosigned mtc.Checkpoint) error {
+func (m *logMaintainer) fetchNextSegment(ctx context.Context, now time.Time, pending, cosigned mtc.Checkpoint) error {
 	end := m.getSegmentEnd(m.Store.Size())
 	var pruned []source
 	hasSource := false
@@ -66,11 +74,39 @@ func (m *logMaintainer) fetchNextSegment(ctx context.Context, pending, cosigned 
 		m.lastSize = end // Unless the CA uploads more, the next pass continues.
 		return m.Store.Sync()
 	case len(pruned) > 0 && !pruned[0].isPeer:
-		return m.skipPruned(ctx, pruned, cosigned)
+		return m.skipPruned(ctx, now, pruned, cosigned, findSilence(err))
 	case !hasSource && errors.Is(err, errSourceBehind):
 		return nil // The segment is not published yet.
 	}
 	return err
+}
+
+// findSilence returns the first error of trySources that leaves open whether a source has the entries.
+func findSilence(err error) error {
+	joined, _ := errors.AsType[interface {
+		error
+		Unwrap() []error
+	}](err)
+	for _, sourceErr := range joined.Unwrap()[1:] {
+		if !errors.Is(sourceErr, logclient.ErrNotFound) && !errors.Is(sourceErr, errSourceBehind) && !errors.Is(sourceErr, tilestore.ErrConflict) {
+			return sourceErr
+		}
+	}
+	return nil
+}
+
+// mayRetain reports whether the mirror's own policy may keep an entry below end, which from has pruned.
+// The entry at end stands for those, which were issued earlier.
+func (m *logMaintainer) mayRetain(ctx context.Context, now time.Time, from source, end uint64) bool {
+	if m.policy.Retention == 0 || m.PruningLimit != nil && *m.PruningLimit < end {
+		return true
+	}
+	if m.policy.Retention <= shortestRetention {
+		return false
+	}
+	entry, err := from.ReadEntry(ctx, end)
+	notAfter, _, parseErr := mtc.SummarizeEntry(entry)
+	return err != nil || parseErr != nil || !now.After(time.Unix(notAfter, 0).Add(m.policy.Retention))
 }
 
 func (m *logMaintainer) copySegment(ctx context.Context, from source, end uint64) error {
@@ -103,14 +139,16 @@ func (m *logMaintainer) copySegment(ctx context.Context, from source, end uint64
 // saw. Half of the peers must have cosigned and pruned the same entries. If the mirror's own
 // checkpoint is among them, nobody can prove it consistent any more, so it takes a majority of all
 // mirrors, which no other branch can have had.
-func (m *logMaintainer) skipPruned(ctx context.Context, sources []source, cosigned mtc.Checkpoint) error {
-	end := uint64(math.MaxUint64)
+func (m *logMaintainer) skipPruned(ctx context.Context, now time.Time, sources []source, cosigned mtc.Checkpoint, silence error) error {
+	end, lowest := uint64(math.MaxUint64), sources[0]
 	for _, pruned := range sources {
 		minimumIndex, err := m.findSourceMinimumIndex(ctx, pruned)
 		if err != nil {
 			return err
 		}
-		end = min(end, minimumIndex)
+		if minimumIndex < end {
+			end, lowest = minimumIndex, pruned
+		}
 	}
 	roots, err := sources[0].fetchSegmentRoots(ctx, end, m.Store.SegmentSize())
 	if err != nil {
@@ -125,6 +163,10 @@ func (m *logMaintainer) skipPruned(ctx context.Context, sources []source, cosign
 	if len(peers) < requiredCount {
 		return fmt.Errorf("the CA has pruned the entries [%d, %d), which %d peers confirm and %d must; see minimum_indexes",
 			m.Store.Size(), end, len(peers), requiredCount)
+	}
+	m.firstSkipAttempt = cmp.Or(m.firstSkipAttempt, now)
+	if silence != nil && now.Sub(m.firstSkipAttempt).Abs() < silentSourceTimeout && m.mayRetain(ctx, now, lowest, end) {
+		return fmt.Errorf("waiting up to %v for a source that may still have the entries below index %d: %w", silentSourceTimeout, end, silence)
 	}
 	m.logger.Warn("skipping entries that the CA and the peers have pruned", "size", m.Store.Size(), "minimum_index", end, "peer_count", len(peers))
 	m.lastSize = end

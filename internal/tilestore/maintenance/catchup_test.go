@@ -2,6 +2,8 @@ package maintenance
 
 import (
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -26,6 +28,7 @@ type prunedCA struct {
 	mirror     *mirrortest.Mirror
 	maintainer *Maintainer
 	log        Log
+	now        time.Time
 }
 
 // startPrunedCA lets the mirror cosign cosignedSize entries. The CA then prunes to caMinimumIndex.
@@ -68,7 +71,7 @@ func (c *prunedCA) runPasses(count int) (err error) {
 		c.cluster.Run(passInterval)
 		current := c.mirror.Server.GetMaintainedStore(c.log.Origin)
 		c.log.Store, c.log.Mirror = current.Store, current
-		err = c.maintainer.maintainLog(c.t.Context(), c.log, time.Time{})
+		err = c.maintainer.maintainLog(c.t.Context(), c.log, c.now)
 	}
 	return err
 }
@@ -124,6 +127,23 @@ func TestMirrorSkipsNothingOnTheWordOfTooFew(t *testing.T) {
 				t.Errorf("the store has size %d, expected %d; error %v", c.log.Store.Size(), test.cosignedSize, err)
 			}
 		})
+	}
+}
+
+func TestMirrorThatRetainsEntriesWaitsForASilentSource(t *testing.T) {
+	silent := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) }))
+	defer silent.Close()
+	for retention, expectedIndex := range map[time.Duration]uint64{0: 0, 3650 * day: 0, 35 * day: caMinimumIndex} {
+		c := startPrunedCA(t, 0)
+		c.maintainer, c.now = newMaintainer(Policy{Retention: retention}), getTime(0)
+		c.addPeers(c.cluster.Log, caMinimumIndex, caMinimumIndex, caMinimumIndex)
+		c.log.PeerURLs = append(c.log.PeerURLs, silent.URL)
+		if err := c.runPasses(8); c.log.Store.MinimumIndex() != expectedIndex {
+			t.Errorf("retention %v: minimum index is %d, expected %d; error %v", retention, c.log.Store.MinimumIndex(), expectedIndex, err)
+		}
+		c.now = c.now.Add(silentSourceTimeout)
+		_ = c.runPasses(1)
+		c.mirror.WaitForResult(prunedLogSize)
 	}
 }
 

@@ -109,8 +109,9 @@ type logMaintainer struct {
 	lostCount     uint64 // the CA has pruned this many segments, and no source supplied the last of them
 	lostPassCount int    // passes that have not tried to repair those
 
-	lastSize       uint64 // of the store, after the last pass
-	stallPassCount int    // consecutive passes in which the CA has uploaded nothing that it announced
+	lastSize         uint64    // of the store, after the last pass
+	firstSkipAttempt time.Time // of the current stall, or zero
+	stallPassCount   int       // consecutive passes in which the CA has uploaded nothing that it announced
 }
 
 // New returns a Maintainer. registerer may be nil.
@@ -191,7 +192,7 @@ func (m *Maintainer) maintainLog(ctx context.Context, log Log, now time.Time) er
 type task func(*logMaintainer, context.Context, time.Time) error
 
 func (m *logMaintainer) completeStore(ctx context.Context, now time.Time) error {
-	return errors.Join(m.joinLog(ctx), m.catchUp(ctx), m.scrubSegment(now), m.repairSegments(ctx))
+	return errors.Join(m.joinLog(ctx), m.catchUp(ctx, now), m.scrubSegment(now), m.repairSegments(ctx))
 }
 
 func (m *logMaintainer) maintainOldSegments(ctx context.Context, now time.Time) error {
