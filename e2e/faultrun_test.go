@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/json/v2"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"heliotrope.example/mtca/internal/devcluster"
+	"heliotrope.example/mtca/internal/mirror"
 	"heliotrope.example/mtca/internal/sim/chaos"
 	"heliotrope.example/mtca/internal/sim/check"
 	"heliotrope.example/mtca/internal/testcluster"
@@ -133,6 +135,25 @@ func (r *faultRun) waitUntilCertified(sequencers []devcluster.Node) {
 		}
 		return nil
 	})
+}
+
+// waitForPendingSeal returns the sequencer's sealed size once a mirror has that checkpoint.
+func (r *faultRun) waitForPendingSeal(sequencers, mirrors []devcluster.Node) (sealedSize uint64) {
+	r.t.Helper()
+	waitForCondition(r.t, "a mirror has the last seal", func() bool {
+		for _, status := range devcluster.CollectStatuses(r.t.Context(), slices.Concat(sequencers, mirrors)) {
+			var details struct {
+				SealedSize uint64             `json:"sealed_size"`
+				Logs       []mirror.LogStatus `json:"logs"`
+			}
+			testutil.RequireNoError(r.t, json.Unmarshal(testutil.Must(json.Marshal(status.Details)), &details))
+			if sealedSize = max(sealedSize, details.SealedSize); len(details.Logs) > 0 && sealedSize > 0 && details.Logs[0].PendingSize == sealedSize {
+				return true
+			}
+		}
+		return false
+	})
+	return sealedSize
 }
 
 // waitForReason waits until one of nodes is not ready, with a reason that contains text.

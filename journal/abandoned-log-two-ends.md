@@ -5,4 +5,5 @@
 - **Cause.** The leader uploads a closed log up to its last seal, but published only certified entries.
 - **Fix.** Once a quorum has cosigned that seal, the leader commits a batch record without subtree signatures, and readers publish
   it. Its orders stay invalid.
-- **Test.** `TestAbandonedLogEndsAlikeEverywhere`.
+- **Missed at first.** Mirrors with a lost pending checkpoint refuse the upload of that seal. The leader now reads their cosignatures.
+- **Test.** `TestAbandonedLogEndsAlikeEverywhere`, `TestReadersReachTheMirrorsOfALogWithALostPendingCheckpoint`.

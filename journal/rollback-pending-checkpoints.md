@@ -8,4 +8,5 @@
   has the entries of such a checkpoint.
 - **Cost.** A rollback in the middle of a round can cost a log number.
 - **Test.** `TestLostPendingCheckpointGetsNoSecondRoot`. `TestIncidentEveryCANodeRestoredFromBackup` met this case now and then, and
-  expected `restore-log` to succeed, which needs the fork. Its loss now falls between two rounds.
+  expected `restore-log` to succeed, which needs the fork. Its loss now falls between two rounds, and
+  `TestIncidentEveryCANodeRestoredDuringARound` takes either way out.

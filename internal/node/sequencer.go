@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/mirror/mirrorclient"
@@ -32,7 +33,7 @@ func (n *node) startSequencer() (*role, error) {
 	})
 	operations := &sequenceradmin.Service{
 		Sequencer: n.newGroupCaller(n.config.Cluster.ListRole(config.RoleSequencer)), ListReaders: sequencerConfig.ListReaders,
-		MirrorQuorum: sequencerConfig.MirrorQuorum, CAVerifier: n.keys.signer.Verifier(), Logger: n.logger,
+		MirrorQuorum: sequencerConfig.MirrorQuorum, CAVerifier: n.keys.signer.Verifier(), Logger: n.logger, ReaderStartTimeout: 20 * time.Second,
 	}
 	for _, mirror := range n.config.Cluster.Mirrors {
 		operations.MirrorURLs = append(operations.MirrorURLs, mirror.GetMonitoringURL())

@@ -1,6 +1,7 @@
 package sequencer_test
 
 import (
+	"bytes"
 	"errors"
 	"net/http"
 	"slices"
@@ -364,4 +365,27 @@ func TestRemovedReaderIsNotAwaited(t *testing.T) {
 	requireLeaderAwaits(t, cluster, "reader 2")
 	isRemoved.Store(true)
 	shard.Issue(1)
+}
+
+func TestReadersReachTheMirrorsOfALogWithALostPendingCheckpoint(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	rollBack := backUp(slices.Concat(cluster.Replicas, cluster.Readers)...)
+	first := shard.Issue(1)[0]
+	cluster.WaitForCheckpoint(1, 1, cluster.Mirrors...)
+	lostLeaf := mtc.HashLeaf(mtc.NullEntry())
+	lost := mtc.Checkpoint{Origin: mtc.LogOrigin(cluster.CA.ID(), 1), Size: 2, Root: mtc.HashChildren(first.LeafHash, lostLeaf)}
+	request := mirrorapi.AddCheckpointRequest{OldSize: 1, Proof: []mtc.Hash{lostLeaf}, Checkpoint: &mtc.SignedCheckpoint{
+		Checkpoint: lost, Signatures: []mtc.NoteSignature{testutil.Must(cluster.CA.SignCheckpoint(lost, 1))},
+	}}
+	sequencertest.StopNodes(cluster.Replicas...)
+	for _, mirror := range cluster.Mirrors {
+		response := testutil.Must(http.Post(mirror.URL+mirrorapi.PathAddCheckpoint, mirrorapi.ContentTypeText, bytes.NewReader(request.Marshal())))
+		if testutil.RequireNoError(t, response.Body.Close()); response.StatusCode != http.StatusOK {
+			t.Fatalf("add-checkpoint has status %d", response.StatusCode)
+		}
+	}
+	rollBack()
+	waitForHalt(t, cluster, "rollback detected")
+	testutil.RequireNoError(t, moveToNextLog(cluster, 1, true))
+	cluster.WaitForCheckpoint(1, 1, cluster.Readers...)
 }

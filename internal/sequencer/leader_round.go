@@ -21,6 +21,7 @@ type round struct {
 	checkpoint *mtc.SignedCheckpoint         // with the CA's signature only
 	subtrees   [2]sequencerapi.SignedSubtree // with the CA's signature only
 	results    []*mirrorclient.Result        // parallel to config.Mirrors
+	nextFetch  time.Duration                 // see fetchCosignatures
 }
 
 // getOpenRound returns the last signed round unless it is certified, and otherwise nil.

@@ -1,6 +1,8 @@
 package sequencer
 
 import (
+	"cmp"
+
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/mirror/mirrorclient"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
@@ -84,6 +86,7 @@ func (l *leader) advanceAbandonedEntries() {
 		}
 		selected, store := l.selectCosigners(last), l.machine.store.GetLog(number)
 		if selected == nil {
+			l.fetchCosignatures(number, last)
 			continue
 		}
 		l.startTask(&l.abandonedTask, "publish abandoned entries", func(finish func(error)) {
@@ -103,6 +106,30 @@ func (l *leader) advanceAbandonedEntries() {
 				l.commit(&command{Certification: &certification{Record: record, Checkpoint: last.marshalNote(selected)}}, finish)
 			})
 		})
+	}
+}
+
+// fetchCosignatures reads the last round of a closed log from the excluded mirrors. They refuse its upload, because
+// their pending checkpoint is one that a rollback has lost.
+func (l *leader) fetchCosignatures(logNumber uint16, last *round) {
+	if l.loop.Monotonic() < last.nextFetch {
+		return
+	}
+	last.nextFetch = l.loop.Monotonic() + lateQueryInterval
+	for i, uploader := range l.closedLogUploaders[logNumber-1] {
+		if uploader == nil || !uploader.Status().Excluded || last.results[i] != nil {
+			continue
+		}
+		mirror, origin := l.config.Mirrors[i], last.checkpoint.Origin
+		mirrorclient.FetchCheckpoint(l.loop, cmp.Or(mirror.MonitoringTransport, mirror.Transport), "/"+mtc.OriginHash(origin), origin, mirror.Verifier,
+			func(cosigned *mtc.SignedCheckpoint, _ error) {
+				if cosigned == nil || cosigned.Checkpoint != last.checkpoint.Checkpoint {
+					return
+				}
+				if signature, err := mirror.Verifier.VerifyCheckpoint(cosigned); err == nil {
+					last.results[i] = &mirrorclient.Result{Size: cosigned.Size, CheckpointSignature: signature}
+				}
+			})
 	}
 }
 

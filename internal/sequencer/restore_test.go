@@ -434,3 +434,31 @@ func TestRestoreTakesRecordsAndEventsFromDifferentReaders(t *testing.T) {
 	cluster.WaitForLeader()
 	waitForCRLEntry(t, cluster, revoked)
 }
+
+// startingReader fails its first call.
+type startingReader struct {
+	rpc.Caller
+	isStarted *atomic.Bool
+}
+
+func (s startingReader) Send(method uint16, request []byte, timeout time.Duration, done func([]byte, error)) {
+	if !s.isStarted.Swap(true) {
+		done(nil, rpc.ErrUnavailable)
+		return
+	}
+	s.Caller.Send(method, request, timeout, done)
+}
+
+func TestRestoreWaitsForAStartingReader(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	rollBack := snapshotReplicas(cluster, 0)
+	shard.Issue(1)
+	rollBack()
+	waitForHalt(t, cluster, "rollback detected")
+	service := cluster.NewAdmin()
+	readers := service.ListReaders()
+	readers[1] = startingReader{readers[1], new(atomic.Bool)}
+	service.ListReaders, service.ReaderStartTimeout = func() []rpc.Caller { return readers }, sequencertest.Timeout
+	_, err := service.RestoreLog(t.Context())
+	testutil.RequireNoError(t, err)
+}

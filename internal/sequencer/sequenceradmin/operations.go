@@ -61,12 +61,14 @@ type Service struct {
 	// Sequencer calls the leader.
 	Sequencer rpc.Caller
 	// The remaining fields serve RestoreLog.
-	ListReaders  func() []rpc.Caller
-	MirrorURLs   []string
-	MirrorQuorum int
-	CAVerifier   *mtc.Verifier
-	HTTPClient   *http.Client // may be nil
-	Logger       *slog.Logger
+	ListReaders func() []rpc.Caller
+	// ReaderStartTimeout is how long a reader that does not answer is asked again.
+	ReaderStartTimeout time.Duration
+	MirrorURLs         []string
+	MirrorQuorum       int
+	CAVerifier         *mtc.Verifier
+	HTTPClient         *http.Client // may be nil
+	Logger             *slog.Logger
 }
 
 // Register adds the operations to server.

@@ -5,15 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/timeutil"
 	"heliotrope.example/mtca/mtc"
 )
 
 // initialComparisonLength is the number of positions, before the last common one, in which events are compared first.
 const initialComparisonLength = 64
+
+const readerRetryDelay = 200 * time.Millisecond
 
 // readerState is what one reader holds of the restored log.
 type readerState struct {
@@ -37,13 +41,22 @@ func callReaders[Request, Reply any](r *restore, method *rpc.Method[Request, Rep
 	return nil, fmt.Errorf("no reader supplies %+v: %w", *request, failures)
 }
 
+func (r *restore) fetchStoredHead(ctx context.Context, reader rpc.Caller) (*sequencerapi.Head, error) {
+	for deadline := time.Now().Add(r.ReaderStartTimeout); ; {
+		head, err := readerapi.GetStoredHead.Call(reader, &rpc.Empty{}, queryTimeout)
+		if err == nil || !time.Now().Before(deadline) || timeutil.Sleep(ctx, readerRetryDelay) != nil {
+			return head, err
+		}
+	}
+}
+
 // queryReaders needs every reader, because any one of them may be alone in having published a
 // landmark or a revocation. It omits those that lack the log.
-func (r *restore) queryReaders() (states []readerState, err error) {
+func (r *restore) queryReaders(ctx context.Context) (states []readerState, err error) {
 	logNumber := r.progress.LogNumber
 	r.areReadersComplete = true
 	for i, reader := range r.ListReaders() {
-		head, err := readerapi.GetStoredHead.Call(reader, &rpc.Empty{}, queryTimeout)
+		head, err := r.fetchStoredHead(ctx, reader)
 		if err != nil {
 			return nil, fmt.Errorf("reader %d does not answer; start it with its own data directory, which may hold the only copy of a revocation, or an empty one if that is destroyed: %w", i+1, err)
 		}
@@ -60,8 +73,8 @@ func (r *restore) queryReaders() (states []readerState, err error) {
 }
 
 // selectReader orders the sources. Where events differ, the sequencer's stay only if a reader has published them.
-func (r *restore) selectReader(context.Context) error {
-	states, err := r.queryReaders()
+func (r *restore) selectReader(ctx context.Context) error {
+	states, err := r.queryReaders(ctx)
 	if err != nil {
 		return err
 	}
