@@ -379,7 +379,8 @@ func TestReadersReachTheMirrorsOfALogWithALostPendingCheckpoint(t *testing.T) {
 	}}
 	sequencertest.StopNodes(cluster.Replicas...)
 	for _, mirror := range cluster.Mirrors {
-		response := testutil.Must(http.Post(mirror.URL+mirrorapi.PathAddCheckpoint, mirrorapi.ContentTypeText, bytes.NewReader(request.Marshal())))
+		response, err := http.Post(mirror.URL+mirrorapi.PathAddCheckpoint, mirrorapi.ContentTypeText, bytes.NewReader(request.Marshal()))
+		testutil.RequireNoError(t, err)
 		if testutil.RequireNoError(t, response.Body.Close()); response.StatusCode != http.StatusOK {
 			t.Fatalf("add-checkpoint has status %d", response.StatusCode)
 		}

@@ -126,7 +126,7 @@ func listRollbackMutations() []mutation {
 	return []mutation{
 		{"restarted replicas count as continuous", history, "!l.continuity.isLossSuspected && continuousCount > (len(l.peers)+1)/2", "continuousCount >= 0", ".", seeds, " violated"},
 		{"silent mirrors count as consent", history, "len(l.listAwaitedNodes()) == 0 ||", "l.hasReadersAndQuorum() ||", ".", seeds, "no fork violated"},
-		{"silent readers count as consent", history, "if !isAnswered {", "if !isAnswered && false {", ".", seeds, "(events|I7) violated"},
+		{"silent readers count as consent", history, "if !isAnswered {", "if !isAnswered && false {", sequencerTests, "TestRestartedGroupWaitsForEveryReader", "ready without an answer"},
 		{"pending checkpoints ignored", "mirror/mirrorclient/pending.go", "mirrorapi.PathPendingCheckpoint, Timeout", "mirrorapi.PathStoredCheckpoint, Timeout", ".", seeds, "no fork violated"},
 		{"later logs ignored", history, "logNumber-l.log.Number >= maxQueriedLogs", "true", sequencerTests, "TestMirrorsRevealALostMove", "has halted"},
 		{"next log assumed unused", history, "l.unusedLogNumber == l.log.Number", "l.log.Number > 1", sequencerTests, "TestAbandonDoesNotAssume", "ready without an answer"},
