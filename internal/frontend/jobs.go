@@ -131,10 +131,12 @@ func (j job[Reply]) run(f *Frontend, slot admission.Slot, owner *account) (*Repl
 	releaseSlot := sync.OnceFunc(slot.Release)
 	defer releaseSlot()
 	reservation, err := j.reserve(&exchange{startTime: time.Now(), account: owner})
-	if problem, ok := errors.AsType[*acme.Problem](err); ok && problem.Type == acme.RateLimited && j.isResumed {
+	switch problem, _ := errors.AsType[*acme.Problem](err); {
+	case problem != nil && problem.Type == acme.RateLimited && j.isResumed:
 		return j.fail(problem)
-	}
-	if err != nil {
+	case problem != nil && problem.Type != acme.RateLimited && !j.isResumed && !j.key.isFinalization():
+		return j.markStarted(commitTimeout) // Other validations hold the allowance, and will probably return it. A poll tries again.
+	case err != nil:
 		return nil, err
 	}
 	defer reservation.Settle(false)

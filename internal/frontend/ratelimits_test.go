@@ -58,7 +58,13 @@ func TestConcurrentRequestsDoNotPassALimit(t *testing.T) {
 					return acme.NewProblem(acme.Unauthorized, "wrong key authorization")
 				}}
 				url := node.findChallenge(owner, node.createOrder(owner, newOrderRequest("a.test")).Authorizations[0], acme.ChallengeHTTP01).URL
-				return func() error { return node.post(owner, url, struct{}{}, nil) }
+				return func() error {
+					var challenge acme.Challenge
+					if err := node.post(owner, url, struct{}{}, &challenge); err != nil || challenge.Status == acme.StatusInvalid {
+						return err
+					}
+					return fmt.Errorf("the challenge is %s, so it was not tried", challenge.Status)
+				}
 			},
 		},
 	} {
@@ -89,4 +95,23 @@ func TestConcurrentRequestsDoNotPassALimit(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestChallengeIsProcessingWhileOthersHoldItsAllowance(t *testing.T) {
+	node := startLoneNode(t, 1, func(limits *quota.Limits) { limits.FailedValidations = quota.Limit{Count: 1, PeriodHours: 1} })
+	owner := node.registerAccount(generateKey())
+	order := node.createOrder(owner, newOrderRequest("a.test"))
+	url := node.findChallenge(owner, order.Authorizations[0], acme.ChallengeHTTP01).URL
+	other, _ := node.limiter.Reserve([]quota.Demand{{Kind: quota.FailedValidations, Subject: quota.FormatValidation(owner.URL, order.Identifiers[0])}}, responseTimeout)
+	var challenge acme.Challenge
+	if err := node.post(owner, url, struct{}{}, &challenge); err != nil || challenge.Status != acme.StatusProcessing {
+		t.Fatalf("the challenge is %q with the error %v, expected processing", challenge.Status, err)
+	}
+	other.Settle(false)
+	testutil.WaitUntil(t, time.Minute, func() error {
+		if err := node.post(owner, url, nil, &challenge); err != nil || challenge.Status == acme.StatusValid {
+			return err
+		}
+		return fmt.Errorf("the challenge is %s", challenge.Status)
+	})
 }
