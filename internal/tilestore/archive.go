@@ -133,5 +133,5 @@ func (s *Store) offloadSegment(ctx context.Context, number uint64) error {
 		first = s.files.firstLocal.Load()
 	}
 	// Recovery: if the removal is lost, the next Offload uploads the same bytes again.
-	return s.files.remove(number)
+	return s.runReclaim(func() error { return s.files.remove(number) }) // After Close the path may be another store's.
 }

@@ -1,6 +1,7 @@
 package tilestore
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"sync/atomic"
@@ -85,4 +86,23 @@ func TestCrashWhilePruningAFullDiskKeepsTheLaterEntries(t *testing.T) {
 	isPruning = true
 	testutil.RequireNoError(t, store.Prune(t.Context(), 2*testSegmentSize))
 	isPruning = false
+}
+
+// closingArchive closes a store during each upload.
+type closingArchive struct {
+	Archive
+	store *Store
+}
+
+func (a *closingArchive) Put(context.Context, string, []byte) error { return a.store.Close() }
+
+// The owner may have put another store in the same directory.
+func TestOffloadRemovesNoFileAfterClose(t *testing.T) {
+	options, archive := getTestOptions(vfs.NewMem()), &closingArchive{}
+	options.Archive = archive
+	archive.store = createStore(t, options, newReferenceLog(testSegmentSize))
+	if err := archive.store.Offload(t.Context(), 0); !errors.Is(err, ErrClosed) {
+		t.Errorf("error is %v, expected ErrClosed", err)
+	}
+	requireLocalSegments(t, archive.store, 0)
 }
