@@ -206,6 +206,12 @@ func (l *Listener) CountConnections() int {
 	return len(l.members)
 }
 
+// HoldsMemory reports whether any bytes count against a memory limit.
+func (l *Listener) HoldsMemory() bool {
+	var client admission.Client
+	return l.public.memory.GetUsage(client).LargestSize > 0 || l.protected.memory.GetUsage(client).LargestSize > 0
+}
+
 // AbortConnections closes the open connections.
 func (l *Listener) AbortConnections() {
 	for _, member := range l.listConnections() {

@@ -2,7 +2,9 @@ package validation
 
 import (
 	"bufio"
+	"bytes"
 	"compress/gzip"
+	"compress/zlib"
 	"context"
 	"fmt"
 	"io"
@@ -127,12 +129,48 @@ func TestHTTPRedirects(t *testing.T) {
 	}
 }
 
+// decodeResponseBody returns the final response's body without its transfer and content codings, as far as they are well-formed.
+func decodeResponseBody(text string) string {
+	input := bufio.NewReader(strings.NewReader(text))
+	response, err := http.ReadResponse(input, nil)
+	for err == nil && response.StatusCode < http.StatusOK {
+		response, err = http.ReadResponse(input, nil)
+	}
+	if err != nil {
+		return ""
+	}
+	defer response.Body.Close()
+	encoded, err := io.ReadAll(response.Body)
+	if err != nil {
+		return ""
+	}
+	var decoder io.Reader
+	switch strings.ToLower(response.Header.Get("Content-Encoding")) {
+	case "gzip", "x-gzip":
+		decoder, err = gzip.NewReader(bytes.NewReader(encoded))
+	case "deflate":
+		decoder, err = zlib.NewReader(bytes.NewReader(encoded))
+	}
+	if decoder != nil && err == nil {
+		if decoded, err := io.ReadAll(decoder); err == nil {
+			return string(decoded)
+		}
+	}
+	return string(encoded)
+}
+
 // FuzzHTTPResponse checks that a response passes only with the key authorization, and that its bytes
 // reach a problem only as printable text.
 func FuzzHTTPResponse(f *testing.F) {
 	f.Add(formatResponse(200, testKeyAuthorization))
 	f.Add(formatResponse(200, strings.Repeat("€", 100)))
 	f.Add(formatEncodedResponse("gzip", compressText(gzip.NewWriter, testKeyAuthorization)))
+	f.Add(formatEncodedResponse("deflate", compressText(zlib.NewWriter, testKeyAuthorization)))
+	f.Add(formatEncodedResponse("gzip", compressText(gzip.NewWriter, "other")))
+	f.Add(formatEncodedResponse("br", "other"))
+	for _, body := range []string{testKeyAuthorization, "other"} {
+		f.Add(fmt.Sprintf("HTTP/1.1 103 Early Hints\r\n\r\nHTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1\r\n%s\r\n%x\r\n%s\r\n0\r\n\r\n", body[:1], len(body)-1, body[1:]))
+	}
 	f.Add("HTTP/1.1 200 OK\r\n" + strings.Repeat("€", 100) + "\r\n\r\n")
 	for _, location := range []string{"/?\xff\t", "/?\xff \u0085#\xff", "http://\xff.test/", "http://[::1%25%0a]/", "\xff:"} {
 		f.Add("HTTP/1.1 302 Found\r\nLocation: " + location + "\r\n\r\n")
@@ -141,7 +179,7 @@ func FuzzHTTPResponse(f *testing.F) {
 	f.Fuzz(func(t *testing.T, response string) {
 		dialer.responses["192.0.2.1:80"], dialer.dialed = response, nil
 		_, problem := fixture.Validate(t.Context(), newRequest(acme.ChallengeHTTP01, "192.0.2.1"))
-		if problem == nil && !strings.Contains(response, testKeyAuthorization) && !strings.Contains(strings.ToLower(response), "-encoding") {
+		if problem == nil && !strings.Contains(response, testKeyAuthorization) && !strings.Contains(decodeResponseBody(response), testKeyAuthorization) {
 			t.Fatal("the validation passed without the key authorization")
 		}
 		if problem != nil && (!utf8.ValidString(problem.Detail) || strings.ContainsFunc(problem.Detail, unicode.IsControl)) {

@@ -248,8 +248,23 @@ func TestBlockedStreamsShareOneMemoryLimit(t *testing.T) {
 	if excessive.waitForClose(); time.Since(startTime) >= writeTimeout {
 		t.Error("only the write timeout closed the connection")
 	}
+	if !server.listener.HoldsMemory() {
+		t.Error("the remaining blocked stream is not counted")
+	}
+	closed := server.dialHTTP2From(t, "127.0.0.3", setWindow(0))
+	closed.check(writeRequest(closed.Framer, 1, true))
+	readFrame[*http2.MetaHeadersFrame](closed)
+	closed.check(closed.conn.Close())
 	modest.check(modest.WriteWindowUpdate(1, initialWindow))
 	readFrame[*http2.DataFrame](modest)
+	testutil.WaitUntil(t, clientTimeout, func() error {
+		if server.listener.HoldsMemory() {
+			return errors.New("bytes remain counted without a blocked stream")
+		}
+		return nil
+	})
+	modest.check(modest.WritePing(false, [8]byte{})) // The end of the stream has released them, not that of the connection.
+	readFrame[*http2.PingFrame](modest)
 }
 
 // FuzzHTTP2 checks that any input gets well-formed frames, and that the connection ends with the input.
