@@ -1,8 +1,11 @@
 package e2e
 
 import (
+	"bytes"
 	"crypto/x509"
 	"encoding/json/v2"
+	"encoding/pem"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -15,6 +18,7 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/provision"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/testcluster"
 	"heliotrope.example/mtca/internal/testutil"
@@ -207,8 +211,42 @@ func TestReplaceMirror(t *testing.T) {
 		cosigners = append(cosigners, cosignature.CosignerID.String())
 	}
 	if expected := []string{"32473.1", "32473.2.1", "32473.2.4", "32473.2.5", "32473.2.6"}; !slices.Equal(cosigners, expected) {
-		t.Errorf("cosigners %q, expected %q", cosigners, expected)
+		t.Fatalf("cosigners %q, expected %q", cosigners, expected)
 	}
+	t.Run("status page follows the reloaded policy", func(t *testing.T) {
+		certificate.Proof.Cosignatures = slices.Delete(certificate.Proof.Cosignatures, 1, 2) // as after the overlap
+		checkStatusPageFollowsPolicy(t, cluster, certificate)
+	})
+}
+
+// checkStatusPageFollowsPolicy gives a frontend the policy without the first mirror, which certificate needs.
+func checkStatusPageFollowsPolicy(t *testing.T, cluster *testcluster.Cluster, certificate *mtc.Certificate) {
+	der := testutil.Must(mtc.AppendCertificate(nil, certificate.Entry, certificate.PublicKeyInfo, certificate.Serial, &certificate.Proof))
+	query := pem.EncodeToMemory(&pem.Block{Type: mtc.PEMTypeCertificate, Bytes: der})
+	waitForState := func(expected string) {
+		t.Helper()
+		testutil.WaitUntil(t, testcluster.Timeout, func() error {
+			response, err := http.Post(cluster.StatusPageURL+"api/lookup", "text/plain", bytes.NewReader(query))
+			if err != nil {
+				return err
+			}
+			defer response.Body.Close()
+			var result struct{ State, Detail string }
+			if err := json.UnmarshalRead(response.Body, &result, json.MatchCaseInsensitiveNames(true)); err != nil || result.State != expected {
+				return errors.Join(fmt.Errorf("the verdict is %+v, expected %q", result, expected), err)
+			}
+			return nil
+		})
+	}
+	waitForState("invalid")
+
+	trust := testutil.Must(verify.LoadTrust(cluster.TrustConfig))
+	added := testutil.Must(config.LoadCluster(filepath.Join(cluster.Directory, provision.RecordFile))).Mirrors[len(trust.Cosigners)]
+	trust.Cosigners = append(trust.Cosigners[1:], verify.Cosigner{ID: added.ID.TrustAnchorID, PublicKey: added.PublicKey.DER(), URL: added.GetMonitoringURL()})
+	configFile := cluster.GetNode("frontend-1").ConfigFile
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(filepath.Dir(configFile), provision.TrustFile), testutil.Must(trust.Marshal()), 0o644))
+	cluster.RunCommand("admin", "reload", "--config", configFile)
+	waitForState("valid")
 }
 
 func TestCertificatesStayRevocableAfterRestoreWithoutReaders(t *testing.T) {
