@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"heliotrope.example/mtca/internal/sim/chaos"
+	"heliotrope.example/mtca/internal/sim/check"
+	"heliotrope.example/mtca/internal/sim/history"
 	"heliotrope.example/mtca/internal/sim/load"
 	"heliotrope.example/mtca/internal/testcluster"
 	"heliotrope.example/mtca/internal/testutil"
@@ -55,6 +57,27 @@ func TestMixedLoad(t *testing.T) {
 		if usage := report.Summary.Roles[role]; usage.Nodes == 0 || usage.PeakMemoryBytes == 0 {
 			t.Errorf("usage of %s is %+v", role, usage)
 		}
+	}
+}
+
+func TestCheckVerifiesRecordedLandmarkCertificates(t *testing.T) {
+	t.Parallel()
+	script, directory := filepath.Join(t.TempDir(), "script.txt"), filepath.Join(t.TempDir(), "run")
+	testutil.RequireNoError(t, os.WriteFile(script, []byte("sleep 3s\n"), 0o644))
+	var result chaos.Result
+	runSimulator(t, &result, "chaos", "--script", script, "--directory", directory, "--correctness-only",
+		"--dev-flag=--landmark-interval=1s", "--landmark-fraction=1", "--order-timeout=90s")
+	recordCount := 0
+	for record, err := range history.ReadFile(filepath.Join(directory, chaos.HistoryDirectory, "clients-0"+history.Extension)) {
+		if testutil.RequireNoError(t, err); record.Certificate != nil && record.Certificate.LandmarkRelative {
+			recordCount++
+		}
+	}
+	hasPassed := slices.ContainsFunc(result.Promises, func(verdict check.Verdict) bool {
+		return verdict.Promise == check.Certificates && verdict.Outcome == check.Passed
+	})
+	if recordCount == 0 || !hasPassed {
+		t.Errorf("the history has %d landmark-relative certificates, expected some, and the verdicts %+v", recordCount, result.Promises)
 	}
 }
 

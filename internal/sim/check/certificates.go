@@ -16,7 +16,7 @@ import (
 	"heliotrope.example/mtca/internal/sim/history"
 )
 
-// certificate is a decoded standalone certificate (draft, Section 6.2).
+// certificate is a decoded certificate of either form (draft, Section 6).
 type certificate struct {
 	serial       serial
 	leafHash     tlog.Hash
@@ -74,9 +74,9 @@ func buildEntry(tbs cryptobyte.String, entryExtensions []byte) ([]byte, error) {
 	return builder.Bytes()
 }
 
-// checkCertificate verifies a complete certificate as a client without landmarks does, and against the final log.
+// checkCertificate verifies a complete certificate as a client of its form does, and against the final log.
 func (c *checker) checkCertificate(record *history.Certificate) {
-	err := c.verifyCertificate(record.PEM)
+	err := c.verifyCertificate(record)
 	if err == nil && record.Rejected {
 		err = errors.New("a subscriber rejected a certificate whose proof is valid")
 	}
@@ -85,10 +85,10 @@ func (c *checker) checkCertificate(record *history.Certificate) {
 	}
 }
 
-func (c *checker) verifyCertificate(text []byte) error {
-	block, _ := pem.Decode(text)
+func (c *checker) verifyCertificate(record *history.Certificate) error {
+	block, _ := pem.Decode(record.PEM)
 	if block == nil {
-		return fmt.Errorf("body %.40q is not PEM", text)
+		return fmt.Errorf("body %.40q is not PEM", record.PEM)
 	}
 	parsed, err := parseCertificate(block.Bytes)
 	if err != nil {
@@ -106,6 +106,9 @@ func (c *checker) verifyCertificate(text []byte) error {
 	if c.summary.addCase(NoFork, err); err != nil {
 		return err
 	}
+	if record.LandmarkRelative {
+		return c.verifyLandmarkSubtree(parsed, signed)
+	}
 	mirrorCount, hasCASignature := 0, false
 	for name, signature := range parsed.cosignatures {
 		switch signer := c.keys.cosigners[name]; {
@@ -122,6 +125,26 @@ func (c *checker) verifyCertificate(text []byte) error {
 		return fmt.Errorf("serial %v is cosigned by %d mirrors, expected %d, and by the CA: %v", parsed.serial, mirrorCount, c.keys.quorum, hasCASignature)
 	}
 	c.cosignedSubtrees[signed] = true
+	return nil
+}
+
+// verifyLandmarkSubtree checks that proven, a subtree of a final log, belongs to the first landmark that covers parsed.
+func (c *checker) verifyLandmarkSubtree(parsed *certificate, proven subtree) error {
+	if len(parsed.cosignatures) > 0 {
+		return fmt.Errorf("the landmark-relative form of serial %v has %d cosignatures, expected 0", parsed.serial, len(parsed.cosignatures))
+	}
+	log := c.findFinalLog(proven.origin)
+	index := log.findLandmark(parsed.serial.index())
+	// The oldest listed landmark only bounds its successor.
+	if index == 0 || index == len(log.landmarks) {
+		return fmt.Errorf("no active landmark covers serial %v", parsed.serial)
+	}
+	covering := log.landmarks[index]
+	start, middle, err := torchwood.CoverInterval(log.landmarks[index-1].size, covering.size)
+	if err != nil || proven != (subtree{log.origin, start, middle}) && proven != (subtree{log.origin, middle, covering.size}) {
+		return errors.Join(fmt.Errorf("serial %v is proven in %v, which is not a subtree of the landmark %+v", parsed.serial, proven, covering), err)
+	}
+	c.summary.addCase(Certificates, nil)
 	return nil
 }
 

@@ -110,6 +110,32 @@ func listSignatureMutations() []mutation {
 	}
 }
 
+func listLandmarkCertificateMutations() []mutation {
+	return []mutation{
+		{"landmark-relative certificate", nil, func(f *fixture) { f.addLandmarkCertificate(f.log, 256) }},
+		{"landmark-relative certificate while a reader is behind", nil, func(f *fixture) {
+			f.addLandmarkCertificate(f.log, 256)
+			replaceDocument(f.readers[0], "/landmarks", func([]byte) []byte { return []byte("0\n0 0\n") })
+		}},
+		{"landmark-relative certificate of a fork", []Promise{NoFork, Certificates}, func(f *fixture) { f.addLandmarkCertificate(f.forkLog(), 256) }},
+		{"landmark-relative proof in another subtree", []Promise{Certificates}, func(f *fixture) { f.addLandmarkCertificate(f.log, 128) }},
+		{"landmark-relative form with cosignatures", []Promise{Certificates}, func(f *fixture) {
+			f.addLandmarkCertificate(f.log, 256, f.ca.SelectSigners(0, 1, 2)...)
+		}},
+		{"landmark-relative certificate of a lost landmark", []Promise{Certificates}, func(f *fixture) {
+			f.addLandmarkCertificate(f.log, 256)
+			for _, reader := range f.readers {
+				replaceDocument(reader, "/landmarks", func([]byte) []byte { return []byte("0\n0 0\n") })
+			}
+		}},
+		{"rejected landmark-relative certificate", []Promise{Certificates}, func(f *fixture) { f.addLandmarkCertificate(f.log, 256).Rejected = true }},
+		{"landmark-relative certificate in place of a quorum", []Promise{Certificates}, func(f *fixture) {
+			f.addLandmarkCertificate(f.log, 256)
+			f.orders[3].SubtreeEnd = 256
+		}},
+	}
+}
+
 func listLogMutations() []mutation {
 	return []mutation{
 		{"mirror serves a fork", []Promise{NoFork, CopiesAgree}, func(f *fixture) { f.publishOnMirror(4, f.forkLog(), 0) }},
@@ -214,7 +240,7 @@ func listClientMutations() []mutation {
 }
 
 func TestEachMutationFailsItsCheck(t *testing.T) {
-	mutations := slices.Concat(listSignatureMutations(), listLogMutations(), listClientMutations())
+	mutations := slices.Concat(listSignatureMutations(), listLandmarkCertificateMutations(), listLogMutations(), listClientMutations())
 	for _, definition := range listDefinitions() {
 		if !slices.ContainsFunc(mutations, func(m mutation) bool { return slices.Contains(m.expected, definition.promise) }) {
 			t.Errorf("no mutation violates %s", definition.promise)

@@ -149,8 +149,19 @@ func (f *fixture) forkLog() *testlog.Log {
 }
 
 func (f *fixture) buildCertificate(log *testlog.Log, signers []*mtc.Signer) *history.Certificate {
-	der := log.BuildCertificate(0, mtc.Subtree{End: logSize}, signers)
+	return encodeCertificate(log.BuildCertificate(0, mtc.Subtree{End: logSize}, signers))
+}
+
+func encodeCertificate(der []byte) *history.Certificate {
 	return &history.Certificate{PEM: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})}
+}
+
+// addLandmarkCertificate records a proof of entry 0 in [0, end) of log. The landmark's subtrees are [0, 256) and [256, 300).
+func (f *fixture) addLandmarkCertificate(log *testlog.Log, end uint64, signers ...*mtc.Signer) *history.Certificate {
+	record := encodeCertificate(log.BuildCertificate(0, mtc.Subtree{End: end}, signers))
+	record.LandmarkRelative = true
+	f.clients = append(f.clients, history.Record{Certificate: record})
+	return record
 }
 
 func makeCall(start history.Time, status int, problem string) history.Call {

@@ -35,7 +35,7 @@ func parseLandmarks(document string) (landmarks []landmark, err error) {
 	return landmarks, nil
 }
 
-// fetchLandmarks checks that readers agree on the landmarks that they have in common, and keeps the first list.
+// fetchLandmarks checks that readers agree on the landmarks that they have in common, and keeps the newest list.
 func (c *checker) fetchLandmarks(ctx context.Context, log *finalLog) {
 	known := map[int64]landmark{}
 	for _, source := range log.sources {
@@ -56,7 +56,7 @@ func (c *checker) fetchLandmarks(ctx context.Context, log *finalLog) {
 			}
 			known[current.number] = current
 		}
-		if log.landmarks == nil {
+		if log.landmarks == nil || len(landmarks) > 0 && landmarks[len(landmarks)-1].number > log.landmarks[len(log.landmarks)-1].number {
 			log.landmarks = landmarks
 		}
 	}

@@ -130,13 +130,20 @@ func (c *checker) compareSources(ctx context.Context, log *finalLog) {
 	}
 }
 
+// findFinalLog returns nil if no source serves origin.
+func (c *checker) findFinalLog(origin string) *finalLog {
+	if index := slices.IndexFunc(c.logs, func(log *finalLog) bool { return log.origin == origin }); index >= 0 {
+		return c.logs[index]
+	}
+	return nil
+}
+
 // hashFinalSubtree returns the hash that requested has in the final log, from the first source that proves it.
 func (c *checker) hashFinalSubtree(requested subtree) (hash tlog.Hash, err error) {
-	index := slices.IndexFunc(c.logs, func(log *finalLog) bool { return log.origin == requested.origin })
-	if index < 0 {
+	log := c.findFinalLog(requested.origin)
+	if log == nil {
 		return hash, fmt.Errorf("no reader or mirror serves the log %s", requested.origin)
 	}
-	log := c.logs[index]
 	if hash, found := log.hashes[requested]; found {
 		return hash, nil
 	}

@@ -47,7 +47,7 @@ func listDefinitions() []definition {
 		{Timestamps, "no signature is post-dated, and notBefore lies in the hour before the order", "timestamps"},
 		{MirrorOrder, "no mirror cosigns a smaller checkpoint than before", "cosignatures"},
 		{CopiesAgree, "readers and mirrors serve one cosigned checkpoint, and entries that hash to it", "copies"},
-		{Certificates, "a received certificate verifies offline, with a quorum of cosignatures", "certificates"},
+		{Certificates, "a received certificate verifies offline, with a quorum of cosignatures or a landmark", "certificates"},
 		{Logged, "a received certificate is in the log, with the order's names and key", "certificates"},
 		{Stored, "a quorum of mirrors stores every received certificate", "certificates"},
 		{Outage, "nothing is issued while no quorum of mirrors responds", "orders"},

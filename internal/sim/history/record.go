@@ -113,13 +113,15 @@ type Order struct {
 	Body Digest
 }
 
-// Certificate is a complete received certificate. The first standalone certificate of each (log,
-// subtree) is recorded, which preserves the subtree's cosignatures, and so is every certificate
+// Certificate is a complete received certificate. The first certificate of each (log, subtree) and
+// form is recorded, which preserves the subtree's cosignatures, and so is every certificate
 // that the subscriber rejected (up to 100 per file).
 type Certificate struct {
 	Received Time
 	Rejected bool
 	PEM      []byte
+	// LandmarkRelative is the form that the subscriber requested.
+	LandmarkRelative bool
 }
 
 // OrderRead is a later read of an acknowledged order, followed by a download if it is valid. The

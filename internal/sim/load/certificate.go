@@ -31,7 +31,13 @@ type certificateChecker struct {
 
 	rejectedCount atomic.Int64
 	mutex         sync.Mutex
-	recorded      map[mtc.Hash]bool // hashes of the subtrees with a history.Certificate
+	recorded      map[recordedSubtree]bool
+}
+
+// recordedSubtree identifies a subtree and form with a history.Certificate.
+type recordedSubtree struct {
+	hash               mtc.Hash
+	isLandmarkRelative bool
 }
 
 func newCertificateChecker(config *Config) (*certificateChecker, error) {
@@ -41,7 +47,7 @@ func newCertificateChecker(config *Config) (*certificateChecker, error) {
 	if config.History != nil && config.Trust == "" {
 		return nil, errors.New("--history needs --trust")
 	}
-	checker := &certificateChecker{recorded: map[mtc.Hash]bool{}}
+	checker := &certificateChecker{recorded: map[recordedSubtree]bool{}}
 	if config.Trust == "" {
 		return checker, nil
 	}
@@ -71,23 +77,28 @@ func (g *Generator) acceptCertificate(order *plannedOrder, body []byte) error {
 		err = acmeclient.CheckCertificate(result.Certificate, order.names, order.publicKeyInfo)
 	}
 	if err != nil {
-		g.recordRejection(body)
+		g.recordRejection(body, false)
 		return wrapWrongAnswer(order, err)
 	}
 	record := &order.record
 	record.Step, record.Serial, record.LeafHash = history.StepDone, uint64(result.Serial), bytes.Clone(result.LeafHash[:16])
-	if writer := g.config.History; writer != nil {
+	if g.config.History != nil {
 		record.SubtreeStart, record.SubtreeEnd, record.Body = result.Subtree.Start, result.Subtree.End, history.ComputeDigest(body)
-		if g.checker.recordSubtree(result.SubtreeHash) {
-			writer.Write(history.Record{Certificate: &history.Certificate{Received: writer.Now(), PEM: body}})
-		}
 	}
+	g.recordCertificate(body, result)
 	return nil
 }
 
-func (g *Generator) recordRejection(body []byte) {
+// recordCertificate records body if it is the first of its subtree and form.
+func (g *Generator) recordCertificate(body []byte, result *verify.Result) {
+	if writer := g.config.History; writer != nil && g.checker.recordSubtree(recordedSubtree{result.SubtreeHash, result.LandmarkRelative}) {
+		writer.Write(history.Record{Certificate: &history.Certificate{Received: writer.Now(), PEM: body, LandmarkRelative: result.LandmarkRelative}})
+	}
+}
+
+func (g *Generator) recordRejection(body []byte, isLandmarkRelative bool) {
 	if writer := g.config.History; g.checker.rejectedCount.Add(1) <= maxRejectedRecords {
-		writer.Write(history.Record{Certificate: &history.Certificate{Received: writer.Now(), Rejected: true, PEM: body}})
+		writer.Write(history.Record{Certificate: &history.Certificate{Received: writer.Now(), Rejected: true, PEM: body, LandmarkRelative: isLandmarkRelative}})
 	}
 }
 
@@ -131,16 +142,16 @@ func checkContents(order *plannedOrder, body []byte) error {
 	return acmeclient.CheckCertificate(leaf, order.names, order.publicKeyInfo)
 }
 
-// recordSubtree reports whether hash is new. Forgetting a hash only repeats a record.
-func (c *certificateChecker) recordSubtree(hash mtc.Hash) bool {
+// recordSubtree reports whether subtree is new. Forgetting one only repeats a record.
+func (c *certificateChecker) recordSubtree(subtree recordedSubtree) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.recorded[hash] {
+	if c.recorded[subtree] {
 		return false
 	}
 	if len(c.recorded) >= maxRememberedSubtrees {
 		clear(c.recorded)
 	}
-	c.recorded[hash] = true
+	c.recorded[subtree] = true
 	return true
 }

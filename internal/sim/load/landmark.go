@@ -112,12 +112,16 @@ func (g *Generator) fetchLandmarkCertificate(order *plannedOrder) (time.Duration
 		return download.RetryAfter, err
 	}
 	result, err := g.checker.landmarks.verifyCertificate(ctx, download.PEM)
+	// An equal leaf hash implies equal names, key and validity period.
+	if err == nil && (!result.LandmarkRelative || uint64(result.Serial) != order.record.Serial || !bytes.HasPrefix(result.LeafHash[:], order.record.LeafHash)) {
+		err = fmt.Errorf("%w: not the landmark-relative form of serial %#x", errWrongAnswer, order.record.Serial)
+	}
+	if errors.Is(err, errWrongAnswer) {
+		g.recordRejection(download.PEM, true)
+	}
 	if err != nil {
 		return 0, fmt.Errorf("%s: %w", order.alternateURL, err)
 	}
-	// An equal leaf hash implies equal names, key and validity period.
-	if !result.LandmarkRelative || uint64(result.Serial) != order.record.Serial || !bytes.HasPrefix(result.LeafHash[:], order.record.LeafHash) {
-		return 0, fmt.Errorf("%w: %s is not the landmark-relative form of serial %#x", errWrongAnswer, order.alternateURL, order.record.Serial)
-	}
+	g.recordCertificate(download.PEM, result)
 	return 0, nil
 }

@@ -131,7 +131,7 @@ func (g *Generator) rereadOrder(ctx context.Context, s *subscriber, order acknow
 			if result, err := verifyCertificate(g.checker.standalone, download.PEM); err == nil {
 				read.Serial = uint64(result.Serial)
 			} else {
-				g.recordRejection(download.PEM)
+				g.recordRejection(download.PEM, false)
 			}
 		}
 	}
