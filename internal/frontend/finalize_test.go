@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -221,4 +222,23 @@ func TestKnownIssueFinalizationNeedsTheShardOfItsKey(t *testing.T) {
 	})
 	testutil.ExpectFailure(t, node.finalize(owner, order, generateKeyOnShard(1)), "unavailable")
 	testutil.RequireNoError(t, node.finalize(owner, order, generateKeyOnShard(0)))
+}
+
+func TestKnownIssueEntryInFlightOutlivesADeactivation(t *testing.T) {
+	node, _ := startNodes(t, 1)
+	owner := node.registerAccount(generateKey())
+	order, forwarded := node.prepareOrder(owner, "a.test"), make(chan error, 1)
+	node.shards[0].interceptOnce(shardapi.FinalizeOrder.ID(), func(forward func() ([]byte, error)) ([]byte, error) {
+		deactivationError := node.post(owner, owner.URL, acme.AccountRequest{Status: acme.StatusDeactivated}, nil)
+		defer func() { forwarded <- deactivationError }()
+		return forward()
+	})
+	t.Log(node.finalize(owner, order, generateKey()))
+	testutil.RequireNoError(t, <-forwarded)
+	var violation error
+	state := testutil.Must(shardapi.GetOrder.Call(node.getShard(0), &shardapi.OrderRequest{ID: getOrderID(order)}, responseTimeout)).State
+	if state.Finalization.Stage == shardapi.FinalizationSequenced {
+		violation = errors.New("the entry was stored after the deactivation")
+	}
+	testutil.ExpectFailure(t, violation, "after the deactivation")
 }
