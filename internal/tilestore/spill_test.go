@@ -2,6 +2,7 @@ package tilestore
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -90,4 +91,14 @@ func TestDamagedSpilledBundleIsRepairedWithItsSegment(t *testing.T) {
 		t.Errorf("error is %v, expected ErrCorrupt", err)
 	}
 	testutil.RequireNoError(t, errors.Join(store.RepairSegment(0, log.readBundle), log.compare(store)))
+}
+
+func TestKnownIssueArchivingHoldsAWholeSegmentInMemory(t *testing.T) {
+	options := getSpillOptions(vfs.NewMem())
+	file, err := createStore(t, options, newReferenceLog(testSegmentSize)).readVerifiedSegment(0)
+	testutil.RequireNoError(t, err)
+	if int64(len(file)) > options.ResidentBytes {
+		err = fmt.Errorf("the upload holds %d bytes, more than ResidentBytes", len(file))
+	}
+	testutil.ExpectFailure(t, err, "more than ResidentBytes")
 }

@@ -172,3 +172,10 @@ func TestDamageThatTheCAHasPrunedDoesNotStopAMirror(t *testing.T) {
 		storetest.RequireEntries(t, c.log.Store, c.cluster.Log.Entries)
 	}
 }
+
+func TestKnownIssueFourEmptiedMirrorsOfAPrunedLogNeedAnOperator(t *testing.T) {
+	c := startPrunedCA(t, 0)
+	c.addPeers(c.cluster.Log, caMinimumIndex)
+	c.addEmptyPeers()
+	testutil.ExpectFailure(t, c.runPasses(8), "which 1 peers confirm and 2 must")
+}
