@@ -141,6 +141,8 @@ func (s *session) admitLineage(m *raftpb.Message, senderLineage lineage) bool {
 		}
 		if isExcluded {
 			s.failWithOtherHistory()
+		} else if d := s.download; d != nil && d.complete && !d.accepted && excludesPosition(senderLineage, d.applied.Position) {
+			s.failDownload(errOtherHistory)
 		}
 	default:
 		return true

@@ -190,6 +190,40 @@ func TestBackupWithAnUnappliedLaterHistoryWaitsForOverride(t *testing.T) {
 	g.checkDataIsRenamed(g.members[0])
 }
 
+func TestSnapshotOfALostHistoryIsNotInstalled(t *testing.T) {
+	g := startTestGroup(t, 5)
+	g.commit(2)
+	g.checkConvergence()
+	leader, followers := g.splitRoles()
+	survivor, nextLeader := followers[0], followers[1]
+	survivor.replica.SetUnfit(CauseClock, "another replica must lead")
+	g.Run(time.Second)
+	g.Isolate(survivor.Name)
+	g.Isolate(nextLeader.Name)
+	g.commit(300)
+	g.Run(time.Second)
+	g.Heal()
+	g.Isolate(nextLeader.Name)
+	session := survivor.replica.session
+	g.waitUntil(5*time.Second, "the snapshot is copied", func() bool { return session.download != nil && session.download.complete })
+	lostIndex := session.download.applied.Position.Index
+	g.Isolate(leader.Name)
+	for _, member := range append(followers[2:], leader) {
+		member.restartWithDisk(simenv.NewDisk())
+	}
+	g.Run(2 * time.Second)
+	g.Heal()
+	if reason := survivor.replica.Status().Reason; reason != "no leader" {
+		t.Errorf("the survivor has the reason %q, expected no leader", reason)
+	}
+	requireErrorIs(t, g.requestOverride(leader), nil)
+	if g.RunUntil(10*time.Second, func() bool { return session.last.Index >= lostIndex }) {
+		t.Fatalf("the survivor has acknowledged index %d, which the leader lacks", lostIndex)
+	}
+	g.acknowledged = g.acknowledged[:2]
+	g.checkConvergence()
+}
+
 func TestOverrideIsRememberedAfterManyHistories(t *testing.T) {
 	g := startTestGroup(t, 3)
 	g.startFromBackup(g.cloneFlushedDisk(g.members[0]))

@@ -203,7 +203,7 @@ func (s *session) computeStatus() Status {
 		status.Reason = fmt.Sprintf("waiting for replicas %v to report their logs", s.listSilentPeers())
 	case s.restart.awaitsFirstJoin && !s.restart.atFloor:
 		status.Reason = "waiting for all replicas to join the new group"
-	case s.download != nil:
+	case s.download != nil && (!s.download.complete || s.leaderID != raft.None):
 		status.Reason = fmt.Sprintf("copying a snapshot from replica %d", s.download.sourceID)
 	case !s.restart.atFloor:
 		status.Reason = fmt.Sprintf("catching up from %v to the floor %v", s.last, s.restart.floor)

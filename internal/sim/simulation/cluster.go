@@ -74,6 +74,8 @@ type node struct {
 	isAbsent bool
 }
 
+func (n *node) isReady() bool { return n.Process() != nil && n.replica.Status().Ready }
+
 type group struct {
 	name  string
 	nodes []*node
@@ -84,6 +86,7 @@ type group struct {
 	hasLatentDamage bool
 	// withDamagedTable is the one replica whose tables may be damaged in addition, because its log has all entries.
 	withDamagedTable *node
+	tableDamageTime  time.Duration
 	// isRecovering is set from a loss beyond the fault model until the operator is done, and hasLostData from then on too.
 	isRecovering, hasLostData bool
 }

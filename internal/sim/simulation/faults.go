@@ -293,6 +293,10 @@ func (f *faultInjector) replaceDisk(n *node, makeDisk func() *simenv.Disk) {
 		if other := g.damaged; other != nil && other != n && (g.hasLatentDamage || other.Process() == nil || other.isDamaged()) {
 			return
 		}
+		// A replica that has noticed its damage may be discarding its disk, which is an ordinary fault until it is ready.
+		if other := g.withDamagedTable; other != nil && other != n && g.tableDamageTime != f.Elapsed() && !other.isReady() {
+			return
+		}
 		g.damaged = n
 	} else {
 		n.key.durableSize = 0
@@ -333,7 +337,7 @@ func (f *faultInjector) flipBitInFile(n *node, isEligible func(name string) bool
 		return
 	}
 	g := n.group
-	wasDamaged := g.damaged == n
+	wasDamaged := g.damaged == n || g.withDamagedTable == n && !n.isReady()
 	f.replaceDisk(n, func() *simenv.Disk {
 		names := slices.DeleteFunc(n.Disk.ListFiles(), func(name string) bool {
 			return !isEligible(name) || strings.Contains(name, durablefile.SupersededInfix)
@@ -346,7 +350,7 @@ func (f *faultInjector) flipBitInFile(n *node, isEligible func(name string) bool
 			case !isTable(name):
 			case f.shape.keepsWholeLog() && !wasDamaged && (g.withDamagedTable == nil || g.withDamagedTable == n):
 				f.logger.Info("allowed another disk fault beside a damaged table")
-				g.withDamagedTable, g.damaged = n, nil
+				g.withDamagedTable, g.tableDamageTime, g.damaged = n, f.Elapsed(), nil
 			default:
 				g.hasLatentDamage = true
 			}

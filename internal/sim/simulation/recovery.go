@@ -159,7 +159,7 @@ func (g *group) cloneDisks() map[*node]*simenv.Disk {
 
 func (g *group) isReady() bool {
 	return g.findLeader() != nil && !slices.ContainsFunc(g.nodes, func(n *node) bool {
-		return !n.isAbsent && (n.Process() == nil || !n.replica.Status().Ready)
+		return !n.isAbsent && !n.isReady()
 	})
 }
 

@@ -58,6 +58,7 @@ func (t sealedSizeTransport) Send(request *mirrorclient.Request, done func(*mirr
 					reply(nil, fmt.Errorf("%w: %w", rpc.ErrUnavailable, err))
 					return
 				}
+				signedSize = min(signedSize, t.cluster.audit.getBindingSize()) // A loss may have intervened.
 				if sealed.Size < signedSize {
 					t.cluster.report("I7", "the sealed size is %d after the CA signed size %d", sealed.Size, signedSize)
 				}
