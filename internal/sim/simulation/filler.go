@@ -55,7 +55,7 @@ func (c *cluster) makeRunEntry(number int) sequencerapi.RunEntry {
 
 func startFiller(c *cluster) *filler {
 	process := c.startFillerProcess()
-	f := &filler{cluster: c, process: process, leader: process.DialLeader(c.sequencers.listNames())}
+	f := &filler{cluster: c, process: process, leader: submissionRecorder{process.DialLeader(c.sequencers.listNames()), c.audit}}
 	f.submitRun()
 	f.awaitOutcome()
 	return f

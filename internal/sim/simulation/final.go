@@ -113,6 +113,7 @@ func (c *cluster) checkLog() {
 		return
 	}
 	c.checkEntries(entries)
+	c.audit.checkRevocations()
 	c.checkSignedStatements(entries)
 	for _, n := range slices.Concat(c.mirrors, c.sequencers.nodes) {
 		var store *tilestore.Store
@@ -147,13 +148,16 @@ func readAllEntries(store *tilestore.Store) ([][]byte, error) {
 	return store.ReadEntries(0, store.Size())
 }
 
-// checkEntries checks that the log holds exactly one entry of each valid order. The others are null entries, or
-// revoked or expired entries of failed orders.
+// checkEntries checks that the log holds exactly one entry of each valid order. The others belong to failed
+// orders, and are null, revoked or expired.
 func (c *cluster) checkEntries(entries [][]byte) {
 	logged := make(map[*expectation]bool)
 	for index, entry := range entries {
 		switch offered, found := c.audit.entries[string(entry)]; {
 		case slices.Equal(entry, mtc.NullEntry()):
+			if replaced := c.audit.outcomes[mtc.NewSerial(1, uint64(index))]; replaced == nil || !replaced.isNull || !replaced.hasFailed {
+				c.report("I5", "index %d holds a null entry that belongs to no failed order", index)
+			}
 			c.counts["null entry"]++
 		case !found || logged[offered.expectation] || offered.serial != 0 && offered.serial != mtc.NewSerial(1, uint64(index)):
 			c.report("I5", "index %d holds an entry of %+v", index, offered.expectation)

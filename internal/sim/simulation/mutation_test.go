@@ -105,6 +105,13 @@ func listTimeMutations() []mutation {
 		{"certification before the deadline check", "sequencer/leader_round.go", "|| l.getCheckedSize() < log.Seal.Size", "", ".", "TestLateEntryIsNot", "precedes the revocation"},
 		{"stalled round never replaced", "sequencer/leader_seal.go", "&& !isStalled", "&& (!isStalled || true)", ".", "TestOrdersOutlast", "there was time to sign"},
 		{"signature never recorded", deadlines, "l.machine.CheckedSerial < checked &&", "false &&", ".", "TestOrdersOutlast", "there was time to sign"},
+		{"order failed although signed in time", "shard/submitter.go", "|| issuance.HasExpired(s.stampTime)", "|| issuance.Deadline < s.stampTime.Unix()", ".", "TestOrdersOutlast", "was signed in time"},
+		{"delivered certificate revoked", deadlines, "max(l.checkedSize, l.machine.getCurrentLog().CertifiedSize)", "l.checkedSize", ".", "TestLongOutageRevokesNo", "revocation violated"},
+		{"null entry before the margin", deadlines, "deadline < now+admissionMarginSeconds", "deadline < now+3*admissionMarginSeconds", ".", "TestWaitingEntryIsLogged", "became a null entry"},
+		{
+			"null entry without an order", "sequencer/machine_runs.go", "m.appendEntries(logged, leafHashes)",
+			"m.appendEntries(append(logged, mtc.NullEntry()), append(leafHashes, mtc.HashLeaf(mtc.NullEntry())))", ".", "TestLongOutageRevokesNo", "belongs to no failed order",
+		},
 		{"late claim after a restore", deadlines, "m.UnclaimedCount > 0 &&", "false &&", sequencerTests, "TestRestoredEntry", "true if not"},
 		{"sequencer stamps with an unconfirmed clock", deadlines, "markUnavailable(s.loop.CheckClock())", "nil", ".", "TestSuspensionOfAll", "deadline violated"},
 		{"run without the shard's time", deadlines, "now, run.Time,", "now, 0,", ".", "TestUndetectedClockStep", "I5 violated"},

@@ -89,7 +89,13 @@ type auditor struct {
 	signatures      map[[ed25519.SignatureSize]byte]signatureRecord
 	revocationLists map[uint64]string // the signed contents, by number
 	// signingTimes holds, by index, the true time of the first checkpoint that the CA signed with that entry.
-	signingTimes []time.Time
+	signingTimes         []time.Time
+	windows, openWindows []*signingWindow
+	lastWindows          map[leadership]*signingWindow
+	maxWorkLatency       time.Duration // of any sequencer replica so far
+
+	submissions map[streamPosition]*submission
+	outcomes    map[mtc.Serial]*submission
 
 	entries   map[string]offeredEntry // by log entry
 	batchEnds map[uint64]uint64       // by start, as the sequencer has published them
@@ -113,7 +119,8 @@ type expectation struct {
 	// isAtRisk means that the shard may have lost any part of the order, which may still have only one entry.
 	isAtRisk    bool
 	startTime   time.Time
-	outageCount int // of the cluster at startTime, or -1 for an entry that must be refused
+	outageCount int         // of the cluster at startTime, or -1 for an entry that must be refused
+	submission  *submission // nil until a shard sends an entry
 }
 
 const caSignerBit = 1 << mirrorCount
@@ -123,6 +130,7 @@ func newAuditor(c *cluster) *auditor {
 		cluster: c, confirmedRoots: make(map[mtc.Hash]bool), seals: make(map[uint64]statement), signers: make(map[statement]uint),
 		signatures: make(map[[ed25519.SignatureSize]byte]signatureRecord), entries: make(map[string]offeredEntry), revoked: make(map[mtc.Serial]bool),
 		allSeals: make(map[statement]bool), excused: make(map[statement]bool), batchEnds: make(map[uint64]uint64), revocationLists: make(map[uint64]string),
+		lastWindows: make(map[leadership]*signingWindow), submissions: make(map[streamPosition]*submission), outcomes: make(map[mtc.Serial]*submission),
 	}
 }
 
@@ -166,6 +174,7 @@ func (a *auditor) checkCASignature(n *node, signed statement) {
 			a.report("I1", "%s signed the checkpoint %v, but the committed seal is %v", n.Name, signed, a.seals[signed.subtree.End])
 		}
 		a.recordSignedSize(signed.subtree.End)
+		a.openSigningWindow(n, signed.subtree.End)
 	} else if signed.subtree.End > uint64(len(a.signingTimes)) {
 		a.report("I1", "%s signed the subtree %v beyond the last checkpoint, of size %d", n.Name, signed.subtree, len(a.signingTimes))
 	}

@@ -63,6 +63,7 @@ func (c *cluster) run(duration time.Duration) { c.runUntil(duration, func() bool
 func (c *cluster) runUntil(timeout time.Duration, condition func() bool) (satisfied bool) {
 	return c.RunUntil(timeout, func() bool {
 		c.audit.observeSeals()
+		c.audit.observeSigningWindows()
 		if c.eventCount++; c.eventCount > maxEventCount {
 			c.report("liveness", "more than %d events", maxEventCount)
 		}

@@ -49,6 +49,25 @@ func TestOrdersOutlastALongOutageOfMirrorsAndSequencers(t *testing.T) {
 	}
 }
 
+func TestLongOutageRevokesNoDeliveredCertificate(t *testing.T) {
+	s := startScenario(t)
+	s.issue(1)
+	s.restartSequencers(12 * time.Hour)
+	s.issue(1)
+	s.finish()
+}
+
+func TestWaitingEntryIsLoggedShortlyBeforeItsDeadline(t *testing.T) {
+	s := startScenario(t)
+	for _, n := range s.sequencers.nodes {
+		n.Kill()
+	}
+	s.startOrder()
+	s.waitUntil("the shard sends the entry", func() bool { return s.orders[len(s.orders)-1].submission != nil })
+	s.restartSequencers(caaLifetime - 10*time.Minute)
+	s.finish()
+}
+
 func TestStopOfAllSequencersBetweenSealAndSignature(t *testing.T) {
 	s := startScenario(t)
 	sealCount := len(s.audit.seals)
