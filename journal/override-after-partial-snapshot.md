@@ -4,8 +4,8 @@
 - **Symptom.** After the override, the survivor halted with "data conflicts with the stored log", and no leader remained.
 - **Cause.** It had copied the entries of a snapshot that it never installed. The uncommitted runs in its own Raft log then
   claimed the same indexes.
-- **Fix.** A replica that has copied entries since its start truncates its store at such a conflict. One that restarts in between
-  still halts, and must be emptied.
+- **Fix.** A replica that has copied entries since its start truncates its store at such a conflict. One that restarted in between
+  still halted, until [a later fix](restart-after-partial-snapshot.md).
 - **Rejected.** Truncating at every conflict: a fault that all replicas share, such as a replay that differs, would delete sealed
   entries everywhere.
 - **Test.** `TestMajorityIsLostWhileTheSurvivorCopiesASnapshot`.

@@ -12,6 +12,7 @@ import (
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/mtc"
 )
 
 // A sequencer replica keeps its head and events in the Raft state. A reader keeps them in files of
@@ -20,6 +21,8 @@ const (
 	headFileName = "head"
 	crlFileName  = "crls"
 )
+
+const copiedEndFileName = "copied-end"
 
 func (s *Store) formatPath(name string) string {
 	return s.options.Tiles.FS.PathJoin(s.options.Tiles.Directory, name)
@@ -33,6 +36,15 @@ func (s *Store) ReadHead() (*sequencerapi.Head, error) {
 // ReadCRLs is ReadHead for the set of the last WriteCRLs.
 func (s *Store) ReadCRLs() (*sequencerapi.CRLSet, error) {
 	return readRecordFile[sequencerapi.CRLSet](s, crlFileName)
+}
+
+// ReadCopiedEnd returns the serial number of the last WriteCopiedEnd, or 0 if its file is missing or damaged.
+func (s *Store) ReadCopiedEnd() (mtc.Serial, error) {
+	record, err := readRecordFile[sequencerapi.SerialRequest](s, copiedEndFileName)
+	if err != nil {
+		return 0, err
+	}
+	return record.Serial, nil
 }
 
 func readRecordFile[T any, P rpc.Message[T]](s *Store, name string) (*T, error) {
@@ -73,6 +85,11 @@ func (s *Store) WriteHead(head *sequencerapi.Head) error {
 // WriteCRLs is WriteHead for a reader's CRLs.
 func (s *Store) WriteCRLs(crls *sequencerapi.CRLSet) error {
 	return writeRecordFile(s, crlFileName, crls)
+}
+
+// WriteCopiedEnd is WriteHead for the serial number below which a sequencer replica copies the entries of a snapshot.
+func (s *Store) WriteCopiedEnd(end mtc.Serial) error {
+	return writeRecordFile(s, copiedEndFileName, &sequencerapi.SerialRequest{Serial: end})
 }
 
 func writeRecordFile[T any, P rpc.Message[T]](s *Store, name string, record P) error {

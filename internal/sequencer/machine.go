@@ -24,8 +24,9 @@ type machine struct {
 	initialLog InitialLog
 	// truncateStore replaces store by one whose current log has no entries beyond the state's.
 	truncateStore func() error
-	// hasCopiedEntries means that the store may hold entries of a snapshot that was not installed.
-	hasCopiedEntries bool
+	// copiedEnd is the largest end of a snapshot whose entries the replica began to copy. While the state ends
+	// below it, the store may hold entries of a snapshot that was not installed.
+	copiedEnd mtc.Serial
 
 	// The fields below mirror the state database.
 	state
@@ -72,10 +73,32 @@ func (s *state) listTargets() []logstore.Target {
 func (s *state) getLogNumber() uint16     { return uint16(len(s.Logs)) }
 func (s *state) getCurrentLog() *logState { return &s.Logs[len(s.Logs)-1] }
 
+// getEndSerial returns the serial number of the next entry.
+func (s *state) getEndSerial() mtc.Serial {
+	return mtc.NewSerial(s.getLogNumber(), s.getCurrentLog().Size)
+}
+
+// recordCopiedEnd durably raises copiedEnd to end.
+//
+// Recovery: it precedes the copy, so no crash leaves copied entries from copiedEnd on.
+func (m *machine) recordCopiedEnd(end mtc.Serial) error {
+	if end <= m.copiedEnd {
+		return nil
+	}
+	if err := m.store.WriteCopiedEnd(end); err != nil {
+		return err
+	}
+	m.copiedEnd = end
+	return nil
+}
+
 // load rebuilds the memory of m from database.
 func (m *machine) load(database pebble.Reader) error {
 	loaded, err := m.readState(database)
 	if err != nil {
+		return err
+	}
+	if m.copiedEnd, err = m.store.ReadCopiedEnd(); err != nil {
 		return err
 	}
 	m.state, m.published = *loaded, nil
@@ -164,7 +187,7 @@ func (m *machine) getCurrentStore() *logstore.Log { return m.store.GetLog(m.getL
 func (m *machine) appendEntries(entries [][]byte, leafHashes []mtc.Hash) (err error) {
 	log := m.getCurrentLog()
 	err = m.getCurrentStore().Tiles.Append(log.Size, entries, leafHashes)
-	if (log.HasStaleEntries || m.hasCopiedEntries) && errors.Is(err, tilestore.ErrConflict) {
+	if (log.HasStaleEntries || m.getEndSerial() < m.copiedEnd) && errors.Is(err, tilestore.ErrConflict) {
 		if err = m.truncateStore(); err == nil {
 			err = m.getCurrentStore().Tiles.Append(log.Size, entries, leafHashes)
 		}

@@ -58,11 +58,13 @@ func (a raftAdapter) SyncExternal() error {
 func (a raftAdapter) FetchExternal(_ uint64, snapshot pebble.Reader, done func(error)) {
 	a.cancelDownload()
 	target, err := a.machine.readState(snapshot)
+	if err == nil {
+		err = a.machine.recordCopiedEnd(target.getEndSerial())
+	}
 	if err != nil {
 		a.loop.Post(func() { done(err) })
 		return
 	}
-	a.machine.hasCopiedEntries = true
 	download := a.newCopier()
 	a.download = download
 	download.Copy(target.listTargets(), func(err error) {

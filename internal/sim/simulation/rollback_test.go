@@ -70,6 +70,21 @@ func TestRollbackSeeds(t *testing.T) {
 
 // The survivor has uncommitted runs in its Raft log, and other entries at their indexes in its store.
 func TestMajorityIsLostWhileTheSurvivorCopiesASnapshot(t *testing.T) {
+	loseMajorityDuringSnapshot(t, func(*node) {})
+}
+
+func TestSurvivorRestartsAfterAPartialSnapshot(t *testing.T) {
+	loseMajorityDuringSnapshot(t, func(survivor *node) {
+		if err := survivor.sequencer.Store().Sync(); err != nil {
+			t.Fatal(err)
+		}
+		survivor.Kill()
+		survivor.Start()
+	})
+}
+
+// loseMajorityDuringSnapshot calls injectFault once the survivor has copied entries, and then empties the other replicas.
+func loseMajorityDuringSnapshot(t *testing.T, injectFault func(survivor *node)) {
 	for seed := range uint64(12) {
 		c := newCluster(seed, nil)
 		r := startRollbackRun(c)
@@ -84,6 +99,7 @@ func TestMajorityIsLostWhileTheSurvivorCopiesASnapshot(t *testing.T) {
 			store := survivor.sequencer.Store()
 			return store != nil && store.GetLog(1).Tiles.Size() > size
 		})
+		injectFault(survivor)
 		restartWithDisks(others, makeEmptyDisk)
 		if r.recoverSequencer(); r.violation == nil {
 			r.finish()
