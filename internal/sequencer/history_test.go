@@ -1,7 +1,6 @@
 package sequencer_test
 
 import (
-	"bytes"
 	"errors"
 	"net/http"
 	"slices"
@@ -378,13 +377,7 @@ func TestReadersReachTheMirrorsOfALogWithALostPendingCheckpoint(t *testing.T) {
 		Checkpoint: lost, Signatures: []mtc.NoteSignature{testutil.Must(cluster.CA.SignCheckpoint(lost, 1))},
 	}}
 	sequencertest.StopNodes(cluster.Replicas...)
-	for _, mirror := range cluster.Mirrors {
-		response, err := http.Post(mirror.URL+mirrorapi.PathAddCheckpoint, mirrorapi.ContentTypeText, bytes.NewReader(request.Marshal()))
-		testutil.RequireNoError(t, err)
-		if testutil.RequireNoError(t, response.Body.Close()); response.StatusCode != http.StatusOK {
-			t.Fatalf("add-checkpoint has status %d", response.StatusCode)
-		}
-	}
+	postCheckpoint(t, &request, http.StatusOK, cluster.Mirrors...)
 	rollBack()
 	waitForHalt(t, cluster, "rollback detected")
 	testutil.RequireNoError(t, moveToNextLog(cluster, 1, true))

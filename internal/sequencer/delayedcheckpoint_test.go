@@ -1,0 +1,186 @@
+package sequencer_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"heliotrope.example/mtca/internal/eventloop"
+	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/internal/sequencer"
+	"heliotrope.example/mtca/internal/sequencer/sequencertest"
+	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/mtc"
+)
+
+// delayedSize is the size of the checkpoint that the tests delay.
+const delayedSize = 2
+
+// checkpointInterceptor passes each add-checkpoint request for delayedSize to intercept, and fails it if that returns an error.
+type checkpointInterceptor struct {
+	mirrorclient.Transport
+	intercept func(*mirrorapi.AddCheckpointRequest) error
+}
+
+func (c checkpointInterceptor) Send(request *mirrorclient.Request, done func(*mirrorclient.Response, error)) {
+	if parsed, err := mirrorapi.ParseAddCheckpointRequest(request.Body); err == nil && parsed.Checkpoint.Size == delayedSize {
+		if err := c.intercept(parsed); err != nil {
+			done(nil, err)
+			return
+		}
+	}
+	c.Transport.Send(request, done)
+}
+
+func interceptCheckpoints(config *sequencer.Config, intercept func(*mirrorapi.AddCheckpointRequest) error) {
+	for i, mirror := range config.Mirrors {
+		config.Mirrors[i].Transport = checkpointInterceptor{mirror.Transport, intercept}
+	}
+}
+
+func postCheckpoint(t *testing.T, request *mirrorapi.AddCheckpointRequest, expectedStatus int, mirrors ...*sequencertest.Node) {
+	t.Helper()
+	for _, mirror := range mirrors {
+		response, err := http.Post(mirror.URL+mirrorapi.PathAddCheckpoint, mirrorapi.ContentTypeText, bytes.NewReader(request.Marshal()))
+		testutil.RequireNoError(t, err)
+		if testutil.RequireNoError(t, response.Body.Close()); response.StatusCode != expectedStatus {
+			t.Fatalf("add-checkpoint on %s has status %d, expected %d", mirror.Name, response.StatusCode, expectedStatus)
+		}
+	}
+}
+
+// findSecondRoot compares delayed with the checkpoint of that size which the first reader publishes.
+func findSecondRoot(t *testing.T, cluster *sequencertest.Cluster, delayed *mtc.SignedCheckpoint) error {
+	t.Helper()
+	cluster.WaitForCheckpoint(1, delayed.Size, cluster.Readers[0])
+	_, _, body := cluster.Readers[0].Get("/1/checkpoint")
+	published := testutil.Must(mtc.ParseSignedCheckpoint(body))
+	for _, checkpoint := range []*mtc.SignedCheckpoint{delayed, published} {
+		_, err := cluster.CA.Verifier().VerifyCheckpoint(checkpoint)
+		testutil.RequireNoError(t, err)
+	}
+	if published.Root != delayed.Root {
+		return fmt.Errorf("the CA has signed two roots for size %d: %v and %v", delayed.Size, delayed.Root, published.Root)
+	}
+	return nil
+}
+
+// See journal/rollback-delayed-checkpoint.md.
+func TestKnownIssueCheckpointInFlightDuringARestoreGetsASecondRoot(t *testing.T) {
+	var delayed atomic.Pointer[mirrorapi.AddCheckpointRequest]
+	var isRestored atomic.Bool
+	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
+		interceptCheckpoints(config, func(request *mirrorapi.AddCheckpointRequest) error {
+			if isRestored.Load() {
+				return nil
+			}
+			if request.OldSize == delayedSize-1 {
+				delayed.Store(request)
+			}
+			return errors.New("add-checkpoint is delayed")
+		})
+	}})
+	rollBack := backUp(cluster.Replicas...)
+	shard.Issue(1)
+	cluster.WaitForCheckpoint(1, 1, slices.Concat(cluster.Readers, cluster.Mirrors)...)
+	shard.Submit(shard.Finalize(1))
+	cluster.WaitUntil("add-checkpoint is in flight", func() bool { return delayed.Load() != nil })
+	rollBack()
+	restoreLog(t, cluster, "rollback detected")
+	isRestored.Store(true)
+	cluster.NewShard(1).Issue(1)
+	cluster.WaitForCheckpoint(1, delayedSize, cluster.Mirrors...)
+	postCheckpoint(t, delayed.Load(), http.StatusConflict, cluster.Mirrors...)
+	testutil.ExpectFailure(t, findSecondRoot(t, cluster, delayed.Load().Checkpoint), "two roots for size 2")
+}
+
+// pausedLeader has signed the checkpoint in request, whose seal the other replicas have lost.
+type pausedLeader struct {
+	*sequencertest.Node
+	request *mirrorapi.AddCheckpointRequest
+	resume  func()
+}
+
+// overrideDuringPause pauses the leader before it sends a checkpoint, empties the only follower that has the seal, and runs override-floor.
+func overrideDuringPause(t *testing.T) (*sequencertest.Cluster, pausedLeader) {
+	var delayed atomic.Pointer[mirrorapi.AddCheckpointRequest]
+	var pausedID atomic.Uint64
+	var loops [3]eventloop.Loop
+	resumed := make(chan struct{})
+	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
+		id, loop := config.Raft.ID, config.Raft.Loop
+		loops[id-1] = loop
+		interceptCheckpoints(config, func(request *mirrorapi.AddCheckpointRequest) error {
+			if pausedID.CompareAndSwap(0, id) || pausedID.Load() == id {
+				loop.Post(func() { <-resumed })
+				delayed.Store(request)
+				<-resumed
+			}
+			return nil
+		})
+	}})
+	resume := sync.OnceFunc(func() { close(resumed) })
+	t.Cleanup(resume)
+	shard.Issue(1)
+	cluster.WaitForCheckpoint(1, 1, slices.Concat(cluster.Readers, cluster.Mirrors)...)
+	for _, replica := range cluster.Replicas { // A lost landmark would halt the sequencer.
+		cluster.WaitUntil(replica.Name+" has the landmark", func() bool { return replica.Status().LandmarkSize == 1 })
+	}
+	survivorIndex := (slices.Index(cluster.Replicas, cluster.WaitForLeader()) + 1) % len(cluster.Replicas)
+	cluster.Replicas[survivorIndex].SetIsolated(true)
+	shard.Submit(shard.Finalize(1))
+	cluster.WaitUntil("the leader is paused", func() bool { return delayed.Load() != nil })
+	leaderIndex := int(pausedID.Load() - 1)
+	emptiedIndex := 3 - leaderIndex - survivorIndex
+	cluster.Replicas[leaderIndex].SetIsolated(true)
+	eraseDisks(cluster.Replicas[emptiedIndex])
+	cluster.Replicas[survivorIndex].SetIsolated(false)
+	cluster.WaitUntil("the override is stored", func() bool {
+		result := make(chan error, 1)
+		loops[emptiedIndex].Post(func() {
+			cluster.Replicas[emptiedIndex].GetSequencer().Replica().RequestOverride(func(err error) { result <- err })
+		})
+		return <-result == nil
+	})
+	cluster.WaitForLeader()
+	return cluster, pausedLeader{cluster.Replicas[leaderIndex], delayed.Load(), resume}
+}
+
+// See journal/rollback-delayed-checkpoint.md.
+func TestKnownIssueLeaderPausedDuringAnOverrideSendsASecondRoot(t *testing.T) {
+	cluster, paused := overrideDuringPause(t)
+	order := cluster.NewShard(1).Issue(1)[0]
+	cluster.WaitForCheckpoint(1, delayedSize, cluster.Mirrors...)
+	violation := findSecondRoot(t, cluster, paused.request.Checkpoint)
+	paused.resume()
+	paused.SetIsolated(false)
+	waitForReplicas(cluster, delayedSize)
+	cluster.CheckCertificates(order, cluster.NewShard(2).Issue(1)[0])
+	cluster.WaitForCheckpoint(1, delayedSize+1, cluster.Mirrors...)
+	testutil.ExpectFailure(t, violation, "two roots for size 2")
+}
+
+func TestAbandonEndsTheStallAfterADelayedCheckpoint(t *testing.T) {
+	cluster, paused := overrideDuringPause(t)
+	postCheckpoint(t, paused.request, http.StatusOK, cluster.Mirrors[:3]...)
+	shard := cluster.NewShard(1)
+	shard.Submit(shard.Finalize(1))
+	leader := cluster.WaitForStatus("the round stalls", func(status sequencer.Status) bool {
+		return strings.Contains(status.Reason, "fewer than 3 mirrors have cosigned size 2")
+	})
+	paused.resume()
+	for _, replica := range []*sequencertest.Node{leader, paused.Node} {
+		if size := replica.Status().CertifiedSize; size != 1 {
+			t.Fatalf("%s has certified size %d, expected 1", replica.Name, size)
+		}
+	}
+	testutil.RequireNoError(t, moveToNextLog(cluster, 1, true))
+	checkConsecutive(t, cluster.NewShard(2).Issue(1), mtc.NewSerial(2, 0))
+}
