@@ -132,7 +132,10 @@ func testReadErrors(t *testing.T, server *s3test.Server) {
 
 func testStore(t *testing.T, server *s3test.Server) {
 	entries, fileSystem := storetest.NewEntries(t, 5*tilestore.TileWidth+7), vfs.NewMem()
-	store := storetest.Create(t, tilestore.Options{FS: fileSystem, Archive: newArchive(t, server.Config, "node/1")}, entries)
+	store := storetest.Create(t, tilestore.Options{
+		FS: fileSystem, Archive: newArchive(t, server.Config, "node/1"),
+		Directory: "/" + storetest.Directory, // Pruning lists the parent, and a MemFS has no ".".
+	}, entries)
 	testutil.RequireNoError(t, newArchive(t, server.Config, "node/10").Put(t.Context(), "0", []byte("of another store")))
 	testutil.RequireNoError(t, store.Offload(t.Context(), 0))
 	keys := server.ListKeys(t, "node/1/")
