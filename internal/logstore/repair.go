@@ -19,6 +19,9 @@ func (c *Copier) Repair(done func(error)) {
 		for _, number := range log.Tiles.CorruptSegments() {
 			repairs = append(repairs, func() { c.repairSegment(log, number, done) })
 		}
+		for _, tileIndex := range log.Tiles.CorruptBundles() {
+			repairs = append(repairs, func() { c.repairBundle(log, tileIndex, done) })
+		}
 		if start, end := log.Batches.getDamagedRange(); start < end {
 			repairs = append(repairs, func() { c.repairBatches(log, done) })
 		}
@@ -32,12 +35,25 @@ func (c *Copier) Repair(done func(error)) {
 
 func (c *Copier) repairSegment(log *Log, number uint64, done func(error)) {
 	c.Store.options.Logger.Warn("repairing a corrupt segment", "log_number", log.Number, "segment", number)
-	start, end := number*log.Tiles.SegmentSize(), (number+1)*log.Tiles.SegmentSize()
+	c.repairEntries(log, number*log.Tiles.SegmentSize(), (number+1)*log.Tiles.SegmentSize(), func(bundles map[uint64][]byte) error {
+		return log.Tiles.RepairSegment(number, func(tileIndex uint64) ([]byte, error) { return bundles[tileIndex], nil })
+	}, done)
+}
+
+func (c *Copier) repairBundle(log *Log, tileIndex uint64, done func(error)) {
+	c.Store.options.Logger.Warn("repairing a corrupt bundle of the tail file", "log_number", log.Number, "tile_index", tileIndex)
+	c.repairEntries(log, tileIndex*tilestore.TileWidth, (tileIndex+1)*tilestore.TileWidth, func(bundles map[uint64][]byte) error {
+		return log.Tiles.RepairBundle(tileIndex, bundles[tileIndex])
+	}, done)
+}
+
+// repairEntries fetches the full tiles of entries [start, end), and calls repair off the loop with their bundles by tile index.
+func (c *Copier) repairEntries(log *Log, start, end uint64, repair func(bundles map[uint64][]byte) error, done func(error)) {
 	bundles := make(map[uint64][]byte)
 	runSteps(done, func(next func(error)) {
 		c.fetchEntries(log, start, end, func(index uint64, reply *sequencerapi.EntriesReply) (uint64, error) {
 			if len(reply.SegmentRoots) > 0 {
-				return 0, fmt.Errorf("the source has pruned segment %d", number)
+				return 0, fmt.Errorf("the source has pruned segment %d", start/log.Tiles.SegmentSize())
 			}
 			for _, tile := range reply.Tiles {
 				bundles[index/tilestore.TileWidth] = tile.Bundle
@@ -46,9 +62,7 @@ func (c *Copier) repairSegment(log *Log, number uint64, done func(error)) {
 			return index, nil
 		}, next)
 	}, func(next func(error)) {
-		c.run(func() error {
-			return log.Tiles.RepairSegment(number, func(tileIndex uint64) ([]byte, error) { return bundles[tileIndex], nil })
-		}, next)
+		c.run(func() error { return repair(bundles) }, next)
 	})
 }
 
@@ -173,6 +187,6 @@ func (s *BatchStore) rewriteDamagedFile(records []*sequencerapi.BatchRecord) err
 func (s *Store) NeedsRepair() bool {
 	return slices.ContainsFunc(s.listLogs(), func(log *Log) bool {
 		start, end := log.Batches.getDamagedRange()
-		return start < end || len(log.Tiles.CorruptSegments()) > 0
+		return start < end || len(log.Tiles.CorruptSegments()) > 0 || len(log.Tiles.CorruptBundles()) > 0
 	})
 }

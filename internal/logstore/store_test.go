@@ -194,6 +194,25 @@ func TestRepairReplacesDamagedFiles(t *testing.T) {
 	}
 }
 
+func TestRepairReplacesADamagedBundleOfTheTailFile(t *testing.T) {
+	source, sourceLog := openStore(t, vfs.NewMem())
+	target, fs := extendLog(t, sourceLog, "entry", 150), vfs.NewMem()
+	destination := testutil.Must(Open(Options{
+		Tiles: tilestore.Options{FS: fs, Directory: "/logs", SegmentHeight: 9, ResidentBytes: 1}, Logger: slog.New(slog.DiscardHandler),
+	}))
+	defer destination.Close()
+	testutil.RequireNoError(t, errors.Join(copyTarget(source, destination, target), destination.Sync()))
+	flipBit(t, fs, "/logs/log-1/tiles/tail", tilestore.TileWidth*int64(len(mtc.Hash{}))+100)
+	tiles := destination.GetLog(1).Tiles
+	if _, err := tiles.ReadBundle(0); err == nil || !destination.NeedsRepair() {
+		t.Fatalf("error is %v and NeedsRepair is %t, expected damage that starts a repair", err, destination.NeedsRepair())
+	}
+	testutil.RequireNoError(t, runCopier(source, destination, (*Copier).Repair))
+	if _, err := tiles.ReadBundle(0); err != nil || destination.NeedsRepair() {
+		t.Errorf("error is %v and NeedsRepair is %t after the repair", err, destination.NeedsRepair())
+	}
+}
+
 func TestEventFileDropsADamagedTail(t *testing.T) {
 	fs := vfs.NewMem()
 	store, _ := openStore(t, fs)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 
 	"heliotrope.example/mtca/internal/durablefile"
 )
@@ -21,6 +22,7 @@ type memoryBundle struct {
 	raw        []byte // exactly one of raw, compressed and spill is not nil
 	compressed []byte
 	spill      *bundleLocation
+	isCorrupt  atomic.Bool // a read has found the spilled bundle damaged
 }
 
 // bundleLocation is the position of a compressed bundle in the tail file.
@@ -109,4 +111,12 @@ func (b *memoryBundle) moveTo(d directory, offset, residentBytes int64) {
 	} else if offset >= residentBytes {
 		b.spill, b.compressed = locateBundle(d, offset, b.compressed), nil
 	}
+}
+
+// restoreCompressed replaces a spilled bundle by a copy in memory. The caller holds syncMutex.
+func (b *memoryBundle) restoreCompressed(compressed []byte) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.compressed, b.spill = compressed, nil
+	b.isCorrupt.Store(false)
 }

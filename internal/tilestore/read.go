@@ -50,7 +50,10 @@ func (s *Store) ReadBundle(tileIndex uint64) ([]byte, error) {
 	if errors.Is(err, errSpillLost) { // A Sync may be between replacing the tail file and recording that.
 		s.syncMutex.Lock()
 		defer s.syncMutex.Unlock()
-		return s.readFullBundle(tileIndex)
+		compressed, err = s.readFullBundle(tileIndex)
+		if bundle := s.findUnsealedBundle(tileIndex); bundle != nil {
+			bundle.isCorrupt.Store(errors.Is(err, errSpillLost))
+		}
 	}
 	return compressed, err
 }

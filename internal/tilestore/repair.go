@@ -46,6 +46,54 @@ func (s *Store) RepairSegment(number uint64, source BundleSource) error {
 	})
 }
 
+// CorruptBundles returns the indexes of the unsealed tiles whose bundle a read found damaged in the tail file.
+func (s *Store) CorruptBundles() (tileIndexes []uint64) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, segment := range s.unsealed {
+		for tile, bundle := range segment.bundles {
+			if bundle.isCorrupt.Load() {
+				tileIndexes = append(tileIndexes, segment.number<<(s.height-TileHeight)+uint64(tile))
+			}
+		}
+	}
+	return tileIndexes
+}
+
+// RepairBundle replaces a bundle of CorruptBundles by compressed, which stays in memory until the next tail file or its
+// segment is written. Entries that differ from the stored leaf hashes give ErrConflict.
+func (s *Store) RepairBundle(tileIndex uint64, compressed []byte) error {
+	entries, err := DecodeBundle(compressed)
+	if err != nil {
+		return fmt.Errorf("%w %d: %w", errInvalidBundle, tileIndex, err)
+	}
+	leafHashes := HashEntries(entries)
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	bundle := s.findUnsealedBundle(tileIndex)
+	if bundle == nil || !bundle.isCorrupt.Load() { // If it was sealed meanwhile, CorruptSegments lists its segment.
+		return nil
+	}
+	expected, err := s.ReadLeafHashes(tileIndex*TileWidth, (tileIndex+1)*TileWidth)
+	if err != nil {
+		return err
+	}
+	if !slices.Equal(leafHashes, expected) {
+		return fmt.Errorf("%w: the source's bundle %d does not match the leaf hashes", ErrConflict, tileIndex)
+	}
+	bundle.restoreCompressed(slices.Clone(compressed))
+	return nil
+}
+
+// findUnsealedBundle returns nil unless tileIndex is a full tile of a segment that is not sealed.
+func (s *Store) findUnsealedBundle(tileIndex uint64) *memoryBundle {
+	segment, tile, err := s.locateTile(tileIndex)
+	if err != nil || tile >= len(segment.memory.bundles) {
+		return nil
+	}
+	return segment.memory.bundles[tile]
+}
+
 // rebuildSegment hashes the entries of a complete segment. Without keepsBundles, it keeps only their lengths.
 func rebuildSegment(number uint64, height int, keepsBundles bool, source BundleSource) (*memorySegment, error) {
 	segment := newMemorySegment(number, height)

@@ -93,6 +93,22 @@ func TestDamagedSpilledBundleIsRepairedWithItsSegment(t *testing.T) {
 	testutil.RequireNoError(t, errors.Join(store.RepairSegment(0, log.readBundle), log.compare(store)))
 }
 
+func TestDamagedSpilledBundleIsRepairedBeforeItsSegmentIsComplete(t *testing.T) {
+	const tileIndex = testSegmentSize/TileWidth + 1
+	log, fs := newReferenceLog(2*testSegmentSize), vfs.NewMem()
+	store := openStore(t, getSpillOptions(fs))
+	testutil.RequireNoError(t, errors.Join(log.appendTo(store, testSegmentSize+3*TileWidth), store.Sync()))
+	flipBit(t, fs, tailName, int(store.unsealed[0].bundles[1].spill.offset)+20)
+	if _, err := store.ReadBundle(tileIndex); err == nil || !slices.Equal(store.CorruptBundles(), []uint64{tileIndex}) {
+		t.Fatalf("error is %v and the corrupt bundles are %v, expected bundle %d", err, store.CorruptBundles(), tileIndex)
+	}
+	if err := store.RepairBundle(tileIndex, testutil.Must(log.readBundle(0))); !errors.Is(err, ErrConflict) {
+		t.Errorf("error is %v for the entries of another tile, expected ErrConflict", err)
+	}
+	testutil.RequireNoError(t, errors.Join(store.RepairBundle(tileIndex, testutil.Must(log.readBundle(tileIndex))), log.compare(store)))
+	testutil.RequireNoError(t, errors.Join(log.appendTo(store, 2*testSegmentSize), store.Sync(), store.CheckSegment(1)))
+}
+
 func TestKnownIssueArchivingHoldsAWholeSegmentInMemory(t *testing.T) {
 	options := getSpillOptions(vfs.NewMem())
 	file, err := createStore(t, options, newReferenceLog(testSegmentSize)).readVerifiedSegment(0)

@@ -192,7 +192,7 @@ func (m *Maintainer) maintainLog(ctx context.Context, log Log, now time.Time) er
 type task func(*logMaintainer, context.Context, time.Time) error
 
 func (m *logMaintainer) completeStore(ctx context.Context, now time.Time) error {
-	return errors.Join(m.joinLog(ctx), m.catchUp(ctx, now), m.scrubSegment(now), m.repairSegments(ctx))
+	return errors.Join(m.joinLog(ctx), m.catchUp(ctx, now), m.scrubSegment(now), m.repairSegments(ctx), m.repairBundles(ctx))
 }
 
 func (m *logMaintainer) maintainOldSegments(ctx context.Context, now time.Time) error {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/internal/tilestore/storetest"
 	"heliotrope.example/mtca/internal/tilestore/tilehttp"
@@ -172,6 +173,23 @@ func newSigner(t *testing.T) *mtc.Signer {
 		t.Fatal(err)
 	}
 	return signer
+}
+
+func TestDamagedBundleOfTheTailFileIsRepaired(t *testing.T) {
+	entries, signer, fs := storetest.NewEntries(t, tilestore.TileWidth), newSigner(t), vfs.NewMem()
+	store := testutil.Must(tilestore.Open(tilestore.Options{FS: fs, Directory: storetest.Directory, ResidentBytes: 1}))
+	defer store.Close()
+	testutil.RequireNoError(t, errors.Join(store.Append(0, entries, tilestore.HashEntries(entries)), store.Sync(), fs.Remove(storetest.Directory+"/tail")))
+	if _, err := store.ReadBundle(0); err == nil {
+		t.Fatal("a lost bundle was read")
+	}
+	log := Log{
+		Origin: testOrigin, Verifier: signer.Verifier(), Store: store,
+		SourceURLs: []string{startSource(t, storetest.Create(t, tilestore.Options{}, entries), signer)},
+	}
+	testutil.RequireNoError(t, newMaintainer(Policy{}).maintainLog(t.Context(), log, time.Now()))
+	_, err := store.ReadBundle(0)
+	testutil.RequireNoError(t, err)
 }
 
 func TestScrubFindsDamageAndRepairSkipsBadSources(t *testing.T) {

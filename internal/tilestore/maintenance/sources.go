@@ -117,10 +117,30 @@ func (m *logMaintainer) repairSegments(ctx context.Context) (firstErr error) {
 // ones. RepairSegment then compares them with the store's own root.
 func (m *logMaintainer) repairSegment(ctx context.Context, number uint64, from source) error {
 	buffer := new([]byte)
-	return m.Store.RepairSegment(number, func(tileIndex uint64) ([]byte, error) {
-		entries, err := from.ReadBundle(ctx, tileIndex, buffer)
-		return tilestore.AppendGzipMember(nil, tilestore.EncodeBundle(nil, entries)), err
-	})
+	return m.Store.RepairSegment(number, func(tileIndex uint64) ([]byte, error) { return from.fetchBundle(ctx, tileIndex, buffer) })
+}
+
+// fetchBundle returns an authenticated bundle in its stored form.
+func (s source) fetchBundle(ctx context.Context, tileIndex uint64, buffer *[]byte) ([]byte, error) {
+	entries, err := s.ReadBundle(ctx, tileIndex, buffer)
+	return tilestore.AppendGzipMember(nil, tilestore.EncodeBundle(nil, entries)), err
+}
+
+// repairBundles replaces the bundles that the tail file has lost.
+func (m *logMaintainer) repairBundles(ctx context.Context) (firstErr error) {
+	for _, tileIndex := range m.Store.CorruptBundles() {
+		if len(m.SourceURLs)+len(m.PeerURLs) == 0 || ctx.Err() != nil {
+			break
+		}
+		firstErr = cmp.Or(firstErr, m.trySources(ctx, fmt.Sprintf("repair bundle %d", tileIndex), (tileIndex+1)*tilestore.TileWidth, func(from source) error {
+			compressed, err := from.fetchBundle(ctx, tileIndex, new([]byte))
+			if err != nil {
+				return err
+			}
+			return m.Store.RepairBundle(tileIndex, compressed)
+		}))
+	}
+	return firstErr
 }
 
 // joinLog skips to JoinIndex, rounded down to a segment (tlog-mirror, "Pruning and Retention Policies").

@@ -1,0 +1,13 @@
+# A damaged bundle of the tail file started no repair
+
+**Found by** an independent test of the [spilling of bundles](open-segment-memory.md) (model-labelled), which had introduced it. One flipped bit beyond 64 MiB in the
+tail file of the sequencer's leader kept an emptied mirror at size 0 until the leader restarted.
+
+**Cause.** Only sealed segments had a repair.
+
+**Fix.** A read lists the bundle in `CorruptBundles`. Sequencers, readers and mirrors fetch it from the sources of their segment repairs, and check it against the leaf hashes in memory.
+It stays in memory, so the file is damaged until it is next written, and a restart before that fetches the entries again. Rewriting the file at once would block writes for up to a gigabyte.
+
+**A wrong guess.** `ReadBundle` was suspected to deadlock on `syncMutex` within `Truncate`. By the code, neither `Truncate` nor any other caller holds that mutex while it reads.
+
+**Tests.** `TestRepairReplacesADamagedBundleOfTheTailFile`, `TestDamagedBundleOfTheTailFileIsRepaired`, `TestDamagedSpilledBundleIsRepairedBeforeItsSegmentIsComplete`.
