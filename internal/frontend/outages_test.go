@@ -57,6 +57,21 @@ func TestOrdersThatAvoidTheirShardHaveASeparateAllowance(t *testing.T) {
 	checkProblem(t, node.postOrder(owner, newOrderRequest("third.site.test")), acme.RateLimited)
 }
 
+func TestDivertedOrderUsesTheUsualAllowanceOnceItsShardHasReturned(t *testing.T) {
+	node := startLoneNode(t, 2, func(limits *quota.Limits) { limits.CertificatesPerDomain = quota.Limit{Count: 1, PeriodHours: 24} })
+	owner := node.registerAccount(generateKey())
+	node.setSecondShard(unavailableCaller{})
+	node.waitForSecondShard(true)
+	first, second := node.prepareOrder(owner, node.findName(owner, "a", 1)), node.prepareOrder(owner, node.findName(owner, "b", 1))
+	third := node.prepareOrder(owner, node.findName(owner, "c", 1))
+	node.complete(owner, first)
+
+	node.setSecondShard(node.shards[1])
+	node.waitForSecondShard(false)
+	node.complete(owner, second)
+	checkProblem(t, node.finalize(owner, third, generateKey()), acme.RateLimited)
+}
+
 func TestReplacementThatFailsOnADeadShardClaimsNothing(t *testing.T) {
 	node := startLoneNode(t, 2, func(*quota.Limits) {})
 	owner := node.registerAccount(generateKey())

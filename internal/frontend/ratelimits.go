@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
@@ -47,6 +48,9 @@ func (f *Frontend) reserveEvent(e *exchange, demands []quota.Demand, selectMode 
 						demands[i].Mode = mode
 					}
 				}
+				continue
+			}
+			if mergeAllowances(demands, refusal.Kind) {
 				continue
 			}
 		}
@@ -135,6 +139,23 @@ func appendExemptibleDemand(demands []quota.Demand, order *shardapi.Order, deman
 		demand.IsSeparate = true
 	}
 	return append(demands, demand)
+}
+
+// mergeAllowances undoes the separation by appendExemptibleDemand for kind, once all shards have answered that the
+// order is no renewal. It reports whether demands has changed.
+func mergeAllowances(demands []quota.Demand, kind quota.Kind) bool {
+	if !slices.ContainsFunc(demands, func(demand quota.Demand) bool { return demand.Kind == kind && demand.IsSeparate }) {
+		return false
+	}
+	for i := range demands {
+		if demand := &demands[i]; demand.Kind == kind {
+			if !demand.IsSeparate {
+				demand.Mode = quota.Ignore
+			}
+			demand.IsSeparate = false
+		}
+	}
+	return true
 }
 
 // settleWhenKnown takes over the reservation of a finalization whose write had no reply, and settles it once the shard shows the outcome.
