@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/mirror"
+	"heliotrope.example/mtca/internal/mirror/mirrorclient"
 	"heliotrope.example/mtca/internal/mirror/mirrortest"
 	"heliotrope.example/mtca/internal/sim/simenv"
+	"heliotrope.example/mtca/internal/sim/simhttp"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore/storetest"
 	"heliotrope.example/mtca/mtc"
@@ -132,6 +134,30 @@ func TestFullDiskStopsCosigningUntilSpaceIsFree(t *testing.T) {
 }
 
 // Whichever stored bit flips, the mirror serves no wrong byte, and recovers.
+func TestProbeFailsWhileAMirrorCannotCosign(t *testing.T) {
+	cluster := startCluster(t, 20, 1)
+	cluster.Certify(10)
+	m := cluster.Mirrors[0]
+	runProbe := func() error {
+		transport := simhttp.Transport{
+			From: m.Process(), To: m.Name, GetHandler: func() http.Handler { return m.Server }, DrawInterruption: func() bool { return false },
+		}
+		probe := mirrorclient.NewProbe(m.Process(), transport)
+		m.Process().Post(func() { probe.Send("/"+mtc.OriginHash(cluster.Log.Origin), func() {}) })
+		cluster.Run(10 * time.Second)
+		return probe.Err()
+	}
+	m.Disk.Intercept = simenv.FailWhenFull
+	cluster.Seal(20)
+	cluster.Run(time.Minute)
+	if err := runProbe(); err == nil || !strings.Contains(err.Error(), "stopped cosigning") {
+		t.Errorf("the probe's error is %v with a full disk, expected that the mirror has stopped cosigning", err)
+	}
+	m.Disk.Intercept = nil
+	m.WaitForResult(20)
+	testutil.RequireNoError(t, runProbe())
+}
+
 func TestFlippedBitInEveryFile(t *testing.T) {
 	const size = 1400
 	log := mirrortest.NewLog(t, size+1, mtc.SchemeEd25519Padded)

@@ -124,6 +124,9 @@ func parseTextBody[T any](writer http.ResponseWriter, request *http.Request, par
 func (l *mirroredLog) handleCheckpoint(writer http.ResponseWriter, _ *http.Request) (response, error) {
 	writer.Header().Set("Access-Control-Allow-Origin", "*")
 	view := l.view.Load()
+	if view.checkCosigning() != nil {
+		writer.Header().Set(mirrorapi.HeaderCosigning, mirrorapi.CosigningStopped)
+	}
 	if err := view.checkCurrent(); err != nil {
 		return response{}, err
 	}

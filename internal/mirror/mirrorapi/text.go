@@ -11,6 +11,13 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
+// HeaderCosigning is specific to mtca. A response for PathCheckpoint has it, with the value CosigningStopped, while the
+// mirror signs nothing for that log.
+const (
+	HeaderCosigning  = "Mtca-Cosigning"
+	CosigningStopped = "stopped"
+)
+
 // Paths below a mirror's submission prefix.
 const (
 	PathAddCheckpoint = "/add-checkpoint"

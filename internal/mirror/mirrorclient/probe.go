@@ -1,6 +1,7 @@
 package mirrorclient
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"net/http"
@@ -15,12 +16,16 @@ const (
 	probeTimeout = 5 * time.Second
 	// A probe is overdue after minOverdueTime, or after twice the duration of the last successful one.
 	minOverdueTime = 1500 * time.Millisecond
+	// probePaddingLength fills a packet of the Ethernet MTU, so that a path which drops the packets of uploads fails the probe.
+	probePaddingLength = 1500
 )
+
+var errCosigningStopped = errors.New("the mirror reports that it has stopped cosigning")
 
 // Probe finds out whether a mirror responds, whatever the log holds. It gets the checkpoint's path below the
 // submission prefix, because the monitoring prefix may be a cache that outlives the mirror. Any status but a
-// server error counts: a mirror answers 404 before its first checkpoint, or if its prefixes differ. Its methods
-// run on the loop.
+// server error counts: a mirror answers 404 before its first checkpoint, or if its prefixes differ. A mirror that
+// reports mirrorapi.CosigningStopped does not count. Its methods run on the loop.
 type Probe struct {
 	loop      eventloop.Loop
 	transport Transport
@@ -44,9 +49,11 @@ func (p *Probe) IsDue(interval time.Duration) bool {
 // Send starts a request, which must be due, and calls done on the loop after it. logPath is as for FetchCheckpoint.
 func (p *Probe) Send(logPath string, done func()) {
 	p.inFlight, p.startTime = true, p.loop.Monotonic()
-	p.transport.Send(&Request{Path: logPath + mirrorapi.PathCheckpoint, Timeout: probeTimeout}, func(response *Response, err error) {
+	p.transport.Send(&Request{Path: logPath + mirrorapi.PathCheckpoint, PaddingLength: probePaddingLength, Timeout: probeTimeout}, func(response *Response, err error) {
 		if err == nil && response.StatusCode >= http.StatusInternalServerError {
 			err = response.newStatusError()
+		} else if err == nil && response.Header.Get(mirrorapi.HeaderCosigning) == mirrorapi.CosigningStopped {
+			err = errCosigningStopped
 		}
 		p.loop.Post(func() {
 			p.inFlight, p.err = false, err

@@ -28,6 +28,8 @@ type Request struct {
 	// WriteBody streams a gzip-encoded binary body. It may block, so transports call it off the
 	// loop, at most once. It only reads the tile store.
 	WriteBody func(io.Writer) error
+	// PaddingLength is the length of a header value that only enlarges the request.
+	PaddingLength int
 	// Timeout bounds the time without progress: between writes of the body, and from the last
 	// write to the end of the response.
 	Timeout time.Duration
@@ -46,6 +48,9 @@ func (r *Request) NewHTTPRequest(ctx context.Context, prefix string, stream io.R
 		header.Set("Content-Type", mirrorapi.ContentTypeText)
 	default:
 		header.Set("Cache-Control", "no-cache") // a cached checkpoint would hide a rollback
+	}
+	if r.PaddingLength > 0 {
+		header.Set("Mtca-Padding", strings.Repeat("0", r.PaddingLength))
 	}
 	request, err := http.NewRequestWithContext(ctx, method, prefix+r.Path, body)
 	if err != nil {
