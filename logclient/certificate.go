@@ -14,8 +14,8 @@ import (
 var ErrNoLandmark = errors.New("no active landmark covers the certificate")
 
 // BuildLandmarkCertificate returns the landmark-relative form of a DER certificate
-// and its properties (draft, Section 6.4.4). landmarks comes from FetchLandmarks
-// at the CA's URL of the certificate's log; the client may read from the CA or from any mirror.
+// and its properties (draft, Section 6.4.4). landmarks comes from FetchSignedLandmarks
+// for the certificate's log; the client may read from the CA or from any mirror.
 func (c *Client) BuildLandmarkCertificate(ctx context.Context, policy *verify.Policy, der []byte, landmarks []mtc.Landmark) ([]byte, mtc.Properties, error) {
 	certificate, err := mtc.ParseCertificate(der)
 	if err != nil {

@@ -137,8 +137,8 @@ func (c *Client) fetchVerifiedCheckpoint(ctx context.Context, policy *verify.Pol
 }
 
 // FetchLandmarks returns the landmarks that are active at the given time, as
-// mtc.ParseLandmarks does. Only the CA serves them. They are not signed, but a
-// wrong landmark cannot make a certificate valid.
+// mtc.ParseLandmarks does. Only the CA serves them. They are not signed; FetchSignedLandmarks
+// authenticates them.
 func (c *Client) FetchLandmarks(ctx context.Context, now time.Time) ([]mtc.Landmark, error) {
 	return fetchDocument(ctx, c, "/landmarks", maxDocumentSize, func(document []byte) ([]mtc.Landmark, error) {
 		return mtc.ParseLandmarks(document, now)

@@ -26,12 +26,13 @@ type logUpdate struct {
 	previous   logSnapshot
 }
 
-// run returns the log's new state. landmarks is the result of FetchLandmarks.
+// run returns the log's new state. landmarks has the form of FetchLandmarks.
 func (u *logUpdate) run(ctx context.Context, landmarks []mtc.Landmark, landmarkLimit int) (logSnapshot, error) {
-	if extended := u.appendPreviousLandmarks(landmarks); u.checkLandmarks(extended) == nil {
+	// The landmarks of a snapshot without a revocation list were not signed, so they are not kept.
+	if extended := u.appendPreviousLandmarks(landmarks); !u.previousTime.IsZero() && u.checkLandmarks(extended) == nil {
 		landmarks = extended
 	}
-	// Neither list of landmarks is signed, so the forged one may be the previous one. It must not block all later
+	// Previous landmarks that were forged, or that a rolled back CA has forgotten, must not block all later
 	// updates, and with them revocations. Every hash is still checked against the checkpoint.
 	changeError := u.checkLandmarks(landmarks)
 	if changeError != nil && u.checkpoint.Size <= u.previous.state.Size && !u.hasLaterList {

@@ -146,15 +146,11 @@ func TestOnlyALongExpiredSnapshotContinuesAfterPrunedTiles(t *testing.T) {
 func TestLaggingListOfLandmarksRemovesNone(t *testing.T) {
 	f := newFixture(t)
 	addLandmarks(f.log, "example", 10)
-	cached := mtc.MarshalLandmarks(f.log.ListLandmarks(), time.Now())
 	addLandmarks(f.log, "example", 1, 13)
 	previous := f.publishAndUpdate(t, nil, testlog.View{})
-	f.server.SetFilter(func(path string, body []byte) []byte {
-		if path == "/landmarks" {
-			return cached
-		}
-		return body
-	})
+	lagging := f.log.Fork(10)
+	lagging.Append(testutil.Must(f.log.Store.ReadEntries(10, 24))...)
+	f.log = lagging
 	for _, addedCount := range []int{0, 5} {
 		f.log.Grow(addedCount, "example", time.Now())
 		updated := f.publishAndUpdate(t, previous, testlog.View{})
@@ -164,19 +160,55 @@ func TestLaggingListOfLandmarksRemovesNone(t *testing.T) {
 	}
 }
 
-func TestKnownIssueForgedLandmarksMakeAClientRequestWhatItCannotVerify(t *testing.T) {
+func TestForgedLandmarkDocumentHasNoEffect(t *testing.T) {
 	f := newFixture(t)
-	forged := f.log.Fork(0)
 	addLandmarks(f.log, "example", 10, 10)
-	for _, interval := range [][2]uint64{{0, 3}, {3, 20}} {
-		forged.Append(testutil.Must(f.log.Store.ReadEntries(interval[0], interval[1]))...)
-		forged.AllocateLandmark(time.Now())
+	expected := f.publishAndUpdate(t, nil, testlog.View{})
+	forged := slices.Clone(f.log.ListLandmarks())
+	forged[0].Size = 3
+	f.server.SetFilter(func(path string, body []byte) []byte {
+		if path == "/landmarks" {
+			return mtc.MarshalLandmarks(forged, time.Now())
+		}
+		return omitPaths("landmark-proof")(path, body)
+	})
+	for _, url := range []string{f.client.URL(), f.server.URL + "/" + mtc.OriginHash(f.log.Origin())} {
+		client := testutil.Must(logclient.New(url, nil))
+		if snapshot := testutil.Must(client.UpdateSnapshot(t.Context(), f.Policy, nil, logclient.SnapshotOptions{})); !slices.Equal(snapshot.Subtrees, expected.Subtrees) {
+			t.Errorf("%s: subtrees are %v, expected %v", url, snapshot.Subtrees, expected.Subtrees)
+		}
+		if landmarks := testutil.Must(client.FetchSignedLandmarks(t.Context(), f.Policy, 1, time.Now())); !slices.Equal(landmarks[1:], f.log.ListLandmarks()) {
+			t.Errorf("%s: landmarks are %v, expected %v", url, landmarks[1:], f.log.ListLandmarks())
+		}
 	}
+}
+
+func TestLandmarksAreNotAppliedToTheCheckpointOfAnotherLog(t *testing.T) {
+	f := newFixture(t)
+	addLandmarks(f.log, "example", 3)
+	f.server.Publish(f.log, testlog.View{})
+	next, _ := f.publishLog(2, testlog.View{})
+	f.server.SetFilter(func(path string, body []byte) []byte {
+		if path == "/checkpoint" {
+			return f.log.SignCheckpoint(3, f.SelectSigners(0, 1, 2)).Marshal()
+		}
+		return body
+	})
+	if _, err := f.client.WithLogNumber(next.Number).UpdateSnapshot(t.Context(), f.Policy, nil, logclient.SnapshotOptions{}); !errors.Is(err, verify.ErrUntrusted) {
+		t.Errorf("error is %v, expected ErrUntrusted", err)
+	}
+}
+
+func TestUnsignedLandmarksOfAVersion1SnapshotAreNotKept(t *testing.T) {
+	f := newFixture(t)
+	addLandmarks(f.log, "example", 10)
+	f.log.Grow(5, "example", time.Now())
+	forged := f.log.Fork(15)
+	forged.AllocateLandmark(time.Now())
 	f.server.Publish(forged, testlog.View{})
-	verifier := testutil.Must(f.Policy.NewVerifier(testutil.Must(f.updateSnapshot(t, nil, time.Now()))))
-	var violation error
-	if der, properties := f.log.BuildLandmarkRelative(5); slices.ContainsFunc(verifier.TrustAnchorIDs(), properties.Matches) {
-		_, violation = verifier.Verify(der, verify.Options{})
+	previous := testutil.Must(f.updateSnapshot(t, nil, time.Now()))
+	previous.Version, previous.Revocations = 1, nil
+	if subtrees := f.publishAndUpdate(t, previous, testlog.View{}).Subtrees; subtrees[len(subtrees)-1].Landmark != 1 {
+		t.Errorf("subtrees are %v, expected only those of landmark 1", subtrees)
 	}
-	testutil.ExpectFailure(t, violation, "unknown landmark")
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
 )
 
@@ -15,6 +16,26 @@ const DefaultMaxRevocationAge = 2 * time.Hour
 
 // ErrStale reports a revocation list whose time is too far from the client's.
 var ErrStale = errors.New("the revocation list is not current")
+
+// FetchSignedLandmarks is FetchLandmarks for the landmarks of any of the CA's logs, which it takes from the signed
+// header of the revocation list. Landmarks never change, so it accepts a list of any age.
+func (c *Client) FetchSignedLandmarks(ctx context.Context, policy *verify.Policy, logNumber uint16, now time.Time) ([]mtc.Landmark, error) {
+	return fetchDocument(ctx, c, "/revocations/header", verify.MaxRevocationHeaderSize, func(header []byte) ([]mtc.Landmark, error) {
+		list, _, err := verify.ParseRevocationHeader(policy.CAVerifier(), header)
+		if err != nil {
+			return nil, err
+		}
+		return selectLandmarks(list, logNumber, now)
+	})
+}
+
+func selectLandmarks(list *verify.RevocationList, logNumber uint16, now time.Time) ([]mtc.Landmark, error) {
+	landmarks := list.Landmarks.SelectActive(logNumber, now)
+	if landmarks == nil {
+		return nil, fmt.Errorf("log %d: %w among the %d logs of revocation list %d", logNumber, ErrNotFound, len(list.Landmarks), list.Number)
+	}
+	return landmarks, nil
+}
 
 // fetchRevocations returns the CA's current list, to which it adds the serial numbers of previous.
 // While those are unchanged it downloads only the header.

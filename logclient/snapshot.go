@@ -59,6 +59,8 @@ type snapshotUpdate struct {
 	SnapshotOptions
 	policy *verify.Policy
 	logs   map[uint16]logSnapshot
+	// list is nil if the server has shown no acceptable revocation list. The update then fails.
+	list *verify.RevocationList
 	// landmarkTime selects the active landmarks.
 	landmarkTime time.Time
 	// previousTime is that of the previous snapshot's revocation list, or zero.
@@ -71,7 +73,7 @@ type snapshotUpdate struct {
 // revocations. previous may be nil, and is not modified. The client must read from the
 // CA, because mirrors serve no landmarks.
 //
-// A landmark is accepted only if its subtrees belong to a checkpoint that the CA
+// A landmark is accepted only if the revocation list has it, its subtrees belong to a checkpoint that the CA
 // and a quorum of mirrors signed, and that checkpoint extends previous. If the
 // client's URL ends in its log number, the CA's other logs are updated too. The
 // CA must have signed the revocation list, which must be current and not older than that of previous.
@@ -90,7 +92,7 @@ func (c *Client) UpdateSnapshot(ctx context.Context, policy *verify.Policy, prev
 	update := &snapshotUpdate{SnapshotOptions: options, policy: policy, landmarkTime: options.Time, previousTime: previousList.Time}
 	revocations, revocationError := update.fetchRevocations(ctx, c, previousList)
 	if revocationError == nil {
-		update.hasLaterList = revocations.Number > previousList.Number
+		update.list, update.hasLaterList = revocations, revocations.Number > previousList.Number
 		if usesLocalClock && revocations.Time.Before(options.Time) {
 			update.landmarkTime = revocations.Time
 		}
@@ -126,8 +128,8 @@ func splitSnapshot(snapshot *verify.Snapshot, now time.Time) map[uint16]logSnaps
 // and must not withhold later landmarks and revocations.
 func (u *snapshotUpdate) updateLogs(ctx context.Context, client *Client) error {
 	if client.LogNumber() == 0 {
-		landmarks, err := client.FetchLandmarks(ctx, u.landmarkTime)
-		if errors.Is(err, ErrNotFound) {
+		landmarks, err := u.findLandmarks(ctx, client)
+		if errors.Is(err, ErrNotFound) && u.list == nil {
 			return fmt.Errorf("%w; a snapshot needs the CA's log URL, because mirrors serve no landmarks or revocations", err)
 		} else if err != nil {
 			return err
@@ -144,7 +146,7 @@ func (u *snapshotUpdate) updateLogs(ctx context.Context, client *Client) error {
 			source = client.WithLogNumber(number)
 		}
 		log, isKnown := u.logs[number]
-		landmarks, err := source.FetchLandmarks(ctx, u.landmarkTime)
+		landmarks, err := u.findLandmarks(ctx, source)
 		isInUse := err == nil
 		if isExpired := number < ownNumber && len(landmarks) == 1 && len(log.subtrees) == 0; isInUse && !isExpired {
 			err = u.updateLog(ctx, source, landmarks)
@@ -169,8 +171,17 @@ func (u *snapshotUpdate) updateLogs(ctx context.Context, client *Client) error {
 	return fatalError
 }
 
-// updateLog replaces one element of u.logs, or changes nothing. landmarks was fetched
-// before the call, so that the checkpoint usually covers them all.
+// findLandmarks returns the signed landmarks of the log that the client's URL names, or else of the CA's last log.
+// Without u.list the update only looks for the most telling error, for which the unsigned ones suffice.
+func (u *snapshotUpdate) findLandmarks(ctx context.Context, client *Client) ([]mtc.Landmark, error) {
+	if u.list == nil {
+		return client.FetchLandmarks(ctx, u.landmarkTime)
+	}
+	return selectLandmarks(u.list, cmp.Or(client.LogNumber(), uint16(len(u.list.Landmarks))), u.landmarkTime)
+}
+
+// updateLog replaces one element of u.logs, or changes nothing. landmarks comes from findLandmarks, and is
+// older than the checkpoint, which therefore usually covers them all.
 func (u *snapshotUpdate) updateLog(ctx context.Context, client *Client, landmarks []mtc.Landmark) error {
 	checkpoint, err := client.fetchVerifiedCheckpoint(ctx, u.policy)
 	if _, isKnown := u.logs[client.LogNumber()]; errors.Is(err, ErrNotFound) && !isKnown && landmarks[len(landmarks)-1].Number == 0 {
@@ -180,6 +191,13 @@ func (u *snapshotUpdate) updateLog(ctx context.Context, client *Client, landmark
 		return err
 	}
 	logNumber := checkpoint.logNumber
+	if expected := client.LogNumber(); expected != 0 && logNumber != expected {
+		return fmt.Errorf("%w: %s serves a checkpoint of log %d", verify.ErrUntrusted, client.url, logNumber)
+	} else if expected == 0 && u.list != nil {
+		if landmarks, err = selectLandmarks(u.list, logNumber, u.landmarkTime); err != nil {
+			return err
+		}
+	}
 	landmarkLimit := u.MaxLandmarks
 	for number, other := range u.logs {
 		if number < logNumber {

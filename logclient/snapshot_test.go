@@ -4,7 +4,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -97,20 +96,7 @@ func TestSnapshotRejectsWhatItCannotProve(t *testing.T) {
 	f := newFixture(t)
 	addLandmarks(f.log, "example", 300, 300)
 	f.log.Grow(10, "example", time.Now())
-	var previousList []byte
-	f.server.SetFilter(func(path string, body []byte) []byte {
-		if path == "/revocations" {
-			previousList = body
-		}
-		return body
-	})
 	previous := f.publishAndUpdate(t, nil, testlog.View{})
-	keepList := func(path string, body []byte) []byte {
-		if strings.HasPrefix(path, "/revocations") {
-			return previousList
-		}
-		return body
-	}
 	withoutCheckpoint, edited := &verify.Snapshot{Subtrees: previous.Subtrees}, *previous
 	edited.Subtrees = slices.Clone(previous.Subtrees)
 	edited.Subtrees[0].Hash[0] ^= 1
@@ -143,7 +129,7 @@ func TestSnapshotRejectsWhatItCannotProve(t *testing.T) {
 		"longer fork":              {longerFork, testlog.View{}, nil, previous, logclient.ErrFork},
 		"fork, no saved root":      {earlyFork, testlog.View{}, nil, withoutCheckpoint, logclient.ErrFork},
 		"edited snapshot":          {f.log, testlog.View{}, nil, &edited, logclient.ErrFork},
-		"landmark allocated again": {renumbered, testlog.View{}, keepList, previous, logclient.ErrFork},
+		"landmark allocated again": {renumbered, testlog.View{ListNumber: previous.Revocations.Number}, nil, previous, logclient.ErrFork},
 		"smaller checkpoint":       {f.log, testlog.View{Size: 609}, nil, previous, logclient.ErrBehind},
 		"fewer landmarks":          {f.log.Fork(599), testlog.View{}, nil, previous, logclient.ErrBehind},
 		"valid, no saved root":     {f.log, testlog.View{}, nil, withoutCheckpoint, nil},

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// MaxRevocationHeaderSize bounds the header of a revocation list. 4,096 ranges take 64 KiB.
+	// MaxRevocationHeaderSize bounds the header of a revocation list. 4,096 ranges take 64 KiB; see also MaxSignedLandmarks.
 	MaxRevocationHeaderSize = 1 << 20
 	// MaxRevokedSerialsSize bounds the rest of the list. A serial number takes about 2 bytes at most.
 	MaxRevokedSerialsSize = 160 << 20
@@ -49,11 +49,12 @@ type Revocations struct {
 	Serials *SerialSet `json:"serials"`
 }
 
-// RevocationList holds the revocations of all unexpired certificates of a CA. The draft defines no
-// format for it (Section 7.5); docs/formats.md gives this project's.
+// RevocationList holds the revocations of all unexpired certificates of a CA, and its landmarks. The draft
+// defines no format for it (Section 7.5); docs/formats.md gives this project's.
 type RevocationList struct {
 	Revocations
-	Ranges []mtc.SerialRange
+	Ranges    []mtc.SerialRange
+	Landmarks SignedLandmarks
 	// SerialsSize is the number of bytes that follow the header.
 	SerialsSize uint32
 }
@@ -79,6 +80,7 @@ func (l *RevocationList) Sign(ca *mtc.Signer) (header, serials []byte, err error
 	builder.AddUint24LengthPrefixed(func(ranges *cryptobyte.Builder) { ranges.AddBytes(mtc.AppendSerialRanges(nil, l.Ranges)) })
 	builder.AddUint32(uint32(len(serials)))
 	builder.AddBytes(hash[:])
+	builder.AddUint24LengthPrefixed(l.Landmarks.marshalLogs)
 	contents, err := builder.Bytes()
 	if err != nil {
 		return nil, nil, err
@@ -94,11 +96,11 @@ func ParseRevocationHeader(ca *mtc.Verifier, data []byte) (list *RevocationList,
 	input := cryptobyte.String(data)
 	var label, signature []byte
 	var seconds uint64
-	var sizes, ranges cryptobyte.String
+	var sizes, ranges, landmarks cryptobyte.String
 	if !input.ReadBytes(&label, len(mtc.LabelRevocations)) || string(label) != string(mtc.LabelRevocations) ||
 		!input.ReadUint64(&list.Number) || !input.ReadUint64(&seconds) || !input.ReadUint16LengthPrefixed(&sizes) ||
 		!input.ReadUint24LengthPrefixed(&ranges) || !input.ReadUint32(&list.SerialsSize) ||
-		!input.CopyBytes(list.SerialsHash[:]) || !input.ReadBytes(&signature, mtc.SignatureSize) {
+		!input.CopyBytes(list.SerialsHash[:]) || !input.ReadUint24LengthPrefixed(&landmarks) || !input.ReadBytes(&signature, mtc.SignatureSize) {
 		return nil, nil, errors.New("not a revocation list of version 1, or a truncated one")
 	}
 	if err := ca.VerifyStatement(mtc.LabelRevocations, data[len(label):len(data)-len(input)-len(signature)], signature); err != nil {
@@ -112,6 +114,9 @@ func ParseRevocationHeader(ca *mtc.Verifier, data []byte) (list *RevocationList,
 	}
 	list.Time = time.Unix(int64(seconds), 0).UTC()
 	if list.Ranges, err = mtc.ParseSerialRanges(ranges); err != nil {
+		return nil, nil, fmt.Errorf("revocation list %d: %w", list.Number, err)
+	}
+	if list.Landmarks, err = parseSignedLandmarks(landmarks); err != nil {
 		return nil, nil, fmt.Errorf("revocation list %d: %w", list.Number, err)
 	}
 	return list, input, nil

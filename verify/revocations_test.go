@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -43,6 +44,7 @@ func newTestList() *verify.RevocationList {
 		Ranges:      []mtc.SerialRange{{Start: mtc.NewSerial(1, 5), End: mtc.NewSerial(2, 9)}},
 	}
 	list.Expired = verify.ExpiredSizes{3, 0}
+	list.Landmarks = verify.SignedLandmarks{{{Number: 2, Size: 3, Expiry: 5}, {Number: 3, Size: 9, Expiry: 6}}, {{}}}
 	return list
 }
 
@@ -51,7 +53,7 @@ func TestEveryByteOfARevocationListIsAuthenticated(t *testing.T) {
 		ca, expected := testlog.NewCA(t, scheme), newTestList()
 		document := signList(t, ca, expected)
 		list := testutil.Must(parseList(ca, document))
-		if list.Number != 7 || !list.Time.Equal(expected.Time) || !slices.Equal(list.Ranges, expected.Ranges) ||
+		if !reflect.DeepEqual(list.Landmarks, expected.Landmarks) || list.Number != 7 || !list.Time.Equal(expected.Time) || !slices.Equal(list.Ranges, expected.Ranges) ||
 			!slices.Equal(list.Expired, expected.Expired) || list.Serials.Len() != 2 || !list.Serials.Contains(mtc.NewSerial(1, 10_000_000_000)) {
 			t.Errorf("%s: the list is %+v, expected %+v", scheme, list, expected)
 		}

@@ -49,12 +49,12 @@ func (c *buildLandmarkCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	landmarks, err := client.FetchLandmarks(ctx, time.Now())
+	landmarks, err := client.FetchSignedLandmarks(ctx, policy, certificate.Serial.LogNumber(), time.Now())
 	if err != nil {
 		return err
 	}
 	if c.MirrorURL != "" {
-		// BuildLandmarkCertificate checks only the source of the tiles, and the list of landmarks does not name its log.
+		// BuildLandmarkCertificate checks only the source of the tiles.
 		checkpoint, err := client.FetchCheckpoint(ctx)
 		if err != nil {
 			return err

@@ -5,11 +5,15 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"time"
 
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
+
+// LandmarkClockTolerance is how long an expired landmark stays published, for clients whose clocks are behind.
+const LandmarkClockTolerance = 6 * time.Hour
 
 // EventIndex holds the events that are kept in memory: all but revocations of single certificates.
 // Add never changes an element, so a copy of the struct is a stable snapshot.
@@ -69,6 +73,15 @@ func (x *EventIndex) FindLastLandmark(logNumber uint16, matches func(*sequencera
 // FindExpiredLandmark returns the latest landmark of a log whose expiry is before a Unix time.
 func (x *EventIndex) FindExpiredLandmark(logNumber uint16, before int64) sequencerapi.LandmarkRecord {
 	return x.FindLastLandmark(logNumber, func(landmark *sequencerapi.LandmarkRecord) bool { return landmark.Expiry < before })
+}
+
+// ExportLandmarks returns the landmarks of a log with the numbers from first to last.
+func (x *EventIndex) ExportLandmarks(logNumber uint16, first, last uint64) (landmarks []mtc.Landmark) {
+	for number := first; number <= last; number++ {
+		record := x.GetLandmark(logNumber, number)
+		landmarks = append(landmarks, mtc.Landmark{Number: number, Size: record.Size, Expiry: uint64(record.Expiry)})
+	}
+	return landmarks
 }
 
 // VerifyLandmark checks that landmark may follow the latest one of log, and that it is part of log.

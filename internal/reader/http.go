@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
@@ -101,24 +100,16 @@ type landmarkDocument struct {
 	body        []byte
 }
 
-// landmarkClockTolerance is how far a client's clock may be behind, and still find an expired landmark in the list.
-const landmarkClockTolerance = 6 * time.Hour
-
-// serveLandmarks lists the landmarks back to the newest that expired over landmarkClockTolerance ago (mtc-tlog, "Landmarks").
+// serveLandmarks lists the landmarks back to the newest that expired over logstore.LandmarkClockTolerance ago (mtc-tlog, "Landmarks").
 func (r *Reader) serveLandmarks(v *view, log *publishedLog) publichttp.Response {
 	if r.config.Loop.CheckClock() != nil {
 		return publichttp.NewError(http.StatusServiceUnavailable, "the reader's clock is not confirmed")
 	}
-	now := r.config.Loop.Now().Add(-landmarkClockTolerance)
+	now := r.config.Loop.Now().Add(-logstore.LandmarkClockTolerance)
 	first, last := v.events.FindExpiredLandmark(log.Number, now.Unix()).Number, v.events.GetLatestLandmark(log.Number).Number
 	document := log.landmarks.Load()
 	if document == nil || document.first != first || document.last != last {
-		var landmarks []mtc.Landmark
-		for number := max(first, 1); number <= last; number++ {
-			record := v.events.GetLandmark(log.Number, number)
-			landmarks = append(landmarks, mtc.Landmark{Number: number, Size: record.Size, Expiry: uint64(record.Expiry)})
-		}
-		document = &landmarkDocument{first, last, mtc.MarshalLandmarks(landmarks, now)}
+		document = &landmarkDocument{first, last, mtc.MarshalLandmarks(v.events.ExportLandmarks(log.Number, first, last), now)}
 		log.landmarks.Store(document)
 	}
 	return publichttp.NewResponse(contentTypeText, cacheMutable, document.body)

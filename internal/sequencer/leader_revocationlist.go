@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
@@ -73,14 +74,17 @@ type signedRevocationList struct {
 	crlRecord
 	scope    revocationScope
 	document []byte
+	// latestLandmark is the number of the latest landmark that the leader's log had.
+	latestLandmark uint64
 }
 
-// advanceRevocationList issues a list at the start of a leadership, after revocations, and periodically.
+// advanceRevocationList issues a list at the start of a leadership, after revocations and landmarks, and periodically.
 // The key signs only after the record with its number, time and contents is committed (I1).
 func (l *leader) advanceRevocationList() {
 	lists := &l.revocationLists
 	age := l.loop.Now().Unix() - lists.current.ThisUpdate
-	if lists.current.Number >= l.check.minCRLNumber && lists.current.scope.includes(&l.machine) && max(age, -age) < revocationListRefreshSeconds {
+	if lists.current.Number >= l.check.minCRLNumber && lists.current.scope.includes(&l.machine) && max(age, -age) < revocationListRefreshSeconds &&
+		lists.current.latestLandmark == l.machine.events.GetLatestLandmark(l.log.Number).Number {
 		return
 	}
 	l.startTask(&lists.task, "issue the revocation list", func(finish func(error)) {
@@ -89,8 +93,8 @@ func (l *leader) advanceRevocationList() {
 			l.visitRevocations(lists.nextEvent, scope.nextEvent, add, finish, func() {
 				lists.nextEvent = scope.nextEvent
 				// The sizes are read after the events, so they cover every event that was deleted meanwhile.
-				expired := l.machine.listExpiredSizes()
-				runOffLoop(l, func() (signedRevocationList, error) { return l.signRevocationList(record, scope, expired) }, finish, func(signed signedRevocationList) {
+				expired, events := l.machine.listExpiredSizes(), l.machine.events
+				runOffLoop(l, func() (signedRevocationList, error) { return l.signRevocationList(record, scope, expired, &events) }, finish, func(signed signedRevocationList) {
 					lists.previous, lists.current = lists.current, signed
 					pause := minRevocationListPause + time.Duration(len(signed.document))*revocationListPausePerByte
 					lists.task.notBefore = l.loop.Monotonic() + pause
@@ -136,14 +140,27 @@ func (l *leader) visitRevocations(start, end sequencerapi.EventPosition, visit f
 }
 
 // signRevocationList runs off the loop.
-func (l *leader) signRevocationList(record crlRecord, scope revocationScope, expired verify.ExpiredSizes) (signedRevocationList, error) {
+func (l *leader) signRevocationList(record crlRecord, scope revocationScope, expired verify.ExpiredSizes, events *logstore.EventIndex) (signedRevocationList, error) {
 	serials := &l.revocationLists.serials
 	serials.RemoveExpired(expired)
 	list := verify.RevocationList{Ranges: scope.listRanges(expired), Revocations: verify.Revocations{
 		Number: record.Number, Time: time.Unix(record.ThisUpdate, 0), Expired: expired, Serials: serials,
 	}}
+	list.Landmarks = listSignedLandmarks(events, uint16(len(expired)), list.Time)
 	header, encoded, err := list.Sign(l.signer)
-	return signedRevocationList{record, scope, slices.Concat(header, encoded)}, err
+	return signedRevocationList{record, scope, slices.Concat(header, encoded), events.GetLatestLandmark(l.log.Number).Number}, err
+}
+
+// listSignedLandmarks returns the landmarks for a list dated listTime. Beyond verify.MaxSignedLandmarks it omits
+// the newest, as clients do (draft-ietf-plants-merkle-tree-certs-09, Section 7.4).
+func listSignedLandmarks(events *logstore.EventIndex, logCount uint16, listTime time.Time) (signed verify.SignedLandmarks) {
+	remainingCount := uint64(verify.MaxSignedLandmarks)
+	for i := range logCount {
+		first := events.FindExpiredLandmark(i+1, listTime.Add(-logstore.LandmarkClockTolerance).Unix()).Number
+		count := min(events.GetLatestLandmark(i+1).Number-first, remainingCount)
+		signed, remainingCount = append(signed, events.ExportLandmarks(i+1, first, first+count)), remainingCount-count
+	}
+	return signed
 }
 
 // replyWhenListed is replyWithResult for a revocation. It delays a success until the signed list has the

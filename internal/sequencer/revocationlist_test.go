@@ -2,6 +2,7 @@ package sequencer_test
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
 	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
 )
 
@@ -76,5 +78,23 @@ func TestRevocationListCoversAllLogsUntilExpiry(t *testing.T) {
 	})
 	if list = waitForRevocationList(t, cluster, "exists", func(*verify.RevocationList) bool { return true }); list.Serials.Contains(orders[0].Serial) || len(list.Ranges) > 0 {
 		t.Errorf("the list %+v still has expired revocations", list)
+	}
+}
+
+func TestRevocationListHasEveryLandmarkThatItsReaderPublishes(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	reader := cluster.Readers[0]
+	for range 3 {
+		size := shard.Issue(1)[0].Serial.Index() + 1
+		cluster.StepClock(time.Hour)
+		var published []mtc.Landmark
+		cluster.WaitUntil("a landmark covers the entry", func() bool {
+			_, _, body := reader.Get("/1/landmarks")
+			published, _ = mtc.ParseLandmarks(body, cluster.Now())
+			return len(published) > 0 && published[len(published)-1].Size == size
+		})
+		waitForRevocationList(t, cluster, "has the landmark", func(list *verify.RevocationList) bool {
+			return slices.Equal(list.Landmarks.SelectActive(1, cluster.Now()), published)
+		})
 	}
 }

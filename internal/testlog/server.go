@@ -28,6 +28,7 @@ type Server struct {
 
 	mutex        sync.Mutex
 	revocations  map[string][]byte       // by path; those of the last Publish apply to all logs
+	landmarks    verify.SignedLandmarks  // of the last Publish of each log
 	logs         map[string]http.Handler // by first path element
 	filter       Filter
 	requestCount int
@@ -46,6 +47,7 @@ type View struct {
 	Revoked        []mtc.SerialRange
 	RevokedSerials []mtc.Serial
 	Expired        verify.ExpiredSizes
+	ListNumber     uint64 // if not 0, it replaces the next number
 }
 
 // NewServer starts a server without logs.
@@ -64,7 +66,6 @@ func (s *Server) Publish(log *Log, view View) string {
 		view.Signers = log.ca.SelectSigners(0, 1, 2)
 	}
 	landmarks := append([]mtc.Landmark{{}}, log.ListLandmarks()...)
-	header, serials := s.signRevocations(log.ca, view)
 	documents := map[string][]byte{
 		"/landmarks": mtc.MarshalLandmarks(landmarks, cmp.Or(view.Time, time.Now())),
 	}
@@ -94,14 +95,19 @@ func (s *Server) Publish(log *Log, view View) string {
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	for len(s.landmarks) < int(log.Number) {
+		s.landmarks = append(s.landmarks, []mtc.Landmark{{}})
+	}
+	s.landmarks[log.Number-1] = landmarks
+	header, serials := s.signRevocations(log.ca, view)
 	s.revocations = map[string][]byte{"/revocations": slices.Concat(header, serials), "/revocations/header": header}
 	s.logs[fmt.Sprint(log.Number)], s.logs[mtc.OriginHash(log.Origin())] = mux, mux
 	return fmt.Sprintf("%s/%d", s.URL, log.Number)
 }
 
 func (s *Server) signRevocations(ca *CA, view View) (header, serials []byte) {
-	list := verify.RevocationList{Ranges: view.Revoked, Revocations: verify.Revocations{
-		Number: s.revocationNumber.Add(1), Time: cmp.Or(view.Time, time.Now()), Expired: view.Expired, Serials: new(verify.SerialSet),
+	list := verify.RevocationList{Ranges: view.Revoked, Landmarks: s.landmarks, Revocations: verify.Revocations{
+		Number: cmp.Or(view.ListNumber, s.revocationNumber.Add(1)), Time: cmp.Or(view.Time, time.Now()), Expired: view.Expired, Serials: new(verify.SerialSet),
 	}}
 	for _, serial := range view.RevokedSerials {
 		list.Serials.Add(serial)
