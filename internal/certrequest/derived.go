@@ -48,7 +48,7 @@ func (r *requester) repairDerivedFiles(ctx context.Context, state *orderState) e
 // removeStaleFile keeps file only if it holds a certificate for the current names and key, which isCurrent accepts.
 func (r *requester) removeStaleFile(state *orderState, file string, isCurrent func(*x509.Certificate) bool) error {
 	leaf, err := r.loadLeaf(file)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && state.matchesChecksum(file, leaf) &&
+	if errors.Is(err, fs.ErrNotExist) || err == nil && state.matchesChecksum(r.OutputDirectory, file) &&
 		acmeclient.CheckCertificate(leaf, r.Names, r.publicKeyInfo) == nil && isCurrent(leaf) {
 		return nil
 	}

@@ -9,7 +9,6 @@ import (
 	"crypto/rand"
 	"crypto/rsa"
 	"crypto/sha256"
-	"crypto/x509"
 	"encoding/json/v2"
 	"errors"
 	"fmt"
@@ -23,6 +22,7 @@ import (
 	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/inputfile"
 	"heliotrope.example/mtca/internal/secretfile"
+	"heliotrope.example/mtca/mtc"
 )
 
 // Files in the output directory. A renewal keeps the key, so that no crash can separate a
@@ -57,13 +57,26 @@ type orderState struct {
 	Checksums map[string]string `json:"checksums,omitempty"`
 }
 
-// computeChecksum covers the proof, which a subscriber without a snapshot cannot verify.
-func computeChecksum(leaf *x509.Certificate) string {
-	return fmt.Sprintf("%x", sha256.Sum256(leaf.Raw))
+// computeChecksum returns the hash of the first certificate in a file, followed by that of its properties if it has any.
+// A subscriber without a snapshot can verify neither the proof nor the properties.
+func computeChecksum(contents []byte) (checksum string) {
+	blocks, _ := inputfile.DecodeBlocks(contents, mtc.PEMTypeCertificate) // Without blocks, the result matches no checksum.
+	for _, block := range blocks {
+		switch hash := fmt.Sprintf("%x", sha256.Sum256(block.Bytes)); block.Type {
+		case mtc.PEMTypeProperties:
+			checksum = hash
+		case mtc.PEMTypeCertificate:
+			return hash + checksum
+		}
+	}
+	return ""
 }
 
-func (s *orderState) matchesChecksum(file string, leaf *x509.Certificate) bool {
-	return s.Checksums[file] == "" || s.Checksums[file] == computeChecksum(leaf)
+// matchesChecksum accepts StandaloneFile without its properties, which that form does not need.
+func (s *orderState) matchesChecksum(directory, file string) bool {
+	contents, _ := os.ReadFile(filepath.Join(directory, file)) // An unreadable file matches no checksum.
+	actual, expected := computeChecksum(contents), s.Checksums[file]
+	return expected == "" || actual == expected || file == StandaloneFile && actual != "" && strings.HasPrefix(expected, actual)
 }
 
 func (s *orderState) save(directory string) error {

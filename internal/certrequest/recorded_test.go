@@ -17,7 +17,9 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/testlog"
 	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/mtc"
 )
 
 // startLandmarkServer serves each certificate as its own landmark-relative form. All renewal windows open
@@ -37,14 +39,16 @@ func startLandmarkServer(t *testing.T, windowStart *atomic.Int64) Config {
 			writer.Header().Add("Link", `</landmark>; rel="acme-optional-alternate"`)
 			recorder := httptest.NewRecorder()
 			next.ServeHTTP(recorder, request)
-			if body := recorder.Body.Bytes(); bytes.HasPrefix(body, []byte("-----BEGIN")) {
+			body := recorder.Body.Bytes()
+			if bytes.HasPrefix(body, []byte("-----BEGIN")) {
+				body = append(mtc.NewStandaloneProperties(testlog.ID).MarshalPEM(), body...)
 				certificate.Store(&body)
 			}
 			for name, values := range recorder.Header() {
 				writer.Header()[name] = append(writer.Header()[name], values...)
 			}
 			writer.WriteHeader(recorder.Code)
-			_, _ = writer.Write(recorder.Body.Bytes())
+			_, _ = writer.Write(body)
 		}
 	})
 	return config
@@ -66,7 +70,12 @@ func TestCertificateWhoseWindowMovedLateIsNotKept(t *testing.T) {
 	}
 }
 
-func TestCertificateWithADamagedProofIsReplaced(t *testing.T) {
+func TestCertificateWithADamagedProofIsReplaced(t *testing.T) { checkRepairOfBlock(t, 1) }
+
+func TestCertificateWithDamagedPropertiesIsReplaced(t *testing.T) { checkRepairOfBlock(t, 0) }
+
+// checkRepairOfBlock changes the last bit of one PEM block in each certificate file.
+func checkRepairOfBlock(t *testing.T, blockIndex int) {
 	var windowStart atomic.Int64
 	windowStart.Store(time.Now().AddDate(10, 0, 0).Unix())
 	config := startLandmarkServer(t, &windowStart)
@@ -76,9 +85,11 @@ func TestCertificateWithADamagedProofIsReplaced(t *testing.T) {
 	runAndLoad(t, forced)
 	for _, file := range []string{LandmarkFile, PreviousLandmarkFile, StandaloneFile} {
 		path := filepath.Join(config.OutputDirectory, file)
-		block, rest := pem.Decode(testutil.Must(os.ReadFile(path)))
+		properties, rest := pem.Decode(testutil.Must(os.ReadFile(path)))
+		certificate, rest := pem.Decode(rest)
+		block := []*pem.Block{properties, certificate}[blockIndex]
 		block.Bytes[len(block.Bytes)-1] ^= 1
-		damaged := append(pem.EncodeToMemory(block), rest...)
+		damaged := slices.Concat(pem.EncodeToMemory(properties), pem.EncodeToMemory(certificate), rest)
 		testutil.RequireNoError(t, os.WriteFile(path, damaged, publicMode))
 		runAndLoad(t, config)
 		if saved, err := os.ReadFile(path); bytes.Equal(saved, damaged) || err != nil && file != PreviousLandmarkFile {

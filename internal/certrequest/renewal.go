@@ -43,7 +43,7 @@ func (r *requester) assessSavedCertificate(ctx context.Context) (result assessme
 	result.isUsable = acmeclient.CheckCertificate(leaf, r.Names, r.publicKeyInfo) == nil
 	result.landmarkChecksum = state.Checksums[LandmarkFile]
 	isUnchanged := result.isUsable && state.AccountURL == r.account.URL && state.Profile == r.Profile &&
-		state.Serial == leaf.SerialNumber.Text(16) && state.matchesChecksum(StandaloneFile, leaf)
+		state.Serial == leaf.SerialNumber.Text(16) && state.matchesChecksum(r.OutputDirectory, StandaloneFile)
 
 	id := acmeclient.FormatCertificateID(leaf.AuthorityKeyId, leaf.SerialNumber)
 	if info, err := r.fetchRenewalInfo(ctx, id); err != nil {

@@ -196,7 +196,7 @@ func (r *requester) obtainCertificate(ctx context.Context, saved assessment) (*o
 	state := orderState{
 		Version: orderVersion, AccountURL: r.account.URL, Profile: r.Profile, Serial: leaf.SerialNumber.Text(16),
 		LandmarkURL: download.OptionalAlternateURL, PreviousWindowStart: saved.windowStart,
-		Checksums: map[string]string{StandaloneFile: computeChecksum(leaf), PreviousLandmarkFile: saved.landmarkChecksum},
+		Checksums: map[string]string{StandaloneFile: computeChecksum(download.PEM), PreviousLandmarkFile: saved.landmarkChecksum},
 	}
 	if err := saveStandaloneCertificate(r.OutputDirectory, download.PEM, state, saved.isUsable); err != nil {
 		return nil, err
@@ -271,7 +271,7 @@ func (r *requester) fetchLandmarkCertificate(ctx context.Context, state *orderSt
 	}
 	saved, err := readOrderState(r.findPath(orderFile)) // Another run may have changed it.
 	if err == nil && saved.Checksums != nil {
-		saved.Checksums[LandmarkFile] = computeChecksum(leaf)
+		saved.Checksums[LandmarkFile] = computeChecksum(download.PEM)
 		err = saved.save(r.OutputDirectory)
 	}
 	if err != nil {
