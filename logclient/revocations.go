@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"heliotrope.example/mtca/internal/timeutil"
 	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
 )
@@ -13,6 +14,12 @@ import (
 // DefaultMaxRevocationAge is how long an old revocation list can be replayed to a client that has
 // seen no newer one. The CA signs a list every 5 minutes; the rest allows for outages and wrong clocks.
 const DefaultMaxRevocationAge = 2 * time.Hour
+
+const (
+	listAttemptCount = 3
+	// listCacheLifetime is the max-age of a revocation list.
+	listCacheLifetime = time.Second
+)
 
 // ErrStale reports a revocation list whose time is too far from the client's.
 var ErrStale = errors.New("the revocation list is not current")
@@ -40,19 +47,29 @@ func selectLandmarks(list *verify.RevocationList, logNumber uint16, now time.Tim
 // fetchRevocations returns the CA's current list, to which it adds the serial numbers of previous.
 // While those are unchanged it downloads only the header.
 func (u *snapshotUpdate) fetchRevocations(ctx context.Context, client *Client, previous *verify.Revocations) (*verify.RevocationList, error) {
-	if previous.Serials != nil {
-		list, err := fetchDocument(ctx, client, "/revocations/header", verify.MaxRevocationHeaderSize, func(header []byte) (*verify.RevocationList, error) {
-			list, _, err := u.parseRevocationHeader(header, previous)
+	if previous.Serials == nil {
+		return u.fetchWholeList(ctx, client, previous)
+	}
+	header, err := fetchDocument(ctx, client, "/revocations/header", verify.MaxRevocationHeaderSize, func(header []byte) (*verify.RevocationList, error) {
+		list, _, err := u.parseRevocationHeader(header, previous)
+		return list, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if header.Serials = previous.Serials; header.SerialsHash == previous.SerialsHash {
+		return header, nil
+	}
+	// The whole list may come from a cache or another reader, and must not be older than the header.
+	for attempt := 1; ; attempt++ {
+		list, err := u.fetchWholeList(ctx, client, &header.Revocations)
+		if !errors.Is(err, ErrBehind) || attempt == listAttemptCount || timeutil.Sleep(ctx, listCacheLifetime) != nil {
 			return list, err
-		})
-		if err != nil {
-			return nil, err
-		}
-		if list.SerialsHash == previous.SerialsHash {
-			list.Serials = previous.Serials
-			return list, nil
 		}
 	}
+}
+
+func (u *snapshotUpdate) fetchWholeList(ctx context.Context, client *Client, previous *verify.Revocations) (*verify.RevocationList, error) {
 	const sizeLimit = verify.MaxRevocationHeaderSize + verify.MaxRevokedSerialsSize
 	return fetchDocument(ctx, client, "/revocations", sizeLimit, func(document []byte) (*verify.RevocationList, error) {
 		list, serials, err := u.parseRevocationHeader(document, previous)
@@ -70,7 +87,7 @@ func (u *snapshotUpdate) parseRevocationHeader(document []byte, previous *verify
 	case err != nil:
 		return nil, nil, err
 	case list.Number < previous.Number:
-		return nil, nil, fmt.Errorf("%w: its revocation list has number %d, but the snapshot has number %d", ErrBehind, list.Number, previous.Number)
+		return nil, nil, fmt.Errorf("%w: its revocation list has number %d, but the client has seen number %d", ErrBehind, list.Number, previous.Number)
 	case u.Time.Sub(list.Time).Abs() > u.MaxRevocationAge:
 		return nil, nil, fmt.Errorf("%w: it is dated %s, more than %v from the local time %s",
 			ErrStale, list.Time.Format(time.RFC3339), u.MaxRevocationAge, u.Time.UTC().Format(time.RFC3339))

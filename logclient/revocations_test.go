@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -128,5 +129,24 @@ func TestUnchangedSerialsAreNotDownloadedAgain(t *testing.T) {
 	updated := f.publishAndUpdate(t, previous, view).Revocations
 	if slices.Contains(paths, "/revocations") || updated.Number <= previous.Revocations.Number || !updated.Serials.Contains(view.RevokedSerials[0]) {
 		t.Errorf("the refresh requested %v and gave %+v after %+v", paths, updated, previous.Revocations)
+	}
+}
+
+func TestListMustBeAsNewAsTheHeaderBeforeIt(t *testing.T) {
+	for staleCount, expected := range map[int32]error{1: nil, 100: logclient.ErrBehind} {
+		f := newFixture(t)
+		previous := f.publishAndUpdate(t, nil, testlog.View{})
+		replayOlder := recordRevocations(t, f)
+		f.server.Publish(f.log, testlog.View{RevokedSerials: listSerials(3)})
+		var requestCount atomic.Int32
+		f.server.SetFilter(func(path string, body []byte) []byte {
+			if path == "/revocations" && requestCount.Add(1) <= staleCount {
+				return replayOlder(path, body)
+			}
+			return body
+		})
+		if snapshot, err := f.updateSnapshot(t, previous, time.Now()); !errors.Is(err, expected) || err == nil && snapshot.Revocations.Serials.Len() != 1 {
+			t.Errorf("after %d stale lists the error is %v, expected %v and no snapshot without the revocation", staleCount, err, expected)
+		}
 	}
 }
