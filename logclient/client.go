@@ -44,9 +44,16 @@ var ErrNotFound = errors.New("not found")
 // ErrPruned is the ErrNotFound of a resource below the server's minimum index (status 410).
 var ErrPruned = fmt.Errorf("%w", ErrNotFound)
 
+// ErrUnavailable reports status 503.
+var ErrUnavailable = errors.New("unavailable")
+
 // Client reads one log from one server. It is safe for concurrent use. It waits
 // as Retry-After asks, and repeats a request after status 429.
 type Client struct {
+	// HasReplicas says that the URL leads to several servers, some of which may lag. A tile that is missing
+	// or unavailable is then requested again, after the HTTP client's idle connections are closed. Set it before the first request.
+	HasReplicas bool
+
 	url        string // without a trailing slash
 	httpClient *http.Client
 	backoff    *backoff // shared by the clients of one server
@@ -99,7 +106,7 @@ func (c *Client) LogNumber() uint16 {
 // WithLogNumber returns the client for another log under the same CA prefix URL.
 // LogNumber must not be 0.
 func (c *Client) WithLogNumber(logNumber uint16) *Client {
-	return &Client{url: c.url[:strings.LastIndexByte(c.url, '/')+1] + strconv.Itoa(int(logNumber)), httpClient: c.httpClient, backoff: c.backoff}
+	return &Client{HasReplicas: c.HasReplicas, url: c.url[:strings.LastIndexByte(c.url, '/')+1] + strconv.Itoa(int(logNumber)), httpClient: c.httpClient, backoff: c.backoff}
 }
 
 // FetchCheckpoint returns the server's checkpoint, whose signatures and origin
@@ -218,6 +225,8 @@ func readStatusError(response *http.Response) error {
 	detail, _ := io.ReadAll(io.LimitReader(response.Body, 1024))
 	message := fmt.Sprintf("status %d %.200q", response.StatusCode, bytes.TrimSpace(detail))
 	switch response.StatusCode {
+	case http.StatusServiceUnavailable:
+		return fmt.Errorf("GET %s: %w (%s)", response.Request.URL, ErrUnavailable, message)
 	case http.StatusGone:
 		return fmt.Errorf("GET %s: %w (%s)", response.Request.URL, ErrPruned, message)
 	case http.StatusNotFound, http.StatusForbidden: // object stores answer 403 for a missing key

@@ -4,8 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
+	"heliotrope.example/mtca/internal/timeutil"
 	"heliotrope.example/mtca/mtc"
+)
+
+// The attempts for one tile with Client.HasReplicas.
+const (
+	maxTileAttempts  = 8
+	tileRetryTimeout = 20 * time.Second
+	tileRetryDelay   = 20 * time.Millisecond
 )
 
 // tileSet is an mtc.HashReader over some tiles of a tree. It must hold every tile that is read.
@@ -52,10 +61,22 @@ func (r tileRecorder) ReadHash(level int, index uint64) (mtc.Hash, error) {
 	return r.ReadHash((tile.Level+1)*mtc.TileHeight, tile.Index)
 }
 
+// fetchFromReplicas is fetch with the attempts of Client.HasReplicas.
+func (c *Client) fetchFromReplicas(ctx context.Context, path string, sizeLimit int64, buffer []byte) ([]byte, error) {
+	for attempt, startTime := 1, time.Now(); ; attempt++ {
+		data, err := c.fetch(ctx, path, sizeLimit, buffer)
+		mayLag := errors.Is(err, ErrUnavailable) || errors.Is(err, ErrNotFound) && !errors.Is(err, ErrPruned)
+		if !c.HasReplicas || !mayLag || attempt == maxTileAttempts || time.Since(startTime) > tileRetryTimeout || timeutil.Sleep(ctx, tileRetryDelay) != nil {
+			return data, err
+		}
+		c.httpClient.CloseIdleConnections() // A load balancer may choose the server once per connection.
+	}
+}
+
 // fetchTile returns a tile and its served width. A server may delete a partial
 // tile once the full tile exists (tlog-tiles, Partial Tiles).
 func (c *Client) fetchTile(ctx context.Context, tile mtc.Tile, sizeLimit int64, buffer []byte) (data []byte, width int, err error) {
-	data, err = c.fetch(ctx, tile.Path(), sizeLimit, buffer)
+	data, err = c.fetchFromReplicas(ctx, tile.Path(), sizeLimit, buffer)
 	if errors.Is(err, ErrNotFound) && tile.Width < mtc.TileWidth {
 		full := mtc.Tile{Level: tile.Level, Index: tile.Index, Width: mtc.TileWidth}
 		if data, fullErr := c.fetch(ctx, full.Path(), sizeLimit, buffer); fullErr == nil {

@@ -56,7 +56,7 @@ func (f *follower) auditCopy(ctx context.Context) error {
 			return err
 		}
 		if auditErr != nil {
-			return classifyReadError(auditErr)
+			return f.classifyReadError(auditErr)
 		}
 	}
 	if err := cmp.Or(sampleErr, unprovenErr, f.checkLag()); err != nil {

@@ -187,8 +187,8 @@ func TestEventsAreFlushedBeforeTheStateIsSaved(t *testing.T) {
 	}
 }
 
-// One of two readers behind the CA's URL lags, and happens to get all three requests for the newest bundle.
-func TestKnownIssueLaggingReaderCountsAsWithholding(t *testing.T) {
+// One of two readers behind the CA's URL lags, and happens to get three consecutive requests for the newest bundle.
+func TestLaggingReaderDoesNotCountAsWithholding(t *testing.T) {
 	f := newFixture(t)
 	lagging := f.ca.NewServer()
 	lagging.Publish(f.log, testlog.View{Size: 900})
@@ -202,9 +202,53 @@ func TestKnownIssueLaggingReaderCountsAsWithholding(t *testing.T) {
 	}))
 	defer proxy.Close()
 	f.config.LogURL = proxy.URL + "/1"
-	var violation error
-	for _, event := range f.runOnce()[KindWithheldTile] {
-		violation = errors.New(event.Source + " is accused: " + event.Message)
+	f.checkProblems()
+}
+
+// A load balancer keeps the first connection at a reader that lags.
+func TestConnectionToALaggingReaderIsReplaced(t *testing.T) {
+	f := newFixture(t)
+	var firstAddress atomic.Value
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if firstAddress.CompareAndSwap(nil, request.RemoteAddr); firstAddress.Load() == request.RemoteAddr && strings.Contains(request.URL.Path, "/tile/") {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			f.reader.ServeHTTP(writer, request)
+		}
+	}))
+	defer proxy.Close()
+	f.publishEverywhere(f.log.Fork(10)) // One tile gives the root, so one connection suffices.
+	f.config.LogURL = proxy.URL + "/1"
+	f.checkProblems()
+}
+
+func TestTileThatNoReaderServesIsAProblem(t *testing.T) {
+	f := newFixture(t)
+	for status, expected := range map[int]string{http.StatusNotFound: "withheld_tile at ca", http.StatusServiceUnavailable: "unavailable at ca"} {
+		proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if strings.HasSuffix(request.URL.Path, "/tile/entries/001") {
+				writer.WriteHeader(status)
+			} else {
+				f.reader.ServeHTTP(writer, request)
+			}
+		}))
+		f.config.LogURL = proxy.URL + "/1"
+		f.checkProblems(expected)
+		proxy.Close()
 	}
-	testutil.ExpectFailure(t, violation, "ca is accused")
+}
+
+func TestShorterForkIsReportedAlthoughTheNextResponseIsConsistent(t *testing.T) {
+	f := newFixture(t)
+	f.checkProblems()
+	fork := f.log.Fork(700)
+	fork.Grow(10, "fork.example", time.Now())
+	var requestCount atomic.Int32
+	f.mirrors[0].SetFilter(func(path string, body []byte) []byte {
+		if path == "/checkpoint" && requestCount.Add(1) == 1 {
+			return fork.SignCheckpoint(710, f.ca.SelectSigners(0)).Marshal()
+		}
+		return body
+	})
+	f.checkProblems("fork at mirror 32473.2.1")
 }

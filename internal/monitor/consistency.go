@@ -50,7 +50,7 @@ func (f *follower) checkConsistency(ctx context.Context, signed, latest *mtc.Sig
 			if errors.Is(err, logclient.ErrNotFound) && smaller.Size <= f.startIndex {
 				return f.reportGap(smaller)
 			}
-			return classifyReadError(fmt.Errorf("no source proves size %d consistent with size %d: %w", smaller.Size, larger.Size, err))
+			return f.classifyReadError(fmt.Errorf("no source proves size %d consistent with size %d: %w", smaller.Size, larger.Size, err))
 		}
 	}
 	if evidence.PrefixRoot == smaller.Root {

@@ -59,7 +59,7 @@ func (f *follower) updateCheckpoint(ctx context.Context) error {
 		if errors.Is(err, logclient.ErrNotFound) {
 			return !f.hasLostEntries(0)
 		}
-		return err == nil && !f.hasLostEntries(signed.Size)
+		return err == nil && (!f.hasLostEntries(signed.Size) || f.verifyCheckpoint(ctx, signed) != nil) // It may be a shorter fork.
 	}
 	if !f.isUnused && !isFinal() {
 		_, _ = retryRequest(ctx, func() (bool, error) {
@@ -84,7 +84,11 @@ func (f *follower) updateCheckpoint(ctx context.Context) error {
 	case err != nil:
 		return &problem{kind: KindUnavailable, err: err}
 	}
-	return f.acceptCheckpoint(ctx, signed)
+	if err := f.verifyCheckpoint(ctx, signed); err != nil {
+		return err
+	}
+	f.checkpoint = &signed.Checkpoint
+	return nil
 }
 
 // confirmUnused asks again for a log that another source has served meanwhile.
@@ -115,7 +119,8 @@ func (f *follower) checkLoss() error {
 	return found
 }
 
-func (f *follower) acceptCheckpoint(ctx context.Context, signed *mtc.SignedCheckpoint) error {
+// verifyCheckpoint checks the signatures of the source's checkpoint, and merges it into the log.
+func (f *follower) verifyCheckpoint(ctx context.Context, signed *mtc.SignedCheckpoint) error {
 	policy := f.monitor.config.Policy
 	if origin := mtc.LogOrigin(policy.CA().ID, f.logNumber); signed.Origin != origin {
 		return &problem{kind: KindInvalidCheckpoint, err: fmt.Errorf("the checkpoint has origin %q, expected %q", signed.Origin, origin)}
@@ -139,7 +144,6 @@ func (f *follower) acceptCheckpoint(ctx context.Context, signed *mtc.SignedCheck
 	if err != nil {
 		return &problem{kind: KindInvalidCheckpoint, err: err}
 	}
-	f.checkpoint = &signed.Checkpoint
 	return nil
 }
 
@@ -207,12 +211,13 @@ func (f *follower) reportEvent(event Event) {
 	f.monitor.reportEvent(event)
 }
 
-// classifyReadError turns a failed read of a signed tree into a problem.
-func classifyReadError(err error) error {
+// classifyReadError turns a failed read of a signed tree into a problem. A reader that lags behind
+// the one that served the checkpoint answers 503, which accuses the CA of no withholding.
+func (f *follower) classifyReadError(err error) error {
 	if errors.Is(err, logclient.ErrCorrupt) {
 		return &problem{kind: KindCorruptData, err: err}
 	}
-	if errors.Is(err, logclient.ErrRateLimited) {
+	if errors.Is(err, logclient.ErrRateLimited) || f.mirror == nil && errors.Is(err, logclient.ErrUnavailable) {
 		return &problem{kind: KindUnavailable, err: err}
 	}
 	return &problem{kind: KindWithheldTile, err: err}

@@ -90,10 +90,11 @@ func New(config Config) (*Monitor, error) {
 
 func (m *Monitor) addSources() error {
 	httpClient, ca := logclient.NewHTTPClient(2*m.config.Concurrency), m.config.Policy.CA()
-	caClient, err := logclient.New(m.config.LogURL, httpClient)
+	caClient, err := logclient.New(m.config.LogURL, logclient.NewHTTPClient(2*m.config.Concurrency)) // It closes only its own connections.
 	if err != nil {
 		return err
 	}
+	caClient.HasReplicas = true
 	m.firstLogNumber = caClient.LogNumber()
 	if m.firstLogNumber < ca.MinSerial.LogNumber() || m.firstLogNumber > ca.MaxSerial.LogNumber() {
 		return fmt.Errorf("log URL %q does not end in a log number from %d to %d", m.config.LogURL, ca.MinSerial.LogNumber(), ca.MaxSerial.LogNumber())

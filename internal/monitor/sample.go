@@ -29,7 +29,7 @@ func (f *follower) checkSample(ctx context.Context) error {
 			}
 		}
 		f.setFailedSample(&index)
-		return classifyReadError(err)
+		return f.classifyReadError(err)
 	}
 	f.setFailedSample(nil)
 	return nil

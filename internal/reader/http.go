@@ -56,6 +56,8 @@ func (r *Reader) serveLog(logNumber uint16, request publichttp.Request) publicht
 		return r.serveRevokedRanges()
 	case !current.ready:
 		return newCatchingUpError()
+	case tilehttp.IsBeyondSize(path, current.getSize(logNumber)):
+		return r.serveBeyondView(logNumber, request)
 	case int(logNumber) > len(current.logs):
 		return publichttp.NewError(http.StatusNotFound, "this log number is not in use yet")
 	}
@@ -72,7 +74,23 @@ func (r *Reader) serveLog(logNumber uint16, request publichttp.Request) publicht
 	return publichttp.NewError(http.StatusNotFound, "the log has no such resource")
 }
 
-// newCatchingUpError returns the response of a reader that is below its floor.
+// serveBeyondView answers a request for a tile or consistency proof that the reader lacked at its arrival. Another
+// reader may have published it, so only a linearizable head shows that it does not exist.
+func (r *Reader) serveBeyondView(logNumber uint16, request publichttp.Request) publichttp.Response {
+	if _, err := r.checkViewAge(); err != nil {
+		return newCatchingUpError()
+	}
+	query, _ := r.joinSealedSizeQuery(headQueryKey, mirrorapi.Nonce{}, false)
+	switch isAnswered := query.awaitReply(); {
+	case !tilehttp.IsBeyondSize(request.Path, r.view.Load().getSize(logNumber)):
+		return r.serveLog(logNumber, request)
+	case isAnswered && tilehttp.IsBeyondSize(request.Path, (&view{head: *query.head}).getSize(logNumber)):
+		return publichttp.NewError(http.StatusNotFound, "the resource is beyond the log's checkpoint")
+	}
+	return newCatchingUpError()
+}
+
+// newCatchingUpError returns the response of a reader that is below its floor, or may be behind another.
 func newCatchingUpError() publichttp.Response {
 	return publichttp.NewError(http.StatusServiceUnavailable, "the reader is catching up")
 }

@@ -197,3 +197,25 @@ func TestUnconfirmedClockRefusesOnlyTheLandmarkList(t *testing.T) {
 	reader.SetClockUnconfirmed(false)
 	checkResponses(t, reader, expectedResponse{path: "/1/landmarks", status: 200})
 }
+
+func TestLaggingReaderDeniesNoTileThatExists(t *testing.T) {
+	t.Parallel()
+	cluster := sequencertest.Start(t, sequencertest.Options{})
+	shard, lagging := cluster.NewShard(0), cluster.Readers[1]
+	shard.Issue(1)
+	cluster.WaitForCheckpoint(1, 1, lagging)
+	paths := []string{"/1/tile/0/000.p/2", "/1/tile/entries/000.p/2", "/1/consistency-proof/1-2"}
+	lagging.SetDiskFull(true)
+	shard.Issue(1)
+	waitForStatusCode(cluster, lagging, "/1/tile/0/000.p/3", http.StatusNotFound)
+	for _, path := range paths {
+		checkResponses(t, lagging, expectedResponse{path: path, status: http.StatusServiceUnavailable})
+	}
+	sequencertest.StopNodes(cluster.Replicas...)
+	checkResponses(t, lagging, expectedResponse{path: paths[0], status: http.StatusServiceUnavailable})
+	sequencertest.StartNodes(cluster.Replicas...)
+	lagging.SetDiskFull(false)
+	for _, path := range paths {
+		waitForStatusCode(cluster, lagging, path, http.StatusOK)
+	}
+}

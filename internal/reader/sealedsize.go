@@ -16,6 +16,8 @@ const (
 	sealedSizeInterval = 100 * time.Millisecond
 	// sealedSizeTimeout keeps requests from accumulating while the sequencer is unreachable.
 	sealedSizeTimeout = 3 * time.Second
+	// headQueryKey takes the place of the log number in a query for the certified sizes of all logs.
+	headQueryKey = 0
 )
 
 // sealedSizeQueries coalesces requests for the sealed size. A request shares only a query that starts
@@ -30,6 +32,7 @@ type sealedSizeQuery struct {
 	nonces mirrorapi.NonceTree // guarded by the mutex until the query starts, and then constant
 	done   chan struct{}
 	reply  *sequencerapi.SealedSizeReply
+	head   *sequencerapi.Head // replaces reply under headQueryKey
 	err    error
 }
 
@@ -41,17 +44,24 @@ func (r *Reader) serveSealedSize(logNumber uint16, path string) publichttp.Respo
 		return publichttp.NewError(http.StatusNotFound, "the nonce is not 32 lower-case hexadecimal digits")
 	}
 	query, nonceIndex := r.joinSealedSizeQuery(logNumber, nonce, hasNonce)
-	select {
-	case <-query.done:
-		if query.err == nil && !hasNonce {
-			return publichttp.NewResponse(contentTypeText, publichttp.CacheNever, mirrorapi.MarshalSize(query.reply.Size))
-		}
-		if query.err == nil && len(query.reply.Signature) > 0 {
-			return publichttp.NewResponse(contentTypeBinary, publichttp.CacheNever, query.nonces.MarshalSealedSize(nonceIndex, query.reply.Size, query.reply.Signature))
-		}
-	case <-time.After(sealedSizeTimeout):
+	isAnswered := query.awaitReply()
+	if isAnswered && !hasNonce {
+		return publichttp.NewResponse(contentTypeText, publichttp.CacheNever, mirrorapi.MarshalSize(query.reply.Size))
+	}
+	if isAnswered && len(query.reply.Signature) > 0 {
+		return publichttp.NewResponse(contentTypeBinary, publichttp.CacheNever, query.nonces.MarshalSealedSize(nonceIndex, query.reply.Size, query.reply.Signature))
 	}
 	return publichttp.NewError(http.StatusServiceUnavailable, "the sequencer has no leader that answers")
+}
+
+// awaitReply reports whether the query succeeds within sealedSizeTimeout.
+func (q *sealedSizeQuery) awaitReply() bool {
+	select {
+	case <-q.done:
+		return q.err == nil
+	case <-time.After(sealedSizeTimeout):
+		return false
+	}
 }
 
 func (r *Reader) joinSealedSizeQuery(logNumber uint16, nonce mirrorapi.Nonce, hasNonce bool) (query *sealedSizeQuery, nonceIndex int64) {
@@ -74,7 +84,11 @@ func (r *Reader) joinSealedSizeQuery(logNumber uint16, nonce mirrorapi.Nonce, ha
 
 func (r *Reader) runSealedSizeQueries(logNumber uint16) {
 	for query := r.sealedSizes.takeNext(logNumber); query != nil; query = r.sealedSizes.takeNext(logNumber) {
-		query.reply, query.err = callSequencer(r, sequencerapi.GetSealedSize, &sequencerapi.SealedSizeRequest{LogNumber: logNumber, NonceRoot: query.nonces.HashRoot()})
+		if logNumber == headQueryKey {
+			query.head, query.err = callSequencer(r, sequencerapi.GetHead, &sequencerapi.HeadRequest{})
+		} else {
+			query.reply, query.err = callSequencer(r, sequencerapi.GetSealedSize, &sequencerapi.SealedSizeRequest{LogNumber: logNumber, NonceRoot: query.nonces.HashRoot()})
+		}
 		close(query.done)
 		r.sleepWhileOpen(sealedSizeInterval)
 	}

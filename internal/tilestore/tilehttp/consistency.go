@@ -19,11 +19,17 @@ const ConsistencyPathPrefix = "/consistency-proof/"
 // proofCost is for the tiles that a proof typically reads.
 const proofCost = 4 * readCost
 
-func (h *handler) serveConsistencyProof(client admission.Client, sizes string) publichttp.Response {
+// parseProofSizes decodes what follows ConsistencyPathPrefix.
+func parseProofSizes(sizes string) (oldSize, newSize uint64, ok bool) {
 	oldField, newField, _ := strings.Cut(sizes, "-")
 	oldSize, oldErr := mtc.ParseDecimal(oldField)
 	newSize, newErr := mtc.ParseDecimal(newField)
-	if size := h.publishedSize(); oldErr != nil || newErr != nil || oldSize == 0 || oldSize >= newSize || newSize > size {
+	return oldSize, newSize, oldErr == nil && newErr == nil && 0 < oldSize && oldSize < newSize
+}
+
+func (h *handler) serveConsistencyProof(client admission.Client, sizes string) publichttp.Response {
+	oldSize, newSize, ok := parseProofSizes(sizes)
+	if size := h.publishedSize(); !ok || newSize > size {
 		return publichttp.NewError(http.StatusNotFound, "expected two increasing tree sizes from 1 to "+strconv.FormatUint(size, 10))
 	}
 	return h.serveImmutable(client, proofCost, oldSize <= h.store.FirstLocalIndex(), func() ([]byte, error) {

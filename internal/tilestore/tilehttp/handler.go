@@ -47,6 +47,16 @@ func newHandler(store *tilestore.Store, publishedSize func() uint64) *handler {
 	}
 }
 
+// IsBeyondSize reports whether path names a tile or a consistency proof that only a tree larger than size has.
+func IsBeyondSize(path string, size uint64) bool {
+	if sizes, isProof := strings.CutPrefix(path, ConsistencyPathPrefix); isProof {
+		_, newSize, ok := parseProofSizes(sizes)
+		return ok && newSize > size
+	}
+	tile, ok := ParsePath(path)
+	return ok && !IsInTree(tile, size)
+}
+
 func (h *handler) serveRequest(request publichttp.Request) publichttp.Response {
 	if sizes, isProof := strings.CutPrefix(request.Path, ConsistencyPathPrefix); isProof {
 		return h.serveConsistencyProof(request.Client, sizes)
