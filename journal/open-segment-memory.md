@@ -17,7 +17,11 @@ copied as an invalid block, which the existing repair replaces.
 
 **Rejected.** Sealing early: tile offsets and proofs rely on segments of one size.
 
-**Left.** Repairing and archiving a segment still hold all of its compressed bundles for that time.
+**Archiving and repair** at first still held a whole segment, and four uploads ran at once. An upload now reads one bundle at a time.
+Passing the file itself was rejected: damage between its verification and the upload would replace the only local copy, so each bundle's checksum is
+checked again. A repair hashes bundles as they arrive, and spills those beyond 64 MiB to a temporary file. An upload reads the file three times instead of
+once (verification, digest, transfer), and the repair of such a segment briefly needs its size twice on disk.
 
 **Tests.** `TestBundlesBeyondTheLimitLeaveMemory`, `TestSpilledBundlesStayReadableWhileTheTailFileIsReplaced`,
-`TestDamagedSpilledBundleIsRepairedWithItsSegment`.
+`TestDamagedSpilledBundleIsRepairedWithItsSegment`, `TestRepairAndArchivingHoldNoWholeSegmentInMemory`,
+`TestSegmentThatIsDamagedDuringItsUploadIsNotArchived`.

@@ -35,35 +35,38 @@ func (c *Copier) Repair(done func(error)) {
 
 func (c *Copier) repairSegment(log *Log, number uint64, done func(error)) {
 	c.Store.options.Logger.Warn("repairing a corrupt segment", "log_number", log.Number, "segment", number)
-	c.repairEntries(log, number*log.Tiles.SegmentSize(), (number+1)*log.Tiles.SegmentSize(), func(bundles map[uint64][]byte) error {
-		return log.Tiles.RepairSegment(number, func(tileIndex uint64) ([]byte, error) { return bundles[tileIndex], nil })
-	}, done)
+	repair := log.Tiles.StartRepair(number)
+	c.fetchBundles(log, number*log.Tiles.SegmentSize(), (number+1)*log.Tiles.SegmentSize(), repair.AddBundle, func(err error) {
+		c.run(func() error {
+			if err == nil {
+				err = repair.Commit()
+			}
+			return errors.Join(err, repair.Close())
+		}, done)
+	})
 }
 
 func (c *Copier) repairBundle(log *Log, tileIndex uint64, done func(error)) {
 	c.Store.options.Logger.Warn("repairing a corrupt bundle of the tail file", "log_number", log.Number, "tile_index", tileIndex)
-	c.repairEntries(log, tileIndex*tilestore.TileWidth, (tileIndex+1)*tilestore.TileWidth, func(bundles map[uint64][]byte) error {
-		return log.Tiles.RepairBundle(tileIndex, bundles[tileIndex])
+	c.fetchBundles(log, tileIndex*tilestore.TileWidth, (tileIndex+1)*tilestore.TileWidth, func(bundle []byte) error {
+		return log.Tiles.RepairBundle(tileIndex, bundle)
 	}, done)
 }
 
-// repairEntries fetches the full tiles of entries [start, end), and calls repair off the loop with their bundles by tile index.
-func (c *Copier) repairEntries(log *Log, start, end uint64, repair func(bundles map[uint64][]byte) error, done func(error)) {
-	bundles := make(map[uint64][]byte)
-	runSteps(done, func(next func(error)) {
-		c.fetchEntries(log, start, end, func(index uint64, reply *sequencerapi.EntriesReply) (uint64, error) {
-			if len(reply.SegmentRoots) > 0 {
-				return 0, fmt.Errorf("the source has pruned segment %d", start/log.Tiles.SegmentSize())
+// fetchBundles fetches the full tiles of entries [start, end), and calls consume off the loop with each bundle in order.
+func (c *Copier) fetchBundles(log *Log, start, end uint64, consume func(bundle []byte) error, done func(error)) {
+	c.fetchEntries(log, start, end, func(index uint64, reply *sequencerapi.EntriesReply) (uint64, error) {
+		if len(reply.SegmentRoots) > 0 {
+			return 0, fmt.Errorf("the source has pruned segment %d", start/log.Tiles.SegmentSize())
+		}
+		for _, tile := range reply.Tiles {
+			if err := consume(tile.Bundle); err != nil {
+				return 0, err
 			}
-			for _, tile := range reply.Tiles {
-				bundles[index/tilestore.TileWidth] = tile.Bundle
-				index += tilestore.TileWidth
-			}
-			return index, nil
-		}, next)
-	}, func(next func(error)) {
-		c.run(func() error { return repair(bundles) }, next)
-	})
+			index += tilestore.TileWidth
+		}
+		return index, nil
+	}, done)
 }
 
 var errFileComplete = errors.New("the records fill a file")

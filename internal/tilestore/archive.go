@@ -4,20 +4,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 )
 
-// uploadConcurrency bounds the segments that Offload holds in memory and uploads at once.
+// uploadConcurrency bounds the segments that Offload uploads at once.
 const uploadConcurrency = 4
 
 // Archive is remote storage for the sealed segments of one store. Its methods are called
 // concurrently, and each returns within a bounded time.
 type Archive interface {
 	// Put atomically creates or replaces an object. The object is durable when Put returns nil.
-	Put(ctx context.Context, name string, data []byte) error
+	Put(ctx context.Context, name string, data *io.SectionReader) error
 	// ReadAt fills buffer. It returns fs.ErrNotExist for a missing object and io.EOF for one
 	// that is too short; any other error is temporary.
 	ReadAt(name string, buffer []byte, offset int64) error

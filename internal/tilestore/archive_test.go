@@ -3,6 +3,7 @@ package tilestore
 import (
 	"context"
 	"errors"
+	"io"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -94,7 +95,9 @@ type closingArchive struct {
 	store *Store
 }
 
-func (a *closingArchive) Put(context.Context, string, []byte) error { return a.store.Close() }
+func (a *closingArchive) Put(context.Context, string, *io.SectionReader) error {
+	return a.store.Close()
+}
 
 // The owner may have put another store in the same directory.
 func TestOffloadRemovesNoFileAfterClose(t *testing.T) {

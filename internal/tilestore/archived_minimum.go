@@ -1,6 +1,7 @@
 package tilestore
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -56,7 +57,8 @@ func (s *Store) pruneArchive(ctx context.Context) error {
 	recordedCount, err := s.readArchivedCount()
 	if err == nil && recordedCount < count {
 		record := AppendHashes(binary.BigEndian.AppendUint64(nil, count), s.SegmentRoots()[count-1:count])
-		err = s.files.archive.Put(ctx, minimumObjectName, appendChecksum(record, 0, 0))
+		record = appendChecksum(record, 0, 0)
+		err = s.files.archive.Put(ctx, minimumObjectName, io.NewSectionReader(bytes.NewReader(record), 0, int64(len(record))))
 	}
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"runtime"
 	"slices"
 	"sync"
@@ -50,24 +51,13 @@ func (s *Store) Check(ctx context.Context, reportProgress func(entryCount uint64
 
 // CheckSegment is Check for one sealed segment, which it lists in CorruptSegments if it is damaged.
 func (s *Store) CheckSegment(number uint64) error {
-	_, err := s.verifySegment(number, false)
+	_, err := s.readVerifiedSegment(number)
 	return err
 }
 
-// readVerifiedSegment returns the file of a sealed segment that passes verifySegment.
-func (s *Store) readVerifiedSegment(number uint64) ([]byte, error) {
-	segment, err := s.verifySegment(number, true)
-	if err != nil {
-		return nil, err
-	}
-	var file bytes.Buffer
-	_, err = encodeSegment(&file, segment)
-	return file.Bytes(), err
-}
-
-// verifySegment checks that the file of a sealed segment is, byte for byte, what its bundles produce,
-// and that they hash to the segment's root.
-func (s *Store) verifySegment(number uint64, keepsBundles bool) (*memorySegment, error) {
+// readVerifiedSegment returns a reader of the file of a sealed segment, after it has checked that the file is, byte for
+// byte, what its bundles produce, and that they hash to the segment's root.
+func (s *Store) readVerifiedSegment(number uint64) (*io.SectionReader, error) {
 	view, err := s.locateSegment(number << s.height)
 	if err != nil {
 		return nil, err
@@ -75,10 +65,10 @@ func (s *Store) verifySegment(number uint64, keepsBundles bool) (*memorySegment,
 	if !view.isSealed {
 		return nil, fmt.Errorf("%w: segment %d is not sealed", ErrOutOfRange, number)
 	}
-	sealed := view.sealed
-	segment, err := rebuildSegment(number, s.height, keepsBundles, func(tileIndex uint64) ([]byte, error) {
-		return sealed.readBundle(int(tileIndex) % sealed.layout.tileCount())
-	})
+	sealed, segment := view.sealed, newMemorySegment(number, s.height)
+	for err == nil && !segment.isComplete() {
+		err = hashStoredBundle(sealed, segment)
+	}
 	if errors.Is(err, errInvalidBundle) || err == nil && segment.getRoot() != sealed.root {
 		return nil, s.files.reportCorrupt(number, "the entries do not hash to the segment's root")
 	} else if err != nil {
@@ -93,7 +83,20 @@ func (s *Store) verifySegment(number uint64, keepsBundles bool) (*memorySegment,
 	if !bytes.Equal(expected.Bytes(), stored) {
 		return nil, s.files.reportCorrupt(number, "the stored hashes differ from those of the entries")
 	}
-	return segment, nil
+	return newSegmentReader(sealed, stored, segment.bundles), nil
+}
+
+// hashStoredBundle adds the next bundle of sealed to segment, which keeps only its length.
+func hashStoredBundle(sealed sealedSegment, segment *memorySegment) error {
+	compressed, err := sealed.readBundle(len(segment.bundles))
+	if err != nil {
+		return err
+	}
+	bundle, err := segment.hashNextBundle(compressed)
+	if err == nil {
+		bundle.spill, bundle.compressed = &bundleLocation{length: len(compressed)}, nil
+	}
+	return err
 }
 
 func (s *Store) checkLeafHashes(start, end uint64) error {

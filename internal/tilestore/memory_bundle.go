@@ -25,22 +25,23 @@ type memoryBundle struct {
 	isCorrupt  atomic.Bool // a read has found the spilled bundle damaged
 }
 
-// bundleLocation is the position of a compressed bundle in the tail file.
+// bundleLocation is the position of a compressed bundle in the tail file, or in the file of a repair.
 type bundleLocation struct {
 	directory directory
+	fileName  string
 	offset    int64
 	length    int
 	checksum  uint32
 }
 
 func locateBundle(d directory, offset int64, compressed []byte) *bundleLocation {
-	return &bundleLocation{d, offset, len(compressed), crc32.Checksum(compressed, castagnoliTable)}
+	return &bundleLocation{d, tailName, offset, len(compressed), crc32.Checksum(compressed, castagnoliTable)}
 }
 
 // read opens the file each time, which costs little beside the megabytes of a bundle that is worth spilling.
 func (l *bundleLocation) read() ([]byte, error) {
 	data := make([]byte, l.length)
-	file, err := l.directory.fs.Open(l.directory.join(tailName))
+	file, err := l.directory.fs.Open(l.directory.join(l.fileName))
 	if err == nil {
 		if _, err = file.ReadAt(data, l.offset); errors.Is(err, io.EOF) {
 			err = nil // The checksum tells.
@@ -107,7 +108,7 @@ func (b *memoryBundle) moveTo(d directory, offset, residentBytes int64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.spill != nil {
-		b.spill = &bundleLocation{d, offset, b.spill.length, b.spill.checksum}
+		b.spill = &bundleLocation{d, tailName, offset, b.spill.length, b.spill.checksum}
 	} else if offset >= residentBytes {
 		b.spill, b.compressed = locateBundle(d, offset, b.compressed), nil
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"math/rand/v2"
@@ -26,11 +27,15 @@ type memoryArchive struct {
 	err     error
 }
 
-func (a *memoryArchive) Put(_ context.Context, name string, data []byte) error {
+func (a *memoryArchive) Put(_ context.Context, name string, source *io.SectionReader) error {
+	data, err := io.ReadAll(source)
+	if err != nil {
+		return err
+	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.err == nil {
-		a.objects[name] = bytes.Clone(data)
+		a.objects[name] = data
 	}
 	return a.err
 }

@@ -27,23 +27,17 @@ func (s *Store) RepairSegment(number uint64, source BundleSource) error {
 	if number >= uint64(len(roots)) {
 		return fmt.Errorf("%w: segment %d, %d are sealed", ErrOutOfRange, number, len(roots))
 	}
-	segment, err := rebuildSegment(number, s.height, true, source)
-	if err != nil {
-		return fmt.Errorf("repair segment %d: %w", number, err)
-	}
-	if root := segment.getRoot(); root != roots[number] {
-		return fmt.Errorf("%w: source gives segment %d the root %x, not %x", ErrConflict, number, root[:], roots[number][:])
-	}
-	s.syncMutex.Lock()
-	defer s.syncMutex.Unlock()
-	// Recovery: a crash leaves the damaged file or the new one.
-	return s.runWrite(func() error {
-		if err := s.files.write(segment); err != nil {
-			return err
+	repair := s.StartRepair(number)
+	for !repair.segment.isComplete() {
+		compressed, err := source(repair.segment.getNextTileIndex())
+		if err == nil {
+			err = repair.AddBundle(compressed)
 		}
-		s.repairCount.Add(1)
-		return s.files.syncDirectory()
-	})
+		if err != nil {
+			return errors.Join(fmt.Errorf("repair segment %d: %w", number, err), repair.Close())
+		}
+	}
+	return errors.Join(repair.Commit(), repair.Close())
 }
 
 // CorruptBundles returns the indexes of the unsealed tiles whose bundle a read found damaged in the tail file.
@@ -94,22 +88,19 @@ func (s *Store) findUnsealedBundle(tileIndex uint64) *memoryBundle {
 	return segment.memory.bundles[tile]
 }
 
-// rebuildSegment hashes the entries of a complete segment. Without keepsBundles, it keeps only their lengths.
-func rebuildSegment(number uint64, height int, keepsBundles bool, source BundleSource) (*memorySegment, error) {
-	segment := newMemorySegment(number, height)
-	for tileIndex := number << (height - TileHeight); !segment.isComplete(); tileIndex++ {
-		compressed, err := source(tileIndex)
-		if err != nil {
-			return nil, err
-		}
-		entries, err := DecodeBundle(compressed)
-		if err != nil {
-			return nil, fmt.Errorf("%w %d: %w", errInvalidBundle, tileIndex, err)
-		}
-		segment.completeTile(compressed, HashEntries(entries))
-		if !keepsBundles {
-			segment.bundles[len(segment.bundles)-1] = &memoryBundle{spill: &bundleLocation{length: len(compressed)}}
-		}
+func (m *memorySegment) getNextTileIndex() uint64 {
+	return m.number<<(m.height-TileHeight) + uint64(len(m.bundles))
+}
+
+// hashNextBundle completes the next tile with the entries of compressed, and returns its bundle.
+func (m *memorySegment) hashNextBundle(compressed []byte) (*memoryBundle, error) {
+	if m.isComplete() {
+		return nil, fmt.Errorf("%w: bundle %d is beyond segment %d", ErrOutOfRange, m.getNextTileIndex(), m.number)
 	}
-	return segment, nil
+	entries, err := DecodeBundle(compressed)
+	if err != nil {
+		return nil, fmt.Errorf("%w %d: %w", errInvalidBundle, m.getNextTileIndex(), err)
+	}
+	m.completeTile(compressed, HashEntries(entries))
+	return m.bundles[len(m.bundles)-1], nil
 }

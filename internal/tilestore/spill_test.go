@@ -1,8 +1,14 @@
 package tilestore
 
 import (
+	"bytes"
+	"context"
 	"errors"
-	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -109,12 +115,79 @@ func TestDamagedSpilledBundleIsRepairedBeforeItsSegmentIsComplete(t *testing.T) 
 	testutil.RequireNoError(t, errors.Join(log.appendTo(store, 2*testSegmentSize), store.Sync(), store.CheckSegment(1)))
 }
 
-func TestKnownIssueArchivingHoldsAWholeSegmentInMemory(t *testing.T) {
-	options := getSpillOptions(vfs.NewMem())
-	file, err := createStore(t, options, newReferenceLog(testSegmentSize)).readVerifiedSegment(0)
-	testutil.RequireNoError(t, err)
-	if int64(len(file)) > options.ResidentBytes {
-		err = fmt.Errorf("the upload holds %d bytes, more than ResidentBytes", len(file))
+// A segment of large entries has 64 incompressible bundles of 1 MiB.
+const largeSegmentHeight, largeSegmentBytes = TileHeight + 6, 64 << 20
+
+func generateLargeEntries(tileIndex uint64) [][]byte {
+	data := make([]byte, 1<<20)
+	_, _ = rand.NewChaCha8([32]byte{byte(tileIndex)}).Read(data)
+	return slices.Collect(slices.Chunk(data, len(data)/TileWidth))
+}
+
+// measureLiveHeap collects twice, which also empties each sync.Pool.
+func measureLiveHeap() int64 {
+	runtime.GC()
+	runtime.GC()
+	var statistics runtime.MemStats
+	runtime.ReadMemStats(&statistics)
+	return int64(statistics.HeapAlloc)
+}
+
+// observedArchive calls beforePut at the start of each upload.
+type observedArchive struct {
+	memoryArchive
+	beforePut func()
+}
+
+func (a *observedArchive) Put(ctx context.Context, name string, data *io.SectionReader) error {
+	a.beforePut()
+	return a.memoryArchive.Put(ctx, name, data)
+}
+
+// It measures the heap, so it must not run in parallel.
+func TestRepairAndArchivingHoldNoWholeSegmentInMemory(t *testing.T) {
+	archive := &observedArchive{memoryArchive: memoryArchive{objects: map[string][]byte{}}}
+	options := Options{FS: vfs.Default, Directory: t.TempDir(), SegmentHeight: largeSegmentHeight, ResidentBytes: 2 << 20, Archive: archive}
+	store := openStore(t, options)
+	for store.Size() < store.SegmentSize() {
+		entries := generateLargeEntries(store.Size() / TileWidth)
+		testutil.RequireNoError(t, store.Append(store.Size(), entries, HashEntries(entries)))
 	}
-	testutil.ExpectFailure(t, err, "more than ResidentBytes")
+	testutil.RequireNoError(t, store.Sync())
+	path := store.files.directory.join(formatSegmentName(0))
+	expected, baseline := testutil.Must(os.ReadFile(path)), measureLiveHeap()
+	checkHeap := func(operation string) {
+		if growth := measureLiveHeap() - baseline; growth > largeSegmentBytes/4 {
+			t.Errorf("%s holds %d bytes for a segment of %d", operation, growth, largeSegmentBytes)
+		}
+	}
+	testutil.RequireNoError(t, store.RepairSegment(0, func(tileIndex uint64) ([]byte, error) {
+		if (tileIndex+1)*TileWidth == store.SegmentSize() {
+			checkHeap("the repair")
+		}
+		return AppendGzipMember(nil, EncodeBundle(nil, generateLargeEntries(tileIndex))), nil
+	}))
+	if leftovers := testutil.Must(filepath.Glob(store.directory.join("*" + temporarySuffix))); len(leftovers) > 0 {
+		t.Errorf("the repair leaves %q", leftovers)
+	}
+	archive.beforePut = func() { checkHeap("the upload") }
+	testutil.RequireNoError(t, store.Offload(t.Context(), 0))
+	if !bytes.Equal(archive.objects[formatSegmentName(0)], expected) {
+		t.Error("the object differs from the segment's first file")
+	}
+}
+
+func TestSegmentThatIsDamagedDuringItsUploadIsNotArchived(t *testing.T) {
+	fs := vfs.NewMem()
+	options, archive := getTestOptions(fs), &observedArchive{memoryArchive: memoryArchive{objects: map[string][]byte{}}}
+	options.Archive = archive
+	store := createStore(t, options, newReferenceLog(testSegmentSize))
+	layout := segmentLayout{store.height}
+	archive.beforePut = func() {
+		flipBit(t, fs, segmentsDirectoryName+"/"+formatSegmentName(0), layout.locateTile(layout.tileCount())+20)
+		testutil.RequireNoError(t, store.files.evict(0)) // flipBit replaces the file.
+	}
+	if err := store.Offload(t.Context(), 0); !errors.Is(err, ErrCorrupt) || len(archive.objects) > 0 || len(store.CorruptSegments()) != 1 {
+		t.Errorf("error is %v with %d objects and the corrupt segments %v", err, len(archive.objects), store.CorruptSegments())
+	}
 }

@@ -2,7 +2,6 @@
 package s3archive
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -94,12 +93,12 @@ func (b *Bucket) NewArchive(prefix string) *Archive { return &Archive{b, prefix 
 
 // Put uploads an object, which is not empty, in one request with a digest that the server checks. It
 // then reads the last byte back, so that no local file is removed for a bucket that cannot serve it.
-func (a *Archive) Put(ctx context.Context, name string, data []byte) error {
+func (a *Archive) Put(ctx context.Context, name string, data *io.SectionReader) error {
 	ctx, timer := timeutil.StartTransfer(ctx, writeTimeout)
 	defer timer.Stop()
 	key := a.prefix + name
-	_, err := a.bucket.client.Client.PutObject(ctx, a.bucket.name, key, bytes.NewReader(data), int64(len(data)),
-		minio.PutObjectOptions{ContentType: "application/octet-stream", SendContentMd5: true, DisableMultipart: true, Progress: uploadProgress{timer}})
+	_, err := a.bucket.client.Client.PutObject(ctx, a.bucket.name, key, io.NewSectionReader(uploadProgress{data, timer}, 0, data.Size()), data.Size(),
+		minio.PutObjectOptions{ContentType: "application/octet-stream", SendContentMd5: true, DisableMultipart: true})
 	for cached := range a.bucket.cache.Keys() { // a repaired segment replaces a damaged object
 		if cached.key == key {
 			a.bucket.cache.Invalidate(cached)
@@ -108,14 +107,21 @@ func (a *Archive) Put(ctx context.Context, name string, data []byte) error {
 	if err != nil {
 		return a.bucket.describeError("write", key, err)
 	}
-	_, err = a.bucket.fetchRange(ctx, objectRange{key, int64(len(data) - 1), 1})
+	_, err = a.bucket.fetchRange(ctx, objectRange{key, data.Size() - 1, 1})
 	return err
 }
 
-// uploadProgress is the reader to which minio passes the bytes that it sends.
-type uploadProgress struct{ timer *timeutil.TransferTimer }
+// uploadProgress counts what minio reads as transferred. It reads the source once for the digest, and again to send it.
+type uploadProgress struct {
+	source io.ReaderAt
+	timer  *timeutil.TransferTimer
+}
 
-func (p uploadProgress) Read(sent []byte) (int, error) { return p.timer.Write(sent) }
+func (p uploadProgress) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := p.source.ReadAt(buffer, offset)
+	_, _ = p.timer.Write(buffer[:count]) // It cannot fail.
+	return count, err
+}
 
 // ReadAt makes at most one range request, which concurrent reads of the same range share.
 func (a *Archive) ReadAt(name string, buffer []byte, offset int64) error {

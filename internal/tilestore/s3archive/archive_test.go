@@ -108,7 +108,7 @@ func TestSeaweedFS(t *testing.T) {
 
 func testReadErrors(t *testing.T, server *s3test.Server) {
 	archive, buffer := newArchive(t, server.Config, "errors"), make([]byte, 4)
-	testutil.RequireNoError(t, errors.Join(archive.Put(t.Context(), "a", []byte("0123456789")), archive.ReadAt("a", buffer, 6)))
+	testutil.RequireNoError(t, errors.Join(archive.Put(t.Context(), "a", newObject("0123456789")), archive.ReadAt("a", buffer, 6)))
 	if string(buffer) != "6789" {
 		t.Errorf("read %q, expected 6789", buffer)
 	}
@@ -123,7 +123,7 @@ func testReadErrors(t *testing.T, server *s3test.Server) {
 	config := server.Config
 	config.SecretAccessKey = "wrong"
 	denied := newArchive(t, config, "errors")
-	for _, err := range []error{denied.ReadAt("a", buffer, 0), denied.Put(t.Context(), "a", buffer), denied.RemoveBefore(t.Context(), "b")} {
+	for _, err := range []error{denied.ReadAt("a", buffer, 0), denied.Put(t.Context(), "a", newObject("0123")), denied.RemoveBefore(t.Context(), "b")} {
 		if err == nil || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
 			t.Errorf("error with a wrong secret is %v, expected a temporary one", err)
 		}
@@ -136,7 +136,7 @@ func testStore(t *testing.T, server *s3test.Server) {
 		FS: fileSystem, Archive: newArchive(t, server.Config, "node/1"),
 		Directory: "/" + storetest.Directory, // Pruning lists the parent, and a MemFS has no ".".
 	}, entries)
-	testutil.RequireNoError(t, newArchive(t, server.Config, "node/10").Put(t.Context(), "0", []byte("of another store")))
+	testutil.RequireNoError(t, newArchive(t, server.Config, "node/10").Put(t.Context(), "0", newObject("of another store")))
 	testutil.RequireNoError(t, store.Offload(t.Context(), 0))
 	keys := server.ListKeys(t, "node/1/")
 	if local, _ := fileSystem.List(storetest.Directory + "/segments"); len(local) != 0 || len(keys) != 5 {
@@ -179,4 +179,8 @@ func testOutage(t *testing.T, server *s3test.Server) {
 			t.Errorf("bundle %d: error is %v", tileIndex, err)
 		}
 	}
+}
+
+func newObject(contents string) *io.SectionReader {
+	return io.NewSectionReader(strings.NewReader(contents), 0, int64(len(contents)))
 }

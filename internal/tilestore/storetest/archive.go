@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"io/fs"
 	"maps"
 	"sync"
@@ -57,12 +58,16 @@ func (a *Archive) serveRequest(serve func() error) error {
 }
 
 // Put implements tilestore.Archive.
-func (a *Archive) Put(_ context.Context, name string, data []byte) error {
+func (a *Archive) Put(_ context.Context, name string, source *io.SectionReader) error {
+	data, err := io.ReadAll(source)
+	if err != nil {
+		return err
+	}
 	return a.serveRequest(func() error {
 		if a.objects == nil {
 			a.objects = map[string][]byte{}
 		}
-		a.objects[name] = bytes.Clone(data)
+		a.objects[name] = data
 		return nil
 	})
 }
