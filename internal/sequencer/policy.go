@@ -31,7 +31,7 @@ func (m Mirror) isMember(at time.Time) bool {
 
 // isRetired reports whether no round needs the mirror any more.
 func (m Mirror) isRetired(now time.Time) bool {
-	return !m.Until.IsZero() && !now.Add(-PolicyOverlap).Before(m.Until)
+	return m.IsUnpublished && !m.Until.IsZero() && !now.Add(-PolicyOverlap).Before(m.Until)
 }
 
 // hasQuorum reports whether the selected mirrors include a quorum of the published ones, and of every
