@@ -62,3 +62,7 @@ mirrors out. Each query signs the root of a Merkle tree of all waiting nonces, a
 `crypto/tls` gives `VerifyConnection` the connection's DNS name, but neither its `Config` nor its time, and calls `Time` on a
 full handshake only when `crypto/x509` verifies. A clone cannot be told from the original either, and `http.Transport` always
 clones. So the name comes from the connection, and `ConfigureClient` binds the check to a clone.
+
+The source of Go 1.27 offers no way to fail closed either. With `InsecureSkipVerify`, a client calls `Time` only for sessions and a rejected
+Encrypted Client Hello, so a `Time` of ours cannot notice that a clone has replaced it. Without that flag, `crypto/x509` rejects the proof before any
+callback runs. `Clone` copies every callback, and `ConnectionState` has no time.

@@ -16,8 +16,5 @@ record is now accepted. `init --update` gave the mirrors of an upgraded public C
 **Cost.** Such a mirror is out of the quorum for 10 minutes more if a peer is down. Pruning of the archive waits for the operator to
 delete the clone.
 
-**Open.** With `--initial-log`, an empty replica starts from the state of that log's end, and cannot once it is pruned. It would need a
-snapshot, which a leader that still has its whole Raft log never sends.
-
 **Tests.** `TestOnlyTheShortestRetentionDiscardsSkippedEntries`, `TestArchivedSegmentsOfAPreservedStoreAreKept`,
 `TestMirrorThatRetainsEntriesWaitsForASilentSource`, `TestCopyAcceptsRecordsOfPrunedEntries`, `TestUpdateGivesPruningItsLimit`.

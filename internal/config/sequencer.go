@@ -19,6 +19,7 @@ type InitialLog struct {
 	Size         uint64   `toml:"size"`
 	Root         mtc.Hash `toml:"root"`
 	MinimumIndex uint64   `toml:"minimum_index"`
+	Directory    string   `toml:"directory,omitempty"`
 }
 
 // TrustedLogCount is the number of logs, from 1, that the CA certificate and the mirrors accept from the start.

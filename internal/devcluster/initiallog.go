@@ -3,6 +3,7 @@ package devcluster
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -13,6 +14,10 @@ import (
 
 // describeInitialLog reads the tile store at directory.
 func describeInitialLog(directory string) (config.InitialLog, error) {
+	directory, err := filepath.Abs(directory)
+	if err != nil {
+		return config.InitialLog{}, err
+	}
 	if exists, err := tilestore.Exists(vfs.Default, directory); !exists {
 		return config.InitialLog{}, errors.Join(fmt.Errorf("--initial-log %s is not the output of mtca-sim generate-log", directory), err)
 	}
@@ -21,7 +26,7 @@ func describeInitialLog(directory string) (config.InitialLog, error) {
 		return config.InitialLog{}, err
 	}
 	root, err := store.Root(store.Size())
-	return config.InitialLog{Size: store.Size(), Root: root, MinimumIndex: store.MinimumIndex()}, errors.Join(err, store.Close())
+	return config.InitialLog{Size: store.Size(), Root: root, MinimumIndex: store.MinimumIndex(), Directory: directory}, errors.Join(err, store.Close())
 }
 
 // seedLogs gives each node that stores the log, and has none yet, hard links to the segments in directory.

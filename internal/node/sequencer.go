@@ -56,7 +56,7 @@ func (n *node) buildSequencerConfig() (built sequencer.Config, err error) {
 		Tiles: n.getLogStoreOptions(), GetArchive: n.getLogArchive, Key: n.keys.signingKey, PrefixURL: cluster.Log.URL, FormerPrefixURLs: cluster.Log.FormerURLs,
 		MirrorQuorum: cluster.CA.MirrorQuorum, LandmarkInterval: cluster.Sequencer.LandmarkInterval.Duration,
 		LogNumber:         cluster.Sequencer.LogNumber,
-		InitialLog:        sequencer.InitialLog{Size: cluster.Sequencer.InitialLog.Size, Root: cluster.Sequencer.InitialLog.Root},
+		InitialLog:        sequencer.InitialLog{Size: cluster.Sequencer.InitialLog.Size, Root: cluster.Sequencer.InitialLog.Root, Directory: cluster.Sequencer.InitialLog.Directory},
 		ListReaders:       func() []rpc.Caller { return n.getCallers(n.currentConfig.Load().Cluster.ListRole(config.RoleReader)) },
 		EvidenceRetention: cluster.ACME.GetEvidenceRetention(),
 	}

@@ -48,6 +48,8 @@ type Config struct {
 type InitialLog struct {
 	Size uint64
 	Root mtc.Hash
+	// Directory, if not empty, is a tile store with those entries, for a replica that starts empty after its peers have pruned them.
+	Directory string
 }
 
 // Limits are the bounds of rounds and of admission (I6). A zero field has its default.

@@ -1,8 +1,6 @@
 package sequencer_test
 
 import (
-	"errors"
-	"strings"
 	"testing"
 	"time"
 
@@ -88,13 +86,15 @@ func TestReplicaWithoutItsLogStoreRecoversAfterItsPeersHavePruned(t *testing.T) 
 	cluster.WaitUntil("the replica is ready", func() bool { return replica.Status().Ready && replica.Status().Size == 900 })
 }
 
-func TestKnownIssueEmptiedReplicaNeedsTheEndOfTheInitialLog(t *testing.T) {
+func TestEmptiedReplicaRecoversAfterTheInitialLogIsPruned(t *testing.T) {
 	entries, isSeeding := storetest.NewEntries(t, 100), true
 	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
 		config.InitialLog = sequencer.InitialLog{Size: 100, Root: mtc.HashLeaves(tilestore.HashEntries(entries))}
-		if options := config.Tiles; isSeeding {
-			options.Directory = logstore.GetTileDirectory(options.FS, options.Directory, 1)
-			testutil.RequireNoError(t, storetest.Create(t, options, entries).Close())
+		options := config.Tiles
+		config.InitialLog.Directory, options.Directory = "/generated", "/generated"
+		testutil.RequireNoError(t, storetest.Create(t, options, entries).Close())
+		if isSeeding {
+			testutil.RequireNoError(t, tilestore.Clone(options.FS, options.Directory, logstore.GetTileDirectory(options.FS, config.Tiles.Directory, 1)))
 		}
 	}})
 	isSeeding = false
@@ -108,13 +108,5 @@ func TestKnownIssueEmptiedReplicaNeedsTheEndOfTheInitialLog(t *testing.T) {
 	sequencertest.StopNodes(replica)
 	replica.Disk = vfs.NewCrashableMem()
 	sequencertest.StartNodes(replica)
-	var err error
-	cluster.WaitUntil("the replica is ready or has halted", func() bool {
-		status := replica.Status()
-		if strings.HasPrefix(status.Reason, "halted") {
-			err = errors.New(status.Reason)
-		}
-		return status.Ready || err != nil
-	})
-	testutil.ExpectFailure(t, err, "beyond the target size 100")
+	cluster.WaitUntil("the replica is ready", func() bool { return replica.Status().Ready && replica.Status().Size == 600 })
 }

@@ -11,6 +11,7 @@ import (
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/mtc"
 )
 
 // raftAdapter implements raftgroup.StateMachine and raftgroup.ExternalState.
@@ -69,6 +70,7 @@ func (a raftAdapter) FetchExternal(_ uint64, snapshot pebble.Reader, done func(e
 	a.download = download
 	download.Copy(target.listTargets(), func(err error) {
 		if a.download == download {
+			a.needsInitialLog = errors.Is(err, tilestore.ErrPruned) && target.getEndSerial() == mtc.NewSerial(1, a.config.InitialLog.Size)
 			done(classifyStoreError(err))
 		}
 	})
@@ -103,12 +105,25 @@ func (s *Sequencer) openStore() error {
 	if store := s.Store(); store != nil {
 		return store.Recover()
 	}
+	s.cloneInitialLog()
 	store, err := logstore.Open(logstore.Options{Tiles: s.config.Tiles, GetArchive: s.config.GetArchive, Logger: s.logger})
 	if err == nil {
 		s.machine.store = store
 		s.store.Store(store)
 	}
 	return err
+}
+
+// cloneInitialLog fills a discarded store that no peer can bring to the first state, from which the Raft log starts.
+func (s *Sequencer) cloneInitialLog() {
+	if !s.needsInitialLog || s.config.InitialLog.Directory == "" {
+		return
+	}
+	s.needsInitialLog = false
+	fs := s.config.Tiles.FS
+	if err := tilestore.Clone(fs, s.config.InitialLog.Directory, logstore.GetTileDirectory(fs, s.config.Tiles.Directory, 1)); err != nil {
+		s.logger.Error("linking the initial log failed", "error", err)
+	}
 }
 
 // truncateStore implements machine.truncateStore.
