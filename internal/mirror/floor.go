@@ -17,6 +17,8 @@ import (
 const (
 	minFloorRetryDelay = 50 * time.Millisecond
 	maxFloorRetryDelay = 500 * time.Millisecond
+	// floorRefreshInterval separates the queries of a mirror that has a floor, and is below it.
+	floorRefreshInterval = 2 * time.Second
 	// floorWarningAttempt is the failed query that is logged; earlier ones are normal at start-up.
 	floorWarningAttempt = 20
 )
@@ -28,6 +30,8 @@ var errFloorUnknown = errors.New("waiting for the log's operator to report its s
 type floor struct {
 	size        uint64
 	checkpoints []mtc.Checkpoint // signed by the log and published by others; none exceeds size
+	// isAbandoned means that size is beyond a later sealed size, so only a peer can supply the entries.
+	isAbandoned bool
 }
 
 func (f *floor) addCheckpoint(checkpoint *mtc.SignedCheckpoint) {
@@ -83,14 +87,41 @@ func (l *mirroredLog) queryFloor(attempt int) {
 		})
 		return
 	}
-	var nonce mirrorapi.Nonce
-	if _, err := io.ReadFull(cmp.Or(l.config.Random, rand.Reader), nonce[:]); err != nil {
-		onAnswer(err)
-		return
-	}
-	mirrorclient.FetchSealedSize(l.config.Loop, source, l.SourcePath, l.Origin, l.Verifier, nonce, func(size uint64, err error) {
+	l.fetchSealedSize(source, func(size uint64, err error) {
 		result.size = size
 		onAnswer(err)
+	})
+}
+
+func (l *mirroredLog) fetchSealedSize(source mirrorclient.Transport, done func(uint64, error)) {
+	var nonce mirrorapi.Nonce
+	if _, err := io.ReadFull(cmp.Or(l.config.Random, rand.Reader), nonce[:]); err != nil {
+		done(0, err)
+		return
+	}
+	mirrorclient.FetchSealedSize(l.config.Loop, source, l.SourcePath, l.Origin, l.Verifier, nonce, done)
+}
+
+// refreshFloor sets the floor to current, and lowers it if the sealed size falls before the mirror reaches it. That happens
+// if the log loses a seal that it never signed. Every answer since the start is an equally valid floor. It runs on the loop.
+func (l *mirroredLog) refreshFloor(current *floor, attempt int) {
+	onAnswer := func(sealedSize uint64, err error) {
+		next := *current
+		if err == nil {
+			next.size = min(next.size, sealedSize)
+			for _, checkpoint := range next.checkpoints {
+				next.size = max(next.size, checkpoint.Size)
+			}
+			next.isAbandoned = next.size > sealedSize
+		}
+		l.refreshFloor(&next, attempt+1)
+	}
+	l.config.Loop.Go(func() { l.setFloor(current) }, func() {
+		l.config.Loop.After(floorRefreshInterval, func() {
+			if l.view.Load().floorError != nil {
+				l.fetchSealedSize(l.Sources[attempt%len(l.Sources)], onAnswer)
+			}
+		})
 	})
 }
 
@@ -105,7 +136,7 @@ func (l *mirroredLog) queryPeers(result *floor) {
 	remaining := len(l.Peers) + 1
 	finishOne := func() {
 		if remaining--; remaining == 0 {
-			l.config.Loop.Go(func() { l.setFloor(result) }, func() {})
+			l.refreshFloor(result, 0)
 		}
 	}
 	for _, peer := range l.Peers {
@@ -155,7 +186,13 @@ func (l *mirroredLog) setFloor(floor *floor) {
 	l.floor = floor
 	view := *l.view.Load()
 	l.updateFloorStatusAtCosigned(&view)
+	if view.abandonedFloor = 0; floor.isAbandoned {
+		view.abandonedFloor = floor.size
+	}
 	l.view.Store(&view)
+	if floor.isAbandoned && view.storage == nil && view.failure == nil {
+		_ = l.saveView(view) // No upload will create the store. After a failure, the next refresh tries again.
+	}
 }
 
 // updateFloorStatusAtCosigned checks the floor against what the mirror has already cosigned. The

@@ -2,7 +2,6 @@ package mirror_test
 
 import (
 	"bytes"
-	"errors"
 	"net/http"
 	"strings"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"heliotrope.example/mtca/internal/mirror/mirrorclient"
 	"heliotrope.example/mtca/internal/mirror/mirrortest"
 	"heliotrope.example/mtca/internal/sim/simenv"
-	"heliotrope.example/mtca/internal/testutil"
 )
 
 func TestRestartedMirrorSignsNothingBelowFloor(t *testing.T) {
@@ -255,23 +253,17 @@ func TestFloorFromCheckpointIncludesEveryPendingCheckpoint(t *testing.T) {
 	requireStatus(t, c.mirror.Get("/checkpoint"), http.StatusServiceUnavailable, "floor of 300")
 }
 
-// The CA lacks the peer's last entries, and a mirror copies none from its peers (journal/abandoned-log-floor.md).
-func TestKnownIssueFloorOfAnAbandonedLogIsUnreachable(t *testing.T) {
-	cluster := startCluster(t, 7, 2)
-	restarted := cluster.Mirrors[0]
-	cluster.Certify(6)
-	restarted.Kill()
-	cluster.Seal(7)
-	cluster.Mirrors[1].WaitForResult(7)
-	abandoned := cluster.Log.Fork(6)
-	abandoned.Seal(6)
-	cluster.RestartCA(abandoned)
-	restarted.Start()
-	cluster.Seal(6)
-	cluster.Run(time.Minute)
-	var violation error
-	if reason := restarted.GetStatus().Reason; reason != "" {
-		violation = errors.New(reason)
+func TestFloorFollowsALowerSealedSizeButNotAHigherOne(t *testing.T) {
+	c := newClient(t, 900)
+	c.cosign(0, 100)
+	c.log.SealedSize.Store(600)
+	c.mirror.Restart(c.mirror.Disk)
+	for _, sealedSize := range []uint64{600, 900} {
+		c.log.SealedSize.Store(sealedSize)
+		c.cluster.Run(time.Minute)
+		requireStatus(t, c.mirror.Get("/checkpoint"), http.StatusServiceUnavailable, "below its floor of 600")
 	}
-	testutil.ExpectFailure(t, violation, "below its floor of 7")
+	c.log.SealedSize.Store(100)
+	c.mirror.WaitUntilReady()
+	c.mirror.Audit(100)
 }

@@ -54,9 +54,10 @@ type logView struct {
 	// restart, and keeps a restored log from signing a second root for that size.
 	discarded *mtc.SignedCheckpoint
 
-	isIncomplete bool  // the store has lost entries of cosigned, and awaits their upload
-	floorError   error // why the mirror is below its floor; once nil it stays nil
-	failure      error // a storage error that recoverStorage has not yet overcome
+	isIncomplete   bool   // the store has lost entries of cosigned, and awaits their upload
+	floorError     error  // why the mirror is below its floor; once nil it stays nil
+	abandonedFloor uint64 // the size of a floor with isAbandoned, or 0
+	failure        error  // a storage error that recoverStorage has not yet overcome
 }
 
 // storage is an open tile store. Its identity marks a period in which all pending checkpoints

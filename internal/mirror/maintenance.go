@@ -10,14 +10,15 @@ import (
 
 // MaintainedStore is a log's current tile store, as maintenance.Mirror. The mirror may close and replace the store.
 type MaintainedStore struct {
-	Store *tilestore.Store
-	log   *mirroredLog
+	Store  *tilestore.Store
+	log    *mirroredLog
+	mirror *Mirror
 }
 
 // GetMaintainedStore returns the store of the log with origin, if it has one.
 func (m *Mirror) GetMaintainedStore(origin string) MaintainedStore {
 	log, _ := m.findLog(origin) // Store is nil after an error.
-	return MaintainedStore{m.GetStore(origin), log}
+	return MaintainedStore{m.GetStore(origin), log, m}
 }
 
 // GetCheckpoints implements maintenance.Mirror.
@@ -56,6 +57,48 @@ func (s MaintainedStore) AdoptCheckpoint(checkpoint *mtc.SignedCheckpoint, prefi
 	view.setPending(checkpoint)
 	// Recovery: after a crash the pending checkpoint is still below prefixSize, so maintenance calls again.
 	return s.log.saveView(view)
+}
+
+// GetAbandonedFloor implements maintenance.Mirror. A checkpoint of a later log shows that the CA has closed this one. Until
+// then, the CA may continue it with other entries than the peer's.
+func (s MaintainedStore) GetAbandonedFloor() uint64 {
+	view, laterLogs := s.log.view.Load(), s.mirror.logs[slices.Index(s.mirror.logs, s.log)+1:]
+	if view.floorError == nil || !slices.ContainsFunc(laterLogs, func(later *mirroredLog) bool {
+		return later.Verifier.ID() == s.log.Verifier.ID() && later.view.Load().pending != nil
+	}) {
+		return 0
+	}
+	return view.abandonedFloor
+}
+
+// CosignCheckpoint implements maintenance.Mirror.
+func (s MaintainedStore) CosignCheckpoint(checkpoint *mtc.SignedCheckpoint) error {
+	storage, err := s.advancePendingToStored(checkpoint)
+	if err == nil {
+		_, err = s.log.commit(storage, checkpoint)
+	}
+	return err
+}
+
+// advancePendingToStored makes checkpoint the pending one, if the stored entries show that it extends that.
+func (s MaintainedStore) advancePendingToStored(checkpoint *mtc.SignedCheckpoint) (*storage, error) {
+	view, err := s.log.beginWrite()
+	if err != nil {
+		return nil, err
+	}
+	defer s.log.endWrite()
+	if view.storage == nil || view.storage.store != s.Store || view.getPendingSize() > checkpoint.Size {
+		return nil, errSuperseded
+	}
+	if err = checkRoot(s.Store, checkpoint.Checkpoint); err == nil && view.pending != nil {
+		err = checkRoot(s.Store, view.pending.Checkpoint)
+	}
+	if err != nil {
+		return nil, err
+	}
+	view.setPending(checkpoint)
+	// Recovery: after a crash the mirror is still below its floor, so maintenance calls again.
+	return view.storage, s.log.saveView(view)
 }
 
 // TolerateDamage implements maintenance.Mirror.

@@ -42,6 +42,9 @@ func (m *logMaintainer) catchUp(ctx context.Context, now time.Time) error {
 	if sealedSize := m.getSealedSize(); 0 < pending.Size && pending.Size < sealedSize {
 		err = errors.Join(err, m.advancePending(ctx, sealedSize))
 	}
+	if floor := m.Mirror.GetAbandonedFloor(); floor > 0 && pending.Size <= floor { // A larger one needs discard-pending.
+		err = errors.Join(err, m.completeAbandonedLog(ctx, floor))
+	}
 	return err
 }
 

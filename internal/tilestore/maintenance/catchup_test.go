@@ -70,8 +70,9 @@ func (c *prunedCA) runPasses(count int) (err error) {
 	for range count {
 		c.cluster.Run(passInterval)
 		current := c.mirror.Server.GetMaintainedStore(c.log.Origin)
-		c.log.Store, c.log.Mirror = current.Store, current
-		err = c.maintainer.maintainLog(c.t.Context(), c.log, c.now)
+		if c.log.Store, c.log.Mirror = current.Store, current; current.Store != nil {
+			err = c.maintainer.maintainLog(c.t.Context(), c.log, c.now)
+		}
 	}
 	return err
 }
