@@ -1,23 +1,27 @@
-# A checkpoint that no mirror has received gets a second root (open)
+# A checkpoint that no mirror had received got a second root
 
-- **Found by** reading, in an independent test of durability (model-labelled). Reproduced with real replicas, readers and mirrors in one
-  process, and not on separate processes.
+- **Found by** reading, in an independent test of durability (model-labelled). Reproduced with real replicas, readers and mirrors in one process.
 - **Symptom.** The CA signed two roots for size 2. The first was in the network during `restore-log`, or on a leader that was paused during
-  `override-floor`. When the resumed leader reached the mirrors first, all five cosigned its root, and the new leader's round stalled
-  with status 422 and no halt. `next-log --abandon` ended that.
-- **Extent.** Two quorums share a mirror, so only one branch gets a quorum unless that mirror is rolled back too. The resumed leader could not
-  commit a batch record, so no shard or reader got a certificate of its branch. That assumes that no majority of the lost group still runs.
-- **Cause.** The seal is the only record that precedes the signature, and the group has lost it. The rollback check finds a checkpoint only
-  once it has arrived. Until then, every node that answers is in the same state as if nothing had been signed.
-- **Considered, not built.**
-  - A delay before the check, or a lease: neither bounds a pause between the last test and the send.
-  - A linearizable read before the signature: the pause can follow it.
-  - A new log after every restore and override: it is safe, but the CA certificate allows 5 logs. Old disks on all replicas look like a
-    restart, so each restart of a majority would need one too.
-  - A history number that mirrors enforce: it prevents the stall, but not the second signature.
-- **Best design.** Record each seal outside the group before it is signed. The leader sends size, root and history number to a quorum of
-  mirrors, authenticated by a signature that is no checkpoint, and signs only after they have stored it. The rollback check raises the
-  history number on every mirror, which then refuses earlier ones, and reads the stored seals. One that the log lacks is treated as a lost
-  pending checkpoint. That adds a round trip and an fsync to each round, and an extension that tlog-mirror lacks. There was no time to build and test it.
-- **Tests.** `TestKnownIssueCheckpointInFlightDuringARestoreGetsASecondRoot` and `TestKnownIssueLeaderPausedDuringAnOverrideSendsASecondRoot` are
-  expected to fail. `TestAbandonEndsTheStallAfterADelayedCheckpoint` covers the recovery.
+  `override-floor`. When the resumed leader reached the mirrors first, the new leader's round stalled. The lost branch yielded no certificate.
+- **Cause.** The seal was the only record that preceded the signature, and the group had lost it. Until the checkpoint arrived, every other node
+  was in the same state as if nothing had been signed.
+- **Fix.** [Seal records](../docs/log.md#seal-records): commit the seal, store it outside the group, make a linearizable read, and only then sign.
+
+| Option | Why it lost |
+|---|---|
+| A delay, a lease, or the read alone | The pause can follow any of them. |
+| A new log after every restore and override | The CA certificate allows 5 logs, and old disks on all replicas look like a restart. |
+| Records on mirrors only | tlog-mirror lacks them. Each round would take another round trip, and no entry could be signed before its deadline during a mirror outage. |
+| Records on readers only | Rounds would stop while all readers are down, which several fault tests forbid. Signing after a timeout would keep the bug. |
+| Records without entries | Each restore during a round or a mirror outage would cost a log number. Shards cannot supply the order of the entries, and may be lost too. |
+| The record before the commit, which then replaces the read | A seal of the first release, or one in a backup, would need a second mechanism. |
+| One record per node, the last or the largest | A deposed leader's late record could replace the one that matters. Terms cannot order them, because old disks repeat terms. |
+
+- **Missed at first.** A recorded entry may never have been signed, whereas restored entries counted as signed. Records therefore carry a deadline.
+- **Cost.** Each round waits for a reader's fsync and a Raft read, and readers receive each entry twice. If the readers hang, the first rounds take 0.5 s
+  longer. With no reader and fewer than 3 Heliotrope mirrors, nothing is signed. A lost seal that only mirrors recorded costs a log number, even if it was never signed.
+- **Gain.** `restore-log` now continues after a pending checkpoint whose entries no mirror has. Four tests of that case and of lost seals keep their
+  scenarios through readers that drop the records (`loseSealRecords`).
+- **Limit.** Nothing is known if every node that holds the record loses it together with the group. A reader of the first release stores none.
+- **Tests.** `TestCheckpointInFlightDuringARestoreGetsNoSecondRoot`, `TestLeaderPausedDuringAnOverrideSendsNoSecondRoot`, `TestLeaderOfALostGroupSignsNothingAfterALateRecord`
+  and `internal/sequencer/sealrecords_test.go`. The simulation no longer excuses undelivered signatures, and `TestRollbackSeeds` delays messages and pauses leaders across recoveries.

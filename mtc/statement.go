@@ -9,6 +9,7 @@ type StatementLabel string
 // The statements of a CA. docs/formats.md gives their contents.
 const (
 	LabelRevocations StatementLabel = "mtca/revocations/v1\n\x00"
+	LabelSeal        StatementLabel = "mtca/seal-record/v1\n\x00"
 	LabelSealedSize  StatementLabel = "mtca/sealed-size/v1\n\x00"
 )
 

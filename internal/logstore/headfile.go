@@ -93,7 +93,11 @@ func (s *Store) WriteCopiedEnd(end mtc.Serial) error {
 }
 
 func writeRecordFile[T any, P rpc.Message[T]](s *Store, name string, record P) error {
-	return replaceFile(s.options.Tiles.FS, s.formatPath(name), func(file io.WriterAt) error {
+	return replaceRecordFile(s.options.Tiles.FS, s.formatPath(name), record)
+}
+
+func replaceRecordFile[T any, P rpc.Message[T]](fs vfs.FS, path string, record P) error {
+	return replaceFile(fs, path, func(file io.WriterAt) error {
 		_, err := writeFrame(file, int64(len(fileMagic)), 0, 1, record)
 		return err
 	})

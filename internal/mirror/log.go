@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
@@ -37,6 +38,9 @@ type mirroredLog struct {
 	mutex     sync.Mutex
 	stateFile *stateFile // guarded by mutex
 	floor     *floor     // guarded by mutex; nil until known
+
+	seals     *logstore.SealStore
+	sealMutex sync.Mutex // serializes addSeal
 
 	isRecovering bool // used on the loop only
 }
@@ -77,6 +81,7 @@ func newMirroredLog(config *Config, logConfig LogConfig) *mirroredLog {
 		config:    config,
 		path:      "/" + originHash,
 		directory: config.FS.PathJoin(config.Directory, originHash),
+		seals:     logstore.NewSealStore(config.FS, config.FS.PathJoin(config.Directory, logstore.SealDirectoryName, originHash)),
 		logger:    config.Logger.With("origin", logConfig.Origin),
 	}
 	l.rejectionLogLimiter.Interval = faultLogInterval

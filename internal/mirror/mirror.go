@@ -90,10 +90,12 @@ func New(config Config) (*Mirror, error) {
 	m.route(http.MethodPost, "", mirrorapi.PathAddCheckpoint, m.handleAddCheckpoint)
 	m.route(http.MethodPost, "", mirrorapi.PathAddEntries, m.handleAddEntries)
 	m.route(http.MethodPost, "", mirrorapi.PathSignSubtree, m.handleSignSubtree)
+	m.route(http.MethodPost, "", mirrorapi.PathAddSeal, m.handleAddSeal)
 	for _, log := range m.logs {
 		m.route(http.MethodGet, log.path, mirrorapi.PathCheckpoint, log.handleCheckpoint)
 		m.route(http.MethodGet, log.path, mirrorapi.PathPendingCheckpoint, log.handlePendingCheckpoint)
 		m.route(http.MethodGet, log.path, mirrorapi.PathStoredCheckpoint, log.handleStoredCheckpoint)
+		m.route(http.MethodGet, log.path, mirrorapi.PathSeals, log.handleSeals)
 		m.mux.Handle(log.path+"/tile/", http.StripPrefix(log.path, http.HandlerFunc(log.serveTile)))
 		log.recoverStorage()
 	}

@@ -36,11 +36,14 @@ func (r *Reader) registerHandlers(mux *rpc.Mux) {
 		current := r.view.Load()
 		head := current.head
 		head.IsComplete, head.CRLNumber = current.ready, r.getHighestCRLNumber()
-		reply(&head, nil)
+		trees, err := r.seals.List()
+		head.RecordsSeals, head.SealedTrees = true, trees
+		reply(&head, err)
 	})
 	sequencerapi.FetchEvents.Handle(mux, func(request *sequencerapi.EventsRequest, reply func(*sequencerapi.EventList, error)) {
 		enqueueRead(r.lookupJobs, reply, func() (*sequencerapi.EventList, error) { return r.events.Read(request.Start, request.End) })
 	})
+	r.seals.Serve(mux, r.config.Loop)
 	logstore.Serve(mux, r.config.Loop, r.Store)
 }
 

@@ -50,6 +50,7 @@ type Reader struct {
 	verifier *mtc.Verifier
 	store    *logstore.Store
 	events   *logstore.EventFile
+	seals    *logstore.SealStore
 
 	view            atomic.Pointer[view] // replaced by the follower only
 	revocations     revocationTable
@@ -103,6 +104,7 @@ const (
 func Start(config Config) (r *Reader, err error) {
 	r = &Reader{
 		config:        config,
+		seals:         logstore.NewSealStore(config.Tiles.FS, config.Tiles.FS.PathJoin(config.Tiles.Directory, logstore.SealDirectoryName)),
 		sealedSizes:   sealedSizeQueries{next: make(map[uint16]*sealedSizeQuery)},
 		proofWaiters:  longpoll.NewQueue(config.Loop, readerapi.WaitTimeout, maxWaitingRequests),
 		lookupWaiters: longpoll.NewQueue(config.Loop, readerapi.WaitTimeout, maxWaitingRequests),
@@ -114,6 +116,9 @@ func Start(config Config) (r *Reader, err error) {
 		return nil, fmt.Errorf("CA certificate: %w", err)
 	}
 	if r.verifier, err = mtc.NewVerifier(r.ca.ID, r.ca.PublicKey); err != nil {
+		return nil, err
+	}
+	if _, err := r.seals.List(); err != nil {
 		return nil, err
 	}
 	if r.store, err = logstore.Open(logstore.Options{Tiles: config.Tiles, GetArchive: config.GetArchive, Logger: config.Logger}); err != nil {

@@ -72,33 +72,70 @@ func findSecondRoot(t *testing.T, cluster *sequencertest.Cluster, delayed *mtc.S
 	return nil
 }
 
-// See journal/rollback-delayed-checkpoint.md.
-func TestKnownIssueCheckpointInFlightDuringARestoreGetsASecondRoot(t *testing.T) {
-	var delayed atomic.Pointer[mirrorapi.AddCheckpointRequest]
-	var isRestored atomic.Bool
-	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
+// delayingCluster has one certificate and a backup of its replicas. Until they are restored, no checkpoint of delayedSize reaches a mirror.
+type delayingCluster struct {
+	*sequencertest.Cluster
+	shard      *sequencertest.Shard
+	rollBack   func()
+	delayed    atomic.Pointer[mirrorapi.AddCheckpointRequest]
+	isRestored atomic.Bool
+}
+
+func startDelayingCluster(t *testing.T, others ...func(*sequencer.Config)) *delayingCluster {
+	d := &delayingCluster{}
+	d.Cluster, d.shard = startCluster(t, combineOptions(append(others, func(config *sequencer.Config) {
 		interceptCheckpoints(config, func(request *mirrorapi.AddCheckpointRequest) error {
-			if isRestored.Load() {
+			if d.isRestored.Load() {
 				return nil
 			}
 			if request.OldSize == delayedSize-1 {
-				delayed.Store(request)
+				d.delayed.Store(request)
 			}
 			return errors.New("add-checkpoint is delayed")
 		})
-	}})
-	rollBack := backUp(cluster.Replicas...)
+	})))
+	issueFirstCertificate(d.Cluster, d.shard)
+	d.rollBack = snapshotReplicas(d.Cluster, 1)
+	return d
+}
+
+// issueFirstCertificate returns once every node has it.
+func issueFirstCertificate(cluster *sequencertest.Cluster, shard *sequencertest.Shard) {
 	shard.Issue(1)
 	cluster.WaitForCheckpoint(1, 1, slices.Concat(cluster.Readers, cluster.Mirrors)...)
-	shard.Submit(shard.Finalize(1))
-	cluster.WaitUntil("add-checkpoint is in flight", func() bool { return delayed.Load() != nil })
-	rollBack()
-	restoreLog(t, cluster, "rollback detected")
-	isRestored.Store(true)
-	cluster.NewShard(1).Issue(1)
-	cluster.WaitForCheckpoint(1, delayedSize, cluster.Mirrors...)
-	postCheckpoint(t, delayed.Load(), http.StatusConflict, cluster.Mirrors...)
-	testutil.ExpectFailure(t, findSecondRoot(t, cluster, delayed.Load().Checkpoint), "two roots for size 2")
+	for _, replica := range cluster.Replicas { // A lost landmark would halt the sequencer.
+		cluster.WaitUntil(replica.Name+" has the landmark", func() bool { return replica.Status().LandmarkSize == 1 })
+	}
+}
+
+func (d *delayingCluster) signDelayedCheckpoint() (*sequencertest.Order, *mirrorapi.AddCheckpointRequest) {
+	orders := d.shard.Finalize(1)
+	d.shard.Submit(orders)
+	d.WaitUntil("add-checkpoint is in flight", func() bool { return d.delayed.Load() != nil })
+	return orders[0], d.delayed.Load()
+}
+
+// restoreReplicas calls whileStopped before it starts them from the backup.
+func (d *delayingCluster) restoreReplicas(whileStopped func()) {
+	sequencertest.StopNodes(d.Replicas...)
+	whileStopped()
+	d.isRestored.Store(true)
+	d.rollBack()
+}
+
+func TestCheckpointInFlightDuringARestoreGetsNoSecondRoot(t *testing.T) {
+	d := startDelayingCluster(t, refuseSealsOnMirrors)
+	_, request := d.signDelayedCheckpoint()
+	d.restoreReplicas(func() { backUp(d.Readers...) })
+	restoreLog(t, d.Cluster, "rollback detected: the seal record of reader")
+	testutil.RequireNoError(t, findSecondRoot(t, d.Cluster, request.Checkpoint))
+	d.NewShard(1).Issue(1)
+	d.WaitForCheckpoint(1, delayedSize+1, d.Mirrors...)
+	postCheckpoint(t, request, http.StatusConflict, d.Mirrors...)
+	d.shard.Submit(d.shard.Orders[1:])
+	d.shard.AwaitCertified(d.shard.Orders)
+	checkConsecutive(t, d.shard.Orders, mtc.NewSerial(1, 0))
+	d.CheckCertificates(d.shard.Orders...)
 }
 
 // pausedLeader has signed the checkpoint in request, whose seal the other replicas have lost.
@@ -109,12 +146,13 @@ type pausedLeader struct {
 }
 
 // overrideDuringPause pauses the leader before it sends a checkpoint, empties the only follower that has the seal, and runs override-floor.
-func overrideDuringPause(t *testing.T) (*sequencertest.Cluster, pausedLeader) {
+func overrideDuringPause(t *testing.T, configure func(*sequencer.Config)) (*sequencertest.Cluster, pausedLeader) {
 	var delayed atomic.Pointer[mirrorapi.AddCheckpointRequest]
 	var pausedID atomic.Uint64
 	var loops [3]eventloop.Loop
 	resumed := make(chan struct{})
 	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
+		configure(config)
 		id, loop := config.Raft.ID, config.Raft.Loop
 		loops[id-1] = loop
 		interceptCheckpoints(config, func(request *mirrorapi.AddCheckpointRequest) error {
@@ -128,11 +166,7 @@ func overrideDuringPause(t *testing.T) (*sequencertest.Cluster, pausedLeader) {
 	}})
 	resume := sync.OnceFunc(func() { close(resumed) })
 	t.Cleanup(resume)
-	shard.Issue(1)
-	cluster.WaitForCheckpoint(1, 1, slices.Concat(cluster.Readers, cluster.Mirrors)...)
-	for _, replica := range cluster.Replicas { // A lost landmark would halt the sequencer.
-		cluster.WaitUntil(replica.Name+" has the landmark", func() bool { return replica.Status().LandmarkSize == 1 })
-	}
+	issueFirstCertificate(cluster, shard)
 	survivorIndex := (slices.Index(cluster.Replicas, cluster.WaitForLeader()) + 1) % len(cluster.Replicas)
 	cluster.Replicas[survivorIndex].SetIsolated(true)
 	shard.Submit(shard.Finalize(1))
@@ -149,26 +183,26 @@ func overrideDuringPause(t *testing.T) (*sequencertest.Cluster, pausedLeader) {
 		})
 		return <-result == nil
 	})
-	cluster.WaitForLeader()
 	return cluster, pausedLeader{cluster.Replicas[leaderIndex], delayed.Load(), resume}
 }
 
-// See journal/rollback-delayed-checkpoint.md.
-func TestKnownIssueLeaderPausedDuringAnOverrideSendsASecondRoot(t *testing.T) {
-	cluster, paused := overrideDuringPause(t)
+func TestLeaderPausedDuringAnOverrideSendsNoSecondRoot(t *testing.T) {
+	cluster, paused := overrideDuringPause(t, refuseSealsOnMirrors)
+	cluster.WaitForStatus("the sequencer has halted", func(status sequencer.Status) bool { return status.Leader && status.Halted })
+	_, err := cluster.NewAdmin().RestoreLog(t.Context())
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, findSecondRoot(t, cluster, paused.request.Checkpoint))
 	order := cluster.NewShard(1).Issue(1)[0]
-	cluster.WaitForCheckpoint(1, delayedSize, cluster.Mirrors...)
-	violation := findSecondRoot(t, cluster, paused.request.Checkpoint)
 	paused.resume()
 	paused.SetIsolated(false)
-	waitForReplicas(cluster, delayedSize)
+	waitForReplicas(cluster, delayedSize+1)
 	cluster.CheckCertificates(order, cluster.NewShard(2).Issue(1)[0])
-	cluster.WaitForCheckpoint(1, delayedSize+1, cluster.Mirrors...)
-	testutil.ExpectFailure(t, violation, "two roots for size 2")
+	cluster.WaitForCheckpoint(1, delayedSize+2, cluster.Mirrors...)
 }
 
 func TestAbandonEndsTheStallAfterADelayedCheckpoint(t *testing.T) {
-	cluster, paused := overrideDuringPause(t)
+	cluster, paused := overrideDuringPause(t, loseSealRecords)
+	cluster.WaitForLeader()
 	postCheckpoint(t, paused.request, http.StatusOK, cluster.Mirrors[:3]...)
 	shard := cluster.NewShard(1)
 	shard.Submit(shard.Finalize(1))

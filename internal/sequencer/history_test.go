@@ -148,6 +148,7 @@ func (f uploadFilter) Send(request *mirrorclient.Request, done func(*mirrorclien
 func TestLostPendingCheckpointGetsNoSecondRoot(t *testing.T) {
 	var isBlocking, hasPending atomic.Bool
 	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
+		loseSealRecords(config)
 		for i, mirror := range config.Mirrors {
 			config.Mirrors[i].Transport = uploadFilter{mirror.Transport, &isBlocking, &hasPending}
 		}
@@ -203,7 +204,7 @@ func TestRestoreWithEmptyReadersNeedsConfirmation(t *testing.T) {
 }
 
 func TestRestoreDoesNotReuseARevokedIndex(t *testing.T) {
-	cluster, shard := startCluster(t, sequencertest.Options{})
+	cluster, shard := startCluster(t, sequencertest.Options{Configure: loseSealRecords})
 	first := shard.Issue(1)[0]
 	rollBack := backUp(cluster.Replicas...)
 	cluster.WaitForLeader()

@@ -34,6 +34,7 @@ type leader struct {
 
 	history            historyCheck
 	check              rollbackCheck
+	sealRecords        sealRecords
 	uploaders          mirrorUploaders
 	closedLogUploaders []mirrorUploaders // log number n has index n-1
 	round              *round            // for the last committed seal; nil until that is signed
@@ -56,6 +57,7 @@ func newLeader(s *Sequencer) *leader {
 	l := &leader{
 		Sequencer: s, log: s.machine.getCurrentStore(), halted: s.machine.HaltReason != "", startTime: s.loop.Monotonic(),
 		initialContinuity: s.continuity,
+		sealRecords:       sealRecords{sizes: make(map[uint16]uint64), slowUntil: make(map[int]time.Duration)},
 		supplements:       newCheckpointSupplements(),
 	}
 	if l.halted {
@@ -138,6 +140,8 @@ func (l *leader) checkAdmission() error {
 		return fmt.Errorf("%w: the sequencer is moving to the next log", rpc.ErrUnavailable)
 	case uncertifiedCount >= l.config.Limits.MaxUncertifiedEntries:
 		return fmt.Errorf("%w: %d entries are waiting for cosignatures", rpc.ErrOverloaded, uncertifiedCount)
+	case l.sealRecords.failure != nil && now-l.sealRecords.failureTime > quorumLossDelay && log.Seal.Size > l.getRecordedSize(l.log.Number):
+		return fmt.Errorf("%w: %w", rpc.ErrOverloaded, l.sealRecords.failure)
 	case l.round == nil || l.round.start != log.CertifiedSize || log.Seal.Size <= log.CertifiedSize:
 		return nil
 	}

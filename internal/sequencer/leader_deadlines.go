@@ -131,7 +131,7 @@ func (l *leader) checkDeadlines(start, end uint64, signedBy int64, finish func(e
 		}
 		finish(err)
 	}
-	ranges, err := listSerialRanges(l.replica.State(), mtc.NewSerial(l.log.Number, start), mtc.NewSerial(l.log.Number, end))
+	ranges, err := l.listDeadlines(start, end)
 	late := slices.DeleteFunc(ranges, func(checked sequencerapi.IndexRange) bool { return checked.Deadline >= signedBy })
 	if err != nil || len(late) == 0 {
 		complete(err)
@@ -139,6 +139,17 @@ func (l *leader) checkDeadlines(start, end uint64, signedBy int64, finish func(e
 	}
 	runOffLoop(l, func() ([]sequencerapi.Revocation, error) { return listLateEntries(l.log, late, start, end, signedBy) }, finish,
 		func(revocations []sequencerapi.Revocation) { l.revokeLateEntries(revocations, complete) })
+}
+
+// listDeadlines returns the ranges that overlap [start, end). Entries from seal records count as one range.
+func (l *leader) listDeadlines(start, end uint64) ([]sequencerapi.IndexRange, error) {
+	ranges, err := listSerialRanges(l.replica.State(), mtc.NewSerial(l.log.Number, start), mtc.NewSerial(l.log.Number, end))
+	if recorded := l.machine.getCurrentLog().Recorded; max(start, recorded.Start) < min(end, recorded.End) {
+		ranges = append(ranges, sequencerapi.IndexRange{
+			FirstSerial: mtc.NewSerial(l.log.Number, recorded.Start), Count: recorded.End - recorded.Start, Deadline: recorded.Deadline,
+		})
+	}
+	return ranges, err
 }
 
 // listLateEntries returns a revocation for each certificate in [start, end) that is in one of the ranges. It runs off the loop.

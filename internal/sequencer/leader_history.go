@@ -31,7 +31,9 @@ type historyCheck struct {
 	continuousPeerCount int
 	mirrorErrors        []error // parallel to config.Mirrors; nil once a mirror has answered for all logs
 	readerAnswered      []bool
-	readerLogCount      int // the maximum of the readers' heads
+	readerLogCount      int        // the maximum of the readers' heads
+	seals               []heldSeal // that are not compared yet
+	recordedSize        uint64     // of the largest that is a prefix of the log
 	isVerified          bool
 }
 
@@ -101,11 +103,26 @@ func (l *leader) queryPendingCheckpoints(mirror Mirror, logNumber uint16, done f
 			switch {
 			case !l.isActive():
 			case errors.Is(err, errors.ErrUnsupported):
-				l.queryPendingSize(mirror, logNumber, queryNextLog)
+				l.querySeals(mirror, logNumber, true, done, func() { l.queryPendingSize(mirror, logNumber, queryNextLog) })
 			case err != nil:
 				done(err)
 			default:
-				l.checkMirrorCheckpoint(mirror, logNumber, pending, queryNextLog)
+				l.querySeals(mirror, logNumber, false, done, func() { l.checkMirrorCheckpoint(mirror, logNumber, pending, queryNextLog) })
+			}
+		})
+}
+
+// querySeals collects the mirror's seal records. Unless isOptional, status 404 is an error, which may come from a gateway.
+func (l *leader) querySeals(mirror Mirror, logNumber uint16, isOptional bool, fail func(error), next func()) {
+	mirrorclient.FetchSeals(l.loop, cmp.Or(mirror.MonitoringTransport, mirror.Transport), mtc.LogOrigin(l.ca.ID, logNumber), l.signer.Verifier(),
+		func(trees []mtc.Checkpoint, err error) {
+			for _, tree := range trees {
+				l.history.addSeal("mirror "+mirror.Verifier.ID().String(), sequencerapi.SealedTree{LogNumber: logNumber, Size: tree.Size, Root: tree.Root})
+			}
+			if err == nil || isOptional && errors.Is(err, errors.ErrUnsupported) {
+				next()
+			} else {
+				fail(err)
 			}
 		})
 }
@@ -141,18 +158,22 @@ func (l *leader) checkMirrorCheckpoint(mirror Mirror, logNumber uint16, checkpoi
 		done(nil)
 		return
 	}
-	holder := "mirror " + mirror.Verifier.ID().String()
 	l.checkAnswer(func() (string, error) {
-		if logNumber > l.log.Number {
-			return fmt.Sprintf("%s holds log %d, but the current log is %d", holder, logNumber, l.log.Number), nil
-		}
-		return l.checkPrefix(holder, checkpoint.Size, checkpoint.Root)
+		return l.checkTree("mirror "+mirror.Verifier.ID().String(), logNumber, checkpoint.Size, checkpoint.Root)
 	}, func(err error) {
 		if err == nil {
 			l.check.largestSize = max(l.check.largestSize, checkpoint.Size)
 		}
 		done(err)
 	})
+}
+
+// checkTree is checkPrefix for a tree of the current or a later log.
+func (l *leader) checkTree(holder string, logNumber uint16, size uint64, root mtc.Hash) (contradiction string, err error) {
+	if logNumber > l.log.Number {
+		return fmt.Sprintf("%s holds log %d, but the current log is %d", holder, logNumber, l.log.Number), nil
+	}
+	return l.checkPrefix(holder, size, root)
 }
 
 func (l *leader) advanceHistoryCheck() {
@@ -162,10 +183,15 @@ func (l *leader) advanceHistoryCheck() {
 	// What a silent mirror holds of an abandoned log cannot conflict with a log that was never opened before.
 	isUnusedLog := l.unusedLogNumber == l.log.Number && log.Size == 0 && history.readerLogCount < int(l.log.Number)
 	hasEvidence := hasContinuousMajority || len(l.listAwaitedNodes()) == 0 || isUnusedLog && l.hasReadersAndQuorum()
-	switch {
-	case !hasEvidence || l.check.contradictionCount > 0:
-	case l.check.largestSize > log.Seal.Size:
-		l.restoreSeal(l.check.largestSize)
+	if hasContinuousMajority {
+		history.seals = nil
+	} else if hasEvidence && l.check.contradictionCount == 0 {
+		l.checkHeldSeals()
+	}
+	switch sealedSize := max(l.check.largestSize, history.recordedSize); {
+	case !hasEvidence || l.check.contradictionCount > 0 || len(history.seals) > 0:
+	case sealedSize > log.Seal.Size:
+		l.restoreSeal(sealedSize)
 	default:
 		history.isVerified = true
 		if l.unusedLogNumber <= l.log.Number {
@@ -176,7 +202,7 @@ func (l *leader) advanceHistoryCheck() {
 	}
 }
 
-// restoreSeal commits the lost seal of a mirror's checkpoint, so that no restarted mirror gets a floor below it.
+// restoreSeal commits the lost seal of a mirror's checkpoint or of a record, so that no restarted mirror gets a floor below it.
 func (l *leader) restoreSeal(size uint64) {
 	l.startTask(&l.sealTask, "restore seal", func(finish func(error)) {
 		runOffLoop(l, func() (mtc.Hash, error) { return l.log.Tiles.Root(size) }, finish, func(root mtc.Hash) {

@@ -114,6 +114,9 @@ func (l *leader) queryReader(index int, done func(error)) {
 				return
 			}
 			l.history.readerLogCount = max(l.history.readerLogCount, len(head.Logs))
+			for _, tree := range head.SealedTrees {
+				l.history.addSeal(fmt.Sprint("reader ", index+1), tree)
+			}
 			l.skipCRLNumbers(head.CRLNumber)
 			l.checkAnswer(func() (string, error) { return l.checkReaderHead(head) }, done)
 		})

@@ -33,10 +33,10 @@ func (l *leader) getOpenRound() *round {
 }
 
 // advanceSigning signs the last seal and hands it to the mirrors. The seal comes from the applied
-// state, so it is committed (I1), and a deposed leader can only repeat a true statement.
+// state, so it is committed (I1). It is recorded too, so a deposed leader can only repeat a true statement.
 func (l *leader) advanceSigning() {
 	log := *l.machine.getCurrentLog()
-	if log.Seal.Size == 0 || l.round != nil && l.round.checkpoint.Size == log.Seal.Size {
+	if log.Seal.Size == 0 || l.round != nil && l.round.checkpoint.Size == log.Seal.Size || !l.advanceSealRecord(&l.signTask, l.log) {
 		return
 	}
 	l.startTask(&l.signTask, "sign", func(finish func(error)) {

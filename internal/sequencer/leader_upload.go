@@ -64,6 +64,9 @@ func (l *leader) advanceClosedLogs() {
 		l.closedLogUploaders = append(l.closedLogUploaders, nil)
 		return
 	}
+	if !l.advanceSealRecord(&l.closedLogTask, log) {
+		return
+	}
 	l.startTask(&l.closedLogTask, "sign closed log", func(finish func(error)) {
 		runOffLoop(l, func() (*round, error) { return l.signSeal(log, sealed, sealed.Size) }, finish, func(signed *round) {
 			l.supplements.closedRounds[log.Number] = signed

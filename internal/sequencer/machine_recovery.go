@@ -91,6 +91,11 @@ func (m *machine) restoreData(batch *pebble.Batch, step *sequencerapi.RestoreSte
 			return err
 		}
 	}
+	if step.SealRecord != nil {
+		if err := m.restoreSealRecord(batch, step.SealRecord); err != nil {
+			return err
+		}
+	}
 	if log := m.getCurrentLog(); len(step.Batches) > 0 && step.ReplacedCertifiedSize == log.CertifiedSize && step.Batches[0].Start < log.CertifiedSize {
 		// Recovery: a replica that crashes before it has the new records copies them from another.
 		log.CertifiedSize = step.Batches[0].Start
@@ -169,6 +174,22 @@ func (m *machine) restoreEntries(batch *pebble.Batch, restored *sequencerapi.Res
 		return errors.Join(errAppendFailed, err)
 	}
 	return nil
+}
+
+// restoreSealRecord leaves the seal to the next rollback check, so that an abandoned log does not get it.
+func (m *machine) restoreSealRecord(batch *pebble.Batch, record *sequencerapi.SealRecord) error {
+	log := m.getCurrentLog()
+	if record.Tree.Size <= log.Size {
+		return nil
+	}
+	if err := m.getCurrentStore().VerifySealRecord(log.Size, record); err != nil {
+		return err
+	}
+	if log.Recorded.End != log.Size || log.Recorded.End <= log.CertifiedSize {
+		log.Recorded = recordedInterval{Start: log.Size, Deadline: noDeadline}
+	}
+	log.Recorded.End, log.Recorded.Deadline = record.Tree.Size, min(log.Recorded.Deadline, record.Deadline)
+	return m.restoreEntries(batch, &sequencerapi.RestoredEntries{FirstIndex: record.GetFirstIndex(), Entries: record.Entries, Unclaimed: true})
 }
 
 func (m *machine) restoreBatch(batch *pebble.Batch, record *sequencerapi.BatchRecord) error {

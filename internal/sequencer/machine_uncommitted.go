@@ -67,7 +67,7 @@ func (m *machine) discardUnsealedEntries(batch *pebble.Batch) error {
 	if err = errors.Join(err, m.discardEvents(batch, firstEvent)); err != nil {
 		return err
 	}
-	log.Size, log.HasStaleEntries = size, true
+	log.Size, log.HasStaleEntries, log.Recorded.End = size, true, min(log.Recorded.End, size)
 	log.Root, err = m.getCurrentStore().Tiles.Root(size)
 	return err
 }

@@ -6,7 +6,7 @@ import (
 )
 
 //go:generate go tool msgp -file records.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:vartuple command seal certification crlRecord keyScanResult revocationCommand state logState stream
+//msgp:vartuple command seal certification crlRecord keyScanResult revocationCommand state logState recordedInterval stream
 //msgp:replace mtc.Hash with:[32]byte
 //msgp:replace mtc.Serial with:uint64
 
@@ -109,6 +109,14 @@ type logState struct {
 	HasStaleEntries bool
 	// UnmarkedEnd follows the restored entries that were not marked as unclaimed, because a reader had their batch records.
 	UnmarkedEnd uint64
+	// Recorded holds the deadline of the last entries that were restored from seal records, which the CA may not have signed.
+	Recorded recordedInterval
+}
+
+// recordedInterval is the indexes [Start, End) with the minimum of their deadlines.
+type recordedInterval struct {
+	Start, End uint64
+	Deadline   int64
 }
 
 // stream is the high-water mark of one epoch of a shard (I5).

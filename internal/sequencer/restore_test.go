@@ -51,11 +51,19 @@ type filteredTransport struct {
 	*submissionFilter
 }
 
-func (f *submissionFilter) getOptions() sequencertest.Options {
-	return sequencertest.Options{Configure: func(config *sequencer.Config) {
+func (f *submissionFilter) getOptions(others ...func(*sequencer.Config)) sequencertest.Options {
+	return combineOptions(append(others, func(config *sequencer.Config) {
 		config.Limits.MaxRoundDuration = sequencertest.Timeout
 		for i, mirror := range config.Mirrors {
 			config.Mirrors[i].Transport, config.Mirrors[i].MonitoringTransport = filteredTransport{mirror.Transport, f}, mirror.Transport
+		}
+	}))
+}
+
+func combineOptions(steps []func(*sequencer.Config)) sequencertest.Options {
+	return sequencertest.Options{Configure: func(config *sequencer.Config) {
+		for _, configure := range steps {
+			configure(config)
 		}
 	}}
 }
@@ -268,7 +276,7 @@ func TestAbandonKeepsWhatReadersAndMirrorsHold(t *testing.T) {
 
 func TestAbandonSignsNoSealOfAnotherHistory(t *testing.T) {
 	var filter submissionFilter
-	cluster, shard := startCluster(t, filter.getOptions())
+	cluster, shard := startCluster(t, filter.getOptions(loseSealRecords))
 	shard.Issue(1)
 	cluster.WaitForCheckpoint(1, 1, cluster.Mirrors...)
 	undoSeal := snapshotReplicas(cluster, 1)

@@ -98,6 +98,11 @@ func FuzzSignSubtreeRequest(f *testing.F) {
 	fuzzRoundTrip(f, signSubtree, ParseSignSubtreeRequest, (*SignSubtreeRequest).Marshal, dropExtensionLines)
 }
 
+func FuzzSignedSeal(f *testing.F) {
+	seed := SignedSeal{mtc.Checkpoint{Origin: "log", Size: 20}, 3, []byte{1}}
+	fuzzRoundTrip(f, string(seed.Marshal()), ParseSignedSeal, (*SignedSeal).Marshal, bytes.Clone)
+}
+
 func FuzzMirrorInfo(f *testing.F) {
 	fuzzRoundTrip(f, "20\n3\nAQI=\n", ParseMirrorInfo, (*MirrorInfo).Marshal, bytes.Clone)
 }

@@ -58,6 +58,7 @@ type restore struct {
 	mirror    mirrorCheckpoint // the largest
 	pending   mirrorCheckpoint // the largest pending one, whose entries may be lost
 	readers   []rpc.Caller     // those that hold the log; the first holds the most events
+	seals     []heldSeal
 	published sequencerapi.LogHead
 	nextEvent sequencerapi.EventPosition
 
@@ -76,7 +77,7 @@ type mirrorCheckpoint struct {
 }
 
 // RestoreLog returns to a sequencer that has halted after a rollback what it lost of the current
-// log: the entries from a mirror, and the batch records, high-water marks, landmarks and
+// log: the entries from a mirror and from seal records, and the batch records, high-water marks, landmarks and
 // revocations from a reader. It then ends the halt, and the leader repeats its rollback check.
 func (s *Service) RestoreLog(ctx context.Context) (*RestoreReport, error) {
 	return s.RunRestore(ctx, &RestoreRequest{})
@@ -89,7 +90,7 @@ func (s *Service) RunRestore(ctx context.Context, request *RestoreRequest) (*Res
 		return nil, err
 	}
 	previousSize := r.progress.Size
-	if err := runSteps(ctx, r.restoreData, r.checkPending, r.checkForeignReaders); err != nil {
+	if err := runSteps(ctx, r.restoreData, r.checkPending, r.checkSeals, r.checkForeignReaders); err != nil {
 		return nil, err
 	}
 	report := &RestoreReport{
@@ -102,7 +103,7 @@ func (s *Service) RunRestore(ctx context.Context, request *RestoreRequest) (*Res
 }
 
 func (r *restore) restoreData(ctx context.Context) error {
-	return runSteps(ctx, r.selectMirror, r.selectReader, r.restoreEntries, r.restoreBatches, r.markUnclaimed, r.restoreHead, r.restoreEvents)
+	return runSteps(ctx, r.selectMirror, r.selectReader, r.restoreEntries, r.restoreBatches, r.markUnclaimed, r.restoreHead, r.restoreSealedEntries, r.restoreEvents)
 }
 
 func runSteps(ctx context.Context, steps ...func(context.Context) error) error {
@@ -146,16 +147,20 @@ func (r *restore) commit(step *sequencerapi.RestoreStep) error {
 // with the others and with the sequencer's log.
 func (r *restore) selectMirror(ctx context.Context) error {
 	answers, errs := make([]mirrorCheckpoint, len(r.MirrorURLs)), make([]error, len(r.MirrorURLs))
-	pending := make([]mirrorCheckpoint, len(r.MirrorURLs))
+	pending, seals := make([]mirrorCheckpoint, len(r.MirrorURLs)), make([][]heldSeal, len(r.MirrorURLs))
 	var group sync.WaitGroup
 	for i, url := range r.MirrorURLs {
 		group.Go(func() {
 			if answers[i], errs[i] = r.fetchCheckpoint(ctx, url, mirrorapi.PathStoredCheckpoint); errs[i] == nil {
 				pending[i], errs[i] = r.fetchCheckpoint(ctx, url, mirrorapi.PathPendingCheckpoint)
 			}
+			if errs[i] == nil {
+				seals[i], errs[i] = r.fetchSeals(ctx, url)
+			}
 		})
 	}
 	group.Wait()
+	r.seals = slices.Concat(seals...)
 	var prefixes []mirrorCheckpoint
 	r.mirror.Root = mtc.HashEmpty()
 	for i, answer := range answers {
@@ -269,8 +274,12 @@ func (r *restore) checkPending(context.Context) error {
 			return err
 		}
 	}
-	return fmt.Errorf("log %d is restored to size %d, but cannot continue: %s holds a checkpoint of size %d whose entries no mirror serves; "+
-		"start any stopped mirror and repeat the command, or run next-log --from %[1]d --abandon", r.progress.LogNumber, r.progress.Size, r.pending.url, r.pending.Size)
+	return r.newLostEntriesError(r.pending.url, "a checkpoint", r.pending.Size)
+}
+
+func (r *restore) newLostEntriesError(holder, evidence string, size uint64) error {
+	return fmt.Errorf("log %d is restored to size %d, but cannot continue: %s holds %s of size %d whose entries no mirror serves; "+
+		"start any stopped mirror and repeat the command, or run next-log --from %[1]d --abandon", r.progress.LogNumber, r.progress.Size, holder, evidence, size)
 }
 
 func (r *restore) restoreEntries(ctx context.Context) error {

@@ -13,10 +13,10 @@ func (z *AwaitCertifiedReply) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 1
 	o = append(o, 0x91)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
-	for za0014 := range z.Spans {
-		o, err = z.Spans[za0014].MarshalMsg(o)
+	for za0015 := range z.Spans {
+		o, err = z.Spans[za0015].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Spans", za0014)
+			err = msgp.WrapError(err, "Spans", za0015)
 			return
 		}
 	}
@@ -43,10 +43,10 @@ func (z *AwaitCertifiedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		} else {
 			z.Spans = make([]Span, zb0002)
 		}
-		for za0014 := range z.Spans {
-			bts, err = z.Spans[za0014].UnmarshalMsg(bts)
+		for za0015 := range z.Spans {
+			bts, err = z.Spans[za0015].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Spans", za0014)
+				err = msgp.WrapError(err, "Spans", za0015)
 				return
 			}
 		}
@@ -68,8 +68,8 @@ func (z *AwaitCertifiedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AwaitCertifiedReply) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
-	for za0014 := range z.Spans {
-		s += z.Spans[za0014].Msgsize()
+	for za0015 := range z.Spans {
+		s += z.Spans[za0015].Msgsize()
 	}
 	return
 }
@@ -1568,8 +1568,8 @@ func (z EventsRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Head) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.Version)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Logs)))
 	for za0001 := range z.Logs {
@@ -1591,6 +1591,15 @@ func (z *Head) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.IsComplete)
+	o = msgp.AppendBool(o, z.RecordsSeals)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SealedTrees)))
+	for za0003 := range z.SealedTrees {
+		o, err = z.SealedTrees[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "SealedTrees", za0003)
+			return
+		}
+	}
 	return
 }
 
@@ -1689,6 +1698,35 @@ func (z *Head) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RecordsSeals, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecordsSeals")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SealedTrees")
+			return
+		}
+		if cap(z.SealedTrees) >= int(zb0005) {
+			z.SealedTrees = (z.SealedTrees)[:zb0005]
+		} else {
+			z.SealedTrees = make([]SealedTree, zb0005)
+		}
+		for za0003 := range z.SealedTrees {
+			bts, err = z.SealedTrees[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SealedTrees", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1711,7 +1749,10 @@ func (z *Head) Msgsize() (s int) {
 	for za0002 := range z.LastEvents {
 		s += z.LastEvents[za0002].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0003 := range z.SealedTrees {
+		s += z.SealedTrees[za0003].Msgsize()
+	}
 	return
 }
 
@@ -2407,8 +2448,8 @@ func (z *RenewalWindow) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RestoreStep) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	if z.Entries == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -2467,6 +2508,15 @@ func (z *RestoreStep) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.HasLostLandmarks)
 	o = msgp.AppendUint64(o, z.ReplacedCertifiedSize)
 	o = msgp.AppendBool(o, z.MarkUnclaimed)
+	if z.SealRecord == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.SealRecord.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "SealRecord")
+			return
+		}
+	}
 	return
 }
 
@@ -2645,6 +2695,25 @@ func (z *RestoreStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.SealRecord = nil
+		} else {
+			if z.SealRecord == nil {
+				z.SealRecord = new(SealRecord)
+			}
+			bts, err = z.SealRecord.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SealRecord")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2690,6 +2759,11 @@ func (z *RestoreStep) Msgsize() (s int) {
 		s += z.DeferredEvents[za0003].Msgsize()
 	}
 	s += msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
+	if z.SealRecord == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.SealRecord.Msgsize()
+	}
 	return
 }
 
@@ -3447,6 +3521,110 @@ func (z *RunEntry) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *SealRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o, err = z.Tree.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Tree")
+		return
+	}
+	o = msgp.AppendUint64(o, z.CertifiedSize)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
+	for za0001 := range z.Entries {
+		o = msgp.AppendBytes(o, z.Entries[za0001])
+	}
+	o = msgp.AppendInt64(o, z.Deadline)
+	o = msgp.AppendBytes(o, z.Signature)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SealRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Tree.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tree")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CertifiedSize, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CertifiedSize")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Entries")
+			return
+		}
+		if cap(z.Entries) >= int(zb0002) {
+			z.Entries = (z.Entries)[:zb0002]
+		} else {
+			z.Entries = make([][]byte, zb0002)
+		}
+		for za0001 := range z.Entries {
+			z.Entries[za0001], bts, err = msgp.ReadBytesZC(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Entries", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Deadline, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Deadline")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Signature, bts, err = msgp.ReadBytesBytes(bts, z.Signature)
+		if err != nil {
+			err = msgp.WrapError(err, "Signature")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SealRecord) Msgsize() (s int) {
+	s = 1 + z.Tree.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Entries {
+		s += msgp.BytesPrefixSize + len(z.Entries[za0001])
+	}
+	s += msgp.Int64Size + msgp.BytesPrefixSize + len(z.Signature)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *SealedSizeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -3549,6 +3727,68 @@ func (z *SealedSizeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SealedSizeRequest) Msgsize() (s int) {
 	s = 1 + msgp.Uint16Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *SealedTree) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint16(o, z.LogNumber)
+	o = msgp.AppendUint64(o, z.Size)
+	o = msgp.AppendBytes(o, (z.Root)[:])
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SealedTree) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.LogNumber, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LogNumber")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Size, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Size")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.Root)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Root")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SealedTree) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
 	return
 }
 

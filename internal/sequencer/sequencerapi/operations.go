@@ -87,6 +87,8 @@ type RestoreStep struct {
 	ReplacedCertifiedSize uint64
 	// MarkUnclaimed makes some of the entries unclaimed whose batch records were expected but have not come.
 	MarkUnclaimed bool
+	// SealRecord holds unclaimed entries, which the sequencer verifies against its root.
+	SealRecord *SealRecord
 }
 
 // RestoredEntries are consecutive log entries.

@@ -48,6 +48,9 @@ type Head struct {
 	// The remaining fields are set only in the stored head of a reader.
 	LastEvents []Event
 	IsComplete bool // it has reached its floor, so it holds all that it ever published
+	// RecordsSeals is false only in the replies of earlier versions.
+	RecordsSeals bool
+	SealedTrees  []SealedTree // of its seal records
 }
 
 // LogHead is the certified part of one log.

@@ -43,7 +43,7 @@ type shape struct {
 	trustsClocks bool
 	// laterLogCount is the number of logs after the first that mirrors accept.
 	laterLogCount uint16
-	// readerNames are the machines that the sequencer's rollback check asks.
+	// readerNames are the machines that the sequencer's rollback check asks. Nil adds the recording readers.
 	readerNames []string
 }
 
@@ -123,6 +123,7 @@ type cluster struct {
 	sequencers, shard *group
 	mirrors           []*node
 	reader            *simenv.Machine
+	recordingReaders  []*simenv.Machine
 
 	// frontendOffset is the error of one frontend's clock. Another frontend has the true time.
 	frontendOffset time.Duration
@@ -161,7 +162,9 @@ func (c *cluster) listNodes() []*node {
 
 // build adds all machines and starts them.
 func (c *cluster) build(s shape) {
-	c.shape = s
+	if c.shape = s; s.readerNames == nil {
+		c.addRecordingReaders()
+	}
 	c.reader = c.AddMachine(readerName, rpc.RoleReader, func(*simenv.Process) func() { return nil })
 	for i := range mirrorCount {
 		n := c.addNode(fmt.Sprint("mirror-", i+1), "", c.startMirror)

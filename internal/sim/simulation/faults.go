@@ -31,6 +31,7 @@ func listFaultKinds() []faultKind {
 		{"pause", (*faultInjector).pause},
 		{"partition", (*faultInjector).partition},
 		{"loss of the mirror quorum", (*faultInjector).isolateMirrors},
+		{"loss of readers", (*faultInjector).stopReaders},
 		{"loss of the only quorum", (*faultInjector).loseOnlyQuorum},
 		{"bad network", (*faultInjector).degradeNetwork},
 		{"clock step", (*faultInjector).stepClock},
@@ -123,6 +124,10 @@ func (f *faultInjector) stop() {
 		}
 		n.Resume()
 		n.Start()
+	}
+	for _, machine := range f.recordingReaders {
+		machine.Resume()
+		machine.Start()
 	}
 }
 

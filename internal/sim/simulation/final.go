@@ -135,8 +135,8 @@ func (c *cluster) checkSignedStatements(entries [][]byte) {
 		leafHashes = append(leafHashes, mtc.HashLeaf(entry))
 	}
 	for signed, signers := range c.audit.signers {
-		if signers == caSignerBit && c.audit.excused[signed] {
-			continue
+		if signers == caSignerBit && c.isHalted() && signed.subtree.End > uint64(len(entries)) {
+			continue // No other entries have taken these indexes.
 		}
 		if signed.subtree.End > uint64(len(entries)) || mtc.HashLeaves(leafHashes[signed.subtree.Start:signed.subtree.End]) != signed.hash {
 			c.report("I1", "the signed statement %v is not in the final log of %d entries", signed, len(entries))

@@ -129,12 +129,19 @@ func listTimeMutations() []mutation {
 
 func listRollbackMutations() []mutation {
 	const history, restore = "sequencer/leader_history.go", "sequencer/sequenceradmin/restore.go"
+	const records = "sequencer/leader_sealrecords.go"
 	const seeds, sequencerTests = "TestRollbackSeeds", "../../sequencer"
 	return []mutation{
 		{"restarted replicas count as continuous", history, "!l.continuity.isLossSuspected && continuousCount > (len(l.peers)+1)/2", "continuousCount >= 0", ".", seeds, " violated"},
 		{"silent mirrors count as consent", history, "len(l.listAwaitedNodes()) == 0 ||", "l.hasReadersAndQuorum() ||", ".", seeds, "no fork violated"},
 		{"silent readers count as consent", history, "if !isAnswered {", "if !isAnswered && false {", sequencerTests, "TestRestartedGroupWaitsForEveryReader", "ready without an answer"},
 		{"pending checkpoints ignored", "mirror/mirrorclient/pending.go", "mirrorapi.PathPendingCheckpoint, Timeout", "mirrorapi.PathStoredCheckpoint, Timeout", ".", seeds, "no fork violated"},
+		{"seals signed without a record", records, "sizes.Seal.Size <= start", "true", ".", seeds, "no fork violated"},
+		{"seal records of mirrors ignored", history, "range trees {", "range trees[:0] {", sequencerTests, "TestMirrorsRecordTheSeal", "has halted"},
+		{"seal records ignored", history, "l.checkHeldSeals()", "history.seals = nil", ".", seeds, "no fork violated"},
+		{"no read after the record", records, "l.replica.Read(", "func(done func(error)) { done(nil) }(", ".", "TestLeaderOfALostGroup", "without its group"},
+		{"deadline of a seal record ignored", records, "min(part.Deadline, covered.Deadline)", "max(part.Deadline, covered.Deadline)", sequencerTests, "TestEntryOfASealRecord", "timeout"},
+		{"mirror's floor never lowered", "mirror/floor.go", "next.size = min(next.size, sealedSize)", "", ".", "TestMirrorFloorsFollow", "liveness violated"},
 		{"later logs ignored", history, "logNumber-l.log.Number >= maxQueriedLogs", "true", sequencerTests, "TestMirrorsRevealALostMove", "has halted"},
 		{"next log assumed unused", history, "l.unusedLogNumber == l.log.Number", "l.log.Number > 1", sequencerTests, "TestAbandonDoesNotAssume", "ready without an answer"},
 		{"abandon without a restore", "sequencer/handlers_operations.go", "!request.IsSalvaged", "false", ".", seeds, "(events|I7|I5) violated"},

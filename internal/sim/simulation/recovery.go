@@ -90,7 +90,6 @@ func (r *recovery) recoverFromLoss(g *group) {
 	stableCount = 0
 	r.waitForGroup(g, "keeps serving", func() bool { return stableCount > 1 })
 	g.isRecovering = false
-	r.audit.excuseUndeliveredSignatures(g)
 	r.logger.Info("recovered from a loss", "group", g.name)
 	for _, o := range r.orders {
 		if o.isAtRisk && o.progress >= orderValidated && r.DrawChance(0.5) {
@@ -257,22 +256,4 @@ func (c *cluster) checkHalt() {
 		}
 	}
 	c.checkSignedStatements(longest)
-}
-
-// excuseUndeliveredSignatures lets a sequencer that has lost data contradict what only its own key has seen so far.
-func (a *auditor) excuseUndeliveredSignatures(g *group) {
-	for signed := range a.signers {
-		a.excused[signed] = a.excused[signed] || g == a.sequencers
-	}
-}
-
-// getBindingSize returns the largest size that the CA has signed, and that no loss excuses.
-func (a *auditor) getBindingSize() (size uint64) {
-	if !a.sequencers.hasLostData {
-		return uint64(len(a.signingTimes))
-	}
-	for _, n := range a.mirrors {
-		size = max(size, n.key.cosignedSize)
-	}
-	return size
 }

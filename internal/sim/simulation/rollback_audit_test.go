@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
-	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/sim/simenv"
@@ -24,7 +23,9 @@ const rollbackReaderName = "stored-reader"
 type rollbackAuditor struct {
 	*cluster
 	// signedTrees holds the leaves of each checkpoint that the CA has signed, by root.
-	signedTrees map[mtc.Hash]signedTree
+	signedTrees map[mtc.Hash][]mtc.Hash
+	// signedLeaves holds, by log number, the leaves of the largest of them.
+	signedLeaves map[uint16][]mtc.Hash
 	// witnessed holds, by log number, the leaves of the largest checkpoint that a stable mirror has stored.
 	witnessed        map[uint16][]mtc.Hash
 	highestLogNumber uint16
@@ -39,13 +40,10 @@ type rollbackAuditor struct {
 	events        []sequencerapi.Event
 }
 
-type signedTree struct {
-	logNumber uint16
-	leaves    []mtc.Hash
-}
-
 func startRollbackAuditor(c *cluster, selected shape) *rollbackAuditor {
-	a := &rollbackAuditor{cluster: c, signedTrees: make(map[mtc.Hash]signedTree), witnessed: make(map[uint16][]mtc.Hash)}
+	a := &rollbackAuditor{
+		cluster: c, signedTrees: make(map[mtc.Hash][]mtc.Hash), signedLeaves: make(map[uint16][]mtc.Hash), witnessed: make(map[uint16][]mtc.Hash),
+	}
 	c.audit.checkMessage = a.checkSignature
 	a.readerMachine = c.AddMachine(rollbackReaderName, rpc.RoleReader, a.startReader)
 	c.build(selected)
@@ -76,7 +74,7 @@ func areConsistent(left, right []mtc.Hash) bool {
 	return slices.Equal(left[:size], right[:size])
 }
 
-// checkSignature compares each checkpoint of the CA with what the stable mirrors hold at that time.
+// checkSignature compares each checkpoint of the CA with all earlier ones, whether or not they were ever sent.
 func (a *rollbackAuditor) checkSignature(key *recordingKey, message []byte) {
 	signed, ok := parseStatement(message)
 	if !ok || key.cosigner != a.ca || signed.timestamp == 0 {
@@ -88,10 +86,12 @@ func (a *rollbackAuditor) checkSignature(key *recordingKey, message []byte) {
 	}
 	a.observeMirrors()
 	leaves, err := key.node.sequencer.Store().GetLog(logNumber).Tiles.ReadLeafHashes(0, signed.subtree.End)
-	if err != nil || mtc.HashLeaves(leaves) != signed.hash || !areConsistent(leaves, a.witnessed[logNumber]) {
-		a.report("no fork", "%s signed %v of log %d against a mirror's checkpoint of size %d (error: %v)", key.node.Name, signed, logNumber, len(a.witnessed[logNumber]), err)
+	if err != nil || mtc.HashLeaves(leaves) != signed.hash || !areConsistent(leaves, a.signedLeaves[logNumber]) {
+		a.report("no fork", "%s signed %v of log %d against a checkpoint of size %d (error: %v)", key.node.Name, signed, logNumber, len(a.signedLeaves[logNumber]), err)
+	} else if len(leaves) > len(a.signedLeaves[logNumber]) {
+		a.signedLeaves[logNumber] = leaves
 	}
-	a.signedTrees[signed.hash], a.highestLogNumber = signedTree{logNumber, leaves}, max(a.highestLogNumber, logNumber)
+	a.signedTrees[signed.hash], a.highestLogNumber = leaves, max(a.highestLogNumber, logNumber)
 }
 
 // observeMirrors updates witnessed. A stopped mirror still shows what its disk holds.
@@ -101,7 +101,7 @@ func (a *rollbackAuditor) observeMirrors() {
 			if logNumber := uint16(i + 1); log.PendingSize > uint64(len(a.witnessed[logNumber])) {
 				recorder := httptest.NewRecorder()
 				n.mirror.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/"+mtc.OriginHash(log.Origin)+mirrorapi.PathPendingCheckpoint, nil))
-				leaves := a.signedTrees[requireValue(mtc.ParseSignedCheckpoint(recorder.Body.Bytes())).Root].leaves
+				leaves := a.signedTrees[requireValue(mtc.ParseSignedCheckpoint(recorder.Body.Bytes())).Root]
 				if !areConsistent(leaves, a.witnessed[logNumber]) {
 					a.report("no fork", "%s holds another branch of log %d", n.Name, logNumber)
 				}
@@ -111,15 +111,12 @@ func (a *rollbackAuditor) observeMirrors() {
 	}
 }
 
-// hasLostSeal reports whether the CA has signed a checkpoint that was lost before any stable mirror saw it.
-func (a *rollbackAuditor) hasLostSeal() bool {
-	a.observeMirrors()
-	for _, tree := range a.signedTrees {
-		if !areConsistent(tree.leaves, a.witnessed[tree.logNumber]) {
-			return true
-		}
-	}
-	return false
+// hasUnsignedSeal reports whether a replica has a seal that the CA has never signed.
+func (a *rollbackAuditor) hasUnsignedSeal() bool {
+	return slices.ContainsFunc(a.sequencers.nodes, func(n *node) bool {
+		size, root, _ := n.sequencer.GetSeal()
+		return size > 0 && a.signedTrees[root] == nil
+	})
 }
 
 // entrySource acts as a shard.
@@ -186,10 +183,10 @@ func (a *rollbackAuditor) revokeCertificates(process *simenv.Process, leader rpc
 
 // startReader stores heads, batch records and events as a reader does, whose code uses goroutines.
 func (a *rollbackAuditor) startReader(p *simenv.Process) (stop func()) {
-	readerapi.GetStoredHead.Handle(p.Mux, func(_ *rpc.Empty, reply func(*sequencerapi.Head, error)) {
+	serveSealRecords(p, func() sequencerapi.Head {
 		head := a.head
 		head.IsComplete, head.LastEvents = true, a.events[max(0, len(a.events)-64):]
-		reply(&head, nil)
+		return head
 	})
 	sequencerapi.FetchEvents.Handle(p.Mux, func(request *sequencerapi.EventsRequest, reply func(*sequencerapi.EventList, error)) {
 		reply(&sequencerapi.EventList{Next: request.End, Events: slices.DeleteFunc(slices.Clone(a.events), func(event sequencerapi.Event) bool {

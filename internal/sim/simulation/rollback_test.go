@@ -60,7 +60,10 @@ func TestRollbackSeeds(t *testing.T) {
 			})
 		}
 	})
-	expectedEvents := []string{"restore from one backup", "old disks everywhere", "loss of a majority", "next-log", "restore-log", "next-log --abandon", "override-floor"}
+	expectedEvents := []string{
+		"restore from one backup", "old disks everywhere", "loss of a majority", "next-log", "restore-log", "next-log --abandon", "override-floor",
+		"delayed message", "paused leader", "seal without a reader",
+	}
 	for _, event := range expectedEvents {
 		if t.Logf("%s: %d", event, counts[event]); counts[event] == 0 && *rollbackSeedCount > 1 {
 			t.Errorf("no seed reached the event %q", event)
@@ -250,6 +253,44 @@ func (r *rollbackRun) signForOneMirror() (witness *node) {
 	return witness
 }
 
+// delayMessages holds what the replicas send to mirrors, and perhaps to the reader, until the returned function is called.
+// Each message then arrives at a random time during or after the recovery.
+func (r *rollbackRun) delayMessages() (release func()) {
+	var held []func()
+	isReaderDelayed := r.DrawChance(0.3)
+	r.Network.Intercept = func(from, to string, deliver func()) bool {
+		isHeld := strings.HasPrefix(from, r.sequencers.name) && (strings.HasPrefix(to, "mirror") || isReaderDelayed && to == rollbackReaderName)
+		if isHeld {
+			held = append(held, deliver)
+		}
+		return isHeld
+	}
+	r.runUntilViolation(r.DrawDuration(time.Second))
+	return func() {
+		r.Network.Intercept = nil
+		for _, deliver := range held {
+			r.counts["delayed message"]++
+			r.After(r.DrawDuration(maxAbsence), deliver)
+		}
+	}
+}
+
+// overrideDuringPause runs override-floor on the peers of leader, which resumes during or after the recovery.
+func (r *rollbackRun) overrideDuringPause(leader *node) {
+	r.counts["paused leader"]++
+	leader.Pause()
+	r.After(operatorInterval, func() {
+		for _, n := range r.sequencers.nodes {
+			if n != leader && n.Process() != nil {
+				n.Process().Post(n.replica.OverrideFloor)
+			}
+		}
+	})
+	absence := 2*operatorInterval + r.DrawDuration(maxAbsence/2)
+	r.absentUntil = max(r.absentUntil, r.Elapsed()+absence)
+	r.After(absence, leader.Resume)
+}
+
 // loseSequencer rolls back at least a majority of the replicas, and perhaps mirrors too.
 func (r *rollbackRun) loseSequencer() {
 	backup := r.backups[len(r.backups)-1-r.Random.IntN(1+r.Random.IntN(len(r.backups)))]
@@ -265,14 +306,26 @@ func (r *rollbackRun) loseSequencer() {
 		r.runUntilViolation(r.DrawDuration(3 * time.Second))
 		replicas = replicas[len(survivors):]
 	}
+	if r.DrawChance(0.15) {
+		r.counts["seal without a reader"]++
+		r.stopFor(r.readerMachine, maxAbsence)
+	}
 	var witness *node
+	releaseMessages := func() {}
 	if r.DrawChance(0.5) {
 		witness = r.signForOneMirror()
 		r.Isolate(witness.Name)
+	} else if r.DrawChance(0.7) {
+		releaseMessages = r.delayMessages()
+	}
+	if leader := r.sequencers.findLeader(); kind == "loss of a majority" && slices.Contains(replicas, leader) && r.DrawChance(0.5) {
+		replicas = slices.DeleteFunc(replicas, func(n *node) bool { return n == leader })
+		r.overrideDuringPause(leader)
 	}
 	for _, n := range replicas {
 		n.Kill()
 	}
+	releaseMessages()
 	r.runUntilViolation(2 * maxMessageDelay)
 	r.Heal()
 	for index, n := range r.mirrors {
@@ -303,7 +356,7 @@ func (r *rollbackRun) recoverSequencer() {
 			r.report("liveness", "no recovery after %q\n%s", history, r.describeNodes())
 		}
 		var status sequencer.Status
-		if leader := r.sequencers.findLeader(); leader != nil {
+		if leader := r.sequencers.findLeader(); leader != nil && !leader.Process().IsPaused() {
 			status = leader.sequencer.Status()
 		}
 		if readyCount++; !status.Ready {
@@ -346,8 +399,8 @@ func (r *rollbackRun) endHalt(status sequencer.Status, restoredLogs map[uint16]b
 	case strings.Contains(err.Error(), "next-log --from"):
 		return abandon()
 	case strings.Contains(err.Error(), "forked"):
-		// A backup of an earlier history may hold a seal that no stable mirror ever saw.
-		if !r.hasLostSeal() {
+		// A backup of an earlier history may hold a seal that the CA never signed.
+		if !r.hasUnsignedSeal() {
 			r.report("restore", "%v", err)
 		}
 		r.hasAcceptedLoss = true

@@ -82,8 +82,8 @@ type auditor struct {
 
 	confirmedRoots map[mtc.Hash]bool
 	seals          map[uint64]statement // by size, as replicas applied them
-	// allSeals also has those that a loss has replaced, and excused the statements that were signed before a loss.
-	allSeals, excused map[statement]bool
+	// allSeals also has those that a loss has replaced.
+	allSeals map[statement]bool
 	// signers holds a bit for the CA and for each mirror that has signed a statement.
 	signers         map[statement]uint
 	signatures      map[[ed25519.SignatureSize]byte]signatureRecord
@@ -129,7 +129,7 @@ func newAuditor(c *cluster) *auditor {
 	return &auditor{
 		cluster: c, confirmedRoots: make(map[mtc.Hash]bool), seals: make(map[uint64]statement), signers: make(map[statement]uint),
 		signatures: make(map[[ed25519.SignatureSize]byte]signatureRecord), entries: make(map[string]offeredEntry), revoked: make(map[mtc.Serial]bool),
-		allSeals: make(map[statement]bool), excused: make(map[statement]bool), batchEnds: make(map[uint64]uint64), revocationLists: make(map[uint64]string),
+		allSeals: make(map[statement]bool), batchEnds: make(map[uint64]uint64), revocationLists: make(map[uint64]string),
 		lastWindows: make(map[leadership]*signingWindow), submissions: make(map[streamPosition]*submission), outcomes: make(map[mtc.Serial]*submission),
 	}
 }
@@ -240,7 +240,7 @@ func (a *auditor) checkOtherSignature(key *recordingKey, message cryptobyte.Stri
 	var value uint64 // both statements begin with one
 	ok := key.cosigner == a.ca && message.ReadBytes(&label, len(mtc.LabelSealedSize)) && message.ReadUint8LengthPrefixed(&name) && message.ReadUint64(&value)
 	switch n := key.node; {
-	case ok && mtc.StatementLabel(label) == mtc.LabelSealedSize:
+	case ok && (mtc.StatementLabel(label) == mtc.LabelSealedSize || mtc.StatementLabel(label) == mtc.LabelSeal):
 		if _, isSealed := a.seals[value]; value > 0 && !isSealed {
 			a.report("I1", "%s signed the sealed size %d, which no committed seal has", n.Name, value)
 		}

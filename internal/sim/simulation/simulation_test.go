@@ -3,8 +3,6 @@ package simulation
 import (
 	"runtime/debug"
 	"testing"
-
-	"heliotrope.example/mtca/internal/testutil"
 )
 
 const testSeedCount = 60
@@ -69,10 +67,4 @@ func BenchmarkSeed(b *testing.B) {
 	for seed := uint64(1); b.Loop(); seed++ {
 		Run(seed, nil)
 	}
-}
-
-// Three restarted mirrors learn a sealed size that no mirror receives, and then the sequencer is restored.
-// A change of the schedules needs another seed: about 1 in 3,000 shows it.
-func TestKnownIssueMirrorFloorsAboveARestoredSequencerStopIssuance(t *testing.T) {
-	testutil.ExpectFailure(t, Run(FirstRecoverySeed+1476, nil).Violation, "the mirror has size 0, below its floor of 1")
 }

@@ -50,7 +50,7 @@ func (t sealedSizeTransport) Send(request *mirrorclient.Request, done func(*mirr
 	nonce, _ := mirrorapi.ParseSealedSizePath(strings.TrimPrefix(request.Path, fmt.Sprint("/", t.logNumber)))
 	index := nonces.Add(nonce)
 	serve := func(server *simenv.Process, reply func([]byte, error)) {
-		signedSize := t.cluster.audit.getBindingSize()
+		signedSize := uint64(len(t.cluster.audit.signingTimes))
 		leader := server.DialLeader(t.cluster.sequencers.listNames())
 		sequencerapi.GetSealedSize.Go(leader, &sequencerapi.SealedSizeRequest{LogNumber: t.logNumber, NonceRoot: nonces.HashRoot()}, callTimeout,
 			func(sealed *sequencerapi.SealedSizeReply, err error) {
@@ -58,7 +58,6 @@ func (t sealedSizeTransport) Send(request *mirrorclient.Request, done func(*mirr
 					reply(nil, fmt.Errorf("%w: %w", rpc.ErrUnavailable, err))
 					return
 				}
-				signedSize = min(signedSize, t.cluster.audit.getBindingSize()) // A loss may have intervened.
 				if sealed.Size < signedSize {
 					t.cluster.report("I7", "the sealed size is %d after the CA signed size %d", sealed.Size, signedSize)
 				}

@@ -1,0 +1,42 @@
+package logstore
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/mtc"
+)
+
+func TestSealRecordIsDeletedOnlyOnceItIsObsolete(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	store := NewSealStore(disk, "/logs/seals")
+	for i, step := range []struct {
+		logNumber           uint16
+		size, certifiedSize uint64
+		expectedSizes       []uint64
+	}{
+		{1, 4, 2, []uint64{4}},
+		{1, 4, 2, []uint64{4, 4}}, // This and the next two are of a deposed leader.
+		{1, 7, 2, []uint64{4, 4, 7}},
+		{1, 2, 1, []uint64{4, 4, 7}},
+		{1, 6, 4, []uint64{6, 7}},
+		{2, 1, 0, []uint64{1}},
+	} {
+		tree := sequencerapi.SealedTree{LogNumber: step.logNumber, Size: step.size, Root: mtc.Hash{byte(i)}}
+		testutil.RequireNoError(t, store.Add(&sequencerapi.SealRecord{Tree: tree, CertifiedSize: step.certifiedSize}))
+		durable := testutil.Must(NewSealStore(disk.CrashClone(vfs.CrashCloneCfg{}), "/logs/seals").List())
+		var sizes []uint64
+		for _, listed := range testutil.Must(store.List()) {
+			if sizes = append(sizes, listed.Size); !slices.Contains(durable, listed) {
+				t.Errorf("step %d: the record of size %d is not durable", i, listed.Size)
+			}
+		}
+		if !slices.Equal(sizes, step.expectedSizes) {
+			t.Errorf("step %d: the records have the sizes %v, expected %v", i, sizes, step.expectedSizes)
+		}
+	}
+}

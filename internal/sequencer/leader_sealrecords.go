@@ -1,0 +1,270 @@
+package sequencer
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"heliotrope.example/mtca/internal/logstore"
+	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/internal/reader/readerapi"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/mtc"
+)
+
+// The leader signs a seal only after a reader, or else a quorum of mirrors, has stored a record of it, and a linearizable
+// read has succeeded after that. The read proves that the group still existed when the record did. The rollback check of
+// any group that replaces it therefore finds the record, however long the signature is delayed (I1).
+
+const (
+	// sealRecordTimeout bounds the call to one reader.
+	sealRecordTimeout = 2 * time.Second
+	// sealFallbackDelay is how long the leader waits for a reader before it also asks the mirrors.
+	sealFallbackDelay = 500 * time.Millisecond
+	// slowReaderDelay is for how long a reader that exceeded sealFallbackDelay is asked only together with the mirrors.
+	// The entries would otherwise occupy a slow link, on which the reader also copies the log.
+	slowReaderDelay = 10 * time.Second
+)
+
+// sealRecords is what one leadership has recorded.
+type sealRecords struct {
+	sizes     map[uint16]uint64     // by log number
+	slowUntil map[int]time.Duration // by reader index
+	// failure is that of the last attempt for the current log, and failureTime the start of the first in a row that failed.
+	failure     error
+	failureTime time.Duration
+}
+
+// getRecordedSize returns the size up to which the leader may sign a log. What a mirror holds is signed already.
+func (l *leader) getRecordedSize(logNumber uint16) uint64 {
+	size := max(l.sealRecords.sizes[logNumber], l.machine.Logs[logNumber-1].CertifiedSize)
+	if logNumber == l.log.Number {
+		return max(size, l.check.largestSize)
+	}
+	return size
+}
+
+// advanceSealRecord reports whether the last seal of log is recorded. If not, it records the next part of it in t.
+func (l *leader) advanceSealRecord(t *task, log *logstore.Log) (isRecorded bool) {
+	sizes, start := l.machine.Logs[log.Number-1], l.getRecordedSize(log.Number)
+	if sizes.Seal.Size <= start {
+		return true
+	}
+	l.startTask(t, "record seal", func(finish func(error)) {
+		whole := sequencerapi.SealRecord{
+			Tree: sequencerapi.SealedTree{LogNumber: log.Number, Size: sizes.Seal.Size, Root: sizes.Seal.Root}, CertifiedSize: sizes.CertifiedSize,
+		}
+		if log != l.log { // No restore continues an abandoned log.
+			l.sendSealRecord(whole.Tree, &whole, finish)
+			return
+		}
+		runOffLoop(l, func() (*sequencerapi.SealRecord, error) { return readSealRecord(log, whole, start) }, finish, func(part *sequencerapi.SealRecord) {
+			ranges, err := l.listDeadlines(start, part.Tree.Size)
+			if err != nil {
+				finish(err)
+				return
+			}
+			part.Deadline = noDeadline
+			for _, covered := range ranges {
+				part.Deadline = min(part.Deadline, covered.Deadline)
+			}
+			l.sendSealRecord(whole.Tree, part, finish)
+		})
+	})
+	return false
+}
+
+// readSealRecord adds the entries from start to record, and shortens its tree if they exceed one message. It runs off the loop.
+func readSealRecord(log *logstore.Log, record sequencerapi.SealRecord, start uint64) (_ *sequencerapi.SealRecord, err error) {
+	for byteCount := 0; start < record.Tree.Size && byteCount < sequencerapi.MaxRunBytes; {
+		entries, err := log.Tiles.ReadEntries(start, min(record.Tree.Size, start-start%mtc.TileWidth+mtc.TileWidth))
+		if err != nil {
+			return nil, err
+		}
+		for i := 0; i < len(entries) && byteCount < sequencerapi.MaxRunBytes; i++ {
+			record.Entries, byteCount, start = append(record.Entries, entries[i]), byteCount+len(entries[i]), start+1
+		}
+	}
+	if start < record.Tree.Size {
+		record.Tree.Size = start
+		record.Tree.Root, err = log.Tiles.Root(start)
+	}
+	return &record, err
+}
+
+// sendSealRecord gives the readers part, which is a prefix of sealed, or else gives the mirrors sealed.
+func (l *leader) sendSealRecord(sealed sequencerapi.SealedTree, part *sequencerapi.SealRecord, finish func(error)) {
+	records, startTime := &l.sealRecords, l.loop.Monotonic()
+	attempt := &sealRecordAttempt{leader: l, sealed: sealed, part: part, readers: l.config.ListReaders(), done: func(size uint64, err error) {
+		if sealed.LogNumber == l.log.Number {
+			if records.failure == nil {
+				records.failureTime = startTime
+			}
+			records.failure = err
+		}
+		if err != nil {
+			finish(err)
+			return
+		}
+		l.replica.Read(func(err error) {
+			if err == nil {
+				records.sizes[sealed.LogNumber] = size
+			}
+			finish(err)
+		})
+	}}
+	for index := range attempt.readers {
+		if startTime < records.slowUntil[index] {
+			attempt.skippedIndexes = append(attempt.skippedIndexes, index)
+		} else {
+			attempt.callReader(index)
+		}
+	}
+	if attempt.pendingCount == 0 {
+		attempt.startFallback()
+	}
+	l.after(sealFallbackDelay, attempt.startFallback)
+}
+
+// sealRecordAttempt is one call of sendSealRecord.
+type sealRecordAttempt struct {
+	*leader
+	sealed  sequencerapi.SealedTree
+	part    *sequencerapi.SealRecord
+	readers []rpc.Caller
+	done    func(recordedSize uint64, err error) // nil once it was called
+
+	skippedIndexes []int // of readers
+	hasFallenBack  bool
+	pendingCount   int
+	failures       []string
+}
+
+func (a *sealRecordAttempt) finish(recordedSize uint64, err error) {
+	if done := a.done; done != nil && a.isActive() {
+		a.done = nil
+		done(recordedSize, err)
+	}
+}
+
+// countAnswer ends one of the pending calls.
+func (a *sealRecordAttempt) countAnswer(nodeName string, err error) {
+	if a.pendingCount--; err != nil {
+		a.failures = append(a.failures, fmt.Sprintf("%s (%v)", nodeName, err))
+	}
+	if a.pendingCount == 0 && a.hasFallenBack {
+		a.finish(0, fmt.Errorf("no reader and fewer than %d mirrors have recorded the seal of size %d: %s",
+			a.config.MirrorQuorum, a.sealed.Size, strings.Join(a.failures, ", ")))
+	} else if a.pendingCount == 0 {
+		a.startFallback()
+	}
+}
+
+func (a *sealRecordAttempt) callReader(index int) {
+	a.pendingCount++
+	startTime := a.loop.Monotonic()
+	recordOnReader(a.readers[index], a.part, func(err error) {
+		a.post(func() {
+			delete(a.sealRecords.slowUntil, index)
+			if now := a.loop.Monotonic(); now-startTime > sealFallbackDelay {
+				a.sealRecords.slowUntil[index] = now + slowReaderDelay
+			}
+			if err == nil {
+				a.finish(a.part.Tree.Size, nil)
+			}
+			a.countAnswer(fmt.Sprint("reader ", index+1), err)
+		})
+	})
+}
+
+// recordOnReader calls done on any goroutine. A reader of a version without RecordSeal counts as a success, so that an
+// upgrade can begin with the sequencer. Only its head shows the version, because a starting reader has no handlers either.
+func recordOnReader(reader rpc.Caller, record *sequencerapi.SealRecord, done func(error)) {
+	sequencerapi.RecordSeal.Go(reader, record, sealRecordTimeout, func(_ *rpc.Empty, err error) {
+		if !rpc.IsUnknownMethod(err) {
+			done(err)
+			return
+		}
+		readerapi.GetStoredHead.Go(reader, &rpc.Empty{}, sealRecordTimeout, func(head *sequencerapi.Head, headErr error) {
+			if headErr == nil && !head.RecordsSeals {
+				err = nil
+			}
+			done(err)
+		})
+	})
+}
+
+// startFallback calls the skipped readers and the mirrors, unless it has done so or the attempt has ended.
+func (a *sealRecordAttempt) startFallback() {
+	if a.hasFallenBack || a.done == nil {
+		return
+	}
+	a.hasFallenBack = true
+	for _, index := range a.skippedIndexes {
+		a.callReader(index)
+	}
+	signed := &mirrorapi.SignedSeal{
+		Checkpoint:    mtc.Checkpoint{Origin: mtc.LogOrigin(a.ca.ID, a.sealed.LogNumber), Size: a.sealed.Size, Root: a.sealed.Root},
+		CertifiedSize: a.part.CertifiedSize,
+	}
+	a.pendingCount++
+	countSignature := func(err error) { a.countAnswer("the CA key", err) }
+	runOffLoop(a.leader, func() (*mirrorapi.SignedSeal, error) { return signed, signed.Sign(a.signer) }, countSignature, func(signed *mirrorapi.SignedSeal) {
+		a.callMirrors(signed)
+		countSignature(nil)
+	})
+}
+
+func (a *sealRecordAttempt) callMirrors(signed *mirrorapi.SignedSeal) {
+	hasStored := make([]bool, len(a.config.Mirrors))
+	for i, mirror := range a.config.Mirrors {
+		if a.uploaders[i] == nil {
+			continue
+		}
+		a.pendingCount++
+		mirrorclient.AddSeal(a.loop, mirror.Transport, signed, func(err error) {
+			if hasStored[i] = err == nil; err == nil && a.config.hasQuorum(hasStored, a.loop.Now()) {
+				a.finish(a.sealed.Size, nil)
+			}
+			a.countAnswer("mirror "+mirror.Verifier.ID().String(), err)
+		})
+	}
+}
+
+// heldSeal is a seal record that the rollback check has found.
+type heldSeal struct {
+	sequencerapi.SealedTree
+	holder string
+}
+
+// addSeal keeps tree for checkHeldSeals.
+func (h *historyCheck) addSeal(holder string, tree sequencerapi.SealedTree) {
+	if !slices.ContainsFunc(h.seals, func(held heldSeal) bool { return held.SealedTree == tree }) {
+		h.seals = append(h.seals, heldSeal{tree, holder})
+	}
+}
+
+// checkHeldSeals halts the sequencer if a recorded seal is not a prefix of the log. A record of a deposed leader may conflict
+// without ever being signed, so those below a signed checkpoint are ignored, as are all under a continuous majority.
+func (l *leader) checkHeldSeals() {
+	signedEnd := mtc.NewSerial(l.log.Number, max(l.machine.getPublishedSize(), l.check.largestSize))
+	seals := l.history.seals
+	l.history.seals = nil
+	for _, held := range seals {
+		if mtc.NewSerial(held.LogNumber, held.Size) <= signedEnd {
+			continue
+		}
+		l.checkAnswer(func() (string, error) {
+			return l.checkTree("the seal record of "+held.holder, held.LogNumber, held.Size, held.Root)
+		}, func(err error) {
+			if err != nil {
+				l.history.addSeal(held.holder, held.SealedTree)
+				return
+			}
+			l.history.recordedSize = max(l.history.recordedSize, held.Size)
+		})
+	}
+}

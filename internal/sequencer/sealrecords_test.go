@@ -1,0 +1,181 @@
+package sequencer_test
+
+import (
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"heliotrope.example/mtca/internal/logstore"
+	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/internal/reader/readerapi"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/sequencer/sequencertest"
+	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/mtc"
+)
+
+// redirectingCaller sends the calls of one method to the caller that selectTarget returns.
+type redirectingCaller struct {
+	rpc.Caller
+	method       uint16
+	selectTarget func(original rpc.Caller) rpc.Caller
+}
+
+func (c redirectingCaller) Send(method uint16, request []byte, timeout time.Duration, done func([]byte, error)) {
+	target := c.Caller
+	if method == c.method {
+		target = c.selectTarget(target)
+	}
+	target.Send(method, request, timeout, done)
+}
+
+// failWhile selects a node without handlers while isFailing is set.
+func failWhile(isFailing *atomic.Bool) func(original rpc.Caller) rpc.Caller {
+	return func(original rpc.Caller) rpc.Caller {
+		if isFailing.Load() {
+			return rpc.LocalCaller{Mux: rpc.NewMux()}
+		}
+		return original
+	}
+}
+
+func redirectReaderCalls(config *sequencer.Config, method uint16, selectTarget func(original rpc.Caller) rpc.Caller) {
+	readers := config.ListReaders()
+	for i, reader := range readers {
+		readers[i] = redirectingCaller{reader, method, selectTarget}
+	}
+	config.ListReaders = func() []rpc.Caller { return readers }
+}
+
+// newConstantCaller returns a caller that answers method with the zero reply, and knows no other method.
+func newConstantCaller[Request, Reply any](method *rpc.Method[Request, Reply]) rpc.Caller {
+	mux := rpc.NewMux()
+	method.Handle(mux, func(_ *Request, reply func(*Reply, error)) { reply(new(Reply), nil) })
+	return rpc.LocalCaller{Mux: mux, Role: rpc.RoleSequencer}
+}
+
+// loseSealRecords makes the readers acknowledge records without storing them, as if their disks were rolled back later.
+func loseSealRecords(config *sequencer.Config) {
+	redirectReaderCalls(config, sequencerapi.RecordSeal.ID(), func(rpc.Caller) rpc.Caller { return newConstantCaller(sequencerapi.RecordSeal) })
+}
+
+// refuseSealsOnMirrors makes the mirrors answer as those that implement only tlog-mirror.
+func refuseSealsOnMirrors(config *sequencer.Config) {
+	for i, mirror := range config.Mirrors {
+		config.Mirrors[i].Transport = notFoundTransport{mirror.Transport, func(request *mirrorclient.Request) bool { return request.Path == mirrorapi.PathAddSeal }}
+	}
+}
+
+func TestSignatureWaitsForASealRecord(t *testing.T) {
+	var isStarting atomic.Bool
+	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
+		refuseSealsOnMirrors(config)
+		redirectReaderCalls(config, sequencerapi.RecordSeal.ID(), failWhile(&isStarting))
+		interceptCheckpoints(config, func(*mirrorapi.AddCheckpointRequest) error {
+			if isStarting.Load() {
+				t.Error("the CA has signed a seal without a record")
+			}
+			return nil
+		})
+	}})
+	shard.Issue(1)
+	isStarting.Store(true)
+	waiting := shard.Finalize(1)
+	shard.Submit(waiting)
+	cluster.WaitForStatus("the leader names the readers", func(status sequencer.Status) bool {
+		return !status.Ready && strings.Contains(status.Reason, "have recorded the seal of size 2: reader 1")
+	})
+	sequencertest.StopNodes(cluster.Readers[0])
+	isStarting.Store(false)
+	shard.AwaitCertified(waiting)
+	checkConsecutive(t, waiting, mtc.NewSerial(1, 1))
+}
+
+func TestUpgradedSequencerIssuesWithEarlierReadersAndMirrors(t *testing.T) {
+	_, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
+		refuseSealsOnMirrors(config)
+		config.ListReaders = func() []rpc.Caller { return []rpc.Caller{newConstantCaller(readerapi.GetStoredHead)} }
+	}})
+	shard.Issue(1)
+}
+
+func requireRestoreRefusal(t *testing.T, cluster *sequencertest.Cluster) {
+	t.Helper()
+	waitForHalt(t, cluster, "rollback detected: the seal record of")
+	if _, err := cluster.NewAdmin().RestoreLog(t.Context()); err == nil || !strings.Contains(err.Error(), "a seal record of size 2 whose entries") {
+		t.Fatalf("RestoreLog: %v, expected a refusal that names the seal record", err)
+	}
+	testutil.RequireNoError(t, moveToNextLog(cluster, 1, true))
+	checkConsecutive(t, cluster.NewShard(1).Issue(1), mtc.NewSerial(2, 0))
+}
+
+func TestMirrorsRecordTheSealWhileNoReaderDoes(t *testing.T) {
+	d := startDelayingCluster(t)
+	sequencertest.StopNodes(d.Readers...)
+	d.signDelayedCheckpoint()
+	d.restoreReplicas(func() { sequencertest.StartNodes(d.Readers...) })
+	requireRestoreRefusal(t, d.Cluster)
+}
+
+func TestDamagedSealRecordStillPreventsASecondRoot(t *testing.T) {
+	d := startDelayingCluster(t, refuseSealsOnMirrors)
+	d.signDelayedCheckpoint()
+	d.restoreReplicas(func() {
+		sequencertest.StopNodes(d.Readers...)
+		for _, reader := range d.Readers {
+			directory := sequencertest.LogDirectory + "/" + logstore.SealDirectoryName
+			names, _ := reader.Disk.List(directory) // The slower reader may have none.
+			for _, name := range names {
+				testutil.RequireNoError(t, testutil.Must(reader.Disk.Create(directory+"/"+name, "")).Close())
+			}
+		}
+		sequencertest.StartNodes(d.Readers...)
+	})
+	requireRestoreRefusal(t, d.Cluster)
+}
+
+// No shard claims the entry, so only the record has its deadline.
+func TestEntryOfASealRecordIsRevokedIfRestoredAfterItsDeadline(t *testing.T) {
+	d := startDelayingCluster(t, refuseSealsOnMirrors)
+	late, _ := d.signDelayedCheckpoint()
+	d.restoreReplicas(func() { d.StepClock(2 * time.Hour) })
+	restoreLog(t, d.Cluster, "the seal record of reader")
+	late.Serial = mtc.NewSerial(1, 1)
+	waitForCRLEntry(t, d.Cluster, late)
+	d.CheckCertificates(d.NewShard(1).Issue(1)...)
+}
+
+func TestSealLargerThanOneRecordIsRestored(t *testing.T) {
+	var filter submissionFilter
+	var isSealDelayed atomic.Bool
+	cluster, shard := startCluster(t, filter.getOptions(func(config *sequencer.Config) {
+		refuseSealsOnMirrors(config)
+		for id, peer := range config.Raft.Peers {
+			config.Raft.Peers[id] = redirectingCaller{peer, sequencerapi.ConfirmRoot.ID(), failWhile(&isSealDelayed)}
+		}
+	}))
+	shard.Issue(1)
+	rollBack := snapshotReplicas(cluster, 1)
+	isSealDelayed.Store(true)
+	for len(shard.Orders)*len(shard.Orders[0].Entry) < sequencerapi.MaxRunBytes+1<<16 {
+		shard.Submit(shard.Finalize(sequencerapi.MaxRunEntries / 2))
+	}
+	filter.isBlocking.Store(true)
+	isSealDelayed.Store(false)
+	size := uint64(len(shard.Orders))
+	cluster.WaitUntil("a reader has the last record", func() bool {
+		return slices.ContainsFunc(cluster.NewAdmin().ListReaders(), func(reader rpc.Caller) bool {
+			trees := testutil.Must(readerapi.GetStoredHead.Call(reader, &rpc.Empty{}, sequencertest.Timeout)).SealedTrees
+			return slices.ContainsFunc(trees, func(tree sequencerapi.SealedTree) bool { return tree.Size == size })
+		})
+	})
+	filter.stopBlocking(cluster)
+	rollBack()
+	restoreLog(t, cluster, "rollback detected")
+	cluster.WaitForCheckpoint(1, size, cluster.Readers[0])
+}
