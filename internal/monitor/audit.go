@@ -59,7 +59,7 @@ func (f *follower) auditCopy(ctx context.Context) error {
 			return f.classifyReadError(auditErr)
 		}
 	}
-	if err := cmp.Or(sampleErr, unprovenErr, f.checkLag()); err != nil {
+	if err := cmp.Or(sampleErr, unprovenErr, f.checkLag(ctx)); err != nil {
 		return err
 	}
 	f.reportRecovery()

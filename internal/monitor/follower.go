@@ -154,18 +154,20 @@ func (f *follower) getLatest() *mtc.SignedCheckpoint {
 }
 
 // checkLag returns a problem if the source has lacked entries for longer than MaxLag.
-func (f *follower) checkLag() error {
-	f.monitor.mutex.Lock()
-	defer f.monitor.mutex.Unlock()
-	state, latest, size := f.state, f.log.Latest.SignedCheckpoint, f.checkpoint.Size
+func (f *follower) checkLag(ctx context.Context) error {
+	state, latest, size := f.state, f.getLatest(), f.checkpoint.Size
 	if size >= state.LagTarget {
-		state.LagTarget, state.LagStart = 0, time.Time{}
+		var target uint64
+		var startTime time.Time
+		if latest != nil && size < latest.Size {
+			target, startTime = f.findLagStart(ctx, latest)
+		}
+		f.monitor.mutex.Lock()
+		state.LagTarget, state.LagStart = target, startTime
+		f.monitor.mutex.Unlock()
 	}
 	if latest == nil || size >= latest.Size {
 		return nil
-	}
-	if state.LagTarget == 0 {
-		state.LagTarget, state.LagStart = latest.Size, getSigningTime(f.monitor.config.Policy.CAVerifier(), latest)
 	}
 	if lag := f.requestTime.Sub(state.LagStart); lag > f.monitor.config.MaxLag {
 		return &problem{kind: KindLagging, err: fmt.Errorf("its size is %d, %d entries behind; the log had %d entries %v ago",

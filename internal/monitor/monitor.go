@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -56,6 +57,7 @@ type Monitor struct {
 	config         Config
 	watchlist      watchlist
 	firstLogNumber uint16
+	caTransport    datedTransport
 	// sources[s][l] follows the copy of log firstLogNumber+l at source s. Source 0 is the CA.
 	sources [][]*follower
 
@@ -90,7 +92,9 @@ func New(config Config) (*Monitor, error) {
 
 func (m *Monitor) addSources() error {
 	httpClient, ca := logclient.NewHTTPClient(2*m.config.Concurrency), m.config.Policy.CA()
-	caClient, err := logclient.New(m.config.LogURL, logclient.NewHTTPClient(2*m.config.Concurrency)) // It closes only its own connections.
+	caHTTPClient := logclient.NewHTTPClient(2 * m.config.Concurrency) // HasReplicas closes only these connections.
+	m.caTransport.Transport, caHTTPClient.Transport = caHTTPClient.Transport.(*http.Transport), &m.caTransport
+	caClient, err := logclient.New(m.config.LogURL, caHTTPClient)
 	if err != nil {
 		return err
 	}
