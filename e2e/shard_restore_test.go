@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -38,19 +37,24 @@ func (s *acmeServer) backUpShard(t *testing.T) (restore func()) {
 	}
 }
 
-func TestKnownIssueRestoredShardAcceptsAReplacedAccountKey(t *testing.T) {
+func TestRestoredShardKeepsLaterAccountChanges(t *testing.T) {
 	t.Parallel()
 	s := startACMEServer(t, "--shards", "1")
-	owner := s.newAccount(t)
-	replaced, restore := owner.signer, s.backUpShard(t)
-	changeKey(t, owner, generateKey(t))
+	changed, deactivated := s.newAccount(t), s.newAccount(t)
+	replaced, restore := changed.signer, s.backUpShard(t)
+	changeKey(t, changed, generateKey(t))
+	s.post(t, deactivated.signer, deactivated.url, acme.AccountRequest{Status: acme.StatusDeactivated}).decode(t, http.StatusOK, nil)
+	registered := s.newAccount(t)
 	restore()
 	time.Sleep(shardapi.AccountLease)
-	var violation error
-	if s.post(t, replaced, s.directory.NewOrder, newOrderRequest("a.test")).StatusCode == http.StatusCreated {
-		violation = errors.New("the replaced key created an order")
+
+	request := newOrderRequest("a.test")
+	s.post(t, replaced, s.directory.NewOrder, request).checkProblem(t, http.StatusBadRequest, acme.Malformed, "signature")
+	s.post(t, deactivated.signer, s.directory.NewOrder, request).checkProblem(t, http.StatusUnauthorized, acme.Unauthorized, "deactivated")
+	for _, owner := range []signer{changed.signer, registered.signer} {
+		s.post(t, owner, s.directory.NewOrder, request).decode(t, http.StatusCreated, nil)
+		s.post(t, signer{key: owner.key}, s.directory.NewAccount, acme.AccountRequest{OnlyReturnExisting: true}).decode(t, http.StatusOK, nil)
 	}
-	testutil.ExpectFailure(t, violation, "replaced key")
 }
 
 func TestCertificatesThatARestoredShardLacksAreRevocableAndRenewable(t *testing.T) {

@@ -45,6 +45,20 @@ func (r *Replica) GetOverrideID() uint64 {
 	return 0
 }
 
+// GetAppliedPosition returns the last applied entry. During Apply, that is the entry before the command's.
+func (r *Replica) GetAppliedPosition() (term, index uint64) {
+	if r.session == nil {
+		return 0, 0
+	}
+	return r.session.applied.Position.Term, r.session.applied.Position.Index
+}
+
+// LacksEntry reports whether the applied state lacks an entry that any history of the group has committed.
+func (r *Replica) LacksEntry(term, index uint64) bool {
+	appliedTerm, appliedIndex := r.GetAppliedPosition()
+	return r.session == nil || term > appliedTerm || index > appliedIndex || excludesPosition(r.session.applied.Lineage, position{term, index})
+}
+
 // extendLineage returns the lineage of a log whose entries after previous are replaced by one of term.
 func extendLineage(starts lineage, previous position, term uint64) lineage {
 	for len(starts) > 0 && starts[len(starts)-1].Previous.Index >= previous.Index {

@@ -12,9 +12,13 @@ import (
 
 func (l *leader) handleGetShardPosition(request *sequencerapi.ShardRequest, reply func(*sequencerapi.ShardPosition, error)) {
 	replyLinearizably(l, reply, func() (*sequencerapi.ShardPosition, error) {
-		position := new(sequencerapi.ShardPosition)
+		accounts, err := readCopyPosition(l.replica.State(), request.Shard)
+		if err != nil {
+			return nil, markUnavailable(err)
+		}
+		position := &sequencerapi.ShardPosition{Accounts: *accounts}
 		lower, last := makeStreamKey(newStreamID(request.Shard, 0)), makeStreamKey(newStreamID(request.Shard, math.MaxUint16))
-		err := visitKeys(l.replica.State(), lower, append(last, 0), func(iterator *pebble.Iterator) error {
+		err = visitKeys(l.replica.State(), lower, append(last, 0), func(iterator *pebble.Iterator) error {
 			if !iterator.Last() {
 				return nil
 			}

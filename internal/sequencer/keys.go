@@ -23,6 +23,7 @@ const (
 	prefixRevocation = 'V' // serial number, position: sequencerapi.Revocation
 	prefixUnclaimed  = 'U' // leaf hash, serial number: nothing
 	prefixDeferred   = 'D' // hash of the value: sequencerapi.Event
+	prefixAccounts   = 'A' // shard, part: see partCopyPosition
 )
 
 // streamID is a shard number followed by an epoch.

@@ -165,6 +165,8 @@ func (m *machine) dispatch(batch *pebble.Batch, c *command) (result any, err err
 		return nil, m.applyRenewalWindow(batch, c.RenewalWindow)
 	case c.CRL != nil:
 		return m.applyCRL(c.CRL, c.Time), nil
+	case c.Accounts != nil:
+		return applyAccounts(batch, c.Accounts)
 	case c.AddDeferredEvents:
 		return nil, m.applyDeferredEvents(batch, c.Time)
 	case c.HaltReason != "":

@@ -68,8 +68,8 @@ func (z *certification) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendInt64(o, z.Time)
 	if z.Run == nil {
 		o = msgp.AppendNil(o)
@@ -197,6 +197,15 @@ func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.MergedRange.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "MergedRange")
+			return
+		}
+	}
+	if z.Accounts == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Accounts.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Accounts")
 			return
 		}
 	}
@@ -569,6 +578,25 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Accounts = nil
+		} else {
+			if z.Accounts == nil {
+				z.Accounts = new(sequencerapi.AccountBatch)
+			}
+			bts, err = z.Accounts.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Accounts")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -650,6 +678,11 @@ func (z *command) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.MergedRange.Msgsize()
+	}
+	if z.Accounts == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Accounts.Msgsize()
 	}
 	return
 }

@@ -37,6 +37,8 @@ type command struct {
 	// MergedRange follows a RevokedRange that the limit refused. As a separate command it stops a replica of an
 	// earlier version, which would otherwise refuse it too and diverge.
 	MergedRange *sequencerapi.RevokedRange
+	// Accounts stands for a field of the second group.
+	Accounts *sequencerapi.AccountBatch
 }
 
 // seal is a checkpoint that the CA key may sign once it is committed (I1).

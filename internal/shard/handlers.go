@@ -130,10 +130,7 @@ func (s *Shard) registerHandlers(mux *rpc.Mux) {
 	})
 	registerHandler(s, mux, shardapi.GetOrder, synchronizeTimedRead[shardapi.OrderRequest](s), s.respondToOrderRead)
 	registerHandler(s, mux, shardapi.GetAuthorization, synchronizeTimedRead[shardapi.AuthorizationID](s), s.respondToAuthorizationRead)
-	registerHandler(s, mux, shardapi.RecordValidation, s.proposeValidation,
-		respondWith(func(request *shardapi.ValidationRequest) (*shardapi.AuthorizationReply, error) {
-			return s.readAuthorization(&request.ID)
-		}))
+	registerHandler(s, mux, shardapi.RecordValidation, s.proposeValidation, s.respondToValidation)
 	registerHandler(s, mux, shardapi.FinalizeOrder, s.proposeFinalization,
 		func(request *shardapi.FinalizeRequest, reply func(*shardapi.OrderReply, error)) error {
 			if s.leader.handleBacklogGrowth(); s.leader == nil {
@@ -154,27 +151,6 @@ func (s *Shard) registerHandlers(mux *rpc.Mux) {
 	registerHandler(s, mux, shardapi.ListOrders, synchronizeTimedRead[shardapi.ListOrdersRequest](s), s.respondWithOrderList)
 	registerHandler(s, mux, shardapi.GetControl, synchronizeTimedRead[shardapi.ControlRequest](s), respondWith(s.readControl))
 	registerHandler(s, mux, shardapi.ClaimReplacement, synchronizeWrite[*shardapi.ReplacementClaim](s, commandClaimReplacement), respondWith(s.readReplacement))
-}
-
-func (s *Shard) registerAccountHandlers(mux *rpc.Mux) {
-	registerHandler(s, mux, shardapi.GetAccount, synchronizeRead[shardapi.AccountRequest](s),
-		func(request *shardapi.AccountRequest, reply func(*shardapi.AccountReply, error)) error {
-			return s.respondWithAccount(request.ID, reply)
-		})
-	registerHandler(s, mux, shardapi.UpdateAccount, synchronizeWrite[*shardapi.Account](s, commandUpdateAccount),
-		func(account *shardapi.Account, reply func(*shardapi.AccountReply, error)) error {
-			return s.respondWithAccount(account.ID, reply)
-		})
-	registerHandler(s, mux, shardapi.GetKeyClaim, synchronizeRead[shardapi.KeyRequest](s),
-		respondWith(func(request *shardapi.KeyRequest) (*shardapi.KeyClaim, error) {
-			return getKeyClaim(s.replica.State(), request.Thumbprint)
-		}))
-	registerHandler(s, mux, shardapi.ClaimKey, synchronizeWrite[*shardapi.ClaimRequest](s, commandClaimKey),
-		respondWith(func(request *shardapi.ClaimRequest) (*shardapi.KeyClaim, error) {
-			s.keyHashWaiters.Notify()
-			return getKeyClaim(s.replica.State(), request.Thumbprint)
-		}))
-	registerHandler(s, mux, shardapi.ListKeyHashes, synchronizeRead[shardapi.KeyHashesRequest](s), s.respondWithKeyHashes)
 }
 
 // prepareOrder checks a new order and searches the indexes for it. It runs off the loop.
@@ -231,6 +207,19 @@ func (s *Shard) proposeValidation(request *shardapi.ValidationRequest, done func
 	default:
 		s.proposeValidationCommand(request, done)
 	}
+}
+
+// respondToValidation acknowledges a deactivation once the sequencer could tell its loss.
+func (s *Shard) respondToValidation(request *shardapi.ValidationRequest, reply func(*shardapi.AuthorizationReply, error)) error {
+	result, err := s.readAuthorization(&request.ID)
+	switch {
+	case err != nil:
+	case request.Validation.Stage == shardapi.ValidationDeactivated:
+		replyAfterCopy(s.leader, makeDeactivationKey(), result, reply)
+	default:
+		reply(result, nil)
+	}
+	return err
 }
 
 func (s *Shard) proposeFinalization(request *shardapi.FinalizeRequest, done func(error)) {

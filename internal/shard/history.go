@@ -12,10 +12,10 @@ import (
 
 const historyTimeout = 1500 * time.Millisecond
 
-var errHistoryUnchecked = fmt.Errorf("%w: the shard is asking the sequencer for its last sequence number", rpc.ErrUnavailable)
+var errHistoryUnchecked = fmt.Errorf("%w: the shard is comparing its state with the sequencer's records", rpc.ErrUnavailable)
 
-// historyCheck asks the sequencer how far it has logged this shard's entries. It has only entries that the shard has
-// committed, so a position beyond the shard's proves a loss, which the replicas cannot tell if all their disks are old or empty.
+// historyCheck asks the sequencer how far it has logged this shard's entries and copied its accounts. It has only what the shard has
+// committed, so a position that the shard lacks proves a loss, which the replicas cannot tell if all their disks are old or empty.
 type historyCheck struct {
 	historyID uint64
 	inFlight  bool
@@ -24,26 +24,34 @@ type historyCheck struct {
 	logged             *sequencerapi.ShardPosition // nil until the sequencer has answered
 }
 
-// isHistoryChecked reports whether the sequence numbers of the group's current history are known to be unused.
+// isHistoryChecked reports whether the sequence numbers of the group's current history are known to be unused,
+// and its accounts to be current.
 func (s *Shard) isHistoryChecked() bool {
 	id, _ := s.replica.GetHistory()
-	return id == s.checkedHistoryID
+	return id == s.state.metadata.CheckedHistoryID
 }
 
 func (s *state) getLastStream() stream { return s.metadata.Streams[len(s.metadata.Streams)-1] }
 
-func (s *state) isBehind(logged *sequencerapi.ShardPosition) bool {
-	own := s.getLastStream()
-	return cmp.Or(cmp.Compare(logged.Epoch, own.Epoch), cmp.Compare(logged.NextSequence, own.Next)) > 0
+// describeLoss returns what the sequencer has of the shard's current or a later epoch and the shard lacks, or "".
+func (s *Shard) describeLoss(logged *sequencerapi.ShardPosition) string {
+	switch own, accounts := s.state.getLastStream(), logged.Accounts; {
+	case cmp.Or(cmp.Compare(logged.Epoch, own.Epoch), cmp.Compare(logged.NextSequence, own.Next)) > 0:
+		return fmt.Sprintf("the log has %d entries of this shard's epoch %d, but its replicas know only %d of epoch %d",
+			logged.NextSequence, logged.Epoch, own.Next, own.Epoch)
+	case accounts.Epoch > own.Epoch || accounts.Epoch == own.Epoch && s.replica.LacksEntry(accounts.Term, accounts.Index):
+		return fmt.Sprintf("the sequencer has this shard's accounts as of entry %d of term %d, which its replicas lack", accounts.Index, accounts.Term)
+	}
+	return ""
 }
 
 // isEmpty reports whether the shard has never stored a key claim or an order.
 func (s *state) isEmpty() bool { return s.metadata.ClaimCount == 0 && s.metadata.ExpiryClock == 0 }
 
-// CheckServing implements raftgroup.ServingChecker. Only an empty shard waits for the sequencer's answer, so that an
-// outage of the sequencer stops no account.
+// CheckServing implements raftgroup.ServingChecker.
 func (s *Shard) CheckServing() string {
 	if s.isHistoryChecked() {
+		s.historyCheck = nil
 		return ""
 	}
 	id, isOverridden := s.replica.GetHistory()
@@ -54,15 +62,15 @@ func (s *Shard) CheckServing() string {
 	case check.inFlight:
 	case check.logged == nil:
 		s.fetchLoggedPosition(check)
-	case !s.state.isBehind(check.logged):
-		s.checkedHistoryID = id
+	case s.describeLoss(check.logged) == "":
+		if s.leader != nil {
+			s.leader.copier.completeHistoryCheck(id, check.logged.Accounts)
+		}
 		return ""
 	case isOverridden:
 		s.skipUsedEpoch(check)
 	default:
-		own := s.state.getLastStream()
-		return fmt.Sprintf("the log has %d entries of this shard's epoch %d, but its replicas know only %d of epoch %d, so %s",
-			check.logged.NextSequence, check.logged.Epoch, own.Next, own.Epoch, raftgroup.OverrideAdvice)
+		return s.describeLoss(check.logged) + ", so " + raftgroup.OverrideAdvice
 	}
 	if s.state.isEmpty() && !isOverridden {
 		return "asking the sequencer whether this empty shard is new"
@@ -98,7 +106,7 @@ func (s *Shard) skipUsedEpoch(check *historyCheck) {
 	check.inFlight = true
 	s.loop.Post(func() {
 		s.replica.Read(func(err error) { // A deposed leader would mistake its successor's entries for a loss.
-			if check.inFlight = false; err == nil && s.state.isBehind(check.logged) {
+			if check.inFlight = false; err == nil && s.describeLoss(check.logged) != "" {
 				s.logger.Warn("starting another epoch, because a lost history has used this one", "epoch", s.state.getLastStream().Epoch)
 				s.replica.RepeatOverride()
 			}

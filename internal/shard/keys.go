@@ -26,6 +26,8 @@ const (
 	tableFilters       = 'f' // closed generation -> close time, Bloom filter
 	tableAccountOrders = 'l' // day, partition, account ID, order ID -> nothing
 	tableReplacements  = 'r' // order ID -> a copy of partReplacement that outlasts the order
+	tableDeactivation  = 'd' // -> the last deactivated AuthorizationID, whose copy makes the loss of any evident
+	tablePendingCopies = 'p' // key of tableAccounts, tableKeyClaims or tableDeactivation -> pendingCopy
 )
 
 // The parts of an order are separate keys, so that no write grows with the number of names.
@@ -45,6 +47,10 @@ func makeAccountKey(id shardapi.AccountID) []byte { return append([]byte{tableAc
 func makeClaimKey(thumbprint shardapi.Thumbprint) []byte {
 	return append([]byte{tableKeyClaims}, thumbprint[:]...)
 }
+
+func makeDeactivationKey() []byte { return []byte{tableDeactivation} }
+
+func makePendingCopyKey(key []byte) []byte { return append([]byte{tablePendingCopies}, key...) }
 
 func makeKeyHashKey(claimNumber uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{tableKeyHashes}, claimNumber)

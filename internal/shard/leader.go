@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"heliotrope.example/mtca/internal/longpoll"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 )
@@ -30,6 +31,7 @@ type leader struct {
 	*Shard
 	stopped   bool
 	submitter submitter
+	copier    copier
 
 	// stampTime is the time of the next command, and proposedTime that of the last time command. Outside the start of an
 	// era, stampTime is at least the shard's time.
@@ -63,13 +65,16 @@ type waiter struct {
 func startLeader(s *Shard) *leader {
 	l := &leader{Shard: s, stampTime: s.state.getTime(), proposedStarts: make(map[shardapi.AuthorizationID]shardapi.Validation)}
 	l.submitter.leader = l
+	l.copier = copier{leader: l, heldReplies: longpoll.NewQueue(s.loop, shardapi.MaxWait, maxWaiterCount)}
 	l.after(0, l.handleBacklogGrowth)
+	l.after(0, l.copier.resume)
 	return l
 }
 
 func (l *leader) stop() {
 	l.stopped = true
 	l.metrics.backlog.Set(0)
+	l.copier.heldReplies.Notify()
 	for _, held := range l.waiters {
 		held.reply(nil, rpc.NotLeaderError{})
 	}

@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *certifiedCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint16(o, z.Epoch)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
 	for za0001 := range z.Spans {
@@ -35,6 +35,15 @@ func (z *certifiedCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.NullSequences)))
 	for za0003 := range z.NullSequences {
 		o = msgp.AppendUint64(o, z.NullSequences[za0003])
+	}
+	if z.CopyProgress == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.CopyProgress.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "CopyProgress")
+			return
+		}
 	}
 	return
 }
@@ -135,6 +144,25 @@ func (z *certifiedCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.CopyProgress = nil
+		} else {
+			if z.CopyProgress == nil {
+				z.CopyProgress = new(copyProgress)
+			}
+			bts, err = z.CopyProgress.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CopyProgress")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -158,6 +186,96 @@ func (z *certifiedCommand) Msgsize() (s int) {
 		s += z.Rejected[za0002].Msgsize()
 	}
 	s += msgp.BoolSize + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.NullSequences) * (msgp.Uint64Size))
+	if z.CopyProgress == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.CopyProgress.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *copyProgress) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.CheckedHistoryID)
+	o, err = z.Position.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Position")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+	for za0001 := range z.Keys {
+		o = msgp.AppendBytes(o, z.Keys[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *copyProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.CheckedHistoryID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CheckedHistoryID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Position.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys")
+			return
+		}
+		if cap(z.Keys) >= int(zb0002) {
+			z.Keys = (z.Keys)[:zb0002]
+		} else {
+			z.Keys = make([][]byte, zb0002)
+		}
+		for za0001 := range z.Keys {
+			z.Keys[za0001], bts, err = msgp.ReadBytesBytes(bts, z.Keys[za0001])
+			if err != nil {
+				err = msgp.WrapError(err, "Keys", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *copyProgress) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + z.Position.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Keys {
+		s += msgp.BytesPrefixSize + len(z.Keys[za0001])
+	}
 	return
 }
 
@@ -285,8 +403,8 @@ func (z *indexRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint8(o, z.Version)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Streams)))
 	for za0001 := range z.Streams {
@@ -302,6 +420,12 @@ func (z *metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Time)
 	o = msgp.AppendUint32(o, z.Era)
 	o = msgp.AppendInt64(o, z.FirstOrderTime)
+	o = msgp.AppendUint64(o, z.CheckedHistoryID)
+	o, err = z.CopyPosition.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "CopyPosition")
+		return
+	}
 	return
 }
 
@@ -425,6 +549,22 @@ func (z *metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.CheckedHistoryID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CheckedHistoryID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.CopyPosition.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CopyPosition")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -439,7 +579,69 @@ func (z *metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *metadata) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Streams) * (22 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Int64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Int64Size + msgp.Uint32Size + msgp.Int64Size
+	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Streams) * (22 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Int64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Int64Size + msgp.Uint32Size + msgp.Int64Size + msgp.Uint64Size + z.CopyPosition.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z pendingCopy) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.WriteIndex)
+	o = msgp.AppendUint64(o, z.CopiedIndex)
+	o = msgp.AppendBool(o, z.IsRequired)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *pendingCopy) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.WriteIndex, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WriteIndex")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CopiedIndex, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CopiedIndex")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsRequired, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsRequired")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z pendingCopy) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

@@ -57,21 +57,6 @@ func (s *Shard) runReads(queue *readQueue) {
 	})
 }
 
-func (s *Shard) respondWithAccount(id shardapi.AccountID, reply func(*shardapi.AccountReply, error)) error {
-	var account *shardapi.Account
-	s.queueRead(&s.accountReads, func(reader pebble.Reader) (err error) {
-		account, err = getAccount(reader, id)
-		return err
-	}, func(err error) {
-		if err != nil {
-			reply(nil, err)
-			return
-		}
-		s.leases.release(account, func() { reply(&shardapi.AccountReply{Account: account}, nil) })
-	})
-	return nil
-}
-
 // queueOrderRead replies with the result of read, which runs off the loop on a snapshot and without the order cache.
 func queueOrderRead[Reply any](s *Shard, read func(*state, pebble.Reader) (*Reply, error), reply func(*Reply, error)) {
 	if len(s.orderReads.reads) >= maxQueuedOrderReads {

@@ -1,13 +1,14 @@
 package shard
 
 import (
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/mtc"
 )
 
 //go:generate go tool msgp -file records.go -o messages_gen.go -io=false -tests=false -unexported
 //msgp:replace mtc.Serial with:uint64
-//msgp:vartuple metadata stream span validationRecord indexRecord certifiedCommand expireCommand
+//msgp:vartuple metadata stream span validationRecord indexRecord certifiedCommand expireCommand pendingCopy copyProgress
 
 // formatVersion is the version of the keys and records of a shard.
 const formatVersion = 1
@@ -29,6 +30,10 @@ type metadata struct {
 	Era  uint32
 	// FirstOrderTime is the initial ExpiryClock, or 0 if an earlier version stored the first order.
 	FirstOrderTime int64
+	// CheckedHistoryID is the last history that has passed its historyCheck. No other finalizes an order or serves an account.
+	CheckedHistoryID uint64
+	// The state includes every account record that the sequencer has stored at CopyPosition or before.
+	CopyPosition sequencerapi.CopyPosition
 }
 
 // stream is the sequence of entries that one epoch sends to the sequencer.
@@ -73,6 +78,23 @@ type certifiedCommand struct {
 	Era      uint32
 	// NullSequences lists the sequence numbers for which the log has a null entry.
 	NullSequences []uint64
+	// CopyProgress comes without spans too.
+	CopyProgress *copyProgress
+}
+
+// pendingCopy marks a record whose current value the sequencer is not known to have.
+type pendingCopy struct {
+	// WriteIndex is the Raft index of the last write. The sequencer has the writes up to CopiedIndex.
+	WriteIndex, CopiedIndex uint64
+	// IsRequired means that the record has a key change or a deactivation of an account, which no reply may reveal yet.
+	IsRequired bool
+}
+
+// copyProgress sets metadata.CheckedHistoryID and metadata.CopyPosition. The sequencer has the values of Keys at Position.
+type copyProgress struct {
+	CheckedHistoryID uint64
+	Position         sequencerapi.CopyPosition
+	Keys             [][]byte
 }
 
 // expireCommand deletes the records that are past their retention.

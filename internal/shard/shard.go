@@ -39,10 +39,8 @@ type Shard struct {
 	leases  leaseTracker
 	leader  *leader // nil unless this replica leads
 	// isLeading tells other goroutines whether leader is set.
-	isLeading atomic.Bool
-	// checkedHistoryID is the last history that has passed its historyCheck. No order is finalized in another.
-	checkedHistoryID uint64
-	historyCheck     *historyCheck
+	isLeading    atomic.Bool
+	historyCheck *historyCheck
 	// keyHashWaiters holds the ListKeyHashes calls that wait for the next claim.
 	keyHashWaiters *longpoll.Queue
 	// queueDelay is how long the latest request waited for the loop.
@@ -83,11 +81,8 @@ func (s *Shard) Load(reader pebble.Reader) error {
 
 // Apply implements raftgroup.StateMachine.
 func (s *Shard) Apply(batch *pebble.Batch, command []byte) (any, error) {
-	defer func(previousNext uint64) {
-		if s.state.getLastStream().Next > previousNext { // Its leader has checked the history, so later ones need not.
-			s.checkedHistoryID, _ = s.replica.GetHistory()
-		}
-	}(s.state.getLastStream().Next)
+	_, previousIndex := s.replica.GetAppliedPosition()
+	s.state.entryIndex = previousIndex + 1
 	return nil, s.state.apply(batch, command)
 }
 

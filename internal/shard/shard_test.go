@@ -77,6 +77,9 @@ func (f *fakeSequencer) register(mux *rpc.Mux, loop eventloop.Loop) {
 	sequencerapi.GetShardPosition.Handle(mux, func(_ *sequencerapi.ShardRequest, reply func(*sequencerapi.ShardPosition, error)) {
 		loop.Post(func() { reply(&sequencerapi.ShardPosition{NextSequence: uint64(len(f.leaves))}, nil) })
 	})
+	sequencerapi.StoreAccounts.Handle(mux, func(batch *sequencerapi.AccountBatch, reply func(*sequencerapi.CopyPosition, error)) {
+		reply(&batch.Position, nil)
+	})
 	sequencerapi.AwaitCertified.Handle(mux, func(request *sequencerapi.AwaitCertifiedRequest, reply func(*sequencerapi.AwaitCertifiedReply, error)) {
 		loop.After(250*time.Millisecond, func() {
 			first := request.FirstSequence

@@ -24,6 +24,7 @@ const (
 	commandCertified        = 6
 	commandExpire           = 7
 	commandClaimReplacement = 8
+	commandRestoreAccounts  = 9
 
 	commandHeaderSize = 1 + 8
 )
@@ -42,6 +43,10 @@ type state struct {
 	// lastSpan is the span that findSerial last read. Orders are released in sequence, so most share it.
 	lastSpan epochSpan
 	scratch  []byte
+	// pendingCopies equals tablePendingCopies.
+	pendingCopies map[string]pendingCopy
+	// entryIndex is the Raft index of the command that is being applied.
+	entryIndex uint64
 
 	// onAccountRestricted is called when an account's key changes or the account is deactivated.
 	onAccountRestricted func(shardapi.AccountID)
@@ -60,7 +65,7 @@ func (s *state) load(reader pebble.Reader) error {
 		s.metadata = *stored
 	}
 	s.lastSpan = epochSpan{}
-	return errors.Join(s.orders.reset(reader), s.index.load(reader, s.metadata.IndexGeneration))
+	return errors.Join(s.orders.reset(reader), s.index.load(reader, s.metadata.IndexGeneration), s.loadPendingCopies(reader))
 }
 
 func (s *state) putMetadata(batch *pebble.Batch) error {
@@ -88,6 +93,8 @@ func (s *state) apply(batch *pebble.Batch, command []byte) error {
 		return applyMessage(batch, command, s.expireRecords)
 	case commandClaimReplacement:
 		return applyMessage(batch, command, s.claimReplacement)
+	case commandRestoreAccounts:
+		return applyMessage(batch, command, restoreAccounts)
 	default:
 		return fmt.Errorf("command kind %d is unknown to this version", kind)
 	}

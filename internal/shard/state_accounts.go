@@ -30,14 +30,15 @@ func (s *state) claimKey(batch *pebble.Batch, _ time.Time, request *shardapi.Cla
 		if existing, err := getAccount(batch, account.ID); err != nil || existing != nil {
 			return err
 		}
-		if err := s.putRecord(batch, makeAccountKey(account.ID), account); err != nil {
+		if err := s.putCopiedRecord(batch, makeAccountKey(account.ID), account, false); err != nil {
 			return err
 		}
 	}
 	if err := s.appendKeyHash(batch, request.KeyHash); err != nil {
 		return err
 	}
-	return s.putRecord(batch, makeClaimKey(request.Thumbprint), &request.Claim)
+	isKeyChange := request.NewAccount == nil
+	return s.putCopiedRecord(batch, makeClaimKey(request.Thumbprint), &request.Claim, isKeyChange)
 }
 
 func (s *state) updateAccount(batch *pebble.Batch, _ time.Time, account *shardapi.Account) error {
@@ -45,9 +46,10 @@ func (s *state) updateAccount(batch *pebble.Batch, _ time.Time, account *shardap
 	if err != nil || current == nil || current.Version != account.Version {
 		return err
 	}
-	if account.Deactivated != current.Deactivated || account.Thumbprint != current.Thumbprint {
+	isRestricted := account.Deactivated != current.Deactivated || account.Thumbprint != current.Thumbprint
+	if isRestricted {
 		s.onAccountRestricted(account.ID)
 	}
 	account.Version++
-	return s.putRecord(batch, makeAccountKey(account.ID), account)
+	return s.putCopiedRecord(batch, makeAccountKey(account.ID), account, isRestricted)
 }

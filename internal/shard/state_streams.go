@@ -159,6 +159,9 @@ func (s span) getSerial(sequence uint64) mtc.Serial {
 // recordCertified makes orders valid (I4). A command that does not start at the stream's
 // certified position is a duplicate.
 func (s *state) recordCertified(batch *pebble.Batch, now time.Time, command *certifiedCommand) error {
+	if command.CopyProgress != nil {
+		return s.recordCopyProgress(batch, command.CopyProgress)
+	}
 	if command.SetsTime {
 		s.metadata.Time, s.metadata.Era = now.Unix(), command.Era
 		return s.putMetadata(batch)

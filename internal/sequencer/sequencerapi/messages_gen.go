@@ -8,15 +8,509 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *AccountBatch) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint16(o, z.Shard)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint16(o, z.Position.Epoch)
+	o = msgp.AppendUint64(o, z.Position.Term)
+	o = msgp.AppendUint64(o, z.Position.Index)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
+	for za0015 := range z.Records {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendBytes(o, z.Records[za0015].Key)
+		o = msgp.AppendBytes(o, z.Records[za0015].Value)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AccountBatch) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Shard, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shard")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position")
+			return
+		}
+		for zb0002 > 0 {
+			z.Position.Epoch, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position", "Epoch")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Position.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position", "Term")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Position.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position", "Index")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Records")
+			return
+		}
+		if cap(z.Records) >= int(zb0003) {
+			z.Records = (z.Records)[:zb0003]
+		} else {
+			z.Records = make([]AccountRecord, zb0003)
+		}
+		for za0015 := range z.Records {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Records", za0015)
+				return
+			}
+			for zb0004 > 0 {
+				z.Records[za0015].Key, bts, err = msgp.ReadBytesBytes(bts, z.Records[za0015].Key)
+				if err != nil {
+					err = msgp.WrapError(err, "Records", za0015, "Key")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Records[za0015].Value, bts, err = msgp.ReadBytesBytes(bts, z.Records[za0015].Value)
+				if err != nil {
+					err = msgp.WrapError(err, "Records", za0015, "Value")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *AccountBatch) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0015 := range z.Records {
+		s += 1 + msgp.BytesPrefixSize + len(z.Records[za0015].Key) + msgp.BytesPrefixSize + len(z.Records[za0015].Value)
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *AccountCopy) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint16(o, z.Position.Epoch)
+	o = msgp.AppendUint64(o, z.Position.Term)
+	o = msgp.AppendUint64(o, z.Position.Index)
+	o = msgp.AppendBytes(o, z.Value)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AccountCopy) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position")
+			return
+		}
+		for zb0002 > 0 {
+			z.Position.Epoch, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position", "Epoch")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Position.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position", "Term")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Position.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position", "Index")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Value, bts, err = msgp.ReadBytesBytes(bts, z.Value)
+		if err != nil {
+			err = msgp.WrapError(err, "Value")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *AccountCopy) Msgsize() (s int) {
+	s = 1 + 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Value)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *AccountPage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
+	for za0001 := range z.Records {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendBytes(o, z.Records[za0001].Key)
+		o = msgp.AppendBytes(o, z.Records[za0001].Value)
+	}
+	o = msgp.AppendBytes(o, z.NextKey)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AccountPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Records")
+			return
+		}
+		if cap(z.Records) >= int(zb0002) {
+			z.Records = (z.Records)[:zb0002]
+		} else {
+			z.Records = make([]AccountRecord, zb0002)
+		}
+		for za0001 := range z.Records {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Records", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.Records[za0001].Key, bts, err = msgp.ReadBytesBytes(bts, z.Records[za0001].Key)
+				if err != nil {
+					err = msgp.WrapError(err, "Records", za0001, "Key")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Records[za0001].Value, bts, err = msgp.ReadBytesBytes(bts, z.Records[za0001].Value)
+				if err != nil {
+					err = msgp.WrapError(err, "Records", za0001, "Value")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NextKey, bts, err = msgp.ReadBytesBytes(bts, z.NextKey)
+		if err != nil {
+			err = msgp.WrapError(err, "NextKey")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *AccountPage) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Records {
+		s += 1 + msgp.BytesPrefixSize + len(z.Records[za0001].Key) + msgp.BytesPrefixSize + len(z.Records[za0001].Value)
+	}
+	s += msgp.BytesPrefixSize + len(z.NextKey)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *AccountRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, z.Key)
+	o = msgp.AppendBytes(o, z.Value)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AccountRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Key, bts, err = msgp.ReadBytesBytes(bts, z.Key)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Value, bts, err = msgp.ReadBytesBytes(bts, z.Value)
+		if err != nil {
+			err = msgp.WrapError(err, "Value")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *AccountRecord) Msgsize() (s int) {
+	s = 1 + msgp.BytesPrefixSize + len(z.Key) + msgp.BytesPrefixSize + len(z.Value)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *AccountsRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint16(o, z.Shard)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint16(o, z.After.Epoch)
+	o = msgp.AppendUint64(o, z.After.Term)
+	o = msgp.AppendUint64(o, z.After.Index)
+	o = msgp.AppendBytes(o, z.StartKey)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AccountsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Shard, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shard")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "After")
+			return
+		}
+		for zb0002 > 0 {
+			z.After.Epoch, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "After", "Epoch")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.After.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "After", "Term")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.After.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "After", "Index")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.StartKey, bts, err = msgp.ReadBytesBytes(bts, z.StartKey)
+		if err != nil {
+			err = msgp.WrapError(err, "StartKey")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *AccountsRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.StartKey)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *AwaitCertifiedReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
 	o = append(o, 0x91)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
-	for za0015 := range z.Spans {
-		o, err = z.Spans[za0015].MarshalMsg(o)
+	for za0001 := range z.Spans {
+		o, err = z.Spans[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Spans", za0015)
+			err = msgp.WrapError(err, "Spans", za0001)
 			return
 		}
 	}
@@ -43,10 +537,10 @@ func (z *AwaitCertifiedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		} else {
 			z.Spans = make([]Span, zb0002)
 		}
-		for za0015 := range z.Spans {
-			bts, err = z.Spans[za0015].UnmarshalMsg(bts)
+		for za0001 := range z.Spans {
+			bts, err = z.Spans[za0001].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Spans", za0015)
+				err = msgp.WrapError(err, "Spans", za0001)
 				return
 			}
 		}
@@ -68,8 +562,8 @@ func (z *AwaitCertifiedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AwaitCertifiedReply) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
-	for za0015 := range z.Spans {
-		s += z.Spans[za0015].Msgsize()
+	for za0001 := range z.Spans {
+		s += z.Spans[za0001].Msgsize()
 	}
 	return
 }
@@ -816,6 +1310,68 @@ func (z *Continuity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Continuity) Msgsize() (s int) {
 	s = 1 + msgp.BoolSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z CopyPosition) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint16(o, z.Epoch)
+	o = msgp.AppendUint64(o, z.Term)
+	o = msgp.AppendUint64(o, z.Index)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CopyPosition) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Epoch, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Term")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Index")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z CopyPosition) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -3841,12 +4397,17 @@ func (z SerialRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z ShardPosition) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *ShardPosition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint16(o, z.Epoch)
 	o = msgp.AppendUint64(o, z.NextSequence)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint16(o, z.Accounts.Epoch)
+	o = msgp.AppendUint64(o, z.Accounts.Term)
+	o = msgp.AppendUint64(o, z.Accounts.Index)
 	return
 }
 
@@ -3875,6 +4436,48 @@ func (z *ShardPosition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Accounts")
+			return
+		}
+		for zb0002 > 0 {
+			z.Accounts.Epoch, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Accounts", "Epoch")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Accounts.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Accounts", "Term")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Accounts.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Accounts", "Index")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3888,8 +4491,8 @@ func (z *ShardPosition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z ShardPosition) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint64Size
+func (z *ShardPosition) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

@@ -17,4 +17,6 @@ type ShardRequest struct {
 type ShardPosition struct {
 	Epoch        uint16
 	NextSequence uint64
+	// Accounts is the position of the shard's last AccountBatch, or zero.
+	Accounts CopyPosition
 }

@@ -83,11 +83,7 @@ func (s scenario) restoreShardBackups() {
 	backups := s.shard.cloneDisks()
 	s.issue(3)
 	s.forgetOrdersAfter(2)
-	for _, n := range s.shard.nodes {
-		for _, name := range s.sequencers.listNames() {
-			s.Block(n.Name, name)
-		}
-	}
+	s.blockShardFromSequencer()
 	restartWithDisks(s.shard.nodes, func(n *node) *simenv.Disk { return backups[n] })
 }
 
@@ -101,21 +97,15 @@ func TestShardWithOnlyOldDisksWaitsForOverride(t *testing.T) {
 	s.finish()
 }
 
-// No other node has a record of the deactivation, so nothing shows that the disks are old.
-func TestKnownIssueShardWithOnlyOldDisksForgetsDeactivation(t *testing.T) {
+func TestKnownIssueRollbackOfAShardLosesItsLaterOrders(t *testing.T) {
 	s := startScenario(t)
-	var account *shardapi.Account
-	s.createAccount(1, func(created *shardapi.Account) { account = created })
-	s.waitUntil("an account exists", s.isIdle)
-	s.Run(time.Second)
-	backups := s.shard.cloneDisks()
-	s.deactivateAccount(*account, func() {})
-	s.waitUntil("the account is deactivated", s.isIdle)
-	restartWithDisks(s.shard.nodes, func(n *node) *simenv.Disk { return backups[n] })
-	s.Run(10 * time.Second)
-	callUntilAnswered(s.client, shardapi.GetAccount, &shardapi.AccountRequest{ID: account.ID}, s.checkDeactivated)
+	rollBack := s.backUpGroup(s.shard)
+	s.issue(1)
+	rollBack()
+	s.acceptShardLoss()
+	s.rereadOrder(s.orders[2])
 	s.run(10 * time.Second)
-	testutil.ExpectFailure(t, s.violation, "after its deactivation")
+	testutil.ExpectFailure(t, s.violation, "I7 violated")
 }
 
 func TestOrderThatWouldReuseALoggedSequenceNumberNamesTheLoss(t *testing.T) {

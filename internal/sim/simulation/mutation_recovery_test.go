@@ -15,8 +15,10 @@ func listRecoveryMutations() []mutation {
 			"override not stored", "raftgroup/logrecord.go", "flags |= flagOverridePending", "flags |= 0",
 			raftTests, "TestDiskFromBeforeRestore", "timeout of",
 		},
-		{"shard's position unchecked", "shard/history.go", "case !s.state.isBehind(check.logged):", "case true:", ".", seeds, " violated"},
-		{"used epoch not skipped", "shard/history.go", "s.replica.RepeatOverride()", "s.checkedHistoryID = check.historyID", ".", seeds, " violated"},
+		{"shard's position unchecked", "shard/history.go", `case s.describeLoss(check.logged) == "":`, "case true:", ".", seeds, " violated"},
+		{"used epoch not skipped", "shard/history.go", "s.replica.RepeatOverride()", "check.logged = new(sequencerapi.ShardPosition)", ".", seeds, " violated"},
+		{"lost accounts not fetched", "shard/copier.go", "if !stored.IsAfter(progress.Position) ||", "if true ||", ".", seeds, "after its deactivation"},
+		{"deactivation revealed before its copy", "shard/copier.go", " && !pending.IsRequired", "", ".", "TestOnlyKeyChanges", "that the sequencer lacks"},
 		{"order from before an override finalized", "shard/override.go", "return overrideID != 0 &&", "return false &&", ".", seeds, "I5 violated"},
 		{
 			"log of a damaged state given up", "raftgroup/recovery.go", "errors.Is(cause, errStateCorrupt) || pebble.IsCorruptionError(cause)", "false",

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/raftgroup"
+	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/sim/simenv"
 )
 
@@ -40,6 +41,8 @@ func listLossKinds() []lossKind {
 type recovery struct {
 	*workload
 	backups map[*node][]*simenv.Disk // of all earlier histories
+	// deactivatedIDs holds the accounts whose deactivation was acknowledged.
+	deactivatedIDs []shardapi.AccountID
 }
 
 func (c *cluster) runRecoveries() {
@@ -50,6 +53,7 @@ func (c *cluster) runRecoveries() {
 	for range subscriberCount {
 		r.runSubscriber(nil)
 	}
+	r.runAccountChanges(1)
 	r.injectFaults(func() {})
 	for count := 1 + c.Random.IntN(maxLossCount); count > 0 && c.violation == nil; count-- {
 		if r.recoverFromLoss([]*group{c.shard, c.shard, c.sequencers}[c.Random.IntN(3)]); c.isHalted() {
@@ -58,6 +62,9 @@ func (c *cluster) runRecoveries() {
 		}
 	}
 	r.stop()
+	for _, id := range r.deactivatedIDs {
+		r.rereadAccount(id)
+	}
 	c.checkRecovery(r.isFinished)
 }
 

@@ -1,0 +1,60 @@
+package sequencerapi
+
+import (
+	"cmp"
+
+	"heliotrope.example/mtca/internal/rpc"
+)
+
+//msgp:vartuple CopyPosition AccountRecord AccountBatch AccountCopy AccountsRequest AccountPage
+
+// MaxAccountBatchBytes is the size of keys and values at which an AccountBatch or an AccountPage ends.
+const MaxAccountBatchBytes = 256 << 10
+
+// The sequencer holds a copy of each shard's account records, which outlasts a rollback of that shard.
+var (
+	// StoreAccounts returns the highest position of the shard's batches. A batch below it has no effect.
+	StoreAccounts = rpc.NewMethod[AccountBatch, CopyPosition](208, "sequencer.StoreAccounts", rpc.RoleShard)
+	// ListAccounts is linearizable.
+	ListAccounts = rpc.NewMethod[AccountsRequest, AccountPage](209, "sequencer.ListAccounts", rpc.RoleShard)
+)
+
+// CopyPosition identifies a state of a shard by its epoch and its last applied Raft entry.
+type CopyPosition struct {
+	Epoch       uint16
+	Term, Index uint64
+}
+
+// IsAfter reports whether p is a later state than other. Epochs order the histories, whose terms depend on a clock.
+func (p CopyPosition) IsAfter(other CopyPosition) bool {
+	return cmp.Or(cmp.Compare(p.Epoch, other.Epoch), cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index)) > 0
+}
+
+// AccountRecord is a key and a value of a shard's state database. The sequencer does not interpret them.
+type AccountRecord struct{ Key, Value []byte }
+
+// AccountBatch holds records of the state at Position.
+type AccountBatch struct {
+	Shard    uint16
+	Position CopyPosition
+	Records  []AccountRecord
+}
+
+// AccountCopy is the value of a record with the position of its batch, as the sequencer stores it.
+type AccountCopy struct {
+	Position CopyPosition
+	Value    []byte
+}
+
+// AccountsRequest asks for the records from StartKey on whose last batch had a position beyond After.
+type AccountsRequest struct {
+	Shard    uint16
+	After    CopyPosition
+	StartKey []byte
+}
+
+// AccountPage holds records in the order of their keys. NextKey is the next request's StartKey, or empty at the end.
+type AccountPage struct {
+	Records []AccountRecord
+	NextKey []byte
+}

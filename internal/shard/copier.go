@@ -1,0 +1,178 @@
+package shard
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"heliotrope.example/mtca/internal/longpoll"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+)
+
+const (
+	// maxPendingCopyCount bounds the records that accumulate while the sequencer is unreachable.
+	maxPendingCopyCount = 1 << 16
+	// invalidHistoryID identifies no history.
+	invalidHistoryID = math.MaxUint64
+)
+
+var errCopyPending = fmt.Errorf("%w: the sequencer has not stored the latest change of the account", rpc.ErrUnavailable)
+
+// copier sends changed account records to the sequencer, and fetches them after a rollback of the shard.
+// It has one call or command in flight.
+type copier struct {
+	*leader
+	isBusy bool
+	// isFailing means that the sequencer did not store the last batch.
+	isFailing   bool
+	heldReplies *longpoll.Queue
+}
+
+// awaitCopy calls done once the current value of key may be revealed: when the sequencer has it or, unless
+// its copy is required, has failed to store a batch.
+func (c *copier) awaitCopy(key []byte, done func(error)) {
+	writeIndex := c.state.pendingCopies[string(key)].WriteIndex
+	c.resume()
+	c.heldReplies.Wait(func() bool {
+		pending, isPending := c.state.pendingCopies[string(key)]
+		return c.stopped || !isPending || pending.CopiedIndex >= writeIndex || c.isFailing && !pending.IsRequired
+	}, func(isReady bool) {
+		switch {
+		case c.stopped: // The replica may have loaded an earlier state.
+			done(rpc.NotLeaderError{})
+		case isReady:
+			done(nil)
+		default:
+			done(errCopyPending)
+		}
+	})
+}
+
+// replyAfterCopy replies with result, which reveals the current value of key.
+func replyAfterCopy[Reply any](l *leader, key []byte, result *Reply, reply func(*Reply, error)) {
+	l.copier.awaitCopy(key, func(err error) { reply(result, err) })
+}
+
+// resume sends a batch if there are pending copies.
+func (c *copier) resume() {
+	if c.stopped || c.isBusy || len(c.state.pendingCopies) == 0 || !c.isHistoryChecked() {
+		return
+	}
+	batch := &sequencerapi.AccountBatch{Shard: c.config.Number, Position: sequencerapi.CopyPosition{Epoch: c.state.getLastStream().Epoch}}
+	batch.Position.Term, batch.Position.Index = c.replica.GetAppliedPosition()
+	var err error
+	if batch.Records, err = c.state.readPendingRecords(c.replica.State()); c.reportReadError(err) != nil {
+		return
+	}
+	c.isBusy = true
+	sequencerapi.StoreAccounts.Go(c.config.Sequencer, batch, historyTimeout, func(stored *sequencerapi.CopyPosition, err error) {
+		c.after(0, func() {
+			if c.isFailing = err != nil; c.isFailing {
+				c.logger.Debug("copying account records failed", "error", err)
+				c.finish(err)
+				return
+			}
+			c.recordBatch(batch, *stored)
+		})
+	})
+}
+
+// readPendingRecords returns one batch. Accounts sort before claims, so the sequencer has no claim without its new account.
+func (s *state) readPendingRecords(reader pebble.Reader) (records []sequencerapi.AccountRecord, err error) {
+	byteCount := 0
+	for _, key := range slices.Sorted(maps.Keys(s.pendingCopies)) {
+		value, closer, err := reader.Get([]byte(key))
+		if err != nil {
+			return nil, err
+		}
+		records = append(records, sequencerapi.AccountRecord{Key: []byte(key), Value: bytes.Clone(value)})
+		byteCount += len(key) + len(value)
+		if err := closer.Close(); err != nil || byteCount >= sequencerapi.MaxAccountBatchBytes {
+			return records, err
+		}
+	}
+	return records, nil
+}
+
+// recordBatch commits the sequencer's reply to batch.
+func (c *copier) recordBatch(batch *sequencerapi.AccountBatch, stored sequencerapi.CopyPosition) {
+	if stored != batch.Position {
+		// A deposed leader cannot commit this. Otherwise stored belongs to a lost history, which the last check did not see.
+		c.proposeProgress(&copyProgress{CheckedHistoryID: invalidHistoryID, Position: c.state.metadata.CopyPosition})
+		return
+	}
+	progress := &copyProgress{CheckedHistoryID: c.state.metadata.CheckedHistoryID, Position: stored}
+	for _, record := range batch.Records {
+		progress.Keys = append(progress.Keys, record.Key)
+	}
+	c.proposeProgress(progress)
+}
+
+func (c *copier) proposeProgress(progress *copyProgress) {
+	c.propose(commandCertified, &certifiedCommand{CopyProgress: progress}, c.finish)
+}
+
+// finish ends the work in flight.
+func (c *copier) finish(err error) {
+	var delay time.Duration
+	if err != nil {
+		delay = retryDelay
+	}
+	c.heldReplies.Notify()
+	c.after(delay, func() {
+		c.isBusy = false
+		c.resume()
+	})
+}
+
+// completeHistoryCheck fetches the records that a rollback has lost, if any, and then commits that the history
+// is checked. stored is the position of the sequencer's copy.
+func (c *copier) completeHistoryCheck(historyID uint64, stored sequencerapi.CopyPosition) {
+	if c.isBusy {
+		return
+	}
+	c.isBusy = true
+	c.after(0, func() {
+		progress := &copyProgress{CheckedHistoryID: historyID, Position: c.state.metadata.CopyPosition}
+		if !stored.IsAfter(progress.Position) || !c.replica.LacksEntry(stored.Term, stored.Index) {
+			c.proposeProgress(progress)
+			return
+		}
+		c.logger.Warn("fetching the lost changes of accounts from the sequencer", "after", progress.Position, "until", stored)
+		c.restorePages(&sequencerapi.AccountsRequest{Shard: c.config.Number, After: progress.Position}, func() {
+			progress.Position = stored
+			c.proposeProgress(progress)
+		})
+	})
+}
+
+// restorePages commits the records of request. No account changes before the history is checked, so after a failure
+// any leader may start again from the first page.
+func (c *copier) restorePages(request *sequencerapi.AccountsRequest, done func()) {
+	sequencerapi.ListAccounts.Go(c.config.Sequencer, request, callTimeout, func(page *sequencerapi.AccountPage, err error) {
+		continueRestore := func(err error) {
+			switch {
+			case err != nil || c.stopped:
+				c.finish(err)
+			case len(page.NextKey) == 0:
+				done()
+			default:
+				request.StartKey = page.NextKey
+				c.restorePages(request, done)
+			}
+		}
+		c.after(0, func() {
+			if err != nil || len(page.Records) == 0 {
+				continueRestore(err)
+				return
+			}
+			c.propose(commandRestoreAccounts, page, continueRestore)
+		})
+	})
+}

@@ -1,0 +1,87 @@
+package shard
+
+import (
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/tinylib/msgp/msgp"
+
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+)
+
+func (s *Shard) registerAccountHandlers(mux *rpc.Mux) {
+	registerHandler(s, mux, shardapi.GetAccount, synchronizeAccountRead[shardapi.AccountRequest](s),
+		func(request *shardapi.AccountRequest, reply func(*shardapi.AccountReply, error)) error {
+			return s.respondWithAccount(request.ID, reply)
+		})
+	registerHandler(s, mux, shardapi.UpdateAccount, synchronizeAccountWrite[*shardapi.Account](s, commandUpdateAccount),
+		func(account *shardapi.Account, reply func(*shardapi.AccountReply, error)) error {
+			return s.respondWithAccount(account.ID, reply)
+		})
+	registerHandler(s, mux, shardapi.GetKeyClaim, synchronizeAccountRead[shardapi.KeyRequest](s),
+		func(request *shardapi.KeyRequest, reply func(*shardapi.KeyClaim, error)) error {
+			return s.respondWithClaim(request.Thumbprint, reply)
+		})
+	registerHandler(s, mux, shardapi.ClaimKey, synchronizeAccountWrite[*shardapi.ClaimRequest](s, commandClaimKey),
+		func(request *shardapi.ClaimRequest, reply func(*shardapi.KeyClaim, error)) error {
+			defer s.keyHashWaiters.Notify()
+			return s.respondWithClaim(request.Thumbprint, reply)
+		})
+	registerHandler(s, mux, shardapi.ListKeyHashes, synchronizeRead[shardapi.KeyHashesRequest](s), s.respondWithKeyHashes)
+}
+
+// synchronizeAccountRead refuses a read while the accounts may be those of old disks. A follower's error names the leader.
+func synchronizeAccountRead[Request any](s *Shard) func(*Request, func(error)) {
+	return func(_ *Request, done func(error)) {
+		if s.leader != nil && !s.isHistoryChecked() {
+			done(errHistoryUnchecked)
+			return
+		}
+		s.replica.Read(done)
+	}
+}
+
+func synchronizeAccountWrite[Request msgp.Marshaler](s *Shard, kind byte) func(Request, func(error)) {
+	return func(request Request, done func(error)) {
+		switch pendingCount := len(s.state.pendingCopies); {
+		case s.leader != nil && !s.isHistoryChecked():
+			done(errHistoryUnchecked)
+		case s.leader != nil && pendingCount >= maxPendingCopyCount:
+			done(fmt.Errorf("%w: %d account records await the sequencer", rpc.ErrOverloaded, pendingCount))
+		default:
+			s.propose(kind, request, done)
+		}
+	}
+}
+
+func (s *Shard) respondWithClaim(thumbprint shardapi.Thumbprint, reply func(*shardapi.KeyClaim, error)) error {
+	claim, err := getKeyClaim(s.replica.State(), thumbprint)
+	if err == nil {
+		replyAfterCopy(s.leader, makeClaimKey(thumbprint), claim, reply)
+	}
+	return err
+}
+
+func (s *Shard) respondWithAccount(id shardapi.AccountID, reply func(*shardapi.AccountReply, error)) error {
+	var account *shardapi.Account
+	l := s.leader
+	release := func(err error) {
+		if err != nil {
+			reply(nil, err)
+			return
+		}
+		s.leases.release(account, func() { reply(&shardapi.AccountReply{Account: account}, nil) })
+	}
+	s.queueRead(&s.accountReads, func(reader pebble.Reader) (err error) {
+		account, err = getAccount(reader, id)
+		return err
+	}, func(err error) {
+		if err != nil {
+			release(err)
+			return
+		}
+		l.copier.awaitCopy(makeAccountKey(id), release)
+	})
+	return nil
+}

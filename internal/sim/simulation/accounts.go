@@ -1,0 +1,37 @@
+package simulation
+
+import (
+	"math"
+
+	"heliotrope.example/mtca/internal/shard/shardapi"
+)
+
+// runAccountChanges registers and deactivates accounts, from number on. No loss of the shard alone may undo a
+// deactivation, so it also rereads an earlier account, at any time.
+func (r *recovery) runAccountChanges(number byte) {
+	if r.stopped || number == math.MaxUint8 {
+		return
+	}
+	r.createAccount(number, func(created *shardapi.Account) {
+		account := *created
+		account.Deactivated = true
+		callUntilAnswered(r.client, shardapi.UpdateAccount, &account, func(reply *shardapi.AccountReply) {
+			if reply.Account != nil { // A registration is acknowledged even if the sequencer is unreachable.
+				r.checkDeactivated(reply)
+				r.deactivatedIDs = append(r.deactivatedIDs, account.ID)
+			}
+			r.process.After(r.DrawDuration(maxThinkTime), func() { r.runAccountChanges(number + 1) })
+		})
+	})
+	if len(r.deactivatedIDs) > 0 {
+		r.rereadAccount(r.deactivatedIDs[len(r.deactivatedIDs)-1])
+	}
+}
+
+func (r *recovery) rereadAccount(id shardapi.AccountID) {
+	callUntilAnswered(r.client, shardapi.GetAccount, &shardapi.AccountRequest{ID: id}, func(reply *shardapi.AccountReply) {
+		if !r.sequencers.hasLostData {
+			r.checkDeactivated(reply)
+		}
+	})
+}
