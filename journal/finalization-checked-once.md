@@ -10,7 +10,6 @@ A poll could resume the order for up to 8 hours without either.
 repeats its checks of the account and the key, and a refusal makes the order `invalid`. An attempt lasts at most 3.4 s, which bounds the
 age of a check. An entry that the shard has stored has its sequence number, and is logged unless the sequencer has blocked its key.
 
-**Still open.** A later test paused the order's shard during an attempt, and the entry was stored after an acknowledged deactivation. A shorter attempt would not help,
-since the request waits in the shard's socket. The deactivation would have to write to every shard, and would then fail whenever one is down. That was not built.
+That bound did not hold for a request that [waits in the socket of a paused shard](entry-outlived-deactivation.md).
 
 **Tests.** `TestFinalizationInProgressMeetsLaterRestrictions`, `TestResumedFinalizationChecksItsKey`.

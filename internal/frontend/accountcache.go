@@ -57,6 +57,17 @@ func (f *Frontend) getLeasedAccount(e *exchange, id shardapi.AccountID) (*accoun
 	return lease.account, nil
 }
 
+// getAccountWithLease returns the account, or nil if it does not exist, and the start of a lease on it
+// that is less than maxAge before the call.
+func (f *Frontend) getAccountWithLease(id shardapi.AccountID, maxAge, timeout time.Duration) (*account, time.Time, error) {
+	if lease, found := f.accounts.GetIfPresent(id); found && time.Since(lease.startTime) < maxAge {
+		return lease.account, lease.startTime, nil
+	}
+	startTime := time.Now()
+	fetched, err := f.fetchAccount(id, timeout)
+	return fetched, startTime, err
+}
+
 // fetchAccount returns the current version of the account, or nil if it does not exist.
 func (f *Frontend) fetchAccount(id shardapi.AccountID, timeout time.Duration) (*account, error) {
 	shard := f.getShard(id.Shard())

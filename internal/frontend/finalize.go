@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -17,8 +18,13 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// commitAttemptCount divides commitTimeout into attempts that each outlast shardapi.MaxWait.
-const commitAttemptCount = 3
+const (
+	// commitAttemptCount divides commitTimeout into attempts that each outlast shardapi.MaxWait.
+	commitAttemptCount = 3
+	attemptTimeout     = commitTimeout / commitAttemptCount
+)
+
+var errLateEntry = fmt.Errorf("%w: the entry did not reach the shard's leader within the lease on its account", rpc.ErrUnavailable)
 
 // finalizeOrder implements RFC 8555, Section 7.4. A repeated request, even with another CSR,
 // returns the order that the first one finalized.
@@ -103,13 +109,29 @@ func (f *Frontend) repeatRequestChecks(owner shardapi.AccountID, publicKeyInfo [
 	if e.account, err = f.getLeasedAccount(e, owner); err != nil {
 		return err
 	}
-	if e.account == nil {
-		return acme.NewProblem(acme.AccountDoesNotExist, "the order's account does not exist")
-	}
-	if err := cmp.Or(f.checkAccountStatus(e.account), f.CheckBlockedKeys()); err != nil {
+	if err := cmp.Or(f.checkOrderAccount(e.account), f.CheckBlockedKeys()); err != nil {
 		return err
 	}
 	return f.checkCertificateKey(e, publicKeyInfo)
+}
+
+// checkOrderAccount is checkAccountStatus for an owner that may be nil.
+func (f *Frontend) checkOrderAccount(owner *account) error {
+	if owner == nil {
+		return acme.NewProblem(acme.AccountDoesNotExist, "the order's account does not exist")
+	}
+	return f.checkAccountStatus(owner)
+}
+
+// leaseOrderAccount checks the account of order, and returns until when that check holds on the clock of the order's shard.
+func (f *Frontend) leaseOrderAccount(order *shardapi.Order, clock clockReading, maxLeaseAge time.Duration) (*shardapi.LeaderTime, error) {
+	owner, startTime, err := f.getAccountWithLease(order.Account, maxLeaseAge, attemptTimeout)
+	if err != nil {
+		return nil, err
+	}
+	end := clock.convertTime(startTime)
+	end.Monotonic += shardapi.AccountLease
+	return &end, f.checkOrderAccount(owner)
 }
 
 // newFinalizationJob takes the start of the request that passed checkReadyOrder, or the zero time to resume a finalization.
@@ -119,9 +141,12 @@ func (f *Frontend) newFinalizationJob(e *exchange, state *shardapi.OrderState, p
 	send := func(request *shardapi.FinalizeRequest, timeout time.Duration) (*reply, error) {
 		request.Issuance.Order, request.Issuance.PublicKeyInfo = id, publicKeyInfo
 		current, err := shardapi.FinalizeOrder.Call(f.getShard(id.Shard()), request, timeout)
-		switch {
-		case err != nil:
+		if err != nil {
 			return nil, err
+		}
+		switch f.leaderClocks.recordReading(id.Shard(), current.LeaderTime); {
+		case current.IsLate:
+			return nil, errLateEntry
 		case current.State == nil:
 			return nil, newNotFound("order")
 		case current.State.Serial != 0 && request.Stage == shardapi.FinalizationSequenced:
@@ -152,15 +177,22 @@ func (f *Frontend) newFinalizationJob(e *exchange, state *shardapi.OrderState, p
 				jobID := shardapi.NewJobID()
 				issuance.HasPassedLimit = reservation.HasExemption()
 				wasSent := false
-				for range commitAttemptCount {
-					var request *shardapi.FinalizeRequest
-					if request, err = f.prepareIssuance(&state.Order, issuance, publicKeyInfo, requestTime); err != nil {
-						break
+				attemptCommit := func(maxLeaseAge time.Duration) (*reply, error) {
+					request, err := f.prepareIssuance(&state.Order, issuance, publicKeyInfo, requestTime, maxLeaseAge)
+					if err != nil {
+						return nil, err
 					}
 					if request.Stage == shardapi.FinalizationSequenced {
 						request.Job, wasSent = jobID, true
 					}
-					if current, err = send(request, commitTimeout/commitAttemptCount); !errors.Is(err, rpc.ErrUnavailable) {
+					return send(request, attemptTimeout)
+				}
+				deadline := time.Now().Add(commitTimeout)
+				for range commitAttemptCount {
+					if current, err = attemptCommit(shardapi.AccountLease); errors.Is(err, errLateEntry) {
+						current, err = attemptCommit(0)
+					}
+					if !errors.Is(err, rpc.ErrUnavailable) || time.Now().After(deadline) {
 						break
 					}
 				}
@@ -190,11 +222,19 @@ func (f *Frontend) checkCAA(ctx context.Context, accountURL string, state *shard
 // prepareIssuance checks the order against the current policy, and adds the log entry to issuance. The checks
 // of the finalize request count only for slowCheckDelay after requestTime, while that request is still unanswered.
 func (f *Frontend) prepareIssuance(
-	order *shardapi.Order, issuance shardapi.Issuance, publicKeyInfo []byte, requestTime time.Time,
+	order *shardapi.Order, issuance shardapi.Issuance, publicKeyInfo []byte, requestTime time.Time, maxLeaseAge time.Duration,
 ) (*shardapi.FinalizeRequest, error) {
+	clock, err := f.readLeaderClock(order.ID, attemptTimeout)
+	if err != nil {
+		return nil, err
+	}
 	settings, err := f.getIssuanceSettings()
 	if err == nil && time.Since(requestTime) >= slowCheckDelay {
 		err = f.repeatRequestChecks(order.Account, publicKeyInfo)
+	}
+	var leaseEnd *shardapi.LeaderTime
+	if err == nil {
+		leaseEnd, err = f.leaseOrderAccount(order, clock, maxLeaseAge)
 	}
 	if err == nil {
 		issuance.Entry, err = settings.Policy.BuildEntry(order.Profile, order.Identifiers, publicKeyInfo, f.config.Clock.Now())
@@ -209,6 +249,6 @@ func (f *Frontend) prepareIssuance(
 	}
 	issuance.LeafHash = mtc.HashLeaf(issuance.Entry)
 	return &shardapi.FinalizeRequest{
-		Stage: shardapi.FinalizationSequenced, Issuance: issuance, WaitMilliseconds: uint16(shardapi.MaxWait.Milliseconds()),
+		Stage: shardapi.FinalizationSequenced, Issuance: issuance, WaitMilliseconds: uint16(shardapi.MaxWait.Milliseconds()), LeaseEnd: leaseEnd,
 	}, err
 }

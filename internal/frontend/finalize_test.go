@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -224,21 +223,32 @@ func TestKnownIssueFinalizationNeedsTheShardOfItsKey(t *testing.T) {
 	testutil.RequireNoError(t, node.finalize(owner, order, generateKeyOnShard(0)))
 }
 
-func TestKnownIssueEntryInFlightOutlivesADeactivation(t *testing.T) {
+func TestEntryInFlightDoesNotOutliveADeactivation(t *testing.T) {
 	node, _ := startNodes(t, 1)
 	owner := node.registerAccount(generateKey())
-	order, forwarded := node.prepareOrder(owner, "a.test"), make(chan error, 1)
-	node.shards[0].interceptOnce(shardapi.FinalizeOrder.ID(), func(forward func() ([]byte, error)) ([]byte, error) {
-		deactivationError := node.post(owner, owner.URL, acme.AccountRequest{Status: acme.StatusDeactivated}, nil)
-		defer func() { forwarded <- deactivationError }()
-		return forward()
-	})
-	t.Log(node.finalize(owner, order, generateKey()))
-	testutil.RequireNoError(t, <-forwarded)
-	var violation error
-	state := testutil.Must(shardapi.GetOrder.Call(node.getShard(0), &shardapi.OrderRequest{ID: getOrderID(order)}, responseTimeout)).State
-	if state.Finalization.Stage == shardapi.FinalizationSequenced {
-		violation = errors.New("the entry was stored after the deactivation")
+	for _, expected := range []acme.Status{acme.StatusValid, acme.StatusInvalid} {
+		order, forwarded := node.prepareOrder(owner, "a.test"), make(chan error, 1)
+		node.shards[0].interceptOnce(shardapi.FinalizeOrder.ID(), func(forward func() ([]byte, error)) ([]byte, error) {
+			var deactivationError error
+			if expected == acme.StatusValid {
+				time.Sleep(shardapi.AccountLease)
+			} else {
+				deactivationError = node.post(owner, owner.URL, acme.AccountRequest{Status: acme.StatusDeactivated}, nil)
+			}
+			defer func() { forwarded <- deactivationError }()
+			return forward()
+		})
+		t.Log(node.finalize(owner, order, generateKey()))
+		testutil.RequireNoError(t, <-forwarded)
+		node.waitForOrder(order, expected)
 	}
-	testutil.ExpectFailure(t, violation, "after the deactivation")
+}
+
+func TestConvertedTimeAllowsForDifferentClockRates(t *testing.T) {
+	reading := clockReading{shardapi.LeaderTime{Monotonic: time.Minute}, time.Now()}
+	for offset, expected := range map[time.Duration]time.Duration{10 * time.Second: 69 * time.Second, -10 * time.Second: 49 * time.Second} {
+		if actual := reading.convertTime(reading.receiptTime.Add(offset)).Monotonic; actual != expected {
+			t.Errorf("the offset %v gives %v, expected %v", offset, actual, expected)
+		}
+	}
 }

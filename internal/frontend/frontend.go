@@ -98,15 +98,16 @@ type Frontend struct {
 	directoryLink        string
 	overloadedBody       []byte
 
-	nonces      *nonce.Issuer
-	verifier    *sigverify.Verifier
-	accounts    *accountCache
-	subtrees    *subtreeCache
-	recent      recentOrders
-	blockedKeys blockedKeySet
-	limiter     *quota.Limiter
-	router      *routing.Router
-	gate        *admission.Gate
+	nonces       *nonce.Issuer
+	verifier     *sigverify.Verifier
+	accounts     *accountCache
+	subtrees     *subtreeCache
+	recent       recentOrders
+	leaderClocks leaderClocks
+	blockedKeys  blockedKeySet
+	limiter      *quota.Limiter
+	router       *routing.Router
+	gate         *admission.Gate
 	// Finalizations have their own slots, so that sites that hang delay no validated order.
 	requestSlots, validationSlots, finalizationSlots *admission.Slots
 	landmarkSlots                                    *admission.Slots

@@ -131,13 +131,7 @@ func (s *Shard) registerHandlers(mux *rpc.Mux) {
 	registerHandler(s, mux, shardapi.GetOrder, synchronizeTimedRead[shardapi.OrderRequest](s), s.respondToOrderRead)
 	registerHandler(s, mux, shardapi.GetAuthorization, synchronizeTimedRead[shardapi.AuthorizationID](s), s.respondToAuthorizationRead)
 	registerHandler(s, mux, shardapi.RecordValidation, s.proposeValidation, s.respondToValidation)
-	registerHandler(s, mux, shardapi.FinalizeOrder, s.proposeFinalization,
-		func(request *shardapi.FinalizeRequest, reply func(*shardapi.OrderReply, error)) error {
-			if s.leader.handleBacklogGrowth(); s.leader == nil {
-				return errors.New("reading the backlog failed") // The replica has halted.
-			}
-			return s.respondWithOrder(&shardapi.OrderRequest{ID: request.Issuance.Order, WaitMilliseconds: request.WaitMilliseconds}, reply)
-		})
+	shardapi.FinalizeOrder.Handle(mux, s.handleFinalization)
 	registerHandler(s, mux, shardapi.GetIssuance, synchronizeRead[shardapi.Position](s),
 		respondWith(func(position *shardapi.Position) (*shardapi.IssuanceReply, error) {
 			issuance, err := getIssuance(s.replica.State(), *position)
@@ -222,6 +216,23 @@ func (s *Shard) respondToValidation(request *shardapi.ValidationRequest, reply f
 	return err
 }
 
+// handleFinalization reports a missed LeaseEnd as a reply, because a caller would repeat the same request after an error.
+func (s *Shard) handleFinalization(request *shardapi.FinalizeRequest, reply func(*shardapi.OrderReply, error)) {
+	newHandler(s, s.proposeFinalization, s.respondToFinalization)(request, func(result *shardapi.OrderReply, err error) {
+		if errors.Is(err, errLeaseEnded) { // This runs on the loop.
+			result, err = &shardapi.OrderReply{LeaderTime: s.getLeaderTime(), IsLate: true}, nil
+		}
+		reply(result, err)
+	})
+}
+
+func (s *Shard) respondToFinalization(request *shardapi.FinalizeRequest, reply func(*shardapi.OrderReply, error)) error {
+	if s.leader.handleBacklogGrowth(); s.leader == nil {
+		return errors.New("reading the backlog failed") // The replica has halted.
+	}
+	return s.respondWithOrder(&shardapi.OrderRequest{ID: request.Issuance.Order, WaitMilliseconds: request.WaitMilliseconds}, reply)
+}
+
 func (s *Shard) proposeFinalization(request *shardapi.FinalizeRequest, done func(error)) {
 	s.proposeTimed(commandFinalizeOrder, request, done, func(l *leader) (shardapi.OrderID, error) {
 		err := l.checkIssuance(request)
@@ -229,7 +240,8 @@ func (s *Shard) proposeFinalization(request *shardapi.FinalizeRequest, done func
 			err = errHistoryUnchecked
 		}
 		if err == nil {
-			err = l.admitFinalization()
+			err = cmp.Or(l.admitFinalization(), s.checkLease(request.LeaseEnd))
+			request.LeaseEnd = nil // The command does not need it.
 		}
 		if err == nil {
 			err = s.reportReadError(s.state.failIfOverridden(s.replica.State(), request, s.replica.GetOverrideID()))
@@ -267,7 +279,7 @@ func (s *Shard) respondWithOrder(request *shardapi.OrderRequest, reply func(*sha
 	if err != nil {
 		return err
 	}
-	result := &shardapi.OrderReply{State: current, Congested: s.queueDelay > congestionDelay, IsEstablished: s.state.isEstablished()}
+	result := &shardapi.OrderReply{State: current, Congested: s.queueDelay > congestionDelay, IsEstablished: s.state.isEstablished(), LeaderTime: s.getLeaderTime()}
 	switch {
 	case current == nil || current.Finalization.Stage != shardapi.FinalizationSequenced:
 	case mustWait(request, current):

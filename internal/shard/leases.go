@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"time"
 
 	"heliotrope.example/mtca/internal/eventloop"
@@ -44,4 +45,20 @@ func (t *leaseTracker) release(account *shardapi.Account, reply func()) {
 		}
 	}
 	reply()
+}
+
+var errLeaseEnded = errors.New("the frontend's lease on the account has ended")
+
+// getLeaderTime requires that this replica leads, and so has applied an entry of its term.
+func (s *Shard) getLeaderTime() shardapi.LeaderTime {
+	term, _ := s.replica.GetAppliedPosition()
+	return shardapi.LeaderTime{Term: term, Monotonic: s.loop.Monotonic()}
+}
+
+// checkLease accepts a nil end, which frontends of the first version send.
+func (s *Shard) checkLease(end *shardapi.LeaderTime) error {
+	if now := s.getLeaderTime(); end != nil && (end.Term != now.Term || end.Monotonic <= now.Monotonic) {
+		return errLeaseEnded
+	}
+	return nil
 }

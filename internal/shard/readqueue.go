@@ -80,6 +80,7 @@ func (s *Shard) respondToOrderRead(request *shardapi.OrderRequest, reply func(*s
 	if s.state.orders.coversWithSources(request.ID) {
 		return s.respondWithOrder(request, reply)
 	}
+	leaderTime := s.getLeaderTime()
 	queueOrderRead(s, func(view *state, reader pebble.Reader) (*shardapi.OrderReply, error) {
 		if request.WithIssuance {
 			if result, err := readValidOrder(reader, request.ID); result != nil || err != nil {
@@ -87,7 +88,7 @@ func (s *Shard) respondToOrderRead(request *shardapi.OrderRequest, reply func(*s
 			}
 		}
 		current, err := view.getOrderState(reader, request.ID)
-		return &shardapi.OrderReply{State: current}, err
+		return &shardapi.OrderReply{State: current, LeaderTime: leaderTime}, err
 	}, func(result *shardapi.OrderReply, err error) {
 		if err == nil && result.State != nil && mustWait(request, result.State) {
 			newHandler(s, synchronizeTimedRead[shardapi.OrderRequest](s), s.respondWithOrder)(request, reply)

@@ -415,6 +415,25 @@ func TestDeactivationIsWithheldUntilLeasesExpire(t *testing.T) {
 	}
 }
 
+func TestEntryIsAcceptedOnlyWithinItsLeaseAndTerm(t *testing.T) {
+	f := newFixture(t)
+	order := f.createReadyOrder("a.test")
+	finalizeAfter := func(delay func()) (isLate bool) {
+		request := f.newFinalizeRequest(order, shardapi.FinalizationSequenced, "key")
+		request.LeaseEnd = &f.checkStatus(order, acme.StatusReady).LeaderTime
+		request.LeaseEnd.Monotonic += time.Minute
+		delay()
+		return call(f, shardapi.FinalizeOrder, request).IsLate
+	}
+	restart := func() {
+		f.machine.Kill()
+		f.machine.Start()
+	}
+	if !finalizeAfter(func() { f.world.Run(time.Minute) }) || !finalizeAfter(restart) || finalizeAfter(func() {}) {
+		t.Error("expected a refusal after the lease and in another term, and none otherwise")
+	}
+}
+
 func TestRecordsExpireAtABoundedRate(t *testing.T) {
 	f := newFixture(t)
 	order := f.createReadyOrder("a.test")

@@ -1092,8 +1092,8 @@ func (z FinalizationStage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FinalizeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint8(o, uint8(z.Stage))
 	o, err = z.Issuance.MarshalMsg(o)
 	if err != nil {
@@ -1111,6 +1111,14 @@ func (z *FinalizeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint16(o, z.WaitMilliseconds)
 	o = msgp.AppendUint32(o, uint32(z.Job))
+	if z.LeaseEnd == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.LeaseEnd.Term)
+		o = msgp.AppendDuration(o, z.LeaseEnd.Monotonic)
+	}
 	return
 }
 
@@ -1182,6 +1190,51 @@ func (z *FinalizeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.LeaseEnd = nil
+		} else {
+			if z.LeaseEnd == nil {
+				z.LeaseEnd = new(LeaderTime)
+			}
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LeaseEnd")
+				return
+			}
+			for zb0004 > 0 {
+				z.LeaseEnd.Term, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LeaseEnd", "Term")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.LeaseEnd.Monotonic, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LeaseEnd", "Monotonic")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1203,6 +1256,11 @@ func (z *FinalizeRequest) Msgsize() (s int) {
 		s += z.Problem.Msgsize()
 	}
 	s += msgp.Uint16Size + msgp.Uint32Size
+	if z.LeaseEnd == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Uint64Size + msgp.DurationSize
+	}
 	return
 }
 
@@ -1777,6 +1835,59 @@ func (z *KeyRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z LeaderTime) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Term)
+	o = msgp.AppendDuration(o, z.Monotonic)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LeaderTime) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Term")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Monotonic, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Monotonic")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z LeaderTime) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ListOrdersReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -2148,8 +2259,8 @@ func (z *OrderID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *OrderReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	if z.State == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -2170,6 +2281,11 @@ func (z *OrderReply) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Congested)
 	o = msgp.AppendBool(o, z.IsEstablished)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.LeaderTime.Term)
+	o = msgp.AppendDuration(o, z.LeaderTime.Monotonic)
+	o = msgp.AppendBool(o, z.IsLate)
 	return
 }
 
@@ -2236,6 +2352,48 @@ func (z *OrderReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LeaderTime")
+			return
+		}
+		for zb0002 > 0 {
+			z.LeaderTime.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LeaderTime", "Term")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.LeaderTime.Monotonic, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LeaderTime", "Monotonic")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsLate, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsLate")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2261,7 +2419,7 @@ func (z *OrderReply) Msgsize() (s int) {
 	} else {
 		s += z.Issuance.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.DurationSize + msgp.BoolSize
 	return
 }
 

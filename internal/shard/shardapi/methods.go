@@ -8,7 +8,7 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-//msgp:vartuple CreateOrderRequest OrderRequest OrderReply AuthorizationReply ValidationRequest FinalizeRequest
+//msgp:vartuple CreateOrderRequest OrderRequest OrderReply AuthorizationReply ValidationRequest FinalizeRequest LeaderTime
 //msgp:vartuple SerialRequest IssuanceReply ListOrdersRequest ListOrdersReply ControlRequest ControlReply ReplacementClaim ReplacementReply
 
 // MaxWait is the longest time for which a shard holds a reply until the order is certified.
@@ -49,6 +49,16 @@ type OrderReply struct {
 	Congested bool
 	// IsEstablished means that the shard has received orders for longer than an order counts for a renewal.
 	IsEstablished bool
+	// LeaderTime is a time before the reply was sent, or zero.
+	LeaderTime LeaderTime
+	// IsLate means that a FinalizeRequest has missed its LeaseEnd and had no effect. The reply then has no State.
+	IsLate bool
+}
+
+// LeaderTime is a time on the monotonic clock of the replica that leads a shard in Term.
+type LeaderTime struct {
+	Term      uint64
+	Monotonic time.Duration
 }
 
 // AuthorizationReply holds one authorization. Order lacks Identifiers and Reused, and is nil if
@@ -84,6 +94,9 @@ type FinalizeRequest struct {
 	Problem          *acme.Problem // in FinalizationFailed
 	WaitMilliseconds uint16
 	Job              JobID // in FinalizationSequenced
+	// LeaseEnd, unless it is nil, is the end of the frontend's lease on the order's account. Only that term's leader
+	// accepts the request, and only before then, so that no entry is accepted once a deactivation is visible.
+	LeaseEnd *LeaderTime
 }
 
 // IssuanceReply holds an issuance record, or nil if it does not exist.
