@@ -35,7 +35,7 @@ type copier struct {
 }
 
 // awaitCopy calls done once the current value of key may be revealed: when the sequencer has it or, unless
-// its copy is required, has failed to store a batch.
+// its copy is required, after historyTimeout or while the sequencer stores no batch.
 func (c *copier) awaitCopy(key []byte, done func(error)) {
 	writeIndex := c.state.pendingCopies[string(key)].WriteIndex
 	c.resume()
@@ -46,7 +46,7 @@ func (c *copier) awaitCopy(key []byte, done func(error)) {
 		switch {
 		case c.stopped: // The replica may have loaded an earlier state.
 			done(rpc.NotLeaderError{})
-		case isReady:
+		case isReady || !c.state.pendingCopies[string(key)].IsRequired:
 			done(nil)
 		default:
 			done(errCopyPending)

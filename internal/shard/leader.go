@@ -65,7 +65,7 @@ type waiter struct {
 func startLeader(s *Shard) *leader {
 	l := &leader{Shard: s, stampTime: s.state.getTime(), proposedStarts: make(map[shardapi.AuthorizationID]shardapi.Validation)}
 	l.submitter.leader = l
-	l.copier = copier{leader: l, heldReplies: longpoll.NewQueue(s.loop, shardapi.MaxWait, maxWaiterCount)}
+	l.copier = copier{leader: l, heldReplies: longpoll.NewQueue(s.loop, historyTimeout, maxWaiterCount)}
 	l.after(0, l.handleBacklogGrowth)
 	l.after(0, l.copier.resume)
 	return l
