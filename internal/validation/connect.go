@@ -27,15 +27,17 @@ type subscriberConn struct {
 	net.Conn
 	address     netip.AddrPort
 	stopWatcher func() bool
+	link        *linkWatch
 }
 
 func (c *subscriberConn) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
-	return count, attributeToLink(err, c.address)
+	return count, c.link.attributeToLink(err)
 }
 
 func (c *subscriberConn) Close() error {
 	c.stopWatcher()
+	c.link.stopSampling()
 	return c.Conn.Close()
 }
 
@@ -55,20 +57,26 @@ func (v *Validator) connect(ctx context.Context, host string, port int) (*subscr
 	return nil, problem
 }
 
-func (v *Validator) dialAddress(ctx context.Context, address netip.AddrPort) (*subscriberConn, error) {
+func (v *Validator) dialAddress(ctx context.Context, address netip.AddrPort) (_ *subscriberConn, err error) {
+	link := v.links.watchLink(address)
+	defer func() {
+		if err != nil {
+			link.stopSampling()
+		}
+	}()
 	conn, err := v.config.Dial(ctx, address, v.config.ResponseTimeout)
 	// For IPv6 the same error number means that this machine has no IPv6 address.
 	if errors.Is(err, syscall.EADDRNOTAVAIL) && address.Addr().Is4() {
 		return nil, errNoLocalPort
 	}
 	if err != nil {
-		return nil, attributeToLink(err, address)
+		return nil, link.attributeToLink(err)
 	}
 	if err := conn.SetDeadline(time.Now().Add(v.config.ResponseTimeout)); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
 	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
-	return &subscriberConn{Conn: conn, address: address, stopWatcher: stop}, nil
+	return &subscriberConn{Conn: conn, address: address, stopWatcher: stop, link: link}, nil
 }
 
 // startTLS makes a handshake that does not authenticate the server. It may replace conn with another

@@ -1,6 +1,7 @@
 package validation
 
 import (
+	"errors"
 	"net"
 	"net/netip"
 	"os/exec"
@@ -47,4 +48,18 @@ func TestLostLinkIsALocalFailure(t *testing.T) {
 	runScript("ip link set far down")
 	waitForCarrier(false)
 	checkAddresses(acme.ServerInternal, "no route")
+
+	conn := testutil.Must(validator.dialAddress(t.Context(), listener.Addr().(*net.TCPAddr).AddrPort()))
+	defer conn.Close()
+	testutil.WaitUntil(t, time.Minute, func() error {
+		if !conn.link.hasOutage.Load() {
+			return errors.New("no sample has found the outage")
+		}
+		return nil
+	})
+	runScript("ip link set far up")
+	waitForCarrier(true)
+	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, errNoRoute) {
+		t.Errorf("a connection that timed out after an outage has the error %v, expected %v", err, errNoRoute)
+	}
 }

@@ -26,6 +26,7 @@ type Validator struct {
 	resolver     *resolver.Client
 	metrics      metrics
 	pauses       *pauseDetector
+	links        linkChecker
 	cancel       context.CancelFunc // stops pauses
 	readers      sync.Pool          // of *bufio.Reader
 	perspectives atomic.Pointer[[]Perspective]
