@@ -1,12 +1,14 @@
 package sequencer
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -178,7 +180,10 @@ func readSpans(store *logstore.Store, outcomes []outcome) (*sequencerapi.AwaitCe
 		}
 		var err error
 		start := found.FirstSerial.Index()
-		if spans[i].LeafHashes, err = store.GetLog(found.FirstSerial.LogNumber()).Tiles.ReadLeafHashes(start, start+found.Count); err != nil {
+		spans[i].LeafHashes, err = store.GetLog(found.FirstSerial.LogNumber()).Tiles.ReadLeafHashes(start, start+found.Count)
+		if found.expired && errors.Is(err, tilestore.ErrPruned) {
+			spans[i].LeafHashes = make([]mtc.Hash, found.Count)
+		} else if err != nil {
 			return nil, markUnavailable(err)
 		}
 		for offset, hash := range spans[i].LeafHashes {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -141,8 +142,9 @@ func TestExpiredRecordsAreDeleted(t *testing.T) {
 		t.Errorf("located: %v 93 days after the expiry and %v after 83; expected only the latter", isLocated(old), isLocated(recent))
 	}
 	shard.AwaitCertified(shard.Orders[3:])
-	if _, err := sequencerapi.AwaitCertified.Call(shard.Sequencer, &sequencerapi.AwaitCertifiedRequest{FirstSequence: 2}, sequencertest.Timeout); !errors.Is(err, rpc.ErrRejected) {
-		t.Errorf("AwaitCertified for a deleted range: %v, expected a rejection", err)
+	actual := testutil.Must(sequencerapi.AwaitCertified.Call(shard.Sequencer, &sequencerapi.AwaitCertifiedRequest{FirstSequence: 2}, sequencertest.Timeout))
+	if expected := []sequencerapi.Span{{FirstSequence: 2, LeafHashes: make([]mtc.Hash, 1)}}; !reflect.DeepEqual(actual.Spans, expected) {
+		t.Errorf("AwaitCertified for a deleted range gives %+v, expected %+v", actual.Spans, expected)
 	}
 }
 

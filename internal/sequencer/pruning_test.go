@@ -8,6 +8,7 @@ import (
 
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/sequencer"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore"
@@ -52,6 +53,23 @@ func TestGroupSurvivesACrashAfterPruning(t *testing.T) {
 	order := shard.Issue(1)[0]
 	cluster.StepClock(time.Hour)
 	cluster.DownloadLandmarkRelative(order, cluster.Readers...)
+}
+
+// A shard that is restored from an old backup asks for these, and submits nothing else until it has an outcome.
+func TestPrunedEntriesHaveAnOutcome(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	shard.Issue(100)
+	issueAndPrune(t, cluster, shard, cluster.Replicas...)
+	for range 2 {
+		cluster.StepClock(20 * day)
+		order := shard.Issue(1)[0]
+		cluster.StepClock(time.Hour)
+		cluster.DownloadLandmarkRelative(order, cluster.Readers...)
+	}
+	first := testutil.Must(sequencerapi.AwaitCertified.Call(shard.Sequencer, &sequencerapi.AwaitCertifiedRequest{}, sequencertest.Timeout)).Spans[0]
+	if first.FirstSerial != shard.Orders[0].Serial || first.LeafHashes[0] != (mtc.Hash{}) {
+		t.Errorf("the first entry has the serial number %v and the hash %x, expected %v and no hash", first.FirstSerial, first.LeafHashes[0], shard.Orders[0].Serial)
+	}
 }
 
 // An interrupted copy of a snapshot leaves such a store, as did the pruning of earlier versions.

@@ -2,7 +2,6 @@ package sequencer
 
 import (
 	"encoding/binary"
-	"fmt"
 	"math"
 	"sort"
 
@@ -60,11 +59,10 @@ type outcome struct {
 
 // listOutcomes returns consecutive outcomes from a sequence number.
 func (m *machine) listOutcomes(database pebble.Reader, id streamID, sequence uint64) (outcomes []outcome, err error) {
-	var deleted error
+	firstRetained := uint64(math.MaxUint64)
 	remaining := uint64(maxReplyHashes)
 	err = visitSequenceRanges(database, id, sequence, func(found *sequencerapi.IndexRange) bool {
-		if found.FirstSequence > sequence {
-			deleted = fmt.Errorf("%w: the serial number for sequence number %d of shard %d is not retained", rpc.ErrRejected, sequence, found.Shard)
+		if firstRetained = min(firstRetained, found.FirstSequence); found.FirstSequence > sequence {
 			return false
 		}
 		offset := sequence - found.FirstSequence
@@ -84,13 +82,24 @@ func (m *machine) listOutcomes(database pebble.Reader, id streamID, sequence uin
 		sequence, remaining = sequence+next.Count, remaining-next.Count
 		return offset+next.Count == found.Count && remaining > 0 && len(outcomes) < maxReplySpans
 	})
-	if err == nil && len(outcomes) == 0 {
-		err = deleted
+	if err == nil && firstRetained > sequence && m.UnclaimedCount == 0 {
+		return listDeletedOutcomes(database, id, sequence, firstRetained)
 	}
 	for i := 0; err == nil && i < len(outcomes); i++ {
 		outcomes[i].revoked, err = listRevokedSerials(database, outcomes[i].FirstSerial, outcomes[i].FirstSerial+mtc.Serial(outcomes[i].Count))
 	}
 	return outcomes, err
+}
+
+// listDeletedOutcomes reports the used sequence numbers in [start, end) as abandoned, without serial numbers. Their ranges
+// were deleted long after their certificates had expired, so only a shard with an old state asks for them.
+func listDeletedOutcomes(database pebble.Reader, id streamID, start, end uint64) ([]outcome, error) {
+	mark, err := readRecord[stream](database, makeStreamKey(id))
+	if err != nil || mark.NextSequence <= start {
+		return nil, err
+	}
+	count := min(end-start, mark.NextSequence-start, maxReplyHashes)
+	return []outcome{{IndexRange: sequencerapi.IndexRange{FirstSequence: start, Count: count}, abandoned: true}}, nil
 }
 
 // listRevokedSerials returns the serial numbers in [start, end) that are revoked singly.

@@ -460,6 +460,23 @@ func TestRecordsExpireAtABoundedRate(t *testing.T) {
 	}
 }
 
+func TestIssuanceIsFoundBesideSpansWithoutSerialNumbers(t *testing.T) {
+	serials := []mtc.Serial{mtc.NewSerial(1, 5), 0, 0, 0, mtc.NewSerial(1, 9), 0}
+	s := state{metadata: metadata{Streams: []stream{{Certified: uint64(len(serials))}}}}
+	batch := openTestDatabase(t).NewIndexedBatch()
+	defer batch.Close()
+	for index, serial := range serials {
+		sequence := uint64(index)
+		testutil.RequireNoError(t, s.putRecord(batch, makePositionKey(tableSpans, 0, sequence), &span{FirstSequence: sequence, Count: 1, FirstSerial: serial}))
+		testutil.RequireNoError(t, s.putRecord(batch, makePositionKey(tableIssuances, 0, sequence), &shardapi.Issuance{CAATime: int64(index)}))
+	}
+	for _, index := range []int64{0, 4} {
+		if issuance, err := s.findIssuance(batch, serials[index]); issuance == nil || issuance.CAATime != index {
+			t.Errorf("serial number %v gives %+v and the error %v, expected record %d", serials[index], issuance, err, index)
+		}
+	}
+}
+
 // Each partition holds every third ID, so a page takes its IDs from all of them.
 func TestOrderListMergesPartitions(t *testing.T) {
 	db := openTestDatabase(t)

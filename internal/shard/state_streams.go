@@ -135,8 +135,13 @@ func (s *state) findIssuance(reader pebble.Reader, serial mtc.Serial) (issuance 
 	for _, searched := range s.metadata.Streams {
 		var candidate span // the first that ends after serial
 		sort.Search(int(searched.Certified), func(sequence int) bool {
-			found, readErr := findSpan(reader, shardapi.Position{Epoch: searched.Epoch, Sequence: uint64(sequence)})
-			err = cmp.Or(err, readErr)
+			var found span
+			err = cmp.Or(err, scanSpans(reader, searched.Epoch, uint64(sequence), func(next span) bool {
+				if next.FirstSerial != 0 {
+					found = next
+				}
+				return next.FirstSerial == 0
+			}))
 			if found.Count > 0 && found.FirstSerial+mtc.Serial(found.Count) <= serial {
 				return false
 			}
