@@ -34,8 +34,8 @@ func (f *Frontend) createOrder(e *exchange) error {
 	}
 	order := shardapi.Order{Account: e.account.ID, Identifiers: identifiers, Profile: request.Profile, Replaces: request.Replaces}
 	createdAt := f.config.Clock.Now().Add(-time.Since(e.startTime)) // The wait for admission counts as latency.
-	shard, isDiverted := selectWorkingShard(&order, settings)
-	order.ID, order.IsDiverted = shardapi.NewOrderID(shard, createdAt), isDiverted
+	shard, working := selectWorkingShard(&order, settings)
+	order.ID, order.IsDiverted, order.WorkingShards = shardapi.NewOrderID(shard, createdAt), working != nil, working
 	rand.Read(order.TokenSeed[:])
 	replaced, isRenewalDue, err := f.findReplacedOrder(e, &order)
 	if err != nil {

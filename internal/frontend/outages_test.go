@@ -72,6 +72,26 @@ func TestDivertedOrderUsesTheUsualAllowanceOnceItsShardHasReturned(t *testing.T)
 	checkProblem(t, node.finalize(owner, third, generateKey()), acme.RateLimited)
 }
 
+func TestRenewalOfADivertedOrderIsNotCharged(t *testing.T) {
+	node := startLoneNode(t, 2, func(limits *quota.Limits) { limits.CertificatesPerDomain = quota.Limit{Count: 1, PeriodHours: 24} })
+	owner := node.registerAccount(generateKey())
+	node.setSecondShard(unavailableCaller{})
+	node.waitForSecondShard(true)
+	name := node.findName(owner, "a", 1)
+	node.obtain(owner, name)
+
+	node.setSecondShard(node.shards[1])
+	node.waitForSecondShard(false)
+	testutil.WaitUntil(t, time.Minute, func() error {
+		if len(node.settings.Load().routes[0].ListDiversions()) == 0 {
+			return errors.New("no probe has reported the diversion")
+		}
+		return nil
+	})
+	node.obtain(owner, name)
+	node.obtain(owner, node.findName(owner, "b", 1))
+}
+
 func TestReplacementThatFailsOnADeadShardClaimsNothing(t *testing.T) {
 	node := startLoneNode(t, 2, func(*quota.Limits) {})
 	owner := node.registerAccount(generateKey())

@@ -28,22 +28,25 @@ func selectOrderShard(owner shardapi.AccountID, first acme.Identifier, shardCoun
 	return uint16(binary.BigEndian.Uint64(hash[:]) % uint64(shardCount))
 }
 
-// selectWorkingShard is selectOrderShard, but spreads the orders of a shard that is down over the others.
-func selectWorkingShard(order *shardapi.Order, settings *activeSettings) (shard uint16, isDiverted bool) {
+// selectWorkingShard is selectOrderShard, but spreads the orders of a shard that is down over the others, which it then lists.
+func selectWorkingShard(order *shardapi.Order, settings *activeSettings) (shard uint16, working []uint16) {
 	shard = selectOrderShard(order.Account, order.Identifiers[0], settings.OrderShardCount)
 	if !settings.routes[shard].IsDown() {
-		return shard, false
+		return shard, nil
 	}
-	var working []uint16
 	for number := range uint16(settings.OrderShardCount) {
 		if !settings.routes[number].IsDown() {
 			working = append(working, number)
 		}
 	}
 	if len(working) == 0 {
-		return shard, false
+		return shard, nil
 	}
-	return working[selectOrderShard(order.Account, order.Identifiers[0], len(working))], true
+	return selectDivertedShard(order, working), working
+}
+
+func selectDivertedShard(order *shardapi.Order, working []uint16) uint16 {
+	return working[selectOrderShard(order.Account, order.Identifiers[0], len(working))]
 }
 
 // InspectShards returns a warning for each shard in use that this frontend does not reach itself. isIsolated means that it
@@ -64,12 +67,23 @@ func (f *Frontend) InspectShards() (warnings []string, isIsolated bool) {
 	return warnings, isIsolated
 }
 
-// listFormerShards returns the other shards that selectOrderShard may have chosen for order's names before shards were added.
+// listFormerShards returns the other shards that selectWorkingShard may have chosen for order's names, before shards were
+// added or while some were down.
 func (f *Frontend) listFormerShards(order *shardapi.Order, settings *activeSettings) (shards []uint16) {
-	for count := max(settings.AccountShardCount, int(f.establishedShardCount.Load())); count < settings.OrderShardCount; count++ {
-		if shard := selectOrderShard(order.Account, order.Identifiers[0], count); shard != order.ID.Shard() &&
-			!slices.Contains(shards, shard) && !settings.routes[shard].IsDown() {
+	addShard := func(shard uint16) {
+		if shard != order.ID.Shard() && !slices.Contains(shards, shard) && !settings.routes[shard].IsDown() {
 			shards = append(shards, shard)
+		}
+	}
+	for count := min(max(settings.AccountShardCount, int(f.establishedShardCount.Load())), settings.OrderShardCount); count <= settings.OrderShardCount; count++ {
+		selected := selectOrderShard(order.Account, order.Identifiers[0], count)
+		addShard(selected)
+		for number, route := range settings.routes {
+			for _, working := range route.ListDiversions() {
+				if !slices.Contains(working, selected) && selectDivertedShard(order, working) == uint16(number) {
+					addShard(uint16(number))
+				}
+			}
 		}
 	}
 	return shards

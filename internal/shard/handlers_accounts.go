@@ -11,13 +11,10 @@ import (
 )
 
 func (s *Shard) registerAccountHandlers(mux *rpc.Mux) {
-	registerHandler(s, mux, shardapi.GetAccount, synchronizeAccountRead[shardapi.AccountRequest](s),
-		func(request *shardapi.AccountRequest, reply func(*shardapi.AccountReply, error)) error {
-			return s.respondWithAccount(request.ID, reply)
-		})
+	registerHandler(s, mux, shardapi.GetAccount, synchronizeAccountRead[shardapi.AccountRequest](s), s.respondWithAccount)
 	registerHandler(s, mux, shardapi.UpdateAccount, synchronizeAccountWrite[*shardapi.Account](s, commandUpdateAccount),
 		func(account *shardapi.Account, reply func(*shardapi.AccountReply, error)) error {
-			return s.respondWithAccount(account.ID, reply)
+			return s.respondWithAccount(&shardapi.AccountRequest{ID: account.ID}, reply)
 		})
 	registerHandler(s, mux, shardapi.GetKeyClaim, synchronizeAccountRead[shardapi.KeyRequest](s),
 		func(request *shardapi.KeyRequest, reply func(*shardapi.KeyClaim, error)) error {
@@ -63,18 +60,20 @@ func (s *Shard) respondWithClaim(thumbprint shardapi.Thumbprint, reply func(*sha
 	return err
 }
 
-func (s *Shard) respondWithAccount(id shardapi.AccountID, reply func(*shardapi.AccountReply, error)) error {
-	var account *shardapi.Account
-	l := s.leader
+func (s *Shard) respondWithAccount(request *shardapi.AccountRequest, reply func(*shardapi.AccountReply, error)) error {
+	l, id, result := s.leader, request.ID, new(shardapi.AccountReply)
+	if request.WithDiversions {
+		result.Diversions = s.state.listDiversions()
+	}
 	release := func(err error) {
 		if err != nil {
 			reply(nil, err)
 			return
 		}
-		s.leases.release(account, func() { reply(&shardapi.AccountReply{Account: account}, nil) })
+		s.leases.release(result.Account, func() { reply(result, nil) })
 	}
 	s.queueRead(&s.accountReads, func(reader pebble.Reader) (err error) {
-		account, err = getAccount(reader, id)
+		result.Account, err = getAccount(reader, id)
 		return err
 	}, func(err error) {
 		if err != nil {

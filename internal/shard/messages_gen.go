@@ -280,6 +280,75 @@ func (z *copyProgress) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *diversion) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.WorkingShards)))
+	for za0001 := range z.WorkingShards {
+		o = msgp.AppendUint16(o, z.WorkingShards[za0001])
+	}
+	o = msgp.AppendInt64(o, z.Time)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *diversion) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WorkingShards")
+			return
+		}
+		if cap(z.WorkingShards) >= int(zb0002) {
+			z.WorkingShards = (z.WorkingShards)[:zb0002]
+		} else {
+			z.WorkingShards = make([]uint16, zb0002)
+		}
+		for za0001 := range z.WorkingShards {
+			z.WorkingShards[za0001], bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WorkingShards", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *diversion) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.WorkingShards) * (msgp.Uint16Size)) + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z expireCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
@@ -403,8 +472,8 @@ func (z *indexRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint8(o, z.Version)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Streams)))
 	for za0001 := range z.Streams {
@@ -425,6 +494,16 @@ func (z *metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "CopyPosition")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Diversions)))
+	for za0002 := range z.Diversions {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Diversions[za0002].WorkingShards)))
+		for za0003 := range z.Diversions[za0002].WorkingShards {
+			o = msgp.AppendUint16(o, z.Diversions[za0002].WorkingShards[za0003])
+		}
+		o = msgp.AppendInt64(o, z.Diversions[za0002].Time)
 	}
 	return
 }
@@ -565,6 +644,66 @@ func (z *metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Diversions")
+			return
+		}
+		if cap(z.Diversions) >= int(zb0004) {
+			z.Diversions = (z.Diversions)[:zb0004]
+		} else {
+			z.Diversions = make([]diversion, zb0004)
+		}
+		for za0002 := range z.Diversions {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Diversions", za0002)
+				return
+			}
+			for zb0005 > 0 {
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Diversions", za0002, "WorkingShards")
+					return
+				}
+				if cap(z.Diversions[za0002].WorkingShards) >= int(zb0006) {
+					z.Diversions[za0002].WorkingShards = (z.Diversions[za0002].WorkingShards)[:zb0006]
+				} else {
+					z.Diversions[za0002].WorkingShards = make([]uint16, zb0006)
+				}
+				for za0003 := range z.Diversions[za0002].WorkingShards {
+					z.Diversions[za0002].WorkingShards[za0003], bts, err = msgp.ReadUint16Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Diversions", za0002, "WorkingShards", za0003)
+						return
+					}
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.Diversions[za0002].Time, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Diversions", za0002, "Time")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -579,7 +718,10 @@ func (z *metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *metadata) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Streams) * (22 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Int64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Int64Size + msgp.Uint32Size + msgp.Int64Size + msgp.Uint64Size + z.CopyPosition.Msgsize()
+	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Streams) * (22 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Int64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Int64Size + msgp.Uint32Size + msgp.Int64Size + msgp.Uint64Size + z.CopyPosition.Msgsize() + msgp.ArrayHeaderSize
+	for za0002 := range z.Diversions {
+		s += 1 + msgp.ArrayHeaderSize + (len(z.Diversions[za0002].WorkingShards) * (msgp.Uint16Size)) + msgp.Int64Size
+	}
 	return
 }
 

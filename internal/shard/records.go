@@ -8,7 +8,7 @@ import (
 
 //go:generate go tool msgp -file records.go -o messages_gen.go -io=false -tests=false -unexported
 //msgp:replace mtc.Serial with:uint64
-//msgp:vartuple metadata stream span validationRecord indexRecord certifiedCommand expireCommand pendingCopy copyProgress
+//msgp:vartuple metadata stream span validationRecord indexRecord certifiedCommand expireCommand pendingCopy copyProgress diversion
 
 // formatVersion is the version of the keys and records of a shard.
 const formatVersion = 1
@@ -34,6 +34,14 @@ type metadata struct {
 	CheckedHistoryID uint64
 	// The state includes every account record that the sequencer has stored at CopyPosition or before.
 	CopyPosition sequencerapi.CopyPosition
+	// Diversions is in the order of their last use.
+	Diversions []diversion
+}
+
+// diversion is a value of Order.WorkingShards, and the Unix time of the last order that had it.
+type diversion struct {
+	WorkingShards []uint16
+	Time          int64
 }
 
 // stream is the sequence of entries that one epoch sends to the sequencer.
@@ -48,8 +56,8 @@ type stream struct {
 type span struct {
 	FirstSequence uint64
 	Count         uint64
-	FirstSerial   mtc.Serial
-	Time          int64 // of the certification, in Unix seconds
+	FirstSerial   mtc.Serial // 0 if the sequencer had deleted its record, in which case the orders have failed
+	Time          int64      // of the certification, in Unix seconds
 }
 
 type validationRecord struct {

@@ -82,7 +82,7 @@ func (s *state) createOrder(batch *pebble.Batch, now time.Time, request *shardap
 	if err := s.putRecord(batch, makeOrderKey(order.ID, partOrder), order); err != nil {
 		return err
 	}
-	return s.indexOrder(batch, order)
+	return errors.Join(s.indexOrder(batch, order), s.recordDiversion(batch, now, order.WorkingShards))
 }
 
 func (s *state) recordValidation(batch *pebble.Batch, now time.Time, request *shardapi.ValidationRequest) error {

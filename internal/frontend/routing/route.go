@@ -30,6 +30,8 @@ type Route struct {
 	// relay carries the requests, unless it is nil.
 	relay     atomic.Pointer[relay]
 	isProbing atomic.Bool
+	// lastProbe is the last reply to a probe, or nil.
+	lastProbe atomic.Pointer[shardapi.AccountReply]
 }
 
 // relay is an rpc.Caller for a shard through another frontend.
@@ -81,22 +83,33 @@ func (r *Route) Send(method uint16, request []byte, timeout time.Duration, done 
 	}
 }
 
+// ListDiversions returns the shard's last AccountReply.Diversions.
+func (r *Route) ListDiversions() [][]uint16 {
+	if reply := r.lastProbe.Load(); reply != nil {
+		return reply.Diversions
+	}
+	return nil
+}
+
 // isAnswering makes a cheap call that only a working shard answers.
-func isAnswering(shard rpc.Caller) bool {
-	_, err := shardapi.GetAccount.Call(shard, &shardapi.AccountRequest{}, probeTimeout)
+func (r *Route) isAnswering(shard rpc.Caller) bool {
+	reply, err := shardapi.GetAccount.Call(shard, &shardapi.AccountRequest{WithDiversions: true}, probeTimeout)
+	if err == nil {
+		r.lastProbe.Store(reply)
+	}
 	return !errors.Is(err, rpc.ErrUnavailable)
 }
 
 // probe updates the state of the route. frontends are those that can relay.
 func (r *Route) probe(frontends []rpc.Caller) {
 	startTime := time.Now()
-	if isAnswering(r.getDirect()) {
+	if r.isAnswering(r.getDirect()) {
 		r.failureTime.Store(nil)
 		r.relay.Store(nil)
 		return
 	}
 	r.failureTime.CompareAndSwap(nil, &startTime)
-	if current := r.relay.Load(); current == nil || !isAnswering(current) {
+	if current := r.relay.Load(); current == nil || !r.isAnswering(current) {
 		r.relay.Store(nil)
 		r.relay.Store(r.findRelay(frontends))
 	}
@@ -111,7 +124,7 @@ func (r *Route) findRelay(frontends []rpc.Caller) *relay {
 	for _, frontend := range frontends {
 		go func() {
 			candidate := &relay{frontend, r.shard}
-			if !isAnswering(candidate) {
+			if !r.isAnswering(candidate) {
 				candidate = nil
 			}
 			results <- candidate

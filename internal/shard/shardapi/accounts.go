@@ -41,10 +41,18 @@ type KeyClaim struct {
 }
 
 // AccountRequest names an account.
-type AccountRequest struct{ ID AccountID }
+type AccountRequest struct {
+	ID AccountID
+	// WithDiversions is set in a frontend's periodic probe.
+	WithDiversions bool
+}
 
 // AccountReply holds the current state of an account, or nil if it does not exist.
-type AccountReply struct{ Account *Account }
+type AccountReply struct {
+	Account *Account
+	// Diversions holds the distinct Order.WorkingShards of the shard's orders that may still count for a renewal.
+	Diversions [][]uint16
+}
 
 // KeyRequest names a key.
 type KeyRequest struct{ Thumbprint Thumbprint }

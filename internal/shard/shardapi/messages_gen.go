@@ -198,8 +198,8 @@ func (z *AccountID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *AccountReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	if z.Account == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -207,6 +207,13 @@ func (z *AccountReply) MarshalMsg(b []byte) (o []byte, err error) {
 		if err != nil {
 			err = msgp.WrapError(err, "Account")
 			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Diversions)))
+	for za0001 := range z.Diversions {
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Diversions[za0001])))
+		for za0002 := range z.Diversions[za0001] {
+			o = msgp.AppendUint16(o, z.Diversions[za0001][za0002])
 		}
 	}
 	return
@@ -240,6 +247,40 @@ func (z *AccountReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Diversions")
+			return
+		}
+		if cap(z.Diversions) >= int(zb0002) {
+			z.Diversions = (z.Diversions)[:zb0002]
+		} else {
+			z.Diversions = make([][]uint16, zb0002)
+		}
+		for za0001 := range z.Diversions {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Diversions", za0001)
+				return
+			}
+			if cap(z.Diversions[za0001]) >= int(zb0003) {
+				z.Diversions[za0001] = (z.Diversions[za0001])[:zb0003]
+			} else {
+				z.Diversions[za0001] = make([]uint16, zb0003)
+			}
+			for za0002 := range z.Diversions[za0001] {
+				z.Diversions[za0001][za0002], bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Diversions", za0001, za0002)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -260,15 +301,20 @@ func (z *AccountReply) Msgsize() (s int) {
 	} else {
 		s += z.Account.Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0001 := range z.Diversions {
+		s += msgp.ArrayHeaderSize + (len(z.Diversions[za0001]) * (msgp.Uint16Size))
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *AccountRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendBytes(o, (z.ID)[:])
+	o = msgp.AppendBool(o, z.WithDiversions)
 	return
 }
 
@@ -289,6 +335,14 @@ func (z *AccountRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WithDiversions, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WithDiversions")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -303,7 +357,7 @@ func (z *AccountRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AccountRequest) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (12 * (msgp.ByteSize))
+	s = 1 + msgp.ArrayHeaderSize + (12 * (msgp.ByteSize)) + msgp.BoolSize
 	return
 }
 
@@ -2032,8 +2086,8 @@ func (z *ListOrdersRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendBytes(o, (z.Account)[:])
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Identifiers)))
@@ -2058,6 +2112,10 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.OverrideID)
 	o = msgp.AppendUint32(o, z.Era)
 	o = msgp.AppendBool(o, z.IsDiverted)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.WorkingShards)))
+	for za0007 := range z.WorkingShards {
+		o = msgp.AppendUint16(o, z.WorkingShards[za0007])
+	}
 	return
 }
 
@@ -2210,6 +2268,27 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WorkingShards")
+			return
+		}
+		if cap(z.WorkingShards) >= int(zb0005) {
+			z.WorkingShards = (z.WorkingShards)[:zb0005]
+		} else {
+			z.WorkingShards = make([]uint16, zb0005)
+		}
+		for za0007 := range z.WorkingShards {
+			z.WorkingShards[za0007], bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WorkingShards", za0007)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2228,7 +2307,7 @@ func (z *Order) Msgsize() (s int) {
 	for za0003 := range z.Identifiers {
 		s += z.Identifiers[za0003].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (len(z.Reused) * (13 + (16 * (msgp.ByteSize)) + msgp.Uint8Size)) + msgp.StringPrefixSize + len(z.Profile) + msgp.StringPrefixSize + len(z.Replaces) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize
+	s += msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (len(z.Reused) * (13 + (16 * (msgp.ByteSize)) + msgp.Uint8Size)) + msgp.StringPrefixSize + len(z.Profile) + msgp.StringPrefixSize + len(z.Replaces) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.WorkingShards) * (msgp.Uint16Size))
 	return
 }
 

@@ -53,6 +53,8 @@ type Order struct {
 	Era uint32
 	// IsDiverted means that the shard which its names select was down, so Renewal may be wrongly false.
 	IsDiverted bool
+	// WorkingShards lists the shards among which that of a diverted order was selected.
+	WorkingShards []uint16
 }
 
 // AuthorizationID names the authorization that an order created for one of its identifiers.
