@@ -41,15 +41,12 @@ func (l *ledger) lock() time.Duration {
 	return time.Since(l.startTime)
 }
 
-// getRemaining is table.getRemaining for counted, whose debt after a lowered limit is at most one event.
-func (l *ledger) getRemaining(counted subject, now time.Duration) time.Duration {
+// addEvent counts one event of counted. It lowers no count, and raises none to more than two events beyond the limit.
+func (l *ledger) addEvent(counted subject, now time.Duration) {
 	interval := counted.getInterval()
-	remaining := l.counts.getRemaining(counted.Key, interval, now)
-	if limit := counted.Period + interval; remaining > limit {
-		l.counts.put(usage{counted.Key, limit, interval}, now)
-		return limit
+	if remaining := l.counts.getRemaining(counted.Key, interval, now); remaining <= counted.Period+interval {
+		l.counts.put(usage{counted.Key, remaining + interval, interval}, now)
 	}
-	return remaining
 }
 
 func (l *ledger) reserve(request *reserveRequest) *reserveReply {
@@ -58,10 +55,11 @@ func (l *ledger) reserve(request *reserveRequest) *reserveReply {
 	defer l.mutex.Unlock()
 	for i, demanded := range request.Demands {
 		counted, interval := demanded.Subject, demanded.Subject.getInterval()
-		available, key := counted.Period-l.getRemaining(counted, now), holdKey{counted.Key, request.HoldID}
+		available, key := counted.Period-l.counts.getRemaining(counted.Key, interval, now), holdKey{counted.Key, request.HoldID}
 		switch {
 		case available < interval:
-			reply.Waits[i] = interval - available
+			refillRatio := float64(l.counts.find(counted.Key).interval) / float64(interval) // below 1 after a lowered limit
+			reply.Waits[i] = max(time.Duration(float64(interval-available)*refillRatio), 1)
 		case !demanded.NeedsHold || l.holdEnds[key] != 0:
 		case l.holdCounts[counted.Key] >= int64(available/interval) || len(l.holdEnds) >= maxHoldCount:
 			reply.Waits[i] = waitForHolds
@@ -77,11 +75,11 @@ func (l *ledger) settle(settlements []settlement) {
 	now := l.lock()
 	defer l.mutex.Unlock()
 	for _, settled := range settlements {
-		counted, interval := settled.Subject, settled.Subject.getInterval()
+		counted := settled.Subject
 		l.removeHold(holdKey{counted.Key, settled.HoldID})
 		if settled.IsCharge {
 			l.changeCount++
-			l.counts.put(usage{counted.Key, l.getRemaining(counted, now) + interval, interval}, now)
+			l.addEvent(counted, now)
 		}
 	}
 }

@@ -226,6 +226,22 @@ func TestChangedLimitKeepsTheCounts(t *testing.T) {
 	})
 }
 
+func TestRefusalUnderALowerLimitKeepsTheCounts(t *testing.T) {
+	runCluster(t, Limit{Count: 20, PeriodHours: 20}, func(t *testing.T, c *testCluster) {
+		c.checkAllowed(30, 20)
+		for _, count := range []int64{5, 20, 5} {
+			c.limits.OrdersPerAccount.Count = count
+			c.reload(c.frontends...)
+			c.checkAllowed(30, 0)
+		}
+		if _, refusal := c.countAllowed("0", 1); (time.Duration(refusal.Problem.RetryAfterSeconds) * time.Second).Round(time.Minute) != 16*time.Hour {
+			t.Errorf("Retry-After is %d, expected the 16 hours in which the count falls to 4", refusal.Problem.RetryAfterSeconds)
+		}
+		time.Sleep(16 * time.Hour)
+		c.checkAllowed(30, 1)
+	})
+}
+
 func TestChargesBeyondThePromptRateAreDelayedButAllCount(t *testing.T) {
 	const count = 10 * promptChargeBurst
 	runCluster(t, Limit{Count: count, PeriodHours: 24}, func(t *testing.T, c *testCluster) {

@@ -31,7 +31,8 @@ func (t table) find(key uint64) *slot {
 }
 
 // getRemaining returns the time from now until the allowance of key is complete, if it grows by one event per interval.
-// The number of counted events is independent of interval, so a changed limit keeps it.
+// The number of counted events is independent of interval, so a changed limit keeps it. The slot keeps the shorter
+// interval, so that the events beyond a lowered limit do not last longer than they would have.
 func (t table) getRemaining(key uint64, interval, now time.Duration) time.Duration {
 	found := t.find(key)
 	if found.key != key || found.refillTime <= now {
@@ -39,8 +40,11 @@ func (t table) getRemaining(key uint64, interval, now time.Duration) time.Durati
 	}
 	if found.interval != interval {
 		const maxRemaining = float64(2 * maxPeriodHours * time.Hour)
-		remaining := min(float64(found.refillTime-now)/float64(found.interval)*float64(interval), maxRemaining)
-		*found = slot{key, now + time.Duration(remaining), interval}
+		remaining := time.Duration(min(float64(found.refillTime-now)/float64(found.interval)*float64(interval), maxRemaining))
+		if interval < found.interval {
+			*found = slot{key, now + remaining, interval}
+		}
+		return remaining
 	}
 	return found.refillTime - now
 }
