@@ -112,7 +112,7 @@ func TestIssuanceLookupNeedsNoSequencer(t *testing.T) {
 		status.Location.Found = true
 		return status
 	})
-	readerapi.LookUp.Handle(mux, func(_ *readerapi.SerialRequest, reply func(*readerapi.EntryReport, error)) {
+	readerapi.GetEntry.Handle(mux, func(_ *readerapi.SerialRequest, reply func(*readerapi.EntryReport, error)) {
 		reply(nil, rpc.ErrRejected)
 	})
 	answerWith(mux, shardapi.GetIssuance, func(*shardapi.Position) (reply shardapi.IssuanceReply) {

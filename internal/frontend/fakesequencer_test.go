@@ -38,7 +38,7 @@ func newFakeSequencer() *rpc.Mux {
 	answerWith(mux, readerapi.GetStatus, func(request *readerapi.StatusRequest) readerapi.SerialStatus {
 		return readerapi.SerialStatus{Location: sequencerapi.Location{Found: true, Shard: request.Serial.LogNumber() - 1, Sequence: request.Serial.Index()}}
 	})
-	answerWith(mux, readerapi.LookUp, func(request *readerapi.SerialRequest) readerapi.EntryReport {
+	answerWith(mux, readerapi.GetEntry, func(request *readerapi.SerialRequest) readerapi.EntryReport {
 		mutex.Lock()
 		defer mutex.Unlock()
 		return readerapi.EntryReport{Entry: entries[request.Serial.LogNumber()-1][request.Serial.Index()].Entry}

@@ -41,7 +41,7 @@ func (f *Frontend) fetchLoggedRecord(serial mtc.Serial, timeout time.Duration) (
 		status.Location = *location
 	}
 	record := &issuanceRecord{Serial: serial, Status: status}
-	report, err := readerapi.LookUp.Call(settings.Readers, &readerapi.SerialRequest{Serial: serial}, time.Until(deadline))
+	report, err := readerapi.GetEntry.Call(settings.Readers, &readerapi.SerialRequest{Serial: serial}, time.Until(deadline))
 	isPruned := errors.Is(err, rpc.ErrRejected)
 	switch {
 	case err != nil && !isPruned:

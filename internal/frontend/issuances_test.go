@@ -25,7 +25,7 @@ func TestIssuanceRecordMustMatchTheLoggedEntry(t *testing.T) {
 		status.Location.Found = true
 		return status
 	})
-	answerWith(mux, readerapi.LookUp, func(request *readerapi.SerialRequest) readerapi.EntryReport {
+	answerWith(mux, readerapi.GetEntry, func(request *readerapi.SerialRequest) readerapi.EntryReport {
 		return readerapi.EntryReport{Entry: logged[request.Serial.Index()]}
 	})
 	answerWith(mux, shardapi.GetIssuance, func(*shardapi.Position) shardapi.IssuanceReply {

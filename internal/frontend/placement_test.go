@@ -136,8 +136,8 @@ func TestRevocationLoopEndsAtTheNameSetLimit(t *testing.T) {
 	node, _ := startNodes(t, 1, func(settings *Settings) {
 		settings.Limits.CertificatesPerNameSet = quota.Limit{Count: 1, PeriodHours: 24}
 		log, mux := settings.Readers, rpc.NewMux()
-		answerWith(mux, readerapi.LookUp, func(request *readerapi.SerialRequest) readerapi.EntryReport {
-			return *testutil.Must(readerapi.LookUp.Call(log, request, responseTimeout))
+		answerWith(mux, readerapi.GetEntry, func(request *readerapi.SerialRequest) readerapi.EntryReport {
+			return *testutil.Must(readerapi.GetEntry.Call(log, request, responseTimeout))
 		})
 		answerWith(mux, readerapi.GetStatus, func(request *readerapi.StatusRequest) readerapi.SerialStatus {
 			status := testutil.Must(readerapi.GetStatus.Call(log, request, responseTimeout))

@@ -28,6 +28,7 @@ func (r *Reader) registerHandlers(mux *rpc.Mux) {
 	})
 	readerapi.GetStatus.Handle(mux, r.handleGetStatus)
 	readerapi.LookUp.Handle(mux, r.handleLookUp)
+	readerapi.GetEntry.Handle(mux, r.handleGetEntry)
 	readerapi.ListLandmarks.Handle(mux, r.handleListLandmarks)
 	readerapi.ListBlockedKeys.Handle(mux, r.handleListBlockedKeys)
 
@@ -158,7 +159,8 @@ func (r *Reader) handleGetStatus(request *readerapi.StatusRequest, reply func(*r
 		case !v.ready || v.head.NextEvent < request.MinEvent || !v.hasSerial(serial) && r.failure.Load() != nil:
 			reply(nil, errCatchingUp)
 		case !v.hasSerial(serial):
-			reply(&readerapi.SerialStatus{}, nil)
+			_, err := r.checkViewAge()
+			reply(&readerapi.SerialStatus{}, err)
 		default:
 			enqueueRead(r.lookupJobs, reply, func() (*readerapi.SerialStatus, error) { return r.readStatus(v, serial) })
 		}

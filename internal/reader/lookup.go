@@ -51,6 +51,23 @@ func (r *Reader) handleLookUp(request *readerapi.SerialRequest, reply func(*read
 	})
 }
 
+func (r *Reader) handleGetEntry(request *readerapi.SerialRequest, reply func(*readerapi.EntryReport, error)) {
+	switch v, serial := r.view.Load(), request.Serial; {
+	case !v.ready:
+		reply(nil, errCatchingUp)
+	case !v.hasSerial(serial):
+		reply(&readerapi.EntryReport{}, nil)
+	default:
+		enqueueRead(r.lookupJobs, reply, func() (*readerapi.EntryReport, error) {
+			entries, err := v.logs[serial.LogNumber()-1].Tiles.ReadEntries(serial.Index(), serial.Index()+1)
+			if err != nil {
+				return nil, err
+			}
+			return &readerapi.EntryReport{Entry: entries[0]}, nil
+		})
+	}
+}
+
 func (r *Reader) buildEntryReport(v *view, serial mtc.Serial, isCurrent bool) (*readerapi.EntryReport, error) {
 	tiles, index := v.logs[serial.LogNumber()-1].Tiles, serial.Index()
 	entries, err := tiles.ReadEntries(index, index+1)

@@ -43,6 +43,8 @@ var (
 	GetStoredHead = rpc.NewMethod[rpc.Empty, sequencerapi.Head](305, "reader.GetStoredHead", rpc.RoleSequencer)
 	// LookUp returns an entry with its proofs, for the status page. It returns rpc.ErrRejected for a pruned entry.
 	LookUp = rpc.NewMethod[SerialRequest, EntryReport](306, "reader.LookUp", rpc.ListStatusRoles()...)
+	// GetEntry is LookUp with only EntryReport.Entry. It neither waits nor calls the sequencer.
+	GetEntry = rpc.NewMethod[SerialRequest, EntryReport](308, "reader.GetEntry", rpc.RoleFrontend)
 	// ListLandmarks returns the latest landmarks of the current log, for the status page.
 	ListLandmarks = rpc.NewMethod[rpc.Empty, Landmarks](307, "reader.ListLandmarks", rpc.ListStatusRoles()...)
 )
