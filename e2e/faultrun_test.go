@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"encoding/json/v2"
 	"fmt"
 	"slices"
@@ -31,10 +32,10 @@ func recordFaultRun(t *testing.T, procedure func(*faultRun), workloadFlags ...st
 	return recordFaultRunWith(t, chaos.Config{}, procedure, workloadFlags...)
 }
 
-// recordFaultRunWith is recordFaultRun with the script and the source of config.
+// recordFaultRunWith is recordFaultRun with the script, the source and the directory of config.
 func recordFaultRunWith(t *testing.T, config chaos.Config, procedure func(*faultRun), workloadFlags ...string) *chaos.Result {
 	t.Helper()
-	config.Program, config.Directory, config.Output = testcluster.BuildProgram(t, "mtca"), t.TempDir(), t.Output()
+	config.Program, config.Directory, config.Output = testcluster.BuildProgram(t, "mtca"), cmp.Or(config.Directory, t.TempDir()), t.Output()
 	basePort := testutil.ReservePorts(t)
 	config.DevFlags = []string{"--shards=1", fmt.Sprint("--base-port=", basePort), fmt.Sprint("--http01-port=", basePort+testcluster.FreePortOffset)}
 	defaults := []string{"--rate=100", "--accounts=20", "--warm-up=1s", "--retry", "--order-timeout=15s", "--fail-fraction=0.01"}

@@ -9,7 +9,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -27,6 +26,7 @@ import (
 	"heliotrope.example/mtca/internal/sim/testkey"
 	"heliotrope.example/mtca/internal/testcluster"
 	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/mtc"
 )
 
 // Each test repeats a public incident of another log, CA or Raft group.
@@ -59,11 +59,13 @@ func TestIncidentEveryCANodeRestoredFromBackup(t *testing.T) {
 func TestIncidentEveryCANodeRestoredDuringARound(t *testing.T) {
 	t.Parallel()
 	var lostSize uint64 // of a checkpoint whose entries no mirror has
-	result := recordFaultRun(t, func(r *faultRun) {
+	var origin string
+	config := chaos.Config{Directory: t.TempDir()}
+	result := recordFaultRunWith(t, config, func(r *faultRun) {
 		r.waitForEntries(100)
 		backup := r.injectFault("old-disk", "sequencer", "shard", "reader", "frontend")
 		r.waitForEntries(100)
-		origin := testutil.Must(testcluster.FetchCheckpoint(t.Context(), r.Endpoints.LogURL)).Origin
+		origin = testutil.Must(testcluster.FetchCheckpoint(t.Context(), r.Endpoints.LogURL)).Origin
 		// After a failure, an uploader waits for the answer to add-checkpoint before it sends entries.
 		sequencers, kill := r.listGroup("sequencer"), r.injectFault("kill", "mirror")
 		r.waitForReason(sequencers, "have cosigned size")
@@ -97,14 +99,39 @@ func TestIncidentEveryCANodeRestoredDuringARound(t *testing.T) {
 		})
 	})
 	t.Logf("size of the lost checkpoint: %d", lostSize)
-	// The checker cannot compare that checkpoint with the final log, which ends before it.
-	isBeyondFinalLog := regexp.MustCompile(fmt.Sprintf(`\b%d\b.* is not a subtree of the final log`, lostSize)).MatchString
-	for i, verdict := range result.Promises {
-		if verdict.Promise == check.NoFork && lostSize > 0 && verdict.Violations > 0 && len(slices.DeleteFunc(slices.Clone(verdict.Examples), isBeyondFinalLog)) == 0 {
-			result.Promises[i].Outcome = check.Passed
+	if lostSize > 0 {
+		// The checker cannot compare that checkpoint with the final log, which ends before it, so each of its uploads is one violation.
+		uploadCount := requireOneRoot(t, filepath.Join(config.Directory, chaos.HistoryDirectory), origin, lostSize)
+		for i, verdict := range result.Promises {
+			if verdict.Promise == check.NoFork && verdict.Violations == uploadCount &&
+				strings.Contains(verdict.Examples[0], "is not a subtree of the final log") {
+				result.Promises[i].Outcome = check.Passed
+			}
 		}
 	}
 	requireAudit(t, result)
+}
+
+// requireOneRoot requires that the mirrors received exactly one root for size, and returns the number of those requests.
+func requireOneRoot(t *testing.T, historyDirectory, origin string, size uint64) (requestCount int64) {
+	t.Helper()
+	roots := make(map[mtc.Hash]bool)
+	for _, path := range testutil.Must(filepath.Glob(filepath.Join(historyDirectory, "mirror-*"))) {
+		for record, err := range history.ReadFile(path) {
+			if testutil.RequireNoError(t, err); record.Mirror == nil || record.Mirror.Endpoint != "add-checkpoint" {
+				continue
+			}
+			_, note, _ := bytes.Cut(record.Mirror.Request, []byte("\n\n"))
+			if checkpoint := testutil.Must(mtc.ParseSignedCheckpoint(note)); checkpoint.Origin == origin && checkpoint.Size == size {
+				roots[checkpoint.Root] = true
+				requestCount++
+			}
+		}
+	}
+	if len(roots) != 1 {
+		t.Fatalf("the mirrors received %d roots for size %d, expected 1", len(roots), size)
+	}
+	return requestCount
 }
 
 // Yeti 2022: a leaf hash with a flipped bit entered the tree. TestIncidentUploadEncoding flips a bit in transit.

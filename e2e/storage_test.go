@@ -177,12 +177,12 @@ func TestSegmentsAreArchivedAndThenPruned(t *testing.T) {
 	settings := formatArchiveSettings(t, server, server.Config.Endpoint, 0)
 	cluster := testcluster.Start(t, "--landmark-interval=2s", "--initial-log", generateExpiredLog(t, size), testcluster.WithSettings(t, settings))
 	nodeCount := len(cluster.ListNames(config.RoleSequencer, config.RoleReader, config.RoleMirror))
-	waitForObjects := func(countPerNode int) {
+	waitForObjects := func(countPerNode, markersPerNode int) {
 		t.Helper()
 		testutil.WaitUntil(t, testcluster.Timeout, func() error {
 			keys, local := server.ListKeys(t, "ca/"), listFilesWithSuffix(t, cluster.Directory, ".seg")
-			keys = slices.DeleteFunc(keys, func(key string) bool { return strings.HasSuffix(key, "/pruned") })
-			if len(keys) != countPerNode*nodeCount || len(local) != 0 {
+			segmentKeys := slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return strings.HasSuffix(key, "/pruned") })
+			if len(segmentKeys) != countPerNode*nodeCount || len(keys)-len(segmentKeys) != markersPerNode*nodeCount || len(local) != 0 {
 				return fmt.Errorf("the objects are %v and the local segments are %v", keys, local)
 			}
 			return nil
@@ -192,12 +192,12 @@ func TestSegmentsAreArchivedAndThenPruned(t *testing.T) {
 	load := cluster.StartLoad(t, true)
 	waitForEntry(t, cluster, size+2*mtc.TileWidth)
 	load.Stop()
-	waitForObjects(2)
+	waitForObjects(2, 0)
 	waitForEntry(t, cluster, 0)
 
 	cluster.Restart(testcluster.WithSettings(t, "[storage]\nretention_days = 35\n"+settings))
 	waitForPruning(t, cluster, segmentSize-1)
-	waitForObjects(1)
+	waitForObjects(1, 1)
 	waitForEntry(t, cluster, segmentSize)
 	obtainCertificate(t, cluster.NewSubscriber(t), "pruned.test")
 

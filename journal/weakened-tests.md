@@ -10,3 +10,15 @@
 | No certificate after the restarts in `TestReplaceMirror` | It waits for one. |
 
 The governor's test keeps its burst of 100 ms: the same commit made a long mean delay raise the limit on purpose.
+
+A second review, of every test that changed after 58bd425, found these. None of the stricter tests then showed a bug.
+
+| What passed unnoticed | Now |
+|---|---|
+| In `TestIncidentEveryCANodeRestoredDuringARound`, any fork after the checker's first five examples, and a second root for the lost size | The violations must equal the uploads of the lost checkpoint, which must have one root. |
+| Any answer to the download of an expired certificate, once the frontend had asked a reader | `TestExpiredCertificateIsServedWhileAReaderHasItsProof` compares the bytes of both forms. |
+| A missing or premature object `pruned` in `TestSegmentsAreArchivedAndThenPruned` | It counts them. |
+| An admission budget that grows slowly, or not after a pause: both assertions were lost with the old gate | `budget_test.go` has them, with the original limit of 1 s. |
+
+Two changes follow the product. `TestSnapshotRejectsWhatItCannotProve` expects `ErrFork` for a changed landmark only without a later
+revocation list, and `TestIncidentEveryCANodeRestoredFromBackup` loses its nodes between two rounds. Each other case has its own test.

@@ -1,8 +1,9 @@
 package frontend
 
 import (
+	"crypto/x509"
+	"encoding/pem"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,27 +11,36 @@ import (
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/testlog"
+	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
 )
 
-func TestExpiredCertificateIsRequestedFromTheReaders(t *testing.T) {
+func TestExpiredCertificateIsServedWhileAReaderHasItsProof(t *testing.T) {
 	node, _ := startNodes(t, 1)
 	owner, issuedAt := node.registerAccount(generateKey()), time.Now().AddDate(0, 0, -8)
 	accountID, _ := shardapi.ParseAccountID(owner.URL[strings.LastIndexByte(owner.URL, '/')+1:])
-	order := shardapi.Order{ID: shardapi.NewOrderID(0, issuedAt), Account: accountID}
+	order, ca := shardapi.Order{ID: shardapi.NewOrderID(0, issuedAt), Account: accountID}, testlog.NewCA(t, mtc.SchemeEd25519Padded)
+	log, entry, subtree := ca.NewLog(1), ca.NewEntry("a.test", issuedAt), mtc.Subtree{End: 1}
+	log.Append(entry)
 	reply := rpc.Encode(&shardapi.OrderReply{
 		State:    &shardapi.OrderState{Order: order, Serial: mtc.NewSerial(1, 0)},
-		Issuance: &shardapi.Issuance{Entry: testlog.NewCA(t, mtc.SchemeEd25519Padded).NewEntry("a.test", issuedAt)},
+		Issuance: &shardapi.Issuance{Entry: entry, PublicKeyInfo: testutil.Must(x509.MarshalPKIXPublicKey(ca.SubscriberKey.Public()))},
 	})
-	var isRequested atomic.Bool
 	readers := rpc.NewMux()
 	readerapi.Prove.Handle(readers, func(_ *readerapi.SerialRequest, reply func(*readerapi.ProveReply, error)) {
-		isRequested.Store(true)
-		reply(nil, rpc.ErrRejected)
+		reply(&readerapi.ProveReply{Subtree: subtree}, nil)
 	})
+	readerapi.ProveLandmark.Handle(readers, func(_ *readerapi.SerialRequest, reply func(*readerapi.LandmarkProof, error)) {
+		reply(&readerapi.LandmarkProof{Ready: true, Landmark: 1, Subtree: subtree, SubtreeHash: mtc.HashLeaf(entry)}, nil)
+	})
+	node.subtrees.Set(subtreeKey{1, subtree}, &signedSubtree{mtc.HashLeaf(entry), testutil.Must(mtc.NewPEMEncoder(subtree, nil))})
 	node.changeSettings(func(settings *Settings) { settings.Readers = rpc.LocalCaller{Mux: readers, Role: rpc.RoleFrontend} })
-	node.shards[0].interceptOnce(shardapi.GetOrder.ID(), func(func() ([]byte, error)) ([]byte, error) { return reply, nil })
-	if err := node.post(owner, node.urls.formatOrder(pathCertificate, order.ID), nil, nil); !isRequested.Load() {
-		t.Errorf("the download of a certificate that expired a day ago ended with %v before its proof was requested", err)
+	expected := string(pem.EncodeToMemory(&pem.Block{Type: mtc.PEMTypeCertificate, Bytes: log.BuildCertificate(0, subtree, nil)}))
+	for _, path := range []string{pathCertificate, pathLandmark} {
+		node.shards[0].interceptOnce(shardapi.GetOrder.ID(), func(func() ([]byte, error)) ([]byte, error) { return reply, nil })
+		response, err := node.client.Post(t.Context(), owner, node.urls.formatOrder(path, order.ID), nil, nil)
+		if testutil.RequireNoError(t, err); string(response.Body) != expected {
+			t.Errorf("%s returned %q, expected %q", path, response.Body, expected)
+		}
 	}
 }

@@ -133,7 +133,7 @@ func (d directTransport) RoundTrip(_ context.Context, request acmeclient.Request
 	switch {
 	case response.Status < http.StatusOK || response.Status == http.StatusInternalServerError,
 		response.Status >= http.StatusBadRequest && (!isProblem || response.Nonce == ""),
-		len(response.Body) > 0 && !jsontext.Value(response.Body).IsValid(),
+		len(response.Body) > 0 && response.ContentType != acme.MediaTypeChain && !jsontext.Value(response.Body).IsValid(),
 		strings.ContainsAny(response.Location+strings.Join(response.Links, ""), "\r\n\x00 "):
 		return nil, fmt.Errorf("status %d, location %q, links %q, body %s", response.Status, response.Location, response.Links, response.Body)
 	}

@@ -1,0 +1,33 @@
+package admission
+
+import (
+	"testing"
+	"time"
+)
+
+// exhaustBudgets runs punctual ticks in which the demand uses both budgets completely.
+func exhaustBudgets(gate *Gate, duration time.Duration) {
+	for range duration / tickInterval {
+		gate.cpu.balance, gate.backend.balance = 0, 0
+		gate.cpu.renew(0)
+		gate.backend.renew()
+	}
+}
+
+func TestDemandRaisesTheBudgetsFromTheMinimumWithinASecond(t *testing.T) {
+	gate := NewGate(32)
+	gate.cpu.size, gate.backend.size = minBudget, minBudget
+	exhaustBudgets(gate, time.Second)
+	if expected := 1000 * orderCost; min(gate.cpu.size, gate.backend.size) < expected {
+		t.Errorf("the CPU budget is %v and the backend budget %v, expected at least %v each", gate.cpu.size, gate.backend.size, expected)
+	}
+}
+
+func TestPunctualTicksRaiseTheBudgetDespiteAPause(t *testing.T) {
+	gate := NewGate(32)
+	gate.cpu.renew(300 * time.Millisecond)
+	exhaustBudgets(gate, 20*tickInterval)
+	if gate.cpu.size < 2*initialBudget {
+		t.Errorf("the budget is %v at a mean delay of %v, expected at least %v", gate.cpu.size, gate.cpu.meanDelay, 2*initialBudget)
+	}
+}
