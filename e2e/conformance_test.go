@@ -10,7 +10,7 @@ import (
 	"heliotrope.example/mtca/internal/testutil"
 )
 
-func TestConformancePageNamesExistingTests(t *testing.T) {
+func TestManualNamesExistingTests(t *testing.T) {
 	var sources strings.Builder
 	testutil.RequireNoError(t, filepath.WalkDir("..", func(path string, _ fs.DirEntry, err error) error {
 		if strings.HasSuffix(path, "_test.go") {
@@ -18,11 +18,17 @@ func TestConformancePageNamesExistingTests(t *testing.T) {
 		}
 		return err
 	}))
-	references := regexp.MustCompile("`((?:Test|Fuzz)\\w+)`").FindAllStringSubmatch(readText(t, "../docs/conformance.md"), -1)
-	checkEqual(t, "the page names tests", len(references) > 0, true)
-	for _, reference := range references {
-		if !strings.Contains(sources.String(), "func "+reference[1]+"(") {
-			t.Errorf("%s does not exist", reference[1])
+	referenceCount := 0
+	for _, page := range listManualPages() {
+		for _, reference := range regexp.MustCompile("`((?:Test|Fuzz)\\w+)`").FindAllStringSubmatch(readText(t, page), -1) {
+			if referenceCount++; !strings.Contains(sources.String(), "func "+reference[1]+"(") {
+				t.Errorf("%s names %s, which does not exist", page, reference[1])
+			}
 		}
 	}
+	checkEqual(t, "the manual names tests", referenceCount > 0, true)
+}
+
+func listManualPages() []string {
+	return append(testutil.Must(filepath.Glob("../docs/*.md")), "../README.md")
 }

@@ -55,7 +55,7 @@ An earlier comparison against the commit before, with two shards at 800/s for 40
 once in such a run, so the larger buffer can move a whole flush into it; that is a guess. The frontends did not differ in either. `BenchmarkOrders`, alternately, was too noisy: 98, 95, 102 against 119,
 120, 105 for the first version of the trail, and 115, 99, 120 against 130, 115, 104 for the last. Its profiles put 2.8 µs in `Append`, 1.5 in reading the issuances again, and about 5 in compression, writes and compaction.
 
-[performance.md](../docs/performance.md#audit-trail) has the queries and the sizes.
+`docs/performance.md` of that commit has the queries and the sizes.
 
 ## Refusals
 

@@ -7,7 +7,7 @@ These precede the shared batch period and the longer ticks. [docs/performance.md
 ## Issuance on one machine
 
 The machine runs the 18 nodes of `mtca dev` and the load generator. CPU time is the sum over all nodes. The
-[storm mix](../docs/load-testing.md#the-storm-mix) plays real clients. In the other workloads an order has one name and a new P-256 key, and unless
+storm mix plays real clients. In the other workloads an order has one name and a new P-256 key, and unless
 stated a fresh http-01 validation over pooled HTTP/1.1. Each version runs near its own saturation, under the current generator (`--program`).
 
 ```console

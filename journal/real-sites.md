@@ -41,6 +41,7 @@ Boulder accepts no PSS at all.
 
 ## Found on the way
 A clone of an `mtctls` configuration was verified for the original's name, not its own.
+A challenge's CNAME whose target has an escaped dot in a label counted as a malformed response (`TestAliasesWithEscapedLabels`).
 
 ## Cost and tests
 `mtca` and `mtctls` now link uTLS. Tests: `TestServerRecipes`, `TestRedirectToHTTPSServers`, `TestHTTPCodingsAndWhiteSpace`,

@@ -10,6 +10,6 @@ earlier order into a failure that names the loss, and no new order reuses an ear
 Failing the orders when the override entry is applied was rejected: a log of the first release may hold an override and then such a finalization, and
 its replay would differ. The cost: an override fails all open orders of its shard, and each name needs a new validation.
 
-A tester (model-labelled) then made a shard forget its override by 33 full restarts, because only 32 histories are kept. Those with an override now go last.
+An independent test (model-labelled) then made a shard forget its override by 33 full restarts, because only 32 histories are kept. Those with an override now go last.
 
 Tests: `TestOverrideIsRememberedAfterManyHistories`, `TestOverrideGivesNoOrderASecondLeaf`, `TestOrderThatWouldReuseALoggedSequenceNumberNamesTheLoss`.

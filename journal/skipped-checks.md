@@ -8,6 +8,9 @@
 | `inspect --trust ""`, `monitor --watch ""` | An empty value counted as an absent flag. | It is an error. |
 | A second certificate whose BEGIN line lacks a dash | It counted as text between blocks. | Each END line needs a BEGIN line. |
 
+An earlier one found that `verify --json` called a standalone certificate `landmark-relative` if the snapshot covered it, and that `inspect`
+refused CRLs (`TestVerifyReportsTheFormOfACoveredCertificate`, `TestInspectPrintsACRL`).
+
 The cost is that text around PEM blocks can no longer contain `-----END `.
 
 **Tests.** `TestRequestedCheckIsNeverSkipped`, `TestBlockWithADamagedFirstLineIsNotSkipped`.

@@ -14,6 +14,7 @@ import (
 // Limits of a CA for public names.
 const (
 	minPublicPerspectiveCount = 3
+	minPublicMirrorQuorum     = 3
 	// minPublicLandmarkInterval gives at most 220 landmarks in any 7 days.
 	minPublicLandmarkInterval = 46 * time.Minute
 )
@@ -72,7 +73,7 @@ func (c *Cluster) checkFailureDomains(problems *checker) {
 	checkHosts("mirrors", mirrorHosts, c.CA.MirrorQuorum)
 }
 
-// checkPublicRules applies the Baseline Requirements 2.3.2 and the Chrome Quantum-resistant Root Program Policy.
+// checkPublicRules applies the Baseline Requirements 2.3.2, the Chrome Quantum-resistant Root Program Policy and the promised quorum.
 func (c *Cluster) checkPublicRules(problems *checker) {
 	const baseline, chrome = "Baseline Requirements, Section ", "Chrome Quantum-resistant Root Program Policy, Section "
 	v := &c.Validation
@@ -99,6 +100,7 @@ func (c *Cluster) checkPublicRules(problems *checker) {
 			c.Sequencer.LandmarkInterval.Duration >= minPublicLandmarkInterval, "sequencer.landmark_interval", c.Sequencer.LandmarkInterval,
 			fmt.Sprintf("at least %v, or 220 landmarks in 7 days,", minPublicLandmarkInterval), chrome + "2.6.2",
 		},
+		{c.CA.MirrorQuorum >= minPublicMirrorQuorum, "ca.mirror_quorum", c.CA.MirrorQuorum, fmt.Sprint("at least ", minPublicMirrorQuorum), "docs/guarantees.md"},
 	} {
 		problems.require(rule.valid, rule.key, rule.value, fmt.Sprintf("%s for a CA that issues for public names (%s)", rule.expected, rule.source))
 	}

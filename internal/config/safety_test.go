@@ -49,6 +49,16 @@ func TestUnsafePublicCAIsRefusedWithItsRule(t *testing.T) {
 	}
 }
 
+func TestPublicCANeedsAQuorumOfThreeMirrors(t *testing.T) {
+	cluster := loadPublicExample(t)
+	cluster.CA.MirrorQuorum, cluster.Mirrors = 2, cluster.Mirrors[:3]
+	checkErrorMentions(t, cluster.Check(), "ca.mirror_quorum = 2", "at least 3")
+	cluster.Policy.AllowedSuffixes = []string{"example.com"}
+	if err := cluster.Check(); err != nil {
+		t.Errorf("a private CA: %v", err)
+	}
+}
+
 func TestQuorumOnOneHostIsRefused(t *testing.T) {
 	for hosts, isAccepted := range map[string]bool{
 		"a a a": false, "a b A": false, "[2001:db8::1] [2001:db8:0::1] b": false, "a a a b c": false,
