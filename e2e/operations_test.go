@@ -147,6 +147,36 @@ func TestReplaceMachinesUnderLoad(t *testing.T) {
 	checkOneEntryPerCertificate(t, cluster, load.Stop())
 }
 
+func TestRetireFirstOfTwoFrontendsAndReadersUnderLoad(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, "--shards", "1")
+	load := cluster.StartLoad(t, false)
+	nextAddress, retiredNames := newAddressSource(cluster), []string{"frontend-1", "reader-1"}
+	cluster.StopNodes(retiredNames...)
+	for _, name := range retiredNames {
+		testutil.RequireNoError(t, os.RemoveAll(cluster.GetNode(name).DataDirectory))
+	}
+	frontendAddress := nextAddress()
+	updateCluster(t, cluster, func(settings *config.Cluster) {
+		settings.Frontends[0] = config.Machine{Address: nextAddress(), StatusListen: nextAddress(), PublicListen: frontendAddress}
+		settings.Readers[0] = config.Machine{Address: nextAddress(), StatusListen: nextAddress(), PublicListen: nextAddress()}
+	})
+	reloadNodes(t, cluster, slices.DeleteFunc(cluster.ListNames(), func(name string) bool { return slices.Contains(retiredNames, name) })...)
+	load.WaitForProgress()
+	cluster.StartNodes(retiredNames...)
+	cluster.WaitUntilReady()
+	cluster.LoadBalancer.AddAddress(frontendAddress)
+
+	cluster.StopNodes("frontend-2", "reader-2")
+	updateCluster(t, cluster, func(settings *config.Cluster) {
+		settings.Frontends, settings.Readers = settings.Frontends[:1], settings.Readers[:1]
+	})
+	reloadNodes(t, cluster, cluster.ListNames()...)
+	load.WaitForProgress()
+	cluster.RunCommand("status", "--config", cluster.GetNode("frontend-1").ConfigFile, "--wait=1m")
+	checkOneEntryPerCertificate(t, cluster, load.Stop())
+}
+
 func TestRollingRestartOntoNewBinaryUnderLoad(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, "--shards", "1")
