@@ -83,6 +83,9 @@ func (c *Copier) repairBatches(log *Log, done func(error)) {
 			if len(records) == recordsPerFile {
 				return errFileComplete
 			}
+			if record.Start < start || record.End > end { // A reader may have the records from before a rollback.
+				return fmt.Errorf("the source's batch [%d, %d) crosses the bounds of the file [%d, %d)", record.Start, record.End, start, end)
+			}
 			records = append(records, record)
 			return nil
 		}, func(expiredSize uint64) error {

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -66,7 +67,7 @@ func (a raftAdapter) FetchExternal(_ uint64, snapshot pebble.Reader, done func(e
 		a.loop.Post(func() { done(err) })
 		return
 	}
-	download := a.newCopier()
+	download := a.newCopier(a.peers)
 	a.download = download
 	download.Copy(target.listTargets(), func(err error) {
 		if a.download == download {
@@ -155,8 +156,8 @@ func (s *Sequencer) closeStore() error {
 	return nil
 }
 
-func (s *Sequencer) newCopier() *logstore.Copier {
-	return &logstore.Copier{Loop: s.loop, Source: rpc.NewGroupCaller(s.loop, s.peers), Store: s.Store()}
+func (s *Sequencer) newCopier(sources []rpc.Caller) *logstore.Copier {
+	return &logstore.Copier{Loop: s.loop, Source: rpc.NewGroupCaller(s.loop, sources), Store: s.Store()}
 }
 
 func (s *Sequencer) cancelDownload() {
@@ -172,7 +173,8 @@ func (s *Sequencer) maintainStore() {
 	store := s.Store()
 	if !s.repairing && store.NeedsRepair() {
 		s.repairing = true
-		s.newCopier().Repair(func(err error) {
+		// After a restore the peers are empty, and wait for this replica's copy.
+		s.newCopier(slices.Concat(s.peers, s.config.ListReaders())).Repair(func(err error) {
 			if err != nil {
 				s.logger.Error("repairing the log store failed", "error", err)
 			}
