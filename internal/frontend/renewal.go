@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/mtc"
 )
@@ -62,8 +63,7 @@ func suggestRenewal(record *issuanceRecord) *acme.RenewalInfo {
 		end = time.Unix(record.Status.RevokedAt, 0).Add(-time.Hour)
 		start = end.Add(-time.Hour)
 	case moved != nil:
-		// The last sixth of the lifetime is left for retries. A period that starts in it or later does not apply.
-		if limit := record.Entry.NotAfter.Add(-third / 2).Unix(); moved.WindowStart < limit {
+		if limit := sequencerapi.ComputeRenewalLimit(record.Entry.NotBefore, record.Entry.NotAfter); moved.WindowStart < limit {
 			start, end, info.ExplanationURL = time.Unix(moved.WindowStart, 0), time.Unix(min(moved.WindowEnd, limit), 0), moved.ExplanationURL
 		}
 	}

@@ -107,10 +107,10 @@ func (x *EventIndex) FindRevokedRange(serial mtc.Serial) *sequencerapi.RevokedRa
 	return nil
 }
 
-// FindRenewalWindow returns the latest renewal window that applies to serial, or nil.
-func (x *EventIndex) FindRenewalWindow(serial mtc.Serial) *sequencerapi.RenewalWindow {
+// FindRenewalWindow returns the latest renewal window that contains serial and starts before a Unix time, or nil.
+func (x *EventIndex) FindRenewalWindow(serial mtc.Serial, startLimit int64) *sequencerapi.RenewalWindow {
 	for i, window := range slices.Backward(x.RenewalWindows) {
-		if window.Start <= serial && serial < window.End {
+		if window.Start <= serial && serial < window.End && window.WindowStart < startLimit {
 			return &x.RenewalWindows[i]
 		}
 	}

@@ -1,8 +1,10 @@
 package reader
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"sort"
 	"time"
 
@@ -169,7 +171,7 @@ func (r *Reader) handleGetStatus(request *readerapi.StatusRequest, reply func(*r
 
 // getRevocationStatus returns the status of serial without its location.
 func (r *Reader) getRevocationStatus(v *view, serial mtc.Serial) *readerapi.SerialStatus {
-	status := &readerapi.SerialStatus{RenewalWindow: v.events.FindRenewalWindow(serial)}
+	status := &readerapi.SerialStatus{RenewalWindow: v.events.FindRenewalWindow(serial, math.MaxInt64)}
 	if single, isRevoked := r.revocations.get(serial); isRevoked {
 		status.Revoked, status.Reason, status.RevokedAt = true, single.reason, single.revokedAt
 	} else if revoked := v.events.FindRevokedRange(serial); revoked != nil {
@@ -181,9 +183,33 @@ func (r *Reader) getRevocationStatus(v *view, serial mtc.Serial) *readerapi.Seri
 	return status
 }
 
+// replaceIgnoredWindow returns latest, unless that starts too late for the certificate and an earlier window does not.
+func (v *view) replaceIgnoredWindow(serial mtc.Serial, latest *sequencerapi.RenewalWindow) (*sequencerapi.RenewalWindow, error) {
+	if latest == nil || v.events.FindRenewalWindow(serial, latest.WindowStart) == nil {
+		return latest, nil
+	}
+	entries, err := v.logs[serial.LogNumber()-1].Tiles.ReadEntries(serial.Index(), serial.Index()+1)
+	if errors.Is(err, tilestore.ErrPruned) {
+		return latest, nil
+	} else if err != nil {
+		return nil, err
+	}
+	entry, err := mtc.ParseEntry(entries[0])
+	if errors.Is(err, mtc.ErrNullEntry) {
+		return latest, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return cmp.Or(v.events.FindRenewalWindow(serial, sequencerapi.ComputeRenewalLimit(entry.NotBefore, entry.NotAfter)), latest), nil
+}
+
 func (r *Reader) readStatus(v *view, serial mtc.Serial) (*readerapi.SerialStatus, error) {
 	status := r.getRevocationStatus(v, serial)
 	if _, err := r.checkViewAge(); err != nil && !status.Revoked { // A revocation is permanent, so it is never stale.
+		return nil, err
+	}
+	var err error
+	if status.RenewalWindow, err = v.replaceIgnoredWindow(serial, status.RenewalWindow); err != nil && !status.Revoked {
 		return nil, err
 	}
 	record, err := v.readBatch(serial)

@@ -230,3 +230,17 @@ func TestLaterRenewalWindowApplies(t *testing.T) {
 		}
 	}
 }
+
+func TestIgnoredRenewalWindowLeavesTheEarlierOne(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	orders, now := shard.Issue(2), cluster.Now()
+	earlier := sequencerapi.RenewalWindow{Start: orders[0].Serial, End: orders[1].Serial, WindowStart: now.Unix(), WindowEnd: now.Unix() + 3600}
+	ignored := sequencerapi.RenewalWindow{Start: earlier.Start, End: earlier.End + 1, WindowStart: now.Add(6 * day).Unix(), WindowEnd: now.Add(6*day).Unix() + 3600}
+	for _, window := range []sequencerapi.RenewalWindow{earlier, ignored} {
+		testutil.Must(sequencerapi.SetRenewalWindow.Call(cluster.NewAdmin().Sequencer, &window, sequencertest.Timeout))
+	}
+	cluster.WaitUntil("the reader has both windows", func() bool { return waitForStatus(cluster, orders[1].Serial, 0).RenewalWindow != nil })
+	if window := waitForStatus(cluster, orders[0].Serial, 0).RenewalWindow; window == nil || *window != earlier {
+		t.Errorf("the window is %+v, expected %+v", window, earlier)
+	}
+}
