@@ -90,10 +90,11 @@ func runScenario(t *testing.T, name string, flags ...string) (result chaos.Resul
 	return result
 }
 
-// listScenarios returns the names of the scenarios that overload the cluster, or of the others.
+// listScenarios returns the names of the scenarios that overload the cluster, or of the others without greedy clients.
 func listScenarios(isOverload bool) []string {
 	return slices.DeleteFunc(chaos.ListScenarioNames(), func(name string) bool {
-		return (testutil.Must(chaos.NewScenario(name, chaos.ScenarioOptions{Short: true})).Demand != nil) != isOverload
+		scenario := testutil.Must(chaos.NewScenario(name, chaos.ScenarioOptions{Short: true}))
+		return scenario.GreedyDivisor != 0 || (scenario.Demand != nil) != isOverload
 	})
 }
 

@@ -1,15 +1,19 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"heliotrope.example/mtca/internal/inputfile"
 	"heliotrope.example/mtca/internal/sim/chaos"
+	"heliotrope.example/mtca/internal/sim/greedy"
 	"heliotrope.example/mtca/internal/sim/load"
 )
 
@@ -23,11 +27,15 @@ type chaosCommand struct {
 	CorrectnessOnly bool   `group:"Faults" help:"Skip the criteria that depend on the speed of the machine."`
 	PrintScript     bool   `group:"Faults" help:"Print the script and exit."`
 	Source          string `default:"." group:"Faults" placeholder:"DIR" help:"The checkout from which mtca is built for clock faults."`
+	GreedyCPUs      string `name:"greedy-cpus" group:"Faults" placeholder:"LIST" help:"Run the greedy clients on these CPUs, with taskset."`
+	GreedyAddresses int    `default:"1" group:"Faults" help:"Number of source addresses of each greedy client. With 0 they share 127.0.0.1 with the nodes."`
 
 	clusterFlags     `group:"Cluster"`
 	ServerCPUs       string                                                                               `name:"server-cpus" group:"Cluster" placeholder:"LIST" help:"Run the nodes on these CPUs, as in 0-1, with taskset. Start mtca-sim itself on the others."`
+	LogCPUs          string                                                                               `name:"log-cpus" group:"Cluster" placeholder:"LIST" help:"Run the readers and mirrors on these CPUs instead, as if on other machines."`
 	load.Workload    `group:"Workload" set:"retry=true" set:"fail_fraction=0.01" set:"order_timeout=15s"` //nolint:staticcheck // kong reads repeated set tags.
 	CapacityFraction float64                                                                              `group:"Workload" placeholder:"F" help:"Measure the cluster's capacity first, and offer this multiple of it instead of --rate. Peak load is 0.8."`
+	CapacityDuration time.Duration                                                                        `group:"Workload" help:"Length of the capacity measurement, whose second half counts. Default: 200s, or 8s with --short."`
 	reportFlags      `group:"Output"`
 	Directory        string `group:"Output" placeholder:"DIR" help:"A new directory that keeps the cluster, its logs and the history. Default: a temporary one, kept only after a failure."`
 }
@@ -42,6 +50,7 @@ Examples:
   mtca-sim chaos --scenario leader-faults --rate 1000
   mtca-sim chaos --scenario random --seed 7 --volumes --json result.json
   taskset -c 2-9 mtca-sim chaos --scenario overload --server-cpus 0-1
+  taskset -c 2-3 mtca-sim chaos --scenario greedy-all --server-cpus 0-1 --greedy-cpus 4-7
   mtca-sim chaos --script faults.txt --directory run-1`
 }
 
@@ -49,6 +58,9 @@ func (c *chaosCommand) Run(ctx context.Context) error {
 	scenario, err := c.loadScenario()
 	if err = errors.Join(err, c.Check()); err != nil {
 		return err
+	}
+	if c.GreedyAddresses < 0 || c.GreedyAddresses > greedy.MaxAddressCount {
+		return fmt.Errorf("--greedy-addresses is %d, expected 0 to %d", c.GreedyAddresses, greedy.MaxAddressCount)
 	}
 	if c.CapacityFraction != 0 {
 		if !(c.CapacityFraction > 0 && c.CapacityFraction <= maxCapacityFraction) {
@@ -59,13 +71,22 @@ func (c *chaosCommand) Run(ctx context.Context) error {
 		}
 		scenario.SetDemand(chaos.Demand{Ordinary: c.CapacityFraction}, c.Short)
 	}
+	if c.CapacityDuration != 0 {
+		if scenario.Demand == nil || c.CapacityDuration < time.Second {
+			return fmt.Errorf("--capacity-duration is %v, expected at least 1s and a run that measures the capacity", c.CapacityDuration)
+		}
+		scenario.Demand.CapacityDuration = c.CapacityDuration
+	}
 	if c.PrintScript {
 		fmt.Print(scenario.Script)
 		return nil
 	}
 	config := chaos.Config{
 		Directory: c.Directory, Source: c.Source, Workload: c.Workload, Script: scenario.Script, Output: os.Stderr,
-		DevFlags: slices.Concat(scenario.DevFlags, c.listDevFlags()), ServerCPUs: c.ServerCPUs, Demand: scenario.Demand,
+		DevFlags: slices.Concat(scenario.DevFlags, c.listDevFlags()), ServerCPUs: c.ServerCPUs, LogCPUs: c.LogCPUs, Demand: scenario.Demand,
+	}
+	if err := c.configureGreedyClients(scenario, &config); err != nil {
+		return err
 	}
 	if config.Program, err = c.findProgram(); err != nil {
 		return err
@@ -86,6 +107,20 @@ func (c *chaosCommand) Run(ctx context.Context) error {
 		return os.RemoveAll(config.Directory)
 	}
 	return nil
+}
+
+// configureGreedyClients also spreads the subscribers of a greedy scenario over many addresses and all client types.
+func (c *chaosCommand) configureGreedyClients(scenario chaos.Scenario, config *chaos.Config) error {
+	self, err := os.Executable()
+	config.FileLimit = scenario.FileLimit
+	config.Greedy = chaos.GreedyConfig{
+		Command: []string{self, "greedy-client"}, CPUs: c.GreedyCPUs, AddressCount: c.GreedyAddresses, Divisor: max(scenario.GreedyDivisor, 1),
+	}
+	if err != nil || scenario.GreedyDivisor == 0 {
+		return err
+	}
+	config.Workload.SourcePrefix = cmp.Or(c.SourcePrefix, netip.MustParsePrefix("127.1.0.0/16"))
+	return config.Workload.Clients.UnmarshalText([]byte("http1=7,http2=2,new=1"))
 }
 
 func (c *chaosCommand) loadScenario() (scenario chaos.Scenario, err error) {

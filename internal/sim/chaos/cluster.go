@@ -30,6 +30,12 @@ type cluster struct {
 	// recorders are the proxies in front of the mirrors, followed by their history files.
 	recorders []io.Closer
 
+	greedy             GreedyConfig
+	historyDirectory   string
+	greedyPreparations sync.WaitGroup // counts the greedy faults of a step whose clients are not prepared
+	greedyMutex        sync.Mutex
+	greedyResults      []GreedyResult
+
 	clockMutex      sync.Mutex
 	unnoticedClocks []string
 }
@@ -42,6 +48,7 @@ func startCluster(ctx context.Context, config *Config, withVolumes bool) (_ *clu
 		return nil, err
 	}
 	c := &cluster{Child: child, nodes: slices.Clone(child.Endpoints.Nodes), network: newNetwork(), volumes: map[string]*volume{}}
+	c.greedy, c.historyDirectory = config.Greedy, filepath.Join(config.Directory, HistoryDirectory)
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, c.Close())
@@ -50,7 +57,7 @@ func startCluster(ctx context.Context, config *Config, withVolumes bool) (_ *clu
 	if err := c.stopNodes(c.nodes); err != nil {
 		return nil, err
 	}
-	if err := c.rewriteConfiguration(filepath.Join(config.Directory, HistoryDirectory), withVolumes); err != nil {
+	if err := c.rewriteConfiguration(withVolumes); err != nil {
 		return nil, err
 	}
 	if config.Script.ShiftsClocks() {
@@ -58,15 +65,23 @@ func startCluster(ctx context.Context, config *Config, withVolumes bool) (_ *clu
 			return nil, err
 		}
 	}
-	if config.ServerCPUs != "" {
-		for index, node := range c.nodes {
-			c.nodes[index].Command = append([]string{"taskset", "--cpu-list", config.ServerCPUs}, node.Command...)
+	for index, node := range c.nodes {
+		if config.FileLimit != 0 {
+			node.Command = append([]string{"prlimit", fmt.Sprint("--nofile=", config.FileLimit)}, node.Command...)
 		}
+		c.nodes[index].Command = confineToCPUs(config.selectCPUs(node), node.Command)
 	}
 	if err := c.startNodes(c.nodes); err != nil {
 		return nil, err
 	}
 	return c, c.waitUntilRecovered(ctx)
+}
+
+func (c *Config) selectCPUs(node devcluster.Node) string {
+	if c.LogCPUs != "" && (node.Role == config.RoleReader || node.Role == config.RoleMirror) {
+		return c.LogCPUs
+	}
+	return c.ServerCPUs
 }
 
 // closeRecorders completes the mirrors' history. The sequencer cannot reach a mirror afterwards.
@@ -178,7 +193,7 @@ func (r *router) routeNode(settings *config.Node, writers map[string]*history.Wr
 	}
 }
 
-func (c *cluster) rewriteConfiguration(historyDirectory string, withVolumes bool) error {
+func (c *cluster) rewriteConfiguration(withVolumes bool) error {
 	var allSettings []*config.Node
 	owners, writers := map[string]string{}, map[string]*history.Writer{}
 	for _, node := range c.nodes {
@@ -189,7 +204,7 @@ func (c *cluster) rewriteConfiguration(historyDirectory string, withVolumes bool
 		allSettings = append(allSettings, settings)
 		owners[settings.Listen.Internal], owners[settings.Listen.Public] = node.Name, node.Name
 		if node.Role == config.RoleMirror {
-			if writers[node.Name], err = history.Create(historyDirectory, node.Name); err != nil {
+			if writers[node.Name], err = history.Create(c.historyDirectory, node.Name); err != nil {
 				return err
 			}
 			c.recorders = append(c.recorders, writers[node.Name])

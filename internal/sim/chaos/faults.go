@@ -49,24 +49,27 @@ type faultKind struct {
 }
 
 func listFaultKinds() map[string]faultKind {
-	return addClockFaults(map[string]faultKind{
-		"kill":           {inject: func(i *injection) (func() error, error) { return i.stopAndChange(nil) }},
-		"stop":           {inject: (*injection).stopGracefully},
-		"pause":          {inject: (*injection).pauseNodes},
-		"partition":      {inject: newLinkFault(true, true, 0, 0)},
-		"block-inbound":  {inject: newLinkFault(true, false, 0, 0)},
-		"block-outbound": {inject: newLinkFault(false, true, 0, 0)},
-		"slow-link":      {inject: newLinkFault(true, true, slowLinkDelay, slowLinkRate)},
-		"distant-link":   {inject: newLinkFault(true, true, distantLinkDelay, 0)},
-		"delayed-link":   {inject: newLinkFault(true, true, delayedLinkDelay, 0)},
-		"empty-disk":     {inject: func(i *injection) (func() error, error) { return i.stopAndChange(removeData) }},
-		"flip-bit":       {inject: func(i *injection) (func() error, error) { return i.stopAndChange(i.flipBit) }},
-		"old-disk":       {inject: (*injection).backUpDisks},
-		"write-error":    {inject: (*injection).failWrites},
-		"power-loss":     {inject: func(i *injection) (func() error, error) { return i.stopAndChange(i.dropUnsyncedWrites) }, needsVolume: true},
-		"slow-disk":      {inject: (*injection).stallDisks, needsVolume: true},
-		"full-disk":      {inject: (*injection).fillDisks, needsVolume: true},
-	})
+	return addClockFaults(addGreedyFaults(map[string]faultKind{
+		"kill":               {inject: func(i *injection) (func() error, error) { return i.stopAndChange(nil) }},
+		"stop":               {inject: (*injection).stopGracefully},
+		"pause":              {inject: (*injection).pauseNodes},
+		"partition":          {inject: newLinkFault(true, true, 0, 0)},
+		"block-inbound":      {inject: newLinkFault(true, false, 0, 0)},
+		"block-outbound":     {inject: newLinkFault(false, true, 0, 0)},
+		"slow-link":          {inject: newLinkFault(true, true, slowLinkDelay, slowLinkRate)},
+		"distant-link":       {inject: newLinkFault(true, true, distantLinkDelay, 0)},
+		"delayed-link":       {inject: newLinkFault(true, true, delayedLinkDelay, 0)},
+		"outbound-delay":     {inject: newLinkFault(false, true, outboundDelay, 0)},
+		"pairwise-partition": {inject: (*injection).partitionPairs},
+		"empty-disk":         {inject: func(i *injection) (func() error, error) { return i.stopAndChange(removeData) }},
+		"flip-bit":           {inject: func(i *injection) (func() error, error) { return i.stopAndChange(i.flipBit) }},
+		"old-disk":           {inject: (*injection).backUpDisks},
+		"write-error":        {inject: (*injection).failWrites},
+		"power-loss":         {inject: func(i *injection) (func() error, error) { return i.stopAndChange(i.dropUnsyncedWrites) }, needsVolume: true},
+		"slow-disk":          {inject: func(i *injection) (func() error, error) { return i.stallDisks(diskStallTime, diskRunTime) }, needsVolume: true},
+		"limited-disk":       {inject: func(i *injection) (func() error, error) { return i.stallDisks(limitedDiskStallTime, 0) }, needsVolume: true},
+		"full-disk":          {inject: (*injection).fillDisks, needsVolume: true},
+	}))
 }
 
 // stopAndChange kills the targets and applies change, if not nil, to each. The repair starts them.
@@ -119,12 +122,16 @@ func newLinkFault(inbound, outbound bool, delay time.Duration, byteRate rate.Lim
 		if byteRate > 0 {
 			rule.limiter = rate.NewLimiter(byteRate, chunkSize)
 		}
-		remove := i.network.addRule(rule)
-		return func() error {
-			remove()
-			return nil
-		}, nil
+		return i.addLinkRule(rule)
 	}
+}
+
+func (i *injection) addLinkRule(rule linkRule) (repair func() error, err error) {
+	remove := i.network.addRule(rule)
+	return func() error {
+		remove()
+		return nil
+	}, nil
 }
 
 func removeData(node devcluster.Node) error { return os.RemoveAll(node.DataDirectory) }
@@ -195,16 +202,16 @@ func (i *injection) forEachVolume(nodes []devcluster.Node, action func(*volume) 
 	return group.Wait()
 }
 
-func (i *injection) stallDisks() (func() error, error) {
+func (i *injection) stallDisks(stallTime, runTime time.Duration) (func() error, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error)
 	go func() {
 		result <- i.forEachVolume(i.targets, func(v *volume) error {
-			for timeutil.Sleep(ctx, diskRunTime) == nil {
+			for timeutil.Sleep(ctx, runTime) == nil && ctx.Err() == nil {
 				if err := runProgram("fsfreeze", "--freeze", v.path); err != nil {
 					return err
 				}
-				time.Sleep(diskStallTime)
+				time.Sleep(stallTime)
 				if err := runProgram("fsfreeze", "--unfreeze", v.path); err != nil {
 					return err
 				}

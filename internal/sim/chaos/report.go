@@ -24,6 +24,7 @@ func (r *Result) WriteText(output io.Writer) error {
 	writer := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	r.writeGaps(writer)
 	r.writeMemory(writer)
+	r.writeGreedyClients(writer)
 	fmt.Fprintln(writer)
 	for _, verdict := range r.Verdicts {
 		fmt.Fprintf(writer, "%s\t%s\t%s\n", map[bool]string{true: "PASS", false: "FAIL"}[verdict.Passed], verdict.Criterion, verdict.Measured)
@@ -46,6 +47,15 @@ func (r *Result) writeGaps(writer io.Writer) {
 	fmt.Fprint(writer, "\nfault\tlongest delivery gap, if at least 1 s\n")
 	for _, label := range slices.Sorted(maps.Keys(longest)) {
 		fmt.Fprintf(writer, "%s\t%.2f s\n", label, longest[label])
+	}
+}
+
+func (r *Result) writeGreedyClients(writer io.Writer) {
+	if len(r.Greedy) > 0 {
+		fmt.Fprint(writer, "\ngreedy client\tnode\tconnections\trequests\tresponses by status\n")
+	}
+	for _, client := range r.Greedy {
+		fmt.Fprintf(writer, "%s\t%s\t%d\t%d\t%v\n", client.Kind, client.Node, client.Counts.Connections, client.Counts.Requests, client.Counts.Responses)
 	}
 }
 

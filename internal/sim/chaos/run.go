@@ -40,7 +40,11 @@ type Config struct {
 	// Source is the checkout from which the nodes are built if Script has clock faults.
 	Source string
 	// ServerCPUs, if not empty, is the list of CPUs to which taskset confines the nodes.
-	ServerCPUs string
+	// LogCPUs replaces it for readers and mirrors.
+	ServerCPUs, LogCPUs string
+	// FileLimit, if not 0, is the RLIMIT_NOFILE of the nodes.
+	FileLimit int
+	Greedy    GreedyConfig
 	// Directory is an empty directory for the cluster and the history.
 	Directory string
 	// Workload.Seed also determines the targets of the faults.
@@ -66,8 +70,9 @@ func (d *Demand) isOverload() bool { return d != nil && d.Ordinary+d.Flood > 1 }
 
 // Result describes a run.
 type Result struct {
-	Script string        `json:"script"`
-	Faults []FaultResult `json:"faults"`
+	Script string         `json:"script"`
+	Faults []FaultResult  `json:"faults"`
+	Greedy []GreedyResult `json:"greedy,omitempty"`
 	// UnnoticedClocks describes the targets of clock faults that did not report them.
 	UnnoticedClocks []string `json:"unnoticed_clocks,omitempty"`
 	// Capacity, in certificates per second, is measured only for a Demand.
@@ -76,6 +81,8 @@ type Result struct {
 	SlowestRecovery float64 `json:"slowest_recovery_seconds"`
 	// Incomplete is why the script did not finish, or the cluster did not recover from it.
 	Incomplete string `json:"incomplete,omitempty"`
+	// OrdersByAccountShard is indexed by shard, from 0.
+	OrdersByAccountShard map[uint16]ShardOrders `json:"orders_by_account_shard"`
 	// Promises is the result of checking the history against the final logs.
 	Promises []check.Verdict `json:"promises"`
 	// Verdicts is set by Scenario.Evaluate.
@@ -92,15 +99,20 @@ type FaultResult struct {
 	Start     float64 `json:"start_seconds"`
 	End       float64 `json:"end_seconds"`
 	Recovered float64 `json:"recovered_seconds"`
+	// HandoverSeconds is the time from Start until another replica led the first node's group, or 0 if none did before End.
+	HandoverSeconds float64 `json:"handover_seconds,omitzero"`
+	// NewTermCount is the number of Raft terms that all groups began from the start of the fault's step until Recovered.
+	NewTermCount int `json:"new_term_count,omitzero"`
 }
 
 type runner struct {
 	*cluster
-	config *Config
-	random *rand.Rand
-	faults *history.Writer
-	start  time.Time
-	result Result
+	config    *Config
+	random    *rand.Rand
+	faults    *history.Writer
+	generator *load.Generator
+	start     time.Time
+	result    Result
 }
 
 // Run starts a cluster, runs the script under load, and checks the history against the final logs.
@@ -118,7 +130,10 @@ func Run(ctx context.Context, config Config) (_ *Result, err error) {
 	if err := errors.Join(r.recordHistory(ctx), r.closeRecorders(), ctx.Err()); err != nil {
 		return nil, err
 	}
-	r.result.UnnoticedClocks = r.unnoticedClocks
+	r.result.Greedy, r.result.UnnoticedClocks = r.greedyResults, r.unnoticedClocks
+	if r.result.OrdersByAccountShard, err = r.countOrdersByAccountShard(); err != nil {
+		return nil, err
+	}
 	return &r.result, r.checkHistory(ctx)
 }
 
@@ -173,6 +188,7 @@ func (r *runner) recordHistory(ctx context.Context) (err error) {
 		return err
 	}
 	defer generator.Close()
+	r.generator = generator
 	if err := generator.Prepare(ctx); err != nil {
 		return err
 	}
@@ -250,7 +266,7 @@ func (r *runner) runFaults(ctx context.Context, faults []Fault) error {
 	if err != nil {
 		return err
 	}
-	results := make([]FaultResult, len(faults))
+	results, termSum := make([]FaultResult, len(faults)), r.sumTerms(ctx)
 	var group errgroup.Group
 	for index, fault := range faults {
 		group.Go(func() error { return r.runFault(ctx, fault, injections[index], &results[index]) })
@@ -260,7 +276,9 @@ func (r *runner) runFaults(ctx context.Context, faults []Fault) error {
 	}
 	if err == nil {
 		now, end := time.Since(r.start).Seconds(), 0.0
+		newTermCount := r.sumTerms(ctx) - termSum
 		for index := range results {
+			results[index].NewTermCount = newTermCount
 			results[index].Recovered, end = now, max(end, results[index].End)
 		}
 		r.result.SlowestRecovery = max(r.result.SlowestRecovery, now-end)
@@ -278,7 +296,11 @@ func (r *runner) resolveTargets(ctx context.Context, faults []Fault) (injections
 		statuses, taken := devcluster.CollectStatuses(ctx, r.nodes), map[string]bool{}
 		for index, fault := range faults {
 			random := rand.New(rand.NewPCG(seed, uint64(index)))
-			targets, err := selectNodes(r.nodes, statuses, fault.Targets, taken, random)
+			excluded := taken
+			if isGreedy(fault.Kind) { // A greedy client can accompany any other fault.
+				excluded = map[string]bool{}
+			}
+			targets, err := selectNodes(r.nodes, statuses, fault.Targets, excluded, random)
 			if err != nil {
 				return err
 			}
@@ -286,16 +308,23 @@ func (r *runner) resolveTargets(ctx context.Context, faults []Fault) (injections
 		}
 		return nil
 	})
+	for _, fault := range faults {
+		if err == nil && isGreedy(fault.Kind) {
+			r.greedyPreparations.Add(1)
+		}
+	}
 	return injections, err
 }
 
 func (r *runner) runFault(ctx context.Context, fault Fault, injection *injection, result *FaultResult) error {
+	_ = timeutil.Sleep(ctx, fault.Delay) // The sleep for the duration reports the end of ctx.
 	active, err := r.injectFault(fault.Kind, injection)
 	if err != nil {
 		*result = FaultResult{Kind: fault.Kind, Nodes: fault.Targets}
 		return err
 	}
-	err = errors.Join(timeutil.Sleep(ctx, fault.Duration), active.Repair())
+	active.result.HandoverSeconds, err = r.sleepAndTimeHandover(ctx, injection.targets[0], fault.Duration)
+	err = errors.Join(err, active.Repair())
 	*result = active.result
 	return err
 }

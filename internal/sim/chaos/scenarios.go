@@ -18,6 +18,8 @@ type Scenario struct {
 	DevFlags []string
 	// Demand, if not nil, replaces the rates of the workload.
 	Demand *Demand
+	// GreedyDivisor and FileLimit are 0 unless the scenario has greedy clients; see GreedyConfig and Config.
+	GreedyDivisor, FileLimit int
 	// criteria apply in addition to those of listCommonCriteria.
 	criteria []criterion
 }
@@ -70,22 +72,30 @@ func listScenarios() map[string]scenarioDefinition {
 	// On a few cores, more processes would only lower the capacity.
 	smallest := []string{"--shards=1", "--frontends=1"}
 	overload := []criterion{requireGoodput(0.85), limitRequestTime(6 * time.Second), requireOnlyRefusals()}
-	return map[string]scenarioDefinition{
+	return addGreedyScenarios(map[string]scenarioDefinition{
 		"overload":                {writeNoFaults, smallest, overload},
 		"flood":                   {writeNoFaults, smallest, append(slices.Clip(overload), requireLatencyTarget())},
 		"overload-delayed-mirror": {writeDelayedMirror, smallest, append(slices.Clip(overload), requireFlatMemory())},
 		"leader-faults":           {writeLeaderFaults, oneShard, failover},
-		"sequencer-kills":         {writeSequencerKills, oneShard, failover},
-		"slow-mirror":             {writeSlowMirror, nil, []criterion{limitP99(2 * time.Second), requireFlatMemory()}},
+		"impaired-leaders": {writeImpairedLeaders, oneShard, []criterion{
+			limitHandoverTime(5 * time.Second), limitDeliveryGap(5 * time.Second), requireLatencyTarget(), limitLeaderChanges(3),
+		}},
+		"shard-outage": {writeShardOutage, []string{"--shards=4"}, []criterion{
+			requireLatencyTargetWithReachableAccounts(), limitRequestTime(6 * time.Second),
+		}},
+		"cut-off-frontends": {writeCutOffFrontends, nil, []criterion{requireLatencyTarget(), limitRequestTime(6 * time.Second)}},
+		"sequencer-kills":   {writeSequencerKills, oneShard, failover},
+		"slow-mirror":       {writeSlowMirror, nil, []criterion{limitP99(2 * time.Second), requireFlatMemory()}},
 		"mirror-outage": {writeMirrorOutage, nil, []criterion{
 			requireTested(check.Outage), limitRequestTime(6 * time.Second), requireFlatMemory(), requireFullRateWithin(10 * time.Second),
+			limitLeaderChanges(3),
 		}},
 		"old-disks":    {func(w *scriptWriter) { writeDiskReplacements(w, "old-disk") }, nil, []criterion{requireLatencyTarget()}},
 		"empty-disks":  {func(w *scriptWriter) { writeDiskReplacements(w, "empty-disk") }, nil, []criterion{requireLatencyTarget()}},
 		"wrong-clocks": {writeWrongClocks, oneShard, failover},
 		"bad-disks":    {writeBadDisks, nil, nil},
 		"random":       {writeRandomFaults, nil, nil},
-	}
+	})
 }
 
 func listDemands() map[string]Demand {
@@ -112,12 +122,16 @@ func NewScenario(name string, options ScenarioOptions) (Scenario, error) {
 	if demand, found := listDemands()[name]; found {
 		scenario.SetDemand(demand, options.Short)
 	}
+	if isGreedy(name) {
+		scenario.setUpGreedy(options.Short)
+	}
 	return scenario, err
 }
 
-// SetDemand makes a run measure the capacity first, for a shorter time if short is set.
+// SetDemand makes a run measure the capacity first, for a shorter time if short is set. Otherwise the measured
+// half is long enough for a round of the shards' compactions and of the log's scrubbing.
 func (s *Scenario) SetDemand(demand Demand, short bool) {
-	if demand.CapacityDuration = 30 * time.Second; short {
+	if demand.CapacityDuration = 200 * time.Second; short {
 		demand.CapacityDuration = 8 * time.Second
 	}
 	s.Demand = &demand
@@ -187,10 +201,11 @@ func writeBadDisks(w *scriptWriter) {
 
 // writeRandomFaults stays within the fault model: at any time, at most one replica of a group loses data.
 func writeRandomFaults(w *scriptWriter) {
+	// For a few seconds, a delayed link is the same as a partition. The others belong to writeImpairedLeaders.
+	omitted := []string{"delayed-link", "pairwise-partition", "outbound-delay", "limited-disk"}
 	var kinds []string
 	for _, kind := range slices.Sorted(maps.Keys(listFaultKinds())) {
-		// For a few seconds, a delayed link is the same as a partition.
-		if kind != "delayed-link" && !listFaultKinds()[kind].shiftsClock && (w.Volumes || !listFaultKinds()[kind].needsVolume) {
+		if !slices.Contains(omitted, kind) && !isGreedy(kind) && !listFaultKinds()[kind].shiftsClock && (w.Volumes || !listFaultKinds()[kind].needsVolume) {
 			kinds = append(kinds, kind)
 		}
 	}

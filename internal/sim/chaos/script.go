@@ -14,9 +14,9 @@ import (
 // Script is a sequence of steps, one per line:
 //
 //	sleep DURATION
-//	KIND TARGETS DURATION [& KIND TARGETS DURATION]...
+//	KIND TARGETS DURATION [after DELAY] [& KIND TARGETS DURATION [after DELAY]]...
 //
-// The faults of a line start together. The next line starts when they have ended and every node is
+// The faults of a line start together, or after their delay. The next line starts when they have ended and every node is
 // ready and has caught up. TARGETS is a comma-separated list of node names, group names, roles and
 // "all"; the suffix ":leader", ":follower" or ":any" selects one of the matching nodes. "#" starts a comment.
 type Script []Step
@@ -32,10 +32,15 @@ type Fault struct {
 	Kind     string
 	Targets  []string
 	Duration time.Duration
+	Delay    time.Duration
 }
 
 func (f Fault) String() string {
-	return fmt.Sprint(f.Kind, " ", strings.Join(f.Targets, ","), " ", f.Duration)
+	text := fmt.Sprint(f.Kind, " ", strings.Join(f.Targets, ","), " ", f.Duration)
+	if f.Delay > 0 {
+		text += fmt.Sprint(" after ", f.Delay)
+	}
+	return text
 }
 
 func (s Script) String() string {
@@ -76,10 +81,15 @@ func parseStep(line string) (step Step, err error) {
 	}
 	for text := range strings.SplitSeq(line, "&") {
 		fields := strings.Fields(text)
-		if len(fields) != 3 {
+		var delay time.Duration
+		if len(fields) == 5 && fields[3] == "after" {
+			if delay, err = parseDuration(fields[4]); err != nil {
+				return step, err
+			}
+		} else if len(fields) != 3 {
 			return step, fmt.Errorf(`found %q, expected "KIND TARGETS DURATION" or "sleep DURATION"`, strings.TrimSpace(text))
 		}
-		fault := Fault{Kind: fields[0], Targets: strings.Split(fields[1], ",")}
+		fault := Fault{Kind: fields[0], Targets: strings.Split(fields[1], ","), Delay: delay}
 		if err := checkFaultKind(fault.Kind); err != nil {
 			return step, err
 		}

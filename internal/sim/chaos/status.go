@@ -42,12 +42,18 @@ func waitUntil(ctx context.Context, check func(context.Context) error) error {
 	}
 }
 
-// fetchLogSizes returns the checkpoint size of each reader and mirror, and their URLs.
-func (c *cluster) fetchLogSizes(ctx context.Context) (sizes []uint64, urls []string, err error) {
-	urls = slices.Clone(c.Endpoints.ReaderLogURLs)
+// listLogURLs returns the log prefix of each reader and mirror.
+func (c *cluster) listLogURLs() []string {
+	urls := slices.Clone(c.Endpoints.ReaderLogURLs)
 	for _, mirror := range c.Endpoints.Mirrors {
 		urls = append(urls, mirror.LogURL)
 	}
+	return urls
+}
+
+// fetchLogSizes returns the checkpoint size of each reader and mirror, and their URLs.
+func (c *cluster) fetchLogSizes(ctx context.Context) (sizes []uint64, urls []string, err error) {
+	urls = c.listLogURLs()
 	sizes = make([]uint64, len(urls))
 	for index, url := range urls {
 		client, err := logclient.New(url, http.DefaultClient)

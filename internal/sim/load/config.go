@@ -69,6 +69,7 @@ type Workload struct {
 	CertificateKeys Mix[testkey.Type] `default:"p256" help:"Weighted certificate key types: those above, mldsa44, mldsa65 and mldsa87."`
 	NameCounts      Mix[string]       `default:"1" help:"Weighted numbers of names per order, as in 1=60,2=35,10=5."`
 	Clients         Mix[ClientType]   `default:"http1" help:"Weighted client types: http1 and http2 (pooled), and new (one connection per order)."`
+	SourcePrefix    netip.Prefix      `placeholder:"PREFIX" help:"Give each connection a random source address in this IPv4 prefix, as in 127.1.0.0/16."`
 	// StandardECDSA is off because it makes the generator cost more than the server. Turn it on to confirm
 	// that a server gains nothing from repeated nonces (journal/load-generator.md).
 	StandardECDSA bool `name:"standard-ecdsa" help:"Sign with crypto/ecdsa instead of precomputed nonces."`
@@ -119,6 +120,7 @@ func (w *Workload) Check() error {
 	}
 	require(w.Rate > 0 && w.Rate <= 1e7, "rate", w.Rate, "more than 0 and at most 1e7")
 	require(w.FloodRate >= 0 && w.FloodRate <= 1e7, "flood-rate", w.FloodRate, "0 to 1e7")
+	require(!w.SourcePrefix.IsValid() || w.SourcePrefix.Addr().Is4(), "source-prefix", w.SourcePrefix, "an IPv4 prefix")
 	require(w.Duration >= time.Second, "duration", w.Duration, "at least 1s")
 	require(w.WarmUp >= 0, "warm-up", w.WarmUp, "at least 0s")
 	require(w.Ramp >= 0 && w.Ramp <= w.WarmUp, "ramp", w.Ramp, fmt.Sprint("0s to the --warm-up of ", w.WarmUp))

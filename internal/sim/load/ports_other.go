@@ -4,5 +4,5 @@ package load
 
 import "syscall"
 
-// allowOddPorts does nothing, because only Linux prefers even ports.
-func allowOddPorts(_, _ string, _ syscall.RawConn) error { return nil }
+// configurePorts does nothing, because only Linux prefers even ports.
+func configurePorts(_, _ string, _ syscall.RawConn) error { return nil }

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"sync"
 	"sync/atomic"
@@ -50,6 +51,8 @@ type frontend struct {
 	tlsConfig      *tls.Config     // nil for plain HTTP
 	handshakeSlots *handshakeSlots // shared by all frontends
 	requestTimeout time.Duration
+	sourcePrefix   netip.Prefix
+	ports          portGuard
 	traffic        *traffic
 	http2          *http.Transport
 	// nextTrial is 0 if the last request got a response, and otherwise in Unix nanoseconds.
@@ -67,17 +70,13 @@ func (f *frontend) claimUse(now time.Time) bool {
 }
 
 func (f *frontend) dial(ctx context.Context) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1, Control: allowOddPorts}
-	conn, err := dialer.DialContext(ctx, "tcp", f.address)
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	conn, err := f.ports.guardDial(time.Now(), func() (net.Conn, error) { return DialFrom(ctx, drawAddress(f.sourcePrefix), f.address) })
 	if err != nil {
 		return nil, err
 	}
 	f.traffic.connections.Add(1)
-	// TIME_WAIT would limit one generator to about 470 new connections per second and frontend.
-	if err := conn.(*net.TCPConn).SetLinger(0); err != nil {
-		conn.Close()
-		return nil, err
-	}
 	return countingConn{conn, f.traffic}, nil
 }
 
@@ -199,6 +198,7 @@ func newSubscriberPool(config *Config) (*subscriberPool, error) {
 	slots := newHandshakeSlots()
 	for _, address := range addresses {
 		frontend := &frontend{address: address, tlsConfig: tlsConfig, handshakeSlots: slots, requestTimeout: config.RequestTimeout, traffic: &pool.traffic}
+		frontend.sourcePrefix = config.SourcePrefix
 		frontend.http2 = &http.Transport{
 			DialContext:        func(ctx context.Context, _, _ string) (net.Conn, error) { return frontend.dial(ctx) },
 			TLSClientConfig:    tlsConfig.Clone(),
