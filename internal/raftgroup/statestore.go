@@ -21,6 +21,7 @@ type stateStore struct {
 	group      string
 	generation uint64
 	fence      *fence
+	pacer      *compactionPacer
 	// guard covers the uses of db off the loop.
 	guard workGuard
 }
@@ -84,9 +85,11 @@ func splitAtFirstByte(startKey []byte) (policy pebble.SpanPolicy, endKey []byte,
 func openStateStore(config *Config, fence *fence, path string, create bool) (*stateStore, error) {
 	options := makePebbleOptions(config, fence)
 	options.ErrorIfNotExists = !create
+	pacer := paceCompactions(options)
 	db, err := pebble.Open(path, options)
 	if fenceErr := fence.getError(); fenceErr != nil {
 		if err == nil {
+			pacer.stop()
 			err = db.Close()
 		}
 		config.Logger.Debug("abandoning the state database", "error", err)
@@ -99,7 +102,7 @@ func openStateStore(config *Config, fence *fence, path string, create bool) (*st
 		}
 		return nil, err
 	}
-	return &stateStore{db: db, options: options, path: path, group: config.Group, fence: fence}, nil
+	return &stateStore{db: db, options: options, path: path, group: config.Group, fence: fence, pacer: pacer}, nil
 }
 
 // flush makes all applied entries durable.
@@ -130,6 +133,7 @@ func (s *stateStore) readFlushedRecord() (appliedRecord, error) {
 }
 
 func (s *stateStore) close() (err error) {
+	s.pacer.stop()
 	s.guard.close(func() { err = s.db.Close() })
 	return err
 }

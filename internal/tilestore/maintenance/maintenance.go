@@ -103,6 +103,7 @@ type logMaintainer struct {
 	prunedIndex uint64        // the minimum index below which files are known to be deleted
 	scrubCursor uint64        // starts at random, so that frequent restarts skip no segment
 	lastScrub   time.Time
+	scrubPhase  time.Duration // random, so that the copies of a log do not all scrub in the same second
 
 	releasedSize    uint64       // the sealed size before the last ReleaseEntries of an offload
 	offloaded       offloadInput // of the last complete offload
@@ -180,7 +181,7 @@ func (m *Maintainer) maintainLog(ctx context.Context, log Log, now time.Time) er
 	if state == nil || state.Store != log.Store {
 		state = &logMaintainer{
 			policy: m.policy, logger: m.logger.With("origin", log.Origin), httpClient: m.httpClient,
-			scrubCursor: uint64(rand.Uint32()), lastScrub: now, probeCursor: uint64(rand.Uint32()),
+			scrubCursor: uint64(rand.Uint32()), lastScrub: now, scrubPhase: rand.N(scrubInterval), probeCursor: uint64(rand.Uint32()),
 		}
 		m.logs[log.Origin] = state
 	}
@@ -206,13 +207,22 @@ func (m *logMaintainer) maintainOldSegments(ctx context.Context, now time.Time) 
 // scrubSegment checks the next local segment, so that damage is found before a client reads it.
 func (m *logMaintainer) scrubSegment(now time.Time) error {
 	start, end := m.Store.FirstLocalIndex(), m.getSealedSize()
-	if now.Sub(m.lastScrub) < scrubInterval || start >= end {
+	if !m.claimScrub(now) || start >= end {
 		return nil
 	}
-	m.lastScrub = now
 	m.scrubCursor++
 	size := m.Store.SegmentSize()
 	return m.Store.CheckSegment(start/size + m.scrubCursor%((end-start)/size))
+}
+
+// claimScrub reports true once in each scrubInterval, at scrubPhase.
+func (m *logMaintainer) claimScrub(now time.Time) bool {
+	dueTime := now.Add(-m.scrubPhase).Truncate(scrubInterval).Add(m.scrubPhase)
+	if !dueTime.After(m.lastScrub) {
+		return false
+	}
+	m.lastScrub = now
+	return true
 }
 
 func (m *logMaintainer) getSealedSize() uint64 {

@@ -238,3 +238,24 @@ func TestJoinNeedsASignedCheckpointBeyondTheIndex(t *testing.T) {
 		t.Errorf("size is %d, error %v", log.Store.Size(), err)
 	}
 }
+
+func TestNodesThatStartTogetherScrubAtDifferentTimes(t *testing.T) {
+	const nodeCount = 100
+	log := Log{Store: storetest.Create(t, tilestore.Options{}, storetest.NewEntries(t, segmentSize))}
+	scrubCounts := map[time.Time]int{}
+	for range nodeCount {
+		maintainer, ownCount := newMaintainer(Policy{}), 0
+		for elapsed := time.Duration(0); elapsed <= 2*scrubInterval; elapsed += passInterval {
+			now := getTime(0).Add(elapsed)
+			testutil.RequireNoError(t, maintainer.maintainLog(t.Context(), log, now))
+			if elapsed > 0 && maintainer.logs[log.Origin].lastScrub.Equal(now) {
+				if ownCount, scrubCounts[now] = ownCount+1, scrubCounts[now]+1; scrubCounts[now] > nodeCount/2 {
+					t.Fatalf("%d of %d nodes scrub after %v", scrubCounts[now], nodeCount, elapsed)
+				}
+			}
+		}
+		if ownCount != 2 {
+			t.Fatalf("a node scrubbed %d times in two intervals", ownCount)
+		}
+	}
+}
