@@ -67,6 +67,8 @@ type Work struct {
 	Payload []byte
 	// IsRepeated is set by Submit if it has recognized a retry.
 	IsRepeated bool
+	isDeferred bool          // see Gate.shouldDeferOrder
+	attempt    *firstAttempt // in the gate's retryTable, or nil
 	// Step is set in a Priority request that continues a recent order.
 	Step Step
 }
@@ -92,6 +94,7 @@ type Gate struct {
 	// No work waits while its budgets have a balance.
 	cpu     cpuBudget
 	backend backendBudget
+	ceiling rateCeiling
 	queues  [kindCount]*Queue
 	// Of the queues with items, the one with the lowest turn is served next. virtualTime is the last such turn.
 	// A turn is due at that of the queue's last item, plus that item's cost divided by the queue's present weight.
@@ -102,6 +105,7 @@ type Gate struct {
 	rewards    [counterCount]time.Duration
 	priorities priorityTable
 	retries    retryTable
+	majority   majorityVote
 	isStopped  bool
 
 	// For the metrics.
@@ -136,6 +140,10 @@ func (g *Gate) Submit(work *Work, waiter Waiter, now time.Time) Verdict {
 	if work.Kind == Priority && !g.priorities.spend(work, now) {
 		work.Kind = Request
 	}
+	if work.Kind == Request {
+		g.ceiling.offeredCost += work.Cost
+		g.majority.addRequest(work.Client)
+	}
 	queue := g.queues[work.Kind]
 	// Priority requests borrow from the next two ticks, so they wait only if they would displace all others.
 	if g.isStopped || g.hasBalance(work.Kind) || work.Kind == Priority && queue.Len() == 0 && g.cpu.balance > -2*g.cpu.size {
@@ -155,7 +163,7 @@ func (g *Gate) Submit(work *Work, waiter Waiter, now time.Time) Verdict {
 		g.admittedCounts[work.Kind]++
 		return Admitted
 	}
-	item := Item{Client: work.Client, Cost: int64(work.Cost), Size: max(work.Size, 1), StartTime: now, Waiter: waiter, cpuTime: work.Cost}
+	item := Item{Client: work.Client, Cost: int64(work.Cost), Size: max(work.Size, 1), StartTime: now, Waiter: waiter, cpuTime: work.Cost, attempt: work.attempt}
 	verdict := Queued
 	if work.Kind == Input {
 		item.Size = int64(work.Cost)
@@ -189,7 +197,7 @@ func (g *Gate) hasOtherNetworks(client Client) bool {
 }
 
 func (g *Gate) hasBalance(kind Kind) bool {
-	return g.cpu.balance > 0 && (!kind.usesBackend() || g.backend.balance > 0)
+	return g.cpu.balance > 0 && (!kind.usesBackend() || g.backend.balance > 0 && g.ceiling.hasBalance())
 }
 
 func (g *Gate) spend(kind Kind, cost time.Duration) {
@@ -197,6 +205,7 @@ func (g *Gate) spend(kind Kind, cost time.Duration) {
 	g.cpu.balance -= cost
 	if kind.usesBackend() {
 		g.backend.balance -= cost
+		g.ceiling.spend(cost)
 		g.retries.admittedCost += cost
 	}
 }
@@ -210,7 +219,11 @@ func (g *Gate) scheduleTick() {
 
 func (g *Gate) getCapacity(work *Work) int64 {
 	switch work.Kind {
-	case Request: // A waiting handshake shows that the network lacks a connection, which a refusal would free.
+	case Request:
+		if g.majority.isOther(work.Client) { // That client's refusals free enough connections, so this one can wait out a stall.
+			return retryCapacityFactor * g.queueLength
+		}
+		// A waiting handshake shows that the network lacks a connection, which a refusal would free.
 		return max(g.queueLength-g.queues[Handshake].getNetworkSize(work.Client), g.queueLength/8)
 	case Lookup:
 		return g.queueLength
@@ -232,6 +245,7 @@ func (g *Gate) Tick(delay time.Duration, now time.Time) (isBusy bool) {
 	defer g.mutex.Unlock()
 	g.cpu.renew(delay)
 	g.backend.renew()
+	g.ceiling.renew(now)
 	g.queues[Handshake].RefuseBefore(now.Add(-maxHandshakeWait))
 	for g.admitNext(now) {
 	}
@@ -266,6 +280,9 @@ func (g *Gate) admitNext(now time.Time) bool {
 	g.spend(next, item.cpuTime)
 	if item.reward != nil {
 		*item.reward -= item.cpuTime
+	}
+	if item.attempt != nil { // An equal request from now on is another order.
+		item.attempt.unixSeconds = uint32(now.Unix())
 	}
 	item.Waiter.Resume(true)
 	return true

@@ -39,6 +39,7 @@ type Item struct {
 	// A Gate takes cpuTime from its budget, and from reward unless that is nil.
 	cpuTime time.Duration
 	reward  *time.Duration
+	attempt *firstAttempt // as in Work
 }
 
 type queuedItem struct {

@@ -13,18 +13,23 @@ const (
 	// One client's retries go ahead for 1/retryShareDivisor of the cost of all admitted requests, in bursts of
 	// retryBurstPerCPU. More would let a flood starve first attempts.
 	retryShareDivisor, retryBurstPerCPU = 5, 200 * time.Millisecond
+	// From lateAge after its first attempt an order cannot finish within 10 s, and no longer goes ahead. After
+	// maxAttemptAge it counts as new (journal/late-orders-sustained-the-backlog.md).
+	lateAge, maxAttemptAge = 7 * time.Second, time.Minute
 )
 
 // retryTable recognizes a request that has met an exhausted budget before. It is direct-mapped by the hash of
 // a requestKey. A displaced request counts as new.
 type retryTable struct {
-	seed maphash.Seed
-	tags [retryTableSize]uint32
+	seed    maphash.Seed
+	entries [retryTableSize]firstAttempt
 	// admittedCost is the sum over all requests and retries. repaidAt is its value at which a client's share is whole
 	// again, by the hash of that client.
 	admittedCost time.Duration
 	repaidAt     [counterCount]time.Duration
 }
+
+type firstAttempt struct{ tag, unixSeconds uint32 }
 
 type requestKey struct {
 	client      Client
@@ -32,19 +37,38 @@ type requestKey struct {
 	payloadHash uint64
 }
 
-// recordAttempt reports whether the same request was recorded before.
-func (t *retryTable) recordAttempt(work *Work) (isRetry bool) {
+// recordAttempt reports whether the same request was recorded before, and the time since then.
+func (t *retryTable) recordAttempt(work *Work, now time.Time) (isRetry bool, age time.Duration) {
 	hash := maphash.Comparable(t.seed, requestKey{work.Client, work.Path, maphash.Bytes(t.seed, work.Payload)})
-	entry, tag := &t.tags[hash%retryTableSize], uint32(hash>>32)
-	isRetry, *entry = *entry == tag, tag
-	return isRetry
+	entry, attempt := &t.entries[hash%retryTableSize], firstAttempt{uint32(hash >> 32), uint32(now.Unix())}
+	work.attempt, age = entry, time.Duration(attempt.unixSeconds-entry.unixSeconds)*time.Second
+	if entry.tag != attempt.tag || age > maxAttemptAge {
+		*entry = attempt
+		return false, 0
+	}
+	return true, age
+}
+
+// shouldDeferOrder reports whether a refusal makes an order late, so that an early retry would only make others late too.
+func (g *Gate) shouldDeferOrder(isRepeated bool) bool {
+	retryCount := g.queues[retry].root.size
+	return retryCount >= retryCapacityFactor*g.queueLength/2 || isRepeated && retryCount+g.queues[Request].root.size >= g.queueLength/8
 }
 
 // promoteRetry reports whether work repeats a request and may go ahead of first attempts. Anybody can repeat
-// one, so a network without a reward pays from its allowance.
+// one, so a network without a reward pays from its allowance, and only while few of its requests wait.
 func (g *Gate) promoteRetry(work *Work, now time.Time) bool {
-	work.IsRepeated = work.Kind == Request && work.Path != "" && g.retries.recordAttempt(work)
-	if !work.IsRepeated {
+	if work.Kind != Request || work.Path == "" {
+		return false
+	}
+	var age time.Duration
+	work.IsRepeated, age = g.retries.recordAttempt(work, now)
+	work.isDeferred = work.IsOrder && g.shouldDeferOrder(work.IsRepeated)
+	if !work.IsRepeated || work.IsOrder && age >= lateAge {
+		return false
+	}
+	hasReward := *g.findReward(work.Client) > 0
+	if !hasReward && g.queues[Request].getNetworkSize(work.Client)+g.queues[retry].getNetworkSize(work.Client) >= minRetryBacklog {
 		return false
 	}
 	holder := work.Client
@@ -52,7 +76,7 @@ func (g *Gate) promoteRetry(work *Work, now time.Time) bool {
 		holder.Account = 0
 	}
 	burst := retryBurstPerCPU * time.Duration(g.cpuCount)
-	return g.retries.spendShare(holder, work.Cost, burst) && (*g.findReward(work.Client) > 0 || g.priorities.spendAllowance(work, now))
+	return g.retries.spendShare(holder, work.Cost, burst) && (hasReward || g.priorities.spendAllowance(work, now))
 }
 
 // spendShare reports false if the retries of holder have exceeded their part of the admitted requests by burst.
@@ -68,7 +92,11 @@ func (t *retryTable) spendShare(holder Client, cost, burst time.Duration) bool {
 // SelectRetryAfter returns the seconds after which a client should repeat work, which was refused after waitTime. draw is
 // a random number that spreads the retries. A first refusal delays a request by 2 to 4 s in all, which leaves an order
 // time for slow sites. Further ones show a lasting overload, in which frequent retries would only take CPU time.
+// A deferred order stays away for 10 to 30 s, in which the backlog can drain.
 func (w *Work) SelectRetryAfter(waitTime time.Duration, draw uint32) int {
+	if w.isDeferred {
+		return 10 + int(draw%21)
+	}
 	if w.IsRepeated {
 		return 2 + int(draw%4)
 	}

@@ -70,3 +70,14 @@ func TestLookupsDoNotWaitBehindRetries(t *testing.T) {
 		t.Errorf("%d lookups were refused and one waited %v", lookups.refusedCount, lookups.longestWait)
 	}
 }
+
+func TestFewRetriesOfANetworkWithoutCertificatesGoAhead(t *testing.T) {
+	gate, now := NewGate(testCPUCount), time.Unix(1e9, 0)
+	gate.Submit(&Work{Cost: time.Hour}, ignoringWaiter{}, now)
+	for range 1000 {
+		gate.Submit(&Work{Client: Client{Network: 1}, Cost: 150 * time.Microsecond, Path: "/order"}, ignoringWaiter{}, now)
+	}
+	if count := gate.queues[retry].Len(); count == 0 || count > minRetryBacklog {
+		t.Errorf("%d retries went ahead, expected 1 to %d", count, minRetryBacklog)
+	}
+}

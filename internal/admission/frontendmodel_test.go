@@ -1,0 +1,243 @@
+package admission
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+	"time"
+)
+
+// The model's CPU times follow profiles of a cluster on 2 cores (journal/sustained-overload.md). An order takes orderCost.
+const (
+	modelRequestCount      = 5                     // newOrder, authorization, challenge, finalize and download
+	modelRefusalCost       = 43 * time.Microsecond // to read and answer any request
+	modelHandlerCost       = orderCost/modelRequestCount - modelRefusalCost
+	modelHandshakeEstimate = 330 * time.Microsecond
+	modelHandshakeCost     = 600 * time.Microsecond
+	modelStepEstimate      = 150 * time.Microsecond
+	modelRoundInterval     = 250 * time.Millisecond
+	// The timeouts of "mtca-sim chaos".
+	modelRequestTimeout, modelOrderTimeout = 8 * time.Second, 15 * time.Second
+
+	floodAccount = 1 << 32
+)
+
+// interval repeats after period, unless that is 0.
+type interval struct{ start, end, period time.Duration }
+
+// getRemainder returns the time from elapsed to the end of the interval, or 0 outside it.
+func (i interval) getRemainder(elapsed time.Duration) time.Duration {
+	if elapsed < i.start {
+		return 0
+	}
+	return max(i.end-i.start-(elapsed-i.start)%cmp.Or(i.period, math.MaxInt64), 0)
+}
+
+func (i interval) contains(elapsed time.Duration) bool { return i.getRemainder(elapsed) > 0 }
+
+// frontendModel runs whole orders of pooled HTTP/1.1 clients at one address through a Gate, in virtual time. Unlike
+// simulation it charges refusals and handshakes, and does most of an order's work after its admission.
+type frontendModel struct {
+	// load and floodLoad are multiples of the capacity, from 1,000 accounts and from one.
+	load, floodLoad float64
+	isRetrying      bool
+	// Calls wait for the end of an outage. During cpuShortage other work takes half of the CPU time.
+	shardOutage, sequencerOutage, cpuShortage interval
+	// measured selects the arrivals and deliveries that count.
+	measured interval
+
+	gate                *Gate
+	random              *rand.Rand
+	elapsed             time.Duration
+	timers              map[time.Duration][]func()
+	runQueue            []modelJob
+	idleConnectionCount int
+	startedCount        uint64
+
+	deliveredCount, orderCount, onTimeCount int // the last two without the flood
+	longestRequest                          time.Duration
+}
+
+type modelJob struct {
+	cost   time.Duration
+	finish func()
+}
+
+type modelOrder struct {
+	client                   Client
+	id                       [16]byte
+	arrivalTime, requestTime time.Duration
+}
+
+func (m *frontendModel) getOnTimeFraction() float64 {
+	return float64(m.onTimeCount) / float64(m.orderCount)
+}
+
+func (m *frontendModel) getDeliveredFraction() float64 {
+	return float64(m.deliveredCount) / float64(ordersPerSecond) / (m.measured.end - m.measured.start).Seconds()
+}
+
+// run raises the load over 5 s, and returns once every measured order has ended.
+func (m *frontendModel) run() {
+	const rampTime = 5 * time.Second
+	m.gate, m.random, m.timers = NewGate(testCPUCount), rand.New(rand.NewPCG(1, 1)), map[time.Duration][]func(){}
+	accounts := rand.NewZipf(m.random, 1.01, 1, 999)
+	m.scheduleTick()
+	for dueCount := 0.0; m.elapsed < m.measured.end+modelOrderTimeout; m.elapsed += time.Millisecond {
+		dueCount += (m.load + m.floodLoad) * float64(ordersPerSecond) / 1000 * min(m.elapsed.Seconds()/rampTime.Seconds(), 1)
+		for ; dueCount >= 1; dueCount-- {
+			if m.random.Float64()*(m.load+m.floodLoad) < m.load {
+				m.startOrder(1 + accounts.Uint64())
+			} else {
+				m.startOrder(floodAccount)
+			}
+		}
+		for _, expire := range m.timers[m.elapsed] {
+			expire()
+		}
+		delete(m.timers, m.elapsed)
+		m.runCPUs()
+	}
+}
+
+func (m *frontendModel) runCPUs() {
+	available := testCPUCount * time.Millisecond
+	if m.cpuShortage.contains(m.elapsed) {
+		available /= 2
+	}
+	for len(m.runQueue) > 0 {
+		job := m.runQueue[0]
+		if job.cost > available {
+			m.runQueue[0].cost -= available
+			return
+		}
+		available, m.runQueue = available-job.cost, m.runQueue[1:]
+		job.finish()
+	}
+}
+
+func (m *frontendModel) getTime() time.Time { return time.Unix(1e9, 0).Add(m.elapsed) }
+
+func (m *frontendModel) addJob(cost time.Duration, finish func()) {
+	m.runQueue = append(m.runQueue, modelJob{cost, finish})
+}
+
+func (m *frontendModel) addTimer(dueTime time.Duration, expire func()) {
+	m.timers[dueTime] = append(m.timers[dueTime], expire)
+}
+
+func (m *frontendModel) scheduleTick() {
+	dueTime := m.elapsed + tickInterval
+	m.addTimer(dueTime, func() {
+		m.addJob(0, func() {
+			m.gate.Tick(m.elapsed-dueTime, m.getTime())
+			m.scheduleTick()
+		})
+	})
+}
+
+func (m *frontendModel) submitWork(work *Work, resume funcWaiter) {
+	if verdict := m.gate.Submit(work, resume, m.getTime()); verdict != Queued {
+		resume(verdict == Admitted)
+	}
+}
+
+func (m *frontendModel) startOrder(account uint64) {
+	order := &modelOrder{client: Client{1, account}, arrivalTime: m.elapsed, requestTime: m.elapsed}
+	m.startedCount++
+	binary.BigEndian.PutUint64(order.id[:], m.startedCount)
+	if m.isMeasured(order) {
+		m.orderCount++
+	}
+	if m.idleConnectionCount == 0 {
+		m.openConnection(order)
+		return
+	}
+	m.idleConnectionCount--
+	m.sendRequest(order, 0)
+}
+
+func (m *frontendModel) isMeasured(order *modelOrder) bool {
+	return order.client.Account != floodAccount && m.measured.contains(order.arrivalTime)
+}
+
+func (m *frontendModel) openConnection(order *modelOrder) {
+	order.requestTime = m.elapsed
+	m.addJob(modelRefusalCost, func() {
+		m.submitWork(&Work{Client: Client{Network: 1}, Kind: Handshake, Cost: modelHandshakeEstimate}, func(admitted bool) {
+			switch waitTime := m.elapsed - order.requestTime; {
+			case m.elapsed-order.arrivalTime > modelOrderTimeout:
+			case admitted && waitTime < modelRequestTimeout:
+				m.addJob(modelHandshakeCost, func() { m.sendRequest(order, 0) })
+			default:
+				m.longestRequest = max(m.longestRequest, waitTime)
+				m.openConnection(order)
+			}
+		})
+	})
+}
+
+// sendRequest performs the request of order at index, and then the later ones.
+func (m *frontendModel) sendRequest(order *modelOrder, index int) {
+	work := &Work{Client: order.client, Cost: orderCost, IsOrder: true}
+	if m.isRetrying {
+		work.Path, work.Payload = "/new-order", order.id[:]
+	}
+	if index > 0 {
+		work = &Work{Client: order.client, Kind: Priority, Cost: modelStepEstimate, Step: Step{Order: order.id}}
+	}
+	m.addJob(modelRefusalCost, func() {
+		m.submitWork(work, func(admitted bool) {
+			if !admitted {
+				m.handleRefusal(order, index, work)
+				return
+			}
+			m.addJob(modelHandlerCost/2, func() {
+				m.addTimer(m.getReplyTime(index), func() { m.addJob(modelHandlerCost/2, func() { m.handleResponse(order, index) }) })
+			})
+		})
+	})
+}
+
+// getReplyTime returns when the shard answers the call that the request at index makes now.
+func (m *frontendModel) getReplyTime(index int) time.Duration {
+	const finalizeIndex, callTime = 3, 20 * time.Millisecond
+	replyTime := m.elapsed + callTime
+	replyTime += m.shardOutage.getRemainder(replyTime)
+	if index != finalizeIndex {
+		return replyTime
+	}
+	replyTime += m.sequencerOutage.getRemainder(replyTime)
+	return replyTime.Truncate(modelRoundInterval) + modelRoundInterval + 5*callTime
+}
+
+func (m *frontendModel) handleRefusal(order *modelOrder, index int, work *Work) {
+	waitTime := m.elapsed - order.requestTime
+	m.longestRequest = max(m.longestRequest, waitTime)
+	order.requestTime = m.elapsed + time.Duration(work.SelectRetryAfter(waitTime, m.random.Uint32()))*time.Second
+	if m.isRetrying && order.requestTime-order.arrivalTime < modelOrderTimeout {
+		m.addTimer(order.requestTime, func() { m.sendRequest(order, index) })
+	} else {
+		m.idleConnectionCount++
+	}
+}
+
+func (m *frontendModel) handleResponse(order *modelOrder, index int) {
+	m.longestRequest, order.requestTime = max(m.longestRequest, m.elapsed-order.requestTime), m.elapsed
+	switch latency := m.elapsed - order.arrivalTime; {
+	case latency > modelOrderTimeout: // The client has closed its connection.
+	case index < modelRequestCount-1:
+		m.gate.GrantCredit(order.id, 0)
+		m.sendRequest(order, index+1)
+	default:
+		m.gate.ReportCompletion(order.client, orderCost)
+		m.idleConnectionCount++
+		if m.measured.contains(m.elapsed) {
+			m.deliveredCount++
+		}
+		if m.isMeasured(order) && latency <= 10*time.Second {
+			m.onTimeCount++
+		}
+	}
+}

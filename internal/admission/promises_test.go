@@ -1,0 +1,102 @@
+package admission
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"heliotrope.example/mtca/internal/testutil"
+)
+
+const modelFaultStart = 20 * time.Second
+
+var measuredMinute = interval{start: 15 * time.Second, end: 75 * time.Second}
+
+func newFault(duration time.Duration) interval {
+	return interval{start: modelFaultStart, end: modelFaultStart + duration}
+}
+
+func newFloodModel() *frontendModel {
+	return &frontendModel{load: 0.5, floodLoad: 4.5, measured: measuredMinute}
+}
+
+func newPeakLoadModel() *frontendModel {
+	return &frontendModel{load: 0.8, isRetrying: true, measured: measuredMinute}
+}
+
+// runRepeatedFailovers leaves 75% of the capacity for a load of 80%.
+func runRepeatedFailovers() *frontendModel {
+	model := newPeakLoadModel()
+	model.measured.end += time.Minute
+	model.shardOutage = newFault(2500 * time.Millisecond)
+	model.shardOutage.period = 10 * time.Second
+	model.run()
+	return model
+}
+
+func (m *frontendModel) checkOnTimeFraction(expected float64) error {
+	if fraction := m.getOnTimeFraction(); !(fraction >= expected) {
+		return fmt.Errorf("%.4f of the orders finished within 10 s, expected %v", fraction, expected)
+	}
+	return nil
+}
+
+func (m *frontendModel) checkRequestTime() error {
+	if m.longestRequest > 6*time.Second {
+		return fmt.Errorf("a request was unanswered for %v, expected at most 6 s", m.longestRequest)
+	}
+	return nil
+}
+
+func TestFloodDisplacesNoOtherAccountAfterAStall(t *testing.T) {
+	t.Parallel()
+	for name, addFault := range map[string]func(*frontendModel){
+		"shard": func(m *frontendModel) { m.shardOutage = newFault(1500 * time.Millisecond) },
+		"CPU":   func(m *frontendModel) { m.cpuShortage = newFault(time.Second) },
+	} {
+		model := newFloodModel()
+		addFault(model)
+		model.run()
+		if err := model.checkOnTimeFraction(0.99); err != nil {
+			t.Errorf("after a stall of the %s: %v", name, err)
+		}
+	}
+}
+
+func TestLateOrdersDoNotSustainABacklog(t *testing.T) {
+	t.Parallel()
+	testutil.RequireNoError(t, runRepeatedFailovers().checkOnTimeFraction(0.85))
+}
+
+func TestKnownIssueRepeatedFailoversAtPeakLoadMakeOrdersLate(t *testing.T) {
+	t.Parallel()
+	testutil.ExpectFailure(t, runRepeatedFailovers().checkOnTimeFraction(0.99), "finished within 10 s")
+}
+
+func TestKnownIssueBacklogOfAnOutageMakesLaterOrdersLate(t *testing.T) {
+	t.Parallel()
+	model := newPeakLoadModel()
+	model.shardOutage = newFault(10 * time.Second)
+	model.measured.start = model.shardOutage.end
+	model.run()
+	testutil.ExpectFailure(t, model.checkOnTimeFraction(0.99), "finished within 10 s")
+}
+
+func TestKnownIssueHandshakesOfABacklogWaitBeyondSixSeconds(t *testing.T) {
+	t.Parallel()
+	model := newPeakLoadModel()
+	model.cpuShortage = newFault(10 * time.Second)
+	model.run()
+	testutil.ExpectFailure(t, model.checkRequestTime(), "was unanswered")
+}
+
+func TestKnownIssueRefusalsTakeOverFifteenPercentOfTheCapacity(t *testing.T) {
+	t.Parallel()
+	model := &frontendModel{load: 5, measured: newFault(10 * time.Second)}
+	model.run()
+	var violation error
+	if fraction := model.getDeliveredFraction(); fraction < 0.85 {
+		violation = fmt.Errorf("%.3f of the capacity was delivered, expected 0.85", fraction)
+	}
+	testutil.ExpectFailure(t, violation, "of the capacity was delivered")
+}

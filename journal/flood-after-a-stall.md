@@ -1,0 +1,29 @@
+# A flood displaced other accounts after each stall
+
+**Found by** the scenario `flood`: 2 to 7% of the other accounts' orders were refused. The gate's own tests showed none, because there an order did all of
+its work at its admission.
+
+**Cause.** A trace showed the gate admitting 4,000 orders/s and then none. `frontendModel` runs whole orders in virtual time, and reproduced it: no refusal
+without a fault, and 2 to 4% of a minute's orders after one stall of 0.3 s, such as a slow fsync. While a shard stalls the CPU is idle, so the budget grows by
+5% every 10 ms and admits the whole flood. The later steps of those orders go ahead of everybody's new ones for seconds. The flood's new connections meanwhile
+shorten the queue of its network to 128 requests.
+
+**Fix.** In a sustained overload the rate of requests stays within 1.1 times its recent peak. While one account sends most requests, the others have a longer queue.
+
+Other accounts' orders refused in the model, of 60,000 in a minute, for four start times of a shard's stall:
+
+| Variant | Stall of 0.3 s | 1.5 s |
+|---|---|---|
+| Before | 1,616 to 2,438 | 1,264 to 2,290 |
+| **The ceiling and the longer queue** | 311 to 432 | 356 to 421 |
+| Both, and the steps of admitted orders wait too | 319 to 432 | 112 to 240 |
+| That without the ceiling | 742 to 1,498 | 447 to 793 |
+| That without the longer queue | 201 to 820 | 0 to 101 |
+
+The longer queue matters when the CPU is short instead: 97.6 against 99.2% on time after 2 s at half speed. Steps do not wait, because on a cluster with a backlog
+up to 2,000 of them per second were then refused. Side by side on a cluster, 245 of 32,000 orders were refused before, and none with all three changes.
+
+**Cost.** After a stall the flood no longer makes up for the idle time. In that pair the share of the capacity that was delivered fell from 101 to 87%; the model
+shows no loss without a stall. If capacity is added during such an overload, the rate follows by 10% a second.
+
+**Test.** `TestFloodDisplacesNoOtherAccountAfterAStall`.
