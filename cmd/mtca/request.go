@@ -28,8 +28,8 @@ type requestCommand struct {
 
 	Directory    string   `xor:"server" required:"" placeholder:"URL" help:"ACME directory. There is no default server."`
 	Endpoints    string   `xor:"server" required:"" placeholder:"FILE" help:"endpoints.json of \"mtca dev\". It supplies the directory, --tls-root, --trust and both challenge types."`
-	TLSRoot      string   `placeholder:"FILE" help:"Roots of the server's TLS certificate. Default: the system's."`
-	Trust        string   `placeholder:"FILE" help:"trust.json, to verify the standalone certificate before saving it."`
+	TLSRoot      *string  `placeholder:"FILE" help:"Roots of the server's TLS certificate. Default: the system's."`
+	Trust        *string  `placeholder:"FILE" help:"trust.json, to verify the standalone certificate before saving it."`
 	AccountKey   string   `placeholder:"FILE" help:"Created if missing. Default: account-key.pem in the output directory."`
 	Contact      []string `placeholder:"mailto:ADDRESS" help:"Contact of a new account."`
 	AgreeToTerms bool     `help:"Accept the server's terms of service."`
@@ -69,12 +69,17 @@ func (c *requestCommand) Run(ctx context.Context) error {
 }
 
 func (c *requestCommand) buildConfig() (config certrequest.Config, err error) {
+	tlsRootPath, rootErr := getOptionalPath("--tls-root", c.TLSRoot)
+	trustPath, trustErr := getOptionalPath("--trust", c.Trust)
+	if err := cmp.Or(rootErr, trustErr); err != nil {
+		return config, err
+	}
 	var endpoints *devcluster.Endpoints
 	if c.Endpoints != "" {
 		if endpoints, err = devcluster.ReadEndpoints(c.Endpoints); err != nil {
 			return config, err
 		}
-		c.Directory, c.TLSRoot, c.Trust = endpoints.ACMEDirectory, cmp.Or(c.TLSRoot, endpoints.TLSRoot), cmp.Or(c.Trust, endpoints.TrustConfig)
+		c.Directory, tlsRootPath, trustPath = endpoints.ACMEDirectory, cmp.Or(tlsRootPath, endpoints.TLSRoot), cmp.Or(trustPath, endpoints.TrustConfig)
 	}
 	if directory, err := url.Parse(c.Directory); err != nil || directory.Scheme != "https" {
 		return config, fmt.Errorf("the ACME directory is %q, expected an https URL", c.Directory)
@@ -94,22 +99,33 @@ func (c *requestCommand) buildConfig() (config certrequest.Config, err error) {
 	if config.Solver, err = c.selectSolver(endpoints); err != nil {
 		return config, err
 	}
-	roots, err := acmeclient.ReadTLSRoots(c.TLSRoot)
+	roots, err := acmeclient.ReadTLSRoots(tlsRootPath)
 	if err != nil {
 		return config, err
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.TLSClientConfig = &tls.Config{RootCAs: roots}
 	config.Transport = acmeclient.HTTPTransport{RoundTripper: transport, Timeout: acmeRequestTimeout}
-	if c.Trust == "" {
+	if trustPath == "" {
 		return config, nil
 	}
-	trust, err := verify.LoadTrust(c.Trust)
+	trust, err := verify.LoadTrust(trustPath)
 	if err != nil {
 		return config, err
 	}
 	config.Verifier, err = verify.NewVerifier(trust, nil)
 	return config, err
+}
+
+// getOptionalPath returns "" for an absent flag. An empty value, as from an unset variable, must not weaken a check.
+func getOptionalPath(flagName string, value *string) (string, error) {
+	if value == nil {
+		return "", nil
+	}
+	if *value == "" {
+		return "", fmt.Errorf("%s is empty", flagName)
+	}
+	return *value, nil
 }
 
 // selectSolver takes its defaults from endpoints unless that is nil.
