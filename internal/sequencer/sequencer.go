@@ -60,6 +60,8 @@ type Sequencer struct {
 	syncing    bool
 	syncedSize uint64 // the size of the current log when the last background Sync began
 	repairing  bool
+	// prefersReaders alternates after a failed repair, so that silent or useless sources hide no other.
+	prefersReaders bool
 	// needsInitialLog is set if the last FetchExternal found the end of the initial log pruned.
 	needsInitialLog bool
 

@@ -174,8 +174,13 @@ func (s *Sequencer) maintainStore() {
 	if !s.repairing && store.NeedsRepair() {
 		s.repairing = true
 		// After a restore the peers are empty, and wait for this replica's copy.
-		s.newCopier(slices.Concat(s.peers, s.config.ListReaders())).Repair(func(err error) {
+		sources := slices.Concat(s.peers, s.config.ListReaders())
+		if s.prefersReaders {
+			slices.Reverse(sources)
+		}
+		s.newCopier(sources).Repair(func(err error) {
 			if err != nil {
+				s.prefersReaders = !s.prefersReaders
 				s.logger.Error("repairing the log store failed", "error", err)
 			}
 			s.loop.After(repairInterval, func() { s.repairing = false })
