@@ -39,8 +39,10 @@ type Config struct {
 	LandmarkInterval time.Duration
 	// EvidenceRetention is how long shards keep an issuance record, which LocateSerial must find.
 	EvidenceRetention time.Duration
-	InitialLog        InitialLog
-	Limits            Limits
+	// MaxDeletionDelay is how far deletion may stay behind a clock that has jumped ahead; see SelectMaxDeletionDelay.
+	MaxDeletionDelay time.Duration
+	InitialLog       InitialLog
+	Limits           Limits
 }
 
 // InitialLog describes entries that every node's store holds before the first start, such as a
@@ -61,6 +63,8 @@ type Limits struct {
 	// MaxRoundDuration stops runs while a round has lasted longer (default 20 s). It is shortened to
 	// quorumLossDelay while fewer than a quorum of mirrors respond without an error.
 	MaxRoundDuration time.Duration
+	// DocumentPartBytes keeps one reply with a CRL or revocation list from occupying the stream that also carries entries (default 1 MiB).
+	DocumentPartBytes int
 }
 
 func (l Limits) withDefaults() Limits {
@@ -68,5 +72,6 @@ func (l Limits) withDefaults() Limits {
 		RoundInterval:         cmp.Or(l.RoundInterval, 250*time.Millisecond),
 		MaxUncertifiedEntries: cmp.Or(l.MaxUncertifiedEntries, 1_000_000),
 		MaxRoundDuration:      cmp.Or(l.MaxRoundDuration, 20*time.Second),
+		DocumentPartBytes:     cmp.Or(l.DocumentPartBytes, 1<<20),
 	}
 }

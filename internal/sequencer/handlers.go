@@ -289,19 +289,16 @@ func (l *leader) handleFetchEvents(request *sequencerapi.EventsRequest, reply fu
 	reply(list, markUnavailable(err))
 }
 
-// maxCRLReplyBytes keeps one reply from occupying the stream that also carries entries.
-const maxCRLReplyBytes = 1 << 20
-
 func (l *leader) handleFetchCRL(request *sequencerapi.CRLRequest, reply func(*sequencerapi.CRLReply, error)) {
 	crls := l.findCRLs(request.Number)
 	if crls == nil || request.Partition >= sequencerapi.CRLPartitionCount {
 		reply(nil, newRejection("partition %d of CRL number %d is not current", request.Partition, request.Number))
 		return
 	}
-	reply(selectDocumentPart(crls.partitions[request.Partition], request.Offset), nil)
+	reply(l.selectDocumentPart(crls.partitions[request.Partition], request.Offset), nil)
 }
 
-func selectDocumentPart(document []byte, offset uint64) *sequencerapi.CRLReply {
+func (l *leader) selectDocumentPart(document []byte, offset uint64) *sequencerapi.CRLReply {
 	data := document[min(offset, uint64(len(document))):]
-	return &sequencerapi.CRLReply{Size: uint64(len(document)), Data: data[:min(len(data), maxCRLReplyBytes)]}
+	return &sequencerapi.CRLReply{Size: uint64(len(document)), Data: data[:min(len(data), l.config.Limits.DocumentPartBytes)]}
 }

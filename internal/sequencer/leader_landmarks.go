@@ -1,6 +1,9 @@
 package sequencer
 
 import (
+	"math"
+	"time"
+
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 )
@@ -23,9 +26,34 @@ func (l *leader) advanceLandmarks() {
 			allocation := &command{EvidenceRetentionSeconds: retentionSeconds, Landmark: &sequencerapi.LandmarkRecord{
 				LogNumber: l.log.Number, Number: latest.Number + 1, Size: head.Size, SubtreeHashes: hashes, AllocatedAt: now,
 			}}
+			allocation.DeletionLimit = l.computeDeletionLimit(time.Unix(0, now)).Unix()
 			l.commitConfirmed(&seal{LogNumber: l.log.Number, Size: head.Size, Root: head.Root}, allocation, finish)
 		})
 	})
+}
+
+// SelectMaxDeletionDelay returns Config.MaxDeletionDelay. With pruning, records are deleted before their entries, which
+// are kept for at least 28 days after their landmark's expiry.
+func SelectMaxDeletionDelay(hasPruning bool) time.Duration {
+	if hasPruning {
+		return 25 * 24 * time.Hour
+	}
+	return math.MaxInt64
+}
+
+// computeDeletionLimit returns the time up to which the next landmark may delete. All clocks may be ahead alike, so it
+// relies on a landmark that is a day's landmarks older, and at most 24: what had not expired then stays.
+func (l *leader) computeDeletionLimit(now time.Time) time.Time {
+	remainingCount := uint64(min(max(24*time.Hour/l.config.LandmarkInterval, 1), 24))
+	confirmedTime := now
+	for logNumber := l.log.Number; logNumber > 0 && remainingCount > 0; logNumber-- {
+		latest := l.machine.events.GetLatestLandmark(logNumber).Number
+		if count := min(latest, remainingCount); count > 0 {
+			confirmedTime = time.Unix(0, l.machine.events.GetLandmark(logNumber, latest+1-count).AllocatedAt)
+			remainingCount -= count
+		}
+	}
+	return now.Add(-min(max(now.Sub(confirmedTime)-recordRetentionSeconds*time.Second, 0), l.config.MaxDeletionDelay))
 }
 
 // needsLandmark reports whether certified entries await a landmark that the log can still get.

@@ -17,6 +17,8 @@ const (
 	// The pause after each list bounds the lists per second, and gives each reader 10 MB/s to copy them.
 	minRevocationListPause     = 5 * time.Millisecond
 	revocationListPausePerByte = 100 * time.Nanosecond
+	// listTransferTimeout is how long a reader may take for one part of a list.
+	listTransferTimeout = 30 * time.Second
 )
 
 // revocationScope names the revocations of a committed crlRecord: those below nextEvent.
@@ -66,8 +68,15 @@ type revocationLists struct {
 	// serials holds the single revocations below nextEvent. It belongs to the running task.
 	serials   verify.SerialSet
 	nextEvent sequencerapi.EventPosition
-	// A reader may still be copying previous. Each is zero until it is signed.
-	current, previous signedRevocationList
+	current   signedRevocationList // zero until it is signed
+	transfers []*listTransfer
+}
+
+// listTransfer keeps a list of several parts, however many supersede it, until its readers have finished or are idle.
+type listTransfer struct {
+	list        signedRevocationList
+	readerCount int
+	lastUseTime time.Duration
 }
 
 type signedRevocationList struct {
@@ -95,7 +104,7 @@ func (l *leader) advanceRevocationList() {
 				// The sizes are read after the events, so they cover every event that was deleted meanwhile.
 				expired, events := l.machine.listExpiredSizes(), l.machine.events
 				runOffLoop(l, func() (signedRevocationList, error) { return l.signRevocationList(record, scope, expired, &events) }, finish, func(signed signedRevocationList) {
-					lists.previous, lists.current = lists.current, signed
+					lists.current = signed
 					pause := minRevocationListPause + time.Duration(len(signed.document))*revocationListPausePerByte
 					lists.task.notBefore = l.loop.Monotonic() + pause
 					l.after(pause, l.advance)
@@ -184,18 +193,37 @@ func (l *leader) handleFetchRevocationList(request *sequencerapi.RevocationListR
 			reply(nil, l.newNotLeaderError())
 		case !isReady:
 			reply(&sequencerapi.RevocationListReply{}, nil)
-		case request.Offset == 0 || request.Number == lists.current.Number:
-			reply(lists.current.selectPart(request), nil)
-		case request.Number == lists.previous.Number:
-			reply(lists.previous.selectPart(request), nil)
 		default:
-			reply(nil, newRejection("revocation list number %d is not current", request.Number))
+			reply(l.selectListPart(request))
 		}
 	})
 }
 
-func (s *signedRevocationList) selectPart(request *sequencerapi.RevocationListRequest) *sequencerapi.RevocationListReply {
-	return &sequencerapi.RevocationListReply{Number: s.Number, Part: *selectDocumentPart(s.document, request.Offset)}
+// selectListPart starts a transfer of the current list at offset 0, and otherwise continues one.
+func (l *leader) selectListPart(request *sequencerapi.RevocationListRequest) (*sequencerapi.RevocationListReply, error) {
+	lists, number, now := &l.revocationLists, request.Number, l.loop.Monotonic()
+	if request.Offset == 0 {
+		number = lists.current.Number
+	}
+	index := slices.IndexFunc(lists.transfers, func(transfer *listTransfer) bool { return transfer.list.Number == number })
+	if index < 0 {
+		if number != lists.current.Number {
+			return nil, newRejection("revocation list number %d is not current", number)
+		}
+		index, lists.transfers = len(lists.transfers), append(lists.transfers, &listTransfer{list: lists.current})
+	}
+	transfer := lists.transfers[index]
+	part := l.selectDocumentPart(transfer.list.document, request.Offset)
+	if transfer.lastUseTime = now; request.Offset == 0 {
+		transfer.readerCount++
+	}
+	if request.Offset+uint64(len(part.Data)) >= part.Size {
+		transfer.readerCount--
+	}
+	lists.transfers = slices.DeleteFunc(lists.transfers, func(transfer *listTransfer) bool {
+		return transfer.readerCount <= 0 || now-transfer.lastUseTime > listTransferTimeout
+	})
+	return &sequencerapi.RevocationListReply{Number: number, Part: *part}, nil
 }
 
 // GetCRLNumber returns the number of the last crlRecord that this replica has applied. It must be called on the loop.

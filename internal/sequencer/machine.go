@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -152,7 +153,7 @@ func (m *machine) dispatch(batch *pebble.Batch, c *command) (result any, err err
 	case c.Certification != nil:
 		return m.applyCertification(batch, c.Certification)
 	case c.Landmark != nil:
-		return m.applyLandmark(batch, c.Landmark, c.Time, c.EvidenceRetentionSeconds)
+		return m.applyLandmark(batch, c.Landmark, c.Time, cmp.Or(c.DeletionLimit, c.Time), c.EvidenceRetentionSeconds)
 	case c.Revocation != nil:
 		return m.applyRevocation(batch, c.Revocation, c.Time)
 	case c.KeyScan != nil:

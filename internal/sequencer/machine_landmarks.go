@@ -27,7 +27,7 @@ const (
 )
 
 // applyLandmark appends a landmark (draft-ietf-plants-merkle-tree-certs-09, Section 6.4.2).
-func (m *machine) applyLandmark(batch *pebble.Batch, landmark *sequencerapi.LandmarkRecord, now, evidenceRetentionSeconds int64) (any, error) {
+func (m *machine) applyLandmark(batch *pebble.Batch, landmark *sequencerapi.LandmarkRecord, now, deletionLimit, evidenceRetentionSeconds int64) (any, error) {
 	latest := m.events.GetLatestLandmark(m.getLogNumber())
 	if landmark.LogNumber != m.getLogNumber() || landmark.Number != latest.Number+1 ||
 		landmark.Size <= latest.Size || landmark.Size > m.getCurrentLog().CertifiedSize {
@@ -40,18 +40,19 @@ func (m *machine) applyLandmark(batch *pebble.Batch, landmark *sequencerapi.Land
 		return nil, err
 	}
 	// Deletion cannot be undone, so the clock of a frontend must agree with that of the leader.
-	return nil, m.deleteExpired(batch, min(now, m.MaxNotAfter-maxLifetimeSeconds), evidenceRetentionSeconds)
+	return nil, m.deleteExpired(batch, min(now, m.MaxNotAfter-maxLifetimeSeconds), deletionLimit, evidenceRetentionSeconds)
 }
 
 // deleteExpired deletes what is no longer needed at a Unix time. The landmarks tell which entries
 // have expired.
-func (m *machine) deleteExpired(batch *pebble.Batch, now, evidenceRetentionSeconds int64) error {
+func (m *machine) deleteExpired(batch *pebble.Batch, now, deletionLimit, evidenceRetentionSeconds int64) error {
 	if m.UnclaimedCount > 0 && now >= m.ClaimDeadline {
 		m.UnclaimedCount = 0
 		if err := batch.DeleteRange([]byte{prefixUnclaimed}, []byte{prefixUnclaimed + 1}, nil); err != nil {
 			return err
 		}
 	}
+	now = min(now, deletionLimit)
 	for i := range m.Logs {
 		log, logNumber := &m.Logs[i], uint16(i+1)
 		expiredSize := m.events.FindExpiredLandmark(logNumber, now-recordRetentionSeconds).Size

@@ -39,6 +39,8 @@ type command struct {
 	MergedRange *sequencerapi.RevokedRange
 	// Accounts stands for a field of the second group.
 	Accounts *sequencerapi.AccountBatch
+	// DeletionLimit accompanies Landmark. Unless it is 0, nothing is deleted that is still needed at this Unix time.
+	DeletionLimit int64
 }
 
 // seal is a checkpoint that the CA key may sign once it is committed (I1).

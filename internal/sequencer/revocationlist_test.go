@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
 	"heliotrope.example/mtca/internal/testutil"
@@ -97,4 +98,22 @@ func TestRevocationListHasEveryLandmarkThatItsReaderPublishes(t *testing.T) {
 			return slices.Equal(list.Landmarks.SelectActive(1, cluster.Now()), published)
 		})
 	}
+}
+
+func TestSlowReaderFinishesAListThatRevocationsHaveSuperseded(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) { config.Limits.DocumentPartBytes = 1000 }})
+	caller := cluster.Dial(rpc.RoleReader, cluster.Replicas...)
+	var err error
+	for range 5 { // A change of leader discards all lists.
+		orders := shard.Issue(3)
+		first := testutil.Must(sequencerapi.FetchRevocationList.Call(caller, &sequencerapi.RevocationListRequest{}, sequencertest.Timeout))
+		for _, order := range orders {
+			revoke(t, cluster, sequencerapi.RevokeRequest{Serial: order.Serial})
+		}
+		request := &sequencerapi.RevocationListRequest{Number: first.Number, Offset: 1000}
+		if _, err = sequencerapi.FetchRevocationList.Call(caller, request, sequencertest.Timeout); err == nil {
+			break
+		}
+	}
+	testutil.RequireNoError(t, err)
 }
