@@ -139,6 +139,7 @@ func renameUnownedData(path, suffix string) error {
 func (n *node) handleCorruptOwner(cause error) error {
 	suffix := durablefile.MakeSupersededSuffix(time.Now())
 	n.logger.Warn("setting the local data aside and starting empty", "error", cause, "suffix", suffix)
+	n.ownerDamage = cause
 	return renameUnownedData(n.config.DataDirectory, suffix)
 }
 

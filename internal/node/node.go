@@ -57,6 +57,7 @@ type node struct {
 	membership       membership
 	failures         chan error
 	stopMaintenance  func() // set by startMaintenance
+	ownerDamage      error  // set by handleCorruptOwner
 
 	reloadMutex   sync.Mutex
 	currentConfig atomic.Pointer[config.Node]           // as of the last reload

@@ -22,7 +22,7 @@ func (n *node) newRaftConfig() raftgroup.Config {
 		Loop: n.loop, FS: vfs.Default, Directory: n.getRaftDirectory(),
 		Group: n.config.Member.Group, ID: uint64(n.config.Member.Number), Preferred: n.config.Cluster.IsPreferredLeader(n.config.Member),
 		Peers: n.getRaftPeers(false), AppendPeers: n.getRaftPeers(true),
-		Mux: n.mux, Logger: n.logger, Registerer: n.registry,
+		Mux: n.mux, Logger: n.logger, Registerer: n.registry, DiscardedDamage: n.ownerDamage,
 		// Two databases are open while a snapshot is copied.
 		TunePebble: func(options *pebble.Options) {
 			options.MaxOpenFiles = min(options.MaxOpenFiles, countFileDescriptors()/4)
@@ -69,6 +69,9 @@ func (n *node) newReplicaRole(replica *raftgroup.Replica, getStatus func() nodea
 			replica.SetUnfit(raftgroup.CauseClock, reason)
 		},
 		overrideFloor: func() error {
+			if err := replica.CheckBeforeOverride(); err != nil {
+				return err
+			}
 			result := make(chan error, 1)
 			n.loop.Post(func() { replica.OverrideUnlessServing(func(err error) { result <- err }) })
 			select {

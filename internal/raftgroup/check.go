@@ -69,15 +69,19 @@ func checkLogFiles(fs vfs.FS, directory string) (*logStore, error) {
 		if _, err := w.replaySegment(log, number, contents); err != nil {
 			return nil, fmt.Errorf("%w: %s: %w", ErrCorrupt, path, err)
 		}
-		offset := 0
-		for _, size := parseRecord(contents); size > 0; _, size = parseRecord(contents[offset:]) {
-			offset += size
-		}
-		if offset < len(contents) && (i < len(numbers)-1 || !isTornWrite(contents, offset)) {
+		if offset := findInvalidRecord(contents); offset < len(contents) && (i < len(numbers)-1 || !isTornWrite(contents, offset)) {
 			return nil, fmt.Errorf("%w: %s fails its checksum at offset %d", ErrCorrupt, path, offset)
 		}
 	}
 	return log, nil
+}
+
+// findInvalidRecord returns the offset of the first record that fails its checksum, or the length of contents.
+func findInvalidRecord(contents []byte) (offset int) {
+	for _, size := parseRecord(contents); size > 0; _, size = parseRecord(contents[offset:]) {
+		offset += size
+	}
+	return offset
 }
 
 // isTornWrite reports whether the invalid record at offset is what an interrupted append leaves: the file ends

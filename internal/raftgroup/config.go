@@ -81,6 +81,9 @@ var (
 
 // Config configures a replica.
 type Config struct {
+	// DiscardedDamage, unless it is nil, describes damage for which the caller has emptied Directory.
+	DiscardedDamage error
+
 	Loop eventloop.Loop
 	FS   vfs.FS
 	// Directory holds the Raft log and the state database, and nothing else.

@@ -25,6 +25,10 @@ type roundSummary struct {
 	joinedCount            int
 	// hasEntries means that a replica has held an entry, so the group is not new.
 	hasEntries bool
+	// highestKept is highest.Last if no override gives up a log.
+	highestKept position
+	// isLossNew means that the loss is one from after the known overrides.
+	isLossNew bool
 }
 
 func (s *session) summarizeRound() (summary roundSummary) {
@@ -56,21 +60,38 @@ func (s *session) summarizeRound() (summary roundSummary) {
 		if id != s.config.ID {
 			holders = append(holders, current)
 		}
-		if !slices.ContainsFunc(ids, func(otherID uint64) bool { return reports[otherID].Applied.Override >= current.PendingOverride }) {
+		// The override of a replica with a damaged state was meant to continue its log, not to give it up.
+		if !current.LogOnly && !slices.ContainsFunc(ids, func(otherID uint64) bool { return reports[otherID].Applied.Override >= current.PendingOverride }) {
 			highest.PendingOverride = max(highest.PendingOverride, current.PendingOverride)
 		}
 	}
 	for _, holder := range holders {
+		if holder.Last.compare(summary.highestKept) > 0 {
+			summary.highestKept = holder.Last
+		}
 		// An override also gives up a log whose replica is halted.
 		if holder.Last.compare(highest.Last) > 0 && (!holder.LogOnly || !s.isLossAccepted(&summary)) {
 			highest.Last = holder.Last
 		}
 	}
+	// An override has accepted only what was missing when it gave this replica its floor.
+	if rule := &s.restart; rule.hasFloor && highest.Last.compare(rule.floor) < 0 && !slices.Contains(summary.supersededIDs, s.config.ID) &&
+		s.findLatestOverride(highest) <= rule.floorOverride {
+		summary.isLossNew, highest.Last = true, summary.highestKept
+	}
 	return summary
 }
 
+// findLatestOverride returns the number of the latest override that applies to a round with the result highest, or 0.
+func (s *session) findLatestOverride(highest *report) uint64 {
+	if s.restart.overridden {
+		return max(highest.PendingOverride, s.hardState.Override)
+	}
+	return highest.PendingOverride
+}
+
 func (s *session) isLossAccepted(summary *roundSummary) bool {
-	return s.restart.overridden || summary.highest.PendingOverride != 0
+	return !summary.isLossNew && (s.restart.overridden || summary.highest.PendingOverride != 0)
 }
 
 func (s *session) isMajority(replicaCount int) bool {

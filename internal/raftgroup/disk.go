@@ -194,6 +194,9 @@ func (d *disk) openLog(applied position) (*logStore, error) {
 	}
 	if term, err := log.Term(applied.Index); err != nil || term != applied.Term {
 		// The disk is empty, its log was cut, or a crash interrupted the installation of a snapshot.
+		if applied.Term > initialTerm {
+			d.writer.discardedDamage = fmt.Errorf("the state ends at %v, but the log at %v", applied, log.getLast())
+		}
 		if err := d.writer.startSegment(applied, true); err != nil {
 			return nil, err
 		}

@@ -27,6 +27,9 @@ func (w *logWriter) replay() (*logStore, error) {
 			return nil, err
 		}
 		validBytes, err := w.replaySegment(log, number, contents)
+		if validBytes < len(contents) && !isTornWrite(contents, findInvalidRecord(contents)) {
+			w.discardedDamage = fmt.Errorf("%s fails its checksum at offset %d", w.getSegmentPath(number), validBytes)
+		}
 		switch {
 		case err != nil:
 			return nil, fmt.Errorf("%w: %s: %w", ErrCorrupt, w.getSegmentPath(number), err)

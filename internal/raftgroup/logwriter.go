@@ -14,6 +14,9 @@ import (
 // logWriter appends to the log's files, off the loop. Only removeSegments may run concurrently
 // with its other methods.
 type logWriter struct {
+	// discardedDamage is set if the log was opened without records that no crash explains.
+	discardedDamage error
+
 	fs           vfs.FS
 	directory    string
 	segmentBytes int64

@@ -21,6 +21,8 @@ var (
 	errNotOpen        = fmt.Errorf("%w: the replica's storage is not open", rpc.ErrUnavailable)
 )
 
+const reasonOpening = "opening storage"
+
 // Status describes a replica.
 type Status struct {
 	// Ready means that the replica is at its floor and has applied an entry of the current leader.
@@ -61,6 +63,8 @@ type Replica struct {
 	clients      clientSet
 	busyDeadline atomic.Int64               // the monotonic time until which the group counts as busy
 	sharedState  atomic.Pointer[stateStore] // the latest that was open
+	// discardedDamage describes damaged data without which the replica has started, until it is ready.
+	discardedDamage atomic.Pointer[error]
 
 	statusMutex sync.Mutex
 	status      Status
@@ -73,10 +77,13 @@ func Start(config Config) (*Replica, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	r := &Replica{config: config.applyDefaults(), status: Status{Reason: "opening storage"}}
+	r := &Replica{config: config.applyDefaults(), status: Status{Reason: reasonOpening}}
 	r.peerIDs = slices.DeleteFunc(slices.Sorted(maps.Keys(config.Peers)), func(id uint64) bool { return id == config.ID })
 	r.metrics = newMetrics(config.Registerer, r.Status)
 	r.clients.deadlines = make(map[string]time.Duration)
+	if config.DiscardedDamage != nil {
+		r.discardedDamage.Store(&config.DiscardedDamage)
+	}
 	r.registerHandlers()
 	if config.ListDependency != nil {
 		r.probeDependency()
@@ -199,6 +206,9 @@ func (r *Replica) Status() Status {
 }
 
 func (r *Replica) setStatus(status Status) {
+	if status.Ready {
+		r.discardedDamage.Store(nil)
+	}
 	r.statusMutex.Lock()
 	defer r.statusMutex.Unlock()
 	r.status = status

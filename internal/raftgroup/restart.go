@@ -27,6 +27,8 @@ type restartRule struct {
 	atFloor  bool     // only becomes true
 	// overridden makes a round complete without the peers that fail to answer.
 	overridden bool
+	// floorOverride is the latest override that was known when a round set or confirmed the floor.
+	floorOverride uint64
 	// awaitsFirstJoin means that the group is new and that a replica has not joined it yet. No leader is elected meanwhile,
 	// because that replica's empty disk would count as a lost one.
 	awaitsFirstJoin bool
@@ -100,12 +102,17 @@ func (s *session) finishRound() {
 		}
 	}
 	summary := s.summarizeRound()
+	if summary.isLossNew && len(s.listSilentPeers()) > 0 {
+		s.restart.queries = nil
+		return
+	}
 	reason := s.describeLoss(&summary)
 	s.recordLoss(reason)
 	switch {
 	case reason == "":
 		s.restart.awaitsFirstJoin = !summary.hasEntries && !s.restart.overridden && summary.joinedCount <= len(s.replica.peerIDs)
 		s.setFloor(&summary.highest, !s.isMajority(summary.joinedCount))
+		s.restart.floorOverride = max(s.restart.floorOverride, s.findLatestOverride(&summary.highest))
 	case s.isLossAccepted(&summary):
 		// The disk is superseded, and a leader may need this replica's vote. The next session continues an override.
 		s.replica.overrideRequested = s.replica.overrideDone != nil

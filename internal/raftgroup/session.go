@@ -86,6 +86,9 @@ func (r *Replica) openSession() {
 	}, func() {
 		s.state, s.log, s.applied = contents.state, contents.log, contents.applied
 		r.sharedState.Store(s.state)
+		if damage := s.disk.writer.discardedDamage; damage != nil {
+			r.discardedDamage.Store(&damage)
+		}
 		s.hardState, s.last = contents.hardState, contents.log.getLast()
 		s.loadLineage()
 		s.opened = true
@@ -194,7 +197,7 @@ func (s *session) computeStatus() Status {
 	case s.isLogOnly:
 		status.Reason = "halted: " + s.replica.haltCause.Error()
 	case !s.opened:
-		status.Reason = "opening storage"
+		status.Reason = reasonOpening
 	case s.repairing:
 		status.Reason = "copying missing data from other replicas"
 	case s.restart.lossReason != "":

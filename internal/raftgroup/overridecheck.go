@@ -1,0 +1,43 @@
+package raftgroup
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// CheckBeforeOverride returns an error if the replica's data is damaged, because an override may make it the only copy.
+// It reads the whole state database, so the loop must not call it. What a start has discarded is reported only once.
+func (r *Replica) CheckBeforeOverride() error {
+	for r.Status().Reason == reasonOpening {
+		time.Sleep(tickInterval)
+	}
+	if damage := r.discardedDamage.Swap(nil); damage != nil {
+		return fmt.Errorf("the replica has started without damaged data (%w); unpack a complete backup, or repeat the command to continue without that data", *damage)
+	}
+	state := r.ShareState()
+	err := state.Read(func(pebble.Reader) error {
+		tables, err := listTables(state.store.db)
+		for _, table := range tables {
+			// A compaction that has replaced a table has also verified it.
+			if err := checkTable(state.store.options, state.store.path, table); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+		return err
+	})
+	if err == nil || errors.Is(err, errNotOpen) { // RequestOverride decides about a disk that is not open.
+		return nil
+	}
+	if isCorruption(err) {
+		r.config.Loop.Post(func() {
+			if r.ShareState() == state {
+				r.Halt(err)
+			}
+		})
+	}
+	return makeOverrideError(err.Error())
+}
