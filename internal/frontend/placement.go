@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// replacementClaimLifetime is the age after which an order that has claimed a certificate will not be stored anymore.
+	// replacementClaimLifetime is the age after which an order that has claimed a certificate is canceled, unless it is stored.
 	replacementClaimLifetime = 2 * responseTimeout
 	replacementPollInterval  = 50 * time.Millisecond
 	// optionalShardTimeout bounds the wait for a shard without which a request can continue.
@@ -125,7 +125,11 @@ func (f *Frontend) storeOrder(e *exchange, order *shardapi.Order, replaced *shar
 			return nil, err
 		}
 	}
-	return shardapi.CreateOrder.Call(shard, &shardapi.CreateOrderRequest{Order: *order}, e.getTimeout())
+	reply, err := shardapi.CreateOrder.Call(shard, &shardapi.CreateOrderRequest{Order: *order}, e.getTimeout())
+	if err == nil && reply.State == nil {
+		return nil, newUnavailable("another order has taken over the replacement of the certificate")
+	}
+	return reply, err
 }
 
 // claimReplacement makes order, which is not stored yet, the only replacement of the order replaced that is not invalid (RFC 9773, Section 5).
@@ -141,12 +145,16 @@ func (f *Frontend) claimReplacement(e *exchange, order *shardapi.Order, replaced
 			break
 		}
 		reply, err := shardapi.GetOrder.Call(shard, &shardapi.OrderRequest{ID: holder.ID}, e.getTimeout())
+		isOverdue := err == nil && reply.State == nil && now.Sub(holder.ID.CreatedAt()) >= replacementClaimLifetime
+		if isOverdue {
+			reply, err = shardapi.CancelReplacement.Call(shard, &shardapi.OrderRequest{ID: holder.ID}, e.getTimeout())
+		}
 		switch {
 		case err != nil:
 			return err
 		case reply.State != nil && reply.State.CurrentStatus() != acme.StatusInvalid:
 			return acme.NewProblem(acme.AlreadyReplaced, "another order replaces certificate %s", order.Replaces)
-		case reply.State != nil || now.Sub(holder.ID.CreatedAt()) >= replacementClaimLifetime:
+		case reply.State != nil || isOverdue:
 			claim.Previous = holder.ID
 		default:
 			time.Sleep(replacementPollInterval)

@@ -82,6 +82,10 @@ func TestClaimOfAReplacementThatWasNeverStoredExpires(t *testing.T) {
 	checkProblem(t, node.postOrder(owner, request), acme.ServerInternal)
 	storeClaim(time.Now().Add(-replacementClaimLifetime))
 	node.createOrder(owner, request)
+	late := shardapi.Order{ID: claim.Replacement, Identifiers: request.Identifiers, Replaces: request.Replaces}
+	if testutil.Must(shardapi.CreateOrder.Call(node.getShard(1), &shardapi.CreateOrderRequest{Order: late}, responseTimeout)).State != nil {
+		t.Error("an order was stored after it had lost its claim")
+	}
 }
 
 func TestReplacementBeforeItsWindowMeetsTheNameSetLimit(t *testing.T) {

@@ -145,6 +145,7 @@ func (s *Shard) registerHandlers(mux *rpc.Mux) {
 	registerHandler(s, mux, shardapi.ListOrders, synchronizeTimedRead[shardapi.ListOrdersRequest](s), s.respondWithOrderList)
 	registerHandler(s, mux, shardapi.GetControl, synchronizeTimedRead[shardapi.ControlRequest](s), respondWith(s.readControl))
 	registerHandler(s, mux, shardapi.ClaimReplacement, synchronizeWrite[*shardapi.ReplacementClaim](s, commandClaimReplacement), respondWith(s.readReplacement))
+	registerHandler(s, mux, shardapi.CancelReplacement, synchronizeWrite[*shardapi.OrderRequest](s, commandCancelReplacement), s.respondWithOrder)
 }
 
 // prepareOrder checks a new order and searches the indexes for it. It runs off the loop.

@@ -26,6 +26,7 @@ const (
 	tableFilters       = 'f' // closed generation -> close time, Bloom filter
 	tableAccountOrders = 'l' // day, partition, account ID, order ID -> nothing
 	tableReplacements  = 'r' // order ID -> a copy of partReplacement that outlasts the order
+	tableCancellations = 'x' // order ID of a replacement that may not be created -> that ID
 	tableDeactivation  = 'd' // -> the last deactivated AuthorizationID, whose copy makes the loss of any evident
 	tablePendingCopies = 'p' // key of tableAccounts, tableKeyClaims or tableDeactivation -> pendingCopy
 )
@@ -63,6 +64,10 @@ func makeOrderKey(id shardapi.OrderID, part byte) []byte {
 
 func makeReplacementKey(id shardapi.OrderID) []byte {
 	return append([]byte{tableReplacements}, id[:]...)
+}
+
+func makeCancellationKey(id shardapi.OrderID) []byte {
+	return append([]byte{tableCancellations}, id[:]...)
 }
 
 func makeValidationKey(id shardapi.AuthorizationID) []byte {

@@ -16,15 +16,16 @@ import (
 // A command is its kind, the leader's time in Unix seconds (8 bytes), and a message. Stored Raft
 // logs contain these numbers.
 const (
-	commandClaimKey         = 1
-	commandUpdateAccount    = 2
-	commandCreateOrder      = 3
-	commandRecordValidation = 4
-	commandFinalizeOrder    = 5
-	commandCertified        = 6
-	commandExpire           = 7
-	commandClaimReplacement = 8
-	commandRestoreAccounts  = 9
+	commandClaimKey          = 1
+	commandUpdateAccount     = 2
+	commandCreateOrder       = 3
+	commandRecordValidation  = 4
+	commandFinalizeOrder     = 5
+	commandCertified         = 6
+	commandExpire            = 7
+	commandClaimReplacement  = 8
+	commandRestoreAccounts   = 9
+	commandCancelReplacement = 10
 
 	commandHeaderSize = 1 + 8
 )
@@ -93,6 +94,8 @@ func (s *state) apply(batch *pebble.Batch, command []byte) error {
 		return applyMessage(batch, command, s.expireRecords)
 	case commandClaimReplacement:
 		return applyMessage(batch, command, s.claimReplacement)
+	case commandCancelReplacement:
+		return applyMessage(batch, command, s.cancelReplacement)
 	case commandRestoreAccounts:
 		return applyMessage(batch, command, restoreAccounts)
 	default:

@@ -25,6 +25,7 @@ func (s *state) expireRecords(batch *pebble.Batch, now time.Time, command *expir
 	cutoff := time.Unix(s.metadata.ExpiryClock, 0).Add(-shardapi.OrderRetention)
 	err := errors.Join(
 		batch.DeleteRange([]byte{tableOrders}, makeOrderKey(shardapi.FirstOrderID(s.shard, cutoff), partOrder), nil),
+		batch.DeleteRange([]byte{tableCancellations}, makeCancellationKey(shardapi.FirstOrderID(s.shard, cutoff)), nil),
 		s.index.deleteGenerations(batch, cutoff.Unix()),
 		batch.DeleteRange([]byte{tableAccountOrders}, makeNumberKey(tableAccountOrders, toDay(cutoff)), nil),
 		s.orders.reset(batch),

@@ -66,6 +66,11 @@ func (s *state) createOrder(batch *pebble.Batch, now time.Time, request *shardap
 	if existing, err := s.orders.get(batch, order.ID); err != nil || existing != nil {
 		return err
 	}
+	if order.Replaces != "" {
+		if cancellation, err := getRecord[shardapi.OrderID](batch, makeCancellationKey(order.ID)); err != nil || cancellation != nil {
+			return err
+		}
+	}
 	if request.Replaced != nil {
 		if accepted, err := s.markReplaced(batch, now, *request.Replaced, order.ID); !accepted {
 			return err

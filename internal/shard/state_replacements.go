@@ -52,6 +52,13 @@ func (s *state) claimReplacement(batch *pebble.Batch, _ time.Time, claim *sharda
 	return s.putRecord(batch, makeOrderKey(claim.Replaced, partReplacement), &stored.replacement)
 }
 
+func (s *state) cancelReplacement(batch *pebble.Batch, _ time.Time, request *shardapi.OrderRequest) error {
+	if stored, err := s.orders.get(batch, request.ID); err != nil || stored != nil {
+		return err
+	}
+	return s.putRecord(batch, makeCancellationKey(request.ID), &request.ID)
+}
+
 func (s *Shard) readReplacement(claim *shardapi.ReplacementClaim) (*shardapi.ReplacementReply, error) {
 	_, replacement, err := s.state.getReplacement(s.replica.State(), claim.Replaced)
 	return &shardapi.ReplacementReply{ID: replacement}, err

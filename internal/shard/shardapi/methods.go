@@ -133,7 +133,7 @@ type ControlReply struct {
 // The order calls. All are linearizable and idempotent, and a write returns the resulting state.
 var (
 	// CreateOrder returns no state if another order that may not be invalid replaces the same
-	// certificate, and rpc.ErrOverloaded while issuance is stalled.
+	// certificate or after CancelReplacement, and rpc.ErrOverloaded while issuance is stalled.
 	CreateOrder      = rpc.NewMethod[CreateOrderRequest, OrderReply](410, "shard.CreateOrder", rpc.RoleFrontend)
 	GetOrder         = rpc.NewMethod[OrderRequest, OrderReply](411, "shard.GetOrder", rpc.RoleFrontend)
 	GetAuthorization = rpc.NewMethod[AuthorizationID, AuthorizationReply](412, "shard.GetAuthorization", rpc.RoleFrontend)
@@ -145,4 +145,6 @@ var (
 	ListOrders       = rpc.NewMethod[ListOrdersRequest, ListOrdersReply](416, "shard.ListOrders", rpc.RoleFrontend)
 	GetControl       = rpc.NewMethod[ControlRequest, ControlReply](417, "shard.GetControl", rpc.RoleFrontend)
 	ClaimReplacement = rpc.NewMethod[ReplacementClaim, ReplacementReply](418, "shard.ClaimReplacement", rpc.RoleFrontend)
+	// CancelReplacement is GetOrder for the holder of a claim. If that order does not exist, it can never be created afterwards.
+	CancelReplacement = rpc.NewMethod[OrderRequest, OrderReply](419, "shard.CancelReplacement", rpc.RoleFrontend)
 )
