@@ -25,7 +25,7 @@ type Credential struct {
 // LoadCredentials reads a PEM private key and the certificates for that key, as ParseCredentials does. If a file has a
 // standalone certificate, the others may be missing, as the landmark-relative form is until the next landmark.
 func LoadCredentials(keyPath string, certificatePaths ...string) ([]Credential, error) {
-	keyPEM, err := inputfile.Load(keyPath, inputfile.DecodeText)
+	keyPEM, err := inputfile.Load(keyPath, func(data []byte) ([]byte, error) { return inputfile.NormalizePEM(data, "PRIVATE KEY") })
 	if err != nil {
 		return nil, err
 	}

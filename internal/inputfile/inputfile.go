@@ -97,6 +97,21 @@ func DecodeBlocks(data []byte, derType string) ([]*pem.Block, error) {
 	return blocks, nil
 }
 
+// NormalizePEM returns the result of DecodeBlocks as strict PEM, for the functions of crypto/tls and crypto/x509,
+// which skip a damaged block.
+func NormalizePEM(data []byte, derType string) (text []byte, err error) {
+	blocks, err := DecodeBlocks(data, derType)
+	for _, block := range blocks {
+		text = append(text, pem.EncodeToMemory(block)...)
+	}
+	return text, err
+}
+
+// ReadCertificatesPEM returns the blocks of a certificate file as strict PEM.
+func ReadCertificatesPEM(path string) ([]byte, error) {
+	return Load(path, func(data []byte) ([]byte, error) { return NormalizePEM(data, "CERTIFICATE") })
+}
+
 // trimLines ends each line with LF and removes the white space around it. RFC 7468,
 // Section 3 allows both variations, and encoding/pem does not.
 func trimLines(text []byte) []byte {

@@ -6,7 +6,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
@@ -112,7 +111,7 @@ func (k *keys) loadInternalTLS(settings *config.Node) (err error) {
 	if k.internalCertificate, err = secretfile.ReadKeyPair(files.InternalCertificate, files.InternalKey); err != nil {
 		return err
 	}
-	roots, err := os.ReadFile(files.InternalRoots)
+	roots, err := inputfile.ReadCertificatesPEM(files.InternalRoots)
 	if err != nil {
 		return err
 	}

@@ -92,13 +92,16 @@ func MarshalPrivateKey(key crypto.Signer) ([]byte, error) {
 
 // ReadKeyPair returns a TLS certificate chain with its key.
 func ReadKeyPair(certificatePath, keyPath string) (*tls.Certificate, error) {
-	certificate, err := os.ReadFile(certificatePath)
+	certificate, err := inputfile.ReadCertificatesPEM(certificatePath)
 	if err != nil {
 		return nil, err
 	}
 	key, err := Read(keyPath)
 	if err != nil {
 		return nil, err
+	}
+	if key, err = inputfile.NormalizePEM(key, pemType); err != nil {
+		return nil, fmt.Errorf("%s: %w", keyPath, err)
 	}
 	pair, err := tls.X509KeyPair(certificate, key)
 	if err != nil {
