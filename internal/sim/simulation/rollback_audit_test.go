@@ -111,11 +111,12 @@ func (a *rollbackAuditor) observeMirrors() {
 	}
 }
 
-// hasUnsignedSeal reports whether a replica has a seal that the CA has never signed.
-func (a *rollbackAuditor) hasUnsignedSeal() bool {
+// hasLostSeal reports whether a replica has a seal that the CA has never signed, or that was lost together with its records.
+func (a *rollbackAuditor) hasLostSeal() bool {
 	return slices.ContainsFunc(a.sequencers.nodes, func(n *node) bool {
 		size, root, _ := n.sequencer.GetSeal()
-		return size > 0 && a.signedTrees[root] == nil
+		leaves := a.signedTrees[root]
+		return size > 0 && (leaves == nil || !areConsistent(leaves, a.signedLeaves[n.sequencer.Status().LogNumber]))
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -22,7 +23,7 @@ import (
 
 var (
 	firstRollbackSeed = flag.Uint64("rollback-seed", 1, "the first seed of TestRollbackSeeds")
-	rollbackSeedCount = flag.Uint64("rollback-count", 40, "the number of seeds of TestRollbackSeeds; a single one prints all logs")
+	rollbackSeedCount = flag.Uint64("rollback-count", 80, "the number of seeds of TestRollbackSeeds; a single one prints all logs")
 )
 
 const (
@@ -121,6 +122,8 @@ type rollbackRun struct {
 	// absentUntil is when the last stopped node returns.
 	absentUntil time.Duration
 	httpMutex   sync.Mutex
+	// losesSealRecords erases the reader's seal records with each loss. Only what a stable mirror holds then binds the CA.
+	losesSealRecords bool
 }
 
 func startRollbackRun(c *cluster) *rollbackRun {
@@ -138,6 +141,7 @@ func runRollbacks(seed uint64, logHandler slog.Handler) *rollbackRun {
 	c := newCluster(seed, logHandler)
 	defer c.Close()
 	r := startRollbackRun(c)
+	r.losesSealRecords = seed%2 == 0
 	for episode := 0; episode < episodeCount && r.violation == nil && r.highestLogNumber < mtc.DefaultMaxLogNumber-1; episode++ {
 		r.runNormally()
 		r.loseSequencer()
@@ -222,17 +226,34 @@ func (r *rollbackRun) runNormally() {
 			_, _ = r.operator.CloseLog(context.Background(), &sequenceradmin.NextLogRequest{LogNumber: leader.sequencer.Status().LogNumber}) // It may time out.
 		}
 		r.runUntilViolation(r.DrawDuration(2 * time.Second))
-		backup := make(map[*node]*simenv.Disk)
-		for _, n := range slices.Concat(r.sequencers.nodes, r.mirrors[stableMirrorCount:]) {
-			backup[n] = n.Disk.Clone()
-		}
-		r.backups = append(r.backups, backup)
+		r.backups = append(r.backups, r.takeBackup())
 		if r.DrawChance(0.5) {
 			r.runUntilViolation(r.DrawDuration(2 * time.Second))
 		}
 		r.Heal()
 	}
 	r.runUntilViolation(r.DrawDuration(time.Second))
+}
+
+func (r *rollbackRun) takeBackup() map[*node]*simenv.Disk {
+	backup := r.sequencers.cloneDisks()
+	for _, n := range r.mirrors[stableMirrorCount:] {
+		backup[n] = n.Disk.Clone()
+	}
+	return backup
+}
+
+// backUpBetweenRounds returns a backup that no mirror is ahead of, so that only a seal record may show the loss.
+func (r *rollbackRun) backUpBetweenRounds() map[*node]*simenv.Disk {
+	r.RunUntil(time.Second, func() bool {
+		leader := r.sequencers.findLeader()
+		if leader == nil {
+			return false
+		}
+		sealedSize, _, _ := leader.sequencer.GetSeal()
+		return sealedSize == leader.sequencer.Status().CertifiedSize
+	})
+	return r.takeBackup()
 }
 
 // signForOneMirror lets a single stable mirror receive the next checkpoint, and perhaps its entries.
@@ -315,10 +336,13 @@ func (r *rollbackRun) loseSequencer() {
 	if r.DrawChance(0.5) {
 		witness = r.signForOneMirror()
 		r.Isolate(witness.Name)
-	} else if r.DrawChance(0.7) {
+	} else if !r.losesSealRecords {
+		if r.DrawChance(0.5) {
+			backup = r.backUpBetweenRounds()
+		}
 		releaseMessages = r.delayMessages()
 	}
-	if leader := r.sequencers.findLeader(); kind == "loss of a majority" && slices.Contains(replicas, leader) && r.DrawChance(0.5) {
+	if leader := r.sequencers.findLeader(); kind == "loss of a majority" && slices.Contains(replicas, leader) && !r.losesSealRecords && r.DrawChance(0.5) {
 		replicas = slices.DeleteFunc(replicas, func(n *node) bool { return n == leader })
 		r.overrideDuringPause(leader)
 	}
@@ -327,6 +351,11 @@ func (r *rollbackRun) loseSequencer() {
 	}
 	releaseMessages()
 	r.runUntilViolation(2 * maxMessageDelay)
+	if r.losesSealRecords {
+		r.stopFor(r.readerMachine, time.Second)
+		r.observeMirrors()
+		r.readerMachine.Disk, r.signedLeaves = simenv.NewDisk(), maps.Clone(r.witnessed)
+	}
 	r.Heal()
 	for index, n := range r.mirrors {
 		if index >= stableMirrorCount && r.DrawChance(0.4) {
@@ -399,8 +428,8 @@ func (r *rollbackRun) endHalt(status sequencer.Status, restoredLogs map[uint16]b
 	case strings.Contains(err.Error(), "next-log --from"):
 		return abandon()
 	case strings.Contains(err.Error(), "forked"):
-		// A backup of an earlier history may hold a seal that the CA never signed.
-		if !r.hasUnsignedSeal() {
+		// A backup of an earlier history may hold a seal of which no other node knows.
+		if !r.hasLostSeal() {
 			r.report("restore", "%v", err)
 		}
 		r.hasAcceptedLoss = true
