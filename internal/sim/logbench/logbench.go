@@ -59,6 +59,7 @@ func Run(ctx context.Context, endpoints *devcluster.Endpoints, rate float64, dur
 	if err != nil {
 		return nil, err
 	}
+	source.LimitAge(time.Now().Add(-12 * time.Hour))
 	loop := eventloop.New()
 	defer loop.Stop()
 	cpuBefore, err := readCPUSeconds(endpoints)

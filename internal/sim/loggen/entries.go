@@ -45,6 +45,7 @@ type template struct {
 type EntrySource struct {
 	templates      []template // each equally likely
 	firstNotBefore int64      // Unix seconds
+	minNotBefore   int64      // see LimitAge
 	lifetime       time.Duration
 }
 
@@ -100,6 +101,9 @@ func createPublicKeyInfos() ([][]byte, error) {
 	return publicKeyInfos, nil
 }
 
+// LimitAge raises each earlier notBefore to minNotBefore. The sequencer logs a null entry in place of one that is a day old.
+func (s *EntrySource) LimitAge(minNotBefore time.Time) { s.minNotBefore = minNotBefore.Unix() }
+
 func (s *EntrySource) addTemplate(policy *profile.Policy, prefixes []string, labelLength int, publicKeyInfo []byte, now time.Time) error {
 	label := strings.Repeat("q", labelLength)
 	var identifiers []acme.Identifier
@@ -146,7 +150,7 @@ func (s *EntrySource) Generate(buffer *EntryBuffer, start, end uint64) [][]byte 
 	validity := make([]byte, 0, validitySize)
 	for index := start; index < end; index++ {
 		if index == start || index%entriesPerSecond == 0 {
-			notBefore := time.Unix(s.firstNotBefore+int64(index/entriesPerSecond), 0).UTC()
+			notBefore := time.Unix(max(s.minNotBefore, s.firstNotBefore+int64(index/entriesPerSecond)), 0).UTC()
 			validity = append(notBefore.AppendFormat(validity[:0], utcTimeLayout), byte(asn1.UTCTime), byte(len(utcTimeLayout)))
 			validity = notBefore.Add(s.lifetime).AppendFormat(validity, utcTimeLayout)
 		}

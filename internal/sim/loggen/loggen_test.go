@@ -81,3 +81,11 @@ func TestRunStopsWhenCanceled(t *testing.T) {
 		t.Errorf("error is %v, expected context.Canceled", err)
 	}
 }
+
+func TestLimitAgeRaisesNotBefore(t *testing.T) {
+	source, minNotBefore := newTestSource(t, 6_000_000, time.Now()), time.Now().Add(-12*time.Hour)
+	source.LimitAge(minNotBefore)
+	if notBefore, _, err := mtc.ReadEntryValidity(source.Generate(new(EntryBuffer), 0, 1)[0]); err != nil || notBefore != minNotBefore.Unix() {
+		t.Errorf("notBefore is %d with error %v, expected %d", notBefore, err, minNotBefore.Unix())
+	}
+}
