@@ -123,9 +123,9 @@ func TestOverloadScenarios(t *testing.T) {
 			}
 			// Without a refusal, the generator's own bound would have kept the overload from the server.
 			report := runScenario(t, name, "--server-cpus", cpu, "--max-in-flight=4000").Load
-			refusedCount := report.Orders.Outcomes[load.OutcomeRefused] + report.Flood.Outcomes[load.OutcomeRefused]
-			if refusedCount == 0 || report.Traffic.MissingRetryAfter > 0 {
-				t.Errorf("%d orders were refused, expected some, and %d without Retry-After", refusedCount, report.Traffic.MissingRetryAfter)
+			// The examples include the warm-up, whose orders can hold that bound for the whole run.
+			if _, hasRefusal := report.Examples[load.OutcomeRefused]; !hasRefusal || report.Traffic.MissingRetryAfter > 0 {
+				t.Errorf("the first errors are %q, expected a refusal, and %d refusals lack Retry-After", report.Examples, report.Traffic.MissingRetryAfter)
 			}
 		})
 	}

@@ -63,6 +63,8 @@ type Demand struct {
 	// Ordinary is spread over all accounts, and Flood comes from one.
 	Ordinary, Flood  float64
 	CapacityDuration time.Duration
+	// MinCapacity replaces a lower measurement in the calculation of the rates.
+	MinCapacity float64
 }
 
 // isOverload accepts a nil d.
@@ -234,7 +236,8 @@ func (r *runner) applyDemand(ctx context.Context, generator *load.Generator) (er
 		return err
 	}
 	fmt.Fprintf(r.config.Output, "The capacity is %.0f certificates/s\n", r.result.Capacity)
-	generator.SetRates(demand.Ordinary*r.result.Capacity, demand.Flood*r.result.Capacity)
+	capacity := max(r.result.Capacity, demand.MinCapacity)
+	generator.SetRates(demand.Ordinary*capacity, demand.Flood*capacity)
 	return nil
 }
 

@@ -134,6 +134,9 @@ func (s *Scenario) SetDemand(demand Demand, short bool) {
 	if demand.CapacityDuration = 200 * time.Second; short {
 		demand.CapacityDuration = 8 * time.Second
 	}
+	if short && demand.isOverload() { // A stall of the machine during so short a measurement would otherwise leave no overload.
+		demand.MinCapacity = 1000
+	}
 	s.Demand = &demand
 }
 
