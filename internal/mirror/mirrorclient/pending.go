@@ -2,6 +2,7 @@ package mirrorclient
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 
@@ -23,17 +24,23 @@ func FetchPendingCheckpoint(loop eventloop.Loop, transport Transport, origin str
 	}, done)
 }
 
-// ParseCheckpoint returns the verified checkpoint in r, nil for status 204, and errors.ErrUnsupported for 404.
+// ParseCheckpoint returns the verified checkpoint in r, nil for status 204, and errors.ErrUnsupported for 403 or 404.
 func (r *Response) ParseCheckpoint(origin string, logVerifier *mtc.Verifier) (*mtc.SignedCheckpoint, error) {
 	switch r.StatusCode {
 	case http.StatusOK:
 		return parseCheckpoint(r.Body, origin, logVerifier)
 	case http.StatusNoContent:
 		return nil, nil
-	case http.StatusNotFound:
-		return nil, errors.ErrUnsupported
 	}
-	return nil, r.newStatusError()
+	return nil, r.newExtensionError()
+}
+
+// newExtensionError is newStatusError for a path that tlog-mirror does not define. Object stores answer 403 for a missing key.
+func (r *Response) newExtensionError() error {
+	if r.StatusCode == http.StatusNotFound || r.StatusCode == http.StatusForbidden {
+		return fmt.Errorf("%w: %w", errors.ErrUnsupported, r.newStatusError())
+	}
+	return r.newStatusError()
 }
 
 // FetchPendingSize learns the size of any mirror's pending checkpoint from its refusal of an empty

@@ -1,7 +1,6 @@
 package mirrorclient
 
 import (
-	"errors"
 	"net/http"
 
 	"heliotrope.example/mtca/internal/eventloop"
@@ -28,13 +27,10 @@ func FetchSeals(loop eventloop.Loop, transport Transport, origin string, logVeri
 	}, done)
 }
 
-// ParseSeals returns the trees of the verified seals in r, and errors.ErrUnsupported for status 404.
+// ParseSeals returns the trees of the verified seals in r, and errors.ErrUnsupported for status 403 or 404.
 func (r *Response) ParseSeals(origin string, logVerifier *mtc.Verifier) ([]mtc.Checkpoint, error) {
-	switch r.StatusCode {
-	case http.StatusOK:
+	if r.StatusCode == http.StatusOK {
 		return mirrorapi.VerifySeals(logVerifier, origin, r.Body)
-	case http.StatusNotFound:
-		return nil, errors.ErrUnsupported
 	}
-	return nil, r.newStatusError()
+	return nil, r.newExtensionError()
 }

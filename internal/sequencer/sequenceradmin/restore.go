@@ -242,7 +242,7 @@ func (r *restore) fetchCheckpoint(ctx context.Context, mirrorURL, path string) (
 	}
 	if errors.Is(err, errors.ErrUnsupported) && path != mirrorapi.PathCheckpoint {
 		return r.fetchCheckpoint(ctx, mirrorURL, mirrorapi.PathCheckpoint)
-	} else if err != nil && !errors.Is(err, errors.ErrUnsupported) {
+	} else if err != nil && (response == nil || response.StatusCode != http.StatusNotFound) {
 		return mirrorCheckpoint{}, fmt.Errorf("%s: %w", client.URL(), err)
 	} else if checkpoint == nil {
 		return mirrorCheckpoint{}, nil
