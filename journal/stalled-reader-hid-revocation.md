@@ -6,4 +6,4 @@
 
 **Fix.** The age limit applies to that answer too, so the frontend asks another reader or answers 503.
 
-**Test.** `TestStaleReaderServesOnlyRevocationsAndSignedData`.
+**Test.** `TestStalledReaderGivesNoStatusBeyondItsView`.

@@ -77,6 +77,7 @@ func TestRenewalOfADivertedOrderIsNotCharged(t *testing.T) {
 	owner := node.registerAccount(generateKey())
 	node.setSecondShard(unavailableCaller{})
 	node.waitForSecondShard(true)
+	node.establishedShardCount.Store(2) // Otherwise the first shard is asked because the second was added.
 	name := node.findName(owner, "a", 1)
 	node.obtain(owner, name)
 

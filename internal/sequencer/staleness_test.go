@@ -60,9 +60,6 @@ func TestStaleReaderServesOnlyRevocationsAndSignedData(t *testing.T) {
 	if status, err := readerapi.GetStatus.Call(caller, &readerapi.StatusRequest{Serial: orders[0].Serial}, sequencertest.Timeout); err != nil || !status.Revoked {
 		t.Errorf("the revoked certificate has status %+v and error %v", status, err)
 	}
-	if _, err := readerapi.GetStatus.Call(caller, &readerapi.StatusRequest{Serial: orders[1].Serial + 1}, 2*readerapi.WaitTimeout); !errors.Is(err, rpc.ErrUnavailable) {
-		t.Errorf("a serial number beyond the stale view has the error %v, expected %v", err, rpc.ErrUnavailable)
-	}
 	if report, err := readerapi.GetEntry.Call(caller, &readerapi.SerialRequest{Serial: orders[0].Serial}, sequencertest.Timeout); err != nil || len(report.Entry) == 0 {
 		t.Errorf("without the sequencer, the entry has the report %+v and the error %v", report, err)
 	}

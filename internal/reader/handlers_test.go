@@ -1,0 +1,29 @@
+package reader
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"heliotrope.example/mtca/internal/eventloop"
+	"heliotrope.example/mtca/internal/longpoll"
+	"heliotrope.example/mtca/internal/reader/readerapi"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/mtc"
+)
+
+// A reader whose copy hangs has an old view, but no failure.
+func TestStalledReaderGivesNoStatusBeyondItsView(t *testing.T) {
+	loop := eventloop.New()
+	defer loop.Stop()
+	r := &Reader{config: Config{Loop: loop}, lookupWaiters: longpoll.NewQueue(loop, time.Millisecond, 1)}
+	r.view.Store(&view{ready: true})
+	for age, expected := range map[time.Duration]error{-time.Hour: nil, 2 * readerapi.MaxViewAge: rpc.ErrUnavailable} {
+		r.confirmationTime.Store(new(loop.Monotonic() - age))
+		result := make(chan error, 1)
+		r.handleGetStatus(&readerapi.StatusRequest{Serial: mtc.NewSerial(1, 0)}, func(_ *readerapi.SerialStatus, err error) { result <- err })
+		if err := <-result; !errors.Is(err, expected) {
+			t.Errorf("a view of age %v gives the error %v, expected %v", age, err, expected)
+		}
+	}
+}
