@@ -20,8 +20,14 @@
 - **Missed at first.** A recorded entry may never have been signed, whereas restored entries counted as signed. Records therefore carry a deadline.
 - **Cost.** Each round waits for a reader's fsync and a Raft read, and readers receive each entry twice. If the readers hang, the first rounds take 0.5 s
   longer. With no reader and fewer than 3 Heliotrope mirrors, nothing is signed. A lost seal that only mirrors recorded costs a log number, even if it was never signed.
+  In 3 alternating runs of `log-bench` on 32 idle cores, the median latency at 50,000 entries/s rose from 0.20 to 0.23 s. The capacity of the log alone fell
+  from 562,000-617,000 to 243,000 entries/s, and the leader's CPU time per entry there rose from 6 to 12 us. Sending stored bundles, or parts in parallel, was not tried.
 - **Gain.** `restore-log` now continues after a pending checkpoint whose entries no mirror has. Four tests of that case and of lost seals keep their
   scenarios through readers that drop the records (`loseSealRecords`).
 - **Limit.** Nothing is known if every node that holds the record loses it together with the group. A reader of the first release stores none.
 - **Tests.** `TestCheckpointInFlightDuringARestoreGetsNoSecondRoot`, `TestLeaderPausedDuringAnOverrideSendsNoSecondRoot`, `TestLeaderOfALostGroupSignsNothingAfterALateRecord`
   and `internal/sequencer/sealrecords_test.go`. The simulation no longer excuses undelivered signatures, and `TestRollbackSeeds` delays messages and pauses leaders across recoveries.
+  Records at first hid two mutations of the checks on mirrors, so half of its seeds now lose them. Backups between two rounds were needed to expose ignored records.
+- **On real processes.** 60 recoveries under 16 clients, each with a kill or pause in it: 21 restores of the sequencer, 19 overrides with a paused leader, 10 lost majorities and 10 restores of a
+  shard. Proxies delayed 648 `add-checkpoint` requests until after them. All 1,427 checkpoints were prefixes of the final log, no landmark changed, no order had a second leaf, no
+  certificate or published revocation was lost, and no log was abandoned. Without the fix, issuance stalled within 3 restores. An upgrade from the first release under that load failed no order.
