@@ -6,7 +6,8 @@ tail file of the sequencer's leader kept an emptied mirror at size 0 until the l
 **Cause.** Only sealed segments had a repair.
 
 **Fix.** A read lists the bundle in `CorruptBundles`. Sequencers, readers and mirrors fetch it from the sources of their segment repairs, and check it against the leaf hashes in memory.
-It stays in memory, so the file is damaged until it is next written, and a restart before that fetches the entries again. Rewriting the file at once would block writes for up to a gigabyte.
+The tail file is then written again, which blocks writes for up to a gigabyte. The first version avoided that and repaired only memory. An independent test of the operator's
+tools (model-labelled) showed that a restart then dropped every entry behind the damaged record, also those cosigned after the repair.
 
 **A wrong guess.** `ReadBundle` was suspected to deadlock on `syncMutex` within `Truncate`. By the code, neither `Truncate` nor any other caller holds that mutex while it reads.
 

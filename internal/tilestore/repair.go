@@ -54,8 +54,8 @@ func (s *Store) CorruptBundles() (tileIndexes []uint64) {
 	return tileIndexes
 }
 
-// RepairBundle replaces a bundle of CorruptBundles by compressed, which stays in memory until the next tail file or its
-// segment is written. Entries that differ from the stored leaf hashes give ErrConflict.
+// RepairBundle replaces a bundle of CorruptBundles by compressed, and writes the tail file again.
+// Entries that differ from the stored leaf hashes give ErrConflict.
 func (s *Store) RepairBundle(tileIndex uint64, compressed []byte) error {
 	entries, err := DecodeBundle(compressed)
 	if err != nil {
@@ -76,7 +76,8 @@ func (s *Store) RepairBundle(tileIndex uint64, compressed []byte) error {
 		return fmt.Errorf("%w: the source's bundle %d does not match the leaf hashes", ErrConflict, tileIndex)
 	}
 	bundle.restoreCompressed(slices.Clone(compressed))
-	return nil
+	// Recovery: replayTail stops at the damaged record, so no later entry is durable until the file is replaced.
+	return s.runWrite(func() error { return errors.Join(s.closeTail(), s.writeUnsynced()) })
 }
 
 // findUnsealedBundle returns nil unless tileIndex is a full tile of a segment that is not sealed.

@@ -112,6 +112,10 @@ func TestDamagedSpilledBundleIsRepairedBeforeItsSegmentIsComplete(t *testing.T) 
 		t.Errorf("error is %v for the entries of another tile, expected ErrConflict", err)
 	}
 	testutil.RequireNoError(t, errors.Join(store.RepairBundle(tileIndex, testutil.Must(log.readBundle(tileIndex))), log.compare(store)))
+	testutil.RequireNoError(t, errors.Join(log.appendTo(store, store.Size()+10), store.Sync()))
+	if size := openStore(t, getSpillOptions(fs)).Size(); size != store.Size() {
+		t.Errorf("size is %d after a restart, expected %d", size, store.Size())
+	}
 	testutil.RequireNoError(t, errors.Join(log.appendTo(store, 2*testSegmentSize), store.Sync(), store.CheckSegment(1)))
 }
 
