@@ -10,9 +10,13 @@ reported healthy sources as `lagging` in 24 of 60 runs.
 **Fix.** It counts from the first signed landmark that the source lacks, if that is earlier. The CA's times are converted to the local clock with the
 `Date` field of its checkpoint responses. That field is not signed, so it can only postpone the start, and not beyond the first observation.
 
-**Rejected.** The time of the source's own checkpoint: after an idle period it accuses a source that is 1 s behind. The `notBefore` of the first
-missing entry: it is backdated, and an entry can wait on its shard. Waiting for `--max-lag` in `--once`: a run would take 5 minutes.
+A second test showed that this missed a stalled reader, whose landmarks are as old as its checkpoint. `--once` therefore also waits for a source whose
+checkpoint is over `--max-lag` older than the latest, until it catches up or exceeds that lag.
 
-**Cost.** One request to the CA for each pass over a source that has newly fallen behind. A first run misses a lag that no landmark shows yet.
+**Rejected.** The time of the source's own checkpoint alone: after an idle period it accuses a source that is 1 s behind. The `notBefore` of the first
+missing entry: it is backdated, and an entry can wait on its shard.
 
-**Tests.** `TestLagCountsFromTheFirstLandmarkThatASourceLacks`, `TestClockThatIsAheadIsNotLag`.
+**Cost.** One request to the CA for each pass over a source that has newly fallen behind. A first run can take `--max-lag` longer if a source has stalled.
+
+**Tests.** `TestLagCountsFromTheFirstLandmarkThatASourceLacks`, `TestClockThatIsAheadIsNotLag`,
+`TestSingleRunWaitsForASourceWithAnOldCheckpoint`.

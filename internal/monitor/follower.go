@@ -27,6 +27,8 @@ type follower struct {
 	// checkpoint is the source's verified checkpoint, a prefix of log.Latest. Its
 	// size is 0 if the source has none. It is nil if updateCheckpoint failed.
 	checkpoint *mtc.Checkpoint
+	// signingTime is that of the CA's signature on checkpoint.
+	signingTime time.Time
 	// requestTime precedes the request for checkpoint.
 	requestTime time.Time
 	// isUnused is set if the source did not serve the log, and no other source had done so.
@@ -87,7 +89,7 @@ func (f *follower) updateCheckpoint(ctx context.Context) error {
 	if err := f.verifyCheckpoint(ctx, signed); err != nil {
 		return err
 	}
-	f.checkpoint = &signed.Checkpoint
+	f.checkpoint, f.signingTime = &signed.Checkpoint, getSigningTime(f.monitor.config.Policy.CAVerifier(), signed)
 	return nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"heliotrope.example/mtca/internal/timeutil"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -52,4 +53,25 @@ func (f *follower) findLagStart(ctx context.Context, latest *mtc.SignedCheckpoin
 	}
 	localTime := startTime.Add(time.Duration(f.monitor.caTransport.clockLead.Load()))
 	return size, slices.MinFunc([]time.Time{localTime, time.Now()}, time.Time.Compare).UTC()
+}
+
+// resolveLag ends a single run for a source that is behind, and whose checkpoint is over MaxLag older than the latest. Either
+// the log was idle or the source has stalled, so it waits until the source catches up or is lagging.
+func (f *follower) resolveLag(ctx context.Context) error {
+	if f.checkpoint == nil || f.checkpoint.Size == 0 || f.state.reportedKind != "" ||
+		getSigningTime(f.monitor.config.Policy.CAVerifier(), f.getLatest()).Sub(f.signingTime) <= f.monitor.config.MaxLag {
+		return nil
+	}
+	for target := f.state.LagTarget; f.checkpoint.Size < target; {
+		if err := timeutil.Sleep(ctx, time.Second); err != nil {
+			return err
+		}
+		if err := f.updateCheckpoint(ctx); err != nil {
+			return err
+		}
+		if err := f.checkLag(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -3,10 +3,12 @@ package monitor
 import (
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"heliotrope.example/mtca/internal/testlog"
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 func TestLagCountsFromTheFirstLandmarkThatASourceLacks(t *testing.T) {
@@ -30,4 +32,27 @@ func TestClockThatIsAheadIsNotLag(t *testing.T) {
 	defer proxy.Close()
 	f.config.LogURL = proxy.URL + "/1"
 	f.checkProblems()
+}
+
+func TestSingleRunWaitsForASourceWithAnOldCheckpoint(t *testing.T) {
+	for name, test := range map[string]struct {
+		staleCount int32
+		maxLag     time.Duration
+		expected   []string
+	}{"stalled": {1000, 2 * time.Second, []string{"lagging at ca"}}, "idle until now": {1, time.Hour, nil}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			old := f.log.SignCheckpoint(900, f.ca.SelectSigners(0, 1, 2))
+			old.Signatures[0] = testutil.Must(f.ca.Signer.SignCheckpoint(old.Checkpoint, uint64(time.Now().Add(-2*time.Hour).Unix())))
+			var requestCount atomic.Int32
+			f.reader.SetFilter(func(path string, body []byte) []byte {
+				if path == "/checkpoint" && requestCount.Add(1) <= test.staleCount {
+					return old.Marshal()
+				}
+				return body
+			})
+			f.config.MaxLag = test.maxLag
+			f.checkProblems(test.expected...)
+		})
+	}
 }

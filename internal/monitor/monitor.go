@@ -131,7 +131,7 @@ func (m *Monitor) addSources() error {
 // RunOnce audits every source up to its current checkpoint, and returns the number of problems reported so far.
 func (m *Monitor) RunOnce(ctx context.Context) (problemCount int, err error) {
 	// Lag is relative to the largest checkpoint, so collect all checkpoints first.
-	for _, step := range []func(*follower, context.Context) error{(*follower).updateCheckpoint, (*follower).confirmUnused, (*follower).auditCopy} {
+	for _, step := range []func(*follower, context.Context) error{(*follower).updateCheckpoint, (*follower).confirmUnused, (*follower).auditCopy, (*follower).resolveLag} {
 		err = m.forEachSource(ctx, func(ctx context.Context, followers []*follower) error { return runSteps(ctx, followers, step) })
 		if err != nil {
 			break
