@@ -82,3 +82,8 @@ func checkTimeChange(problems *checker, key string, value, previousValue, now ti
 	}
 	problems.require(value.IsZero() || value.After(now), key, value, "a future time, by which every sequencer replica runs with this file")
 }
+
+// IsPastOverlap reports whether the mirror was replaced so long before now that it may be stopped.
+func (m Mirror) IsPastOverlap(now time.Time) bool {
+	return !m.Until.IsZero() && !now.Before(m.Until.Add(sequencer.PolicyOverlap))
+}

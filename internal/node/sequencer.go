@@ -36,7 +36,9 @@ func (n *node) startSequencer() (*role, error) {
 		MirrorQuorum: sequencerConfig.MirrorQuorum, CAVerifier: n.keys.signer.Verifier(), Logger: n.logger, ReaderStartTimeout: 20 * time.Second,
 	}
 	for _, mirror := range n.config.Cluster.Mirrors {
-		operations.MirrorURLs = append(operations.MirrorURLs, mirror.GetMonitoringURL())
+		if mirror.IsTrustedBy(n.keys.trust) || !mirror.IsPastOverlap(time.Now()) {
+			operations.MirrorURLs = append(operations.MirrorURLs, mirror.GetMonitoringURL())
+		}
 	}
 	operations.Register(n.admin)
 	mirrorMonitor := replica.StartMirrorMonitor()

@@ -5,7 +5,9 @@ import (
 	"net"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"time"
 
 	"heliotrope.example/mtca/internal/config"
 )
@@ -87,4 +89,19 @@ func describeMirror(cluster *config.Cluster, mirror config.Mirror) *config.Mirro
 		}
 	}
 	return &config.MirrorSettings{ID: mirror.ID, PublicKey: mirror.PublicKey, CAs: []config.MirroredCA{ca}}
+}
+
+// removeRetiredPeers reports whether node listed a replaced mirror, which would raise the number of peers that must confirm a skip.
+func removeRetiredPeers(cluster *config.Cluster, node *config.Node) (hasChanged bool) {
+	if node.Mirror == nil {
+		return false
+	}
+	isRetired := make(map[string]bool)
+	for _, mirror := range cluster.Mirrors { // A successor at the same URL comes later.
+		isRetired[mirror.GetMonitoringURL()] = mirror.IsPastOverlap(time.Now())
+	}
+	peers := &node.Mirror.CAs[0].PeerURLs
+	count := len(*peers)
+	*peers = slices.DeleteFunc(*peers, func(peerURL string) bool { return isRetired[peerURL] })
+	return len(*peers) < count
 }

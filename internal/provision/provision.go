@@ -159,6 +159,7 @@ func (p *provisioner) addNode(member config.Member) error {
 }
 
 func (p *provisioner) addNodeFile(member config.Member, node *config.Node) error {
+	removeRetiredPeers(p.cluster, node)
 	text, err := node.Marshal()
 	p.addPublic(filepath.Join(member.Name, NodeFile), text)
 	return err

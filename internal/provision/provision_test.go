@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"heliotrope.example/mtca/internal/config"
@@ -200,4 +201,24 @@ func TestUpdateKeepsEditsOfNodeFiles(t *testing.T) {
 	if actual, expected := testutil.Must(os.ReadFile(path)), testutil.Must(edited.Marshal()); string(actual) != string(expected) {
 		t.Errorf("the node file is\n%s\nexpected\n%s", actual, expected)
 	}
+}
+
+func TestUpdateRemovesARetiredMirrorFromThePeers(t *testing.T) {
+	loadCluster := func(changeTime time.Time) *config.Cluster {
+		cluster := loadExample(t)
+		added := config.Mirror{ID: config.ID{TrustAnchorID: cluster.Mirrors[0].ID.Child(1)}, URL: "http://new.example", PublicListen: ":80", From: changeTime}
+		cluster.Mirrors[0].Until, cluster.Mirrors = changeTime, append(cluster.Mirrors, added)
+		return cluster
+	}
+	synctest.Test(t, func(t *testing.T) {
+		directory, changeTime := createCluster(t, loadExample(t)), time.Now().Add(time.Hour)
+		for _, expectedCount := range []int{5, 5, 4} {
+			testutil.Must(Update(loadCluster(changeTime), directory))
+			node := testutil.Must(config.MergeNodeFile(filepath.Join(directory, "mirror-2", NodeFile), nil, nil))
+			if peers := node.Mirror.CAs[0].PeerURLs; len(peers) != expectedCount {
+				t.Errorf("%v after the change the peers are %q, expected %d", time.Since(changeTime), peers, expectedCount)
+			}
+			time.Sleep(20 * 24 * time.Hour)
+		}
+	})
 }

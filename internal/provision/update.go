@@ -90,11 +90,12 @@ func (p *provisioner) updateNode(member, previousMember config.Member, previous 
 			return err
 		}
 	}
-	if reflect.DeepEqual(node, previousNode) {
+	isUnchanged := reflect.DeepEqual(node, previousNode)
+	if isUnchanged && !removeRetiredPeers(p.cluster, describeNode(p.cluster, member)) {
 		return nil // This keeps the operator's comments too.
 	}
 	merged, err := config.MergeNodeFile(p.getPath(filepath.Join(member.Name, NodeFile)), previousNode, node)
-	if err != nil {
+	if err != nil || isUnchanged && !removeRetiredPeers(p.cluster, merged) {
 		return err
 	}
 	if len(merged.Storage.SafeToPruneBefore) == 0 && merged.Storage.RetentionDays > 0 { // Earlier versions wrote no limit.
