@@ -47,6 +47,9 @@ type Connection struct {
 // BeginRequest makes the connection busy until the matching EndRequest.
 func (c *Connection) BeginRequest() { c.requestCount.Add(1) }
 
+// CountRequests returns the number of requests in progress.
+func (c *Connection) CountRequests() int { return int(c.requestCount.Load()) }
+
 // EndRequest starts the idle time, unless another request is in progress.
 func (c *Connection) EndRequest() {
 	c.DeferEviction(0)

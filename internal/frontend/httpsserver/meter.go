@@ -21,7 +21,7 @@ const (
 )
 
 const (
-	// A connection pays at the gate once it owes minPayment. It can save up to maxSavings for a burst.
+	// A connection pays at the gate once it owes minPayment. It can save up to maxSavings for a burst; see limitSavings.
 	minPayment, maxSavings = 200 * time.Microsecond, 2 * time.Millisecond
 	// A request that has waited for maxPaymentWait cannot wait again and still be answered in time.
 	maxPaymentWait = time.Second
@@ -88,9 +88,14 @@ func (m *meter) addCost(cost time.Duration) { m.debt.Add(int64(cost)) }
 func (m *meter) getDebt() time.Duration { return time.Duration(m.debt.Load()) }
 
 // creditRequest is called for an admitted request.
-func (m *meter) creditRequest() {
-	if m.getDebt() > -maxSavings {
-		m.addCost(-prepaidCost)
+func (m *meter) creditRequest() { m.addCost(-prepaidCost) }
+
+// limitSavings lets a connection save for one successor of each request in progress. On a busy CPU those arrive together,
+// and a payment for them would pause all streams.
+func (m *meter) limitSavings() {
+	limit := maxSavings + prepaidCost*time.Duration(m.CountRequests())
+	for debt := m.debt.Load(); debt < -int64(limit) && !m.debt.CompareAndSwap(debt, -int64(limit)); {
+		debt = m.debt.Load()
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/netip"
 	"os"
 	"strings"
 	"testing"
@@ -68,6 +69,42 @@ func TestOnlyRequestsThatWereNotAdmittedEndAConnection(t *testing.T) {
 	for range 3000 {
 		admitted.exchangeText(t, admittedRequest, http.StatusOK, "false")
 	}
+}
+
+func TestBurstOfAdmittedRequestsDoesNotPauseABusyConnection(t *testing.T) {
+	t.Parallel()
+	const burstSize = 200
+	arrived := make(chan struct{}, burstSize)
+	server, saturate := startSaturatedServer(t, func(request *Request, response *Response) {
+		if request.IsAdmitted, response.Status = true, http.StatusOK; request.UserAgent == "held" {
+			arrived <- struct{}{}
+			<-t.Context().Done()
+		}
+	})
+	client, streamID := server.dialHTTP2(t), uint32(1)
+	sendRequest := func(userAgent string) {
+		client.check(writeRequest(client.Framer, streamID, true, "user-agent", userAgent))
+		streamID += 2
+	}
+	sendBurst := func() {
+		for range burstSize {
+			sendRequest("held")
+		}
+		client.countDataBytes() // It fails if the connection has ended.
+		for range burstSize {
+			<-arrived
+		}
+	}
+	sendBurst()
+	for range 2 * burstSize {
+		sendRequest("answered")
+		readFrame[*http2.MetaHeadersFrame](client)
+	}
+	saturate()
+	// The address has no unpaid input left, as when many networks share that allowance.
+	unpaid := admission.Work{Client: admission.IdentifyAddress(netip.MustParseAddr("127.0.0.1")), Kind: admission.Input, Cost: 50 * time.Millisecond}
+	server.config.Gate.Wait(&unpaid)
+	sendBurst()
 }
 
 func TestIncompleteBodiesShareOneMemoryLimit(t *testing.T) {

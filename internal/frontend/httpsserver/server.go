@@ -131,6 +131,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 // handleRequest overwrites response with the answer to a request on source.
 func (s *Server) handleRequest(source *meter, request *Request, response *Response) {
 	source.BeginRequest()
+	defer source.limitSavings()
 	defer source.EndRequest()
 	*response = Response{Links: response.linkArray[:0]}
 	if workerpool.LogPanic(s.config.Logger, func() { s.config.Handler(request, response) }) {
