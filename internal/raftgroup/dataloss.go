@@ -21,8 +21,8 @@ type roundSummary struct {
 	// highest PendingOverride that no replica has applied.
 	highest report
 	// lostIDs holds the replicas that are empty or superseded.
-	lostIDs, supersededIDs []uint64
-	joinedCount            int
+	lostIDs, supersededIDs    []uint64
+	joinedCount, atFloorCount int
 	// hasEntries means that a replica has held an entry, so the group is not new.
 	hasEntries bool
 	// highestKept is highest.Last if no override gives up a log.
@@ -56,6 +56,9 @@ func (s *session) summarizeRound() (summary roundSummary) {
 		}
 		if !current.Waiting {
 			summary.joinedCount++
+			if !current.IsBelowFloor {
+				summary.atFloorCount++
+			}
 		}
 		if id != s.config.ID {
 			holders = append(holders, current)

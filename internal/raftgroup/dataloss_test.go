@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sim/simenv"
 )
 
@@ -142,6 +143,59 @@ func TestReplicaThatHasNotCaughtUpCountsAsEmpty(t *testing.T) {
 			}
 			second.restartWithDisk(simenv.NewDisk())
 			g.checkWaitsForOperator(first)
+		})
+	}
+}
+
+// droppingCaller never sends or answers the calls of one method.
+type droppingCaller struct {
+	rpc.Caller
+	droppedMethod *uint16
+}
+
+func (c droppingCaller) Send(method uint16, request []byte, timeout time.Duration, done func([]byte, error)) {
+	if method != *c.droppedMethod {
+		c.Caller.Send(method, request, timeout, done)
+	}
+}
+
+// The lagging replica elects a leader with only one of the two that were rolled back.
+func TestOldDisksThatReturnOneAfterAnotherStartAHistory(t *testing.T) {
+	for _, voter := range []string{"first", "second"} {
+		t.Run(voter, func(t *testing.T) {
+			g, droppedMethods := newTestGroup(t, 3), make(map[*testMember]*uint16)
+			for _, member := range g.members {
+				droppedMethods[member] = new(uint16)
+				member.configure = func(config *Config) {
+					for id, peer := range config.Peers {
+						config.Peers[id] = droppingCaller{peer, droppedMethods[member]}
+					}
+				}
+			}
+			g.startAll()
+			second, followers := g.splitRoles()
+			first, lagging := followers[0], followers[1]
+			previousID, _ := lagging.replica.GetHistory()
+			oldDisk := g.cloneFlushedDisk(lagging)
+			g.Isolate(lagging.Name)
+			g.commit(3)
+			*droppedMethods[second] = methodStep.ID()
+			g.Heal()
+			first.restartWithDisk(oldDisk.Clone())
+			g.waitUntil(time.Second, "the first replica has its floor", func() bool { return strings.Contains(first.replica.Status().Reason, "to the floor") })
+			if voter == "first" {
+				second.restartWithDisk(oldDisk)
+				*droppedMethods[second] = methodReport.ID()
+			} else {
+				*droppedMethods[first] = methodReport.ID()
+				g.Run(time.Second)
+				second.restartWithDisk(oldDisk)
+				*droppedMethods[second] = 0
+			}
+			leader, _ := g.splitRoles()
+			if id, _ := leader.replica.GetHistory(); id == previousID || len(leader.list.commands) > 0 {
+				t.Errorf("history %d has the commands %q, expected none in another history than %d", id, leader.list.commands, previousID)
+			}
 		})
 	}
 }

@@ -20,7 +20,8 @@ const (
 var errOtherHistory = errors.New("the local data belongs to another history of the group")
 
 // lineage lists the starts of the latest histories of a log, oldest first. A history starts whenever the group may have
-// lost committed entries: at an override, and when a replica joins while no majority runs. A lineage is never modified in place.
+// lost committed entries: at an override, when a replica joins while no majority is at its floor, and when one lowers its floor.
+// A lineage is never modified in place.
 type lineage = []historyStart
 
 // GetHistory identifies the history of the applied state, and says whether an override was applied in it. No restore

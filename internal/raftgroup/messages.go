@@ -111,6 +111,8 @@ type report struct {
 	LogOnly bool
 	// Lineage is that of the log up to Last.
 	Lineage []historyStart
+	// IsBelowFloor means that the replica may still lack entries that it acknowledged before its start.
+	IsBelowFloor bool
 }
 
 // chunkRequest asks for a part of a snapshot. Repeating it gives the same answer.

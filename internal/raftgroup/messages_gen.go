@@ -1069,8 +1069,8 @@ func (z probeRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, z.Term)
 	// array header, size 2
 	o = append(o, 0x92)
@@ -1094,6 +1094,7 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.IsBelowFloor)
 	return
 }
 
@@ -1217,6 +1218,14 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsBelowFloor, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsBelowFloor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1235,6 +1244,7 @@ func (z *report) Msgsize() (s int) {
 	for za0001 := range z.Lineage {
 		s += z.Lineage[za0001].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

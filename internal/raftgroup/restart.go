@@ -111,7 +111,7 @@ func (s *session) finishRound() {
 	switch {
 	case reason == "":
 		s.restart.awaitsFirstJoin = !summary.hasEntries && !s.restart.overridden && summary.joinedCount <= len(s.replica.peerIDs)
-		s.setFloor(&summary.highest, !s.isMajority(summary.joinedCount))
+		s.setFloor(&summary.highest, !s.isMajority(summary.atFloorCount))
 		s.restart.floorOverride = max(s.restart.floorOverride, s.findLatestOverride(&summary.highest))
 	case s.isLossAccepted(&summary):
 		// The disk is superseded, and a leader may need this replica's vote. The next session continues an override.
@@ -156,6 +156,8 @@ func (s *session) setFloor(highest *report, mayBeRestored bool) {
 			if highest.PendingOverride != 0 {
 				s.raiseTerm(highest.Term)
 				s.adoptOverride(highest.PendingOverride)
+			} else { // With more old disks than the fault model allows, the floor was committed.
+				s.raiseTerm(s.makeHistoryTerm(max(s.hardState.Term, highest.Term)))
 			}
 			rule.floor = highest.Last
 		}
@@ -217,7 +219,7 @@ func (s *session) makeReport() *report {
 	own := &report{
 		Term: s.hardState.Term, Last: s.last, Incomplete: s.hardState.Incomplete, Waiting: s.node == nil,
 		KnownOverride: max(s.hardState.Override, s.applied.Override), Applied: s.applied, Lineage: s.lineage,
-		LogOnly: s.isLogOnly || s.repairing,
+		LogOnly: s.isLogOnly || s.repairing, IsBelowFloor: !s.restart.atFloor,
 	}
 	if s.hardState.OverridePending {
 		own.PendingOverride = s.hardState.Override
