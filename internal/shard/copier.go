@@ -18,6 +18,8 @@ import (
 const (
 	// maxPendingCopyCount bounds the records that accumulate while the sequencer is unreachable.
 	maxPendingCopyCount = 1 << 16
+	// retryBatchBytes ends the batch after a failed one, so that a link which is too slow for a full batch makes progress.
+	retryBatchBytes = 4 << 10
 	// invalidHistoryID identifies no history.
 	invalidHistoryID = math.MaxUint64
 )
@@ -66,12 +68,16 @@ func (c *copier) resume() {
 	}
 	batch := &sequencerapi.AccountBatch{Shard: c.config.Number, Position: sequencerapi.CopyPosition{Epoch: c.state.getLastStream().Epoch}}
 	batch.Position.Term, batch.Position.Index = c.replica.GetAppliedPosition()
+	maxByteCount := sequencerapi.MaxAccountBatchBytes
+	if c.isFailing {
+		maxByteCount = retryBatchBytes
+	}
 	var err error
-	if batch.Records, err = c.state.readPendingRecords(c.replica.State()); c.reportReadError(err) != nil {
+	if batch.Records, err = c.state.readPendingRecords(c.replica.State(), maxByteCount); c.reportReadError(err) != nil {
 		return
 	}
 	c.isBusy = true
-	sequencerapi.StoreAccounts.Go(c.config.Sequencer, batch, historyTimeout, func(stored *sequencerapi.CopyPosition, err error) {
+	sequencerapi.StoreAccounts.Go(c.config.Sequencer, batch, callTimeout, func(stored *sequencerapi.CopyPosition, err error) {
 		c.after(0, func() {
 			if c.isFailing = err != nil; c.isFailing {
 				c.logger.Debug("copying account records failed", "error", err)
@@ -84,7 +90,7 @@ func (c *copier) resume() {
 }
 
 // readPendingRecords returns one batch. Accounts sort before claims, so the sequencer has no claim without its new account.
-func (s *state) readPendingRecords(reader pebble.Reader) (records []sequencerapi.AccountRecord, err error) {
+func (s *state) readPendingRecords(reader pebble.Reader, maxByteCount int) (records []sequencerapi.AccountRecord, err error) {
 	byteCount := 0
 	for _, key := range slices.Sorted(maps.Keys(s.pendingCopies)) {
 		value, closer, err := reader.Get([]byte(key))
@@ -93,7 +99,7 @@ func (s *state) readPendingRecords(reader pebble.Reader) (records []sequencerapi
 		}
 		records = append(records, sequencerapi.AccountRecord{Key: []byte(key), Value: bytes.Clone(value)})
 		byteCount += len(key) + len(value)
-		if err := closer.Close(); err != nil || byteCount >= sequencerapi.MaxAccountBatchBytes {
+		if err := closer.Close(); err != nil || byteCount >= maxByteCount {
 			return records, err
 		}
 	}

@@ -36,6 +36,8 @@ type fixture struct {
 type fakeSequencer struct {
 	leaves  []mtc.Hash // its log
 	stalled bool       // makes it refuse every run
+	// timePerByte delays the reply to a batch of accounts.
+	timePerByte time.Duration
 }
 
 var testAccount = shardapi.AccountID{11: 1}
@@ -78,7 +80,7 @@ func (f *fakeSequencer) register(mux *rpc.Mux, loop eventloop.Loop) {
 		loop.Post(func() { reply(&sequencerapi.ShardPosition{NextSequence: uint64(len(f.leaves))}, nil) })
 	})
 	sequencerapi.StoreAccounts.Handle(mux, func(batch *sequencerapi.AccountBatch, reply func(*sequencerapi.CopyPosition, error)) {
-		reply(&batch.Position, nil)
+		loop.After(time.Duration(batch.Msgsize())*f.timePerByte, func() { reply(&batch.Position, nil) })
 	})
 	sequencerapi.AwaitCertified.Handle(mux, func(request *sequencerapi.AwaitCertifiedRequest, reply func(*sequencerapi.AwaitCertifiedReply, error)) {
 		loop.After(250*time.Millisecond, func() {
@@ -412,6 +414,20 @@ func TestDeactivationIsWithheldUntilLeasesExpire(t *testing.T) {
 			t.Errorf("restart %v: version %d was revealed %v before the lease ended", restart, current.Version, leaseEnd-f.world.Elapsed())
 		}
 		account = current
+	}
+}
+
+func TestPendingCopiesCrossASlowLink(t *testing.T) {
+	f := newFixture(t)
+	f.timePerByte = time.Second / 8000
+	for index := range byte(100) {
+		account := &shardapi.Account{ID: shardapi.AccountID{2: index}, ExternalBinding: make([]byte, 1000)}
+		request := &shardapi.ClaimRequest{Thumbprint: shardapi.Thumbprint{index}, Claim: shardapi.KeyClaim{Account: account.ID}, NewAccount: account}
+		shardapi.ClaimKey.Go(f.caller, request, time.Second, func(*shardapi.KeyClaim, error) {})
+	}
+	f.world.Run(2 * time.Minute)
+	if claimCount, pendingCount := f.shard.state.metadata.ClaimCount, len(f.shard.state.pendingCopies); claimCount != 100 || pendingCount != 0 {
+		t.Errorf("%d records of %d accounts are pending, expected none of 100", pendingCount, claimCount)
 	}
 }
 

@@ -8,8 +8,9 @@ import (
 
 //msgp:vartuple CopyPosition AccountRecord AccountBatch AccountCopy AccountsRequest AccountPage
 
-// MaxAccountBatchBytes is the size of keys and values at which an AccountBatch or an AccountPage ends.
-const MaxAccountBatchBytes = 256 << 10
+// MaxAccountBatchBytes is the size of keys and values at which an AccountBatch or an AccountPage ends. It lets
+// one cross a link of 0.2 Mbit/s within an attempt of a call.
+const MaxAccountBatchBytes = 64 << 10
 
 // The sequencer holds a copy of each shard's account records, which outlasts a rollback of that shard.
 var (
