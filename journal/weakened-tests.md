@@ -21,6 +21,8 @@ A second review, of every test that changed after 58bd425, found these. None of 
 | Any answer to the download of an expired certificate, once the frontend had asked a reader | `TestExpiredCertificateIsServedWhileAReaderHasItsProof` compares the bytes of both forms. |
 | A missing or premature object `pruned` in `TestSegmentsAreArchivedAndThenPruned` | It counts them. |
 | An admission budget that grows slowly, or not after a pause: both assertions were lost with the old gate | `budget_test.go` has them, with the original limit of 1 s. |
+| Recovery seeds in which no shard skips a used epoch | `TestRecoverySeeds` expects that event again. It occurred 35 times in 300 seeds, so the test runs 60. |
+| A simulation that cannot see a revocation which only a silent reader holds: 160 rollback seeds passed with that mutation | `TestRevocationThatOnlyASilentReaderHoldsSurvivesARollback` fails with it. |
 
 Two changes follow the product. `TestSnapshotRejectsWhatItCannotProve` expects `ErrFork` for a changed landmark only without a later
 revocation list, and `TestIncidentEveryCANodeRestoredFromBackup` loses its nodes between two rounds. Each other case has its own test.

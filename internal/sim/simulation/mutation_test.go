@@ -134,6 +134,7 @@ func listRollbackMutations() []mutation {
 	return []mutation{
 		{"restarted replicas count as continuous", history, "!l.continuity.isLossSuspected && continuousCount > (len(l.peers)+1)/2", "continuousCount >= 0", ".", seeds, " violated"},
 		{"silent mirrors count as consent", history, "len(l.listAwaitedNodes()) == 0 ||", "l.hasReadersAndQuorum() ||", ".", seeds, "no fork violated"},
+		{"silent readers lose a revocation", history, "if !isAnswered {", "if !isAnswered && false {", ".", "TestRevocationThatOnlyASilentReader", "events violated"},
 		{"silent readers count as consent", history, "if !isAnswered {", "if !isAnswered && false {", sequencerTests, "TestRestartedGroupWaitsForEveryReader", "ready without an answer"},
 		{"pending checkpoints ignored", "mirror/mirrorclient/pending.go", "mirrorapi.PathPendingCheckpoint, Timeout", "mirrorapi.PathStoredCheckpoint, Timeout", ".", seeds, "no fork violated"},
 		{"seals signed without a record", records, "sizes.Seal.Size <= start", "true", ".", seeds, "no fork violated"},

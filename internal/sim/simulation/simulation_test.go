@@ -27,11 +27,12 @@ func TestRecoverySeeds(t *testing.T) {
 	expectedEvents := []string{
 		"lost order", "the operator overrides the restart rule", "the sequencer stays halted",
 		"setting the local data aside, because it may hold writes that the group has lost",
+		"starting another epoch, because a lost history has used this one",
 	}
 	for _, kind := range listLossKinds() {
 		expectedEvents = append(expectedEvents, "loss: "+kind.name)
 	}
-	checkSeeds(t, FirstRecoverySeed, 40, expectedEvents...)
+	checkSeeds(t, FirstRecoverySeed, 60, expectedEvents...)
 }
 
 // checkSeeds requires that no seed fails, and that each of expectedEvents occurs in one.
