@@ -21,7 +21,7 @@ const (
 	unfitTicks = 10
 	// A leader steps down when a period of checkQuorumTicks passes without a quorum's answers.
 	checkQuorumTicks = 8
-	// A leader applies only its own durable entries, so it hands over when its disk stalls.
+	// A leader applies only its own durable entries, so it hands over when its disk stalls and a follower's does not.
 	stalledWriteTimeout = 1500 * time.Millisecond
 
 	maxMessageBytes  = 1 << 20
@@ -71,8 +71,8 @@ func (s *session) resetElectionTimer(tickCount int) {
 func (s *session) tickElection() {
 	if s.leaderTerm != 0 {
 		s.node.Tick()
-		if s.writes.busy && s.config.Loop.Monotonic()-s.writes.startTime > stalledWriteTimeout {
-			s.transferLeadership()
+		if age := s.getWriteAge(); age > stalledWriteTimeout {
+			s.transferToBestFollower(func(peer *peerLink) bool { return age > 2*peer.fitness.Latency })
 		} else {
 			s.tickHandover()
 		}

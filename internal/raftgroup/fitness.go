@@ -16,6 +16,8 @@ const (
 	CauseDependency Cause = 1 << 8
 	// CauseClock means that the replica's wall clock is wrong. The leader hands over at once.
 	CauseClock Cause = 1 << 16
+	// causeNoQuorum means that the replica could not win an election, because too few peers answer its probes.
+	causeNoQuorum Cause = 1 << 24
 )
 
 // A replica is much slower than another if its latency exceeds twice the other's by slowMargin.
@@ -59,6 +61,7 @@ func (f fitness) compareAvailability(other fitness) int {
 // findDeficit returns why a leader with f should hand over to a replica with other.
 func (f fitness) findDeficit(other fitness) deficit {
 	switch order := f.compareAvailability(other); {
+	case other.Causes&causeNoQuorum != 0:
 	case f.Causes&^other.Causes&CauseClock != 0:
 		return deficitClock
 	case order < 0:
@@ -84,5 +87,9 @@ func (s *session) hasFitterPeer(exceptID uint64) bool {
 }
 
 func (s *session) getFitness() fitness {
-	return fitness{Causes: s.replica.unfitCauses, ClientCount: s.measurements.clientCount, Latency: s.measurements.latency}
+	own := fitness{Causes: s.replica.unfitCauses, ClientCount: s.measurements.clientCount, Latency: s.measurements.latency}
+	if s.measurements.lacksQuorum {
+		own.Causes |= causeNoQuorum
+	}
+	return own
 }

@@ -149,10 +149,13 @@ func (s *session) findPreferredPeer() uint64 {
 
 // transferLeadership hands over to the best follower, even if this replica is fitter.
 func (s *session) transferLeadership() {
-	if s.leaderTerm == 0 {
-		return
+	if s.leaderTerm != 0 {
+		s.transferToBestFollower(func(*peerLink) bool { return true })
 	}
-	if targetID := s.findBestFollower(func(*peerLink) bool { return true }); targetID != raft.None {
+}
+
+func (s *session) transferToBestFollower(isEligible func(*peerLink) bool) {
+	if targetID := s.findBestFollower(isEligible); targetID != raft.None {
 		s.transferTo(targetID)
 	}
 }
@@ -162,7 +165,7 @@ func (s *session) transferLeadership() {
 func (s *session) findBestFollower(isEligible func(*peerLink) bool) (bestID uint64) {
 	var bestMatch uint64
 	s.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if !s.isPeerActive(id) || progress.Match == 0 || !isEligible(s.peers[id]) {
+		if !s.isPeerActive(id) || progress.Match == 0 || s.peers[id].fitness.Causes&causeNoQuorum != 0 || !isEligible(s.peers[id]) {
 			return
 		}
 		peer, best := s.peers[id], s.peers[bestID]

@@ -28,6 +28,7 @@ func (s *samples) getMean() (mean time.Duration) {
 type measurements struct {
 	clientCount int
 	latency     time.Duration
+	lacksQuorum bool
 
 	appliedIndex uint64        // at the last tick
 	progressTime time.Duration // of the last tick at which appliedIndex had grown
@@ -49,17 +50,38 @@ func (s *session) tickMeasurements() {
 		}
 		m.appliedIndex, m.progressTime = index, now
 	}
-	if s.replica.isBusy() && now-m.probeTime >= ProbeInterval {
+	needsFollowers := len(s.replica.peerIDs) > 2 // Otherwise the leader's vote suffices for a handover.
+	needsLatency := s.replica.isBusy() || s.getWriteAge() > ProbeInterval
+	if (needsFollowers || needsLatency) && now-m.probeTime >= s.replica.GetProbeInterval() {
 		m.probeTime = now
 		s.probePeers()
 	}
 	if m.writeCount > 0 {
 		m.writeLatencies.add(m.writeTime / time.Duration(m.writeCount))
-	} else if age := now - s.writes.startTime; s.writes.busy && age > m.writeLatencies.getMean() {
+	} else if age := s.getWriteAge(); age > m.writeLatencies.getMean() {
 		m.writeLatencies.add(age)
 	}
 	m.writeCount, m.writeTime = 0, 0
 	m.clientCount, m.latency = s.replica.clients.countActive(now), s.estimateLatency()
+	m.lacksQuorum = needsFollowers && 2*s.countUnreachablePeers() > len(s.replica.peerIDs)
+}
+
+// getWriteAge returns how long the log write in progress has lasted, or 0.
+func (s *session) getWriteAge() time.Duration {
+	if !s.writes.busy {
+		return 0
+	}
+	return s.config.Loop.Monotonic() - s.writes.startTime
+}
+
+// countUnreachablePeers returns the number of peers whose last probe failed.
+func (s *session) countUnreachablePeers() (count int) {
+	for _, id := range s.replica.peerIDs {
+		if roundTrips := s.peers[id].roundTrips; len(roundTrips) > 0 && roundTrips[len(roundTrips)-1] >= callTimeout {
+			count++
+		}
+	}
+	return count
 }
 
 // probePeers measures round trips, which Raft has none of between followers.

@@ -22,6 +22,8 @@ type Machine struct {
 	ClockOffset time.Duration
 	// WorkLatency is the longest delay before, and again after, the work of Process.Go.
 	WorkLatency time.Duration
+	// MinWorkLatency is added to the delay before that work.
+	MinWorkLatency time.Duration
 
 	world   *World
 	role    rpc.Role
@@ -152,7 +154,7 @@ func (p *Process) Go(work, done func()) {
 	}
 	world, latency := p.machine.world, p.machine.WorkLatency
 	doneDelay := world.DrawDuration(latency)
-	p.After(world.DrawDuration(latency), func() {
+	p.After(p.machine.MinWorkLatency+world.DrawDuration(latency), func() {
 		work()
 		p.After(doneDelay, done)
 	})
