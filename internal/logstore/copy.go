@@ -182,6 +182,14 @@ func (c *Copier) copyEntries(log *Log, target Target, done func(error)) {
 
 // skipPruned adopts the segment roots of reply if they lead to the target's root.
 func (l *Log) skipPruned(reply *sequencerapi.EntriesReply, target Target) (end uint64, err error) {
+	if end, err = l.VerifySegmentRoots(reply, target); err != nil {
+		return 0, err
+	}
+	return end, l.Tiles.SkipTo(reply.SegmentRoots)
+}
+
+// VerifySegmentRoots returns the end of the segments of reply if their roots lead to the target's root.
+func (l *Log) VerifySegmentRoots(reply *sequencerapi.EntriesReply, target Target) (end uint64, err error) {
 	end = uint64(len(reply.SegmentRoots)) * l.Tiles.SegmentSize()
 	if end > target.Size {
 		return 0, fmt.Errorf("%w: the source has log %d from index %d, beyond the target size %d", tilestore.ErrPruned, l.Number, end, target.Size)
@@ -189,7 +197,7 @@ func (l *Log) skipPruned(reply *sequencerapi.EntriesReply, target Target) (end u
 	if err := mtc.VerifyConsistencyProof(mtc.Subtree{End: end}, mtc.HashLeaves(reply.SegmentRoots), target.Size, target.Root, reply.Proof); err != nil {
 		return 0, fmt.Errorf("pruned segments of log %d: %w", l.Number, err)
 	}
-	return end, l.Tiles.SkipTo(reply.SegmentRoots)
+	return end, nil
 }
 
 // appendVerified appends the entries of reply at start if they lead to the target's root. The check
@@ -198,11 +206,9 @@ func (l *Log) appendVerified(start uint64, reply *sequencerapi.EntriesReply, tar
 	tileHashes := make([][]mtc.Hash, len(reply.Tiles))
 	extended := extendedTree{stored: l.Tiles, storedSize: start}
 	for i, tile := range reply.Tiles {
-		entries := tile.Entries
-		if len(tile.Bundle) > 0 {
-			if entries, err = tilestore.DecodeBundle(tile.Bundle); err != nil {
-				return 0, err
-			}
+		entries, err := decodeTile(tile)
+		if err != nil {
+			return 0, err
 		}
 		tileHashes[i] = tilestore.HashEntries(entries)
 		extended.leafHashes = append(extended.leafHashes, tileHashes[i]...)

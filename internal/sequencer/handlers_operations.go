@@ -168,6 +168,8 @@ func (l *leader) handleRestore(step *sequencerapi.RestoreStep, reply func(*seque
 		if err == nil {
 			latest := l.machine.events.GetLatestLandmark(progress.LogNumber)
 			progress.IsLandmarkDue = latest.GetDelayToNext(l.loop.Now().UnixNano(), l.config.LandmarkInterval) == 0
+			progress.Frontier, err = l.machine.store.GetLog(progress.LogNumber).ReadFrontier(progress.Size)
+			err = markUnavailable(err)
 		}
 		reply(progress, err)
 	}))

@@ -25,6 +25,7 @@ type machine struct {
 	initialLog InitialLog
 	// truncateStore replaces store by one whose current log has no entries beyond the state's.
 	truncateStore func() error
+	flushState    func() error
 	// copiedEnd is the largest end of a snapshot whose entries the replica began to copy. While the state ends
 	// below it, the store may hold entries of a snapshot that was not installed.
 	copiedEnd mtc.Serial
@@ -115,7 +116,7 @@ func (m *machine) load(database pebble.Reader) error {
 			return fmt.Errorf("%w: log %d has %d of %d entries, and batch records for %d of %d", raftgroup.ErrExternalBehind,
 				log.Number, log.Tiles.Size(), sizes.Size, log.Batches.End(), sizes.CertifiedSize)
 		}
-		if err := log.VerifyRoot(sizes.Size, sizes.Root); err != nil {
+		if err := log.VerifyRoot(sizes.Size, sizes.Root); err != nil && (!errors.Is(err, tilestore.ErrPruned) || !m.mayReplaySkip(log.Number)) {
 			return fmt.Errorf("the log store does not match the state database: %w", err)
 		}
 		head, err := readRecord[sequencerapi.LogHead](database, makePublishedKey(log.Number))

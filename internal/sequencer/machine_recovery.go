@@ -86,6 +86,11 @@ func (m *machine) applyRestore(batch *pebble.Batch, step *sequencerapi.RestoreSt
 var errAppendFailed = errors.New("appending restored entries")
 
 func (m *machine) restoreData(batch *pebble.Batch, step *sequencerapi.RestoreStep) error {
+	if step.Pruned != nil {
+		if err := m.skipPrunedEntries(step.Pruned); err != nil {
+			return err
+		}
+	}
 	if step.Entries != nil {
 		if err := m.restoreEntries(batch, step.Entries); err != nil {
 			return err

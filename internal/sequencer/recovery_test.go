@@ -151,7 +151,7 @@ func TestNextLogEndsAHalt(t *testing.T) {
 	if err := moveToNextLog(cluster, 1, true); err == nil || !strings.Contains(err.Error(), "--accept-data-loss") {
 		t.Fatalf("abandoning entries that cannot be restored: %v, expected a refusal", err)
 	}
-	_, err := cluster.NewAdmin().CloseLog(t.Context(), &sequenceradmin.NextLogRequest{LogNumber: 1, Abandon: true, AcceptDataLoss: true})
+	_, err := newAdminWithoutReaderEntries(cluster).CloseLog(t.Context(), &sequenceradmin.NextLogRequest{LogNumber: 1, Abandon: true, AcceptDataLoss: true})
 	testutil.RequireNoError(t, err)
 	sequencertest.StartNodes(cluster.Mirrors[:3]...)
 

@@ -255,7 +255,7 @@ func TestAbandonKeepsWhatReadersAndMirrorsHold(t *testing.T) {
 				t.Fatalf("abandoning without an answer from one mirror: %v, expected a refusal", err)
 			}
 			setIsolated(!hasMirrors, cluster.Mirrors...)
-			_, err := cluster.NewAdmin().CloseLog(t.Context(), &sequenceradmin.NextLogRequest{LogNumber: 1, Abandon: true, AcceptDataLoss: !hasMirrors})
+			_, err := newAdminWithoutReaderEntries(cluster).CloseLog(t.Context(), &sequenceradmin.NextLogRequest{LogNumber: 1, Abandon: true, AcceptDataLoss: !hasMirrors})
 			testutil.RequireNoError(t, err)
 			setIsolated(false, cluster.Mirrors...)
 			eraseDisks(cluster.Readers...)

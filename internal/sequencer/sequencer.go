@@ -83,6 +83,7 @@ func Start(config Config) (*Sequencer, error) {
 		longPolls:     longpoll.NewQueue(loop, sequencerapi.LongPollTimeout, maxWaitingRequests),
 	}
 	s.machine.truncateStore = s.truncateStore
+	s.machine.flushState = func() error { return s.replica.FlushState() }
 	for _, id := range slices.Sorted(maps.Keys(config.Raft.Peers)) {
 		if id != config.Raft.ID {
 			s.peers = append(s.peers, config.Raft.Peers[id])

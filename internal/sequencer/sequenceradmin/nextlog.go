@@ -29,15 +29,23 @@ func (s *Service) CloseLog(ctx context.Context, request *NextLogRequest) (*admin
 	case err == nil:
 		closing.SignedSize = r.mirror.Size
 	case request.AcceptDataLoss:
-		s.Logger.Warn("restoring only the revocations of the abandoned log", "error", err)
-		r.skipsLandmarks = true
-		err = runSteps(ctx, r.selectReader, r.markUnclaimed, r.restoreEvents)
+		s.Logger.Warn("restoring only what the readers hold of the abandoned log", "error", err)
+		err = runSteps(ctx, r.selectReader, r.salvagePublished, r.markUnclaimed, r.restoreEvents)
 	default:
-		err = fmt.Errorf("%w; log %d is not closed: with --accept-data-loss it keeps its revocations, but the sequencer gives up the lost entries", err, request.LogNumber)
+		err = fmt.Errorf("%w; log %d is not closed: with --accept-data-loss it keeps its revocations, but the sequencer gives up the entries that no reader supplies", err, request.LogNumber)
 	}
 	if err != nil {
 		return nil, err
 	}
 	closing.IsSalvaged = true
 	return forwardOperation(s, sequencerapi.MoveToNextLog, closing)
+}
+
+// salvagePublished restores the log as far as the readers have published it, or else gives up its lost landmarks.
+func (r *restore) salvagePublished(ctx context.Context) error {
+	if err := runSteps(ctx, r.selectPublishedCheckpoint, r.restorePublishedEntries, r.restoreBatches, r.restoreHead); err != nil {
+		r.Logger.Warn("restoring only the revocations of the abandoned log", "error", err)
+		r.skipsLandmarks = true
+	}
+	return ctx.Err()
 }

@@ -55,9 +55,10 @@ type restore struct {
 	request  *RestoreRequest
 	progress *sequencerapi.Progress
 
-	mirror    mirrorCheckpoint // the largest
-	pending   mirrorCheckpoint // the largest pending one, whose entries may be lost
-	readers   []rpc.Caller     // those that hold the log; the first holds the most events
+	mirror    mirrorCheckpoint  // the largest
+	trees     []*logclient.Tree // of the mirrors that have it
+	pending   mirrorCheckpoint  // the largest pending one, whose entries may be lost
+	readers   []rpc.Caller      // those that hold the log; the first holds the most events
 	seals     []heldSeal
 	published sequencerapi.LogHead
 	nextEvent sequencerapi.EventPosition
@@ -179,19 +180,48 @@ func (r *restore) selectMirror(ctx context.Context) error {
 		return fmt.Errorf("%d mirrors answered, but only %d are sure to include the last certified checkpoint: %w", answerCount, r.MirrorQuorum, r.mirrorErrors)
 	}
 	for _, prefix := range prefixes {
+		if prefix.tree != nil && prefix.Checkpoint == r.mirror.Checkpoint {
+			r.trees = append(r.trees, prefix.tree)
+		}
+	}
+	for _, prefix := range prefixes {
 		// A stale mirror may be below the minimum index. The leader compares every mirror again after the halt.
 		if err := r.checkPrefix(ctx, prefix); err != nil && !errors.Is(err, logclient.ErrNotFound) {
 			return err
 		}
 	}
 	err := r.compareSequencer(ctx)
-	if errors.Is(err, errForked) && r.progress.Size > max(r.progress.SealedSize, r.progress.CertifiedSize) {
-		r.Logger.Warn("discarding the unsealed entries of the backup, which differ from the mirrors'", "size", r.progress.Size, "sealed_size", r.progress.SealedSize)
-		if err = r.commit(&sequencerapi.RestoreStep{DiscardedRoot: r.progress.Root}); err == nil {
+	if errors.Is(err, errForked) && r.hasUnsealedEntries() {
+		if err = r.discardUnsealedEntries("they differ from the mirrors'"); err == nil {
 			err = r.compareSequencer(ctx)
 		}
 	}
+	if errors.Is(err, logclient.ErrNotFound) {
+		return nil // restoreEntries compares again once the readers have extended the log.
+	}
 	return err
+}
+
+func (r *restore) hasUnsealedEntries() bool {
+	return r.progress.Size > max(r.progress.SealedSize, r.progress.CertifiedSize)
+}
+
+func (r *restore) discardUnsealedEntries(reason string) error {
+	r.Logger.Warn("discarding the unsealed entries of the backup", "reason", reason, "size", r.progress.Size, "sealed_size", r.progress.SealedSize)
+	return r.commit(&sequencerapi.RestoreStep{DiscardedRoot: r.progress.Root})
+}
+
+// readMirrors returns the first successful result of r.trees, and moves that tree to the front.
+func readMirrors[Result any](r *restore, read func(*logclient.Tree) (Result, error)) (result Result, failures error) {
+	for i, tree := range r.trees {
+		found, err := read(tree)
+		if err == nil {
+			r.trees[0], r.trees[i] = tree, r.trees[0]
+			return found, nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return result, failures
 }
 
 var errForked = errors.New("the log has forked")
@@ -220,7 +250,9 @@ func (r *restore) checkPrefix(ctx context.Context, prefix mirrorCheckpoint) erro
 	if prefix.Size == 0 {
 		return nil
 	}
-	hashes, err := r.mirror.tree.HashSubtrees(ctx, mtc.Subtree{End: prefix.Size})
+	hashes, err := readMirrors(r, func(tree *logclient.Tree) ([]mtc.Hash, error) {
+		return tree.HashSubtrees(ctx, mtc.Subtree{End: prefix.Size})
+	})
 	if err == nil && hashes[0] != prefix.Root {
 		err = fmt.Errorf("%w: the first %d entries of %s differ from those of %s; move to the next log", errForked, prefix.Size, prefix.url, r.mirror.url)
 	}
@@ -286,12 +318,31 @@ func (r *restore) restoreEntries(ctx context.Context) error {
 	if r.published.Size > max(r.mirror.Size, r.progress.Size) {
 		return fmt.Errorf("a reader has published size %d, but the largest checkpoint of the mirrors that answered has size %d", r.published.Size, r.mirror.Size)
 	}
-	for r.progress.Size < r.mirror.Size {
+	mirrorErr := r.restoreMirroredEntries(ctx)
+	if mirrorErr == nil || r.progress.Size >= r.published.Size {
+		return mirrorErr
+	}
+	if err := r.restorePublishedEntries(ctx); err != nil {
+		return errors.Join(mirrorErr, err)
+	}
+	return r.restoreMirroredEntries(ctx)
+}
+
+func (r *restore) restoreMirroredEntries(ctx context.Context) error {
+	err := r.compareSequencer(ctx)
+	for r.progress.Size < r.mirror.Size && err == nil {
 		start := r.progress.Size
-		entries, err := r.downloadEntries(ctx, start)
-		if err != nil {
-			return err
+		var entries [][]byte
+		if entries, err = readMirrors(r, func(tree *logclient.Tree) ([][]byte, error) { return r.downloadEntries(ctx, tree, start) }); err == nil {
+			err = r.commitEntries(start, entries)
 		}
+	}
+	return err
+}
+
+// commitEntries appends verified entries at index start.
+func (r *restore) commitEntries(start uint64, entries [][]byte) error {
+	for len(entries) > 0 {
 		// The entries of one step are all in batch records, or all unclaimed.
 		restored := &sequencerapi.RestoredEntries{FirstIndex: start, Unclaimed: start >= r.published.Size}
 		for byteCount := 0; len(entries) > 0 && byteCount < sequencerapi.MaxRunBytes; entries = entries[1:] {
@@ -303,19 +354,20 @@ func (r *restore) restoreEntries(ctx context.Context) error {
 		if err := r.commit(&sequencerapi.RestoreStep{Entries: restored}); err != nil {
 			return err
 		}
+		start += uint64(len(restored.Entries))
 		r.Logger.Info("restoring entries", "size", r.progress.Size, "target_size", r.mirror.Size)
 	}
 	return nil
 }
 
 // downloadEntries returns entries from start that are authenticated by the CA's checkpoint.
-func (r *restore) downloadEntries(ctx context.Context, start uint64) (entries [][]byte, err error) {
+func (r *restore) downloadEntries(ctx context.Context, tree *logclient.Tree, start uint64) (entries [][]byte, err error) {
 	first := start / mtc.TileWidth
 	bundles := make([][][]byte, min(concurrentBundles, (r.mirror.Size-1)/mtc.TileWidth-first+1))
 	group, ctx := errgroup.WithContext(ctx)
 	for i := range bundles {
 		group.Go(func() (err error) {
-			bundles[i], err = r.mirror.tree.ReadBundle(ctx, first+uint64(i), new([]byte))
+			bundles[i], err = tree.ReadBundle(ctx, first+uint64(i), new([]byte))
 			return err
 		})
 	}

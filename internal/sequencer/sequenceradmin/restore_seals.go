@@ -65,11 +65,10 @@ func (r *restore) restoreSealedEntries(context.Context) error {
 		return err
 	}
 	lost, err := r.findLostSeal()
-	if err != nil || lost == nil || lost.reader == nil || r.progress.Size <= max(r.progress.SealedSize, r.progress.CertifiedSize) {
+	if err != nil || lost == nil || lost.reader == nil || !r.hasUnsealedEntries() {
 		return err
 	}
-	r.Logger.Warn("discarding the unsealed entries of the backup, which a seal record does not extend", "size", r.progress.Size, "sealed_size", r.progress.SealedSize)
-	if err := r.commit(&sequencerapi.RestoreStep{DiscardedRoot: r.progress.Root}); err != nil {
+	if err := r.discardUnsealedEntries("a seal record does not extend them"); err != nil {
 		return err
 	}
 	return r.appendRecordedEntries()

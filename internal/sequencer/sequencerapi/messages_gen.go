@@ -19,11 +19,11 @@ func (z *AccountBatch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Position.Term)
 	o = msgp.AppendUint64(o, z.Position.Index)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
-	for za0015 := range z.Records {
+	for za0016 := range z.Records {
 		// array header, size 2
 		o = append(o, 0x92)
-		o = msgp.AppendBytes(o, z.Records[za0015].Key)
-		o = msgp.AppendBytes(o, z.Records[za0015].Value)
+		o = msgp.AppendBytes(o, z.Records[za0016].Key)
+		o = msgp.AppendBytes(o, z.Records[za0016].Value)
 	}
 	return
 }
@@ -98,25 +98,25 @@ func (z *AccountBatch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		} else {
 			z.Records = make([]AccountRecord, zb0003)
 		}
-		for za0015 := range z.Records {
+		for za0016 := range z.Records {
 			var zb0004 uint32
 			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Records", za0015)
+				err = msgp.WrapError(err, "Records", za0016)
 				return
 			}
 			for zb0004 > 0 {
-				z.Records[za0015].Key, bts, err = msgp.ReadBytesBytes(bts, z.Records[za0015].Key)
+				z.Records[za0016].Key, bts, err = msgp.ReadBytesBytes(bts, z.Records[za0016].Key)
 				if err != nil {
-					err = msgp.WrapError(err, "Records", za0015, "Key")
+					err = msgp.WrapError(err, "Records", za0016, "Key")
 					return
 				}
 				if zb0004--; zb0004 == 0 {
 					break
 				}
-				z.Records[za0015].Value, bts, err = msgp.ReadBytesBytes(bts, z.Records[za0015].Value)
+				z.Records[za0016].Value, bts, err = msgp.ReadBytesBytes(bts, z.Records[za0016].Value)
 				if err != nil {
-					err = msgp.WrapError(err, "Records", za0015, "Value")
+					err = msgp.WrapError(err, "Records", za0016, "Value")
 					return
 				}
 				if zb0004--; zb0004 == 0 {
@@ -149,8 +149,8 @@ func (z *AccountBatch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AccountBatch) Msgsize() (s int) {
 	s = 1 + msgp.Uint16Size + 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0015 := range z.Records {
-		s += 1 + msgp.BytesPrefixSize + len(z.Records[za0015].Key) + msgp.BytesPrefixSize + len(z.Records[za0015].Value)
+	for za0016 := range z.Records {
+		s += 1 + msgp.BytesPrefixSize + len(z.Records[za0016].Key) + msgp.BytesPrefixSize + len(z.Records[za0016].Value)
 	}
 	return
 }
@@ -2805,8 +2805,8 @@ func (z *NextLogRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint16(o, z.LogNumber)
 	o = msgp.AppendUint64(o, z.Size)
 	o = msgp.AppendBytes(o, (z.Root)[:])
@@ -2815,6 +2815,10 @@ func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.SealedSize)
 	o = msgp.AppendBool(o, z.IsLandmarkDue)
 	o = msgp.AppendBool(o, z.HasUnmarkedEntries)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Frontier)))
+	for za0002 := range z.Frontier {
+		o = msgp.AppendBytes(o, (z.Frontier[za0002])[:])
+	}
 	return
 }
 
@@ -2895,6 +2899,27 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Frontier")
+			return
+		}
+		if cap(z.Frontier) >= int(zb0003) {
+			z.Frontier = (z.Frontier)[:zb0003]
+		} else {
+			z.Frontier = make([]mtc.Hash, zb0003)
+		}
+		for za0002 := range z.Frontier {
+			bts, err = msgp.ReadExactBytes(bts, (z.Frontier[za0002])[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Frontier", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2909,7 +2934,68 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Progress) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Frontier) * (32 * (msgp.ByteSize)))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PrunedEntries) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Reply.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Reply")
+		return
+	}
+	o, err = z.Published.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Published")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PrunedEntries) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Reply.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reply")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Published.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Published")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PrunedEntries) Msgsize() (s int) {
+	s = 1 + z.Reply.Msgsize() + z.Published.Msgsize()
 	return
 }
 
@@ -3004,8 +3090,8 @@ func (z *RenewalWindow) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RestoreStep) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	if z.Entries == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -3070,6 +3156,22 @@ func (z *RestoreStep) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.SealRecord.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "SealRecord")
+			return
+		}
+	}
+	if z.Pruned == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Pruned.Reply.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Pruned", "Reply")
+			return
+		}
+		o, err = z.Pruned.Published.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Pruned", "Published")
 			return
 		}
 	}
@@ -3270,6 +3372,51 @@ func (z *RestoreStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Pruned = nil
+		} else {
+			if z.Pruned == nil {
+				z.Pruned = new(PrunedEntries)
+			}
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pruned")
+				return
+			}
+			for zb0004 > 0 {
+				bts, err = z.Pruned.Reply.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pruned", "Reply")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				bts, err = z.Pruned.Published.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pruned", "Published")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3319,6 +3466,11 @@ func (z *RestoreStep) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.SealRecord.Msgsize()
+	}
+	if z.Pruned == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.Pruned.Reply.Msgsize() + z.Pruned.Published.Msgsize()
 	}
 	return
 }

@@ -5,7 +5,7 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-//msgp:vartuple ConfirmRequest ConfirmReply NextLogRequest Progress RestoreStep RestoredEntries RestoredHead
+//msgp:vartuple ConfirmRequest ConfirmReply NextLogRequest Progress RestoreStep RestoredEntries RestoredHead PrunedEntries
 
 // The methods that replicas call on each other, also on behalf of `mtca admin`.
 var (
@@ -62,6 +62,8 @@ type Progress struct {
 	IsLandmarkDue bool
 	// HasUnmarkedEntries means that a step with MarkUnclaimed is needed.
 	HasUnmarkedEntries bool
+	// Frontier is logstore.Frontier.Hashes for Size.
+	Frontier []mtc.Hash
 }
 
 // RestoreStep returns lost data to the current log. Its fields are applied in order, except that Resume is
@@ -89,6 +91,14 @@ type RestoreStep struct {
 	MarkUnclaimed bool
 	// SealRecord holds unclaimed entries, which the sequencer verifies against its root.
 	SealRecord *SealRecord
+	// Pruned skips the entries that the readers have deleted.
+	Pruned *PrunedEntries
+}
+
+// PrunedEntries is a reader's reply with segment roots, and the head against which the sequencer verifies it.
+type PrunedEntries struct {
+	Reply     EntriesReply
+	Published LogHead
 }
 
 // RestoredEntries are consecutive log entries.

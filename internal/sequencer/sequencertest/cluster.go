@@ -292,6 +292,9 @@ func (n *Node) mountDisk() vfs.FS {
 // GetSequencer returns the sequencer of a running replica.
 func (n *Node) GetSequencer() *sequencer.Sequencer { return n.process.Load().replica }
 
+// GetReader returns the reader of a running node.
+func (n *Node) GetReader() *reader.Reader { return n.process.Load().reader }
+
 // ReaderStatus returns the status of a running reader.
 func (n *Node) ReaderStatus() reader.Status {
 	return n.process.Load().reader.Status()
