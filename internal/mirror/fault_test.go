@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/mirror"
 	"heliotrope.example/mtca/internal/mirror/mirrorclient"
 	"heliotrope.example/mtca/internal/mirror/mirrortest"
@@ -248,5 +249,22 @@ func TestUnreadableBlockIsRepaired(t *testing.T) {
 		cluster.Certify(1500)
 		cluster.Certify(2000)
 		m.Audit(2000)
+	}
+}
+
+// Writes to the open tail file succeed although it has no name any more.
+func TestMirrorCosignsNothingIntoDeletedFiles(t *testing.T) {
+	for _, suffix := range []string{"", "/tail"} {
+		cluster := startCluster(t, 10, 1)
+		m := cluster.Mirrors[0]
+		cluster.Seal(5)
+		m.WaitForResult(5)
+		fs := m.Process().FS
+		path := mirror.GetStoreDirectory(fs, "/", cluster.Log.Origin) + suffix
+		testutil.RequireNoError(t, fs.RemoveAll(path))
+		testutil.RequireNoError(t, durablefile.SyncDirectory(fs, fs.PathDir(path)))
+		cluster.Seal(10)
+		m.WaitForResult(10)
+		requireCosignedDurable(t, cluster, m)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/internal/tilestore/tilehttp"
@@ -46,6 +47,7 @@ func (l *mirroredLog) recoverStorage() {
 	if view.storage == nil {
 		l.view.Store(&view)
 	} else if err := view.storage.store.Recover(); err != nil {
+		l.unloadDeletedStore(view)
 		_ = l.recordFailure(err)
 		return
 	} else if l.saveView(view) != nil {
@@ -53,6 +55,16 @@ func (l *mirroredLog) recoverStorage() {
 	}
 	if !errors.Is(previousFailure, errNotLoaded) {
 		l.logger.Info("storage recovered")
+	}
+}
+
+// unloadDeletedStore makes the next recovery open an empty store, if only the store's directory is gone.
+// The state file stays open, so the loss of the log's directory needs a restart.
+func (l *mirroredLog) unloadDeletedStore(view logView) {
+	if names, err := l.config.FS.List(l.directory); err == nil && !slices.Contains(names, storeName) {
+		_ = view.storage.store.Close() // its contents no longer matter
+		view.isLoaded, view.storage, view.failure = false, nil, errNotLoaded
+		l.view.Store(&view)
 	}
 }
 

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -104,7 +105,10 @@ func classifyStoreError(err error) error {
 
 func (s *Sequencer) openStore() error {
 	if store := s.Store(); store != nil {
-		return store.Recover()
+		if err := store.Recover(); !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+		s.logger.Error("opening the log store again, because some of its files were deleted", "close_error", s.closeStore())
 	}
 	s.cloneInitialLog()
 	store, err := logstore.Open(logstore.Options{Tiles: s.config.Tiles, GetArchive: s.config.GetArchive, Logger: s.logger})

@@ -3,6 +3,7 @@ package tilestore
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 )
 
@@ -62,7 +63,7 @@ func (s *Store) runReclaim(write func() error) error {
 func (s *Store) writeUnsynced() error {
 	s.unsyncedBytes.Store(0)
 	complete, last := s.collectUnsealed()
-	if len(complete) == 0 && s.tail != nil {
+	if len(complete) == 0 && s.tail != nil && !s.isTailDeleted() {
 		return s.tail.appendRecords(last)
 	}
 	// The first Sync after Open also comes here. What Open read may have been only in the page
@@ -75,6 +76,12 @@ func (s *Store) writeUnsynced() error {
 		s.tail, err = s.replaceTail(last)
 	}
 	return err
+}
+
+// isTailDeleted reports whether appends to the open tail file would succeed without being stored.
+func (s *Store) isTailDeleted() bool {
+	_, err := s.directory.fs.Stat(s.directory.join(tailName))
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 // collectUnsealed returns the complete segments that have no file, and the entries after them.
