@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -27,7 +28,7 @@ type machine struct {
 	truncateStore func() error
 	flushState    func() error
 	// copiedEnd is the largest end of a snapshot whose entries the replica began to copy. While the state ends
-	// below it, the store may hold entries of a snapshot that was not installed.
+	// below it, the store may hold entries and batch records of a snapshot that was not installed. skipStore also raises it.
 	copiedEnd mtc.Serial
 
 	// The fields below mirror the state database.
@@ -240,7 +241,15 @@ func (m *machine) appendBatch(record *sequencerapi.BatchRecord) error {
 	if log.CertifiedSize = record.End; record.IsAbandoned {
 		log.AbandonedCount += record.End - record.Start
 	}
-	return m.store.GetLog(record.LogNumber).Batches.Append(record)
+	batches := m.store.GetLog(record.LogNumber).Batches
+	if mtc.NewSerial(record.LogNumber, record.Start) < m.copiedEnd {
+		if copied, err := batches.Read(record.Start); err == nil && !bytes.Equal(rpc.Encode(copied), rpc.Encode(record)) {
+			if err := batches.DeleteFrom(record.Start); err != nil {
+				return err
+			}
+		}
+	}
+	return batches.Append(record)
 }
 
 func (m *machine) setPublished(batch *pebble.Batch, logNumber uint16, head sequencerapi.LogHead) error {

@@ -277,3 +277,19 @@ func BenchmarkSignCRLs(b *testing.B) {
 		})
 	}
 }
+
+// The group of an interrupted copy may be lost, and its successor certify the same entries in other rounds.
+func TestCopiedBatchRecordsOfALostHistoryAreReplaced(t *testing.T) {
+	for _, stale := range []sequencerapi.BatchRecord{{LogNumber: 1, End: 1}, {LogNumber: 1, End: 2, IsAbandoned: true}, {LogNumber: 1, End: 3}} {
+		m := newTestMachine(t, vfs.NewMem(), "/")
+		if err := errors.Join(m.recordCopiedEnd(mtc.NewSerial(1, stale.End)), m.getCurrentStore().Batches.Append(&stale)); err != nil {
+			t.Fatal(err)
+		}
+		m.mustApply(t, command{Run: newRun(t, 0, 2)})
+		m.mustApply(t, command{Seal: m.newSeal()})
+		m.mustApply(t, command{Certification: &certification{Record: sequencerapi.BatchRecord{LogNumber: 1, End: 2}}})
+		if stored, err := m.getCurrentStore().Batches.Read(0); err != nil || stored.End != 2 || stored.IsAbandoned {
+			t.Errorf("the store has the record %+v with error %v, expected the committed one", stored, err)
+		}
+	}
+}
