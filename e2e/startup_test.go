@@ -89,7 +89,7 @@ func TestStartErrorsNameTheCauseAndChangeNothing(t *testing.T) {
 			t.Cleanup(func() { lock.Close() })
 		}, "is locked by another running process"},
 		{"data directory of another replica", "shard-1-1", replaceText("shard-1-1/node.toml", "'data'", "'../shard-1-2/data'"), `belongs to another node, shard "shard-1-2"`},
-		{"data directory of another CA", "shard-1-1", replaceText("shard-1-1/data/owner.json", `"key_hash":"`, `"key_hash":"00`), "belongs to another node"},
+		{"data directory of another CA", "shard-1-1", replaceText("shard-1-1/data/owner.json", `","checksum":"`, `00","checksum":"00`), "belongs to another node"},
 		{"directory with other files", "shard-1-1", replaceText("shard-1-1/node.toml", "'data'", "'../provisioning'"), "not a node's data directory"},
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -87,12 +87,11 @@ func checkOwner(path string, expected owner) error {
 	case err != nil:
 		return err
 	}
-	if differsInOneBit(text, stamp) {
-		// A crash leaves the damaged or the repaired stamp, and the next start accepts both.
-		return durablefile.Write(filepath.Join(path, ownerFileName), stamp, 0o644)
-	}
 	var actual owner
 	switch err := json.Unmarshal(text, &actual); {
+	case differsInOneBit(text, stamp), err == nil && actual != expected && actual.Version == expected.Version && actual.Checksum == expected.Checksum:
+		// A crash leaves the damaged or the repaired stamp, and the next start accepts both.
+		return durablefile.Write(filepath.Join(path, ownerFileName), stamp, 0o644)
 	case err != nil:
 		return fmt.Errorf("%w: %w", errOwnerCorrupt, err)
 	case actual.Version == 0:

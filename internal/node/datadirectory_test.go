@@ -63,3 +63,15 @@ func TestDataWithCorruptOwnerStampIsSetAside(t *testing.T) {
 		}
 	}
 }
+
+func TestOwnerStampWithOwnChecksumIsRepaired(t *testing.T) {
+	directory, own := t.TempDir(), newOwner(&config.Node{Name: "shard-1-2", Role: config.RoleShard}, &keys{identity: "key"})
+	damaged := own
+	damaged.Name = "shard-1-1" // It differs in two bits.
+	if err := errors.Join(checkOwner(directory, damaged), checkOwner(directory, own)); err != nil {
+		t.Fatal(err)
+	}
+	if stamp, err := os.ReadFile(filepath.Join(directory, ownerFileName)); !bytes.Contains(stamp, []byte(own.Name)) {
+		t.Errorf("the stamp is %q with error %v, expected the name %q", stamp, err, own.Name)
+	}
+}
