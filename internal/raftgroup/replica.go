@@ -35,6 +35,8 @@ type Status struct {
 	Applied  uint64
 	// Reason says why Ready is false.
 	Reason string
+	// HasAppliedFloor means that the state includes all that was committed before the replica last opened its disk.
+	HasAppliedFloor bool
 }
 
 // Replica is one member of a group. Status, SetUnfit, GetProbeInterval, ShareState and Close may be called from any

@@ -193,6 +193,7 @@ func (s *session) runWork(work func() error, done func()) {
 
 func (s *session) computeStatus() Status {
 	status := Status{Leader: s.serving, LeaderID: s.leaderID, Term: s.hardState.Term, Applied: s.applied.Position.Index}
+	status.HasAppliedFloor = s.restart.atFloor && s.applied.Position.compare(s.restart.floor) >= 0
 	switch {
 	case s.isLogOnly:
 		status.Reason = "halted: " + s.replica.haltCause.Error()

@@ -59,11 +59,12 @@ func (s *Sequencer) updateStatus() {
 	}
 	m := &s.machine
 	log, landmark := m.getCurrentLog(), m.events.GetLatestLandmark(m.getLogNumber())
-	status.Reason, status.Halted = m.HaltReason, m.HaltReason != ""
+	// A halt that is only replayed may have ended.
+	status.Reason, status.Halted = m.HaltReason, m.HaltReason != "" && s.replica.Status().HasAppliedFloor
 	status.LogNumber, status.Size, status.SealedSize, status.CertifiedSize = m.getLogNumber(), log.Size, log.Seal.Size, log.CertifiedSize
 	status.Landmark, status.LandmarkSize = landmark.Number, landmark.Size
 	status.UnscannedKeyCount = len(m.events.BlockedKeys) - m.ScannedKeyCount
-	if l := s.leader; l != nil && !status.Halted {
+	if l := s.leader; l != nil && m.HaltReason == "" {
 		if err := l.checkAdmission(); err != nil {
 			status.Reason = err.Error()
 		}
