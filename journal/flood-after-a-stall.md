@@ -27,3 +27,8 @@ up to 2,000 of them per second were then refused. Side by side on a cluster, 245
 shows no loss without a stall. If capacity is added during such an overload, the rate follows by 10% a second.
 
 **Test.** `TestFloodDisplacesNoOtherAccountAfterAStall`.
+
+## What remains
+A ceiling on the rate does not bound the orders in progress. A stall of 5 s leaves 93% on time in the model (`TestKnownIssueFloodDisplacesOtherAccountsAfterALongStall`). In one
+run the generator, which also hosts the sites, shared its cores with a second overload. The gate then admitted over half of what arrived, so the ceiling never applied, 19,000 orders were in
+progress, and 44% of the others' were on time. Not built: a bound on the flooding account's requests in progress, which would also slow a provider with slow sites while there is room.

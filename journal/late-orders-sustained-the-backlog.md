@@ -28,4 +28,4 @@ One pair of clusters side by side gave 88.3% before and 92.2% after, with 12,505
 ## What remains
 No order of service creates capacity. If failovers leave less than the load, the difference is late. The 99% need faster failovers or cheaper
 orders, handshakes and refusals ([sustained-overload.md](sustained-overload.md)). A handshake cannot be refused with 503 without doing it, and closing it sooner made
-clients reconnect sooner. The four `TestKnownIssue` tests in `internal/admission` show these on the real gate, with the CPU times of the model as constants.
+clients reconnect sooner. The `TestKnownIssue` tests in `internal/admission` show these on the real gate, with the CPU times of the model as constants.

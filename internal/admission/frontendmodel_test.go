@@ -55,7 +55,9 @@ type frontendModel struct {
 	idleConnectionCount int
 	startedCount        uint64
 
-	deliveredCount, orderCount, onTimeCount int // the last two without the flood
+	deliveredCount int
+	// Without the flood: all orders, and those that finished within 10 s and 2 s.
+	orderCount, onTimeCount, undelayedCount int
 	longestRequest                          time.Duration
 }
 
@@ -238,6 +240,9 @@ func (m *frontendModel) handleResponse(order *modelOrder, index int) {
 		}
 		if m.isMeasured(order) && latency <= 10*time.Second {
 			m.onTimeCount++
+		}
+		if m.isMeasured(order) && latency < 2*time.Second {
+			m.undelayedCount++
 		}
 	}
 }

@@ -100,3 +100,24 @@ func TestKnownIssueRefusalsTakeOverFifteenPercentOfTheCapacity(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, violation, "of the capacity was delivered")
 }
+
+func TestKnownIssueFloodDisplacesOtherAccountsAfterALongStall(t *testing.T) {
+	t.Parallel()
+	model := newFloodModel()
+	model.shardOutage = newFault(5 * time.Second)
+	model.run()
+	testutil.ExpectFailure(t, model.checkOnTimeFraction(0.99), "finished within 10 s")
+}
+
+// This is how the scenario slow-mirror misses its p99. The model needs no mirror for it.
+func TestKnownIssueShortLackOfCPUAtPeakLoadRaisesTheP99(t *testing.T) {
+	t.Parallel()
+	model := newPeakLoadModel()
+	model.cpuShortage = newFault(4 * time.Second)
+	model.run()
+	var violation error
+	if 100*model.undelayedCount < 99*model.orderCount {
+		violation = fmt.Errorf("%d of %d orders finished within 2 s, expected 99%%", model.undelayedCount, model.orderCount)
+	}
+	testutil.ExpectFailure(t, violation, "finished within 2 s")
+}
