@@ -49,7 +49,7 @@ func CheckReaderFiles(fs vfs.FS, root string) ([]Target, error) {
 		return nil, fmt.Errorf("%w: %s has events, but no file %s", tilestore.ErrCorrupt, root, headFileName)
 	}
 	_, err = readStrictRecordFile[sequencerapi.CRLSet](fs, fs.PathJoin(root, crlFileName))
-	return ListTargets(head.Logs), errors.Join(err, checkFrames(fs, eventPath, 0, uint64(head.NextEvent)))
+	return ListTargets(head.Logs), errors.Join(err, checkFrames(fs, eventPath, 0, uint64(head.NextEvent)), NewSealStore(fs, fs.PathJoin(root, SealDirectoryName)).CheckFiles())
 }
 
 // checkFrames checks that a file has intact records for [start, end).

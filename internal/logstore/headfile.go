@@ -113,6 +113,7 @@ func replaceFile(fs vfs.FS, path string, writeFrames func(io.WriterAt) error) er
 		err = writeFrames(file)
 	}
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		_ = fs.Remove(path + ".new") // The caller may never use this path again.
 		return err
 	}
 	if err := fs.Rename(path+".new", path); err != nil {

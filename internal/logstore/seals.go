@@ -36,11 +36,13 @@ type SealStore struct {
 	mutex         sync.Mutex
 	lastWritten   sequencerapi.SealedTree
 	certifiedSize uint64 // of the record of lastWritten
+	// comparedSizes holds the index below which DeleteContradicted need not read a record.
+	comparedSizes map[sequencerapi.SealedTree]uint64
 }
 
 // NewSealStore returns a store whose directory is created by the first Add.
 func NewSealStore(fs vfs.FS, directory string) *SealStore {
-	return &SealStore{fs: fs, directory: directory}
+	return &SealStore{fs: fs, directory: directory, comparedSizes: make(map[sequencerapi.SealedTree]uint64)}
 }
 
 func formatSealName(tree sequencerapi.SealedTree) string {
@@ -74,6 +76,7 @@ func (s *SealStore) scanDirectory(obsoleteEnd mtc.Serial) error {
 		}
 		if copy(tree.Root[:], root); mtc.NewSerial(tree.LogNumber, tree.Size) <= obsoleteEnd {
 			_ = s.fs.Remove(s.fs.PathJoin(s.directory, name)) // The next Add tries again.
+			delete(s.comparedSizes, tree)
 		} else if name == formatSealName(tree) { // An interrupted write has a suffix.
 			trees = append(trees, tree)
 		}
@@ -89,7 +92,7 @@ func (s *SealStore) Add(record *sequencerapi.SealRecord) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	tree := record.Tree
-	if tree == s.lastWritten || tree.LogNumber == s.lastWritten.LogNumber && tree.Size <= s.certifiedSize {
+	if tree == s.lastWritten && len(record.Entries) == 0 || tree.LogNumber == s.lastWritten.LogNumber && tree.Size <= s.certifiedSize {
 		return nil
 	}
 	if s.lastWritten.Size == 0 {
@@ -103,7 +106,7 @@ func (s *SealStore) Add(record *sequencerapi.SealRecord) error {
 	if err := s.scanDirectory(mtc.NewSerial(tree.LogNumber, record.CertifiedSize)); err != nil {
 		return err
 	}
-	s.lastWritten, s.certifiedSize = tree, record.CertifiedSize
+	s.lastWritten, s.certifiedSize, s.comparedSizes[tree] = tree, record.CertifiedSize, record.GetFirstIndex()
 	return nil
 }
 
@@ -114,6 +117,39 @@ func (s *SealStore) Read(tree sequencerapi.SealedTree) (*sequencerapi.SealRecord
 		return nil, fmt.Errorf("seal record of size %d: %w", tree.Size, fs.ErrNotExist)
 	}
 	return record, err
+}
+
+// DeleteContradicted deletes the records that have other entries than the first publishedSize of log. Such a record arrived
+// from a lost group after the rollback check, so it was never signed.
+func (s *SealStore) DeleteContradicted(log *Log, publishedSize uint64) error {
+	trees, err := s.List()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, tree := range trees {
+		if tree.LogNumber != log.Number || tree.Size <= publishedSize || publishedSize <= s.comparedSizes[tree] {
+			continue
+		}
+		s.comparedSizes[tree] = publishedSize
+		record, readErr := s.Read(tree)
+		if readErr != nil || record.GetFirstIndex() >= publishedSize {
+			continue // The name of a damaged record still counts.
+		}
+		published, readErr := log.Tiles.ReadLeafHashes(record.GetFirstIndex(), publishedSize)
+		if err = errors.Join(err, readErr); readErr == nil && !slices.Equal(published, tilestore.HashEntries(record.Entries[:len(published)])) {
+			err = errors.Join(err, s.fs.Remove(s.fs.PathJoin(s.directory, formatSealName(tree))), s.scanDirectory(0))
+		}
+	}
+	return err
+}
+
+// CheckFiles verifies every record, and changes nothing.
+func (s *SealStore) CheckFiles() error {
+	trees, err := s.List()
+	for _, tree := range trees {
+		_, readErr := s.Read(tree)
+		err = errors.Join(err, readErr)
+	}
+	return err
 }
 
 // Serve answers RecordSeal and FetchSealRecord, off the loop.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/testutil"
@@ -38,5 +39,28 @@ func TestSealRecordIsDeletedOnlyOnceItIsObsolete(t *testing.T) {
 		if !slices.Equal(sizes, step.expectedSizes) {
 			t.Errorf("step %d: the records have the sizes %v, expected %v", i, sizes, step.expectedSizes)
 		}
+	}
+}
+
+func TestFailedSealRecordLeavesNoFile(t *testing.T) {
+	disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWriteAt {
+			return errorfs.ErrInjected
+		}
+		return nil
+	}))
+	err := NewSealStore(disk, "/seals").Add(&sequencerapi.SealRecord{Tree: sequencerapi.SealedTree{Size: 1}})
+	if names := testutil.Must(disk.List("/seals")); err == nil || len(names) > 0 {
+		t.Errorf("Add returned %v and left the files %v, expected an error and no file", err, names)
+	}
+}
+
+func TestCheckFindsADamagedSealRecord(t *testing.T) {
+	disk, tree := vfs.NewMem(), sequencerapi.SealedTree{LogNumber: 1, Size: 1}
+	testutil.RequireNoError(t, NewSealStore(disk, "/logs/seals").Add(&sequencerapi.SealRecord{Tree: tree}))
+	testutil.Must(CheckReaderFiles(disk, "/logs"))
+	testutil.RequireNoError(t, testutil.Must(disk.Create("/logs/seals/"+formatSealName(tree), "")).Close())
+	if _, err := CheckReaderFiles(disk, "/logs"); err == nil {
+		t.Error("CheckReaderFiles accepts a truncated seal record")
 	}
 }

@@ -9,13 +9,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heliotrope.example/mtca/internal/durablefile"
+	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
 
-// CheckState verifies the state file of a log in the directory of a stopped mirror. It returns the
+// CheckState verifies the state file and the seal records of a log in the directory of a stopped mirror. It returns the
 // largest cosigned checkpoint in an intact slot, also with an error, and changes nothing.
 func CheckState(fileSystem vfs.FS, mirrorDirectory, origin string) (cosigned mtc.Checkpoint, err error) {
+	sealErr := logstore.NewSealStore(fileSystem, fileSystem.PathJoin(mirrorDirectory, logstore.SealDirectoryName, mtc.OriginHash(origin))).CheckFiles()
+	defer func() { err = errors.Join(err, sealErr) }()
 	path := fileSystem.PathJoin(mirrorDirectory, mtc.OriginHash(origin), stateFileName)
 	data, err := durablefile.ReadDamaged(fileSystem, path)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && len(data) == 0 {

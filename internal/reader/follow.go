@@ -276,6 +276,12 @@ func (r *Reader) runMaintenance() {
 		if err := r.compactEvents(); err != nil && r.ctx.Err() == nil {
 			r.config.Logger.Warn("removing expired revocations from the disk failed", "error", err)
 		}
+		if current := r.view.Load(); len(current.logs) > 0 {
+			log := current.logs[len(current.logs)-1].Log
+			if err := r.seals.DeleteContradicted(log, current.getSize(log.Number)); err != nil {
+				r.config.Logger.Warn("comparing the seal records with the log failed", "error", err)
+			}
+		}
 		if !r.store.NeedsRepair() {
 			continue
 		}

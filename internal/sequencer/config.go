@@ -63,6 +63,8 @@ type Limits struct {
 	// MaxRoundDuration stops runs while a round has lasted longer (default 20 s). It is shortened to
 	// quorumLossDelay while fewer than a quorum of mirrors respond without an error.
 	MaxRoundDuration time.Duration
+	// SealFallbackDelay is how long a seal record waits for a reader before the mirrors are asked too (default 500 ms).
+	SealFallbackDelay time.Duration
 	// DocumentPartBytes keeps one reply with a CRL or revocation list from occupying the stream that also carries entries (default 1 MiB).
 	DocumentPartBytes int
 }
@@ -72,6 +74,7 @@ func (l Limits) withDefaults() Limits {
 		RoundInterval:         cmp.Or(l.RoundInterval, 250*time.Millisecond),
 		MaxUncertifiedEntries: cmp.Or(l.MaxUncertifiedEntries, 1_000_000),
 		MaxRoundDuration:      cmp.Or(l.MaxRoundDuration, 20*time.Second),
+		SealFallbackDelay:     cmp.Or(l.SealFallbackDelay, 500*time.Millisecond),
 		DocumentPartBytes:     cmp.Or(l.DocumentPartBytes, 1<<20),
 	}
 }

@@ -204,14 +204,17 @@ func TestRestoreWithEmptyReadersNeedsConfirmation(t *testing.T) {
 }
 
 func TestRestoreDoesNotReuseARevokedIndex(t *testing.T) {
-	cluster, shard := startCluster(t, sequencertest.Options{Configure: loseSealRecords})
+	var filter submissionFilter
+	cluster, shard := startCluster(t, filter.getOptions(loseSealRecords))
 	first := shard.Issue(1)[0]
 	rollBack := backUp(cluster.Replicas...)
 	cluster.WaitForLeader()
 	sequencertest.StopNodes(cluster.Mirrors...)
+	filter.isBlocking.Store(true) // A request in flight could otherwise reach a restarted mirror.
 	lost := shard.Finalize(1)
 	shard.Submit(lost)
 	waitForStatus(cluster, first.Serial, revoke(t, cluster, sequencerapi.RevokeRequest{Serial: first.Serial + 1}).NextEvent)
+	filter.stopBlocking(cluster)
 	rollBack()
 	sequencertest.StartNodes(cluster.Mirrors...)
 	restoreLog(t, cluster, "landmarks or revocations")

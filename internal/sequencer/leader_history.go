@@ -128,7 +128,7 @@ func (l *leader) querySeals(mirror Mirror, logNumber uint16, isOptional bool, fa
 }
 
 // queryPendingSize is for a mirror that implements only tlog-mirror. The size is unsigned and has no
-// root, so one beyond the last seal delays the check until the mirror shows that checkpoint.
+// root, so one beyond the last seal and the records delays the check until the mirror shows that checkpoint.
 func (l *leader) queryPendingSize(mirror Mirror, logNumber uint16, done func(error)) {
 	origin := mtc.LogOrigin(l.ca.ID, logNumber)
 	mirrorclient.FetchPendingSize(l.loop, mirror.Transport, origin, func(size uint64, err error) {
@@ -136,7 +136,7 @@ func (l *leader) queryPendingSize(mirror Mirror, logNumber uint16, done func(err
 		case !l.isActive():
 		case errors.Is(err, mirrorclient.ErrUnknownOrigin) && isLaterLog:
 			done(nil) // For the current log, the status may come from a gateway whose mirror is down.
-		case err != nil || size == 0 || !isLaterLog && size <= l.machine.getCurrentLog().Seal.Size:
+		case err != nil || size == 0 || !isLaterLog && size <= max(l.machine.getCurrentLog().Seal.Size, l.history.recordedSize):
 			done(err)
 		default:
 			mirrorclient.FetchCheckpoint(l.loop, cmp.Or(mirror.MonitoringTransport, mirror.Transport), "/"+mtc.OriginHash(origin), origin, l.signer.Verifier(),
@@ -183,9 +183,11 @@ func (l *leader) advanceHistoryCheck() {
 	// What a silent mirror holds of an abandoned log cannot conflict with a log that was never opened before.
 	isUnusedLog := l.unusedLogNumber == l.log.Number && log.Size == 0 && history.readerLogCount < int(l.log.Number)
 	hasEvidence := hasContinuousMajority || len(l.listAwaitedNodes()) == 0 || isUnusedLog && l.hasReadersAndQuorum()
+	// The records cannot wait for every mirror, because they may be what explains a pending size.
+	mayCheckSeals := hasEvidence || l.hasReadersAndQuorum() || l.loop.Monotonic()-l.startTime > quorumLossDelay
 	if hasContinuousMajority {
 		history.seals = nil
-	} else if hasEvidence && l.check.contradictionCount == 0 {
+	} else if mayCheckSeals && l.check.contradictionCount == 0 {
 		l.checkHeldSeals()
 	}
 	switch sealedSize := max(l.check.largestSize, history.recordedSize); {
@@ -266,7 +268,7 @@ func handleAsVerifiedLeader[Request, Reply any](s *Sequencer, mux *rpc.Mux, meth
 
 // abandonUnverifiedLog closes the current log of a sequencer that has halted, or waits for a mirror.
 func (l *leader) abandonUnverifiedLog(request *sequencerapi.NextLogRequest, done func(any, error)) {
-	if !l.halted && (l.loop.Monotonic()-l.startTime < quorumLossDelay || !l.hasReadersAndQuorum() || l.check.contradictionCount > 0) {
+	if !l.halted && (l.loop.Monotonic()-l.startTime < quorumLossDelay || !l.hasReadersAndQuorum() || l.check.contradictionCount > 0 || len(l.history.seals) > 0) {
 		done(nil, l.checkHistory())
 		return
 	}
@@ -281,7 +283,7 @@ func (l *leader) abandonUnverifiedLog(request *sequencerapi.NextLogRequest, done
 		closeLog(nil, nil)
 		return
 	}
-	request.SignedSize = l.check.largestSize
+	request.SignedSize = max(l.check.largestSize, l.history.recordedSize)
 	// After a halt, shards may skip the sequence numbers that the sequencer has lost.
 	l.propose(&command{HaltReason: "the operator is abandoning a log whose rollback is not ruled out"}, closeLog)
 }

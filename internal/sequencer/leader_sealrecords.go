@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -20,13 +21,13 @@ import (
 // any group that replaces it therefore finds the record, however long the signature is delayed (I1).
 
 const (
-	// sealRecordTimeout bounds the call to one reader.
+	// sealRecordTimeout bounds the wait for an answer, apart from the transfer of entries at minSealRecordRate, in bytes per second.
 	sealRecordTimeout = 2 * time.Second
-	// sealFallbackDelay is how long the leader waits for a reader before it also asks the mirrors.
-	sealFallbackDelay = 500 * time.Millisecond
-	// slowReaderDelay is for how long a reader that exceeded sealFallbackDelay is asked only together with the mirrors.
-	// The entries would otherwise occupy a slow link, on which the reader also copies the log.
-	slowReaderDelay = 10 * time.Second
+	minSealRecordRate = 32 << 10
+	// A reader is slow if a record with more than largeSealRecordBytes of entries exceeds Limits.SealFallbackDelay. It gets no
+	// such entries for slowReaderFactor times as long, so that they occupy little of the link on which it copies the log.
+	largeSealRecordBytes = 16 << 10
+	slowReaderFactor     = 20
 )
 
 // sealRecords is what one leadership has recorded.
@@ -95,7 +96,7 @@ func readSealRecord(log *logstore.Log, record sequencerapi.SealRecord, start uin
 	return &record, err
 }
 
-// sendSealRecord gives the readers part, which is a prefix of sealed, or else gives the mirrors sealed.
+// sendSealRecord gives the readers part, which is a prefix of sealed, or else gives slow readers and the mirrors sealed, without entries.
 func (l *leader) sendSealRecord(sealed sequencerapi.SealedTree, part *sequencerapi.SealRecord, finish func(error)) {
 	records, startTime := &l.sealRecords, l.loop.Monotonic()
 	attempt := &sealRecordAttempt{leader: l, sealed: sealed, part: part, readers: l.config.ListReaders(), done: func(size uint64, err error) {
@@ -116,17 +117,21 @@ func (l *leader) sendSealRecord(sealed sequencerapi.SealedTree, part *sequencera
 			finish(err)
 		})
 	}}
+	isLarge := part.Msgsize() > largeSealRecordBytes
 	for index := range attempt.readers {
-		if startTime < records.slowUntil[index] {
+		switch {
+		case !isLarge:
+			attempt.callReader(index, part, func() {})
+		case startTime < records.slowUntil[index]:
 			attempt.skippedIndexes = append(attempt.skippedIndexes, index)
-		} else {
-			attempt.callReader(index)
+		default:
+			attempt.sendLargePart(index)
 		}
 	}
 	if attempt.pendingCount == 0 {
 		attempt.startFallback()
 	}
-	l.after(sealFallbackDelay, attempt.startFallback)
+	l.after(l.config.Limits.SealFallbackDelay, attempt.startFallback)
 }
 
 // sealRecordAttempt is one call of sendSealRecord.
@@ -150,40 +155,55 @@ func (a *sealRecordAttempt) finish(recordedSize uint64, err error) {
 	}
 }
 
+func (a *sealRecordAttempt) reportFailures() {
+	if a.pendingCount > 0 {
+		a.failures = append(a.failures, fmt.Sprint(a.pendingCount, " calls in progress"))
+	}
+	a.finish(0, fmt.Errorf("no reader and fewer than %d mirrors have recorded the seal of size %d: %s",
+		a.config.MirrorQuorum, a.sealed.Size, strings.Join(a.failures, ", ")))
+}
+
 // countAnswer ends one of the pending calls.
 func (a *sealRecordAttempt) countAnswer(nodeName string, err error) {
 	if a.pendingCount--; err != nil {
 		a.failures = append(a.failures, fmt.Sprintf("%s (%v)", nodeName, err))
 	}
 	if a.pendingCount == 0 && a.hasFallenBack {
-		a.finish(0, fmt.Errorf("no reader and fewer than %d mirrors have recorded the seal of size %d: %s",
-			a.config.MirrorQuorum, a.sealed.Size, strings.Join(a.failures, ", ")))
+		a.reportFailures()
 	} else if a.pendingCount == 0 {
 		a.startFallback()
 	}
 }
 
-func (a *sealRecordAttempt) callReader(index int) {
+// callReader calls onAnswer on the loop before it counts the answer.
+func (a *sealRecordAttempt) callReader(index int, record *sequencerapi.SealRecord, onAnswer func()) {
 	a.pendingCount++
-	startTime := a.loop.Monotonic()
-	recordOnReader(a.readers[index], a.part, func(err error) {
+	recordOnReader(a.readers[index], record, func(err error) {
 		a.post(func() {
-			delete(a.sealRecords.slowUntil, index)
-			if now := a.loop.Monotonic(); now-startTime > sealFallbackDelay {
-				a.sealRecords.slowUntil[index] = now + slowReaderDelay
-			}
-			if err == nil {
-				a.finish(a.part.Tree.Size, nil)
+			if onAnswer(); err == nil {
+				a.finish(record.Tree.Size, nil)
 			}
 			a.countAnswer(fmt.Sprint("reader ", index+1), err)
 		})
 	})
 }
 
+// sendLargePart is callReader for a.part, and detects a slow reader.
+func (a *sealRecordAttempt) sendLargePart(index int) {
+	startTime, isSlow := a.loop.Monotonic(), false
+	cancel := a.loop.After(a.config.Limits.SealFallbackDelay, func() { isSlow, a.sealRecords.slowUntil[index] = true, math.MaxInt64 })
+	a.callReader(index, a.part, func() {
+		if cancel(); isSlow {
+			a.sealRecords.slowUntil[index] = a.loop.Monotonic() + slowReaderFactor*(a.loop.Monotonic()-startTime)
+		}
+	})
+}
+
 // recordOnReader calls done on any goroutine. A reader of a version without RecordSeal counts as a success, so that an
 // upgrade can begin with the sequencer. Only its head shows the version, because a starting reader has no handlers either.
 func recordOnReader(reader rpc.Caller, record *sequencerapi.SealRecord, done func(error)) {
-	sequencerapi.RecordSeal.Go(reader, record, sealRecordTimeout, func(_ *rpc.Empty, err error) {
+	timeout := sealRecordTimeout + time.Duration(record.Msgsize()/minSealRecordRate)*time.Second
+	sequencerapi.RecordSeal.Go(reader, record, timeout, func(_ *rpc.Empty, err error) {
 		if !rpc.IsUnknownMethod(err) {
 			done(err)
 			return
@@ -204,8 +224,9 @@ func (a *sealRecordAttempt) startFallback() {
 	}
 	a.hasFallenBack = true
 	for _, index := range a.skippedIndexes {
-		a.callReader(index)
+		a.callReader(index, &sequencerapi.SealRecord{Tree: a.sealed, CertifiedSize: a.part.CertifiedSize}, func() {})
 	}
+	a.after(2*sealRecordTimeout, a.reportFailures) // The next attempt need not wait for a large part.
 	signed := &mirrorapi.SignedSeal{
 		Checkpoint:    mtc.Checkpoint{Origin: mtc.LogOrigin(a.ca.ID, a.sealed.LogNumber), Size: a.sealed.Size, Root: a.sealed.Root},
 		CertifiedSize: a.part.CertifiedSize,

@@ -37,7 +37,7 @@ func (m *machine) applyNextLog(request *sequencerapi.NextLogRequest, now int64) 
 		return nil, err
 	}
 	if m.HaltReason != "" {
-		if err := m.lowerSeal(request.SignedSize); err != nil {
+		if err := errors.Join(m.lowerSeal(request.SignedSize), m.raiseSeal(request.SignedSize, now)); err != nil {
 			return nil, err
 		}
 		m.HaltReason, m.SkipDeadline, m.ClaimDeadline = "", now+recoveryPeriodSeconds, now+recoveryPeriodSeconds
@@ -54,6 +54,18 @@ func (m *machine) lowerSeal(signedSize uint64) (err error) {
 	if size := max(signedSize, log.CertifiedSize); size < log.Seal.Size {
 		log.Seal.Size = size
 		log.Seal.Root, err = m.getCurrentStore().Tiles.Root(size)
+	}
+	return err
+}
+
+// raiseSeal restores a lost seal that the CA may have signed, so that the closed log ends no earlier than any mirror's copy.
+func (m *machine) raiseSeal(signedSize uint64, now int64) error {
+	if log := m.getCurrentLog(); signedSize <= log.Seal.Size || signedSize > log.Size {
+		return nil
+	}
+	root, err := m.getCurrentStore().Tiles.Root(signedSize)
+	if err == nil {
+		_, err = m.applySeal(seal{LogNumber: m.getLogNumber(), Size: signedSize, Root: root}, now)
 	}
 	return err
 }
@@ -181,7 +193,7 @@ func (m *machine) restoreEntries(batch *pebble.Batch, restored *sequencerapi.Res
 	return nil
 }
 
-// restoreSealRecord leaves the seal to the next rollback check, so that an abandoned log does not get it.
+// restoreSealRecord leaves the seal to the next rollback check or to raiseSeal, because another record may conflict with it.
 func (m *machine) restoreSealRecord(batch *pebble.Batch, record *sequencerapi.SealRecord) error {
 	log := m.getCurrentLog()
 	if record.Tree.Size <= log.Size {

@@ -1,6 +1,7 @@
 package sequencer_test
 
 import (
+	"net/http"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer"
+	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
 	"heliotrope.example/mtca/internal/testutil"
@@ -155,6 +157,7 @@ func TestSealLargerThanOneRecordIsRestored(t *testing.T) {
 	var isSealDelayed atomic.Bool
 	cluster, shard := startCluster(t, filter.getOptions(func(config *sequencer.Config) {
 		refuseSealsOnMirrors(config)
+		config.Limits.SealFallbackDelay = sequencertest.Timeout
 		for id, peer := range config.Raft.Peers {
 			config.Raft.Peers[id] = redirectingCaller{peer, sequencerapi.ConfirmRoot.ID(), failWhile(&isSealDelayed)}
 		}
@@ -168,14 +171,83 @@ func TestSealLargerThanOneRecordIsRestored(t *testing.T) {
 	filter.isBlocking.Store(true)
 	isSealDelayed.Store(false)
 	size := uint64(len(shard.Orders))
-	cluster.WaitUntil("a reader has the last record", func() bool {
-		return slices.ContainsFunc(cluster.NewAdmin().ListReaders(), func(reader rpc.Caller) bool {
-			trees := testutil.Must(readerapi.GetStoredHead.Call(reader, &rpc.Empty{}, sequencertest.Timeout)).SealedTrees
-			return slices.ContainsFunc(trees, func(tree sequencerapi.SealedTree) bool { return tree.Size == size })
-		})
-	})
+	cluster.WaitUntil("a reader has the last record", func() bool { return hasSealRecord(cluster, size) })
 	filter.stopBlocking(cluster)
 	rollBack()
 	restoreLog(t, cluster, "rollback detected")
 	cluster.WaitForCheckpoint(1, size, cluster.Readers[0])
+}
+
+func hasSealRecord(cluster *sequencertest.Cluster, size uint64) bool {
+	return slices.ContainsFunc(cluster.NewAdmin().ListReaders(), func(reader rpc.Caller) bool {
+		trees := testutil.Must(readerapi.GetStoredHead.Call(reader, &rpc.Empty{}, sequencertest.Timeout)).SealedTrees
+		return slices.ContainsFunc(trees, func(tree sequencerapi.SealedTree) bool { return tree.Size == size })
+	})
+}
+
+// slowLink lets every request of over 16 KiB time out.
+type slowLink struct{ rpc.Caller }
+
+func (l slowLink) Send(method uint16, request []byte, timeout time.Duration, done func([]byte, error)) {
+	if len(request) > 16<<10 {
+		time.AfterFunc(timeout, func() { done(nil, rpc.ErrUnavailable) })
+		return
+	}
+	l.Caller.Send(method, request, timeout, done)
+}
+
+func TestSlowReadersGetSealRecordsWithoutEntries(t *testing.T) {
+	_, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
+		refuseSealsOnMirrors(config)
+		redirectReaderCalls(config, sequencerapi.RecordSeal.ID(), func(original rpc.Caller) rpc.Caller { return slowLink{original} })
+	}})
+	for range 3 {
+		shard.Issue(300)
+	}
+}
+
+func TestAbandonedLogEndsWithItsRecordedSeal(t *testing.T) {
+	for name, isSealLost := range map[string]bool{"restart": false, "restore": true} {
+		t.Run(name, func(t *testing.T) {
+			d := startDelayingCluster(t, refuseSealsOnMirrors)
+			_, request := d.signDelayedCheckpoint()
+			if !isSealLost {
+				d.rollBack = func() { sequencertest.StartNodes(d.Replicas...) }
+			}
+			d.restoreReplicas(func() { sequencertest.StopNodes(d.Mirrors[0]) })
+			if isSealLost {
+				waitForHalt(t, d.Cluster, "the seal record of reader")
+			}
+			_, err := d.NewAdmin().CloseLog(t.Context(), &sequenceradmin.NextLogRequest{LogNumber: 1, Abandon: true, AcceptDataLoss: true})
+			testutil.RequireNoError(t, err)
+			sequencertest.StartNodes(d.Mirrors[0])
+			testutil.RequireNoError(t, findSecondRoot(t, d.Cluster, request.Checkpoint))
+		})
+	}
+}
+
+func TestSealRecordExplainsThePendingSizeOfPlainMirrors(t *testing.T) {
+	d := startDelayingCluster(t, refuseSealsOnMirrors, func(config *sequencer.Config) {
+		for i, mirror := range config.Mirrors {
+			config.Mirrors[i].Transport = notFoundTransport{mirror.Transport, func(request *mirrorclient.Request) bool {
+				return strings.HasSuffix(request.Path, mirrorapi.PathPendingCheckpoint) || strings.HasSuffix(request.Path, mirrorapi.PathSeals)
+			}}
+		}
+	})
+	_, request := d.signDelayedCheckpoint()
+	d.restoreReplicas(func() { postCheckpoint(t, request, http.StatusOK, d.Mirrors...) })
+	restoreLog(t, d.Cluster, "the seal record of reader")
+	testutil.RequireNoError(t, findSecondRoot(t, d.Cluster, request.Checkpoint))
+}
+
+func TestLateSealRecordOfAnotherBranchCausesNoHalt(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	late := &sequencerapi.SealRecord{Tree: sequencerapi.SealedTree{LogNumber: 1, Size: 6}, Entries: slices.Repeat([][]byte{mtc.NullEntry()}, 6)}
+	for _, reader := range cluster.NewAdmin().ListReaders() {
+		testutil.Must(sequencerapi.RecordSeal.Call(reader, late, sequencertest.Timeout))
+	}
+	shard.Issue(1)
+	cluster.WaitUntil("the readers have deleted the record", func() bool { return !hasSealRecord(cluster, late.Tree.Size) })
+	backUp(cluster.Replicas...)
+	checkConsecutive(t, shard.Issue(1), mtc.NewSerial(1, 1))
 }

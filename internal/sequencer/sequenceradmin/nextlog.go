@@ -25,7 +25,7 @@ func (s *Service) CloseLog(ctx context.Context, request *NextLogRequest) (*admin
 	case err == nil && r.mirrorErrors != nil && !request.AcceptDataLoss:
 		err = fmt.Errorf("log %d is not closed: a silent mirror may hold further entries, which only --accept-data-loss gives up: %w", request.LogNumber, r.mirrorErrors)
 	case err == nil && r.checkPending(ctx) == nil:
-		closing.SignedSize = max(r.mirror.Size, r.pending.Size)
+		closing.SignedSize, err = r.findSignedSize()
 	case err == nil:
 		closing.SignedSize = r.mirror.Size
 	case request.AcceptDataLoss:

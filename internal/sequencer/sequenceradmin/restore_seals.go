@@ -101,3 +101,13 @@ func (r *restore) checkSeals(context.Context) error {
 	}
 	return r.newLostEntriesError(lost.holder, "a seal record", lost.Size)
 }
+
+// findSignedSize returns the largest size that the CA may have signed. The records count only if the log has all of them.
+func (r *restore) findSignedSize() (uint64, error) {
+	size := max(r.mirror.Size, r.pending.Size)
+	lost, err := r.findLostSeal()
+	if seals := r.listOpenSeals(); lost == nil && len(seals) > 0 {
+		size = max(size, seals[len(seals)-1].Size)
+	}
+	return size, err
+}

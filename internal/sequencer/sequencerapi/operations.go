@@ -46,7 +46,7 @@ type NextLogRequest struct {
 	IsNextLogUnused bool
 	// IsSalvaged confirms that the caller has restored what it could. A halted sequencer requires it.
 	IsSalvaged bool
-	// SignedSize is the largest size of the log that the CA is known to have signed. After a halt, no larger seal is kept.
+	// SignedSize is the largest size of the log that the CA is known to have signed or recorded. After a halt, it becomes the last seal.
 	SignedSize uint64
 }
 

@@ -27,7 +27,7 @@ type SealRecord struct {
 	Tree SealedTree
 	// CertifiedSize is on a quorum of mirrors, so the records up to it are obsolete.
 	CertifiedSize uint64
-	// Entries end at Tree.Size. Only a reader's record of the current log has any.
+	// Entries end at Tree.Size. The record of a mirror, a slow reader or a closed log has none.
 	Entries [][]byte `msg:",zerocopy"`
 	// Deadline is the minimum of IndexRange.Deadline for Entries.
 	Deadline int64

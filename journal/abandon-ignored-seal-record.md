@@ -1,0 +1,8 @@
+# `--abandon` lowered the sealed size below a signed checkpoint
+
+- **Found by** an independent test of [seal records](rollback-delayed-checkpoint.md) (model-labelled).
+- **Symptom.** After a crash, a log was abandoned without the only mirror that had its last checkpoint. The readers then ended below that mirror.
+- **Cause.** Closing a log kept only a seal that an answering mirror held, although the readers had its record.
+- **Fix.** The closed log ends with the largest recorded seal, if every record is a prefix of it. A seal that a restore lost is committed again.
+- **Cost.** None.
+- **Test.** `TestAbandonedLogEndsWithItsRecordedSeal`.
