@@ -32,16 +32,21 @@ type copier struct {
 	*leader
 	isBusy bool
 	// isFailing means that the sequencer did not store the last batch.
-	isFailing   bool
-	heldReplies *longpoll.Queue
+	isFailing bool
+	// The replies that wait for a required copy have the longer timeout.
+	heldReplies, requiredReplies *longpoll.Queue
 }
 
 // awaitCopy calls done once the current value of key may be revealed: when the sequencer has it or, unless
 // its copy is required, after historyTimeout or while the sequencer stores no batch.
 func (c *copier) awaitCopy(key []byte, done func(error)) {
 	writeIndex := c.state.pendingCopies[string(key)].WriteIndex
+	queue := c.heldReplies
+	if c.state.pendingCopies[string(key)].IsRequired {
+		queue = c.requiredReplies
+	}
 	c.resume()
-	c.heldReplies.Wait(func() bool {
+	queue.Wait(func() bool {
 		pending, isPending := c.state.pendingCopies[string(key)]
 		return c.stopped || !isPending || pending.CopiedIndex >= writeIndex || c.isFailing && !pending.IsRequired
 	}, func(isReady bool) {
@@ -54,6 +59,11 @@ func (c *copier) awaitCopy(key []byte, done func(error)) {
 			done(errCopyPending)
 		}
 	})
+}
+
+func (c *copier) releaseReplies() {
+	c.heldReplies.Notify()
+	c.requiredReplies.Notify()
 }
 
 // replyAfterCopy replies with result, which reveals the current value of key.
@@ -130,7 +140,7 @@ func (c *copier) finish(err error) {
 	if err != nil {
 		delay = retryDelay
 	}
-	c.heldReplies.Notify()
+	c.releaseReplies()
 	c.after(delay, func() {
 		c.isBusy = false
 		c.resume()

@@ -20,11 +20,7 @@ func (s *Shard) registerAccountHandlers(mux *rpc.Mux) {
 		func(request *shardapi.KeyRequest, reply func(*shardapi.KeyClaim, error)) error {
 			return s.respondWithClaim(request.Thumbprint, reply)
 		})
-	registerHandler(s, mux, shardapi.ClaimKey, synchronizeAccountWrite[*shardapi.ClaimRequest](s, commandClaimKey),
-		func(request *shardapi.ClaimRequest, reply func(*shardapi.KeyClaim, error)) error {
-			defer s.keyHashWaiters.Notify()
-			return s.respondWithClaim(request.Thumbprint, reply)
-		})
+	registerHandler(s, mux, shardapi.ClaimKey, synchronizeAccountWrite[*shardapi.ClaimRequest](s, commandClaimKey), s.respondToClaim)
 	registerHandler(s, mux, shardapi.ListKeyHashes, synchronizeRead[shardapi.KeyHashesRequest](s), s.respondWithKeyHashes)
 }
 
@@ -50,6 +46,23 @@ func synchronizeAccountWrite[Request msgp.Marshaler](s *Shard, kind byte) func(R
 			s.propose(kind, request, done)
 		}
 	}
+}
+
+// respondToClaim does not wait for the copy of a key change's claim, which has the time of the leases to complete.
+// If the account is on this shard, the claim joins the batch of its update.
+func (s *Shard) respondToClaim(request *shardapi.ClaimRequest, reply func(*shardapi.KeyClaim, error)) error {
+	defer s.keyHashWaiters.Notify()
+	if request.NewAccount != nil {
+		return s.respondWithClaim(request.Thumbprint, reply)
+	}
+	if request.Claim.Account.Shard() != s.config.Number {
+		s.leader.after(0, s.leader.copier.resume)
+	}
+	claim, err := getKeyClaim(s.replica.State(), request.Thumbprint)
+	if err == nil {
+		reply(claim, nil)
+	}
+	return err
 }
 
 func (s *Shard) respondWithClaim(thumbprint shardapi.Thumbprint, reply func(*shardapi.KeyClaim, error)) error {

@@ -65,7 +65,9 @@ type waiter struct {
 func startLeader(s *Shard) *leader {
 	l := &leader{Shard: s, stampTime: s.state.getTime(), proposedStarts: make(map[shardapi.AuthorizationID]shardapi.Validation)}
 	l.submitter.leader = l
-	l.copier = copier{leader: l, heldReplies: longpoll.NewQueue(s.loop, historyTimeout, maxWaiterCount)}
+	l.copier = copier{
+		leader: l, heldReplies: longpoll.NewQueue(s.loop, historyTimeout, maxWaiterCount), requiredReplies: longpoll.NewQueue(s.loop, callTimeout, maxWaiterCount),
+	}
 	l.after(0, l.handleBacklogGrowth)
 	l.after(0, l.copier.resume)
 	return l
@@ -74,7 +76,7 @@ func startLeader(s *Shard) *leader {
 func (l *leader) stop() {
 	l.stopped = true
 	l.metrics.backlog.Set(0)
-	l.copier.heldReplies.Notify()
+	l.copier.releaseReplies()
 	for _, held := range l.waiters {
 		held.reply(nil, rpc.NotLeaderError{})
 	}

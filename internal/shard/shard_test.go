@@ -431,6 +431,19 @@ func TestPendingCopiesCrossASlowLink(t *testing.T) {
 	}
 }
 
+func TestCopyOfAKeyChangeOverlapsTheLeases(t *testing.T) {
+	f := newFixture(t)
+	account, claim := &shardapi.Account{ID: testAccount, ExternalBinding: make([]byte, 1000)}, shardapi.KeyClaim{Account: testAccount}
+	call(f, shardapi.ClaimKey, &shardapi.ClaimRequest{Claim: claim, NewAccount: account})
+	f.timePerByte, account.Thumbprint = 1400*time.Microsecond, shardapi.Thumbprint{1}
+	startTime := f.world.Elapsed()
+	call(f, shardapi.ClaimKey, &shardapi.ClaimRequest{Thumbprint: account.Thumbprint, Claim: claim})
+	call(f, shardapi.UpdateAccount, account)
+	if elapsed := f.world.Elapsed() - startTime; elapsed > withholdTime+50*time.Millisecond || len(f.shard.state.pendingCopies) > 0 {
+		t.Errorf("the key change took %v of virtual time and left %d pending copies, expected %v and none", elapsed, len(f.shard.state.pendingCopies), withholdTime)
+	}
+}
+
 func TestEntryIsAcceptedOnlyWithinItsLeaseAndTerm(t *testing.T) {
 	f := newFixture(t)
 	order := f.createReadyOrder("a.test")
