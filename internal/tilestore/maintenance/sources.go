@@ -19,7 +19,7 @@ const lostRetryPassCount = 60
 // other size (tlog-tiles, "Partial Tiles").
 type source struct {
 	*logclient.Tree
-	checkpoint *mtc.SignedCheckpoint // with the log's signature only
+	checkpoint *mtc.SignedCheckpoint // with the log's signature only; may be nil in a repair
 	isPeer     bool
 }
 
@@ -28,10 +28,30 @@ var errSourceBehind = errors.New("the checkpoint is too small")
 
 // trySources calls attempt with each source that has at least minimumSize entries, until it succeeds.
 func (m *logMaintainer) trySources(ctx context.Context, task string, minimumSize uint64, attempt func(source) error) error {
+	return m.tryOpenedSources(task, func(url string) (source, error) { return m.openSource(ctx, url, minimumSize) }, attempt)
+}
+
+// tryRepairSources is trySources for entries below end that the store has had. Its own root authenticates
+// the tiles of a source that serves no checkpoint yet.
+func (m *logMaintainer) tryRepairSources(ctx context.Context, task string, end uint64, attempt func(source) error) error {
+	return m.tryOpenedSources(task, func(url string) (source, error) {
+		if opened, err := m.openSource(ctx, url, end); !errors.Is(err, logclient.ErrUnavailable) {
+			return opened, err
+		}
+		client, err := logclient.New(url, m.httpClient)
+		if err != nil {
+			return source{}, err
+		}
+		root, err := m.Store.Root(end)
+		return source{Tree: client.NewTree(mtc.Checkpoint{Origin: m.Origin, Size: end, Root: root})}, err
+	}, attempt)
+}
+
+func (m *logMaintainer) tryOpenedSources(task string, open func(url string) (source, error), attempt func(source) error) error {
 	urls := slices.Concat(m.SourceURLs, m.PeerURLs)
 	errs := []error{fmt.Errorf("%s: failed with all %d sources", task, len(urls))}
 	for index, url := range urls {
-		opened, err := m.openSource(ctx, url, minimumSize)
+		opened, err := open(url)
 		if err == nil {
 			opened.isPeer = index >= len(m.SourceURLs)
 			err = attempt(opened)
@@ -97,7 +117,7 @@ func (m *logMaintainer) repairSegments(ctx context.Context) (firstErr error) {
 			break
 		}
 		isPrunedByCA := false
-		err := m.trySources(ctx, fmt.Sprintf("repair segment %d", number), (number+1)*m.Store.SegmentSize(), func(from source) error {
+		err := m.tryRepairSources(ctx, fmt.Sprintf("repair segment %d", number), (number+1)*m.Store.SegmentSize(), func(from source) error {
 			err := m.repairSegment(ctx, number, from)
 			isPrunedByCA = isPrunedByCA || !from.isPeer && errors.Is(err, logclient.ErrPruned)
 			return err
@@ -132,7 +152,7 @@ func (m *logMaintainer) repairBundles(ctx context.Context) (firstErr error) {
 		if len(m.SourceURLs)+len(m.PeerURLs) == 0 || ctx.Err() != nil {
 			break
 		}
-		firstErr = cmp.Or(firstErr, m.trySources(ctx, fmt.Sprintf("repair bundle %d", tileIndex), (tileIndex+1)*tilestore.TileWidth, func(from source) error {
+		firstErr = cmp.Or(firstErr, m.tryRepairSources(ctx, fmt.Sprintf("repair bundle %d", tileIndex), (tileIndex+1)*tilestore.TileWidth, func(from source) error {
 			compressed, err := from.fetchBundle(ctx, tileIndex, new([]byte))
 			if err != nil {
 				return err
