@@ -21,10 +21,10 @@ const (
 	// crlRetentionSeconds is how long CRLs list an expired certificate. It exceeds crlRefreshSeconds,
 	// so one scheduled CRL beyond the expiry lists it (RFC 5280, Section 3.3).
 	crlRetentionSeconds = daySeconds
-	// After each set of CRLs the leader pauses for minCRLPause and crlPauseFactor times as long as
-	// that set took, so that a mass revocation does not occupy a core.
-	minCRLPause    = 500 * time.Millisecond
-	crlPauseFactor = 10
+	// After each set of CRLs the leader pauses for minCRLPause and about ten times that set's CPU time, so that a mass
+	// revocation does not occupy a core. The size gives that time, because the elapsed time includes every stall.
+	minCRLPause     = 500 * time.Millisecond
+	crlPausePerByte = 200 * time.Nanosecond
 	// crlIdleTimeout is how long a superseded set is kept after its replacement or its last fetch.
 	crlIdleTimeout = 5 * time.Second
 )
@@ -57,7 +57,6 @@ func (l *leader) advanceCRLs() {
 		}
 	}
 	l.startTask(&l.crlTask, "issue CRLs", func(finish func(error)) {
-		startTime := l.loop.Monotonic()
 		l.commitRevocationScope(finish, func(record crlRecord, scope revocationScope) {
 			l.visitRevocations(l.crlEntries.nextEvent, scope.nextEvent, l.crlEntries.add, finish, func() {
 				l.crlEntries.nextEvent = scope.nextEvent
@@ -66,7 +65,10 @@ func (l *leader) advanceCRLs() {
 					now := l.loop.Monotonic()
 					signed.scope = scope
 					l.supersedeCRLs(now)
-					l.crls, l.crlTask.notBefore = signed, now+minCRLPause+crlPauseFactor*min(now-startTime, time.Minute)
+					l.crls, l.crlTask.notBefore = signed, now+minCRLPause
+					for _, crl := range signed.partitions {
+						l.crlTask.notBefore += time.Duration(len(crl)) * crlPausePerByte
+					}
 					finish(nil)
 				})
 			})
