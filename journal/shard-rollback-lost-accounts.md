@@ -1,6 +1,6 @@
 # A shard's rollback undid key changes and deactivations
 
-**Found by** a review of the documented limits (D4), and by an independent test of the operator's tools (both model-labelled). After a restore from a backup, a
+**Found by** a review of the documented limits, and by an independent test of the operator's tools (both model-labelled). After a restore from a backup, a
 replaced or deactivated account key worked again, and later accounts were gone. If all replicas returned with old disks and the log had nothing newer, the
 shard did not even ask the operator.
 
