@@ -145,7 +145,8 @@ func TestOnlyALongExpiredSnapshotContinuesAfterPrunedTiles(t *testing.T) {
 
 func TestLaggingListOfLandmarksRemovesNone(t *testing.T) {
 	f := newFixture(t)
-	addLandmarks(f.log, "example", 10)
+	f.log.Grow(10, "example", time.Now().Add(-time.Hour))
+	f.log.AllocateLandmark(time.Now().Add(-time.Hour)) // Its expiry differs from that of the snapshot.
 	addLandmarks(f.log, "example", 1, 13)
 	previous := f.publishAndUpdate(t, nil, testlog.View{})
 	lagging := f.log.Fork(10)

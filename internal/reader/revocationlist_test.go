@@ -1,10 +1,12 @@
 package reader
 
 import (
+	"reflect"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"heliotrope.example/mtca/internal/publichttp"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/verify"
 )
@@ -17,17 +19,18 @@ func TestRequestsWaitOnceForTheListOfAPublishedLandmark(t *testing.T) {
 		checkWait := func(expected *revocationList, expectedDelay time.Duration) {
 			t.Helper()
 			startTime := time.Now()
-			if list := r.awaitRevocationList(); list != expected || time.Since(startTime) != expectedDelay {
-				t.Errorf("list %d is returned after %v, expected list %d after %v", list.number, time.Since(startTime), expected.number, expectedDelay)
+			response := r.serveRevocationList(true)
+			if !reflect.DeepEqual(response, publichttp.NewResponse(contentTypeBinary, cacheCheckpoint, expected.header)) || time.Since(startTime) != expectedDelay {
+				t.Errorf("the response is %+v after %v, expected list %d after %v", response, time.Since(startTime), expected.number, expectedDelay)
 			}
 		}
-		outdated := &revocationList{number: 1, landmarks: verify.SignedLandmarks{{{}}}}
+		outdated := &revocationList{number: 1, header: []byte{1}, landmarks: verify.SignedLandmarks{{{}}}}
 		r.revocationList.Store(outdated)
 		checkWait(outdated, callTimeout)
 		checkWait(outdated, 0)
 
-		r.revocationList.Store(&revocationList{number: 2, landmarks: outdated.landmarks, replaced: make(chan struct{})})
-		next := &revocationList{number: 3, landmarks: verify.SignedLandmarks{current.events.ExportLandmarks(1, 0, 1)}}
+		r.revocationList.Store(&revocationList{number: 2, header: []byte{2}, landmarks: outdated.landmarks, replaced: make(chan struct{})})
+		next := &revocationList{number: 3, header: []byte{3}, landmarks: verify.SignedLandmarks{current.events.ExportLandmarks(1, 0, 1)}}
 		time.AfterFunc(time.Second, func() { close(r.revocationList.Swap(next).replaced) })
 		checkWait(next, time.Second)
 		checkWait(next, 0)

@@ -86,8 +86,11 @@ func TestRevocationListHasEveryLandmarkThatItsReaderPublishes(t *testing.T) {
 	cluster, shard := startCluster(t, sequencertest.Options{})
 	reader := cluster.Readers[0]
 	for range 3 {
-		size := shard.Issue(1)[0].Serial.Index() + 1
+		// The periodic list precedes the entry, so that only the landmark causes the next list.
 		cluster.StepClock(time.Hour)
+		stepTime := cluster.Now().Truncate(time.Second)
+		waitForRevocationList(t, cluster, "is refreshed", func(list *verify.RevocationList) bool { return !list.Time.Before(stepTime) })
+		size := shard.Issue(1)[0].Serial.Index() + 1
 		var published []mtc.Landmark
 		cluster.WaitUntil("a landmark covers the entry", func() bool {
 			_, _, body := reader.Get("/1/landmarks")
