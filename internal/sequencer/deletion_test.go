@@ -45,3 +45,20 @@ func TestClocksThatAreAheadForADayDeleteNothing(t *testing.T) {
 func TestKnownIssueClocksThatStayAheadDeleteRevocations(t *testing.T) {
 	testutil.ExpectFailure(t, checkRevocationAfterClockStep(t, 10*day, 3), "is deleted")
 }
+
+func TestKeyCompromiseWhileClocksAreAheadRevokesEarlierCertificates(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	orders := shard.Issue(2)
+	cluster.StepClock(time.Hour)
+	cluster.DownloadLandmarkRelative(orders[1], cluster.Readers...)
+	cluster.StepClock(10 * day)
+	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: orders[1].Serial, Reason: sequencerapi.ReasonKeyCompromise, BlockKey: true})
+	cluster.WaitForStatus("the key scan has finished", func(status sequencer.Status) bool { return status.Leader && status.UnscannedKeyCount == 0 })
+	cluster.StepClock(-10 * day)
+	list := waitForRevocationList(t, cluster, "has the corrected time and the reported certificate", func(list *verify.RevocationList) bool {
+		return !list.Time.After(cluster.Now()) && list.Serials.Contains(orders[1].Serial)
+	})
+	if !list.Serials.Contains(orders[0].Serial) {
+		t.Errorf("%s is unexpired and has the compromised key, but is not revoked", orders[0].Serial.Describe())
+	}
+}

@@ -37,8 +37,9 @@ func (l *leader) continueKeyScan(scan *keyScan, logNumber uint16, start uint64, 
 		l.commit(&command{KeyScan: &keyScanResult{ScannedKeyCount: scan.keyCount}}, finish)
 		return
 	}
-	log, sizes, now := l.machine.store.GetLog(logNumber), scan.logs[logNumber-1], l.loop.Now().Unix()
-	start = max(start, sizes.ExpiredSize, l.machine.events.FindExpiredLandmark(logNumber, now-maxClockSkewSeconds).Size, log.Tiles.MinimumIndex())
+	log, sizes := l.machine.store.GetLog(logNumber), scan.logs[logNumber-1]
+	// A scan is not repeated, so it skips no entry by the current time: all clocks may be ahead.
+	start = max(start, sizes.ExpiredSize, log.Tiles.MinimumIndex())
 	end := min(start+keyScanChunkEntries, sizes.Size)
 	if start >= end {
 		l.continueKeyScan(scan, logNumber+1, 0, finish)
