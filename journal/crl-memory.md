@@ -17,3 +17,26 @@ Memory and the delay of CRLs still grow with the number of unexpired single revo
 
 **Tests.** `TestCRLMemoryIsProportionalToItsSize`, `TestCRLEncodingMatchesTheStandardLibrary`, `TestCRLEntriesKeepTheStrongestUnexpiredRevocation`,
 `TestVerifyReadsACRLBeyondTheLimitOfOtherFiles`.
+
+## The remaining peak
+
+The same test later failed once, with 827 bytes of peak growth for each certificate against its limit of 800.
+
+**Cause.** By heap profiles, the CRLs and the list held little. Pebble doubles its memtables up to 32 MiB without a flush, and without cgo they are on the
+Go heap, where they count twice in its goal. The leader also allocated about 4 KB for each revocation: a compressible bundle outgrew its size hint,
+each list of events grew by appending, and each CRL was copied to a second buffer.
+
+**Fix.** The sequencer's memtables have 4 MiB, and those three buffers are allocated once. The collector's settings are unchanged.
+
+| Build | Peak growth in bytes for each certificate |
+|---|---|
+| Before | 639, 778, 522 |
+| Smaller memtables alone, which were expected to suffice | 559, 563 |
+| With the buffers, alternating with the first row | 256, 267, 389 |
+
+The machine was busy, so some runs issued fewer than 200,000 certificates.
+
+**Cost.** The sequencer flushes up to 8 times as often; the effect on throughput was not measured. Writes still stall only at 128 MiB of memtables.
+A bundle with a false size field allocates as much as a valid one of its length can.
+
+**Tests.** `TestSequencerMemTablesStaySmallAfterManyRevocations`, `TestCompressibleBundleIsDecompressedIntoOneBuffer`, `TestCRLMemoryIsProportionalToItsSize`.

@@ -16,6 +16,10 @@ import (
 
 const overrideTimeout = 20 * time.Second
 
+// sequencerMemTableBytes bounds the memory for a burst of revocations. Pebble doubles its memtables without a flush
+// up to this size, and each adds twice its size to the heap goal (journal/crl-memory.md).
+const sequencerMemTableBytes = 4 << 20
+
 // newRaftConfig returns the configuration of this node's replica, without a state machine.
 func (n *node) newRaftConfig() raftgroup.Config {
 	built := raftgroup.Config{
@@ -23,10 +27,7 @@ func (n *node) newRaftConfig() raftgroup.Config {
 		Group: n.config.Member.Group, ID: uint64(n.config.Member.Number), Preferred: n.config.Cluster.IsPreferredLeader(n.config.Member),
 		Peers: n.getRaftPeers(false), AppendPeers: n.getRaftPeers(true),
 		Mux: n.mux, Logger: n.logger, Registerer: n.registry, DiscardedDamage: n.ownerDamage,
-		// Two databases are open while a snapshot is copied.
-		TunePebble: func(options *pebble.Options) {
-			options.MaxOpenFiles = min(options.MaxOpenFiles, countFileDescriptors()/4)
-		},
+		TunePebble: n.tunePebble,
 	}
 	if n.config.Role == config.RoleShard {
 		built.DependencyName = "the sequencer"
@@ -35,6 +36,15 @@ func (n *node) newRaftConfig() raftgroup.Config {
 		}
 	}
 	return built
+}
+
+func (n *node) tunePebble(options *pebble.Options) {
+	// Two databases are open while a snapshot is copied.
+	options.MaxOpenFiles = min(options.MaxOpenFiles, countFileDescriptors()/4)
+	if n.config.Role == config.RoleSequencer {
+		options.MemTableStopWritesThreshold *= int(options.MemTableSize / sequencerMemTableBytes) // Writes stall at the same total size.
+		options.MemTableSize = sequencerMemTableBytes
+	}
 }
 
 // probeReplicas shows all replicas of roles that this node reaches them.

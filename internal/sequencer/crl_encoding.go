@@ -66,8 +66,10 @@ func createCRL(issuer *x509.Certificate, key crypto.Signer, record crlRecord, en
 		return nil, err
 	}
 	isListed := func(entry crlEntry) bool { return entry.notAfter+crlRetentionSeconds >= record.ThisUpdate }
-	const overheadSize = 1024
-	builder := cryptobyte.NewBuilder(make([]byte, 0, len(entries)*maxCRLEntrySize+len(extensions)+overheadSize))
+	// Both builders use output. The signed part starts beyond the outer header, which therefore does not overwrite it.
+	const maxHeaderSize, overheadSize = 6, 1024
+	output := make([]byte, maxHeaderSize, len(entries)*maxCRLEntrySize+len(extensions)+mtc.SignatureSize+overheadSize)
+	builder := cryptobyte.NewBuilder(output[maxHeaderSize:])
 	builder.AddASN1(cryptobyteasn1.SEQUENCE, func(b *cryptobyte.Builder) {
 		b.AddASN1Int64(1) // v2
 		b.AddASN1(cryptobyteasn1.SEQUENCE, addAlgorithm)
@@ -97,7 +99,7 @@ func createCRL(issuer *x509.Certificate, key crypto.Signer, record crlRecord, en
 	if err != nil {
 		return nil, err
 	}
-	builder = cryptobyte.NewBuilder(make([]byte, 0, len(signedPart)+len(signature)+overheadSize))
+	builder = cryptobyte.NewBuilder(output[:0])
 	builder.AddASN1(cryptobyteasn1.SEQUENCE, func(b *cryptobyte.Builder) {
 		b.AddBytes(signedPart)
 		b.AddASN1(cryptobyteasn1.SEQUENCE, addAlgorithm)

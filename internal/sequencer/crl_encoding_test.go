@@ -74,7 +74,7 @@ func TestCRLMemoryIsProportionalToItsSize(t *testing.T) {
 	runtime.ReadMemStats(&before)
 	der := testutil.Must(createCRL(issuer, key, crlRecord{ThisUpdate: testTime}, entries, nil))
 	runtime.ReadMemStats(&after)
-	if allocated := after.TotalAlloc - before.TotalAlloc; allocated > 4*uint64(len(der)) {
-		t.Errorf("a CRL of %d bytes allocated %d bytes, expected at most 4 times as many", len(der), allocated)
+	if allocated := after.TotalAlloc - before.TotalAlloc; allocated > 3*uint64(len(der))/2 {
+		t.Errorf("a CRL of %d bytes allocated %d bytes, expected at most 1.5 times as many", len(der), allocated)
 	}
 }

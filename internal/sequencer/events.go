@@ -3,6 +3,7 @@ package sequencer
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -61,18 +62,19 @@ func (m *machine) visitEvents(database pebble.Reader, start sequencerapi.EventPo
 
 // listEvents returns a bounded number of the events with positions in [start, end).
 func listEvents(database pebble.Reader, start, end sequencerapi.EventPosition) (*sequencerapi.EventList, error) {
-	list := &sequencerapi.EventList{Next: end}
-	return list, visitKeys(database, makeEventKey(min(start, end)), makeEventKey(end), func(iterator *pebble.Iterator) error {
+	start = min(start, end)
+	list := &sequencerapi.EventList{Events: make([]sequencerapi.Event, 0, min(end-start, maxListedEvents)), Next: end}
+	return list, visitKeys(database, makeEventKey(start), makeEventKey(end), func(iterator *pebble.Iterator) error {
 		for valid := iterator.First(); valid; valid = iterator.Next() {
-			event, err := rpc.Decode[sequencerapi.Event](iterator.Value())
-			if err != nil {
-				return err
+			var event sequencerapi.Event // rpc.Decode would allocate it.
+			if _, err := event.UnmarshalMsg(iterator.Value()); err != nil {
+				return fmt.Errorf("decoding the event with key %x: %w", iterator.Key(), err)
 			}
 			if len(list.Events) == maxListedEvents {
 				list.Next = event.Position
 				break
 			}
-			list.Events = append(list.Events, *event)
+			list.Events = append(list.Events, event)
 		}
 		return nil
 	})

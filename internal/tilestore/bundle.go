@@ -72,7 +72,8 @@ func DecompressBundle(compressed []byte) ([]byte, error) {
 		return nil, fmt.Errorf("decompress entry bundle: %w", err)
 	}
 	// The last field of a member is its uncompressed size. It is only a hint for the allocation.
-	sizeHint := min(int(binary.LittleEndian.Uint32(compressed[len(compressed)-4:])), 16*len(compressed))
+	const maxDeflateRatio = 1032
+	sizeHint := min(int(binary.LittleEndian.Uint32(compressed[len(compressed)-4:])), maxDeflateRatio*len(compressed), MaxBundleSize)
 	buffer := bytes.NewBuffer(make([]byte, 0, sizeHint+bytes.MinRead))
 	if _, err := buffer.ReadFrom(io.LimitReader(reader, MaxBundleSize+1)); err != nil {
 		return nil, fmt.Errorf("decompress entry bundle: %w", err)
