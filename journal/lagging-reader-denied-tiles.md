@@ -10,6 +10,8 @@ answers 404 beyond the certified size, and otherwise 503. At the CA's URL the mo
 idle connections in between, because a balancer may choose a reader per connection. A persistent 404 is still `withheld_tile`; a persistent 503 is
 `unavailable`, which is a problem too.
 
+A later independent test (model-labelled) saw `mtca build-landmark` fail on that 503 once in 118 runs, so the other commands now repeat a tile too, up to 8 times.
+
 **Rejected.** Excusing tiles of a checkpoint younger than `--max-lag`: a busy log's checkpoint is always young, and `--once` would have to wait or miss
 real withholding. The first version compared with the sealed size, which turned the 404 for uncertified tiles into 503.
 
@@ -17,4 +19,4 @@ real withholding. The first version compared with the sealed size, which turned 
 Real withholding at the CA is reported about 0.5 s later.
 
 **Tests.** `TestLaggingReaderDeniesNoTileThatExists`, `TestLaggingReaderDoesNotCountAsWithholding`, `TestConnectionToALaggingReaderIsReplaced`,
-`TestTileThatNoReaderServesIsAProblem`.
+`TestTileThatNoReaderServesIsAProblem`, `TestCommandsRequestATileAgainAfterALaggingReader`.

@@ -49,6 +49,7 @@ func (f logURLFlag) newLogClient(ca *mtc.CA, defaultLogNumber uint16) (*logclien
 	if err != nil {
 		return nil, usageError{err}
 	}
+	client.HasReplicas = true
 	return client, nil
 }
 
