@@ -68,7 +68,7 @@ func listAccounts(database pebble.Reader, request *sequencerapi.AccountsRequest)
 				return err
 			}
 			if stored.Position.IsAfter(request.After) {
-				page.Records = append(page.Records, sequencerapi.AccountRecord{Key: key, Value: stored.Value})
+				page.Records = append(page.Records, sequencerapi.AccountRecord{Key: key, Value: stored.Value, Position: stored.Position})
 				byteCount += len(key) + len(stored.Value)
 			}
 		}

@@ -99,10 +99,19 @@ func (c *copier) resume() {
 	})
 }
 
-// readPendingRecords returns one batch. Accounts sort before claims, so the sequencer has no claim without its new account.
+// readPendingRecords returns one batch, with the required copies first. Accounts sort before claims,
+// so the sequencer has no claim without its new account.
 func (s *state) readPendingRecords(reader pebble.Reader, maxByteCount int) (records []sequencerapi.AccountRecord, err error) {
-	byteCount := 0
+	var requiredKeys, otherKeys []string
 	for _, key := range slices.Sorted(maps.Keys(s.pendingCopies)) {
+		if s.pendingCopies[key].IsRequired {
+			requiredKeys = append(requiredKeys, key)
+		} else {
+			otherKeys = append(otherKeys, key)
+		}
+	}
+	byteCount := 0
+	for _, key := range append(requiredKeys, otherKeys...) {
 		value, closer, err := reader.Get([]byte(key))
 		if err != nil {
 			return nil, err
@@ -184,6 +193,11 @@ func (c *copier) restorePages(request *sequencerapi.AccountsRequest, done func()
 			}
 		}
 		c.after(0, func() {
+			if err == nil { // The state is at least as new as a copy of one of its own positions.
+				page.Records = slices.DeleteFunc(page.Records, func(record sequencerapi.AccountRecord) bool {
+					return !c.replica.LacksEntry(record.Position.Term, record.Position.Index)
+				})
+			}
 			if err != nil || len(page.Records) == 0 {
 				continueRestore(err)
 				return

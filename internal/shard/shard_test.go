@@ -431,6 +431,17 @@ func TestPendingCopiesCrossASlowLink(t *testing.T) {
 	}
 }
 
+func TestRequiredCopyPrecedesABacklog(t *testing.T) {
+	s, batch := state{pendingCopies: make(map[string]pendingCopy)}, openTestDatabase(t).NewIndexedBatch()
+	defer batch.Close()
+	requiredKey := makeAccountKey(shardapi.AccountID{2: 0xff})
+	testutil.RequireNoError(t, s.putCopiedRecord(batch, makeAccountKey(testAccount), new(shardapi.Account), false))
+	testutil.RequireNoError(t, s.putCopiedRecord(batch, requiredKey, new(shardapi.Account), true))
+	if records := testutil.Must(s.readPendingRecords(batch, 1)); len(records) != 1 || !slices.Equal(records[0].Key, requiredKey) {
+		t.Errorf("the batch is %v, expected only the key %v", records, requiredKey)
+	}
+}
+
 func TestCopyOfAKeyChangeOverlapsTheLeases(t *testing.T) {
 	f := newFixture(t)
 	account, claim := &shardapi.Account{ID: testAccount, ExternalBinding: make([]byte, 1000)}, shardapi.KeyClaim{Account: testAccount}

@@ -32,7 +32,11 @@ func (p CopyPosition) IsAfter(other CopyPosition) bool {
 }
 
 // AccountRecord is a key and a value of a shard's state database. The sequencer does not interpret them.
-type AccountRecord struct{ Key, Value []byte }
+type AccountRecord struct {
+	Key, Value []byte
+	// Position is that of the record's last batch. It is set only in an AccountPage.
+	Position CopyPosition
+}
 
 // AccountBatch holds records of the state at Position.
 type AccountBatch struct {

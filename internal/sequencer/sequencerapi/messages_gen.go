@@ -20,10 +20,11 @@ func (z *AccountBatch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Position.Index)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
 	for za0016 := range z.Records {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendBytes(o, z.Records[za0016].Key)
-		o = msgp.AppendBytes(o, z.Records[za0016].Value)
+		o, err = z.Records[za0016].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Records", za0016)
+			return
+		}
 	}
 	return
 }
@@ -99,36 +100,10 @@ func (z *AccountBatch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Records = make([]AccountRecord, zb0003)
 		}
 		for za0016 := range z.Records {
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Records[za0016].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Records", za0016)
 				return
-			}
-			for zb0004 > 0 {
-				z.Records[za0016].Key, bts, err = msgp.ReadBytesBytes(bts, z.Records[za0016].Key)
-				if err != nil {
-					err = msgp.WrapError(err, "Records", za0016, "Key")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				z.Records[za0016].Value, bts, err = msgp.ReadBytesBytes(bts, z.Records[za0016].Value)
-				if err != nil {
-					err = msgp.WrapError(err, "Records", za0016, "Value")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				for ; zb0004 > 0; zb0004-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -150,7 +125,7 @@ func (z *AccountBatch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *AccountBatch) Msgsize() (s int) {
 	s = 1 + msgp.Uint16Size + 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0016 := range z.Records {
-		s += 1 + msgp.BytesPrefixSize + len(z.Records[za0016].Key) + msgp.BytesPrefixSize + len(z.Records[za0016].Value)
+		s += z.Records[za0016].Msgsize()
 	}
 	return
 }
@@ -253,10 +228,15 @@ func (z *AccountPage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
 	for za0001 := range z.Records {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o = msgp.AppendBytes(o, z.Records[za0001].Key)
 		o = msgp.AppendBytes(o, z.Records[za0001].Value)
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint16(o, z.Records[za0001].Position.Epoch)
+		o = msgp.AppendUint64(o, z.Records[za0001].Position.Term)
+		o = msgp.AppendUint64(o, z.Records[za0001].Position.Index)
 	}
 	o = msgp.AppendBytes(o, z.NextKey)
 	return
@@ -306,6 +286,48 @@ func (z *AccountPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0003--; zb0003 == 0 {
 					break
 				}
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Records", za0001, "Position")
+					return
+				}
+				for zb0004 > 0 {
+					z.Records[za0001].Position.Epoch, bts, err = msgp.ReadUint16Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Records", za0001, "Position", "Epoch")
+						return
+					}
+					if zb0004--; zb0004 == 0 {
+						break
+					}
+					z.Records[za0001].Position.Term, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Records", za0001, "Position", "Term")
+						return
+					}
+					if zb0004--; zb0004 == 0 {
+						break
+					}
+					z.Records[za0001].Position.Index, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Records", za0001, "Position", "Index")
+						return
+					}
+					if zb0004--; zb0004 == 0 {
+						break
+					}
+					for ; zb0004 > 0; zb0004-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
 				for ; zb0003 > 0; zb0003-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -342,7 +364,7 @@ func (z *AccountPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *AccountPage) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Records {
-		s += 1 + msgp.BytesPrefixSize + len(z.Records[za0001].Key) + msgp.BytesPrefixSize + len(z.Records[za0001].Value)
+		s += 1 + msgp.BytesPrefixSize + len(z.Records[za0001].Key) + msgp.BytesPrefixSize + len(z.Records[za0001].Value) + 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size
 	}
 	s += msgp.BytesPrefixSize + len(z.NextKey)
 	return
@@ -351,10 +373,15 @@ func (z *AccountPage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *AccountRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendBytes(o, z.Key)
 	o = msgp.AppendBytes(o, z.Value)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint16(o, z.Position.Epoch)
+	o = msgp.AppendUint64(o, z.Position.Term)
+	o = msgp.AppendUint64(o, z.Position.Index)
 	return
 }
 
@@ -383,6 +410,48 @@ func (z *AccountRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position")
+			return
+		}
+		for zb0002 > 0 {
+			z.Position.Epoch, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position", "Epoch")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Position.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position", "Term")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Position.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position", "Index")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -397,7 +466,7 @@ func (z *AccountRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AccountRecord) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.Key) + msgp.BytesPrefixSize + len(z.Value)
+	s = 1 + msgp.BytesPrefixSize + len(z.Key) + msgp.BytesPrefixSize + len(z.Value) + 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

@@ -149,13 +149,35 @@ func TestOnlyKeyChangesAndDeactivationsWaitForTheSequencer(t *testing.T) {
 	}
 }
 
+func (s scenario) storeAccounts(batch *sequencerapi.AccountBatch) {
+	s.t.Helper()
+	isStored, sender := false, s.shard.findLeader().Process()
+	sequencerapi.StoreAccounts.Go(sender.DialLeader(s.sequencers.listNames()), batch, callTimeout, func(_ *sequencerapi.CopyPosition, err error) { isStored = err == nil })
+	s.waitUntil("the batch is stored", func() bool { return isStored })
+}
+
+// During an upgrade, a replica of the first version records no copy's position, and as the leader copies no change.
+func TestOutdatedCopyDoesNotReplaceTheAccountOfABackup(t *testing.T) {
+	s := startScenario(t)
+	account := s.registerAccount(1)
+	s.deactivateAccount(account, func() {})
+	s.waitUntil("the account is deactivated", s.isIdle)
+	outdated := &sequencerapi.AccountBatch{Records: []sequencerapi.AccountRecord{{Key: append([]byte{'a'}, account.ID[:]...), Value: rpc.Encode(&account)}}}
+	outdated.Position.Term, outdated.Position.Index = s.shard.findLeader().replica.GetAppliedPosition()
+	s.storeAccounts(outdated)
+	rollBack := s.backUpGroup(s.shard)
+	later := s.registerAccount(2)
+	rollBack()
+	s.acceptShardLoss()
+	if !s.getAccount(account.ID).Deactivated || s.getAccount(later.ID) == nil {
+		t.Error("expected the deactivation from the backup, and the later account from the sequencer")
+	}
+}
+
 // The last batch of a lost history arrives after the new history's check, and has the higher position.
 func TestShardRepeatsItsCheckIfTheSequencerIgnoresABatch(t *testing.T) {
 	s := startScenario(t)
-	delayed := &sequencerapi.AccountBatch{Position: sequencerapi.CopyPosition{Epoch: 2}}
-	isStored, sender := false, s.shard.findLeader().Process()
-	sequencerapi.StoreAccounts.Go(sender.DialLeader(s.sequencers.listNames()), delayed, callTimeout, func(_ *sequencerapi.CopyPosition, err error) { isStored = err == nil })
-	s.waitUntil("the batch is stored", func() bool { return isStored })
+	s.storeAccounts(&sequencerapi.AccountBatch{Position: sequencerapi.CopyPosition{Epoch: 2}})
 	s.createAccount(1, func(account *shardapi.Account) { s.deactivateAccount(*account, func() {}) })
 	s.acceptShardLoss()
 	s.finish()
