@@ -27,7 +27,7 @@
 - **Limit.** Nothing is known if every node that holds the record loses it together with the group. A reader of the first release stores none.
 - **Tests.** `TestCheckpointInFlightDuringARestoreGetsNoSecondRoot`, `TestLeaderPausedDuringAnOverrideSendsNoSecondRoot`, `TestLeaderOfALostGroupSignsNothingAfterALateRecord`
   and `internal/sequencer/sealrecords_test.go`. The simulation no longer excuses undelivered signatures, and `TestRollbackSeeds` delays messages and pauses leaders across recoveries.
-  Records at first hid two mutations of the checks on mirrors, so half of its seeds now lose them. Backups between two rounds were needed to expose ignored records.
+  Records at first hid two mutations of the checks on mirrors, so half of its seeds now lose them. Even with backups between two rounds, few seeds expose ignored records.
 - **On real processes.** 60 recoveries under 16 clients, each with a kill or pause in it: 21 restores of the sequencer, 19 overrides with a paused leader, 10 lost majorities and 10 restores of a
   shard. Proxies delayed 648 `add-checkpoint` requests until after them. All 1,427 checkpoints were prefixes of the final log, no landmark changed, no order had a second leaf, no
   certificate or published revocation was lost, and no log was abandoned. Without the fix, issuance stalled within 3 restores. An upgrade from the first release under that load failed no order.

@@ -84,8 +84,9 @@ type delayingCluster struct {
 func startDelayingCluster(t *testing.T, others ...func(*sequencer.Config)) *delayingCluster {
 	d := &delayingCluster{}
 	d.Cluster, d.shard = startCluster(t, combineOptions(append(others, func(config *sequencer.Config) {
+		isRestored := d.isRestored.Load() // A request of a stopped process stays delayed.
 		interceptCheckpoints(config, func(request *mirrorapi.AddCheckpointRequest) error {
-			if d.isRestored.Load() {
+			if isRestored {
 				return nil
 			}
 			if request.OldSize == delayedSize-1 {

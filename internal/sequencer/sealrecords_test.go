@@ -227,14 +227,17 @@ func TestAbandonedLogEndsWithItsRecordedSeal(t *testing.T) {
 }
 
 func TestSealRecordExplainsThePendingSizeOfPlainMirrors(t *testing.T) {
+	isBlocking := new(atomic.Bool)
 	d := startDelayingCluster(t, refuseSealsOnMirrors, func(config *sequencer.Config) {
 		for i, mirror := range config.Mirrors {
-			config.Mirrors[i].Transport = notFoundTransport{mirror.Transport, func(request *mirrorclient.Request) bool {
+			config.Mirrors[i].Transport = notFoundTransport{uploadFilter{mirror.Transport, isBlocking, new(atomic.Bool)}, func(request *mirrorclient.Request) bool {
 				return strings.HasSuffix(request.Path, mirrorapi.PathPendingCheckpoint) || strings.HasSuffix(request.Path, mirrorapi.PathSeals)
 			}}
 		}
 	})
+	isBlocking.Store(true) // An upload in flight could otherwise complete the pending checkpoint.
 	_, request := d.signDelayedCheckpoint()
+	isBlocking = new(atomic.Bool) // for the restored replicas
 	d.restoreReplicas(func() { postCheckpoint(t, request, http.StatusOK, d.Mirrors...) })
 	restoreLog(t, d.Cluster, "the seal record of reader")
 	testutil.RequireNoError(t, findSecondRoot(t, d.Cluster, request.Checkpoint))
@@ -250,4 +253,22 @@ func TestLateSealRecordOfAnotherBranchCausesNoHalt(t *testing.T) {
 	cluster.WaitUntil("the readers have deleted the record", func() bool { return !hasSealRecord(cluster, late.Tree.Size) })
 	backUp(cluster.Replicas...)
 	checkConsecutive(t, shard.Issue(1), mtc.NewSerial(1, 1))
+}
+
+func TestLateSealRecordDoesNotExtendAClosedLog(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	rollBack := snapshotReplicas(cluster, 0)
+	testutil.RequireNoError(t, moveToNextLog(cluster, 1, true))
+	order := shard.Issue(1)[0]
+	cluster.WaitForCheckpoint(2, 1, cluster.Readers...)
+	late := &sequencerapi.SealRecord{Tree: sequencerapi.SealedTree{LogNumber: 1, Size: 1, Root: order.LeafHash}, Entries: [][]byte{order.Entry}}
+	testutil.Must(sequencerapi.RecordSeal.Call(cluster.NewAdmin().ListReaders()[0], late, sequencertest.Timeout))
+	rollBack()
+	waitForHalt(t, cluster, "holds log 2")
+	testutil.RequireNoError(t, moveToNextLog(cluster, 1, true))
+	restoreLog(t, cluster, "size 1")
+	sealed, err := sequencerapi.GetSealedSize.Call(cluster.Dial(rpc.RoleReader, cluster.Replicas...), &sequencerapi.SealedSizeRequest{LogNumber: 1}, sequencertest.Timeout)
+	if testutil.RequireNoError(t, err); sealed.Size != 0 {
+		t.Errorf("the sealed size of log 1 is %d, expected 0", sealed.Size)
+	}
 }

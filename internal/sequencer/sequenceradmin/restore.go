@@ -64,6 +64,7 @@ type restore struct {
 	nextEvent sequencerapi.EventPosition
 
 	areReadersComplete bool
+	wasLogClosed       bool  // a reader holds a later log
 	mirrorErrors       error // of the mirrors that did not answer
 	foreignReaders     []int // the numbers of those that hold events of another history
 	// isSalvage keeps null entries out of a log that is abandoned, and skipsLandmarks its landmarks.

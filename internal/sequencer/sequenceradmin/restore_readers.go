@@ -60,6 +60,7 @@ func (r *restore) queryReaders(ctx context.Context) (states []readerState, err e
 		if err != nil {
 			return nil, fmt.Errorf("reader %d does not answer; start it with its own data directory, which may hold the only copy of a revocation, or an empty one if that is destroyed: %w", i+1, err)
 		}
+		r.wasLogClosed = r.wasLogClosed || len(head.Logs) > int(logNumber)
 		for _, tree := range head.SealedTrees {
 			r.seals = append(r.seals, heldSeal{tree, fmt.Sprint("reader ", i+1), reader})
 		}

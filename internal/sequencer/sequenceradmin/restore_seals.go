@@ -37,10 +37,11 @@ func (r *restore) fetchSeals(ctx context.Context, mirrorURL string) (seals []hel
 	return seals, nil
 }
 
-// listOpenSeals returns the records beyond the mirrors' checkpoint, in order of size.
+// listOpenSeals returns the records beyond the mirrors' checkpoint, in order of size. A log that was closed before
+// cannot continue and has none: the entries of a late record may be in the next log.
 func (r *restore) listOpenSeals() []heldSeal {
 	seals := slices.DeleteFunc(slices.Clone(r.seals), func(held heldSeal) bool {
-		return held.LogNumber != r.progress.LogNumber || held.Size <= max(r.mirror.Size, r.progress.CertifiedSize)
+		return r.wasLogClosed || held.LogNumber != r.progress.LogNumber || held.Size <= max(r.mirror.Size, r.progress.CertifiedSize)
 	})
 	slices.SortStableFunc(seals, func(left, right heldSeal) int { return cmp.Compare(left.Size, right.Size) })
 	return seals

@@ -139,7 +139,7 @@ func listRollbackMutations() []mutation {
 		{"pending checkpoints ignored", "mirror/mirrorclient/pending.go", "mirrorapi.PathPendingCheckpoint, Timeout", "mirrorapi.PathStoredCheckpoint, Timeout", ".", seeds, "no fork violated"},
 		{"seals signed without a record", records, "sizes.Seal.Size <= start", "true", ".", seeds, "no fork violated"},
 		{"seal records of mirrors ignored", history, "range trees {", "range trees[:0] {", sequencerTests, "TestMirrorsRecordTheSeal", "has halted"},
-		{"seal records ignored", history, "l.checkHeldSeals()", "history.seals = nil", ".", seeds, "no fork violated"},
+		{"seal records ignored", history, "l.checkHeldSeals()", "history.seals = nil", sequencerTests, "TestCheckpointInFlight", "has halted"},
 		{"no read after the record", records, "l.replica.Read(", "func(done func(error)) { done(nil) }(", ".", "TestLeaderOfALostGroup", "without its group"},
 		{"deadline of a seal record ignored", records, "min(part.Deadline, covered.Deadline)", "max(part.Deadline, covered.Deadline)", sequencerTests, "TestEntryOfASealRecord", "timeout"},
 		{"mirror's floor never lowered", "mirror/floor.go", "next.size = min(next.size, sealedSize)", "", ".", "TestMirrorFloorsFollow", "liveness violated"},
