@@ -36,13 +36,17 @@ type SealStore struct {
 	mutex         sync.Mutex
 	lastWritten   sequencerapi.SealedTree
 	certifiedSize uint64 // of the record of lastWritten
+	// entryCounts has a key for each record that this process has made durable.
+	entryCounts map[sequencerapi.SealedTree]int
 	// comparedSizes holds the index below which DeleteContradicted need not read a record.
 	comparedSizes map[sequencerapi.SealedTree]uint64
 }
 
 // NewSealStore returns a store whose directory is created by the first Add.
 func NewSealStore(fs vfs.FS, directory string) *SealStore {
-	return &SealStore{fs: fs, directory: directory, comparedSizes: make(map[sequencerapi.SealedTree]uint64)}
+	return &SealStore{
+		fs: fs, directory: directory, entryCounts: make(map[sequencerapi.SealedTree]int), comparedSizes: make(map[sequencerapi.SealedTree]uint64),
+	}
 }
 
 func formatSealName(tree sequencerapi.SealedTree) string {
@@ -76,6 +80,7 @@ func (s *SealStore) scanDirectory(obsoleteEnd mtc.Serial) error {
 		}
 		if copy(tree.Root[:], root); mtc.NewSerial(tree.LogNumber, tree.Size) <= obsoleteEnd {
 			_ = s.fs.Remove(s.fs.PathJoin(s.directory, name)) // The next Add tries again.
+			delete(s.entryCounts, tree)
 			delete(s.comparedSizes, tree)
 		} else if name == formatSealName(tree) { // An interrupted write has a suffix.
 			trees = append(trees, tree)
@@ -92,7 +97,8 @@ func (s *SealStore) Add(record *sequencerapi.SealRecord) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	tree := record.Tree
-	if tree == s.lastWritten && len(record.Entries) == 0 || tree.LogNumber == s.lastWritten.LogNumber && tree.Size <= s.certifiedSize {
+	entryCount, isDurable := s.entryCounts[tree]
+	if isDurable && len(record.Entries) <= entryCount || tree.LogNumber == s.lastWritten.LogNumber && tree.Size <= s.certifiedSize {
 		return nil
 	}
 	if s.lastWritten.Size == 0 {
@@ -106,6 +112,7 @@ func (s *SealStore) Add(record *sequencerapi.SealRecord) error {
 	if err := s.scanDirectory(mtc.NewSerial(tree.LogNumber, record.CertifiedSize)); err != nil {
 		return err
 	}
+	s.entryCounts[tree] = len(record.Entries)
 	s.lastWritten, s.certifiedSize, s.comparedSizes[tree] = tree, record.CertifiedSize, record.GetFirstIndex()
 	return nil
 }
@@ -136,6 +143,7 @@ func (s *SealStore) DeleteContradicted(log *Log, publishedSize uint64) error {
 		}
 		published, readErr := log.Tiles.ReadLeafHashes(record.GetFirstIndex(), publishedSize)
 		if err = errors.Join(err, readErr); readErr == nil && !slices.Equal(published, tilestore.HashEntries(record.Entries[:len(published)])) {
+			delete(s.entryCounts, tree)
 			err = errors.Join(err, s.fs.Remove(s.fs.PathJoin(s.directory, formatSealName(tree))), s.scanDirectory(0))
 		}
 	}

@@ -64,3 +64,23 @@ func TestCheckFindsADamagedSealRecord(t *testing.T) {
 		t.Error("CheckReaderFiles accepts a truncated seal record")
 	}
 }
+
+// On a disk that is slower than the call's timeout, only a repeated call can succeed.
+func TestRepeatedSealRecordIsWrittenOnlyWithMoreEntries(t *testing.T) {
+	writeCount := 0
+	store := NewSealStore(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpRename {
+			writeCount++
+		}
+		return nil
+	})), "/seals")
+	for i, step := range []struct {
+		size                           uint64
+		entryCount, expectedWriteCount int
+	}{{2, 0, 1}, {2, 0, 1}, {2, 1, 2}, {2, 1, 2}, {3, 1, 3}, {2, 1, 3}, {2, 0, 3}} {
+		record := &sequencerapi.SealRecord{Tree: sequencerapi.SealedTree{Size: step.size}, Entries: make([][]byte, step.entryCount)}
+		if testutil.RequireNoError(t, store.Add(record)); writeCount != step.expectedWriteCount {
+			t.Fatalf("step %d: %d writes, expected %d", i, writeCount, step.expectedWriteCount)
+		}
+	}
+}
