@@ -35,6 +35,8 @@ type historyCheck struct {
 	seals               []heldSeal // that are not compared yet
 	recordedSize        uint64     // of the largest that is a prefix of the log
 	isVerified          bool
+	// mayHaveLostCRLNumbers is set without a continuous majority, until the leader has committed a number.
+	mayHaveLostCRLNumbers bool
 }
 
 func (l *leader) startHistoryCheck() {
@@ -195,7 +197,7 @@ func (l *leader) advanceHistoryCheck() {
 	case sealedSize > log.Seal.Size:
 		l.restoreSeal(sealedSize)
 	default:
-		history.isVerified = true
+		history.isVerified, history.mayHaveLostCRLNumbers = true, !hasContinuousMajority
 		if l.unusedLogNumber <= l.log.Number {
 			l.unusedLogNumber = 0
 		}
