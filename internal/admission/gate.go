@@ -253,7 +253,8 @@ func (g *Gate) Tick(delay time.Duration, now time.Time) (isBusy bool) {
 	for _, kind := range [...]Kind{Request, Priority, Input, Lookup} {
 		g.queues[kind].RefuseBefore(now.Add(-maxWait))
 	}
-	return !g.hasBalance(Request)
+	// Only a tick refills the ceiling, and only an idle sample ends an overload.
+	return !g.hasBalance(Request) || g.ceiling.overloadedCount > 0
 }
 
 // admitNext reports false if no work that waits has a balance.
