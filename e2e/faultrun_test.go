@@ -110,7 +110,31 @@ func (r *faultRun) fetchPublishedSize() (size uint64) {
 // waitForEntries waits until count more entries are certified.
 func (r *faultRun) waitForEntries(count uint64) {
 	r.t.Helper()
-	expected := r.fetchPublishedSize() + count
+	r.waitForPublishedSize(r.fetchPublishedSize() + count)
+}
+
+// waitForEntriesBeyondBackup waits until count entries are certified that no earlier copy of the sequencer's disks has.
+func (r *faultRun) waitForEntriesBeyondBackup(count uint64) {
+	r.t.Helper()
+	// The seal of one more entry follows every command of such a copy, so the second size includes all of them.
+	for _, increment := range []uint64{1, count} {
+		var logSize float64
+		waitForCondition(r.t, "every sequencer replica reports its size", func() bool {
+			for _, status := range devcluster.CollectStatuses(r.t.Context(), r.listGroup("sequencer")) {
+				details, _ := status.Details.(map[string]any)
+				size, isReported := details["size"].(float64)
+				if logSize = max(logSize, size); !isReported {
+					return false
+				}
+			}
+			return true
+		})
+		r.waitForPublishedSize(uint64(logSize) + increment)
+	}
+}
+
+func (r *faultRun) waitForPublishedSize(expected uint64) {
+	r.t.Helper()
 	testutil.WaitUntil(r.t, testcluster.Timeout, func() error {
 		if size := r.fetchPublishedSize(); size < expected {
 			return fmt.Errorf("the published size is %d, expected %d", size, expected)

@@ -38,7 +38,7 @@ func TestIncidentEveryCANodeRestoredFromBackup(t *testing.T) {
 	requireAudit(t, recordFaultRun(t, func(r *faultRun) {
 		r.waitForEntries(100)
 		backup := r.injectFault("old-disk", "sequencer", "shard", "reader", "frontend")
-		r.waitForEntries(100)
+		r.waitForEntriesBeyondBackup(100)
 		// A log that loses a signed checkpoint before any mirror has its entries cannot continue
 		// (TestLostPendingCheckpointGetsNoSecondRoot), so the loss falls between two rounds.
 		pause, sequencers := r.injectFault("pause", "shard"), r.listGroup("sequencer")
@@ -64,7 +64,7 @@ func TestIncidentEveryCANodeRestoredDuringARound(t *testing.T) {
 	result := recordFaultRunWith(t, config, func(r *faultRun) {
 		r.waitForEntries(100)
 		backup := r.injectFault("old-disk", "sequencer", "shard", "reader", "frontend")
-		r.waitForEntries(100)
+		r.waitForEntriesBeyondBackup(100)
 		origin = testutil.Must(testcluster.FetchCheckpoint(t.Context(), r.Endpoints.LogURL)).Origin
 		// After a failure, an uploader waits for the answer to add-checkpoint before it sends entries.
 		sequencers, kill := r.listGroup("sequencer"), r.injectFault("kill", "mirror")
