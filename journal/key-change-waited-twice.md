@@ -7,7 +7,6 @@ sequencer, most key changes got 503, although they took effect.
 
 **Fix.** The claim's reply does not wait. The claim is copied with the account, or on another shard during the 2.2 s of the leases. A required copy is awaited for a whole attempt of the call.
 
-**Cost.** A claim is now as safe as a registration: it is lost if its shard cannot reach the sequencer and is then rolled back. The new key still signs for its account, and the replaced one does not, but
-newAccount and the check of a CSR do not find the new key.
+**Cost.** A claim on another shard [could be lost](key-change-lost-its-claim.md), so its reply waits again.
 
 **Test.** `TestCopyOfAKeyChangeOverlapsTheLeases`.

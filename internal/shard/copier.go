@@ -99,8 +99,8 @@ func (c *copier) resume() {
 	})
 }
 
-// readPendingRecords returns one batch, with the required copies first. Accounts sort before claims,
-// so the sequencer has no claim without its new account.
+// readPendingRecords returns one batch, with the required copies first. Among those, claims precede accounts, so the sequencer
+// has no key change without its claim. Among the others, accounts precede claims, so it has no claim without its new account.
 func (s *state) readPendingRecords(reader pebble.Reader, maxByteCount int) (records []sequencerapi.AccountRecord, err error) {
 	var requiredKeys, otherKeys []string
 	for _, key := range slices.Sorted(maps.Keys(s.pendingCopies)) {
@@ -110,6 +110,7 @@ func (s *state) readPendingRecords(reader pebble.Reader, maxByteCount int) (reco
 			otherKeys = append(otherKeys, key)
 		}
 	}
+	slices.Reverse(requiredKeys)
 	byteCount := 0
 	for _, key := range append(requiredKeys, otherKeys...) {
 		value, closer, err := reader.Get([]byte(key))

@@ -48,15 +48,12 @@ func synchronizeAccountWrite[Request msgp.Marshaler](s *Shard, kind byte) func(R
 	}
 }
 
-// respondToClaim does not wait for the copy of a key change's claim, which has the time of the leases to complete.
-// If the account is on this shard, the claim joins the batch of its update.
+// respondToClaim waits for the copy of the claim, so that no account on another shard gets a key whose claim a rollback can lose.
+// A key change within this shard waits only for the copy of the account, which includes or follows that of the claim.
 func (s *Shard) respondToClaim(request *shardapi.ClaimRequest, reply func(*shardapi.KeyClaim, error)) error {
 	defer s.keyHashWaiters.Notify()
-	if request.NewAccount != nil {
+	if request.NewAccount != nil || request.Claim.Account.Shard() != s.config.Number {
 		return s.respondWithClaim(request.Thumbprint, reply)
-	}
-	if request.Claim.Account.Shard() != s.config.Number {
-		s.leader.after(0, s.leader.copier.resume)
 	}
 	claim, err := getKeyClaim(s.replica.State(), request.Thumbprint)
 	if err == nil {

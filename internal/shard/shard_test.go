@@ -455,6 +455,38 @@ func TestCopyOfAKeyChangeOverlapsTheLeases(t *testing.T) {
 	}
 }
 
+func TestClaimForAnotherShardWaitsForItsCopy(t *testing.T) {
+	f := newFixture(t)
+	call(f, shardapi.GetKeyClaim, new(shardapi.KeyRequest))
+	f.timePerByte = time.Second
+	request := &shardapi.ClaimRequest{Claim: shardapi.KeyClaim{Account: shardapi.NewAccountID(f.shard.config.Number + 1)}}
+	shardapi.ClaimKey.Go(f.caller, request, 2*callTimeout, func(_ *shardapi.KeyClaim, err error) {
+		if err == nil {
+			t.Error("ClaimKey succeeded before the sequencer stored the claim")
+		}
+	})
+	f.world.Run(3 * callTimeout)
+	f.timePerByte = 0
+	f.world.Run(2 * callTimeout)
+	if claim := call(f, shardapi.ClaimKey, request); *claim != request.Claim || len(f.shard.state.pendingCopies) > 0 {
+		t.Errorf("the claim is %+v with %d pending copies, expected %+v and none", claim, len(f.shard.state.pendingCopies), request.Claim)
+	}
+}
+
+func TestClaimOfAKeyChangeIsCopiedBeforeItsAccount(t *testing.T) {
+	f := newFixture(t)
+	account, claim := &shardapi.Account{ID: testAccount}, shardapi.KeyClaim{Account: testAccount}
+	call(f, shardapi.ClaimKey, &shardapi.ClaimRequest{Claim: claim, NewAccount: account})
+	f.timePerByte, account.Thumbprint = time.Second, shardapi.Thumbprint{1}
+	call(f, shardapi.ClaimKey, &shardapi.ClaimRequest{Thumbprint: account.Thumbprint, Claim: claim})
+	shardapi.UpdateAccount.Go(f.caller, account, time.Second, func(*shardapi.AccountReply, error) {})
+	f.world.Run(time.Second)
+	records := testutil.Must(f.shard.state.readPendingRecords(f.shard.replica.State(), 1))
+	if claimKey := makeClaimKey(account.Thumbprint); len(records) != 1 || !slices.Equal(records[0].Key, claimKey) {
+		t.Errorf("the batch is %v, expected only the key %v", records, claimKey)
+	}
+}
+
 func TestEntryIsAcceptedOnlyWithinItsLeaseAndTerm(t *testing.T) {
 	f := newFixture(t)
 	order := f.createReadyOrder("a.test")

@@ -37,7 +37,8 @@ func (s *state) claimKey(batch *pebble.Batch, _ time.Time, request *shardapi.Cla
 	if err := s.appendKeyHash(batch, request.KeyHash); err != nil {
 		return err
 	}
-	return s.putCopiedRecord(batch, makeClaimKey(request.Thumbprint), &request.Claim, false)
+	isKeyChange := request.NewAccount == nil
+	return s.putCopiedRecord(batch, makeClaimKey(request.Thumbprint), &request.Claim, isKeyChange)
 }
 
 func (s *state) updateAccount(batch *pebble.Batch, _ time.Time, account *shardapi.Account) error {
