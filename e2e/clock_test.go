@@ -1,6 +1,9 @@
 package e2e
 
 import (
+	"bytes"
+	"fmt"
+	"io"
 	"net/http"
 	"regexp"
 	"testing"
@@ -22,10 +25,18 @@ func TestNodeWithAWrongClockRefusesOnlyWhatDependsOnTheTime(t *testing.T) {
 		renewalURL := r.newSubscriber(0, nil).Client.Directory.RenewalInfo + "/malformed"
 		requireStatus := func(client *http.Client, url string, expected int) {
 			t.Helper()
-			response, err := client.Get(url)
-			testutil.RequireNoError(t, err)
-			defer response.Body.Close()
-			checkEqual(t, "status of "+url, response.StatusCode, expected)
+			var response *http.Response
+			var body []byte
+			waitForCondition(t, "the request for "+url+" is admitted", func() bool { // Admission control follows the check of the clock.
+				attempt, err := client.Get(url)
+				testutil.RequireNoError(t, err)
+				defer attempt.Body.Close()
+				response = attempt
+				body, err = io.ReadAll(attempt.Body)
+				testutil.RequireNoError(t, err)
+				return expected == http.StatusServiceUnavailable || !bytes.Contains(body, []byte("the service is overloaded"))
+			})
+			checkEqual(t, fmt.Sprintf("status of %s with the body %.200q", url, body), response.StatusCode, expected)
 			checkEqual(t, "Retry-After of "+url, response.Header.Get("Retry-After") != "", expected == http.StatusServiceUnavailable)
 		}
 		for _, test := range []struct {

@@ -203,10 +203,9 @@ func (r *faultRun) listGroup(group string) []devcluster.Node {
 // subscriber shares its account.
 func (r *faultRun) newSubscriber(frontendIndex int, account *testcluster.Subscriber) *testcluster.Subscriber {
 	r.t.Helper()
-	cluster := &testcluster.Cluster{Endpoints: r.Endpoints}
+	cluster := &testcluster.Cluster{Endpoints: r.Endpoints, RetryRequests: true}
 	cluster.LoadBalancer.AddAddress(r.Endpoints.FrontendAddresses[frontendIndex])
 	subscriber := cluster.NewSubscriber(r.t)
-	subscriber.Client.Retry = true
 	if account != nil {
 		subscriber.Account = account.Account
 	}

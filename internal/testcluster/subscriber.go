@@ -123,10 +123,13 @@ func (c *Cluster) RegisterSubscriber(t testing.TB, key crypto.Signer, httpClient
 		return control.RemoveRecord(ctx, name, "TXT", value)
 	}}
 	s.Client = &acmeclient.Client{Transport: acmeclient.HTTPTransport{RoundTripper: s.httpClient.Transport, Timeout: s.httpClient.Timeout}}
-	if err := s.Client.FetchDirectory(t.Context(), c.ACMEDirectory); err != nil {
+	s.Client.Retry = c.RetryRequests
+	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
+	defer cancel()
+	if err := s.Client.FetchDirectory(ctx, c.ACMEDirectory); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := s.Client.Register(t.Context(), s.Account, acme.AccountRequest{TermsOfServiceAgreed: true}); err != nil {
+	if _, err := s.Client.Register(ctx, s.Account, acme.AccountRequest{TermsOfServiceAgreed: true}); err != nil {
 		t.Fatal(err)
 	}
 	return s

@@ -48,6 +48,8 @@ type Cluster struct {
 	t           testing.TB
 	flags       []string
 	hasHadFault atomic.Bool
+	// RetryRequests sets Client.Retry of new subscribers before their registration.
+	RetryRequests bool
 }
 
 // HasHadFault reports whether the test has signaled, stopped or started a node. Any goroutine may call it.
