@@ -1,0 +1,10 @@
+# The test of wrong clocks failed on a busy machine
+
+**Found by** a test run on a busy machine: `TestNodeWithAWrongClockRefusesOnlyWhatDependsOnTheTime` got 503 at a registration. Of 5 copies on 2 cores, one repeated that, and one got 503 for a look-up after the clock's repair.
+
+**Cause.** The fault tests' subscriber began to retry only after its registration. A diagnostic build showed two refusals under contention: the frontend's overload, and a shard without a leader at the response timeout.
+The look-up's 503 did not recur in that build; overload is the presumed cause.
+
+**Fix.** The registration retries too, for at most 90 s. A request that must be served is repeated only after the refusal for overload, which follows the check of the clock. A failure shows the response's body.
+
+**Cost.** None in the product. With 7 to 11 clusters on 2 cores, the test still exceeds the timeouts of the start or of the final reading of orders.
