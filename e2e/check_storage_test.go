@@ -56,6 +56,28 @@ func TestCheckStorageFindsDamageToEveryKindOfFile(t *testing.T) {
 	}
 }
 
+func TestCheckStorageFindsLostBatchFilesAfterACrash(t *testing.T) {
+	t.Parallel()
+	const name = "sequencer-1"
+	cluster := testcluster.Start(t)
+	load := cluster.StartLoad(t, true)
+	load.WaitForProgress()
+	cluster.WaitUntilLogged(load.Stop())
+	cluster.WaitUntilReady()
+	cluster.StopNodes(name) // flushes its state
+	cluster.StartNodes(name)
+	cluster.WaitUntilReady()
+	load = cluster.StartLoad(t, true)
+	load.WaitForProgress()
+	cluster.WaitUntilLogged(load.Stop())
+	cluster.KillNodes(name)
+	requireStorageCheck(t, cluster, name, true, "No damage")
+	for _, path := range testutil.Must(filepath.Glob(filepath.Join(cluster.GetNode(name).DataDirectory, "logs/log-1/batches/*.batches"))) {
+		testutil.RequireNoError(t, os.Remove(path))
+	}
+	requireStorageCheck(t, cluster, name, false, "is damaged")
+}
+
 func addPrefix(prefix string, names []string) (prefixed []string) {
 	for _, name := range names {
 		prefixed = append(prefixed, prefix+name)

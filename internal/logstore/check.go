@@ -22,7 +22,8 @@ func CheckBatches(fs vfs.FS, root string, number uint16, target Target) error {
 	if err := s.listFiles(); err != nil {
 		return err
 	}
-	if target.ExpiredSize < target.CertifiedSize && (len(s.files) == 0 || s.files[0].start > target.ExpiredSize) {
+	// No deletion removes the last file.
+	if target.ExpiredSize < target.CertifiedSize && (len(s.files) == 0 || !target.MayHaveLaterDeletions && s.files[0].start > target.ExpiredSize) {
 		return fmt.Errorf("%w: %s has no file with the unexpired record at index %d", tilestore.ErrCorrupt, s.directory, target.ExpiredSize)
 	}
 	for i, file := range s.files {

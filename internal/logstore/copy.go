@@ -35,6 +35,8 @@ type Target struct {
 	Root          mtc.Hash
 	CertifiedSize uint64 // where the last batch record ends
 	ExpiredSize   uint64 // where the first needed batch record starts
+	// MayHaveLaterDeletions tells CheckBatches that ExpiredSize is only a lower bound.
+	MayHaveLaterDeletions bool
 }
 
 // ListTargets returns what a reader with heads must hold.

@@ -142,8 +142,8 @@ func (n *node) checkState(report *StorageReport) (targets []logstore.Target) {
 	case config.RoleSequencer:
 		report.addProblem("Raft", raftgroup.CheckDirectory(vfs.Default, n.getRaftDirectory(), func(state pebble.Reader, hasLaterCommands bool) error {
 			targets, err = sequencer.ReadTargets(state)
-			for i := 0; i < len(targets) && hasLaterCommands; i++ {
-				targets[i].ExpiredSize = targets[i].CertifiedSize // Those commands may have deleted records.
+			for i := range targets {
+				targets[i].MayHaveLaterDeletions = hasLaterCommands
 			}
 			return err
 		}))

@@ -309,6 +309,7 @@ func TestReaderRefusesReusedEventPositions(t *testing.T) {
 	rollBack := backUp(append(slices.Clone(cluster.Replicas), cluster.Readers[1])...)
 	waitForStatus(cluster, orders[0].Serial, revoke(t, cluster, sequencerapi.RevokeRequest{Serial: orders[0].Serial}).NextEvent)
 	returnDisk := backUp(witness)
+	sequencertest.StopNodes(cluster.Replicas...) // The emptied reader would otherwise copy the revocation again.
 	eraseDisks(witness)
 	rollBack()
 	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: orders[1].Serial}) // Both have the same number of events.

@@ -1,0 +1,11 @@
+# `check-storage` passed a sequencer replica without any batch file
+
+**Found by** `TestCheckStorageFindsDamageToEveryKindOfFile`, which failed twice on a busy machine. In the run whose log was read, the replica had handed over as it stopped.
+
+**Cause.** If the Raft log has commands beyond the flushed state, as after such a stop or any crash, they may have deleted expired records. The check therefore
+treated every record as expired, and accepted an empty directory.
+
+**Fix.** No deletion removes the last file, so the check always requires one. The loss of only the oldest files still cannot be told from such a deletion
+without replaying the commands; the replica notices it at its start, and repairs it. The fix has no cost.
+
+**Test.** `TestCheckStorageFindsLostBatchFilesAfterACrash`.
