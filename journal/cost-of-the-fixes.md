@@ -7,5 +7,7 @@ alternating runs. Every order finished within 10 s.
 |---|---|---|---|
 | 58bd425 | 1,233, 1,105 and 1,110 µs | 0.32 s in each run | 0.49, 0.53 and 0.54 s |
 | 27f5649 | 1,284, 1,249 and 1,337 µs | 0.40, 0.40 and 0.41 s | 0.58, 0.63 and 0.59 s |
+| 58bd425, second series | 1,209, 1,137 and 1,133 µs | 0.32 s in each run | 0.51, 0.51 and 0.50 s |
+| 392ea48, with seal records and the copy of the accounts | 1,275, 1,367 and 1,314 µs | 0.40, 0.42 and 0.41 s | 0.58 s in each run |
 
-The median CPU time grew by 16%, most of it in the frontends. The fixes were not measured one by one. Each bug's entry states its cost in availability.
+The median CPU time grew by 16% in both series, most of it in the frontends. The fixes were not measured one by one. Each bug's entry states its cost in availability.
