@@ -8,4 +8,4 @@ The look-up's 503 did not recur in that build; overload is the presumed cause.
 **Fix.** The registration retries too, for at most 90 s. A request that must be served is repeated only after the refusal for overload, which follows the check of the clock. A failure shows the response's body.
 
 **Cost.** None in the product. With 7 to 11 clusters on 2 cores, the test still exceeds the timeouts of the start or of the final reading of orders.
-In one slow start, a stack dump showed a node zeroing the 1 GiB allocation of `hugepages.AdviseHeap`, which is usually left untouched. That is not fixed.
+In one slow start, a stack dump showed a node zeroing the 1 GiB allocation of `hugepages.AdviseHeap`, [a bug of its own](start-zeroed-a-gibibyte.md).

@@ -2,6 +2,8 @@ package hugepages
 
 import (
 	"runtime/debug"
+	"strings"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -21,6 +23,10 @@ func AdviseHeap() {
 	var system unix.Sysinfo_t
 	_ = unix.Sysinfo(&system)                                                               // It fails only for an invalid pointer.
 	size := min(maxAdvisedBytes, uint64(system.Totalram)*uint64(system.Unit)/memoryDivisor) //nolint:unconvert // Totalram has 32 bits on some platforms.
-	_ = unix.Madvise(make([]byte, size), unix.MADV_HUGEPAGE)                                // It fails on a kernel without huge pages.
+	// Unlike make, Grow never zeroes its allocation, which would make all of it resident.
+	var buffer strings.Builder
+	buffer.Grow(int(size))
+	buffer.WriteByte(0)                                                                          // An empty string has no defined address.
+	_ = unix.Madvise(unsafe.Slice(unsafe.StringData(buffer.String()), size), unix.MADV_HUGEPAGE) // It fails on a kernel without huge pages.
 	debug.FreeOSMemory()
 }

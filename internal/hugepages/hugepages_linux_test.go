@@ -9,6 +9,8 @@ import (
 	"testing"
 	"unsafe"
 
+	"golang.org/x/sys/unix"
+
 	"heliotrope.example/mtca/internal/testutil"
 )
 
@@ -22,6 +24,21 @@ func TestLaterAllocationsAreAdvised(t *testing.T) {
 	defer runtime.KeepAlive(object)
 	if flags := readMappingFlags(uintptr(unsafe.Pointer(&object[len(object)-1]))); !slices.Contains(flags, "hg") {
 		t.Errorf("the object's mapping has the flags %q, expected hg among them", flags)
+	}
+}
+
+// The runtime zeroes all of a new object if any of its pages was used before.
+func TestAdviceTouchesNoMemoryAfterACollection(t *testing.T) {
+	var before, after unix.Rusage
+	testutil.RequireNoError(t, unix.Getrusage(unix.RUSAGE_SELF, &before))
+	for range 10 { // The freed object must be the last in the heap.
+		runtime.KeepAlive(make([]byte, 16<<20))
+		runtime.GC()
+		AdviseHeap()
+	}
+	testutil.RequireNoError(t, unix.Getrusage(unix.RUSAGE_SELF, &after))
+	if growthMiB := (after.Maxrss - before.Maxrss) >> 10; growthMiB > 128 {
+		t.Errorf("the peak resident memory grew by %d MiB, expected at most 128", growthMiB)
 	}
 }
 
