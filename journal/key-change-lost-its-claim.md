@@ -9,6 +9,6 @@ got 200, and that shard was restored. The key then found no account, was certifi
 A wait after the account's update was rejected: a key change that got 503 would take effect, and could still lose its claim.
 
 **Cost.** A key change across shards waits for two copies again. With two shards, 5 of 20 key changes got 503 at a round trip of 240 ms, and 7 of 20 at 1.3 s for each fsync of the sequencer. All took effect.
-With one shard, none got 503.
+With one shard, none got 503. [A later fix](key-change-retry-refused.md) shortened the path and made the retry succeed.
 
 **Tests.** `TestClaimForAnotherShardWaitsForItsCopy`, `TestClaimOfAKeyChangeIsCopiedBeforeItsAccount`.

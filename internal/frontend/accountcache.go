@@ -48,6 +48,7 @@ func newAccountCache() *accountCache {
 func (f *Frontend) getLeasedAccount(e *exchange, id shardapi.AccountID) (*account, error) {
 	lease, found := f.accounts.GetIfPresent(id)
 	if !found || e.startTime.Sub(lease.startTime) >= shardapi.AccountLease {
+		e.isAccountFetched = true
 		return f.fetchAccount(id, e.getTimeout())
 	}
 	if e.startTime.Sub(lease.startTime) >= renewAfter && !lease.renewing.Swap(true) {

@@ -212,9 +212,12 @@ func (e *exchange) requireAccountResource(text string) error {
 // updateAccount applies change to the current version of the request's account, and repeats that
 // only if a concurrent update is known to have prevented it.
 func (f *Frontend) updateAccount(e *exchange, change func(*shardapi.Account) (bool, error)) (*shardapi.Account, error) {
-	fetched, err := f.fetchAccount(e.account.ID, e.getTimeout())
-	if err != nil {
-		return nil, err
+	fetched := e.account
+	if !e.isAccountFetched {
+		var err error
+		if fetched, err = f.fetchAccount(e.account.ID, e.getTimeout()); err != nil {
+			return nil, err
+		}
 	}
 	if fetched == nil {
 		return nil, newNotFound("account")
@@ -229,7 +232,11 @@ func (f *Frontend) updateAccount(e *exchange, change func(*shardapi.Account) (bo
 		case current.Deactivated || current.Thumbprint != e.account.Thumbprint:
 			return nil, acme.NewProblem(acme.Unauthorized, "account was deactivated or changed its key during the request")
 		}
-		if current, err = f.storeAccount(e, &next); err != nil {
+		updateID := rand.Uint64()
+		if next.Thumbprint != current.Thumbprint {
+			updateID = deriveKeyChangeID(current.Version, current.PublicKeyInfo, next.PublicKeyInfo)
+		}
+		if current, err = f.storeAccount(e, &next, updateID); err != nil {
 			return nil, err
 		}
 		if slices.Contains(current.UpdateIDs, next.UpdateIDs[0]) {
@@ -242,9 +249,9 @@ func (f *Frontend) updateAccount(e *exchange, change func(*shardapi.Account) (bo
 	}
 }
 
-// storeAccount gives next a new update ID, stores it if its version is current, and returns the current account.
-func (f *Frontend) storeAccount(e *exchange, next *shardapi.Account) (*shardapi.Account, error) {
-	next.UpdateIDs = append([]uint64{rand.Uint64()}, next.UpdateIDs[:min(len(next.UpdateIDs), maxUpdateIDCount-1)]...)
+// storeAccount adds updateID to next, stores it if its version is current, and returns the current account.
+func (f *Frontend) storeAccount(e *exchange, next *shardapi.Account, updateID uint64) (*shardapi.Account, error) {
+	next.UpdateIDs = append([]uint64{updateID}, next.UpdateIDs[:min(len(next.UpdateIDs), maxUpdateIDCount-1)]...)
 	reply, err := shardapi.UpdateAccount.Call(f.getShard(next.ID.Shard()), next, e.getTimeout())
 	if err != nil {
 		return nil, err

@@ -50,7 +50,10 @@ func (f *Frontend) authenticate(e *exchange, message *jws.Message, allowed signe
 		return err
 	}
 	if err := e.key.Verify(f.verifier, message); err != nil {
-		return acme.NewProblem(acme.Malformed, "%v", err)
+		e.isRepeatedKeyChange = allowed&signerReplacedKey != 0 && f.isLastKeyChange(e, message)
+		if !e.isRepeatedKeyChange {
+			return acme.NewProblem(acme.Malformed, "%v", err)
+		}
 	}
 	e.ReleaseBody()
 	if !f.redeemNonce(e, header.Nonce) {

@@ -36,6 +36,10 @@ type exchange struct {
 	account  *account // if a "kid" signed the request
 	key      *jws.Key // the key that signed the request
 	work     admission.Work
+	// isAccountFetched means that account was read during the request, and not taken from a lease.
+	isAccountFetched bool
+	// isRepeatedKeyChange means that the request is a key change that has taken effect already.
+	isRepeatedKeyChange bool
 
 	// hasDeferredJob is set once a job of this request has found no slot.
 	hasDeferredJob bool

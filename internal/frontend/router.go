@@ -23,6 +23,8 @@ const (
 	signerNone    signer = 0 // GET and HEAD
 	signerAccount signer = 1 << iota
 	signerKey
+	// signerReplacedKey is the previous key of an account, in a repetition of the key change that replaced it.
+	signerReplacedKey
 )
 
 type endpoint struct {
@@ -38,7 +40,7 @@ var endpoints = map[string]endpoint{
 	pathRenewalInfo:   {handle: (*Frontend).serveRenewalInfo, hasResource: true, class: classLookup},
 	pathNewAccount:    {handle: (*Frontend).createAccount, signer: signerKey},
 	pathAccount:       {handle: (*Frontend).serveAccount, signer: signerAccount, hasResource: true},
-	pathKeyChange:     {handle: (*Frontend).changeKey, signer: signerAccount},
+	pathKeyChange:     {handle: (*Frontend).changeKey, signer: signerAccount | signerReplacedKey},
 	pathOrderList:     {handle: (*Frontend).listOrders, signer: signerAccount, hasResource: true},
 	pathNewOrder:      {handle: (*Frontend).createOrder, signer: signerAccount, class: classNewOrder},
 	pathOrder:         {handle: (*Frontend).serveOrder, signer: signerAccount, hasResource: true, class: classOrderStep},

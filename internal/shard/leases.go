@@ -8,9 +8,6 @@ import (
 	"heliotrope.example/mtca/internal/shard/shardapi"
 )
 
-// withholdTime exceeds the lease by a margin for the different clock rates of machines.
-const withholdTime = shardapi.AccountLease + shardapi.AccountLease/10
-
 // leaseTracker delays every reply that reveals a key change or deactivation until no frontend can
 // still authenticate with the earlier version. A lease on that version started before the change
 // committed, and so before any replica applied it. Every replica tracks this, because any may lead next.
@@ -25,8 +22,8 @@ func (t *leaseTracker) withholdAccount(id shardapi.AccountID) {
 	if t.withheldUntil == nil {
 		t.withheldUntil = make(map[shardapi.AccountID]time.Duration)
 	}
-	t.withheldUntil[id] = t.loop.Monotonic() + withholdTime
-	t.loop.After(withholdTime, func() {
+	t.withheldUntil[id] = t.loop.Monotonic() + shardapi.WithholdTime
+	t.loop.After(shardapi.WithholdTime, func() {
 		if t.withheldUntil[id] <= t.loop.Monotonic() {
 			delete(t.withheldUntil, id)
 		}
@@ -34,7 +31,7 @@ func (t *leaseTracker) withholdAccount(id shardapi.AccountID) {
 }
 
 // withholdAll covers the changes that a loaded state contains, whose times are unknown.
-func (t *leaseTracker) withholdAll() { t.allWithheldUntil = t.loop.Monotonic() + withholdTime }
+func (t *leaseTracker) withholdAll() { t.allWithheldUntil = t.loop.Monotonic() + shardapi.WithholdTime }
 
 // release calls reply once account, which may be nil, can be revealed.
 func (t *leaseTracker) release(account *shardapi.Account, reply func()) {

@@ -450,8 +450,8 @@ func TestCopyOfAKeyChangeOverlapsTheLeases(t *testing.T) {
 	startTime := f.world.Elapsed()
 	call(f, shardapi.ClaimKey, &shardapi.ClaimRequest{Thumbprint: account.Thumbprint, Claim: claim})
 	call(f, shardapi.UpdateAccount, account)
-	if elapsed := f.world.Elapsed() - startTime; elapsed > withholdTime+50*time.Millisecond || len(f.shard.state.pendingCopies) > 0 {
-		t.Errorf("the key change took %v of virtual time and left %d pending copies, expected %v and none", elapsed, len(f.shard.state.pendingCopies), withholdTime)
+	if elapsed := f.world.Elapsed() - startTime; elapsed > shardapi.WithholdTime+50*time.Millisecond || len(f.shard.state.pendingCopies) > 0 {
+		t.Errorf("the key change took %v of virtual time and left %d pending copies, expected %v and none", elapsed, len(f.shard.state.pendingCopies), shardapi.WithholdTime)
 	}
 }
 

@@ -14,6 +14,9 @@ import (
 // counted from the start of the read. A shard withholds a changed key or a deactivation for longer.
 const AccountLease = 2 * time.Second
 
+// WithholdTime is how long a shard withholds such a change. It exceeds the lease by a margin for the different clock rates of machines.
+const WithholdTime = AccountLease + AccountLease/10
+
 // Account is a stored ACME account.
 type Account struct {
 	ID AccountID
@@ -27,7 +30,7 @@ type Account struct {
 	// ExternalBinding is the JWS of RFC 8555, Section 7.3.4, if there was one.
 	ExternalBinding []byte
 	CreatedAt       int64 // Unix seconds
-	// UpdateIDs holds the random IDs of the latest updates, newest first and without gaps. A frontend finds in
+	// UpdateIDs holds the IDs of the latest updates, newest first and without gaps. A frontend finds in
 	// it whether a repeated UpdateAccount call has committed.
 	UpdateIDs []uint64
 }
