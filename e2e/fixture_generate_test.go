@@ -39,6 +39,8 @@ func TestGenerateFixture(t *testing.T) {
 	cluster.Restart()
 	contents.Accounts = append(contents.Accounts, createFixtureAccount(t, cluster, "replayed.test"))
 	contents.Checkpoint = cluster.WaitUntilLogged(nil)
+	testutil.RequireNoError(t, os.MkdirAll(getClientStatePath(path), 0o755))
+	updateClientState(cluster, getClientStatePath(path))
 	cluster.KillNodes(cluster.ListNames()...)
 	cluster.Child.Stop()
 

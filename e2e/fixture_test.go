@@ -98,6 +98,7 @@ func TestFixturesOpen(t *testing.T) {
 				subscriber = checkStoredAccount(t, cluster, account)
 			}
 			checkLogContinues(t, cluster, subscriber, contents.Checkpoint)
+			checkClientsContinue(t, cluster, path, contents.Checkpoint)
 		})
 	}
 }
