@@ -143,3 +143,24 @@ func TestUpdateLeavesTheSequencerThePublishedPolicy(t *testing.T) {
 		t.Errorf("the update changed %q, expected %s but not the sequencer's copy", changed, TrustFile)
 	}
 }
+
+func TestUpdateRefusesAStandbyShardThatHoldsAccounts(t *testing.T) {
+	directory, cluster := createCluster(t, loadExampleWithTwoShards(t)), loadExampleWithTwoShards(t)
+	cluster.Shards[1].Standby = true
+	testutil.RequireNoError(t, cluster.Check())
+	if _, err := Update(cluster, directory); !strings.Contains(fmt.Sprint(err), "ca.account_shard_count = 2") {
+		t.Errorf("the error is %v, expected one that names ca.account_shard_count", err)
+	}
+	_, err := Update(loadExampleWithTwoShards(t), directory)
+	testutil.RequireNoError(t, err)
+}
+
+func loadExampleWithTwoShards(t *testing.T) *config.Cluster {
+	cluster := loadExample(t)
+	replicas := slices.Clone(cluster.Shards[0].Replicas)
+	for index := range replicas {
+		replicas[index].Address = fmt.Sprintf("192.0.2.%d:7000", index+1)
+	}
+	cluster.Shards = append(cluster.Shards, config.Shard{Replicas: replicas})
+	return cluster
+}

@@ -48,7 +48,8 @@ func Update(cluster *config.Cluster, directory string, replacedNames ...string) 
 			return nil, err
 		}
 	}
-	if err := p.updateTrust(); err != nil {
+	// The check of the operator's file did not see the values that were completed since.
+	if err := errors.Join(cluster.Check(), p.updateTrust()); err != nil {
 		return nil, err
 	}
 	return p.finish()
