@@ -9,3 +9,5 @@
 - **Test.** `TestKeyPairKeepsItsWholeChainOrFails`.
 
 The cluster and node files, `trust.json`, snapshots, certificates, block lists and external account keys gave the clean result or an error with the cause.
+
+A file that is cut between two blocks, or in the first 11 bytes of one, still loads: PEM has no block count, and allows text after the last block.

@@ -78,10 +78,14 @@ func New(logURL string, httpClient *http.Client) (*Client, error) {
 // connections to each server and follows no redirects, which tlog-tiles
 // forbids.
 func NewHTTPClient(connectionCount int) *http.Client {
+	// Without HTTP/2, a timeout closes the connection, so a dead one is never reused.
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
 	return &http.Client{
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Transport: &http.Transport{
-			Proxy: http.ProxyFromEnvironment,
+			Protocols: &protocols,
+			Proxy:     http.ProxyFromEnvironment,
 			// A handshake continues after its request has timed out.
 			TLSHandshakeTimeout: requestTimeout,
 			MaxIdleConnsPerHost: connectionCount,

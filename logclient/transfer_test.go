@@ -1,7 +1,10 @@
 package logclient
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"io"
 	"net/http"
@@ -39,4 +42,22 @@ func TestOnlyATricklingResponseTimesOut(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRequestAfterATimeoutUsesANewConnection(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	server := testutil.StartServerWithSilentConnection(t, cancel)
+	httpClient, roots := NewHTTPClient(1), x509.NewCertPool()
+	roots.AddCert(server.Certificate())
+	// CloseIdleConnections makes the transport select its protocols, which a TLS configuration would affect.
+	transport := httpClient.Transport.(*http.Transport)
+	transport.CloseIdleConnections()
+	transport.TLSClientConfig = cmp.Or(transport.TLSClientConfig, new(tls.Config))
+	transport.TLSClientConfig.RootCAs = roots
+	client := testutil.Must(New(server.URL, httpClient))
+	if _, err := client.fetchOnce(ctx, "/landmarks", maxDocumentSize, nil); !errors.Is(err, context.Canceled) {
+		t.Fatalf("the first request ended with %v, expected its cancellation", err)
+	}
+	_, err := client.fetchOnce(t.Context(), "/landmarks", maxDocumentSize, nil)
+	testutil.RequireNoError(t, err)
 }

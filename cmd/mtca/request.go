@@ -104,7 +104,8 @@ func (c *requestCommand) buildConfig() (config certrequest.Config, err error) {
 		return config, err
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.TLSClientConfig = &tls.Config{RootCAs: roots}
+	transport.TLSClientConfig, transport.Protocols = &tls.Config{RootCAs: roots}, new(http.Protocols)
+	transport.Protocols.SetHTTP1(true) // After a timeout, HTTP/2 would repeat the request on the same connection.
 	config.Transport = acmeclient.HTTPTransport{RoundTripper: transport, Timeout: acmeRequestTimeout}
 	if trustPath == "" {
 		return config, nil

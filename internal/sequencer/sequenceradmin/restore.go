@@ -291,7 +291,7 @@ func (r *restore) fetchText(ctx context.Context, url string) (*mirrorclient.Resp
 	if err != nil {
 		return nil, err
 	}
-	response, err := cmp.Or(r.HTTPClient, http.DefaultClient).Do(request)
+	response, err := cmp.Or(r.HTTPClient, logclient.NewHTTPClient(1)).Do(request)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,48 @@
+package testutil
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+)
+
+// StartServerWithSilentConnection starts an HTTPS server that offers HTTP/2. The connection of the first request
+// sends nothing more, and cancelRequest is called in place of the client's timeout. Later connections work.
+func StartServerWithSilentConnection(t testing.TB, cancelRequest context.CancelFunc) *httptest.Server {
+	t.Helper()
+	listener := new(silencingListener)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		if listener.silentAddress.CompareAndSwap(nil, request.RemoteAddr) {
+			cancelRequest()
+		}
+	}))
+	listener.Listener, server.Listener, server.EnableHTTP2 = server.Listener, listener, true
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	return server
+}
+
+type silencingListener struct {
+	net.Listener
+	silentAddress atomic.Value
+}
+
+func (l *silencingListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	return silencedConnection{connection, l}, err
+}
+
+type silencedConnection struct {
+	net.Conn
+	listener *silencingListener
+}
+
+func (c silencedConnection) Write(data []byte) (int, error) {
+	if c.listener.silentAddress.Load() == c.RemoteAddr().String() {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
