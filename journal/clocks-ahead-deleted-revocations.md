@@ -26,9 +26,31 @@ That test therefore issues for 60 s more before it stops the replica. It is as s
 The original passes on a build that ignores the limit.
 
 **Cost.** A CA with fewer than 24 landmarks in 2 days keeps records longer. A test that skips days must allocate 24 landmarks before it sees a deletion.
-During an upgrade, a replica of the earlier version ignores the limit.
 
-**Open.** Clocks that stay ahead for longer look exactly like time that has passed. With pruning, so does a step of over 27 days, and one of over 35
-also prunes entries. Keeping everything for ever is the only complete remedy.
+## Clocks that stay ahead
 
-**Tests.** `TestClocksThatAreAheadForADayDeleteNothing`, `TestKnownIssueClocksThatStayAheadDeleteRevocations`.
+The first fix left the bug open after 24 landmarks, and with pruning after one step of 27 days. This file claimed that only keeping everything
+would help. That was wrong: a step is one long gap between two landmarks, and every other gap is real time.
+
+**Fix.** Revocations have their own bound, at or below the expired size. It passes a landmark only when the gaps after it, each cut to one
+interval, add up to 8.5 days. Lists, CRLs, readers, the key scan and `restore-log` use that bound. It is stored as a distance below the expired
+size, so that the data of the first release, which lacks it, reads correctly.
+
+A count of landmarks was rejected: it is wrong after `landmark_interval` is raised, and a time source that alternates adds a landmark with each
+step. In the sum, steps in opposite directions cancel.
+
+Certificates that were *issued* under clocks that then stay ahead for 9 days do expire by every measure, and the correction makes them valid
+again. Snapshots already rejected them. CRLs now list them as a revoked range, which only this project's verifier reads.
+
+A replica of the first release ignores both limits. It would delete a revocation that the others keep, and a second revocation of that certificate
+would then be an event on it alone. The leader therefore sends no limit while such a replica confirms its roots (read, not reproduced).
+
+**Cost.** One more field in the landmark command, the log's state and its head. A CA that leaves intervals without a landmark keeps revocations, and counts
+ranges and renewal windows against their limits, for longer: with an interval of 1 minute, for 12,240 landmarks.
+
+**Open.** Batch records keep the rule of 24 landmarks, because the fault test above must see them deleted, and with pruning they must not outlive
+their entries. Pruning itself follows the clocks, because a mirror has no landmarks.
+
+**Tests.** `TestClocksThatAreAheadForADayDeleteNothing`, `TestClocksThatAreAheadDeleteNoRevocation`, `TestRestoreAfterClocksWereAheadKeepsRevocations`,
+`TestKeyScanCoversEntriesWhoseBatchRecordsHaveExpired`, `TestCRLRejectsCertificatesWhoseRevocationsAreDeleted`, `TestReplicasDeleteAlikeDuringAnUpgrade`,
+`TestKnownIssueClocksThatStayAheadDeleteBatchRecords`.

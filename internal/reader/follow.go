@@ -140,8 +140,9 @@ func (r *Reader) copyLogs(next *view, heads []sequencerapi.LogHead) error {
 		if i == len(merged) {
 			merged = append(merged, sequencerapi.LogHead{Root: mtc.HashEmpty()})
 		}
-		if head.ExpiredSize > merged[i].ExpiredSize {
-			merged[i].ExpiredSize, hasExpired = head.ExpiredSize, true
+		expiredSize, revocationStart := max(merged[i].ExpiredSize, head.ExpiredSize), max(merged[i].GetRevocationStart(), head.GetRevocationStart())
+		if expiredSize > merged[i].ExpiredSize || revocationStart > merged[i].GetRevocationStart() {
+			merged[i].ExpiredSize, merged[i].RetainedCount, hasExpired = expiredSize, expiredSize-revocationStart, true
 		}
 		if head.HasLostLandmarks && !merged[i].HasLostLandmarks {
 			merged[i].HasLostLandmarks, hasChanged = true, true

@@ -49,7 +49,7 @@ func (t *revocationTable) deleteExpired(logs []sequencerapi.LogHead) {
 }
 
 func isExpired(logs []sequencerapi.LogHead, serial mtc.Serial) bool {
-	return int(serial.LogNumber()) <= len(logs) && serial.Index() < logs[serial.LogNumber()-1].ExpiredSize
+	return int(serial.LogNumber()) <= len(logs) && serial.Index() < logs[serial.LogNumber()-1].GetRevocationStart()
 }
 
 // takeExpiredMajority returns the logs of the last deletion if at least half of the stored revocations

@@ -1,10 +1,14 @@
 package sequencer_test
 
 import (
-	"errors"
+	"crypto/x509"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"heliotrope.example/mtca/internal/reader/readerapi"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
@@ -12,38 +16,163 @@ import (
 	"heliotrope.example/mtca/verify"
 )
 
-// checkRevocationAfterClockStep revokes a certificate, keeps all clocks ahead by step for landmarkCount
-// landmarks, and returns an error if the revocation is gone once they are corrected.
-func checkRevocationAfterClockStep(t *testing.T, step time.Duration, landmarkCount int) error {
-	const interval = 12 * time.Hour // so that a day has 2 landmarks
+// deletionInterval gives a day 2 landmarks, and the minimum age of a deleted revocation 17.
+const deletionInterval = 12 * time.Hour
+
+// deletionCluster has a production configuration with pruning, a valid certificate, and a revoked one with the same key.
+type deletionCluster struct {
+	*sequencertest.Cluster
+	t              *testing.T
+	shard          *sequencertest.Shard
+	valid, revoked *sequencertest.Order
+	startTime      time.Time
+}
+
+func startDeletionCluster(t *testing.T, configure ...func(*sequencer.Config)) *deletionCluster {
 	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
-		config.LandmarkInterval, config.MaxDeletionDelay = interval, sequencer.SelectMaxDeletionDelay(true)
+		config.LandmarkInterval, config.MaxDeletionDelay = deletionInterval, sequencer.SelectMaxDeletionDelay(true)
+		for _, change := range configure {
+			change(config)
+		}
 	}})
-	order := shard.Issue(1)[0]
-	cluster.DownloadLandmarkRelative(order, cluster.Readers...)
-	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: order.Serial})
-	cluster.StepClock(step)
-	for range landmarkCount {
-		cluster.StepClock(interval)
-		cluster.DownloadLandmarkRelative(shard.Issue(1)[0], cluster.Readers...)
+	// No interval ends by itself during the test.
+	cluster.StepClock(deletionInterval - time.Duration(cluster.Now().UnixNano())%deletionInterval)
+	orders := shard.Issue(2)
+	cluster.DownloadLandmarkRelative(orders[1], cluster.Readers...)
+	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: orders[1].Serial})
+	return &deletionCluster{cluster, t, shard, orders[0], orders[1], cluster.Now()}
+}
+
+// allocateLandmarks steps the clocks by each of steps, and waits each time until a new landmark is on all readers.
+func (c *deletionCluster) allocateLandmarks(steps ...time.Duration) {
+	for _, step := range steps {
+		c.StepClock(step)
+		order := c.shard.Issue(1)[0]
+		for _, reader := range c.Readers {
+			c.DownloadLandmarkRelative(order, reader)
+		}
 	}
-	waitForRevocationList(t, cluster, "has the last landmark", func(list *verify.RevocationList) bool {
-		return list.Landmarks[0][len(list.Landmarks[0])-1].Number == uint64(1+landmarkCount)
+}
+
+func listIntervals(count int) []time.Duration {
+	return slices.Repeat([]time.Duration{deletionInterval}, count)
+}
+
+// waitForCurrentCRL returns the CRL for the revoked certificate, and the revocation list, once both have the clocks' time.
+func (c *deletionCluster) waitForCurrentCRL() (crl *x509.RevocationList, list *verify.RevocationList) {
+	isCurrent := func(at time.Time) bool { return c.Now().Sub(at).Abs() < time.Hour }
+	c.WaitUntil("a CRL has the clocks' time", func() bool {
+		crl, _ = fetchCRL(c.t, c.Cluster, c.revoked)
+		return crl != nil && isCurrent(crl.ThisUpdate)
 	})
-	cluster.StepClock(-step - time.Duration(landmarkCount)*interval)
-	list := waitForRevocationList(t, cluster, "has the corrected time", func(list *verify.RevocationList) bool { return !list.Time.After(cluster.Now()) })
-	if list.Expired.Contains(order.Serial) || !list.Serials.Contains(order.Serial) {
-		return errors.New("the revocation of an unexpired certificate is deleted")
+	return crl, waitForRevocationList(c.t, c.Cluster, "has the clocks' time", func(list *verify.RevocationList) bool { return isCurrent(list.Time) })
+}
+
+// correctClocks sets the clocks back to the time at which the first certificates were issued.
+func (c *deletionCluster) correctClocks() (*x509.RevocationList, *verify.RevocationList) {
+	c.waitForCurrentCRL()
+	c.StepClock(c.startTime.Sub(c.Now()))
+	return c.waitForCurrentCRL()
+}
+
+func (c *deletionCluster) hasRevocation() bool {
+	return waitForStatus(c.Cluster, c.revoked.Serial, 0).Revoked
+}
+
+// checkRevocationAfterCorrection requires the right status of both certificates from every source.
+func (c *deletionCluster) checkRevocationAfterCorrection() {
+	crl, list := c.correctClocks()
+	if ranges := testutil.Must(verify.FindRevokedRanges(crl)); len(ranges) > 0 || len(crl.RevokedCertificateEntries) != 1 {
+		c.t.Errorf("the CRL has %d entries and the ranges %v, expected 1 entry", len(crl.RevokedCertificateEntries), ranges)
 	}
-	return nil
+	if list.Expired.Contains(c.valid.Serial) || !list.Serials.Contains(c.revoked.Serial) || !c.hasRevocation() {
+		c.t.Errorf("the list has the expired sizes %v and %d serial numbers; revoked on a reader: %v", list.Expired, list.Serials.Len(), c.hasRevocation())
+	}
+}
+
+func TestClocksThatAreAheadDeleteNoRevocation(t *testing.T) {
+	for name, steps := range map[string][]time.Duration{
+		"10 days for a lifetime":  append([]time.Duration{10 * day}, listIntervals(15)...),
+		"400 days for a landmark": {400 * day},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startDeletionCluster(t)
+			c.allocateLandmarks(steps...)
+			nodes := slices.Concat(c.Replicas, c.Readers)
+			sequencertest.StopNodes(nodes...)
+			sequencertest.StartNodes(nodes...)
+			c.checkRevocationAfterCorrection()
+		})
+	}
+}
+
+func TestRestoreAfterClocksWereAheadKeepsRevocations(t *testing.T) {
+	c := startDeletionCluster(t)
+	rollBack := backUp(c.Replicas...)
+	c.allocateLandmarks(deletionInterval, 10*day, deletionInterval, deletionInterval)
+	sequencertest.StopNodes(c.Replicas...)
+	rollBack()
+	waitForHalt(t, c.Cluster, "")
+	testutil.Must(c.NewAdmin().RestoreLog(t.Context()))
+	c.checkRevocationAfterCorrection()
+}
+
+// Certificates that were issued under clocks that stay ahead for longer than a lifetime become valid again.
+func TestCRLRejectsCertificatesWhoseRevocationsAreDeleted(t *testing.T) {
+	c := startDeletionCluster(t)
+	if c.allocateLandmarks(listIntervals(19)...); c.hasRevocation() {
+		t.Fatal("the revocation is kept after 9.5 days with a landmark in each interval")
+	}
+	if crl, _ := c.waitForCurrentCRL(); len(testutil.Must(verify.FindRevokedRanges(crl))) > 0 {
+		t.Error("the CRL has a range although no clock was set back")
+	}
+	crl, list := c.correctClocks()
+	if ranges := testutil.Must(verify.FindRevokedRanges(crl)); len(ranges) != 1 || !ranges[0].Contains(c.revoked.Serial) || !list.Expired.Contains(c.revoked.Serial) {
+		t.Errorf("the CRL has the ranges %v and the list the expired sizes %v, expected %v in both", ranges, list.Expired, c.revoked.Serial)
+	}
+}
+
+func TestReplicasDeleteAlikeDuringAnUpgrade(t *testing.T) {
+	var isEarlier atomic.Bool
+	isEarlier.Store(true)
+	c := startDeletionCluster(t, func(config *sequencer.Config) {
+		for id, peer := range config.Raft.Peers {
+			config.Raft.Peers[id] = earlierVersionPeer{peer, &isEarlier}
+		}
+	})
+	if c.allocateLandmarks(10 * day); c.hasRevocation() {
+		t.Error("a revocation is kept that a replica of the earlier version deletes")
+	}
 }
 
 func TestClocksThatAreAheadForADayDeleteNothing(t *testing.T) {
-	testutil.RequireNoError(t, checkRevocationAfterClockStep(t, 10*day, 2))
+	c := startDeletionCluster(t)
+	c.allocateLandmarks(10*day, deletionInterval)
+	head := testutil.Must(sequencerapi.GetHead.Call(c.Dial(rpc.RoleReader, c.Replicas...), &sequencerapi.HeadRequest{}, sequencertest.Timeout))
+	if size := head.Logs[0].ExpiredSize; size != 0 {
+		t.Errorf("the expired size is %d, expected 0", size)
+	}
+	c.checkRevocationAfterCorrection()
 }
 
-func TestKnownIssueClocksThatStayAheadDeleteRevocations(t *testing.T) {
-	testutil.ExpectFailure(t, checkRevocationAfterClockStep(t, 10*day, 3), "is deleted")
+func TestKnownIssueClocksThatStayAheadDeleteBatchRecords(t *testing.T) {
+	c := startDeletionCluster(t)
+	for range 1024 { // Batch records are deleted in files of this many.
+		c.shard.Issue(1)
+	}
+	c.StepClock(deletionInterval)
+	c.DownloadLandmarkRelative(c.shard.Orders[len(c.shard.Orders)-1], c.Readers...)
+	c.allocateLandmarks(10*day, deletionInterval, deletionInterval)
+	c.correctClocks()
+	_, err := readerapi.GetBatch.Call(c.Dial(rpc.RoleFrontend, c.Readers...), &readerapi.SerialRequest{Serial: c.valid.Serial}, sequencertest.Timeout)
+	testutil.ExpectFailure(t, err, "no batch record")
+}
+
+func TestKeyScanCoversEntriesWhoseBatchRecordsHaveExpired(t *testing.T) {
+	c := startDeletionCluster(t)
+	c.allocateLandmarks(400 * day)
+	revoke(t, c.Cluster, sequencerapi.RevokeRequest{Serial: c.revoked.Serial, Reason: sequencerapi.ReasonKeyCompromise, BlockKey: true})
+	waitForRevocationList(t, c.Cluster, "has the other certificate with the key", func(list *verify.RevocationList) bool { return list.Serials.Contains(c.valid.Serial) })
 }
 
 func TestKeyCompromiseWhileClocksAreAheadRevokesEarlierCertificates(t *testing.T) {

@@ -274,7 +274,7 @@ func (s *Sequencer) buildHead() *sequencerapi.Head {
 		if head.Logs[i].Size == 0 {
 			head.Logs[i].Root = mtc.HashEmpty()
 		}
-		head.Logs[i].ExpiredSize = s.machine.Logs[i].ExpiredSize
+		head.Logs[i].ExpiredSize, head.Logs[i].RetainedCount = s.machine.Logs[i].ExpiredSize, s.machine.Logs[i].RetainedCount
 		head.Logs[i].Checkpoint = s.leader.supplements.getPublishedNote(uint16(i+1), &head.Logs[i])
 	}
 	return head

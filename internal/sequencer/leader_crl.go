@@ -60,8 +60,10 @@ func (l *leader) advanceCRLs() {
 		l.commitRevocationScope(finish, func(record crlRecord, scope revocationScope) {
 			l.visitRevocations(l.crlEntries.nextEvent, scope.nextEvent, l.crlEntries.add, finish, func() {
 				l.crlEntries.nextEvent = scope.nextEvent
-				expired := l.machine.listExpiredSizes()
-				runOffLoop(l, func() (*signedCRLs, error) { return l.signCRLs(record, scope, expired) }, finish, func(signed *signedCRLs) {
+				expired, unknown := l.machine.listExpiredSizes(), l.machine.listUnknownRanges(record.ThisUpdate)
+				runOffLoop(l, func() (*signedCRLs, error) {
+					return l.signCRLs(record, mergeSerialRanges(append(unknown, scope.listRanges(expired)...)), expired)
+				}, finish, func(signed *signedCRLs) {
 					now := l.loop.Monotonic()
 					signed.scope = scope
 					l.supersedeCRLs(now)
@@ -96,10 +98,23 @@ func (l *leader) findCRLs(number uint64) *signedCRLs {
 	return nil
 }
 
+// listUnknownRanges returns the entries whose revocations are deleted although their landmark has not expired at a Unix
+// time, because the clocks were set back. A CRL cannot say that a status is unknown, so it lists them as revoked.
+func (m *machine) listUnknownRanges(now int64) (ranges []mtc.SerialRange) {
+	for i, size := range m.listExpiredSizes() {
+		logNumber := uint16(i + 1)
+		start := max(mtc.NewSerial(logNumber, m.events.FindExpiredLandmark(logNumber, now).Size), mtc.NewSerial(1, m.initialLog.Size))
+		if end := mtc.NewSerial(logNumber, size); start < end {
+			ranges = append(ranges, mtc.SerialRange{Start: start, End: end})
+		}
+	}
+	return ranges
+}
+
 // signCRLs runs off the loop.
-func (l *leader) signCRLs(record crlRecord, scope revocationScope, expired verify.ExpiredSizes) (*signedCRLs, error) {
+func (l *leader) signCRLs(record crlRecord, ranges []mtc.SerialRange, expired verify.ExpiredSizes) (*signedCRLs, error) {
 	var extensions []pkix.Extension
-	if ranges := scope.listRanges(expired); len(ranges) > 0 {
+	if len(ranges) > 0 {
 		// It is not critical, because other verifiers would then refuse the CRL for all certificates.
 		value, err := asn1.Marshal(mtc.AppendSerialRanges(nil, ranges))
 		if err != nil {

@@ -2,11 +2,17 @@ package sequencer
 
 import (
 	"math"
+	"slices"
 	"time"
 
+	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 )
+
+// minRevocationAge exceeds a lifetime by more than the longest landmark interval, which one step of the clocks adds. It is
+// below the age at which records expire, so it does not delay a CA that has a landmark in each interval.
+const minRevocationAge = maxLifetimeSeconds*time.Second + 36*time.Hour
 
 // advanceLandmarks allocates at most one landmark per interval of the wall clock, and none without
 // new certified entries (draft-ietf-plants-merkle-tree-certs-09, Section 6.4.2).
@@ -18,7 +24,10 @@ func (l *leader) advanceLandmarks() {
 		return
 	}
 	l.startTask(&l.landmarkTask, "allocate landmark", func(finish func(error)) {
+		var revocationLimit mtc.Serial
+		events := l.machine.events
 		runOffLoop(l, func() ([2]mtc.Hash, error) {
+			revocationLimit = computeRevocationLimit(&events, l.log.Number, now, l.config.LandmarkInterval)
 			_, hashes, err := proveInterval(l.log, latest.Size, mtc.Checkpoint{Size: head.Size, Root: head.Root})
 			return hashes, err
 		}, finish, func(hashes [2]mtc.Hash) {
@@ -26,7 +35,10 @@ func (l *leader) advanceLandmarks() {
 			allocation := &command{EvidenceRetentionSeconds: retentionSeconds, Landmark: &sequencerapi.LandmarkRecord{
 				LogNumber: l.log.Number, Number: latest.Number + 1, Size: head.Size, SubtreeHashes: hashes, AllocatedAt: now,
 			}}
-			allocation.DeletionLimit = l.computeDeletionLimit(time.Unix(0, now)).Unix()
+			// A replica of an earlier version ignores the limits, and would then disagree on what is already revoked.
+			if l.config.MaxDeletionDelay > 0 && !slices.Contains(l.hasEarlierVersion, true) {
+				allocation.DeletionLimit, allocation.RevocationLimit = l.computeDeletionLimit(time.Unix(0, now)).Unix(), revocationLimit
+			}
 			l.commitConfirmed(&seal{LogNumber: l.log.Number, Size: head.Size, Root: head.Root}, allocation, finish)
 		})
 	})
@@ -54,6 +66,22 @@ func (l *leader) computeDeletionLimit(now time.Time) time.Time {
 		}
 	}
 	return now.Add(-min(max(now.Sub(confirmedTime)-recordRetentionSeconds*time.Second, 0), l.config.MaxDeletionDelay))
+}
+
+// computeRevocationLimit returns the end of the last landmark that is minRevocationAge older than now, in Unix nanoseconds,
+// even if all clocks have stepped: the time between two landmarks counts for at most one interval, in either direction.
+func computeRevocationLimit(events *logstore.EventIndex, logNumber uint16, now int64, interval time.Duration) mtc.Serial {
+	var age time.Duration
+	for laterTime := now; logNumber > 0; logNumber-- {
+		for number := events.GetLatestLandmark(logNumber).Number; number > 0; number-- {
+			landmark := events.GetLandmark(logNumber, number)
+			if age += min(max(time.Duration(laterTime-landmark.AllocatedAt), -interval), interval); age >= minRevocationAge {
+				return mtc.NewSerial(logNumber, landmark.Size)
+			}
+			laterTime = landmark.AllocatedAt
+		}
+	}
+	return mtc.NewSerial(1, 0)
 }
 
 // needsLandmark reports whether certified entries await a landmark that the log can still get.

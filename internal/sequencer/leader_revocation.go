@@ -39,7 +39,7 @@ func (l *leader) continueKeyScan(scan *keyScan, logNumber uint16, start uint64, 
 	}
 	log, sizes := l.machine.store.GetLog(logNumber), scan.logs[logNumber-1]
 	// A scan is not repeated, so it skips no entry by the current time: all clocks may be ahead.
-	start = max(start, sizes.ExpiredSize, log.Tiles.MinimumIndex())
+	start = max(start, sizes.getRevocationStart(), log.Tiles.MinimumIndex())
 	end := min(start+keyScanChunkEntries, sizes.Size)
 	if start >= end {
 		l.continueKeyScan(scan, logNumber+1, 0, finish)

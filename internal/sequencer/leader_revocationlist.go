@@ -43,6 +43,11 @@ func (s revocationScope) listRanges(expired verify.ExpiredSizes) (ranges []mtc.S
 			ranges = append(ranges, serials)
 		}
 	}
+	return mergeSerialRanges(ranges)
+}
+
+// mergeSerialRanges replaces ranges by their sorted union.
+func mergeSerialRanges(ranges []mtc.SerialRange) []mtc.SerialRange {
 	slices.SortFunc(ranges, func(a, b mtc.SerialRange) int { return cmp.Compare(a.Start, b.Start) })
 	merged := ranges[:0]
 	for _, next := range ranges {
@@ -55,9 +60,10 @@ func (s revocationScope) listRanges(expired verify.ExpiredSizes) (ranges []mtc.S
 	return merged
 }
 
+// listExpiredSizes returns the sizes below which the revocations are deleted.
 func (m *machine) listExpiredSizes() (expired verify.ExpiredSizes) {
 	for _, log := range m.Logs {
-		expired = append(expired, log.ExpiredSize)
+		expired = append(expired, log.getRevocationStart())
 	}
 	return expired
 }

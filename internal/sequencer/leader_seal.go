@@ -74,9 +74,14 @@ func (l *leader) confirmRoot(proposed *seal, done func(error)) {
 		}
 	}
 	request := &sequencerapi.ConfirmRequest{LogNumber: proposed.LogNumber, Size: proposed.Size}
-	for _, peer := range l.peers {
+	for i, peer := range l.peers {
 		sequencerapi.ConfirmRoot.Go(peer, request, 2*confirmTimeout, func(reply *sequencerapi.ConfirmReply, err error) {
-			l.post(func() { countAnswer(reply, err) })
+			l.post(func() {
+				if err == nil {
+					l.hasEarlierVersion[i] = !reply.ReportsContinuity
+				}
+				countAnswer(reply, err)
+			})
 		})
 	}
 }

@@ -2,7 +2,6 @@ package sequencer
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 
@@ -155,7 +154,7 @@ func (m *machine) dispatch(batch *pebble.Batch, c *command) (result any, err err
 	case c.Certification != nil:
 		return m.applyCertification(batch, c.Certification)
 	case c.Landmark != nil:
-		return m.applyLandmark(batch, c.Landmark, c.Time, cmp.Or(c.DeletionLimit, c.Time), c.EvidenceRetentionSeconds)
+		return m.applyLandmark(batch, c)
 	case c.Revocation != nil:
 		return m.applyRevocation(batch, c.Revocation, c.Time)
 	case c.KeyScan != nil:

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -27,47 +28,51 @@ const (
 )
 
 // applyLandmark appends a landmark (draft-ietf-plants-merkle-tree-certs-09, Section 6.4.2).
-func (m *machine) applyLandmark(batch *pebble.Batch, landmark *sequencerapi.LandmarkRecord, now, deletionLimit, evidenceRetentionSeconds int64) (any, error) {
-	latest := m.events.GetLatestLandmark(m.getLogNumber())
+func (m *machine) applyLandmark(batch *pebble.Batch, c *command) (any, error) {
+	landmark, latest := c.Landmark, m.events.GetLatestLandmark(m.getLogNumber())
 	if landmark.LogNumber != m.getLogNumber() || landmark.Number != latest.Number+1 ||
 		landmark.Size <= latest.Size || landmark.Size > m.getCurrentLog().CertifiedSize {
 		return newRefusal(rpc.ErrRejected, "landmark %d of log %d is obsolete", landmark.Number, landmark.LogNumber), nil
 	}
 	// MaxNotAfter also bounds the harm of a clock that has stepped forward.
-	expiry := min(now, m.MaxNotAfter) + maxLifetimeSeconds
+	expiry := min(c.Time, m.MaxNotAfter) + maxLifetimeSeconds
 	landmark.Expiry = max(expiry, m.MaxNotAfter, latest.Expiry)
 	if err := m.addEvent(batch, sequencerapi.Event{Landmark: landmark}); err != nil {
 		return nil, err
 	}
 	// Deletion cannot be undone, so the clock of a frontend must agree with that of the leader.
-	return nil, m.deleteExpired(batch, min(now, m.MaxNotAfter-maxLifetimeSeconds), deletionLimit, evidenceRetentionSeconds)
+	return nil, m.deleteExpired(batch, min(c.Time, m.MaxNotAfter-maxLifetimeSeconds), c)
 }
 
 // deleteExpired deletes what is no longer needed at a Unix time. The landmarks tell which entries
 // have expired.
-func (m *machine) deleteExpired(batch *pebble.Batch, now, deletionLimit, evidenceRetentionSeconds int64) error {
+func (m *machine) deleteExpired(batch *pebble.Batch, now int64, c *command) error {
 	if m.UnclaimedCount > 0 && now >= m.ClaimDeadline {
 		m.UnclaimedCount = 0
 		if err := batch.DeleteRange([]byte{prefixUnclaimed}, []byte{prefixUnclaimed + 1}, nil); err != nil {
 			return err
 		}
 	}
-	now = min(now, deletionLimit)
+	now = min(now, cmp.Or(c.DeletionLimit, now))
 	for i := range m.Logs {
 		log, logNumber := &m.Logs[i], uint16(i+1)
 		expiredSize := m.events.FindExpiredLandmark(logNumber, now-recordRetentionSeconds).Size
 		if expiredSize > log.ExpiredSize {
-			log.ExpiredSize = expiredSize
+			log.raiseExpiredSize(expiredSize)
 			if err := m.store.GetLog(logNumber).Batches.DeleteBefore(expiredSize); err != nil {
 				return err
 			}
-			if err := deleteRevocations(batch, logNumber, expiredSize); err != nil {
+		}
+		end := mtc.NewSerial(logNumber, log.ExpiredSize)
+		if end = min(end, cmp.Or(c.RevocationLimit, end)); end > mtc.NewSerial(logNumber, log.getRevocationStart()) {
+			log.RetainedCount = log.ExpiredSize - end.Index()
+			if err := deleteRevocations(batch, logNumber, end.Index()); err != nil {
 				return err
 			}
 		}
 	}
-	checksAllocation := evidenceRetentionSeconds != 0 // The commands of earlier versions have no retention.
-	if end := m.findExpiredSerial(now-max(rangeRetentionSeconds, evidenceRetentionSeconds), checksAllocation); end != 0 {
+	checksAllocation := c.EvidenceRetentionSeconds != 0 // The commands of earlier versions have no retention.
+	if end := m.findExpiredSerial(now-max(rangeRetentionSeconds, c.EvidenceRetentionSeconds), checksAllocation); end != 0 {
 		if err := batch.DeleteRange(makeSerialKey(0), makeSerialKey(end), nil); err != nil {
 			return err
 		}

@@ -161,7 +161,8 @@ func (m *machine) skipExpiredBatches(expiredSize uint64) error {
 	if expiredSize > log.Size {
 		return newConflict("expired size %d is beyond the log size %d", expiredSize, log.Size)
 	}
-	log.ExpiredSize, log.CertifiedSize = expiredSize, expiredSize
+	log.raiseExpiredSize(expiredSize)
+	log.CertifiedSize = expiredSize
 	return m.getCurrentStore().Batches.DeleteBefore(expiredSize)
 }
 

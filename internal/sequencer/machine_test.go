@@ -270,7 +270,7 @@ func BenchmarkSignCRLs(b *testing.B) {
 		}
 		b.Run(strconv.Itoa(count), func(b *testing.B) {
 			for b.Loop() {
-				if _, err := l.signCRLs(crlRecord{Number: 1, ThisUpdate: testTime}, revocationScope{}, nil); err != nil {
+				if _, err := l.signCRLs(crlRecord{Number: 1, ThisUpdate: testTime}, nil, nil); err != nil {
 					b.Fatal(err)
 				}
 			}

@@ -52,7 +52,7 @@ func listSerialRanges(database pebble.Reader, start, end mtc.Serial) (ranges []s
 type outcome struct {
 	sequencerapi.IndexRange
 	abandoned bool
-	// expired is true once the revocations of the entries are deleted, so that any of them may have been late.
+	// expired is true once the revocations of the entries may be deleted, so that any of them may have been late.
 	expired bool
 	revoked []mtc.Serial
 }

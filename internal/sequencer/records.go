@@ -41,6 +41,8 @@ type command struct {
 	Accounts *sequencerapi.AccountBatch
 	// DeletionLimit accompanies Landmark. Unless it is 0, nothing is deleted that is still needed at this Unix time.
 	DeletionLimit int64
+	// RevocationLimit accompanies Landmark. Unless it is 0, no revocation from this serial number on is deleted.
+	RevocationLimit mtc.Serial
 }
 
 // seal is a checkpoint that the CA key may sign once it is committed (I1).
@@ -115,6 +117,16 @@ type logState struct {
 	UnmarkedEnd uint64
 	// Recorded holds the deadline of the last entries that were restored from seal records, which the CA may not have signed.
 	Recorded recordedInterval
+	// RetainedCount is the number of entries before ExpiredSize whose revocations are not deleted.
+	RetainedCount uint64
+}
+
+// getRevocationStart returns the index below which the revocations are deleted.
+func (s *logState) getRevocationStart() uint64 { return s.ExpiredSize - s.RetainedCount }
+
+// raiseExpiredSize leaves getRevocationStart unchanged.
+func (s *logState) raiseExpiredSize(size uint64) {
+	s.ExpiredSize, s.RetainedCount = size, size-s.getRevocationStart()
 }
 
 // recordedInterval is the indexes [Start, End) with the minimum of their deadlines.

@@ -2714,13 +2714,14 @@ func (z *Location) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LogHead) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Size)
 	o = msgp.AppendBytes(o, (z.Root)[:])
 	o = msgp.AppendBytes(o, z.Checkpoint)
 	o = msgp.AppendUint64(o, z.ExpiredSize)
 	o = msgp.AppendBool(o, z.HasLostLandmarks)
+	o = msgp.AppendUint64(o, z.RetainedCount)
 	return
 }
 
@@ -2773,6 +2774,14 @@ func (z *LogHead) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RetainedCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RetainedCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2787,7 +2796,7 @@ func (z *LogHead) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LogHead) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.Checkpoint) + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.Checkpoint) + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 

@@ -58,11 +58,16 @@ type LogHead struct {
 	Size       uint64
 	Root       mtc.Hash
 	Checkpoint []byte // the note for Size with the CA's and a mirror quorum's signatures; empty at size 0
-	// Every entry below ExpiredSize has expired, so its batch record and revocation may be deleted.
+	// Every entry below ExpiredSize has expired, so its batch record may be deleted.
 	ExpiredSize uint64
 	// HasLostLandmarks means that the log gets no further landmark, because the next numbers may be in use.
 	HasLostLandmarks bool
+	// RetainedCount is the number of entries before ExpiredSize whose revocations are not deleted.
+	RetainedCount uint64
 }
+
+// GetRevocationStart returns the index below which the revocations may be deleted.
+func (h *LogHead) GetRevocationStart() uint64 { return h.ExpiredSize - h.RetainedCount }
 
 // SealedSizeRequest names a log.
 type SealedSizeRequest struct {
