@@ -17,13 +17,18 @@ import (
 	"heliotrope.example/mtca/internal/testutil"
 )
 
+const noWarmUpFlag = "--warm-up=0s"
+
 // runSimulator runs a command of mtca-sim that starts its own cluster, and decodes its JSON report.
 func runSimulator(t *testing.T, report any, arguments ...string) {
 	t.Helper()
 	program, simulator := testcluster.BuildProgram(t, "mtca"), testcluster.BuildProgram(t, "mtca-sim")
 	path := filepath.Join(t.TempDir(), "report.json")
 	command := exec.Command(simulator, append(arguments, "--program", program, "--json", path,
-		fmt.Sprint("--base-port=", testutil.ReservePorts(t)), "--rate=50", "--accounts=20", "--warm-up=1s")...)
+		fmt.Sprint("--base-port=", testutil.ReservePorts(t)), "--rate=50", "--accounts=20")...)
+	if !slices.Contains(arguments, noWarmUpFlag) {
+		command.Args = append(command.Args, "--warm-up=1s")
+	}
 	if output, err := command.CombinedOutput(); err != nil {
 		t.Fatalf("%s: %v\n%s", command, err, output)
 	}
@@ -122,10 +127,12 @@ func TestOverloadScenarios(t *testing.T) {
 				cpu = cpus[index*coresPerTest]
 			}
 			// Without a refusal, the generator's own bound would have kept the overload from the server.
-			report := runScenario(t, name, "--server-cpus", cpu, "--max-in-flight=4000").Load
-			// The examples include the warm-up, whose orders can hold that bound for the whole run.
-			if _, hasRefusal := report.Examples[load.OutcomeRefused]; !hasRefusal || report.Traffic.MissingRetryAfter > 0 {
-				t.Errorf("the first errors are %q, expected a refusal, and %d refusals lack Retry-After", report.Examples, report.Traffic.MissingRetryAfter)
+			// The orders of a warm-up, which do not count, could hold that bound for the whole run.
+			report := runScenario(t, name, "--server-cpus", cpu, "--max-in-flight=4000", noWarmUpFlag).Load
+			refusedCount := report.Orders.Outcomes[load.OutcomeRefused] + report.Flood.Outcomes[load.OutcomeRefused]
+			t.Logf("outcomes %v, of the flood %v; first errors: %q", report.Orders.Outcomes, report.Flood.Outcomes, report.Examples)
+			if refusedCount == 0 || report.Traffic.MissingRetryAfter > 0 {
+				t.Errorf("%d orders were refused, expected some, and %d without Retry-After", refusedCount, report.Traffic.MissingRetryAfter)
 			}
 		})
 	}

@@ -23,21 +23,18 @@ func TestNodeWithAWrongClockRefusesOnlyWhatDependsOnTheTime(t *testing.T) {
 		cluster := &testcluster.Cluster{Endpoints: r.Endpoints}
 		cluster.LoadBalancer.AddAddress(r.Endpoints.FrontendAddresses[0])
 		renewalURL := r.newSubscriber(0, nil).Client.Directory.RenewalInfo + "/malformed"
-		requireStatus := func(client *http.Client, url string, expected int) {
-			t.Helper()
-			var response *http.Response
-			var body []byte
-			waitForCondition(t, "the request for "+url+" is admitted", func() bool { // Admission control follows the check of the clock.
-				attempt, err := client.Get(url)
-				testutil.RequireNoError(t, err)
-				defer attempt.Body.Close()
-				response = attempt
-				body, err = io.ReadAll(attempt.Body)
-				testutil.RequireNoError(t, err)
-				return expected == http.StatusServiceUnavailable || !bytes.Contains(body, []byte("the service is overloaded"))
-			})
-			checkEqual(t, fmt.Sprintf("status of %s with the body %.200q", url, body), response.StatusCode, expected)
-			checkEqual(t, "Retry-After of "+url, response.Header.Get("Retry-After") != "", expected == http.StatusServiceUnavailable)
+		checkStatus := func(client *http.Client, url string, expected int) error {
+			response, err := client.Get(url)
+			if err != nil {
+				return err
+			}
+			defer response.Body.Close()
+			body, err := io.ReadAll(response.Body)
+			isRefusal, retryAfter := expected == http.StatusServiceUnavailable, response.Header.Get("Retry-After")
+			if response.StatusCode != expected || (retryAfter != "") != isRefusal || isRefusal && !bytes.Contains(body, []byte("clock")) {
+				return fmt.Errorf("%s has status %d, Retry-After %q and the body %.200q, expected status %d", url, response.StatusCode, retryAfter, body, expected)
+			}
+			return err
 		}
 		for _, test := range []struct {
 			node, refusedURL, servedURL string
@@ -48,15 +45,15 @@ func TestNodeWithAWrongClockRefusesOnlyWhatDependsOnTheTime(t *testing.T) {
 			{"reader-1", r.Endpoints.LogURL + "/landmarks", r.Endpoints.LogURL + "/checkpoint", http.StatusOK, http.DefaultClient},
 		} {
 			fault := r.injectFault("clock+48h", test.node)
-			requireStatus(test.client, test.refusedURL, http.StatusServiceUnavailable) // The first request after the step is refused.
-			requireStatus(test.client, test.servedURL, http.StatusOK)
+			testutil.RequireNoError(t, checkStatus(test.client, test.refusedURL, http.StatusServiceUnavailable)) // The first request after the step is refused.
+			testutil.RequireNoError(t, checkStatus(test.client, test.servedURL, http.StatusOK))
 			r.waitForReason(fault.Nodes, "48h0m0s ahead")
 			if !regexp.MustCompile(`(?m)^mtca_node_clock_offset_seconds\S* 172(799|800)\b`).MatchString(fetchMetrics(t, fault.Nodes[0])) {
 				t.Errorf("the metrics of %s lack the offset of 172800 s", test.node)
 			}
 			r.repairFaults(fault)
 			r.waitUntilIssuing()
-			requireStatus(test.client, test.refusedURL, test.usualStatus)
+			testutil.RequireNoError(t, testcluster.RetryOverloadRefusals(func() error { return checkStatus(test.client, test.refusedURL, test.usualStatus) }))
 		}
 	})
 	requireEveryPromise(t, result)

@@ -14,20 +14,7 @@ import (
 	"heliotrope.example/mtca/internal/testutil"
 )
 
-// AdviseHeap depends on how the runtime reuses addresses, which a new Go version may change.
-func TestLaterAllocationsAreAdvised(t *testing.T) {
-	if _, err := os.Stat("/sys/kernel/mm/transparent_hugepage/enabled"); err != nil {
-		t.Skipf("the kernel has no transparent huge pages: %v", err)
-	}
-	AdviseHeap()
-	object := make([]byte, 32<<20)
-	defer runtime.KeepAlive(object)
-	if flags := readMappingFlags(uintptr(unsafe.Pointer(&object[len(object)-1]))); !slices.Contains(flags, "hg") {
-		t.Errorf("the object's mapping has the flags %q, expected hg among them", flags)
-	}
-}
-
-// The runtime zeroes all of a new object if any of its pages was used before.
+// The runtime zeroes all of a new object if any of its pages was used before. This test runs first, because the peak never falls.
 func TestAdviceTouchesNoMemoryAfterACollection(t *testing.T) {
 	var before, after unix.Rusage
 	testutil.RequireNoError(t, unix.Getrusage(unix.RUSAGE_SELF, &before))
@@ -39,6 +26,19 @@ func TestAdviceTouchesNoMemoryAfterACollection(t *testing.T) {
 	testutil.RequireNoError(t, unix.Getrusage(unix.RUSAGE_SELF, &after))
 	if growthMiB := (after.Maxrss - before.Maxrss) >> 10; growthMiB > 128 {
 		t.Errorf("the peak resident memory grew by %d MiB, expected at most 128", growthMiB)
+	}
+}
+
+// AdviseHeap depends on how the runtime reuses addresses, which a new Go version may change.
+func TestLaterAllocationsAreAdvised(t *testing.T) {
+	if _, err := os.Stat("/sys/kernel/mm/transparent_hugepage/enabled"); err != nil {
+		t.Skipf("the kernel has no transparent huge pages: %v", err)
+	}
+	AdviseHeap()
+	object := make([]byte, 32<<20)
+	defer runtime.KeepAlive(object)
+	if flags := readMappingFlags(uintptr(unsafe.Pointer(&object[len(object)-1]))); !slices.Contains(flags, "hg") {
+		t.Errorf("the object's mapping has the flags %q, expected hg among them", flags)
 	}
 }
 

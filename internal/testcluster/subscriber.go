@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -123,16 +124,33 @@ func (c *Cluster) RegisterSubscriber(t testing.TB, key crypto.Signer, httpClient
 		return control.RemoveRecord(ctx, name, "TXT", value)
 	}}
 	s.Client = &acmeclient.Client{Transport: acmeclient.HTTPTransport{RoundTripper: s.httpClient.Transport, Timeout: s.httpClient.Timeout}}
+	if err := s.Client.FetchDirectory(t.Context(), c.ACMEDirectory); err != nil {
+		t.Fatal(err)
+	}
+	register := func() error {
+		_, err := s.Client.Register(t.Context(), s.Account, acme.AccountRequest{TermsOfServiceAgreed: true})
+		return err
+	}
+	if c.RetryRequests {
+		err = RetryOverloadRefusals(register)
+	} else {
+		err = register()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
 	s.Client.Retry = c.RetryRequests
-	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
-	defer cancel()
-	if err := s.Client.FetchDirectory(ctx, c.ACMEDirectory); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := s.Client.Register(ctx, s.Account, acme.AccountRequest{TermsOfServiceAgreed: true}); err != nil {
-		t.Fatal(err)
-	}
 	return s
+}
+
+// RetryOverloadRefusals repeats send up to twice, a second apart, if admission control refuses it, as it may on a busy machine.
+func RetryOverloadRefusals(send func() error) error {
+	err := send()
+	for retryCount := 0; retryCount < 2 && err != nil && strings.Contains(err.Error(), "the service is overloaded"); retryCount++ {
+		time.Sleep(time.Second)
+		err = send()
+	}
+	return err
 }
 
 // PrepareOrder returns an order for names that is ready to be finalized.

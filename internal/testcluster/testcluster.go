@@ -48,7 +48,7 @@ type Cluster struct {
 	t           testing.TB
 	flags       []string
 	hasHadFault atomic.Bool
-	// RetryRequests sets Client.Retry of new subscribers before their registration.
+	// RetryRequests sets Client.Retry of new subscribers. Their registration uses only RetryOverloadRefusals.
 	RetryRequests bool
 }
 
