@@ -16,8 +16,11 @@ const (
 	capacitySubscriberCount = maxCapacity / 2
 )
 
+// firstCertificateTimeout lets a short measurement outlast a stall of the machine.
+const firstCertificateTimeout = time.Minute
+
 // MeasureCapacity returns the certificates per second that subscribers receive when each orders again
-// as soon as it has one, during the second half of duration. It then closes their connections.
+// as soon as it has one, during the second half of duration, which is repeated while it has no certificate. It then closes their connections.
 // The caller calls it between Prepare and Run.
 func (g *Generator) MeasureCapacity(ctx context.Context, duration time.Duration) (float64, error) {
 	defer g.subscribers.Close()
@@ -45,10 +48,13 @@ func (g *Generator) MeasureCapacity(ctx context.Context, duration time.Duration)
 		return 0, err
 	}
 	issuedCount.Store(0)
-	if err := timeutil.Sleep(ctx, duration/2); err != nil {
-		return 0, err
+	var elapsed time.Duration
+	for startTime := time.Now(); elapsed == 0 || issuedCount.Load() == 0 && elapsed < firstCertificateTimeout; elapsed = time.Since(startTime) {
+		if err := timeutil.Sleep(ctx, duration/2); err != nil {
+			return 0, err
+		}
 	}
-	capacity := float64(issuedCount.Load()) / (duration / 2).Seconds()
+	capacity := float64(issuedCount.Load()) / elapsed.Seconds()
 	if capacity == 0 || capacity > maxCapacity {
 		return 0, fmt.Errorf("capacity is %.0f certificates/s, expected more than 0 and at most %d; give the servers fewer CPUs", capacity, maxCapacity)
 	}
