@@ -83,6 +83,7 @@ type activeSettings struct {
 	Settings
 	directory []byte
 	routes    []*routing.Route // for Shards
+	Readers   rpc.Caller       // the route for Settings.Readers, which it hides
 	// isSuspended is set by Suspend.
 	isSuspended bool
 }
@@ -178,8 +179,8 @@ func (f *Frontend) Reload(settings Settings) error {
 	raiseCount(&f.usedShardCount, int64(settings.OrderShardCount))
 	f.limiter.Reload(settings.Limits, settings.Frontends)
 	number := int(f.config.Number)
-	routes := f.router.Reload(settings.Shards, slices.Concat(settings.Frontends[:number], settings.Frontends[number+1:]))
-	f.settings.Store(&activeSettings{Settings: settings, routes: routes, directory: directory})
+	routes, readerRoute := f.router.Reload(settings.Shards, settings.Readers, slices.Concat(settings.Frontends[:number], settings.Frontends[number+1:]))
+	f.settings.Store(&activeSettings{Settings: settings, routes: routes, Readers: readerRoute, directory: directory})
 	return nil
 }
 

@@ -49,7 +49,7 @@ func selectDivertedShard(order *shardapi.Order, working []uint16) uint16 {
 	return working[selectOrderShard(order.Account, order.Identifiers[0], len(working))]
 }
 
-// InspectShards returns a warning for each shard in use that this frontend does not reach itself. isIsolated means that it
+// InspectShards returns a warning for each shard in use that this frontend does not reach itself, and for relayed readers. isIsolated means that it
 // reaches none of them, and none of the other frontends.
 func (f *Frontend) InspectShards() (warnings []string, isIsolated bool) {
 	isIsolated = f.limiter.IsIsolated()
@@ -63,6 +63,9 @@ func (f *Frontend) InspectShards() (warnings []string, isIsolated bool) {
 		default:
 			isIsolated = false
 		}
+	}
+	if f.router.AreReadersRelayed() {
+		warnings = append(warnings, "another frontend relays the calls to the readers")
 	}
 	return warnings, isIsolated
 }

@@ -38,19 +38,32 @@ type groupCall struct {
 	done         func([]byte, error)
 	member       int64
 	attemptCount int
+	// getFallback may be nil; see SendWithFallback.
+	getFallback func() Caller
 }
 
 // Send implements Caller.
 func (g *GroupCaller) Send(method uint16, request []byte, timeout time.Duration, done func([]byte, error)) {
-	call := &groupCall{group: g, method: method, request: request, deadline: g.loop.Monotonic() + timeout, done: done}
+	g.SendWithFallback(method, request, timeout, nil, done)
+}
+
+// SendWithFallback is Send, but calls getFallback after each failed attempt. A result other than nil takes over the request for the rest of timeout.
+func (g *GroupCaller) SendWithFallback(method uint16, request []byte, timeout time.Duration, getFallback func() Caller, done func([]byte, error)) {
+	call := &groupCall{group: g, method: method, request: request, deadline: g.loop.Monotonic() + timeout, done: done, getFallback: getFallback}
 	call.startAttempt()
 }
 
 func (c *groupCall) startAttempt() {
+	timeout := c.deadline - c.group.loop.Monotonic()
+	if c.attemptCount > 0 && c.getFallback != nil {
+		if fallback := c.getFallback(); fallback != nil {
+			fallback.Send(c.method, c.request, timeout, c.done)
+			return
+		}
+	}
 	c.attemptCount++
 	c.member = c.group.preferred.Load()
-	timeout := min(c.deadline-c.group.loop.Monotonic(), maxAttemptTimeout)
-	c.group.members[c.member].Send(c.method, c.request, timeout, c.finishAttempt)
+	c.group.members[c.member].Send(c.method, c.request, min(timeout, maxAttemptTimeout), c.finishAttempt)
 }
 
 func (c *groupCall) finishAttempt(reply []byte, err error) {

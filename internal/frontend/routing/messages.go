@@ -13,7 +13,7 @@ import (
 var relayCall = rpc.NewMethod[relayRequest, relayReply](520, "frontend.RelayCall", rpc.RoleFrontend)
 
 type relayRequest struct {
-	Shard   uint16
+	Shard   uint16 // or readersIndex
 	Method  uint16
 	Request []byte
 	Timeout time.Duration

@@ -2,11 +2,13 @@ package routing
 
 import (
 	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 )
@@ -21,7 +23,10 @@ const (
 	maxAskedFrontends = 3
 )
 
-// Route is an rpc.Caller for one shard.
+// readersIndex stands for the readers in place of a shard's index.
+const readersIndex = math.MaxUint16
+
+// Route is an rpc.Caller for one shard, or for the readers.
 type Route struct {
 	shard  uint16
 	direct atomic.Pointer[rpc.Caller]
@@ -68,19 +73,36 @@ func (r *Route) Send(method uint16, request []byte, timeout time.Duration, done 
 	switch current := r.relay.Load(); {
 	case current != nil:
 		current.Send(method, request, timeout, done)
-	case r.failureTime.Load() == nil:
-		r.getDirect().Send(method, request, timeout, done)
+	case r.failureTime.Load() == nil || r.shard == readersIndex: // A reader without a sequencer fails the probe, but serves proofs.
+		r.sendDirect(method, request, timeout, done)
 	default:
 		if r.hasLongOutage() {
 			timeout = min(timeout, downTimeout)
 		}
-		r.getDirect().Send(method, request, timeout, func(reply []byte, err error) {
-			if !errors.Is(err, rpc.ErrUnavailable) { // The shard is only slow.
+		r.sendDirect(method, request, timeout, func(reply []byte, err error) {
+			if !errors.Is(err, rpc.ErrUnavailable) && r.relay.Load() == nil { // The shard is only slow.
 				r.failureTime.Store(nil)
 			}
 			done(reply, err)
 		})
 	}
+}
+
+// sendDirect lets a relay that is found later take over the request.
+func (r *Route) sendDirect(method uint16, request []byte, timeout time.Duration, done func([]byte, error)) {
+	direct := r.getDirect()
+	if group, isGroup := direct.(*rpc.GroupCaller); isGroup {
+		group.SendWithFallback(method, request, timeout, r.getRelay, done)
+	} else {
+		direct.Send(method, request, timeout, done)
+	}
+}
+
+func (r *Route) getRelay() rpc.Caller {
+	if current := r.relay.Load(); current != nil {
+		return current
+	}
+	return nil
 }
 
 // ListDiversions returns the shard's last AccountReply.Diversions.
@@ -91,8 +113,12 @@ func (r *Route) ListDiversions() [][]uint16 {
 	return nil
 }
 
-// isAnswering makes a cheap call that only a working shard answers.
+// isAnswering makes a cheap call that only a working shard or a current reader answers.
 func (r *Route) isAnswering(shard rpc.Caller) bool {
+	if r.shard == readersIndex {
+		_, err := readerapi.ListBlockedKeys.Call(shard, &readerapi.BlockedKeysRequest{Start: math.MaxUint64}, probeTimeout)
+		return !errors.Is(err, rpc.ErrUnavailable)
+	}
 	reply, err := shardapi.GetAccount.Call(shard, &shardapi.AccountRequest{WithDiversions: true}, probeTimeout)
 	if err == nil {
 		r.lastProbe.Store(reply)

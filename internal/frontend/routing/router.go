@@ -1,6 +1,6 @@
 // Package routing keeps the failure of one shard, or of the network to it, from reaching a frontend's other requests.
-// Requests for a shard that is down fail early. Those for a shard that only this frontend cannot reach go through
-// another frontend (journal/unreachable-shard.md).
+// Requests for a shard that is down fail early. Those for a shard or the readers that only this frontend cannot reach
+// go through another frontend (journal/unreachable-shard.md).
 package routing
 
 import (
@@ -21,18 +21,22 @@ type table struct {
 }
 
 // Router watches the routes of one frontend, and relays for the others. It is safe for concurrent use.
-type Router struct{ table atomic.Pointer[table] }
+type Router struct {
+	table   atomic.Pointer[table]
+	readers Route
+}
 
 // NewRouter returns a router that answers the other frontends on mux. It needs calls of Reload and Monitor.
 func NewRouter(mux *rpc.Mux) *Router {
-	r := new(Router)
+	r := &Router{readers: Route{shard: readersIndex}}
 	r.table.Store(new(table))
 	relayCall.Handle(mux, r.handleRelay)
 	return r
 }
 
-// Reload returns a route for each of shards, which keeps its state from an earlier call. Calls must not overlap.
-func (r *Router) Reload(shards, otherFrontends []rpc.Caller) []*Route {
+// Reload returns a route for each of shards and one for readers, which keep their state from an earlier call. Calls must not overlap.
+func (r *Router) Reload(shards []rpc.Caller, readers rpc.Caller, otherFrontends []rpc.Caller) (shardRoutes []*Route, readerRoute *Route) {
+	r.readers.direct.Store(&readers)
 	previous, next := r.table.Load(), &table{otherFrontends: otherFrontends}
 	for number, shard := range shards {
 		route := &Route{shard: uint16(number)}
@@ -43,14 +47,17 @@ func (r *Router) Reload(shards, otherFrontends []rpc.Caller) []*Route {
 		next.routes = append(next.routes, route)
 	}
 	r.table.Store(next)
-	return next.routes
+	return next.routes, &r.readers
 }
 
-// Monitor probes the shards until ctx ends.
+// AreReadersRelayed is Route.IsRelayed for the readers.
+func (r *Router) AreReadersRelayed() bool { return r.readers.IsRelayed() }
+
+// Monitor probes the routes until ctx ends. The first Reload must precede it.
 func (r *Router) Monitor(ctx context.Context) {
 	for timeutil.Sleep(ctx, probeInterval) == nil {
 		current := r.table.Load()
-		for _, route := range current.routes {
+		for _, route := range append([]*Route{&r.readers}, current.routes...) {
 			if !route.isProbing.Swap(true) {
 				go func() {
 					route.probe(current.otherFrontends)
@@ -62,12 +69,14 @@ func (r *Router) Monitor(ctx context.Context) {
 }
 
 func (r *Router) handleRelay(request *relayRequest, reply func(*relayReply, error)) {
-	routes := r.table.Load().routes
-	if int(request.Shard) >= len(routes) {
+	route := &r.readers
+	if routes := r.table.Load().routes; int(request.Shard) < len(routes) {
+		route = routes[request.Shard]
+	} else if request.Shard != readersIndex || route.direct.Load() == nil {
 		reply(nil, fmt.Errorf("%w: the frontend knows no shard with the index %d", rpc.ErrUnavailable, request.Shard))
 		return
 	}
-	routes[request.Shard].getDirect().Send(request.Method, request.Request, request.Timeout, func(encoded []byte, err error) {
+	route.getDirect().Send(request.Method, request.Request, request.Timeout, func(encoded []byte, err error) {
 		reply(&relayReply{encoded}, err)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/eventloop"
+	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 )
@@ -27,10 +28,10 @@ func (l *testLink) Send(method uint16, request []byte, timeout time.Duration, do
 	rpc.LocalCaller{Mux: l.mux, Role: rpc.RoleFrontend}.Send(method, request, timeout, done)
 }
 
-// testFrontend has a route to one shard, which returns any account, and a link to one other frontend.
+// testFrontend has a route to one shard, which returns any account, one to a reader, and a link to one other frontend.
 type testFrontend struct {
-	route       *Route
-	shard, peer testLink
+	route, readerRoute  *Route
+	shard, reader, peer testLink
 }
 
 func runFrontends(t *testing.T, test func(t *testing.T, first, second *testFrontend)) {
@@ -43,11 +44,18 @@ func runFrontends(t *testing.T, test func(t *testing.T, first, second *testFront
 		shardapi.GetAccount.Handle(shard, func(_ *shardapi.AccountRequest, reply func(*shardapi.AccountReply, error)) {
 			reply(&shardapi.AccountReply{Account: &shardapi.Account{Version: 7}}, nil)
 		})
+		reader := rpc.NewMux()
+		readerapi.ListBlockedKeys.Handle(reader, func(_ *readerapi.BlockedKeysRequest, reply func(*readerapi.BlockedKeys, error)) {
+			reply(new(readerapi.BlockedKeys), nil)
+		})
 		frontends := make([]testFrontend, len(muxes))
 		for index, mux := range muxes {
 			frontend, router := &frontends[index], NewRouter(mux)
 			frontend.shard.mux, frontend.peer.mux = shard, muxes[1-index]
-			frontend.route = router.Reload([]rpc.Caller{rpc.NewGroupCaller(loop, []rpc.Caller{&frontend.shard})}, []rpc.Caller{&frontend.peer})[0]
+			frontend.reader.mux = reader
+			routes, readerRoute := router.Reload([]rpc.Caller{rpc.NewGroupCaller(loop, []rpc.Caller{&frontend.shard})},
+				rpc.NewGroupCaller(loop, []rpc.Caller{&frontend.reader}), []rpc.Caller{&frontend.peer})
+			frontend.route, frontend.readerRoute = routes[0], readerRoute
 			go router.Monitor(t.Context())
 		}
 		test(t, &frontends[0], &frontends[1])
@@ -109,5 +117,16 @@ func TestFrontendThatIsCutOffRelaysThroughAnother(t *testing.T) {
 		first.shard.isCut.Store(false)
 		synctest.Sleep(2 * probeInterval)
 		first.checkState(t, false, false)
+	})
+}
+
+func TestRequestsFromBeforeTheRelayWasFoundUseIt(t *testing.T) {
+	runFrontends(t, func(t *testing.T, first, _ *testFrontend) {
+		first.shard.isCut.Store(true)
+		first.checkCall(t, nil, probeTimeout+2*probeInterval)
+		first.reader.isCut.Store(true)
+		if _, err := readerapi.ListBlockedKeys.Call(first.readerRoute, &readerapi.BlockedKeysRequest{}, probeTimeout+2*probeInterval); err != nil {
+			t.Errorf("the call to the reader failed: %v", err)
+		}
 	})
 }

@@ -1,0 +1,20 @@
+# A frontend that was cut off made 5% of the orders late
+
+**Found by** the scenario `cut-off-frontends` at 60% of the capacity: 94.7, 94.2 and 95.4% of the orders within 10 s.
+
+**Cause.** The timeline showed two.
+
+1. Only calls to shards were relayed. A frontend without readers delivered no certificate. It stopped being ready after 20 s, which helps no open connection.
+2. A call chose its route once. Those from the second before a relay was found repeated their attempts on the broken link for 5.5 s, or 10 s for the result of
+   a validation, although new calls already succeeded.
+
+**Fix.** The readers have a route like a shard, and a relay takes over a call between two attempts. Sending a second copy through the relay was rejected: the first would go on
+trying, and could be applied after the client's next request. The route to the readers never counts as down, because a reader that has lost the sequencer fails the probe and still serves proofs.
+The rule that made such a frontend not ready is removed. It needed an answer from another frontend with a current reader, and that one now relays.
+
+The scenario then gave 100%, with a slowest order of 4.3 s.
+
+**Cost.** Four more small calls a second from each frontend to a reader. No message changed: the readers are the shard index 65,535. A frontend of 58bd425 does not relay, so beside only
+those a frontend without readers stays ready. Calls to the sequencer are not relayed, so a frontend that is cut off from it answers 503 to revocations, key changes and deactivations.
+
+**Tests.** `TestRequestsFromBeforeTheRelayWasFoundUseIt`, `TestFrontendWithoutReadersDeliversThroughAnother`.
