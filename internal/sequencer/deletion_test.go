@@ -12,6 +12,7 @@ import (
 	"heliotrope.example/mtca/internal/sequencer"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
+	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/verify"
 )
@@ -79,6 +80,11 @@ func (c *deletionCluster) hasRevocation() bool {
 	return waitForStatus(c.Cluster, c.revoked.Serial, 0).Revoked
 }
 
+func (c *deletionCluster) getExpiredSize() uint64 {
+	head := testutil.Must(sequencerapi.GetHead.Call(c.Dial(rpc.RoleReader, c.Replicas...), &sequencerapi.HeadRequest{}, sequencertest.Timeout))
+	return head.Logs[0].ExpiredSize
+}
+
 // checkRevocationAfterCorrection requires the right status of both certificates from every source.
 func (c *deletionCluster) checkRevocationAfterCorrection() {
 	crl, list := c.correctClocks()
@@ -120,8 +126,8 @@ func TestRestoreAfterClocksWereAheadKeepsRevocations(t *testing.T) {
 // Certificates that were issued under clocks that stay ahead for longer than a lifetime become valid again.
 func TestCRLRejectsCertificatesWhoseRevocationsAreDeleted(t *testing.T) {
 	c := startDeletionCluster(t)
-	if c.allocateLandmarks(listIntervals(19)...); c.hasRevocation() {
-		t.Fatal("the revocation is kept after 9.5 days with a landmark in each interval")
+	if c.allocateLandmarks(listIntervals(22)...); c.hasRevocation() {
+		t.Fatal("the revocation is kept after 11 days with a landmark in each interval")
 	}
 	if crl, _ := c.waitForCurrentCRL(); len(testutil.Must(verify.FindRevokedRanges(crl))) > 0 {
 		t.Error("the CRL has a range although no clock was set back")
@@ -148,11 +154,20 @@ func TestReplicasDeleteAlikeDuringAnUpgrade(t *testing.T) {
 func TestClocksThatAreAheadForADayDeleteNothing(t *testing.T) {
 	c := startDeletionCluster(t)
 	c.allocateLandmarks(10*day, deletionInterval)
-	head := testutil.Must(sequencerapi.GetHead.Call(c.Dial(rpc.RoleReader, c.Replicas...), &sequencerapi.HeadRequest{}, sequencertest.Timeout))
-	if size := head.Logs[0].ExpiredSize; size != 0 {
+	if size := c.getExpiredSize(); size != 0 {
 		t.Errorf("the expired size is %d, expected 0", size)
 	}
 	c.checkRevocationAfterCorrection()
+}
+
+func TestBatchRecordsOutlastTheirOrders(t *testing.T) {
+	c := startDeletionCluster(t)
+	if c.allocateLandmarks(listIntervals(int(shardapi.OrderRetention / deletionInterval))...); c.getExpiredSize() != 0 {
+		t.Fatal("batch records have expired 10 days after their orders")
+	}
+	if c.allocateLandmarks(listIntervals(2)...); c.getExpiredSize() == 0 {
+		t.Error("no batch record has expired after 11 days")
+	}
 }
 
 func TestKnownIssueClocksThatStayAheadDeleteBatchRecords(t *testing.T) {

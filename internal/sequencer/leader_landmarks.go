@@ -14,6 +14,10 @@ import (
 // below the age at which records expire, so it does not delay a CA that has a landmark in each interval.
 const minRevocationAge = maxLifetimeSeconds*time.Second + 36*time.Hour
 
+// minDeletionDelay extends a lifetime and recordRetentionSeconds beyond shardapi.OrderRetention, because a download needs its
+// batch record. The leader applies it, so that replicas of all versions share recordRetentionSeconds.
+const minDeletionDelay = 25 * time.Hour
+
 // advanceLandmarks allocates at most one landmark per interval of the wall clock, and none without
 // new certified entries (draft-ietf-plants-merkle-tree-certs-09, Section 6.4.2).
 func (l *leader) advanceLandmarks() {
@@ -65,7 +69,7 @@ func (l *leader) computeDeletionLimit(now time.Time) time.Time {
 			remainingCount -= count
 		}
 	}
-	return now.Add(-min(max(now.Sub(confirmedTime)-recordRetentionSeconds*time.Second, 0), l.config.MaxDeletionDelay))
+	return now.Add(-min(max(now.Sub(confirmedTime)-recordRetentionSeconds*time.Second, minDeletionDelay), l.config.MaxDeletionDelay))
 }
 
 // computeRevocationLimit returns the end of the last landmark that is minRevocationAge older than now, in Unix nanoseconds,
