@@ -17,6 +17,10 @@ Counting in the shards would lose nothing when both owners crash. It was rejecte
 of 1,296 µs of CPU per certificate, which is within the noise, and a p50 of 0.40 instead of 0.37 s. The table takes 48 instead of 36 MiB. A frontend that stops
 responding delays the requests that ask it by up to 1 s. During an upgrade, frontends of the two versions count separately.
 
+**What remains.** Frontends that cannot reach each other count separately (`TestKnownIssuePartitionedFrontendsCountSeparately`). Among frontends alone that cannot be fixed: one frontend
+suffices for progress, and cannot tell dead peers from peers that are cut off and spend the same allowance. It must either grant the allowance or refuse requests below the limit.
+Only a majority can decide, which means the counting in the shards above. That was not built: besides its writes, it makes each order depend on three more shards. With k sides, a subject gets at most k times its limit.
+
 **Tests.** `TestConcurrentRequestsDoNotPassALimit`, `TestRateLimitsHoldWhileFrontendsRestartAndStop`, `TestCountsSurviveTheLossOfOneFrontendAtATime`,
 `TestFrontendThatWasCutOffLearnsTheMissedCounts`, `TestEventsInProgressHoldTheAllowance`, `TestChangedLimitKeepsTheCounts`,
 `TestRateLimitsHoldAfterARestartOfAllFrontends`.

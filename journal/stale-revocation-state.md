@@ -23,3 +23,13 @@ revocation takes one more round trip among the replicas, and a reader writes eac
 Within the limits an answer can still be stale. In a recorded history with 61 faults, an isolated frontend let a blocked key read its account 4 times
 in 1,666, and 3 of 1,278 renewal windows ignored a revocation from about 4 s before. Closing that gap needs either the leader for each request, which ends
 renewal information in every election, or a revocation that waits out the lease of each silent reader and frontend. Neither was built.
+
+For blocked keys, each way to close it gives up another promise (`TestKnownIssueBlockedKeyWorksWhileAFrontendLags`). A frontend that is cut off sees the same as in an outage of the sequencer.
+
+| Option, on paper | What it ends |
+|---|---|
+| Every request asks the sequencer | Downloads during its outage, and orders during its elections |
+| The revocation waits out the frontends' leases | The same downloads once the lease ends, and with a lease of 20 s the response within 6 s |
+| The revocation also writes the block to the shards of the key and of its account | The acknowledgment of a key compromise while a shard is down. If it skips a silent shard, the gap stays. |
+
+The gap concerns only a certificate's key that later became an account's key, since no account's key is certified. The sequencer itself refuses a certificate for a blocked key.

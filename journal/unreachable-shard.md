@@ -12,6 +12,11 @@ authorizations and renewals. The status warns of both cases, and a frontend that
 **Cost.** An order that avoids its shard neither reuses that shard's authorizations nor offers its own to later orders.
 A recorded history with 39 faults had 17 such extra validations among 1,314 reusable authorizations.
 
+The first release promised that reuse without exception, and kept the promise by refusing the order. No design gives both. An authorization is stored on one shard, and only that shard
+knows whether it has been deactivated since, through a frontend that still reaches it. After the outage, a third order cannot join the first two either: with the names {a, b} on one shard and {a, c}
+on the other, no shard has all of {a, b, c}, and a finalization checks its authorizations in the command that commits it. Another validation is the smaller harm than a refused order, so
+the diversion stays (`TestKnownIssueDivertedOrderReusesNoAuthorization`).
+
 **What remains.** Accounts on the stopped shard cannot order. And since [a finalization reads the key's shard](account-key-certified.md), half of the remaining
 finalizations get 503 if one of two shards is down, until the client tries another key. With clients that keep their key, the share of orders that complete is
 thus no higher than before. Only a second copy of the key index could change that, and every registration would have to wait for it.

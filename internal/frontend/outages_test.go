@@ -167,3 +167,17 @@ func TestCertificateIsCountedAfterItsRepliesWereLost(t *testing.T) {
 		return nil
 	})
 }
+
+func TestKnownIssueDivertedOrderReusesNoAuthorization(t *testing.T) {
+	node := startLoneNode(t, 2, func(*quota.Limits) {})
+	owner := node.registerAccount(generateKey())
+	name := node.findName(owner, "a", 1)
+	node.prepareOrder(owner, name)
+	node.setSecondShard(unavailableCaller{})
+	node.waitForSecondShard(true)
+	var violation error
+	if order := node.createOrder(owner, newOrderRequest(name)); order.Status != acme.StatusReady {
+		violation = fmt.Errorf("the second order is %s", order.Status)
+	}
+	testutil.ExpectFailure(t, violation, "is pending")
+}
