@@ -24,7 +24,7 @@ var (
 	ErrUnavailable = errors.New("no DNS resolver is available")
 
 	errTimeout       = errors.New("the query timed out; check the domain's name servers")
-	errNoRecursion   = fmt.Errorf("%w: the resolver is down, overloaded or cannot reach the root name servers", ErrUnavailable)
+	errNoRecursion   = fmt.Errorf("%w: the resolver is down, overloaded or cannot reach the root or top-level name servers", ErrUnavailable)
 	errNoTCPResponse = fmt.Errorf("%w over TCP", ErrUnavailable)
 )
 

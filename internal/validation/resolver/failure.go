@@ -45,7 +45,7 @@ func (b *batch) failLookup(lookup *Lookup, servers []string) {
 		if rankFailure(err) < rankFailure(result) {
 			continue
 		}
-		if !b.isProbe && !errors.Is(err, ErrUnavailable) && b.client.monitors[server].isCauseOf(err) {
+		if !b.isProbe && !errors.Is(err, ErrUnavailable) && b.client.monitors[server].isCauseOf(lookup.question.Name, err) {
 			err = errNoRecursion
 		}
 		if rankFailure(err) >= rankFailure(result) {

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,8 @@ const (
 	// recursionProbeInterval is the least time between two recursion probes of one resolver.
 	recursionProbeInterval = 100 * time.Millisecond
 	recursionProbeTimeout  = 2 * time.Second
+	// failedKeyTTL is how long Unbound answers SERVFAIL for a zone whose DNSSEC keys it could not fetch. No setting changes it.
+	failedKeyTTL = time.Minute
 )
 
 // newLocalQuestion returns a question that a resolver answers or refuses without a recursion (RFC 6761, Section 6.3).
@@ -35,6 +38,7 @@ type recursionMonitor struct {
 	probeStart  time.Time     // of the latest probe
 	probeDone   chan struct{} // closed when all probes so far have their results
 	lastFailure time.Time
+	lastOutage  time.Time // the latest failure that followed another one within the timeout of a lookup
 }
 
 // startProbe returns a channel that is closed when a probe that started just now, and each earlier one, has its result.
@@ -55,10 +59,9 @@ func (m *recursionMonitor) startProbe() <-chan struct{} {
 	return m.probeDone
 }
 
-// runProbe sends its queries once, because a retransmission would hide a dropped one.
-func (m *recursionMonitor) runProbe() {
-	root, random := newLookup(newRootQuestion()), newLookup(Question{Name: "mtca-probe-" + rand.Text(), Type: TypeA})
-	probe := &batch{client: m.client, servers: []string{m.server}, lookups: []*Lookup{root, random, newLookup(newLocalQuestion())}, isProbe: true}
+// runLookups sends each query once, because a retransmission would hide a dropped one.
+func (m *recursionMonitor) runLookups(lookups ...*Lookup) {
+	probe := &batch{client: m.client, servers: []string{m.server}, lookups: lookups, isProbe: true}
 	probe.ctx, probe.cancel = context.WithTimeout(m.client.ctx, recursionProbeTimeout)
 	defer probe.cancel()
 	probe.exchangeUDP(m.server)
@@ -69,12 +72,21 @@ func (m *recursionMonitor) runProbe() {
 		}
 		<-lookup.done
 	}
+}
+
+func (m *recursionMonitor) runProbe() {
+	root, random := newLookup(newRootQuestion()), newLookup(Question{Name: "mtca-probe-" + rand.Text(), Type: TypeA})
+	lookups := []*Lookup{root, random, newLookup(newLocalQuestion())}
+	m.runLookups(lookups...)
 	if root.err == nil {
 		m.reachesRoot.Store(true)
 	}
-	if random.err != nil && m.reachesRoot.Load() || !slices.ContainsFunc(probe.lookups, hasProbeResponse) {
+	if random.err != nil && m.reachesRoot.Load() || !slices.ContainsFunc(lookups, hasProbeResponse) {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
+		if time.Since(m.lastFailure) < m.client.timeout {
+			m.lastOutage = time.Now()
+		}
 		m.lastFailure = time.Now()
 	}
 }
@@ -84,14 +96,20 @@ func hasProbeResponse(lookup *Lookup) bool {
 	return !errors.Is(lookup.err, errTimeout) && !errors.Is(lookup.err, ErrUnavailable)
 }
 
-// isCauseOf reports whether a fault of the resolver explains err, with which a lookup has just failed there. One failed
+// isCauseOf reports whether a fault of the resolver explains err, with which a lookup of name has just failed there. One failed
 // probe within the timeout of a lookup suffices, because an overloaded resolver drops only some queries.
-func (m *recursionMonitor) isCauseOf(err error) bool {
+func (m *recursionMonitor) isCauseOf(name string, err error) bool {
 	if errors.Is(err, ErrRefused) && !m.reachesRoot.Load() {
 		return false // An isolated resolver refuses the names outside its zones.
 	}
-	<-m.startProbe()
+	probeDone := m.startProbe()
+	// No subscriber controls a top-level domain, and the resolver does not cache that it has no CAA records.
+	topLevel := newLookup(Question{Name: name[strings.LastIndexByte(name, '.')+1:], Type: TypeCAA})
+	m.runLookups(topLevel)
+	<-probeDone
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return time.Since(m.lastFailure) < m.client.timeout
+	mayBeCached := errors.Is(err, errServerFailure) && time.Since(m.lastOutage) < m.client.timeout+failedKeyTTL
+	failsAtTopLevel := errors.Is(topLevel.err, errServerFailure) || !hasProbeResponse(topLevel)
+	return time.Since(m.lastFailure) < m.client.timeout || m.reachesRoot.Load() && (mayBeCached || failsAtTopLevel)
 }

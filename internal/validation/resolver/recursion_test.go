@@ -21,10 +21,14 @@ func startCodeServer(t *testing.T, rootCode, probeCode, otherCode int) (address 
 		} else if strings.Count(name, ".") == 1 {
 			code = probeCode
 		}
-		if code != noResponse {
-			_ = writer.WriteMsg((&dns.Msg{MsgHdr: dns.MsgHdr{RecursionAvailable: true}}).SetRcode(query, code))
-		}
+		writeCode(writer, query, code)
 	})
+}
+
+func writeCode(writer dns.ResponseWriter, query *dns.Msg, code int) {
+	if code != noResponse {
+		_ = writer.WriteMsg((&dns.Msg{MsgHdr: dns.MsgHdr{RecursionAvailable: true}}).SetRcode(query, code))
+	}
 }
 
 func TestFailingRecursionDiffersFromFailingDomain(t *testing.T) {
@@ -64,4 +68,55 @@ func TestQueryIsRepeatedAfterOneServerFailure(t *testing.T) {
 			_ = writer.WriteMsg(new(dns.Msg).SetRcode(query, dns.RcodeServerFailure))
 		}
 	})))
+}
+
+func TestFailingTopLevelDomainIsALocalFailure(t *testing.T) {
+	for name, code := range map[string]int{"SERVFAIL": dns.RcodeServerFailure, "timeout": noResponse} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			client := newClient(t, 3*time.Second, startServer(t, func(writer dns.ResponseWriter, query *dns.Msg) {
+				if !dns.IsSubDomain("org.", query.Question[0].Name) {
+					writeCode(writer, query, dns.RcodeSuccess)
+				} else {
+					writeCode(writer, query, code)
+				}
+			}))
+			for _, name := range []string{"www.example.org", "org"} {
+				if _, err := client.Start(Question{Name: name, Type: TypeCAA}).Wait(t.Context()); !errors.Is(err, ErrUnavailable) {
+					t.Errorf("%s: error %v, expected %v", name, err, ErrUnavailable)
+				}
+			}
+		})
+	}
+}
+
+func TestServerFailureIsLocalWhileAFailedKeyMayBeCached(t *testing.T) {
+	var hasUplink atomic.Bool
+	address := startServer(t, func(writer dns.ResponseWriter, query *dns.Msg) {
+		if name := query.Question[0].Name; name == "." || hasUplink.Load() && dns.CountLabel(name) == 1 {
+			writeCode(writer, query, dns.RcodeSuccess)
+		} else {
+			writeCode(writer, query, dns.RcodeServerFailure)
+		}
+	})
+	client := newClient(t, time.Hour, address)
+	monitor := client.monitors[address]
+	requireError := func(expected error) {
+		t.Helper()
+		if _, err := client.Start(testQuestion).Wait(t.Context()); !errors.Is(err, expected) {
+			t.Fatalf("error %v, expected %v", err, expected)
+		}
+	}
+	advanceTime := func(duration time.Duration) {
+		monitor.mutex.Lock()
+		defer monitor.mutex.Unlock()
+		monitor.lastFailure, monitor.lastOutage = monitor.lastFailure.Add(-duration), monitor.lastOutage.Add(-duration)
+	}
+	requireError(ErrUnavailable)
+	requireError(ErrUnavailable)
+	hasUplink.Store(true)
+	advanceTime(time.Hour)
+	requireError(ErrUnavailable)
+	advanceTime(time.Minute)
+	requireError(errServerFailure)
 }
