@@ -204,23 +204,38 @@ func TestRestoreWithEmptyReadersNeedsConfirmation(t *testing.T) {
 }
 
 func TestRestoreDoesNotReuseARevokedIndex(t *testing.T) {
-	var filter submissionFilter
-	cluster, shard := startCluster(t, filter.getOptions(loseSealRecords))
-	first := shard.Issue(1)[0]
-	rollBack := backUp(cluster.Replicas...)
-	cluster.WaitForLeader()
-	sequencertest.StopNodes(cluster.Mirrors...)
-	filter.isBlocking.Store(true) // A request in flight could otherwise reach a restarted mirror.
-	lost := shard.Finalize(1)
-	shard.Submit(lost)
-	waitForStatus(cluster, first.Serial, revoke(t, cluster, sequencerapi.RevokeRequest{Serial: first.Serial + 1}).NextEvent)
-	filter.stopBlocking(cluster)
-	rollBack()
-	sequencertest.StartNodes(cluster.Mirrors...)
-	restoreLog(t, cluster, "landmarks or revocations")
-	shard.Submit(lost)
-	shard.AwaitCertified(lost)
-	checkConsecutive(t, lost, first.Serial+2)
+	for name, hasRecord := range map[string]bool{"with a seal record": true, "without a seal record": false} {
+		t.Run(name, func(t *testing.T) {
+			var filter submissionFilter
+			steps := []func(*sequencer.Config){filter.wrapMirrors}
+			if !hasRecord {
+				steps = append(steps, loseSealRecords)
+			}
+			cluster, shard := startCluster(t, combineOptions(steps))
+			first := shard.Issue(1)[0]
+			rollBack := backUp(cluster.Replicas...)
+			cluster.WaitForLeader()
+			sequencertest.StopNodes(cluster.Mirrors...)
+			filter.isBlocking.Store(true) // A request in flight could otherwise reach a restarted mirror.
+			lost, revoked := shard.Finalize(1), first.Serial+1
+			shard.Submit(lost)
+			waitForStatus(cluster, first.Serial, revoke(t, cluster, sequencerapi.RevokeRequest{Serial: revoked}).NextEvent)
+			cluster.WaitUntil("a reader has the record", func() bool { return !hasRecord || hasSealRecord(cluster, 2) })
+			filter.stopBlocking(cluster)
+			rollBack()
+			sequencertest.StartNodes(cluster.Mirrors...)
+			restoreLog(t, cluster, "landmarks or revocations")
+			checkConsecutive(t, cluster.NewShard(1).Issue(1), revoked+1)
+			shard.Submit(lost)
+			shard.AwaitCertified(lost)
+			if !hasRecord {
+				checkConsecutive(t, lost, revoked+2)
+				return
+			}
+			checkConsecutive(t, lost, revoked)
+			waitForCRLEntry(t, cluster, lost[0])
+		})
+	}
 }
 
 func TestAbandonDoesNotAssumeThatTheNextLogIsUnused(t *testing.T) {

@@ -52,12 +52,13 @@ type filteredTransport struct {
 }
 
 func (f *submissionFilter) getOptions(others ...func(*sequencer.Config)) sequencertest.Options {
-	return combineOptions(append(others, func(config *sequencer.Config) {
-		config.Limits.MaxRoundDuration = sequencertest.Timeout
-		for i, mirror := range config.Mirrors {
-			config.Mirrors[i].Transport, config.Mirrors[i].MonitoringTransport = filteredTransport{mirror.Transport, f}, mirror.Transport
-		}
-	}))
+	return combineOptions(append(others, f.wrapMirrors, func(config *sequencer.Config) { config.Limits.MaxRoundDuration = sequencertest.Timeout }))
+}
+
+func (f *submissionFilter) wrapMirrors(config *sequencer.Config) {
+	for i, mirror := range config.Mirrors {
+		config.Mirrors[i].Transport, config.Mirrors[i].MonitoringTransport = filteredTransport{mirror.Transport, f}, mirror.Transport
+	}
 }
 
 func combineOptions(steps []func(*sequencer.Config)) sequencertest.Options {

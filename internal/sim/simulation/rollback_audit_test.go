@@ -111,13 +111,12 @@ func (a *rollbackAuditor) observeMirrors() {
 	}
 }
 
-// hasLostSeal reports whether a replica has a seal that the CA has never signed, or that was lost together with its records.
+// hasLostSeal reports whether the leader's seal conflicts with a checkpoint that the CA has signed.
 func (a *rollbackAuditor) hasLostSeal() bool {
-	return slices.ContainsFunc(a.sequencers.nodes, func(n *node) bool {
-		size, root, _ := n.sequencer.GetSeal()
-		leaves := a.signedTrees[root]
-		return size > 0 && (leaves == nil || !areConsistent(leaves, a.signedLeaves[n.sequencer.Status().LogNumber]))
-	})
+	leader := a.sequencers.findLeader().sequencer
+	size, _, _ := leader.GetSeal()
+	logNumber := leader.Status().LogNumber
+	return !areConsistent(requireValue(leader.Store().GetLog(logNumber).Tiles.ReadLeafHashes(0, size)), a.signedLeaves[logNumber])
 }
 
 // entrySource acts as a shard.

@@ -121,6 +121,7 @@ type rollbackRun struct {
 	backups  []map[*node]*simenv.Disk
 	// absentUntil is when the last stopped node returns.
 	absentUntil time.Duration
+	startTimes  map[*simenv.Machine]time.Duration // of the stopped machines
 	httpMutex   sync.Mutex
 	// losesSealRecords erases the reader's seal records with each loss. Only what a stable mirror holds then binds the CA.
 	losesSealRecords bool
@@ -130,7 +131,7 @@ func startRollbackRun(c *cluster) *rollbackRun {
 	selected := drawShape(c.Random)
 	selected.shardReplicaCount, selected.trustsClocks = 0, true
 	selected.laterLogCount, selected.readerNames = mtc.DefaultMaxLogNumber-1, []string{rollbackReaderName}
-	r := &rollbackRun{rollbackAuditor: startRollbackAuditor(c, selected)}
+	r := &rollbackRun{rollbackAuditor: startRollbackAuditor(c, selected), startTimes: make(map[*simenv.Machine]time.Duration)}
 	r.connectOperator()
 	r.Network = simenv.NetworkConditions{Latency: r.Network.Latency, MaxDelay: maxMessageDelay, DelayProbability: 0.2 * r.Random.Float64()}
 	r.recoverSequencer()
@@ -202,12 +203,17 @@ func (r *rollbackRun) RoundTrip(request *http.Request) (*http.Response, error) {
 	return response, nil
 }
 
-// stopFor starts machine again after a random part of limit.
+// stopFor starts machine again after a random part of limit. Of overlapping stops, the one that ends last counts.
 func (r *rollbackRun) stopFor(machine *simenv.Machine, limit time.Duration) {
 	machine.Kill()
 	absence := r.DrawDuration(limit)
 	r.absentUntil = max(r.absentUntil, r.Elapsed()+absence)
-	r.After(absence, machine.Start)
+	r.startTimes[machine] = max(r.startTimes[machine], r.Elapsed()+absence)
+	r.After(absence, func() {
+		if r.Elapsed() >= r.startTimes[machine] {
+			machine.Start()
+		}
+	})
 }
 
 // runNormally takes backups between ordinary faults and moves to the next log.
@@ -410,6 +416,7 @@ func (r *rollbackRun) endHalt(status sequencer.Status, restoredLogs map[uint16]b
 		_, err := r.operator.CloseLog(context.Background(), &sequenceradmin.NextLogRequest{LogNumber: status.LogNumber, Abandon: true})
 		return err
 	}
+	hasLostSeal := r.hasLostSeal()
 	if r.DrawChance(0.2) { // The command is interrupted.
 		if leader := r.sequencers.findLeader(); leader != nil {
 			r.After(r.DrawDuration(30*time.Millisecond), func() { r.stopFor(leader.Machine, time.Second) })
@@ -429,7 +436,7 @@ func (r *rollbackRun) endHalt(status sequencer.Status, restoredLogs map[uint16]b
 		return abandon()
 	case strings.Contains(err.Error(), "forked"):
 		// A backup of an earlier history may hold a seal of which no other node knows.
-		if !r.hasLostSeal() {
+		if !hasLostSeal {
 			r.report("restore", "%v", err)
 		}
 		r.hasAcceptedLoss = true
