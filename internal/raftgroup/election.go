@@ -112,6 +112,11 @@ func (s *session) stepPeerMessage(m *raftpb.Message) {
 		if s.winsTieAgainst(m) {
 			return
 		}
+	case raftpb.MsgAppResp:
+		// It answers a message of an earlier term. Raft would take it for an acknowledgment of index 0, and send a snapshot.
+		if m.GetIndex() == 0 && !m.GetReject() && m.GetTerm() == s.leaderTerm {
+			return
+		}
 	case raftpb.MsgHeartbeatResp:
 		s.log.readsOneEntry = s.isProbing(m.GetFrom()) // send discards the entries of a probe.
 	default:

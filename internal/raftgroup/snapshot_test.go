@@ -244,3 +244,27 @@ func TestDamagedEntryInTransitIsDropped(t *testing.T) {
 		data[bit/8] ^= 1 << (bit % 8)
 	}
 }
+
+func TestAnswerToAnEarlierTermCausesNoSnapshot(t *testing.T) {
+	g := startTestGroup(t, 3)
+	leader, followers := g.splitRoles()
+	slow, term := followers[0], leader.replica.Status().Term
+	var delayed []func()
+	g.Network.Intercept = func(from, to string, deliver func()) bool {
+		isDelayed := from == leader.Name && to == slow.Name && leader.replica.session.leaderTerm != 0
+		if isDelayed && leader.replica.session.leaderTerm == term {
+			delayed = append(delayed, deliver)
+		}
+		return isDelayed
+	}
+	g.commit(1)
+	followers[1].restartWithDisk(followers[1].Disk)
+	g.waitUntil(time.Second, "the leader is elected again", func() bool { return leader.list.leader && leader.replica.Status().Term > term })
+	state := slow.replica.ShareState()
+	delayed[0]()
+	g.Run(10 * time.Millisecond)
+	g.Network.Intercept = nil
+	if g.checkConvergence(); slow.replica.ShareState() != state {
+		t.Errorf("%s installed a snapshot, although the leader has the whole log", slow.Name)
+	}
+}

@@ -15,7 +15,7 @@ import (
 // restart rule has kept that command in the group. A new leader then needs no other evidence.
 type continuity struct {
 	// isContinuous means that the replica was at its floor under a leader that had verified the
-	// history, and has not loaded its disk since.
+	// history, and has not reopened its disk since.
 	isContinuous bool
 	// isLossSuspected follows a halt or an override, which continuous peers may not have applied yet.
 	isLossSuspected bool

@@ -21,10 +21,14 @@ type raftAdapter struct{ *Sequencer }
 
 func (a raftAdapter) Load(database pebble.Reader) error {
 	a.cancelDownload()
-	a.resetContinuity(a.continuity.isLossSuspected)
+	previous := a.machine.state
 	err := a.openStore()
 	if err == nil {
 		err = a.machine.load(database)
+	}
+	// A snapshot keeps the continuity if applying its commands would. The end of each halt sets ClaimDeadline.
+	if err != nil || !a.replica.IsStateExtended() || a.machine.HaltReason != "" || a.machine.ClaimDeadline != previous.ClaimDeadline {
+		a.resetContinuity(a.continuity.isLossSuspected)
 	}
 	a.loaded = err == nil
 	return classifyStoreError(err)
