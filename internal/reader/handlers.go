@@ -23,9 +23,9 @@ const maxListedKeys = 1 << 16
 var errCatchingUp = fmt.Errorf("%w: the reader is catching up", rpc.ErrUnavailable)
 
 func (r *Reader) registerHandlers(mux *rpc.Mux) {
-	handleSerial(r, mux, readerapi.Prove, r.proofWaiters, r.proofJobs, (*view).proveInclusion)
-	handleSerial(r, mux, readerapi.GetBatch, r.proofWaiters, r.proofJobs, (*view).readBatch)
-	handleSerial(r, mux, readerapi.ProveLandmark, r.lookupWaiters, r.lookupJobs, func(v *view, serial mtc.Serial) (*readerapi.LandmarkProof, error) {
+	handleSerial(r, mux, readerapi.Prove, r.proofWaiters, r.proofJobs, true, (*view).proveInclusion)
+	handleSerial(r, mux, readerapi.GetBatch, r.proofWaiters, r.proofJobs, false, (*view).readBatch)
+	handleSerial(r, mux, readerapi.ProveLandmark, r.lookupWaiters, r.lookupJobs, true, func(v *view, serial mtc.Serial) (*readerapi.LandmarkProof, error) {
 		return v.proveLandmark(serial, r.config.Loop.Now())
 	})
 	readerapi.GetStatus.Handle(mux, r.handleGetStatus)
@@ -59,6 +59,19 @@ func (r *Reader) runJobs(jobs <-chan func()) {
 			return
 		}
 	}
+}
+
+// selectQueue keeps a read that may wait for the archive out of localJobs.
+func (r *Reader) selectQueue(localJobs chan<- func(), isArchived bool) chan<- func() {
+	if isArchived {
+		return r.archiveJobs
+	}
+	return localJobs
+}
+
+func (v *view) isArchived(serial mtc.Serial) bool {
+	tiles := v.logs[serial.LogNumber()-1].Tiles
+	return serial.Index() < tiles.FirstLocalIndex() && serial.Index() >= tiles.MinimumIndex()
 }
 
 // enqueueRead replies with the result of read, which may block on the disk. Except for expired data, a
@@ -111,7 +124,7 @@ func (r *Reader) waitForView(waiters *longpoll.Queue, isCurrent func(*view) bool
 // handleSerial registers a method that reads about one certified entry. The frontend may know of the
 // entry a moment before the reader does.
 func handleSerial[Reply any](r *Reader, mux *rpc.Mux, method *rpc.Method[readerapi.SerialRequest, Reply],
-	waiters *longpoll.Queue, jobs chan<- func(), read func(*view, mtc.Serial) (*Reply, error),
+	waiters *longpoll.Queue, jobs chan<- func(), readsTiles bool, read func(*view, mtc.Serial) (*Reply, error),
 ) {
 	method.Handle(mux, func(request *readerapi.SerialRequest, reply func(*Reply, error)) {
 		r.waitForView(waiters, func(v *view) bool { return v.hasSerial(request.Serial) }, func(v *view) {
@@ -119,7 +132,7 @@ func handleSerial[Reply any](r *Reader, mux *rpc.Mux, method *rpc.Method[readera
 				reply(nil, fmt.Errorf("%w: the reader has not reached %s", rpc.ErrUnavailable, request.Serial.Describe()))
 				return
 			}
-			enqueueRead(jobs, reply, func() (*Reply, error) { return read(v, request.Serial) })
+			enqueueRead(r.selectQueue(jobs, readsTiles && v.isArchived(request.Serial)), reply, func() (*Reply, error) { return read(v, request.Serial) })
 		})
 	})
 }
@@ -164,7 +177,8 @@ func (r *Reader) handleGetStatus(request *readerapi.StatusRequest, reply func(*r
 			_, err := r.checkViewAge()
 			reply(&readerapi.SerialStatus{}, err)
 		default:
-			enqueueRead(r.lookupJobs, reply, func() (*readerapi.SerialStatus, error) { return r.readStatus(v, serial) })
+			mayReadTiles := v.events.FindRenewalWindow(serial, math.MaxInt64) != nil
+			enqueueRead(r.selectQueue(r.lookupJobs, mayReadTiles && v.isArchived(serial)), reply, func() (*readerapi.SerialStatus, error) { return r.readStatus(v, serial) })
 		}
 	})
 }

@@ -43,7 +43,7 @@ func (r *Reader) handleLookUp(request *readerapi.SerialRequest, reply func(*read
 			case !v.ready:
 				reply(nil, errCatchingUp)
 			case v.hasSerial(serial):
-				enqueueRead(r.lookupJobs, reply, func() (*readerapi.EntryReport, error) { return r.buildEntryReport(v, serial, isCurrent(v)) })
+				enqueueRead(r.selectQueue(r.lookupJobs, v.isArchived(serial)), reply, func() (*readerapi.EntryReport, error) { return r.buildEntryReport(v, serial, isCurrent(v)) })
 			default:
 				reply(&readerapi.EntryReport{IsCurrent: isCurrent(v)}, nil)
 			}
@@ -58,7 +58,7 @@ func (r *Reader) handleGetEntry(request *readerapi.SerialRequest, reply func(*re
 	case !v.hasSerial(serial):
 		reply(&readerapi.EntryReport{}, nil)
 	default:
-		enqueueRead(r.lookupJobs, reply, func() (*readerapi.EntryReport, error) {
+		enqueueRead(r.selectQueue(r.lookupJobs, v.isArchived(serial)), reply, func() (*readerapi.EntryReport, error) {
 			entries, err := v.logs[serial.LogNumber()-1].Tiles.ReadEntries(serial.Index(), serial.Index()+1)
 			if err != nil {
 				return nil, err

@@ -68,7 +68,7 @@ type Reader struct {
 
 	// Proofs for issuance have their own queue and workers, so that no other request delays them.
 	proofWaiters, lookupWaiters, keyWaiters *longpoll.Queue
-	proofJobs, lookupJobs                   chan func()
+	proofJobs, lookupJobs, archiveJobs      chan func()
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -100,6 +100,8 @@ const (
 	maxQueuedJobs      = 1 << 16
 )
 
+const archiveWorkerCount, maxQueuedArchiveJobs = 64, 4096
+
 // Start opens the reader's store, and follows the sequencer in the background.
 func Start(config Config) (r *Reader, err error) {
 	r = &Reader{
@@ -111,6 +113,7 @@ func Start(config Config) (r *Reader, err error) {
 		keyWaiters:    longpoll.NewQueue(config.Loop, sequencerapi.LongPollTimeout, maxWaitingRequests),
 		proofJobs:     make(chan func(), maxQueuedJobs),
 		lookupJobs:    make(chan func(), maxQueuedJobs),
+		archiveJobs:   make(chan func(), maxQueuedArchiveJobs),
 	}
 	if r.ca, err = mtc.ParseCACertificate(config.CACertificate); err != nil {
 		return nil, fmt.Errorf("CA certificate: %w", err)
@@ -141,6 +144,9 @@ func Start(config Config) (r *Reader, err error) {
 	}
 	for range max(2, runtime.GOMAXPROCS(0)/2) {
 		r.goroutines.Go(func() { r.runJobs(r.lookupJobs) })
+	}
+	for range archiveWorkerCount {
+		r.goroutines.Go(func() { r.runJobs(r.archiveJobs) })
 	}
 	return r, nil
 }

@@ -47,6 +47,8 @@ type Options struct {
 	SegmentHeight int
 	// Configure adjusts the configuration of each replica before it starts.
 	Configure func(*sequencer.Config)
+	// GetReaderArchive is reader.Config.GetArchive.
+	GetReaderArchive func(logNumber uint16) tilestore.Archive
 }
 
 // Cluster is 3 sequencer replicas, 2 readers and the mirrors. Its methods fail the test on an error,
@@ -223,7 +225,7 @@ func (c *Cluster) startReplica(p *process, id uint64) (stop func() error, err er
 func (c *Cluster) startReader(p *process) (func() error, error) {
 	server, err := reader.Start(reader.Config{
 		Loop: p, Mux: p.mux, Sequencer: rpc.NewGroupCaller(p, p.node.dial(p.node.role, c.Replicas)),
-		Tiles: c.getTileOptions(p), CACertificate: c.CACertificate, Logger: p.logger,
+		Tiles: c.getTileOptions(p), GetArchive: c.options.GetReaderArchive, CACertificate: c.CACertificate, Logger: p.logger,
 	})
 	p.reader, p.handler = server, publichttp.Handler(server.Serve)
 	return server.Close, err
