@@ -168,6 +168,9 @@ func (n *node) run(ctx context.Context, hangups <-chan os.Signal) error {
 	n.stopping.Store(true)
 	n.drain(started)
 	stopRPC()
+	if n.archives.bucket != nil {
+		n.archives.bucket.CancelReads()
+	}
 	if n.stopMaintenance != nil {
 		n.stopMaintenance()
 	}

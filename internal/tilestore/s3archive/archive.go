@@ -45,6 +45,8 @@ type Bucket struct {
 	client *minio.Core
 	name   string
 	cache  *otter.Cache[objectRange, []byte]
+	ctx    context.Context // of ReadAt
+	cancel context.CancelFunc
 }
 
 type objectRange struct {
@@ -79,8 +81,13 @@ func NewBucket(config Config) (*Bucket, error) {
 		MaximumWeight: max(1, config.CacheBytes),
 		Weigher:       func(_ objectRange, data []byte) uint32 { return uint32(cacheItemSize + len(data)) },
 	})
-	return &Bucket{client: client, name: config.Bucket, cache: cache}, err
+	bucket := &Bucket{client: client, name: config.Bucket, cache: cache}
+	bucket.ctx, bucket.cancel = context.WithCancel(context.Background())
+	return bucket, err
 }
+
+// CancelReads makes every present and future request of ReadAt fail.
+func (b *Bucket) CancelReads() { b.cancel() }
 
 // Archive is a tilestore.Archive of the objects below one key prefix, which no other store may use.
 type Archive struct {
@@ -125,7 +132,7 @@ func (p uploadProgress) ReadAt(buffer []byte, offset int64) (int, error) {
 
 // ReadAt makes at most one range request, which concurrent reads of the same range share.
 func (a *Archive) ReadAt(name string, buffer []byte, offset int64) error {
-	data, err := a.bucket.cache.Get(context.Background(), objectRange{a.prefix + name, offset, len(buffer)},
+	data, err := a.bucket.cache.Get(a.bucket.ctx, objectRange{a.prefix + name, offset, len(buffer)},
 		otter.LoaderFunc[objectRange, []byte](a.bucket.fetchRange))
 	copy(buffer, data)
 	return err

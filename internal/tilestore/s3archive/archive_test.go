@@ -184,3 +184,21 @@ func testOutage(t *testing.T, server *s3test.Server) {
 func newObject(contents string) *io.SectionReader {
 	return io.NewSectionReader(strings.NewReader(contents), 0, int64(len(contents)))
 }
+
+func TestCanceledReadEndsWithoutReportingDamage(t *testing.T) {
+	buckets := make(chan *s3archive.Bucket, 1)
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		(<-buckets).CancelReads()
+		<-request.Context().Done()
+	}))
+	defer server.Close()
+	bucket := testutil.Must(s3archive.NewBucket(s3archive.Config{Endpoint: server.URL, Region: "test", Bucket: "bucket"}))
+	buckets <- bucket
+	first := bucket.NewArchive("node").ReadAt("a", make([]byte, 1), 0)
+	server.Close()
+	for _, err := range []error{first, bucket.NewArchive("node").ReadAt("b", make([]byte, 1), 0)} {
+		if !strings.Contains(fmt.Sprint(err), "context canceled") || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
+			t.Errorf("the error is %v, expected a cancellation", err)
+		}
+	}
+}
