@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"heliotrope.example/mtca/internal/admin"
@@ -82,6 +83,9 @@ func (n *node) applyConfiguration() (*nodeapi.ReloadReply, error) {
 	effective, restartKeys, err := n.effectiveConfig.MergeReloaded(settings, n.isReloadable)
 	if err != nil {
 		return nil, err
+	}
+	if slices.Contains(restartKeys, "acme.url") {
+		n.keepServedCertificate(nodeKeys)
 	}
 	digests, err := n.computeDigests(settings.Cluster)
 	if err != nil {
