@@ -12,6 +12,8 @@ import (
 const (
 	// maxAttemptTimeout exceeds every long poll, so only a stalled node reaches it.
 	maxAttemptTimeout = 3 * time.Second
+	// bytesPerExtraSecond of a request extend each attempt by a second, within the call's timeout. On a slow link, a repetition would queue behind it.
+	bytesPerExtraSecond = 128 << 10
 	// retryDelay separates two passes over the members of a group.
 	retryDelay = 100 * time.Millisecond
 )
@@ -63,7 +65,8 @@ func (c *groupCall) startAttempt() {
 	}
 	c.attemptCount++
 	c.member = c.group.preferred.Load()
-	c.group.members[c.member].Send(c.method, c.request, min(timeout, maxAttemptTimeout), c.finishAttempt)
+	transferTime := time.Duration(len(c.request)/bytesPerExtraSecond) * time.Second
+	c.group.members[c.member].Send(c.method, c.request, min(timeout, maxAttemptTimeout+transferTime), c.finishAttempt)
 }
 
 func (c *groupCall) finishAttempt(reply []byte, err error) {

@@ -64,7 +64,7 @@ type waiter struct {
 
 func startLeader(s *Shard) *leader {
 	l := &leader{Shard: s, stampTime: s.state.getTime(), proposedStarts: make(map[shardapi.AuthorizationID]shardapi.Validation)}
-	l.submitter.leader = l
+	l.submitter = submitter{leader: l, maxByteCount: maxRunBytes}
 	l.copier = copier{
 		leader: l, heldReplies: longpoll.NewQueue(s.loop, historyTimeout, maxWaiterCount), requiredReplies: longpoll.NewQueue(s.loop, callTimeout, maxWaiterCount),
 	}

@@ -38,6 +38,14 @@ type fakeSequencer struct {
 	stalled bool       // makes it refuse every run
 	// timePerByte delays the reply to a batch of accounts.
 	timePerByte time.Duration
+	// timePerRunByte delays a run and the requests behind it, until linkIdleTime.
+	timePerRunByte, linkIdleTime time.Duration
+}
+
+// queueRequest calls handle once a request of byteCount bytes has arrived.
+func (f *fakeSequencer) queueRequest(loop eventloop.Loop, byteCount int, handle func()) {
+	f.linkIdleTime = max(f.linkIdleTime, loop.Monotonic()) + time.Duration(byteCount)*f.timePerRunByte
+	loop.After(f.linkIdleTime-loop.Monotonic(), handle)
 }
 
 var testAccount = shardapi.AccountID{11: 1}
@@ -74,7 +82,7 @@ func newFixture(t *testing.T) *fixture {
 
 func (f *fakeSequencer) register(mux *rpc.Mux, loop eventloop.Loop) {
 	sequencerapi.Submit.Handle(mux, func(run *sequencerapi.Run, reply func(*sequencerapi.SubmitReply, error)) {
-		loop.Post(func() { reply(f.appendRun(run, loop.Now())) })
+		f.queueRequest(loop, run.Msgsize(), func() { reply(f.appendRun(run, loop.Now())) })
 	})
 	sequencerapi.GetShardPosition.Handle(mux, func(_ *sequencerapi.ShardRequest, reply func(*sequencerapi.ShardPosition, error)) {
 		loop.Post(func() { reply(&sequencerapi.ShardPosition{NextSequence: uint64(len(f.leaves))}, nil) })
@@ -83,7 +91,7 @@ func (f *fakeSequencer) register(mux *rpc.Mux, loop eventloop.Loop) {
 		loop.After(time.Duration(batch.Msgsize())*f.timePerByte, func() { reply(&batch.Position, nil) })
 	})
 	sequencerapi.AwaitCertified.Handle(mux, func(request *sequencerapi.AwaitCertifiedRequest, reply func(*sequencerapi.AwaitCertifiedReply, error)) {
-		loop.After(250*time.Millisecond, func() {
+		loop.After(max(f.linkIdleTime-loop.Monotonic(), 0)+250*time.Millisecond, func() {
 			first := request.FirstSequence
 			reply(&sequencerapi.AwaitCertifiedReply{Spans: []sequencerapi.Span{{
 				FirstSequence: first, FirstSerial: mtc.NewSerial(1, first), LeafHashes: f.leaves[first:],

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/mtc"
@@ -17,6 +18,9 @@ const (
 	maxRunBytes = sequencerapi.MaxRunBytes / 4
 	callTimeout = 5 * time.Second
 	retryDelay  = 200 * time.Millisecond
+	// retryRunBytes ends the run after one that timed out, which may still occupy a slow link. Each reply
+	// multiplies the limit by runGrowthFactor.
+	retryRunBytes, runGrowthFactor = 16 << 10, 4
 )
 
 // submitter sends the backlog to the sequencer and records the outcome, in two independent loops
@@ -28,6 +32,8 @@ type submitter struct {
 	// next is the first entry that the sequencer is not known to have, if hasNext is set.
 	next    shardapi.Position
 	hasNext bool
+	// maxByteCount ends the next run.
+	maxByteCount int
 }
 
 // resume starts the loops that have work.
@@ -48,14 +54,7 @@ func (s *submitter) submitRun() {
 	if run.FirstSequence >= backlog.Next {
 		return
 	}
-	byteCount := 0
-	err := scanIssuances(s.replica.State(), run.Epoch, run.FirstSequence, backlog.Next, func(issuance *shardapi.Issuance) bool {
-		run.Entries = append(run.Entries, sequencerapi.RunEntry{
-			Entry: bytes.Clone(issuance.Entry), LeafHash: issuance.LeafHash, Deadline: issuance.Deadline,
-		})
-		byteCount += len(issuance.Entry)
-		return len(run.Entries) < sequencerapi.MaxRunEntries && byteCount < maxRunBytes
-	})
+	isFull, err := s.fillRun(run, backlog.Next)
 	if s.reportReadError(err) != nil {
 		return
 	}
@@ -69,17 +68,45 @@ func (s *submitter) submitRun() {
 		case err != nil:
 			s.logger.Debug("submitting a run failed", "error", err)
 			delay = retryDelay
-		case byteCount >= maxRunBytes:
+		case isFull:
 			delay = 0
 		}
 		s.after(delay, func() {
 			if err == nil {
 				s.next, s.hasNext = shardapi.Position{Epoch: run.Epoch, Sequence: reply.NextSequence}, true
+				s.maxByteCount = min(runGrowthFactor*s.maxByteCount, maxRunBytes)
+			} else if errors.Is(err, rpc.ErrUnavailable) {
+				s.maxByteCount = retryRunBytes
 			}
 			s.submitting = false
 			s.submitRun()
 		})
 	})
+}
+
+// fillRun adds the entries below the sequence number end to run, until that is full.
+func (s *submitter) fillRun(run *sequencerapi.Run, end uint64) (isFull bool, err error) {
+	next, byteCount := run.FirstSequence, 0
+	addEntry := func(issuance *shardapi.Issuance) bool {
+		run.Entries = append(run.Entries, sequencerapi.RunEntry{
+			Entry: bytes.Clone(issuance.Entry), LeafHash: issuance.LeafHash, Deadline: issuance.Deadline,
+		})
+		next, byteCount = next+1, byteCount+max(len(issuance.Entry), mtc.HashSize)
+		isFull = len(run.Entries) >= sequencerapi.MaxRunEntries || byteCount >= s.maxByteCount
+		return !isFull
+	}
+	// A restored sequencer may ask for deleted records, which precede all others. It logs an empty entry as a null entry.
+	for next < run.DecidedSequence {
+		stored, err := getIssuance(s.replica.State(), shardapi.Position{Epoch: run.Epoch, Sequence: next})
+		if stored != nil {
+			break
+		}
+		if err != nil || !addEntry(new(shardapi.Issuance)) {
+			return isFull, err
+		}
+	}
+	err = scanIssuances(s.replica.State(), run.Epoch, next, end, addEntry)
+	return isFull, err
 }
 
 func (s *submitter) awaitOutcome() {

@@ -1,0 +1,31 @@
+package rpc
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"heliotrope.example/mtca/internal/eventloop"
+)
+
+// slowLinkCaller answers once the request has crossed a link of 10 Mbit/s.
+type slowLinkCaller struct{}
+
+func (slowLinkCaller) Send(_ uint16, request []byte, timeout time.Duration, done func([]byte, error)) {
+	if transferTime := time.Duration(len(request)) * 800 * time.Nanosecond; transferTime <= timeout {
+		time.AfterFunc(transferTime, func() { done(nil, nil) })
+	} else {
+		time.AfterFunc(timeout, func() { done(nil, ErrUnavailable) })
+	}
+}
+
+func TestAttemptOutlastsTheTransferOfALargeRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop, result := eventloop.New(), make(chan error, 1)
+		defer loop.Stop()
+		NewGroupCaller(loop, []Caller{slowLinkCaller{}}).Send(1, make([]byte, 4<<20), 30*time.Second, func(_ []byte, err error) { result <- err })
+		if err := <-result; err != nil {
+			t.Error(err)
+		}
+	})
+}

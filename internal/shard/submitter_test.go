@@ -1,0 +1,48 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/mtc"
+)
+
+func TestBacklogCrossesASlowLink(t *testing.T) {
+	const entryCount, entrySize, bytesPerSecond = 200, 20_000, 62_500
+	f := newFixture(t)
+	f.stalled = true
+	var last *shardapi.Order
+	for index := range entryCount {
+		last = f.createReadyOrder(fmt.Sprint(index, ".test"))
+		f.finalize(last, strings.Repeat("k", entrySize))
+	}
+	f.stalled, f.timePerRunByte = false, time.Second/bytesPerSecond
+	f.world.Run(2 * entryCount * entrySize * f.timePerRunByte)
+	f.checkStatus(last, acme.StatusValid)
+}
+
+func TestDeletedRecordsAreResubmittedAsNullEntries(t *testing.T) {
+	f := newFixture(t)
+	for index := range 3 {
+		f.finalize(f.createReadyOrder(fmt.Sprint(index, ".test")), "key")
+	}
+	f.world.Run(time.Second)
+	for range (testRetention + 2*maxExpiryStep) / maxExpiryStep {
+		f.advanceClock(maxExpiryStep)
+		f.shard.loop.Post(f.shard.proposeExpiry)
+		f.world.Run(100 * time.Millisecond)
+	}
+	f.leaves = f.leaves[:1] // The sequencer is restored.
+	order := f.createReadyOrder("new.test")
+	f.finalize(order, "key")
+	f.world.Run(10 * time.Second)
+	nullHash := mtc.HashLeaf(mtc.NullEntry())
+	if expected := []mtc.Hash{nullHash, nullHash, f.checkStatus(order, acme.StatusValid).Issuance.LeafHash}; !slices.Equal(f.leaves[1:], expected) {
+		t.Errorf("the leaves after the restore are %v, expected %v", f.leaves[1:], expected)
+	}
+}
