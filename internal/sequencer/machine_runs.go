@@ -171,11 +171,15 @@ func takeUnclaimed(batch *pebble.Batch, leafHash mtc.Hash) (mtc.Serial, error) {
 func findUnclaimed(database pebble.Reader, leafHash mtc.Hash) (serial mtc.Serial, err error) {
 	err = visitKeys(database, makeUnclaimedKey(leafHash, 0), makeUnclaimedKey(leafHash, math.MaxUint64), func(iterator *pebble.Iterator) error {
 		if iterator.First() {
-			serial = mtc.Serial(binary.BigEndian.Uint64(iterator.Key()[1+mtc.HashSize:]))
+			serial = parseUnclaimedKey(iterator.Key())
 		}
 		return nil
 	})
 	return serial, err
+}
+
+func parseUnclaimedKey(key []byte) mtc.Serial {
+	return mtc.Serial(binary.BigEndian.Uint64(key[1+mtc.HashSize:]))
 }
 
 // abandonSequences maps the sequence numbers from lost.FirstSequence to end beyond the end of the

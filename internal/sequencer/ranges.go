@@ -59,16 +59,20 @@ type outcome struct {
 
 // listOutcomes returns consecutive outcomes from a sequence number.
 func (m *machine) listOutcomes(database pebble.Reader, id streamID, sequence uint64) (outcomes []outcome, err error) {
-	firstRetained := uint64(math.MaxUint64)
+	var previous, following *sequencerapi.IndexRange // around a sequence number that has no range
+	isMapped := false
 	remaining := uint64(maxReplyHashes)
 	err = visitSequenceRanges(database, id, sequence, func(found *sequencerapi.IndexRange) bool {
-		if firstRetained = min(firstRetained, found.FirstSequence); found.FirstSequence > sequence {
+		if found.FirstSequence > sequence {
+			following = found
 			return false
 		}
 		offset := sequence - found.FirstSequence
 		if offset >= found.Count {
-			return false
+			previous = found
+			return true
 		}
+		isMapped = true
 		next := outcome{IndexRange: *found}
 		next.FirstSequence, next.FirstSerial, next.Count = sequence, found.FirstSerial+mtc.Serial(offset), min(found.Count-offset, remaining)
 		logNumber, index := next.FirstSerial.LogNumber(), next.FirstSerial.Index()
@@ -82,8 +86,8 @@ func (m *machine) listOutcomes(database pebble.Reader, id streamID, sequence uin
 		sequence, remaining = sequence+next.Count, remaining-next.Count
 		return offset+next.Count == found.Count && remaining > 0 && len(outcomes) < maxReplySpans
 	})
-	if err == nil && firstRetained > sequence && m.UnclaimedCount == 0 {
-		return listDeletedOutcomes(database, id, sequence, firstRetained)
+	if err == nil && !isMapped {
+		return m.listDeletedOutcomes(database, id, sequence, previous, following)
 	}
 	for i := 0; err == nil && i < len(outcomes); i++ {
 		outcomes[i].revoked, err = listRevokedSerials(database, outcomes[i].FirstSerial, outcomes[i].FirstSerial+mtc.Serial(outcomes[i].Count))
@@ -91,15 +95,39 @@ func (m *machine) listOutcomes(database pebble.Reader, id streamID, sequence uin
 	return outcomes, err
 }
 
-// listDeletedOutcomes reports the used sequence numbers in [start, end) as abandoned, without serial numbers. Their ranges
-// were deleted long after their certificates had expired, so only a shard with an old state asks for them.
-func listDeletedOutcomes(database pebble.Reader, id streamID, start, end uint64) ([]outcome, error) {
+// listDeletedOutcomes reports the used sequence numbers from start to following as abandoned, without serial numbers. Their ranges
+// were deleted, or skipped by a restore, after their certificates had expired, so only a shard with an old state asks for them.
+func (m *machine) listDeletedOutcomes(database pebble.Reader, id streamID, start uint64, previous, following *sequencerapi.IndexRange) ([]outcome, error) {
 	mark, err := readRecord[stream](database, makeStreamKey(id))
 	if err != nil || mark.NextSequence <= start {
 		return nil, err
 	}
-	count := min(end-start, mark.NextSequence-start, maxReplyHashes)
+	if isClaimable, err := m.isGapClaimable(database, previous, following); err != nil || isClaimable {
+		return nil, err
+	}
+	count := min(mark.NextSequence-start, maxReplyHashes)
+	if following != nil {
+		count = min(count, following.FirstSequence-start)
+	}
 	return []outcome{{IndexRange: sequencerapi.IndexRange{FirstSequence: start, Count: count}, abandoned: true}}, nil
+}
+
+// isGapClaimable reports whether a sequence number between two ranges, of which either may be nil, may yet claim a restored entry.
+func (m *machine) isGapClaimable(database pebble.Reader, previous, following *sequencerapi.IndexRange) (isClaimable bool, err error) {
+	if m.UnclaimedCount == 0 || following == nil {
+		return m.UnclaimedCount > 0, nil
+	}
+	logNumber := following.FirstSerial.LogNumber()
+	if size := m.Logs[logNumber-1].ExpiredSize; size == 0 || previous != nil && previous.FirstSerial >= mtc.NewSerial(logNumber, size) {
+		return true, nil
+	}
+	err = visitKeys(database, []byte{prefixUnclaimed}, []byte{prefixUnclaimed + 1}, func(iterator *pebble.Iterator) error {
+		for valid := iterator.First(); valid && !isClaimable; valid = iterator.Next() {
+			isClaimable = parseUnclaimedKey(iterator.Key()) < following.FirstSerial
+		}
+		return nil
+	})
+	return isClaimable, err
 }
 
 // listRevokedSerials returns the serial numbers in [start, end) that are revoked singly.

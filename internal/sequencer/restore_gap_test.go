@@ -1,0 +1,48 @@
+package sequencer_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/sequencer/sequencertest"
+	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/mtc"
+)
+
+// A shard from a backup of the same age asks for these, and submits nothing else until it has an outcome.
+func TestEntriesThatARestoreSkipsHaveAnOutcome(t *testing.T) {
+	for _, hasUnclaimedEntry := range []bool{false, true} {
+		t.Run(fmt.Sprint("unclaimed entry: ", hasUnclaimedEntry), func(t *testing.T) {
+			cluster, shard := startCluster(t, sequencertest.Options{})
+			shard.Issue(1)
+			rollBack := snapshotReplicas(cluster, 1)
+			for _, step := range []time.Duration{time.Hour, 12 * day} {
+				cluster.StepClock(step)
+				order := shard.Issue(3)[2]
+				cluster.StepClock(time.Hour) // The landmark of this interval may precede the order.
+				for _, reader := range cluster.Readers {
+					cluster.DownloadLandmarkRelative(order, reader)
+				}
+			}
+			if hasUnclaimedEntry {
+				sequencertest.StopNodes(cluster.Readers...)
+				submitted := shard.Finalize(1)
+				shard.Submit(submitted)
+				shard.AwaitCertified(submitted)
+				sequencertest.StopNodes(cluster.Replicas...)
+				sequencertest.StartNodes(cluster.Readers...)
+			}
+			rollBack()
+			waitForHalt(t, cluster, "")
+			testutil.Must(cluster.NewAdmin().RunRestore(t.Context(), &sequenceradmin.RestoreRequest{AcceptDataLoss: hasUnclaimedEntry}))
+			reply := testutil.Must(sequencerapi.AwaitCertified.Call(shard.Sequencer, &sequencerapi.AwaitCertifiedRequest{FirstSequence: 2}, sequencertest.Timeout))
+			if len(reply.Spans) != 1 || reply.Spans[0].FirstSerial != 0 || !slices.Equal(reply.Spans[0].LeafHashes, make([]mtc.Hash, 2)) {
+				t.Errorf("the outcome is %+v, expected 2 failed entries", reply.Spans)
+			}
+		})
+	}
+}
