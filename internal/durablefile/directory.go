@@ -37,3 +37,9 @@ func SyncDirectory(fileSystem vfs.FS, path string) error {
 	}
 	return errors.Join(directory.Sync(), directory.Close())
 }
+
+// IsMissing reports whether path does not exist. Writes to an open file succeed even then, without being stored.
+func IsMissing(fileSystem vfs.FS, path string) bool {
+	_, err := fileSystem.Stat(path)
+	return errors.Is(err, fs.ErrNotExist)
+}

@@ -123,6 +123,11 @@ func (s *BatchStore) formatPath(start uint64) string {
 // startFile makes an empty file for records from index start the last one. After a crash,
 // recoverTail finds the file and completes its magic.
 func (s *BatchStore) startFile(start uint64) error {
+	if durablefile.IsMissing(s.fs, s.directory) {
+		if err := durablefile.CreateDirectory(s.fs, s.directory, 0o700); err != nil {
+			return err
+		}
+	}
 	file, err := s.fs.Create(s.formatPath(start), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -181,6 +186,9 @@ func (s *BatchStore) Append(record *sequencerapi.BatchRecord) error {
 	}
 	s.dirty = true
 	added, err := writeFrame(s.tail, offset, record.Start, record.End, record)
+	if durablefile.IsUnreadable(err) { // Every append to that block fails until recover replaces the file.
+		s.failure = err
+	}
 	if err != nil {
 		return err
 	}
@@ -231,6 +239,9 @@ func (s *BatchStore) Sync() error {
 func (s *BatchStore) syncTail() error {
 	if s.dirty && s.failure == nil {
 		s.dirty, s.failure = false, s.tail.Sync()
+		if last := s.files[len(s.files)-1]; durablefile.IsMissing(s.fs, s.formatPath(last.start)) {
+			_ = s.recordDamage(last, tilestore.ErrCorrupt)
+		}
 	}
 	return s.failure
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -19,7 +20,8 @@ const eventFileName = "events"
 // EventFile is a reader's file of event lists with contiguous positions from 0. Append, Compact and
 // Read may run concurrently with each other, and only Read with itself.
 type EventFile struct {
-	store *Store
+	store        *Store
+	isUnreadable atomic.Bool
 
 	// Lock order: writeMutex, mutex. Changing current needs both, and reading it either.
 	writeMutex        sync.Mutex
@@ -34,12 +36,17 @@ type listFile struct {
 	frames []frame
 }
 
+// getEnd returns the position and the offset of the next list.
+func (l listFile) getEnd() (position uint64, offset int64) {
+	if len(l.frames) == 0 {
+		return 0, int64(len(fileMagic))
+	}
+	return l.frames[len(l.frames)-1].end, l.frames[len(l.frames)-1].nextOffset()
+}
+
 // appendList writes the list that follows the last one, without synchronizing it.
 func (l listFile) appendList(list *sequencerapi.EventList) (listFile, error) {
-	start, offset := uint64(0), int64(len(fileMagic))
-	if len(l.frames) > 0 {
-		start, offset = l.frames[len(l.frames)-1].end, l.frames[len(l.frames)-1].nextOffset()
-	}
+	start, offset := l.getEnd()
 	added, err := writeFrame(l.file, offset, start, uint64(list.Next), list)
 	return listFile{l.file, append(l.frames, added)}, err
 }
@@ -94,10 +101,20 @@ func (f *EventFile) Append(list *sequencerapi.EventList) error {
 	f.writeMutex.Lock()
 	defer f.writeMutex.Unlock()
 	next, err := f.current.appendList(list)
+	if durablefile.IsUnreadable(err) {
+		_, offset := f.current.getEnd()
+		_, readErr := f.current.file.ReadAt(make([]byte, 1), offset-1)
+		f.isUnreadable.Store(durablefile.IsUnreadable(readErr))
+	}
 	if err = errors.Join(err, f.syncFile()); err == nil {
 		f.setCurrent(next)
 	}
 	return err
+}
+
+// IsLost reports whether the file must be opened again, because it was deleted or an Append has found its end unreadable.
+func (f *EventFile) IsLost() bool {
+	return f.isUnreadable.Load() || durablefile.IsMissing(f.store.options.Tiles.FS, f.store.formatPath(eventFileName))
 }
 
 // Compact replaces the file with one that lacks the events that match isExpired. It blocks Append only
@@ -170,4 +187,8 @@ func (f *EventFile) Read(start, end sequencerapi.EventPosition) (*sequencerapi.E
 }
 
 // Close releases the file.
-func (f *EventFile) Close() error { return f.current.file.Close() }
+func (f *EventFile) Close() error {
+	file := f.getCurrent().file
+	f.setCurrent(listFile{file: file}) // A later Read finds no list.
+	return file.Close()
+}

@@ -97,6 +97,10 @@ func (s *SealStore) Add(record *sequencerapi.SealRecord) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	tree := record.Tree
+	if s.lastWritten.Size > 0 && durablefile.IsMissing(s.fs, s.directory) {
+		s.lastWritten, s.certifiedSize = sequencerapi.SealedTree{}, 0
+		clear(s.entryCounts)
+	}
 	entryCount, isDurable := s.entryCounts[tree]
 	if isDurable && len(record.Entries) <= entryCount || tree.LogNumber == s.lastWritten.LogNumber && tree.Size <= s.certifiedSize {
 		return nil

@@ -84,3 +84,15 @@ func TestRepeatedSealRecordIsWrittenOnlyWithMoreEntries(t *testing.T) {
 		}
 	}
 }
+
+func TestNoSealRecordIsAcknowledgedFromADeletedDirectory(t *testing.T) {
+	fs := vfs.NewMem()
+	seals := NewSealStore(fs, "/seals")
+	for _, size := range []uint64{1, 1, 2} {
+		record := &sequencerapi.SealRecord{Tree: sequencerapi.SealedTree{LogNumber: 1, Size: size}}
+		testutil.RequireNoError(t, seals.Add(record))
+		_, err := seals.Read(record.Tree)
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, fs.RemoveAll("/seals"))
+	}
+}

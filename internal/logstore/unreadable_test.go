@@ -40,3 +40,31 @@ func TestUnreadableBlockInAnyFileIsRepaired(t *testing.T) {
 		})
 	}
 }
+
+func TestAppendsResumeAfterTheLastBlockBecomesUnreadable(t *testing.T) {
+	source, sourceLog := openStore(t, vfs.NewMem())
+	fs := &storetest.BadBlockFS{FS: vfs.NewMem(), Path: "/logs/log-1/batches/000000000000000.batches", Offset: 1 << 40}
+	openStore(t, fs) // BadBlockFS affects only a file that exists when it is opened.
+	store, log := openStore(t, fs)
+	testutil.RequireNoError(t, copyTarget(source, store, extendLog(t, sourceLog, "entry", 3)))
+	_, offset, _ := log.Batches.describeTail()
+	fs.Offset = offset - offset%4096
+	target := extendLog(t, sourceLog, "entry", 1)
+	if copyTarget(source, store, target) == nil {
+		t.Fatal("the append to an unreadable block succeeded")
+	}
+	testutil.RequireNoError(t, errors.Join(store.Recover(), copyTarget(source, store, target)))
+	checkBatches(t, log, 0, target.Size)
+}
+
+func TestEventFileWithAnUnreadableEndIsLost(t *testing.T) {
+	fs := &storetest.BadBlockFS{FS: vfs.NewMem(), Path: "/logs/events", Offset: 1 << 40}
+	store, _ := openStore(t, fs)
+	file := testutil.Must(store.OpenEventFile(nil))
+	testutil.RequireNoError(t, file.Append(&sequencerapi.EventList{Next: 1}))
+	wasLost := file.IsLost()
+	fs.Offset = 0
+	if err := file.Append(&sequencerapi.EventList{Next: 2}); err == nil || wasLost || !file.IsLost() {
+		t.Errorf("IsLost is %v before and %v after an append with the error %v", wasLost, file.IsLost(), err)
+	}
+}

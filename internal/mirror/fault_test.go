@@ -254,13 +254,13 @@ func TestUnreadableBlockIsRepaired(t *testing.T) {
 
 // Writes to the open tail file succeed although it has no name any more.
 func TestMirrorCosignsNothingIntoDeletedFiles(t *testing.T) {
-	for _, suffix := range []string{"", "/tail"} {
+	for _, suffix := range []string{"/tiles", "/tiles/tail", "/state", ""} {
 		cluster := startCluster(t, 10, 1)
 		m := cluster.Mirrors[0]
 		cluster.Seal(5)
 		m.WaitForResult(5)
 		fs := m.Process().FS
-		path := mirror.GetStoreDirectory(fs, "/", cluster.Log.Origin) + suffix
+		path := "/" + mtc.OriginHash(cluster.Log.Origin) + suffix
 		testutil.RequireNoError(t, fs.RemoveAll(path))
 		testutil.RequireNoError(t, durablefile.SyncDirectory(fs, fs.PathDir(path)))
 		cluster.Seal(10)

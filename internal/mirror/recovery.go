@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 
+	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/internal/tilestore/tilehttp"
 )
@@ -58,10 +58,9 @@ func (l *mirroredLog) recoverStorage() {
 	}
 }
 
-// unloadDeletedStore makes the next recovery open an empty store, if only the store's directory is gone.
-// The state file stays open, so the loss of the log's directory needs a restart.
+// unloadDeletedStore makes the next recovery open an empty store, if the store's directory is gone.
 func (l *mirroredLog) unloadDeletedStore(view logView) {
-	if names, err := l.config.FS.List(l.directory); err == nil && !slices.Contains(names, storeName) {
+	if durablefile.IsMissing(l.config.FS, l.config.FS.PathJoin(l.directory, storeName)) {
 		_ = view.storage.store.Close() // its contents no longer matter
 		view.isLoaded, view.storage, view.failure = false, nil, errNotLoaded
 		l.view.Store(&view)

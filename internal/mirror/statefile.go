@@ -77,6 +77,9 @@ func (f *stateFile) getPath() string { return f.fs.PathJoin(f.directory, stateFi
 // Recovery: an interrupted or failed write damages only the older slot, and a retry overwrites
 // that slot entirely.
 func (f *stateFile) write(state durableState) error {
+	if f.sequence > 0 && durablefile.IsMissing(f.fs, f.getPath()) {
+		f.sequence, f.isDirectorySynced = 0, false
+	}
 	slot, err := marshalStateSlot(f.sequence+1, state)
 	if err != nil {
 		return err

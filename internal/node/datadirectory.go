@@ -49,6 +49,24 @@ func newOwner(settings *config.Node, nodeKeys *keys) owner {
 
 func (o owner) String() string { return fmt.Sprintf("%s %q of key %s", o.Role, o.Name, o.KeyHash) }
 
+func (o owner) marshalStamp() ([]byte, error) {
+	stamp, err := json.Marshal(o)
+	return append(stamp, '\n'), err
+}
+
+// restoreOwner replaces a stamp that was deleted while the node runs. The role writes its own files again, and the
+// next start would refuse them without a stamp.
+func (n *node) restoreOwner() {
+	path := filepath.Join(n.config.DataDirectory, ownerFileName)
+	if !durablefile.IsMissing(vfs.Default, path) {
+		return
+	}
+	stamp, err := newOwner(n.config, n.keys).marshalStamp()
+	if err == nil && durablefile.Write(path, stamp, 0o644) == nil { // After an error, the next call tries again.
+		n.logger.Error("replaced a deleted file", "path", path)
+	}
+}
+
 // claimDataDirectory creates the directory at path if need be, locks it until the result is closed, and checks that
 // it is empty or belongs to expected. If its stamp is corrupt, it calls handleCorruptOwner, unless that is nil, and checks again.
 func claimDataDirectory(path string, expected owner, handleCorruptOwner func(cause error) error) (io.Closer, error) {
@@ -73,11 +91,10 @@ func claimDataDirectory(path string, expected owner, handleCorruptOwner func(cau
 }
 
 func checkOwner(path string, expected owner) error {
-	stamp, err := json.Marshal(expected)
+	stamp, err := expected.marshalStamp()
 	if err != nil {
 		return err
 	}
-	stamp = append(stamp, '\n')
 	text, err := os.ReadFile(filepath.Join(path, ownerFileName))
 	switch {
 	case errors.Is(err, fs.ErrNotExist):

@@ -52,7 +52,7 @@ func (r *Reader) awaitOperation(start func(done func(error))) error {
 
 // runCopier runs operation on the loop and waits for it.
 func (r *Reader) runCopier(operation func(copier *logstore.Copier, done func(error))) error {
-	copier := &logstore.Copier{Loop: r.config.Loop, Source: r.config.Sequencer, Store: r.store}
+	copier := &logstore.Copier{Loop: r.config.Loop, Source: r.config.Sequencer, Store: r.Store()}
 	defer r.config.Loop.Post(copier.Cancel)
 	return r.awaitOperation(func(done func(error)) { r.config.Loop.Post(func() { operation(copier, done) }) })
 }
@@ -88,7 +88,7 @@ func (r *Reader) followSequencer() {
 		if previous := r.failure.Swap(&err); previous == nil {
 			r.config.Logger.Warn("following the sequencer failed; retrying", "error", err)
 		}
-		if err := r.store.Recover(); err != nil {
+		if err := r.recoverStorage(); err != nil {
 			r.failure.Store(&err)
 		}
 	}
@@ -98,6 +98,9 @@ func (r *Reader) followSequencer() {
 // backlog of events does not delay proofs. It reports whether it has copied all of head.
 func (r *Reader) copyHead(head *sequencerapi.Head) (isComplete bool, err error) {
 	r.crlNumber.Store(head.CRLNumber)
+	if r.isStorageLost() {
+		return false, errStorageLost
+	}
 	next := *r.view.Load()
 	next.head.LandmarkInterval = head.LandmarkInterval
 	if err := r.copyLogs(&next, head.Logs); err != nil {
@@ -117,12 +120,15 @@ func (r *Reader) copyHead(head *sequencerapi.Head) (isComplete bool, err error) 
 	next.ready = next.ready || isComplete
 	r.publishView(next)
 	if hasNewEvents { // Only check-storage reads NextEvent, to tell damaged events from an interrupted write.
-		err = r.store.WriteHead(&sequencerapi.Head{Logs: next.head.Logs, NextEvent: next.head.NextEvent})
+		err = r.Store().WriteHead(&sequencerapi.Head{Logs: next.head.Logs, NextEvent: next.head.NextEvent})
 	}
 	return isComplete && err == nil, err
 }
 
 func (r *Reader) publishView(next view) {
+	if next.ready {
+		r.readyView.Store(&next)
+	}
 	r.view.Store(&next)
 	r.config.Loop.Post(func() {
 		r.proofWaiters.Notify()
@@ -165,12 +171,12 @@ func (r *Reader) copyLogs(next *view, heads []sequencerapi.LogHead) error {
 	}
 	// Recovery: the entries and batch records are durable before the head that names them, and the
 	// head before anything is published. After a crash the first copy verifies them against it.
-	if err := r.store.WriteHead(&sequencerapi.Head{Logs: merged, NextEvent: next.head.NextEvent}); err != nil {
+	if err := r.Store().WriteHead(&sequencerapi.Head{Logs: merged, NextEvent: next.head.NextEvent}); err != nil {
 		return err
 	}
 	next.head.Logs = merged
 	for len(next.logs) < len(merged) {
-		log := r.store.GetLog(uint16(len(next.logs) + 1))
+		log := r.Store().GetLog(uint16(len(next.logs) + 1))
 		tileHandler := tilehttp.NewHandler(log.Tiles, func() uint64 { return r.view.Load().getSize(log.Number) })
 		next.logs = append(slices.Clip(next.logs), &publishedLog{Log: log, tileHandler: tileHandler, proofHandler: r.newProofHandler(log)})
 	}
@@ -219,13 +225,13 @@ func (r *Reader) copyEvents(next *view, end sequencerapi.EventPosition) error {
 			if landmark.Size > next.getSize(landmark.LogNumber) || landmark.Size == 0 {
 				return fmt.Errorf("landmark %d of log %d has size %d, which is not certified", landmark.Number, landmark.LogNumber, landmark.Size)
 			}
-			if err := verified.VerifyLandmark(r.store.GetLog(landmark.LogNumber), landmark); err != nil {
+			if err := verified.VerifyLandmark(r.Store().GetLog(landmark.LogNumber), landmark); err != nil {
 				return err
 			}
 			verified.Add(&event)
 		}
 	}
-	if err := r.events.Append(list); err != nil {
+	if err := r.events.Load().Append(list); err != nil {
 		return err
 	}
 	r.addEvents(next, list)
@@ -283,10 +289,10 @@ func (r *Reader) runMaintenance() {
 				r.config.Logger.Warn("comparing the seal records with the log failed", "error", err)
 			}
 		}
-		if !r.store.NeedsRepair() {
+		if !r.Store().NeedsRepair() {
 			continue
 		}
-		if err := r.runCopier((*logstore.Copier).Repair); err != nil {
+		if err := r.repairStore(); err != nil {
 			r.config.Logger.Error("repairing the log store failed; retrying", "error", err)
 			delay = callTimeout
 		}

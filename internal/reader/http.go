@@ -104,7 +104,7 @@ func serveCheckpoint(head *sequencerapi.LogHead) publichttp.Response {
 
 func (r *Reader) newProofHandler(log *logstore.Log) publichttp.Handler {
 	return landmarkproof.NewHandler(log.Tiles, func(number uint64) (size uint64, found bool) {
-		events := &r.view.Load().events
+		events := &r.readyView.Load().events
 		if number > events.GetLatestLandmark(log.Number).Number {
 			return 0, false
 		}

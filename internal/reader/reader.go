@@ -5,7 +5,6 @@ package reader
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"runtime"
@@ -48,11 +47,16 @@ type Reader struct {
 	config   Config
 	ca       *mtc.CA
 	verifier *mtc.Verifier
-	store    *logstore.Store
-	events   *logstore.EventFile
 	seals    *logstore.SealStore
 
+	// The follower replaces store and events under storageMutex, which other writers hold.
+	storageMutex  sync.Mutex
+	isStorageOpen bool
+	store         atomic.Pointer[logstore.Store]
+	events        atomic.Pointer[logstore.EventFile]
+
 	view            atomic.Pointer[view] // replaced by the follower only
+	readyView       atomic.Pointer[view] // the last one that was ready
 	revocations     revocationTable
 	crls            atomic.Pointer[crlSet]
 	revocationList  atomic.Pointer[revocationList]
@@ -124,13 +128,10 @@ func Start(config Config) (r *Reader, err error) {
 	if _, err := r.seals.List(); err != nil {
 		return nil, err
 	}
-	if r.store, err = logstore.Open(logstore.Options{Tiles: config.Tiles, GetArchive: config.GetArchive, Logger: config.Logger}); err != nil {
+	if err := r.openStorage(); err != nil {
 		return nil, err
 	}
-	if err := r.loadView(); err != nil {
-		return nil, errors.Join(err, r.store.Close())
-	}
-	if stored, err := r.store.ReadCRLs(); err == nil { // loadCRLs reports an error.
+	if stored, err := r.Store().ReadCRLs(); err == nil { // loadCRLs reports an error.
 		r.storedCRLNumber = stored.Number
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
@@ -151,23 +152,6 @@ func Start(config Config) (r *Reader, err error) {
 	return r, nil
 }
 
-func (r *Reader) loadView() error {
-	head, err := r.store.ReadHead()
-	if err != nil {
-		return err
-	}
-	loaded := &view{head: sequencerapi.Head{Logs: head.Logs}}
-	if r.events, err = r.store.OpenEventFile(func(list *sequencerapi.EventList) { r.addEvents(loaded, list) }); err != nil {
-		return err
-	}
-	r.revocations.deleteExpired(loaded.head.Logs)
-	r.view.Store(loaded)
-	return nil
-}
-
-// Store returns the reader's log store.
-func (r *Reader) Store() *logstore.Store { return r.store }
-
 // GetLandmarkSize returns the size of the latest landmark of a log.
 func (r *Reader) GetLandmarkSize(logNumber uint16) uint64 {
 	return r.view.Load().events.GetLatestLandmark(logNumber).Size
@@ -177,7 +161,7 @@ func (r *Reader) GetLandmarkSize(logNumber uint16) uint64 {
 func (r *Reader) Close() error {
 	r.cancel()
 	r.goroutines.Wait()
-	return errors.Join(r.events.Close(), r.store.Close())
+	return r.closeStorage()
 }
 
 // Status describes a reader.

@@ -67,11 +67,13 @@ func (t *revocationTable) takeExpiredMajority() (logs []sequencerapi.LogHead, is
 // compactEvents removes expired revocations from the event file once they are the majority. After a
 // failure, the next expiry or restart brings another attempt.
 func (r *Reader) compactEvents() error {
+	r.storageMutex.Lock()
+	defer r.storageMutex.Unlock()
 	logs, isMajority := r.revocations.takeExpiredMajority()
-	if !isMajority {
+	if !isMajority || !r.isStorageOpen {
 		return nil
 	}
-	return r.events.Compact(r.ctx, func(event sequencerapi.Event) bool {
+	return r.events.Load().Compact(r.ctx, func(event sequencerapi.Event) bool {
 		return event.Revocation != nil && isExpired(logs, event.Revocation.Serial)
 	})
 }
@@ -125,7 +127,7 @@ func (r *Reader) copyCRLs() error {
 	if err := fetches.Wait(); err != nil {
 		return err
 	}
-	err := r.store.WriteCRLs(&sequencerapi.CRLSet{Number: copied.number, Partitions: copied.partitions[:]})
+	err := r.Store().WriteCRLs(&sequencerapi.CRLSet{Number: copied.number, Partitions: copied.partitions[:]})
 	r.crls.Store(copied) // also if the disk is full
 	return err
 }
@@ -133,7 +135,7 @@ func (r *Reader) copyCRLs() error {
 // loadCRLs publishes the stored CRLs unless the sequencer has others. announcedNumber is 0 while a new leader
 // has not reached a quorum of mirrors.
 func (r *Reader) loadCRLs(announcedNumber uint64) {
-	stored, err := r.store.ReadCRLs()
+	stored, err := r.Store().ReadCRLs()
 	if err != nil {
 		r.config.Logger.Warn("reading the stored CRLs failed", "error", err)
 	} else if len(stored.Partitions) == sequencerapi.CRLPartitionCount && (announcedNumber == 0 || announcedNumber == stored.Number) {

@@ -3,8 +3,9 @@ package tilestore
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
+
+	"heliotrope.example/mtca/internal/durablefile"
 )
 
 // Sync makes every entry that was appended before the call durable. It costs one fsync unless a
@@ -80,8 +81,7 @@ func (s *Store) writeUnsynced() error {
 
 // isTailDeleted reports whether appends to the open tail file would succeed without being stored.
 func (s *Store) isTailDeleted() bool {
-	_, err := s.directory.fs.Stat(s.directory.join(tailName))
-	return errors.Is(err, fs.ErrNotExist)
+	return durablefile.IsMissing(s.directory.fs, s.directory.join(tailName))
 }
 
 // collectUnsealed returns the complete segments that have no file, and the entries after them.
