@@ -62,7 +62,12 @@ func (c *Copier) copyLog(number uint16, targets []Target, done func(error)) {
 	var log *Log
 	runSteps(done,
 		func(next func(error)) {
-			c.run(func() (err error) { log, err = c.Store.OpenLog(number); return err }, next)
+			c.run(func() (err error) {
+				if log, err = c.Store.OpenLog(number); err != nil {
+					return err
+				}
+				return log.Batches.DeleteBefore(min(target.ExpiredSize, log.Batches.End())) // The entries may need the space.
+			}, next)
 		},
 		func(next func(error)) { c.copyEntries(log, target, next) },
 		func(next func(error)) {

@@ -105,6 +105,10 @@ type logMaintainer struct {
 	lastScrub   time.Time
 	scrubPhase  time.Duration // random, so that the copies of a log do not all scrub in the same second
 
+	unchangedSize      uint64    // the published size at which the log's own time last stopped pruning
+	unchangedPassCount int       // passes in which it did so at that size
+	sourceTime         time.Time // of a longer copy of the log, or zero
+
 	releasedSize    uint64       // the sealed size before the last ReleaseEntries of an offload
 	offloaded       offloadInput // of the last complete offload
 	probeCursor     uint64       // like scrubCursor

@@ -108,6 +108,34 @@ func TestRetentionPolicy(t *testing.T) {
 	}
 }
 
+// A copy on a full disk gets no newer entries.
+func TestCopyThatDoesNotGrowIsPrunedByTheTimeOfALongerOne(t *testing.T) {
+	const size = 4 * segmentSize
+	entries, signer := newDatedEntries(t, 10*segmentSize), newSigner(t)
+	longer := storetest.Create(t, tilestore.Options{}, entries)
+	for name, test := range map[string]struct {
+		sourceSigner *mtc.Signer
+		now          time.Time
+		prunedCount  uint64
+	}{
+		"after the deadline": {signer, getTime(62.001), 3},
+		"at the deadline":    {signer, getTime(62), 2},
+		"another key":        {newSigner(t), getTime(62.001), 0},
+	} {
+		log := Log{
+			Origin: testOrigin, Store: storetest.Create(t, tilestore.Options{}, entries[:size]), PublishedSize: size,
+			Verifier: signer.Verifier(), SourceURLs: []string{startSource(t, longer, test.sourceSigner)},
+		}
+		maintainer := newMaintainer(Policy{Retention: 35 * day})
+		for range sourceTimePassCount {
+			testutil.RequireNoError(t, maintainer.maintainLog(t.Context(), log, test.now))
+		}
+		if index := log.Store.MinimumIndex(); index != test.prunedCount*segmentSize {
+			t.Errorf("%s: minimum index is %d, expected %d", name, index, test.prunedCount*segmentSize)
+		}
+	}
+}
+
 func TestPruningStopsAtItsLimit(t *testing.T) {
 	log := Log{Store: storetest.Create(t, tilestore.Options{}, newDatedEntries(t, 10*segmentSize)), PublishedSize: 10 * segmentSize}
 	maintainer := newMaintainer(Policy{Retention: 35 * day})

@@ -4,14 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/mtc"
 )
 
-// maxPrunedPerPass bounds the segments that one pass reads for pruning, to a few seconds of work.
-const maxPrunedPerPass = 64
+const (
+	// maxPrunedPerPass bounds the segments that one pass reads for pruning, to a few seconds of work.
+	maxPrunedPerPass = 64
+	// sourceTimePassCount separates the requests for the time of other copies.
+	sourceTimePassCount = 10
+)
 
 // segmentExpiry is the latest notAfter, in Unix seconds, of the segment that ends at end.
 type segmentExpiry struct {
@@ -60,7 +65,7 @@ func (m *logMaintainer) findMinimumIndex(ctx context.Context, now time.Time, siz
 		limit = min(limit, *m.PruningLimit)
 	}
 	for end, count := index+segmentSize, 0; end <= limit && count < maxPrunedPerPass && ctx.Err() == nil; end += segmentSize {
-		isExpired, err := m.isPastRetention(end, now, size)
+		isExpired, err := m.isPastRetention(ctx, end, now, size)
 		if corrupt, ok := errors.AsType[*tilestore.CorruptSegmentError](err); ok && corrupt.Number == end/segmentSize-1 {
 			continue
 		}
@@ -73,7 +78,7 @@ func (m *logMaintainer) findMinimumIndex(ctx context.Context, now time.Time, siz
 }
 
 // isPastRetention reports whether the segment that ends at end may be pruned from a log of the given size.
-func (m *logMaintainer) isPastRetention(end uint64, now time.Time, size uint64) (bool, error) {
+func (m *logMaintainer) isPastRetention(ctx context.Context, end uint64, now time.Time, size uint64) (bool, error) {
 	if m.expiry.end != end {
 		notAfter, err := readLatestExpiry(m.Store, end-m.Store.SegmentSize(), end)
 		if err != nil {
@@ -87,8 +92,28 @@ func (m *logMaintainer) isPastRetention(end uint64, now time.Time, size uint64) 
 	}
 	// Deletion is irreversible, so the log itself must show that this much time has passed: a
 	// local clock that is set far ahead prunes nothing.
-	logTime, err := readLogTime(m.Store, size)
-	return err == nil && logTime.After(deadline), err
+	entries, err := m.Store.ReadEntries(size-tilestore.TileWidth, size)
+	return err == nil && (findLogTime(entries).After(deadline) || m.hasSourceAfter(ctx, deadline, size)), err
+}
+
+// hasSourceAfter reports whether a copy with more than size entries has a time after deadline. It asks only while size
+// stands still, as it does on a full disk.
+func (m *logMaintainer) hasSourceAfter(ctx context.Context, deadline time.Time, size uint64) bool {
+	if m.unchangedPassCount++; size != m.unchangedSize {
+		m.unchangedSize, m.unchangedPassCount = size, 1
+	}
+	for _, url := range slices.Concat(m.SourceURLs, m.PeerURLs) {
+		if m.unchangedPassCount%sourceTimePassCount != 0 || m.sourceTime.After(deadline) {
+			break
+		}
+		// A source that fails only delays pruning.
+		if from, err := m.openSource(ctx, url, size+1); err == nil {
+			if entries, err := from.ReadBundle(ctx, from.checkpoint.Size/tilestore.TileWidth-1, new([]byte)); err == nil {
+				m.sourceTime = findLogTime(entries)
+			}
+		}
+	}
+	return m.sourceTime.After(deadline)
 }
 
 // readLatestExpiry returns the latest notAfter of the full tiles [start, end), or 0 if all entries are null.
@@ -109,14 +134,13 @@ func readLatestExpiry(store *tilestore.Store, start, end uint64) (latest int64, 
 	return latest, nil
 }
 
-// readLogTime returns the earliest notBefore among the last entries below size, so that one
+// findLogTime returns the earliest notBefore among the last entries of a log, so that one
 // postdated entry does not advance it. It is the zero time if none is a certificate.
-func readLogTime(store *tilestore.Store, size uint64) (earliest time.Time, err error) {
-	entries, err := store.ReadEntries(size-tilestore.TileWidth, size)
+func findLogTime(entries [][]byte) (earliest time.Time) {
 	for _, entry := range entries {
 		if fields, err := mtc.ParseEntry(entry); err == nil && (earliest.IsZero() || fields.NotBefore.Before(earliest)) {
 			earliest = fields.NotBefore
 		}
 	}
-	return earliest, err
+	return earliest
 }
