@@ -8,6 +8,7 @@ import (
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/testcluster"
 	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/mtc"
 )
 
 func TestCheckStorageFindsDamageToEveryKindOfFile(t *testing.T) {
@@ -22,7 +23,7 @@ func TestCheckStorageFindsDamageToEveryKindOfFile(t *testing.T) {
 	}
 	cluster.StartNodes(names...)
 	load.WaitForProgress()
-	cluster.WaitUntilLogged(load.Stop())
+	checkpoint := cluster.WaitUntilLogged(load.Stop())
 	cluster.WaitUntilReady()
 	cluster.StopNodes(cluster.ListNames()...)
 
@@ -30,7 +31,7 @@ func TestCheckStorageFindsDamageToEveryKindOfFile(t *testing.T) {
 	raft := []string{"raft/", "raft/marker.state.*", "raft/log/*.log", "raft/state-*/", "raft/state-*/MANIFEST-*", "raft/state-*/marker.manifest.*", "raft/state-*/*.sst"}
 	logs := append(addPrefix("logs/log-1/", tiles), "logs/", "logs/log-1/batches/", "logs/log-1/batches/*.batches")
 	for name, patterns := range map[string][]string{
-		"mirror-1":    append(addPrefix("*/", tiles), "*/state"),
+		"mirror-1":    append(addPrefix("*/", tiles), "*/state", mtc.OriginHash(checkpoint.Origin)+"/"),
 		"reader-1":    append([]string{"logs/head", "logs/events"}, logs...),
 		"sequencer-1": append(logs, raft...),
 		"shard-1-1":   raft,

@@ -19,9 +19,13 @@ import (
 func CheckState(fileSystem vfs.FS, mirrorDirectory, origin string) (cosigned mtc.Checkpoint, err error) {
 	sealErr := logstore.NewSealStore(fileSystem, fileSystem.PathJoin(mirrorDirectory, logstore.SealDirectoryName, mtc.OriginHash(origin))).CheckFiles()
 	defer func() { err = errors.Join(err, sealErr) }()
-	path := fileSystem.PathJoin(mirrorDirectory, mtc.OriginHash(origin), stateFileName)
+	file := &stateFile{fs: fileSystem, directory: fileSystem.PathJoin(mirrorDirectory, mtc.OriginHash(origin))}
+	path := file.getPath()
 	data, err := durablefile.ReadDamaged(fileSystem, path)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && len(data) == 0 {
+		if marker := file.getMarkerPath(); !durablefile.IsMissing(fileSystem, marker) {
+			return cosigned, fmt.Errorf("%s is missing or empty, although %s shows that the mirror has stored %s", path, marker, origin)
+		}
 		if exists, err := tilestore.Exists(fileSystem, GetStoreDirectory(fileSystem, mirrorDirectory, origin)); !exists {
 			return cosigned, err
 		}

@@ -18,7 +18,9 @@ import (
 
 const (
 	stateFileName = "state"
-	stateVersion  = 1
+	// markerPrefix and the origin hash name an empty file beside a log's directory, by which CheckState notices its loss.
+	markerPrefix = "has-log-"
+	stateVersion = 1
 	// stateSlotSize fits three notes with four signatures in all, and names of 255 bytes.
 	stateSlotSize = 16 << 10
 )
@@ -94,12 +96,26 @@ func (f *stateFile) write(state durableState) error {
 	if err = errors.Join(err, file.Close()); err == nil && !f.isDirectorySynced {
 		// An attempt that failed earlier may have left the directory itself unsynchronized.
 		err = errors.Join(durablefile.SyncDirectory(f.fs, f.directory), durablefile.SyncDirectory(f.fs, f.fs.PathDir(f.directory)))
+		if err == nil {
+			f.createMarker()
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("write %s: %w", f.getPath(), err)
 	}
 	f.sequence, f.isDirectorySynced = f.sequence+1, true
 	return nil
+}
+
+func (f *stateFile) getMarkerPath() string {
+	return f.fs.PathJoin(f.fs.PathDir(f.directory), markerPrefix+f.fs.PathBase(f.directory))
+}
+
+// createMarker needs no fsync and ignores a failure, because every start repeats it.
+func (f *stateFile) createMarker() {
+	if file, err := f.fs.OpenReadWrite(f.getMarkerPath(), vfs.WriteCategoryUnspecified); err == nil {
+		_ = file.Close()
+	}
 }
 
 func marshalStateSlot(sequence uint64, state durableState) ([]byte, error) {
