@@ -131,3 +131,27 @@ func TestEveryNodeRecoversFromFaultsUnderLoadWithPruning(t *testing.T) {
 		requireStorageCheck(t, c.Cluster, name, true, fmt.Sprintf(", %d)", end))
 	}
 }
+
+func TestFourEmptiedMirrorsOfAPrunedLogRecover(t *testing.T) {
+	t.Parallel()
+	const size = segmentSize + 100
+	cluster := testcluster.Start(t, "--initial-log", generateExpiredLog(t, size), testcluster.WithSettings(t, "[storage]\nretention_days = 35\n"))
+	load := cluster.StartLoad(t, true)
+	waitForEntry(t, cluster, size+mtc.TileWidth)
+	load.Stop()
+	waitForPruning(t, cluster, segmentSize-1)
+	testutil.WaitUntil(t, testcluster.Timeout, func() error {
+		if paths := listFilesWithSuffix(t, cluster.Directory, ".seg"); len(paths) > 0 {
+			return fmt.Errorf("%v are not pruned", paths)
+		}
+		return nil
+	})
+	emptied := cluster.ListNames(config.RoleMirror)[:4]
+	cluster.KillNodes(emptied...)
+	for _, name := range emptied {
+		testutil.RequireNoError(t, os.RemoveAll(cluster.GetNode(name).DataDirectory))
+	}
+	cluster.StartNodes(emptied...)
+	cluster.WaitUntilReady()
+	waitForEntry(t, cluster, obtainCertificate(t, cluster.NewSubscriber(t), "recovered.test").Serial.Index())
+}

@@ -33,6 +33,12 @@ func (s MaintainedStore) GetCheckpoints() (announcedSize uint64, pending, cosign
 	return s.log.announcedSize.Load(), pending, cosigned
 }
 
+// HasCosigned implements maintenance.Mirror.
+func (s MaintainedStore) HasCosigned(checkpoint *mtc.SignedCheckpoint) bool {
+	_, err := s.mirror.config.Signer.Verifier().VerifyCheckpoint(checkpoint)
+	return err == nil
+}
+
 // announceSize never lowers announcedSize, because anyone can send an old checkpoint.
 func (l *mirroredLog) announceSize(size uint64) {
 	for previous := l.announcedSize.Load(); previous < size && !l.announcedSize.CompareAndSwap(previous, size); {

@@ -141,7 +141,7 @@ func (m *logMaintainer) copySegment(ctx context.Context, from source, end uint64
 // The word of the CA is not enough, because it could then have entries cosigned that no mirror ever
 // saw. Half of the peers must have cosigned and pruned the same entries. If the mirror's own
 // checkpoint is among them, nobody can prove it consistent any more, so it takes a majority of all
-// mirrors, which no other branch can have had.
+// mirrors, which no other branch can have had. No peer is needed if the mirror itself cosigned the entries before it lost them.
 func (m *logMaintainer) skipPruned(ctx context.Context, now time.Time, sources []source, cosigned mtc.Checkpoint, silence error) error {
 	end, lowest := uint64(math.MaxUint64), sources[0]
 	for _, pruned := range sources {
@@ -163,12 +163,15 @@ func (m *logMaintainer) skipPruned(ctx context.Context, now time.Time, sources [
 	if cosigned.Size > 0 && cosigned.Size <= sources[0].checkpoint.Size && sources[0].verifyPrefix(ctx, cosigned.Size, cosigned.Root) != nil {
 		requiredCount = (len(m.PeerURLs)+1)/2 + 1
 	}
-	if len(peers) < requiredCount {
+	hasCosigned := func(s source) bool {
+		return s.hasOwnCosignature && s.checkpoint.Size >= end && s.verifyPrefix(ctx, end, root) == nil
+	}
+	if len(peers) < requiredCount && !slices.ContainsFunc(sources, hasCosigned) {
 		return fmt.Errorf("the CA has pruned the entries [%d, %d), which %d peers confirm and %d must; see minimum_indexes",
 			m.Store.Size(), end, len(peers), requiredCount)
 	}
 	m.firstSkipAttempt = cmp.Or(m.firstSkipAttempt, now)
-	if silence != nil && now.Sub(m.firstSkipAttempt).Abs() < silentSourceTimeout && m.mayRetain(ctx, now, lowest, end) {
+	if silence != nil && now.Sub(m.firstSkipAttempt).Abs() < silentSourceTimeout && (len(peers) == 0 || m.mayRetain(ctx, now, lowest, end)) {
 		return fmt.Errorf("waiting up to %v for a source that may still have the entries below index %d: %w", silentSourceTimeout, end, silence)
 	}
 	m.logger.Warn("skipping entries that the CA and the peers have pruned", "size", m.Store.Size(), "minimum_index", end, "peer_count", len(peers))

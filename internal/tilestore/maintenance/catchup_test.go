@@ -174,9 +174,31 @@ func TestDamageThatTheCAHasPrunedDoesNotStopAMirror(t *testing.T) {
 	}
 }
 
-func TestKnownIssueFourEmptiedMirrorsOfAPrunedLogNeedAnOperator(t *testing.T) {
-	c := startPrunedCA(t, 0)
-	c.addPeers(c.cluster.Log, caMinimumIndex)
-	c.addEmptyPeers()
-	testutil.ExpectFailure(t, c.runPasses(8), "which 1 peers confirm and 2 must")
+func TestMirrorSkipsEntriesThatItHasCosigned(t *testing.T) {
+	for name, test := range map[string]struct {
+		cosignedSize  uint64
+		isForged      bool
+		expectedIndex uint64
+	}{
+		"emptied":            {0, false, caMinimumIndex},
+		"old disk":           {350, false, caMinimumIndex},
+		"forged cosignature": {0, true, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startPrunedCA(t, test.cosignedSize)
+			cosigner := c.mirror.Signer
+			if test.isForged {
+				cosigner = testutil.Must(mtc.NewSigner(cosigner.ID(), testutil.Must(mtc.GenerateKey(mtc.SchemeEd25519Padded))))
+			}
+			c.log.SourceURLs = []string{startSource(t, c.cluster.Log.Store, c.cluster.Log.Signer, cosigner)}
+			c.addPeers(c.cluster.Log, caMinimumIndex)
+			c.addEmptyPeers()
+			if err := c.runPasses(12); c.log.Store.MinimumIndex() != test.expectedIndex {
+				t.Fatalf("minimum index is %d, expected %d; error %v", c.log.Store.MinimumIndex(), test.expectedIndex, err)
+			}
+			if !test.isForged {
+				c.mirror.WaitForResult(prunedLogSize)
+			}
+		})
+	}
 }

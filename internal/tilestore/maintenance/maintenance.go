@@ -68,6 +68,8 @@ type Mirror interface {
 	// GetCheckpoints returns the largest size that the CA has signed in a request, and the mirror's
 	// pending and cosigned checkpoints. One that does not exist has size 0.
 	GetCheckpoints() (announcedSize uint64, pending, cosigned mtc.Checkpoint)
+	// HasCosigned reports whether checkpoint has a valid cosignature of the mirror.
+	HasCosigned(checkpoint *mtc.SignedCheckpoint) bool
 	// AdoptCheckpoint makes checkpoint, whose tree starts with the first prefixSize stored entries, the
 	// pending one, if that is among those entries.
 	AdoptCheckpoint(checkpoint *mtc.SignedCheckpoint, prefixSize uint64) error

@@ -168,7 +168,7 @@ func TestPruningKeepsWhatTheOwnerNeeds(t *testing.T) {
 }
 
 // startSource serves a checkpoint of store if signer is not nil, and like a static server only the tiles of that size.
-func startSource(t *testing.T, store *tilestore.Store, signer *mtc.Signer) (url string) {
+func startSource(t *testing.T, store *tilestore.Store, signer *mtc.Signer, cosigners ...*mtc.Signer) (url string) {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/tile/", func(w http.ResponseWriter, request *http.Request) {
 		tile, _ := tilehttp.ParsePath(request.URL.Path)
@@ -185,7 +185,11 @@ func startSource(t *testing.T, store *tilestore.Store, signer *mtc.Signer) (url 
 		if err != nil || rootErr != nil {
 			t.Fatal(err, rootErr)
 		}
-		note := (&mtc.SignedCheckpoint{Checkpoint: checkpoint, Signatures: []mtc.NoteSignature{signature}}).Marshal()
+		signatures := []mtc.NoteSignature{signature}
+		for _, cosigner := range cosigners {
+			signatures = append(signatures, testutil.Must(cosigner.SignCheckpoint(checkpoint, 1)))
+		}
+		note := (&mtc.SignedCheckpoint{Checkpoint: checkpoint, Signatures: signatures}).Marshal()
 		mux.HandleFunc("/checkpoint", func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(note) })
 	}
 	server := httptest.NewServer(mux)

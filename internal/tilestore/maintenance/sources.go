@@ -21,6 +21,8 @@ type source struct {
 	*logclient.Tree
 	checkpoint *mtc.SignedCheckpoint // with the log's signature only; may be nil in a repair
 	isPeer     bool
+	// hasOwnCosignature means that the source served checkpoint with a cosignature of the store's mirror.
+	hasOwnCosignature bool
 }
 
 // errSourceBehind means that a source's checkpoint does not cover the requested entries.
@@ -83,8 +85,9 @@ func (m *logMaintainer) openSource(ctx context.Context, url string, minimumSize 
 	case checkpoint.Size < minimumSize:
 		return source{}, fmt.Errorf("%w: %s has size %d", errSourceBehind, url, checkpoint.Size)
 	}
+	hasOwnCosignature := m.Mirror != nil && m.Mirror.HasCosigned(checkpoint)
 	checkpoint.Signatures = []mtc.NoteSignature{signature}
-	return source{Tree: client.NewTree(checkpoint.Checkpoint), checkpoint: checkpoint}, nil
+	return source{Tree: client.NewTree(checkpoint.Checkpoint), checkpoint: checkpoint, hasOwnCosignature: hasOwnCosignature}, nil
 }
 
 // verifyPrefix returns tilestore.ErrConflict unless the first size entries of s have root.
