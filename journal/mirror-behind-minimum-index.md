@@ -19,9 +19,14 @@ checkpoint as pending. The uploader asks the mirror again after `ErrPruned`.
 - One threshold. Half of the peers lets three emptied mirrors recover. But two mirrors that followed another branch for 42
   days would then overrule the three that cosigned the first, so a mirror whose own checkpoint is pruned needs a majority.
 
-**Cost.** A CA and two colluding mirrors of five can hide entries from an *empty* mirror; it took three before. Four emptied
-mirrors, or three on disks older than the retention period, still need an operator: to a mirror, five empty disks look exactly
-like a new log whose first entries the CA hides.
+**Cost.** A CA and two colluding mirrors of five can hide entries from an *empty* mirror; it took three before. The first release
+promised both that only the operator makes a mirror skip and that an emptied mirror recovers without one. With pruning, only one can hold.
 
-**Tests.** `TestMirrorBehindTheMinimumIndexRecovers`, `TestMirrorSkipsNothingOnTheWordOfTooFew`,
+**Four emptied mirrors,** or three on disks older than the retention period, still needed an operator. This file said that empty disks look exactly like
+a new log whose first entries the CA hides. They do not: the CA's checkpoint has the cosignatures of three mirrors, and a mirror's key survives its disk.
+A mirror now skips entries of a tree that it has cosigned, and those three then confirm the skip for the others. Letting empty peers abstain was
+rejected: on a new log, the CA would need only one colluding mirror. A CA that claims early pruning can make such a mirror forgo entries that it
+once checked, but only if no peer serves them, and one confirms the claim or 10 minutes pass or none is silent.
+
+**Tests.** `TestFourEmptiedMirrorsOfAPrunedLogRecover`, `TestMirrorSkipsEntriesThatItHasCosigned`, `TestMirrorBehindTheMinimumIndexRecovers`, `TestMirrorSkipsNothingOnTheWordOfTooFew`,
 `TestSkipPreservesTheEntriesOfAStoreThatIsNeverPruned`.

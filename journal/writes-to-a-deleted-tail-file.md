@@ -8,8 +8,18 @@ cosigned 4,400 more entries that it did not store. A sequencer replica without `
 **Fix.** A synchronization checks that the tail file exists, and otherwise writes a new one. If the directory is gone, a mirror or replica opens an empty store,
 and catches up as after a restart.
 
-A reader already stopped following and reported it. It still needs a restart: creating only the directories would let it append to its deleted event file.
+**The other files.** That left a reader, and a mirror without its log's directory, waiting for a restart. Reading the code showed the same mistake in four more files:
 
-**Cost.** One `stat` per synchronization.
+| File | Mistake | Fix |
+|---|---|---|
+| A mirror's `state` | Created again without an fsync of its directory | Treated as a new file |
+| `events` | Appends went to the deleted file. | The reader opens all its files again, also for a missing tile store, and is not ready until it has caught up. It keeps its checkpoints. |
+| The last batch file | The same, until a read noticed it; the repair needed the directory. | A synchronization marks it for repair, which creates the directory. |
+| `seals/` | A repeated record was acknowledged from memory, and later ones failed. | The store starts again. |
 
-**Tests.** `TestMirrorCosignsNothingIntoDeletedFiles`, `TestReplicaCopiesALogStoreThatIsDeletedWhileItRuns`. The first passed without the fix until it made the deletion durable.
+A node also writes `owner.json` again, without which its next start would refuse those files. A directory that was replaced as a whole has no lock until
+that start. The loss of a closed log, to which a mirror no longer writes, is noticed only by reads and at that start.
+
+**Cost.** One `stat` per synchronization of each file.
+
+**Tests.** `TestRunningNodesReplaceDeletedFiles`, `TestNoSealRecordIsAcknowledgedFromADeletedDirectory`, `TestMirrorCosignsNothingIntoDeletedFiles`, `TestReplicaCopiesALogStoreThatIsDeletedWhileItRuns`. The first passed without the fix until it made the deletion durable.
