@@ -252,3 +252,19 @@ func TestShorterForkIsReportedAlthoughTheNextResponseIsConsistent(t *testing.T) 
 	})
 	f.checkProblems("fork at mirror 32473.2.1")
 }
+
+func TestFailedRequestForALaterLogIsAProblemWithoutMirrors(t *testing.T) {
+	f := newFixture(t)
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if strings.HasPrefix(request.URL.Path, "/2/") {
+			writer.WriteHeader(http.StatusBadGateway)
+			return
+		}
+		f.reader.ServeHTTP(writer, request)
+	}))
+	defer proxy.Close()
+	f.config.MirrorURLs = nil
+	f.checkProblems()
+	f.config.LogURL = proxy.URL + "/1"
+	f.checkProblems("unavailable at ca")
+}

@@ -56,7 +56,7 @@ func (m *Monitor) newFollower(sourceName string, mirror *mtc.Verifier, logNumber
 func (f *follower) updateCheckpoint(ctx context.Context) error {
 	f.checkpoint, f.requestTime = nil, time.Now()
 	signed, err := f.client.FetchCheckpoint(ctx)
-	f.isUnused = err != nil && f.logNumber != f.monitor.firstLogNumber && f.getLatest() == nil
+	f.isUnused = err != nil && f.logNumber != f.monitor.firstLogNumber && f.getLatest() == nil && !f.mayHideLog(err)
 	isFinal := func() bool { // A cache may briefly serve an earlier checkpoint, which is no loss.
 		if errors.Is(err, logclient.ErrNotFound) {
 			return !f.hasLostEntries(0)
@@ -91,6 +91,12 @@ func (f *follower) updateCheckpoint(ctx context.Context) error {
 	}
 	f.checkpoint, f.signingTime = &signed.Checkpoint, getSigningTime(f.monitor.config.Policy.CAVerifier(), signed)
 	return nil
+}
+
+// mayHideLog reports whether err leaves open if the log is in use, while no mirror can tell and the first log shows no outage.
+func (f *follower) mayHideLog(err error) bool {
+	sources := f.monitor.sources
+	return !errors.Is(err, logclient.ErrNotFound) && len(sources) == 1 && sources[0][0].checkpoint != nil
 }
 
 // confirmUnused asks again for a log that another source has served meanwhile.
