@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/subtle"
 	"encoding/json/v2"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -14,6 +15,7 @@ import (
 	"net/http"
 	"net/netip"
 	"strings"
+	"syscall"
 )
 
 // PathPrefix starts the path of every operation.
@@ -93,6 +95,20 @@ type Client struct {
 	Token string
 }
 
+// dialFromDestination uses the destination's IP address as its source, which isFromSameMachine requires.
+func dialFromDestination(ctx context.Context, network, address string) (net.Conn, error) {
+	destination, err := net.ResolveTCPAddr(network, address)
+	if err != nil {
+		return nil, err
+	}
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: destination.IP, Zone: destination.Zone}}
+	connection, err := dialer.DialContext(ctx, network, destination.String())
+	if errors.Is(err, syscall.EADDRNOTAVAIL) {
+		err = fmt.Errorf("%w; run the command on the node's own machine", err)
+	}
+	return connection, err
+}
+
 // Call runs the operation on the node of client.
 func (o Operation[Request, Reply]) Call(ctx context.Context, client *Client, request *Request) (*Reply, error) {
 	body, err := json.Marshal(request)
@@ -105,7 +121,7 @@ func (o Operation[Request, Reply]) Call(ctx context.Context, client *Client, req
 	}
 	httpRequest.Header.Set("Authorization", "Bearer "+client.Token)
 	// Unlike the default transport, this one never sends the token to a proxy.
-	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(httpRequest)
+	response, err := (&http.Transport{DisableKeepAlives: true, DialContext: dialFromDestination}).RoundTrip(httpRequest)
 	if err != nil {
 		return nil, fmt.Errorf("%s: no answer from the node at %s: %w", string(o), client.URL, err)
 	}

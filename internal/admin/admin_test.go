@@ -68,3 +68,21 @@ func TestOnlyTheOwnMachineIsAccepted(t *testing.T) {
 		}
 	}
 }
+
+// Linux would choose the subnet's primary address, here 127.0.0.1.
+func TestClientConnectsFromTheServersAddress(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.2:0")
+	if err != nil {
+		t.Skipf("no secondary loopback address: %v", err)
+	}
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		http.Error(writer, "source "+request.RemoteAddr, http.StatusConflict)
+	}))
+	defer server.Listener.Close()
+	server.Listener = listener
+	server.Start()
+	defer server.Close()
+	if _, err := double.Call(t.Context(), &Client{server.URL, testToken}, new(1)); err == nil || !strings.Contains(err.Error(), "source 127.0.0.2:") {
+		t.Errorf("the error is %v, expected the source 127.0.0.2", err)
+	}
+}

@@ -73,14 +73,20 @@ func (n *node) registerStatusMethod() {
 	})
 }
 
-// collectClusterStatus returns the status of every node that has an internal address; on a mirror, only its own.
+// collectClusterStatus returns the status of every node that has an internal address; on a mirror or perspective, only its own.
 func (n *node) collectClusterStatus() []nodeapi.Status {
-	cluster := n.currentConfig.Load().Cluster
-	if cluster == nil {
-		return []nodeapi.Status{n.getStatus()}
+	if members := n.listStatusPeers(); len(members) > 0 {
+		return n.fetchStatuses(members)
 	}
-	members := slices.DeleteFunc(cluster.ListMembers(), func(member config.Member) bool { return member.Address == "" })
-	return n.fetchStatuses(members)
+	return []nodeapi.Status{n.getStatus()}
+}
+
+// listStatusPeers returns the members whose status this node may ask for.
+func (n *node) listStatusPeers() []config.Member {
+	if n.config.Role == config.RoleMirror || n.config.Role == config.RolePerspective {
+		return nil
+	}
+	return slices.DeleteFunc(n.currentConfig.Load().Cluster.ListMembers(), func(member config.Member) bool { return member.Address == "" })
 }
 
 // fetchStatuses calls members in parallel, so it takes at most nodeapi.StatusTimeout.
