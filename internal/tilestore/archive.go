@@ -63,7 +63,10 @@ func (s *Store) IsRootArchived(size uint64) bool {
 
 // ProbeSegment lists a sealed segment in CorruptSegments if it has neither a file nor an object.
 func (s *Store) ProbeSegment(ctx context.Context, number uint64) error {
-	err := s.files.readLocal(number, make([]byte, 1), 0)
+	err := fs.ErrNotExist
+	if !s.files.evictUnlessDeleted(number) {
+		err = s.files.readLocal(number, make([]byte, 1), 0)
+	}
 	if s.files.archive != nil && errors.Is(err, fs.ErrNotExist) {
 		err = s.files.describeArchiveError(number, s.files.archive.Probe(ctx, formatSegmentName(number)))
 	}

@@ -51,7 +51,11 @@ func (s *Store) Check(ctx context.Context, reportProgress func(entryCount uint64
 
 // CheckSegment is Check for one sealed segment, which it lists in CorruptSegments if it is damaged.
 func (s *Store) CheckSegment(number uint64) error {
+	isDeleted := s.files.evictUnlessDeleted(number)
 	_, err := s.readVerifiedSegment(number)
+	if err == nil && isDeleted && number >= s.files.firstLocal.Load() {
+		return s.files.reportMissing(number)
+	}
 	return err
 }
 

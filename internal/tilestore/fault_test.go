@@ -175,3 +175,25 @@ func TestOpenRejectsDamagedOrNewerManifest(t *testing.T) {
 		t.Errorf("error is %v, expected one that names the version", err)
 	}
 }
+
+func TestCheckFindsAnOpenSegmentFileThatIsDeletedOrReplaced(t *testing.T) {
+	for _, isReplaced := range []bool{false, true} {
+		log, fs := newReferenceLog(2*testSegmentSize), vfs.NewMem()
+		store := createStore(t, getTestOptions(fs), log)
+		testutil.RequireNoError(t, errors.Join(log.compare(store), fs.Remove(fs.PathJoin(testDirectory, getSegmentPath(1)))))
+		if isReplaced {
+			writeTestFile(t, fs, getSegmentPath(1), nil)
+		}
+		for _, err := range []error{store.CheckSegment(1), store.ProbeSegment(t.Context(), 1)} {
+			if !errors.Is(err, ErrCorrupt) || !slices.Equal(store.CorruptSegments(), []uint64{1}) {
+				t.Fatalf("isReplaced %v: error is %v, corrupt segments are %v", isReplaced, err, store.CorruptSegments())
+			}
+		}
+		source := store.ReadBundle // The deleted file stays readable, because it may be the last copy.
+		if isReplaced {
+			source = log.readBundle
+		}
+		testutil.RequireNoError(t, store.RepairSegment(1, source))
+		testutil.RequireNoError(t, errors.Join(store.CheckSegment(1), log.compare(openStore(t, getTestOptions(fs)))))
+	}
+}

@@ -167,6 +167,16 @@ func (f *segmentFiles) evict(number uint64) error {
 	return slot.clear()
 }
 
+// evictUnlessDeleted makes the next read use the file that now has the segment's name. A deleted file stays
+// open until its repair, because it may be the last copy.
+func (f *segmentFiles) evictUnlessDeleted(number uint64) (isDeleted bool) {
+	if _, err := f.directory.fs.Stat(f.directory.join(formatSegmentName(number))); errors.Is(err, fs.ErrNotExist) {
+		return true
+	}
+	_ = f.evict(number) // nothing was written
+	return false
+}
+
 // write creates or replaces the file of a complete segment. It is durable after syncDirectory.
 func (f *segmentFiles) write(segment *memorySegment) error {
 	var hasLostBundle bool
