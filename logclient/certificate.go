@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
@@ -12,6 +14,15 @@ import (
 // ErrNoLandmark reports a certificate that is newer than the latest landmark, or
 // whose landmark has expired.
 var ErrNoLandmark = errors.New("no active landmark covers the certificate")
+
+// FetchCoveringLandmarks is FetchSignedLandmarks for the log of serial. With HasReplicas, it
+// prefers a server that has a landmark beyond serial.
+func (c *Client) FetchCoveringLandmarks(ctx context.Context, policy *verify.Policy, serial mtc.Serial, now time.Time) ([]mtc.Landmark, error) {
+	fetch := func() ([]mtc.Landmark, error) { return c.FetchSignedLandmarks(ctx, policy, serial.LogNumber(), now) }
+	return tryReplicas(ctx, c, fetch, func(landmarks []mtc.Landmark) bool {
+		return !slices.ContainsFunc(landmarks, func(landmark mtc.Landmark) bool { return landmark.Size > serial.Index() })
+	})
+}
 
 // BuildLandmarkCertificate returns the landmark-relative form of a DER certificate
 // and its properties (draft, Section 6.4.4). landmarks comes from FetchSignedLandmarks
@@ -22,14 +33,15 @@ func (c *Client) BuildLandmarkCertificate(ctx context.Context, policy *verify.Po
 		return nil, mtc.Properties{}, err
 	}
 	serial := certificate.Serial
-	tree, err := c.FetchTree(ctx, policy)
+	landmark, subtree, found := mtc.FindLandmark(landmarks, serial.Index())
+	fetch := func() (*Tree, error) { return c.FetchTree(ctx, policy) }
+	tree, err := tryReplicas(ctx, c, fetch, func(tree *Tree) bool { return tree.checkpoint.Size < subtree.End })
 	if err != nil {
 		return nil, mtc.Properties{}, err
 	}
 	if origin := mtc.LogOrigin(policy.CA().ID, serial.LogNumber()); tree.checkpoint.Origin != origin {
 		return nil, mtc.Properties{}, fmt.Errorf("%s serves the log %q, but the certificate is in %q", c.url, tree.checkpoint.Origin, origin)
 	}
-	landmark, subtree, found := mtc.FindLandmark(landmarks, serial.Index())
 	if !found {
 		return nil, mtc.Properties{}, fmt.Errorf("%w at %s", ErrNoLandmark, serial.Describe())
 	}

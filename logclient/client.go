@@ -51,7 +51,8 @@ var ErrUnavailable = errors.New("unavailable")
 // as Retry-After asks, and repeats a request after status 429.
 type Client struct {
 	// HasReplicas says that the URL leads to several servers, some of which may lag. A tile that is missing
-	// or unavailable is then requested again, after the HTTP client's idle connections are closed. Set it before the first request.
+	// or unavailable is then requested again, after the HTTP client's idle connections are closed. So are landmarks
+	// and a checkpoint that are too old for a certificate. Set it before the first request.
 	HasReplicas bool
 
 	url        string // without a trailing slash

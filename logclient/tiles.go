@@ -10,7 +10,7 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// The attempts for one tile with Client.HasReplicas.
+// The attempts for one resource with Client.HasReplicas.
 const (
 	maxTileAttempts  = 8
 	tileRetryTimeout = 20 * time.Second
@@ -63,11 +63,16 @@ func (r tileRecorder) ReadHash(level int, index uint64) (mtc.Hash, error) {
 
 // fetchFromReplicas is fetch with the attempts of Client.HasReplicas.
 func (c *Client) fetchFromReplicas(ctx context.Context, path string, sizeLimit int64, buffer []byte) ([]byte, error) {
+	return tryReplicas(ctx, c, func() ([]byte, error) { return c.fetch(ctx, path, sizeLimit, buffer) }, func([]byte) bool { return false })
+}
+
+// tryReplicas calls fetch again while its error, or isBehind of its value, may be due to a lagging server. It returns the last result.
+func tryReplicas[T any](ctx context.Context, c *Client, fetch func() (T, error), isBehind func(T) bool) (T, error) {
 	for attempt, startTime := 1, time.Now(); ; attempt++ {
-		data, err := c.fetch(ctx, path, sizeLimit, buffer)
-		mayLag := errors.Is(err, ErrUnavailable) || errors.Is(err, ErrNotFound) && !errors.Is(err, ErrPruned)
+		value, err := fetch()
+		mayLag := err == nil && isBehind(value) || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrNotFound) && !errors.Is(err, ErrPruned)
 		if !c.HasReplicas || !mayLag || attempt == maxTileAttempts || time.Since(startTime) > tileRetryTimeout || timeutil.Sleep(ctx, tileRetryDelay) != nil {
-			return data, err
+			return value, err
 		}
 		c.httpClient.CloseIdleConnections() // A load balancer may choose the server once per connection.
 	}

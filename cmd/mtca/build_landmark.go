@@ -49,7 +49,7 @@ func (c *buildLandmarkCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	landmarks, err := client.FetchSignedLandmarks(ctx, policy, certificate.Serial.LogNumber(), time.Now())
+	landmarks, err := client.FetchCoveringLandmarks(ctx, policy, certificate.Serial, time.Now())
 	if err != nil {
 		return err
 	}
