@@ -178,6 +178,19 @@ func (c *Client) fetch(ctx context.Context, path string, sizeLimit int64, buffer
 	return body, err
 }
 
+// fetchOptional is fetch for a resource that tiles can replace. Status 429 counts as 503, so it is not
+// repeated and delays them only briefly: the limit may be that of this path alone.
+func (c *Client) fetchOptional(ctx context.Context, path string, sizeLimit int64) (body []byte, err error) {
+	err = c.backoff.run(ctx, func() (err error) {
+		body, err = c.fetchOnce(ctx, path, sizeLimit, nil)
+		if retry, ok := errors.AsType[*retryError](err); ok {
+			retry.status = http.StatusServiceUnavailable
+		}
+		return err
+	})
+	return body, err
+}
+
 func (c *Client) fetchOnce(ctx context.Context, path string, sizeLimit int64, buffer []byte) ([]byte, error) {
 	ctx, timer := timeutil.StartTransfer(ctx, requestTimeout)
 	defer timer.Stop()

@@ -174,7 +174,7 @@ func (u *logUpdate) checkPreviousHashes(ctx context.Context, tree *Tree) error {
 func (u *logUpdate) provePrefix(ctx context.Context, size uint64, root mtc.Hash) bool {
 	var proof []mtc.Hash
 	if 0 < size && size < u.checkpoint.Size {
-		data, err := u.client.fetch(ctx, fmt.Sprintf("/consistency-proof/%d-%d", size, u.checkpoint.Size), maxConsistencyProofSize, nil)
+		data, err := u.client.fetchOptional(ctx, fmt.Sprintf("/consistency-proof/%d-%d", size, u.checkpoint.Size), maxConsistencyProofSize)
 		if err != nil || len(data)%mtc.HashSize != 0 {
 			return false
 		}

@@ -3,7 +3,10 @@ package logclient_test
 import (
 	"errors"
 	"math"
+	"net/http"
+	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -287,5 +290,25 @@ func TestForgedLandmarksDoNotBlockLaterRefreshes(t *testing.T) {
 		if fresh := testutil.Must(f.updateSnapshot(t, nil, time.Now())); !slices.Equal(updated.Subtrees, fresh.Subtrees) {
 			t.Errorf("%s: subtrees are %v, expected %v", name, updated.Subtrees, fresh.Subtrees)
 		}
+	}
+}
+
+func TestRefreshUsesTilesIfConsistencyProofsAreRateLimited(t *testing.T) {
+	f := newFixture(t)
+	addLandmarks(f.log, "example", 10)
+	previous := f.publishAndUpdate(t, nil, testlog.View{})
+	addLandmarks(f.log, "example", 10)
+	var refusalCount atomic.Int32
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if strings.Contains(request.URL.Path, "/consistency-proof/") && refusalCount.Add(1) <= 3 {
+			writer.WriteHeader(http.StatusTooManyRequests)
+		} else {
+			f.server.ServeHTTP(writer, request)
+		}
+	}))
+	defer proxy.Close()
+	f.client = testutil.Must(logclient.New(proxy.URL+"/1", nil))
+	if size := f.publishAndUpdate(t, previous, testlog.View{}).Logs[0].Size; size != 20 || refusalCount.Load() != 1 {
+		t.Errorf("size is %d after %d requests for a proof, expected 20 after 1", size, refusalCount.Load())
 	}
 }
