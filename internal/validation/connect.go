@@ -1,6 +1,7 @@
 package validation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -46,15 +47,22 @@ func (c *subscriberConn) Close() error {
 // that findAddresses checked, so a changed DNS answer cannot bypass the filter.
 func (v *Validator) connect(ctx context.Context, host string, port int) (*subscriberConn, *acme.Problem) {
 	addresses, problem := v.findAddresses(ctx, host)
+	var localFailure *acme.Problem // The site may have answered at that address.
 	for _, address := range addresses {
 		target := netip.AddrPortFrom(address, uint16(port))
 		conn, err := v.dialAddress(ctx, target)
 		if err == nil {
+			if address.Is6() {
+				v.hasUsedIPv6.Store(true)
+			}
 			return conn, nil
 		}
 		problem = newNetworkProblem(acme.Connection, err, "connecting to %s at %s", host, target)
+		if IsLocalFailure(problem) && v.hasUsedIPv6.Load() {
+			localFailure = problem
+		}
 	}
-	return nil, problem
+	return nil, cmp.Or(localFailure, problem)
 }
 
 func (v *Validator) dialAddress(ctx context.Context, address netip.AddrPort) (_ *subscriberConn, err error) {

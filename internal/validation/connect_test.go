@@ -19,13 +19,16 @@ import (
 type recordingDialer struct {
 	responses map[string]string
 	err       error
+	ipv6Err   error // if not nil, it replaces err for IPv6
 	dialed    []string
 }
 
 func (d *recordingDialer) dial(_ context.Context, address netip.AddrPort, _ time.Duration) (net.Conn, error) {
 	d.dialed = append(d.dialed, address.String())
 	response, found := d.responses[address.String()]
-	if !found {
+	if !found && address.Addr().Is6() && d.ipv6Err != nil {
+		return nil, d.ipv6Err
+	} else if !found {
 		return nil, d.err
 	}
 	client, server := net.Pipe()
@@ -97,4 +100,24 @@ func TestDialErrorsAreClassified(t *testing.T) {
 	dialer.err = &net.OpError{Op: "dial", Err: syscall.EMFILE}
 	_, problem = fixture.validate(acme.ChallengeHTTP01, "192.0.2.1")
 	checkProblem(t, problem, acme.ServerInternal, "too many open files")
+}
+
+func TestLostIPv6RouteIsALocalFailureIfIPv4FailsToo(t *testing.T) {
+	valid := formatResponse(200, testKeyAuthorization)
+	fixture, dialer := newRecordingFixture(t, map[string]string{"192.0.2.1:80": valid, "[2001:db8::1]:80": valid})
+	fixture.addRecords("closed.test A 192.0.2.2", "closed.test AAAA 2001:db8::2", "open.test A 192.0.2.1", "open.test AAAA 2001:db8::2")
+	dialer.ipv6Err = errNoRoute
+	for _, step := range []struct {
+		identifier string
+		expected   acme.ProblemType
+		detail     string
+	}{
+		{"closed.test", acme.Connection, "connection refused"}, // The machine has never had IPv6.
+		{"2001:db8::1", "", ""},
+		{"closed.test", acme.ServerInternal, "no route"},
+		{"open.test", "", ""},
+	} {
+		_, problem := fixture.validate(acme.ChallengeHTTP01, step.identifier)
+		checkProblem(t, problem, step.expected, step.detail)
+	}
 }

@@ -27,6 +27,7 @@ type Validator struct {
 	metrics      metrics
 	pauses       *pauseDetector
 	links        linkChecker
+	hasUsedIPv6  atomic.Bool        // tells an outage of IPv6 from a machine without it
 	cancel       context.CancelFunc // stops pauses
 	readers      sync.Pool          // of *bufio.Reader
 	perspectives atomic.Pointer[[]Perspective]
