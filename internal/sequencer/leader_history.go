@@ -26,11 +26,12 @@ var errNoResponse = errors.New("no response")
 
 // historyCheck rules out that the group ever had a later state. Until then the leader signs nothing
 // and gives no final answer. The evidence is a continuous majority of the replicas, or else an
-// answer from every reader, and from every mirror for the current and all later logs.
+// answer from every reader, and from every mirror for all logs from getFirstCheckedLog on.
 type historyCheck struct {
 	continuousPeerCount int
 	mirrorErrors        []error // parallel to config.Mirrors; nil once a mirror has answered for all logs
 	readerAnswered      []bool
+	closedLogsCompared  []bool     // parallel to readerAnswered
 	readerLogCount      int        // the maximum of the readers' heads
 	seals               []heldSeal // that are not compared yet
 	recordedSize        uint64     // of the largest that is a prefix of the log
@@ -54,7 +55,7 @@ func (l *leader) startHistoryCheck() {
 		}
 		l.history.mirrorErrors[i] = errNoResponse
 		l.retryUntilVerified(delay, func(done func(error)) {
-			l.queryPendingCheckpoints(l.config.Mirrors[i], l.log.Number, func(err error) {
+			l.queryPendingCheckpoints(l.config.Mirrors[i], l.getFirstCheckedLog(), func(err error) {
 				l.history.mirrorErrors[i] = err
 				done(err)
 			})
@@ -94,7 +95,7 @@ func (l *leader) queryContinuity(peer rpc.Caller, done func(error)) {
 func (l *leader) queryPendingCheckpoints(mirror Mirror, logNumber uint16, done func(error)) {
 	origin := mtc.LogOrigin(l.ca.ID, logNumber)
 	queryNextLog := func(err error) {
-		if err != nil || !l.isActive() || logNumber >= l.ca.MaxSerial.LogNumber() || logNumber-l.log.Number >= maxQueriedLogs {
+		if err != nil || !l.isActive() || logNumber >= l.ca.MaxSerial.LogNumber() || int(logNumber)-int(l.log.Number) >= maxQueriedLogs {
 			done(err)
 			return
 		}
@@ -134,11 +135,12 @@ func (l *leader) querySeals(mirror Mirror, logNumber uint16, isOptional bool, fa
 func (l *leader) queryPendingSize(mirror Mirror, logNumber uint16, done func(error)) {
 	origin := mtc.LogOrigin(l.ca.ID, logNumber)
 	mirrorclient.FetchPendingSize(l.loop, mirror.Transport, origin, func(size uint64, err error) {
-		switch isLaterLog := logNumber > l.log.Number; {
+		switch {
 		case !l.isActive():
-		case errors.Is(err, mirrorclient.ErrUnknownOrigin) && isLaterLog:
+		case errors.Is(err, mirrorclient.ErrUnknownOrigin) && logNumber != l.log.Number:
 			done(nil) // For the current log, the status may come from a gateway whose mirror is down.
-		case err != nil || size == 0 || !isLaterLog && size <= max(l.machine.getCurrentLog().Seal.Size, l.history.recordedSize):
+		case err != nil || size == 0 || logNumber <= l.log.Number && size <= l.machine.Logs[logNumber-1].Seal.Size,
+			logNumber == l.log.Number && size <= l.history.recordedSize:
 			done(err)
 		default:
 			mirrorclient.FetchCheckpoint(l.loop, cmp.Or(mirror.MonitoringTransport, mirror.Transport), "/"+mtc.OriginHash(origin), origin, l.signer.Verifier(),
@@ -160,20 +162,22 @@ func (l *leader) checkMirrorCheckpoint(mirror Mirror, logNumber uint16, checkpoi
 		done(nil)
 		return
 	}
-	l.checkAnswer(func() (string, error) {
+	l.checkLogAnswer(logNumber, func() (string, error) {
 		return l.checkTree("mirror "+mirror.Verifier.ID().String(), logNumber, checkpoint.Size, checkpoint.Root)
 	}, func(err error) {
-		if err == nil {
+		if err == nil && logNumber == l.log.Number {
 			l.check.largestSize = max(l.check.largestSize, checkpoint.Size)
 		}
 		done(err)
 	})
 }
 
-// checkTree is checkPrefix for a tree of the current or a later log.
+// checkTree is checkPrefix for a tree of any log.
 func (l *leader) checkTree(holder string, logNumber uint16, size uint64, root mtc.Hash) (contradiction string, err error) {
 	if logNumber > l.log.Number {
 		return fmt.Sprintf("%s holds log %d, but the current log is %d", holder, logNumber, l.log.Number), nil
+	} else if logNumber < l.log.Number {
+		return l.checkClosedTree(holder, logNumber, size, root)
 	}
 	return l.checkPrefix(holder, size, root)
 }

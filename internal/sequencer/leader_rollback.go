@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"heliotrope.example/mtca/internal/logstore"
@@ -45,6 +46,7 @@ func (l *leader) startRollbackCheck() {
 		}
 	}
 	l.history.readerAnswered = make([]bool, len(l.config.ListReaders()))
+	l.history.closedLogsCompared = make([]bool, len(l.history.readerAnswered))
 	for i := range l.history.readerAnswered {
 		l.queryUntilAnswered(func(done func(error)) {
 			l.queryReader(i, func(err error) {
@@ -104,6 +106,7 @@ func (l *leader) queryMirror(index int, done func(error)) {
 func (l *leader) queryReader(index int, done func(error)) {
 	readers := l.config.ListReaders()
 	if index >= len(readers) {
+		l.history.closedLogsCompared[index] = true
 		done(nil)
 		return
 	}
@@ -118,7 +121,13 @@ func (l *leader) queryReader(index int, done func(error)) {
 				l.history.addSeal(fmt.Sprint("reader ", index+1), tree)
 			}
 			l.skipCRLNumbers(head.CRLNumber)
-			l.checkAnswer(func() (string, error) { return l.checkReaderHead(head) }, done)
+			l.compareClosedLogs(readers[index], head, l.getFirstCheckedLog(), func(err error) {
+				if l.history.closedLogsCompared[index] = err == nil; err != nil {
+					done(err)
+					return
+				}
+				l.checkAnswer(func() (string, error) { return l.checkReaderHead(head) }, done)
+			})
 		})
 	})
 }
@@ -203,6 +212,11 @@ func (l *leader) checkReaderHead(head *sequencerapi.Head) (contradiction string,
 // checkAnswer halts the sequencer if a contradiction persists after a linearizable read. Without
 // that read, a deposed leader would mistake its successor's progress for a rollback.
 func (l *leader) checkAnswer(findContradiction func() (string, error), done func(error)) {
+	l.checkLogAnswer(l.log.Number, findContradiction, done)
+}
+
+// checkLogAnswer is checkAnswer for any log.
+func (l *leader) checkLogAnswer(logNumber uint16, findContradiction func() (string, error), done func(error)) {
 	if contradiction, err := findContradiction(); contradiction == "" {
 		done(err)
 		return
@@ -219,7 +233,7 @@ func (l *leader) checkAnswer(findContradiction func() (string, error), done func
 			if err != nil || !l.isActive() {
 				retryOnError(err)
 			} else if contradiction, err := findContradiction(); contradiction != "" {
-				l.commit(&command{HaltReason: "rollback detected: " + contradiction}, retryOnError)
+				l.commitHalt(logNumber, "rollback detected: "+contradiction, retryOnError)
 			} else {
 				l.check.contradictionCount--
 				done(err)
@@ -227,6 +241,19 @@ func (l *leader) checkAnswer(findContradiction func() (string, error), done func
 		})
 	}
 	attempt()
+}
+
+// commitHalt halts for a contradiction in log logNumber.
+func (l *leader) commitHalt(logNumber uint16, reason string, done func(error)) {
+	switch first := l.getFirstCheckedLog(); {
+	case logNumber < l.log.Number:
+		reason = fmt.Sprintf("%s; log %d is open again", reason, first)
+		l.commit(&command{Reopening: &reopening{first, l.machine.Logs[first-1].EventEnd, reason}}, done)
+	case first < l.log.Number && slices.Contains(l.history.closedLogsCompared, false):
+		done(errNoResponse) // After a restore of the current log, no leader would compare the closed ones.
+	default:
+		l.commit(&command{HaltReason: reason}, done)
+	}
 }
 
 // advanceRollbackCheck passes the check with a linearizable read after the answers.

@@ -271,21 +271,21 @@ func (h *historyCheck) addSeal(holder string, tree sequencerapi.SealedTree) {
 // checkHeldSeals halts the sequencer if a recorded seal is not a prefix of the log. A record of a deposed leader may conflict
 // without ever being signed, so those below a signed checkpoint are ignored, as are all under a continuous majority.
 func (l *leader) checkHeldSeals() {
-	signedEnd := mtc.NewSerial(l.log.Number, max(l.machine.getPublishedSize(), l.check.largestSize))
 	seals := l.history.seals
 	l.history.seals = nil
 	for _, held := range seals {
-		if mtc.NewSerial(held.LogNumber, held.Size) <= signedEnd {
+		if held.LogNumber == l.log.Number && held.Size <= l.check.largestSize ||
+			held.LogNumber <= l.log.Number && held.Size <= l.machine.published[held.LogNumber-1].Size {
 			continue
 		}
-		l.checkAnswer(func() (string, error) {
+		l.checkLogAnswer(held.LogNumber, func() (string, error) {
 			return l.checkTree("the seal record of "+held.holder, held.LogNumber, held.Size, held.Root)
 		}, func(err error) {
 			if err != nil {
 				l.history.addSeal(held.holder, held.SealedTree)
-				return
+			} else if held.LogNumber == l.log.Number {
+				l.history.recordedSize = max(l.history.recordedSize, held.Size)
 			}
-			l.history.recordedSize = max(l.history.recordedSize, held.Size)
 		})
 	}
 }

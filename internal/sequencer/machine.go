@@ -27,7 +27,7 @@ type machine struct {
 	truncateStore func() error
 	flushState    func() error
 	// copiedEnd is the largest end of a snapshot whose entries the replica began to copy. While the state ends
-	// below it, the store may hold entries and batch records of a snapshot that was not installed. skipStore also raises it.
+	// below it, the store may hold entries and batch records of a snapshot that was not installed. skipStore and applyReopening also raise it.
 	copiedEnd mtc.Serial
 
 	// The fields below mirror the state database.
@@ -171,6 +171,8 @@ func (m *machine) dispatch(batch *pebble.Batch, c *command) (result any, err err
 		return applyAccounts(batch, c.Accounts)
 	case c.AddDeferredEvents:
 		return nil, m.applyDeferredEvents(batch, c.Time)
+	case c.Reopening != nil:
+		return m.applyReopening(batch, c.Reopening)
 	case c.HaltReason != "":
 		m.HaltReason = c.HaltReason
 		return nil, nil

@@ -41,6 +41,8 @@ func (m *machine) applyNextLog(request *sequencerapi.NextLogRequest, now int64) 
 			return nil, err
 		}
 		m.HaltReason, m.SkipDeadline, m.ClaimDeadline = "", now+recoveryPeriodSeconds, now+recoveryPeriodSeconds
+	} else {
+		m.getCurrentLog().EventEnd = m.NextEvent
 	}
 	m.Logs = append(m.Logs, logState{Root: mtc.HashEmpty()})
 	m.published = append(m.published, sequencerapi.LogHead{})

@@ -45,20 +45,8 @@ func (m *machine) discardUnsealedEntries(batch *pebble.Batch) error {
 	log := m.getCurrentLog()
 	size := max(log.Seal.Size, log.CertifiedSize)
 	first := mtc.NewSerial(m.getLogNumber(), size)
-	ranges, err := listSerialRanges(batch, first, mtc.NewSerial(m.getLogNumber(), log.Size))
-	if err != nil {
-		return err
-	}
-	for _, discarded := range slices.Backward(ranges) {
-		discarded.Count = uint64(first - min(first, discarded.FirstSerial))
-		err = errors.Join(err, m.putRange(batch, discarded))
-		if discarded.Count == 0 {
-			err = errors.Join(err, batch.Delete(makeSerialKey(discarded.FirstSerial), nil),
-				batch.Delete(makeSequenceKey(newStreamID(discarded.Shard, discarded.Epoch), discarded.FirstSequence), nil))
-		}
-	}
 	firstEvent := m.NextEvent
-	err = errors.Join(err, deleteUnclaimedFrom(batch, first), m.visitEvents(batch, sequencerapi.GetFirstEvent(m.getLogNumber()), func(event *sequencerapi.Event) error {
+	err := errors.Join(m.discardRanges(batch, first, m.getEndSerial()), m.visitEvents(batch, sequencerapi.GetFirstEvent(m.getLogNumber()), func(event *sequencerapi.Event) error {
 		if event.GetRevokedEnd() > first {
 			firstEvent = min(firstEvent, event.Position)
 		}
@@ -70,6 +58,39 @@ func (m *machine) discardUnsealedEntries(batch *pebble.Batch) error {
 	log.Size, log.HasStaleEntries, log.Recorded.End = size, true, min(log.Recorded.End, size)
 	log.Root, err = m.getCurrentStore().Tiles.Root(size)
 	return err
+}
+
+// discardRanges frees the sequence numbers of the entries in [first, end), which no entry follows.
+func (m *machine) discardRanges(batch *pebble.Batch, first, end mtc.Serial) error {
+	ranges, err := listSerialRanges(batch, first, end)
+	if err != nil {
+		return err
+	}
+	for _, discarded := range slices.Backward(ranges) {
+		discarded.Count = uint64(first - min(first, discarded.FirstSerial))
+		err = errors.Join(err, m.putRange(batch, discarded))
+		if discarded.Count == 0 {
+			err = errors.Join(err, batch.Delete(makeSerialKey(discarded.FirstSerial), nil),
+				batch.Delete(makeSequenceKey(newStreamID(discarded.Shard, discarded.Epoch), discarded.FirstSequence), nil))
+		}
+	}
+	return errors.Join(err, deleteUnclaimedFrom(batch, first))
+}
+
+// applyReopening halts in the state from before a log was closed, which a restore treats as any older backup.
+// The store keeps the later entries and batch records until an append conflicts with them.
+func (m *machine) applyReopening(batch *pebble.Batch, request *reopening) (any, error) {
+	number, end := request.LogNumber, m.getEndSerial()
+	if number >= m.getLogNumber() || slices.ContainsFunc(m.Logs[number:], func(later logState) bool { return later.CertifiedSize > 0 }) {
+		return newRefusal(rpc.ErrRejected, "log %d is not closed, or a later log has certified entries", number), nil
+	}
+	m.Logs, m.published, m.HaltReason = m.Logs[:number], slices.Clip(m.published[:number]), request.HaltReason
+	log := m.getCurrentLog()
+	log.CertifiedSize, log.AbandonedCount, log.EventEnd = log.CertifiedSize-log.AbandonedCount, 0, 0
+	if m.CheckedSerial.LogNumber() > number {
+		m.CheckedSerial = 0
+	}
+	return nil, errors.Join(m.recordCopiedEnd(end), m.discardRanges(batch, mtc.NewSerial(number+1, 0), end), m.discardEvents(batch, request.EventEnd))
 }
 
 func deleteUnclaimedFrom(batch *pebble.Batch, first mtc.Serial) error {

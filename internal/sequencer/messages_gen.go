@@ -68,8 +68,8 @@ func (z *certification) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendInt64(o, z.Time)
 	if z.Run == nil {
 		o = msgp.AppendNil(o)
@@ -210,6 +210,19 @@ func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendInt64(o, z.DeletionLimit)
+	if z.Reopening == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint16(o, z.Reopening.LogNumber)
+		o, err = z.Reopening.EventEnd.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Reopening", "EventEnd")
+			return
+		}
+		o = msgp.AppendString(o, z.Reopening.HaltReason)
+	}
 	o = msgp.AppendUint64(o, uint64(z.RevocationLimit))
 	return
 }
@@ -607,14 +620,67 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Reopening = nil
+		} else {
+			if z.Reopening == nil {
+				z.Reopening = new(reopening)
+			}
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reopening")
+				return
+			}
+			for zb0005 > 0 {
+				z.Reopening.LogNumber, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Reopening", "LogNumber")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				bts, err = z.Reopening.EventEnd.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Reopening", "EventEnd")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.Reopening.HaltReason, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Reopening", "HaltReason")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		{
-			var zb0005 uint64
-			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0006 uint64
+			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RevocationLimit")
 				return
 			}
-			z.RevocationLimit = mtc.Serial(zb0005)
+			z.RevocationLimit = mtc.Serial(zb0006)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -706,7 +772,13 @@ func (z *command) Msgsize() (s int) {
 	} else {
 		s += z.Accounts.Msgsize()
 	}
-	s += msgp.Int64Size + msgp.Uint64Size
+	s += msgp.Int64Size
+	if z.Reopening == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Uint16Size + z.Reopening.EventEnd.Msgsize() + msgp.StringPrefixSize + len(z.Reopening.HaltReason)
+	}
+	s += msgp.Uint64Size
 	return
 }
 
@@ -869,8 +941,8 @@ func (z *keyScanResult) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *logState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint64(o, z.Size)
 	o = msgp.AppendBytes(o, (z.Root)[:])
 	o, err = z.Seal.MarshalMsg(o)
@@ -888,6 +960,11 @@ func (z *logState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Recorded.Start)
 	o = msgp.AppendUint64(o, z.Recorded.End)
 	o = msgp.AppendInt64(o, z.Recorded.Deadline)
+	o, err = z.EventEnd.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "EventEnd")
+		return
+	}
 	o = msgp.AppendUint64(o, z.RetainedCount)
 	return
 }
@@ -1007,6 +1084,14 @@ func (z *logState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.EventEnd.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EventEnd")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.RetainedCount, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "RetainedCount")
@@ -1029,7 +1114,7 @@ func (z *logState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *logState) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + z.Seal.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + z.Seal.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + z.EventEnd.Msgsize() + msgp.Uint64Size
 	return
 }
 
@@ -1092,6 +1177,72 @@ func (z *recordedInterval) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z recordedInterval) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *reopening) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint16(o, z.LogNumber)
+	o, err = z.EventEnd.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "EventEnd")
+		return
+	}
+	o = msgp.AppendString(o, z.HaltReason)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *reopening) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.LogNumber, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LogNumber")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.EventEnd.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EventEnd")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HaltReason, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HaltReason")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *reopening) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + z.EventEnd.Msgsize() + msgp.StringPrefixSize + len(z.HaltReason)
 	return
 }
 

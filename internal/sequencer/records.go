@@ -6,7 +6,7 @@ import (
 )
 
 //go:generate go tool msgp -file records.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:vartuple command seal certification crlRecord keyScanResult revocationCommand state logState recordedInterval stream
+//msgp:vartuple command seal certification crlRecord keyScanResult revocationCommand reopening state logState recordedInterval stream
 //msgp:replace mtc.Hash with:[32]byte
 //msgp:replace mtc.Serial with:uint64
 
@@ -41,6 +41,8 @@ type command struct {
 	Accounts *sequencerapi.AccountBatch
 	// DeletionLimit accompanies Landmark. Unless it is 0, nothing is deleted that is still needed at this Unix time.
 	DeletionLimit int64
+	// Reopening stands for a field of the second group.
+	Reopening *reopening
 	// RevocationLimit accompanies Landmark. Unless it is 0, no revocation from this serial number on is deleted.
 	RevocationLimit mtc.Serial
 }
@@ -62,6 +64,13 @@ type certification struct {
 type revocationCommand struct {
 	Revocation sequencerapi.Revocation
 	BlockedKey *sequencerapi.BlockedKey
+}
+
+// reopening is a halt that also undoes the moves after log LogNumber.
+type reopening struct {
+	LogNumber  uint16
+	EventEnd   sequencerapi.EventPosition // the leader's logState.EventEnd, which a replica lacks if it closed the log with an earlier version
+	HaltReason string
 }
 
 // keyScanResult holds revocations that the leader decided: a part of the search for certificates with
@@ -117,6 +126,8 @@ type logState struct {
 	UnmarkedEnd uint64
 	// Recorded holds the deadline of the last entries that were restored from seal records, which the CA may not have signed.
 	Recorded recordedInterval
+	// EventEnd follows the last event of a closed log. It is 0 if the log was closed after a halt, or by an earlier version.
+	EventEnd sequencerapi.EventPosition
 	// RetainedCount is the number of entries before ExpiredSize whose revocations are not deleted.
 	RetainedCount uint64
 }

@@ -144,7 +144,7 @@ func listRollbackMutations() []mutation {
 		{"no read after the record", records, "l.replica.Read(", "func(done func(error)) { done(nil) }(", ".", "TestLeaderOfALostGroup", "without its group"},
 		{"deadline of a seal record ignored", records, "min(part.Deadline, covered.Deadline)", "max(part.Deadline, covered.Deadline)", sequencerTests, "TestEntryOfASealRecord", "timeout"},
 		{"mirror's floor never lowered", "mirror/floor.go", "next.size = min(next.size, sealedSize)", "", ".", "TestMirrorFloorsFollow", "liveness violated"},
-		{"later logs ignored", history, "logNumber-l.log.Number >= maxQueriedLogs", "true", sequencerTests, "TestMirrorsRevealALostMove", "has halted"},
+		{"later logs ignored", history, "int(logNumber)-int(l.log.Number) >= maxQueriedLogs", "true", sequencerTests, "TestMirrorsRevealALostMove", "has halted"},
 		{"next log assumed unused", history, "l.unusedLogNumber == l.log.Number", "l.log.Number > 1", sequencerTests, "TestAbandonDoesNotAssume", "ready without an answer"},
 		{"abandon without a restore", "sequencer/handlers_operations.go", "!request.IsSalvaged", "false", ".", seeds, "(events|I7|I5) violated"},
 		{"uncommitted run kept", restore, "errors.Is(err, errForked) &&", "false &&", sequencerTests, "TestRestoreDiscardsUnsealed", "has forked"},
