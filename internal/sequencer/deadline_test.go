@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -102,6 +103,32 @@ func TestRestoredEntryIsNotDeliveredAfterItsDeadline(t *testing.T) {
 		t.Fatalf("valid: %v if delivered before the rollback and %v if not; expected only the former", delivered.IsValid(), undecided.IsValid())
 	}
 	waitForCRLEntry(t, cluster, undecided)
+}
+
+func TestRestoreWithoutReadersRevokesNoDeliveredCertificate(t *testing.T) {
+	var isSealDelayed atomic.Bool
+	cluster, shard := startCluster(t, sequencertest.Options{Configure: delaySeals(&isSealDelayed)})
+	isSealDelayed.Store(true)
+	shard.Submit(shard.Finalize(1)) // The first order is in progress in the sequencer's backup, and the second in the shard's.
+	rollBack := snapshotReplicas(cluster, 1)
+	isSealDelayed.Store(false)
+	shard.Issue(1)
+	shard.AwaitCertified(shard.Orders)
+	cluster.CheckCertificates(shard.Orders...)
+	sequencertest.StopNodes(cluster.Replicas...)
+	eraseDisks(cluster.Readers...)
+	cluster.StepClock(12 * time.Hour)
+	rollBack()
+	waitForHalt(t, cluster, "holds a checkpoint of size 2")
+	testutil.Must(cluster.NewAdmin().RunRestore(t.Context(), &sequenceradmin.RestoreRequest{AcceptDataLoss: true}))
+	run := &sequencerapi.Run{FirstSequence: 1, Entries: []sequencerapi.RunEntry{shard.Orders[1].RunEntry}, IsRestored: true}
+	cluster.NewShard(1).Issue(1)
+	testutil.Must(sequencerapi.Submit.Call(shard.Sequencer, run, sequencertest.Timeout))
+	for _, order := range shard.Orders {
+		if revoke(t, cluster, sequencerapi.RevokeRequest{Serial: order.Serial, RequestID: 1}).AlreadyRevoked {
+			t.Errorf("the restore has revoked %s", order.Serial.Describe())
+		}
+	}
 }
 
 func TestSerialIsLocatedForTheRetentionOfItsEvidence(t *testing.T) {

@@ -188,8 +188,9 @@ func (l *leader) revokeLateEntries(revocations []sequencerapi.Revocation, done f
 
 // listLateClaims returns a revocation for each restored entry that run would claim after its deadline for an
 // undecided order. The rollback has lost the time of its first signature, and perhaps its revocation.
+// A restored shard cannot tell that an order is undecided.
 func (m *machine) listLateClaims(database pebble.Reader, run *sequencerapi.Run) (late []sequencerapi.Revocation, err error) {
-	for i := 0; m.UnclaimedCount > 0 && i < len(run.Entries); i++ {
+	for i := 0; m.UnclaimedCount > 0 && !run.IsRestored && i < len(run.Entries); i++ {
 		entry := &run.Entries[i]
 		if entry.Deadline != 0 || run.FirstSequence+uint64(i) < run.DecidedSequence {
 			continue

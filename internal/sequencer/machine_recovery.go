@@ -144,6 +144,9 @@ func (m *machine) restoreData(batch *pebble.Batch, step *sequencerapi.RestoreSte
 			return err
 		}
 	}
+	if step.CheckedSize > 0 {
+		m.CheckedSerial = max(m.CheckedSerial, mtc.NewSerial(m.getLogNumber(), step.CheckedSize))
+	}
 	if err := m.skipExpiredBatches(step.ExpiredSize); err != nil {
 		return err
 	}

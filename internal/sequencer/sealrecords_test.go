@@ -152,16 +152,22 @@ func TestEntryOfASealRecordIsRevokedIfRestoredAfterItsDeadline(t *testing.T) {
 	d.CheckCertificates(d.NewShard(1).Issue(1)...)
 }
 
+// delaySeals fails the confirmation of every root while isDelayed is set.
+func delaySeals(isDelayed *atomic.Bool) func(*sequencer.Config) {
+	return func(config *sequencer.Config) {
+		for id, peer := range config.Raft.Peers {
+			config.Raft.Peers[id] = redirectingCaller{peer, sequencerapi.ConfirmRoot.ID(), failWhile(isDelayed)}
+		}
+	}
+}
+
 func TestSealLargerThanOneRecordIsRestored(t *testing.T) {
 	var filter submissionFilter
 	var isSealDelayed atomic.Bool
 	cluster, shard := startCluster(t, filter.getOptions(func(config *sequencer.Config) {
 		refuseSealsOnMirrors(config)
 		config.Limits.SealFallbackDelay = sequencertest.Timeout
-		for id, peer := range config.Raft.Peers {
-			config.Raft.Peers[id] = redirectingCaller{peer, sequencerapi.ConfirmRoot.ID(), failWhile(&isSealDelayed)}
-		}
-	}))
+	}, delaySeals(&isSealDelayed)))
 	shard.Issue(1)
 	rollBack := snapshotReplicas(cluster, 1)
 	isSealDelayed.Store(true)

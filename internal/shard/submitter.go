@@ -61,6 +61,7 @@ func (s *submitter) submitRun() {
 	if s.loop.CheckClock() == nil {
 		run.Time = s.loop.Now().Unix()
 	}
+	run.IsRestored = run.Epoch != s.state.getLastStream().Epoch
 	s.submitting = true
 	sequencerapi.Submit.Go(s.config.Sequencer, run, callTimeout, func(reply *sequencerapi.SubmitReply, err error) {
 		delay := runInterval

@@ -101,7 +101,7 @@ func (s *Service) RunRestore(ctx context.Context, request *RestoreRequest) (*Res
 	if err := r.assessLoss(report); err != nil {
 		return nil, err
 	}
-	return report, r.commit(&sequencerapi.RestoreStep{HasLostLandmarks: report.HasLostLandmarks, Resume: true})
+	return report, r.commit(&sequencerapi.RestoreStep{HasLostLandmarks: report.HasLostLandmarks, CheckedSize: r.getCheckedSize(), Resume: true})
 }
 
 func (r *restore) restoreData(ctx context.Context) error {
@@ -117,9 +117,22 @@ func runSteps(ctx context.Context, steps ...func(context.Context) error) error {
 	return nil
 }
 
+func (r *restore) areReadersCurrent() bool {
+	return r.areReadersComplete || r.request.AreReadersCurrent
+}
+
+// getCheckedSize returns RestoreStep.CheckedSize. A download needs a reader's batch record, so only current readers
+// prove that an entry on the mirrors was not delivered.
+func (r *restore) getCheckedSize() uint64 {
+	if r.areReadersCurrent() {
+		return 0
+	}
+	return r.mirror.Size
+}
+
 // assessLoss sets what report may have lost with the readers' disks, unless the operator must accept that first.
 func (r *restore) assessLoss(report *RestoreReport) error {
-	if r.areReadersComplete || r.request.AreReadersCurrent {
+	if r.areReadersCurrent() {
 		return nil
 	}
 	report.AreReadersBehind = r.mirror.Size > r.progress.CertifiedSize

@@ -55,6 +55,8 @@ type Run struct {
 	Time          int64 // the clock of the shard's leader in Unix seconds, or 0
 	// The shard knows the outcome of the sequence numbers below DecidedSequence, which it sends again only after a restore.
 	DecidedSequence uint64
+	// IsRestored means that an override has ended Epoch, so the shard may have lost the outcome of any entry.
+	IsRestored bool
 }
 
 // RunEntry is the log entry of one finalized order. The log receives a null entry instead if

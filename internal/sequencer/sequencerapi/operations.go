@@ -93,6 +93,8 @@ type RestoreStep struct {
 	SealRecord *SealRecord
 	// Pruned skips the entries that the readers have deleted.
 	Pruned *PrunedEntries
+	// CheckedSize exempts the entries below it from the deadline check, because they may have been delivered.
+	CheckedSize uint64
 }
 
 // PrunedEntries is a reader's reply with segment roots, and the head against which the sequencer verifies it.

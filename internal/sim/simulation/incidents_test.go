@@ -115,6 +115,21 @@ func TestOverriddenShardReusesNoSequenceNumber(t *testing.T) {
 	s.finish()
 }
 
+func TestOnlyTheBacklogFromBeforeAnOverrideIsMarkedAsRestored(t *testing.T) {
+	s := startScenario(t)
+	for _, n := range s.sequencers.nodes {
+		s.Isolate(n.Name)
+	}
+	s.startOrder()
+	s.run(time.Second)
+	countBefore := s.counts["run of a restored shard"]
+	s.shard.findLeader().replica.RepeatOverride()
+	s.Heal()
+	if s.waitUntil("the order is valid", s.isIdle); countBefore != 0 || s.counts["run of a restored shard"] == 0 {
+		t.Errorf("%d runs were marked before the override and %d in all, expected only later ones", countBefore, s.counts["run of a restored shard"])
+	}
+}
+
 func TestOverriddenSequencerThatLostSignedEntriesHalts(t *testing.T) {
 	s := startScenario(t)
 	_, erased := s.loseOnlyQuorum(s.sequencers)

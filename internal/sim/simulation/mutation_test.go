@@ -145,6 +145,7 @@ func listRollbackMutations() []mutation {
 		{"deadline of a seal record ignored", records, "min(part.Deadline, covered.Deadline)", "max(part.Deadline, covered.Deadline)", sequencerTests, "TestEntryOfASealRecord", "timeout"},
 		{"mirror's floor never lowered", "mirror/floor.go", "next.size = min(next.size, sealedSize)", "", ".", "TestMirrorFloorsFollow", "liveness violated"},
 		{"later logs ignored", history, "int(logNumber)-int(l.log.Number) >= maxQueriedLogs", "true", sequencerTests, "TestMirrorsRevealALostMove", "has halted"},
+		{"closed logs ignored", "sequencer/leader_closedlogs.go", "&& number > 1", "&& false", ".", "TestBackupWithAnUncommittedMove", "(events|I7) violated"},
 		{"next log assumed unused", history, "l.unusedLogNumber == l.log.Number", "l.log.Number > 1", sequencerTests, "TestAbandonDoesNotAssume", "ready without an answer"},
 		{"abandon without a restore", "sequencer/handlers_operations.go", "!request.IsSalvaged", "false", ".", seeds, "(events|I7|I5) violated"},
 		{"uncommitted run kept", restore, "errors.Is(err, errForked) &&", "false &&", sequencerTests, "TestRestoreDiscardsUnsealed", "has forked"},

@@ -66,6 +66,9 @@ func (r submissionRecorder) Send(method uint16, request []byte, timeout time.Dur
 
 // recordRun returns the submission of each entry of run.
 func (a *auditor) recordRun(run *sequencerapi.Run) (sent []*submission) {
+	if run.IsRestored {
+		a.counts["run of a restored shard"]++
+	}
 	var unacknowledged []*submission
 	for i, entry := range run.Entries {
 		position, offered := streamPosition{run.Shard, run.Epoch, run.FirstSequence + uint64(i)}, a.entries[string(entry.Entry)]
