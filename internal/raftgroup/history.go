@@ -60,6 +60,16 @@ func (r *Replica) LacksEntry(term, index uint64) bool {
 	return r.session == nil || term > appliedTerm || index > appliedIndex || excludesPosition(r.session.applied.Lineage, position{term, index})
 }
 
+// IsTermForgotten reports whether LacksEntry may miss an entry of term, because the lineage has dropped the start of the next history.
+func (r *Replica) IsTermForgotten(term uint64) bool {
+	if r.session == nil || len(r.session.applied.Lineage) < maxLineageLength {
+		return false
+	}
+	starts := r.session.applied.Lineage
+	index := slices.IndexFunc(starts, func(start historyStart) bool { return start.Term > term })
+	return index >= 0 && starts[index].Previous.Term >= term+historyTermGap
+}
+
 // extendLineage returns the lineage of a log whose entries after previous are replaced by one of term.
 func extendLineage(starts lineage, previous position, term uint64) lineage {
 	for len(starts) > 0 && starts[len(starts)-1].Previous.Index >= previous.Index {

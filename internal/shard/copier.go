@@ -166,7 +166,7 @@ func (c *copier) completeHistoryCheck(historyID uint64, stored sequencerapi.Copy
 	c.isBusy = true
 	c.after(0, func() {
 		progress := &copyProgress{CheckedHistoryID: historyID, Position: c.state.metadata.CopyPosition}
-		if !stored.IsAfter(progress.Position) || !c.replica.LacksEntry(stored.Term, stored.Index) {
+		if !stored.IsAfter(progress.Position) || !c.lacksCopy(stored) {
 			c.proposeProgress(progress)
 			return
 		}
@@ -195,9 +195,7 @@ func (c *copier) restorePages(request *sequencerapi.AccountsRequest, done func()
 		}
 		c.after(0, func() {
 			if err == nil { // The state is at least as new as a copy of one of its own positions.
-				page.Records = slices.DeleteFunc(page.Records, func(record sequencerapi.AccountRecord) bool {
-					return !c.replica.LacksEntry(record.Position.Term, record.Position.Index)
-				})
+				page.Records = slices.DeleteFunc(page.Records, func(record sequencerapi.AccountRecord) bool { return !c.lacksCopy(record.Position) })
 			}
 			if err != nil || len(page.Records) == 0 {
 				continueRestore(err)

@@ -39,10 +39,15 @@ func (s *Shard) describeLoss(logged *sequencerapi.ShardPosition) string {
 	case cmp.Or(cmp.Compare(logged.Epoch, own.Epoch), cmp.Compare(logged.NextSequence, own.Next)) > 0:
 		return fmt.Sprintf("the log has %d entries of this shard's epoch %d, but its replicas know only %d of epoch %d",
 			logged.NextSequence, logged.Epoch, own.Next, own.Epoch)
-	case accounts.Epoch > own.Epoch || accounts.Epoch == own.Epoch && s.replica.LacksEntry(accounts.Term, accounts.Index):
+	case accounts.Epoch > own.Epoch || accounts.Epoch == own.Epoch && s.lacksCopy(accounts):
 		return fmt.Sprintf("the sequencer has this shard's accounts as of entry %d of term %d, which its replicas lack", accounts.Index, accounts.Term)
 	}
 	return ""
+}
+
+// lacksCopy reports whether the sequencer's copy at position may have changes that the state lacks.
+func (s *Shard) lacksCopy(position sequencerapi.CopyPosition) bool {
+	return s.replica.LacksEntry(position.Term, position.Index) || position.IsAfter(s.state.metadata.CopyPosition) && s.replica.IsTermForgotten(position.Term)
 }
 
 // isEmpty reports whether the shard has never stored a key claim or an order.

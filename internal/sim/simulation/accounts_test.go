@@ -71,6 +71,27 @@ func TestShardWithOnlyOldDisksKeepsADeactivation(t *testing.T) {
 	s.finish()
 }
 
+// The lineage holds 32 histories.
+func TestManyRestartsNeitherHideNorSuggestALostDeactivation(t *testing.T) {
+	s := startScenario(t)
+	restartRepeatedly := func() {
+		for range 40 {
+			restartWithDisks(s.shard.nodes, func(n *node) *simenv.Disk { return n.Disk })
+			s.run(2 * time.Second)
+		}
+	}
+	account := s.registerAccount(1)
+	restartRepeatedly()
+	rollBack := s.backUpGroup(s.shard)
+	s.deactivateAccount(account, func() {})
+	s.waitUntil("the account is deactivated", s.isIdle)
+	rollBack()
+	restartRepeatedly()
+	s.acceptShardLoss()
+	callUntilAnswered(s.client, shardapi.GetAccount, &shardapi.AccountRequest{ID: account.ID}, s.checkDeactivated)
+	s.finish()
+}
+
 func TestShardWithOnlyOldDisksNoticesALostAuthorizationDeactivation(t *testing.T) {
 	s := startScenario(t)
 	order := shardapi.Order{ID: shardapi.FirstOrderID(0, s.Now()), Identifiers: []acme.Identifier{{Type: acme.IdentifierDNS, Value: "a.test"}}}
