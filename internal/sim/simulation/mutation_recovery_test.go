@@ -5,8 +5,8 @@ package simulation
 func listRecoveryMutations() []mutation {
 	const seeds, raftTests = "TestRecoverySeeds", "../../raftgroup"
 	return []mutation{
-		{"histories without an identity", "raftgroup/history.go", "if term < previous.Term+historyTermGap {", "if true {", ".", seeds, " violated"},
-		{"disk of another history accepted", "raftgroup/history.go", "return p.Term < start.Term &&", "return false && p.Term < start.Term &&", ".", seeds, " violated"},
+		{"histories without an identity", "raftgroup/history.go", "if term < previous.Term+historyTermGap {", "if true {", ".", seeds, "I[57] violated"},
+		{"disk of another history accepted", "raftgroup/history.go", "return p.Term < start.Term &&", "return false && p.Term < start.Term &&", ".", "TestSequencerDiskFromBeforeOverride", "data kept = false"},
 		{
 			"lost majority ignored", "raftgroup/dataloss.go", "summary.hasEntries && s.isMajority(len(summary.lostIDs))", "false",
 			".", "TestMajorityOfErased", "leads without an override",
@@ -15,11 +15,11 @@ func listRecoveryMutations() []mutation {
 			"override not stored", "raftgroup/logrecord.go", "flags |= flagOverridePending", "flags |= 0",
 			raftTests, "TestDiskFromBeforeRestore", "timeout of",
 		},
-		{"shard's position unchecked", "shard/history.go", "own.Next)) > 0:", "own.Next)) > 0 && false:", ".", seeds, " violated"},
+		{"shard's position unchecked", "shard/history.go", "own.Next)) > 0:", "own.Next)) > 0 && false:", ".", "TestShardWithOnlyOldDisksWaits", "leads without an override"},
 		{
 			"used epoch not skipped", "shard/history.go", "s.replica.RepeatOverride()",
 			`if check.logged.Epoch, check.logged.NextSequence = 0, 0; s.describeLoss(check.logged) != "" { s.replica.RepeatOverride() }`,
-			".", seeds, " violated",
+			".", "TestRepeatedRestoreFromOneBackup", "I5 violated",
 		},
 		{"lost accounts not fetched", "shard/copier.go", "if !stored.IsAfter(progress.Position) ||", "if true ||", ".", seeds, "after its deactivation"},
 		{"deactivation revealed before its copy", "shard/copier.go", " && !pending.IsRequired", "", ".", "TestOnlyKeyChanges", "that the sequencer lacks"},

@@ -132,7 +132,7 @@ func listRollbackMutations() []mutation {
 	const records = "sequencer/leader_sealrecords.go"
 	const seeds, sequencerTests = "TestRollbackSeeds", "../../sequencer"
 	return []mutation{
-		{"restarted replicas count as continuous", history, "!l.continuity.isLossSuspected && continuousCount > (len(l.peers)+1)/2", "continuousCount >= 0", ".", seeds, " violated"},
+		{"restarted replicas count as continuous", history, "!l.continuity.isLossSuspected && continuousCount > (len(l.peers)+1)/2", "continuousCount >= 0", ".", seeds, "no fork violated"},
 		{"snapshot hides an override", "raftgroup/download.go", "d.applied.Override == s.applied.Override", "true", ".", "TestSnapshotAcrossAnOverride", "no leader has ruled out"},
 		{"silent mirrors count as consent", history, "len(l.listAwaitedNodes()) == 0 ||", "l.hasReadersAndQuorum() ||", ".", seeds, "no fork violated"},
 		{"silent readers lose a revocation", history, "if !isAnswered {", "if !isAnswered && false {", ".", "TestRevocationThatOnlyASilentReader", "events violated"},
