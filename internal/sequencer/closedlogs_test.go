@@ -58,6 +58,7 @@ func TestBackupWithALostMoveLosesNoRevocation(t *testing.T) {
 	}
 	// The stores still hold the backup's entry of log 2.
 	testutil.RequireNoError(t, moveToNextLog(cluster, 1, false))
+	backUp(cluster.Replicas...) // An ordinary move passes the comparison.
 	checkConsecutive(t, cluster.NewShard(1).Issue(1), mtc.NewSerial(2, 0))
 	backUp(cluster.Replicas...)
 	resubmitOrders(t, shard, mtc.NewSerial(2, 1))
