@@ -261,6 +261,20 @@ func TestLateSealRecordOfAnotherBranchCausesNoHalt(t *testing.T) {
 	checkConsecutive(t, shard.Issue(1), mtc.NewSerial(1, 1))
 }
 
+func TestKnownIssueLateSealRecordWithoutEntriesCostsALogNumber(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	shard.Issue(1)
+	late := &sequencerapi.SealRecord{Tree: sequencerapi.SealedTree{LogNumber: 1, Size: 6}}
+	testutil.Must(sequencerapi.RecordSeal.Call(cluster.NewAdmin().ListReaders()[0], late, sequencertest.Timeout))
+	shard.Issue(1)
+	backUp(cluster.Replicas...)
+	var err error
+	if cluster.WaitForStatus("the rollback check has ended", func(status sequencer.Status) bool { return status.Ready || status.Halted }).Status().Halted {
+		_, err = cluster.NewAdmin().RestoreLog(t.Context())
+	}
+	testutil.ExpectFailure(t, err, "a seal record of size 6 whose entries no mirror serves")
+}
+
 func TestLateSealRecordDoesNotExtendAClosedLog(t *testing.T) {
 	cluster, shard := startCluster(t, sequencertest.Options{})
 	rollBack := snapshotReplicas(cluster, 0)
