@@ -138,7 +138,7 @@ func (l *mirroredLog) recordFailure(err error) error {
 }
 
 // discardPending makes the mirror checkpoint the pending one. Entries beyond it may belong to the
-// abandoned branch, and a store cannot be shortened, so a store that has any is replaced.
+// abandoned branch, so they are deleted.
 func (l *mirroredLog) discardPending() error {
 	view, err := l.beginWrite()
 	if err != nil {
@@ -148,6 +148,12 @@ func (l *mirroredLog) discardPending() error {
 	if view.storage == nil {
 		return nil
 	}
+	// Recovery: after a crash the operator repeats the operation. The entries go first, since the next upload could conflict with them.
+	if view.storage.store.Size() > view.getCosignedSize() {
+		if err := l.truncateStore(&view); err != nil {
+			return err
+		}
+	}
 	if view.getPendingSize() > view.getCosignedSize() && view.discarded == nil {
 		view.discarded = view.pending
 	}
@@ -155,12 +161,22 @@ func (l *mirroredLog) discardPending() error {
 	if view.cosigned != nil {
 		view.pending = view.cosigned.withoutCosignature()
 	}
-	// Recovery: after a crash the operator repeats the operation.
-	if err := l.saveView(view); err != nil || view.storage.store.Size() <= view.getCosignedSize() {
+	return l.saveView(view)
+}
+
+// truncateStore shortens the store of view to at most the cosigned size, and loads it again. The caller holds mutex.
+func (l *mirroredLog) truncateStore(view *logView) error {
+	size, segmentSize := view.getCosignedSize(), view.storage.store.SegmentSize()
+	return l.reloadStore(view, func() error {
+		err := tilestore.Truncate(l.getStoreOptions(), size)
+		if errors.Is(err, tilestore.ErrCorrupt) { // No source could repair a segment with entries of the abandoned branch.
+			err = tilestore.Truncate(l.getStoreOptions(), size-size%segmentSize)
+		}
+		if errors.Is(err, tilestore.ErrPruned) { // The store has skipped all cosigned entries.
+			return l.discardStore(err)
+		}
 		return err
-	}
-	_ = l.replaceStore(view, errors.New("the operator discarded its pending entries")) // always an error for uploads
-	return l.view.Load().failure
+	})
 }
 
 func (l *mirroredLog) close() error {

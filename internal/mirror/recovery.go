@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -123,10 +124,14 @@ func (l *mirroredLog) openVerifiedStore(cosigned *cosignedCheckpoint) (*tilestor
 }
 
 func (l *mirroredLog) openStore() (*tilestore.Store, error) {
+	return tilestore.Open(l.getStoreOptions())
+}
+
+func (l *mirroredLog) getStoreOptions() tilestore.Options {
 	options := l.StoreOptions
 	options.FS, options.Logger = l.config.FS, l.logger
 	options.Directory = GetStoreDirectory(l.config.FS, l.config.Directory, l.Origin)
-	return tilestore.Open(options)
+	return options
 }
 
 func (l *mirroredLog) newStorage(store *tilestore.Store) *storage {
@@ -151,17 +156,22 @@ func (l *mirroredLog) discardStore(cause error) error {
 // replaceStore discards the store of view and loads an empty one. It returns the error for the
 // upload in progress. The caller holds mutex.
 func (l *mirroredLog) replaceStore(view logView, cause error) error {
-	_ = view.storage.store.Close() // its contents no longer matter
+	return cmp.Or(l.reloadStore(&view, func() error { return l.discardStore(cause) }), errSuperseded)
+}
+
+// reloadStore closes the store of view, calls changeFiles, and loads the result into view. The caller holds mutex.
+func (l *mirroredLog) reloadStore(view *logView, changeFiles func() error) error {
+	_ = view.storage.store.Close() // cosigned entries are durable already
 	view.isLoaded, view.storage = false, nil
-	err := l.discardStore(cause)
+	err := changeFiles()
 	if err == nil {
-		err = l.load(&view)
+		err = l.load(view)
 	}
 	if err != nil {
 		view.failure = errNotLoaded
-		l.view.Store(&view)
+		l.view.Store(new(*view))
 		return l.recordFailure(err)
 	}
-	l.view.Store(&view)
-	return errSuperseded
+	l.view.Store(new(*view))
+	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -144,9 +145,26 @@ func New(policy Policy, logger *slog.Logger, registerer prometheus.Registerer) *
 	}
 }
 
-// Run maintains the logs that listLogs returns until ctx is done. Each task has its own goroutine and
-// state, so that no repair waits for the archive. listLogs is called concurrently.
+// Run maintains the logs that listLogs returns until ctx is done. Each task of each CA has its own goroutine and
+// state, so that no repair waits for the archive or for another CA's sources. listLogs is called concurrently.
 func (m *Maintainer) Run(ctx context.Context, clock eventloop.Clock, listLogs func() []Log) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	for isStarted := make(map[mtc.TrustAnchorID]bool); ctx.Err() == nil; {
+		for _, log := range listLogs() {
+			if id := log.Verifier.ID(); !isStarted[id] {
+				isStarted[id] = true
+				isOfOtherCA := func(other Log) bool { return other.Verifier.ID() != id }
+				group.Go(func() {
+					m.runTasks(ctx, clock, func() []Log { return slices.DeleteFunc(slices.Clone(listLogs()), isOfOtherCA) })
+				})
+			}
+		}
+		_ = timeutil.Sleep(ctx, passInterval) // The loop condition checks ctx.
+	}
+}
+
+func (m *Maintainer) runTasks(ctx context.Context, clock eventloop.Clock, listLogs func() []Log) {
 	var group sync.WaitGroup
 	for _, selected := range m.tasks {
 		runner := *m

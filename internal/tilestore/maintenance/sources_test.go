@@ -1,16 +1,21 @@
 package maintenance
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/internal/tilestore/storetest"
 	"heliotrope.example/mtca/internal/tilestore/tilehttp"
+	"heliotrope.example/mtca/mtc"
 )
 
 // A restarted mirror serves no checkpoint until the sequencer runs, which may need this repair first.
@@ -28,4 +33,36 @@ func TestRepairNeedsNoCheckpointOfItsSource(t *testing.T) {
 	}
 	testutil.RequireNoError(t, newMaintainer(Policy{}).maintainLog(t.Context(), log, time.Now()))
 	storetest.RequireEntries(t, log.Store, entries)
+}
+
+func createDamagedLog(t *testing.T, origin string, signer *mtc.Signer, sourceURLs ...string) Log {
+	log := createLogWithoutSegment1(t)
+	log.Origin, log.Verifier, log.SourceURLs = origin, signer.Verifier(), sourceURLs
+	if err := log.Store.CheckSegment(1); !errors.Is(err, tilestore.ErrCorrupt) {
+		t.Fatalf("error is %v, expected ErrCorrupt", err)
+	}
+	return log
+}
+
+func TestSilentSourcesOfOneCADelayNoRepairOfAnother(t *testing.T) {
+	silent := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }))
+	defer silent.Close()
+	signer, intact := newSigner(t), storetest.Create(t, tilestore.Options{}, newDatedEntries(t, 10*segmentSize))
+	otherSigner := testutil.Must(mtc.NewSigner(testutil.Must(mtc.ParseTrustAnchorID("32473.2")), testutil.Must(mtc.GenerateKey(mtc.SchemeEd25519Padded))))
+	logs := []Log{
+		createDamagedLog(t, "silent", otherSigner, slices.Repeat([]string{silent.URL}, 7)...),
+		createDamagedLog(t, testOrigin, signer, startSource(t, intact, signer)),
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer cancel()
+	group.Go(func() { newMaintainer(Policy{}).Run(ctx, eventloop.SystemClock{}, func() []Log { return logs }) })
+	testutil.WaitUntil(t, time.Minute, func() error { return logs[1].Store.CheckSegment(1) })
+}
+
+func TestKnownIssueUnpublishedSegmentNeedsAPeerForItsRepair(t *testing.T) {
+	signer, published := newSigner(t), storetest.Create(t, tilestore.Options{}, newDatedEntries(t, 2*segmentSize-1))
+	log := createDamagedLog(t, testOrigin, signer, startSource(t, published, signer))
+	testutil.ExpectFailure(t, newMaintainer(Policy{}).maintainLog(t.Context(), log, time.Now()), errSourceBehind.Error())
 }

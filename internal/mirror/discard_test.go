@@ -1,0 +1,48 @@
+package mirror_test
+
+import (
+	"testing"
+	"time"
+
+	"heliotrope.example/mtca/internal/mirror"
+	"heliotrope.example/mtca/internal/testutil"
+)
+
+// lockOntoAbandonedBranch returns a mirror that has cosigned 300 entries, and stores 768.
+func lockOntoAbandonedBranch(t *testing.T) *client {
+	c := newClient(t, 900)
+	c.cosign(0, 300)
+	abandoned := c.fork(300)
+	abandoned.addCheckpoint(300, 900)
+	abandoned.postUpload(abandoned.buildUpload(300, 900, nil)[:5])
+	if nextEntry := c.mirror.GetStatus().NextEntry; nextEntry != 768 {
+		t.Fatalf("the next entry is %d, expected 768", nextEntry)
+	}
+	return c
+}
+
+// A CA that prunes cannot upload these entries again.
+func TestDiscardPendingKeepsTheCosignedEntries(t *testing.T) {
+	c := lockOntoAbandonedBranch(t)
+	if status := testutil.Must(c.mirror.Server.DiscardPending(c.log.Origin)); status.NextEntry != 300 || status.Reason != "" {
+		t.Fatalf("status is %+v, expected 300 entries and no reason", status)
+	}
+	c.mirror.Audit(300)
+	c.cosign(300, 900)
+	c.mirror.Audit(900)
+}
+
+func TestDiscardPendingDeletesADamagedSegmentOfBothBranches(t *testing.T) {
+	c := lockOntoAbandonedBranch(t)
+	testutil.RequireNoError(t, c.mirror.Server.GetStore(c.log.Origin).Sync())
+	c.mirror.Configure = func(config *mirror.Config) {
+		testutil.RequireNoError(t, config.FS.Remove(mirror.GetStoreDirectory(config.FS, config.Directory, c.log.Origin)+"/segments/0000000000000.seg"))
+	}
+	c.mirror.CutPower()
+	c.mirror.Start()
+	c.cluster.Run(time.Second)
+	testutil.Must(c.mirror.Server.DiscardPending(c.log.Origin))
+	c.cluster.Seal(900)
+	c.mirror.WaitForResult(900)
+	c.mirror.Audit(900)
+}
