@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"regexp"
+	"strings"
 	"testing"
 
 	"heliotrope.example/mtca/internal/sim/chaos"
@@ -48,6 +49,9 @@ func TestNodeWithAWrongClockRefusesOnlyWhatDependsOnTheTime(t *testing.T) {
 			testutil.RequireNoError(t, checkStatus(test.client, test.refusedURL, http.StatusServiceUnavailable)) // The first request after the step is refused.
 			testutil.RequireNoError(t, checkStatus(test.client, test.servedURL, http.StatusOK))
 			r.waitForReason(fault.Nodes, "48h0m0s ahead")
+			if test.node == "reader-1" { // It has no vote on a mirror's clock.
+				testutil.RequireNoError(t, checkStatus(test.client, strings.TrimSuffix(r.Endpoints.LogURL, "1"), http.StatusServiceUnavailable))
+			}
 			if !regexp.MustCompile(`(?m)^mtca_node_clock_offset_seconds\S* 172(799|800)\b`).MatchString(fetchMetrics(t, fault.Nodes[0])) {
 				t.Errorf("the metrics of %s lack the offset of 172800 s", test.node)
 			}

@@ -4,13 +4,14 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"fmt"
 	"net/http"
 	"net/url"
 	"time"
 )
 
-// NewHTTPReader returns a Peer.Read that takes the Date field of the response to a HEAD request for url, whatever its
-// status (RFC 9110, Section 6.6.1). It is for mirrors, which speak only HTTP.
+// NewHTTPReader returns a Peer.Read that takes the Date field of the response to a HEAD request for url (RFC 9110,
+// Section 6.6.1), unless its status is 503, as from a reader whose clock is wrong. It is for mirrors, which speak only HTTP.
 // Nil roots selects those of the system.
 func NewHTTPReader(url *url.URL, roots *x509.CertPool) func(time.Duration, func(time.Time, error)) {
 	transport := &http.Transport{IdleConnTimeout: time.Minute, TLSClientConfig: &tls.Config{
@@ -50,6 +51,9 @@ func fetchDate(transport http.RoundTripper, url string, timeout time.Duration) (
 		return time.Time{}, err
 	}
 	defer response.Body.Close()
+	if response.StatusCode == http.StatusServiceUnavailable {
+		return time.Time{}, fmt.Errorf("HEAD %s: status 503", url)
+	}
 	date, err := http.ParseTime(response.Header.Get("Date"))
 	// A cache keeps the Date of a stored response (RFC 9111, Section 5.1). Without Age, age is 0.
 	age, _ := time.ParseDuration(response.Header.Get("Age") + "s")

@@ -66,3 +66,13 @@ func TestHTTPReaderChecksAllOfACertificateButItsValidityPeriod(t *testing.T) {
 		}
 	}
 }
+
+func TestHTTPReaderIgnoresTheDateOfStatus503(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	defer server.Close()
+	if reading := readHTTPClock(server.URL, nil); reading != "" {
+		t.Errorf("reading is %q, expected an error", reading)
+	}
+}

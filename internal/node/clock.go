@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"crypto/x509"
 	"errors"
 	"hash/fnv"
@@ -108,13 +109,20 @@ func (n *node) listClockPeers() (peers []clock.Peer) {
 	return peers
 }
 
-// listMirrorClockPeers returns the servers of the mirrored CAs and of the other mirrors.
+// listMirrorClockPeers returns the servers of the mirrored CAs and of the other mirrors. Among several CAs, the servers
+// of each share a vote, so that no CA stops the cosigning for another.
 func listMirrorClockPeers(settings *config.MirrorSettings) (peers []clock.Peer) {
 	for _, ca := range settings.CAs {
-		for _, prefix := range slices.Concat(ca.URLs, ca.PeerURLs) {
+		var caHost string
+		for index, prefix := range slices.Concat(ca.URLs, ca.PeerURLs) {
 			parsed, err := url.Parse(prefix)
 			if err == nil && !slices.ContainsFunc(peers, func(peer clock.Peer) bool { return peer.Name == parsed.Host }) {
-				peers = append(peers, clock.Peer{Name: parsed.Host, Host: parsed.Hostname(), Read: clock.NewHTTPReader(parsed.JoinPath("/"), nil)})
+				host := parsed.Hostname()
+				if len(settings.CAs) > 1 && index < len(ca.URLs) {
+					caHost = cmp.Or(caHost, host)
+					host = caHost
+				}
+				peers = append(peers, clock.Peer{Name: parsed.Host, Host: host, Read: clock.NewHTTPReader(parsed.JoinPath("/"), nil)})
 			}
 		}
 	}

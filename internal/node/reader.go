@@ -2,7 +2,10 @@ package node
 
 import (
 	"cmp"
+	"errors"
+	"net/http"
 
+	"heliotrope.example/mtca/internal/clock"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/node/nodeapi"
 	"heliotrope.example/mtca/internal/publichttp"
@@ -32,6 +35,11 @@ func (n *node) startReader() (*role, error) {
 	prefixURLs := n.config.Cluster.Log.ListNamedURLs()
 	n.serveReadOnly(func(request publichttp.Request) publichttp.Response {
 		request.Path = publichttp.TrimBasePath(request.Path, prefixURLs...)
+		if request.Path == "/" { // Mirrors compare their clocks with the Date of this response.
+			if err := n.loop.CheckClock(); errors.Is(err, clock.ErrWrong) {
+				return publichttp.NewError(http.StatusServiceUnavailable, err.Error())
+			}
+		}
 		return server.Serve(request)
 	})
 	return &role{
