@@ -2,7 +2,8 @@ package mirror_test
 
 import (
 	"testing"
-	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heliotrope.example/mtca/internal/mirror"
 	"heliotrope.example/mtca/internal/testutil"
@@ -35,12 +36,10 @@ func TestDiscardPendingKeepsTheCosignedEntries(t *testing.T) {
 func TestDiscardPendingDeletesADamagedSegmentOfBothBranches(t *testing.T) {
 	c := lockOntoAbandonedBranch(t)
 	testutil.RequireNoError(t, c.mirror.Server.GetStore(c.log.Origin).Sync())
-	c.mirror.Configure = func(config *mirror.Config) {
-		testutil.RequireNoError(t, config.FS.Remove(mirror.GetStoreDirectory(config.FS, config.Directory, c.log.Origin)+"/segments/0000000000000.seg"))
-	}
-	c.mirror.CutPower()
-	c.mirror.Start()
-	c.cluster.Run(time.Second)
+	fs := c.mirror.Process().FS
+	file := testutil.Must(fs.OpenReadWrite(mirror.GetStoreDirectory(fs, "/", c.log.Origin)+"/segments/0000000000000.seg", vfs.WriteCategoryUnspecified))
+	testutil.Must(file.WriteAt(make([]byte, testutil.Must(file.Stat()).Size()), 0))
+	testutil.RequireNoError(t, file.Close())
 	testutil.Must(c.mirror.Server.DiscardPending(c.log.Origin))
 	c.cluster.Seal(900)
 	c.mirror.WaitForResult(900)
