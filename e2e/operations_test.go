@@ -44,6 +44,7 @@ func updateCluster(t *testing.T, cluster *testcluster.Cluster, edit func(*config
 // reloadNodes reloads the named nodes, and checks that none needs a restart.
 func reloadNodes(t *testing.T, cluster *testcluster.Cluster, names ...string) {
 	t.Helper()
+	cluster.AllowLostNonces()
 	for _, name := range names {
 		if output := cluster.RunCommand("admin", "reload", "--config", cluster.GetNode(name).ConfigFile); output != "Reloaded.\n" {
 			t.Fatalf("reloading %s: %s", name, output)

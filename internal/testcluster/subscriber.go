@@ -123,7 +123,8 @@ func (c *Cluster) RegisterSubscriber(t testing.TB, key crypto.Signer, httpClient
 		}
 		return control.RemoveRecord(ctx, name, "TXT", value)
 	}}
-	s.Client = &acmeclient.Client{Transport: acmeclient.HTTPTransport{RoundTripper: s.httpClient.Transport, Timeout: s.httpClient.Timeout}}
+	transport := acmeclient.HTTPTransport{RoundTripper: s.httpClient.Transport, Timeout: s.httpClient.Timeout}
+	s.Client = &acmeclient.Client{Transport: nonceCheckingTransport{transport, c, t}}
 	if err := s.Client.FetchDirectory(t.Context(), c.ACMEDirectory); err != nil {
 		t.Fatal(err)
 	}

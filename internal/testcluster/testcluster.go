@@ -45,9 +45,10 @@ type Cluster struct {
 	// LoadBalancer starts with the frontends of the first `mtca dev`.
 	LoadBalancer LoadBalancer
 
-	t           testing.TB
-	flags       []string
-	hasHadFault atomic.Bool
+	t                testing.TB
+	flags            []string
+	hasHadFault      atomic.Bool
+	allowsLostNonces atomic.Bool
 	// RetryRequests sets Client.Retry of new subscribers. Their registration uses only RetryOverloadRefusals.
 	RetryRequests bool
 }
@@ -130,6 +131,7 @@ func WithSettings(t testing.TB, text string) string {
 func (c *Cluster) Restart(flags ...string) {
 	c.t.Helper()
 	if c.Child != nil {
+		c.AllowLostNonces()
 		c.Child.Stop()
 	}
 	c.flags = append(c.flags, flags...)
