@@ -24,7 +24,6 @@ import (
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/logclient"
 	"heliotrope.example/mtca/mtc"
-	"heliotrope.example/mtca/verify"
 )
 
 // A fixture is the directory of a stopped `mtca dev`, without TLS keys, and with two more members.
@@ -68,7 +67,8 @@ func getACMEOrigin(cluster *testcluster.Cluster) string {
 	return strings.TrimSuffix(cluster.ACMEDirectory, "/directory")
 }
 
-// TestFixturesOpen starts the data directories that earlier versions wrote. It checks only what holds at any date.
+// TestFixturesOpen starts the data directories that earlier versions wrote. It checks only what holds at any date
+// before the stored CA certificate expires.
 func TestFixturesOpen(t *testing.T) {
 	t.Parallel()
 	paths, _ := filepath.Glob(fixturePattern)
@@ -207,10 +207,7 @@ func checkStoredCertificate(cluster *testcluster.Cluster, expected fixtureCertif
 
 // checkLogContinues issues one more certificate, whose checkpoint must extend stored.
 func checkLogContinues(t *testing.T, cluster *testcluster.Cluster, subscriber *testcluster.Subscriber, stored mtc.Checkpoint) {
-	// Today may be outside the validity period of the stored CA certificate, which Verify checks after the proof.
-	if _, err := subscriber.ObtainCertificate(t.Context(), "after-upgrade.test"); !errors.Is(err, verify.ErrValidity) {
-		testutil.RequireNoError(t, err)
-	}
+	obtainCertificate(t, subscriber, "after-upgrade.test")
 	var current mtc.Checkpoint
 	testutil.WaitUntil(t, testcluster.Timeout, func() error {
 		if current = cluster.WaitUntilLogged(nil); current.Size != stored.Size+1 {

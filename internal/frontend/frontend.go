@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -43,7 +44,9 @@ type Config struct {
 	CA      *mtc.Verifier
 	// CACertificate is the CA certificate in PEM.
 	CACertificate []byte
-	Validator     Validator
+	// CAExpiry is its notAfter, after which nothing is issued. It may be zero.
+	CAExpiry  time.Time
+	Validator Validator
 	// CountsFile keeps the counts of the rate limits across a stop of all frontends. It may be empty.
 	CountsFile string
 	// MaxJobCount bounds the validations and CAA checks in progress.

@@ -11,11 +11,14 @@ func (f *Frontend) Suspend() {
 // IsSuspended reports whether Suspend is in effect.
 func (f *Frontend) IsSuspended() bool { return f.settings.Load().isSuspended }
 
-// getIssuanceSettings returns the settings for a decision that the policy governs, or a problem after Suspend.
+// getIssuanceSettings returns the settings for a decision that the policy governs, or a problem after Suspend or CAExpiry.
 func (f *Frontend) getIssuanceSettings() (*activeSettings, error) {
 	settings := f.settings.Load()
 	if settings.isSuspended {
 		return nil, newUnavailable("this server has not loaded the current issuance policy")
+	}
+	if expiry := f.config.CAExpiry; !expiry.IsZero() && f.config.Clock.Now().After(expiry) {
+		return nil, newUnavailable("the CA certificate has expired")
 	}
 	return settings, nil
 }

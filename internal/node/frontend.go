@@ -35,6 +35,7 @@ func (n *node) startFrontend() (*role, error) {
 		BaseURL:       n.config.Cluster.ACME.URL,
 		CA:            n.keys.policy.CAVerifier(),
 		CACertificate: []byte(n.keys.trust.CACertificate),
+		CAExpiry:      n.keys.policy.CA().NotAfter,
 		CountsFile:    filepath.Join(n.config.DataDirectory, "rate-limits"),
 		Validator:     validator,
 		Clock:         n.loop,

@@ -41,3 +41,22 @@ func TestExpiredPublicCertificateIsAnOutage(t *testing.T) {
 		t.Errorf("an expired certificate gives the outage %q", outage)
 	}
 }
+
+func TestOnlyAFrontendNeedsItsPublicCertificateToIssue(t *testing.T) {
+	n, _, _ := createReadyFrontend(t)
+	n.config.Role = config.RoleReader
+	n.currentKeys.Load().publicCertificate.Leaf.NotAfter = time.Now().Add(-time.Second)
+	if health := nodeapi.AssessHealth([]nodeapi.Status{n.getStatus()}); health.GetSeverity() != nodeapi.SeverityFault {
+		t.Errorf("the problems are %v, expected a fault", health.Problems)
+	}
+}
+
+func TestStatusShowsTheEndOfTheCACertificate(t *testing.T) {
+	n, _, _ := createReadyFrontend(t)
+	for days, expected := range map[int]nodeapi.Severity{400: nodeapi.SeverityNone, 300: nodeapi.SeverityWarning, -1: nodeapi.SeverityOutage} {
+		n.keys.policy.CA().NotAfter = time.Now().AddDate(0, 0, days)
+		if health := nodeapi.AssessHealth([]nodeapi.Status{n.getStatus()}); health.GetSeverity() != expected {
+			t.Errorf("%d days before the expiry, the problems are %v, expected the severity %d", days, health.Problems, expected)
+		}
+	}
+}

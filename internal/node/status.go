@@ -25,7 +25,7 @@ func (n *node) getStatus() nodeapi.Status {
 	if started := n.role.Load(); started != nil {
 		status.RoleStatus = started.getStatus()
 		n.applyClockStatus(&status.RoleStatus)
-		n.currentKeys.Load().applyCertificateStatus(&status.RoleStatus)
+		n.applyExpiryStatus(&status.RoleStatus)
 	}
 	if n.stalled.Load() {
 		status.Ready, status.Leader, status.Reason = false, false, eventloop.ErrStalled.Error()

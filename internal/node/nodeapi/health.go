@@ -109,8 +109,8 @@ func (h *Health) assessNode(node *Status) {
 	case node.Leader && !node.CanIssue(): // assessRole has named the cause.
 	case !node.Ready:
 		h.addProblem(SeverityFault, "%s is not ready: %s", node.Name, node.Reason)
-	case node.Outage != "":
-		h.addProblem(SeverityFault, "%s: %s", node.Name, node.Outage)
+	case node.Outage != "" || node.Fault != "":
+		h.addProblem(SeverityFault, "%s: %s", node.Name, cmp.Or(node.Outage, node.Fault))
 	}
 	if failure := node.Configuration.ReloadError; failure != "" {
 		h.addProblem(SeverityFault, "%s failed to reload its configuration: %s", node.Name, failure)

@@ -60,6 +60,8 @@ type RoleStatus struct {
 	Leader bool `json:"leader"`
 	// Outage names a dependency whose failure keeps the node from issuing, even if the node is ready.
 	Outage string `json:"outage,omitempty"`
+	// Fault names a failure that affects the node's clients, but not issuance.
+	Fault string `json:"fault,omitempty"`
 	// Warnings lists the failures that the node tolerates.
 	Warnings []string `json:"warnings,omitempty"`
 	// StoresNoAccounts marks a replica of a shard that stores only orders.

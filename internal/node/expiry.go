@@ -1,0 +1,32 @@
+package node
+
+import (
+	"cmp"
+	"time"
+
+	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/node/nodeapi"
+)
+
+// caExpiryNotice leaves time to have a new CA trusted.
+const caExpiryNotice = 365 * 24 * time.Hour
+
+// applyExpiryStatus reports expired certificates. The node stays ready, because a proxy may not verify its public one.
+func (n *node) applyExpiryStatus(status *nodeapi.RoleStatus) {
+	now, isFrontend := time.Now(), n.config.Role == config.RoleFrontend
+	if certificate := n.currentKeys.Load().publicCertificate; certificate != nil && now.After(certificate.Leaf.NotAfter) {
+		if text := "files.public_certificate expired at " + certificate.Leaf.NotAfter.Format(time.RFC3339); isFrontend {
+			status.Outage = cmp.Or(status.Outage, text)
+		} else {
+			status.Fault = text
+		}
+	}
+	if !isFrontend {
+		return
+	}
+	if expiry := n.keys.policy.CA().NotAfter; now.After(expiry) {
+		status.Outage = "the CA certificate expired at " + expiry.Format(time.RFC3339)
+	} else if expiry.Sub(now) < caExpiryNotice {
+		status.Warnings = append(status.Warnings, "no certificate verifies after the CA certificate expires at "+expiry.Format(time.RFC3339))
+	}
+}
