@@ -10,10 +10,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"heliotrope.example/mtca/internal/sequencer"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/internal/tilestore/storetest"
+	"heliotrope.example/mtca/verify"
 )
 
 func TestLeaderIssuesWithASilentArchiveAndALaggingMirror(t *testing.T) {
@@ -78,4 +80,22 @@ func TestReplicaThatNeedsTheArchiveForItsReplayStartsAfterTheOutage(t *testing.T
 	cluster.WaitUntil("the replica halts", func() bool { return strings.Contains(replica.Status().Reason, storetest.ErrUnavailable.Error()) })
 	endOutage()
 	cluster.WaitUntil("the replica is ready", func() bool { return replica.Status().Ready })
+}
+
+func TestKeyScanRevokesLocalEntriesWhileTheArchiveFails(t *testing.T) {
+	archive := &storetest.Archive{}
+	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
+		config.GetArchive = func(uint16) tilestore.Archive { return archive }
+	}})
+	orders := shard.Issue(300) // They share a key.
+	for _, replica := range cluster.Replicas {
+		cluster.WaitUntil("the replica has the entries", func() bool { return replica.Status().Size == 300 })
+		tiles := replica.GetSequencer().Store().GetLog(1).Tiles
+		testutil.RequireNoError(t, errors.Join(tiles.Sync(), tiles.Offload(t.Context(), 0)))
+	}
+	endOutage := archive.StartOutage(false)
+	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: orders[299].Serial, Reason: sequencerapi.ReasonKeyCompromise, BlockKey: true})
+	waitForRevocationList(t, cluster, "has the local entries", func(list *verify.RevocationList) bool { return list.Serials.Len() == 300-tilestore.TileWidth })
+	endOutage()
+	waitForRevocationList(t, cluster, "has all entries", func(list *verify.RevocationList) bool { return list.Serials.Len() == 300 })
 }

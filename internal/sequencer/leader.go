@@ -47,6 +47,7 @@ type leader struct {
 	// supersededCRLs holds the sets that a reader may still be copying.
 	supersededCRLs  []*signedCRLs
 	crlEntries      crlEntries
+	keyScan         *keyScan // nil unless one is unfinished
 	revocationLists revocationLists
 	supplements     checkpointSupplements
 

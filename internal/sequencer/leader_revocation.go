@@ -15,7 +15,7 @@ const keyScanChunkEntries = 2048
 type keyScan struct {
 	keys     map[mtc.Hash]bool
 	keyCount int        // the number of blocked keys at the start
-	logs     []logState // at the start; later entries cannot have these keys
+	logs     []logState // the unscanned part of those at the start; later entries cannot have these keys
 }
 
 func (l *leader) advanceKeyScan() {
@@ -24,32 +24,38 @@ func (l *leader) advanceKeyScan() {
 		return
 	}
 	l.startTask(&l.keyScanTask, "revoke certificates with blocked keys", func(finish func(error)) {
-		scan := &keyScan{keys: make(map[mtc.Hash]bool), keyCount: len(blocked), logs: append([]logState(nil), l.machine.Logs...)}
-		for _, event := range blocked[l.machine.ScannedKeyCount:] {
-			scan.keys[event.BlockedKey.Hash] = true
+		if l.keyScan == nil || l.keyScan.keyCount != len(blocked) {
+			l.keyScan = &keyScan{keys: make(map[mtc.Hash]bool), keyCount: len(blocked), logs: append([]logState(nil), l.machine.Logs...)}
+			for _, event := range blocked[l.machine.ScannedKeyCount:] {
+				l.keyScan.keys[event.BlockedKey.Hash] = true
+			}
 		}
-		l.continueKeyScan(scan, 1, 0, finish)
+		l.continueKeyScan(l.keyScan, finish)
 	})
 }
 
-func (l *leader) continueKeyScan(scan *keyScan, logNumber uint16, start uint64, finish func(error)) {
-	if int(logNumber) > len(scan.logs) {
+// continueKeyScan starts with the newest entries, so that no unexpired certificate waits for the archive or the repair of older ones.
+func (l *leader) continueKeyScan(scan *keyScan, finish func(error)) {
+	logNumber := uint16(len(scan.logs))
+	if logNumber == 0 {
+		l.keyScan = nil
 		l.commit(&command{KeyScan: &keyScanResult{ScannedKeyCount: scan.keyCount}}, finish)
 		return
 	}
-	log, sizes := l.machine.store.GetLog(logNumber), scan.logs[logNumber-1]
+	log, sizes := l.machine.store.GetLog(logNumber), &scan.logs[logNumber-1]
 	// A scan is not repeated, so it skips no entry by the current time: all clocks may be ahead.
-	start = max(start, sizes.getRevocationStart(), log.Tiles.MinimumIndex())
-	end := min(start+keyScanChunkEntries, sizes.Size)
+	start, end := max(sizes.getRevocationStart(), log.Tiles.MinimumIndex()), sizes.Size
 	if start >= end {
-		l.continueKeyScan(scan, logNumber+1, 0, finish)
+		scan.logs = scan.logs[:logNumber-1]
+		l.continueKeyScan(scan, finish)
 		return
 	}
+	start = max(start, end-1-(end-1)%min(keyScanChunkEntries, log.Tiles.SegmentSize())) // A chunk lies in one segment.
 	proceed := func(err error) {
 		if err != nil {
 			finish(err)
-		} else if l.isActive() {
-			l.continueKeyScan(scan, logNumber, end, finish)
+		} else if sizes.Size = start; l.isActive() {
+			l.continueKeyScan(scan, finish)
 		}
 	}
 	runOffLoop(l, func() ([]sequencerapi.Revocation, error) { return scan.findMatches(log, start, end) }, finish, func(matches []sequencerapi.Revocation) {
