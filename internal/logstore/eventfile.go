@@ -1,9 +1,11 @@
 package logstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sort"
 	"sync"
@@ -13,6 +15,7 @@ import (
 
 	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/tilestore"
 )
 
 const eventFileName = "events"
@@ -59,17 +62,41 @@ func (s *Store) OpenEventFile(visit func(*sequencerapi.EventList)) (*EventFile, 
 		return nil, err
 	}
 	frames, err := recoverFrames(file, 0)
-	for i := 0; i < len(frames) && err == nil; i++ {
-		var list *sequencerapi.EventList
-		if list, err = readRecord[sequencerapi.EventList](file, frames[i]); err == nil {
-			visit(list)
-		}
+	if err == nil {
+		err = visitLists(file, frames, visit)
 	}
 	opened := &EventFile{store: s, current: listFile{file, frames}}
 	if err = errors.Join(err, opened.syncFile()); err != nil {
 		return nil, errors.Join(fmt.Errorf("opening %s: %w", s.formatPath(eventFileName), err), file.Close())
 	}
 	return opened, nil
+}
+
+// ReadEvents visits the lists that OpenEventFile would, and changes nothing.
+func (s *Store) ReadEvents(visit func(*sequencerapi.EventList)) error {
+	file, err := s.options.Tiles.FS.Open(s.formatPath(eventFileName))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	frames, err := scanFrames(file, 0)
+	if err = cmp.Or(visitLists(file, frames, visit), err); errors.Is(err, tilestore.ErrCorrupt) {
+		return nil
+	}
+	return err
+}
+
+func visitLists(file vfs.File, frames []frame, visit func(*sequencerapi.EventList)) error {
+	for _, frame := range frames {
+		list, err := readRecord[sequencerapi.EventList](file, frame)
+		if err != nil {
+			return err
+		}
+		visit(list)
+	}
+	return nil
 }
 
 // syncFile makes the current file and its name durable. The caller holds writeMutex.

@@ -65,6 +65,9 @@ func Open(options Options) (*Store, error) {
 	return s, nil
 }
 
+// NewClosedStore returns a store without logs, whose other files can be read from a disk that refuses writes.
+func NewClosedStore(options Options) *Store { return &Store{options: options, closed: true} }
+
 func formatLogDirectory(number uint16) string { return "log-" + strconv.Itoa(int(number)) }
 
 // GetLog returns the log with number, or nil if it is not open.

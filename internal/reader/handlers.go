@@ -44,6 +44,10 @@ func (r *Reader) registerHandlers(mux *rpc.Mux) {
 		reply(&head, err)
 	})
 	sequencerapi.FetchEvents.Handle(mux, func(request *sequencerapi.EventsRequest, reply func(*sequencerapi.EventList, error)) {
+		if r.events.Load() == nil {
+			reply(nil, errCatchingUp)
+			return
+		}
 		enqueueRead(r.lookupJobs, reply, func() (*sequencerapi.EventList, error) { return r.events.Load().Read(request.Start, request.End) })
 	})
 	r.seals.Serve(mux, r.config.Loop)

@@ -128,7 +128,7 @@ func Start(config Config) (r *Reader, err error) {
 	if _, err := r.seals.List(); err != nil {
 		return nil, err
 	}
-	if err := r.openStorage(); err != nil {
+	if err := r.startStorage(); err != nil {
 		return nil, err
 	}
 	if stored, err := r.Store().ReadCRLs(); err == nil { // loadCRLs reports an error.

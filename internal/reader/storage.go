@@ -3,7 +3,9 @@ package reader
 import (
 	"errors"
 	"io/fs"
+	"syscall"
 
+	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 )
@@ -13,9 +15,40 @@ var errStorageLost = errors.New("files of the reader are deleted or unreadable")
 // Store returns the reader's log store. The reader may close and replace it.
 func (r *Reader) Store() *logstore.Store { return r.store.Load() }
 
+func (r *Reader) getStoreOptions() logstore.Options {
+	return logstore.Options{Tiles: r.config.Tiles, GetArchive: r.config.GetArchive, Logger: r.config.Logger}
+}
+
+// startStorage is the first openStorage. If the disk refuses writes, it only reads what the sequencer's rollback
+// check waits for, and the follower tries again.
+func (r *Reader) startStorage() error {
+	failure := r.openStorage()
+	if !errors.Is(failure, syscall.EROFS) && !errors.Is(failure, syscall.EIO) && !durablefile.IsDiskFull(failure) {
+		return failure
+	}
+	store := logstore.NewClosedStore(r.getStoreOptions())
+	head, err := store.ReadHead()
+	if err != nil {
+		return errors.Join(failure, err)
+	}
+	loaded := &view{head: sequencerapi.Head{Logs: head.Logs}}
+	if err := store.ReadEvents(func(list *sequencerapi.EventList) { r.addEvents(loaded, list) }); err != nil {
+		return errors.Join(failure, err)
+	}
+	// A disk whose reads fail too must not pass for one without evidence.
+	if errors.Is(failure, syscall.EIO) && (len(head.Logs) == 0 || loaded.head.NextEvent < head.NextEvent) {
+		return failure
+	}
+	r.config.Logger.Error("opening the log store failed; retrying", "error", failure)
+	r.failure.Store(&failure)
+	r.store.Store(store)
+	r.view.Store(loaded)
+	return nil
+}
+
 // openStorage opens the reader's files, and replaces the view by one of their contents that is not ready.
 func (r *Reader) openStorage() error {
-	store, err := logstore.Open(logstore.Options{Tiles: r.config.Tiles, GetArchive: r.config.GetArchive, Logger: r.config.Logger})
+	store, err := logstore.Open(r.getStoreOptions())
 	if err != nil {
 		return err
 	}
