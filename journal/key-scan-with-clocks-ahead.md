@@ -11,3 +11,6 @@
 **Cost.** It reads about 9 days of entries instead of 7, and also revokes the expired certificates among them.
 
 **Test.** `TestKeyCompromiseWhileClocksAreAheadRevokesEarlierCertificates`.
+
+That test failed once under load. It waited for a status that is updated once per tick, and so could precede the scan: with a delay of 0.3 s in the scan it failed in
+3 of 3 runs. It now waits for the scan's result while the clocks are still ahead.

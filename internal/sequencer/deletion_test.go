@@ -197,7 +197,7 @@ func TestKeyCompromiseWhileClocksAreAheadRevokesEarlierCertificates(t *testing.T
 	cluster.DownloadLandmarkRelative(orders[1], cluster.Readers...)
 	cluster.StepClock(10 * day)
 	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: orders[1].Serial, Reason: sequencerapi.ReasonKeyCompromise, BlockKey: true})
-	cluster.WaitForStatus("the key scan has finished", func(status sequencer.Status) bool { return status.Leader && status.UnscannedKeyCount == 0 })
+	waitForRevocationList(t, cluster, "has the result of the key scan", func(list *verify.RevocationList) bool { return list.Serials.Len() == 2 })
 	cluster.StepClock(-10 * day)
 	list := waitForRevocationList(t, cluster, "has the corrected time and the reported certificate", func(list *verify.RevocationList) bool {
 		return !list.Time.After(cluster.Now()) && list.Serials.Contains(orders[1].Serial)
