@@ -24,7 +24,7 @@ The longer queue matters when the CPU is short instead: 97.6 against 99.2% on ti
 up to 2,000 of them per second were then refused. Side by side on a cluster, 245 of 32,000 orders were refused before, and none with all three changes.
 
 **Cost.** After a stall the flood no longer makes up for the idle time. In that pair the share of the capacity that was delivered fell from 101 to 87%; the model
-shows no loss without a stall. If capacity is added during such an overload, the rate follows by 10% a second.
+shows no loss without a stall. The ceiling also [outlasted an overload](ceiling-outlasted-the-overload.md).
 
 **Test.** `TestFloodDisplacesNoOtherAccountAfterAStall`.
 

@@ -19,6 +19,7 @@ type rateCeiling struct {
 	admittedCost, offeredCost time.Duration // since sampleStart
 	overloadedCount           int           // consecutive samples
 	peakRate                  float64       // admitted cost per time
+	refundedCost              time.Duration // since lastTick
 	balance                   time.Duration
 }
 
@@ -33,6 +34,15 @@ func (c *rateCeiling) spend(cost time.Duration) {
 	}
 }
 
+// ReportCertification returns the cost of a certified order to the ceiling. It shows that nothing stalls, so an idle CPU is spare capacity.
+func (g *Gate) ReportCertification(cost time.Duration) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.ceiling.isActive() {
+		g.ceiling.refundedCost += cost
+	}
+}
+
 func (c *rateCeiling) renew(now time.Time) {
 	if elapsed := now.Sub(c.sampleStart); elapsed >= ceilingSampleInterval {
 		if c.overloadedCount++; c.offeredCost <= 2*c.admittedCost {
@@ -42,6 +52,6 @@ func (c *rateCeiling) renew(now time.Time) {
 		c.sampleStart, c.admittedCost, c.offeredCost = now, 0, 0
 	}
 	rate := ceilingFactor * c.peakRate
-	c.balance = min(c.balance+time.Duration(rate*float64(min(now.Sub(c.lastTick), ceilingBurstTime))), time.Duration(rate*float64(ceilingBurstTime)))
-	c.lastTick = now
+	c.balance = min(c.balance+c.refundedCost+time.Duration(rate*float64(min(now.Sub(c.lastTick), ceilingBurstTime))), time.Duration(rate*float64(ceilingBurstTime)))
+	c.lastTick, c.refundedCost = now, 0
 }

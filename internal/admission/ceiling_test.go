@@ -33,3 +33,16 @@ func TestSeparateBurstsDoNotLimitLaterRequests(t *testing.T) {
 		})
 	}
 }
+
+func TestRefusalsEndSoonAfterASustainedLackOfCPU(t *testing.T) {
+	orders := newOrderSource(ordersPerSecond/2, 1, 1, 1000)
+	orders.completesOrders, orders.costFactor = true, 20
+	result := simulate(orders)
+	result.runFor(time.Minute)
+	orders.costFactor = 1
+	result.runFor(3 * time.Second)
+	orders.refusedCount = 0
+	if result.runFor(10 * time.Second); orders.refusedCount > 0 {
+		t.Errorf("%d orders were refused at half of the capacity, over 3 s after the overload", orders.refusedCount)
+	}
+}

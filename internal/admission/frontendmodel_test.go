@@ -234,6 +234,7 @@ func (m *frontendModel) handleResponse(order *modelOrder, index int) {
 		m.sendRequest(order, index+1)
 	default:
 		m.gate.ReportCompletion(order.client, orderCost)
+		m.gate.ReportCertification(orderCost)
 		m.idleConnectionCount++
 		if m.measured.contains(m.elapsed) {
 			m.deliveredCount++

@@ -73,6 +73,7 @@ func (s *simulation) runFor(duration time.Duration) {
 		}
 		for _, order := range s.completed {
 			s.gate.ReportCompletion(order.Client, order.Cost)
+			s.gate.ReportCertification(order.Cost)
 		}
 		s.completed = nil
 		used := min(s.backlog, testCPUCount*time.Millisecond)

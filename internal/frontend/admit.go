@@ -89,8 +89,12 @@ func (f *Frontend) describeWork(e *exchange, requestClass class, message *jws.Me
 }
 
 // reportCertificate is called once for an order of client, after its entry was committed.
-func (f *Frontend) reportCertificate(client admission.Client, order *shardapi.Order) {
-	f.gate.ReportCompletion(client, requestCost+nameCost*time.Duration(len(order.Identifiers)))
+func (f *Frontend) reportCertificate(client admission.Client, state *shardapi.OrderState) {
+	cost := requestCost + nameCost*time.Duration(len(state.Order.Identifiers))
+	f.gate.ReportCompletion(client, cost)
+	if state.Serial != 0 {
+		f.gate.ReportCertification(cost)
+	}
 }
 
 // identifyAccount returns the random part of id.

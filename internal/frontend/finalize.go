@@ -200,7 +200,7 @@ func (f *Frontend) newFinalizationJob(e *exchange, state *shardapi.OrderState, p
 					f.settleWhenKnown(reservation, id, jobID)
 				} else if err == nil && current.State.Finalization.Job == jobID {
 					reservation.Settle(true)
-					f.reportCertificate(client, &current.State.Order)
+					f.reportCertificate(client, current.State)
 				}
 				return current, err
 			}, nil
