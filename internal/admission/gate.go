@@ -32,6 +32,8 @@ func (k Kind) usesBackend() bool { return k == Request || k == retry }
 const (
 	// The longest waits for admission.
 	maxWait, maxRetryWait, maxHandshakeWait = 2 * time.Second, 3 * time.Second, 10 * time.Second
+	// From lateHandshakeWait a connection's first request cannot be answered within 6 s, so newer connections go first.
+	lateHandshakeWait = 5500 * time.Millisecond
 	// A waiting request occupies an HTTP/1.1 connection, so its client opens another one, whose
 	// handshake costs as much as an order. The queue therefore holds under a second of work.
 	queueLengthPerCPU, maxQueueLength = 512, 4096
@@ -47,6 +49,7 @@ const (
 	handshakeBurstPerCPU = 2048
 	// A refusal frees no connection of a client that retries, but a completed order does. While minRetryBacklog of
 	// its retries wait, an issuing network's handshakes therefore count retryBacklogFactor times, and have no burst.
+	// That ends after maxWait, so that their requests are still answered in time.
 	minRetryBacklog, retryBacklogFactor = 16, 3
 	// Connections go on reading while their network's part of maxInputDebt covers what waits to be paid.
 	maxInputDebt = 50 * time.Millisecond
@@ -122,9 +125,7 @@ func NewGate(cpuCount int) *Gate {
 	g.priorities.seed, g.retries.seed = maphash.MakeSeed(), maphash.MakeSeed()
 	for kind := range g.queues {
 		g.queues[kind] = NewQueue()
-		if Kind(kind) != Handshake { // The others are refused before their clients time out.
-			g.queues[kind].staleAge = maxHandshakeWait
-		}
+		g.queues[kind].staleAge = lateHandshakeWait // Other work is refused before that.
 	}
 	return g
 }
@@ -176,7 +177,7 @@ func (g *Gate) Submit(work *Work, waiter Waiter, now time.Time) Verdict {
 	}
 	switch {
 	case *reward > 0 && work.Kind == Handshake && g.queues[retry].getNetworkSize(work.Client) >= minRetryBacklog:
-		item.Cost *= retryBacklogFactor
+		item.Cost, item.isYielding = item.Cost*retryBacklogFactor, true
 	case *reward > 0:
 		item.reward = reward
 	case queue.getNetworkSize(work.Client) > 0:
@@ -275,6 +276,9 @@ func (g *Gate) admitNext(now time.Time) bool {
 	if next == Handshake && item.reward != nil && g.handshakeCount < handshakeBurstPerCPU*g.cpuCount {
 		g.handshakeCount++
 		item.Cost /= unproductiveFactor
+	}
+	if item.isYielding && now.Sub(item.StartTime) >= maxWait {
+		item.Cost /= retryBacklogFactor
 	}
 	g.virtualTime = max(g.virtualTime, nextTurn)
 	g.lastTurns[next], g.lastCosts[next] = g.virtualTime, item.Cost

@@ -68,6 +68,14 @@ func TestLateOrdersDoNotSustainABacklog(t *testing.T) {
 	testutil.RequireNoError(t, runRepeatedFailovers().checkOnTimeFraction(0.85))
 }
 
+func TestNewConnectionsOfABacklogAreAnsweredWithinSixSeconds(t *testing.T) {
+	t.Parallel()
+	model := newPeakLoadModel()
+	model.cpuShortage = newFault(7 * time.Second)
+	model.run()
+	testutil.RequireNoError(t, model.checkRequestTime())
+}
+
 func TestKnownIssueRepeatedFailoversAtPeakLoadMakeOrdersLate(t *testing.T) {
 	t.Parallel()
 	testutil.ExpectFailure(t, runRepeatedFailovers().checkOnTimeFraction(0.99), "finished within 10 s")
@@ -85,7 +93,7 @@ func TestKnownIssueBacklogOfAnOutageMakesLaterOrdersLate(t *testing.T) {
 func TestKnownIssueHandshakesOfABacklogWaitBeyondSixSeconds(t *testing.T) {
 	t.Parallel()
 	model := newPeakLoadModel()
-	model.cpuShortage = newFault(10 * time.Second)
+	model.load, model.cpuShortage = 1, newFault(20*time.Second) // The handshakes of all arrivals would take 120% of the CPU.
 	model.run()
 	testutil.ExpectFailure(t, model.checkRequestTime(), "was unanswered")
 }
@@ -120,4 +128,29 @@ func TestKnownIssueShortLackOfCPUAtPeakLoadRaisesTheP99(t *testing.T) {
 		violation = fmt.Errorf("%d of %d orders finished within 2 s, expected 99%%", model.undelayedCount, model.orderCount)
 	}
 	testutil.ExpectFailure(t, violation, "finished within 2 s")
+}
+
+// checkOrdersBesideGreedyNetworks offers 60% of the capacity to a machine that has become 1.5 times slower. As in the scenario
+// greedy-all, a fifth of the orders come from one address.
+func checkOrdersBesideGreedyNetworks(networkCount uint64) error {
+	subscribers, provider := newOrderSource(ordersPerSecond*48/100, 100, 10_000, 1), newOrderSource(ordersPerSecond*12/100, 99, 1, 1000)
+	provider.completesOrders = true // The others need no reward, and theirs would depend on the seed of a hash.
+	sources := []*source{subscribers, provider}
+	for network := range networkCount {
+		sources = append(sources, newGreedySource(1+network, [...]Kind{Request, Handshake, Input}[network%3], modelHandshakeEstimate))
+	}
+	for _, source := range sources {
+		source.costFactor = 1.5
+	}
+	simulate(sources...)
+	if fraction := 0.8*subscribers.getAdmittedFraction() + 0.2*provider.getAdmittedFraction(); !(fraction >= 0.99) {
+		return fmt.Errorf("%.4f of the orders were admitted, expected 0.99", fraction)
+	}
+	return nil
+}
+
+func TestKnownIssueManyGreedyClientsDisplaceOrdersOnASlowerMachine(t *testing.T) {
+	t.Parallel()
+	testutil.RequireNoError(t, checkOrdersBesideGreedyNetworks(1))
+	testutil.ExpectFailure(t, checkOrdersBesideGreedyNetworks(24), "of the orders were admitted")
 }

@@ -40,6 +40,8 @@ type Item struct {
 	cpuTime time.Duration
 	reward  *time.Duration
 	attempt *firstAttempt // as in Work
+	// isYielding marks a handshake whose Cost includes retryBacklogFactor.
+	isYielding bool
 }
 
 type queuedItem struct {
