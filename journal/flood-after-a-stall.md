@@ -31,4 +31,19 @@ shows no loss without a stall. The ceiling also [outlasted an overload](ceiling-
 ## What remains
 A ceiling on the rate does not bound the orders in progress. A stall of 5 s leaves 93% on time in the model (`TestKnownIssueFloodDisplacesOtherAccountsAfterALongStall`). In one
 run the generator, which also hosts the sites, shared its cores with a second overload. The gate then admitted over half of what arrived, so the ceiling never applied, 19,000 orders were in
-progress, and 44% of the others' were on time. Not built: a bound on the flooding account's requests in progress, which would also slow a provider with slow sites while there is room.
+progress, and 44% of the others' were on time. Not in the product: a bound on the flooding account's requests in progress, which would also slow a provider with slow sites while there is room.
+
+That bound was then tried in the model, with two other changes. Other accounts' orders on time:
+
+| Variant | Shard stalls for 3 s | For 5 s | Sequencer stalls for 5 s |
+|---|---|---|---|
+| None | 94.2% | 93.1% | 97.0% |
+| The flood's orders are refused while 600 of its requests are in progress | 95.0% | 91.8% | 97.1% |
+| All of them are refused | 96.1% | 93.7% | 98.8% |
+| The steps of admitted orders wait | 96.1% | 93.0% | 95.7% |
+| That and the bound | 98.8% | 93.2% | 95.8% |
+| Both, and requests wait for 4 s instead of 2 | 99.8% | 95.3% | 99.1% |
+| No flood at all | | 97.8% | |
+
+So the admitted orders are not the main cause. The others' own backlog exceeds the 2 s for which a request may wait, and these clients do not retry. The flood then
+opens thousands of connections from the same address, and a handshake names no account. None is kept: the best variant still misses, and leaves a request 1.5 s for its calls.

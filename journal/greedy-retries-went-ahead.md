@@ -12,3 +12,8 @@ enough, because such a client has none.
 **Cost.** A new provider that meets a backlog with many orders has no priority until it has obtained a certificate.
 
 **Test.** `TestFewRetriesOfANetworkWithoutCertificatesGoAhead`.
+
+## What remains
+Two later runs of `greedy-basic` gave 97.9 and 98.9%, and further runs did not repeat that, so their cause is inferred. The speed of that machine varies by a factor of 1.5 or more. Every
+greedy address keeps a share of the turns, and the fifth of the ordinary orders that comes from one address waits beside them. In virtual time, 24 such addresses on a
+machine that is 1.5 times slower leave 94.6% (`TestKnownIssueManyGreedyClientsDisplaceOrdersOnASlowerMachine`). A larger weight for issuing networks would only move that threshold, and was not tried.
