@@ -241,6 +241,9 @@ func (m *logMaintainer) scrubSegment(now time.Time) error {
 
 // claimScrub reports true once in each scrubInterval, at scrubPhase.
 func (m *logMaintainer) claimScrub(now time.Time) bool {
+	if now.Before(m.lastScrub) { // The clock was set back.
+		m.lastScrub = now
+	}
 	dueTime := now.Add(-m.scrubPhase).Truncate(scrubInterval).Add(m.scrubPhase)
 	if !dueTime.After(m.lastScrub) {
 		return false

@@ -291,3 +291,16 @@ func TestNodesThatStartTogetherScrubAtDifferentTimes(t *testing.T) {
 		}
 	}
 }
+
+func TestScrubContinuesAfterTheClockIsSetBack(t *testing.T) {
+	state := logMaintainer{lastScrub: getTime(1)}
+	scrubCount := 0
+	for elapsed := time.Duration(0); elapsed <= 3*scrubInterval; elapsed += passInterval {
+		if state.claimScrub(getTime(0).Add(elapsed)) {
+			scrubCount++
+		}
+	}
+	if scrubCount != 3 {
+		t.Errorf("%d scrubs in 3 intervals, expected 3", scrubCount)
+	}
+}
