@@ -125,6 +125,7 @@ func (o Options) getTileOptions(number uint16) tilestore.Options {
 		options.Archive = o.GetArchive(number)
 	}
 	options.Directory, options.Logger = GetTileDirectory(options.FS, options.Directory, number), o.Logger
+	options.ReplacedDirectory = options.Directory + ".damaged"
 	return options
 }
 
@@ -142,7 +143,7 @@ func (s *Store) openTiles(number uint16) (*tilestore.Store, error) {
 	if !errors.Is(err, tilestore.ErrCorrupt) {
 		return tiles, err
 	}
-	damagedDirectory := directory + ".damaged"
+	damagedDirectory := options.ReplacedDirectory
 	s.options.Logger.Error("replacing a corrupt tile store by an empty one", "moved_to", damagedDirectory, "error", err)
 	if err := options.FS.RemoveAll(damagedDirectory); err != nil {
 		return nil, err

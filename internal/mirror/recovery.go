@@ -108,7 +108,8 @@ func (l *mirroredLog) openVerifiedStore(cosigned *cosignedCheckpoint) (*tilestor
 	store, err := l.openStore()
 	if err == nil && cosigned != nil && store.MinimumIndex() <= cosigned.Size && cosigned.Size <= store.Size() {
 		// A damaged segment is repaired later, and blocks signatures until then.
-		if err = checkRoot(store, cosigned.Checkpoint); len(store.CorruptSegments()) > 0 {
+		err = checkRoot(store, cosigned.Checkpoint)
+		if _, isDamaged := errors.AsType[*tilestore.CorruptSegmentError](err); isDamaged {
 			return store, nil
 		} else if err != nil {
 			_ = store.Close() // nothing was written
@@ -131,6 +132,7 @@ func (l *mirroredLog) getStoreOptions() tilestore.Options {
 	options := l.StoreOptions
 	options.FS, options.Logger = l.config.FS, l.logger
 	options.Directory = GetStoreDirectory(l.config.FS, l.config.Directory, l.Origin)
+	options.RecordsCorruption, options.ReplacedDirectory = true, l.config.FS.PathJoin(l.directory, discardedStoreName)
 	return options
 }
 

@@ -197,3 +197,49 @@ func TestCheckFindsAnOpenSegmentFileThatIsDeletedOrReplaced(t *testing.T) {
 		testutil.RequireNoError(t, errors.Join(store.CheckSegment(1), log.compare(openStore(t, getTestOptions(fs)))))
 	}
 }
+
+func TestKnownCorruptionOutlastsARestartUntilItsRepair(t *testing.T) {
+	log, fs := newReferenceLog(3*testSegmentSize), vfs.NewMem()
+	options := getTestOptions(fs)
+	options.RecordsCorruption = true
+	store := createStore(t, options, log)
+	requireAfterRestart := func(expected ...uint64) {
+		t.Helper()
+		testutil.RequireNoError(t, store.Close())
+		store = openStore(t, options)
+		if marked := testutil.Must(store.files.listWithSuffix(markerSuffix)); !slices.Equal(store.CorruptSegments(), expected) || !slices.Equal(marked, expected) {
+			t.Fatalf("corrupt segments are %v and marked ones %v, expected %v", store.CorruptSegments(), marked, expected)
+		}
+	}
+	for number := range uint64(3) {
+		flipBit(t, fs, getSegmentPath(number), 1000)
+	}
+	testutil.Must(store.Check(t.Context(), func(uint64) {}))
+	requireAfterRestart(0, 1, 2)
+	testutil.RequireNoError(t, store.RepairSegment(2, log.readBundle))
+	requireAfterRestart(0, 1)
+	testutil.RequireNoError(t, store.Prune(t.Context(), testSegmentSize))
+	requireAfterRestart(1)
+	flipBit(t, fs, getSegmentPath(1), 1000) // The operator restores the file.
+	requireAfterRestart()
+}
+
+func TestOnlyDurablyCopiedSegmentsLeaveAReplacedStore(t *testing.T) {
+	log, fs := newReferenceLog(3*testSegmentSize), vfs.NewCrashableMem()
+	replaced := createStore(t, getTestOptions(fs), log)
+	options := getTestOptions(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRemove && strings.HasPrefix(op.Path, testDirectory) {
+			_, err := fs.CrashClone(vfs.CrashCloneCfg{}).Stat("new" + strings.TrimPrefix(op.Path, testDirectory))
+			testutil.RequireNoError(t, err)
+		}
+		return nil
+	})))
+	options.Directory, options.ReplacedDirectory = "new", testDirectory
+	entries := slices.Clone(log.entries[:2*testSegmentSize+1])
+	entries[testSegmentSize] = []byte("another entry")
+	store := openStore(t, options)
+	testutil.RequireNoError(t, errors.Join(store.Append(0, entries, HashEntries(entries)), store.Sync()))
+	if numbers := testutil.Must(replaced.files.list()); !slices.Equal(numbers, []uint64{1, 2}) {
+		t.Errorf("the replaced store has the segments %v, expected 1, which differs, and 2, which is not copied", numbers)
+	}
+}

@@ -38,6 +38,7 @@ type segmentFiles struct {
 
 	corruptMutex sync.Mutex
 	corrupt      map[uint64]struct{}
+	hasMarkers   bool // Options.RecordsCorruption
 }
 
 // fileSlot holds one open file. Readers share the lock for the duration of a read.
@@ -62,11 +63,14 @@ func formatSegmentName(number uint64) string { return fmt.Sprintf("%013d%s", num
 func (f *segmentFiles) getSlot(number uint64) *fileSlot { return &f.slots[number%uint64(len(f.slots))] }
 
 // list returns the numbers of the local segments in order.
-func (f *segmentFiles) list() ([]uint64, error) {
+func (f *segmentFiles) list() ([]uint64, error) { return f.listWithSuffix("") }
+
+// listWithSuffix is list for the files whose name is that of a segment followed by suffix.
+func (f *segmentFiles) listWithSuffix(suffix string) ([]uint64, error) {
 	names, err := f.directory.fs.List(f.directory.path)
 	var numbers []uint64
 	for _, name := range names {
-		if number, err := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 10, 64); err == nil && name == formatSegmentName(number) {
+		if number, err := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix+suffix), 10, 64); err == nil && name == formatSegmentName(number)+suffix {
 			numbers = append(numbers, number)
 		}
 	}
@@ -188,11 +192,7 @@ func (f *segmentFiles) write(segment *memorySegment) error {
 		return err
 	}
 	err = errors.Join(file.Close(), f.evict(segment.number))
-	f.corruptMutex.Lock()
-	defer f.corruptMutex.Unlock()
-	if delete(f.corrupt, segment.number); hasLostBundle {
-		f.corrupt[segment.number] = struct{}{}
-	}
+	f.setCorrupt(segment.number, hasLostBundle)
 	return err
 }
 
@@ -214,11 +214,28 @@ func (f *segmentFiles) reportMissing(number uint64) error {
 // reportCorrupt lists a segment for repair and returns the error for the reader.
 func (f *segmentFiles) reportCorrupt(number uint64, reason string) error {
 	f.corruptMutex.Lock()
-	defer f.corruptMutex.Unlock()
-	if len(f.corrupt) < maxCorruptSegments {
-		f.corrupt[number] = struct{}{}
+	isFull := len(f.corrupt) >= maxCorruptSegments
+	f.corruptMutex.Unlock()
+	if !isFull {
+		f.setCorrupt(number, true)
 	}
 	return &CorruptSegmentError{Number: number, Reason: reason}
+}
+
+func (f *segmentFiles) setCorrupt(number uint64, isCorrupt bool) {
+	f.corruptMutex.Lock()
+	_, wasCorrupt := f.corrupt[number]
+	if delete(f.corrupt, number); isCorrupt {
+		f.corrupt[number] = struct{}{}
+	}
+	f.corruptMutex.Unlock()
+	switch {
+	case !f.hasMarkers || isCorrupt == wasCorrupt:
+	case isCorrupt:
+		f.createMarker(number)
+	default:
+		f.removeMarker(number)
+	}
 }
 
 func (f *segmentFiles) listCorrupt() []uint64 {

@@ -46,6 +46,11 @@ type Options struct {
 	// PreservesSkipped, if not nil, reports whether SkipTo must keep a clone of a store that has entries, because
 	// the owner's policy may retain them.
 	PreservesSkipped func() bool
+	// RecordsCorruption makes the local segments of CorruptSegments outlast Close.
+	RecordsCorruption bool
+	// ReplacedDirectory, if not empty, may hold a store that this one replaces. Its segments are deleted as
+	// equal ones are sealed.
+	ReplacedDirectory string
 	// Logger, if not nil, reports data that recovery discards.
 	Logger *slog.Logger
 }
@@ -62,6 +67,7 @@ type Store struct {
 
 	preservesSkipped func() bool
 	residentBytes    int64
+	replacedPath     string
 
 	// Lock order: appendMutex, syncMutex, mutex. No I/O happens under mutex.
 	appendMutex sync.Mutex
@@ -102,9 +108,14 @@ func Open(options Options) (*Store, error) {
 
 		preservesSkipped: options.PreservesSkipped,
 		residentBytes:    cmp.Or(options.ResidentBytes, defaultResidentBytes),
+		replacedPath:     options.ReplacedDirectory,
 	}
 	if err = s.recoverRoots(manifest.prunedRoots); err == nil {
 		err = errors.Join(s.replayTail(), s.findFirstLocal())
+	}
+	if err == nil && options.RecordsCorruption {
+		err = s.loadMarkers()
+		s.files.hasMarkers = true
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open tile store %s: %w", options.Directory, err), s.files.close())

@@ -105,6 +105,9 @@ func (s *Store) sealSegments(segments []*memorySegment) error {
 		if err := s.files.write(segment); err != nil {
 			return err
 		}
+		if err := s.removeDuplicate(segment); err != nil {
+			return err
+		}
 	}
 	if err := s.files.syncDirectory(); err != nil {
 		return err

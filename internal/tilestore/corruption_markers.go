@@ -1,0 +1,40 @@
+package tilestore
+
+import "errors"
+
+// markerSuffix follows the name of a segment in that of an empty file, which says that a read found damage.
+const markerSuffix = ".corrupt"
+
+func (f *segmentFiles) getMarkerPath(number uint64) string {
+	return f.directory.join(formatSegmentName(number) + markerSuffix)
+}
+
+// createMarker runs in a failed read, so it does not wait for fsync.
+//
+// Recovery: without the marker, the scrub finds the damage again.
+func (f *segmentFiles) createMarker(number uint64) {
+	if file, err := f.directory.fs.Create(f.getMarkerPath(number), writeCategory); err == nil {
+		_ = file.Close() // nothing was written
+	}
+}
+
+// loadMarkers lists the marked local segments in CorruptSegments, and deletes the other markers. The operator may
+// have replaced the files, so it checks them, but to bound the time of Open only up to the first damaged one.
+func (s *Store) loadMarkers() error {
+	numbers, err := s.files.listWithSuffix(markerSuffix)
+	hasDamage := false
+	for _, number := range numbers {
+		isLocal := s.FirstLocalIndex()>>s.height <= number && number < s.sealedCount
+		if isLocal && (hasDamage || errors.Is(s.CheckSegment(number), ErrCorrupt)) {
+			hasDamage, s.files.corrupt[number] = true, struct{}{}
+		} else {
+			s.files.removeMarker(number)
+		}
+	}
+	return err
+}
+
+// removeMarker ignores a failure, after which the next Open checks or repairs the segment again.
+func (f *segmentFiles) removeMarker(number uint64) {
+	_ = f.directory.fs.Remove(f.getMarkerPath(number))
+}
