@@ -28,6 +28,9 @@ func (n *node) startSequencer() (*role, error) {
 		logs := n.listMaintainedLogs(replica.Store())
 		for index := range logs {
 			logs[index].ReleaseEntries = func(ctx context.Context) (uint64, error) { return replica.ReleaseEntries(ctx, uint16(index+1)) }
+			if status := replica.Status(); int(status.LogNumber) == index+1 {
+				logs[index].LandmarkSize = status.LandmarkSize
+			}
 		}
 		return logs
 	})

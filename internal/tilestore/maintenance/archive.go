@@ -23,11 +23,12 @@ func (m *logMaintainer) offloadSegments(ctx context.Context) error {
 	}
 	if m.ReleaseEntries != nil && input.sealedSize != m.releasedSize {
 		// An archived entry is not lost, and only archiving ends a failure that a full disk causes.
-		if _, err := m.ReleaseEntries(ctx); err == nil {
+		var err error
+		if m.neededIndex, err = m.ReleaseEntries(ctx); err == nil {
 			m.releasedSize = input.sealedSize
 		}
 	}
-	if err := m.Store.Offload(ctx, m.policy.LocalBytes, m.PublishedSize, m.LandmarkSize); err != nil {
+	if err := m.Store.Offload(ctx, m.policy.LocalBytes, m.PublishedSize, max(m.LandmarkSize, m.neededIndex)); err != nil {
 		return err
 	}
 	m.offloaded = input

@@ -43,8 +43,14 @@ func TestArchivingFlushesTheOwnerAndKeepsThePublishedRootLocal(t *testing.T) {
 
 func TestNextLandmarkIsVerifiableWithoutTheArchive(t *testing.T) {
 	const landmarkSize, size = 2*segmentSize - 10, 2*segmentSize + 10
+	checkLandmarkIsLocal(t, Log{LandmarkSize: landmarkSize}, landmarkSize, size)
+	checkLandmarkIsLocal(t, Log{ReleaseEntries: func(context.Context) (uint64, error) { return landmarkSize, nil }}, landmarkSize, size)
+}
+
+func checkLandmarkIsLocal(t *testing.T, log Log, landmarkSize, size uint64) {
+	t.Helper()
 	archive := &storetest.Archive{}
-	log := Log{Store: storetest.Create(t, tilestore.Options{Archive: archive}, storetest.NewEntries(t, size)), PublishedSize: size, LandmarkSize: landmarkSize}
+	log.Store, log.PublishedSize = storetest.Create(t, tilestore.Options{Archive: archive}, storetest.NewEntries(t, int(size))), size
 	testutil.RequireNoError(t, newMaintainer(Policy{HasArchive: true}).maintainLog(t.Context(), log, getTime(0)))
 	defer archive.StartOutage(false)()
 	left, right := mtc.CoverInterval(landmarkSize, size)

@@ -47,7 +47,7 @@ type Log struct {
 	Store  *tilestore.Store // nil while the log has none
 	// PublishedSize is the size of the node's checkpoint. Later entries are never pruned.
 	PublishedSize uint64
-	// LandmarkSize is where a reader starts to verify the next landmark, before any later event. Otherwise it is 0.
+	// LandmarkSize is where the next landmark starts, which a reader verifies before any later event. For a mirror it is 0.
 	LandmarkSize uint64
 	// PruningLimit, if not nil, is the index from which no entry is pruned, however old.
 	PruningLimit *uint64
@@ -113,6 +113,7 @@ type logMaintainer struct {
 	sourceTime         time.Time // of a longer copy of the log, or zero
 
 	releasedSize    uint64       // the sealed size before the last ReleaseEntries of an offload
+	neededIndex     uint64       // its result, which LandmarkSize may lag after a start
 	offloaded       offloadInput // of the last complete offload
 	probeCursor     uint64       // like scrubCursor
 	lastProbe       time.Time
