@@ -2,8 +2,6 @@ package e2e
 
 import (
 	"net/http"
-	"os"
-	"slices"
 	"strings"
 	"testing"
 
@@ -37,23 +35,4 @@ func TestFrontendWithoutBlockedKeysRefusesSignedRequests(t *testing.T) {
 	waitForCondition(t, "the frontend's status reports the stale list", func() bool {
 		return strings.Contains(s.GetStatus("frontend-1").Outage, "blocked keys")
 	})
-}
-
-func TestReaderWithoutCRLsIsNotReady(t *testing.T) {
-	t.Parallel()
-	cluster := testcluster.Start(t)
-	// With one mirror more, the next leader would pass its rollback check and sign CRLs.
-	mirrors, leader := cluster.ListNames(config.RoleMirror)[:3], cluster.WaitForLeader("sequencer")
-	cluster.KillNodes(slices.Concat(mirrors, []string{leader, "reader-1"})...)
-	testutil.RequireNoError(t, os.RemoveAll(cluster.GetNode("reader-1").DataDirectory))
-	cluster.StartNodes(leader, "reader-1")
-	waitForCondition(t, "the reader waits for CRLs", func() bool {
-		status := cluster.GetStatus("reader-1")
-		if status.Ready {
-			t.Fatal("the reader is ready, but no leader has signed CRLs since the restart")
-		}
-		return strings.Contains(status.Reason, "CRLs")
-	})
-	cluster.StartNodes(mirrors...)
-	cluster.WaitUntilReady()
 }

@@ -43,18 +43,19 @@ func (n *node) startReader() (*role, error) {
 		return server.Serve(request)
 	})
 	return &role{
-		getStatus: func() nodeapi.RoleStatus {
-			status := server.Status()
-			roleStatus := nodeapi.RoleStatus{Ready: status.Ready, Details: status}
-			if !status.Ready {
-				roleStatus.Reason = cmp.Or(status.Error, "catching up with the sequencer")
-			} else if status.CRLNumber == 0 {
-				roleStatus.Ready, roleStatus.Reason = false, "waiting for CRLs, which the sequencer signs once it reaches a quorum of mirrors"
-			} else if status.Error != "" {
-				roleStatus.Outage = "following the sequencer fails: " + status.Error
-			}
-			return roleStatus
-		},
-		close: server.Close,
+		getStatus: func() nodeapi.RoleStatus { return describeReaderStatus(server.Status()) },
+		close:     server.Close,
 	}, nil
+}
+
+func describeReaderStatus(status reader.Status) nodeapi.RoleStatus {
+	roleStatus := nodeapi.RoleStatus{Ready: status.Ready, Details: status}
+	if !status.Ready {
+		roleStatus.Reason = cmp.Or(status.Error, "catching up with the sequencer")
+	} else if status.CRLNumber == 0 {
+		roleStatus.Ready, roleStatus.Reason = false, "waiting for CRLs from the sequencer"
+	} else if status.Error != "" {
+		roleStatus.Outage = "following the sequencer fails: " + status.Error
+	}
+	return roleStatus
 }

@@ -114,7 +114,7 @@ func (r *Reader) copyHead(head *sequencerapi.Head) (isComplete bool, err error) 
 		}
 	}
 	isComplete = next.head.NextEvent >= head.NextEvent
-	if isComplete && r.crls.Load() == nil && (!next.ready || head.CRLNumber == 0) {
+	if isComplete && r.crls.Load() == nil && !next.ready {
 		r.loadCRLs(head.CRLNumber)
 	}
 	next.ready = next.ready || isComplete

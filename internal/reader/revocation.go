@@ -132,13 +132,12 @@ func (r *Reader) copyCRLs() error {
 	return err
 }
 
-// loadCRLs publishes the stored CRLs unless the sequencer has others. announcedNumber is 0 while a new leader
-// has not reached a quorum of mirrors.
+// loadCRLs publishes the stored CRLs if they are the announced ones. Any others may be from an old disk.
 func (r *Reader) loadCRLs(announcedNumber uint64) {
 	stored, err := r.Store().ReadCRLs()
 	if err != nil {
 		r.config.Logger.Warn("reading the stored CRLs failed", "error", err)
-	} else if len(stored.Partitions) == sequencerapi.CRLPartitionCount && (announcedNumber == 0 || announcedNumber == stored.Number) {
+	} else if len(stored.Partitions) == sequencerapi.CRLPartitionCount && announcedNumber == stored.Number {
 		r.crls.CompareAndSwap(nil, &crlSet{number: stored.Number, isFromDisk: true, partitions: [sequencerapi.CRLPartitionCount][]byte(stored.Partitions)})
 	}
 }

@@ -110,6 +110,7 @@ func (l *leader) advance() {
 		// A verified history has every revocation, so clients can refresh while the mirrors are down.
 		if l.loop.CheckClock() == nil && !l.machine.HasDeferredEvents && l.check.contradictionCount == 0 {
 			l.advanceRevocationList()
+			l.advanceCRLs()
 		}
 		return
 	}

@@ -95,14 +95,19 @@ func TestRestartedReaderDoesNotServeItsOutdatedCRLs(t *testing.T) {
 	sequencertest.StopNodes(reader)
 	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: order.Serial})
 	current, _ := waitForCRLEntry(t, cluster, order)
+	requireFirstCRLNumber(t, cluster, reader, current.Number.Uint64())
+}
+
+// requireFirstCRLNumber starts reader, whose first CRLs must have at least minNumber.
+func requireFirstCRLNumber(t *testing.T, cluster *sequencertest.Cluster, reader *sequencertest.Node, minNumber uint64) {
 	sequencertest.StartNodes(reader)
 	var number uint64
 	cluster.WaitUntil("the reader has CRLs again", func() bool {
 		number = reader.ReaderStatus().CRLNumber
 		return number != 0
 	})
-	if number < current.Number.Uint64() {
-		t.Errorf("the reader serves CRL number %d, but the sequencer has %d", number, current.Number)
+	if number < minNumber {
+		t.Errorf("the reader serves CRL number %d, but the sequencer has %d", number, minNumber)
 	}
 }
 
@@ -118,4 +123,17 @@ func TestNewLeaderSignsTheRevocationListWithoutMirrors(t *testing.T) {
 		status, _, _ := reader.Get("/1/revocations")
 		return status == http.StatusOK && reader.ReaderStatus().Ready
 	})
+}
+
+func TestReaderServesNoOutdatedCRLsOfAnEarlierLeaderWithoutMirrors(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	order, reader := shard.Issue(1)[0], cluster.Readers[0]
+	cluster.WaitUntil("the reader has CRLs", func() bool { return reader.ReaderStatus().CRLNumber != 0 })
+	sequencertest.StopNodes(reader)
+	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: order.Serial})
+	current, _ := waitForCRLEntry(t, cluster, order)
+	leader := cluster.WaitForLeader()
+	sequencertest.StopNodes(cluster.Mirrors[:3]...)
+	sequencertest.StopNodes(leader)
+	requireFirstCRLNumber(t, cluster, reader, current.Number.Uint64())
 }
