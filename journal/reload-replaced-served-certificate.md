@@ -7,3 +7,6 @@
 **Fix.** Such a certificate awaits the restart too, at no cost. A first version failed the reload, which interrupted the runbook's steps.
 
 **Test.** `TestReloadKeepsTheCertificateOfTheServedHost`.
+
+An independent test of that fix (model-labelled) found that a reader's generated certificate lost the former host of a moved log. It now has the hosts of `log.former_urls`
+(`TestGeneratedCertificateOfAReaderKeepsItsFormerHosts`).

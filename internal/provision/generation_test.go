@@ -164,3 +164,16 @@ func loadExampleWithTwoShards(t *testing.T) *config.Cluster {
 	cluster.Shards = append(cluster.Shards, config.Shard{Replicas: replicas})
 	return cluster
 }
+
+func TestGeneratedCertificateOfAReaderKeepsItsFormerHosts(t *testing.T) {
+	cluster := loadExample(t)
+	cluster.Log.URL = "https://old.example.com"
+	directory := createCluster(t, cluster)
+	cluster = loadExample(t)
+	cluster.Log.URL, cluster.Log.FormerURLs = "https://new.example.com", []string{"https://old.example.com"}
+	testutil.Must(Update(cluster, directory))
+	pair := testutil.Must(secretfile.ReadKeyPair(filepath.Join(directory, "reader-1", publicCertificateFile), filepath.Join(directory, "reader-1", publicKeyFile)))
+	for _, host := range []string{"old.example.com", "new.example.com"} {
+		testutil.RequireNoError(t, pair.Leaf.VerifyHostname(host))
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"crypto/x509/pkix"
 	"errors"
 	"fmt"
+	"net/url"
 	"os"
 	"path/filepath"
 
@@ -177,9 +178,16 @@ func (p *provisioner) addPublicCertificate(member config.Member) error {
 	if publicURL == nil || publicURL.Scheme != "https" {
 		return nil
 	}
+	hosts := []string{publicURL.Hostname(), member.GetHost()}
+	if member.Role == config.RoleReader {
+		for _, text := range p.cluster.Log.FormerURLs {
+			formerURL, _ := url.Parse(text) // The cluster is checked.
+			hosts = append(hosts, formerURL.Hostname())
+		}
+	}
 	return p.publicRoot.issueLeaf(&p.output,
 		filepath.Join(member.Name, publicCertificateFile), filepath.Join(member.Name, publicKeyFile),
-		pkix.Name{CommonName: member.Name}, publicURL.Hostname(), member.GetHost())
+		pkix.Name{CommonName: member.Name}, hosts...)
 }
 
 // finish adds the copies of the cluster file and writes everything.
