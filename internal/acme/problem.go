@@ -47,6 +47,8 @@ type Problem struct {
 	Subproblems []*Problem  `json:"subproblems,omitempty"`
 	// Algorithms accompanies BadSignatureAlgorithm (RFC 8555, Section 6.2).
 	Algorithms []string `json:"algorithms,omitempty" msg:"-"`
+	// Instance accompanies AlreadyReplaced, and is the URL of the other order.
+	Instance string `json:"instance,omitempty" msg:"-"`
 	// RetryAfterSeconds becomes the Retry-After header when it is positive.
 	RetryAfterSeconds int `json:"-" msg:"-"`
 	// AllowsOtherMethod accompanies CAA if the records would allow the issuance after another kind of validation.

@@ -35,6 +35,20 @@ func (c *Client) CreateOrder(ctx context.Context, account *Account, request acme
 	return order, nil
 }
 
+// FetchMatchingOrder returns the order at url, or nil unless it has the identifiers and the profile of request.
+func (c *Client) FetchMatchingOrder(ctx context.Context, account *Account, url string, request acme.OrderRequest) (*Order, error) {
+	order := &Order{URL: url, requested: request.Identifiers}
+	if _, err := c.Post(ctx, account, url, nil, &order.Order); err != nil {
+		return nil, fmt.Errorf("fetch order: %w", err)
+	}
+	isMissing := func(identifier acme.Identifier) bool { return !slices.Contains(order.Identifiers, identifier) }
+	if len(order.Identifiers) != len(request.Identifiers) || slices.ContainsFunc(request.Identifiers, isMissing) ||
+		request.Profile != "" && order.Profile != request.Profile {
+		return nil, nil
+	}
+	return order, nil
+}
+
 // Authorize completes the pending authorizations of order, one after another.
 func (c *Client) Authorize(ctx context.Context, account *Account, order *Order, solver Solver) error {
 	if order.Status != acme.StatusPending {

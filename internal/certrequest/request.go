@@ -13,6 +13,7 @@ import (
 	"io"
 	"io/fs"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -168,11 +169,7 @@ func (r *requester) obtainCertificate(ctx context.Context, saved assessment) (*o
 	if err != nil {
 		return nil, fmt.Errorf("create certificate request: %w", err)
 	}
-	order, err := r.client.CreateOrder(ctx, r.account, request)
-	if problem, refused := errors.AsType[*acme.Problem](err); refused && problem.Type == acme.AlreadyReplaced {
-		request.Replaces = "" // The order of an interrupted run replaces it.
-		order, err = r.client.CreateOrder(ctx, r.account, request)
-	}
+	order, err := r.createOrder(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -204,6 +201,26 @@ func (r *requester) obtainCertificate(ctx context.Context, saved assessment) (*o
 	fmt.Fprintf(r.Output, "Saved the standalone certificate (%d bytes, valid until %s) in %s; its key is in %s.\n",
 		len(leaf.Raw), leaf.NotAfter.Format(time.RFC3339), r.findPath(StandaloneFile), r.findPath(KeyFile))
 	return &state, nil
+}
+
+// createOrder omits "replaces" if the order of a failed run holds it. If the new order then exceeds a rate limit,
+// the result is that earlier order, which may be exempt.
+func (r *requester) createOrder(ctx context.Context, request acme.OrderRequest) (*acmeclient.Order, error) {
+	order, err := r.client.CreateOrder(ctx, r.account, request)
+	conflict, isProblem := errors.AsType[*acme.Problem](err)
+	if !isProblem || conflict.Type != acme.AlreadyReplaced {
+		return order, err
+	}
+	request.Replaces = ""
+	order, err = r.client.CreateOrder(ctx, r.account, request)
+	if refusal, isProblem := errors.AsType[*acme.Problem](err); !isProblem || refusal.Status != http.StatusTooManyRequests || conflict.Instance == "" {
+		return order, err
+	}
+	order, fetchErr := r.client.FetchMatchingOrder(ctx, r.account, conflict.Instance, request)
+	if order == nil {
+		return nil, errors.Join(err, fetchErr)
+	}
+	return order, nil
 }
 
 func (r *requester) checkDownload(body []byte) (*x509.Certificate, error) {

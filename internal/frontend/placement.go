@@ -156,7 +156,9 @@ func (f *Frontend) claimReplacement(e *exchange, order *shardapi.Order, replaced
 		case err != nil:
 			return err
 		case reply.State != nil && reply.State.CurrentStatus() != acme.StatusInvalid:
-			return acme.NewProblem(acme.AlreadyReplaced, "another order replaces certificate %s", order.Replaces)
+			problem := acme.NewProblem(acme.AlreadyReplaced, "another order replaces certificate %s", order.Replaces)
+			problem.Instance = f.urls.formatOrder(pathOrder, holder.ID)
+			return problem
 		case reply.State != nil || isOverdue:
 			claim.Previous = holder.ID
 		default:
