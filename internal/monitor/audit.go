@@ -55,6 +55,9 @@ func (f *follower) auditCopy(ctx context.Context) error {
 		if err := f.monitor.saveState(); err != nil {
 			return err
 		}
+		if errors.Is(auditErr, logclient.ErrNotFound) && f.skipPrunedEntries(ctx) {
+			continue
+		}
 		if auditErr != nil {
 			return f.classifyReadError(auditErr)
 		}

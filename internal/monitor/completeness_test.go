@@ -268,3 +268,27 @@ func TestFailedRequestForALaterLogIsAProblemWithoutMirrors(t *testing.T) {
 	f.config.LogURL = proxy.URL + "/1"
 	f.checkProblems("unavailable at ca")
 }
+
+func TestAddedDomainSkipsOnlyAuditedEntriesThatAreExpiredAndPruned(t *testing.T) {
+	f := newFixture(t)
+	f.checkProblems()
+	f.config.MirrorURLs, f.config.WatchedDomains = nil, []string{"host-600.example"}
+	pruneBefore := func(bundle string) {
+		f.setFilters(func(path string) bool { return "/tile/entries/" < path && path < "/tile/entries/"+bundle })
+	}
+	pruneBefore("002")
+	f.checkProblems("withheld_tile at ca") // The entries have not expired.
+	f.log.AllocateLandmark(time.Now().AddDate(0, 0, -60))
+	f.publishEverywhere(f.log)
+	if serials := listSerials(f.checkProblems("gap at ca")[KindCertificate]); !slices.Equal(serials, []mtc.Serial{mtc.NewSerial(1, 600)}) {
+		t.Errorf("the run reports %v, expected entry 600", serials)
+	}
+	f.checkProblems()
+
+	f.log.Grow(1000, "example", time.Now())
+	f.log.AllocateLandmark(time.Now().AddDate(0, 0, -59))
+	f.publishEverywhere(f.log)
+	f.config.WatchedDomains = []string{"host-601.example"}
+	pruneBefore("005")
+	f.checkProblems("gap at ca", "withheld_tile at ca") // The entries from index 1000 were never audited.
+}

@@ -25,7 +25,7 @@ const (
 	KindInvalidEntry      Kind = "invalid_entry"      // a logged entry cannot be decoded
 	KindLagging           Kind = "lagging"            // a source stays behind for longer than MaxLag, or has lost entries
 	KindUnavailable       Kind = "unavailable"        // a source serves no checkpoint, or only status 429
-	KindGap               Kind = "gap"                // a checkpoint at or below StartIndex cannot be proven consistent
+	KindGap               Kind = "gap"                // a checkpoint at or below StartIndex cannot be proven consistent, or pruned entries cannot be audited again
 )
 
 // IsProblem reports whether the kind needs an operator's attention.

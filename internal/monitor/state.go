@@ -46,6 +46,8 @@ type logState struct {
 type sourceState struct {
 	// AuditedSize is the number of entries that the source has served correctly.
 	AuditedSize uint64 `json:"audited_size"`
+	// PreviousSize is the largest AuditedSize before a restart of the audit.
+	PreviousSize uint64 `json:"previous_size,omitzero"`
 	// If LagTarget is not zero, another source had that size at LagStart, and this one has not reached it.
 	LagTarget uint64    `json:"lag_target,omitzero"`
 	LagStart  time.Time `json:"lag_start,omitzero"`
@@ -131,7 +133,7 @@ func (s *state) setWatchedDomains(domains []string) {
 func (l *logState) restartAudit() {
 	l.ReportedSize, l.SkippedSize = 0, 0
 	for _, source := range l.Sources {
-		source.AuditedSize = 0
+		source.AuditedSize, source.PreviousSize = 0, max(source.PreviousSize, source.AuditedSize)
 	}
 }
 
