@@ -10,11 +10,13 @@
 
 **Fix.** The readers have a route like a shard, and a relay takes over a call between two attempts. Sending a second copy through the relay was rejected: the first would go on
 trying, and could be applied after the client's next request. The route to the readers never counts as down, because a reader that has lost the sequencer fails the probe and still serves proofs.
-The rule that made such a frontend not ready is removed. It needed an answer from another frontend with a current reader, and that one now relays.
+
+I also removed the rule that makes such a frontend not ready, and by mistake did so in c547de0, whose message does not say it. An independent test of the changes (model-labelled)
+showed that an upgrade needs the rule, because a frontend of 58bd425 does not relay. It is back.
 
 The scenario then gave 100%, with a slowest order of 4.3 s.
 
-**Cost.** Four more small calls a second from each frontend to a reader. No message changed: the readers are the shard index 65,535. A frontend of 58bd425 does not relay, so beside only
-those a frontend without readers stays ready. Calls to the sequencer are not relayed, so a frontend that is cut off from it answers 503 to revocations, key changes and deactivations.
+**Cost.** Four more small calls a second from each frontend to a reader. No message changed: the readers are the shard index 65,535.
+Calls to the sequencer are not relayed, so a frontend that is cut off from it answers 503 to revocations, key changes and deactivations.
 
-**Tests.** `TestRequestsFromBeforeTheRelayWasFoundUseIt`, `TestFrontendWithoutReadersDeliversThroughAnother`.
+**Tests.** `TestRequestsFromBeforeTheRelayWasFoundUseIt`, `TestFrontendWithoutReadersDeliversThroughAnother`, `TestFrontendWithoutReadersOrARelayYieldsToAnother`.

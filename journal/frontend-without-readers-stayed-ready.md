@@ -4,6 +4,6 @@
 
 **Cause.** Only the loss of the resolvers or perspectives made a frontend compare itself with the others.
 
-**Fix.** A frontend whose list of blocked keys is outdated was at first not ready while another one could issue. [Relaying](cut-off-frontend-made-orders-late.md) has replaced that.
+**Fix.** A frontend whose list of blocked keys is outdated is not ready while another one can issue. Usually that one now [relays its calls](cut-off-frontend-made-orders-late.md).
 
-**Test.** `TestFrontendWithoutReadersDeliversThroughAnother`.
+**Test.** `TestFrontendWithoutReadersOrARelayYieldsToAnother`.

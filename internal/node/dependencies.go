@@ -25,13 +25,17 @@ const (
 type dependencyMonitor struct {
 	node      *node
 	validator *validation.Validator
-	status    atomic.Pointer[nodeapi.RoleStatus] // as of the last probe
-	stop      context.CancelFunc
+	// checkBlockedKeys is nil on a perspective.
+	checkBlockedKeys func() error
+	// lacksReadersAlone means that checkBlockedKeys failed at the last probe, while another frontend could issue.
+	lacksReadersAlone atomic.Bool
+	status            atomic.Pointer[nodeapi.RoleStatus] // as of the last probe
+	stop              context.CancelFunc
 }
 
-func (n *node) startDependencyMonitor(validator *validation.Validator) *dependencyMonitor {
+func (n *node) startDependencyMonitor(validator *validation.Validator, checkBlockedKeys func() error) *dependencyMonitor {
 	ctx, stop := context.WithCancel(context.Background())
-	m := &dependencyMonitor{node: n, validator: validator, stop: stop}
+	m := &dependencyMonitor{node: n, validator: validator, checkBlockedKeys: checkBlockedKeys, stop: stop}
 	m.status.Store(&nodeapi.RoleStatus{Ready: true})
 	go func() {
 		for ; ctx.Err() == nil; _ = timeutil.Sleep(ctx, dependencyProbeInterval) { // The condition checks ctx.
@@ -81,6 +85,14 @@ func (m *dependencyMonitor) probe() {
 		status.Ready = !m.canAnotherFrontendIssue()
 	}
 	m.storeStatus(status)
+	if isFrontend {
+		m.compareReaderAccess()
+	}
+}
+
+// compareReaderAccess matters while no other frontend relays calls to the readers, as during an upgrade.
+func (m *dependencyMonitor) compareReaderAccess() {
+	m.lacksReadersAlone.Store(m.checkBlockedKeys() != nil && m.canAnotherFrontendIssue())
 }
 
 func (m *dependencyMonitor) storeStatus(status nodeapi.RoleStatus) {

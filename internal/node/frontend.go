@@ -63,7 +63,7 @@ func (n *node) startFrontend() (*role, error) {
 }
 
 func (n *node) newFrontendRole(server *frontend.Frontend, public *httpsserver.Server, validator *validation.Validator) *role {
-	dependencies := n.startDependencyMonitor(validator)
+	dependencies := n.startDependencyMonitor(validator, server.CheckBlockedKeys)
 	return &role{
 		getStatus: func() nodeapi.RoleStatus {
 			if server.IsSuspended() {
@@ -83,6 +83,9 @@ func (n *node) newFrontendRole(server *frontend.Frontend, public *httpsserver.Se
 			status.Warnings = slices.Concat(status.Warnings, warnings)
 			if err := server.CheckBlockedKeys(); err != nil {
 				status.Outage = "refusing signed requests other than POST-as-GET: " + err.Error()
+				if dependencies.lacksReadersAlone.Load() {
+					status.Ready, status.Reason = false, status.Outage
+				}
 			}
 			return status
 		},

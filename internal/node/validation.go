@@ -49,7 +49,7 @@ func (n *node) startPerspective() (*role, error) {
 		return nil, err
 	}
 	validator.ServePerspective(n.mux)
-	dependencies := n.startDependencyMonitor(validator)
+	dependencies := n.startDependencyMonitor(validator, nil)
 	return &role{
 		getStatus: dependencies.getStatus,
 		close: func() error {
