@@ -28,3 +28,6 @@ A deactivation stays as it was. RFC 8555, Section 7.3.6, requires 401 for its re
 
 **Tests.** `TestRetryOfACommittedKeyChangeSucceeds`, `TestRetryOfAKeyChangeThatCommitsMeanwhileSucceeds`, `TestKeyChangeAfterASlowClaimTakesEffectOnlyWithItsRetry`,
 `TestRetryOfACommittedDeactivationLearnsTheOutcome`.
+
+An independent test of that fix (model-labelled) found that a look-up of the new key between the retries superseded the claim, so that every attempt stopped after its own.
+Only an account's first claim on a key stops now (`TestSlowKeyChangeSucceedsAfterALookUpOfItsNewKey`).

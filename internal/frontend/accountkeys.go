@@ -147,8 +147,8 @@ func (f *Frontend) claimNewKey(e *exchange, key *jws.Key, request *shardapi.Clai
 		return false, e.reportKeyConflict(owner)
 	}
 	isClaimed, err := f.claimKey(e, key, request)
-	if isClaimed && e.getTimeout() < shardapi.WithholdTime {
-		// The update would take effect after a 503. A retry finds the claim, and so does not stop here.
+	if isClaimed && previous.Account != claim.Account && e.getTimeout() < shardapi.WithholdTime {
+		// The update would take effect after a 503. A retry finds the claim, even if a look-up has superseded it, and so does not stop here.
 		return false, newUnavailable("too little time is left to confirm the key change")
 	}
 	return isClaimed, err

@@ -101,3 +101,20 @@ func TestRetryOfACommittedDeactivationLearnsTheOutcome(t *testing.T) {
 		t.Errorf("error is %v, expected it to name the deactivation", err)
 	}
 }
+
+func TestSlowKeyChangeSucceedsAfterALookUpOfItsNewKey(t *testing.T) {
+	node, _ := startNodes(t, 1)
+	owner, next := node.registerAccount(generateKey()), testutil.Must(acmeclient.NewAccount(generateKey()))
+	for _, expectsAccount := range []bool{false, true} {
+		node.shards[0].interceptOnce(shardapi.ClaimKey.ID(), func(forward func() ([]byte, error)) ([]byte, error) {
+			time.Sleep(responseTimeout - shardapi.AccountLease)
+			return forward()
+		})
+		if err := node.client.ChangeKey(t.Context(), owner, next); err != nil { // The second attempt may time out after its commit.
+			checkProblem(t, err, acme.ServerInternal)
+		}
+		if _, err := node.client.Register(t.Context(), next, acme.AccountRequest{OnlyReturnExisting: true}); (err == nil) != expectsAccount {
+			t.Fatalf("the look-up of the new key ended with %v; an account is expected: %t", err, expectsAccount)
+		}
+	}
+}
