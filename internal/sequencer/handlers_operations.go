@@ -68,7 +68,12 @@ func (l *leader) revokeEntry(request *sequencerapi.RevokeRequest, entry []byte, 
 	if request.BlockKey {
 		revocation.BlockedKey = &sequencerapi.BlockedKey{Hash: keyHash}
 	}
-	l.proposeChecked(&command{Revocation: revocation}, replyWhenListed(l, reply))
+	l.proposeChecked(&command{Revocation: revocation}, func(result any, err error) {
+		if request.BlockKey && err == nil {
+			l.updateStatus() // After the reply, UnscannedKeyCount must include the key.
+		}
+		replyWhenListed(l, reply)(result, err)
+	})
 }
 
 // checkSerialRange refuses a range that includes serial numbers yet to be issued, since a mistyped
