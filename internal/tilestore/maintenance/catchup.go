@@ -170,8 +170,8 @@ func (m *logMaintainer) skipPruned(ctx context.Context, now time.Time, sources [
 		return fmt.Errorf("the CA has pruned the entries [%d, %d), which %d peers confirm and %d must; see minimum_indexes",
 			m.Store.Size(), end, len(peers), requiredCount)
 	}
-	m.firstSkipAttempt = cmp.Or(m.firstSkipAttempt, now)
-	if silence != nil && now.Sub(m.firstSkipAttempt).Abs() < silentSourceTimeout && (len(peers) == 0 || m.mayRetain(ctx, now, lowest, end)) {
+	m.firstSkipAttempt = cmp.Or(m.firstSkipAttempt, time.Now()) // monotonic, unlike now
+	if silence != nil && time.Since(m.firstSkipAttempt) < silentSourceTimeout && (len(peers) == 0 || m.mayRetain(ctx, now, lowest, end)) {
 		return fmt.Errorf("waiting up to %v for a source that may still have the entries below index %d: %w", silentSourceTimeout, end, silence)
 	}
 	m.logger.Warn("skipping entries that the CA and the peers have pruned", "size", m.Store.Size(), "minimum_index", end, "peer_count", len(peers))

@@ -139,10 +139,13 @@ func TestMirrorThatRetainsEntriesWaitsForASilentSource(t *testing.T) {
 		c.maintainer, c.now = newMaintainer(Policy{Retention: retention}), getTime(0)
 		c.addPeers(c.cluster.Log, caMinimumIndex, caMinimumIndex, caMinimumIndex)
 		c.log.PeerURLs = append(c.log.PeerURLs, silent.URL)
-		if err := c.runPasses(8); c.log.Store.MinimumIndex() != expectedIndex {
-			t.Errorf("retention %v: minimum index is %d, expected %d; error %v", retention, c.log.Store.MinimumIndex(), expectedIndex, err)
+		for _, c.now = range []time.Time{c.now, {}, getTime(1)} { // Neither a wrong clock nor a step ends the wait.
+			if err := c.runPasses(8); c.log.Store.MinimumIndex() != expectedIndex {
+				t.Errorf("retention %v: minimum index is %d, expected %d; error %v", retention, c.log.Store.MinimumIndex(), expectedIndex, err)
+			}
 		}
-		c.now = c.now.Add(silentSourceTimeout)
+		state := c.maintainer.logs[c.log.Origin]
+		state.firstSkipAttempt = state.firstSkipAttempt.Add(-silentSourceTimeout)
 		_ = c.runPasses(1)
 		c.mirror.WaitForResult(prunedLogSize)
 	}
