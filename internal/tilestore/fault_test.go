@@ -243,3 +243,37 @@ func TestOnlyDurablyCopiedSegmentsLeaveAReplacedStore(t *testing.T) {
 		t.Errorf("the replaced store has the segments %v, expected 1, which differs, and 2, which is not copied", numbers)
 	}
 }
+
+func TestDeletedRootsFileLosesNoArchivedSegment(t *testing.T) {
+	for _, isArchivedFirst := range []bool{false, true} {
+		log, fs := newReferenceLog(2*testSegmentSize+10), vfs.NewCrashableMem()
+		options := getTestOptions(fs)
+		options.Archive = &memoryArchive{objects: map[string][]byte{}}
+		store := createStore(t, options, log)
+		before, after := store.Sync, func() error { return store.Offload(t.Context(), 0) }
+		if isArchivedFirst {
+			before, after = after, before
+		}
+		testutil.RequireNoError(t, errors.Join(before(), fs.Remove(store.directory.join(rootsName)), store.directory.sync(), after()))
+		testutil.RequireNoError(t, store.files.syncDirectory())
+		options.FS = fs.CrashClone(vfs.CrashCloneCfg{})
+		if size := openStore(t, options).Size(); size != store.Size() {
+			t.Errorf("isArchivedFirst %v: size is %d after a crash, expected %d", isArchivedFirst, size, store.Size())
+		}
+	}
+}
+
+func TestDeletedManifestIsWrittenAgainUnlessTheSegmentsAreGone(t *testing.T) {
+	fs := vfs.NewMem()
+	store := createStore(t, getTestOptions(fs), newReferenceLog(2*testSegmentSize))
+	testutil.RequireNoError(t, errors.Join(store.Prune(t.Context(), testSegmentSize), fs.Remove(store.directory.join(manifestName)), store.Sync()))
+	if index := openStore(t, getTestOptions(fs)).MinimumIndex(); index != testSegmentSize {
+		t.Errorf("minimum index is %d after a restart, expected %d", index, testSegmentSize)
+	}
+	for _, name := range testutil.Must(fs.List(testDirectory)) {
+		testutil.RequireNoError(t, fs.RemoveAll(store.directory.join(name)))
+	}
+	if err, size := store.Sync(), openStore(t, getTestOptions(fs)).Size(); err == nil || size != 0 {
+		t.Errorf("Sync returns %v and the size is %d after a restart, expected an error and 0", err, size)
+	}
+}

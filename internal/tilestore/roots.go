@@ -50,6 +50,10 @@ func (r *rootsFile) write(roots []mtc.Hash) (err error) {
 // space. The caller holds syncMutex.
 func (s *Store) syncRoots(count uint64) error {
 	r := s.roots
+	if r.isDeleted() {
+		_ = r.close() // its contents no longer matter
+		r.syncedCount, count = 0, uint64(len(s.SegmentRoots()))
+	}
 	if int(count) <= r.syncedCount {
 		return nil
 	}
@@ -63,6 +67,11 @@ func (s *Store) syncRoots(count uint64) error {
 	}
 	r.syncedCount = int(count)
 	return nil
+}
+
+// isDeleted reports whether writes to the open file would succeed without being stored.
+func (r *rootsFile) isDeleted() bool {
+	return r.file != nil && durablefile.IsMissing(r.directory.fs, r.directory.join(rootsName))
 }
 
 func (r *rootsFile) close() error {

@@ -63,6 +63,9 @@ func (s *Store) runReclaim(write func() error) error {
 
 func (s *Store) writeUnsynced() error {
 	s.unsyncedBytes.Store(0)
+	if err := s.restoreMetadata(); err != nil {
+		return err
+	}
 	complete, last := s.collectUnsealed()
 	if len(complete) == 0 && s.tail != nil && !s.isTailDeleted() {
 		return s.tail.appendRecords(last)
@@ -77,6 +80,19 @@ func (s *Store) writeUnsynced() error {
 		s.tail, err = s.replaceTail(last)
 	}
 	return err
+}
+
+// restoreMetadata writes a deleted manifest or roots file again, without which Open loses pruned and archived
+// segments. It fails without the directory of the segments, so that the owner copies the whole log.
+func (s *Store) restoreMetadata() error {
+	if !s.roots.isDeleted() && !durablefile.IsMissing(s.directory.fs, s.directory.join(manifestName)) {
+		return nil
+	}
+	if err := s.files.syncDirectory(); err != nil {
+		return err
+	}
+	prunedCount, sealedCount := s.getSealedRange()
+	return errors.Join(s.syncRoots(sealedCount), manifest{s.height, s.SegmentRoots()[:prunedCount]}.write(s.directory))
 }
 
 // isTailDeleted reports whether appends to the open tail file would succeed without being stored.
