@@ -44,6 +44,11 @@ func ReplaceUnreadable(fileSystem vfs.FS, path string) error {
 	} else if err != nil || !hasUnreadable {
 		return err
 	}
+	return ReplaceByCopy(fileSystem, path)
+}
+
+// ReplaceByCopy is ReplaceUnreadable without its test, which passes while the page cache holds a bad block.
+func ReplaceByCopy(fileSystem vfs.FS, path string) error {
 	file, err := fileSystem.Create(path+".new", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"heliotrope.example/mtca/internal/mirror"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore/storetest"
+	"heliotrope.example/mtca/mtc"
 )
 
 func TestRestartedMirrorWithADamagedSegmentCosignsNothing(t *testing.T) {
@@ -41,4 +42,44 @@ func TestDiscardedStoreKeepsNoDuplicateSegment(t *testing.T) {
 	if names := testutil.Must(m.Process().FS.List(directory + ".discarded/segments")); len(names) > 0 {
 		t.Errorf("the discarded store has the segments %q, expected none", names)
 	}
+}
+
+func TestMirrorCosignsNothingAfterALostBundleUntilItsRepair(t *testing.T) {
+	cluster := startCluster(t, 400, 1)
+	m := cluster.Mirrors[0]
+	m.Configure = func(config *mirror.Config) { config.Logs[0].StoreOptions.ResidentBytes = 1 }
+	m.Restart(m.Disk)
+	cluster.Certify(300)
+	fs, store := m.Process().FS, m.Server.GetStore(cluster.Log.Origin)
+	bundle := testutil.Must(store.ReadBundle(0))
+	testutil.RequireNoError(t, fs.Remove(mirror.GetStoreDirectory(fs, "/", cluster.Log.Origin)+"/tail"))
+	cluster.Seal(400)
+	cluster.Run(time.Minute)
+	if status := m.GetStatus(); status.CosignedSize != 300 || !strings.Contains(status.Reason, "damaged bundles") {
+		t.Fatalf("status is %+v, expected the cosigned size 300 and a damaged bundle", status)
+	}
+	testutil.RequireNoError(t, store.RepairBundle(0, bundle))
+	m.WaitForResult(400)
+	requireCosignedDurable(t, cluster, m)
+}
+
+func TestMirrorRecoversFromTheDeletionOfItsSegmentDirectory(t *testing.T) {
+	cluster := startCluster(t, 800, 1)
+	cluster.Certify(300)
+	m := cluster.Mirrors[0]
+	fs := m.Process().FS
+	testutil.RequireNoError(t, fs.RemoveAll(mirror.GetStoreDirectory(fs, "/", cluster.Log.Origin)+"/segments"))
+	cluster.Certify(800)
+	requireCosignedDurable(t, cluster, m)
+}
+
+func TestRunningMirrorReplacesAStateFileWithAnUnwritableBlock(t *testing.T) {
+	cluster := startCluster(t, 20, 1)
+	m, disk := cluster.Mirrors[0], &storetest.BadBlockFS{}
+	m.Configure = func(config *mirror.Config) { disk.FS, config.FS = config.FS, disk }
+	m.Restart(m.Disk)
+	cluster.Certify(10)
+	disk.Path = "/" + mtc.OriginHash(cluster.Log.Origin) + "/state"
+	cluster.Certify(20)
+	requireCosignedDurable(t, cluster, m)
 }

@@ -250,6 +250,10 @@ func (v *logView) checkCosigning() error {
 		return v.failure
 	}
 	if v.storage != nil {
+		// No entry after such a bundle is durable. This comes first, because a seal turns it into a damaged segment.
+		if indexes := v.storage.store.CorruptBundles(); len(indexes) > 0 {
+			return newStatusError(http.StatusServiceUnavailable, "repairing %d damaged bundles, from tile %d", len(indexes), indexes[0])
+		}
 		if numbers := v.storage.listBlockingSegments(); len(numbers) > 0 {
 			return newStatusError(http.StatusServiceUnavailable, "repairing %d damaged segments, from number %d", len(numbers), numbers[0])
 		}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 
-	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/internal/tilestore/tilehttp"
 )
@@ -48,7 +47,7 @@ func (l *mirroredLog) recoverStorage() {
 	if view.storage == nil {
 		l.view.Store(&view)
 	} else if err := view.storage.store.Recover(); err != nil {
-		l.unloadDeletedStore(view)
+		l.unloadDeletedStore(view, err)
 		_ = l.recordFailure(err)
 		return
 	} else if l.saveView(view) != nil {
@@ -59,10 +58,10 @@ func (l *mirroredLog) recoverStorage() {
 	}
 }
 
-// unloadDeletedStore makes the next recovery open an empty store, if the store's directory is gone.
-func (l *mirroredLog) unloadDeletedStore(view logView) {
-	if durablefile.IsMissing(l.config.FS, l.config.FS.PathJoin(l.directory, storeName)) {
-		_ = view.storage.store.Close() // its contents no longer matter
+// unloadDeletedStore makes the next recovery open the store again, if cause shows that one of its directories is gone.
+func (l *mirroredLog) unloadDeletedStore(view logView, cause error) {
+	if errors.Is(cause, fs.ErrNotExist) {
+		_ = view.storage.store.Close() // the CA uploads what is missing again
 		view.isLoaded, view.storage, view.failure = false, nil, errNotLoaded
 		l.view.Store(&view)
 	}

@@ -100,6 +100,10 @@ func (f *stateFile) write(state durableState) error {
 			f.createMarker()
 		}
 	}
+	if durablefile.IsUnreadable(err) { // The retry must get other blocks.
+		err = errors.Join(err, durablefile.ReplaceByCopy(f.fs, f.getPath()))
+		f.isDirectorySynced = false
+	}
 	if err != nil {
 		return fmt.Errorf("write %s: %w", f.getPath(), err)
 	}

@@ -91,6 +91,7 @@ func (b *memoryBundle) load() ([]byte, error) {
 // a wrong checksum: the damage then gets the usual repair, and does not stop every later write.
 func (b *memoryBundle) loadForWrite() (compressed []byte, isLost bool, err error) {
 	if compressed, err = b.load(); errors.Is(err, errSpillLost) {
+		b.isCorrupt.Store(true)
 		return make([]byte, b.compress()), true, nil
 	}
 	return compressed, false, err
@@ -119,5 +120,4 @@ func (b *memoryBundle) restoreCompressed(compressed []byte) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.compressed, b.spill = compressed, nil
-	b.isCorrupt.Store(false)
 }

@@ -77,7 +77,9 @@ func (s *Store) RepairBundle(tileIndex uint64, compressed []byte) error {
 	}
 	bundle.restoreCompressed(slices.Clone(compressed))
 	// Recovery: replayTail stops at the damaged record, so no later entry is durable until the file is replaced.
-	return s.runWrite(func() error { return errors.Join(s.closeTail(), s.writeUnsynced()) })
+	err = s.runWrite(func() error { return errors.Join(s.closeTail(), s.writeUnsynced()) })
+	bundle.isCorrupt.Store(err != nil)
+	return err
 }
 
 // findUnsealedBundle returns nil unless tileIndex is a full tile of a segment that is not sealed.
