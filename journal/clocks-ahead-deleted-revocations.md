@@ -43,7 +43,7 @@ Certificates that were *issued* under clocks that then stay ahead for 9 days do 
 again. Snapshots already rejected them. CRLs now list them as a revoked range, which only this project's verifier reads.
 
 A replica of the first release ignores both limits. It would delete a revocation that the others keep, and a second revocation of that certificate
-would then be an event on it alone. The leader therefore sends no limit while such a replica confirms its roots (read, not reproduced).
+would then be an event on it alone. The leader therefore sends no limit [during an upgrade](upgrade-diverged-events.md).
 
 **Cost.** One more field in the landmark command, the log's state and its head. A CA that leaves intervals without a landmark keeps revocations, and counts
 ranges and renewal windows against their limits, for longer: with an interval of 1 minute, for 12,240 landmarks.

@@ -2,6 +2,7 @@ package sequencer_test
 
 import (
 	"crypto/x509"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -30,6 +31,13 @@ type deletionCluster struct {
 }
 
 func startDeletionCluster(t *testing.T, configure ...func(*sequencer.Config)) *deletionCluster {
+	c := startClusterWithoutAccounts(t, configure...)
+	testutil.Must(sequencerapi.StoreAccounts.Call(c.shard.Sequencer, &sequencerapi.AccountBatch{}, sequencertest.Timeout))
+	return c
+}
+
+// startClusterWithoutAccounts is startDeletionCluster before any shard is upgraded.
+func startClusterWithoutAccounts(t *testing.T, configure ...func(*sequencer.Config)) *deletionCluster {
 	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
 		config.LandmarkInterval, config.MaxDeletionDelay = deletionInterval, sequencer.SelectMaxDeletionDelay(true)
 		for _, change := range configure {
@@ -149,6 +157,34 @@ func TestReplicasDeleteAlikeDuringAnUpgrade(t *testing.T) {
 	if c.allocateLandmarks(10 * day); c.hasRevocation() {
 		t.Error("a revocation is kept that a replica of the earlier version deletes")
 	}
+}
+
+func TestSilentReplicaCountsAsEarlierVersionOnlyDuringAnUpgrade(t *testing.T) {
+	for _, isUpgraded := range []bool{false, true} {
+		t.Run(fmt.Sprint("upgraded: ", isUpgraded), func(t *testing.T) {
+			start := startClusterWithoutAccounts
+			if isUpgraded {
+				start = startDeletionCluster
+			}
+			c := start(t)
+			sequencertest.StopNodes(c.WaitForLeader())
+			if c.allocateLandmarks(12 * day); c.hasRevocation() != isUpgraded {
+				t.Errorf("the revocation is kept: %v, expected %v", !isUpgraded, isUpgraded)
+			}
+		})
+	}
+}
+
+// An upgraded shard copies no account until one changes.
+func TestRevocationsAreKeptWithoutACopyOfAccounts(t *testing.T) {
+	c := startClusterWithoutAccounts(t)
+	c.WaitUntil("a leader that has heard from all replicas keeps a revocation", func() bool {
+		c.allocateLandmarks(deletionInterval)
+		c.revoked = c.shard.Orders[len(c.shard.Orders)-1]
+		revoke(t, c.Cluster, sequencerapi.RevokeRequest{Serial: c.revoked.Serial})
+		c.allocateLandmarks(12 * day)
+		return c.hasRevocation()
+	})
 }
 
 func TestClocksThatAreAheadForADayDeleteNothing(t *testing.T) {

@@ -40,7 +40,14 @@ func (l *leader) advanceLandmarks() {
 				LogNumber: l.log.Number, Number: latest.Number + 1, Size: head.Size, SubtreeHashes: hashes, AllocatedAt: now,
 			}}
 			// A replica of an earlier version ignores the limits, and would then disagree on what is already revoked.
-			if l.config.MaxDeletionDelay > 0 && !slices.Contains(l.hasEarlierVersion, true) {
+			// It halts on a copy of accounts, so only with such a copy is a silent replica known to be upgraded.
+			hasCopy, err := hasAccountCopy(l.replica.State())
+			if err != nil {
+				finish(err)
+				return
+			}
+			isUpgraded := !slices.Contains(l.isPeerUpgraded, false) || hasCopy && !slices.Contains(l.hasEarlierVersion, true)
+			if l.config.MaxDeletionDelay > 0 && isUpgraded {
 				allocation.DeletionLimit, allocation.RevocationLimit = l.computeDeletionLimit(time.Unix(0, now)).Unix(), revocationLimit
 			}
 			l.commitConfirmed(&seal{LogNumber: l.log.Number, Size: head.Size, Root: head.Root}, allocation, finish)

@@ -78,7 +78,7 @@ func (l *leader) confirmRoot(proposed *seal, done func(error)) {
 		sequencerapi.ConfirmRoot.Go(peer, request, 2*confirmTimeout, func(reply *sequencerapi.ConfirmReply, err error) {
 			l.post(func() {
 				if err == nil {
-					l.hasEarlierVersion[i] = !reply.ReportsContinuity
+					l.hasEarlierVersion[i], l.isPeerUpgraded[i] = !reply.ReportsContinuity, reply.ReportsContinuity
 				}
 				countAnswer(reply, err)
 			})

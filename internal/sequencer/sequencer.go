@@ -43,7 +43,9 @@ type Sequencer struct {
 	certificate *x509.Certificate
 	signer      *mtc.Signer
 	peers       []rpc.Caller // in order of their replica numbers
-	metrics     *metrics
+	// isPeerUpgraded is parallel to peers, and false until a peer has confirmed a root.
+	isPeerUpgraded []bool
+	metrics        *metrics
 
 	replica *raftgroup.Replica
 	machine machine
@@ -89,6 +91,7 @@ func Start(config Config) (*Sequencer, error) {
 			s.peers = append(s.peers, config.Raft.Peers[id])
 		}
 	}
+	s.isPeerUpgraded = make([]bool, len(s.peers))
 	if len(s.peers) == 0 {
 		return nil, errors.New("the sequencer needs more than one replica, because a second one confirms every root")
 	}
