@@ -113,6 +113,7 @@ func TestSlowKeyChangeSucceedsAfterALookUpOfItsNewKey(t *testing.T) {
 		if err := node.client.ChangeKey(t.Context(), owner, next); err != nil { // The second attempt may time out after its commit.
 			checkProblem(t, err, acme.ServerInternal)
 		}
+		next.URL = "" // newAccount needs "jwk".
 		if _, err := node.client.Register(t.Context(), next, acme.AccountRequest{OnlyReturnExisting: true}); (err == nil) != expectsAccount {
 			t.Fatalf("the look-up of the new key ended with %v; an account is expected: %t", err, expectsAccount)
 		}
