@@ -8,5 +8,5 @@ stall of the machine then leaves no overload. And the orders of the warm-up, whi
 **Fix.** The short versions base their load on at least 1,000/s, and the test has no warm-up, so every order counts. The first fix accepted a refusal during the warm-up
 instead. An independent reading (model-labelled) found that `Retry-After` could then be checked on none.
 
-Two copies of the test on 2 cores of a busy machine showed another failure in 8 of 12 scenarios: no certificate within the 4 s, and so a capacity of 0. The measurement now
+Two copies of the test on 2 cores of a busy machine showed another failure in 8 of 12 scenarios: no certificate within the 4 s, and so a capacity of 0. With `--correctness-only` the measurement now
 goes on until it has one. 11 of 12 then passed, with at least 36 refusals. In the last the whole cluster got a tenth of a core, and issued nothing.

@@ -77,6 +77,9 @@ func (c *chaosCommand) Run(ctx context.Context) error {
 		}
 		scenario.Demand.CapacityDuration = c.CapacityDuration
 	}
+	if c.CorrectnessOnly && scenario.Demand != nil {
+		scenario.Demand.StallTimeout = time.Minute
+	}
 	if c.PrintScript {
 		fmt.Print(scenario.Script)
 		return nil

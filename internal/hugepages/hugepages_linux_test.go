@@ -14,17 +14,22 @@ import (
 	"heliotrope.example/mtca/internal/testutil"
 )
 
-// The runtime zeroes all of a new object if any of its pages was used before. This test runs first, because the peak never falls.
+var initialPeakMiB = readPeakMiB() // before any test calls AdviseHeap
+
+func readPeakMiB() int {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // It fails only for an invalid argument.
+	return int(usage.Maxrss >> 10)
+}
+
+// The runtime zeroes all of a new object if any of its pages was used before.
 func TestAdviceTouchesNoMemoryAfterACollection(t *testing.T) {
-	var before, after unix.Rusage
-	testutil.RequireNoError(t, unix.Getrusage(unix.RUSAGE_SELF, &before))
 	for range 10 { // The freed object must be the last in the heap.
 		runtime.KeepAlive(make([]byte, 16<<20))
 		runtime.GC()
 		AdviseHeap()
 	}
-	testutil.RequireNoError(t, unix.Getrusage(unix.RUSAGE_SELF, &after))
-	if growthMiB := (after.Maxrss - before.Maxrss) >> 10; growthMiB > 128 {
+	if growthMiB := readPeakMiB() - initialPeakMiB; growthMiB > 128 {
 		t.Errorf("the peak resident memory grew by %d MiB, expected at most 128", growthMiB)
 	}
 }

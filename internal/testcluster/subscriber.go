@@ -144,10 +144,10 @@ func (c *Cluster) RegisterSubscriber(t testing.TB, key crypto.Signer, httpClient
 	return s
 }
 
-// RetryOverloadRefusals repeats send up to twice, a second apart, if admission control refuses it, as it may on a busy machine.
+// RetryOverloadRefusals repeats send up to 4 times, a second apart, if admission control refuses it, as it may on a busy machine.
 func RetryOverloadRefusals(send func() error) error {
 	err := send()
-	for retryCount := 0; retryCount < 2 && err != nil && strings.Contains(err.Error(), "the service is overloaded"); retryCount++ {
+	for retryCount := 0; retryCount < 4 && err != nil && strings.Contains(err.Error(), "the service is overloaded"); retryCount++ {
 		time.Sleep(time.Second)
 		err = send()
 	}

@@ -65,6 +65,8 @@ type Demand struct {
 	CapacityDuration time.Duration
 	// MinCapacity replaces a lower measurement in the calculation of the rates.
 	MinCapacity float64
+	// StallTimeout extends a measurement that has no certificate. The result is then no basis for a criterion.
+	StallTimeout time.Duration
 }
 
 // isOverload accepts a nil d.
@@ -232,7 +234,7 @@ func (r *runner) recordHistory(ctx context.Context) (err error) {
 func (r *runner) applyDemand(ctx context.Context, generator *load.Generator) (err error) {
 	defer r.recordOverload(r.faults.Now())
 	demand := r.config.Demand
-	if r.result.Capacity, err = generator.MeasureCapacity(ctx, demand.CapacityDuration); err != nil {
+	if r.result.Capacity, err = generator.MeasureCapacity(ctx, demand.CapacityDuration, demand.StallTimeout); err != nil {
 		return err
 	}
 	fmt.Fprintf(r.config.Output, "The capacity is %.0f certificates/s\n", r.result.Capacity)

@@ -16,13 +16,10 @@ const (
 	capacitySubscriberCount = maxCapacity / 2
 )
 
-// firstCertificateTimeout lets a short measurement outlast a stall of the machine.
-const firstCertificateTimeout = time.Minute
-
 // MeasureCapacity returns the certificates per second that subscribers receive when each orders again
-// as soon as it has one, during the second half of duration, which is repeated while it has no certificate. It then closes their connections.
-// The caller calls it between Prepare and Run.
-func (g *Generator) MeasureCapacity(ctx context.Context, duration time.Duration) (float64, error) {
+// as soon as it has one, during the second half of duration, which is repeated for up to stallTimeout while it has no certificate.
+// It then closes their connections. The caller calls it between Prepare and Run.
+func (g *Generator) MeasureCapacity(ctx context.Context, duration, stallTimeout time.Duration) (float64, error) {
 	defer g.subscribers.Close()
 	random, accounts := g.newRandomStream(streamCapacity)
 	var planning sync.Mutex
@@ -49,7 +46,7 @@ func (g *Generator) MeasureCapacity(ctx context.Context, duration time.Duration)
 	}
 	issuedCount.Store(0)
 	var elapsed time.Duration
-	for startTime := time.Now(); elapsed == 0 || issuedCount.Load() == 0 && elapsed < firstCertificateTimeout; elapsed = time.Since(startTime) {
+	for startTime := time.Now(); elapsed == 0 || issuedCount.Load() == 0 && elapsed < stallTimeout; elapsed = time.Since(startTime) {
 		if err := timeutil.Sleep(ctx, duration/2); err != nil {
 			return 0, err
 		}
