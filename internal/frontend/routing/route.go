@@ -73,7 +73,7 @@ func (r *Route) Send(method uint16, request []byte, timeout time.Duration, done 
 	switch current := r.relay.Load(); {
 	case current != nil:
 		current.Send(method, request, timeout, done)
-	case r.failureTime.Load() == nil || r.shard == readersIndex: // A reader without a sequencer fails the probe, but serves proofs.
+	case r.failureTime.Load() == nil || r.shard == readersIndex: // The readers never count as down.
 		r.sendDirect(method, request, timeout, done)
 	default:
 		if r.hasLongOutage() {
@@ -113,10 +113,10 @@ func (r *Route) ListDiversions() [][]uint16 {
 	return nil
 }
 
-// isAnswering makes a cheap call that only a working shard or a current reader answers.
+// isAnswering makes a cheap call that only a working shard or reader answers.
 func (r *Route) isAnswering(shard rpc.Caller) bool {
 	if r.shard == readersIndex {
-		_, err := readerapi.ListBlockedKeys.Call(shard, &readerapi.BlockedKeysRequest{Start: math.MaxUint64}, probeTimeout)
+		_, err := readerapi.ListLandmarks.Call(shard, &rpc.Empty{}, probeTimeout) // Like a proof, it needs no sequencer.
 		return !errors.Is(err, rpc.ErrUnavailable)
 	}
 	reply, err := shardapi.GetAccount.Call(shard, &shardapi.AccountRequest{WithDiversions: true}, probeTimeout)

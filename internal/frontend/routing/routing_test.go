@@ -44,9 +44,9 @@ func runFrontends(t *testing.T, test func(t *testing.T, first, second *testFront
 		shardapi.GetAccount.Handle(shard, func(_ *shardapi.AccountRequest, reply func(*shardapi.AccountReply, error)) {
 			reply(&shardapi.AccountReply{Account: &shardapi.Account{Version: 7}}, nil)
 		})
-		reader := rpc.NewMux()
-		readerapi.ListBlockedKeys.Handle(reader, func(_ *readerapi.BlockedKeysRequest, reply func(*readerapi.BlockedKeys, error)) {
-			reply(new(readerapi.BlockedKeys), nil)
+		reader := rpc.NewMux() // As without a sequencer, it lists no blocked keys.
+		readerapi.ListLandmarks.Handle(reader, func(_ *rpc.Empty, reply func(*readerapi.Landmarks, error)) {
+			reply(new(readerapi.Landmarks), nil)
 		})
 		frontends := make([]testFrontend, len(muxes))
 		for index, mux := range muxes {
@@ -125,7 +125,7 @@ func TestRequestsFromBeforeTheRelayWasFoundUseIt(t *testing.T) {
 		first.shard.isCut.Store(true)
 		first.checkCall(t, nil, probeTimeout+2*probeInterval)
 		first.reader.isCut.Store(true)
-		if _, err := readerapi.ListBlockedKeys.Call(first.readerRoute, &readerapi.BlockedKeysRequest{}, probeTimeout+2*probeInterval); err != nil {
+		if _, err := readerapi.ListLandmarks.Call(first.readerRoute, &rpc.Empty{}, probeTimeout+2*probeInterval); err != nil {
 			t.Errorf("the call to the reader failed: %v", err)
 		}
 	})
