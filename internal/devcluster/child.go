@@ -83,8 +83,13 @@ func StartChild(ctx context.Context, program, directory string, flags ...string)
 				err = ctx.Err()
 			}
 		}
+		lineCount := 25
+		if errors.Is(err, context.DeadlineExceeded) && strings.HasPrefix(ReadLogTail(logPath, 1), "Starting ") {
+			supervisor.Signal(syscall.SIGQUIT) // It has reported no progress, so its stacks are the only evidence.
+			lineCount = 1000
+		}
 		supervisor.Stop(stopTimeout)
-		return nil, fmt.Errorf("mtca dev did not start (%w). The end of %s:\n%s", err, logPath, ReadLogTail(logPath, 25))
+		return nil, fmt.Errorf("mtca dev did not start (%w). The end of %s:\n%s", err, logPath, ReadLogTail(logPath, lineCount))
 	}
 }
 
