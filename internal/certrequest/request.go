@@ -173,6 +173,7 @@ func (r *requester) obtainCertificate(ctx context.Context, saved assessment) (*o
 	if err != nil {
 		return nil, err
 	}
+	wasFinalized := order.Status == acme.StatusProcessing || order.Status == acme.StatusValid
 	if err := r.client.Authorize(ctx, r.account, order, r.Solver); err != nil {
 		return nil, err
 	}
@@ -186,6 +187,9 @@ func (r *requester) obtainCertificate(ctx context.Context, saved assessment) (*o
 	leaf, err := r.checkDownload(download.PEM)
 	if err == nil && r.Verifier != nil {
 		_, err = r.Verifier.Verify(leaf.Raw, verify.Options{})
+	}
+	if err == nil && wasFinalized {
+		err = r.checkNotRevoked(ctx, leaf)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s returned a bad certificate: %w", order.Certificate, err)
@@ -221,6 +225,15 @@ func (r *requester) createOrder(ctx context.Context, request acme.OrderRequest) 
 		return nil, errors.Join(err, fetchErr)
 	}
 	return order, nil
+}
+
+// checkNotRevoked checks the certificate of an earlier run's order.
+func (r *requester) checkNotRevoked(ctx context.Context, leaf *x509.Certificate) error {
+	info, err := r.fetchRenewalInfo(ctx, acmeclient.FormatCertificateID(leaf.AuthorityKeyId, leaf.SerialNumber))
+	if err == nil && info.SuggestedWindow.End.Before(time.Now()) {
+		return errors.New("its renewal window has ended, so it may be revoked; a rate limit prevents a new order")
+	}
+	return err
 }
 
 func (r *requester) checkDownload(body []byte) (*x509.Certificate, error) {
