@@ -22,7 +22,7 @@ type Archive interface {
 	// ReadAt fills buffer. It returns fs.ErrNotExist for a missing object and io.EOF for one
 	// that is too short; any other error is temporary.
 	ReadAt(name string, buffer []byte, offset int64) error
-	// Probe is ReadAt for the first byte of an object, never from a cache.
+	// Probe is ReadAt for the first byte of an object, after evicting the object from any cache.
 	Probe(ctx context.Context, name string) error
 	// RemoveBefore deletes every object whose name sorts before name.
 	RemoveBefore(ctx context.Context, name string) error
@@ -74,6 +74,16 @@ func (s *Store) ProbeSegment(ctx context.Context, number uint64) error {
 		return s.files.reportMissing(number)
 	}
 	return err
+}
+
+// RecheckArchivedSegment removes an archived segment from CorruptSegments if a new download is intact, because
+// only a response may have been damaged. It reports whether it has.
+func (s *Store) RecheckArchivedSegment(ctx context.Context, number uint64) bool {
+	isIntact := number < s.files.firstLocal.Load() && s.ProbeSegment(ctx, number) == nil && s.CheckSegment(number) == nil
+	if isIntact {
+		s.files.setCorrupt(number, false)
+	}
+	return isIntact
 }
 
 // findFirstLocal sets FirstLocalIndex from the files that exist.

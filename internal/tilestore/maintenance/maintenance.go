@@ -119,8 +119,9 @@ type logMaintainer struct {
 	lastProbe       time.Time
 	isLossSuspected bool // the last probe found a missing object
 
-	lostCount     uint64 // the CA has pruned this many segments, and no source supplied the last of them
-	lostPassCount int    // passes that have not tried to repair those
+	lostCount         uint64   // the CA has pruned this many segments, and no source supplied the last of them
+	lostPassCount     int      // passes that have not tried to repair those
+	recheckedSegments []uint64 // since lostPassCount was 0
 
 	lastSize         uint64    // of the store, after the last pass
 	firstSkipAttempt time.Time // of the current stall, or zero

@@ -113,7 +113,7 @@ func (m *logMaintainer) repairSegments(ctx context.Context) (firstErr error) {
 	m.lostPassCount++
 	skippedCount := m.lostCount
 	if m.lostPassCount >= lostRetryPassCount {
-		m.lostPassCount, skippedCount = 0, 0
+		m.lostPassCount, skippedCount, m.recheckedSegments = 0, 0, nil
 	}
 	for _, number := range slices.Backward(m.Store.CorruptSegments()) {
 		if len(m.SourceURLs)+len(m.PeerURLs) == 0 || number < skippedCount || ctx.Err() != nil {
@@ -125,6 +125,12 @@ func (m *logMaintainer) repairSegments(ctx context.Context) (firstErr error) {
 			isPrunedByCA = isPrunedByCA || !from.isPeer && errors.Is(err, logclient.ErrPruned)
 			return err
 		})
+		if err != nil && !slices.Contains(m.recheckedSegments, number) {
+			if m.Store.RecheckArchivedSegment(ctx, number) {
+				continue
+			}
+			m.recheckedSegments = append(m.recheckedSegments, number)
+		}
 		if err != nil && isPrunedByCA {
 			m.lostCount = max(m.lostCount, number+1)
 		}

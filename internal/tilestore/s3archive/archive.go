@@ -106,16 +106,20 @@ func (a *Archive) Put(ctx context.Context, name string, data *io.SectionReader) 
 	key := a.prefix + name
 	_, err := a.bucket.client.Client.PutObject(ctx, a.bucket.name, key, io.NewSectionReader(uploadProgress{data, timer}, 0, data.Size()), data.Size(),
 		minio.PutObjectOptions{ContentType: "application/octet-stream", SendContentMd5: true, DisableMultipart: true})
-	for cached := range a.bucket.cache.Keys() { // a repaired segment replaces a damaged object
-		if cached.key == key {
-			a.bucket.cache.Invalidate(cached)
-		}
-	}
+	a.bucket.evictObject(key) // a repaired segment replaces a damaged object
 	if err != nil {
 		return a.bucket.describeError("write", key, err)
 	}
 	_, err = a.bucket.fetchRange(ctx, objectRange{key, data.Size() - 1, 1})
 	return err
+}
+
+func (b *Bucket) evictObject(key string) {
+	for cached := range b.cache.Keys() {
+		if cached.key == key {
+			b.cache.Invalidate(cached)
+		}
+	}
 }
 
 // uploadProgress counts what minio reads as transferred. It reads the source once for the digest, and again to send it.
@@ -140,6 +144,7 @@ func (a *Archive) ReadAt(name string, buffer []byte, offset int64) error {
 
 // Probe reads the first byte, because the response to a HEAD request has no error document.
 func (a *Archive) Probe(ctx context.Context, name string) error {
+	a.bucket.evictObject(a.prefix + name)
 	_, err := a.bucket.fetchRange(ctx, objectRange{a.prefix + name, 0, 1})
 	return err
 }

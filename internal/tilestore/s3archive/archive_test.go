@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -200,5 +201,19 @@ func TestCanceledReadEndsWithoutReportingDamage(t *testing.T) {
 		if !strings.Contains(fmt.Sprint(err), "context canceled") || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
 			t.Errorf("the error is %v, expected a cancellation", err)
 		}
+	}
+}
+
+func TestProbeEvictsTheCachedRangesOfItsObject(t *testing.T) {
+	var requestCount atomic.Int32
+	archive := startServer(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+		w.Header().Set("Content-Range", "bytes 0-0/1")
+		w.WriteHeader(http.StatusPartialContent)
+		_, _ = w.Write([]byte{byte(requestCount.Add(1))})
+	})
+	buffer := make([]byte, 1)
+	if err := errors.Join(archive.ReadAt("a", buffer, 0), archive.Probe(t.Context(), "a"), archive.ReadAt("a", buffer, 0)); err != nil || buffer[0] != 3 {
+		t.Errorf("the last read has response %d, expected 3; error %v", buffer[0], err)
 	}
 }
