@@ -24,7 +24,7 @@ func (n *node) startShard() (*role, error) {
 	return n.newReplicaRole(replica, func() nodeapi.RoleStatus {
 		status := replica.Status()
 		return nodeapi.RoleStatus{
-			Ready: status.Ready, Reason: status.Reason, Leader: status.Leader, Details: status,
+			Ready: status.Ready, Reason: status.Reason, Leader: status.Leader, Details: status, Outage: started.DescribeOutage(),
 			StoresNoAccounts: n.config.Member.ShardIndex >= n.config.Cluster.CA.AccountShardCount,
 		}
 	}, replica.Close), nil

@@ -76,6 +76,7 @@ func startLeader(s *Shard) *leader {
 func (l *leader) stop() {
 	l.stopped = true
 	l.metrics.backlog.Set(0)
+	l.submitter.resetOutcomeDeadline()
 	l.copier.releaseReplies()
 	for _, held := range l.waiters {
 		held.reply(nil, rpc.NotLeaderError{})

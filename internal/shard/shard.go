@@ -41,6 +41,8 @@ type Shard struct {
 	// isLeading tells other goroutines whether leader is set.
 	isLeading    atomic.Bool
 	historyCheck *historyCheck
+	// isBacklogStalled is set while the sequencer accepts runs after submitter.outcomeDeadline.
+	isBacklogStalled atomic.Bool
 	// keyHashWaiters holds the ListKeyHashes calls that wait for the next claim.
 	keyHashWaiters *longpoll.Queue
 	// queueDelay is how long the latest request waited for the loop.
@@ -72,6 +74,14 @@ func Start(config Config) (*Shard, error) {
 // Replica returns the Raft replica, through which the caller observes and stops the shard. It may
 // be called from any goroutine.
 func (s *Shard) Replica() *raftgroup.Replica { return s.replica }
+
+// DescribeOutage returns why this leader issues nothing although the sequencer is ready, or "". It may be called from any goroutine.
+func (s *Shard) DescribeOutage() string {
+	if !s.isBacklogStalled.Load() {
+		return ""
+	}
+	return "the sequencer accepts runs, but the backlog has not advanced for over " + outcomeTimeout.String()
+}
 
 // Load implements raftgroup.StateMachine.
 func (s *Shard) Load(reader pebble.Reader) error {

@@ -36,6 +36,9 @@ type fixture struct {
 type fakeSequencer struct {
 	leaves  []mtc.Hash // its log
 	stalled bool       // makes it refuse every run
+	// While withholdsOutcomes is set, AwaitCertified returns no span and outcomeError.
+	withholdsOutcomes bool
+	outcomeError      error
 	// timePerByte delays the reply to a batch of accounts.
 	timePerByte time.Duration
 	// timePerRunByte delays a run and the requests behind it, until linkIdleTime.
@@ -92,6 +95,10 @@ func (f *fakeSequencer) register(mux *rpc.Mux, loop eventloop.Loop) {
 	})
 	sequencerapi.AwaitCertified.Handle(mux, func(request *sequencerapi.AwaitCertifiedRequest, reply func(*sequencerapi.AwaitCertifiedReply, error)) {
 		loop.After(max(f.linkIdleTime-loop.Monotonic(), 0)+250*time.Millisecond, func() {
+			if f.withholdsOutcomes {
+				reply(&sequencerapi.AwaitCertifiedReply{}, f.outcomeError)
+				return
+			}
 			first := request.FirstSequence
 			reply(&sequencerapi.AwaitCertifiedReply{Spans: []sequencerapi.Span{{
 				FirstSequence: first, FirstSerial: mtc.NewSerial(1, first), LeafHashes: f.leaves[first:],

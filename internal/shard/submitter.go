@@ -21,6 +21,8 @@ const (
 	// retryRunBytes ends the run after one that timed out, which may still occupy a slow link. Each reply
 	// multiplies the limit by runGrowthFactor.
 	retryRunBytes, runGrowthFactor = 16 << 10, 4
+	// outcomeTimeout exceeds the two rounds for which a sequencer that accepts runs lets an entry wait.
+	outcomeTimeout = time.Minute
 )
 
 // submitter sends the backlog to the sequencer and records the outcome, in two independent loops
@@ -34,6 +36,29 @@ type submitter struct {
 	hasNext bool
 	// maxByteCount ends the next run.
 	maxByteCount int
+	// outcomeDeadline is outcomeTimeout after the first accepted run since the last outcome or failed run, or 0.
+	outcomeDeadline time.Duration
+}
+
+func (s *submitter) isOutcomeOverdue() bool {
+	return s.outcomeDeadline != 0 && s.loop.Monotonic() > s.outcomeDeadline
+}
+
+func (s *submitter) resetOutcomeDeadline() {
+	s.outcomeDeadline = 0
+	s.isBacklogStalled.Store(false)
+}
+
+// updateOutcomeDeadline follows each run. Only a ready sequencer accepts one.
+func (s *submitter) updateOutcomeDeadline(isAccepted bool) {
+	switch backlog := s.state.findBacklog(); {
+	case !isAccepted || backlog.Certified == backlog.Next:
+		s.resetOutcomeDeadline()
+	case s.outcomeDeadline == 0:
+		s.outcomeDeadline = s.loop.Monotonic() + outcomeTimeout
+	case s.isOutcomeOverdue():
+		s.isBacklogStalled.Store(true)
+	}
 }
 
 // resume starts the loops that have work.
@@ -79,6 +104,7 @@ func (s *submitter) submitRun() {
 			} else if errors.Is(err, rpc.ErrUnavailable) {
 				s.maxByteCount = retryRunBytes
 			}
+			s.updateOutcomeDeadline(err == nil)
 			s.submitting = false
 			s.submitRun()
 		})
@@ -118,6 +144,9 @@ func (s *submitter) awaitOutcome() {
 	s.awaiting = true
 	finish := func(delay time.Duration) {
 		s.after(delay, func() {
+			if s.isOutcomeOverdue() && !s.isBacklogStalled.Load() {
+				s.hasNext = false // A run shows whether the sequencer is ready.
+			}
 			s.awaiting = false
 			s.resume()
 		})
@@ -159,6 +188,7 @@ func (s *submitter) recordOutcome(epoch uint16, spans []sequencerapi.Span, finis
 		}
 		s.metrics.rejected.Add(float64(len(command.Rejected)))
 		s.metrics.observeIssuances(issued, s.loop.Now())
+		s.resetOutcomeDeadline()
 		s.handleBacklogDecrease()
 		finish(0)
 	})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/mtc"
 )
@@ -44,5 +45,29 @@ func TestDeletedRecordsAreResubmittedAsNullEntries(t *testing.T) {
 	nullHash := mtc.HashLeaf(mtc.NullEntry())
 	if expected := []mtc.Hash{nullHash, nullHash, f.checkStatus(order, acme.StatusValid).Issuance.LeafHash}; !slices.Equal(f.leaves[1:], expected) {
 		t.Errorf("the leaves after the restore are %v, expected %v", f.leaves[1:], expected)
+	}
+}
+
+func TestStalledBacklogIsAnOutageOnlyWithAReadySequencer(t *testing.T) {
+	for name, outcomeError := range map[string]error{"empty replies": nil, "errors": rpc.ErrUnavailable} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			checkOutage := func(duration time.Duration, isExpected bool) {
+				t.Helper()
+				f.world.Run(duration)
+				if outage := f.shard.DescribeOutage(); (outage != "") != isExpected {
+					t.Fatalf("the outage is %q; expected one: %v", outage, isExpected)
+				}
+			}
+			f.stalled, f.withholdsOutcomes, f.outcomeError = true, true, outcomeError
+			f.finalize(f.createReadyOrder("a.test"), "key")
+			checkOutage(2*outcomeTimeout, false)
+			f.stalled = false
+			checkOutage(outcomeTimeout/2, false)
+			checkOutage(outcomeTimeout, true)
+			f.withholdsOutcomes = false
+			checkOutage(callTimeout, false)
+			checkOutage(2*outcomeTimeout, false)
+		})
 	}
 }
