@@ -132,8 +132,12 @@ func (l *leader) handleSubmit(run *sequencerapi.Run, encoded []byte, reply func(
 		return
 	}
 	l.proposedEntryCount += entryCount
+	id, interval := newStreamID(run.Shard, run.Epoch), sequenceInterval{run.FirstSequence, run.FirstSequence + entryCount}
 	finish := func(result any, err error) {
 		l.proposedEntryCount -= entryCount
+		if err == nil {
+			err = markUnavailable(l.recordUnmappedRun(id, interval))
+		}
 		replyWithResult(reply)(result, err)
 	}
 	l.revokeLateEntries(late, func(err error) {
@@ -149,6 +153,7 @@ func (l *leader) handleAwaitCertified(request *sequencerapi.AwaitCertifiedReques
 	var outcomes []outcome
 	var err error
 	var examinedAt mtc.Serial
+	id := newStreamID(request.Shard, request.Epoch)
 	l.longPolls.Wait(func() bool {
 		if l.leader == nil {
 			err = l.newNotLeaderError()
@@ -157,7 +162,7 @@ func (l *leader) handleAwaitCertified(request *sequencerapi.AwaitCertifiedReques
 		// Apart from a recovery, which the timeout covers, only a certification adds outcomes.
 		if certified := mtc.NewSerial(l.machine.getLogNumber(), l.machine.getCurrentLog().CertifiedSize); certified != examinedAt {
 			examinedAt = certified
-			outcomes, err = l.machine.listOutcomes(l.replica.State(), newStreamID(request.Shard, request.Epoch), request.FirstSequence)
+			outcomes, err = l.machine.listOutcomes(l.replica.State(), id, request.FirstSequence, l.leader.unmappedRuns[id])
 		}
 		return err != nil || len(outcomes) > 0
 	}, func(bool) {

@@ -34,6 +34,10 @@ type leader struct {
 	drainDeadline      time.Duration // until then, runs wait for a move to the next log
 	abandonDeadline    time.Duration // until then, the leader only allocates the last landmark
 
+	// unmappedRuns holds each stream's last applied run whose first sequence number got no range. No number of that run
+	// can claim an entry later. A shard that gets no outcome submits again from its first undecided number.
+	unmappedRuns map[streamID]sequenceInterval
+
 	history            historyCheck
 	check              rollbackCheck
 	sealRecords        sealRecords
@@ -61,6 +65,7 @@ func newLeader(s *Sequencer) *leader {
 		Sequencer: s, log: s.machine.getCurrentStore(), halted: s.machine.HaltReason != "", startTime: s.loop.Monotonic(),
 		initialContinuity: s.continuity,
 		hasEarlierVersion: make([]bool, len(s.peers)),
+		unmappedRuns:      make(map[streamID]sequenceInterval),
 		sealRecords:       sealRecords{sizes: make(map[uint16]uint64), slowUntil: make(map[int]time.Duration)},
 		supplements:       newCheckpointSupplements(),
 	}

@@ -139,11 +139,7 @@ func (m *machine) claimSkippedEntries(batch *pebble.Batch, run *sequencerapi.Run
 	id := newStreamID(run.Shard, run.Epoch)
 	for i, entry := range run.Entries[:count] {
 		claim := sequencerapi.IndexRange{Shard: run.Shard, Epoch: run.Epoch, FirstSequence: run.FirstSequence + uint64(i), Count: 1, Deadline: noDeadline}
-		isMapped := false
-		err := visitSequenceRanges(batch, id, claim.FirstSequence, func(found *sequencerapi.IndexRange) bool {
-			isMapped = claim.FirstSequence-found.FirstSequence < found.Count
-			return false
-		})
+		isMapped, err := isSequenceMapped(batch, id, claim.FirstSequence)
 		if err == nil && !isMapped {
 			claim.FirstSerial, err = takeUnclaimed(batch, entry.LeafHash)
 		}

@@ -57,9 +57,9 @@ type outcome struct {
 	revoked []mtc.Serial
 }
 
-// listOutcomes returns consecutive outcomes from a sequence number.
-func (m *machine) listOutcomes(database pebble.Reader, id streamID, sequence uint64) (outcomes []outcome, err error) {
-	var previous, following *sequencerapi.IndexRange // around a sequence number that has no range
+// listOutcomes returns consecutive outcomes from a sequence number. See leader.unmappedRuns for unmappedRun.
+func (m *machine) listOutcomes(database pebble.Reader, id streamID, sequence uint64, unmappedRun sequenceInterval) (outcomes []outcome, err error) {
+	var following *sequencerapi.IndexRange // after a sequence number that has no range
 	isMapped := false
 	remaining := uint64(maxReplyHashes)
 	err = visitSequenceRanges(database, id, sequence, func(found *sequencerapi.IndexRange) bool {
@@ -69,7 +69,6 @@ func (m *machine) listOutcomes(database pebble.Reader, id streamID, sequence uin
 		}
 		offset := sequence - found.FirstSequence
 		if offset >= found.Count {
-			previous = found
 			return true
 		}
 		isMapped = true
@@ -87,7 +86,7 @@ func (m *machine) listOutcomes(database pebble.Reader, id streamID, sequence uin
 		return offset+next.Count == found.Count && remaining > 0 && len(outcomes) < maxReplySpans
 	})
 	if err == nil && !isMapped {
-		return m.listDeletedOutcomes(database, id, sequence, previous, following)
+		return m.listDeletedOutcomes(database, id, sequence, following, unmappedRun)
 	}
 	for i := 0; err == nil && i < len(outcomes); i++ {
 		outcomes[i].revoked, err = listRevokedSerials(database, outcomes[i].FirstSerial, outcomes[i].FirstSerial+mtc.Serial(outcomes[i].Count))
@@ -96,38 +95,47 @@ func (m *machine) listOutcomes(database pebble.Reader, id streamID, sequence uin
 }
 
 // listDeletedOutcomes reports the used sequence numbers from start to following as abandoned, without serial numbers. Their ranges
-// were deleted, or skipped by a restore, after their certificates had expired, so only a shard with an old state asks for them.
-func (m *machine) listDeletedOutcomes(database pebble.Reader, id streamID, start uint64, previous, following *sequencerapi.IndexRange) ([]outcome, error) {
+// were deleted or lost, so only a shard with an old state asks for them. While restored entries are unclaimed, only a run tells
+// whether a sequence number has one of them, so the outcome is limited to unmappedRun.
+func (m *machine) listDeletedOutcomes(database pebble.Reader, id streamID, start uint64, following *sequencerapi.IndexRange, unmappedRun sequenceInterval) ([]outcome, error) {
 	mark, err := readRecord[stream](database, makeStreamKey(id))
 	if err != nil || mark.NextSequence <= start {
 		return nil, err
 	}
-	if isClaimable, err := m.isGapClaimable(database, previous, following); err != nil || isClaimable {
-		return nil, err
-	}
-	count := min(mark.NextSequence-start, maxReplyHashes)
+	end := min(mark.NextSequence, start+maxReplyHashes)
 	if following != nil {
-		count = min(count, following.FirstSequence-start)
+		end = min(end, following.FirstSequence)
 	}
-	return []outcome{{IndexRange: sequencerapi.IndexRange{FirstSequence: start, Count: count}, abandoned: true}}, nil
+	if m.UnclaimedCount > 0 {
+		if start < unmappedRun.start || start >= unmappedRun.end {
+			return nil, nil
+		}
+		end = min(end, unmappedRun.end)
+	}
+	return []outcome{{IndexRange: sequencerapi.IndexRange{FirstSequence: start, Count: end - start}, abandoned: true}}, nil
 }
 
-// isGapClaimable reports whether a sequence number between two ranges, of which either may be nil, may yet claim a restored entry.
-func (m *machine) isGapClaimable(database pebble.Reader, previous, following *sequencerapi.IndexRange) (isClaimable bool, err error) {
-	if m.UnclaimedCount == 0 || following == nil {
-		return m.UnclaimedCount > 0, nil
-	}
-	logNumber := following.FirstSerial.LogNumber()
-	if size := m.Logs[logNumber-1].ExpiredSize; size == 0 || previous != nil && previous.FirstSerial >= mtc.NewSerial(logNumber, size) {
-		return true, nil
-	}
-	err = visitKeys(database, []byte{prefixUnclaimed}, []byte{prefixUnclaimed + 1}, func(iterator *pebble.Iterator) error {
-		for valid := iterator.First(); valid && !isClaimable; valid = iterator.Next() {
-			isClaimable = parseUnclaimedKey(iterator.Key()) < following.FirstSerial
-		}
+// sequenceInterval is the sequence numbers [start, end).
+type sequenceInterval struct{ start, end uint64 }
+
+// recordUnmappedRun adds run, which has been applied, to unmappedRuns if its first sequence number has no range.
+func (l *leader) recordUnmappedRun(id streamID, run sequenceInterval) error {
+	if !l.isActive() || l.machine.UnclaimedCount == 0 {
 		return nil
+	}
+	isMapped, err := isSequenceMapped(l.replica.State(), id, run.start)
+	if err == nil && !isMapped {
+		l.unmappedRuns[id] = run
+	}
+	return err
+}
+
+func isSequenceMapped(database pebble.Reader, id streamID, sequence uint64) (isMapped bool, err error) {
+	err = visitSequenceRanges(database, id, sequence, func(found *sequencerapi.IndexRange) bool {
+		isMapped = sequence-found.FirstSequence < found.Count
+		return false
 	})
-	return isClaimable, err
+	return isMapped, err
 }
 
 // listRevokedSerials returns the serial numbers in [start, end) that are revoked singly.

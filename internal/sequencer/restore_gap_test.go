@@ -3,6 +3,7 @@ package sequencer_test
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,10 +40,44 @@ func TestEntriesThatARestoreSkipsHaveAnOutcome(t *testing.T) {
 			rollBack()
 			waitForHalt(t, cluster, "")
 			testutil.Must(cluster.NewAdmin().RunRestore(t.Context(), &sequenceradmin.RestoreRequest{AcceptDataLoss: hasUnclaimedEntry}))
+			shard.Submit(shard.Orders[2:6])
 			reply := testutil.Must(sequencerapi.AwaitCertified.Call(shard.Sequencer, &sequencerapi.AwaitCertifiedRequest{FirstSequence: 2}, sequencertest.Timeout))
 			if len(reply.Spans) != 1 || reply.Spans[0].FirstSerial != 0 || !slices.Equal(reply.Spans[0].LeafHashes, make([]mtc.Hash, 2)) {
 				t.Errorf("the outcome is %+v, expected 2 failed entries", reply.Spans)
 			}
 		})
 	}
+}
+
+// The unsealed entries of an abandoned log are on no other node, and the next log's batch records move the high-water mark past them.
+func TestLostEntriesOfAnAbandonedLogHaveAnOutcome(t *testing.T) {
+	var isSealDelayed atomic.Bool
+	cluster, shard := startCluster(t, sequencertest.Options{Configure: delaySeals(&isSealDelayed)})
+	issueFirstCertificate(cluster, shard)
+	rollBack := snapshotReplicas(cluster, 1)
+	isSealDelayed.Store(true)
+	lost := shard.Finalize(2)
+	shard.Submit(lost)
+	testutil.RequireNoError(t, moveToNextLog(cluster, 1, true))
+	isSealDelayed.Store(false)
+	shard.Issue(1)
+	cluster.WaitForCheckpoint(2, 1, cluster.Readers...)
+	setIsolated(true, cluster.Readers...)
+	otherShard := cluster.NewShard(1)
+	unclaimed := otherShard.Issue(1)
+	rollBack()
+	setIsolated(false, cluster.Readers...)
+	waitForHalt(t, cluster, "holds log 2")
+	testutil.RequireNoError(t, moveToNextLog(cluster, 1, true))
+	restoreLog(t, cluster, "log 2")
+
+	for i, order := range lost {
+		shard.Submit(lost[i : i+1])
+		if shard.AwaitCertified(lost[i : i+1]); order.IsValid() {
+			t.Errorf("the lost order %d is valid", order.Sequence)
+		}
+	}
+	otherShard.Submit(unclaimed)
+	otherShard.AwaitCertified(unclaimed)
+	checkConsecutive(t, slices.Concat(unclaimed, shard.Issue(1)), mtc.NewSerial(2, 1))
 }
