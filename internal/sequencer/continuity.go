@@ -29,10 +29,11 @@ func (s *Sequencer) resetContinuity(isLossSuspected bool) {
 }
 
 // ApplyOverride implements raftgroup.OverrideObserver.
-func (a raftAdapter) ApplyOverride(*pebble.Batch) error {
+func (a raftAdapter) ApplyOverride(batch *pebble.Batch) error {
 	a.resetContinuity(true)
 	a.postChange()
-	return nil
+	a.machine.OverriddenSerial = a.machine.getEndSerial()
+	return a.machine.putState(batch)
 }
 
 // advanceContinuity makes a follower continuous once its leader has verified the history.

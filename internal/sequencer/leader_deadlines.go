@@ -117,10 +117,23 @@ func (l *leader) advanceDeadlineCheck() {
 	// The batch record is the usual evidence. A stalled round gets its own, for the next leader.
 	checked := mtc.NewSerial(l.log.Number, current.checkpoint.Size)
 	if l.machine.CheckedSerial < checked && l.loop.Monotonic()-current.startTime > quorumLossDelay {
-		l.startTask(&l.deadlineTask, "record the signature", func(finish func(error)) {
-			l.commit(&command{KeyScan: &keyScanResult{CheckedSerial: checked}}, finish)
-		})
+		l.commitCheckedSize(current.checkpoint.Size)
 	}
+}
+
+func (l *leader) commitCheckedSize(size uint64) {
+	l.startTask(&l.deadlineTask, "record the signature", func(finish func(error)) {
+		l.commit(&command{KeyScan: &keyScanResult{CheckedSerial: mtc.NewSerial(l.log.Number, size)}}, finish)
+	})
+}
+
+// getDeliverableSize is RestoreStep.CheckedSize for an override that causes no halt. It returns the size below which a
+// lost history may have delivered entries, whose batch records the readers have lost too.
+func (l *leader) getDeliverableSize() uint64 {
+	if end := l.machine.OverriddenSerial; end.LogNumber() == l.log.Number && l.history.hasIncompleteReader {
+		return min(end.Index(), l.check.largestSize)
+	}
+	return 0
 }
 
 // checkDeadlines revokes the entries in [start, end) that share a run with a deadline before signedBy.

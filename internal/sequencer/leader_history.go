@@ -33,6 +33,7 @@ type historyCheck struct {
 	readerAnswered      []bool
 	closedLogsCompared  []bool     // parallel to readerAnswered
 	readerLogCount      int        // the maximum of the readers' heads
+	hasIncompleteReader bool       // see Head.IsComplete
 	seals               []heldSeal // that are not compared yet
 	recordedSize        uint64     // of the largest that is a prefix of the log
 	isVerified          bool
@@ -200,6 +201,8 @@ func (l *leader) advanceHistoryCheck() {
 	case !hasEvidence || l.check.contradictionCount > 0 || len(history.seals) > 0:
 	case sealedSize > log.Seal.Size:
 		l.restoreSeal(sealedSize)
+	case !hasContinuousMajority && l.getDeliverableSize() > l.getCheckedSize():
+		l.commitCheckedSize(l.getDeliverableSize())
 	default:
 		history.isVerified, history.mayHaveLostCRLNumbers = true, !hasContinuousMajority
 		if l.unusedLogNumber <= l.log.Number {

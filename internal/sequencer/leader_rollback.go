@@ -117,6 +117,7 @@ func (l *leader) queryReader(index int, done func(error)) {
 				return
 			}
 			l.history.readerLogCount = max(l.history.readerLogCount, len(head.Logs))
+			l.history.hasIncompleteReader = l.history.hasIncompleteReader || !head.IsComplete
 			for _, tree := range head.SealedTrees {
 				l.history.addSeal(fmt.Sprint("reader ", index+1), tree)
 			}

@@ -136,7 +136,11 @@ func (m *machine) apply(batch *pebble.Batch, encoded []byte) (result any, err er
 	if result, err = m.dispatch(batch, decoded); err != nil {
 		return nil, err
 	}
-	return result, batch.Set(makeStateKey(), rpc.Encode(&m.state), nil)
+	return result, m.putState(batch)
+}
+
+func (m *machine) putState(batch *pebble.Batch) error {
+	return batch.Set(makeStateKey(), rpc.Encode(&m.state), nil)
 }
 
 func (m *machine) dispatch(batch *pebble.Batch, c *command) (result any, err error) {

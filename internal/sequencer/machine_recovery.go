@@ -88,6 +88,7 @@ func (m *machine) applyRestore(batch *pebble.Batch, step *sequencerapi.RestoreSt
 	}
 	if step.Resume && m.HaltReason != "" {
 		m.HaltReason, m.SkipDeadline, m.ClaimDeadline = "", 0, now+recoveryPeriodSeconds
+		m.OverriddenSerial = 0
 	}
 	log := m.getCurrentLog()
 	return &sequencerapi.Progress{

@@ -108,6 +108,8 @@ type state struct {
 	// Every entry of its log below CheckedSerial was signed before its deadline, or is revoked.
 	CheckedSerial     mtc.Serial
 	HasDeferredEvents bool
+	// OverriddenSerial follows the entries that the log had at the last override. It is 0 after a restore, which sets CheckedSerial instead.
+	OverriddenSerial mtc.Serial
 }
 
 // logState holds the sizes of one log: ExpiredSize <= CertifiedSize <= Seal.Size <= Size, except
