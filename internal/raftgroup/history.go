@@ -70,6 +70,18 @@ func (r *Replica) IsTermForgotten(term uint64) bool {
 	return index >= 0 && starts[index].Previous.Term >= term+historyTermGap
 }
 
+// FindHistoryEnd returns the last applied entry of the history id, or index 0 if that history is current or forgotten.
+func (r *Replica) FindHistoryEnd(id uint64) (term, index uint64) {
+	if r.session != nil && !r.IsTermForgotten(id) {
+		for _, start := range r.session.applied.Lineage {
+			if start.Term > id {
+				return start.Previous.Term, start.Previous.Index
+			}
+		}
+	}
+	return 0, 0
+}
+
 // extendLineage returns the lineage of a log whose entries after previous are replaced by one of term.
 func extendLineage(starts lineage, previous position, term uint64) lineage {
 	for len(starts) > 0 && starts[len(starts)-1].Previous.Index >= previous.Index {

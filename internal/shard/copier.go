@@ -157,6 +157,17 @@ func (c *copier) finish(err error) {
 	})
 }
 
+// recordCheckedEnd commits metadata.CheckedEnd if the current history is unchecked, and the sequencer may hold an unrecorded batch.
+func (c *copier) recordCheckedEnd() {
+	own := &c.state.metadata
+	var end sequencerapi.CopyPosition
+	end.Term, end.Index = c.replica.FindHistoryEnd(own.CheckedHistoryID)
+	if !c.isBusy && end.Index != 0 && end != own.CheckedEnd && len(c.state.pendingCopies) > 0 {
+		c.isBusy = true
+		c.proposeProgress(&copyProgress{CheckedHistoryID: own.CheckedHistoryID, Position: own.CopyPosition, CheckedEnd: end})
+	}
+}
+
 // completeHistoryCheck fetches the records that a rollback has lost, if any, and then commits that the history
 // is checked. stored is the position of the sequencer's copy.
 func (c *copier) completeHistoryCheck(historyID uint64, stored sequencerapi.CopyPosition) {

@@ -47,7 +47,9 @@ func (s *Shard) describeLoss(logged *sequencerapi.ShardPosition) string {
 
 // lacksCopy reports whether the sequencer's copy at position may have changes that the state lacks.
 func (s *Shard) lacksCopy(position sequencerapi.CopyPosition) bool {
-	return s.replica.LacksEntry(position.Term, position.Index) || position.IsAfter(s.state.metadata.CopyPosition) && s.replica.IsTermForgotten(position.Term)
+	entry := sequencerapi.CopyPosition{Term: position.Term, Index: position.Index}
+	return s.replica.LacksEntry(position.Term, position.Index) ||
+		position.IsAfter(s.state.metadata.CopyPosition) && entry.IsAfter(s.state.metadata.CheckedEnd) && s.replica.IsTermForgotten(position.Term)
 }
 
 // isEmpty reports whether the shard has never stored a key claim or an order.

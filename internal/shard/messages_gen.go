@@ -197,8 +197,8 @@ func (z *certifiedCommand) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *copyProgress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.CheckedHistoryID)
 	o, err = z.Position.MarshalMsg(o)
 	if err != nil {
@@ -208,6 +208,11 @@ func (z *copyProgress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
 	for za0001 := range z.Keys {
 		o = msgp.AppendBytes(o, z.Keys[za0001])
+	}
+	o, err = z.CheckedEnd.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "CheckedEnd")
+		return
 	}
 	return
 }
@@ -258,6 +263,14 @@ func (z *copyProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.CheckedEnd.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CheckedEnd")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -276,6 +289,7 @@ func (z *copyProgress) Msgsize() (s int) {
 	for za0001 := range z.Keys {
 		s += msgp.BytesPrefixSize + len(z.Keys[za0001])
 	}
+	s += z.CheckedEnd.Msgsize()
 	return
 }
 
@@ -472,8 +486,8 @@ func (z *indexRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint8(o, z.Version)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Streams)))
 	for za0001 := range z.Streams {
@@ -504,6 +518,11 @@ func (z *metadata) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint16(o, z.Diversions[za0002].WorkingShards[za0003])
 		}
 		o = msgp.AppendInt64(o, z.Diversions[za0002].Time)
+	}
+	o, err = z.CheckedEnd.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "CheckedEnd")
+		return
 	}
 	return
 }
@@ -704,6 +723,14 @@ func (z *metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.CheckedEnd.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CheckedEnd")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -722,6 +749,7 @@ func (z *metadata) Msgsize() (s int) {
 	for za0002 := range z.Diversions {
 		s += 1 + msgp.ArrayHeaderSize + (len(z.Diversions[za0002].WorkingShards) * (msgp.Uint16Size)) + msgp.Int64Size
 	}
+	s += z.CheckedEnd.Msgsize()
 	return
 }
 

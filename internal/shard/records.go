@@ -36,6 +36,8 @@ type metadata struct {
 	CopyPosition sequencerapi.CopyPosition
 	// Diversions is in the order of their last use.
 	Diversions []diversion
+	// CheckedEnd is the last entry of a checked history, which the lineage may forget before the next check. Its Epoch is 0.
+	CheckedEnd sequencerapi.CopyPosition
 }
 
 // diversion is a value of Order.WorkingShards, and the Unix time of the last order that had it.
@@ -103,6 +105,7 @@ type copyProgress struct {
 	CheckedHistoryID uint64
 	Position         sequencerapi.CopyPosition
 	Keys             [][]byte
+	CheckedEnd       sequencerapi.CopyPosition
 }
 
 // expireCommand deletes the records that are past their retention.

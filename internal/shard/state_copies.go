@@ -51,6 +51,7 @@ func (s *state) recordCopyProgress(batch *pebble.Batch, progress *copyProgress) 
 		}
 	}
 	s.metadata.CheckedHistoryID, s.metadata.CopyPosition = progress.CheckedHistoryID, progress.Position
+	s.metadata.CheckedEnd = progress.CheckedEnd
 	return s.putMetadata(batch)
 }
 

@@ -71,22 +71,53 @@ func TestShardWithOnlyOldDisksKeepsADeactivation(t *testing.T) {
 	s.finish()
 }
 
-// The lineage holds 32 histories.
+// restartShardRepeatedly starts more than the 32 histories that the lineage holds.
+func (s scenario) restartShardRepeatedly() {
+	for range 40 {
+		restartWithDisks(s.shard.nodes, func(n *node) *simenv.Disk { return n.Disk })
+		s.run(2 * time.Second)
+	}
+}
+
+func TestManyRestartsAfterAnUnrecordedCopyReportOnlyALoss(t *testing.T) {
+	for name, isRolledBack := range map[string]bool{"intact disks": false, "old disks": true} {
+		t.Run(name, func(t *testing.T) {
+			s := startScenario(t)
+			account := s.registerAccount(1)
+			for _, n := range s.shard.nodes { // The sequencer stores the next batch, but its reply is lost.
+				for _, name := range s.sequencers.listNames() {
+					s.Block(name, n.Name)
+				}
+			}
+			s.registerAccount(2)
+			if rollBack := s.backUpGroup(s.shard); isRolledBack {
+				s.Heal()
+				s.deactivateAccount(account, func() {})
+				s.waitUntil("the account is deactivated", s.isIdle)
+				rollBack()
+			}
+			s.blockShardFromSequencer()
+			s.restartShardRepeatedly()
+			if s.Heal(); isRolledBack {
+				s.acceptShardLoss()
+				callUntilAnswered(s.client, shardapi.GetAccount, &shardapi.AccountRequest{ID: account.ID}, s.checkDeactivated)
+			} else {
+				s.getAccount(account.ID)
+			}
+			s.finish()
+		})
+	}
+}
+
 func TestManyRestartsNeitherHideNorSuggestALostDeactivation(t *testing.T) {
 	s := startScenario(t)
-	restartRepeatedly := func() {
-		for range 40 {
-			restartWithDisks(s.shard.nodes, func(n *node) *simenv.Disk { return n.Disk })
-			s.run(2 * time.Second)
-		}
-	}
 	account := s.registerAccount(1)
-	restartRepeatedly()
+	s.restartShardRepeatedly()
 	rollBack := s.backUpGroup(s.shard)
 	s.deactivateAccount(account, func() {})
 	s.waitUntil("the account is deactivated", s.isIdle)
 	rollBack()
-	restartRepeatedly()
+	s.restartShardRepeatedly()
 	s.acceptShardLoss()
 	callUntilAnswered(s.client, shardapi.GetAccount, &shardapi.AccountRequest{ID: account.ID}, s.checkDeactivated)
 	s.finish()
