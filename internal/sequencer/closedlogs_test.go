@@ -1,9 +1,12 @@
 package sequencer_test
 
 import (
+	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 
+	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer"
 	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
@@ -127,4 +130,54 @@ func TestBackupWithALostMoveIsComparedAfterALaterMove(t *testing.T) {
 	eraseDisks(cluster.Readers...)
 	cluster.CheckCertificates(shard.Orders...)
 	waitForCRLEntry(t, cluster, shard.Orders[0])
+}
+
+// restoreLostAbandonment restores a backup in which a halt has ended with a move to log 2 that no other node has seen.
+// The cluster ended that halt with restore-log instead, and then revoked a certificate.
+func restoreLostAbandonment(t *testing.T, acceptsDataLoss bool) (cluster *sequencertest.Cluster, revoked mtc.Serial) {
+	var isHeadBlocked atomic.Bool
+	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
+		listReaders := config.ListReaders
+		config.ListReaders = func() (readers []rpc.Caller) {
+			for _, reader := range listReaders() {
+				readers = append(readers, redirectingCaller{reader, readerapi.GetStoredHead.ID(), failWhile(&isHeadBlocked)})
+			}
+			return readers
+		}
+	}})
+	issueFirstCertificate(cluster, shard)
+	rollBack := snapshotReplicas(cluster, 1)
+	revoked = shard.Issue(1)[0].Serial
+	cluster.WaitForCheckpoint(1, 2, cluster.Readers...)
+	isHeadBlocked.Store(true) // The leader of log 2 stays unverified, so readers do not follow it.
+	rollBack()
+	waitForHalt(t, cluster, "size 2")
+	testutil.Must(cluster.NewAdmin().CloseLog(t.Context(), &sequenceradmin.NextLogRequest{LogNumber: 1, Abandon: true, AcceptDataLoss: acceptsDataLoss}))
+	restoreBackup := snapshotReplicas(cluster, 0)
+	rollBack()
+	isHeadBlocked.Store(false)
+	restoreLog(t, cluster, "size 2")
+	waitForStatus(cluster, revoked, revoke(t, cluster, sequencerapi.RevokeRequest{Serial: revoked, RequestID: 1}).NextEvent)
+	restoreBackup()
+	return cluster, revoked
+}
+
+func TestLostMoveAfterAHaltLosesNoRevocation(t *testing.T) {
+	cluster, revoked := restoreLostAbandonment(t, false)
+	waitForReopening(t, cluster)
+	restoreLog(t, cluster, reopeningReason)
+	if !revoke(t, cluster, sequencerapi.RevokeRequest{Serial: revoked, RequestID: 2}).AlreadyRevoked {
+		t.Error("the revocation was not restored")
+	}
+	checkConsecutive(t, cluster.NewShard(1).Issue(1), mtc.NewSerial(1, 2))
+}
+
+func TestKnownIssueLostMoveThatAcceptedDataLossLosesLaterRevocations(t *testing.T) {
+	cluster, revoked := restoreLostAbandonment(t, true)
+	leader := cluster.WaitForStatus("the check has ended", func(status sequencer.Status) bool { return status.Leader && (status.Ready || status.Halted) })
+	var err error
+	if !leader.Status().Halted && !revoke(t, cluster, sequencerapi.RevokeRequest{Serial: revoked, RequestID: 2}).AlreadyRevoked {
+		err = errors.New("the sequencer continues without a revocation that the readers hold")
+	}
+	testutil.ExpectFailure(t, err, "without a revocation")
 }

@@ -15,13 +15,18 @@ import (
 const comparedEventCount = 64
 
 // getFirstCheckedLog returns the first log that the history check compares. A certified entry shows that a leader has
-// verified the moves before it, and a log that was closed after a halt has been compared by the restore.
+// verified the moves before it.
 func (l *leader) getFirstCheckedLog() uint16 {
 	number, logs := l.log.Number, l.machine.Logs
 	for !l.history.isVerified && number > 1 && logs[number-1].CertifiedSize == 0 && logs[number-2].EventEnd != 0 {
 		number--
 	}
 	return number
+}
+
+// isClosedAfterHalt reports whether the history check compares a log only with what the readers have published.
+func (l *leader) isClosedAfterHalt(logNumber uint16) bool {
+	return logNumber < l.log.Number && l.machine.Logs[logNumber-1].IsClosedAfterHalt
 }
 
 // checkClosedTree is checkPrefix for a closed log.

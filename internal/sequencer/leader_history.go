@@ -102,6 +102,10 @@ func (l *leader) queryPendingCheckpoints(mirror Mirror, logNumber uint16, done f
 		}
 		l.queryPendingCheckpoints(mirror, logNumber+1, done)
 	}
+	if l.isClosedAfterHalt(logNumber) {
+		queryNextLog(nil)
+		return
+	}
 	mirrorclient.FetchPendingCheckpoint(l.loop, cmp.Or(mirror.MonitoringTransport, mirror.Transport), origin, l.signer.Verifier(),
 		func(pending *mtc.SignedCheckpoint, err error) {
 			switch {
@@ -292,7 +296,7 @@ func (l *leader) abandonUnverifiedLog(request *sequencerapi.NextLogRequest, done
 		closeLog(nil, nil)
 		return
 	}
-	request.SignedSize = max(l.check.largestSize, l.history.recordedSize)
+	request.SignedSize, request.MatchesReaders = max(l.check.largestSize, l.history.recordedSize), true
 	// After a halt, shards may skip the sequence numbers that the sequencer has lost.
 	l.propose(&command{HaltReason: "the operator is abandoning a log whose rollback is not ruled out"}, closeLog)
 }

@@ -274,7 +274,7 @@ func (l *leader) checkHeldSeals() {
 	seals := l.history.seals
 	l.history.seals = nil
 	for _, held := range seals {
-		if held.LogNumber == l.log.Number && held.Size <= l.check.largestSize ||
+		if l.isClosedAfterHalt(held.LogNumber) || held.LogNumber == l.log.Number && held.Size <= l.check.largestSize ||
 			held.LogNumber <= l.log.Number && held.Size <= l.machine.published[held.LogNumber-1].Size {
 			continue
 		}

@@ -41,7 +41,9 @@ func (m *machine) applyNextLog(request *sequencerapi.NextLogRequest, now int64) 
 			return nil, err
 		}
 		m.HaltReason, m.SkipDeadline, m.ClaimDeadline = "", now+recoveryPeriodSeconds, now+recoveryPeriodSeconds
-	} else {
+		m.getCurrentLog().IsClosedAfterHalt = true
+	}
+	if !m.getCurrentLog().IsClosedAfterHalt || request.MatchesReaders {
 		m.getCurrentLog().EventEnd = m.NextEvent
 	}
 	m.Logs = append(m.Logs, logState{Root: mtc.HashEmpty()})

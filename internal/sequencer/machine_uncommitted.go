@@ -86,7 +86,7 @@ func (m *machine) applyReopening(batch *pebble.Batch, request *reopening) (any, 
 	}
 	m.Logs, m.published, m.HaltReason = m.Logs[:number], slices.Clip(m.published[:number]), request.HaltReason
 	log := m.getCurrentLog()
-	log.CertifiedSize, log.AbandonedCount, log.EventEnd = log.CertifiedSize-log.AbandonedCount, 0, 0
+	log.CertifiedSize, log.AbandonedCount, log.EventEnd, log.IsClosedAfterHalt = log.CertifiedSize-log.AbandonedCount, 0, 0, false
 	if m.CheckedSerial.LogNumber() > number {
 		m.CheckedSerial = 0
 	}

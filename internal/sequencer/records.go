@@ -128,10 +128,12 @@ type logState struct {
 	UnmarkedEnd uint64
 	// Recorded holds the deadline of the last entries that were restored from seal records, which the CA may not have signed.
 	Recorded recordedInterval
-	// EventEnd follows the last event of a closed log. It is 0 if the log was closed after a halt, or by an earlier version.
+	// EventEnd follows the last event of a closed log. It is 0 if the log may differ from a reader's, or an earlier version closed it.
 	EventEnd sequencerapi.EventPosition
 	// RetainedCount is the number of entries before ExpiredSize whose revocations are not deleted.
 	RetainedCount uint64
+	// IsClosedAfterHalt means that pending checkpoints and seal records may contradict the log.
+	IsClosedAfterHalt bool
 }
 
 // getRevocationStart returns the index below which the revocations are deleted.

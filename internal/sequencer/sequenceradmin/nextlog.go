@@ -37,7 +37,7 @@ func (s *Service) CloseLog(ctx context.Context, request *NextLogRequest) (*admin
 	if err != nil {
 		return nil, err
 	}
-	closing.IsSalvaged = true
+	closing.IsSalvaged, closing.MatchesReaders = true, !request.AcceptDataLoss && len(r.foreignReaders) == 0
 	return forwardOperation(s, sequencerapi.MoveToNextLog, closing)
 }
 

@@ -2803,13 +2803,14 @@ func (z *LogHead) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NextLogRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint16(o, z.LogNumber)
 	o = msgp.AppendBool(o, z.Abandon)
 	o = msgp.AppendBool(o, z.IsNextLogUnused)
 	o = msgp.AppendBool(o, z.IsSalvaged)
 	o = msgp.AppendUint64(o, z.SignedSize)
+	o = msgp.AppendBool(o, z.MatchesReaders)
 	return
 }
 
@@ -2862,6 +2863,14 @@ func (z *NextLogRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MatchesReaders, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MatchesReaders")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2876,7 +2885,7 @@ func (z *NextLogRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NextLogRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + msgp.Uint16Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

@@ -48,6 +48,8 @@ type NextLogRequest struct {
 	IsSalvaged bool
 	// SignedSize is the largest size of the log that the CA is known to have signed or recorded. After a halt, it becomes the last seal.
 	SignedSize uint64
+	// MatchesReaders means that a halted sequencer has all that the readers hold of the log.
+	MatchesReaders bool
 }
 
 // Progress is the committed state of the current log.
