@@ -10,7 +10,10 @@ bundle that a binary search finds. Unexpired entries, and those beyond that posi
 
 **Rejected.** Skipping all expired entries: up to 35 days of them are still served, and may name the new domain.
 
-**Cost.** The optional member `previous_size` in `state.json`. The run that skips exits with 1. A source that retains more may be overtaken
-by one that skips, so the entries of a `gap` are not certain to be searched anywhere.
+**Mistake.** The first fix let a source that skips raise the shared `ReportedSize`. Another independent test (model-labelled) showed that one pruned
+mirror then hid a certificate that five sources served. Within a restarted audit, a finding is now dropped only if this process has searched its entry.
 
-**Test.** `TestAddedDomainSkipsOnlyAuditedEntriesThatAreExpiredAndPruned`.
+**Cost.** The optional member `previous_size` in `state.json`. The run that skips exits with 1. A source that reads the range of a restarted
+audit in a later run repeats its certificates.
+
+**Tests.** `TestAddedDomainSkipsOnlyAuditedEntriesThatAreExpiredAndPruned`, `TestPrunedSourceHidesNoCertificateThatAnotherServes`.

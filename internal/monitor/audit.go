@@ -109,7 +109,7 @@ func (f *follower) auditBundle(ctx context.Context, tree *logclient.Tree, bundle
 		return bundleResult{err: err}
 	}
 	f.monitor.mutex.Lock()
-	start = max(start, f.log.ReportedSize)
+	start = f.log.skipReported(max(start, bundleIndex*mtc.TileWidth))
 	f.monitor.mutex.Unlock()
 	for i, entry := range entries {
 		if index := bundleIndex*mtc.TileWidth + uint64(i); index >= start {
@@ -147,11 +147,12 @@ func (f *follower) recordProgress(auditedSize uint64, findings []finding) {
 	f.monitor.mutex.Lock()
 	defer f.monitor.mutex.Unlock()
 	for _, found := range findings {
-		if found.index >= f.log.ReportedSize {
+		if f.log.skipReported(found.index) == found.index {
 			f.reportEvent(found.event)
 		}
 	}
 	f.log.ReportedSize = max(f.log.ReportedSize, auditedSize)
+	f.log.searched[f.runStart] = max(f.log.searched[f.runStart], auditedSize)
 	f.state.AuditedSize, f.state.hasProgress = auditedSize, true
 	progress := &Progress{AuditedSize: min(auditedSize, f.checkpoint.Size), TreeSize: f.checkpoint.Size}
 	if f.log.Latest.SignedCheckpoint != nil {

@@ -292,3 +292,25 @@ func TestAddedDomainSkipsOnlyAuditedEntriesThatAreExpiredAndPruned(t *testing.T)
 	pruneBefore("005")
 	f.checkProblems("gap at ca", "withheld_tile at ca") // The entries from index 1000 were never audited.
 }
+
+func TestPrunedSourceHidesNoCertificateThatAnotherServes(t *testing.T) {
+	f := newFixture(t)
+	f.log.AllocateLandmark(time.Now().AddDate(0, 0, -60))
+	f.publishEverywhere(f.log)
+	f.checkProblems()
+	f.reader.SetFilter(func(path string, body []byte) []byte {
+		if path == "/tile/entries/000" {
+			return nil
+		}
+		return body
+	})
+	mirrorURLs := f.config.MirrorURLs
+	f.config.MirrorURLs, f.config.WatchedDomains = nil, []string{"host-7.example"}
+	f.checkProblems("gap at ca") // The pruned source finishes first.
+	f.config.MirrorURLs = mirrorURLs
+	for _, expected := range [][]mtc.Serial{{mtc.NewSerial(1, 7)}, nil} {
+		if serials := listSerials(f.checkProblems()[KindCertificate]); !slices.Equal(serials, expected) {
+			t.Errorf("the run reports %v, expected %v", serials, expected)
+		}
+	}
+}

@@ -19,6 +19,7 @@ type follower struct {
 	logNumber  uint16
 	client     *logclient.Client
 	startIndex uint64
+	runStart   uint64 // this process has audited the source from there to state.AuditedSize
 
 	// log and state are guarded by monitor.mutex. Only this follower changes state.
 	log   *logState
@@ -49,6 +50,7 @@ func (m *Monitor) newFollower(sourceName string, mirror *mtc.Verifier, logNumber
 	if f.startIndex > f.state.AuditedSize {
 		f.state.AuditedSize, f.log.SkippedSize = f.startIndex, f.startIndex
 	}
+	f.runStart, f.log.searched = f.state.AuditedSize, map[uint64]uint64{}
 	return f
 }
 
@@ -124,6 +126,7 @@ func (f *follower) checkLoss() error {
 	f.monitor.mutex.Lock()
 	defer f.monitor.mutex.Unlock()
 	f.state.AuditedSize = max(size, f.startIndex)
+	f.runStart = f.state.AuditedSize
 	return found
 }
 

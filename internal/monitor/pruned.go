@@ -30,6 +30,6 @@ func (f *follower) skipPrunedEntries(ctx context.Context) bool {
 	f.monitor.mutex.Lock()
 	defer f.monitor.mutex.Unlock()
 	f.reportEvent(Event{Kind: KindGap, Message: fmt.Sprintf("the expired entries [%d, %d) are pruned, so the restarted audit skips them", start, end)})
-	f.state.AuditedSize = end
+	f.state.AuditedSize, f.runStart = end, end
 	return true
 }

@@ -25,7 +25,7 @@ const (
 type state struct {
 	Version int                  `json:"version"`
 	Logs    map[uint16]*logState `json:"logs"`
-	// WatchedDomains is sorted. Every entry below a ReportedSize was compared with all of them.
+	// WatchedDomains is sorted. Every entry that skipReported passes was compared with all of them.
 	WatchedDomains []string `json:"watched_domains"`
 }
 
@@ -40,6 +40,8 @@ type logState struct {
 	SkippedSize uint64 `json:"skipped_size,omitzero"`
 
 	reportedGaps []mtc.Checkpoint // by this process
+	// searched maps the start of each run of entries that this process has audited at some source to its end.
+	searched map[uint64]uint64
 }
 
 // sourceState belongs to one source's copy of one log.
@@ -135,6 +137,22 @@ func (l *logState) restartAudit() {
 	for _, source := range l.Sources {
 		source.AuditedSize, source.PreviousSize = 0, max(source.PreviousSize, source.AuditedSize)
 	}
+}
+
+// skipReported returns index if its entry may be unreported, and otherwise the end of a run of reported entries. A restarted
+// audit may have skipped entries below ReportedSize, so within its range only what this process has searched counts.
+func (l *logState) skipReported(index uint64) uint64 {
+	for start, end := range l.searched {
+		if start <= index && index < end {
+			return end
+		}
+	}
+	for _, source := range l.Sources {
+		if index < source.PreviousSize {
+			return index
+		}
+	}
+	return max(index, l.ReportedSize)
 }
 
 // getSource returns the state of a log and of one source's copy, and creates what is missing.
