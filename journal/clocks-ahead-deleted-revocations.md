@@ -49,7 +49,7 @@ would then be an event on it alone. The leader therefore sends no limit [during 
 ranges and renewal windows against their limits, for longer: with an interval of 1 minute, for 12,240 landmarks.
 
 **Open.** Batch records keep the rule of 24 landmarks, because the fault test above must see them deleted, and with pruning they must not outlive
-their entries. Pruning itself follows the clocks, because a mirror has no landmarks.
+their entries. Pruning itself [follows the clocks](clocks-ahead-pruned-entries.md), because a mirror has no landmarks.
 
 **Tests.** `TestClocksThatAreAheadForADayDeleteNothing`, `TestClocksThatAreAheadDeleteNoRevocation`, `TestRestoreAfterClocksWereAheadKeepsRevocations`,
 `TestKeyScanCoversEntriesWhoseBatchRecordsHaveExpired`, `TestCRLRejectsCertificatesWhoseRevocationsAreDeleted`, `TestReplicasDeleteAlikeDuringAnUpgrade`,
