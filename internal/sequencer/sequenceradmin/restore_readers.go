@@ -91,15 +91,14 @@ func (r *restore) selectReader(ctx context.Context) error {
 		}
 	}
 	r.readers, r.foreignReaders, r.published, r.nextEvent = nil, nil, sequencerapi.LogHead{}, 0
-	var discarded *sequencerapi.Event
+	var selected readerState
 	for _, state := range states {
 		switch {
 		case state.differing != nil && state.differing.Position < confirmedEnd:
 			r.foreignReaders = append(r.foreignReaders, state.number)
-			err = errors.Join(err, r.deferRevocations(state))
 			continue
 		case state.nextEvent > r.nextEvent:
-			r.readers, r.nextEvent, discarded = slices.Insert(r.readers, 0, state.Caller), state.nextEvent, state.differing
+			r.readers, r.nextEvent, selected = slices.Insert(r.readers, 0, state.Caller), state.nextEvent, state
 		default:
 			r.readers = append(r.readers, state.Caller)
 		}
@@ -107,6 +106,12 @@ func (r *restore) selectReader(ctx context.Context) error {
 			r.published = state.published
 		}
 	}
+	for _, state := range states {
+		if state.number != selected.number {
+			err = errors.Join(err, r.deferRevocations(state, selected))
+		}
+	}
+	discarded := selected.differing
 	if err != nil || discarded == nil {
 		return err
 	}
@@ -129,28 +134,64 @@ func (r *restore) findDifferingEvent(reader rpc.Caller, end sequencerapi.EventPo
 	return nil, nil
 }
 
+// fetchEventList returns the first list of the events in [start, end).
+func fetchEventList(source rpc.Caller, start, end sequencerapi.EventPosition) (*sequencerapi.EventList, error) {
+	list, err := sequencerapi.FetchEvents.Call(source, &sequencerapi.EventsRequest{Start: start, End: end, AllowRollback: true}, callTimeout)
+	if err == nil && list.Next <= start {
+		return nil, fmt.Errorf("the list of events from position %#x is empty", start)
+	}
+	return list, err
+}
+
 func fetchEvents(source rpc.Caller, start, end sequencerapi.EventPosition) (events []sequencerapi.Event, err error) {
 	for start < end {
-		list, err := sequencerapi.FetchEvents.Call(source, &sequencerapi.EventsRequest{Start: start, End: end, AllowRollback: true}, callTimeout)
+		list, err := fetchEventList(source, start, end)
 		if err != nil {
 			return nil, err
-		} else if list.Next <= start {
-			return nil, fmt.Errorf("the list of events from position %#x is empty", start)
 		}
 		events, start = append(events, list.Events...), list.Next
 	}
 	return events, nil
 }
 
-// deferRevocations saves the revocations that only a reader of another history holds.
-func (r *restore) deferRevocations(state readerState) error {
-	events, err := fetchEvents(state, state.differing.Position, state.nextEvent)
-	certifiedEnd := mtc.NewSerial(r.progress.LogNumber, state.published.Size)
-	events = slices.DeleteFunc(events, func(event sequencerapi.Event) bool { return !event.IsDeferrable(certifiedEnd) })
-	for chunk := range slices.Chunk(events, sequencerapi.MaxRunEntries) {
-		err = errors.Join(err, r.commit(&sequencerapi.RestoreStep{DeferredEvents: chunk}))
+// deferRevocations saves the revocations of state that neither the sequencer nor selected holds. Events of state may be
+// missing from selected although none differs, if another history closed the log before their positions.
+func (r *restore) deferRevocations(state, selected readerState) error {
+	start, certifiedEnd := r.progress.NextEvent, mtc.NewSerial(r.progress.LogNumber, state.published.Size)
+	if state.differing != nil {
+		start = state.differing.Position
+	} else if start < state.nextEvent && selected.hasLastEventOf(state) {
+		return nil // This saves two calls for each list of events since the backup.
 	}
-	return err
+	for start < state.nextEvent {
+		list, err := fetchEventList(state, start, state.nextEvent)
+		if err != nil {
+			return fmt.Errorf("reading the events of reader %d, which may hold the only copy of a revocation; repeat the command, "+
+				"or start that reader with an empty data directory if its events are damaged: %w", state.number, err)
+		}
+		// After an error more events are deferred, and one that is in effect changes nothing.
+		restored, _ := fetchEvents(selected, start, min(list.Next, selected.nextEvent))
+		missing := slices.DeleteFunc(list.Events, func(event sequencerapi.Event) bool {
+			_, equalCount := sequencerapi.FindDifference([]sequencerapi.Event{event}, restored)
+			return equalCount > 0 || !event.IsDeferrable(certifiedEnd)
+		})
+		for chunk := range slices.Chunk(missing, sequencerapi.MaxRunEntries) {
+			if err := r.commit(&sequencerapi.RestoreStep{DeferredEvents: chunk}); err != nil {
+				return err
+			}
+		}
+		start = list.Next
+	}
+	return nil
+}
+
+// hasLastEventOf reports whether s holds the event at the last position of other, and therefore has its history.
+// It is false after an error, and for a closed log, whose last position has no event.
+func (s readerState) hasLastEventOf(other readerState) bool {
+	own, _ := fetchEvents(s, other.nextEvent-1, other.nextEvent)
+	others, _ := fetchEvents(other, other.nextEvent-1, other.nextEvent)
+	_, equalCount := sequencerapi.FindDifference(own, others)
+	return equalCount > 0
 }
 
 // checkForeignReaders keeps the halt, which such a reader would cause again.
