@@ -24,7 +24,7 @@ func (s *Service) CloseLog(ctx context.Context, request *NextLogRequest) (*admin
 	switch {
 	case err == nil && r.mirrorErrors != nil && !request.AcceptDataLoss:
 		err = fmt.Errorf("log %d is not closed: a silent mirror may hold further entries, which only --accept-data-loss gives up: %w", request.LogNumber, r.mirrorErrors)
-	case err == nil && r.checkPending(ctx) == nil:
+	case err == nil && !r.wasLogClosed && r.checkPending(ctx) == nil: // The pending entries of a closed log may be in the next one.
 		closing.SignedSize, err = r.findSignedSize()
 	case err == nil:
 		closing.SignedSize = r.mirror.Size
