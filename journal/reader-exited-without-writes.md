@@ -7,6 +7,6 @@
 **Fix.** After EROFS, EIO or a full disk, it reads its head and events without a write, answers the rollback check, and keeps trying to open its files. Answering from the head
 alone was rejected: the events may be ahead of it, and are evidence too. After EIO it still exits unless both are intact, so that a dead disk does not count as an empty one.
 
-**Cost.** Such a reader is not ready, and is no source for `restore-log`.
+**Cost.** Such a reader is not ready, and supplies no entries or batch records to `restore-log`.
 
 **Tests.** `TestReaderThatStartsWithoutWritesDoesNotStopIssuance`, `TestReaderThatStartsWithoutWritesShowsARollback`.

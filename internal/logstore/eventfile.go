@@ -72,20 +72,36 @@ func (s *Store) OpenEventFile(visit func(*sequencerapi.EventList)) (*EventFile, 
 	return opened, nil
 }
 
+// ReadOnlyEventFile is an event file that nothing writes to. It holds no descriptor between reads.
+type ReadOnlyEventFile struct {
+	store  *Store
+	frames []frame
+}
+
 // ReadEvents visits the lists that OpenEventFile would, and changes nothing.
-func (s *Store) ReadEvents(visit func(*sequencerapi.EventList)) error {
+func (s *Store) ReadEvents(visit func(*sequencerapi.EventList)) (*ReadOnlyEventFile, error) {
 	file, err := s.options.Tiles.FS.Open(s.formatPath(eventFileName))
 	if errors.Is(err, os.ErrNotExist) {
-		return nil
+		return &ReadOnlyEventFile{store: s}, nil
 	} else if err != nil {
-		return err
+		return nil, err
 	}
 	defer file.Close()
 	frames, err := scanFrames(file, 0)
-	if err = cmp.Or(visitLists(file, frames, visit), err); errors.Is(err, tilestore.ErrCorrupt) {
-		return nil
+	if err = cmp.Or(visitLists(file, frames, visit), err); err != nil && !errors.Is(err, tilestore.ErrCorrupt) {
+		return nil, err
 	}
-	return err
+	return &ReadOnlyEventFile{s, frames}, nil
+}
+
+// Read is EventFile.Read.
+func (f *ReadOnlyEventFile) Read(start, end sequencerapi.EventPosition) (*sequencerapi.EventList, error) {
+	file, err := f.store.options.Tiles.FS.Open(f.store.formatPath(eventFileName))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return listFile{file, f.frames}.readList(start, end)
 }
 
 func visitLists(file vfs.File, frames []frame, visit func(*sequencerapi.EventList)) error {
@@ -195,12 +211,16 @@ func copyLists(ctx context.Context, destination, source listFile, isExpired func
 func (f *EventFile) Read(start, end sequencerapi.EventPosition) (*sequencerapi.EventList, error) {
 	f.mutex.RLock() // keeps the file open
 	defer f.mutex.RUnlock()
-	frames := f.current.frames
+	return f.current.readList(start, end)
+}
+
+func (l listFile) readList(start, end sequencerapi.EventPosition) (*sequencerapi.EventList, error) {
+	frames := l.frames
 	position := sort.Search(len(frames), func(i int) bool { return frames[i].end > uint64(start) })
 	if position == len(frames) {
 		return nil, fmt.Errorf("event position %#x is beyond the stored events", start)
 	}
-	stored, err := readRecord[sequencerapi.EventList](f.current.file, frames[position])
+	stored, err := readRecord[sequencerapi.EventList](l.file, frames[position])
 	if err != nil {
 		return nil, err
 	}

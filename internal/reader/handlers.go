@@ -44,11 +44,7 @@ func (r *Reader) registerHandlers(mux *rpc.Mux) {
 		reply(&head, err)
 	})
 	sequencerapi.FetchEvents.Handle(mux, func(request *sequencerapi.EventsRequest, reply func(*sequencerapi.EventList, error)) {
-		if r.events.Load() == nil {
-			reply(nil, errCatchingUp)
-			return
-		}
-		enqueueRead(r.lookupJobs, reply, func() (*sequencerapi.EventList, error) { return r.events.Load().Read(request.Start, request.End) })
+		enqueueRead(r.lookupJobs, reply, func() (*sequencerapi.EventList, error) { return r.readStoredEvents(request.Start, request.End) })
 	})
 	r.seals.Serve(mux, r.config.Loop)
 	logstore.Serve(mux, r.config.Loop, r.Store)

@@ -54,6 +54,8 @@ type Reader struct {
 	isStorageOpen bool
 	store         atomic.Pointer[logstore.Store]
 	events        atomic.Pointer[logstore.EventFile]
+	// readOnlyEvents replaces events while that is nil. Only startStorage sets it.
+	readOnlyEvents *logstore.ReadOnlyEventFile
 
 	view            atomic.Pointer[view] // replaced by the follower only
 	readyView       atomic.Pointer[view] // the last one that was ready

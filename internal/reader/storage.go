@@ -32,7 +32,7 @@ func (r *Reader) startStorage() error {
 		return errors.Join(failure, err)
 	}
 	loaded := &view{head: sequencerapi.Head{Logs: head.Logs}}
-	if err := store.ReadEvents(func(list *sequencerapi.EventList) { r.addEvents(loaded, list) }); err != nil {
+	if r.readOnlyEvents, err = store.ReadEvents(func(list *sequencerapi.EventList) { r.addEvents(loaded, list) }); err != nil {
 		return errors.Join(failure, err)
 	}
 	// A disk whose reads fail too must not pass for one without evidence.
@@ -70,6 +70,13 @@ func (r *Reader) openStorage() error {
 	r.view.Store(loaded)
 	r.isStorageOpen = true
 	return nil
+}
+
+func (r *Reader) readStoredEvents(start, end sequencerapi.EventPosition) (*sequencerapi.EventList, error) {
+	if events := r.events.Load(); events != nil {
+		return events.Read(start, end)
+	}
+	return r.readOnlyEvents.Read(start, end)
 }
 
 func (r *Reader) closeStorage() error {

@@ -7,6 +7,8 @@ import (
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
+	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/mtc"
 )
 
 func restartWithoutWrites(reader *sequencertest.Node) {
@@ -42,5 +44,17 @@ func TestReaderThatStartsWithoutWritesShowsARollback(t *testing.T) {
 	restartWithoutWrites(cluster.Readers[0])
 	sequencertest.StartNodes(cluster.Readers[1])
 	rollBack()
-	waitForHalt(t, cluster, "landmarks or revocations")
+	restoreLog(t, cluster, "landmarks or revocations")
+	waitForCRLEntry(t, cluster, order)
+}
+
+func TestReaderThatStartsWithoutWritesIsComparedWithAClosedLog(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	order := shard.Issue(1)[0]
+	testutil.RequireNoError(t, moveToNextLog(cluster, 1, false))
+	waitForStatus(cluster, order.Serial, sequencerapi.GetFirstEvent(2))
+	sequencertest.StopNodes(cluster.Replicas...)
+	restartWithoutWrites(cluster.Readers[0])
+	sequencertest.StartNodes(cluster.Replicas...)
+	checkConsecutive(t, shard.Issue(1), mtc.NewSerial(2, 0))
 }
