@@ -169,6 +169,66 @@ func TestOverrideWithoutReadersRevokesNoDeliveredCertificate(t *testing.T) {
 	}
 }
 
+func TestLateClaimRevokesNoDeliveredCertificateWithAnEqualEntry(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	rollBack := backUp(slices.Concat(cluster.Replicas, cluster.Readers)...)
+	delivered := shard.Issue(1)[0]
+	shard.Finalize(1)[0].RunEntry = delivered.RunEntry
+	rollBack()
+	cluster.StepClock(10 * time.Hour)
+	waitForHalt(t, cluster, "size 1")
+	testutil.Must(cluster.NewAdmin().RunRestore(t.Context(), &sequenceradmin.RestoreRequest{AcceptDataLoss: true}))
+	shard.Issue(1)
+	if revoke(t, cluster, sequencerapi.RevokeRequest{Serial: delivered.Serial, RequestID: 1}).AlreadyRevoked {
+		t.Errorf("the restore has revoked %s", delivered.Serial.Describe())
+	}
+}
+
+func TestKnownIssueRestoreWithoutReadersDeliversALateEntry(t *testing.T) {
+	var isSealDelayed atomic.Bool
+	cluster, shard := startCluster(t, sequencertest.Options{Configure: delaySeals(&isSealDelayed)})
+	isSealDelayed.Store(true)
+	late := shard.Finalize(1)
+	shard.Submit(late)
+	rollBack := snapshotReplicas(cluster, 1)
+	cluster.StepClock(10 * time.Hour)
+	isSealDelayed.Store(false)
+	if shard.AwaitCertified(late); late[0].IsValid() {
+		t.Fatal("the late entry is valid before the restore")
+	}
+	shard.Issue(1)
+	sequencertest.StopNodes(cluster.Replicas...)
+	eraseDisks(cluster.Readers...)
+	rollBack()
+	waitForHalt(t, cluster, "size 2")
+	testutil.Must(cluster.NewAdmin().RunRestore(t.Context(), &sequenceradmin.RestoreRequest{AcceptDataLoss: true}))
+	var err error
+	if shard.AwaitCertified(late); late[0].IsValid() {
+		err = errors.New("the late entry is valid")
+	}
+	testutil.ExpectFailure(t, err, "is valid")
+}
+
+func TestKnownIssueLateEntryOfAnAbandonedLogIsNotRevoked(t *testing.T) {
+	var mutex sync.RWMutex
+	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) { config.Key = blockingKey{config.Key, &mutex} }})
+	issueFirstCertificate(cluster, shard)
+	func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		shard.Submit(shard.Finalize(1))
+		waitForSeal(cluster, 2)
+		cluster.StepClock(10 * time.Hour)
+		testutil.RequireNoError(t, moveToNextLog(cluster, 1, true))
+	}()
+	cluster.WaitForCheckpoint(1, 2, cluster.Readers...)
+	var err error
+	if !revoke(t, cluster, sequencerapi.RevokeRequest{Serial: mtc.NewSerial(1, 1), RequestID: 1}).AlreadyRevoked {
+		err = errors.New("the late entry is not revoked")
+	}
+	testutil.ExpectFailure(t, err, "not revoked")
+}
+
 func TestSerialIsLocatedForTheRetentionOfItsEvidence(t *testing.T) {
 	const retention = 739 * day
 	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) { config.EvidenceRetention = retention }})

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -203,16 +204,22 @@ func (l *leader) revokeLateEntries(revocations []sequencerapi.Revocation, done f
 // undecided order. The rollback has lost the time of its first signature, and perhaps its revocation.
 // A restored shard cannot tell that an order is undecided.
 func (m *machine) listLateClaims(database pebble.Reader, run *sequencerapi.Run) (late []sequencerapi.Revocation, err error) {
-	for i := 0; m.UnclaimedCount > 0 && !run.IsRestored && i < len(run.Entries); i++ {
-		entry := &run.Entries[i]
-		if entry.Deadline != 0 || run.FirstSequence+uint64(i) < run.DecidedSequence {
-			continue
-		}
-		serial, err := findUnclaimed(database, entry.LeafHash)
-		if err != nil {
+	if m.UnclaimedCount == 0 || run.IsRestored || !slices.ContainsFunc(run.Entries, func(entry sequencerapi.RunEntry) bool { return entry.Deadline == 0 }) {
+		return nil, nil
+	}
+	nextSerials := make(map[mtc.Hash]mtc.Serial) // Equal entries claim in the order of their sequence numbers.
+	for i, entry := range run.Entries {
+		sequence := run.FirstSequence + uint64(i)
+		isMapped, mapErr := isSequenceMapped(database, newStreamID(run.Shard, run.Epoch), sequence)
+		serial, err := findUnclaimed(database, entry.LeafHash, nextSerials[entry.LeafHash])
+		if err = errors.Join(mapErr, err); err != nil {
 			return nil, err
 		}
-		if serial != 0 {
+		if isMapped || serial == 0 {
+			continue
+		}
+		nextSerials[entry.LeafHash] = serial + 1
+		if entry.Deadline == 0 && sequence >= run.DecidedSequence {
 			late = appendSupersession(late, serial, entry.Entry)
 		}
 	}

@@ -157,15 +157,15 @@ func (m *machine) claimSkippedEntries(batch *pebble.Batch, run *sequencerapi.Run
 
 // takeUnclaimed removes and returns the first unclaimed entry with leafHash, or returns 0.
 func takeUnclaimed(batch *pebble.Batch, leafHash mtc.Hash) (mtc.Serial, error) {
-	serial, err := findUnclaimed(batch, leafHash)
+	serial, err := findUnclaimed(batch, leafHash, 0)
 	if serial == 0 {
 		return 0, err
 	}
 	return serial, batch.Delete(makeUnclaimedKey(leafHash, serial), nil)
 }
 
-func findUnclaimed(database pebble.Reader, leafHash mtc.Hash) (serial mtc.Serial, err error) {
-	err = visitKeys(database, makeUnclaimedKey(leafHash, 0), makeUnclaimedKey(leafHash, math.MaxUint64), func(iterator *pebble.Iterator) error {
+func findUnclaimed(database pebble.Reader, leafHash mtc.Hash, start mtc.Serial) (serial mtc.Serial, err error) {
+	err = visitKeys(database, makeUnclaimedKey(leafHash, start), makeUnclaimedKey(leafHash, math.MaxUint64), func(iterator *pebble.Iterator) error {
 		if iterator.First() {
 			serial = parseUnclaimedKey(iterator.Key())
 		}
