@@ -1,0 +1,8 @@
+# Open: a restore without the readers can deliver a late entry
+
+- **Found by** an independent test of restores (model-labelled).
+- **Symptom.** An entry was in progress in the backups, then signed late and revoked. After the loss of all disks but the mirrors', its order became valid.
+- **Cause.** The surviving disks are the same whether the first signature was in time or late: mirrors keep only their last checkpoint, and no revocations.
+- **Tried.** Revoking all such entries, which [revoked delivered certificates](restore-revoked-delivered-certificates.md). Failing their orders without a revocation would turn valid orders invalid, and
+  anyone could still build the landmark-relative certificate.
+- **Test.** `TestKnownIssueRestoreWithoutReadersDeliversALateEntry`.
