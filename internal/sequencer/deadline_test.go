@@ -178,7 +178,7 @@ func TestLateClaimRevokesNoDeliveredCertificateWithAnEqualEntry(t *testing.T) {
 	cluster.StepClock(10 * time.Hour)
 	waitForHalt(t, cluster, "size 1")
 	testutil.Must(cluster.NewAdmin().RunRestore(t.Context(), &sequenceradmin.RestoreRequest{AcceptDataLoss: true}))
-	shard.Issue(1)
+	shard.Submit(shard.Orders[1:])
 	if revoke(t, cluster, sequencerapi.RevokeRequest{Serial: delivered.Serial, RequestID: 1}).AlreadyRevoked {
 		t.Errorf("the restore has revoked %s", delivered.Serial.Describe())
 	}

@@ -131,8 +131,19 @@ func (l *leader) handleSubmit(run *sequencerapi.Run, encoded []byte, reply func(
 		reply(nil, markUnavailable(err))
 		return
 	}
-	l.proposedEntryCount += entryCount
 	id, interval := newStreamID(run.Shard, run.Epoch), sequenceInterval{run.FirstSequence, run.FirstSequence + entryCount}
+	if len(late) > 0 { // The entries before run claim first.
+		mark, err := readRecord[stream](l.replica.State(), makeStreamKey(id))
+		if err != nil {
+			reply(nil, markUnavailable(err))
+			return
+		}
+		if run.FirstSequence > mark.NextSequence && !l.machine.maySkipSequences(mark, l.loop.Now().Unix()) {
+			reply(&sequencerapi.SubmitReply{NextSequence: mark.NextSequence}, nil)
+			return
+		}
+	}
+	l.proposedEntryCount += entryCount
 	finish := func(result any, err error) {
 		l.proposedEntryCount -= entryCount
 		if err == nil {

@@ -29,7 +29,7 @@ func (m *machine) applyRun(batch *pebble.Batch, run *sequencerapi.Run, now int64
 	}
 	added := sequencerapi.IndexRange{Shard: run.Shard, Epoch: run.Epoch, FirstSequence: mark.NextSequence}
 	if run.FirstSequence > mark.NextSequence {
-		if m.SkipDeadline == 0 || now >= m.SkipDeadline || mark.LogNumber == m.getLogNumber() {
+		if !m.maySkipSequences(mark, now) {
 			return &sequencerapi.SubmitReply{NextSequence: mark.NextSequence}, nil
 		}
 		if err := m.abandonSequences(batch, added, run.FirstSequence); err != nil {
@@ -47,6 +47,11 @@ func (m *machine) applyRun(batch *pebble.Batch, run *sequencerapi.Run, now int64
 		err = m.appendRun(batch, added, entries, now)
 	}
 	return &sequencerapi.SubmitReply{NextSequence: nextSequence}, err
+}
+
+// maySkipSequences reports whether a run may start beyond mark.
+func (m *machine) maySkipSequences(mark *stream, now int64) bool {
+	return m.SkipDeadline != 0 && now < m.SkipDeadline && mark.LogNumber != m.getLogNumber()
 }
 
 // appendRun logs entries, whose shard and first sequence number are in origin.
