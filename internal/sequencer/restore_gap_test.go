@@ -69,7 +69,7 @@ func TestLostEntriesOfAnAbandonedLogHaveAnOutcome(t *testing.T) {
 	setIsolated(false, cluster.Readers...)
 	waitForHalt(t, cluster, "holds log 2")
 	testutil.RequireNoError(t, moveToNextLog(cluster, 1, true))
-	restoreLog(t, cluster, "log 2")
+	restoreLog(t, cluster, "size")
 
 	for i, order := range lost {
 		shard.Submit(lost[i : i+1])
