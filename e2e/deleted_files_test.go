@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/testcluster"
 	"heliotrope.example/mtca/internal/testutil"
 )
@@ -40,5 +41,29 @@ func TestRunningNodesReplaceDeletedFiles(t *testing.T) {
 	cluster.StopNodes("reader-1", "mirror-1")
 	for _, name := range []string{"reader-1", "mirror-1"} {
 		requireStorageCheck(t, cluster, name, true, "entries [0, 6)")
+	}
+}
+
+func TestRunningReplicasReplaceDeletedDirectories(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, "--shards", "1")
+	subscriber := cluster.NewSubscriber(t)
+	obtainCertificate(t, subscriber, "first.test")
+	for _, name := range []string{cluster.ListNames(config.RoleShard)[0], cluster.ListNames(config.RoleSequencer)[0]} {
+		directory := cluster.GetNode(name).DataDirectory
+		logDirectory := filepath.Dir(listFilesWithSuffix(t, directory, "/0000000000000001.log")[0])
+		testutil.RequireNoError(t, os.Rename(directory, filepath.Join(cluster.Directory, "deleted-"+name)))
+		obtainCertificate(t, subscriber, name+".test")
+		for _, path := range []string{logDirectory, filepath.Join(directory, "owner.json")} {
+			testutil.WaitUntil(t, testcluster.Timeout, func() error {
+				_, err := os.Stat(path)
+				return err
+			})
+		}
+		cluster.WaitUntilReady()
+		cluster.StopNodes(name)
+		requireStorageCheck(t, cluster, name, true, "")
+		cluster.StartNodes(name)
+		cluster.WaitUntilReady()
 	}
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/json/v2"
@@ -12,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,6 +21,7 @@ import (
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/exclusive"
+	"heliotrope.example/mtca/internal/timeutil"
 )
 
 const (
@@ -52,6 +55,21 @@ func (o owner) String() string { return fmt.Sprintf("%s %q of key %s", o.Role, o
 func (o owner) marshalStamp() ([]byte, error) {
 	stamp, err := json.Marshal(o)
 	return append(stamp, '\n'), err
+}
+
+// watchOwner calls restoreOwner every second, and a last time in stop.
+func (n *node) watchOwner() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	group.Go(func() {
+		for isRunning := true; isRunning; n.restoreOwner() {
+			isRunning = timeutil.Sleep(ctx, time.Second) == nil
+		}
+	})
+	return func() {
+		cancel()
+		group.Wait()
+	}
 }
 
 // restoreOwner replaces a stamp that was deleted while the node runs. The role writes its own files again, and the

@@ -92,6 +92,7 @@ func Serve(ctx context.Context, configPath string) error {
 		return err
 	}
 	defer lock.Close()
+	defer n.watchOwner()()
 
 	// The collector counts this untouched, pointer-free block as live, which adds its size to the heap goal at no
 	// cost in resident memory. Without it a node with a small live heap collects many times per second.

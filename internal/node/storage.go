@@ -17,7 +17,6 @@ import (
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/internal/tilestore/maintenance"
 	"heliotrope.example/mtca/internal/tilestore/s3archive"
-	"heliotrope.example/mtca/internal/timeutil"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -106,7 +105,7 @@ func (n *node) getPruningLimit(caID mtc.TrustAnchorID, logNumber uint16) *uint64
 	return new(n.currentConfig.Load().GetPruningLimit(caID, logNumber))
 }
 
-// startMaintenance looks after the tile stores that listLogs returns, and the directory's stamp, until the node stops.
+// startMaintenance looks after the tile stores that listLogs returns, until the node stops.
 // listLogs is called on other goroutines, concurrently.
 func (n *node) startMaintenance(listLogs func() []maintenance.Log) {
 	storage := n.config.Storage
@@ -118,11 +117,6 @@ func (n *node) startMaintenance(listLogs func() []maintenance.Log) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	group.Go(func() { maintainer.Run(ctx, n.loop, listLogs) })
-	group.Go(func() {
-		for isRunning := true; isRunning; n.restoreOwner() {
-			isRunning = timeutil.Sleep(ctx, time.Second) == nil
-		}
-	})
 	n.stopMaintenance = func() {
 		cancel()
 		group.Wait()

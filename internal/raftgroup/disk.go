@@ -30,6 +30,8 @@ type disk struct {
 	writer *logWriter
 	// damagedStatePath is set by openLogOnly.
 	damagedStatePath string
+	// selectedStatePath is the database that the marker names.
+	selectedStatePath string
 
 	mutex          sync.Mutex
 	stores         []*stateStore // all that are open
@@ -57,6 +59,7 @@ func (d *disk) open() (*diskContents, error) {
 	if err != nil {
 		return nil, err
 	}
+	d.selectedStatePath = state.path
 	applied, err := state.readFlushedRecord()
 	if err != nil {
 		return nil, err
@@ -240,6 +243,7 @@ func (d *disk) selectState(state *stateStore) (err error) {
 			err = fmt.Errorf("%w: %v", ErrStorage, value)
 		}
 	}()
+	d.selectedStatePath = state.path
 	return d.marker.Move(fmt.Sprintf(stateMarkerFormat, formatVersion, state.generation))
 }
 
@@ -253,6 +257,11 @@ func (d *disk) removeState(state *stateStore) error {
 // write makes requests durable with one fsync of the log.
 func (d *disk) write(requests []writeRequest) ([]logChange, error) {
 	w := d.writer
+	if w.size >= w.segmentBytes { // startSegment needs the directory.
+		if err := d.restoreDeletedLog(); err != nil {
+			return nil, err
+		}
+	}
 	if w.size >= w.segmentBytes {
 		if err := w.startSegment(w.last, false); err != nil {
 			return nil, err
@@ -274,7 +283,11 @@ func (d *disk) write(requests []writeRequest) ([]logChange, error) {
 			w.addEntry(entry)
 		}
 	}
-	return w.takeChanges(), w.sync()
+	err := w.sync()
+	if err == nil {
+		err = d.restoreDeletedLog()
+	}
+	return w.takeChanges(), err
 }
 
 func (d *disk) close() (err error) {

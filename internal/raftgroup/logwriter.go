@@ -121,7 +121,7 @@ func (w *logWriter) removeSegments(segments []*segment) error {
 		w.mutex.Lock()
 		delete(w.readFiles, s.number)
 		w.mutex.Unlock()
-		if err := errors.Join(s.file.Close(), w.fs.Remove(w.getSegmentPath(s.number))); err != nil {
+		if err := errors.Join(s.file.Close(), w.fs.RemoveAll(w.getSegmentPath(s.number))); err != nil {
 			return err
 		}
 	}

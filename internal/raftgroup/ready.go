@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"errors"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -59,6 +60,8 @@ type writeQueue struct {
 	inProgress []writeRequest // not yet in the log store
 	busy       bool
 	startTime  time.Duration
+	// isStateDeleted means that inProgress never completes.
+	isStateDeleted bool
 }
 
 // admitAppend drops appends while the disk is stalled. Raft's flow control does not count the empty
@@ -114,10 +117,19 @@ func (s *session) startWrite() {
 	}
 	*queue = writeQueue{inProgress: requests, busy: true, startTime: s.config.Loop.Monotonic()}
 	var changes []logChange
+	var isStateDeleted bool
 	s.runWork(func() (err error) {
 		changes, err = s.disk.write(requests)
+		if isStateDeleted = errors.Is(err, errStateDeleted); isStateDeleted {
+			return nil
+		}
 		return err
 	}, func() {
+		if queue.isStateDeleted = isStateDeleted; isStateDeleted {
+			s.config.Logger.Error("acknowledging no more writes", "error", errStateDeleted)
+			s.reopenAfterDeletion()
+			return
+		}
 		duration := s.config.Loop.Monotonic() - queue.startTime
 		s.replica.metrics.writeSeconds.Observe(duration.Seconds())
 		s.measurements.writeCount++
