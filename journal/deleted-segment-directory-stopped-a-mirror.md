@@ -6,6 +6,4 @@
 
 **Fix.** Like readers and sequencer replicas, it does so whenever its recovery finds a path missing. It costs nothing.
 
-**Limit.** If only `segments` is deleted, each segment is repaired when a read or the scrub misses it, as after a restart.
-
 **Test.** `TestMirrorRecoversFromTheDeletionOfItsSegmentDirectory`.

@@ -21,3 +21,18 @@ func TestDamagedTileStoreKeepsOnlySegmentsThatAreNotCopied(t *testing.T) {
 		t.Errorf("the damaged store has the segments %q, expected only segment 1", names)
 	}
 }
+
+func TestRepeatedDamageKeepsOneCopyOfEachSegment(t *testing.T) {
+	fs := vfs.NewMem()
+	directory := GetTileDirectory(fs, "/logs", 1)
+	for _, batchCount := range []int{768, 256, 512} {
+		store, log := openStore(t, fs)
+		extendLog(t, log, "entry", batchCount)
+		testutil.RequireNoError(t, errors.Join(store.Sync(), vfs.Copy(fs, directory+"/roots", directory+"/manifest")))
+	}
+	for suffix, expectedCount := range map[string]int{"": 2, ".damaged": 0, ".damaged.1": 1} {
+		if names, err := fs.List(directory + suffix + "/segments"); err != nil || len(names) != expectedCount {
+			t.Errorf("tiles%s has the segments %q (error %v), expected %d", suffix, names, err, expectedCount)
+		}
+	}
+}

@@ -138,17 +138,12 @@ func (s *Store) Truncate(number uint16, size uint64) error {
 // fills from its peers. The damaged files stay on disk, in case no peer has the log.
 func (s *Store) openTiles(number uint16) (*tilestore.Store, error) {
 	options := s.options.getTileOptions(number)
-	directory := options.Directory
 	tiles, err := tilestore.Open(options)
 	if !errors.Is(err, tilestore.ErrCorrupt) {
 		return tiles, err
 	}
-	damagedDirectory := options.ReplacedDirectory
-	s.options.Logger.Error("replacing a corrupt tile store by an empty one", "moved_to", damagedDirectory, "error", err)
-	if err := options.FS.RemoveAll(damagedDirectory); err != nil {
-		return nil, err
-	}
-	if err := options.FS.Rename(directory, damagedDirectory); err != nil {
+	s.options.Logger.Error("replacing a corrupt tile store by an empty one", "moved_to", options.ReplacedDirectory, "error", err)
+	if err := tilestore.Discard(options); err != nil {
 		return nil, err
 	}
 	return tilestore.Open(options)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/mirror"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore/storetest"
@@ -61,6 +62,32 @@ func TestMirrorCosignsNothingAfterALostBundleUntilItsRepair(t *testing.T) {
 	testutil.RequireNoError(t, store.RepairBundle(0, bundle))
 	m.WaitForResult(400)
 	requireCosignedDurable(t, cluster, m)
+}
+
+func TestMirrorCosignsNothingWithoutItsSegmentsUntilTheirRepair(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		cluster := startCluster(t, 800, 1)
+		cluster.Certify(600)
+		m := cluster.Mirrors[0]
+		fs, store := m.Process().FS, m.Server.GetStore(cluster.Log.Origin)
+		bundles := [][]byte{testutil.Must(store.ReadBundle(0)), testutil.Must(store.ReadBundle(1))}
+		testutil.RequireNoError(t, fs.RemoveAll(mirror.GetStoreDirectory(fs, "/", cluster.Log.Origin)+"/segments"))
+		if isRestarted {
+			testutil.RequireNoError(t, durablefile.SyncDirectory(fs, mirror.GetStoreDirectory(fs, "/", cluster.Log.Origin)))
+			m.Restart(m.Disk)
+		}
+		cluster.Seal(700)
+		cluster.Run(time.Minute)
+		if status := m.GetStatus(); status.CosignedSize != 600 || !strings.Contains(status.Reason, "damaged segments") {
+			t.Errorf("isRestarted %v: status is %+v, expected the cosigned size 600 and damaged segments", isRestarted, status)
+		}
+		store = m.Server.GetStore(cluster.Log.Origin)
+		for _, number := range store.CorruptSegments() {
+			testutil.RequireNoError(t, store.RepairSegment(number, func(tileIndex uint64) ([]byte, error) { return bundles[tileIndex], nil }))
+		}
+		m.WaitForResult(700)
+		requireCosignedDurable(t, cluster, m)
+	}
 }
 
 func TestMirrorRecoversFromTheDeletionOfItsSegmentDirectory(t *testing.T) {

@@ -145,13 +145,9 @@ func (l *mirroredLog) newStorage(store *tilestore.Store) *storage {
 //
 // Recovery: if a crash undoes the rename, the same damage is found again.
 func (l *mirroredLog) discardStore(cause error) error {
-	fileSystem := l.config.FS
-	discarded := fileSystem.PathJoin(l.directory, discardedStoreName)
-	l.logger.Error("replacing the tile store with an empty one; the CA will upload the log again", "error", cause, "moved_to", discarded)
-	if err := fileSystem.RemoveAll(discarded); err != nil {
-		return err
-	}
-	return fileSystem.Rename(fileSystem.PathJoin(l.directory, storeName), discarded)
+	options := l.getStoreOptions()
+	l.logger.Error("replacing the tile store with an empty one; the CA will upload the log again", "error", cause, "moved_to", options.ReplacedDirectory)
+	return tilestore.Discard(options)
 }
 
 // replaceStore discards the store of view and loads an empty one. It returns the error for the

@@ -1,6 +1,9 @@
 package tilestore
 
-import "errors"
+import (
+	"errors"
+	"slices"
+)
 
 // markerSuffix follows the name of a segment in that of an empty file, which says that a read found damage.
 const markerSuffix = ".corrupt"
@@ -29,6 +32,18 @@ func (s *Store) loadMarkers() error {
 			hasDamage, s.files.corrupt[number] = true, struct{}{}
 		} else {
 			s.files.removeMarker(number)
+		}
+	}
+	return err
+}
+
+// markMissingSegments lists the local segments that have no file in CorruptSegments, even beyond maxCorruptSegments.
+func (s *Store) markMissingSegments() error {
+	numbers, err := s.files.list()
+	_, end := s.getSealedRange()
+	for number := s.FirstLocalIndex() >> s.height; err == nil && number < end; number++ {
+		if _, hasFile := slices.BinarySearch(numbers, number); !hasFile {
+			s.files.setCorrupt(number, true)
 		}
 	}
 	return err

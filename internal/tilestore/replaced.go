@@ -1,16 +1,62 @@
 package tilestore
 
-import "slices"
+import (
+	"fmt"
+	"slices"
 
-// removeDuplicate deletes a segment that has just been written from Options.ReplacedDirectory, if it has the same
+	"heliotrope.example/mtca/internal/durablefile"
+)
+
+// maxReplacedStores keeps a repeated fault from filling the disk with tail files.
+const maxReplacedStores = 32
+
+// listReplacedPaths returns the possible paths of replaced stores, starting with that of the latest.
+func listReplacedPaths(latestPath string) []string {
+	paths := []string{latestPath}
+	for number := 1; number < maxReplacedStores; number++ {
+		paths = append(paths, fmt.Sprintf("%s.%d", latestPath, number))
+	}
+	return paths
+}
+
+// Discard moves a store that is not open to options.ReplacedDirectory. An earlier store there may hold the
+// last copy of its entries, so it gets a numeric suffix.
+//
+// Recovery: if a crash undoes a rename, the owner finds the same fault again.
+func Discard(options Options) error {
+	paths := listReplacedPaths(options.ReplacedDirectory)
+	index := slices.IndexFunc(paths, func(path string) bool { return durablefile.IsMissing(options.FS, path) })
+	if index < 0 {
+		if _, err := options.FS.Stat(paths[len(paths)-1]); err != nil {
+			return err
+		}
+		return fmt.Errorf("cannot replace tile store %s: move or delete some of the %d stores %s*", options.Directory, len(paths), paths[0])
+	}
+	if index > 0 {
+		if err := durablefile.RenameWithSuffix(options.FS, paths[0], paths[index][len(paths[0]):]); err != nil {
+			return err
+		}
+	}
+	return options.FS.Rename(options.Directory, paths[0])
+}
+
+// findReplacedPaths returns the stores that Discard has left.
+func findReplacedPaths(options Options) []string {
+	if options.ReplacedDirectory == "" {
+		return nil
+	}
+	return slices.DeleteFunc(listReplacedPaths(options.ReplacedDirectory), func(path string) bool { return durablefile.IsMissing(options.FS, path) })
+}
+
+// removeDuplicate deletes a segment that has just been written from the store at replacedPath, if it has the same
 // entries there, so that the disk need not hold the log twice. Any other file may be the last copy of its entries.
 //
 // Recovery: the new file is durable first. A crash may leave the duplicate.
-func (s *Store) removeDuplicate(segment *memorySegment) error {
-	if s.replacedPath == "" || slices.Contains(s.files.listCorrupt(), segment.number) {
+func (s *Store) removeDuplicate(segment *memorySegment, replacedPath string) error {
+	if slices.Contains(s.files.listCorrupt(), segment.number) {
 		return nil
 	}
-	replaced := newSegmentFiles(directory{s.directory.fs, s.replacedPath}, 1, nil)
+	replaced := newSegmentFiles(directory{s.directory.fs, replacedPath}, 1, nil)
 	root, err := readSegmentRoot(replaced.readLocal, segmentLayout{s.height}, segment.number)
 	_ = replaced.close() // nothing was written
 	if isDuplicate := err == nil && root == segment.getRoot(); !isDuplicate {
@@ -20,7 +66,7 @@ func (s *Store) removeDuplicate(segment *memorySegment) error {
 		return err
 	}
 	if err := replaced.remove(segment.number); err != nil {
-		s.logger.Warn("cannot delete a duplicate segment", "directory", s.replacedPath, "error", err)
+		s.logger.Warn("cannot delete a duplicate segment", "directory", replacedPath, "error", err)
 	}
 	return nil
 }

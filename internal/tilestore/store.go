@@ -46,9 +46,9 @@ type Options struct {
 	// PreservesSkipped, if not nil, reports whether SkipTo must keep a clone of a store that has entries, because
 	// the owner's policy may retain them.
 	PreservesSkipped func() bool
-	// RecordsCorruption makes the local segments of CorruptSegments outlast Close.
+	// RecordsCorruption makes the local segments of CorruptSegments outlast Close, and lists missing ones without a read.
 	RecordsCorruption bool
-	// ReplacedDirectory, if not empty, may hold a store that this one replaces. Its segments are deleted as
+	// ReplacedDirectory, if not empty, is where Discard moves the store. The segments of such stores are deleted as
 	// equal ones are sealed.
 	ReplacedDirectory string
 	// Logger, if not nil, reports data that recovery discards.
@@ -67,7 +67,7 @@ type Store struct {
 
 	preservesSkipped func() bool
 	residentBytes    int64
-	replacedPath     string
+	replacedPaths    []string
 
 	// Lock order: appendMutex, syncMutex, mutex. No I/O happens under mutex.
 	appendMutex sync.Mutex
@@ -108,13 +108,13 @@ func Open(options Options) (*Store, error) {
 
 		preservesSkipped: options.PreservesSkipped,
 		residentBytes:    cmp.Or(options.ResidentBytes, defaultResidentBytes),
-		replacedPath:     options.ReplacedDirectory,
+		replacedPaths:    findReplacedPaths(options),
 	}
 	if err = s.recoverRoots(manifest.prunedRoots); err == nil {
 		err = errors.Join(s.replayTail(), s.findFirstLocal())
 	}
 	if err == nil && options.RecordsCorruption {
-		err = s.loadMarkers()
+		err = errors.Join(s.loadMarkers(), s.markMissingSegments())
 		s.files.hasMarkers = true
 	}
 	if err != nil {

@@ -86,13 +86,26 @@ func (s *Store) writeUnsynced() error {
 // segments. It fails without the directory of the segments, so that the owner copies the whole log.
 func (s *Store) restoreMetadata() error {
 	if !s.roots.isDeleted() && !durablefile.IsMissing(s.directory.fs, s.directory.join(manifestName)) {
-		return nil
+		return s.restoreSegmentDirectory()
 	}
 	if err := s.files.syncDirectory(); err != nil {
 		return err
 	}
 	prunedCount, sealedCount := s.getSealedRange()
 	return errors.Join(s.syncRoots(sealedCount), manifest{s.height, s.SegmentRoots()[:prunedCount]}.write(s.directory))
+}
+
+// restoreSegmentDirectory lists the segments of a deleted or emptied directory for repair, with Options.RecordsCorruption. The store stays
+// open, because its open files may be the last copy.
+func (s *Store) restoreSegmentDirectory() error {
+	path := s.files.directory.path
+	if _, end := s.getSealedRange(); s.FirstLocalIndex()>>s.height < end {
+		path = s.files.directory.join(formatSegmentName(end - 1))
+	}
+	if !s.files.hasMarkers || !durablefile.IsMissing(s.directory.fs, path) {
+		return nil
+	}
+	return errors.Join(s.files.directory.create(), s.markMissingSegments())
 }
 
 // isTailDeleted reports whether appends to the open tail file would succeed without being stored.
@@ -121,8 +134,10 @@ func (s *Store) sealSegments(segments []*memorySegment) error {
 		if err := s.files.write(segment); err != nil {
 			return err
 		}
-		if err := s.removeDuplicate(segment); err != nil {
-			return err
+		for _, path := range s.replacedPaths {
+			if err := s.removeDuplicate(segment, path); err != nil {
+				return err
+			}
 		}
 	}
 	if err := s.files.syncDirectory(); err != nil {

@@ -160,7 +160,10 @@ func TestDamageThatTheCAHasPrunedDoesNotStopAMirror(t *testing.T) {
 			testutil.RequireNoError(t, config.FS.Remove(config.FS.PathJoin(directory, "segments", segment)))
 		}
 		c.mirror.Restart(c.mirror.Disk)
-		c.mirror.WaitUntilReady()
+		c.cluster.Run(time.Minute)
+		if status := c.mirror.GetStatus(); !strings.Contains(status.Reason, "1 damaged segments") {
+			t.Fatalf("status is %+v, expected a damaged segment before any read", status)
+		}
 		if _, err := c.mirror.Server.GetStore(c.log.Origin).ReadEntries(0, prunedLogSize); !errors.Is(err, tilestore.ErrCorrupt) {
 			t.Fatalf("error is %v, expected ErrCorrupt", err)
 		}
