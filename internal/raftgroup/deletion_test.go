@@ -73,5 +73,5 @@ func TestKnownIssueDeletedFilesOfTheStateDatabaseAreNotNoticed(t *testing.T) {
 	g.commit(1)
 	g.Run(time.Minute)
 	g.checkConvergence()
-	testutil.ExpectFailure(t, g.checkCopyOfDisk(member), "does not exist")
+	testutil.ExpectFailure(t, g.checkCopyOfDisk(member), "lacks its empty file marker.manifest")
 }
