@@ -153,8 +153,7 @@ func TestLostPendingCheckpointGetsNoSecondRoot(t *testing.T) {
 			config.Mirrors[i].Transport = uploadFilter{mirror.Transport, &isBlocking, &hasPending}
 		}
 	}})
-	shard.Issue(1)
-	cluster.WaitForCheckpoint(1, 1, slices.Concat(cluster.Readers, cluster.Mirrors)...)
+	issueFirstCertificate(cluster, shard)
 	rollBack := backUp(cluster.Replicas...)
 	cluster.WaitForLeader()
 	isBlocking.Store(true)

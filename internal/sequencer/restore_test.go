@@ -106,7 +106,7 @@ func proveLandmark(cluster *sequencertest.Cluster, order *sequencertest.Order) *
 func TestRestoreDiscardsUnsealedEntriesOfTheBackup(t *testing.T) {
 	var filter submissionFilter
 	cluster, shard := startCluster(t, filter.getOptions())
-	shard.Issue(1)
+	issueFirstCertificate(cluster, shard)
 	filter.isBlocking.Store(true)
 	shard.Submit(shard.Finalize(1)) // Its round delays the next seal.
 	waitForSeal(cluster, 2)
@@ -166,8 +166,7 @@ func TestSecondRestoreFromOneBackupKeepsClaims(t *testing.T) {
 	for name, laterCount := range map[string]int{"idle shard": 0, "later run": 1} {
 		t.Run(name, func(t *testing.T) {
 			cluster, shard := startCluster(t, sequencertest.Options{})
-			shard.Issue(1)
-			cluster.WaitForCheckpoint(1, 1, cluster.Readers...)
+			issueFirstCertificate(cluster, shard)
 			rollBack := snapshotReplicas(cluster, 1)
 			sequencertest.StopNodes(cluster.Readers...)
 			claimed := shard.Issue(1)
@@ -278,8 +277,7 @@ func TestAbandonKeepsWhatReadersAndMirrorsHold(t *testing.T) {
 func TestAbandonSignsNoSealOfAnotherHistory(t *testing.T) {
 	var filter submissionFilter
 	cluster, shard := startCluster(t, filter.getOptions(loseSealRecords))
-	shard.Issue(1)
-	cluster.WaitForCheckpoint(1, 1, cluster.Mirrors...)
+	issueFirstCertificate(cluster, shard)
 	undoSeal := snapshotReplicas(cluster, 1)
 	filter.isBlocking.Store(true)
 	shard.Submit(shard.Finalize(2))
