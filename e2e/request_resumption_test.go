@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"crypto/x509"
 	"encoding/json/v2"
 	"math/big"
 	"net/http"
@@ -66,13 +67,16 @@ func TestRateLimitedRequestResumesTheOrderOfAFailedRun(t *testing.T) {
 	}
 	requireFailure("/cert", "HTTP 400")
 	runSequencerCommand(cluster, "revoke", "--serial", "1/3")
-	leaf := testutil.Must(inputfile.Load(filepath.Join(directory, certrequest.StandaloneFile), acmeclient.ParseCertificates))[0]
-	id := acmeclient.FormatCertificateID(leaf.AuthorityKeyId, new(big.Int).SetUint64(uint64(mtc.NewSerial(1, 3))))
+	loadLeaf := func() *x509.Certificate {
+		return testutil.Must(inputfile.Load(filepath.Join(directory, certrequest.StandaloneFile), acmeclient.ParseCertificates))[0]
+	}
+	id := acmeclient.FormatCertificateID(loadLeaf().AuthorityKeyId, new(big.Int).SetUint64(uint64(mtc.NewSerial(1, 3))))
 	waitForCondition(t, "the renewal information shows the revocation", func() bool {
 		var info acme.RenewalInfo
 		response, err := subscriber.Client.SendRequest(t.Context(), acmeclient.Request{Method: http.MethodGet, URL: subscriber.Client.Directory.RenewalInfo + "/" + id})
 		return err == nil && json.Unmarshal(response.Body, &info) == nil && info.SuggestedWindow.End.Before(time.Now())
 	})
-	requireFailure("", "may be revoked")
+	testutil.RequireNoError(t, certrequest.Run(t.Context(), settings))
+	checkEqual(t, "saved serial number", mtc.Serial(loadLeaf().SerialNumber.Uint64()), mtc.NewSerial(1, 4))
 	checkEqual(t, "refusals", transport.refusalCount, 3)
 }

@@ -6,7 +6,8 @@
 
 **Fix.** `alreadyReplaced` names the other order, and the command resumes it after a 429. Saving the order's URL was rejected: a lost response to newOrder would still leave it unknown.
 
-**Mistake.** The first version saved that order's certificate even if it had been revoked since, as an independent test (model-labelled) showed. It now checks the renewal information.
+**Mistake.** The first version saved that order's certificate even if it had been revoked since, as an independent test (model-labelled) showed. The second failed if the renewal window had ended, also without a revocation.
+Such a certificate is now replaced in turn.
 
 **Cost.** One more member in that problem document.
 

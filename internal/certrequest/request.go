@@ -188,11 +188,16 @@ func (r *requester) obtainCertificate(ctx context.Context, saved assessment) (*o
 	if err == nil && r.Verifier != nil {
 		_, err = r.Verifier.Verify(leaf.Raw, verify.Options{})
 	}
-	if err == nil && wasFinalized {
-		err = r.checkNotRevoked(ctx, leaf)
-	}
 	if err != nil {
 		return nil, fmt.Errorf("%s returned a bad certificate: %w", order.Certificate, err)
+	}
+	if wasFinalized { // by an earlier run, so it may have been revoked since
+		saved.replaces = acmeclient.FormatCertificateID(leaf.AuthorityKeyId, leaf.SerialNumber)
+		if info, err := r.fetchRenewalInfo(ctx, saved.replaces); err != nil {
+			return nil, err
+		} else if info.SuggestedWindow.End.Before(time.Now()) {
+			return r.obtainCertificate(ctx, saved)
+		}
 	}
 	state := orderState{
 		Version: orderVersion, AccountURL: r.account.URL, Profile: r.Profile, Serial: leaf.SerialNumber.Text(16),
@@ -225,15 +230,6 @@ func (r *requester) createOrder(ctx context.Context, request acme.OrderRequest) 
 		return nil, errors.Join(err, fetchErr)
 	}
 	return order, nil
-}
-
-// checkNotRevoked checks the certificate of an earlier run's order.
-func (r *requester) checkNotRevoked(ctx context.Context, leaf *x509.Certificate) error {
-	info, err := r.fetchRenewalInfo(ctx, acmeclient.FormatCertificateID(leaf.AuthorityKeyId, leaf.SerialNumber))
-	if err == nil && info.SuggestedWindow.End.Before(time.Now()) {
-		return errors.New("its renewal window has ended, so it may be revoked; a rate limit prevents a new order")
-	}
-	return err
 }
 
 func (r *requester) checkDownload(body []byte) (*x509.Certificate, error) {
