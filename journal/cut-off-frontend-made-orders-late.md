@@ -13,11 +13,12 @@ trying, and could be applied after the client's next request.
 
 I also removed the rule that makes such a frontend not ready, and by mistake did so in c547de0, whose message does not say it. An independent test of the changes (model-labelled)
 showed that an upgrade needs the rule, because a frontend of 58bd425 does not relay. It is back. That test also lost the relay while the sequencers were down, because
-my first probe needed a current list of blocked keys.
+my first probe needed a current list of blocked keys. Another such test found that the second probe kept a frontend with a stale reader, so it now makes both
+(`TestCurrentReaderBehindARelayIsPreferredToAStaleOne`).
 
 The scenario then gave 100%, with a slowest order of 4.3 s.
 
-**Cost.** Four more small calls a second from each frontend to a reader. No message changed: the readers are the shard index 65,535.
+**Cost.** Eight more small calls a second from each frontend to a reader. No message changed: the readers are the shard index 65,535.
 If the relaying frontend fails too, requests get 503 for about a second, until another is found.
 Calls to the sequencer are not relayed, so a frontend that is cut off from it answers 503 to revocations, key changes and deactivations.
 

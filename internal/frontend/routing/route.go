@@ -37,6 +37,9 @@ type Route struct {
 	isProbing atomic.Bool
 	// lastProbe is the last reply to a probe, or nil.
 	lastProbe atomic.Pointer[shardapi.AccountReply]
+	// currentReaderRelay is the last result of findRelayAroundStaleReaders, which runs while isSearching is set.
+	currentReaderRelay atomic.Pointer[relay]
+	isSearching        atomic.Bool
 }
 
 // relay is an rpc.Caller for a shard through another frontend.
@@ -131,18 +134,39 @@ func (r *Route) probe(frontends []rpc.Caller) {
 	startTime := time.Now()
 	if r.isAnswering(r.getDirect()) {
 		r.failureTime.Store(nil)
-		r.relay.Store(nil)
+		r.relay.Store(r.currentReaderRelay.Load())
+		if r.shard == readersIndex && r.isSearching.CompareAndSwap(false, true) {
+			go func() { // Its timeouts must not delay the next probe.
+				defer r.isSearching.Store(false)
+				r.currentReaderRelay.Store(r.findRelayAroundStaleReaders(frontends))
+			}()
+		}
 		return
 	}
 	r.failureTime.CompareAndSwap(nil, &startTime)
 	if current := r.relay.Load(); current == nil || !r.isAnswering(current) {
 		r.relay.Store(nil)
-		r.relay.Store(r.findRelay(frontends))
+		r.relay.Store(r.findRelay(frontends, r.isAnswering))
 	}
 }
 
-// findRelay returns the first of some random frontends that reaches the shard, or nil.
-func (r *Route) findRelay(frontends []rpc.Caller) *relay {
+// findRelayAroundStaleReaders returns a relay to a current reader if no direct one is current, or else nil.
+func (r *Route) findRelayAroundStaleReaders(frontends []rpc.Caller) *relay {
+	isCurrent := func(readers rpc.Caller) bool {
+		_, err := readerapi.ListBlockedKeys.Call(readers, &readerapi.BlockedKeysRequest{Start: math.MaxUint64}, probeTimeout)
+		return err == nil
+	}
+	if isCurrent(r.getDirect()) {
+		return nil
+	}
+	if current := r.currentReaderRelay.Load(); current != nil && isCurrent(current) {
+		return current
+	}
+	return r.findRelay(frontends, isCurrent)
+}
+
+// findRelay returns the first of some random frontends that passes isUsable, or nil.
+func (r *Route) findRelay(frontends []rpc.Caller, isUsable func(rpc.Caller) bool) *relay {
 	frontends = slices.Clone(frontends)
 	rand.Shuffle(len(frontends), func(i, j int) { frontends[i], frontends[j] = frontends[j], frontends[i] })
 	frontends = frontends[:min(len(frontends), maxAskedFrontends)]
@@ -150,7 +174,7 @@ func (r *Route) findRelay(frontends []rpc.Caller) *relay {
 	for _, frontend := range frontends {
 		go func() {
 			candidate := &relay{frontend, r.shard}
-			if !r.isAnswering(candidate) {
+			if !isUsable(candidate) {
 				candidate = nil
 			}
 			results <- candidate

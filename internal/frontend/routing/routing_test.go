@@ -16,12 +16,12 @@ import (
 const requestTimeout = 5500 * time.Millisecond
 
 type testLink struct {
-	mux   *rpc.Mux
-	isCut atomic.Bool
+	mux                     *rpc.Mux
+	isCut, listsBlockedKeys atomic.Bool
 }
 
 func (l *testLink) Send(method uint16, request []byte, timeout time.Duration, done func([]byte, error)) {
-	if l.isCut.Load() {
+	if l.isCut.Load() || method == readerapi.ListBlockedKeys.ID() && !l.listsBlockedKeys.Load() {
 		done(nil, rpc.ErrUnavailable)
 		return
 	}
@@ -44,7 +44,10 @@ func runFrontends(t *testing.T, test func(t *testing.T, first, second *testFront
 		shardapi.GetAccount.Handle(shard, func(_ *shardapi.AccountRequest, reply func(*shardapi.AccountReply, error)) {
 			reply(&shardapi.AccountReply{Account: &shardapi.Account{Version: 7}}, nil)
 		})
-		reader := rpc.NewMux() // As without a sequencer, it lists no blocked keys.
+		reader := rpc.NewMux() // As without a sequencer, its links list no blocked keys by default.
+		readerapi.ListBlockedKeys.Handle(reader, func(_ *readerapi.BlockedKeysRequest, reply func(*readerapi.BlockedKeys, error)) {
+			reply(new(readerapi.BlockedKeys), nil)
+		})
 		readerapi.ListLandmarks.Handle(reader, func(_ *rpc.Empty, reply func(*readerapi.Landmarks, error)) {
 			reply(new(readerapi.Landmarks), nil)
 		})
@@ -128,5 +131,22 @@ func TestRequestsFromBeforeTheRelayWasFoundUseIt(t *testing.T) {
 		if _, err := readerapi.ListLandmarks.Call(first.readerRoute, &rpc.Empty{}, probeTimeout+2*probeInterval); err != nil {
 			t.Errorf("the call to the reader failed: %v", err)
 		}
+	})
+}
+
+func TestCurrentReaderBehindARelayIsPreferredToAStaleOne(t *testing.T) {
+	runFrontends(t, func(t *testing.T, first, second *testFrontend) {
+		checkRelayed := func(expected bool) {
+			t.Helper()
+			synctest.Sleep(5 * probeTimeout)
+			if actual := first.readerRoute.relay.Load() != nil; actual != expected {
+				t.Errorf("relayed: %t, expected %t", actual, expected)
+			}
+		}
+		checkRelayed(false)
+		second.reader.listsBlockedKeys.Store(true)
+		checkRelayed(true)
+		first.reader.listsBlockedKeys.Store(true)
+		checkRelayed(false)
 	})
 }
