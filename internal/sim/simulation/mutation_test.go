@@ -104,7 +104,7 @@ func listTimeMutations() []mutation {
 		{"revoked entry delivered", "sequencer/handlers.go", "range found.revoked", "range found.revoked[:0]", ".", "TestStopOfAllSequencers", "deadline violated"},
 		{"certification before the deadline check", "sequencer/leader_round.go", "|| l.getCheckedSize() < log.Seal.Size", "", ".", "TestLateEntryIsNot", "precedes the revocation"},
 		{"stalled round never replaced", "sequencer/leader_seal.go", "&& !isStalled", "&& (!isStalled || true)", ".", "TestOrdersOutlast", "there was time to sign"},
-		{"signature never recorded", deadlines, "l.machine.CheckedSerial < checked &&", "false &&", ".", "TestOrdersOutlast", "there was time to sign"},
+		{"signature never recorded", deadlines, "l.machine.CheckedSerial < checked &&", "l.machine.CheckedSerial < checked && false &&", ".", "TestOrdersOutlast", "there was time to sign"},
 		{"order failed although signed in time", "shard/submitter.go", "|| issuance.HasExpired(s.stampTime)", "|| issuance.Deadline < s.stampTime.Unix()", ".", "TestOrdersOutlast", "was signed in time"},
 		{"delivered certificate revoked", deadlines, "max(l.checkedSize, l.machine.getCurrentLog().CertifiedSize)", "l.checkedSize", ".", "TestLongOutageRevokesNo", "revocation violated"},
 		{"null entry before the margin", deadlines, "deadline < now+admissionMarginSeconds", "deadline < now+3*admissionMarginSeconds", ".", "TestWaitingEntryIsLogged", "became a null entry"},
@@ -122,7 +122,7 @@ func listTimeMutations() []mutation {
 		{"orders outlive their era", shardTime, "order.Era < s.metadata.Era", "false", shardTests, "TestStatusNeverGoesBack", "expected invalid"},
 		{"no new era", shardTime, "l.stampTime.Sub(now) > maxTimeHold", "false", shardTests, "TestIssuanceResumes", "expected pending"},
 		{"stored server error as the answer", "shard/shardapi/orders.go", "cause.Status >= http.StatusInternalServerError", "cause.Status > http.StatusInternalServerError", ".", "TestSeeds", "final answer violated"},
-		{"null entries forgotten early", "sequencer/machine_landmarks.go", "evidenceRetentionSeconds != 0", "false", sequencerTests, "TestOutcomeOfNullEntries", "expected the null entry"},
+		{"null entries forgotten early", "sequencer/machine_landmarks.go", "c.EvidenceRetentionSeconds != 0", "false", sequencerTests, "TestOutcomeOfNullEntries", "expected the null entry"},
 		{"expired certificate delivered", "shard/submitter.go", "|| issuance.HasExpired(s.stampTime)", "", shardTests, "TestOrderFailsIfItsCertificate", "expected invalid"},
 	}
 }
