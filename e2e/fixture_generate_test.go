@@ -29,7 +29,7 @@ var fixtureName = flag.String("fixture", "", "name of the fixture that TestGener
 func TestGenerateFixture(t *testing.T) {
 	path := strings.Replace(fixturePattern, "*", *fixtureName, 1)
 	if _, err := os.Stat(path); *fixtureName == "" || !errors.Is(err, fs.ErrNotExist) {
-		t.Fatalf("FIXTURE is %q, expected a name that no fixture has yet, such as v2", *fixtureName)
+		t.Fatalf("FIXTURE is %q, expected a name that no fixture has yet, such as v3", *fixtureName)
 	}
 	// The records of the first account are in Pebble's tables after the graceful restart. Those of the second are only
 	// commands in the Raft logs, because the nodes are killed.
