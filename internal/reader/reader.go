@@ -70,7 +70,8 @@ type Reader struct {
 	// confirmationTime is the monotonic time of the request for the last head that is completely copied, or nil.
 	confirmationTime atomic.Pointer[time.Duration]
 
-	revokedRanges atomic.Pointer[revokedRangeDocument]
+	lostRevocations atomic.Pointer[string] // Status.LostRevocations, or nil
+	revokedRanges   atomic.Pointer[revokedRangeDocument]
 
 	// Proofs for issuance have their own queue and workers, so that no other request delays them.
 	proofWaiters, lookupWaiters, keyWaiters *longpoll.Queue
@@ -142,6 +143,7 @@ func Start(config Config) (r *Reader, err error) {
 	r.goroutines.Go(r.followSequencer)
 	r.goroutines.Go(r.followRevocationList)
 	r.goroutines.Go(r.runMaintenance)
+	r.goroutines.Go(r.monitorClosedLogs)
 	for range max(2, runtime.GOMAXPROCS(0)) {
 		r.goroutines.Go(func() { r.runJobs(r.proofJobs) })
 	}
@@ -177,6 +179,8 @@ type Status struct {
 	Landmark     uint64 `json:"landmark"`
 	LandmarkSize uint64 `json:"landmark_size"`
 	CRLNumber    uint64 `json:"crl_number"`
+	// LostRevocations describes the revocations of closed logs that the reader holds and the sequencer lacks.
+	LostRevocations string `json:"lost_revocations,omitempty"`
 }
 
 // Status returns the reader's current status.
@@ -187,6 +191,9 @@ func (r *Reader) Status() Status {
 		status.Error = (*failure).Error()
 	} else if _, err := r.checkViewAge(); err != nil && r.confirmationTime.Load() != nil {
 		status.Error = err.Error()
+	}
+	if report := r.lostRevocations.Load(); report != nil {
+		status.LostRevocations = *report
 	}
 	if status.LogNumber > 0 {
 		landmark := current.events.GetLatestLandmark(status.LogNumber)

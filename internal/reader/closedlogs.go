@@ -1,0 +1,159 @@
+package reader
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/mtc"
+)
+
+// No leader compares a closed log once the next has a certified entry, and no restore can open it again. So the
+// reader reports the revocations that only it holds of such a log, until the operator has repeated them.
+
+const (
+	closedLogCheckInterval = time.Second
+	// maxReportedRevocations bounds the length of Status.LostRevocations.
+	maxReportedRevocations = 10
+)
+
+// revocationEffect is what an event revokes or blocks, without its position and time. It is zero for other events.
+type revocationEffect struct {
+	start, end      mtc.Serial
+	isKeyCompromise bool
+	blockedKey      mtc.Hash
+}
+
+func getRevocationEffect(event sequencerapi.Event) revocationEffect {
+	effect := revocationEffect{end: event.GetRevokedEnd()}
+	switch {
+	case event.Revocation != nil:
+		effect.start, effect.isKeyCompromise = event.Revocation.Serial, event.Revocation.Reason == sequencerapi.ReasonKeyCompromise
+	case event.RevokedRange != nil:
+		effect.start = event.RevokedRange.Start
+	case event.BlockedKey != nil:
+		effect.blockedKey = event.BlockedKey.Hash
+	}
+	return effect
+}
+
+func (e revocationEffect) String() string {
+	first, last := fmt.Sprintf("%d/%d", e.start.LogNumber(), e.start.Index()), e.end-1
+	switch {
+	case e.end == 0:
+		return fmt.Sprintf("blocked key %x", e.blockedKey[:])
+	case e.isKeyCompromise:
+		return "serial " + first + " (keyCompromise)"
+	case e.start == last:
+		return "serial " + first
+	}
+	return fmt.Sprintf("range %s to %d/%d", first, last.LogNumber(), last.Index())
+}
+
+// closedLogCheck is the progress of the comparison. After an error it continues at the same positions.
+type closedLogCheck struct {
+	lost        map[revocationEffect]bool
+	comparedEnd sequencerapi.EventPosition // of the reader's events that were compared by position
+	searchedEnd sequencerapi.EventPosition // of the sequencer's events that were searched for the effects in lost
+}
+
+// monitorClosedLogs updates lostRevocations until the reader closes.
+func (r *Reader) monitorClosedLogs() {
+	check := &closedLogCheck{lost: make(map[revocationEffect]bool), comparedEnd: sequencerapi.GetFirstEvent(1)}
+	for r.sleepWhileOpen(closedLogCheckInterval) {
+		err := r.compareClosedEvents(check)
+		if err == nil && len(check.lost) > 0 {
+			err = r.deleteResolvedRevocations(check)
+		}
+		if err != nil {
+			r.config.Logger.Debug("comparing the closed logs failed; retrying", "error", err)
+		} else if len(check.lost) == 0 {
+			r.lostRevocations.Store(nil)
+		} else if report := check.formatReport(); r.lostRevocations.Swap(&report) == nil {
+			r.config.Logger.Error("the sequencer has lost revocations", "error", report)
+		}
+	}
+}
+
+// compareClosedEvents adds the reader's revocations that the sequencer lacks at their positions to check.lost.
+func (r *Reader) compareClosedEvents(check *closedLogCheck) (err error) {
+	current := r.view.Load()
+	end := min(current.head.NextEvent, sequencerapi.GetFirstEvent(uint16(len(current.head.Logs))))
+	for received := new(sequencerapi.EventList); current.ready && check.comparedEnd < end; {
+		if received.Next <= check.comparedEnd { // One list of the sequencer spans many stored ones.
+			if received, err = r.fetchEventList(check.comparedEnd, end); err != nil {
+				return err
+			}
+		}
+		stored, err := r.readStoredEvents(check.comparedEnd, received.Next)
+		if err != nil {
+			return err
+		} else if stored.Next <= check.comparedEnd {
+			return errStorageLost
+		}
+		for i, event := range stored.Events {
+			_, equalCount := sequencerapi.FindDifference(stored.Events[i:i+1], received.Events)
+			if effect := getRevocationEffect(event); equalCount == 0 && effect != (revocationEffect{}) {
+				check.lost[effect], check.searchedEnd = true, 0
+			}
+		}
+		check.comparedEnd = stored.Next
+	}
+	return nil
+}
+
+// deleteResolvedRevocations deletes from check.lost what has expired, or is in effect at another position.
+func (r *Reader) deleteResolvedRevocations(check *closedLogCheck) error {
+	// This head is linearizable, so it covers every expiry that preceded the comparison.
+	head, err := callSequencer(r, sequencerapi.GetHead, &sequencerapi.HeadRequest{})
+	if err != nil {
+		return err
+	}
+	storedLogs := r.view.Load().head.Logs // A restored sequencer may not have repeated an expiry yet.
+	maps.DeleteFunc(check.lost, func(lost revocationEffect, _ bool) bool {
+		return lost.end > mtc.NewSerial(1, 0) && (isExpired(head.Logs, lost.end-1) || isExpired(storedLogs, lost.end-1))
+	})
+	for len(check.lost) > 0 && check.searchedEnd < head.NextEvent {
+		list, err := r.fetchEventList(check.searchedEnd, head.NextEvent)
+		if err != nil {
+			return err
+		}
+		for _, event := range list.Events {
+			effect := getRevocationEffect(event)
+			delete(check.lost, effect)
+			effect.isKeyCompromise = false // That reason supersedes every other.
+			delete(check.lost, effect)
+			if event.RevokedRange != nil {
+				maps.DeleteFunc(check.lost, func(lost revocationEffect, _ bool) bool {
+					return lost.end != 0 && effect.start <= lost.start && lost.end <= effect.end
+				})
+			}
+		}
+		check.searchedEnd = list.Next
+	}
+	return nil
+}
+
+// fetchEventList returns the sequencer's first list of the events in [start, end).
+func (r *Reader) fetchEventList(start, end sequencerapi.EventPosition) (*sequencerapi.EventList, error) {
+	list, err := callSequencer(r, sequencerapi.FetchEvents, &sequencerapi.EventsRequest{Start: start, End: end})
+	if err == nil && list.Next <= start {
+		return nil, fmt.Errorf("the sequencer has no events from position %#x", start)
+	}
+	return list, err
+}
+
+func (c *closedLogCheck) formatReport() string {
+	var descriptions []string
+	for effect := range c.lost {
+		if descriptions = append(descriptions, effect.String()); len(descriptions) == maxReportedRevocations {
+			break
+		}
+	}
+	slices.Sort(descriptions)
+	return fmt.Sprintf("the sequencer lacks %d revocations or blocked keys that this reader holds of a closed log, including %s; "+
+		"keep this reader's data directory, and repeat them (see docs/runbook.md)", len(c.lost), strings.Join(descriptions, ", "))
+}

@@ -1,0 +1,66 @@
+package sequencer_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/sequencer/sequencertest"
+	"heliotrope.example/mtca/internal/testutil"
+)
+
+// returnReaderAfterMove starts reader 1 on a disk with the revocations of orders 0 to 2 of log 1, after log 2 has a
+// certified entry. The sequencer lacks that of order 2.
+func returnReaderAfterMove(t *testing.T) (cluster *sequencertest.Cluster, shard *sequencertest.Shard) {
+	cluster, shard = startCluster(t, sequencertest.Options{})
+	issueFirstCertificate(cluster, shard)
+	shard.Issue(2)
+	revokeOrder := func(index int) {
+		serial := shard.Orders[index].Serial
+		waitForStatus(cluster, serial, revoke(t, cluster, sequencerapi.RevokeRequest{Serial: serial}).NextEvent)
+	}
+	revokeOrder(0)
+	restoreBackup, restoreReaders := snapshotReplicas(cluster, 3), backUp(cluster.Readers...)
+	revokeOrder(1)
+	revokeOrder(2)
+	restoreNewestDisk := backUp(cluster.Readers[0])
+
+	sequencertest.StopNodes(cluster.Replicas...)
+	restoreReaders()
+	restoreBackup()
+	testutil.RequireNoError(t, moveToNextLog(cluster, 1, false))
+	shard.Issue(1)
+	revokeOrder(1) // It is in effect at another position than the reader's.
+	restoreNewestDisk()
+	return cluster, shard
+}
+
+func waitForLostRevocations(cluster *sequencertest.Cluster) (report string) {
+	cluster.WaitUntil("the reader reports lost revocations", func() bool {
+		report = cluster.Readers[0].ReaderStatus().LostRevocations
+		return report != ""
+	})
+	return report
+}
+
+func TestReturnedReaderReportsLostRevocationsOfAClosedLog(t *testing.T) {
+	cluster, shard := returnReaderAfterMove(t)
+	if report := waitForLostRevocations(cluster); !strings.Contains(report, "including serial 1/2;") {
+		t.Errorf("the reader's report is %q, expected only serial 1/2", report)
+	}
+	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: shard.Orders[2].Serial})
+	cluster.WaitUntil("the reader reports no lost revocation", func() bool { return cluster.Readers[0].ReaderStatus().LostRevocations == "" })
+	waitForCRLEntry(t, cluster, shard.Orders[2])
+}
+
+func TestKnownIssueReturnedRevocationOfAClosedLogIsNotRestored(t *testing.T) {
+	cluster, shard := returnReaderAfterMove(t)
+	waitForLostRevocations(cluster)
+	backUp(cluster.Replicas...) // The next leader queries every reader.
+	var err error
+	if !revoke(t, cluster, sequencerapi.RevokeRequest{Serial: shard.Orders[2].Serial}).AlreadyRevoked {
+		err = errors.New("the sequencer continues without a revocation that a reader holds")
+	}
+	testutil.ExpectFailure(t, err, "without a revocation")
+}
