@@ -9,5 +9,7 @@ alternating runs. Every order finished within 10 s.
 | 27f5649 | 1,284, 1,249 and 1,337 µs | 0.40, 0.40 and 0.41 s | 0.58, 0.63 and 0.59 s |
 | 58bd425, second series | 1,209, 1,137 and 1,133 µs | 0.32 s in each run | 0.51, 0.51 and 0.50 s |
 | 392ea48, with seal records and the copy of the accounts | 1,275, 1,367 and 1,314 µs | 0.40, 0.42 and 0.41 s | 0.58 s in each run |
+| 58bd425, third series, with a contended host in the first pair | 1,453, 1,321 and 1,216 µs | 0.37, 0.33 and 0.32 s | 0.63, 0.50 and 0.50 s |
+| 271ff5a | 1,558, 1,486 and 1,347 µs | 0.45, 0.43 and 0.42 s | 0.63, 0.60 and 0.60 s |
 
-The median CPU time grew by 16% in both series, most of it in the frontends. The fixes were not measured one by one. Each bug's entry states its cost in availability.
+The median CPU time grew by 16% in the first two series and by 12% in the third, most of it in the frontends. The fixes were not measured one by one. Each bug's entry states its cost in availability.

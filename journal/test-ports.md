@@ -12,4 +12,5 @@ exec both have that effect.
 ports for TCP and UDP once, and skips a range that is not free. The probe holds `syscall.ForkLock`, because a forked child
 would otherwise keep the probe's own socket. It costs 1,000 `bind` calls per cluster.
 
-**Test.** `TestReservationSkipsRangesWithLeftoverSockets`.
+**Test.** `TestReservationSkipsRangesWithLeftoverSockets`. On 15381c3, `internal/sim/load` and `internal/validation/resolver` passed 50 times
+together on a busy machine, in a network namespace without the other packages' tests.
