@@ -12,3 +12,6 @@
 stopped, still waits for a read or the scrub, like other damage.
 
 **Test.** `TestMirrorCosignsNothingWithoutItsSegmentsUntilTheirRepair`.
+
+**Open.** An independent test of the fix (model-labelled) showed the case with an archive (`TestKnownIssueDeletedSegmentIsTakenForArchived`). No fix was built: the disk does not
+record which segments are archived, and a start must not wait for the bucket.
