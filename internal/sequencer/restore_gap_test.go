@@ -14,7 +14,7 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// A shard from a backup of the same age asks for these, and submits nothing else until it has an outcome.
+// A shard from a backup of the same age asks for these, and issues nothing until it has an outcome.
 func TestEntriesThatARestoreSkipsHaveAnOutcome(t *testing.T) {
 	for _, hasUnclaimedEntry := range []bool{false, true} {
 		t.Run(fmt.Sprint("unclaimed entry: ", hasUnclaimedEntry), func(t *testing.T) {
@@ -40,7 +40,9 @@ func TestEntriesThatARestoreSkipsHaveAnOutcome(t *testing.T) {
 			rollBack()
 			waitForHalt(t, cluster, "")
 			testutil.Must(cluster.NewAdmin().RunRestore(t.Context(), &sequenceradmin.RestoreRequest{AcceptDataLoss: hasUnclaimedEntry}))
-			shard.Submit(shard.Orders[2:6])
+			if hasUnclaimedEntry { // Only the run shows that these entries do not claim it.
+				shard.Submit(shard.Orders[2:6])
+			}
 			reply := testutil.Must(sequencerapi.AwaitCertified.Call(shard.Sequencer, &sequencerapi.AwaitCertifiedRequest{FirstSequence: 2}, sequencertest.Timeout))
 			if len(reply.Spans) != 1 || reply.Spans[0].FirstSerial != 0 || !slices.Equal(reply.Spans[0].LeafHashes, make([]mtc.Hash, 2)) {
 				t.Errorf("the outcome is %+v, expected 2 failed entries", reply.Spans)
