@@ -112,7 +112,7 @@ func listTimeMutations() []mutation {
 			"null entry without an order", "sequencer/machine_runs.go", "m.appendEntries(logged, leafHashes)",
 			"m.appendEntries(append(logged, mtc.NullEntry()), append(leafHashes, mtc.HashLeaf(mtc.NullEntry())))", ".", "TestLongOutageRevokesNo", "belongs to no failed order",
 		},
-		{"late claim after a restore", deadlines, "m.UnclaimedCount > 0 &&", "false &&", sequencerTests, "TestRestoredEntry", "true if not"},
+		{"late claim after a restore", deadlines, "m.UnclaimedCount == 0 ||", "true ||", sequencerTests, "TestRestoredEntry", "true if not"},
 		{"sequencer stamps with an unconfirmed clock", deadlines, "markUnavailable(s.loop.CheckClock())", "nil", ".", "TestSuspensionOfAll", "deadline violated"},
 		{"run without the shard's time", deadlines, "now, run.Time,", "now, 0,", ".", "TestUndetectedClockStep", "I5 violated"},
 		{"seal without a second clock", "sequencer/leader_seal.go", "reply.Time,", "0,", ".", "TestUndetectedClockStep", "timestamp violated"},
