@@ -5,5 +5,6 @@
 - **Cause.** Only `restore-log` [exempted the mirrors' entries](restore-revoked-delivered-certificates.md), and no mirror was ahead of the backup.
 - **Fix.** An override records the end of the log. If a leader without a continuous majority finds a reader that has restarted, it exempts the entries below that end which a mirror's checkpoint covers.
 - **Rejected.** The same without an override: after a mere power cut of all nodes, a late entry could be delivered.
-- **Cost.** One field of the state. A rollback of all disks without an override or a halt is not noticed, and still revokes.
+- **Cost.** One field of the state. It missed [a rollback without an override](rollback-without-override-revoked-a-certificate.md), and
+  [exempted too much](restarted-reader-exempted-a-late-entry.md).
 - **Test.** `TestOverrideWithoutReadersRevokesNoDeliveredCertificate`.

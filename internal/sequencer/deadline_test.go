@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer"
 	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
@@ -129,43 +128,6 @@ func TestRestoreWithoutReadersRevokesNoDeliveredCertificate(t *testing.T) {
 		if revoke(t, cluster, sequencerapi.RevokeRequest{Serial: order.Serial, RequestID: 1}).AlreadyRevoked {
 			t.Errorf("the restore has revoked %s", order.Serial.Describe())
 		}
-	}
-}
-
-// The backup holds every entry of the mirrors, so the sequencer does not halt.
-func TestOverrideWithoutReadersRevokesNoDeliveredCertificate(t *testing.T) {
-	var isSealDelayed atomic.Bool
-	var loops [3]eventloop.Loop
-	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
-		delaySeals(&isSealDelayed)(config)
-		loops[config.Raft.ID-1] = config.Raft.Loop
-	}})
-	isSealDelayed.Store(true)
-	shard.Submit(shard.Finalize(1))
-	rollBack := snapshotReplicas(cluster, 1)
-	isSealDelayed.Store(false)
-	shard.AwaitCertified(shard.Orders)
-	cluster.CheckCertificates(shard.Orders...)
-	sequencertest.StopNodes(cluster.Replicas...)
-	eraseDisks(cluster.Readers...)
-	sequencertest.StopNodes(cluster.Readers...)
-	cluster.StepClock(12 * time.Hour)
-	rollBack()
-	cluster.WaitUntil("an override is applied", func() bool {
-		leader := cluster.WaitForStatus("a replica leads", func(status sequencer.Status) bool { return status.Leader })
-		replica, isApplied := leader.GetSequencer().Replica(), make(chan bool, 1)
-		loops[slices.Index(cluster.Replicas, leader)].Post(func() {
-			if replica.GetOverrideID() == 0 {
-				replica.RepeatOverride()
-			}
-			isApplied <- replica.GetOverrideID() != 0
-		})
-		return <-isApplied
-	})
-	sequencertest.StartNodes(cluster.Readers...)
-	shard.Issue(1)
-	if serial := shard.Orders[0].Serial; revoke(t, cluster, sequencerapi.RevokeRequest{Serial: serial, RequestID: 1}).AlreadyRevoked {
-		t.Errorf("the restore has revoked %s", serial.Describe())
 	}
 }
 

@@ -41,6 +41,8 @@ const (
 	// reasonSuperseded is the CRLReason for a certificate that was not issued in accordance with the rules (Baseline
 	// Requirements, Section 4.9.1.1).
 	reasonSuperseded = 4
+	// cosignatureTimeout is how long the mirrors that are missing from the rollback check's quorum can delay a revocation.
+	cosignatureTimeout = 10 * time.Second
 )
 
 // readClock returns the time in Unix seconds, unless it may be wrong. It may run off the loop.
@@ -96,7 +98,7 @@ func (l *leader) getCheckedSize() uint64 {
 }
 
 // advanceDeadlineCheck compares the time of the round's signature with the deadlines of its entries. An earlier leader may
-// have signed them sooner, but only a committed record counts as evidence of that.
+// have signed them sooner, but only a committed record or a quorum of cosignatures counts as evidence of that.
 func (l *leader) advanceDeadlineCheck() {
 	current := l.getOpenRound()
 	if current == nil {
@@ -131,7 +133,7 @@ func (l *leader) commitCheckedSize(size uint64) {
 // getDeliverableSize is RestoreStep.CheckedSize for an override that causes no halt. It returns the size below which a
 // lost history may have delivered entries, whose batch records the readers have lost too.
 func (l *leader) getDeliverableSize() uint64 {
-	if end := l.machine.OverriddenSerial; end.LogNumber() == l.log.Number && l.history.hasIncompleteReader {
+	if end := l.machine.OverriddenSerial; end.LogNumber() == l.log.Number && l.history.hasReaderWithoutLog {
 		return min(end.Index(), l.check.largestSize)
 	}
 	return 0
@@ -147,12 +149,57 @@ func (l *leader) checkDeadlines(start, end uint64, signedBy int64, finish func(e
 	}
 	ranges, err := l.listDeadlines(start, end)
 	late := slices.DeleteFunc(ranges, func(checked sequencerapi.IndexRange) bool { return checked.Deadline >= signedBy })
+	if err == nil && len(late) > 0 {
+		late, err = l.omitCosignedInTime(late, end)
+	}
 	if err != nil || len(late) == 0 {
 		complete(err)
 		return
 	}
 	runOffLoop(l, func() ([]sequencerapi.Revocation, error) { return listLateEntries(l.log, late, start, end, signedBy) }, finish,
 		func(revocations []sequencerapi.Revocation) { l.revokeLateEntries(revocations, complete) })
+}
+
+// datedCosignature shows that the CA had signed the first size entries at a Unix time.
+type datedCosignature struct {
+	size     uint64
+	signedBy int64
+}
+
+// computeSignedBy returns a Unix time after the CA's signature on the checkpoint that has cosignature.
+func computeSignedBy(cosignature mtc.NoteSignature) int64 {
+	return int64(cosignature.Timestamp()) + signingMarginSeconds
+}
+
+// recordCosignature keeps the time at which a mirror cosigned checkpoint, which is nil or a prefix of the log.
+func (l *leader) recordCosignature(mirrorIndex int, checkpoint *mtc.SignedCheckpoint) {
+	if checkpoint == nil || checkpoint.Size <= l.getCheckedSize() {
+		return
+	}
+	if cosignature, err := l.config.Mirrors[mirrorIndex].Verifier.VerifyCheckpoint(checkpoint); err == nil {
+		l.check.cosignatures[mirrorIndex] = datedCosignature{checkpoint.Size, computeSignedBy(cosignature)}
+	}
+}
+
+// omitCosignedInTime returns ranges without those whose entries below end a quorum cosigned before their deadline.
+// A history that the sequencer and the readers have lost may have delivered them.
+func (l *leader) omitCosignedInTime(ranges []sequencerapi.IndexRange, end uint64) (late []sequencerapi.IndexRange, err error) {
+	mayWait := !l.check.passed || l.loop.Monotonic() < l.check.quorumTime+cosignatureTimeout
+	isInTime, mayBeInTime := make([]bool, len(l.config.Mirrors)), make([]bool, len(l.config.Mirrors))
+	for _, covered := range ranges {
+		for i, cosigned := range l.check.cosignatures {
+			isInTime[i] = cosigned.size >= min(covered.FirstSerial.Index()+covered.Count, end) && cosigned.signedBy <= covered.Deadline
+			mayBeInTime[i] = isInTime[i] || !l.check.answered[i]
+		}
+		if l.config.hasQuorum(isInTime, l.loop.Now()) {
+			continue
+		}
+		if mayWait && l.config.hasQuorum(mayBeInTime, l.loop.Now()) {
+			return nil, fmt.Errorf("waiting for the checkpoints of mirrors that may have cosigned %s before its deadline", covered.FirstSerial.Describe())
+		}
+		late = append(late, covered)
+	}
+	return late, nil
 }
 
 // listDeadlines returns the ranges that overlap [start, end). Entries from seal records count as one range.

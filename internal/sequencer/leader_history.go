@@ -33,7 +33,7 @@ type historyCheck struct {
 	readerAnswered      []bool
 	closedLogsCompared  []bool     // parallel to readerAnswered
 	readerLogCount      int        // the maximum of the readers' heads
-	hasIncompleteReader bool       // see Head.IsComplete
+	hasReaderWithoutLog bool       // it may have lost its disk
 	seals               []heldSeal // that are not compared yet
 	recordedSize        uint64     // of the largest that is a prefix of the log
 	isVerified          bool

@@ -35,11 +35,14 @@ type rollbackCheck struct {
 	minCRLNumber       uint64        // see skipCRLNumbers
 	task               task
 	passed             bool
+
+	cosignatures []datedCosignature // parallel to answered; zero unless the checkpoint has unchecked entries
 }
 
 // startRollbackCheck queries every mirror and reader until it answers.
 func (l *leader) startRollbackCheck() {
 	l.check.answered = make([]bool, len(l.config.Mirrors))
+	l.check.cosignatures = make([]datedCosignature, len(l.config.Mirrors))
 	for i, uploader := range l.uploaders {
 		if uploader != nil {
 			l.queryUntilAnswered(func(done func(error)) { l.queryMirror(i, done) })
@@ -96,6 +99,7 @@ func (l *leader) queryMirror(index int, done func(error)) {
 			l.checkAnswer(findContradiction, func(err error) {
 				if err == nil {
 					l.check.answered[index], l.check.largestSize = true, max(l.check.largestSize, tree.Size)
+					l.recordCosignature(index, checkpoint)
 				}
 				done(err)
 			})
@@ -117,7 +121,7 @@ func (l *leader) queryReader(index int, done func(error)) {
 				return
 			}
 			l.history.readerLogCount = max(l.history.readerLogCount, len(head.Logs))
-			l.history.hasIncompleteReader = l.history.hasIncompleteReader || !head.IsComplete
+			l.history.hasReaderWithoutLog = l.history.hasReaderWithoutLog || len(head.Logs) < int(l.log.Number)
 			for _, tree := range head.SealedTrees {
 				l.history.addSeal(fmt.Sprint("reader ", index+1), tree)
 			}
