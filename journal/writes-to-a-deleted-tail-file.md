@@ -18,7 +18,7 @@ and catches up as after a restart.
 | `seals/` | A repeated record was acknowledged from memory, and later ones failed. | The store starts again. |
 
 A node also writes `owner.json` again, without which its next start would refuse those files. A directory that was replaced as a whole has no lock until
-that start. The loss of a closed log, to which a mirror no longer writes, is noticed only by reads and at that start.
+that start. Idle and closed logs needed [another fix](idle-mirror-answered-from-memory.md).
 
 **Cost.** One `stat` per synchronization of each file.
 

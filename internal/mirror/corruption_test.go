@@ -110,3 +110,22 @@ func TestRunningMirrorReplacesAStateFileWithAnUnwritableBlock(t *testing.T) {
 	cluster.Certify(20)
 	requireCosignedDurable(t, cluster, m)
 }
+
+func TestMirrorReplacesDeletedFilesOfAnIdleLog(t *testing.T) {
+	for _, suffix := range []string{"", "/state", "/tiles", "/tiles/tail", "/tiles/manifest", "/tiles/roots"} {
+		t.Run("log"+suffix, func(t *testing.T) {
+			cluster := startCluster(t, 600, 1)
+			cluster.Certify(600)
+			m := cluster.Mirrors[0]
+			fs, path := m.Process().FS, "/"+mtc.OriginHash(cluster.Log.Origin)+suffix
+			testutil.RequireNoError(t, fs.RemoveAll(path))
+			testutil.RequireNoError(t, durablefile.SyncDirectory(fs, fs.PathDir(path)))
+			cluster.Run(10 * time.Second)
+			if durablefile.IsMissing(fs, path) {
+				t.Fatalf("%s is still missing, and the status is %+v", path, m.GetStatus())
+			}
+			requireCosignedDurable(t, cluster, m)
+			m.AuditEntries(600)
+		})
+	}
+}

@@ -62,7 +62,8 @@ func (l *mirroredLog) commit(storage *storage, checkpoint *mtc.SignedCheckpoint)
 		return mtc.NoteSignature{}, errSuperseded
 	}
 	isCosigned := view.cosigned != nil && view.cosigned.Size == checkpoint.Size
-	if isCosigned && view.checkCosigning() == nil {
+	// The CA probes an idle log in this way. Sync finds deleted files, and prepareCosigning gets its error again.
+	if isCosigned && storage.store.Sync() == nil && !l.stateFile.isDeleted() && view.checkCosigning() == nil {
 		return view.cosigned.getSignature(), nil
 	}
 	if err := l.prepareCosigning(&view, checkpoint.Checkpoint); err != nil {

@@ -74,12 +74,16 @@ func openStateFile(fileSystem vfs.FS, directory string, logger *slog.Logger) (*s
 
 func (f *stateFile) getPath() string { return f.fs.PathJoin(f.directory, stateFileName) }
 
+func (f *stateFile) isDeleted() bool {
+	return f.sequence > 0 && durablefile.IsMissing(f.fs, f.getPath())
+}
+
 // write makes state durable. The directory exists, because it holds the tile store.
 //
 // Recovery: an interrupted or failed write damages only the older slot, and a retry overwrites
 // that slot entirely.
 func (f *stateFile) write(state durableState) error {
-	if f.sequence > 0 && durablefile.IsMissing(f.fs, f.getPath()) {
+	if f.isDeleted() {
 		f.sequence, f.isDirectorySynced = 0, false
 	}
 	slot, err := marshalStateSlot(f.sequence+1, state)
