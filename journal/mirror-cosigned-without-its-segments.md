@@ -8,10 +8,8 @@
 
 **Changed test.** `TestDamageThatTheCAHasPrunedDoesNotStopAMirror` waited for a mirror without a segment to be ready. It now requires the mirror to report the segment.
 
-**Cost.** One `stat` per synchronization. The deletion of only older segments while the mirror runs, or of local segments of an archiving mirror while it is
-stopped, still waits for a read or the scrub, like other damage.
+**Cost.** One `stat` per synchronization.
 
 **Test.** `TestMirrorCosignsNothingWithoutItsSegmentsUntilTheirRepair`.
 
-**Open.** An independent test of the fix (model-labelled) showed the case with an archive (`TestKnownIssueDeletedSegmentIsTakenForArchived`). No fix was built: the disk does not
-record which segments are archived, and a start must not wait for the bucket.
+Older segments and mirrors with an archive have [their own entry](deleted-segment-taken-for-archived.md).

@@ -9,6 +9,8 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+
+	"heliotrope.example/mtca/internal/durablefile"
 )
 
 // uploadConcurrency bounds the segments that Offload uploads at once.
@@ -48,7 +50,8 @@ func (s *Store) Offload(ctx context.Context, localBytes int64, pinnedSizes ...ui
 			group.Go(func() error { return s.offloadSegment(ctx, number) })
 		}
 	}
-	return errors.Join(group.Wait(), s.findFirstLocal())
+	err = group.Wait()
+	return errors.Join(err, s.findFirstLocal(s.files.firstLocal.Load()))
 }
 
 // FirstLocalIndex returns the index from which no entry is pruned or archived.
@@ -59,6 +62,11 @@ func (s *Store) FirstLocalIndex() uint64 {
 // IsRootArchived reports whether Root may wait for the archive at size.
 func (s *Store) IsRootArchived(size uint64) bool {
 	return size%s.SegmentSize() != 0 && s.MinimumIndex() < size && size < s.FirstLocalIndex()
+}
+
+// HasSegmentFile reports whether a segment has a local file.
+func (s *Store) HasSegmentFile(number uint64) bool {
+	return !durablefile.IsMissing(s.directory.fs, s.files.directory.join(formatSegmentName(number)))
 }
 
 // ProbeSegment lists a sealed segment in CorruptSegments if it has neither a file nor an object.
@@ -86,12 +94,12 @@ func (s *Store) RecheckArchivedSegment(ctx context.Context, number uint64) bool 
 	return isIntact
 }
 
-// findFirstLocal sets FirstLocalIndex from the files that exist.
-func (s *Store) findFirstLocal() error {
+// findFirstLocal sets FirstLocalIndex to the start of the consecutive files below segment first. No segment from first on
+// is archived, so a missing file there was deleted.
+func (s *Store) findFirstLocal(first uint64) error {
 	if s.files.archive == nil {
 		return nil
 	}
-	_, first := s.getSealedRange()
 	numbers, err := s.files.list()
 	if err != nil {
 		return err

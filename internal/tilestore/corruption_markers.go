@@ -37,16 +37,32 @@ func (s *Store) loadMarkers() error {
 	return err
 }
 
+// FindDeletedSegments lists the local segments that have no file in CorruptSegments. It delays Sync only if it misses one.
+func (s *Store) FindDeletedSegments() error {
+	if missing, err := s.listMissingSegments(); len(missing) == 0 {
+		return err
+	}
+	return s.runReclaim(s.markMissingSegments) // Only syncMutex rules out a concurrent seal, repair or removal.
+}
+
 // markMissingSegments lists the local segments that have no file in CorruptSegments, even beyond maxCorruptSegments.
 func (s *Store) markMissingSegments() error {
+	missing, err := s.listMissingSegments()
+	for _, number := range missing {
+		s.files.setCorrupt(number, true)
+	}
+	return err
+}
+
+func (s *Store) listMissingSegments() (missing []uint64, err error) {
 	numbers, err := s.files.list()
 	_, end := s.getSealedRange()
 	for number := s.FirstLocalIndex() >> s.height; err == nil && number < end; number++ {
 		if _, hasFile := slices.BinarySearch(numbers, number); !hasFile {
-			s.files.setCorrupt(number, true)
+			missing = append(missing, number)
 		}
 	}
-	return err
+	return missing, err
 }
 
 // removeMarker ignores a failure, after which the next Open checks or repairs the segment again.

@@ -111,7 +111,7 @@ func Open(options Options) (*Store, error) {
 		replacedPaths:    findReplacedPaths(options),
 	}
 	if err = s.recoverRoots(manifest.prunedRoots); err == nil {
-		err = errors.Join(s.replayTail(), s.findFirstLocal())
+		err = errors.Join(s.replayTail(), s.findFirstLocal(s.sealedCount))
 	}
 	if err == nil && options.RecordsCorruption {
 		err = errors.Join(s.loadMarkers(), s.markMissingSegments())

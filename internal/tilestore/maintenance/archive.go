@@ -35,6 +35,27 @@ func (m *logMaintainer) offloadSegments(ctx context.Context) error {
 	return nil
 }
 
+// probeNewestArchived finds the local segments that were deleted before Open, which takes them for archived. Segments
+// are archived oldest first, so the search ends at the newest object that exists.
+func (m *logMaintainer) probeNewestArchived(ctx context.Context) error {
+	start := m.Store.MinimumIndex() / m.Store.SegmentSize()
+	for ; start < m.unprobedEnd && len(m.Store.CorruptSegments()) < maxProbedDamage; m.unprobedEnd-- {
+		number := m.unprobedEnd - 1
+		if m.Store.HasSegmentFile(number) {
+			continue
+		}
+		err := m.Store.ProbeSegment(ctx, number)
+		if err == nil {
+			m.unprobedEnd = 0
+		}
+		if !errors.Is(err, tilestore.ErrCorrupt) {
+			return err
+		}
+		m.logger.Warn("a segment is neither on the disk nor in the archive", "segment", number)
+	}
+	return nil
+}
+
 // probeArchive checks that the next archived segment still exists. Objects are rarely lost alone, so after
 // a missing one it continues up to one that exists.
 func (m *logMaintainer) probeArchive(ctx context.Context, now time.Time) error {

@@ -116,6 +116,7 @@ type logMaintainer struct {
 	neededIndex     uint64       // its result, which LandmarkSize may lag after a start
 	offloaded       offloadInput // of the last complete offload
 	probeCursor     uint64       // like scrubCursor
+	unprobedEnd     uint64       // probeNewestArchived continues below this segment
 	lastProbe       time.Time
 	isLossSuspected bool // the last probe found a missing object
 
@@ -208,6 +209,7 @@ func (m *Maintainer) maintainLog(ctx context.Context, log Log, now time.Time) er
 		state = &logMaintainer{
 			policy: m.policy, logger: m.logger.With("origin", log.Origin), httpClient: m.httpClient,
 			scrubCursor: uint64(rand.Uint32()), lastScrub: now, scrubPhase: rand.N(scrubInterval), probeCursor: uint64(rand.Uint32()),
+			unprobedEnd: log.Store.FirstLocalIndex() / log.Store.SegmentSize(),
 		}
 		m.logs[log.Origin] = state
 	}
@@ -227,10 +229,10 @@ func (m *logMaintainer) completeStore(ctx context.Context, now time.Time) error 
 }
 
 func (m *logMaintainer) maintainOldSegments(ctx context.Context, now time.Time) error {
-	return errors.Join(m.pruneSegments(ctx, now), m.offloadSegments(ctx), m.probeArchive(ctx, now))
+	return errors.Join(m.pruneSegments(ctx, now), m.probeNewestArchived(ctx), m.offloadSegments(ctx), m.probeArchive(ctx, now))
 }
 
-// scrubSegment checks the next local segment, so that damage is found before a client reads it.
+// scrubSegment checks that all local segments exist and that the next one is intact, so that damage is found before a client reads it.
 func (m *logMaintainer) scrubSegment(now time.Time) error {
 	start, end := m.Store.FirstLocalIndex(), m.getSealedSize()
 	if !m.claimScrub(now) || start >= end {
@@ -238,7 +240,7 @@ func (m *logMaintainer) scrubSegment(now time.Time) error {
 	}
 	m.scrubCursor++
 	size := m.Store.SegmentSize()
-	return m.Store.CheckSegment(start/size + m.scrubCursor%((end-start)/size))
+	return errors.Join(m.Store.FindDeletedSegments(), m.Store.CheckSegment(start/size+m.scrubCursor%((end-start)/size)))
 }
 
 // claimScrub reports true once in each scrubInterval, at scrubPhase.
