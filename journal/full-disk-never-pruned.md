@@ -9,6 +9,6 @@ and never followed the log again.
 The checkpoint's timestamp would be cheaper, but the published rule names the entries. A reader also deletes its expired batch files before it copies entries,
 not afterwards (read, not reproduced).
 
-**Cost.** One request to each source every 10 s, also for a closed log that keeps its last 42 days. If every copy is full, the log does not grow and nothing is pruned.
+**Cost.** One request to each source every 10 s, also for a closed log that keeps its last 42 days. If every copy is full, the log does not grow and [nothing is pruned](all-disks-full-never-pruned.md).
 
 **Test.** `TestCopyThatDoesNotGrowIsPrunedByTheTimeOfALongerOne`.
