@@ -8,4 +8,5 @@ After `retire-roots`, nodes kept calling a node with a certificate of the old ro
 **Fix.** One authorizer serves both directions ([machine-identity.md](machine-identity.md)). It also checks the expiry, and runs
 every 2 s. Its first form ignored the expiry, so that an expired certificate survived even a reload. It verifies no signature.
 
-**Tests.** `TestRetiredRootLosesItsAuthority`, `TestStreamEndsWhenEitherSideLosesItsAuthority`.
+**Tests.** `TestRetiredRootLosesItsAuthority`, `TestStreamEndsWhenEitherSideLosesItsAuthority`. An audit of the tests (model-labelled) found that
+neither covers the node's check of its outgoing connections. `TestNodeStopsCallingAPeerWhoseCertificateExpires` does.

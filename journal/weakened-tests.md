@@ -8,7 +8,7 @@
 | A healthy frontend's 503 or `badNonce`, which the tests' client repeated for 90 s | It repeats them only after the test has injected a fault. A refusal by admission control is still repeated, because tests share the machine. |
 | A healthy frontend's `badNonce` to `testcluster.Subscriber`, whose client repeats it | It fails the test, unless a fault or a reload preceded it, or the response took a second. Only the rotation of the TLS root, which closes connections, showed one. |
 | Up to 512 MiB in `TestOversizedNestedAndSlowRequestsAreRefusedInBoundedMemory` | The limit is 256 MiB again; 18 measurements gave 130 to 199 MiB. |
-| Three tests of `mtc` that skipped silently in CI without their vectors | `testutil.FindVector` fails there. |
+| Three tests of `mtc` that skipped silently in CI without their vectors | `testutil.FindVector` fails there (`TestMissingVectorFailsInCIAndSkipsElsewhere`). |
 | Data races, because CI never ran the race detector | It runs on the packages that share the most state. The mutations still run only by hand. |
 | No certificate after the restarts in `TestReplaceMirror` | It waits for one. |
 

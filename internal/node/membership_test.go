@@ -3,11 +3,15 @@ package node
 import (
 	"crypto/x509"
 	"errors"
+	"net"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/eventloop"
+	"heliotrope.example/mtca/internal/node/nodeapi"
 	"heliotrope.example/mtca/internal/provision"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/testutil"
@@ -56,4 +60,40 @@ func TestNewCertificateEndsTheExclusionOfTheEarlierOne(t *testing.T) {
 	testutil.Must(provision.Update(cluster, directory, "reader-1"))
 	testutil.Must(n.reload())
 	testutil.RequireNoError(t, n.checkOwnMembership())
+}
+
+func TestNodeStopsCallingAPeerWhoseCertificateExpires(t *testing.T) {
+	directory, listener := t.TempDir(), testutil.Must(net.Listen("tcp", "127.0.0.1:0"))
+	cluster := testutil.Must(config.LoadCluster("../../deploy/cluster.toml"))
+	cluster.Readers[0].Address = listener.Addr().String()
+	testutil.Must(provision.Create(cluster, directory))
+	loop := eventloop.New()
+	defer loop.Stop()
+	loadNode := func(name string) *node {
+		loaded := testutil.Must(newNode(filepath.Join(directory, name, provision.NodeFile)))
+		loaded.loop = loop
+		return loaded
+	}
+	n, peer := loadNode("frontend-1"), loadNode("reader-1")
+	nodeapi.GetStatus.Handle(peer.mux, func(_ *rpc.Empty, reply func(*nodeapi.EncodedStatus, error)) {
+		reply(new(nodeapi.EncodedStatus), nil)
+	})
+	go func() { _ = peer.internalServer.Serve(listener) }()
+	defer peer.internalServer.Close()
+	defer n.peers.close()
+	var elapsedYears atomic.Int32
+	n.membership.getTime = func() time.Time { return time.Now().AddDate(int(elapsedYears.Load()), 0, 0) }
+	go n.closeExpiredPeers(t.Context())
+	callPeer := func() error {
+		_, err := nodeapi.GetStatus.Call(n.getCaller(cluster.ListRole(config.RoleReader)[0]), &rpc.Empty{}, time.Minute)
+		return err
+	}
+	testutil.WaitUntil(t, time.Minute, callPeer)
+	elapsedYears.Store(3)
+	testutil.WaitUntil(t, time.Minute, func() error {
+		if callPeer() == nil {
+			return errors.New("the node still calls the peer")
+		}
+		return nil
+	})
 }
