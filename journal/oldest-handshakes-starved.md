@@ -27,3 +27,4 @@ showed no such loss. At 2,000 orders/s with a connection each, from many address
 A 503 needs a handshake, so no order of service answers connections that arrive faster than the CPU performs handshakes. `TestKnownIssueHandshakesOfABacklogWaitBeyondSixSeconds`
 now shows that case. Its earlier one, 10 s with half of the CPU, fell from 10.1 to about 6.05 s, which still misses but is too close for a test. The model also misses with repeated failovers of a
 shard, at 7.3 s, and after a long stall beside a flood.
+An independent review (model-labelled) found that the new workload left no case at 80% load, so the test now has the failovers too (7.3 to 7.9 s in 12 runs).

@@ -96,6 +96,7 @@ func TestKnownIssueHandshakesOfABacklogWaitBeyondSixSeconds(t *testing.T) {
 	model.load, model.cpuShortage = 1, newFault(20*time.Second) // The handshakes of all arrivals would take 120% of the CPU.
 	model.run()
 	testutil.ExpectFailure(t, model.checkRequestTime(), "was unanswered")
+	testutil.ExpectFailure(t, runRepeatedFailovers().checkRequestTime(), "was unanswered")
 }
 
 func TestKnownIssueRefusalsTakeOverFifteenPercentOfTheCapacity(t *testing.T) {

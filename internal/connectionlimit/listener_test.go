@@ -204,3 +204,19 @@ func TestAddressOfAProtectedConnectionDoesNotWaitForTheGate(t *testing.T) {
 		}
 	})
 }
+
+// The first upload of a new leader then waits for the gate, behind the requests of that client.
+func TestKnownIssueCAWaitsBehindAClientThatSharesItsAddress(t *testing.T) {
+	listener := NewPreemptiveListener(listenOnLoopback(t), 100, admission.NewGate(1))
+	uploader := acceptBusy(t, listener, "127.0.0.2", 1)[0]
+	uploader.Protect()
+	checkPreference := func() error {
+		if !listener.isPreferred(uploader.Client) {
+			return errors.New("a new connection of the CA waits for the gate")
+		}
+		return nil
+	}
+	testutil.RequireNoError(t, checkPreference())
+	acceptBusy(t, listener, "127.0.0.2", 50)
+	testutil.ExpectFailure(t, checkPreference(), "waits for the gate")
+}

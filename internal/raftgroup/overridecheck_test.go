@@ -1,10 +1,13 @@
 package raftgroup
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 // startCopyFromSurvivor erases two replicas, gives the overrides, and returns once one of them copies the third's snapshot.
@@ -77,4 +80,23 @@ func TestDamagedBackupFailsTheCheckBeforeAnOverride(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownIssueSecondStartForgetsTheDamageOfABackup(t *testing.T) {
+	g := startTestGroup(t, 3)
+	g.commit(5)
+	restored := g.members[0]
+	g.cloneFlushedDisk(restored)
+	restored.Disk.FlipBit(slices.Max(listFilesWith(restored, "/log/")), 8*recordPrefixBytes)
+	g.startFromBackup(restored.Disk)
+	if g.Run(time.Second); restored.replica.discardedDamage.Load() == nil {
+		t.Fatal("the first start has found no damage")
+	}
+	restored.restartWithDisk(restored.Disk)
+	g.Run(time.Second)
+	var violation error
+	if restored.replica.CheckBeforeOverride() == nil {
+		violation = errors.New("the damaged backup passes the check")
+	}
+	testutil.ExpectFailure(t, violation, "passes the check")
 }

@@ -2,6 +2,7 @@ package sequencer_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -60,4 +61,25 @@ func TestRevocationUnderClocksThatWereAheadIsNotPostDated(t *testing.T) {
 	if revokedAt := time.Unix(status.RevokedAt, 0); entry.RevocationTime.After(cluster.Now()) || revokedAt.After(cluster.Now()) {
 		t.Errorf("the revocation date is %v in the CRL and %v in the status, at %v", entry.RevocationTime, revokedAt, cluster.Now())
 	}
+}
+
+func TestKnownIssueListNumberDecreasesAfterAClockStepAndTheLossOfAllCopies(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	order := shard.Issue(1)[0]
+	cluster.DownloadLandmarkRelative(order, cluster.Readers...)
+	rollBack := backUp(slices.Concat(cluster.Replicas, cluster.Readers)...)
+	fetchNumberAfterRevocation := func() uint64 {
+		revoke(t, cluster, sequencerapi.RevokeRequest{Serial: order.Serial})
+		return waitForRevocationList(t, cluster, "has one entry", func(list *verify.RevocationList) bool { return list.Serials.Len() == 1 }).Number
+	}
+	cluster.StepClock(2 * day)
+	earlierNumber := fetchNumberAfterRevocation()
+	sequencertest.StopNodes(cluster.Replicas...)
+	cluster.StepClock(-2 * day)
+	rollBack()
+	var violation error
+	if number := fetchNumberAfterRevocation(); number < earlierNumber {
+		violation = fmt.Errorf("the number of the revocation list decreased from %d to %d", earlierNumber, number)
+	}
+	testutil.ExpectFailure(t, violation, "decreased")
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 // recordingDialer opens no socket. It answers in memory for the addresses in responses.
@@ -120,4 +121,18 @@ func TestLostIPv6RouteIsALocalFailureIfIPv4FailsToo(t *testing.T) {
 		_, problem := fixture.validate(acme.ChallengeHTTP01, step.identifier)
 		checkProblem(t, problem, step.expected, step.detail)
 	}
+}
+
+func TestKnownIssueIPv6OutageAtTheStartFailsAChallenge(t *testing.T) {
+	fixture, dialer := newRecordingFixture(t, nil)
+	fixture.addRecords("site.test A 192.0.2.2", "site.test AAAA 2001:db8::1")
+	dialer.ipv6Err = errNoRoute
+	var violation error
+	if _, problem := fixture.validate(acme.ChallengeHTTP01, "site.test"); problem != nil && !IsLocalFailure(problem) {
+		violation = problem
+	}
+	testutil.ExpectFailure(t, violation, "connection refused")
+	dialer.responses = map[string]string{"[2001:db8::1]:80": formatResponse(200, testKeyAuthorization)} // The route returns.
+	_, problem := fixture.validate(acme.ChallengeHTTP01, "site.test")
+	checkProblem(t, problem, "", "")
 }

@@ -286,3 +286,22 @@ func TestCheckNamesEveryInvalidValue(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownIssueCrashOfBothOwnersLosesUnsavedCounts(t *testing.T) {
+	runCluster(t, Limit{Count: 5, PeriodHours: 24}, func(t *testing.T, c *testCluster) {
+		earlierCount, _ := c.countAllowed("a", 10)
+		for _, frontend := range c.frontends {
+			frontend.isCutOff.Store(true) // until it restarts
+		}
+		for number, frontend := range c.frontends {
+			c.start(number)
+			frontend.isCutOff.Store(false)
+		}
+		synctest.Sleep(settlingTime)
+		var violation error
+		if count, _ := c.countAllowed("a", 10); count > 0 {
+			violation = fmt.Errorf("the frontends allow %d events", earlierCount+count)
+		}
+		testutil.ExpectFailure(t, violation, "allow 10 events")
+	})
+}

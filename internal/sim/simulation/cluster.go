@@ -72,6 +72,8 @@ type node struct {
 	key       *recordingKey // of a sequencer replica or a mirror
 	// isAbsent makes its processes run no role.
 	isAbsent bool
+	// interruptedUploader is a process whose uploads of entries to this mirror all break off.
+	interruptedUploader *simenv.Process
 }
 
 func (n *node) isReady() bool { return n.Process() != nil && n.replica.Status().Ready }

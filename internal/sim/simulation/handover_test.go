@@ -1,8 +1,11 @@
 package simulation
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 func TestIssuanceContinuesWhileOnlyALeaderIsImpaired(t *testing.T) {
@@ -29,4 +32,20 @@ func TestIssuanceContinuesWhileOnlyALeaderIsImpaired(t *testing.T) {
 			s.finish()
 		})
 	}
+}
+
+func TestKnownIssueLeaderWhoseUploadsAloneFailKeepsLeading(t *testing.T) {
+	s := startScenario(t)
+	leader := s.sequencers.findLeader()
+	for _, mirror := range s.mirrors[:3] {
+		mirror.interruptedUploader = leader.Process()
+	}
+	s.startOrder()
+	var violation error
+	if !s.runUntil(time.Minute, s.isIdle) {
+		violation = errors.New("nothing is issued for a minute")
+	}
+	leader.Kill()
+	s.waitUntil("another leader has issued the order", s.isIdle)
+	testutil.ExpectFailure(t, violation, "nothing is issued")
 }

@@ -28,7 +28,7 @@ func (c *cluster) dialMirror(process *simenv.Process, target *node) mirrorclient
 	return simhttp.Transport{
 		From: process, To: target.Name, GetHandler: func() http.Handler { return target.mirror },
 		DrawInterruption: func() bool {
-			isInterrupted := c.DrawChance(c.Network.LossProbability)
+			isInterrupted := c.DrawChance(c.Network.LossProbability) || process == target.interruptedUploader
 			if isInterrupted {
 				c.counts["interrupted upload"]++
 			}
