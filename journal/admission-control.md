@@ -206,6 +206,8 @@ share. [docs/admission.md](../docs/admission.md) has the rules. These were the c
 | A job without a slot | Waiting: a goroutine and a timer for each of 48,000 hanging names. Preempting the oldest: under sustained pressure no hanging site would get its verdict. | It is stored as started, and a poll runs it. |
 | Shares of what cannot be taken back | A fixed fraction, which limits a load test or protects nobody. | A client may hold a multiple of what is still free. |
 
+Tests: `TestGreedyClientsGetOnlyWhatIsLeft`, `TestCreditOfAnOrderIsBoundedAndNeedsNoSharedState`, `TestHangingSitesDelayOnlyTheirOwnOrders`.
+
 ### What the first version got wrong
 
 `greedy-all` runs 21 to 24 clients at once, beside ordinary orders at 60% of the capacity of 2 cores. The figures are single runs,

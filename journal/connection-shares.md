@@ -75,3 +75,7 @@ My first comparison showed no gain, because the generator had run out of ports i
 
 Readers and mirrors need the same gate, pools and semaphore, and no role may import another, so `frontend/admission` became `internal/admission`.
 Behind a load balancer all clients were one address. `listen.trusted_proxies` enables the PROXY protocol (`TestClientsBehindHAProxyKeepTheirAddresses`).
+
+## Tests
+`TestLargestHolderLosesBusyConnectionsAndGetsNoMore`, `TestLargestHolderOfMemoryIsEvictedUnlessProtected`, `TestBlockedStreamsShareOneMemoryLimit`,
+`TestIncompleteBodiesShareOneMemoryLimit`, `TestPartialBundlesOfOneClientDoNotDelayAnotherClient`.

@@ -11,7 +11,7 @@ verified for the original's name. Independent tests of the clients (model-labell
 Snapshots have version 2. A refresh needs a signed list, so it fails against an older CA, and from 2 hours into an outage of the
 sequencer. A revocation is acknowledged one Raft command and one signature later. A CA that changes a landmark while its log grows
 causes a warning, not an error. Tests: `TestRevocationsReachRelyingParties`, `TestRefreshNeedsACurrentSignedRevocationList`,
-`TestEveryByteOfARevocationListIsAuthenticated`, `TestCloneIsVerifiedForItsOwnName`.
+`TestEveryByteOfARevocationListIsAuthenticated`, `TestCloneIsVerifiedForItsOwnName`, `TestZeroQuorumMustBeAskedFor`.
 
 ## Encoding
 Bytes for N single revocations at random among M consecutive entries. Roaring is measured (`BenchmarkRevocations`, with the
