@@ -3,12 +3,14 @@ package sequencer_test
 import (
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/sequencer"
+	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
 	"heliotrope.example/mtca/internal/testutil"
@@ -122,4 +124,26 @@ func TestKnownIssueRollbackWithoutCosignaturesRevokesADeliveredCertificate(t *te
 		err = errors.New("the delivered certificate is revoked")
 	}
 	testutil.ExpectFailure(t, err, "is revoked")
+}
+
+func TestAbandonmentAfterARestoreRevokesNoDeliveredCertificate(t *testing.T) {
+	var mutex sync.RWMutex
+	c := startOpenRoundCluster(t, func(config *sequencer.Config) { config.Key = blockingKey{config.Key, &mutex} })
+	c.completeRound()
+	c.StepClock(12 * time.Hour)
+	c.shard.Issue(1)
+	c.WaitForCheckpoint(1, 2, c.Mirrors...)
+	sequencertest.StopNodes(c.Replicas...)
+	eraseDisks(c.Readers...)
+	c.rollBack()
+	waitForHalt(t, c.Cluster, "size 2")
+	func() {
+		mutex.Lock() // No round certifies the restored entries again.
+		defer mutex.Unlock()
+		testutil.Must(c.NewAdmin().RunRestore(t.Context(), &sequenceradmin.RestoreRequest{AcceptDataLoss: true}))
+		testutil.RequireNoError(t, moveToNextLog(c.Cluster, 1, true))
+	}()
+	if c.WaitForCheckpoint(1, 2, c.Readers...); isRevokedOnReaders(c.Cluster, c.shard.Orders[0].Serial) {
+		t.Error("the delivered certificate is revoked")
+	}
 }

@@ -171,21 +171,51 @@ func TestKnownIssueRestoreWithoutReadersDeliversALateEntry(t *testing.T) {
 	testutil.ExpectFailure(t, err, "is valid")
 }
 
-func TestKnownIssueLateEntryOfAnAbandonedLogIsNotRevoked(t *testing.T) {
+// abandonUnsignedEntry abandons log 1 after its second entry has waited for its signature for delay. It reports whether
+// that entry is revoked when the readers publish it.
+func abandonUnsignedEntry(t *testing.T, delay time.Duration, isAfterHalt bool) (isRevoked bool) {
 	var mutex sync.RWMutex
 	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) { config.Key = blockingKey{config.Key, &mutex} }})
-	issueFirstCertificate(cluster, shard)
+	rollBack := snapshotReplicas(cluster, 0)
+	if issueFirstCertificate(cluster, shard); isAfterHalt {
+		rollBack()
+		restoreLog(t, cluster, "rollback detected")
+		cluster.WaitForLeader()
+	}
 	func() {
 		mutex.Lock()
 		defer mutex.Unlock()
 		shard.Submit(shard.Finalize(1))
 		waitForSeal(cluster, 2)
-		cluster.StepClock(10 * time.Hour)
+		cluster.StepClock(delay)
 		testutil.RequireNoError(t, moveToNextLog(cluster, 1, true))
 	}()
 	cluster.WaitForCheckpoint(1, 2, cluster.Readers...)
+	if isRevokedOnReaders(cluster, shard.Orders[0].Serial) {
+		t.Error("the delivered certificate is revoked")
+	}
+	return isRevokedOnReaders(cluster, mtc.NewSerial(1, 1))
+}
+
+// isRevokedOnReaders first waits until the readers have every committed event.
+func isRevokedOnReaders(cluster *sequencertest.Cluster, serial mtc.Serial) bool {
+	head := testutil.Must(sequencerapi.GetHead.Call(cluster.Dial(rpc.RoleReader, cluster.Replicas...), &sequencerapi.HeadRequest{}, sequencertest.Timeout))
+	return waitForStatus(cluster, serial, head.NextEvent).Revoked
+}
+
+func TestLateEntryOfAnAbandonedLogIsRevoked(t *testing.T) {
+	for delay, expected := range map[time.Duration]bool{0: false, 10 * time.Hour: true} {
+		t.Run(delay.String(), func(t *testing.T) {
+			if isRevoked := abandonUnsignedEntry(t, delay, false); isRevoked != expected {
+				t.Errorf("revoked is %v, expected %v", isRevoked, expected)
+			}
+		})
+	}
+}
+
+func TestKnownIssueLateEntryThatIsAbandonedAfterAHaltIsNotRevoked(t *testing.T) {
 	var err error
-	if !revoke(t, cluster, sequencerapi.RevokeRequest{Serial: mtc.NewSerial(1, 1), RequestID: 1}).AlreadyRevoked {
+	if !abandonUnsignedEntry(t, 10*time.Hour, true) {
 		err = errors.New("the late entry is not revoked")
 	}
 	testutil.ExpectFailure(t, err, "not revoked")

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -240,10 +241,51 @@ func (l *leader) revokeLateEntries(revocations []sequencerapi.Revocation, done f
 	}
 	l.proposeChecked(&command{KeyScan: &keyScanResult{Revocations: revocations}}, func(_ any, err error) {
 		if err == nil {
-			l.logger.Error("revoked entries whose first signature may have followed their deadline; see docs/runbook.md",
-				"count", len(revocations), "first", revocations[0].Serial.Format())
+			l.logLateEntries(revocations[0].Serial, len(revocations))
 		}
 		done(err)
+	})
+}
+
+func (l *leader) logLateEntries(first mtc.Serial, count int) {
+	l.logger.Error("revoked entries whose first signature may have followed their deadline; see docs/runbook.md", "count", count, "first", first.Format())
+}
+
+// getEarliestSignedBy returns the minimum of computeSignedBy over the round's cosignatures.
+func (r *round) getEarliestSignedBy() int64 {
+	signedBy := int64(noDeadline)
+	for _, result := range r.results {
+		if result != nil {
+			signedBy = min(signedBy, computeSignedBy(result.CheckpointSignature))
+		}
+	}
+	return signedBy
+}
+
+// revokeAbandonedEntries revokes the entries of record from its first to its last run with a deadline before signedBy.
+// It uses one range, because no landmark would ever expire single revocations.
+func (l *leader) revokeAbandonedEntries(record *sequencerapi.BatchRecord, signedBy int64, fail func(error), next func()) {
+	late := new(sequencerapi.RevokedRange)
+	for _, covered := range record.Ranges {
+		// A lost history may have delivered a run from before a halt or an override. ClaimDeadline follows the deadline of each run before a halt.
+		mayBeDelivered := covered.Deadline <= l.machine.ClaimDeadline || covered.FirstSerial < max(l.machine.OverriddenSerial, mtc.NewSerial(record.LogNumber, record.Start))
+		if covered.Deadline < signedBy && !mayBeDelivered {
+			late.Start = cmp.Or(late.Start, covered.FirstSerial)
+			late.End = min(covered.FirstSerial+mtc.Serial(covered.Count), mtc.NewSerial(record.LogNumber, record.End))
+		}
+	}
+	if late.Start == 0 {
+		next()
+		return
+	}
+	l.commit(&command{RevokedRange: late}, func(err error) {
+		if err == nil {
+			l.logLateEntries(late.Start, int(late.End-late.Start))
+		} else if !errors.Is(err, errRangeLimit) { // That refusal is permanent, and the entries have no certificates.
+			fail(err)
+			return
+		}
+		next()
 	})
 }
 

@@ -106,7 +106,9 @@ func (l *leader) advanceAbandonedEntries() {
 					finish(err)
 					return
 				}
-				l.commit(&command{Certification: &certification{Record: record, Checkpoint: last.marshalNote(selected)}}, finish)
+				l.revokeAbandonedEntries(&record, last.getEarliestSignedBy(), finish, func() {
+					l.commit(&command{Certification: &certification{Record: record, Checkpoint: last.marshalNote(selected)}}, finish)
+				})
 			})
 		})
 	}
