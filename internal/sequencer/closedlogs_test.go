@@ -134,7 +134,7 @@ func TestBackupWithALostMoveIsComparedAfterALaterMove(t *testing.T) {
 
 // restoreLostAbandonment restores a backup in which a halt has ended with a move to log 2 that no other node has seen.
 // The cluster ended that halt with restore-log instead, and then revoked a certificate.
-func restoreLostAbandonment(t *testing.T, acceptsDataLoss bool) (cluster *sequencertest.Cluster, revoked mtc.Serial) {
+func restoreLostAbandonment(t *testing.T, acceptsDataLoss, losesEntries bool) (cluster *sequencertest.Cluster, revoked mtc.Serial) {
 	var isHeadBlocked atomic.Bool
 	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
 		listReaders := config.ListReaders
@@ -147,12 +147,19 @@ func restoreLostAbandonment(t *testing.T, acceptsDataLoss bool) (cluster *sequen
 	}})
 	issueFirstCertificate(cluster, shard)
 	rollBack := snapshotReplicas(cluster, 1)
-	revoked = shard.Issue(1)[0].Serial
+	if revoked = shard.Issue(1)[0].Serial; losesEntries {
+		revoked = shard.Orders[0].Serial
+	}
 	cluster.WaitForCheckpoint(1, 2, cluster.Readers...)
 	isHeadBlocked.Store(true) // The leader of log 2 stays unverified, so readers do not follow it.
 	rollBack()
 	waitForHalt(t, cluster, "size 2")
-	testutil.Must(cluster.NewAdmin().CloseLog(t.Context(), &sequenceradmin.NextLogRequest{LogNumber: 1, Abandon: true, AcceptDataLoss: acceptsDataLoss}))
+	service := cluster.NewAdmin()
+	if losesEntries {
+		service = newAdminWithoutReaderEntries(cluster)
+		service.MirrorURLs = nil
+	}
+	testutil.Must(service.CloseLog(t.Context(), &sequenceradmin.NextLogRequest{LogNumber: 1, Abandon: true, AcceptDataLoss: acceptsDataLoss}))
 	restoreBackup := snapshotReplicas(cluster, 0)
 	rollBack()
 	isHeadBlocked.Store(false)
@@ -163,17 +170,21 @@ func restoreLostAbandonment(t *testing.T, acceptsDataLoss bool) (cluster *sequen
 }
 
 func TestLostMoveAfterAHaltLosesNoRevocation(t *testing.T) {
-	cluster, revoked := restoreLostAbandonment(t, false)
-	waitForReopening(t, cluster)
-	restoreLog(t, cluster, reopeningReason)
-	if !revoke(t, cluster, sequencerapi.RevokeRequest{Serial: revoked, RequestID: 2}).AlreadyRevoked {
-		t.Error("the revocation was not restored")
+	for name, acceptsDataLoss := range map[string]bool{"no flag": false, "data loss accepted": true} {
+		t.Run(name, func(t *testing.T) {
+			cluster, revoked := restoreLostAbandonment(t, acceptsDataLoss, false)
+			waitForReopening(t, cluster)
+			restoreLog(t, cluster, reopeningReason)
+			if !revoke(t, cluster, sequencerapi.RevokeRequest{Serial: revoked, RequestID: 2}).AlreadyRevoked {
+				t.Error("the revocation was not restored")
+			}
+			checkConsecutive(t, cluster.NewShard(1).Issue(1), mtc.NewSerial(1, 2))
+		})
 	}
-	checkConsecutive(t, cluster.NewShard(1).Issue(1), mtc.NewSerial(1, 2))
 }
 
 func TestKnownIssueLostMoveThatAcceptedDataLossLosesLaterRevocations(t *testing.T) {
-	cluster, revoked := restoreLostAbandonment(t, true)
+	cluster, revoked := restoreLostAbandonment(t, true, true)
 	leader := cluster.WaitForStatus("the check has ended", func(status sequencer.Status) bool { return status.Leader && (status.Ready || status.Halted) })
 	var err error
 	if !leader.Status().Halted && !revoke(t, cluster, sequencerapi.RevokeRequest{Serial: revoked, RequestID: 2}).AlreadyRevoked {

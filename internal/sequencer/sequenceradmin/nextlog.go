@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"heliotrope.example/mtca/internal/admin"
 	"heliotrope.example/mtca/internal/rpc"
@@ -37,8 +38,20 @@ func (s *Service) CloseLog(ctx context.Context, request *NextLogRequest) (*admin
 	if err != nil {
 		return nil, err
 	}
-	closing.IsSalvaged, closing.MatchesReaders = true, !request.AcceptDataLoss && len(r.foreignReaders) == 0
+	closing.IsSalvaged, closing.MatchesReaders = true, len(r.foreignReaders) == 0 && (!request.AcceptDataLoss || r.matchesReaders(ctx))
 	return forwardOperation(s, sequencerapi.MoveToNextLog, closing)
+}
+
+// matchesReaders reports whether the sequencer has the checkpoint and the events of every reader. It is false after an error.
+func (r *restore) matchesReaders(ctx context.Context) bool {
+	states, err := r.queryReaders(ctx)
+	return err == nil && !slices.ContainsFunc(states, func(state readerState) bool {
+		if state.differing != nil || state.nextEvent > r.progress.NextEvent || state.published.Size > r.progress.CertifiedSize {
+			return true
+		}
+		root, err := r.fetchRoot(state.published.Size)
+		return err != nil || root != state.published.Root
+	})
 }
 
 // salvagePublished restores the log as far as the readers have published it, or else gives up its lost landmarks.
