@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 
@@ -62,7 +63,7 @@ type closedLogCheck struct {
 
 // monitorClosedLogs updates lostRevocations until the reader closes.
 func (r *Reader) monitorClosedLogs() {
-	check := &closedLogCheck{lost: make(map[revocationEffect]bool), comparedEnd: sequencerapi.GetFirstEvent(1)}
+	check := &closedLogCheck{lost: make(map[revocationEffect]bool)}
 	for r.sleepWhileOpen(closedLogCheckInterval) {
 		err := r.compareClosedEvents(check)
 		if err == nil && len(check.lost) > 0 {
@@ -79,30 +80,70 @@ func (r *Reader) monitorClosedLogs() {
 }
 
 // compareClosedEvents adds the reader's revocations that the sequencer lacks at their positions to check.lost.
-func (r *Reader) compareClosedEvents(check *closedLogCheck) (err error) {
+func (r *Reader) compareClosedEvents(check *closedLogCheck) error {
 	current := r.view.Load()
-	end := min(current.head.NextEvent, sequencerapi.GetFirstEvent(uint16(len(current.head.Logs))))
-	for received := new(sequencerapi.EventList); current.ready && check.comparedEnd < end; {
-		if received.Next <= check.comparedEnd { // One list of the sequencer spans many stored ones.
-			if received, err = r.fetchEventList(check.comparedEnd, end); err != nil {
-				return err
-			}
-		}
-		stored, err := r.readStoredEvents(check.comparedEnd, received.Next)
-		if err != nil {
-			return err
-		} else if stored.Next <= check.comparedEnd {
-			return errStorageLost
-		}
-		for i, event := range stored.Events {
-			_, equalCount := sequencerapi.FindDifference(stored.Events[i:i+1], received.Events)
-			if effect := getRevocationEffect(event); equalCount == 0 && effect != (revocationEffect{}) {
+	if !current.ready && !current.lacksClosedEvent {
+		return nil
+	}
+	return r.visitClosedEvents(&current.head, &check.comparedEnd, func(stored, received []sequencerapi.Event) error {
+		for _, event := range listMissingEvents(stored, received) {
+			if effect := getRevocationEffect(event); effect != (revocationEffect{}) {
 				check.lost[effect], check.searchedEnd = true, 0
 			}
 		}
-		check.comparedEnd = stored.Next
+		return nil
+	})
+}
+
+// verifyClosedEvents returns an error if next lacks an unexpired event that the sequencer has in a closed log.
+// The reader never copies a position again that it has passed in a lost history.
+func (r *Reader) verifyClosedEvents(next *view) error {
+	return r.visitClosedEvents(&next.head, &next.verifiedEventEnd, func(stored, received []sequencerapi.Event) error {
+		for _, event := range listMissingEvents(received, stored) {
+			if event.Revocation == nil || !isExpired(next.head.Logs, event.Revocation.Serial) {
+				next.lacksClosedEvent = true
+				return fmt.Errorf("this reader's disk is from before a restore, and lacks the landmark or revocation at position %#x of a closed log; repeat any "+
+					"revocations that its status reports as lost, then move its data directory away and start it empty (see docs/runbook.md)", event.Position)
+			}
+		}
+		return nil
+	})
+}
+
+// visitClosedEvents calls visit with the reader's and the sequencer's events in each interval from *position to the end of
+// the closed logs of head. It advances *position after each success.
+func (r *Reader) visitClosedEvents(head *sequencerapi.Head, position *sequencerapi.EventPosition, visit func(stored, received []sequencerapi.Event) error) (err error) {
+	end := min(head.NextEvent, sequencerapi.GetFirstEvent(uint16(len(head.Logs))))
+	*position = max(*position, sequencerapi.GetFirstEvent(1))
+	for received := new(sequencerapi.EventList); *position < end; {
+		if received.Next <= *position { // One list of the sequencer spans many stored ones.
+			if received, err = r.fetchEventList(*position, end); err != nil {
+				return err
+			}
+		}
+		stored, err := r.readStoredEvents(*position, received.Next)
+		if err != nil {
+			return err
+		} else if stored.Next <= *position {
+			return errStorageLost
+		}
+		eventCount := sort.Search(len(received.Events), func(i int) bool { return received.Events[i].Position >= stored.Next })
+		if err := visit(stored.Events, received.Events[:eventCount]); err != nil {
+			return err
+		}
+		*position, received.Events = stored.Next, received.Events[eventCount:]
 	}
 	return nil
+}
+
+// listMissingEvents returns those of events that others lacks at their positions.
+func listMissingEvents(events, others []sequencerapi.Event) (missing []sequencerapi.Event) {
+	for i, event := range events {
+		if _, equalCount := sequencerapi.FindDifference(events[i:i+1], others); equalCount == 0 {
+			missing = append(missing, event)
+		}
+	}
+	return missing
 }
 
 // deleteResolvedRevocations deletes from check.lost what has expired, or is in effect at another position.

@@ -3,6 +3,7 @@ package reader
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -114,13 +115,17 @@ func (r *Reader) copyHead(head *sequencerapi.Head) (isComplete bool, err error) 
 		}
 	}
 	isComplete = next.head.NextEvent >= head.NextEvent
+	if isComplete && !next.ready {
+		err = r.verifyClosedEvents(&next)
+		isComplete = err == nil
+	}
 	if isComplete && r.crls.Load() == nil && !next.ready {
 		r.loadCRLs(head.CRLNumber)
 	}
 	next.ready = next.ready || isComplete
 	r.publishView(next)
 	if hasNewEvents { // Only check-storage reads NextEvent, to tell damaged events from an interrupted write.
-		err = r.Store().WriteHead(&sequencerapi.Head{Logs: next.head.Logs, NextEvent: next.head.NextEvent})
+		err = errors.Join(err, r.Store().WriteHead(&sequencerapi.Head{Logs: next.head.Logs, NextEvent: next.head.NextEvent}))
 	}
 	return isComplete && err == nil, err
 }

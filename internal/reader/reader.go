@@ -91,6 +91,10 @@ type view struct {
 	logs      []*publishedLog // parallel to head.Logs once ready
 	events    logstore.EventIndex
 	lastEvent *sequencerapi.Event // nil before the first
+
+	// The progress and result of verifyClosedEvents.
+	verifiedEventEnd sequencerapi.EventPosition
+	lacksClosedEvent bool
 }
 
 // publishedLog holds the per-log state of the HTTP endpoints.

@@ -8,6 +8,7 @@ import (
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
 	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/mtc"
 )
 
 // returnReaderAfterMove starts reader 1 on a disk with the revocations of orders 0 to 2 of log 1, after log 2 has a
@@ -63,4 +64,33 @@ func TestKnownIssueReturnedRevocationOfAClosedLogIsNotRestored(t *testing.T) {
 		err = errors.New("the sequencer continues without a revocation that a reader holds")
 	}
 	testutil.ExpectFailure(t, err, "without a revocation")
+}
+
+func TestReturnedReaderWithoutARevocationOfAClosedLogIsNotReady(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	issueFirstCertificate(cluster, shard)
+	lost, later, returned := shard.Issue(3), mtc.NewSerial(1, 0), cluster.Readers[0]
+	restoreBackup, restoreReaders := snapshotReplicas(cluster, 4), backUp(cluster.Readers...)
+	for _, order := range lost { // The last position is beyond the end of the closed log.
+		waitForStatus(cluster, order.Serial, revoke(t, cluster, sequencerapi.RevokeRequest{Serial: order.Serial}).NextEvent)
+	}
+	restoreNewestDisk := backUp(returned)
+
+	sequencertest.StopNodes(cluster.Replicas...)
+	restoreReaders()
+	restoreBackup()
+	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: later}) // It has the position of a lost revocation.
+	testutil.RequireNoError(t, moveToNextLog(cluster, 1, false))
+	shard.Issue(1)
+	restoreNewestDisk()
+	cluster.WaitUntil("the reader reports both differences", func() bool {
+		status := returned.ReaderStatus()
+		if status.Ready {
+			t.Fatal("the reader is ready without the revocation of serial 1/0")
+		}
+		return strings.Contains(status.Error, "start it empty") && strings.Contains(status.LostRevocations, "lacks 3 revocations")
+	})
+	if eraseDisks(returned); !isRevokedOnReaders(cluster, later) {
+		t.Error("the readers lack the revocation of serial 1/0")
+	}
 }
