@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -55,6 +56,20 @@ func TestCheckStorageFindsDamageToEveryKindOfFile(t *testing.T) {
 		}
 		requireStorageCheck(t, cluster, name, true, "No damage")
 	}
+
+	for name, patterns := range map[string][]string{
+		"mirror-1":    {"*" + mtc.OriginHash(checkpoint.Origin)},
+		"reader-1":    {"logs/head", "logs/events"},
+		"sequencer-1": {"raft/*"},
+		"shard-1-1":   {"raft/*"},
+	} {
+		for _, pattern := range patterns {
+			for _, path := range testutil.Must(filepath.Glob(filepath.Join(cluster.GetNode(name).DataDirectory, pattern))) {
+				testutil.RequireNoError(t, os.RemoveAll(path))
+			}
+		}
+		requireStorageCheck(t, cluster, name, false, "no record of confirmed data")
+	}
 }
 
 func TestCheckStorageFindsLostBatchFilesAfterACrash(t *testing.T) {
@@ -63,7 +78,7 @@ func TestCheckStorageFindsLostBatchFilesAfterACrash(t *testing.T) {
 	cluster := testcluster.Start(t)
 	load := cluster.StartLoad(t, true)
 	load.WaitForProgress()
-	cluster.WaitUntilLogged(load.Stop())
+	flushedSize := cluster.WaitUntilLogged(load.Stop()).Size
 	cluster.WaitUntilReady()
 	cluster.StopNodes(name) // flushes its state
 	cluster.StartNodes(name)
@@ -73,10 +88,15 @@ func TestCheckStorageFindsLostBatchFilesAfterACrash(t *testing.T) {
 	cluster.WaitUntilLogged(load.Stop())
 	cluster.KillNodes(name)
 	requireStorageCheck(t, cluster, name, true, "No damage")
-	for _, path := range testutil.Must(filepath.Glob(filepath.Join(cluster.GetNode(name).DataDirectory, "logs/log-1/batches/*.batches"))) {
+	directory := filepath.Join(cluster.GetNode(name).DataDirectory, "logs/log-1/batches")
+	for _, path := range testutil.Must(filepath.Glob(filepath.Join(directory, "*.batches"))) {
 		testutil.RequireNoError(t, os.Remove(path))
 	}
 	requireStorageCheck(t, cluster, name, false, "is damaged")
+
+	// Only a file that the replica has just started remains.
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, fmt.Sprintf("%015d.batches", flushedSize)), nil, 0o600))
+	requireStorageCheck(t, cluster, name, false, "has no file with the unexpired record")
 }
 
 func addPrefix(prefix string, names []string) (prefixed []string) {

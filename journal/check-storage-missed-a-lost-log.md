@@ -7,6 +7,6 @@
 **Fix.** The first write of `state` after each start creates an empty file beside the directory, so data of the first release gets one too. A list in
 `owner.json` was rejected, because that file is repaired by comparison with its expected contents.
 
-**Cost.** One more file per log. A directory that has lost everything except `owner.json` still looks like that of a new mirror.
+**Cost.** One more file per log.
 
 **Test.** `TestCheckStorageFindsDamageToEveryKindOfFile`.

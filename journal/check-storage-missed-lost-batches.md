@@ -5,7 +5,7 @@
 **Cause.** If the Raft log has commands beyond the flushed state, as after such a stop or any crash, they may have deleted expired records. The check therefore
 treated every record as expired, and accepted an empty directory.
 
-**Fix.** No deletion removes the last file, so the check always requires one. The loss of only the oldest files still cannot be told from such a deletion
-without replaying the commands; the replica notices it at its start, and repairs it. The fix has no cost.
+**Fix.** No deletion removes the last file, so the check always requires one. The loss of only the oldest files needed
+[another fix](check-storage-passed-an-emptied-node.md). This one has no cost.
 
 **Test.** `TestCheckStorageFindsLostBatchFilesAfterACrash`.

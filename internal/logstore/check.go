@@ -15,11 +15,26 @@ func GetTileDirectory(fs vfs.FS, root string, number uint16) string {
 	return fs.PathJoin(root, formatLogDirectory(number), tileDirectoryName)
 }
 
+// listBatchFiles returns a BatchStore that knows its files and has opened none.
+func listBatchFiles(fs vfs.FS, root string, number uint16) (*BatchStore, error) {
+	s := &BatchStore{fs: fs, directory: fs.PathJoin(root, formatLogDirectory(number), batchDirectoryName)}
+	return s, s.listFiles()
+}
+
+// FindBatchStart returns the index at which the first batch file of a log starts, or 0 if it has none.
+func FindBatchStart(fs vfs.FS, root string, number uint16) (uint64, error) {
+	s, err := listBatchFiles(fs, root, number)
+	if len(s.files) == 0 {
+		return 0, err
+	}
+	return s.files[0].start, err
+}
+
 // CheckBatches verifies that the batch records of a log, in a store that is not open, are intact and
 // contiguous, and cover what target needs. It changes nothing.
 func CheckBatches(fs vfs.FS, root string, number uint16, target Target) error {
-	s := &BatchStore{fs: fs, directory: fs.PathJoin(root, formatLogDirectory(number), batchDirectoryName)}
-	if err := s.listFiles(); err != nil {
+	s, err := listBatchFiles(fs, root, number)
+	if err != nil {
 		return err
 	}
 	// No deletion removes the last file.

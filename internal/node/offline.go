@@ -7,11 +7,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/mirror"
 	"heliotrope.example/mtca/internal/raftgroup"
@@ -101,7 +103,7 @@ type ProgressFunc func(log LogReport, entryCount uint64)
 func CheckStorage(ctx context.Context, configPath string, reportProgress ProgressFunc) (*StorageReport, error) {
 	report := &StorageReport{}
 	return report, runOffline(configPath, false, func(n *node) error {
-		targets := n.checkState(report)
+		targets, hasRecord := n.checkState(report)
 		for index, log := range n.listStoredLogs() {
 			var target logstore.Target
 			if index < len(targets) {
@@ -110,7 +112,7 @@ func CheckStorage(ctx context.Context, configPath string, reportProgress Progres
 			if _, err := os.Stat(log.directory); errors.Is(err, fs.ErrNotExist) && target.Size == 0 {
 				continue
 			}
-			err := n.checkTiles(ctx, log, target, report, reportProgress)
+			err := n.checkTiles(ctx, log, &target, report, reportProgress)
 			if errors.Is(err, tilestore.ErrArchiveUnavailable) {
 				return fmt.Errorf("the check is incomplete; repeat it when the bucket answers: %w", err)
 			}
@@ -119,13 +121,16 @@ func CheckStorage(ctx context.Context, configPath string, reportProgress Progres
 				report.addProblem("batch records", logstore.CheckBatches(vfs.Default, n.getLogStoreOptions().Directory, log.number, target))
 			}
 		}
+		if !hasRecord && len(report.Problems) == 0 {
+			return fmt.Errorf("data_dir %s has no record of confirmed data: the node has lost it, or has stored none yet", n.config.DataDirectory)
+		}
 		return ctx.Err()
 	})
 }
 
 // checkState verifies the files in which the node records what it has confirmed, and returns what its logs must
-// therefore hold, in the order of listStoredLogs.
-func (n *node) checkState(report *StorageReport) (targets []logstore.Target) {
+// therefore hold, in the order of listStoredLogs. hasRecord is false if the role has such files and all are absent.
+func (n *node) checkState(report *StorageReport) (targets []logstore.Target, hasRecord bool) {
 	var err error
 	switch n.config.Role {
 	case config.RoleMirror:
@@ -133,14 +138,17 @@ func (n *node) checkState(report *StorageReport) (targets []logstore.Target) {
 			cosigned, err := mirror.CheckState(vfs.Default, n.config.DataDirectory, log.origin)
 			report.addProblem("state", err)
 			targets = append(targets, logstore.Target{Size: cosigned.Size, Root: cosigned.Root})
+			hasRecord = hasRecord || !durablefile.IsMissing(vfs.Default, log.directory) // CheckState then requires the record.
 		}
 	case config.RoleReader:
 		if _, err = os.Stat(n.getLogStoreOptions().Directory); err == nil {
 			targets, err = logstore.CheckReaderFiles(vfs.Default, n.getLogStoreOptions().Directory)
 		}
 		report.addProblem("state", err)
+		hasRecord = len(targets) > 0
 	case config.RoleSequencer:
 		report.addProblem("Raft", raftgroup.CheckDirectory(vfs.Default, n.getRaftDirectory(), func(state pebble.Reader, hasLaterCommands bool) error {
+			hasRecord = true
 			targets, err = sequencer.ReadTargets(state)
 			for i := range targets {
 				targets[i].MayHaveLaterDeletions = hasLaterCommands
@@ -148,9 +156,14 @@ func (n *node) checkState(report *StorageReport) (targets []logstore.Target) {
 			return err
 		}))
 	case config.RoleShard:
-		report.addProblem("Raft", raftgroup.CheckDirectory(vfs.Default, n.getRaftDirectory()))
+		report.addProblem("Raft", raftgroup.CheckDirectory(vfs.Default, n.getRaftDirectory(), func(pebble.Reader, bool) error {
+			hasRecord = true
+			return nil
+		}))
+	default:
+		hasRecord = true
 	}
-	return targets
+	return targets, hasRecord
 }
 
 // checkTarget compares the entries of store with what the node has recorded of them.
@@ -168,7 +181,22 @@ func checkTarget(store *tilestore.Store, target logstore.Target) error {
 	return err
 }
 
-func (n *node) checkTiles(ctx context.Context, log storedLog, target logstore.Target, report *StorageReport, reportProgress ProgressFunc) error {
+// lacksUnexpiredBatches reports whether the entry before the first batch file is unexpired, so that no command has deleted its record.
+func (n *node) lacksUnexpiredBatches(log storedLog, store *tilestore.Store) bool {
+	start, err := logstore.FindBatchStart(vfs.Default, n.getLogStoreOptions().Directory, log.number)
+	if start = min(start, store.Size()); err != nil || start == 0 {
+		return false
+	}
+	entries, err := store.ReadEntries(start-1, start)
+	if err != nil { // The entry is pruned, or its damage is reported.
+		return false
+	}
+	notAfter, _, err := mtc.SummarizeEntry(entries[0])
+	return err == nil && notAfter > time.Now().Unix()
+}
+
+// checkTiles verifies the tile store of log, and clears target.MayHaveLaterDeletions if its entries rule those out.
+func (n *node) checkTiles(ctx context.Context, log storedLog, target *logstore.Target, report *StorageReport, reportProgress ProgressFunc) error {
 	if exists, err := tilestore.Exists(vfs.Default, log.directory); !exists { // Open would create a store.
 		return errors.Join(errors.New("the tile store has no manifest"), err)
 	}
@@ -185,5 +213,6 @@ func (n *node) checkTiles(ctx context.Context, log storedLog, target logstore.Ta
 	root, rootErr := store.Root(store.Size())
 	logReport.Root = root
 	report.Logs = append(report.Logs, logReport)
-	return errors.Join(err, rootErr, checkTarget(store, target))
+	target.MayHaveLaterDeletions = target.MayHaveLaterDeletions && !n.lacksUnexpiredBatches(log, store)
+	return errors.Join(err, rootErr, checkTarget(store, *target))
 }

@@ -22,7 +22,7 @@ const sectorBytes = 512
 type StateInspector func(state pebble.Reader, hasLaterCommands bool) error
 
 // CheckDirectory verifies the checksums of the log and the state database of a stopped replica, and that
-// they fit together. It changes neither. It passes the database to each of inspectors.
+// they fit together. It changes neither. It passes the database to each of inspectors, unless the replica is empty.
 func CheckDirectory(fs vfs.FS, directory string, inspectors ...StateInspector) error {
 	value, err := atomicfs.ReadMarker(fs, directory, stateMarkerName)
 	if err != nil {
@@ -41,7 +41,10 @@ func CheckDirectory(fs vfs.FS, directory string, inspectors ...StateInspector) e
 			return err
 		}
 		p := applied.Position
-		if term, err := log.Term(p.Index); (err != nil || term != p.Term) && (p.Term > initialTerm || len(log.segments) > 0) {
+		if p.Term <= initialTerm && len(log.segments) == 0 {
+			return nil
+		}
+		if term, err := log.Term(p.Index); err != nil || term != p.Term {
 			return fmt.Errorf("%w: the state ends at %v, but the log has the entries after %v up to %v", ErrCorrupt, p, log.base, log.getLast())
 		}
 		later := log.entries[min(p.Index-log.base.Index, uint64(len(log.entries))):]

@@ -2,8 +2,11 @@ package raftgroup
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"testing"
+
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 func TestTornWriteIsToldFromAFlippedBit(t *testing.T) {
@@ -28,4 +31,26 @@ func TestTornWriteIsToldFromAFlippedBit(t *testing.T) {
 			t.Errorf("flipped bit %d counts as a torn write", bit)
 		}
 	}
+}
+
+func TestKnownIssueCheckMissesALostLogFileBeyondTheFlushedState(t *testing.T) {
+	checkLossIsFound := func(isFlushed bool) error {
+		g := startTestGroup(t, 3)
+		leader, _ := g.splitRoles()
+		s := leader.replica.session
+		for len(s.log.segments) < 2 {
+			g.commit(1)
+		}
+		g.commit(1)
+		if isFlushed {
+			testutil.RequireNoError(t, s.state.flush())
+		}
+		g.deletePath(s.disk.writer.getSegmentPath(s.disk.writer.active.number), leader)
+		if !errors.Is(g.checkCopyOfDisk(leader), ErrCorrupt) {
+			return errors.New("the loss of the last log file is not reported")
+		}
+		return nil
+	}
+	testutil.RequireNoError(t, checkLossIsFound(true))
+	testutil.ExpectFailure(t, checkLossIsFound(false), "not reported")
 }
