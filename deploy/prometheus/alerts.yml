@@ -35,6 +35,11 @@ groups:
         for: 10m
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} cannot repair a segment of its copy of the log." }
+      - alert: StorageMaintenanceFailing
+        expr: increase(mtca_storage_maintenance_failures_total[5m]) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} cannot archive, prune or repair its copy of the log." }
       - alert: EntriesRejected
         expr: increase(mtca_shard_rejected_entries_total[10m]) > 0
         labels: { severity: ticket }

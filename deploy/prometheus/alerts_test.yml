@@ -29,6 +29,7 @@ tests:
       - { series: mtca_shard_rejected_entries_total, values: 3x180 }
       - { series: mtca_raft_halts_total, values: 1x180 }
       - { series: mtca_storage_corrupt_segments, values: 0x180 }
+      - { series: mtca_storage_maintenance_failures_total, values: 0x100 0+12x5 60x73 }
       - { series: 'mtca_frontend_issuance_duration_seconds_bucket{le="10"}', values: 0+995x180 }
       - { series: mtca_frontend_issuance_duration_seconds_count, values: 0+1000x180 }
       - { series: 'mtca_frontend_requests_total{status="200"}', values: 0+1000x180 }
@@ -95,6 +96,7 @@ tests:
       - { series: mtca_shard_rejected_entries_total, values: 0+1x180 }
       - { series: mtca_raft_halts_total, values: 0+1x180 }
       - { series: mtca_storage_corrupt_segments, values: 1x180 }
+      - { series: mtca_storage_maintenance_failures_total, values: 0+1x180 }
       - { series: 'mtca_frontend_issuance_duration_seconds_bucket{le="10.0"}', values: 0+980x180 }
       - { series: mtca_frontend_issuance_duration_seconds_count, values: 0+1000x180 }
       - { series: 'mtca_frontend_requests_total{status="200"}', values: 0+1000x180 }
@@ -102,4 +104,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 3h
-        exp_samples: [{ labels: "{}", value: 19 }]
+        exp_samples: [{ labels: "{}", value: 20 }]

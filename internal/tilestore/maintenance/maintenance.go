@@ -188,9 +188,10 @@ func (m *Maintainer) runPasses(ctx context.Context, clock eventloop.Clock, listL
 			if clock.CheckClock() == nil {
 				now = clock.Now()
 			}
+			failures := m.failures.WithLabelValues(log.Origin) // An alert needs the series before the first failure.
 			if err := m.maintainLog(ctx, log, now); err != nil && ctx.Err() == nil {
 				m.logger.Error("storage maintenance failed; retrying", "origin", log.Origin, "error", err)
-				m.failures.WithLabelValues(log.Origin).Inc()
+				failures.Inc()
 				delay = retryDelay
 			}
 			m.minimumIndex.WithLabelValues(log.Origin).Set(float64(log.Store.MinimumIndex()))
