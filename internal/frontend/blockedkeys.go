@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"sync"
@@ -22,9 +23,20 @@ const maxBlockedKeyAge = 2 * readerapi.MaxViewAge
 // during which the sequencer itself refuses entries with such a key.
 type blockedKeySet struct {
 	hashes sync.Map // mtc.Hash -> struct{}
-	// The set has every key that was blocked before confirmationTime, or below the event position nextEvent.
+	// The set has every key that was blocked before confirmationTime, or up to cursor. Both are nil at first.
 	confirmationTime atomic.Pointer[time.Time]
-	nextEvent        atomic.Uint64
+	cursor           atomic.Pointer[blockedKeyCursor]
+}
+
+// blockedKeyCursor names the last copied key, whose event position is next-1. The zero value precedes all keys.
+type blockedKeyCursor struct {
+	next sequencerapi.EventPosition
+	hash mtc.Hash
+}
+
+// isStartOf reports whether keys starts with the key of c. A reply has the position only of its last key.
+func (c *blockedKeyCursor) isStartOf(keys *readerapi.BlockedKeys) bool {
+	return len(keys.Hashes) > 0 && keys.Hashes[0] == c.hash && (len(keys.Hashes) > 1 || keys.Next == c.next)
 }
 
 func (s *blockedKeySet) add(hash mtc.Hash) { s.hashes.Store(hash, struct{}{}) }
@@ -42,32 +54,58 @@ func (f *Frontend) isKeyBlocked(hash mtc.Hash) bool {
 // followBlockedKeys copies the blocked keys from the readers until Close.
 func (f *Frontend) followBlockedKeys() {
 	const retryDelay = 200 * time.Millisecond
-	var request readerapi.BlockedKeysRequest
+	var cursor blockedKeyCursor
+	var hasCaughtUp bool // A reply has not moved cursor. Until then a slow transfer must not start again.
 	for f.ctx.Err() == nil {
-		request.Wait = request.Wait && f.CheckBlockedKeys() == nil
-		keys, err := f.copyBlockedKeys(&request, responseTimeout)
+		if hasCaughtUp && f.CheckBlockedKeys() != nil { // A restore may have replaced earlier keys than that of cursor.
+			cursor, hasCaughtUp = blockedKeyCursor{}, false
+		}
+		previous := cursor
+		confirmationTime, err := f.copyBlockedKeys(&cursor, 0, responseTimeout)
 		if err != nil {
 			f.config.Logger.Debug("reading blocked keys failed", "error", err)
 			_ = timeutil.Sleep(f.ctx, retryDelay) // The loop condition checks f.ctx.
 			continue
 		}
-		request = readerapi.BlockedKeysRequest{Start: keys.Next, Wait: len(keys.Hashes) == 0}
+		f.blockedKeys.cursor.Store(new(cursor))
+		if confirmationTime != nil {
+			f.blockedKeys.confirmationTime.Store(confirmationTime)
+			hasCaughtUp = hasCaughtUp || cursor == previous
+			// A long poll cannot verify cursor, so the next copy repeats its keys or its error.
+			_, _ = f.fetchBlockedKeys(&readerapi.BlockedKeysRequest{Start: cursor.next, Wait: true}, responseTimeout)
+		}
 	}
 }
 
-// copyBlockedKeys adds the keys of one reply to the set.
-func (f *Frontend) copyBlockedKeys(request *readerapi.BlockedKeysRequest, timeout time.Duration) (*readerapi.BlockedKeys, error) {
+// copyBlockedKeys adds the keys of one reply to the set, and advances cursor. It resets cursor if the reader lacks its key,
+// because a restored sequencer reuses event positions. The result is the time before which every blocked key is in the set,
+// or nil if more keys must be copied.
+func (f *Frontend) copyBlockedKeys(cursor *blockedKeyCursor, minEvent sequencerapi.EventPosition, timeout time.Duration) (*time.Time, error) {
 	requestTime := time.Now()
+	keys, err := f.fetchBlockedKeys(&readerapi.BlockedKeysRequest{Start: max(cursor.next, 1) - 1, MinEvent: minEvent}, timeout)
+	switch {
+	case err != nil:
+		return nil, err
+	case cursor.next > 0 && !cursor.isStartOf(keys):
+		*cursor = blockedKeyCursor{}
+		return nil, nil
+	case len(keys.Hashes) > 0:
+		*cursor = blockedKeyCursor{keys.Next, keys.Hashes[len(keys.Hashes)-1]}
+	}
+	if len(keys.Hashes) >= readerapi.MaxListedKeys {
+		return nil, nil
+	}
+	return new(requestTime.Add(-time.Duration(keys.AgeNanoseconds))), nil
+}
+
+// fetchBlockedKeys adds the keys of the reply to the set.
+func (f *Frontend) fetchBlockedKeys(request *readerapi.BlockedKeysRequest, timeout time.Duration) (*readerapi.BlockedKeys, error) {
 	keys, err := readerapi.ListBlockedKeys.CallContext(f.ctx, f.settings.Load().Readers, request, timeout)
 	if err != nil {
 		return nil, err
 	}
 	for _, hash := range keys.Hashes {
 		f.blockedKeys.add(hash)
-	}
-	f.blockedKeys.nextEvent.Store(uint64(keys.Next))
-	if len(keys.Hashes) == 0 {
-		f.blockedKeys.confirmationTime.Store(new(requestTime.Add(-time.Duration(keys.AgeNanoseconds))))
 	}
 	return keys, nil
 }
@@ -86,13 +124,13 @@ func (f *Frontend) confirmAccountKey(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	request := readerapi.BlockedKeysRequest{Start: sequencerapi.EventPosition(f.blockedKeys.nextEvent.Load()), MinEvent: head.NextEvent}
+	cursor := *cmp.Or(f.blockedKeys.cursor.Load(), new(blockedKeyCursor))
+	var confirmationTime *time.Time
 	for !f.isKeyBlocked(e.account.keyHash) {
-		keys, err := f.copyBlockedKeys(&request, e.getTimeout())
-		if err != nil || len(keys.Hashes) == 0 {
+		if err != nil || confirmationTime != nil {
 			return err
 		}
-		request.Start = keys.Next
+		confirmationTime, err = f.copyBlockedKeys(&cursor, head.NextEvent, e.getTimeout())
 	}
 	return newBlockedAccountProblem()
 }

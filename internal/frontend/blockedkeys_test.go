@@ -7,7 +7,10 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"net/http"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -136,4 +139,109 @@ func TestKnownIssueBlockedKeyWorksWhileAFrontendLags(t *testing.T) {
 		violation = errors.New("the blocked key reads its account")
 	}
 	testutil.ExpectFailure(t, violation, "reads its account")
+}
+
+// keyListReader is a reader and sequencer whose list of blocked keys a test can replace.
+type keyListReader struct {
+	rpc.Caller
+	// events is indexed by event position. The zero hash stands for an event that blocks no key.
+	events atomic.Pointer[[]mtc.Hash]
+	// isBlocking adds a key before each reply.
+	isBlocking   atomic.Bool
+	requestCount atomic.Int64
+}
+
+func newKeyListReader(events ...mtc.Hash) *keyListReader {
+	mux := rpc.NewMux()
+	r := &keyListReader{Caller: rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}}
+	r.events.Store(&events)
+	answerWith(mux, sequencerapi.GetHead, func(*sequencerapi.HeadRequest) (head sequencerapi.Head) { return head })
+	answerWith(mux, readerapi.ListBlockedKeys, func(request *readerapi.BlockedKeysRequest) readerapi.BlockedKeys {
+		time.Sleep(10 * time.Millisecond)
+		if count := r.requestCount.Add(1); r.isBlocking.Load() {
+			r.events.Store(new(slices.Concat(*r.events.Load(), []mtc.Hash{sha256.Sum256(fmt.Append(nil, count))})))
+		}
+		keys := readerapi.BlockedKeys{Next: request.Start}
+		for index, hash := range *r.events.Load() {
+			if position := sequencerapi.EventPosition(index); position >= request.Start && hash != (mtc.Hash{}) && len(keys.Hashes) < readerapi.MaxListedKeys {
+				keys.Hashes, keys.Next = append(keys.Hashes, hash), position+1
+			}
+		}
+		return keys
+	})
+	return r
+}
+
+// waitForRequests returns once a frontend that follows r has had the requests to read the whole list twice.
+func (r *keyListReader) waitForRequests(t *testing.T) {
+	expectedCount := r.requestCount.Load() + 10
+	testutil.WaitUntil(t, time.Minute, func() error {
+		if count := r.requestCount.Load(); count < expectedCount {
+			return fmt.Errorf("%d requests, expected %d", count, expectedCount)
+		}
+		return nil
+	})
+}
+
+func TestKeyThatIsBlockedAtAReusedPositionIsRefused(t *testing.T) {
+	lostKey := mtc.Hash{1}
+	for name, laterEvents := range map[string][]mtc.Hash{
+		"shorter history": nil, "other key at the cursor": {{}, {2}, {3}}, "same key at a later position": {{}, {}, lostKey},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, payload := range []string{"", `{"status":"deactivated"}`} {
+				frontend, keyHash, post := startAccountFrontend(t, "")
+				reader := newKeyListReader(mtc.Hash{}, mtc.Hash{}, lostKey)
+				replaceLogCallers(frontend, reader, reader)
+				reader.waitForRequests(t)
+				reader.events.Store(new(append([]mtc.Hash{keyHash}, laterEvents...)))
+				if payload == "" { // Only the deactivation reads the list itself.
+					reader.waitForRequests(t)
+				}
+				if status := post(payload); status != http.StatusUnauthorized {
+					t.Errorf("payload %q has status %d, expected 401", payload, status)
+				}
+			}
+		})
+	}
+}
+
+func TestOutdatedListOfBlockedKeysIsReadFromItsStart(t *testing.T) {
+	frontend, keyHash, post := startAccountFrontend(t, "")
+	reader := newKeyListReader(mtc.Hash{}, mtc.Hash{1})
+	connection := &interceptor{Caller: reader}
+	replaceLogCallers(frontend, connection, reader)
+	reader.waitForRequests(t)
+	connection.interceptOnce(readerapi.ListBlockedKeys.ID(), func(func() ([]byte, error)) ([]byte, error) {
+		frontend.blockedKeys.confirmationTime.Store(new(time.Now().Add(-time.Hour)))
+		reader.events.Store(&[]mtc.Hash{keyHash, {1}})
+		return nil, rpc.ErrUnavailable
+	})
+	reader.waitForRequests(t)
+	if status := post(""); status != http.StatusUnauthorized {
+		t.Errorf("status %d, expected 401", status)
+	}
+}
+
+func TestContinuouslyBlockedKeysKeepTheListCurrent(t *testing.T) {
+	frontend, _, _ := startAccountFrontend(t, "")
+	reader := newKeyListReader()
+	reader.isBlocking.Store(true)
+	replaceLogCallers(frontend, reader, reader)
+	reader.waitForRequests(t)
+	startTime := time.Now()
+	reader.waitForRequests(t)
+	if frontend.blockedKeys.confirmationTime.Load().Before(startTime) {
+		t.Fatal("no reply with keys has confirmed the list")
+	}
+	testutil.RequireNoError(t, frontend.confirmAccountKey(&exchange{startTime: time.Now(), account: new(account)}))
+}
+
+func TestFullPageOfBlockedKeysConfirmsNothing(t *testing.T) {
+	frontend, keyHash, post := startAccountFrontend(t, "")
+	reader := newKeyListReader(append(slices.Repeat([]mtc.Hash{{1}}, readerapi.MaxListedKeys), keyHash)...)
+	replaceLogCallers(frontend, reader, reader)
+	if status := post(`{"status":"deactivated"}`); status != http.StatusUnauthorized {
+		t.Errorf("status %d, expected 401", status)
+	}
 }

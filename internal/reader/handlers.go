@@ -18,8 +18,6 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-const maxListedKeys = 1 << 16
-
 var errCatchingUp = fmt.Errorf("%w: the reader is catching up", rpc.ErrUnavailable)
 
 func (r *Reader) registerHandlers(mux *rpc.Mux) {
@@ -248,7 +246,7 @@ func (r *Reader) handleListBlockedKeys(request *readerapi.BlockedKeysRequest, re
 	listKeys := func(v *view) []sequencerapi.Event {
 		keys := v.events.BlockedKeys
 		keys = keys[sort.Search(len(keys), func(i int) bool { return keys[i].Position >= request.Start }):]
-		return keys[:min(len(keys), maxListedKeys)]
+		return keys[:min(len(keys), readerapi.MaxListedKeys)]
 	}
 	r.waitForView(r.keyWaiters, func(v *view) bool {
 		return v.head.NextEvent >= request.MinEvent && (!request.Wait || len(listKeys(v)) > 0)

@@ -98,7 +98,10 @@ type BlockedKeysRequest struct {
 	MinEvent sequencerapi.EventPosition // as in StatusRequest
 }
 
-// BlockedKeys holds SHA-256 hashes of SubjectPublicKeyInfo structures. An empty list means that
+// MaxListedKeys bounds BlockedKeys.Hashes. It is part of the protocol.
+const MaxListedKeys = 1 << 16
+
+// BlockedKeys holds SHA-256 hashes of SubjectPublicKeyInfo structures. Fewer than MaxListedKeys mean that
 // the caller has every key.
 type BlockedKeys struct {
 	Hashes []mtc.Hash
