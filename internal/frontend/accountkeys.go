@@ -110,6 +110,9 @@ func (f *Frontend) changeKey(e *exchange) error {
 			}
 			return false, e.reportKeyConflict(e.account)
 		}
+		if hasKeyChangeSince(stored, e.account.Version, oldKey, key) { // A retry has applied it, and a later request has replaced key.
+			return false, newConcurrentRestrictionProblem()
+		}
 		request := &shardapi.ClaimRequest{Thumbprint: thumbprint, Claim: shardapi.KeyClaim{Account: stored.ID, Version: stored.Version}}
 		for canUpdate := false; !canUpdate; {
 			previous, err := f.fetchKeyClaim(e, thumbprint)
@@ -141,7 +144,7 @@ func (f *Frontend) claimNewKey(e *exchange, key *jws.Key, request *shardapi.Clai
 	switch {
 	case err != nil:
 		return false, err
-	case previous.Account == claim.Account && previous.Version > claim.Version:
+	case previous.Account == claim.Account && (previous.Version > claim.Version || owner != nil):
 		return true, nil
 	case owner != nil:
 		return false, e.reportKeyConflict(owner)
@@ -165,13 +168,23 @@ func deriveKeyChangeID(version uint64, oldKey, newKey []byte) uint64 {
 	return binary.BigEndian.Uint64(hash[:])
 }
 
+// hasKeyChangeSince reports whether stored.UpdateIDs records a change from oldKey to newKey of firstVersion or a later version.
+func hasKeyChangeSince(stored *shardapi.Account, firstVersion uint64, oldKey, newKey *jws.Key) bool {
+	for index, updateID := range stored.UpdateIDs {
+		if version := stored.Version - 1 - uint64(index); version >= firstVersion &&
+			updateID == deriveKeyChangeID(version, oldKey.PublicKeyInfo, newKey.PublicKeyInfo) {
+			return true
+		}
+	}
+	return false
+}
+
 // isLastKeyChange reports whether message requests the last update of e.account, with valid signatures of the replaced key and
 // the current one. The inner JWS has no nonce, so after any later update the response could reveal that to the replaced key.
 func (f *Frontend) isLastKeyChange(e *exchange, message *jws.Message) bool {
 	oldKey, newKey, err := f.parseKeyChange(e, message.Payload)
 	return err == nil && bytes.Equal(newKey.PublicKeyInfo, e.account.PublicKeyInfo) &&
-		slices.Index(e.account.UpdateIDs, deriveKeyChangeID(e.account.Version-1, oldKey.PublicKeyInfo, newKey.PublicKeyInfo)) == 0 &&
-		oldKey.Verify(f.verifier, message) == nil
+		hasKeyChangeSince(e.account.Account, e.account.Version-1, oldKey, newKey) && oldKey.Verify(f.verifier, message) == nil
 }
 
 // parseKeyChange checks the inner JWS, and returns its "oldKey" and the key that signed it.

@@ -3,6 +3,7 @@ package frontend
 import (
 	"context"
 	"encoding/json/jsontext"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -118,4 +119,38 @@ func TestSlowKeyChangeSucceedsAfterALookUpOfItsNewKey(t *testing.T) {
 			t.Fatalf("the look-up of the new key ended with %v; an account is expected: %t", err, expectsAccount)
 		}
 	}
+}
+
+func TestDelayedKeyChangeDoesNotUndoTheReversalOfItsRetry(t *testing.T) {
+	first, second := startNodes(t, 1)
+	owner, next := first.registerAccount(generateKey()), testutil.Must(acmeclient.NewAccount(generateKey()))
+	current, original := *next, *owner
+	original.URL = ""
+	first.shards[0].interceptOnce(shardapi.GetKeyClaim.ID(), func(forward func() ([]byte, error)) ([]byte, error) {
+		// The contact update gives the retry another update ID than the delayed request.
+		if err := errors.Join(second.setContact(owner, "other"), second.client.ChangeKey(t.Context(), owner, &current),
+			second.client.ChangeKey(t.Context(), &current, &original)); err != nil {
+			t.Error(err)
+		}
+		return forward()
+	})
+	err := first.client.ChangeKey(t.Context(), owner, next)
+	testutil.RequireNoError(t, second.post(owner, owner.URL, nil, nil))
+	checkProblem(t, err, acme.Unauthorized)
+	testutil.RequireNoError(t, first.client.ChangeKey(t.Context(), owner, next))
+}
+
+func TestRetryOfAChangeToAnEarlierKeyThatCommitsMeanwhileSucceeds(t *testing.T) {
+	first, second := startNodes(t, 1)
+	owner, current := first.registerAccount(generateKey()), testutil.Must(acmeclient.NewAccount(generateKey()))
+	testutil.RequireNoError(t, first.client.ChangeKey(t.Context(), owner, current))
+	owner.URL = ""
+	first.shards[0].interceptOnce(shardapi.GetKeyClaim.ID(), func(forward func() ([]byte, error)) ([]byte, error) {
+		reply, err := forward()
+		if err := second.client.ChangeKey(t.Context(), current, new(*owner)); err != nil {
+			t.Error(err)
+		}
+		return reply, err
+	})
+	testutil.RequireNoError(t, first.client.ChangeKey(t.Context(), current, owner))
 }

@@ -230,7 +230,7 @@ func (f *Frontend) updateAccount(e *exchange, change func(*shardapi.Account) (bo
 		case err != nil || !changed:
 			return current, err
 		case current.Deactivated || current.Thumbprint != e.account.Thumbprint:
-			return nil, acme.NewProblem(acme.Unauthorized, "account was deactivated or changed its key during the request")
+			return nil, newConcurrentRestrictionProblem()
 		}
 		updateID := rand.Uint64()
 		if next.Thumbprint != current.Thumbprint {
@@ -247,6 +247,10 @@ func (f *Frontend) updateAccount(e *exchange, change func(*shardapi.Account) (bo
 			return nil, newUnavailable("concurrent updates of the account hide whether this one took effect")
 		}
 	}
+}
+
+func newConcurrentRestrictionProblem() *acme.Problem {
+	return acme.NewProblem(acme.Unauthorized, "account was deactivated or changed its key during the request")
 }
 
 // storeAccount adds updateID to next, stores it if its version is current, and returns the current account.
