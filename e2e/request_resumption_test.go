@@ -6,6 +6,7 @@ import (
 	"encoding/json/v2"
 	"math/big"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -18,6 +19,7 @@ import (
 	"heliotrope.example/mtca/internal/testcluster"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
+	"heliotrope.example/mtca/verify"
 )
 
 // limitingTransport answers the request after an alreadyReplaced with status 429.
@@ -76,7 +78,36 @@ func TestRateLimitedRequestResumesTheOrderOfAFailedRun(t *testing.T) {
 		response, err := subscriber.Client.SendRequest(t.Context(), acmeclient.Request{Method: http.MethodGet, URL: subscriber.Client.Directory.RenewalInfo + "/" + id})
 		return err == nil && json.Unmarshal(response.Body, &info) == nil && info.SuggestedWindow.End.Before(time.Now())
 	})
+	// This verifier rejects the resumed certificate, as any does after its expiry.
+	settings.Verifier = testutil.Must(cluster.NewVerifier(t).Policy().NewVerifier(&verify.Snapshot{
+		Revoked: []verify.RevokedRange{{LogNumber: 1, Start: 3, End: 4}},
+	}))
 	testutil.RequireNoError(t, certrequest.Run(t.Context(), settings))
 	checkEqual(t, "saved serial number", mtc.Serial(loadLeaf().SerialNumber.Uint64()), mtc.NewSerial(1, 4))
 	checkEqual(t, "refusals", transport.refusalCount, 3)
+
+	// A run with a new key also sends "replaces", and then replaces the failed run's certificate for the old key.
+	requireFailure("/cert", "HTTP 400")
+	testutil.RequireNoError(t, os.Remove(filepath.Join(directory, certrequest.KeyFile)))
+	testutil.RequireNoError(t, certrequest.Run(t.Context(), settings))
+	checkEqual(t, "serial number for the new key", mtc.Serial(loadLeaf().SerialNumber.Uint64()), mtc.NewSerial(1, 6))
+	checkEqual(t, "refusals after the key change", transport.refusalCount, 4)
+
+	// A run that was killed before it wrote order.json leaves that of the previous certificate.
+	orderPath := filepath.Join(directory, "order.json")
+	previousOrder := testutil.Must(os.ReadFile(orderPath))
+	runWithoutSavingOrder := func(settings certrequest.Config) {
+		testutil.RequireNoError(t, certrequest.Run(t.Context(), settings))
+		testutil.RequireNoError(t, os.WriteFile(orderPath, previousOrder, 0o600))
+	}
+	runWithoutSavingOrder(settings)
+	requireFailure("/finalize/", "HTTP 400")
+	testutil.RequireNoError(t, certrequest.Run(t.Context(), settings))
+	checkEqual(t, "refusals after the killed run", transport.refusalCount, 5)
+
+	// The server refuses "replaces" if that run had another account.
+	otherAccount := settings
+	otherAccount.AccountKeyPath += ".other"
+	runWithoutSavingOrder(otherAccount)
+	testutil.RequireNoError(t, certrequest.Run(t.Context(), settings))
 }

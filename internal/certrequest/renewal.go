@@ -42,7 +42,8 @@ func (r *requester) assessSavedCertificate(ctx context.Context) (result assessme
 	renewalTime, now := leaf.NotBefore.Add(lifetime/2), time.Now()
 	result.isUsable = acmeclient.CheckCertificate(leaf, r.Names, r.publicKeyInfo) == nil
 	result.landmarkChecksum = state.Checksums[LandmarkFile]
-	isUnchanged := result.isUsable && state.AccountURL == r.account.URL && state.Profile == r.Profile &&
+	isOwned := state.AccountURL == r.account.URL
+	isUnchanged := isOwned && result.isUsable && state.Profile == r.Profile &&
 		state.Serial == leaf.SerialNumber.Text(16) && state.matchesChecksum(r.OutputDirectory, StandaloneFile)
 
 	id := acmeclient.FormatCertificateID(leaf.AuthorityKeyId, leaf.SerialNumber)
@@ -56,7 +57,7 @@ func (r *requester) assessSavedCertificate(ctx context.Context) (result assessme
 			info.SuggestedWindow.Start.Before(leaf.NotBefore.Add(lifetime/3-time.Second))
 		result.isUsable = result.isUsable && now.Before(info.SuggestedWindow.End) && !isMoved
 		result.windowStart = info.SuggestedWindow.Start.Unix()
-		if isUnchanged {
+		if isOwned { // Also after a change or an interrupted run, because only a replacement is exempt from the name set limit.
 			result.replaces = id
 		}
 	}

@@ -3,6 +3,7 @@
 package certrequest
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto"
@@ -185,19 +186,19 @@ func (r *requester) obtainCertificate(ctx context.Context, saved assessment) (*o
 		return nil, err
 	}
 	leaf, err := r.checkDownload(download.PEM)
+	if wasFinalized && leaf != nil {
+		saved.replaces = acmeclient.FormatCertificateID(leaf.AuthorityKeyId, leaf.SerialNumber)
+		if isOutdated, err := r.isResumedCertificateOutdated(ctx, leaf, saved.replaces); err != nil {
+			return nil, err
+		} else if isOutdated {
+			return r.obtainCertificate(ctx, saved)
+		}
+	}
 	if err == nil && r.Verifier != nil {
 		_, err = r.Verifier.Verify(leaf.Raw, verify.Options{})
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s returned a bad certificate: %w", order.Certificate, err)
-	}
-	if wasFinalized { // by an earlier run, so it may have been revoked since
-		saved.replaces = acmeclient.FormatCertificateID(leaf.AuthorityKeyId, leaf.SerialNumber)
-		if info, err := r.fetchRenewalInfo(ctx, saved.replaces); err != nil {
-			return nil, err
-		} else if info.SuggestedWindow.End.Before(time.Now()) {
-			return r.obtainCertificate(ctx, saved)
-		}
 	}
 	state := orderState{
 		Version: orderVersion, AccountURL: r.account.URL, Profile: r.Profile, Serial: leaf.SerialNumber.Text(16),
@@ -212,12 +213,22 @@ func (r *requester) obtainCertificate(ctx context.Context, saved assessment) (*o
 	return &state, nil
 }
 
-// createOrder omits "replaces" if the order of a failed run holds it. If the new order then exceeds a rate limit,
-// the result is that earlier order, which may be exempt.
+// isResumedCertificateOutdated reports whether leaf, which an earlier run ordered, is for a replaced KeyFile,
+// or its renewal window has ended, as after a revocation or its expiry. id is its RFC 9773 identifier.
+func (r *requester) isResumedCertificateOutdated(ctx context.Context, leaf *x509.Certificate, id string) (bool, error) {
+	if !bytes.Equal(leaf.RawSubjectPublicKeyInfo, r.publicKeyInfo) {
+		return true, nil
+	}
+	info, err := r.fetchRenewalInfo(ctx, id)
+	return err == nil && info.SuggestedWindow.End.Before(time.Now()), err
+}
+
+// createOrder omits "replaces" if the order of a failed run holds it, or the certificate is another account's.
+// If the new order then exceeds a rate limit, the result is that earlier order, which may be exempt.
 func (r *requester) createOrder(ctx context.Context, request acme.OrderRequest) (*acmeclient.Order, error) {
 	order, err := r.client.CreateOrder(ctx, r.account, request)
 	conflict, isProblem := errors.AsType[*acme.Problem](err)
-	if !isProblem || conflict.Type != acme.AlreadyReplaced {
+	if !isProblem || request.Replaces == "" || conflict.Type != acme.AlreadyReplaced && conflict.Type != acme.Unauthorized {
 		return order, err
 	}
 	request.Replaces = ""

@@ -1,0 +1,13 @@
+# `mtca request` lost its exemption after a change of the certificate's key
+
+**Found by** an independent test of the clients (model-labelled). At the name set limit, every run got 429 after `key.pem` was moved away, as a compromise requires, or after a kill between
+the writes of `standalone.pem` and `order.json`. With `--trust`, a [resumed certificate](failed-run-blocked-renewal.md) that had expired failed every run.
+
+**Cause.** The command sent `replaces` only if nothing had changed, although the server needs only the same account and a shared name. It also checked a resumed certificate
+before it decided to replace it.
+
+**Fix.** It sends `replaces` whenever `order.json` names its account, and repeats the order without it after `unauthorized`. It replaces a resumed certificate for another key, or with an ended window, before any check.
+
+**Cost.** Such an order, like any renewal, waits while the shard of the replaced certificate is down. Before the window opens, the limit still applies.
+
+**Test.** `TestRateLimitedRequestResumesTheOrderOfAFailedRun`.
