@@ -7,6 +7,6 @@
 **Fix.** A connection that lasts over a second samples its route and carrier every second. A timeout after a failed sample is the CA's own failure, so the challenge stays open. Counting the changes of
 all interfaces was rejected on paper: an unrelated one that flaps would keep every failing challenge open.
 
-**Cost.** A timer for each connection. An outage beyond the machine's own link still looks like a silent site.
+**Cost.** A timer for each connection. An outage beyond the machine's own link needed [another fix](uplink-outage-failed-challenges.md).
 
 **Test.** `TestLostLinkIsALocalFailure`.

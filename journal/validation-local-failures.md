@@ -13,4 +13,4 @@ An independent test of the core (model-labelled) found two cases that this misse
 unreachable host now counts only while the route exists and its interface has a carrier (`TestLostLinkIsALocalFailure`). With two resolvers the
 repeated TXT lookup could meet the other cache, so it is repeated once for each (`TestCachedRecordAtEachResolverIsNotFinal`).
 
-A loss of connectivity at or beyond the first router still looks like a site's timeout, if the resolver answers from its cache.
+A loss of connectivity at or beyond the first router has [its own entry](uplink-outage-failed-challenges.md).

@@ -10,6 +10,10 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/time/rate"
+
+	"heliotrope.example/mtca/internal/validation/resolver"
 )
 
 const (
@@ -19,8 +23,10 @@ const (
 	maxInterfaceListAge = 100 * time.Millisecond
 )
 
-// linkWatch samples, while one connection is open, whether a packet can leave this machine for its address.
+// linkWatch samples, while one connection is open, whether a packet can leave this machine for its address, and
+// whether the resolvers reach the root name servers.
 type linkWatch struct {
+	startTime            time.Time
 	links                *linkChecker
 	address              netip.AddrPort
 	hasOutage, isStopped atomic.Bool
@@ -29,13 +35,17 @@ type linkWatch struct {
 
 // linkChecker caches the addresses of the interfaces without a carrier.
 type linkChecker struct {
+	resolver *resolver.Client
+	// uplinkProbes bounds the rate at which samples probe the resolvers.
+	uplinkProbes rate.Sometimes
+
 	mutex         sync.Mutex
 	listTime      time.Time
 	downAddresses []net.Addr
 }
 
 func (c *linkChecker) watchLink(address netip.AddrPort) *linkWatch {
-	w := &linkWatch{links: c, address: address}
+	w := &linkWatch{startTime: time.Now(), links: c, address: address}
 	w.firstTimer = time.AfterFunc(linkCheckInterval, w.sampleLink)
 	return w
 }
@@ -44,6 +54,7 @@ func (w *linkWatch) sampleLink() {
 	switch {
 	case w.isStopped.Load():
 	case w.links.hasLink(w.address, maxInterfaceListAge):
+		w.links.uplinkProbes.Do(w.links.resolver.ProbeUplink)
 		time.AfterFunc(linkCheckInterval, w.sampleLink)
 	default:
 		w.hasOutage.Store(true)
@@ -55,12 +66,12 @@ func (w *linkWatch) stopSampling() {
 	w.firstTimer.Stop()
 }
 
-// attributeToLink returns errNoRoute in place of err if the link is lost now, or was at a sample. The kernel
+// attributeToLink returns errNoRoute in place of err if the link or the uplink is lost now, or was at a sample. The kernel
 // reports the loss of a link late, or not at all, and in the same terms as a site's failure.
 func (w *linkWatch) attributeToLink(err error) error {
 	isSilence := errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, syscall.ETIMEDOUT) ||
 		errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.ENETUNREACH)
-	if isSilence && (w.hasOutage.Load() || !w.links.hasLink(w.address, 0)) {
+	if isSilence && (w.hasOutage.Load() || !w.links.hasLink(w.address, 0) || w.links.resolver.HasLostUplink(w.startTime)) {
 		return errNoRoute
 	}
 	return err

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/validation/resolver"
@@ -55,6 +56,7 @@ func New(config Config) (*Validator, error) {
 		config:          config,
 		resolver:        client,
 		pauses:          pauses,
+		links:           linkChecker{resolver: client, uplinkProbes: rate.Sometimes{Interval: linkCheckInterval / 2}},
 		cancel:          cancel,
 		readers:         sync.Pool{New: func() any { return bufio.NewReader(nil) }},
 		metrics:         newMetrics(config.Registerer),

@@ -24,13 +24,16 @@ func newLocalQuestion() Question { return Question{Name: "localhost", Type: Type
 
 // recursionMonitor tells a resolver that is down, overloaded or cut off from the name servers, from a domain
 // that fails. Such a resolver still answers from its cache, so the monitor asks for a random top-level
-// name, which needs a recursion that no subscriber can influence. It probes only when lookups are late or fail.
+// name, which needs a recursion that no subscriber can influence. After its first success, it probes only when lookups
+// or connections are late or fail.
 type recursionMonitor struct {
 	client *Client
 	server string
 	// reachesRoot is set once the resolver has answered for the root zone. Until then it may be on an
 	// isolated network, where a failed recursion means nothing.
 	reachesRoot atomic.Bool
+	// hasRecursed is set once a probe has succeeded for the root zone and for the random name.
+	hasRecursed atomic.Bool
 	// omitsADBit is set if the latest answer for the root zone that checkDNSSEC got was not authenticated.
 	omitsADBit atomic.Bool
 
@@ -80,6 +83,7 @@ func (m *recursionMonitor) runProbe() {
 	m.runLookups(lookups...)
 	if root.err == nil {
 		m.reachesRoot.Store(true)
+		m.hasRecursed.CompareAndSwap(false, random.err == nil)
 	}
 	if random.err != nil && m.reachesRoot.Load() || !slices.ContainsFunc(lookups, hasProbeResponse) {
 		m.mutex.Lock()
