@@ -75,7 +75,7 @@ func (r *Route) IsRelayed() bool { return r.hasLongOutage() && r.relay.Load() !=
 func (r *Route) Send(method uint16, request []byte, timeout time.Duration, done func([]byte, error)) {
 	switch current := r.relay.Load(); {
 	case current != nil:
-		current.Send(method, request, timeout, done)
+		r.sendRelayed(current, method, request, timeout, done)
 	case r.failureTime.Load() == nil || r.shard == readersIndex: // The readers never count as down.
 		r.sendDirect(method, request, timeout, done)
 	default:
@@ -89,6 +89,18 @@ func (r *Route) Send(method uint16, request []byte, timeout time.Duration, done 
 			done(reply, err)
 		})
 	}
+}
+
+// sendRelayed repeats the request on the route of that time if current fails before timeout, as rpc.GroupCaller does for a member.
+func (r *Route) sendRelayed(current *relay, method uint16, request []byte, timeout time.Duration, done func([]byte, error)) {
+	deadline := time.Now().Add(timeout)
+	current.Send(method, request, timeout, func(reply []byte, err error) {
+		if remaining := time.Until(deadline) - probeInterval; errors.Is(err, rpc.ErrUnavailable) && remaining > 0 {
+			time.AfterFunc(probeInterval, func() { r.Send(method, request, remaining, done) })
+			return
+		}
+		done(reply, err)
+	})
 }
 
 // sendDirect lets a relay that is found later take over the request.

@@ -150,3 +150,24 @@ func TestCurrentReaderBehindARelayIsPreferredToAStaleOne(t *testing.T) {
 		checkRelayed(false)
 	})
 }
+
+func TestRequestIsRepeatedAfterTheLossOfItsRelay(t *testing.T) {
+	runFrontends(t, func(t *testing.T, first, _ *testFrontend) {
+		for _, restored := range []*testLink{&first.peer, &first.shard} {
+			first.shard.isCut.Store(true)
+			synctest.Sleep(time.Minute + time.Millisecond) // No probe ends at this time.
+			first.peer.isCut.Store(true)
+			time.AfterFunc(time.Millisecond, func() { restored.isCut.Store(false) })
+			first.checkCall(t, nil, 3*probeTimeout)
+		}
+	})
+}
+
+func TestRequestFailsEarlyAfterTheLossOfTheOnlyRelay(t *testing.T) {
+	runFrontends(t, func(t *testing.T, first, _ *testFrontend) {
+		first.shard.isCut.Store(true)
+		synctest.Sleep(time.Minute)
+		first.peer.isCut.Store(true)
+		first.checkCall(t, rpc.ErrUnavailable, probeTimeout+2*probeInterval+downTimeout)
+	})
+}
