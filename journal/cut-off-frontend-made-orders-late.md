@@ -19,7 +19,8 @@ my first probe needed a current list of blocked keys. Another such test found th
 The scenario then gave 100%, with a slowest order of 4.3 s.
 
 **Cost.** Eight more small calls a second from each frontend to a reader. No message changed: the readers are the shard index 65,535.
-If the relaying frontend fails too, requests get 503 for about a second, until another is found.
-Calls to the sequencer are not relayed, so a frontend that is cut off from it answers 503 to revocations, key changes and deactivations.
+
+**What remains.** Calls to the sequencer are not relayed, so a frontend that is cut off from it answers 503 to revocations, key changes and deactivations (`TestKnownIssueCallsToTheSequencerAreNotRelayed`).
+That is no wrong answer, but not every frontend then serves every URL. A fix was not built, because the relay's message would need another reserved index.
 
 **Tests.** `TestRequestsFromBeforeTheRelayWasFoundUseIt`, `TestFrontendWithoutReadersDeliversThroughAnother`, `TestFrontendWithoutReadersOrARelayYieldsToAnother`.

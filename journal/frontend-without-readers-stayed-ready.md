@@ -6,4 +6,5 @@
 
 **Fix.** A frontend whose list of blocked keys is outdated is not ready while another one can issue. Usually that one now [relays its calls](cut-off-frontend-made-orders-late.md).
 
-**Test.** `TestFrontendWithoutReadersOrARelayYieldsToAnother`.
+**Tests.** `TestFrontendWithoutReadersOrARelayYieldsToAnother` covers only the comparison, and passed when the status ignored its result.
+`TestStatusOfAFrontendWithStaleBlockedKeysFollowsTheOtherFrontend` covers the status.

@@ -2,10 +2,20 @@ package node
 
 import (
 	"fmt"
+	"runtime"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"heliotrope.example/mtca/internal/frontend"
 	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/profile"
+	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/testdns"
+	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/internal/validation"
 )
 
 // The other frontend answers only with its status, as one of the first release, which relays nothing.
@@ -25,5 +35,37 @@ func TestFrontendWithoutReadersOrARelayYieldsToAnother(t *testing.T) {
 				t.Errorf("with the error %v and isOtherReady %t, expected lacksReadersAlone %t", blockedKeysError, isOtherReady, expected)
 			}
 		}
+	}
+}
+
+func TestStatusOfAFrontendWithStaleBlockedKeysFollowsTheOtherFrontend(t *testing.T) {
+	n, _, _ := createReadyFrontend(t)
+	var isOtherReady atomic.Bool
+	n.config.Name, n.config.Cluster.Perspectives = "frontend-2", nil // Every call reaches n.mux.
+	nodeapi.GetStatus.Handle(n.mux, func(_ *rpc.Empty, reply func(*nodeapi.EncodedStatus, error)) {
+		reply(&nodeapi.EncodedStatus{JSON: fmt.Appendf(nil, `{"ready":%t}`, isOtherReady.Load())}, nil)
+	})
+	readerapi.ListBlockedKeys.Handle(n.mux, func(_ *readerapi.BlockedKeysRequest, reply func(*readerapi.BlockedKeys, error)) {
+		time.AfterFunc(10*time.Millisecond, func() { reply(&readerapi.BlockedKeys{AgeNanoseconds: int64(time.Hour)}, nil) })
+	})
+	local := rpc.LocalCaller{Mux: n.mux, Role: rpc.RoleFrontend}
+	server := testutil.Must(frontend.New(
+		frontend.Config{CA: n.keys.policy.CAVerifier(), MaxJobCount: 1, WaitForCPU: runtime.Gosched, Mux: n.mux, Logger: n.logger, Registerer: n.registry},
+		frontend.Settings{
+			Readers: local, Frontends: []rpc.Caller{local}, Shards: []rpc.Caller{local}, OrderShardCount: 1,
+			Policy: testutil.Must(profile.New(profile.Config{CAID: n.keys.policy.CAVerifier().ID(), AllowedSuffixes: []string{"test"}})),
+		}))
+	resolver := testutil.Must(testdns.Start(testdns.Config{}))
+	defer resolver.Close()
+	frontendRole := n.newFrontendRole(server, nil, testutil.Must(validation.New(validation.Config{Resolvers: []string{resolver.Address()}})))
+	defer func() { testutil.RequireNoError(t, frontendRole.close()) }()
+	for _, expectedReady := range []bool{false, true} {
+		isOtherReady.Store(!expectedReady)
+		testutil.WaitUntil(t, time.Minute, func() error {
+			if status := frontendRole.getStatus(); status.Ready != expectedReady || !strings.Contains(status.Outage, "blocked keys") {
+				return fmt.Errorf("status is %+v, expected an outage of the blocked keys and Ready %t", status, expectedReady)
+			}
+			return nil
+		})
 	}
 }
