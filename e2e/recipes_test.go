@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -47,7 +48,7 @@ func newRecipeSite(t *testing.T) *recipeSite {
 	t.Cleanup(backend.Close)
 	s.backend = backend.Listener.Addr().String()
 	for name, script := range map[string]string{
-		"certbot": fmt.Sprintf(`exec %s "$@" --server "$URL" --non-interactive --force-renewal --no-random-sleep-on-renew `+
+		"certbot": fmt.Sprintf(`exec %s "$@" --server "$URL" --non-interactive --no-random-sleep-on-renew `+
 			"--config-dir %[2]s --work-dir %[2]s --logs-dir %[2]s", testutil.RequireProgram(t, "certbot"), s.root+"/etc/letsencrypt"),
 		"systemctl": `kill -HUP "$(cat ` + s.root + `/$2.pid)"`, // only "reload SERVICE"
 	} {
@@ -139,11 +140,13 @@ func (s *recipeSite) waitForCertificate(t *testing.T, expected *x509.Certificate
 	})
 }
 
-// renewThroughRedirect runs script with a new account, which has no authorization to reuse.
+// renewThroughRedirect runs script while no renewal is due. It then renews every certificate, as certbot's timer does,
+// with a new account, which has no authorization to reuse.
 func (s *recipeSite) renewThroughRedirect(t *testing.T, script string) {
 	previous := s.verifyStored(t).Serial
-	s.runScript(t, "rm -r etc/letsencrypt/accounts; sed -i '/^account =/d' etc/letsencrypt/renewal/*.conf\n"+
-		"certbot register --agree-tos --register-unsafely-without-email\n"+script)
+	s.runScript(t, "rm -r etc/letsencrypt/accounts; "+
+		"sed -i -e '1i renew_before_expiry = 3 days' -e '/^account =/d' -e '/^renew_before_expiry =/d' etc/letsencrypt/renewal/*.conf\n"+
+		"certbot register --agree-tos --register-unsafely-without-email\n"+script+"certbot renew --force-renewal")
 	serial := s.verifyStored(t).Serial
 	evidence := s.cluster.RunCommand("admin", "evidence", "--config", s.cluster.GetNode("frontend-1").ConfigFile,
 		"--serial", fmt.Sprintf("%d/%d", serial.LogNumber(), serial.Index()))
@@ -214,18 +217,22 @@ func TestServerRecipes(t *testing.T) {
 		variable := strings.TrimSpace(readText(t, s.root+"/etc/default/haproxy")) // the EnvironmentFile of Debian's service
 		s.startServer(t, "env", variable, testutil.RequireProgram(t, "haproxy"), "-W", "-db", "-n", "100", "-p", s.root+"/haproxy.pid", "-f", s.writeFile(t, "haproxy.cfg", blocks[1]))
 		s.waitUntilServed(t)
+		s.runScript(t, strings.Replace(s.readBlocks(t, "The certificate")[0], recipeName, "webmail.test", 1)) // It is renewed last.
 		s.renewThroughRedirect(t, blocks[2])
 	})
 	t.Run("mtca request", s.checkPlainFile)
 	t.Run("Python", func(t *testing.T) {
 		s.startServer(t, "python3", s.writeFile(t, "script", s.readBlocks(t, "Python")[0]))
 		s.waitUntilServed(t)
+		idleConnection := testutil.Must(net.Dial("tcp", s.getAddress()))
+		defer idleConnection.Close()
+		s.waitUntilServed(t)
 	})
 	t.Run("revocation", func(t *testing.T) {
 		s.runScript(t, s.readBlocks(t, "Revoking with the certificate's key")[0])
 		// Only a request that the certificate's key signed blocks that key.
 		output := runClient(t, s.root, s.environment, "sh", "-c",
-			"certbot certonly --webroot --webroot-path var/www/html --domains "+recipeName+" --reuse-key 2>&1 || cat etc/letsencrypt/letsencrypt.log")
+			"certbot certonly --webroot --webroot-path var/www/html --domains "+recipeName+" --reuse-key --force-renewal 2>&1 || cat etc/letsencrypt/letsencrypt.log")
 		if !strings.Contains(string(output), "compromise") {
 			t.Errorf("the key is not refused as compromised:\n%s", output)
 		}
