@@ -1,7 +1,9 @@
 package monitor
 
 import (
+	"context"
 	"errors"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -312,5 +314,40 @@ func TestPrunedSourceHidesNoCertificateThatAnotherServes(t *testing.T) {
 		if serials := listSerials(f.checkProblems()[KindCertificate]); !slices.Equal(serials, expected) {
 			t.Errorf("the run reports %v, expected %v", serials, expected)
 		}
+	}
+}
+
+func TestFailedRequestForAnUnusedLogIsRepeatedAndItsProblemEnds(t *testing.T) {
+	f := newFixture(t)
+	var failureCount atomic.Int64
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/2/checkpoint" && failureCount.Add(-1) >= 0 {
+			writer.WriteHeader(http.StatusBadGateway)
+			return
+		}
+		f.reader.ServeHTTP(writer, request)
+	}))
+	defer proxy.Close()
+	f.config.MirrorURLs, f.config.LogURL = nil, proxy.URL+"/1"
+	failureCount.Store(1)
+	f.checkProblems()
+
+	failureCount.Store(math.MaxInt64)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var kinds []Kind
+	f.config.Report = func(event Event) error {
+		if event.LogNumber == 2 {
+			kinds = append(kinds, event.Kind)
+			failureCount.Store(0)
+		}
+		if event.Kind == KindRecovered {
+			cancel()
+		}
+		return nil
+	}
+	err := testutil.Must(New(f.config)).Run(ctx, time.Millisecond)
+	if expected := []Kind{KindUnavailable, KindRecovered}; !slices.Equal(kinds, expected) {
+		t.Errorf("the events of log 2 are %q, expected %q; Run returns %v", kinds, expected, err)
 	}
 }

@@ -58,7 +58,7 @@ func (m *Monitor) newFollower(sourceName string, mirror *mtc.Verifier, logNumber
 func (f *follower) updateCheckpoint(ctx context.Context) error {
 	f.checkpoint, f.requestTime = nil, time.Now()
 	signed, err := f.client.FetchCheckpoint(ctx)
-	f.isUnused = err != nil && f.logNumber != f.monitor.firstLogNumber && f.getLatest() == nil && !f.mayHideLog(err)
+	f.isUnused = f.indicatesUnusedLog(err)
 	isFinal := func() bool { // A cache may briefly serve an earlier checkpoint, which is no loss.
 		if errors.Is(err, logclient.ErrNotFound) {
 			return !f.hasLostEntries(0)
@@ -72,9 +72,13 @@ func (f *follower) updateCheckpoint(ctx context.Context) error {
 			}
 			return false, cmp.Or(err, logclient.ErrBehind)
 		})
+		f.isUnused = f.indicatesUnusedLog(err)
 	}
 	switch {
 	case f.isUnused:
+		if errors.Is(err, logclient.ErrNotFound) {
+			f.reportRecovery()
+		}
 		return nil
 	case errors.Is(err, logclient.ErrNotFound) && f.mirror == nil:
 		// The CA serves landmarks even for an empty log, which tells it from a wrong URL.
@@ -93,6 +97,11 @@ func (f *follower) updateCheckpoint(ctx context.Context) error {
 	}
 	f.checkpoint, f.signingTime = &signed.Checkpoint, getSigningTime(f.monitor.config.Policy.CAVerifier(), signed)
 	return nil
+}
+
+// indicatesUnusedLog reports whether err, the result of a request for the checkpoint, means that the log number is not in use.
+func (f *follower) indicatesUnusedLog(err error) bool {
+	return err != nil && f.logNumber != f.monitor.firstLogNumber && f.getLatest() == nil && !f.mayHideLog(err)
 }
 
 // mayHideLog reports whether err leaves open if the log is in use, while no mirror can tell and the first log shows no outage.
