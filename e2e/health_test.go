@@ -149,6 +149,16 @@ func TestFrontendDoesNotIssueUnderAReplacedPolicy(t *testing.T) {
 	_, err = subscriber.PrepareOrder(t.Context(), "www.bank.test")
 	checkRefusal(t, err, acme.RejectedIdentifier, "bank.test")
 
+	t.Log("The cluster file of frontend-2 is unreadable.")
+	clusterPath := testutil.Must(config.LoadNode(cluster.GetNode("frontend-2").ConfigFile)).Files.Cluster
+	clusterText := readText(t, clusterPath)
+	writeText(t, clusterPath, "[policy")
+	checkCommandFails(t, cluster.Program, []string{"admin", "reload", "--config", cluster.GetNode("frontend-2").ConfigFile}, clusterPath)
+	_, err = subscriber.PrepareOrder(t.Context(), "other.test")
+	checkRefusal(t, err, acme.ServerInternal, "current issuance policy")
+	writeText(t, clusterPath, clusterText)
+	reloadNodes(t, cluster, "frontend-2")
+
 	t.Log("A failure that leaves the policy unchanged is reported, and stops nothing.")
 	replaceFile(t, filepath.Join(cluster.Directory, "frontend-2", "public.key"), func(string) string { return "truncated" })
 	cluster.SignalNodes(syscall.SIGHUP, "frontend-2")

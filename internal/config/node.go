@@ -56,15 +56,10 @@ func NewNode() *Node {
 
 // LoadNode reads and checks the node file at path and the cluster file that it names.
 func LoadNode(path string) (*Node, error) {
-	node, err := readNodeFile(path)
+	node, err := LoadNodeFile(path)
 	if err != nil {
 		return nil, err
 	}
-	directory, err := filepath.Abs(filepath.Dir(path))
-	if err != nil {
-		return nil, err
-	}
-	node.resolvePaths(directory)
 	if node.Role == RoleMirror {
 		node.Member = Member{Name: node.Name, Role: RoleMirror}
 		return node, nil
@@ -82,6 +77,20 @@ func LoadNode(path string) (*Node, error) {
 	if err := problems.getError(); err != nil {
 		return nil, fmt.Errorf("%s with %s: %w", path, node.Files.Cluster, err)
 	}
+	return node, nil
+}
+
+// LoadNodeFile is LoadNode without the cluster file, so Cluster and Member are not set.
+func LoadNodeFile(path string) (*Node, error) {
+	node, err := readNodeFile(path)
+	if err != nil {
+		return nil, err
+	}
+	directory, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	node.resolvePaths(directory)
 	return node, nil
 }
 

@@ -8,7 +8,7 @@ import (
 
 // NewAdminClient returns a client for the node, on this machine, whose node file is at path.
 func NewAdminClient(path string) (*admin.Client, error) {
-	settings, err := config.LoadNode(path)
+	settings, err := config.LoadNodeFile(path) // The node must learn of a reload with a damaged cluster file.
 	if err != nil {
 		return nil, err
 	}
