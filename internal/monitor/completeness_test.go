@@ -351,3 +351,15 @@ func TestFailedRequestForAnUnusedLogIsRepeatedAndItsProblemEnds(t *testing.T) {
 		t.Errorf("the events of log 2 are %q, expected %q; Run returns %v", kinds, expected, err)
 	}
 }
+
+func TestReaderWithoutALaterLogCountsAsLagging(t *testing.T) {
+	f := newFixture(t)
+	next := f.ca.NewLog(2)
+	next.Grow(1, "example", time.Now())
+	for mirrorIndex := range f.mirrors {
+		f.publishAtMirror(mirrorIndex, next, 0)
+	}
+	f.checkProblems()
+	f.config.MaxLag = 0
+	f.checkProblems("lagging at ca")
+}

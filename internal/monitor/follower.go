@@ -80,8 +80,8 @@ func (f *follower) updateCheckpoint(ctx context.Context) error {
 			f.reportRecovery()
 		}
 		return nil
-	case errors.Is(err, logclient.ErrNotFound) && f.mirror == nil:
-		// The CA serves landmarks even for an empty log, which tells it from a wrong URL.
+	case errors.Is(err, logclient.ErrNotFound) && f.mirror == nil && (f.logNumber == f.monitor.firstLogNumber || errors.Is(err, logclient.ErrPruned)):
+		// The CA serves landmarks even for an empty log, which tells it from a wrong URL. A lagging reader has none of a later log.
 		if _, err := f.client.FetchLandmarks(ctx, time.Now()); err != nil {
 			return &problem{kind: KindUnavailable, err: err}
 		}
