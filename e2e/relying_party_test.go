@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"encoding/json/v2"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -173,10 +174,29 @@ func (r relyingParty) checkMonitor() {
 	if exitCode, sources := r.runMonitor(); exitCode != 0 || len(sources[monitor.KindCertificate]) != 2 || len(sources[monitor.KindProgress]) != 1+len(r.Mirrors) {
 		r.t.Errorf("the first audit exits with %d and reports %v", exitCode, sources)
 	}
+	r.checkMonitorAppendsWholeLines()
 	r.SignalNodes(syscall.SIGKILL, r.Mirrors[4].Node)
 	if exitCode, sources := r.runMonitor(); exitCode != 1 || len(sources[monitor.KindCertificate]) != 0 ||
 		fmt.Sprint(sources[monitor.KindUnavailable]) != fmt.Sprintf("[mirror %v]", r.Mirrors[4].ID) {
 		r.t.Errorf("the audit without a mirror exits with %d and reports %v", exitCode, sources)
+	}
+}
+
+// checkMonitorAppendsWholeLines appends two audits to a file whose last write failed within an event.
+func (r relyingParty) checkMonitorAppendsWholeLines() {
+	const partialLine = `{"time":`
+	writeText(r.t, r.getPath("events"), partialLine)
+	output := testutil.Must(os.OpenFile(r.getPath("events"), os.O_WRONLY|os.O_APPEND, 0))
+	defer output.Close()
+	for range 2 {
+		command := exec.Command(r.Program, "monitor", "--trust", r.TrustConfig, "--state-dir", r.t.TempDir(), "--once", "--json")
+		command.Stdout = output
+		testutil.RequireNoError(r.t, command.Run())
+	}
+	for line := range strings.Lines(strings.TrimPrefix(readText(r.t, output.Name()), partialLine+"\n")) {
+		if err := json.Unmarshal([]byte(line), new(monitor.Event)); err != nil {
+			r.t.Errorf("the line %q is no event: %v", line, err)
+		}
 	}
 }
 

@@ -50,6 +50,14 @@ func (c *monitorCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer lock.Close()
+	if info, err := os.Stdout.Stat(); err == nil && info.Mode().IsRegular() {
+		config.Flush = os.Stdout.Sync
+		if hasPartialOutputLine(info.Size()) {
+			if _, err := fmt.Println(); err != nil {
+				return err
+			}
+		}
+	}
 	auditor, err := monitor.New(config)
 	if err != nil {
 		return usageError{err}
@@ -74,9 +82,6 @@ func (c *monitorCommand) buildConfig() (monitor.Config, error) {
 	config := monitor.Config{
 		StateDirectory: c.StateDir, StartIndex: c.StartIndex, MaxLag: c.MaxLag,
 		Concurrency: int(c.Concurrency), Report: c.printEvent,
-	}
-	if info, err := os.Stdout.Stat(); err == nil && info.Mode().IsRegular() {
-		config.Flush = os.Stdout.Sync
 	}
 	for _, value := range c.Watch { // kong would drop an empty value, such as an unset variable.
 		config.WatchedDomains = append(config.WatchedDomains, strings.Split(strings.TrimSuffix(value, ","), ",")...)
@@ -131,4 +136,16 @@ func (c *monitorCommand) printEvent(event monitor.Event) error {
 	}
 	_, err := fmt.Printf("%s %s: log %d at %s: %s\n", event.Time.Format(time.RFC3339), label, event.LogNumber, event.Source, escapeText(event.Message))
 	return err
+}
+
+// hasPartialOutputLine reports whether standard output, a readable file of the given size, ends within a line, as it does after a full disk.
+func hasPartialOutputLine(size int64) bool {
+	file, err := os.Open("/dev/stdout") // os.Stdout is write-only.
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	var lastByte [1]byte
+	_, err = file.ReadAt(lastByte[:], size-1)
+	return err == nil && lastByte[0] != '\n'
 }
