@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"math/rand/v2"
@@ -143,23 +144,25 @@ func (r *Route) isAnswering(shard rpc.Caller) bool {
 
 // probe updates the state of the route. frontends are those that can relay.
 func (r *Route) probe(frontends []rpc.Caller) {
+	if r.shard == readersIndex && r.isSearching.CompareAndSwap(false, true) {
+		go func() { // Its timeouts must not delay the probes.
+			defer r.isSearching.Store(false)
+			r.currentReaderRelay.Store(r.findRelayAroundStaleReaders(frontends))
+		}()
+	}
 	startTime := time.Now()
 	if r.isAnswering(r.getDirect()) {
 		r.failureTime.Store(nil)
 		r.relay.Store(r.currentReaderRelay.Load())
-		if r.shard == readersIndex && r.isSearching.CompareAndSwap(false, true) {
-			go func() { // Its timeouts must not delay the next probe.
-				defer r.isSearching.Store(false)
-				r.currentReaderRelay.Store(r.findRelayAroundStaleReaders(frontends))
-			}()
-		}
 		return
 	}
 	r.failureTime.CompareAndSwap(nil, &startTime)
-	if current := r.relay.Load(); current == nil || !r.isAnswering(current) {
-		r.relay.Store(nil)
-		r.relay.Store(r.findRelay(frontends, r.isAnswering))
+	preferred := cmp.Or(r.currentReaderRelay.Load(), r.relay.Load())
+	if preferred == nil || !r.isAnswering(preferred) {
+		r.relay.CompareAndSwap(preferred, nil)
+		preferred = r.findRelay(frontends, r.isAnswering)
 	}
+	r.relay.Store(preferred)
 }
 
 // findRelayAroundStaleReaders returns a relay to a current reader if no direct one is current, or else nil.

@@ -30,6 +30,7 @@ func (l *testLink) Send(method uint16, request []byte, timeout time.Duration, do
 
 // testFrontend has a route to one shard, which returns any account, one to a reader, and a link to one other frontend.
 type testFrontend struct {
+	router              *Router
 	route, readerRoute  *Route
 	shard, reader, peer testLink
 }
@@ -58,7 +59,7 @@ func runFrontends(t *testing.T, test func(t *testing.T, first, second *testFront
 			frontend.reader.mux = reader
 			routes, readerRoute := router.Reload([]rpc.Caller{rpc.NewGroupCaller(loop, []rpc.Caller{&frontend.shard})},
 				rpc.NewGroupCaller(loop, []rpc.Caller{&frontend.reader}), []rpc.Caller{&frontend.peer})
-			frontend.route, frontend.readerRoute = routes[0], readerRoute
+			frontend.router, frontend.route, frontend.readerRoute = router, routes[0], readerRoute
 			go router.Monitor(t.Context())
 		}
 		test(t, &frontends[0], &frontends[1])
@@ -169,5 +170,24 @@ func TestRequestFailsEarlyAfterTheLossOfTheOnlyRelay(t *testing.T) {
 		synctest.Sleep(time.Minute)
 		first.peer.isCut.Store(true)
 		first.checkCall(t, rpc.ErrUnavailable, probeTimeout+2*probeInterval+downTimeout)
+	})
+}
+
+func TestRelayToACurrentReaderReplacesOneToAStaleReader(t *testing.T) {
+	runFrontends(t, func(t *testing.T, first, _ *testFrontend) {
+		first.reader.isCut.Store(true)
+		synctest.Sleep(time.Minute)
+		third, currentReader := &testLink{mux: rpc.NewMux()}, &testLink{mux: first.reader.mux}
+		currentReader.listsBlockedKeys.Store(true)
+		NewRouter(third.mux).Reload(nil, currentReader, nil)
+		first.router.Reload(nil, first.readerRoute.getDirect(), []rpc.Caller{&first.peer, third})
+		synctest.Sleep(5 * probeTimeout)
+		if _, err := readerapi.ListBlockedKeys.Call(first.readerRoute, &readerapi.BlockedKeysRequest{}, requestTimeout); err != nil {
+			t.Errorf("the call to the current reader failed: %v", err)
+		}
+		third.isCut.Store(true)
+		if _, err := readerapi.ListLandmarks.Call(first.readerRoute, &rpc.Empty{}, requestTimeout); err != nil {
+			t.Errorf("the call to the stale reader failed: %v", err)
+		}
 	})
 }
