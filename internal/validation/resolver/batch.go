@@ -82,20 +82,23 @@ func (b *batch) startAttempts() (queriedServers []string) {
 
 	startAttempt()
 	delay := firstRetransmitDelay
-	timer := time.NewTimer(delay)
+	timer, probeTimer := time.NewTimer(delay), time.NewTimer(delay)
 	defer timer.Stop()
+	defer probeTimer.Stop()
 	for b.ctx.Err() == nil {
 		select {
 		case <-b.ctx.Done():
 		case <-timer.C:
 			startAttempt()
+			delay *= 2
+			timer.Reset(delay)
+		case <-probeTimer.C: // A resolver can lose the queries in a restart between two retransmissions.
 			if !b.isProbe {
 				for _, server := range queriedServers {
 					b.client.monitors[server].startProbe()
 				}
+				probeTimer.Reset(recursionProbeInterval)
 			}
-			delay *= 2
-			timer.Reset(delay)
 		case server := <-unreachable:
 			if b.ctx.Err() != nil {
 				continue

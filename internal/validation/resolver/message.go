@@ -98,13 +98,16 @@ func appendName(buffer []byte, name string) []byte {
 	return append(buffer, 0)
 }
 
-// checkName applies the size limits of RFC 1035, Section 2.3.4.
+// checkName applies the size limits of RFC 1035, Section 2.3.4. It refuses the characters that package dns escapes,
+// because parseResponse would match no response.
 func checkName(name string) error {
 	if len(name) > maxNameSize {
 		return fmt.Errorf("the name has %d bytes, more than %d", len(name), maxNameSize)
 	}
-	if strings.Contains(name, `\`) {
-		return errors.New("the name contains a backslash")
+	for _, character := range name {
+		if character <= ' ' || character > '~' || strings.ContainsRune(`\"'();@`, character) {
+			return fmt.Errorf("the name contains the character %q", character)
+		}
 	}
 	for label := range strings.SplitSeq(name, ".") {
 		if len(label) == 0 || len(label) > maxLabelSize {

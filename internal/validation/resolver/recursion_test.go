@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
+
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 const noResponse = -1
@@ -119,4 +121,51 @@ func TestServerFailureIsLocalWhileAFailedKeyMayBeCached(t *testing.T) {
 	requireError(ErrUnavailable)
 	advanceTime(time.Minute)
 	requireError(errServerFailure)
+}
+
+// lookUpAcrossRestart returns the error of a lookup for a slow domain. The resolver restarts after the query at 3.5 s, and so loses
+// the first four. If it takes long enough, it also drops one recursion probe before the query at 7.5 s, whose answer would be late.
+func lookUpAcrossRestart(t *testing.T, dropsProbe bool) error {
+	var queryCount atomic.Int32
+	var isDown atomic.Bool
+	client := newClient(t, 10*time.Second, startServer(t, func(writer dns.ResponseWriter, query *dns.Msg) {
+		switch name := query.Question[0].Name; {
+		case name == testQuestion.Name+".":
+			if isDown.Store(false); queryCount.Add(1) == 4 {
+				time.AfterFunc(time.Second/2, func() { isDown.Store(dropsProbe) })
+			}
+		case !strings.HasPrefix(name, "mtca-probe-") || !isDown.Swap(false):
+			writeCode(writer, query, dns.RcodeSuccess)
+		}
+	}))
+	_, err := client.Start(testQuestion).Wait(t.Context())
+	return err
+}
+
+func TestRestartBetweenTwoRetransmissionsIsALocalFailure(t *testing.T) {
+	t.Parallel()
+	if err := lookUpAcrossRestart(t, true); !errors.Is(err, ErrUnavailable) {
+		t.Errorf("error %v, expected %v", err, ErrUnavailable)
+	}
+}
+
+func TestKnownIssueRestartBetweenTwoProbesFailsASlowDomain(t *testing.T) {
+	t.Parallel()
+	var violation error
+	for attempt := 0; attempt < 5 && violation == nil; attempt++ { // A stall of this process also fails a probe.
+		if err := lookUpAcrossRestart(t, false); !errors.Is(err, ErrUnavailable) {
+			violation = err
+		}
+	}
+	testutil.ExpectFailure(t, violation, "check the domain's name servers")
+}
+
+func TestNameThatAResponseWouldEscapeIsTheDomainsFailure(t *testing.T) {
+	client := newClient(t, 10*time.Second, startCodeServer(t, dns.RcodeSuccess, dns.RcodeNameError, dns.RcodeNameError))
+	for character := range 256 {
+		name := string([]byte{'a', '.', 'b', byte(character), 'c'})
+		if _, err := client.Start(Question{Name: name, Type: TypeA}).Wait(t.Context()); errors.Is(err, ErrUnavailable) || errors.Is(err, errTimeout) {
+			t.Fatalf("name %q has the error %v, expected NXDOMAIN or an invalid name", name, err)
+		}
+	}
 }
