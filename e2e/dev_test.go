@@ -38,13 +38,19 @@ func TestDevDescribesItsNodes(t *testing.T) {
 		} else if status.Leader {
 			leaderCounts[node.Group]++
 		}
-		for _, path := range []string{"/ready", "/metrics", "/debug/pprof/", "/debug/pprof/heap", "/debug/pprof/cmdline"} {
+		checkPath := func(path string) error {
 			response, err := http.Get(strings.TrimSuffix(node.StatusURL, "/status") + path)
 			testutil.RequireNoError(t, err)
 			response.Body.Close()
 			if response.StatusCode != http.StatusOK {
-				t.Errorf("%s answers %s with %s", node.Name, path, response.Status)
+				return fmt.Errorf("%s answers %s with %s", node.Name, path, response.Status)
 			}
+			return nil
+		}
+		// A leader may hand over at any time, and a replica is not ready until it knows the next one.
+		testutil.WaitUntil(t, testcluster.Timeout, func() error { return checkPath("/ready") })
+		for _, path := range []string{"/metrics", "/debug/pprof/", "/debug/pprof/heap", "/debug/pprof/cmdline"} {
+			testutil.RequireNoError(t, checkPath(path))
 		}
 	}
 	if actual, expected := fmt.Sprint(leaderCounts), "map[sequencer:1 shard-1:1 shard-2:1]"; actual != expected {
