@@ -2,6 +2,7 @@
 package s3test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -13,6 +14,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
+	"heliotrope.example/mtca/internal/exclusive"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore/s3archive"
 )
@@ -43,7 +45,7 @@ func Start(t testing.TB) *Server {
 		"-master.electionTimeout=500ms", "-volume.max=32", "-volume.minFreeSpace=0", "-filer.localSocket=filer.socket",
 		"-s3", "-s3.config=s3.json", "-s3.ip.bind=127.0.0.1", "-s3.localSocket=s3.socket", "-s3.port.iceberg=0",
 	}
-	basePort := testutil.ReservePorts(t)
+	basePort := reservePortsAndSockets(t)
 	for i, service := range []string{"s3", "master", "volume", "filer"} {
 		arguments = append(arguments, fmt.Sprintf("-%s.port=%d", service, basePort+2*i), fmt.Sprintf("-%s.port.grpc=%d", service, basePort+2*i+1))
 	}
@@ -60,6 +62,22 @@ func Start(t testing.TB) *Server {
 		}
 	})
 	return createBucket(t, fmt.Sprintf("127.0.0.1:%d", basePort), command.Process)
+}
+
+// reservePortsAndSockets also excludes tests in other network namespaces. They have the same ports, and the services
+// of weed call each other through /tmp/seaweedfs-SERVICE-grpc-PORT.sock, whatever TMPDIR is.
+func reservePortsAndSockets(t testing.TB) (basePort int) {
+	t.Helper()
+	for {
+		basePort = testutil.ReservePorts(t)
+		directory := fmt.Sprint("/tmp/mtca-seaweedfs-", basePort)
+		testutil.RequireNoError(t, os.MkdirAll(directory, 0o755))
+		if lock, err := exclusive.LockDirectory(directory); !errors.Is(err, exclusive.ErrLocked) {
+			testutil.RequireNoError(t, err)
+			t.Cleanup(func() { lock.Close() })
+			return basePort
+		}
+	}
 }
 
 func createBucket(t testing.TB, address string, process *os.Process) *Server {
