@@ -19,7 +19,7 @@ import (
 
 type verifyCommand struct {
 	trustFlag
-	Snapshot     *string    `placeholder:"FILE" help:"Snapshot from \"mtca snapshot\". Landmark-relative certificates and the check of revoked ranges need one."`
+	Snapshot     *string    `placeholder:"FILE" help:"Snapshot from \"mtca snapshot\". Landmark-relative certificates and the check of revocations need one."`
 	CRL          []string   `sep:"none" placeholder:"PATH" help:"A CRL in PEM or DER, or a directory of them; repeatable. Each certificate then needs a current CRL that does not list it."`
 	At           *time.Time `placeholder:"RFC3339" help:"Time at which the certificates must be valid. Default: now."`
 	Name         []string   `sep:"none" placeholder:"DNSNAME" help:"DNS name or IP address for which the certificates must be valid; repeatable."`
