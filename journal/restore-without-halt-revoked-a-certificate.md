@@ -6,5 +6,5 @@
 - **Fix.** An override records the end of the log. If a leader without a continuous majority finds a reader that has restarted, it exempts the entries below that end which a mirror's checkpoint covers.
 - **Rejected.** The same without an override: after a mere power cut of all nodes, a late entry could be delivered.
 - **Cost.** One field of the state. It missed [a rollback without an override](rollback-without-override-revoked-a-certificate.md), and
-  [exempted too much](restarted-reader-exempted-a-late-entry.md).
+  [exempted too much](restarted-reader-exempted-a-late-entry.md). [A halt](restore-without-halt-changed-a-landmark.md) has replaced it.
 - **Test.** `TestOverrideWithoutReadersRevokesNoDeliveredCertificate`.

@@ -17,8 +17,8 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// openRoundCluster has a backup in which the log's only entry is not sealed. No mirror is ever ahead of
-// that backup, so its restore causes no halt unless a reader is.
+// openRoundCluster has a backup in which the log's only entry is not sealed. A mirror's checkpoint of
+// that entry does not contradict the backup.
 type openRoundCluster struct {
 	*sequencertest.Cluster
 	t             *testing.T
@@ -86,7 +86,13 @@ func TestOverrideWithoutReadersRevokesNoDeliveredCertificate(t *testing.T) {
 			c := startOpenRoundCluster(t)
 			c.deliverAndStopReplicas()
 			eraseDisks(slices.Concat(c.Readers, c.Mirrors[:erasedMirrorCount])...)
-			if c.restoreWithOverride(); c.isEntryRevoked() {
+			c.restoreWithOverride()
+			c.WaitForStatus("the check has ended", func(status sequencer.Status) bool { return status.Leader && (status.Ready || status.Halted) })
+			report, err := c.NewAdmin().RunRestore(t.Context(), &sequenceradmin.RestoreRequest{AcceptDataLoss: true})
+			if testutil.RequireNoError(t, err); !report.HasLostLandmarks {
+				t.Error("the log may use the number of its lost landmark again")
+			}
+			if c.isEntryRevoked() {
 				t.Error("the delivered certificate is revoked")
 			}
 		})

@@ -131,8 +131,8 @@ func (l *leader) commitCheckedSize(size uint64) {
 	})
 }
 
-// getDeliverableSize is RestoreStep.CheckedSize for an override that causes no halt. It returns the size below which a
-// lost history may have delivered entries, whose batch records the readers have lost too.
+// getDeliverableSize returns the size below which the history before an override may have published batch records and
+// landmarks that the readers have lost too. Only a restore accounts for those.
 func (l *leader) getDeliverableSize() uint64 {
 	if end := l.machine.OverriddenSerial; end.LogNumber() == l.log.Number && l.history.hasReaderWithoutLog {
 		return min(end.Index(), l.check.largestSize)

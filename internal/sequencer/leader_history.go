@@ -205,8 +205,10 @@ func (l *leader) advanceHistoryCheck() {
 	case !hasEvidence || l.check.contradictionCount > 0 || len(history.seals) > 0:
 	case sealedSize > log.Seal.Size:
 		l.restoreSeal(sealedSize)
-	case !hasContinuousMajority && l.getDeliverableSize() > l.getCheckedSize():
-		l.commitCheckedSize(l.getDeliverableSize())
+	case !hasContinuousMajority && l.getDeliverableSize() > log.CertifiedSize:
+		reason := fmt.Sprintf("rollback detected: after an override, a mirror holds a checkpoint of size %d, the certified size is %d, and a reader lacks log %d",
+			l.check.largestSize, log.CertifiedSize, l.log.Number)
+		l.startTask(&l.check.task, "halt", func(finish func(error)) { l.commitHalt(l.log.Number, reason, finish) })
 	default:
 		history.isVerified, history.mayHaveLostCRLNumbers = true, !hasContinuousMajority
 		if l.unusedLogNumber <= l.log.Number {
