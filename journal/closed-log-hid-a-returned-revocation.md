@@ -13,7 +13,10 @@ taken effect at another position is a fault in its status, until the operator re
 **Still open.** Nothing repeats the revocation automatically, and the readers disagree until the operator does. Lost landmarks and renewal windows are not reported.
 
 **Rejected, without an implementation.** A halt: a restore cannot open a log again once the next has certificates. Submission by the reader: readers serve the
-public and must not be able to revoke. A leader that copies the events from a reader without an operator's command would give readers the same ability.
+public and must not be able to revoke.
+
+**Built and dropped.** Each new leader read the closed logs' events from every reader, and committed the revocations of certified entries. The known issue's test passed. But a stand-in
+reader with one invented event then revoked a delivered certificate, irreversibly. Events are not signed, and a reader replaces the CRLs that would prove them, so a safe copy needs a new format.
 
 **Cost.** After its start and after each move, a reader reads the closed logs' events from its disk and from the sequencer. While it reports a loss, it requests one head per second.
 
