@@ -58,3 +58,23 @@ func TestIrreversibleCommandsNeedAConfirmation(t *testing.T) {
 	checkCommand(nil, "next-log --from 1", 0, "Log 1 is closed")
 	checkEqual(t, "the log after the confirmed move", obtainCertificate(t, subscriber, "fourth.test").Serial.LogNumber(), 2)
 }
+
+func TestRevocationCommandsWarnIfNoReaderHasTheRevocation(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, "--shards", "1")
+	obtainCertificate(t, cluster.NewSubscriber(t), "revoked.test")
+	hasWarning := func(arguments string) bool {
+		command := exec.CommandContext(t.Context(), cluster.Program, append(strings.Fields("admin "+arguments), "--config", cluster.GetNode("sequencer-1").ConfigFile)...)
+		output, err := command.CombinedOutput()
+		if err != nil {
+			t.Fatalf("%s failed: %v\n%s", arguments, err, output)
+		}
+		return strings.Contains(string(output), "until a reader has it")
+	}
+	cluster.StopNodes("reader-1", "reader-2")
+	for _, arguments := range []string{"revoke --serial 1/0", "revoke-range --first 1/0 --last 1/0 --yes"} {
+		checkEqual(t, "the warning of "+arguments, hasWarning(arguments), true)
+	}
+	cluster.StartNodes("reader-2")
+	waitForCondition(t, "one reader ends the warning", func() bool { return !hasWarning("revoke --serial 1/0") })
+}

@@ -56,7 +56,17 @@ func (c *revokeCommand) Run(ctx context.Context) error {
 			failures = append(failures, fmt.Errorf("--serial %d/%d: %w", serial.LogNumber(), serial.Index(), err))
 		}
 	}
+	if len(failures) < len(c.Serial) {
+		warnUnlessOnReader(ctx, c.nodeFlags)
+	}
 	return errors.Join(failures...)
+}
+
+// warnUnlessOnReader follows committed revocations, so it causes no failure.
+func warnUnlessOnReader(ctx context.Context, flags nodeFlags) {
+	if _, err := callOperation(ctx, flags, sequenceradmin.AwaitReader, &admin.Empty{}); err != nil {
+		fmt.Fprintf(os.Stderr, "mtca: warning: the revocation is committed, but until a reader has it, it is not published and a restore of the sequencer loses it: %v\n", err)
+	}
 }
 
 func (c *revokeCommand) revokeCertificate(ctx context.Context, serial mtc.Serial) error {
@@ -120,6 +130,7 @@ func (c *revokeRangeCommand) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Printf("Revoked the certificates from %s to %s.\n", c.First.Describe(), c.Last.Describe())
+	warnUnlessOnReader(ctx, c.nodeFlags)
 	return nil
 }
 

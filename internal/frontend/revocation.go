@@ -54,11 +54,13 @@ func (f *Frontend) revokeCertificate(e *exchange) error {
 	if blockKey {
 		f.blockedKeys.add(record.Entry.PublicKeyInfoHash)
 	}
+	// Only a reader's copy outlasts a restore of the sequencer, and shows in the client's next request.
+	if _, err := readerapi.GetStatus.Call(settings.Readers, &readerapi.StatusRequest{Serial: record.Serial, MinEvent: reply.NextEvent}, e.getTimeout()); err != nil {
+		return err
+	}
 	if reply.AlreadyRevoked {
 		return acme.NewProblem(acme.AlreadyRevoked, "certificate is already revoked")
 	}
-	// The revocation is committed. Waiting for a reader only lets the client's next request see it.
-	_, _ = readerapi.GetStatus.Call(settings.Readers, &readerapi.StatusRequest{Serial: record.Serial, MinEvent: reply.NextEvent}, e.getHoldTime())
 	e.response.Status = http.StatusOK
 	return nil
 }

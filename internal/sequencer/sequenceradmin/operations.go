@@ -74,6 +74,7 @@ type Service struct {
 // Register adds the operations to server.
 func (s *Service) Register(server *admin.Server) {
 	ListLogs.Handle(server, s.listLogs)
+	AwaitReader.Handle(server, s.awaitReader)
 	Revoke.Handle(server, func(_ context.Context, request *RevokeRequest) (*RevokeReply, error) {
 		reply, err := sequencerapi.Revoke.Call(s.Sequencer, &sequencerapi.RevokeRequest{
 			Serial: request.Serial, Reason: request.Reason, BlockKey: request.BlockKey, RequestID: rand.Uint64(),
