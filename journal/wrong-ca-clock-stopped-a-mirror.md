@@ -9,6 +9,7 @@
 
 **Rejected.** Trusting the own clock in a tie: a mirror with a wrong clock would then sign post-dated timestamps against a right reader.
 Omitting `Date`: fasthttp's option for that applies to the whole server.
+The same 503 from mirrors (read, not built): mirrors that a CA's wrong clocks have outvoted could then never confirm each other again.
 
 **Cost.** A mirror of several CAs without `peer_urls` needs answers from two of them to notice its own drift. A tie at the start still waits
 if a proxy with a wrong clock sends the `Date`, or the reader is of the first version.

@@ -30,8 +30,12 @@ type disk struct {
 	writer *logWriter
 	// damagedStatePath is set by openLogOnly.
 	damagedStatePath string
-	// selectedStatePath is the database that the marker names.
-	selectedStatePath string
+	// isWriteRepeated means that the requests of the next write are already in the open files.
+	isWriteRepeated bool
+
+	// markerMutex guards marker and changes of selectedState, which is the database that marker names.
+	markerMutex   sync.Mutex
+	selectedState *stateStore
 
 	mutex          sync.Mutex
 	stores         []*stateStore // all that are open
@@ -59,7 +63,7 @@ func (d *disk) open() (*diskContents, error) {
 	if err != nil {
 		return nil, err
 	}
-	d.selectedStatePath = state.path
+	d.selectedState = state
 	applied, err := state.readFlushedRecord()
 	if err != nil {
 		return nil, err
@@ -237,14 +241,21 @@ func (d *disk) openState(generation uint64, create bool) (*stateStore, error) {
 
 // selectState atomically makes a flushed database the current one. Before that, open deletes it
 // after a crash; afterwards, open deletes its predecessor and openLog discards a conflicting log.
-func (d *disk) selectState(state *stateStore) (err error) {
+func (d *disk) selectState(state *stateStore) error {
+	d.markerMutex.Lock()
+	defer d.markerMutex.Unlock()
+	d.selectedState = state
+	return d.moveMarker()
+}
+
+// moveMarker makes the marker name selectedState. The caller holds markerMutex.
+func (d *disk) moveMarker() (err error) {
 	defer func() {
 		if value := recover(); value != nil { // Move panics when it cannot synchronize the directory.
 			err = fmt.Errorf("%w: %v", ErrStorage, value)
 		}
 	}()
-	d.selectedStatePath = state.path
-	return d.marker.Move(fmt.Sprintf(stateMarkerFormat, formatVersion, state.generation))
+	return d.marker.Move(fmt.Sprintf(stateMarkerFormat, formatVersion, d.selectedState.generation))
 }
 
 func (d *disk) removeState(state *stateStore) error {
@@ -254,9 +265,12 @@ func (d *disk) removeState(state *stateStore) error {
 	return errors.Join(state.close(), d.config.FS.RemoveAll(state.path))
 }
 
-// write makes requests durable with one fsync of the log.
+// write makes requests durable with one fsync of the log. After errFilesDeleted it may be called with the same requests.
 func (d *disk) write(requests []writeRequest) ([]logChange, error) {
 	w := d.writer
+	if d.isWriteRepeated {
+		requests = nil
+	}
 	if w.size >= w.segmentBytes { // startSegment needs the directory.
 		if err := d.restoreDeletedLog(); err != nil {
 			return nil, err
@@ -287,7 +301,10 @@ func (d *disk) write(requests []writeRequest) ([]logChange, error) {
 	if err == nil {
 		err = d.restoreDeletedLog()
 	}
-	return w.takeChanges(), err
+	if d.isWriteRepeated = err != nil; err != nil {
+		return nil, err
+	}
+	return w.takeChanges(), nil
 }
 
 func (d *disk) close() (err error) {

@@ -47,10 +47,12 @@ type writeRequest struct {
 	entries   []*raftpb.Entry
 	// done, unless it is nil, runs once this request and all earlier ones are durable.
 	done func()
+
+	checksFiles bool // reaches disk.write even without data
 }
 
 func (w *writeRequest) needsDisk() bool {
-	return w.install != nil || len(w.entries) > 0 || w.hardState != nil
+	return w.checksFiles || w.install != nil || len(w.entries) > 0 || w.hardState != nil
 }
 
 // writeQueue groups the requests that arrive during one fsync into the next. maxInFlightBytes and
@@ -60,8 +62,8 @@ type writeQueue struct {
 	inProgress []writeRequest // not yet in the log store
 	busy       bool
 	startTime  time.Duration
-	// isStateDeleted means that inProgress never completes.
-	isStateDeleted bool
+	// deletionError, unless it is nil, is why inProgress does not complete.
+	deletionError error
 }
 
 // admitAppend drops appends while the disk is stalled. Raft's flow control does not count the empty
@@ -116,18 +118,22 @@ func (s *session) startWrite() {
 		return
 	}
 	*queue = writeQueue{inProgress: requests, busy: true, startTime: s.config.Loop.Monotonic()}
+	s.attemptWrite()
+}
+
+func (s *session) attemptWrite() {
+	queue, requests := &s.writes, s.writes.inProgress
 	var changes []logChange
-	var isStateDeleted bool
+	var deletionError error
 	s.runWork(func() (err error) {
-		changes, err = s.disk.write(requests)
-		if isStateDeleted = errors.Is(err, errStateDeleted); isStateDeleted {
-			return nil
+		if changes, err = s.disk.write(requests); errors.Is(err, errStateDeleted) || errors.Is(err, errFilesDeleted) {
+			deletionError, err = err, nil
 		}
 		return err
 	}, func() {
-		if queue.isStateDeleted = isStateDeleted; isStateDeleted {
-			s.config.Logger.Error("acknowledging no more writes", "error", errStateDeleted)
-			s.reopenAfterDeletion()
+		if queue.deletionError = deletionError; deletionError != nil {
+			s.config.Logger.Error("acknowledging no more writes", "error", deletionError)
+			s.reopenAfterDeletion(2 + s.config.Random.IntN(3)) // If all replicas wait, the others resume before one of them.
 			return
 		}
 		duration := s.config.Loop.Monotonic() - queue.startTime

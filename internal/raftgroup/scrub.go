@@ -25,8 +25,10 @@ const (
 // passes 0 and picks a table at random, so that frequent restarts skip none.
 func (s *session) scrubTable(previous pebble.TableNum) {
 	state, random := s.state, s.config.Random.Int()
+	segments, lacksData := slices.Clone(s.log.segments), false
 	var table pebble.SSTableInfo
 	s.runWork(func() error {
+		lacksData = s.disk.scrubFileNames(state, segments)
 		err := state.guard.run(func() error {
 			tables, err := listTables(state.db)
 			if len(tables) == 0 {
@@ -48,7 +50,12 @@ func (s *session) scrubTable(previous pebble.TableNum) {
 		}
 		return nil
 	}, func() {
-		s.after(max(minScrubInterval, time.Duration(table.Size/scrubBytesPerSecond)*time.Second), func() { s.scrubTable(table.FileNum) })
+		minDelay := minScrubInterval
+		if lacksData {
+			minDelay = deletionRetryInterval
+			s.enqueueWrite(writeRequest{checksFiles: true})
+		}
+		s.after(max(minDelay, time.Duration(table.Size/scrubBytesPerSecond)*time.Second), func() { s.scrubTable(table.FileNum) })
 	})
 }
 
@@ -60,10 +67,12 @@ func listTables(db *pebble.DB) ([]pebble.SSTableInfo, error) {
 	return tables, err
 }
 
+func formatTableName(table pebble.SSTableInfo) string { return table.BackingSSTNum.String() + ".sst" }
+
 // checkTable verifies every block of a table in directory, without the block cache. An iterator would
 // skip its filter and its deleted ranges.
 func checkTable(options *pebble.Options, directory string, table pebble.SSTableInfo) error {
-	path := options.FS.PathJoin(directory, table.BackingSSTNum.String()+".sst")
+	path := options.FS.PathJoin(directory, formatTableName(table))
 	file, err := options.FS.Open(path)
 	if err != nil {
 		return err

@@ -201,8 +201,8 @@ func (s *session) computeStatus() Status {
 		status.Reason = "halted: " + s.replica.haltCause.Error()
 	case !s.opened:
 		status.Reason = reasonOpening
-	case s.writes.isStateDeleted:
-		status.Reason = "halted: " + errStateDeleted.Error()
+	case s.writes.deletionError != nil:
+		status.Reason = "halted: " + s.writes.deletionError.Error()
 	case s.repairing:
 		status.Reason = "copying missing data from other replicas"
 	case s.restart.lossReason != "":

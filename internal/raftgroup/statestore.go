@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -24,6 +25,11 @@ type stateStore struct {
 	pacer      *compactionPacer
 	// guard covers the uses of db off the loop.
 	guard workGuard
+
+	// These are the names of Pebble's empty files as of the last listFiles.
+	formatMarker, manifestMarker string
+	// hasDeletedFiles is set by a scrub, and cleared by the next write of the log.
+	hasDeletedFiles atomic.Bool
 }
 
 func makePebbleOptions(config *Config, fence *fence) *pebble.Options {
@@ -102,7 +108,9 @@ func openStateStore(config *Config, fence *fence, path string, create bool) (*st
 		}
 		return nil, err
 	}
-	return &stateStore{db: db, options: options, path: path, group: config.Group, fence: fence, pacer: pacer}, nil
+	state := &stateStore{db: db, options: options, path: path, group: config.Group, fence: fence, pacer: pacer}
+	_, _ = state.listFiles() // Each scrub repeats it.
+	return state, nil
 }
 
 // flush makes all applied entries durable.
