@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"net/http"
@@ -194,6 +195,9 @@ func TestSegmentsAreArchivedAndThenPruned(t *testing.T) {
 	load.Stop()
 	waitForObjects(2, 0)
 	waitForEntry(t, cluster, 0)
+	directory, backup := cluster.GetNode("reader-1").DataDirectory, filepath.Join(t.TempDir(), "backup")
+	cluster.StopNodes("reader-1")
+	testutil.RequireNoError(t, os.CopyFS(backup, os.DirFS(directory)))
 
 	cluster.Restart(testcluster.WithSettings(t, "[storage]\nretention_days = 35\n"+settings))
 	waitForPruning(t, cluster, segmentSize-1)
@@ -202,6 +206,8 @@ func TestSegmentsAreArchivedAndThenPruned(t *testing.T) {
 	obtainCertificate(t, cluster.NewSubscriber(t), "pruned.test")
 
 	cluster.StopNodes("reader-1")
+	testutil.RequireNoError(t, errors.Join(os.RemoveAll(directory), os.Rename(backup, directory)))
+	requireStorageCheck(t, cluster, "reader-1", true, fmt.Sprintf("entries [%d, ", segmentSize)) // What was pruned since is no damage.
 	testutil.RequireNoError(t, server.Process.Kill())
 	requireStorageCheck(t, cluster, "reader-1", false, "the check is incomplete")
 }

@@ -207,8 +207,13 @@ func (n *node) checkTiles(ctx context.Context, log storedLog, target *logstore.T
 	defer store.Close()
 	logReport := LogReport{Origin: log.origin, MinimumIndex: store.MinimumIndex(), Size: store.Size()}
 	damaged, err := store.Check(ctx, func(entryCount uint64) { reportProgress(logReport, entryCount) })
+	if len(damaged) > 0 && err == nil { // The node may have pruned its archive since this backup.
+		logReport.MinimumIndex, err = store.FindArchivedMinimum()
+	}
 	for _, segment := range damaged {
-		report.addProblem(log.directory, segment)
+		if segment.Number*store.SegmentSize() >= logReport.MinimumIndex || store.HasSegmentFile(segment.Number) {
+			report.addProblem(log.directory, segment)
+		}
 	}
 	root, rootErr := store.Root(store.Size())
 	logReport.Root = root

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 )
@@ -33,7 +34,7 @@ func (s *Store) readArchivedCount() (uint64, error) {
 	if err := s.files.archive.ReadAt(minimumObjectName, data, 0); errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
 		return 0, nil
 	} else if err != nil {
-		return 0, err
+		return 0, fmt.Errorf("%w: %w", ErrArchiveUnavailable, err)
 	}
 	body, ok := verifyChecksum(data, 0)
 	count, roots := binary.BigEndian.Uint64(body), s.SegmentRoots()
