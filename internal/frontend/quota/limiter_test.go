@@ -20,6 +20,8 @@ type testFrontend struct {
 	mux      atomic.Pointer[rpc.Mux]
 	isCutOff atomic.Bool
 	stop     context.CancelFunc
+	// pageDelay is the round trip of its calls of listUsage.
+	pageDelay atomic.Int64
 }
 
 type testLink struct{ from, to *testFrontend }
@@ -27,6 +29,8 @@ type testLink struct{ from, to *testFrontend }
 func (l testLink) Send(method uint16, request []byte, timeout time.Duration, done func([]byte, error)) {
 	if mux := l.to.mux.Load(); mux == nil || l.from != l.to && (l.from.isCutOff.Load() || l.to.isCutOff.Load()) {
 		done(nil, rpc.ErrUnavailable)
+	} else if delay := time.Duration(l.from.pageDelay.Load()); delay > 0 && method == listUsage.ID() {
+		time.AfterFunc(delay, func() { rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}.Send(method, request, timeout, done) })
 	} else {
 		rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}.Send(method, request, timeout, done)
 	}
@@ -303,5 +307,38 @@ func TestKnownIssueCrashOfBothOwnersLosesUnsavedCounts(t *testing.T) {
 			violation = fmt.Errorf("the frontends allow %d events", earlierCount+count)
 		}
 		testutil.ExpectFailure(t, violation, "allow 10 events")
+	})
+}
+
+// checkHoldsAfterRestart restarts a distant frontend, waits until it has its counts and then for delay, and
+// returns an error if it and another one both hold the only event of a subject.
+func (c *testCluster) checkHoldsAfterRestart(delay time.Duration) error {
+	restarted := c.frontends[0]
+	restarted.isCutOff.Store(true)
+	synctest.Sleep(settlingTime + time.Millisecond) // No probe runs at this time.
+	restarted.pageDelay.Store(int64(500 * time.Millisecond))
+	restarted.isCutOff.Store(false)
+	for c.start(0); !restarted.limiter.IsLoaded(); {
+		synctest.Sleep(probeInterval)
+	}
+	synctest.Sleep(delay)
+	for index := range 50 {
+		c.reserve(0, fmt.Sprint(index))
+		if _, refusal := c.reserve(1, fmt.Sprint(index)); refusal == nil {
+			return fmt.Errorf("subject %d has two holds", index)
+		}
+	}
+	return nil
+}
+
+func TestDistantFrontendCountsWithTheOthersSoonAfterItsRestart(t *testing.T) {
+	runCluster(t, Limit{Count: 1, PeriodHours: 24}, func(t *testing.T, c *testCluster) {
+		testutil.RequireNoError(t, c.checkHoldsAfterRestart(5*time.Second))
+	})
+}
+
+func TestKnownIssueRestartedFrontendCountsSeparatelyAtFirst(t *testing.T) {
+	runCluster(t, Limit{Count: 1, PeriodHours: 24}, func(t *testing.T, c *testCluster) {
+		testutil.ExpectFailure(t, c.checkHoldsAfterRestart(0), "two holds")
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -21,6 +22,8 @@ const (
 	refreshTimeout                = 30 * time.Second
 	// maxRefreshWaiterCount exceeds the number of frontends, each of which makes one call at a time.
 	maxRefreshWaiterCount = 4096
+	// Concurrent pages hold about batchUsageCount counts (64 KiB), so that they delay no other call on a slow link.
+	batchUsageCount, maxBatchPageCount = 2048, 16
 )
 
 // Run copies this frontend's counts from the others, at first and whenever it may have missed some, until ctx ends.
@@ -59,14 +62,26 @@ func (l *Limiter) IsIsolated() bool {
 	return len(frontends) > 1 && !slices.ContainsFunc(frontends, func(p *peer) bool { return p.number != l.number && !p.isFailing.Load() })
 }
 
+// copyCounts requests small pages concurrently. Keys are hashes, so the first page predicts the size of the others.
 func (l *Limiter) copyCounts(ctx context.Context, source *peer) {
-	for index := range uint8(pageCount) {
-		page, err := listUsage.CallContext(ctx, source.caller, &pageRequest{Number: l.number, Page: index}, 2*callTimeout)
+	var hasFailed atomic.Bool
+	copyPage := func(index int) (usageCount int) {
+		page, err := listUsage.CallContext(ctx, source.caller, &pageRequest{Number: l.number, Page: uint8(index)}, 2*callTimeout)
 		if err != nil {
+			hasFailed.Store(true)
 			source.isCopied.Store(false)
-			return
+			return 0
 		}
 		l.ledger.merge(page.Usages)
+		return len(page.Usages)
+	}
+	batchSize := min(1+batchUsageCount/(1+copyPage(0)), maxBatchPageCount)
+	for start := 1; start < pageCount && !hasFailed.Load(); start += batchSize {
+		var calls sync.WaitGroup
+		for index := start; index < min(start+batchSize, pageCount); index++ {
+			calls.Go(func() { copyPage(index) })
+		}
+		calls.Wait()
 	}
 }
 
