@@ -56,6 +56,10 @@ func (f *Frontend) createAccount(e *exchange) error {
 		}
 		reservation, err := f.reserveEvent(e, []quota.Demand{{Kind: quota.AccountsPerAddress, Subject: quota.FormatAddress(e.Address)}}, nil)
 		if err != nil {
+			// An earlier attempt with this key may have taken the last event of the allowance.
+			if current, err := f.fetchKeyClaim(e, thumbprint); err == nil && *current != claim {
+				continue
+			}
 			return err
 		}
 		claimed, err := f.claimKey(e, e.key, &shardapi.ClaimRequest{

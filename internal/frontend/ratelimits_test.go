@@ -10,6 +10,7 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/frontend/quota"
+	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/validation"
 )
@@ -114,4 +115,21 @@ func TestChallengeIsProcessingWhileOthersHoldItsAllowance(t *testing.T) {
 		}
 		return fmt.Errorf("the challenge is %s", challenge.Status)
 	})
+}
+
+func TestRetryOfTheLastPermittedRegistrationFindsItsAccount(t *testing.T) {
+	first, second := startNodes(t, 1, func(settings *Settings) { settings.Limits.AccountsPerAddress = quota.Limit{Count: 1, PeriodHours: 3} })
+	owner := testutil.Must(acmeclient.NewAccount(generateKey()))
+	first.shards[0].interceptOnce(shardapi.GetKeyClaim.ID(), func(forward func() ([]byte, error)) ([]byte, error) {
+		reply, err := forward()
+		if _, err := second.client.Register(t.Context(), new(*owner), acme.AccountRequest{}); err != nil {
+			t.Error(err)
+		}
+		return reply, err
+	})
+	if isCreated, err := first.client.Register(t.Context(), owner, acme.AccountRequest{}); err != nil || isCreated {
+		t.Errorf("created: %t, error %v; expected the existing account", isCreated, err)
+	}
+	_, err := first.client.Register(t.Context(), testutil.Must(acmeclient.NewAccount(generateKey())), acme.AccountRequest{})
+	checkProblem(t, err, acme.RateLimited)
 }
