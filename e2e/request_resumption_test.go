@@ -22,20 +22,25 @@ import (
 	"heliotrope.example/mtca/verify"
 )
 
-// limitingTransport answers the request after an alreadyReplaced with status 429.
+// limitingTransport answers the request after an alreadyReplaced with status 429, and the next one for renewal information with 503.
 type limitingTransport struct {
 	acmeclient.Transport
-	refusedPath  string // gets status 400, unless it is empty
-	isLimited    bool
-	refusalCount int
+	refusedPath      string // gets status 400, unless it is empty
+	isLimited        bool
+	refusalCount     int
+	failsRenewalInfo bool
 }
 
 func (l *limitingTransport) RoundTrip(ctx context.Context, request acmeclient.Request) (*acmeclient.Response, error) {
 	if l.refusedPath != "" && strings.Contains(request.URL, l.refusedPath) {
 		return &acmeclient.Response{StatusCode: http.StatusBadRequest}, nil
 	}
+	if l.failsRenewalInfo && strings.Contains(request.URL, "/renewal") {
+		l.failsRenewalInfo = false
+		return &acmeclient.Response{StatusCode: http.StatusServiceUnavailable}, nil
+	}
 	if l.isLimited {
-		l.isLimited = false
+		l.isLimited, l.failsRenewalInfo = false, true
 		l.refusalCount++
 		return &acmeclient.Response{StatusCode: http.StatusTooManyRequests, RetryAfter: "86400"}, nil
 	}

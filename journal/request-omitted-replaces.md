@@ -7,6 +7,7 @@ the writes of `standalone.pem` and `order.json`. With `--trust`, a [resumed cert
 before it decided to replace it.
 
 **Fix.** It sends `replaces` whenever `order.json` names its account, and repeats the order without it after `unauthorized`. It replaces a resumed certificate for another key, or with an ended window, before any check.
+The request for that window is retried, because one 503 failed the run.
 
 **Cost.** Such an order, like any renewal, waits while the shard of the replaced certificate is down. Before the window opens, the limit still applies.
 

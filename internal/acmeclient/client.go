@@ -160,6 +160,11 @@ func (c *Client) SendRequest(ctx context.Context, request Request) (*Response, e
 	return nil, problem.WithStatus(response.StatusCode)
 }
 
+// SendWithRetries is SendRequest with the retries of Post, for a request without a nonce.
+func (c *Client) SendWithRetries(ctx context.Context, request Request) (*Response, error) {
+	return c.repeatRequest(ctx, func() (*Response, error) { return c.SendRequest(ctx, request) })
+}
+
 // repeatRequest calls attempt until it succeeds or fails in a way that a repetition cannot change.
 func (c *Client) repeatRequest(ctx context.Context, attempt func() (*Response, error)) (*Response, error) {
 	var nonceRetries, connectionRetries int

@@ -99,10 +99,16 @@ func (r *requester) readSavedCertificate() (*x509.Certificate, orderState, error
 
 // fetchRenewalInfo implements RFC 9773, Section 4. It makes one attempt, because the next run asks again.
 func (r *requester) fetchRenewalInfo(ctx context.Context, id string) (*acme.RenewalInfo, error) {
+	return r.fetchRenewalInfoWith(ctx, id, r.client.SendRequest)
+}
+
+func (r *requester) fetchRenewalInfoWith(
+	ctx context.Context, id string, sendRequest func(context.Context, acmeclient.Request) (*acmeclient.Response, error),
+) (*acme.RenewalInfo, error) {
 	if r.client.Directory.RenewalInfo == "" {
 		return nil, errors.New("the server does not offer it")
 	}
-	response, err := r.client.SendRequest(ctx, acmeclient.Request{Method: http.MethodGet, URL: r.client.Directory.RenewalInfo + "/" + id})
+	response, err := sendRequest(ctx, acmeclient.Request{Method: http.MethodGet, URL: r.client.Directory.RenewalInfo + "/" + id})
 	if err != nil {
 		return nil, err
 	}

@@ -219,7 +219,7 @@ func (r *requester) isResumedCertificateOutdated(ctx context.Context, leaf *x509
 	if !bytes.Equal(leaf.RawSubjectPublicKeyInfo, r.publicKeyInfo) {
 		return true, nil
 	}
-	info, err := r.fetchRenewalInfo(ctx, id)
+	info, err := r.fetchRenewalInfoWith(ctx, id, r.client.SendWithRetries)
 	return err == nil && info.SuggestedWindow.End.Before(time.Now()), err
 }
 
