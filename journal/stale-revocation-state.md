@@ -32,4 +32,7 @@ For blocked keys, each way to close it gives up another promise (`TestKnownIssue
 | The revocation waits out the frontends' leases | The same downloads once the lease ends, and with a lease of 20 s the response within 6 s |
 | The revocation also writes the block to the shards of the key and of its account | The acknowledgment of a key compromise while a shard is down. If it skips a silent shard, the gap stays. |
 
+I built the first option. It closed the gap in that test, but with the sequencers stopped, 354 of 360 downloads got 503 instead of none, so it was not kept. No other rule at the frontend does better:
+if it is cut off from the sequencer and the current readers, it receives the same messages whether the sequencer is down or has just blocked the key, and the promised answers are 200 and 401.
+
 The gap concerns only a certificate's key that later became an account's key, since no account's key is certified. The sequencer itself refuses a certificate for a blocked key.

@@ -17,6 +17,9 @@ knows whether it has been deactivated since, through a frontend that still reach
 on the other, no shard has all of {a, b, c}, and a finalization checks its authorizations in the command that commits it. Another validation is the smaller harm than a refused order, so
 the diversion stays (`TestKnownIssueDivertedOrderReusesNoAuthorization`).
 
+**Attempt.** I built the 503 again. The frontend cannot tell which orders have an authorization on the silent shard, so it must refuse all of that shard's, and
+`TestShardThatIsDownStopsOnlyTheRequestsThatNeedIt` and `TestNewOrdersAvoidOrRelayAroundAnUnreachableShard` failed. That is the bug of this entry, so it was not kept.
+
 **What remains.** Accounts on the stopped shard cannot order. And since [a finalization reads the key's shard](account-key-certified.md), half of the remaining
 finalizations get 503 if one of two shards is down, until the client tries another key. With clients that keep their key, the share of orders that complete is
 thus no higher than before. Only a second copy of the key index could change that, and every registration would have to wait for it.
