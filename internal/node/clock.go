@@ -36,10 +36,9 @@ func (n *node) startClock() {
 	var confirmed *clock.Clock
 	n.loop.Run(func() {
 		confirmed = clock.Start(settings)
-		n.loop.Clock = confirmed
+		n.loop.Clock, n.membership.getTime = confirmed, confirmed.Now // before the first comparison opens connections
 	})
 	confirmed.Serve(n.mux)
-	n.membership.getTime = confirmed.Now
 
 	labels := prometheus.Labels{"node": n.config.Name}
 	promauto.With(n.registry).NewGaugeFunc(prometheus.GaugeOpts{

@@ -1,10 +1,15 @@
 package node
 
 import (
+	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/eventloop"
+	"heliotrope.example/mtca/internal/provision"
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 func TestEachOfSeveralMirroredCAsHasOneClockVote(t *testing.T) {
@@ -23,5 +28,21 @@ func TestEachOfSeveralMirroredCAsHasOneClockVote(t *testing.T) {
 		if !slices.Equal(hosts, expected) {
 			t.Errorf("%d CAs: the voting hosts are %q, expected %q", caCount, hosts, expected)
 		}
+	}
+}
+
+// The first comparison opens connections, whose authorization calls getTime. The race detector makes this test exact.
+func TestPeerAuthorizationHasTheClockBeforeTheFirstComparison(t *testing.T) {
+	directory := t.TempDir()
+	testutil.Must(provision.Create(testutil.Must(config.LoadCluster("../../deploy/cluster.toml")), directory))
+	n := testutil.Must(newNode(filepath.Join(directory, "mirror-1", provision.NodeFile)))
+	n.config.Mirror.CAs, n.loop = nil, eventloop.New() // Without CAs it calls no peer.
+	defer n.loop.Stop()
+	n.membership.getTime = func() time.Time { return time.Time{} }
+	readings := make(chan time.Time, 8)
+	n.role.Store(&role{reportClock: func(error) { readings <- n.membership.getTime() }})
+	n.startClock()
+	if (<-readings).IsZero() {
+		t.Error("the first comparison precedes the assignment of membership.getTime")
 	}
 }
