@@ -236,6 +236,7 @@ func checkDownloadFormats(t *testing.T, s *acmeServer) {
 		{"other", "*/*", plain, "CERTIFICATE"},
 		{"other", withProperties + ";q=0, " + plain, plain, "CERTIFICATE"},
 		{certbot, "", plain, "CERTIFICATE,CERTIFICATE"},
+		{"Apache/2.4.72 mod_md/2.6.10", "", plain, "CERTIFICATE,CERTIFICATE"},
 		{certbot, withProperties, withProperties, "CERTIFICATE PROPERTIES,CERTIFICATE"},
 		{"other", plain + ";q=0.5, " + withProperties, withProperties, "CERTIFICATE PROPERTIES,CERTIFICATE"},
 	} {

@@ -162,8 +162,8 @@ func (f *Frontend) writeCertificate(e *exchange, issued *issuedEntry, encoder *m
 	if r.Body, err = encoder.AppendCertificate(r.Body, issued.entry, issued.publicKeyInfo, issued.serial, proof); err != nil {
 		return err
 	}
-	// certbot rejects a chain of one certificate. For other clients the CA certificate only enlarges handshakes.
-	if !withProperties && strings.HasPrefix(e.UserAgent, "CertbotACMEClient") {
+	// certbot and Apache reject a chain of one certificate. For other clients the CA certificate only enlarges handshakes.
+	if !withProperties && (strings.HasPrefix(e.UserAgent, "CertbotACMEClient") || strings.Contains(e.UserAgent, " mod_md/")) {
 		r.Body = append(r.Body, f.config.CACertificate...)
 	}
 	return nil
