@@ -113,7 +113,7 @@ func (m *Mirror) readUpload(request *http.Request) (*upload, error) {
 
 // isNearNextEntry reports whether the upload leaves no gap and repeats few entries.
 func (u *upload) isNearNextEntry() bool {
-	nextEntry := u.storage.store.Size()
+	nextEntry := u.storage.getNextEntry()
 	return u.header.Start <= nextEntry && min(u.header.End, nextEntry)-u.header.Start <= maxExcessEntries
 }
 
@@ -128,6 +128,9 @@ func (u *upload) savePackage(received *entryPackage) error {
 	}
 	if err := verifySubtree(received.Subtree, received.root, u.checkpoint, received.proof); err != nil {
 		return err
+	}
+	if u.storage.supplyRepair(received) {
+		return nil
 	}
 	if received.Subtree.End > u.storage.store.Size() {
 		u.body.share.protect()
@@ -155,7 +158,7 @@ func (u *upload) describeMirror(statusCode int) (response, error) {
 	if checkpoint == nil || !view.acceptsUpload(u.storage, checkpoint) {
 		checkpoint = view.pending
 	}
-	info := mirrorapi.MirrorInfo{PendingSize: checkpoint.Size, NextEntry: view.storage.store.Size(), Ticket: view.storage.ticketKey.seal(checkpoint)}
+	info := mirrorapi.MirrorInfo{PendingSize: checkpoint.Size, NextEntry: view.storage.getNextEntry(), Ticket: view.storage.ticketKey.seal(checkpoint)}
 	return response{statusCode, mirrorapi.ContentTypeMirrorInfo, info.Marshal()}, nil
 }
 

@@ -72,6 +72,7 @@ type storage struct {
 	ticketKey ticketKey
 	// Damage in the first toleratedCount segments, which the CA has pruned, does not stop signatures.
 	toleratedCount atomic.Uint64
+	repair         atomic.Pointer[uploadRepair] // nil outside RepairFromUpload
 }
 
 func newMirroredLog(config *Config, logConfig LogConfig) *mirroredLog {

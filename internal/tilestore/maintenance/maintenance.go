@@ -77,6 +77,8 @@ type Mirror interface {
 	// TolerateDamage says that the CA has pruned the first segmentCount segments, and that no other copy
 	// supplies the damaged ones among them.
 	TolerateDamage(segmentCount uint64)
+	// RepairFromUpload makes the CA upload a damaged segment again, and waits for that.
+	RepairFromUpload(ctx context.Context, number uint64) error
 	// GetAbandonedFloor returns the floor of a closed log if the mirror is below it and the CA lacks its entries, and otherwise 0.
 	GetAbandonedFloor() uint64
 	// CosignCheckpoint cosigns a checkpoint of the CA whose entries are stored, as the end of an upload does.

@@ -125,6 +125,12 @@ func (m *logMaintainer) repairSegments(ctx context.Context) (firstErr error) {
 			isPrunedByCA = isPrunedByCA || !from.isPeer && errors.Is(err, logclient.ErrPruned)
 			return err
 		})
+		// Readers publish a segment only after its round, which may need this mirror. One failure ends such attempts for the pass.
+		isUnpublished := errors.Is(err, errSourceBehind) && !isPrunedByCA && number >= m.lostCount
+		if isUnpublished && m.Mirror != nil && firstErr == nil && m.Mirror.RepairFromUpload(ctx, number) == nil {
+			m.logger.Warn("repaired a segment from the CA's upload", "segment", number)
+			continue
+		}
 		if err != nil && !slices.Contains(m.recheckedSegments, number) {
 			if m.Store.RecheckArchivedSegment(ctx, number) {
 				continue

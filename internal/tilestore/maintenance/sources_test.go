@@ -3,6 +3,7 @@ package maintenance
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -11,6 +12,8 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/eventloop"
+	"heliotrope.example/mtca/internal/mirror"
+	"heliotrope.example/mtca/internal/mirror/mirrortest"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/internal/tilestore/storetest"
@@ -61,8 +64,37 @@ func TestSilentSourcesOfOneCADelayNoRepairOfAnother(t *testing.T) {
 	testutil.WaitUntil(t, time.Minute, func() error { return logs[1].Store.CheckSegment(1) })
 }
 
-func TestKnownIssueUnpublishedSegmentNeedsAPeerForItsRepair(t *testing.T) {
-	signer, published := newSigner(t), storetest.Create(t, tilestore.Options{}, newDatedEntries(t, 2*segmentSize-1))
-	log := createDamagedLog(t, testOrigin, signer, startSource(t, published, signer))
-	testutil.ExpectFailure(t, newMaintainer(Policy{}).maintainLog(t.Context(), log, time.Now()), errSourceBehind.Error())
+func TestMirrorWithoutPeersRepairsUnpublishedSegmentsFromUploads(t *testing.T) {
+	const size = 6*tilestore.TileWidth + 10 // The mirror's segments have 2 tiles.
+	log := mirrortest.NewLog(t, size+1, mtc.SchemeEd25519Padded)
+	cluster := mirrortest.NewCluster(t, log, 1)
+	cluster.Certify(size)
+	m := cluster.Mirrors[0]
+	fs, current := m.Process().FS, m.Server.GetMaintainedStore(log.Origin)
+	for _, name := range []string{"0000000000000.seg", "0000000000001.seg"} {
+		testutil.RequireNoError(t, fs.Remove(mirror.GetStoreDirectory(fs, "/", log.Origin)+"/segments/"+name))
+	}
+	testutil.RequireNoError(t, current.Store.FindDeletedSegments())
+	cluster.Seal(size + 1)
+	maintained := Log{
+		Origin: log.Origin, Verifier: log.Signer.Verifier(), Store: current.Store, Mirror: current,
+		SourceURLs: []string{startSource(t, storetest.Create(t, tilestore.Options{}, log.Entries[:10]), log.Signer)},
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer cancel()
+	group.Go(func() {
+		newMaintainer(Policy{}).Run(ctx, eventloop.SystemClock{}, func() []Log { return []Log{maintained} })
+	})
+	testutil.WaitUntil(t, time.Minute, func() error {
+		if cluster.Run(time.Second); m.GetResultSize() != size+1 {
+			return fmt.Errorf("the mirror's status is %+v", m.GetStatus())
+		}
+		return nil
+	})
+	for number := range uint64(3) {
+		testutil.RequireNoError(t, current.Store.CheckSegment(number))
+	}
+	m.Audit(size + 1)
 }
