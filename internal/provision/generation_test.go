@@ -177,3 +177,23 @@ func TestGeneratedCertificateOfAReaderKeepsItsFormerHosts(t *testing.T) {
 		testutil.RequireNoError(t, pair.Leaf.VerifyHostname(host))
 	}
 }
+
+func TestChangeToHTTPSKeepsASuppliedKey(t *testing.T) {
+	directory, cluster := createCluster(t, loadExample(t)), loadExample(t)
+	for source, target := range map[string]string{internalCertificateFile: publicCertificateFile, internalKeyFile: publicKeyFile} {
+		testutil.RequireNoError(t, os.Link(filepath.Join(directory, "frontend-1", source), filepath.Join(directory, "mirror-1", target)))
+	}
+	cluster.Mirrors[0].URL, cluster.Mirrors[1].URL = "https://first.example.net", "https://second.example.net"
+	changed := testutil.Must(Update(cluster, directory))
+	if slices.Contains(changed, filepath.Join("mirror-1", publicKeyFile)) || !slices.Contains(changed, filepath.Join("mirror-2", publicKeyFile)) {
+		t.Errorf("the update changed %q, expected the public key of only mirror-2", changed)
+	}
+}
+
+func TestUpdateRefusesAnotherDataRoot(t *testing.T) {
+	directory, cluster := createCluster(t, loadExample(t)), loadExample(t)
+	cluster.DataRoot = "/srv/mtca"
+	if _, err := Update(cluster, directory); !strings.Contains(fmt.Sprint(err), "data_root") {
+		t.Errorf("the error is %v, expected one that names data_root", err)
+	}
+}

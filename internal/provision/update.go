@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"reflect"
 	"time"
@@ -28,6 +29,10 @@ func Update(cluster *config.Cluster, directory string, replacedNames ...string) 
 	}
 	if err := errors.Join(cluster.CheckSuccessor(previous), cluster.CheckTrust(p.trust), cluster.CheckMirrorChanges(previous, time.Now())); err != nil {
 		return nil, err
+	}
+	if cluster.DataRoot != previous.DataRoot {
+		return nil, fmt.Errorf("data_root is %q, expected %q, because every node would restart without its data; "+
+			"move one stopped node's data at a time, and set data_dir in its node file", cluster.DataRoot, previous.DataRoot)
 	}
 	// mtca dev updates a stopped cluster, in which no frontend can lag behind another.
 	if cluster.CountOrderShards() > len(previous.Shards) && !cluster.Development {
@@ -86,7 +91,7 @@ func (p *provisioner) updateNode(member, previousMember config.Member, previous 
 		}
 	}
 	node, previousNode := describeNode(p.cluster, member), describeNode(previous, previousMember)
-	if node.Files.PublicCertificate != previousNode.Files.PublicCertificate || p.hasOutdatedPublicCertificate(member) {
+	if p.hasOutdatedPublicCertificate(member, node.Files.PublicCertificate != previousNode.Files.PublicCertificate) {
 		if err := p.addPublicCertificate(member); err != nil {
 			return err
 		}
@@ -106,11 +111,14 @@ func (p *provisioner) updateNode(member, previousMember config.Member, previous 
 }
 
 // hasOutdatedPublicCertificate reports whether member has a generated certificate for another host than that of its
-// public URL. A certificate that the operator supplied is never replaced.
-func (p *provisioner) hasOutdatedPublicCertificate(member config.Member) bool {
+// public URL, or has none although isSchemeChanged. A certificate that the operator supplied is never replaced.
+func (p *provisioner) hasOutdatedPublicCertificate(member config.Member, isSchemeChanged bool) bool {
 	pair, err := secretfile.ReadKeyPair(p.getPath(filepath.Join(member.Name, publicCertificateFile)), p.getPath(filepath.Join(member.Name, publicKeyFile)))
+	if err != nil {
+		return isSchemeChanged && errors.Is(err, fs.ErrNotExist)
+	}
 	publicURL := getPublicURL(p.cluster, member)
-	return err == nil && publicURL != nil && pair.Leaf.CheckSignatureFrom(p.publicRoot.certificate) == nil && pair.Leaf.VerifyHostname(publicURL.Hostname()) != nil
+	return publicURL != nil && pair.Leaf.CheckSignatureFrom(p.publicRoot.certificate) == nil && (isSchemeChanged || pair.Leaf.VerifyHostname(publicURL.Hostname()) != nil)
 }
 
 // RotationStep is one step of replacing the internal TLS certificates. After each, the operator copies the changed
