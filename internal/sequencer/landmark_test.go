@@ -288,14 +288,16 @@ func TestLastCheckpointsSatisfyALaterPolicy(t *testing.T) {
 	cluster.StepClock(8 * day)
 	for _, policy := range []*verify.Policy{cluster.NewPolicy(cluster.Mirrors[1:]...), cluster.NewPolicy(cluster.Mirrors[:5]...)} {
 		for _, path := range []string{"/1/checkpoint", "/2/checkpoint"} {
-			cluster.WaitUntil(path+" satisfies the policy", func() bool {
-				_, _, note := cluster.Readers[0].Get(path)
-				checkpoint, err := mtc.ParseSignedCheckpoint(note)
-				if err == nil {
-					_, err = policy.VerifyCheckpoint(checkpoint)
-				}
-				return err == nil
-			})
+			cluster.WaitUntil(path+" satisfies the policy", func() bool { return verifyPublishedCheckpoint(cluster, policy, path) == nil })
 		}
 	}
+}
+
+func verifyPublishedCheckpoint(cluster *sequencertest.Cluster, policy *verify.Policy, path string) error {
+	_, _, note := cluster.Readers[0].Get(path)
+	checkpoint, err := mtc.ParseSignedCheckpoint(note)
+	if err == nil {
+		_, err = policy.VerifyCheckpoint(checkpoint)
+	}
+	return err
 }

@@ -3,9 +3,11 @@ package sequencer_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer"
 	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
@@ -80,4 +82,35 @@ func TestKnownIssueRestoreOfAClosedLogWithEmptyReadersEndsDownloads(t *testing.T
 	waitForStatus(cluster, delivered.Serial, 0)
 	_, err := readerapi.GetBatch.Call(cluster.Dial(rpc.RoleFrontend, cluster.Readers...), &readerapi.SerialRequest{Serial: delivered.Serial}, sequencertest.Timeout)
 	testutil.ExpectFailure(t, err, "abandoned with its log")
+}
+
+// Log 1 ends at size 1, with the cosignature of mirror 1. A later policy needs that of mirror 4, which holds size 2.
+func TestKnownIssueLogAbandonedBelowTheMirrorsGainsNoCosignature(t *testing.T) {
+	replacementTime := time.Now().Add(day)
+	cluster, shard := startCluster(t, sequencertest.Options{MirrorCount: 6, Configure: func(config *sequencer.Config) {
+		config.Mirrors[0].Until, config.Mirrors[5].From = replacementTime, replacementTime
+	}})
+	issueWithFirstMirrors := func(shard *sequencertest.Shard) {
+		cluster.WaitForLeader()
+		sequencertest.StopNodes(cluster.Mirrors[3:]...)
+		shard.Issue(1)
+		sequencertest.StartNodes(cluster.Mirrors[3:]...)
+	}
+	issueWithFirstMirrors(shard)
+	waitForReplicas(cluster, 1)
+	restoreBackup := snapshotReplicas(cluster, 1)
+	shard.Issue(1)
+	cluster.WaitForCheckpoint(1, 2, cluster.Mirrors...)
+	sequencertest.StopNodes(cluster.Replicas...)
+	eraseDisks(cluster.Readers...)
+	restoreBackup()
+	waitForHalt(t, cluster, "size 2")
+	service := cluster.NewAdmin()
+	service.MirrorURLs = nil
+	testutil.Must(service.CloseLog(t.Context(), &sequenceradmin.NextLogRequest{LogNumber: 1, Abandon: true, AcceptDataLoss: true}))
+	issueWithFirstMirrors(cluster.NewShard(1))
+	cluster.StepClock(8 * day)
+	policy := cluster.NewPolicy(cluster.Mirrors[1:]...)
+	cluster.WaitUntil("log 2 satisfies the policy", func() bool { return verifyPublishedCheckpoint(cluster, policy, "/2/checkpoint") == nil })
+	testutil.ExpectFailure(t, verifyPublishedCheckpoint(cluster, policy, "/1/checkpoint"), "cosign")
 }
