@@ -57,6 +57,16 @@ func TestLongOutageRevokesNoDeliveredCertificate(t *testing.T) {
 	s.finish()
 }
 
+// Only the batch record shows that the entry was signed in time.
+func TestLongOutageRevokesNoCertificateWhoseCosignaturesAreLost(t *testing.T) {
+	s := startScenario(t)
+	s.issue(1)
+	restartWithDisks(s.mirrors[:mirrorQuorum], makeEmptyDisk)
+	s.restartSequencers(12 * time.Hour)
+	s.issue(1)
+	s.finish()
+}
+
 func TestWaitingEntryIsLoggedShortlyBeforeItsDeadline(t *testing.T) {
 	s := startScenario(t)
 	for _, n := range s.sequencers.nodes {
