@@ -184,8 +184,11 @@ func TestChangeToHTTPSKeepsASuppliedKey(t *testing.T) {
 		testutil.RequireNoError(t, os.Link(filepath.Join(directory, "frontend-1", source), filepath.Join(directory, "mirror-1", target)))
 	}
 	cluster.Mirrors[0].URL, cluster.Mirrors[1].URL = "https://first.example.net", "https://second.example.net"
+	cluster.Mirrors[2].URL = "https://third.example.net"
+	loneKeyPath := filepath.Join("mirror-3", publicKeyFile)
+	testutil.RequireNoError(t, os.Link(filepath.Join(directory, "frontend-1", internalKeyFile), filepath.Join(directory, loneKeyPath)))
 	changed := testutil.Must(Update(cluster, directory))
-	if slices.Contains(changed, filepath.Join("mirror-1", publicKeyFile)) || !slices.Contains(changed, filepath.Join("mirror-2", publicKeyFile)) {
+	if slices.Contains(changed, filepath.Join("mirror-1", publicKeyFile)) || slices.Contains(changed, loneKeyPath) || !slices.Contains(changed, filepath.Join("mirror-2", publicKeyFile)) {
 		t.Errorf("the update changed %q, expected the public key of only mirror-2", changed)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"reflect"
 	"time"
@@ -111,10 +112,11 @@ func (p *provisioner) updateNode(member, previousMember config.Member, previous 
 }
 
 // hasOutdatedPublicCertificate reports whether member has a generated certificate for another host than that of its
-// public URL, or has none although isSchemeChanged. A certificate that the operator supplied is never replaced.
+// public URL, or has no key although isSchemeChanged. A certificate that the operator supplied is never replaced.
 func (p *provisioner) hasOutdatedPublicCertificate(member config.Member, isSchemeChanged bool) bool {
 	pair, err := secretfile.ReadKeyPair(p.getPath(filepath.Join(member.Name, publicCertificateFile)), p.getPath(filepath.Join(member.Name, publicKeyFile)))
 	if err != nil {
+		_, err = os.Lstat(p.getPath(filepath.Join(member.Name, publicKeyFile)))
 		return isSchemeChanged && errors.Is(err, fs.ErrNotExist)
 	}
 	publicURL := getPublicURL(p.cluster, member)
