@@ -8,7 +8,7 @@ certificate of log 2. No CRL listed the revocation and the readers disagreed abo
 **Cause.** A reader compared only the current log with the sequencer's. A leader omits a closed log once the next has a certified entry.
 
 **Partial fix.** Each reader compares the closed logs' revocations, ranges and blocked keys with the sequencer's, in the background. One that has neither expired nor
-taken effect at another position is a fault in its status, until the operator repeats it. The reader keeps following, and is ready unless it [lacks an event itself](returned-reader-lacked-later-events.md).
+taken effect at another position is a fault in its status, until the operator repeats it. The reader keeps following, and is ready unless it [lacks a revocation itself](returned-reader-lacked-later-events.md).
 
 **Still open.** Nothing repeats the revocation automatically, and the readers disagree until the operator does. Lost landmarks and renewal windows are not reported.
 

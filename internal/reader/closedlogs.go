@@ -95,19 +95,36 @@ func (r *Reader) compareClosedEvents(check *closedLogCheck) error {
 	})
 }
 
-// verifyClosedEvents returns an error if next lacks an unexpired event that the sequencer has in a closed log.
+// verifyClosedEvents returns an error if next lacks a blocked key or an unexpired revocation that the sequencer has in a closed log.
 // The reader never copies a position again that it has passed in a lost history.
 func (r *Reader) verifyClosedEvents(next *view) error {
 	return r.visitClosedEvents(&next.head, &next.verifiedEventEnd, func(stored, received []sequencerapi.Event) error {
 		for _, event := range listMissingEvents(received, stored) {
-			if event.Revocation == nil || !isExpired(next.head.Logs, event.Revocation.Serial) {
+			if r.lacksRevocationEffect(next, event) {
 				next.lacksClosedEvent = true
-				return fmt.Errorf("this reader's disk is from before a restore, and lacks the landmark or revocation at position %#x of a closed log; repeat any "+
+				return fmt.Errorf("this reader's disk is from before a restore, and lacks the revocation or blocked key at position %#x of a closed log; repeat any "+
 					"revocations that its status reports as lost, then move its data directory away and start it empty (see docs/runbook.md)", event.Position)
 			}
 		}
 		return nil
 	})
+}
+
+// lacksRevocationEffect reports whether v would call valid what event revokes or blocks. Positions and times do not
+// count, because a restore by an earlier version may have left every reader with others than the sequencer.
+func (r *Reader) lacksRevocationEffect(v *view, event sequencerapi.Event) bool {
+	isValid := func(serial mtc.Serial) bool {
+		return !isExpired(v.head.Logs, serial) && !r.getRevocationStatus(v, serial).Revoked
+	}
+	switch {
+	case event.Revocation != nil:
+		return isValid(event.Revocation.Serial)
+	case event.RevokedRange != nil:
+		return isValid(event.RevokedRange.Start) || isValid(event.RevokedRange.End-1)
+	case event.BlockedKey != nil:
+		return !slices.ContainsFunc(v.events.BlockedKeys, func(held sequencerapi.Event) bool { return held.BlockedKey.Hash == event.BlockedKey.Hash })
+	}
+	return false
 }
 
 // visitClosedEvents calls visit with the reader's and the sequencer's events in each interval from *position to the end of

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
@@ -15,6 +16,7 @@ import (
 // certified entry. The sequencer lacks that of order 2.
 func returnReaderAfterMove(t *testing.T) (cluster *sequencertest.Cluster, shard *sequencertest.Shard) {
 	cluster, shard = startCluster(t, sequencertest.Options{})
+	cluster.StepClock(time.Hour - time.Duration(cluster.Now().UnixNano())%time.Hour) // No landmark interval ends during the test.
 	issueFirstCertificate(cluster, shard)
 	shard.Issue(2)
 	revokeOrder := func(index int) {
@@ -49,6 +51,9 @@ func TestReturnedReaderReportsLostRevocationsOfAClosedLog(t *testing.T) {
 	cluster, shard := returnReaderAfterMove(t)
 	if report := waitForLostRevocations(cluster); !strings.Contains(report, "including serial 1/2;") {
 		t.Errorf("the reader's report is %q, expected only serial 1/2", report)
+	}
+	if status := cluster.Readers[0].ReaderStatus(); !status.Ready {
+		t.Errorf("the reader lacks no revocation, but is not ready: %s", status.Error)
 	}
 	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: shard.Orders[2].Serial})
 	cluster.WaitUntil("the reader reports no lost revocation", func() bool { return cluster.Readers[0].ReaderStatus().LostRevocations == "" })
@@ -93,4 +98,14 @@ func TestReturnedReaderWithoutARevocationOfAClosedLogIsNotReady(t *testing.T) {
 	if eraseDisks(returned); !isRevokedOnReaders(cluster, later) {
 		t.Error("the readers lack the revocation of serial 1/0")
 	}
+}
+
+func TestKnownIssueReturnedReaderLacksALandmarkOfAClosedLog(t *testing.T) {
+	cluster, _ := returnReaderAfterMove(t)
+	waitForLostRevocations(cluster)
+	var err error
+	if returned := cluster.Readers[0]; returned.ReaderStatus().Ready && returned.GetReader().GetLandmarkSize(1) < 3 {
+		err = errors.New("the reader is ready without the last landmark of log 1")
+	}
+	testutil.ExpectFailure(t, err, "without the last landmark")
 }
