@@ -91,13 +91,15 @@ func TestOutageBeyondTheFirstHopIsALocalFailure(t *testing.T) {
 	checkProblem(t, f.validateAfterOutage(&first), acme.Connection, "timeout")
 }
 
-// validateAfterOutage returns the problem of a connection that times out after each of cutOff has failed a probe and recovered.
+// validateAfterOutage returns the problem of a connection that times out after each of cutOff has failed two probes and recovered.
 func (f *uplinkFixture) validateAfterOutage(cutOff ...*uplinkResolver) *acme.Problem {
 	f.dial = func() error {
 		for _, server := range cutOff {
-			server.hasFailedProbe.Store(false)
 			server.isCutOff.Store(true)
-			waitForProbe(f.t, &server.hasFailedProbe)
+			for range 2 {
+				server.hasFailedProbe.Store(false)
+				waitForProbe(f.t, &server.hasFailedProbe)
+			}
 			server.isCutOff.Store(false)
 		}
 		return os.ErrDeadlineExceeded

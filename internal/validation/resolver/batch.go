@@ -90,12 +90,17 @@ func (b *batch) startAttempts() (queriedServers []string) {
 		case <-b.ctx.Done():
 		case <-timer.C:
 			startAttempt()
+			if !b.isProbe {
+				for _, server := range queriedServers {
+					b.client.monitors[server].startProbe()
+				}
+			}
 			delay *= 2
 			timer.Reset(delay)
 		case <-probeTimer.C: // A resolver can lose the queries in a restart between two retransmissions.
 			if !b.isProbe {
 				for _, server := range queriedServers {
-					b.client.monitors[server].startProbe()
+					b.client.monitors[server].startLivenessProbe()
 				}
 				probeTimer.Reset(recursionProbeInterval)
 			}

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -37,6 +39,8 @@ type Client struct {
 	ctx         context.Context // ends at Close
 	cancel      context.CancelFunc
 	buffers     sync.Pool // of *receiveBuffers
+	// uplinkMonitors are separate from monitors, so that the probes for slow connections excuse no failed lookup.
+	uplinkMonitors map[string]*recursionMonitor
 
 	mutex     sync.Mutex
 	queued    map[Question]*Lookup // not sent yet; fewer than maxBatchSize
@@ -51,9 +55,10 @@ func New(servers []string, timeout time.Duration) (*Client, error) {
 	}
 	c := &Client{timeout: timeout, queued: make(map[Question]*Lookup, maxBatchSize)}
 	c.servers.Store(&servers)
-	c.monitors = make(map[string]*recursionMonitor)
+	c.monitors, c.uplinkMonitors = make(map[string]*recursionMonitor), make(map[string]*recursionMonitor)
 	for _, server := range servers {
-		c.monitors[server] = &recursionMonitor{client: c, server: server}
+		c.monitors[server] = &recursionMonitor{client: c, server: server, livenessProbes: rate.Sometimes{Interval: recursionProbeInterval}}
+		c.uplinkMonitors[server] = &recursionMonitor{client: c, server: server}
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.buffers.New = func() any { return newReceiveBuffers() }

@@ -65,11 +65,8 @@ func (c *Client) checkDNSSEC(configured []string, allowIsolated bool, logger *sl
 		<-root.done
 		<-local.done
 		if root.err == nil {
-			monitor.reachesRoot.Store(true)
+			monitor.recordRootAnswer()
 			monitor.omitsADBit.Store(!root.answer.Authenticated)
-			if !monitor.hasRecursed.Load() { // HasLostUplink needs a success from before the outage.
-				monitor.startProbe()
-			}
 		}
 		isAllowed := root.answer.Authenticated || allowIsolated && !monitor.omitsADBit.Load()
 		lacksDNSSEC = lacksDNSSEC && !isAllowed

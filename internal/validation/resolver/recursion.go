@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -24,8 +26,7 @@ func newLocalQuestion() Question { return Question{Name: "localhost", Type: Type
 
 // recursionMonitor tells a resolver that is down, overloaded or cut off from the name servers, from a domain
 // that fails. Such a resolver still answers from its cache, so the monitor asks for a random top-level
-// name, which needs a recursion that no subscriber can influence. After its first success, it probes only when lookups
-// or connections are late or fail.
+// name, which needs a recursion that no subscriber can influence. It probes only on demand.
 type recursionMonitor struct {
 	client *Client
 	server string
@@ -35,13 +36,18 @@ type recursionMonitor struct {
 	// hasRecursed is set once a probe has succeeded for the root zone and for the random name.
 	hasRecursed atomic.Bool
 	// omitsADBit is set if the latest answer for the root zone that checkDNSSEC got was not authenticated.
-	omitsADBit atomic.Bool
+	omitsADBit     atomic.Bool
+	livenessProbes rate.Sometimes
 
 	mutex       sync.Mutex
 	probeStart  time.Time     // of the latest probe
 	probeDone   chan struct{} // closed when all probes so far have their results
 	lastFailure time.Time
 	lastOutage  time.Time // the latest failure that followed another one within the timeout of a lookup
+
+	// failureCount is the number of consecutive failed probes. lastUplinkLoss is the latest time at which it was at least uplinkFailureCount.
+	failureCount   int
+	lastUplinkLoss time.Time
 }
 
 // startProbe returns a channel that is closed when a probe that started just now, and each earlier one, has its result.
@@ -82,17 +88,36 @@ func (m *recursionMonitor) runProbe() {
 	lookups := []*Lookup{root, random, newLookup(newLocalQuestion())}
 	m.runLookups(lookups...)
 	if root.err == nil {
-		m.reachesRoot.Store(true)
+		m.recordRootAnswer()
 		m.hasRecursed.CompareAndSwap(false, random.err == nil)
 	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	if random.err != nil && m.reachesRoot.Load() || !slices.ContainsFunc(lookups, hasProbeResponse) {
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
 		if time.Since(m.lastFailure) < m.client.timeout {
 			m.lastOutage = time.Now()
 		}
 		m.lastFailure = time.Now()
+		if m.failureCount++; m.failureCount >= uplinkFailureCount {
+			m.lastUplinkLoss = time.Now()
+		}
+	} else {
+		m.failureCount = 0
 	}
+}
+
+// startLivenessProbe records a failure if the resolver does not respond at all. A slow root name server cannot fail it, so it may be frequent.
+func (m *recursionMonitor) startLivenessProbe() {
+	m.livenessProbes.Do(func() {
+		go func() {
+			lookups := []*Lookup{newLookup(newRootQuestion()), newLookup(newLocalQuestion())}
+			if m.runLookups(lookups...); !slices.ContainsFunc(lookups, hasProbeResponse) {
+				m.mutex.Lock()
+				defer m.mutex.Unlock()
+				m.lastFailure = time.Now()
+			}
+		}()
+	})
 }
 
 // hasProbeResponse reports whether the resolver responded to a finished lookup of a probe, with any response code.

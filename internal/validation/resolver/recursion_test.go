@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"errors"
+	"log/slog"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -124,17 +125,20 @@ func TestServerFailureIsLocalWhileAFailedKeyMayBeCached(t *testing.T) {
 }
 
 // lookUpAcrossRestart returns the error of a lookup for a slow domain. The resolver restarts after the query at 3.5 s, and so loses
-// the first four. If it takes long enough, it also drops one recursion probe before the query at 7.5 s, whose answer would be late.
+// the first four. If it takes long enough, it also drops probes before the query at 7.5 s, whose answer would be late.
 func lookUpAcrossRestart(t *testing.T, dropsProbe bool) error {
 	var queryCount atomic.Int32
 	var isDown atomic.Bool
 	client := newClient(t, 10*time.Second, startServer(t, func(writer dns.ResponseWriter, query *dns.Msg) {
 		switch name := query.Question[0].Name; {
 		case name == testQuestion.Name+".":
-			if isDown.Store(false); queryCount.Add(1) == 4 {
-				time.AfterFunc(time.Second/2, func() { isDown.Store(dropsProbe) })
+			if queryCount.Add(1) == 4 {
+				time.Sleep(time.Second / 4)
+				isDown.Store(dropsProbe)
+				time.Sleep(3 * time.Second)
+				isDown.Store(false)
 			}
-		case !strings.HasPrefix(name, "mtca-probe-") || !isDown.Swap(false):
+		case !isDown.Load():
 			writeCode(writer, query, dns.RcodeSuccess)
 		}
 	}))
@@ -168,4 +172,64 @@ func TestNameThatAResponseWouldEscapeIsTheDomainsFailure(t *testing.T) {
 			t.Fatalf("name %q has the error %v, expected NXDOMAIN or an invalid name", name, err)
 		}
 	}
+}
+
+func TestSilentDomainCausesFewRecursionProbes(t *testing.T) {
+	t.Parallel()
+	var probeCount atomic.Int32
+	address := startServer(t, func(writer dns.ResponseWriter, query *dns.Msg) {
+		name := query.Question[0].Name
+		if strings.HasPrefix(name, "mtca-probe-") {
+			probeCount.Add(1)
+		}
+		if name != testQuestion.Name+"." {
+			writeCode(writer, query, dns.RcodeSuccess)
+		}
+	})
+	_, err := newClient(t, 3*time.Second, address).Start(testQuestion).Wait(t.Context())
+	if count := probeCount.Load(); err == nil || count > 6 {
+		t.Errorf("error %v after %d recursion probes, expected at most two for each of 2 retransmissions and the failure", err, count)
+	}
+}
+
+// newLossyRootClient returns a client whose resolver fails every third recursion probe, and testQuestion.
+func newLossyRootClient(t *testing.T, probeCount *atomic.Int32) *Client {
+	return newClient(t, time.Minute, startServer(t, func(writer dns.ResponseWriter, query *dns.Msg) {
+		code := dns.RcodeSuccess
+		if name := query.Question[0].Name; name == testQuestion.Name+"." || strings.HasPrefix(name, "mtca-probe-") && probeCount.Add(1)%3 == 0 {
+			code = dns.RcodeServerFailure
+		}
+		writeCode(writer, query, code)
+	}))
+}
+
+func TestKnownIssueUnreachableRootServersKeepABrokenDomainOpen(t *testing.T) {
+	t.Parallel()
+	client := newLossyRootClient(t, new(atomic.Int32))
+	var violation error
+	for attempt := 0; attempt < 5 && violation == nil; attempt++ {
+		if _, err := client.Start(testQuestion).Wait(t.Context()); errors.Is(err, ErrUnavailable) {
+			violation = err
+		}
+	}
+	testutil.ExpectFailure(t, violation, "cannot reach the root")
+}
+
+func TestSingleFailedProbesAreNoLossOfTheUplink(t *testing.T) {
+	t.Parallel()
+	var probeCount atomic.Int32
+	client := newLossyRootClient(t, &probeCount)
+	client.RequireDNSSEC(true, slog.New(slog.DiscardHandler))
+	testutil.WaitUntil(t, time.Minute, func() error { // A stall of this process can fail two consecutive probes.
+		startTime, startCount := time.Now(), probeCount.Load()
+		for range 3 {
+			if time.Sleep(recursionProbeInterval); client.HasLostUplink(startTime) {
+				return errors.New("the uplink counts as lost")
+			}
+		}
+		if probeCount.Load() < startCount+3 {
+			return errors.New("fewer than 3 probes have arrived")
+		}
+		return nil
+	})
 }
