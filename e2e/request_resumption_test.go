@@ -39,13 +39,13 @@ func (l *limitingTransport) RoundTrip(ctx context.Context, request acmeclient.Re
 		l.failsRenewalInfo = false
 		return &acmeclient.Response{StatusCode: http.StatusServiceUnavailable}, nil
 	}
-	if l.isLimited {
+	if l.isLimited && strings.HasSuffix(request.URL, "/new-order") {
 		l.isLimited, l.failsRenewalInfo = false, true
 		l.refusalCount++
 		return &acmeclient.Response{StatusCode: http.StatusTooManyRequests, RetryAfter: "86400"}, nil
 	}
 	response, err := l.Transport.RoundTrip(ctx, request)
-	l.isLimited = err == nil && response.StatusCode == http.StatusConflict
+	l.isLimited = l.isLimited || err == nil && response.StatusCode == http.StatusConflict
 	return response, err
 }
 
@@ -91,12 +91,19 @@ func TestRateLimitedRequestResumesTheOrderOfAFailedRun(t *testing.T) {
 	checkEqual(t, "saved serial number", mtc.Serial(loadLeaf().SerialNumber.Uint64()), mtc.NewSerial(1, 4))
 	checkEqual(t, "refusals", transport.refusalCount, 3)
 
-	// A run with a new key also sends "replaces", and then replaces the failed run's certificate for the old key.
+	// A run with a new key sends "replaces" after a 429, and then replaces the failed run's certificate for the old key.
 	requireFailure("/cert", "HTTP 400")
 	testutil.RequireNoError(t, os.Remove(filepath.Join(directory, certrequest.KeyFile)))
+	transport.isLimited = true
 	testutil.RequireNoError(t, certrequest.Run(t.Context(), settings))
 	checkEqual(t, "serial number for the new key", mtc.Serial(loadLeaf().SerialNumber.Uint64()), mtc.NewSerial(1, 6))
-	checkEqual(t, "refusals after the key change", transport.refusalCount, 4)
+	checkEqual(t, "refusals after the key change", transport.refusalCount, 5)
+
+	// Without a 429 it omits "replaces", which needs the shard of the old certificate.
+	requireFailure("/finalize/", "HTTP 400")
+	testutil.RequireNoError(t, os.Remove(filepath.Join(directory, certrequest.KeyFile)))
+	testutil.RequireNoError(t, certrequest.Run(t.Context(), settings))
+	checkEqual(t, "refusals after the second key change", transport.refusalCount, 5)
 
 	// A run that was killed before it wrote order.json leaves that of the previous certificate.
 	orderPath := filepath.Join(directory, "order.json")
@@ -106,13 +113,14 @@ func TestRateLimitedRequestResumesTheOrderOfAFailedRun(t *testing.T) {
 		testutil.RequireNoError(t, os.WriteFile(orderPath, previousOrder, 0o600))
 	}
 	runWithoutSavingOrder(settings)
-	requireFailure("/finalize/", "HTTP 400")
+	transport.isLimited = true
 	testutil.RequireNoError(t, certrequest.Run(t.Context(), settings))
-	checkEqual(t, "refusals after the killed run", transport.refusalCount, 5)
+	checkEqual(t, "refusals after the killed run", transport.refusalCount, 6)
 
 	// The server refuses "replaces" if that run had another account.
 	otherAccount := settings
 	otherAccount.AccountKeyPath += ".other"
 	runWithoutSavingOrder(otherAccount)
+	transport.isLimited = true
 	testutil.RequireNoError(t, certrequest.Run(t.Context(), settings))
 }

@@ -6,9 +6,11 @@ the writes of `standalone.pem` and `order.json`. With `--trust`, a [resumed cert
 **Cause.** The command sent `replaces` only if nothing had changed, although the server needs only the same account and a shared name. It also checked a resumed certificate
 before it decided to replace it.
 
-**Fix.** It sends `replaces` whenever `order.json` names its account, and repeats the order without it after `unauthorized`. It replaces a resumed certificate for another key, or with an ended window, before any check.
+**Fix.** After a 429, it sends `replaces` whenever `order.json` names its account, and repeats the order without it after `unauthorized`. It replaces a resumed certificate for another key, or with an ended window, before any check.
 The request for that window is retried, because one 503 failed the run.
 
-**Cost.** Such an order, like any renewal, waits while the shard of the replaced certificate is down. Before the window opens, the limit still applies.
+**Mistake.** My first version sent it at once. An independent test (model-labelled) showed that a new key then waited for the old certificate's shard while that was down.
+
+**Cost.** One refused order. Before the window opens, the limit still applies.
 
 **Test.** `TestRateLimitedRequestResumesTheOrderOfAFailedRun`.

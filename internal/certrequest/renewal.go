@@ -23,6 +23,8 @@ type assessment struct {
 	isUsable bool
 	// replaces is the RFC 9773 identifier that the new order names, or empty.
 	replaces string
+	// isChanged means that the new order is no plain renewal, and so names replaces only after a rate limit.
+	isChanged bool
 	// windowStart is the start of the suggested renewal window in Unix seconds, or 0.
 	windowStart int64
 	// landmarkChecksum is that of LandmarkFile, or empty.
@@ -58,7 +60,7 @@ func (r *requester) assessSavedCertificate(ctx context.Context) (result assessme
 		result.isUsable = result.isUsable && now.Before(info.SuggestedWindow.End) && !isMoved
 		result.windowStart = info.SuggestedWindow.Start.Unix()
 		if isOwned { // Also after a change or an interrupted run, because only a replacement is exempt from the name set limit.
-			result.replaces = id
+			result.replaces, result.isChanged = id, !isUnchanged
 		}
 	}
 	if isUnchanged && !r.Force && now.Before(renewalTime) {

@@ -155,7 +155,10 @@ func (r *requester) connect(ctx context.Context) error {
 func (r *requester) findPath(file string) string { return filepath.Join(r.OutputDirectory, file) }
 
 func (r *requester) obtainCertificate(ctx context.Context, saved assessment) (*orderState, error) {
-	request := acme.OrderRequest{Profile: r.Profile, Replaces: saved.replaces}
+	request := acme.OrderRequest{Profile: r.Profile}
+	if !saved.isChanged { // A replacement waits while the shard of the old certificate is down.
+		request.Replaces = saved.replaces
+	}
 	var template x509.CertificateRequest
 	for _, name := range r.Names {
 		identifier := acme.Identifier{Type: acme.IdentifierDNS, Value: name}
@@ -171,6 +174,10 @@ func (r *requester) obtainCertificate(ctx context.Context, saved assessment) (*o
 		return nil, fmt.Errorf("create certificate request: %w", err)
 	}
 	order, err := r.createOrder(ctx, request)
+	if isRateLimited(err) && request.Replaces != saved.replaces {
+		request.Replaces = saved.replaces
+		order, err = r.createOrder(ctx, request)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -233,7 +240,7 @@ func (r *requester) createOrder(ctx context.Context, request acme.OrderRequest) 
 	}
 	request.Replaces = ""
 	order, err = r.client.CreateOrder(ctx, r.account, request)
-	if refusal, isProblem := errors.AsType[*acme.Problem](err); !isProblem || refusal.Status != http.StatusTooManyRequests || conflict.Instance == "" {
+	if !isRateLimited(err) || conflict.Instance == "" {
 		return order, err
 	}
 	order, fetchErr := r.client.FetchMatchingOrder(ctx, r.account, conflict.Instance, request)
@@ -241,6 +248,11 @@ func (r *requester) createOrder(ctx context.Context, request acme.OrderRequest) 
 		return nil, errors.Join(err, fetchErr)
 	}
 	return order, nil
+}
+
+func isRateLimited(err error) bool {
+	problem, isProblem := errors.AsType[*acme.Problem](err)
+	return isProblem && problem.Status == http.StatusTooManyRequests
 }
 
 func (r *requester) checkDownload(body []byte) (*x509.Certificate, error) {
