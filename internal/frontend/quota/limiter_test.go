@@ -22,6 +22,8 @@ type testFrontend struct {
 	stop     context.CancelFunc
 	// pageDelay is the round trip of its calls of listUsage.
 	pageDelay atomic.Int64
+	// With hasSlowLink, such a call times out if another is in progress.
+	hasSlowLink, isCopyingPage atomic.Bool
 }
 
 type testLink struct{ from, to *testFrontend }
@@ -30,7 +32,14 @@ func (l testLink) Send(method uint16, request []byte, timeout time.Duration, don
 	if mux := l.to.mux.Load(); mux == nil || l.from != l.to && (l.from.isCutOff.Load() || l.to.isCutOff.Load()) {
 		done(nil, rpc.ErrUnavailable)
 	} else if delay := time.Duration(l.from.pageDelay.Load()); delay > 0 && method == listUsage.ID() {
-		time.AfterFunc(delay, func() { rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}.Send(method, request, timeout, done) })
+		if l.from.hasSlowLink.Load() && l.to.isCopyingPage.Swap(true) {
+			time.AfterFunc(timeout, func() { done(nil, rpc.ErrUnavailable) })
+			return
+		}
+		time.AfterFunc(delay, func() {
+			l.to.isCopyingPage.Store(false)
+			rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}.Send(method, request, timeout, done)
+		})
 	} else {
 		rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}.Send(method, request, timeout, done)
 	}
@@ -340,5 +349,18 @@ func TestDistantFrontendCountsWithTheOthersSoonAfterItsRestart(t *testing.T) {
 func TestKnownIssueRestartedFrontendCountsSeparatelyAtFirst(t *testing.T) {
 	runCluster(t, Limit{Count: 1, PeriodHours: 24}, func(t *testing.T, c *testCluster) {
 		testutil.ExpectFailure(t, c.checkHoldsAfterRestart(0), "two holds")
+	})
+}
+
+func TestCountsAreCopiedIfConcurrentPagesTimeOut(t *testing.T) {
+	runCluster(t, Limit{Count: 5, PeriodHours: 24}, func(_ *testing.T, c *testCluster) {
+		c.checkAllowed(3, 3)
+		for number, frontend := range c.frontends {
+			frontend.pageDelay.Store(int64(100 * time.Millisecond))
+			frontend.hasSlowLink.Store(true)
+			c.start(number)
+			synctest.Sleep(time.Minute)
+		}
+		c.checkAllowed(10, 2)
 	})
 }

@@ -25,6 +25,8 @@ type peer struct {
 	caller rpc.Caller
 	// isFailing is set from a failed call, after which the peer may lack counts, until it has refreshed them.
 	isFailing, isRefreshing atomic.Bool
+	// isSlow is set permanently once a batch of pages has failed. Pages are then copied in sequence.
+	isSlow atomic.Bool
 	// isCopied is set once this frontend has copied its counts from the peer.
 	isCopied         atomic.Bool
 	failedProbeCount int // only Run uses it

@@ -76,12 +76,16 @@ func (l *Limiter) copyCounts(ctx context.Context, source *peer) {
 		return len(page.Usages)
 	}
 	batchSize := min(1+batchUsageCount/(1+copyPage(0)), maxBatchPageCount)
+	if source.isSlow.Load() {
+		batchSize = 1
+	}
 	for start := 1; start < pageCount && !hasFailed.Load(); start += batchSize {
 		var calls sync.WaitGroup
 		for index := start; index < min(start+batchSize, pageCount); index++ {
 			calls.Go(func() { copyPage(index) })
 		}
 		calls.Wait()
+		source.isSlow.CompareAndSwap(false, hasFailed.Load())
 	}
 }
 
