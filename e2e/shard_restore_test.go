@@ -75,3 +75,18 @@ func TestCertificatesThatARestoredShardLacksAreRevocableAndRenewable(t *testing.
 	s.fetchRenewalInfo(t, renewed)
 	owner.complete(t, owner.createOrder(t, newReplacement(renewed, "renewed.test")))
 }
+
+func TestAuthorizationFromBeforeAShardRestorePermitsNoRevocation(t *testing.T) {
+	t.Parallel()
+	s := startACMEServer(t, "--shards", "1")
+	formerOwner := s.newAccount(t)
+	authorizationURL := formerOwner.obtain(t, "sold.test").Order.Authorizations[0]
+	certificate := s.newAccount(t).obtain(t, "sold.test")
+	restore := s.backUpShard(t)
+	s.post(t, formerOwner.signer, authorizationURL, acme.AccountRequest{Status: acme.StatusDeactivated}).decode(t, http.StatusOK, nil)
+	restore()
+
+	s.revoke(t, formerOwner.signer, certificate, reasonSuperseded).checkProblem(t, http.StatusForbidden, acme.Unauthorized, "no valid authorization")
+	formerOwner.prepare(t, "sold.test")
+	s.revoke(t, formerOwner.signer, certificate, reasonSuperseded).decode(t, http.StatusOK, nil)
+}

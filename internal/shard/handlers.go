@@ -325,7 +325,7 @@ func (s *Shard) readControl(request *shardapi.ControlRequest) (*shardapi.Control
 		record, err := s.state.findRecent(reader, hashIdentifiers(kindControl, request.Account, identifier), now)
 		confirmed := false
 		if record != nil && record.ID != nil {
-			confirmed, err = s.state.confirmControl(reader, *record.ID, request.Account, identifier)
+			confirmed, err = s.state.confirmControl(reader, *record.ID, request.Account, identifier, s.replica.GetOverrideID())
 		}
 		if err != nil {
 			return nil, err

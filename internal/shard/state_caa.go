@@ -31,11 +31,11 @@ func (s *state) forbidReuse(batch *pebble.Batch, order *shardapi.Order, problem 
 	return nil
 }
 
-// confirmReusable is confirmControl, but also rejects an authorization that forbidReuse has marked or that predates an override.
+// confirmReusable is confirmControl, but also rejects an authorization that forbidReuse has marked.
 func (s *state) confirmReusable(reader pebble.Reader, id shardapi.AuthorizationID, order *shardapi.Order, identifier acme.Identifier) (bool, error) {
 	source, err := s.getAuthorization(reader, id)
-	if source == nil || source.validations[id.Index].IsForbidden || predatesOverride(&source.order, order.OverrideID) {
+	if source == nil || source.validations[id.Index].IsForbidden {
 		return false, err
 	}
-	return s.confirmControl(reader, id, order.Account, identifier)
+	return s.confirmControl(reader, id, order.Account, identifier, order.OverrideID)
 }

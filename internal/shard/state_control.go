@@ -61,11 +61,11 @@ func (s *state) indexPrevious(batch *pebble.Batch, now time.Time, hash indexHash
 }
 
 // confirmControl reports whether id is an authorization of account for identifier that succeeded in
-// the current era and was not deactivated.
-func (s *state) confirmControl(reader pebble.Reader, id shardapi.AuthorizationID, account shardapi.AccountID, identifier acme.Identifier) (bool, error) {
+// the current era, after the override overrideID, and was not deactivated.
+func (s *state) confirmControl(reader pebble.Reader, id shardapi.AuthorizationID, account shardapi.AccountID, identifier acme.Identifier, overrideID uint64) (bool, error) {
 	source, err := s.getAuthorization(reader, id)
 	return source != nil && source.order.Era >= s.metadata.Era && source.order.Account == account && source.order.Identifiers[id.Index] == identifier &&
-		source.validations[id.Index].Validation.Stage == shardapi.ValidationSucceeded, err
+		!predatesOverride(&source.order, overrideID) && source.validations[id.Index].Validation.Stage == shardapi.ValidationSucceeded, err
 }
 
 // isRenewal reports whether account finalized an order for exactly identifiers within maxRecordAge.
