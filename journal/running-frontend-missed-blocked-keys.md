@@ -13,6 +13,6 @@ that was cut off during the restore may find the same key again. The long poll c
 **Cost.** One more small call for each long poll. The whole list, at 32 bytes a key, is copied again after an outage of 20 s and after a change to a reader that lacks the last key.
 In an independent test (model-labelled) with 12,000 keys at 256 kbit/s, an order during such a change took 16 s instead of 4.4 s.
 
-**Limit.** A frontend that gets no reply between the loss and a repeated block of its last key, all within 20 s, can still take the new history for its own.
+**Limit.** A frontend that gets no reply between the loss and a repeated block of its last key, all within 20 s, can still take the new history for its own (`TestKnownIssueUnnoticedRestoreHidesABlockedKey`).
 
 **Tests.** `TestKeyThatIsBlockedAtAReusedPositionIsRefused`, `TestOutdatedListOfBlockedKeysIsReadFromItsStart`.
