@@ -7,6 +7,7 @@
 - **Fix.** Before a reader becomes ready, it checks that it has every blocked key and unexpired revocation of the sequencer's closed logs. If not, it answers 503, reports its lost revocations, and asks to be emptied.
 - **Wrong at first.** It compared whole events, landmarks included. An independent test (model-labelled) restored with the first release, which allocated a landmark again at another time.
   After the upgrade, `next-log` and a restart, no reader became ready. Now only the effect counts, so a returned reader can still have other landmarks and renewal windows.
+- **Wrong again.** That check tested only the two ends of a range, which a further test showed (`TestReturnedReaderWithoutTheMiddleOfARevokedRangeIsNotReady`). It now covers all of it.
 - **Rejected.** Replacing its events: they may be the only copy of a revocation.
 - **Cost.** A reader's start takes one more call for each 4,096 events of closed logs.
 - **Tests.** `TestReturnedReaderWithoutARevocationOfAClosedLogIsNotReady`, `TestReturnedReaderReportsLostRevocationsOfAClosedLog`, `TestKnownIssueReturnedReaderLacksALandmarkOfAClosedLog`.

@@ -113,16 +113,30 @@ func (r *Reader) verifyClosedEvents(next *view) error {
 // lacksRevocationEffect reports whether v would call valid what event revokes or blocks. Positions and times do not
 // count, because a restore by an earlier version may have left every reader with others than the sequencer.
 func (r *Reader) lacksRevocationEffect(v *view, event sequencerapi.Event) bool {
-	isValid := func(serial mtc.Serial) bool {
-		return !isExpired(v.head.Logs, serial) && !r.getRevocationStatus(v, serial).Revoked
-	}
 	switch {
 	case event.Revocation != nil:
-		return isValid(event.Revocation.Serial)
+		return r.hasValidSerial(v, event.Revocation.Serial, event.Revocation.Serial+1)
 	case event.RevokedRange != nil:
-		return isValid(event.RevokedRange.Start) || isValid(event.RevokedRange.End-1)
+		return r.hasValidSerial(v, event.RevokedRange.Start, event.RevokedRange.End)
 	case event.BlockedKey != nil:
 		return !slices.ContainsFunc(v.events.BlockedKeys, func(held sequencerapi.Event) bool { return held.BlockedKey.Hash == event.BlockedKey.Hash })
+	}
+	return false
+}
+
+// hasValidSerial reports whether v calls a serial number in [start, end) neither expired nor revoked.
+func (r *Reader) hasValidSerial(v *view, start, end mtc.Serial) bool {
+	for serial := start; serial < end; {
+		switch revoked := v.events.FindRevokedRange(serial); {
+		case revoked != nil:
+			serial = revoked.End
+		case isExpired(v.head.Logs, serial):
+			serial = mtc.NewSerial(serial.LogNumber(), v.head.Logs[serial.LogNumber()-1].GetRevocationStart())
+		case r.getRevocationStatus(v, serial).Revoked:
+			serial++
+		default:
+			return true
+		}
 	}
 	return false
 }

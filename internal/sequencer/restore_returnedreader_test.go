@@ -71,6 +71,34 @@ func TestKnownIssueReturnedRevocationOfAClosedLogIsNotRestored(t *testing.T) {
 	testutil.ExpectFailure(t, err, "without a revocation")
 }
 
+func TestReturnedReaderWithoutTheMiddleOfARevokedRangeIsNotReady(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	issueFirstCertificate(cluster, shard)
+	orders, returned := shard.Issue(5), cluster.Readers[0]
+	restoreBackup, restoreReaders := snapshotReplicas(cluster, 6), backUp(cluster.Readers...)
+	for _, index := range []int{0, 2, 3, 4} {
+		serial := orders[index].Serial
+		waitForStatus(cluster, serial, revoke(t, cluster, sequencerapi.RevokeRequest{Serial: serial}).NextEvent)
+	}
+	restoreNewestDisk := backUp(returned)
+
+	sequencertest.StopNodes(cluster.Replicas...)
+	restoreReaders()
+	restoreBackup()
+	revoked := &sequencerapi.RevokedRange{Start: orders[0].Serial, End: orders[3].Serial}
+	testutil.Must(sequencerapi.RevokeRange.Call(cluster.NewAdmin().Sequencer, revoked, sequencertest.Timeout))
+	testutil.RequireNoError(t, moveToNextLog(cluster, 1, false))
+	shard.Issue(1)
+	restoreNewestDisk()
+	cluster.WaitUntil("the reader asks to be emptied", func() bool {
+		status := returned.ReaderStatus()
+		if status.Ready {
+			t.Fatal("the reader is ready without the revocation of serial 1/2")
+		}
+		return strings.Contains(status.Error, "start it empty")
+	})
+}
+
 func TestReturnedReaderWithoutARevocationOfAClosedLogIsNotReady(t *testing.T) {
 	cluster, shard := startCluster(t, sequencertest.Options{})
 	issueFirstCertificate(cluster, shard)
