@@ -80,6 +80,7 @@ func TestAuthorizationFromBeforeAShardRestorePermitsNoRevocation(t *testing.T) {
 	t.Parallel()
 	s := startACMEServer(t, "--shards", "1")
 	formerOwner := s.newAccount(t)
+	pending := formerOwner.createOrder(t, newOrderRequest("other.test", "sold.test"))
 	authorizationURL := formerOwner.obtain(t, "sold.test").Order.Authorizations[0]
 	certificate := s.newAccount(t).obtain(t, "sold.test")
 	restore := s.backUpShard(t)
@@ -88,5 +89,6 @@ func TestAuthorizationFromBeforeAShardRestorePermitsNoRevocation(t *testing.T) {
 
 	s.revoke(t, formerOwner.signer, certificate, reasonSuperseded).checkProblem(t, http.StatusForbidden, acme.Unauthorized, "no valid authorization")
 	formerOwner.prepare(t, "sold.test")
+	testutil.RequireNoError(t, formerOwner.Client.Authorize(t.Context(), formerOwner.Account, pending, formerOwner.Solver)) // It must not hide the new one.
 	s.revoke(t, formerOwner.signer, certificate, reasonSuperseded).decode(t, http.StatusOK, nil)
 }

@@ -6,4 +6,6 @@
 
 **Fix.** The rule is now in `confirmControl`, which reuse and revocation share. After a restore, an account must validate a name again to revoke another account's certificate.
 
+**Wrong at first.** The index names only the latest validation, so completing an order from the backup hid a newer valid authorization. The look-up now skips such validations.
+
 **Test.** `TestAuthorizationFromBeforeAShardRestorePermitsNoRevocation`.

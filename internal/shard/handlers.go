@@ -323,6 +323,9 @@ func (s *Shard) readControl(request *shardapi.ControlRequest) (*shardapi.Control
 	reply := &shardapi.ControlReply{Times: make([]int64, len(request.Identifiers))}
 	for i, identifier := range request.Identifiers {
 		record, err := s.state.findRecent(reader, hashIdentifiers(kindControl, request.Account, identifier), now)
+		if err == nil {
+			record, err = s.state.skipOverriddenValidations(reader, record, s.replica.GetOverrideID(), now)
+		}
 		confirmed := false
 		if record != nil && record.ID != nil {
 			confirmed, err = s.state.confirmControl(reader, *record.ID, request.Account, identifier, s.replica.GetOverrideID())

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"time"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"heliotrope.example/mtca/internal/acme"
@@ -26,4 +28,23 @@ func (s *state) failIfOverridden(reader pebble.Reader, request *shardapi.Finaliz
 		request.Problem = acme.NewProblem(acme.ServerInternal, "the CA has lost stored data since this order was created; place a new order")
 	}
 	return err
+}
+
+// skipOverriddenValidations follows record, which is nil or of kindControl, to the latest unexpired validation whose
+// order does not predate the override overrideID. It returns nil if there is none.
+func (s *state) skipOverriddenValidations(reader pebble.Reader, record *indexRecord, overrideID uint64, now time.Time) (*indexRecord, error) {
+	if record == nil || overrideID == 0 {
+		return record, nil
+	}
+	for id := record.ID; id != nil; {
+		source, err := s.getAuthorization(reader, *id)
+		if source == nil || now.After(source.validations[id.Index].Validation.Expiry(&source.order)) {
+			return nil, err
+		}
+		if !predatesOverride(&source.order, overrideID) {
+			return &indexRecord{Time: source.validations[id.Index].Validation.Time, ID: id}, nil
+		}
+		id = source.validations[id.Index].Previous
+	}
+	return nil, nil
 }
