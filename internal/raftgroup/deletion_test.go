@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"errors"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -142,14 +143,46 @@ func failLogCopies(operation simenv.Operation, name string) (after func(), err e
 }
 
 func TestDeletedLogFilesStayOpenUntilThereIsSpaceForTheirCopy(t *testing.T) {
-	for _, padding := range []int{0, 2 << 10} { // The second fills a segment with each command.
+	checkDeletedLogFilesStayOpen(t, failLogCopies, 0, 2<<10) // The second fills a segment with each command.
+}
+
+func TestDeletedLogFilesStayOpenOnAFullDisk(t *testing.T) {
+	checkDeletedLogFilesStayOpen(t, simenv.FailWhenFull, 0)
+}
+
+// The padding makes the state database flush while the disk is full.
+func TestKnownIssueFailedFlushClosesDeletedLogFiles(t *testing.T) {
+	g := startTestGroup(t, 3)
+	g.commandPadding = 2 << 10
+	g.commit(2)
+	g.checkConvergence()
+	leader, _ := g.splitRoles()
+	for _, member := range g.members {
+		member.Disk.Intercept = simenv.FailWhenFull
+	}
+	g.deletePath("/data/raft/log", g.members...)
+	g.propose(leader, "waits for space")
+	g.Run(time.Minute)
+	for _, member := range g.members {
+		member.Disk.Intercept = nil
+	}
+	g.Run(time.Minute)
+	var violation error
+	if leader.replica.Status().Ready && !slices.Contains(leader.list.commands, g.acknowledged[0]) {
+		violation = errors.New("the group is ready without an acknowledged command")
+	}
+	testutil.ExpectFailure(t, violation, "without an acknowledged command")
+}
+
+func checkDeletedLogFilesStayOpen(t *testing.T, intercept func(simenv.Operation, string) (func(), error), paddings ...int) {
+	for _, padding := range paddings {
 		g := startTestGroup(t, 3)
 		g.commandPadding = padding
 		g.commit(2)
 		g.checkConvergence()
 		leader, _ := g.splitRoles()
 		for _, member := range g.members {
-			member.Disk.Intercept = failLogCopies
+			member.Disk.Intercept = intercept
 		}
 		g.deletePath("/data/raft/log", g.members...)
 		outcome := g.propose(leader, "waits for space")

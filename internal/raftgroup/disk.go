@@ -271,7 +271,8 @@ func (d *disk) write(requests []writeRequest) ([]logChange, error) {
 	if d.isWriteRepeated {
 		requests = nil
 	}
-	if w.size >= w.segmentBytes { // startSegment needs the directory.
+	// startSegment needs the directory, and a failed append would close the deleted files.
+	if w.size >= w.segmentBytes || durablefile.IsMissing(d.config.FS, w.getSegmentPath(w.active.number)) {
 		if err := d.restoreDeletedLog(); err != nil {
 			return nil, err
 		}
