@@ -23,6 +23,8 @@ import (
 // uplinkResolver answers for the root zone, and gives SERVFAIL for recursion probes while isCutOff is set.
 type uplinkResolver struct {
 	isCutOff, hasProbe, hasFailedProbe atomic.Bool
+	// outageEndTime, if not nil, is the earliest time of a response to a recursion probe.
+	outageEndTime atomic.Pointer[time.Time]
 }
 
 func (r *uplinkResolver) ServeDNS(writer dns.ResponseWriter, query *dns.Msg) {
@@ -33,6 +35,9 @@ func (r *uplinkResolver) ServeDNS(writer dns.ResponseWriter, query *dns.Msg) {
 			r.hasFailedProbe.Store(true)
 		}
 		r.hasProbe.Store(true)
+		if endTime := r.outageEndTime.Load(); endTime != nil {
+			time.Sleep(time.Until(*endTime))
+		}
 	}
 	_ = writer.WriteMsg((&dns.Msg{MsgHdr: dns.MsgHdr{RecursionAvailable: true, AuthenticatedData: true}}).SetRcode(query, code))
 }
@@ -138,4 +143,28 @@ func TestKnownIssuePartialNetworkOutageFailsAChallenge(t *testing.T) {
 		violation = problem
 	}
 	testutil.ExpectFailure(t, violation, "network is unreachable")
+}
+
+// The outage outlasts the timeout of the first probe, but not that of the second.
+func TestKnownIssueShortUplinkOutageFailsAChallenge(t *testing.T) {
+	t.Parallel()
+	const outageDuration, maxAttemptCount = 2500 * time.Millisecond, 10
+	var server uplinkResolver
+	f := newUplinkFixture(t, &server)
+	f.waitForProblem(syscall.EHOSTUNREACH, acme.ServerInternal, &server)
+	var violation error
+	// A stall of this process can fail the second probe or count as a pause, which hides the bug.
+	for attempt := 0; attempt < maxAttemptCount && violation == nil; attempt++ {
+		f.waitForProblem(syscall.EHOSTUNREACH, acme.Connection)
+		time.Sleep(linkCheckInterval) // The successful probe is not reused.
+		f.dial = func() error {
+			endTime := time.Now().Add(outageDuration)
+			server.outageEndTime.Store(&endTime)
+			return syscall.EHOSTUNREACH
+		}
+		if _, problem := f.validate(acme.ChallengeHTTP01, "127.0.0.1"); !IsLocalFailure(problem) {
+			violation = problem
+		}
+	}
+	testutil.ExpectFailure(t, violation, syscall.EHOSTUNREACH.Error())
 }

@@ -98,3 +98,36 @@ func TestMirrorWithoutPeersRepairsUnpublishedSegmentsFromUploads(t *testing.T) {
 	}
 	m.Audit(size + 1)
 }
+
+func TestKnownIssueUnpublishedBundleNeedsAPeerForItsRepair(t *testing.T) {
+	const size = tilestore.TileWidth + 10
+	log := mirrortest.NewLog(t, size+1, mtc.SchemeEd25519Padded)
+	cluster := mirrortest.NewCluster(t, log, 1)
+	m := cluster.Mirrors[0]
+	m.Configure = func(config *mirror.Config) { config.Logs[0].StoreOptions.ResidentBytes = 1 }
+	m.Restart(m.Disk)
+	cluster.Certify(size)
+	fs, current := m.Process().FS, m.Server.GetMaintainedStore(log.Origin)
+	testutil.RequireNoError(t, fs.Remove(mirror.GetStoreDirectory(fs, "/", log.Origin)+"/tail"))
+	cluster.Seal(size + 1)
+	cluster.Run(time.Minute)
+	maintained := Log{
+		Origin: log.Origin, Verifier: log.Signer.Verifier(), Store: current.Store, Mirror: current,
+		SourceURLs: []string{startSource(t, storetest.Create(t, tilestore.Options{}, log.Entries[:10]), log.Signer)},
+	}
+	result := make(chan error, 1)
+	go func() { result <- newMaintainer(Policy{}).maintainLog(t.Context(), maintained, time.Now()) }()
+	for len(result) == 0 { // The CA continues to upload during the pass.
+		cluster.Run(time.Second)
+		time.Sleep(time.Millisecond)
+	}
+	var violation error
+	if cluster.Run(time.Minute); m.GetResultSize() != size+1 {
+		violation = errors.Join(fmt.Errorf("the mirror has not cosigned size %d", size+1), <-result)
+	}
+	testutil.ExpectFailure(t, violation, "repair bundle 0: failed with all 1 sources\n"+errSourceBehind.Error())
+
+	maintained.PeerURLs = []string{startSource(t, storetest.Create(t, tilestore.Options{}, log.Entries), log.Signer)}
+	testutil.RequireNoError(t, newMaintainer(Policy{}).maintainLog(t.Context(), maintained, time.Now()))
+	m.WaitForResult(size + 1)
+}
