@@ -31,3 +31,6 @@
 - **On real processes.** 60 recoveries under 16 clients, each with a kill or pause in it: 21 restores of the sequencer, 19 overrides with a paused leader, 10 lost majorities and 10 restores of a
   shard. Proxies delayed 648 `add-checkpoint` requests until after them. All 1,427 checkpoints were prefixes of the final log, no landmark changed, no order had a second leaf, no
   certificate or published revocation was lost, and no log was abandoned. Without the fix, issuance stalled within 3 restores. An upgrade from the first release under that load failed no order.
+
+Repeated on fe4b55a, with 24 restores of the sequencer, 30 overrides and 6 restores of a shard: 669 checkpoints, 4,743 certificates, 217 revocations and 86 landmarks showed none of those
+faults, and the upgrade failed no order. That checker does not cover accounts or orders. Clients got `accountDoesNotExist` twice; the cases that were read followed a rollback of both a shard and the sequencer.

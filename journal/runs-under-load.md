@@ -28,3 +28,8 @@ The 69.5% could have been a regression. Builds therefore took turns with 900 ord
 99.9, 98.9, 99.5, 97.9, 96.3 and 97.3% on 4fb7e4e, and 95.4, 100, 99.8, 100, 99.3 and 98.2% with the new gate.
 
 `sequencer-kills` still misses. Its servers used 1.93 of their 2 cores, so the restarts and backlogs leave no spare capacity. Nothing further was tried for it.
+
+## Three runs each on c641bcf
+
+[performance.md](../docs/performance.md#one-machine) has the figures. The machine was busier than above, with a load average of 47 to 465, and the measured capacity varied between 769 and 1,699/s.
+Most results are worse. The cause was not established: the two series were not run alternately, and no quiet machine was available. Every run recovered, gave no wrong answer, and passed each history check but `latency`.
