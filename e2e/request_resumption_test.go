@@ -116,6 +116,12 @@ func TestRateLimitedRequestResumesTheOrderOfAFailedRun(t *testing.T) {
 	transport.isLimited = true
 	testutil.RequireNoError(t, certrequest.Run(t.Context(), settings))
 	checkEqual(t, "refusals after the killed run", transport.refusalCount, 6)
+	runWithoutSavingOrder(settings)
+	transport.isLimited = true
+	requireFailure("/finalize/", "HTTP 400")
+	transport.isLimited, transport.failsRenewalInfo = true, false
+	testutil.RequireNoError(t, certrequest.Run(t.Context(), settings))
+	checkEqual(t, "refusals after a killed and a failed run", transport.refusalCount, 9)
 
 	// The server refuses "replaces" if that run had another account.
 	otherAccount := settings

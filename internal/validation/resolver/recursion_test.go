@@ -125,20 +125,16 @@ func TestServerFailureIsLocalWhileAFailedKeyMayBeCached(t *testing.T) {
 }
 
 // lookUpAcrossRestart returns the error of a lookup for a slow domain. The resolver restarts after the query at 3.5 s, and so loses
-// the first four. If it takes long enough, it also drops probes before the query at 7.5 s, whose answer would be late.
+// the first four. If it takes long enough, it also drops two probes before the query at 7.5 s, whose answer would be late.
 func lookUpAcrossRestart(t *testing.T, dropsProbe bool) error {
-	var queryCount atomic.Int32
-	var isDown atomic.Bool
+	var queryCount, dropCount atomic.Int32
 	client := newClient(t, 10*time.Second, startServer(t, func(writer dns.ResponseWriter, query *dns.Msg) {
 		switch name := query.Question[0].Name; {
 		case name == testQuestion.Name+".":
-			if queryCount.Add(1) == 4 {
-				time.Sleep(time.Second / 4)
-				isDown.Store(dropsProbe)
-				time.Sleep(3 * time.Second)
-				isDown.Store(false)
+			if queryCount.Add(1) == 4 && dropsProbe {
+				time.AfterFunc(time.Second/2, func() { dropCount.Store(4) }) // A probe has two questions.
 			}
-		case !isDown.Load():
+		case dropCount.Add(-1) < 0:
 			writeCode(writer, query, dns.RcodeSuccess)
 		}
 	}))
