@@ -8,4 +8,4 @@
 **Fix.** Frontends take the entry from the log. For a pruned entry they still depend on the shard, which now marks the record when it learns
 of the null entry, and no longer returns it. Records that an earlier version rejected have no mark, so they return once their entries are pruned.
 
-**Test.** `TestNullEntryHasNoIssuanceRecord`.
+**Test.** `TestNullEntryHasNoIssuanceRecord`. `TestKnownIssueNullEntryOfTheFirstReleaseHasAnIssuanceRecord` shows the unmarked record, for which no fix was tried.

@@ -13,7 +13,8 @@ page's script and the alert rules each had a definition of their own, and none k
 | Each node reports `outage` and `warnings`; one function ranks all statuses. | Chosen. A frontend with an outage is not ready only while another can issue. |
 
 - The resolver probe asks for `localhost`, not for the root zone, which an isolated resolver answers only after its own
-  timeouts. It therefore misses a resolver that responds but has lost its upstream.
+  timeouts. It therefore misses a resolver that responds but has lost its upstream. A public CA's DNSSEC check excludes such a resolver once the root zone's
+  SOA record has left its cache; a private CA's does not. No fix was tried (`TestKnownIssueStatusMissesAResolverWithoutUpstream`).
 - The metric is computed at each scrape, and only by the sequencer's replicas. On every node it would take a million calls
   per scrape interval at 1,000 nodes.
 - Warnings leave the exit code at 0. Otherwise `mtca status --wait`, which paces a rolling restart, would wait forever

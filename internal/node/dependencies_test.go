@@ -1,13 +1,19 @@
 package node
 
 import (
+	"errors"
 	"fmt"
+	"net"
 	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/miekg/dns"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/frontend"
 	"heliotrope.example/mtca/internal/node/nodeapi"
 	"heliotrope.example/mtca/internal/profile"
@@ -68,4 +74,41 @@ func TestStatusOfAFrontendWithStaleBlockedKeysFollowsTheOtherFrontend(t *testing
 			return nil
 		})
 	}
+}
+
+// answerWithoutUpstream answers for localhost and, as from a cache, for the root zone. All other names get SERVFAIL.
+func answerWithoutUpstream(writer dns.ResponseWriter, query *dns.Msg) {
+	responseCode := dns.RcodeServerFailure
+	if name := query.Question[0].Name; name == "." || name == "localhost." {
+		responseCode = dns.RcodeSuccess
+	}
+	_ = writer.WriteMsg((&dns.Msg{MsgHdr: dns.MsgHdr{RecursionAvailable: true, AuthenticatedData: true}}).SetRcode(query, responseCode))
+}
+
+func TestKnownIssueStatusMissesAResolverWithoutUpstream(t *testing.T) {
+	conn := testutil.Must(net.ListenPacket("udp", "127.0.0.1:0"))
+	t.Cleanup(func() { _ = conn.Close() })
+	go func() { _ = dns.ActivateAndServe(nil, conn, dns.HandlerFunc(answerWithoutUpstream)) }()
+	n, _, _ := createReadyFrontend(t)
+	n.config.Role = config.RolePerspective // Its status depends only on the resolvers.
+	validator := testutil.Must(validation.New(validation.Config{Resolvers: []string{conn.LocalAddr().String()}, RequireDNSSEC: true, Logger: n.logger}))
+	defer validator.Close()
+	monitor := &dependencyMonitor{node: n, validator: validator}
+	names := []validation.CAAName{{Identifier: acme.Identifier{Type: acme.IdentifierDNS, Value: "a.test"}, Type: acme.ChallengeHTTP01}}
+	var status nodeapi.RoleStatus
+	testutil.WaitUntil(t, 5*time.Minute, func() error { // A stall of this process can make a query time out.
+		if _, problem := validator.CheckCAA(t.Context(), "", names); problem == nil || problem.Type != acme.ServerInternal {
+			return fmt.Errorf("CheckCAA has the problem %w, expected a local failure", problem)
+		}
+		monitor.probe()
+		if status = monitor.getStatus(); strings.Contains(status.Outage, "no DNS resolver responds") || strings.Contains(status.Reason, "AD bit") {
+			return fmt.Errorf("a probe timed out: status is %+v", status)
+		}
+		return nil
+	})
+	var violation error
+	if status.Ready && status.Outage == "" && len(status.Warnings) == 0 {
+		violation = errors.New("CheckCAA fails locally, but the status has no outage or warning")
+	}
+	testutil.ExpectFailure(t, violation, "no outage or warning")
 }
