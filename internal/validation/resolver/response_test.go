@@ -19,7 +19,7 @@ var caaQuestion = Question{Name: "a.test", Type: TypeCAA}
 // startDualServer serves UDP and TCP on one port.
 func startDualServer(t *testing.T, handleUDP, handleTCP dns.HandlerFunc) (address string) {
 	t.Helper()
-	address = fmt.Sprint("127.0.0.1:", testutil.ReservePorts(t))
+	address = testutil.ReserveAddress(t).String()
 	conn, listener := testutil.Must(net.ListenPacket("udp", address)), testutil.Must(net.Listen("tcp", address))
 	t.Cleanup(func() { _, _ = conn.Close(), listener.Close() })
 	go func() { _ = (&dns.Server{PacketConn: conn, Handler: handleUDP}).ActivateAndServe() }()
