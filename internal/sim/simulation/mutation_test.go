@@ -1,18 +1,6 @@
-//go:build mutation
-
 package simulation
 
-import (
-	"bytes"
-	"encoding/json/v2"
-	"errors"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"regexp"
-	"slices"
-	"testing"
-)
+import "slices"
 
 // mutation breaks one file below internal/. It reaches the compiler only through an overlay.
 type mutation struct {
@@ -154,31 +142,6 @@ func listRollbackMutations() []mutation {
 	}
 }
 
-func TestMutationsAreDetected(t *testing.T) {
-	for _, m := range slices.Concat(listMutations(), listTimeMutations(), listRollbackMutations(), listRecoveryMutations()) {
-		t.Run(m.name, func(t *testing.T) {
-			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-timeout=5m", "-overlay", writeOverlay(t, m), "-run", "^"+m.testName, m.testPackage)
-			output, err := command.CombinedOutput()
-			matches := regexp.MustCompile(".*"+m.expected+".*").FindAll(output, -1)
-			if err == nil || len(matches) == 0 {
-				t.Fatalf("%s ended with error %v, expected a failure with %q:\n%s", m.testName, err, m.expected, output[max(len(output)-3000, 0):])
-			}
-			t.Logf("%s failed %d times, first with: %.200s", m.testName, len(matches), bytes.TrimSpace(matches[0]))
-		})
-	}
-}
-
-func writeOverlay(t *testing.T, m mutation) (overlayPath string) {
-	path, pathErr := filepath.Abs(filepath.Join("..", "..", m.file))
-	source, readErr := os.ReadFile(path)
-	if count := bytes.Count(source, []byte(m.original)); count != 1 {
-		t.Fatalf("%s contains %q %d times, expected once (error: %v)", path, m.original, count, errors.Join(pathErr, readErr))
-	}
-	mutatedPath, overlayPath := filepath.Join(t.TempDir(), "mutated.go"), filepath.Join(t.TempDir(), "overlay.json")
-	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {path: mutatedPath}})
-	mutated := bytes.Replace(source, []byte(m.original), []byte(m.replacement), 1)
-	if err := errors.Join(err, os.WriteFile(mutatedPath, mutated, 0o600), os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
-		t.Fatal(err)
-	}
-	return overlayPath
+func listAllMutations() []mutation {
+	return slices.Concat(listMutations(), listTimeMutations(), listRollbackMutations(), listRecoveryMutations())
 }
