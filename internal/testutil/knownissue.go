@@ -1,21 +1,44 @@
 package testutil
 
 import (
+	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 )
 
+// Severity bounds a number in the error of a known issue. Both ends are included.
+type Severity struct{ Min, Max float64 }
+
 // ExpectFailure ends a test of a known issue, whose name must start with TestKnownIssue and occur in README.md.
-// violation is the result of checking the promise. The test passes only if its text contains symptom, so it fails
-// both after a fix and for any other error.
-func ExpectFailure(t testing.TB, violation error, symptom string) {
+// violation is the result of checking the promise. The test passes only if the regular expression pattern, which starts
+// with ^ and ends with $, matches its whole text, and each capture group has a number within the severity of the same index.
+// It therefore fails after a fix, for any other error, and if the bug becomes more or less severe.
+func ExpectFailure(t testing.TB, violation error, pattern string, severities ...Severity) {
 	t.Helper()
-	switch {
-	case violation == nil:
-		t.Errorf("expected the failure %q, but the promise holds: make this an ordinary test and update README.md", symptom)
-	case symptom == "" || !strings.Contains(violation.Error(), symptom):
-		t.Errorf("expected the failure %q, but got: %v", symptom, violation)
-	default:
-		t.Logf("expected failure: %v", violation)
+	if violation == nil {
+		t.Errorf("expected the failure %q, but the promise holds: make this an ordinary test and update README.md", pattern)
+		return
 	}
+	expression := "^(?:" + pattern + ")$"
+	if pattern != "" && !strings.HasPrefix(pattern, "^") {
+		expression = regexp.QuoteMeta(pattern)
+	}
+	match := regexp.MustCompile(expression).FindStringSubmatch(violation.Error())
+	if match == nil {
+		t.Errorf("expected the failure %q, but got: %v", pattern, violation)
+		return
+	}
+	numbers := match[1:]
+	if len(numbers) != len(severities) {
+		t.Errorf("pattern %q has %d capture groups, expected one for each of the %d severities", pattern, len(numbers), len(severities))
+		return
+	}
+	for index, severity := range severities {
+		if number, err := strconv.ParseFloat(numbers[index], 64); err != nil || number < severity.Min || number > severity.Max {
+			t.Errorf("expected a severity from %v to %v, but got %q in: %v", severity.Min, severity.Max, numbers[index], violation)
+			return
+		}
+	}
+	t.Logf("expected failure: %v", violation)
 }
