@@ -50,8 +50,8 @@ func TestMixedLoad(t *testing.T) {
 			t.Errorf("%s have the outcomes %v; first errors: %q", name, tally.Outcomes, report.Examples)
 		}
 	}
-	if !report.ProofsVerified || report.ReusedAuthorizations == 0 || report.Orders.Outcomes[load.OutcomeExpectedFailure] == 0 {
-		t.Errorf("proofs verified: %v, reused: %d, outcomes: %v", report.ProofsVerified, report.ReusedAuthorizations, report.Orders.Outcomes)
+	if !report.ProofsVerified || report.ReusedAuthorizations == 0 || report.Failing.Outcomes[load.OutcomeExpectedFailure] == 0 || report.Failing.CountMisses() > 0 {
+		t.Errorf("proofs verified: %v, reused: %d, failing orders: %v", report.ProofsVerified, report.ReusedAuthorizations, report.Failing.Outcomes)
 	}
 	for name := range report.Nodes {
 		if profile, err := os.ReadFile(filepath.Join(profiles, name+".pprof")); len(profile) == 0 {

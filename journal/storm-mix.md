@@ -1,4 +1,4 @@
-> This entry describes the work that ended at 6414bd3 (recorded as ea7c5f9). That code is not in the product, except for fixes that other entries describe.
+> This entry describes the work that ended at 6414bd3 (recorded as ea7c5f9). Of that code, the product has the generator's storm mix, and fixes that other entries describe.
 
 # The storm mix on separate machines
 
@@ -12,7 +12,7 @@ Each frontend's machine also ran its DNS server. Every row is one run.
 | The same | | | 3,300/s | No miss. 2,801 µs per certificate; the frontends' machines were 70 to 84% busy. |
 | 200 cores, at 700c869 | 30 x 5 | 9, on 9 x 3 | 50,000/s for 30 s | 26,312/s. Frontends and shards were both saturated. |
 | 388 cores, at cde12e6 | 64 x 5 | 15, on 15 x 3 | 51,300/s | Overloaded from about 30,000/s, then about 17,000/s. Stopped after 3 minutes. |
-| 439 cores, at cde12e6 | 64 x 5 | 12, on 12 x 8 | 51,300/s for 800 s | [docs/performance.md](../docs/performance.md#the-storm) |
+| 439 cores, at cde12e6 | 64 x 5 | 12, on 12 x 8 | 51,300/s for 800 s | The rate for 410 s, then 23,000/s; see below. |
 
 ## Why 200 cores are too few
 

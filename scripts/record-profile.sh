@@ -10,9 +10,7 @@ set -- load --dev --ramp 4s --warm-up 6s --duration 10s --accounts 2000 "$@"
 
 "$simulator" "$@" --profile-nodes "$directory/pooled" --rate "$rate" --reuse-fraction 0.2 --reuse-sites 2000
 "$simulator" "$@" --profile-nodes "$directory/new" --rate $((rate / 3)) --clients new
-"$simulator" "$@" --profile-nodes "$directory/mix" --rate $((rate / 2)) --clients http1=5,http2=3,new=2 \
-	--account-keys p256=70,rsa2048=25,p384=5 --certificate-keys p256=60,rsa2048=30,p384=5,mldsa44=5 \
-	--name-counts 1=60,2=35,10=5 --fail-fraction 0.02
+"$simulator" "$@" --profile-nodes "$directory/mix" --rate $((rate / 3)) --storm-mix
 
 # With SHA-2 in the profile, the compiler inlines Reset into New, which is then too large to be
 # inlined into Sum256, and every hash allocates its state.

@@ -88,6 +88,10 @@ func (c *chaosCommand) Run(ctx context.Context) error {
 		Directory: c.Directory, Source: c.Source, Workload: c.Workload, Script: scenario.Script, Output: os.Stderr,
 		DevFlags: slices.Concat(scenario.DevFlags, c.listDevFlags()), ServerCPUs: c.ServerCPUs, LogCPUs: c.LogCPUs, Demand: scenario.Demand,
 	}
+	if c.NeedsOwnDNS() {
+		config.DNSListen = c.getDNSAddress()
+		config.DevFlags = append(config.DevFlags, fmt.Sprint("--resolver=", config.DNSListen))
+	}
 	if err := c.configureGreedyClients(scenario, &config); err != nil {
 		return err
 	}
@@ -123,6 +127,9 @@ func (c *chaosCommand) configureGreedyClients(scenario chaos.Scenario, config *c
 		return err
 	}
 	config.Workload.SourcePrefix = cmp.Or(c.SourcePrefix, netip.MustParsePrefix("127.1.0.0/16"))
+	if c.StormMix {
+		return nil
+	}
 	return config.Workload.Clients.UnmarshalText([]byte("http1=7,http2=2,new=1"))
 }
 

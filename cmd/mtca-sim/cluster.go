@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 
@@ -29,6 +30,11 @@ func (f *clusterFlags) findProgram() (string, error) {
 	}
 	self, err := os.Executable()
 	return filepath.Join(filepath.Dir(self), "mtca"), err
+}
+
+// getDNSAddress returns where the load generator serves DNS for the cluster.
+func (f *clusterFlags) getDNSAddress() netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(f.BasePort+dnsPortOffset))
 }
 
 func (f *clusterFlags) listDevFlags() []string {

@@ -1,17 +1,20 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/netip"
 	"os"
 	"strings"
+	"time"
 
 	"heliotrope.example/mtca/internal/devcluster"
 	"heliotrope.example/mtca/internal/hugepages"
 	"heliotrope.example/mtca/internal/sim/history"
 	"heliotrope.example/mtca/internal/sim/load"
+	"heliotrope.example/mtca/internal/timeutil"
 )
 
 type loadCommand struct {
@@ -20,6 +23,7 @@ type loadCommand struct {
 	Dev           bool `xor:"cluster" group:"Own cluster" help:"Start \"mtca dev\" in a temporary directory, and remove it afterwards."`
 	clusterFlags  `group:"Own cluster"`
 	load.Workload `group:"Workload"`
+	observerFlags `group:"Observer"`
 
 	reportFlags  `group:"Output"`
 	History      string `group:"Output" placeholder:"DIR" help:"Record a history for \"mtca-sim check\", and probe nonces, deactivation and later reads."`
@@ -31,7 +35,7 @@ func (loadCommand) Help() string {
 exit code is 1 if an answer was wrong or nothing was issued. Ctrl-C ends the load early and still reports.
 
 Examples:
-  mtca-sim load --dev --rate 1000 --duration 60s
+  mtca-sim load --dev --storm-mix --rate 1000 --duration 60s
   mtca-sim load --endpoints dev-data/endpoints.json --clients http1=9,new=1 --fail-fraction 0.02 --json report.json
   mtca-sim load --directory https://localhost:14000/dir --tls-root root.pem --http01-listen 127.0.0.1:5002 \
     --dns-listen 127.0.0.1:8053 --pid server=4242`
@@ -43,8 +47,9 @@ func (c *loadCommand) Run(ctx context.Context) error {
 	}
 	switch {
 	case c.Dev:
-		c.DNSListen = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(c.BasePort+dnsPortOffset))
-		endpoints, stopCluster, err := c.startTemporaryCluster(ctx, fmt.Sprint("--resolver=", c.DNSListen))
+		c.DNSListen = c.getDNSAddress()
+		resolver := netip.AddrPortFrom(cmp.Or(c.Observer, c.DNSListen.Addr()), c.DNSListen.Port())
+		endpoints, stopCluster, err := c.startTemporaryCluster(ctx, fmt.Sprint("--resolver=", resolver))
 		if err != nil {
 			return err
 		}
@@ -82,11 +87,25 @@ func (c *loadCommand) runLoad(ctx context.Context) (report *load.Report, err err
 		return nil, err
 	}
 	defer generator.Close()
+	if c.Observer.IsValid() {
+		var observer *observerProcess
+		if observer, err = c.startObserver(); err != nil {
+			return nil, err
+		}
+		defer func() { err = errors.Join(err, observer.stop(report)) }()
+	}
 	if err := generator.Prepare(ctx); err != nil {
+		return nil, err
+	}
+	if err := generator.PrepareStock(ctx, c.WarmUp+c.Duration); err != nil {
 		return nil, err
 	}
 	if report, err = generator.Run(ctx); err == nil && c.History != "" && ctx.Err() == nil {
 		err = generator.Reread(ctx)
+	}
+	if !c.StartAt.IsZero() && c.DNSListen.IsValid() {
+		// The last orders of the other instances may need this one's DNS server.
+		_ = timeutil.Sleep(ctx, time.Until(c.StartAt.Add(c.WarmUp+c.Duration+c.OrderTimeout))) // Ctrl-C still reports.
 	}
 	return report, err
 }

@@ -3,6 +3,7 @@
 package acmeclient
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json/jsontext"
@@ -50,9 +51,7 @@ func (e *ConnectionError) Unwrap() error { return e.Err }
 
 // FetchDirectory sets c.Directory from directoryURL.
 func (c *Client) FetchDirectory(ctx context.Context, directoryURL string) error {
-	response, err := c.repeatRequest(ctx, func() (*Response, error) {
-		return c.SendRequest(ctx, Request{Method: http.MethodGet, URL: directoryURL})
-	})
+	response, err := c.SendWithRetries(ctx, Request{Method: http.MethodGet, URL: directoryURL})
 	if err != nil {
 		return fmt.Errorf("fetch directory: %w", err)
 	}
@@ -62,6 +61,19 @@ func (c *Client) FetchDirectory(ctx context.Context, directoryURL string) error 
 	}
 	c.Directory = &directory
 	return nil
+}
+
+// FetchRenewalInfo returns the renewal information of a certificate (RFC 9773, Section 4).
+func (c *Client) FetchRenewalInfo(ctx context.Context, certificateID string) (*acme.RenewalInfo, error) {
+	response, err := c.SendWithRetries(ctx, Request{Method: http.MethodGet, URL: c.Directory.RenewalInfo + "/" + certificateID})
+	var info acme.RenewalInfo
+	if err == nil {
+		err = json.Unmarshal(response.Body, &info)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("fetch renewal information of %s: %w", certificateID, err)
+	}
+	return &info, nil
 }
 
 // Register creates the account, or finds the existing one with the same key, and sets account.URL.
@@ -145,7 +157,7 @@ func (c *Client) SendRequest(ctx context.Context, request Request) (*Response, e
 	if err != nil {
 		return nil, &ConnectionError{URL: request.URL, Err: err}
 	}
-	c.nonce = response.Nonce
+	c.nonce = cmp.Or(response.Nonce, c.nonce)
 	if response.StatusCode < http.StatusMultipleChoices {
 		return response, nil
 	}
@@ -156,7 +168,7 @@ func (c *Client) SendRequest(ctx context.Context, request Request) (*Response, e
 			Detail: fmt.Sprintf("%s returned %.200q", request.URL, response.Body),
 		}
 	}
-	problem.RetryAfterSeconds = int(response.parseRetryAfter() / time.Second)
+	problem.RetryAfterSeconds = int(response.ParseRetryAfter() / time.Second)
 	return nil, problem.WithStatus(response.StatusCode)
 }
 

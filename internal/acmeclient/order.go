@@ -18,6 +18,8 @@ import (
 type Order struct {
 	acme.Order
 	URL string
+	// WasPolled means that Finalize had to read the order again.
+	WasPolled bool
 
 	requested []acme.Identifier
 }
@@ -49,65 +51,116 @@ func (c *Client) FetchMatchingOrder(ctx context.Context, account *Account, url s
 	return order, nil
 }
 
+// Authorization is the last known state of an authorization.
+type Authorization struct {
+	acme.Authorization
+	URL string
+
+	pollDelay time.Duration // from the Retry-After of the last response
+}
+
 // Authorize completes the pending authorizations of order, one after another.
 func (c *Client) Authorize(ctx context.Context, account *Account, order *Order, solver Solver) error {
 	if order.Status != acme.StatusPending {
 		return nil
 	}
 	for _, url := range order.Authorizations {
-		var authorization acme.Authorization
-		if _, err := c.Post(ctx, account, url, nil, &authorization); err != nil {
-			return fmt.Errorf("fetch authorization: %w", err)
+		authorization, err := c.FetchAuthorization(ctx, account, order, url)
+		if err != nil {
+			return err
 		}
-		// Solvers put the identifier into commands and DNS updates, so the server must not choose it.
-		if !slices.ContainsFunc(order.requested, func(identifier acme.Identifier) bool {
-			base, _ := identifier.SplitWildcard()
-			return base == authorization.Identifier
-		}) {
-			return fmt.Errorf("authorization %s is for %q, which the order does not name", url, authorization.Identifier.Value)
-		}
-		if err := c.completeAuthorization(ctx, account, url, &authorization, solver); err != nil {
-			return fmt.Errorf("validate %s: %w", authorization.Identifier.Value, err)
+		if err := c.CompleteAuthorization(ctx, account, authorization, solver); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (c *Client) completeAuthorization(ctx context.Context, account *Account, url string, authorization *acme.Authorization, solver Solver) error {
+// FetchAuthorization reads the authorization of order at url.
+func (c *Client) FetchAuthorization(ctx context.Context, account *Account, order *Order, url string) (*Authorization, error) {
+	authorization := &Authorization{URL: url}
+	if err := c.ReadAuthorization(ctx, account, authorization); err != nil {
+		return nil, err
+	}
+	// Solvers put the identifier into commands and DNS updates, so the server must not choose it.
+	if !slices.ContainsFunc(order.requested, func(identifier acme.Identifier) bool {
+		base, _ := identifier.SplitWildcard()
+		return base == authorization.Identifier
+	}) {
+		return nil, fmt.Errorf("authorization %s is for %q, which the order does not name", url, authorization.Identifier.Value)
+	}
+	return authorization, nil
+}
+
+// ReadAuthorization updates authorization with one request.
+func (c *Client) ReadAuthorization(ctx context.Context, account *Account, authorization *Authorization) error {
+	response, err := c.Post(ctx, account, authorization.URL, nil, &authorization.Authorization)
+	if err != nil {
+		return fmt.Errorf("fetch authorization: %w", err)
+	}
+	authorization.pollDelay = response.ParseRetryAfter()
+	return nil
+}
+
+// CompleteAuthorization answers a challenge if authorization is pending, and waits for the result.
+func (c *Client) CompleteAuthorization(ctx context.Context, account *Account, authorization *Authorization, solver Solver) error {
+	name := authorization.Identifier.Value
+	cleanUp, err := c.AnswerChallenge(ctx, account, authorization, solver)
+	defer cleanUp()
+	if err == nil {
+		err = c.WaitForAuthorization(ctx, account, authorization)
+	}
+	if err != nil {
+		return fmt.Errorf("validate %s: %w", name, err)
+	}
+	return nil
+}
+
+// AnswerChallenge provisions and submits solver's challenge if authorization is pending. The caller calls cleanUp
+// when the validation has ended, and also after an error.
+func (c *Client) AnswerChallenge(ctx context.Context, account *Account, authorization *Authorization, solver Solver) (cleanUp func(), err error) {
 	if authorization.Status != acme.StatusPending {
-		return checkAuthorization(authorization)
+		return func() {}, nil
 	}
 	index := slices.IndexFunc(authorization.Challenges, func(challenge acme.Challenge) bool {
 		return challenge.Type == solver.ChallengeType()
 	})
 	if index < 0 {
-		return fmt.Errorf("server offers no %s challenge", solver.ChallengeType())
+		return func() {}, fmt.Errorf("server offers no %s challenge", solver.ChallengeType())
 	}
 	challenge := &authorization.Challenges[index]
 	if challenge.Token == "" || strings.Trim(challenge.Token, acme.Base64URLAlphabet) != "" {
-		return fmt.Errorf("challenge token %q is not base64url", challenge.Token)
+		return func() {}, fmt.Errorf("challenge token %q is not base64url", challenge.Token)
 	}
-	cleanUp, err := solver.Present(ctx, authorization.Identifier, challenge.Token, account.KeyAuthorization(challenge.Token))
-	if cleanUp != nil { // also after an error, which may have come after the record was added
-		defer cleanUp()
+	cleanUp, err = solver.Present(ctx, authorization.Identifier, challenge.Token, account.KeyAuthorization(challenge.Token))
+	if cleanUp == nil { // Present may return one with an error, which can come after the record was added.
+		cleanUp = func() {}
 	}
 	if err != nil {
-		return err
+		return cleanUp, err
 	}
-
 	response, err := c.Post(ctx, account, challenge.URL, struct{}{}, challenge)
 	if err != nil {
-		return err
+		return cleanUp, err
 	}
+	authorization.pollDelay = response.ParseRetryAfter()
 	if challenge.Status == acme.StatusValid || challenge.Status == acme.StatusInvalid {
 		authorization.Status = challenge.Status
 	}
+	return cleanUp, nil
+}
+
+// WaitForAuthorization polls while authorization is pending, and returns nil if it is then valid.
+func (c *Client) WaitForAuthorization(ctx context.Context, account *Account, authorization *Authorization) error {
 	for authorization.Status == acme.StatusPending {
-		if response, err = c.pollAgain(ctx, account, url, response, authorization); err != nil {
+		if err := timeutil.Sleep(ctx, authorization.pollDelay); err != nil {
+			return err
+		}
+		if err := c.ReadAuthorization(ctx, account, authorization); err != nil {
 			return err
 		}
 	}
-	return checkAuthorization(authorization)
+	return checkAuthorization(&authorization.Authorization)
 }
 
 // checkAuthorization returns nil for a valid authorization, and otherwise the cause.
@@ -158,6 +211,7 @@ func (c *Client) Finalize(ctx context.Context, account *Account, order *Order, c
 		}
 	}
 	for err == nil && order.Status == acme.StatusProcessing {
+		order.WasPolled = true
 		response, err = c.pollAgain(ctx, account, order.URL, response, &order.Order)
 	}
 	if err == nil && order.Status != acme.StatusValid {
@@ -171,7 +225,7 @@ func (c *Client) Finalize(ctx context.Context, account *Account, order *Order, c
 
 // pollAgain waits as long as the previous response asks, and then reads url into result.
 func (c *Client) pollAgain(ctx context.Context, account *Account, url string, previous *Response, result any) (*Response, error) {
-	if err := timeutil.Sleep(ctx, previous.parseRetryAfter()); err != nil {
+	if err := timeutil.Sleep(ctx, previous.ParseRetryAfter()); err != nil {
 		return nil, err
 	}
 	return c.Post(ctx, account, url, nil, result)
@@ -194,7 +248,7 @@ func (c *Client) DownloadCertificate(ctx context.Context, account *Account, url,
 		return Download{}, fmt.Errorf("download certificate: %w", err)
 	}
 	if response.StatusCode == http.StatusAccepted {
-		return Download{RetryAfter: response.parseRetryAfter()}, nil
+		return Download{RetryAfter: response.ParseRetryAfter()}, nil
 	}
 	if len(response.Body) == 0 {
 		return Download{}, fmt.Errorf("download certificate: %s returned status %d without a body", url, response.StatusCode)

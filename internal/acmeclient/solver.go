@@ -22,6 +22,15 @@ import (
 // HTTP01PathPrefix precedes the token in the path of an http-01 response (RFC 8555, Section 8.3).
 const HTTP01PathPrefix = "/.well-known/acme-challenge/"
 
+// DNS01NamePrefix precedes the identifier in the name of a dns-01 record (RFC 8555, Section 8.4).
+const DNS01NamePrefix = "_acme-challenge."
+
+// FormatDNS01Value returns the TXT value of a dns-01 record.
+func FormatDNS01Value(keyAuthorization string) string {
+	digest := sha256.Sum256([]byte(keyAuthorization))
+	return base64.RawURLEncoding.EncodeToString(digest[:])
+}
+
 // cleanUpTimeout bounds a DNS hook's removal of a record, which runs even after cancellation.
 const cleanUpTimeout = time.Minute
 
@@ -121,8 +130,7 @@ func (DNSSolver) ChallengeType() acme.ChallengeType { return acme.ChallengeDNS01
 
 // Present implements Solver.
 func (s DNSSolver) Present(ctx context.Context, identifier acme.Identifier, _, keyAuthorization string) (func(), error) {
-	digest := sha256.Sum256([]byte(keyAuthorization))
-	name, value := "_acme-challenge."+identifier.Value, base64.RawURLEncoding.EncodeToString(digest[:])
+	name, value := DNS01NamePrefix+identifier.Value, FormatDNS01Value(keyAuthorization)
 	return func() {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanUpTimeout)
 		defer cancel()

@@ -85,9 +85,9 @@ func (t HTTPTransport) RoundTrip(ctx context.Context, request Request) (*Respons
 	}, nil
 }
 
-// parseRetryAfter returns the delay that the server asks for (RFC 9110, Section 10.2.3), and at least
+// ParseRetryAfter returns the delay that the server asks for (RFC 9110, Section 10.2.3), and at least
 // minRetryDelay.
-func (r *Response) parseRetryAfter() time.Duration {
+func (r *Response) ParseRetryAfter() time.Duration {
 	if seconds, err := strconv.ParseInt(r.RetryAfter, 10, 32); err == nil {
 		return max(time.Duration(seconds)*time.Second, minRetryDelay)
 	}

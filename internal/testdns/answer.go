@@ -59,6 +59,7 @@ func (s *Server) buildResponse(buffer, nameBuffer, query []byte, overTCP bool) [
 	if end == 0 {
 		return buffer[:0]
 	}
+	s.queryCount.Add(1)
 	response := append(buffer[:0], query[:end]...)
 	clear(response[6:headerSize])
 	response, responseCode := s.appendAnswers(response, name, binary.BigEndian.Uint16(query[end-4:]))
@@ -123,6 +124,11 @@ func (s *Server) appendRecords(response, name []byte, ownerOffset int, records [
 		hasAddress = hasAddress || record.recordType == dns.TypeA || record.recordType == dns.TypeAAAA
 		if record.recordType == recordType {
 			response = appendRecord(response, ownerOffset, record)
+		}
+	}
+	if recordType == dns.TypeTXT && s.config.ResolveText != nil {
+		if value := s.config.ResolveText(name); value != "" {
+			response = appendRecord(response, ownerOffset, &record{recordType: recordType, data: append([]byte{byte(len(value))}, value...)})
 		}
 	}
 	if hasAddress || recordType != dns.TypeA && recordType != dns.TypeAAAA {

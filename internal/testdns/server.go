@@ -4,6 +4,7 @@
 package testdns
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -39,6 +40,13 @@ type Config struct {
 	// ResolveAddress, if set, replaces DefaultAddress; it returns the zero value for no address. It
 	// is called concurrently, with a lower-case name without the final dot, which it must not keep.
 	ResolveAddress func(name []byte) netip.Addr
+	// ResolveText, if set, returns a further TXT value of a name, of at most 255 bytes, or "". It and the next two
+	// functions are called like ResolveAddress.
+	ResolveText func(name []byte) string
+	// FindAuthority, if set, returns the server to which queries for a name are forwarded, or the zero value.
+	FindAuthority func(name []byte) netip.AddrPort
+	// SelectDelay, if set, returns the time for which one response for a name is held, up to MaxDelay.
+	SelectDelay func(name []byte) time.Duration
 	// SocketCount is the number of UDP sockets, each served by one goroutine. The default is 1.
 	SocketCount int
 }
@@ -46,6 +54,7 @@ type Config struct {
 // Server is a running DNS server. Its methods are safe for concurrent use.
 type Server struct {
 	zone
+	config         Config
 	resolveAddress func(name []byte) netip.Addr
 	queryCount     atomic.Uint64
 
@@ -57,7 +66,7 @@ type Server struct {
 
 // Start starts a server.
 func Start(config Config) (*Server, error) {
-	s := &Server{resolveAddress: config.ResolveAddress}
+	s := &Server{config: config, resolveAddress: config.ResolveAddress}
 	if s.resolveAddress == nil {
 		address := cmp.Or(config.DefaultAddress, netip.AddrFrom4([4]byte{127, 0, 0, 1}))
 		s.resolveAddress = func([]byte) netip.Addr { return address }
@@ -78,7 +87,7 @@ func Start(config Config) (*Server, error) {
 	s.cancel = cancel
 	s.workers.Go(func() { s.acceptTCP(ctx) })
 	for _, socket := range s.sockets {
-		s.workers.Go(func() { s.serveUDP(socket) })
+		s.workers.Go(func() { s.serveUDP(ctx, socket) })
 	}
 	return s, nil
 }
@@ -137,8 +146,13 @@ func (s *Server) closeSockets() error {
 	return err
 }
 
-func (s *Server) serveUDP(socket *net.UDPConn) {
+func (s *Server) serveUDP(ctx context.Context, socket *net.UDPConn) {
 	conn := ipv4.NewPacketConn(socket)
+	var delayed *delayQueue
+	if s.config.SelectDelay != nil {
+		delayed = &delayQueue{conn: conn, start: time.Now()}
+		s.workers.Go(func() { delayed.sendDueResponses(ctx) })
+	}
 	nameBuffer := make([]byte, maxNameSize)
 	queries, responses := make([]ipv4.Message, batchSize), make([]ipv4.Message, batchSize)
 	for index := range batchSize {
@@ -153,21 +167,30 @@ func (s *Server) serveUDP(socket *net.UDPConn) {
 		if err != nil {
 			continue
 		}
-		s.queryCount.Add(uint64(queryCount))
 		responseCount := 0
 		for _, query := range queries[:queryCount] {
+			message, client := query.Buffers[0][:query.N], query.Addr
+			authority, delay := s.routeQuery(nameBuffer, message)
+			if authority.IsValid() {
+				forwarded := bytes.Clone(message)
+				s.workers.Go(func() {
+					if response := forwardQuery(ctx, authority, forwarded); response != nil {
+						_, _ = socket.WriteTo(response, client) // The client retransmits its query.
+					}
+				})
+				continue
+			}
 			response := &responses[responseCount]
-			response.Addr = query.Addr
-			response.Buffers[0] = s.buildResponse(response.Buffers[0], nameBuffer, query.Buffers[0][:query.N], false)
-			if len(response.Buffers[0]) > 0 {
+			response.Addr, response.Buffers[0] = client, s.buildResponse(response.Buffers[0], nameBuffer, message, false)
+			switch {
+			case len(response.Buffers[0]) == 0:
+			case delay > 0:
+				delayed.addResponse(bytes.Clone(response.Buffers[0]), client, delay)
+			default:
 				responseCount++
 			}
 		}
-		for unsent := responses[:responseCount]; len(unsent) > 0; {
-			// A response that cannot be sent is skipped; the client retransmits its query.
-			sentCount, _ := conn.WriteBatch(unsent, 0)
-			unsent = unsent[max(sentCount, 1):]
-		}
+		sendResponses(conn, responses[:responseCount])
 	}
 }
 
@@ -183,13 +206,13 @@ func (s *Server) acceptTCP(ctx context.Context) {
 		s.workers.Go(func() {
 			defer conn.Close()
 			defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-			for s.answerTCPQuery(conn) == nil {
+			for s.answerTCPQuery(ctx, conn) == nil {
 			}
 		})
 	}
 }
 
-func (s *Server) answerTCPQuery(conn net.Conn) error {
+func (s *Server) answerTCPQuery(ctx context.Context, conn net.Conn) error {
 	if err := conn.SetDeadline(time.Now().Add(tcpIdleTimeout)); err != nil {
 		return err
 	}
@@ -201,8 +224,19 @@ func (s *Server) answerTCPQuery(conn net.Conn) error {
 	if _, err := io.ReadFull(conn, query); err != nil {
 		return err
 	}
-	s.queryCount.Add(1)
-	response := s.buildResponse(nil, nil, query, true)
+	// Responses may leave in another order than their queries came (RFC 7766, Section 6.2.1.1).
+	switch authority, delay := s.routeQuery(nil, query); {
+	case authority.IsValid():
+		s.workers.Go(func() { _ = writeTCPResponse(conn, forwardQuery(ctx, authority, query)) })
+	case delay > 0:
+		time.AfterFunc(delay, func() { _ = writeTCPResponse(conn, s.buildResponse(nil, nil, query, true)) })
+	default:
+		return writeTCPResponse(conn, s.buildResponse(nil, nil, query, true))
+	}
+	return nil
+}
+
+func writeTCPResponse(conn net.Conn, response []byte) error {
 	if len(response) == 0 {
 		return nil
 	}

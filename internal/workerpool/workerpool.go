@@ -30,6 +30,17 @@ func (p *Pool) Go(work func()) {
 	go p.runWorker(work)
 }
 
+// Run is Go that waits for work to end. A few reused goroutines then have the large stack that work needs, not each caller.
+func (p *Pool) Run(work func()) {
+	var done sync.WaitGroup
+	done.Add(1)
+	p.Go(func() {
+		defer done.Done()
+		work()
+	})
+	done.Wait()
+}
+
 func (p *Pool) runWorker(work func()) {
 	for queue := make(chan func(), 1); work != nil; work = <-queue {
 		work()

@@ -69,7 +69,7 @@ func listCommonCriteria() []criterion {
 		}},
 		requireTested(check.Stored),
 		{name: "no correct order fails permanently", evaluate: func(r *Result) (bool, string) {
-			invalid, failed := r.Load.Orders.Outcomes[load.OutcomeInvalid], r.Load.Orders.Outcomes[load.OutcomeError]
+			invalid, failed := r.Load.Orders.Outcomes[load.OutcomeInvalid], r.Load.Orders.Outcomes[load.OutcomeError]+r.Load.Failing.Outcomes[load.OutcomeError]
 			return invalid+failed == 0, fmt.Sprintf("%d invalid, %d other errors", invalid, failed)
 		}},
 	}
@@ -112,8 +112,8 @@ func requireGoodput(fraction float64) criterion {
 
 func requireOnlyRefusals() criterion {
 	return criterion{"every miss is a refusal with Retry-After", true, func(r *Result) (bool, string) {
-		refusedCount := r.Load.Orders.Outcomes[load.OutcomeRefused] + r.Load.Flood.Outcomes[load.OutcomeRefused]
-		otherCount := r.Load.Orders.CountMisses() + r.Load.Flood.CountMisses() - refusedCount
+		refusedCount := r.Load.Orders.Outcomes[load.OutcomeRefused] + r.Load.Failing.Outcomes[load.OutcomeRefused] + r.Load.Flood.Outcomes[load.OutcomeRefused]
+		otherCount := r.Load.Orders.CountMisses() + r.Load.Failing.CountMisses() + r.Load.Flood.CountMisses() - refusedCount
 		return otherCount == 0 && r.Load.Traffic.MissingRetryAfter == 0,
 			fmt.Sprintf("%d refused, %d without Retry-After, %d other misses", refusedCount, r.Load.Traffic.MissingRetryAfter, otherCount)
 	}}

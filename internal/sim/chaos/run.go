@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net/http/httptest"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"time"
@@ -47,6 +49,8 @@ type Config struct {
 	Greedy    GreedyConfig
 	// Directory is an empty directory for the cluster and the history.
 	Directory string
+	// DNSListen, if valid, is where the load generator serves DNS. DevFlags must make it the cluster's resolver.
+	DNSListen netip.AddrPort
 	// Workload.Seed also determines the targets of the faults.
 	Workload load.Workload
 	Script   Script
@@ -177,6 +181,7 @@ func (r *runner) recordHistory(ctx context.Context) (err error) {
 	}
 	defer progress.Close()
 	config := load.Config{Workload: r.config.Workload, Progress: progress}
+	config.DNSListen = r.config.DNSListen
 	config.FillFromEndpoints(r.Endpoints)
 	config.Duration, config.Retry = maxRunTime, config.Retry && !r.config.Demand.isOverload()
 	if config.History, err = history.Create(r.getHistoryDirectory(), clientPartition); err != nil {
@@ -192,6 +197,11 @@ func (r *runner) recordHistory(ctx context.Context) (err error) {
 		return err
 	}
 	defer generator.Close()
+	if generator.DNS() != nil {
+		control := httptest.NewServer(generator.DNS().ControlHandler())
+		defer control.Close()
+		r.Endpoints.DNSControlURL = control.URL
+	}
 	r.generator = generator
 	if err := generator.Prepare(ctx); err != nil {
 		return err
@@ -200,6 +210,9 @@ func (r *runner) recordHistory(ctx context.Context) (err error) {
 		if err := r.applyDemand(ctx, generator); err != nil {
 			return err
 		}
+	}
+	if err := generator.PrepareStock(ctx, config.WarmUp+r.config.Script.estimateDuration()); err != nil {
+		return err
 	}
 	if r.config.Demand.isOverload() {
 		defer r.recordOverload(r.faults.Now())
@@ -229,6 +242,18 @@ func (r *runner) recordHistory(ctx context.Context) (err error) {
 		r.result.Incomplete = incomplete.Error()
 	}
 	return nil
+}
+
+// estimateDuration allows each step of faults 10 s for its recovery.
+func (s Script) estimateDuration() (total time.Duration) {
+	for _, step := range s {
+		longest := step.Sleep
+		for _, fault := range step.Faults {
+			longest = max(longest, fault.Delay+fault.Duration+10*time.Second)
+		}
+		total += longest
+	}
+	return total
 }
 
 func (r *runner) applyDemand(ctx context.Context, generator *load.Generator) (err error) {

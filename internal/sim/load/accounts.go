@@ -1,10 +1,12 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -15,11 +17,33 @@ import (
 )
 
 // accountSet derives accounts from the seed and remembers the registered ones. Numbers below
-// Config.Accounts are ordinary accounts, the next is the flooding account, and probes use higher ones.
+// Config.Accounts are ordinary accounts, the next is the flooding account, and probes use higher ones
+// up to firstOwnAccount.
 type accountSet struct {
 	config *Config
 	keys   *testkey.Factory
 	slots  []accountSlot
+	// ownCount starts at random, so that a later run does not find its own accounts in the server's caches.
+	ownCount atomic.Uint32
+	inUse    sync.Map // by number, the own accounts with an order in progress
+}
+
+// An own account belongs to one site. Its number is firstOwnAccount, plus the index of its key type shifted by
+// ownCounterBitCount, plus a counter.
+const (
+	firstOwnAccount    = 1 << 31
+	ownCounterBitCount = 29
+)
+
+var ownKeyTypes = [...]testkey.Type{testkey.P256, testkey.P384, testkey.RSA2048, testkey.RSA4096}
+
+func getOwnKeyType(number uint32) testkey.Type {
+	return ownKeyTypes[number>>ownCounterBitCount%uint32(len(ownKeyTypes))]
+}
+
+// allocateOwnAccount returns an unused number for an account with a key of one of ownKeyTypes.
+func (a *accountSet) allocateOwnAccount(keyType testkey.Type) uint32 {
+	return firstOwnAccount | uint32(slices.Index(ownKeyTypes[:], keyType))<<ownCounterBitCount | a.ownCount.Add(1)%(1<<ownCounterBitCount)
 }
 
 type accountSlot struct {
@@ -32,7 +56,11 @@ func (a *accountSet) deriveAccount(number uint32) (*acmeclient.Account, error) {
 	input := binary.BigEndian.AppendUint64(nil, a.config.Seed)
 	input = binary.BigEndian.AppendUint32(input, a.config.Instance)
 	seed := sha256.Sum256(binary.BigEndian.AppendUint32(input, number))
-	key, err := a.keys.DeriveKey(a.config.AccountKeys.Choose(rand.New(rand.NewChaCha8(seed))), seed)
+	keyType := getOwnKeyType(number)
+	if number < firstOwnAccount {
+		keyType = a.config.AccountKeys.Choose(rand.New(rand.NewChaCha8(seed)))
+	}
+	key, err := a.keys.DeriveKey(keyType, seed)
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +74,25 @@ func (a *accountSet) findAccount(number uint32) (*acmeclient.Account, error) {
 			return account, nil
 		}
 	}
+	if account, found := a.inUse.Load(number); found {
+		return account.(*acmeclient.Account), nil
+	}
 	return a.deriveAccount(number)
+}
+
+// openOwnAccount returns the own account with the given number, which it registers if url is empty. The caller
+// deletes it from inUse.
+func (a *accountSet) openOwnAccount(ctx context.Context, s *subscriber, number uint32, url string) (account *acmeclient.Account, err error) {
+	if url == "" {
+		account, err = a.registerAccount(ctx, s, number)
+	} else {
+		account, err = a.deriveAccount(number)
+	}
+	if err == nil {
+		account.URL = cmp.Or(account.URL, url)
+		a.inUse.Store(number, account)
+	}
+	return account, err
 }
 
 // ensureAccount returns the ordinary or flooding account with the given number, registering it once.

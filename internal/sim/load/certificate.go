@@ -80,6 +80,7 @@ func (g *Generator) acceptCertificate(order *plannedOrder, body []byte) error {
 		g.recordRejection(body, false)
 		return wrapWrongAnswer(order, err)
 	}
+	order.issued = describeCertificate(order, result.Certificate)
 	record := &order.record
 	record.Step, record.Serial, record.LeafHash = history.StepDone, uint64(result.Serial), bytes.Clone(result.LeafHash[:16])
 	if g.config.History != nil {
@@ -139,6 +140,7 @@ func checkContents(order *plannedOrder, body []byte) error {
 	if now.Before(leaf.NotBefore) || now.After(leaf.NotAfter) {
 		return fmt.Errorf("validity period is %v to %v", leaf.NotBefore, leaf.NotAfter)
 	}
+	order.issued = describeCertificate(order, leaf)
 	return acmeclient.CheckCertificate(leaf, order.names, order.publicKeyInfo)
 }
 

@@ -53,6 +53,8 @@ func (t *Target) FillFromEndpoints(endpoints *devcluster.Endpoints) {
 
 // Workload describes the traffic. The struct tags define command-line flags.
 type Workload struct {
+	StormMix StormMix `help:"Use the clients, keys, names, renewals and slow sites of a real storm as the defaults of the other flags."`
+
 	Rate     float64       `default:"100" help:"Orders per second, with Poisson arrivals."`
 	Duration time.Duration `default:"10s" help:"Length of the measurement."`
 	WarmUp   time.Duration `default:"3s" help:"Unmeasured load before the measurement."`
@@ -61,24 +63,34 @@ type Workload struct {
 	Seed     uint64        `default:"1" help:"Determines account keys, arrivals and the mix. Names and certificate keys are always new."`
 	Instance uint32        `default:"0" help:"Number of this generator, if there are several. Each has its own accounts."`
 
-	Accounts     int     `default:"1000" help:"Number of accounts."`
+	Accounts     int     `default:"1000" help:"Number of accounts that the client types http1, http2 and new share."`
 	Zipf         float64 `default:"1.01" help:"Exponent, above 1, of the distribution of orders over accounts."`
 	LazyAccounts bool    `help:"Register each account during its first order instead of during the setup."`
 
 	AccountKeys     Mix[testkey.Type] `default:"p256" help:"Weighted account key types, as in p256=70,rsa2048=25,p384=5; also rsa3072 and rsa4096."`
 	CertificateKeys Mix[testkey.Type] `default:"p256" help:"Weighted certificate key types: those above, mldsa44, mldsa65 and mldsa87."`
 	NameCounts      Mix[string]       `default:"1" help:"Weighted numbers of names per order, as in 1=60,2=35,10=5."`
-	Clients         Mix[ClientType]   `default:"http1" help:"Weighted client types: http1 and http2 (pooled), and new (one connection per order)."`
+	Clients         Mix[ClientType]   `default:"http1" help:"Weighted client types: http1 and http2 (pooled), new (one connection per order), and with an account for each order certbot, lego, caddy and acme.sh."`
 	SourcePrefix    netip.Prefix      `placeholder:"PREFIX" help:"Give each connection a random source address in this IPv4 prefix, as in 127.1.0.0/16."`
 	// StandardECDSA is off because it makes the generator cost more than the server. Turn it on to confirm
 	// that a server gains nothing from repeated nonces (journal/load-generator.md).
 	StandardECDSA bool `name:"standard-ecdsa" help:"Sign with crypto/ecdsa instead of precomputed nonces."`
 
-	ReuseFraction    float64 `help:"Fraction of orders for names that the account validated during the setup."`
-	ReuseSites       int     `default:"10000" help:"Number of name sets that those orders cycle through."`
-	FailFraction     float64 `default:"${fail_fraction=0}" help:"Fraction of orders with a wrong challenge response, which must fail."`
-	LandmarkFraction float64 `help:"Fraction of certificates whose landmark-relative form is fetched too."`
-	FloodRate        float64 `help:"Additional orders per second from one account, reported separately."`
+	ReuseFraction    float64       `help:"Fraction of orders for names that the account validated during the setup."`
+	ReuseSites       int           `default:"10000" help:"Number of name sets that those orders cycle through."`
+	FailFraction     float64       `default:"${fail_fraction=0}" help:"Fraction of orders with a wrong challenge response, which must fail."`
+	HangFraction     float64       `help:"Fraction of orders whose site accepts the validation's connection and never responds."`
+	DNS01Fraction    float64       `name:"dns01-fraction" help:"Fraction of orders that use dns-01 instead of http-01."`
+	LandmarkFraction float64       `help:"Fraction of the shared accounts' certificates whose landmark-relative form is fetched too."`
+	LandmarkWait     time.Duration `default:"3m" help:"Time after its certificate until which a subscriber waits for the landmark. With 0s, only the small forms that are due before the end of the load are fetched and counted."`
+	FloodRate        float64       `help:"Additional orders per second from one account, reported separately."`
+
+	RenewalFraction    float64       `help:"Fraction of the valid orders that renew a certificate from the setup, with renewal information, \"replaces\" and a fresh validation."`
+	RenewAfter         time.Duration `help:"Instead of --renewal-fraction: from this time after the start of the warm-up, all valid orders renew earlier ones of the run."`
+	KeepAuthorizations bool          `help:"Do not deactivate the authorizations of a certificate that will be renewed, so that the renewal reuses them."`
+
+	DNSDelay  time.Duration `help:"Median of the log-normal delay of DNS answers, which is at most 1.5 s."`
+	SiteDelay time.Duration `help:"Median of the log-normal delay of http-01 responses, which is at most 1.5 s."`
 
 	Retry          bool          `default:"${retry=false}" negatable:"" help:"Retry after 429, 5xx and connection errors, observing Retry-After. Otherwise a refusal is a miss."`
 	OrderTimeout   time.Duration `default:"${order_timeout=30s}" help:"Time from arrival after which a subscriber gives up."`
@@ -98,16 +110,6 @@ type Config struct {
 	Progress io.Writer
 }
 
-// ClientType says how a subscriber connects.
-type ClientType string
-
-// Client types.
-const (
-	ClientHTTP1         ClientType = "http1"
-	ClientHTTP2         ClientType = "http2"
-	ClientNewConnection ClientType = "new"
-)
-
 const maxNameCount = 100
 
 // Check returns all errors in w, each naming its flag.
@@ -120,7 +122,6 @@ func (w *Workload) Check() error {
 	}
 	require(w.Rate > 0 && w.Rate <= 1e7, "rate", w.Rate, "more than 0 and at most 1e7")
 	require(w.FloodRate >= 0 && w.FloodRate <= 1e7, "flood-rate", w.FloodRate, "0 to 1e7")
-	require(!w.SourcePrefix.IsValid() || w.SourcePrefix.Addr().Is4(), "source-prefix", w.SourcePrefix, "an IPv4 prefix")
 	require(w.Duration >= time.Second, "duration", w.Duration, "at least 1s")
 	require(w.WarmUp >= 0, "warm-up", w.WarmUp, "at least 0s")
 	require(w.Ramp >= 0 && w.Ramp <= w.WarmUp, "ramp", w.Ramp, fmt.Sprint("0s to the --warm-up of ", w.WarmUp))
@@ -129,16 +130,24 @@ func (w *Workload) Check() error {
 	require(w.ReuseSites > 0, "reuse-sites", w.ReuseSites, "at least 1")
 	require(w.ReuseFraction >= 0 && w.ReuseFraction <= 1, "reuse-fraction", w.ReuseFraction, "0 to 1")
 	require(w.FailFraction >= 0 && w.FailFraction < 1, "fail-fraction", w.FailFraction, "at least 0 and less than 1")
+	require(w.HangFraction >= 0 && w.HangFraction+w.FailFraction < 1, "hang-fraction", w.HangFraction, "at least 0 and, with --fail-fraction, less than 1")
+	require(w.DNS01Fraction >= 0 && w.DNS01Fraction <= 1, "dns01-fraction", w.DNS01Fraction, "0 to 1")
+	require(w.RenewalFraction >= 0 && w.RenewalFraction <= 1, "renewal-fraction", w.RenewalFraction, "0 to 1")
+	require(w.RenewAfter >= 0, "renew-after", w.RenewAfter, "at least 0s")
+	require(w.DNSDelay >= 0 && w.DNSDelay <= maxResponseDelay, "dns-delay", w.DNSDelay, fmt.Sprint("0s to ", maxResponseDelay))
+	require(w.SiteDelay >= 0 && w.SiteDelay <= maxResponseDelay, "site-delay", w.SiteDelay, fmt.Sprint("0s to ", maxResponseDelay))
+	require(w.LandmarkWait >= 0, "landmark-wait", w.LandmarkWait, "at least 0s")
 	require(w.LandmarkFraction >= 0 && w.LandmarkFraction <= 1, "landmark-fraction", w.LandmarkFraction, "0 to 1")
 	require(w.OrderTimeout > 0, "order-timeout", w.OrderTimeout, "more than 0s")
 	require(w.RequestTimeout > 0, "request-timeout", w.RequestTimeout, "more than 0s")
 	require(w.MaxInFlight > 0, "max-in-flight", w.MaxInFlight, "at least 1")
+	require(!w.SourcePrefix.IsValid() || w.SourcePrefix.Addr().Is4(), "source-prefix", w.SourcePrefix, "an IPv4 prefix")
 
 	keyTypes := []testkey.Type{testkey.P256, testkey.P384, testkey.RSA2048, testkey.RSA3072, testkey.RSA4096}
 	require(w.AccountKeys.isWithin(keyTypes), "account-keys", w.AccountKeys, fmt.Sprint("a mix of ", keyTypes))
 	keyTypes = append(keyTypes, testkey.MLDSA44, testkey.MLDSA65, testkey.MLDSA87)
 	require(w.CertificateKeys.isWithin(keyTypes), "certificate-keys", w.CertificateKeys, fmt.Sprint("a mix of ", keyTypes))
-	clientTypes := []ClientType{ClientHTTP1, ClientHTTP2, ClientNewConnection}
+	clientTypes := slices.Sorted(maps.Keys(clientProfiles))
 	require(w.Clients.isWithin(clientTypes), "clients", w.Clients, fmt.Sprint("a mix of ", clientTypes))
 	var nameCounts []string
 	for count := range maxNameCount {
@@ -147,6 +156,9 @@ func (w *Workload) Check() error {
 	require(w.NameCounts.isWithin(nameCounts), "name-counts", w.NameCounts, fmt.Sprint("a mix of 1 to ", maxNameCount))
 	return errors.Join(errs...)
 }
+
+// NeedsOwnDNS reports whether the server must resolve names through Target.DNSListen.
+func (w *Workload) NeedsOwnDNS() bool { return w.DNS01Fraction > 0 || w.DNSDelay > 0 }
 
 // Mix is a weighted choice. Its text form is "a=3,b=1"; a weight defaults to 1.
 type Mix[T ~string] struct {
@@ -194,6 +206,16 @@ func (m Mix[T]) String() string {
 func (m Mix[T]) Choose(random *rand.Rand) T {
 	index, _ := slices.BinarySearch(m.limits, 1+random.Uint64N(m.limits[len(m.limits)-1]))
 	return m.choices[index]
+}
+
+// listShares returns the probability of each choice.
+func (m Mix[T]) listShares() map[T]float64 {
+	shares := map[T]float64{}
+	var previous uint64
+	for index, choice := range m.choices {
+		shares[choice], previous = float64(m.limits[index]-previous)/float64(m.limits[len(m.limits)-1]), m.limits[index]
+	}
+	return shares
 }
 
 func (m Mix[T]) isWithin(allowed []T) bool {

@@ -3,12 +3,10 @@ package load
 import (
 	"context"
 	"encoding/base64"
-	"encoding/json/v2"
 	"errors"
 	"fmt"
 	"math/big"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -233,15 +231,8 @@ func (t *endpointTimer) timeSerialEndpoints(ctx context.Context, s *subscriber, 
 	}
 	id := acmeclient.FormatCertificateID(certificate.Certificate.AuthorityKeyId, new(big.Int).SetUint64(uint64(drawSerial())))
 	err := t.report.timeCall("renewal information", func() error {
-		response, err := s.SendRequest(ctx, acmeclient.Request{Method: http.MethodGet, URL: s.Directory.RenewalInfo + "/" + id})
-		if err != nil {
-			return err
-		}
-		var info acme.RenewalInfo
-		if json.Unmarshal(response.Body, &info) != nil || !info.SuggestedWindow.Start.Before(info.SuggestedWindow.End) {
-			return fmt.Errorf("%w: %.200q", errWrongAnswer, response.Body)
-		}
-		return nil
+		_, err := s.fetchRenewalWindow(ctx, id)
+		return err
 	})
 	if err != nil || t.fetchEvidence == nil {
 		return err

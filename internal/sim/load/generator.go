@@ -11,16 +11,21 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"heliotrope.example/mtca/internal/parallelism"
 	"heliotrope.example/mtca/internal/sim/history"
 	"heliotrope.example/mtca/internal/sim/testkey"
+	"heliotrope.example/mtca/internal/testdns"
 	"heliotrope.example/mtca/internal/timeutil"
+	"heliotrope.example/mtca/internal/workerpool"
 )
 
 const (
-	// setupConcurrency is the number of parallel requests before and after the load.
-	setupConcurrency = 512
+	// minSetupConcurrency is the number of parallel requests before and after the load, at a low rate.
+	minSetupConcurrency = 512
 	// minSleep groups arrivals, which saves a wake-up per order. Latency includes the delay.
 	minSleep = time.Millisecond
+	// arrivalQuantum is the span of arrivals that start between two waits for a backlog probe.
+	arrivalQuantum = 100 * time.Millisecond
 )
 
 // Generator runs one load test.
@@ -33,33 +38,46 @@ type Generator struct {
 	responder   *responder
 
 	// Prepare sets these.
-	reusable []*plannedOrder // orders whose authorizations are valid
-	idleUnit float64
+	reusable   []*plannedOrder // orders whose authorizations are valid
+	reuseCount int             // of the orders that were drawn from reusable
+	idleUnit   float64
+	stock      subscriptionStock
+	// capacity is the result of MeasureCapacity, or 0.
+	capacity float64
 
-	statistics      *statistics    // set by Run
-	pending         sync.WaitGroup // orders and landmark fetches
+	statistics *statistics // replaced by Run
+	workers    workerpool.Pool
+	// largeStacks runs what may use ML-DSA. Otherwise each of the thousands of workers would grow its stack for it.
+	largeStacks workerpool.Pool
+	pending     sync.WaitGroup // orders and landmark fetches
+	// A backlog probe waits until this process has handled the input that is ready. Go runs new goroutines before it polls
+	// the network, so a busy generator would otherwise keep starting orders while the responses of older ones time out.
+	backlogProbes   [2]*parallelism.Probe
 	inFlight        [2]atomic.Int64
 	landmarkFetches atomic.Int64
+	dueLandmarks    chan *landmarkFetch // has room for all of them
 	acknowledged    orderSample
 }
 
-// Indexes of Generator.inFlight and of the random streams.
+// Indexes of Generator.inFlight, of Generator.backlogProbes and of the random streams.
 const (
 	streamOrdinary = iota
 	streamFlood
 	streamSetup
 	streamCapacity
+	streamStock
 )
 
-// New checks config and starts the DNS server and challenge responder. The caller calls Prepare, Run
-// and Close.
+// New checks config and starts the DNS server and challenge responder. The caller calls Prepare,
+// PrepareStock, Run and Close.
 func New(config Config) (_ *Generator, err error) {
 	if err := config.Check(); err != nil {
 		return nil, err
 	}
-	g := &Generator{config: config}
+	g := &Generator{config: config, statistics: newStatistics(time.Now(), &config.Workload)}
 	g.accounts = &accountSet{config: &g.config, keys: testkey.NewFactory(), slots: make([]accountSlot, config.Accounts+1)}
 	g.accounts.keys.StandardECDSA = config.StandardECDSA
+	g.accounts.ownCount.Store(rand.Uint32())
 	if g.subscribers, err = newSubscriberPool(&config); err != nil {
 		return nil, err
 	}
@@ -69,19 +87,24 @@ func New(config Config) (_ *Generator, err error) {
 	if g.unit, err = newVerifyUnit(); err != nil {
 		return nil, err
 	}
-	if g.responder, err = startResponder(&config.Target, g.accounts); err != nil {
+	if g.responder, err = startResponder(&g.config, g.accounts); err != nil {
 		return nil, err
 	}
 	return g, nil
 }
 
+// DNS returns the DNS server, or nil without Target.DNSListen.
+func (g *Generator) DNS() *testdns.Server { return g.responder.dns }
+
 // Close stops the servers and closes all connections.
 func (g *Generator) Close() error {
+	g.workers.Close()
+	g.largeStacks.Close()
 	g.subscribers.Close()
 	return g.responder.Close()
 }
 
-// Prepare registers the accounts and validates the names that later orders reuse.
+// Prepare registers the shared accounts and validates the names that later orders reuse.
 func (g *Generator) Prepare(ctx context.Context) error {
 	g.idleUnit = g.unit.measureMicroseconds(21)
 	err := g.runInParallel(ctx, "fetching the directory", 1, func(ctx context.Context, s *subscriber, _ int) error {
@@ -100,17 +123,13 @@ func (g *Generator) Prepare(ctx context.Context) error {
 	}
 	random, accounts := g.newRandomStream(streamSetup)
 	for range g.config.ReuseSites {
-		g.reusable = append(g.reusable, g.planOrder(random, uint32(accounts.Uint64()), false))
+		g.reusable = append(g.reusable, g.planOrder(random, uint32(accounts.Uint64()), defectNone))
 	}
 	return g.runInParallel(ctx, "validating names for reuse", len(g.reusable), func(ctx context.Context, s *subscriber, index int) error {
 		// The order is completed because some servers return an unfinished order for the same names again.
 		order := *g.reusable[index]
 		order.scheduled = time.Now()
-		err := g.obtainCertificate(ctx, s, &order)
-		if g.config.History != nil {
-			g.recordOrder(&order, err)
-		}
-		return err
+		return g.obtainCertificate(ctx, s, &order)
 	})
 }
 
@@ -118,7 +137,7 @@ func (g *Generator) Prepare(ctx context.Context) error {
 func (g *Generator) runInParallel(ctx context.Context, activity string, count int, task func(context.Context, *subscriber, int) error) error {
 	var next atomic.Int64
 	group, groupCtx := errgroup.WithContext(ctx)
-	for range min(count, setupConcurrency) {
+	for range min(count, max(minSetupConcurrency, min(int(g.getSustainableRate()), g.config.MaxInFlight/2))) {
 		group.Go(func() error {
 			s := g.subscribers.acquireSubscriber(ClientHTTP1, true)
 			defer g.subscribers.releaseSubscriber(s)
@@ -161,7 +180,14 @@ func (g *Generator) Run(ctx context.Context) (_ *Report, err error) {
 	if err != nil {
 		return nil, err
 	}
+	for stream := range g.backlogProbes {
+		if g.backlogProbes[stream], err = parallelism.NewProbe(); err != nil {
+			return nil, err
+		}
+		defer g.backlogProbes[stream].Close()
+	}
 	g.statistics = newStatistics(start, &g.config.Workload)
+	g.responder.isSlow.Store(true)
 	report := g.statistics.report
 	loadCtx, cancel := context.WithDeadline(ctx, g.statistics.measureEnd)
 	defer cancel()
@@ -169,6 +195,7 @@ func (g *Generator) Run(ctx context.Context) (_ *Report, err error) {
 		g.statistics.writeProgress(g.config.Progress, g.inFlight[streamOrdinary].Load()+g.inFlight[streamFlood].Load())
 	})
 
+	defer g.startLandmarkWorkers()()
 	var group sync.WaitGroup
 	group.Go(func() { g.scheduleArrivals(loadCtx, streamOrdinary, g.config.Rate) })
 	if g.config.FloodRate > 0 {
@@ -216,12 +243,13 @@ func (g *Generator) newRandomStream(stream int) (*rand.Rand, *rand.Zipf) {
 }
 
 // scheduleArrivals starts orders at the times of a Poisson process, however slow the server is. If
-// this goroutine falls behind, it starts the overdue orders with their original times.
+// this process falls behind, it finishes orders first, and starts the overdue ones with their original times.
 func (g *Generator) scheduleArrivals(ctx context.Context, stream int, rate float64) {
 	random, accounts := g.newRandomStream(stream)
+	var nextProbe time.Time
 	end, _ := ctx.Deadline()
 	orderCtx := context.WithoutCancel(ctx)
-	for arrival, reuseCount := g.statistics.start, 0; ; {
+	for arrival := g.statistics.start; ; {
 		delay := min(random.ExpFloat64()/rate, end.Sub(arrival).Seconds()+1)
 		if arrival = arrival.Add(time.Duration(delay * float64(time.Second))); !arrival.Before(end) {
 			return
@@ -238,32 +266,64 @@ func (g *Generator) scheduleArrivals(ctx context.Context, stream int, rate float
 		}
 		var order *plannedOrder
 		if stream == streamFlood {
-			order = g.planOrder(random, uint32(g.config.Accounts), false)
+			order = g.planOrder(random, uint32(g.config.Accounts), defectNone)
 			order.flood = true
 		} else {
-			order = g.planOrder(random, uint32(accounts.Uint64()), random.Float64() < g.config.FailFraction)
-			order.fetchLandmark = random.Float64() < g.config.LandmarkFraction
-			if !order.site.mustFail && random.Float64() < g.config.ReuseFraction {
-				validated := g.reusable[reuseCount%len(g.reusable)]
-				order.site, order.nameCount = validated.site, validated.nameCount
-				reuseCount++
-			}
+			order = g.planArrival(random, accounts, arrival.Sub(g.statistics.start))
 		}
 		order.scheduled = arrival
-		g.startOrder(orderCtx, order, &g.inFlight[stream])
+		if arrival.After(nextProbe) {
+			g.backlogProbes[stream].WaitForCPU()
+			g.statistics.recordLag(arrival, time.Since(arrival))
+			nextProbe = arrival.Add(arrivalQuantum)
+		}
+		g.startOrder(orderCtx, order, &g.inFlight[stream], rate)
 	}
 }
 
-func (g *Generator) startOrder(ctx context.Context, order *plannedOrder, inFlight *atomic.Int64) {
-	if inFlight.Load() >= int64(g.config.MaxInFlight) {
+// planArrival draws an ordinary order that arrives elapsed after the start. One goroutine at a time calls it.
+func (g *Generator) planArrival(random *rand.Rand, accounts *rand.Zipf, elapsed time.Duration) *plannedOrder {
+	account, defect := uint32(accounts.Uint64()), defectNone
+	if draw := random.Float64(); draw < g.config.FailFraction {
+		defect = defectWrongAnswer
+	} else if draw < g.config.FailFraction+g.config.HangFraction {
+		defect = defectHang
+	}
+	order := g.planOrder(random, account, defect)
+	ownKey := clientProfiles[order.clientType].ownAccountKey
+	order.fetchLandmark = random.Float64() < g.config.LandmarkFraction && ownKey == ""
+	if defect == defectNone && random.Float64() < g.config.ReuseFraction {
+		order.subscription = g.reusable[g.reuseCount%len(g.reusable)].subscription
+		g.reuseCount++
+		return order
+	}
+	order.usesDNS01 = defect != defectHang && drawBoolean(random, g.config.DNS01Fraction)
+	isRenewal := defect == defectNone && drawBoolean(random, g.config.RenewalFraction)
+	if g.config.RenewAfter > 0 {
+		isRenewal, order.willBeRenewed = defect == defectNone && elapsed >= g.config.RenewAfter, elapsed < g.config.RenewAfter
+	}
+	g.assignSubscription(order, isRenewal)
+	return order
+}
+
+// drawBoolean leaves random alone if probability is 0, so that an unused flag does not change a seed's arrivals.
+func drawBoolean(random *rand.Rand, probability float64) bool {
+	return probability > 0 && random.Float64() < probability
+}
+
+func (g *Generator) startOrder(ctx context.Context, order *plannedOrder, inFlight *atomic.Int64, rate float64) {
+	// The arrivals that are overdue count as orders in flight.
+	if overdueCount := rate * max(time.Since(order.scheduled)-arrivalQuantum, 0).Seconds(); inFlight.Load()+int64(overdueCount) >= int64(g.config.MaxInFlight) {
 		g.statistics.recordOrder(order, OutcomeDropped, nil)
 		g.config.History.Write(history.Record{Order: &history.Order{
-			Scheduled: g.config.History.ConvertTime(order.scheduled), MustFail: order.site.mustFail, Flood: order.flood,
+			Scheduled: g.config.History.ConvertTime(order.scheduled), MustFail: order.site.mustFail(), Flood: order.flood,
 		}})
 		return
 	}
 	inFlight.Add(1)
-	g.pending.Go(func() {
+	g.pending.Add(1)
+	g.workers.Go(func() {
+		defer g.pending.Done()
 		defer inFlight.Add(-1)
 		g.runOrder(ctx, order)
 	})

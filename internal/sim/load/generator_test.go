@@ -54,6 +54,9 @@ func runLoad(t *testing.T, config Config) *Report {
 	if err := generator.Prepare(t.Context()); err != nil {
 		t.Fatal(err)
 	}
+	if err := generator.PrepareStock(t.Context(), config.WarmUp+config.Duration); err != nil {
+		t.Fatal(err)
+	}
 	report, err := generator.Run(t.Context())
 	if err != nil {
 		t.Fatal(err)
@@ -82,7 +85,8 @@ func TestMixedLoad(t *testing.T) {
 	// The first frontend is down.
 	config.Frontends = []string{testutil.ReserveAddress(t).String(), strings.Split(config.Directory, "/")[2]}
 	report := runLoad(t, config)
-	expectOutcomes(t, report.Orders, OutcomeIssued, OutcomeExpectedFailure)
+	expectOutcomes(t, report.Orders, OutcomeIssued)
+	expectOutcomes(t, report.Failing, OutcomeExpectedFailure)
 	expectOutcomes(t, report.Flood, OutcomeIssued)
 	if report.ReusedAuthorizations == 0 || report.ProofsVerified || report.Summary.P99 == nil || report.VerifyUnit <= 0 ||
 		report.Traffic.SentBytes == 0 || report.Summary.Server.PeakMemoryBytes == 0 {
@@ -168,9 +172,21 @@ func TestWrongAnswersAreDetected(t *testing.T) {
 			t.Errorf("%d certificates were accepted, expected 1", issued)
 		}
 	})
+	t.Run("renewal that replaces nothing", func(t *testing.T) {
+		report := runLoad(t, newConfig(t, "--renewal-fraction 0.5 --rate 10", func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+			recorder := httptest.NewRecorder()
+			next.ServeHTTP(recorder, request)
+			maps.Copy(writer.Header(), recorder.Header())
+			writer.WriteHeader(recorder.Code)
+			fmt.Fprint(writer, strings.Replace(recorder.Body.String(), `"replaces"`, `"other"`, 1))
+		}))
+		if wrongCount := report.Orders.Outcomes[OutcomeWrong]; wrongCount == 0 || wrongCount != report.Renewals {
+			t.Errorf("%d of %d renewals were wrong, expected all", wrongCount, report.Renewals)
+		}
+	})
 	t.Run("no validation", func(t *testing.T) {
 		t.Setenv("PEBBLE_VA_ALWAYS_VALID", "1")
-		expectOutcomes(t, runLoad(t, newConfig(t, "--fail-fraction 0.5", nil)).Orders, OutcomeIssued, OutcomeWrong)
+		expectOutcomes(t, runLoad(t, newConfig(t, "--fail-fraction 0.5", nil)).Failing, OutcomeWrong)
 	})
 }
 

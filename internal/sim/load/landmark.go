@@ -10,17 +10,16 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/timeutil"
 	"heliotrope.example/mtca/logclient"
 	"heliotrope.example/mtca/verify"
 )
 
 const (
-	// maxLandmarkFetches bounds the subscribers that wait for a landmark, each with about 2 KB of memory.
-	maxLandmarkFetches = 2_000_000
-	// maxLandmarkWait is how long after its certificate a subscriber gives up. It also bounds how long
-	// landmark fetches prolong a run.
-	maxLandmarkWait       = 3 * time.Minute
+	// maxLandmarkFetches bounds the subscribers that wait for a landmark, each with about 400 bytes of memory.
+	maxLandmarkFetches    = 4_000_000
+	maxLandmarkWorkers    = 1024
 	snapshotRetryInterval = 200 * time.Millisecond
 )
 
@@ -71,56 +70,92 @@ func (l *landmarkVerifier) updateSnapshot(ctx context.Context, stale *verify.Ver
 	return err
 }
 
-// startLandmarkFetch requests the optional alternate of an issued order now, and again whenever
-// Retry-After says. A waiting subscriber has a timer, but no goroutine or connection.
+// landmarkFetch is a subscriber that waits for a landmark. It has a timer, but no goroutine or connection.
+type landmarkFetch struct {
+	issued     time.Time
+	account    *acmeclient.Account
+	clientType ClientType
+	url        string
+	serial     uint64
+	leafHash   []byte
+}
+
+// startLandmarkWorkers starts the goroutines that repeat landmark fetches. Their number is bounded, because all
+// subscribers of a storm wait for the same landmark. stop requires that no fetch is pending.
+func (g *Generator) startLandmarkWorkers() (stop func()) {
+	if g.config.LandmarkFraction == 0 {
+		return func() {}
+	}
+	g.dueLandmarks = make(chan *landmarkFetch, maxLandmarkFetches)
+	var workers sync.WaitGroup
+	for range min(maxLandmarkWorkers, g.config.MaxInFlight) {
+		workers.Go(func() {
+			for fetch := range g.dueLandmarks {
+				g.attemptLandmarkFetch(fetch)
+			}
+		})
+	}
+	return func() {
+		close(g.dueLandmarks)
+		workers.Wait()
+	}
+}
+
+// startLandmarkFetch requests the optional alternate of an issued order now, and again whenever Retry-After says.
 func (g *Generator) startLandmarkFetch(order *plannedOrder) {
+	if order.alternateURL == "" {
+		g.statistics.recordLandmark(OutcomeError, 0, fmt.Errorf("%s has no acme-optional-alternate link", order.state.Certificate))
+		return
+	}
 	if g.landmarkFetches.Add(1) > maxLandmarkFetches {
 		g.landmarkFetches.Add(-1)
 		g.statistics.recordLandmark(OutcomeDropped, 0, nil)
 		return
 	}
 	g.pending.Add(1)
-	issued := time.Now()
-	var attempt func()
-	attempt = func() {
-		delay, err := g.fetchLandmarkCertificate(order)
-		if delay > 0 && time.Since(issued)+delay <= maxLandmarkWait {
-			time.AfterFunc(delay, attempt)
-			return
-		}
-		if delay > 0 {
-			err = fmt.Errorf("%w: Retry-After is %v, and subscribers wait at most %v for a landmark", context.DeadlineExceeded, delay, maxLandmarkWait)
-		}
-		g.statistics.recordLandmark(classifyError(err, false), time.Since(issued), err)
-		g.landmarkFetches.Add(-1)
-		g.pending.Done()
+	g.attemptLandmarkFetch(&landmarkFetch{time.Now(), order.account, order.clientType, order.alternateURL, order.record.Serial, order.record.LeafHash})
+}
+
+func (g *Generator) attemptLandmarkFetch(fetch *landmarkFetch) {
+	delay, err := g.fetchLandmarkCertificate(fetch)
+	deadline := fetch.issued.Add(g.config.LandmarkWait)
+	if g.config.LandmarkWait == 0 {
+		deadline = g.statistics.start.Add(g.config.WarmUp + g.config.Duration)
 	}
-	attempt()
+	switch {
+	case delay == 0:
+		g.statistics.recordLandmark(classifyError(err, false), time.Since(fetch.issued), err)
+	case delay <= time.Until(deadline):
+		time.AfterFunc(delay, func() { g.dueLandmarks <- fetch })
+		return
+	case g.config.LandmarkWait > 0:
+		err = fmt.Errorf("%w: Retry-After is %v, and --landmark-wait is %v", context.DeadlineExceeded, delay, g.config.LandmarkWait)
+		g.statistics.recordLandmark(OutcomeTimeout, time.Since(fetch.issued), err)
+	}
+	g.landmarkFetches.Add(-1)
+	g.pending.Done()
 }
 
 // fetchLandmarkCertificate returns a positive delay if the certificate is not ready.
-func (g *Generator) fetchLandmarkCertificate(order *plannedOrder) (time.Duration, error) {
-	if order.alternateURL == "" {
-		return 0, fmt.Errorf("%s has no acme-optional-alternate link", order.state.Certificate)
-	}
+func (g *Generator) fetchLandmarkCertificate(fetch *landmarkFetch) (time.Duration, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), g.config.OrderTimeout)
 	defer cancel()
-	s := g.subscribers.acquireSubscriber(order.clientType, g.config.Retry)
+	s := g.subscribers.acquireSubscriber(fetch.clientType, g.config.Retry)
 	defer g.subscribers.releaseSubscriber(s)
-	download, err := s.DownloadCertificate(ctx, order.account, order.alternateURL, acme.MediaTypeChain)
+	download, err := s.DownloadCertificate(ctx, fetch.account, fetch.url, acme.MediaTypeChain)
 	if err != nil || download.PEM == nil {
 		return download.RetryAfter, err
 	}
 	result, err := g.checker.landmarks.verifyCertificate(ctx, download.PEM)
 	// An equal leaf hash implies equal names, key and validity period.
-	if err == nil && (!result.LandmarkRelative || uint64(result.Serial) != order.record.Serial || !bytes.HasPrefix(result.LeafHash[:], order.record.LeafHash)) {
-		err = fmt.Errorf("%w: not the landmark-relative form of serial %#x", errWrongAnswer, order.record.Serial)
+	if err == nil && (!result.LandmarkRelative || uint64(result.Serial) != fetch.serial || !bytes.HasPrefix(result.LeafHash[:], fetch.leafHash)) {
+		err = fmt.Errorf("%w: not the landmark-relative form of serial %#x", errWrongAnswer, fetch.serial)
 	}
 	if errors.Is(err, errWrongAnswer) {
 		g.recordRejection(download.PEM, true)
 	}
 	if err != nil {
-		return 0, fmt.Errorf("%s: %w", order.alternateURL, err)
+		return 0, fmt.Errorf("%s: %w", fetch.url, err)
 	}
 	g.recordCertificate(download.PEM, result)
 	return 0, nil

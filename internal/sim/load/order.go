@@ -2,8 +2,6 @@ package load
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -20,69 +18,96 @@ import (
 
 // plannedOrder is one arrival and, once it runs, its progress.
 type plannedOrder struct {
-	scheduled     time.Time
-	site          site
-	nameCount     int
+	scheduled time.Time
+	subscription
 	keyType       testkey.Type
 	clientType    ClientType
+	usesDNS01     bool
 	flood         bool
 	fetchLandmark bool
+	willBeRenewed bool
+	isSetup       bool // no latency is promised, because the setup saturates the server
+	isUnprepared  bool // the stock lacked its account or the certificate to renew
 
 	names         []string
 	account       *acmeclient.Account
 	state         *acmeclient.Order // nil until the server acknowledges the order
 	reused        bool              // the order was ready when created
+	paused        time.Duration     // what the client slept whatever the server said
 	publicKeyInfo []byte
+	issued        issuedCertificate
 	alternateURL  string
 	record        history.Order // complete only if a history is being written
 }
 
 // planOrder draws an order for a new site.
-func (g *Generator) planOrder(random *rand.Rand, account uint32, mustFail bool) *plannedOrder {
+func (g *Generator) planOrder(random *rand.Rand, account uint32, defect siteDefect) *plannedOrder {
 	nameCount, _ := strconv.Atoi(g.config.NameCounts.Choose(random)) // Workload.Check parsed it.
 	return &plannedOrder{
-		site:       newSite(account, g.config.HTTP01Listen.Addr(), mustFail),
-		nameCount:  nameCount,
-		keyType:    g.config.CertificateKeys.Choose(random),
-		clientType: g.config.Clients.Choose(random),
+		subscription: subscription{site: newSite(account, g.config.HTTP01Listen.Addr(), defect), nameCount: nameCount, lastFrontend: noFrontend},
+		keyType:      g.config.CertificateKeys.Choose(random),
+		clientType:   g.config.Clients.Choose(random),
 	}
 }
 
 // runOrder performs a scheduled order and counts its result.
 func (g *Generator) runOrder(ctx context.Context, order *plannedOrder) {
-	err := g.performOrder(ctx, order, g.config.Retry)
-	g.statistics.recordOrder(order, classifyError(err, order.site.mustFail), err)
+	err := g.performOrder(ctx, order, g.config.Retry, func(err error) {
+		g.statistics.recordOrder(order, classifyError(err, order.site.mustFail()), err)
+	})
 	if err == nil && order.fetchLandmark {
 		g.startLandmarkFetch(order)
 	}
 }
 
-// performOrder obtains a certificate within the order timeout, and writes the result to the history.
-func (g *Generator) performOrder(ctx context.Context, order *plannedOrder, retry bool) error {
-	ctx, cancel := context.WithDeadline(ctx, order.scheduled.Add(g.config.OrderTimeout))
+// performOrder obtains a certificate within the order timeout, and passes the result to the history and to count. The
+// requests that a client sends once it has its certificate follow.
+func (g *Generator) performOrder(ctx context.Context, order *plannedOrder, retry bool, count func(error)) error {
+	orderCtx, cancel := context.WithDeadline(ctx, order.scheduled.Add(g.config.OrderTimeout))
 	defer cancel()
-	s := g.subscribers.acquireSubscriber(order.clientType, retry)
-	err := g.obtainCertificate(ctx, s, order)
-	g.subscribers.releaseSubscriber(s)
-	if g.config.History != nil {
-		g.recordOrder(order, err)
+	s := g.subscribers.acquireSubscriberAvoiding(order.clientType, retry, order.lastFrontend)
+	defer g.subscribers.releaseSubscriber(s)
+	err := g.obtainCertificate(orderCtx, s, order)
+	count(err)
+	if err == nil && (s.profile.checksNewCertificate || order.willBeRenewed) {
+		ctx, cancel := context.WithTimeout(ctx, g.config.OrderTimeout)
+		defer cancel()
+		if s.profile.checksNewCertificate {
+			g.checkRenewalInfo(ctx, s, order.issued)
+		}
+		if order.willBeRenewed {
+			start := time.Now()
+			g.statistics.recordRequest(&g.statistics.report.Retentions, start, g.retainForRenewal(ctx, s, order))
+		}
 	}
 	return err
 }
 
-func (g *Generator) obtainCertificate(ctx context.Context, s *subscriber, order *plannedOrder) error {
+// obtainCertificate writes its result to the history.
+func (g *Generator) obtainCertificate(ctx context.Context, s *subscriber, order *plannedOrder) (err error) {
+	if g.config.History != nil {
+		defer func() { g.recordOrder(order, err) }()
+	}
+	if order.site.account >= firstOwnAccount {
+		defer g.accounts.inUse.Delete(order.site.account)
+	}
 	if err := g.prepareOrder(ctx, s, order); err != nil {
 		return err
 	}
-	if order.site.mustFail {
+	if order.site.mustFail() {
 		return fmt.Errorf("%w: order %s is authorized despite a wrong challenge response", errWrongAnswer, order.state.URL)
 	}
-	csr, err := g.createCSR(order)
+	var csr []byte
+	if strings.HasPrefix(string(order.keyType), "mldsa") {
+		g.largeStacks.Run(func() { csr, err = g.createCSR(order) })
+	} else {
+		csr, err = g.createCSR(order)
+	}
 	if err != nil {
 		return err
 	}
 	order.record.Step, order.record.FinalizeSent = history.StepFinalize, order.measureElapsed()
-	if err := s.Finalize(ctx, order.account, order.state, csr); err != nil {
+	if err := s.finalizeOrder(ctx, order, csr); err != nil {
 		return err
 	}
 	order.record.Step = history.StepDownload
@@ -91,30 +116,42 @@ func (g *Generator) obtainCertificate(ctx context.Context, s *subscriber, order 
 		return err
 	}
 	order.record.Step, order.alternateURL = history.StepVerify, download.OptionalAlternateURL
-	return g.acceptCertificate(order, download.PEM)
+	g.largeStacks.Run(func() { err = g.acceptCertificate(order, download.PEM) })
+	return err
 }
 
 // prepareOrder takes order to the status ready.
 func (g *Generator) prepareOrder(ctx context.Context, s *subscriber, order *plannedOrder) (err error) {
 	order.names = order.site.listNames(order.nameCount)
 	order.record.Step = history.StepRegister
-	if s.clientType == ClientNewConnection {
+	if !s.profile.isPooled {
 		if err := s.FetchDirectory(ctx, g.config.Directory); err != nil {
 			return err
 		}
 	}
-	if order.account == nil {
-		if order.account, err = g.accounts.ensureAccount(ctx, s, order.site.account); err != nil {
-			return err
-		}
+	if order.site.account >= firstOwnAccount {
+		order.account, err = g.accounts.openOwnAccount(ctx, s, order.site.account, order.accountURL)
+	} else if order.account == nil {
+		order.account, err = g.accounts.ensureAccount(ctx, s, order.site.account)
+	}
+	if err != nil {
+		return err
 	}
 	order.record.Step = history.StepCreate
-	if order.state, err = s.CreateOrder(ctx, order.account, makeOrderRequest(order.names)); err != nil {
+	if order.replaced.id == "" {
+		order.state, err = s.CreateOrder(ctx, order.account, makeOrderRequest(order.names))
+	} else {
+		err = g.createRenewalOrder(ctx, s, order)
+	}
+	if err != nil {
 		return err
 	}
 	order.record.Step, order.record.Acknowledged = history.StepAuthorize, order.measureElapsed()
 	order.reused = order.state.Status == acme.StatusReady
-	return s.Authorize(ctx, order.account, order.state, statelessSolver{})
+	if order.state.Status != acme.StatusPending {
+		return nil
+	}
+	return g.authorizeOrder(ctx, s, order)
 }
 
 func makeOrderRequest(names []string) acme.OrderRequest {
@@ -127,8 +164,7 @@ func makeOrderRequest(names []string) acme.OrderRequest {
 
 // createCSR makes a new certificate key for order.
 func (g *Generator) createCSR(order *plannedOrder) (csr []byte, err error) {
-	seed := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, rand.Uint64()), rand.Uint64())
-	key, err := g.accounts.keys.DeriveKey(order.keyType, sha256.Sum256(seed))
+	key, err := g.accounts.keys.GenerateKey(order.keyType)
 	if err != nil {
 		return nil, err
 	}
@@ -143,7 +179,7 @@ func (o *plannedOrder) measureElapsed() history.Microseconds {
 // recordOrder writes a finished order to the history.
 func (g *Generator) recordOrder(order *plannedOrder, err error) {
 	record := &order.record
-	record.Account, record.MustFail, record.Flood = uint64(order.site.account), order.site.mustFail, order.flood
+	record.Account, record.MustFail, record.Flood = uint64(order.site.account), order.site.mustFail(), order.flood || order.isSetup
 	record.Scheduled, record.Finished = g.config.History.ConvertTime(order.scheduled), order.measureElapsed()
 	record.Names = history.ComputeDigest(strings.Join(order.names, ","))
 	record.Status, record.Problem = describeError(err)

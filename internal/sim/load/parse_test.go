@@ -12,10 +12,10 @@ import (
 )
 
 func FuzzParseSite(f *testing.F) {
-	f.Add(newSite(7, netip.MustParseAddr("127.1.2.3"), true).listNames(2)[1], uint32(7), true)
-	f.Add("a.test", uint32(math.MaxUint32), false)
-	f.Fuzz(func(t *testing.T, name string, account uint32, mustFail bool) {
-		sites := []site{newSite(account, netip.MustParseAddr("10.0.0.255"), mustFail)}
+	f.Add(newSite(7, netip.MustParseAddr("127.1.2.3"), defectHang).listNames(2)[1], uint32(7), uint8(1))
+	f.Add("a.test", uint32(math.MaxUint32), uint8(0))
+	f.Fuzz(func(t *testing.T, name string, account uint32, defect uint8) {
+		sites := []site{newSite(account, netip.MustParseAddr("10.0.0.255"), siteDefect(defect%3))}
 		if parsed, ok := parseSite(name); ok {
 			sites = append(sites, parsed)
 		}
@@ -83,4 +83,14 @@ func FuzzDecodeCertificate(f *testing.F) {
 			t.Errorf("%q decodes as %x", data, decoded)
 		}
 	})
+}
+
+func TestRoleIsTheNodeNameWithoutItsNumbers(t *testing.T) {
+	for name, expected := range map[string]string{
+		"shard-1-2": "shard", "frontend-10": "frontend", "wal-archive-1": "wal-archive", "wal-archive": "wal-archive", "server": "server",
+	} {
+		if role := FindRole(name); role != expected {
+			t.Errorf("FindRole(%q) = %q, expected %q", name, role, expected)
+		}
+	}
 }

@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"math"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -198,12 +197,12 @@ func (g *Generator) probeNonce(ctx context.Context, s *subscriber, order acknowl
 func (g *Generator) probeDeactivation(ctx context.Context, s *subscriber) {
 	random := rand.New(rand.NewPCG(rand.Uint64(), 0))
 	// The number is random so that a later run with the same seed does not reuse a deactivated key.
-	number := uint32(len(g.accounts.slots)) + random.Uint32N(math.MaxUint32-uint32(len(g.accounts.slots)))
+	number := uint32(len(g.accounts.slots)) + random.Uint32N(firstOwnAccount-uint32(len(g.accounts.slots)))
 	account, err := g.accounts.registerAccount(ctx, s, number)
 	if err != nil {
 		return
 	}
-	order := g.planOrder(random, number, false)
+	order := g.planOrder(random, number, defectNone)
 	order.account = account
 	if g.prepareOrder(ctx, s, order) != nil {
 		return

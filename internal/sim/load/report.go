@@ -28,9 +28,24 @@ type Report struct {
 
 	// Delivered counts the certificates that arrived during the measurement.
 	Delivered int64 `json:"delivered"`
-	// Orders and Flood are the orders that were scheduled during the measurement.
-	Orders Tally `json:"orders"`
-	Flood  Tally `json:"flood"`
+	// Orders, Failing and Flood are the orders that were scheduled during the measurement: the valid ones, those
+	// with a wrong challenge response or a hanging site, and those of the flooding account.
+	Orders  Tally `json:"orders"`
+	Failing Tally `json:"failing"`
+	Flood   Tally `json:"flood"`
+	// Clients divides Orders. WithoutPauses is Orders less the time that clients sleep whatever the server says.
+	Clients       map[ClientType]*Tally `json:"clients"`
+	WithoutPauses Tally                 `json:"orders_without_client_pauses"`
+	// Observer are the valid orders of a separate process with a low rate; see AddObserver.
+	Observer Tally `json:"observer"`
+	// Renewals counts the orders that renew a certificate. Unprepared counts those for which the setup had
+	// left no account or certificate, so that they registered an account or were no renewal.
+	Renewals   int64 `json:"renewals"`
+	Unprepared int64 `json:"unprepared"`
+	// RenewalInfo counts the requests for renewal information, and Retentions the certificates that were kept for
+	// Workload.RenewAfter. In both, OutcomeIssued means success.
+	RenewalInfo Tally `json:"renewal_information"`
+	Retentions  Tally `json:"retentions"`
 	// ReusedAuthorizations counts those that the server created with status ready.
 	ReusedAuthorizations int64 `json:"reused_authorizations"`
 	// Landmarks are the fetches of landmark-relative certificates, timed from the standalone one.
@@ -72,13 +87,16 @@ type Summary struct {
 	OfferedPerSecond      float64 `json:"offered_per_second"`
 	CertificatesPerSecond float64 `json:"certificates_per_second"`
 	Misses                int64   `json:"misses"`
-	// P50 and P99 count a miss as infinitely slow, and are null if they fall on one.
-	P50 *float64 `json:"p50_seconds"`
-	P99 *float64 `json:"p99_seconds"`
+	// P50, P99 and P999 count a miss, of Report.Failing too, as infinitely slow, and are null if they fall on one.
+	P50  *float64 `json:"p50_seconds"`
+	P99  *float64 `json:"p99_seconds"`
+	P999 *float64 `json:"p999_seconds"`
 	// Max is the slowest issued order.
 	Max *float64 `json:"max_seconds"`
 	// WithinTarget is the fraction of orders, expected failures aside, that were issued within 10 s.
 	WithinTarget float64 `json:"fraction_within_10_seconds"`
+	// Lag is the largest Second.Lag of the measurement.
+	Lag float64 `json:"generator_lag_seconds"`
 	// Server is the sum of all Roles except the generator.
 	Server RoleUsage            `json:"server"`
 	Roles  map[string]RoleUsage `json:"roles"`
@@ -98,6 +116,7 @@ type RoleUsage struct {
 func newReport(start time.Time) *Report {
 	return &Report{
 		Version: reportVersion, Start: start, Orders: newTally(), Flood: newTally(), Landmarks: newTally(),
+		Observer: newTally(), Failing: newTally(), WithoutPauses: newTally(), RenewalInfo: newTally(), Retentions: newTally(), Clients: map[ClientType]*Tally{},
 		Examples: map[Outcome]string{}, Nodes: map[string]*NodeUsage{},
 	}
 }
@@ -109,6 +128,13 @@ func (r *Report) findSecond(index int) *Second {
 	return &r.Timeline[index]
 }
 
+func (r *Report) findClient(clientType ClientType) *Tally {
+	if r.Clients[clientType] == nil {
+		r.Clients[clientType] = new(newTally())
+	}
+	return r.Clients[clientType]
+}
+
 // summarize computes the derived fields.
 func (r *Report) summarize() {
 	for index := range r.Timeline {
@@ -116,16 +142,20 @@ func (r *Report) summarize() {
 		second.P50 = second.Orders.Latencies.ComputeQuantile(0.5, second.Orders.CountMisses())
 		second.P99 = second.Orders.Latencies.ComputeQuantile(0.99, second.Orders.CountMisses())
 	}
-	issued, misses := r.Orders.Outcomes[OutcomeIssued], r.Orders.CountMisses()
+	issued, misses := r.Orders.Outcomes[OutcomeIssued], r.Orders.CountMisses()+r.Failing.CountMisses()
 	r.Summary = Summary{
-		OfferedPerSecond:      divideOrZero(float64(sumValues(r.Orders.Outcomes)+sumValues(r.Flood.Outcomes)), r.DurationSeconds),
+		OfferedPerSecond:      divideOrZero(float64(sumValues(r.Orders.Outcomes)+sumValues(r.Failing.Outcomes)+sumValues(r.Flood.Outcomes)), r.DurationSeconds),
 		CertificatesPerSecond: divideOrZero(float64(r.Delivered), r.DurationSeconds),
 		Misses:                misses,
 		P50:                   r.Orders.Latencies.ComputeQuantile(0.5, misses),
 		P99:                   r.Orders.Latencies.ComputeQuantile(0.99, misses),
+		P999:                  r.Orders.Latencies.ComputeQuantile(0.999, misses),
 		Max:                   r.Orders.Latencies.ComputeQuantile(1, 0),
 		WithinTarget:          divideOrZero(float64(issued-r.Orders.Late), float64(issued+misses)),
 		Roles:                 map[string]RoleUsage{},
+	}
+	for _, second := range r.Timeline[min(max(int(r.WarmUpSeconds), 0), len(r.Timeline)):] {
+		r.Summary.Lag = max(r.Summary.Lag, second.Lag)
 	}
 	for name, node := range r.Nodes {
 		role := FindRole(name)
@@ -184,7 +214,17 @@ func (r *Report) addReport(other *Report) {
 	r.ProofsVerified = r.ProofsVerified && other.ProofsVerified
 	r.Delivered += other.Delivered
 	r.Orders.addTally(other.Orders)
+	r.Failing.addTally(other.Failing)
 	r.Flood.addTally(other.Flood)
+	for clientType, tally := range other.Clients {
+		r.findClient(clientType).addTally(*cmp.Or(tally, &Tally{}))
+	}
+	r.WithoutPauses.addTally(other.WithoutPauses)
+	r.Observer.addTally(other.Observer)
+	r.RenewalInfo.addTally(other.RenewalInfo)
+	r.Retentions.addTally(other.Retentions)
+	r.Renewals += other.Renewals
+	r.Unprepared += other.Unprepared
 	r.Landmarks.addTally(other.Landmarks)
 	r.ReusedAuthorizations += other.ReusedAuthorizations
 	r.WrongAnswers += other.WrongAnswers
@@ -204,8 +244,31 @@ func (r *Report) addReport(other *Report) {
 		r.Nodes[name] = cmp.Or(r.Nodes[name], node)
 	}
 	for index, second := range other.Timeline {
-		r.findSecond(index).Delivered += second.Delivered
-		r.findSecond(index).Orders.addTally(second.Orders)
+		sum := r.findSecond(index)
+		sum.Delivered += second.Delivered
+		sum.Orders.addTally(second.Orders)
+		sum.Lag, sum.ObserverMax = max(sum.Lag, second.Lag), max(sum.ObserverMax, second.ObserverMax)
+		sum.ObserverMisses += second.ObserverMisses
+	}
+}
+
+// AddObserver adds the orders that another generator, which ran before, during and after r, scheduled in r's time.
+// They are aligned to the nearest second.
+func (r *Report) AddObserver(observer *Report) {
+	r.WrongAnswers += observer.WrongAnswers
+	if example := observer.Examples[OutcomeWrong]; example != "" {
+		r.Examples[OutcomeWrong] = example
+	}
+	offset := int(r.Start.Sub(observer.Start).Round(time.Second) / time.Second)
+	for index := max(-offset, 0); index < len(r.Timeline) && index+offset < len(observer.Timeline); index++ {
+		orders, second := observer.Timeline[index+offset].Orders, &r.Timeline[index]
+		second.ObserverMisses = orders.CountMisses()
+		if slowest := orders.Latencies.ComputeQuantile(1, 0); slowest != nil {
+			second.ObserverMax = *slowest
+		}
+		if elapsed := float64(index) - r.WarmUpSeconds; elapsed >= 0 && elapsed < r.DurationSeconds {
+			r.Observer.addTally(orders)
+		}
 	}
 }
 

@@ -17,12 +17,25 @@ func (r *Report) WriteText(output io.Writer) error {
 	fmt.Fprintf(writer, "orders\t%s\n", formatTally(r.Orders))
 	fmt.Fprintf(writer, "\t%.3f%% issued within %v; %d with reused authorizations; longest delivery gap %.2f s\n",
 		100*summary.WithinTarget, latencyTarget, r.ReusedAuthorizations, r.LongestGapSeconds)
-	if len(r.Flood.Outcomes) > 0 {
-		fmt.Fprintf(writer, "flood\t%s\n", formatTally(r.Flood))
+	if len(r.Clients) > 1 {
+		for _, clientType := range slices.Sorted(maps.Keys(r.Clients)) {
+			writeTally(writer, "  "+string(clientType), *r.Clients[clientType])
+		}
 	}
-	if len(r.Landmarks.Outcomes) > 0 {
-		fmt.Fprintf(writer, "landmark forms\t%s\n", formatTally(r.Landmarks))
+	if !maps.Equal(r.WithoutPauses.Latencies, r.Orders.Latencies) {
+		writeTally(writer, "less client pauses", r.WithoutPauses)
 	}
+	if len(r.Failing.Outcomes) > 0 {
+		fmt.Fprintf(writer, "meant to fail\t%s\n", formatOutcomes(r.Failing))
+	}
+	if r.Renewals+r.Unprepared > 0 {
+		fmt.Fprintf(writer, "renewals\t%d; %d orders lacked a prepared account or certificate\n", r.Renewals, r.Unprepared)
+	}
+	writeTally(writer, "observer", r.Observer)
+	writeTally(writer, "renewal information", r.RenewalInfo)
+	writeTally(writer, "kept for renewal", r.Retentions)
+	writeTally(writer, "flood", r.Flood)
+	writeTally(writer, "landmark forms", r.Landmarks)
 	checks := "names, key and validity period, but NOT proofs or signatures (no --trust)"
 	if r.ProofsVerified {
 		checks = "names, key, validity period, inclusion proof and cosignatures"
@@ -32,6 +45,7 @@ func (r *Report) WriteText(output io.Writer) error {
 		divideOrZero(float64(r.Traffic.Requests), delivered), divideOrZero(float64(r.Traffic.Connections), delivered),
 		divideOrZero(float64(r.Traffic.SentBytes), delivered), divideOrZero(float64(r.Traffic.ReceivedBytes), delivered))
 	fmt.Fprintf(writer, "requests\tlongest %.2f s; %d unanswered\n", r.Traffic.LongestRequestSeconds, r.Traffic.RequestTimeouts)
+	fmt.Fprintf(writer, "generator lag\tat most %.3f s\n", summary.Lag)
 	fmt.Fprintf(writer, "verify unit\t%.1f us (%.1f us under load)\n", r.VerifyUnit, r.LoadedVerifyUnit)
 	for _, outcome := range slices.Sorted(maps.Keys(r.Examples)) {
 		fmt.Fprintf(writer, "first %s\t%q\n", outcome, r.Examples[outcome])
@@ -59,15 +73,27 @@ func writeUsage(writer io.Writer, label string, usage RoleUsage) {
 	fmt.Fprintf(writer, "%s\t%d\t%.2f\t%.0f\t%.2f\t%d\n", label, usage.Nodes, usage.Cores, usage.Microseconds, usage.VerifyUnits, usage.PeakMemoryBytes>>20)
 }
 
-func formatTally(tally Tally) string {
+// writeTally writes nothing for an empty tally.
+func writeTally(writer io.Writer, label string, tally Tally) {
+	if len(tally.Outcomes) > 0 {
+		fmt.Fprintf(writer, "%s\t%s\n", label, formatTally(tally))
+	}
+}
+
+func formatOutcomes(tally Tally) string {
 	var counts []string
 	for _, outcome := range slices.Sorted(maps.Keys(tally.Outcomes)) {
 		counts = append(counts, fmt.Sprintf("%d %s", tally.Outcomes[outcome], outcome))
 	}
+	return strings.Join(counts, ", ")
+}
+
+func formatTally(tally Tally) string {
 	misses := tally.CountMisses()
-	return fmt.Sprintf("%s; p50 %s, p99 %s, max %s", strings.Join(counts, ", "),
+	return fmt.Sprintf("%s; p50 %s, p99 %s, p99.9 %s, max %s", formatOutcomes(tally),
 		FormatLatency(tally.Latencies.ComputeQuantile(0.5, misses)),
 		FormatLatency(tally.Latencies.ComputeQuantile(0.99, misses)),
+		FormatLatency(tally.Latencies.ComputeQuantile(0.999, misses)),
 		FormatLatency(tally.Latencies.ComputeQuantile(1, 0)))
 }
 

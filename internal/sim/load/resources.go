@@ -17,6 +17,7 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unicode"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -45,10 +46,12 @@ type MemorySample struct {
 	Bytes   int64   `json:"bytes"`
 }
 
-// FindRole returns the part of a node name before its first hyphen.
+// FindRole returns the part of a node name before its first number, as "shard" for "shard-1-2" and "wal-archive" for "wal-archive-1".
 func FindRole(nodeName string) string {
-	role, _, _ := strings.Cut(nodeName, "-")
-	return role
+	if index := strings.IndexFunc(nodeName, unicode.IsDigit); index > 0 {
+		return strings.TrimSuffix(nodeName[:index], "-")
+	}
+	return nodeName
 }
 
 type processSample struct {

@@ -1,25 +1,44 @@
 package load
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
+	"math/rand/v2"
 	"net"
+	"net/http"
 	"net/netip"
 	"runtime"
+	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
-
-	"github.com/valyala/fasthttp"
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/connectionlimit"
 	"heliotrope.example/mtca/internal/testdns"
+	"heliotrope.example/mtca/internal/workerpool"
 )
 
-// statelessSolver provisions nothing, because the responder computes each answer from the host name.
+const (
+	// Delays are log-normal: their logarithm has the standard deviation delaySpread.
+	delaySpread      = 1
+	maxResponseDelay = 1500 * time.Millisecond
+	// hangDuration is when a hanging site closes the connection. It exceeds a validator's timeout.
+	hangDuration = 30 * time.Second
+)
+
+func drawDelay(median time.Duration) time.Duration {
+	return min(time.Duration(float64(median)*math.Exp(delaySpread*rand.NormFloat64())), maxResponseDelay)
+}
+
+// statelessSolver provisions nothing, because the responder computes each http-01 answer from the host name.
 type statelessSolver struct{}
 
 func (statelessSolver) ChallengeType() acme.ChallengeType { return acme.ChallengeHTTP01 }
@@ -28,14 +47,44 @@ func (statelessSolver) Present(context.Context, acme.Identifier, string, string)
 	return func() {}, nil
 }
 
-// responder is the subscribers' web server and, optionally, their DNS server.
-type responder struct {
-	listener net.Listener
-	served   chan error
-	dns      *testdns.Server // nil without Target.DNSListen
+// textRecords is the dns-01 solver. It holds the TXT value of each name whose validation is in progress.
+type textRecords struct{ values sync.Map }
+
+func (*textRecords) ChallengeType() acme.ChallengeType { return acme.ChallengeDNS01 }
+
+func (t *textRecords) Present(_ context.Context, identifier acme.Identifier, _, keyAuthorization string) (func(), error) {
+	if site, _ := parseSite(identifier.Value); site.mustFail() {
+		keyAuthorization += "x"
+	}
+	name := acmeclient.DNS01NamePrefix + identifier.Value
+	t.values.Store(name, acmeclient.FormatDNS01Value(keyAuthorization))
+	return func() { t.values.Delete(name) }, nil
 }
 
-func startResponder(target *Target, accounts *accountSet) (*responder, error) {
+func (t *textRecords) resolveText(name []byte) string {
+	value, _ := t.values.Load(string(name))
+	text, _ := value.(string)
+	return text
+}
+
+// responder is the subscribers' web server and, optionally, their DNS server.
+type responder struct {
+	config    *Config
+	accounts  *accountSet
+	records   textRecords
+	isSlow    atomic.Bool // the setup runs without delays
+	closed    chan struct{}
+	listener  net.Listener
+	accepting sync.WaitGroup
+	workers   workerpool.Pool
+	dns       *testdns.Server // nil without Target.DNSListen
+}
+
+func startResponder(config *Config, accounts *accountSet) (*responder, error) {
+	target := &config.Target
+	if config.NeedsOwnDNS() && !target.DNSListen.IsValid() {
+		return nil, errors.New("--storm-mix, --dns01-fraction and --dns-delay need --dns-listen, and a server that uses it as its resolver")
+	}
 	if address := target.HTTP01Listen.Addr(); !address.Is4() || address.IsUnspecified() {
 		return nil, fmt.Errorf("--http01-listen is %q, expected a specific IPv4 address and the port on which the server validates", target.HTTP01Listen)
 	}
@@ -43,55 +92,105 @@ func startResponder(target *Target, accounts *accountSet) (*responder, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--http01-listen: %w", err)
 	}
-	r := &responder{listener: listener, served: make(chan error, 1)}
+	r := &responder{config: config, accounts: accounts, closed: make(chan struct{}), listener: listener}
 	if target.DNSListen.IsValid() {
-		r.dns, err = testdns.Start(testdns.Config{
-			Address:     target.DNSListen.String(),
-			SocketCount: (runtime.GOMAXPROCS(0) + 7) / 8,
-			ResolveAddress: func(name []byte) netip.Addr {
-				site, _ := parseSite(string(name))
-				return site.responder
-			},
-		})
-		if err != nil {
+		if r.dns, err = testdns.Start(r.newDNSConfig()); err != nil {
 			return nil, errors.Join(fmt.Errorf("--dns-listen: %w", err), listener.Close())
 		}
 	}
-	server := &fasthttp.Server{
-		Handler:          func(request *fasthttp.RequestCtx) { answerChallenge(request, accounts) },
-		ReadTimeout:      10 * time.Second,
-		GetOnly:          true,
-		DisableKeepalive: true,
-	}
-	go func() {
-		r.served <- server.Serve(connectionlimit.RetryingListener{Listener: listener, Logger: slog.Default()})
-	}()
+	r.accepting.Go(r.acceptConnections)
 	return r, nil
 }
 
-func answerChallenge(request *fasthttp.RequestCtx, accounts *accountSet) {
-	host, _, _ := strings.Cut(string(request.Request.Header.Host()), ":")
-	site, isSite := parseSite(host)
-	token, isChallenge := strings.CutPrefix(string(request.RequestURI()), acmeclient.HTTP01PathPrefix)
-	if !isSite || !isChallenge {
-		request.NotFound()
-		return
+func (r *responder) newDNSConfig() testdns.Config {
+	ownAddress := r.config.HTTP01Listen.Addr()
+	config := testdns.Config{
+		Address: r.config.DNSListen.String(), SocketCount: (runtime.GOMAXPROCS(0) + 7) / 8, ResolveText: r.records.resolveText,
+		ResolveAddress: func(name []byte) netip.Addr {
+			site, _ := parseSite(string(name))
+			return cmp.Or(site.responder, ownAddress)
+		},
+		// Only the instance that runs an order knows its dns-01 record.
+		FindAuthority: func(name []byte) netip.AddrPort {
+			if bytes.HasPrefix(name, []byte(acmeclient.DNS01NamePrefix)) {
+				if site, isSite := parseSite(string(name)); isSite && site.responder != ownAddress {
+					return netip.AddrPortFrom(site.responder, r.config.DNSListen.Port())
+				}
+			}
+			return netip.AddrPort{}
+		},
 	}
-	if site.mustFail {
+	if r.config.DNSDelay > 0 {
+		config.SelectDelay = func(name []byte) time.Duration {
+			// A recursive resolver has the answers about the top-level domain in its cache.
+			if !r.isSlow.Load() || !bytes.HasSuffix(name, []byte(domainSuffix)) {
+				return 0
+			}
+			return drawDelay(r.config.DNSDelay)
+		}
+	}
+	return config
+}
+
+// acceptConnections returns when the listener is closed.
+func (r *responder) acceptConnections() {
+	for listener := (connectionlimit.RetryingListener{Listener: r.listener, Logger: slog.Default()}); ; {
+		conn, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		r.workers.Go(func() { r.serveConnection(conn) })
+	}
+}
+
+// serveConnection answers one request.
+func (r *responder) serveConnection(conn net.Conn) {
+	defer conn.Close()
+	_ = conn.SetDeadline(time.Now().Add(2 * hangDuration)) // After an error, the read fails too.
+	buffer := messageBufferPool.Get().(*[]byte)
+	host, target := readChallengeRequest(conn, (*buffer)[:cap(*buffer)])
+	messageBufferPool.Put(buffer)
+	status, body := r.answerChallenge(host, target)
+	response := appendStrings(make([]byte, 0, 256), "HTTP/1.1 ", status, "\r\nServer: mtca-sim\r\nDate: ")
+	response = appendStrings(time.Now().UTC().AppendFormat(response, http.TimeFormat), "\r\nContent-Type: text/plain; charset=utf-8",
+		"\r\nContent-Length: ", strconv.Itoa(len(body)), "\r\nConnection: close", headEnd, body)
+	_, _ = conn.Write(response) // The server reports a failed validation.
+}
+
+func (r *responder) answerChallenge(host, target string) (status, body string) {
+	const notFound = "404 Not Found"
+	site, isSite := parseSite(host)
+	token, isChallenge := strings.CutPrefix(target, acmeclient.HTTP01PathPrefix)
+	if !isSite || !isChallenge {
+		return notFound, ""
+	}
+	if site.defect == defectHang {
+		select {
+		case <-time.After(hangDuration):
+		case <-r.closed:
+		}
+		return notFound, ""
+	}
+	if r.config.SiteDelay > 0 && r.isSlow.Load() {
+		time.Sleep(drawDelay(r.config.SiteDelay))
+	}
+	if site.defect == defectWrongAnswer {
 		// The most similar wrong answer is the key authorization of another account.
 		site.account ^= 1
 	}
-	account, err := accounts.findAccount(site.account)
+	account, err := r.accounts.findAccount(site.account)
 	if err != nil {
-		request.Error(err.Error(), fasthttp.StatusInternalServerError)
-		return
+		return "500 Internal Server Error", err.Error()
 	}
-	request.SetBodyString(account.KeyAuthorization(token))
+	return "200 OK", account.KeyAuthorization(token)
 }
 
 // Close stops both servers.
 func (r *responder) Close() error {
-	err := errors.Join(r.listener.Close(), <-r.served)
+	close(r.closed)
+	err := r.listener.Close()
+	r.accepting.Wait()
+	r.workers.Close()
 	if r.dns != nil {
 		err = errors.Join(err, r.dns.Close())
 	}

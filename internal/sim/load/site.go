@@ -16,11 +16,23 @@ import (
 // Each site is its own registered domain, so that a server's DNS and CAA caches help no more than
 // with real traffic.
 type site struct {
-	unique    uint64     // 55 random bits
-	mustFail  bool       // the responder returns a wrong key authorization
+	unique    uint64 // 54 random bits
+	defect    siteDefect
 	responder netip.Addr // IPv4
 	account   uint32
 }
+
+// siteDefect says why every validation of a site must fail.
+type siteDefect uint8
+
+const (
+	defectNone        siteDefect = iota
+	defectWrongAnswer            // the key authorization is that of another account
+	defectHang                   // the web server never responds
+	defectBitCount    = 2
+)
+
+func (s site) mustFail() bool { return s.defect != defectNone }
 
 const (
 	siteSize     = 15
@@ -29,16 +41,13 @@ const (
 
 var labelEncoding = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
 
-func newSite(account uint32, responder netip.Addr, mustFail bool) site {
-	return site{unique: rand.Uint64() >> 9, mustFail: mustFail, responder: responder, account: account}
+func newSite(account uint32, responder netip.Addr, defect siteDefect) site {
+	return site{unique: rand.Uint64() >> (8 + defectBitCount), defect: defect, responder: responder, account: account}
 }
 
 // listNames returns count sorted names of the site.
 func (s site) listNames(count int) []string {
-	head := s.unique << 1
-	if s.mustFail {
-		head |= 1
-	}
+	head := s.unique<<defectBitCount | uint64(s.defect)
 	encoded := binary.BigEndian.AppendUint64(make([]byte, 0, siteSize+1), head)[1:]
 	encoded = binary.BigEndian.AppendUint32(append(encoded, s.responder.AsSlice()...), s.account)
 	names := append(make([]string, 0, count), labelEncoding.EncodeToString(encoded)+domainSuffix)
@@ -62,8 +71,8 @@ func parseSite(name string) (site, bool) {
 	}
 	head := binary.BigEndian.Uint64(encoded[:])
 	return site{
-		unique:    head >> 1,
-		mustFail:  head&1 == 1,
+		unique:    head >> defectBitCount,
+		defect:    siteDefect(head % (1 << defectBitCount)),
 		responder: netip.AddrFrom4([4]byte(encoded[8:])),
 		account:   binary.BigEndian.Uint32(encoded[12:]),
 	}, true

@@ -19,7 +19,7 @@ type Outcome string
 // Outcomes.
 const (
 	OutcomeIssued          Outcome = "issued"           // received and verified
-	OutcomeExpectedFailure Outcome = "expected_failure" // a wrong challenge response was rejected
+	OutcomeExpectedFailure Outcome = "expected_failure" // a wrong challenge response or a hanging site was rejected
 	OutcomeRefused         Outcome = "refused"          // status 429 or 503
 	OutcomeTimeout         Outcome = "timeout"          // the order timeout
 	OutcomeConnection      Outcome = "connection_error"
@@ -97,11 +97,16 @@ func (t Tally) CountMisses() int64 {
 type Second struct {
 	// Delivered counts the certificates that arrived in this second, the flooding account's included.
 	Delivered int64 `json:"delivered"`
-	// Orders are the ordinary orders that were scheduled in this second, whenever they finished.
+	// Orders are the valid, ordinary orders that were scheduled in this second, whenever they finished.
 	Orders Tally `json:"orders"`
 	// P50 and P99 are the latencies of Orders in seconds, null where they fall on a miss.
 	P50 *float64 `json:"p50_seconds"`
 	P99 *float64 `json:"p99_seconds"`
+	// Lag is the longest delay of a sampled arrival in a generator, which handles the ready responses first.
+	Lag float64 `json:"generator_lag_seconds"`
+	// ObserverMax is the slowest of the observer's orders that were scheduled in this second, and ObserverMisses their misses.
+	ObserverMax    float64 `json:"observer_max_seconds,omitzero"`
+	ObserverMisses int64   `json:"observer_misses,omitzero"`
 }
 
 // Gap is an interval without a delivered certificate, in seconds from the start of the run.
@@ -148,17 +153,43 @@ func (s *statistics) recordOrder(order *plannedOrder, outcome Outcome, err error
 			s.recordGap(now)
 		}
 	}
-	tally := &s.report.Flood
-	if !order.flood {
-		tally = &s.report.Orders
+	isOrdinary := !order.flood && !order.site.mustFail()
+	if isOrdinary {
 		s.report.findSecond(int(order.scheduled.Sub(s.start)/time.Second)).Orders.addOrder(outcome, latency)
 	}
-	if s.isMeasured(order.scheduled) {
-		tally.addOrder(outcome, latency)
-		if order.reused {
-			s.report.ReusedAuthorizations++
-		}
+	if !s.isMeasured(order.scheduled) {
+		return
 	}
+	switch {
+	case isOrdinary:
+		s.report.Orders.addOrder(outcome, latency)
+		s.report.WithoutPauses.addOrder(outcome, latency-order.paused)
+		s.report.findClient(order.clientType).addOrder(outcome, latency)
+	case order.flood:
+		s.report.Flood.addOrder(outcome, latency)
+	default:
+		s.report.Failing.addOrder(outcome, latency)
+	}
+	if order.reused {
+		s.report.ReusedAuthorizations++
+	}
+	if order.replaced.id != "" {
+		s.report.Renewals++
+	}
+	if order.isUnprepared {
+		s.report.Unprepared++
+	}
+}
+
+// recordRequest counts in tally, a field of the report, a request that is no step of an order.
+func (s *statistics) recordRequest(tally *Tally, start time.Time, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	outcome := classifyError(err, false)
+	if s.isMeasured(start) {
+		tally.addOrder(outcome, time.Since(start))
+	}
+	s.recordExample(outcome, err)
 }
 
 // recordLandmark counts a finished attempt to fetch a landmark-relative certificate.
@@ -167,6 +198,13 @@ func (s *statistics) recordLandmark(outcome Outcome, latency time.Duration, err 
 	defer s.mutex.Unlock()
 	s.report.Landmarks.addOrder(outcome, latency)
 	s.recordExample(outcome, err)
+}
+
+func (s *statistics) recordLag(start time.Time, lag time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	second := s.report.findSecond(int(start.Sub(s.start) / time.Second))
+	second.Lag = max(second.Lag, lag.Seconds())
 }
 
 func (s *statistics) recordExample(outcome Outcome, err error) {

@@ -22,9 +22,14 @@ import (
 
 const (
 	dialTimeout = 2 * time.Second
+	// sharedHTTP2Count is the number of connections to a frontend that carry the orders of ClientHTTP2.
+	sharedHTTP2Count = 32
 	// trialInterval separates the orders that try a frontend after it failed to respond.
 	trialInterval = 500 * time.Millisecond
 )
+
+// noFrontend is in place of the index of a frontend.
+const noFrontend = -1
 
 // traffic counts what all subscribers exchange with the server.
 type traffic struct {
@@ -48,13 +53,13 @@ func (t *traffic) takeCounts() Traffic {
 // frontend is one address of the server.
 type frontend struct {
 	address        string
-	tlsConfig      *tls.Config     // nil for plain HTTP
-	handshakeSlots *handshakeSlots // shared by all frontends
-	requestTimeout time.Duration
 	sourcePrefix   netip.Prefix
-	ports          portGuard
+	tlsConfigs     map[*clientProfile]*tls.Config // empty for plain HTTP
+	handshakeSlots *handshakeSlots                // shared by all frontends
+	requestTimeout time.Duration
 	traffic        *traffic
-	http2          *http.Transport
+	ports          portGuard
+	sharedHTTP2    [sharedHTTP2Count]http2Dialer
 	// nextTrial is 0 if the last request got a response, and otherwise in Unix nanoseconds.
 	nextTrial atomic.Int64
 
@@ -69,15 +74,33 @@ func (f *frontend) claimUse(now time.Time) bool {
 	return trial == 0 || trial < now.UnixNano() && f.nextTrial.CompareAndSwap(trial, now.Add(trialInterval).UnixNano())
 }
 
-func (f *frontend) dial(ctx context.Context) (net.Conn, error) {
+// computeDeadline returns the deadline of a request that starts now.
+func (f *frontend) computeDeadline(ctx context.Context) time.Time {
+	deadline := time.Now().Add(f.requestTimeout)
+	if orderDeadline, ok := ctx.Deadline(); ok && orderDeadline.Before(deadline) {
+		return orderDeadline
+	}
+	return deadline
+}
+
+// connect returns a connection after its handshake, with deadline set.
+func (f *frontend) connect(ctx context.Context, profile *clientProfile, deadline time.Time) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	conn, err := f.ports.guardDial(time.Now(), func() (net.Conn, error) { return DialFrom(ctx, drawAddress(f.sourcePrefix), f.address) })
+	plain, err := f.ports.guardDial(time.Now(), func() (net.Conn, error) { return DialFrom(ctx, drawAddress(f.sourcePrefix), f.address) })
 	if err != nil {
 		return nil, err
 	}
 	f.traffic.connections.Add(1)
-	return countingConn{conn, f.traffic}, nil
+	var conn net.Conn = countingConn{plain, f.traffic}
+	if err = conn.SetDeadline(deadline); err == nil && len(f.tlsConfigs) > 0 {
+		conn, err = f.handshakeSlots.performHandshake(conn, f.tlsConfigs[profile], deadline)
+	}
+	if err != nil {
+		plain.Close()
+		return nil, err
+	}
+	return conn, nil
 }
 
 type countingConn struct {
@@ -102,24 +125,35 @@ func (c countingConn) Write(buffer []byte) (int, error) {
 type subscriber struct {
 	acmeclient.Client
 	clientType   ClientType
+	profile      *clientProfile
 	frontends    []*frontend
 	primaryIndex int // index in frontends
 	current      int // index in frontends
 	http1        http1Connection
+	http2        http2Transport
+	// mayHaveRepeated means that the server may have processed a request of this order whose success was not seen.
+	mayHaveRepeated bool
 }
 
 // RoundTrip implements acmeclient.Transport.
 func (s *subscriber) RoundTrip(ctx context.Context, request acmeclient.Request) (*acmeclient.Response, error) {
 	frontend := s.frontends[s.current]
 	var transport acmeclient.Transport = &s.http1
-	if s.clientType == ClientHTTP2 {
-		transport = acmeclient.HTTPTransport{RoundTripper: frontend.http2, Timeout: frontend.requestTimeout}
+	if s.profile.usesHTTP2 && len(frontend.tlsConfigs) > 0 {
+		transport = &s.http2
 	}
 	frontend.traffic.requests.Add(1)
 	start := time.Now()
 	response, err := transport.RoundTrip(ctx, request)
 	elapsed := time.Since(start)
+	if s.profile.connectsPerRequest {
+		s.closeConnection()
+	}
+	s.mayHaveRepeated = s.mayHaveRepeated || err != nil || response.StatusCode >= http.StatusInternalServerError
 	if err == nil {
+		if request.Method == http.MethodGet {
+			response.Nonce = "" // Most clients call newNonce even if the directory came with one.
+		}
 		raiseMaximum(&frontend.traffic.longestRequest, int64(elapsed))
 		if isRefusal(response.StatusCode) && response.RetryAfter == "" {
 			frontend.traffic.missingRetryAfter.Add(1)
@@ -153,9 +187,15 @@ func (s *subscriber) selectFrontend(first int) {
 		}
 	}
 	if selected != s.current {
-		s.http1.Close()
+		s.closeConnection()
 	}
-	s.current, s.http1.frontend = selected, s.frontends[selected]
+	s.current, s.http1.frontend, s.http2.frontend = selected, s.frontends[selected], s.frontends[selected]
+}
+
+// closeConnection closes the connection unless it is shared. The last response stays valid.
+func (s *subscriber) closeConnection() {
+	s.http1.Close()
+	s.http2.own.Close()
 }
 
 func raiseMaximum(maximum *atomic.Int64, value int64) {
@@ -181,31 +221,22 @@ func newSubscriberPool(config *Config) (*subscriberPool, error) {
 	if err != nil || directory.Host == "" || directory.Scheme != "https" && directory.Scheme != "http" {
 		return nil, fmt.Errorf("--directory is %q, expected an http or https URL", config.Directory)
 	}
-	var tlsConfig *tls.Config
+	var tlsConfigs map[*clientProfile]*tls.Config
 	if directory.Scheme == "https" {
 		roots, err := acmeclient.ReadTLSRoots(config.TLSRoot)
 		if err != nil {
 			return nil, fmt.Errorf("--tls-root: %w", err)
 		}
-		// There is no session cache: command-line ACME clients do not resume sessions either.
-		tlsConfig = &tls.Config{RootCAs: roots, ServerName: directory.Hostname()}
+		tlsConfigs = newTLSConfigs(roots, directory.Hostname())
 	}
 	addresses := config.Frontends
 	if len(addresses) == 0 {
-		addresses = []string{fasthttp.AddMissingPort(directory.Host, tlsConfig != nil)}
+		addresses = []string{fasthttp.AddMissingPort(directory.Host, tlsConfigs != nil)}
 	}
 	pool := &subscriberPool{maxInFlight: config.MaxInFlight}
 	slots := newHandshakeSlots()
 	for _, address := range addresses {
-		frontend := &frontend{address: address, tlsConfig: tlsConfig, handshakeSlots: slots, requestTimeout: config.RequestTimeout, traffic: &pool.traffic}
-		frontend.sourcePrefix = config.SourcePrefix
-		frontend.http2 = &http.Transport{
-			DialContext:        func(ctx context.Context, _, _ string) (net.Conn, error) { return frontend.dial(ctx) },
-			TLSClientConfig:    tlsConfig.Clone(),
-			ForceAttemptHTTP2:  true,
-			DisableCompression: true,
-			HTTP2:              &http.HTTP2Config{SendPingTimeout: config.RequestTimeout},
-		}
+		frontend := &frontend{address: address, sourcePrefix: config.SourcePrefix, tlsConfigs: tlsConfigs, handshakeSlots: slots, requestTimeout: config.RequestTimeout, traffic: &pool.traffic}
 		frontend.idle = map[ClientType][]*subscriber{}
 		pool.frontends = append(pool.frontends, frontend)
 	}
@@ -214,52 +245,69 @@ func newSubscriberPool(config *Config) (*subscriberPool, error) {
 
 // acquireSubscriber returns a subscriber, which the caller passes to releaseSubscriber.
 func (p *subscriberPool) acquireSubscriber(clientType ClientType, retry bool) *subscriber {
-	var s, evicted *subscriber
+	return p.acquireSubscriberAvoiding(clientType, retry, noFrontend)
+}
+
+// acquireSubscriberAvoiding is acquireSubscriber with a primary frontend other than the one at avoidedIndex, if there is one.
+func (p *subscriberPool) acquireSubscriberAvoiding(clientType ClientType, retry bool, avoidedIndex int) *subscriber {
 	p.mutex.Lock()
-	primaryIndex := p.selectPrimary()
-	primary := p.frontends[primaryIndex]
-	primary.activeCount++
-	if idle := primary.idle[clientType]; len(idle) > 0 {
-		s, primary.idle[clientType] = idle[len(idle)-1], idle[:len(idle)-1]
-	} else {
-		evicted = p.evictSubscriber()
+	primaryIndex := p.selectPrimary(avoidedIndex)
+	var evicted *subscriber
+	if len(p.frontends[primaryIndex].idle[clientType]) == 0 && clientType != ClientHTTP2 {
+		if index, isFull := p.findIdleConnection(); isFull && clientType == ClientHTTP1 {
+			// Replacing the idle connection would cost a handshake when the generator is at its busiest.
+			primaryIndex = index
+		} else if isFull {
+			evicted = p.frontends[index].takeIdle(ClientHTTP1)
+		}
 	}
+	p.frontends[primaryIndex].activeCount++
+	s := p.frontends[primaryIndex].takeIdle(clientType)
 	p.mutex.Unlock()
 	if evicted != nil {
-		evicted.http1.Close()
+		evicted.closeConnection()
 	}
 	if s == nil {
 		s = p.newSubscriber(clientType, primaryIndex)
 	} else {
 		s.selectFrontend(s.primaryIndex)
 	}
-	s.Retry, s.Directory = retry, p.directory
+	s.Retry, s.Directory, s.mayHaveRepeated = retry, p.directory, false
 	return s
 }
 
-// evictSubscriber removes and returns an idle HTTP/1.1 subscriber if the pool exceeds maxInFlight.
-// Frontends peak at different times, so their idle connections could otherwise take the file
-// descriptors that the responder needs. The caller holds the mutex.
-func (p *subscriberPool) evictSubscriber() *subscriber {
-	subscriberCount, mostIdle := 0, p.frontends[0]
-	for _, frontend := range p.frontends {
-		subscriberCount += frontend.activeCount + len(frontend.idle[ClientHTTP1])
-		if len(frontend.idle[ClientHTTP1]) > len(mostIdle.idle[ClientHTTP1]) {
-			mostIdle = frontend
+// takeIdle returns nil if no subscriber of clientType is idle. The caller holds the pool's mutex.
+func (f *frontend) takeIdle(clientType ClientType) (s *subscriber) {
+	if idle := f.idle[clientType]; len(idle) > 0 {
+		s, f.idle[clientType] = idle[len(idle)-1], idle[:len(idle)-1]
+	}
+	return s
+}
+
+// findIdleConnection returns the index of the frontend with the most idle HTTP/1.1 connections, and whether there are
+// any and the pool has reached maxInFlight. Frontends peak at different times, so their idle connections could
+// otherwise take the file descriptors that the responder needs. The caller holds the mutex.
+func (p *subscriberPool) findIdleConnection() (mostIdleIndex int, isFull bool) {
+	subscriberCount, mostIdleCount := 0, 0
+	for index, frontend := range p.frontends {
+		idleCount := len(frontend.idle[ClientHTTP1])
+		if subscriberCount += frontend.activeCount + idleCount; idleCount > mostIdleCount {
+			mostIdleIndex, mostIdleCount = index, idleCount
 		}
 	}
-	idle := mostIdle.idle[ClientHTTP1]
-	if subscriberCount <= p.maxInFlight || len(idle) == 0 {
-		return nil
-	}
-	mostIdle.idle[ClientHTTP1] = idle[1:]
-	return idle[0]
+	return mostIdleIndex, subscriberCount >= p.maxInFlight && mostIdleCount > 0
 }
 
 // selectPrimary returns the index of the less busy of two random frontends, as a load balancer's
 // least-request policy does (journal/storm.md). The caller holds the mutex.
-func (p *subscriberPool) selectPrimary() int {
-	first, second := rand.IntN(len(p.frontends)), rand.IntN(len(p.frontends))
+func (p *subscriberPool) selectPrimary(avoidedIndex int) int {
+	drawIndex := func() int {
+		if avoidedIndex == noFrontend || len(p.frontends) == 1 {
+			return rand.IntN(len(p.frontends))
+		}
+		return (avoidedIndex + 1 + rand.IntN(len(p.frontends)-1)) % len(p.frontends)
+	}
+	first, second := drawIndex(), drawIndex()
 	if p.frontends[second].activeCount < p.frontends[first].activeCount {
 		return second
 	}
@@ -268,7 +316,8 @@ func (p *subscriberPool) selectPrimary() int {
 
 // newSubscriber returns a subscriber whose primary frontend has the number primaryIndex, modulo their count.
 func (p *subscriberPool) newSubscriber(clientType ClientType, primaryIndex int) *subscriber {
-	s := &subscriber{clientType: clientType, frontends: p.frontends, primaryIndex: primaryIndex % len(p.frontends)}
+	s := &subscriber{clientType: clientType, profile: clientProfiles[clientType], frontends: p.frontends, primaryIndex: primaryIndex % len(p.frontends)}
+	s.http1.profile, s.http2.profile, s.http2.sharedIndex = s.profile, s.profile, rand.IntN(sharedHTTP2Count)
 	s.Client = acmeclient.Client{Transport: s, Directory: p.directory}
 	s.selectFrontend(s.primaryIndex)
 	return s
@@ -276,8 +325,9 @@ func (p *subscriberPool) newSubscriber(clientType ClientType, primaryIndex int) 
 
 func (p *subscriberPool) releaseSubscriber(s *subscriber) {
 	s.http1.releaseResponse()
-	if s.clientType == ClientNewConnection {
-		s.http1.Close()
+	s.http2.releaseResponse()
+	if !s.profile.isPooled {
+		s.closeConnection()
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -289,16 +339,30 @@ func (p *subscriberPool) releaseSubscriber(s *subscriber) {
 	}
 }
 
-// Close closes all idle connections.
+// Close closes all idle and shared connections.
 func (p *subscriberPool) Close() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, frontend := range p.frontends {
+		frontend.handshakeSlots.workers.Close()
 		for _, idle := range frontend.idle {
 			for _, s := range idle {
 				s.http1.Close()
 			}
 		}
-		frontend.http2.CloseIdleConnections()
+		for index := range frontend.sharedHTTP2 {
+			frontend.sharedHTTP2[index].Close()
+		}
 	}
+}
+
+// isFull reports whether maxInFlight subscribers are in use.
+func (p *subscriberPool) isFull() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	activeCount := 0
+	for _, frontend := range p.frontends {
+		activeCount += frontend.activeCount
+	}
+	return activeCount >= p.maxInFlight
 }

@@ -7,7 +7,7 @@ import (
 	"heliotrope.example/mtca/internal/testutil"
 )
 
-func TestIdleConnectionsCountTowardMaxInFlight(t *testing.T) {
+func TestFullPoolNeitherGrowsNorReplacesConnections(t *testing.T) {
 	const maxInFlight = 8
 	pool := testutil.Must(newSubscriberPool(&Config{
 		Target:   Target{Directory: "http://ca.test/directory", Frontends: []string{"a.test:80", "b.test:80", "c.test:80"}},
@@ -34,7 +34,7 @@ func TestIdleConnectionsCountTowardMaxInFlight(t *testing.T) {
 			openCount++
 		}
 	}
-	if openCount != maxInFlight {
-		t.Errorf("%d connections are open, expected %d", openCount, maxInFlight)
+	if openCount != maxInFlight || len(everUsed) != maxInFlight {
+		t.Errorf("%d connections were opened and %d are open, expected %d", len(everUsed), openCount, maxInFlight)
 	}
 }

@@ -16,6 +16,7 @@ import (
 const (
 	publicExponent = 65537
 	primeCount     = 512
+	maxFactorCount = 64
 	// sha256DigestInfo is the DER prefix of RFC 8017, Section 9.2, note 1.
 	sha256DigestInfo = "\x30\x31\x30\x0d\x06\x09\x60\x86\x48\x01\x65\x03\x04\x02\x01\x05\x00\x04\x20"
 )
@@ -23,6 +24,7 @@ const (
 type rsaPrime struct {
 	value    uint64
 	exponent uint64 // inverse of publicExponent modulo value-1
+	inverse  uint64 // of value modulo 2^64
 }
 
 // findPrimes returns fixed primes above 2^64 - 2^56, so that a product of up to 64 of them has
@@ -35,7 +37,7 @@ func findPrimes() []rsaPrime {
 		candidate := random.Uint64() | 0xff<<56 | 1
 		if number.SetUint64(candidate).ProbablyPrime(0) &&
 			inverse.ModInverse(big.NewInt(publicExponent), number.SetUint64(candidate-1)) != nil {
-			primes = append(primes, rsaPrime{value: candidate, exponent: inverse.Uint64()})
+			primes = append(primes, rsaPrime{value: candidate, exponent: inverse.Uint64(), inverse: invertWord(candidate)})
 		}
 	}
 	return primes
@@ -51,7 +53,7 @@ type rsaKey struct {
 
 func deriveRSAKey(primes []rsaPrime, bitCount int, seed [32]byte) *rsaKey {
 	random := rand.New(rand.NewChaCha8(seed))
-	key := &rsaKey{publicKey: rsa.PublicKey{N: big.NewInt(1), E: publicExponent}}
+	key := &rsaKey{publicKey: rsa.PublicKey{N: allocateNumber(1), E: publicExponent}}
 	var factor big.Int
 	for len(key.primes) < bitCount/64 {
 		if prime := &primes[random.IntN(len(primes))]; !slices.Contains(key.primes, prime) {
@@ -59,15 +61,15 @@ func deriveRSAKey(primes []rsaPrime, bitCount int, seed [32]byte) *rsaKey {
 			key.publicKey.N.Mul(key.publicKey.N, factor.SetUint64(prime.value))
 		}
 	}
-	for _, prime := range key.primes {
-		cofactor := uint64(1)
-		for _, other := range key.primes {
+	key.coefficients = slices.Repeat([]uint64{1}, len(key.primes))
+	for _, other := range key.primes {
+		for index, prime := range key.primes {
 			if other != prime {
-				cofactor = multiplyModulo(cofactor, other.value, prime.value)
+				key.coefficients[index] = multiplyModulo(key.coefficients[index], other.value, prime.value)
 			}
 		}
-		key.coefficients = append(key.coefficients, exponentiateModulo(cofactor, prime.value-2, prime.value))
 	}
+	key.raiseResidues(key.coefficients, func(prime *rsaPrime) uint64 { return prime.value - 2 })
 	return key
 }
 
@@ -83,21 +85,29 @@ func (k *rsaKey) Sign(_ io.Reader, digest []byte, options crypto.SignerOpts) ([]
 	message[0], message[1] = 0, 1
 	copy(message[len(message)-len(suffix):], suffix)
 
-	// Chinese remainder theorem: sum/product accumulates the fractions residue/prime.
-	var sum, term, word big.Int
-	product := big.NewInt(1)
-	for index, prime := range k.primes {
-		var residue uint64
-		for chunk := range slices.Chunk(message, 8) {
-			_, residue = bits.Div64(residue, binary.BigEndian.Uint64(chunk), prime.value)
+	residues := make([]uint64, len(k.primes), maxFactorCount)
+	for chunk := range slices.Chunk(message, 8) {
+		for index, prime := range k.primes {
+			_, residues[index] = bits.Div64(residues[index], binary.BigEndian.Uint64(chunk), prime.value)
 		}
-		residue = exponentiateModulo(residue, prime.exponent, prime.value)
-		term.Mul(product, word.SetUint64(multiplyModulo(residue, k.coefficients[index], prime.value)))
+	}
+	k.raiseResidues(residues, func(prime *rsaPrime) uint64 { return prime.exponent })
+
+	// Chinese remainder theorem: sum/product accumulates the fractions residue/prime.
+	var word big.Int
+	sum, term, product := allocateNumber(0), allocateNumber(0), allocateNumber(1)
+	for index, prime := range k.primes {
+		term.Mul(product, word.SetUint64(multiplyModulo(residues[index], k.coefficients[index], prime.value)))
 		word.SetUint64(prime.value)
-		sum.Mul(&sum, &word).Add(&sum, &term)
+		sum.Mul(sum, &word).Add(sum, term)
 		product.Mul(product, &word)
 	}
-	return sum.Mod(&sum, product).FillBytes(message), nil
+	return sum.Mod(sum, product).FillBytes(message), nil
+}
+
+// allocateNumber returns a number that can grow beyond any modulus in place.
+func allocateNumber(value big.Word) *big.Int {
+	return new(big.Int).SetBits(append(make([]big.Word, 0, maxFactorCount+4), value))
 }
 
 // multiplyModulo requires left < modulus.
@@ -107,14 +117,43 @@ func multiplyModulo(left, right, modulus uint64) uint64 {
 	return remainder
 }
 
-// exponentiateModulo requires base < modulus.
-func exponentiateModulo(base, exponent, modulus uint64) uint64 {
-	result := uint64(1)
-	for ; exponent > 0; exponent >>= 1 {
-		if exponent&1 == 1 {
-			result = multiplyModulo(result, base, modulus)
-		}
-		base = multiplyModulo(base, base, modulus)
+// multiplyMontgomery returns left*right/2^64 modulo p.value. left must be below p.value.
+func (p *rsaPrime) multiplyMontgomery(left, right uint64) uint64 {
+	high, low := bits.Mul64(left, right)
+	subtrahend, _ := bits.Mul64(low*p.inverse, p.value)
+	difference, borrow := bits.Sub64(high, subtrahend, 0)
+	return difference + p.value&-borrow
+}
+
+// raiseResidues exponentiates each residue modulo the prime with its index. All inner loops are over the primes, so
+// that the processor overlaps their multiplications.
+func (k *rsaKey) raiseResidues(residues []uint64, getExponent func(*rsaPrime) uint64) {
+	const windowSize = 2
+	type power struct {
+		prime            rsaPrime
+		exponent, result uint64
+		table            [1 << windowSize]uint64 // the first powers of the residue, times 2^64
 	}
-	return result
+	powers := make([]power, len(residues), maxFactorCount)
+	for index, prime := range k.primes {
+		one := -prime.value
+		base := multiplyModulo(residues[index], one, prime.value)
+		square := prime.multiplyMontgomery(base, base)
+		powers[index] = power{*prime, getExponent(prime), one, [...]uint64{one, base, square, prime.multiplyMontgomery(square, base)}}
+	}
+	for range 64 / windowSize {
+		for range windowSize {
+			for index := range powers {
+				p := &powers[index]
+				p.result = p.prime.multiplyMontgomery(p.result, p.result)
+			}
+		}
+		for index := range powers {
+			p := &powers[index]
+			p.result, p.exponent = p.prime.multiplyMontgomery(p.result, p.table[p.exponent>>(64-windowSize)]), p.exponent<<windowSize
+		}
+	}
+	for index, prime := range k.primes {
+		residues[index] = prime.multiplyMontgomery(powers[index].result, 1)
+	}
 }

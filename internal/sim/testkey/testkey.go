@@ -9,8 +9,12 @@ import (
 	"crypto"
 	"crypto/elliptic"
 	"crypto/mldsa"
+	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"sync"
+
+	"filippo.io/nistec"
 )
 
 // Type names a key algorithm and size.
@@ -40,19 +44,37 @@ type Factory struct {
 // NewFactory returns a Factory that computes each table on first use.
 func NewFactory() *Factory {
 	return &Factory{
-		p256:   sync.OnceValue(func() *nonceTable { return newNonceTable(elliptic.P256()) }),
-		p384:   sync.OnceValue(func() *nonceTable { return newNonceTable(elliptic.P384()) }),
+		p256:   sync.OnceValue(func() *nonceTable { return newNonceTable(elliptic.P256(), nistec.NewP256Point) }),
+		p384:   sync.OnceValue(func() *nonceTable { return newNonceTable(elliptic.P384(), nistec.NewP384Point) }),
 		primes: sync.OnceValue(findPrimes),
 	}
+}
+
+// GenerateKey returns a new key of keyType. For ECDSA it is several times cheaper than DeriveKey.
+func (f *Factory) GenerateKey(keyType Type) (crypto.Signer, error) {
+	switch {
+	case keyType == P256 && !f.StandardECDSA:
+		return f.p256().generateKey(), nil
+	case keyType == P384 && !f.StandardECDSA:
+		return f.p384().generateKey(), nil
+	}
+	return f.DeriveKey(keyType, drawSeed())
+}
+
+func drawSeed() (seed [32]byte) {
+	for offset := 0; offset < len(seed); offset += 8 {
+		binary.BigEndian.PutUint64(seed[offset:], rand.Uint64())
+	}
+	return seed
 }
 
 // DeriveKey returns the key of keyType that seed determines.
 func (f *Factory) DeriveKey(keyType Type, seed [32]byte) (crypto.Signer, error) {
 	switch keyType {
 	case P256:
-		return f.deriveECDSAKey(f.p256(), seed)
+		return f.deriveECDSAKey(f.p256(), seed), nil
 	case P384:
-		return f.deriveECDSAKey(f.p384(), seed)
+		return f.deriveECDSAKey(f.p384(), seed), nil
 	case RSA2048:
 		return deriveRSAKey(f.primes(), 2048, seed), nil
 	case RSA3072:

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -55,6 +56,31 @@ func TestStandardLibraryAcceptsCSRs(t *testing.T) {
 				seen[string(publicKeyInfo)] = true
 			}
 		})
+	}
+}
+
+func TestGeneratedKeysAreDistinctAndSignValidCSRs(t *testing.T) {
+	factory, seen := NewFactory(), map[string]bool{}
+	for _, keyType := range []Type{P256, P384, RSA2048} {
+		for index := range 600 { // One signature in 256 has a shorter integer.
+			key, err := factory.GenerateKey(keyType)
+			if err != nil {
+				t.Fatal(err)
+			}
+			names := slices.Repeat([]string{strings.Repeat("a", 1+index%200)}, 1+index%3)
+			der, publicKeyInfo, err := CreateCSR(key, names)
+			if err != nil {
+				t.Fatal(err)
+			}
+			csr, err := x509.ParseCertificateRequest(der)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if err := csr.CheckSignature(); err != nil || !slices.Equal(csr.DNSNames, names) || seen[string(publicKeyInfo)] {
+				t.Fatalf("%s key %d: error %v, names %q, repeated: %v", keyType, index, err, csr.DNSNames, seen[string(publicKeyInfo)])
+			}
+			seen[string(publicKeyInfo)] = true
+		}
 	}
 }
 
