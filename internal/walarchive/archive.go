@@ -1,0 +1,141 @@
+// Package walarchive keeps one complete, ordered and encrypted copy of a Raft group outside the group: a snapshot of
+// its state, and the log after it. The objects of a group are
+//
+//	GROUP/log/GENERATION-INDEX    consecutive entries; both numbers are inverted, so that the newest is listed first
+//	GROUP/manifest/SEQUENCE       the root of a snapshot; the number is inverted
+//	GROUP/blob/SEQUENCE-HASH      a part of a snapshot, uploaded for the manifest SEQUENCE
+//	GROUP/kept/SEQUENCE-FROM-TO   exempts a manifest and the log generations FROM to TO from pruning
+//
+// Objects are immutable and are created only if absent. Any caller may be paused between two store calls for any time,
+// and may belong to a deposed leader or a cloned group. Archive.Append, Archive.ReadLog and SnapshotWriter explain
+// why that is harmless.
+//
+// All calls block. With a parallelism of at most 1 they start no goroutine and read no clock, and random values affect
+// neither sizes nor control flow, so a deterministic simulation can run them.
+package walarchive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// The errors of an Archive. Any other error is a failure of the store, and the call may be repeated.
+var (
+	// ErrHeadChanged says that another writer was first, or that the store has restarted. FindHead gives the new head.
+	ErrHeadChanged = errors.New("the archive has changed")
+	// ErrDamaged says that an object is corrupt or missing. Only a new generation repairs that.
+	ErrDamaged = errors.New("the archive is corrupt")
+	// ErrPruned says that a newer snapshot has replaced the requested data.
+	ErrPruned = errors.New("the archive has pruned the data")
+	// ErrForeign says that an object is intact, but was written by another CA or with another key.
+	ErrForeign = errors.New("the archive belongs to another CA or was written with another key")
+)
+
+// KeySize is the length of Options.Key.
+const KeySize = 32
+
+const defaultPartBytes = 1 << 20
+
+// Options configures an Archive.
+type Options struct {
+	Store Store
+	// Group is the first element of each object's name.
+	Group string
+	// Key is a secret of KeySize bytes. CA identifies the CA. Objects can be read only with the same two values.
+	Key []byte
+	CA  string
+	// Parallelism limits the concurrent store calls of one method call. 0 means 1.
+	Parallelism int
+	// PartBytes is the mean size of a part of a state database. 0 means 1 MiB.
+	PartBytes int
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// Archive is the archive of one group. It has no mutable state, and is safe for concurrent use.
+type Archive struct {
+	store       Store
+	names       objectNames
+	cipher      *objectCipher
+	parallelism int
+	partBytes   int
+	logger      *slog.Logger
+}
+
+// New checks the options. It does not call the store.
+func New(options Options) (*Archive, error) {
+	if len(options.Key) != KeySize {
+		return nil, fmt.Errorf("the archive's key has %d bytes, expected %d", len(options.Key), KeySize)
+	}
+	if options.Group == "" || strings.Contains(options.Group, "/") {
+		return nil, fmt.Errorf("the archive's group name %q is empty or contains a slash", options.Group)
+	}
+	return &Archive{
+		store:       options.Store,
+		names:       newObjectNames(options.Group),
+		cipher:      newObjectCipher(options.Key, options.CA),
+		parallelism: max(options.Parallelism, 1),
+		partBytes:   cmp.Or(options.PartBytes, defaultPartBytes),
+		logger:      cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+	}, nil
+}
+
+// readObject returns the plaintext of an object that must exist, so that its absence is ErrDamaged and ErrNotFound.
+func (a *Archive) readObject(ctx context.Context, name string) ([]byte, objectTag, error) {
+	data, err := a.store.Get(ctx, name)
+	if errors.Is(err, ErrNotFound) {
+		return nil, objectTag{}, fmt.Errorf("%w: %s: %w", ErrDamaged, name, ErrNotFound)
+	}
+	if err != nil {
+		return nil, objectTag{}, fmt.Errorf("reading %s: %w", name, err)
+	}
+	return a.cipher.decrypt(name, data)
+}
+
+// createObject stores an encrypted object. A conflict and a restart of the store are ErrHeadChanged too.
+func (a *Archive) createObject(ctx context.Context, incarnation uint64, name string, data []byte) error {
+	err := a.store.Create(ctx, incarnation, name, data)
+	if errors.Is(err, ErrExists) || errors.Is(err, ErrIncarnationChanged) {
+		return fmt.Errorf("%w: creating %s: %w", ErrHeadChanged, name, err)
+	}
+	if err != nil {
+		return fmt.Errorf("creating %s: %w", name, err)
+	}
+	return nil
+}
+
+// findFirstName returns the first name with the prefix after startAfter, or "".
+func (a *Archive) findFirstName(ctx context.Context, prefix, startAfter string) (name string, incarnation uint64, err error) {
+	names, incarnation, err := a.store.List(ctx, prefix, startAfter, 1)
+	if err != nil {
+		return "", 0, fmt.Errorf("listing %s: %w", prefix, err)
+	}
+	if len(names) == 0 {
+		return "", incarnation, nil
+	}
+	return names[0], incarnation, nil
+}
+
+// runInParallel calls run for each index below count, and returns the first error.
+func (a *Archive) runInParallel(ctx context.Context, count int, run func(ctx context.Context, index int) error) error {
+	if a.parallelism == 1 {
+		for index := range count {
+			if err := run(ctx, index); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(a.parallelism)
+	for index := 0; index < count && groupContext.Err() == nil; index++ {
+		group.Go(func() error { return run(groupContext, index) })
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
+}

@@ -1,0 +1,151 @@
+package walarchive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+)
+
+// Head describes the newest object of the log. It is comparable.
+type Head struct {
+	// Incarnation is the store's.
+	Incarnation uint64
+	// Generation is 0 if the archive has no log object. FirstIndex is 0 for the first object of a generation.
+	Generation, FirstIndex uint64
+	Last                   EntryID
+	IsSuspended            bool
+	// IsDamaged says that the object is unreadable, so that Last and IsSuspended are unknown.
+	IsDamaged bool
+	tag       objectTag
+}
+
+// formatHeadName returns "" for an empty log.
+func (a *Archive) formatHeadName(head Head) string {
+	if head.Generation == 0 {
+		return ""
+	}
+	return a.names.formatLogName(logPosition{head.Generation, head.FirstIndex})
+}
+
+// findNewestPosition returns the zero position for an empty log.
+func (a *Archive) findNewestPosition(ctx context.Context) (position logPosition, incarnation uint64, err error) {
+	name, incarnation, err := a.findFirstName(ctx, a.names.logPrefix, "")
+	if err != nil || name == "" {
+		return logPosition{}, incarnation, err
+	}
+	position, err = a.names.parseLogName(name)
+	return position, incarnation, err
+}
+
+// FindHead returns the head. It returns ErrForeign for the archive of another CA or key.
+func (a *Archive) FindHead(ctx context.Context) (Head, error) {
+	for {
+		position, incarnation, err := a.findNewestPosition(ctx)
+		if err != nil {
+			return Head{}, err
+		}
+		head := Head{Incarnation: incarnation, Generation: position.generation, FirstIndex: position.firstIndex}
+		if head.Generation == 0 {
+			return head, nil
+		}
+		object, err := a.readLogObject(ctx, position)
+		if err != nil && !errors.Is(err, ErrDamaged) {
+			return Head{}, err
+		}
+		if err == nil {
+			head.Last = object.Last
+			head.IsSuspended = object.IsSuspended
+			head.tag = object.tag
+			return head, nil
+		}
+		// The object may have been pruned since the listing.
+		head.IsDamaged = true
+		err = a.CheckHead(ctx, head)
+		if err == nil {
+			return head, nil
+		}
+		if !errors.Is(err, ErrHeadChanged) {
+			return Head{}, err
+		}
+	}
+}
+
+// CheckHead returns nil if head is still the newest object, in the same incarnation of the store, and ErrHeadChanged
+// if it is not.
+func (a *Archive) CheckHead(ctx context.Context, head Head) error {
+	newest, incarnation, err := a.findFirstName(ctx, a.names.logPrefix, "")
+	if err != nil {
+		return err
+	}
+	return checkNewest(newest, incarnation, a.formatHeadName(head), head.Incarnation)
+}
+
+func checkNewest(name string, incarnation uint64, expectedName string, expectedIncarnation uint64) error {
+	if incarnation != expectedIncarnation {
+		return fmt.Errorf("%w: %w", ErrHeadChanged, ErrIncarnationChanged)
+	}
+	if name != expectedName {
+		return fmt.Errorf("%w: the newest object is %q, expected %q", ErrHeadChanged, name, expectedName)
+	}
+	return nil
+}
+
+// Append stores batch as the successor of head, or as the first object of a later generation, and returns the new
+// head. Only the first object of a generation may be empty, and it may start at any index.
+//
+// The conditional create decides between two writers with the same head. It does not stop a writer whose name has been
+// pruned, whose generation has been closed, or whose store has been emptied. So Append then lists the newest two
+// objects, and succeeds only if they are the new object and, within a generation, head. It returns ErrHeadChanged if
+// another writer was first or the store has restarted, and ErrDamaged if head is missing. After any error the object
+// may exist.
+func (a *Archive) Append(ctx context.Context, head Head, generation uint64, batch Batch) (Head, error) {
+	if err := checkBatch(head, generation, batch); err != nil {
+		return Head{}, err
+	}
+	next := Head{Incarnation: head.Incarnation, Generation: generation, Last: batch.Last, IsSuspended: batch.IsSuspended}
+	var previousTag objectTag
+	if generation == head.Generation {
+		next.FirstIndex = batch.Previous.Index + 1
+		previousTag = head.tag
+	}
+	name := a.formatHeadName(next)
+	data, tag := a.cipher.encryptInPlace(name, encodeLogObject(previousTag, batch))
+	next.tag = tag
+	if err := a.createObject(ctx, head.Incarnation, name, data); err != nil {
+		return Head{}, err
+	}
+	names, incarnation, err := a.store.List(ctx, a.names.logPrefix, "", 2)
+	if err != nil {
+		return Head{}, fmt.Errorf("listing %s: %w", a.names.logPrefix, err)
+	}
+	var newest [2]string
+	copy(newest[:], names)
+	if err := checkNewest(newest[0], incarnation, name, head.Incarnation); err != nil {
+		return Head{}, err
+	}
+	if expected := a.formatHeadName(head); generation == head.Generation && newest[1] != expected {
+		return Head{}, fmt.Errorf("%w: the predecessor of %s is %q, expected %s", ErrDamaged, name, newest[1], expected)
+	}
+	return next, nil
+}
+
+func checkBatch(head Head, generation uint64, batch Batch) error {
+	switch {
+	case !batch.hasConsistentIndexes():
+		return fmt.Errorf("the batch after index %d has %d entries, but ends at index %d",
+			batch.Previous.Index, len(batch.Entries), batch.Last.Index)
+	case generation == 0:
+		return errors.New("generation 0 is reserved for an empty archive")
+	case generation < head.Generation:
+		return fmt.Errorf("%w: generation %d has replaced generation %d", ErrHeadChanged, head.Generation, generation)
+	case generation > head.Generation:
+		return nil
+	case head.IsDamaged:
+		return fmt.Errorf("%w: the newest object of generation %d is unreadable", ErrDamaged, generation)
+	case batch.Previous != head.Last:
+		return fmt.Errorf("the batch follows the entry %+v, but the head is %+v", batch.Previous, head.Last)
+	case len(batch.Entries) == 0:
+		return fmt.Errorf("the batch after index %d is empty", batch.Previous.Index)
+	}
+	return nil
+}

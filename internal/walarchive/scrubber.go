@@ -1,0 +1,132 @@
+package walarchive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+)
+
+// A step reads up to this much of the snapshot, and of the log.
+const (
+	scrubStepBytes   = 2 << 20
+	scrubStepObjects = 64
+)
+
+// Scrubber reads the newest snapshot and the log after it, cyclically, so that corruption is found while the group can
+// still replace the data. It is not safe for concurrent use.
+type Scrubber struct {
+	archive  *Archive
+	snapshot *Snapshot
+	// nextPartName is the cursor in the snapshot. It survives a new snapshot, so that a long cycle completes.
+	nextPartName string
+	// lastObject is the cursor in the log: the last verified object without its entries, or nil at the snapshot.
+	lastObject *logObject
+}
+
+// NewScrubber returns a scrubber at the start of a cycle.
+func (a *Archive) NewScrubber() *Scrubber { return &Scrubber{archive: a} }
+
+// Step verifies the head, the manifest and a few megabytes. It returns ErrDamaged only for corruption of the newest
+// generation, never for a race with pruning. An empty or suspended archive need not be complete, so it is not checked.
+func (s *Scrubber) Step(ctx context.Context) error {
+	head, err := s.archive.FindHead(ctx)
+	if err != nil || head.Generation == 0 || head.IsSuspended {
+		return err
+	}
+	if head.IsDamaged {
+		return fmt.Errorf("%w: %s is unreadable", ErrDamaged, s.archive.formatHeadName(head))
+	}
+	err = s.verifyGeneration(ctx, head)
+	if errors.Is(err, ErrPruned) {
+		s.lastObject = nil
+		return nil
+	}
+	if errors.Is(err, ErrDamaged) {
+		s.snapshot = nil
+		s.lastObject = nil
+	}
+	return err
+}
+
+func (s *Scrubber) verifyGeneration(ctx context.Context, head Head) error {
+	if err := s.loadSnapshot(ctx); err != nil {
+		return err
+	}
+	if s.snapshot == nil || s.snapshot.Generation < head.Generation {
+		return fmt.Errorf("%w: generation %d has no snapshot", ErrDamaged, head.Generation)
+	}
+	if s.snapshot.Generation > head.Generation {
+		return nil // It is newer than the head that this step has read.
+	}
+	if err := s.verifyParts(ctx); err != nil {
+		return err
+	}
+	return s.verifyLog(ctx, head)
+}
+
+// loadSnapshot reads the manifest at each step, and its lists of parts when it changes and at the start of a cycle.
+func (s *Scrubber) loadSnapshot(ctx context.Context) error {
+	newest, err := s.archive.findManifest(ctx)
+	if err != nil {
+		return err
+	}
+	isUnchanged := newest != nil && s.snapshot != nil && newest.sequence == s.snapshot.manifest.sequence &&
+		newest.generation == s.snapshot.Generation
+	if !isUnchanged {
+		s.lastObject = nil
+	}
+	if !isUnchanged || s.nextPartName == "" {
+		s.snapshot, err = s.archive.FindSnapshot(ctx)
+	}
+	return err
+}
+
+func (s *Scrubber) verifyParts(ctx context.Context) error {
+	parts := s.snapshot.parts
+	start, _ := s.snapshot.searchPart(s.nextPartName)
+	var size int64
+	for index := start; index < len(parts); index++ {
+		s.nextPartName = parts[index].name
+		if size >= scrubStepBytes || index-start == scrubStepObjects {
+			return nil
+		}
+		_, err := s.snapshot.ReadPart(ctx, parts[index].name)
+		if errors.Is(err, ErrDamaged) {
+			// The missing blob tells every later writer not to reuse this snapshot's parts.
+			return errors.Join(err, s.archive.store.Delete(ctx, s.archive.names.formatBlobName(parts[index].blob)))
+		}
+		if err != nil {
+			return err
+		}
+		size += parts[index].size
+	}
+	s.nextPartName = ""
+	return nil
+}
+
+func (s *Scrubber) verifyLog(ctx context.Context, head Head) error {
+	if s.lastObject != nil && (s.lastObject.Last.Index >= head.Last.Index || s.lastObject.Last.Index < s.snapshot.Index) {
+		s.lastObject = nil
+	}
+	afterIndex := s.snapshot.Index
+	if s.lastObject != nil {
+		afterIndex = s.lastObject.Last.Index
+	}
+	if afterIndex >= head.Last.Index {
+		return nil
+	}
+	objects, err := s.archive.readLogObjects(ctx, head.Generation, afterIndex, scrubStepObjects, scrubStepBytes)
+	if errors.Is(err, ErrPruned) {
+		// The log after the newest snapshot is never pruned.
+		err = fmt.Errorf("%w: the log does not continue after index %d: %s", ErrDamaged, afterIndex, err.Error())
+	}
+	if err == nil && s.lastObject != nil && !objects[0].follows(s.lastObject) {
+		err = fmt.Errorf("%w: %s does not follow the preceding object", ErrDamaged, s.archive.names.formatLogName(objects[0].position))
+	}
+	if err != nil {
+		return s.archive.classifySnapshotError(ctx, s.snapshot.manifest.sequence, err)
+	}
+	s.lastObject = objects[len(objects)-1]
+	s.lastObject.Entries = nil
+	return nil
+}

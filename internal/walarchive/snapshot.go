@@ -1,0 +1,128 @@
+package walarchive
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// statePartPrefix is reserved for the parts of the state database, whose names sort in key order.
+const statePartPrefix = "state/"
+
+// Snapshot is a group's state at one index: its state database, and named parts with its other data. It is safe for
+// concurrent use. A read returns ErrPruned if a newer snapshot has replaced the part, and otherwise ErrDamaged for a
+// part that is corrupt or missing.
+type Snapshot struct {
+	Generation, Index uint64
+	Metadata          []byte
+	// StateBytes is the size of the state database's parts, and TotalBytes that of all parts.
+	StateBytes, TotalBytes int64
+
+	archive  *Archive
+	manifest *manifest
+	parts    []part // sorted by name
+}
+
+func (a *Archive) newSnapshot(root *manifest, parts []part) *Snapshot {
+	snapshot := &Snapshot{Generation: root.generation, Index: root.index, Metadata: root.metadata, archive: a, manifest: root, parts: parts}
+	for _, part := range parts {
+		snapshot.TotalBytes += part.size
+		if strings.HasPrefix(part.name, statePartPrefix) {
+			snapshot.StateBytes += part.size
+		}
+	}
+	return snapshot
+}
+
+// FindSnapshot returns the newest snapshot, or nil if there is none. It returns ErrDamaged if its manifest is unreadable.
+func (a *Archive) FindSnapshot(ctx context.Context) (*Snapshot, error) {
+	return readNewest(ctx, a, a.readSnapshot)
+}
+
+func (a *Archive) readSnapshot(ctx context.Context, sequence uint64) (*Snapshot, error) {
+	root, err := a.readManifest(ctx, sequence)
+	if err != nil {
+		return nil, err
+	}
+	lists := make([][]part, len(root.partLists))
+	err = a.runInParallel(ctx, len(lists), func(ctx context.Context, index int) error {
+		plaintext, err := a.readBlob(ctx, root.partLists[index])
+		if err != nil {
+			return err
+		}
+		lists[index], err = decodePartList(plaintext)
+		if err != nil {
+			return fmt.Errorf("%w: part list %d of snapshot %d: %w", ErrDamaged, index, sequence, err)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return a.newSnapshot(root, slices.Concat(lists...)), nil
+}
+
+// readBlob needs no comparison with the hash, because the encryption authenticates the name that contains it.
+func (a *Archive) readBlob(ctx context.Context, blob blobID) ([]byte, error) {
+	plaintext, _, err := a.readObject(ctx, a.names.formatBlobName(blob))
+	return plaintext, err
+}
+
+// listBlobs returns the blobs that the snapshot needs.
+func (s *Snapshot) listBlobs() []blobID {
+	blobs := slices.Clone(s.manifest.partLists)
+	for _, part := range s.parts {
+		blobs = append(blobs, part.blob)
+	}
+	return blobs
+}
+
+// searchPart returns the index of the first part whose name is at least name.
+func (s *Snapshot) searchPart(name string) (index int, exists bool) {
+	return slices.BinarySearchFunc(s.parts, name, func(part part, name string) int { return strings.Compare(part.name, name) })
+}
+
+// ListParts returns the names of the parts that begin with prefix, in ascending order.
+func (s *Snapshot) ListParts(prefix string) []string {
+	var names []string
+	for index, _ := s.searchPart(prefix); index < len(s.parts) && strings.HasPrefix(s.parts[index].name, prefix); index++ {
+		names = append(names, s.parts[index].name)
+	}
+	return names
+}
+
+// ReadPart returns the content of a part.
+func (s *Snapshot) ReadPart(ctx context.Context, name string) ([]byte, error) {
+	index, exists := s.searchPart(name)
+	if !exists {
+		return nil, fmt.Errorf("%w: snapshot %d has no part %q", ErrDamaged, s.manifest.sequence, name)
+	}
+	data, err := s.archive.readBlob(ctx, s.parts[index].blob)
+	return data, s.archive.classifySnapshotError(ctx, s.manifest.sequence, err)
+}
+
+// ReadParts fetches parts in parallel, and passes them to consume in the order of names.
+func (s *Snapshot) ReadParts(ctx context.Context, names []string, consume func(name string, data []byte) error) error {
+	for window := range slices.Chunk(names, s.archive.parallelism) {
+		contents := make([][]byte, len(window))
+		err := s.archive.runInParallel(ctx, len(window), func(ctx context.Context, index int) (err error) {
+			contents[index], err = s.ReadPart(ctx, window[index])
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		for index, data := range contents {
+			if err := consume(window[index], data); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// ReadState passes the state database to write, in key order, as representations of Pebble batches. write may keep them.
+func (s *Snapshot) ReadState(ctx context.Context, write func(pebbleBatchRepr []byte) error) error {
+	return s.ReadParts(ctx, s.ListParts(statePartPrefix), func(_ string, data []byte) error { return write(data) })
+}
