@@ -30,6 +30,7 @@ func TestRenewalAndRevocation(t *testing.T) {
 	s := startACMEServer(t, "--landmark-interval=1s")
 	t.Run("windows are spread evenly", func(t *testing.T) { checkRenewalSpread(t, s) })
 	s.runInParallel(t, map[string]func(*testing.T, *acmeServer){
+		"polls are spread":                checkPollIntervals,
 		"invalid certificate identifiers": checkInvalidCertificateIDs,
 		"replaces":                        checkReplaces,
 		"concurrent replaces":             checkConcurrentReplaces,
@@ -78,15 +79,16 @@ func checkRenewalSpread(t *testing.T, s *acmeServer) {
 	moved, kept, start := certificates[1:], certificates[0], time.Now().Add(time.Hour).Truncate(time.Second)
 	before := s.fetchRenewalInfo(t, kept)
 	runSequencerCommand(s.Cluster, "set-renewal-window", "--first", formatSerial(moved[0]), "--last", formatSerial(moved[len(moved)-1]),
-		"--start", start.Format(time.RFC3339), "--duration", "4h", "--explanation-url", "https://ca.test/incident")
+		"--start", start.Format(time.RFC3339), "--duration", "12h", "--explanation-url", "https://ca.test/incident")
 	for index := range s.transports {
 		waitForCondition(t, "the window has moved", func() bool { return s.selectFrontend(index).fetchRenewalInfo(t, moved[0]).ExplanationURL != "" })
 	}
-	s.checkSpread(t, moved, start, 4*time.Hour)
+	s.checkSpread(t, moved, start, 12*time.Hour)
 	checkEqual(t, "window outside the range", s.fetchRenewalInfo(t, kept), before)
 
-	runSequencerCommand(s.Cluster, "revoke-range", "--yes", "--first", formatSerial(moved[0]), "--last", formatSerial(moved[0]))
+	runSequencerCommand(s.Cluster, "revoke-range", "--yes", "--before-renewal", "--first", formatSerial(moved[0]), "--last", formatSerial(moved[0]))
 	s.waitUntilDue(t, moved[0])
+	checkEqual(t, "explanation after the revocation", s.fetchRenewalInfo(t, moved[0]).ExplanationURL, "https://ca.test/incident")
 }
 
 func (s *acmeServer) waitUntilDue(t *testing.T, certificate *testcluster.Certificate) {
@@ -96,6 +98,17 @@ func (s *acmeServer) waitUntilDue(t *testing.T, certificate *testcluster.Certifi
 			age := time.Since(s.selectFrontend(index).fetchRenewalInfo(t, certificate).SuggestedWindow.End)
 			return age > 0 && age < 24*time.Hour
 		})
+	}
+}
+
+func checkPollIntervals(t *testing.T, s *acmeServer) {
+	url := s.directory.RenewalInfo + "/" + formatCertificateID(s.newAccount(t).obtain(t, "poll.test"))
+	var intervals []time.Duration
+	for range 50 {
+		intervals = append(intervals, s.get(t, url).getRetryAfter())
+	}
+	if shortest, longest := slices.Min(intervals), slices.Max(intervals); shortest < 2*time.Hour || longest > 3*time.Hour || longest-shortest < 30*time.Minute {
+		t.Errorf("Retry-After is from %v to %v, expected values all over 2 to 3 hours", shortest, longest)
 	}
 }
 

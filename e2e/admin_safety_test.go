@@ -2,8 +2,10 @@ package e2e
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -25,12 +27,9 @@ func openTerminal(t *testing.T, input string) *os.File {
 	return terminal
 }
 
-func TestIrreversibleCommandsNeedAConfirmation(t *testing.T) {
-	t.Parallel()
-	cluster := testcluster.Start(t, "--shards", "1")
-	subscriber := cluster.NewSubscriber(t)
-	first, second := obtainCertificate(t, subscriber, "first.test"), obtainCertificate(t, subscriber, "second.test")
-	checkCommand := func(stdin *os.File, arguments string, expectedCode int, expectedOutput string) {
+// newAdminCommandChecker returns a function that runs `mtca admin` on a sequencer replica. stdin may be nil.
+func newAdminCommandChecker(t *testing.T, cluster *testcluster.Cluster) func(stdin *os.File, arguments string, expectedCode int, expectedOutput string) {
+	return func(stdin *os.File, arguments string, expectedCode int, expectedOutput string) {
 		t.Helper()
 		command := exec.CommandContext(t.Context(), cluster.Program, strings.Fields("admin "+arguments)...)
 		command.Args = append(command.Args, "--config", cluster.GetNode("sequencer-1").ConfigFile)
@@ -41,6 +40,14 @@ func TestIrreversibleCommandsNeedAConfirmation(t *testing.T) {
 			t.Errorf("%s ended with %v, expected exit status %d and %q:\n%s", arguments, command.ProcessState, expectedCode, expectedOutput, output)
 		}
 	}
+}
+
+func TestIrreversibleCommandsNeedAConfirmation(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, "--shards", "1")
+	subscriber := cluster.NewSubscriber(t)
+	first, second := obtainCertificate(t, subscriber, "first.test"), obtainCertificate(t, subscriber, "second.test")
+	checkCommand := newAdminCommandChecker(t, cluster)
 	for arguments, preview := range map[string]string{
 		"revoke-range --first 1/0 --last 1/1": "Log 1: 2 of its 2 certified entries (100.0%)",
 		"next-log --from 1":                   "closes log 1, which has 2 certified entries",
@@ -77,4 +84,62 @@ func TestRevocationCommandsWarnIfNoReaderHasTheRevocation(t *testing.T) {
 	}
 	cluster.StartNodes("reader-2")
 	waitForCondition(t, "one reader ends the warning", func() bool { return !hasWarning("revoke --serial 1/0") })
+}
+
+func TestMassReplacementRevokesNothingBeforeSitesCanRenew(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, "--shards", "1")
+	subscriber := cluster.NewSubscriber(t)
+	obtainCertificate(t, subscriber, "first.test")
+	obtainCertificate(t, subscriber, "second.test")
+	checkCommand := newAdminCommandChecker(t, cluster)
+	const setWindow, revokeRange = "set-renewal-window --first 1/0 --last 1/1 ", "revoke-range --first 1/0 --last 1/1 "
+
+	checkCommand(nil, setWindow+"--duration 1m", 2, "only every 3 to 12 hours")
+	checkCommand(nil, setWindow+"--duration 1h --start 2020-01-01T00:00:00Z --allow-short", 2, "expected a time in the future")
+	checkCommand(nil, revokeRange, 2, "2 of its 2 valid certificates have no replacement.\nNo renewal window has asked")
+
+	checkCommand(nil, setWindow+"--duration 1s --allow-short", 0, "Clients that run once a day need until")
+	checkCommand(nil, revokeRange+"--yes", 1, "add --before-renewal")
+	obtainCertificate(t, subscriber, "first.test")
+	checkCommand(nil, revokeRange+"--yes", 1, "1 of its 2 valid certificates have no replacement")
+	checkCommand(nil, revokeRange+"--before-renewal", 2, "confirm with --yes")
+	obtainCertificate(t, subscriber, "second.test")
+	checkCommand(nil, revokeRange+"--yes --skip-count", 1, "It is unknown how many")
+	checkCommand(nil, revokeRange+"--yes", 0, "0 of its 2 valid certificates have no replacement")
+	checkCommand(nil, revokeRange, 2, "0 of its 0 valid certificates")
+}
+
+func TestInterruptedRevocationPrintsOneSummary(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, "--shards", "1")
+	obtainCertificate(t, cluster.NewSubscriber(t), "revoked.test")
+	newCommand := func(errorOutput io.Writer) *exec.Cmd {
+		command := exec.CommandContext(t.Context(), cluster.Program, "admin", "revoke", "--config", cluster.GetNode("sequencer-1").ConfigFile)
+		// Their output exceeds the buffer of a pipe, so the command cannot finish before the signal.
+		command.Args = append(command.Args, slices.Repeat([]string{"--serial=1/0"}, 10_000)...)
+		command.Stderr = errorOutput
+		return command
+	}
+	checkSummary := func(err error, errorOutput, expectedCause string) {
+		t.Helper()
+		if err == nil || strings.Count(errorOutput, "\n") != 1 || !strings.Contains(errorOutput, "of 10000 certificates revoked") || !strings.Contains(errorOutput, expectedCause) {
+			t.Errorf("the command ended with %v, expected one summary with %q:\n%.1000s", err, expectedCause, errorOutput)
+		}
+	}
+
+	var errorOutput strings.Builder
+	command := newCommand(&errorOutput)
+	output := testutil.Must(command.StdoutPipe())
+	testutil.RequireNoError(t, command.Start())
+	testutil.Must(output.Read(make([]byte, 1)))
+	testutil.RequireNoError(t, command.Process.Signal(syscall.SIGTERM))
+	testutil.Must(io.Copy(io.Discard, output))
+	err := command.Wait()
+	checkSummary(err, errorOutput.String(), "terminated")
+
+	cluster.StopNodes("sequencer-1")
+	errorOutput.Reset()
+	err = newCommand(&errorOutput).Run()
+	checkSummary(err, errorOutput.String(), "no answer from the node")
 }

@@ -157,7 +157,7 @@ func TestRevocationCommands(t *testing.T) {
 
 	start := time.Now().Add(time.Hour).Truncate(time.Second)
 	runSequencerCommand(cluster, "set-renewal-window", "--first", formatSerial(renewed), "--last", formatSerial(renewed),
-		"--start", start.Format(time.RFC3339), "--duration", "2h", "--explanation-url", "https://ca.test/incident")
+		"--start", start.Format(time.RFC3339), "--duration", "2h", "--allow-short", "--explanation-url", "https://ca.test/incident")
 	renewalURL := cluster.NewSubscriber(t).Client.Directory.RenewalInfo + "/" + formatCertificateID(renewed)
 	waitForCondition(t, "the renewal information has the window", func() bool {
 		var info acme.RenewalInfo

@@ -16,6 +16,8 @@ import (
 	"net/netip"
 	"strings"
 	"syscall"
+
+	"heliotrope.example/mtca/internal/rpc"
 )
 
 // PathPrefix starts the path of every operation.
@@ -31,6 +33,9 @@ type Operation[Request, Reply any] string
 
 // Empty is the request or reply of an operation that has no fields.
 type Empty struct{}
+
+// RejectionError is the result of an operation that failed with rpc.ErrRejected, so because of its arguments.
+type RejectionError struct{ error }
 
 // Server authenticates requests and routes them to the handlers of their operations.
 type Server struct {
@@ -78,7 +83,11 @@ func (o Operation[Request, Reply]) Handle(server *Server, handler func(context.C
 		reply, err := handler(httpRequest.Context(), &request)
 		server.logger.Info("admin operation", "operation", string(o), "request", request, "error", err)
 		if err != nil {
-			http.Error(writer, err.Error(), http.StatusConflict)
+			status := http.StatusConflict
+			if errors.Is(err, rpc.ErrRejected) {
+				status = http.StatusUnprocessableEntity
+			}
+			http.Error(writer, err.Error(), status)
 			return
 		}
 		writer.Header().Set("Content-Type", "application/json")
@@ -128,7 +137,11 @@ func (o Operation[Request, Reply]) Call(ctx context.Context, client *Client, req
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
-		return nil, fmt.Errorf("%s: %s", string(o), bytes.TrimSpace(message))
+		err := fmt.Errorf("%s: %s", string(o), bytes.TrimSpace(message))
+		if response.StatusCode == http.StatusUnprocessableEntity {
+			err = RejectionError{err}
+		}
+		return nil, err
 	}
 	reply := new(Reply)
 	if err := json.UnmarshalRead(response.Body, reply); err != nil {

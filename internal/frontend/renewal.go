@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"math/big"
 	"math/bits"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
@@ -16,8 +17,10 @@ import (
 )
 
 const (
-	// renewalPollSeconds bounds how late a client learns of a moved window.
-	renewalPollSeconds = 3 * 60 * 60
+	// maxRenewalPollSeconds bounds how late a client learns of a moved window. Each Retry-After is random
+	// from minRenewalPollSeconds, so that the clients of one storm do not keep polling together.
+	minRenewalPollSeconds = 2 * 60 * 60
+	maxRenewalPollSeconds = 3 * 60 * 60
 	// windowsPerPeriod is the ratio of a renewal period to the window of one certificate in it.
 	windowsPerPeriod = 16
 )
@@ -47,7 +50,7 @@ func (f *Frontend) serveRenewalInfo(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	e.response.RetryAfterSeconds = renewalPollSeconds
+	e.response.RetryAfterSeconds = minRenewalPollSeconds + rand.IntN(maxRenewalPollSeconds-minRenewalPollSeconds+1)
 	return e.writeJSON(http.StatusOK, suggestRenewal(record))
 }
 
@@ -58,14 +61,14 @@ func suggestRenewal(record *issuanceRecord) *acme.RenewalInfo {
 	var info acme.RenewalInfo
 	third := record.Entry.NotAfter.Sub(record.Entry.NotBefore) / 3
 	start, end := record.Entry.NotBefore.Add(third), record.Entry.NotAfter.Add(-third)
-	switch moved := record.Status.RenewalWindow; {
-	case record.Status.Revoked: // A window in the past means "renew now".
+	limit := sequencerapi.ComputeRenewalLimit(record.Entry.NotBefore, record.Entry.NotAfter)
+	if moved := record.Status.RenewalWindow; moved != nil && (moved.WindowStart < limit || record.Status.Revoked) {
+		start, end = time.Unix(moved.WindowStart, 0), time.Unix(min(moved.WindowEnd, limit), 0)
+		info.ExplanationURL = moved.ExplanationURL
+	}
+	if record.Status.Revoked { // A window in the past means "renew now".
 		end = time.Unix(record.Status.RevokedAt, 0).Add(-time.Hour)
 		start = end.Add(-time.Hour)
-	case moved != nil:
-		if limit := sequencerapi.ComputeRenewalLimit(record.Entry.NotBefore, record.Entry.NotAfter); moved.WindowStart < limit {
-			start, end, info.ExplanationURL = time.Unix(moved.WindowStart, 0), time.Unix(min(moved.WindowEnd, limit), 0), moved.ExplanationURL
-		}
 	}
 	periodSeconds := max(end.Unix()-start.Unix(), 1)
 	widthSeconds := max(periodSeconds/windowsPerPeriod, 1)

@@ -107,6 +107,14 @@ func (x *EventIndex) FindRevokedRange(serial mtc.Serial) *sequencerapi.RevokedRa
 	return nil
 }
 
+// GetRevocationTime returns when a certificate was first revoked, given the Unix time of its single revocation.
+func (x *EventIndex) GetRevocationTime(serial mtc.Serial, singleTime int64) int64 {
+	if revoked := x.FindRevokedRange(serial); revoked != nil {
+		return min(revoked.RevokedAt, singleTime)
+	}
+	return singleTime
+}
+
 // FindRenewalWindow returns the latest renewal window that contains serial and starts before a Unix time, or nil.
 func (x *EventIndex) FindRenewalWindow(serial mtc.Serial, startLimit int64) *sequencerapi.RenewalWindow {
 	for i, window := range slices.Backward(x.RenewalWindows) {

@@ -185,7 +185,7 @@ func (r *Reader) handleGetStatus(request *readerapi.StatusRequest, reply func(*r
 func (r *Reader) getRevocationStatus(v *view, serial mtc.Serial) *readerapi.SerialStatus {
 	status := &readerapi.SerialStatus{RenewalWindow: v.events.FindRenewalWindow(serial, math.MaxInt64)}
 	if single, isRevoked := r.revocations.get(serial); isRevoked {
-		status.Revoked, status.Reason, status.RevokedAt = true, single.reason, single.revokedAt
+		status.Revoked, status.Reason, status.RevokedAt = true, single.reason, v.events.GetRevocationTime(serial, single.revokedAt)
 	} else if revoked := v.events.FindRevokedRange(serial); revoked != nil {
 		status.Revoked, status.RevokedAt = true, revoked.RevokedAt
 	}

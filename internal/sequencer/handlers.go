@@ -35,6 +35,8 @@ func (s *Sequencer) registerHandlers(mux *rpc.Mux) {
 	handleAsVerifiedLeader(s, mux, sequencerapi.Revoke, withCurrentState((*leader).handleRevoke))
 	handleAsVerifiedLeader(s, mux, sequencerapi.RevokeRange, withCurrentState((*leader).handleRevokeRange))
 	handleAsVerifiedLeader(s, mux, sequencerapi.SetRenewalWindow, withCurrentState((*leader).handleSetRenewalWindow))
+	handleAsVerifiedLeader(s, mux, sequencerapi.GetRenewalSchedule, withCurrentState((*leader).handleGetRenewalSchedule))
+	handleAsVerifiedLeader(s, mux, sequencerapi.ListCertificateNames, (*leader).handleListCertificateNames)
 	handleAsLeader(s, mux, sequencerapi.MoveToNextLog, (*leader).handleMoveToNextLog)
 	handleAsLeader(s, mux, sequencerapi.Restore, (*leader).handleRestore)
 	sequencerapi.ConfirmRoot.Handle(mux, func(request *sequencerapi.ConfirmRequest, reply func(*sequencerapi.ConfirmReply, error)) {

@@ -43,9 +43,10 @@ type crlEntries struct {
 	nextEvent  sequencerapi.EventPosition
 }
 
-func (e *crlEntries) add(revocation *sequencerapi.Revocation) {
-	partition := &e.partitions[sequencerapi.SelectCRLPartition(time.Unix(revocation.NotAfter, 0))]
-	*partition = append(*partition, crlEntry{revocation.Serial, revocation.RevokedAt, revocation.NotAfter, revocation.Reason})
+func (l *leader) addCRLEntry(revocation *sequencerapi.Revocation) {
+	partition := &l.crlEntries.partitions[sequencerapi.SelectCRLPartition(time.Unix(revocation.NotAfter, 0))]
+	revokedAt := l.machine.events.GetRevocationTime(revocation.Serial, revocation.RevokedAt)
+	*partition = append(*partition, crlEntry{revocation.Serial, revokedAt, revocation.NotAfter, revocation.Reason})
 }
 
 // advanceCRLs issues CRLs at the start of a leadership, after revocations, and periodically. The
@@ -58,7 +59,7 @@ func (l *leader) advanceCRLs() {
 	}
 	l.startTask(&l.crlTask, "issue CRLs", func(finish func(error)) {
 		l.commitRevocationScope(finish, func(record crlRecord, scope revocationScope) {
-			l.visitRevocations(l.crlEntries.nextEvent, scope.nextEvent, l.crlEntries.add, finish, func() {
+			l.visitRevocations(l.crlEntries.nextEvent, scope.nextEvent, l.addCRLEntry, finish, func() {
 				l.crlEntries.nextEvent = scope.nextEvent
 				expired, unknown := l.machine.listExpiredSizes(), l.machine.listUnknownRanges(record.ThisUpdate)
 				runOffLoop(l, func() (*signedCRLs, error) {

@@ -257,6 +257,22 @@ func BenchmarkKeyScan(b *testing.B) {
 	b.ReportMetric(float64(b.N*keyScanChunkEntries)/b.Elapsed().Seconds(), "entries/s")
 }
 
+func BenchmarkReadCertificateNames(b *testing.B) {
+	m := newTestMachine(b, vfs.Default, b.TempDir())
+	m.mustApply(b, command{Run: newRun(b, 0, 4*maxNamedEntries)})
+	if err := m.store.Sync(); err != nil {
+		b.Fatal(err)
+	}
+	serials := mtc.SerialRange{Start: mtc.NewSerial(1, 0), End: mtc.NewSerial(1, maxNamedEntries)}
+	for b.Loop() {
+		names, err := readCertificateNames(m.getCurrentStore(), serials, markRevoked(serials, nil, nil), time.Unix(testTime, 0))
+		if err != nil || len(names.NameCounts) != maxNamedEntries {
+			b.Fatalf("error %v, expected the names of %d certificates", err, maxNamedEntries)
+		}
+	}
+	b.ReportMetric(float64(b.N*maxNamedEntries)/b.Elapsed().Seconds(), "entries/s")
+}
+
 func BenchmarkSignCRLs(b *testing.B) {
 	key, keyErr := mtc.GenerateKey(mtc.SchemeMLDSA44)
 	certificate, err := mtc.CreateCACertificate(mtc.CA{ID: "\x01", PublicKey: key.Public(), NotAfter: time.Unix(testTime, 0)})
@@ -266,7 +282,7 @@ func BenchmarkSignCRLs(b *testing.B) {
 	}
 	for _, count := range []int{0, 100_000} {
 		for i := range count {
-			l.crlEntries.add(&sequencerapi.Revocation{Serial: mtc.NewSerial(1, uint64(i)), Reason: 4, RevokedAt: testTime, NotAfter: testTime + int64(i)})
+			l.addCRLEntry(&sequencerapi.Revocation{Serial: mtc.NewSerial(1, uint64(i)), Reason: 4, RevokedAt: testTime, NotAfter: testTime + int64(i)})
 		}
 		b.Run(strconv.Itoa(count), func(b *testing.B) {
 			for b.Loop() {

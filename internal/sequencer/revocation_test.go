@@ -244,3 +244,17 @@ func TestIgnoredRenewalWindowLeavesTheEarlierOne(t *testing.T) {
 		t.Errorf("the window is %+v, expected %+v", window, earlier)
 	}
 }
+
+func TestRevocationInsideARangeKeepsItsTime(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	order := shard.Issue(1)[0]
+	testutil.Must(sequencerapi.RevokeRange.Call(cluster.NewAdmin().Sequencer, &sequencerapi.RevokedRange{Start: order.Serial, End: order.Serial + 1}, sequencertest.Timeout))
+	cluster.WaitUntil("the reader has the range", func() bool { return waitForStatus(cluster, order.Serial, 0).Revoked })
+	expectedTime := waitForStatus(cluster, order.Serial, 0).RevokedAt
+
+	cluster.StepClock(time.Hour)
+	status := waitForStatus(cluster, order.Serial, revoke(t, cluster, sequencerapi.RevokeRequest{Serial: order.Serial, Reason: 4}).NextEvent)
+	if _, entry := waitForCRLEntry(t, cluster, order); status.RevokedAt != expectedTime || status.Reason != 4 || entry.RevocationTime.Unix() != expectedTime {
+		t.Errorf("the status is %+v and the CRL has the time %d, expected reason 4 and the range's time %d", status, entry.RevocationTime.Unix(), expectedTime)
+	}
+}

@@ -74,6 +74,8 @@ type Service struct {
 // Register adds the operations to server.
 func (s *Service) Register(server *admin.Server) {
 	ListLogs.Handle(server, s.listLogs)
+	ListCertificateNames.Handle(server, s.ListNames)
+	GetRenewalSchedule.Handle(server, s.getRenewalSchedule)
 	AwaitReader.Handle(server, s.awaitReader)
 	Revoke.Handle(server, func(_ context.Context, request *RevokeRequest) (*RevokeReply, error) {
 		reply, err := sequencerapi.Revoke.Call(s.Sequencer, &sequencerapi.RevokeRequest{

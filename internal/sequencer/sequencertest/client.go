@@ -44,6 +44,8 @@ type Shard struct {
 	Sequencer rpc.Caller
 	// PublicKeyInfo is the key of the next orders.
 	PublicKeyInfo []byte
+	// Identifiers are those of the next orders. If it is nil, each order gets a new name.
+	Identifiers []acme.Identifier
 	// Orders has the order with sequence number n at index n.
 	Orders []*Order
 }
@@ -64,12 +66,15 @@ func (c *Cluster) NewPublicKeyInfo() []byte {
 	return publicKeyInfo
 }
 
-// Finalize gives count orders for new names the next sequence numbers.
+// Finalize gives count orders the next sequence numbers.
 func (s *Shard) Finalize(count int) []*Order {
 	for range count {
-		name := fmt.Sprintf("order-%d.shard-%d.test", len(s.Orders), s.number)
+		identifiers := s.Identifiers
+		if identifiers == nil {
+			identifiers = []acme.Identifier{{Type: acme.IdentifierDNS, Value: fmt.Sprintf("order-%d.shard-%d.test", len(s.Orders), s.number)}}
+		}
 		now := s.cluster.Now()
-		entry, err := s.policy.BuildEntry("", []acme.Identifier{{Type: acme.IdentifierDNS, Value: name}}, s.PublicKeyInfo, now)
+		entry, err := s.policy.BuildEntry("", identifiers, s.PublicKeyInfo, now)
 		s.cluster.check(err)
 		notAfter, _, err := mtc.SummarizeEntry(entry)
 		s.cluster.check(err)
