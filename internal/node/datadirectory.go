@@ -25,8 +25,11 @@ import (
 )
 
 const (
-	ownerFileName      = "owner.json"
-	ownerFormatVersion = 1
+	ownerFileName = "owner.json"
+	// ownerFormatVersion covers all files of a data directory, so a program refuses those of a later one before it reads any.
+	ownerFormatVersion = 3
+	// earlierOwnerFormatVersion is in the stamps of the format versions 1 and 2, whose files this program opens as they are.
+	earlierOwnerFormatVersion = 1
 )
 
 var errOwnerCorrupt = errors.New(ownerFileName + " is corrupt")
@@ -44,11 +47,15 @@ type owner struct {
 }
 
 func newOwner(settings *config.Node, nodeKeys *keys) owner {
-	hashText := func(text string) string { return fmt.Sprintf("%.8x", sha256.Sum256([]byte(text))) }
-	result := owner{Version: ownerFormatVersion, Name: settings.Name, Role: settings.Role, KeyHash: hashText(string(nodeKeys.identity))}
-	result.Checksum = hashText(fmt.Sprint(result.Version, result))
-	return result
+	return owner{Name: settings.Name, Role: settings.Role, KeyHash: hashText(string(nodeKeys.identity))}.withVersion(ownerFormatVersion)
 }
+
+func (o owner) withVersion(version int) owner {
+	o.Version, o.Checksum = version, hashText(fmt.Sprint(version, o))
+	return o
+}
+
+func hashText(text string) string { return fmt.Sprintf("%.8x", sha256.Sum256([]byte(text))) }
 
 func (o owner) String() string { return fmt.Sprintf("%s %q of key %s", o.Role, o.Name, o.KeyHash) }
 
@@ -79,8 +86,7 @@ func (n *node) restoreOwner() {
 	if !durablefile.IsMissing(vfs.Default, path) {
 		return
 	}
-	stamp, err := newOwner(n.config, n.keys).marshalStamp()
-	if err == nil && durablefile.Write(path, stamp, 0o644) == nil { // After an error, the next call tries again.
+	if writeOwner(n.config.DataDirectory, newOwner(n.config, n.keys)) == nil { // After an error, the next call tries again.
 		n.logger.Error("replaced a deleted file", "path", path)
 	}
 }
@@ -108,35 +114,58 @@ func claimDataDirectory(path string, expected owner, handleCorruptOwner func(cau
 	return lock, nil
 }
 
+// checkOwner leaves the version of the stamp unchanged, so that checking a backup does not migrate it.
 func checkOwner(path string, expected owner) error {
-	stamp, err := expected.marshalStamp()
-	if err != nil {
-		return err
-	}
 	text, err := os.ReadFile(filepath.Join(path, ownerFileName))
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return writeOwner(path, stamp)
+		return createOwner(path, expected)
 	case durablefile.IsUnreadable(err):
 		return fmt.Errorf("%w: %w", errOwnerCorrupt, err)
 	case err != nil:
 		return err
 	}
 	var actual owner
-	switch err := json.Unmarshal(text, &actual); {
-	case differsInOneBit(text, stamp), err == nil && actual != expected && actual.Version == expected.Version && actual.Checksum == expected.Checksum:
-		// A crash leaves the damaged or the repaired stamp, and the next start accepts both.
-		return durablefile.Write(filepath.Join(path, ownerFileName), stamp, 0o644)
-	case err != nil:
-		return fmt.Errorf("%w: %w", errOwnerCorrupt, err)
+	parseErr := json.Unmarshal(text, &actual)
+	for _, accepted := range []owner{expected, expected.withVersion(earlierOwnerFormatVersion)} {
+		stamp, err := accepted.marshalStamp()
+		if err != nil {
+			return err
+		}
+		if differsInOneBit(text, stamp) || parseErr == nil && actual != accepted && actual.Version == accepted.Version && actual.Checksum == accepted.Checksum {
+			return writeOwner(path, accepted) // A crash leaves the damaged or the repaired stamp, and the next start accepts both.
+		}
+	}
+	switch {
+	case parseErr != nil:
+		return fmt.Errorf("%w: %w", errOwnerCorrupt, parseErr)
 	case actual.Version == 0:
 		return fmt.Errorf("%w: it has no version", errOwnerCorrupt)
-	case actual.Version != ownerFormatVersion:
-		return fmt.Errorf("has format version %d, but this program reads version %d", actual.Version, ownerFormatVersion)
+	case actual.Version != ownerFormatVersion && actual.Version != earlierOwnerFormatVersion:
+		return fmt.Errorf("has format version %d, but this program reads the versions up to %d", actual.Version, ownerFormatVersion)
 	case actual.String() != expected.String():
 		return fmt.Errorf("belongs to another node, %s; this node is %s", actual, expected)
 	}
 	return nil
+}
+
+// migrateOwner gives the stamp that checkOwner has accepted the current version. It precedes the role's first write, so
+// no earlier program opens a file of this one.
+func migrateOwner(path string, current owner) error {
+	var stored owner
+	text, err := os.ReadFile(filepath.Join(path, ownerFileName))
+	if err == nil && json.Unmarshal(text, &stored) == nil && stored.Version == current.Version {
+		return nil
+	}
+	return writeOwner(path, current)
+}
+
+func writeOwner(path string, o owner) error {
+	stamp, err := o.marshalStamp()
+	if err != nil {
+		return err
+	}
+	return durablefile.Write(filepath.Join(path, ownerFileName), stamp, 0o644)
 }
 
 func differsInOneBit(left, right []byte) bool {
@@ -177,7 +206,7 @@ func (n *node) handleCorruptOwner(cause error) error {
 	return renameUnownedData(n.config.DataDirectory, suffix)
 }
 
-func writeOwner(path string, stamp []byte) error {
+func createOwner(path string, expected owner) error {
 	entries, err := os.ReadDir(path)
 	if err != nil {
 		return err
@@ -189,7 +218,7 @@ func writeOwner(path string, stamp []byte) error {
 	}
 	// The stamp and the directory's own name are durable before the role writes anything. After a crash, the
 	// directory is therefore stamped or empty, and checkOwner accepts both.
-	if err := durablefile.Write(filepath.Join(path, ownerFileName), stamp, 0o644); err != nil {
+	if err := writeOwner(path, expected); err != nil {
 		return err
 	}
 	return durablefile.SyncDirectory(vfs.Default, filepath.Dir(path))

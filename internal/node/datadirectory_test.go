@@ -5,9 +5,11 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 func TestOwnerStampSurvivesFlippedBit(t *testing.T) {
@@ -73,5 +75,25 @@ func TestOwnerStampWithOwnChecksumIsRepaired(t *testing.T) {
 	}
 	if stamp, err := os.ReadFile(filepath.Join(directory, ownerFileName)); !bytes.Contains(stamp, []byte(own.Name)) {
 		t.Errorf("the stamp is %q with error %v, expected the name %q", stamp, err, own.Name)
+	}
+}
+
+func TestOwnerStampOfAnEarlierFormatIsMigrated(t *testing.T) {
+	directory, own := t.TempDir(), newOwner(&config.Node{Name: "shard-1-2", Role: config.RoleShard}, &keys{identity: "key"})
+	path := filepath.Join(directory, ownerFileName)
+	earlier := testutil.Must(own.withVersion(1).marshalStamp())
+	damaged := bytes.Clone(earlier)
+	damaged[0] ^= 1
+	testutil.RequireNoError(t, errors.Join(os.WriteFile(path, damaged, 0o644), checkOwner(directory, own)))
+	if stamp := testutil.Must(os.ReadFile(path)); !bytes.Equal(stamp, earlier) {
+		t.Fatalf("the stamp is %q after a check, expected %q", stamp, earlier)
+	}
+	testutil.RequireNoError(t, migrateOwner(directory, own))
+	if stamp := testutil.Must(os.ReadFile(path)); !bytes.HasPrefix(stamp, []byte(`{"version":3,`)) {
+		t.Fatalf("the stamp is %q after the migration, expected version 3", stamp)
+	}
+	testutil.RequireNoError(t, writeOwner(directory, own.withVersion(4)))
+	if err := checkOwner(directory, own); err == nil || !strings.Contains(err.Error(), "has format version 4") {
+		t.Errorf("checkOwner returned %v, expected a refusal of version 4", err)
 	}
 }

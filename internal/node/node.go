@@ -92,6 +92,9 @@ func Serve(ctx context.Context, configPath string) error {
 		return err
 	}
 	defer lock.Close()
+	if err := migrateOwner(n.config.DataDirectory, newOwner(n.config, n.keys)); err != nil {
+		return fmt.Errorf("data_dir %s: %w", n.config.DataDirectory, err)
+	}
 	defer n.watchOwner()()
 
 	// The collector counts this untouched, pointer-free block as live, which adds its size to the heap goal at no

@@ -3,7 +3,9 @@ package rpc
 import (
 	"crypto/x509"
 	"errors"
+	"fmt"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
@@ -27,10 +29,19 @@ func (e NotMemberError) GRPCStatus() *status.Status {
 
 // decodeStreamError reverses GRPCStatus.
 func decodeStreamError(err error) error {
-	if received := status.Convert(err); received.Code() == codes.PermissionDenied {
+	switch received := status.Convert(err); received.Code() {
+	case codes.PermissionDenied:
 		return NotMemberError(received.Message())
+	case codes.Unimplemented:
+		return fmt.Errorf("the peer runs an earlier version of mtca, without the protocol %s", serviceName)
 	}
 	return err
+}
+
+// rejectOtherVersion ends the stream of a client with another serviceName. That client shows the error in its status.
+func rejectOtherVersion(_ any, stream grpc.ServerStream) error {
+	method, _ := grpc.MethodFromServerStream(stream)
+	return NotMemberError(fmt.Sprintf("the cluster runs another version of mtca: it has the protocol %s, and this node calls %.100q", serviceName, method))
 }
 
 // PeerHooks connects a Client to the membership of the cluster.

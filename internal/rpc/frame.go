@@ -14,7 +14,8 @@ const (
 	// windowBytes is the flow control window. A static one saves gRPC's estimation pings.
 	windowBytes = 16 << 20
 
-	serviceName = "mtca.v1.Node"
+	// serviceName holds the protocol version. Nodes with different ones exchange no message.
+	serviceName = "mtca.v3.Node"
 	streamName  = "Exchange"
 
 	recordHeaderSize = 8 + 2 + 4

@@ -54,7 +54,7 @@ func (m *Mux) Dispatch(caller Role, method uint16, request []byte, done func([]b
 	target, found := m.routes[method]
 	m.mutex.RUnlock()
 	switch {
-	case !found: // The node is starting, or it runs an older version than its peers.
+	case !found: // The node is starting.
 		done(nil, fmt.Errorf("%w: %s %d", ErrUnavailable, unknownMethodText, method))
 	case !slices.Contains(target.callers, caller):
 		done(nil, fmt.Errorf("%w: role %q may not call %s", ErrRejected, caller, target.name))

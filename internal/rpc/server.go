@@ -50,6 +50,7 @@ func NewServer(mux *Mux, tlsConfig *tls.Config) *Server {
 		grpc.StaticConnWindowSize(windowBytes),
 		grpc.ConnectionTimeout(10*time.Second),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}),
+		grpc.UnknownServiceHandler(rejectOtherVersion),
 	)}
 	s.grpc.RegisterService(&grpc.ServiceDesc{
 		ServiceName: serviceName,
