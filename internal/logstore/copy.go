@@ -23,11 +23,17 @@ type Copier struct {
 	Source rpc.Caller // any node that answers FetchEntries and FetchBatches
 	Store  *Store
 
-	canceled bool
+	canceled     bool
+	cancelImport context.CancelFunc
 }
 
 // Cancel, on the loop, makes the operation in progress and all later ones fail.
-func (c *Copier) Cancel() { c.canceled = true }
+func (c *Copier) Cancel() {
+	c.canceled = true
+	if c.cancelImport != nil {
+		c.cancelImport()
+	}
+}
 
 // Target is the committed state of one log.
 type Target struct {
@@ -165,8 +171,7 @@ func (c *Copier) fetchBatches(log *Log, start, end uint64, consume func(*sequenc
 		}
 		for i := range reply.Records {
 			record := &reply.Records[i]
-			// A record can outlive its entries, whose certificates have then long expired.
-			if err := log.VerifyBatch(record); err != nil && (!errors.Is(err, tilestore.ErrPruned) || errors.Is(err, tilestore.ErrConflict)) {
+			if err := log.verifyRetainedBatch(record); err != nil {
 				return 0, err
 			}
 			if err := consume(record); err != nil {
@@ -176,6 +181,15 @@ func (c *Copier) fetchBatches(log *Log, start, end uint64, consume func(*sequenc
 		}
 		return next, nil
 	}, done)
+}
+
+// verifyRetainedBatch accepts a record that has outlived its entries, whose certificates have then long expired.
+func (l *Log) verifyRetainedBatch(record *sequencerapi.BatchRecord) error {
+	err := l.VerifyBatch(record)
+	if errors.Is(err, tilestore.ErrPruned) && !errors.Is(err, tilestore.ErrConflict) {
+		return nil
+	}
+	return err
 }
 
 func (c *Copier) copyEntries(log *Log, target Target, done func(error)) {
@@ -223,8 +237,13 @@ func (l *Log) appendVerified(start uint64, reply *sequencerapi.EntriesReply, tar
 	if err := extended.verifyConsistency(target.Size, target.Root, reply.Proof); err != nil {
 		return 0, fmt.Errorf("entries of log %d from index %d: %w", l.Number, start, err)
 	}
+	return l.appendTiles(start, reply.Tiles, tileHashes)
+}
+
+// appendTiles appends verified tiles at start. tileHashes has the leaf hashes of each.
+func (l *Log) appendTiles(start uint64, tiles []sequencerapi.EntryTile, tileHashes [][]mtc.Hash) (end uint64, err error) {
 	end = start
-	for i, tile := range reply.Tiles {
+	for i, tile := range tiles {
 		if len(tile.Bundle) > 0 {
 			err = l.Tiles.AppendBundle(end, tile.Bundle, tileHashes[i])
 		} else {

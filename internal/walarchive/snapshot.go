@@ -102,19 +102,29 @@ func (s *Snapshot) ReadPart(ctx context.Context, name string) ([]byte, error) {
 	return data, s.archive.classifySnapshotError(ctx, s.manifest.sequence, err)
 }
 
-// ReadParts fetches parts in parallel, and passes them to consume in the order of names.
-func (s *Snapshot) ReadParts(ctx context.Context, names []string, consume func(name string, data []byte) error) error {
+// DecodeParts fetches and decodes parts in parallel, and passes the results to consume in the order of names.
+func DecodeParts[T any](ctx context.Context, s *Snapshot, names []string, decode func(data []byte) (T, error), consume func(T) error) error {
 	for window := range slices.Chunk(names, s.archive.parallelism) {
-		contents := make([][]byte, len(window))
-		err := s.archive.runInParallel(ctx, len(window), func(ctx context.Context, index int) (err error) {
-			contents[index], err = s.ReadPart(ctx, window[index])
-			return err
+		results := make([]T, len(window))
+		err := s.archive.runInParallel(ctx, len(window), func(ctx context.Context, index int) error {
+			data, err := s.ReadPart(ctx, window[index])
+			if err != nil {
+				return err
+			}
+			results[index], err = decode(data)
+			if err != nil {
+				return fmt.Errorf("%w: part %q: %w", ErrDamaged, window[index], err)
+			}
+			return nil
 		})
 		if err != nil {
 			return err
 		}
-		for index, data := range contents {
-			if err := consume(window[index], data); err != nil {
+		for _, result := range results {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			if err := consume(result); err != nil {
 				return err
 			}
 		}
@@ -124,5 +134,5 @@ func (s *Snapshot) ReadParts(ctx context.Context, names []string, consume func(n
 
 // ReadState passes the state database to write, in key order, as representations of Pebble batches. write may keep them.
 func (s *Snapshot) ReadState(ctx context.Context, write func(pebbleBatchRepr []byte) error) error {
-	return s.ReadParts(ctx, s.ListParts(statePartPrefix), func(_ string, data []byte) error { return write(data) })
+	return DecodeParts(ctx, s, s.ListParts(statePartPrefix), func(data []byte) ([]byte, error) { return data, nil }, write)
 }

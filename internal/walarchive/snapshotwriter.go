@@ -128,6 +128,23 @@ func (w *SnapshotWriter) ReusePart(name string) bool {
 	return exists
 }
 
+// ReuseParts is ReusePart for all parts that begin with prefix. It reports whether there are any.
+func (w *SnapshotWriter) ReuseParts(prefix string) bool {
+	if !w.isParentIntact {
+		return false
+	}
+	names := w.parent.ListParts(prefix)
+	for _, name := range names {
+		w.ReusePart(name)
+	}
+	return len(names) > 0
+}
+
+// RunInParallel calls run for each index below count, within the archive's parallelism, and returns the first error.
+func (w *SnapshotWriter) RunInParallel(ctx context.Context, count int, run func(ctx context.Context, index int) error) error {
+	return w.archive.runInParallel(ctx, count, run)
+}
+
 func (w *SnapshotWriter) recordPart(added part) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

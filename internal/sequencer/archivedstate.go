@@ -1,0 +1,79 @@
+package sequencer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"heliotrope.example/mtca/internal/logstore"
+	"heliotrope.example/mtca/internal/raftgroup"
+	"heliotrope.example/mtca/internal/walarchive"
+)
+
+// ExportExternal implements raftgroup.ArchivedState. The generated entries of an initial log stay out of the archive,
+// because a replica links them from their directory.
+func (a raftAdapter) ExportExternal(ctx context.Context, database pebble.Reader, writer *walarchive.SnapshotWriter) error {
+	exported, err := a.machine.readState(database)
+	if err != nil {
+		return err
+	}
+	store := a.Store()
+	if store == nil {
+		return fmt.Errorf("%w: the log store is not open", raftgroup.ErrStorage)
+	}
+	return store.Export(ctx, exported.listTargets(), a.getLinkedSize(), writer)
+}
+
+// ImportExternal implements raftgroup.ArchivedState. The copy is verified against the roots in database.
+func (a raftAdapter) ImportExternal(source *walarchive.Snapshot, database pebble.Reader, done func(error)) {
+	a.cancelDownload()
+	target, err := a.machine.readState(database)
+	if err == nil {
+		err = a.prepareImport()
+	}
+	if err == nil {
+		err = a.machine.recordCopiedEnd(target.getEndSerial())
+	}
+	if err != nil {
+		a.loop.Post(func() { done(classifyStoreError(err)) })
+		return
+	}
+	download := &logstore.Copier{Loop: a.loop, Store: a.Store()}
+	a.download = download
+	download.Import(source, target.listTargets(), func(err error) {
+		if a.download != download {
+			return
+		}
+		if !errors.Is(err, walarchive.ErrDamaged) { // Otherwise the local store is not at fault.
+			err = classifyStoreError(err)
+		}
+		done(err)
+	})
+}
+
+// getLinkedSize returns the number of entries of log 1 that cloneInitialLog provides.
+func (s *Sequencer) getLinkedSize() uint64 {
+	if s.config.InitialLog.Directory == "" {
+		return 0
+	}
+	return s.config.InitialLog.Size
+}
+
+// prepareImport opens the store, with at least the initial log.
+func (s *Sequencer) prepareImport() error {
+	if err := s.openStore(); err != nil {
+		return err
+	}
+	first, err := s.Store().OpenLog(1)
+	if err != nil || first.Tiles.Size() >= s.getLinkedSize() {
+		return err
+	}
+	fs := s.config.Tiles.FS
+	if err := errors.Join(s.closeStore(), fs.RemoveAll(logstore.GetTileDirectory(fs, s.config.Tiles.Directory, 1))); err != nil {
+		return err
+	}
+	s.needsInitialLog = true
+	return s.openStore()
+}
