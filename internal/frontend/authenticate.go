@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"cmp"
 	"mime"
 	"net/http"
 	"slices"
@@ -19,8 +20,9 @@ const redeemTimeout = time.Second
 
 // authenticate checks the JWS of a POST request (RFC 8555, Sections 6.2 to 6.5), and sets
 // e.payload, e.key and e.account.
-func (f *Frontend) authenticate(e *exchange, message *jws.Message, allowed signer) (err error) {
-	header := &message.Header
+func (f *Frontend) authenticate(e *exchange, message *jws.Message, target endpoint) (err error) {
+	// An endpoint for GET accepts POST-as-GET too (RFC 8555, Section 6.3).
+	header, allowed := &message.Header, cmp.Or(target.signer, signerAccount)
 	if path, ok := strings.CutPrefix(header.URL, f.config.BaseURL); !ok || path != e.Path {
 		problemType := acme.Unauthorized
 		if header.URL == "" {
@@ -64,8 +66,7 @@ func (f *Frontend) authenticate(e *exchange, message *jws.Message, allowed signe
 			return err
 		}
 	}
-	// A POST-as-GET needs only a loaded list, so that certificates can be downloaded while the sequencer is down.
-	if err := f.CheckBlockedKeys(); err != nil && (len(message.Payload) > 0 || !f.IsReady()) {
+	if err := f.CheckBlockedKeys(); err != nil && (!target.allowsStaleKeys || !f.IsReady()) {
 		return err
 	}
 	if e.account != nil {

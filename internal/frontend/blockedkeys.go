@@ -20,7 +20,7 @@ import (
 const maxBlockedKeyAge = 2 * readerapi.MaxViewAge
 
 // blockedKeySet holds the hashes of compromised keys. It follows the sequencer with a short delay,
-// during which the sequencer itself refuses entries with such a key.
+// during which the sequencer itself refuses the entries that have such a key or whose account has it.
 type blockedKeySet struct {
 	hashes sync.Map // mtc.Hash -> struct{}
 	// The set has every key that was blocked before confirmationTime, or up to cursor. Both are nil at first.

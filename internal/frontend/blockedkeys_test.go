@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -71,18 +72,30 @@ func startAccountFrontend(t *testing.T, path string) (frontend *Frontend, keyHas
 	}
 }
 
-func TestFrontendWithStaleBlockedKeysRefusesChanges(t *testing.T) {
-	frontend, _, post := startAccountFrontend(t, "")
+// newOutdatedReader returns a reader whose list of blocked keys has the maximum age.
+func newOutdatedReader() rpc.Caller {
 	mux := rpc.NewMux()
 	readerapi.ListBlockedKeys.Handle(mux, func(_ *readerapi.BlockedKeysRequest, reply func(*readerapi.BlockedKeys, error)) {
 		time.AfterFunc(10*time.Millisecond, func() { reply(&readerapi.BlockedKeys{AgeNanoseconds: int64(maxBlockedKeyAge)}, nil) })
 	})
-	replaceLogCallers(frontend, rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}, unavailableCaller{})
-	for deadline := time.Now().Add(time.Minute); frontend.CheckBlockedKeys() == nil && time.Now().Before(deadline); {
-		time.Sleep(10 * time.Millisecond)
-	}
-	if update, read := post(`{"contact":[]}`), post(""); update != http.StatusServiceUnavailable || read != http.StatusOK {
-		t.Errorf("an update has status %d and a POST-as-GET %d, expected 503 and 200", update, read)
+	return rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}
+}
+
+func waitForOutdatedKeys(t *testing.T, frontend *Frontend) {
+	testutil.WaitUntil(t, time.Minute, func() error {
+		if frontend.CheckBlockedKeys() == nil {
+			return errors.New("the list of blocked keys is current")
+		}
+		return nil
+	})
+}
+
+func TestFrontendWithStaleBlockedKeysRefusesChanges(t *testing.T) {
+	frontend, _, post := startAccountFrontend(t, "")
+	replaceLogCallers(frontend, newOutdatedReader(), unavailableCaller{})
+	waitForOutdatedKeys(t, frontend)
+	if update, read := post(`{"contact":[]}`), post(""); update != http.StatusServiceUnavailable || read != http.StatusServiceUnavailable {
+		t.Errorf("an update has status %d and a POST-as-GET %d, expected 503 for both", update, read)
 	}
 	replaceLogCallers(frontend, newFakeLog(), unavailableCaller{})
 	testutil.WaitUntil(t, time.Minute, frontend.CheckBlockedKeys)
@@ -130,15 +143,55 @@ func TestIssuanceLookupNeedsNoSequencer(t *testing.T) {
 	}
 }
 
-func TestKnownIssueBlockedKeyWorksWhileAFrontendLags(t *testing.T) {
-	frontend, keyHash, post := startAccountFrontend(t, "")
-	log := newFakeLog(keyHash)
-	replaceLogCallers(frontend, log, log)
-	var violation error
-	if post("") == http.StatusOK {
-		violation = errors.New("the blocked key reads its account")
+// runRecorder passes the runs of a shard to a sequencer, and keeps the last entry.
+type runRecorder struct {
+	rpc.Caller
+	lastEntry atomic.Pointer[sequencerapi.RunEntry]
+}
+
+func (r *runRecorder) Send(method uint16, request []byte, timeout time.Duration, done func([]byte, error)) {
+	if method == sequencerapi.Submit.ID() {
+		for _, entry := range testutil.Must(rpc.Decode[sequencerapi.Run](request)).Entries {
+			r.lastEntry.Store(&entry)
+		}
 	}
-	testutil.ExpectFailure(t, violation, "reads its account")
+	r.Caller.Send(method, request, timeout, done)
+}
+
+// The sequencer's check is in TestEntryOfAnAccountWithABlockedKeyBecomesANullEntry.
+func TestEntryReachesTheSequencerWithTheKeyOfItsAccount(t *testing.T) {
+	node, _ := startNodes(t, 1)
+	recorder := &runRecorder{Caller: rpc.LocalCaller{Mux: newFakeSequencer(), Role: rpc.RoleShard}}
+	node.changeSettings(func(settings *Settings) { settings.Shards = []rpc.Caller{startShard(t, 0, recorder)} })
+	key := generateKey()
+	owner := node.registerAccount(key)
+	testutil.RequireNoError(t, node.finalize(owner, node.prepareOrder(owner, "a.test"), generateKey()))
+	expected := mtc.Hash(sha256.Sum256(testutil.Must(x509.MarshalPKIXPublicKey(key.Public()))))
+	testutil.WaitUntil(t, time.Minute, func() error {
+		if entry := recorder.lastEntry.Load(); entry == nil || entry.AccountKeyHash != expected {
+			return fmt.Errorf("the last entry is %+v, expected the account key hash %v", entry, expected)
+		}
+		return nil
+	})
+}
+
+// A frontend without news of a blocked key cannot distinguish its own partition from an outage of the sequencer.
+func TestOutdatedBlockedKeysAllowOnlyFinalizedOrders(t *testing.T) {
+	node, _ := startNodes(t, 1)
+	owner := node.registerAccount(generateKey())
+	finalized, ready := node.prepareOrder(owner, "a.test"), node.prepareOrder(owner, "b.test")
+	testutil.RequireNoError(t, node.finalize(owner, finalized, generateKey()))
+	node.changeSettings(func(settings *Settings) {
+		settings.Readers, settings.Frontends = newOutdatedReader(), settings.Frontends[:1]
+	})
+	waitForOutdatedKeys(t, node.Frontend)
+
+	testutil.RequireNoError(t, node.post(owner, finalized.URL, nil, nil))
+	for _, url := range []string{owner.URL, strings.Replace(owner.URL, pathAccount+"/", pathOrderList+"/", 1), ready.URL, ready.Authorizations[0]} {
+		if problem, ok := errors.AsType[*acme.Problem](node.post(owner, url, nil, nil)); !ok || problem.Status != http.StatusServiceUnavailable {
+			t.Errorf("%s has the problem %v, expected status 503", url, problem)
+		}
+	}
 }
 
 // keyListReader is a reader and sequencer whose list of blocked keys a test can replace.

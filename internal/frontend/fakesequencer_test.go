@@ -28,6 +28,7 @@ func newFakeSequencer() *rpc.Mux {
 		}
 		return sequencerapi.AwaitCertifiedReply{Spans: []sequencerapi.Span{span}}
 	})
+	answerWith(mux, sequencerapi.LocateSerial, func(*sequencerapi.SerialRequest) (location sequencerapi.Location) { return location })
 	answerWith(mux, sequencerapi.GetHead, func(*sequencerapi.HeadRequest) (head sequencerapi.Head) { return head })
 	answerWith(mux, readerapi.ListBlockedKeys, func(request *readerapi.BlockedKeysRequest) (keys readerapi.BlockedKeys) {
 		if request.Wait {

@@ -123,15 +123,15 @@ func (f *Frontend) checkOrderAccount(owner *account) error {
 	return f.checkAccountStatus(owner)
 }
 
-// leaseOrderAccount checks the account of order, and returns until when that check holds on the clock of the order's shard.
-func (f *Frontend) leaseOrderAccount(order *shardapi.Order, clock clockReading, maxLeaseAge time.Duration) (*shardapi.LeaderTime, error) {
+// leaseOrderAccount checks the account of order, and returns it and until when that check holds on the clock of the order's shard.
+func (f *Frontend) leaseOrderAccount(order *shardapi.Order, clock clockReading, maxLeaseAge time.Duration) (*account, *shardapi.LeaderTime, error) {
 	owner, startTime, err := f.getAccountWithLease(order.Account, maxLeaseAge, attemptTimeout)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	end := clock.convertTime(startTime)
 	end.Monotonic += shardapi.AccountLease
-	return &end, f.checkOrderAccount(owner)
+	return owner, &end, f.checkOrderAccount(owner)
 }
 
 // newFinalizationJob takes the start of the request that passed checkReadyOrder, or the zero time to resume a finalization.
@@ -232,11 +232,13 @@ func (f *Frontend) prepareIssuance(
 	if err == nil && time.Since(requestTime) >= slowCheckDelay {
 		err = f.repeatRequestChecks(order.Account, publicKeyInfo)
 	}
+	var owner *account
 	var leaseEnd *shardapi.LeaderTime
 	if err == nil {
-		leaseEnd, err = f.leaseOrderAccount(order, clock, maxLeaseAge)
+		owner, leaseEnd, err = f.leaseOrderAccount(order, clock, maxLeaseAge)
 	}
 	if err == nil {
+		issuance.AccountKeyHash = owner.keyHash
 		issuance.Entry, err = settings.Policy.BuildEntry(order.Profile, order.Identifiers, publicKeyInfo, f.config.Clock.Now())
 		if _, policyChanged := errors.AsType[*acme.Problem](err); err != nil && !policyChanged { // Every attempt would fail alike.
 			f.config.Logger.Error("building a log entry failed", "order", order.ID, "error", err)

@@ -86,7 +86,8 @@ type activeSettings struct {
 	Settings
 	directory []byte
 	routes    []*routing.Route // for Shards
-	Readers   rpc.Caller       // the route for Settings.Readers, which it hides
+	// Readers and Sequencer are the routes for the fields of Settings that they hide.
+	Readers, Sequencer rpc.Caller
 	// isSuspended is set by Suspend.
 	isSuspended bool
 }
@@ -182,8 +183,8 @@ func (f *Frontend) Reload(settings Settings) error {
 	raiseCount(&f.usedShardCount, int64(settings.OrderShardCount))
 	f.limiter.Reload(settings.Limits, settings.Frontends)
 	number := int(f.config.Number)
-	routes, readerRoute := f.router.Reload(settings.Shards, settings.Readers, slices.Concat(settings.Frontends[:number], settings.Frontends[number+1:]))
-	f.settings.Store(&activeSettings{Settings: settings, routes: routes, Readers: readerRoute, directory: directory})
+	routes := f.router.Reload(settings.Shards, settings.Readers, settings.Sequencer, slices.Concat(settings.Frontends[:number], settings.Frontends[number+1:]))
+	f.settings.Store(&activeSettings{Settings: settings, routes: routes, Readers: &f.router.Readers, Sequencer: &f.router.Sequencer, directory: directory})
 	return nil
 }
 

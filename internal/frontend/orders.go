@@ -88,6 +88,9 @@ func (f *Frontend) serveOrder(e *exchange) error {
 	if err != nil {
 		return err
 	}
+	if err := f.CheckBlockedKeys(); err != nil && reply.State.Finalization.Stage == shardapi.FinalizationNone { // No download depends on this order.
+		return err
+	}
 	return f.writeOrder(e, http.StatusOK, f.holdOrder(e, reply.State))
 }
 

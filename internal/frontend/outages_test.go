@@ -182,12 +182,11 @@ func TestKnownIssueDivertedOrderReusesNoAuthorization(t *testing.T) {
 	testutil.ExpectFailure(t, violation, "is pending")
 }
 
-func TestKnownIssueCallsToTheSequencerAreNotRelayed(t *testing.T) {
-	first, second := startNodes(t, 1)
-	owner, request := first.registerAccount(generateKey()), acme.AccountRequest{Status: acme.StatusDeactivated}
+func TestCallsToTheSequencerAreRelayed(t *testing.T) {
+	first, _ := startNodes(t, 1)
+	owner := first.registerAccount(generateKey())
 	first.changeSettings(func(settings *Settings) { settings.Sequencer = unavailableCaller{} })
-	other := second.registerAccount(generateKey())
-	testutil.RequireNoError(t, second.post(other, other.URL, request, nil)) // It takes longer than the search for a relay.
-	violation := first.post(owner, owner.URL, request, nil)
-	testutil.ExpectFailure(t, violation, "serverInternal")
+	testutil.WaitUntil(t, time.Minute, func() error {
+		return first.post(owner, owner.URL, acme.AccountRequest{Status: acme.StatusDeactivated}, nil)
+	})
 }

@@ -49,7 +49,7 @@ func selectDivertedShard(order *shardapi.Order, working []uint16) uint16 {
 	return working[selectOrderShard(order.Account, order.Identifiers[0], len(working))]
 }
 
-// InspectShards returns a warning for each shard in use that this frontend does not reach itself, and for relayed readers. isIsolated means that it
+// InspectShards returns a warning for each shard in use that this frontend does not reach itself, and for other relayed calls. isIsolated means that it
 // reaches none of them, and none of the other frontends.
 func (f *Frontend) InspectShards() (warnings []string, isIsolated bool) {
 	isIsolated = f.limiter.IsIsolated()
@@ -64,8 +64,11 @@ func (f *Frontend) InspectShards() (warnings []string, isIsolated bool) {
 			isIsolated = false
 		}
 	}
-	if f.router.AreReadersRelayed() {
+	if f.router.Readers.IsRelayed() {
 		warnings = append(warnings, "another frontend relays the calls to the readers")
+	}
+	if f.router.Sequencer.IsRelayed() {
+		warnings = append(warnings, "another frontend relays the calls to the sequencer")
 	}
 	return warnings, isIsolated
 }

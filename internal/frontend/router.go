@@ -1,7 +1,6 @@
 package frontend
 
 import (
-	"cmp"
 	"encoding/json/jsontext"
 	"encoding/json/v2"
 	"math/rand/v2"
@@ -32,23 +31,26 @@ type endpoint struct {
 	signer      signer
 	hasResource bool
 	class       class
+	// allowsStaleKeys marks a resource that is served with an outdated list of blocked keys, so that certificates can be
+	// downloaded while the sequencer is down. It must be public, or part of such a download.
+	allowsStaleKeys bool
 }
 
 var endpoints = map[string]endpoint{
-	pathDirectory:     {handle: (*Frontend).serveDirectory, class: classStatic},
-	pathNewNonce:      {handle: (*Frontend).serveNonce, class: classStatic},
-	pathRenewalInfo:   {handle: (*Frontend).serveRenewalInfo, hasResource: true, class: classLookup},
+	pathDirectory:     {handle: (*Frontend).serveDirectory, class: classStatic, allowsStaleKeys: true},
+	pathNewNonce:      {handle: (*Frontend).serveNonce, class: classStatic, allowsStaleKeys: true},
+	pathRenewalInfo:   {handle: (*Frontend).serveRenewalInfo, hasResource: true, class: classLookup, allowsStaleKeys: true},
 	pathNewAccount:    {handle: (*Frontend).createAccount, signer: signerKey},
 	pathAccount:       {handle: (*Frontend).serveAccount, signer: signerAccount, hasResource: true},
 	pathKeyChange:     {handle: (*Frontend).changeKey, signer: signerAccount | signerReplacedKey},
 	pathOrderList:     {handle: (*Frontend).listOrders, signer: signerAccount, hasResource: true},
 	pathNewOrder:      {handle: (*Frontend).createOrder, signer: signerAccount, class: classNewOrder},
-	pathOrder:         {handle: (*Frontend).serveOrder, signer: signerAccount, hasResource: true, class: classOrderStep},
+	pathOrder:         {handle: (*Frontend).serveOrder, signer: signerAccount, hasResource: true, class: classOrderStep, allowsStaleKeys: true},
 	pathAuthorization: {handle: (*Frontend).serveAuthorization, signer: signerAccount, hasResource: true, class: classAuthorizationStep},
 	pathChallenge:     {handle: (*Frontend).serveChallenge, signer: signerAccount, hasResource: true, class: classAuthorizationStep},
 	pathFinalize:      {handle: (*Frontend).finalizeOrder, signer: signerAccount, hasResource: true, class: classOrderStep},
-	pathCertificate:   {handle: (*Frontend).serveCertificate, signer: signerAccount, hasResource: true, class: classOrderStep},
-	pathLandmark:      {handle: (*Frontend).serveLandmarkCertificate, signer: signerAccount, hasResource: true, class: classLandmark},
+	pathCertificate:   {handle: (*Frontend).serveCertificate, signer: signerAccount, hasResource: true, class: classOrderStep, allowsStaleKeys: true},
+	pathLandmark:      {handle: (*Frontend).serveLandmarkCertificate, signer: signerAccount, hasResource: true, class: classLandmark, allowsStaleKeys: true},
 	pathRevoke:        {handle: (*Frontend).revokeCertificate, signer: signerAccount | signerKey, class: classRevocation},
 }
 
@@ -133,8 +135,7 @@ func (f *Frontend) dispatch(e *exchange, target endpoint) (err error) {
 	defer slot.Release()
 
 	if message != nil {
-		// An endpoint for GET accepts POST-as-GET too (RFC 8555, Section 6.3).
-		if err := f.authenticate(e, message, cmp.Or(target.signer, signerAccount)); err != nil {
+		if err := f.authenticate(e, message, target); err != nil {
 			return err
 		}
 	}

@@ -100,7 +100,7 @@ func (m *machine) checkEntry(entry *sequencerapi.RunEntry, now int64) int64 {
 	}
 	notAfter, keyHash, err := mtc.SummarizeEntry(entry.Entry)
 	// The bound on notAfter keeps one wrong clock from extending every later landmark.
-	if err != nil || notAfter > now+maxLifetimeSeconds+maxClockSkewSeconds || m.blockedKeys[keyHash] {
+	if err != nil || notAfter > now+maxLifetimeSeconds+maxClockSkewSeconds || m.blockedKeys[keyHash] || m.blockedKeys[entry.AccountKeyHash] {
 		return notAdmitted
 	}
 	return notAfter

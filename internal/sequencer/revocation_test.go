@@ -258,3 +258,17 @@ func TestRevocationInsideARangeKeepsItsTime(t *testing.T) {
 		t.Errorf("the status is %+v and the CRL has the time %d, expected reason 4 and the range's time %d", status, entry.RevocationTime.Unix(), expectedTime)
 	}
 }
+
+func TestEntryOfAnAccountWithABlockedKeyBecomesANullEntry(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	compromised := shard.Issue(1)[0]
+	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: compromised.Serial, Reason: sequencerapi.ReasonKeyCompromise, BlockKey: true})
+	shard.PublicKeyInfo = cluster.NewPublicKeyInfo()
+	orders := shard.Finalize(2)
+	orders[0].AccountKeyHash, orders[1].AccountKeyHash = sha256.Sum256(compromised.PublicKeyInfo), sha256.Sum256(cluster.NewPublicKeyInfo())
+	shard.Submit(orders)
+	shard.AwaitCertified(orders)
+	if orders[0].LoggedHash != mtc.HashLeaf(mtc.NullEntry()) || !orders[1].IsValid() {
+		t.Errorf("the orders of the blocked and the other account are valid: %t and %t, expected false and true", orders[0].IsValid(), orders[1].IsValid())
+	}
+}

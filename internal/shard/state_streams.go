@@ -183,7 +183,7 @@ func (s *state) recordCertified(batch *pebble.Batch, now time.Time, command *cer
 		}
 	}
 	for _, id := range command.Rejected {
-		problem := acme.NewProblem(acme.ServerInternal, "the log refused the entry or revoked it, because its validation or validity period expired, or its key was blocked meanwhile; place a new order")
+		problem := acme.NewProblem(acme.ServerInternal, "the log refused the entry or revoked it, because its validation or validity period expired, or its key or the account's key was blocked meanwhile; place a new order")
 		if err := s.setFinalization(batch, id, shardapi.Finalization{Stage: shardapi.FinalizationFailed, Problem: problem}); err != nil {
 			return err
 		}

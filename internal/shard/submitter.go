@@ -116,7 +116,7 @@ func (s *submitter) fillRun(run *sequencerapi.Run, end uint64) (isFull bool, err
 	next, byteCount := run.FirstSequence, 0
 	addEntry := func(issuance *shardapi.Issuance) bool {
 		run.Entries = append(run.Entries, sequencerapi.RunEntry{
-			Entry: bytes.Clone(issuance.Entry), LeafHash: issuance.LeafHash, Deadline: issuance.Deadline,
+			Entry: bytes.Clone(issuance.Entry), LeafHash: issuance.LeafHash, Deadline: issuance.Deadline, AccountKeyHash: issuance.AccountKeyHash,
 		})
 		next, byteCount = next+1, byteCount+max(len(issuance.Entry), mtc.HashSize)
 		isFull = len(run.Entries) >= sequencerapi.MaxRunEntries || byteCount >= s.maxByteCount

@@ -11,6 +11,7 @@ import (
 
 	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 )
 
@@ -24,10 +25,13 @@ const (
 	maxAskedFrontends = 3
 )
 
-// readersIndex stands for the readers in place of a shard's index.
-const readersIndex = math.MaxUint16
+// The destinations that take the place of a shard's index.
+const (
+	readersIndex   = math.MaxUint16
+	sequencerIndex = math.MaxUint16 - 1
+)
 
-// Route is an rpc.Caller for one shard, or for the readers.
+// Route is an rpc.Caller for one shard, for the readers or for the sequencer.
 type Route struct {
 	shard  uint16
 	direct atomic.Pointer[rpc.Caller]
@@ -77,7 +81,7 @@ func (r *Route) Send(method uint16, request []byte, timeout time.Duration, done 
 	switch current := r.relay.Load(); {
 	case current != nil:
 		r.sendRelayed(current, method, request, timeout, done)
-	case r.failureTime.Load() == nil || r.shard == readersIndex: // The readers never count as down.
+	case r.failureTime.Load() == nil || r.shard >= sequencerIndex: // Only a shard counts as down.
 		r.sendDirect(method, request, timeout, done)
 	default:
 		if r.hasLongOutage() {
@@ -129,15 +133,19 @@ func (r *Route) ListDiversions() [][]uint16 {
 	return nil
 }
 
-// isAnswering makes a cheap call that only a working shard or reader answers.
-func (r *Route) isAnswering(shard rpc.Caller) bool {
-	if r.shard == readersIndex {
-		_, err := readerapi.ListLandmarks.Call(shard, &rpc.Empty{}, probeTimeout) // Like a proof, it needs no sequencer.
-		return !errors.Is(err, rpc.ErrUnavailable)
-	}
-	reply, err := shardapi.GetAccount.Call(shard, &shardapi.AccountRequest{WithDiversions: true}, probeTimeout)
-	if err == nil {
-		r.lastProbe.Store(reply)
+// isAnswering makes a cheap call that only a working destination answers.
+func (r *Route) isAnswering(destination rpc.Caller) bool {
+	var err error
+	switch r.shard {
+	case readersIndex:
+		_, err = readerapi.ListLandmarks.Call(destination, &rpc.Empty{}, probeTimeout) // Like a proof, it needs no sequencer.
+	case sequencerIndex:
+		_, err = sequencerapi.LocateSerial.Call(destination, &sequencerapi.SerialRequest{}, probeTimeout)
+	default:
+		var reply *shardapi.AccountReply
+		if reply, err = shardapi.GetAccount.Call(destination, &shardapi.AccountRequest{WithDiversions: true}, probeTimeout); err == nil {
+			r.lastProbe.Store(reply)
+		}
 	}
 	return !errors.Is(err, rpc.ErrUnavailable)
 }

@@ -1,6 +1,6 @@
 // Package routing keeps the failure of one shard, or of the network to it, from reaching a frontend's other requests.
-// Requests for a shard that is down fail early. Those for a shard or the readers that only this frontend cannot reach
-// go through another frontend (journal/unreachable-shard.md).
+// Requests for a shard that is down fail early. Those for a shard, the readers or the sequencer that only this frontend
+// cannot reach go through another frontend (journal/unreachable-shard.md).
 package routing
 
 import (
@@ -22,21 +22,23 @@ type table struct {
 
 // Router watches the routes of one frontend, and relays for the others. It is safe for concurrent use.
 type Router struct {
-	table   atomic.Pointer[table]
-	readers Route
+	table atomic.Pointer[table]
+	// Readers and Sequencer are usable after the first Reload.
+	Readers, Sequencer Route
 }
 
 // NewRouter returns a router that answers the other frontends on mux. It needs calls of Reload and Monitor.
 func NewRouter(mux *rpc.Mux) *Router {
-	r := &Router{readers: Route{shard: readersIndex}}
+	r := &Router{Readers: Route{shard: readersIndex}, Sequencer: Route{shard: sequencerIndex}}
 	r.table.Store(new(table))
 	relayCall.Handle(mux, r.handleRelay)
 	return r
 }
 
-// Reload returns a route for each of shards and one for readers, which keep their state from an earlier call. Calls must not overlap.
-func (r *Router) Reload(shards []rpc.Caller, readers rpc.Caller, otherFrontends []rpc.Caller) (shardRoutes []*Route, readerRoute *Route) {
-	r.readers.direct.Store(&readers)
+// Reload returns a route for each of shards. All routes keep their state from an earlier call. Calls must not overlap.
+func (r *Router) Reload(shards []rpc.Caller, readers, sequencer rpc.Caller, otherFrontends []rpc.Caller) []*Route {
+	r.Readers.direct.Store(&readers)
+	r.Sequencer.direct.Store(&sequencer)
 	previous, next := r.table.Load(), &table{otherFrontends: otherFrontends}
 	for number, shard := range shards {
 		route := &Route{shard: uint16(number)}
@@ -47,17 +49,14 @@ func (r *Router) Reload(shards []rpc.Caller, readers rpc.Caller, otherFrontends 
 		next.routes = append(next.routes, route)
 	}
 	r.table.Store(next)
-	return next.routes, &r.readers
+	return next.routes
 }
-
-// AreReadersRelayed is Route.IsRelayed for the readers.
-func (r *Router) AreReadersRelayed() bool { return r.readers.IsRelayed() }
 
 // Monitor probes the routes until ctx ends. The first Reload must precede it.
 func (r *Router) Monitor(ctx context.Context) {
 	for timeutil.Sleep(ctx, probeInterval) == nil {
 		current := r.table.Load()
-		for _, route := range append([]*Route{&r.readers}, current.routes...) {
+		for _, route := range append([]*Route{&r.Readers, &r.Sequencer}, current.routes...) {
 			if !route.isProbing.Swap(true) {
 				go func() {
 					route.probe(current.otherFrontends)
@@ -69,10 +68,16 @@ func (r *Router) Monitor(ctx context.Context) {
 }
 
 func (r *Router) handleRelay(request *relayRequest, reply func(*relayReply, error)) {
-	route := &r.readers
-	if routes := r.table.Load().routes; int(request.Shard) < len(routes) {
+	var route *Route
+	switch routes := r.table.Load().routes; {
+	case int(request.Shard) < len(routes):
 		route = routes[request.Shard]
-	} else if request.Shard != readersIndex || route.direct.Load() == nil {
+	case request.Shard == readersIndex:
+		route = &r.Readers
+	case request.Shard == sequencerIndex:
+		route = &r.Sequencer
+	}
+	if route == nil || route.direct.Load() == nil {
 		reply(nil, fmt.Errorf("%w: the frontend knows no shard with the index %d", rpc.ErrUnavailable, request.Shard))
 		return
 	}

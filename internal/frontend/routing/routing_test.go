@@ -10,6 +10,7 @@ import (
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 )
 
@@ -28,11 +29,11 @@ func (l *testLink) Send(method uint16, request []byte, timeout time.Duration, do
 	rpc.LocalCaller{Mux: l.mux, Role: rpc.RoleFrontend}.Send(method, request, timeout, done)
 }
 
-// testFrontend has a route to one shard, which returns any account, one to a reader, and a link to one other frontend.
+// testFrontend has a route to one shard, which returns any account, one to a reader, one to the sequencer, and a link to one other frontend.
 type testFrontend struct {
-	router              *Router
-	route, readerRoute  *Route
-	shard, reader, peer testLink
+	router                         *Router
+	route, readerRoute             *Route
+	shard, reader, sequencer, peer testLink
 }
 
 func runFrontends(t *testing.T, test func(t *testing.T, first, second *testFrontend)) {
@@ -52,14 +53,19 @@ func runFrontends(t *testing.T, test func(t *testing.T, first, second *testFront
 		readerapi.ListLandmarks.Handle(reader, func(_ *rpc.Empty, reply func(*readerapi.Landmarks, error)) {
 			reply(new(readerapi.Landmarks), nil)
 		})
+		sequencer := rpc.NewMux()
+		sequencerapi.LocateSerial.Handle(sequencer, func(_ *sequencerapi.SerialRequest, reply func(*sequencerapi.Location, error)) {
+			reply(new(sequencerapi.Location), nil)
+		})
 		frontends := make([]testFrontend, len(muxes))
 		for index, mux := range muxes {
 			frontend, router := &frontends[index], NewRouter(mux)
 			frontend.shard.mux, frontend.peer.mux = shard, muxes[1-index]
 			frontend.reader.mux = reader
-			routes, readerRoute := router.Reload([]rpc.Caller{rpc.NewGroupCaller(loop, []rpc.Caller{&frontend.shard})},
-				rpc.NewGroupCaller(loop, []rpc.Caller{&frontend.reader}), []rpc.Caller{&frontend.peer})
-			frontend.router, frontend.route, frontend.readerRoute = router, routes[0], readerRoute
+			frontend.sequencer.mux = sequencer
+			routes := router.Reload([]rpc.Caller{rpc.NewGroupCaller(loop, []rpc.Caller{&frontend.shard})},
+				rpc.NewGroupCaller(loop, []rpc.Caller{&frontend.reader}), rpc.NewGroupCaller(loop, []rpc.Caller{&frontend.sequencer}), []rpc.Caller{&frontend.peer})
+			frontend.router, frontend.route, frontend.readerRoute = router, routes[0], &router.Readers
 			go router.Monitor(t.Context())
 		}
 		test(t, &frontends[0], &frontends[1])
@@ -179,8 +185,8 @@ func TestRelayToACurrentReaderReplacesOneToAStaleReader(t *testing.T) {
 		synctest.Sleep(time.Minute)
 		third, currentReader := &testLink{mux: rpc.NewMux()}, &testLink{mux: first.reader.mux}
 		currentReader.listsBlockedKeys.Store(true)
-		NewRouter(third.mux).Reload(nil, currentReader, nil)
-		first.router.Reload(nil, first.readerRoute.getDirect(), []rpc.Caller{&first.peer, third})
+		NewRouter(third.mux).Reload(nil, currentReader, &first.sequencer, nil)
+		first.router.Reload(nil, first.readerRoute.getDirect(), &first.sequencer, []rpc.Caller{&first.peer, third})
 		synctest.Sleep(5 * probeTimeout)
 		if _, err := readerapi.ListBlockedKeys.Call(first.readerRoute, &readerapi.BlockedKeysRequest{}, requestTimeout); err != nil {
 			t.Errorf("the call to the current reader failed: %v", err)
@@ -189,5 +195,27 @@ func TestRelayToACurrentReaderReplacesOneToAStaleReader(t *testing.T) {
 		if _, err := readerapi.ListLandmarks.Call(first.readerRoute, &rpc.Empty{}, requestTimeout); err != nil {
 			t.Errorf("the call to the stale reader failed: %v", err)
 		}
+	})
+}
+
+func TestCallsToTheSequencerAreRelayedButNeverFailEarly(t *testing.T) {
+	runFrontends(t, func(t *testing.T, first, second *testFrontend) {
+		checkCall := func(timeout time.Duration) {
+			t.Helper()
+			if _, err := sequencerapi.LocateSerial.Call(&first.router.Sequencer, &sequencerapi.SerialRequest{}, timeout); err != nil {
+				t.Errorf("the call to the sequencer failed: %v", err)
+			}
+		}
+		first.sequencer.isCut.Store(true)
+		checkCall(probeTimeout + 2*probeInterval)
+		synctest.Sleep(time.Minute)
+		if !first.router.Sequencer.IsRelayed() || second.router.Sequencer.IsRelayed() {
+			t.Error("expected that only the first frontend reports a relay")
+		}
+
+		second.sequencer.isCut.Store(true)
+		synctest.Sleep(time.Minute)
+		time.AfterFunc(3*downTimeout, func() { first.sequencer.isCut.Store(false) })
+		checkCall(requestTimeout)
 	})
 }

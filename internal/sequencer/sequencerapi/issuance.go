@@ -61,11 +61,13 @@ type Run struct {
 
 // RunEntry is the log entry of one finalized order. The log receives a null entry instead if
 // Deadline is too near, the validity period is out of bounds, LeafHash is not the hash of Entry, or the
-// certificate key is blocked.
+// key of the certificate or of its account is blocked.
 type RunEntry struct {
 	Entry    []byte `msg:",zerocopy"`
 	LeafHash mtc.Hash
 	Deadline int64 // Unix seconds; the earliest expiry of the order's validation and CAA results
+	// AccountKeyHash is the SHA-256 of the account's SubjectPublicKeyInfo. A frontend may not know yet that it is blocked.
+	AccountKeyHash mtc.Hash
 }
 
 // SubmitReply carries the sequence number that the next new entry must have. If it is below the

@@ -19,10 +19,10 @@ func (z *AccountBatch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Position.Term)
 	o = msgp.AppendUint64(o, z.Position.Index)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
-	for za0016 := range z.Records {
-		o, err = z.Records[za0016].MarshalMsg(o)
+	for za0017 := range z.Records {
+		o, err = z.Records[za0017].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Records", za0016)
+			err = msgp.WrapError(err, "Records", za0017)
 			return
 		}
 	}
@@ -99,10 +99,10 @@ func (z *AccountBatch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		} else {
 			z.Records = make([]AccountRecord, zb0003)
 		}
-		for za0016 := range z.Records {
-			bts, err = z.Records[za0016].UnmarshalMsg(bts)
+		for za0017 := range z.Records {
+			bts, err = z.Records[za0017].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Records", za0016)
+				err = msgp.WrapError(err, "Records", za0017)
 				return
 			}
 		}
@@ -124,8 +124,8 @@ func (z *AccountBatch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AccountBatch) Msgsize() (s int) {
 	s = 1 + msgp.Uint16Size + 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0016 := range z.Records {
-		s += z.Records[za0016].Msgsize()
+	for za0017 := range z.Records {
+		s += z.Records[za0017].Msgsize()
 	}
 	return
 }
@@ -4487,11 +4487,12 @@ func (z *Run) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RunEntry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendBytes(o, z.Entry)
 	o = msgp.AppendBytes(o, (z.LeafHash)[:])
 	o = msgp.AppendInt64(o, z.Deadline)
+	o = msgp.AppendBytes(o, (z.AccountKeyHash)[:])
 	return
 }
 
@@ -4528,6 +4529,14 @@ func (z *RunEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = msgp.ReadExactBytes(bts, (z.AccountKeyHash)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "AccountKeyHash")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4542,7 +4551,7 @@ func (z *RunEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RunEntry) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.Entry) + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Int64Size
+	s = 1 + msgp.BytesPrefixSize + len(z.Entry) + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Int64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
 	return
 }
 

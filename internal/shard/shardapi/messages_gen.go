@@ -21,15 +21,15 @@ func (z *Account) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBytes(o, (z.Thumbprint)[:])
 	o = msgp.AppendBool(o, z.Deactivated)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Contact)))
-	for za0004 := range z.Contact {
-		o = msgp.AppendString(o, z.Contact[za0004])
+	for za0005 := range z.Contact {
+		o = msgp.AppendString(o, z.Contact[za0005])
 	}
 	o = msgp.AppendBool(o, z.TermsAgreed)
 	o = msgp.AppendBytes(o, z.ExternalBinding)
 	o = msgp.AppendInt64(o, z.CreatedAt)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.UpdateIDs)))
-	for za0005 := range z.UpdateIDs {
-		o = msgp.AppendUint64(o, z.UpdateIDs[za0005])
+	for za0006 := range z.UpdateIDs {
+		o = msgp.AppendUint64(o, z.UpdateIDs[za0006])
 	}
 	return
 }
@@ -94,10 +94,10 @@ func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		} else {
 			z.Contact = make([]string, zb0002)
 		}
-		for za0004 := range z.Contact {
-			z.Contact[za0004], bts, err = msgp.ReadStringBytes(bts)
+		for za0005 := range z.Contact {
+			z.Contact[za0005], bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Contact", za0004)
+				err = msgp.WrapError(err, "Contact", za0005)
 				return
 			}
 		}
@@ -139,10 +139,10 @@ func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		} else {
 			z.UpdateIDs = make([]uint64, zb0003)
 		}
-		for za0005 := range z.UpdateIDs {
-			z.UpdateIDs[za0005], bts, err = msgp.ReadUint64Bytes(bts)
+		for za0006 := range z.UpdateIDs {
+			z.UpdateIDs[za0006], bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "UpdateIDs", za0005)
+				err = msgp.WrapError(err, "UpdateIDs", za0006)
 				return
 			}
 		}
@@ -164,8 +164,8 @@ func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Account) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize + (12 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.PublicKeyInfo) + msgp.ArrayHeaderSize + (sha256.Size * (msgp.ByteSize)) + msgp.BoolSize + msgp.ArrayHeaderSize
-	for za0004 := range z.Contact {
-		s += msgp.StringPrefixSize + len(z.Contact[za0004])
+	for za0005 := range z.Contact {
+		s += msgp.StringPrefixSize + len(z.Contact[za0005])
 	}
 	s += msgp.BoolSize + msgp.BytesPrefixSize + len(z.ExternalBinding) + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.UpdateIDs) * (msgp.Uint64Size))
 	return
@@ -1321,8 +1321,8 @@ func (z *FinalizeRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Issuance) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendBytes(o, z.Entry)
 	o = msgp.AppendBytes(o, (z.LeafHash)[:])
 	o = msgp.AppendInt64(o, z.Deadline)
@@ -1341,6 +1341,7 @@ func (z *Issuance) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IsNull)
 	o = msgp.AppendBool(o, z.HasPassedLimit)
+	o = msgp.AppendBytes(o, (z.AccountKeyHash)[:])
 	return
 }
 
@@ -1492,6 +1493,14 @@ func (z *Issuance) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = msgp.ReadExactBytes(bts, (z.AccountKeyHash)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "AccountKeyHash")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1510,7 +1519,7 @@ func (z *Issuance) Msgsize() (s int) {
 	for za0004 := range z.Validations {
 		s += 1 + msgp.StringPrefixSize + len(string(z.Validations[za0004].Type)) + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Validations[za0004].Detail)
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
 	return
 }
 

@@ -254,6 +254,8 @@ type Issuance struct {
 	IsNull bool
 	// HasPassedLimit marks a replacement that the name set limit would have refused.
 	HasPassedLimit bool
+	// AccountKeyHash is passed on as sequencerapi.RunEntry.AccountKeyHash.
+	AccountKeyHash mtc.Hash
 }
 
 // HasExpired reports whether the certificate has expired at now.
