@@ -7,8 +7,11 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"time"
 
 	"heliotrope.example/mtca/internal/devcluster"
+	"heliotrope.example/mtca/internal/sim/load"
+	"heliotrope.example/mtca/internal/sim/populate"
 )
 
 // Ports of a cluster's subscribers, counted from its base port.
@@ -41,23 +44,47 @@ func (f *clusterFlags) listDevFlags() []string {
 	return append([]string{fmt.Sprint("--base-port=", f.BasePort), fmt.Sprint("--http01-port=", f.BasePort+http01PortOffset)}, f.DevFlag...)
 }
 
-// startTemporaryCluster runs `mtca dev` with additional flags in a new directory, which stop removes.
-func (f *clusterFlags) startTemporaryCluster(ctx context.Context, flags ...string) (_ *devcluster.Endpoints, stop func(), _ error) {
+// startTemporaryCluster runs `mtca dev` with additional flags in a new directory, which stop removes. Unless population
+// is empty, the directory is a linked copy beside that one.
+func (f *clusterFlags) startTemporaryCluster(ctx context.Context, population string, flags ...string) (_ *devcluster.Endpoints, stop func(), _ error) {
 	program, err := f.findProgram()
 	if err != nil {
 		return nil, nil, err
 	}
-	directory, err := os.MkdirTemp("", "mtca-sim-")
+	directory, err := createClusterDirectory(population)
 	if err != nil {
 		return nil, nil, err
 	}
 	fmt.Fprintln(os.Stderr, "Starting a cluster in", directory)
+	startTime := time.Now()
 	cluster, err := devcluster.StartChild(ctx, program, directory, append(f.listDevFlags(), flags...)...)
 	if err != nil {
 		return nil, nil, errors.Join(err, os.RemoveAll(directory))
 	}
+	fmt.Fprintf(os.Stderr, "The cluster was ready after %.1f s\n", time.Since(startTime).Seconds())
 	return cluster.Endpoints, func() {
 		cluster.Stop()
 		os.RemoveAll(directory)
 	}, nil
+}
+
+func createClusterDirectory(population string) (string, error) {
+	if population == "" {
+		return os.MkdirTemp("", "mtca-sim-")
+	}
+	if _, err := load.ReadPopulation(population, time.Now()); err != nil {
+		return "", err
+	}
+	population, err := filepath.Abs(population)
+	if err != nil {
+		return "", err
+	}
+	directory, err := os.MkdirTemp(filepath.Dir(population), filepath.Base(population)+".run-")
+	if err != nil {
+		return "", err
+	}
+	if err := populate.LinkTree(population, directory); err != nil {
+		return "", errors.Join(err, os.RemoveAll(directory))
+	}
+	return directory, nil
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -56,7 +57,7 @@ func (c *generateLogCommand) Run(ctx context.Context) error {
 		return err
 	}
 	job := &loggen.Job{Source: source, Size: c.Size, KeepCount: cmp.Or(c.Keep, c.Size), WorkerCount: cmp.Or(c.Workers, runtime.GOMAXPROCS(0))}
-	if err := runGenerationWithProgress(ctx, job, store); err != nil {
+	if err := runWithProgress(job.Size, &job.DoneCount, func() error { return job.Run(ctx, store) }); err != nil {
 		return errors.Join(fmt.Errorf("%s is incomplete: %w", c.Out, err), store.Close())
 	}
 	root, err := store.Root(c.Size)
@@ -71,17 +72,18 @@ func (c *generateLogCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-func runGenerationWithProgress(ctx context.Context, job *loggen.Job, store *tilestore.Store) error {
+// runWithProgress calls generate, which raises doneCount to size, and prints that count every 5 s.
+func runWithProgress(size uint64, doneCount *atomic.Uint64, generate func() error) error {
 	done := make(chan error)
-	go func() { done <- job.Run(ctx, store) }()
+	go func() { done <- generate() }()
 	startTime, ticks := time.Now(), time.Tick(5*time.Second)
 	for {
 		select {
 		case err := <-done:
 			return err
 		case <-ticks:
-			count := float64(job.DoneCount.Load())
-			fmt.Fprintf(os.Stderr, "%5.1f%%  %.0f entries, %.1f million/s\n", 100*count/float64(job.Size), count, count/time.Since(startTime).Seconds()/1e6)
+			count := float64(doneCount.Load())
+			fmt.Fprintf(os.Stderr, "%5.1f%%  %.0f entries, %.0f/s\n", 100*count/float64(size), count, count/time.Since(startTime).Seconds())
 		}
 	}
 }

@@ -49,7 +49,7 @@ func (c *loadCommand) Run(ctx context.Context) error {
 	case c.Dev:
 		c.DNSListen = c.getDNSAddress()
 		resolver := netip.AddrPortFrom(cmp.Or(c.Observer, c.DNSListen.Addr()), c.DNSListen.Port())
-		endpoints, stopCluster, err := c.startTemporaryCluster(ctx, fmt.Sprint("--resolver=", resolver))
+		endpoints, stopCluster, err := c.startTemporaryCluster(ctx, c.Population, fmt.Sprint("--resolver=", resolver))
 		if err != nil {
 			return err
 		}

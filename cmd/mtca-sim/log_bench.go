@@ -32,7 +32,7 @@ func (c *logBenchCommand) Run(ctx context.Context) error {
 	if !(c.Rate >= 1) || c.Duration <= 0 {
 		return fmt.Errorf("--rate is %v and --duration is %v, expected at least 1 and a positive duration", c.Rate, c.Duration)
 	}
-	endpoints, stopCluster, err := c.startTemporaryCluster(ctx)
+	endpoints, stopCluster, err := c.startTemporaryCluster(ctx, "")
 	if err != nil {
 		return err
 	}

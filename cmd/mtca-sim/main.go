@@ -22,6 +22,7 @@ type commandLine struct {
 	Clients      clientsCommand      `cmd:"" help:"Simulate clients with old snapshots that refresh them and verify certificates."`
 	Endpoints    endpointsCommand    `cmd:"" help:"Time the ACME endpoints other than issuance, with the certificates of an earlier load."`
 	GenerateLog  generateLogCommand  `cmd:"" help:"Generate a large log with realistic entries."`
+	Populate     populateCommand     `cmd:"" help:"Create a local cluster that has issued many certificates in the last days."`
 	LogBench     logBenchCommand     `cmd:"" help:"Measure how fast the sequencer and the mirrors certify entries, without ACME."`
 	Merge        mergeCommand        `cmd:"" help:"Combine the reports of load generators that ran together."`
 	Simulate     simulateCommand     `cmd:"" help:"Run the server code under seeded faults in virtual time, and check its invariants."`

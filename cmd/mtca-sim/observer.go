@@ -44,12 +44,19 @@ func (c *loadCommand) startObserver() (*observerProcess, error) {
 	if err != nil {
 		return nil, err
 	}
+	generators := []string{c.HTTP01Listen.Addr().String()}
+	if len(c.Generators) > 0 {
+		generators = nil
+	}
+	for _, address := range c.Generators {
+		generators = append(generators, address.String())
+	}
 	process, err := devcluster.StartProcess([]string{
 		self, "load", "--json=" + filepath.Join(directory, observerReportFile), "--history=" + c.History,
 		"--directory=" + c.Directory, "--frontends=" + strings.Join(c.Frontends, ","), "--tls-root=" + c.TLSRoot, "--trust=" + c.Trust,
 		fmt.Sprint("--http01-listen=", netip.AddrPortFrom(c.Observer, c.HTTP01Listen.Port())),
 		fmt.Sprint("--dns-listen=", netip.AddrPortFrom(c.Observer, c.DNSListen.Port())), fmt.Sprint("--dns-delay=", c.DNSDelay),
-		fmt.Sprint("--seed=", c.Seed), fmt.Sprint("--instance=", c.Instance+observerInstanceOffset), "--accounts=10",
+		fmt.Sprint("--seed=", c.Seed), fmt.Sprint("--instance=", c.Instance+observerInstanceOffset), "--accounts=10", "--generators=" + strings.Join(generators, ","),
 		fmt.Sprint("--rate=", c.ObserverRate), "--warm-up=0s", fmt.Sprint("--duration=", 7*24*time.Hour),
 		fmt.Sprint("--retry=", c.Retry), fmt.Sprint("--order-timeout=", c.OrderTimeout), fmt.Sprint("--request-timeout=", c.RequestTimeout),
 	}, filepath.Join(directory, "observer.log"))

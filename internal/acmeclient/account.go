@@ -61,6 +61,9 @@ func NewAccount(key crypto.Signer) (*Account, error) {
 	return account, nil
 }
 
+// Thumbprint returns the SHA-256 thumbprint of the key (RFC 7638) in base64url.
+func (a *Account) Thumbprint() string { return a.thumbprint }
+
 // KeyAuthorization returns the response to the challenge with token (RFC 8555, Section 8.1).
 func (a *Account) KeyAuthorization(token string) string {
 	return token + "." + a.thumbprint

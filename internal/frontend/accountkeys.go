@@ -19,7 +19,7 @@ import (
 )
 
 func (f *Frontend) selectKeyShard(thumbprint shardapi.Thumbprint) uint16 {
-	return uint16(binary.BigEndian.Uint64(thumbprint[:]) % uint64(f.settings.Load().AccountShardCount))
+	return SelectAccountShard(thumbprint, f.settings.Load().AccountShardCount)
 }
 
 // isAccountKey reports whether any account, a deactivated one included, has the key. It is linearizable.

@@ -18,6 +18,7 @@ import (
 	"heliotrope.example/mtca/internal/devcluster"
 	"heliotrope.example/mtca/internal/sim/history"
 	"heliotrope.example/mtca/internal/sim/mirrorproxy"
+	"heliotrope.example/mtca/internal/sim/populate"
 )
 
 // cluster is an "mtca dev" cluster whose nodes reach each other only through network.
@@ -43,7 +44,17 @@ type cluster struct {
 // startCluster lets "mtca dev" create the cluster, and then restarts each node with its own copy of
 // the configuration, in which every peer's address is a link of the network.
 func startCluster(ctx context.Context, config *Config, withVolumes bool) (_ *cluster, err error) {
-	child, err := devcluster.StartChild(ctx, config.Program, filepath.Join(config.Directory, clusterDirectory), config.DevFlags...)
+	directory := filepath.Join(config.Directory, clusterDirectory)
+	if population := config.Workload.Population; population != "" {
+		copyTree := populate.LinkTree
+		if config.Script.corruptsFiles() {
+			copyTree = populate.CopyTree
+		}
+		if err := copyTree(population, directory); err != nil {
+			return nil, fmt.Errorf("copying --population, which must be on the same file system: %w", err)
+		}
+	}
+	child, err := devcluster.StartChild(ctx, config.Program, directory, config.DevFlags...)
 	if err != nil {
 		return nil, err
 	}
@@ -75,6 +86,13 @@ func startCluster(ctx context.Context, config *Config, withVolumes bool) (_ *clu
 		return nil, err
 	}
 	return c, c.waitUntilRecovered(ctx)
+}
+
+// corruptsFiles reports whether a fault changes a file in place, which nodes must then not share.
+func (s Script) corruptsFiles() bool {
+	return slices.ContainsFunc(s, func(step Step) bool {
+		return slices.ContainsFunc(step.Faults, func(fault Fault) bool { return fault.Kind == "flip-bit" })
+	})
 }
 
 func (c *Config) selectCPUs(node devcluster.Node) string {

@@ -151,7 +151,7 @@ func (r *runner) getHistoryDirectory() string {
 
 // checkHistory does not wait for readers and mirrors, because recordHistory has.
 func (r *runner) checkHistory(ctx context.Context) error {
-	config := check.Config{History: r.getHistoryDirectory(), Trust: r.Endpoints.TrustConfig}
+	config := check.Config{History: r.getHistoryDirectory(), Trust: r.Endpoints.TrustConfig, StartIndex: r.generator.CountAgedCertificates()}
 	config.Readers, config.Mirrors = r.Endpoints.ListLogServers()
 	summary, err := check.Run(ctx, config)
 	if err == nil {

@@ -3,8 +3,10 @@ package load
 import (
 	"cmp"
 	"context"
+	"crypto"
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -12,6 +14,8 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
+	acmefrontend "heliotrope.example/mtca/internal/frontend"
+	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/sim/history"
 	"heliotrope.example/mtca/internal/sim/testkey"
 )
@@ -20,30 +24,43 @@ import (
 // Config.Accounts are ordinary accounts, the next is the flooding account, and probes use higher ones
 // up to firstOwnAccount.
 type accountSet struct {
-	config *Config
-	keys   *testkey.Factory
-	slots  []accountSlot
+	config     *Config
+	population *Population // may be nil
+	keys       *testkey.Factory
+	slots      []accountSlot
 	// ownCount starts at random, so that a later run does not find its own accounts in the server's caches.
 	ownCount atomic.Uint32
 	inUse    sync.Map // by number, the own accounts with an order in progress
 }
 
 // An own account belongs to one site. Its number is firstOwnAccount, plus the index of its key type shifted by
-// ownCounterBitCount, plus a counter.
+// ownKeyTypeShift, plus agedAccountFlag if it is of a Population, plus a counter.
 const (
 	firstOwnAccount    = 1 << 31
-	ownCounterBitCount = 29
+	ownKeyTypeShift    = 29
+	ownCounterBitCount = 28
+	agedAccountFlag    = 1 << ownCounterBitCount
+	// agedInstance replaces Workload.Instance for the accounts of a Population, which all instances share.
+	agedInstance = math.MaxUint32
 )
 
 var ownKeyTypes = [...]testkey.Type{testkey.P256, testkey.P384, testkey.RSA2048, testkey.RSA4096}
 
 func getOwnKeyType(number uint32) testkey.Type {
-	return ownKeyTypes[number>>ownCounterBitCount%uint32(len(ownKeyTypes))]
+	return ownKeyTypes[number>>ownKeyTypeShift%uint32(len(ownKeyTypes))]
 }
 
 // allocateOwnAccount returns an unused number for an account with a key of one of ownKeyTypes.
 func (a *accountSet) allocateOwnAccount(keyType testkey.Type) uint32 {
-	return firstOwnAccount | uint32(slices.Index(ownKeyTypes[:], keyType))<<ownCounterBitCount | a.ownCount.Add(1)%(1<<ownCounterBitCount)
+	return makeOwnAccountNumber(keyType, a.ownCount.Add(1))
+}
+
+func makeOwnAccountNumber(keyType testkey.Type, counter uint32) uint32 {
+	return firstOwnAccount | uint32(slices.Index(ownKeyTypes[:], keyType))<<ownKeyTypeShift | counter%(1<<ownCounterBitCount)
+}
+
+func isAgedOwnAccount(number uint32) bool {
+	return number >= firstOwnAccount && number&agedAccountFlag != 0
 }
 
 type accountSlot struct {
@@ -51,16 +68,30 @@ type accountSlot struct {
 	registered atomic.Pointer[acmeclient.Account]
 }
 
-// deriveAccount returns the unregistered account with the given number.
-func (a *accountSet) deriveAccount(number uint32) (*acmeclient.Account, error) {
-	input := binary.BigEndian.AppendUint64(nil, a.config.Seed)
-	input = binary.BigEndian.AppendUint32(input, a.config.Instance)
+// deriveAccountKey selects the type of a shared account's key from sharedKeyTypes.
+func deriveAccountKey(keys *testkey.Factory, workloadSeed uint64, instance, number uint32, sharedKeyTypes Mix[testkey.Type]) (crypto.Signer, error) {
+	input := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, workloadSeed), instance)
 	seed := sha256.Sum256(binary.BigEndian.AppendUint32(input, number))
 	keyType := getOwnKeyType(number)
 	if number < firstOwnAccount {
-		keyType = a.config.AccountKeys.Choose(rand.New(rand.NewChaCha8(seed)))
+		keyType = sharedKeyTypes.Choose(rand.New(rand.NewChaCha8(seed)))
 	}
-	key, err := a.keys.DeriveKey(keyType, seed)
+	return keys.DeriveKey(keyType, seed)
+}
+
+// deriveAccount returns the account with the given number. It is unregistered, unless it is an own account of the population.
+func (a *accountSet) deriveAccount(number uint32) (*acmeclient.Account, error) {
+	if a.population != nil && (int(number) < a.population.Accounts || isAgedOwnAccount(number)) {
+		aged, err := a.population.DeriveAccount(a.keys, number)
+		if err != nil {
+			return nil, err
+		}
+		if isAgedOwnAccount(number) {
+			aged.URL = acmefrontend.FormatResourceURLs(a.config.Directory, aged.ID, shardapi.OrderID{}).Account
+		}
+		return aged.Account, nil
+	}
+	key, err := deriveAccountKey(a.keys, a.config.Seed, a.config.Instance, number, a.config.AccountKeys)
 	if err != nil {
 		return nil, err
 	}
@@ -80,10 +111,10 @@ func (a *accountSet) findAccount(number uint32) (*acmeclient.Account, error) {
 	return a.deriveAccount(number)
 }
 
-// openOwnAccount returns the own account with the given number, which it registers if url is empty. The caller
+// openOwnAccount returns the own account with the given number, which it registers if it has no URL. The caller
 // deletes it from inUse.
 func (a *accountSet) openOwnAccount(ctx context.Context, s *subscriber, number uint32, url string) (account *acmeclient.Account, err error) {
-	if url == "" {
+	if url == "" && !isAgedOwnAccount(number) {
 		account, err = a.registerAccount(ctx, s, number)
 	} else {
 		account, err = a.deriveAccount(number)

@@ -84,10 +84,20 @@ func (g *Generator) acceptCertificate(order *plannedOrder, body []byte) error {
 	record := &order.record
 	record.Step, record.Serial, record.LeafHash = history.StepDone, uint64(result.Serial), bytes.Clone(result.LeafHash[:16])
 	if g.config.History != nil {
-		record.SubtreeStart, record.SubtreeEnd, record.Body = result.Subtree.Start, result.Subtree.End, history.ComputeDigest(body)
+		record.SubtreeStart, record.SubtreeEnd, record.Body = result.Subtree.Start, result.Subtree.End, computeBodyDigest(order, body)
 	}
 	g.recordCertificate(body, result)
 	return nil
+}
+
+// computeBodyDigest returns the digest that a later download by a pooled client must have. The CA certificate follows
+// the leaf only for some of the other clients.
+func computeBodyDigest(order *plannedOrder, body []byte) history.Digest {
+	const leafEnd = "-----END CERTIFICATE-----\n"
+	if index := bytes.Index(body, []byte(leafEnd)); index >= 0 && clientProfiles[order.clientType].userAgent != acmeclient.UserAgent {
+		body = body[:index+len(leafEnd)]
+	}
+	return history.ComputeDigest(body)
 }
 
 // recordCertificate records body if it is the first of its subtree and form.

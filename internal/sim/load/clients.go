@@ -42,6 +42,15 @@ func (StormMix) BeforeResolve(parsed *kong.Context, path *kong.Path) error {
 	return nil
 }
 
+// NewStormMix returns the workload of --storm-mix.
+func NewStormMix() *Workload {
+	var workload Workload
+	if _, err := kong.Must(&workload).Parse([]string{"--storm-mix"}); err != nil {
+		panic(err) // The flags are constants.
+	}
+	return &workload
+}
+
 // ClientType names a clientProfile.
 type ClientType string
 

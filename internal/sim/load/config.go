@@ -89,6 +89,10 @@ type Workload struct {
 	RenewAfter         time.Duration `help:"Instead of --renewal-fraction: from this time after the start of the warm-up, all valid orders renew earlier ones of the run."`
 	KeepAuthorizations bool          `help:"Do not deactivate the authorizations of a certificate that will be renewed, so that the renewal reuses them."`
 
+	Population   string       `placeholder:"DIR" help:"Renew the certificates of this output of \"mtca-sim populate\" in random order, instead of those from the setup. A cluster that this program starts is a copy of it. Otherwise only its population.json is needed."`
+	RenewedCount uint32       `placeholder:"N" help:"Skip the first N of those renewals, counted over all instances, because earlier runs have made them on the same cluster."`
+	Generators   []netip.Addr `placeholder:"IP" help:"The addresses of --http01-listen of all instances, which divide the population among them. Give all the same list."`
+
 	DNSDelay  time.Duration `help:"Median of the log-normal delay of DNS answers, which is at most 1.5 s."`
 	SiteDelay time.Duration `help:"Median of the log-normal delay of http-01 responses, which is at most 1.5 s."`
 
@@ -110,28 +114,38 @@ type Config struct {
 	Progress io.Writer
 }
 
+// listGenerators returns Generators, or else this instance alone.
+func (c *Config) listGenerators() []netip.Addr {
+	if len(c.Generators) == 0 {
+		return []netip.Addr{c.HTTP01Listen.Addr()}
+	}
+	return c.Generators
+}
+
 const maxNameCount = 100
+
+// flagErrors collects the errors of a check.
+type flagErrors []error
+
+func (e *flagErrors) require(valid bool, flag string, value any, expected string) {
+	if !valid {
+		*e = append(*e, fmt.Errorf("--%s is %v, expected %s", flag, value, expected))
+	}
+}
 
 // Check returns all errors in w, each naming its flag.
 func (w *Workload) Check() error {
-	var errs []error
-	require := func(valid bool, flag string, value any, expected string) {
-		if !valid {
-			errs = append(errs, fmt.Errorf("--%s is %v, expected %s", flag, value, expected))
-		}
-	}
+	errs := flagErrors{w.checkSubscribers()}
+	require := errs.require
 	require(w.Rate > 0 && w.Rate <= 1e7, "rate", w.Rate, "more than 0 and at most 1e7")
 	require(w.FloodRate >= 0 && w.FloodRate <= 1e7, "flood-rate", w.FloodRate, "0 to 1e7")
 	require(w.Duration >= time.Second, "duration", w.Duration, "at least 1s")
 	require(w.WarmUp >= 0, "warm-up", w.WarmUp, "at least 0s")
 	require(w.Ramp >= 0 && w.Ramp <= w.WarmUp, "ramp", w.Ramp, fmt.Sprint("0s to the --warm-up of ", w.WarmUp))
-	require(w.Accounts > 0 && w.Accounts <= 1e8, "accounts", w.Accounts, "1 to 100000000")
-	require(w.Zipf > 1, "zipf", w.Zipf, "more than 1")
 	require(w.ReuseSites > 0, "reuse-sites", w.ReuseSites, "at least 1")
 	require(w.ReuseFraction >= 0 && w.ReuseFraction <= 1, "reuse-fraction", w.ReuseFraction, "0 to 1")
 	require(w.FailFraction >= 0 && w.FailFraction < 1, "fail-fraction", w.FailFraction, "at least 0 and less than 1")
 	require(w.HangFraction >= 0 && w.HangFraction+w.FailFraction < 1, "hang-fraction", w.HangFraction, "at least 0 and, with --fail-fraction, less than 1")
-	require(w.DNS01Fraction >= 0 && w.DNS01Fraction <= 1, "dns01-fraction", w.DNS01Fraction, "0 to 1")
 	require(w.RenewalFraction >= 0 && w.RenewalFraction <= 1, "renewal-fraction", w.RenewalFraction, "0 to 1")
 	require(w.RenewAfter >= 0, "renew-after", w.RenewAfter, "at least 0s")
 	require(w.DNSDelay >= 0 && w.DNSDelay <= maxResponseDelay, "dns-delay", w.DNSDelay, fmt.Sprint("0s to ", maxResponseDelay))
@@ -142,7 +156,18 @@ func (w *Workload) Check() error {
 	require(w.RequestTimeout > 0, "request-timeout", w.RequestTimeout, "more than 0s")
 	require(w.MaxInFlight > 0, "max-in-flight", w.MaxInFlight, "at least 1")
 	require(!w.SourcePrefix.IsValid() || w.SourcePrefix.Addr().Is4(), "source-prefix", w.SourcePrefix, "an IPv4 prefix")
+	require(w.Population == "" || w.RenewalFraction > 0 && w.RenewAfter == 0, "population", w.Population, "with it a --renewal-fraction above 0, and no --renew-after")
+	require(!slices.ContainsFunc(w.Generators, func(address netip.Addr) bool { return !address.Is4() }), "generators", w.Generators, "IPv4 addresses")
+	return errors.Join(errs...)
+}
 
+// checkSubscribers checks the fields that a Population has too.
+func (w *Workload) checkSubscribers() error {
+	var errs flagErrors
+	require := errs.require
+	require(w.Accounts > 0 && w.Accounts <= 1e8, "accounts", w.Accounts, "1 to 100000000")
+	require(w.Zipf > 1, "zipf", w.Zipf, "more than 1")
+	require(w.DNS01Fraction >= 0 && w.DNS01Fraction <= 1, "dns01-fraction", w.DNS01Fraction, "0 to 1")
 	keyTypes := []testkey.Type{testkey.P256, testkey.P384, testkey.RSA2048, testkey.RSA3072, testkey.RSA4096}
 	require(w.AccountKeys.isWithin(keyTypes), "account-keys", w.AccountKeys, fmt.Sprint("a mix of ", keyTypes))
 	keyTypes = append(keyTypes, testkey.MLDSA44, testkey.MLDSA65, testkey.MLDSA87)

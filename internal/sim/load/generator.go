@@ -36,6 +36,7 @@ type Generator struct {
 	checker     *certificateChecker
 	unit        *verifyUnit
 	responder   *responder
+	aged        *populationCursor // nil without Workload.Population
 
 	// Prepare sets these.
 	reusable   []*plannedOrder // orders whose authorizations are valid
@@ -75,7 +76,14 @@ func New(config Config) (_ *Generator, err error) {
 		return nil, err
 	}
 	g := &Generator{config: config, statistics: newStatistics(time.Now(), &config.Workload)}
-	g.accounts = &accountSet{config: &g.config, keys: testkey.NewFactory(), slots: make([]accountSlot, config.Accounts+1)}
+	g.accounts = &accountSet{config: &g.config, keys: testkey.NewFactory()}
+	if config.Population != "" {
+		if g.aged, err = newPopulationCursor(&config); err != nil {
+			return nil, err
+		}
+		g.accounts.population, g.config.Accounts = g.aged.Population, g.aged.Accounts
+	}
+	g.accounts.slots = make([]accountSlot, g.config.Accounts+1)
 	g.accounts.keys.StandardECDSA = config.StandardECDSA
 	g.accounts.ownCount.Store(rand.Uint32())
 	if g.subscribers, err = newSubscriberPool(&config); err != nil {
@@ -95,6 +103,14 @@ func New(config Config) (_ *Generator, err error) {
 
 // DNS returns the DNS server, or nil without Target.DNSListen.
 func (g *Generator) DNS() *testdns.Server { return g.responder.dns }
+
+// CountAgedCertificates returns the size of Workload.Population, or 0. They are the first entries of the log.
+func (g *Generator) CountAgedCertificates() int64 {
+	if g.aged == nil {
+		return 0
+	}
+	return int64(g.aged.Size)
+}
 
 // Close stops the servers and closes all connections.
 func (g *Generator) Close() error {

@@ -103,18 +103,22 @@ func startResponder(config *Config, accounts *accountSet) (*responder, error) {
 }
 
 func (r *responder) newDNSConfig() testdns.Config {
-	ownAddress := r.config.HTTP01Listen.Addr()
+	ownAddress, generators := r.config.HTTP01Listen.Addr(), r.config.listGenerators()
+	findResponder := func(name []byte) netip.Addr {
+		site, _ := parseSite(string(name))
+		if site.responder.IsUnspecified() {
+			return generators[site.selectGenerator(len(generators))]
+		}
+		return cmp.Or(site.responder, ownAddress)
+	}
 	config := testdns.Config{
 		Address: r.config.DNSListen.String(), SocketCount: (runtime.GOMAXPROCS(0) + 7) / 8, ResolveText: r.records.resolveText,
-		ResolveAddress: func(name []byte) netip.Addr {
-			site, _ := parseSite(string(name))
-			return cmp.Or(site.responder, ownAddress)
-		},
+		ResolveAddress: findResponder,
 		// Only the instance that runs an order knows its dns-01 record.
 		FindAuthority: func(name []byte) netip.AddrPort {
 			if bytes.HasPrefix(name, []byte(acmeclient.DNS01NamePrefix)) {
-				if site, isSite := parseSite(string(name)); isSite && site.responder != ownAddress {
-					return netip.AddrPortFrom(site.responder, r.config.DNSListen.Port())
+				if address := findResponder(name); address != ownAddress {
+					return netip.AddrPortFrom(address, r.config.DNSListen.Port())
 				}
 			}
 			return netip.AddrPort{}

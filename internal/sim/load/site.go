@@ -16,9 +16,10 @@ import (
 // Each site is its own registered domain, so that a server's DNS and CAA caches help no more than
 // with real traffic.
 type site struct {
-	unique    uint64 // 54 random bits
-	defect    siteDefect
-	responder netip.Addr // IPv4
+	unique uint64 // uniqueBitCount random bits
+	defect siteDefect
+	// responder is an IPv4 address. It is unspecified for a site of a Population; see selectGenerator.
+	responder netip.Addr
 	account   uint32
 }
 
@@ -32,17 +33,21 @@ const (
 	defectBitCount    = 2
 )
 
+// selectGenerator returns which of generatorCount instances renews and serves a site of a Population.
+func (s site) selectGenerator(generatorCount int) int { return int(s.unique % uint64(generatorCount)) }
+
 func (s site) mustFail() bool { return s.defect != defectNone }
 
 const (
-	siteSize     = 15
-	domainSuffix = ".test"
+	siteSize       = 15
+	uniqueBitCount = 56 - defectBitCount
+	domainSuffix   = ".test"
 )
 
 var labelEncoding = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
 
 func newSite(account uint32, responder netip.Addr, defect siteDefect) site {
-	return site{unique: rand.Uint64() >> (8 + defectBitCount), defect: defect, responder: responder, account: account}
+	return site{unique: rand.Uint64() >> (64 - uniqueBitCount), defect: defect, responder: responder, account: account}
 }
 
 // listNames returns count sorted names of the site.

@@ -72,6 +72,9 @@ func (s *subscriptionStock) countSubscriptions(key stockKey) int {
 func (g *Generator) assignSubscription(order *plannedOrder, isRenewal bool) {
 	ownKey := clientProfiles[order.clientType].ownAccountKey
 	if isRenewal {
+		if g.aged != nil && g.aged.assignAgedSite(order) {
+			return
+		}
 		if taken, found := g.stock.takeSubscription(stockKey{ownKey, true}); found {
 			order.subscription = taken
 			return
@@ -89,18 +92,25 @@ func (g *Generator) assignSubscription(order *plannedOrder, isRenewal bool) {
 	order.isUnprepared = order.isUnprepared || !g.config.LazyAccounts
 }
 
+func (w *Workload) estimateOrders(duration time.Duration) float64 {
+	return w.Rate * (duration - w.Ramp/2).Seconds()
+}
+
+func (w *Workload) estimateRenewals(duration time.Duration) float64 {
+	renewableCount := w.estimateOrders(duration) * (1 - w.FailFraction - w.HangFraction) * (1 - w.ReuseFraction)
+	if w.RenewAfter > 0 {
+		return renewableCount * max(duration-w.RenewAfter, 0).Seconds() / duration.Seconds()
+	}
+	return renewableCount * w.RenewalFraction
+}
+
 // estimateDemand returns the expected number of orders for each stockKey that the setup prepares.
 func (w *Workload) estimateDemand(duration time.Duration) map[stockKey]float64 {
-	orderCount := w.Rate * (duration - w.Ramp/2).Seconds()
-	renewableCount := orderCount * (1 - w.FailFraction - w.HangFraction) * (1 - w.ReuseFraction)
-	renewalCount := renewableCount * w.RenewalFraction
-	if w.RenewAfter > 0 {
-		renewalCount = renewableCount * max(duration-w.RenewAfter, 0).Seconds() / duration.Seconds()
-	}
+	orderCount, renewalCount := w.estimateOrders(duration), w.estimateRenewals(duration)
 	demand := map[stockKey]float64{}
 	for clientType, share := range w.Clients.listShares() {
 		ownKey := clientProfiles[clientType].ownAccountKey
-		if w.RenewAfter == 0 {
+		if w.RenewAfter == 0 && w.Population == "" {
 			demand[stockKey{ownKey, true}] += share * renewalCount
 		}
 		if ownKey != "" && !w.LazyAccounts {
@@ -118,6 +128,11 @@ func (w *Workload) needsStock() bool {
 func (g *Generator) PrepareStock(ctx context.Context, duration time.Duration) error {
 	g.responder.isSlow.Store(false)
 	demand := g.config.estimateDemand(duration)
+	if g.aged != nil {
+		if err := g.aged.checkDemand(g.config.estimateRenewals(duration)); err != nil {
+			return err
+		}
+	}
 	keys := slices.Collect(maps.Keys(demand))
 	var keyIndexes []uint8
 	for index, key := range keys {

@@ -33,13 +33,19 @@ const (
 	mldsaWithoutLastArc    = "\x30\x0b\x06\x09\x60\x86\x48\x01\x65\x03\x04\x03"
 )
 
+// MarshalPublicKey returns the SubjectPublicKeyInfo of key.
+func MarshalPublicKey(key crypto.Signer) ([]byte, error) {
+	if own, isOwn := key.(*ecdsaKey); isOwn {
+		return own.marshalPublicKey(), nil
+	}
+	return x509.MarshalPKIXPublicKey(key.Public())
+}
+
 // CreateCSR returns a PKCS #10 request for dnsNames with an empty subject, and the key's
 // SubjectPublicKeyInfo. x509.CreateCertificateRequest is not used because it verifies the signature
 // that it made, which costs more than all other cryptography of a simulated order.
 func CreateCSR(key crypto.Signer, dnsNames []string) (csr, publicKeyInfo []byte, err error) {
-	if own, isOwn := key.(*ecdsaKey); isOwn {
-		publicKeyInfo = own.marshalPublicKey()
-	} else if publicKeyInfo, err = x509.MarshalPKIXPublicKey(key.Public()); err != nil {
+	if publicKeyInfo, err = MarshalPublicKey(key); err != nil {
 		return nil, nil, err
 	}
 	csr = append(append(make([]byte, 0, 2*len(publicKeyInfo)+128), versionAndEmptySubject...), publicKeyInfo...)

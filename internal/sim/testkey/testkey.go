@@ -61,6 +61,15 @@ func (f *Factory) GenerateKey(keyType Type) (crypto.Signer, error) {
 	return f.DeriveKey(keyType, drawSeed())
 }
 
+// GeneratePublicKey returns the SubjectPublicKeyInfo of a new key of keyType.
+func (f *Factory) GeneratePublicKey(keyType Type) ([]byte, error) {
+	key, err := f.GenerateKey(keyType)
+	if err != nil {
+		return nil, err
+	}
+	return MarshalPublicKey(key)
+}
+
 func drawSeed() (seed [32]byte) {
 	for offset := 0; offset < len(seed); offset += 8 {
 		binary.BigEndian.PutUint64(seed[offset:], rand.Uint64())

@@ -1,0 +1,78 @@
+package raftgroup
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"heliotrope.example/mtca/internal/rpc"
+)
+
+// offlineTerm is the term of all entries that an OfflineReplica applies.
+const offlineTerm = initialTerm + 1
+
+// OfflineReplica applies commands to the directory of a new replica, without a group and without logging them. The result is
+// that of a replica which has just installed a snapshot, so copies of the directory start as a group.
+// It is not safe for concurrent use. After an error or a crash, the directory must be deleted.
+type OfflineReplica struct {
+	disk    *disk
+	state   *stateStore
+	applied appliedRecord
+	batch   *pebble.Batch // the commands of the current entry
+}
+
+// CreateOffline uses the fields FS, Directory, Group, StateMachine, Logger and TunePebble of config. It never calls SetLeader.
+func CreateOffline(config Config) (*OfflineReplica, error) {
+	config = config.applyDefaults()
+	d := &disk{config: &config, fence: newFence(config.FS, func(error) {})} // A flush returns the fence's error.
+	contents, err := d.open()
+	if err == nil && contents.hardState.Term > initialTerm {
+		err = fmt.Errorf("%s has term %d, expected a replica that has never run", config.Directory, contents.hardState.Term)
+	}
+	if err == nil {
+		err = config.StateMachine.Load(contents.state.db)
+	}
+	if err != nil {
+		return nil, errors.Join(err, d.close())
+	}
+	contents.state.pacer.stop() // No request competes with compactions.
+	return &OfflineReplica{disk: d, state: contents.state, applied: contents.applied, batch: contents.state.db.NewIndexedBatch()}, nil
+}
+
+// Apply adds command to the current entry, and returns the state machine's result.
+func (r *OfflineReplica) Apply(command []byte) (any, error) {
+	return r.disk.config.StateMachine.Apply(r.batch, command)
+}
+
+// CommitEntry ends the current entry.
+func (r *OfflineReplica) CommitEntry() error {
+	r.applied.Position = position{Term: offlineTerm, Index: r.applied.Position.Index + 1}
+	err := errors.Join(r.batch.Set([]byte(appliedKey), rpc.Encode(&r.applied), nil), commitSorted(r.state.db, r.batch), r.batch.Close())
+	r.batch = r.state.db.NewIndexedBatch()
+	return err
+}
+
+// State returns the state after the last committed entry.
+func (r *OfflineReplica) State() pebble.Reader { return r.state.db }
+
+// GetAppliedPosition returns the last committed entry.
+func (r *OfflineReplica) GetAppliedPosition() (term, index uint64) {
+	return r.applied.Position.Term, r.applied.Position.Index
+}
+
+// Close commits the current entry and makes the state durable. It waits for the compactions that are due, which each
+// copy of the directory would otherwise repeat.
+func (r *OfflineReplica) Close() error {
+	err := errors.Join(r.CommitEntry(), r.batch.Close(), r.state.flush())
+	for err == nil && r.state.db.Metrics().Compact.NumInProgress > 0 {
+		time.Sleep(tickInterval)
+		err = r.disk.fence.getError()
+	}
+	if err == nil {
+		r.disk.writer.hardState.Term = offlineTerm
+		err = r.disk.writer.startSegment(r.applied.Position, true)
+	}
+	return errors.Join(err, r.disk.close())
+}

@@ -1,0 +1,183 @@
+package sequencer
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
+
+	"heliotrope.example/mtca/internal/logstore"
+	"heliotrope.example/mtca/internal/raftgroup"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/mtc"
+)
+
+// Offline fills the directory of a new replica by applying the commands that a leader proposes in ordinary operation, at times
+// that the caller chooses. It holds the keys of a quorum of mirrors, and signs for them. It is not safe for concurrent use.
+type Offline struct {
+	config  Config
+	signers []*mtc.Signer
+	machine machine
+	replica *raftgroup.OfflineReplica
+}
+
+// OfflineRound holds the runs that one batch record certifies.
+type OfflineRound struct {
+	Time time.Time
+	Runs []sequencerapi.Run
+}
+
+// offlineMachine implements raftgroup.StateMachine.
+type offlineMachine struct{ *machine }
+
+func (m offlineMachine) Load(database pebble.Reader) error { return m.load(database) }
+func (m offlineMachine) SetLeader(bool)                    {}
+
+func (m offlineMachine) Apply(batch *pebble.Batch, command []byte) (any, error) {
+	return m.apply(batch, command)
+}
+
+// CreateOffline uses Tiles, LandmarkInterval, EvidenceRetention and the part of Raft that raftgroup.CreateOffline names.
+// signers holds that of the CA, and then those of a quorum of mirrors.
+func CreateOffline(config Config, signers []*mtc.Signer) (_ *Offline, err error) {
+	o := &Offline{config: config, signers: signers}
+	if o.machine.store, err = logstore.Open(logstore.Options{Tiles: config.Tiles, Logger: config.Raft.Logger}); err != nil {
+		return nil, err
+	}
+	config.Raft.StateMachine = offlineMachine{&o.machine}
+	if o.replica, err = raftgroup.CreateOffline(config.Raft); err != nil {
+		return nil, errors.Join(err, o.machine.store.Close())
+	}
+	return o, nil
+}
+
+func (o *Offline) applyCommand(now time.Time, c *command) error {
+	c.Time = now.Unix()
+	result, err := o.replica.Apply(rpc.Encode(c))
+	if refused, isRefusal := result.(refusal); isRefusal {
+		return refused
+	}
+	return err
+}
+
+// StoreAccounts stores the copy of a shard's account records.
+func (o *Offline) StoreAccounts(now time.Time, accounts *sequencerapi.AccountBatch) error {
+	return o.applyCommand(now, &command{Accounts: accounts})
+}
+
+// AddRounds logs and certifies rounds, and allocates the landmarks that are due between them. It appends all runs
+// first, so that it can sign the rounds in parallel.
+func (o *Offline) AddRounds(rounds []OfflineRound) error {
+	seals, certifications := make([]seal, len(rounds)), make([]certification, len(rounds))
+	for index, round := range rounds {
+		log, record := o.machine.getCurrentLog(), &certifications[index].Record
+		record.LogNumber, record.Start = o.machine.getLogNumber(), log.Size
+		for _, run := range round.Runs {
+			if err := o.appendRun(round.Time, &run); err != nil {
+				return err
+			}
+		}
+		record.End, seals[index] = log.Size, seal{LogNumber: record.LogNumber, Size: log.Size, Root: log.Root}
+	}
+	if err := o.replica.CommitEntry(); err != nil {
+		return err
+	}
+	var signing errgroup.Group
+	signing.SetLimit(runtime.GOMAXPROCS(0))
+	signing.Go(o.machine.store.Sync)
+	for index := range rounds {
+		signing.Go(func() error { return o.completeRecord(&certifications[index].Record) })
+	}
+	// Each certification replaces the published checkpoint, so only the last one needs a note.
+	last := len(rounds) - 1
+	signing.Go(func() (err error) {
+		certifications[last].Checkpoint, err = o.signNote(rounds[last].Time, seals[last])
+		return err
+	})
+	if err := signing.Wait(); err != nil {
+		return err
+	}
+	for index, round := range rounds {
+		err := errors.Join(o.AllocateLandmark(round.Time),
+			o.applyCommand(round.Time, &command{Seal: &seals[index]}), o.applyCommand(round.Time, &command{Certification: &certifications[index]}))
+		if err != nil {
+			return err
+		}
+	}
+	return o.replica.CommitEntry()
+}
+
+func (o *Offline) appendRun(now time.Time, run *sequencerapi.Run) error {
+	for index := range run.Entries {
+		entry := &run.Entries[index]
+		if entry.Deadline = computeDeadline(entry, now.Unix()); entry.Deadline == 0 {
+			return fmt.Errorf("entry %d of shard %d would be a null entry at %v", run.FirstSequence+uint64(index), run.Shard, now)
+		}
+	}
+	return o.applyCommand(now, &command{Run: run})
+}
+
+// completeRecord adds the subtrees and the ranges to record. It may run concurrently with itself.
+func (o *Offline) completeRecord(record *sequencerapi.BatchRecord) (err error) {
+	origin := mtc.LogOrigin(o.signers[0].ID(), record.LogNumber)
+	record.Subtrees[0].Subtree, record.Subtrees[1].Subtree = mtc.CoverInterval(record.Start, record.End)
+	for side := range record.Subtrees {
+		signed := &record.Subtrees[side]
+		if signed.Hash, err = o.machine.getCurrentStore().Tiles.HashSubtree(signed.Subtree); err != nil {
+			return err
+		}
+		if signed.Subtree.Size() == 0 {
+			continue
+		}
+		for _, signer := range o.signers {
+			signature, err := signer.SignSubtree(origin, signed.Subtree, signed.Hash)
+			if err != nil {
+				return err
+			}
+			signed.Cosignatures = append(signed.Cosignatures, mtc.Cosignature{CosignerID: signer.ID(), Signature: signature})
+		}
+		mtc.SortCosignatures(signed.Cosignatures)
+	}
+	record.Ranges, err = listSerialRanges(o.replica.State(), mtc.NewSerial(record.LogNumber, record.Start), mtc.NewSerial(record.LogNumber, record.End))
+	return err
+}
+
+func (o *Offline) signNote(now time.Time, sealed seal) ([]byte, error) {
+	note := mtc.SignedCheckpoint{Checkpoint: mtc.Checkpoint{Origin: mtc.LogOrigin(o.signers[0].ID(), sealed.LogNumber), Size: sealed.Size, Root: sealed.Root}}
+	for _, signer := range o.signers {
+		signature, err := signer.SignCheckpoint(note.Checkpoint, uint64(now.Unix()))
+		if err != nil {
+			return nil, err
+		}
+		note.Signatures = append(note.Signatures, signature)
+	}
+	return note.Marshal(), nil
+}
+
+// AllocateLandmark allocates a landmark for the certified entries, if one is due at now.
+func (o *Offline) AllocateLandmark(now time.Time) error {
+	log := o.machine.getCurrentStore()
+	latest, head := o.machine.events.GetLatestLandmark(log.Number), o.machine.published[log.Number-1]
+	if head.Size == latest.Size || latest.GetDelayToNext(now.UnixNano(), o.config.LandmarkInterval) > 0 {
+		return nil
+	}
+	_, hashes, err := proveInterval(log, latest.Size, mtc.Checkpoint{Size: head.Size, Root: head.Root})
+	if err != nil {
+		return err
+	}
+	return o.applyCommand(now, &command{
+		EvidenceRetentionSeconds: max(rangeRetentionSeconds, int64(o.config.EvidenceRetention.Seconds())),
+		Landmark: &sequencerapi.LandmarkRecord{
+			LogNumber: log.Number, Number: latest.Number + 1, Size: head.Size, SubtreeHashes: hashes, AllocatedAt: now.UnixNano(),
+		},
+	})
+}
+
+// Close makes the log store and the state durable.
+func (o *Offline) Close() error {
+	return errors.Join(o.machine.store.Sync(), o.machine.store.Close(), o.replica.Close())
+}

@@ -1,0 +1,143 @@
+package shard
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/tinylib/msgp/msgp"
+
+	"heliotrope.example/mtca/internal/raftgroup"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/mtc"
+)
+
+// Offline fills the directory of a new replica by applying the commands that a leader proposes for successful orders,
+// at times that the caller chooses. It is not safe for concurrent use.
+type Offline struct {
+	config  Config
+	state   state
+	replica *raftgroup.OfflineReplica
+	// now is the time of the next command, and nextExpiry that of the next expiry command.
+	now, nextExpiry time.Time
+	// submittedCount is the number of entries that Commit has returned.
+	submittedCount uint64
+	command        []byte // the buffer in which applyCommand encodes
+}
+
+// OfflineOrder holds the requests that a frontend sends for one order of names that the account has not validated before.
+type OfflineOrder struct {
+	Creation     shardapi.CreateOrderRequest
+	Validations  []shardapi.ValidationRequest
+	Finalization shardapi.FinalizeRequest
+	// Serial is the one that the caller will have the sequencer assign.
+	Serial mtc.Serial
+}
+
+// offlineMachine implements raftgroup.StateMachine.
+type offlineMachine struct{ *Offline }
+
+func (m offlineMachine) Load(reader pebble.Reader) error { return m.state.load(reader) }
+func (m offlineMachine) SetLeader(bool)                  {}
+
+func (m offlineMachine) Apply(batch *pebble.Batch, command []byte) (any, error) {
+	_, previousIndex := m.replica.GetAppliedPosition()
+	m.state.entryIndex = previousIndex + 1
+	return nil, m.state.apply(batch, command)
+}
+
+// CreateOffline uses Number, IssuanceRetention and the part of Raft that raftgroup.CreateOffline names.
+func CreateOffline(config Config) (_ *Offline, err error) {
+	o := &Offline{config: config, state: state{shard: config.Number}}
+	config.Raft.StateMachine = offlineMachine{o}
+	if o.replica, err = raftgroup.CreateOffline(config.Raft); err != nil {
+		return nil, err
+	}
+	return o, nil
+}
+
+func (o *Offline) applyCommand(kind byte, message msgp.Marshaler) (err error) {
+	if o.command, err = appendCommand(o.command[:0], kind, o.now, message); err == nil {
+		_, err = o.replica.Apply(o.command)
+	}
+	return err
+}
+
+// AdvanceTime sets the time of the following commands, and applies the periodic commands that are due.
+func (o *Offline) AdvanceTime(now time.Time) error {
+	if o.nextExpiry.IsZero() {
+		o.nextExpiry = now.Add(expiryInterval)
+	}
+	for ; !o.nextExpiry.After(now); o.nextExpiry = o.nextExpiry.Add(expiryInterval) {
+		o.now = o.nextExpiry
+		if err := o.applyCommand(commandExpire, &expireCommand{int64(o.config.IssuanceRetention.Seconds())}); err != nil {
+			return err
+		}
+	}
+	if o.now = now; now.Unix() == o.state.metadata.Time {
+		return nil
+	}
+	return o.applyCommand(commandCertified, &certifiedCommand{SetsTime: true})
+}
+
+// ClaimKey stores an account.
+func (o *Offline) ClaimKey(request *shardapi.ClaimRequest) error {
+	return o.applyCommand(commandClaimKey, request)
+}
+
+// AddRound makes orders valid. They are this shard's part of one round of the sequencer, in ascending order of their serial numbers.
+func (o *Offline) AddRound(orders []*OfflineOrder) error {
+	var certified certifiedCommand
+	for _, order := range orders {
+		if last := len(certified.Spans) - 1; last >= 0 && certified.Spans[last].getSerial(o.state.getLastStream().Next) == order.Serial {
+			certified.Spans[last].Count++
+		} else {
+			certified.Spans = append(certified.Spans, span{FirstSequence: o.state.getLastStream().Next, Count: 1, FirstSerial: order.Serial})
+		}
+		err := o.applyCommand(commandCreateOrder, &order.Creation)
+		for index := range order.Validations {
+			err = errors.Join(err, o.applyCommand(commandRecordValidation, &order.Validations[index]))
+		}
+		if err = errors.Join(err, o.applyCommand(commandFinalizeOrder, &order.Finalization)); err != nil {
+			return err
+		}
+	}
+	return o.applyCommand(commandCertified, &certified)
+}
+
+// Commit ends a Raft entry, and returns what the leader sends to the sequencer for it: the new entries, and the account records.
+func (o *Offline) Commit() (*sequencerapi.Run, *sequencerapi.AccountBatch, error) {
+	if err := o.replica.CommitEntry(); err != nil {
+		return nil, nil, err
+	}
+	run := &sequencerapi.Run{Shard: o.config.Number, FirstSequence: o.submittedCount}
+	o.submittedCount = o.state.getLastStream().Next
+	if err := scanIssuances(o.replica.State(), run.Epoch, run.FirstSequence, o.submittedCount, func(issuance *shardapi.Issuance) bool {
+		run.Entries = append(run.Entries, sequencerapi.RunEntry{Entry: bytes.Clone(issuance.Entry), LeafHash: issuance.LeafHash, Deadline: issuance.Deadline})
+		return true
+	}); err != nil {
+		return nil, nil, err
+	}
+	accounts, err := o.copyAccounts()
+	return run, accounts, err
+}
+
+// copyAccounts returns the pending account records, and commits that the sequencer has them.
+func (o *Offline) copyAccounts() (_ *sequencerapi.AccountBatch, err error) {
+	batch := &sequencerapi.AccountBatch{Shard: o.config.Number}
+	batch.Position.Term, batch.Position.Index = o.replica.GetAppliedPosition()
+	if batch.Records, err = o.state.readPendingRecords(o.replica.State(), math.MaxInt); err != nil {
+		return nil, err
+	}
+	progress := &copyProgress{Position: batch.Position}
+	for _, record := range batch.Records {
+		progress.Keys = append(progress.Keys, record.Key)
+	}
+	return batch, errors.Join(o.applyCommand(commandCertified, &certifiedCommand{CopyProgress: progress}), o.replica.CommitEntry())
+}
+
+// Close makes the state durable.
+func (o *Offline) Close() error { return o.replica.Close() }
