@@ -14,10 +14,14 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/testcluster"
 	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/internal/tilestore/s3archive/s3test"
+	"heliotrope.example/mtca/internal/tilestore/storetest"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -58,6 +62,20 @@ func (c *pruningCluster) setPruningLimit(name string, segmentCount uint64) {
 	testutil.RequireNoError(c.t, os.WriteFile(path, text, 0o600))
 }
 
+// ageCopies restarts each node with a copy of the log that it has held for the retention period.
+func (c *pruningCluster) ageCopies(names []string) {
+	for _, name := range names {
+		c.StopNodes(name)
+		for _, path := range listFilesWithSuffix(c.t, c.GetNode(name).DataDirectory, "/tiles/manifest") {
+			store := testutil.Must(tilestore.Open(tilestore.Options{FS: vfs.Default, Directory: filepath.Dir(path)}))
+			storetest.AddRunningTime(c.t, store, expiredLogAge)
+			testutil.RequireNoError(c.t, store.Close())
+		}
+		c.StartNodes(name)
+		c.WaitUntilReady()
+	}
+}
+
 // damageDisk applies the fault with number kind to the directory of a stopped node.
 func (c *pruningCluster) damageDisk(name string, kind int, backup string) {
 	directory := c.GetNode(name).DataDirectory
@@ -96,7 +114,7 @@ func TestEveryNodeRecoversFromFaultsUnderLoadWithPruning(t *testing.T) {
 		return selected[:count]
 	}
 	load := c.StartLoad(t, true)
-	waitForEntry(t, c.Cluster, size+mtc.TileWidth) // The newest entries now show that the first ones have expired.
+	waitForEntry(t, c.Cluster, size+mtc.TileWidth)
 	for round := range uint64(roundCount) {
 		faulty, backups := slices.Concat(selectNames(config.RoleSequencer, 1), selectNames(config.RoleReader, 1), selectNames(config.RoleMirror, 2)), t.TempDir()
 		c.KillNodes(faulty...)
@@ -124,6 +142,9 @@ func TestEveryNodeRecoversFromFaultsUnderLoadWithPruning(t *testing.T) {
 		load.WaitForProgress()
 		waitForPruning(t, c.Cluster, (round+1)*segmentSize-1)
 		waitForEntry(t, c.Cluster, (round+1)*segmentSize)
+		if round < roundCount-1 {
+			c.ageCopies(faulty) // A new copy has no age, and would not be pruned in the next round.
+		}
 	}
 	end := c.WaitUntilLoggedFrom(roundCount*segmentSize, load.Stop()).Size
 	c.StopNodes(c.ListNames()...)

@@ -21,6 +21,7 @@ import (
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/internal/tilestore/s3archive/s3test"
+	"heliotrope.example/mtca/internal/tilestore/storetest"
 	"heliotrope.example/mtca/logclient"
 	"heliotrope.example/mtca/mtc"
 )
@@ -137,7 +138,9 @@ func TestPrunedLogSurvivesEmptyAndDamagedDisks(t *testing.T) {
 	requireStorageCheck(t, cluster, "shard-1-1", false, "checksum")
 }
 
-// generateExpiredLog returns the directory of a log whose entries were all issued 50 days ago.
+const expiredLogAge = 50 * 24 * time.Hour
+
+// generateExpiredLog returns the directory of a log whose entries were all issued, and stored, 50 days ago.
 func generateExpiredLog(t *testing.T, size uint64) string {
 	t.Helper()
 	return generateExpiredSegments(t, size, tilestore.DefaultSegmentHeight)
@@ -145,7 +148,7 @@ func generateExpiredLog(t *testing.T, size uint64) string {
 
 func generateExpiredSegments(t *testing.T, size uint64, segmentHeight int) string {
 	t.Helper()
-	return generateSegments(t, size, segmentHeight, time.Now().AddDate(0, 0, -50))
+	return generateSegments(t, size, segmentHeight, time.Now().Add(-expiredLogAge))
 }
 
 func generateSegments(t *testing.T, size uint64, segmentHeight int, endTime time.Time) string {
@@ -157,6 +160,7 @@ func generateSegments(t *testing.T, size uint64, segmentHeight int, endTime time
 	store, err := tilestore.Open(tilestore.Options{FS: vfs.Default, Directory: directory, SegmentHeight: segmentHeight})
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, (&loggen.Job{Source: source, Size: size, KeepCount: size}).Run(t.Context(), store))
+	storetest.AddRunningTime(t, store, expiredLogAge)
 	testutil.RequireNoError(t, store.Close())
 	return directory
 }

@@ -1,4 +1,4 @@
-# Nothing is pruned while full disks stop issuance (open)
+# Nothing is pruned while full disks stop issuance
 
 **Found** during the fix for [one full disk](full-disk-never-pruned.md).
 
@@ -9,6 +9,4 @@
 **Tried.** A store whose write has failed pruned by the node's clock alone. It recovered, but with a clock far ahead it deleted all of its segments, the unexpired
 ones too. That trades an outage for the loss of data, against the published rule of two clocks. A sequencer replica also prunes only after a flush, which needs space.
 
-**Workaround.** Add space. Pruning resumes with the next 256 certificates.
-
-**Test.** `TestKnownIssueNothingIsPrunedWhileEveryCopyIsFull`.
+**Fix.** [Running time](running-time.md).

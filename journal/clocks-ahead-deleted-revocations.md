@@ -1,5 +1,7 @@
 # Clocks that were briefly ahead deleted revocations
 
+[Running time](running-time.md) has since replaced the rules below.
+
 **Found by** an independent test of the clients (model-labelled).
 
 **Symptom.** All clocks were 10 days ahead for one order. Afterwards snapshots rejected every earlier certificate, and CRLs accepted a revoked one.

@@ -1,4 +1,4 @@
-# Clocks far ahead pruned unexpired entries (open)
+# Clocks far ahead pruned unexpired entries
 
 **Found** during the fix of [deleted revocations](clocks-ahead-deleted-revocations.md).
 
@@ -14,6 +14,4 @@
 - The sum reads across the whole retained log, the archive included, after each start, unless it is stored.
 - A CA that takes over 10 days for a tile would keep entries longer than its published policy says.
 
-**Workaround.** Pruning is off by default, and `storage.safe_to_prune_before` bounds it independently of all clocks. A public CA prunes nothing without that setting.
-
-**Test.** `TestKnownIssueClocksAheadOfTheRetentionPruneUnexpiredEntries`.
+**Fix.** [Running time](running-time.md).

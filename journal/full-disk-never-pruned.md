@@ -1,5 +1,7 @@
 # A full disk was never pruned
 
+[Running time](running-time.md) has since replaced the fix below.
+
 **Found by** an independent test of the stored records (model-labelled). A mirror and a reader whose disks had filled kept segments that all other nodes had pruned,
 and never followed the log again.
 

@@ -12,7 +12,7 @@ import (
 // uploadRepairTimeout bounds the wait for each bundle. The CA sends a request at least every 2 s.
 const uploadRepairTimeout = 10 * time.Second
 
-// uploadRepair passes the bundles of a damaged segment from uploads to RepairFromUpload.
+// uploadRepair passes the bundles of damaged entries from uploads to RepairFromUpload.
 type uploadRepair struct {
 	nextEntry atomic.Uint64 // advanced by the upload that supplies its bundle
 	end       uint64
@@ -21,18 +21,18 @@ type uploadRepair struct {
 }
 
 // RepairFromUpload implements maintenance.Mirror.
-func (s MaintainedStore) RepairFromUpload(ctx context.Context, number uint64) error {
+func (s MaintainedStore) RepairFromUpload(ctx context.Context, start, end uint64, repairStore func(tilestore.BundleSource) error) error {
 	storage := s.log.view.Load().storage
 	if storage == nil || storage.store != s.Store {
 		return errSuperseded
 	}
-	repair := &uploadRepair{end: (number + 1) * s.Store.SegmentSize(), bundles: make(chan []byte), done: make(chan struct{})}
-	repair.nextEntry.Store(number * s.Store.SegmentSize())
+	repair := &uploadRepair{end: end, bundles: make(chan []byte), done: make(chan struct{})}
+	repair.nextEntry.Store(start)
 	storage.repair.Store(repair)
 	defer close(repair.done)
 	defer storage.repair.Store(nil)
-	// RepairSegment compares the result with the segment's root, so concurrent uploads can at worst make it fail.
-	return s.Store.RepairSegment(number, func(tileIndex uint64) ([]byte, error) {
+	// The store compares the result with its own hashes, so concurrent uploads can at worst make it fail.
+	return repairStore(func(tileIndex uint64) ([]byte, error) {
 		select {
 		case bundle := <-repair.bundles:
 			return bundle, nil

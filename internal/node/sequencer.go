@@ -63,7 +63,6 @@ func (n *node) buildSequencerConfig() (built sequencer.Config, err error) {
 		LogNumber:         cluster.Sequencer.LogNumber,
 		InitialLog:        sequencer.InitialLog{Size: cluster.Sequencer.InitialLog.Size, Root: cluster.Sequencer.InitialLog.Root, Directory: cluster.Sequencer.InitialLog.Directory},
 		ListReaders:       func() []rpc.Caller { return n.getCallers(n.currentConfig.Load().Cluster.ListRole(config.RoleReader)) },
-		MaxDeletionDelay:  sequencer.SelectMaxDeletionDelay(cluster.Storage.RetentionDays > 0),
 		EvidenceRetention: cluster.ACME.GetEvidenceRetention(),
 	}
 	for index, mirror := range cluster.Mirrors {

@@ -27,14 +27,6 @@ func readCopyPosition(database pebble.Reader, shard uint16) (*sequencerapi.CopyP
 	return readRecord[sequencerapi.CopyPosition](database, makeAccountsKey(shard, partCopyPosition, nil))
 }
 
-func hasAccountCopy(database pebble.Reader) (found bool, err error) {
-	err = visitKeys(database, []byte{prefixAccounts}, []byte{prefixAccounts + 1}, func(iterator *pebble.Iterator) error {
-		found = iterator.First()
-		return nil
-	})
-	return found, err
-}
-
 // applyAccounts ignores a batch that a later one has overtaken, so that no record returns to an earlier value.
 func applyAccounts(batch *pebble.Batch, accounts *sequencerapi.AccountBatch) (*sequencerapi.CopyPosition, error) {
 	if stored, err := readCopyPosition(batch, accounts.Shard); err != nil || stored.IsAfter(accounts.Position) {

@@ -39,11 +39,8 @@ type Config struct {
 	LandmarkInterval time.Duration
 	// EvidenceRetention is how long shards keep an issuance record, which LocateSerial must find.
 	EvidenceRetention time.Duration
-	// MaxDeletionDelay is how far the deletion of batch records may stay behind a clock that has jumped ahead; see
-	// SelectMaxDeletionDelay. With 0, that of revocations follows the clock too.
-	MaxDeletionDelay time.Duration
-	InitialLog       InitialLog
-	Limits           Limits
+	InitialLog        InitialLog
+	Limits            Limits
 }
 
 // InitialLog describes entries that every node's store holds before the first start, such as a

@@ -230,7 +230,7 @@ func TestSerialIsLocatedForTheRetentionOfItsEvidence(t *testing.T) {
 		elapsed   time.Duration
 		isLocated bool
 	}{{retention, true}, {8 * day, false}} {
-		cluster.StepClock(step.elapsed)
+		cluster.SkipTime(step.elapsed)
 		cluster.DownloadLandmarkRelative(shard.Issue(1)[0], cluster.Readers...)
 		location, err := sequencerapi.LocateSerial.Call(shard.Sequencer, &sequencerapi.SerialRequest{Serial: first.Serial}, sequencertest.Timeout)
 		if testutil.RequireNoError(t, err); location.Found != step.isLocated {

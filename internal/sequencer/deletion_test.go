@@ -2,9 +2,7 @@ package sequencer_test
 
 import (
 	"crypto/x509"
-	"fmt"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,10 +16,9 @@ import (
 	"heliotrope.example/mtca/verify"
 )
 
-// deletionInterval gives a day 2 landmarks, and the minimum age of a deleted revocation 17.
 const deletionInterval = 12 * time.Hour
 
-// deletionCluster has a production configuration with pruning, a valid certificate, and a revoked one with the same key.
+// deletionCluster has a valid certificate, and a revoked one with the same key.
 type deletionCluster struct {
 	*sequencertest.Cluster
 	t              *testing.T
@@ -30,20 +27,8 @@ type deletionCluster struct {
 	startTime      time.Time
 }
 
-func startDeletionCluster(t *testing.T, configure ...func(*sequencer.Config)) *deletionCluster {
-	c := startClusterWithoutAccounts(t, configure...)
-	testutil.Must(sequencerapi.StoreAccounts.Call(c.shard.Sequencer, &sequencerapi.AccountBatch{}, sequencertest.Timeout))
-	return c
-}
-
-// startClusterWithoutAccounts is startDeletionCluster before any shard is upgraded.
-func startClusterWithoutAccounts(t *testing.T, configure ...func(*sequencer.Config)) *deletionCluster {
-	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
-		config.LandmarkInterval, config.MaxDeletionDelay = deletionInterval, sequencer.SelectMaxDeletionDelay(true)
-		for _, change := range configure {
-			change(config)
-		}
-	}})
+func startDeletionCluster(t *testing.T) *deletionCluster {
+	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) { config.LandmarkInterval = deletionInterval }})
 	// No interval ends by itself during the test.
 	cluster.StepClock(deletionInterval - time.Duration(cluster.Now().UnixNano())%deletionInterval)
 	orders := shard.Issue(2)
@@ -52,7 +37,7 @@ func startClusterWithoutAccounts(t *testing.T, configure ...func(*sequencer.Conf
 	return &deletionCluster{cluster, t, shard, orders[0], orders[1], cluster.Now()}
 }
 
-// allocateLandmarks steps the clocks by each of steps, and waits each time until a new landmark is on all readers.
+// allocateLandmarks steps the wall clocks by each of steps, and waits each time until a new landmark is on all readers.
 func (c *deletionCluster) allocateLandmarks(steps ...time.Duration) {
 	for _, step := range steps {
 		c.StepClock(step)
@@ -60,6 +45,14 @@ func (c *deletionCluster) allocateLandmarks(steps ...time.Duration) {
 		for _, reader := range c.Readers {
 			c.DownloadLandmarkRelative(order, reader)
 		}
+	}
+}
+
+// runWithLandmarks is allocateLandmarks for time that really passes.
+func (c *deletionCluster) runWithLandmarks(durations ...time.Duration) {
+	for _, duration := range durations {
+		c.SkipTime(duration)
+		c.allocateLandmarks(0)
 	}
 }
 
@@ -106,8 +99,9 @@ func (c *deletionCluster) checkRevocationAfterCorrection() {
 
 func TestClocksThatAreAheadDeleteNoRevocation(t *testing.T) {
 	for name, steps := range map[string][]time.Duration{
-		"10 days for a lifetime":  append([]time.Duration{10 * day}, listIntervals(15)...),
-		"400 days for a landmark": {400 * day},
+		"10 days for a lifetime":      append([]time.Duration{10 * day}, listIntervals(15)...),
+		"a landmark in each interval": listIntervals(30),
+		"400 days for a landmark":     {400 * day},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startDeletionCluster(t)
@@ -134,7 +128,7 @@ func TestRestoreAfterClocksWereAheadKeepsRevocations(t *testing.T) {
 // Certificates that were issued under clocks that stay ahead for longer than a lifetime become valid again.
 func TestCRLRejectsCertificatesWhoseRevocationsAreDeleted(t *testing.T) {
 	c := startDeletionCluster(t)
-	if c.allocateLandmarks(listIntervals(22)...); c.hasRevocation() {
+	if c.runWithLandmarks(listIntervals(22)...); c.hasRevocation() {
 		t.Fatal("the revocation is kept after 11 days with a landmark in each interval")
 	}
 	if crl, _ := c.waitForCurrentCRL(); len(testutil.Must(verify.FindRevokedRanges(crl))) > 0 {
@@ -146,45 +140,31 @@ func TestCRLRejectsCertificatesWhoseRevocationsAreDeleted(t *testing.T) {
 	}
 }
 
-func TestReplicasDeleteAlikeDuringAnUpgrade(t *testing.T) {
-	var isEarlier atomic.Bool
-	isEarlier.Store(true)
-	c := startDeletionCluster(t, func(config *sequencer.Config) {
-		for id, peer := range config.Raft.Peers {
-			config.Raft.Peers[id] = earlierVersionPeer{peer, &isEarlier}
-		}
-	})
-	if c.allocateLandmarks(10 * day); c.hasRevocation() {
-		t.Error("a revocation is kept that a replica of the earlier version deletes")
+func TestRunningTimeSurvivesRestartsAndChangesOfLeader(t *testing.T) {
+	c := startDeletionCluster(t)
+	c.runWithLandmarks(6 * day)
+	sequencertest.StopNodes(c.Replicas...)
+	c.SkipTime(20 * day) // Downtime does not count.
+	sequencertest.StartNodes(c.Replicas...)
+	if c.allocateLandmarks(0); !c.hasRevocation() {
+		t.Fatal("the revocation is deleted after 6 days of running time")
+	}
+	for _, replica := range c.Replicas {
+		c.WaitUntil("the replica has the landmark", func() bool { return replica.Status().Landmark == 3 })
+	}
+	c.SkipTime(5 * day)
+	sequencertest.StopNodes(c.WaitForLeader())
+	if c.allocateLandmarks(0); c.hasRevocation() {
+		t.Error("the revocation is kept after 11 days of running time")
 	}
 }
 
-func TestSilentReplicaCountsAsEarlierVersionOnlyDuringAnUpgrade(t *testing.T) {
-	for _, isUpgraded := range []bool{false, true} {
-		t.Run(fmt.Sprint("upgraded: ", isUpgraded), func(t *testing.T) {
-			start := startClusterWithoutAccounts
-			if isUpgraded {
-				start = startDeletionCluster
-			}
-			c := start(t)
-			sequencertest.StopNodes(c.WaitForLeader())
-			if c.allocateLandmarks(12 * day); c.hasRevocation() != isUpgraded {
-				t.Errorf("the revocation is kept: %v, expected %v", !isUpgraded, isUpgraded)
-			}
-		})
+func TestRunningTimeAloneDeletesNothing(t *testing.T) {
+	c := startDeletionCluster(t)
+	c.SkipTime(400 * day)
+	if c.allocateLandmarks(-399 * day); !c.hasRevocation() || c.getExpiredSize() != 0 {
+		t.Errorf("the expired size is %d after one day of the wall clock, expected 0", c.getExpiredSize())
 	}
-}
-
-// An upgraded shard copies no account until one changes.
-func TestRevocationsAreKeptWithoutACopyOfAccounts(t *testing.T) {
-	c := startClusterWithoutAccounts(t)
-	c.WaitUntil("a leader that has heard from all replicas keeps a revocation", func() bool {
-		c.allocateLandmarks(deletionInterval)
-		c.revoked = c.shard.Orders[len(c.shard.Orders)-1]
-		revoke(t, c.Cluster, sequencerapi.RevokeRequest{Serial: c.revoked.Serial})
-		c.allocateLandmarks(12 * day)
-		return c.hasRevocation()
-	})
 }
 
 func TestClocksThatAreAheadForADayDeleteNothing(t *testing.T) {
@@ -198,28 +178,33 @@ func TestClocksThatAreAheadForADayDeleteNothing(t *testing.T) {
 
 func TestBatchRecordsOutlastTheirOrders(t *testing.T) {
 	c := startDeletionCluster(t)
-	if c.allocateLandmarks(listIntervals(int(shardapi.OrderRetention / deletionInterval))...); c.getExpiredSize() != 0 {
+	if c.runWithLandmarks(listIntervals(int(shardapi.OrderRetention / deletionInterval))...); c.getExpiredSize() != 0 {
 		t.Fatal("batch records have expired 10 days after their orders")
 	}
-	if c.allocateLandmarks(listIntervals(2)...); c.getExpiredSize() == 0 {
+	if c.runWithLandmarks(listIntervals(2)...); c.getExpiredSize() == 0 {
 		t.Error("no batch record has expired after 11 days")
 	}
 }
 
-func TestKnownIssueClocksThatStayAheadDeleteBatchRecords(t *testing.T) {
+func TestClocksThatStayAheadDeleteNothing(t *testing.T) {
 	c := startDeletionCluster(t)
 	for range 1024 { // Batch records are deleted in files of this many.
 		c.shard.Issue(1)
 	}
 	c.StepClock(deletionInterval)
 	c.DownloadLandmarkRelative(c.shard.Orders[len(c.shard.Orders)-1], c.Readers...)
-	c.allocateLandmarks(10*day, deletionInterval, deletionInterval)
+	c.allocateLandmarks(400*day, deletionInterval, deletionInterval)
+	c.runWithLandmarks(8 * day)
 	c.correctClocks()
 	_, err := readerapi.GetBatch.Call(c.Dial(rpc.RoleFrontend, c.Readers...), &readerapi.SerialRequest{Serial: c.valid.Serial}, sequencertest.Timeout)
-	testutil.ExpectFailure(t, err, "no batch record")
+	testutil.RequireNoError(t, err)
+	location := testutil.Must(sequencerapi.LocateSerial.Call(c.Dial(rpc.RoleFrontend, c.Replicas...), &sequencerapi.SerialRequest{Serial: c.valid.Serial}, sequencertest.Timeout))
+	if !location.Found {
+		t.Errorf("the serial map has lost %s", c.valid.Serial.Describe())
+	}
 }
 
-func TestKeyScanCoversEntriesWhoseBatchRecordsHaveExpired(t *testing.T) {
+func TestKeyScanCoversEntriesThatExpiredOnlyByTheWallClock(t *testing.T) {
 	c := startDeletionCluster(t)
 	c.allocateLandmarks(400 * day)
 	revoke(t, c.Cluster, sequencerapi.RevokeRequest{Serial: c.revoked.Serial, Reason: sequencerapi.ReasonKeyCompromise, BlockKey: true})

@@ -199,7 +199,7 @@ func readSpans(store *logstore.Store, outcomes []outcome) (*sequencerapi.AwaitCe
 		var err error
 		start := found.FirstSerial.Index()
 		spans[i].LeafHashes, err = store.GetLog(found.FirstSerial.LogNumber()).Tiles.ReadLeafHashes(start, start+found.Count)
-		if found.expired && errors.Is(err, tilestore.ErrPruned) {
+		if errors.Is(err, tilestore.ErrPruned) { // Only a landmark marks entries as expired, and a quiet log has none.
 			spans[i].LeafHashes = make([]mtc.Hash, found.Count)
 		} else if err != nil {
 			return nil, markUnavailable(err)

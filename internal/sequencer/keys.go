@@ -23,6 +23,7 @@ const (
 	prefixRevocation = 'V' // serial number, position: sequencerapi.Revocation
 	prefixUnclaimed  = 'U' // leaf hash, serial number: nothing
 	prefixDeferred   = 'D' // hash of the value: sequencerapi.Event
+	prefixAges       = 'T' // retention.Timeline
 	prefixAccounts   = 'A' // shard, part: see partCopyPosition
 )
 
@@ -32,6 +33,8 @@ type streamID uint32
 func newStreamID(shard, epoch uint16) streamID { return streamID(shard)<<16 | streamID(epoch) }
 
 func makeStateKey() []byte { return []byte{prefixState} }
+
+func makeAgesKey() []byte { return []byte{prefixAges} }
 
 func makePublishedKey(logNumber uint16) []byte {
 	return binary.BigEndian.AppendUint16([]byte{prefixPublished}, logNumber)

@@ -114,10 +114,10 @@ func TestExpiredRecordsAreDeleted(t *testing.T) {
 	old := issueLandmark()
 	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: old.Serial})
 	waitForCRLEntry(t, cluster, old)
-	cluster.StepClock(10 * day)
+	cluster.SkipTime(11 * day)
 	recent := issueLandmark()
 	if status := waitForStatus(cluster, old.Serial, 0); status.Revoked || !isLocated(old) {
-		t.Errorf("3 days after the expiry: status %+v, located %v; expected only the location", status, isLocated(old))
+		t.Errorf("4 days after the expiry: status %+v, located %v; expected only the location", status, isLocated(old))
 	}
 	cluster.WaitUntil("the reader's disk lacks the revocation", func() bool {
 		caller, request := cluster.Dial(rpc.RoleSequencer, cluster.Readers[0]), &sequencerapi.EventsRequest{End: math.MaxUint64}
@@ -136,10 +136,10 @@ func TestExpiredRecordsAreDeleted(t *testing.T) {
 		t.Errorf("landmarks %+v, expected the expired landmark 1 and the active landmark 2", landmarks)
 	}
 
-	cluster.StepClock(90 * day)
+	cluster.SkipTime(90 * day)
 	issueLandmark()
 	if isLocated(old) || !isLocated(recent) {
-		t.Errorf("located: %v 93 days after the expiry and %v after 83; expected only the latter", isLocated(old), isLocated(recent))
+		t.Errorf("located: %v 94 days after the expiry and %v after 83; expected only the latter", isLocated(old), isLocated(recent))
 	}
 	shard.AwaitCertified(shard.Orders[3:])
 	actual := testutil.Must(sequencerapi.AwaitCertified.Call(shard.Sequencer, &sequencerapi.AwaitCertifiedRequest{FirstSequence: 2}, sequencertest.Timeout))

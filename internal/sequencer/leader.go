@@ -27,8 +27,6 @@ type leader struct {
 	ended     bool
 	// initialContinuity is Sequencer.continuity at the start.
 	initialContinuity *continuity
-	// hasEarlierVersion is parallel to peers, and follows their confirmations of roots.
-	hasEarlierVersion []bool
 
 	proposedEntryCount uint64        // in runs that are not applied yet
 	drainDeadline      time.Duration // until then, runs wait for a move to the next log
@@ -64,7 +62,6 @@ func newLeader(s *Sequencer) *leader {
 	l := &leader{
 		Sequencer: s, log: s.machine.getCurrentStore(), halted: s.machine.HaltReason != "", startTime: s.loop.Monotonic(),
 		initialContinuity: s.continuity,
-		hasEarlierVersion: make([]bool, len(s.peers)),
 		unmappedRuns:      make(map[streamID]sequenceInterval),
 		sealRecords:       sealRecords{sizes: make(map[uint16]uint64), slowUntil: make(map[int]time.Duration)},
 		supplements:       newCheckpointSupplements(),

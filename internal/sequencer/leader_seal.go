@@ -74,14 +74,9 @@ func (l *leader) confirmRoot(proposed *seal, done func(error)) {
 		}
 	}
 	request := &sequencerapi.ConfirmRequest{LogNumber: proposed.LogNumber, Size: proposed.Size}
-	for i, peer := range l.peers {
+	for _, peer := range l.peers {
 		sequencerapi.ConfirmRoot.Go(peer, request, 2*confirmTimeout, func(reply *sequencerapi.ConfirmReply, err error) {
-			l.post(func() {
-				if err == nil {
-					l.hasEarlierVersion[i], l.isPeerUpgraded[i] = !reply.ReportsContinuity, reply.ReportsContinuity
-				}
-				countAnswer(reply, err)
-			})
+			l.post(func() { countAnswer(reply, err) })
 		})
 	}
 }

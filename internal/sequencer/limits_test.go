@@ -31,7 +31,7 @@ func callConcurrently(t *testing.T, start, end int, operation func(index int) er
 // expireCertificates returns a new certificate, once the records of all earlier ones are deleted.
 func expireCertificates(cluster *sequencertest.Cluster, shard *sequencertest.Shard) (order *sequencertest.Order) {
 	for range 2 {
-		cluster.StepClock(10 * day)
+		cluster.SkipTime(11 * day)
 		order = shard.Issue(1)[0]
 		cluster.StepClock(time.Hour) // The landmark of this interval may precede the order.
 		cluster.DownloadLandmarkRelative(order, cluster.Readers[0])

@@ -9,6 +9,7 @@ import (
 
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/raftgroup"
+	"heliotrope.example/mtca/internal/retention"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/tilestore"
@@ -35,6 +36,7 @@ type machine struct {
 	published   []sequencerapi.LogHead // parallel to Logs
 	events      logstore.EventIndex
 	blockedKeys map[mtc.Hash]bool
+	ages        retention.Timeline // of the serial numbers that landmarks cover
 }
 
 // refusal is the result of a command that changed nothing. Every replica reaches the same one, so
@@ -124,6 +126,9 @@ func (m *machine) load(database pebble.Reader) error {
 			return err
 		}
 		m.published = append(m.published, *head)
+	}
+	if m.ages, err = retention.ReadTimeline(database, makeAgesKey()); err != nil {
+		return err
 	}
 	return m.loadEvents(database)
 }

@@ -17,8 +17,8 @@ const (
 	maxLifetimeSeconds  = 7 * daySeconds
 	maxClockSkewSeconds = 60 * 60
 	// recordRetentionSeconds is how long batch records and revocations outlive their certificates.
-	// It exceeds crlRetentionSeconds.
-	recordRetentionSeconds = 2 * daySeconds
+	// It exceeds crlRetentionSeconds, and with a lifetime shardapi.OrderRetention, because a download needs its batch record.
+	recordRetentionSeconds = 3*daySeconds + 60*60
 	// rangeRetentionSeconds is how long after a certificate's expiry a shard can learn its serial number.
 	// LocateSerial finds it for that long, or for the retention of its evidence.
 	rangeRetentionSeconds = 90 * daySeconds
@@ -40,57 +40,90 @@ func (m *machine) applyLandmark(batch *pebble.Batch, c *command) (any, error) {
 	if err := m.addEvent(batch, sequencerapi.Event{Landmark: landmark}); err != nil {
 		return nil, err
 	}
-	// Deletion cannot be undone, so the clock of a frontend must agree with that of the leader.
-	return nil, m.deleteExpired(batch, min(c.Time, m.MaxNotAfter-maxLifetimeSeconds), c)
-}
-
-// deleteExpired deletes what is no longer needed at a Unix time. The landmarks tell which entries
-// have expired.
-func (m *machine) deleteExpired(batch *pebble.Batch, now int64, c *command) error {
-	if m.UnclaimedCount > 0 && now >= m.ClaimDeadline {
+	if m.UnclaimedCount > 0 && m.getEntryTime(c) >= m.ClaimDeadline {
 		m.UnclaimedCount = 0
 		if err := batch.DeleteRange([]byte{prefixUnclaimed}, []byte{prefixUnclaimed + 1}, nil); err != nil {
+			return nil, err
+		}
+	}
+	if c.RunningTime == 0 {
+		return nil, m.replayWallClockDeletion(batch, c)
+	}
+	m.ages.Advance(c.RunningTime)
+	m.ages.Record(uint64(mtc.NewSerial(landmark.LogNumber, landmark.Size)))
+	if err := batch.Set(makeAgesKey(), m.ages.Marshal(), nil); err != nil {
+		return nil, err
+	}
+	return nil, m.deleteExpired(batch, c)
+}
+
+// getEntryTime returns the earlier of the leader's clock and that of the frontend which built the newest entry.
+func (m *machine) getEntryTime(c *command) int64 {
+	return min(c.Time, m.MaxNotAfter-maxLifetimeSeconds)
+}
+
+// deleteExpired deletes what has passed its retention period on both clocks.
+func (m *machine) deleteExpired(batch *pebble.Batch, c *command) error {
+	var serialMapEnd, sequenceMapEnd mtc.Serial
+	for logNumber := uint16(1); logNumber <= m.getLogNumber(); logNumber++ {
+		expiredSize := m.findExpiredSize(logNumber, c.Time, recordRetentionSeconds)
+		if err := m.deleteRecords(batch, logNumber, expiredSize, expiredSize); err != nil {
+			return err
+		}
+		if size := m.findExpiredSize(logNumber, c.Time, max(rangeRetentionSeconds, c.EvidenceRetentionSeconds)); size > 0 {
+			serialMapEnd = mtc.NewSerial(logNumber, size)
+		}
+		if size := m.findExpiredSize(logNumber, c.Time, rangeRetentionSeconds); size > 0 {
+			sequenceMapEnd = mtc.NewSerial(logNumber, size)
+		}
+	}
+	if serialMapEnd != 0 {
+		if err := batch.DeleteRange(makeSerialKey(0), makeSerialKey(serialMapEnd), nil); err != nil {
 			return err
 		}
 	}
-	now = min(now, cmp.Or(c.DeletionLimit, now))
-	for i := range m.Logs {
-		log, logNumber := &m.Logs[i], uint16(i+1)
-		expiredSize := m.events.FindExpiredLandmark(logNumber, now-recordRetentionSeconds).Size
-		if expiredSize > log.ExpiredSize {
-			log.raiseExpiredSize(expiredSize)
-			if err := m.store.GetLog(logNumber).Batches.DeleteBefore(expiredSize); err != nil {
-				return err
-			}
-		}
-		end := mtc.NewSerial(logNumber, log.ExpiredSize)
-		if end = min(end, cmp.Or(c.RevocationLimit, end)); end > mtc.NewSerial(logNumber, log.getRevocationStart()) {
-			log.RetainedCount = log.ExpiredSize - end.Index()
-			if err := deleteRevocations(batch, logNumber, end.Index()); err != nil {
-				return err
-			}
-		}
-	}
-	checksAllocation := c.EvidenceRetentionSeconds != 0 // The commands of earlier versions have no retention.
-	if end := m.findExpiredSerial(now-max(rangeRetentionSeconds, c.EvidenceRetentionSeconds), checksAllocation); end != 0 {
-		if err := batch.DeleteRange(makeSerialKey(0), makeSerialKey(end), nil); err != nil {
-			return err
-		}
-	}
-	if end := m.findExpiredSerial(now-rangeRetentionSeconds, checksAllocation); end != 0 {
-		return deleteRanges(batch, end)
+	if sequenceMapEnd != 0 {
+		return deleteRanges(batch, sequenceMapEnd)
 	}
 	return nil
 }
 
-// findExpiredSerial returns the end of the last landmark that had expired at a Unix time, or 0. A landmark of only null
-// entries may expire long before its allocation, so checksAllocation also requires that to precede the time.
-func (m *machine) findExpiredSerial(expiredAt int64, checksAllocation bool) mtc.Serial {
-	for logNumber := m.getLogNumber(); logNumber > 0; logNumber-- {
-		landmark := m.events.FindExpiredLandmark(logNumber, expiredAt)
-		if landmark.Size > 0 && (!checksAllocation || time.Unix(0, landmark.AllocatedAt).Unix() <= expiredAt) {
-			return mtc.NewSerial(logNumber, landmark.Size)
+// findExpiredSize returns the size of a log's last landmark that expired over retentionSeconds before a Unix time,
+// and that is older than a lifetime and retentionSeconds in running time.
+func (m *machine) findExpiredSize(logNumber uint16, now, retentionSeconds int64) uint64 {
+	agedEnd := mtc.Serial(m.ages.FindAgedEnd(time.Duration(maxLifetimeSeconds+retentionSeconds) * time.Second))
+	return m.events.FindLastLandmark(logNumber, func(landmark *sequencerapi.LandmarkRecord) bool {
+		return landmark.Expiry < now-retentionSeconds && mtc.NewSerial(logNumber, landmark.Size) <= agedEnd
+	}).Size
+}
+
+// deleteRecords deletes the batch records of a log below expiredSize, and its revocations below revocationStart.
+func (m *machine) deleteRecords(batch *pebble.Batch, logNumber uint16, expiredSize, revocationStart uint64) error {
+	log := &m.Logs[logNumber-1]
+	if expiredSize > log.ExpiredSize {
+		log.raiseExpiredSize(expiredSize)
+		if err := m.store.GetLog(logNumber).Batches.DeleteBefore(expiredSize); err != nil {
+			return err
 		}
 	}
-	return 0
+	if revocationStart <= log.getRevocationStart() {
+		return nil
+	}
+	log.RetainedCount = log.ExpiredSize - revocationStart
+	return deleteRevocations(batch, logNumber, revocationStart)
+}
+
+// replayWallClockDeletion applies the command of an earlier release, which has no running time. All replicas must agree on
+// the revocations that it has deleted. No command depends on an expired part of the serial map, so that stays.
+func (m *machine) replayWallClockDeletion(batch *pebble.Batch, c *command) error {
+	now := min(m.getEntryTime(c), cmp.Or(c.DeletionLimit, c.Time))
+	for logNumber := uint16(1); logNumber <= m.getLogNumber(); logNumber++ {
+		expiredSize := max(m.events.FindExpiredLandmark(logNumber, now-2*daySeconds).Size, m.Logs[logNumber-1].ExpiredSize)
+		end := mtc.NewSerial(logNumber, expiredSize)
+		end = max(min(end, cmp.Or(c.RevocationLimit, end)), mtc.NewSerial(logNumber, 0))
+		if err := m.deleteRecords(batch, logNumber, expiredSize, end.Index()); err != nil {
+			return err
+		}
+	}
+	return nil
 }

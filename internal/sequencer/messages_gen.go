@@ -68,8 +68,8 @@ func (z *certification) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o = msgp.AppendInt64(o, z.Time)
 	if z.Run == nil {
 		o = msgp.AppendNil(o)
@@ -224,6 +224,7 @@ func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.Reopening.HaltReason)
 	}
 	o = msgp.AppendUint64(o, uint64(z.RevocationLimit))
+	o = msgp.AppendDuration(o, z.RunningTime)
 	return
 }
 
@@ -685,6 +686,14 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RunningTime, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RunningTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -778,7 +787,7 @@ func (z *command) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint16Size + z.Reopening.EventEnd.Msgsize() + msgp.StringPrefixSize + len(z.Reopening.HaltReason)
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.DurationSize
 	return
 }
 

@@ -171,6 +171,7 @@ func (o *Offline) AllocateLandmark(now time.Time) error {
 	}
 	return o.applyCommand(now, &command{
 		EvidenceRetentionSeconds: max(rangeRetentionSeconds, int64(o.config.EvidenceRetention.Seconds())),
+		RunningTime:              time.Duration(now.UnixNano()), // The sequencer has had no downtime, and only differences matter.
 		Landmark: &sequencerapi.LandmarkRecord{
 			LogNumber: log.Number, Number: latest.Number + 1, Size: head.Size, SubtreeHashes: hashes, AllocatedAt: now.UnixNano(),
 		},

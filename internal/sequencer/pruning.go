@@ -17,7 +17,13 @@ func (s *Sequencer) ReleaseEntries(ctx context.Context, logNumber uint16) (uint6
 		state      raftgroup.SharedState
 	}
 	result := make(chan need, 1)
-	s.loop.Post(func() { result <- need{s.getFirstNeededIndex(logNumber), s.replica.ShareState()} })
+	s.loop.Post(func() {
+		if s.loaded {
+			result <- need{s.getFirstNeededIndex(logNumber), s.replica.ShareState()}
+		} else {
+			result <- need{} // Its Flush fails.
+		}
+	})
 	select {
 	case <-ctx.Done():
 		return 0, ctx.Err()
@@ -29,7 +35,7 @@ func (s *Sequencer) ReleaseEntries(ctx context.Context, logNumber uint16) (uint6
 // getFirstNeededIndex returns where the next batch or landmark of a log starts, whose hashes come from the store.
 func (s *Sequencer) getFirstNeededIndex(logNumber uint16) uint64 {
 	switch {
-	case !s.loaded || logNumber > s.machine.getLogNumber():
+	case logNumber > s.machine.getLogNumber():
 		return 0
 	case logNumber < s.machine.getLogNumber():
 		return s.machine.Logs[logNumber-1].CertifiedSize

@@ -61,7 +61,7 @@ func TestPrunedEntriesHaveAnOutcome(t *testing.T) {
 	shard.Issue(100)
 	issueAndPrune(t, cluster, shard, cluster.Replicas...)
 	for range 2 {
-		cluster.StepClock(20 * day)
+		cluster.SkipTime(20 * day)
 		order := shard.Issue(1)[0]
 		cluster.StepClock(time.Hour)
 		cluster.DownloadLandmarkRelative(order, cluster.Readers...)
@@ -127,4 +127,17 @@ func TestEmptiedReplicaRecoversAfterTheInitialLogIsPruned(t *testing.T) {
 	replica.Disk = vfs.NewCrashableMem()
 	sequencertest.StartNodes(replica)
 	cluster.WaitUntil("the replica is ready", func() bool { return replica.Status().Ready && replica.Status().Size == 600 })
+}
+
+// Only a landmark deletes records, so a CA that issues nothing prunes the entries first.
+func TestEntriesThatArePrunedBeforeTheirRecordsHaveAnOutcome(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	shard.Issue(100)
+	issueAndPrune(t, cluster, shard, cluster.Replicas...)
+	first := testutil.Must(sequencerapi.AwaitCertified.Call(shard.Sequencer, &sequencerapi.AwaitCertifiedRequest{}, sequencertest.Timeout)).Spans[0]
+	if first.LeafHashes[0] != (mtc.Hash{}) {
+		t.Errorf("the first entry has the hash %x, expected none", first.LeafHashes[0])
+	}
+	eraseDisks(cluster.Readers[0])
+	cluster.WaitForCheckpoint(1, 900, cluster.Readers[0])
 }

@@ -1,6 +1,8 @@
 package sequencer
 
 import (
+	"time"
+
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 )
@@ -39,12 +41,14 @@ type command struct {
 	MergedRange *sequencerapi.RevokedRange
 	// Accounts stands for a field of the second group.
 	Accounts *sequencerapi.AccountBatch
-	// DeletionLimit accompanies Landmark. Unless it is 0, nothing is deleted that is still needed at this Unix time.
+	// DeletionLimit accompanies a Landmark without RunningTime. Unless it is 0, nothing is deleted that is still needed at this Unix time.
 	DeletionLimit int64
 	// Reopening stands for a field of the second group.
 	Reopening *reopening
-	// RevocationLimit accompanies Landmark. Unless it is 0, no revocation from this serial number on is deleted.
+	// RevocationLimit accompanies a Landmark without RunningTime. Unless it is 0, no revocation from this serial number on is deleted.
 	RevocationLimit mtc.Serial
+	// RunningTime accompanies Landmark, except in the commands of earlier releases.
+	RunningTime time.Duration
 }
 
 // seal is a checkpoint that the CA key may sign once it is committed (I1).
@@ -130,7 +134,8 @@ type logState struct {
 	Recorded recordedInterval
 	// EventEnd follows the last event of a closed log. It is 0 if the log may differ from a reader's, or an earlier version closed it.
 	EventEnd sequencerapi.EventPosition
-	// RetainedCount is the number of entries before ExpiredSize whose revocations are not deleted.
+	// RetainedCount is the number of entries before ExpiredSize whose revocations are not deleted. Only a restore and the
+	// commands of earlier releases raise it.
 	RetainedCount uint64
 	// IsClosedAfterHalt means that pending checkpoints and seal records may contradict the log.
 	IsClosedAfterHalt bool

@@ -22,7 +22,7 @@ func TestEntriesThatARestoreSkipsHaveAnOutcome(t *testing.T) {
 			shard.Issue(1)
 			rollBack := snapshotReplicas(cluster, 1)
 			for _, step := range []time.Duration{time.Hour, 12 * day} {
-				cluster.StepClock(step)
+				cluster.SkipTime(step)
 				order := shard.Issue(3)[2]
 				cluster.StepClock(time.Hour) // The landmark of this interval may precede the order.
 				for _, reader := range cluster.Readers {

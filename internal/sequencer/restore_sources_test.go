@@ -48,7 +48,7 @@ func TestRestoreFromBackupThatEndsInPrunedEntries(t *testing.T) {
 			shard.Issue(300)
 			var recent *sequencertest.Order
 			for _, step := range []time.Duration{time.Hour, 20 * day, 20 * day} {
-				cluster.StepClock(step)
+				cluster.SkipTime(step)
 				recent = shard.Issue(1)[0]
 				cluster.StepClock(time.Hour)
 				for _, reader := range cluster.Readers {

@@ -194,8 +194,8 @@ func TestRestoreFromBackupOlderThanTheBatchRecords(t *testing.T) {
 	shard.Issue(1)
 	rollBack := snapshotReplicas(cluster, 1)
 	var recent *sequencertest.Order
-	for _, step := range []time.Duration{time.Hour, 10 * day} {
-		cluster.StepClock(step)
+	for _, step := range []time.Duration{time.Hour, 11 * day} {
+		cluster.SkipTime(step)
 		recent = shard.Issue(3)[0]
 		for _, reader := range cluster.Readers {
 			cluster.DownloadLandmarkRelative(recent, reader)

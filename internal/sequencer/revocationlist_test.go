@@ -69,7 +69,7 @@ func TestRevocationListCoversAllLogsUntilExpiry(t *testing.T) {
 		t.Fatalf("the list of a new leader is %+v with %d serial numbers, expected 2 and a range", list, list.Serials.Len())
 	}
 
-	cluster.StepClock(10 * 24 * time.Hour)
+	cluster.SkipTime(11 * day)
 	shard.Issue(1)
 	cluster.WaitUntil("the expired entries are known", func() bool {
 		cluster.StepClock(5 * time.Minute)

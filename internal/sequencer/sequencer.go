@@ -21,6 +21,7 @@ import (
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/longpoll"
 	"heliotrope.example/mtca/internal/raftgroup"
+	"heliotrope.example/mtca/internal/retention"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/mtc"
@@ -43,15 +44,15 @@ type Sequencer struct {
 	certificate *x509.Certificate
 	signer      *mtc.Signer
 	peers       []rpc.Caller // in order of their replica numbers
-	// isPeerUpgraded is parallel to peers, and false until a peer has confirmed a root.
-	isPeerUpgraded []bool
-	metrics        *metrics
+	metrics     *metrics
 
 	replica *raftgroup.Replica
 	machine machine
 	loaded  bool    // machine reflects the state database
 	leader  *leader // nil unless this replica leads
 	stopped bool
+	// stopwatch extends machine.ages.
+	stopwatch retention.Stopwatch
 
 	continuity *continuity
 	// unusedLogNumber is set by acceptUnusedLog, until the leadership ends or may sign in that log.
@@ -91,7 +92,6 @@ func Start(config Config) (*Sequencer, error) {
 			s.peers = append(s.peers, config.Raft.Peers[id])
 		}
 	}
-	s.isPeerUpgraded = make([]bool, len(s.peers))
 	if len(s.peers) == 0 {
 		return nil, errors.New("the sequencer needs more than one replica, because a second one confirms every root")
 	}

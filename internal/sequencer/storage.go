@@ -31,6 +31,7 @@ func (a raftAdapter) Load(database pebble.Reader) error {
 		a.resetContinuity(a.continuity.isLossSuspected)
 	}
 	a.loaded = err == nil
+	a.stopwatch.Observe(&a.machine.ages, a.loop.Monotonic)
 	return classifyStoreError(err)
 }
 
@@ -44,6 +45,7 @@ func (a raftAdapter) Apply(batch *pebble.Batch, command []byte) (any, error) {
 		a.continuity.isLossSuspected = false
 	}
 	a.loaded = err == nil
+	a.stopwatch.Observe(&a.machine.ages, a.loop.Monotonic)
 	a.postChange()
 	return result, classifyStoreError(err)
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"testing"
 	"time"
 
@@ -71,9 +72,11 @@ func TestIndexOfQuietShardExpires(t *testing.T) {
 		testutil.RequireNoError(t, batch.Commit(pebble.NoSync))
 	}
 	expireFor := func(duration time.Duration) {
-		for range duration / maxExpiryStep {
-			now = now.Add(maxExpiryStep)
-			apply(func(batch *pebble.Batch) error { return s.expireRecords(batch, now, &expireCommand{}) })
+		for range duration / expiryStep {
+			now = now.Add(expiryStep)
+			apply(func(batch *pebble.Batch) error {
+				return errors.Join(s.setTime(batch, now, 0), s.expireRecords(batch, now, &expireCommand{RunningTime: s.ages.Now() + expiryStep}))
+			})
 		}
 	}
 	apply(func(batch *pebble.Batch) error {
@@ -81,7 +84,7 @@ func TestIndexOfQuietShardExpires(t *testing.T) {
 	})
 	expireFor(shardapi.OrderRetention)
 	checkIndexTime(t, loadTestState(t, db), db, 0, 1)
-	expireFor(24*time.Hour + maxExpiryStep)
+	expireFor(24*time.Hour + expiryStep)
 	checkIndexTime(t, s, db, 0, 0)
 	testutil.RequireNoError(t, scanRange(db, []byte{tableIndex}, []byte{tableFilters + 1}, func(key, _ []byte) (bool, error) {
 		t.Errorf("key %q remains", key)

@@ -16,6 +16,7 @@ import (
 // sequence number, so expiry is a range delete.
 const (
 	tableMetadata      = 'm' // -> metadata
+	tableAges          = 't' // -> retention.Timeline
 	tableAccounts      = 'a' // account ID -> Account
 	tableKeyClaims     = 'k' // thumbprint -> KeyClaim
 	tableKeyHashes     = 'h' // claim number -> KeyHash (8 bytes)

@@ -12,7 +12,6 @@ import (
 
 // Every status derives from metadata.Time, which only a time command changes. The leader stamps no other command with an
 // earlier time, so an order that any reply has shown as expired can make no further progress, whatever the clocks say.
-// The effect of a command depends only on its stamp, so replicas of versions without metadata.Time reach the same state.
 
 const (
 	// maxTimeHold is how far the clock may be behind the shard's time, which then stands still. Beyond it the shard's time

@@ -73,7 +73,8 @@ func (o *Offline) AdvanceTime(now time.Time) error {
 	}
 	for ; !o.nextExpiry.After(now); o.nextExpiry = o.nextExpiry.Add(expiryInterval) {
 		o.now = o.nextExpiry
-		if err := o.applyCommand(commandExpire, &expireCommand{int64(o.config.IssuanceRetention.Seconds())}); err != nil {
+		runningTime := time.Duration(o.now.UnixNano()) // The shard has had no downtime, and only differences matter.
+		if err := o.applyCommand(commandExpire, &expireCommand{int64(o.config.IssuanceRetention.Seconds()), runningTime}); err != nil {
 			return err
 		}
 	}

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"time"
+
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/mtc"
@@ -17,8 +19,8 @@ type metadata struct {
 	Version uint8
 	// Streams is indexed by epoch. New entries join the last one.
 	Streams []stream
-	// ExpiryClock is the time, in Unix seconds, by which old records are deleted. It starts at
-	// the first order and follows the leader's clock at a bounded rate.
+	// ExpiryClock is a Unix time that starts at the first order, and follows the leader's clock no faster than the
+	// running time passes. The commands of earlier releases delete by it.
 	ExpiryClock int64
 	// ClaimCount is the number of records in tableKeyHashes.
 	ClaimCount uint64
@@ -109,4 +111,7 @@ type copyProgress struct {
 }
 
 // expireCommand deletes the records that are past their retention.
-type expireCommand struct{ IssuanceRetentionSeconds int64 }
+type expireCommand struct {
+	IssuanceRetentionSeconds int64
+	RunningTime              time.Duration // 0 in the commands of earlier releases
+}

@@ -7,15 +7,6 @@ import (
 	"heliotrope.example/mtca/internal/shard/shardapi"
 )
 
-// advanceExpiry moves the clock and the expiry clock forward by duration.
-func (f *fixture) advanceExpiry(duration time.Duration) {
-	for range duration / maxExpiryStep {
-		f.advanceClock(maxExpiryStep)
-		f.shard.loop.Post(func() { f.shard.propose(commandExpire, &expireCommand{int64(testRetention.Seconds())}, func(error) {}) })
-		f.world.Run(100 * time.Millisecond)
-	}
-}
-
 func TestReplacementClaimLastsAsLongAsTheIssuanceRecord(t *testing.T) {
 	f := newFixture(t)
 	replaced, unclaimed, request := f.createOrder("a.test").ID, f.createOrder("b.test").ID, f.newOrderRequest("a.test")

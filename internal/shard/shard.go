@@ -13,6 +13,7 @@ import (
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/longpoll"
 	"heliotrope.example/mtca/internal/raftgroup"
+	"heliotrope.example/mtca/internal/retention"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 )
@@ -51,7 +52,8 @@ type Shard struct {
 	accountReads, orderReads readQueue
 	// queuedCount is the number of requests that wait for the loop or for an account read.
 	queuedCount atomic.Int64
-	command     []byte // the buffer in which propose encodes
+	stopwatch   retention.Stopwatch // extends state.ages
+	command     []byte              // the buffer in which propose encodes
 }
 
 // Start starts a replica, which joins its group in the background.
@@ -86,6 +88,7 @@ func (s *Shard) DescribeOutage() string {
 // Load implements raftgroup.StateMachine.
 func (s *Shard) Load(reader pebble.Reader) error {
 	s.leases.withholdAll()
+	defer s.stopwatch.Observe(&s.state.ages, s.loop.Monotonic)
 	return s.state.load(reader)
 }
 
@@ -93,6 +96,7 @@ func (s *Shard) Load(reader pebble.Reader) error {
 func (s *Shard) Apply(batch *pebble.Batch, command []byte) (any, error) {
 	_, previousIndex := s.replica.GetAppliedPosition()
 	s.state.entryIndex = previousIndex + 1
+	defer s.stopwatch.Observe(&s.state.ages, s.loop.Monotonic)
 	return nil, s.state.apply(batch, command)
 }
 
@@ -124,17 +128,4 @@ func (s *Shard) proposeAt(kind byte, stamp time.Time, message msgp.Marshaler, do
 		return
 	}
 	s.replica.Propose(s.command, func(_ any, err error) { done(err) })
-}
-
-// proposeExpiry runs on every replica, so that frequent changes of leader do not postpone it.
-func (s *Shard) proposeExpiry() {
-	s.loop.After(expiryInterval, s.proposeExpiry)
-	if s.leader == nil || s.loop.CheckClock() != nil {
-		return
-	}
-	s.propose(commandExpire, &expireCommand{int64(s.config.IssuanceRetention.Seconds())}, func(err error) {
-		if err != nil {
-			s.logger.Warn("deleting expired records failed; the next attempt catches up", "error", err)
-		}
-	})
 }

@@ -521,32 +521,6 @@ func TestEntryIsAcceptedOnlyWithinItsLeaseAndTerm(t *testing.T) {
 	}
 }
 
-func TestRecordsExpireAtABoundedRate(t *testing.T) {
-	f := newFixture(t)
-	order := f.createReadyOrder("a.test")
-	f.finalize(order, "key")
-	f.world.Run(time.Second)
-	f.advanceClock(10 * testRetention)
-	for _, step := range []struct {
-		elapsed               time.Duration
-		hasOrder, hasIssuance bool
-	}{
-		{shardapi.OrderRetention - maxExpiryStep, true, true},
-		{2 * maxExpiryStep, false, true},
-		{testRetention - shardapi.OrderRetention, false, false},
-	} {
-		for range step.elapsed / maxExpiryStep {
-			f.machine.Process().Post(f.shard.proposeExpiry)
-			f.world.Run(10 * time.Millisecond)
-		}
-		hasOrder := call(f, shardapi.GetOrder, &shardapi.OrderRequest{ID: order.ID}).State != nil
-		hasIssuance := call(f, shardapi.GetIssuance, &shardapi.Position{}).Issuance != nil
-		if hasOrder != step.hasOrder || hasIssuance != step.hasIssuance {
-			t.Errorf("%+v: order exists: %v, issuance exists: %v", step, hasOrder, hasIssuance)
-		}
-	}
-}
-
 func TestIssuanceIsFoundBesideSpansWithoutSerialNumbers(t *testing.T) {
 	serials := []mtc.Serial{mtc.NewSerial(1, 5), 0, 0, 0, mtc.NewSerial(1, 9), 0}
 	s := state{metadata: metadata{Streams: []stream{{Certified: uint64(len(serials))}}}}

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/tinylib/msgp/msgp"
 
+	"heliotrope.example/mtca/internal/retention"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 )
@@ -41,6 +42,7 @@ type state struct {
 	metadata metadata // equal to the stored record
 	orders   orderCache
 	index    hashIndex
+	ages     retention.Timeline // equal to the stored record
 	// lastSpan is the span that findSerial last read. Orders are released in sequence, so most share it.
 	lastSpan epochSpan
 	scratch  []byte
@@ -64,6 +66,9 @@ func (s *state) load(reader pebble.Reader) error {
 		return fmt.Errorf("shard state has format version %d, expected %d", stored.Version, formatVersion)
 	default:
 		s.metadata = *stored
+	}
+	if s.ages, err = retention.ReadTimeline(reader, []byte{tableAges}); err != nil {
+		return err
 	}
 	s.lastSpan = epochSpan{}
 	return errors.Join(s.orders.reset(reader), s.index.load(reader, s.metadata.IndexGeneration), s.loadPendingCopies(reader))

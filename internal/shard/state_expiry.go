@@ -12,17 +12,66 @@ import (
 const (
 	// expiryInterval is the monotonic time between two expiry commands of a replica.
 	expiryInterval = time.Hour
-	// maxExpiryStep keeps a clock that steps forward from deleting records that are still in use.
-	maxExpiryStep = 2 * expiryInterval
+	// wallClockExpiryStep is the most by which the command of an earlier release advances the ExpiryClock.
+	wallClockExpiryStep = 2 * time.Hour
 )
 
+// proposeExpiry runs on every replica, so that frequent changes of leader do not postpone it.
+func (s *Shard) proposeExpiry() {
+	s.loop.After(expiryInterval, s.proposeExpiry)
+	if s.leader == nil || s.loop.CheckClock() != nil {
+		return
+	}
+	command := &expireCommand{int64(s.config.IssuanceRetention.Seconds()), s.stopwatch.Read(s.loop.Monotonic())}
+	s.proposeTimed(commandExpire, command, func(err error) {
+		if err != nil {
+			s.logger.Warn("deleting expired records failed; the next attempt catches up", "error", err)
+		}
+	}, func(*leader) (shardapi.OrderID, error) { return shardapi.OrderID{}, nil })
+}
+
+// putAges stores s.ages, whose positions are the Unix times that records carry.
+func (s *state) putAges(batch *pebble.Batch) error {
+	return batch.Set([]byte{tableAges}, s.ages.Marshal(), nil)
+}
+
+// getOpenTime returns the earliest Unix time that a new record can carry in the current era.
+func (s *state) getOpenTime() uint64 {
+	return uint64(max(s.getTime().Add(-maxTimeHold-maxTimestampAge).Unix(), 0))
+}
+
+// setTime applies a time command. A new era gives new records times that old ones have had, so those lose their age.
+func (s *state) setTime(batch *pebble.Batch, now time.Time, era uint32) error {
+	isSetBack := now.Unix() < s.metadata.Time
+	s.metadata.Time, s.metadata.Era = now.Unix(), era
+	if !isSetBack {
+		return s.putMetadata(batch)
+	}
+	s.ages.Rewind(s.getOpenTime())
+	return errors.Join(s.putAges(batch), s.putMetadata(batch))
+}
+
+// expireRecords deletes the records that have passed their retention period on both clocks.
 func (s *state) expireRecords(batch *pebble.Batch, now time.Time, command *expireCommand) error {
-	if s.metadata.ExpiryClock == 0 || now.Unix() <= s.metadata.ExpiryClock {
+	if s.metadata.ExpiryClock == 0 || command.RunningTime == 0 && now.Unix() <= s.metadata.ExpiryClock {
 		return nil
 	}
 	previousDay := toDay(time.Unix(s.metadata.ExpiryClock, 0))
-	s.metadata.ExpiryClock = min(now.Unix(), s.metadata.ExpiryClock+int64(maxExpiryStep.Seconds()))
-	cutoff := time.Unix(s.metadata.ExpiryClock, 0).Add(-shardapi.OrderRetention)
+	step := wallClockExpiryStep
+	findCutoff := func(period time.Duration) int64 { return s.metadata.ExpiryClock - int64(period.Seconds()) }
+	if command.RunningTime != 0 {
+		step = command.RunningTime - s.ages.Now()
+		findCutoff = func(period time.Duration) int64 {
+			return min(now.Add(-period).Unix(), int64(s.ages.FindAgedEnd(period)))
+		}
+		s.ages.Advance(command.RunningTime)
+		s.ages.Record(s.getOpenTime())
+		if err := s.putAges(batch); err != nil {
+			return err
+		}
+	}
+	s.metadata.ExpiryClock = max(s.metadata.ExpiryClock, min(now.Unix(), s.metadata.ExpiryClock+int64(step.Seconds())))
+	cutoff := time.Unix(findCutoff(shardapi.OrderRetention), 0)
 	err := errors.Join(
 		batch.DeleteRange([]byte{tableOrders}, makeOrderKey(shardapi.FirstOrderID(s.shard, cutoff), partOrder), nil),
 		batch.DeleteRange([]byte{tableCancellations}, makeCancellationKey(shardapi.FirstOrderID(s.shard, cutoff)), nil),
@@ -37,7 +86,7 @@ func (s *state) expireRecords(batch *pebble.Batch, now time.Time, command *expir
 	}
 	// A span lasts as long as the orders that it certifies.
 	s.lastSpan = epochSpan{}
-	issuanceCutoff := min(cutoff.Unix(), s.metadata.ExpiryClock-command.IssuanceRetentionSeconds)
+	issuanceCutoff := min(cutoff.Unix(), findCutoff(time.Duration(command.IssuanceRetentionSeconds)*time.Second))
 	oldestOrder := shardapi.FirstOrderID(s.shard, time.Unix(issuanceCutoff, 0).Add(-shardapi.OrderLifetime))
 	err = errors.Join(err, batch.DeleteRange([]byte{tableReplacements}, makeReplacementKey(oldestOrder), nil))
 	for _, expired := range s.metadata.Streams {

@@ -168,8 +168,7 @@ func (s *state) recordCertified(batch *pebble.Batch, now time.Time, command *cer
 		return s.recordCopyProgress(batch, command.CopyProgress)
 	}
 	if command.SetsTime {
-		s.metadata.Time, s.metadata.Era = now.Unix(), command.Era
-		return s.putMetadata(batch)
+		return s.setTime(batch, now, command.Era)
 	}
 	certified := s.findStream(command.Epoch)
 	if certified == nil || len(command.Spans) == 0 || command.Spans[0].FirstSequence != certified.Certified {

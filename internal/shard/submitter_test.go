@@ -33,11 +33,7 @@ func TestDeletedRecordsAreResubmittedAsNullEntries(t *testing.T) {
 		f.finalize(f.createReadyOrder(fmt.Sprint(index, ".test")), "key")
 	}
 	f.world.Run(time.Second)
-	for range (testRetention + 2*maxExpiryStep) / maxExpiryStep {
-		f.advanceClock(maxExpiryStep)
-		f.shard.loop.Post(f.shard.proposeExpiry)
-		f.world.Run(100 * time.Millisecond)
-	}
+	f.advanceExpiry(testRetention + 2*expiryStep)
 	f.leaves = f.leaves[:1] // The sequencer is restored.
 	order := f.createReadyOrder("new.test")
 	f.finalize(order, "key")

@@ -147,11 +147,13 @@ func TestOrderThatOutlivesItsSpanCountsAsDeleted(t *testing.T) {
 	f.finalize(order, "key")
 	f.world.Run(time.Second)
 	f.checkStatus(order, acme.StatusValid)
-	target := f.getTime().Add(shardapi.OrderRetention + 10*time.Second)
-	for range shardapi.OrderRetention/maxExpiryStep + 1 {
-		f.advanceClock(target.Sub(f.getTime()))
-		f.machine.Process().Post(f.shard.proposeExpiry)
-		f.world.Run(10 * time.Millisecond)
+	// The mark of this expiry is between the certification and the order's own time.
+	f.advanceClock(maxTimeHold + maxTimestampAge + 10*time.Second)
+	f.expireAfter(0)
+	f.advanceClock(shardapi.OrderRetention)
+	f.expireAfter(shardapi.OrderRetention)
+	if testutil.Must(getRecord[shardapi.Order](f.shard.replica.State(), makeOrderKey(order.ID, partOrder))) == nil {
+		t.Fatal("the order is deleted together with its span")
 	}
 	for range 2 { // The restart empties the caches.
 		if reply, err := tryCall(f, shardapi.GetOrder, &shardapi.OrderRequest{ID: order.ID}); err != nil || reply.State != nil {

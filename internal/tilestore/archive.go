@@ -87,11 +87,33 @@ func (s *Store) ProbeSegment(ctx context.Context, number uint64) error {
 // RecheckArchivedSegment removes an archived segment from CorruptSegments if a new download is intact, because
 // only a response may have been damaged. It reports whether it has.
 func (s *Store) RecheckArchivedSegment(ctx context.Context, number uint64) bool {
-	isIntact := number < s.files.firstLocal.Load() && s.ProbeSegment(ctx, number) == nil && s.CheckSegment(number) == nil
+	isIntact := s.isArchived(number) && s.ProbeSegment(ctx, number) == nil && s.CheckSegment(number) == nil
 	if isIntact {
 		s.files.setCorrupt(number, false)
 	}
 	return isIntact
+}
+
+// loadRetention reads the retention file, and sets FirstLocalIndex from it.
+func (s *Store) loadRetention() error {
+	if err := s.retention.load(); err != nil {
+		return err
+	}
+	record := s.retention.get()
+	if record.sequence > 0 {
+		record.archivedEnd = min(record.archivedEnd, s.sealedCount)
+		s.retention.set(record)
+		return s.findFirstLocal(record.archivedEnd)
+	}
+	err := s.findFirstLocal(s.sealedCount)
+	s.retention.set(retentionRecord{archivedEnd: s.files.firstLocal.Load()})
+	return err
+}
+
+// isArchived reports whether a segment that is not pruned may lack a file.
+func (s *Store) isArchived(number uint64) bool {
+	record := s.retention.get()
+	return number < s.files.firstLocal.Load() && record.isArchived(number)
 }
 
 // findFirstLocal sets FirstLocalIndex to the start of the consecutive files below segment first. No segment from first on
@@ -154,6 +176,22 @@ func (s *Store) offloadSegment(ctx context.Context, number uint64) error {
 	for first := s.files.firstLocal.Load(); first <= number && !s.files.firstLocal.CompareAndSwap(first, number+1); {
 		first = s.files.firstLocal.Load()
 	}
-	// Recovery: if the removal is lost, the next Offload uploads the same bytes again.
-	return s.runReclaim(func() error { return s.files.remove(number) }) // After Close the path may be another store's.
+	return s.runReclaim(func() error { return s.removeArchived(number) }) // After Close the path may be another store's.
+}
+
+// removeArchived deletes the file of an uploaded segment. The caller holds syncMutex.
+//
+// Recovery: the record comes first, so a missing file that it does not cover was deleted by someone else. If the removal is
+// lost, the next Offload uploads the same bytes again. Where the record needs the space, a crash causes a needless repair.
+func (s *Store) removeArchived(number uint64) error {
+	record := s.retention.get()
+	record.addArchived(number, s.files.prunedCount.Load())
+	err := s.retention.write(record)
+	if err != nil && !durablefile.IsDiskFull(err) {
+		return err
+	}
+	if removeErr := s.files.remove(number); removeErr != nil || err == nil {
+		return removeErr
+	}
+	return s.retention.write(record)
 }

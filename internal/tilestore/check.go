@@ -53,7 +53,7 @@ func (s *Store) Check(ctx context.Context, reportProgress func(entryCount uint64
 func (s *Store) CheckSegment(number uint64) error {
 	isDeleted := s.files.evictUnlessDeleted(number)
 	_, err := s.readVerifiedSegment(number)
-	if err == nil && isDeleted && number >= s.files.firstLocal.Load() {
+	if err == nil && isDeleted && !s.isArchived(number) {
 		return s.files.reportMissing(number)
 	}
 	return err

@@ -43,7 +43,7 @@ func Clone(fileSystem vfs.FS, sourcePath, destinationPath string) error {
 		return err
 	}
 	// Recovery: the manifest is last, so an interrupted Clone can be repeated.
-	for _, name := range []string{rootsName, tailName, manifestName} {
+	for _, name := range []string{rootsName, tailName, retentionName, manifestName} {
 		data, err := source.readFile(name)
 		if err == nil {
 			err = destination.writeFile(name, data)

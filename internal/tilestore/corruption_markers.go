@@ -27,7 +27,7 @@ func (s *Store) loadMarkers() error {
 	numbers, err := s.files.listWithSuffix(markerSuffix)
 	hasDamage := false
 	for _, number := range numbers {
-		isLocal := s.FirstLocalIndex()>>s.height <= number && number < s.sealedCount
+		isLocal := s.MinimumIndex()>>s.height <= number && number < s.sealedCount && !s.isArchived(number)
 		if isLocal && (hasDamage || errors.Is(s.CheckSegment(number), ErrCorrupt)) {
 			hasDamage, s.files.corrupt[number] = true, struct{}{}
 		} else {
@@ -56,9 +56,9 @@ func (s *Store) markMissingSegments() error {
 
 func (s *Store) listMissingSegments() (missing []uint64, err error) {
 	numbers, err := s.files.list()
-	_, end := s.getSealedRange()
-	for number := s.FirstLocalIndex() >> s.height; err == nil && number < end; number++ {
-		if _, hasFile := slices.BinarySearch(numbers, number); !hasFile {
+	start, end := s.getSealedRange()
+	for number := start; err == nil && number < end; number++ {
+		if _, hasFile := slices.BinarySearch(numbers, number); !hasFile && !s.isArchived(number) {
 			missing = append(missing, number)
 		}
 	}

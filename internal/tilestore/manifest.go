@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 
+	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -81,6 +82,12 @@ func loadManifest(d directory, newSegmentHeight int) (manifest, error) {
 	}
 	if err := d.getChild(segmentsDirectoryName).create(); err != nil {
 		return manifest{}, err
+	}
+	// A store that has only lost its manifest may have archived segments.
+	if durablefile.IsMissing(d.fs, d.join(rootsName)) && durablefile.IsMissing(d.fs, d.join(retentionName)) {
+		if err := (&retentionFile{directory: d}).write(retentionRecord{}); err != nil {
+			return manifest{}, err
+		}
 	}
 	return m, m.write(d)
 }

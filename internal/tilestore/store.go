@@ -62,6 +62,7 @@ type Store struct {
 	directory directory
 	height    int // of a segment
 	files     *segmentFiles
+	retention retentionFile
 	logger    *slog.Logger
 	suffixes  suffixCache
 
@@ -104,6 +105,7 @@ func Open(options Options) (*Store, error) {
 		directory: directory,
 		height:    manifest.segmentHeight,
 		files:     newSegmentFiles(directory, cmp.Or(options.OpenFileLimit, DefaultOpenFileLimit), options.Archive),
+		retention: retentionFile{directory: directory},
 		logger:    cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 
 		preservesSkipped: options.PreservesSkipped,
@@ -111,7 +113,7 @@ func Open(options Options) (*Store, error) {
 		replacedPaths:    findReplacedPaths(options),
 	}
 	if err = s.recoverRoots(manifest.prunedRoots); err == nil {
-		err = errors.Join(s.replayTail(), s.findFirstLocal(s.sealedCount))
+		err = errors.Join(s.replayTail(), s.loadRetention())
 	}
 	if err == nil && options.RecordsCorruption {
 		err = errors.Join(s.loadMarkers(), s.markMissingSegments())

@@ -58,10 +58,11 @@ type Cluster struct {
 	options Options
 	client  *Node // the loop of the test's own calls
 
-	CACertificate []byte
-	CA            *mtc.Signer
-	caKey         crypto.Signer
-	clockOffset   atomic.Int64
+	CACertificate   []byte
+	CA              *mtc.Signer
+	caKey           crypto.Signer
+	clockOffset     atomic.Int64
+	monotonicOffset atomic.Int64
 
 	Replicas, Readers, Mirrors []*Node
 }
@@ -102,6 +103,10 @@ type process struct {
 
 func (p *process) Now() time.Time {
 	return p.node.cluster.Now().Add(time.Duration(p.node.clockOffset.Load()))
+}
+
+func (p *process) Monotonic() time.Duration {
+	return p.Runner.Monotonic() + time.Duration(p.node.cluster.monotonicOffset.Load())
 }
 
 func (p *process) CheckClock() error {
@@ -174,6 +179,12 @@ func (c *Cluster) Now() time.Time { return time.Now().Add(time.Duration(c.clockO
 
 // StepClock moves the wall clock of all nodes.
 func (c *Cluster) StepClock(step time.Duration) { c.clockOffset.Add(int64(step)) }
+
+// SkipTime advances the wall clock and the monotonic clock of all nodes, as if they had run for duration without a request.
+func (c *Cluster) SkipTime(duration time.Duration) {
+	c.monotonicOffset.Add(int64(duration))
+	c.StepClock(duration)
+}
 
 func (c *Cluster) addNode(name string, role rpc.Role, run func(*process) (func() error, error)) *Node {
 	node := &Node{Name: name, Disk: vfs.NewCrashableMem(), cluster: c, role: role, run: run}

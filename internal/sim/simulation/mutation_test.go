@@ -110,7 +110,7 @@ func listTimeMutations() []mutation {
 		{"orders outlive their era", shardTime, "order.Era < s.metadata.Era", "false", shardTests, "TestStatusNeverGoesBack", "expected invalid"},
 		{"no new era", shardTime, "l.stampTime.Sub(now) > maxTimeHold", "false", shardTests, "TestIssuanceResumes", "expected pending"},
 		{"stored server error as the answer", "shard/shardapi/orders.go", "cause.Status >= http.StatusInternalServerError", "cause.Status > http.StatusInternalServerError", ".", "TestSeeds", "final answer violated"},
-		{"null entries forgotten early", "sequencer/machine_landmarks.go", "c.EvidenceRetentionSeconds != 0", "false", sequencerTests, "TestOutcomeOfNullEntries", "expected the null entry"},
+		{"null entries forgotten early", "sequencer/machine_landmarks.go", "<= agedEnd", "<= max(agedEnd, mtc.NewSerial(logNumber+1, 0))", sequencerTests, "TestOutcomeOfNullEntries", "expected the null entry"},
 		{"expired certificate delivered", "shard/submitter.go", "|| issuance.HasExpired(s.stampTime)", "", shardTests, "TestOrderFailsIfItsCertificate", "expected invalid"},
 	}
 }

@@ -35,7 +35,7 @@ func (m *logMaintainer) offloadSegments(ctx context.Context) error {
 	return nil
 }
 
-// probeNewestArchived finds the local segments that were deleted before Open, which takes them for archived. Segments
+// probeNewestArchived finds the local segments that Open took for archived, because it had no retention file. Segments
 // are archived oldest first, so the search ends at the newest object that exists.
 func (m *logMaintainer) probeNewestArchived(ctx context.Context) error {
 	start := m.Store.MinimumIndex() / m.Store.SegmentSize()

@@ -46,12 +46,14 @@ func TestOneScrubFindsAllDeletedSegments(t *testing.T) {
 	}
 }
 
+// The store of an earlier release has no record of its archived segments.
 func TestSegmentsDeletedBeforeTheStartAreFoundOnceTheArchiveAnswers(t *testing.T) {
 	for _, deleted := range [][]uint64{nil, {5, 8}, {4, 5, 6, 7, 8, 9}} {
 		archive := &storetest.Archive{}
 		options := tilestore.Options{FS: vfs.NewMem(), Archive: archive}
 		testutil.RequireNoError(t, createPartlyArchivedStore(t, options).Close())
 		deleteSegments(t, options.FS, deleted)
+		testutil.RequireNoError(t, options.FS.Remove(storetest.Directory+"/retention"))
 		endOutage := archive.StartOutage(false)
 		log, maintainer := Log{Store: storetest.Create(t, options, nil)}, newMaintainer(Policy{HasArchive: true, LocalBytes: 1 << 30})
 		if err := maintainer.maintainLog(t.Context(), log, getTime(0)); !errors.Is(err, tilestore.ErrArchiveUnavailable) || len(log.Store.CorruptSegments()) > 0 {

@@ -51,8 +51,8 @@ type Log struct {
 	LandmarkSize uint64
 	// PruningLimit, if not nil, is the index from which no entry is pruned, however old.
 	PruningLimit *uint64
-	// ReleaseEntries, if not nil, is called before entries are pruned or archived. It returns the index from
-	// which the durable state of the store's owner needs the entries.
+	// ReleaseEntries, if not nil, is called after a landmark, and before entries are pruned or archived. It returns
+	// the index from which the durable state of the store's owner needs the entries.
 	ReleaseEntries func(context.Context) (uint64, error)
 
 	// SourceURLs and PeerURLs are the tlog-tiles prefixes of the CA's copies of the log and of those
@@ -77,8 +77,8 @@ type Mirror interface {
 	// TolerateDamage says that the CA has pruned the first segmentCount segments, and that no other copy
 	// supplies the damaged ones among them.
 	TolerateDamage(segmentCount uint64)
-	// RepairFromUpload makes the CA upload a damaged segment again, and waits for that.
-	RepairFromUpload(ctx context.Context, number uint64) error
+	// RepairFromUpload makes the CA upload the full tiles of entries [start, end) again, for repair to read in order.
+	RepairFromUpload(ctx context.Context, start, end uint64, repair func(tilestore.BundleSource) error) error
 	// GetAbandonedFloor returns the floor of a closed log if the mirror is below it and the CA lacks its entries, and otherwise 0.
 	GetAbandonedFloor() uint64
 	// CosignCheckpoint cosigns a checkpoint of the CA whose entries are stored, as the end of an upload does.
@@ -92,6 +92,8 @@ type Maintainer struct {
 	httpClient *http.Client
 	tasks      []task
 	logs       map[string]*logMaintainer // by origin
+
+	readMonotonic func() time.Duration
 
 	minimumIndex, corruptSegments *prometheus.GaugeVec
 	failures                      *prometheus.CounterVec
@@ -110,9 +112,9 @@ type logMaintainer struct {
 	lastScrub   time.Time
 	scrubPhase  time.Duration // random, so that the copies of a log do not all scrub in the same second
 
-	unchangedSize      uint64    // the published size at which the log's own time last stopped pruning
-	unchangedPassCount int       // passes in which it did so at that size
-	sourceTime         time.Time // of a longer copy of the log, or zero
+	pruning         tilestore.PruningState
+	readRunningTime func() time.Duration
+	saveTime        time.Duration // the running time of the last attempt to save pruning
 
 	releasedSize    uint64       // the sealed size before the last ReleaseEntries of an offload
 	neededIndex     uint64       // its result, which LandmarkSize may lag after a start
@@ -134,7 +136,10 @@ type logMaintainer struct {
 // New returns a Maintainer. registerer may be nil.
 func New(policy Policy, logger *slog.Logger, registerer prometheus.Registerer) *Maintainer {
 	factory, labels := promauto.With(registerer), []string{"origin"}
+	startTime := time.Now()
 	return &Maintainer{
+		readMonotonic: func() time.Duration { return time.Since(startTime) },
+
 		policy: policy, logger: logger, logs: make(map[string]*logMaintainer),
 		tasks:      []task{(*logMaintainer).completeStore, (*logMaintainer).maintainOldSegments},
 		httpClient: logclient.NewHTTPClient(1),
@@ -214,6 +219,10 @@ func (m *Maintainer) maintainLog(ctx context.Context, log Log, now time.Time) er
 			scrubCursor: uint64(rand.Uint32()), lastScrub: now, scrubPhase: rand.N(scrubInterval), probeCursor: uint64(rand.Uint32()),
 			unprobedEnd: log.Store.FirstLocalIndex() / log.Store.SegmentSize(),
 		}
+		state.pruning = log.Store.GetPruningState()
+		state.saveTime = state.pruning.Ages.Now()
+		offset := state.saveTime - m.readMonotonic()
+		state.readRunningTime = func() time.Duration { return m.readMonotonic() + offset }
 		m.logs[log.Origin] = state
 	}
 	state.Log = log
@@ -232,7 +241,7 @@ func (m *logMaintainer) completeStore(ctx context.Context, now time.Time) error 
 }
 
 func (m *logMaintainer) maintainOldSegments(ctx context.Context, now time.Time) error {
-	return errors.Join(m.pruneSegments(ctx, now), m.probeNewestArchived(ctx), m.offloadSegments(ctx), m.probeArchive(ctx, now))
+	return errors.Join(m.recordAges(ctx), m.pruneSegments(ctx, now), m.probeNewestArchived(ctx), m.offloadSegments(ctx), m.probeArchive(ctx, now))
 }
 
 // scrubSegment checks that all local segments exist and that the next one is intact, so that damage is found before a client reads it.

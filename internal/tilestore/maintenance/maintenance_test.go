@@ -40,9 +40,16 @@ func newDatedEntries(t *testing.T, size int) [][]byte {
 	return entries
 }
 
+// createAgedStore returns a store whose pruning waits only for the wall clock.
+func createAgedStore(t *testing.T, options tilestore.Options, entries [][]byte) *tilestore.Store {
+	store := storetest.Create(t, options, entries)
+	storetest.AddRunningTime(t, store, 1000*day)
+	return store
+}
+
 func createLogWithoutSegment1(t *testing.T) Log {
 	fs := vfs.NewMem()
-	log := Log{Store: storetest.Create(t, tilestore.Options{FS: fs}, newDatedEntries(t, 10*segmentSize)), PublishedSize: 10 * segmentSize}
+	log := Log{Store: createAgedStore(t, tilestore.Options{FS: fs}, newDatedEntries(t, 10*segmentSize)), PublishedSize: 10 * segmentSize}
 	if err := fs.Remove(storetest.Directory + "/segments/0000000000001.seg"); err != nil {
 		t.Fatal(err)
 	}
@@ -88,8 +95,8 @@ func TestRetentionPolicy(t *testing.T) {
 		"off":                   {0, getTime(1000), size, nil, 0, false},
 		"at the deadline":       {35 * day, getTime(62), size, nil, 2, false},
 		"after the deadline":    {35 * day, getTime(62.001), size, nil, 3, false},
-		"clock far ahead":       {35 * day, getTime(1000), size, nil, 5, false},
-		"short published log":   {35 * day, getTime(90), 6 * segmentSize, nil, 1, false},
+		"log that has stopped":  {35 * day, getTime(1000), size, nil, 10, false},
+		"short published log":   {35 * day, getTime(1000), 6*segmentSize + 10, nil, 6, false},
 		"nothing published":     {35 * day, getTime(90), 0, nil, 0, false},
 		"null entry":            {35 * day, getTime(63), size, mtc.NullEntry(), 3, false},
 		"entry that ends later": {35 * day, getTime(63), size, storetest.NewEntry(t, 0, getTime(25)), 1, false},
@@ -99,7 +106,7 @@ func TestRetentionPolicy(t *testing.T) {
 		if test.replacement != nil {
 			entries[segmentSize+100] = test.replacement
 		}
-		store := storetest.Create(t, tilestore.Options{}, entries)
+		store := createAgedStore(t, tilestore.Options{}, entries)
 		err := newMaintainer(Policy{Retention: test.retention}).maintainLog(t.Context(), Log{Store: store, PublishedSize: test.publishedSize}, test.now)
 		if (err != nil) != test.expectError || store.MinimumIndex() != test.prunedCount*segmentSize {
 			t.Errorf("%s: minimum index is %d, expected %d; error %v", name, store.MinimumIndex(), test.prunedCount*segmentSize, err)
@@ -108,36 +115,8 @@ func TestRetentionPolicy(t *testing.T) {
 	}
 }
 
-// A copy on a full disk gets no newer entries.
-func TestCopyThatDoesNotGrowIsPrunedByTheTimeOfALongerOne(t *testing.T) {
-	const size = 4 * segmentSize
-	entries, signer := newDatedEntries(t, 10*segmentSize), newSigner(t)
-	longer := storetest.Create(t, tilestore.Options{}, entries)
-	for name, test := range map[string]struct {
-		sourceSigner *mtc.Signer
-		now          time.Time
-		prunedCount  uint64
-	}{
-		"after the deadline": {signer, getTime(62.001), 3},
-		"at the deadline":    {signer, getTime(62), 2},
-		"another key":        {newSigner(t), getTime(62.001), 0},
-	} {
-		log := Log{
-			Origin: testOrigin, Store: storetest.Create(t, tilestore.Options{}, entries[:size]), PublishedSize: size,
-			Verifier: signer.Verifier(), SourceURLs: []string{startSource(t, longer, test.sourceSigner)},
-		}
-		maintainer := newMaintainer(Policy{Retention: 35 * day})
-		for range sourceTimePassCount {
-			testutil.RequireNoError(t, maintainer.maintainLog(t.Context(), log, test.now))
-		}
-		if index := log.Store.MinimumIndex(); index != test.prunedCount*segmentSize {
-			t.Errorf("%s: minimum index is %d, expected %d", name, index, test.prunedCount*segmentSize)
-		}
-	}
-}
-
 func TestPruningStopsAtItsLimit(t *testing.T) {
-	log := Log{Store: storetest.Create(t, tilestore.Options{}, newDatedEntries(t, 10*segmentSize)), PublishedSize: 10 * segmentSize}
+	log := Log{Store: createAgedStore(t, tilestore.Options{}, newDatedEntries(t, 10*segmentSize)), PublishedSize: 10 * segmentSize}
 	maintainer := newMaintainer(Policy{Retention: 35 * day})
 	for _, step := range []struct{ limit, prunedCount uint64 }{{0, 0}, {2*segmentSize - 1, 1}, {2 * segmentSize, 2}, {9 * segmentSize, 3}} {
 		log.PruningLimit = &step.limit
@@ -150,7 +129,7 @@ func TestPruningStopsAtItsLimit(t *testing.T) {
 func TestPruningKeepsWhatTheOwnerNeeds(t *testing.T) {
 	neededIndex, releaseErr := uint64(2*segmentSize-1), errors.New("the flush failed")
 	log := Log{
-		Store: storetest.Create(t, tilestore.Options{}, newDatedEntries(t, 10*segmentSize)), PublishedSize: 10 * segmentSize,
+		Store: createAgedStore(t, tilestore.Options{}, newDatedEntries(t, 10*segmentSize)), PublishedSize: 10 * segmentSize,
 		ReleaseEntries: func(context.Context) (uint64, error) { return neededIndex, releaseErr },
 	}
 	maintainer := newMaintainer(Policy{Retention: 35 * day})

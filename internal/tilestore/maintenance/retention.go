@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"math"
 	"time"
 
 	"heliotrope.example/mtca/internal/tilestore"
@@ -14,14 +14,45 @@ import (
 const (
 	// maxPrunedPerPass bounds the segments that one pass reads for pruning, to a few seconds of work.
 	maxPrunedPerPass = 64
-	// sourceTimePassCount separates the requests for the time of other copies.
-	sourceTimePassCount = 10
+	// saveInterval bounds the running time that a restart loses.
+	saveInterval = time.Minute
 )
 
-// segmentExpiry is the latest notAfter, in Unix seconds, of the segment that ends at end.
+// segmentExpiry has the maxima over the certificates of the segment that ends at end, or zeros if all entries are null.
 type segmentExpiry struct {
 	end      uint64
-	notAfter int64
+	notAfter int64 // Unix seconds
+	lifetime time.Duration
+}
+
+// recordAges advances the store's running time, and gives newly published segments their age. It also runs while pruning
+// is off, so that an operator can turn that on for a full disk. After a failed save, the state in memory still counts.
+func (m *logMaintainer) recordAges(ctx context.Context) (err error) {
+	m.pruning.Ages.Advance(m.readRunningTime())
+	hasChanged := m.pruning.Ages.Record(min(m.roundToSegment(m.PublishedSize), m.getSealedSize()))
+	// An owner on a full disk can release nothing, so it does that ahead of the need.
+	if landmarkEnd := m.roundToSegment(m.LandmarkSize); m.ReleaseEntries != nil && landmarkEnd > m.pruning.ReleasedIndex {
+		err = m.releaseEntries(ctx)
+		hasChanged = hasChanged || err == nil
+	}
+	if !hasChanged && m.pruning.Ages.Now()-m.saveTime < saveInterval {
+		return err
+	}
+	m.saveTime = m.pruning.Ages.Now()
+	return errors.Join(err, m.Store.SavePruningState(m.pruning))
+}
+
+// releaseEntries updates ReleasedIndex, which stays valid after an error.
+func (m *logMaintainer) releaseEntries(ctx context.Context) error {
+	neededIndex, err := m.ReleaseEntries(ctx)
+	if err == nil {
+		m.pruning.ReleasedIndex = m.roundToSegment(neededIndex)
+	}
+	return err
+}
+
+func (m *logMaintainer) roundToSegment(index uint64) uint64 {
+	return index - index%m.Store.SegmentSize()
 }
 
 // pruneSegments prunes the oldest segments while all of their entries are past the retention period.
@@ -35,11 +66,8 @@ func (m *logMaintainer) pruneSegments(ctx context.Context, now time.Time) error 
 		index, err = max(index, archivedIndex), errors.Join(err, archiveErr)
 	}
 	if minimumIndex := m.Store.MinimumIndex(); index > minimumIndex && m.ReleaseEntries != nil {
-		neededIndex, releaseErr := m.ReleaseEntries(ctx)
-		if releaseErr != nil {
-			return errors.Join(err, releaseErr)
-		}
-		index = max(minimumIndex, min(index, neededIndex-neededIndex%m.Store.SegmentSize()))
+		err = errors.Join(err, m.releaseEntries(ctx))
+		index = max(minimumIndex, min(index, m.pruning.ReleasedIndex))
 	}
 	if index == m.prunedIndex {
 		return err
@@ -65,7 +93,7 @@ func (m *logMaintainer) findMinimumIndex(ctx context.Context, now time.Time, siz
 		limit = min(limit, *m.PruningLimit)
 	}
 	for end, count := index+segmentSize, 0; end <= limit && count < maxPrunedPerPass && ctx.Err() == nil; end += segmentSize {
-		isExpired, err := m.isPastRetention(ctx, end, now, size)
+		isExpired, err := m.isPastRetention(end, now)
 		if corrupt, ok := errors.AsType[*tilestore.CorruptSegmentError](err); ok && corrupt.Number == end/segmentSize-1 {
 			continue
 		}
@@ -77,70 +105,36 @@ func (m *logMaintainer) findMinimumIndex(ctx context.Context, now time.Time, siz
 	return index, nil
 }
 
-// isPastRetention reports whether the segment that ends at end may be pruned from a log of the given size.
-func (m *logMaintainer) isPastRetention(ctx context.Context, end uint64, now time.Time, size uint64) (bool, error) {
+// isPastRetention reports whether the segment that ends at end has passed the retention period on both clocks. No
+// certificate expires later than its lifetime after the node first published it.
+func (m *logMaintainer) isPastRetention(end uint64, now time.Time) (bool, error) {
 	if m.expiry.end != end {
-		notAfter, err := readLatestExpiry(m.Store, end-m.Store.SegmentSize(), end)
+		expiry, err := readExpiry(m.Store, end)
 		if err != nil {
 			return false, err
 		}
-		m.expiry = segmentExpiry{end, notAfter}
+		m.expiry = expiry
 	}
-	deadline := time.Unix(m.expiry.notAfter, 0).Add(m.policy.Retention)
-	if !now.After(deadline) {
-		return false, nil
-	}
-	// Deletion is irreversible, so the log itself must show that this much time has passed: a
-	// local clock that is set far ahead prunes nothing.
-	entries, err := m.Store.ReadEntries(size-tilestore.TileWidth, size)
-	return err == nil && (findLogTime(entries).After(deadline) || m.hasSourceAfter(ctx, deadline, size)), err
+	age := m.policy.Retention + min(m.expiry.lifetime, math.MaxInt64-m.policy.Retention)
+	return now.After(time.Unix(m.expiry.notAfter, 0).Add(m.policy.Retention)) && end <= m.pruning.Ages.FindAgedEnd(age), nil
 }
 
-// hasSourceAfter reports whether a copy with more than size entries has a time after deadline. It asks only while size
-// stands still, as it does on a full disk.
-func (m *logMaintainer) hasSourceAfter(ctx context.Context, deadline time.Time, size uint64) bool {
-	if m.unchangedPassCount++; size != m.unchangedSize {
-		m.unchangedSize, m.unchangedPassCount = size, 1
-	}
-	for _, url := range slices.Concat(m.SourceURLs, m.PeerURLs) {
-		if m.unchangedPassCount%sourceTimePassCount != 0 || m.sourceTime.After(deadline) {
-			break
-		}
-		// A source that fails only delays pruning.
-		if from, err := m.openSource(ctx, url, size+1); err == nil {
-			if entries, err := from.ReadBundle(ctx, from.checkpoint.Size/tilestore.TileWidth-1, new([]byte)); err == nil {
-				m.sourceTime = findLogTime(entries)
-			}
-		}
-	}
-	return m.sourceTime.After(deadline)
-}
-
-// readLatestExpiry returns the latest notAfter of the full tiles [start, end), or 0 if all entries are null.
-func readLatestExpiry(store *tilestore.Store, start, end uint64) (latest int64, err error) {
-	for ; start < end; start += tilestore.TileWidth {
+// readExpiry reads the segment that ends at end.
+func readExpiry(store *tilestore.Store, end uint64) (segmentExpiry, error) {
+	expiry := segmentExpiry{end: end}
+	for start := end - store.SegmentSize(); start < end; start += tilestore.TileWidth {
 		entries, err := store.ReadEntries(start, start+tilestore.TileWidth)
 		if err != nil {
-			return 0, err
+			return expiry, err
 		}
 		for i, entry := range entries {
-			notAfter, _, err := mtc.SummarizeEntry(entry)
+			notBefore, notAfter, err := mtc.ReadEntryValidity(entry)
 			if err != nil && !errors.Is(err, mtc.ErrNullEntry) {
-				return 0, fmt.Errorf("entry %d has no known expiry and cannot be pruned: %w", start+uint64(i), err)
+				return expiry, fmt.Errorf("entry %d has no known expiry and cannot be pruned: %w", start+uint64(i), err)
 			}
-			latest = max(latest, notAfter)
+			expiry.notAfter = max(expiry.notAfter, notAfter)
+			expiry.lifetime = max(expiry.lifetime, time.Unix(notAfter, 0).Sub(time.Unix(notBefore, 0)))
 		}
 	}
-	return latest, nil
-}
-
-// findLogTime returns the earliest notBefore among the last entries of a log, so that one
-// postdated entry does not advance it. It is the zero time if none is a certificate.
-func findLogTime(entries [][]byte) (earliest time.Time) {
-	for _, entry := range entries {
-		if fields, err := mtc.ParseEntry(entry); err == nil && (earliest.IsZero() || fields.NotBefore.Before(earliest)) {
-			earliest = fields.NotBefore
-		}
-	}
-	return earliest
+	return expiry, nil
 }

@@ -127,8 +127,9 @@ func (m *logMaintainer) repairSegments(ctx context.Context) (firstErr error) {
 		})
 		// Readers publish a segment only after its round, which may need this mirror. One failure ends such attempts for the pass.
 		isUnpublished := errors.Is(err, errSourceBehind) && !isPrunedByCA && number >= m.lostCount
-		if isUnpublished && m.Mirror != nil && firstErr == nil && m.Mirror.RepairFromUpload(ctx, number) == nil {
-			m.logger.Warn("repaired a segment from the CA's upload", "segment", number)
+		if isUnpublished && firstErr == nil && m.repairFromUpload(ctx, number, m.Store.SegmentSize(), func(from tilestore.BundleSource) error {
+			return m.Store.RepairSegment(number, from)
+		}) {
 			continue
 		}
 		if err != nil && !slices.Contains(m.recheckedSegments, number) {
@@ -146,6 +147,16 @@ func (m *logMaintainer) repairSegments(ctx context.Context) (firstErr error) {
 		m.Mirror.TolerateDamage(m.lostCount)
 	}
 	return firstErr
+}
+
+// repairFromUpload reports whether the CA's uploads have repaired the segment or tile with number, which has entryCount entries.
+func (m *logMaintainer) repairFromUpload(ctx context.Context, number, entryCount uint64, repair func(tilestore.BundleSource) error) bool {
+	start, end := number*entryCount, (number+1)*entryCount
+	if m.Mirror == nil || m.Mirror.RepairFromUpload(ctx, start, end, repair) != nil {
+		return false
+	}
+	m.logger.Warn("repaired entries from the CA's upload", "start", start, "end", end)
+	return true
 }
 
 // repairSegment authenticates each bundle as it arrives, so a source cannot fill memory with wrong
@@ -167,13 +178,19 @@ func (m *logMaintainer) repairBundles(ctx context.Context) (firstErr error) {
 		if len(m.SourceURLs)+len(m.PeerURLs) == 0 || ctx.Err() != nil {
 			break
 		}
-		firstErr = cmp.Or(firstErr, m.tryRepairSources(ctx, fmt.Sprintf("repair bundle %d", tileIndex), (tileIndex+1)*tilestore.TileWidth, func(from source) error {
-			compressed, err := from.fetchBundle(ctx, tileIndex, new([]byte))
+		repair := func(from tilestore.BundleSource) error {
+			compressed, err := from(tileIndex)
 			if err != nil {
 				return err
 			}
 			return m.Store.RepairBundle(tileIndex, compressed)
-		}))
+		}
+		err := m.tryRepairSources(ctx, fmt.Sprintf("repair bundle %d", tileIndex), (tileIndex+1)*tilestore.TileWidth, func(from source) error {
+			return repair(func(uint64) ([]byte, error) { return from.fetchBundle(ctx, tileIndex, new([]byte)) })
+		})
+		if !errors.Is(err, errSourceBehind) || firstErr != nil || !m.repairFromUpload(ctx, tileIndex, tilestore.TileWidth, repair) {
+			firstErr = cmp.Or(firstErr, err)
+		}
 	}
 	return firstErr
 }

@@ -99,7 +99,7 @@ func TestMirrorWithoutPeersRepairsUnpublishedSegmentsFromUploads(t *testing.T) {
 	m.Audit(size + 1)
 }
 
-func TestKnownIssueUnpublishedBundleNeedsAPeerForItsRepair(t *testing.T) {
+func TestMirrorWithoutPeersRepairsAnUnpublishedBundleFromUploads(t *testing.T) {
 	const size = tilestore.TileWidth + 10
 	log := mirrortest.NewLog(t, size+1, mtc.SchemeEd25519Padded)
 	cluster := mirrortest.NewCluster(t, log, 1)
@@ -121,13 +121,7 @@ func TestKnownIssueUnpublishedBundleNeedsAPeerForItsRepair(t *testing.T) {
 		cluster.Run(time.Second)
 		time.Sleep(time.Millisecond)
 	}
-	var violation error
-	if cluster.Run(time.Minute); m.GetResultSize() != size+1 {
-		violation = errors.Join(fmt.Errorf("the mirror has not cosigned size %d", size+1), <-result)
-	}
-	testutil.ExpectFailure(t, violation, "repair bundle 0: failed with all 1 sources\n"+errSourceBehind.Error())
-
-	maintained.PeerURLs = []string{startSource(t, storetest.Create(t, tilestore.Options{}, log.Entries), log.Signer)}
-	testutil.RequireNoError(t, newMaintainer(Policy{}).maintainLog(t.Context(), maintained, time.Now()))
+	testutil.RequireNoError(t, <-result)
 	m.WaitForResult(size + 1)
+	m.Audit(size + 1)
 }

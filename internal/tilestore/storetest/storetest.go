@@ -63,6 +63,17 @@ func Create(t testing.TB, options tilestore.Options, entries [][]byte) *tilestor
 	return store
 }
 
+// AddRunningTime ages all entries of store, as if its node had run for duration.
+func AddRunningTime(t testing.TB, store *tilestore.Store, duration time.Duration) {
+	t.Helper()
+	state := store.GetPruningState()
+	state.Ages.Record(store.Size())
+	state.Ages.Advance(state.Ages.Now() + duration)
+	if err := store.SavePruningState(state); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // RequireEntries fails the test unless store holds exactly the unpruned part of entries.
 func RequireEntries(t testing.TB, store *tilestore.Store, entries [][]byte) {
 	t.Helper()
