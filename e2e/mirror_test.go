@@ -65,13 +65,21 @@ func TestOverrideFloorLetsMirrorServeWithoutTheCA(t *testing.T) {
 	}
 }
 
-// The CA's key signs a checkpoint that its log never reaches, as after a rollback of the sequencer.
+// The CA's key signs a checkpoint that its log never reaches, as after a rollback of the sequencer. The mirror shows it only
+// after the log is closed, because it would halt the sequencer before.
 func TestDiscardPendingReleasesMirrorFromAbandonedBranch(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t)
 	subscriber := cluster.NewSubscriber(t)
-	certificates := []*testcluster.Certificate{obtainCertificate(t, subscriber, "first.test")}
-	current := cluster.WaitUntilLogged(certificates)
+	current := cluster.WaitUntilLogged([]*testcluster.Certificate{obtainCertificate(t, subscriber, "first.test")})
+	cluster.KillNodes("mirror-1")
+	obtainCertificate(t, subscriber, "second.test")
+	obtainCertificate(t, subscriber, "third.test")
+	cluster.RunCommand("admin", "next-log", "--yes", "--config", cluster.GetNode("sequencer-1").ConfigFile, "--from", "1")
+	obtainCertificate(t, subscriber, "fourth.test")
+	sequencers := cluster.ListNames(config.RoleSequencer)
+	cluster.KillNodes(sequencers...)
+	cluster.StartNodes("mirror-1")
 
 	settings := testutil.Must(config.LoadNode(cluster.GetNode("sequencer-1").ConfigFile))
 	signer := testutil.Must(mtc.NewSigner(settings.Cluster.CA.ID.TrustAnchorID, testutil.Must(secretfile.ReadPrivateKey(settings.Files.SigningKey))))
@@ -82,19 +90,29 @@ func TestDiscardPendingReleasesMirrorFromAbandonedBranch(t *testing.T) {
 	}}
 	logURL := cluster.Mirrors[0].LogURL
 	submissionURL := strings.TrimSuffix(logURL, "/"+path.Base(logURL))
+	waitForLogStatus := func(expected string) {
+		t.Helper()
+		testutil.WaitUntil(t, testcluster.Timeout, func() error {
+			if details := fmt.Sprint(cluster.GetStatus("mirror-1").Details); !strings.Contains(details, expected) {
+				return fmt.Errorf("details are %s, expected %s", details, expected)
+			}
+			return nil
+		})
+	}
+	waitForLogStatus("pending_size:1")
 	response, err := http.Post(submissionURL+mirrorapi.PathAddCheckpoint, mirrorapi.ContentTypeText, bytes.NewReader(request.Marshal()))
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, response.Body.Close())
+	cluster.StartNodes(sequencers...)
 
-	certificates = append(certificates, obtainCertificate(t, subscriber, "second.test"), obtainCertificate(t, subscriber, "third.test"))
-	if served, err := testcluster.FetchCheckpoint(t.Context(), logURL); err != nil || served.Size != 1 {
-		t.Fatalf("after status %d the mirror serves %v with error %v, expected size 1", response.StatusCode, served, err)
-	}
+	obtainCertificate(t, subscriber, "fifth.test")
+	waitForLogStatus("cosigned_size:2") // of log 2
+	waitForLogStatus("cosigned_size:1 next_entry:1 origin:" + current.Origin + " pending_size:2")
 	output := cluster.RunCommand("admin", "discard-pending", "--yes", "--config", cluster.GetNode("mirror-1").ConfigFile, "--origin", current.Origin)
 	if !strings.Contains(output, "of size 1.") {
 		t.Errorf("output is %q", output)
 	}
-	checkOneEntryPerCertificate(t, cluster, certificates)
+	waitForLogStatus("cosigned_size:3 next_entry:3 origin:" + current.Origin)
 }
 
 func TestMirrorOfAnotherOperatorJoinsTheLog(t *testing.T) {

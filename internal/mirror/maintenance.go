@@ -70,7 +70,7 @@ func (s MaintainedStore) AdoptCheckpoint(checkpoint *mtc.SignedCheckpoint, prefi
 func (s MaintainedStore) GetAbandonedFloor() uint64 {
 	view, laterLogs := s.log.view.Load(), s.mirror.logs[slices.Index(s.mirror.logs, s.log)+1:]
 	if view.floorError == nil || !slices.ContainsFunc(laterLogs, func(later *mirroredLog) bool {
-		return later.Verifier.ID() == s.log.Verifier.ID() && later.view.Load().pending != nil
+		return later.Verifier.ID() == s.log.Verifier.ID() && later.view.Load().getPendingSize() > 0
 	}) {
 		return 0
 	}

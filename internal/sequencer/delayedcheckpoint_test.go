@@ -201,14 +201,14 @@ func TestLeaderPausedDuringAnOverrideSendsNoSecondRoot(t *testing.T) {
 	cluster.WaitForCheckpoint(1, delayedSize+2, cluster.Mirrors...)
 }
 
-func TestAbandonEndsTheStallAfterADelayedCheckpoint(t *testing.T) {
+func TestAbandonEndsTheHaltAfterADelayedCheckpoint(t *testing.T) {
 	cluster, paused := overrideDuringPause(t, loseSealRecords)
 	cluster.WaitForLeader()
 	postCheckpoint(t, paused.request, http.StatusOK, cluster.Mirrors[:3]...)
 	shard := cluster.NewShard(1)
 	shard.Submit(shard.Finalize(1))
-	leader := cluster.WaitForStatus("the round stalls", func(status sequencer.Status) bool {
-		return strings.Contains(status.Reason, "fewer than 3 mirrors have cosigned size 2")
+	leader := cluster.WaitForStatus("the sequencer has halted", func(status sequencer.Status) bool {
+		return status.Halted && strings.Contains(status.Reason, "holds a checkpoint of size 2")
 	})
 	paused.resume()
 	for _, replica := range []*sequencertest.Node{leader, paused.Node} {

@@ -389,13 +389,8 @@ func TestReadersReachTheMirrorsOfALogWithALostPendingCheckpoint(t *testing.T) {
 	rollBack := backUp(slices.Concat(cluster.Replicas, cluster.Readers)...)
 	first := shard.Issue(1)[0]
 	cluster.WaitForCheckpoint(1, 1, cluster.Mirrors...)
-	lostLeaf := mtc.HashLeaf(mtc.NullEntry())
-	lost := mtc.Checkpoint{Origin: mtc.LogOrigin(cluster.CA.ID(), 1), Size: 2, Root: mtc.HashChildren(first.LeafHash, lostLeaf)}
-	request := mirrorapi.AddCheckpointRequest{OldSize: 1, Proof: []mtc.Hash{lostLeaf}, Checkpoint: &mtc.SignedCheckpoint{
-		Checkpoint: lost, Signatures: []mtc.NoteSignature{testutil.Must(cluster.CA.SignCheckpoint(lost, 1))},
-	}}
 	sequencertest.StopNodes(cluster.Replicas...)
-	postCheckpoint(t, &request, http.StatusOK, cluster.Mirrors...)
+	postCheckpoint(t, signLostCheckpoint(cluster, first), http.StatusOK, cluster.Mirrors...)
 	rollBack()
 	waitForHalt(t, cluster, "rollback detected")
 	testutil.RequireNoError(t, moveToNextLog(cluster, 1, true))

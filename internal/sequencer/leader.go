@@ -38,6 +38,7 @@ type leader struct {
 
 	history            historyCheck
 	check              rollbackCheck
+	claims             mirrorClaims
 	sealRecords        sealRecords
 	uploaders          mirrorUploaders
 	closedLogUploaders []mirrorUploaders // log number n has index n-1
@@ -92,7 +93,7 @@ func (l *leader) stop() {
 
 // advance starts whatever is due. It runs after every change of state and on every tick.
 func (l *leader) advance() {
-	if l.halted || !l.isActive() {
+	if l.halted || !l.isActive() || l.claims.openCount > 0 {
 		return
 	}
 	if !l.history.isVerified {
@@ -142,7 +143,8 @@ func (l *leader) checkAdmission() error {
 	case !l.history.isVerified:
 		return fmt.Errorf("%w: %s", rpc.ErrOverloaded, l.describeHistoryCheck())
 	case !l.check.passed:
-		return fmt.Errorf("%w: the rollback check is waiting for the checkpoints of %d mirrors", rpc.ErrOverloaded, l.config.MirrorQuorum)
+		return fmt.Errorf("%w: the rollback check is waiting for the checkpoints of %d mirrors; no answer from %s",
+			rpc.ErrOverloaded, l.config.MirrorQuorum, l.describeMirrorErrors(l.check.mirrorErrors))
 	case now < l.drainDeadline:
 		return fmt.Errorf("%w: the sequencer is moving to the next log", rpc.ErrUnavailable)
 	case uncertifiedCount >= l.config.Limits.MaxUncertifiedEntries:

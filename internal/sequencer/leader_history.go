@@ -135,32 +135,6 @@ func (l *leader) querySeals(mirror Mirror, logNumber uint16, isOptional bool, fa
 		})
 }
 
-// queryPendingSize is for a mirror that implements only tlog-mirror. The size is unsigned and has no
-// root, so one beyond the last seal and the records delays the check until the mirror shows that checkpoint.
-func (l *leader) queryPendingSize(mirror Mirror, logNumber uint16, done func(error)) {
-	origin := mtc.LogOrigin(l.ca.ID, logNumber)
-	mirrorclient.FetchPendingSize(l.loop, mirror.Transport, origin, func(size uint64, err error) {
-		switch {
-		case !l.isActive():
-		case errors.Is(err, mirrorclient.ErrUnknownOrigin) && logNumber != l.log.Number:
-			done(nil) // For the current log, the status may come from a gateway whose mirror is down.
-		case err != nil || size == 0 || logNumber <= l.log.Number && size <= l.machine.Logs[logNumber-1].Seal.Size,
-			logNumber == l.log.Number && size <= l.history.recordedSize:
-			done(err)
-		default:
-			mirrorclient.FetchCheckpoint(l.loop, cmp.Or(mirror.MonitoringTransport, mirror.Transport), "/"+mtc.OriginHash(origin), origin, l.signer.Verifier(),
-				func(cosigned *mtc.SignedCheckpoint, _ error) {
-					l.checkMirrorCheckpoint(mirror, logNumber, cosigned, func(err error) {
-						if cosigned == nil || cosigned.Size < size {
-							err = fmt.Errorf("it claims pending size %d of log %d, which the sequencer has not sealed", size, logNumber)
-						}
-						done(err)
-					})
-				})
-		}
-	})
-}
-
 // checkMirrorCheckpoint halts the sequencer if checkpoint, which may be nil, contradicts its state.
 func (l *leader) checkMirrorCheckpoint(mirror Mirror, logNumber uint16, checkpoint *mtc.SignedCheckpoint, done func(error)) {
 	if checkpoint == nil || !l.isActive() {

@@ -1,14 +1,12 @@
 package sequencer
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"heliotrope.example/mtca/internal/logstore"
-	"heliotrope.example/mtca/internal/mirror/mirrorclient"
 	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
@@ -28,6 +26,7 @@ const (
 // detect. Every certified checkpoint is on a quorum of mirrors, and so on one of those that answer.
 type rollbackCheck struct {
 	answered           []bool        // the mirrors whose checkpoint is a prefix of the log
+	mirrorErrors       []error       // parallel to answered: why a mirror has not answered
 	pendingCount       int           // nodes that have neither answered nor failed yet
 	contradictionCount int           // answers that may contradict the state, pending a linearizable read or the archive
 	quorumTime         time.Duration // when a quorum had answered; 0 before
@@ -42,10 +41,17 @@ type rollbackCheck struct {
 // startRollbackCheck queries every mirror and reader until it answers.
 func (l *leader) startRollbackCheck() {
 	l.check.answered = make([]bool, len(l.config.Mirrors))
+	l.check.mirrorErrors = make([]error, len(l.config.Mirrors))
 	l.check.cosignatures = make([]datedCosignature, len(l.config.Mirrors))
 	for i, uploader := range l.uploaders {
 		if uploader != nil {
-			l.queryUntilAnswered(func(done func(error)) { l.queryMirror(i, done) })
+			l.check.mirrorErrors[i] = errNoResponse
+			l.queryUntilAnswered(func(done func(error)) {
+				l.queryMirror(i, func(err error) {
+					l.check.mirrorErrors[i] = err
+					done(err)
+				})
+			})
 		}
 	}
 	l.history.readerAnswered = make([]bool, len(l.config.ListReaders()))
@@ -82,28 +88,27 @@ func (l *leader) queryUntilAnswered(query func(done func(error))) {
 }
 
 func (l *leader) queryMirror(index int, done func(error)) {
-	mirror, origin := l.config.Mirrors[index], mtc.LogOrigin(l.ca.ID, l.log.Number)
-	mirrorclient.FetchCheckpoint(l.loop, cmp.Or(mirror.MonitoringTransport, mirror.Transport), "/"+mtc.OriginHash(origin), origin, l.signer.Verifier(),
-		func(checkpoint *mtc.SignedCheckpoint, err error) {
-			if err != nil || !l.isActive() {
-				done(err)
-				return
+	mirror := l.config.Mirrors[index]
+	l.fetchCosignedCheckpoint(mirror, func(checkpoint *mtc.SignedCheckpoint, err error) {
+		if err != nil || !l.isActive() {
+			done(err)
+			return
+		}
+		tree := mtc.Checkpoint{Root: mtc.HashEmpty()}
+		if checkpoint != nil {
+			tree = checkpoint.Checkpoint
+		}
+		findContradiction := func() (string, error) {
+			return l.checkPrefix("mirror "+mirror.Verifier.ID().String(), tree.Size, tree.Root)
+		}
+		l.checkAnswer(findContradiction, func(err error) {
+			if err == nil {
+				l.check.answered[index], l.check.largestSize = true, max(l.check.largestSize, tree.Size)
+				l.recordCosignature(index, checkpoint)
 			}
-			tree := mtc.Checkpoint{Root: mtc.HashEmpty()}
-			if checkpoint != nil {
-				tree = checkpoint.Checkpoint
-			}
-			findContradiction := func() (string, error) {
-				return l.checkPrefix("mirror "+mirror.Verifier.ID().String(), tree.Size, tree.Root)
-			}
-			l.checkAnswer(findContradiction, func(err error) {
-				if err == nil {
-					l.check.answered[index], l.check.largestSize = true, max(l.check.largestSize, tree.Size)
-					l.recordCosignature(index, checkpoint)
-				}
-				done(err)
-			})
+			done(err)
 		})
+	})
 }
 
 // queryReader looks the reader up each time, because a reload may have replaced or removed it.

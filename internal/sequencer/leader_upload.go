@@ -1,8 +1,6 @@
 package sequencer
 
 import (
-	"cmp"
-
 	"heliotrope.example/mtca/internal/logstore"
 	"heliotrope.example/mtca/internal/mirror/mirrorclient"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
@@ -16,11 +14,16 @@ func (l *leader) newUploaders(log *logstore.Log, onCosigned func(mirrorIndex int
 	uploaders := make(mirrorUploaders, len(l.config.Mirrors))
 	for i, mirror := range l.config.Mirrors {
 		if !mirror.isRetired(l.loop.Now()) {
-			uploaders[i] = mirrorclient.NewUploader(mirrorclient.Config{
+			config := mirrorclient.Config{
 				Loop: l.loop, Transport: mirror.Transport, Verifier: mirror.Verifier, Origin: mtc.LogOrigin(l.ca.ID, log.Number), Store: log.Tiles,
 				Logger:     l.logger.With("mirror", mirror.Verifier.ID(), "log_number", log.Number),
 				OnCosigned: func(result mirrorclient.Result) { onCosigned(i, &result) },
-			})
+			}
+			if log == l.log { // Nothing more is signed for a closed log.
+				config.OnAhead = func(claimedSize, targetSize uint64) { l.examineClaim(i, claimedSize, targetSize) }
+				config.OnInconsistent = func() { l.examineInconsistency(mirror) }
+			}
+			uploaders[i] = mirrorclient.NewUploader(config)
 		}
 	}
 	return uploaders
@@ -126,7 +129,7 @@ func (l *leader) fetchCosignatures(logNumber uint16, last *round) {
 			continue
 		}
 		mirror, origin := l.config.Mirrors[i], last.checkpoint.Origin
-		mirrorclient.FetchCheckpoint(l.loop, cmp.Or(mirror.MonitoringTransport, mirror.Transport), "/"+mtc.OriginHash(origin), origin, mirror.Verifier,
+		mirrorclient.FetchCheckpoint(l.loop, mirror.getMonitoringTransport(), "/"+mtc.OriginHash(origin), origin, mirror.Verifier,
 			func(cosigned *mtc.SignedCheckpoint, _ error) {
 				if cosigned == nil || cosigned.Checkpoint != last.checkpoint.Checkpoint {
 					return

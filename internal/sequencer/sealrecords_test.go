@@ -245,7 +245,7 @@ func TestSealRecordExplainsThePendingSizeOfPlainMirrors(t *testing.T) {
 	_, request := d.signDelayedCheckpoint()
 	isBlocking = new(atomic.Bool) // for the restored replicas
 	d.restoreReplicas(func() { postCheckpoint(t, request, http.StatusOK, d.Mirrors...) })
-	restoreLog(t, d.Cluster, "the seal record of reader")
+	restoreLog(t, d.Cluster, "checkpoint of size 2")
 	testutil.RequireNoError(t, findSecondRoot(t, d.Cluster, request.Checkpoint))
 }
 

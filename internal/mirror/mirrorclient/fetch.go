@@ -1,6 +1,7 @@
 package mirrorclient
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -13,22 +14,28 @@ import (
 // fetchTimeout is short because restarts and failovers wait for these requests.
 const fetchTimeout = 2 * time.Second
 
+// ErrForbidden is the result of FetchCheckpoint for status 403, which a bucket also gives for a missing key.
+var ErrForbidden = errors.New("status 403")
+
 // FetchCheckpoint gets <logPath>/checkpoint and calls done on the loop. logPath is
 // "/"+mtc.OriginHash(origin) on a mirror. A 404 means "no checkpoint yet" and gives (nil, nil).
 // Otherwise the checkpoint has the given origin and a verified signature of logVerifier.
 func FetchCheckpoint(loop eventloop.Loop, transport Transport, logPath, origin string, logVerifier *mtc.Verifier, done func(*mtc.SignedCheckpoint, error)) {
 	request := &Request{Path: logPath + mirrorapi.PathCheckpoint, Timeout: fetchTimeout}
 	exchangeMessages(loop, transport, request, func(response *Response) (*mtc.SignedCheckpoint, error) {
-		if response.StatusCode == http.StatusNotFound {
+		switch response.StatusCode {
+		case http.StatusOK:
+			return parseCheckpoint(response.Body, origin, logVerifier)
+		case http.StatusNotFound:
 			return nil, nil
+		case http.StatusForbidden:
+			return nil, ErrForbidden
 		}
-		if response.StatusCode != http.StatusOK {
-			return nil, response.newStatusError()
-		}
-		return parseCheckpoint(response.Body, origin, logVerifier)
+		return nil, response.newStatusError()
 	}, done)
 }
 
+// parseCheckpoint returns nil for the empty tree, which FetchPendingSize may have left in a log that was never opened.
 func parseCheckpoint(note []byte, origin string, logVerifier *mtc.Verifier) (*mtc.SignedCheckpoint, error) {
 	checkpoint, err := mtc.ParseSignedCheckpoint(note)
 	if err != nil {
@@ -37,7 +44,7 @@ func parseCheckpoint(note []byte, origin string, logVerifier *mtc.Verifier) (*mt
 	if checkpoint.Origin != origin {
 		return nil, fmt.Errorf("checkpoint has origin %q, expected %q", checkpoint.Origin, origin)
 	}
-	if _, err := logVerifier.VerifyCheckpoint(checkpoint); err != nil {
+	if _, err := logVerifier.VerifyCheckpoint(checkpoint); err != nil || checkpoint.Size == 0 {
 		return nil, err
 	}
 	return checkpoint, nil

@@ -12,6 +12,10 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
+// emptyCheckpointTimestamp precedes every seal, because a signature states that its tree was the largest at that time.
+// Timestamp 0 would make it a subtree signature.
+const emptyCheckpointTimestamp = 1
+
 // ErrUnknownOrigin is the result of FetchPendingSize for status 404.
 var ErrUnknownOrigin = errors.New("status 404 for the log's origin")
 
@@ -43,26 +47,52 @@ func (r *Response) newExtensionError() error {
 	return r.newStatusError()
 }
 
-// FetchPendingSize learns the size of any mirror's pending checkpoint from its refusal of an empty
-// upload (tlog-mirror, add-entries), and calls done on the loop. transport is the submission prefix.
-func FetchPendingSize(loop eventloop.Loop, transport Transport, origin string, done func(uint64, error)) {
+// FetchPendingSize learns the size of any mirror's pending checkpoint by submitting the empty tree (tlog-witness,
+// add-checkpoint), and calls done on the loop. transport is the submission prefix. A 409 of add-entries is no substitute:
+// it may name any earlier pending checkpoint, and after a restart Sunlight names the cosigned one.
+//
+// The empty tree is a prefix of every history, so logSigner may sign it before a rollback is ruled out.
+func FetchPendingSize(loop eventloop.Loop, transport Transport, origin string, logSigner *mtc.Signer, done func(uint64, error)) {
+	// An empty upload finds an unknown origin without the log's key.
 	request := &Request{Path: mirrorapi.PathAddEntries, Timeout: fetchTimeout, WriteBody: func(body io.Writer) error {
 		_, err := body.Write(tilestore.AppendGzipMember(nil, (&mirrorapi.UploadHeader{Origin: origin}).Marshal()))
 		return err
 	}}
-	exchangeMessages(loop, transport, request, func(response *Response) (uint64, error) {
-		switch response.StatusCode {
-		case http.StatusOK, http.StatusUnprocessableEntity: // size 0, no checkpoint
-			return 0, nil
-		case http.StatusNotFound:
-			return 0, ErrUnknownOrigin
-		case http.StatusConflict:
-			info, err := mirrorapi.ParseMirrorInfo(response.Body)
-			if err != nil {
-				return 0, err
-			}
-			return info.PendingSize, nil
+	exchangeMessages(loop, transport, request, func(response *Response) (struct{}, error) {
+		if response.StatusCode == http.StatusNotFound {
+			return struct{}{}, ErrUnknownOrigin
 		}
-		return 0, response.newStatusError()
-	}, done)
+		return struct{}{}, nil
+	}, func(_ struct{}, err error) {
+		if err != nil {
+			done(0, err)
+			return
+		}
+		submitEmptyCheckpoint(loop, transport, origin, logSigner, done)
+	})
+}
+
+func submitEmptyCheckpoint(loop eventloop.Loop, transport Transport, origin string, logSigner *mtc.Signer, done func(pendingSize uint64, err error)) {
+	empty := mtc.Checkpoint{Origin: origin, Root: mtc.HashEmpty()}
+	var signature mtc.NoteSignature
+	var err error
+	loop.Go(func() { signature, err = logSigner.SignCheckpoint(empty, emptyCheckpointTimestamp) }, func() {
+		if err != nil {
+			done(0, fmt.Errorf("sign the empty checkpoint of %s: %w", origin, err))
+			return
+		}
+		submission := mirrorapi.AddCheckpointRequest{Checkpoint: &mtc.SignedCheckpoint{Checkpoint: empty, Signatures: []mtc.NoteSignature{signature}}}
+		request := &Request{Path: mirrorapi.PathAddCheckpoint, Body: submission.Marshal(), Timeout: fetchTimeout}
+		exchangeMessages(loop, transport, request, (*Response).parsePendingSize, done)
+	})
+}
+
+func (r *Response) parsePendingSize() (uint64, error) {
+	switch r.StatusCode {
+	case http.StatusOK:
+		return 0, nil
+	case http.StatusConflict:
+		return mirrorapi.ParseSize(r.Body)
+	}
+	return 0, r.newStatusError()
 }

@@ -1,6 +1,7 @@
 package mirrorclient
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,6 +13,8 @@ import (
 
 // The functions in this file encode requests and check responses. They do most of it off the loop, where
 // only the immutable u.config and u.readsMembers may be used.
+
+var errInconsistent = errors.New("the checkpoint does not extend the mirror's pending checkpoint")
 
 // postText builds a text body off the loop and exchanges it.
 func postText[T any](u *Uploader, path string, build func() ([]byte, error), decode func(*Response) (T, error), done func(T, error)) {
@@ -45,7 +48,12 @@ func (u *Uploader) requestAddCheckpoint(target *Target, oldSize uint64, done fun
 			return nil, nil
 		case http.StatusConflict:
 			size, err := mirrorapi.ParseSize(response.Body)
-			return &size, err
+			if err != nil {
+				return nil, err
+			}
+			return &size, nil
+		case http.StatusUnprocessableEntity:
+			return nil, fmt.Errorf("%w: %w", errInconsistent, response.newStatusError())
 		default:
 			return nil, response.newStatusError()
 		}

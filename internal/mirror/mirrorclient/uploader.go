@@ -43,7 +43,11 @@ type Config struct {
 	Origin     string
 	Store      *tilestore.Store // holds every entry of every target
 	OnCosigned func(Result)     // runs on the loop, once per target, only while it is the newest
-	Logger     *slog.Logger
+	// OnAhead, if not nil, runs on the loop each time the mirror claims a pending checkpoint beyond the newest target.
+	OnAhead func(claimedSize, targetSize uint64)
+	// OnInconsistent, if not nil, runs on the loop each time the mirror responds that a target does not extend its pending checkpoint.
+	OnInconsistent func()
+	Logger         *slog.Logger
 }
 
 // Target is what a mirror is asked to store and cosign.
@@ -63,8 +67,7 @@ type Result struct {
 // Status describes a mirror as its uploader last saw it.
 type Status struct {
 	CosignedSize uint64 // size of the checkpoint that the mirror last cosigned, less the entries it has lost
-	// Excluded is set while the mirror claims a checkpoint beyond the newest target. The claim
-	// is unsigned, so it affects this mirror only.
+	// Excluded is set while the mirror claims a checkpoint beyond the newest target.
 	Excluded     bool
 	Error        string // why the last attempt failed; empty after a success
 	FailureCount uint64 // failed attempts since the start
@@ -146,6 +149,9 @@ func (u *Uploader) startAttempt() {
 	countResponse := func(err error) {
 		started.err = errors.Join(started.err, err)
 		if started.pendingCount--; started.pendingCount == 0 {
+			if started.conflictSize != nil {
+				started.err = nil // The pending size explains a failure of the early upload, and must not be lost with it.
+			}
 			guardCallback(u, u.continueAttempt)(started, started.err)
 		}
 	}
@@ -164,6 +170,9 @@ func (u *Uploader) startAttempt() {
 	u.requestAddCheckpoint(started.target, u.pendingSize, func(conflictSize *uint64, err error) {
 		u.cancelTimer()
 		started.conflictSize = conflictSize
+		if errors.Is(err, errInconsistent) && !u.stopped && u.config.OnInconsistent != nil {
+			u.config.OnInconsistent()
+		}
 		if errors.Is(err, tilestore.ErrPruned) {
 			// No request was sent, so no 409 would tell when the mirror has caught up from other sources.
 			err = fmt.Errorf("the mirror's pending size %d is below the minimum index: %w", u.pendingSize, err)
@@ -197,6 +206,9 @@ func (u *Uploader) adoptPendingSize(size uint64) {
 		}
 		u.status.Excluded = true
 		u.retryLater(fmt.Errorf("mirror claims pending size %d, beyond log size %d", size, logSize))
+		if u.config.OnAhead != nil {
+			u.config.OnAhead(size, logSize)
+		}
 		return
 	}
 	u.pendingSize = size
@@ -278,8 +290,8 @@ func (u *Uploader) report(target *Target, result Result) {
 	}
 }
 
-// finishAttempt continues with a newer target, or else probes periodically, so that a mirror that
-// restarts with an old or empty disk catches up while the log is idle.
+// finishAttempt continues with a newer target, or else repeats this one periodically. While the log is idle, that finds
+// a mirror that has restarted with an old or empty disk, or has received a checkpoint which the CA has lost.
 func (u *Uploader) finishAttempt() {
 	if u.status.Error != "" {
 		u.config.Logger.Info("mirror recovered", "size", u.status.CosignedSize)
@@ -290,10 +302,7 @@ func (u *Uploader) finishAttempt() {
 		return
 	}
 	u.idle = true
-	u.cancelTimer = u.config.Loop.After(probeInterval, func() {
-		u.idle = false
-		u.uploadEntries(u.target)
-	})
+	u.cancelTimer = u.config.Loop.After(probeInterval, u.startAttempt)
 }
 
 // retryLater starts again at add-checkpoint, with the then newest target, after a backoff.

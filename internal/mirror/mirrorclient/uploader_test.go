@@ -93,7 +93,7 @@ func TestIdleUploaderOnlyProbesAndStopEndsThat(t *testing.T) {
 	cluster.Certify(10)
 	paths := recordPaths(m)
 	cluster.Run(time.Minute)
-	if count := len(*paths); count < 25 || count > 30 || len(slices.Compact(*paths)) != 1 || len(m.Results) != 1 {
+	if count := len(*paths); count < 50 || count > 60 || slices.Contains(*paths, mirrorapi.PathSignSubtree) || len(m.Results) != 1 {
 		t.Fatalf("an idle minute gave %d requests and %d results in all", count, len(m.Results))
 	}
 	cluster.Seal(20)

@@ -1,0 +1,206 @@
+package sequencer_test
+
+import (
+	"bytes"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/internal/mirror/mirrortest"
+	"heliotrope.example/mtca/internal/sequencer"
+	"heliotrope.example/mtca/internal/sequencer/sequencertest"
+	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/mtc"
+)
+
+var foreignBehaviors = map[string]mirrortest.Behavior{"Sunlight": mirrortest.Sunlight, "Tessera": mirrortest.Tessera}
+
+// foreignCluster is a CA whose five mirrors are scripted.
+type foreignCluster struct {
+	*sequencertest.Cluster
+	shard   *sequencertest.Shard
+	mirrors []*mirrortest.ForeignMirror
+	// intercept, if set, may respond in place of the mirror with index.
+	intercept atomic.Pointer[func(index int, writer http.ResponseWriter, request *http.Request) (hasResponded bool)]
+}
+
+func startForeignCluster(t *testing.T, behavior mirrortest.Behavior) *foreignCluster {
+	c := new(foreignCluster)
+	var mirrors []sequencer.Mirror
+	c.Cluster, c.shard = startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
+		ca := testutil.Must(mtc.ParseCACertificate(config.CACertificate))
+		for index := len(mirrors); index < len(config.Mirrors); index++ {
+			signer := mirrortest.NewSigner(t, config.Mirrors[index].Verifier.ID().String(), mtc.SchemeEd25519Padded)
+			mirror := mirrortest.NewForeignMirror(behavior, signer, testutil.Must(mtc.NewVerifier(ca.ID, ca.PublicKey)))
+			server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if intercept := c.intercept.Load(); intercept == nil || !(*intercept)(index, writer, request) {
+					mirror.ServeHTTP(writer, request)
+				}
+			}))
+			t.Cleanup(server.Close)
+			c.mirrors = append(c.mirrors, mirror)
+			mirrors = append(mirrors, sequencer.Mirror{Verifier: signer.Verifier(), Transport: mirrorclient.NewHTTPTransport(server.URL)})
+		}
+		config.Mirrors = slices.Clone(mirrors)
+	}})
+	return c
+}
+
+func (c *foreignCluster) waitForSizes(pendingSize, cosignedSize uint64, mirrors ...*mirrortest.ForeignMirror) {
+	for _, mirror := range mirrors {
+		c.WaitUntil("a mirror has the expected sizes", func() bool {
+			pending, cosigned := mirror.GetSizes(mtc.LogOrigin(c.CA.ID(), 1))
+			return pending == pendingSize && cosigned == cosignedSize
+		})
+	}
+}
+
+// signLostCheckpoint returns the request for a checkpoint of size 2 that the sequencer does not know. first has index 0.
+func signLostCheckpoint(cluster *sequencertest.Cluster, first *sequencertest.Order) *mirrorapi.AddCheckpointRequest {
+	lostLeaf := mtc.HashLeaf(mtc.NullEntry())
+	lost := mtc.Checkpoint{Origin: mtc.LogOrigin(cluster.CA.ID(), 1), Size: 2, Root: mtc.HashChildren(first.LeafHash, lostLeaf)}
+	return &mirrorapi.AddCheckpointRequest{OldSize: 1, Proof: []mtc.Hash{lostLeaf}, Checkpoint: &mtc.SignedCheckpoint{
+		Checkpoint: lost, Signatures: []mtc.NoteSignature{testutil.Must(cluster.CA.SignCheckpoint(lost, 1))},
+	}}
+}
+
+func submitCheckpoint(t *testing.T, mirror http.Handler, request *mirrorapi.AddCheckpointRequest) {
+	t.Helper()
+	response := httptest.NewRecorder()
+	mirror.ServeHTTP(response, httptest.NewRequest(http.MethodPost, mirrorapi.PathAddCheckpoint, bytes.NewReader(request.Marshal())))
+	if response.Code != http.StatusOK {
+		t.Fatalf("add-checkpoint has status %d, expected 200: %s", response.Code, response.Body)
+	}
+}
+
+func TestForeignMirrorsFormTheQuorumFromTheFirstStartAndInTheNextLog(t *testing.T) {
+	t.Parallel()
+	for name, behavior := range foreignBehaviors {
+		t.Run(name, func(t *testing.T) {
+			c := startForeignCluster(t, behavior)
+			c.shard.Issue(300)
+			sequencertest.StopNodes(c.Replicas...)
+			for _, mirror := range c.mirrors {
+				mirror.Restart()
+			}
+			sequencertest.StartNodes(c.Replicas...)
+			checkConsecutive(t, c.shard.Issue(1), mtc.NewSerial(1, 300))
+			testutil.RequireNoError(t, moveToNextLog(c.Cluster, 1, false))
+			checkConsecutive(t, c.shard.Issue(1), mtc.NewSerial(2, 0))
+		})
+	}
+}
+
+func TestPendingCheckpointOfARestartedForeignMirrorGetsNoSecondRoot(t *testing.T) {
+	t.Parallel()
+	for name, behavior := range foreignBehaviors {
+		t.Run(name, func(t *testing.T) {
+			behavior.MissingKeyStatus = http.StatusNotFound
+			c := startForeignCluster(t, behavior)
+			first := c.shard.Issue(1)[0]
+			c.waitForSizes(1, 1, c.mirrors...)
+			sequencertest.StopNodes(c.Replicas...)
+			for _, mirror := range c.mirrors[:2] {
+				submitCheckpoint(t, mirror, signLostCheckpoint(c.Cluster, first))
+				mirror.Restart()
+			}
+			sequencertest.StartNodes(c.Replicas...)
+			c.WaitForStatus("the sequencer has halted", func(status sequencer.Status) bool {
+				if status.Leader && status.Ready {
+					t.Fatal("the leader accepts entries below a mirror's pending checkpoint")
+				}
+				return status.Halted
+			})
+			waitForHalt(t, c.Cluster, "claims a pending checkpoint of size 2 of log 1, beyond the sealed size 1")
+		})
+	}
+}
+
+func TestForeignMirrorThatGetsAheadOfARunningSequencerHaltsIt(t *testing.T) {
+	c := startForeignCluster(t, mirrortest.Tessera)
+	first := c.shard.Issue(1)[0]
+	c.waitForSizes(1, 1, c.mirrors...)
+	submitCheckpoint(t, c.mirrors[4], signLostCheckpoint(c.Cluster, first))
+	waitForHalt(t, c.Cluster, "mirror 32473.2.5 claims a pending checkpoint of size 2")
+}
+
+func TestMirrorThatGetsAheadOfARunningSequencerHaltsIt(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	first := shard.Issue(1)[0]
+	cluster.WaitForCheckpoint(1, 1, cluster.Mirrors...)
+	postCheckpoint(t, signLostCheckpoint(cluster, first), http.StatusOK, cluster.Mirrors[4])
+	waitForHalt(t, cluster, "mirror 32473.2.5 holds a checkpoint of size 2")
+}
+
+func TestMirrorThatReturnsWithAnotherBranchHaltsTheSequencer(t *testing.T) {
+	var isCutOff atomic.Bool
+	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
+		config.Mirrors[4].Transport = unreachableTransport{config.Mirrors[4].Transport, &isCutOff}
+	}})
+	first := shard.Issue(1)[0]
+	cluster.WaitForCheckpoint(1, 1, cluster.Mirrors...)
+	isCutOff.Store(true)
+	shard.Issue(2)
+	postCheckpoint(t, signLostCheckpoint(cluster, first), http.StatusOK, cluster.Mirrors[4])
+	isCutOff.Store(false)
+	waitForHalt(t, cluster, "mirror 32473.2.5 holds a checkpoint of size 2 that is not a prefix of log 1")
+}
+
+// unreachableTransport fails every request while isFailing is set.
+type unreachableTransport struct {
+	mirrorclient.Transport
+	isFailing *atomic.Bool
+}
+
+func (f unreachableTransport) Send(request *mirrorclient.Request, done func(*mirrorclient.Response, error)) {
+	if f.isFailing.Load() {
+		done(nil, errors.New("the mirror is unreachable"))
+		return
+	}
+	f.Transport.Send(request, done)
+}
+
+func TestPendingSizeThatTheMirrorWithdrawsCausesNoHalt(t *testing.T) {
+	c := startForeignCluster(t, mirrortest.Tessera)
+	c.shard.Issue(1)
+	c.waitForSizes(1, 1, c.mirrors...)
+	var hasClaimed atomic.Bool
+	c.intercept.Store(new(func(index int, writer http.ResponseWriter, request *http.Request) bool {
+		if index != 0 || request.URL.Path != mirrorapi.PathAddCheckpoint || hasClaimed.Swap(true) {
+			return false
+		}
+		writer.WriteHeader(http.StatusConflict)
+		_, _ = writer.Write(mirrorapi.MarshalSize(9))
+		return true
+	}))
+	c.WaitUntil("the mirror has claimed size 9", hasClaimed.Load)
+	c.shard.Issue(1)
+	c.waitForSizes(2, 2, c.mirrors...)
+	c.shard.Issue(1)
+}
+
+func TestStatusNamesEachMirrorWhoseCheckpointIsForbidden(t *testing.T) {
+	c := startForeignCluster(t, mirrortest.Sunlight)
+	c.shard.Issue(1)
+	c.waitForSizes(1, 1, c.mirrors...)
+	c.intercept.Store(new(func(index int, writer http.ResponseWriter, request *http.Request) bool {
+		if index < 2 || request.Method != http.MethodGet {
+			return false
+		}
+		writer.WriteHeader(http.StatusForbidden)
+		return true
+	}))
+	backUp(c.Replicas...)
+	c.WaitForStatus("the leader names three mirrors", func(status sequencer.Status) bool {
+		return strings.Contains(status.Reason, "no answer from mirror 32473.2.3") &&
+			strings.Count(status.Reason, "/checkpoint: status 403, although its pending size is 1") == 3
+	})
+	c.intercept.Store(nil)
+	c.shard.Issue(1)
+}
