@@ -64,14 +64,13 @@ func TestRunningClientTakesANewerSnapshot(t *testing.T) {
 	}
 }
 
-// crypto/tls passes neither the Config of a connection nor its time to a callback (journal/revocation-list.md).
-func TestKnownIssueUnconfiguredCloneIgnoresItsTime(t *testing.T) {
+// The package documents this limit of crypto/tls (journal/revocation-list.md).
+func TestUnconfiguredCloneIsVerifiedAtTheTimeOfItsOriginal(t *testing.T) {
 	s := newSite(t, time.Hour)
-	clone := NewClientConfig(s.verifiers[0], testName).Clone()
-	clone.Time = func() time.Time { return time.Now().AddDate(1, 0, 0) }
-	var violation error
-	if _, err := dialServer(s.startServer(t, &tls.Config{}), clone); err == nil {
-		violation = errors.New("the certificate is accepted a year after its expiry")
+	original := NewClientConfig(s.verifiers[0], testName)
+	clone := original.Clone()
+	original.Time = func() time.Time { return time.Now().AddDate(1, 0, 0) }
+	if _, err := dialServer(s.startServer(t, &tls.Config{}), clone); !errors.Is(err, verify.ErrValidity) {
+		t.Errorf("with the original's time a year after the expiry, the error is %v", err)
 	}
-	testutil.ExpectFailure(t, violation, "a year after its expiry")
 }

@@ -11,4 +11,9 @@
 // uses the nonstandard AppendTrustAnchorProtocols. A server cannot confirm the
 // extension in its own messages, and sees only the outer ClientHello of
 // Encrypted Client Hello. A client that signals nothing gets the standalone form.
+//
+// crypto/tls does not tell a callback which tls.Config a connection uses. A clone
+// of a client's configuration is therefore verified at the original's Time, and
+// for the original's ServerName if that is an IP address, until ConfigureClient
+// is called on the clone.
 package mtctls

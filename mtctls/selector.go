@@ -10,13 +10,13 @@ import (
 
 const expiryMargin = 6 * time.Hour
 
-// Selector picks a server's certificate for each handshake. It is safe for concurrent use.
+// Selector picks a server's certificate for each handshake, in a time that does not depend on
+// the number of other sites. It is safe for concurrent use.
 //
 // Keep the previous certificate's landmark-relative form after a renewal: clients
 // have its landmark long before they have the new one's.
 type Selector struct {
-	// credentials is sorted by decreasing NotBefore and has a standalone certificate.
-	credentials atomic.Pointer[[]Credential]
+	index atomic.Pointer[credentialIndex]
 }
 
 // NewSelector returns a selector for credentials, at least one of which is standalone.
@@ -34,10 +34,7 @@ func (s *Selector) SetCredentials(credentials []Credential) error {
 	if !hasStandalone(credentials) {
 		return errors.New("no credential is a standalone certificate, which clients without a recent landmark need")
 	}
-	sorted := slices.SortedStableFunc(slices.Values(credentials), func(a, b Credential) int {
-		return b.Certificate.Leaf.NotBefore.Compare(a.Certificate.Leaf.NotBefore)
-	})
-	s.credentials.Store(&sorted)
+	s.index.Store(newCredentialIndex(credentials))
 	return nil
 }
 
@@ -50,15 +47,16 @@ func (s *Selector) SetCredentials(credentials []Credential) error {
 //  3. all standalone certificates.
 //
 // A certificate in its last 6 hours is considered only if all are, because the client's clock may be ahead.
-// If none is valid and fits, it returns the newest standalone certificate.
+// If none is valid and fits, it returns the newest standalone certificate for that name, or else of all.
+// A client without a server name gets a certificate for the connection's local IP address, or else for
+// a name of the newest standalone certificate.
 func (s *Selector) GetCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 	requested := readTrustAnchors(hello)
 	now := time.Now().Truncate(time.Second)
-	var best *tls.Certificate
-	bestRank := rankExcluded
-	credentials := *s.credentials.Load()
-	for i := range credentials {
-		credential := &credentials[i]
+	index := s.index.Load()
+	best, bestRank := &index.credentials[index.newestStandalone].Certificate, rankExcluded
+	for _, position := range index.findCandidates(hello) {
+		credential := &index.credentials[position]
 		leaf := credential.Certificate.Leaf
 		isUsable := !now.Before(leaf.NotBefore) && !now.After(leaf.NotAfter) && hello.SupportsCertificate(&credential.Certificate) == nil
 		isRequested := slices.ContainsFunc(requested, credential.Properties.Matches)
