@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"bytes"
+	"crypto/x509"
+	"encoding/base64"
 	"encoding/pem"
 	"fmt"
 	"slices"
@@ -64,6 +66,43 @@ func TestStatusPageShowsNothingStaleOrUnverified(t *testing.T) {
 	})
 	runCase("quoted PEM", func(_ *testing.T, tab browserTab) {
 		tab.lookUp("> "+strings.ReplaceAll(string(valid.PEM), "\n", "\n> "), "Valid", "valid.test")
+		tab.lookUp("Is "+strings.ReplaceAll(string(revoked.PEM), "\n", " ")+"still valid?", "Revoked", "revoked.test")
+	})
+	runCase("private key", func(t *testing.T, tab browserTab) {
+		const countRequests = `performance.getEntriesByName(new URL("api/lookup", location).href).length`
+		tab.evaluateScript("performance.clearResourceTimings()")
+		der := testutil.Must(x509.MarshalPKCS8PrivateKey(valid.Key))
+		tab.lookUp(string(valid.PEM)+string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})), "contains a private key")
+		tab.lookUp(base64.StdEncoding.EncodeToString(der), "it was not sent")
+		tab.lookUp(formatSerial(valid), "Valid")
+		checkEqual(t, "requests", tab.evaluateScript(countRequests), "1")
+	})
+	runCase("phone", func(t *testing.T, tab browserTab) {
+		testutil.RequireNoError(t, chromedp.Do(tab.ctx, chromedp.EmulateViewport(740, 360)))
+		tab.evaluateScript("scrollTo(0, 0)")
+		tab.lookUp(string(valid.PEM), "Valid", "Standalone proof")
+		checkEqual(t, "the verdict is visible", tab.evaluateScript(
+			`(box => box.top >= 0 && box.bottom <= innerHeight)(document.querySelector(".verdict").getBoundingClientRect())`), "true")
+		for _, size := range [][2]int64{{360, 740}, {740, 360}} {
+			testutil.RequireNoError(t, chromedp.Do(tab.ctx, chromedp.EmulateViewport(size[0], size[1])))
+			waitForCondition(t, "the proof fills its figure without being scaled", func() bool {
+				return tab.evaluateScript(`(proof => innerWidth == %d && proof.viewBox.baseVal.width == proof.parentNode.clientWidth)(document.querySelector(".proof"))`, size[0]) == "true"
+			})
+		}
+	})
+	runCase("paused node", func(t *testing.T, tab browserTab) {
+		tab.waitForText("#health", "Healthy")
+		// An observer records the first state, because the request's timeout replaces it.
+		tab.evaluateScript(`new MutationObserver((_, observer) => {
+			if (!document.body.classList.contains("stale")) return;
+			document.body.dataset.firstStaleHealth = document.getElementById("health").textContent;
+			observer.disconnect();
+		}).observe(document.body, {attributes: true})`)
+		cluster.SignalNodes(syscall.SIGSTOP, "frontend-1")
+		waitForCondition(t, "the data is marked as old", func() bool { return tab.evaluateScript("document.body.dataset.firstStaleHealth") != "undefined" })
+		cluster.SignalNodes(syscall.SIGCONT, "frontend-1")
+		checkEqual(t, "health before the request's timeout", tab.evaluateScript("document.body.dataset.firstStaleHealth"), "Outdated")
+		tab.waitForText("#health", "Healthy")
 	})
 	runCase("altered certificate", func(t *testing.T, tab browserTab) {
 		altered := bytes.Replace(valid.Certificate.Raw, []byte("valid.test"), []byte("other.test"), 1)
@@ -94,7 +133,7 @@ func TestStatusPageShowsNothingStaleOrUnverified(t *testing.T) {
 		waitForTotal()
 		before, leader := tab.evaluateScript(`document.querySelector("#rate-plot .note").textContent`), cluster.WaitForLeader("shard-1")
 		cluster.KillNodes(leader)
-		tab.waitForText("#figures", "Certificates per second ≥ 0")
+		tab.waitForText("#figures", "Certificates per second ≥ 0", "10-minute peak ≥")
 		cluster.StartNodes(leader)
 		tab.waitForText("#figures", "Certificates per second 0")
 		if after := tab.evaluateScript(`document.querySelector("#rate-plot .note").textContent`); after == before {

@@ -19,6 +19,8 @@ import (
 // MaxSize is the limit on the size of an input file.
 const MaxSize = 64 << 20
 
+const beginMarker, endMarker, labelEnd = "-----BEGIN ", "-----END ", "-----"
+
 // Read returns the contents of a file of at most MaxSize bytes.
 func Read(path string) ([]byte, error) { return readFile(path, MaxSize) }
 
@@ -77,24 +79,42 @@ func DecodeBlocks(data []byte, derType string) ([]*pem.Block, error) {
 	}
 	// pem.Decode skips a damaged block, so give it one block at a time. This also
 	// accepts files that were concatenated without a final newline.
-	const marker = "-----BEGIN "
 	var blocks []*pem.Block
-	for _, rest, found := bytes.Cut(trimLines(text), []byte(marker)); found; {
+	for _, rest, found := bytes.Cut(text, []byte(beginMarker)); found; {
 		var part []byte
-		part, rest, found = bytes.Cut(rest, []byte(marker))
-		block, _ := pem.Decode(append([]byte(marker), part...))
-		if block == nil {
-			return nil, fmt.Errorf("PEM block %d is truncated or has invalid base64", len(blocks)+1)
+		part, rest, found = bytes.Cut(rest, []byte(beginMarker))
+		block, err := decodeBlock(part)
+		if err != nil {
+			return nil, fmt.Errorf("PEM block %d %w", len(blocks)+1, err)
 		}
 		blocks = append(blocks, block)
 	}
 	if len(blocks) == 0 {
 		return nil, errors.New("input has no PEM block and is not a complete DER value")
 	}
-	if endCount := bytes.Count(text, []byte("-----END ")); endCount > len(blocks) {
+	if endCount := bytes.Count(text, []byte(endMarker)); endCount > len(blocks) {
 		return nil, fmt.Errorf("input has %d PEM END lines, but only %d intact BEGIN lines", endCount, len(blocks))
 	}
 	return blocks, nil
+}
+
+// decodeBlock decodes the text that follows a beginMarker. As in RFC 7468's lax grammar (Section 3), the markers need
+// no lines of their own, and any white space may replace a line break. The error is a predicate of "the block".
+func decodeBlock(text []byte) (*pem.Block, error) {
+	label, text, _ := bytes.Cut(text, []byte(labelEnd))
+	body, text, _ := bytes.Cut(text, []byte(endMarker))
+	endLabel, _, hasEnd := bytes.Cut(text, []byte(labelEnd))
+	if !hasEnd {
+		return nil, errors.New("is truncated: it has no complete END line")
+	}
+	if !bytes.Equal(label, endLabel) {
+		return nil, fmt.Errorf("begins as %.64q, but ends as %.64q", label, endLabel)
+	}
+	block, _ := pem.Decode(fmt.Appendf(nil, "%s%s%s\n%s%s%[2]s%[3]s\n", beginMarker, label, labelEnd, normalizeSpace(body), endMarker))
+	if block == nil {
+		return nil, errors.New("has invalid base64")
+	}
+	return block, nil
 }
 
 // NormalizePEM returns the result of DecodeBlocks as strict PEM, for the functions of crypto/tls and crypto/x509,
@@ -112,12 +132,14 @@ func ReadCertificatesPEM(path string) ([]byte, error) {
 	return Load(path, func(data []byte) ([]byte, error) { return NormalizePEM(data, "CERTIFICATE") })
 }
 
-// trimLines ends each line with LF and removes the white space around it. RFC 7468,
-// Section 3 allows both variations, and encoding/pem does not.
-func trimLines(text []byte) []byte {
-	trimmed := make([]byte, 0, len(text)+1)
+// normalizeSpace ends each line with LF and removes its other white space, including the no-break spaces of web pages.
+func normalizeSpace(text []byte) []byte {
+	normalized := make([]byte, 0, len(text)+1)
 	for line := range bytes.FieldsFuncSeq(text, func(r rune) bool { return r == '\r' || r == '\n' }) {
-		trimmed = append(append(trimmed, bytes.TrimSpace(line)...), '\n')
+		for field := range bytes.FieldsSeq(line) {
+			normalized = append(normalized, field...)
+		}
+		normalized = append(normalized, '\n')
 	}
-	return trimmed
+	return normalized
 }

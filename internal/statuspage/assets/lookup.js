@@ -5,6 +5,8 @@ import { capitalizeText, formatClock, formatCount } from "./format.js";
 import { drawProof } from "./proof.js";
 
 const severities = { valid: "good", expired: "warning", unknown: "warning", revoked: "bad", invalid: "bad" };
+// Above the longest serial number as openssl prints it, and below the shortest private key in PKCS #8 or hexadecimal.
+const maxSerialLength = 60;
 const [form, query, output] = ["lookup", "query", "result"].map((id) => document.getElementById(id));
 
 function createVerdict(severity, state, detail) {
@@ -42,13 +44,30 @@ function createLegend() {
   return createElement("p", { class: "legend muted" }, ...keys.map(([kind, text]) => createElement("span", { class: `key ${kind}` }, text)));
 }
 
+// The proofs of the result on display.
+let shownProofs = [];
+
+// A drawing has the width of its figure, so that its text keeps its size.
+function drawProofs() {
+  output.querySelectorAll("figure").forEach((figure, index) =>
+    figure.replaceChildren(figure.firstChild, drawProof(shownProofs[index].path, figure.clientWidth)));
+}
+
 function showResult(result) {
   const detail = `${result.detail} (as of ${formatClock(result.time)})`;
   output.replaceChildren(createVerdict(severities[result.state] ?? "neutral", result.state, detail), createFields(result));
-  if (result.proofs.length === 0) return;
-  const figures = result.proofs.map(createProofFigure);
-  output.append(createElement("div", { class: "proofs" }, ...figures), createLegend());
-  figures.forEach((figure, index) => figure.append(drawProof(result.proofs[index].path, figure.clientWidth)));
+  shownProofs = result.proofs;
+  if (shownProofs.length === 0) return;
+  output.append(createElement("div", { class: "proofs" }, ...shownProofs.map(createProofFigure)), createLegend());
+  drawProofs();
+}
+
+// Throws unless text can be a certificate or a serial number, so that a private key does not leave the browser.
+function checkQuery(text) {
+  if (/PRIVATE\s+KEY/i.test(text)) throw new Error("the input contains a private key, so it was not sent; paste only the certificate");
+  if (!text.includes("-----BEGIN") && text.trim().replace(/\s+/g, " ").length > maxSerialLength) {
+    throw new Error("the input is too long for a serial number and has no PEM BEGIN line, so it was not sent");
+  }
 }
 
 // Counts the changes of the input and the submissions. Only the answer to the latest one is shown.
@@ -66,13 +85,18 @@ form.addEventListener("submit", async (event) => {
   form.ariaBusy = true;
   query.select(); // The next paste replaces this input.
   try {
+    checkQuery(query.value);
     const result = await fetchJSON("api/lookup", { method: "POST", body: query.value });
     if (submitted === generation) showResult(result);
   } catch (error) {
     if (submitted === generation) output.replaceChildren(createVerdict("bad", "error", error.message));
   }
-  if (submitted === generation) form.ariaBusy = false;
+  if (submitted !== generation) return;
+  form.ariaBusy = false;
+  form.parentElement.scrollIntoView();
 });
+
+addEventListener("resize", drawProofs);
 
 query.addEventListener("input", clearResult);
 

@@ -5,6 +5,8 @@ import { capitalizeText, formatClock, formatCount, formatDuration, formatLatency
 import { drawPlot } from "./plot.js";
 
 const refreshMilliseconds = 2000;
+// A working node answers within 2 s even if others do not, so this is at least one missed refresh.
+const maxAgeMilliseconds = 6000;
 const minPlottedSampleCount = 24;
 const healthSeverities = { healthy: "good", degraded: "warning", "not issuing": "bad" };
 
@@ -27,11 +29,15 @@ function showHealth(severity, summary, problems) {
 
 function showFigures({ issuance, landmarks, landmark_error: landmarkError, time }, log) {
   const [{ rate, p50, p99, is_incomplete: isIncomplete }, landmark] = [issuance.at(-1), landmarks[0]];
+  const formatLowerBound = (value, isLowerBound) => `${isLowerBound ? "≥ " : ""}${formatRate(value)}`;
+  const peak = formatLowerBound(Math.max(...issuance.map((sample) => sample.rate)), issuance.some((sample) => sample.is_incomplete));
+  const latencyNote = p50 ? `median ${formatLatency(p50)}${isIncomplete ? ", from incomplete data" : ""}`
+    : isIncomplete ? "no data for the last 5 s" : "none issued in the last 5 s";
   const figures = [
     ["Tree size", log && formatCount(log.certified_size),
       log ? `log ${log.log_number}, ${formatCount(log.size - log.certified_size)} pending` : "the sequencer has no leader"],
-    ["Certificates per second", `${isIncomplete ? "≥ " : ""}${formatRate(rate)}`, `10-minute peak ${formatRate(Math.max(...issuance.map((sample) => sample.rate)))}`],
-    ["Latency, p99", p99 && formatLatency(p99), p50 ? `median ${formatLatency(p50)}` : isIncomplete ? "no data for the last 5 s" : "none issued in the last 5 s"],
+    ["Certificates per second", formatLowerBound(rate, isIncomplete), `10-minute peak ${peak}`],
+    ["Latency, p99", p99 && formatLatency(p99), latencyNote],
     ["Latest landmark", landmark && formatCount(landmark.number),
       landmark ? `${formatDuration(time - landmark.allocated_at)} ago` : landmarkError ? "no reader answers" : "none yet"],
   ];
@@ -94,17 +100,26 @@ function showOverview(overview) {
   showNodes(overview.nodes);
 }
 
+function showOutdated(summary, cause) {
+  document.body.classList.add("stale");
+  showHealth("bad", summary, [{ text: `The node that serves this page ${cause}. The data below is old.` }]);
+}
+
 let latestOverview;
+// Fires when latestOverview is too old, whether a request hangs or the page is hidden.
+let ageTimer;
 
 async function refreshOverview() {
   const startTime = performance.now();
   try {
     latestOverview = await fetchJSON("api/overview");
+    clearTimeout(ageTimer);
+    ageTimer = setTimeout(showOutdated, maxAgeMilliseconds, "Outdated", `has sent nothing since ${formatClock(latestOverview.time)}`);
     document.body.classList.remove("stale");
     showOverview(latestOverview);
   } catch (error) {
-    document.body.classList.add("stale");
-    showHealth("bad", "No connection", [{ text: `The node that serves this page does not answer (${error.message}). The data below is old.` }]);
+    clearTimeout(ageTimer);
+    showOutdated("No connection", `does not answer (${error.message})`);
   }
   // A hidden page gets no animation frames, so it sends no requests.
   setTimeout(() => requestAnimationFrame(refreshOverview), startTime + refreshMilliseconds - performance.now());

@@ -89,7 +89,8 @@ export function drawPlot(svg, samples, keys, formatValue) {
   }
   if (samples.every((sample) => sample.rate === 0)) {
     const position = { x: (scales.left + scales.right) / 2, y: scales.bottom / 2, "text-anchor": "middle" };
-    shapes.push(createShape("text", position, "No certificate in 10 minutes"));
+    const period = samples.some((sample) => sample.is_incomplete) ? "the available data" : "10 minutes";
+    shapes.push(createShape("text", position, `No certificate in ${period}`));
   }
   updateChildren(svg, ...shapes, ...createReadouts(samples, keys, scales, formatValue));
 }
