@@ -23,7 +23,7 @@ func TestDevDescribesItsNodes(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t)
 	for role, expected := range map[config.Role]int{
-		config.RoleFrontend: 2, config.RoleShard: 6, config.RoleSequencer: 3, config.RoleReader: 2, config.RoleMirror: 5,
+		config.RoleFrontend: 2, config.RoleShard: 6, config.RoleSequencer: 3, config.RoleReader: 2, config.RoleMirror: 5, config.RoleWALArchive: 1,
 	} {
 		if names := cluster.ListNames(role); len(names) != expected {
 			t.Errorf("the nodes of the role %s are %q, expected %d", role, names, expected)
@@ -57,8 +57,8 @@ func TestDevDescribesItsNodes(t *testing.T) {
 		t.Errorf("the numbers of leaders are %s, expected %s", actual, expected)
 	}
 	table := cluster.RunCommand("status", "--config", cluster.GetNode("reader-1").ConfigFile, "--wait=1m")
-	if count := strings.Count(table, " ready "); count != 13 {
-		t.Errorf("reader-1 reports %d ready nodes, expected all 13 that are not mirrors:\n%s", count, table)
+	if count := strings.Count(table, " ready "); count != 14 {
+		t.Errorf("reader-1 reports %d ready nodes, expected all 14 that are not mirrors:\n%s", count, table)
 	}
 }
 

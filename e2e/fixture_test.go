@@ -86,7 +86,9 @@ func TestFixturesOpen(t *testing.T) {
 				config.RoleReader:    contents.Checkpoint.Root.String(), config.RoleMirror: contents.Checkpoint.Root.String(),
 			}
 			for _, node := range cluster.Nodes {
-				requireStorageCheck(t, cluster, node.Name, true, storedRoots[node.Role])
+				if _, err := os.Stat(node.ConfigFile); err == nil || node.Role != config.RoleWALArchive {
+					requireStorageCheck(t, cluster, node.Name, true, storedRoots[node.Role])
+				}
 			}
 
 			cluster.Restart()
@@ -108,6 +110,10 @@ func installFixture(t *testing.T, cluster *testcluster.Cluster, path string) (co
 	cluster.Child.Stop()
 	for _, node := range cluster.Nodes {
 		testutil.RequireNoError(t, os.RemoveAll(node.DataDirectory))
+	}
+	// The first two releases had no WAL archive, so mtca dev must add the node and the keys.
+	for _, path := range append(testutil.Must(filepath.Glob(cluster.Directory+"/*/wal-archive.key")), cluster.Directory+"/wal-archive-1") {
+		testutil.RequireNoError(t, os.RemoveAll(path))
 	}
 	archive, err := zstd.NewReader(strings.NewReader(readText(t, path)))
 	testutil.RequireNoError(t, err)

@@ -51,6 +51,9 @@ func printStorageReport(report *node.StorageReport) {
 	for _, log := range report.Logs {
 		fmt.Printf("%s: entries [%d, %d), root %v\n", log.Origin, log.MinimumIndex, log.Size, log.Root)
 	}
+	if report.ObjectCount > 0 {
+		fmt.Printf("WAL archive: %d objects\n", report.ObjectCount)
+	}
 	for _, problem := range report.Problems {
 		fmt.Println(problem)
 	}

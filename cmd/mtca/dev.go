@@ -16,7 +16,8 @@ type devCommand struct {
 	DataDirectory    string        `name:"data-dir" required:"" placeholder:"DIR" help:"Holds the keys, configuration, data and logs of all nodes. An existing cluster in it is reused."`
 	BasePort         int           `default:"14000" help:"First of the 500 loopback ports that the cluster may use."`
 	Frontends        *int          `placeholder:"N" help:"Number of frontends, up to 32. Default: 2, or that of the existing cluster."`
-	Shards           *int          `placeholder:"N" help:"Number of shards of 3 replicas, up to 18. Default: 2, or that of the existing cluster."`
+	Shards           *int          `placeholder:"N" help:"Number of shards, up to 18. Default: 2, or that of the existing cluster."`
+	Replicas         *int          `placeholder:"3|5" help:"Number of replicas of the sequencer and of each shard. Default: 3, or that of the existing cluster."`
 	Resolver         string        `placeholder:"HOST:PORT" help:"Recursive DNS resolver. Default: a test server that resolves every .test name to 127.0.0.1."`
 	HTTP01Port       int           `name:"http01-port" default:"5002" help:"Port that http-01 validation connects to."`
 	LandmarkInterval time.Duration `default:"1m" help:"Time between landmarks, at least 1s."`
@@ -56,6 +57,9 @@ func (c *devCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	if options.ShardCount, err = getCount("--shards", c.Shards); err != nil {
+		return err
+	}
+	if options.ReplicaCount, err = getCount("--replicas", c.Replicas); err != nil {
 		return err
 	}
 	if err := options.Check(); err != nil {

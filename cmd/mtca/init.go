@@ -45,22 +45,38 @@ func (c *initCommand) Run() error {
 	if err := c.checkBlockedKeys(cluster); err != nil {
 		return err
 	}
+	isArchiveImplicit := cluster.WALArchives == nil
 	if c.Update {
 		changed, err := provision.Update(cluster, c.Out, c.Replace...)
 		if err != nil {
 			return err
 		}
+		reportWALArchive(cluster, isArchiveImplicit && len(changed) > 0)
 		return reportChangedFiles(c.Out, changed)
 	}
 	if _, err := provision.Create(cluster, c.Out); err != nil {
 		return err
 	}
+	defer reportWALArchive(cluster, isArchiveImplicit)
 	fmt.Printf(`Created CA %[1]s with %[2]d nodes in %[3]s.
   Copy each directory %[3]s/NODE to its machine and run: mtca serve --config NODE/%[4]s
   Give relying parties %[3]s/%[5]s, and other operators' mirrors %[3]s/%[6]s.
   The CA key is in the sequencer directories only. Keep %[3]s offline: it can admit new nodes.
 `, cluster.CA.ID, len(cluster.ListMembers()), filepath.Clean(c.Out), provision.NodeFile, provision.TrustFile, provision.CACertificateFile)
 	return nil
+}
+
+// reportWALArchive names the nodes that the operator's file does not list.
+func reportWALArchive(cluster *config.Cluster, isImplicit bool) {
+	if !isImplicit {
+		return
+	}
+	for _, member := range cluster.ListRole(config.RoleWALArchive) {
+		fmt.Printf("The cluster file has no wal_archives, so the node %s runs at %s.\n", member.Name, member.Address)
+		if cluster.CountReplicasOnHost(member.Machine) > 0 {
+			fmt.Println("  That host also runs replicas. A WAL archive protects more on a host of its own.")
+		}
+	}
 }
 
 // isRecordFile reports whether an update would compare the cluster file with itself, and so refuse and apply nothing.

@@ -21,7 +21,7 @@ import (
 const statusProgressInterval = 10 * time.Second
 
 type statusCommand struct {
-	Config        string        `required:"" xor:"cluster" placeholder:"FILE" help:"The node file of a node on this machine, which reports on all nodes but the mirrors. A mirror or perspective reports on itself."`
+	Config        string        `required:"" xor:"cluster" placeholder:"FILE" help:"The node file of a node on this machine, which reports on all nodes but the mirrors. A mirror, perspective or WAL archive reports on itself."`
 	DataDirectory string        `required:"" xor:"cluster" name:"data-dir" placeholder:"DIR" help:"The directory of a running mtca dev."`
 	Wait          time.Duration `placeholder:"DURATION" help:"Wait up to this long for the cluster to become ready."`
 	JSON          bool          `help:"Print JSON, with each role's details."`

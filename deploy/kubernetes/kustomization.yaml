@@ -1,2 +1,2 @@
 namespace: mtca
-resources: [sequencer, shard-1, frontend, reader, network.yaml]
+resources: [sequencer, shard-1, wal-archive, frontend, reader, network.yaml]

@@ -64,7 +64,8 @@ chmod +x "$work"/bin/*
 add_machine www.example.com
 add_machine root-server.example.net
 for number in 1 2 3; do add_machine "perspective$number.ca.example.com"; done
-for number in 1 2 3; do add_machine "node$number.ca.example.com"; done
+for number in 1 2 3 4 5; do add_machine "node$number.ca.example.com"; done
+add_machine archive.ca.example.com
 for number in 1 2; do add_machine "edge$number.ca.example.com" acme.example.com log.example.com; done
 for number in 1 2 3 4 5; do add_machine "mirror$number.example.net"; done
 

@@ -21,7 +21,7 @@ type Peer struct {
 	Read func(timeout time.Duration, done func(time.Time, error))
 }
 
-var readMethod = rpc.NewMethod[rpc.Empty, reading](750, "clock.Read", append(rpc.ListStatusRoles(), rpc.RolePerspective)...)
+var readMethod = rpc.NewMethod[rpc.Empty, reading](750, "clock.Read", append(rpc.ListStatusRoles(), rpc.RolePerspective, rpc.RoleWALArchive)...)
 
 // Serve answers the readers of NewReader. It reports the system clock, because each vote must be independent of the others.
 func (c *Clock) Serve(mux *rpc.Mux) {

@@ -29,6 +29,7 @@ type Cluster struct {
 	Frontends    []Machine      `toml:"frontends" comment:"Frontends serve ACME. Nodes are named by position (frontend-1, ...): only append to each list."`
 	Shards       []Shard        `toml:"shards" comment:"Each shard is a Raft group that stores accounts and orders."`
 	Readers      []Machine      `toml:"readers" comment:"Readers serve the log, landmarks, CRLs and proofs."`
+	WALArchives  []WALArchive   `toml:"wal_archives,omitempty" comment:"Each Raft group keeps a complete copy of itself in one WAL archive: a node with an address, or a bucket. Without this key, mtca init adds a node."`
 	Perspectives []Perspective  `toml:"perspectives,omitempty" comment:"Remote perspectives repeat each validation from another network."`
 	Mirrors      []Mirror       `toml:"mirrors" comment:"Mirrors copy, check and cosign the log. One with a public_key and no public_listen belongs to another operator."`
 
@@ -173,6 +174,7 @@ func (c *Cluster) checkValues(problems *checker) {
 		"no initial log outside mtca dev, because the CA has not validated its entries")
 	c.Storage.check(problems)
 	c.checkMembers(problems)
+	c.checkWALArchives(problems)
 	c.checkMirrors(problems)
 }
 

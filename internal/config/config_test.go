@@ -71,7 +71,7 @@ func TestInvalidClusterNamesKeyAndValue(t *testing.T) {
 		{`log.example.com`, `log.example.com/`, `log.url = "http://log.example.com/"`},
 		{`[sequencer]`, "[sequencer]\nlandmark_interval = \"10ms\"", `sequencer.landmark_interval = "10ms"`},
 		{`[sequencer]`, "[sequencer]\nlandmark_interval = 3600", `"3600" is not a duration`},
-		{`{ address = "node3.ca.example.com:7400" },`, ``, "number of sequencer.replicas = 2: expected 3 or 5"},
+		{`{ address = "node3.ca.example.com:7400" },`, ``, "number of sequencer.replicas = 4: expected 3 or 5"},
 		{`node2.ca.example.com:7410`, `node2.ca.example.com`, `shards[1].replicas[2].address = "node2.ca.example.com"`},
 		{`node2.ca.example.com:7410`, `NODE1.ca.example.com:7400`, "sequencer-1 has the same address"},
 		{`[[shards]]`, "[[shards]]\nstandby = true", "shards[1].standby = true"},
@@ -111,8 +111,8 @@ func TestMembersAreNamedByPosition(t *testing.T) {
 	for _, member := range cluster.ListMembers() {
 		names = append(names, member.Name)
 	}
-	expected := "sequencer-1 sequencer-2 sequencer-3 shard-1-1 shard-1-2 shard-1-3 frontend-1 frontend-2 reader-1 reader-2 " +
-		"mirror-1 mirror-3 mirror-4 mirror-5"
+	expected := "sequencer-1 sequencer-2 sequencer-3 sequencer-4 sequencer-5 shard-1-1 shard-1-2 shard-1-3 shard-1-4 shard-1-5 " +
+		"frontend-1 frontend-2 reader-1 reader-2 mirror-1 mirror-3 mirror-4 mirror-5 wal-archive-1"
 	if actual := strings.Join(names, " "); actual != expected {
 		t.Errorf("the members are %s, expected %s", actual, expected)
 	}
@@ -140,8 +140,8 @@ func TestSuccessorKeepsFixedValues(t *testing.T) {
 	}
 	checkErrorMentions(t, previous.CheckSuccessor(next), "number of shards = 1")
 	next.CA.AccountShardCount = 2
-	next.Sequencer.Replicas = slices.Repeat(next.Sequencer.Replicas[:1], 5)
-	checkErrorMentions(t, next.CheckSuccessor(previous), "ca.account_shard_count = 2", "number of sequencer.replicas = 5")
+	next.Sequencer.Replicas = next.Sequencer.Replicas[:3]
+	checkErrorMentions(t, next.CheckSuccessor(previous), "ca.account_shard_count = 2", "number of sequencer.replicas = 3")
 }
 
 func TestMirrorsKeepTheirKeysAndDirectories(t *testing.T) {

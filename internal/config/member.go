@@ -18,6 +18,7 @@ const (
 	RoleSequencer   = Role(rpc.RoleSequencer)
 	RoleReader      = Role(rpc.RoleReader)
 	RolePerspective = Role(rpc.RolePerspective)
+	RoleWALArchive  = Role(rpc.RoleWALArchive)
 	RoleMirror      = Role("mirror")
 )
 
@@ -52,6 +53,9 @@ func listMembers(role Role, prefix, group, key string, machines []Machine) []Mem
 	return members
 }
 
+// GetReplicaGroup returns the Raft group of the replica called name.
+func GetReplicaGroup(name string) string { return name[:max(0, strings.LastIndexByte(name, '-'))] }
+
 // ListShardReplicas returns the replicas of the shard with the index shardIndex.
 func (c *Cluster) ListShardReplicas(shardIndex int) []Member {
 	group := fmt.Sprintf("shard-%d", shardIndex+1)
@@ -78,6 +82,8 @@ func (c *Cluster) ListRole(role Role) []Member {
 			machines = append(machines, perspective.Machine)
 		}
 		return listMembers(role, "perspective", "", "perspectives", machines)
+	case RoleWALArchive:
+		return c.listWALArchiveNodes()
 	case RoleShard:
 		for shardIndex := range c.Shards {
 			members = append(members, c.ListShardReplicas(shardIndex)...)
@@ -96,7 +102,7 @@ func (c *Cluster) ListRole(role Role) []Member {
 // ListMembers returns all nodes that the CA's operator runs.
 func (c *Cluster) ListMembers() []Member {
 	return slices.Concat(c.ListRole(RoleSequencer), c.ListRole(RoleShard), c.ListRole(RoleFrontend),
-		c.ListRole(RoleReader), c.ListRole(RolePerspective), c.ListRole(RoleMirror))
+		c.ListRole(RoleReader), c.ListRole(RolePerspective), c.ListRole(RoleMirror), c.ListRole(RoleWALArchive))
 }
 
 // FindMember returns the node called name.

@@ -14,7 +14,7 @@ import (
 type Node struct {
 	Version       int             `toml:"version" comment:"Format version of this file."`
 	Name          string          `toml:"name" comment:"Name of this node. Except for a mirror, it selects the node's entry in the cluster file."`
-	Role          Role            `toml:"role" comment:"frontend, shard, sequencer, reader, perspective or mirror."`
+	Role          Role            `toml:"role" comment:"frontend, shard, sequencer, reader, wal-archive, perspective or mirror."`
 	DataDirectory string          `toml:"data_dir" comment:"Holds all state of the node and none of its keys. The node creates it."`
 	LogLevel      slog.Level      `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR. The log goes to standard error, one JSON object per line."`
 	GCHeadroomMiB int             `toml:"gc_headroom_mib" comment:"The heap grows by its live size plus this many MiB between garbage collections. More saves CPU."`
@@ -41,6 +41,7 @@ type Files struct {
 	Cluster             string `toml:"cluster,omitempty" comment:"The cluster file."`
 	Trust               string `toml:"trust,omitempty" comment:"The CA certificate and the mirror policy, as relying parties have them."`
 	SigningKey          string `toml:"signing_key,omitempty" comment:"The PKCS #8 key that signs checkpoints and subtrees. Only its owner may be able to read it."`
+	WALArchiveKey       string `toml:"wal_archive_key,omitempty" comment:"The key that encrypts the WAL archive of this replica's group. Only its owner may be able to read it."`
 	InternalRoots       string `toml:"internal_roots,omitempty" comment:"Root certificates of internal TLS."`
 	InternalCertificate string `toml:"internal_certificate,omitempty" comment:"This node's internal TLS certificate, whose organizational unit is its role."`
 	InternalKey         string `toml:"internal_key,omitempty" comment:"The key of internal_certificate."`
@@ -71,6 +72,9 @@ func LoadNode(path string) (*Node, error) {
 	node.Member, _ = node.Cluster.FindMember(node.Name)
 	problems.require(node.Member.Role == node.Role, "name", node.Name, fmt.Sprintf("a %s of the cluster file", node.Role))
 	problems.require(node.Cluster.CA.AccountShardCount > 0, "ca.account_shard_count", 0, "the value that mtca init wrote")
+	_, hasArchive := node.Cluster.FindWALArchive(node.Member.Group)
+	problems.require(!hasArchive || node.Files.WALArchiveKey != "", "files.wal_archive_key", "",
+		"the value that mtca init --update wrote, because the group has a WAL archive")
 	for index, mirror := range node.Cluster.Mirrors {
 		problems.require(mirror.PublicKey != "", fmt.Sprintf("mirrors[%d].public_key", index+1), "", "the value that mtca init wrote")
 	}
@@ -120,7 +124,7 @@ func (n *Node) resolvePaths(directory string) {
 	paths := []*string{
 		&n.DataDirectory, &files.Cluster, &files.Trust, &files.SigningKey, &files.InternalRoots,
 		&files.InternalCertificate, &files.InternalKey, &files.PublicCertificate, &files.PublicKey, &files.AdminToken,
-		&n.Storage.S3.SecretKeyFile,
+		&files.WALArchiveKey, &n.Storage.S3.SecretKeyFile,
 	}
 	if n.Mirror != nil {
 		for index := range n.Mirror.CAs {
@@ -143,12 +147,14 @@ func (n *Node) check(problems *checker) {
 	problems.require(n.DataDirectory != "", "data_dir", "", "a path")
 	requireRange(problems, "gc_headroom_mib", n.GCHeadroomMiB, 0, 16384)
 	problems.requireListenAddress("listen.status", n.Listen.Status)
-	roles := []Role{RoleFrontend, RoleShard, RoleSequencer, RoleReader, RolePerspective, RoleMirror}
+	roles := []Role{RoleFrontend, RoleShard, RoleSequencer, RoleReader, RoleWALArchive, RolePerspective, RoleMirror}
 	if !slices.Contains(roles, n.Role) {
 		problems.require(false, "role", string(n.Role), fmt.Sprint("one of ", roles))
 		return
 	}
 	n.checkRoleKeys(problems)
+	problems.require(n.Files.WALArchiveKey == "" || n.Role == RoleShard || n.Role == RoleSequencer,
+		"files.wal_archive_key", n.Files.WALArchiveKey, "no value for the role "+string(n.Role))
 	if n.Role.StoresLog() {
 		n.Storage.check(problems)
 	} else if !reflect.DeepEqual(n.Storage, Storage{}) && !reflect.DeepEqual(n.Storage, newStorage()) {

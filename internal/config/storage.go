@@ -2,13 +2,9 @@ package config
 
 import (
 	"fmt"
-	"io/fs"
 	"maps"
 	"math"
-	"net/url"
 	"slices"
-
-	"github.com/minio/minio-go/v7/pkg/s3utils"
 
 	"heliotrope.example/mtca/mtc"
 )
@@ -47,7 +43,7 @@ type S3 struct {
 
 // newStorage returns the defaults. 8 GiB hold the unexpired entries of a CA that issues 13 million certificates a day.
 func newStorage() Storage {
-	return Storage{S3: S3{Region: "us-east-1", LocalMiB: 8 << 10, CacheMiB: 64}}
+	return Storage{S3: S3{Region: defaultBucketRegion, LocalMiB: 8 << 10, CacheMiB: 64}}
 }
 
 // GetPruningLimit returns the index from which the node must keep a log of the CA with caID.
@@ -85,16 +81,14 @@ func (s *Storage) check(problems *checker) {
 	}
 }
 
+// GetBucket returns the location of the archive.
+func (s *S3) GetBucket() Bucket {
+	return Bucket{s.Endpoint, s.Region, s.Bucket, s.Prefix, s.AccessKeyID, s.SecretKeyFile}
+}
+
 func (s *S3) check(problems *checker) {
-	problems.requireURL("storage.s3.endpoint", s.Endpoint, "http", "https")
-	if endpoint, err := url.Parse(s.Endpoint); err == nil {
-		problems.require(endpoint.Path == "", "storage.s3.endpoint", s.Endpoint, "a URL without a path")
-	}
+	s.GetBucket().check(problems, "storage.s3")
 	problems.require(s.Region != "", "storage.s3.region", "", "a region")
-	problems.require(s3utils.CheckValidBucketName(s.Bucket) == nil, "storage.s3.bucket", s.Bucket, "a valid bucket name")
-	problems.require(s.Prefix == "" || fs.ValidPath(s.Prefix), "storage.s3.prefix", s.Prefix, "a relative path without a final slash")
-	problems.require(s.AccessKeyID != "", "storage.s3.access_key_id", "", "an access key ID")
-	problems.require(s.SecretKeyFile != "", "storage.s3.secret_key_file", "", "a path")
 	requireRange(problems, "storage.s3.local_mib", s.LocalMiB, 0, 1<<30)
 	requireRange(problems, "storage.s3.cache_mib", s.CacheMiB, 0, 1<<20)
 }

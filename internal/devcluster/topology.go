@@ -21,36 +21,40 @@ const PortCount = 500
 
 // Offsets from Options.BasePort. Each role has fixed ranges, so that adding nodes moves no port.
 const (
-	frontendPortOffset   = 0
-	dnsPortOffset        = 53
-	dnsControlPortOffset = 54
-	readerPortOffset     = 100
-	mirrorPortOffset     = 201
-	statusPortOffset     = 301 // plus the node's slot
-	internalPortOffset   = 401 // plus the node's slot
+	frontendPortOffset      = 0
+	dnsPortOffset           = 53
+	dnsControlPortOffset    = 54
+	readerPortOffset        = 100
+	extraStatusPortOffset   = 120 // plus the slot of a fourth or fifth replica
+	extraInternalPortOffset = 160 // plus the same
+	mirrorPortOffset        = 201
+	statusPortOffset        = 301 // plus the node's slot
+	internalPortOffset      = 401 // plus the node's slot
 
-	sequencerSlot = 0
-	readerSlot    = sequencerSlot + replicaCount
-	mirrorSlot    = readerSlot + 4
-	frontendSlot  = mirrorSlot + mirrorCount
-	shardSlot     = frontendSlot + maxFrontendCount
+	sequencerSlot  = 0
+	readerSlot     = sequencerSlot + defaultReplicaCount
+	mirrorSlot     = readerSlot + 4
+	frontendSlot   = mirrorSlot + mirrorCount
+	shardSlot      = frontendSlot + maxFrontendCount
+	walArchiveSlot = shardSlot + maxShardCount*defaultReplicaCount
 )
 
 const (
-	replicaCount     = 3
-	readerCount      = 2
-	mirrorCount      = 5
-	maxFrontendCount = 32
-	maxShardCount    = 18
+	defaultReplicaCount = 3
+	maxReplicaCount     = 5
+	readerCount         = 2
+	mirrorCount         = 5
+	maxFrontendCount    = 32
+	maxShardCount       = 18
 )
 
 // Options holds the flags of `mtca dev`.
 type Options struct {
 	Directory string
 	BasePort  int
-	// FrontendCount, ShardCount and SignatureScheme, if zero, keep the values of an existing directory.
-	FrontendCount, ShardCount int
-	SignatureScheme           mtc.Scheme
+	// FrontendCount, ShardCount, ReplicaCount and SignatureScheme, if zero, keep the values of an existing directory.
+	FrontendCount, ShardCount, ReplicaCount int
+	SignatureScheme                         mtc.Scheme
 	// Resolver, if empty, is a test DNS server in the supervisor.
 	Resolver         string
 	HTTP01Port       int
@@ -76,6 +80,18 @@ func (o *Options) listMachines(firstSlot, count int) []config.Machine {
 	return machines
 }
 
+// listReplicas returns the replicas of a group. The sequencer has groupIndex 0.
+func (o *Options) listReplicas(groupIndex, firstSlot, count int) []config.Machine {
+	replicas := o.listMachines(firstSlot, defaultReplicaCount)
+	for index := range count - defaultReplicaCount {
+		slot := groupIndex*(maxReplicaCount-defaultReplicaCount) + index
+		replicas = append(replicas, config.Machine{
+			Address: o.getAddress(extraInternalPortOffset + slot), StatusListen: o.getAddress(extraStatusPortOffset + slot),
+		})
+	}
+	return replicas
+}
+
 // Check reports options outside the limits of a development cluster.
 func (o *Options) Check() error {
 	var problems []error
@@ -91,6 +107,9 @@ func (o *Options) Check() error {
 		if option.value < option.minimum || option.value > option.maximum {
 			problems = append(problems, fmt.Errorf("%s is %d, expected %d to %d", option.flag, option.value, option.minimum, option.maximum))
 		}
+	}
+	if !slices.Contains([]int{0, defaultReplicaCount, maxReplicaCount}, o.ReplicaCount) {
+		problems = append(problems, fmt.Errorf("--replicas is %d, expected %d or %d", o.ReplicaCount, defaultReplicaCount, maxReplicaCount))
 	}
 	if o.LandmarkInterval < config.MinLandmarkInterval || o.LandmarkInterval > config.MaxLandmarkInterval {
 		problems = append(problems, fmt.Errorf("--landmark-interval is %v, expected %v to %v",
@@ -120,11 +139,15 @@ func (o *Options) buildCluster(previous *config.Cluster) (*config.Cluster, error
 			return nil, err
 		}
 	}
-	o.addNodes(cluster, cmp.Or(o.FrontendCount, len(previous.Frontends), 2), cmp.Or(o.ShardCount, len(previous.Shards), 2))
+	o.addNodes(cluster, cmp.Or(o.FrontendCount, len(previous.Frontends), 2), cmp.Or(o.ShardCount, len(previous.Shards), 2),
+		cmp.Or(o.ReplicaCount, len(previous.Sequencer.Replicas), defaultReplicaCount))
 	if o.SettingsFile != "" {
 		if err := cluster.Merge(o.SettingsFile); err != nil {
 			return nil, err
 		}
+	}
+	if cluster.WALArchives == nil {
+		cluster.WALArchives = []config.WALArchive{{Machine: o.listMachines(walArchiveSlot, 1)[0]}}
 	}
 	for _, url := range previous.Log.ListNamedURLs() { // Another base port moves the log.
 		if url != "" && !slices.Contains(cluster.Log.ListNamedURLs(), url) {
@@ -134,10 +157,10 @@ func (o *Options) buildCluster(previous *config.Cluster) (*config.Cluster, error
 	return cluster, cluster.Check()
 }
 
-func (o *Options) addNodes(cluster *config.Cluster, frontendCount, shardCount int) {
-	cluster.Sequencer.Replicas = o.listMachines(sequencerSlot, replicaCount)
+func (o *Options) addNodes(cluster *config.Cluster, frontendCount, shardCount, replicaCount int) {
+	cluster.Sequencer.Replicas = o.listReplicas(0, sequencerSlot, replicaCount)
 	for index := range shardCount {
-		cluster.Shards = append(cluster.Shards, config.Shard{Replicas: o.listMachines(shardSlot+index*replicaCount, replicaCount)})
+		cluster.Shards = append(cluster.Shards, config.Shard{Replicas: o.listReplicas(index+1, shardSlot+index*defaultReplicaCount, replicaCount)})
 	}
 	cluster.Frontends = o.listMachines(frontendSlot, frontendCount)
 	for index := range cluster.Frontends {

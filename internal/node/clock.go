@@ -25,7 +25,7 @@ const clockInterval, mirrorClockInterval = 2 * time.Second, 10 * time.Second
 func (n *node) startClock() {
 	settings := clock.Config{
 		Loop: n.loop, ReadSystemClock: time.Now, Host: strings.ToLower(n.config.Member.GetHost()), ListPeers: n.listClockPeers,
-		Interval: clockInterval, PeersAreOptional: n.config.Role == config.RolePerspective, Logger: n.logger,
+		Interval: clockInterval, PeersAreOptional: n.config.Role == config.RolePerspective || n.config.Role == config.RoleWALArchive, Logger: n.logger,
 		OnChange: func(error) { n.reportClock() },
 	}
 	if n.config.Mirror != nil {

@@ -182,6 +182,11 @@ func isDataName(name string) bool {
 	return name != "lost+found" && !strings.HasPrefix(name, durablefile.TemporaryPrefix) && !strings.Contains(name, durablefile.SupersededInfix)
 }
 
+// isAuthenticatedData reports whether name needs no stamp, because its readers detect the data of another CA.
+func isAuthenticatedData(role config.Role, name string) bool {
+	return role == config.RoleWALArchive && name == walArchiveDirectoryName
+}
+
 // renameUnownedData sets aside the contents of a data directory whose stamp is corrupt, because they may be another
 // node's. The stamp is the last, so the next start continues after a crash.
 func renameUnownedData(path, suffix string) error {
@@ -212,7 +217,7 @@ func createOwner(path string, expected owner) error {
 		return err
 	}
 	for _, entry := range entries {
-		if name := entry.Name(); isDataName(name) {
+		if name := entry.Name(); isDataName(name) && !isAuthenticatedData(expected.Role, name) {
 			return fmt.Errorf("holds %s but no %s, so it is not a node's data directory", name, ownerFileName)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/inputfile"
 	"heliotrope.example/mtca/internal/secretfile"
+	"heliotrope.example/mtca/internal/walarchive"
 	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
 )
@@ -32,6 +33,7 @@ type keys struct {
 	internalCertificate *tls.Certificate
 	internalRoots       *x509.CertPool
 	adminToken          string
+	walArchiveKey       []byte
 }
 
 // loadKeys reads all files that settings names, and reports the problems of all of them together.
@@ -58,6 +60,10 @@ func loadKeys(settings *config.Node) (*keys, error) {
 	load("internal_certificate", files.InternalCertificate, func() error { return loaded.loadInternalTLS(settings) })
 	load("public_certificate", files.PublicCertificate, func() (err error) {
 		loaded.publicCertificate, err = secretfile.ReadKeyPair(files.PublicCertificate, files.PublicKey)
+		return err
+	})
+	load("wal_archive_key", files.WALArchiveKey, func() (err error) {
+		loaded.walArchiveKey, err = secretfile.ReadHexKey(files.WALArchiveKey, walarchive.KeySize)
 		return err
 	})
 	load("admin_token", files.AdminToken, func() (err error) {

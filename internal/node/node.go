@@ -27,6 +27,7 @@ import (
 	"heliotrope.example/mtca/internal/parallelism"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/telemetry"
+	"heliotrope.example/mtca/internal/walarchive"
 )
 
 // drainTimeout exceeds the longest time for which a frontend holds a request.
@@ -34,16 +35,18 @@ const drainTimeout = 8 * time.Second
 
 // node is what a role starts from.
 type node struct {
-	config    *config.Node // as read at start; config.DataDirectory exists and is locked
-	keys      *keys        // as read at start
-	archives  archives
-	logger    *slog.Logger
-	registry  *prometheus.Registry
-	loop      *eventloop.Runner
-	probe     *parallelism.Probe
-	mux       *rpc.Mux
-	admin     *admin.Server
-	statusMux *http.ServeMux
+	config   *config.Node // as read at start; config.DataDirectory exists and is locked
+	keys     *keys        // as read at start
+	archives archives
+	// walArchive is nil unless the node is a replica whose group has one.
+	walArchive *walarchive.Archive
+	logger     *slog.Logger
+	registry   *prometheus.Registry
+	loop       *eventloop.Runner
+	probe      *parallelism.Probe
+	mux        *rpc.Mux
+	admin      *admin.Server
+	statusMux  *http.ServeMux
 	// publicListener is nil if the role has none. It does no TLS: see newPublicTLSConfig and servePublic.
 	publicListener net.Listener
 

@@ -77,8 +77,10 @@ func SeedLog(configPath, sourceDirectory string) error {
 
 // StorageReport is the result of CheckStorage.
 type StorageReport struct {
-	Logs     []LogReport `json:"logs"`
-	Problems []string    `json:"problems"`
+	Logs []LogReport `json:"logs"`
+	// ObjectCount is that of a wal-archive node.
+	ObjectCount int      `json:"object_count,omitzero"`
+	Problems    []string `json:"problems"`
 }
 
 // LogReport describes one log of a node. Root is zero if damage prevents computing it.
@@ -103,6 +105,9 @@ type ProgressFunc func(log LogReport, entryCount uint64)
 func CheckStorage(ctx context.Context, configPath string, reportProgress ProgressFunc) (*StorageReport, error) {
 	report := &StorageReport{}
 	return report, runOffline(configPath, false, func(n *node) error {
+		if n.config.Role == config.RoleWALArchive {
+			return n.checkWALArchive(ctx, report)
+		}
 		targets, hasRecord := n.checkState(report)
 		for index, log := range n.listStoredLogs() {
 			var target logstore.Target

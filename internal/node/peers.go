@@ -17,7 +17,7 @@ type peerSet struct {
 
 type clientKey struct {
 	nodeName string
-	// forAppends selects the second connection between two replicas.
+	// forAppends selects the second connection between two replicas, or from a replica to its WAL archive.
 	forAppends bool
 	// fixedAddress is set for a perspective, whose client must not follow it to another registry's region.
 	fixedAddress string

@@ -80,7 +80,9 @@ func (n *node) applyConfiguration() (*nodeapi.ReloadReply, error) {
 			return nil, err
 		}
 	}
-	effective, restartKeys, err := n.effectiveConfig.MergeReloaded(settings, n.isReloadable)
+	effective, restartKeys, err := n.effectiveConfig.MergeReloaded(settings, func(key string) bool {
+		return n.isReloadable(key) || key == "wal_archives" && n.hasSameWALArchive(settings.Cluster)
+	})
 	if err != nil {
 		return nil, err
 	}

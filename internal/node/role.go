@@ -32,7 +32,11 @@ type role struct {
 }
 
 // startRole starts the configured role. A role that waits for its peers returns at once, and reports that it is not ready.
-func (n *node) startRole() (*role, error) {
+func (n *node) startRole() (started *role, err error) {
+	n.walArchive, err = n.openWALArchive()
+	if err != nil {
+		return nil, err
+	}
 	switch n.config.Role {
 	case config.RolePerspective:
 		return n.startPerspective()
@@ -46,6 +50,8 @@ func (n *node) startRole() (*role, error) {
 	case config.RoleFrontend:
 		n.probeReplicas(config.RoleShard, config.RoleSequencer)
 		return n.startFrontend()
+	case config.RoleWALArchive:
+		return n.startWALArchive(), nil
 	case config.RoleShard:
 		return n.startShard()
 	default:

@@ -73,7 +73,7 @@ func (n *node) registerStatusMethod() {
 	})
 }
 
-// collectClusterStatus returns the status of every node that has an internal address; on a mirror or perspective, only its own.
+// collectClusterStatus returns the status of every node that has an internal address; on a mirror, perspective or WAL archive, only its own.
 func (n *node) collectClusterStatus() []nodeapi.Status {
 	if members := n.listStatusPeers(); len(members) > 0 {
 		return n.fetchStatuses(members)
@@ -83,7 +83,7 @@ func (n *node) collectClusterStatus() []nodeapi.Status {
 
 // listStatusPeers returns the members whose status this node may ask for.
 func (n *node) listStatusPeers() []config.Member {
-	if n.config.Role == config.RoleMirror || n.config.Role == config.RolePerspective {
+	if !slices.Contains(rpc.ListStatusRoles(), rpc.Role(n.config.Role)) {
 		return nil
 	}
 	return slices.DeleteFunc(n.currentConfig.Load().Cluster.ListMembers(), func(member config.Member) bool { return member.Address == "" })

@@ -31,15 +31,24 @@ func loadArchives(settings *config.Node) (archives, error) {
 		return archives{}, nil
 	}
 	s3 := settings.Storage.S3
-	secret, err := secretfile.Read(s3.SecretKeyFile)
+	clientConfig, err := loadBucketConfig(s3.GetBucket(), s3.SecretKeyFile)
 	if err != nil {
-		return archives{}, fmt.Errorf("storage.s3.secret_key_file: %w", err)
+		return archives{}, fmt.Errorf("storage.s3.%w", err)
 	}
-	bucket, err := s3archive.NewBucket(s3archive.Config{
-		Endpoint: s3.Endpoint, Region: s3.Region, Bucket: s3.Bucket, CacheBytes: s3.CacheMiB << 20,
-		AccessKeyID: s3.AccessKeyID, SecretAccessKey: strings.Trim(string(secret), "\uFEFF \t\r\n"),
-	})
+	clientConfig.CacheBytes = s3.CacheMiB << 20
+	bucket, err := s3archive.NewBucket(clientConfig)
 	return archives{bucket, path.Join(s3.Prefix, settings.Name)}, err
+}
+
+func loadBucketConfig(bucket config.Bucket, secretKeyPath string) (s3archive.Config, error) {
+	secret, err := secretfile.Read(secretKeyPath)
+	if err != nil {
+		return s3archive.Config{}, fmt.Errorf("secret_key_file: %w", err)
+	}
+	return s3archive.Config{
+		Endpoint: bucket.Endpoint, Region: bucket.GetRegion(), Bucket: bucket.Bucket,
+		AccessKeyID: bucket.AccessKeyID, SecretAccessKey: strings.Trim(string(secret), "\uFEFF \t\r\n"),
+	}, nil
 }
 
 // getArchive returns the archive of the log with origin, or nil.

@@ -12,9 +12,6 @@ import (
 	"heliotrope.example/mtca/internal/config"
 )
 
-// statusPortOffset separates the default status ports of nodes that share a machine.
-const statusPortOffset = 1000
-
 // getPublicURL returns the URL at which the public reaches member, or nil if it has no public listener.
 func getPublicURL(cluster *config.Cluster, member config.Member) *url.URL {
 	var text string
@@ -50,6 +47,9 @@ func describeNode(cluster *config.Cluster, member config.Member) *config.Node {
 	if member.Role == config.RoleMirror || member.Role == config.RoleSequencer {
 		node.Files.SigningKey = signingKeyFile
 	}
+	if _, hasArchive := cluster.FindWALArchive(member.Group); hasArchive {
+		node.Files.WALArchiveKey = walArchiveKeyFile
+	}
 	if member.Role.StoresLog() {
 		node.Storage = cluster.Storage
 		if cluster.Policy.IsPublic() && len(node.Storage.SafeToPruneBefore) == 0 { // A mirror cannot tell that the CA is public.
@@ -68,10 +68,7 @@ func describeNode(cluster *config.Cluster, member config.Member) *config.Node {
 	}
 	_, portText, _ := net.SplitHostPort(cmp.Or(node.Listen.Internal, node.Listen.Public))
 	port, _ := strconv.Atoi(portText)
-	if port += statusPortOffset; port > 65535 {
-		port -= 2 * statusPortOffset
-	}
-	node.Listen.Status = cmp.Or(member.StatusListen, "127.0.0.1:"+strconv.Itoa(port))
+	node.Listen.Status = cmp.Or(member.StatusListen, "127.0.0.1:"+strconv.Itoa(config.GetDefaultStatusPort(port)))
 	return node
 }
 

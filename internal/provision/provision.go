@@ -28,10 +28,11 @@ const (
 // Files that only this package reads. They do not include the CA key.
 const (
 	// RecordFile is the cluster file as of the last run. It is written last, so its presence marks a complete directory.
-	RecordFile          = "provisioning/cluster.toml"
-	rootsRecordFile     = "provisioning/internal-roots.pem" // newest first
-	internalRootKeyFile = "provisioning/internal-root.key"  // of the newest root
-	tlsRootKeyFile      = "provisioning/tls-root.key"
+	RecordFile            = "provisioning/cluster.toml"
+	rootsRecordFile       = "provisioning/internal-roots.pem" // newest first
+	internalRootKeyFile   = "provisioning/internal-root.key"  // of the newest root
+	tlsRootKeyFile        = "provisioning/tls-root.key"
+	walArchiveRootKeyFile = "provisioning/wal-archive.key" // from which the key of each group is derived
 )
 
 // Files in the directory of a node.
@@ -45,6 +46,7 @@ const (
 	publicCertificateFile   = "public.pem"
 	publicKeyFile           = "public.key"
 	adminTokenFile          = "admin.token"
+	walArchiveKeyFile       = "wal-archive.key"
 )
 
 // provisioner holds what the directories of all nodes are made from.
@@ -55,6 +57,8 @@ type provisioner struct {
 	internalRoots []byte // PEM
 	internalRoot  *tlsRoot
 	publicRoot    *tlsRoot
+	// hasHadWALArchive is true if the previous cluster file had one.
+	hasHadWALArchive bool
 }
 
 // Create generates all keys of cluster and writes its files under directory. It completes cluster with the values that
@@ -62,6 +66,9 @@ type provisioner struct {
 func Create(cluster *config.Cluster, directory string) ([]string, error) {
 	p := &provisioner{output: output{directory: directory}, cluster: cluster}
 	cluster.CA.AccountShardCount = cmp.Or(cluster.CA.AccountShardCount, cluster.CountOrderShards())
+	if err := cluster.PlaceDefaultWALArchive(nil); err != nil {
+		return nil, err
+	}
 	if err := p.createSigningKeys(); err != nil {
 		return nil, err
 	}
@@ -142,7 +149,7 @@ func (p *provisioner) addInternalRoot() (err error) {
 	return p.addKey(internalRootKeyFile, p.internalRoot.key)
 }
 
-// addNode adds every file of member's directory but its signing key and its cluster file.
+// addNode adds every file of member's directory but its signing key and those that finish adds.
 func (p *provisioner) addNode(member config.Member) error {
 	p.addSecret(filepath.Join(member.Name, adminTokenFile), []byte(rand.Text()+"\n"))
 	if member.Role == config.RoleMirror {
@@ -190,8 +197,11 @@ func (p *provisioner) addPublicCertificate(member config.Member) error {
 		pkix.Name{CommonName: member.Name}, hosts...)
 }
 
-// finish adds the copies of the cluster file and writes everything.
+// finish adds the keys of the WAL archives and the copies of the cluster file, and writes everything.
 func (p *provisioner) finish() ([]string, error) {
+	if err := p.addWALArchiveKeys(); err != nil {
+		return nil, err
+	}
 	text, err := p.cluster.Marshal()
 	if err != nil {
 		return nil, err

@@ -47,14 +47,14 @@ func TestSecretsArePrivateAndOnlySequencersHoldTheCAKey(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if isSecret := strings.Contains(content, "PRIVATE KEY") || strings.HasSuffix(path, ".token"); isSecret && info.Mode() != 0o600 {
+		if isSecret := strings.Contains(content, "PRIVATE KEY") || strings.HasSuffix(path, ".token") || strings.HasSuffix(path, ".key"); isSecret && info.Mode() != 0o600 {
 			t.Errorf("%s has mode %v, expected 0600", path, info.Mode())
 		}
 		if strings.Contains(content, files["sequencer-1/signing.key"]) {
 			holders = append(holders, filepath.Dir(path))
 		}
 	}
-	if slices.Sort(holders); !slices.Equal(holders, []string{"sequencer-1", "sequencer-2", "sequencer-3"}) {
+	if slices.Sort(holders); !slices.Equal(holders, []string{"sequencer-1", "sequencer-2", "sequencer-3", "sequencer-4", "sequencer-5"}) {
 		t.Errorf("the CA key is in %q, expected it on the sequencers only", holders)
 	}
 }

@@ -24,7 +24,11 @@ func Update(cluster *config.Cluster, directory string, replacedNames ...string) 
 	}
 	previous := p.cluster
 	p.cluster = cluster
+	p.hasHadWALArchive = len(previous.WALArchives) > 0
 	inheritFixedValues(cluster, previous)
+	if err := cluster.PlaceDefaultWALArchive(previous); err != nil {
+		return nil, err
+	}
 	if err := cluster.AdvanceGenerations(previous, replacedNames); err != nil {
 		return nil, err
 	}

@@ -126,13 +126,18 @@ func (m *Method[Request, Reply]) parseReply(reply []byte, err error) (*Reply, er
 // Handle registers handler, which must not block and must call reply exactly once, from any
 // goroutine, unless the method is only used with Notify.
 func (m *Method[Request, Reply]) Handle(mux *Mux, handler func(request *Request, reply func(*Reply, error))) {
-	mux.register(m.id, route{m.name, m.callers, func(encoded []byte, done func([]byte, error)) {
+	m.HandleFrom(mux, func(_ string, request *Request, reply func(*Reply, error)) { handler(request, reply) })
+}
+
+// HandleFrom is Handle for a handler that needs the name in the caller's certificate.
+func (m *Method[Request, Reply]) HandleFrom(mux *Mux, handler func(callerName string, request *Request, reply func(*Reply, error))) {
+	mux.register(m.id, route{m.name, m.callers, func(callerName string, encoded []byte, done func([]byte, error)) {
 		request, err := m.decodeRequest(encoded)
 		if err != nil {
 			done(nil, err)
 			return
 		}
-		handler(request, func(reply *Reply, err error) {
+		handler(callerName, request, func(reply *Reply, err error) {
 			if err != nil {
 				done(nil, err)
 				return

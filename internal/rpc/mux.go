@@ -19,6 +19,7 @@ const (
 	RoleSequencer   Role = "sequencer"
 	RoleReader      Role = "reader"
 	RolePerspective Role = "perspective"
+	RoleWALArchive  Role = "wal-archive"
 )
 
 // ListStatusRoles returns the roles whose nodes report on the whole cluster, at /cluster and on the status page.
@@ -27,7 +28,7 @@ func ListStatusRoles() []Role { return []Role{RoleFrontend, RoleShard, RoleSeque
 type route struct {
 	name    string
 	callers []Role
-	handle  func(request []byte, done func([]byte, error))
+	handle  func(callerName string, request []byte, done func([]byte, error))
 }
 
 // Mux authorizes requests and routes them to the handlers of their methods.
@@ -50,6 +51,11 @@ func (m *Mux) register(method uint16, added route) {
 
 // Dispatch passes a request from a node with the role caller to its handler.
 func (m *Mux) Dispatch(caller Role, method uint16, request []byte, done func([]byte, error)) {
+	m.DispatchFrom(caller, "", method, request, done)
+}
+
+// DispatchFrom is Dispatch for a caller whose name is authenticated too.
+func (m *Mux) DispatchFrom(caller Role, callerName string, method uint16, request []byte, done func([]byte, error)) {
 	m.mutex.RLock()
 	target, found := m.routes[method]
 	m.mutex.RUnlock()
@@ -59,7 +65,7 @@ func (m *Mux) Dispatch(caller Role, method uint16, request []byte, done func([]b
 	case !slices.Contains(target.callers, caller):
 		done(nil, fmt.Errorf("%w: role %q may not call %s", ErrRejected, caller, target.name))
 	default:
-		target.handle(request, done)
+		target.handle(callerName, request, done)
 	}
 }
 
@@ -75,6 +81,7 @@ func IsUnknownMethod(err error) bool {
 type LocalCaller struct {
 	Mux  *Mux
 	Role Role
+	Name string
 }
 
 // Send implements Caller.
@@ -82,7 +89,7 @@ func (c LocalCaller) Send(method uint16, request []byte, _ time.Duration, done f
 	if done == nil {
 		done = discardReply
 	}
-	c.Mux.Dispatch(c.Role, method, request, done)
+	c.Mux.DispatchFrom(c.Role, c.Name, method, request, done)
 }
 
 func discardReply([]byte, error) {}

@@ -224,7 +224,7 @@ func TestGroupCallerFollowsTheLeader(t *testing.T) {
 				reply(request, nil)
 			}
 		})
-		members = append(members, LocalCaller{mux, RoleFrontend})
+		members = append(members, LocalCaller{Mux: mux, Role: RoleFrontend})
 	}
 	group := NewGroupCaller(loop, members)
 

@@ -5,6 +5,7 @@ import (
 	"crypto"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/hex"
 	"encoding/pem"
 	"fmt"
 	"io/fs"
@@ -41,6 +42,19 @@ func ReadToken(path string) (string, error) {
 		err = fmt.Errorf("%s holds %d characters, expected a token of at least %d", path, len(token), minimumLength)
 	}
 	return token, err
+}
+
+// ReadHexKey returns the key of size bytes that the file at path contains in hexadecimal.
+func ReadHexKey(path string, size int) ([]byte, error) {
+	content, err := Read(path)
+	if err != nil {
+		return nil, err
+	}
+	key, err := hex.DecodeString(strings.Trim(string(content), "\uFEFF \t\r\n"))
+	if err != nil || len(key) != size { // The error would quote the secret.
+		return nil, fmt.Errorf("%s does not contain a key of %d hexadecimal digits", path, 2*size)
+	}
+	return key, nil
 }
 
 // ReadPrivateKey returns the one private key in the file at path, which is PEM or DER. It skips other

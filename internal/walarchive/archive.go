@@ -100,7 +100,10 @@ func (a *Archive) readObject(ctx context.Context, name string) ([]byte, objectTa
 
 // createObject stores an encrypted object. A conflict and a restart of the store are ErrHeadChanged too.
 func (a *Archive) createObject(ctx context.Context, incarnation uint64, name string, data []byte) error {
-	err := a.store.Create(ctx, incarnation, name, data)
+	return classifyCreateError(name, a.store.Create(ctx, incarnation, name, data))
+}
+
+func classifyCreateError(name string, err error) error {
 	if errors.Is(err, ErrExists) || errors.Is(err, ErrIncarnationChanged) {
 		return fmt.Errorf("%w: creating %s: %w", ErrHeadChanged, name, err)
 	}

@@ -111,14 +111,11 @@ func (a *Archive) Append(ctx context.Context, head Head, generation uint64, batc
 	name := a.formatHeadName(next)
 	data, tag := a.cipher.encryptInPlace(name, encodeLogObject(previousTag, batch))
 	next.tag = tag
-	if err := a.createObject(ctx, head.Incarnation, name, data); err != nil {
-		return Head{}, err
-	}
-	names, incarnation, err := a.store.List(ctx, a.names.logPrefix, "", 2)
-	if err != nil {
-		return Head{}, fmt.Errorf("listing %s: %w", a.names.logPrefix, err)
-	}
 	var newest [2]string
+	names, incarnation, err := a.createLogObject(ctx, head.Incarnation, name, data, len(newest))
+	if err != nil {
+		return Head{}, classifyCreateError(name, err)
+	}
 	copy(newest[:], names)
 	if err := checkNewest(newest[0], incarnation, name, head.Incarnation); err != nil {
 		return Head{}, err
@@ -127,6 +124,17 @@ func (a *Archive) Append(ctx context.Context, head Head, generation uint64, batc
 		return Head{}, fmt.Errorf("%w: the predecessor of %s is %q, expected %s", ErrDamaged, name, newest[1], expected)
 	}
 	return next, nil
+}
+
+// createLogObject creates an object, and then lists the newest ones.
+func (a *Archive) createLogObject(ctx context.Context, incarnation uint64, name string, data []byte, listLimit int) ([]string, uint64, error) {
+	if creator, isCreator := a.store.(ListingCreator); isCreator {
+		return creator.CreateAndList(ctx, incarnation, name, data, listLimit)
+	}
+	if err := a.store.Create(ctx, incarnation, name, data); err != nil {
+		return nil, 0, err
+	}
+	return a.store.List(ctx, a.names.logPrefix, "", listLimit)
 }
 
 func checkBatch(head Head, generation uint64, batch Batch) error {

@@ -2,9 +2,18 @@ package walarchive
 
 import (
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 )
+
+var objectNamePattern = regexp.MustCompile(`^[a-z0-9-]{1,64}/(log|manifest|blob|kept)/[0-9a-f-]{1,64}$`)
+
+// IsObjectName reports whether an archive may have an object of that name. Such a name is a safe relative path.
+func IsObjectName(name string) bool { return objectNamePattern.MatchString(name) }
+
+// IsBlobName reports whether a name or prefix belongs to the parts of snapshots, on which no commit waits.
+func IsBlobName(name string) bool { return strings.Contains(name, "/blob/") }
 
 // objectNames contains the prefixes of one group's objects. Each number in a name has 16 hexadecimal digits.
 type objectNames struct {

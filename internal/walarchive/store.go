@@ -24,6 +24,12 @@ type Store interface {
 	Delete(ctx context.Context, name string) error
 }
 
+// ListingCreator is a Store that saves each append a round trip.
+type ListingCreator interface {
+	// CreateAndList is Create, followed by List for the first names of the object's directory.
+	CreateAndList(ctx context.Context, incarnation uint64, name string, data []byte, limit int) (names []string, listedIncarnation uint64, err error)
+}
+
 // MaxListLimit is the largest limit of Store.List, and the page size of S3.
 const MaxListLimit = 1000
 

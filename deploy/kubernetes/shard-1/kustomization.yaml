@@ -3,7 +3,7 @@ labels:
   - pairs: { app.kubernetes.io/component: shard-1 }
     includeSelectors: true
 replicas:
-  - { name: node, count: 3 }
+  - { name: node, count: 5 }
 patches:
   - target: { kind: StatefulSet }
     patch: |

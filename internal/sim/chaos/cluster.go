@@ -202,6 +202,11 @@ func (r *router) routeNode(settings *config.Node, writers map[string]*history.Wr
 			machines[index].Address = r.routeAddress(machines[index].Address)
 		}
 	}
+	for index := range settings.Cluster.WALArchives {
+		if archive := &settings.Cluster.WALArchives[index]; archive.Address != "" {
+			archive.Address = r.routeAddress(archive.Address)
+		}
+	}
 	for index := range settings.Cluster.Mirrors {
 		if mirror := &settings.Cluster.Mirrors[index]; settings.Role == config.RoleSequencer {
 			mirror.URL = r.recordURL(mirror.URL, writers)

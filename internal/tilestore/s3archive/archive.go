@@ -55,8 +55,8 @@ type objectRange struct {
 	length int
 }
 
-// NewBucket makes no request, so a node can start while its object storage is unavailable.
-func NewBucket(config Config) (*Bucket, error) {
+// NewClient makes no request, so a node can start while its object storage is unavailable.
+func NewClient(config Config) (*minio.Core, error) {
 	endpoint, err := url.Parse(config.Endpoint)
 	if err != nil {
 		return nil, err
@@ -76,6 +76,22 @@ func NewBucket(config Config) (*Bucket, error) {
 	})
 	if err != nil {
 		return nil, fmt.Errorf("object storage endpoint %q: %w", config.Endpoint, err)
+	}
+	return client, nil
+}
+
+// IsNoSuchKey reports whether the service has stated that an object does not exist. minio gives that code to every 404,
+// such as that of a gateway without a route.
+func IsNoSuchKey(err error) bool {
+	response := minio.ToErrorResponse(err)
+	return response.Code == minio.NoSuchKey && response.XMLName.Local != ""
+}
+
+// NewBucket makes no request.
+func NewBucket(config Config) (*Bucket, error) {
+	client, err := NewClient(config)
+	if err != nil {
+		return nil, err
 	}
 	cache, err := otter.New(&otter.Options[objectRange, []byte]{
 		MaximumWeight: max(1, config.CacheBytes),
@@ -104,7 +120,7 @@ func (a *Archive) Put(ctx context.Context, name string, data *io.SectionReader) 
 	ctx, timer := timeutil.StartTransfer(ctx, writeTimeout)
 	defer timer.Stop()
 	key := a.prefix + name
-	_, err := a.bucket.client.Client.PutObject(ctx, a.bucket.name, key, io.NewSectionReader(uploadProgress{data, timer}, 0, data.Size()), data.Size(),
+	_, err := a.bucket.client.Client.PutObject(ctx, a.bucket.name, key, ObserveUpload(data, timer), data.Size(),
 		minio.PutObjectOptions{ContentType: "application/octet-stream", SendContentMd5: true, DisableMultipart: true})
 	a.bucket.evictObject(key) // a repaired segment replaces a damaged object
 	if err != nil {
@@ -120,6 +136,11 @@ func (b *Bucket) evictObject(key string) {
 			b.cache.Invalidate(cached)
 		}
 	}
+}
+
+// ObserveUpload returns a body whose progress restarts timer.
+func ObserveUpload(data *io.SectionReader, timer *timeutil.TransferTimer) *io.SectionReader {
+	return io.NewSectionReader(uploadProgress{data, timer}, 0, data.Size())
 }
 
 // uploadProgress counts what minio reads as transferred. It reads the source once for the digest, and again to send it.
@@ -159,11 +180,10 @@ func (b *Bucket) fetchRange(ctx context.Context, requested objectRange) (data []
 	}
 	body, _, header, err := b.client.GetObject(ctx, b.name, requested.key, options)
 	switch response := minio.ToErrorResponse(err); {
-	case response.Code == minio.NoSuchKey && response.XMLName.Local == "":
-		// minio gives that code to every 404, such as that of a gateway without a route.
-		return nil, errors.New("status 404 without an S3 error document")
-	case response.Code == minio.NoSuchKey:
+	case IsNoSuchKey(err):
 		return nil, fs.ErrNotExist
+	case response.Code == minio.NoSuchKey:
+		return nil, errors.New("status 404 without an S3 error document")
 	case response.Code == minio.InvalidRange:
 		return nil, io.EOF
 	case err != nil:

@@ -1,0 +1,83 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/walarchive"
+	"heliotrope.example/mtca/internal/walarchive/archiveapi"
+	"heliotrope.example/mtca/internal/walarchive/archivenode"
+	"heliotrope.example/mtca/internal/walarchive/s3store"
+)
+
+const (
+	walArchiveDirectoryName = "wal-archive"
+	// walArchiveParallelism keeps the parts of a snapshot that are in transit within the queue of one connection.
+	walArchiveParallelism = 8
+)
+
+func (n *node) getWALArchiveDirectory() string {
+	return filepath.Join(n.config.DataDirectory, walArchiveDirectoryName)
+}
+
+func (n *node) startWALArchive() *role {
+	server := archivenode.Start(archivenode.Config{
+		Disk: archivenode.DiskOptions{FS: vfs.Default, Directory: n.getWALArchiveDirectory(), Logger: n.logger},
+		Mux:  n.mux, GetGroup: config.GetReplicaGroup, Registerer: n.registry,
+	})
+	return &role{close: server.Close, getStatus: func() nodeapi.RoleStatus {
+		status := server.GetStatus()
+		return nodeapi.RoleStatus{Ready: status.Reason == "", Reason: status.Reason, Fault: status.Fault, Details: status}
+	}}
+}
+
+func (n *node) checkWALArchive(ctx context.Context, report *StorageReport) (err error) {
+	report.ObjectCount, err = archivenode.CheckObjects(ctx, vfs.Default, n.getWALArchiveDirectory(), report.addProblem)
+	if err == nil && report.ObjectCount == 0 {
+		return fmt.Errorf("data_dir %s has no objects: the node has lost them, or has stored none yet", n.config.DataDirectory)
+	}
+	return err
+}
+
+// openWALArchive returns the archive of this replica's group, or nil if the cluster file gives it none.
+func (n *node) openWALArchive() (*walarchive.Archive, error) {
+	group := n.config.Member.Group
+	if group == "" {
+		return nil, nil
+	}
+	location, found := n.config.Cluster.FindWALArchive(group)
+	if !found {
+		return nil, nil
+	}
+	store, err := n.newWALStore(location)
+	if err != nil {
+		return nil, err
+	}
+	return walarchive.New(walarchive.Options{
+		Store: store, Group: group, Key: n.keys.walArchiveKey, CA: n.config.Cluster.CA.ID.String() + " " + string(n.keys.identity),
+		Parallelism: walArchiveParallelism, Logger: n.logger,
+	})
+}
+
+func (n *node) newWALStore(location config.WALStore) (walarchive.Store, error) {
+	if member, isNode := n.config.Cluster.FindMember(location.NodeName); isNode {
+		return &archiveapi.Client{NodeName: member.Name, Caller: n.peers.getClient(member, true), BlobCaller: n.peers.getClient(member, false)}, nil
+	}
+	clientConfig, err := loadBucketConfig(location.Bucket, n.resolveClusterPath(location.Bucket.SecretKeyFile))
+	if err != nil {
+		return nil, fmt.Errorf("wal_archives: s3.%w", err)
+	}
+	return s3store.New(clientConfig, location.Bucket.Prefix, n.config.Member.Group)
+}
+
+// hasSameWALArchive reports whether this node's group, if it has one, keeps its store in cluster. Its node may move.
+func (n *node) hasSameWALArchive(cluster *config.Cluster) bool {
+	current, _ := n.config.Cluster.FindWALArchive(n.config.Member.Group)
+	next, _ := cluster.FindWALArchive(n.config.Member.Group)
+	return next == current
+}

@@ -1,0 +1,322 @@
+// Package archivenode is the role wal-archive: a walarchive.Store on a local disk, and its server.
+package archivenode
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"math/rand/v2"
+	"path"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heliotrope.example/mtca/internal/durablefile"
+	"heliotrope.example/mtca/internal/walarchive"
+)
+
+// DiskOptions configures a DiskStore.
+type DiskOptions struct {
+	FS        vfs.FS
+	Directory string
+	Logger    *slog.Logger
+}
+
+// DiskStore keeps the object GROUP/KIND/NAME in the file of that path, and the names of all objects in memory.
+//
+// An incarnation lasts as long as the files match the names in memory. Each call checks the files that its result
+// depends on. After a mismatch, such as a deleted file or directory, or after a failed synchronization, the next call
+// reads the directories again and starts a new incarnation, as a restart does.
+type DiskStore struct {
+	options DiskOptions
+
+	// Each call holds a read lock, so none overlaps the start of an incarnation.
+	mutex   sync.RWMutex
+	current *catalog // nil until a load succeeds
+
+	temporaryCount atomic.Uint64
+}
+
+// errMismatch ends an incarnation.
+var errMismatch = errors.New("the files do not match the store's list of objects")
+
+// NewDiskStore reads nothing until the first call, so a node with a failing disk starts and reports it.
+func NewDiskStore(options DiskOptions) *DiskStore { return &DiskStore{options: options} }
+
+// runOperation calls operation with the current catalog. After errMismatch it calls it again in a new incarnation.
+func (s *DiskStore) runOperation(operation func(*catalog) error) error {
+	const maxLoadCount = 2
+	for loadCount := 0; ; loadCount++ {
+		s.mutex.RLock()
+		current := s.current
+		err := errMismatch
+		if current != nil {
+			err = operation(current)
+		}
+		s.mutex.RUnlock()
+		if !errors.Is(err, errMismatch) {
+			return err
+		}
+		s.discardCatalog(current, err)
+		if loadCount == maxLoadCount {
+			return err
+		}
+		if err := s.loadCatalog(); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *DiskStore) discardCatalog(outdated *catalog, cause error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if outdated != nil && s.current == outdated {
+		s.options.Logger.Error("starting a new incarnation of the WAL archive", "error", cause)
+		s.current = nil
+	}
+}
+
+func (s *DiskStore) loadCatalog() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.current != nil {
+		return nil
+	}
+	if err := durablefile.CreateDirectory(s.options.FS, s.options.Directory, 0o700); err != nil {
+		return err
+	}
+	loaded := newCatalog(rand.Uint64())
+	err := visitDirectories(s.options.FS, s.options.Directory, func(prefix string, fileNames []string) error {
+		directory := loaded.getDirectory(prefix)
+		for _, fileName := range fileNames {
+			if walarchive.IsObjectName(prefix + fileName) {
+				directory.insert(fileName)
+			} else if strings.HasPrefix(fileName, durablefile.TemporaryPrefix) {
+				_ = s.options.FS.Remove(s.getPath(prefix + fileName)) // It only wastes space.
+			}
+		}
+		// A process that died after a rename has left an object that is visible, but not yet durable.
+		return s.createDirectory(prefix, directory)
+	})
+	if err == nil {
+		s.current = loaded
+	}
+	return err
+}
+
+func (s *DiskStore) getPath(name string) string {
+	return s.options.FS.PathJoin(s.options.Directory, name)
+}
+
+// createDirectory makes the directory of prefix and its entries durable, once in each incarnation.
+func (s *DiskStore) createDirectory(prefix string, directory *objectDirectory) error {
+	if directory.isCreated.Load() {
+		return nil
+	}
+	if durablefile.IsMissing(s.options.FS, s.options.Directory) {
+		return fmt.Errorf("%w: %s is missing", errMismatch, s.options.Directory)
+	}
+	group, _, _ := strings.Cut(prefix, "/")
+	for _, name := range []string{group, prefix} {
+		if err := durablefile.CreateDirectory(s.options.FS, s.getPath(name), 0o700); err != nil {
+			return err
+		}
+	}
+	err := durablefile.SyncDirectory(s.options.FS, s.getPath(prefix))
+	directory.isCreated.Store(err == nil)
+	return err
+}
+
+// checkFile returns errMismatch if the file of a listed object is missing.
+func (s *DiskStore) checkFile(directory *objectDirectory, prefix, fileName string) error {
+	_, err := s.options.FS.Stat(s.getPath(prefix + fileName))
+	if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if directory.contains(fileName) { // Otherwise a concurrent Delete has removed it.
+		return fmt.Errorf("%w: %w", errMismatch, err)
+	}
+	return nil
+}
+
+func splitName(name string) (prefix, fileName string, err error) {
+	if !walarchive.IsObjectName(name) {
+		return "", "", fmt.Errorf("%.200q is not the name of an object", name)
+	}
+	prefix, fileName = path.Split(name)
+	return prefix, fileName, nil
+}
+
+// Create implements walarchive.Store.
+//
+// Recovery: the content is durable before the file has its name, and the name before the object is listed. A crash
+// leaves a temporary file, which loadCatalog removes, or the whole object.
+func (s *DiskStore) Create(_ context.Context, incarnation uint64, name string, data []byte) error {
+	prefix, fileName, err := splitName(name)
+	if err != nil {
+		return err
+	}
+	return s.runOperation(func(current *catalog) error {
+		if incarnation != current.incarnation {
+			return walarchive.ErrIncarnationChanged
+		}
+		directory := current.getDirectory(prefix)
+		if err := s.createDirectory(prefix, directory); err != nil {
+			return err
+		}
+		temporaryPath := s.getPath(fmt.Sprint(prefix, durablefile.TemporaryPrefix, s.temporaryCount.Add(1)))
+		err := s.writeFile(temporaryPath, data)
+		if err == nil {
+			err = s.publishFile(directory, temporaryPath, prefix, fileName)
+		}
+		if err != nil {
+			_ = s.options.FS.Remove(temporaryPath) // It may not exist.
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%w: %w", errMismatch, err)
+		}
+		return err
+	})
+}
+
+func (s *DiskStore) writeFile(filePath string, data []byte) error {
+	file, err := s.options.FS.Create(filePath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(data, 0)
+	if err == nil {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
+}
+
+func (s *DiskStore) publishFile(directory *objectDirectory, temporaryPath, prefix, fileName string) error {
+	directory.changeMutex.Lock()
+	defer directory.changeMutex.Unlock()
+	filePath := s.getPath(prefix + fileName)
+	_, err := s.options.FS.Stat(filePath)
+	switch {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return err
+	case directory.contains(fileName) != (err == nil):
+		return fmt.Errorf("%w: another program has created or deleted %s", errMismatch, filePath)
+	case err == nil:
+		return walarchive.ErrExists
+	}
+	if err := s.options.FS.Rename(temporaryPath, filePath); err != nil {
+		return err
+	}
+	if err := durablefile.SyncDirectory(s.options.FS, s.getPath(prefix)); err != nil {
+		return fmt.Errorf("%w: %w", errMismatch, err)
+	}
+	directory.insert(fileName)
+	return nil
+}
+
+// Get implements walarchive.Store. It returns an object with an unreadable block as empty, which a reader finds corrupt.
+func (s *DiskStore) Get(_ context.Context, name string) (data []byte, err error) {
+	prefix, fileName, err := splitName(name)
+	if err != nil {
+		return nil, err
+	}
+	err = s.runOperation(func(current *catalog) error {
+		directory := current.getDirectory(prefix)
+		if !directory.contains(fileName) {
+			return walarchive.ErrNotFound
+		}
+		data, err = readFile(s.options.FS, s.getPath(name))
+		switch {
+		case errors.Is(err, fs.ErrNotExist) && directory.contains(fileName):
+			return fmt.Errorf("%w: %w", errMismatch, err)
+		case errors.Is(err, fs.ErrNotExist):
+			return walarchive.ErrNotFound
+		case durablefile.IsUnreadable(err):
+			s.options.Logger.Error("an object is unreadable", "error", err)
+			data = nil
+			return nil
+		}
+		return err
+	})
+	return data, err
+}
+
+func readFile(fileSystem vfs.FS, filePath string) ([]byte, error) {
+	file, err := fileSystem.Open(filePath)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, info.Size())
+	_, err = io.ReadFull(file, data)
+	return data, err
+}
+
+// List implements walarchive.Store. Its time grows with the logarithm of the number of objects.
+func (s *DiskStore) List(_ context.Context, prefix, startAfter string, limit int) (names []string, incarnation uint64, err error) {
+	if !walarchive.IsObjectName(prefix+"0") || !strings.HasSuffix(prefix, "/") || limit < 1 || limit > walarchive.MaxListLimit {
+		return nil, 0, fmt.Errorf("cannot list %d names of %.200q: expected 1 to %d, and a directory of objects", limit, prefix, walarchive.MaxListLimit)
+	}
+	err = s.runOperation(func(current *catalog) error {
+		names = nil
+		incarnation = current.incarnation
+		lastFileName, hasPrefix := strings.CutPrefix(max(startAfter, prefix), prefix)
+		if !hasPrefix {
+			return nil
+		}
+		directory := current.getDirectory(prefix)
+		for _, fileName := range directory.listAfter(lastFileName, limit) {
+			if err := s.checkFile(directory, prefix, fileName); err != nil {
+				return err
+			}
+			names = append(names, prefix+fileName)
+		}
+		return nil
+	})
+	return names, incarnation, err
+}
+
+// Delete implements walarchive.Store.
+func (s *DiskStore) Delete(_ context.Context, name string) error {
+	prefix, fileName, err := splitName(name)
+	if err != nil {
+		return err
+	}
+	return s.runOperation(func(current *catalog) error {
+		directory := current.getDirectory(prefix)
+		directory.changeMutex.Lock()
+		defer directory.changeMutex.Unlock()
+		if !directory.remove(fileName) {
+			return nil
+		}
+		err := s.options.FS.Remove(s.getPath(name))
+		if err == nil || errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		directory.insert(fileName)
+		return err
+	})
+}
+
+// CheckDirectory starts a new incarnation if the store's directory has been deleted, and returns the number of objects
+// of each group.
+func (s *DiskStore) CheckDirectory() (objectCounts map[string]int, err error) {
+	err = s.runOperation(func(current *catalog) error {
+		objectCounts = current.countObjects()
+		_, err := s.options.FS.Stat(s.options.Directory)
+		if errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%w: %w", errMismatch, err)
+		}
+		return err
+	})
+	return objectCounts, err
+}

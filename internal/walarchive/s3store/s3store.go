@@ -1,0 +1,153 @@
+// Package s3store is a walarchive.Store in S3-compatible object storage.
+package s3store
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+
+	"heliotrope.example/mtca/internal/tilestore/s3archive"
+	"heliotrope.example/mtca/internal/timeutil"
+	"heliotrope.example/mtca/internal/walarchive"
+)
+
+const (
+	// incarnation is constant, so a bucket must never be restored from a backup.
+	incarnation = 1
+	// requestTimeout starts again whenever a transfer has advanced.
+	requestTimeout = 10 * time.Second
+)
+
+// Store keeps the objects of a group below a prefix.
+type Store struct {
+	client         *minio.Core
+	bucket, prefix string
+	group          string
+	// isProbed is true once the service has rejected a second create of one name.
+	isProbed atomic.Bool
+}
+
+// New makes no request, so a replica starts while its bucket is unavailable. prefix may be empty.
+func New(config s3archive.Config, prefix, group string) (*Store, error) {
+	client, err := s3archive.NewClient(config)
+	if prefix != "" {
+		prefix += "/"
+	}
+	return &Store{client: client, bucket: config.Bucket, prefix: prefix, group: group}, err
+}
+
+func (s *Store) describeError(name string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("s3://%s/%s%s: %w", s.bucket, s.prefix, name, err)
+}
+
+// probeConditionalCreate precedes the first create. Some services ignore If-None-Match, and would let two leaders
+// overwrite each other's entries.
+func (s *Store) probeConditionalCreate(ctx context.Context) error {
+	if s.isProbed.Load() {
+		return nil
+	}
+	name := s.group + "/probe/" + rand.Text()
+	if err := s.putIfAbsent(ctx, name, []byte("first")); err != nil {
+		return err
+	}
+	secondErr := s.putIfAbsent(ctx, name, []byte("second"))
+	if err := s.Delete(ctx, name); err != nil {
+		return err
+	}
+	if secondErr == nil {
+		return s.describeError("", errors.New("the service ignores If-None-Match, so it cannot store a WAL archive"))
+	}
+	if !errors.Is(secondErr, walarchive.ErrExists) {
+		return secondErr
+	}
+	s.isProbed.Store(true)
+	return nil
+}
+
+// Create implements walarchive.Store.
+func (s *Store) Create(ctx context.Context, expectedIncarnation uint64, name string, data []byte) error {
+	if expectedIncarnation != incarnation {
+		return walarchive.ErrIncarnationChanged
+	}
+	if err := s.probeConditionalCreate(ctx); err != nil {
+		// The cause is not wrapped, because ErrExists would refer to the wrong object.
+		return errors.New("testing the conditional create: " + err.Error())
+	}
+	return s.putIfAbsent(ctx, name, data)
+}
+
+func (s *Store) putIfAbsent(ctx context.Context, name string, data []byte) error {
+	ctx, timer := timeutil.StartTransfer(ctx, requestTimeout)
+	defer timer.Stop()
+	options := minio.PutObjectOptions{ContentType: "application/octet-stream", SendContentMd5: true, DisableMultipart: true, DisableContentSha256: true}
+	options.SetMatchETagExcept("*")
+	body := s3archive.ObserveUpload(io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data))), timer)
+	_, err := s.client.Client.PutObject(ctx, s.bucket, s.prefix+name, body, int64(len(data)), options)
+	if minio.ToErrorResponse(err).StatusCode == http.StatusPreconditionFailed {
+		return walarchive.ErrExists
+	}
+	return s.describeError(name, err)
+}
+
+// Get implements walarchive.Store.
+func (s *Store) Get(ctx context.Context, name string) ([]byte, error) {
+	ctx, timer := timeutil.StartTransfer(ctx, requestTimeout)
+	defer timer.Stop()
+	body, _, _, err := s.client.GetObject(ctx, s.bucket, s.prefix+name, minio.GetObjectOptions{})
+	if s3archive.IsNoSuchKey(err) {
+		return nil, walarchive.ErrNotFound
+	}
+	if err != nil {
+		return nil, s.describeError(name, err)
+	}
+	defer body.Close()
+	data, err := io.ReadAll(timer.Observe(body))
+	return data, s.describeError(name, err)
+}
+
+// List implements walarchive.Store. It relies on S3 listing keys in ascending order.
+func (s *Store) List(ctx context.Context, prefix, startAfter string, limit int) ([]string, uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	options := minio.ListObjectsOptions{Prefix: s.prefix + prefix, Recursive: true, MaxKeys: limit}
+	if startAfter > prefix {
+		if !strings.HasPrefix(startAfter, prefix) {
+			return nil, incarnation, nil
+		}
+		options.StartAfter = s.prefix + startAfter
+	}
+	var names []string
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, options) {
+		if object.Err != nil {
+			return nil, 0, s.describeError(prefix, object.Err)
+		}
+		if object.Key == options.Prefix { // A console creates such an object for a directory.
+			continue
+		}
+		names = append(names, strings.TrimPrefix(object.Key, s.prefix))
+		if len(names) == limit {
+			return names, incarnation, nil
+		}
+	}
+	// The iterator ends without an error when ctx does, and a short list would mean that objects are absent.
+	return names, incarnation, s.describeError(prefix, ctx.Err())
+}
+
+// Delete implements walarchive.Store.
+func (s *Store) Delete(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return s.describeError(name, s.client.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{}))
+}
