@@ -11,19 +11,15 @@ import (
 	"heliotrope.example/mtca/internal/rpc"
 )
 
-// applyEntries handles a MsgStorageApply, whose entries are committed and durable in the log.
-func (s *session) applyEntries(m *raftpb.Message) {
-	for _, entry := range m.GetEntries() {
-		results, err := s.applyEntry(entry)
-		if err != nil {
-			s.fail(fmt.Errorf("applying entry %v: %w", getPosition(entry), err))
-			return
-		}
-		if s.completePending(results); s.detached {
-			return
-		}
+// applyAndComplete applies an entry that is released and durable in the log, and answers the requests that waited for it.
+func (s *session) applyAndComplete(entry *raftpb.Entry) (ok bool) {
+	results, err := s.applyEntry(entry)
+	if err != nil {
+		s.fail(fmt.Errorf("applying entry %v: %w", getPosition(entry), err))
+		return false
 	}
-	s.deliverResponses(m)
+	s.completePending(results)
+	return !s.detached
 }
 
 func (s *session) applyEntry(entry *raftpb.Entry) (results []any, err error) {
@@ -35,12 +31,19 @@ func (s *session) applyEntry(entry *raftpb.Entry) (results []any, err error) {
 	defer batch.Close()
 	applied := s.applied
 	applied.Position, applied.Lineage = getPosition(entry), extendLineage(applied.Lineage, applied.Position, entry.GetTerm())
+	startsHistory := entry.GetTerm() >= s.applied.Position.Term+historyTermGap
+	if startsHistory && !applied.Archive.IsActive {
+		applied.Archive.UnconfirmedHistory = entry.GetTerm()
+	}
+	applied.Archive.LogBytes += uint64(len(entry.GetData()) + archiveEntryOverheadBytes)
 	switch kind {
 	case entryEmpty:
 	case entryCommands:
 		results, err = s.applyCommands(batch, payload)
 	case entryOverride:
 		err = s.applyOverride(batch, payload, &applied)
+	case entrySuspend, entryResume, entryGeneration:
+		err = applied.applyArchiveMark(entry)
 	default:
 		err = fmt.Errorf("entry kind %d needs a newer version of this program", kind)
 	}
@@ -55,7 +58,7 @@ func (s *session) applyEntry(entry *raftpb.Entry) (results []any, err error) {
 	if err := commitSorted(s.state.db, batch); err != nil {
 		return nil, err
 	}
-	if entry.GetTerm() >= s.applied.Position.Term+historyTermGap || applied.Override != s.applied.Override {
+	if startsHistory || applied.Override != s.applied.Override {
 		s.flushAppliedRecord()
 	}
 	s.applied = applied
@@ -82,6 +85,21 @@ func (s *session) applyCommands(batch *pebble.Batch, payload []byte) (results []
 	}
 	s.replica.metrics.commands.Add(float64(commandCount))
 	return results, nil
+}
+
+func (r *appliedRecord) applyArchiveMark(entry *raftpb.Entry) error {
+	mark, isMark := parseArchiveMark(entry.GetIndex(), entry.GetData())
+	if !isMark {
+		return fmt.Errorf("the payload of an entry of kind %d is malformed", mark.kind)
+	}
+	r.Archive.applyMark(mark)
+	if mark.kind == entryGeneration {
+		r.Archive.LogBytes = 0
+		if len(r.Lineage) > 0 {
+			r.Archive.UnconfirmedHistory = r.Lineage[len(r.Lineage)-1].Term
+		}
+	}
+	return nil
 }
 
 func (s *session) applyOverride(batch *pebble.Batch, payload []byte, applied *appliedRecord) error {

@@ -69,6 +69,7 @@ func (s *session) isNeededByPeer(index uint64) (needed bool) {
 		needed = needed || e.appliedIndex < index
 	}
 	if s.leaderTerm != 0 {
+		needed = needed || s.archiver.phase == phaseAppending && s.archiveHealth.failedTicks < suspensionTicks && s.archiver.nextIndex <= index
 		s.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 			needed = needed || progress.State == tracker.StateReplicate && s.isPeerActive(id) && progress.Match < index
 		})

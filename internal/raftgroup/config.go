@@ -5,6 +5,7 @@ package raftgroup
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -17,6 +18,7 @@ import (
 
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/walarchive"
 )
 
 // StateMachine is the replicated application. Its methods run on the loop. It owns the keys whose
@@ -59,6 +61,14 @@ type ExternalState interface {
 	RenameExternal(suffix string) error
 }
 
+// ArchivedState is implemented by an ExternalState, whose data the snapshots in the archive must contain too.
+type ArchivedState interface {
+	// ExportExternal adds the external state that state refers to. It runs off the loop, concurrently with Apply.
+	ExportExternal(ctx context.Context, state pebble.Reader, writer *walarchive.SnapshotWriter) error
+	// ImportExternal is FetchExternal with source instead of a replica. An error that wraps walarchive.ErrDamaged is permanent.
+	ImportExternal(source *walarchive.Snapshot, state pebble.Reader, done func(error))
+}
+
 // ServingChecker is a StateMachine that compares its state with the records of another party.
 type ServingChecker interface {
 	// CheckServing returns why the leader must serve nothing, or "". It is called after every event of a leader that
@@ -97,6 +107,8 @@ type Config struct {
 	// AppendPeers holds second connections to Peers, for log entries, so that no heartbeat or vote
 	// waits behind them. Without it, they travel through Peers.
 	AppendPeers map[uint64]rpc.Caller
+	// Archive, unless it is nil, receives every entry before any replica applies it.
+	Archive *walarchive.Archive
 	// Preferred makes the leader hand over to this replica once it has kept up for Limits.HandoverDelay.
 	Preferred bool
 	// ListDependency, unless it is nil, returns the replicas of the group named DependencyName, whose leader this
@@ -131,6 +143,8 @@ type Limits struct {
 	SnapshotChunkBytes int
 	// HandoverDelay is how long the preferred replica must keep up before it leads (default 5 s).
 	HandoverDelay time.Duration
+	// ArchiveSnapshotBytes is the least amount of log between two snapshots in the archive (default 64 MiB).
+	ArchiveSnapshotBytes uint64
 }
 
 func (c Config) applyDefaults() Config {
@@ -140,6 +154,8 @@ func (c Config) applyDefaults() Config {
 		RetainedLogBytes:   cmp.Or(c.Limits.RetainedLogBytes, 256<<20),
 		SnapshotChunkBytes: cmp.Or(c.Limits.SnapshotChunkBytes, 1<<20),
 		HandoverDelay:      cmp.Or(c.Limits.HandoverDelay, 5*time.Second),
+
+		ArchiveSnapshotBytes: cmp.Or(c.Limits.ArchiveSnapshotBytes, 64<<20),
 	}
 	if c.AppendPeers == nil {
 		c.AppendPeers = c.Peers

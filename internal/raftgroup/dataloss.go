@@ -29,6 +29,8 @@ type roundSummary struct {
 	highestKept position
 	// isLossNew means that the loss is one from after the known overrides.
 	isLossNew bool
+	// generation and releasedIndex are the highest of the replicas that are not superseded.
+	generation, releasedIndex uint64
 }
 
 func (s *session) summarizeRound() (summary roundSummary) {
@@ -42,6 +44,7 @@ func (s *session) summarizeRound() (summary roundSummary) {
 	// The most recent log has all committed entries of its history, even if it has not applied the start of that history.
 	newest := reports[slices.MaxFunc(ids, func(a, b uint64) int { return reports[a].Last.compare(reports[b].Last) })]
 	var holders []*report
+	summary.hasEntries = s.archiveHealth.highestGeneration != 0
 	for _, id := range ids {
 		current := reports[id]
 		highest.Term = max(highest.Term, current.Term)
@@ -51,6 +54,8 @@ func (s *session) summarizeRound() (summary roundSummary) {
 			summary.lostIDs, summary.supersededIDs = append(summary.lostIDs, id), append(summary.supersededIDs, id)
 			continue
 		}
+		summary.generation = max(summary.generation, current.Applied.Archive.Generation)
+		summary.releasedIndex = max(summary.releasedIndex, current.ReleasedIndex)
 		if current.isEmpty() {
 			summary.lostIDs = append(summary.lostIDs, id)
 		}
@@ -102,14 +107,15 @@ func (s *session) isMajority(replicaCount int) bool {
 }
 
 // describeLoss returns why the reports of a round give no floor, or "". A majority of empty or superseded disks
-// may have been the only quorum of a command.
+// may have been the only quorum of a command, unless the archive has every command.
 func (s *session) describeLoss(summary *roundSummary) string {
-	if !s.isLossAccepted(summary) && summary.hasEntries && s.isMajority(len(summary.lostIDs)) {
+	if !s.isLossAccepted(summary) && summary.hasEntries && s.isMajority(len(summary.lostIDs)) && !s.isArchiveComplete(summary) {
 		var detail string
 		if len(summary.supersededIDs) > 0 {
 			detail = fmt.Sprintf(" (another replica has a history that started later than that of %v)", summary.supersededIDs)
 		}
-		return fmt.Sprintf("replicas %v of %d have lost their data%s, so %s", summary.lostIDs, len(s.replica.peerIDs)+1, detail, OverrideAdvice)
+		return fmt.Sprintf("replicas %v of %d have lost their data%s, and %s, so %s",
+			summary.lostIDs, len(s.replica.peerIDs)+1, detail, s.describeArchive(), OverrideAdvice)
 	}
 	if slices.Contains(summary.supersededIDs, s.config.ID) {
 		return errOtherHistory.Error() + "; waiting for a leader to commit without this replica"

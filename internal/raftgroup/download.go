@@ -60,8 +60,7 @@ func (s *session) admitDuringDownload(m *raftpb.Message) bool {
 // offerSnapshot starts a download, unless the offer is a delayed or needless one.
 func (s *session) offerSnapshot(m *raftpb.Message) {
 	status := s.node.BasicStatus()
-	if s.download != nil || s.writes.busy || m.GetTerm() != status.GetTerm() || m.GetFrom() != status.Lead ||
-		status.GetCommit() > s.applied.Position.Index {
+	if s.download != nil || s.writes.busy || m.GetTerm() != status.GetTerm() || m.GetFrom() != status.Lead || s.hasReleasedBacklog() {
 		return
 	}
 	if offered := (position{m.GetLogTerm(), m.GetIndex()}); s.containsSnapshot(offered) {
@@ -210,6 +209,7 @@ func (s *session) switchState(d *download) (ok bool) {
 	s.state, s.applied, s.download = d.state, d.applied, nil
 	s.replica.sharedState.Store(s.state)
 	s.replica.metrics.snapshots.Inc()
+	s.scheduleApply()
 	s.config.Logger.Info("installed a snapshot", "position", s.applied.Position)
 	return s.checkLoad(s.config.StateMachine.Load(s.state.db))
 }

@@ -62,6 +62,23 @@ func (s *session) startNode() {
 	s.node = node
 	s.checkFloor()
 	s.resetElectionTimer(preVoteTicks)
+	if s.replay.isNeeded = false; !s.replay.isRollback {
+		s.replay.waitTicks = replayIntervalTicks
+	}
+}
+
+// stopNode discards the Raft node with its commit index, which a rollback can make wrong. It calls next once the log is durable.
+func (s *session) stopNode(next func()) {
+	s.node, s.leaderID = nil, raft.None
+	s.release.index, s.release.held = 0, nil
+	s.observeRole(nil)
+	s.enqueueWrite(writeRequest{done: func() {
+		s.post(func() {
+			s.last = s.log.getLast()
+			s.loadLineage()
+			next()
+		})
+	}})
 }
 
 func (s *session) resetElectionTimer(tickCount int) {
@@ -71,6 +88,7 @@ func (s *session) resetElectionTimer(tickCount int) {
 func (s *session) tickElection() {
 	if s.leaderTerm != 0 {
 		s.node.Tick()
+		s.tickArchiver()
 		if age := s.getWriteAge(); age > stalledWriteTimeout {
 			s.transferToBestFollower(func(peer *peerLink) bool { return age > 2*peer.fitness.Latency })
 		} else {
@@ -87,13 +105,13 @@ func (s *session) tickElection() {
 		timeoutTicks += unfitTicks
 	}
 	// A replica could not serve before it has applied its backlog, which Campaign would also scan.
-	if s.election.silentTicks >= timeoutTicks && s.applied.Position.Index >= s.node.BasicStatus().GetCommit() {
+	if s.election.silentTicks >= timeoutTicks && !s.hasReleasedBacklog() {
 		s.campaign()
 	}
 }
 
 func (s *session) campaign() {
-	if s.restart.atFloor && (s.download == nil || s.download.complete) {
+	if s.restart.atFloor && !s.replay.isRollback && (s.download == nil || s.download.complete) {
 		s.logIgnored(s.node.Campaign())
 		s.resetElectionTimer(preVoteTicks)
 	}
@@ -161,24 +179,26 @@ func (s *session) observeRole(state *raft.SoftState) {
 		s.resetElectionTimer(electionTicks)
 		s.failPending()
 		s.setServing(false)
+		s.stopArchiver()
 		if leaderTerm != 0 {
 			s.abortDownload()
+			s.startArchiver()
+			last, _ := s.log.getEntryID(s.log.getLast().Index)
+			s.proposals.link = last.Checksum
 		}
 	}
 }
 
 func (s *session) updateServing() {
-	overridePending := s.hardState.Override > s.applied.Override
-	serving := s.leaderTerm != 0 && s.applied.Position.Term == s.leaderTerm && !overridePending
-	if s.objection = ""; serving {
+	serving := s.leaderTerm != 0 && s.applied.Position.Term == s.leaderTerm && s.hardState.Override <= s.applied.Override && !s.isArchiveAwaited()
+	if s.objection = ""; s.leaderTerm != 0 && s.archiver.objection != "" {
+		s.objection, serving = s.archiver.objection, false
+	} else if serving {
 		s.objection = s.checkServing()
 		serving = s.objection == ""
 	}
 	if s.serving && !serving {
 		s.failPending() // No request succeeds after SetLeader(false).
-	}
-	if s.leaderTerm != 0 && overridePending {
-		s.proposeOverride()
 	}
 	s.setServing(serving)
 }

@@ -8,7 +8,7 @@ import (
 func FuzzParseEntry(f *testing.F) {
 	f.Add(appendCommand(appendCommand(nil, []byte("first")), nil))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		kind, parsed, err := parseEntry(finishEntry(append(startEntry(nil, entryCommands), payload...)))
+		kind, parsed, err := parseEntry(finishEntry(append(startEntry(nil, entryCommands), payload...), 1))
 		if err != nil || kind != entryCommands || !bytes.Equal(parsed, payload) {
 			t.Fatalf("parsed kind %d, payload %x, error %v", kind, parsed, err)
 		}

@@ -71,15 +71,22 @@ type testGroup struct {
 	// commandPadding is added to the length of the commands from commit.
 	commandPadding   int
 	retainedLogBytes int64
+	// archive, unless it is nil, is that of later processes.
+	archive *simenv.ArchiveServer
 }
 
 func newTestGroup(t *testing.T, replicaCount int) *testGroup {
 	t.Helper()
-	g := &testGroup{World: simenv.NewWorld(1, slog.NewTextHandler(t.Output(), nil)), t: t, retainedLogBytes: 2 << 10}
-	t.Cleanup(g.Close)
+	world := simenv.NewWorld(1, slog.NewTextHandler(t.Output(), nil))
+	t.Cleanup(world.Close)
+	return addTestGroup(t, world, "replica-", replicaCount)
+}
+
+func addTestGroup(t *testing.T, world *simenv.World, namePrefix string, replicaCount int) *testGroup {
+	g := &testGroup{World: world, t: t, retainedLogBytes: 2 << 10}
 	var names []string
 	for i := range replicaCount {
-		names = append(names, fmt.Sprint("replica-", i+1))
+		names = append(names, fmt.Sprint(namePrefix, i+1))
 		member := &testMember{}
 		member.Machine = g.AddMachine(names[i], rpc.RoleShard, func(p *simenv.Process) func() {
 			member.list = &listMachine{}
@@ -90,7 +97,10 @@ func newTestGroup(t *testing.T, replicaCount int) *testGroup {
 			config := Config{
 				Loop: p, FS: p.FS, Directory: "/data/raft", Group: "test", ID: uint64(i + 1), Peers: p.DialGroup(names), Mux: p.Mux,
 				StateMachine: machine, Logger: p.Logger, Random: p.Random, TunePebble: simenv.TunePebble,
-				Limits: Limits{SegmentBytes: 1 << 10, RetainedLogBytes: g.retainedLogBytes, SnapshotChunkBytes: 300},
+				Limits: Limits{SegmentBytes: 1 << 10, RetainedLogBytes: g.retainedLogBytes, SnapshotChunkBytes: 300, ArchiveSnapshotBytes: 50 * archiveEntryOverheadBytes},
+			}
+			if g.archive != nil {
+				config.Archive = g.archive.Open(p, config.Group)
 			}
 			if member.configure != nil {
 				member.configure(&config)

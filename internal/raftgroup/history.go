@@ -82,11 +82,17 @@ func (r *Replica) FindHistoryEnd(id uint64) (term, index uint64) {
 	return 0, 0
 }
 
-// extendLineage returns the lineage of a log whose entries after previous are replaced by one of term.
-func extendLineage(starts lineage, previous position, term uint64) lineage {
-	for len(starts) > 0 && starts[len(starts)-1].Previous.Index >= previous.Index {
+// cutLineage returns the lineage of the entries up to index.
+func cutLineage(starts lineage, index uint64) lineage {
+	for len(starts) > 0 && starts[len(starts)-1].Previous.Index >= index {
 		starts = starts[:len(starts)-1]
 	}
+	return starts
+}
+
+// extendLineage returns the lineage of a log whose entries after previous are replaced by one of term.
+func extendLineage(starts lineage, previous position, term uint64) lineage {
+	starts = cutLineage(starts, previous.Index)
 	if term < previous.Term+historyTermGap {
 		return starts
 	}
@@ -122,7 +128,7 @@ func (s *session) makeHistoryTerm(highestTerm uint64) uint64 {
 
 // raiseTerm makes a replica that has joined a follower in term, unless it has reached that term.
 func (s *session) raiseTerm(term uint64) {
-	if term > s.hardState.Term {
+	if term > s.hardState.Term && s.node != nil {
 		id := new(s.config.ID) // Raft adopts the higher term of any response.
 		s.step(&raftpb.Message{Type: new(raftpb.MsgHeartbeatResp), From: id, To: id, Term: &term})
 		s.processReady()
@@ -168,7 +174,8 @@ func (s *session) findTerm(index uint64) uint64 {
 
 // admitLineage keeps the replica from voting for, or acknowledging, a log that lacks entries which it has committed.
 // Raft assumes that there is no such log, and acknowledges its commit index without comparing terms.
-func (s *session) admitLineage(m *raftpb.Message, senderLineage lineage) bool {
+func (s *session) admitLineage(m *raftpb.Message, sender *envelope) bool {
+	senderLineage := sender.Lineage
 	isExcluded := excludesPosition(senderLineage, s.applied.Position)
 	switch m.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
@@ -176,7 +183,8 @@ func (s *session) admitLineage(m *raftpb.Message, senderLineage lineage) bool {
 		if m.GetTerm() < s.hardState.Term {
 			return true // Raft only tells the sender that it is deposed.
 		}
-		if isExcluded {
+		// A history that the sender has not applied may yet give way to the archive.
+		if isExcluded && excludesPosition(cutLineage(senderLineage, sender.Applied), s.applied.Position) {
 			s.failWithOtherHistory()
 		} else if d := s.download; d != nil && d.complete && !d.accepted && excludesPosition(senderLineage, d.applied.Position) {
 			s.failDownload(errOtherHistory)
@@ -184,8 +192,18 @@ func (s *session) admitLineage(m *raftpb.Message, senderLineage lineage) bool {
 	default:
 		return true
 	}
-	// While committed entries are being applied, it is open whether the excluded ones are among them.
-	return !isExcluded && (!excludesPosition(senderLineage, s.last) || s.node.BasicStatus().GetCommit() <= s.applied.Position.Index)
+	if isExcluded || !excludesPosition(senderLineage, s.last) {
+		return !isExcluded
+	}
+	commitIndex := s.node.BasicStatus().GetCommit()
+	if !excludesPosition(senderLineage, position{s.findTerm(commitIndex), commitIndex}) {
+		return true
+	}
+	// The released entries are applied first. The others were never revealed, so the leader may replace them.
+	if !s.hasReleasedBacklog() && m.GetType() != raftpb.MsgVote && m.GetType() != raftpb.MsgPreVote {
+		s.stopNode(s.startNode)
+	}
+	return false
 }
 
 func (s *session) failWithOtherHistory() {

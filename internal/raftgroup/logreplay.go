@@ -104,7 +104,7 @@ func (w *logWriter) replaySegment(log *logStore, number uint64, contents []byte)
 		case record.kind == recordHardState:
 			w.hardState = record.decodeHardState()
 		case record.kind == recordEntry && p.Index > 0 && p.Index-1 <= log.getLast().Index:
-			log.applyChange(logChange{p.Index, entryLocation{term: p.Term, segment: s, offset: int64(offset), size: size}})
+			log.applyChange(logChange{p.Index, entryLocation{term: p.Term, segment: s, offset: int64(offset), size: size}, record.data})
 		default:
 			return 0, fmt.Errorf("record of kind %d for %v follows %v", record.kind, p, log.getLast())
 		}

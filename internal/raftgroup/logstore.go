@@ -17,6 +17,10 @@ type logStore struct {
 	// base precedes the first entry. base.Index never exceeds the flushed applied index.
 	base    position
 	entries []entryLocation
+	// baseChecksum is the chained checksum of base, or 0.
+	baseChecksum uint32
+	// marks are those of entries, in order.
+	marks []archiveMark
 	// The last cachedCount entries, of cachedBytes in all, have their cached field set.
 	cachedCount, cachedBytes int
 	// readsOneEntry makes Entries return the least that Raft accepts.
@@ -29,12 +33,15 @@ type entryLocation struct {
 	offset  int64
 	size    int // of the record
 	cached  *raftpb.Entry
+	// checksum is chained; applyChange sets it.
+	checksum uint32
 }
 
 // logChange describes a durable record: the header of location.segment if index is 0, else an entry.
 type logChange struct {
 	index    uint64
 	location entryLocation
+	data     []byte // of the entry
 }
 
 func (l *logStore) getLast() position {
@@ -42,6 +49,18 @@ func (l *logStore) getLast() position {
 		return l.base
 	}
 	return position{l.entries[len(l.entries)-1].term, l.base.Index + uint64(len(l.entries))}
+}
+
+// getEntryID returns a zero id unless index is from the base to the last entry.
+func (l *logStore) getEntryID(index uint64) (id entryID, isKnown bool) {
+	switch {
+	case index == l.base.Index:
+		return entryID{Term: l.base.Term, Index: index, Checksum: l.baseChecksum}, true
+	case index < l.base.Index || index > l.getLast().Index:
+		return id, false
+	}
+	location := &l.entries[index-l.base.Index-1]
+	return entryID{Term: location.term, Index: index, Checksum: location.checksum}, true
 }
 
 func (l *logStore) applyChanges(changes []logChange) {
@@ -64,7 +83,13 @@ func (l *logStore) applyChange(change logChange) {
 		l.reset(position{location.term, change.index})
 	default:
 		l.truncate(int(change.index - l.base.Index - 1))
+		previous, _ := l.getEntryID(change.index - 1)
+		header, _ := splitEntry(change.data)
+		location.checksum = header.chainChecksum(previous.Checksum)
 		l.entries = append(l.entries, location)
+		if mark, isMark := parseArchiveMark(change.index, change.data); isMark {
+			l.marks = append(l.marks, mark)
+		}
 		if location.cached != nil {
 			l.cachedCount++
 			l.cachedBytes += location.size
@@ -77,7 +102,7 @@ func (l *logStore) applyChange(change logChange) {
 
 func (l *logStore) reset(base position) {
 	l.truncate(0)
-	l.base = base
+	l.base, l.baseChecksum = base, 0
 }
 
 func (l *logStore) truncate(entryCount int) {
@@ -88,6 +113,9 @@ func (l *logStore) truncate(entryCount int) {
 		}
 	}
 	l.entries = slices.Delete(l.entries, entryCount, len(l.entries))
+	for len(l.marks) > 0 && l.marks[len(l.marks)-1].index > l.base.Index+uint64(entryCount) {
+		l.marks = l.marks[:len(l.marks)-1]
+	}
 }
 
 func (l *logStore) evictOldest() {
@@ -106,7 +134,8 @@ func (l *logStore) dropSegments(first *segment) (dropped []*segment) {
 		for l.cachedCount > len(l.entries)-entryCount {
 			l.evictOldest()
 		}
-		l.base = position{l.entries[entryCount-1].term, index}
+		l.base, l.baseChecksum = position{l.entries[entryCount-1].term, index}, l.entries[entryCount-1].checksum
+		l.marks = slices.DeleteFunc(l.marks, func(mark archiveMark) bool { return mark.index <= index })
 		l.entries = slices.Clone(l.entries[entryCount:])
 	}
 	return dropped

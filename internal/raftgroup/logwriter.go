@@ -55,7 +55,7 @@ func (w *logWriter) addEntry(entry *raftpb.Entry) {
 	w.last = getPosition(entry)
 	location := w.addRecord(logRecord{recordEntry, [3]uint64{w.last.Term, w.last.Index}, entry.GetData()})
 	location.term, location.cached = w.last.Term, entry
-	w.changes = append(w.changes, logChange{w.last.Index, location})
+	w.changes = append(w.changes, logChange{w.last.Index, location, entry.GetData()})
 }
 
 // sync makes the added records durable; only then may they be acknowledged. After a crash or an

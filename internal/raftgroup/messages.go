@@ -11,6 +11,7 @@ import (
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
 //msgp:replace Cause with:uint32
 //msgp:vartuple position address fitness envelope message wireEntry report chunkRequest chunk appliedRecord historyStart probeRequest probeReply
+//msgp:vartuple archiveRecord generationStart
 
 var (
 	methodStep      = rpc.NewMethod[envelope, rpc.Empty](100, "raftgroup.Step", rpc.RoleShard, rpc.RoleSequencer)
@@ -113,6 +114,8 @@ type report struct {
 	Lineage []historyStart
 	// IsBelowFloor means that the replica may still lack entries that it acknowledged before its start.
 	IsBelowFloor bool
+	// ReleasedIndex is the last entry that the replica has applied, or that a suspension in its log may have released.
+	ReleasedIndex uint64
 }
 
 // chunkRequest asks for a part of a snapshot. Repeating it gives the same answer.
@@ -159,4 +162,24 @@ type appliedRecord struct {
 	Override uint64
 	// Lineage is that of the applied entries.
 	Lineage []historyStart
+	Archive archiveRecord
+}
+
+// archiveRecord is what the log says about the archive. Its zero value is a group that has never had one.
+type archiveRecord struct {
+	Generation uint64
+	// IsActive means that entries are applied only once the archive has them. Otherwise a suspension is open.
+	IsActive bool
+	// KeepsPrevious means that an earlier generation may have entries that this one lacks.
+	KeepsPrevious bool
+	// UnconfirmedHistory is the last history that began during a suspension, or in which a generation began.
+	UnconfirmedHistory uint64
+	// LogBytes measures the entries of the generation.
+	LogBytes uint64
+}
+
+// generationStart is the payload of an entryGeneration.
+type generationStart struct {
+	Generation    uint64
+	KeepsPrevious bool
 }

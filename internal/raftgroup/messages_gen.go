@@ -71,8 +71,8 @@ func (z address) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *appliedRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendString(o, z.Group)
 	// array header, size 2
 	o = append(o, 0x92)
@@ -86,6 +86,11 @@ func (z *appliedRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Lineage", za0001)
 			return
 		}
+	}
+	o, err = z.Archive.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Archive")
+		return
 	}
 	return
 }
@@ -170,6 +175,14 @@ func (z *appliedRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Archive.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Archive")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -188,6 +201,87 @@ func (z *appliedRecord) Msgsize() (s int) {
 	for za0001 := range z.Lineage {
 		s += z.Lineage[za0001].Msgsize()
 	}
+	s += z.Archive.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *archiveRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint64(o, z.Generation)
+	o = msgp.AppendBool(o, z.IsActive)
+	o = msgp.AppendBool(o, z.KeepsPrevious)
+	o = msgp.AppendUint64(o, z.UnconfirmedHistory)
+	o = msgp.AppendUint64(o, z.LogBytes)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *archiveRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Generation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsActive, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsActive")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.KeepsPrevious, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeepsPrevious")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.UnconfirmedHistory, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnconfirmedHistory")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LogBytes, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LogBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *archiveRecord) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -653,6 +747,59 @@ func (z fitness) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z generationStart) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Generation)
+	o = msgp.AppendBool(o, z.KeepsPrevious)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *generationStart) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Generation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.KeepsPrevious, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeepsPrevious")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z generationStart) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *historyStart) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -1069,8 +1216,8 @@ func (z probeRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint64(o, z.Term)
 	// array header, size 2
 	o = append(o, 0x92)
@@ -1095,6 +1242,7 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.IsBelowFloor)
+	o = msgp.AppendUint64(o, z.ReleasedIndex)
 	return
 }
 
@@ -1226,6 +1374,14 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ReleasedIndex, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReleasedIndex")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1244,7 +1400,7 @@ func (z *report) Msgsize() (s int) {
 	for za0001 := range z.Lineage {
 		s += z.Lineage[za0001].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.Uint64Size
 	return
 }
 

@@ -30,6 +30,8 @@ type pendingEntry struct {
 	commands  []func(any, error)
 	// reads arrived before the entry was proposed, so its commit confirms the leader for them too.
 	reads []func(error)
+	// archiveCall, for reads without an entry, is the first call to the archive that started after they arrived.
+	archiveCall uint64
 }
 
 // proposalQueue holds the unanswered requests of the current leader term, each list in order.
@@ -44,6 +46,8 @@ type proposalQueue struct {
 	confirmedReads   []*pendingEntry
 	lastReadNumber   uint64
 	proposedOverride uint64
+	// link is the checksum of the last entry with data in the leader's log.
+	link uint32
 
 	pendingCount, pendingBytes int
 }
@@ -117,7 +121,8 @@ func (s *session) flushProposals() {
 		return
 	}
 	queue.lastReadNumber++
-	pending.index = queue.lastReadNumber
+	pending.index, pending.archiveCall = queue.lastReadNumber, s.archiver.callCount+1
+	s.archiver.awaitedCall = pending.archiveCall
 	queue.unconfirmedReads = append(queue.unconfirmedReads, pending)
 	queue.adjustPendingTotals(pending, +1)
 	s.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, pending.index))
@@ -132,11 +137,12 @@ func (q *proposalQueue) adjustPendingTotals(pending *pendingEntry, sign int) {
 
 // proposeEntry appends data, which Raft copies, to the leader's log.
 func (s *session) proposeEntry(data []byte, pending *pendingEntry) (accepted bool) {
-	if s.node.Propose(finishEntry(data)) != nil { // Leadership is being transferred.
+	if s.node.Propose(finishEntry(data, s.proposals.link)) != nil { // Leadership is being transferred.
 		s.failRequests(pending, s.makeNotLeaderError())
 		return false
 	}
-	s.last = position{s.leaderTerm, s.last.Index + 1}
+	header, _ := splitEntry(data)
+	s.last, s.proposals.link = position{s.leaderTerm, s.last.Index + 1}, header.checksum
 	pending.index = s.last.Index
 	s.proposals.proposed = append(s.proposals.proposed, pending)
 	s.proposals.adjustPendingTotals(pending, +1)
@@ -156,9 +162,11 @@ func (s *session) confirmReads(states []raft.ReadState) {
 	s.completeReads()
 }
 
+// completeReads also needs the archive's confirmation, because a quorum of a rolled-back or copied group proves nothing.
 func (s *session) completeReads() {
 	queue := &s.proposals
-	for len(queue.confirmedReads) > 0 && queue.confirmedReads[0].index <= s.applied.Position.Index {
+	for len(queue.confirmedReads) > 0 && queue.confirmedReads[0].index <= s.applied.Position.Index &&
+		(!s.applied.Archive.IsActive || queue.confirmedReads[0].archiveCall <= s.archiver.confirmedCall) {
 		s.completeRequests(popPending(&queue.confirmedReads), nil)
 	}
 }
@@ -197,7 +205,7 @@ func popPending(list *[]*pendingEntry) *pendingEntry {
 // failPending ends the requests of a leader term.
 func (s *session) failPending() {
 	queue := s.proposals
-	s.proposals = proposalQueue{lastReadNumber: queue.lastReadNumber}
+	s.proposals = proposalQueue{lastReadNumber: queue.lastReadNumber, link: queue.link}
 	for _, list := range [][]*pendingEntry{queue.confirmedReads, queue.unconfirmedReads, queue.proposed} {
 		for _, pending := range list {
 			s.failRequests(pending, errLeadershipLost)

@@ -12,31 +12,29 @@ import (
 // for the log, and a leader sends entries while it writes them.
 func (s *session) processReady() {
 	for s.node != nil && !s.detached {
-		if s.updateServing(); s.detached {
+		if s.archiver != nil {
+			s.advanceArchiver()
+		}
+		if s.detached || s.node == nil {
 			return
 		}
-		if !s.node.HasReady() {
+		if s.updateServing(); s.detached || !s.node.HasReady() {
 			return
 		}
 		ready := s.node.Ready()
-		var toApply *raftpb.Message
 		for _, m := range ready.Messages {
 			switch m.GetTo() {
 			case raft.LocalAppendThread:
 				s.acceptAppend(m)
 			case raft.LocalApplyThread:
-				toApply = m
+				s.release.held = append(s.release.held, m)
 			default:
 				s.send(m)
 			}
 		}
 		s.observeRole(ready.SoftState)
 		s.confirmReads(ready.ReadStates)
-		if toApply != nil {
-			// A separate event, so that a long backlog does not delay heartbeats. Raft hands out no
-			// more than maxMessageBytes of entries until they are applied.
-			s.post(func() { s.applyEntries(toApply) })
-		}
+		s.scheduleApply()
 	}
 }
 
@@ -73,7 +71,12 @@ func (s *session) admitAppend(m *raftpb.Message) bool {
 }
 
 func (s *session) acceptAppend(m *raftpb.Message) {
-	request := writeRequest{entries: m.GetEntries(), done: func() { s.deliverResponses(m) }}
+	node := s.node
+	request := writeRequest{entries: m.GetEntries(), done: func() {
+		if s.node == node {
+			s.deliverResponses(m)
+		}
+	}}
 	// The commit index is not stored: a restarted replica learns it from the leader.
 	if m.Term != nil && (m.GetTerm() != s.hardState.Term || m.GetVote() != s.hardState.Vote) {
 		s.hardState.Term, s.hardState.Vote = m.GetTerm(), m.GetVote()
@@ -110,8 +113,11 @@ func (s *session) startWrite() {
 		return
 	}
 	for len(queue.requests) > 0 && !queue.requests[0].needsDisk() {
-		queue.requests[0].done()
+		done := queue.requests[0].done
 		queue.requests = queue.requests[1:]
+		if done(); queue.busy || s.detached {
+			return // The callback has started a write, or ended the session.
+		}
 	}
 	requests := queue.requests
 	if len(requests) == 0 {

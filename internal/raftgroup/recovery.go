@@ -198,7 +198,7 @@ func (r *Replica) endRecovery(next func()) {
 func (s *session) releaseInBackground(next func()) {
 	r := s.replica
 	r.session, r.releasing = nil, s
-	r.config.Loop.Go(s.release, func() {
+	r.config.Loop.Go(s.closeFiles, func() {
 		r.releasing = nil
 		next()
 	})

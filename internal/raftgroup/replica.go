@@ -37,6 +37,8 @@ type Status struct {
 	Reason string
 	// HasAppliedFloor means that the state includes all that was committed before the replica last opened its disk.
 	HasAppliedFloor bool
+	// Archive is zero unless Raft has elected the replica.
+	Archive ArchiveStatus
 }
 
 // Replica is one member of a group. Status, SetUnfit, GetProbeInterval, ShareState and Close may be called from any
@@ -225,7 +227,7 @@ func (r *Replica) Stop() {
 		s.detach()
 	}
 	if r.releasing != nil {
-		r.releasing.release()
+		r.releasing.closeFiles()
 	}
 	r.setStatus(Status{Reason: "stopped"})
 }

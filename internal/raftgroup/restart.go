@@ -50,6 +50,8 @@ func (s *session) tickRestartRule() {
 		if rule.hasFloor {
 			s.raiseTerm(s.makeHistoryTerm(s.hardState.Term))
 			s.storeOverride()
+		} else {
+			s.replay.isNeeded, s.replay.result = false, nil // An earlier generation may be of use now.
 		}
 	}
 	if rule.atFloor {
@@ -93,7 +95,7 @@ func (s *session) listSilentPeers() []uint64 {
 }
 
 func (s *session) finishRound() {
-	if s.restart.queries == nil {
+	if s.restart.queries == nil || s.replay.run != nil {
 		return
 	}
 	for _, query := range s.restart.queries {
@@ -103,6 +105,10 @@ func (s *session) finishRound() {
 	}
 	summary := s.summarizeRound()
 	if summary.isLossNew && len(s.listSilentPeers()) > 0 {
+		s.restart.queries = nil
+		return
+	}
+	if !s.restart.hasFloor && !s.isMajority(summary.atFloorCount) && !s.hasConsultedArchive(&summary) {
 		s.restart.queries = nil
 		return
 	}
@@ -133,7 +139,7 @@ func (s *session) requestRejoinEntry(id uint64, query *peerQuery) {
 		s.post(func() {
 			query.inFlight = false
 			// Once the replica has joined, its own acknowledgment may have committed the entry.
-			if err != nil || s.restart.hasFloor {
+			if err != nil || s.restart.hasFloor || s.replay.run != nil {
 				return
 			}
 			// A quorum follows this leader, so its history holds even if a wrong clock gave it the lower terms.
@@ -221,6 +227,8 @@ func (s *session) makeReport() *report {
 		KnownOverride: max(s.hardState.Override, s.applied.Override), Applied: s.applied, Lineage: s.lineage,
 		LogOnly: s.isLogOnly || s.repairing, IsBelowFloor: !s.restart.atFloor,
 	}
+	_, own.ReleasedIndex = s.projectArchiveRecord(s.log.getLast().Index)
+	own.ReleasedIndex = max(own.ReleasedIndex, s.applied.Position.Index)
 	if s.hardState.OverridePending {
 		own.PendingOverride = s.hardState.Override
 	}
@@ -228,7 +236,7 @@ func (s *session) makeReport() *report {
 }
 
 func (s *session) commitRejoinEntry(reply func(*report, error)) {
-	if s.leaderTerm == 0 {
+	if s.leaderTerm == 0 || s.archiver.objection != "" {
 		reply(nil, s.makeNotLeaderError())
 		return
 	}
@@ -255,10 +263,13 @@ func (s *session) adoptOverride(number uint64) {
 	}
 }
 
+// proposeOverride also starts a generation, because the archive may have the entries that the operator has given up.
 func (s *session) proposeOverride() {
-	if s.proposals.proposedOverride >= s.hardState.Override {
+	if s.proposals.proposedOverride >= s.hardState.Override || !s.proposeGeneration(false) {
 		return
 	}
+	a := s.archiver
+	a.phase, a.requiredIndex, a.waitTicks, a.objection = phaseLocating, s.last.Index, 0, ""
 	if s.proposeEntry(binary.AppendUvarint(startEntry(nil, entryOverride), s.hardState.Override), &pendingEntry{}) {
 		s.proposals.proposedOverride = s.hardState.Override
 	}

@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"runtime/debug"
@@ -23,12 +24,16 @@ type session struct {
 	replica *Replica
 	config  *Config
 
+	// ctx ends the session's calls to the archive.
+	ctx    context.Context
+	cancel context.CancelFunc
+
 	startTime time.Duration
 	opened    bool // disk, state and log are set
 	isLogOnly bool // the state database is damaged, so opened stays false
 	repairing bool // Load has found the external state behind the state database
 	detached  bool // no callback of the session runs any more
-	// guard covers all work off the loop, so that release can wait for it.
+	// guard covers all work off the loop, so that closeFiles can wait for it.
 	guard workGuard
 	fence *fence
 	disk  *disk
@@ -44,18 +49,22 @@ type session struct {
 	// isStateExtended is the result of Replica.IsStateExtended.
 	isStateExtended bool
 
-	restart      restartRule
-	objection    string // the last result of checkServing
-	election     electionState
-	handover     handoverState
-	measurements measurements
-	writes       writeQueue
-	proposals    proposalQueue
-	peers        map[uint64]*peerLink
-	download     *download
-	exports      map[uint64]*export // by the ID of the receiving replica
-	compacting   bool
-	flushedIndex uint64 // a lower bound of the durable applied index
+	restart       restartRule
+	objection     string // the last result of checkServing
+	election      electionState
+	handover      handoverState
+	measurements  measurements
+	writes        writeQueue
+	proposals     proposalQueue
+	release       releaseState
+	archiver      *archiver // nil unless leaderTerm is set
+	archiveHealth archiveHealth
+	replay        replayState
+	peers         map[uint64]*peerLink
+	download      *download
+	exports       map[uint64]*export // by the ID of the receiving replica
+	compacting    bool
+	flushedIndex  uint64 // a lower bound of the durable applied index
 
 	leaderID   uint64
 	leaderTerm uint64 // the current term while Raft considers this replica the leader, else 0
@@ -67,6 +76,7 @@ func (r *Replica) newSession() *session {
 		replica: r, config: &r.config, startTime: r.config.Loop.Monotonic(),
 		peers: make(map[uint64]*peerLink), exports: make(map[uint64]*export),
 	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
 	for _, id := range r.peerIDs {
 		s.peers[id] = &peerLink{}
 	}
@@ -130,6 +140,13 @@ func (s *session) checkLoad(err error) (ok bool) {
 
 func (s *session) tick() {
 	s.after(tickInterval, s.tick)
+	if s.replay.run != nil {
+		s.compactLog()
+		return
+	}
+	if s.leaderTerm == 0 {
+		s.tickReplay()
+	}
 	s.tickRestartRule()
 	if s.node != nil && !s.detached {
 		s.retireOverride()
@@ -178,16 +195,28 @@ func (s *session) after(delay time.Duration, event func()) {
 // runWork runs work off the loop, and then done on it. An error from work fails the session.
 func (s *session) runWork(work func() error, done func()) {
 	var err error
+	s.runUnguardedWork(func() { err = s.guard.run(work) }, func() {
+		if err != nil {
+			s.fail(err)
+		} else {
+			done()
+		}
+	})
+}
+
+// runUnguardedWork is runWork for work that closeFiles need not wait for.
+func (s *session) runUnguardedWork(work, done func()) {
+	var panicError error
 	s.config.Loop.Go(func() {
 		defer func() {
 			if value := recover(); value != nil {
-				err = s.convertPanic(value)
+				panicError = s.convertPanic(value)
 			}
 		}()
-		err = s.guard.run(work)
+		work()
 	}, func() {
-		if err != nil {
-			s.fail(err)
+		if panicError != nil {
+			s.fail(panicError)
 		}
 		s.run(done)
 	})
@@ -195,6 +224,7 @@ func (s *session) runWork(work func() error, done func()) {
 
 func (s *session) computeStatus() Status {
 	status := Status{Leader: s.serving, LeaderID: s.leaderID, Term: s.hardState.Term, Applied: s.applied.Position.Index}
+	status.Archive = s.getArchiveStatus()
 	status.HasAppliedFloor = s.restart.atFloor && s.applied.Position.compare(s.restart.floor) >= 0
 	switch {
 	case s.isLogOnly:
@@ -205,8 +235,12 @@ func (s *session) computeStatus() Status {
 		status.Reason = "halted: " + s.writes.deletionError.Error()
 	case s.repairing:
 		status.Reason = "copying missing data from other replicas"
+	case s.replay.run != nil:
+		status.Reason = fmt.Sprintf("replaying the archive, at index %d of %d", s.applied.Position.Index, s.replay.run.head.Last.Index)
 	case s.restart.lossReason != "":
 		status.Reason = s.restart.lossReason
+	case s.node == nil && s.replay.isNeeded && s.replay.result == nil:
+		status.Reason = "waiting for the archive; " + s.describeArchive()
 	case s.node == nil:
 		status.Reason = fmt.Sprintf("waiting for replicas %v to report their logs", s.listSilentPeers())
 	case s.restart.awaitsFirstJoin && !s.restart.atFloor:
@@ -230,13 +264,15 @@ func (s *session) computeStatus() Status {
 // detach stops the session's callbacks and fails what waits for it.
 func (s *session) detach() {
 	s.detached = true
+	s.cancel()
+	s.stopArchiver()
 	s.leaderID = raft.None
 	s.failPending()
 	s.setServing(false)
 }
 
-// release closes the files of a detached session. It may block, and may be called repeatedly.
-func (s *session) release() {
+// closeFiles closes the files of a detached session. It may block, and may be called repeatedly.
+func (s *session) closeFiles() {
 	s.guard.close(func() {
 		for _, e := range s.exports {
 			e.close()

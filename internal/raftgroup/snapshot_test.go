@@ -236,7 +236,7 @@ func TestLogStaysBoundedWithADeadFollower(t *testing.T) {
 }
 
 func TestDamagedEntryInTransitIsDropped(t *testing.T) {
-	data := finishEntry(binary.AppendUvarint(startEntry(nil, entryOverride), 7))
+	data := finishEntry(binary.AppendUvarint(startEntry(nil, entryOverride), 7), 0)
 	for bit := range 8 * len(data) {
 		data[bit/8] ^= 1 << (bit % 8)
 		_, err := decodeMessage(&message{Entries: []wireEntry{{1, data}}}, address{})

@@ -11,8 +11,9 @@ import (
 
 type metrics struct {
 	commands, entries, snapshots, failures prometheus.Counter
+	archiveSnapshots                       prometheus.Counter
 	logBytes                               prometheus.Gauge
-	writeSeconds                           prometheus.Histogram
+	writeSeconds, archiveSeconds           prometheus.Histogram
 }
 
 func newMetrics(registerer prometheus.Registerer, getStatus func() Status) *metrics {
@@ -32,6 +33,11 @@ func newMetrics(registerer prometheus.Registerer, getStatus func() Status) *metr
 		logBytes:  factory.NewGauge(prometheus.GaugeOpts{Name: "mtca_raft_log_bytes", Help: "Size of the Raft log on disk."}),
 		writeSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "mtca_raft_log_write_seconds", Help: "Duration of a Raft log write with its fsync.",
+			Buckets: prometheus.ExponentialBuckets(0.00025, 4, 8),
+		}),
+		archiveSnapshots: newCounter("mtca_raft_archived_snapshots_total", "Snapshots uploaded to the archive as the leader."),
+		archiveSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "mtca_raft_archive_append_seconds", Help: "Duration of an append to the archive.",
 			Buckets: prometheus.ExponentialBuckets(0.00025, 4, 8),
 		}),
 	}

@@ -25,6 +25,7 @@ type peerLink struct {
 	superiorTime  time.Duration
 	roundTrips    samples
 	offeredCommit uint64 // the highest commit index in an append for it, sent or not
+	noticedIndex  uint64 // the highest index in a release notice among appends
 }
 
 func (r *Replica) registerHandlers() {
@@ -86,16 +87,20 @@ func (s *session) receive(received *envelope) {
 	}
 	s.adoptOverride(received.Override)
 	for i := range received.Messages {
+		if received.Messages[i].Type == messageRelease {
+			s.receiveReleaseNotice(&received.Messages[i])
+			continue
+		}
 		m, err := decodeMessage(&received.Messages[i], received.Address)
 		if err != nil {
 			s.config.Logger.Warn("dropping a Raft message", "from", received.Address.From, "error", err)
 			continue
 		}
-		if s.admitLineage(m, received.Lineage) && s.admitAppend(m) && s.admitBelowFloor(m) && s.admitDuringDownload(m) {
+		if s.admitLineage(m, received) && s.admitAppend(m) && s.admitBelowFloor(m) && s.admitDuringDownload(m) {
 			s.stepPeerMessage(m)
 			s.processReady() // Each message is evaluated by the state that the previous one left.
 		}
-		if s.detached {
+		if s.detached || s.node == nil {
 			return
 		}
 	}
@@ -147,6 +152,9 @@ func (s *session) isProbing(peerID uint64) (probing bool) {
 }
 
 func (s *session) flushOutbox(isReady bool) {
+	if s.leaderTerm != 0 {
+		s.queueReleaseNotices()
+	}
 	for _, id := range s.replica.peerIDs {
 		flush := func(messages *[]message, caller rpc.Caller) {
 			if len(*messages) > 0 {

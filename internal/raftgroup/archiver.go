@@ -1,0 +1,379 @@
+package raftgroup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/walarchive"
+)
+
+const (
+	// The leader suspends the archive once it has failed for suspensionTicks. A paused leader counts no ticks.
+	suspensionTicks = 20
+	// A suspension ends only after a call that took less than half as long, so a slow store stays suspended.
+	resumptionTicks = suspensionTicks / 2
+	// archivePollTicks paces the checks of an idle group, so that it has suspended a failed archive before it needs it.
+	archivePollTicks = 5
+	// A failed call is repeated after archiveRetryTicks, or after suspendedRetryTicks when no entry waits for it.
+	archiveRetryTicks    = 2
+	suspendedRetryTicks  = 10
+	archiveCallTimeout   = 10 * time.Second
+	maxArchiveBatchBytes = 4 << 20
+)
+
+// ArchiveStatus describes the archive as the leader sees it.
+type ArchiveStatus struct {
+	// IsComplete means that the archive has everything that the group has revealed.
+	IsComplete bool
+	// Problem says why IsComplete is false.
+	Problem string
+	// Generation and Index are those of the last archived entry.
+	Generation, Index uint64
+}
+
+// archiver appends the committed entries of one leader term to the archive. One call is in flight at a time.
+//
+// At the start of the term, and after any error, it
+//
+//  1. finds the head of the archive,
+//  2. commits an entry, which proves that no later leader of this history wrote that head, and that this one
+//     still led when the store already had that incarnation, and
+//  3. compares the head with its log; see examineHead.
+//
+// Then each append is conditional on the head. So of two leaders with different logs, as after a rollback or in a
+// copy of the group, at most one extends the archive at any index, and the other applies nothing.
+type archiver struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	phase archiverPhase
+	head  walarchive.Head
+	// requiredIndex must be committed before the phase proceeds.
+	requiredIndex uint64
+	// generation is that of the next append, which starts at nextIndex.
+	generation, nextIndex uint64
+	// archivedIndex is the last entry of the log that the archive is known to have held.
+	archivedIndex uint64
+	// record is the archiveRecord at the end of the log, including proposals.
+	record archiveRecord
+	// firstIndex is that of the term's first entry.
+	firstIndex uint64
+
+	isCalling bool
+	// callTicks is the age of the current or last call, waitTicks the time until the next may start, and ageTicks that of the term.
+	callTicks, waitTicks, ageTicks int
+	// callCount numbers the calls, and confirmedCall is the last that found the head unchanged by others.
+	callCount, confirmedCall uint64
+	// awaitedCall is the confirmedCall that the waiting reads need.
+	awaitedCall uint64
+	// objection, unless it is "", says why the leader must serve nothing.
+	objection string
+
+	snapshots snapshotUploader
+}
+
+type archiverPhase int
+
+const (
+	phaseLocating archiverPhase = iota
+	phaseConfirming
+	phaseAppending
+)
+
+// archiveHealth is what a session knows about the archive in any role.
+type archiveHealth struct {
+	// failedTicks is the time that calls have been pending or failing since the last success.
+	failedTicks int
+	lastError   error
+	// cause is why the current suspension began, or the last error since.
+	cause             string
+	highestGeneration uint64
+}
+
+// IsHistoryConfirmed reports whether the archive has vouched for the applied state at the start of every history after
+// checkedID, so that no entry was lost unless the archive lost it too. It turns true when a suspension ends.
+func (r *Replica) IsHistoryConfirmed(checkedID uint64) bool {
+	return r.session != nil && r.session.applied.Archive.IsActive && r.session.applied.Archive.UnconfirmedHistory <= checkedID
+}
+
+// startArchiver runs when the replica becomes the leader. Its own vote was durable by then, and so was its log.
+func (s *session) startArchiver() {
+	last := s.log.getLast().Index
+	a := &archiver{firstIndex: last + 1}
+	a.ctx, a.cancel = context.WithCancel(context.Background())
+	a.record, _ = s.projectArchiveRecord(last)
+	s.archiver = a
+}
+
+func (s *session) stopArchiver() {
+	if s.archiver != nil {
+		s.archiver.cancel()
+		s.archiver = nil
+	}
+}
+
+func (s *session) tickArchiver() {
+	a, health := s.archiver, &s.archiveHealth
+	a.ageTicks++
+	a.waitTicks--
+	a.callTicks++
+	a.snapshots.waitTicks--
+	// While a head awaits its comparison, it is the group that is slow. That head may be ahead of the log.
+	if a.phase != phaseConfirming && a.objection == "" && (a.isCalling || health.lastError != nil) {
+		health.failedTicks++
+	}
+}
+
+// advanceArchiver runs after every event of a leader.
+func (s *session) advanceArchiver() {
+	a, health := s.archiver, &s.archiveHealth
+	if s.hardState.Override > s.applied.Override {
+		s.proposeOverride()
+	}
+	hasFailed := health.failedTicks >= suspensionTicks && a.phase != phaseConfirming && a.objection == ""
+	if a.record.IsActive && (hasFailed || s.config.Archive == nil) && s.proposeMark(entrySuspend, generationStart{}) {
+		s.config.Logger.Warn("continuing without the archive", "error", health.lastError)
+	}
+	if commitIndex := s.getCommitIndex(); s.config.Archive != nil && !a.isCalling && a.waitTicks <= 0 && commitIndex >= a.requiredIndex {
+		switch {
+		case a.phase == phaseLocating:
+			s.locateHead()
+		case a.phase == phaseConfirming:
+			s.examineHead()
+		case commitIndex >= a.nextIndex:
+			s.appendToArchive(commitIndex)
+		case a.awaitedCall > a.confirmedCall || a.callTicks >= archivePollTicks:
+			head := a.head
+			s.callArchive(func(ctx context.Context) error { return s.config.Archive.CheckHead(ctx, head) }, s.confirmHead)
+		}
+	}
+	if s.archiver == a {
+		s.advanceSnapshots()
+		s.releaseAsLeader()
+	}
+}
+
+// runArchiveCall runs call off the loop, and then done on it. The call ends with parent, or after timeout unless that is 0.
+func (s *session) runArchiveCall(parent context.Context, timeout time.Duration, call func(context.Context) error, done func(error)) {
+	ctx, cancel := context.WithCancel(parent)
+	cancelTimer := func() {}
+	if timeout > 0 {
+		cancelTimer = s.config.Loop.After(timeout, cancel)
+	}
+	var err error
+	s.runUnguardedWork(func() { err = call(ctx) }, func() {
+		if err != nil && ctx.Err() != nil {
+			err = fmt.Errorf("no response within %v: %w", timeout, err)
+		}
+		cancelTimer()
+		cancel()
+		if parent.Err() == nil {
+			done(err)
+		}
+	})
+}
+
+// callArchive calls succeed only if call does and the archiver has not been reset meanwhile.
+func (s *session) callArchive(call func(context.Context) error, succeed func()) {
+	a := s.archiver
+	a.isCalling, a.callTicks = true, 0
+	a.callCount++
+	phase, requiredIndex := a.phase, a.requiredIndex
+	s.runArchiveCall(a.ctx, archiveCallTimeout, call, func(err error) {
+		switch a.isCalling = false; {
+		case a.phase != phase || a.requiredIndex != requiredIndex:
+		case errors.Is(err, walarchive.ErrDamaged):
+			a.snapshots.damage = err
+			s.recordArchiveError(err)
+		case err != nil:
+			s.recordArchiveError(err)
+		default:
+			succeed()
+		}
+	})
+}
+
+func (s *session) recordArchiveError(err error) {
+	a, health := s.archiver, &s.archiveHealth
+	if health.lastError == nil {
+		s.config.Logger.Warn("a call to the archive failed", "error", err)
+	}
+	a.phase, a.waitTicks = phaseLocating, archiveRetryTicks
+	if !a.record.IsActive {
+		a.waitTicks = suspendedRetryTicks
+	}
+	if errors.Is(err, walarchive.ErrHeadChanged) && health.lastError == nil {
+		a.waitTicks = 0 // The last append of the previous leader has arrived.
+	}
+	health.lastError, health.cause = err, err.Error()
+}
+
+func (s *session) locateHead() {
+	a := s.archiver
+	var head walarchive.Head
+	s.callArchive(func(ctx context.Context) (err error) {
+		head, err = s.config.Archive.FindHead(ctx)
+		return err
+	}, func() {
+		s.archiveHealth.highestGeneration = max(s.archiveHealth.highestGeneration, head.Generation)
+		if s.proposeEntry(startEntry(nil, entryEmpty), &pendingEntry{}) {
+			a.phase, a.head, a.requiredIndex = phaseConfirming, head, s.last.Index
+		} else {
+			a.waitTicks = archiveRetryTicks
+		}
+	})
+}
+
+// examineHead continues the archive's generation, starts another, or gives way to an archive that has more than the log.
+// The archive is never repaired in place, so no reader can mistake a partly repaired one for complete.
+func (s *session) examineHead() {
+	a := s.archiver
+	head, relation, damage := a.head, s.relateEntry(a.head.Last), a.snapshots.damage
+	a.objection, a.snapshots = "", snapshotUploader{isCalling: a.snapshots.isCalling}
+	switch {
+	case head.Generation == 0:
+		s.startGeneration("the archive is empty", false)
+	case head.Generation < a.record.Generation:
+		s.startGeneration("the archive lacks the current generation", head.IsDamaged || relation > relationCompacted)
+	case head.IsDamaged && head.Generation == a.record.Generation && head.FirstIndex <= max(a.archivedIndex, a.firstIndex-1):
+		s.startGeneration("the last object of the archive is damaged", false)
+	case head.IsDamaged || head.Generation > a.record.Generation || relation > relationCompacted:
+		s.yieldToArchive(head)
+	case damage != nil:
+		s.startGeneration(damage.Error(), false)
+	case s.applied.Archive.IsActive && head.Last.Index < s.applied.Position.Index || head.Last.Index < a.archivedIndex:
+		s.startGeneration(fmt.Sprintf("the archive is old: it has lost the entries after index %d", head.Last.Index), false)
+	case relation == relationCompacted:
+		s.startGeneration(fmt.Sprintf("the archive ends at index %d, before the log", head.Last.Index), false)
+	default:
+		a.phase, a.generation, a.nextIndex, a.archivedIndex = phaseAppending, head.Generation, head.Last.Index+1, head.Last.Index
+	}
+	s.post(func() {}) // Starts the next call.
+}
+
+// yieldToArchive replays an archive that has entries which the log lacks. If that has just failed, the leader waits for an operator.
+func (s *session) yieldToArchive(head walarchive.Head) {
+	a := s.archiver
+	if problem := s.findReplayProblem(head); problem != "" {
+		a.phase, a.waitTicks, a.objection = phaseLocating, replayIntervalTicks, problem+", so "+OverrideAdvice
+		return
+	}
+	s.requestReplay("the archive has entries that the leader lacks")
+	s.startReplay(head)
+}
+
+// startGeneration continues the log in a new generation, whose first entry announces it.
+func (s *session) startGeneration(cause string, keepsPrevious bool) {
+	a := s.archiver
+	if !s.proposeGeneration(keepsPrevious) {
+		a.phase, a.waitTicks = phaseLocating, archiveRetryTicks
+		return
+	}
+	s.config.Logger.Warn("starting a new generation of the archive", "cause", cause, "generation", a.record.Generation)
+	s.archiveHealth.cause = cause
+	a.phase, a.generation, a.nextIndex, a.requiredIndex = phaseAppending, a.record.Generation, s.last.Index, s.last.Index
+}
+
+// proposeGeneration bases the number on the term, which exceeds those of lost histories, even if the archive is unreachable.
+func (s *session) proposeGeneration(keepsPrevious bool) (accepted bool) {
+	generation := max(s.leaderTerm, s.archiver.record.Generation+1, s.archiveHealth.highestGeneration+1)
+	return s.proposeMark(entryGeneration, generationStart{Generation: generation, KeepsPrevious: keepsPrevious})
+}
+
+func (s *session) proposeMark(kind entryKind, start generationStart) (accepted bool) {
+	data := startEntry(nil, kind)
+	if kind == entryGeneration {
+		data = append(data, rpc.Encode(&start)...)
+	}
+	if accepted = s.proposeEntry(data, &pendingEntry{}); accepted {
+		s.archiver.record.applyMark(archiveMark{kind: kind, start: start})
+	}
+	return accepted
+}
+
+// appendToArchive archives the next entries, up to commitIndex.
+//
+// Recovery: an append that fails, or whose leader does, may still arrive. Its entries are committed, so the next
+// examineHead finds them in the log.
+func (s *session) appendToArchive(commitIndex uint64) {
+	a := s.archiver
+	previous, isKnown := s.log.getEntryID(a.nextIndex - 1)
+	if !isKnown {
+		s.recordArchiveError(fmt.Errorf("the log has been compacted beyond index %d", a.nextIndex))
+		return
+	}
+	entries, err := s.log.Entries(a.nextIndex, commitIndex+1, maxArchiveBatchBytes)
+	if err != nil {
+		s.fail(err)
+		return
+	}
+	last, _ := s.log.getEntryID(previous.Index + uint64(len(entries)))
+	record, _ := s.projectArchiveRecord(last.Index)
+	batch := walarchive.Batch{Previous: previous, Last: last, IsSuspended: !record.IsActive}
+	if a.generation == a.head.Generation {
+		batch.Previous = a.head.Last // Either checksum may be unknown.
+	}
+	for _, entry := range entries {
+		batch.Entries = append(batch.Entries, walarchive.Entry{Term: entry.GetTerm(), Data: entry.GetData()})
+	}
+	head, generation, startTime := a.head, a.generation, s.config.Loop.Monotonic()
+	s.callArchive(func(ctx context.Context) (err error) {
+		head, err = s.config.Archive.Append(ctx, head, generation, batch)
+		return err
+	}, func() {
+		s.replica.metrics.archiveSeconds.Observe((s.config.Loop.Monotonic() - startTime).Seconds())
+		a.head, a.nextIndex, a.archivedIndex = head, last.Index+1, last.Index
+		if last.Index == commitIndex {
+			s.confirmHead()
+		} else {
+			s.archiveHealth.failedTicks, s.archiveHealth.lastError = 0, nil
+		}
+	})
+}
+
+// confirmHead follows a call that left the archive with all entries that were committed at its start, and with no others.
+func (s *session) confirmHead() {
+	a := s.archiver
+	s.archiveHealth.failedTicks, s.archiveHealth.lastError = 0, nil
+	a.confirmedCall = a.callCount
+	if !a.record.IsActive && a.callTicks < resumptionTicks && a.snapshots.isCurrent(a.record.Generation) &&
+		s.proposeMark(entryResume, generationStart{}) {
+		s.config.Logger.Info("the archive is complete", "generation", a.generation)
+		s.archiveHealth.cause = ""
+	}
+	s.completeReads()
+}
+
+// isArchiveAwaited reports whether the leader should not serve yet. The first leader of a history gives the archive as long as
+// an append to become complete, so that a new group, or one that an operator has recovered, does not start with a suspension.
+func (s *session) isArchiveAwaited() bool {
+	historyID, _ := s.replica.GetHistory()
+	return s.config.Archive != nil && !s.applied.Archive.IsActive && historyID == s.leaderTerm &&
+		max(s.archiver.ageTicks, s.archiveHealth.failedTicks) < suspensionTicks
+}
+
+func (s *session) getArchiveStatus() ArchiveStatus {
+	a := s.archiver
+	if a == nil {
+		return ArchiveStatus{}
+	}
+	status := ArchiveStatus{Generation: a.head.Generation, Index: a.head.Last.Index}
+	switch health := &s.archiveHealth; {
+	case s.config.Archive == nil:
+		status.Problem = "no archive is configured"
+	case a.objection != "":
+		status.Problem = a.objection
+	case s.applied.Archive.IsActive && a.record.IsActive:
+		status.IsComplete = true
+	case health.lastError == nil && health.failedTicks >= resumptionTicks:
+		status.Problem = "the archive does not respond"
+	case health.cause != "":
+		status.Problem = health.cause
+	default:
+		status.Problem = "the archive is catching up"
+	}
+	return status
+}

@@ -1,0 +1,155 @@
+package raftgroup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/walarchive"
+)
+
+const (
+	// archiveEntryOverheadBytes is added to the size of each entry, which bounds the objects between two snapshots.
+	archiveEntryOverheadBytes = 4 << 10
+	// A snapshot reads the whole state, so one is due only when the log has grown by this fraction of it.
+	snapshotStateFraction = 2
+	scrubIntervalTicks    = 10
+)
+
+// snapshotUploader keeps a snapshot of the current generation in the archive, and verifies the archive in between. It runs
+// beside the appends, one call at a time, and starts over whenever the archiver has examined a head.
+type snapshotUploader struct {
+	isCalling bool
+	waitTicks int
+	// isLocated means that the next three fields describe the newest snapshot, or are zero if there is none.
+	isLocated  bool
+	generation uint64
+	logBytes   uint64 // archiveRecord.LogBytes
+	stateBytes uint64
+
+	scrubber *walarchive.Scrubber
+	// damage, unless it is nil, makes the next examineHead start a generation.
+	damage error
+}
+
+func (u *snapshotUploader) isCurrent(generation uint64) bool {
+	return u.isLocated && u.generation == generation && u.damage == nil
+}
+
+func (s *session) advanceSnapshots() {
+	a, applied := s.archiver, &s.applied.Archive
+	u := &a.snapshots
+	if u.isCalling || u.waitTicks > 0 || a.phase != phaseAppending || a.head.Generation != a.generation || applied.Generation != a.generation {
+		return
+	}
+	switch {
+	case !u.isLocated:
+		s.locateSnapshot()
+	case u.generation != a.generation && a.record.IsActive:
+		s.reportArchiveDamage(errors.New("the archive has lost its snapshot"))
+	case u.generation != a.generation, applied.LogBytes >= u.logBytes+max(s.config.Limits.ArchiveSnapshotBytes, u.stateBytes/snapshotStateFraction):
+		s.uploadSnapshot()
+	case applied.IsActive:
+		if u.scrubber == nil {
+			u.scrubber = s.config.Archive.NewScrubber()
+		}
+		s.callSnapshotStore(u.scrubber.Step, func() { u.waitTicks = scrubIntervalTicks })
+	}
+}
+
+// callSnapshotStore calls succeed only if call does and the uploader has not started over meanwhile.
+func (s *session) callSnapshotStore(call func(context.Context) error, succeed func()) {
+	a := s.archiver
+	u, requiredIndex := &a.snapshots, a.requiredIndex
+	u.isCalling = true
+	s.runArchiveCall(a.ctx, 0, call, func(err error) {
+		switch u.isCalling = false; {
+		case a.requiredIndex != requiredIndex:
+		case errors.Is(err, walarchive.ErrDamaged):
+			s.reportArchiveDamage(err)
+		case err != nil:
+			s.config.Logger.Warn("maintaining the archive failed", "error", err)
+			s.archiveHealth.cause = err.Error()
+			u.isLocated, u.waitTicks = false, suspendedRetryTicks
+		default:
+			succeed()
+		}
+	})
+}
+
+func (s *session) reportArchiveDamage(damage error) {
+	a := s.archiver
+	a.phase, a.waitTicks, a.snapshots.damage = phaseLocating, archiveRetryTicks, damage
+}
+
+func (s *session) locateSnapshot() {
+	var snapshot *walarchive.Snapshot
+	s.callSnapshotStore(func(ctx context.Context) (err error) {
+		if snapshot, err = s.config.Archive.FindSnapshot(ctx); errors.Is(err, walarchive.ErrDamaged) {
+			return nil // The next snapshot replaces it.
+		}
+		return err
+	}, func() { s.recordSnapshot(snapshot) })
+}
+
+// recordSnapshot takes the newest snapshot, or nil.
+func (s *session) recordSnapshot(snapshot *walarchive.Snapshot) {
+	u := &s.archiver.snapshots
+	*u = snapshotUploader{isLocated: true, damage: u.damage}
+	if snapshot == nil {
+		return
+	}
+	if applied, err := rpc.Decode[appliedRecord](snapshot.Metadata); err == nil {
+		u.generation, u.logBytes, u.stateBytes = snapshot.Generation, applied.Archive.LogBytes, uint64(snapshot.StateBytes)
+	}
+	if !s.archiver.record.IsActive {
+		s.archiver.awaitedCall = s.archiver.callCount + 1 // Its confirmation ends the suspension.
+	}
+}
+
+// uploadSnapshot stores the applied state as keys and values, which are the same on every replica.
+//
+// Recovery: the snapshot counts once its manifest exists. The next leader reuses the parts of an unfinished one.
+func (s *session) uploadSnapshot() {
+	state := s.state
+	var snapshot *walarchive.Snapshot
+	s.callSnapshotStore(func(ctx context.Context) error {
+		return state.guard.run(func() (err error) {
+			snapshot, err = s.config.writeSnapshot(ctx, state)
+			return err
+		})
+	}, func() {
+		s.replica.metrics.archiveSnapshots.Inc()
+		s.recordSnapshot(snapshot)
+	})
+}
+
+func (c *Config) writeSnapshot(ctx context.Context, state *stateStore) (_ *walarchive.Snapshot, err error) {
+	writer, err := c.Archive.BeginSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	view := state.db.NewSnapshot()
+	defer func() { err = errors.Join(err, view.Close()) }()
+	metadata, closer, err := view.Get([]byte(appliedKey))
+	if err != nil {
+		return nil, fmt.Errorf("reading the applied record: %w", err)
+	}
+	defer closer.Close()
+	applied, err := rpc.Decode[appliedRecord](metadata)
+	if err != nil {
+		return nil, err
+	}
+	if err := writer.WriteState(ctx, view); err != nil {
+		return nil, err
+	}
+	if external, ok := c.StateMachine.(ArchivedState); ok {
+		if err := external.ExportExternal(ctx, view, writer); err != nil {
+			return nil, fmt.Errorf("archiving the external state: %w", err)
+		}
+	}
+	return writer.Commit(ctx, walarchive.SnapshotInfo{
+		Generation: applied.Archive.Generation, Index: applied.Position.Index, Metadata: rpc.Encode(applied), KeepsPrevious: applied.Archive.KeepsPrevious,
+	})
+}

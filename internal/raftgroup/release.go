@@ -1,0 +1,202 @@
+package raftgroup
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"heliotrope.example/mtca/internal/rpc"
+)
+
+// releaseState holds committed entries back until they may be applied. Replies and signatures come from
+// applied state, so this is what keeps the group from revealing anything that its archive lacks.
+//
+// An entry is released once it is committed and either
+//
+//   - the archive has it, or
+//   - a committed entrySuspend or entryGeneration precedes or follows it, with no entryResume in between.
+//
+// The leader decides that, and tells each follower the identity of its last released entry.
+type releaseState struct {
+	// index is the last released entry. It never exceeds Raft's commit index, so Raft replaces no released entry.
+	index uint64
+	// awaitedIndex is that of the last notice that has waited for a write.
+	awaitedIndex uint64
+	// held are the MsgStorageApply messages whose entries are not all applied.
+	held        []*raftpb.Message
+	isScheduled bool
+}
+
+// messageRelease is the message.Type of a notice. Raft's own types are not negative.
+const messageRelease = -1
+
+// archiveMark is an entry that changes the archiveRecord.
+type archiveMark struct {
+	index uint64
+	kind  entryKind
+	start generationStart // of an entryGeneration
+}
+
+func parseArchiveMark(index uint64, data []byte) (mark archiveMark, isMark bool) {
+	header, payload := splitEntry(data)
+	mark = archiveMark{index: index, kind: header.kind}
+	if header.kind == entryGeneration {
+		start, err := rpc.Decode[generationStart](payload)
+		if err != nil {
+			return mark, false // Applying the entry reports this.
+		}
+		mark.start = *start
+	}
+	return mark, header.kind == entrySuspend || header.kind == entryResume || header.kind == entryGeneration
+}
+
+// applyMark does not maintain UnconfirmedHistory and LogBytes, which only the applied state has.
+func (r *archiveRecord) applyMark(mark archiveMark) {
+	r.IsActive = mark.kind == entryResume
+	r.KeepsPrevious = !r.IsActive && (r.KeepsPrevious || mark.start.KeepsPrevious)
+	r.Generation = max(r.Generation, mark.start.Generation)
+}
+
+// projectArchiveRecord returns the archiveRecord after the durable entry at index, which must not precede the applied
+// one, and the last entry up to there that needs no archive to be released.
+func (s *session) projectArchiveRecord(index uint64) (record archiveRecord, suspendedIndex uint64) {
+	record = s.applied.Archive
+	for _, mark := range s.log.marks {
+		if mark.index > s.applied.Position.Index && mark.index <= index {
+			if !record.IsActive {
+				suspendedIndex = mark.index - 1
+			}
+			record.applyMark(mark)
+		}
+	}
+	if !record.IsActive {
+		suspendedIndex = index
+	}
+	return record, suspendedIndex
+}
+
+// getCommitIndex returns the last entry that is both committed and durable here.
+func (s *session) getCommitIndex() uint64 {
+	return min(s.node.BasicStatus().GetCommit(), s.log.getLast().Index)
+}
+
+// hasReleasedBacklog reports whether any entry could be applied now.
+func (s *session) hasReleasedBacklog() bool { return s.release.index > s.applied.Position.Index }
+
+// releaseAsLeader releases what the archive or a suspension permits.
+func (s *session) releaseAsLeader() {
+	_, suspendedIndex := s.projectArchiveRecord(s.getCommitIndex())
+	s.releaseUpTo(max(suspendedIndex, s.archiver.archivedIndex))
+}
+
+func (s *session) releaseUpTo(index uint64) {
+	s.release.index = max(s.release.index, index)
+	s.scheduleApply()
+}
+
+// scheduleApply applies one held message in a separate event, so that a long backlog does not delay
+// heartbeats. Raft hands out no more than maxMessageBytes of entries until they are applied.
+func (s *session) scheduleApply() {
+	release := &s.release
+	if release.isScheduled || len(release.held) == 0 ||
+		release.held[0].GetEntries()[0].GetIndex() > max(release.index, s.applied.Position.Index) {
+		return
+	}
+	release.isScheduled = true
+	s.post(func() {
+		if release.isScheduled = false; len(release.held) > 0 {
+			s.applyHeldEntries(release.held[0])
+			s.scheduleApply()
+		}
+	})
+}
+
+// applyHeldEntries handles the released part of a MsgStorageApply, whose entries are committed and durable in the log.
+func (s *session) applyHeldEntries(m *raftpb.Message) {
+	for ; len(m.Entries) > 0; m.Entries = m.Entries[1:] {
+		switch entry := m.Entries[0]; {
+		case entry.GetIndex() <= s.applied.Position.Index: // A snapshot has covered it.
+		case entry.GetIndex() > s.release.index || !s.applyAndComplete(entry):
+			return
+		}
+	}
+	s.release.held = s.release.held[1:]
+	s.deliverResponses(m)
+}
+
+// queueReleaseNotices tells each follower the last released entry that it has been sent. A notice is repeated with
+// all other messages until the follower has applied it, and follows them, because it counts only up to the commit index.
+func (s *session) queueReleaseNotices() {
+	s.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		peer := s.peers[id]
+		released, _ := s.log.getEntryID(min(s.release.index, progress.Next-1))
+		if peer == nil || progress.Match == 0 || released.Index <= peer.applied {
+			return
+		}
+		notice := message{Type: messageRelease, LogTerm: released.Term, Index: released.Index, Commit: uint64(released.Checksum)}
+		if len(peer.appends) > 0 || released.Index > peer.noticedIndex && !s.config.DeferCommitNotices {
+			peer.appends, peer.noticedIndex = append(peer.appends, notice), released.Index
+		}
+		if len(peer.otherMessages) > 0 {
+			peer.otherMessages = append(peer.otherMessages, notice)
+		}
+	})
+}
+
+// receiveReleaseNotice considers notice once its entry is durable.
+func (s *session) receiveReleaseNotice(m *message) {
+	notice := entryID{Term: m.LogTerm, Index: m.Index, Checksum: uint32(m.Commit)}
+	if node := s.node; s.writes.busy && notice.Index > max(s.log.getLast().Index, s.release.awaitedIndex) && notice.Index <= s.last.Index {
+		s.release.awaitedIndex = notice.Index
+		s.enqueueWrite(writeRequest{done: func() {
+			if s.node == node {
+				s.acceptReleaseNotice(notice)
+			}
+		}})
+	}
+	s.acceptReleaseNotice(notice)
+}
+
+// acceptReleaseNotice is safe with a notice of any age and sender, because it names a whole log.
+func (s *session) acceptReleaseNotice(notice entryID) {
+	if s.download != nil || notice.Index <= max(s.release.index, s.applied.Position.Index) || notice.Index > s.getCommitIndex() {
+		return
+	}
+	// The durable log may end with entries that a queued write replaces.
+	if own, _ := s.log.getEntryID(notice.Index); own.Term != notice.Term || s.findTerm(notice.Index) != notice.Term {
+		return
+	} else if !isChecksumCompatible(own.Checksum, notice.Checksum) {
+		s.requestReplay(fmt.Sprintf("the leader has released another entry at %v", position{own.Term, own.Index}))
+		return
+	}
+	s.releaseUpTo(notice.Index)
+}
+
+// logRelation is how a log relates to an entry from elsewhere.
+type logRelation int
+
+const (
+	relationContained logRelation = iota
+	// relationCompacted is an entry before the log that the lineage does not exclude.
+	relationCompacted
+	// relationMissing is an entry that the log lacks, but that the applied state does not rule out.
+	relationMissing
+	// relationConflicting is an entry that can never be part of the applied state's history.
+	relationConflicting
+)
+
+// relateEntry compares id with the durable log.
+func (s *session) relateEntry(id entryID) logRelation {
+	own, isKnown := s.log.getEntryID(id.Index)
+	switch applied := s.applied.Position; {
+	case isKnown && own.Term == id.Term && isChecksumCompatible(own.Checksum, id.Checksum):
+		return relationContained
+	case id.Index > applied.Index && id.Term >= applied.Term:
+		return relationMissing
+	case !isKnown && id.Index <= applied.Index && id.Term <= applied.Term && !excludesPosition(s.applied.Lineage, position{id.Term, id.Index}):
+		return relationCompacted
+	}
+	return relationConflicting
+}

@@ -1,0 +1,378 @@
+package raftgroup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/walarchive"
+)
+
+const (
+	// replayIntervalTicks paces the comparisons of a replica without a leader.
+	replayIntervalTicks = 30
+	// A group that holds data starts without its archive after this long. It may only be starting too.
+	archiveStartTicks = 50
+	// A leader repeats a replay that has failed at the same head only after replayProblemLifetime.
+	replayProblemLifetime = 30 * time.Second
+	replayProblemPrefix   = "the archive cannot be replayed: "
+	maxReplayBatchBytes   = 16 << 20
+	replayReadTimeout     = time.Minute
+)
+
+// replayState brings a replica up to the head of the archive. The archive holds only committed entries, so a
+// replica may adopt them at any time, without a leader, in place of any others. It does so
+//
+//   - before it joins, unless a running majority vouches for the group's state,
+//   - as a leader whose log lacks the head, and as a follower whose log differs from a released one, and
+//   - whenever it has had no leader for a while, because the entries of a lost history may keep it from following one.
+//
+// Its Raft node is stopped meanwhile. The term, the vote and the floor stay.
+type replayState struct {
+	// isNeeded means that the restart rule waits for a result.
+	isNeeded bool
+	// isRollback means that the group has run on a state that the archive contradicts, so a new history must start.
+	isRollback bool
+	isLocating bool
+	waitTicks  int
+	run        *replayRun    // nil unless the replay is changing the log or the state
+	result     *replayResult // of the last comparison
+}
+
+type replayRun struct {
+	head walarchive.Head
+	// generation is that of head, unless an operator has given it up for an earlier one.
+	generation uint64
+}
+
+type replayResult struct {
+	head walarchive.Head
+	// problem, unless it is "", says why the replica lacks entries of the archive.
+	problem string
+	time    time.Duration
+}
+
+// tickReplay runs on a replica that does not lead.
+func (s *session) tickReplay() {
+	replay, health := &s.replay, &s.archiveHealth
+	if s.leaderID != raft.None && !replay.isRollback {
+		replay.waitTicks, *health = replayIntervalTicks, archiveHealth{highestGeneration: health.highestGeneration}
+		return
+	}
+	if replay.waitTicks--; replay.isLocating || health.lastError != nil {
+		health.failedTicks++
+	}
+	if replay.waitTicks <= 0 && (replay.isNeeded || replay.isRollback || s.node != nil) {
+		s.compareWithArchive()
+	}
+}
+
+// requestReplay follows evidence that the replica's group was rolled back or copied while it ran.
+func (s *session) requestReplay(cause string) {
+	if !s.replay.isRollback {
+		s.config.Logger.Warn("the group has lost entries that are archived", "cause", cause)
+		s.replay.isRollback, s.replay.waitTicks = true, 0
+	}
+}
+
+// hasConsultedArchive reports whether the restart rule may take a floor although no running majority vouches for it.
+func (s *session) hasConsultedArchive(summary *roundSummary) bool {
+	if s.config.Archive == nil {
+		return true
+	}
+	if !s.replay.isNeeded {
+		s.replay.isNeeded = true
+		s.compareWithArchive()
+	}
+	// Only the archive can tell a new group from one that has lost every disk.
+	return s.replay.result != nil || s.archiveHealth.failedTicks >= archiveStartTicks && (summary.hasEntries || s.restart.overridden)
+}
+
+// isArchiveComplete reports whether the replica has replayed an archive that has all that the reporting replicas may have revealed.
+func (s *session) isArchiveComplete(summary *roundSummary) bool {
+	result := s.replay.result
+	return result != nil && result.problem == "" && result.head.Generation != 0 && !result.head.IsSuspended &&
+		result.head.Generation >= summary.generation && result.head.Last.Index >= summary.releasedIndex
+}
+
+// describeArchive returns why the archive does not make up for lost disks.
+func (s *session) describeArchive() string {
+	switch result := s.replay.result; {
+	case s.config.Archive == nil:
+		return "the group has no archive"
+	case s.archiveHealth.lastError != nil:
+		return "the archive fails: " + s.archiveHealth.lastError.Error()
+	case result == nil:
+		return "the archive does not respond"
+	case result.problem != "":
+		return result.problem
+	case result.head.Generation == 0:
+		return "the archive is empty"
+	}
+	return "the archive is old or was suspended"
+}
+
+// findReplayProblem returns why a replay cannot reach head, as far as that is known, or "".
+func (s *session) findReplayProblem(head walarchive.Head) string {
+	if !head.IsDamaged && s.relateEntry(head.Last) == relationConflicting && !s.isSupersededBy(head.Generation) {
+		return replayProblemPrefix + s.makeConflictError(head).Error()
+	}
+	if result := s.replay.result; result != nil && result.head == head && s.config.Loop.Monotonic()-result.time < replayProblemLifetime {
+		return result.problem
+	}
+	return ""
+}
+
+func (s *session) compareWithArchive() {
+	replay, health := &s.replay, &s.archiveHealth
+	if s.config.Archive == nil || replay.isLocating || replay.run != nil {
+		return
+	}
+	replay.isLocating = true
+	var head walarchive.Head
+	s.runArchiveCall(s.ctx, archiveCallTimeout, func(ctx context.Context) (err error) {
+		head, err = s.config.Archive.FindHead(ctx)
+		return err
+	}, func(err error) {
+		if replay.isLocating, replay.waitTicks = false, archiveRetryTicks; err != nil {
+			health.lastError, health.cause = err, err.Error()
+			return
+		}
+		*health = archiveHealth{highestGeneration: max(health.highestGeneration, head.Generation)}
+		switch isJoining := s.restart.hasFloor && s.node == nil; {
+		case isJoining || s.download != nil || s.leaderID != raft.None && !replay.isRollback:
+		case !replay.isRollback && !s.writes.busy && s.hasArchiveHead(head):
+			s.recordReplayResult(head, "")
+		default:
+			s.startReplay(head)
+		}
+	})
+}
+
+func (s *session) startReplay(head walarchive.Head) {
+	run := &replayRun{head: head, generation: head.Generation}
+	s.replay.run = run
+	s.stopNode(func() { s.continueReplay(run) })
+}
+
+// hasArchiveHead reports whether the durable log leaves nothing to replay.
+func (s *session) hasArchiveHead(head walarchive.Head) bool {
+	record, _ := s.projectArchiveRecord(s.log.getLast().Index)
+	switch {
+	case head.Generation == 0 || head.Generation < s.applied.Archive.Generation:
+		return true
+	case head.IsDamaged:
+		return false
+	}
+	return head.Generation <= record.Generation && s.relateEntry(head.Last) <= relationCompacted
+}
+
+func (s *session) recordReplayResult(head walarchive.Head, problem string) {
+	s.replay.result = &replayResult{head: head, problem: problem, time: s.config.Loop.Monotonic()}
+	s.replay.waitTicks = replayIntervalTicks
+}
+
+// continueReplay takes the next step of run. No write is in progress.
+func (s *session) continueReplay(run *replayRun) {
+	switch head, applied := run.head, s.applied.Position; {
+	case s.hasArchiveHead(head):
+		s.finishReplay(run, nil)
+	case !head.IsDamaged && run.generation == head.Generation && s.relateEntry(head.Last) == relationConflicting:
+		s.resolveArchiveConflict(run)
+	case head.IsDamaged && run.generation == head.Generation && s.applied.Archive.Generation == head.Generation && applied.Index+1 >= head.FirstIndex:
+		s.finishReplay(run, fmt.Errorf("%w: its last object, from index %d", walarchive.ErrDamaged, head.FirstIndex))
+	default:
+		s.replayLog(run)
+	}
+}
+
+// finishReplay starts the Raft node again, if the replica had joined.
+func (s *session) finishReplay(run *replayRun, err error) {
+	replay := &s.replay
+	replay.run = nil
+	switch {
+	case err == nil:
+		s.config.Logger.Info("the replica has all entries of the archive", "last", s.last)
+		s.recordReplayResult(run.head, "")
+	case errors.Is(err, walarchive.ErrDamaged) || errors.Is(err, errOtherHistory):
+		s.config.Logger.Error("replaying the archive failed", "error", err)
+		s.recordReplayResult(run.head, replayProblemPrefix+err.Error())
+	default:
+		s.config.Logger.Warn("replaying the archive failed; retrying", "error", err)
+		s.recordReplayResult(run.head, "reading the archive failed: "+err.Error())
+		replay.waitTicks = archiveRetryTicks
+	}
+	if s.restart.queries = nil; !s.restart.hasFloor {
+		return
+	}
+	if replay.isRollback {
+		s.hardState.Term, s.hardState.Vote = s.makeHistoryTerm(s.hardState.Term), raft.None
+	}
+	replay.isRollback = false
+	s.enqueueWrite(writeRequest{hardState: new(s.hardState), done: s.startNode})
+}
+
+// isSupersededBy reports whether generation began after the applied state's history. If the two conflict, an operator has
+// given up that history. In any other conflict, the group has continued on old disks without its archive.
+func (s *session) isSupersededBy(generation uint64) bool {
+	return generation > s.applied.Archive.Generation && s.applied.Position.Term <= generation
+}
+
+func (s *session) makeConflictError(head walarchive.Head) error {
+	return fmt.Errorf("%w: it is applied up to %v, and the archive ends at %v", errOtherHistory, s.applied.Position, position{head.Last.Term, head.Last.Index})
+}
+
+// resolveArchiveConflict handles applied entries that the archive's history lacks.
+func (s *session) resolveArchiveConflict(run *replayRun) {
+	if !s.isSupersededBy(run.generation) {
+		s.finishReplay(run, s.makeConflictError(run.head))
+		return
+	}
+	s.failWithOtherHistory()
+	s.replica.unusable.isLossAccepted = true
+}
+
+// replayLog stores and applies the archived entries that follow the applied one.
+//
+// Recovery: they are written like any others, so a crash leaves an old disk.
+func (s *session) replayLog(run *replayRun) {
+	applied := s.applied.Position
+	var batch walarchive.Batch
+	s.runArchiveCall(s.ctx, replayReadTimeout, func(ctx context.Context) (err error) {
+		batch, err = s.config.Archive.ReadLog(ctx, run.generation, applied.Index, maxReplayBatchBytes)
+		return err
+	}, func(err error) {
+		if errors.Is(err, walarchive.ErrPruned) || errors.Is(err, walarchive.ErrDamaged) {
+			s.replaySnapshot(run, err)
+			return
+		} else if err != nil {
+			s.finishReplay(run, err)
+			return
+		}
+		var entries, missing []*raftpb.Entry
+		id := batch.Previous
+		for _, archived := range batch.Entries {
+			if id.Index == applied.Index && s.relateEntry(id) != relationContained {
+				s.resolveArchiveConflict(run)
+				return
+			}
+			header, _ := splitEntry(archived.Data)
+			id = entryID{Term: archived.Term, Index: id.Index + 1, Checksum: header.chainChecksum(id.Checksum)}
+			if id.Index > applied.Index {
+				entries = append(entries, makeEntry(position{id.Term, id.Index}, archived.Data))
+				if len(missing) > 0 || s.relateEntry(id) != relationContained {
+					missing = append(missing, entries[len(entries)-1])
+				}
+			}
+		}
+		s.prepareReplayedTerm(id.Term)
+		s.trackEntries(missing)
+		s.enqueueWrite(writeRequest{entries: missing, done: func() { s.applyReplayedEntries(run, entries) }})
+	})
+}
+
+// prepareReplayedTerm precedes the write of an entry or a snapshot of term.
+func (s *session) prepareReplayedTerm(term uint64) {
+	if term > s.hardState.Term {
+		s.hardState.Incomplete = s.makeReport().isEmpty()
+		s.hardState.Term, s.hardState.Vote = term, raft.None
+		s.enqueueWrite(writeRequest{hardState: new(s.hardState)})
+	}
+}
+
+// applyReplayedEntries yields the loop after every maxMessageBytes.
+func (s *session) applyReplayedEntries(run *replayRun, entries []*raftpb.Entry) {
+	s.post(func() {
+		for byteCount := 0; len(entries) > 0 && byteCount < maxMessageBytes; entries = entries[1:] {
+			if byteCount += len(entries[0].GetData()); !s.applyAndComplete(entries[0]) {
+				return
+			}
+		}
+		if len(entries) > 0 {
+			s.applyReplayedEntries(run, entries)
+		} else {
+			s.enqueueWrite(writeRequest{done: func() { s.continueReplay(run) }})
+		}
+	})
+}
+
+// replaySnapshot installs the archive's snapshot, because its log cannot be read from the applied entry on.
+func (s *session) replaySnapshot(run *replayRun, logError error) {
+	incomplete := fmt.Errorf("%w: it has no snapshot beyond index %d, and no log from there: %w", walarchive.ErrDamaged, s.applied.Position.Index, logError)
+	var snapshot *walarchive.Snapshot
+	var applied *appliedRecord
+	s.runArchiveCall(s.ctx, replayReadTimeout, func(ctx context.Context) (err error) {
+		if snapshot, err = s.config.Archive.FindSnapshot(ctx); snapshot != nil {
+			applied, err = rpc.Decode[appliedRecord](snapshot.Metadata)
+		}
+		return err
+	}, func(err error) {
+		switch own := s.makeReport(); {
+		case err != nil:
+			s.finishReplay(run, err)
+		case snapshot == nil || snapshot.Generation < s.applied.Archive.Generation:
+			s.finishReplay(run, incomplete)
+		case snapshot.Generation < run.generation && s.restart.overridden:
+			// The operator accepts a loss, and an earlier generation is the most that is left.
+			run.generation = snapshot.Generation
+			s.replayLog(run)
+		case snapshot.Generation < run.generation:
+			s.finishReplay(run, incomplete)
+		case snapshot.Generation > run.generation:
+			s.finishReplay(run, walarchive.ErrHeadChanged)
+		case (&report{Applied: *applied}).supersedes(own) || applied.Position.Index > own.Applied.Position.Index && applied.Position.Term < own.Applied.Position.Term:
+			s.resolveArchiveConflict(run)
+		case applied.Position.Index <= own.Applied.Position.Index:
+			s.finishReplay(run, incomplete)
+		default:
+			s.downloadArchivedSnapshot(run, snapshot)
+		}
+	})
+}
+
+// downloadArchivedSnapshot is a download with the archive as its source.
+func (s *session) downloadArchivedSnapshot(run *replayRun, snapshot *walarchive.Snapshot) {
+	s.config.Logger.Info("copying a snapshot from the archive", "generation", snapshot.Generation, "index", snapshot.Index)
+	d := &download{}
+	s.download = d
+	finish := func(err error) {
+		switch {
+		case err == nil:
+			s.prepareReplayedTerm(d.applied.Position.Term)
+			s.last, s.lineage = d.applied.Position, d.applied.Lineage
+			s.enqueueWrite(writeRequest{install: d, done: func() { s.post(func() { s.continueReplay(run) }) }})
+		case !errors.Is(err, walarchive.ErrDamaged) && (isCorruption(err) || errors.Is(err, ErrStorage)):
+			s.fail(err)
+		default:
+			s.abortDownload()
+			s.finishReplay(run, err)
+		}
+	}
+	var state *stateStore
+	var applied appliedRecord
+	var readError error
+	s.runWork(func() (err error) {
+		if state, err = s.disk.createState(); err != nil {
+			return err
+		}
+		if readError = snapshot.ReadState(s.ctx, state.writeBatch); readError != nil {
+			return state.fence.getError()
+		}
+		if err = state.flush(); err == nil {
+			applied, err = state.readFlushedRecord()
+		}
+		return err
+	}, func() {
+		d.state, d.applied = state, applied
+		if external, ok := s.config.StateMachine.(ArchivedState); ok && readError == nil {
+			external.ImportExternal(snapshot, state.db, func(err error) { s.post(func() { finish(err) }) })
+		} else {
+			finish(readError)
+		}
+	})
+}
