@@ -182,6 +182,26 @@ func (r relyingParty) checkMonitor() {
 	}
 }
 
+func TestMonitorAcceptsTheRevocationsAndLandmarksOfARunningCluster(t *testing.T) {
+	t.Parallel()
+	r := relyingParty{testcluster.Start(t, "--shards", "1", "--landmark-interval", "1s"), t, t.TempDir()}
+	subscriber := r.NewSubscriber(t)
+	for _, command := range [][]string{
+		{"revoke", "--serial", "1/0"}, {"revoke-range", "--yes", "--first", "1/0", "--last", "1/1"}, {"next-log", "--yes", "--from", "1"}, {"revoke", "--serial", "2/0"},
+	} {
+		obtainCertificate(t, subscriber, "monitored.test")
+		runSequencerCommand(r.Cluster, command[0], command[1:]...)
+		if exitCode, sources := r.runMonitor(); exitCode != 0 {
+			t.Errorf("after %s the monitor exits with %d and the events %v", command, exitCode, sources)
+		}
+	}
+	stored := testutil.Must(os.ReadFile(filepath.Join(r.getPath("monitor"), "revocations.bin")))
+	policy := testutil.Must(verify.NewPolicy(testutil.Must(verify.LoadTrust(r.TrustConfig))))
+	if list, _, err := verify.ParseRevocationHeader(policy.CAVerifier(), stored); err != nil || len(list.Ranges) != 1 {
+		t.Errorf("the monitor has stored the list %+v with the error %v, expected one range", list, err)
+	}
+}
+
 // checkMonitorAppendsWholeLines appends two audits to a file whose last write failed within an event.
 func (r relyingParty) checkMonitorAppendsWholeLines() {
 	const partialLine = `{"time":`

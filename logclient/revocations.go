@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"heliotrope.example/mtca/internal/timeutil"
@@ -17,6 +18,7 @@ const DefaultMaxRevocationAge = 2 * time.Hour
 
 const (
 	listAttemptCount = 3
+	maxListSize      = verify.MaxRevocationHeaderSize + verify.MaxRevokedSerialsSize
 	// listCacheLifetime is the max-age of a revocation list.
 	listCacheLifetime = time.Second
 )
@@ -70,8 +72,7 @@ func (u *snapshotUpdate) fetchRevocations(ctx context.Context, client *Client, p
 }
 
 func (u *snapshotUpdate) fetchWholeList(ctx context.Context, client *Client, previous *verify.Revocations) (*verify.RevocationList, error) {
-	const sizeLimit = verify.MaxRevocationHeaderSize + verify.MaxRevokedSerialsSize
-	return fetchDocument(ctx, client, "/revocations", sizeLimit, func(document []byte) (*verify.RevocationList, error) {
+	return fetchDocument(ctx, client, "/revocations", maxListSize, func(document []byte) (*verify.RevocationList, error) {
 		list, serials, err := u.parseRevocationHeader(document, previous)
 		if err != nil {
 			return nil, err
@@ -93,4 +94,20 @@ func (u *snapshotUpdate) parseRevocationHeader(document []byte, previous *verify
 			ErrStale, list.Time.Format(time.RFC3339), u.MaxRevocationAge, u.Time.UTC().Format(time.RFC3339))
 	}
 	return list, rest, nil
+}
+
+// FetchRevocationList returns the CA's encoded revocation list, or only its header. The caller verifies it with
+// verify.ParseRevocationHeader.
+func (c *Client) FetchRevocationList(ctx context.Context, isHeaderOnly bool) ([]byte, error) {
+	if isHeaderOnly {
+		return c.fetch(ctx, "/revocations/header", verify.MaxRevocationHeaderSize, nil)
+	}
+	return c.fetch(ctx, "/revocations", maxListSize, nil)
+}
+
+// FetchCRL returns the unverified DER CRL of a partition, which may have up to sizeLimit bytes. LogNumber must not be 0.
+func (c *Client) FetchCRL(ctx context.Context, partition int, sizeLimit int64) ([]byte, error) {
+	prefix := c.WithLogNumber(1)
+	prefix.url = strings.TrimSuffix(prefix.url, "/1")
+	return prefix.fetch(ctx, fmt.Sprintf("/crl/%d.crl", partition), sizeLimit, nil)
 }

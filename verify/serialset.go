@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/base64"
 	"fmt"
+	"iter"
 
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 
@@ -30,6 +31,22 @@ func (s *SerialSet) Len() uint64 {
 		return 0
 	}
 	return s.bitmap.GetCardinality()
+}
+
+// Subtract returns a new set with the serial numbers of s that are not in other.
+func (s *SerialSet) Subtract(other *SerialSet) *SerialSet {
+	return &SerialSet{*roaring64.AndNot(&s.bitmap, &other.bitmap)}
+}
+
+// Backward yields the serial numbers in decreasing order.
+func (s *SerialSet) Backward() iter.Seq[mtc.Serial] {
+	return func(yield func(mtc.Serial) bool) {
+		for iterator := s.bitmap.ReverseIterator(); iterator.HasNext(); {
+			if !yield(mtc.Serial(iterator.Next())) {
+				return
+			}
+		}
+	}
 }
 
 // RemoveExpired removes the expired serial numbers, and compresses the rest.

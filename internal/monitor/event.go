@@ -18,14 +18,16 @@ const (
 
 // Kinds that report a problem.
 const (
-	KindFork              Kind = "fork"               // the CA signed two inconsistent checkpoints
-	KindCorruptData       Kind = "corrupt_data"       // a tile or entry does not hash to the signed root
-	KindWithheldTile      Kind = "withheld_tile"      // a source does not serve a tile of a signed tree
-	KindInvalidCheckpoint Kind = "invalid_checkpoint" // a required signature or the origin is wrong
-	KindInvalidEntry      Kind = "invalid_entry"      // a logged entry cannot be decoded
-	KindLagging           Kind = "lagging"            // a source stays behind for longer than MaxLag, or has lost entries
-	KindUnavailable       Kind = "unavailable"        // a source serves no checkpoint, or only status 429
-	KindGap               Kind = "gap"                // a checkpoint at or below StartIndex cannot be proven consistent, or pruned entries cannot be audited again
+	KindFork               Kind = "fork"                // the CA signed two inconsistent checkpoints
+	KindCorruptData        Kind = "corrupt_data"        // a tile or entry does not hash to the signed root
+	KindWithheldTile       Kind = "withheld_tile"       // a source does not serve a tile of a signed tree
+	KindInvalidCheckpoint  Kind = "invalid_checkpoint"  // a required signature or the origin is wrong
+	KindInvalidEntry       Kind = "invalid_entry"       // a logged entry cannot be decoded
+	KindInvalidLandmark    Kind = "invalid_landmark"    // a landmark has changed, expires too early, or has a wrong proof
+	KindInvalidRevocations Kind = "invalid_revocations" // the revocation list or a CRL is malformed, or omits an unexpired revocation
+	KindLagging            Kind = "lagging"             // a source stays behind for longer than MaxLag, or has lost entries
+	KindUnavailable        Kind = "unavailable"         // a source serves no checkpoint, or only status 429
+	KindGap                Kind = "gap"                 // a checkpoint at or below StartIndex cannot be proven consistent, or pruned entries cannot be audited again
 )
 
 // IsProblem reports whether the kind needs an operator's attention.
@@ -44,7 +46,7 @@ type Event struct {
 
 	Certificate  *Certificate `json:"certificate,omitempty"`   // for KindCertificate
 	Progress     *Progress    `json:"progress,omitempty"`      // for KindProgress
-	EvidenceFile string       `json:"evidence_file,omitempty"` // for KindFork and KindGap
+	EvidenceFile string       `json:"evidence_file,omitempty"` // for KindFork, KindGap and contradictory revocation lists
 }
 
 // Certificate describes an entry that names a watched domain.

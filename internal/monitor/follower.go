@@ -173,6 +173,13 @@ func (f *follower) getLatest() *mtc.SignedCheckpoint {
 	return f.log.Latest.SignedCheckpoint
 }
 
+func (f *follower) getLatestSize() uint64 {
+	if latest := f.getLatest(); latest != nil {
+		return latest.Size
+	}
+	return 0
+}
+
 // checkLag returns a problem if the source has lacked entries for longer than MaxLag.
 func (f *follower) checkLag(ctx context.Context) error {
 	state, latest, size := f.state, f.getLatest(), f.checkpoint.Size

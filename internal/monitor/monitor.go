@@ -3,7 +3,8 @@
 // Each source is followed independently, so a slow or faulty one delays no other.
 // The sources share one checkpoint per log, the largest seen, and every checkpoint
 // must be consistent with it. A source's copy is then downloaded and hashed up to
-// the root of its own checkpoint.
+// the root of its own checkpoint. The CA's landmarks and revocations are compared
+// with the log and with their earlier versions.
 package monitor
 
 import (
@@ -59,7 +60,8 @@ type Monitor struct {
 	firstLogNumber uint16
 	caTransport    datedTransport
 	// sources[s][l] follows the copy of log firstLogNumber+l at source s. Source 0 is the CA.
-	sources [][]*follower
+	sources    [][]*follower
+	statements *statementAuditor
 
 	mutex        sync.Mutex // guards the following fields and calls of config.Report
 	state        *state
@@ -85,6 +87,9 @@ func New(config Config) (*Monitor, error) {
 	}
 	m.state.setWatchedDomains(slices.Sorted(maps.Keys(m.watchlist.domains)))
 	if err := m.addSources(); err != nil {
+		return nil, err
+	}
+	if m.statements, err = newStatementAuditor(m); err != nil {
 		return nil, err
 	}
 	return m, nil
@@ -137,6 +142,9 @@ func (m *Monitor) RunOnce(ctx context.Context) (problemCount int, err error) {
 			break
 		}
 	}
+	if err == nil {
+		err = m.statements.runPass(ctx)
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.problemCount, err
@@ -149,6 +157,11 @@ func (m *Monitor) Run(ctx context.Context, interval time.Duration) error {
 		for {
 			if err := runSteps(ctx, followers, (*follower).updateCheckpoint, (*follower).auditCopy); err != nil {
 				return err
+			}
+			if followers[0].mirror == nil {
+				if err := m.statements.runPass(ctx); err != nil {
+					return err
+				}
 			}
 			if err := timeutil.Sleep(ctx, interval); err != nil {
 				return err

@@ -39,7 +39,7 @@ func newFixture(t *testing.T) *fixture {
 		f.mirrors = append(f.mirrors, ca.NewServer())
 		f.config.MirrorURLs[mirror.ID()] = f.mirrors[len(f.mirrors)-1].URL
 	}
-	f.log.Grow(1000, "example", time.Now())
+	f.log.Grow(1000, "example", time.Now().Add(-3*time.Hour))
 	f.publishEverywhere(f.log)
 	return f
 }

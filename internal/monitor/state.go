@@ -38,6 +38,9 @@ type logState struct {
 	Sources      map[string]*sourceState `json:"sources"`
 	// SkippedSize is the number of leading entries that a start index may have kept from the audit.
 	SkippedSize uint64 `json:"skipped_size,omitzero"`
+	// If UncoveredSize is not zero, the revocation list has needed that size since UncoveredSince, and Latest is smaller.
+	UncoveredSize  uint64    `json:"uncovered_size,omitzero"`
+	UncoveredSince time.Time `json:"uncovered_since,omitzero"`
 
 	reportedGaps []mtc.Checkpoint // by this process
 	// searched maps the start of each run of entries that this process has audited at some source to its end.
@@ -176,19 +179,30 @@ func (m *Monitor) saveState() error {
 	defer m.saveMutex.Unlock()
 	m.mutex.Lock()
 	data, err := json.Marshal(m.state, json.Deterministic(true))
-	err = errors.Join(err, m.reportErr)
 	m.mutex.Unlock()
 	if err != nil || string(data) == m.savedState {
-		return err
+		return errors.Join(err, m.getReportError())
 	}
-	if m.config.Flush != nil {
-		if err := m.config.Flush(); err != nil {
-			return err
-		}
+	if err := m.flushEvents(); err != nil {
+		return err
 	}
 	if err := durablefile.Write(filepath.Join(m.config.StateDirectory, stateFileName), data, 0o644); err != nil {
 		return err
 	}
 	m.savedState = string(data)
 	return nil
+}
+
+// flushEvents returns nil once every reported event is durable.
+func (m *Monitor) flushEvents() error {
+	if err := m.getReportError(); err != nil || m.config.Flush == nil {
+		return err
+	}
+	return m.config.Flush()
+}
+
+func (m *Monitor) getReportError() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.reportErr
 }

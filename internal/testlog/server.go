@@ -48,6 +48,8 @@ type View struct {
 	RevokedSerials []mtc.Serial
 	Expired        verify.ExpiredSizes
 	ListNumber     uint64 // if not 0, it replaces the next number
+	// CRL, if not nil, replaces the view from which the CRLs are made. They have that view's ListNumber, or else the list's.
+	CRL *View
 }
 
 // NewServer starts a server without logs.
@@ -99,7 +101,9 @@ func (s *Server) Publish(log *Log, view View) string {
 		s.landmarks = append(s.landmarks, []mtc.Landmark{{}})
 	}
 	s.landmarks[log.Number-1] = landmarks
+	view.ListNumber = cmp.Or(view.ListNumber, s.revocationNumber.Add(1))
 	header, serials := s.signRevocations(log.ca, view)
+	s.logs["crl"] = log.ca.newCRLHandler(*cmp.Or(view.CRL, &view), view.ListNumber)
 	s.revocations = map[string][]byte{"/revocations": slices.Concat(header, serials), "/revocations/header": header}
 	s.logs[fmt.Sprint(log.Number)], s.logs[mtc.OriginHash(log.Origin())] = mux, mux
 	return fmt.Sprintf("%s/%d", s.URL, log.Number)
@@ -107,7 +111,7 @@ func (s *Server) Publish(log *Log, view View) string {
 
 func (s *Server) signRevocations(ca *CA, view View) (header, serials []byte) {
 	list := verify.RevocationList{Ranges: view.Revoked, Landmarks: s.landmarks, Revocations: verify.Revocations{
-		Number: cmp.Or(view.ListNumber, s.revocationNumber.Add(1)), Time: cmp.Or(view.Time, time.Now()), Expired: view.Expired, Serials: new(verify.SerialSet),
+		Number: view.ListNumber, Time: cmp.Or(view.Time, time.Now()), Expired: view.Expired, Serials: new(verify.SerialSet),
 	}}
 	for _, serial := range view.RevokedSerials {
 		list.Serials.Add(serial)
