@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -30,7 +31,7 @@ func TestOnlyTheNamesOfAnEarlierCertificateAreARenewal(t *testing.T) {
 	owner.obtain(t, "c.domain.test")
 
 	for _, names := range [][]string{{"new.domain.test"}, {"d.domain.test"}, {"a.domain.test"}, {"a.domain.test", "c.domain.test"}} {
-		s.waitUntilOrderIsLimited(t, quota.CertificatesPerDomain, owner, newOrderRequest(names...))
+		s.checkOrderIsLimited(t, quota.CertificatesPerDomain, owner, newOrderRequest(names...))
 	}
 	s.post(t, owner.signer, early.Finalize, newFinalizeRequest(generateKey(t), "d.domain.test")).
 		checkProblem(t, http.StatusTooManyRequests, acme.RateLimited, string(quota.CertificatesPerDomain))
@@ -68,8 +69,8 @@ func TestCheckThatTwoFrontendsRunIsChargedOnce(t *testing.T) {
 
 	s.failValidation(t, owner, owner.createOrder(t, newOrderRequest("failed.test")))
 	owner.obtain(t, "issued.test")
-	s.waitUntilOrderIsLimited(t, quota.FailedValidations, owner, newOrderRequest("failed.test"))
-	s.waitUntilOrderIsLimited(t, quota.CertificatesPerNameSet, owner, newOrderRequest("issued.test"))
+	s.checkOrderIsLimited(t, quota.FailedValidations, owner, newOrderRequest("failed.test"))
+	s.checkOrderIsLimited(t, quota.CertificatesPerNameSet, owner, newOrderRequest("issued.test"))
 }
 
 func TestRateLimitsHoldWhileFrontendsRestartAndStop(t *testing.T) {
@@ -79,7 +80,7 @@ func TestRateLimitsHoldWhileFrontendsRestartAndStop(t *testing.T) {
 		cluster.RateLimits.OrdersPerAccount = quota.Limit{Count: 2, PeriodHours: 24}
 	})
 	second := s.selectFrontend(1)
-	owners := make([]*account, 16) // Each frontend is the first owner of some.
+	owners := make([]*account, 16) // Each shard counts some.
 	for i := range owners {
 		owners[i] = second.newAccount(t)
 		owners[i].createOrder(t, newOrderRequest("a.test"))
@@ -108,6 +109,22 @@ func TestRateLimitsHoldAfterARestartOfAllFrontends(t *testing.T) {
 	s.StopNodes(frontends...)
 	s.StartNodes(frontends...)
 	s.WaitUntilReady(frontends...)
+	owner.createOrder(t, newOrderRequest("a.test"))
+	s.post(t, owner.signer, s.directory.NewOrder, newOrderRequest("a.test")).
+		checkProblem(t, http.StatusTooManyRequests, acme.RateLimited, string(quota.OrdersPerAccount))
+}
+
+func TestRateLimitsHoldAfterACrashOfAllFrontendsAndTheShards(t *testing.T) {
+	t.Parallel()
+	s := startACMEServer(t)
+	s.reloadFrontends(t, func(cluster *config.Cluster) {
+		cluster.RateLimits.OrdersPerAccount = quota.Limit{Count: 2, PeriodHours: 24}
+	})
+	owner, names := s.newAccount(t), slices.Concat(s.ListNames(config.RoleFrontend), s.ListNames(config.RoleShard))
+	owner.createOrder(t, newOrderRequest("a.test"))
+	s.KillNodes(names...)
+	s.StartNodes(names...)
+	s.WaitUntilReady(names...)
 	owner.createOrder(t, newOrderRequest("a.test"))
 	s.post(t, owner.signer, s.directory.NewOrder, newOrderRequest("a.test")).
 		checkProblem(t, http.StatusTooManyRequests, acme.RateLimited, string(quota.OrdersPerAccount))

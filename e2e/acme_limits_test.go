@@ -26,17 +26,11 @@ func (s *acmeServer) reloadFrontends(t *testing.T, edit func(*config.Cluster)) {
 	reloadNodes(t, s.Cluster, s.ListNames(config.RoleFrontend)...)
 }
 
-// waitUntilLimited waits until each frontend refuses the request that post makes, because frontends learn of a
-// reached limit asynchronously.
-func (s *acmeServer) waitUntilLimited(t *testing.T, kind quota.Kind, post func(*acmeServer) *acmeResponse) {
+// checkLimited checks that each frontend refuses the request that post makes.
+func (s *acmeServer) checkLimited(t *testing.T, kind quota.Kind, post func(*acmeServer) *acmeResponse) {
 	t.Helper()
-	const maxAttemptCount = 10
 	for index := range s.transports {
 		response := post(s.selectFrontend(index))
-		for attempt := 1; attempt < maxAttemptCount && response.StatusCode == http.StatusCreated; attempt++ {
-			time.Sleep(time.Duration(attempt) * 100 * time.Millisecond)
-			response = post(s.selectFrontend(index))
-		}
 		response.checkProblem(t, http.StatusTooManyRequests, acme.RateLimited, string(kind))
 		if delay := response.getRetryAfter(); delay < 10*time.Minute || delay > 2*time.Hour {
 			t.Fatalf("Retry-After is %v, expected a share of the period of 1 hour", delay)
@@ -44,9 +38,9 @@ func (s *acmeServer) waitUntilLimited(t *testing.T, kind quota.Kind, post func(*
 	}
 }
 
-func (s *acmeServer) waitUntilOrderIsLimited(t *testing.T, kind quota.Kind, owner *account, request acme.OrderRequest) {
+func (s *acmeServer) checkOrderIsLimited(t *testing.T, kind quota.Kind, owner *account, request acme.OrderRequest) {
 	t.Helper()
-	s.waitUntilLimited(t, kind, func(view *acmeServer) *acmeResponse { return view.post(t, owner.signer, s.directory.NewOrder, request) })
+	s.checkLimited(t, kind, func(view *acmeServer) *acmeResponse { return view.post(t, owner.signer, s.directory.NewOrder, request) })
 }
 
 func TestRateLimits(t *testing.T) {
@@ -68,7 +62,7 @@ func TestRateLimits(t *testing.T) {
 		setLimit(t, limit)
 		existing := s.newAccount(t)
 		s.newAccount(t)
-		s.waitUntilLimited(t, quota.AccountsPerAddress, func(view *acmeServer) *acmeResponse {
+		s.checkLimited(t, quota.AccountsPerAddress, func(view *acmeServer) *acmeResponse {
 			return view.post(t, signer{key: generateKey(t)}, s.directory.NewAccount, "{}")
 		})
 		checkEqual(t, "existing account", s.registerAccount(t, existing.key).url, existing.url)
@@ -81,7 +75,7 @@ func TestRateLimits(t *testing.T) {
 		owner := s.newAccount(t)
 		owner.obtain(t, "a.orders.test")
 		accepted := owner.createOrder(t, newOrderRequest("b.orders.test"))
-		s.waitUntilOrderIsLimited(t, quota.OrdersPerAccount, owner, newOrderRequest("c.orders.test"))
+		s.checkOrderIsLimited(t, quota.OrdersPerAccount, owner, newOrderRequest("c.orders.test"))
 		owner.complete(t, accepted)
 		owner.obtain(t, "a.orders.test")
 		s.newAccount(t).obtain(t, "c.orders.test")
@@ -94,7 +88,7 @@ func TestRateLimits(t *testing.T) {
 		owner := s.newAccount(t)
 		owner.obtain(t, "a.domain.test", "b.domain.test")
 		s.newAccount(t).obtain(t, "*.c.domain.test")
-		s.waitUntilOrderIsLimited(t, quota.CertificatesPerDomain, owner, newOrderRequest("a.other.test", "d.domain.test"))
+		s.checkOrderIsLimited(t, quota.CertificatesPerDomain, owner, newOrderRequest("a.other.test", "d.domain.test"))
 		owner.obtain(t, "a.domain.test", "b.domain.test")
 		owner.obtain(t, "a.other.test")
 		setLimit(t, limit, "domain.test")
@@ -106,9 +100,9 @@ func TestRateLimits(t *testing.T) {
 		owner, names := s.newAccount(t), []string{"a.set.test", "b.set.test"}
 		first, early := owner.obtain(t, names...), owner.prepare(t, names...)
 		second := owner.obtain(t, names...)
-		s.waitUntilOrderIsLimited(t, quota.CertificatesPerNameSet, s.newAccount(t), newOrderRequest("B.set.test", "a.set.test"))
+		s.checkOrderIsLimited(t, quota.CertificatesPerNameSet, s.newAccount(t), newOrderRequest("B.set.test", "a.set.test"))
 		s.post(t, owner.signer, early.Finalize, newFinalizeRequest(generateKey(t), names...)).checkProblem(t, 429, acme.RateLimited, "name_set")
-		s.waitUntilOrderIsLimited(t, quota.CertificatesPerNameSet, owner, newReplacement(second, names...))
+		s.checkOrderIsLimited(t, quota.CertificatesPerNameSet, owner, newReplacement(second, names...))
 		s.revoke(t, owner.signer, first, reasonSuperseded).decode(t, http.StatusOK, nil)
 		s.waitUntilDue(t, first)
 		owner.complete(t, owner.createOrder(t, newReplacement(first, names...)))
@@ -123,7 +117,7 @@ func TestRateLimits(t *testing.T) {
 		early := owner.createOrder(t, request)
 		s.failValidation(t, owner, owner.createOrder(t, request))
 		s.failValidation(t, owner, owner.createOrder(t, request))
-		s.waitUntilOrderIsLimited(t, quota.FailedValidations, owner, newOrderRequest("a.test", "failing.test"))
+		s.checkOrderIsLimited(t, quota.FailedValidations, owner, newOrderRequest("a.test", "failing.test"))
 		s.post(t, owner.signer, s.fetchChallenge(t, owner, early, acme.ChallengeDNS01).URL, "{}").checkProblem(t, 429, acme.RateLimited, "failed_validations")
 		owner.obtain(t, "a.test")
 		s.newAccount(t).obtain(t, "failing.test")

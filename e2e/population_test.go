@@ -113,6 +113,9 @@ func (d *stateDescriber) describeReplica(t *testing.T, node devcluster.Node, cou
 		iterator := testutil.Must(state.NewIter(&pebble.IterOptions{LowerBound: []byte{0x20}}))
 		for iterator.First(); iterator.Valid(); iterator.Next() {
 			key, value := iterator.Key(), d.describeRecord(iterator.Value())
+			if node.Role == "shard" && key[0] == 'n' { // The counters of a population's rate limits have expired and are deleted.
+				continue
+			}
 			if strings.IndexByte(volatilePrefixes[string(node.Role)], key[0]) >= 0 {
 				value = numberPattern.ReplaceAllString(value, "number")
 			}
@@ -184,7 +187,7 @@ func issueSites(t *testing.T, cluster *testcluster.Cluster, population *load.Pop
 
 		accountID, _ := shardapi.ParseAccountID(path.Base(s.Account.URL))
 		orderID, _ := shardapi.ParseOrderID(path.Base(order.URL))
-		derivedOrderID := population.DeriveOrderID(&site, account.ID, identifiers[0])
+		derivedOrderID := population.DeriveOrderID(&site, identifiers[0])
 		for describer, ids := range map[*stateDescriber][2][]byte{issued: {accountID[:], orderID[:]}, populated: {account.ID[:], derivedOrderID[:]}} {
 			describer.addLabel(ids[0], "account", site.Account)
 			describer.addLabel(ids[1], "order", index)

@@ -1,5 +1,7 @@
 # Rate limits lapsed
 
+> The shards [now count the limits](rate-limits-in-shards.md).
+
 **Found by** earlier fault tests, a review of the documented limits and an independent test of ACME (all model-labelled). With one of three frontends
 stopped, a third of the names got 12 certificates under a limit of 5. A restart forgot that frontend's counts, all concurrent requests passed a limit,
 and lowering a limit reset its counts.

@@ -3,6 +3,7 @@ package frontend
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"math/rand/v2"
 	"net/http"
 	"net/mail"
@@ -12,6 +13,7 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/frontend/jws"
 	"heliotrope.example/mtca/internal/frontend/quota"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 )
 
@@ -54,18 +56,16 @@ func (f *Frontend) createAccount(e *exchange) error {
 				return err
 			}
 		}
-		reservation, err := f.reserveEvent(e, []quota.Demand{{Kind: quota.AccountsPerAddress, Subject: quota.FormatAddress(e.Address)}}, nil)
+		registration, err := applyEvent(e, func() *quota.Event { return f.limiter.NewRegistration(e.Address, thumbprint, claim) })
 		if err != nil {
-			// An earlier attempt with this key may have taken the last event of the allowance.
-			if current, err := f.fetchKeyClaim(e, thumbprint); err == nil && *current != claim {
-				continue
-			}
 			return err
 		}
 		claimed, err := f.claimKey(e, e.key, &shardapi.ClaimRequest{
 			Thumbprint: thumbprint, Previous: claim, Claim: shardapi.KeyClaim{Account: created.ID}, NewAccount: created,
 		})
-		reservation.Settle(claimed)
+		if !claimed && !errors.Is(err, rpc.ErrUnavailable) {
+			registration.Refund()
+		}
 		if err != nil {
 			return err
 		}

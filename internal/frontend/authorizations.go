@@ -147,8 +147,8 @@ func (f *Frontend) newValidationJob(
 		markStarted: func(timeout time.Duration) (*reply, error) {
 			return f.recordValidation(id, shardapi.Validation{Stage: shardapi.ValidationStarted, Type: challengeType, Thumbprint: thumbprint}, nil, timeout)
 		},
-		reserve: func(e *exchange) (*quota.Reservation, error) { return f.reserveValidation(e, identifier) },
-		check: func(ctx context.Context, reservation *quota.Reservation) (func() (*reply, error), error) {
+		reserve: func(e *exchange) (*quota.Event, error) { return f.reserveValidation(e, order, id, identifier) },
+		check: func(ctx context.Context, reservation *quota.Event) (func() (*reply, error), error) {
 			result := shardapi.Validation{Stage: shardapi.ValidationSucceeded, Type: challengeType, Time: f.config.Clock.Now().Unix()}
 			token := deriveToken(order, id.Index)
 			evidence, problem := f.config.Validator.Validate(ctx, validation.Request{
@@ -159,12 +159,17 @@ func (f *Frontend) newValidationJob(
 				if validation.IsLocalFailure(problem) {
 					return nil, problem
 				}
-				result = shardapi.Validation{Stage: shardapi.ValidationFailed, Type: challengeType, Problem: problem, Job: shardapi.NewJobID()}
+				result = shardapi.Validation{Stage: shardapi.ValidationFailed, Type: challengeType, Problem: problem}
 			}
 			f.metrics.validations.WithLabelValues(string(challengeType), string(result.Status(order, f.config.Clock.Now()))).Inc()
 			return func() (*reply, error) {
+				if result.Stage == shardapi.ValidationFailed {
+					reservation.CountFailure() // first, so that no crash leaves a stored failure uncounted
+				}
 				current, err := f.recordValidation(id, result, evidence, commitTimeout)
-				reservation.Settle(err == nil && result.Job != 0 && result.Job == current.Validation.Job)
+				if err == nil {
+					reservation.ReportSuccess(id.Order.Shard())
+				}
 				return current, err
 			}, nil
 		},

@@ -43,7 +43,7 @@ func (f *Frontend) mergeControl(
 			err = cmp.Or(err, next.err)
 			continue
 		}
-		merged.Renewal = merged.Renewal || next.reply.Renewal
+		merged.Precedent = max(merged.Precedent, next.reply.Precedent)
 		for i, validatedAt := range next.reply.Times {
 			merged.Times[i] = max(merged.Times[i], validatedAt)
 		}
@@ -54,18 +54,26 @@ func (f *Frontend) mergeControl(
 	return merged, err
 }
 
-func showsRenewal(control *shardapi.ControlReply) bool { return control.Renewal }
+func showsOwnPrecedent(control *shardapi.ControlReply) bool {
+	return control.Precedent == shardapi.PrecedentSameAccount
+}
 
-// isRenewalOnFormerShard reports whether one of listFormerShards confirms in time that order is a renewal.
-func (f *Frontend) isRenewalOnFormerShard(order *shardapi.Order, settings *activeSettings) bool {
-	shards := f.listFormerShards(order, settings)
-	if len(shards) == 0 {
-		return false
+// fetchPrecedent asks all shards for a precedent of the request's account and identifiers. It returns an error only without one.
+func (f *Frontend) fetchPrecedent(e *exchange, identifiers []acme.Identifier) (shardapi.Precedent, error) {
+	control, err := f.fetchControl(e, identifiers, showsOwnPrecedent)
+	if control.Precedent != shardapi.PrecedentNone {
+		err = nil
 	}
+	return control.Precedent, err
+}
+
+// findPrecedentOn returns the highest precedent of order that shards report in time.
+func (f *Frontend) findPrecedentOn(shards []uint16, order *shardapi.Order) shardapi.Precedent {
 	timeouts := make(map[uint16]time.Duration)
 	for _, shard := range shards {
 		timeouts[shard] = optionalShardTimeout
 	}
-	control, err := f.mergeControl(&shardapi.ControlRequest{Account: order.Account, Identifiers: order.Identifiers}, timeouts, showsRenewal)
-	return err == nil && control.Renewal
+	// After an error the order is charged, and all shards are asked before it is rejected.
+	control, _ := f.mergeControl(&shardapi.ControlRequest{Account: order.Account, Identifiers: order.Identifiers}, timeouts, showsOwnPrecedent)
+	return control.Precedent
 }

@@ -137,12 +137,15 @@ func (f *Frontend) leaseOrderAccount(order *shardapi.Order, clock clockReading, 
 // newFinalizationJob takes the start of the request that passed checkReadyOrder, or the zero time to resume a finalization.
 func (f *Frontend) newFinalizationJob(e *exchange, state *shardapi.OrderState, publicKeyInfo []byte, requestTime time.Time) job[shardapi.OrderReply] {
 	type reply = shardapi.OrderReply
-	id, accountURL, client := state.Order.ID, e.account.url, e.work.Client
+	id, owner, client := state.Order.ID, e.account, e.work.Client
 	send := func(request *shardapi.FinalizeRequest, timeout time.Duration) (*reply, error) {
 		request.Issuance.Order, request.Issuance.PublicKeyInfo = id, publicKeyInfo
 		current, err := shardapi.FinalizeOrder.Call(f.getShard(id.Shard()), request, timeout)
 		if err != nil {
 			return nil, err
+		}
+		if current.Denial != nil {
+			return current, nil
 		}
 		switch f.leaderClocks.recordReading(id.Shard(), current.LeaderTime); {
 		case current.IsLate:
@@ -163,49 +166,65 @@ func (f *Frontend) newFinalizationJob(e *exchange, state *shardapi.OrderState, p
 		markStarted: func(timeout time.Duration) (*reply, error) {
 			return send(&shardapi.FinalizeRequest{Stage: shardapi.FinalizationStarted}, timeout)
 		},
-		reserve: func(e *exchange) (*quota.Reservation, error) { return f.reserveCertificate(e, &state.Order) },
-		check: func(ctx context.Context, reservation *quota.Reservation) (func() (*reply, error), error) {
-			issuance, problem := f.checkCAA(ctx, accountURL, state)
+		reserve: func(*exchange) (*quota.Event, error) { return new(quota.Event), nil }, // The limits apply at the commit.
+		check: func(ctx context.Context, _ *quota.Event) (func() (*reply, error), error) {
+			issuance, problem := f.checkCAA(ctx, owner.url, state)
 			if problem != nil && validation.IsLocalFailure(problem) {
 				return nil, problem
 			}
-			return func() (current *reply, err error) {
-				if problem != nil {
-					return fail(problem)
-				}
-				// Each attempt follows its own checks. The shard ignores a refusal if an earlier attempt has committed.
-				jobID := shardapi.NewJobID()
-				issuance.HasPassedLimit = reservation.HasExemption()
-				wasSent := false
-				attemptCommit := func(maxLeaseAge time.Duration) (*reply, error) {
-					request, err := f.prepareIssuance(&state.Order, issuance, publicKeyInfo, requestTime, maxLeaseAge)
-					if err != nil {
-						return nil, err
-					}
-					if request.Stage == shardapi.FinalizationSequenced {
-						request.Job, wasSent = jobID, true
-					}
-					return send(request, attemptTimeout)
-				}
-				deadline := time.Now().Add(commitTimeout)
-				for range commitAttemptCount {
-					if current, err = attemptCommit(shardapi.AccountLease); errors.Is(err, errLateEntry) {
-						current, err = attemptCommit(0)
-					}
-					if !errors.Is(err, rpc.ErrUnavailable) || time.Now().After(deadline) {
-						break
-					}
-				}
-				if err != nil && wasSent {
-					f.settleWhenKnown(reservation, id, jobID)
-				} else if err == nil && current.State.Finalization.Job == jobID {
-					reservation.Settle(true)
+			if problem != nil {
+				return func() (*reply, error) { return fail(problem) }, nil
+			}
+			issuance.PublicKeyInfo = publicKeyInfo
+			commit := func(charges []shardapi.Demand, hasPassedLimit bool) (*reply, bool, error) {
+				issuance.HasPassedLimit = hasPassedLimit
+				current, isCounted, err := f.commitEntry(&state.Order, issuance, charges, requestTime, send)
+				if err == nil && isCounted {
 					f.reportCertificate(client, current.State)
+				}
+				return current, isCounted, err
+			}
+			return func() (*reply, error) {
+				current, err := f.commitWithinLimits(&exchange{startTime: time.Now(), account: owner}, &state.Order, commit)
+				if problem, ok := errors.AsType[*acme.Problem](err); ok && problem.Type == acme.RateLimited && requestTime.IsZero() {
+					return fail(problem) // No response to a poll can report it.
 				}
 				return current, err
 			}, nil
 		},
 	}
+}
+
+// commitEntry is a commitFunc once the other arguments are bound. Each attempt follows its own checks, and the shard ignores
+// a refusal if an earlier attempt has committed.
+func (f *Frontend) commitEntry(
+	order *shardapi.Order, issuance shardapi.Issuance, charges []shardapi.Demand, requestTime time.Time,
+	send func(*shardapi.FinalizeRequest, time.Duration) (*shardapi.OrderReply, error),
+) (current *shardapi.OrderReply, isCounted bool, err error) {
+	jobID, wasSent := shardapi.NewJobID(), false
+	attemptCommit := func(maxLeaseAge time.Duration) (*shardapi.OrderReply, error) {
+		request, err := f.prepareIssuance(order, issuance, issuance.PublicKeyInfo, requestTime, maxLeaseAge)
+		if err != nil {
+			return nil, err
+		}
+		if request.Stage == shardapi.FinalizationSequenced {
+			request.Job, request.Charges, wasSent = jobID, charges, true
+		}
+		return send(request, attemptTimeout)
+	}
+	deadline := time.Now().Add(commitTimeout)
+	for range commitAttemptCount {
+		if current, err = attemptCommit(shardapi.AccountLease); errors.Is(err, errLateEntry) {
+			current, err = attemptCommit(0)
+		}
+		if !errors.Is(err, rpc.ErrUnavailable) || time.Now().After(deadline) {
+			break
+		}
+	}
+	if err != nil {
+		return nil, wasSent, err
+	}
+	return current, current.Denial == nil && current.State.Finalization.Job == jobID, nil
 }
 
 // checkCAA checks the CAA records of every name, whatever the age of its authorization, and returns the evidence.

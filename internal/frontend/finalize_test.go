@@ -204,21 +204,24 @@ func TestKeyOfAnAccountFromAnotherFrontendIsNotCertified(t *testing.T) {
 	second.waitForOrder(order, acme.StatusValid)
 }
 
-func TestKnownIssueFinalizationNeedsTheShardOfItsKey(t *testing.T) {
-	node, _ := startNodes(t, 2)
-	generateKeyOnShard := func(shard uint16) *ecdsa.PrivateKey {
-		for {
-			key := generateKey()
-			if node.selectKeyShard(testutil.Must(testutil.Must(jws.ParsePublicKeyInfo(encodeKey(key))).ComputeThumbprint())) == shard {
-				return key
-			}
+func (n *testNode) generateKeyOnShard(shard uint16) *ecdsa.PrivateKey {
+	for {
+		key := generateKey()
+		if n.selectKeyShard(testutil.Must(testutil.Must(jws.ParsePublicKeyInfo(encodeKey(key))).ComputeThumbprint())) == shard {
+			return key
 		}
 	}
+}
+
+func TestKnownIssueFinalizationNeedsTheShardOfItsKey(t *testing.T) {
+	node, _ := startNodes(t, 2)
+	generateKeyOnShard := node.generateKeyOnShard
 	owner := node.registerAccount(generateKeyOnShard(0))
-	order := node.prepareOrder(owner, node.findName(owner, "a", 0))
+	order := node.prepareOrder(owner, node.findName("a", 0))
 	node.changeSettings(func(settings *Settings) {
 		settings.Shards, settings.Frontends = []rpc.Caller{settings.Shards[0], unavailableCaller{}}, settings.Frontends[:1]
 	})
+	node.waitForSecondShard(true)
 	testutil.ExpectFailure(t, node.finalize(owner, order, generateKeyOnShard(1)), "unavailable")
 	testutil.RequireNoError(t, node.finalize(owner, order, generateKeyOnShard(0)))
 }

@@ -47,8 +47,6 @@ type Config struct {
 	// CAExpiry is its notAfter, after which nothing is issued. It may be zero.
 	CAExpiry  time.Time
 	Validator Validator
-	// CountsFile keeps the counts of the rate limits across a stop of all frontends. It may be empty.
-	CountsFile string
 	// MaxJobCount bounds the validations and CAA checks in progress.
 	MaxJobCount int
 	// WaitForCPU blocks for as long as a request that arrives now would wait to be read.
@@ -88,6 +86,7 @@ type activeSettings struct {
 	routes    []*routing.Route // for Shards
 	// Readers and Sequencer are the routes for the fields of Settings that they hide.
 	Readers, Sequencer rpc.Caller
+	quota              quota.Settings // with routes as its shards
 	// isSuspended is set by Suspend.
 	isSuspended bool
 }
@@ -110,7 +109,7 @@ type Frontend struct {
 	recent       recentOrders
 	leaderClocks leaderClocks
 	blockedKeys  blockedKeySet
-	limiter      *quota.Limiter
+	limiter      quota.Limiter
 	router       *routing.Router
 	gate         *admission.Gate
 	// Finalizations have their own slots, so that sites that hang delay no validated order.
@@ -120,8 +119,8 @@ type Frontend struct {
 	jobs jobSet
 	// usedShardCount is the highest OrderShardCount so far. The first establishedShardCount shards are known to be established.
 	usedShardCount, establishedShardCount atomic.Int64
-	// unknownOutcomeCount is the number of goroutines of settleWhenKnown.
-	unknownOutcomeCount atomic.Int64
+	// isIsolated means that no shard and no other frontend responds.
+	isIsolated atomic.Bool
 
 	ctx        context.Context // ends at Close
 	cancel     context.CancelFunc
@@ -139,7 +138,7 @@ func New(config Config, settings Settings) (*Frontend, error) {
 	f := &Frontend{
 		config: config, urls: urlSet{config.BaseURL}, metrics: newMetrics(config.Registerer),
 		nonces: nonces, verifier: sigverify.NewAccountVerifier(), accounts: newAccountCache(), subtrees: newSubtreeCache(),
-		limiter: quota.NewLimiter(config.Mux, config.Number), router: routing.NewRouter(config.Mux), gate: admission.NewGate(cpuCount),
+		router: routing.NewRouter(config.Mux), gate: admission.NewGate(cpuCount),
 		requestSlots:    admission.NewSlots(min(requestSlotsPerCPU*cpuCount, maxRequestSlots)),
 		landmarkSlots:   admission.NewSlots(maxLandmarkDownloads),
 		validationSlots: admission.NewSlots(config.MaxJobCount), finalizationSlots: admission.NewSlots(config.MaxJobCount),
@@ -157,13 +156,7 @@ func New(config Config, settings Settings) (*Frontend, error) {
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	f.background.Go(f.followBlockedKeys)
 	f.background.Go(func() { f.router.Monitor(f.ctx) })
-	if config.CountsFile != "" {
-		if err := f.limiter.Load(config.CountsFile); err != nil {
-			config.Logger.Warn("ignoring the saved counts of the rate limits", "error", err)
-		}
-		f.background.Go(f.saveCounts)
-	}
-	f.background.Go(func() { f.limiter.Run(f.ctx) })
+	f.background.Go(f.monitorIsolation)
 	f.background.Go(func() { f.gate.Run(f.ctx, config.WaitForCPU) })
 	return f, nil
 }
@@ -181,18 +174,19 @@ func (f *Frontend) Reload(settings Settings) error {
 		return err
 	}
 	raiseCount(&f.usedShardCount, int64(settings.OrderShardCount))
-	f.limiter.Reload(settings.Limits, settings.Frontends)
 	number := int(f.config.Number)
 	routes := f.router.Reload(settings.Shards, settings.Readers, settings.Sequencer, slices.Concat(settings.Frontends[:number], settings.Frontends[number+1:]))
-	f.settings.Store(&activeSettings{Settings: settings, routes: routes, Readers: &f.router.Readers, Sequencer: &f.router.Sequencer, directory: directory})
+	limits := quota.Settings{Limits: settings.Limits, AccountShardCount: settings.AccountShardCount, OrderShardCount: settings.OrderShardCount}
+	for _, route := range routes {
+		limits.Shards = append(limits.Shards, route)
+	}
+	f.limiter.Reload(limits)
+	f.settings.Store(&activeSettings{Settings: settings, quota: limits, routes: routes, Readers: &f.router.Readers, Sequencer: &f.router.Sequencer, directory: directory})
 	return nil
 }
 
 // IsReady reports whether the frontend has reached a reader and loaded the blocked keys.
 func (f *Frontend) IsReady() bool { return f.blockedKeys.confirmationTime.Load() != nil }
-
-// HasRateLimitCounts reports whether the frontend has copied its counts from the others that answer.
-func (f *Frontend) HasRateLimitCounts() bool { return f.limiter.IsLoaded() }
 
 // Close ends the background work. Another frontend resumes unfinished validations.
 func (f *Frontend) Close() {

@@ -26,10 +26,10 @@ const (
 // request has ended, and concurrent requests share it. Reply is the shard's reply.
 type job[Reply any] struct {
 	key jobKey
-	// reserve applies the rate limits. Its exchange has only an account.
-	reserve func(*exchange) (*quota.Reservation, error)
-	// check returns the function that stores its result, and settles reservation if that result counts.
-	check func(ctx context.Context, reservation *quota.Reservation) (commit func() (*Reply, error), err error)
+	// reserve applies the rate limit of a validation. Its exchange has only an account.
+	reserve func(*exchange) (*quota.Event, error)
+	// check returns the function that stores its result, and reports that result to reservation.
+	check func(ctx context.Context, reservation *quota.Event) (commit func() (*Reply, error), err error)
 	// fail stores a refusal as the result. It applies if isResumed, since no response to a poll can report one.
 	fail      func(*acme.Problem) (*Reply, error)
 	isResumed bool
@@ -134,12 +134,12 @@ func (j job[Reply]) run(f *Frontend, slot admission.Slot, owner *account) (*Repl
 	switch problem, _ := errors.AsType[*acme.Problem](err); {
 	case problem != nil && problem.Type == acme.RateLimited && j.isResumed:
 		return j.fail(problem)
-	case problem != nil && problem.Type != acme.RateLimited && !j.isResumed && !j.key.isFinalization():
+	case problem != nil && problem.Type != acme.RateLimited && !j.isResumed:
 		return j.markStarted(commitTimeout) // Other validations hold the allowance, and will probably return it. A poll tries again.
 	case err != nil:
 		return nil, err
 	}
-	defer reservation.Settle(false)
+	defer reservation.Refund()
 	commit, err := j.runCheck(f, reservation)
 	releaseSlot()
 	switch {
@@ -151,7 +151,7 @@ func (j job[Reply]) run(f *Frontend, slot admission.Slot, owner *account) (*Repl
 	return commit()
 }
 
-func (j job[Reply]) runCheck(f *Frontend, reservation *quota.Reservation) (commit func() (*Reply, error), err error) {
+func (j job[Reply]) runCheck(f *Frontend, reservation *quota.Event) (commit func() (*Reply, error), err error) {
 	// If this write fails, the waiting request repeats it before it answers "processing".
 	timer := time.AfterFunc(slowCheckDelay, func() { workerpool.LogPanic(f.config.Logger, func() { _, _ = j.markStarted(holdTimeout) }) })
 	defer timer.Stop()

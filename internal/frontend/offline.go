@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"strings"
 
-	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 )
 
@@ -13,11 +12,6 @@ import (
 // SelectAccountShard returns the shard of a new account.
 func SelectAccountShard(thumbprint shardapi.Thumbprint, shardCount int) uint16 {
 	return uint16(binary.BigEndian.Uint64(thumbprint[:]) % uint64(shardCount))
-}
-
-// SelectOrderShard returns the shard of an order while all shards work.
-func SelectOrderShard(owner shardapi.AccountID, first acme.Identifier, shardCount int) uint16 {
-	return selectOrderShard(owner, first, shardCount)
 }
 
 // ResourceURLs holds the URLs of an account and of one of its valid orders.

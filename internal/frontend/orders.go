@@ -34,20 +34,14 @@ func (f *Frontend) createOrder(e *exchange) error {
 	}
 	order := shardapi.Order{Account: e.account.ID, Identifiers: identifiers, Profile: request.Profile, Replaces: request.Replaces}
 	createdAt := f.config.Clock.Now().Add(-time.Since(e.startTime)) // The wait for admission counts as latency.
-	shard, working := selectWorkingShard(&order, settings)
+	shard, working := settings.quota.SelectShard(shardapi.PlaceByName(identifiers[0]), settings.OrderShardCount)
 	order.ID, order.IsDiverted, order.WorkingShards = shardapi.NewOrderID(shard, createdAt), working != nil, working
 	rand.Read(order.TokenSeed[:])
-	replaced, isRenewalDue, err := f.findReplacedOrder(e, &order)
+	replaced, err := f.findReplacedOrder(e, &order)
 	if err != nil {
 		return err
 	}
-	order.Renewal = f.isRenewalOnFormerShard(&order, settings)
-	reservation, err := f.reserveOrder(e, &order, isRenewalDue)
-	if err != nil {
-		return err
-	}
-	reply, err := f.storeOrder(e, &order, replaced)
-	reservation.Settle(err == nil && !reply.State.Order.Renewal)
+	reply, err := f.storeOrderWithinLimits(e, &order, replaced)
 	if err != nil {
 		return err
 	}

@@ -43,13 +43,13 @@ func TestOrdersThatAvoidTheirShardHaveASeparateAllowance(t *testing.T) {
 		limits.OrdersPerAccount = limits.CertificatesPerDomain
 	})
 	owner := node.registerAccount(generateKey())
-	name := node.findName(owner, "a", 1)
+	name := node.findName("a", 1)
 	node.obtain(owner, name)
 	node.setSecondShard(unavailableCaller{})
 	node.waitForSecondShard(true)
 	node.obtain(owner, name)
-	node.obtain(owner, node.findName(owner, "b", 1))
-	checkProblem(t, node.postOrder(owner, newOrderRequest(node.findName(owner, "c", 1))), acme.ServerInternal)
+	node.obtain(owner, node.findName("b", 1))
+	checkProblem(t, node.postOrder(owner, newOrderRequest(node.findName("c", 1))), acme.ServerInternal)
 
 	node.setSecondShard(node.shards[1])
 	node.waitForSecondShard(false)
@@ -62,8 +62,8 @@ func TestDivertedOrderUsesTheUsualAllowanceOnceItsShardHasReturned(t *testing.T)
 	owner := node.registerAccount(generateKey())
 	node.setSecondShard(unavailableCaller{})
 	node.waitForSecondShard(true)
-	first, second := node.prepareOrder(owner, node.findName(owner, "a", 1)), node.prepareOrder(owner, node.findName(owner, "b", 1))
-	third := node.prepareOrder(owner, node.findName(owner, "c", 1))
+	first, second := node.prepareOrder(owner, node.findName("a", 1)), node.prepareOrder(owner, node.findName("b", 1))
+	third := node.prepareOrder(owner, node.findName("c", 1))
 	node.complete(owner, first)
 
 	node.setSecondShard(node.shards[1])
@@ -78,7 +78,7 @@ func TestRenewalOfADivertedOrderIsNotCharged(t *testing.T) {
 	node.setSecondShard(unavailableCaller{})
 	node.waitForSecondShard(true)
 	node.establishedShardCount.Store(2) // Otherwise the first shard is asked because the second was added.
-	name := node.findName(owner, "a", 1)
+	name := node.findName("a", 1)
 	node.obtain(owner, name)
 
 	node.setSecondShard(node.shards[1])
@@ -90,18 +90,18 @@ func TestRenewalOfADivertedOrderIsNotCharged(t *testing.T) {
 		return nil
 	})
 	node.obtain(owner, name)
-	node.obtain(owner, node.findName(owner, "b", 1))
+	node.obtain(owner, node.findName("b", 1))
 }
 
 func TestReplacementThatFailsOnADeadShardClaimsNothing(t *testing.T) {
 	node := startLoneNode(t, 2, func(*quota.Limits) {})
 	owner := node.registerAccount(generateKey())
-	kept := node.findName(owner, "z", 0)
+	kept := node.findName("z", 0)
 	old := node.obtain(owner, kept)
 	mux := rpc.NewMux() // The shard answers only probes, so it never counts as down.
 	answerWith(mux, shardapi.GetAccount, func(*shardapi.AccountRequest) (reply shardapi.AccountReply) { return reply })
 	node.setSecondShard(rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend})
-	checkProblem(t, node.postOrder(owner, newReplacement(old, node.findName(owner, "a", 1), kept)), acme.ServerInternal)
+	checkProblem(t, node.postOrder(owner, newReplacement(old, node.findName("a", 1), kept)), acme.ServerInternal)
 	node.createOrder(owner, newReplacement(old, kept))
 }
 
@@ -118,10 +118,7 @@ func TestResumedCheckFailsOnceItsLimitIsReached(t *testing.T) {
 	testutil.Must(node.recordValidation(shardapi.AuthorizationID{Order: getOrderID(validated)},
 		shardapi.Validation{Stage: shardapi.ValidationStarted, Type: acme.ChallengeHTTP01}, nil, responseTimeout))
 	node.obtain(owner, "a.test")
-	reservation, _ := node.limiter.Reserve([]quota.Demand{{
-		Kind: quota.FailedValidations, Subject: quota.FormatValidation(owner.URL, validated.Identifiers[0]),
-	}}, responseTimeout)
-	reservation.Settle(true)
+	node.failChallenge(owner, node.createOrder(owner, newOrderRequest("b.test")))
 
 	for _, url := range []string{finalized.URL, validated.URL} {
 		var order acme.Order
@@ -148,14 +145,6 @@ func TestCertificateIsCountedAfterItsRepliesWereLost(t *testing.T) {
 			return nil, rpc.ErrUnavailable
 		}
 		order := node.prepareOrder(owner, "a.test")
-		testutil.WaitUntil(t, time.Minute, func() error { // The hold of the earlier order ends.
-			reservation, refusal := node.limiter.Reserve([]quota.Demand{{Kind: quota.CertificatesPerNameSet, Subject: "a.test"}}, responseTimeout)
-			if refusal != nil {
-				return fmt.Errorf("refusal %+v", refusal)
-			}
-			reservation.Settle(false)
-			return nil
-		})
 		node.shards[0].interceptOnce(shardapi.FinalizeOrder.ID(), loseReply)
 		t.Log(node.finalize(owner, order, generateKey()))
 	}
@@ -168,18 +157,19 @@ func TestCertificateIsCountedAfterItsRepliesWereLost(t *testing.T) {
 	})
 }
 
-func TestKnownIssueDivertedOrderReusesNoAuthorization(t *testing.T) {
+// Only the shard that is down knows whether its authorization was deactivated.
+func TestDivertedOrderValidatesItsNamesAgain(t *testing.T) {
 	node := startLoneNode(t, 2, func(*quota.Limits) {})
 	owner := node.registerAccount(generateKey())
-	name := node.findName(owner, "a", 1)
-	node.prepareOrder(owner, name)
+	name := node.findName("a", 1)
+	earlier := node.prepareOrder(owner, name)
 	node.setSecondShard(unavailableCaller{})
 	node.waitForSecondShard(true)
-	var violation error
-	if order := node.createOrder(owner, newOrderRequest(name)); order.Status != acme.StatusReady {
-		violation = fmt.Errorf("the second order is %s", order.Status)
+	order := node.createOrder(owner, newOrderRequest(name))
+	if order.Status != acme.StatusPending || order.Authorizations[0] == earlier.Authorizations[0] {
+		t.Fatalf("the second order is %s with the authorizations %q, expected pending with a new one", order.Status, order.Authorizations)
 	}
-	testutil.ExpectFailure(t, violation, "is pending")
+	node.complete(owner, node.validateOrder(owner, order))
 }
 
 func TestCallsToTheSequencerAreRelayed(t *testing.T) {
@@ -189,4 +179,47 @@ func TestCallsToTheSequencerAreRelayed(t *testing.T) {
 	testutil.WaitUntil(t, time.Minute, func() error {
 		return first.post(owner, owner.URL, acme.AccountRequest{Status: acme.StatusDeactivated}, nil)
 	})
+}
+
+func TestDeadShardOfACounterStopsNoOrderAndAllowsOneMoreBurst(t *testing.T) {
+	node, _ := startNodes(t, 2, func(settings *Settings) {
+		settings.Limits.CertificatesPerDomain = quota.Limit{Count: 1, PeriodHours: 24}
+	})
+	node.changeSettings(func(settings *Settings) { settings.Frontends = settings.Frontends[:1] })
+	owner := node.registerAccount(node.generateKeyOnShard(0))
+	node.setSecondShard(unavailableCaller{})
+	node.waitForSecondShard(true)
+	// Half of the counters are on each shard.
+	for domain := range 8 {
+		formatName := func(prefix string) (name string) {
+			for i := 0; name == "" || shardapi.PlaceByName(acme.Identifier{Value: name}).SelectShard(2) != 0; i++ {
+				name = fmt.Sprint(prefix, i, ".site", domain, ".test")
+			}
+			return name
+		}
+		first, second := node.prepareOrder(owner, formatName("a")), node.prepareOrder(owner, formatName("b"))
+		testutil.RequireNoError(t, node.finalize(owner, first, node.generateKeyOnShard(0)))
+		checkProblem(t, node.finalize(owner, second, node.generateKeyOnShard(0)), acme.ServerInternal) // The dead shard may know it as a renewal.
+	}
+}
+
+func TestFrontendIsIsolatedWithoutShardsAndOtherFrontends(t *testing.T) {
+	node, _ := startNodes(t, 1)
+	node.changeSettings(func(settings *Settings) {
+		settings.Shards, settings.Frontends = []rpc.Caller{unavailableCaller{}}, []rpc.Caller{settings.Frontends[0], unavailableCaller{}}
+	})
+	waitForIsolation := func(expected bool) {
+		testutil.WaitUntil(t, time.Minute, func() error {
+			if warnings, isIsolated := node.InspectShards(); isIsolated != expected || len(warnings) == 0 {
+				return fmt.Errorf("isIsolated is %t with the warnings %q", isIsolated, warnings)
+			}
+			return nil
+		})
+	}
+	waitForIsolation(true)
+	other := newNumberedFrontend(t, unavailableCaller{}, 1)
+	node.changeSettings(func(settings *Settings) {
+		settings.Frontends = []rpc.Caller{settings.Frontends[0], rpc.LocalCaller{Mux: other.config.Mux, Role: rpc.RoleFrontend}}
+	})
+	waitForIsolation(false)
 }

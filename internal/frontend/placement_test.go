@@ -10,7 +10,6 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/frontend/quota"
-	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/testutil"
@@ -35,11 +34,10 @@ func newReplacement(certificateID string, names ...string) acme.OrderRequest {
 	return request
 }
 
-// findName returns a name that starts with prefix, and whose orders by owner go to shard if there are two.
-func (n *testNode) findName(owner *acmeclient.Account, prefix string, shard uint16) string {
-	id, _ := n.urls.parseAccount(owner.URL)
+// findName returns a name that starts with prefix, and whose orders go to shard if there are two.
+func (n *testNode) findName(prefix string, shard uint16) string {
 	for i := 0; ; i++ {
-		if name := fmt.Sprint(prefix, i, ".site.test"); selectOrderShard(id, acme.Identifier{Value: name}, 2) == shard {
+		if name := fmt.Sprint(prefix, i, ".site.test"); shardapi.PlaceByName(acme.Identifier{Value: name}).SelectShard(2) == shard {
 			return name
 		}
 	}
@@ -52,7 +50,7 @@ func (n *testNode) postOrder(owner *acmeclient.Account, request acme.OrderReques
 func TestReplacementReusesAuthorizationsAndIsUniqueAcrossShards(t *testing.T) {
 	node, _ := startNodes(t, 2)
 	owner := node.registerAccount(generateKey())
-	kept, added := node.findName(owner, "z", 0), node.findName(owner, "a", 1)
+	kept, added := node.findName("z", 0), node.findName("a", 1)
 	old := node.obtain(owner, kept)
 	node.prepareOrder(owner, added, kept)
 	order := node.createOrder(owner, newReplacement(old, added, kept))
@@ -69,7 +67,7 @@ func TestReplacementReusesAuthorizationsAndIsUniqueAcrossShards(t *testing.T) {
 func TestClaimOfAReplacementThatWasNeverStoredExpires(t *testing.T) {
 	node, _ := startNodes(t, 2)
 	owner := node.registerAccount(generateKey())
-	name := node.findName(owner, "a", 0)
+	name := node.findName("a", 0)
 	request := newReplacement(node.obtain(owner, name), name)
 	record := testutil.Must(node.fetchByCertificateID(&exchange{startTime: time.Now()}, request.Replaces))
 	testutil.RequireNoError(t, node.loadIssuance(record, responseTimeout))
@@ -128,7 +126,7 @@ func TestRenewalIsNotChargedAfterAShardIsAdded(t *testing.T) {
 		settings.Limits.CertificatesPerDomain = settings.Limits.OrdersPerAccount
 	})
 	owner := node.registerAccount(generateKey())
-	name := node.findName(owner, "a", 1)
+	name := node.findName("a", 1)
 	node.obtain(owner, name)
 	node.changeSettings(func(settings *Settings) { settings.OrderShardCount = 2 })
 	node.obtain(owner, name)
@@ -139,20 +137,7 @@ func TestRenewalIsNotChargedAfterAShardIsAdded(t *testing.T) {
 func TestRevocationLoopEndsAtTheNameSetLimit(t *testing.T) {
 	node, _ := startNodes(t, 1, func(settings *Settings) {
 		settings.Limits.CertificatesPerNameSet = quota.Limit{Count: 1, PeriodHours: 24}
-		log, mux := settings.Readers, rpc.NewMux()
-		answerWith(mux, readerapi.GetEntry, func(request *readerapi.SerialRequest) readerapi.EntryReport {
-			return *testutil.Must(readerapi.GetEntry.Call(log, request, responseTimeout))
-		})
-		answerWith(mux, readerapi.GetStatus, func(request *readerapi.StatusRequest) readerapi.SerialStatus {
-			status := testutil.Must(readerapi.GetStatus.Call(log, request, responseTimeout))
-			status.Revoked, status.RevokedAt = true, time.Now().Unix()
-			return *status
-		})
-		answerWith(mux, readerapi.ListBlockedKeys, func(request *readerapi.BlockedKeysRequest) readerapi.BlockedKeys {
-			return *testutil.Must(readerapi.ListBlockedKeys.Call(log, request, responseTimeout))
-		})
-		settings.Readers = rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}
-	})
+	}, withStatus(markRevoked))
 	owner := node.registerAccount(generateKey())
 	second := node.complete(owner, node.createOrder(owner, newReplacement(node.obtain(owner, "a.test"), "a.test")))
 	checkProblem(t, node.postOrder(owner, newReplacement(second, "a.test")), acme.RateLimited)
@@ -161,7 +146,7 @@ func TestRevocationLoopEndsAtTheNameSetLimit(t *testing.T) {
 func TestNewOrdersAvoidOrRelayAroundAnUnreachableShard(t *testing.T) {
 	first, second := startNodes(t, 2, func(settings *Settings) { settings.AccountShardCount = 1 })
 	owner := first.registerAccount(generateKey())
-	name := first.findName(owner, "a", 1)
+	name := first.findName("a", 1)
 	for _, step := range []struct {
 		cutOff        *testNode
 		expectedShard uint16

@@ -10,6 +10,7 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/frontend/quota"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/validation"
@@ -81,17 +82,7 @@ func TestConcurrentRequestsDoNotPassALimit(t *testing.T) {
 					*test.selectLimit(&settings.Limits) = quota.Limit{Count: limitCount, PeriodHours: 24}
 				})
 			}
-			var acceptedCount atomic.Int32
-			var running sync.WaitGroup
-			for _, request := range requests {
-				running.Go(func() {
-					if request() == nil {
-						acceptedCount.Add(1)
-					}
-				})
-			}
-			running.Wait()
-			if count := acceptedCount.Load(); count != limitCount {
+			if count := countSuccesses(requestCount, func(index int) error { return requests[index]() }); count != limitCount {
 				t.Errorf("%d of %d requests were accepted, expected %d", count, requestCount, limitCount)
 			}
 		})
@@ -103,12 +94,13 @@ func TestChallengeIsProcessingWhileOthersHoldItsAllowance(t *testing.T) {
 	owner := node.registerAccount(generateKey())
 	order := node.createOrder(owner, newOrderRequest("a.test"))
 	url := node.findChallenge(owner, order.Authorizations[0], acme.ChallengeHTTP01).URL
-	other, _ := node.limiter.Reserve([]quota.Demand{{Kind: quota.FailedValidations, Subject: quota.FormatValidation(owner.URL, order.Identifiers[0])}}, responseTimeout)
+	other := node.limiter.NewValidation(shardapi.AuthorizationID{}, owner.URL, order.Identifiers[0])
+	testutil.Must(other.ApplyRemote(shardapi.ExemptionNone, responseTimeout))
 	var challenge acme.Challenge
 	if err := node.post(owner, url, struct{}{}, &challenge); err != nil || challenge.Status != acme.StatusProcessing {
 		t.Fatalf("the challenge is %q with the error %v, expected processing", challenge.Status, err)
 	}
-	other.Settle(false)
+	other.Refund()
 	testutil.WaitUntil(t, time.Minute, func() error {
 		if err := node.post(owner, url, nil, &challenge); err != nil || challenge.Status == acme.StatusValid {
 			return err
@@ -132,4 +124,126 @@ func TestRetryOfTheLastPermittedRegistrationFindsItsAccount(t *testing.T) {
 	}
 	_, err := first.client.Register(t.Context(), testutil.Must(acmeclient.NewAccount(generateKey())), acme.AccountRequest{})
 	checkProblem(t, err, acme.RateLimited)
+}
+
+// countSuccesses calls send concurrently with each index below requestCount.
+func countSuccesses(requestCount int, send func(index int) error) int {
+	var successCount atomic.Int32
+	var running sync.WaitGroup
+	for index := range requestCount {
+		running.Go(func() {
+			if send(index) == nil {
+				successCount.Add(1)
+			}
+		})
+	}
+	running.Wait()
+	return int(successCount.Load())
+}
+
+// startCutOffNode starts a frontend without any state, which reaches the shards of n but no other frontend.
+func (n *testNode) startCutOffNode(number uint16) *testNode {
+	frontend := newNumberedFrontend(n.t, n.shards[0], number)
+	started := &testNode{Frontend: frontend, t: n.t, client: &acmeclient.Client{Transport: directTransport{frontend}}, shards: n.shards}
+	started.changeSettings(func(settings *Settings) {
+		*settings = n.settings.Load().Settings
+		settings.Frontends = []rpc.Caller{unavailableCaller{}, unavailableCaller{}}
+		settings.Frontends[number] = rpc.LocalCaller{Mux: frontend.config.Mux, Role: rpc.RoleFrontend}
+	})
+	testutil.RequireNoError(n.t, started.client.FetchDirectory(n.t.Context(), testBaseURL+pathDirectory))
+	return started
+}
+
+func TestLimitsHoldAcrossPartitionsAndCrashesOfFrontends(t *testing.T) {
+	const limit = 5
+	for kind, send := range map[quota.Kind]func(node *testNode, owner *acmeclient.Account, index int) error{
+		quota.AccountsPerAddress: func(node *testNode, _ *acmeclient.Account, _ int) error {
+			return node.post(testutil.Must(acmeclient.NewAccount(generateKey())), testBaseURL+pathNewAccount, struct{}{}, nil)
+		},
+		quota.OrdersPerAccount: func(node *testNode, owner *acmeclient.Account, index int) error {
+			return node.postOrder(owner, newOrderRequest(fmt.Sprint("a", index, ".test")))
+		},
+	} {
+		t.Run(string(kind), func(t *testing.T) {
+			original, _ := startNodes(t, 3)
+			owner := original.registerAccount(generateKey())
+			original.changeSettings(func(settings *Settings) {
+				settings.Limits.AccountsPerAddress = quota.Limit{Count: limit, PeriodHours: 24}
+				settings.Limits.OrdersPerAccount = settings.Limits.AccountsPerAddress
+			})
+			// Each pair of frontends replaces the last one, and gets concurrent requests at once.
+			for _, step := range []struct{ requestCount, expectedCount int }{{2, 2}, {20, limit - 2}, {20, 0}} {
+				nodes := []*testNode{original.startCutOffNode(0), original.startCutOffNode(1)}
+				if count := countSuccesses(step.requestCount, func(index int) error { return send(nodes[index%2], owner, index) }); count != step.expectedCount {
+					t.Fatalf("%d of %d requests were accepted, expected %d", count, step.requestCount, step.expectedCount)
+				}
+			}
+		})
+	}
+}
+
+func TestFailuresOfANameCountOnEveryShard(t *testing.T) {
+	const limit = 2
+	node, _ := startNodes(t, 3, func(settings *Settings) {
+		settings.Limits.FailedValidations = quota.Limit{Count: limit, PeriodHours: 1}
+	})
+	owner := node.registerAccount(generateKey())
+	var attemptCount atomic.Int32
+	node.config.Validator = scriptedValidator{validate: func(validation.Request) *acme.Problem {
+		attemptCount.Add(1)
+		time.Sleep(100 * time.Millisecond)
+		return acme.NewProblem(acme.Unauthorized, "wrong key authorization")
+	}}
+	var requests []acme.OrderRequest
+	var challenges []string
+	for index := range 12 {
+		requests = append(requests, newOrderRequest(fmt.Sprint("a", index, ".test"), "shared.test"))
+		challenges = append(challenges, node.findChallenge(owner, node.createOrder(owner, requests[index]).Authorizations[1], acme.ChallengeHTTP01).URL)
+	}
+	countSuccesses(len(challenges), func(index int) error { return node.post(owner, challenges[index], struct{}{}, nil) })
+	if count := attemptCount.Load(); count != limit {
+		t.Errorf("the name was validated %d times, expected %d", count, limit)
+	}
+	for _, request := range requests {
+		testutil.WaitUntil(t, time.Minute, func() error { // A slow shard counts after the response.
+			if node.postOrder(owner, request) == nil {
+				return fmt.Errorf("the order for %v was accepted", request.Identifiers)
+			}
+			return nil
+		})
+		checkProblem(t, node.postOrder(owner, request), acme.RateLimited)
+	}
+}
+
+func TestRejectedRequestUsesNoOtherAllowance(t *testing.T) {
+	node, _ := startNodes(t, 3, func(settings *Settings) {
+		settings.Limits.CertificatesPerDomain = quota.Limit{Count: 1, PeriodHours: 24}
+		settings.Limits.OrdersPerAccount = quota.Limit{Count: 13, PeriodHours: 24}
+	})
+	owner := node.registerAccount(generateKey())
+	var early []*acmeclient.Order
+	for index := range 6 {
+		early = append(early, node.prepareOrder(owner, fmt.Sprint("a.other", index, ".test"), "b.full.test"))
+	}
+	node.obtain(owner, "a.full.test")
+	for _, order := range early {
+		checkProblem(t, node.finalize(owner, order, generateKey()), acme.RateLimited)
+		checkProblem(t, node.postOrder(owner, acme.OrderRequest{Identifiers: order.Identifiers}), acme.RateLimited)
+		node.obtain(owner, order.Identifiers[0].Value)
+	}
+}
+
+func TestRepeatedChargeCountsOnce(t *testing.T) {
+	node, _ := startNodes(t, 2, func(settings *Settings) { settings.Limits.AccountsPerAddress = quota.Limit{Count: 2, PeriodHours: 24} })
+	for _, shard := range node.shards {
+		shard.interceptOnce(shardapi.ApplyEvents.ID(), func(forward func() ([]byte, error)) ([]byte, error) {
+			_, _ = forward() // The reply is lost in a change of leader.
+			return forward()
+		})
+	}
+	if count := countUntilLimited(t, func() error {
+		return node.post(testutil.Must(acmeclient.NewAccount(generateKey())), testBaseURL+pathNewAccount, struct{}{}, nil)
+	}); count != 2 {
+		t.Errorf("%d accounts were created, expected 2", count)
+	}
 }

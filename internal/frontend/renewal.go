@@ -6,13 +6,11 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
-	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -77,35 +75,4 @@ func suggestRenewal(record *issuanceRecord) *acme.RenewalInfo {
 	info.SuggestedWindow.Start = time.Unix(start.Unix()+int64(offsetSeconds), 0).UTC()
 	info.SuggestedWindow.End = info.SuggestedWindow.Start.Add(time.Duration(widthSeconds) * time.Second)
 	return &info
-}
-
-// findReplacedOrder checks the "replaces" field of order (RFC 9773, Section 5). It returns the order of that certificate, or nil
-// if there is none or its shard has lost it, and whether the replacement is exempt from the name set limit.
-func (f *Frontend) findReplacedOrder(e *exchange, order *shardapi.Order) (replaced *shardapi.OrderID, isRenewalDue bool, err error) {
-	if order.Replaces == "" {
-		return nil, false, nil
-	}
-	record, err := f.fetchByCertificateID(e, order.Replaces)
-	if err == nil {
-		err = f.loadIssuance(record, e.getTimeout())
-	}
-	if err != nil {
-		return nil, false, err
-	}
-	if record.Issuance != nil && record.Issuance.Account != order.Account {
-		return nil, false, acme.NewProblem(acme.Unauthorized, `the certificate in "replaces" belongs to another account`)
-	}
-	identifiers, err := record.listIdentifiers()
-	if err == nil && !slices.ContainsFunc(identifiers, func(old acme.Identifier) bool { return slices.Contains(order.Identifiers, old) }) {
-		err = acme.NewProblem(acme.Malformed, `the certificate in "replaces" has none of the order's identifiers`)
-	}
-	if err != nil || record.Issuance == nil {
-		return nil, false, err
-	}
-	if record.Issuance.HasPassedLimit { // Its subscriber could otherwise revoke and replace without end.
-		record.Status.Revoked = false
-	}
-	// A deleted replacement can be repeated, so only a certificate that is younger than any of those is exempt.
-	replaced, now := &record.Issuance.Order, f.config.Clock.Now()
-	return replaced, !now.Before(suggestRenewal(record).SuggestedWindow.Start) && now.Sub(replaced.CreatedAt()) < shardapi.OrderRetention, nil
 }

@@ -7,7 +7,6 @@ import (
 	"encoding/base64"
 	"encoding/json/jsontext"
 	"encoding/json/v2"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -71,6 +70,9 @@ func newStatelessShard(publicKeyInfo []byte) rpc.Caller {
 	answerWith(mux, shardapi.UpdateAccount, func(r *shardapi.Account) shardapi.AccountReply { return shardapi.AccountReply{Account: r} })
 	answerWith(mux, shardapi.GetKeyClaim, func(*shardapi.KeyRequest) shardapi.KeyClaim { return shardapi.KeyClaim{} })
 	answerWith(mux, shardapi.ClaimKey, func(r *shardapi.ClaimRequest) shardapi.KeyClaim { return r.Claim })
+	answerWith(mux, shardapi.ApplyEvents, func(r *shardapi.EventsRequest) shardapi.EventsReply {
+		return shardapi.EventsReply{Refusals: make([]*shardapi.Refusal, len(r.Events))}
+	})
 	answerWith(mux, shardapi.ListOrders, func(*shardapi.ListOrdersRequest) shardapi.ListOrdersReply { return shardapi.ListOrdersReply{} })
 	answerWith(mux, shardapi.CreateOrder, func(r *shardapi.CreateOrderRequest) shardapi.OrderReply {
 		return shardapi.OrderReply{State: &shardapi.OrderState{Order: r.Order, Validations: make([]shardapi.Validation, len(r.Order.Identifiers))}}
@@ -110,12 +112,7 @@ func newNumberedFrontend(t testing.TB, shard rpc.Caller, number uint16) *Fronten
 		t.Fatal(err)
 	}
 	t.Cleanup(frontend.Close)
-	testutil.WaitUntil(t, time.Minute, func() error {
-		if !frontend.HasRateLimitCounts() {
-			return errors.New("the frontend is copying the counts of the rate limits")
-		}
-		return frontend.CheckBlockedKeys()
-	})
+	testutil.WaitUntil(t, time.Minute, frontend.CheckBlockedKeys)
 	return frontend
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"runtime"
 	"slices"
 
@@ -36,7 +35,6 @@ func (n *node) startFrontend() (*role, error) {
 		CA:            n.keys.policy.CAVerifier(),
 		CACertificate: []byte(n.keys.trust.CACertificate),
 		CAExpiry:      n.keys.policy.CA().NotAfter,
-		CountsFile:    filepath.Join(n.config.DataDirectory, "rate-limits"),
 		Validator:     validator,
 		Clock:         n.loop,
 		MaxJobCount:   jobCount,
@@ -71,9 +69,6 @@ func (n *node) newFrontendRole(server *frontend.Frontend, public *httpsserver.Se
 			}
 			if !server.IsReady() {
 				return nodeapi.RoleStatus{Reason: "waiting for a reader"}
-			}
-			if !server.HasRateLimitCounts() {
-				return nodeapi.RoleStatus{Reason: "copying the counts of the rate limits from other frontends"}
 			}
 			warnings, isIsolated := server.InspectShards()
 			if isIsolated {

@@ -109,7 +109,8 @@ func (s *Shard) readOffLoop(state raftgroup.SharedState, read func(pebble.Reader
 
 func (s *Shard) registerHandlers(mux *rpc.Mux) {
 	s.registerAccountHandlers(mux)
-	createOrder := newHandler(s, s.proposeOrder, func(request *shardapi.CreateOrderRequest, reply func(*shardapi.OrderReply, error)) error {
+	s.registerLimitHandlers(mux)
+	createOrder := newHandler(s, withLimits(s, s.proposeOrder), func(request *shardapi.CreateOrderRequest, reply func(*shardapi.OrderReply, error)) error {
 		return s.respondWithOrder(&shardapi.OrderRequest{ID: request.Order.ID}, reply)
 	})
 	refuseOrder := newHandler(s, synchronizeRead[shardapi.CreateOrderRequest](s), // A follower's error names the leader.
@@ -122,11 +123,11 @@ func (s *Shard) registerHandlers(mux *rpc.Mux) {
 			refuseOrder(request, reply)
 			return
 		}
-		if err := s.prepareOrder(&request.Order); err != nil {
+		if err := s.prepareOrder(request); err != nil {
 			reply(nil, err)
 			return
 		}
-		createOrder(request, reply)
+		createOrder(request, replyWithDenial(reply))
 	})
 	registerHandler(s, mux, shardapi.GetOrder, synchronizeTimedRead[shardapi.OrderRequest](s), s.respondToOrderRead)
 	registerHandler(s, mux, shardapi.GetAuthorization, synchronizeTimedRead[shardapi.AuthorizationID](s), s.respondToAuthorizationRead)
@@ -149,20 +150,30 @@ func (s *Shard) registerHandlers(mux *rpc.Mux) {
 }
 
 // prepareOrder checks a new order and searches the indexes for it. It runs off the loop.
-func (s *Shard) prepareOrder(order *shardapi.Order) error {
+func (s *Shard) prepareOrder(request *shardapi.CreateOrderRequest) error {
+	order := &request.Order
 	if order.ID.Shard() != s.config.Number || len(order.Identifiers) == 0 || len(order.Identifiers) > shardapi.MaxIdentifierCount {
 		return fmt.Errorf("%w: order for shard %d has %d identifiers", rpc.ErrRejected, order.ID.Shard(), len(order.Identifiers))
 	}
-	return s.readOffLoop(s.replica.ShareState(), func(reader pebble.Reader) error { return s.state.findReusable(reader, order, s.loop.Now()) })
+	request.Limits = cmp.Or(request.Limits, new(shardapi.OrderLimits))
+	return s.readOffLoop(s.replica.ShareState(), func(reader pebble.Reader) error {
+		precedent, err := s.state.findPrecedent(reader, order.Account, order.Identifiers, s.loop.Now())
+		request.Limits.Precedent = max(request.Limits.Precedent, precedent)
+		return errors.Join(err, s.state.findReusable(reader, order, s.loop.Now()))
+	})
 }
 
 func (s *Shard) proposeOrder(request *shardapi.CreateOrderRequest, done func(error)) {
-	s.proposeTimed(commandCreateOrder, request, done, func(l *leader) (replacement shardapi.OrderID, err error) {
+	command := &shardapi.CreateOrderRequest{Order: request.Order, Replaced: request.Replaced}
+	s.proposeTimed(commandCreateOrder, command, done, func(l *leader) (replacement shardapi.OrderID, err error) {
 		if err := cmp.Or(l.checkTimestamp("order", request.Order.ID.CreatedAt()), l.admitOrder()); err != nil {
 			return replacement, err
 		}
-		request.Order.Era, request.Order.OverrideID = s.state.metadata.Era, s.replica.GetOverrideID()
-		err = s.state.confirmReused(s.replica.State(), &request.Order)
+		if err := l.limitOrder(command, request.Limits); err != nil {
+			return replacement, err
+		}
+		command.Order.Era, command.Order.OverrideID, command.Order.IsPlacedByName = s.state.metadata.Era, s.replica.GetOverrideID(), true
+		err = s.state.confirmReused(s.replica.State(), &command.Order)
 		if err == nil && request.Replaced != nil {
 			var replaced *storedOrder
 			if replaced, err = s.state.orders.get(s.replica.State(), *request.Replaced); replaced != nil {
@@ -219,7 +230,8 @@ func (s *Shard) respondToValidation(request *shardapi.ValidationRequest, reply f
 
 // handleFinalization reports a missed LeaseEnd as a reply, because a caller would repeat the same request after an error.
 func (s *Shard) handleFinalization(request *shardapi.FinalizeRequest, reply func(*shardapi.OrderReply, error)) {
-	newHandler(s, s.proposeFinalization, s.respondToFinalization)(request, func(result *shardapi.OrderReply, err error) {
+	reply = replyWithDenial(reply)
+	newHandler(s, withLimits(s, s.proposeFinalization), s.respondToFinalization)(request, func(result *shardapi.OrderReply, err error) {
 		if errors.Is(err, errLeaseEnded) { // This runs on the loop.
 			result, err = &shardapi.OrderReply{LeaderTime: s.getLeaderTime(), IsLate: true}, nil
 		}
@@ -235,17 +247,21 @@ func (s *Shard) respondToFinalization(request *shardapi.FinalizeRequest, reply f
 }
 
 func (s *Shard) proposeFinalization(request *shardapi.FinalizeRequest, done func(error)) {
-	s.proposeTimed(commandFinalizeOrder, request, done, func(l *leader) (shardapi.OrderID, error) {
+	command := new(*request)
+	command.LeaseEnd = nil
+	s.proposeTimed(commandFinalizeOrder, command, done, func(l *leader) (shardapi.OrderID, error) {
 		err := l.checkIssuance(request)
 		if err == nil && !s.isHistoryChecked() {
 			err = errHistoryUnchecked
 		}
 		if err == nil {
 			err = cmp.Or(l.admitFinalization(), s.checkLease(request.LeaseEnd))
-			request.LeaseEnd = nil // The command does not need it.
 		}
 		if err == nil {
-			err = s.reportReadError(s.state.failIfOverridden(s.replica.State(), request, s.replica.GetOverrideID()))
+			err = s.reportReadError(s.state.failIfOverridden(s.replica.State(), command, s.replica.GetOverrideID()))
+		}
+		if err == nil {
+			err = l.limitFinalization(command)
 		}
 		return request.Issuance.Order, err
 	})
@@ -311,7 +327,7 @@ func (s *state) describeAuthorization(reader pebble.Reader, id shardapi.Authoriz
 		return &shardapi.AuthorizationReply{}, err
 	}
 	return &shardapi.AuthorizationReply{
-		Order:      &shardapi.Order{ID: stored.order.ID, Account: stored.order.Account, TokenSeed: stored.order.TokenSeed},
+		Order:      &shardapi.Order{ID: stored.order.ID, Account: stored.order.Account, TokenSeed: stored.order.TokenSeed, SkipsValidationLimit: stored.order.SkipsValidationLimit},
 		Identifier: stored.order.Identifiers[id.Index],
 		Validation: stored.validations[id.Index].Validation,
 		Time:       s.getOrderTime(&stored.order, s.getTime()).Unix(),
@@ -338,6 +354,6 @@ func (s *Shard) readControl(request *shardapi.ControlRequest) (*shardapi.Control
 		}
 	}
 	var err error
-	reply.Renewal, err = s.state.isRenewal(reader, request.Account, request.Identifiers, now)
+	reply.Precedent, err = s.state.findPrecedent(reader, request.Account, request.Identifiers, now)
 	return reply, err
 }

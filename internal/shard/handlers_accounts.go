@@ -74,6 +74,7 @@ func (s *Shard) respondWithAccount(request *shardapi.AccountRequest, reply func(
 	l, id, result := s.leader, request.ID, new(shardapi.AccountReply)
 	if request.WithDiversions {
 		result.Diversions = s.state.listDiversions()
+		result.HasOrdersPlacedByAccount = s.state.hasOrdersPlacedByAccount.Load()
 	}
 	release := func(err error) {
 		if err != nil {

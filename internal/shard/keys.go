@@ -29,6 +29,7 @@ const (
 	tableReplacements  = 'r' // order ID -> a copy of partReplacement that outlasts the order
 	tableCancellations = 'x' // order ID of a replacement that may not be created -> that ID
 	tableDeactivation  = 'd' // -> the last deactivated AuthorizationID, whose copy makes the loss of any evident
+	tableCounters      = 'n' // see package counters
 	tablePendingCopies = 'p' // key of tableAccounts, tableKeyClaims or tableDeactivation -> pendingCopy
 )
 

@@ -56,7 +56,7 @@ func (l *leader) startEra(now time.Time) {
 
 func (l *leader) proposeTime(now time.Time, era uint32, done func(error)) {
 	l.proposedTime = now
-	l.proposeAt(commandCertified, now, &certifiedCommand{SetsTime: true, Era: era}, func(err error) {
+	l.proposeAt(commandCertified, now, &certifiedCommand{SetsTime: true, Era: era}, func(_ any, err error) {
 		if err != nil { // Raft drops proposals during a handover, after which this leader may go on.
 			l.proposedTime = time.Time{}
 		}
@@ -65,11 +65,20 @@ func (l *leader) proposeTime(now time.Time, era uint32, done func(error)) {
 }
 
 // proposeTimed proposes a command whose effect depends on the time, unless admit returns an error. admit also returns the
-// order whose status decides the effect, or the zero ID.
+// order whose status decides the effect, or the zero ID. A result of the command that is an error goes to done.
 func (s *Shard) proposeTimed(kind byte, message msgp.Marshaler, done func(error), admit func(*leader) (shardapi.OrderID, error)) {
+	s.proposeTimedWithResult(kind, message, func(result any, err error) {
+		if commandError, isError := result.(error); isError {
+			err = commandError
+		}
+		done(err)
+	}, admit)
+}
+
+func (s *Shard) proposeTimedWithResult(kind byte, message msgp.Marshaler, done func(any, error), admit func(*leader) (shardapi.OrderID, error)) {
 	l := s.leader
 	if l == nil {
-		s.replica.Read(done) // It names the leader.
+		s.replica.Read(func(err error) { done(nil, err) }) // It names the leader.
 		return
 	}
 	var subject shardapi.OrderID
@@ -82,7 +91,7 @@ func (s *Shard) proposeTimed(kind byte, message msgp.Marshaler, done func(error)
 		stamp, err = l.selectStamp(subject)
 	}
 	if err != nil {
-		done(err)
+		done(nil, err)
 		return
 	}
 	if l.stampTime.After(l.proposedTime) {

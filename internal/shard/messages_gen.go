@@ -418,8 +418,8 @@ func (z expireCommand) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *indexRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendInt64(o, z.Time)
 	if z.ID == nil {
 		o = msgp.AppendNil(o)
@@ -427,6 +427,15 @@ func (z *indexRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.ID.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "ID")
+			return
+		}
+	}
+	if z.Account == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Account.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Account")
 			return
 		}
 	}
@@ -469,6 +478,25 @@ func (z *indexRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Account = nil
+		} else {
+			if z.Account == nil {
+				z.Account = new(shardapi.AccountID)
+			}
+			bts, err = z.Account.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Account")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -489,14 +517,19 @@ func (z *indexRecord) Msgsize() (s int) {
 	} else {
 		s += z.ID.Msgsize()
 	}
+	if z.Account == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Account.Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint8(o, z.Version)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Streams)))
 	for za0001 := range z.Streams {
@@ -533,6 +566,7 @@ func (z *metadata) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "CheckedEnd")
 		return
 	}
+	o = msgp.AppendInt64(o, z.NamePlacementTime)
 	return
 }
 
@@ -740,6 +774,14 @@ func (z *metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.NamePlacementTime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NamePlacementTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -758,7 +800,7 @@ func (z *metadata) Msgsize() (s int) {
 	for za0002 := range z.Diversions {
 		s += 1 + msgp.ArrayHeaderSize + (len(z.Diversions[za0002].WorkingShards) * (msgp.Uint16Size)) + msgp.Int64Size
 	}
-	s += z.CheckedEnd.Msgsize()
+	s += z.CheckedEnd.Msgsize() + msgp.Int64Size
 	return
 }
 

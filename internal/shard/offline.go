@@ -98,6 +98,7 @@ func (o *Offline) AddRound(orders []*OfflineOrder) error {
 		} else {
 			certified.Spans = append(certified.Spans, span{FirstSequence: o.state.getLastStream().Next, Count: 1, FirstSerial: order.Serial})
 		}
+		order.Creation.Order.IsPlacedByName = true
 		err := o.applyCommand(commandCreateOrder, &order.Creation)
 		for index := range order.Validations {
 			err = errors.Join(err, o.applyCommand(commandRecordValidation, &order.Validations[index]))

@@ -40,6 +40,8 @@ type metadata struct {
 	Diversions []diversion
 	// CheckedEnd is the last entry of a checked history, which the lineage may forget before the next check. Its Epoch is 0.
 	CheckedEnd sequencerapi.CopyPosition
+	// NamePlacementTime is the Unix time of the first order with IsPlacedByName, or 1 if no other order preceded that.
+	NamePlacementTime int64
 }
 
 // diversion is a value of Order.WorkingShards, and the Unix time of the last order that had it.
@@ -74,8 +76,9 @@ type validationRecord struct {
 
 // indexRecord is a value of the hashIndex.
 type indexRecord struct {
-	Time int64                     // of the validation or finalization, in Unix seconds
-	ID   *shardapi.AuthorizationID // in a record of kindControl
+	Time    int64                     // of the validation or finalization, in Unix seconds
+	ID      *shardapi.AuthorizationID // in a record of kindControl
+	Account *shardapi.AccountID       // in a record of kindNameSet
 }
 
 // certifiedCommand records the sequencer's result for the oldest entries of a backlog.

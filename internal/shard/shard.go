@@ -97,7 +97,8 @@ func (s *Shard) Apply(batch *pebble.Batch, command []byte) (any, error) {
 	_, previousIndex := s.replica.GetAppliedPosition()
 	s.state.entryIndex = previousIndex + 1
 	defer s.stopwatch.Observe(&s.state.ages, s.loop.Monotonic)
-	return nil, s.state.apply(batch, command)
+	err := s.state.apply(batch, command)
+	return s.state.result, err
 }
 
 // ApplyOverride implements raftgroup.OverrideObserver.
@@ -117,15 +118,15 @@ func (s *Shard) SetLeader(isLeader bool) {
 
 // propose replicates a command. When done runs without an error, the state includes its effect.
 func (s *Shard) propose(kind byte, message msgp.Marshaler, done func(error)) {
-	s.proposeAt(kind, s.loop.Now(), message, done)
+	s.proposeAt(kind, s.loop.Now(), message, func(_ any, err error) { done(err) })
 }
 
-// proposeAt is propose with stamp as the time of the command.
-func (s *Shard) proposeAt(kind byte, stamp time.Time, message msgp.Marshaler, done func(error)) {
+// proposeAt is propose with stamp as the time of the command, and with the command's result.
+func (s *Shard) proposeAt(kind byte, stamp time.Time, message msgp.Marshaler, done func(any, error)) {
 	var err error
 	if s.command, err = appendCommand(s.command[:0], kind, stamp, message); err != nil {
-		done(err)
+		done(nil, err)
 		return
 	}
-	s.replica.Propose(s.command, func(_ any, err error) { done(err) })
+	s.replica.Propose(s.command, done)
 }

@@ -289,8 +289,8 @@ func TestRenewalNeedsAFinalizedOrderForTheSameNames(t *testing.T) {
 		t.Helper()
 		created := f.createOrder(names...)
 		control := call(f, shardapi.GetControl, &shardapi.ControlRequest{Account: testAccount, Identifiers: created.Identifiers})
-		if created.Renewal != expected || control.Renewal != expected {
-			t.Errorf("%v: Renewal is %v in the order and %v in the lookup, expected %v", names, created.Renewal, control.Renewal, expected)
+		if created.Renewal != expected || (control.Precedent == shardapi.PrecedentSameAccount) != expected {
+			t.Errorf("%v: Renewal is %v, and the lookup has the precedent %v, expected %v", names, created.Renewal, control.Precedent, expected)
 		}
 	}
 	checkRenewal(false, "a.test", "b.test")

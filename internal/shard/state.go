@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -11,6 +12,7 @@ import (
 
 	"heliotrope.example/mtca/internal/retention"
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/shard/counters"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 )
 
@@ -27,6 +29,7 @@ const (
 	commandClaimReplacement  = 8
 	commandRestoreAccounts   = 9
 	commandCancelReplacement = 10
+	commandApplyEvents       = 11
 
 	commandHeaderSize = 1 + 8
 )
@@ -43,6 +46,11 @@ type state struct {
 	orders   orderCache
 	index    hashIndex
 	ages     retention.Timeline // equal to the stored record
+	counters counters.Table
+	// hasOrdersPlacedByAccount means that an order without IsPlacedByName may be a precedent. It is read off the loop.
+	hasOrdersPlacedByAccount atomic.Bool
+	// result is what the last command returns to its proposer, or nil.
+	result any
 	// lastSpan is the span that findSerial last read. Orders are released in sequence, so most share it.
 	lastSpan epochSpan
 	scratch  []byte
@@ -71,10 +79,12 @@ func (s *state) load(reader pebble.Reader) error {
 		return err
 	}
 	s.lastSpan = epochSpan{}
-	return errors.Join(s.orders.reset(reader), s.index.load(reader, s.metadata.IndexGeneration), s.loadPendingCopies(reader))
+	s.updatePlacementFlag()
+	return errors.Join(s.counters.Load(reader, tableCounters, s.getTime()), s.orders.reset(reader), s.index.load(reader, s.metadata.IndexGeneration), s.loadPendingCopies(reader))
 }
 
 func (s *state) putMetadata(batch *pebble.Batch) error {
+	s.updatePlacementFlag()
 	return s.putRecord(batch, makeMetadataKey(), &s.metadata)
 }
 
@@ -82,6 +92,7 @@ func (s *state) apply(batch *pebble.Batch, command []byte) error {
 	if len(command) < commandHeaderSize {
 		return fmt.Errorf("command has %d bytes, expected at least %d", len(command), commandHeaderSize)
 	}
+	s.result = nil
 	switch kind := command[0]; kind {
 	case commandClaimKey:
 		return applyMessage(batch, command, s.claimKey)
@@ -101,6 +112,8 @@ func (s *state) apply(batch *pebble.Batch, command []byte) error {
 		return applyMessage(batch, command, s.claimReplacement)
 	case commandCancelReplacement:
 		return applyMessage(batch, command, s.cancelReplacement)
+	case commandApplyEvents:
+		return applyMessage(batch, command, s.applyEvents)
 	case commandRestoreAccounts:
 		return applyMessage(batch, command, restoreAccounts)
 	default:

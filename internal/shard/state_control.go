@@ -12,8 +12,9 @@ import (
 
 // The kinds of records in the index.
 const (
-	kindControl = 0 // the latest successful validation of an identifier by an account
-	kindNameSet = 1 // the latest finalized order of an account for exactly some identifiers
+	kindControl        = 0 // the latest successful validation of an identifier by an account
+	kindAccountNameSet = 1 // the latest finalized order of an account for exactly some identifiers, unless it has IsPlacedByName
+	kindNameSet        = 2 // the latest finalized order of any account for exactly some identifiers
 )
 
 // maxRecordAge is a day more than OrderRetention, as the last generation of the index is closed daily.
@@ -68,29 +69,21 @@ func (s *state) confirmControl(reader pebble.Reader, id shardapi.AuthorizationID
 		!predatesOverride(&source.order, overrideID) && source.validations[id.Index].Validation.Stage == shardapi.ValidationSucceeded, err
 }
 
-// isRenewal reports whether account finalized an order for exactly identifiers within maxRecordAge.
-func (s *state) isRenewal(reader pebble.Reader, account shardapi.AccountID, identifiers []acme.Identifier, now time.Time) (bool, error) {
-	record, err := s.findRecent(reader, hashIdentifiers(kindNameSet, account, identifiers...), now)
-	return record != nil, err
-}
-
 // isEstablished reports whether the shard's first order is older than any record of a renewal.
 func (s *state) isEstablished() bool {
 	return s.metadata.ExpiryClock-s.metadata.FirstOrderTime > int64(maxRecordAge.Seconds())
 }
 
-// findReusable sets order.Renewal, and order.Reused to candidates for confirmReused. The leader does
+// findReusable sets order.Reused to candidates for confirmReused. The leader does
 // this before it proposes the order, so that only one replica searches the indexes. The order's status
 // follows later changes of a reused authorization, so a stale result is harmless. It runs off the loop.
-func (s *state) findReusable(reader pebble.Reader, order *shardapi.Order, now time.Time) (err error) {
+func (s *state) findReusable(reader pebble.Reader, order *shardapi.Order, now time.Time) error {
 	order.Reused = nil
-	allValidated := true
 	for i, identifier := range order.Identifiers {
 		record, err := s.findRecent(reader, hashIdentifiers(kindControl, order.Account, identifier), now)
 		if err != nil {
 			return err
 		}
-		allValidated = allValidated && record != nil
 		if record != nil && record.ID != nil && now.Sub(time.Unix(record.Time, 0)) <= shardapi.ReusePeriod {
 			if order.Reused == nil {
 				order.Reused = make([]shardapi.AuthorizationID, len(order.Identifiers))
@@ -98,10 +91,7 @@ func (s *state) findReusable(reader pebble.Reader, order *shardapi.Order, now ti
 			order.Reused[i] = *record.ID
 		}
 	}
-	if allValidated && !order.Renewal { // An order for a new name costs no further read.
-		order.Renewal, err = s.isRenewal(reader, order.Account, order.Identifiers, now)
-	}
-	return err
+	return nil
 }
 
 // confirmReused removes the candidates from order.Reused that confirmReusable rejects.

@@ -77,6 +77,7 @@ func (s *state) expireRecords(batch *pebble.Batch, now time.Time, command *expir
 		batch.DeleteRange([]byte{tableCancellations}, makeCancellationKey(shardapi.FirstOrderID(s.shard, cutoff)), nil),
 		s.index.deleteGenerations(batch, cutoff.Unix()),
 		batch.DeleteRange([]byte{tableAccountOrders}, makeNumberKey(tableAccountOrders, toDay(cutoff)), nil),
+		s.counters.DeleteExpired(batch),
 		s.orders.reset(batch),
 		s.putMetadata(batch),
 	)

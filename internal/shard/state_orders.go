@@ -71,17 +71,23 @@ func (s *state) createOrder(batch *pebble.Batch, now time.Time, request *shardap
 			return err
 		}
 	}
+	var claim *shardapi.ReplacementClaim
 	if request.Replaced != nil {
-		if accepted, err := s.markReplaced(batch, now, *request.Replaced, order.ID); !accepted {
+		var err error
+		if claim, err = s.prepareClaim(batch, now, *request.Replaced, order.ID); claim == nil {
 			return err
 		}
 	}
-	if s.metadata.ExpiryClock == 0 {
-		s.metadata.ExpiryClock = min(now.Unix(), order.ID.CreatedAt().Unix())
-		s.metadata.FirstOrderTime = s.metadata.ExpiryClock
-		if err := s.putMetadata(batch); err != nil {
+	if isAccepted, err := s.applyCharges(batch, request.Charges); !isAccepted {
+		return err
+	}
+	if claim != nil && claim.Replaced != (shardapi.OrderID{}) {
+		if err := s.claimReplacement(batch, now, claim); err != nil {
 			return err
 		}
+	}
+	if err := s.recordFirstOrder(batch, now, order); err != nil {
+		return err
 	}
 	s.orders.insert(&storedOrder{order: *order, validations: make([]validationRecord, len(order.Identifiers))})
 	if err := s.putRecord(batch, makeOrderKey(order.ID, partOrder), order); err != nil {
@@ -90,7 +96,30 @@ func (s *state) createOrder(batch *pebble.Batch, now time.Time, request *shardap
 	return errors.Join(s.indexOrder(batch, order), s.recordDiversion(batch, now, order.WorkingShards))
 }
 
+// recordFirstOrder sets the times in the metadata that order is the first to define.
+func (s *state) recordFirstOrder(batch *pebble.Batch, now time.Time, order *shardapi.Order) error {
+	isFirst, isFirstByName := s.metadata.ExpiryClock == 0, order.IsPlacedByName && s.metadata.NamePlacementTime == 0
+	if !isFirst && !isFirstByName {
+		return nil
+	}
+	if isFirst {
+		s.metadata.ExpiryClock = min(now.Unix(), order.ID.CreatedAt().Unix())
+		s.metadata.FirstOrderTime = s.metadata.ExpiryClock
+	}
+	if isFirstByName {
+		if s.metadata.NamePlacementTime = now.Unix(); isFirst {
+			s.metadata.NamePlacementTime = 1
+		}
+	}
+	return s.putMetadata(batch)
+}
+
 func (s *state) recordValidation(batch *pebble.Batch, now time.Time, request *shardapi.ValidationRequest) error {
+	if request.Validation.Stage == shardapi.ValidationSucceeded {
+		if err := s.counters.ReleaseHold(batch, request.ID.GetEventID()); err != nil {
+			return err
+		}
+	}
 	stored, err := s.getAuthorization(batch, request.ID)
 	if stored == nil {
 		return err
@@ -146,13 +175,15 @@ func (s *state) finalizeOrder(batch *pebble.Batch, now time.Time, request *shard
 			return err
 		}
 	case shardapi.FinalizationSequenced:
+		if isAccepted, err := s.applyCharges(batch, request.Charges); !isAccepted {
+			return err
+		}
 		// The order leaves "ready" and the entry gets its position in one batch, so there is at
 		// most one entry per order (I5). After a restart the submitter resumes from the metadata.
 		if next.Position, err = s.appendIssuance(batch, issuance); err != nil {
 			return err
 		}
-		hash := hashIdentifiers(kindNameSet, current.Order.Account, current.Order.Identifiers...)
-		if err := s.putIndexRecord(batch, now.Unix(), hash, &indexRecord{Time: now.Unix()}); err != nil {
+		if err := s.recordPrecedent(batch, now, &current.Order); err != nil {
 			return err
 		}
 	}

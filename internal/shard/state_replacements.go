@@ -10,21 +10,23 @@ import (
 	"heliotrope.example/mtca/internal/shard/shardapi"
 )
 
-// markReplaced records that the order replacement renews the order id, unless another order does that
-// this shard does not know to be invalid (RFC 9773, Section 5).
-func (s *state) markReplaced(batch *pebble.Batch, now time.Time, id, replacement shardapi.OrderID) (bool, error) {
-	stored, err := s.orders.get(batch, id)
-	if stored == nil {
-		return err == nil, err
+// prepareClaim returns the claim that makes the order replacement renew the order id, or the zero claim if that is deleted. It
+// returns nil if another order renews it that this shard does not know to be invalid (RFC 9773, Section 5).
+func (s *state) prepareClaim(reader pebble.Reader, now time.Time, id, replacement shardapi.OrderID) (*shardapi.ReplacementClaim, error) {
+	stored, err := s.orders.get(reader, id)
+	if err != nil {
+		return nil, err
 	}
-	claim := shardapi.ReplacementClaim{Replaced: id, Previous: stored.replacement, Replacement: replacement}
+	if stored == nil {
+		return new(shardapi.ReplacementClaim), nil
+	}
+	claim := &shardapi.ReplacementClaim{Replaced: id, Previous: stored.replacement, Replacement: replacement}
 	if claim.Previous != (shardapi.OrderID{}) {
-		if previous, err := s.getOrderState(batch, claim.Previous); previous == nil || err != nil || previous.Status(now) != acme.StatusInvalid {
-			return false, err
+		if previous, err := s.getOrderState(reader, claim.Previous); previous == nil || err != nil || previous.Status(now) != acme.StatusInvalid {
+			return nil, err
 		}
 	}
-	err = s.claimReplacement(batch, now, &claim)
-	return err == nil, err
+	return claim, nil
 }
 
 // getReplacement returns the order id, or nil if it is deleted, and the order that renews it, or the zero ID.

@@ -168,7 +168,7 @@ func (s *state) recordCertified(batch *pebble.Batch, now time.Time, command *cer
 		return s.recordCopyProgress(batch, command.CopyProgress)
 	}
 	if command.SetsTime {
-		return s.setTime(batch, now, command.Era)
+		return errors.Join(s.setTime(batch, now, command.Era), s.counters.SetTime(batch, now))
 	}
 	certified := s.findStream(command.Epoch)
 	if certified == nil || len(command.Spans) == 0 || command.Spans[0].FirstSequence != certified.Certified {

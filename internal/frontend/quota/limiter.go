@@ -1,81 +1,79 @@
-// Package quota enforces rate limits across frontends. Each subject is counted by the two frontends
-// that its hash selects among those that answer. Before an event, the first of them sets a part of the allowance
-// aside, so concurrent requests cannot pass a limit. A frontend that starts or has missed calls copies its
-// counts from the others (journal/rate-limits-lapsed.md).
+// Package quota defines the rate limits, and applies them through the shards, whose replicated state has the counters.
+// A frontend keeps no count (journal/rate-limits-in-shards.md).
 package quota
 
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"fmt"
 	"sync/atomic"
 
-	"golang.org/x/time/rate"
-
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/shard/shardapi"
 )
 
-var errLoading = fmt.Errorf("%w: the frontend is copying the counts of the rate limits", rpc.ErrUnavailable)
-
-type settings struct {
-	limits    Limits
-	frontends []*peer // by number
+// Shard is a frontend's route to one shard.
+type Shard interface {
+	rpc.Caller
+	IsDown() bool
 }
 
-// Limiter is one frontend's part of the rate limits. It is safe for concurrent use.
+// Settings holds what Reload replaces.
+type Settings struct {
+	Limits Limits
+	// Shards is indexed by shard number. The first AccountShardCount have the counters of addresses, accounts and domains, which
+	// therefore never move. The first OrderShardCount have those of names and name sets, beside their orders.
+	Shards                             []Shard
+	AccountShardCount, OrderShardCount int
+}
+
+type activeSettings struct {
+	Settings
+	connections []*connection // for Shards
+}
+
+// Limiter creates the events of one frontend. It is safe for concurrent use, after the first Reload.
 type Limiter struct {
-	number   uint16 // of this frontend
-	settings atomic.Pointer[settings]
-	// prompt allows the settlements that are sent at once.
-	prompt           *rate.Limiter
-	ledger           *ledger
-	savedChangeCount uint64 // of ledger
-	isLoaded         atomic.Bool
-	refreshWaiters   chan func(*rpc.Empty, error)
+	settings atomic.Pointer[activeSettings]
 }
 
-// NewLimiter returns the limiter of the frontend with number, which answers the others on mux. It needs calls of Reload and Run.
-func NewLimiter(mux *rpc.Mux, number uint16) *Limiter {
-	l := &Limiter{
-		number: number, prompt: rate.NewLimiter(promptChargeRate, promptChargeBurst), ledger: newLedger(),
-		refreshWaiters: make(chan func(*rpc.Empty, error), maxRefreshWaiterCount),
-	}
-	l.settings.Store(new(settings))
-	reserveSubjects.Handle(mux, func(request *reserveRequest, reply func(*reserveReply, error)) {
-		if !l.IsLoaded() {
-			reply(nil, errLoading)
-			return
+// Reload applies settings to later events. Calls must not overlap.
+func (l *Limiter) Reload(settings Settings) {
+	previous, next := l.settings.Load(), &activeSettings{Settings: settings}
+	for number, shard := range settings.Shards {
+		if previous != nil && number < len(previous.Shards) && previous.Shards[number] == shard {
+			next.connections = append(next.connections, previous.connections[number])
+		} else {
+			next.connections = append(next.connections, newConnection(shard))
 		}
-		reply(l.ledger.reserve(request), nil)
-	})
-	settleSubjects.Handle(mux, func(request *settlementList, reply func(*rpc.Empty, error)) {
-		l.ledger.settle(request.Settlements)
-		reply(&rpc.Empty{}, nil)
-	})
-	listUsage.Handle(mux, l.handleListUsage)
-	refreshUsage.Handle(mux, l.handleRefresh)
-	return l
-}
-
-// Reload sets the limits and the list of all frontends by number, this one included. Calls must not overlap.
-func (l *Limiter) Reload(limits Limits, frontends []rpc.Caller) {
-	previous, next := l.settings.Load().frontends, &settings{limits: limits}
-	for number, caller := range frontends {
-		frontend := &peer{number: uint16(number), caller: caller}
-		if number < len(previous) && previous[number].caller == caller {
-			frontend = previous[number]
-		}
-		if len(frontends) < len(previous) { // This frontend inherits subjects.
-			frontend.isCopied.Store(false)
-		}
-		next.frontends = append(next.frontends, frontend)
 	}
 	l.settings.Store(next)
 }
 
-func (s *settings) describeSubject(kind Kind, name string) subject {
-	count, period := s.limits.getLimit(kind).getRate(name)
-	var buffer [256]byte
-	hash := sha256.Sum256(append(append(append(buffer[:0], kind...), ' '), name...))
-	return subject{binary.BigEndian.Uint64(hash[:]), count, period}
+// SelectShard returns the shard that placement selects among the first shardCount. If that is down, it returns one of the
+// working shards that receive orders, and their list.
+func (s *Settings) SelectShard(placement shardapi.Placement, shardCount int) (shard uint16, working []uint16) {
+	shard = placement.SelectShard(shardCount)
+	if !s.Shards[shard].IsDown() {
+		return shard, nil
+	}
+	for number := range uint16(s.OrderShardCount) {
+		if !s.Shards[number].IsDown() {
+			working = append(working, number)
+		}
+	}
+	if len(working) == 0 {
+		return shard, nil
+	}
+	return placement.SelectAmong(working), working
+}
+
+// computeKey returns the key of a counter. Stored counters depend on it.
+func computeKey(parts ...string) uint64 {
+	var buffer [320]byte
+	input := buffer[:0]
+	for _, part := range parts {
+		input = append(append(input, part...), ' ')
+	}
+	hash := sha256.Sum256(input)
+	return binary.BigEndian.Uint64(hash[:])
 }

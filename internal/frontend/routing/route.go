@@ -133,6 +133,12 @@ func (r *Route) ListDiversions() [][]uint16 {
 	return nil
 }
 
+// MayHaveOrdersPlacedByAccount returns the shard's last AccountReply.HasOrdersPlacedByAccount, or true before the first.
+func (r *Route) MayHaveOrdersPlacedByAccount() bool {
+	reply := r.lastProbe.Load()
+	return reply == nil || reply.HasOrdersPlacedByAccount
+}
+
 // isAnswering makes a cheap call that only a working destination answers.
 func (r *Route) isAnswering(destination rpc.Caller) bool {
 	var err error

@@ -55,6 +55,8 @@ type AccountReply struct {
 	Account *Account
 	// Diversions holds the distinct Order.WorkingShards of the shard's orders that may still count for a renewal.
 	Diversions [][]uint16
+	// HasOrdersPlacedByAccount means that an order without IsPlacedByName may still count for a renewal.
+	HasOrdersPlacedByAccount bool
 }
 
 // KeyRequest names a key.

@@ -198,8 +198,8 @@ func (z *AccountID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *AccountReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	if z.Account == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -216,6 +216,7 @@ func (z *AccountReply) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint16(o, z.Diversions[za0001][za0002])
 		}
 	}
+	o = msgp.AppendBool(o, z.HasOrdersPlacedByAccount)
 	return
 }
 
@@ -281,6 +282,14 @@ func (z *AccountReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasOrdersPlacedByAccount, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasOrdersPlacedByAccount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -305,6 +314,7 @@ func (z *AccountReply) Msgsize() (s int) {
 	for za0001 := range z.Diversions {
 		s += msgp.ArrayHeaderSize + (len(z.Diversions[za0001]) * (msgp.Uint16Size))
 	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -358,6 +368,34 @@ func (z *AccountRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AccountRequest) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize + (12 * (msgp.ByteSize)) + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Action) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Action) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Action(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Action) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 
@@ -694,7 +732,7 @@ func (z *ControlReply) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Times {
 		o = msgp.AppendInt64(o, z.Times[za0001])
 	}
-	o = msgp.AppendBool(o, z.Renewal)
+	o = msgp.AppendUint8(o, uint8(z.Precedent))
 	return
 }
 
@@ -728,10 +766,14 @@ func (z *ControlReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Renewal, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Renewal")
-			return
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Precedent")
+				return
+			}
+			z.Precedent = Precedent(zb0003)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -750,7 +792,7 @@ func (z *ControlReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ControlReply) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Times) * (msgp.Int64Size)) + msgp.BoolSize
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Times) * (msgp.Int64Size)) + msgp.Uint8Size
 	return
 }
 
@@ -833,8 +875,8 @@ func (z *ControlRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CreateOrderRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Order.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Order")
@@ -844,6 +886,23 @@ func (z *CreateOrderRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendNil(o)
 	} else {
 		o = msgp.AppendBytes(o, (*z.Replaced)[:])
+	}
+	if z.Limits == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Limits.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Limits")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Charges)))
+	for za0002 := range z.Charges {
+		o, err = z.Charges[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Charges", za0002)
+			return
+		}
 	}
 	return
 }
@@ -884,6 +943,46 @@ func (z *CreateOrderRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Limits = nil
+		} else {
+			if z.Limits == nil {
+				z.Limits = new(OrderLimits)
+			}
+			bts, err = z.Limits.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Limits")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Charges")
+			return
+		}
+		if cap(z.Charges) >= int(zb0002) {
+			z.Charges = (z.Charges)[:zb0002]
+		} else {
+			z.Charges = make([]Demand, zb0002)
+		}
+		for za0002 := range z.Charges {
+			bts, err = z.Charges[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Charges", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -903,6 +1002,476 @@ func (z *CreateOrderRequest) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
+	}
+	if z.Limits == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Limits.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Charges {
+		s += z.Charges[za0002].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Demand) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint64(o, z.Key)
+	o = msgp.AppendInt64(o, z.Count)
+	o = msgp.AppendDuration(o, z.Period)
+	o = msgp.AppendUint8(o, uint8(z.Action))
+	o = msgp.AppendUint8(o, uint8(z.WaivedBy))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Demand) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Key, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Count, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Count")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Period, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Period")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Action")
+				return
+			}
+			z.Action = Action(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WaivedBy")
+				return
+			}
+			z.WaivedBy = Exemption(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Demand) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.DurationSize + msgp.Uint8Size + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Denial) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint8(o, uint8(z.Exemption))
+	if z.Refusal == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Refusal.Key)
+		o = msgp.AppendDuration(o, z.Refusal.Wait)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Denial) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Exemption")
+				return
+			}
+			z.Exemption = Exemption(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Refusal = nil
+		} else {
+			if z.Refusal == nil {
+				z.Refusal = new(Refusal)
+			}
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Refusal")
+				return
+			}
+			for zb0003 > 0 {
+				z.Refusal.Key, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Refusal", "Key")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Refusal.Wait, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Refusal", "Wait")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Denial) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size
+	if z.Refusal == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Uint64Size + msgp.DurationSize
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Event) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.ID)
+	o = msgp.AppendUint32(o, uint32(z.Job))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Demands)))
+	for za0001 := range z.Demands {
+		o, err = z.Demands[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Demands", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Event) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Job")
+				return
+			}
+			z.Job = JobID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Demands")
+			return
+		}
+		if cap(z.Demands) >= int(zb0003) {
+			z.Demands = (z.Demands)[:zb0003]
+		} else {
+			z.Demands = make([]Demand, zb0003)
+		}
+		for za0001 := range z.Demands {
+			bts, err = z.Demands[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Demands", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Event) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Demands {
+		s += z.Demands[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *EventsReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Refusals)))
+	for za0001 := range z.Refusals {
+		if z.Refusals[za0001] == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			// array header, size 2
+			o = append(o, 0x92)
+			o = msgp.AppendUint64(o, z.Refusals[za0001].Key)
+			o = msgp.AppendDuration(o, z.Refusals[za0001].Wait)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *EventsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Refusals")
+			return
+		}
+		if cap(z.Refusals) >= int(zb0002) {
+			z.Refusals = (z.Refusals)[:zb0002]
+		} else {
+			z.Refusals = make([]*Refusal, zb0002)
+		}
+		for za0001 := range z.Refusals {
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Refusals[za0001] = nil
+			} else {
+				if z.Refusals[za0001] == nil {
+					z.Refusals[za0001] = new(Refusal)
+				}
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Refusals", za0001)
+					return
+				}
+				for zb0003 > 0 {
+					z.Refusals[za0001].Key, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Refusals", za0001, "Key")
+						return
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					z.Refusals[za0001].Wait, bts, err = msgp.ReadDurationBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Refusals", za0001, "Wait")
+						return
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					for ; zb0003 > 0; zb0003-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *EventsReply) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Refusals {
+		if z.Refusals[za0001] == nil {
+			s += msgp.NilSize
+		} else {
+			s += 1 + msgp.Uint64Size + msgp.DurationSize
+		}
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *EventsRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Events)))
+	for za0001 := range z.Events {
+		o, err = z.Events[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Events", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *EventsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Events")
+			return
+		}
+		if cap(z.Events) >= int(zb0002) {
+			z.Events = (z.Events)[:zb0002]
+		} else {
+			z.Events = make([]Event, zb0002)
+		}
+		for za0001 := range z.Events {
+			bts, err = z.Events[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Events", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *EventsRequest) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Events {
+		s += z.Events[za0001].Msgsize()
 	}
 	return
 }
@@ -970,6 +1539,34 @@ func (z *Evidence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Evidence) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(string(z.Type)) + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Detail)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Exemption) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Exemption) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Exemption(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Exemption) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 
@@ -1146,8 +1743,8 @@ func (z FinalizationStage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FinalizeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint8(o, uint8(z.Stage))
 	o, err = z.Issuance.MarshalMsg(o)
 	if err != nil {
@@ -1172,6 +1769,14 @@ func (z *FinalizeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x92)
 		o = msgp.AppendUint64(o, z.LeaseEnd.Term)
 		o = msgp.AppendDuration(o, z.LeaseEnd.Monotonic)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Charges)))
+	for za0001 := range z.Charges {
+		o, err = z.Charges[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Charges", za0001)
+			return
+		}
 	}
 	return
 }
@@ -1289,6 +1894,27 @@ func (z *FinalizeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Charges")
+			return
+		}
+		if cap(z.Charges) >= int(zb0005) {
+			z.Charges = (z.Charges)[:zb0005]
+		} else {
+			z.Charges = make([]Demand, zb0005)
+		}
+		for za0001 := range z.Charges {
+			bts, err = z.Charges[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Charges", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1314,6 +1940,10 @@ func (z *FinalizeRequest) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + msgp.Uint64Size + msgp.DurationSize
+	}
+	s += msgp.ArrayHeaderSize
+	for za0001 := range z.Charges {
+		s += z.Charges[za0001].Msgsize()
 	}
 	return
 }
@@ -2095,8 +2725,8 @@ func (z *ListOrdersRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendBytes(o, (z.Account)[:])
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Identifiers)))
@@ -2124,6 +2754,13 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.WorkingShards)))
 	for za0007 := range z.WorkingShards {
 		o = msgp.AppendUint16(o, z.WorkingShards[za0007])
+	}
+	o = msgp.AppendBool(o, z.IsPlacedByName)
+	o = msgp.AppendUint8(o, uint8(z.Exemption))
+	o = msgp.AppendBool(o, z.SkipsValidationLimit)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.AttemptKeys)))
+	for za0008 := range z.AttemptKeys {
+		o = msgp.AppendUint64(o, z.AttemptKeys[za0008])
 	}
 	return
 }
@@ -2298,6 +2935,55 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsPlacedByName, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsPlacedByName")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0006 uint8
+			zb0006, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Exemption")
+				return
+			}
+			z.Exemption = Exemption(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SkipsValidationLimit, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SkipsValidationLimit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AttemptKeys")
+			return
+		}
+		if cap(z.AttemptKeys) >= int(zb0007) {
+			z.AttemptKeys = (z.AttemptKeys)[:zb0007]
+		} else {
+			z.AttemptKeys = make([]uint64, zb0007)
+		}
+		for za0008 := range z.AttemptKeys {
+			z.AttemptKeys[za0008], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AttemptKeys", za0008)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2312,11 +2998,11 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Order) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (12 * (msgp.ByteSize)) + msgp.ArrayHeaderSize
+	s = 3 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (12 * (msgp.ByteSize)) + msgp.ArrayHeaderSize
 	for za0003 := range z.Identifiers {
 		s += z.Identifiers[za0003].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (len(z.Reused) * (13 + (16 * (msgp.ByteSize)) + msgp.Uint8Size)) + msgp.StringPrefixSize + len(z.Profile) + msgp.StringPrefixSize + len(z.Replaces) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.WorkingShards) * (msgp.Uint16Size))
+	s += msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (len(z.Reused) * (13 + (16 * (msgp.ByteSize)) + msgp.Uint8Size)) + msgp.StringPrefixSize + len(z.Profile) + msgp.StringPrefixSize + len(z.Replaces) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.WorkingShards) * (msgp.Uint16Size)) + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.AttemptKeys) * (msgp.Uint64Size))
 	return
 }
 
@@ -2345,10 +3031,165 @@ func (z *OrderID) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *OrderLimits) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 8
+	o = append(o, 0x98)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Demands)))
+	for za0001 := range z.Demands {
+		o, err = z.Demands[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Demands", za0001)
+			return
+		}
+	}
+	o = msgp.AppendUint8(o, uint8(z.MinExemption))
+	o = msgp.AppendUint8(o, uint8(z.Precedent))
+	o = msgp.AppendUint8(o, uint8(z.Replacement))
+	o, err = z.ReplacementAttempts.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ReplacementAttempts")
+		return
+	}
+	o, err = z.RenewalAttempts.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "RenewalAttempts")
+		return
+	}
+	o, err = z.TransferAttempts.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "TransferAttempts")
+		return
+	}
+	o = msgp.AppendBool(o, z.IsDryRun)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OrderLimits) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Demands")
+			return
+		}
+		if cap(z.Demands) >= int(zb0002) {
+			z.Demands = (z.Demands)[:zb0002]
+		} else {
+			z.Demands = make([]Demand, zb0002)
+		}
+		for za0001 := range z.Demands {
+			bts, err = z.Demands[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Demands", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MinExemption")
+				return
+			}
+			z.MinExemption = Exemption(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint8
+			zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Precedent")
+				return
+			}
+			z.Precedent = Precedent(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0005 uint8
+			zb0005, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Replacement")
+				return
+			}
+			z.Replacement = Exemption(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.ReplacementAttempts.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReplacementAttempts")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.RenewalAttempts.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RenewalAttempts")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.TransferAttempts.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TransferAttempts")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsDryRun, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsDryRun")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *OrderLimits) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Demands {
+		s += z.Demands[za0001].Msgsize()
+	}
+	s += msgp.Uint8Size + msgp.Uint8Size + msgp.Uint8Size + z.ReplacementAttempts.Msgsize() + z.RenewalAttempts.Msgsize() + z.TransferAttempts.Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *OrderReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	if z.State == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -2374,6 +3215,15 @@ func (z *OrderReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.LeaderTime.Term)
 	o = msgp.AppendDuration(o, z.LeaderTime.Monotonic)
 	o = msgp.AppendBool(o, z.IsLate)
+	if z.Denial == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Denial.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Denial")
+			return
+		}
+	}
 	return
 }
 
@@ -2482,6 +3332,25 @@ func (z *OrderReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Denial = nil
+		} else {
+			if z.Denial == nil {
+				z.Denial = new(Denial)
+			}
+			bts, err = z.Denial.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Denial")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2508,6 +3377,11 @@ func (z *OrderReply) Msgsize() (s int) {
 		s += z.Issuance.Msgsize()
 	}
 	s += msgp.BoolSize + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.DurationSize + msgp.BoolSize
+	if z.Denial == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Denial.Msgsize()
+	}
 	return
 }
 
@@ -2690,6 +3564,34 @@ func (z *OrderState) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Placement) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint64(o, uint64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Placement) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint64
+		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Placement(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Placement) Msgsize() (s int) {
+	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Position) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -2739,6 +3641,87 @@ func (z *Position) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Position) Msgsize() (s int) {
 	s = 1 + msgp.Uint16Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Precedent) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Precedent) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Precedent(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Precedent) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Refusal) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Key)
+	o = msgp.AppendDuration(o, z.Wait)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Refusal) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Key, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Wait, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Wait")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Refusal) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.DurationSize
 	return
 }
 

@@ -24,6 +24,9 @@ type CreateOrderRequest struct {
 	Order Order
 	// Replaced is the order of the certificate that Order.Replaces names, if it is on this shard and not claimed separately.
 	Replaced *OrderID
+	// Limits is nil for an order without rate limits. The leader derives Charges from it, and proposes only those.
+	Limits  *OrderLimits
+	Charges []Demand
 }
 
 // ReplacementClaim makes Replacement, an order on any shard, the one that renews Replaced, if Previous is that now.
@@ -53,6 +56,8 @@ type OrderReply struct {
 	LeaderTime LeaderTime
 	// IsLate means that a FinalizeRequest has missed its LeaseEnd and had no effect. The reply then has no State.
 	IsLate bool
+	// Denial is set if the rate limits have left the request without effect. The reply then has no State.
+	Denial *Denial
 }
 
 // LeaderTime is a time on the monotonic clock of the replica that leads a shard in Term.
@@ -97,6 +102,8 @@ type FinalizeRequest struct {
 	// LeaseEnd, unless it is nil, is the end of the frontend's lease on the order's account. Only that term's leader
 	// accepts the request, and only before then, so that no entry is accepted once a deactivation is visible.
 	LeaseEnd *LeaderTime
+	// Charges holds the demands on this shard's counters, which only the request that adds the entry applies.
+	Charges []Demand
 }
 
 // IssuanceReply holds an issuance record, or nil if it does not exist.
@@ -126,8 +133,8 @@ type ControlReply struct {
 	// Times holds for each identifier the time of its latest successful validation within
 	// about OrderRetention, in Unix seconds, or 0. A deactivated authorization does not count.
 	Times []int64
-	// Renewal is the value of Order.Renewal for an order with these identifiers.
-	Renewal bool
+	// Precedent is that of an order with exactly these identifiers.
+	Precedent Precedent
 }
 
 // The order calls. All are linearizable and idempotent, and a write returns the resulting state.

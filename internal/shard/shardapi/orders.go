@@ -44,8 +44,7 @@ type Order struct {
 	Profile string
 	// Replaces is the RFC 9773 identifier of the certificate that this order renews.
 	Replaces string
-	// Renewal means that the account recently finalized an order for exactly these identifiers. The
-	// shard sets it if it holds that order, and the frontend if it found the order on another shard.
+	// Renewal means that the order has a Precedent. The shard sets it.
 	Renewal bool
 	// OverrideID identifies the shard's last override before the order, or is 0. The shard sets it.
 	OverrideID uint64
@@ -55,6 +54,16 @@ type Order struct {
 	IsDiverted bool
 	// WorkingShards lists the shards among which that of a diverted order was selected.
 	WorkingShards []uint16
+
+	// The shard sets the following fields.
+
+	// IsPlacedByName is false in the orders of format versions 1 and 2, whose shard PlaceByAccount selected.
+	IsPlacedByName bool
+	Exemption      Exemption
+	// SkipsValidationLimit means that failed_validations neither rejects nor delays the order's challenges.
+	SkipsValidationLimit bool
+	// AttemptKeys names the counters of OrderLimits that the order was charged to.
+	AttemptKeys []uint64
 }
 
 // AuthorizationID names the authorization that an order created for one of its identifiers.
@@ -93,13 +102,13 @@ type Validation struct {
 	Type    acme.ChallengeType
 	Time    int64 // Unix seconds at the start of the successful validation, or 0
 	Problem *acme.Problem
-	Job     JobID // in ValidationFailed
+	Job     JobID // unused; format version 2 stored it in ValidationFailed
 	// Thumbprint is that of the account key which answered the challenge, in base64url. It is set in ValidationStarted.
 	Thumbprint string
 }
 
-// JobID is a nonzero random number that is stored with the result of a check. Several frontends may run
-// the same check, and the one that finds its own number in the reply charges the rate limits.
+// JobID is a nonzero random number that is stored with a finalization. Several frontends may run the same
+// one, and each that does not find its own number in the reply refunds its charges.
 type JobID uint32
 
 // NewJobID returns a random JobID.
@@ -252,7 +261,7 @@ type Issuance struct {
 	Validations   []Evidence // by identifier
 	// IsNull means that the log has a null entry instead. The record stays, because runs have no gaps.
 	IsNull bool
-	// HasPassedLimit marks a replacement that the name set limit would have refused.
+	// HasPassedLimit marks a replacement that a rate limit would have refused.
 	HasPassedLimit bool
 	// AccountKeyHash is passed on as sequencerapi.RunEntry.AccountKeyHash.
 	AccountKeyHash mtc.Hash

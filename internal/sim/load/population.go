@@ -181,9 +181,9 @@ func (s *AgedSite) ListIdentifiers() []acme.Identifier {
 	return makeOrderRequest(s.site.listNames(s.nameCount)).Identifiers
 }
 
-// DeriveOrderID returns the ID of the order of aged, whose account has the ID owner and whose first name is first.
-func (p *Population) DeriveOrderID(aged *AgedSite, owner shardapi.AccountID, first acme.Identifier) shardapi.OrderID {
-	id, random := shardapi.FirstOrderID(acmefrontend.SelectOrderShard(owner, first, p.ShardCount), aged.Time), p.deriveBytes(purposeOrderID, aged.Serial.Index())
+// DeriveOrderID returns the ID of the order of aged, whose first name is first.
+func (p *Population) DeriveOrderID(aged *AgedSite, first acme.Identifier) shardapi.OrderID {
+	id, random := shardapi.FirstOrderID(shardapi.PlaceByName(first).SelectShard(p.ShardCount), aged.Time), p.deriveBytes(purposeOrderID, aged.Serial.Index())
 	copy(id[8:], random[:])
 	return id
 }

@@ -55,7 +55,7 @@ func TestDerivationsAreStable(t *testing.T) {
 	for _, index := range []uint32{0, 5, population.permutePosition(0)} {
 		aged := population.DescribeSite(index)
 		account, identifiers := testutil.Must(population.DeriveAccount(keys, aged.Account)), aged.ListIdentifiers()
-		actual = append(actual, string(aged.clientType), identifiers[0].Value, account.ID.String(), population.DeriveOrderID(&aged, account.ID, identifiers[0]).String())
+		actual = append(actual, string(aged.clientType), identifiers[0].Value, account.ID.String(), population.DeriveOrderID(&aged, identifiers[0]).String())
 	}
 	const expected = "http2 6wqphn35ipqaaaaaaaaaaaaj.test AAGZEj1rrkEUmaLn AAABoxhcUADHNdVTwPL4iQ http2 r5luy23zuqiaaaaaaaaaaaac.test AAGTfdq-_XVWSiAM AAABoxhcUABeW9r2TpNBXQ http2 boo5kk5xy7yaaaaaaaaaaac7.test AAEarasPHFVMPFh5 AAABoxhkXoAQsX6wQjMFdg"
 	if joined := strings.Join(actual, " "); joined != expected {

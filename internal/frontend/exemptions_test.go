@@ -1,0 +1,258 @@
+package frontend
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/frontend/quota"
+	"heliotrope.example/mtca/internal/reader/readerapi"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/internal/validation"
+)
+
+// withStatus returns a change of the settings after which change edits the status of every certificate.
+func withStatus(change func(*readerapi.SerialStatus)) func(*Settings) {
+	return func(settings *Settings) {
+		log, mux := settings.Readers, rpc.NewMux()
+		answerWith(mux, readerapi.GetEntry, func(request *readerapi.SerialRequest) readerapi.EntryReport {
+			return *testutil.Must(readerapi.GetEntry.Call(log, request, responseTimeout))
+		})
+		answerWith(mux, readerapi.GetStatus, func(request *readerapi.StatusRequest) readerapi.SerialStatus {
+			status := testutil.Must(readerapi.GetStatus.Call(log, request, responseTimeout))
+			change(status)
+			return *status
+		})
+		answerWith(mux, readerapi.ListBlockedKeys, func(request *readerapi.BlockedKeysRequest) readerapi.BlockedKeys {
+			return *testutil.Must(readerapi.ListBlockedKeys.Call(log, request, responseTimeout))
+		})
+		settings.Readers = rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}
+	}
+}
+
+func markRevoked(status *readerapi.SerialStatus) {
+	status.Revoked, status.RevokedAt = true, time.Now().Unix()
+}
+
+func openWindow(status *readerapi.SerialStatus) {
+	status.RenewalWindow = &sequencerapi.RenewalWindow{WindowStart: time.Now().Unix() - 200, WindowEnd: time.Now().Unix() - 100}
+}
+
+// withOrderLimits sets every limit that an order can reach to count events a day.
+func withOrderLimits(count int64) func(*Settings) {
+	return func(settings *Settings) {
+		limit, limits := quota.Limit{Count: count, PeriodHours: 24}, &settings.Limits
+		limits.OrdersPerAccount, limits.CertificatesPerDomain, limits.CertificatesPerNameSet, limits.FailedValidations = limit, limit, limit, limit
+	}
+}
+
+// failChallenge makes the first challenge of order fail.
+func (n *testNode) failChallenge(owner *acmeclient.Account, order *acmeclient.Order) {
+	n.t.Helper()
+	previous := n.config.Validator
+	defer func() { n.config.Validator = previous }()
+	n.config.Validator = scriptedValidator{validate: func(validation.Request) *acme.Problem { return acme.NewProblem(acme.Unauthorized, "wrong") }}
+	testutil.RequireNoError(n.t, n.post(owner, n.findChallenge(owner, order.Authorizations[0], acme.ChallengeHTTP01).URL, struct{}{}, nil))
+	n.waitForOrder(order, acme.StatusInvalid)
+}
+
+func TestDueReplacementPassesEveryLimit(t *testing.T) {
+	const a, b, c, d = "a.site.test", "b.site.test", "c.site.test", "d.site.test"
+	for cause, makeDue := range map[string]func(*readerapi.SerialStatus){"window": openWindow, "revocation": markRevoked} {
+		t.Run(cause, func(t *testing.T) {
+			node, _ := startNodes(t, 3, withStatus(makeDue))
+			owner, changes := node.registerAccount(generateKey()), [][]string{{a, b}, {a, b, c, d}, {b, c}, {a, b, c}}
+			var certificates []string
+			for range changes {
+				certificates = append(certificates, node.obtain(owner, a, b, c))
+			}
+			node.changeSettings(withOrderLimits(int64(len(changes)) + 1))
+			node.failChallenge(owner, node.createOrder(owner, newOrderRequest(d)))
+			node.changeSettings(withOrderLimits(1))
+			node.obtain(node.registerAccount(generateKey()), "other.test")
+			_ = node.postOrder(owner, newOrderRequest("last.test")) // It takes what is left of the account's allowance.
+			checkProblem(t, node.postOrder(owner, newOrderRequest("rejected.test")), acme.RateLimited)
+			for i, names := range changes {
+				node.complete(owner, node.validateOrder(owner, node.createOrder(owner, newReplacement(certificates[i], names...))))
+			}
+		})
+	}
+}
+
+func TestRevocationLoopWithNewNamesEndsAtTheDomainLimit(t *testing.T) {
+	node, _ := startNodes(t, 2, withStatus(markRevoked), withOrderLimits(1))
+	owner := node.registerAccount(generateKey())
+	first := node.obtain(owner, "a.site.test")
+	second := node.complete(owner, node.validateOrder(owner, node.createOrder(owner, newReplacement(first, "a.site.test", "b.site.test"))))
+	checkProblem(t, node.postOrder(owner, newReplacement(second, "a.site.test", "c.site.test")), acme.RateLimited)
+}
+
+// countUntilLimited calls send until a rate limit rejects it, at most 50 times, and returns the number of successes.
+func countUntilLimited(t *testing.T, send func() error) (count int) {
+	t.Helper()
+	for ; count < 50; count++ {
+		if err := send(); err != nil {
+			checkProblem(t, err, acme.RateLimited)
+			break
+		}
+	}
+	return count
+}
+
+func TestNoLoopOfUnfinishedOrdersIsFree(t *testing.T) {
+	const limit, renewalAttemptCount, replacementAttemptCount = 4, 3, 5
+	for name, test := range map[string]struct {
+		isOtherAccount, isReplacement, deactivates bool
+		expectedCount                              int
+	}{
+		"abandoned":       {expectedCount: limit - 1 + renewalAttemptCount},
+		"deactivated":     {deactivates: true, expectedCount: limit - 1 + renewalAttemptCount},
+		"replacement":     {isReplacement: true, deactivates: true, expectedCount: limit - 1 + renewalAttemptCount + replacementAttemptCount},
+		"another account": {isOtherAccount: true, expectedCount: limit + limit/2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node, _ := startNodes(t, 2, withStatus(openWindow), withOrderLimits(limit))
+			owner, request := node.registerAccount(generateKey()), newOrderRequest("a.test")
+			if certificate := node.obtain(owner, "a.test"); test.isReplacement {
+				request.Replaces = certificate
+			}
+			if test.isOtherAccount {
+				owner = node.registerAccount(generateKey())
+			}
+			count := countUntilLimited(t, func() error {
+				order, err := node.client.CreateOrder(t.Context(), owner, request)
+				if err == nil && test.deactivates {
+					err = node.post(owner, order.Authorizations[0], map[string]acme.Status{"status": acme.StatusDeactivated}, nil)
+				}
+				return err
+			})
+			if count != test.expectedCount {
+				t.Errorf("%d orders were accepted, expected %d", count, test.expectedCount)
+			}
+		})
+	}
+}
+
+func TestConcurrentRenewalOrdersShareTheirExemption(t *testing.T) {
+	node, _ := startNodes(t, 2, withOrderLimits(2))
+	owner := node.registerAccount(generateKey())
+	node.obtain(owner, "a.test")
+	if count := countSuccesses(30, func(int) error { return node.postOrder(owner, newOrderRequest("a.test")) }); count != 4 {
+		t.Errorf("%d orders were accepted, expected 3 that are exempt and 1 that is charged", count)
+	}
+}
+
+func TestFinalizedRenewalsNeverUseUpTheirExemption(t *testing.T) {
+	node, _ := startNodes(t, 2, withOrderLimits(1), func(settings *Settings) { settings.Limits.CertificatesPerNameSet.Count = 100 })
+	owner := node.registerAccount(generateKey())
+	for range 8 {
+		node.obtain(owner, "a.test")
+	}
+}
+
+func TestIssuedNamesPassTheLimitsForAnotherAccount(t *testing.T) {
+	node, _ := startNodes(t, 3, withOrderLimits(3))
+	first, second := node.registerAccount(generateKey()), node.registerAccount(generateKey())
+	for i := range 3 {
+		node.obtain(first, fmt.Sprint("a", i, ".site.test"))
+		node.createOrder(second, newOrderRequest("unfinished.test"))
+	}
+	checkProblem(t, node.postOrder(second, newOrderRequest("other.test")), acme.RateLimited)
+	for i := range 3 {
+		node.obtain(second, fmt.Sprint("a", i, ".site.test"))
+		node.obtain(first, fmt.Sprint("a", i, ".site.test"))
+	}
+	checkProblem(t, node.postOrder(node.registerAccount(generateKey()), newOrderRequest("new.site.test")), acme.RateLimited)
+}
+
+// callCounter counts the calls to all shards by method.
+type callCounter struct {
+	mutex  sync.Mutex
+	counts map[uint16]int
+}
+
+type countedCaller struct {
+	rpc.Caller
+	*callCounter
+}
+
+func (c countedCaller) Send(method uint16, request []byte, timeout time.Duration, done func([]byte, error)) {
+	c.mutex.Lock()
+	c.counts[method]++
+	c.mutex.Unlock()
+	c.Caller.Send(method, request, timeout, done)
+}
+
+func TestRenewalMakesNoCallForTheLimits(t *testing.T) {
+	node, _ := startNodes(t, 3, withOrderLimits(50))
+	const siteCount = 6
+	owner, counter := node.registerAccount(generateKey()), &callCounter{counts: make(map[uint16]int)}
+	requests := make([]acme.OrderRequest, siteCount)
+	for i := range requests {
+		names := []string{fmt.Sprint("site", i, ".test"), fmt.Sprint("www.site", i, ".test")}
+		order := node.prepareOrder(owner, names...)
+		if certificate := node.complete(owner, order); i%2 == 0 {
+			requests[i].Replaces = certificate
+		}
+		requests[i].Identifiers = order.Identifiers
+		for _, url := range order.Authorizations { // The renewal must validate again.
+			testutil.RequireNoError(t, node.post(owner, url, map[string]acme.Status{"status": acme.StatusDeactivated}, nil))
+		}
+	}
+	node.changeSettings(func(settings *Settings) {
+		settings.Shards = nil
+		for _, shard := range node.shards {
+			settings.Shards = append(settings.Shards, countedCaller{shard, counter})
+		}
+	})
+	for _, request := range requests {
+		node.complete(owner, node.validateOrder(owner, node.createOrder(owner, request)))
+	}
+	counter.mutex.Lock()
+	defer counter.mutex.Unlock()
+	for method, expected := range map[uint16]int{
+		shardapi.CreateOrder.ID(): siteCount, shardapi.RecordValidation.ID(): 2 * siteCount,
+		shardapi.ApplyEvents.ID(): 0, shardapi.CheckEvents.ID(): 0, shardapi.GetControl.ID(): 0,
+	} {
+		if counter.counts[method] != expected {
+			t.Errorf("method %d was called %d times, expected %d", method, counter.counts[method], expected)
+		}
+	}
+}
+
+func TestRenewalOfAnOrderThatWasPlacedByAccountIsNotCharged(t *testing.T) {
+	node := startLoneNode(t, 2, func(limits *quota.Limits) { limits.CertificatesPerDomain = quota.Limit{Count: 1, PeriodHours: 24} })
+	node.establishedShardCount.Store(2)
+	owner := node.registerAccount(generateKey())
+	id, _ := node.urls.parseAccount(owner.URL)
+	var name string
+	for i := 0; name == "" || shardapi.PlaceByAccount(id, acme.Identifier{Value: name}).SelectShard(2) != 1; i++ {
+		name = node.findName(fmt.Sprint("a", i, "-"), 0)
+	}
+	upgraded := rpc.NewMux()
+	answerWith(upgraded, shardapi.GetAccount, func(*shardapi.AccountRequest) shardapi.AccountReply {
+		return shardapi.AccountReply{HasOrdersPlacedByAccount: true}
+	})
+	answerWith(upgraded, shardapi.GetControl, func(request *shardapi.ControlRequest) (reply shardapi.ControlReply) {
+		if request.Identifiers[0].Value == name {
+			reply.Precedent = shardapi.PrecedentSameAccount
+		}
+		return reply
+	})
+	node.setSecondShard(rpc.LocalCaller{Mux: upgraded, Role: rpc.RoleFrontend})
+	testutil.WaitUntil(t, time.Minute, func() error {
+		if route := node.settings.Load().routes; route[0].MayHaveOrdersPlacedByAccount() || !route[1].MayHaveOrdersPlacedByAccount() {
+			return rpc.ErrUnavailable
+		}
+		return nil
+	})
+	node.complete(owner, node.validateOrder(owner, node.createOrder(owner, newOrderRequest(name))))
+	node.setSecondShard(node.shards[1])
+	node.obtain(owner, "new.site.test")
+}

@@ -1,0 +1,133 @@
+package quota
+
+import (
+	"net/netip"
+	"strconv"
+	"time"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+)
+
+// This file says which limits apply to which event, and where their counters are.
+//
+//	accounts_per_address       on the shard of the address
+//	orders_per_account         on the shard of the account's URL
+//	certificates_per_domain    on the shard of the registered domain
+//	certificates_per_name_set  on the shard of the name set's orders
+//	failed_validations         on every shard, because failures are rare and every order checks them
+//
+// A renewal is exempt from the first three, so it needs no shard but its own.
+
+// An order loses its exemption once this many exempt orders for the same purpose, per attemptPeriod, were not finalized.
+const (
+	renewalAttemptCount     = 3
+	replacementAttemptCount = 5
+	attemptPeriod           = time.Hour
+)
+
+// failureCountTimeout bounds the delay of a failed challenge by a shard that does not respond.
+const failureCountTimeout = time.Second
+
+func (e *Event) addBySubject(added demand, isSeparate bool) {
+	e.placeDemand(added, shardapi.Placement(added.Key), e.settings.AccountShardCount, isSeparate)
+}
+
+// NewRegistration returns the event of a new account from address, whose key has thumbprint and the claim previous.
+func (l *Limiter) NewRegistration(address netip.Addr, thumbprint shardapi.Thumbprint, previous shardapi.KeyClaim) *Event {
+	e := l.newEvent(computeKey(string(thumbprint[:]), string(previous.Account[:]), strconv.FormatUint(previous.Version, 10)), NoShard)
+	e.addBySubject(e.newDemand(AccountsPerAddress, FormatAddress(address), shardapi.ActionCharge, shardapi.ExemptionNone), false)
+	return e
+}
+
+// NewOrder returns the event of order, and its limits without those fields that describe its history. replaced is the order of the
+// certificate that it replaces, or nil. With mayBeRenewal, the limits that exempt renewals count it separately.
+func (l *Limiter) NewOrder(order *shardapi.Order, accountURL string, replaced *shardapi.OrderID, mayBeRenewal bool) (*Event, *shardapi.OrderLimits) {
+	e, nameSet := l.newEvent(order.ID.GetEventID(), order.ID.Shard()), FormatNameSet(order.Identifiers)
+	e.demands = make([]demand, 0, len(order.Identifiers)+3)
+	for _, identifier := range order.Identifiers {
+		e.demands = append(e.demands, e.newDemand(FailedValidations, FormatValidation(accountURL, identifier), shardapi.ActionCheck, shardapi.ExemptionRevocation))
+	}
+	e.addNameSet(order, e.newDemand(CertificatesPerNameSet, nameSet, shardapi.ActionCheck, shardapi.ExemptionRevocation))
+	perAccount := e.newDemand(OrdersPerAccount, accountURL, shardapi.ActionCharge, shardapi.ExemptionRenewal)
+	e.addBySubject(perAccount, mayBeRenewal)
+	e.addDomains(order, shardapi.ActionCheck, mayBeRenewal)
+
+	limits := &shardapi.OrderLimits{
+		Demands: e.ListOwnDemands(), MinExemption: e.FindMinExemption(),
+		RenewalAttempts: newAttempts(computeKey("renewal", accountURL, nameSet), renewalAttemptCount, attemptPeriod),
+		// All shards together allow as many of these as the account's limit.
+		TransferAttempts: newAttempts(computeKey("transfer", accountURL), max(perAccount.Count/int64(e.settings.OrderShardCount), 1), perAccount.Period),
+	}
+	if replaced != nil {
+		limits.ReplacementAttempts = newAttempts(computeKey("replacement", string(replaced[:])), replacementAttemptCount, attemptPeriod)
+	}
+	return e, limits
+}
+
+func newAttempts(key uint64, count int64, period time.Duration) shardapi.Demand {
+	return shardapi.Demand{Key: key, Count: count, Period: period, Action: shardapi.ActionCharge}
+}
+
+// NewCertificate returns the event of the finalization of order, which has exemption. mayBeRenewal is as in NewOrder.
+func (l *Limiter) NewCertificate(order *shardapi.Order, exemption shardapi.Exemption, mayBeRenewal bool) *Event {
+	e, action := l.newEvent(order.ID.GetEventID(), order.ID.Shard()), shardapi.ActionCharge
+	if exemption >= shardapi.ExemptionRevocation {
+		action = shardapi.ActionCount
+	}
+	e.addNameSet(order, e.newDemand(CertificatesPerNameSet, FormatNameSet(order.Identifiers), action, shardapi.ExemptionNone))
+	if exemption == shardapi.ExemptionNone {
+		e.addDomains(order, shardapi.ActionCharge, mayBeRenewal)
+	}
+	return e
+}
+
+func (e *Event) addNameSet(order *shardapi.Order, added demand) {
+	e.placeDemand(added, shardapi.PlaceByName(order.Identifiers[0]), e.settings.OrderShardCount, false)
+}
+
+func (e *Event) addDomains(order *shardapi.Order, action shardapi.Action, mayBeRenewal bool) {
+	for _, domain := range ListRegisteredDomains(order.Identifiers) {
+		e.addBySubject(e.newDemand(CertificatesPerDomain, domain, action, shardapi.ExemptionIssuedNames), mayBeRenewal)
+	}
+}
+
+// NewValidation returns the event of the validation of identifier in the authorization id. ApplyRemote reserves one failure
+// on the shard of identifier, so that concurrent validations cannot pass the limit.
+func (l *Limiter) NewValidation(id shardapi.AuthorizationID, accountURL string, identifier acme.Identifier) *Event {
+	e := l.newEvent(id.GetEventID(), NoShard)
+	hold := e.newDemand(FailedValidations, FormatValidation(accountURL, identifier), shardapi.ActionHold, shardapi.ExemptionNone)
+	hold.shard, _ = e.settings.SelectShard(shardapi.PlaceByName(identifier), e.settings.OrderShardCount)
+	hold.wasDown = e.settings.Shards[hold.shard].IsDown()
+	e.demands = append(e.demands, hold)
+	return e
+}
+
+// CountFailure counts the event of NewValidation on every shard that responds in time, and so ends its hold.
+func (e *Event) CountFailure() {
+	var counts []*demand
+	for shard := range uint16(e.settings.OrderShardCount) {
+		if !e.settings.Shards[shard].IsDown() {
+			count := e.demands[0]
+			count.Action, count.shard = shardapi.ActionCount, shard
+			counts = append(counts, &count)
+		}
+	}
+	e.demands[0].isSent = false
+	results := make(chan struct{}, len(counts))
+	// The calls continue after the timeout, so a shard that is changing its leader still counts the failure.
+	e.sendDemands(counts, true, time.Now().Add(refundTimeout), func(*shardapi.Refusal, error) { results <- struct{}{} })
+	timeout := time.After(failureCountTimeout)
+	for range counts {
+		select {
+		case <-results:
+		case <-timeout:
+			return
+		}
+	}
+}
+
+// ReportSuccess notes that shard has stored the success of the event of NewValidation, which ends a hold on that shard.
+func (e *Event) ReportSuccess(shard uint16) {
+	e.demands[0].isSent = e.demands[0].isSent && e.demands[0].shard != shard
+}

@@ -1,0 +1,203 @@
+// Package counters is the part of a shard's replicated state that enforces rate limits (journal/rate-limits-in-shards.md).
+// It knows keys, limits and events, but no accounts or orders.
+package counters
+
+import (
+	"math"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"heliotrope.example/mtca/internal/shard/shardapi"
+)
+
+const (
+	// maxReceiptLifetime bounds the time within which a repeated event counts once.
+	maxReceiptLifetime = time.Hour
+	// maxRemaining keeps a rescaled counter from overflowing. It is twice the longest period.
+	maxRemaining = 2 * 366 * 24 * time.Hour
+)
+
+// Table holds three kinds of records, each of which expires:
+//
+//   - A counter expires when the allowance of its subject is complete again. Each event postpones that by the interval,
+//     Period/Count, which is the record's value (generic cell rate algorithm). A subject without recent events has no record.
+//   - A receipt says that a counter includes an event, so that a repetition is granted without being counted. Its value is
+//     the job that may refund the event, or 0.
+//   - A hold reserves one event of the counter whose key is its value.
+//
+// An expired record has no effect on any result, so replicas may forget it at different times. A Table is not safe for
+// concurrent use. Each change goes to memory and to the batch of its command, and Load restores both together.
+type Table struct {
+	store
+	holdCounts map[uint64]int64 // of store.holds, by counter
+}
+
+// Load reads the table from the keys that start with prefix. shardTime is the last argument of SetTime.
+func (t *Table) Load(reader pebble.Reader, prefix byte, shardTime time.Time) error {
+	err := t.load(reader, prefix, shardTime)
+	t.holdCounts = make(map[uint64]int64)
+	for _, hold := range t.holds {
+		t.holdCounts[hold.value]++
+	}
+	return err
+}
+
+// SetTime sets the time of the following changes. After a step back, every record keeps its remaining lifetime.
+func (t *Table) SetTime(batch *pebble.Batch, shardTime time.Time) error {
+	err := t.setTime(batch, shardTime)
+	for eventID, hold := range t.holds {
+		if hold.expiry <= t.now {
+			t.forgetHold(eventID, hold)
+		}
+	}
+	return err
+}
+
+// Check returns the refusal that demands would get at shardTime, without receipts and holds, or nil.
+func (t *Table) Check(demands []shardapi.Demand, shardTime time.Time) *shardapi.Refusal {
+	return t.findRefusal(&shardapi.Event{Demands: demands}, t.convertTime(shardTime))
+}
+
+// IsZero reports whether the counter with key has no event at shardTime.
+func (t *Table) IsZero(key uint64, shardTime time.Time) bool {
+	return t.getRecord(key).expiry <= t.convertTime(shardTime)
+}
+
+// Apply applies all demands of event, or returns a refusal and changes nothing.
+func (t *Table) Apply(batch *pebble.Batch, event *shardapi.Event) (refusal *shardapi.Refusal, err error) {
+	if refusal := t.findRefusal(event, t.now); refusal != nil {
+		return refusal, nil
+	}
+	for i := 0; i < len(event.Demands) && err == nil; i++ {
+		switch demand := &event.Demands[i]; demand.Action {
+		case shardapi.ActionCharge, shardapi.ActionCount:
+			err = t.countEvent(batch, event, demand)
+		case shardapi.ActionHold:
+			err = t.addHold(batch, event.ID, demand.Key)
+		case shardapi.ActionRefund:
+			err = t.refundEvent(batch, event, demand.Key)
+		case shardapi.ActionCheck:
+		}
+	}
+	return nil, err
+}
+
+// findRefusal prefers a reached limit to an allowance that is only held, and returns the longest wait.
+func (t *Table) findRefusal(event *shardapi.Event, now time.Duration) (refusal *shardapi.Refusal) {
+	for i := range event.Demands {
+		demand := &event.Demands[i]
+		if demand.Action == shardapi.ActionCount || demand.Action == shardapi.ActionRefund {
+			continue
+		}
+		counter, interval := t.getRecord(demand.Key), getInterval(demand)
+		available := demand.Period - computeRemaining(counter, interval, now)
+		isHeld := demand.Action == shardapi.ActionHold && t.holdCounts[demand.Key] >= int64(available/interval)
+		if available >= interval && !isHeld || t.hasGranted(event.ID, demand.Key, now) {
+			continue
+		}
+		var wait time.Duration
+		if available < interval { // The counter falls at the rate of the limit under which it was last raised.
+			wait = max(time.Duration(float64(interval-available)/float64(interval)*float64(counter.value)), 1)
+			if time.Duration(counter.value) != interval {
+				wait += time.Second // computeRemaining has subtracted it.
+			}
+		}
+		if refusal == nil || wait > refusal.Wait {
+			refusal = &shardapi.Refusal{Key: demand.Key, Wait: wait}
+		}
+	}
+	return refusal
+}
+
+func (t *Table) hasGranted(eventID, key uint64, now time.Duration) bool {
+	return eventID != 0 && (t.holds[eventID].expiry > now || t.getRecord(makeReceiptKey(eventID, key)).expiry > now)
+}
+
+func getInterval(demand *shardapi.Demand) time.Duration {
+	return max(demand.Period/time.Duration(max(demand.Count, 1)), 1)
+}
+
+// computeRemaining returns the number of events in counter, multiplied by interval. A changed limit thus keeps that number.
+func computeRemaining(counter record, interval, now time.Duration) time.Duration {
+	remaining := max(counter.expiry-now, 0)
+	if remaining == 0 || time.Duration(counter.value) == interval {
+		return remaining
+	}
+	// The shard's time advances in seconds, so up to a second of the counter may be over already.
+	eventCount := float64(max(remaining-time.Second, 0)) / float64(counter.value)
+	return time.Duration(math.Min(eventCount*float64(interval), float64(maxRemaining)))
+}
+
+// makeReceiptKey needs no hash function, because both arguments are pseudorandom.
+func makeReceiptKey(eventID, key uint64) uint64 { return key + eventID }
+
+// countEvent raises no counter to more than two events beyond its limit.
+func (t *Table) countEvent(batch *pebble.Batch, event *shardapi.Event, demand *shardapi.Demand) error {
+	if err := t.ReleaseHold(batch, event.ID); err != nil {
+		return err
+	}
+	receiptKey := makeReceiptKey(event.ID, demand.Key)
+	if receipt := t.getRecord(receiptKey); event.ID != 0 && receipt.expiry > t.now {
+		if receipt.value == uint64(event.Job) {
+			return nil
+		}
+		return t.putRecord(batch, receiptKey, record{expiry: receipt.expiry})
+	}
+	interval := getInterval(demand)
+	remaining := computeRemaining(t.getRecord(demand.Key), interval, t.now)
+	if remaining > demand.Period+interval {
+		return nil
+	}
+	remaining += interval
+	if err := t.putRecord(batch, demand.Key, record{t.now + remaining, uint64(interval)}); err != nil || event.ID == 0 {
+		return err
+	}
+	return t.putRecord(batch, receiptKey, record{t.now + min(remaining, maxReceiptLifetime), uint64(event.Job)})
+}
+
+func (t *Table) refundEvent(batch *pebble.Batch, event *shardapi.Event, key uint64) error {
+	receiptKey := makeReceiptKey(event.ID, key)
+	if receipt := t.getRecord(receiptKey); receipt.expiry <= t.now || receipt.value != uint64(event.Job) || event.Job == 0 {
+		return t.ReleaseHold(batch, event.ID)
+	}
+	if err := t.putRecord(batch, receiptKey, record{}); err != nil {
+		return err
+	}
+	return t.Decrement(batch, key)
+}
+
+// Decrement removes one event from the counter with key.
+func (t *Table) Decrement(batch *pebble.Batch, key uint64) error {
+	counter := t.getRecord(key)
+	counter.expiry -= time.Duration(counter.value)
+	return t.putRecord(batch, key, counter)
+}
+
+// addHold keeps the expiry of a hold that exists.
+func (t *Table) addHold(batch *pebble.Batch, eventID, key uint64) error {
+	if t.hasGranted(eventID, key, t.now) {
+		return nil
+	}
+	hold := record{t.now + shardapi.HoldLifetime, key}
+	t.holds[eventID] = hold
+	t.holdCounts[key]++
+	return t.writeRecord(batch, kindHold, eventID, hold)
+}
+
+// ReleaseHold ends the hold of the event with eventID, if it has one.
+func (t *Table) ReleaseHold(batch *pebble.Batch, eventID uint64) error {
+	hold, found := t.holds[eventID]
+	if !found {
+		return nil
+	}
+	t.forgetHold(eventID, hold)
+	return batch.Delete(t.makeKey(kindHold, eventID, hold), nil)
+}
+
+func (t *Table) forgetHold(eventID uint64, hold record) {
+	delete(t.holds, eventID)
+	if t.holdCounts[hold.value]--; t.holdCounts[hold.value] == 0 {
+		delete(t.holdCounts, hold.value)
+	}
+}

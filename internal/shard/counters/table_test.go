@@ -1,0 +1,310 @@
+package counters
+
+import (
+	"maps"
+	"math/rand/v2"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/testutil"
+)
+
+const testPrefix = 'n'
+
+type fixture struct {
+	testing.TB
+	db    *pebble.DB
+	table *Table
+	now   time.Time
+}
+
+func newFixture(t testing.TB) *fixture {
+	f := &fixture{TB: t, db: testutil.Must(pebble.Open("", &pebble.Options{FS: vfs.NewMem()})), now: time.Unix(1_800_000_000, 0)}
+	t.Cleanup(func() { testutil.RequireNoError(t, f.db.Close()) })
+	f.table = f.loadTable()
+	return f
+}
+
+func (f *fixture) loadTable() *Table {
+	table := new(Table)
+	testutil.RequireNoError(f, table.Load(f.db, testPrefix, f.now))
+	return table
+}
+
+func (f *fixture) write(change func(*pebble.Batch) error) {
+	batch := f.db.NewBatch()
+	defer batch.Close()
+	testutil.RequireNoError(f, change(batch))
+	testutil.RequireNoError(f, batch.Commit(pebble.NoSync))
+}
+
+func (f *fixture) advanceTime(step time.Duration) {
+	f.now = f.now.Add(step)
+	f.write(func(batch *pebble.Batch) error { return f.table.SetTime(batch, f.now) })
+}
+
+func (f *fixture) apply(id uint64, job shardapi.JobID, demands ...shardapi.Demand) (refusal *shardapi.Refusal) {
+	f.write(func(batch *pebble.Batch) (err error) {
+		refusal, err = f.table.Apply(batch, &shardapi.Event{ID: id, Job: job, Demands: demands})
+		return err
+	})
+	return refusal
+}
+
+// newDemand has a period of a day.
+func newDemand(action shardapi.Action, count int64) shardapi.Demand {
+	return shardapi.Demand{Key: 1, Count: count, Period: 24 * time.Hour, Action: action}
+}
+
+// checkAllowed restarts the table, charges it until the limit of count rejects an event, and returns the wait.
+func (f *fixture) checkAllowed(count int64, expectedCount int) time.Duration {
+	f.Helper()
+	f.table = f.loadTable()
+	for allowedCount := 0; allowedCount <= expectedCount; allowedCount++ {
+		if refusal := f.apply(0, 0, newDemand(shardapi.ActionCharge, count)); refusal != nil {
+			if allowedCount < expectedCount {
+				f.Fatalf("%d events were allowed, expected %d", allowedCount, expectedCount)
+			}
+			return refusal.Wait
+		}
+	}
+	f.Fatalf("more than %d events were allowed", expectedCount)
+	return 0
+}
+
+func TestLimitAllowsABurstAndRefills(t *testing.T) {
+	f := newFixture(t)
+	for _, step := range []struct {
+		pause, expectedWait time.Duration
+		expectedCount       int
+	}{{0, 6 * time.Hour, 4}, {6*time.Hour - time.Second, time.Second, 0}, {time.Second, 6 * time.Hour, 1}, {240 * time.Hour, 6 * time.Hour, 4}} {
+		f.advanceTime(step.pause)
+		if wait := f.checkAllowed(4, step.expectedCount); wait != step.expectedWait {
+			t.Errorf("%+v: the wait is %v", step, wait)
+		}
+	}
+}
+
+func TestLimitWithSeveralEventsPerSecondHolds(t *testing.T) {
+	f := newFixture(t)
+	demand := shardapi.Demand{Key: 2, Count: 40, Period: 10 * time.Second, Action: shardapi.ActionCharge}
+	for _, expectedCount := range []int{40, 4, 4} {
+		count := 0
+		for count < 100 && f.apply(0, 0, demand) == nil {
+			count++
+		}
+		if f.advanceTime(time.Second); count != expectedCount {
+			t.Errorf("%d events were allowed, expected %d", count, expectedCount)
+		}
+	}
+}
+
+func TestChangedLimitKeepsTheCounts(t *testing.T) {
+	f := newFixture(t)
+	for range 4 {
+		f.apply(0, 0, newDemand(shardapi.ActionCharge, 6))
+	}
+	f.checkAllowed(5, 1)
+	f.checkAllowed(4, 0)
+	f.checkAllowed(8, 3)
+}
+
+func TestRefusalUnderALowerLimitKeepsTheCounts(t *testing.T) {
+	f := newFixture(t)
+	f.checkAllowed(24, 24)
+	f.checkAllowed(5, 0)
+	f.checkAllowed(24, 0)
+	wait := f.checkAllowed(5, 0)
+	if wait.Round(time.Minute) != 20*time.Hour {
+		t.Errorf("the wait is %v, expected the 20 hours in which the count falls to 4", wait)
+	}
+	f.advanceTime(wait.Round(time.Second))
+	f.checkAllowed(5, 1)
+}
+
+func TestStepBackKeepsTheRemainingWait(t *testing.T) {
+	f := newFixture(t)
+	f.checkAllowed(4, 4)
+	f.advanceTime(-1000 * time.Hour)
+	if wait := f.checkAllowed(4, 0); wait != 6*time.Hour {
+		t.Errorf("the wait is %v, expected 6h", wait)
+	}
+	f.write(f.table.DeleteExpired)
+	f.advanceTime(6 * time.Hour)
+	f.checkAllowed(4, 1)
+}
+
+func TestEventCountsOnceAndOnlyItsOnlyJobRefundsIt(t *testing.T) {
+	charge, refund := newDemand(shardapi.ActionCharge, 1), newDemand(shardapi.ActionRefund, 1)
+	type step struct {
+		job    shardapi.JobID
+		demand shardapi.Demand
+	}
+	for name, test := range map[string]struct {
+		steps         []step
+		expectedCount int
+	}{
+		"repetition":              {[]step{{1, charge}, {1, charge}}, 0},
+		"refund of a repetition":  {[]step{{1, charge}, {1, charge}, {1, refund}}, 1},
+		"refund without a charge": {[]step{{1, refund}}, 1},
+		"late refund":             {[]step{{1, charge}, {1, refund}, {2, charge}, {1, refund}}, 0},
+		"two jobs":                {[]step{{1, charge}, {2, charge}, {1, refund}, {2, refund}}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			for _, next := range test.steps {
+				if refusal := f.apply(7, next.job, next.demand); refusal != nil {
+					t.Fatalf("%+v has the refusal %+v", next, refusal)
+				}
+				f.table = f.loadTable()
+			}
+			if wait := f.checkAllowed(1, test.expectedCount); wait != 24*time.Hour {
+				t.Errorf("the wait is %v, expected that of one event", wait)
+			}
+		})
+	}
+}
+
+func TestRejectedEventChangesNoCounter(t *testing.T) {
+	f := newFixture(t)
+	full := shardapi.Demand{Key: 2, Count: 1, Period: time.Hour, Action: shardapi.ActionCharge}
+	f.apply(0, 0, full)
+	if refusal := f.apply(0, 0, newDemand(shardapi.ActionCharge, 3), full); refusal == nil || refusal.Key != full.Key {
+		t.Errorf("the refusal is %+v, expected one of the full counter", refusal)
+	}
+	f.checkAllowed(3, 3)
+}
+
+func TestEventsInProgressHoldTheAllowance(t *testing.T) {
+	f := newFixture(t)
+	checkHold := func(id uint64, expected string) {
+		t.Helper()
+		f.table = f.loadTable()
+		actual := "granted"
+		if refusal := f.apply(id, 1, newDemand(shardapi.ActionHold, 2)); refusal != nil {
+			actual = map[bool]string{true: "held", false: "limited"}[refusal.Wait == 0]
+		}
+		if actual != expected {
+			t.Fatalf("event %d is %s, expected %s", id, actual, expected)
+		}
+	}
+	checkHold(10, "granted")
+	checkHold(20, "granted") // Its frontend dies.
+	checkHold(10, "granted")
+	checkHold(30, "held")
+	f.apply(10, 1, newDemand(shardapi.ActionRefund, 2))
+	checkHold(30, "granted")
+	f.apply(30, 1, newDemand(shardapi.ActionCount, 2))
+	checkHold(40, "held")
+	f.advanceTime(shardapi.HoldLifetime)
+	if refusal := f.apply(40, 1, newDemand(shardapi.ActionHold, 2)); refusal != nil {
+		t.Fatalf("the refusal after the hold's expiry is %+v", refusal)
+	}
+	f.apply(40, 1, newDemand(shardapi.ActionCount, 2))
+	checkHold(50, "limited")
+}
+
+func (f *fixture) countStoredRecords() (recordCount int) {
+	iterator := testutil.Must(f.db.NewIter(nil))
+	defer iterator.Close()
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		recordCount++
+	}
+	return recordCount
+}
+
+func TestExpiredRecordsLeaveMemoryAndDisk(t *testing.T) {
+	f, random := newFixture(t), rand.New(rand.NewPCG(1, 1))
+	for range 100 {
+		f.write(func(batch *pebble.Batch) error {
+			for range 2000 {
+				demand := shardapi.Demand{Key: random.Uint64(), Count: 1, Period: time.Second, Action: shardapi.ActionCharge}
+				testutil.Must(f.table.Apply(batch, &shardapi.Event{Demands: []shardapi.Demand{demand}}))
+			}
+			return nil
+		})
+		if f.advanceTime(time.Second); f.table.Len() > partitionCount*minSweepSize {
+			t.Fatalf("%d records are in memory, although each lasts a second", f.table.Len())
+		}
+	}
+	for range partitionCount {
+		f.advanceTime(time.Second)
+	}
+	if f.write(f.table.DeleteExpired); f.table.Len() != 0 || f.countStoredRecords() != 0 {
+		t.Errorf("%d records are in memory and %d on disk, expected none", f.table.Len(), f.countStoredRecords())
+	}
+}
+
+// A replica that restarts at random times must agree with one that does not.
+func TestRestartsChangeNoResult(t *testing.T) {
+	steady, restarted, random := newFixture(t), newFixture(t), rand.New(rand.NewPCG(2, 2))
+	for index := range 20_000 {
+		demand := shardapi.Demand{Key: random.Uint64N(5) << 32, Count: 1 + random.Int64N(3), Period: 100 * time.Second, Action: shardapi.Action(random.IntN(5))}
+		id, job := 1+random.Uint64N(20), shardapi.JobID(1+random.IntN(2))
+		if a, b := steady.apply(id, job, demand), restarted.apply(id, job, demand); (a == nil) != (b == nil) || a != nil && *a != *b {
+			t.Fatalf("step %d has the refusals %+v and %+v", index, a, b)
+		}
+		switch random.IntN(20) {
+		case 0, 1, 2:
+			step := time.Duration(random.IntN(30)-5) * time.Second
+			steady.advanceTime(step)
+			restarted.advanceTime(step)
+		case 3:
+			restarted.write(restarted.table.DeleteExpired)
+		case 4:
+			restarted.table = restarted.loadTable()
+		}
+	}
+	if !maps.Equal(steady.table.holdCounts, restarted.table.holdCounts) {
+		t.Errorf("the numbers of holds are %v and %v", steady.table.holdCounts, restarted.table.holdCounts)
+	}
+}
+
+func FuzzLoad(f *testing.F) {
+	f.Add(make([]byte, keySize-1), make([]byte, valueSize))
+	f.Add([]byte("\x7f2345678\x0112345678"), []byte("\x7f234567812345678"))
+	f.Add([]byte{}, []byte("12345678"))
+	f.Fuzz(func(t *testing.T, key, value []byte) {
+		stored := newFixture(t)
+		testutil.RequireNoError(t, stored.db.Set(append([]byte{testPrefix}, key...), value, nil))
+		if err := stored.table.Load(stored.db, testPrefix, stored.now); err == nil && stored.table.Len() > 1 {
+			t.Errorf("one key has yielded %d records", stored.table.Len())
+		}
+	})
+}
+
+// BenchmarkTable reports the cost of a name set's counter: to add it to 5 million others, and to load it.
+func BenchmarkTable(b *testing.B) {
+	const recordCount, batchSize = 5_000_000, 1000
+	f := newFixture(b)
+	addBatch := func(batch *pebble.Batch) error {
+		for range batchSize {
+			demand := shardapi.Demand{Key: rand.Uint64(), Count: 5, Period: 24 * time.Hour, Action: shardapi.ActionCharge}
+			testutil.Must(f.table.Apply(batch, &shardapi.Event{Demands: []shardapi.Demand{demand}}))
+		}
+		return nil
+	}
+	startTime := time.Now()
+	for index := range recordCount / batchSize {
+		if f.write(addBatch); index%6 == 0 {
+			f.advanceTime(time.Second)
+		}
+	}
+	addDuration := time.Since(startTime)
+	var before, after runtime.MemStats
+	for b.Loop() {
+		f.table = nil
+		runtime.GC()
+		runtime.ReadMemStats(&before)
+		f.table = f.loadTable()
+	}
+	runtime.GC()
+	runtime.ReadMemStats(&after)
+	b.ReportMetric(float64(addDuration.Nanoseconds())/recordCount, "ns/charge")
+	b.ReportMetric(float64(after.HeapAlloc-before.HeapAlloc)/float64(f.table.Len()), "B/record")
+}

@@ -1,0 +1,126 @@
+package shard
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+)
+
+// The command of an order or a finalization carries its charges on this shard's counters, so both take effect or neither.
+// The leader checks them first against the applied state, so a rejected request costs no command. If a command that was
+// proposed earlier takes the rest of an allowance, the later one has no effect, and the leader decides again.
+
+// errChargeRefused is the result of a command that a counter has rejected.
+var errChargeRefused = errors.New("a rate limit rejects the command")
+
+// deniedError ends a request before its command. Without a denial, the request was a dry run.
+type deniedError struct{ denial *shardapi.Denial }
+
+func (deniedError) Error() string { return "the request ended at the rate limits" }
+
+func (s *Shard) registerLimitHandlers(mux *rpc.Mux) {
+	registerHandler(s, mux, shardapi.CheckEvents, synchronizeTimedRead[shardapi.EventsRequest](s),
+		respondWith(func(request *shardapi.EventsRequest) (*shardapi.EventsReply, error) {
+			reply := &shardapi.EventsReply{Refusals: make([]*shardapi.Refusal, len(request.Events))}
+			for i, event := range request.Events {
+				reply.Refusals[i] = s.state.counters.Check(event.Demands, s.state.getTime())
+			}
+			return reply, nil
+		}))
+	shardapi.ApplyEvents.Handle(mux, func(request *shardapi.EventsRequest, reply func(*shardapi.EventsReply, error)) {
+		var result *shardapi.EventsReply
+		propose := func(request *shardapi.EventsRequest, done func(error)) {
+			s.proposeTimedWithResult(commandApplyEvents, request, func(applied any, err error) {
+				result, _ = applied.(*shardapi.EventsReply)
+				done(err)
+			}, func(*leader) (shardapi.OrderID, error) { return shardapi.OrderID{}, nil })
+		}
+		newHandler(s, propose, respondWith(func(*shardapi.EventsRequest) (*shardapi.EventsReply, error) { return result, nil }))(request, reply)
+	})
+}
+
+func (s *state) applyEvents(batch *pebble.Batch, _ time.Time, request *shardapi.EventsRequest) (err error) {
+	reply := &shardapi.EventsReply{Refusals: make([]*shardapi.Refusal, len(request.Events))}
+	for i := 0; i < len(request.Events) && err == nil; i++ {
+		reply.Refusals[i], err = s.counters.Apply(batch, &request.Events[i])
+	}
+	s.result = reply
+	return err
+}
+
+// applyCharges reports whether the counters have accepted the charges of the current command.
+func (s *state) applyCharges(batch *pebble.Batch, charges []shardapi.Demand) (bool, error) {
+	refusal, err := s.counters.Apply(batch, &shardapi.Event{Demands: charges})
+	if refusal != nil {
+		s.result = errChargeRefused
+	}
+	return refusal == nil && err == nil, err
+}
+
+// limitOrder selects the exemption of command.Order and sets command.Charges, or returns a deniedError.
+func (l *leader) limitOrder(command *shardapi.CreateOrderRequest, limits *shardapi.OrderLimits) error {
+	order := &command.Order
+	if existing, err := l.state.orders.get(l.replica.State(), order.ID); err != nil || existing != nil {
+		return l.reportReadError(err) // The request is a repetition.
+	}
+	demands := l.state.selectExemption(order, limits, l.stampTime)
+	for _, demand := range limits.Demands {
+		if order.Exemption < demand.WaivedBy {
+			demands = append(demands, demand)
+		}
+	}
+	switch refusal := l.state.counters.Check(demands, l.stampTime); {
+	case refusal != nil || order.Exemption < limits.MinExemption:
+		return deniedError{&shardapi.Denial{Exemption: order.Exemption, Refusal: refusal}}
+	case limits.IsDryRun:
+		return deniedError{}
+	}
+	command.Charges = slices.DeleteFunc(demands, func(demand shardapi.Demand) bool { return demand.Action == shardapi.ActionCheck })
+	return nil
+}
+
+// limitFinalization returns a deniedError if a counter rejects request, unless its order has an entry or has failed already.
+func (l *leader) limitFinalization(request *shardapi.FinalizeRequest) error {
+	refusal := l.state.counters.Check(request.Charges, l.stampTime)
+	if refusal == nil || request.Stage != shardapi.FinalizationSequenced {
+		return nil
+	}
+	stored, err := l.state.orders.get(l.replica.State(), request.Issuance.Order)
+	if stored == nil || stored.finalization.Stage >= shardapi.FinalizationSequenced {
+		return l.reportReadError(err)
+	}
+	return deniedError{&shardapi.Denial{Refusal: refusal}}
+}
+
+// withLimits calls propose until its command is not rejected by a counter. It passes a deniedError to done only after a
+// linearizable read, unless that merely asks the frontend to apply its demands on other shards.
+func withLimits[Request any](s *Shard, propose func(*Request, func(error))) (synchronize func(*Request, func(error))) {
+	return func(request *Request, done func(error)) {
+		propose(request, func(err error) {
+			switch denied, isDenied := errors.AsType[deniedError](err); {
+			case errors.Is(err, errChargeRefused):
+				synchronize(request, done)
+			case isDenied && (denied.denial == nil || denied.denial.Refusal != nil):
+				s.replica.Read(func(readError error) { done(cmp.Or(readError, err)) })
+			default:
+				done(err)
+			}
+		})
+	}
+}
+
+// replyWithDenial turns a deniedError into a reply, because a caller cannot read the fields of an error.
+func replyWithDenial(reply func(*shardapi.OrderReply, error)) func(*shardapi.OrderReply, error) {
+	return func(result *shardapi.OrderReply, err error) {
+		if denied, isDenied := errors.AsType[deniedError](err); isDenied {
+			result, err = &shardapi.OrderReply{Denial: denied.denial}, nil
+		}
+		reply(result, err)
+	}
+}

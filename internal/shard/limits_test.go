@@ -1,0 +1,96 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/testutil"
+)
+
+func newCharge(count int64) []shardapi.Demand {
+	return []shardapi.Demand{{Key: 1, Count: count, Period: 24 * time.Hour, Action: shardapi.ActionCharge, WaivedBy: shardapi.ExemptionRenewal}}
+}
+
+func TestChargesCommitWithTheirCommandAndSurviveAPowerLoss(t *testing.T) {
+	f := newFixture(t)
+	ready, late := f.createReadyOrder("a.test"), f.createReadyOrder("b.test")
+	creation, finalization := f.newOrderRequest("c.test"), f.newFinalizeRequest(ready, shardapi.FinalizationSequenced, "key")
+	creation.Limits, finalization.Charges = &shardapi.OrderLimits{Demands: newCharge(3)}, newCharge(3)
+	event := &shardapi.EventsRequest{Events: []shardapi.Event{{ID: 1, Job: 1, Demands: newCharge(3)}}}
+	for attempt := range 3 {
+		if call(f, shardapi.CreateOrder, creation).State == nil || call(f, shardapi.FinalizeOrder, finalization).State == nil ||
+			call(f, shardapi.ApplyEvents, event).Refusals[0] != nil {
+			t.Fatalf("attempt %d was rejected", attempt)
+		}
+		f.machine.CutPower()
+		f.machine.Start()
+	}
+	finalization = f.newFinalizeRequest(late, shardapi.FinalizationSequenced, "key")
+	finalization.Charges = newCharge(3)
+	if denial := call(f, shardapi.FinalizeOrder, finalization).Denial; denial == nil || denial.Refusal.Wait.Round(time.Hour) != 8*time.Hour {
+		t.Fatalf("the fourth event has the denial %+v, expected a wait of 8 hours", denial)
+	}
+	f.checkStatus(late, acme.StatusReady)
+}
+
+func TestOrdersInOneRaftEntryDoNotPassALimit(t *testing.T) {
+	f := newFixture(t)
+	const requestCount, limit = 10, 3
+	storedCount, deniedCount := 0, 0
+	for range requestCount {
+		request := f.newOrderRequest("a.test")
+		request.Limits = &shardapi.OrderLimits{Demands: newCharge(limit)}
+		shardapi.CreateOrder.Go(f.caller, request, 10*time.Second, func(reply *shardapi.OrderReply, err error) {
+			if testutil.RequireNoError(t, err); reply.State != nil {
+				storedCount++
+			} else if reply.Denial != nil && reply.Denial.Refusal != nil {
+				deniedCount++
+			}
+		})
+	}
+	if f.world.Run(10 * time.Second); storedCount != limit || deniedCount != requestCount-limit {
+		t.Errorf("%d orders were stored and %d denied, expected %d of %d", storedCount, deniedCount, limit, requestCount)
+	}
+}
+
+// replayCommand commits a command as an earlier version has proposed it.
+func (f *fixture) replayCommand(kind byte, message msgp.Marshaler) {
+	f.shard.loop.Post(func() { f.shard.propose(kind, message, func(err error) { testutil.RequireNoError(f, err) }) })
+	f.world.Run(time.Second)
+}
+
+func TestOrderThatWasPlacedByAccountIsAPrecedentUntilItExpires(t *testing.T) {
+	f := newFixture(t)
+	checkFlag := func(expected bool) {
+		t.Helper()
+		if actual := call(f, shardapi.GetAccount, &shardapi.AccountRequest{WithDiversions: true}).HasOrdersPlacedByAccount; actual != expected {
+			t.Fatalf("HasOrdersPlacedByAccount is %t", actual)
+		}
+	}
+	checkFlag(false)
+	old := f.newOrderRequest("a.test")
+	f.replayCommand(commandCreateOrder, old)
+	f.recordValidation(old.Order.AuthorizationID(0), shardapi.ValidationSucceeded)
+	f.finalize(&old.Order, "key")
+	if order := f.createOrder("a.test"); !order.Renewal {
+		t.Error("the order is no renewal")
+	}
+	f.machine.CutPower()
+	f.machine.Start()
+	for elapsed := time.Duration(0); elapsed < shardapi.OrderLifetime+maxRecordAge+wallClockExpiryStep; elapsed += wallClockExpiryStep {
+		if elapsed < maxRecordAge {
+			checkFlag(true)
+		}
+		f.advanceClock(wallClockExpiryStep)
+		f.replayCommand(commandExpire, &expireCommand{})
+	}
+	checkFlag(false)
+
+	f = newFixture(t)
+	f.createOrder("a.test")
+	checkFlag(false)
+}

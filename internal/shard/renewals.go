@@ -1,0 +1,81 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+)
+
+// This file alone decides whether an order is a renewal, and from which limits that exempts it. A frontend only reports what
+// the other shards know, and whether the certificate in "replaces" is due.
+
+// recordPrecedent makes order, which is being finalized, the precedent of later orders for its identifiers.
+func (s *state) recordPrecedent(batch *pebble.Batch, now time.Time, order *shardapi.Order) error {
+	if !order.IsPlacedByName {
+		return s.putIndexRecord(batch, now.Unix(), hashIdentifiers(kindAccountNameSet, order.Account, order.Identifiers...), &indexRecord{Time: now.Unix()})
+	}
+	for _, key := range order.AttemptKeys {
+		if err := s.counters.Decrement(batch, key); err != nil {
+			return err
+		}
+	}
+	hash := hashIdentifiers(kindNameSet, shardapi.AccountID{}, order.Identifiers...)
+	return s.putIndexRecord(batch, now.Unix(), hash, &indexRecord{Time: now.Unix(), Account: &order.Account})
+}
+
+// findPrecedent reports who has finalized an order for exactly identifiers within maxRecordAge. It may run off the loop.
+func (s *state) findPrecedent(reader pebble.Reader, account shardapi.AccountID, identifiers []acme.Identifier, now time.Time) (shardapi.Precedent, error) {
+	latest, err := s.findRecent(reader, hashIdentifiers(kindNameSet, shardapi.AccountID{}, identifiers...), now)
+	switch {
+	case err != nil:
+		return shardapi.PrecedentNone, err
+	case latest != nil && *latest.Account == account:
+		return shardapi.PrecedentSameAccount, nil
+	case latest != nil:
+		return shardapi.PrecedentOtherAccount, nil
+	case !s.hasOrdersPlacedByAccount.Load():
+		return shardapi.PrecedentNone, nil
+	}
+	own, err := s.findRecent(reader, hashIdentifiers(kindAccountNameSet, account, identifiers...), now)
+	if own == nil {
+		return shardapi.PrecedentNone, err
+	}
+	return shardapi.PrecedentSameAccount, nil
+}
+
+// updatePlacementFlag sets hasOrdersPlacedByAccount from the metadata.
+func (s *state) updatePlacementFlag() {
+	age := time.Duration(s.metadata.ExpiryClock-s.metadata.NamePlacementTime) * time.Second
+	isRecent := s.metadata.NamePlacementTime == 0 || age <= shardapi.OrderLifetime+maxRecordAge
+	s.hasOrdersPlacedByAccount.Store(s.metadata.ExpiryClock != 0 && isRecent)
+}
+
+// selectExemption sets the fields of order that describe its exemption, and returns the charges that the exemption costs.
+func (s *state) selectExemption(order *shardapi.Order, limits *shardapi.OrderLimits, now time.Time) (charges []shardapi.Demand) {
+	attempts := []shardapi.Demand{limits.ReplacementAttempts, limits.RenewalAttempts, limits.TransferAttempts}
+	replacementCharges, renewalCharges := attempts[:1:1], attempts[1:]
+	if limits.Precedent == shardapi.PrecedentSameAccount {
+		renewalCharges = attempts[1:2]
+	}
+	order.Renewal, order.SkipsValidationLimit, order.AttemptKeys = limits.Precedent != shardapi.PrecedentNone, false, nil
+	switch {
+	case limits.Replacement != shardapi.ExemptionNone && s.counters.Check(replacementCharges, now) == nil:
+		order.Exemption, order.SkipsValidationLimit, charges = limits.Replacement, true, replacementCharges
+	case order.Renewal && s.counters.Check(renewalCharges, now) == nil:
+		order.Exemption, charges = shardapi.ExemptionRenewal, renewalCharges
+		if limits.Precedent == shardapi.PrecedentSameAccount && s.counters.IsZero(limits.RenewalAttempts.Key, now) {
+			order.SkipsValidationLimit = true
+		}
+	case order.Renewal:
+		order.Exemption = shardapi.ExemptionIssuedNames
+	default:
+		order.Exemption = shardapi.ExemptionNone
+	}
+	for _, charge := range charges {
+		order.AttemptKeys = append(order.AttemptKeys, charge.Key)
+	}
+	return charges
+}

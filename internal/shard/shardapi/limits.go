@@ -1,0 +1,128 @@
+package shardapi
+
+import (
+	"encoding/binary"
+	"time"
+
+	"heliotrope.example/mtca/internal/rpc"
+)
+
+//msgp:vartuple Demand Event Refusal EventsRequest EventsReply OrderLimits Denial
+
+// Action is what an event does to a counter.
+type Action uint8
+
+// Stored Raft logs contain these numbers.
+const (
+	// ActionCheck rejects the event if the counter is at its limit.
+	ActionCheck Action = iota
+	// ActionCharge is ActionCheck, and counts the event.
+	ActionCharge
+	// ActionCount counts the event even at the limit, and ends its hold.
+	ActionCount
+	// ActionHold reserves one event of the allowance for HoldLifetime. An event has at most one hold.
+	ActionHold
+	// ActionRefund reverts the ActionCharge or ActionHold of the same event.
+	ActionRefund
+)
+
+// HoldLifetime outlasts a validation and the attempts to store its result.
+const HoldLifetime = time.Minute
+
+// Demand applies an action to the counter with Key, whose limit is a burst of Count events, and then Count in each Period.
+// Shards have no configuration of limits, so a reload of the frontends changes them.
+type Demand struct {
+	Key    uint64
+	Count  int64
+	Period time.Duration
+	Action Action
+	// WaivedBy is the lowest exemption with which a new order skips the demand. Only OrderLimits.Demands uses it.
+	WaivedBy Exemption
+}
+
+// Event is a set of demands that a shard grants or rejects together.
+type Event struct {
+	// ID makes an event count once, however often it is sent. It is 0 inside a command that is idempotent itself.
+	ID uint64
+	// Job identifies the sender. A charge that two jobs have demanded is not refunded, because the other may rely on it.
+	Job     JobID
+	Demands []Demand
+}
+
+// GetEventID returns the Event.ID of the order's creation and finalization, which use different counters.
+func (id OrderID) GetEventID() uint64 { return binary.BigEndian.Uint64(id[8:]) | 1<<63 }
+
+// GetEventID returns the Event.ID of the authorization's validation.
+func (id AuthorizationID) GetEventID() uint64 { return id.Order.GetEventID() ^ (uint64(id.Index) + 1) }
+
+// Refusal names the demand that has rejected an event.
+type Refusal struct {
+	Key uint64
+	// Wait is the time until the limit allows an event, or 0 if holds have the rest of the allowance.
+	Wait time.Duration
+}
+
+// EventsRequest holds independent events, which are applied in order.
+type EventsRequest struct{ Events []Event }
+
+// EventsReply holds a refusal or nil for each event.
+type EventsReply struct{ Refusals []*Refusal }
+
+// Precedent says who has recently obtained a certificate for exactly the identifiers of an order.
+type Precedent uint8
+
+// A higher precedent gives a wider exemption.
+const (
+	PrecedentNone Precedent = iota
+	PrecedentOtherAccount
+	PrecedentSameAccount
+)
+
+// Exemption says which rate limits do not apply to an order. Each includes the lower ones.
+type Exemption uint8
+
+// Stored orders contain these numbers.
+const (
+	ExemptionNone Exemption = iota
+	// ExemptionIssuedNames waives certificates_per_domain for an order that has a precedent.
+	ExemptionIssuedNames
+	// ExemptionRenewal also waives orders_per_account.
+	ExemptionRenewal
+	// ExemptionRevocation waives every limit for the replacement of a revoked certificate.
+	ExemptionRevocation
+	// ExemptionWindow waives every limit for the replacement of a certificate whose renewal window has opened.
+	ExemptionWindow
+)
+
+// OrderLimits holds what the leader needs to select the exemption of a new order, and to apply the remaining limits.
+type OrderLimits struct {
+	// Demands has those on this shard's counters.
+	Demands []Demand
+	// MinExemption is the lowest exemption for which the frontend has applied every demand on other shards.
+	MinExemption Exemption
+	// Precedent is the highest that other shards have reported.
+	Precedent Precedent
+	// Replacement is ExemptionRevocation or ExemptionWindow if the order replaces a certificate that is due.
+	Replacement Exemption
+	// An exempt order is charged to these counters instead, and refunded when it is finalized. They therefore bound the
+	// exempt orders that yield no certificate: for the replaced certificate, for the account's name set, and for all
+	// name sets of the account with PrecedentOtherAccount.
+	ReplacementAttempts, RenewalAttempts, TransferAttempts Demand
+	// IsDryRun only asks whether the order would be accepted.
+	IsDryRun bool
+}
+
+// Denial says why the rate limits have left a request without effect.
+type Denial struct {
+	// Exemption is the one that a new order would have.
+	Exemption Exemption
+	// Refusal is nil if Exemption is below OrderLimits.MinExemption.
+	Refusal *Refusal
+}
+
+var (
+	// ApplyEvents is idempotent for events with an ID.
+	ApplyEvents = rpc.NewMethod[EventsRequest, EventsReply](430, "shard.ApplyEvents", rpc.RoleFrontend)
+	// CheckEvents is ApplyEvents without a write, for events that have only ActionCheck.
+	CheckEvents = rpc.NewMethod[EventsRequest, EventsReply](431, "shard.CheckEvents", rpc.RoleFrontend)
+)

@@ -1,0 +1,87 @@
+# Rate limits are counted in the shards
+
+## Problem
+
+Two frontends [counted each subject](rate-limits-lapsed.md), with their own replication. Reviews (model-labelled) found six faults:
+
+| Fault | Cause |
+|---|---|
+| Frontends that could not reach each other each granted the whole limit | No majority owned a count |
+| So did a restarted frontend, for its first round trips | Owners changed without agreement |
+| A crash of both owners lost up to a minute | Counts were saved once a minute |
+| At a limit, replacing {a,b,c} by {a,b} in its window got 429 | `replaces` lifted only the name set limit |
+| Repeating a renewal's newOrder gave 3,000 orders under a limit of 300 | A renewal was exempt whether or not it was ever finalized |
+| At a limit, a new account got 429 for a set of names that had been issued | Renewals were recorded by account |
+
+The calls were also all to all: 2.6 for each renewal with 2 frontends, and 10.1 with 16.
+
+## Where a counter is
+
+The main load is renewals. They are exempt from the limits of the account and the domain, but not from those of the name set and of failed validations.
+
+| Option | Extra for a renewal | Outcome |
+|---|---|---|
+| A majority of the frontends | 3 rounds of calls | Tried earlier: with one of two frontends stopped, the other refuses everything. It is also a second consensus protocol. |
+| Every counter on the shard of its hash | A read for the name set and for each name at newOrder, a write for each validation and one at finalize | Correct, but about 5 calls and 2 commands. Rejected on paper. |
+| Place orders by registered domain | None, and none for a new name's domain | One provider's domain would put all its orders on one shard. |
+| Lease parts of an allowance to frontends | None | A limit of 5 cannot be divided among 16 frontends, and a crash loses or duplicates a lease. |
+| **Place orders by their first name alone** | None | Chosen. |
+
+Orders were placed by account and first name. Without the account, one shard has all orders of a name set. Its counter then changes in the finalization's own command, and
+the same shard knows the name set's last certificate, whoever obtained it. One account's orders still spread over all shards.
+
+Failed validations are rare, and every order checks them. So a failure is written to all shards, and an order reads its own. Concurrent validations must not pass the limit
+either, so each holds one failure on the shard of its name. I first planned to keep holds in the leader's memory, which saves a command, but a change of leader would then
+have repeated the fault of the restarted frontend. A renewal's first attempt takes no hold: there is one such order for a name set at a time, and its failure still counts.
+
+A new order goes to its shard first, which stores a renewal at once. Otherwise it replies without a write, and the frontend applies the demands on the other shards and asks
+again. Asking those first would save that call for new names, but charge and refund every renewal.
+
+## Charge first, without a second phase
+
+A demand on another shard precedes the event's own command, and is refunded if the event does not occur. A crash between the two thus counts one event too many, and never
+one too few. A hold and a settlement would be exact, at two commands instead of one. A receipt makes a repeated charge count once. If two frontends finalize one order, the
+receipt becomes permanent, since either may rely on it. The remaining inexactness: a request can get 429 while another has the last event of an allowance and then fails.
+To keep that rare, an event with several other shards checks all of them before it charges any.
+
+A frontend has one call in progress for each shard, and sends what arrives meanwhile in the next. A provider's account or domain therefore costs its shard one command for
+each frontend and round trip, and about a microsecond for each event.
+
+## No loop is free, and no due replacement is refused
+
+These two conflict for a replacement whose validation keeps failing: it is due each time. Some bound on attempts is unavoidable.
+
+| Option | Outcome |
+|---|---|
+| Return the open order, as Boulder does | A client that deactivates an authorization or fails its CAA check gets a new order each time, so the loop stays free. |
+| Charge every renewal to the account, and refund it at finalize | Two commands on another shard for each renewal, and a provider's concurrent renewals would exceed 300. |
+| **Charge an exempt order to a small counter of its own purpose, and refund it at finalize** | Chosen. Both happen in the order's own commands. |
+
+When that counter is full, the order only loses its exemption. Names of another account are also charged to one counter for the whole account, since the log lists millions
+of name sets that anyone could order three times each.
+
+A revocation makes a certificate due, and a subscriber can revoke at will. Such a replacement therefore meets the limits at finalize first. If one would reject it, it passes,
+and its record says so, which ends the [loop](revocation-loop-passed-limits.md), now also with changing names.
+
+## A dead shard
+
+A counter has one owner, and a frontend cannot tell a dead shard from one that serves the other side of a partition. It must either refuse the events of that counter,
+which would stop 1 in N new orders for each of its counters, or count elsewhere. No design avoids that choice. Another shard counts against a second allowance, so a subject can get twice its
+limit during an outage. Counters on a quorum of shards would close that from 3 shards, for a read and a write on two shards in every event, renewals included.
+
+The same argument makes it a limit that an order which avoids its shard validates its names again. Only the silent shard knows whether the earlier authorization was
+deactivated, so reusing a copy could certify a name after its account gave it up. Copying each deactivation to all shards would make it wait for every shard, and
+copying each authorization would multiply the writes of all orders. RFC 8555 requires no reuse, and the cost is one validation.
+
+## Storage
+
+A counter is 16 bytes under a key that starts with its expiry, and all unexpired ones are in memory. So no command reads the disk, writes are nearly sequential, and expiry is
+one range delete an hour. The earlier table had a fixed size and evicted the earliest expiry. In a storm that would be the failed validations, whose period is shortest.
+The size now follows the rate: a certificate leaves one counter for 4.8 hours.
+
+## The upgrade drops the frontends' counts
+
+The file `rate-limits` has only hashes of subjects, from which the shard of a name set cannot be found, so each frontend would have to send its counts to all shards.
+Dropping them is safe. An empty counter rejects nothing, so no subscriber is harmed. Each subject gains at most one burst, once, at a time that the operator chooses. That
+is what 72de1a0 gave after the loss of two frontends' disks. What must carry over is which orders are renewals, and that is in the shards. For 12 days a shard reports that it has
+orders that were placed by account, and frontends ask it about a name that its new shard does not know.
