@@ -36,7 +36,7 @@ const (
 	mirrorSlot     = readerSlot + 4
 	frontendSlot   = mirrorSlot + mirrorCount
 	shardSlot      = frontendSlot + maxFrontendCount
-	walArchiveSlot = shardSlot + maxShardCount*defaultReplicaCount
+	walArchiveSlot = mirrorSlot - 1 // Tools that drive the cluster take the last ports of the range for their own servers.
 )
 
 const (
