@@ -10,8 +10,12 @@ PLATFORMS ?= linux/amd64 linux/arm64 darwin/arm64
 DATA_DIR ?= dev-data
 BASE_PORT ?= 14000
 HTTP01_PORT ?= 5002
-# Settings of `make bench` and `make profile`. The default rate is 150 orders/s per core.
-RATE ?= $(shell expr 150 \* $$(getconf _NPROCESSORS_ONLN))
+# Settings of the benchmarks and of `make profile`. For each core, the defaults are 50 renewals/s or 150 pooled orders/s, and
+# 25,000 certificates, which take 50 MB. POPULATION_DIR keeps them for later runs.
+per_core = $(shell expr $(1) \* $$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN))
+RATE ?=
+POPULATION ?= $(call per_core,25000)
+POPULATION_DIR ?=
 DURATION ?= 60s
 LOAD_FLAGS ?=
 # Setting of `make test`, such as -v or -json.
@@ -21,7 +25,7 @@ RACE_PACKAGES ?= ./...
 # Setting of `make simulate`.
 SEEDS ?= 100000
 
-.PHONY: build run bench profile test test-packages test-e2e test-short test-race test-mutations fixture simulate lint check-generated check-tidy check-vulnerabilities dist clean help
+.PHONY: build run bench bench-endpoints bench-pooled profile test test-packages test-e2e test-short test-race test-mutations fixture simulate lint check-generated check-tidy check-vulnerabilities dist clean help
 
 build: ## Write bin/mtca and bin/mtca-sim.
 	CGO_ENABLED=0 $(GO) build -buildvcs=false -pgo=cmd/mtca/cpu.pgo -ldflags='$(LDFLAGS)' -o bin/ ./cmd/...
@@ -29,11 +33,19 @@ build: ## Write bin/mtca and bin/mtca-sim.
 run: build ## Start a local cluster, obtain and verify a certificate, and run until Ctrl-C.
 	@exec scripts/run-demo.sh bin/mtca '$(DATA_DIR)' $(BASE_PORT) $(HTTP01_PORT)
 
-bench: build ## Measure rate, latency and CPU time per certificate on a new local cluster.
-	bin/mtca-sim load --dev --rate $(RATE) --duration $(DURATION) --warm-up 10s --accounts 100000 $(LOAD_FLAGS)
+bench: build ## Measure rate, latency and CPU time per certificate of a renewal storm on a new local cluster.
+	scripts/run-bench.sh bin/mtca-sim $(POPULATION) '$(POPULATION_DIR)' load --storm-mix --renewal-fraction 1 \
+		--rate $(or $(RATE),$(call per_core,50)) --duration $(DURATION) --warm-up 10s --ramp 5s $(LOAD_FLAGS)
+
+bench-endpoints: build ## Measure renewal information and the other endpoints for random certificates of that population.
+	scripts/run-bench.sh bin/mtca-sim $(POPULATION) '$(POPULATION_DIR)' endpoints --samples 500 \
+		--renewal-info-rate $(or $(RATE),$(call per_core,300)) --renewal-info-samples $$((10 * $(or $(RATE),$(call per_core,300)))) $(LOAD_FLAGS)
+
+bench-pooled: build ## Measure the cheapest orders: one new name each, on pooled connections.
+	bin/mtca-sim load --dev --rate $(or $(RATE),$(call per_core,150)) --duration $(DURATION) --warm-up 10s --accounts 100000 $(LOAD_FLAGS)
 
 profile: build ## Record cmd/mtca/cpu.pgo, with which the compiler optimizes the programs.
-	GO='$(GO)' scripts/record-profile.sh bin/mtca-sim $(RATE) cmd/mtca/cpu.pgo $(LOAD_FLAGS)
+	GO='$(GO)' scripts/record-profile.sh bin/mtca-sim $(or $(RATE),$(call per_core,150)) cmd/mtca/cpu.pgo $(LOAD_FLAGS)
 
 test: test-packages test-e2e ## Run every test.
 

@@ -187,7 +187,7 @@ func issueSites(t *testing.T, cluster *testcluster.Cluster, population *load.Pop
 
 		accountID, _ := shardapi.ParseAccountID(path.Base(s.Account.URL))
 		orderID, _ := shardapi.ParseOrderID(path.Base(order.URL))
-		derivedOrderID := population.DeriveOrderID(&site, identifiers[0])
+		derivedOrderID := population.DeriveOrderID(&site, account.ID, identifiers[0])
 		for describer, ids := range map[*stateDescriber][2][]byte{issued: {accountID[:], orderID[:]}, populated: {account.ID[:], derivedOrderID[:]}} {
 			describer.addLabel(ids[0], "account", site.Account)
 			describer.addLabel(ids[1], "order", index)
@@ -267,5 +267,17 @@ func TestPopulationIsRenewed(t *testing.T) {
 	testutil.RequireNoError(t, os.WriteFile(script, []byte("sleep 2s\n"), 0o644))
 	if runSimulator(t, &result, append([]string{"chaos", "--script", script, "--correctness-only"}, flags...)...); result.Load.Renewals == 0 {
 		t.Error("the run with a history check had no renewal")
+	}
+}
+
+// The command verifies each response, so it also shows that the batch records and landmarks of a population are valid.
+func TestEndpointsOfAPopulationRespond(t *testing.T) {
+	t.Parallel()
+	output := runProgram(t, "", testcluster.BuildProgram(t, "mtca-sim"), "endpoints", "--dev", "--population", createPopulation(t, 500), "--samples=10",
+		"--renewal-info-samples=100", "--program", testcluster.BuildProgram(t, "mtca"), fmt.Sprint("--base-port=", testutil.ReservePorts(t)))
+	for _, expected := range []string{"10 standalone and 10 landmark-relative", "renewal information +100 ", "evidence +10 ", "orders list of a provider +10 ", "revocation +10 "} {
+		if !regexp.MustCompile(expected).MatchString(output) {
+			t.Errorf("the report does not match %q:\n%s", expected, output)
+		}
 	}
 }

@@ -44,9 +44,15 @@ func (f *clusterFlags) listDevFlags() []string {
 	return append([]string{fmt.Sprint("--base-port=", f.BasePort), fmt.Sprint("--http01-port=", f.BasePort+http01PortOffset)}, f.DevFlag...)
 }
 
+// temporaryClusterFlags describe a cluster that lasts for one command.
+type temporaryClusterFlags struct {
+	clusterFlags
+	ServerCPUs string `name:"server-cpus" placeholder:"LIST" help:"Run the nodes on these CPUs, as in 0-7, with taskset. Start mtca-sim itself on the others."`
+}
+
 // startTemporaryCluster runs `mtca dev` with additional flags in a new directory, which stop removes. Unless population
 // is empty, the directory is a linked copy beside that one.
-func (f *clusterFlags) startTemporaryCluster(ctx context.Context, population string, flags ...string) (_ *devcluster.Endpoints, stop func(), _ error) {
+func (f *temporaryClusterFlags) startTemporaryCluster(ctx context.Context, population string, flags ...string) (_ *devcluster.Endpoints, stop func(), _ error) {
 	program, err := f.findProgram()
 	if err != nil {
 		return nil, nil, err
@@ -57,7 +63,11 @@ func (f *clusterFlags) startTemporaryCluster(ctx context.Context, population str
 	}
 	fmt.Fprintln(os.Stderr, "Starting a cluster in", directory)
 	startTime := time.Now()
-	cluster, err := devcluster.StartChild(ctx, program, directory, append(f.listDevFlags(), flags...)...)
+	command := []string{program}
+	if f.ServerCPUs != "" {
+		command = []string{"taskset", "--cpu-list", f.ServerCPUs, program}
+	}
+	cluster, err := devcluster.StartWrappedChild(ctx, command, directory, append(f.listDevFlags(), flags...)...)
 	if err != nil {
 		return nil, nil, errors.Join(err, os.RemoveAll(directory))
 	}

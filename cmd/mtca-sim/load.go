@@ -18,12 +18,12 @@ import (
 )
 
 type loadCommand struct {
-	Endpoints     string `xor:"cluster" group:"Server" placeholder:"FILE" help:"endpoints.json of a running \"mtca dev\". It supplies the defaults of this group."`
-	load.Target   `group:"Server"`
-	Dev           bool `xor:"cluster" group:"Own cluster" help:"Start \"mtca dev\" in a temporary directory, and remove it afterwards."`
-	clusterFlags  `group:"Own cluster"`
-	load.Workload `group:"Workload"`
-	observerFlags `group:"Observer"`
+	Endpoints             string `xor:"cluster" group:"Server" placeholder:"FILE" help:"endpoints.json of a running \"mtca dev\". It supplies the defaults of this group."`
+	load.Target           `group:"Server"`
+	Dev                   bool `xor:"cluster" group:"Own cluster" help:"Start \"mtca dev\" in a temporary directory, and remove it afterwards."`
+	temporaryClusterFlags `group:"Own cluster"`
+	load.Workload         `group:"Workload"`
+	observerFlags         `group:"Observer"`
 
 	reportFlags  `group:"Output"`
 	History      string `group:"Output" placeholder:"DIR" help:"Record a history for \"mtca-sim check\", and probe nonces, deactivation and later reads."`

@@ -13,7 +13,7 @@ import (
 )
 
 type logBenchCommand struct {
-	clusterFlags
+	temporaryClusterFlags
 	Rate     float64       `default:"500000" help:"Entries offered per second."`
 	Duration time.Duration `default:"20s" help:"How long entries arrive."`
 	JSON     bool          `help:"Print the report as JSON."`

@@ -20,7 +20,7 @@ type commandLine struct {
 	Chaos        chaosCommand        `cmd:"" help:"Inject faults into a local cluster under load, and check the result."`
 	Check        checkCommand        `cmd:"" help:"Check a recorded history and the final logs against each promise."`
 	Clients      clientsCommand      `cmd:"" help:"Simulate clients with old snapshots that refresh them and verify certificates."`
-	Endpoints    endpointsCommand    `cmd:"" help:"Time the ACME endpoints other than issuance, with the certificates of an earlier load."`
+	Endpoints    endpointsCommand    `cmd:"" help:"Time the ACME endpoints other than issuance, with the certificates of a population or an earlier load."`
 	GenerateLog  generateLogCommand  `cmd:"" help:"Generate a large log with realistic entries."`
 	Populate     populateCommand     `cmd:"" help:"Create a local cluster that has issued many certificates in the last days."`
 	LogBench     logBenchCommand     `cmd:"" help:"Measure how fast the sequencer and the mirrors certify entries, without ACME."`

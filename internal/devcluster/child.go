@@ -51,11 +51,16 @@ func removeOverriddenFlags(flags []string) (kept []string) {
 // StartChild runs `program dev --data-dir directory flags...` and waits until the cluster can issue. A flag overrides
 // an earlier one of the same name, so that callers can put their defaults first.
 func StartChild(ctx context.Context, program, directory string, flags ...string) (*Child, error) {
+	return StartWrappedChild(ctx, []string{program}, directory, flags...)
+}
+
+// StartWrappedChild is StartChild for a command line that ends with the program and replaces itself by it, as taskset does.
+func StartWrappedChild(ctx context.Context, command []string, directory string, flags ...string) (*Child, error) {
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return nil, err
 	}
 	endpointsPath, logPath := filepath.Join(directory, EndpointsFile), filepath.Join(directory, "dev.log")
-	supervisor, err := StartProcess(append([]string{program, "dev", "--data-dir", directory}, removeOverriddenFlags(flags)...), logPath)
+	supervisor, err := StartProcess(slices.Concat(command, []string{"dev", "--data-dir", directory}, removeOverriddenFlags(flags)), logPath)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -22,14 +23,20 @@ import (
 const (
 	sampleTimeout        = time.Minute
 	sampleRequestTimeout = 8 * time.Second
-	// maxSelectionAttempts bounds the search of one sample for a valid order.
-	maxSelectionAttempts = 64
+	// maxConcurrentSamples bounds the connections. Later requests wait, and their latency includes that.
+	maxConcurrentSamples = 512
+	// idleDuration is the time for which the CPU usage of the idle nodes is measured.
+	idleDuration = 2 * time.Second
 )
 
 // EndpointWorkload describes the samples of TimeEndpoints. The struct tags define command-line flags.
 type EndpointWorkload struct {
-	Samples int     `default:"200" help:"Number of requests to each endpoint."`
-	Rate    float64 `default:"20" help:"Samples per second."`
+	Samples            int     `default:"200" help:"Number of requests to each endpoint."`
+	Rate               float64 `default:"100" help:"Requests per second."`
+	RenewalInfoSamples int     `placeholder:"N" help:"Replaces --samples for renewal information."`
+	RenewalInfoRate    float64 `placeholder:"N" help:"Replaces --rate for renewal information."`
+
+	Population string `placeholder:"DIR" help:"Use the certificates of this output of \"mtca-sim populate\" instead of those of an earlier load."`
 
 	Seed        uint64            `default:"1" help:"As in the earlier load."`
 	Instance    uint32            `default:"0" help:"As in the earlier load."`
@@ -37,205 +44,307 @@ type EndpointWorkload struct {
 	AccountKeys Mix[testkey.Type] `default:"p256" help:"As in the earlier load."`
 }
 
+// Check returns all errors in w, each naming its flag.
+func (w *EndpointWorkload) Check() error {
+	var errs flagErrors
+	errs.require(w.Samples > 0, "samples", w.Samples, "at least 1")
+	errs.require(w.Rate > 0, "rate", w.Rate, "more than 0")
+	errs.require(w.RenewalInfoSamples >= 0, "renewal-info-samples", w.RenewalInfoSamples, "at least 0")
+	errs.require(w.RenewalInfoRate >= 0, "renewal-info-rate", w.RenewalInfoRate, "at least 0")
+	errs.require(w.Accounts > 0, "accounts", w.Accounts, "at least 1")
+	return errors.Join(errs...)
+}
+
 // EvidenceFetcher looks up and checks the evidence of one certificate.
 type EvidenceFetcher func(ctx context.Context, serial mtc.Serial) error
 
 type endpointTimer struct {
-	subscribers   *subscriberPool
-	accounts      *accountSet
-	checker       *certificateChecker
-	fetchEvidence EvidenceFetcher // may be nil
-	report        *EndpointReport
+	workload    EndpointWorkload
+	subscribers *subscriberPool
+	accounts    *accountSet
+	checker     *certificateChecker
+	meter       nodeMeter
+	report      *EndpointReport
 
-	mutex        sync.Mutex
-	selectedURLs map[string]bool // of orders, because a certificate can be revoked only once
+	aged *populationCursor // nil without EndpointWorkload.Population
+	// listedSamples are the orders of an earlier load, which all endpoints share.
+	listedSamples []*endpointSample
 }
 
-// TimeEndpoints measures the endpoints that issuance does not use, on the accounts and certificates of an earlier
-// load. It revokes one certificate per sample. fetchEvidence may be nil.
+// TimeEndpoints measures the endpoints that issuance does not use, one after another. It revokes one certificate per
+// sample. fetchEvidence may be nil.
 func TimeEndpoints(ctx context.Context, target Target, workload EndpointWorkload, fetchEvidence EvidenceFetcher) (*EndpointReport, error) {
-	if target.Trust == "" || target.LogURL == "" || workload.Samples < 1 || workload.Accounts < 1 || !(workload.Rate > 0) {
-		return nil, errors.New("expected --trust, --log-url, and positive values of --samples, --accounts and --rate")
+	t, err := newEndpointTimer(ctx, target, workload)
+	if err != nil {
+		return nil, err
+	}
+	defer t.subscribers.Close()
+	defer t.meter.Close()
+	if err := t.prepareSamples(ctx); err != nil {
+		return nil, err
+	}
+	if t.report.idleCores, err = t.meter.measureCores(func() { _ = timeutil.Sleep(ctx, idleDuration) }); err != nil {
+		return nil, err
+	}
+	certificate, err := t.timeDownloads(ctx)
+	if err == nil {
+		err = errors.Join(t.timeSerialEndpoints(ctx, certificate, fetchEvidence), t.timeOrderLists(ctx), t.timeRevocations(ctx), t.timeAccountEndpoints(ctx))
+	}
+	return t.report, err
+}
+
+func newEndpointTimer(ctx context.Context, target Target, workload EndpointWorkload) (_ *endpointTimer, err error) {
+	if target.Trust == "" || target.LogURL == "" {
+		return nil, errors.New("expected --trust and --log-url, or a flag that supplies them")
 	}
 	config := &Config{Target: target, Workload: Workload{
 		Seed: workload.Seed, Instance: workload.Instance, Accounts: workload.Accounts, AccountKeys: workload.AccountKeys,
-		LandmarkFraction: 1, RequestTimeout: sampleRequestTimeout, MaxInFlight: workload.Samples,
+		LandmarkFraction: 1, RequestTimeout: sampleRequestTimeout, MaxInFlight: maxConcurrentSamples,
 	}}
-	timer := &endpointTimer{accounts: &accountSet{config: config, keys: testkey.NewFactory()}, fetchEvidence: fetchEvidence, selectedURLs: map[string]bool{}}
-	var err error
-	if timer.checker, err = newCertificateChecker(config); err != nil {
+	t := &endpointTimer{workload: workload, accounts: &accountSet{config: config, keys: testkey.NewFactory()}, meter: newNodeMeter(&target)}
+	if workload.Population != "" {
+		t.aged = &populationCursor{generatorCount: 1}
+		if t.aged.Population, err = ReadPopulation(workload.Population, time.Now()); err != nil {
+			return nil, err
+		}
+	}
+	if t.checker, err = newCertificateChecker(config); err != nil {
 		return nil, err
 	}
-	checkpoint, err := timer.checker.landmarks.log.FetchCheckpoint(ctx)
+	checkpoint, err := t.checker.landmarks.log.FetchCheckpoint(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("--log-url: %w", err)
 	}
-	if timer.subscribers, err = newSubscriberPool(config); err != nil {
-		return nil, err
-	}
-	defer timer.subscribers.Close()
-	timer.report = &EndpointReport{logSize: checkpoint.Size, latencies: map[string][]time.Duration{}}
-
-	var samples sync.WaitGroup
-	for range workload.Samples {
-		samples.Go(func() { timer.report.addFailure(timer.runSample(ctx)) })
-		if timeutil.Sleep(ctx, time.Duration(float64(time.Second)/workload.Rate)) != nil {
-			break
-		}
-	}
-	samples.Wait()
-	return timer.report, nil
+	t.report = &EndpointReport{logSize: checkpoint.Size}
+	t.subscribers, err = newSubscriberPool(config)
+	return t, err
 }
 
-func (t *endpointTimer) runSample(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
-	defer cancel()
-	s := t.subscribers.acquireSubscriber(ClientHTTP1, false)
-	defer t.subscribers.releaseSubscriber(s)
-	if err := s.FetchDirectory(ctx, t.accounts.config.Directory); err != nil {
-		return err
-	}
-	account, order, err := t.selectOrder(ctx, s)
-	if err != nil {
-		return err
-	}
-	certificate, err := t.timeCertificateEndpoints(ctx, s, account, order)
-	if err != nil {
-		return err
-	}
-	return errors.Join(t.timeAccountEndpoints(ctx, s), t.timeSerialEndpoints(ctx, s, certificate))
-}
+// sampleTask is one sample's part of a step. It may send a request through s.
+type sampleTask func(ctx context.Context, s *subscriber, index int) error
 
-// selectOrder returns a random valid order. Most accounts have few orders, made at any time of the load.
-func (t *endpointTimer) selectOrder(ctx context.Context, s *subscriber) (*acmeclient.Account, *acme.Order, error) {
-	number := rand.Uint32N(uint32(t.accounts.config.Accounts))
-	for range maxSelectionAttempts {
-		account, urls, err := t.listOrders(ctx, s, number)
-		if err != nil {
-			return nil, nil, err
-		}
-		if url := t.claimOrder(urls); url != "" {
-			var order acme.Order
-			if _, err := s.Post(ctx, account, url, nil, &order); err != nil || order.Status == acme.StatusValid {
-				return account, &order, err
+// runTasks starts task for each index below count, at rate, on pooled connections. It returns the latencies from the scheduled
+// starts, or the first error.
+func (t *endpointTimer) runTasks(ctx context.Context, count int, rate float64, task sampleTask) ([]time.Duration, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	latencies, start := make([]time.Duration, count), time.Now()
+	getSchedule := func(index int) time.Time {
+		return start.Add(time.Duration(float64(index) / rate * float64(time.Second)))
+	}
+	due := make(chan int)
+	var workers sync.WaitGroup
+	for range min(count, maxConcurrentSamples) {
+		workers.Go(func() {
+			for index := range due {
+				taskCtx, cancelTask := context.WithTimeout(ctx, sampleTimeout)
+				s := t.subscribers.acquireSubscriber(ClientHTTP1, false)
+				if err := task(taskCtx, s, index); err != nil {
+					cancel(err)
+				}
+				latencies[index] = time.Since(getSchedule(index))
+				t.subscribers.releaseSubscriber(s)
+				cancelTask()
 			}
-		}
-		number /= 2 // A lower number has more orders.
-	}
-	return nil, nil, errors.New("the accounts have no more valid orders; expected the account flags of an earlier load")
-}
-
-// listOrders returns the first page of an account's orders, or none if the account does not exist.
-func (t *endpointTimer) listOrders(ctx context.Context, s *subscriber, number uint32) (*acmeclient.Account, []string, error) {
-	account, err := t.accounts.deriveAccount(number)
-	if err != nil {
-		return nil, nil, err
-	}
-	var object acme.Account
-	response, err := s.Post(ctx, account, s.Directory.NewAccount, acme.AccountRequest{OnlyReturnExisting: true}, &object)
-	if hasProblemType(err, acme.AccountDoesNotExist) {
-		return nil, nil, nil
-	} else if err != nil {
-		return nil, nil, err
-	}
-	account.URL = response.Location
-	var list acme.OrderList
-	err = t.report.timeCall("orders list", func() error {
-		_, err := s.Post(ctx, account, object.Orders, nil, &list)
-		return err
-	})
-	return account, list.Orders, err
-}
-
-func hasProblemType(err error, problemType acme.ProblemType) bool {
-	problem, isProblem := errors.AsType[*acme.Problem](err)
-	return isProblem && problem.Type == problemType
-}
-
-// claimOrder returns a random one of urls that no sample has used, or "".
-func (t *endpointTimer) claimOrder(urls []string) string {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if urls = slices.DeleteFunc(urls, func(url string) bool { return t.selectedURLs[url] }); len(urls) == 0 {
-		return ""
-	}
-	url := urls[rand.IntN(len(urls))]
-	t.selectedURLs[url] = true
-	return url
-}
-
-func (t *endpointTimer) timeCertificateEndpoints(ctx context.Context, s *subscriber, account *acmeclient.Account, order *acme.Order) (*verify.Result, error) {
-	var download acmeclient.Download
-	timeDownload := func(name, url string) error {
-		return t.report.timeCall(name, func() (err error) {
-			download, err = s.DownloadCertificate(ctx, account, url, acme.MediaTypeChain)
-			return err
 		})
 	}
-	if err := timeDownload("standalone download", order.Certificate); err != nil {
-		return nil, err
-	}
-	standalone, err := verifyCertificate(t.checker.standalone, download.PEM)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %s: %w", errWrongAnswer, order.Certificate, err)
-	}
-	if err := timeDownload("landmark download", download.OptionalAlternateURL); err != nil {
-		return nil, err
-	}
-	t.report.addCertificate(standalone.Serial.Index(), download.PEM != nil)
-	if download.PEM != nil {
-		if relative, err := t.checker.landmarks.verifyCertificate(ctx, download.PEM); err != nil {
-			return nil, err
-		} else if relative.Serial != standalone.Serial {
-			return nil, fmt.Errorf("%w: the two forms of %s have different serial numbers", errWrongAnswer, order.Certificate)
+	for index := 0; index < count && ctx.Err() == nil; index++ {
+		if wait := time.Until(getSchedule(index)); wait > 0 {
+			_ = timeutil.Sleep(ctx, wait) // The loop ends with ctx.
 		}
+		due <- index
 	}
-	request := acme.RevocationRequest{Certificate: base64.RawURLEncoding.EncodeToString(standalone.Certificate.Raw)}
-	err = t.report.timeCall("revocation", func() error {
-		_, err := s.Post(ctx, account, s.Directory.RevokeCert, request, nil)
-		return err
-	})
-	if hasProblemType(err, acme.AlreadyRevoked) { // by an earlier run
-		err = nil
-	}
-	return standalone, err
+	close(due)
+	workers.Wait()
+	return latencies, context.Cause(ctx)
 }
 
-// timeAccountEndpoints changes a new account, so that those of the load stay usable.
-func (t *endpointTimer) timeAccountEndpoints(ctx context.Context, s *subscriber) error {
-	source := &accountSet{keys: t.accounts.keys, config: &Config{Workload: Workload{Seed: rand.Uint64(), AccountKeys: t.accounts.config.AccountKeys}}}
-	account, err := source.registerAccount(ctx, s, 0)
-	if err != nil {
-		return err
-	}
-	next, err := source.deriveAccount(1)
-	if err != nil {
-		return err
-	}
-	if err := t.report.timeCall("key change", func() error { return s.ChangeKey(ctx, account, next) }); err != nil {
-		return err
-	}
-	return t.report.timeCall("account update", func() error {
-		request, updated := acme.AccountRequest{Contact: []string{"mailto:operator@example.test"}}, acme.Account{}
-		if _, err := s.Post(ctx, next, next.URL, request, &updated); err != nil || slices.Equal(updated.Contact, request.Contact) {
-			return err
-		}
-		return fmt.Errorf("%w: contact is %q, expected %q", errWrongAnswer, updated.Contact, request.Contact)
+// prepareTasks runs a step that is not measured.
+func (t *endpointTimer) prepareTasks(ctx context.Context, count int, task sampleTask) error {
+	_, err := t.runTasks(ctx, count, t.workload.Rate, task)
+	return err
+}
+
+// timeEndpoint adds a row to the report. task sends one request.
+func (t *endpointTimer) timeEndpoint(ctx context.Context, endpoint string, count int, rate float64, task sampleTask) error {
+	row := endpointRow{endpoint: endpoint}
+	var taskErr, meterErr error
+	row.cores, meterErr = t.meter.measureCores(func() {
+		start := time.Now()
+		row.latencies, taskErr = t.runTasks(ctx, count, rate, task)
+		row.duration = time.Since(start)
 	})
+	if err := cmp.Or(taskErr, meterErr); err != nil {
+		return fmt.Errorf("%s: %w", endpoint, err)
+	}
+	if count > 0 {
+		t.report.rows = append(t.report.rows, row)
+	}
+	return nil
+}
+
+// timeSamples times request for samples that accept returns true for.
+func (t *endpointTimer) timeSamples(ctx context.Context, endpoint string, accept func(*AgedSite) bool, request func(context.Context, *subscriber, *endpointSample) error) ([]*endpointSample, error) {
+	samples, err := t.takeSamples(accept)
+	if err != nil {
+		return nil, err
+	}
+	return samples, t.timeEndpoint(ctx, endpoint, len(samples), t.workload.Rate, func(ctx context.Context, s *subscriber, index int) error {
+		return request(ctx, s, samples[index])
+	})
+}
+
+// downloadStandalone sets sample.standalone. A call of verifyStandalone completes it.
+func (s *subscriber) downloadStandalone(ctx context.Context, sample *endpointSample) error {
+	download, err := s.DownloadCertificate(ctx, sample.account, sample.urls.Certificate, acme.MediaTypeChain)
+	sample.standalone, sample.urls.LandmarkCertificate = slices.Clone(download.PEM), download.OptionalAlternateURL
+	return err
+}
+
+// verifyStandalone also sets sample.serial, unless the population has determined it.
+func (t *endpointTimer) verifyStandalone(sample *endpointSample) (*verify.Result, error) {
+	result, err := verifyCertificate(t.checker.standalone, sample.standalone)
+	if err == nil {
+		if sample.serial = cmp.Or(sample.serial, result.Serial); sample.serial == result.Serial {
+			return result, nil
+		}
+		err = fmt.Errorf("the serial number is %s, expected %s", result.Serial.Describe(), sample.serial.Describe())
+	}
+	return nil, fmt.Errorf("%w: %s: %w", errWrongAnswer, sample.urls.Certificate, err)
+}
+
+// timeDownloads verifies the certificates after each measurement, and returns one of them.
+func (t *endpointTimer) timeDownloads(ctx context.Context) (certificate *verify.Result, err error) {
+	samples, err := t.timeSamples(ctx, "standalone download", nil, func(ctx context.Context, s *subscriber, sample *endpointSample) error {
+		return s.downloadStandalone(ctx, sample)
+	})
+	for index := 0; index < len(samples) && err == nil; index++ {
+		certificate, err = t.verifyStandalone(samples[index])
+		t.report.indexes = append(t.report.indexes, samples[index].serial.Index())
+	}
+	if err != nil {
+		return nil, err
+	}
+	samples, err = t.timeSamples(ctx, "landmark download", nil, func(ctx context.Context, s *subscriber, sample *endpointSample) error {
+		download, err := s.DownloadCertificate(ctx, sample.account, sample.urls.LandmarkCertificate, acme.MediaTypeChain)
+		sample.landmarkRelative = slices.Clone(download.PEM)
+		return err
+	})
+	for _, sample := range samples {
+		if err != nil || sample.landmarkRelative == nil {
+			continue
+		}
+		var relative *verify.Result
+		t.report.landmarkCount++
+		if relative, err = t.checker.landmarks.verifyCertificate(ctx, sample.landmarkRelative); err == nil && (relative.Serial != sample.serial || !relative.LandmarkRelative) {
+			err = fmt.Errorf("%w: %s is not the landmark-relative form of %s", errWrongAnswer, sample.urls.LandmarkCertificate, sample.serial.Describe())
+		}
+	}
+	return certificate, err
 }
 
 // timeSerialEndpoints asks for random entries in the log of certificate.
-func (t *endpointTimer) timeSerialEndpoints(ctx context.Context, s *subscriber, certificate *verify.Result) error {
+func (t *endpointTimer) timeSerialEndpoints(ctx context.Context, certificate *verify.Result, fetchEvidence EvidenceFetcher) error {
 	drawSerial := func() mtc.Serial {
 		return mtc.NewSerial(certificate.Serial.LogNumber(), rand.Uint64N(t.report.logSize))
 	}
-	id := acmeclient.FormatCertificateID(certificate.Certificate.AuthorityKeyId, new(big.Int).SetUint64(uint64(drawSerial())))
-	err := t.report.timeCall("renewal information", func() error {
-		_, err := s.fetchRenewalWindow(ctx, id)
-		return err
-	})
-	if err != nil || t.fetchEvidence == nil {
+	fetchRenewalInfo := func(ctx context.Context, s *subscriber, _ int) error {
+		_, err := s.fetchRenewalWindow(ctx, acmeclient.FormatCertificateID(certificate.Certificate.AuthorityKeyId, new(big.Int).SetUint64(uint64(drawSerial()))))
 		return err
 	}
-	return t.report.timeCall("evidence", func() error { return t.fetchEvidence(ctx, drawSerial()) })
+	count, rate := cmp.Or(t.workload.RenewalInfoSamples, t.workload.Samples), cmp.Or(t.workload.RenewalInfoRate, t.workload.Rate)
+	// A tenth as many requests open the connections that this rate needs.
+	if _, err := t.runTasks(ctx, count/10, rate, fetchRenewalInfo); err != nil {
+		return fmt.Errorf("renewal information: %w", err)
+	}
+	if err := t.timeEndpoint(ctx, "renewal information", count, rate, fetchRenewalInfo); err != nil || fetchEvidence == nil {
+		return err
+	}
+	return t.timeEndpoint(ctx, "evidence", t.workload.Samples, t.workload.Rate, func(ctx context.Context, _ *subscriber, _ int) error {
+		return fetchEvidence(ctx, drawSerial())
+	})
+}
+
+// timeOrderLists reads an order, and the first page of the list of its account.
+func (t *endpointTimer) timeOrderLists(ctx context.Context) error {
+	_, err := t.timeSamples(ctx, "order", nil, func(ctx context.Context, s *subscriber, sample *endpointSample) error {
+		var order acme.Order
+		if _, err := s.Post(ctx, sample.account, sample.urls.Order, nil, &order); err != nil || order.Status == acme.StatusValid && order.Certificate == sample.urls.Certificate {
+			return err
+		}
+		return fmt.Errorf("%w: order %s is %s with the certificate %q", errWrongAnswer, sample.urls.Order, order.Status, order.Certificate)
+	})
+	fetchList := func(ctx context.Context, s *subscriber, sample *endpointSample) error {
+		var list acme.OrderList
+		response, err := s.Post(ctx, sample.account, sample.urls.OrderList, nil, &list)
+		if err == nil && !slices.Contains(list.Orders, sample.urls.Order) && !hasNextPage(response) {
+			err = fmt.Errorf("%w: %s has %d orders and no further page, and lacks %s", errWrongAnswer, sample.urls.OrderList, len(list.Orders), sample.urls.Order)
+		}
+		return err
+	}
+	if t.aged == nil {
+		_, listErr := t.timeSamples(ctx, "orders list", nil, fetchList)
+		return errors.Join(err, listErr)
+	}
+	_, ownErr := t.timeSamples(ctx, "orders list of one site", func(aged *AgedSite) bool { return aged.Account >= firstOwnAccount }, fetchList)
+	_, sharedErr := t.timeSamples(ctx, "orders list of a provider", func(aged *AgedSite) bool { return aged.Account < firstOwnAccount }, fetchList)
+	return errors.Join(err, ownErr, sharedErr)
+}
+
+// timeRevocations has to download the certificates first, which leaves their records in the server's caches.
+func (t *endpointTimer) timeRevocations(ctx context.Context) error {
+	samples, err := t.takeSamples(nil)
+	if err != nil {
+		return err
+	}
+	requests := make([]acme.RevocationRequest, len(samples))
+	if err := t.prepareTasks(ctx, len(samples), func(ctx context.Context, s *subscriber, index int) error {
+		if err := s.downloadStandalone(ctx, samples[index]); err != nil {
+			return err
+		}
+		result, err := t.verifyStandalone(samples[index])
+		if err == nil {
+			requests[index].Certificate = base64.RawURLEncoding.EncodeToString(result.Certificate.Raw)
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	return t.timeEndpoint(ctx, "revocation", len(samples), t.workload.Rate, func(ctx context.Context, s *subscriber, index int) error {
+		_, err := s.Post(ctx, samples[index].account, s.Directory.RevokeCert, requests[index], nil)
+		if hasProblemType(err, acme.AlreadyRevoked) { // by an earlier run
+			return nil
+		}
+		return err
+	})
+}
+
+// timeAccountEndpoints changes new accounts, so that those with certificates stay usable.
+func (t *endpointTimer) timeAccountEndpoints(ctx context.Context) error {
+	source := &accountSet{keys: t.accounts.keys, config: &Config{Workload: Workload{Seed: rand.Uint64(), AccountKeys: t.workload.AccountKeys}}}
+	count, rate := t.workload.Samples, t.workload.Rate
+	accounts := make([]*acmeclient.Account, count)
+	err := t.timeEndpoint(ctx, "new account", count, rate, func(ctx context.Context, s *subscriber, index int) (err error) {
+		accounts[index], err = source.registerAccount(ctx, s, uint32(index))
+		return err
+	})
+	if err == nil {
+		err = t.timeEndpoint(ctx, "account update", count, rate, func(ctx context.Context, s *subscriber, index int) error {
+			request, updated := acme.AccountRequest{Contact: []string{"mailto:operator@example.test"}}, acme.Account{}
+			if _, err := s.Post(ctx, accounts[index], accounts[index].URL, request, &updated); err != nil || slices.Equal(updated.Contact, request.Contact) {
+				return err
+			}
+			return fmt.Errorf("%w: contact is %q, expected %q", errWrongAnswer, updated.Contact, request.Contact)
+		})
+	}
+	if err != nil {
+		return err
+	}
+	return t.timeEndpoint(ctx, "key change", count, rate, func(ctx context.Context, s *subscriber, index int) error {
+		next, err := source.deriveAccount(uint32(count + index))
+		if err != nil {
+			return err
+		}
+		return s.ChangeKey(ctx, accounts[index], next)
+	})
 }

@@ -121,7 +121,7 @@ func (r *http1Response) addField(name string, value []byte) {
 	case "Retry-After":
 		r.RetryAfter = string(value)
 	case "Link":
-		if bytes.Contains(value, []byte("alternate")) {
+		if bytes.Contains(value, []byte("alternate")) || bytes.Contains(value, []byte("next")) { // Most responses have only the index.
 			r.Links = append(r.Links, string(value))
 		}
 	}

@@ -47,7 +47,9 @@ type Population struct {
 	Start     time.Time `json:"start"`
 	End       time.Time `json:"end"`
 
-	ShardCount     int    `json:"shard_count"`
+	ShardCount int `json:"shard_count"`
+	// IsPlacedByName is false in a population of the second release, which selects an order's shard by its account too.
+	IsPlacedByName bool   `json:"placed_by_name"`
 	AuthorityKeyID []byte `json:"authority_key_id"`
 	// ValiditySeconds is the time from a round to the notAfter of its certificates.
 	ValiditySeconds int64 `json:"validity_seconds"`
@@ -65,7 +67,7 @@ type Population struct {
 // NewPopulation returns a population with the seed and the subscribers of w. The caller sets the other fields.
 func NewPopulation(w *Workload) *Population {
 	return &Population{
-		Version: populationVersion, Seed: w.Seed, Accounts: w.Accounts, Zipf: w.Zipf, AccountKeys: w.AccountKeys,
+		Version: populationVersion, IsPlacedByName: true, Seed: w.Seed, Accounts: w.Accounts, Zipf: w.Zipf, AccountKeys: w.AccountKeys,
 		CertificateKeys: w.CertificateKeys, NameCounts: w.NameCounts, Clients: w.Clients, DNS01Fraction: w.DNS01Fraction,
 	}
 }
@@ -181,9 +183,13 @@ func (s *AgedSite) ListIdentifiers() []acme.Identifier {
 	return makeOrderRequest(s.site.listNames(s.nameCount)).Identifiers
 }
 
-// DeriveOrderID returns the ID of the order of aged, whose first name is first.
-func (p *Population) DeriveOrderID(aged *AgedSite, first acme.Identifier) shardapi.OrderID {
-	id, random := shardapi.FirstOrderID(shardapi.PlaceByName(first).SelectShard(p.ShardCount), aged.Time), p.deriveBytes(purposeOrderID, aged.Serial.Index())
+// DeriveOrderID returns the ID of the order of aged, whose account has the ID owner and whose first name is first.
+func (p *Population) DeriveOrderID(aged *AgedSite, owner shardapi.AccountID, first acme.Identifier) shardapi.OrderID {
+	placement := shardapi.PlaceByName(first)
+	if !p.IsPlacedByName {
+		placement = shardapi.PlaceByAccount(owner, first)
+	}
+	id, random := shardapi.FirstOrderID(placement.SelectShard(p.ShardCount), aged.Time), p.deriveBytes(purposeOrderID, aged.Serial.Index())
 	copy(id[8:], random[:])
 	return id
 }

@@ -2,6 +2,7 @@ package load
 
 import (
 	"encoding/json/v2"
+	"fmt"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -55,9 +56,16 @@ func TestDerivationsAreStable(t *testing.T) {
 	for _, index := range []uint32{0, 5, population.permutePosition(0)} {
 		aged := population.DescribeSite(index)
 		account, identifiers := testutil.Must(population.DeriveAccount(keys, aged.Account)), aged.ListIdentifiers()
-		actual = append(actual, string(aged.clientType), identifiers[0].Value, account.ID.String(), population.DeriveOrderID(&aged, identifiers[0]).String())
+		actual = append(actual, string(aged.clientType), identifiers[0].Value, account.ID.String(), population.DeriveOrderID(&aged, account.ID, identifiers[0]).String())
+		for _, isPlacedByName := range []bool{false, true} {
+			wide := *population
+			wide.ShardCount, wide.IsPlacedByName = 1000, isPlacedByName
+			actual = append(actual, fmt.Sprint(wide.DeriveOrderID(&aged, account.ID, identifiers[0]).Shard()))
+		}
 	}
-	const expected = "http2 6wqphn35ipqaaaaaaaaaaaaj.test AAGZEj1rrkEUmaLn AAABoxhcUADHNdVTwPL4iQ http2 r5luy23zuqiaaaaaaaaaaaac.test AAGTfdq-_XVWSiAM AAABoxhcUABeW9r2TpNBXQ http2 boo5kk5xy7yaaaaaaaaaaac7.test AAEarasPHFVMPFh5 AAABoxhkXoAQsX6wQjMFdg"
+	const expected = "http2 6wqphn35ipqaaaaaaaaaaaaj.test AAGZEj1rrkEUmaLn AAABoxhcUADHNdVTwPL4iQ 84 328 " +
+		"http2 r5luy23zuqiaaaaaaaaaaaac.test AAGTfdq-_XVWSiAM AAABoxhcUABeW9r2TpNBXQ 138 300 " +
+		"http2 boo5kk5xy7yaaaaaaaaaaac7.test AAEarasPHFVMPFh5 AAABoxhkXoAQsX6wQjMFdg 18 174"
 	if joined := strings.Join(actual, " "); joined != expected {
 		t.Errorf("the derived values are %q, expected %q", joined, expected)
 	}

@@ -2,6 +2,7 @@ package load
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -84,24 +85,58 @@ func (m *processMonitor) takeSample(start time.Time) {
 	m.usage.Memory = append(m.usage.Memory, MemorySample{Seconds: time.Since(start).Seconds(), Bytes: int64(sample.residentBytes)})
 }
 
-// measureResources samples all nodes and the verify unit from now until ctx ends.
-func measureResources(ctx context.Context, config *Config, start time.Time, unit *verifyUnit) (nodes map[string]*NodeUsage, loadedUnit float64) {
+// nodeMeter reads the usage of a server's processes.
+type nodeMeter struct {
+	client   *http.Client
+	monitors map[string]*processMonitor // by node name
+}
+
+func newNodeMeter(target *Target) nodeMeter {
 	client := &http.Client{Timeout: scrapeTimeout, Transport: &http.Transport{DisableCompression: true}}
-	defer client.CloseIdleConnections()
 	monitors := map[string]*processMonitor{}
-	for name, url := range config.Metrics {
+	for name, url := range target.Metrics {
 		monitors[name] = &processMonitor{readSample: func() (processSample, error) { return scrapeMetrics(client, url) }}
 	}
-	for name, pid := range config.PID {
+	for name, pid := range target.PID {
 		monitors[name] = &processMonitor{readSample: func() (processSample, error) { return readProcess(pid) }}
 	}
-	monitors[fmt.Sprint(GeneratorRole, "-", config.Instance)] = &processMonitor{
+	return nodeMeter{client, monitors}
+}
+
+// Close closes the idle connections.
+func (m nodeMeter) Close() { m.client.CloseIdleConnections() }
+
+// measureCores returns the mean number of cores that all nodes use during work.
+func (m nodeMeter) measureCores(work func()) (float64, error) {
+	readTotal := func() (cpuSeconds float64, err error) {
+		for name, monitor := range m.monitors {
+			sample, err := monitor.readSample()
+			if err != nil {
+				return 0, fmt.Errorf("reading the CPU time of %s: %w", name, err)
+			}
+			cpuSeconds += sample.cpuSeconds
+		}
+		return cpuSeconds, nil
+	}
+	before, beforeErr := readTotal()
+	start := time.Now()
+	work()
+	elapsed := time.Since(start)
+	after, afterErr := readTotal()
+	return (after - before) / elapsed.Seconds(), cmp.Or(beforeErr, afterErr)
+}
+
+// measureResources samples all nodes and the verify unit from now until ctx ends.
+func measureResources(ctx context.Context, config *Config, start time.Time, unit *verifyUnit) (nodes map[string]*NodeUsage, loadedUnit float64) {
+	meter := newNodeMeter(&config.Target)
+	defer meter.Close()
+	meter.monitors[fmt.Sprint(GeneratorRole, "-", config.Instance)] = &processMonitor{
 		readSample: func() (processSample, error) { return readProcess(os.Getpid()) },
 	}
 
 	nodes = map[string]*NodeUsage{}
 	var group sync.WaitGroup
-	for name, monitor := range monitors {
+	for name, monitor := range meter.monitors {
 		nodes[name] = &monitor.usage
 		group.Go(func() {
 			repeatUntilDone(ctx, sampleInterval, func() { monitor.takeSample(start) })

@@ -86,7 +86,7 @@ func (b *requestBuilder) buildClaim(accountNumber uint32, now time.Time) (*shard
 
 func (b *requestBuilder) buildOrder(site *load.AgedSite, owner shardapi.AccountID) (_ *shard.OfflineOrder, err error) {
 	identifiers := site.ListIdentifiers()
-	order := shardapi.Order{ID: b.population.DeriveOrderID(site, identifiers[0]), Account: owner, Identifiers: identifiers}
+	order := shardapi.Order{ID: b.population.DeriveOrderID(site, owner, identifiers[0]), Account: owner, Identifiers: identifiers}
 	rand.Read(order.TokenSeed[:])
 	built := &shard.OfflineOrder{Creation: shardapi.CreateOrderRequest{Order: order}, Serial: site.Serial}
 	for index := range identifiers {
