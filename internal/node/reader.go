@@ -10,6 +10,7 @@ import (
 	"heliotrope.example/mtca/internal/node/nodeapi"
 	"heliotrope.example/mtca/internal/publichttp"
 	"heliotrope.example/mtca/internal/reader"
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/tilestore/maintenance"
 )
 
@@ -20,7 +21,8 @@ func (n *node) startReader() (*role, error) {
 	}
 	server, err := reader.Start(reader.Config{
 		Loop: n.loop, Mux: n.mux, Sequencer: n.newGroupCaller(n.config.Cluster.ListRole(config.RoleSequencer)),
-		Tiles: n.getLogStoreOptions(), GetArchive: n.getLogArchive, CACertificate: certificate, Logger: n.logger, Registerer: n.registry,
+		ListReaders: func() []rpc.Caller { return n.getCallers(n.currentConfig.Load().Cluster.ListRole(config.RoleReader)) },
+		Tiles:       n.getLogStoreOptions(), GetArchive: n.getLogArchive, CACertificate: certificate, Logger: n.logger, Registerer: n.registry,
 	})
 	if err != nil {
 		return nil, err

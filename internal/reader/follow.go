@@ -73,7 +73,7 @@ func (r *Reader) followSequencer() {
 		}
 		isComplete := false
 		if err == nil {
-			isComplete, err = r.copyHead(head)
+			isComplete, err = r.trackCopy(head)
 		}
 		if version = 0; isComplete {
 			version = head.Version
@@ -183,7 +183,7 @@ func (r *Reader) copyLogs(next *view, heads []sequencerapi.LogHead) error {
 	for len(next.logs) < len(merged) {
 		log := r.Store().GetLog(uint16(len(next.logs) + 1))
 		tileHandler := tilehttp.NewHandler(log.Tiles, func() uint64 { return r.view.Load().getSize(log.Number) })
-		next.logs = append(slices.Clip(next.logs), &publishedLog{Log: log, tileHandler: tileHandler, proofHandler: r.newProofHandler(log)})
+		next.logs = append(slices.Clip(next.logs), &publishedLog{Log: log, tileHandler: tileHandler, proofHandler: newProofHandler(log, r.readyView.Load)})
 	}
 	if hasExpired {
 		r.revocations.deleteExpired(merged)

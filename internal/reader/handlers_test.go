@@ -27,3 +27,16 @@ func TestStalledReaderGivesNoStatusBeyondItsView(t *testing.T) {
 		}
 	}
 }
+
+func TestReaderWhoseWriteHangsIsNotReady(t *testing.T) {
+	loop := eventloop.New()
+	defer loop.Stop()
+	r := &Reader{config: Config{Loop: loop}}
+	r.view.Store(&view{ready: true})
+	for duration, expected := range map[time.Duration]bool{-time.Hour: true, 2 * maxCopyDuration: false} {
+		r.progress.startTime.Store(new(loop.Monotonic() - duration))
+		if isReady := r.Status().Ready; isReady != expected || (r.getPublicView() != nil) != expected {
+			t.Errorf("after a copy of %v, the reader is ready: %v, expected %v", duration, isReady, expected)
+		}
+	}
+}

@@ -46,7 +46,7 @@ func (r *Reader) Serve(request publichttp.Request) publichttp.Response {
 
 // serveLog serves the paths below the prefix URL of a log number that the CA may use.
 func (r *Reader) serveLog(logNumber uint16, request publichttp.Request) publichttp.Response {
-	current, path := r.view.Load(), request.Path
+	current, path := r.getPublicView(), request.Path
 	switch {
 	case strings.HasPrefix(path, mirrorapi.PathSealedSize):
 		return r.serveSealedSize(logNumber, path)
@@ -54,10 +54,10 @@ func (r *Reader) serveLog(logNumber uint16, request publichttp.Request) publicht
 		return r.serveRevocationList(path == "/revocations/header")
 	case path == "/revoked-ranges":
 		return r.serveRevokedRanges()
-	case !current.ready:
+	case strings.HasPrefix(path, "/tile/"), strings.HasPrefix(path, tilehttp.ConsistencyPathPrefix):
+		return r.serveImmutable(logNumber, request)
+	case current == nil:
 		return newCatchingUpError()
-	case tilehttp.IsBeyondSize(path, current.getSize(logNumber)):
-		return r.serveBeyondView(logNumber, request)
 	case int(logNumber) > len(current.logs):
 		return publichttp.NewError(http.StatusNotFound, "this log number is not in use yet")
 	}
@@ -66,12 +66,29 @@ func (r *Reader) serveLog(logNumber uint16, request publichttp.Request) publicht
 		return serveCheckpoint(&current.head.Logs[logNumber-1])
 	case path == "/landmarks":
 		return r.serveLandmarks(current, log)
-	case strings.HasPrefix(path, "/tile/"), strings.HasPrefix(path, tilehttp.ConsistencyPathPrefix):
-		return log.tileHandler(request)
 	case strings.HasPrefix(path, landmarkproof.PathPrefix):
 		return log.proofHandler(request)
 	}
 	return publichttp.NewError(http.StatusNotFound, "the log has no such resource")
+}
+
+// serveImmutable serves tiles and consistency proofs, also from a view that may be outdated.
+func (r *Reader) serveImmutable(logNumber uint16, request publichttp.Request) publichttp.Response {
+	current := r.view.Load()
+	if stored := r.stored.Load(); !current.ready && stored != nil {
+		current = &stored.view
+	} else if !current.ready {
+		return newCatchingUpError()
+	}
+	switch isBeyond := tilehttp.IsBeyondSize(request.Path, current.getSize(logNumber)); {
+	case !isBeyond && int(logNumber) <= len(current.logs) && current.logs[logNumber-1] != nil:
+		return current.logs[logNumber-1].tileHandler(request)
+	case !current.ready:
+		return newCatchingUpError()
+	case isBeyond:
+		return r.serveBeyondView(logNumber, request)
+	}
+	return publichttp.NewError(http.StatusNotFound, "this log number is not in use yet")
 }
 
 // serveBeyondView answers a request for a tile or consistency proof that the reader lacked at its arrival. Another
@@ -83,7 +100,7 @@ func (r *Reader) serveBeyondView(logNumber uint16, request publichttp.Request) p
 	query, _ := r.joinSealedSizeQuery(headQueryKey, mirrorapi.Nonce{}, false)
 	switch isAnswered := query.awaitReply(); {
 	case !tilehttp.IsBeyondSize(request.Path, r.view.Load().getSize(logNumber)):
-		return r.serveLog(logNumber, request)
+		return r.serveImmutable(logNumber, request)
 	case isAnswered && tilehttp.IsBeyondSize(request.Path, (&view{head: *query.head}).getSize(logNumber)):
 		return publichttp.NewError(http.StatusNotFound, "the resource is beyond the log's checkpoint")
 	}
@@ -102,9 +119,9 @@ func serveCheckpoint(head *sequencerapi.LogHead) publichttp.Response {
 	return publichttp.NewResponse(contentTypeText, cacheCheckpoint, head.Checkpoint)
 }
 
-func (r *Reader) newProofHandler(log *logstore.Log) publichttp.Handler {
+func newProofHandler(log *logstore.Log, getView func() *view) publichttp.Handler {
 	return landmarkproof.NewHandler(log.Tiles, func(number uint64) (size uint64, found bool) {
-		events := &r.readyView.Load().events
+		events := &getView().events
 		if number > events.GetLatestLandmark(log.Number).Number {
 			return 0, false
 		}
@@ -140,8 +157,8 @@ type revokedRangeDocument struct {
 }
 
 func (r *Reader) serveRevokedRanges() publichttp.Response {
-	current := r.view.Load()
-	if !current.ready {
+	current := r.getPublicView()
+	if current == nil {
 		return newCatchingUpError()
 	}
 	document := r.revokedRanges.Load()
@@ -166,7 +183,7 @@ func (r *Reader) serveCRL(name string) publichttp.Response {
 	if !hasSuffix || err != nil || partition >= sequencerapi.CRLPartitionCount {
 		return publichttp.NewError(http.StatusNotFound, "CRLs are named 0.crl to "+strconv.Itoa(sequencerapi.CRLPartitionCount-1)+".crl")
 	}
-	crls := r.crls.Load()
+	crls := r.getPublicCRLs()
 	if crls == nil {
 		return publichttp.NewError(http.StatusServiceUnavailable, "the reader has not received the CRLs yet")
 	}

@@ -33,6 +33,8 @@ type Config struct {
 	Mux  *rpc.Mux
 	// Sequencer calls the leader of the sequencer.
 	Sequencer rpc.Caller
+	// ListReaders returns all readers, this one included.
+	ListReaders func() []rpc.Caller
 	// Tiles configures the log store (see logstore.Options).
 	Tiles      tilestore.Options
 	GetArchive func(logNumber uint16) tilestore.Archive // may be nil
@@ -57,8 +59,10 @@ type Reader struct {
 	// readOnlyEvents replaces events while that is nil. Only startStorage sets it.
 	readOnlyEvents *logstore.ReadOnlyEventFile
 
-	view            atomic.Pointer[view] // replaced by the follower only
-	readyView       atomic.Pointer[view] // the last one that was ready
+	view            atomic.Pointer[view]       // replaced by the follower only
+	readyView       atomic.Pointer[view]       // the last one that was ready
+	stored          atomic.Pointer[storedView] // nil while view is ready
+	progress        copyProgress
 	revocations     revocationTable
 	crls            atomic.Pointer[crlSet]
 	revocationList  atomic.Pointer[revocationList]
@@ -85,7 +89,7 @@ type Reader struct {
 // view is an immutable snapshot of what the reader holds on its disk.
 type view struct {
 	// ready is set once the reader has reached its floor: the head that the sequencer had after the
-	// reader's start (I7). Until then the reader publishes nothing.
+	// reader's start (I7). Until then the reader publishes only its storedView.
 	ready     bool
 	head      sequencerapi.Head
 	logs      []*publishedLog // parallel to head.Logs once ready
@@ -146,6 +150,7 @@ func Start(config Config) (r *Reader, err error) {
 	r.registerMetrics()
 	r.goroutines.Go(r.followSequencer)
 	r.goroutines.Go(r.followRevocationList)
+	r.goroutines.Go(r.followPeers)
 	r.goroutines.Go(r.runMaintenance)
 	r.goroutines.Go(r.monitorClosedLogs)
 	for range max(2, runtime.GOMAXPROCS(0)) {
@@ -174,8 +179,8 @@ func (r *Reader) Close() error {
 
 // Status describes a reader.
 type Status struct {
-	// Ready means that the reader has caught up since its start. It then serves what it has even
-	// while Error says why it cannot follow the sequencer.
+	// Ready means that the reader has caught up since its start, and can store new heads. It then serves what it has
+	// even while Error says why it cannot reach the sequencer.
 	Ready        bool   `json:"-"`
 	Error        string `json:"error,omitempty"`
 	LogNumber    uint16 `json:"log_number"`
@@ -191,7 +196,9 @@ type Status struct {
 func (r *Reader) Status() Status {
 	current := r.view.Load()
 	status := Status{Ready: current.ready, LogNumber: uint16(len(current.head.Logs))}
-	if failure := r.failure.Load(); failure != nil {
+	if err := r.checkProgress(); err != nil {
+		status.Ready, status.Error = false, err.Error()
+	} else if failure := r.failure.Load(); failure != nil {
 		status.Error = (*failure).Error()
 	} else if _, err := r.checkViewAge(); err != nil && r.confirmationTime.Load() != nil {
 		status.Error = err.Error()

@@ -98,7 +98,8 @@ func TestRestartedReaderWaitsForItsFloor(t *testing.T) {
 	sequencertest.StopNodes(cluster.Replicas...)
 	sequencertest.StartNodes(restarted)
 
-	for _, path := range []string{"/1/checkpoint", "/1/landmarks", "/1/tile/0/000.p/10", "/revoked-ranges", "/crl/0.crl", "/1/sealed-size"} {
+	waitForStatusCode(cluster, restarted, "/1/tile/0/000.p/10", http.StatusOK)
+	for _, path := range []string{"/1/checkpoint", "/1/landmarks", "/1/tile/0/000.p/20", "/revoked-ranges", "/crl/0.crl", "/1/sealed-size"} {
 		checkResponses(t, restarted, expectedResponse{path: path, status: 503})
 	}
 	_, err := readerapi.Prove.Call(cluster.Dial(rpc.RoleFrontend, restarted), &readerapi.SerialRequest{Serial: order.Serial}, readerapi.WaitTimeout)

@@ -134,10 +134,16 @@ func (r *Reader) copyCRLs() error {
 
 // loadCRLs publishes the stored CRLs if they are the announced ones. Any others may be from an old disk.
 func (r *Reader) loadCRLs(announcedNumber uint64) {
+	r.crls.CompareAndSwap(nil, r.readStoredCRLs(announcedNumber))
+}
+
+// readStoredCRLs returns nil unless the stored CRLs have number.
+func (r *Reader) readStoredCRLs(number uint64) *crlSet {
 	stored, err := r.Store().ReadCRLs()
 	if err != nil {
 		r.config.Logger.Warn("reading the stored CRLs failed", "error", err)
-	} else if len(stored.Partitions) == sequencerapi.CRLPartitionCount && announcedNumber == stored.Number {
-		r.crls.CompareAndSwap(nil, &crlSet{number: stored.Number, isFromDisk: true, partitions: [sequencerapi.CRLPartitionCount][]byte(stored.Partitions)})
+	} else if len(stored.Partitions) == sequencerapi.CRLPartitionCount && number == stored.Number {
+		return &crlSet{number: stored.Number, isFromDisk: true, partitions: [sequencerapi.CRLPartitionCount][]byte(stored.Partitions)}
 	}
+	return nil
 }

@@ -14,8 +14,8 @@ func (z *BlockedKeys) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Hashes)))
-	for za0006 := range z.Hashes {
-		o = msgp.AppendBytes(o, (z.Hashes[za0006])[:])
+	for za0007 := range z.Hashes {
+		o = msgp.AppendBytes(o, (z.Hashes[za0007])[:])
 	}
 	o, err = z.Next.MarshalMsg(o)
 	if err != nil {
@@ -46,10 +46,10 @@ func (z *BlockedKeys) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		} else {
 			z.Hashes = make([]mtc.Hash, zb0002)
 		}
-		for za0006 := range z.Hashes {
-			bts, err = msgp.ReadExactBytes(bts, (z.Hashes[za0006])[:])
+		for za0007 := range z.Hashes {
+			bts, err = msgp.ReadExactBytes(bts, (z.Hashes[za0007])[:])
 			if err != nil {
-				err = msgp.WrapError(err, "Hashes", za0006)
+				err = msgp.WrapError(err, "Hashes", za0007)
 				return
 			}
 		}
@@ -562,6 +562,59 @@ func (z *ProveReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ProveReply) Msgsize() (s int) {
 	s = 1 + (*subtree)(&z.Subtree).Msgsize() + msgp.ArrayHeaderSize + (len(z.Proof) * (32 * (msgp.ByteSize)))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PublishedState) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, (z.Digest)[:])
+	o = msgp.AppendUint64(o, z.CRLNumber)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PublishedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.Digest)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Digest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CRLNumber, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CRLNumber")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PublishedState) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Uint64Size
 	return
 }
 

@@ -12,7 +12,7 @@ import (
 
 //go:generate go tool msgp -file . -o messages_gen.go -io=false -tests=false -unexported
 //msgp:vartuple subtree ProveReply LandmarkProof StatusRequest SerialStatus BlockedKeysRequest BlockedKeys
-//msgp:vartuple EntryReport Landmarks
+//msgp:vartuple EntryReport Landmarks PublishedState
 //msgp:replace mtc.Hash with:[32]byte
 //msgp:replace mtc.Serial with:uint64
 //msgp:replace mtc.Subtree with:subtree
@@ -47,7 +47,15 @@ var (
 	GetEntry = rpc.NewMethod[SerialRequest, EntryReport](308, "reader.GetEntry", rpc.RoleFrontend)
 	// ListLandmarks returns the latest landmarks of the current log, for the status page.
 	ListLandmarks = rpc.NewMethod[rpc.Empty, Landmarks](307, "reader.ListLandmarks", rpc.ListStatusRoles()...)
+	// GetPublishedState lets a restarted reader compare its disk with what a ready one serves.
+	GetPublishedState = rpc.NewMethod[rpc.Empty, PublishedState](320, "reader.GetPublishedState", rpc.RoleReader)
 )
+
+// PublishedState identifies what a reader serves.
+type PublishedState struct {
+	Digest    mtc.Hash // of its checkpoints, landmarks and revoked ranges
+	CRLNumber uint64   // 0 without CRLs
+}
 
 //msgp:ignore SerialRequest BatchRecord
 

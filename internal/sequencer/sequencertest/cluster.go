@@ -236,7 +236,8 @@ func (c *Cluster) startReplica(p *process, id uint64) (stop func() error, err er
 func (c *Cluster) startReader(p *process) (func() error, error) {
 	server, err := reader.Start(reader.Config{
 		Loop: p, Mux: p.mux, Sequencer: rpc.NewGroupCaller(p, p.node.dial(p.node.role, c.Replicas)),
-		Tiles: c.getTileOptions(p), GetArchive: c.options.GetReaderArchive, CACertificate: c.CACertificate, Logger: p.logger,
+		ListReaders: func() []rpc.Caller { return p.node.dial(p.node.role, c.Readers) },
+		Tiles:       c.getTileOptions(p), GetArchive: c.options.GetReaderArchive, CACertificate: c.CACertificate, Logger: p.logger,
 	})
 	p.reader, p.handler = server, publichttp.Handler(server.Serve)
 	return server.Close, err

@@ -1,0 +1,54 @@
+package reader
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+)
+
+// maxCopyDuration exceeds the timeout of the copier's requests, so the loss of the sequencer ends a copy earlier.
+const maxCopyDuration = 15 * time.Second
+
+// copyProgress tells whether the reader knows of a head that it has not stored. Its view is then outdated for a cause
+// of its own, so it is not ready. A reader that only cannot reach the sequencer stays ready.
+type copyProgress struct {
+	startTime    atomic.Pointer[time.Duration] // monotonic, of the copy in progress, or nil
+	writeFailure atomic.Pointer[error]         // from a failure of the disk until a copy succeeds
+}
+
+// trackCopy is copyHead with a record in r.progress.
+func (r *Reader) trackCopy(head *sequencerapi.Head) (isComplete bool, err error) {
+	r.progress.startTime.Store(new(r.config.Loop.Monotonic()))
+	defer r.progress.startTime.Store(nil)
+	if isComplete, err = r.copyHead(head); err == nil {
+		r.progress.writeFailure.Store(nil)
+	} else if isDiskFailure(err) {
+		r.progress.writeFailure.Store(new(err))
+	}
+	return isComplete, err
+}
+
+// checkProgress returns why the reader cannot store the sequencer's head, or nil.
+func (r *Reader) checkProgress() error {
+	if failure := r.progress.writeFailure.Load(); failure != nil {
+		return *failure
+	}
+	if startTime := r.progress.startTime.Load(); startTime != nil && r.config.Loop.Monotonic()-*startTime > maxCopyDuration {
+		return fmt.Errorf("the reader has been storing one head of the sequencer for over %v", maxCopyDuration)
+	}
+	return nil
+}
+
+func isDiskFailure(err error) bool {
+	_, isSystemError := errors.AsType[syscall.Errno](err)
+	return isSystemError && !isSequencerFailure(err)
+}
+
+func isSequencerFailure(err error) bool {
+	return errors.Is(err, rpc.ErrUnavailable) || errors.Is(err, rpc.ErrOverloaded) || errors.Is(err, rpc.ErrNotLeader)
+}
