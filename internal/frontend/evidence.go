@@ -27,6 +27,8 @@ type EvidenceReport struct {
 	NotAfter    time.Time              `json:"not_after"`
 	Validations []*validation.Evidence `json:"validations"`
 	CAA         *validation.Evidence   `json:"caa"`
+	// IsUnverified means that the entry is pruned, and may have been a null entry, for which no certificate exists.
+	IsUnverified bool `json:"unverified,omitzero"`
 }
 
 // FetchEvidence answers LookUpEvidence.
@@ -42,7 +44,7 @@ func (f *Frontend) FetchEvidence(serial mtc.Serial) (*EvidenceReport, error) {
 	report := &EvidenceReport{
 		Serial: serial.Format(), LeafHash: issuance.LeafHash, NotBefore: record.Entry.NotBefore, NotAfter: record.Entry.NotAfter,
 		Account: f.urls.formatAccount(pathAccount, issuance.Account), Order: f.urls.formatOrder(pathOrder, issuance.Order),
-		Validations: make([]*validation.Evidence, len(issuance.Validations)),
+		Validations: make([]*validation.Evidence, len(issuance.Validations)), IsUnverified: record.IsUnverified,
 	}
 	for i, stored := range issuance.Validations {
 		if report.Validations[i], err = validation.DecodeEvidence(stored.Detail); err != nil {

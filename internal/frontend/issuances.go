@@ -23,6 +23,8 @@ type issuanceRecord struct {
 	Status  *readerapi.SerialStatus // with the location
 	// Issuance is set by loadIssuance, unless the shard has lost the record or deleted it.
 	Issuance *shardapi.Issuance
+	// IsUnverified means that only Issuance has the entry, and that the log may have a null entry instead.
+	IsUnverified bool
 }
 
 // fetchLoggedRecord returns the record of the certificate with serial, or nil if there is none. It takes the entry
@@ -72,6 +74,7 @@ func (f *Frontend) loadIssuance(record *issuanceRecord, timeout time.Duration) e
 	acceptReply := func(reply *shardapi.IssuanceReply, err error) error {
 		if err == nil && reply.Issuance != nil && (record.Encoded == nil || bytes.Equal(record.Encoded, reply.Issuance.Entry)) {
 			record.Issuance = reply.Issuance
+			record.IsUnverified = reply.IsUnverified && record.Encoded == nil
 		}
 		return err
 	}

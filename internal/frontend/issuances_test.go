@@ -1,6 +1,8 @@
 package frontend
 
 import (
+	"encoding/base64"
+	"math/big"
 	"testing"
 	"time"
 
@@ -35,6 +37,37 @@ func TestIssuanceRecordMustMatchTheLoggedEntry(t *testing.T) {
 		record := testutil.Must(frontend.fetchIssuance(mtc.NewSerial(1, uint64(index)), time.Minute))
 		if hasIssuance := record != nil && record.Issuance != nil; hasIssuance != (index == 0) || (record == nil) != (index == 2) {
 			t.Errorf("entry %d has the record %+v", index, record)
+		}
+	}
+}
+
+func TestUnverifiedRecordOfAPrunedEntryHasNoRenewalInformation(t *testing.T) {
+	mux := rpc.NewMux()
+	caller := rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}
+	frontend := newTestFrontend(t, caller)
+	replaceLogCallers(frontend, caller, unavailableCaller{})
+	entry := testutil.Must(frontend.settings.Load().Policy.BuildEntry("", newOrderRequest("a.test").Identifiers, encodeKey(generateKey()), time.Now()))
+	answerWith(mux, readerapi.GetStatus, func(*readerapi.StatusRequest) (status readerapi.SerialStatus) {
+		status.Location.Found = true
+		return status
+	})
+	readerapi.GetEntry.Handle(mux, func(request *readerapi.SerialRequest, reply func(*readerapi.EntryReport, error)) {
+		if request.Serial.Index() == 0 {
+			reply(nil, rpc.ErrRejected) // It is pruned.
+		} else {
+			reply(&readerapi.EntryReport{Entry: entry}, nil)
+		}
+	})
+	answerWith(mux, shardapi.GetIssuance, func(*shardapi.Position) shardapi.IssuanceReply {
+		return shardapi.IssuanceReply{Issuance: &shardapi.Issuance{Entry: entry}, IsUnverified: true}
+	})
+	for index, isPruned := range []bool{true, false} {
+		serial := mtc.NewSerial(1, uint64(index))
+		encode := base64.RawURLEncoding.EncodeToString
+		id := encode([]byte(frontend.config.CA.ID())) + "." + encode(new(big.Int).SetUint64(uint64(serial)).Bytes())
+		_, err := frontend.fetchByCertificateID(&exchange{startTime: time.Now()}, id)
+		if record := testutil.Must(frontend.fetchIssuance(serial, time.Minute)); record.IsUnverified != isPruned || (err != nil) != isPruned {
+			t.Errorf("pruned: %v; the record is unverified: %v; renewal information fails with %v", isPruned, record.IsUnverified, err)
 		}
 	}
 }

@@ -36,7 +36,7 @@ func (f *Frontend) fetchByCertificateID(e *exchange, id string) (*issuanceRecord
 		return nil, newNotFound("certificate " + id)
 	}
 	record, err := f.fetchLoggedRecord(mtc.Serial(serial.Uint64()), e.getTimeout())
-	if record == nil && err == nil {
+	if err == nil && (record == nil || record.IsUnverified) {
 		return nil, newNotFound("certificate " + id)
 	}
 	return record, err

@@ -200,7 +200,7 @@ func readSpans(store *logstore.Store, outcomes []outcome) (*sequencerapi.AwaitCe
 		start := found.FirstSerial.Index()
 		spans[i].LeafHashes, err = store.GetLog(found.FirstSerial.LogNumber()).Tiles.ReadLeafHashes(start, start+found.Count)
 		if errors.Is(err, tilestore.ErrPruned) { // Only a landmark marks entries as expired, and a quiet log has none.
-			spans[i].LeafHashes = make([]mtc.Hash, found.Count)
+			spans[i].LeafHashes, spans[i].IsPruned = make([]mtc.Hash, found.Count), true
 		} else if err != nil {
 			return nil, markUnavailable(err)
 		}

@@ -135,8 +135,8 @@ func TestEntriesThatArePrunedBeforeTheirRecordsHaveAnOutcome(t *testing.T) {
 	shard.Issue(100)
 	issueAndPrune(t, cluster, shard, cluster.Replicas...)
 	first := testutil.Must(sequencerapi.AwaitCertified.Call(shard.Sequencer, &sequencerapi.AwaitCertifiedRequest{}, sequencertest.Timeout)).Spans[0]
-	if first.LeafHashes[0] != (mtc.Hash{}) {
-		t.Errorf("the first entry has the hash %x, expected none", first.LeafHashes[0])
+	if first.LeafHashes[0] != (mtc.Hash{}) || !first.IsPruned {
+		t.Errorf("the first entry has the hash %x and IsPruned %v, expected no hash and true", first.LeafHashes[0], first.IsPruned)
 	}
 	eraseDisks(cluster.Readers[0])
 	cluster.WaitForCheckpoint(1, 900, cluster.Readers[0])

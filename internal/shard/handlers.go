@@ -135,13 +135,11 @@ func (s *Shard) registerHandlers(mux *rpc.Mux) {
 	shardapi.FinalizeOrder.Handle(mux, s.handleFinalization)
 	registerHandler(s, mux, shardapi.GetIssuance, synchronizeRead[shardapi.Position](s),
 		respondWith(func(position *shardapi.Position) (*shardapi.IssuanceReply, error) {
-			issuance, err := getIssuance(s.replica.State(), *position)
-			return newIssuanceReply(issuance), err
+			return s.state.readIssuanceReply(s.replica.State(), *position)
 		}))
 	registerHandler(s, mux, shardapi.FindIssuance, synchronizeRead[shardapi.SerialRequest](s),
 		respondWith(func(request *shardapi.SerialRequest) (*shardapi.IssuanceReply, error) {
-			issuance, err := s.state.findIssuance(s.replica.State(), request.Serial)
-			return newIssuanceReply(issuance), err
+			return s.state.findIssuance(s.replica.State(), request.Serial)
 		}))
 	registerHandler(s, mux, shardapi.ListOrders, synchronizeTimedRead[shardapi.ListOrdersRequest](s), s.respondWithOrderList)
 	registerHandler(s, mux, shardapi.GetControl, synchronizeTimedRead[shardapi.ControlRequest](s), respondWith(s.readControl))

@@ -69,6 +69,7 @@ func startLeader(s *Shard) *leader {
 		leader: l, heldReplies: longpoll.NewQueue(s.loop, historyTimeout, maxWaiterCount), requiredReplies: longpoll.NewQueue(s.loop, callTimeout, maxWaiterCount),
 	}
 	l.after(0, l.handleBacklogGrowth)
+	l.after(0, l.compareEarlierRecords)
 	l.after(0, l.copier.recordCheckedEnd)
 	l.after(0, l.copier.resume)
 	return l

@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *certifiedCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint16(o, z.Epoch)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
 	for za0001 := range z.Spans {
@@ -42,6 +42,16 @@ func (z *certifiedCommand) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.CopyProgress.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "CopyProgress")
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.ListsNullSequences)
+	if z.Comparison == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Comparison.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Comparison")
 			return
 		}
 	}
@@ -163,6 +173,33 @@ func (z *certifiedCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ListsNullSequences, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ListsNullSequences")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Comparison = nil
+		} else {
+			if z.Comparison == nil {
+				z.Comparison = new(comparison)
+			}
+			bts, err = z.Comparison.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Comparison")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -191,6 +228,90 @@ func (z *certifiedCommand) Msgsize() (s int) {
 	} else {
 		s += z.CopyProgress.Msgsize()
 	}
+	s += msgp.BoolSize
+	if z.Comparison == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Comparison.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *comparison) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.End)
+	o = msgp.AppendUint64(o, z.UnverifiedEnd)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.NullSequences)))
+	for za0001 := range z.NullSequences {
+		o = msgp.AppendUint64(o, z.NullSequences[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *comparison) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.End, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "End")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.UnverifiedEnd, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnverifiedEnd")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NullSequences")
+			return
+		}
+		if cap(z.NullSequences) >= int(zb0002) {
+			z.NullSequences = (z.NullSequences)[:zb0002]
+		} else {
+			z.NullSequences = make([]uint64, zb0002)
+		}
+		for za0001 := range z.NullSequences {
+			z.NullSequences[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NullSequences", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *comparison) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.NullSequences) * (msgp.Uint64Size))
 	return
 }
 
@@ -533,11 +654,11 @@ func (z *metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, z.Version)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Streams)))
 	for za0001 := range z.Streams {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint16(o, z.Streams[za0001].Epoch)
-		o = msgp.AppendUint64(o, z.Streams[za0001].Certified)
-		o = msgp.AppendUint64(o, z.Streams[za0001].Next)
+		o, err = z.Streams[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Streams", za0001)
+			return
+		}
 	}
 	o = msgp.AppendInt64(o, z.ExpiryClock)
 	o = msgp.AppendUint64(o, z.ClaimCount)
@@ -599,44 +720,10 @@ func (z *metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Streams = make([]stream, zb0002)
 		}
 		for za0001 := range z.Streams {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Streams[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Streams", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				z.Streams[za0001].Epoch, bts, err = msgp.ReadUint16Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Streams", za0001, "Epoch")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Streams[za0001].Certified, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Streams", za0001, "Certified")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Streams[za0001].Next, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Streams", za0001, "Next")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -706,35 +793,35 @@ func (z *metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Diversions")
 			return
 		}
-		if cap(z.Diversions) >= int(zb0004) {
-			z.Diversions = (z.Diversions)[:zb0004]
+		if cap(z.Diversions) >= int(zb0003) {
+			z.Diversions = (z.Diversions)[:zb0003]
 		} else {
-			z.Diversions = make([]diversion, zb0004)
+			z.Diversions = make([]diversion, zb0003)
 		}
 		for za0002 := range z.Diversions {
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Diversions", za0002)
 				return
 			}
-			for zb0005 > 0 {
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for zb0004 > 0 {
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Diversions", za0002, "WorkingShards")
 					return
 				}
-				if cap(z.Diversions[za0002].WorkingShards) >= int(zb0006) {
-					z.Diversions[za0002].WorkingShards = (z.Diversions[za0002].WorkingShards)[:zb0006]
+				if cap(z.Diversions[za0002].WorkingShards) >= int(zb0005) {
+					z.Diversions[za0002].WorkingShards = (z.Diversions[za0002].WorkingShards)[:zb0005]
 				} else {
-					z.Diversions[za0002].WorkingShards = make([]uint16, zb0006)
+					z.Diversions[za0002].WorkingShards = make([]uint16, zb0005)
 				}
 				for za0003 := range z.Diversions[za0002].WorkingShards {
 					z.Diversions[za0002].WorkingShards[za0003], bts, err = msgp.ReadUint16Bytes(bts)
@@ -743,7 +830,7 @@ func (z *metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						return
 					}
 				}
-				if zb0005--; zb0005 == 0 {
+				if zb0004--; zb0004 == 0 {
 					break
 				}
 				z.Diversions[za0002].Time, bts, err = msgp.ReadInt64Bytes(bts)
@@ -751,10 +838,10 @@ func (z *metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Diversions", za0002, "Time")
 					return
 				}
-				if zb0005--; zb0005 == 0 {
+				if zb0004--; zb0004 == 0 {
 					break
 				}
-				for ; zb0005 > 0; zb0005-- {
+				for ; zb0004 > 0; zb0004-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -796,7 +883,11 @@ func (z *metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *metadata) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Streams) * (22 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Int64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Int64Size + msgp.Uint32Size + msgp.Int64Size + msgp.Uint64Size + z.CopyPosition.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Streams {
+		s += z.Streams[za0001].Msgsize()
+	}
+	s += msgp.Int64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Int64Size + msgp.Uint32Size + msgp.Int64Size + msgp.Uint64Size + z.CopyPosition.Msgsize() + msgp.ArrayHeaderSize
 	for za0002 := range z.Diversions {
 		s += 1 + msgp.ArrayHeaderSize + (len(z.Diversions[za0002].WorkingShards) * (msgp.Uint16Size)) + msgp.Int64Size
 	}
@@ -942,13 +1033,16 @@ func (z *span) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z stream) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *stream) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint16(o, z.Epoch)
 	o = msgp.AppendUint64(o, z.Certified)
 	o = msgp.AppendUint64(o, z.Next)
+	o = msgp.AppendUint64(o, z.MarkedCount)
+	o = msgp.AppendUint64(o, z.ComparedEnd)
+	o = msgp.AppendUint64(o, z.UnverifiedEnd)
 	return
 }
 
@@ -985,6 +1079,30 @@ func (z *stream) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MarkedCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MarkedCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ComparedEnd, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ComparedEnd")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.UnverifiedEnd, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnverifiedEnd")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -998,8 +1116,8 @@ func (z *stream) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z stream) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size
+func (z *stream) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

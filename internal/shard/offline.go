@@ -91,7 +91,7 @@ func (o *Offline) ClaimKey(request *shardapi.ClaimRequest) error {
 
 // AddRound makes orders valid. They are this shard's part of one round of the sequencer, in ascending order of their serial numbers.
 func (o *Offline) AddRound(orders []*OfflineOrder) error {
-	var certified certifiedCommand
+	certified := certifiedCommand{ListsNullSequences: true}
 	for _, order := range orders {
 		if last := len(certified.Spans) - 1; last >= 0 && certified.Spans[last].getSerial(o.state.getLastStream().Next) == order.Serial {
 			certified.Spans[last].Count++

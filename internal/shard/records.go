@@ -10,7 +10,7 @@ import (
 
 //go:generate go tool msgp -file records.go -o messages_gen.go -io=false -tests=false -unexported
 //msgp:replace mtc.Serial with:uint64
-//msgp:vartuple metadata stream span validationRecord indexRecord certifiedCommand expireCommand pendingCopy copyProgress diversion
+//msgp:vartuple metadata stream span validationRecord indexRecord certifiedCommand comparison expireCommand pendingCopy copyProgress diversion
 
 // formatVersion is the version of the keys and records of a shard.
 const formatVersion = 1
@@ -56,6 +56,9 @@ type stream struct {
 	// Certified <= Next. The entries in [Certified, Next) are the backlog.
 	Certified uint64
 	Next      uint64
+	// The last MarkedCount certified records have a reliable IsNull. Of the earlier ones, those below ComparedEnd
+	// were compared with the log, which was no longer possible below UnverifiedEnd.
+	MarkedCount, ComparedEnd, UnverifiedEnd uint64
 }
 
 // span maps Count consecutive sequence numbers to consecutive serial numbers.
@@ -95,6 +98,16 @@ type certifiedCommand struct {
 	NullSequences []uint64
 	// CopyProgress comes without spans too.
 	CopyProgress *copyProgress
+	// ListsNullSequences is false in the commands of earlier releases.
+	ListsNullSequences bool
+	// Comparison comes without spans too.
+	Comparison *comparison
+}
+
+// comparison raises stream.ComparedEnd and stream.UnverifiedEnd.
+type comparison struct {
+	End, UnverifiedEnd uint64
+	NullSequences      []uint64
 }
 
 // pendingCopy marks a record whose current value the sequencer is not known to have.

@@ -34,8 +34,9 @@ type fixture struct {
 
 // fakeSequencer certifies every entry within 250 ms.
 type fakeSequencer struct {
-	leaves  []mtc.Hash // its log
-	stalled bool       // makes it refuse every run
+	leaves      []mtc.Hash // its log
+	stalled     bool       // makes it refuse every run
+	prunedCount uint64     // of its first leaves
 	// While withholdsOutcomes is set, AwaitCertified returns no span and outcomeError.
 	withholdsOutcomes bool
 	outcomeError      error
@@ -99,9 +100,12 @@ func (f *fakeSequencer) register(mux *rpc.Mux, loop eventloop.Loop) {
 				reply(&sequencerapi.AwaitCertifiedReply{}, f.outcomeError)
 				return
 			}
-			first := request.FirstSequence
+			first, end := request.FirstSequence, uint64(len(f.leaves))
+			if first < f.prunedCount {
+				end = f.prunedCount
+			}
 			reply(&sequencerapi.AwaitCertifiedReply{Spans: []sequencerapi.Span{{
-				FirstSequence: first, FirstSerial: mtc.NewSerial(1, first), LeafHashes: f.leaves[first:],
+				FirstSequence: first, FirstSerial: mtc.NewSerial(1, first), LeafHashes: f.leaves[first:end], IsPruned: first < f.prunedCount,
 			}}}, nil)
 		})
 	})
@@ -532,8 +536,8 @@ func TestIssuanceIsFoundBesideSpansWithoutSerialNumbers(t *testing.T) {
 		testutil.RequireNoError(t, s.putRecord(batch, makePositionKey(tableIssuances, 0, sequence), &shardapi.Issuance{CAATime: int64(index)}))
 	}
 	for _, index := range []int64{0, 4} {
-		if issuance, err := s.findIssuance(batch, serials[index]); issuance == nil || issuance.CAATime != index {
-			t.Errorf("serial number %v gives %+v and the error %v, expected record %d", serials[index], issuance, err, index)
+		if reply, err := s.findIssuance(batch, serials[index]); reply.Issuance == nil || reply.Issuance.CAATime != index {
+			t.Errorf("serial number %v gives %+v and the error %v, expected record %d", serials[index], reply, err, index)
 		}
 	}
 }

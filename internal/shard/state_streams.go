@@ -130,8 +130,8 @@ func findSpan(reader pebble.Reader, position shardapi.Position) (found span, err
 	return found, err
 }
 
-// findIssuance returns the record with serial, or nil. Within an epoch, serial numbers grow with sequence numbers.
-func (s *state) findIssuance(reader pebble.Reader, serial mtc.Serial) (issuance *shardapi.Issuance, err error) {
+// findIssuance looks for the record with serial. Within an epoch, serial numbers grow with sequence numbers.
+func (s *state) findIssuance(reader pebble.Reader, serial mtc.Serial) (reply *shardapi.IssuanceReply, err error) {
 	for _, searched := range s.metadata.Streams {
 		var candidate span // the first that ends after serial
 		sort.Search(int(searched.Certified), func(sequence int) bool {
@@ -149,10 +149,10 @@ func (s *state) findIssuance(reader pebble.Reader, serial mtc.Serial) (issuance 
 			return true
 		})
 		if offset := uint64(serial - candidate.FirstSerial); err == nil && offset < candidate.Count {
-			return getIssuance(reader, shardapi.Position{Epoch: searched.Epoch, Sequence: candidate.FirstSequence + offset})
+			return s.readIssuanceReply(reader, shardapi.Position{Epoch: searched.Epoch, Sequence: candidate.FirstSequence + offset})
 		}
 	}
-	return nil, err
+	return &shardapi.IssuanceReply{}, err
 }
 
 func (s span) contains(sequence uint64) bool { return sequence-s.FirstSequence < s.Count }
@@ -171,12 +171,18 @@ func (s *state) recordCertified(batch *pebble.Batch, now time.Time, command *cer
 		return errors.Join(s.setTime(batch, now, command.Era), s.counters.SetTime(batch, now))
 	}
 	certified := s.findStream(command.Epoch)
+	if certified != nil && command.Comparison != nil {
+		return s.recordComparison(batch, certified, command.Comparison)
+	}
 	if certified == nil || len(command.Spans) == 0 || command.Spans[0].FirstSequence != certified.Certified {
 		return nil
 	}
 	for _, added := range command.Spans {
 		added.Time = now.Unix()
 		certified.Certified += added.Count
+		if command.ListsNullSequences {
+			certified.MarkedCount += added.Count
+		}
 		if err := s.putRecord(batch, makePositionKey(tableSpans, command.Epoch, certified.Certified-1), &added); err != nil {
 			return err
 		}
@@ -187,25 +193,7 @@ func (s *state) recordCertified(batch *pebble.Batch, now time.Time, command *cer
 			return err
 		}
 	}
-	for _, sequence := range command.NullSequences {
-		issuance, err := getIssuance(batch, shardapi.Position{Epoch: command.Epoch, Sequence: sequence})
-		if issuance != nil {
-			issuance.IsNull = true
-			err = s.putRecord(batch, makePositionKey(tableIssuances, command.Epoch, sequence), issuance)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return s.putMetadata(batch)
-}
-
-// newIssuanceReply omits the record of a null entry, which nothing else tells from a certificate once the log is pruned.
-func newIssuanceReply(issuance *shardapi.Issuance) *shardapi.IssuanceReply {
-	if issuance == nil || issuance.IsNull {
-		return &shardapi.IssuanceReply{}
-	}
-	return &shardapi.IssuanceReply{Issuance: issuance}
+	return errors.Join(s.markNullEntries(batch, command.Epoch, command.NullSequences), s.putMetadata(batch))
 }
 
 // startEpoch starts a new stream, because the sequencer may know later sequence numbers of the

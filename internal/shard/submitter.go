@@ -199,7 +199,7 @@ func (s *submitter) recordOutcome(epoch uint16, spans []sequencerapi.Span, finis
 // It also returns the orders that the command makes valid.
 func (s *submitter) compareSpans(epoch uint16, spans []sequencerapi.Span) (*certifiedCommand, []shardapi.OrderID, error) {
 	backlog := *s.state.findStream(epoch)
-	command := &certifiedCommand{Epoch: epoch}
+	command := &certifiedCommand{Epoch: epoch, ListsNullSequences: true}
 	var issued []shardapi.OrderID
 	next, nullHash := backlog.Certified, mtc.HashLeaf(mtc.NullEntry())
 	for _, reported := range spans {

@@ -179,28 +179,3 @@ func TestNullEntryHasNoIssuanceRecord(t *testing.T) {
 		}
 	}
 }
-
-// Once the entry is pruned, frontends take evidence and renewal information from the reply to GetIssuance.
-func TestKnownIssueNullEntryOfTheFirstReleaseHasAnIssuanceRecord(t *testing.T) {
-	f := newFixture(t)
-	f.stalled, f.withholdsOutcomes = true, true
-	order := f.createReadyOrder("late.test")
-	f.finalize(order, "key")
-	f.leaves = []mtc.Hash{mtc.HashLeaf(mtc.NullEntry())}
-	// The first release's command has no NullSequences.
-	command := &certifiedCommand{Spans: []span{{Count: 1, FirstSerial: mtc.NewSerial(1, 0)}}, Rejected: []shardapi.OrderID{order.ID}}
-	f.machine.Process().Post(func() {
-		f.shard.propose(commandCertified, command, func(err error) { testutil.RequireNoError(t, err) })
-	})
-	f.world.Run(time.Second)
-	f.checkStatus(order, acme.StatusInvalid)
-	f.stalled, f.withholdsOutcomes = false, false
-	f.machine.CutPower()
-	f.machine.Start()
-	f.world.Run(time.Minute)
-	var violation error
-	if call(f, shardapi.GetIssuance, &shardapi.Position{}).Issuance != nil {
-		violation = errors.New("GetIssuance returns a record for the null entry at sequence number 0")
-	}
-	testutil.ExpectFailure(t, violation, "a record for the null entry")
-}

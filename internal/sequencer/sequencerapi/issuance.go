@@ -95,6 +95,7 @@ type Span struct {
 	FirstSequence uint64
 	FirstSerial   mtc.Serial
 	LeafHashes    []mtc.Hash
+	IsPruned      bool // Then even a null entry has the zero hash.
 }
 
 // SerialRequest names a log entry.

@@ -5111,14 +5111,15 @@ func (z *SignedSubtree) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Span) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.FirstSequence)
 	o = msgp.AppendUint64(o, uint64(z.FirstSerial))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.LeafHashes)))
 	for za0001 := range z.LeafHashes {
 		o = msgp.AppendBytes(o, (z.LeafHashes[za0001])[:])
 	}
+	o = msgp.AppendBool(o, z.IsPruned)
 	return
 }
 
@@ -5172,6 +5173,14 @@ func (z *Span) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsPruned, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsPruned")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5186,7 +5195,7 @@ func (z *Span) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Span) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.LeafHashes) * (32 * (msgp.ByteSize)))
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.LeafHashes) * (32 * (msgp.ByteSize))) + msgp.BoolSize
 	return
 }
 

@@ -2156,8 +2156,8 @@ func (z *Issuance) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *IssuanceReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	if z.Issuance == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -2167,6 +2167,7 @@ func (z *IssuanceReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.IsUnverified)
 	return
 }
 
@@ -2198,6 +2199,14 @@ func (z *IssuanceReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsUnverified, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsUnverified")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2218,6 +2227,7 @@ func (z *IssuanceReply) Msgsize() (s int) {
 	} else {
 		s += z.Issuance.Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

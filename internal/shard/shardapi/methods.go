@@ -107,7 +107,11 @@ type FinalizeRequest struct {
 }
 
 // IssuanceReply holds an issuance record, or nil if it does not exist.
-type IssuanceReply struct{ Issuance *Issuance }
+type IssuanceReply struct {
+	Issuance *Issuance
+	// IsUnverified means that an earlier release wrote the record, and that the log may have a null entry instead.
+	IsUnverified bool
+}
 
 // ListOrdersRequest asks for the orders of Account with IDs above After.
 type ListOrdersRequest struct {

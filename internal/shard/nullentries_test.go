@@ -1,0 +1,47 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/mtc"
+)
+
+// Once an entry is pruned, frontends take evidence and renewal information from the reply to GetIssuance.
+func TestRecordsOfTheFirstReleaseAreComparedWithTheLog(t *testing.T) {
+	f := newFixture(t)
+	f.stalled, f.withholdsOutcomes = true, true
+	for _, name := range []string{"pruned.test", "late.test", "timely.test"} {
+		f.finalize(f.createReadyOrder(name), "key")
+	}
+	f.leaves, f.prunedCount = []mtc.Hash{{}, mtc.HashLeaf(mtc.NullEntry()), {}}, 1 // An expired certificate has the zero hash.
+	// The first release's command has no NullSequences.
+	command := &certifiedCommand{Spans: []span{{Count: 3, FirstSerial: mtc.NewSerial(1, 0)}}}
+	f.machine.Process().Post(func() {
+		f.shard.propose(commandCertified, command, func(err error) { testutil.RequireNoError(t, err) })
+	})
+	f.world.Run(time.Second)
+	checkRecords := func(expected ...string) {
+		t.Helper()
+		for sequence := range expected {
+			for _, reply := range []*shardapi.IssuanceReply{
+				call(f, shardapi.GetIssuance, &shardapi.Position{Sequence: uint64(sequence)}),
+				call(f, shardapi.FindIssuance, &shardapi.SerialRequest{Serial: mtc.NewSerial(1, uint64(sequence))}),
+			} {
+				if (reply.Issuance == nil) != (expected[sequence] == "null") || reply.IsUnverified != (expected[sequence] == "unverified") {
+					t.Errorf("the reply for sequence number %d is %+v, expected %s", sequence, reply, expected[sequence])
+				}
+			}
+		}
+	}
+	f.machine.CutPower()
+	f.machine.Start()
+	f.world.Run(time.Minute)
+	checkRecords("unverified", "unverified", "unverified")
+	f.stalled, f.withholdsOutcomes = false, false
+	f.issueOrder()
+	f.world.Run(time.Minute)
+	checkRecords("unverified", "null", "verified", "verified")
+}
