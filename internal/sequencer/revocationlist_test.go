@@ -37,20 +37,6 @@ func waitForRevocationList(t *testing.T, cluster *sequencertest.Cluster, descrip
 	return list
 }
 
-func TestRevocationIsListedBeforeItIsAcknowledged(t *testing.T) {
-	cluster, shard := startCluster(t, sequencertest.Options{})
-	caller := cluster.Dial(rpc.RoleReader, cluster.Replicas...)
-	for i, order := range shard.Issue(20) {
-		startTime := time.Now()
-		revoke(t, cluster, sequencerapi.RevokeRequest{Serial: order.Serial})
-		hasTimedOut := time.Since(startTime) >= sequencerapi.LongPollTimeout
-		reply := testutil.Must(sequencerapi.FetchRevocationList.Call(caller, &sequencerapi.RevocationListRequest{}, sequencertest.Timeout))
-		if list := parseRevocationList(t, cluster, reply.Part.Data); list.Serials.Len() != uint64(i+1) && !hasTimedOut {
-			t.Fatalf("after %d revocations the list has %d", i+1, list.Serials.Len())
-		}
-	}
-}
-
 func TestRevocationListCoversAllLogsUntilExpiry(t *testing.T) {
 	cluster, shard := startCluster(t, sequencertest.Options{})
 	empty := waitForRevocationList(t, cluster, "exists", func(*verify.RevocationList) bool { return true })

@@ -237,17 +237,15 @@ func TestServerStopsReadingFromAClientThatDoesNotRead(t *testing.T) {
 
 func TestBlockedStreamsShareOneMemoryLimit(t *testing.T) {
 	t.Parallel()
-	server := startConfiguredServer(t, Config{Handler: echoRequest, MaxConnectionCount: 10, MaxBufferedBytes: 2 << 20})
+	// Only the memory limit can close a connection.
+	server := startConfiguredServer(t, Config{Handler: echoRequest, MaxConnectionCount: 10, MaxBufferedBytes: 2 << 20, blockedStreamTimeout: time.Hour})
 	modest, excessive := server.dialHTTP2From(t, "127.0.0.2", setWindow(0)), server.dialHTTP2(t, setWindow(0))
 	modest.check(writeRequest(modest.Framer, 1, true))
 	readFrame[*http2.MetaHeadersFrame](modest)
-	startTime := time.Now()
 	for id := uint32(1); id < 200; id += 2 {
 		_ = writeRequest(excessive.Framer, id, true) // The server may have closed the connection already.
 	}
-	if excessive.waitForClose(); time.Since(startTime) >= writeTimeout {
-		t.Error("only the write timeout closed the connection")
-	}
+	excessive.waitForClose()
 	if !server.listener.HoldsMemory() {
 		t.Error("the remaining blocked stream is not counted")
 	}

@@ -1,6 +1,7 @@
 package httpsserver
 
 import (
+	"cmp"
 	"net/http"
 	"time"
 )
@@ -31,7 +32,7 @@ func (c *http2Connection) checkTimeouts() {
 		switch age := time.Since(stream.waitStart); {
 		case age >= ReadTimeout && !stream.dispatched:
 			c.dispatch(stream, http.StatusRequestTimeout)
-		case age >= writeTimeout:
+		case age >= cmp.Or(c.server.config.blockedStreamTimeout, writeTimeout):
 			c.close()
 			_ = c.source.Abort()
 		}

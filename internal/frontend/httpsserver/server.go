@@ -45,6 +45,9 @@ type Config struct {
 	// MaxBufferedBytes bounds the incomplete requests and unsent responses of all connections.
 	MaxBufferedBytes int64
 	Logger           *slog.Logger
+
+	// blockedStreamTimeout, if not zero, replaces writeTimeout for an HTTP/2 response that waits for its window.
+	blockedStreamTimeout time.Duration
 }
 
 // Server serves one listener.

@@ -32,6 +32,10 @@ func listMutations() []mutation {
 			"missing mirror fsync", "mirror/cosign.go", "if err := store.Sync(); err != nil {", "if err := store.Err(); err != nil {",
 			".", "TestSeeds", "I3 violated",
 		},
+		{
+			"revocation acknowledged before its list", "sequencer/leader_revocationlist.go", "return err != nil || !l.isActive() ||", "return true ||",
+			".", "TestRevocationIsListed", "acknowledged revocations",
+		},
 		{"quorum of 2", "sequencer/policy.go", "count >= c.MirrorQuorum", "count >= 2", ".", "TestSeeds", "I4 violated"},
 		{
 			"repeated run appended again", "sequencer/machine_runs.go", "min(added.FirstSequence-run.FirstSequence, uint64(len(run.Entries)))", "0",
