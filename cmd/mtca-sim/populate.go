@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"heliotrope.example/mtca/internal/devcluster"
+	"heliotrope.example/mtca/internal/node/nodeapi"
 	"heliotrope.example/mtca/internal/sim/load"
 	"heliotrope.example/mtca/internal/sim/populate"
+	"heliotrope.example/mtca/internal/timeutil"
 )
 
 type populateCommand struct {
@@ -23,7 +26,8 @@ type populateCommand struct {
 
 func (populateCommand) Help() string {
 	return `The certificates are those of the storm mix, issued at an even rate for 6 days until 8 hours ago. The cluster is started
-once, so that all nodes catch up. It can be used for 15 hours, until its oldest certificates expire.
+once, so that all nodes catch up and the WAL archive is filled.
+It can be used for 15 hours, until its oldest certificates expire.
 
 Example:
   mtca-sim populate --out /var/tmp/population --size 1000000
@@ -60,7 +64,34 @@ func (c *populateCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	cluster.Stop()
+	err = waitUntilHealthy(ctx, cluster.Endpoints.Nodes)
+	if cluster.Stop(); err != nil {
+		return err
+	}
 	fmt.Printf("Stored %d certificates in %.1f s. The first start took %.1f s.\n", c.Size, fillTime.Seconds(), (time.Since(startTime) - fillTime).Seconds())
 	return population.Write(directory)
+}
+
+// waitUntilHealthy has no timeout, because the upload to the WAL archive grows with the population. It prints what it waits for.
+func waitUntilHealthy(ctx context.Context, nodes []devcluster.Node) error {
+	const pollInterval, progressInterval = 200 * time.Millisecond, 10 * time.Second
+	for nextProgress := time.Now().Add(progressInterval); ; {
+		statuses := devcluster.CollectStatuses(ctx, nodes)
+		health := nodeapi.AssessHealth(statuses)
+		if len(health.Problems) == 0 {
+			return nil
+		}
+		for index, status := range statuses {
+			if process, err := os.FindProcess(nodes[index].PID); !status.IsReachable() && (err != nil || process.Signal(syscall.Signal(0)) != nil) {
+				return fmt.Errorf("%s has exited. The end of %s:\n%s", status.Name, nodes[index].LogFile, devcluster.ReadLogTail(nodes[index].LogFile, 3))
+			}
+		}
+		if time.Now().After(nextProgress) {
+			fmt.Fprintln(os.Stderr, "Waiting:", health.Problems[0].Text)
+			nextProgress = time.Now().Add(progressInterval)
+		}
+		if err := timeutil.Sleep(ctx, pollInterval); err != nil {
+			return err
+		}
+	}
 }

@@ -5,19 +5,22 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
+
+	"heliotrope.example/mtca/internal/walarchive"
 )
 
-// isImmutable reports whether a node only ever reads or unlinks the file at index in entries, which are the sorted entries of its directory.
-func isImmutable(entries []fs.DirEntry, index int) bool {
+// isImmutable reports whether a node only ever reads or unlinks the file at index in entries, which are the sorted entries of directory.
+func isImmutable(directory string, entries []fs.DirEntry, index int) bool {
 	switch extension := filepath.Ext(entries[index].Name()); extension {
 	case ".sst", ".seg":
 		return true
 	case ".batches": // Only the last one grows.
 		return slices.ContainsFunc(entries[index+1:], func(later fs.DirEntry) bool { return filepath.Ext(later.Name()) == extension })
 	}
-	return false
+	return walarchive.IsObjectName(path.Join(filepath.Base(filepath.Dir(directory)), filepath.Base(directory), entries[index].Name()))
 }
 
 // LinkTree copies the directory source, which no node may be using, to destination. Immutable files become hard links,
@@ -39,7 +42,7 @@ func copyTree(source, destination string, mayLink bool) error {
 		switch from, to := filepath.Join(source, entry.Name()), filepath.Join(destination, entry.Name()); {
 		case entry.IsDir():
 			err = copyTree(from, to, mayLink)
-		case mayLink && isImmutable(entries, index):
+		case mayLink && isImmutable(source, entries, index):
 			err = os.Link(from, to)
 		default:
 			err = copyFile(from, to)

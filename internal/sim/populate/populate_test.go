@@ -53,9 +53,12 @@ func TestCancellationEndsAllStages(t *testing.T) {
 
 func TestLinkTreeSharesOnlyImmutableFiles(t *testing.T) {
 	source, destination := t.TempDir(), filepath.Join(t.TempDir(), "copy")
-	isShared := map[string]bool{"1.sst": true, "a/1.seg": true, "a/1.batches": true, "a/2.batches": false, "a/tail": false, "1.log": false}
-	testutil.RequireNoError(t, os.Mkdir(filepath.Join(source, "a"), 0o700))
+	isShared := map[string]bool{
+		"1.sst": true, "a/1.seg": true, "a/1.batches": true, "a/2.batches": false, "a/tail": false,
+		"raft/log/1.log": false, "shard-1/log/0a-1b": true, "shard-1/blob/0a-1b": true,
+	}
 	for name := range isShared {
+		testutil.RequireNoError(t, os.MkdirAll(filepath.Dir(filepath.Join(source, name)), 0o700))
 		testutil.RequireNoError(t, os.WriteFile(filepath.Join(source, name), []byte(name), 0o600))
 	}
 	testutil.RequireNoError(t, LinkTree(source, destination))
