@@ -265,6 +265,8 @@ func describeType(value reflect.Type) string {
 	switch zero := reflect.Zero(value); {
 	case textTypes[value] != "":
 		return textTypes[value]
+	case value.Kind() == reflect.Pointer:
+		return describeType(value.Elem())
 	case value.Kind() == reflect.Slice:
 		return "an array in square brackets, each element " + describeType(value.Elem())
 	case value.Kind() == reflect.String:

@@ -14,6 +14,15 @@ type Validation struct {
 	TLSPort       int            `toml:"tls_port" comment:"Port of tls-alpn-01 validation and of redirects to HTTPS. A public CA must use 443."`
 	AllowedRanges []netip.Prefix `toml:"allowed_ranges" comment:"Loopback, private or other reserved address ranges that validation may connect to. Empty for a public CA."`
 	MaxConcurrent int            `toml:"max_concurrent" comment:"Validations that one node performs at once. Each holds a file descriptor."`
+	RequireIPv6   *bool          `toml:"require_ipv6,omitempty" comment:"Whether frontends and perspectives have IPv6, so that a missing route is their own failure. The default is true for a public CA."`
+}
+
+// RequiresIPv6 returns validation.require_ipv6 or its default.
+func (c *Cluster) RequiresIPv6() bool {
+	if c.Validation.RequireIPv6 == nil {
+		return c.Policy.IsPublic()
+	}
+	return *c.Validation.RequireIPv6
 }
 
 // Perspective is a node that repeats validations and CAA checks from another network.

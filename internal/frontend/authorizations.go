@@ -5,9 +5,11 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/base64"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
@@ -117,14 +119,20 @@ func (f *Frontend) startValidation(
 // resumeValidation holds a poll until a started validation is final. The frontend that started
 // it may be dead, so this one validates too; the first result wins.
 func (f *Frontend) resumeValidation(e *exchange, id shardapi.AuthorizationID, current *shardapi.AuthorizationReply) *shardapi.AuthorizationReply {
-	if !isValidationRunning(current.Order, &current.Validation, current.GetTime()) {
-		return current
+	for isValidationRunning(current.Order, &current.Validation, current.GetTime()) {
+		next, err := f.newValidationJob(e.account, current.Order, id, current.Identifier, current.Validation).start(f, e)()
+		if errors.Is(err, errJobRunning) {
+			next, err = shardapi.GetAuthorization.Call(f.getShard(id.Order.Shard()), &id, e.getTimeout())
+			err = f.recordAuthorization(id, next, err)
+		}
+		if err != nil { // A poll is never refused; the next one resumes the validation again.
+			break
+		}
+		if current = next; e.getHoldTime() <= 0 {
+			break
+		}
 	}
-	next, err := f.newValidationJob(e.account, current.Order, id, current.Identifier, current.Validation).start(f, e)()
-	if err != nil { // A poll is never refused; the next one resumes the validation again.
-		return current
-	}
-	return next
+	return current
 }
 
 func isValidationRunning(order *shardapi.Order, v *shardapi.Validation, now time.Time) bool {
@@ -138,8 +146,10 @@ func (f *Frontend) newValidationJob(
 ) job[shardapi.AuthorizationReply] {
 	type reply = shardapi.AuthorizationReply
 	challengeType, thumbprint := started.Type, cmp.Or(started.Thumbprint, owner.thumbprint)
+	lastFailure := new(atomic.Pointer[acme.Problem])
 	return job[reply]{
-		isResumed: started.Stage == shardapi.ValidationStarted,
+		lastFailure: lastFailure,
+		isResumed:   started.Stage == shardapi.ValidationStarted,
 		fail: func(problem *acme.Problem) (*reply, error) {
 			return f.recordValidation(id, shardapi.Validation{Stage: shardapi.ValidationFailed, Type: challengeType, Problem: problem}, nil, commitTimeout)
 		},
@@ -153,7 +163,7 @@ func (f *Frontend) newValidationJob(
 			token := deriveToken(order, id.Index)
 			evidence, problem := f.config.Validator.Validate(ctx, validation.Request{
 				Identifier: identifier, Type: challengeType, Token: token,
-				KeyAuthorization: token + "." + thumbprint, AccountURL: owner.url,
+				KeyAuthorization: token + "." + thumbprint, AccountURL: owner.url, LastFailure: lastFailure,
 			})
 			if problem != nil {
 				if validation.IsLocalFailure(problem) {
@@ -218,6 +228,11 @@ func (f *Frontend) describeChallenge(
 		object.Status, object.Validated = acme.StatusValid, time.Unix(result.Time, 0).UTC()
 	case isValidationRunning(current.Order, result, current.GetTime()):
 		object.Status, e.response.RetryAfterSeconds = acme.StatusProcessing, 1
+		// Only a poll reports the state of the retries (RFC 8555, Section 8.2), because some clients give up at an error
+		// in the response that starts a challenge.
+		if len(e.payload) == 0 {
+			object.Error = f.jobs.getLastFailure(jobKey{order: id.Order, index: id.Index})
+		}
 	default:
 		object.Status, object.Error = acme.StatusInvalid, result.Problem
 	}

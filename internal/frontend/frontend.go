@@ -142,7 +142,7 @@ func New(config Config, settings Settings) (*Frontend, error) {
 		requestSlots:    admission.NewSlots(min(requestSlotsPerCPU*cpuCount, maxRequestSlots)),
 		landmarkSlots:   admission.NewSlots(maxLandmarkDownloads),
 		validationSlots: admission.NewSlots(config.MaxJobCount), finalizationSlots: admission.NewSlots(config.MaxJobCount),
-		jobs:                 jobSet{running: make(map[jobKey]*runningJob)},
+		jobs:                 newJobSet(config.MaxJobCount),
 		directoryLink:        formatLink(config.BaseURL+pathDirectory, "index"),
 		overloadedBody:       marshalProblem(newUnavailable("the service is overloaded")),
 		standaloneProperties: mtc.NewStandaloneProperties(config.CA.ID()).MarshalPEM(),

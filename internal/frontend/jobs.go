@@ -5,12 +5,14 @@ import (
 	"crypto/sha256"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/admission"
 	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/validation"
 	"heliotrope.example/mtca/internal/workerpool"
 )
 
@@ -20,7 +22,12 @@ const (
 	slowCheckDelay = 500 * time.Millisecond
 	// commitTimeout is how long a job tries to store its result.
 	commitTimeout = 10 * time.Second
+	// resumedReadInterval is how often a held poll reads the stored state, because another frontend may finish the check first.
+	resumedReadInterval = 500 * time.Millisecond
 )
+
+// errJobRunning reports that a resumed job has no result after resumedReadInterval.
+var errJobRunning = errors.New("the check is in progress")
 
 // job is a check of a subscriber's servers whose result a shard stores. It continues after its
 // request has ended, and concurrent requests share it. Reply is the shard's reply.
@@ -35,6 +42,8 @@ type job[Reply any] struct {
 	isResumed bool
 	// markStarted stores that the check has started, so that a poll on any frontend resumes it.
 	markStarted func(timeout time.Duration) (*Reply, error)
+	// lastFailure is where check reports a failed attempt that it repeats. It may be nil.
+	lastFailure *atomic.Pointer[acme.Problem]
 }
 
 // jobKey names the authorization at index, or the finalization with the key that has keyHash.
@@ -48,9 +57,10 @@ func (k *jobKey) isFinalization() bool { return k.keyHash != [sha256.Size]byte{}
 
 // runningJob holds the result of a job once done is closed.
 type runningJob struct {
-	done  chan struct{}
-	reply any
-	err   error
+	done        chan struct{}
+	reply       any
+	err         error
+	lastFailure *atomic.Pointer[acme.Problem] // that of the job
 }
 
 // jobSet holds the jobs in progress.
@@ -58,10 +68,43 @@ type jobSet struct {
 	workers workerpool.Pool
 	mutex   sync.Mutex
 	running map[jobKey]*runningJob
+	// A job also needs one of these slots once it is resumed or older than validation.SlowCheckAge, or else it ends and waits for
+	// a poll. They are fewer than the slots of all jobs, so sites that hang or are retried leave room for those that respond.
+	slowValidationSlots, slowFinalizationSlots *admission.Slots
+}
+
+func newJobSet(maxJobCount int) jobSet {
+	slowCount := validation.CountSlowSlots(maxJobCount)
+	return jobSet{running: make(map[jobKey]*runningJob), slowValidationSlots: admission.NewSlots(slowCount), slowFinalizationSlots: admission.NewSlots(slowCount)}
+}
+
+// acquireSlowSlot reports whether client has a slow slot for the job with key, which it then holds until ctx ends.
+func (s *jobSet) acquireSlowSlot(ctx context.Context, key jobKey, client admission.Client) bool {
+	slots := s.slowValidationSlots
+	if key.isFinalization() {
+		slots = s.slowFinalizationSlots
+	}
+	slot, ok := slots.Acquire(client, 1)
+	if ok {
+		context.AfterFunc(ctx, slot.Release)
+	}
+	return ok
+}
+
+// getLastFailure returns the problem of the latest attempt of the validation with key, or nil.
+func (s *jobSet) getLastFailure(key jobKey) *acme.Problem {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if running, found := s.running[key]; found {
+		return running.lastFailure.Load()
+	}
+	return nil
 }
 
 // join returns the job with key. Unless that is running, it starts it in one of the slots of client, or returns nil.
-func (s *jobSet) join(key jobKey, slots *admission.Slots, client admission.Client, run func(admission.Slot) (any, error)) *runningJob {
+func (s *jobSet) join(
+	key jobKey, lastFailure *atomic.Pointer[acme.Problem], slots *admission.Slots, client admission.Client, run func(admission.Slot) (any, error),
+) *runningJob {
 	s.mutex.Lock()
 	if running, found := s.running[key]; found {
 		s.mutex.Unlock()
@@ -72,7 +115,7 @@ func (s *jobSet) join(key jobKey, slots *admission.Slots, client admission.Clien
 		s.mutex.Unlock()
 		return nil
 	}
-	running := &runningJob{done: make(chan struct{})}
+	running := &runningJob{done: make(chan struct{}), lastFailure: lastFailure}
 	s.running[key] = running
 	s.mutex.Unlock()
 	s.workers.Go(func() {
@@ -89,25 +132,35 @@ func (s *jobSet) join(key jobKey, slots *admission.Slots, client admission.Clien
 }
 
 // start runs the job unless it is running, and returns a function that waits for its result.
-// When the hold time of e ends first, that function returns the stored state instead.
+// When the hold time of e ends first, that function returns the stored state instead. For a resumed job
+// it returns errJobRunning, at the latest after resumedReadInterval.
 func (j job[Reply]) start(f *Frontend, e *exchange) (wait func() (*Reply, error)) {
 	slots := f.validationSlots
 	if j.key.isFinalization() {
 		slots = f.finalizationSlots
 	}
 	owner := e.account
-	running := f.jobs.join(j.key, slots, e.work.Client, func(slot admission.Slot) (any, error) { return j.run(f, slot, owner) })
+	client := e.work.Client
+	running := f.jobs.join(j.key, j.lastFailure, slots, client, func(slot admission.Slot) (any, error) { return j.run(f, slot, owner, client) })
 	if running == nil {
 		return func() (*Reply, error) { return j.deferToPoll(e) }
 	}
+	holdTime := e.getHoldTime()
+	if j.isResumed {
+		holdTime = min(holdTime, resumedReadInterval)
+	}
+	deadline := time.Now().Add(holdTime)
 	return func() (*Reply, error) {
-		timer := time.NewTimer(e.getHoldTime())
+		timer := time.NewTimer(time.Until(deadline))
 		defer timer.Stop()
 		select {
 		case <-running.done:
 			reply, _ := running.reply.(*Reply) // nil after a panic
 			return reply, running.err
 		case <-timer.C:
+			if j.isResumed {
+				return nil, errJobRunning
+			}
 			return j.markStarted(e.getTimeout())
 		}
 	}
@@ -127,9 +180,14 @@ func newTooManyJobsProblem() *acme.Problem {
 	return newUnavailable("too many validations or CAA checks of this account or address are in progress")
 }
 
-func (j job[Reply]) run(f *Frontend, slot admission.Slot, owner *account) (*Reply, error) {
+func (j job[Reply]) run(f *Frontend, slot admission.Slot, owner *account, client admission.Client) (*Reply, error) {
 	releaseSlot := sync.OnceFunc(slot.Release)
 	defer releaseSlot()
+	ctx, cancel := context.WithCancel(context.Background()) // The validator has its own timeouts.
+	defer cancel()
+	if j.isResumed && !f.jobs.acquireSlowSlot(ctx, j.key, client) {
+		return nil, newTooManyJobsProblem()
+	}
 	reservation, err := j.reserve(&exchange{startTime: time.Now(), account: owner})
 	switch problem, _ := errors.AsType[*acme.Problem](err); {
 	case problem != nil && problem.Type == acme.RateLimited && j.isResumed:
@@ -140,20 +198,36 @@ func (j job[Reply]) run(f *Frontend, slot admission.Slot, owner *account) (*Repl
 		return nil, err
 	}
 	defer reservation.Refund()
-	commit, err := j.runCheck(f, reservation)
+	stopTimer := j.watchCheck(ctx, cancel, f, client)
+	defer stopTimer()
+	commit, err := j.check(ctx, reservation)
+	stopTimer()
+	cancel()
 	releaseSlot()
 	switch {
 	case f.ctx.Err() != nil: // The shutdown may have failed the check.
 		return nil, newUnavailable("the frontend is shutting down")
+	case err != nil && !j.isResumed: // Several stock clients give up at a 503, so a poll tries again instead.
+		return j.markStarted(commitTimeout)
 	case err != nil:
 		return nil, err
 	}
 	return commit()
 }
 
-func (j job[Reply]) runCheck(f *Frontend, reservation *quota.Event) (commit func() (*Reply, error), err error) {
-	// If this write fails, the waiting request repeats it before it answers "processing".
-	timer := time.AfterFunc(slowCheckDelay, func() { workerpool.LogPanic(f.config.Logger, func() { _, _ = j.markStarted(holdTimeout) }) })
-	defer timer.Stop()
-	return j.check(context.Background(), reservation) // The validator has its own timeouts.
+// watchCheck stores the start of a check that lasts slowCheckDelay, and cancels one that gets no slow slot at validation.SlowCheckAge.
+// A resumed job has done both.
+func (j job[Reply]) watchCheck(ctx context.Context, cancel context.CancelFunc, f *Frontend, client admission.Client) (stop func() bool) {
+	return time.AfterFunc(slowCheckDelay, func() {
+		if j.isResumed {
+			return
+		}
+		time.AfterFunc(validation.SlowCheckAge-slowCheckDelay, func() {
+			if ctx.Err() == nil && !f.jobs.acquireSlowSlot(ctx, j.key, client) {
+				cancel()
+			}
+		})
+		// If this write fails, the waiting request repeats it before it answers "processing".
+		workerpool.LogPanic(f.config.Logger, func() { _, _ = j.markStarted(holdTimeout) })
+	}).Stop
 }

@@ -98,6 +98,9 @@ func (f *Frontend) holdOrder(e *exchange, state *shardapi.OrderState) *shardapi.
 		switch status := state.CurrentStatus(); {
 		case status == acme.StatusProcessing && state.Finalization.Stage == shardapi.FinalizationStarted:
 			reply, err = f.newFinalizationJob(e, state, state.Finalization.PublicKeyInfo, time.Time{}).start(f, e)()
+			if errors.Is(err, errJobRunning) {
+				reply, err = f.fetchOrder(e, shardapi.OrderRequest{})
+			}
 		case status == acme.StatusProcessing:
 			reply, err = f.fetchOrder(e, shardapi.OrderRequest{WaitMilliseconds: e.getWaitMilliseconds()})
 		case status == acme.StatusPending && f.resumeValidations(e, state):
@@ -118,7 +121,7 @@ func (e *exchange) getWaitMilliseconds() uint16 {
 	return uint16(max(min(e.getHoldTime(), shardapi.MaxWait).Milliseconds(), 1))
 }
 
-// resumeValidations reports whether the order had started validations, and all of them ran.
+// resumeValidations reports whether the order had started validations, and all of them ran or are running.
 func (f *Frontend) resumeValidations(e *exchange, state *shardapi.OrderState) bool {
 	var waits []func() (*shardapi.AuthorizationReply, error)
 	for i := range state.Validations {
@@ -128,7 +131,7 @@ func (f *Frontend) resumeValidations(e *exchange, state *shardapi.OrderState) bo
 		}
 	}
 	for _, wait := range waits {
-		if _, err := wait(); err != nil || e.getHoldTime() <= 0 {
+		if _, err := wait(); err != nil && !errors.Is(err, errJobRunning) || e.getHoldTime() <= 0 {
 			e.response.RetryAfterSeconds = 1
 			return false
 		}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 	"heliotrope.example/mtca/internal/node/nodeapi"
 	"heliotrope.example/mtca/internal/timeutil"
 	"heliotrope.example/mtca/internal/validation"
+	"heliotrope.example/mtca/internal/validation/resolver"
 )
 
 const (
@@ -56,12 +56,9 @@ func (m *dependencyMonitor) probe() {
 	status := nodeapi.RoleStatus{Ready: true}
 	isFrontend := m.node.config.Role == config.RoleFrontend
 	var unavailablePerspectives []string
-	var calls sync.WaitGroup
 	if isFrontend {
-		calls.Go(func() { unavailablePerspectives = m.listUnavailablePerspectives() })
+		unavailablePerspectives = m.listUnavailablePerspectives()
 	}
-	responsive, unresponsive := m.validator.ProbeResolvers()
-	calls.Wait()
 	if len(unavailablePerspectives) > 0 {
 		names := strings.Join(unavailablePerspectives, ", ")
 		if m.validator.HasQuorumWithout(unavailablePerspectives) {
@@ -70,13 +67,7 @@ func (m *dependencyMonitor) probe() {
 			status.Outage = "the remote perspectives have no quorum without " + names
 		}
 	}
-	if len(unresponsive) > 0 {
-		if addresses := strings.Join(unresponsive, ", "); len(responsive) > 0 {
-			status.Warnings = append(status.Warnings, "no response from the DNS resolver at "+addresses)
-		} else {
-			status.Outage = fmt.Sprintf("no DNS resolver responds (%s)", addresses)
-		}
-	}
+	m.describeResolvers(&status)
 	// A load balancer then prefers the other frontends. If all share the outage, they stay ready for downloads
 	// and revocations.
 	if isFrontend && status.Outage != "" {
@@ -87,6 +78,24 @@ func (m *dependencyMonitor) probe() {
 	m.storeStatus(status)
 	if isFrontend {
 		m.compareReaderAccess()
+	}
+}
+
+// describeResolvers adds the faults of the resolvers to status. A private CA may need no recursion, so its loss is only a warning there.
+func (m *dependencyMonitor) describeResolvers(status *nodeapi.RoleStatus) {
+	servers := m.validator.ListResolvers()
+	unresponsive, cutOff := strings.Join(servers[resolver.Unresponsive], ", "), strings.Join(servers[resolver.NoRecursion], ", ")
+	switch hasNoWorking := len(servers[resolver.Working]) == 0; {
+	case hasNoWorking && cutOff == "" && unresponsive != "":
+		status.Outage = fmt.Sprintf("no DNS resolver responds (%s)", unresponsive)
+		return
+	case hasNoWorking && cutOff != "" && m.node.config.Cluster.Policy.IsPublic():
+		status.Outage = fmt.Sprintf("no DNS resolver reaches the root name servers (%s)", cutOff)
+	case cutOff != "":
+		status.Warnings = append(status.Warnings, fmt.Sprintf("the DNS resolver at %s does not reach the root name servers", cutOff))
+	}
+	if unresponsive != "" {
+		status.Warnings = append(status.Warnings, "no response from the DNS resolver at "+unresponsive)
 	}
 }
 

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"fmt"
 	"net"
 	"runtime"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/miekg/dns"
 
-	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/frontend"
 	"heliotrope.example/mtca/internal/node/nodeapi"
@@ -85,7 +83,7 @@ func answerWithoutUpstream(writer dns.ResponseWriter, query *dns.Msg) {
 	_ = writer.WriteMsg((&dns.Msg{MsgHdr: dns.MsgHdr{RecursionAvailable: true, AuthenticatedData: true}}).SetRcode(query, responseCode))
 }
 
-func TestKnownIssueStatusMissesAResolverWithoutUpstream(t *testing.T) {
+func TestStatusReportsAResolverWithoutUpstream(t *testing.T) {
 	conn := testutil.Must(net.ListenPacket("udp", "127.0.0.1:0"))
 	t.Cleanup(func() { _ = conn.Close() })
 	go func() { _ = dns.ActivateAndServe(nil, conn, dns.HandlerFunc(answerWithoutUpstream)) }()
@@ -94,21 +92,19 @@ func TestKnownIssueStatusMissesAResolverWithoutUpstream(t *testing.T) {
 	validator := testutil.Must(validation.New(validation.Config{Resolvers: []string{conn.LocalAddr().String()}, RequireDNSSEC: true, Logger: n.logger}))
 	defer validator.Close()
 	monitor := &dependencyMonitor{node: n, validator: validator}
-	names := []validation.CAAName{{Identifier: acme.Identifier{Type: acme.IdentifierDNS, Value: "a.test"}, Type: acme.ChallengeHTTP01}}
-	var status nodeapi.RoleStatus
-	testutil.WaitUntil(t, 5*time.Minute, func() error { // A stall of this process can make a query time out.
-		if _, problem := validator.CheckCAA(t.Context(), "", names); problem == nil || problem.Type != acme.ServerInternal {
-			return fmt.Errorf("CheckCAA has the problem %w, expected a local failure", problem)
-		}
-		monitor.probe()
-		if status = monitor.getStatus(); strings.Contains(status.Outage, "no DNS resolver responds") || strings.Contains(status.Reason, "AD bit") {
-			return fmt.Errorf("a probe timed out: status is %+v", status)
-		}
-		return nil
-	})
-	var violation error
-	if status.Ready && status.Outage == "" && len(status.Warnings) == 0 {
-		violation = errors.New("CheckCAA fails locally, but the status has no outage or warning")
+	for _, suffixes := range [][]string{nil, {"test"}} {
+		n.config.Cluster.Policy.AllowedSuffixes = suffixes
+		testutil.WaitUntil(t, time.Minute, func() error {
+			monitor.probe()
+			status := monitor.getStatus()
+			report := strings.Join(status.Warnings, "; ")
+			if n.config.Cluster.Policy.IsPublic() {
+				report = status.Outage
+			}
+			if !strings.Contains(report, "root name servers") || !strings.Contains(report, conn.LocalAddr().String()) {
+				return fmt.Errorf("with allowed_suffixes %q, status is %+v", suffixes, status)
+			}
+			return nil
+		})
 	}
-	testutil.ExpectFailure(t, violation, "no outage or warning")
 }

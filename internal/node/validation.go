@@ -16,6 +16,7 @@ func (n *node) newValidationConfig() validation.Config {
 		Resolvers:              cluster.Validation.Resolvers,
 		RequireDNSSEC:          !cluster.Development,
 		AllowIsolatedResolvers: !cluster.Policy.IsPublic(),
+		RequireIPv6:            cluster.RequiresIPv6(),
 		CAAIdentities:          []string{cluster.ACME.CAAIdentity},
 		AllowedRanges:          cluster.Validation.AllowedRanges,
 		HTTPPort:               cluster.Validation.HTTP01Port,

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/validation/resolver"
@@ -15,54 +17,65 @@ import (
 // returns evidence for DecodeEvidence, or a problem with one subproblem for each name that failed.
 // A lookup error forbids issuance. Like Validate, it needs no deadline in ctx.
 func (v *Validator) CheckCAA(ctx context.Context, accountURL string, names []CAAName) ([]byte, *acme.Problem) {
-	evidence := newEvidence(MethodCAA)
-	return v.runCheck(ctx, v.caaSlots, &evidence, func() *acme.Problem {
-		if problem := v.checkCAANames(ctx, accountURL, names, &evidence); problem != nil {
-			return problem
-		}
-		return corroborateCheck(ctx, v, checkCAAMethod, &CAARequest{AccountURL: accountURL, Names: names}, &evidence)
-	})
+	return v.checkCAAWithin(ctx, CAARequest{AccountURL: accountURL, Names: names, RetryPeriod: v.config.RetryPeriod})
 }
 
-func (v *Validator) checkCAANames(ctx context.Context, accountURL string, names []CAAName, evidence *Evidence) *acme.Problem {
-	search := make(caaSearch)
-	for _, name := range names {
+func (v *Validator) checkCAAWithin(ctx context.Context, request CAARequest) ([]byte, *acme.Problem) {
+	c := v.newCheck(ctx, MethodCAA, request.RetryPeriod)
+	c.caa = request
+	return c.run(v.caaSlots)
+}
+
+// checkCAANames is one attempt. A retry repeats only the lookups that have no answer.
+func (c *check) checkCAANames() *acme.Problem {
+	if c.caaLookups == nil {
+		c.caaLookups = make(map[string]*resolver.Lookup)
+	}
+	maps.DeleteFunc(c.caaLookups, func(_ string, lookup *resolver.Lookup) bool {
+		_, err := lookup.GetResult()
+		return err != nil
+	})
+	for _, name := range c.caa.Names {
 		if name.Identifier.Type == acme.IdentifierDNS {
 			base, _ := name.Identifier.SplitWildcard()
-			search.addName(v.resolver, base.Value)
+			c.startCAALookups(base.Value)
 		}
 	}
 
-	var problems []*acme.Problem
-	for _, name := range names {
+	deadline := time.Now().Add(c.getStepTimeout())
+	var problems, refusals []*acme.Problem
+	for _, name := range c.caa.Names {
 		if name.Identifier.Type != acme.IdentifierDNS {
 			continue
 		}
-		problem := v.checkCAAName(ctx, search, accountURL, name, evidence)
-		if IsLocalFailure(problem) {
-			return problem
-		}
-		if problem != nil {
+		if problem := c.checkCAAName(name, deadline); problem != nil {
 			problem.Identifier = new(name.Identifier)
 			problems = append(problems, problem)
+			if problem.Type == acme.CAA {
+				refusals = append(refusals, problem)
+			}
 		}
+	}
+	if len(refusals) > 0 { // No answer for another name can change the result.
+		c.attempt = attempt{}
+		return acme.CombineProblems(refusals)
 	}
 	return acme.CombineProblems(problems)
 }
 
-func (v *Validator) checkCAAName(ctx context.Context, search caaSearch, accountURL string, name CAAName, evidence *Evidence) *acme.Problem {
+func (c *check) checkCAAName(name CAAName, deadline time.Time) *acme.Problem {
 	base, wildcard := name.Identifier.SplitWildcard()
-	owner, answer, err := search.findRelevantSet(ctx, base.Value)
+	owner, answer, err := c.findRelevantSet(base.Value, deadline)
 	if err != nil {
 		return newNetworkProblem(acme.DNS, err, "looking up the CAA records of %s", owner)
 	}
 	if len(answer.CAA) == 0 {
 		return nil
 	}
-	issuance := caaIssuance{identities: v.config.CAAIdentities, accountURL: accountURL, method: name.Type, wildcard: wildcard}
+	issuance := caaIssuance{identities: c.config.CAAIdentities, accountURL: c.caa.AccountURL, method: name.Type, wildcard: wildcard}
 	if err := issuance.checkRecords(answer.CAA); err != nil {
 		// The Baseline Requirements, Section 4.2.2.1 demand a record of each prevented issuance.
-		v.config.Logger.Info("CAA prevented an issuance", "name", name.Identifier.Value, "account", accountURL, "records", describeCAASet(owner, answer))
+		c.config.Logger.Info("CAA prevented an issuance", "name", name.Identifier.Value, "account", c.caa.AccountURL, "records", describeCAASet(owner, answer))
 		problem := acme.NewProblem(acme.CAA, "the CAA records of %s forbid issuance for %s: %v", owner, name.Identifier.Value, err)
 		problem.AllowsOtherMethod = slices.ContainsFunc(ChallengeTypes(name.Identifier), func(method acme.ChallengeType) bool {
 			issuance.method = method
@@ -70,8 +83,8 @@ func (v *Validator) checkCAAName(ctx context.Context, search caaSearch, accountU
 		})
 		return problem
 	}
-	if !slices.ContainsFunc(evidence.RecordSets, func(set RecordSet) bool { return set.Name == owner }) {
-		evidence.RecordSets = append(evidence.RecordSets, describeCAASet(owner, answer))
+	if !slices.ContainsFunc(c.evidence.RecordSets, func(set RecordSet) bool { return set.Name == owner }) {
+		c.evidence.RecordSets = append(c.evidence.RecordSets, describeCAASet(owner, answer))
 	}
 	return nil
 }
@@ -88,26 +101,27 @@ func describeCAASet(owner string, answer resolver.Answer) RecordSet {
 	return set
 }
 
-// caaSearch holds the lookups of an order's names and of all their ancestors, which run at once.
-type caaSearch map[string]*resolver.Lookup
-
-func (s caaSearch) addName(client *resolver.Client, name string) {
-	for ; name != "" && s[name] == nil; _, name, _ = strings.Cut(name, ".") {
-		s[name] = client.Start(resolver.Question{Name: name, Type: resolver.TypeCAA})
+// startCAALookups starts the lookups of name and of all its ancestors, which run at once.
+func (c *check) startCAALookups(name string) {
+	for ; name != ""; _, name, _ = strings.Cut(name, ".") {
+		if c.caaLookups[name] == nil {
+			c.caaLookups[name] = c.resolver.Start(resolver.Question{Name: name, Type: resolver.TypeCAA})
+		}
 	}
 }
 
 // findRelevantSet returns the closest name at or above name that has CAA records or whose lookup
 // failed (RFC 8659, Section 3). The resolver follows aliases.
-func (s caaSearch) findRelevantSet(ctx context.Context, name string) (owner string, answer resolver.Answer, err error) {
+func (c *check) findRelevantSet(name string, deadline time.Time) (owner string, answer resolver.Answer, err error) {
 	for ; name != ""; _, name, _ = strings.Cut(name, ".") {
-		answer, err := s[name].Wait(ctx)
+		lookup := c.caaLookups[name]
+		c.waitForLookup(lookup, deadline)
 		// The global DNS has no "test" zone (RFC 6761, Section 6.2), so a resolver that serves only
 		// the names below it may refuse the apex.
-		if name == "test" && errors.Is(err, resolver.ErrRefused) {
+		if _, err := lookup.GetResult(); name == "test" && errors.Is(err, resolver.ErrRefused) {
 			break
 		}
-		if err != nil || len(answer.CAA) > 0 {
+		if answer, err := c.getAnswer(name, lookup); err != nil || len(answer.CAA) > 0 {
 			return name, answer, err
 		}
 	}

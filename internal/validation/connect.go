@@ -1,13 +1,14 @@
 package validation
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 
@@ -17,87 +18,115 @@ import (
 	"heliotrope.example/mtca/internal/validation/resolver"
 )
 
+// shortDialTimeout bounds a connection attempt that another one follows. The kernel doubles the delay of each
+// retransmission, so a new attempt notices the end of an outage sooner.
+const shortDialTimeout = 2500 * time.Millisecond
+
 // errNoLocalPort reports that this machine has no free ephemeral port.
 var errNoLocalPort = errors.New("no local TCP port is free")
 
 // errNoRoute reports that no packet could leave this machine for the address.
 var errNoRoute = errors.New("the CA has no route to that address")
 
-// subscriberConn is a connection whose I/O ends at the response timeout or when its context ends.
+var (
+	// silenceErrors result alike from an outage of the CA's network and of the site's.
+	silenceErrors = []error{
+		os.ErrDeadlineExceeded, context.DeadlineExceeded, syscall.ETIMEDOUT, syscall.EHOSTUNREACH, syscall.ENETUNREACH, syscall.EHOSTDOWN,
+		syscall.EACCES, // ICMPv6: administratively prohibited
+	}
+	// localErrors are failures of this machine. A packet filter that drops a packet on its way out gives EPERM.
+	localErrors = []error{errNoLocalPort, errNoRoute, syscall.EMFILE, syscall.ENFILE, syscall.ENOBUFS, syscall.ENOMEM, syscall.EPERM}
+)
+
+// subscriberConn is a connection whose I/O ends at a timeout or when the context of its check ends.
 type subscriberConn struct {
 	net.Conn
+	check       *check
 	address     netip.AddrPort
 	stopWatcher func() bool
-	link        *linkWatch
 }
 
+// Read records its error, because the HTTP parser and the TLS client may report another one in its place.
 func (c *subscriberConn) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
-	return count, c.link.attributeToLink(err)
+	if err != nil {
+		c.check.recordConnectionError(c.address, err)
+	}
+	return count, err
 }
 
 func (c *subscriberConn) Close() error {
 	c.stopWatcher()
-	c.link.stopSampling()
 	return c.Conn.Close()
 }
 
 // connect opens a TCP connection to host, a DNS name or an IP address. It tries one IPv6 address
 // and then one IPv4 address. Config.Dial gets only addresses
 // that findAddresses checked, so a changed DNS answer cannot bypass the filter.
-func (v *Validator) connect(ctx context.Context, host string, port int) (*subscriberConn, *acme.Problem) {
-	addresses, problem := v.findAddresses(ctx, host)
-	var localFailure *acme.Problem // The site may have answered at that address.
-	for _, address := range addresses {
+func (c *check) connect(host string, port int) (*subscriberConn, *acme.Problem) {
+	addresses, problem := c.findAddresses(host)
+	for index, address := range addresses {
 		target := netip.AddrPortFrom(address, uint16(port))
-		conn, err := v.dialAddress(ctx, target)
+		conn, err := c.dialAddress(target, index < len(addresses)-1)
 		if err == nil {
-			if address.Is6() {
-				v.hasUsedIPv6.Store(true)
-			}
 			return conn, nil
 		}
 		problem = newNetworkProblem(acme.Connection, err, "connecting to %s at %s", host, target)
-		if IsLocalFailure(problem) && v.hasUsedIPv6.Load() {
-			localFailure = problem
-		}
 	}
-	return nil, cmp.Or(localFailure, problem)
+	return nil, problem
 }
 
-func (v *Validator) dialAddress(ctx context.Context, address netip.AddrPort) (_ *subscriberConn, err error) {
-	link := v.links.watchLink(address)
-	defer func() {
-		if err != nil {
-			link.stopSampling()
-		}
-	}()
-	conn, err := v.config.Dial(ctx, address, v.config.ResponseTimeout)
+// dialAddress connects to address. hasFallback means that it is an IPv6 address of a name that has an IPv4 address too.
+func (c *check) dialAddress(address netip.AddrPort, hasFallback bool) (*subscriberConn, error) {
+	timeout := c.getStepTimeout()
+	if hasFallback || c.isRetry {
+		timeout = min(timeout, shortDialTimeout)
+	}
+	conn, err := c.config.Dial(c.ctx, address, timeout)
 	// For IPv6 the same error number means that this machine has no IPv6 address.
 	if errors.Is(err, syscall.EADDRNOTAVAIL) && address.Addr().Is4() {
-		return nil, errNoLocalPort
+		err = errNoLocalPort
 	}
-	if err != nil {
-		return nil, link.attributeToLink(err)
+	switch {
+	case errors.Is(err, errNoRoute) && hasFallback && !c.config.RequireIPv6:
+		c.attempt.isInconclusive = true
+		return nil, err
+	case err != nil:
+		c.recordConnectionError(address, err)
+		return nil, err
 	}
-	if err := conn.SetDeadline(time.Now().Add(v.config.ResponseTimeout)); err != nil {
+	if err := conn.SetDeadline(time.Now().Add(c.getStepTimeout())); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
-	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
-	return &subscriberConn{Conn: conn, address: address, stopWatcher: stop, link: link}, nil
+	stop := context.AfterFunc(c.ctx, func() { _ = conn.Close() })
+	return &subscriberConn{Conn: conn, check: c, address: address, stopWatcher: stop}, nil
+}
+
+// recordConnectionError notes in the attempt whether err is this machine's failure, or leaves open whose it is.
+func (c *check) recordConnectionError(address netip.AddrPort, err error) {
+	isCause := func(target error) bool { return errors.Is(err, target) }
+	if slices.ContainsFunc(silenceErrors, isCause) {
+		c.attempt.isInconclusive = true
+		if c.links != nil && !c.links.hasLink(address) {
+			err = errNoRoute
+		}
+	}
+	if index := slices.IndexFunc(localErrors, isCause); index >= 0 {
+		c.attempt.localFailure = newLocalFailure("connecting to %s: %v", address, localErrors[index])
+	}
 }
 
 // startTLS makes a handshake that does not authenticate the server. It may replace conn with another
 // connection to the same address, so the caller closes both conn and the result.
-func (v *Validator) startTLS(ctx context.Context, conn *subscriberConn, serverName string, protocols ...string) (*tlsclient.Conn, error) {
-	redial := func() (net.Conn, error) { return v.dialAddress(ctx, conn.address) }
-	return tlsclient.Connect(ctx, conn, redial, tlsclient.Options{ServerName: serverName, NextProtos: protocols})
+func (c *check) startTLS(conn *subscriberConn, serverName string, protocols ...string) (*tlsclient.Conn, error) {
+	redial := func() (net.Conn, error) { return c.dialAddress(conn.address, false) }
+	return tlsclient.Connect(c.ctx, conn, redial, tlsclient.Options{ServerName: serverName, NextProtos: protocols})
 }
 
 // findAddresses returns the first permitted address of each family, IPv6 first, or a problem.
-func (v *Validator) findAddresses(ctx context.Context, host string) ([]netip.Addr, *acme.Problem) {
+func (c *check) findAddresses(host string) ([]netip.Addr, *acme.Problem) {
 	if address, err := netip.ParseAddr(host); err == nil {
-		if err := ipfilter.Check(address, v.config.AllowedRanges); err != nil {
+		if err := ipfilter.Check(address, c.config.AllowedRanges); err != nil {
 			return nil, acme.NewProblem(acme.Connection, "refusing to connect: %v", err)
 		}
 		return []netip.Addr{address.Unmap()}, nil
@@ -105,16 +134,23 @@ func (v *Validator) findAddresses(ctx context.Context, host string) ([]netip.Add
 
 	var addresses []netip.Addr
 	var problem *acme.Problem
-	for _, lookup := range [...]*resolver.Lookup{
-		v.resolver.Start(resolver.Question{Name: host, Type: resolver.TypeAAAA}),
-		v.resolver.Start(resolver.Question{Name: host, Type: resolver.TypeA}),
-	} {
-		answer, err := lookup.Wait(ctx)
-		if err != nil && !IsLocalFailure(problem) {
+	lookups := [...]*resolver.Lookup{
+		c.resolver.Start(resolver.Question{Name: host, Type: resolver.TypeAAAA}),
+		c.resolver.Start(resolver.Question{Name: host, Type: resolver.TypeA}),
+	}
+	startTime, timeout := time.Now(), c.getStepTimeout()
+	for index, lookup := range lookups {
+		// Some name servers ignore queries for one family, which must not use up the time of the other steps.
+		isDone := c.waitForLookup(lookup, startTime.Add(min(timeout, minStepTimeout)))
+		if other, _ := lookups[1-index].GetResult(); !isDone && len(other.Addresses) == 0 {
+			c.waitForLookup(lookup, startTime.Add(timeout))
+		}
+		answer, err := c.getAnswer(host, lookup)
+		if err != nil {
 			problem = newNetworkProblem(acme.DNS, err, "looking up the addresses of %s", host)
 		}
 		for _, address := range answer.Addresses {
-			err := ipfilter.Check(address, v.config.AllowedRanges)
+			err := ipfilter.Check(address, c.config.AllowedRanges)
 			if err == nil {
 				addresses = append(addresses, address.Unmap())
 				break
@@ -125,13 +161,18 @@ func (v *Validator) findAddresses(ctx context.Context, host string) ([]netip.Add
 		}
 	}
 	switch {
-	case len(addresses) > 0 && !IsLocalFailure(problem):
+	case len(addresses) > 0:
 		return addresses, nil
 	case problem != nil:
 		return nil, problem
 	default:
 		return nil, acme.NewProblem(acme.DNS, "%s has no A or AAAA record", host)
 	}
+}
+
+// newNetworkProblem returns a problem of problemType for an operation that failed with err.
+func newNetworkProblem(problemType acme.ProblemType, err error, format string, arguments ...any) *acme.Problem {
+	return acme.NewProblem(problemType, "%s: %s", fmt.Sprintf(format, arguments...), describeNetworkError(err))
 }
 
 // describeNetworkError words err for a subscriber, without the CA's local addresses.

@@ -13,23 +13,19 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
-	"heliotrope.example/mtca/internal/testutil"
 )
 
 // recordingDialer opens no socket. It answers in memory for the addresses in responses.
 type recordingDialer struct {
 	responses map[string]string
 	err       error
-	ipv6Err   error // if not nil, it replaces err for IPv6
 	dialed    []string
 }
 
 func (d *recordingDialer) dial(_ context.Context, address netip.AddrPort, _ time.Duration) (net.Conn, error) {
 	d.dialed = append(d.dialed, address.String())
 	response, found := d.responses[address.String()]
-	if !found && address.Addr().Is6() && d.ipv6Err != nil {
-		return nil, d.ipv6Err
-	} else if !found {
+	if !found {
 		return nil, d.err
 	}
 	client, server := net.Pipe()
@@ -101,38 +97,4 @@ func TestDialErrorsAreClassified(t *testing.T) {
 	dialer.err = &net.OpError{Op: "dial", Err: syscall.EMFILE}
 	_, problem = fixture.validate(acme.ChallengeHTTP01, "192.0.2.1")
 	checkProblem(t, problem, acme.ServerInternal, "too many open files")
-}
-
-func TestLostIPv6RouteIsALocalFailureIfIPv4FailsToo(t *testing.T) {
-	valid := formatResponse(200, testKeyAuthorization)
-	fixture, dialer := newRecordingFixture(t, map[string]string{"192.0.2.1:80": valid, "[2001:db8::1]:80": valid})
-	fixture.addRecords("closed.test A 192.0.2.2", "closed.test AAAA 2001:db8::2", "open.test A 192.0.2.1", "open.test AAAA 2001:db8::2")
-	dialer.ipv6Err = errNoRoute
-	for _, step := range []struct {
-		identifier string
-		expected   acme.ProblemType
-		detail     string
-	}{
-		{"closed.test", acme.Connection, "connection refused"}, // The machine has never had IPv6.
-		{"2001:db8::1", "", ""},
-		{"closed.test", acme.ServerInternal, "no route"},
-		{"open.test", "", ""},
-	} {
-		_, problem := fixture.validate(acme.ChallengeHTTP01, step.identifier)
-		checkProblem(t, problem, step.expected, step.detail)
-	}
-}
-
-func TestKnownIssueIPv6OutageAtTheStartFailsAChallenge(t *testing.T) {
-	fixture, dialer := newRecordingFixture(t, nil)
-	fixture.addRecords("site.test A 192.0.2.2", "site.test AAAA 2001:db8::1")
-	dialer.ipv6Err = errNoRoute
-	var violation error
-	if _, problem := fixture.validate(acme.ChallengeHTTP01, "site.test"); problem != nil && !IsLocalFailure(problem) {
-		violation = problem
-	}
-	testutil.ExpectFailure(t, violation, "connection refused")
-	dialer.responses = map[string]string{"[2001:db8::1]:80": formatResponse(200, testKeyAuthorization)} // The route returns.
-	_, problem := fixture.validate(acme.ChallengeHTTP01, "site.test")
-	checkProblem(t, problem, "", "")
 }

@@ -31,6 +31,9 @@ func dialTCP(ctx context.Context, address netip.AddrPort, timeout time.Duration)
 		family, target = unix.AF_INET, &unix.SockaddrInet4{Addr: address.Addr().As4(), Port: int(address.Port())}
 	}
 	descriptor, err := unix.Socket(family, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	if errors.Is(err, unix.EAFNOSUPPORT) { // The kernel has no IPv6.
+		return nil, errors.Join(errNoRoute, err)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +64,8 @@ func startConnecting(descriptor int, target unix.Sockaddr) error {
 	case errors.Is(err, unix.EINPROGRESS), errors.Is(err, unix.EINTR): // An interrupted connect continues in the background.
 		return nil
 	// A router's ICMP error has the same numbers, but arrives only after connect has returned.
-	case errors.Is(err, unix.ENETUNREACH), errors.Is(err, unix.EHOSTUNREACH), errors.Is(err, unix.ENETDOWN), errors.Is(err, unix.EADDRNOTAVAIL):
+	case errors.Is(err, unix.ENETUNREACH), errors.Is(err, unix.EHOSTUNREACH), errors.Is(err, unix.ENETDOWN), errors.Is(err, unix.EADDRNOTAVAIL),
+		errors.Is(err, unix.EINVAL), errors.Is(err, unix.EACCES): // from a route of type blackhole or prohibit
 		return errors.Join(errNoRoute, err)
 	default:
 		return err

@@ -1,7 +1,6 @@
 package validation
 
 import (
-	"context"
 	"crypto/sha256"
 	"encoding/base32"
 	"encoding/base64"
@@ -15,7 +14,7 @@ import (
 )
 
 // validateDNS performs dns-01 (RFC 8555, Section 8.4) or dns-account-01.
-func (v *Validator) validateDNS(ctx context.Context, request *Request, evidence *Evidence) *acme.Problem {
+func (c *check) validateDNS(request *Request) *acme.Problem {
 	base, _ := request.Identifier.SplitWildcard()
 	name := "_acme-challenge." + base.Value
 	if request.Type == acme.ChallengeDNSAccount01 {
@@ -23,7 +22,7 @@ func (v *Validator) validateDNS(ctx context.Context, request *Request, evidence 
 	}
 	digest := sha256.Sum256([]byte(request.KeyAuthorization))
 	expected := base64.RawURLEncoding.EncodeToString(digest[:])
-	answer, err := v.lookUpText(ctx, name, expected)
+	answer, err := c.lookUpText(name, expected)
 	switch {
 	case err != nil:
 		return newNetworkProblem(acme.DNS, err, "looking up the TXT records of %s", name)
@@ -35,20 +34,22 @@ func (v *Validator) validateDNS(ctx context.Context, request *Request, evidence 
 		return acme.NewProblem(acme.Unauthorized, "%s has the TXT record %q and %d others, expected %q",
 			name, truncateText(answer.Texts[0]), len(answer.Texts)-1, expected)
 	}
-	evidence.RecordSets = []RecordSet{{Name: name, Records: []string{expected}, Authenticated: answer.Authenticated}}
+	c.evidence.RecordSets = []RecordSet{{Name: name, Records: []string{expected}, Authenticated: answer.Authenticated}}
 	return nil
 }
 
 // lookUpText returns the TXT records of name. An answer without expected may be one that a resolver cached for an earlier
-// challenge, so the lookup is repeated, once for each resolver, while the answer expires within the response timeout.
-func (v *Validator) lookUpText(ctx context.Context, name, expected string) (resolver.Answer, error) {
-	deadline := time.Now().Add(v.config.ResponseTimeout)
-	for remainingCount := len(v.config.Resolvers); ; remainingCount-- {
-		answer, err := v.resolver.Start(resolver.Question{Name: name, Type: resolver.TypeTXT}).Wait(ctx)
+// challenge, so the lookup is repeated, once for each resolver, while the answer expires within the timeout of one step.
+func (c *check) lookUpText(name, expected string) (resolver.Answer, error) {
+	deadline := time.Now().Add(c.getStepTimeout())
+	for remainingCount := len(c.config.Resolvers); ; remainingCount-- {
+		lookup := c.resolver.Start(resolver.Question{Name: name, Type: resolver.TypeTXT})
+		c.waitForLookup(lookup, time.Now().Add(c.getStepTimeout()))
+		answer, err := c.getAnswer(name, lookup)
 		if len(answer.Texts) == 0 || slices.Contains(answer.Texts, expected) || remainingCount == 0 || answer.TTL >= time.Until(deadline) {
 			return answer, err
 		}
-		if err := timeutil.Sleep(ctx, answer.TTL+time.Second); err != nil { // A TTL is rounded down.
+		if err := timeutil.Sleep(c.ctx, answer.TTL+time.Second); err != nil { // A TTL is rounded down.
 			return answer, err
 		}
 	}

@@ -69,6 +69,7 @@ func TestDNSChallenges(t *testing.T) {
 }
 
 func TestCachedRecordOfAnEarlierChallengeIsNotFinal(t *testing.T) {
+	t.Parallel()
 	var value atomic.Value
 	value.Store("earlier")
 	address := startUnboundWithUpstream(t, "", func(writer dns.ResponseWriter, query *dns.Msg) {

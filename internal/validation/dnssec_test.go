@@ -16,6 +16,13 @@ import (
 	"heliotrope.example/mtca/internal/testutil"
 )
 
+func TestMain(m *testing.M) {
+	if err := os.Setenv("PATH", os.Getenv("PATH")+":/usr/sbin"); err != nil { // for unbound
+		panic(err)
+	}
+	m.Run()
+}
+
 // signZone returns the DNSKEY record of the zone test. and its text, with NSEC records and signatures.
 func signZone(records []string) (key, zoneText string) {
 	return testutil.SignZone("test.", append(records, "test. 60 IN NS test.")...)
@@ -42,20 +49,20 @@ auth-zone:
 // runUnbound runs deploy/unbound.conf on loopback, with zoneText in the file "zone". settings continues
 // the server clause. The root hints name only loopback.
 func runUnbound(t *testing.T, zoneText, settings string) (address string) {
-	t.Setenv("PATH", os.Getenv("PATH")+":/usr/sbin")
 	program := testutil.RequireProgram(t, "unbound")
 	deployed, err := filepath.Abs("../../deploy/unbound.conf")
 	if err != nil {
 		t.Fatal(err)
 	}
-	port := testutil.ReservePorts(t)
-	address = fmt.Sprint("127.0.0.1:", port)
+	reserved := testutil.ReserveAddress(t)
+	address = reserved.String()
 	directory := t.TempDir()
 	configuration := fmt.Sprintf(`include: %q
 server:
     interface: 127.0.0.1
     port: %d
     outgoing-interface: 127.0.0.1
+    outgoing-port-avoid: 0-32767
     do-ip6: no
     directory: %q
     chroot: ""
@@ -65,7 +72,7 @@ server:
     trust-anchor-signaling: no
     root-hints: "root.hints"
 %s
-`, deployed, port, directory, settings)
+`, deployed, reserved.Port(), directory, settings)
 	for name, text := range map[string]string{"unbound.conf": configuration, "zone": zoneText, "root.hints": ". NS root.test.\nroot.test. A 127.0.0.1\n"} {
 		if err := os.WriteFile(filepath.Join(directory, name), []byte(text), 0o600); err != nil {
 			t.Fatal(err)
@@ -156,9 +163,10 @@ func TestAliasesAndRecordFormsWithUnbound(t *testing.T) {
 }
 
 func TestRefusedClientOfUnboundIsALocalFailure(t *testing.T) {
+	t.Parallel()
 	key, zoneText := signZone(nil)
 	address := startUnbound(t, key, zoneText, "access-control: 127.0.0.0/8 refuse")
-	_, problem := newFixture(t, Config{Resolvers: []string{address}, ResponseTimeout: time.Second}).checkCAA("a.test")
+	_, problem := newFixture(t, Config{Resolvers: []string{address}, RetryPeriod: DefaultRetryPeriod}).checkCAA("a.test")
 	checkProblem(t, problem, acme.ServerInternal, "resolver")
 }
 

@@ -1,10 +1,12 @@
 package validation
 
 import (
+	"cmp"
 	"net"
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/testdns"
@@ -23,7 +25,8 @@ type fixture struct {
 	dns *testdns.Server
 }
 
-// newFixture fills in the resolver and the CAA identity. It allows loopback unless config has a dialer.
+// newFixture fills in the resolver and the CAA identity. It allows loopback unless config has a dialer, and
+// makes one attempt unless config has a retry period.
 func newFixture(t testing.TB, config Config) *fixture {
 	t.Helper()
 	server, err := testdns.Start(testdns.Config{})
@@ -34,6 +37,7 @@ func newFixture(t testing.TB, config Config) *fixture {
 	if config.Resolvers == nil {
 		config.Resolvers = []string{server.Address()}
 	}
+	config.RetryPeriod = cmp.Or(config.RetryPeriod, time.Nanosecond)
 	config.CAAIdentities = []string{"ca.test"}
 	if config.Dial == nil {
 		config.AllowedRanges = []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"compress/gzip"
 	"compress/zlib"
-	"context"
 	"fmt"
 	"io"
 	"net"
@@ -12,6 +11,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 	"unicode"
 
 	"heliotrope.example/mtca/internal/acme"
@@ -27,9 +27,6 @@ const (
 	maxResponseSize = 64 << 10
 	// maxBodySize leaves room for white space after a key authorization of 87 bytes.
 	maxBodySize = 1024
-	// localTimeoutFactor times the response timeout bounds a check at one perspective, with all its
-	// redirects. It allows for a lookup, two connection attempts and a response.
-	localTimeoutFactor = 4
 )
 
 // httpResponse is the part of a response that validation needs.
@@ -41,20 +38,17 @@ type httpResponse struct {
 }
 
 // validateHTTP performs http-01 (RFC 8555, Section 8.3; Baseline Requirements, Section 3.2.2.4.19).
-func (v *Validator) validateHTTP(ctx context.Context, request *Request, evidence *Evidence) *acme.Problem {
+func (c *check) validateHTTP(request *Request) *acme.Problem {
 	target := &url.URL{Scheme: "http", Host: request.Identifier.Value, Path: challengePathPrefix + request.Token}
 	if strings.Contains(target.Host, ":") {
 		target.Host = "[" + target.Host + "]"
 	}
-	port := v.config.HTTPPort
-	timeout := localTimeoutFactor * v.config.ResponseTimeout
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
+	port := c.config.HTTPPort
 	for redirectCount := 0; ; redirectCount++ {
-		response, problem := v.fetchURL(ctx, target, port, evidence)
+		response, problem := c.fetchURL(target, port)
 		if problem != nil {
-			if ctx.Err() != nil && !IsLocalFailure(problem) {
-				return acme.NewProblem(acme.Connection, "fetching %s: timeout; the validation took longer than %s", describeURL(target), timeout)
+			if limit := c.getFirstAttemptTimeout(); time.Since(c.startTime) >= limit {
+				return acme.NewProblem(acme.Connection, "fetching %s: timeout; the validation took longer than %s", describeURL(target), limit)
 			}
 			return problem
 		}
@@ -64,7 +58,7 @@ func (v *Validator) validateHTTP(ctx context.Context, request *Request, evidence
 		if redirectCount == maxRedirectCount {
 			return acme.NewProblem(acme.Connection, "fetching %s: more than %d redirects", describeURL(target), maxRedirectCount)
 		}
-		next, nextPort, err := v.resolveRedirect(target, response.location)
+		next, nextPort, err := c.resolveRedirect(target, response.location)
 		if err != nil {
 			return acme.NewProblem(acme.Connection, "fetching %s: invalid redirect to %q: %v", describeURL(target), truncateText(response.location), err)
 		}
@@ -174,30 +168,30 @@ func isNotVisibleASCII(character rune) bool {
 }
 
 // fetchURL sends one GET request on a new connection.
-func (v *Validator) fetchURL(ctx context.Context, target *url.URL, port int, evidence *Evidence) (httpResponse, *acme.Problem) {
+func (c *check) fetchURL(target *url.URL, port int) (httpResponse, *acme.Problem) {
 	host := strings.TrimSuffix(target.Hostname(), ".")
-	conn, problem := v.connect(ctx, host, port)
+	conn, problem := c.connect(host, port)
 	if problem != nil {
 		return httpResponse{}, problem
 	}
 	defer conn.Close()
 	record := Connection{Address: conn.address.String()}
-	if len(evidence.Connections) > 0 {
+	if len(c.evidence.Connections) > 0 {
 		record.RedirectURL = describeURL(target)
 	}
-	evidence.Connections = append(evidence.Connections, record)
+	c.evidence.Connections = append(c.evidence.Connections, record)
 
 	var stream net.Conn = conn
 	if target.Scheme == "https" {
 		// The subscriber may not have a valid certificate yet; the key authorization is the proof.
-		client, err := v.startTLS(ctx, conn, host)
+		client, err := c.startTLS(conn, host)
 		if err != nil {
 			return httpResponse{}, newNetworkProblem(acme.Connection, err, "fetching %s from %s", describeURL(target), conn.address)
 		}
 		defer client.Close()
 		stream = client
 	}
-	response, err := v.exchangeHTTP(stream, target)
+	response, err := c.exchangeHTTP(stream, target)
 	if err != nil {
 		return httpResponse{}, newNetworkProblem(acme.Connection, err, "fetching %s from %s", describeURL(target), conn.address)
 	}

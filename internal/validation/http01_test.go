@@ -11,12 +11,10 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"net/netip"
 	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 	"unicode"
 	"unicode/utf8"
@@ -24,7 +22,6 @@ import (
 	"github.com/miekg/dns"
 
 	"heliotrope.example/mtca/internal/acme"
-	"heliotrope.example/mtca/internal/testutil"
 )
 
 // serveResponse answers every request with the same bytes.
@@ -207,29 +204,6 @@ func TestHTTPTimeout(t *testing.T) {
 	port := serveConnections(t, func(conn net.Conn) { _, _ = io.Copy(io.Discard, conn) })
 	_, problem := newFixture(t, Config{HTTPPort: port, ResponseTimeout: time.Second}).validate(acme.ChallengeHTTP01, "127.0.0.1")
 	checkProblem(t, problem, acme.Connection, "timeout")
-}
-
-// No step reaches the response timeout, but their sum exceeds the time that a caller allows.
-func TestSlowRedirectsAreTheSubscribersFailure(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		dialer := &recordingDialer{responses: map[string]string{"192.0.2.1:80": "HTTP/1.1 302 Found\r\nLocation: /a\r\n\r\n"}}
-		validator := testutil.Must(New(Config{
-			Resolvers: []string{"127.0.0.1:0"}, AllowedRanges: []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")},
-			Dial: func(ctx context.Context, address netip.AddrPort, timeout time.Duration) (net.Conn, error) {
-				select { // A lookup and two connection attempts can take this long.
-				case <-time.After(29 * time.Second):
-					return dialer.dial(ctx, address, timeout)
-				case <-ctx.Done():
-					return nil, ctx.Err()
-				}
-			},
-		}))
-		defer validator.Close()
-		ctx, cancel := context.WithTimeout(t.Context(), validator.getRemoteTimeout())
-		defer cancel()
-		_, problem := validator.Validate(ctx, newRequest(acme.ChallengeHTTP01, "192.0.2.1"))
-		checkProblem(t, problem, acme.Connection, "longer than 40s")
-	})
 }
 
 // Without Accept-Encoding a server may choose any coding (RFC 9110, Section 12.5.3).

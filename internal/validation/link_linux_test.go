@@ -1,7 +1,6 @@
 package validation
 
 import (
-	"errors"
 	"net"
 	"net/netip"
 	"os/exec"
@@ -34,7 +33,7 @@ func TestLostLinkIsALocalFailure(t *testing.T) {
 	defer listener.Close()
 	validator := testutil.Must(New(Config{
 		Resolvers: []string{"127.0.0.1:53"}, AllowedRanges: []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")},
-		ResponseTimeout: time.Second, HTTPPort: listener.Addr().(*net.TCPAddr).Port,
+		ResponseTimeout: time.Second, RetryPeriod: time.Nanosecond, HTTPPort: listener.Addr().(*net.TCPAddr).Port,
 	}))
 	defer validator.Close()
 	checkAddresses := func(expected acme.ProblemType, detail string) {
@@ -49,17 +48,13 @@ func TestLostLinkIsALocalFailure(t *testing.T) {
 	waitForCarrier(false)
 	checkAddresses(acme.ServerInternal, "no route")
 
-	conn := testutil.Must(validator.dialAddress(t.Context(), listener.Addr().(*net.TCPAddr).AddrPort()))
-	defer conn.Close()
-	testutil.WaitUntil(t, time.Minute, func() error {
-		if !conn.link.hasOutage.Load() {
-			return errors.New("no sample has found the outage")
-		}
-		return nil
-	})
+	// The link returns during the last attempt, too late for it.
+	check := validator.newCheck(t.Context(), string(acme.ChallengeHTTP01), 0)
+	check.config.RetryPeriod = time.Hour
+	check.challenge = newRequest(acme.ChallengeHTTP01, "192.0.2.1")
+	problem := check.runAttempt()
 	runScript("ip link set far up")
 	waitForCarrier(true)
-	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, errNoRoute) {
-		t.Errorf("a connection that timed out after an outage has the error %v, expected %v", err, errNoRoute)
-	}
+	check.deadline = time.Now().Add(2 * lastAttemptTimeout)
+	checkProblem(t, check.retry(problem), acme.ServerInternal, "no route")
 }

@@ -1,9 +1,14 @@
 package validation
 
-import "heliotrope.example/mtca/internal/acme"
+import (
+	"sync/atomic"
+	"time"
+
+	"heliotrope.example/mtca/internal/acme"
+)
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false
-//msgp:vartuple Request CAAName CAARequest Verdict Evidence Connection RecordSet
+//msgp:vartuple Request ChallengeRequest CAAName CAARequest Verdict Evidence Connection RecordSet
 //msgp:limit arrays:128
 
 // Request describes one challenge.
@@ -14,6 +19,15 @@ type Request struct {
 	Token            string
 	KeyAuthorization string
 	AccountURL       string
+	// LastFailure, if not nil, receives the problem of each attempt after which the validation continues.
+	LastFailure *atomic.Pointer[acme.Problem] `msg:"-"`
+}
+
+// ChallengeRequest asks a perspective for a validation.
+type ChallengeRequest struct {
+	Request Request
+	// RetryPeriod replaces Config.RetryPeriod, because the frontend has used a part of it.
+	RetryPeriod time.Duration
 }
 
 // CAAName is an identifier of an order and the method that validated it.
@@ -24,8 +38,9 @@ type CAAName struct {
 
 // CAARequest asks a perspective for a CAA check.
 type CAARequest struct {
-	AccountURL string
-	Names      []CAAName
+	AccountURL  string
+	Names       []CAAName
+	RetryPeriod time.Duration // as in ChallengeRequest
 }
 
 // Verdict is a perspective's reply. Corroborated is explicit so that an empty reply permits nothing.

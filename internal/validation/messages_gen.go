@@ -76,8 +76,8 @@ func (z *CAAName) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CAARequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendString(o, z.AccountURL)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Names)))
 	for za0001 := range z.Names {
@@ -94,6 +94,7 @@ func (z *CAARequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendDuration(o, z.RetryPeriod)
 	return
 }
 
@@ -165,6 +166,14 @@ func (z *CAARequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RetryPeriod, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RetryPeriod")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -183,6 +192,64 @@ func (z *CAARequest) Msgsize() (s int) {
 	for za0001 := range z.Names {
 		s += 1 + z.Names[za0001].Identifier.Msgsize() + z.Names[za0001].Type.Msgsize()
 	}
+	s += msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ChallengeRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Request.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Request")
+		return
+	}
+	o = msgp.AppendDuration(o, z.RetryPeriod)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ChallengeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Request.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Request")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RetryPeriod, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RetryPeriod")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ChallengeRequest) Msgsize() (s int) {
+	s = 1 + z.Request.Msgsize() + msgp.DurationSize
 	return
 }
 

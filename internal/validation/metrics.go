@@ -15,7 +15,7 @@ const (
 )
 
 type metrics struct {
-	checks, corroborations *prometheus.CounterVec
+	checks, retries, corroborations *prometheus.CounterVec
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
@@ -25,6 +25,10 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 			Name: "mtca_validation_checks_total",
 			Help: "Validations and CAA checks. The result \"unavailable\" is a failure of the CA, not of the subscriber.",
 		}, []string{"method", "result"}),
+		retries: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "mtca_validation_retries_total",
+			Help: "Attempts of validations and CAA checks that followed a failure without a definite answer.",
+		}, []string{"method"}),
 		corroborations: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "mtca_validation_corroborations_total",
 			Help: "Replies of remote perspectives that arrived before the outcome of a check was certain.",

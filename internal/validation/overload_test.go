@@ -105,14 +105,19 @@ func TestUnboundDropsNoQueryOfABusyClient(t *testing.T) {
 	}
 }
 
+// The resolver needs longer than the retry period for the checks.
 func TestOverloadedUnboundIsALocalFailure(t *testing.T) {
+	t.Parallel()
 	for _, limit := range []string{"wait-limit: 10", "num-queries-per-thread: 8"} {
-		config := Config{Resolvers: []string{startDistantUnbound(t, limit)}, ResponseTimeout: 2 * time.Second}
-		testutil.Must(dns.Exchange(new(dns.Msg).SetQuestion(".", dns.TypeSOA), config.Resolvers[0])) // A node asks this at its start.
-		fixture := newFixture(t, config)
-		if counts := countCAAResults(fixture, 200, 2*time.Second); counts[acme.ServerInternal] == 0 || counts[acme.DNS] != 0 {
-			t.Errorf("%s: results by problem type: %v, expected local failures and none of type dns", limit, counts)
-		}
+		t.Run(limit, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, Config{Resolvers: []string{startDistantUnbound(t, limit)}, RetryPeriod: DefaultRetryPeriod})
+			_, problem := f.checkCAA("a.test") // The first probe passes meanwhile.
+			checkProblem(t, problem, "", "")
+			if counts := countCAAResults(f, 400, 2*time.Second); counts[acme.ServerInternal] == 0 || counts[acme.DNS] != 0 {
+				t.Errorf("results by problem type: %v, expected local failures and none of type dns", counts)
+			}
+		})
 	}
 }
 
@@ -143,6 +148,7 @@ auth-zone:
 
 // A low infra-cache-max-rtt makes Unbound give up on a name server within seconds, and not after minutes.
 func TestResolverAsksANameServerAgainAfterAnOutage(t *testing.T) {
+	t.Parallel()
 	var isReachable atomic.Bool
 	var queryCount atomic.Int64
 	address := startUnboundWithUpstream(t, "infra-cache-max-rtt: 800", func(writer dns.ResponseWriter, query *dns.Msg) {

@@ -17,26 +17,26 @@ const (
 // pauseDetector notices when this process has not run, as after SIGSTOP or during swapping. Deadlines
 // elapse meanwhile, although the responses have arrived.
 type pauseDetector struct {
-	mutex      sync.Mutex
-	lastCheck  time.Time
-	pauseCount int
+	mutex     sync.Mutex
+	lastCheck time.Time
+	lastPause time.Time // the end of the latest pause
 }
 
 // watchProcess runs until ctx ends.
 func (d *pauseDetector) watchProcess(ctx context.Context) {
 	for timeutil.Sleep(ctx, pauseCheckInterval) == nil {
-		d.countPauses()
+		d.getLastPause()
 	}
 }
 
-// countPauses returns the number of pauses so far, including one that has only just ended.
-func (d *pauseDetector) countPauses() int {
+// getLastPause returns the end of the latest pause, which may be now.
+func (d *pauseDetector) getLastPause() time.Time {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	now := time.Now()
 	if now.Sub(d.lastCheck) >= minPauseDuration {
-		d.pauseCount++
+		d.lastPause = now
 	}
 	d.lastCheck = now
-	return d.pauseCount
+	return d.lastPause
 }

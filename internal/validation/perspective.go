@@ -7,20 +7,21 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/timeutil"
 )
 
-// remoteTimeoutFactor times the response timeout bounds a remote check. It exceeds localTimeoutFactor, so
+// remoteTimeoutFactor times the response timeout bounds a remote check. It exceeds firstAttemptTimeoutFactor, so
 // that a perspective reports a slow subscriber as a refusal, and not as its own failure.
-const remoteTimeoutFactor = localTimeoutFactor + 1
+const remoteTimeoutFactor = firstAttemptTimeoutFactor + 1
 
 // reconnectDelay lets an rpc.Client connect again. Until then its calls fail at once.
 const reconnectDelay = 500 * time.Millisecond
 
 var (
-	validateMethod = rpc.NewMethod[Request, Verdict](600, "validation.Validate", rpc.RoleFrontend)
+	validateMethod = rpc.NewMethod[ChallengeRequest, Verdict](600, "validation.Validate", rpc.RoleFrontend)
 	checkCAAMethod = rpc.NewMethod[CAARequest, Verdict](601, "validation.CheckCAA", rpc.RoleFrontend)
 )
 
@@ -37,26 +38,40 @@ func (v *Validator) SetPerspectives(perspectives []Perspective) { v.perspectives
 
 // ServePerspective makes v answer the corroboration requests of frontends.
 func (v *Validator) ServePerspective(mux *rpc.Mux) {
-	validateMethod.Handle(mux, func(request *Request, reply func(*Verdict, error)) {
-		go v.answerFrontend(reply, func(ctx context.Context) ([]byte, *acme.Problem) { return v.Validate(ctx, *request) })
+	slowValidations := semaphore.NewWeighted(int64(CountSlowSlots(v.config.MaxConcurrent)))
+	slowCAAChecks := semaphore.NewWeighted(int64(CountSlowSlots(v.config.MaxConcurrent)))
+	validateMethod.Handle(mux, func(request *ChallengeRequest, reply func(*Verdict, error)) {
+		go v.answerFrontend(reply, slowValidations, func(ctx context.Context) ([]byte, *acme.Problem) {
+			return v.validateWithin(ctx, request.Request, request.RetryPeriod)
+		})
 	})
 	checkCAAMethod.Handle(mux, func(request *CAARequest, reply func(*Verdict, error)) {
-		go v.answerFrontend(reply, func(ctx context.Context) ([]byte, *acme.Problem) {
-			return v.CheckCAA(ctx, request.AccountURL, request.Names)
-		})
+		go v.answerFrontend(reply, slowCAAChecks, func(ctx context.Context) ([]byte, *acme.Problem) { return v.checkCAAWithin(ctx, *request) })
 	})
 }
 
-// answerFrontend returns at once beyond MaxConcurrent checks, which bounds its goroutines.
-func (v *Validator) answerFrontend(reply func(*Verdict, error), check func(context.Context) ([]byte, *acme.Problem)) {
-	ctx, cancel := context.WithTimeout(context.Background(), v.getRemoteTimeout())
+// answerFrontend returns at once beyond MaxConcurrent checks, which bounds its goroutines. After SlowCheckAge, the check
+// continues only in one of slowSlots.
+func (v *Validator) answerFrontend(reply func(*Verdict, error), slowSlots *semaphore.Weighted, check func(context.Context) ([]byte, *acme.Problem)) {
+	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
+	timer := time.AfterFunc(SlowCheckAge, func() {
+		if !slowSlots.TryAcquire(1) {
+			cancel()
+			return
+		}
+		context.AfterFunc(ctx, func() { slowSlots.Release(1) })
+	})
+	defer timer.Stop()
 	_, problem := check(ctx)
-	if IsLocalFailure(problem) {
+	switch {
+	case !IsLocalFailure(problem):
+		reply(&Verdict{Corroborated: problem == nil, Problem: problem}, nil)
+	case v.lifetime.Err() != nil: // The frontend repeats the call after a restart.
+		reply(nil, fmt.Errorf("%w: %s", rpc.ErrUnavailable, problem.Detail))
+	default:
 		reply(nil, fmt.Errorf("%w: %s", rpc.ErrOverloaded, problem.Detail))
-		return
 	}
-	reply(&Verdict{Corroborated: problem == nil, Problem: problem}, nil)
 }
 
 func (v *Validator) getRemoteTimeout() time.Duration {
@@ -70,64 +85,67 @@ type perspectiveResult struct {
 	err     error
 }
 
-// corroborateCheck repeats a successful check at every perspective, and returns as soon as the outcome
-// is certain. The subscriber is at fault only if the refusals alone make the quorum impossible.
-func corroborateCheck[R any](ctx context.Context, v *Validator, method *rpc.Method[R, Verdict], request *R, evidence *Evidence) *acme.Problem {
-	perspectives := *v.perspectives.Load()
-	if len(perspectives) == 0 {
-		return nil
+// callPerspective sends the check to perspective, which tries it for retryPeriod.
+func (c *check) callPerspective(perspective Perspective, retryPeriod time.Duration, done func(*Verdict, error)) {
+	if c.evidence.Method == MethodCAA {
+		request := CAARequest{AccountURL: c.caa.AccountURL, Names: c.caa.Names, RetryPeriod: retryPeriod}
+		checkCAAMethod.Go(perspective.Caller, &request, c.getRemoteTimeout(), done)
+	} else {
+		validateMethod.Go(perspective.Caller, &ChallengeRequest{Request: c.challenge, RetryPeriod: retryPeriod}, c.getRemoteTimeout(), done)
 	}
-	results := make(chan perspectiveResult, len(perspectives))
-	deadline, pendingCount := time.Now().Add(v.getRemoteTimeout()), 0
-	callPerspective := func(index int) {
-		pendingCount++
-		method.Go(perspectives[index].Caller, request, time.Until(deadline), func(verdict *Verdict, err error) {
-			results <- perspectiveResult{index, verdict, err}
-		})
+}
+
+// corroborate repeats the check at perspectives, and returns the quorum or a problem as soon as the outcome is certain. The subscriber
+// is at fault only if the refusals alone make a quorum impossible. Failed attempts and failed calls are repeated until retryDeadline.
+func (c *check) corroborate(ctx context.Context, perspectives []Perspective, retryDeadline time.Time) ([]Perspective, *acme.Problem) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan perspectiveResult, len(perspectives)) // Each perspective has at most one call in progress.
+	startCall := func(index int) {
+		if ctx.Err() == nil {
+			c.callPerspective(perspectives[index], time.Until(retryDeadline), func(verdict *Verdict, err error) {
+				results <- perspectiveResult{index, verdict, err}
+			})
+		}
 	}
 	for index := range perspectives {
-		callPerspective(index)
+		startCall(index)
 	}
 	var corroborating []Perspective
-	var failedIndexes []int
 	notRefusing := slices.Clone(perspectives)
-	for resultCount := 1; pendingCount > 0; resultCount++ {
+	for pendingCount := len(perspectives); pendingCount > 0; {
 		var result perspectiveResult
 		select {
 		case result = <-results:
 		case <-ctx.Done():
-			return newLocalFailure("waiting for remote perspectives: %v", ctx.Err())
+			return nil, newLocalFailure("waiting for remote perspectives: %v", ctx.Err())
 		}
 		pendingCount--
 		perspective := perspectives[result.index]
-		v.metrics.countCorroboration(perspective.Name, result)
+		c.metrics.countCorroboration(perspective.Name, result)
 		switch {
 		case errors.Is(result.err, rpc.ErrOverloaded):
 		case result.err != nil:
-			failedIndexes = append(failedIndexes, result.index)
+			// A repeated call needs time for retries of its own, or one lost packet could make it a refusal.
+			if time.Until(retryDeadline) > minStepTimeout && c.lifetime.Err() == nil {
+				pendingCount++
+				time.AfterFunc(reconnectDelay, func() { startCall(result.index) })
+			}
 		case result.verdict.Corroborated:
 			if corroborating = append(corroborating, perspective); hasQuorum(corroborating, len(perspectives)) {
-				evidence.recordQuorum(corroborating, len(perspectives))
-				return nil
+				return corroborating, nil
 			}
 		case result.verdict.Problem != nil:
 			problem := result.verdict.Problem
-			v.config.Logger.Info("perspective did not corroborate", "perspective", perspective.Name, "method", evidence.Method, "problem", problem)
+			c.config.Logger.Info("perspective did not corroborate", "perspective", perspective.Name, "method", c.evidence.Method, "problem", problem)
 			notRefusing = slices.DeleteFunc(notRefusing, func(other Perspective) bool { return other.Name == perspective.Name })
 			if !hasQuorum(notRefusing, len(perspectives)) {
 				problem.Detail = fmt.Sprintf("from the remote network perspective %s (%s): %s", perspective.Name, perspective.Registry, problem.Detail)
-				return problem
-			}
-		}
-		// A rolling restart can interrupt several calls of one check, so each failed call is repeated once.
-		if resultCount == len(perspectives) && len(failedIndexes) > 0 && time.Until(deadline) > v.config.ResponseTimeout &&
-			timeutil.Sleep(ctx, reconnectDelay) == nil {
-			for _, index := range failedIndexes {
-				callPerspective(index)
+				return nil, problem
 			}
 		}
 	}
-	return newLocalFailure("%d of %d remote perspectives corroborated the result, which is no quorum; others are unavailable",
+	return nil, newLocalFailure("%d of %d remote perspectives corroborated the result, which is no quorum; others are unavailable",
 		len(corroborating), len(perspectives))
 }
 

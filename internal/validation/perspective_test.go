@@ -113,7 +113,7 @@ func TestCheckSurvivesARollingRestartOfThePerspectives(t *testing.T) {
 		perspective.Caller = &restartingCaller{Caller: perspective.Caller}
 		perspectives = append(perspectives, perspective)
 	}
-	_, problem := newFixture(t, Config{Perspectives: perspectives}).checkCAA("a.test")
+	_, problem := newFixture(t, Config{Perspectives: perspectives, RetryPeriod: time.Minute}).checkCAA("a.test")
 	checkProblem(t, problem, "", "")
 }
 
@@ -147,6 +147,6 @@ func TestCheckSurvivesTheLossOfAllConnections(t *testing.T) {
 		perspective.Caller = reconnectingCaller{perspective.Caller, sync.OnceValue(time.Now)}
 		perspectives = append(perspectives, perspective)
 	}
-	_, problem := newFixture(t, Config{Perspectives: perspectives}).checkCAA("a.test")
+	_, problem := newFixture(t, Config{Perspectives: perspectives, RetryPeriod: time.Minute}).checkCAA("a.test")
 	checkProblem(t, problem, "", "")
 }

@@ -1,9 +1,13 @@
 package validation
 
-import "slices"
+import (
+	"slices"
 
-// ProbeResolvers returns the addresses of the usable resolvers, by whether they respond. It takes at most 2 seconds.
-func (v *Validator) ProbeResolvers() (responsive, unresponsive []string) { return v.resolver.Probe() }
+	"heliotrope.example/mtca/internal/validation/resolver"
+)
+
+// ListResolvers returns the addresses of the resolvers in use, by the result of their latest probe.
+func (v *Validator) ListResolvers() map[resolver.State][]string { return v.resolver.ListServers() }
 
 // HasQuorumWithout reports whether a check can be corroborated without the perspectives called names.
 func (v *Validator) HasQuorumWithout(names []string) bool {

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"slices"
 	"testing"
+	"time"
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/testutil"
@@ -38,7 +39,7 @@ func TestMissingRouteIsALocalFailure(t *testing.T) {
 		return
 	}
 	allowed := []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24"), netip.MustParsePrefix("2001:db8::/32")}
-	validator := testutil.Must(New(Config{Resolvers: []string{"127.0.0.1:53"}, AllowedRanges: allowed}))
+	validator := testutil.Must(New(Config{Resolvers: []string{"127.0.0.1:53"}, AllowedRanges: allowed, RetryPeriod: time.Nanosecond}))
 	defer validator.Close()
 	for _, address := range []string{"192.0.2.1", "2001:db8::1"} {
 		_, problem := validator.Validate(t.Context(), newRequest(acme.ChallengeHTTP01, address))

@@ -2,8 +2,6 @@ package validation
 
 import (
 	"bytes"
-	"cmp"
-	"context"
 	"crypto/sha256"
 	"crypto/x509"
 	"crypto/x509/pkix"
@@ -29,7 +27,7 @@ var (
 )
 
 // validateTLSALPN performs tls-alpn-01 (RFC 8737, Section 3; RFC 8738, Section 6).
-func (v *Validator) validateTLSALPN(ctx context.Context, request *Request, evidence *Evidence) *acme.Problem {
+func (c *check) validateTLSALPN(request *Request) *acme.Problem {
 	host := request.Identifier.Value
 	serverName := host
 	if request.Identifier.Type == acme.IdentifierIP {
@@ -39,19 +37,17 @@ func (v *Validator) validateTLSALPN(ctx context.Context, request *Request, evide
 		}
 		serverName = strings.TrimSuffix(reverseName, ".")
 	}
-	ctx, cancel := context.WithTimeout(ctx, localTimeoutFactor*v.config.ResponseTimeout)
-	defer cancel()
-	conn, problem := v.connect(ctx, host, v.config.TLSPort)
+	conn, problem := c.connect(host, c.config.TLSPort)
 	if problem != nil {
 		return problem
 	}
 	defer conn.Close()
-	evidence.Connections = []Connection{{Address: conn.address.String()}}
+	c.evidence.Connections = []Connection{{Address: conn.address.String()}}
 
 	// The handshake needs TLS 1.2 or later (RFC 8737, Section 4). checkChallengeCertificate checks the certificate.
-	client, err := v.startTLS(ctx, conn, serverName, alpnProtocol)
+	client, err := c.startTLS(conn, serverName, alpnProtocol)
 	if err != nil {
-		return newNetworkProblem(acme.TLS, cmp.Or(ctx.Err(), err), "TLS handshake with %s at %s", host, conn.address)
+		return newNetworkProblem(acme.TLS, err, "TLS handshake with %s at %s", host, conn.address)
 	}
 	defer client.Close()
 	state := client.ConnectionState()

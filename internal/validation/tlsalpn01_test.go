@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/testutil"
 )
 
 // alpnResponder is a correct tls-alpn-01 responder for a.test, until a test changes it.
@@ -35,19 +36,21 @@ func newALPNResponder() *alpnResponder {
 	return &alpnResponder{"a.test", "a.test", template, template, &tls.Config{NextProtos: []string{"acme-tls/1"}}}
 }
 
-func (r *alpnResponder) serve(t *testing.T) (port int) {
+func (r *alpnResponder) createConfig() *tls.Config {
 	key, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	der, err := x509.CreateCertificate(rand.Reader, r.template, r.issuer, key.Public(), key)
-	if err != nil {
-		t.Fatal(err)
-	}
+	der := testutil.Must(x509.CreateCertificate(rand.Reader, r.template, r.issuer, key.Public(), key))
 	r.config.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 		if hello.ServerName != r.serverName {
 			return nil, errors.New("unknown server name")
 		}
 		return &tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, nil
 	}
-	return serveConnections(t, func(conn net.Conn) { _ = tls.Server(conn, r.config).Handshake() })
+	return r.config
+}
+
+func (r *alpnResponder) serve(t *testing.T) (port int) {
+	config := r.createConfig()
+	return serveConnections(t, func(conn net.Conn) { _ = tls.Server(conn, config).Handshake() })
 }
 
 // The TLS 1.1 and obsolete OID cases are the defects that forced Let's Encrypt's revocations of

@@ -6,24 +6,28 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/ipv4"
+
+	"heliotrope.example/mtca/internal/timeutil"
 )
 
 const (
-	// firstRetransmitDelay doubles with each retransmission.
+	// The delay doubles with each retransmission, from firstRetransmitDelay to maxRetransmitDelay.
 	firstRetransmitDelay = 500 * time.Millisecond
+	maxRetransmitDelay   = 2 * time.Second
 	receiveBufferCount   = 16
 	typicalQuerySize     = 64
 	// truncatedFlag is the TC bit in the third byte of a message.
 	truncatedFlag = 0x02
 )
 
-// batch is a set of lookups that are sent together. Each attempt has a socket of its own, and so a
-// random source port. Earlier attempts keep listening, so a slow resolver still gets the whole timeout.
+// batch is a set of lookups that are sent together. It has one socket, and so one random source port, for each
+// resolver that it has asked. A late response to any transmission counts, so a slow resolver gets the whole timeout.
 type batch struct {
 	client  *Client
 	servers []string
@@ -43,80 +47,62 @@ type batch struct {
 func (b *batch) run(ctx context.Context) {
 	b.ctx, b.cancel = context.WithTimeout(ctx, b.timeout)
 	defer b.cancel()
-	queriedServers := b.startAttempts()
+	if len(b.servers) > 0 {
+		b.startExchanges()
+		<-b.ctx.Done()
+	}
 	for _, lookup := range b.lookups {
 		switch {
 		case lookup.finished.Load() || lookup.isContinuing.Swap(true):
-		case lookup.needsTCP.Load(): // The resolver has the answer, so the domain is not at fault.
+		case lookup.needsTCP.Load():
 			lookup.finish(Answer{}, errNoTCPResponse)
 		case errors.Is(b.ctx.Err(), context.DeadlineExceeded):
-			go b.failLookup(lookup, queriedServers)
+			b.mutex.Lock()
+			lookup.finish(Answer{}, b.selectFailure(lookup))
+			b.mutex.Unlock()
 		default:
 			lookup.finish(Answer{}, ErrUnavailable)
 		}
 	}
 }
 
-// startAttempts asks the servers in turn, from a random one, until b.ctx ends. It returns those that it asked.
-func (b *batch) startAttempts() (queriedServers []string) {
-	servers := b.servers
-	if len(servers) == 0 {
-		return nil
-	}
-	next := rand.IntN(len(servers))
-	unreachable := make(chan string)
-	startAttempt := func() {
-		server := servers[next%len(servers)]
-		next++
-		if len(queriedServers) < len(servers) {
-			queriedServers = append(queriedServers, server)
+// startExchanges asks a random server, and adds the next one whenever the last is unreachable or has left a lookup
+// without an answer for firstRetransmitDelay.
+func (b *batch) startExchanges() {
+	firstIndex := rand.IntN(len(b.servers))
+	for offset := range b.servers {
+		unreachable := make(chan struct{}, 1)
+		go b.queryServer(b.servers[(firstIndex+offset)%len(b.servers)], unreachable)
+		if offset == len(b.servers)-1 {
+			return
 		}
-		go func() {
-			b.exchangeUDP(server)
-			select {
-			case unreachable <- server:
-			case <-b.ctx.Done():
-			}
-		}()
-	}
-
-	startAttempt()
-	delay := firstRetransmitDelay
-	timer, probeTimer := time.NewTimer(delay), time.NewTimer(delay)
-	defer timer.Stop()
-	defer probeTimer.Stop()
-	for b.ctx.Err() == nil {
 		select {
 		case <-b.ctx.Done():
-		case <-timer.C:
-			startAttempt()
-			if !b.isProbe {
-				for _, server := range queriedServers {
-					b.client.monitors[server].startProbe()
-				}
-			}
-			delay *= 2
-			timer.Reset(delay)
-		case <-probeTimer.C: // A resolver can lose the queries in a restart between two retransmissions.
-			if !b.isProbe {
-				for _, server := range queriedServers {
-					b.client.monitors[server].startLivenessProbe()
-				}
-				probeTimer.Reset(recursionProbeInterval)
-			}
-		case server := <-unreachable:
-			if b.ctx.Err() != nil {
-				continue
-			}
-			for _, lookup := range b.lookups {
-				b.recordFailure(server, lookup, ErrUnavailable)
-			}
-			if len(queriedServers) < len(servers) {
-				startAttempt()
-			}
+			return
+		case <-unreachable:
+		case <-time.After(firstRetransmitDelay):
 		}
 	}
-	return queriedServers
+}
+
+// queryServer runs until b.ctx ends, because a server that is unreachable may return before another one answers.
+func (b *batch) queryServer(server string, unreachable chan<- struct{}) {
+	for {
+		b.exchangeUDP(server)
+		if b.ctx.Err() != nil {
+			return
+		}
+		for _, lookup := range b.lookups {
+			b.recordFailure(server, lookup, ErrUnavailable)
+		}
+		select {
+		case unreachable <- struct{}{}:
+		default:
+		}
+		if timeutil.Sleep(b.ctx, firstRetransmitDelay) != nil {
+			return
+		}
+	}
 }
 
 func (b *batch) finishLookup(lookup *Lookup, answer Answer, err error) {
@@ -127,8 +113,7 @@ func (b *batch) finishLookup(lookup *Lookup, answer Answer, err error) {
 
 // dialServer returns a connection and the function that closes it. It also closes when b.ctx ends.
 func (b *batch) dialServer(network, server string) (_ net.Conn, closeConn func(), _ error) {
-	var dialer net.Dialer
-	conn, err := dialer.DialContext(b.ctx, network, server)
+	conn, err := b.client.dial(b.ctx, network, server)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -146,34 +131,41 @@ func newReceiveBuffers() *receiveBuffers {
 	return &buffers
 }
 
-// exchangeUDP sends the unanswered questions to server, with consecutive IDs from a random one, and
-// handles responses until b.ctx ends or the server proves unreachable.
+// exchangeUDP sends the unanswered questions to server, with consecutive IDs from a random one. It retransmits them
+// and handles responses until b.ctx ends or the server proves unreachable.
 func (b *batch) exchangeUDP(server string) {
 	conn, closeConn, err := b.dialServer("udp", server)
 	if err != nil {
 		return
 	}
 	defer closeConn()
-	packetConn := ipv4.NewPacketConn(conn.(*net.UDPConn))
-	firstID := uint16(rand.Uint32())
-	unsent := b.encodeQueries(firstID)
-	for len(unsent) > 0 {
-		sentCount, err := packetConn.WriteBatch(unsent, 0)
-		if err != nil {
-			return
-		}
-		unsent = unsent[sentCount:]
+	datagrams, ok := conn.(DatagramConn)
+	if !ok {
+		datagrams = ipv4.NewPacketConn(conn.(*net.UDPConn))
 	}
 	buffers := b.client.buffers.Get().(*receiveBuffers)
 	defer b.client.buffers.Put(buffers)
+	firstID := uint16(rand.Uint32())
 	hasResponse := make([]bool, len(b.lookups))
-	for b.ctx.Err() == nil {
-		receivedCount, err := packetConn.ReadBatch(buffers[:], 0)
-		if err != nil {
-			return
+	for delay := firstRetransmitDelay; ; delay = min(2*delay, maxRetransmitDelay) {
+		for unsent := b.encodeQueries(firstID); len(unsent) > 0; {
+			sentCount, err := datagrams.WriteBatch(unsent, 0)
+			if err != nil {
+				return
+			}
+			unsent = unsent[sentCount:]
 		}
-		for _, message := range buffers[:receivedCount] {
-			b.handleResponse(server, message.Buffers[0][:message.N], firstID, hasResponse)
+		clear(hasResponse)
+		err := conn.SetReadDeadline(time.Now().Add(delay))
+		for err == nil && b.ctx.Err() == nil {
+			var receivedCount int
+			receivedCount, err = datagrams.ReadBatch(buffers[:], 0)
+			for _, message := range buffers[:max(receivedCount, 0)] {
+				b.handleResponse(server, message.Buffers[0][:message.N], firstID, hasResponse)
+			}
+		}
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return
 		}
 	}
 }
@@ -194,7 +186,7 @@ func (b *batch) encodeQueries(firstID uint16) []ipv4.Message {
 	return messages
 }
 
-// handleResponse accepts one response for each query of an attempt, and marks it in hasResponse.
+// handleResponse accepts one response for each transmission of a query, and marks it in hasResponse.
 func (b *batch) handleResponse(server string, response []byte, firstID uint16, hasResponse []bool) {
 	if len(response) < 2 {
 		return
@@ -214,7 +206,7 @@ func (b *batch) handleResponse(server string, response []byte, firstID uint16, h
 	}
 	hasResponse[index] = true
 	if errors.Is(err, errTruncated) {
-		lookup.needsTCP.Store(true)
+		lookup.setNeedsTCP(true)
 		go b.continueLookup(server, lookup)
 		return
 	}

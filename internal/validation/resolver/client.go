@@ -7,11 +7,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
+	"golang.org/x/net/ipv4"
 )
 
 const (
@@ -24,23 +25,31 @@ const (
 var (
 	// ErrUnavailable reports that no resolver could be asked, or that none responds. It says nothing about the name.
 	ErrUnavailable = errors.New("no DNS resolver is available")
+	// ErrTimeout reports that no answer arrived in time.
+	ErrTimeout = errors.New("the query timed out; check the domain's name servers")
 
-	errTimeout       = errors.New("the query timed out; check the domain's name servers")
-	errNoRecursion   = fmt.Errorf("%w: the resolver is down, overloaded or cannot reach the root or top-level name servers", ErrUnavailable)
 	errNoTCPResponse = fmt.Errorf("%w over TCP", ErrUnavailable)
 )
 
+// DialFunc opens a connection to a resolver. One for the network "udp" is a *net.UDPConn or a DatagramConn.
+type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+
+// DatagramConn transfers several datagrams in one call, as ipv4.PacketConn does.
+type DatagramConn interface {
+	ReadBatch(messages []ipv4.Message, flags int) (int, error)
+	WriteBatch(messages []ipv4.Message, flags int) (int, error)
+}
+
 // Client looks up records. It is safe for concurrent use. Callers bound the lookups in progress.
 type Client struct {
-	servers     atomic.Pointer[[]string]     // the resolvers that lookups may use
-	monitors    map[string]*recursionMonitor // by resolver; not changed after New
-	lacksDNSSEC atomic.Bool                  // see Err
+	servers     atomic.Pointer[[]string] // the resolvers that lookups may use
+	monitors    map[string]*monitor      // by resolver; not changed after New
+	lacksDNSSEC atomic.Bool              // see Err
 	timeout     time.Duration
 	ctx         context.Context // ends at Close
 	cancel      context.CancelFunc
 	buffers     sync.Pool // of *receiveBuffers
-	// uplinkMonitors are separate from monitors, so that the probes for slow connections excuse no failed lookup.
-	uplinkMonitors map[string]*recursionMonitor
+	dial        DialFunc
 
 	mutex     sync.Mutex
 	queued    map[Question]*Lookup // not sent yet; fewer than maxBatchSize
@@ -49,16 +58,19 @@ type Client struct {
 }
 
 // New returns a client of the resolvers at servers (HOST:PORT). A lookup fails after timeout.
-func New(servers []string, timeout time.Duration) (*Client, error) {
+// A nil dial selects the operating system's sockets.
+func New(servers []string, timeout time.Duration, dial DialFunc) (*Client, error) {
 	if len(servers) == 0 {
 		return nil, errors.New("the list of resolvers is empty")
 	}
-	c := &Client{timeout: timeout, queued: make(map[Question]*Lookup, maxBatchSize)}
+	if dial == nil {
+		dial = new(net.Dialer).DialContext
+	}
+	c := &Client{timeout: timeout, dial: dial, queued: make(map[Question]*Lookup, maxBatchSize)}
 	c.servers.Store(&servers)
-	c.monitors, c.uplinkMonitors = make(map[string]*recursionMonitor), make(map[string]*recursionMonitor)
+	c.monitors = make(map[string]*monitor)
 	for _, server := range servers {
-		c.monitors[server] = &recursionMonitor{client: c, server: server, livenessProbes: rate.Sometimes{Interval: recursionProbeInterval}}
-		c.uplinkMonitors[server] = &recursionMonitor{client: c, server: server}
+		c.monitors[server] = &monitor{client: c, server: server, requests: make(chan struct{}, 1)}
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.buffers.New = func() any { return newReceiveBuffers() }
@@ -75,8 +87,9 @@ func (c *Client) Close() {
 // Lookup is a question in progress. Callers that ask it before it is sent share one Lookup.
 type Lookup struct {
 	question     Question
+	parent       *Lookup          // the lookup whose alias this one follows, or nil
 	aliasCount   int              // the aliases that followAlias followed to reach question
-	isContinuing atomic.Bool      // followAlias or failLookup is running, so no query is retransmitted
+	isContinuing atomic.Bool      // followAlias is running or the lookup has failed, so no query is retransmitted
 	failures     map[string]error // the latest of each resolver; guarded by the mutex of the batch
 	needsTCP     atomic.Bool      // a response was truncated, and none has arrived over TCP
 	finished     atomic.Bool      // set by the one goroutine that then writes the result
@@ -132,6 +145,12 @@ func newLookup(question Question) *Lookup {
 	return &Lookup{question: question, done: make(chan struct{})}
 }
 
+func (l *Lookup) setNeedsTCP(needsTCP bool) {
+	for ; l != nil; l = l.parent {
+		l.needsTCP.Store(needsTCP)
+	}
+}
+
 // finish sets the result, and reports whether it was the first one.
 func (l *Lookup) finish(answer Answer, err error) bool {
 	if l.finished.Swap(true) {
@@ -140,6 +159,22 @@ func (l *Lookup) finish(answer Answer, err error) bool {
 	l.answer, l.err = answer, err
 	close(l.done)
 	return true
+}
+
+// Done returns a channel that is closed once the lookup has finished.
+func (l *Lookup) Done() <-chan struct{} { return l.done }
+
+// GetResult is Wait without blocking. A lookup that has not finished counts as timed out.
+func (l *Lookup) GetResult() (Answer, error) {
+	select {
+	case <-l.done:
+		return l.answer, l.err
+	default:
+	}
+	if l.needsTCP.Load() { // The resolver has the answer, so the domain is not at fault.
+		return Answer{}, errNoTCPResponse
+	}
+	return Answer{}, ErrTimeout
 }
 
 // Wait returns the result. The answer is shared, so the caller must not modify it.

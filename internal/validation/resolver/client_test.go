@@ -23,7 +23,7 @@ var testQuestion = Question{Name: "a.test", Type: TypeA}
 
 func newClient(t *testing.T, timeout time.Duration, servers ...string) *Client {
 	t.Helper()
-	client, err := New(servers, timeout)
+	client, err := New(servers, timeout, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -150,7 +150,7 @@ func TestErrors(t *testing.T) {
 		lookup   *Lookup
 		expected error
 	}{
-		"no response":  {newClient(t, 50*time.Millisecond, silent).Start(testQuestion), ErrUnavailable},
+		"no response":  {newClient(t, 50*time.Millisecond, silent).Start(testQuestion), ErrTimeout},
 		"no resolver":  {newClient(t, time.Hour, reserveClosedPort(t), reserveClosedPort(t)).Start(testQuestion), ErrUnavailable},
 		"during Close": {interrupted, ErrUnavailable},
 		"after Close":  {closed.Start(Question{Name: "b.test", Type: TypeA}), ErrUnavailable},

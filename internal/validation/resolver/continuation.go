@@ -20,7 +20,7 @@ func (b *batch) continueLookup(server string, lookup *Lookup) {
 		return
 	}
 	if answer, err := parseResponse(response, id, lookup.question); !errors.Is(err, errUnrelated) && !errors.Is(err, errTruncated) {
-		lookup.needsTCP.Store(false)
+		lookup.setNeedsTCP(false)
 		b.handleResult(server, lookup, answer, err)
 	}
 }
@@ -31,9 +31,10 @@ func (b *batch) followAlias(lookup *Lookup, partial Answer) (Answer, error) {
 		return Answer{}, fmt.Errorf("the name leads through more than %d aliases", maxAliasCount)
 	}
 	next := newLookup(Question{Name: partial.alias, Type: lookup.question.Type})
+	next.parent = lookup
 	next.aliasCount = lookup.aliasCount + 1
 	(&batch{client: b.client, servers: b.servers, timeout: b.timeout, lookups: []*Lookup{next}, isProbe: b.isProbe}).run(b.ctx)
-	<-next.done // Only the result says who is at fault for a timeout.
+	<-next.done
 	answer := next.answer
 	answer.Authenticated, answer.TTL = answer.Authenticated && partial.Authenticated, max(answer.TTL, partial.TTL)
 	return answer, next.err

@@ -64,13 +64,10 @@ func (c *Client) checkDNSSEC(configured []string, allowIsolated bool, logger *sl
 		root, local, monitor := checks[index].lookups[0], checks[index].lookups[1], c.monitors[server]
 		<-root.done
 		<-local.done
-		if root.err == nil {
-			monitor.recordRootAnswer()
-			monitor.omitsADBit.Store(!root.answer.Authenticated)
-		}
-		isAllowed := root.answer.Authenticated || allowIsolated && !monitor.omitsADBit.Load()
+		monitor.recordRootResult(root)
+		isAllowed := root.answer.Authenticated || allowIsolated && !monitor.getHealth().omitsADBit
 		lacksDNSSEC = lacksDNSSEC && !isAllowed
-		if isAllowed && (hasProbeResponse(root) || hasProbeResponse(local)) {
+		if isAllowed && (hasResponse(root) || hasResponse(local)) {
 			usable = append(usable, server)
 		} else if slices.Contains(*c.servers.Load(), server) && c.ctx.Err() == nil {
 			logger.Error("the resolver does not validate DNSSEC, and is not used until it does", "resolver", server, "error", root.err)

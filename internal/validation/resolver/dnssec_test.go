@@ -10,6 +10,8 @@ import (
 	"github.com/miekg/dns"
 )
 
+const noResponse = -1
+
 func TestResolverThatDoesNotValidateIsNotUsed(t *testing.T) {
 	var rootHeader atomic.Pointer[dns.MsgHdr]
 	rootHeader.Store(&dns.MsgHdr{})
@@ -87,21 +89,5 @@ func TestResolverThatWasDownIsCheckedBeforeUse(t *testing.T) {
 	isRunning.Store(true)
 	if _, err := client.Start(testQuestion).Wait(t.Context()); !errors.Is(err, ErrUnavailable) {
 		t.Errorf("error %v, expected %v", err, ErrUnavailable)
-	}
-}
-
-func TestSilentResolverDiffersFromSilentDomain(t *testing.T) {
-	for expected, handle := range map[error]dns.HandlerFunc{
-		ErrUnavailable: func(dns.ResponseWriter, *dns.Msg) {},
-		errTimeout: func(writer dns.ResponseWriter, query *dns.Msg) {
-			if query.Question[0].Name == "." {
-				_ = writer.WriteMsg(new(dns.Msg).SetRcode(query, dns.RcodeRefused))
-			}
-		},
-	} {
-		client := newClient(t, 2*time.Second, startServer(t, handle))
-		if _, err := client.Start(testQuestion).Wait(t.Context()); !errors.Is(err, expected) {
-			t.Errorf("error %v, expected %v", err, expected)
-		}
 	}
 }

@@ -31,16 +31,28 @@ func TestFaultOfOneResolverIsRepeatedAtTheOther(t *testing.T) {
 	}
 }
 
-func TestResolverThatStopsDuringABatchIsALocalFailure(t *testing.T) {
-	server := startServer(t, func(writer dns.ResponseWriter, query *dns.Msg) {
-		if query.Question[0].Name == "cached.test." {
-			answerQuery(writer, query)
+func writeCode(writer dns.ResponseWriter, query *dns.Msg, code int) {
+	_ = writer.WriteMsg((&dns.Msg{MsgHdr: dns.MsgHdr{RecursionAvailable: true}}).SetRcode(query, code))
+}
+
+func TestNameThatAResponseWouldEscapeIsTheDomainsFailure(t *testing.T) {
+	client := newClient(t, time.Minute, startServer(t, func(writer dns.ResponseWriter, query *dns.Msg) { writeCode(writer, query, dns.RcodeNameError) }))
+	for character := range 256 {
+		name := string([]byte{'a', '.', 'b', byte(character), 'c'})
+		if _, err := client.Start(Question{Name: name, Type: TypeA}).Wait(t.Context()); IsTemporary(err) {
+			t.Fatalf("name %q has the error %v, expected NXDOMAIN or an invalid name", name, err)
 		}
-	})
-	client, lookup := newClient(t, time.Second, server), newLookup(testQuestion)
-	lookups := []*Lookup{newLookup(Question{Name: "cached.test", Type: TypeA}), lookup}
-	(&batch{client: client, servers: []string{server}, timeout: client.timeout, lookups: lookups}).run(client.ctx)
-	if _, err := lookup.Wait(t.Context()); !errors.Is(err, ErrUnavailable) {
-		t.Errorf("error %v, expected %v", err, ErrUnavailable)
+	}
+}
+
+// An unresponsive resolver must not hide the refusal that a CAA check tolerates for the name "test".
+func TestErrorOfTheWorkingResolverPrevails(t *testing.T) {
+	client := newClient(t, time.Minute, "unresponsive:53", "working:53")
+	client.monitors["unresponsive:53"].state = Unresponsive
+	b := &batch{client: client, servers: *client.servers.Load()}
+	for _, expected := range []error{ErrRefused, errServerFailure} {
+		if err := b.selectFailure(&Lookup{failures: map[string]error{"working:53": expected}}); !errors.Is(err, expected) {
+			t.Errorf("error %v, expected %v", err, expected)
+		}
 	}
 }

@@ -33,6 +33,7 @@ var (
 	ErrRefused = errors.New("the resolver refused the query (REFUSED)")
 
 	errServerFailure  = errors.New("the resolver reported SERVFAIL; check the domain's name servers and DNSSEC signatures")
+	errResponseCode   = errors.New("the resolver reported response code")
 	errTruncated      = errors.New("the response is truncated")
 	errReferral       = fmt.Errorf("%w: the server does not recurse, and answered with a referral", ErrUnavailable)
 	errUnrelatedOwner = fmt.Errorf("%w: the resolver answered with records of an unrelated name", ErrUnavailable)

@@ -68,7 +68,7 @@ func parseSections(message []byte, offset int, header dnsmessage.Header, questio
 		}
 	}
 	if code != dns.RcodeSuccess && code != dns.RcodeNameError {
-		return Answer{}, fmt.Errorf("the resolver reported response code %d", code)
+		return Answer{}, fmt.Errorf("%w %d", errResponseCode, code)
 	}
 
 	answer := Answer{NameError: code == dns.RcodeNameError, Authenticated: header.AuthenticData}

@@ -137,7 +137,9 @@ func TestResolverFailuresDoNotCountAgainstTheDomain(t *testing.T) {
 			_ = writer.WriteMsg(&dns.Msg{MsgHdr: dns.MsgHdr{Id: query.Id, Response: true, Rcode: dns.RcodeRefused}})
 		}),
 	} {
-		if _, err := newClient(t, time.Second, server).Start(caaQuestion).Wait(t.Context()); !errors.Is(err, ErrUnavailable) {
+		client := newClient(t, time.Second, server)
+		client.monitors[server].updateHealth()
+		if _, err := client.Start(caaQuestion).Wait(t.Context()); !errors.Is(err, ErrUnavailable) {
 			t.Errorf("%s: error %v, expected %v", name, err, ErrUnavailable)
 		}
 	}

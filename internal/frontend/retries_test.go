@@ -1,0 +1,180 @@
+package frontend
+
+import (
+	"context"
+	"net/http"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/internal/validation"
+)
+
+// validationShard adds stored validations to newStatelessShard. Every order has two names.
+type validationShard struct {
+	stateless, stateful rpc.Caller
+	mutex               sync.Mutex
+	validations         map[shardapi.AuthorizationID]shardapi.Validation
+}
+
+func (s *validationShard) Send(method uint16, request []byte, timeout time.Duration, done func([]byte, error)) {
+	caller := s.stateless
+	if slices.Contains([]uint16{shardapi.GetOrder.ID(), shardapi.GetAuthorization.ID(), shardapi.RecordValidation.ID()}, method) {
+		caller = s.stateful
+	}
+	caller.Send(method, request, timeout, done)
+}
+
+// record stores next unless the validation has reached its stage, and returns the authorization.
+func (s *validationShard) record(id shardapi.AuthorizationID, next shardapi.Validation) shardapi.AuthorizationReply {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if stage := s.validations[id].Stage; stage <= shardapi.ValidationStarted && next.Stage > stage {
+		s.validations[id] = next
+	}
+	identifiers := []acme.Identifier{{Type: acme.IdentifierDNS, Value: "a.test"}, {Type: acme.IdentifierDNS, Value: "b.test"}}
+	return shardapi.AuthorizationReply{Order: &shardapi.Order{ID: id.Order, Identifiers: identifiers}, Identifier: identifiers[id.Index], Validation: s.validations[id]}
+}
+
+// retryingValidator treats http-01 as a broken site, dns-01 as a healthy one, and tls-alpn-01 as its own failure.
+type retryingValidator struct{ acceptingValidator }
+
+func (retryingValidator) Validate(ctx context.Context, request validation.Request) ([]byte, *acme.Problem) {
+	problem, duration := acme.NewProblem(acme.Connection, "timeout"), validation.DefaultRetryPeriod
+	switch request.Type {
+	case acme.ChallengeDNS01:
+		problem, duration = nil, time.Second
+	case acme.ChallengeTLSALPN01:
+		return nil, newUnavailable("no resolver")
+	}
+	request.LastFailure.Store(problem)
+	select {
+	case <-time.After(duration):
+		return nil, problem
+	case <-ctx.Done():
+		return nil, newUnavailable("interrupted")
+	}
+}
+
+// runWithRetries runs test in a bubble, with an account at a frontend that has a retryingValidator and a validationShard.
+func runWithRetries(t *testing.T, test func(*testing.T, *testAccount, *validationShard)) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Hour) }) // The jobs and timers end.
+		subscriber, mux := newTestAccount(t), rpc.NewMux()
+		settings := subscriber.frontend.settings.Load().Settings
+		shard := &validationShard{
+			stateless:   settings.Shards[0],
+			stateful:    rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend},
+			validations: make(map[shardapi.AuthorizationID]shardapi.Validation),
+		}
+		answerWith(mux, shardapi.GetAuthorization, func(id *shardapi.AuthorizationID) shardapi.AuthorizationReply {
+			return shard.record(*id, shardapi.Validation{})
+		})
+		answerWith(mux, shardapi.RecordValidation, func(r *shardapi.ValidationRequest) shardapi.AuthorizationReply {
+			return shard.record(r.ID, r.Validation)
+		})
+		answerWith(mux, shardapi.GetOrder, func(r *shardapi.OrderRequest) shardapi.OrderReply {
+			var state shardapi.OrderState
+			for index := range uint8(2) {
+				authorization := shard.record(shardapi.AuthorizationID{Order: r.ID, Index: index}, shardapi.Validation{})
+				state.Order, state.Validations = *authorization.Order, append(state.Validations, authorization.Validation)
+			}
+			return shardapi.OrderReply{State: &state}
+		})
+		settings.Shards = []rpc.Caller{shard}
+		testutil.RequireNoError(t, subscriber.frontend.Reload(settings))
+		subscriber.frontend.config.Validator = retryingValidator{}
+		test(t, subscriber, shard)
+	})
+}
+
+// checkResponse requires status 200 and returns the body, which must contain text.
+func (a *testAccount) checkResponse(t *testing.T, path, payload, text string) string {
+	t.Helper()
+	response := a.post(t, path, payload)
+	if response.Status != http.StatusOK || !strings.Contains(string(response.Body), text) {
+		t.Errorf("%s: status %d and body %s, expected 200 and %s", path, response.Status, response.Body, text)
+	}
+	return string(response.Body)
+}
+
+func newChallengePath(challengeType acme.ChallengeType) string {
+	return pathChallenge + "/" + shardapi.NewOrderID(0, time.Now()).String() + "/0/" + string(challengeType)
+}
+
+func TestPollReportsTheStateOfRetries(t *testing.T) {
+	runWithRetries(t, func(t *testing.T, subscriber *testAccount, _ *validationShard) {
+		path := newChallengePath(acme.ChallengeHTTP01)
+		if body := subscriber.checkResponse(t, path, "{}", `"processing"`); strings.Contains(body, `"error"`) {
+			t.Errorf("the response that starts the challenge has an error: %s", body)
+		}
+		if body := subscriber.checkResponse(t, path, "", `"processing"`); !strings.Contains(body, string(acme.Connection)) {
+			t.Errorf("the poll lacks the error of the last attempt: %s", body)
+		}
+	})
+}
+
+func TestLocalFailureLeavesAChallengeProcessing(t *testing.T) {
+	runWithRetries(t, func(t *testing.T, subscriber *testAccount, _ *validationShard) {
+		path := newChallengePath(acme.ChallengeTLSALPN01)
+		subscriber.checkResponse(t, path, "{}", `"processing"`)
+		subscriber.frontend.config.Validator = acceptingValidator{}
+		subscriber.checkResponse(t, path, "", `"valid"`)
+	})
+}
+
+func TestHeldPollSeesTheResultOfAnotherFrontend(t *testing.T) {
+	for _, pollsOrder := range []bool{false, true} {
+		runWithRetries(t, func(t *testing.T, subscriber *testAccount, shard *validationShard) {
+			order := shardapi.NewOrderID(0, time.Now())
+			for index := range uint8(2) {
+				shard.record(shardapi.AuthorizationID{Order: order, Index: index}, shardapi.Validation{Stage: shardapi.ValidationStarted, Type: acme.ChallengeHTTP01})
+			}
+			failure := shardapi.Validation{Stage: shardapi.ValidationFailed, Type: acme.ChallengeHTTP01, Problem: acme.NewProblem(acme.Connection, "timeout")}
+			time.AfterFunc(time.Second, func() { shard.record(shardapi.AuthorizationID{Order: order, Index: 1}, failure) })
+			path, startTime := pathAuthorization+"/"+order.String()+"/1", time.Now()
+			if pollsOrder {
+				path = pathOrder + "/" + order.String()
+			}
+			if subscriber.checkResponse(t, path, "", `"status":"invalid"`); time.Since(startTime) > 2*time.Second {
+				t.Errorf("the poll of %s took %s, although the result was stored after 1s", path, time.Since(startTime))
+			}
+		})
+	}
+}
+
+// Each broken site has another client, so that no share limits them. One starts each second, and would hold its slot for 17 s.
+func TestBrokenSitesOfManyClientsDelayNoHealthySite(t *testing.T) {
+	runWithRetries(t, func(t *testing.T, subscriber *testAccount, _ *validationShard) {
+		var clients sync.WaitGroup
+		defer clients.Wait()
+		newClient := func(network, index int) *testAccount {
+			client := *subscriber
+			client.client = &acmeclient.Client{Transport: subscriber.client.Transport, Directory: subscriber.client.Directory}
+			client.address = netip.AddrFrom4([4]byte{192, 0, byte(network), byte(index)})
+			return &client
+		}
+		for index := range 3 * subscriber.frontend.config.MaxJobCount {
+			clients.Go(func() {
+				broken, path, deadline := newClient(index+1, 1), newChallengePath(acme.ChallengeHTTP01), time.Now().Add(5*time.Minute)
+				for payload := "{}"; !strings.Contains(broken.checkResponse(t, path, payload, ""), `"invalid"`); payload = "" {
+					if time.Sleep(time.Second); time.Now().After(deadline) {
+						t.Error("the challenge of a broken site has no result")
+						return
+					}
+				}
+			})
+			synctest.Wait()
+			newClient(0, index).checkResponse(t, newChallengePath(acme.ChallengeDNS01), "{}", `"valid"`)
+		}
+	})
+}
