@@ -1,4 +1,4 @@
-// Package s3test starts SeaweedFS on loopback as S3-compatible storage for tests.
+// Package s3test starts SeaweedFS or MinIO on loopback as S3-compatible storage for tests.
 package s3test
 
 import (
@@ -26,7 +26,7 @@ const (
 		"credentials": [{"accessKey": "` + accessKeyID + `", "secretKey": "` + secretAccessKey + `"}]}]}`
 )
 
-// Server is a running SeaweedFS with one empty bucket.
+// Server is a running service with one empty bucket.
 type Server struct {
 	Config  s3archive.Config
 	Client  *minio.Client

@@ -1,0 +1,63 @@
+package s3store
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"testing"
+
+	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/internal/tilestore/s3archive"
+	"heliotrope.example/mtca/internal/tilestore/s3archive/s3test"
+	"heliotrope.example/mtca/internal/walarchive"
+)
+
+const objectName = "group/log/01"
+
+func requireFailure(t *testing.T, err error, expectedText string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expectedText) || errors.Is(err, walarchive.ErrNotFound) || errors.Is(err, walarchive.ErrExists) {
+		t.Errorf("error = %v, expected a failure that mentions %q", err, expectedText)
+	}
+}
+
+func TestMisaddressedBucketIsNotAnEmptyOne(t *testing.T) {
+	server := s3test.StartMinIO(t)
+	gateway := httptest.NewServer(http.NotFoundHandler())
+	defer gateway.Close()
+	for expectedText, change := range map[string]func(*s3archive.Config){
+		"bucket does not exist":  func(config *s3archive.Config) { config.Bucket = "other" },
+		"signature":              func(config *s3archive.Config) { config.SecretAccessKey = "other" },
+		"Access Key Id":          func(config *s3archive.Config) { config.AccessKeyID = "other" },
+		"s3://segments/prefix/g": func(config *s3archive.Config) { config.Endpoint = gateway.URL },
+	} {
+		config := server.Config
+		change(&config)
+		store := testutil.Must(New(config, "prefix", "group"))
+		_, _, err := store.List(t.Context(), "group/log/", "", 1)
+		requireFailure(t, err, expectedText)
+		_, err = store.Get(t.Context(), objectName)
+		requireFailure(t, err, expectedText)
+		requireFailure(t, store.Create(t.Context(), incarnation, objectName, []byte("content")), expectedText)
+	}
+
+	target := testutil.Must(url.Parse(server.Config.Endpoint))
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.ModifyResponse = func(response *http.Response) error {
+		if response.StatusCode == http.StatusPreconditionFailed { // A service without the header accepts the second write.
+			response.StatusCode = http.StatusOK
+		}
+		return nil
+	}
+	lenient := httptest.NewServer(proxy)
+	defer lenient.Close()
+	config := server.Config
+	config.Endpoint = lenient.URL
+	requireFailure(t, testutil.Must(New(config, "prefix", "group")).Create(t.Context(), incarnation, objectName, []byte("content")), "ignores If-None-Match")
+	if keys := server.ListKeys(t, "prefix/"); len(keys) > 0 {
+		t.Errorf("the bucket has the keys %q, expected none", keys)
+	}
+}
