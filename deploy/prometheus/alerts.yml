@@ -30,6 +30,16 @@ groups:
         for: 2m
         labels: { severity: page }
         annotations: { summary: "Two or more mirrors fail. With 3 of 5, a third failure stops issuance." }
+      - alert: WALArchiveIncomplete
+        expr: max by (group) (mtca_node_wal_archive_incomplete) == 1
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "The Raft group {{ $labels.group }} runs without its WAL archive. mtca status names the cause." }
+      - alert: WALArchiveDiskFilling
+        expr: predict_linear(mtca_wal_archive_available_bytes[6h], 86400) < 0
+        for: 1h
+        labels: { severity: ticket }
+        annotations: { summary: "The disk of the WAL archive {{ $labels.instance }} will be full within a day." }
       - alert: LogDamaged
         expr: mtca_storage_corrupt_segments > 0
         for: 10m

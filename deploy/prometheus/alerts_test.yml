@@ -28,6 +28,8 @@ tests:
       - { series: mtca_shard_backlog_entries, values: 5x180 }
       - { series: mtca_shard_rejected_entries_total, values: 3x180 }
       - { series: mtca_raft_halts_total, values: 1x180 }
+      - { series: 'mtca_node_wal_archive_incomplete{group="sequencer"}', values: 0x170 1x2 0x7 }
+      - { series: mtca_wal_archive_available_bytes, values: 1000000-100x180 }
       - { series: mtca_storage_corrupt_segments, values: 0x180 }
       - { series: mtca_storage_maintenance_failures_total, values: 0x100 0+12x5 60x73 }
       - { series: 'mtca_frontend_issuance_duration_seconds_bucket{le="10"}', values: 0+995x180 }
@@ -105,3 +107,21 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 3h
         exp_samples: [{ labels: "{}", value: 20 }]
+
+  - name: a suspended WAL archive and its filling disk raise alerts
+    interval: 1m
+    input_series:
+      - { series: 'mtca_node_wal_archive_incomplete{group="shard-1",node="shard-1-1"}', values: 1x3 0x177 }
+      - { series: 'mtca_node_wal_archive_incomplete{group="shard-1",node="shard-1-2"}', values: 0x3 1x177 }
+      - { series: 'mtca_wal_archive_available_bytes{instance="archive"}', values: 1000000-1000x180 }
+    alert_rule_test:
+      - alertname: WALArchiveIncomplete
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { severity: page, group: shard-1 }
+            exp_annotations: { summary: "The Raft group shard-1 runs without its WAL archive. mtca status names the cause." }
+      - alertname: WALArchiveDiskFilling
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: archive }
+            exp_annotations: { summary: "The disk of the WAL archive archive will be full within a day." }

@@ -136,7 +136,7 @@ func (s *supervisor) startNodes() error {
 	return nil
 }
 
-// waitUntilReady returns nil when the cluster can issue or ctx is done, and an error if a node exits first.
+// waitUntilReady returns nil when the cluster can issue and its WAL archives are complete, or ctx is done, and an error if a node exits first.
 func (s *supervisor) waitUntilReady(ctx context.Context) error {
 	progress := time.NewTicker(progressInterval)
 	defer progress.Stop()
@@ -169,7 +169,7 @@ func (s *supervisor) checkReady(ctx context.Context) error {
 			return fmt.Errorf("process %d, which is not of this cluster, answers at %s", status.PID, node.StatusURL)
 		}
 	}
-	return nodeapi.CheckReady(statuses)
+	return nodeapi.CheckArchives(statuses)
 }
 
 func (s *supervisor) reportExits(ctx context.Context) {

@@ -13,7 +13,11 @@ import (
 // with an entry that may not be durable. The next call synchronizes that entry first.
 func CreateDirectory(fileSystem vfs.FS, path string, mode fs.FileMode) error {
 	parent := fileSystem.PathDir(path)
-	if _, err := fileSystem.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+	_, err := fileSystem.Stat(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err == nil || parent == path {
 		// A parent that this process cannot read received its entry from someone else.
 		if err := SyncDirectory(fileSystem, parent); !errors.Is(err, fs.ErrPermission) {
 			return err

@@ -30,6 +30,10 @@ func (n *node) registerMetrics() {
 		func(s nodeapi.Status) bool { return s.Configuration.ReloadError != "" })
 	registerFlag("mtca_node_restart_required", "1 if the last reload found changes that need a restart.",
 		func(s nodeapi.Status) bool { return len(s.Configuration.RestartKeys) > 0 })
+	if n.config.Member.Group != "" {
+		registerFlag("mtca_node_wal_archive_incomplete", "1 while the node leads a group that runs without its WAL archive.",
+			func(s nodeapi.Status) bool { return s.HasIncompleteArchive() })
+	}
 	if n.keys.internalCertificate != nil || n.keys.publicCertificate != nil {
 		register("mtca_node_tls_expiry_timestamp_seconds", "Earliest expiry of the node's TLS certificates.",
 			func() float64 { return float64(n.currentKeys.Load().getEarliestExpiry().Unix()) })

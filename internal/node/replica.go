@@ -27,7 +27,7 @@ func (n *node) newRaftConfig() raftgroup.Config {
 		Group: n.config.Member.Group, ID: uint64(n.config.Member.Number), Preferred: n.config.Cluster.IsPreferredLeader(n.config.Member),
 		Peers: n.getRaftPeers(false), AppendPeers: n.getRaftPeers(true),
 		Mux: n.mux, Logger: n.logger, Registerer: n.registry, DiscardedDamage: n.ownerDamage,
-		TunePebble: n.tunePebble,
+		TunePebble: n.tunePebble, Archive: n.walArchive,
 	}
 	if n.config.Role == config.RoleShard {
 		built.DependencyName = "the sequencer"
@@ -68,9 +68,13 @@ func (n *node) transferLeadership(ctx context.Context, replica *raftgroup.Replic
 
 func (n *node) newReplicaRole(replica *raftgroup.Replica, getStatus func() nodeapi.RoleStatus, closeRole func() error) *role {
 	return &role{
-		getStatus: getStatus,
-		close:     closeRole,
-		drain:     func(ctx context.Context) { n.transferLeadership(ctx, replica) },
+		getStatus: func() nodeapi.RoleStatus {
+			status := getStatus()
+			n.applyWALArchiveStatus(&status, replica.Status().Archive)
+			return status
+		},
+		close: closeRole,
+		drain: func(ctx context.Context) { n.transferLeadership(ctx, replica) },
 		reportClock: func(err error) {
 			var reason string
 			if err != nil {

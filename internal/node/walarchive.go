@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/walarchive"
 	"heliotrope.example/mtca/internal/walarchive/archiveapi"
 	"heliotrope.example/mtca/internal/walarchive/archivenode"
@@ -73,6 +75,21 @@ func (n *node) newWALStore(location config.WALStore) (walarchive.Store, error) {
 		return nil, fmt.Errorf("wal_archives: s3.%w", err)
 	}
 	return s3store.New(clientConfig, location.Bucket.Prefix, n.config.Member.Group)
+}
+
+// applyWALArchiveStatus adds the leader's view of its group's archive.
+func (n *node) applyWALArchiveStatus(status *nodeapi.RoleStatus, archive raftgroup.ArchiveStatus) {
+	switch {
+	case archive == raftgroup.ArchiveStatus{}:
+	case n.walArchive == nil:
+		status.Warnings = append(slices.Clip(status.Warnings),
+			"the group has no WAL archive, so it does not survive the loss of most of its disks; see docs/wal-archive.md")
+	default:
+		status.WALArchive = &nodeapi.WALArchiveStatus{
+			IsComplete: archive.IsComplete, Problem: archive.Problem, LastProblem: archive.LastProblem,
+			Generation: archive.Generation, Index: archive.Index,
+		}
+	}
 }
 
 // hasSameWALArchive reports whether this node's group, if it has one, keeps its store in cluster. Its node may move.

@@ -30,6 +30,8 @@ type ArchiveStatus struct {
 	IsComplete bool
 	// Problem says why IsComplete is false.
 	Problem string
+	// LastProblem is the cause of the last suspension that this replica has ended.
+	LastProblem string
 	// Generation and Index are those of the last archived entry.
 	Generation, Index uint64
 }
@@ -89,7 +91,9 @@ type archiveHealth struct {
 	failedTicks int
 	lastError   error
 	// cause is why the current suspension began, or the last error since.
-	cause             string
+	cause string
+	// lastCause is that of the last suspension that has ended, which may have been too short for a status to show it.
+	lastCause         string
 	highestGeneration uint64
 }
 
@@ -342,6 +346,7 @@ func (s *session) confirmHead() {
 	if !a.record.IsActive && a.callTicks < resumptionTicks && a.snapshots.isCurrent(a.record.Generation) &&
 		s.proposeMark(entryResume, generationStart{}) {
 		s.config.Logger.Info("the archive is complete", "generation", a.generation)
+		s.archiveHealth.lastCause = s.archiveHealth.cause
 		s.archiveHealth.cause = ""
 	}
 	s.completeReads()
@@ -360,7 +365,7 @@ func (s *session) getArchiveStatus() ArchiveStatus {
 	if a == nil {
 		return ArchiveStatus{}
 	}
-	status := ArchiveStatus{Generation: a.head.Generation, Index: a.head.Last.Index}
+	status := ArchiveStatus{Generation: a.head.Generation, Index: a.head.Last.Index, LastProblem: s.archiveHealth.lastCause}
 	switch health := &s.archiveHealth; {
 	case s.config.Archive == nil:
 		status.Problem = "no archive is configured"

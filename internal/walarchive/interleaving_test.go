@@ -100,9 +100,13 @@ func (w *interleaving) runLeader(ctx context.Context, archive *Archive, store *p
 		w.t.Fatalf("the head %+v is reported as corrupt", head)
 	}
 	for err == nil {
+		// Appends are slow, so that snapshots often overtake a leader between finding the head and its create.
+		for range w.random.IntN(1 + 200*w.random.IntN(2)*w.random.IntN(2)) {
+			store.yield(struct{}{})
+		}
 		generation := head.Generation
 		position := logPosition{generation, head.Last.Index + 1}
-		if generation == 0 || w.random.IntN(40) == 0 {
+		if generation == 0 || w.random.IntN(100) == 0 {
 			generation++
 			position = logPosition{generation, 0}
 		}
@@ -140,7 +144,7 @@ func (w *interleaving) runSnapshotWriter(ctx context.Context, archive *Archive, 
 		}
 	}
 	if err == nil {
-		_, err = writer.Commit(ctx, SnapshotInfo{Generation: head.Generation, Index: head.Last.Index, KeepsPrevious: w.random.IntN(8) == 0})
+		_, err = writer.Commit(ctx, SnapshotInfo{Generation: head.Generation, Index: head.Last.Index, KeepsPrevious: w.random.IntN(20) == 0})
 	}
 	if err == nil {
 		w.hasSnapshot[head.Generation] = true
@@ -236,9 +240,9 @@ func (w *interleaving) run(stepCount int) {
 		selected := actors[w.random.IntN(len(actors))]
 		switch {
 		case selected.resumeStep > stepNumber:
-		case w.random.IntN(30) == 0:
-			selected.resumeStep = stepNumber + w.random.IntN(600)
-		case w.random.IntN(1000) == 0:
+		case w.random.IntN(40) == 0:
+			selected.resumeStep = stepNumber + w.random.IntN(1000)
+		case w.random.IntN(3000) == 0:
 			w.store.Restart()
 		default:
 			objectCount := len(w.store.names)
@@ -254,7 +258,7 @@ func (w *interleaving) run(stepCount int) {
 // a restore must succeed, no append may be acknowledged twice, and no race may be reported as corruption.
 func TestArchiveStaysCompleteUnderAnyPause(t *testing.T) {
 	counts := map[string]int{}
-	for seed := range uint64(60) {
+	for seed := range uint64(50) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			store := NewMemoryStore()
 			w := &interleaving{

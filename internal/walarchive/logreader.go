@@ -122,7 +122,15 @@ func (a *Archive) mayBePruned(ctx context.Context, position logPosition) (bool, 
 		return false, nil
 	}
 	firstNeeded, err := a.findFirstNeededName(ctx, newest)
-	return firstNeeded != "" && a.names.formatLogName(position) > firstNeeded, err
+	if err != nil || firstNeeded != "" && a.names.formatLogName(position) > firstNeeded {
+		return true, err
+	}
+	// If a later snapshot has pruned the needed object before the listing, a stale one was listed instead.
+	sequence, _, err := a.findNewestSequence(ctx)
+	if err != nil || sequence == newest.sequence {
+		return false, err
+	}
+	return a.mayBePruned(ctx, position)
 }
 
 // findFirstNeededName returns the oldest log object that a replay from the snapshot needs, or "".

@@ -12,6 +12,11 @@ var objectNamePattern = regexp.MustCompile(`^[a-z0-9-]{1,64}/(log|manifest|blob|
 // IsObjectName reports whether an archive may have an object of that name. Such a name is a safe relative path.
 func IsObjectName(name string) bool { return objectNamePattern.MatchString(name) }
 
+// IsObjectPrefix reports whether prefix is a directory of objects, with its final slash.
+func IsObjectPrefix(prefix string) bool {
+	return strings.HasSuffix(prefix, "/") && IsObjectName(prefix+"0")
+}
+
 // IsBlobName reports whether a name or prefix belongs to the parts of snapshots, on which no commit waits.
 func IsBlobName(name string) bool { return strings.Contains(name, "/blob/") }
 

@@ -112,6 +112,9 @@ func (h *Health) assessNode(node *Status) {
 	case node.Outage != "" || node.Fault != "":
 		h.addProblem(SeverityFault, "%s: %s", node.Name, cmp.Or(node.Outage, node.Fault))
 	}
+	if node.HasIncompleteArchive() {
+		h.addProblem(SeverityFault, "%s", node.describeIncompleteArchive())
+	}
 	if failure := node.Configuration.ReloadError; failure != "" {
 		h.addProblem(SeverityFault, "%s failed to reload its configuration: %s", node.Name, failure)
 	}

@@ -64,10 +64,44 @@ type RoleStatus struct {
 	Fault string `json:"fault,omitempty"`
 	// Warnings lists the failures that the node tolerates.
 	Warnings []string `json:"warnings,omitempty"`
+	// WALArchive is set on the replica that Raft has elected, if its group has an archive.
+	WALArchive *WALArchiveStatus `json:"wal_archive,omitempty"`
 	// StoresNoAccounts marks a replica of a shard that stores only orders.
 	StoresNoAccounts bool `json:"stores_no_accounts,omitzero"`
 	// Details is a JSON object that is particular to the role.
 	Details any `json:"details,omitempty"`
+}
+
+// WALArchiveStatus describes the WAL archive of a Raft group.
+type WALArchiveStatus struct {
+	// IsComplete means that the archive has everything that the group has acknowledged. Otherwise Problem names the cause.
+	IsComplete bool   `json:"complete"`
+	Problem    string `json:"problem,omitempty"`
+	// LastProblem is the cause of the last suspension that this replica has ended.
+	LastProblem string `json:"last_problem,omitempty"`
+	// Generation and Index are those of the last archived entry.
+	Generation uint64 `json:"generation"`
+	Index      uint64 `json:"index"`
+}
+
+// HasIncompleteArchive reports whether the node leads a group that runs without its WAL archive.
+func (s *RoleStatus) HasIncompleteArchive() bool {
+	return s.WALArchive != nil && !s.WALArchive.IsComplete
+}
+
+func (s *Status) describeIncompleteArchive() string {
+	return fmt.Sprintf("the WAL archive of %s is incomplete: %s", s.Group, s.WALArchive.Problem)
+}
+
+// CheckArchives is CheckReady for a cluster whose WAL archives must also be complete.
+func CheckArchives(statuses []Status) error {
+	problems := []error{CheckReady(statuses)}
+	for _, status := range statuses {
+		if status.HasIncompleteArchive() {
+			problems = append(problems, errors.New(status.describeIncompleteArchive()))
+		}
+	}
+	return errors.Join(problems...)
 }
 
 // FetchStatus returns the document at statusURL.

@@ -105,7 +105,7 @@ func visitDirectories(fileSystem vfs.FS, root string, visit func(prefix string, 
 		}
 		for _, kind := range kinds {
 			prefix := group + "/" + kind + "/"
-			if !walarchive.IsObjectName(prefix + "0") {
+			if !walarchive.IsObjectPrefix(prefix) {
 				continue
 			}
 			fileNames, err := fileSystem.List(fileSystem.PathJoin(root, prefix))

@@ -263,7 +263,7 @@ func readFile(fileSystem vfs.FS, filePath string) ([]byte, error) {
 
 // List implements walarchive.Store. Its time grows with the logarithm of the number of objects.
 func (s *DiskStore) List(_ context.Context, prefix, startAfter string, limit int) (names []string, incarnation uint64, err error) {
-	if !walarchive.IsObjectName(prefix+"0") || !strings.HasSuffix(prefix, "/") || limit < 1 || limit > walarchive.MaxListLimit {
+	if !walarchive.IsObjectPrefix(prefix) || limit < 1 || limit > walarchive.MaxListLimit {
 		return nil, 0, fmt.Errorf("cannot list %d names of %.200q: expected 1 to %d, and a directory of objects", limit, prefix, walarchive.MaxListLimit)
 	}
 	err = s.runOperation(func(current *catalog) error {

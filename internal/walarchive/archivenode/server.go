@@ -157,8 +157,8 @@ func handleMethod[Request, Reply any](s *Server, method *rpc.Method[Request, Rep
 	failures := s.failures.WithLabelValues(operation)
 	method.HandleFrom(s.config.Mux, func(nodeName string, request *Request, reply func(*Reply, error)) {
 		group := s.config.GetGroup(nodeName)
-		if name := getName(request); group == "" || !strings.HasPrefix(name, group+"/") {
-			reply(nil, fmt.Errorf("%w: %s may not access %.200q, which is outside its group", rpc.ErrRejected, nodeName, name))
+		if name := getName(request); !strings.HasPrefix(name, group+"/") || !walarchive.IsObjectName(name) && !walarchive.IsObjectPrefix(name) {
+			reply(nil, fmt.Errorf("%w: %s may not access %.200q, which is no object of its group", rpc.ErrRejected, nodeName, name))
 			return
 		}
 		err := s.startCall(group, func() {
