@@ -23,7 +23,11 @@ const (
 	floorWarningAttempt = 20
 )
 
-var errFloorUnknown = errors.New("waiting for the log's operator to report its size, or for a peer")
+var (
+	errFloorUnknown = errors.New("waiting for the log's operator to report its size, or for a peer")
+	// errConfirmedByPeers replaces errFloorUnknown once the mirror may serve reads (confirmCheckpoint).
+	errConfirmedByPeers = fmt.Errorf("%w; serving the checkpoint that the peers have confirmed", errFloorUnknown)
+)
 
 // floor is what a restarted mirror must hold before it signs. It has only ever signed checkpoints
 // that the log signed first, so a size that is read after the restart covers all of them.
@@ -42,9 +46,6 @@ func (f *floor) addCheckpoint(checkpoint *mtc.SignedCheckpoint) {
 
 // check returns nil if the first size entries of the view's storage reach the floor.
 func (f *floor) check(view *logView, size uint64) error {
-	if f == nil {
-		return errFloorUnknown
-	}
 	if size < f.size {
 		return fmt.Errorf("the mirror has size %d, below its floor of %d", size, f.size)
 	}
@@ -68,11 +69,9 @@ func (l *mirroredLog) queryFloor(attempt int) {
 	if l.view.Load().floorError == nil {
 		return // overridden or closed
 	}
-	var result floor
-	onAnswer := func(err error) {
-		if err == nil {
-			l.queryPeers(&result)
-			return
+	retry := func(err error) {
+		if attempt == 0 {
+			l.confirmCheckpoint()
 		}
 		if attempt == floorWarningAttempt {
 			l.logger.Warn("cannot determine the floor; retrying", "error", err)
@@ -81,15 +80,30 @@ func (l *mirroredLog) queryFloor(attempt int) {
 	}
 	source := l.Sources[attempt%len(l.Sources)]
 	if l.FloorFromCheckpoint {
-		mirrorclient.FetchCheckpoint(l.config.Loop, source, l.SourcePath, l.Origin, l.Verifier, func(checkpoint *mtc.SignedCheckpoint, err error) {
-			result.addCheckpoint(checkpoint)
-			onAnswer(err)
+		mirrorclient.FetchCheckpoint(l.config.Loop, source, l.SourcePath, l.Origin, l.Verifier, func(published *mtc.SignedCheckpoint, err error) {
+			if err != nil && !errors.Is(err, mirrorclient.ErrForbidden) {
+				retry(err)
+				return
+			}
+			l.queryPendingCheckpoints(make(peerAnswers), func(result *floor) {
+				if err != nil && result.size > 0 { // A bucket's 403 for a missing key is credible only for a log that no mirror holds.
+					retry(err)
+					return
+				}
+				result.addCheckpoint(published)
+				l.config.Loop.Go(func() { l.setFloor(result) }, func() {})
+			})
 		})
 		return
 	}
 	l.fetchSealedSize(source, func(size uint64, err error) {
-		result.size = size
-		onAnswer(err)
+		if err != nil {
+			retry(err)
+			return
+		}
+		// The log has ruled out its own rollback before it signed size, so peers that do not respond are skipped.
+		answers := make(peerAnswers)
+		l.queryPeers(answers, l.fetchCosignedCheckpoint, func() { l.refreshFloor(l.mergeAnswers(answers, size), 0) })
 	})
 }
 
@@ -125,61 +139,6 @@ func (l *mirroredLog) refreshFloor(current *floor, attempt int) {
 	})
 }
 
-// queryPeers completes result with the checkpoints of the peers. A sealed size comes from a log that
-// has ruled out its own rollback, so silent peers are skipped. A published checkpoint proves no such
-// thing and may lag, so with FloorFromCheckpoint every peer must answer, and pending checkpoints count.
-func (l *mirroredLog) queryPeers(result *floor) {
-	if l.FloorFromCheckpoint {
-		l.queryPendingCheckpoints(result, l.Peers)
-		return
-	}
-	remaining := len(l.Peers) + 1
-	finishOne := func() {
-		if remaining--; remaining == 0 {
-			l.refreshFloor(result, 0)
-		}
-	}
-	for _, peer := range l.Peers {
-		mirrorclient.FetchCheckpoint(l.config.Loop, peer, l.path, l.Origin, l.Verifier, func(checkpoint *mtc.SignedCheckpoint, err error) {
-			if err == nil {
-				result.addCheckpoint(checkpoint)
-			}
-			finishOne()
-		})
-	}
-	finishOne()
-}
-
-// queryPendingCheckpoints adds the pending checkpoint of each of peers to result, and then the mirror's
-// own, which covers a cosignature that was lost with the newest slot of the state file.
-func (l *mirroredLog) queryPendingCheckpoints(result *floor, peers []mirrorclient.Transport) {
-	onAnswer := func(checkpoint *mtc.SignedCheckpoint, err error) {
-		if err != nil {
-			l.rejectionLogLimiter.Do(func() { l.logger.Warn("cannot determine the floor; retrying", "error", err) })
-			l.config.Loop.After(maxFloorRetryDelay, func() { l.queryPendingCheckpoints(result, peers) })
-			return
-		}
-		result.addCheckpoint(checkpoint)
-		l.queryPendingCheckpoints(result, peers[1:])
-	}
-	switch view := l.view.Load(); {
-	case view.floorError == nil: // overridden or closed
-	case !view.isLoaded:
-		onAnswer(nil, errNotLoaded)
-	case len(peers) == 0:
-		result.addCheckpoint(view.pending)
-		l.config.Loop.Go(func() { l.setFloor(result) }, func() {})
-	default:
-		mirrorclient.FetchPendingCheckpoint(l.config.Loop, peers[0], l.Origin, l.Verifier, func(checkpoint *mtc.SignedCheckpoint, err error) {
-			if errors.Is(err, errors.ErrUnsupported) {
-				mirrorclient.FetchCheckpoint(l.config.Loop, peers[0], l.path, l.Origin, l.Verifier, onAnswer)
-				return
-			}
-			onAnswer(checkpoint, err)
-		})
-	}
-}
-
 func (l *mirroredLog) setFloor(floor *floor) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -208,7 +167,7 @@ func (l *mirroredLog) updateFloorStatusAtCosigned(view *logView) {
 // updateFloorStatus checks the floor against the first size entries. The caller holds mutex.
 func (l *mirroredLog) updateFloorStatus(view *logView, size uint64) {
 	previous := view.floorError
-	if previous == nil {
+	if previous == nil || l.floor == nil {
 		return
 	}
 	view.floorError = l.floor.check(view, size)

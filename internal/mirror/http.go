@@ -127,13 +127,18 @@ func (l *mirroredLog) handleCheckpoint(writer http.ResponseWriter, _ *http.Reque
 	if view.checkCosigning() != nil {
 		writer.Header().Set(mirrorapi.HeaderCosigning, mirrorapi.CosigningStopped)
 	}
-	if err := view.checkCurrent(); err != nil {
+	if err := view.checkServing(); err != nil {
 		return response{}, err
 	}
 	if view.cosigned == nil {
 		return response{}, newStatusError(http.StatusNotFound, "the mirror has cosigned no checkpoint of this log")
 	}
 	return newTextResponse(view.cosigned.note), nil
+}
+
+// handleReady is the readiness of one log, for a load balancer in front of a mirror of several CAs.
+func (l *mirroredLog) handleReady(http.ResponseWriter, *http.Request) (response, error) {
+	return newTextResponse([]byte("ready\n")), l.view.Load().checkCosigning()
 }
 
 func (l *mirroredLog) handlePendingCheckpoint(http.ResponseWriter, *http.Request) (response, error) {
@@ -157,7 +162,7 @@ func (l *mirroredLog) handleStoredCheckpoint(http.ResponseWriter, *http.Request)
 // A tile that such a disk lacks gets 503, because the mirror may have served it before.
 func (l *mirroredLog) serveTile(writer http.ResponseWriter, request *http.Request) {
 	view := l.view.Load()
-	err := view.checkCurrent()
+	err := view.checkServing()
 	if view.storage != nil && (err == nil || view.hasTile(request.URL.Path)) {
 		view.storage.tiles.ServeHTTP(writer, request)
 		return

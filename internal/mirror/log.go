@@ -191,7 +191,7 @@ func (l *mirroredLog) close() error {
 
 func (l *mirroredLog) getStatus() LogStatus {
 	view := l.view.Load()
-	status := LogStatus{Origin: l.Origin, CosignedSize: view.getCosignedSize(), PendingSize: view.getPendingSize()}
+	status := LogStatus{Origin: l.Origin, CosignedSize: view.getCosignedSize(), PendingSize: view.getPendingSize(), IsServing: view.checkServing() == nil}
 	if view.storage != nil {
 		status.NextEntry = view.storage.store.Size()
 	}
@@ -228,6 +228,14 @@ func (v *logView) checkLoaded() error {
 		return v.failure
 	}
 	return nil
+}
+
+// checkServing returns nil if the mirror may present cosigned as its latest checkpoint.
+func (v *logView) checkServing() error {
+	if errors.Is(v.floorError, errConfirmedByPeers) && v.isLoaded && !v.isIncomplete {
+		return nil
+	}
+	return v.checkCurrent()
 }
 
 // checkCurrent returns nil if cosigned is the latest checkpoint that the mirror has ever signed,

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -28,6 +29,8 @@ import (
 
 // recoveryInterval is how often the mirror looks for storage that needs recovery.
 const recoveryInterval = time.Second
+
+const pathReady = "/ready"
 
 // Config configures a Mirror.
 type Config struct {
@@ -93,6 +96,7 @@ func New(config Config) (*Mirror, error) {
 	m.route(http.MethodPost, "", mirrorapi.PathAddSeal, m.handleAddSeal)
 	for _, log := range m.logs {
 		m.route(http.MethodGet, log.path, mirrorapi.PathCheckpoint, log.handleCheckpoint)
+		m.route(http.MethodGet, log.path, pathReady, log.handleReady)
 		m.route(http.MethodGet, log.path, mirrorapi.PathPendingCheckpoint, log.handlePendingCheckpoint)
 		m.route(http.MethodGet, log.path, mirrorapi.PathStoredCheckpoint, log.handleStoredCheckpoint)
 		m.route(http.MethodGet, log.path, mirrorapi.PathSeals, log.handleSeals)
@@ -132,8 +136,10 @@ func (m *Mirror) Close() error {
 
 // Status is the state of a mirror.
 type Status struct {
-	Ready  bool        `json:"-"` // every log is
-	Reason string      `json:"-"` // of the first log that is not ready
+	// Ready means that the mirror cosigns all logs of at least one CA. One CA's outage does not take it out of service for the others.
+	Ready bool `json:"-"`
+	// Reason has that of one log for each CA of which the mirror does not cosign all.
+	Reason string      `json:"-"`
 	Logs   []LogStatus `json:"logs"`
 }
 
@@ -141,6 +147,7 @@ type Status struct {
 type LogStatus struct {
 	Origin       string `json:"origin"`
 	Reason       string `json:"reason,omitempty"` // why the mirror does not cosign; empty if it does
+	IsServing    bool   `json:"serving"`          // its /checkpoint does not respond with 503
 	CosignedSize uint64 `json:"cosigned_size"`
 	PendingSize  uint64 `json:"pending_size"`
 	NextEntry    uint64 `json:"next_entry"`
@@ -148,14 +155,19 @@ type LogStatus struct {
 
 // Status returns the state of the mirror without waiting for the disk.
 func (m *Mirror) Status() Status {
-	status := Status{Ready: true}
+	var status Status
+	var reasons []string
+	hasProblem := make(map[mtc.TrustAnchorID]bool) // by CA
 	for _, log := range m.logs {
-		logStatus := log.getStatus()
-		if status.Ready && logStatus.Reason != "" {
-			status.Ready, status.Reason = false, logStatus.Origin+": "+logStatus.Reason
+		logStatus, caID := log.getStatus(), log.Verifier.ID()
+		if !hasProblem[caID] && logStatus.Reason != "" {
+			reasons = append(reasons, logStatus.Origin+": "+logStatus.Reason)
 		}
+		hasProblem[caID] = hasProblem[caID] || logStatus.Reason != ""
 		status.Logs = append(status.Logs, logStatus)
 	}
+	status.Ready = len(reasons) < len(hasProblem)
+	status.Reason = strings.Join(reasons, "; ")
 	return status
 }
 

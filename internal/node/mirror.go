@@ -66,6 +66,9 @@ func (n *node) startMirror() (*role, error) {
 	return &role{
 		getStatus: func() nodeapi.RoleStatus {
 			status := server.Status()
+			if status.Ready && status.Reason != "" {
+				return nodeapi.RoleStatus{Ready: true, Warnings: []string{status.Reason}, Details: status}
+			}
 			return nodeapi.RoleStatus{Ready: status.Ready, Reason: status.Reason, Details: status}
 		},
 		overrideFloor: func() error { return server.OverrideFloor() },

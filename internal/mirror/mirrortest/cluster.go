@@ -179,8 +179,13 @@ func (m *Mirror) waitUntil(description string, condition func() bool) {
 
 // Get requests a path below the mirror's copy of the log.
 func (m *Mirror) Get(path string) *httptest.ResponseRecorder {
+	return m.GetOfLog(m.cluster.Log.Origin, path)
+}
+
+// GetOfLog is Get for the log with origin.
+func (m *Mirror) GetOfLog(origin, path string) *httptest.ResponseRecorder {
 	recorder := httptest.NewRecorder()
-	m.Server.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/"+mtc.OriginHash(m.cluster.Log.Origin)+path, nil))
+	m.Server.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/"+mtc.OriginHash(origin)+path, nil))
 	return recorder
 }
 
