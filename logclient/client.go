@@ -23,6 +23,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 
 	"heliotrope.example/mtca/internal/timeutil"
+	"heliotrope.example/mtca/internal/useragent"
 	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
 )
@@ -95,6 +96,10 @@ func NewHTTPClient(connectionCount int) *http.Client {
 		},
 	}
 }
+
+// SetContact adds an email address or https URL to the User-Agent of all clients of the process. Some mirrors limit the
+// rate of requests without one.
+func SetContact(contact string) error { return useragent.SetContact(contact) }
 
 // URL returns the log's URL prefix.
 func (c *Client) URL() string { return c.url }
@@ -198,12 +203,16 @@ func (c *Client) fetchOnce(ctx context.Context, path string, sizeLimit int64, bu
 	if err != nil {
 		return nil, err
 	}
+	request.Header.Set("User-Agent", useragent.Get())
 	request.Header.Set("Accept-Encoding", "gzip, identity") // tlog-tiles, "Log entries"
 	response, err := c.httpClient.Do(request)
 	if err != nil {
 		return nil, err
 	}
 	defer response.Body.Close()
+	if response.StatusCode == http.StatusTooManyRequests {
+		useragent.ReportRateLimit()
+	}
 	if response.StatusCode != http.StatusOK {
 		return nil, wrapRetryError(readStatusError(response), response)
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -53,6 +54,11 @@ func (v *Verifier) PublicKey() crypto.PublicKey { return v.publicKey.key }
 
 // Scheme returns the cosigner's signature scheme.
 func (v *Verifier) Scheme() Scheme { return v.publicKey.scheme }
+
+// FormatVerifierKey returns the key in the form of signed-note, "Verifier keys", which the log lists of mirrors use.
+func (v *Verifier) FormatVerifierKey() string {
+	return fmt.Sprintf("%s+%08x+%s", v.name, v.noteKeyID, base64.StdEncoding.EncodeToString(v.publicKey.noteEncoding))
+}
 
 // MatchesKey reports whether a signature line names this cosigner's key. It does
 // not verify the signature.

@@ -11,6 +11,7 @@ import (
 
 	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/inputfile"
+	"heliotrope.example/mtca/internal/useragent"
 	"heliotrope.example/mtca/logclient"
 	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
@@ -32,13 +33,20 @@ Example:
 	mtca snapshot --trust trust.json --log-url http://127.0.0.1:14100/1 --out snapshot.json`
 }
 
-// logURLFlag is the --log-url flag of the commands that read from the CA.
+// logURLFlag holds the --log-url and --contact flags of the commands that read from the CA.
 type logURLFlag struct {
-	LogURL string `name:"log-url" placeholder:"URL" help:"URL of the CA's log, such as https://ca.example/1. Default: from the CA certificate."`
+	LogURL  string `name:"log-url" placeholder:"URL" help:"URL of the CA's log, such as https://ca.example/1. Default: from the CA certificate."`
+	Contact string `env:"MTCA_CONTACT" placeholder:"ADDRESS" help:"Your email address or https URL, for the User-Agent. Some mirrors limit the rate of clients without one."`
 }
 
 // newLogClient returns the client for --log-url, or else for a log under the CA certificate's prefix URL.
 func (f logURLFlag) newLogClient(ca *mtc.CA, defaultLogNumber uint16) (*logclient.Client, error) {
+	if err := useragent.SetContact(f.Contact); err != nil {
+		return nil, usageError{fmt.Errorf("--contact: %w", err)}
+	}
+	useragent.SetRateLimitHint(func() {
+		fmt.Fprintln(os.Stderr, "mtca: a server limits the rate of requests (status 429); --contact may lift that limit")
+	})
 	if f.LogURL == "" {
 		if len(ca.PrefixURLs) == 0 {
 			return nil, usageError{errors.New("--log-url is required, because the CA certificate has no prefix URL")}

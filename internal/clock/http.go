@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"net/url"
 	"time"
+
+	"heliotrope.example/mtca/internal/useragent"
 )
 
 // NewHTTPReader returns a Peer.Read that takes the Date field of the response to a HEAD request for url (RFC 9110,
@@ -45,6 +47,7 @@ func fetchDate(transport http.RoundTripper, url string, timeout time.Duration) (
 	if err != nil {
 		return time.Time{}, err
 	}
+	request.Header.Set("User-Agent", useragent.Get())
 	request.Header.Set("Cache-Control", "no-cache")
 	response, err := transport.RoundTrip(request)
 	if err != nil {

@@ -81,6 +81,7 @@ func describeCA(ca *mtc.CA) (Item, error) {
 		{"Type", "CA certificate"}, {"CA ID", ca.ID.String()}, {"Signature scheme", string(verifier.Scheme())},
 		{"Not before", formatTime(ca.NotBefore)}, {"Not after", formatTime(ca.NotAfter)},
 		{"Minimum serial", ca.MinSerial.Describe()}, {"Maximum serial", ca.MaxSerial.Describe()}, {"Prefix URLs", ca.PrefixURLs},
+		{"Verifier key", verifier.FormatVerifierKey()},
 	}, nil
 }
 

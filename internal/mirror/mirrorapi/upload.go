@@ -70,6 +70,14 @@ type PackageRange struct {
 // EntryCount returns the number of entries that the package carries.
 func (p PackageRange) EntryCount() int { return int(p.Subtree.End - p.FirstIndex) }
 
+// CountPackages returns the length of the canonical sequence of entry packages.
+func (h *UploadHeader) CountPackages() uint64 {
+	if h.Start == h.End {
+		return 0
+	}
+	return (h.End-1)/PackageWidth - h.Start/PackageWidth + 1
+}
+
 // Packages iterates over the canonical sequence of entry packages for the header.
 func (h *UploadHeader) Packages() iter.Seq[PackageRange] {
 	return func(yield func(PackageRange) bool) {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync/atomic"
+	"time"
 
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
 	"heliotrope.example/mtca/internal/tilestore"
@@ -12,7 +14,7 @@ import (
 )
 
 // The functions in this file encode requests and check responses. They do most of it off the loop, where
-// only the immutable u.config and u.readsMembers may be used.
+// only the immutable u.config, u.readsMembers and u.stopped may be used.
 
 var errInconsistent = errors.New("the checkpoint does not extend the mirror's pending checkpoint")
 
@@ -22,7 +24,7 @@ func postText[T any](u *Uploader, path string, build func() ([]byte, error), dec
 	var err error
 	u.config.Loop.Go(func() { request.Body, err = build() }, func() {
 		switch {
-		case u.stopped:
+		case u.stopped.Load():
 		case err != nil:
 			var zero T
 			done(zero, fmt.Errorf("build %s request: %w", path, err))
@@ -66,10 +68,11 @@ func (u *Uploader) observeHeader(response *Response) {
 
 // uploadReply is a response to add-entries from which the upload can continue.
 type uploadReply struct {
-	signature mtc.NoteSignature     // 200
-	info      *mirrorapi.MirrorInfo // 202 and 409
-	accepted  bool                  // 202
-	tooLarge  bool                  // 413
+	signature        mtc.NoteSignature     // 200
+	info             *mirrorapi.MirrorInfo // 202 and 409
+	accepted         bool                  // 202
+	tooLarge         bool                  // 413
+	needsWholeUpload bool                  // 500 for a partial upload
 }
 
 // isBehind reports whether the mirror refused the request because it did not have target's checkpoint.
@@ -82,6 +85,7 @@ func (u *Uploader) requestAddEntries(target *Target, done func(uploadReply, erro
 	size, packageLimit, readsMembers := target.Checkpoint.Size, u.packageLimit, u.readsMembers.Load()
 	header := mirrorapi.UploadHeader{Origin: u.config.Origin, Start: min(u.cursor, size), End: size, Ticket: u.ticket}
 	request := &Request{Path: mirrorapi.PathAddEntries, Timeout: requestTimeout, WriteBody: func(body io.Writer) error {
+		body = stoppableWriter{body, &u.stopped}
 		if readsMembers {
 			return writeUpload(body, u.config.Store, &header, packageLimit, true)
 		}
@@ -89,6 +93,10 @@ func (u *Uploader) requestAddEntries(target *Target, done func(uploadReply, erro
 			return writeUpload(member, u.config.Store, &header, packageLimit, false)
 		})
 	}}
+	if packageLimit == unlimitedPackageCount {
+		request.ProcessingTime = time.Duration(header.End-header.Start) * integrationTimePerEntry
+	}
+	isPartial := header.CountPackages() > uint64(packageLimit)
 	exchangeMessages(u.config.Loop, u.config.Transport, request, func(response *Response) (reply uploadReply, err error) {
 		u.observeHeader(response)
 		switch response.StatusCode {
@@ -103,10 +111,25 @@ func (u *Uploader) requestAddEntries(target *Target, done func(uploadReply, erro
 		case http.StatusRequestEntityTooLarge:
 			reply.tooLarge = true
 		default:
-			err = response.newStatusError()
+			if reply.needsWholeUpload = isPartial && response.StatusCode == http.StatusInternalServerError; !reply.needsWholeUpload {
+				err = response.newStatusError()
+			}
 		}
 		return reply, err
 	}, done)
+}
+
+// stoppableWriter fails once isStopped is set, so that a deposed leader does not continue an upload of any length.
+type stoppableWriter struct {
+	writer    io.Writer
+	isStopped *atomic.Bool
+}
+
+func (w stoppableWriter) Write(data []byte) (int, error) {
+	if w.isStopped.Load() {
+		return 0, errors.New("the uploader has stopped")
+	}
+	return w.writer.Write(data)
 }
 
 // writeUpload writes the header and at most packageLimit packages, holding one at a time. With

@@ -12,6 +12,7 @@ import (
 
 	"heliotrope.example/mtca/internal/hostdial"
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/useragent"
 )
 
 // Transport sends HTTP requests to one URL prefix.
@@ -33,11 +34,13 @@ type Request struct {
 	// Timeout bounds the time without progress: between writes of the body, and from the last
 	// write to the end of the response.
 	Timeout time.Duration
+	// ProcessingTime extends Timeout after the last write of WriteBody.
+	ProcessingTime time.Duration
 }
 
 // NewHTTPRequest builds the net/http form of r. stream supplies the output of r.WriteBody, if set.
 func (r *Request) NewHTTPRequest(ctx context.Context, prefix string, stream io.Reader) (*http.Request, error) {
-	method, body, header := http.MethodGet, io.Reader(nil), http.Header{}
+	method, body, header := http.MethodGet, io.Reader(nil), http.Header{"User-Agent": {useragent.Get()}}
 	switch {
 	case r.WriteBody != nil:
 		method, body = http.MethodPost, stream
@@ -118,7 +121,8 @@ func (t *HTTPTransport) roundTrip(request *Request) (*Response, error) {
 	if request.WriteBody != nil {
 		pool = t.uploads
 		var stop func()
-		stream, stop = startBodyStream(request.WriteBody, func() { timer.Reset(request.Timeout) })
+		stream, stop = startBodyStream(request.WriteBody, func() { timer.Reset(request.Timeout) },
+			func() { timer.Reset(request.Timeout + request.ProcessingTime) })
 		defer stop()
 	}
 	httpRequest, err := request.NewHTTPRequest(ctx, t.prefix, stream)
@@ -139,7 +143,7 @@ func (t *HTTPTransport) roundTrip(request *Request) (*Response, error) {
 
 // startBodyStream runs writeBody on its own goroutine. stop ends that goroutine and waits for it,
 // because a mirror may respond before it has read the body.
-func startBodyStream(writeBody func(io.Writer) error, onProgress func()) (stream io.Reader, stop func()) {
+func startBodyStream(writeBody func(io.Writer) error, onProgress, onEnd func()) (stream io.Reader, stop func()) {
 	reader, writer := io.Pipe()
 	finished := make(chan struct{})
 	go func() {
@@ -149,6 +153,7 @@ func startBodyStream(writeBody func(io.Writer) error, onProgress func()) (stream
 		if err == nil {
 			err = buffered.Flush()
 		}
+		onEnd()
 		writer.CloseWithError(err)
 	}()
 	return reader, func() {

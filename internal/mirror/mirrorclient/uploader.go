@@ -25,6 +25,10 @@ const (
 	// recommendation of tlog-mirror, and is then halved by each further 413.
 	maxPackageCount         = 1024
 	recommendedPackageCount = 32
+	// unlimitedPackageCount is for a mirror that responds to a partial upload with 500, as Tessera does.
+	unlimitedPackageCount = math.MaxInt
+	// integrationTimePerEntry extends the timeout of such a mirror's response, because it builds its tree after the upload.
+	integrationTimePerEntry = 20 * time.Microsecond
 	// maxConflictCount is how many 409 responses are followed at once between two successes.
 	maxConflictCount = 4
 	// unknownCursor makes the next add-entries request empty, so that the mirror reports its
@@ -96,11 +100,12 @@ type Uploader struct {
 	// whenever add-entries arrives too early, and halves in about 180 attempts.
 	uploadDelay time.Duration
 
-	conflictCount int
-	retryDelay    time.Duration
-	idle          bool   // up to date, with only the probe timer running
-	cancelTimer   func() // of the last retry, probe or upload timer
-	stopped       bool
+	conflictCount   int
+	retryDelay      time.Duration
+	idle            bool          // up to date, with only the probe timer running
+	cancelTimer     func()        // of the last retry, probe or upload timer
+	stopped         atomic.Bool   // also ends an upload in progress, off the loop
+	lastFailureTime time.Duration // monotonic
 }
 
 // NewUploader returns an uploader that sends nothing until SetTarget.
@@ -117,20 +122,25 @@ func (u *Uploader) SetTarget(target Target) {
 		u.pendingSize = target.Checkpoint.Size // A previous leader has most likely sent it; a 409 corrects this.
 	}
 	u.target = &target
-	if u.idle && !u.stopped {
+	if u.idle && !u.stopped.Load() {
 		u.cancelTimer()
 		u.startAttempt()
 	}
 }
 
-// Stop ends the loop: no new request starts and OnCosigned is not called again.
+// Stop ends the loop: an upload ends at its next package, no new request starts and OnCosigned is not called again.
 func (u *Uploader) Stop() {
-	u.stopped = true
+	u.stopped.Store(true)
 	u.cancelTimer()
 }
 
 // Status returns the mirror's state.
 func (u *Uploader) Status() Status { return u.status }
+
+// IsFailing reports whether the uploader is repeating attempts that fail. A long upload after a failure does not count.
+func (u *Uploader) IsFailing() bool {
+	return u.status.Error != "" && u.config.Loop.Monotonic()-u.lastFailureTime < requestTimeout+2*maxRetryDelay
+}
 
 // attempt joins the responses to add-checkpoint and to an add-entries request that overlaps it.
 type attempt struct {
@@ -170,7 +180,7 @@ func (u *Uploader) startAttempt() {
 	u.requestAddCheckpoint(started.target, u.pendingSize, func(conflictSize *uint64, err error) {
 		u.cancelTimer()
 		started.conflictSize = conflictSize
-		if errors.Is(err, errInconsistent) && !u.stopped && u.config.OnInconsistent != nil {
+		if errors.Is(err, errInconsistent) && !u.stopped.Load() && u.config.OnInconsistent != nil {
 			u.config.OnInconsistent()
 		}
 		if errors.Is(err, tilestore.ErrPruned) {
@@ -237,6 +247,10 @@ func (u *Uploader) handleUploadReply(target *Target, reply uploadReply) {
 		u.packageLimit = max(1, min(recommendedPackageCount, u.packageLimit/2))
 		u.cursor = unknownCursor
 		u.followConflict(func() { u.uploadEntries(target) })
+	case reply.needsWholeUpload:
+		u.config.Logger.Warn("the mirror fails partial uploads; sending all missing entries in one request", "next_entry", u.cursor, "size", size)
+		u.packageLimit, u.cursor = unlimitedPackageCount, unknownCursor
+		u.followConflict(func() { u.uploadEntries(target) })
 	case reply.info != nil:
 		u.resumeUpload(target, min(u.cursor, size), reply)
 	default:
@@ -285,7 +299,7 @@ func (u *Uploader) report(target *Target, result Result) {
 		u.reported = target
 		u.config.OnCosigned(result) // may call SetTarget or Stop
 	}
-	if !u.stopped {
+	if !u.stopped.Load() {
 		u.finishAttempt()
 	}
 }
@@ -312,6 +326,7 @@ func (u *Uploader) retryLater(err error) {
 	}
 	u.status.Error = err.Error()
 	u.status.FailureCount++
+	u.lastFailureTime = u.config.Loop.Monotonic()
 	u.cursor, u.conflictCount = unknownCursor, 0
 	u.cancelTimer = u.config.Loop.After(u.retryDelay, u.startAttempt)
 	u.retryDelay = min(2*u.retryDelay, maxRetryDelay)
@@ -322,7 +337,7 @@ func (u *Uploader) retryLater(err error) {
 func guardCallback[T any](u *Uploader, next func(T)) func(T, error) {
 	return func(value T, err error) {
 		switch {
-		case u.stopped:
+		case u.stopped.Load():
 		case err != nil:
 			u.retryLater(err)
 		default:

@@ -59,7 +59,7 @@ func (t Transport) exchange(request *mirrorclient.Request, stream []byte, done f
 			reply(binary.BigEndian.AppendUint16([]byte{byte(len(responses) - 1)}, uint16(recorder.Code)), nil)
 		})
 	}
-	t.From.Exchange(t.To, append([]byte(request.Path), request.Body...), request.Timeout, serve, func(reply []byte, err error) {
+	t.From.Exchange(t.To, append([]byte(request.Path), request.Body...), request.Timeout+request.ProcessingTime, serve, func(reply []byte, err error) {
 		if err != nil {
 			done(nil, err)
 			return
