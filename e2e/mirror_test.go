@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"path"
@@ -44,11 +45,32 @@ func TestMirrorsRecoverFromOldEmptyAndDamagedDisksWithoutNewOrders(t *testing.T)
 	checkOneEntryPerCertificate(t, cluster, certificates)
 }
 
+func TestMirrorThatRestartsWithoutTheSequencerServesItsCheckpoint(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t)
+	expected := cluster.WaitUntilLogged([]*testcluster.Certificate{obtainCertificate(t, cluster.NewSubscriber(t), "first.test")})
+	cluster.KillNodes(append(cluster.ListNames(config.RoleSequencer), "mirror-1", "mirror-2")...)
+	cluster.StartNodes("mirror-1")
+	waitForCheckpoint(t, cluster.Mirrors[0].LogURL, expected)
+}
+
+func waitForCheckpoint(t *testing.T, logURL string, expected mtc.Checkpoint) {
+	t.Helper()
+	testutil.WaitUntil(t, testcluster.Timeout, func() error {
+		served, err := testcluster.FetchCheckpoint(t.Context(), logURL)
+		if err == nil && served.Checkpoint != expected {
+			t.Fatalf("%s serves %v, expected %v", logURL, served.Checkpoint, expected)
+		}
+		return err
+	})
+}
+
 func TestOverrideFloorLetsMirrorServeWithoutTheCA(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t)
 	expected := cluster.WaitUntilLogged([]*testcluster.Certificate{obtainCertificate(t, cluster.NewSubscriber(t), "first.test")})
-	cluster.KillNodes(append(cluster.ListNames(config.RoleReader), "mirror-1")...)
+	// Two peers are no quorum, so nothing confirms the mirror's checkpoint.
+	cluster.KillNodes(append(cluster.ListNames(config.RoleReader), "mirror-1", "mirror-2", "mirror-3")...)
 	cluster.StartNodes("mirror-1")
 	testutil.WaitUntil(t, testcluster.Timeout, func() error {
 		if status := cluster.GetStatus("mirror-1"); !strings.Contains(status.Reason, "report its size") {
@@ -117,12 +139,29 @@ func TestDiscardPendingReleasesMirrorFromAbandonedBranch(t *testing.T) {
 
 func TestMirrorOfAnotherOperatorJoinsTheLog(t *testing.T) {
 	t.Parallel()
+	joinMirror(t, func(address, _ string) string { return fmt.Sprintf("url = %q", "http://"+address) })
+}
+
+// The mirror's url accepts connections and never responds, as a public listener that a client saturates from the CA's address.
+func TestCAWithAnUploadURLNeedsNoResponseFromThePublicListener(t *testing.T) {
+	t.Parallel()
+	saturated := testutil.Must(net.Listen("tcp", testutil.ReserveAddress(t).String()))
+	defer saturated.Close()
+	joinMirror(t, func(_, uploadAddress string) string {
+		return fmt.Sprintf("url = %q\nupload_url = %q", "http://"+saturated.Addr().String(), "http://"+uploadAddress)
+	})
+}
+
+// joinMirror adds a mirror from init-mirror to a new cluster, with the lines of formatURLs in the cluster file.
+func joinMirror(t *testing.T, formatURLs func(address, uploadAddress string) string) {
 	cluster := testcluster.Start(t)
 	expected := cluster.WaitUntilLogged([]*testcluster.Certificate{obtainCertificate(t, cluster.NewSubscriber(t), "first.test")})
 	directory, port := t.TempDir(), testutil.ReservePorts(t)
 	address := fmt.Sprint("127.0.0.1:", port)
+	uploadAddress := fmt.Sprint("127.0.0.1:", port+2)
 	output := cluster.RunCommand("init-mirror", "--id", "32473.7", "--ca-certificate", cluster.CACertificate,
-		"--ca-url", strings.TrimSuffix(cluster.LogURL, "/1"), "--listen", address, "--status-listen", fmt.Sprint("127.0.0.1:", port+1), "--out", directory)
+		"--ca-url", strings.TrimSuffix(cluster.LogURL, "/1"), "--listen", address, "--upload-listen", uploadAddress,
+		"--status-listen", fmt.Sprint("127.0.0.1:", port+1), "--out", directory)
 	process, err := devcluster.StartProcess([]string{testcluster.BuildProgram(t, "mtca"), "serve", "--config", filepath.Join(directory, "node.toml")},
 		filepath.Join(directory, "log"))
 	testutil.RequireNoError(t, err)
@@ -134,15 +173,9 @@ func TestMirrorOfAnotherOperatorJoinsTheLog(t *testing.T) {
 	cluster.KillNodes(sequencers...)
 	for _, name := range sequencers {
 		clusterPath := testutil.Must(config.LoadNode(cluster.GetNode(name).ConfigFile)).Files.Cluster
-		text := fmt.Appendf(testutil.Must(os.ReadFile(clusterPath)), "\n[[mirrors]]\nurl = \"http://%s\"\nfrom = 2200-01-01T00:00:00Z\n%s", address, identity)
+		text := fmt.Appendf(testutil.Must(os.ReadFile(clusterPath)), "\n[[mirrors]]\n%s\nfrom = 2200-01-01T00:00:00Z\n%s", formatURLs(address, uploadAddress), identity)
 		testutil.RequireNoError(t, os.WriteFile(clusterPath, bytes.Replace(text, []byte("[[mirrors]]\n"), []byte("[[mirrors]]\nuntil = 2200-01-01T00:00:00Z\n"), 1), 0o600))
 	}
 	cluster.StartNodes(sequencers...)
-	testutil.WaitUntil(t, testcluster.Timeout, func() error {
-		served, err := testcluster.FetchCheckpoint(t.Context(), "http://"+address+"/"+mtc.OriginHash(expected.Origin))
-		if err == nil && served.Checkpoint != expected {
-			t.Fatalf("the new mirror serves %v, expected %v", served.Checkpoint, expected)
-		}
-		return err
-	})
+	waitForCheckpoint(t, "http://"+address+"/"+mtc.OriginHash(expected.Origin), expected)
 }

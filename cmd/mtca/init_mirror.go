@@ -16,6 +16,7 @@ type initMirrorCommand struct {
 	PeerURL             []string          `placeholder:"URL" help:"Base URL of another mirror of the CA."`
 	FloorFromCheckpoint bool              `help:"The CA does not run mtca, so it has no /sealed-size."`
 	Listen              string            `default:":80" placeholder:"ADDRESS" help:"Public address of the mirror. Default: ${default}."`
+	UploadListen        string            `placeholder:"ADDRESS" help:"Address that only the CA can reach, where its uploads never wait for the public."`
 	StatusListen        string            `default:"127.0.0.1:7401" placeholder:"ADDRESS" help:"Private address of /status and /metrics. Default: ${default}."`
 	Out                 string            `required:"" placeholder:"DIR" help:"The directory that receives the key and the node file."`
 }
@@ -28,7 +29,7 @@ Example:
 }
 
 func (c *initMirrorCommand) Run() error {
-	publicKey, err := provision.CreateMirror(c.Out, c.ID, config.Listen{Public: c.Listen, Status: c.StatusListen}, config.MirroredCA{
+	publicKey, err := provision.CreateMirror(c.Out, c.ID, config.Listen{Public: c.Listen, Uploads: c.UploadListen, Status: c.StatusListen}, config.MirroredCA{
 		CertificateFile: c.CACertificate, URLs: c.CAURL, PeerURLs: c.PeerURL, FloorFromCheckpoint: c.FloorFromCheckpoint,
 	})
 	if err != nil {

@@ -76,6 +76,8 @@ type Mirror struct {
 	// URL is the submission prefix (tlog-mirror), and also the monitoring prefix unless MonitoringURL is set.
 	URL           string `toml:"url"`
 	MonitoringURL string `toml:"monitoring_url,omitempty"`
+	// UploadURL, if set, is the listen.uploads of an mtca mirror. The sequencer sends all its requests there.
+	UploadURL string `toml:"upload_url,omitempty"`
 	// PublicKey is empty only in the input of `mtca init`, which then generates a key.
 	PublicKey PublicKey `toml:"public_key,omitempty"`
 	// From and Until, if set, bound the mirror's membership in the policy, for its replacement.
@@ -191,6 +193,9 @@ func (c *Cluster) checkMirrors(problems *checker) {
 		problems.requireURL(key+".url", mirror.URL, "http", "https")
 		if mirror.MonitoringURL != "" {
 			problems.requireURL(key+".monitoring_url", mirror.MonitoringURL, "http", "https")
+		}
+		if mirror.UploadURL != "" {
+			problems.requireURL(key+".upload_url", mirror.UploadURL, "http", "https")
 		}
 		problems.require(!urls[mirror.URL], key+".url", mirror.URL, "a URL that no other mirror has")
 		if mirror.PublicKey == "" && mirror.PublicListen == "" {

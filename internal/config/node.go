@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+
+	"heliotrope.example/mtca/internal/useragent"
 )
 
 // Node is the node file: what is particular to one process. After LoadNode, its paths are absolute.
@@ -18,6 +20,7 @@ type Node struct {
 	DataDirectory string          `toml:"data_dir" comment:"Holds all state of the node and none of its keys. The node creates it."`
 	LogLevel      slog.Level      `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR. The log goes to standard error, one JSON object per line."`
 	GCHeadroomMiB int             `toml:"gc_headroom_mib" comment:"The heap grows by its live size plus this many MiB between garbage collections. More saves CPU."`
+	Contact       string          `toml:"contact,omitempty" comment:"Your email address or https URL, for the User-Agent of requests to other operators' logs and mirrors."`
 	Listen        Listen          `toml:"listen"`
 	Files         Files           `toml:"files" comment:"A relative path starts at the directory of this file."`
 	Storage       Storage         `toml:"storage,omitempty"`
@@ -28,10 +31,25 @@ type Node struct {
 	Member  Member   `toml:"-"`
 }
 
+// GetContact returns Contact, or else the first of the CA's URLs that can be one, or "".
+func (n *Node) GetContact() string {
+	candidates := []string{n.Contact}
+	if n.Cluster != nil {
+		candidates = append(candidates, n.Cluster.ACME.Website, n.Cluster.ACME.URL)
+	}
+	for _, candidate := range candidates {
+		if candidate != "" && useragent.CheckContact(candidate) == nil {
+			return candidate
+		}
+	}
+	return ""
+}
+
 // Listen holds the addresses that a node listens on.
 type Listen struct {
 	Public         string         `toml:"public,omitempty" comment:"Subscribers, clients and monitors connect here."`
 	TrustedProxies []netip.Prefix `toml:"trusted_proxies,omitempty" comment:"Load balancers whose connections to listen.public start with a PROXY protocol v2 header, which names the client."`
+	Uploads        string         `toml:"uploads,omitempty" comment:"On a mirror, a second address with the same endpoints, whose requests never wait for those of listen.public. Let only the CAs reach it."`
 	Internal       string         `toml:"internal,omitempty" comment:"Other nodes of the cluster connect here, with mutual TLS."`
 	Status         string         `toml:"status" comment:"Plain HTTP without authentication: the status page, /status, /metrics and /debug/pprof/. Never make it public."`
 }
@@ -168,6 +186,11 @@ func (n *Node) check(problems *checker) {
 		// A trusted peer can claim any address, and so evade every limit.
 		problems.require(proxy.Bits() > 0 && !proxy.Addr().Is4In6(), "listen.trusted_proxies", proxy.String(), "the range of the load balancers, such as 10.0.0.0/24")
 	}
+	if n.Listen.Uploads != "" {
+		problems.requireListenAddress("listen.uploads", n.Listen.Uploads)
+		problems.require(n.Role == RoleMirror, "listen.uploads", n.Listen.Uploads, "no value, because the role is not mirror")
+	}
+	problems.require(useragent.CheckContact(n.Contact) == nil, "contact", n.Contact, "an email address or https URL in ASCII, without spaces or parentheses")
 	if n.Listen.Internal != "" {
 		problems.requireListenAddress("listen.internal", n.Listen.Internal)
 	}

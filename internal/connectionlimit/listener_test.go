@@ -205,18 +205,16 @@ func TestAddressOfAProtectedConnectionDoesNotWaitForTheGate(t *testing.T) {
 	})
 }
 
-// The first upload of a new leader then waits for the gate, behind the requests of that client.
-func TestKnownIssueCAWaitsBehindAClientThatSharesItsAddress(t *testing.T) {
+// Otherwise the public would be exempt from the gate behind a proxy that hides addresses. A mirror has listen.uploads for that case.
+func TestProtectedAddressIsPreferredOnlyWithFewConnections(t *testing.T) {
 	listener := NewPreemptiveListener(listenOnLoopback(t), 100, admission.NewGate(1))
 	uploader := acceptBusy(t, listener, "127.0.0.2", 1)[0]
 	uploader.Protect()
-	checkPreference := func() error {
-		if !listener.isPreferred(uploader.Client) {
-			return errors.New("a new connection of the CA waits for the gate")
-		}
-		return nil
+	if !listener.isPreferred(uploader.Client) {
+		t.Fatal("a new connection of the CA waits for the gate")
 	}
-	testutil.RequireNoError(t, checkPreference())
 	acceptBusy(t, listener, "127.0.0.2", 50)
-	testutil.ExpectFailure(t, checkPreference(), "waits for the gate")
+	if listener.isPreferred(uploader.Client) {
+		t.Fatal("an address with 50 public connections is exempt from the gate")
+	}
 }

@@ -24,6 +24,8 @@ const (
 	publicShutdownTimeout = time.Second
 	// publicReadTimeout also bounds a body that no handler reads, for which net/http waits before it responds.
 	publicReadTimeout = 30 * time.Second
+	// maxUploadConnectionCount bounds listen.uploads. A sequencer replica needs about 5 connections.
+	maxUploadConnectionCount = 256
 )
 
 // countFileDescriptors returns how many files and connections the process may have open.
@@ -50,6 +52,7 @@ func (n *node) openListeners() (closeAll func(), err error) {
 	}
 	n.statusListener = listen("listen.status", n.config.Listen.Status)
 	n.internalListener = listen("listen.internal", n.config.Listen.Internal)
+	n.uploadListener = listen("listen.uploads", n.config.Listen.Uploads)
 	n.publicListener = listen("listen.public", n.config.Listen.Public)
 	if proxies := n.config.Listen.TrustedProxies; n.publicListener != nil && len(proxies) > 0 {
 		n.publicListener = connectionlimit.NewProxyListener(n.publicListener, proxies, n.logger)
@@ -101,8 +104,8 @@ func (n *node) newHTTPServer(handler http.Handler) *http.Server {
 	}
 }
 
-// servePublic serves handler on the public listener, with TLS if the node has a public certificate, until the role
-// has drained. Deadlines for responses and long uploads are the handler's job.
+// servePublic serves handler on the public listener, and on a mirror's upload listener, until the role has drained.
+// Deadlines for responses and long uploads are the handler's job.
 func (n *node) servePublic(handler http.Handler) {
 	server := n.newHTTPServer(handler)
 	listener, stopGate := n.limitPublicListener()
@@ -112,12 +115,19 @@ func (n *node) servePublic(handler http.Handler) {
 		stopGate()
 		return errors.Join(server.Shutdown(ctx), server.Close())
 	}
-	n.runServer("public", func() error {
-		if n.keys.publicCertificate == nil {
-			return server.Serve(listener)
-		}
-		return server.ServeTLS(listener, "", "")
-	})
+	serve := func(name string, listener net.Listener) {
+		n.runServer(name, func() error {
+			if n.keys.publicCertificate == nil {
+				return server.Serve(listener)
+			}
+			return server.ServeTLS(listener, "", "")
+		})
+	}
+	serve("public", listener)
+	if n.uploadListener != nil {
+		// It has connections and memory of its own and no gate, so the CA's address need not differ from the public's.
+		serve("uploads", connectionlimit.NewPreemptiveListener(n.uploadListener, maxUploadConnectionCount, nil))
+	}
 }
 
 // serveReadOnly is servePublic with a faster server, unless clients can negotiate HTTP/2.

@@ -27,6 +27,7 @@ import (
 	"heliotrope.example/mtca/internal/parallelism"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/telemetry"
+	"heliotrope.example/mtca/internal/useragent"
 	"heliotrope.example/mtca/internal/walarchive"
 )
 
@@ -49,6 +50,7 @@ type node struct {
 	statusMux  *http.ServeMux
 	// publicListener is nil if the role has none. It does no TLS: see newPublicTLSConfig and servePublic.
 	publicListener net.Listener
+	uploadListener net.Listener // nil without listen.uploads
 
 	configPath       string
 	logLevel         slog.LevelVar
@@ -85,6 +87,12 @@ func Serve(ctx context.Context, configPath string) error {
 	if err != nil {
 		return err
 	}
+	if err := useragent.SetContact(n.config.GetContact()); err != nil {
+		return err
+	}
+	useragent.SetRateLimitHint(func() {
+		n.logger.Warn("a log or mirror limits the rate of requests; the setting contact may lift that limit")
+	})
 	closeListeners, err := n.openListeners()
 	defer closeListeners()
 	if err != nil {

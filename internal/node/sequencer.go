@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -71,8 +72,8 @@ func (n *node) buildSequencerConfig() (built sequencer.Config, err error) {
 			return built, fmt.Errorf("mirrors[%d].public_key: %w", index+1, err)
 		}
 		built.Mirrors = append(built.Mirrors, sequencer.Mirror{
-			Verifier: verifier, Transport: mirrorclient.NewHTTPTransport(mirror.URL), From: mirror.From, Until: mirror.Until,
-			MonitoringTransport: mirrorclient.NewHTTPTransport(mirror.GetMonitoringURL()), IsUnpublished: !mirror.IsTrustedBy(n.keys.trust),
+			Verifier: verifier, Transport: mirrorclient.NewHTTPTransport(cmp.Or(mirror.UploadURL, mirror.URL)), From: mirror.From, Until: mirror.Until,
+			MonitoringTransport: mirrorclient.NewHTTPTransport(cmp.Or(mirror.UploadURL, mirror.GetMonitoringURL())), IsUnpublished: !mirror.IsTrustedBy(n.keys.trust),
 		})
 	}
 	built.CACertificate, err = n.keys.getCACertificate()

@@ -148,3 +148,18 @@ func (l *leader) hasHealthyQuorum() bool {
 	}
 	return l.config.hasQuorum(healthy, l.loop.Now())
 }
+
+// isBlockedByMirrorErrors reports whether a round, or the rollback check of a verified history, lacks a quorum because requests to mirrors fail.
+func (l *leader) isBlockedByMirrorErrors() bool {
+	if l.halted || !l.isActive() || !l.history.isVerified {
+		return false
+	}
+	if !l.check.passed {
+		return !l.config.hasQuorum(l.check.answered, l.loop.Now())
+	}
+	working := make([]bool, len(l.uploaders))
+	for i, uploader := range l.uploaders {
+		working[i] = uploader != nil && !uploader.IsFailing()
+	}
+	return l.getOpenRound() != nil && !l.config.hasQuorum(working, l.loop.Now())
+}

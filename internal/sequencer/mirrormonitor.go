@@ -5,17 +5,37 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"heliotrope.example/mtca/internal/mirror/mirrorclient"
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/mtc"
 )
 
+const (
+	// maxUploadStall is how long a leader's requests may fail for a quorum of mirrors that respond to its probes.
+	maxUploadStall = 20 * time.Second
+	// The replica is then unfit for minStallPenalty, which doubles up to maxStallPenalty until it certifies a round again.
+	minStallPenalty = time.Minute
+	maxStallPenalty = 16 * time.Minute
+)
+
+// stallDetector finds a leader whose uploads fail although its probes succeed. Followers upload nothing, so only another
+// leader can show whether the replica or the mirrors are at fault. In the latter case all replicas become unfit in turn, and
+// the doubling penalty makes handovers rare (journal/leader-with-failing-uploads.md). Its times are monotonic.
+type stallDetector struct {
+	lastHealthyTime time.Duration
+	penalty         time.Duration // the last one; 0 after a certified round
+	penaltyEnd      time.Duration
+	certifiedSize   uint64 // at the last poll
+}
+
 // MirrorMonitor probes the mirrors, because uploads reveal no failure while the log is idle, and a follower makes none.
 type MirrorMonitor struct {
 	sequencer   *Sequencer
 	probes      []*mirrorclient.Probe   // parallel to Config.Mirrors; they belong to the loop
 	probeErrors atomic.Pointer[[]error] // parallel to probes
+	stall       stallDetector           // belongs to the loop
 }
 
 // StartMirrorMonitor probes until s stops. It may be called from any goroutine.
@@ -48,11 +68,34 @@ func (m *MirrorMonitor) pollProbes() {
 		}
 	}
 	s.replica.SetUnfit(raftgroup.CauseDependency, reason)
+	m.detectStall(reason == "")
 	for _, probe := range m.probes {
 		if probe.IsDue(interval) {
 			probe.Send("/"+mtc.OriginHash(mtc.LogOrigin(s.ca.ID, max(s.status.Load().LogNumber, 1))), m.publishErrors)
 		}
 	}
+}
+
+func (m *MirrorMonitor) detectStall(doProbesSucceed bool) {
+	s, stall := m.sequencer, &m.stall
+	now, status := s.loop.Monotonic(), s.status.Load()
+	if status.Leader && status.CertifiedSize > stall.certifiedSize {
+		stall.penalty, stall.penaltyEnd = 0, 0
+	}
+	stall.certifiedSize = status.CertifiedSize
+	if !doProbesSucceed || s.leader == nil || !s.leader.isBlockedByMirrorErrors() {
+		stall.lastHealthyTime = now
+	} else if now-stall.lastHealthyTime > maxUploadStall {
+		if now >= stall.penaltyEnd {
+			stall.penalty = min(max(2*stall.penalty, minStallPenalty), maxStallPenalty)
+		}
+		stall.penaltyEnd = now + stall.penalty
+	}
+	reason := ""
+	if now < stall.penaltyEnd {
+		reason = fmt.Sprintf("as the leader, its requests to a quorum of mirrors failed for %v", maxUploadStall)
+	}
+	s.replica.SetUnfit(raftgroup.CauseStall, reason)
 }
 
 func (m *MirrorMonitor) publishErrors() {

@@ -1,11 +1,8 @@
 package simulation
 
 import (
-	"errors"
 	"testing"
 	"time"
-
-	"heliotrope.example/mtca/internal/testutil"
 )
 
 func TestIssuanceContinuesWhileOnlyALeaderIsImpaired(t *testing.T) {
@@ -34,18 +31,40 @@ func TestIssuanceContinuesWhileOnlyALeaderIsImpaired(t *testing.T) {
 	}
 }
 
-func TestKnownIssueLeaderWhoseUploadsAloneFailKeepsLeading(t *testing.T) {
+func TestLeaderWhoseUploadsAloneFailHandsOver(t *testing.T) {
 	s := startScenario(t)
-	leader := s.sequencers.findLeader()
 	for _, mirror := range s.mirrors[:3] {
-		mirror.interruptedUploader = leader.Process()
+		mirror.interruptedUploader = s.sequencers.findLeader().Process()
 	}
 	s.startOrder()
-	var violation error
-	if !s.runUntil(time.Minute, s.isIdle) {
-		violation = errors.New("nothing is issued for a minute")
+	if !s.runUntil(30*time.Second, s.isIdle) {
+		t.Fatal("nothing is issued for 30s")
 	}
-	leader.Kill()
-	s.waitUntil("another leader has issued the order", s.isIdle)
-	testutil.ExpectFailure(t, violation, "nothing is issued")
+}
+
+// Each replica fails whenever it leads, as if the mirrors were at fault.
+func TestHandoversBecomeRareWhileEveryLeadersUploadsFail(t *testing.T) {
+	s := startScenario(t)
+	var leader *node
+	handoverCount := -1
+	followLeader := func() bool {
+		if current := s.sequencers.findLeader(); current != nil && current != leader {
+			leader = current
+			handoverCount++
+			for _, mirror := range s.mirrors[:3] {
+				mirror.interruptedUploader = leader.Process()
+			}
+		}
+		return false
+	}
+	followLeader()
+	s.startOrder()
+	s.runUntil(8*time.Minute, followLeader)
+	if handoverCount < 3 || handoverCount > 12 {
+		t.Errorf("8 minutes had %d handovers, expected 3 to 12", handoverCount)
+	}
+	for _, mirror := range s.mirrors {
+		mirror.interruptedUploader = nil
+	}
+	s.finish()
 }
