@@ -15,6 +15,7 @@ import (
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
 	"heliotrope.example/mtca/internal/mirror/mirrorclient"
 	"heliotrope.example/mtca/internal/sequencer"
+	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
@@ -216,6 +217,7 @@ func TestAbandonEndsTheHaltAfterADelayedCheckpoint(t *testing.T) {
 			t.Fatalf("%s has certified size %d, expected 1", replica.Name, size)
 		}
 	}
-	testutil.RequireNoError(t, moveToNextLog(cluster, 1, true))
+	// The other two mirrors may have cosigned the second root, and a forked log is closed only with AcceptDataLoss.
+	testutil.Must(cluster.NewAdmin().CloseLog(t.Context(), &sequenceradmin.NextLogRequest{LogNumber: 1, Abandon: true, AcceptDataLoss: true}))
 	checkConsecutive(t, cluster.NewShard(2).Issue(1), mtc.NewSerial(2, 0))
 }
