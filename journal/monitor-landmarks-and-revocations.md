@@ -25,6 +25,7 @@ A landmark must outlast its entries, and the list may omit only revocations of e
 boundary is known only after its entries were audited. That means either a step function in the state, with up to 3,600 steps an hour, or reading the entries again. The monitor instead reads the last bundle below each boundary,
 whose entries are the newest. That finds a wrong clock or a wrong rule, but not one long-lived entry in the middle of an interval.
 
-The check at once rejected two of the monitor's own tests, whose landmarks were dated before their entries.
+The check at once rejected two of the monitor's own tests, whose landmarks were dated before their entries. It also accused a development cluster with
+`--initial-log`, whose generated entries are unexpired but count as expired. An expired size inside the first landmark is therefore not checked.
 
 **Tests.** `internal/monitor/statements_test.go`, `TestMonitorAcceptsTheRevocationsAndLandmarksOfARunningCluster`.

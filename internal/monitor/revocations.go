@@ -65,7 +65,9 @@ func (a *statementAuditor) checkExpiredSize(ctx context.Context, f *follower) er
 		return nil
 	}
 	size := min(a.list.Expired[f.logNumber-1], f.checkpoint.Size)
-	if size <= f.startIndex {
+	// A CA that starts from a generated log treats those entries as expired. They all precede the first landmark's end.
+	landmarks := a.list.Landmarks[f.logNumber-1]
+	if isInitial := landmarks[0].Number == 0 && (len(landmarks) == 1 || size < landmarks[1].Size); isInitial || size <= f.startIndex {
 		return nil
 	}
 	if unexpired, _ := f.findUnexpiredEntry(ctx, size, a.list.Time); unexpired != "" { // Expired entries may be pruned.

@@ -107,6 +107,15 @@ func TestExpiredRevocationsAndOlderListsAreNoProblem(t *testing.T) {
 	f.checkStatementProblem(KindInvalidRevocations, "omits the revocations below index 701 as expired, but entry 600 is valid")
 }
 
+func TestEntriesOfAnInitialLogMayCountAsExpired(t *testing.T) {
+	f := newFixture(t)
+	f.log.AllocateLandmark(time.Now())
+	f.reader.Publish(f.log, testlog.View{Expired: verify.ExpiredSizes{999}})
+	f.checkProblems()
+	f.reader.Publish(f.log, testlog.View{Expired: verify.ExpiredSizes{1000}})
+	f.checkStatementProblem(KindInvalidRevocations, "omits the revocations below index 1000")
+}
+
 func TestRevocationListMustBeServedSignedAndCurrent(t *testing.T) {
 	f := newFixture(t)
 	for range 2 { // without and with a stored list
