@@ -6,7 +6,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"strconv"
 	"testing"
 
 	"heliotrope.example/mtca/internal/sim/chaos"
@@ -25,7 +27,10 @@ func runSimulator(t *testing.T, report any, arguments ...string) {
 	program, simulator := testcluster.BuildProgram(t, "mtca"), testcluster.BuildProgram(t, "mtca-sim")
 	path := filepath.Join(t.TempDir(), "report.json")
 	command := exec.Command(simulator, append(arguments, "--program", program, "--json", path,
-		fmt.Sprint("--base-port=", testutil.ReservePorts(t)), "--rate=50", "--accounts=20")...)
+		fmt.Sprint("--base-port=", testutil.ReservePorts(t)))...)
+	if !slices.Contains(arguments, "--rate") {
+		command.Args = append(command.Args, "--rate=50", "--accounts=20")
+	}
 	if !slices.Contains(arguments, noWarmUpFlag) {
 		command.Args = append(command.Args, "--warm-up=1s")
 	}
@@ -114,6 +119,15 @@ func TestChaosScenarios(t *testing.T) {
 			runScenario(t, name)
 		})
 	}
+}
+
+// The other scenarios run at 50 orders/s, where a fault finds few requests in progress and no queue. This one takes the whole
+// machine, at about half of its capacity. On a slower machine orders are late or refused, which it accepts.
+func TestLeaderFaultsUnderHeavyLoad(t *testing.T) {
+	const ratePerCore, maxRate = 150, 2400
+	rate := min(ratePerCore*runtime.GOMAXPROCS(0), maxRate)
+	result := runScenario(t, "leader-faults", "--rate", strconv.Itoa(rate), "--accounts=1000")
+	t.Logf("outcomes at %d orders/s: %v", rate, result.Load.Orders.Outcomes)
 }
 
 // One CPU for a whole cluster keeps its capacity far below what the generator can offer.
