@@ -42,9 +42,6 @@ func (s *Sequencer) registerHandlers(mux *rpc.Mux) {
 	sequencerapi.ConfirmRoot.Handle(mux, func(request *sequencerapi.ConfirmRequest, reply func(*sequencerapi.ConfirmReply, error)) {
 		s.loop.Post(func() { s.handleConfirmRoot(request, reply) })
 	})
-	sequencerapi.GetContinuity.Handle(mux, func(_ *rpc.Empty, reply func(*sequencerapi.Continuity, error)) {
-		s.loop.Post(func() { s.handleGetContinuity(reply) })
-	})
 	logstore.Serve(mux, s.loop, s.Store)
 }
 
@@ -235,7 +232,7 @@ func (s *Sequencer) handleConfirmRoot(request *sequencerapi.ConfirmRequest, repl
 			return
 		}
 		root, err := s.machine.getCurrentStore().Tiles.Root(request.Size)
-		confirmation := &sequencerapi.ConfirmReply{Root: root, ReportsContinuity: true}
+		confirmation := &sequencerapi.ConfirmReply{Root: root}
 		if now, clockErr := s.readClock(); clockErr == nil {
 			confirmation.Time = now
 		}

@@ -91,14 +91,7 @@ func (l *leader) handleRevokeRange(revoked *sequencerapi.RevokedRange, reply fun
 		reply(nil, err)
 		return
 	}
-	done := replyWhenListed(l, reply)
-	l.proposeChecked(&command{RevokedRange: revoked}, func(result any, err error) {
-		if errors.Is(err, errRangeLimit) {
-			l.proposeChecked(&command{MergedRange: revoked}, done)
-			return
-		}
-		done(result, err)
-	})
+	l.proposeChecked(&command{MergedRange: revoked}, replyWhenListed(l, reply))
 }
 
 func (l *leader) handleSetRenewalWindow(window *sequencerapi.RenewalWindow, reply func(*rpc.Empty, error)) {

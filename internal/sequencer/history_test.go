@@ -323,49 +323,6 @@ func TestReplayedHaltNeedsNoAnswerFromEveryMirror(t *testing.T) {
 	shard.Issue(1)
 }
 
-// earlierVersionPeer answers as a replica without GetContinuity does, while isEarlier is set.
-type earlierVersionPeer struct {
-	rpc.Caller
-	isEarlier *atomic.Bool
-}
-
-func (p earlierVersionPeer) Send(method uint16, request []byte, timeout time.Duration, done func([]byte, error)) {
-	switch isEarlier := p.isEarlier.Load(); {
-	case isEarlier && method == sequencerapi.GetContinuity.ID():
-		done(nil, rpc.ErrUnavailable)
-	case isEarlier && method == sequencerapi.ConfirmRoot.ID():
-		p.Caller.Send(method, request, timeout, func(encoded []byte, err error) {
-			if reply, decodeErr := rpc.Decode[sequencerapi.ConfirmReply](encoded); err == nil && decodeErr == nil {
-				encoded = rpc.Encode(&sequencerapi.ConfirmReply{Root: reply.Root})
-			}
-			done(encoded, err)
-		})
-	default:
-		p.Caller.Send(method, request, timeout, done)
-	}
-}
-
-func TestUpgradeNeedsOnlyAQuorumOfMirrors(t *testing.T) {
-	var isEarlier [3]atomic.Bool
-	for i := range isEarlier {
-		isEarlier[i].Store(true)
-	}
-	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
-		for id, peer := range config.Raft.Peers {
-			config.Raft.Peers[id] = earlierVersionPeer{peer, &isEarlier[id-1]}
-		}
-	}})
-	shard.Issue(1)
-	sequencertest.StopNodes(cluster.Mirrors[0])
-	for i, replica := range cluster.Replicas {
-		sequencertest.StopNodes(replica)
-		isEarlier[i].Store(false)
-		sequencertest.StartNodes(replica)
-		cluster.WaitUntil(replica.Name+" is ready", func() bool { return replica.Status().Ready })
-		shard.Issue(1)
-	}
-}
-
 func TestRemovedReaderIsNotAwaited(t *testing.T) {
 	var isRemoved atomic.Bool
 	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {

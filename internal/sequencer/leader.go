@@ -25,8 +25,6 @@ type leader struct {
 	halted    bool
 	startTime time.Duration
 	ended     bool
-	// initialContinuity is Sequencer.continuity at the start.
-	initialContinuity *continuity
 
 	proposedEntryCount uint64        // in runs that are not applied yet
 	drainDeadline      time.Duration // until then, runs wait for a move to the next log
@@ -62,10 +60,9 @@ type leader struct {
 func newLeader(s *Sequencer) *leader {
 	l := &leader{
 		Sequencer: s, log: s.machine.getCurrentStore(), halted: s.machine.HaltReason != "", startTime: s.loop.Monotonic(),
-		initialContinuity: s.continuity,
-		unmappedRuns:      make(map[streamID]sequenceInterval),
-		sealRecords:       sealRecords{sizes: make(map[uint16]uint64), slowUntil: make(map[int]time.Duration)},
-		supplements:       newCheckpointSupplements(),
+		unmappedRuns: make(map[streamID]sequenceInterval),
+		sealRecords:  sealRecords{sizes: make(map[uint16]uint64), slowUntil: make(map[int]time.Duration)},
+		supplements:  newCheckpointSupplements(),
 	}
 	if l.halted {
 		s.logger.Error("the sequencer has halted; see docs/runbook.md", "reason", s.machine.HaltReason)
@@ -81,7 +78,7 @@ func newLeader(s *Sequencer) *leader {
 }
 
 func (l *leader) isCurrent() bool {
-	return l.log == l.machine.getCurrentStore() && l.halted == (l.machine.HaltReason != "") && l.initialContinuity == l.continuity
+	return l.log == l.machine.getCurrentStore() && l.halted == (l.machine.HaltReason != "")
 }
 
 func (l *leader) isActive() bool { return !l.ended && l.isCurrent() }
@@ -100,6 +97,7 @@ func (l *leader) advance() {
 		l.advanceHistoryCheck()
 		return
 	}
+	l.checkHeldSeals() // of the nodes that have answered late
 	if l.loop.Monotonic() < l.abandonDeadline {
 		l.advanceLandmarks()
 		return

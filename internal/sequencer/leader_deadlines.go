@@ -18,7 +18,6 @@ import (
 // An entry is issued by the first CA signature over it, which must precede the entry's deadline (Baseline Requirements,
 // Section 4.2.2.1; Chrome Quantum-resistant Root Program Policy, Section 2.4.3.2). The leader enforces that twice: it logs
 // only entries with time to spare, and it certifies none that it may have signed too late without first revoking it.
-// Both decisions travel in commands that every version applies alike.
 
 // Durations in seconds.
 const (
@@ -278,7 +277,7 @@ func (l *leader) revokeAbandonedEntries(record *sequencerapi.BatchRecord, signed
 		next()
 		return
 	}
-	l.commit(&command{RevokedRange: late}, func(err error) {
+	l.commit(&command{MergedRange: late}, func(err error) {
 		if err == nil {
 			l.logLateEntries(late.Start, int(late.End-late.Start))
 		} else if !errors.Is(err, errRangeLimit) { // That refusal is permanent, and the entries have no certificates.

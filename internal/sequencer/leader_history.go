@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -15,80 +14,81 @@ import (
 )
 
 const (
-	// continuityTimeout is how long a continuous leader waits for its peers before it also queries
-	// the mirrors' pending checkpoints.
-	continuityTimeout = time.Second
+	// confirmedHistoryTimeout bounds the wait for the nodes beyond a quorum of mirrors, if the WAL archive confirms the history.
+	confirmedHistoryTimeout = 5 * time.Second
 	// maxQueriedLogs is the number of logs of one CA that a mirror accepts.
 	maxQueriedLogs = 16
 )
 
-var errNoResponse = errors.New("no response")
+var (
+	errNoResponse = errors.New("no response")
+	// errUnsealedSize marks the response of a mirror that may be ahead of the sequencer.
+	errUnsealedSize = errors.New("the sequencer has not sealed that size")
+)
 
-// historyCheck rules out that the group ever had a later state. Until then the leader signs nothing
-// and gives no final answer. The evidence is a continuous majority of the replicas, or else an
-// answer from every reader, and from every mirror for all logs from getFirstCheckedLog on.
+// historyCheck rules out that the group ever had a later state. Until then the leader signs nothing and gives no final answer.
+//
+// The Raft group starts a history whenever it may have lost commands, and no restore repeats a history's ID. So each history
+// is checked once, and the result is committed as state.CheckedHistoryID. A change of leader or a rolling restart needs no check.
+// The check compares the state with every reader, and with every mirror for all logs from getFirstCheckedLog on:
+//
+//   - If the WAL archive confirms the history, the state is complete unless the archive was rolled back too. The check needs a
+//     quorum of mirrors, and waits up to confirmedHistoryTimeout for the other nodes that have not failed to respond.
+//   - Otherwise any node may be the only one that is ahead, so it needs them all.
+//
+// A node that was left out is queried until it responds, and can still halt the sequencer.
 type historyCheck struct {
-	continuousPeerCount int
-	mirrorErrors        []error // parallel to config.Mirrors; nil once a mirror has answered for all logs
-	readerAnswered      []bool
-	closedLogsCompared  []bool     // parallel to readerAnswered
-	readerLogCount      int        // the maximum of the readers' heads
-	hasReaderWithoutLog bool       // it may have lost its disk
-	seals               []heldSeal // that are not compared yet
-	recordedSize        uint64     // of the largest that is a prefix of the log
-	isVerified          bool
-	// mayHaveLostCRLNumbers is set without a continuous majority, until the leader has committed a number.
-	mayHaveLostCRLNumbers bool
+	// mirrorErrors and readerErrors are parallel to the configured nodes. An element is errNoResponse until the first
+	// query has ended, and nil once the node has answered for all logs.
+	mirrorErrors, readerErrors []error
+	closedLogsCompared         []bool     // parallel to readerErrors
+	readerLogCount             int        // the maximum of the readers' heads
+	hasReaderWithoutLog        bool       // it may have lost its disk
+	seals                      []heldSeal // that are not compared yet
+	recordedSize               uint64     // of the largest that is a prefix of the log
+	// isNeeded is false if an earlier leader has checked the history.
+	isNeeded, isVerified bool
+}
+
+// isHistoryChecked reports whether the applied state includes the check of its history.
+func (s *Sequencer) isHistoryChecked() bool {
+	id, _ := s.replica.GetHistory()
+	return id != 0 && id == s.machine.CheckedHistoryID
+}
+
+// isHistoryConfirmed reports whether the WAL archive vouches for the state, and the configuration names no later log.
+func (l *leader) isHistoryConfirmed() bool {
+	checkedID := l.machine.CheckedHistoryID
+	return checkedID != 0 && l.replica.IsHistoryConfirmed(checkedID) && l.config.LogNumber <= l.log.Number
 }
 
 func (l *leader) startHistoryCheck() {
-	for _, peer := range l.peers {
-		l.retryUntilVerified(0, func(done func(error)) { l.queryContinuity(peer, done) })
-	}
-	var delay time.Duration
-	if l.continuity.isContinuous {
-		delay = continuityTimeout
-	}
 	l.history.mirrorErrors = make([]error, len(l.uploaders))
+	if l.isHistoryChecked() {
+		l.history.isVerified = true
+		return
+	}
+	l.history.isNeeded = true
 	for i, uploader := range l.uploaders {
-		if uploader == nil {
-			continue
+		if uploader != nil {
+			l.history.mirrorErrors[i] = errNoResponse
+			l.post(func() { l.queryMirrorHistory(i) })
 		}
-		l.history.mirrorErrors[i] = errNoResponse
-		l.retryUntilVerified(delay, func(done func(error)) {
-			l.queryPendingCheckpoints(l.config.Mirrors[i], l.getFirstCheckedLog(), func(err error) {
-				l.history.mirrorErrors[i] = err
-				done(err)
-			})
-		})
 	}
 }
 
-// retryUntilVerified runs query after delay, and again until it succeeds or the history is verified.
-func (l *leader) retryUntilVerified(delay time.Duration, query func(done func(error))) {
-	l.after(delay, func() {
-		if l.history.isVerified {
-			return
+// queryMirrorHistory repeats its query until the mirror with index has answered for all logs.
+func (l *leader) queryMirrorHistory(index int) {
+	l.queryPendingCheckpoints(l.config.Mirrors[index], l.getFirstCheckedLog(), func(err error) {
+		l.history.mirrorErrors[index] = err
+		if err != nil {
+			delay := tickInterval
+			if l.history.isVerified {
+				delay = lateQueryInterval
+			}
+			l.after(delay, func() { l.queryMirrorHistory(index) })
 		}
-		query(func(err error) {
-			if err != nil {
-				l.retryUntilVerified(tickInterval, query)
-			}
-			l.advance()
-		})
-	})
-}
-
-func (l *leader) queryContinuity(peer rpc.Caller, done func(error)) {
-	l.fetchContinuity(peer, confirmTimeout, func(reply *sequencerapi.Continuity, err error) {
-		l.post(func() {
-			if err == nil && reply.IsContinuous {
-				l.history.continuousPeerCount++
-			} else if err == nil {
-				err = errors.New("the replica is not continuous")
-			}
-			done(err)
-		})
+		l.advance()
 	})
 }
 
@@ -163,33 +163,31 @@ func (l *leader) checkTree(holder string, logNumber uint16, size uint64, root mt
 
 func (l *leader) advanceHistoryCheck() {
 	history, log := &l.history, l.machine.getCurrentLog()
-	continuousCount := history.continuousPeerCount + int(countTrue(l.continuity.isContinuous))
-	hasContinuousMajority := !l.continuity.isLossSuspected && continuousCount > (len(l.peers)+1)/2
 	// What a silent mirror holds of an abandoned log cannot conflict with a log that was never opened before.
 	isUnusedLog := l.unusedLogNumber == l.log.Number && log.Size == 0 && history.readerLogCount < int(l.log.Number)
-	hasEvidence := hasContinuousMajority || len(l.listAwaitedNodes()) == 0 || isUnusedLog && l.hasReadersAndQuorum()
+	hasEvidence := len(l.listAwaitedNodes()) == 0 && l.hasMirrorQuorum() || isUnusedLog && l.hasReadersAndQuorum()
 	// The records cannot wait for every mirror, because they may be what explains a pending size.
-	mayCheckSeals := hasEvidence || l.hasReadersAndQuorum() || l.loop.Monotonic()-l.startTime > quorumLossDelay
-	if hasContinuousMajority {
-		history.seals = nil
-	} else if mayCheckSeals && l.check.contradictionCount == 0 {
+	if (hasEvidence || l.hasReadersAndQuorum() || l.loop.Monotonic()-l.startTime > quorumLossDelay) && l.check.contradictionCount == 0 {
 		l.checkHeldSeals()
 	}
 	switch sealedSize := max(l.check.largestSize, history.recordedSize); {
-	case !hasEvidence || l.check.contradictionCount > 0 || len(history.seals) > 0:
+	case l.check.contradictionCount > 0 || len(history.seals) > 0:
+	case l.isHistoryChecked():
+		history.isVerified = true
+		if l.unusedLogNumber <= l.log.Number {
+			l.unusedLogNumber = 0
+		}
+		l.postChange()
+	case !hasEvidence:
 	case sealedSize > log.Seal.Size:
 		l.restoreSeal(sealedSize)
-	case !hasContinuousMajority && l.getDeliverableSize() > log.CertifiedSize:
+	case l.getDeliverableSize() > log.CertifiedSize:
 		reason := fmt.Sprintf("rollback detected: after an override, a mirror holds a checkpoint of size %d, the certified size is %d, and a reader lacks log %d",
 			l.check.largestSize, log.CertifiedSize, l.log.Number)
 		l.startTask(&l.check.task, "halt", func(finish func(error)) { l.commitHalt(l.log.Number, reason, finish) })
 	default:
-		history.isVerified, history.mayHaveLostCRLNumbers = true, !hasContinuousMajority
-		if l.unusedLogNumber <= l.log.Number {
-			l.unusedLogNumber = 0
-		}
-		l.continuity.isContinuous, l.continuity.isLossSuspected = true, false
-		l.postChange()
+		id, _ := l.replica.GetHistory()
+		l.startTask(&l.check.task, "record the checked history", func(finish func(error)) { l.commit(&command{CheckedHistoryID: id}, finish) })
 	}
 }
 
@@ -202,23 +200,34 @@ func (l *leader) restoreSeal(size uint64) {
 	})
 }
 
-// hasReadersAndQuorum reports whether every reader and a quorum of mirrors have answered.
-func (l *leader) hasReadersAndQuorum() bool {
+// hasMirrorQuorum reports whether a quorum of mirrors has answered. Every certified checkpoint is on one of them.
+func (l *leader) hasMirrorQuorum() bool {
 	answered := make([]bool, len(l.history.mirrorErrors))
 	for i, err := range l.history.mirrorErrors {
 		answered[i] = err == nil && l.uploaders[i] != nil
 	}
-	return !slices.Contains(l.history.readerAnswered, false) && l.config.hasQuorum(answered, l.loop.Now())
+	return l.config.hasQuorum(answered, l.loop.Now())
 }
 
+// hasReadersAndQuorum reports whether every reader and a quorum of mirrors have answered.
+func (l *leader) hasReadersAndQuorum() bool {
+	return errors.Join(l.history.readerErrors...) == nil && l.hasMirrorQuorum()
+}
+
+// listAwaitedNodes returns the nodes whose answers the check lacks, each with its error.
 func (l *leader) listAwaitedNodes() (nodes []string) {
-	for i, isAnswered := range l.history.readerAnswered {
-		if !isAnswered {
-			nodes = append(nodes, fmt.Sprint("reader ", i+1))
+	isConfirmed, isWaiting := l.isHistoryConfirmed(), l.loop.Monotonic()-l.startTime < confirmedHistoryTimeout
+	isAwaited := func(err error) bool {
+		return err != nil && (!isConfirmed || isWaiting && errors.Is(err, errNoResponse) || errors.Is(err, errUnsealedSize))
+	}
+	for i, err := range l.history.readerErrors {
+		if isAwaited(err) {
+			nodes = append(nodes, fmt.Sprintf("reader %d (%v)", i+1, err))
 		}
 	}
+	hasQuorum := l.hasMirrorQuorum()
 	for i, err := range l.history.mirrorErrors {
-		if err != nil {
+		if isAwaited(err) || err != nil && !hasQuorum {
 			nodes = append(nodes, fmt.Sprintf("mirror %v (%v)", l.config.Mirrors[i].Verifier.ID(), err))
 		}
 	}

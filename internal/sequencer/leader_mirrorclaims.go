@@ -107,7 +107,7 @@ func (l *leader) queryPendingSize(mirror Mirror, logNumber uint16, done func(err
 						case !l.isActive() || cosigned != nil && cosigned.Size >= size || logNumber < l.getFirstCheckedLog():
 							done(err)
 						case logNumber == l.log.Number && size <= l.machine.getCurrentLog().Size:
-							done(fmt.Errorf("it claims pending size %d of log %d, which the sequencer has not sealed", size, logNumber))
+							done(fmt.Errorf("it claims pending size %d of log %d: %w", size, logNumber, errUnsealedSize))
 						default:
 							l.haltForClaim(mirror, logNumber, size, sealedSize)
 						}

@@ -124,16 +124,13 @@ func (l *leader) advanceRevocationList() {
 // commitRevocationScope commits a record for the revocations that are applied now.
 func (l *leader) commitRevocationScope(fail func(error), done func(crlRecord, revocationScope)) {
 	scope := l.machine.getRevocationScope()
-	minNumber := l.check.minCRLNumber
-	if l.history.mayHaveLostCRLNumbers { // The command has only whole seconds, which a restored group could repeat.
-		minNumber = max(minNumber, uint64(max(l.loop.Now().UnixMilli(), 0)))
-	}
+	// The command's time has only whole seconds, which a restored group could repeat.
+	minNumber := max(l.check.minCRLNumber, uint64(max(l.loop.Now().UnixMilli(), 0)))
 	l.propose(&command{CRL: &crlRecord{Number: minNumber, NextEvent: scope.nextEvent}}, func(result any, err error) {
 		if err != nil {
 			fail(err)
 			return
 		}
-		l.history.mayHaveLostCRLNumbers = false
 		done(result.(crlRecord), scope)
 	})
 }

@@ -54,12 +54,12 @@ func (l *leader) startRollbackCheck() {
 			})
 		}
 	}
-	l.history.readerAnswered = make([]bool, len(l.config.ListReaders()))
-	l.history.closedLogsCompared = make([]bool, len(l.history.readerAnswered))
-	for i := range l.history.readerAnswered {
+	l.history.readerErrors = slices.Repeat([]error{errNoResponse}, len(l.config.ListReaders()))
+	l.history.closedLogsCompared = make([]bool, len(l.history.readerErrors))
+	for i := range l.history.readerErrors {
 		l.queryUntilAnswered(func(done func(error)) {
 			l.queryReader(i, func(err error) {
-				l.history.readerAnswered[i] = err == nil
+				l.history.readerErrors[i] = err
 				done(err)
 			})
 		})

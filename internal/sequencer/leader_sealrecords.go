@@ -263,13 +263,13 @@ type heldSeal struct {
 
 // addSeal keeps tree for checkHeldSeals.
 func (h *historyCheck) addSeal(holder string, tree sequencerapi.SealedTree) {
-	if !slices.ContainsFunc(h.seals, func(held heldSeal) bool { return held.SealedTree == tree }) {
+	if h.isNeeded && !slices.ContainsFunc(h.seals, func(held heldSeal) bool { return held.SealedTree == tree }) {
 		h.seals = append(h.seals, heldSeal{tree, holder})
 	}
 }
 
 // checkHeldSeals halts the sequencer if a recorded seal is not a prefix of the log. A record of a deposed leader may conflict
-// without ever being signed, so those below a signed checkpoint are ignored, as are all under a continuous majority.
+// without ever being signed, so those below a signed checkpoint are ignored, as are all in a history that an earlier leader has checked.
 func (l *leader) checkHeldSeals() {
 	seals := l.history.seals
 	l.history.seals = nil

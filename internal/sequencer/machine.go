@@ -182,8 +182,11 @@ func (m *machine) dispatch(batch *pebble.Batch, c *command) (result any, err err
 		return nil, m.applyDeferredEvents(batch, c.Time)
 	case c.Reopening != nil:
 		return m.applyReopening(batch, c.Reopening)
+	case c.CheckedHistoryID != 0:
+		m.CheckedHistoryID = c.CheckedHistoryID
+		return nil, nil
 	case c.HaltReason != "":
-		m.HaltReason = c.HaltReason
+		m.HaltReason, m.CheckedHistoryID = c.HaltReason, 0
 		return nil, nil
 	}
 	return nil, errors.New("unknown sequencer command; a newer version of mtca may have written it")

@@ -85,6 +85,7 @@ func (m *machine) applyReopening(batch *pebble.Batch, request *reopening) (any, 
 		return newRefusal(rpc.ErrRejected, "log %d is not closed, or a later log has certified entries", number), nil
 	}
 	m.Logs, m.published, m.HaltReason = m.Logs[:number], slices.Clip(m.published[:number]), request.HaltReason
+	m.CheckedHistoryID = 0
 	log := m.getCurrentLog()
 	log.CertifiedSize, log.AbandonedCount, log.EventEnd, log.IsClosedAfterHalt = log.CertifiedSize-log.AbandonedCount, 0, 0, false
 	if m.CheckedSerial.LogNumber() > number {

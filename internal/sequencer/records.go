@@ -36,8 +36,7 @@ type command struct {
 	EvidenceRetentionSeconds int64
 	// AddDeferredEvents stands for a field of the second group.
 	AddDeferredEvents bool
-	// MergedRange follows a RevokedRange that the limit refused. As a separate command it stops a replica of an
-	// earlier version, which would otherwise refuse it too and diverge.
+	// MergedRange replaces RevokedRange, which remains for stored commands: it counts merged and expired ranges against the limit.
 	MergedRange *sequencerapi.RevokedRange
 	// Accounts stands for a field of the second group.
 	Accounts *sequencerapi.AccountBatch
@@ -49,6 +48,8 @@ type command struct {
 	RevocationLimit mtc.Serial
 	// RunningTime accompanies Landmark, except in the commands of earlier releases.
 	RunningTime time.Duration
+	// CheckedHistoryID stands for a field of the second group, and sets state.CheckedHistoryID.
+	CheckedHistoryID uint64
 }
 
 // seal is a checkpoint that the CA key may sign once it is committed (I1).
@@ -114,6 +115,8 @@ type state struct {
 	HasDeferredEvents bool
 	// OverriddenSerial follows the entries that the log had at the last override. It is 0 after a restore, which sets CheckedSerial instead.
 	OverriddenSerial mtc.Serial
+	// CheckedHistoryID is the last history of the Raft group that has passed its historyCheck, or 0 after a halt or an override.
+	CheckedHistoryID uint64
 }
 
 // logState holds the sizes of one log: ExpiredSize <= CertifiedSize <= Seal.Size <= Size, except

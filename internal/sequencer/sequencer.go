@@ -54,7 +54,6 @@ type Sequencer struct {
 	// stopwatch extends machine.ages.
 	stopwatch retention.Stopwatch
 
-	continuity *continuity
 	// unusedLogNumber is set by acceptUnusedLog, until the leadership ends or may sign in that log.
 	unusedLogNumber uint16
 
@@ -80,7 +79,7 @@ func Start(config Config) (*Sequencer, error) {
 	config.Limits = config.Limits.withDefaults()
 	loop := config.Raft.Loop
 	s := &Sequencer{
-		config: config, loop: loop, logger: config.Raft.Logger, continuity: &continuity{},
+		config: config, loop: loop, logger: config.Raft.Logger,
 		machine:       machine{initialLog: config.InitialLog},
 		confirmations: longpoll.NewQueue(loop, confirmTimeout, maxWaitingRequests),
 		longPolls:     longpoll.NewQueue(loop, sequencerapi.LongPollTimeout, maxWaitingRequests),
@@ -154,7 +153,6 @@ func (s *Sequencer) tick() {
 	if s.leader != nil {
 		s.leader.advance()
 	}
-	s.advanceContinuity()
 	s.updateStatus()
 }
 
@@ -189,10 +187,10 @@ func (s *Sequencer) setLeader(isLeader bool) {
 	s.postChange()
 }
 
-// propose replicates c, and calls done with its result or refusal. Only a halt does not depend on the time.
+// propose replicates c, and calls done with its result or refusal. Only the results of the history check do not depend on the time.
 func (s *Sequencer) propose(c *command, done func(result any, err error)) {
 	var err error
-	if c.Time, err = s.readClock(); err != nil && c.HaltReason == "" {
+	if c.Time, err = s.readClock(); err != nil && c.HaltReason == "" && c.CheckedHistoryID == 0 {
 		done(nil, err)
 		return
 	}

@@ -75,7 +75,7 @@ func (s *Sequencer) updateStatus() {
 			}
 		}
 	}
-	if status.Reason == "" && !s.continuity.isContinuous {
+	if status.Reason == "" && !s.isHistoryChecked() {
 		status.Reason = "waiting for the leader to rule out a rollback"
 	}
 	status.Ready = status.Reason == ""

@@ -21,14 +21,9 @@ type raftAdapter struct{ *Sequencer }
 
 func (a raftAdapter) Load(database pebble.Reader) error {
 	a.cancelDownload()
-	previous := a.machine.state
 	err := a.openStore()
 	if err == nil {
 		err = a.machine.load(database)
-	}
-	// A snapshot keeps the continuity if applying its commands would. The end of each halt sets ClaimDeadline.
-	if err != nil || !a.replica.IsStateExtended() || a.machine.HaltReason != "" || a.machine.ClaimDeadline != previous.ClaimDeadline {
-		a.resetContinuity(a.continuity.isLossSuspected)
 	}
 	a.loaded = err == nil
 	a.stopwatch.Observe(&a.machine.ages, a.loop.Monotonic)
@@ -36,18 +31,18 @@ func (a raftAdapter) Load(database pebble.Reader) error {
 }
 
 func (a raftAdapter) Apply(batch *pebble.Batch, command []byte) (any, error) {
-	wasHalted, crlNumber := a.machine.HaltReason != "", a.machine.CRL.Number
 	result, err := a.machine.apply(batch, command)
-	if wasHalted != (a.machine.HaltReason != "") {
-		a.resetContinuity(true)
-	} else if a.machine.CRL.Number != crlNumber {
-		// Every leader numbers CRLs once it has verified the history, so an earlier halt or override was only replayed.
-		a.continuity.isLossSuspected = false
-	}
 	a.loaded = err == nil
 	a.stopwatch.Observe(&a.machine.ages, a.loop.Monotonic)
 	a.postChange()
 	return result, classifyStoreError(err)
+}
+
+// ApplyOverride implements raftgroup.OverrideObserver.
+func (a raftAdapter) ApplyOverride(batch *pebble.Batch) error {
+	a.postChange()
+	a.machine.OverriddenSerial, a.machine.CheckedHistoryID = a.machine.getEndSerial(), 0
+	return a.machine.putState(batch)
 }
 
 func (a raftAdapter) SetLeader(isLeader bool) {

@@ -5,21 +5,8 @@ import (
 	"reflect"
 	"slices"
 
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/mtc"
 )
-
-//msgp:vartuple Continuity
-
-// GetContinuity is answered by every replica. A leader first waits up to LongPollTimeout until it
-// has ruled out a rollback.
-var GetContinuity = rpc.NewMethod[rpc.Empty, Continuity](229, "sequencer.GetContinuity", rpc.RoleSequencer)
-
-// Continuity is what a replica knows about rollbacks of its group.
-type Continuity struct {
-	IsContinuous     bool // the replica has run without interruption since a rollback was ruled out
-	IsVerifiedLeader bool // it leads, and has ruled one out
-}
 
 // FindDifferingEvent returns an event of a log that listEvents has at the position of a different
 // one in h.LastEvents, or nil. Either side may have deleted expired revocations.

@@ -1315,11 +1315,10 @@ func (z *CertificateNames) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ConfirmReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendBytes(o, (z.Root)[:])
 	o = msgp.AppendInt64(o, z.Time)
-	o = msgp.AppendBool(o, z.ReportsContinuity)
 	return
 }
 
@@ -1348,14 +1347,6 @@ func (z *ConfirmReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.ReportsContinuity, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ReportsContinuity")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1370,7 +1361,7 @@ func (z *ConfirmReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ConfirmReply) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Int64Size + msgp.BoolSize
+	s = 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Int64Size
 	return
 }
 
@@ -1424,59 +1415,6 @@ func (z *ConfirmRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z ConfirmRequest) Msgsize() (s int) {
 	s = 1 + msgp.Uint16Size + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z Continuity) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendBool(o, z.IsContinuous)
-	o = msgp.AppendBool(o, z.IsVerifiedLeader)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Continuity) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.IsContinuous, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsContinuous")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsVerifiedLeader, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsVerifiedLeader")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Continuity) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

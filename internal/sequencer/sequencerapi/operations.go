@@ -31,8 +31,6 @@ type ConfirmRequest struct {
 type ConfirmReply struct {
 	Root mtc.Hash
 	Time int64 // the replica's clock in Unix seconds, or 0 if it is not confirmed
-	// ReportsContinuity is false only in the replies of earlier versions.
-	ReportsContinuity bool
 }
 
 // NextLogRequest closes the log with LogNumber, unless it is closed already.

@@ -28,18 +28,3 @@ func TestRestoresWithinOneSecondRepeatNoCRLNumber(t *testing.T) {
 		previous = number
 	}
 }
-
-// A replica of the first release ignores the proposed number, and could lead next with a lower one.
-func TestLeaderChangeProposesNoCRLNumber(t *testing.T) {
-	s := startScenario(t)
-	for range 5 {
-		s.run(3210 * time.Millisecond)
-		previous := s.sequencers.findLeader()
-		previousNumber := previous.sequencer.GetCRLNumber()
-		previous.Process().Post(previous.replica.TransferLeadership)
-		s.waitUntil("the next leader has numbered a list", func() bool { return previous.sequencer.GetCRLNumber() > previousNumber })
-		if number := previous.sequencer.GetCRLNumber(); number%1000 > 1 { // The list and the CRLs have one number each.
-			t.Fatalf("the CRL number is %d, expected one of the first two of its second", number)
-		}
-	}
-}

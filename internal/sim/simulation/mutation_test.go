@@ -124,11 +124,11 @@ func listRollbackMutations() []mutation {
 	const records = "sequencer/leader_sealrecords.go"
 	const seeds, sequencerTests = "TestRollbackSeeds", "../../sequencer"
 	return []mutation{
-		{"restarted replicas count as continuous", history, "!l.continuity.isLossSuspected && continuousCount > (len(l.peers)+1)/2", "continuousCount >= 0", ".", seeds, "no fork violated"},
-		{"snapshot hides an override", "raftgroup/download.go", "d.applied.Override == s.applied.Override", "true", ".", "TestSnapshotAcrossAnOverride", "no leader has ruled out"},
-		{"silent mirrors count as consent", history, "len(l.listAwaitedNodes()) == 0 ||", "l.hasReadersAndQuorum() ||", ".", seeds, "no fork violated"},
-		{"silent readers lose a revocation", history, "if !isAnswered {", "if !isAnswered && false {", ".", "TestRevocationThatOnlyASilentReader", "events violated"},
-		{"silent readers count as consent", history, "if !isAnswered {", "if !isAnswered && false {", sequencerTests, "TestRestartedGroupWaitsForEveryReader", "ready without an answer"},
+		{"a restored history counts as checked", history, "id != 0 && id == s.machine.CheckedHistoryID", "id != 0 && s.machine.CheckedHistoryID != 0", ".", seeds, "no fork violated"},
+		{"an override keeps the checked history", "sequencer/storage.go", "a.machine.getEndSerial(), 0", "a.machine.getEndSerial(), a.machine.CheckedHistoryID", ".", "TestSnapshotAcrossAnOverride", "no leader has ruled out"},
+		{"silent mirrors count as consent", history, "len(l.listAwaitedNodes()) == 0 &&", "l.hasReadersAndQuorum() &&", ".", seeds, "no fork violated"},
+		{"silent readers lose a revocation", history, "range l.history.readerErrors {", "range l.history.readerErrors[:0] {", ".", "TestRevocationThatOnlyASilentReader", "events violated"},
+		{"silent readers count as consent", history, "range l.history.readerErrors {", "range l.history.readerErrors[:0] {", sequencerTests, "TestRestartedGroupWaitsForEveryReader", "ready without an answer"},
 		{"pending checkpoints ignored", "mirror/mirrorclient/pending.go", "mirrorapi.PathPendingCheckpoint, Timeout", "mirrorapi.PathStoredCheckpoint, Timeout", ".", seeds, "no fork violated"},
 		{"seals signed without a record", records, "sizes.Seal.Size <= start", "true", ".", seeds, "no fork violated"},
 		{"seal records of mirrors ignored", history, "range trees {", "range trees[:0] {", sequencerTests, "TestMirrorsRecordTheSeal", "has halted"},
