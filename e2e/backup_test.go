@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"heliotrope.example/mtca/internal/config"
@@ -24,39 +25,25 @@ func TestRestoreFromBackupCannotFork(t *testing.T) {
 	certificates := load.Stop() // The newest of them are in no backup.
 	sizeBeforeLoss := cluster.WaitUntilLogged(certificates).Size
 
-	lost := cluster.ListNames(config.RoleSequencer, config.RoleShard)
-	cluster.KillNodes(lost...)
-	for _, name := range lost {
-		testutil.RequireNoError(t, os.RemoveAll(cluster.GetNode(name).DataDirectory))
-	}
+	eraseDisks(t, cluster, cluster.ListNames(config.RoleWALArchive, config.RoleSequencer, config.RoleShard)...)
 	for _, name := range []string{"sequencer-1", "shard-1-1"} {
 		testutil.RequireNoError(t, os.Mkdir(cluster.GetNode(name).DataDirectory, 0o700))
 		runProgram(t, cluster.GetNode(name).DataDirectory, "tar", "-xf", filepath.Join(backups, name+".tar"))
 	}
 
-	cluster.StartNodes("shard-1-1")
+	cluster.StartNodes("wal-archive-1", "shard-1-1")
 	waitUntilAnswering(t, cluster, "shard-1-1")
-	cluster.RunCommand("admin", "override-floor", "--config", cluster.GetNode("shard-1-1").ConfigFile, "--accept-data-loss")
+	cluster.RunCommand("admin", "recover", "--yes", "--config", cluster.GetNode("shard-1-1").ConfigFile)
 	cluster.StartNodes("shard-1-2", "shard-1-3")
 	cluster.WaitForLeader("shard-1")
 
 	cluster.StartNodes(cluster.ListNames(config.RoleSequencer)...)
-	acceptDataLoss(t, cluster, "sequencer-1")
-	testutil.WaitUntil(t, testcluster.Timeout, func() error {
-		status := cluster.GetStatus("sequencer-1")
-		if details, _ := status.Details.(map[string]any); details["halted"] != true || status.Ready {
-			return fmt.Errorf("the restored sequencer has not halted: %+v", status)
-		}
-		return nil
-	})
-	if size := cluster.WaitUntilLogged(certificates).Size; size != sizeBeforeLoss {
-		t.Fatalf("the published log went from %d to %d entries while the sequencer was behind", sizeBeforeLoss, size)
+	if output := acceptDataLoss(t, cluster, "sequencer-1"); !strings.Contains(output, fmt.Sprint("Log 1 is closed with ", sizeBeforeLoss, " entries")) {
+		t.Fatalf("recover printed %q, expected that log 1 is closed with %d entries", output, sizeBeforeLoss)
 	}
-	cluster.RunCommand("admin", "restore-log", "--config", cluster.GetNode("sequencer-1").ConfigFile)
 	cluster.WaitUntilReady()
 
-	certificates = append(certificates, obtainCertificate(t, subscriber, "restored-account.test"))
-	certificates = append(certificates, cluster.StartLoad(t, false).Stop()...)
+	checkNextLogHasOnly(t, append(cluster.StartLoad(t, false).Stop(), obtainCertificate(t, subscriber, "restored-account.test")))
 	checkOneEntryPerCertificate(t, cluster, certificates)
 }
 

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/alecthomas/kong"
 
@@ -138,25 +137,6 @@ func (r *faultRun) waitForPublishedSize(expected uint64) {
 	testutil.WaitUntil(r.t, testcluster.Timeout, func() error {
 		if size := r.fetchPublishedSize(); size < expected {
 			return fmt.Errorf("the published size is %d, expected %d", size, expected)
-		}
-		return nil
-	})
-}
-
-// waitUntilCertified waits until the sequencer has had no uncertified entry and no new one for a second.
-func (r *faultRun) waitUntilCertified(sequencers []devcluster.Node) {
-	r.t.Helper()
-	var lastSize any
-	var lastChange time.Time
-	testutil.WaitUntil(r.t, testcluster.Timeout, func() error {
-		for _, status := range devcluster.CollectStatuses(r.t.Context(), sequencers) {
-			details, _ := status.Details.(map[string]any)
-			if size := details["size"]; size == nil || size != lastSize || size != details["certified_size"] {
-				lastSize, lastChange = size, time.Now()
-			}
-		}
-		if time.Since(lastChange) < time.Second {
-			return fmt.Errorf("the log of size %v still changes", lastSize)
 		}
 		return nil
 	})

@@ -34,28 +34,18 @@ import (
 // Venafi: a replacement instance restored an outdated backup and signed inconsistent tree heads.
 func TestIncidentEveryCANodeRestoredFromBackup(t *testing.T) {
 	t.Parallel()
-	// The shards forget acknowledged orders, which is beyond the fault model, so only the audit applies.
-	requireAudit(t, recordFaultRun(t, func(r *faultRun) {
+	requireEveryPromise(t, recordFaultRun(t, func(r *faultRun) {
 		r.waitForEntries(100)
 		backup := r.injectFault("old-disk", "sequencer", "shard", "reader", "frontend")
 		r.waitForEntriesBeyondBackup(100)
-		// A log that loses a signed checkpoint before any mirror has its entries cannot continue
-		// (TestLostPendingCheckpointGetsNoSecondRoot), so the loss falls between two rounds.
-		pause, sequencers := r.injectFault("pause", "shard"), r.listGroup("sequencer")
-		r.waitUntilCertified(sequencers)
 		sizeBeforeLoss := r.fetchPublishedSize()
-		r.repairFaults(backup, pause)
-		r.waitForReason(sequencers, "rollback detected")
-		time.Sleep(2 * time.Second) // Orders keep arriving at the halted sequencer.
-		runProgram(t, "", testcluster.BuildProgram(t, "mtca"), "admin", "restore-log", "--accept-data-loss", "--config", sequencers[0].ConfigFile)
+		r.repairFaults(backup)
 		r.waitUntilIssuing()
-		if size := r.fetchPublishedSize(); size <= sizeBeforeLoss {
-			t.Errorf("the restored log has %d entries, expected more than %d", size, sizeBeforeLoss)
-		}
+		r.waitForPublishedSize(sizeBeforeLoss + 50)
 	}))
 }
 
-// The same loss while a round is open. Usually the mirrors have its checkpoint without the entries, so that the log must be abandoned.
+// The same loss, of the WAL archive too, while a round is open. Usually the mirrors have its checkpoint without the entries.
 func TestIncidentEveryCANodeRestoredDuringARound(t *testing.T) {
 	t.Parallel()
 	var lostSize uint64 // of a checkpoint whose entries no mirror has
@@ -63,7 +53,7 @@ func TestIncidentEveryCANodeRestoredDuringARound(t *testing.T) {
 	config := chaos.Config{Directory: t.TempDir()}
 	result := recordFaultRunWith(t, config, func(r *faultRun) {
 		r.waitForEntries(100)
-		backup := r.injectFault("old-disk", "sequencer", "shard", "reader", "frontend")
+		backup := r.injectFault("old-disk", "wal-archive", "sequencer", "shard", "reader", "frontend")
 		r.waitForEntriesBeyondBackup(100)
 		origin = testutil.Must(testcluster.FetchCheckpoint(t.Context(), r.Endpoints.LogURL)).Origin
 		// After a failure, an uploader waits for the answer to add-checkpoint before it sends entries.
@@ -75,17 +65,14 @@ func TestIncidentEveryCANodeRestoredDuringARound(t *testing.T) {
 		r.repairFaults(backup, block)
 		r.waitForReason(sequencers, "rollback detected")
 		program, configFile := testcluster.BuildProgram(t, "mtca"), sequencers[0].ConfigFile
-		logURL := r.Endpoints.LogURL
+		logURL := strings.TrimSuffix(r.Endpoints.LogURL, "1") + "2"
 		testutil.WaitUntil(t, testcluster.Timeout, func() error { // until every mirror answers
-			output, err := exec.CommandContext(t.Context(), program, "admin", "restore-log", "--accept-data-loss", "--config", configFile).CombinedOutput()
-			if bytes.Contains(output, fmt.Appendf(nil, "size %d whose entries no mirror serves", sealedSize)) {
-				lostSize, logURL = sealedSize, strings.TrimSuffix(r.Endpoints.LogURL, "1")+"2"
-				output, err = exec.CommandContext(t.Context(), program, "admin", "next-log", "--from", "1", "--abandon", "--yes", "--config", configFile).CombinedOutput()
-			} else if err == nil {
-				lostSize, logURL = 0, r.Endpoints.LogURL
-			}
+			output, err := exec.CommandContext(t.Context(), program, "admin", "recover", "--yes", "--config", configFile).CombinedOutput()
 			if err != nil {
 				return fmt.Errorf("%w: %s", err, output)
+			}
+			if !bytes.Contains(output, fmt.Appendf(nil, "closed with %d entries", sealedSize)) {
+				lostSize = sealedSize
 			}
 			return nil
 		})
@@ -95,7 +82,7 @@ func TestIncidentEveryCANodeRestoredDuringARound(t *testing.T) {
 		testutil.RequireNoError(t, r.WaitUntilRecovered(t.Context()))
 		waitForCondition(t, "issuance resumes", func() bool {
 			checkpoint, err := testcluster.FetchCheckpoint(t.Context(), logURL)
-			return err == nil && checkpoint.Size >= sealedSize-lostSize+50
+			return err == nil && checkpoint.Size >= 50
 		})
 	})
 	t.Logf("size of the lost checkpoint: %d", lostSize)

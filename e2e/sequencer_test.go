@@ -63,10 +63,24 @@ func backUpNodes(t *testing.T, cluster *testcluster.Cluster, names []string) (ro
 			testutil.RequireNoError(t, os.Rename(filepath.Join(backup, name), directory))
 		}
 		cluster.StartNodes(names...)
-		waitForCondition(t, "the sequencer halts", func() bool {
-			status := cluster.GetStatus("sequencer-2")
-			return !status.Ready && strings.Contains(status.Reason, "rollback detected")
-		})
+	}
+}
+
+func waitForSequencerHalt(t *testing.T, cluster *testcluster.Cluster) {
+	t.Helper()
+	waitForCondition(t, "the sequencer halts", func() bool {
+		status := cluster.GetStatus("sequencer-2")
+		return !status.Ready && strings.Contains(status.Reason, "rollback detected") && strings.Contains(status.Reason, "mtca admin recover")
+	})
+}
+
+// checkNextLogHasOnly requires that certificates are the first entries of log 2.
+func checkNextLogHasOnly(t *testing.T, certificates []*testcluster.Certificate) {
+	t.Helper()
+	for _, certificate := range certificates {
+		if serial := certificate.Serial; serial.LogNumber() != 2 || serial.Index() >= uint64(len(certificates)) {
+			t.Fatalf("a certificate is at %s, expected one of the first %d entries of log 2", serial.Describe(), len(certificates))
+		}
 	}
 }
 
@@ -77,11 +91,29 @@ func issueCertificates(t *testing.T, cluster *testcluster.Cluster) []*testcluste
 }
 
 // A Venafi CT log once restored an outdated backup and signed inconsistent tree heads.
-func TestRestoreLogAfterRollback(t *testing.T) {
+func TestGroupsReturnFromTheArchive(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t)
+	certificates := issueCertificates(t, cluster)
+	names := cluster.ListNames(config.RoleSequencer, config.RoleShard, config.RoleReader)
+	rollBack := backUpNodes(t, cluster, names)
+	erase := func() {
+		eraseDisks(t, cluster, names...)
+		cluster.StartNodes(names...)
+	}
+	for _, loseDisks := range []func(){rollBack, erase} {
+		certificates = append(certificates, issueCertificates(t, cluster)...)
+		loseDisks()
+		cluster.WaitUntilReady()
+	}
+	checkOneEntryPerCertificate(t, cluster, append(certificates, issueCertificates(t, cluster)...))
+}
+
+func TestRecoverAfterRollbackWithTheArchive(t *testing.T) {
 	t.Parallel()
 	for name, roles := range map[string][]config.Role{
-		"sequencer":     {config.RoleSequencer},
-		"every CA node": {config.RoleSequencer, config.RoleShard, config.RoleReader},
+		"sequencer":     {config.RoleWALArchive, config.RoleSequencer},
+		"every CA node": {config.RoleWALArchive, config.RoleSequencer, config.RoleShard, config.RoleReader},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := testcluster.Start(t)
@@ -90,17 +122,47 @@ func TestRestoreLogAfterRollback(t *testing.T) {
 			certificates = append(certificates, issueCertificates(t, cluster)...)
 			cluster.WaitUntilLogged(certificates)
 			rollBack()
-			var flags []string
-			if slices.Contains(roles, config.RoleReader) {
-				flags = []string{"--accept-data-loss"}
-			}
-			if output := runSequencerCommand(cluster, "restore-log", flags...); !strings.Contains(output, fmt.Sprint("to size ", len(certificates), ",")) {
-				t.Fatalf("restore-log printed %q, expected size %d", output, len(certificates))
+			waitForSequencerHalt(t, cluster)
+			newAdminCommandChecker(t, cluster)(nil, "recover", 2, "This closes the logs up to 1")
+			waitForCondition(t, "every reader responds", func() bool {
+				return !slices.ContainsFunc(cluster.ListNames(config.RoleReader), func(name string) bool { return cluster.GetStatus(name).Details == nil })
+			})
+			if output := runSequencerCommand(cluster, "recover", "--yes"); !strings.Contains(output, fmt.Sprint("closed with ", len(certificates), " entries")) {
+				t.Fatalf("recover printed %q, expected %d entries", output, len(certificates))
 			}
 			cluster.WaitUntilReady()
-			checkOneEntryPerCertificate(t, cluster, append(certificates, issueCertificates(t, cluster)...))
+			if output := runSequencerCommand(cluster, "recover", "--yes"); !strings.Contains(output, "Nothing was changed") {
+				t.Errorf("the repeated command printed %q, expected no change", output)
+			}
+			checkOneEntryPerCertificate(t, cluster, certificates)
+			checkNextLogHasOnly(t, issueCertificates(t, cluster))
 		})
 	}
+}
+
+func TestRestartWithDeadNodesSpendsNoLogNumber(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t)
+	subscriber, sequencers := cluster.NewSubscriber(t), cluster.ListNames(config.RoleSequencer)
+	checkIndex := func(expected uint64) {
+		t.Helper()
+		waitForCondition(t, "the sequencer is ready", func() bool { return cluster.GetStatus("sequencer-2").Ready })
+		checkEqual(t, "serial number", obtainCertificate(t, subscriber, fmt.Sprintf("restart-%d.test", expected)).Serial, mtc.NewSerial(1, expected))
+	}
+	checkIndex(0)
+	cluster.KillNodes(append([]string{"mirror-2", "mirror-5", "reader-2"}, sequencers...)...)
+	cluster.StartNodes(sequencers...)
+	checkIndex(1)
+
+	cluster.KillNodes(append([]string{"wal-archive-1"}, sequencers...)...)
+	cluster.StartNodes(sequencers...)
+	waitForCondition(t, "the leader names the command", func() bool {
+		return slices.ContainsFunc(sequencers, func(name string) bool { return strings.Contains(cluster.GetStatus(name).Reason, "recover --without") })
+	})
+	waitForCondition(t, "the replica follows the leader", func() bool { return strings.Contains(cluster.GetStatus("sequencer-2").Reason, "rollback") })
+	checkCommandFails(t, cluster.Program, []string{"admin", "recover", "--yes", "--without", "reader-2", "--config", cluster.GetNode("sequencer-2").ConfigFile}, "mirror-5")
+	runSequencerCommand(cluster, "recover", "--yes", "--without", "reader-2,mirror-2", "--without", "mirror-5")
+	checkIndex(2)
 }
 
 func TestNextLogUnderLoadAndAfterRollback(t *testing.T) {
@@ -114,12 +176,13 @@ func TestNextLogUnderLoadAndAfterRollback(t *testing.T) {
 		t.Fatal("no certificate is in log 2")
 	}
 
-	rollBack := backUpNodes(t, cluster, cluster.ListNames(config.RoleSequencer))
+	rollBack := backUpNodes(t, cluster, cluster.ListNames(config.RoleWALArchive, config.RoleSequencer))
 	issueCertificates(t, cluster)
 	rollBack()
+	waitForSequencerHalt(t, cluster)
 	checkCommandFails(t, cluster.Program, []string{"admin", "next-log", "--yes", "--config", cluster.GetNode("sequencer-1").ConfigFile, "--from", "2"},
-		"must be restored or abandoned")
-	runSequencerCommand(cluster, "next-log", "--yes", "--from", "2", "--abandon")
+		"mtca admin recover")
+	runSequencerCommand(cluster, "recover", "--yes")
 	if serial := obtainCertificate(t, cluster.NewSubscriber(t), "moved.test").Serial; serial != mtc.NewSerial(3, 0) {
 		t.Errorf("the first certificate after the move is at %s, expected log 3 index 0", serial.Describe())
 	}
@@ -254,13 +317,14 @@ func TestCertificatesStayRevocableAfterRestoreWithoutReaders(t *testing.T) {
 	s := startACMEServer(t)
 	owner := s.newAccount(t)
 	owner.obtain(t, "before.restore.test")
-	rollBack := backUpNodes(t, s.Cluster, s.ListNames(config.RoleSequencer, config.RoleReader))
+	rollBack := backUpNodes(t, s.Cluster, s.ListNames(config.RoleWALArchive, config.RoleSequencer, config.RoleReader))
 	var certificates []*testcluster.Certificate
 	for i := range 3 {
 		certificates = append(certificates, owner.obtain(t, fmt.Sprintf("lost-%d.restore.test", i)))
 	}
 	rollBack()
-	runSequencerCommand(s.Cluster, "restore-log", "--accept-data-loss")
+	waitForSequencerHalt(t, s.Cluster)
+	runSequencerCommand(s.Cluster, "recover", "--yes")
 	s.WaitUntilReady()
 	// No shard has a new order, so none submits its entries again.
 	for i, certificate := range certificates {

@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -14,8 +13,8 @@ import (
 	"heliotrope.example/mtca/internal/testutil"
 )
 
-// backUpShard returns a function that erases the only shard and restores this backup, as docs/runbook.md describes.
-func (s *acmeServer) backUpShard(t *testing.T) (restore func()) {
+// backUpShard returns a function that erases the only shard and restores this backup. If losesArchive, it also erases the WAL archive.
+func (s *acmeServer) backUpShard(t *testing.T, losesArchive bool) (restore func()) {
 	replicas, backup, restored := s.ListNames(config.RoleShard), filepath.Join(t.TempDir(), "backup.tar"), s.WaitForLeader("shard-1")
 	directory := s.GetNode(restored).DataDirectory
 	s.StopNodes(restored)
@@ -23,16 +22,16 @@ func (s *acmeServer) backUpShard(t *testing.T) (restore func()) {
 	s.StartNodes(restored)
 	s.WaitUntilReady(restored)
 	return func() {
-		s.KillNodes(replicas...)
-		for _, name := range replicas {
-			testutil.RequireNoError(t, os.RemoveAll(s.GetNode(name).DataDirectory))
+		lost := replicas
+		if losesArchive {
+			lost = append(s.ListNames(config.RoleWALArchive), replicas...)
 		}
+		eraseDisks(t, s.Cluster, lost...)
 		testutil.RequireNoError(t, os.Mkdir(directory, 0o700))
 		runProgram(t, directory, "tar", "-xf", backup)
-		s.StartNodes(restored)
-		waitUntilAnswering(t, s.Cluster, restored)
-		s.RunCommand("admin", "override-floor", "--config", s.GetNode(restored).ConfigFile, "--accept-data-loss")
-		s.StartNodes(slices.DeleteFunc(replicas, func(name string) bool { return name == restored })...)
+		if s.StartNodes(lost...); losesArchive {
+			acceptDataLoss(t, s.Cluster, restored)
+		}
 		s.WaitUntilReady()
 	}
 }
@@ -41,7 +40,7 @@ func TestRestoredShardKeepsLaterAccountChanges(t *testing.T) {
 	t.Parallel()
 	s := startACMEServer(t, "--shards", "1")
 	changed, deactivated := s.newAccount(t), s.newAccount(t)
-	replaced, restore := changed.signer, s.backUpShard(t)
+	replaced, restore := changed.signer, s.backUpShard(t, false)
 	changeKey(t, changed, generateKey(t))
 	s.post(t, deactivated.signer, deactivated.url, acme.AccountRequest{Status: acme.StatusDeactivated}).decode(t, http.StatusOK, nil)
 	registered := s.newAccount(t)
@@ -62,7 +61,7 @@ func TestCertificatesThatARestoredShardLacksAreRevocableAndRenewable(t *testing.
 	s := startACMEServer(t, "--shards", "1")
 	owner := s.newAccount(t)
 	owner.obtain(t, "early.test")
-	restore := s.backUpShard(t)
+	restore := s.backUpShard(t, true)
 	byKey, byControl, renewed := owner.obtain(t, "key.test"), owner.obtain(t, "control.test"), owner.obtain(t, "renewed.test")
 	restore()
 
@@ -83,7 +82,7 @@ func TestAuthorizationFromBeforeAShardRestorePermitsNoRevocation(t *testing.T) {
 	pending := formerOwner.createOrder(t, newOrderRequest("other.test", "sold.test"))
 	authorizationURL := formerOwner.obtain(t, "sold.test").Order.Authorizations[0]
 	certificate := s.newAccount(t).obtain(t, "sold.test")
-	restore := s.backUpShard(t)
+	restore := s.backUpShard(t, true)
 	s.post(t, formerOwner.signer, authorizationURL, acme.AccountRequest{Status: acme.StatusDeactivated}).decode(t, http.StatusOK, nil)
 	restore()
 

@@ -2,12 +2,10 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 
 	"heliotrope.example/mtca/internal/admin"
-	"heliotrope.example/mtca/internal/mirror"
 	"heliotrope.example/mtca/internal/node/nodeapi"
 )
 
@@ -20,9 +18,9 @@ type adminCommand struct {
 	RevokeRange      revokeRangeCommand      `cmd:"" help:"Revoke a range of serial numbers."`
 	SetRenewalWindow setRenewalWindowCommand `cmd:"" help:"Move the suggested renewal window of a range of serial numbers."`
 	NextLog          nextLogCommand          `cmd:"" help:"Close the current log and continue with the next log number."`
-	RestoreLog       restoreLogCommand       `cmd:"" help:"Restore a sequencer that has halted after a rollback, from a mirror and a reader."`
+	Recover          recoverCommand          `cmd:"" help:"Let a shard or the sequencer continue after it and its WAL archive have lost data."`
 	CheckStorage     checkStorageCommand     `cmd:"" help:"Verify the data directory of a stopped node."`
-	OverrideFloor    overrideFloorCommand    `cmd:"" help:"Let a restarted replica or mirror continue without proof that its disk is current."`
+	OverrideFloor    overrideFloorCommand    `cmd:"" help:"Let a restarted mirror continue without proof that its disk is current."`
 	DiscardPending   discardPendingCommand   `cmd:"" help:"Return a mirror that is locked onto an abandoned branch to its last cosigned checkpoint."`
 }
 
@@ -67,34 +65,5 @@ func (c *reloadCommand) Run(ctx context.Context) error {
 	if len(reply.RestartKeys) > 0 {
 		fmt.Printf("These changed keys take effect at the next restart: %s\n", strings.Join(reply.RestartKeys, ", "))
 	}
-	return nil
-}
-
-type overrideFloorCommand struct {
-	nodeFlags
-	AcceptDataLoss bool     `help:"Confirm that whatever only the unreachable nodes hold may be lost."`
-	Origin         []string `help:"Required on a mirror: the origin of a log, as /status lists it. May be repeated."`
-}
-
-func (overrideFloorCommand) Help() string {
-	return `A restarted node cannot tell whether its disk is old, so it waits for its peers. Use this command only when
-those peers are lost for good, and read docs/runbook.md first.
-
-Example:
-  mtca admin override-floor --config /etc/mtca/shard-1-2/node.toml --accept-data-loss`
-}
-
-func (c *overrideFloorCommand) Run(ctx context.Context) error {
-	if !c.AcceptDataLoss {
-		return usageError{errors.New("override-floor can lose acknowledged writes; confirm it with --accept-data-loss")}
-	}
-	if len(c.Origin) > 0 {
-		if _, err := callOperation(ctx, c.nodeFlags, mirror.OverrideLogFloors, &mirror.OverrideRequest{Origins: c.Origin}); err != nil {
-			return err
-		}
-	} else if _, err := callOperation(ctx, c.nodeFlags, nodeapi.OverrideFloor, &admin.Empty{}); err != nil {
-		return err
-	}
-	fmt.Println("The node no longer waits for its peers.")
 	return nil
 }

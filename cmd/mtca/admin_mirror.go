@@ -67,3 +67,28 @@ func (c *discardPendingCommand) Run(ctx context.Context) error {
 	fmt.Printf("The mirror accepts any checkpoint that extends its cosigned one, of size %d.\n", status.CosignedSize)
 	return nil
 }
+
+type overrideFloorCommand struct {
+	nodeFlags
+	AcceptDataLoss bool     `help:"Confirm that whatever only the unreachable nodes hold may be lost."`
+	Origin         []string `help:"The origin of a log, as /status lists it. Required, and may be repeated."`
+}
+
+func (overrideFloorCommand) Help() string {
+	return `A restarted mirror cannot tell whether its disk is old, so it waits for the log's operator or its peers. Use this
+command only when those are lost for good, and read docs/mirror.md first. For a replica, see "mtca admin recover".
+
+Example:
+  mtca admin override-floor --config /etc/mtca/mirror-1/node.toml --origin oid/1.3.6.1.4.1.32473.1.0.1 --accept-data-loss`
+}
+
+func (c *overrideFloorCommand) Run(ctx context.Context) error {
+	if !c.AcceptDataLoss {
+		return usageError{errors.New("override-floor can lose acknowledged writes; confirm it with --accept-data-loss")}
+	}
+	if _, err := callOperation(ctx, c.nodeFlags, mirror.OverrideLogFloors, &mirror.OverrideRequest{Origins: c.Origin}); err != nil {
+		return err
+	}
+	fmt.Println("The node no longer waits for its peers.")
+	return nil
+}

@@ -77,7 +77,7 @@ func (c *revokeCommand) Run(ctx context.Context) error {
 // warnUnlessOnReader follows committed revocations, so it causes no failure.
 func warnUnlessOnReader(ctx context.Context, flags nodeFlags) {
 	if _, err := callOperation(ctx, flags, sequenceradmin.AwaitReader, &admin.Empty{}); err != nil {
-		fmt.Fprintf(os.Stderr, "mtca: warning: the revocation is committed, but until a reader has it, it is not published and a restore of the sequencer loses it: %v\n", err)
+		fmt.Fprintf(os.Stderr, "mtca: warning: the revocation is committed, but until a reader has it, it is not published: %v\n", err)
 	}
 }
 

@@ -276,20 +276,6 @@ func TestOutdatedListOfBlockedKeysIsReadFromItsStart(t *testing.T) {
 	}
 }
 
-func TestKnownIssueUnnoticedRestoreHidesABlockedKey(t *testing.T) {
-	frontend, keyHash, post := startAccountFrontend(t, "")
-	reader := newKeyListReader(mtc.Hash{}, mtc.Hash{1})
-	replaceLogCallers(frontend, reader, reader)
-	reader.waitForRequests(t)
-	reader.events.Store(&[]mtc.Hash{keyHash, {1}})
-	reader.waitForRequests(t)
-	var violation error
-	if post("") == http.StatusOK {
-		violation = errors.New("the blocked key reads its account")
-	}
-	testutil.ExpectFailure(t, violation, "reads its account")
-}
-
 func TestContinuouslyBlockedKeysKeepTheListCurrent(t *testing.T) {
 	frontend, _, _ := startAccountFrontend(t, "")
 	reader := newKeyListReader()

@@ -72,6 +72,11 @@ func (s *Store) OpenEventFile(visit func(*sequencerapi.EventList)) (*EventFile, 
 	return opened, nil
 }
 
+// DeleteEventFile makes the open EventFile lost.
+func (s *Store) DeleteEventFile() error {
+	return s.options.Tiles.FS.Remove(s.formatPath(eventFileName))
+}
+
 // ReadOnlyEventFile is an event file that nothing writes to. It holds no descriptor between reads.
 type ReadOnlyEventFile struct {
 	store  *Store

@@ -36,17 +36,13 @@ type SealStore struct {
 	mutex         sync.Mutex
 	lastWritten   sequencerapi.SealedTree
 	certifiedSize uint64 // of the record of lastWritten
-	// entryCounts has a key for each record that this process has made durable.
-	entryCounts map[sequencerapi.SealedTree]int
-	// comparedSizes holds the index below which DeleteContradicted need not read a record.
-	comparedSizes map[sequencerapi.SealedTree]uint64
+	// isWritten has a key for each record that this process has made durable.
+	isWritten map[sequencerapi.SealedTree]bool
 }
 
 // NewSealStore returns a store whose directory is created by the first Add.
 func NewSealStore(fs vfs.FS, directory string) *SealStore {
-	return &SealStore{
-		fs: fs, directory: directory, entryCounts: make(map[sequencerapi.SealedTree]int), comparedSizes: make(map[sequencerapi.SealedTree]uint64),
-	}
+	return &SealStore{fs: fs, directory: directory, isWritten: make(map[sequencerapi.SealedTree]bool)}
 }
 
 func formatSealName(tree sequencerapi.SealedTree) string {
@@ -80,8 +76,7 @@ func (s *SealStore) scanDirectory(obsoleteEnd mtc.Serial) error {
 		}
 		if copy(tree.Root[:], root); mtc.NewSerial(tree.LogNumber, tree.Size) <= obsoleteEnd {
 			_ = s.fs.Remove(s.fs.PathJoin(s.directory, name)) // The next Add tries again.
-			delete(s.entryCounts, tree)
-			delete(s.comparedSizes, tree)
+			delete(s.isWritten, tree)
 		} else if name == formatSealName(tree) { // An interrupted write has a suffix.
 			trees = append(trees, tree)
 		}
@@ -99,10 +94,9 @@ func (s *SealStore) Add(record *sequencerapi.SealRecord) error {
 	tree := record.Tree
 	if s.lastWritten.Size > 0 && durablefile.IsMissing(s.fs, s.directory) {
 		s.lastWritten, s.certifiedSize = sequencerapi.SealedTree{}, 0
-		clear(s.entryCounts)
+		clear(s.isWritten)
 	}
-	entryCount, isDurable := s.entryCounts[tree]
-	if isDurable && len(record.Entries) <= entryCount || tree.LogNumber == s.lastWritten.LogNumber && tree.Size <= s.certifiedSize {
+	if s.isWritten[tree] || tree.LogNumber == s.lastWritten.LogNumber && tree.Size <= s.certifiedSize {
 		return nil
 	}
 	if s.lastWritten.Size == 0 {
@@ -116,8 +110,8 @@ func (s *SealStore) Add(record *sequencerapi.SealRecord) error {
 	if err := s.scanDirectory(mtc.NewSerial(tree.LogNumber, record.CertifiedSize)); err != nil {
 		return err
 	}
-	s.entryCounts[tree] = len(record.Entries)
-	s.lastWritten, s.certifiedSize, s.comparedSizes[tree] = tree, record.CertifiedSize, record.GetFirstIndex()
+	s.isWritten[tree] = true
+	s.lastWritten, s.certifiedSize = tree, record.CertifiedSize
 	return nil
 }
 
@@ -130,30 +124,6 @@ func (s *SealStore) Read(tree sequencerapi.SealedTree) (*sequencerapi.SealRecord
 	return record, err
 }
 
-// DeleteContradicted deletes the records that have other entries than the first publishedSize of log. Such a record arrived
-// from a lost group after the rollback check, so it was never signed.
-func (s *SealStore) DeleteContradicted(log *Log, publishedSize uint64) error {
-	trees, err := s.List()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, tree := range trees {
-		if tree.LogNumber != log.Number || tree.Size <= publishedSize || publishedSize <= s.comparedSizes[tree] {
-			continue
-		}
-		s.comparedSizes[tree] = publishedSize
-		record, readErr := s.Read(tree)
-		if readErr != nil || record.GetFirstIndex() >= publishedSize {
-			continue // The name of a damaged record still counts.
-		}
-		published, readErr := log.Tiles.ReadLeafHashes(record.GetFirstIndex(), publishedSize)
-		if err = errors.Join(err, readErr); readErr == nil && !slices.Equal(published, tilestore.HashEntries(record.Entries[:len(published)])) {
-			delete(s.entryCounts, tree)
-			err = errors.Join(err, s.fs.Remove(s.fs.PathJoin(s.directory, formatSealName(tree))), s.scanDirectory(0))
-		}
-	}
-	return err
-}
-
 // CheckFiles verifies every record, and changes nothing.
 func (s *SealStore) CheckFiles() error {
 	trees, err := s.List()
@@ -164,7 +134,7 @@ func (s *SealStore) CheckFiles() error {
 	return err
 }
 
-// Serve answers RecordSeal and FetchSealRecord, off the loop.
+// Serve answers RecordSeal, off the loop.
 func (s *SealStore) Serve(mux *rpc.Mux, loop eventloop.Loop) {
 	var activeCount atomic.Int32
 	sequencerapi.RecordSeal.Handle(mux, func(record *sequencerapi.SealRecord, reply func(*rpc.Empty, error)) {
@@ -176,15 +146,6 @@ func (s *SealStore) Serve(mux *rpc.Mux, loop eventloop.Loop) {
 		loop.Go(func() {
 			defer activeCount.Add(-1)
 			reply(&rpc.Empty{}, s.Add(record))
-		}, func() {})
-	})
-	sequencerapi.FetchSealRecord.Handle(mux, func(tree *sequencerapi.SealedTree, reply func(*sequencerapi.SealRecord, error)) {
-		loop.Go(func() {
-			record, err := s.Read(*tree)
-			if err != nil {
-				err = fmt.Errorf("%w: %w", rpc.ErrRejected, err)
-			}
-			reply(record, err)
 		}, func() {})
 	})
 }

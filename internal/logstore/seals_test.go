@@ -66,7 +66,7 @@ func TestCheckFindsADamagedSealRecord(t *testing.T) {
 }
 
 // On a disk that is slower than the call's timeout, only a repeated call can succeed.
-func TestRepeatedSealRecordIsWrittenOnlyWithMoreEntries(t *testing.T) {
+func TestRepeatedSealRecordIsWrittenOnce(t *testing.T) {
 	writeCount := 0
 	store := NewSealStore(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpRename {
@@ -75,10 +75,10 @@ func TestRepeatedSealRecordIsWrittenOnlyWithMoreEntries(t *testing.T) {
 		return nil
 	})), "/seals")
 	for i, step := range []struct {
-		size                           uint64
-		entryCount, expectedWriteCount int
-	}{{2, 0, 1}, {2, 0, 1}, {2, 1, 2}, {2, 1, 2}, {3, 1, 3}, {2, 1, 3}, {2, 0, 3}} {
-		record := &sequencerapi.SealRecord{Tree: sequencerapi.SealedTree{Size: step.size}, Entries: make([][]byte, step.entryCount)}
+		size               uint64
+		expectedWriteCount int
+	}{{2, 1}, {2, 1}, {3, 2}, {2, 2}} {
+		record := &sequencerapi.SealRecord{Tree: sequencerapi.SealedTree{Size: step.size}}
 		if testutil.RequireNoError(t, store.Add(record)); writeCount != step.expectedWriteCount {
 			t.Fatalf("step %d: %d writes, expected %d", i, writeCount, step.expectedWriteCount)
 		}

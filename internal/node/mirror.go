@@ -71,8 +71,7 @@ func (n *node) startMirror() (*role, error) {
 			}
 			return nodeapi.RoleStatus{Ready: status.Ready, Reason: status.Reason, Details: status}
 		},
-		overrideFloor: func() error { return server.OverrideFloor() },
-		close:         server.Close,
+		close: server.Close,
 	}, nil
 }
 

@@ -51,9 +51,9 @@ func (n *node) startReader() (*role, error) {
 }
 
 func describeReaderStatus(status reader.Status) nodeapi.RoleStatus {
-	roleStatus := nodeapi.RoleStatus{Ready: status.Ready, Details: status, Fault: status.LostRevocations}
+	roleStatus := nodeapi.RoleStatus{Ready: status.Ready, Details: status}
 	if !status.Ready {
-		roleStatus.Reason = cmp.Or(status.LostRevocations, status.Error, "catching up with the sequencer")
+		roleStatus.Reason = cmp.Or(status.Error, "catching up with the sequencer")
 	} else if status.CRLNumber == 0 {
 		roleStatus.Ready, roleStatus.Reason = false, "waiting for CRLs from the sequencer"
 	} else if status.Error != "" {

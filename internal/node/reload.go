@@ -32,11 +32,6 @@ func (n *node) publishRole(started *role) {
 	defer n.reloadMutex.Unlock()
 	defer n.role.Store(started)
 	nodeapi.Reload.Handle(n.admin, func(context.Context, *admin.Empty) (*nodeapi.ReloadReply, error) { return n.reload() })
-	if started.overrideFloor != nil {
-		nodeapi.OverrideFloor.Handle(n.admin, func(context.Context, *admin.Empty) (*admin.Empty, error) {
-			return &admin.Empty{}, started.overrideFloor()
-		})
-	}
 }
 
 // reload reads the configuration and the keys again. After an error the previous ones stay in effect, but a frontend

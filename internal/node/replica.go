@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -13,8 +12,6 @@ import (
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
 )
-
-const overrideTimeout = 20 * time.Second
 
 // sequencerMemTableBytes bounds the memory for a burst of revocations. Pebble doubles its memtables without a flush
 // up to this size, and each adds twice its size to the heap goal (journal/crl-memory.md).
@@ -81,19 +78,6 @@ func (n *node) newReplicaRole(replica *raftgroup.Replica, getStatus func() nodea
 				reason = err.Error()
 			}
 			replica.SetUnfit(raftgroup.CauseClock, reason)
-		},
-		overrideFloor: func() error {
-			if err := replica.CheckBeforeOverride(); err != nil {
-				return err
-			}
-			result := make(chan error, 1)
-			n.loop.Post(func() { replica.OverrideUnlessServing(func(err error) { result <- err }) })
-			select {
-			case err := <-result:
-				return err
-			case <-time.After(overrideTimeout):
-				return fmt.Errorf("the override is not stored after %v, and stays requested: %s", overrideTimeout, replica.Status().Reason)
-			}
 		},
 	}
 }

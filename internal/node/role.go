@@ -27,8 +27,6 @@ type role struct {
 	reportClock func(error)
 	// suspend stops issuance until the next reload.
 	suspend func()
-	// overrideFloor lifts the wait that follows a restart.
-	overrideFloor func() error
 }
 
 // startRole starts the configured role. A role that waits for its peers returns at once, and reports that it is not ready.

@@ -37,14 +37,15 @@ func (n *node) startSequencer() (*role, error) {
 	})
 	operations := &sequenceradmin.Service{
 		Sequencer: n.newGroupCaller(n.config.Cluster.ListRole(config.RoleSequencer)), ListReaders: sequencerConfig.ListReaders,
-		MirrorQuorum: sequencerConfig.MirrorQuorum, CAVerifier: n.keys.signer.Verifier(), Logger: n.logger, ReaderStartTimeout: 20 * time.Second,
+		LogNumber: sequencerConfig.LogNumber, MaxLogNumber: replica.GetMaxLogNumber(), CAVerifier: n.keys.signer.Verifier(), Logger: n.logger, ReaderStartTimeout: 5 * time.Second,
 	}
-	for _, mirror := range n.config.Cluster.Mirrors {
+	for index, mirror := range n.config.Cluster.Mirrors {
 		if mirror.IsTrustedBy(n.keys.trust) || !mirror.IsPastOverlap(time.Now()) {
-			operations.MirrorURLs = append(operations.MirrorURLs, mirror.GetMonitoringURL())
+			operations.Mirrors = append(operations.Mirrors, sequenceradmin.Mirror{Name: fmt.Sprint("mirror-", index+1), ID: mirror.ID.String(), URL: mirror.GetMonitoringURL()})
 		}
 	}
 	operations.Register(n.admin)
+	n.registerRecovery(replica.Replica(), operations)
 	mirrorMonitor := replica.StartMirrorMonitor()
 	return n.newReplicaRole(replica.Replica(), func() nodeapi.RoleStatus {
 		status := replica.Status()

@@ -21,6 +21,7 @@ func (n *node) startShard() (*role, error) {
 		return nil, err
 	}
 	replica := started.Replica()
+	n.registerRecovery(replica, nil)
 	return n.newReplicaRole(replica, func() nodeapi.RoleStatus {
 		status := replica.Status()
 		return nodeapi.RoleStatus{

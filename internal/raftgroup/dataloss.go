@@ -7,7 +7,7 @@ import (
 )
 
 // OverrideAdvice ends each Status.Reason of a group that waits for an operator because it has lost data.
-const OverrideAdvice = `acknowledged writes may be lost; to continue without them, run "mtca admin override-floor --accept-data-loss" on this node`
+const OverrideAdvice = `acknowledged writes may be lost; to continue without them, run "mtca admin recover" on this node`
 
 // initialTerm is the term of an empty disk. A replica joins in a higher one.
 const initialTerm = 1

@@ -33,7 +33,7 @@ func commitOnMajority(t *testing.T, replicaCount, holderCount int) (g *testGroup
 func (g *testGroup) checkWaitsForOperator(member *testMember) {
 	g.t.Helper()
 	g.checkNoLeaderAmong(g.members...)
-	if reason := member.replica.Status().Reason; !strings.Contains(reason, "have lost their data") || !strings.Contains(reason, "--accept-data-loss") {
+	if reason := member.replica.Status().Reason; !strings.Contains(reason, "have lost their data") || !strings.Contains(reason, OverrideAdvice) {
 		g.t.Fatalf("%s has the reason %q, expected the loss and the command", member.Name, reason)
 	}
 }

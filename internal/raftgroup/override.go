@@ -18,16 +18,20 @@ func (r *Replica) RequestOverride(done func(error)) {
 	}
 }
 
-// OverrideUnlessServing is RequestOverride, but does nothing if a leader proves that the group serves, as it does after an
-// override on another replica. Status.Ready is no proof, because it outlasts the loss of the quorum.
+// OverrideUnlessServing is RequestOverride, but does nothing if the group serves, as it does after an override on another replica.
 func (r *Replica) OverrideUnlessServing(done func(error)) {
-	finish := func(isServing bool) {
+	r.ConfirmServing(func(isServing bool) {
 		if isServing {
 			done(nil)
 		} else {
 			r.RequestOverride(done)
 		}
-	}
+	})
+}
+
+// ConfirmServing reports whether this replica is ready, and a leader proves that the group serves. Status.Ready is no
+// proof, because it outlasts the loss of the quorum.
+func (r *Replica) ConfirmServing(finish func(isServing bool)) {
 	switch s := r.session; {
 	case s == nil || !r.Status().Ready:
 		finish(false)

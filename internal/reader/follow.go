@@ -3,7 +3,6 @@ package reader
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -21,6 +20,8 @@ const (
 	// callTimeout covers a long poll and a failover of the sequencer.
 	callTimeout = 5 * time.Second
 	retryDelay  = 200 * time.Millisecond
+	// confirmationInterval is how long the reader follows changed heads before it asks for a linearizable one.
+	confirmationInterval = time.Second
 	// maintenanceInterval paces the checks for new CRLs, expired revocations and damaged files.
 	maintenanceInterval = 250 * time.Millisecond
 )
@@ -71,13 +72,21 @@ func (r *Reader) followSequencer() {
 		if err == nil && version == 0 {
 			err = r.verifyHistory(head)
 		}
+		if err == nil {
+			err = r.reconcileClosedLogs(head)
+		}
 		isComplete := false
 		if err == nil {
 			isComplete, err = r.trackCopy(head)
 		}
-		if version = 0; isComplete {
-			version = head.Version
+		// A changed head comes from the leader's memory, which a pause or a clone may have outdated.
+		isLinearizable := isComplete && (version == 0 || version == head.Version)
+		if isLinearizable {
 			r.confirmationTime.Store(&requestTime)
+		}
+		version = 0
+		if isLinearizable || isComplete && requestTime-*r.confirmationTime.Load() < confirmationInterval {
+			version = head.Version
 		}
 		if err == nil {
 			r.failure.Store(nil)
@@ -115,17 +124,13 @@ func (r *Reader) copyHead(head *sequencerapi.Head) (isComplete bool, err error) 
 		}
 	}
 	isComplete = next.head.NextEvent >= head.NextEvent
-	if isComplete && !next.ready {
-		err = r.verifyClosedEvents(&next)
-		isComplete = err == nil
-	}
 	if isComplete && r.crls.Load() == nil && !next.ready {
 		r.loadCRLs(head.CRLNumber)
 	}
 	next.ready = next.ready || isComplete
 	r.publishView(next)
 	if hasNewEvents { // Only check-storage reads NextEvent, to tell damaged events from an interrupted write.
-		err = errors.Join(err, r.Store().WriteHead(&sequencerapi.Head{Logs: next.head.Logs, NextEvent: next.head.NextEvent}))
+		err = r.Store().WriteHead(&sequencerapi.Head{Logs: next.head.Logs, NextEvent: next.head.NextEvent})
 	}
 	return isComplete && err == nil, err
 }
@@ -287,12 +292,6 @@ func (r *Reader) runMaintenance() {
 		}
 		if err := r.compactEvents(); err != nil && r.ctx.Err() == nil {
 			r.config.Logger.Warn("removing expired revocations from the disk failed", "error", err)
-		}
-		if current := r.view.Load(); len(current.logs) > 0 {
-			log := current.logs[len(current.logs)-1].Log
-			if err := r.seals.DeleteContradicted(log, current.getSize(log.Number)); err != nil {
-				r.config.Logger.Warn("comparing the seal records with the log failed", "error", err)
-			}
 		}
 		if !r.Store().NeedsRepair() {
 			continue

@@ -35,11 +35,10 @@ func (r *Reader) registerHandlers(mux *rpc.Mux) {
 
 	// The sequencer calls these for its rollback check and a restore, also while the reader catches up.
 	readerapi.GetStoredHead.Handle(mux, func(_ *rpc.Empty, reply func(*sequencerapi.Head, error)) {
-		current := r.view.Load()
-		head := current.head
-		head.IsComplete, head.CRLNumber = current.ready, r.getHighestCRLNumber()
-		trees, err := r.seals.List()
-		head.RecordsSeals, head.SealedTrees = true, trees
+		head := r.view.Load().head
+		head.CRLNumber = r.getHighestCRLNumber()
+		var err error
+		head.SealedTrees, err = r.seals.List()
 		reply(&head, err)
 	})
 	sequencerapi.FetchEvents.Handle(mux, func(request *sequencerapi.EventsRequest, reply func(*sequencerapi.EventList, error)) {

@@ -74,8 +74,8 @@ type Reader struct {
 	// confirmationTime is the monotonic time of the request for the last head that is completely copied, or nil.
 	confirmationTime atomic.Pointer[time.Duration]
 
-	lostRevocations atomic.Pointer[string] // Status.LostRevocations, or nil
-	revokedRanges   atomic.Pointer[revokedRangeDocument]
+	closedLogProgress closedLogProgress // belongs to the follower
+	revokedRanges     atomic.Pointer[revokedRangeDocument]
 
 	// Proofs for issuance have their own queue and workers, so that no other request delays them.
 	proofWaiters, lookupWaiters, keyWaiters *longpoll.Queue
@@ -95,10 +95,6 @@ type view struct {
 	logs      []*publishedLog // parallel to head.Logs once ready
 	events    logstore.EventIndex
 	lastEvent *sequencerapi.Event // nil before the first
-
-	// The progress and result of verifyClosedEvents.
-	verifiedEventEnd sequencerapi.EventPosition
-	lacksClosedEvent bool
 }
 
 // publishedLog holds the per-log state of the HTTP endpoints.
@@ -152,7 +148,6 @@ func Start(config Config) (r *Reader, err error) {
 	r.goroutines.Go(r.followRevocationList)
 	r.goroutines.Go(r.followPeers)
 	r.goroutines.Go(r.runMaintenance)
-	r.goroutines.Go(r.monitorClosedLogs)
 	for range max(2, runtime.GOMAXPROCS(0)) {
 		r.goroutines.Go(func() { r.runJobs(r.proofJobs) })
 	}
@@ -188,8 +183,6 @@ type Status struct {
 	Landmark     uint64 `json:"landmark"`
 	LandmarkSize uint64 `json:"landmark_size"`
 	CRLNumber    uint64 `json:"crl_number"`
-	// LostRevocations describes the revocations of closed logs that the reader holds and the sequencer lacks.
-	LostRevocations string `json:"lost_revocations,omitempty"`
 }
 
 // Status returns the reader's current status.
@@ -202,9 +195,6 @@ func (r *Reader) Status() Status {
 		status.Error = (*failure).Error()
 	} else if _, err := r.checkViewAge(); err != nil && r.confirmationTime.Load() != nil {
 		status.Error = err.Error()
-	}
-	if report := r.lostRevocations.Load(); report != nil {
-		status.LostRevocations = *report
 	}
 	if status.LogNumber > 0 {
 		landmark := current.events.GetLatestLandmark(status.LogNumber)

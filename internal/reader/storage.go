@@ -112,3 +112,11 @@ func (r *Reader) repairStore() error {
 	defer r.storageMutex.Unlock()
 	return r.runCopier((*logstore.Copier).Repair)
 }
+
+// deleteEvents makes the reader unready, and its next recoverStorage start with no events.
+func (r *Reader) deleteEvents() error {
+	r.storageMutex.Lock()
+	defer r.storageMutex.Unlock()
+	r.publishView(view{head: r.view.Load().head})
+	return r.Store().DeleteEventFile()
+}

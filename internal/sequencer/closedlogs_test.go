@@ -1,6 +1,7 @@
 package sequencer_test
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync/atomic"
@@ -9,7 +10,6 @@ import (
 	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer"
-	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
 	"heliotrope.example/mtca/internal/testutil"
@@ -55,13 +55,12 @@ func TestBackupWithALostMoveLosesNoRevocation(t *testing.T) {
 	waitForStatus(cluster, revoked.Serial, revoke(t, cluster, sequencerapi.RevokeRequest{Serial: revoked.Serial, RequestID: 1}).NextEvent)
 	restoreBackup()
 	waitForReopening(t, cluster)
-	restoreLog(t, cluster, reopeningReason)
+	recoverFromHalt(t, cluster, reopeningReason)
 	if !revoke(t, cluster, sequencerapi.RevokeRequest{Serial: revoked.Serial, RequestID: 2}).AlreadyRevoked {
 		t.Error("the revocation was not restored")
 	}
 	// The stores still hold the backup's entry of log 2.
-	testutil.RequireNoError(t, moveToNextLog(cluster, 1, false))
-	backUp(cluster.Replicas...) // An ordinary move passes the comparison.
+	backUp(cluster.Replicas...) // The new move passes the comparison.
 	checkConsecutive(t, cluster.NewShard(1).Issue(1), mtc.NewSerial(2, 0))
 	backUp(cluster.Replicas...)
 	resubmitOrders(t, shard, mtc.NewSerial(2, 1))
@@ -99,13 +98,9 @@ func TestBackupWithALostAbandonmentSignsNoSecondRoot(t *testing.T) {
 			restoreBackup()
 			setIsolated(false, cluster.Readers...)
 			waitForReopening(t, cluster)
-			_, err := cluster.NewAdmin().CloseLog(t.Context(), &sequenceradmin.NextLogRequest{LogNumber: 1, Abandon: true, AcceptDataLoss: true})
-			testutil.RequireNoError(t, err)
+			testutil.RequireNoError(t, runRecovery(cluster.NewAdmin(), omitNodes()))
 			checkConsecutive(t, cluster.NewShard(2).Issue(1), mtc.NewSerial(2, 0))
-			sealed, err := sequencerapi.GetSealedSize.Call(cluster.Dial(rpc.RoleReader, cluster.Replicas...), &sequencerapi.SealedSizeRequest{LogNumber: 1}, sequencertest.Timeout)
-			if testutil.RequireNoError(t, err); sealed.Size != 1 {
-				t.Errorf("the sealed size of log 1 is %d, expected 1", sealed.Size)
-			}
+			checkSealedSize(t, cluster, 1)
 		})
 	}
 }
@@ -122,73 +117,56 @@ func TestBackupWithALostMoveIsComparedAfterALaterMove(t *testing.T) {
 	requireLeaderAwaits(t, cluster, "reader 1") // A halt for the mirrors' log 2 would leave log 1 closed.
 	sequencertest.StartNodes(cluster.Readers...)
 	waitForReopening(t, cluster)
-	restoreLog(t, cluster, reopeningReason)
-	waitForHalt(t, cluster, "holds log 2")
-	testutil.RequireNoError(t, moveToNextLog(cluster, 1, true))
-	restoreLog(t, cluster, "size 2")
-	checkConsecutive(t, shard.Issue(1), mtc.NewSerial(2, 2))
+	recoverFromHalt(t, cluster, reopeningReason)
+	checkConsecutive(t, shard.Issue(1), mtc.NewSerial(3, 0))
 	eraseDisks(cluster.Readers...)
 	cluster.CheckCertificates(shard.Orders...)
 	waitForCRLEntry(t, cluster, shard.Orders[0])
 }
 
-// restoreLostAbandonment restores a backup in which a halt has ended with a move to log 2 that no other node has seen.
-// The cluster ended that halt with restore-log instead, and then revoked a certificate.
-func restoreLostAbandonment(t *testing.T, acceptsDataLoss, losesEntries bool) (cluster *sequencertest.Cluster, revoked mtc.Serial) {
-	var isHeadBlocked atomic.Bool
-	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
-		listReaders := config.ListReaders
-		config.ListReaders = func() (readers []rpc.Caller) {
-			for _, reader := range listReaders() {
-				readers = append(readers, redirectingCaller{reader, readerapi.GetStoredHead.ID(), failWhile(&isHeadBlocked)})
-			}
-			return readers
-		}
-	}})
-	issueFirstCertificate(cluster, shard)
-	rollBack := snapshotReplicas(cluster, 1)
-	if revoked = shard.Issue(1)[0].Serial; losesEntries {
-		revoked = shard.Orders[0].Serial
-	}
-	cluster.WaitForCheckpoint(1, 2, cluster.Readers...)
-	isHeadBlocked.Store(true) // The leader of log 2 stays unverified, so readers do not follow it.
-	rollBack()
-	waitForHalt(t, cluster, "size 2")
-	service := cluster.NewAdmin()
-	if losesEntries {
-		service = newAdminWithoutReaderEntries(cluster)
-		service.MirrorURLs = nil
-	}
-	testutil.Must(service.CloseLog(t.Context(), &sequenceradmin.NextLogRequest{LogNumber: 1, Abandon: true, AcceptDataLoss: acceptsDataLoss}))
-	restoreBackup := snapshotReplicas(cluster, 0)
-	rollBack()
-	isHeadBlocked.Store(false)
-	restoreLog(t, cluster, "size 2")
-	waitForStatus(cluster, revoked, revoke(t, cluster, sequencerapi.RevokeRequest{Serial: revoked, RequestID: 1}).NextEvent)
-	restoreBackup()
-	return cluster, revoked
-}
-
+// The backup has a move to log 2 that ended a halt, and that no other node has seen. The cluster continued log 1
+// instead, and then revoked a certificate.
 func TestLostMoveAfterAHaltLosesNoRevocation(t *testing.T) {
-	for name, acceptsDataLoss := range map[string]bool{"no flag": false, "data loss accepted": true} {
+	for name, losesEntries := range map[string]bool{"entries restored": false, "entries lost": true} {
 		t.Run(name, func(t *testing.T) {
-			cluster, revoked := restoreLostAbandonment(t, acceptsDataLoss, false)
-			waitForReopening(t, cluster)
-			restoreLog(t, cluster, reopeningReason)
-			if !revoke(t, cluster, sequencerapi.RevokeRequest{Serial: revoked, RequestID: 2}).AlreadyRevoked {
-				t.Error("the revocation was not restored")
+			var isHeadBlocked atomic.Bool
+			cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
+				redirectReaderCalls(config, readerapi.GetStoredHead.ID(), failWhile(&isHeadBlocked))
+			}})
+			issueFirstCertificate(cluster, shard)
+			rollBack := snapshotReplicas(cluster, 1)
+			revoked := shard.Issue(1)[0]
+			cluster.WaitForCheckpoint(1, 2, cluster.Readers...)
+			undoHalt := backUp(cluster.Replicas...)
+			isHeadBlocked.Store(true) // The leader of log 2 stays unverified, so readers do not follow it.
+			rollBack()
+			waitForHalt(t, cluster, "size 2")
+			service, request := cluster.NewAdmin(), omitNodes()
+			if losesEntries {
+				request = omitNodes(slices.Concat(cluster.Mirrors, cluster.Readers)...)
 			}
-			checkConsecutive(t, cluster.NewShard(1).Issue(1), mtc.NewSerial(1, 2))
+			ctx, cancel := context.WithCancel(t.Context())
+			service.Sequencer = redirectingCaller{service.Sequencer, sequencerapi.MoveToNextLog.ID(), func(original rpc.Caller) rpc.Caller {
+				cancel() // The command ends after the move.
+				return original
+			}}
+			if _, err := service.Recover(ctx, &request); !errors.Is(err, context.Canceled) {
+				t.Fatalf("the recovery ended with %v, expected the cancellation", err)
+			}
+			for _, replica := range cluster.Replicas {
+				cluster.WaitUntil(replica.Name+" has log 2", func() bool { return replica.Status().LogNumber == 2 })
+			}
+			restoreBackup := snapshotReplicas(cluster, 0)
+			undoHalt()
+			isHeadBlocked.Store(false)
+			waitForStatus(cluster, revoked.Serial, revoke(t, cluster, sequencerapi.RevokeRequest{Serial: revoked.Serial, RequestID: 1}).NextEvent)
+			if restoreBackup(); !losesEntries {
+				waitForReopening(t, cluster)
+				recoverFromHalt(t, cluster, reopeningReason)
+			}
+			cluster.WaitForCheckpoint(2, cluster.NewShard(1).Issue(1)[0].Serial.Index()+1, cluster.Readers...)
+			eraseDisks(cluster.Readers...)
+			waitForCRLEntry(t, cluster, revoked)
 		})
 	}
-}
-
-func TestKnownIssueLostMoveThatAcceptedDataLossLosesLaterRevocations(t *testing.T) {
-	cluster, revoked := restoreLostAbandonment(t, true, true)
-	leader := cluster.WaitForStatus("the check has ended", func(status sequencer.Status) bool { return status.Leader && (status.Ready || status.Halted) })
-	var err error
-	if !leader.Status().Halted && !revoke(t, cluster, sequencerapi.RevokeRequest{Serial: revoked, RequestID: 2}).AlreadyRevoked {
-		err = errors.New("the sequencer continues without a revocation that the readers hold")
-	}
-	testutil.ExpectFailure(t, err, "without a revocation")
 }

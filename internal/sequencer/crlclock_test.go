@@ -32,8 +32,7 @@ func TestCRLNumbersIncreaseAcrossAClockStepAndARestore(t *testing.T) {
 				sequencertest.StartNodes(cluster.Readers...)
 			}
 			rollBack()
-			waitForHalt(t, cluster, "landmarks or revocations")
-			testutil.Must(cluster.NewAdmin().RestoreLog(t.Context()))
+			recoverFromHalt(t, cluster, "landmarks or revocations")
 			revoke(t, cluster, sequencerapi.RevokeRequest{Serial: orders[1].Serial, RequestID: 1})
 			crl, _ := waitForCRLEntry(t, cluster, orders[1])
 			list := waitForRevocationList(t, cluster, "has two entries", func(list *verify.RevocationList) bool { return list.Serials.Len() == 2 })
@@ -63,8 +62,8 @@ func TestRevocationUnderClocksThatWereAheadIsNotPostDated(t *testing.T) {
 	}
 }
 
-func TestKnownIssueListNumberDecreasesAfterAClockStepAndTheLossOfAllCopies(t *testing.T) {
-	cluster, shard := startCluster(t, sequencertest.Options{})
+func TestArchiveKeepsTheListNumberAfterAClockStep(t *testing.T) {
+	cluster, shard := startArchivedCluster(t, sequencertest.Options{})
 	order := shard.Issue(1)[0]
 	cluster.DownloadLandmarkRelative(order, cluster.Readers...)
 	rollBack := backUp(slices.Concat(cluster.Replicas, cluster.Readers)...)
@@ -77,9 +76,7 @@ func TestKnownIssueListNumberDecreasesAfterAClockStepAndTheLossOfAllCopies(t *te
 	sequencertest.StopNodes(cluster.Replicas...)
 	cluster.StepClock(-2 * day)
 	rollBack()
-	var violation error
 	if number := fetchNumberAfterRevocation(); number < earlierNumber {
-		violation = fmt.Errorf("the number of the revocation list decreased from %d to %d", earlierNumber, number)
+		t.Errorf("the number of the revocation list decreased from %d to %d", earlierNumber, number)
 	}
-	testutil.ExpectFailure(t, violation, "decreased")
 }

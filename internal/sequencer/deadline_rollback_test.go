@@ -1,7 +1,6 @@
 package sequencer_test
 
 import (
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -10,7 +9,6 @@ import (
 
 	"heliotrope.example/mtca/internal/eventloop"
 	"heliotrope.example/mtca/internal/sequencer"
-	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
 	"heliotrope.example/mtca/internal/testutil"
@@ -33,6 +31,7 @@ func startOpenRoundCluster(t *testing.T, configure ...func(*sequencer.Config)) *
 	c.Cluster, c.shard = startCluster(t, combineOptions(append(configure, delaySeals(&c.isSealDelayed), func(config *sequencer.Config) {
 		c.loops[config.Raft.ID-1] = config.Raft.Loop
 	})))
+	waitForArchive(c.Cluster)
 	for _, reader := range c.Readers {
 		c.WaitUntil(reader.Name+" is ready", func() bool { return reader.ReaderStatus().Ready })
 	}
@@ -88,10 +87,7 @@ func TestOverrideWithoutReadersRevokesNoDeliveredCertificate(t *testing.T) {
 			eraseDisks(slices.Concat(c.Readers, c.Mirrors[:erasedMirrorCount])...)
 			c.restoreWithOverride()
 			c.WaitForStatus("the check has ended", func(status sequencer.Status) bool { return status.Leader && (status.Ready || status.Halted) })
-			report, err := c.NewAdmin().RunRestore(t.Context(), &sequenceradmin.RestoreRequest{AcceptDataLoss: true})
-			if testutil.RequireNoError(t, err); !report.HasLostLandmarks {
-				t.Error("the log may use the number of its lost landmark again")
-			}
+			recoverFromHalt(t, c.Cluster, "after an override") // The log may otherwise use the number of its lost landmark again.
 			if c.isEntryRevoked() {
 				t.Error("the delivered certificate is revoked")
 			}
@@ -120,16 +116,14 @@ func TestRollbackWithoutAnOverrideRevokesNoDeliveredCertificate(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRollbackWithoutCosignaturesRevokesADeliveredCertificate(t *testing.T) {
-	c := startOpenRoundCluster(t)
+func TestArchiveKeepsADeliveryThatAllOtherNodesHaveLost(t *testing.T) {
+	c := startOpenRoundCluster(t, newTestArchive(t).configure)
 	rollBackOthers := backUp(slices.Concat(c.Readers, c.Mirrors)...)
 	c.deliverAndStopReplicas()
 	rollBackOthers()
-	var err error
 	if c.rollBack(); c.isEntryRevoked() {
-		err = errors.New("the delivered certificate is revoked")
+		t.Error("the delivered certificate is revoked")
 	}
-	testutil.ExpectFailure(t, err, "is revoked")
 }
 
 func TestAbandonmentAfterARestoreRevokesNoDeliveredCertificate(t *testing.T) {
@@ -146,8 +140,7 @@ func TestAbandonmentAfterARestoreRevokesNoDeliveredCertificate(t *testing.T) {
 	func() {
 		mutex.Lock() // No round certifies the restored entries again.
 		defer mutex.Unlock()
-		testutil.Must(c.NewAdmin().RunRestore(t.Context(), &sequenceradmin.RestoreRequest{AcceptDataLoss: true}))
-		testutil.RequireNoError(t, moveToNextLog(c.Cluster, 1, true))
+		testutil.RequireNoError(t, runRecovery(c.NewAdmin(), omitNodes()))
 	}()
 	if c.WaitForCheckpoint(1, 2, c.Readers...); isRevokedOnReaders(c.Cluster, c.shard.Orders[0].Serial) {
 		t.Error("the delivered certificate is revoked")

@@ -3,6 +3,7 @@ package sequencer_test
 import (
 	"crypto"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"slices"
@@ -13,7 +14,6 @@ import (
 
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer"
-	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
 	"heliotrope.example/mtca/internal/testutil"
@@ -94,15 +94,14 @@ func TestRestoredEntryIsNotDeliveredAfterItsDeadline(t *testing.T) {
 	cluster.WaitForCheckpoint(1, 2, cluster.Mirrors...)
 	rollBack()
 	cluster.StepClock(25 * time.Hour)
-	waitForHalt(t, cluster, "holds a checkpoint of size 2")
-	_, err := cluster.NewAdmin().RunRestore(t.Context(), &sequenceradmin.RestoreRequest{AcceptDataLoss: true})
-	testutil.RequireNoError(t, err)
+	recoverFromHalt(t, cluster, "holds a checkpoint of size 2")
 	shard.Issue(1)
-	shard.AwaitCertified(shard.Orders)
-	if !delivered.IsValid() || undecided.IsValid() {
-		t.Fatalf("valid: %v if delivered before the rollback and %v if not; expected only the former", delivered.IsValid(), undecided.IsValid())
+	if shard.AwaitCertified(shard.Orders[1:]); undecided.IsValid() {
+		t.Fatal("the order that was undecided at the rollback is valid")
 	}
-	waitForCRLEntry(t, cluster, undecided)
+	if isRevokedOnReaders(cluster, delivered.Serial) {
+		t.Error("the delivered certificate is revoked")
+	}
 }
 
 func TestRestoreWithoutReadersRevokesNoDeliveredCertificate(t *testing.T) {
@@ -119,8 +118,7 @@ func TestRestoreWithoutReadersRevokesNoDeliveredCertificate(t *testing.T) {
 	eraseDisks(cluster.Readers...)
 	cluster.StepClock(12 * time.Hour)
 	rollBack()
-	waitForHalt(t, cluster, "holds a checkpoint of size 2")
-	testutil.Must(cluster.NewAdmin().RunRestore(t.Context(), &sequenceradmin.RestoreRequest{AcceptDataLoss: true}))
+	recoverFromHalt(t, cluster, "holds a checkpoint of size 2")
 	run := &sequencerapi.Run{FirstSequence: 1, Entries: []sequencerapi.RunEntry{shard.Orders[1].RunEntry}, IsRestored: true}
 	cluster.NewShard(1).Issue(1)
 	testutil.Must(sequencerapi.Submit.Call(shard.Sequencer, run, sequencertest.Timeout))
@@ -138,48 +136,56 @@ func TestLateClaimRevokesNoDeliveredCertificateWithAnEqualEntry(t *testing.T) {
 	shard.Finalize(1)[0].RunEntry = delivered.RunEntry
 	rollBack()
 	cluster.StepClock(10 * time.Hour)
-	waitForHalt(t, cluster, "size 1")
-	testutil.Must(cluster.NewAdmin().RunRestore(t.Context(), &sequenceradmin.RestoreRequest{AcceptDataLoss: true}))
+	recoverFromHalt(t, cluster, "size 1")
 	shard.Submit(shard.Orders[1:])
 	if revoke(t, cluster, sequencerapi.RevokeRequest{Serial: delivered.Serial, RequestID: 1}).AlreadyRevoked {
 		t.Errorf("the restore has revoked %s", delivered.Serial.Describe())
 	}
 }
 
-func TestKnownIssueRestoreWithoutReadersDeliversALateEntry(t *testing.T) {
-	var isSealDelayed atomic.Bool
-	cluster, shard := startCluster(t, sequencertest.Options{Configure: delaySeals(&isSealDelayed)})
-	isSealDelayed.Store(true)
-	late := shard.Finalize(1)
-	shard.Submit(late)
-	rollBack := snapshotReplicas(cluster, 1)
-	cluster.StepClock(10 * time.Hour)
-	isSealDelayed.Store(false)
-	if shard.AwaitCertified(late); late[0].IsValid() {
-		t.Fatal("the late entry is valid before the restore")
+func TestRestoreWithoutReadersDeliversNoLateEntry(t *testing.T) {
+	for _, hasArchive := range []bool{true, false} {
+		t.Run(fmt.Sprint("archive: ", hasArchive), func(t *testing.T) {
+			start := startCluster
+			if hasArchive {
+				start = startArchivedCluster
+			}
+			var isSealDelayed atomic.Bool
+			cluster, shard := start(t, sequencertest.Options{Configure: delaySeals(&isSealDelayed)})
+			isSealDelayed.Store(true)
+			late := shard.Finalize(1)
+			shard.Submit(late)
+			rollBack := snapshotReplicas(cluster, 1)
+			cluster.StepClock(10 * time.Hour)
+			isSealDelayed.Store(false)
+			if shard.AwaitCertified(late); late[0].IsValid() {
+				t.Fatal("the late entry is valid before the restore")
+			}
+			shard.Issue(1)
+			sequencertest.StopNodes(cluster.Replicas...)
+			eraseDisks(cluster.Readers...)
+			rollBack()
+			if !hasArchive {
+				recoverFromHalt(t, cluster, "size 2")
+			}
+			if shard.AwaitCertified(late); late[0].IsValid() {
+				t.Error("the late entry is valid")
+			}
+			if hasArchive {
+				waitForCRLEntry(t, cluster, late[0])
+			}
+		})
 	}
-	shard.Issue(1)
-	sequencertest.StopNodes(cluster.Replicas...)
-	eraseDisks(cluster.Readers...)
-	rollBack()
-	waitForHalt(t, cluster, "size 2")
-	testutil.Must(cluster.NewAdmin().RunRestore(t.Context(), &sequenceradmin.RestoreRequest{AcceptDataLoss: true}))
-	var err error
-	if shard.AwaitCertified(late); late[0].IsValid() {
-		err = errors.New("the late entry is valid")
-	}
-	testutil.ExpectFailure(t, err, "is valid")
 }
 
 // abandonUnsignedEntry abandons log 1 after its second entry has waited for its signature for delay. It reports whether
 // that entry is revoked when the readers publish it.
-func abandonUnsignedEntry(t *testing.T, delay time.Duration, isAfterHalt bool) (isRevoked bool) {
+func abandonUnsignedEntry(t *testing.T, delay time.Duration, isAfterRollback bool) (isRevoked bool) {
 	var mutex sync.RWMutex
-	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) { config.Key = blockingKey{config.Key, &mutex} }})
+	cluster, shard := startArchivedCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) { config.Key = blockingKey{config.Key, &mutex} }})
 	rollBack := snapshotReplicas(cluster, 0)
-	if issueFirstCertificate(cluster, shard); isAfterHalt {
+	if issueFirstCertificate(cluster, shard); isAfterRollback {
 		rollBack()
-		restoreLog(t, cluster, "rollback detected")
 		cluster.WaitForLeader()
 	}
 	func() {
@@ -213,12 +219,10 @@ func TestLateEntryOfAnAbandonedLogIsRevoked(t *testing.T) {
 	}
 }
 
-func TestKnownIssueLateEntryThatIsAbandonedAfterAHaltIsNotRevoked(t *testing.T) {
-	var err error
+func TestLateEntryThatIsAbandonedAfterARollbackIsRevoked(t *testing.T) {
 	if !abandonUnsignedEntry(t, 10*time.Hour, true) {
-		err = errors.New("the late entry is not revoked")
+		t.Error("the late entry is not revoked")
 	}
-	testutil.ExpectFailure(t, err, "not revoked")
 }
 
 func TestSerialIsLocatedForTheRetentionOfItsEvidence(t *testing.T) {

@@ -127,16 +127,12 @@ func (d *delayingCluster) restoreReplicas(whileStopped func()) {
 
 func TestCheckpointInFlightDuringARestoreGetsNoSecondRoot(t *testing.T) {
 	d := startDelayingCluster(t, refuseSealsOnMirrors)
-	_, request := d.signDelayedCheckpoint()
+	d.signDelayedCheckpoint()
 	d.restoreReplicas(func() { backUp(d.Readers...) })
-	restoreLog(t, d.Cluster, "rollback detected: the seal record of reader")
-	testutil.RequireNoError(t, findSecondRoot(t, d.Cluster, request.Checkpoint))
-	d.NewShard(1).Issue(1)
-	d.WaitForCheckpoint(1, delayedSize+1, d.Mirrors...)
-	postCheckpoint(t, request, http.StatusConflict, d.Mirrors...)
+	requireLogIsClosedForItsRecord(t, d.Cluster)
+	checkSealedSize(t, d.Cluster, delayedSize-1)
 	d.shard.Submit(d.shard.Orders[1:])
 	d.shard.AwaitCertified(d.shard.Orders)
-	checkConsecutive(t, d.shard.Orders, mtc.NewSerial(1, 0))
 	d.CheckCertificates(d.shard.Orders...)
 }
 
@@ -147,7 +143,7 @@ type pausedLeader struct {
 	resume  func()
 }
 
-// overrideDuringPause pauses the leader before it sends a checkpoint, empties the only follower that has the seal, and runs override-floor.
+// overrideDuringPause pauses the leader before it sends a checkpoint, empties the only follower that has the seal, and overrides the wait.
 func overrideDuringPause(t *testing.T, configure func(*sequencer.Config)) (*sequencertest.Cluster, pausedLeader) {
 	var delayed atomic.Pointer[mirrorapi.AddCheckpointRequest]
 	var pausedID atomic.Uint64
@@ -191,15 +187,14 @@ func overrideDuringPause(t *testing.T, configure func(*sequencer.Config)) (*sequ
 func TestLeaderPausedDuringAnOverrideSendsNoSecondRoot(t *testing.T) {
 	cluster, paused := overrideDuringPause(t, refuseSealsOnMirrors)
 	cluster.WaitForStatus("the sequencer has halted", func(status sequencer.Status) bool { return status.Leader && status.Halted })
-	_, err := cluster.NewAdmin().RestoreLog(t.Context())
-	testutil.RequireNoError(t, err)
-	testutil.RequireNoError(t, findSecondRoot(t, cluster, paused.request.Checkpoint))
+	testutil.RequireNoError(t, runRecovery(cluster.NewAdmin(), omitNodes()))
 	order := cluster.NewShard(1).Issue(1)[0]
 	paused.resume()
 	paused.SetIsolated(false)
-	waitForReplicas(cluster, delayedSize+1)
+	waitForReplicas(cluster, 1)
 	cluster.CheckCertificates(order, cluster.NewShard(2).Issue(1)[0])
-	cluster.WaitForCheckpoint(1, delayedSize+2, cluster.Mirrors...)
+	cluster.WaitForCheckpoint(2, 2, cluster.Mirrors...)
+	checkSealedSize(t, cluster, delayedSize-1)
 }
 
 func TestAbandonEndsTheHaltAfterADelayedCheckpoint(t *testing.T) {
@@ -217,7 +212,6 @@ func TestAbandonEndsTheHaltAfterADelayedCheckpoint(t *testing.T) {
 			t.Fatalf("%s has certified size %d, expected 1", replica.Name, size)
 		}
 	}
-	// The other two mirrors may have cosigned the second root, and a forked log is closed only with AcceptDataLoss.
-	testutil.Must(cluster.NewAdmin().CloseLog(t.Context(), &sequenceradmin.NextLogRequest{LogNumber: 1, Abandon: true, AcceptDataLoss: true}))
+	testutil.RequireNoError(t, runRecovery(cluster.NewAdmin(), sequenceradmin.RecoveryRequest{CloseLog: 1}))
 	checkConsecutive(t, cluster.NewShard(2).Issue(1), mtc.NewSerial(2, 0))
 }

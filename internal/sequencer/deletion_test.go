@@ -120,8 +120,7 @@ func TestRestoreAfterClocksWereAheadKeepsRevocations(t *testing.T) {
 	c.allocateLandmarks(deletionInterval, 10*day, deletionInterval, deletionInterval)
 	sequencertest.StopNodes(c.Replicas...)
 	rollBack()
-	waitForHalt(t, c.Cluster, "")
-	testutil.Must(c.NewAdmin().RestoreLog(t.Context()))
+	recoverFromHalt(t, c.Cluster, "")
 	c.checkRevocationAfterCorrection()
 }
 

@@ -38,6 +38,8 @@ func (s *Sequencer) registerHandlers(mux *rpc.Mux) {
 	handleAsVerifiedLeader(s, mux, sequencerapi.GetRenewalSchedule, withCurrentState((*leader).handleGetRenewalSchedule))
 	handleAsVerifiedLeader(s, mux, sequencerapi.ListCertificateNames, (*leader).handleListCertificateNames)
 	handleAsLeader(s, mux, sequencerapi.MoveToNextLog, (*leader).handleMoveToNextLog)
+	handleAsVerifiedLeader(s, mux, sequencerapi.RepeatRevocations, (*leader).handleRepeatRevocations)
+	handleAsLeader(s, mux, sequencerapi.AwaitHistoryCheck, (*leader).handleAwaitHistoryCheck)
 	handleAsLeader(s, mux, sequencerapi.Restore, (*leader).handleRestore)
 	sequencerapi.ConfirmRoot.Handle(mux, func(request *sequencerapi.ConfirmRequest, reply func(*sequencerapi.ConfirmReply, error)) {
 		s.loop.Post(func() { s.handleConfirmRoot(request, reply) })

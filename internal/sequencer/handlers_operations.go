@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/url"
@@ -122,20 +123,18 @@ func (l *leader) handleMoveToNextLog(request *sequencerapi.NextLogRequest, reply
 		reply(nil, newRejection("log %d cannot be closed: the CA certificate allows no log number above %d", request.LogNumber, last))
 		return
 	}
-	if l.halted && request.Abandon && request.LogNumber == l.log.Number && !request.IsSalvaged {
-		reply(nil, newRejection("the sequencer has halted, and what it lost of log %d is not restored yet; repeat the command", l.log.Number))
+	switch isCurrentLog := request.LogNumber == l.log.Number; {
+	case !isCurrentLog:
+	case l.halted && request.Abandon && !request.IsSalvaged:
+		reply(nil, newRejection("the sequencer has halted, and what it lost of log %d is not restored yet", l.log.Number))
 		return
-	}
-	if request.IsNextLogUnused {
-		if err := l.acceptUnusedLog(request.LogNumber); err != nil {
-			reply(nil, err)
-			return
-		}
-	}
-	if isCurrentLog := request.LogNumber == l.log.Number; isCurrentLog && request.Abandon && !l.history.isVerified {
-		l.abandonUnverifiedLog(request, replyWithResult(reply))
+	case l.halted || l.history.isVerified:
+	case request.Abandon: // The log may have lost state, which only a halted sequencer takes back.
+		l.propose(&command{HaltReason: "the operator is closing a log whose rollback is not ruled out"}, func(_ any, err error) {
+			reply(nil, cmp.Or(err, newRejection("the sequencer has halted, because a rollback of log %d is not ruled out", request.LogNumber)))
+		})
 		return
-	} else if isCurrentLog && !l.halted && !l.history.isVerified {
+	default:
 		reply(nil, l.checkHistory())
 		return
 	}
@@ -159,22 +158,4 @@ func (l *leader) handleMoveToNextLog(request *sequencerapi.NextLogRequest, reply
 	l.drainDeadline = l.loop.Monotonic() + 2*sequencerapi.LongPollTimeout
 	l.longPolls.Wait(func() bool { return !l.isActive() || l.proposedEntryCount == 0 && l.machine.isComplete() }, move)
 	l.advance()
-}
-
-func (l *leader) handleRestore(step *sequencerapi.RestoreStep, reply func(*sequencerapi.Progress, error)) {
-	l.propose(&command{Restore: step}, replyWithResult(func(progress *sequencerapi.Progress, err error) {
-		if err == nil {
-			latest := l.machine.events.GetLatestLandmark(progress.LogNumber)
-			progress.IsLandmarkDue = latest.GetDelayToNext(l.loop.Now().UnixNano(), l.config.LandmarkInterval) == 0
-			progress.Frontier, err = l.machine.store.GetLog(progress.LogNumber).ReadFrontier(progress.Size)
-			err = markUnavailable(err)
-		}
-		reply(progress, err)
-	}))
-}
-
-func (l *leader) advanceDeferredEvents() {
-	if l.machine.HasDeferredEvents {
-		l.startTask(&l.deferredTask, "repeat revocations", func(finish func(error)) { l.commit(&command{AddDeferredEvents: true}, finish) })
-	}
 }

@@ -56,23 +56,9 @@ func requireNoFinalAnswer(t *testing.T, cluster *sequencertest.Cluster) {
 	}
 }
 
-func restoreLog(t *testing.T, cluster *sequencertest.Cluster, haltReason string) {
-	t.Helper()
-	waitForHalt(t, cluster, haltReason)
-	requireNoFinalAnswer(t, cluster)
-	_, err := cluster.NewAdmin().RunRestore(t.Context(), &sequenceradmin.RestoreRequest{AreReadersCurrent: true})
-	testutil.RequireNoError(t, err)
-}
-
-func moveToUnusedLog(cluster *sequencertest.Cluster, closedLogNumber uint16) error {
-	request := &sequencerapi.NextLogRequest{LogNumber: closedLogNumber, Abandon: true, IsNextLogUnused: true}
-	_, err := sequencerapi.MoveToNextLog.Call(cluster.NewAdmin().Sequencer, request, sequencertest.Timeout)
-	return err
-}
-
 func TestRestartedGroupWaitsForEveryMirror(t *testing.T) {
 	t.Parallel()
-	for name, expected := range map[string]mtc.Serial{"mirrors return": mtc.NewSerial(1, 2), "log is abandoned": mtc.NewSerial(2, 0)} {
+	for name, mirrorsReturn := range map[string]bool{"mirrors return": true, "log is closed": false} {
 		t.Run(name, func(t *testing.T) {
 			cluster, shard := startCluster(t, sequencertest.Options{})
 			shard.Issue(1)
@@ -87,13 +73,15 @@ func TestRestartedGroupWaitsForEveryMirror(t *testing.T) {
 			rollBack()
 			sequencertest.StartNodes(cluster.Mirrors[3:]...)
 			requireLeaderAwaits(t, cluster, "mirror 32473.2.1")
-			if expected.LogNumber() == 1 {
+			if mirrorsReturn {
 				sequencertest.StartNodes(cluster.Mirrors[:2]...) // Now all mirrors are below their floors.
-				restoreLog(t, cluster, "checkpoint of size 2")
+				recoverFromHalt(t, cluster, "checkpoint of size 2")
 			} else {
-				testutil.RequireNoError(t, moveToUnusedLog(cluster, 1))
+				request := omitNodes(cluster.Mirrors[:2]...)
+				request.CloseLog = 1
+				testutil.RequireNoError(t, runRecovery(cluster.NewAdmin(), request))
 			}
-			checkConsecutive(t, shard.Issue(1), expected)
+			checkConsecutive(t, shard.Issue(1), mtc.NewSerial(2, 0))
 		})
 	}
 }
@@ -108,7 +96,7 @@ func TestRestartedGroupWaitsForEveryReader(t *testing.T) {
 	rollBack()
 	requireLeaderAwaits(t, cluster, "reader 1")
 	sequencertest.StartNodes(cluster.Readers...)
-	restoreLog(t, cluster, "landmarks or revocations")
+	recoverFromHalt(t, cluster, "landmarks or revocations")
 	waitForCRLEntry(t, cluster, order)
 	cluster.CheckCertificates(shard.Issue(1)...)
 }
@@ -166,10 +154,7 @@ func TestLostPendingCheckpointGetsNoSecondRoot(t *testing.T) {
 		testutil.RequireNoError(t, mirror.DiscardPending(1))
 	}
 	backUp(cluster.Mirrors...)
-	if _, err := cluster.NewAdmin().RestoreLog(t.Context()); err == nil || !strings.Contains(err.Error(), "next-log --from 1 --abandon") {
-		t.Fatalf("RestoreLog: %v, expected a refusal that names next-log", err)
-	}
-	testutil.RequireNoError(t, moveToNextLog(cluster, 1, true))
+	testutil.RequireNoError(t, runRecovery(cluster.NewAdmin(), omitNodes()))
 	checkConsecutive(t, shard.Issue(1), mtc.NewSerial(2, 0))
 }
 
@@ -183,7 +168,7 @@ func TestMirrorsRevealALostMoveToTheNextLog(t *testing.T) {
 	waitForHalt(t, cluster, "holds log 2")
 }
 
-func TestRestoreWithEmptyReadersNeedsConfirmation(t *testing.T) {
+func TestRecoveryWithEmptyReadersStatesTheLoss(t *testing.T) {
 	cluster, shard := startCluster(t, sequencertest.Options{})
 	rollBack := backUp(cluster.Replicas...)
 	shard.Issue(2)
@@ -191,18 +176,18 @@ func TestRestoreWithEmptyReadersNeedsConfirmation(t *testing.T) {
 	eraseDisks(cluster.Readers...)
 	rollBack()
 	waitForHalt(t, cluster, "checkpoint of size 2")
-	if _, err := cluster.NewAdmin().RestoreLog(t.Context()); err == nil || !strings.Contains(err.Error(), "no reader holds log 1") {
-		t.Fatalf("RestoreLog: %v, expected a refusal", err)
+	effects := strings.Join(testutil.Must(cluster.NewAdmin().PlanRecovery(t.Context(), &sequenceradmin.RecoveryRequest{}, false)), " ")
+	if !strings.Contains(effects, "up to size 2, and the readers its batch records up to index 0") || !strings.Contains(effects, "This closes the logs up to 1") {
+		t.Fatalf("the effects are %q, expected the lost batch records and the closing of log 1", effects)
 	}
 	if cluster.Readers[0].ReaderStatus().Ready {
 		t.Error("an empty reader is ready with the state of a halted sequencer")
 	}
-	_, err := cluster.NewAdmin().RunRestore(t.Context(), &sequenceradmin.RestoreRequest{AcceptDataLoss: true})
-	testutil.RequireNoError(t, err)
-	checkConsecutive(t, shard.Issue(1), mtc.NewSerial(1, 2))
+	testutil.RequireNoError(t, runRecovery(cluster.NewAdmin(), omitNodes()))
+	checkConsecutive(t, shard.Issue(1), mtc.NewSerial(2, 0))
 }
 
-func TestRestoreDoesNotReuseARevokedIndex(t *testing.T) {
+func TestRecoveryDoesNotReuseARevokedIndex(t *testing.T) {
 	for name, hasRecord := range map[string]bool{"with a seal record": true, "without a seal record": false} {
 		t.Run(name, func(t *testing.T) {
 			var filter submissionFilter
@@ -223,21 +208,16 @@ func TestRestoreDoesNotReuseARevokedIndex(t *testing.T) {
 			filter.stopBlocking(cluster)
 			rollBack()
 			sequencertest.StartNodes(cluster.Mirrors...)
-			restoreLog(t, cluster, "landmarks or revocations")
-			checkConsecutive(t, cluster.NewShard(1).Issue(1), revoked+1)
+			recoverFromHalt(t, cluster, "rollback detected")
+			checkConsecutive(t, cluster.NewShard(1).Issue(1), mtc.NewSerial(2, 0))
 			shard.Submit(lost)
 			shard.AwaitCertified(lost)
-			if !hasRecord {
-				checkConsecutive(t, lost, revoked+2)
-				return
-			}
-			checkConsecutive(t, lost, revoked)
-			waitForCRLEntry(t, cluster, lost[0])
+			checkConsecutive(t, lost, mtc.NewSerial(2, 1))
 		})
 	}
 }
 
-func TestAbandonDoesNotAssumeThatTheNextLogIsUnused(t *testing.T) {
+func TestRecoveryDoesNotAssumeThatTheNextLogIsUnused(t *testing.T) {
 	cluster, shard := startCluster(t, sequencertest.Options{})
 	shard.Issue(1)
 	cluster.WaitForCheckpoint(1, 1, cluster.Mirrors...)
@@ -247,7 +227,10 @@ func TestAbandonDoesNotAssumeThatTheNextLogIsUnused(t *testing.T) {
 	cluster.WaitForCheckpoint(2, 1, cluster.Mirrors...)
 	sequencertest.StopNodes(cluster.Mirrors[:2]...)
 	rollBack()
-	testutil.RequireNoError(t, moveToNextLog(cluster, 1, true))
+	requireErrorText(t, runRecovery(cluster.NewAdmin(), sequenceradmin.RecoveryRequest{CloseLog: 1}), "mirror-1")
+	requireErrorText(t, moveToNextLog(cluster, 1, true), "has halted")
+	closing := &sequencerapi.NextLogRequest{LogNumber: 1, Abandon: true, IsSalvaged: true, SignedSize: 1}
+	testutil.Must(sequencerapi.MoveToNextLog.Call(cluster.NewAdmin().Sequencer, closing, sequencertest.Timeout))
 	// Only the two stopped mirrors know that log 2 is in use.
 	cluster.WaitForStatus("only two mirrors are silent", func(status sequencer.Status) bool {
 		return status.Leader && status.LogNumber == 2 && (status.Ready || strings.Contains(status.Reason, "waiting for mirror") && strings.Count(status.Reason, "mirror 32473") == 2)
@@ -292,19 +275,6 @@ func TestMirrorWithoutExtensionsIsChecked(t *testing.T) {
 	waitForHalt(t, cluster, "holds log 2")
 }
 
-// No node is left that knows the first checkpoint (journal/rollback-silent-mirrors.md).
-func TestKnownIssueRollbackOfEveryNodeForksTheLog(t *testing.T) {
-	cluster, shard := startCluster(t, sequencertest.Options{})
-	rollBack := backUp(slices.Concat(cluster.Replicas, cluster.Readers, cluster.Mirrors)...)
-	first := shard.Issue(1)[0]
-	rollBack()
-	var violation error
-	if second := cluster.NewShard(1).Issue(1)[0]; second.Serial == first.Serial {
-		violation = errors.New("two certificates have one serial number")
-	}
-	testutil.ExpectFailure(t, violation, "one serial number")
-}
-
 func TestReplayedHaltNeedsNoAnswerFromEveryMirror(t *testing.T) {
 	cluster, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
 		config.Raft.Preferred, config.Raft.Limits.HandoverDelay = config.Raft.ID == 1, 100*time.Millisecond
@@ -312,11 +282,12 @@ func TestReplayedHaltNeedsNoAnswerFromEveryMirror(t *testing.T) {
 	rollBack := backUp(cluster.Replicas...)
 	order := shard.Issue(1)[0]
 	rollBack()
-	restoreLog(t, cluster, "rollback detected")
+	recoverFromHalt(t, cluster, "rollback detected")
 	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: order.Serial})
-	waitForReplicas(cluster, 1)
+	shard.Issue(2)
+	waitForReplicas(cluster, 2)
 	sequencertest.StopNodes(cluster.Mirrors[0])
-	for range 3 { // The preferred replica wins at once, or else becomes continuous as a follower.
+	for range 3 { // The preferred replica wins at once, or else becomes ready as a follower.
 		cluster.WaitUntil("the preferred replica leads", func() bool { return cluster.Replicas[0].Status().Leader && cluster.Replicas[0].Status().Ready })
 		backUp(cluster.Replicas[0])
 	}
@@ -349,7 +320,42 @@ func TestReadersReachTheMirrorsOfALogWithALostPendingCheckpoint(t *testing.T) {
 	sequencertest.StopNodes(cluster.Replicas...)
 	postCheckpoint(t, signLostCheckpoint(cluster, first), http.StatusOK, cluster.Mirrors...)
 	rollBack()
-	waitForHalt(t, cluster, "rollback detected")
-	testutil.RequireNoError(t, moveToNextLog(cluster, 1, true))
+	recoverFromHalt(t, cluster, "rollback detected")
 	cluster.WaitForCheckpoint(1, 1, cluster.Readers...)
+}
+
+func TestWaiverSpendsNoLogNumber(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	silent := []*sequencertest.Node{cluster.Mirrors[0], cluster.Mirrors[4], cluster.Readers[1]}
+	issueFirstCertificate(cluster, shard)
+	sequencertest.StopNodes(silent...)
+	for index := range uint64(mtc.DefaultMaxLogNumber) {
+		backUp(cluster.Replicas...)
+		requireLeaderAwaits(t, cluster, "reader 2") // The previous waiver has ended.
+		testutil.RequireNoError(t, runRecovery(cluster.NewAdmin(), omitNodes(silent...)))
+		checkConsecutive(t, shard.Issue(1), mtc.NewSerial(1, index+1))
+	}
+}
+
+func TestWaiverDoesNotReplaceTheQuorumOfMirrors(t *testing.T) {
+	cluster, _ := startCluster(t, sequencertest.Options{})
+	sequencertest.StopNodes(cluster.Mirrors[:3]...)
+	backUp(cluster.Replicas...)
+	waiver := &sequencerapi.Waiver{LogNumber: 1}
+	for _, mirror := range cluster.Mirrors[:3] {
+		waiver.MirrorIDs = append(waiver.MirrorIDs, mirror.Signer.ID().String())
+	}
+	status := testutil.Must(sequencerapi.AwaitHistoryCheck.Call(cluster.NewAdmin().Sequencer, waiver, sequencertest.Timeout))
+	if !strings.Contains(status.WaitReason, "mirror 32473.2.1") {
+		t.Errorf("the status is %+v, expected a wait for the mirrors", status)
+	}
+}
+
+func TestWaivedNodeThatReturnsAheadHaltsTheSequencer(t *testing.T) {
+	d := startDelayingCluster(t, refuseSealsOnMirrors)
+	d.signDelayedCheckpoint()
+	d.restoreReplicas(func() { sequencertest.StopNodes(d.Readers...) })
+	testutil.RequireNoError(t, runRecovery(d.NewAdmin(), omitNodes(d.Readers...)))
+	sequencertest.StartNodes(d.Readers...)
+	waitForHalt(t, d.Cluster, "the seal record of reader")
 }

@@ -61,11 +61,11 @@ func newLeader(s *Sequencer) *leader {
 	l := &leader{
 		Sequencer: s, log: s.machine.getCurrentStore(), halted: s.machine.HaltReason != "", startTime: s.loop.Monotonic(),
 		unmappedRuns: make(map[streamID]sequenceInterval),
-		sealRecords:  sealRecords{sizes: make(map[uint16]uint64), slowUntil: make(map[int]time.Duration)},
+		sealRecords:  sealRecords{sizes: make(map[uint16]uint64)},
 		supplements:  newCheckpointSupplements(),
 	}
 	if l.halted {
-		s.logger.Error("the sequencer has halted; see docs/runbook.md", "reason", s.machine.HaltReason)
+		s.logger.Error("the sequencer has halted; see docs/recovery.md", "reason", s.machine.HaltReason)
 		return l
 	}
 	l.uploaders = l.newUploaders(l.log, func(mirrorIndex int, result *mirrorclient.Result) {

@@ -290,7 +290,8 @@ func (l *leader) revokeAbandonedEntries(record *sequencerapi.BatchRecord, signed
 
 // listLateClaims returns a revocation for each restored entry that run would claim after its deadline for an
 // undecided order. The rollback has lost the time of its first signature, and perhaps its revocation.
-// A restored shard cannot tell that an order is undecided.
+// A restored shard cannot tell that an order is undecided, and the order of an abandoned entry fails anyway. So this applies
+// only to a log that the second release has continued after a restore.
 func (m *machine) listLateClaims(database pebble.Reader, run *sequencerapi.Run) (late []sequencerapi.Revocation, err error) {
 	if m.UnclaimedCount == 0 || run.IsRestored || !slices.ContainsFunc(run.Entries, func(entry sequencerapi.RunEntry) bool { return entry.Deadline == 0 }) {
 		return nil, nil
@@ -307,7 +308,9 @@ func (m *machine) listLateClaims(database pebble.Reader, run *sequencerapi.Run) 
 			continue
 		}
 		nextSerials[entry.LeafHash] = serial + 1
-		if entry.Deadline == 0 && sequence >= run.DecidedSequence {
+		log := &m.Logs[serial.LogNumber()-1]
+		isAbandoned := serial.LogNumber() < m.getLogNumber() && serial.Index() >= log.CertifiedSize-log.AbandonedCount
+		if entry.Deadline == 0 && sequence >= run.DecidedSequence && !isAbandoned {
 			late = appendSupersession(late, serial, entry.Entry)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -34,7 +35,8 @@ var (
 //
 //   - If the WAL archive confirms the history, the state is complete unless the archive was rolled back too. The check needs a
 //     quorum of mirrors, and waits up to confirmedHistoryTimeout for the other nodes that have not failed to respond.
-//   - Otherwise any node may be the only one that is ahead, so it needs them all.
+//   - Otherwise any node may be the only one that is ahead, so it needs them all, except those in the operator's waiver.
+//     No waiver replaces the quorum of mirrors.
 //
 // A node that was left out is queried until it responds, and can still halt the sequencer.
 type historyCheck struct {
@@ -42,10 +44,10 @@ type historyCheck struct {
 	// query has ended, and nil once the node has answered for all logs.
 	mirrorErrors, readerErrors []error
 	closedLogsCompared         []bool     // parallel to readerErrors
-	readerLogCount             int        // the maximum of the readers' heads
 	hasReaderWithoutLog        bool       // it may have lost its disk
 	seals                      []heldSeal // that are not compared yet
 	recordedSize               uint64     // of the largest that is a prefix of the log
+	waiver                     sequencerapi.Waiver
 	// isNeeded is false if an earlier leader has checked the history.
 	isNeeded, isVerified bool
 }
@@ -163,9 +165,7 @@ func (l *leader) checkTree(holder string, logNumber uint16, size uint64, root mt
 
 func (l *leader) advanceHistoryCheck() {
 	history, log := &l.history, l.machine.getCurrentLog()
-	// What a silent mirror holds of an abandoned log cannot conflict with a log that was never opened before.
-	isUnusedLog := l.unusedLogNumber == l.log.Number && log.Size == 0 && history.readerLogCount < int(l.log.Number)
-	hasEvidence := len(l.listAwaitedNodes()) == 0 && l.hasMirrorQuorum() || isUnusedLog && l.hasReadersAndQuorum()
+	hasEvidence := len(l.listAwaitedNodes()) == 0 && l.hasMirrorQuorum()
 	// The records cannot wait for every mirror, because they may be what explains a pending size.
 	if (hasEvidence || l.hasReadersAndQuorum() || l.loop.Monotonic()-l.startTime > quorumLossDelay) && l.check.contradictionCount == 0 {
 		l.checkHeldSeals()
@@ -174,9 +174,6 @@ func (l *leader) advanceHistoryCheck() {
 	case l.check.contradictionCount > 0 || len(history.seals) > 0:
 	case l.isHistoryChecked():
 		history.isVerified = true
-		if l.unusedLogNumber <= l.log.Number {
-			l.unusedLogNumber = 0
-		}
 		l.postChange()
 	case !hasEvidence:
 	case sealedSize > log.Seal.Size:
@@ -221,21 +218,27 @@ func (l *leader) listAwaitedNodes() (nodes []string) {
 		return err != nil && (!isConfirmed || isWaiting && errors.Is(err, errNoResponse) || errors.Is(err, errUnsealedSize))
 	}
 	for i, err := range l.history.readerErrors {
-		if isAwaited(err) {
+		if isAwaited(err) && !slices.Contains(l.history.waiver.ReaderIndexes, i) {
 			nodes = append(nodes, fmt.Sprintf("reader %d (%v)", i+1, err))
 		}
 	}
 	hasQuorum := l.hasMirrorQuorum()
 	for i, err := range l.history.mirrorErrors {
-		if isAwaited(err) || err != nil && !hasQuorum {
-			nodes = append(nodes, fmt.Sprintf("mirror %v (%v)", l.config.Mirrors[i].Verifier.ID(), err))
+		id := l.config.Mirrors[i].Verifier.ID().String()
+		if isAwaited(err) && !slices.Contains(l.history.waiver.MirrorIDs, id) || err != nil && !hasQuorum {
+			nodes = append(nodes, fmt.Sprintf("mirror %s (%v)", id, err))
 		}
 	}
 	return nodes
 }
 
 func (l *leader) describeHistoryCheck() string {
-	return "a rollback of the sequencer is not ruled out; waiting for " + cmp.Or(strings.Join(l.listAwaitedNodes(), ", "), "the replicas")
+	const prefix = "a rollback of the sequencer is not ruled out; waiting for "
+	awaited := strings.Join(l.listAwaitedNodes(), ", ")
+	if awaited == "" || !l.hasMirrorQuorum() || l.isHistoryConfirmed() {
+		return prefix + cmp.Or(awaited, "the replicas")
+	}
+	return prefix + awaited + `; to continue without a node that cannot return, run "mtca admin recover --without NODE"`
 }
 
 // checkHistory returns nil if this replica leads with a state that was not rolled back.
@@ -262,37 +265,4 @@ func handleAsVerifiedLeader[Request, Reply any](s *Sequencer, mux *rpc.Mux, meth
 		}
 		handler(l, request, reply)
 	})
-}
-
-// abandonUnverifiedLog closes the current log of a sequencer that has halted, or waits for a mirror.
-func (l *leader) abandonUnverifiedLog(request *sequencerapi.NextLogRequest, done func(any, error)) {
-	if !l.halted && (l.loop.Monotonic()-l.startTime < quorumLossDelay || !l.hasReadersAndQuorum() || l.check.contradictionCount > 0 || len(l.history.seals) > 0) {
-		done(nil, l.checkHistory())
-		return
-	}
-	closeLog := func(_ any, err error) {
-		if err != nil {
-			done(nil, err)
-			return
-		}
-		l.propose(&command{NextLog: request}, done)
-	}
-	if l.halted {
-		closeLog(nil, nil)
-		return
-	}
-	request.SignedSize, request.MatchesReaders = max(l.check.largestSize, l.history.recordedSize), true
-	// After a halt, shards may skip the sequence numbers that the sequencer has lost.
-	l.propose(&command{HaltReason: "the operator is abandoning a log whose rollback is not ruled out"}, closeLog)
-}
-
-// acceptUnusedLog records the operator's statement that no history has opened the log after logNumber.
-func (l *leader) acceptUnusedLog(logNumber uint16) error {
-	switch {
-	case logNumber == l.log.Number && l.config.LogNumber > logNumber:
-		return newRejection("log %d is not unused: sequencer.log_number is %d", logNumber+1, l.config.LogNumber)
-	case logNumber == l.log.Number, logNumber+1 == l.log.Number && !l.history.isVerified:
-		l.unusedLogNumber = logNumber + 1
-	}
-	return nil
 }

@@ -125,7 +125,6 @@ func (l *leader) queryReader(index int, done func(error)) {
 				done(err)
 				return
 			}
-			l.history.readerLogCount = max(l.history.readerLogCount, len(head.Logs))
 			l.history.hasReaderWithoutLog = l.history.hasReaderWithoutLog || len(head.Logs) < int(l.log.Number)
 			for _, tree := range head.SealedTrees {
 				l.history.addSeal(fmt.Sprint("reader ", index+1), tree)
@@ -259,11 +258,21 @@ func (l *leader) commitHalt(logNumber uint16, reason string, done func(error)) {
 	case logNumber < l.log.Number:
 		reason = fmt.Sprintf("%s; log %d is open again", reason, first)
 		l.commit(&command{Reopening: &reopening{first, l.machine.Logs[first-1].EventEnd, reason}}, done)
-	case first < l.log.Number && slices.Contains(l.history.closedLogsCompared, false):
+	case first < l.log.Number && l.awaitsClosedLogComparison():
 		done(errNoResponse) // After a restore of the current log, no leader would compare the closed ones.
 	default:
 		l.commit(&command{HaltReason: reason}, done)
 	}
+}
+
+// awaitsClosedLogComparison reports whether a reader that the operator has not waived has yet to compare the closed logs.
+func (l *leader) awaitsClosedLogComparison() bool {
+	for i, isCompared := range l.history.closedLogsCompared {
+		if !isCompared && !slices.Contains(l.history.waiver.ReaderIndexes, i) {
+			return true
+		}
+	}
+	return false
 }
 
 // advanceRollbackCheck passes the check with a linearizable read after the answers.

@@ -180,6 +180,8 @@ func (m *machine) dispatch(batch *pebble.Batch, c *command) (result any, err err
 		return applyAccounts(batch, c.Accounts)
 	case c.AddDeferredEvents:
 		return nil, m.applyDeferredEvents(batch, c.Time)
+	case len(c.RepeatedEvents) > 0:
+		return m.applyRepeatedEvents(batch, c.RepeatedEvents, c.Time)
 	case c.Reopening != nil:
 		return m.applyReopening(batch, c.Reopening)
 	case c.CheckedHistoryID != 0:

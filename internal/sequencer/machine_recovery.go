@@ -29,7 +29,7 @@ func (m *machine) applyNextLog(request *sequencerapi.NextLogRequest, now int64) 
 	case request.LogNumber > current:
 		return newRefusal(rpc.ErrRejected, "log %d cannot be closed: the current log is %d", request.LogNumber, current), nil
 	case !request.Abandon && m.HaltReason != "":
-		return newRefusal(rpc.ErrRejected, "log %d must be restored or abandoned, because the sequencer has halted: %s", current, m.HaltReason), nil
+		return newRefusal(rpc.ErrRejected, "only `mtca admin recover` can close log %d, because the sequencer has halted: %s", current, m.HaltReason), nil
 	case !request.Abandon && !m.isComplete():
 		return newRefusal(rpc.ErrUnavailable, "log %d has entries that are not certified or in no landmark", current), nil
 	}

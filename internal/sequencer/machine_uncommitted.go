@@ -136,14 +136,8 @@ func (m *machine) applyDeferredEvents(batch *pebble.Batch, now int64) error {
 		m.HasDeferredEvents = iterator.First()
 		for i := 0; i < maxListedEvents && m.HasDeferredEvents; i, m.HasDeferredEvents = i+1, iterator.Next() {
 			event, err := rpc.Decode[sequencerapi.Event](iterator.Value())
-			switch {
-			case err != nil:
-			case event.Revocation != nil:
-				_, err = m.revokeCertificate(batch, *event.Revocation, now)
-			case event.RevokedRange != nil:
-				_, err = m.applyRevokedRange(batch, *event.RevokedRange, true, now)
-			case event.BlockedKey != nil && !m.blockedKeys[event.BlockedKey.Hash]:
-				err = m.addEvent(batch, *event)
+			if err == nil {
+				_, err = m.repeatEvent(batch, event, now)
 			}
 			if err = errors.Join(err, batch.Delete(iterator.Key(), nil)); err != nil {
 				return err
@@ -151,4 +145,31 @@ func (m *machine) applyDeferredEvents(batch *pebble.Batch, now int64) error {
 		}
 		return nil
 	})
+}
+
+// applyRepeatedEvents applies all of events, and returns the refusal of a range if there is one.
+func (m *machine) applyRepeatedEvents(batch *pebble.Batch, events []sequencerapi.Event, now int64) (result any, err error) {
+	for i := range events {
+		refused, err := m.repeatEvent(batch, &events[i], now)
+		if err != nil {
+			return nil, err
+		}
+		if refused != nil {
+			result = refused
+		}
+	}
+	return result, nil
+}
+
+// repeatEvent gives a revocation, range or blocked key the next position, unless it is in effect. Its result is nil or a refusal.
+func (m *machine) repeatEvent(batch *pebble.Batch, event *sequencerapi.Event, now int64) (result any, err error) {
+	switch {
+	case event.Revocation != nil:
+		_, err = m.revokeCertificate(batch, *event.Revocation, now)
+	case event.RevokedRange != nil:
+		return m.applyRevokedRange(batch, *event.RevokedRange, true, now)
+	case event.BlockedKey != nil && !m.blockedKeys[event.BlockedKey.Hash]:
+		err = m.addEvent(batch, *event)
+	}
+	return nil, err
 }

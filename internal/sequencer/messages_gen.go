@@ -68,8 +68,8 @@ func (z *certification) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o = msgp.AppendInt64(o, z.Time)
 	if z.Run == nil {
 		o = msgp.AppendNil(o)
@@ -226,6 +226,14 @@ func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.RevocationLimit))
 	o = msgp.AppendDuration(o, z.RunningTime)
 	o = msgp.AppendUint64(o, z.CheckedHistoryID)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RepeatedEvents)))
+	for za0001 := range z.RepeatedEvents {
+		o, err = z.RepeatedEvents[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "RepeatedEvents", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -703,6 +711,27 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RepeatedEvents")
+			return
+		}
+		if cap(z.RepeatedEvents) >= int(zb0007) {
+			z.RepeatedEvents = (z.RepeatedEvents)[:zb0007]
+		} else {
+			z.RepeatedEvents = make([]sequencerapi.Event, zb0007)
+		}
+		for za0001 := range z.RepeatedEvents {
+			bts, err = z.RepeatedEvents[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RepeatedEvents", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -796,7 +825,10 @@ func (z *command) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint16Size + z.Reopening.EventEnd.Msgsize() + msgp.StringPrefixSize + len(z.Reopening.HaltReason)
 	}
-	s += msgp.Uint64Size + msgp.DurationSize + msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.DurationSize + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.RepeatedEvents {
+		s += z.RepeatedEvents[za0001].Msgsize()
+	}
 	return
 }
 

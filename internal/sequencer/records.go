@@ -50,6 +50,8 @@ type command struct {
 	RunningTime time.Duration
 	// CheckedHistoryID stands for a field of the second group, and sets state.CheckedHistoryID.
 	CheckedHistoryID uint64
+	// RepeatedEvents stands for a field of the second group.
+	RepeatedEvents []sequencerapi.Event
 }
 
 // seal is a checkpoint that the CA key may sign once it is committed (I1).

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer"
 	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
@@ -48,11 +49,42 @@ func waitForHalt(t *testing.T, cluster *sequencertest.Cluster, expectedReason st
 }
 
 func moveToNextLog(cluster *sequencertest.Cluster, logNumber uint16, abandon bool) error {
-	_, err := cluster.NewAdmin().CloseLog(context.Background(), &sequenceradmin.NextLogRequest{LogNumber: logNumber, Abandon: abandon})
+	_, err := sequencerapi.MoveToNextLog.Call(cluster.NewAdmin().Sequencer, &sequencerapi.NextLogRequest{LogNumber: logNumber, Abandon: abandon}, sequencertest.Timeout)
 	return err
 }
 
-func TestRestoreAfterRollbackOfTheGroup(t *testing.T) {
+// runRecovery does what `mtca admin recover` does on a group that has a leader.
+func runRecovery(service *sequenceradmin.Service, request sequenceradmin.RecoveryRequest) error {
+	_, err := service.PlanRecovery(context.Background(), &request, false)
+	if err == nil {
+		_, err = service.Recover(context.Background(), &request)
+	}
+	return err
+}
+
+// recoverFromHalt waits for a halt with haltReason, and recovers from it without omittedNodes.
+func recoverFromHalt(t *testing.T, cluster *sequencertest.Cluster, haltReason string, omittedNodes ...*sequencertest.Node) {
+	t.Helper()
+	waitForHalt(t, cluster, haltReason)
+	requireNoFinalAnswer(t, cluster)
+	testutil.RequireNoError(t, runRecovery(cluster.NewAdmin(), omitNodes(omittedNodes...)))
+}
+
+func omitNodes(nodes ...*sequencertest.Node) (request sequenceradmin.RecoveryRequest) {
+	for _, node := range nodes {
+		request.OmittedNodes = append(request.OmittedNodes, node.Name)
+	}
+	return request
+}
+
+func requireErrorText(t *testing.T, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Fatalf("the error is %v, expected one with %q", err, expected)
+	}
+}
+
+func TestRecoveryAfterRollbackOfTheGroup(t *testing.T) {
 	cluster, shard := startCluster(t, sequencertest.Options{})
 	shard.Issue(100)
 	rollBack := backUp(cluster.Replicas...)
@@ -77,49 +109,46 @@ func TestRestoreAfterRollbackOfTheGroup(t *testing.T) {
 	if _, err := shard.TrySubmit(shard.Finalize(5)); !errors.Is(err, rpc.ErrOverloaded) {
 		t.Fatalf("Submit after a rollback: %v, expected a refusal", err)
 	}
-	report, err := cluster.NewAdmin().RestoreLog(t.Context())
-	testutil.RequireNoError(t, err)
-	if report.PreviousSize != 100 || report.Size != 720 || report.CertifiedSize != 700 {
-		t.Fatalf("restore report %+v, expected sizes 100, 720 and 700", report)
+	results := testutil.Must(cluster.NewAdmin().Recover(t.Context(), &sequenceradmin.RecoveryRequest{}))
+	if expected := "Log 1 is closed with 720 entries, and batch records up to index 700."; len(results) != 2 || results[0] != expected {
+		t.Fatalf("the results are %q, expected %q and the next log", results, expected)
 	}
-	shard.Submit(shard.Orders[720:])
+	shard.Submit(shard.Orders[700:])
 	shard.AwaitCertified(shard.Orders)
-	checkConsecutive(t, shard.Orders, mtc.NewSerial(1, 0))
-	cluster.WaitForCheckpoint(1, 725, slices.Concat(cluster.Readers, cluster.Mirrors)...)
+	checkConsecutive(t, shard.Orders[:700], mtc.NewSerial(1, 0))
+	checkConsecutive(t, shard.Orders[720:], mtc.NewSerial(2, 0)) // No entry of log 1 is logged again.
+	cluster.WaitForCheckpoint(1, 720, slices.Concat(cluster.Readers, cluster.Mirrors)...)
 
 	// An empty reader shows that the sequencer itself has everything again.
 	reader := cluster.Readers[0]
 	sequencertest.StopNodes(reader)
 	reader.Disk = vfs.NewCrashableMem()
 	sequencertest.StartNodes(reader)
-	cluster.CheckCertificates(shard.Orders...)
+	cluster.CheckCertificates(slices.Concat(shard.Orders[:700], shard.Orders[720:])...)
 	if !bytes.Equal(standalone, cluster.DownloadStandalone(lost, reader)) {
 		t.Error("the bytes of a restored certificate have changed")
 	}
 	if !revoke(t, cluster, sequencerapi.RevokeRequest{Serial: lost.Serial, RequestID: 2}).AlreadyRevoked {
 		t.Error("the revocation was not restored")
 	}
-	cluster.StepClock(time.Hour)
-	if _, next := cluster.DownloadLandmarkRelative(shard.Orders[724], reader); next <= landmark {
-		t.Errorf("the landmark after the restore has number %d, expected more than %d", next, landmark)
+	if _, restored := cluster.DownloadLandmarkRelative(shard.Orders[699], reader); restored != landmark {
+		t.Errorf("the landmark after the recovery has number %d, expected %d", restored, landmark)
 	}
-	if _, err := cluster.NewAdmin().RestoreLog(t.Context()); err == nil {
-		t.Error("a sequencer that has not halted was restored")
+	if effects := testutil.Must(cluster.NewAdmin().PlanRecovery(t.Context(), &sequenceradmin.RecoveryRequest{}, false)); len(effects) > 0 {
+		t.Errorf("a repeated recovery has the effects %q, expected none", effects)
 	}
 }
 
-func TestRestoreFromMirrorsAlone(t *testing.T) {
+func TestRecoveryFromMirrorsAlone(t *testing.T) {
 	cluster, shard := startCluster(t, sequencertest.Options{})
 	rollBack := backUp(slices.Concat(cluster.Replicas, cluster.Readers)...)
 	shard.Issue(300)
 	rollBack()
-	waitForHalt(t, cluster, "holds a checkpoint of size 300")
-	_, err := cluster.NewAdmin().RunRestore(t.Context(), &sequenceradmin.RestoreRequest{AcceptDataLoss: true})
-	testutil.RequireNoError(t, err)
-	shard.Issue(1)
-	shard.AwaitCertified(shard.Orders)
-	checkConsecutive(t, shard.Orders, mtc.NewSerial(1, 0))
-	cluster.CheckCertificates(shard.Orders...)
+	recoverFromHalt(t, cluster, "holds a checkpoint of size 300")
+	checkConsecutive(t, shard.Issue(1), mtc.NewSerial(2, 0))
+	cluster.WaitForCheckpoint(1, 300, cluster.Readers...)
+	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: shard.Orders[299].Serial})
+	waitForCRLEntry(t, cluster, shard.Orders[299])
 }
 
 func TestLostRevocationHaltsTheSequencer(t *testing.T) {
@@ -129,14 +158,12 @@ func TestLostRevocationHaltsTheSequencer(t *testing.T) {
 	rollBack := backUp(cluster.Replicas...)
 	waitForStatus(cluster, order.Serial, revoke(t, cluster, sequencerapi.RevokeRequest{Serial: order.Serial}).NextEvent)
 	rollBack()
-	waitForHalt(t, cluster, "1 landmarks or revocations")
-	_, err := cluster.NewAdmin().RestoreLog(t.Context())
-	testutil.RequireNoError(t, err)
+	recoverFromHalt(t, cluster, "1 landmarks or revocations")
 	waitForCRLEntry(t, cluster, order)
 	cluster.CheckCertificates(shard.Issue(1)...)
 }
 
-func TestNextLogEndsAHalt(t *testing.T) {
+func TestRecoveryWithoutAnySourceOfTheLostEntries(t *testing.T) {
 	cluster, shard := startCluster(t, sequencertest.Options{})
 	shard.Issue(100)
 	rollBack := backUp(cluster.Replicas...)
@@ -148,12 +175,11 @@ func TestNextLogEndsAHalt(t *testing.T) {
 		t.Fatalf("move out of a halt without abandon: %v, expected a rejection", err)
 	}
 	sequencertest.StopNodes(cluster.Mirrors[:3]...)
-	if err := moveToNextLog(cluster, 1, true); err == nil || !strings.Contains(err.Error(), "--accept-data-loss") {
-		t.Fatalf("abandoning entries that cannot be restored: %v, expected a refusal", err)
-	}
-	_, err := newAdminWithoutReaderEntries(cluster).CloseLog(t.Context(), &sequenceradmin.NextLogRequest{LogNumber: 1, Abandon: true, AcceptDataLoss: true})
-	testutil.RequireNoError(t, err)
+	sequencertest.StopNodes(cluster.Readers...)
+	requireErrorText(t, runRecovery(cluster.NewAdmin(), omitNodes(cluster.Mirrors...)), "reader-1")
 	sequencertest.StartNodes(cluster.Mirrors[:3]...)
+	testutil.RequireNoError(t, runRecovery(cluster.NewAdmin(), omitNodes(slices.Concat(cluster.Mirrors, cluster.Readers)...)))
+	sequencertest.StartNodes(cluster.Readers...)
 
 	// The lost entries are not logged a second time, and their certificates stay available.
 	checkConsecutive(t, shard.Issue(3), mtc.NewSerial(2, 0))
@@ -319,18 +345,15 @@ func TestReaderRefusesReusedEventPositions(t *testing.T) {
 		t.Error("the reader is ready with events that differ from the sequencer's")
 	}
 	backUp(cluster.Replicas...)
-	waitForHalt(t, cluster, "another landmark or revocation")
-
-	if _, err := cluster.NewAdmin().RestoreLog(t.Context()); err == nil || !strings.Contains(err.Error(), "readers [1] hold events") {
-		t.Fatalf("RestoreLog: %v, expected a refusal that names the reader", err)
+	recoverFromHalt(t, cluster, "another landmark or revocation")
+	for _, order := range orders[:2] {
+		cluster.WaitUntil("the reader has the sequencer's events", func() bool { return isRevokedOnReader(cluster, witness, order.Serial) })
 	}
-	eraseDisks(witness)
-	restoreLog(t, cluster, "another landmark or revocation")
 	waitForCRLEntry(t, cluster, orders[0])
 	waitForCRLEntry(t, cluster, orders[1])
 }
 
-func TestRestoreAcrossALostMoveToTheNextLog(t *testing.T) {
+func TestRecoveryAcrossALostMoveToTheNextLog(t *testing.T) {
 	cluster, shard := startCluster(t, sequencertest.Options{})
 	shard.Issue(10)
 	rollBack := backUp(cluster.Replicas...)
@@ -341,17 +364,81 @@ func TestRestoreAcrossALostMoveToTheNextLog(t *testing.T) {
 		cluster.DownloadLandmarkRelative(order, reader)
 	}
 	rollBack()
-	waitForHalt(t, cluster, "rollback detected")
-	_, err := cluster.NewAdmin().RestoreLog(t.Context())
-	testutil.RequireNoError(t, err)
-	waitForHalt(t, cluster, "holds log 2")
-	testutil.RequireNoError(t, moveToNextLog(cluster, 1, true))
-	cluster.WaitForStatus("log 2 has halted", func(status sequencer.Status) bool { return status.Leader && status.Halted && status.LogNumber == 2 })
-	_, err = cluster.NewAdmin().RestoreLog(t.Context())
-	testutil.RequireNoError(t, err)
-	shard.Issue(1)
+	recoverFromHalt(t, cluster, "rollback detected")
+	checkConsecutive(t, shard.Issue(1), mtc.NewSerial(3, 0))
 	shard.AwaitCertified(shard.Orders)
 	checkConsecutive(t, shard.Orders[:20], mtc.NewSerial(1, 0))
-	checkConsecutive(t, shard.Orders[20:], mtc.NewSerial(2, 0))
+	checkConsecutive(t, shard.Orders[20:30], mtc.NewSerial(2, 0))
 	cluster.CheckCertificates(shard.Orders...)
+}
+
+// isRevokedOnReader is false while reader is not ready.
+func isRevokedOnReader(cluster *sequencertest.Cluster, reader *sequencertest.Node, serial mtc.Serial) bool {
+	status, err := readerapi.GetStatus.Call(cluster.Dial(rpc.RoleFrontend, reader), &readerapi.StatusRequest{Serial: serial}, time.Second)
+	return err == nil && status.Revoked
+}
+
+func TestRefusedRecoveryChangesNothing(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	rollBack := snapshotReplicas(cluster, 0)
+	shard.Issue(1)
+	rollBack()
+	waitForHalt(t, cluster, "rollback detected")
+	leader := cluster.WaitForStatus("a replica leads", func(status sequencer.Status) bool { return status.Leader })
+	appliedIndex := leader.GetSequencer().Replica().Status().Applied
+	sequencertest.StopNodes(cluster.Mirrors[4], cluster.Readers[1])
+	lastLogService, laterLogService := cluster.NewAdmin(), cluster.NewAdmin()
+	lastLogService.MaxLogNumber, laterLogService.LogNumber = 1, 2
+	silent := omitNodes(cluster.Mirrors[4], cluster.Readers[1])
+	requireErrorText(t, runRecovery(cluster.NewAdmin(), omitNodes(cluster.Mirrors[4])), "reader-2")
+	requireErrorText(t, runRecovery(cluster.NewAdmin(), omitNodes(cluster.Readers[1])), "mirror-5")
+	requireErrorText(t, runRecovery(cluster.NewAdmin(), omitNodes(cluster.Replicas[0])), "names no reader or mirror")
+	requireErrorText(t, runRecovery(cluster.NewAdmin(), sequenceradmin.RecoveryRequest{OmittedNodes: silent.OmittedNodes, CloseLog: 2}), "the latest known log is 1")
+	requireErrorText(t, runRecovery(lastLogService, silent), "allows no log number above 1")
+	requireErrorText(t, runRecovery(laterLogService, silent), "add --close-log 2")
+	if status := leader.Status(); leader.GetSequencer().Replica().Status().Applied != appliedIndex && status.Leader || status.Size != 0 || !status.Halted {
+		t.Fatalf("the refusals have changed the state; the status is %+v", status)
+	}
+	silent.CloseLog = 2
+	testutil.RequireNoError(t, runRecovery(laterLogService, silent))
+	checkConsecutive(t, shard.Issue(1), mtc.NewSerial(3, 0))
+}
+
+// interruptingCaller fails all calls after the first remainingCount.
+type interruptingCaller struct {
+	rpc.Caller
+	remainingCount *int
+}
+
+func (c interruptingCaller) Send(method uint16, request []byte, timeout time.Duration, done func([]byte, error)) {
+	if *c.remainingCount--; *c.remainingCount < 0 {
+		done(nil, rpc.ErrUnavailable)
+		return
+	}
+	c.Caller.Send(method, request, timeout, done)
+}
+
+func TestInterruptedRecoveryLosesNothing(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	issueFirstCertificate(cluster, shard)
+	rollBack := snapshotReplicas(cluster, 1)
+	cluster.StepClock(time.Hour)
+	lost := shard.Issue(300)[0]
+	cluster.DownloadLandmarkRelative(lost, cluster.Readers...)
+	waitForStatus(cluster, lost.Serial, revoke(t, cluster, sequencerapi.RevokeRequest{Serial: lost.Serial}).NextEvent)
+	cluster.WaitForCheckpoint(1, 301, cluster.Readers...)
+	rollBack()
+	waitForHalt(t, cluster, "rollback detected")
+	for callCount := 0; ; callCount++ {
+		service := cluster.NewAdmin()
+		service.Sequencer = interruptingCaller{service.Sequencer, new(callCount)}
+		if runRecovery(service, omitNodes()) == nil {
+			break
+		}
+	}
+	checkConsecutive(t, shard.Issue(1), mtc.NewSerial(2, 0))
+	eraseDisks(cluster.Readers...)
+	cluster.CheckCertificates(shard.Orders...)
+	cluster.DownloadLandmarkRelative(lost, cluster.Readers...)
+	waitForCRLEntry(t, cluster, lost)
 }

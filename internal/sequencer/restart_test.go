@@ -20,7 +20,7 @@ func TestRestartedReplicaReportsNoHaltThatHasEnded(t *testing.T) {
 	_, err := replica.GetSequencer().ReleaseEntries(t.Context(), 1) // It flushes the state.
 	testutil.RequireNoError(t, err)
 	haltedDisk := replica.BackUp()
-	restoreLog(t, cluster, "rollback detected")
+	recoverFromHalt(t, cluster, "rollback detected")
 	sequencertest.StopNodes(replica)
 	replica.Disk = haltedDisk
 	replica.SetIsolated(true)

@@ -5,10 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"heliotrope.example/mtca/internal/reader/readerapi"
-	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer"
-	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
 	"heliotrope.example/mtca/internal/testutil"
@@ -16,9 +13,7 @@ import (
 
 func TestRestoreKeepsARevocationThatAReaderOfTheNextLogLacks(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct{ isRestoredFirst, isReaderInNextLog bool }{
-		"restore-log first": {true, false}, "only abandon": {false, false}, "both readers in log 2": {true, true},
-	} {
+	for name, isReaderInNextLog := range map[string]bool{"one reader in log 2": false, "both readers in log 2": true} {
 		t.Run(name, func(t *testing.T) {
 			cluster, shard, restoreBackup := backUpLostMove(t, false)
 			revoked := shard.Orders[0]
@@ -33,7 +28,7 @@ func TestRestoreKeepsARevocationThatAReaderOfTheNextLogLacks(t *testing.T) {
 			cluster.WaitForCheckpoint(2, 1, slices.Concat(cluster.Readers, cluster.Mirrors)...)
 			waitForStatus(cluster, revoked.Serial, sequencerapi.GetFirstEvent(2))
 
-			if test.isReaderInNextLog {
+			if isReaderInNextLog {
 				restoreNewestDisk()
 				waitForStatus(cluster, revoked.Serial, sequencerapi.GetFirstEvent(2))
 			} else {
@@ -41,13 +36,7 @@ func TestRestoreKeepsARevocationThatAReaderOfTheNextLogLacks(t *testing.T) {
 				restoreNewestDisk()
 			}
 			restoreBackup()
-			waitForReopening(t, cluster)
-			if test.isRestoredFirst {
-				restoreLog(t, cluster, reopeningReason)
-				waitForHalt(t, cluster, "holds log 2")
-			}
-			testutil.RequireNoError(t, moveToNextLog(cluster, 1, true))
-			restoreLog(t, cluster, "size 1")
+			recoverFromHalt(t, cluster, "rollback detected")
 			if !revoke(t, cluster, sequencerapi.RevokeRequest{Serial: revoked.Serial, RequestID: 2}).AlreadyRevoked {
 				t.Fatal("the revocation was not restored")
 			}
@@ -56,38 +45,10 @@ func TestRestoreKeepsARevocationThatAReaderOfTheNextLogLacks(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRestoreOfAClosedLogWithEmptyReadersEndsDownloads(t *testing.T) {
-	cluster, shard := startCluster(t, sequencertest.Options{})
-	issueFirstCertificate(cluster, shard)
-	restoreBackup := snapshotReplicas(cluster, 1)
-	delivered := shard.Issue(1)[0]
-	cluster.DownloadStandalone(delivered, cluster.Readers...)
-	testutil.RequireNoError(t, moveToNextLog(cluster, 1, false))
-	shard.Issue(1)
-
-	sequencertest.StopNodes(cluster.Replicas...)
-	eraseDisks(cluster.Readers...)
-	restoreBackup()
-	restoreWithLoss := func() {
-		waitForHalt(t, cluster, "rollback detected")
-		_, err := cluster.NewAdmin().RunRestore(t.Context(), &sequenceradmin.RestoreRequest{AcceptDataLoss: true})
-		testutil.RequireNoError(t, err)
-	}
-	restoreWithLoss()
-	waitForHalt(t, cluster, "holds log 2")
-	testutil.RequireNoError(t, moveToNextLog(cluster, 1, true))
-	waitForHalt(t, cluster, "size 1")
-	restoreWithLoss()
-	cluster.WaitForCheckpoint(1, 2, cluster.Readers...)
-	waitForStatus(cluster, delivered.Serial, 0)
-	_, err := readerapi.GetBatch.Call(cluster.Dial(rpc.RoleFrontend, cluster.Readers...), &readerapi.SerialRequest{Serial: delivered.Serial}, sequencertest.Timeout)
-	testutil.ExpectFailure(t, err, "abandoned with its log")
-}
-
-// Log 1 ends at size 1, with the cosignature of mirror 1. A later policy needs that of mirror 4, which holds size 2.
-func TestKnownIssueLogAbandonedBelowTheMirrorsGainsNoCosignature(t *testing.T) {
+// The backup ends at size 1, with the cosignature of mirror 1. A later policy needs that of mirror 4, which holds size 2.
+func TestArchiveLeavesNoLogBelowTheMirrors(t *testing.T) {
 	replacementTime := time.Now().Add(day)
-	cluster, shard := startCluster(t, sequencertest.Options{MirrorCount: 6, Configure: func(config *sequencer.Config) {
+	cluster, shard := startArchivedCluster(t, sequencertest.Options{MirrorCount: 6, Configure: func(config *sequencer.Config) {
 		config.Mirrors[0].Until, config.Mirrors[5].From = replacementTime, replacementTime
 	}})
 	issueWithFirstMirrors := func(shard *sequencertest.Shard) {
@@ -104,13 +65,10 @@ func TestKnownIssueLogAbandonedBelowTheMirrorsGainsNoCosignature(t *testing.T) {
 	sequencertest.StopNodes(cluster.Replicas...)
 	eraseDisks(cluster.Readers...)
 	restoreBackup()
-	waitForHalt(t, cluster, "size 2")
-	service := cluster.NewAdmin()
-	service.MirrorURLs = nil
-	testutil.Must(service.CloseLog(t.Context(), &sequenceradmin.NextLogRequest{LogNumber: 1, Abandon: true, AcceptDataLoss: true}))
+	testutil.RequireNoError(t, moveToNextLog(cluster, 1, false))
 	issueWithFirstMirrors(cluster.NewShard(1))
 	cluster.StepClock(8 * day)
 	policy := cluster.NewPolicy(cluster.Mirrors[1:]...)
 	cluster.WaitUntil("log 2 satisfies the policy", func() bool { return verifyPublishedCheckpoint(cluster, policy, "/2/checkpoint") == nil })
-	testutil.ExpectFailure(t, verifyPublishedCheckpoint(cluster, policy, "/1/checkpoint"), "cosign")
+	cluster.WaitUntil("log 1 satisfies the policy", func() bool { return verifyPublishedCheckpoint(cluster, policy, "/1/checkpoint") == nil })
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
 	"heliotrope.example/mtca/internal/testutil"
@@ -38,8 +37,7 @@ func TestEntriesThatARestoreSkipsHaveAnOutcome(t *testing.T) {
 				sequencertest.StartNodes(cluster.Readers...)
 			}
 			rollBack()
-			waitForHalt(t, cluster, "")
-			testutil.Must(cluster.NewAdmin().RunRestore(t.Context(), &sequenceradmin.RestoreRequest{AcceptDataLoss: hasUnclaimedEntry}))
+			recoverFromHalt(t, cluster, "")
 			if hasUnclaimedEntry { // Only the run shows that these entries do not claim it.
 				shard.Submit(shard.Orders[2:6])
 			}
@@ -69,9 +67,7 @@ func TestLostEntriesOfAnAbandonedLogHaveAnOutcome(t *testing.T) {
 	unclaimed := otherShard.Issue(1)
 	rollBack()
 	setIsolated(false, cluster.Readers...)
-	waitForHalt(t, cluster, "holds log 2")
-	testutil.RequireNoError(t, moveToNextLog(cluster, 1, true))
-	restoreLog(t, cluster, "size")
+	recoverFromHalt(t, cluster, "holds log 2")
 
 	for i, order := range lost {
 		shard.Submit(lost[i : i+1])
@@ -80,6 +76,8 @@ func TestLostEntriesOfAnAbandonedLogHaveAnOutcome(t *testing.T) {
 		}
 	}
 	otherShard.Submit(unclaimed)
-	otherShard.AwaitCertified(unclaimed)
-	checkConsecutive(t, slices.Concat(unclaimed, shard.Issue(1)), mtc.NewSerial(2, 1))
+	if otherShard.AwaitCertified(unclaimed); unclaimed[0].Serial != mtc.NewSerial(2, 1) {
+		t.Errorf("the claimed entry is %s, expected index 1 of log 2", unclaimed[0].Serial.Describe())
+	}
+	checkConsecutive(t, shard.Issue(1), mtc.NewSerial(3, 0))
 }

@@ -2,10 +2,10 @@ package sequencer_test
 
 import (
 	"errors"
-	"strings"
 	"testing"
 	"time"
 
+	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
 	"heliotrope.example/mtca/internal/testutil"
@@ -39,36 +39,30 @@ func returnReaderAfterMove(t *testing.T) (cluster *sequencertest.Cluster, shard 
 	return cluster, shard
 }
 
-func waitForLostRevocations(cluster *sequencertest.Cluster) (report string) {
-	cluster.WaitUntil("the reader reports lost revocations", func() bool {
-		report = cluster.Readers[0].ReaderStatus().LostRevocations
-		return report != ""
-	})
-	return report
-}
-
-func TestReturnedReaderReportsLostRevocationsOfAClosedLog(t *testing.T) {
+func TestReturnedReaderHasLostRevocationsOfAClosedLogRepeated(t *testing.T) {
 	cluster, shard := returnReaderAfterMove(t)
-	if report := waitForLostRevocations(cluster); !strings.Contains(report, "including serial 1/2;") {
-		t.Errorf("the reader's report is %q, expected only serial 1/2", report)
+	for _, order := range shard.Orders[:3] {
+		waitForRevocationOnReaders(cluster, order.Serial)
 	}
-	if status := cluster.Readers[0].ReaderStatus(); !status.Ready {
-		t.Errorf("the reader lacks no revocation, but is not ready: %s", status.Error)
-	}
-	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: shard.Orders[2].Serial})
-	cluster.WaitUntil("the reader reports no lost revocation", func() bool { return cluster.Readers[0].ReaderStatus().LostRevocations == "" })
 	waitForCRLEntry(t, cluster, shard.Orders[2])
+	if size := cluster.Readers[0].GetReader().GetLandmarkSize(1); size != 3 {
+		t.Errorf("the reader's last landmark of log 1 has size %d, expected 3", size)
+	}
 }
 
-func TestKnownIssueReturnedRevocationOfAClosedLogIsNotRestored(t *testing.T) {
-	cluster, shard := returnReaderAfterMove(t)
-	waitForLostRevocations(cluster)
-	backUp(cluster.Replicas...) // The next leader queries every reader.
-	var err error
-	if !revoke(t, cluster, sequencerapi.RevokeRequest{Serial: shard.Orders[2].Serial}).AlreadyRevoked {
-		err = errors.New("the sequencer continues without a revocation that a reader holds")
+func waitForRevocationOnReaders(cluster *sequencertest.Cluster, serial mtc.Serial) {
+	for _, reader := range cluster.Readers {
+		cluster.WaitUntil(reader.Name+" has the revocation of "+serial.Describe(), func() bool { return isRevokedOnReader(cluster, reader, serial) })
 	}
-	testutil.ExpectFailure(t, err, "without a revocation")
+}
+
+// requireRevocationOnceReady fails if reader becomes ready without the revocation of serial.
+func requireRevocationOnceReady(t *testing.T, cluster *sequencertest.Cluster, reader *sequencertest.Node, serial mtc.Serial) {
+	t.Helper()
+	cluster.WaitUntil("the reader is ready", func() bool { return reader.ReaderStatus().Ready })
+	if !isRevokedOnReader(cluster, reader, serial) {
+		t.Fatalf("the reader is ready without the revocation of %s", serial.Describe())
+	}
 }
 
 func TestReturnedReaderWithoutTheMiddleOfARevokedRangeIsNotReady(t *testing.T) {
@@ -90,13 +84,7 @@ func TestReturnedReaderWithoutTheMiddleOfARevokedRangeIsNotReady(t *testing.T) {
 	testutil.RequireNoError(t, moveToNextLog(cluster, 1, false))
 	shard.Issue(1)
 	restoreNewestDisk()
-	cluster.WaitUntil("the reader asks to be emptied", func() bool {
-		status := returned.ReaderStatus()
-		if status.Ready {
-			t.Fatal("the reader is ready without the revocation of serial 1/2")
-		}
-		return strings.Contains(status.Error, "start it empty")
-	})
+	requireRevocationOnceReady(t, cluster, returned, orders[1].Serial)
 }
 
 func TestReturnedReaderWithoutARevocationOfAClosedLogIsNotReady(t *testing.T) {
@@ -116,24 +104,27 @@ func TestReturnedReaderWithoutARevocationOfAClosedLogIsNotReady(t *testing.T) {
 	testutil.RequireNoError(t, moveToNextLog(cluster, 1, false))
 	shard.Issue(1)
 	restoreNewestDisk()
-	cluster.WaitUntil("the reader reports both differences", func() bool {
-		status := returned.ReaderStatus()
-		if status.Ready {
-			t.Fatal("the reader is ready without the revocation of serial 1/0")
-		}
-		return strings.Contains(status.Error, "start it empty") && strings.Contains(status.LostRevocations, "lacks 3 revocations")
-	})
-	if eraseDisks(returned); !isRevokedOnReaders(cluster, later) {
-		t.Error("the readers lack the revocation of serial 1/0")
+	requireRevocationOnceReady(t, cluster, returned, later)
+	for _, order := range lost {
+		waitForRevocationOnReaders(cluster, order.Serial)
 	}
 }
 
-func TestKnownIssueReturnedReaderLacksALandmarkOfAClosedLog(t *testing.T) {
-	cluster, _ := returnReaderAfterMove(t)
-	waitForLostRevocations(cluster)
-	var err error
-	if returned := cluster.Readers[0]; returned.ReaderStatus().Ready && returned.GetReader().GetLandmarkSize(1) < 3 {
-		err = errors.New("the reader is ready without the last landmark of log 1")
+func TestReaderRepeatsOnlyRevocationsOfClosedLogs(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	closed := shard.Issue(1)[0].Serial
+	testutil.RequireNoError(t, moveToNextLog(cluster, 1, false))
+	current, position := shard.Issue(1)[0].Serial, sequencerapi.GetFirstEvent(1)
+	for name, event := range map[string]sequencerapi.Event{
+		"current serial":   {Position: position, Revocation: &sequencerapi.Revocation{Serial: current}},
+		"current range":    {Position: position, RevokedRange: &sequencerapi.RevokedRange{Start: closed, End: current + 1}},
+		"current position": {Position: sequencerapi.GetFirstEvent(2), BlockedKey: &sequencerapi.BlockedKey{}},
+		"unknown reason":   {Position: position, Revocation: &sequencerapi.Revocation{Serial: closed, Reason: 99}},
+		"landmark":         {Position: position, BlockedKey: &sequencerapi.BlockedKey{}, Landmark: &sequencerapi.LandmarkRecord{}},
+	} {
+		list := &sequencerapi.EventList{Events: []sequencerapi.Event{event}}
+		if _, err := sequencerapi.RepeatRevocations.Call(cluster.Dial(rpc.RoleReader, cluster.Replicas...), list, sequencertest.Timeout); !errors.Is(err, rpc.ErrRejected) {
+			t.Errorf("%s: the error is %v, expected a rejection", name, err)
+		}
 	}
-	testutil.ExpectFailure(t, err, "without the last landmark")
 }

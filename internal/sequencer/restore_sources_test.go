@@ -65,10 +65,10 @@ func TestRestoreFromBackupThatEndsInPrunedEntries(t *testing.T) {
 			service.HTTPClient = &http.Client{Transport: failingTransport{http.StatusGone, func(url string) bool {
 				return strings.HasSuffix(url, "/000") || strings.HasSuffix(url, "/001")
 			}}}
-			_, err := service.RestoreLog(t.Context())
-			testutil.RequireNoError(t, err)
-			checkConsecutive(t, shard.Issue(1), mtc.NewSerial(1, 603))
-			waitForReplicas(cluster, 604)
+			testutil.RequireNoError(t, runRecovery(service, omitNodes()))
+			checkConsecutive(t, shard.Issue(1), mtc.NewSerial(2, 0))
+			checkSealedSize(t, cluster, 603)
+			waitForReplicas(cluster, 1)
 
 			backUp(cluster.Replicas...) // Each replica crashes with a store that is pruned beyond its flushed state.
 			eraseDisks(cluster.Readers...)
@@ -76,7 +76,7 @@ func TestRestoreFromBackupThatEndsInPrunedEntries(t *testing.T) {
 			cluster.DownloadLandmarkRelative(recent, cluster.Readers...)
 			cluster.CheckCertificates(recent, shard.Issue(1)[0])
 			eraseDisks(cluster.Replicas[0])
-			waitForReplicas(cluster, 605)
+			waitForReplicas(cluster, 2)
 			for _, replica := range cluster.Replicas {
 				if index := replica.GetSequencer().Store().GetLog(1).Tiles.MinimumIndex(); index != readerMinimumIndex {
 					t.Errorf("%s has minimum index %d, expected %d", replica.Name, index, readerMinimumIndex)
@@ -84,24 +84,6 @@ func TestRestoreFromBackupThatEndsInPrunedEntries(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestAbandonWithoutMirrorsKeepsWhatReadersPublished(t *testing.T) {
-	cluster, shard := startCluster(t, sequencertest.Options{})
-	shard.Issue(3)
-	rollBack := snapshotReplicas(cluster, 3)
-	lost := shard.Issue(1)[0]
-	cluster.StepClock(time.Hour)
-	cluster.DownloadLandmarkRelative(lost, cluster.Readers...)
-	rollBack()
-	waitForHalt(t, cluster, "rollback detected")
-	setIsolated(true, cluster.Mirrors...)
-	_, err := cluster.NewAdmin().CloseLog(t.Context(), &sequenceradmin.NextLogRequest{LogNumber: 1, Abandon: true, AcceptDataLoss: true})
-	testutil.RequireNoError(t, err)
-	setIsolated(false, cluster.Mirrors...)
-	eraseDisks(cluster.Readers...)
-	cluster.WaitForCheckpoint(1, 4, cluster.Readers...)
-	cluster.DownloadLandmarkRelative(lost, cluster.Readers...)
 }
 
 func TestRestoreReadsTilesFromAnyMirror(t *testing.T) {
@@ -119,7 +101,7 @@ func TestRestoreReadsTilesFromAnyMirror(t *testing.T) {
 	service.HTTPClient = &http.Client{Transport: failingTransport{http.StatusInternalServerError, func(url string) bool {
 		return strings.Contains(url, "/tile/") && !strings.HasPrefix(url, cluster.Mirrors[3].URL+"/")
 	}}}
-	_, err := service.RunRestore(t.Context(), &sequenceradmin.RestoreRequest{AreReadersCurrent: true})
-	testutil.RequireNoError(t, err)
-	checkConsecutive(t, shard.Issue(1), mtc.NewSerial(1, 3))
+	testutil.RequireNoError(t, runRecovery(service, omitNodes()))
+	checkConsecutive(t, shard.Issue(1), mtc.NewSerial(2, 0))
+	cluster.WaitForCheckpoint(1, 3, cluster.Readers...)
 }

@@ -15,7 +15,6 @@ import (
 	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer"
-	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
 	"heliotrope.example/mtca/internal/testutil"
@@ -113,25 +112,25 @@ func TestRestoreDiscardsUnsealedEntriesOfTheBackup(t *testing.T) {
 	undoRun := snapshotReplicas(cluster, 2)
 	uncommitted := shard.Finalize(300)
 	shard.Submit(uncommitted)
-	waitForStatus(cluster, mtc.NewSerial(1, 0), revoke(t, cluster, sequencerapi.RevokeRequest{Serial: mtc.NewSerial(1, 0)}).NextEvent)
+	cluster.WaitUntil("a reader has the record", func() bool { return hasSealRecord(cluster, 2) })
 	sequencertest.StopNodes(cluster.Readers...)
+	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: mtc.NewSerial(1, 0)})
 	revoke(t, cluster, sequencerapi.RevokeRequest{Serial: mtc.NewSerial(1, 2)})
 	restoreBackup := snapshotReplicas(cluster, 302)
 
 	filter.stopBlocking(cluster)
 	undoRun()
 	sequencertest.StartNodes(cluster.Readers...)
-	restoreLog(t, cluster, "landmarks or revocations")
 	other := cluster.NewShard(1)
 	other.Issue(5000) // enough for the replicas to synchronize their stores
 	cluster.WaitForCheckpoint(1, 5002, cluster.Readers...)
 
 	restoreBackup()
-	restoreLog(t, cluster, "rollback detected")
+	recoverFromHalt(t, cluster, "rollback detected")
 	shard.Submit(uncommitted)
 	shard.AwaitCertified(shard.Orders)
-	checkConsecutive(t, uncommitted, mtc.NewSerial(1, 5002))
-	waitForReplicas(cluster, 5302)
+	checkConsecutive(t, uncommitted, mtc.NewSerial(2, 0))
+	waitForReplicas(cluster, 300)
 	backUp(cluster.Replicas...) // The replay after a crash must not meet the discarded run.
 	cluster.CheckCertificates(slices.Concat(shard.Issue(1), uncommitted[:1], other.Orders[:1])...)
 	next := revoke(t, cluster, sequencerapi.RevokeRequest{Serial: uncommitted[1].Serial}).NextEvent
@@ -155,7 +154,7 @@ func TestRestoreReplacesEventsOfTheBackup(t *testing.T) {
 	waitForStatus(cluster, orders[1].Serial, revoke(t, cluster, sequencerapi.RevokeRequest{Serial: orders[1].Serial}).NextEvent)
 
 	restoreBackup()
-	restoreLog(t, cluster, "rollback detected: a reader")
+	recoverFromHalt(t, cluster, "rollback detected: a reader")
 	waitForCRLEntry(t, cluster, orders[1])
 	waitForCRLEntry(t, cluster, orders[0])
 	cluster.CheckCertificates(shard.Issue(1)...)
@@ -172,19 +171,17 @@ func TestSecondRestoreFromOneBackupKeepsClaims(t *testing.T) {
 			claimed := shard.Issue(1)
 			rollBack()
 			sequencertest.StartNodes(cluster.Readers...)
-			restoreLog(t, cluster, "checkpoint of size 2")
+			recoverFromHalt(t, cluster, "checkpoint of size 2")
 			cluster.WaitForCheckpoint(1, 2, cluster.Readers...) // The batch record precedes the claim.
 			shard.Submit(claimed)
 			if laterCount > 0 {
-				shard.Issue(laterCount)
-				cluster.WaitForCheckpoint(1, 3, cluster.Readers...)
+				checkConsecutive(t, shard.Issue(laterCount), mtc.NewSerial(2, 0))
+				cluster.WaitForCheckpoint(2, 1, cluster.Readers...)
 			}
 			rollBack()
-			restoreLog(t, cluster, "rollback detected")
+			recoverFromHalt(t, cluster, "rollback detected")
 			shard.Submit(claimed)
-			shard.Issue(1)
-			shard.AwaitCertified(shard.Orders)
-			checkConsecutive(t, shard.Orders, mtc.NewSerial(1, 0))
+			checkConsecutive(t, shard.Issue(1), mtc.NewSerial(uint16(2+laterCount), 0)) // The claimed entry has no second leaf.
 		})
 	}
 }
@@ -205,11 +202,11 @@ func TestRestoreFromBackupOlderThanTheBatchRecords(t *testing.T) {
 	eraseDisks(cluster.Readers...) // They delete records only in files of 1,024, but copy none that has expired.
 	cluster.WaitForCheckpoint(1, 7, cluster.Readers...)
 	rollBack()
-	restoreLog(t, cluster, "rollback detected")
+	recoverFromHalt(t, cluster, "rollback detected")
 	eraseDisks(cluster.Readers...)
 	waitForCRLEntry(t, cluster, recent)
 	next := shard.Issue(1)
-	checkConsecutive(t, next, mtc.NewSerial(1, 7))
+	checkConsecutive(t, next, mtc.NewSerial(2, 0))
 	cluster.CheckCertificates(recent, next[0])
 }
 
@@ -221,21 +218,15 @@ func TestLostLandmarkNumbersAreNotUsedAgain(t *testing.T) {
 	cluster.DownloadLandmarkRelative(shard.Issue(1)[0], cluster.Readers...)
 	last := shard.Issue(1)[0]
 	rollBack()
-	waitForHalt(t, cluster, "holds a checkpoint of size")
-	if _, err := cluster.NewAdmin().RestoreLog(t.Context()); err == nil || !strings.Contains(err.Error(), "--accept-data-loss") {
-		t.Fatalf("RestoreLog with old readers: %v, expected a refusal", err)
-	}
-	_, err := cluster.NewAdmin().RunRestore(t.Context(), &sequenceradmin.RestoreRequest{AcceptDataLoss: true})
-	testutil.RequireNoError(t, err)
-	cluster.CheckCertificates(shard.Issue(1)...)
-	testutil.RequireNoError(t, moveToNextLog(cluster, 1, false))
+	recoverFromHalt(t, cluster, "holds a checkpoint of size")
+	cluster.WaitForCheckpoint(1, 3, cluster.Readers...)
 	cluster.DownloadLandmarkRelative(shard.Issue(1)[0], cluster.Readers...)
 	if proof := proveLandmark(cluster, last); proof.Ready || !proof.IsUnobtainable {
 		t.Errorf("the landmark proof of %s is %+v, expected a final refusal", last.Serial.Describe(), proof)
 	}
 }
 
-func TestAbandonKeepsWhatReadersAndMirrorsHold(t *testing.T) {
+func TestRecoveryKeepsWhatReadersAndMirrorsHold(t *testing.T) {
 	t.Parallel()
 	for name, hasMirrors := range map[string]bool{"with mirrors": true, "without mirrors": false} {
 		t.Run(name, func(t *testing.T) {
@@ -246,18 +237,18 @@ func TestAbandonKeepsWhatReadersAndMirrorsHold(t *testing.T) {
 			shard.PublicKeyInfo = cluster.NewPublicKeyInfo()
 			lost := shard.Issue(1)[0]
 			cluster.DownloadLandmarkRelative(lost, cluster.Readers...)
-			request := sequencerapi.RevokeRequest{Serial: lost.Serial, Reason: sequencerapi.ReasonKeyCompromise, BlockKey: true}
-			waitForStatus(cluster, lost.Serial, revoke(t, cluster, request).NextEvent)
+			revocation := sequencerapi.RevokeRequest{Serial: lost.Serial, Reason: sequencerapi.ReasonKeyCompromise, BlockKey: true}
+			waitForStatus(cluster, lost.Serial, revoke(t, cluster, revocation).NextEvent)
 			rollBack()
 			waitForHalt(t, cluster, "rollback detected")
 			cluster.Mirrors[0].SetIsolated(true)
-			if err := moveToNextLog(cluster, 1, true); err == nil || !strings.Contains(err.Error(), "silent mirror") {
-				t.Fatalf("abandoning without an answer from one mirror: %v, expected a refusal", err)
+			requireErrorText(t, runRecovery(cluster.NewAdmin(), omitNodes()), "mirror-1")
+			cluster.Mirrors[0].SetIsolated(false)
+			service, request := newAdminWithoutReaderEntries(cluster), omitNodes()
+			if !hasMirrors {
+				service, request = cluster.NewAdmin(), omitNodes(cluster.Mirrors...)
 			}
-			setIsolated(!hasMirrors, cluster.Mirrors...)
-			_, err := newAdminWithoutReaderEntries(cluster).CloseLog(t.Context(), &sequenceradmin.NextLogRequest{LogNumber: 1, Abandon: true, AcceptDataLoss: !hasMirrors})
-			testutil.RequireNoError(t, err)
-			setIsolated(false, cluster.Mirrors...)
+			testutil.RequireNoError(t, runRecovery(service, request))
 			eraseDisks(cluster.Readers...)
 
 			waitForCRLEntry(t, cluster, lost)
@@ -266,15 +257,13 @@ func TestAbandonKeepsWhatReadersAndMirrorsHold(t *testing.T) {
 			if shard.AwaitCertified(blocked); blocked[0].IsValid() {
 				t.Error("the blocked key is certified again")
 			}
-			if cluster.CheckCertificates(first); hasMirrors {
-				cluster.CheckCertificates(lost)
-				cluster.DownloadLandmarkRelative(lost, cluster.Readers...)
-			}
+			cluster.CheckCertificates(first, lost)
+			cluster.DownloadLandmarkRelative(lost, cluster.Readers...)
 		})
 	}
 }
 
-func TestAbandonSignsNoSealOfAnotherHistory(t *testing.T) {
+func TestRecoverySignsNoSealOfAnotherHistory(t *testing.T) {
 	var filter submissionFilter
 	cluster, shard := startCluster(t, filter.getOptions(loseSealRecords))
 	issueFirstCertificate(cluster, shard)
@@ -290,8 +279,7 @@ func TestAbandonSignsNoSealOfAnotherHistory(t *testing.T) {
 
 	restoreBackup()
 	waitForHalt(t, cluster, "rollback detected")
-	_, err := cluster.NewAdmin().CloseLog(t.Context(), &sequenceradmin.NextLogRequest{LogNumber: 1, Abandon: true, AcceptDataLoss: true})
-	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, runRecovery(cluster.NewAdmin(), omitNodes()))
 	other.Issue(1)
 	cluster.WaitForCheckpoint(2, 1, cluster.Mirrors...)
 	if size := filter.largestSize.Load(); size != 2 {
@@ -342,9 +330,9 @@ func TestMirrorBelowThePrunedIndexDoesNotBlockARestore(t *testing.T) {
 	sequencertest.StartNodes(stale)
 	service := cluster.NewAdmin()
 	service.HTTPClient = &http.Client{Transport: prunedTileTransport{}}
-	_, err := service.RestoreLog(t.Context())
-	testutil.RequireNoError(t, err)
-	checkConsecutive(t, shard.Issue(1), mtc.NewSerial(1, 530))
+	testutil.RequireNoError(t, runRecovery(service, omitNodes()))
+	checkConsecutive(t, shard.Issue(1), mtc.NewSerial(2, 0))
+	checkSealedSize(t, cluster, 530)
 }
 
 func TestRestoreReadsFromEveryReader(t *testing.T) {
@@ -357,8 +345,10 @@ func TestRestoreReadsFromEveryReader(t *testing.T) {
 	rollBack()
 	waitForHalt(t, cluster, "rollback detected")
 	flipBits(t, cluster.Readers[0].Disk, sequencertest.LogDirectory, func(path string) bool { return strings.HasSuffix(path, ".batches") })
-	restoreLog(t, cluster, "rollback detected")
-	checkConsecutive(t, shard.Issue(1), mtc.NewSerial(1, 1))
+	recoverFromHalt(t, cluster, "rollback detected")
+	checkConsecutive(t, shard.Issue(1), mtc.NewSerial(2, 0))
+	eraseDisks(cluster.Readers...)
+	cluster.CheckCertificates(order)
 }
 
 func TestRestoreReplacesBatchRecordsWithOtherBoundaries(t *testing.T) {
@@ -373,15 +363,16 @@ func TestRestoreReplacesBatchRecordsWithOtherBoundaries(t *testing.T) {
 	shard.Issue(1)
 	restoreEarlier()
 	sequencertest.StartNodes(cluster.Readers...)
-	restoreLog(t, cluster, "rollback detected")
+	recoverFromHalt(t, cluster, "rollback detected")
 	cluster.WaitForCheckpoint(1, 3, cluster.Readers...) // with one record for indexes 1 and 2
 
 	restoreLater()
-	restoreLog(t, cluster, "rollback detected")
-	checkConsecutive(t, shard.Issue(1), mtc.NewSerial(1, 3))
+	recoverFromHalt(t, cluster, "rollback detected")
+	checkConsecutive(t, shard.Issue(1), mtc.NewSerial(2, 0))
 	backUp(cluster.Replicas...)
 	eraseDisks(cluster.Readers...)
-	cluster.CheckCertificates(shard.Orders...)
+	cluster.WaitForCheckpoint(1, 3, cluster.Readers...)
+	cluster.CheckCertificates(shard.Orders[0], shard.Orders[3])
 }
 
 func TestRepeatedRestoreWithFewerRecordsLogsNothingAgain(t *testing.T) {
@@ -400,14 +391,13 @@ func TestRepeatedRestoreWithFewerRecordsLogsNothingAgain(t *testing.T) {
 	service.ListReaders = func() []rpc.Caller {
 		return []rpc.Caller{methodFilter{readers[0], sequencerapi.FetchBatches.ID()}, readers[1]}
 	}
-	if _, err := service.RestoreLog(t.Context()); err == nil {
+	if runRecovery(service, omitNodes()) == nil {
 		t.Fatal("the restore succeeded without the batch records")
 	}
 	eraseDisks(cluster.Readers[0])
-	restoreLog(t, cluster, "rollback detected")
-	shard.Issue(1)
-	shard.AwaitCertified(shard.Orders)
-	checkConsecutive(t, shard.Orders, mtc.NewSerial(1, 0))
+	recoverFromHalt(t, cluster, "rollback detected")
+	shard.Submit(shard.Orders)
+	checkConsecutive(t, shard.Issue(1), mtc.NewSerial(2, 0))
 }
 
 // methodFilter fails the calls of one method.
@@ -437,7 +427,7 @@ func TestRestoreTakesRecordsAndEventsFromDifferentReaders(t *testing.T) {
 	testutil.RequireNoError(t, cluster.Readers[1].Disk.Remove(sequencertest.LogDirectory+"/events"))
 	rollBack()
 	sequencertest.StartNodes(cluster.Readers...)
-	restoreLog(t, cluster, "rollback detected")
+	recoverFromHalt(t, cluster, "rollback detected")
 	cluster.WaitForLeader()
 	waitForCRLEntry(t, cluster, revoked)
 }
@@ -466,6 +456,13 @@ func TestRestoreWaitsForAStartingReader(t *testing.T) {
 	readers := service.ListReaders()
 	readers[1] = startingReader{readers[1], new(atomic.Bool)}
 	service.ListReaders, service.ReaderStartTimeout = func() []rpc.Caller { return readers }, sequencertest.Timeout
-	_, err := service.RestoreLog(t.Context())
-	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, runRecovery(service, omitNodes()))
+}
+
+func checkSealedSize(t *testing.T, cluster *sequencertest.Cluster, expected uint64) {
+	t.Helper()
+	sealed, err := sequencerapi.GetSealedSize.Call(cluster.Dial(rpc.RoleReader, cluster.Replicas...), &sequencerapi.SealedSizeRequest{LogNumber: 1}, sequencertest.Timeout)
+	if testutil.RequireNoError(t, err); sealed.Size != expected {
+		t.Errorf("the sealed size of log 1 is %d, expected %d", sealed.Size, expected)
+	}
 }

@@ -14,7 +14,6 @@ import (
 	"heliotrope.example/mtca/internal/reader/readerapi"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer"
-	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
 	"heliotrope.example/mtca/internal/testutil"
@@ -98,21 +97,9 @@ func TestSignatureWaitsForASealRecord(t *testing.T) {
 	checkConsecutive(t, waiting, mtc.NewSerial(1, 1))
 }
 
-func TestUpgradedSequencerIssuesWithEarlierReadersAndMirrors(t *testing.T) {
-	_, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
-		refuseSealsOnMirrors(config)
-		config.ListReaders = func() []rpc.Caller { return []rpc.Caller{newConstantCaller(readerapi.GetStoredHead)} }
-	}})
-	shard.Issue(1)
-}
-
-func requireRestoreRefusal(t *testing.T, cluster *sequencertest.Cluster) {
+func requireLogIsClosedForItsRecord(t *testing.T, cluster *sequencertest.Cluster) {
 	t.Helper()
-	waitForHalt(t, cluster, "rollback detected: the seal record of")
-	if _, err := cluster.NewAdmin().RestoreLog(t.Context()); err == nil || !strings.Contains(err.Error(), "a seal record of size 2 whose entries") {
-		t.Fatalf("RestoreLog: %v, expected a refusal that names the seal record", err)
-	}
-	testutil.RequireNoError(t, moveToNextLog(cluster, 1, true))
+	recoverFromHalt(t, cluster, "rollback detected: the seal record of")
 	checkConsecutive(t, cluster.NewShard(1).Issue(1), mtc.NewSerial(2, 0))
 }
 
@@ -121,7 +108,7 @@ func TestMirrorsRecordTheSealWhileNoReaderDoes(t *testing.T) {
 	sequencertest.StopNodes(d.Readers...)
 	d.signDelayedCheckpoint()
 	d.restoreReplicas(func() { sequencertest.StartNodes(d.Readers...) })
-	requireRestoreRefusal(t, d.Cluster)
+	requireLogIsClosedForItsRecord(t, d.Cluster)
 }
 
 func TestDamagedSealRecordStillPreventsASecondRoot(t *testing.T) {
@@ -138,18 +125,7 @@ func TestDamagedSealRecordStillPreventsASecondRoot(t *testing.T) {
 		}
 		sequencertest.StartNodes(d.Readers...)
 	})
-	requireRestoreRefusal(t, d.Cluster)
-}
-
-// No shard claims the entry, so only the record has its deadline.
-func TestEntryOfASealRecordIsRevokedIfRestoredAfterItsDeadline(t *testing.T) {
-	d := startDelayingCluster(t, refuseSealsOnMirrors)
-	late, _ := d.signDelayedCheckpoint()
-	d.restoreReplicas(func() { d.StepClock(2 * time.Hour) })
-	restoreLog(t, d.Cluster, "the seal record of reader")
-	late.Serial = mtc.NewSerial(1, 1)
-	waitForCRLEntry(t, d.Cluster, late)
-	d.CheckCertificates(d.NewShard(1).Issue(1)...)
+	requireLogIsClosedForItsRecord(t, d.Cluster)
 }
 
 // delaySeals fails the confirmation of every root while isDelayed is set.
@@ -159,29 +135,6 @@ func delaySeals(isDelayed *atomic.Bool) func(*sequencer.Config) {
 			config.Raft.Peers[id] = redirectingCaller{peer, sequencerapi.ConfirmRoot.ID(), failWhile(isDelayed)}
 		}
 	}
-}
-
-func TestSealLargerThanOneRecordIsRestored(t *testing.T) {
-	var filter submissionFilter
-	var isSealDelayed atomic.Bool
-	cluster, shard := startCluster(t, filter.getOptions(func(config *sequencer.Config) {
-		refuseSealsOnMirrors(config)
-		config.Limits.SealFallbackDelay = sequencertest.Timeout
-	}, delaySeals(&isSealDelayed)))
-	shard.Issue(1)
-	rollBack := snapshotReplicas(cluster, 1)
-	isSealDelayed.Store(true)
-	for len(shard.Orders)*len(shard.Orders[0].Entry) < sequencerapi.MaxRunBytes+1<<16 {
-		shard.Submit(shard.Finalize(sequencerapi.MaxRunEntries / 2))
-	}
-	filter.isBlocking.Store(true)
-	isSealDelayed.Store(false)
-	size := uint64(len(shard.Orders))
-	cluster.WaitUntil("a reader has the last record", func() bool { return hasSealRecord(cluster, size) })
-	filter.stopBlocking(cluster)
-	rollBack()
-	restoreLog(t, cluster, "rollback detected")
-	cluster.WaitForCheckpoint(1, size, cluster.Readers[0])
 }
 
 func hasSealRecord(cluster *sequencertest.Cluster, size uint64) bool {
@@ -202,7 +155,7 @@ func (l slowLink) Send(method uint16, request []byte, timeout time.Duration, don
 	l.Caller.Send(method, request, timeout, done)
 }
 
-func TestSlowReadersGetSealRecordsWithoutEntries(t *testing.T) {
+func TestSealRecordsHaveNoEntries(t *testing.T) {
 	_, shard := startCluster(t, sequencertest.Options{Configure: func(config *sequencer.Config) {
 		refuseSealsOnMirrors(config)
 		redirectReaderCalls(config, sequencerapi.RecordSeal.ID(), func(original rpc.Caller) rpc.Caller { return slowLink{original} })
@@ -212,24 +165,13 @@ func TestSlowReadersGetSealRecordsWithoutEntries(t *testing.T) {
 	}
 }
 
-func TestAbandonedLogEndsWithItsRecordedSeal(t *testing.T) {
-	for name, isSealLost := range map[string]bool{"restart": false, "restore": true} {
-		t.Run(name, func(t *testing.T) {
-			d := startDelayingCluster(t, refuseSealsOnMirrors)
-			_, request := d.signDelayedCheckpoint()
-			if !isSealLost {
-				d.rollBack = func() { sequencertest.StartNodes(d.Replicas...) }
-			}
-			d.restoreReplicas(func() { sequencertest.StopNodes(d.Mirrors[0]) })
-			if isSealLost {
-				waitForHalt(t, d.Cluster, "the seal record of reader")
-			}
-			_, err := d.NewAdmin().CloseLog(t.Context(), &sequenceradmin.NextLogRequest{LogNumber: 1, Abandon: true, AcceptDataLoss: true})
-			testutil.RequireNoError(t, err)
-			sequencertest.StartNodes(d.Mirrors[0])
-			testutil.RequireNoError(t, findSecondRoot(t, d.Cluster, request.Checkpoint))
-		})
-	}
+func TestLogWithAWaivedMirrorEndsWithItsRecordedSeal(t *testing.T) {
+	d := startDelayingCluster(t, refuseSealsOnMirrors)
+	_, request := d.signDelayedCheckpoint()
+	d.rollBack = func() { sequencertest.StartNodes(d.Replicas...) }
+	d.restoreReplicas(func() { sequencertest.StopNodes(d.Mirrors[0]) })
+	testutil.RequireNoError(t, runRecovery(d.NewAdmin(), omitNodes(d.Mirrors[0])))
+	testutil.RequireNoError(t, findSecondRoot(t, d.Cluster, request.Checkpoint))
 }
 
 func TestSealRecordExplainsThePendingSizeOfPlainMirrors(t *testing.T) {
@@ -245,34 +187,9 @@ func TestSealRecordExplainsThePendingSizeOfPlainMirrors(t *testing.T) {
 	_, request := d.signDelayedCheckpoint()
 	isBlocking = new(atomic.Bool) // for the restored replicas
 	d.restoreReplicas(func() { postCheckpoint(t, request, http.StatusOK, d.Mirrors...) })
-	restoreLog(t, d.Cluster, "checkpoint of size 2")
-	testutil.RequireNoError(t, findSecondRoot(t, d.Cluster, request.Checkpoint))
-}
-
-func TestLateSealRecordOfAnotherBranchCausesNoHalt(t *testing.T) {
-	cluster, shard := startCluster(t, sequencertest.Options{})
-	late := &sequencerapi.SealRecord{Tree: sequencerapi.SealedTree{LogNumber: 1, Size: 6}, Entries: slices.Repeat([][]byte{mtc.NullEntry()}, 6)}
-	for _, reader := range cluster.NewAdmin().ListReaders() {
-		testutil.Must(sequencerapi.RecordSeal.Call(reader, late, sequencertest.Timeout))
-	}
-	shard.Issue(1)
-	cluster.WaitUntil("the readers have deleted the record", func() bool { return !hasSealRecord(cluster, late.Tree.Size) })
-	backUp(cluster.Replicas...)
-	checkConsecutive(t, shard.Issue(1), mtc.NewSerial(1, 1))
-}
-
-func TestKnownIssueLateSealRecordWithoutEntriesCostsALogNumber(t *testing.T) {
-	cluster, shard := startCluster(t, sequencertest.Options{})
-	shard.Issue(1)
-	late := &sequencerapi.SealRecord{Tree: sequencerapi.SealedTree{LogNumber: 1, Size: 6}}
-	testutil.Must(sequencerapi.RecordSeal.Call(cluster.NewAdmin().ListReaders()[0], late, sequencertest.Timeout))
-	shard.Issue(1)
-	backUp(cluster.Replicas...)
-	var err error
-	if cluster.WaitForStatus("the rollback check has ended", func(status sequencer.Status) bool { return status.Ready || status.Halted }).Status().Halted {
-		_, err = cluster.NewAdmin().RestoreLog(t.Context())
-	}
-	testutil.ExpectFailure(t, err, "a seal record of size 6 whose entries no mirror serves")
+	recoverFromHalt(t, d.Cluster, "rollback detected")
+	checkConsecutive(t, d.NewShard(1).Issue(1), mtc.NewSerial(2, 0))
+	checkSealedSize(t, d.Cluster, 1)
 }
 
 func TestLateSealRecordDoesNotExtendAClosedLog(t *testing.T) {
@@ -284,11 +201,6 @@ func TestLateSealRecordDoesNotExtendAClosedLog(t *testing.T) {
 	late := &sequencerapi.SealRecord{Tree: sequencerapi.SealedTree{LogNumber: 1, Size: 1, Root: order.LeafHash}, Entries: [][]byte{order.Entry}}
 	testutil.Must(sequencerapi.RecordSeal.Call(cluster.NewAdmin().ListReaders()[0], late, sequencertest.Timeout))
 	rollBack()
-	waitForHalt(t, cluster, "holds log 2")
-	testutil.RequireNoError(t, moveToNextLog(cluster, 1, true))
-	restoreLog(t, cluster, "size 1")
-	sealed, err := sequencerapi.GetSealedSize.Call(cluster.Dial(rpc.RoleReader, cluster.Replicas...), &sequencerapi.SealedSizeRequest{LogNumber: 1}, sequencertest.Timeout)
-	if testutil.RequireNoError(t, err); sealed.Size != 0 {
-		t.Errorf("the sealed size of log 1 is %d, expected 0", sealed.Size)
-	}
+	recoverFromHalt(t, cluster, "holds log 2")
+	checkSealedSize(t, cluster, 0)
 }

@@ -54,9 +54,6 @@ type Sequencer struct {
 	// stopwatch extends machine.ages.
 	stopwatch retention.Stopwatch
 
-	// unusedLogNumber is set by acceptUnusedLog, until the leadership ends or may sign in that log.
-	unusedLogNumber uint16
-
 	store      atomic.Pointer[logstore.Store] // machine.store, for other goroutines
 	download   *logstore.Copier               // of the last FetchExternal
 	syncing    bool
@@ -122,6 +119,9 @@ func (s *Sequencer) loadIdentity() (err error) {
 
 // Replica returns the Raft replica, for OverrideFloor and TransferLeadership.
 func (s *Sequencer) Replica() *raftgroup.Replica { return s.replica }
+
+// GetMaxLogNumber returns the last log number that the CA certificate allows. It may be called from any goroutine.
+func (s *Sequencer) GetMaxLogNumber() uint16 { return s.ca.MaxSerial.LogNumber() }
 
 // Store returns the log store, or nil while it is not open. It may be called from any goroutine.
 func (s *Sequencer) Store() *logstore.Store { return s.store.Load() }

@@ -64,6 +64,9 @@ func (s *Sequencer) updateStatus() {
 	status.LogNumber, status.Size, status.SealedSize, status.CertifiedSize = m.getLogNumber(), log.Size, log.Seal.Size, log.CertifiedSize
 	status.Landmark, status.LandmarkSize = landmark.Number, landmark.Size
 	status.UnscannedKeyCount = len(m.events.BlockedKeys) - m.ScannedKeyCount
+	if status.Halted {
+		status.Reason += `; see docs/recovery.md, and run "mtca admin recover"`
+	}
 	if l := s.leader; l != nil && m.HaltReason == "" {
 		if err := l.checkAdmission(); err != nil {
 			status.Reason = err.Error()

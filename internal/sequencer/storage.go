@@ -45,10 +45,7 @@ func (a raftAdapter) ApplyOverride(batch *pebble.Batch) error {
 	return a.machine.putState(batch)
 }
 
-func (a raftAdapter) SetLeader(isLeader bool) {
-	a.unusedLogNumber = 0 // Another leader may sign in that log.
-	a.setLeader(isLeader)
-}
+func (a raftAdapter) SetLeader(isLeader bool) { a.setLeader(isLeader) }
 
 func (a raftAdapter) SyncExternal() error {
 	if store := a.Store(); store != nil {

@@ -44,7 +44,7 @@ func TestReaderThatStartsWithoutWritesShowsARollback(t *testing.T) {
 	restartWithoutWrites(cluster.Readers[0])
 	sequencertest.StartNodes(cluster.Readers[1])
 	rollBack()
-	restoreLog(t, cluster, "landmarks or revocations")
+	recoverFromHalt(t, cluster, "landmarks or revocations")
 	waitForCRLEntry(t, cluster, order)
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"heliotrope.example/mtca/internal/admin"
 	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
 )
 
 // StatusTimeout is the time after which a node counts as unreachable.
@@ -137,13 +138,26 @@ func CheckReady(statuses []Status) error {
 	return errors.Join(problems...)
 }
 
-// The admin operations of every role.
+// Reload makes a node of any role read its configuration and TLS certificates again.
+const Reload admin.Operation[admin.Empty, ReloadReply] = "reload"
+
+// The operations of `mtca admin recover` on a replica.
 const (
-	// OverrideFloor makes a restarted replica or mirror stop waiting for proof that its disk is current.
-	OverrideFloor admin.Operation[admin.Empty, admin.Empty] = "override-floor"
-	// Reload makes a node read its configuration and TLS certificates again.
-	Reload admin.Operation[admin.Empty, ReloadReply] = "reload"
+	// PlanRecovery returns the effects of Recover, and changes nothing.
+	PlanRecovery admin.Operation[RecoveryRequest, RecoveryReply] = "plan-recovery"
+	// Recover lets a group continue without the data that it has lost.
+	Recover admin.Operation[RecoveryRequest, RecoveryReply] = "recover"
 )
+
+// RecoveryRequest holds the options of a recovery. A shard accepts none of sequenceradmin.RecoveryRequest.
+type RecoveryRequest struct {
+	Sequencer sequenceradmin.RecoveryRequest `json:"sequencer,omitzero"`
+}
+
+// RecoveryReply holds sentences for the operator. It has none if the group needs no recovery.
+type RecoveryReply struct {
+	Sentences []string `json:"sentences"`
+}
 
 // ReloadReply lists the changed keys that a reload could not apply.
 type ReloadReply struct {

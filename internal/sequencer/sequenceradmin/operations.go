@@ -17,11 +17,10 @@ import (
 
 // The operations of a sequencer node.
 const (
-	Revoke           admin.Operation[RevokeRequest, RevokeReply]    = "revoke"
-	RevokeRange      admin.Operation[mtc.SerialRange, admin.Empty]  = "revoke-range"
-	SetRenewalWindow admin.Operation[RenewalWindow, admin.Empty]    = "set-renewal-window"
-	MoveToNextLog    admin.Operation[NextLogRequest, admin.Empty]   = "next-log"
-	RestoreLog       admin.Operation[RestoreRequest, RestoreReport] = "restore-log"
+	Revoke           admin.Operation[RevokeRequest, RevokeReply]   = "revoke"
+	RevokeRange      admin.Operation[mtc.SerialRange, admin.Empty] = "revoke-range"
+	SetRenewalWindow admin.Operation[RenewalWindow, admin.Empty]   = "set-renewal-window"
+	MoveToNextLog    admin.Operation[NextLogRequest, admin.Empty]  = "next-log"
 )
 
 // callTimeout covers a failover, and the last round before a move to the next log.
@@ -47,28 +46,32 @@ type RenewalWindow struct {
 	ExplanationURL string          `json:"explanation_url"`
 }
 
-// NextLogRequest is described by sequencerapi.NextLogRequest.
+// NextLogRequest completes the log with LogNumber and continues with the next, unless that log is closed already.
 type NextLogRequest struct {
-	LogNumber       uint16 `json:"log_number"`
-	Abandon         bool   `json:"abandon"`
-	IsNextLogUnused bool   `json:"next_log_is_unused,omitzero"`
-	// AcceptDataLoss abandons the log of a halted sequencer although its lost entries cannot be restored.
-	AcceptDataLoss bool `json:"accept_data_loss,omitzero"`
+	LogNumber uint16 `json:"log_number"`
+}
+
+// Mirror is a mirror that is not retired.
+type Mirror struct {
+	Name string // mirror-N for the Nth of the cluster file
+	ID   string
+	URL  string // for reads
 }
 
 // Service carries out the operations. Its methods block.
 type Service struct {
 	// Sequencer calls the leader.
 	Sequencer rpc.Caller
-	// The remaining fields serve RestoreLog.
+	// The remaining fields serve PlanRecovery and Recover.
 	ListReaders func() []rpc.Caller
 	// ReaderStartTimeout is how long a reader that does not answer is asked again.
 	ReaderStartTimeout time.Duration
-	MirrorURLs         []string
-	MirrorQuorum       int
-	CAVerifier         *mtc.Verifier
-	HTTPClient         *http.Client // may be nil
-	Logger             *slog.Logger
+	Mirrors            []Mirror
+	// LogNumber is sequencer.Config.LogNumber, and MaxLogNumber the limit in the CA certificate.
+	LogNumber, MaxLogNumber uint16
+	CAVerifier              *mtc.Verifier
+	HTTPClient              *http.Client // may be nil
+	Logger                  *slog.Logger
 }
 
 // Register adds the operations to server.
@@ -95,8 +98,9 @@ func (s *Service) Register(server *admin.Server) {
 			WindowStart: window.Start.Unix(), WindowEnd: window.End.Unix(), ExplanationURL: window.ExplanationURL,
 		})
 	})
-	MoveToNextLog.Handle(server, s.CloseLog)
-	RestoreLog.Handle(server, s.RunRestore)
+	MoveToNextLog.Handle(server, func(_ context.Context, request *NextLogRequest) (*admin.Empty, error) {
+		return forwardOperation(s, sequencerapi.MoveToNextLog, &sequencerapi.NextLogRequest{LogNumber: request.LogNumber})
+	})
 }
 
 func forwardOperation[Request any](s *Service, method *rpc.Method[Request, rpc.Empty], request *Request) (*admin.Empty, error) {

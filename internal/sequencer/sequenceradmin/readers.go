@@ -12,7 +12,7 @@ import (
 	"heliotrope.example/mtca/internal/timeutil"
 )
 
-// AwaitReader succeeds once a reader has stored every committed revocation, so that a restore would keep them.
+// AwaitReader succeeds once a reader has stored every committed revocation.
 const AwaitReader admin.Operation[admin.Empty, admin.Empty] = "await-reader"
 
 func (s *Service) awaitReader(ctx context.Context, _ *admin.Empty) (*admin.Empty, error) {

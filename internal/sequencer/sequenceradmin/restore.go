@@ -17,6 +17,7 @@ import (
 	"heliotrope.example/mtca/internal/mirror/mirrorclient"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/logclient"
 	"heliotrope.example/mtca/mtc"
 )
@@ -28,47 +29,24 @@ const (
 	concurrentBundles = 32
 )
 
-// RestoreRequest holds the options of a restore.
-type RestoreRequest struct {
-	// Unless every reader has run since before the rollback, their state may be older than what they
-	// published. AreReadersCurrent states that it is not, and AcceptDataLoss accepts that it may be.
-	AreReadersCurrent bool `json:"readers_are_current,omitzero"`
-	AcceptDataLoss    bool `json:"accept_data_loss,omitzero"`
-}
-
-// RestoreReport describes a completed restore.
-type RestoreReport struct {
-	LogNumber    uint16 `json:"log_number"`
-	PreviousSize uint64 `json:"previous_size"`
-	Size         uint64 `json:"size"`
-	// CertifiedSize is the end of the restored batch records. A new round certifies the rest.
-	CertifiedSize uint64 `json:"certified_size"`
-	MirrorURL     string `json:"mirror_url"`
-	// AreReadersBehind means that no reader had the last entries, nor therefore any event that followed them.
-	AreReadersBehind bool `json:"readers_are_behind,omitzero"`
-	HasLostLandmarks bool `json:"has_lost_landmarks,omitzero"`
-}
-
-// restore is one attempt. Every step is committed, so the next attempt continues an interrupted one.
+// restore returns to a halted sequencer what the sources hold of its current log, and closes that log. Every step is
+// committed, so the next attempt continues an interrupted one.
 type restore struct {
 	*Service
-	request  *RestoreRequest
+	*sources
 	progress *sequencerapi.Progress
 
 	mirror    mirrorCheckpoint  // the largest
 	trees     []*logclient.Tree // of the mirrors that have it
 	pending   mirrorCheckpoint  // the largest pending one, whose entries may be lost
-	readers   []rpc.Caller      // those that hold the log; the first holds the most events
-	seals     []heldSeal
+	holders   []rpc.Caller      // the readers that hold the log; the first holds the most events
 	published sequencerapi.LogHead
 	nextEvent sequencerapi.EventPosition
 
-	areReadersComplete bool
-	wasLogClosed       bool  // a reader holds a later log
-	mirrorErrors       error // of the mirrors that did not answer
-	foreignReaders     []int // the numbers of those that hold events of another history
-	// isSalvage keeps null entries out of a log that is abandoned, and skipsLandmarks its landmarks.
-	isSalvage, skipsLandmarks bool
+	wasLogClosed     bool // a reader holds a later log
+	hasForeignReader bool // a reader holds events of another history
+	// isForked means that the log is no prefix of the readers'. It then gets only their revocations.
+	isForked bool
 }
 
 type mirrorCheckpoint struct {
@@ -78,34 +56,27 @@ type mirrorCheckpoint struct {
 	tree      *logclient.Tree
 }
 
-// RestoreLog returns to a sequencer that has halted after a rollback what it lost of the current
-// log: the entries from a mirror and from seal records, and the batch records, high-water marks, landmarks and
-// revocations from a reader. It then ends the halt, and the leader repeats its rollback check.
-func (s *Service) RestoreLog(ctx context.Context) (*RestoreReport, error) {
-	return s.RunRestore(ctx, &RestoreRequest{})
+// closeLog takes the entries from a mirror or else a reader, and the batch records, landmarks and revocations from the readers.
+// It gives up what conflicts with the sequencer's sealed entries. Any other error leaves the sequencer halted.
+func (r *restore) closeLog(ctx context.Context) error {
+	closing := &sequencerapi.NextLogRequest{LogNumber: r.progress.LogNumber, Abandon: true, IsSalvaged: true}
+	err := runSteps(ctx, r.selectMirror, r.selectReader, r.restoreEntries, r.restoreBatches, r.markUnclaimed, r.restoreHead, r.restoreEvents)
+	if err == nil {
+		closing.SignedSize, err = r.findSignedSize()
+	} else if isConflict(err) {
+		r.Logger.Warn("restoring only what the readers hold of the log", "error", err)
+		err = runSteps(ctx, r.selectReader, r.restorePublished, r.markUnclaimed, r.restoreEvents)
+	}
+	if err != nil {
+		return err
+	}
+	closing.MatchesReaders = !r.hasForeignReader && r.matchesReaders(ctx)
+	_, err = sequencerapi.MoveToNextLog.Call(r.Sequencer, closing, callTimeout)
+	return err
 }
 
-// RunRestore is RestoreLog with options.
-func (s *Service) RunRestore(ctx context.Context, request *RestoreRequest) (*RestoreReport, error) {
-	r := &restore{Service: s, request: request}
-	if err := r.commit(&sequencerapi.RestoreStep{}); err != nil {
-		return nil, err
-	}
-	previousSize := r.progress.Size
-	if err := runSteps(ctx, r.restoreData, r.checkPending, r.checkSeals, r.checkForeignReaders); err != nil {
-		return nil, err
-	}
-	report := &RestoreReport{
-		LogNumber: r.progress.LogNumber, PreviousSize: previousSize, Size: r.progress.Size, CertifiedSize: r.progress.CertifiedSize, MirrorURL: r.mirror.url,
-	}
-	if err := r.assessLoss(report); err != nil {
-		return nil, err
-	}
-	return report, r.commit(&sequencerapi.RestoreStep{HasLostLandmarks: report.HasLostLandmarks, CheckedSize: r.getCheckedSize(), Resume: true})
-}
-
-func (r *restore) restoreData(ctx context.Context) error {
-	return runSteps(ctx, r.selectMirror, r.selectReader, r.restoreEntries, r.restoreBatches, r.markUnclaimed, r.restoreHead, r.restoreSealedEntries, r.restoreEvents)
+func isConflict(err error) bool {
+	return errors.Is(err, errForked) || errors.Is(err, tilestore.ErrConflict)
 }
 
 func runSteps(ctx context.Context, steps ...func(context.Context) error) error {
@@ -117,89 +88,49 @@ func runSteps(ctx context.Context, steps ...func(context.Context) error) error {
 	return nil
 }
 
-func (r *restore) areReadersCurrent() bool {
-	return r.areReadersComplete || r.request.AreReadersCurrent
-}
-
-// getCheckedSize returns RestoreStep.CheckedSize. A download needs a reader's batch record, so only current readers
-// prove that an entry on the mirrors was not delivered.
-func (r *restore) getCheckedSize() uint64 {
-	if r.areReadersCurrent() {
-		return 0
-	}
-	return r.mirror.Size
-}
-
-// assessLoss sets what report may have lost with the readers' disks, unless the operator must accept that first.
-func (r *restore) assessLoss(report *RestoreReport) error {
-	if r.areReadersCurrent() {
-		return nil
-	}
-	report.AreReadersBehind = r.mirror.Size > r.progress.CertifiedSize
-	report.HasLostLandmarks = report.AreReadersBehind && r.progress.IsLandmarkDue
-	finding := fmt.Sprintf("the readers hold log %d up to size %d of %d, and not all have run since the rollback", report.LogNumber, r.published.Size, r.mirror.Size)
-	if len(r.readers) == 0 && r.mirror.Size > 0 {
-		finding = fmt.Sprint("no reader holds log ", report.LogNumber)
-	} else if !report.HasLostLandmarks {
-		return nil
-	}
-	if r.request.AcceptDataLoss {
-		return nil
-	}
-	return fmt.Errorf("%s, so later revocations and landmarks may be lost; start each reader with its newest data directory, and add "+
-		"--readers-are-current if none was lost or restored, or else --accept-data-loss, after which the log may get no further landmark", finding)
-}
-
+// commit returns errForked for a step that does not fit the log.
 func (r *restore) commit(step *sequencerapi.RestoreStep) error {
 	progress, err := sequencerapi.Restore.Call(r.Sequencer, step, callTimeout)
 	if err == nil {
 		r.progress = progress
+	} else if errors.Is(err, rpc.ErrRejected) {
+		return fmt.Errorf("%w: %w", errForked, err)
 	}
 	return err
 }
 
-// selectMirror finds the largest checkpoint on a quorum of mirrors, and checks that it is consistent
-// with the others and with the sequencer's log.
+// selectMirror finds the largest checkpoint of the mirrors, and checks that it is consistent with the others and with
+// the sequencer's log.
 func (r *restore) selectMirror(ctx context.Context) error {
-	answers, errs := make([]mirrorCheckpoint, len(r.MirrorURLs)), make([]error, len(r.MirrorURLs))
-	pending, seals := make([]mirrorCheckpoint, len(r.MirrorURLs)), make([][]heldSeal, len(r.MirrorURLs))
+	answers, pending, errs := make([]mirrorCheckpoint, len(r.mirrors)), make([]mirrorCheckpoint, len(r.mirrors)), make([]error, len(r.mirrors))
 	var group sync.WaitGroup
-	for i, url := range r.MirrorURLs {
+	for i, mirror := range r.mirrors {
 		group.Go(func() {
-			if answers[i], errs[i] = r.fetchCheckpoint(ctx, url, mirrorapi.PathStoredCheckpoint); errs[i] == nil {
-				pending[i], errs[i] = r.fetchCheckpoint(ctx, url, mirrorapi.PathPendingCheckpoint)
-			}
-			if errs[i] == nil {
-				seals[i], errs[i] = r.fetchSeals(ctx, url)
+			if answers[i], errs[i] = r.fetchCheckpoint(ctx, mirror.URL, r.progress.LogNumber, mirrorapi.PathStoredCheckpoint); errs[i] == nil {
+				pending[i], errs[i] = r.fetchCheckpoint(ctx, mirror.URL, r.progress.LogNumber, mirrorapi.PathPendingCheckpoint)
 			}
 		})
 	}
 	group.Wait()
-	r.seals = slices.Concat(seals...)
-	var prefixes []mirrorCheckpoint
+	if err := errors.Join(errs...); err != nil {
+		return err
+	}
 	r.mirror.Root = mtc.HashEmpty()
 	for i, answer := range answers {
-		if errs[i] == nil {
-			prefixes = append(prefixes, answer)
-			if pending[i].Size > r.pending.Size {
-				r.pending = pending[i]
-			}
-			if answer.Size > r.mirror.Size {
-				r.mirror = answer
-			}
+		if pending[i].Size > r.pending.Size {
+			r.pending = pending[i]
+		}
+		if answer.Size > r.mirror.Size {
+			r.mirror = answer
 		}
 	}
-	r.mirrorErrors = errors.Join(errs...)
-	if answerCount := len(prefixes); answerCount < r.MirrorQuorum {
-		return fmt.Errorf("%d mirrors answered, but only %d are sure to include the last certified checkpoint: %w", answerCount, r.MirrorQuorum, r.mirrorErrors)
-	}
-	for _, prefix := range prefixes {
+	for _, prefix := range answers {
 		if prefix.tree != nil && prefix.Checkpoint == r.mirror.Checkpoint {
 			r.trees = append(r.trees, prefix.tree)
 		}
 	}
-	for _, prefix := range prefixes {
-		// A stale mirror may be below the minimum index. The leader compares every mirror again after the halt.
+	for _, prefix := range answers {
+		// A stale mirror may be below the minimum index.
 		if err := r.checkPrefix(ctx, prefix); err != nil && !errors.Is(err, logclient.ErrNotFound) {
 			return err
 		}
@@ -268,43 +199,43 @@ func (r *restore) checkPrefix(ctx context.Context, prefix mirrorCheckpoint) erro
 		return tree.HashSubtrees(ctx, mtc.Subtree{End: prefix.Size})
 	})
 	if err == nil && hashes[0] != prefix.Root {
-		err = fmt.Errorf("%w: the first %d entries of %s differ from those of %s; move to the next log", errForked, prefix.Size, prefix.url, r.mirror.url)
+		err = fmt.Errorf("%w: the first %d entries of %s differ from those of %s", errForked, prefix.Size, prefix.url, r.mirror.url)
 	}
 	return err
 }
 
 // fetchCheckpoint returns size 0 for a mirror that has no checkpoint yet. For a mirror that does not
 // serve path, it returns the mirror checkpoint.
-func (r *restore) fetchCheckpoint(ctx context.Context, mirrorURL, path string) (mirrorCheckpoint, error) {
-	origin := mtc.LogOrigin(r.CAVerifier.ID(), r.progress.LogNumber)
-	client, err := logclient.New(mirrorURL+"/"+mtc.OriginHash(origin), r.HTTPClient)
+func (s *Service) fetchCheckpoint(ctx context.Context, mirrorURL string, logNumber uint16, path string) (mirrorCheckpoint, error) {
+	origin := mtc.LogOrigin(s.CAVerifier.ID(), logNumber)
+	client, err := logclient.New(mirrorURL+"/"+mtc.OriginHash(origin), s.HTTPClient)
 	if err = errors.Join(err, ctx.Err()); err != nil {
 		return mirrorCheckpoint{}, err
 	}
 	var checkpoint *mtc.SignedCheckpoint
-	response, err := r.fetchText(ctx, client.URL()+path)
+	response, err := s.fetchText(ctx, client.URL()+path)
 	if err == nil {
-		checkpoint, err = response.ParseCheckpoint(origin, r.CAVerifier)
+		checkpoint, err = response.ParseCheckpoint(origin, s.CAVerifier)
 	}
 	if errors.Is(err, errors.ErrUnsupported) && path != mirrorapi.PathCheckpoint {
-		return r.fetchCheckpoint(ctx, mirrorURL, mirrorapi.PathCheckpoint)
+		return s.fetchCheckpoint(ctx, mirrorURL, logNumber, mirrorapi.PathCheckpoint)
 	} else if err != nil && (response == nil || response.StatusCode != http.StatusNotFound) {
 		return mirrorCheckpoint{}, fmt.Errorf("%s: %w", client.URL(), err)
 	} else if checkpoint == nil {
 		return mirrorCheckpoint{}, nil
 	}
-	signature, err := r.CAVerifier.VerifyCheckpoint(checkpoint)
+	signature, err := s.CAVerifier.VerifyCheckpoint(checkpoint)
 	return mirrorCheckpoint{checkpoint.Checkpoint, signature.Timestamp(), client.URL(), client.NewTree(checkpoint.Checkpoint)}, err
 }
 
-func (r *restore) fetchText(ctx context.Context, url string) (*mirrorclient.Response, error) {
+func (s *Service) fetchText(ctx context.Context, url string) (*mirrorclient.Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err
 	}
-	response, err := cmp.Or(r.HTTPClient, logclient.NewHTTPClient(1)).Do(request)
+	response, err := cmp.Or(s.HTTPClient, logclient.NewHTTPClient(1)).Do(request)
 	if err != nil {
 		return nil, err
 	}
@@ -313,24 +244,25 @@ func (r *restore) fetchText(ctx context.Context, url string) (*mirrorclient.Resp
 	return &mirrorclient.Response{StatusCode: response.StatusCode, Body: body}, err
 }
 
-// checkPending keeps the halt if new entries would give a signed size a second root.
-func (r *restore) checkPending(context.Context) error {
-	if r.pending.Size <= r.progress.Size {
-		if root, err := r.fetchRoot(r.pending.Size); err != nil || r.pending.Size == 0 || root == r.pending.Root {
-			return err
-		}
+// findSignedSize returns the size at which the log ends. It includes a pending checkpoint that is a prefix of the log, so that
+// its mirror accepts the last seal. The pending entries of a log that was closed before may be in the next one.
+func (r *restore) findSignedSize() (uint64, error) {
+	if r.wasLogClosed || r.pending.Size <= r.mirror.Size || r.pending.Size > r.progress.Size {
+		return r.mirror.Size, nil
 	}
-	return r.newLostEntriesError(r.pending.url, "a checkpoint", r.pending.Size)
-}
-
-func (r *restore) newLostEntriesError(holder, evidence string, size uint64) error {
-	return fmt.Errorf("log %d is restored to size %d, but cannot continue: %s holds %s of size %d whose entries no mirror serves; "+
-		"start any stopped mirror and repeat the command, or run next-log --from %[1]d --abandon", r.progress.LogNumber, r.progress.Size, holder, evidence, size)
+	root, err := r.fetchRoot(r.pending.Size)
+	if root != r.pending.Root {
+		return r.mirror.Size, err
+	}
+	return r.pending.Size, nil
 }
 
 func (r *restore) restoreEntries(ctx context.Context) error {
-	if r.published.Size > max(r.mirror.Size, r.progress.Size) {
-		return fmt.Errorf("a reader has published size %d, but the largest checkpoint of the mirrors that answered has size %d", r.published.Size, r.mirror.Size)
+	if r.published.Size > r.mirror.Size { // The mirrors that had it are omitted or rolled back.
+		if err := r.compareSequencer(ctx); err != nil && !errors.Is(err, logclient.ErrNotFound) {
+			return err
+		}
+		return runSteps(ctx, r.selectPublishedCheckpoint, r.restorePublishedEntries)
 	}
 	mirrorErr := r.restoreMirroredEntries(ctx)
 	if mirrorErr == nil || r.progress.Size >= r.published.Size {
@@ -449,32 +381,13 @@ func (r *restore) restoreHead(context.Context) error {
 func (r *restore) restoreEvents(ctx context.Context) error {
 	for r.progress.NextEvent < r.nextEvent && ctx.Err() == nil {
 		list, err := callReaders(r, sequencerapi.FetchEvents, &sequencerapi.EventsRequest{Start: r.progress.NextEvent, End: r.nextEvent})
-		if err == nil && !r.isSalvage {
-			err = r.reserveRevokedIndexes(list.Events)
-		}
 		if err != nil {
 			return err
 		}
-		list.Events = slices.DeleteFunc(list.Events, func(event sequencerapi.Event) bool { return r.skipsLandmarks && event.Landmark != nil })
+		list.Events = slices.DeleteFunc(list.Events, func(event sequencerapi.Event) bool { return r.isForked && event.Landmark != nil })
 		if err := r.commit(&sequencerapi.RestoreStep{Events: list}); err != nil {
 			return err
 		}
 	}
 	return ctx.Err()
-}
-
-// reserveRevokedIndexes appends null entries up to the last index that events revoke. Such an index
-// belonged to an entry that no mirror received, and another certificate must not get it.
-func (r *restore) reserveRevokedIndexes(events []sequencerapi.Event) error {
-	var end mtc.Serial
-	for _, event := range events {
-		end = max(end, event.GetRevokedEnd())
-	}
-	for end.LogNumber() == r.progress.LogNumber && r.progress.Size < end.Index() {
-		entries := slices.Repeat([][]byte{mtc.NullEntry()}, int(min(end.Index()-r.progress.Size, sequencerapi.MaxRunEntries)))
-		if err := r.commit(&sequencerapi.RestoreStep{Entries: &sequencerapi.RestoredEntries{FirstIndex: r.progress.Size, Entries: entries}}); err != nil {
-			return err
-		}
-	}
-	return nil
 }

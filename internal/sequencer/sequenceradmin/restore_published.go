@@ -12,6 +12,20 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
+// restorePublished restores the log as far as the readers have published it, or else sets isForked.
+func (r *restore) restorePublished(ctx context.Context) error {
+	if r.published.Size == 0 {
+		return nil
+	}
+	err := runSteps(ctx, r.selectPublishedCheckpoint, r.restorePublishedEntries, r.restoreBatches, r.restoreHead)
+	if !isConflict(err) {
+		return err
+	}
+	r.Logger.Warn("restoring only the revocations of the log", "error", err)
+	r.isForked = true
+	return nil
+}
+
 // selectPublishedCheckpoint uses the readers' largest checkpoint in place of the mirrors'.
 func (r *restore) selectPublishedCheckpoint(context.Context) error {
 	checkpoint, err := mtc.ParseSignedCheckpoint(r.published.Checkpoint)
@@ -39,7 +53,7 @@ func (r *restore) restoreReaderReply() error {
 	frontier := logstore.Frontier{Size: r.progress.Size, Hashes: r.progress.Frontier}
 	var pruned *sequencerapi.EntriesReply
 	failures := fmt.Errorf("no reader supplies the entries [%d, %d)", request.Start, request.TreeSize)
-	for _, reader := range r.readers {
+	for _, reader := range r.holders {
 		reply, err := sequencerapi.FetchEntries.Call(reader, request, callTimeout)
 		switch {
 		case err != nil:

@@ -21,17 +21,16 @@ const readerRetryDelay = 200 * time.Millisecond
 
 // readerState is what one reader holds of the restored log.
 type readerState struct {
-	rpc.Caller
-	number    int
+	namedReader
 	published sequencerapi.LogHead
 	nextEvent sequencerapi.EventPosition
 	differing *sequencerapi.Event // the sequencer's first event for whose position the reader has another
 }
 
-// callReaders returns the first successful reply of r.readers.
+// callReaders returns the first successful reply of r.holders.
 func callReaders[Request, Reply any](r *restore, method *rpc.Method[Request, Reply], request *Request) (*Reply, error) {
 	var failures error
-	for _, reader := range r.readers {
+	for _, reader := range r.holders {
 		reply, err := method.Call(reader, request, callTimeout)
 		if err == nil {
 			return reply, nil
@@ -41,8 +40,8 @@ func callReaders[Request, Reply any](r *restore, method *rpc.Method[Request, Rep
 	return nil, fmt.Errorf("no reader supplies %+v: %w", *request, failures)
 }
 
-func (r *restore) fetchStoredHead(ctx context.Context, reader rpc.Caller) (*sequencerapi.Head, error) {
-	for deadline := time.Now().Add(r.ReaderStartTimeout); ; {
+func (s *Service) fetchStoredHead(ctx context.Context, reader rpc.Caller) (*sequencerapi.Head, error) {
+	for deadline := time.Now().Add(s.ReaderStartTimeout); ; {
 		head, err := readerapi.GetStoredHead.Call(reader, &rpc.Empty{}, queryTimeout)
 		if err == nil || !time.Now().Before(deadline) || timeutil.Sleep(ctx, readerRetryDelay) != nil {
 			return head, err
@@ -50,26 +49,21 @@ func (r *restore) fetchStoredHead(ctx context.Context, reader rpc.Caller) (*sequ
 	}
 }
 
-// queryReaders needs every reader, because any one of them may be alone in having published a
-// landmark or a revocation. It omits those that lack the log.
+// queryReaders omits the readers that lack the log.
 func (r *restore) queryReaders(ctx context.Context) (states []readerState, err error) {
 	logNumber := r.progress.LogNumber
-	r.areReadersComplete = true
-	for i, reader := range r.ListReaders() {
+	for _, reader := range r.readers {
 		head, err := r.fetchStoredHead(ctx, reader)
 		if err != nil {
-			return nil, fmt.Errorf("reader %d does not answer; start it with its own data directory, which may hold the only copy of a revocation, or an empty one if that is destroyed: %w", i+1, err)
+			return nil, fmt.Errorf("%s: %w", reader.name, err)
 		}
 		r.wasLogClosed = r.wasLogClosed || len(head.Logs) > int(logNumber)
-		for _, tree := range head.SealedTrees {
-			r.seals = append(r.seals, heldSeal{tree, fmt.Sprint("reader ", i+1), reader})
-		}
-		if r.areReadersComplete = r.areReadersComplete && head.IsComplete; len(head.Logs) < int(logNumber) {
+		if len(head.Logs) < int(logNumber) {
 			continue
 		}
-		state := readerState{Caller: reader, number: i + 1, published: head.Logs[logNumber-1], nextEvent: min(head.NextEvent, sequencerapi.GetFirstEvent(logNumber+1))}
+		state := readerState{namedReader: reader, published: head.Logs[logNumber-1], nextEvent: min(head.NextEvent, sequencerapi.GetFirstEvent(logNumber+1))}
 		if state.differing, err = r.findDifferingEvent(reader, min(state.nextEvent, r.progress.NextEvent)); err != nil {
-			return nil, fmt.Errorf("comparing the events of reader %d: %w", i+1, err)
+			return nil, fmt.Errorf("comparing the events of %s: %w", reader.name, err)
 		}
 		states = append(states, state)
 	}
@@ -90,24 +84,24 @@ func (r *restore) selectReader(ctx context.Context) error {
 			confirmedEnd = max(confirmedEnd, state.nextEvent)
 		}
 	}
-	r.readers, r.foreignReaders, r.published, r.nextEvent = nil, nil, sequencerapi.LogHead{}, 0
+	r.holders, r.published, r.nextEvent = nil, sequencerapi.LogHead{}, 0
 	var selected readerState
 	for _, state := range states {
 		switch {
 		case state.differing != nil && state.differing.Position < confirmedEnd:
-			r.foreignReaders = append(r.foreignReaders, state.number)
+			r.hasForeignReader = true
 			continue
 		case state.nextEvent > r.nextEvent:
-			r.readers, r.nextEvent, selected = slices.Insert(r.readers, 0, state.Caller), state.nextEvent, state
+			r.holders, r.nextEvent, selected = slices.Insert(r.holders, 0, state.Caller), state.nextEvent, state
 		default:
-			r.readers = append(r.readers, state.Caller)
+			r.holders = append(r.holders, state.Caller)
 		}
 		if state.published.Size > r.published.Size { // The reader with the most events need not have the most records.
 			r.published = state.published
 		}
 	}
 	for _, state := range states {
-		if state.number != selected.number {
+		if state.name != selected.name {
 			err = errors.Join(err, r.deferRevocations(state, selected))
 		}
 	}
@@ -166,8 +160,7 @@ func (r *restore) deferRevocations(state, selected readerState) error {
 	for start < state.nextEvent {
 		list, err := fetchEventList(state, start, state.nextEvent)
 		if err != nil {
-			return fmt.Errorf("reading the events of reader %d, which may hold the only copy of a revocation; repeat the command, "+
-				"or start that reader with an empty data directory if its events are damaged: %w", state.number, err)
+			return fmt.Errorf("reading the events of %s, which may hold the only copy of a revocation: %w", state.name, err)
 		}
 		// After an error more events are deferred, and one that is in effect changes nothing.
 		restored, _ := fetchEvents(selected, start, min(list.Next, selected.nextEvent))
@@ -194,11 +187,14 @@ func (s readerState) hasLastEventOf(other readerState) bool {
 	return equalCount > 0
 }
 
-// checkForeignReaders keeps the halt, which such a reader would cause again.
-func (r *restore) checkForeignReaders(context.Context) error {
-	if len(r.foreignReaders) == 0 {
-		return nil
-	}
-	return fmt.Errorf("readers %v hold events whose positions the log has used again; their revocations are saved, "+
-		"so move their data directories away, start them empty, and repeat the command with --readers-are-current", r.foreignReaders)
+// matchesReaders reports whether the sequencer has the checkpoint and the events of every reader. It is false after an error.
+func (r *restore) matchesReaders(ctx context.Context) bool {
+	states, err := r.queryReaders(ctx)
+	return err == nil && len(r.waiver.ReaderIndexes) == 0 && !slices.ContainsFunc(states, func(state readerState) bool {
+		if state.differing != nil || state.nextEvent > r.progress.NextEvent || state.published.Size > r.progress.CertifiedSize {
+			return true
+		}
+		root, err := r.fetchRoot(state.published.Size)
+		return err != nil || root != state.published.Root
+	})
 }

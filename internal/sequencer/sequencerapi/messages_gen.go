@@ -2471,6 +2471,86 @@ func (z HeadRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *HistoryStatus) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint16(o, z.LogNumber)
+	o = msgp.AppendUint64(o, z.Size)
+	o = msgp.AppendUint64(o, z.CertifiedSize)
+	o = msgp.AppendString(o, z.HaltReason)
+	o = msgp.AppendString(o, z.WaitReason)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *HistoryStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.LogNumber, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LogNumber")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Size, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Size")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CertifiedSize, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CertifiedSize")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HaltReason, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HaltReason")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.WaitReason, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WaitReason")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *HistoryStatus) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.HaltReason) + msgp.StringPrefixSize + len(z.WaitReason)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *IndexRange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
@@ -2928,15 +3008,14 @@ func (z *NextLogRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint16(o, z.LogNumber)
 	o = msgp.AppendUint64(o, z.Size)
 	o = msgp.AppendBytes(o, (z.Root)[:])
 	o = msgp.AppendUint64(o, z.CertifiedSize)
 	o = msgp.AppendUint64(o, uint64(z.NextEvent))
 	o = msgp.AppendUint64(o, z.SealedSize)
-	o = msgp.AppendBool(o, z.IsLandmarkDue)
 	o = msgp.AppendBool(o, z.HasUnmarkedEntries)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Frontier)))
 	for za0002 := range z.Frontier {
@@ -3006,14 +3085,6 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.IsLandmarkDue, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsLandmarkDue")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		z.HasUnmarkedEntries, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "HasUnmarkedEntries")
@@ -3057,7 +3128,7 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Progress) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Frontier) * (32 * (msgp.ByteSize)))
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Frontier) * (32 * (msgp.ByteSize)))
 	return
 }
 
@@ -5178,6 +5249,103 @@ func (z *SubmitReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z SubmitReply) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Waiver) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint16(o, z.LogNumber)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ReaderIndexes)))
+	for za0001 := range z.ReaderIndexes {
+		o = msgp.AppendInt(o, z.ReaderIndexes[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.MirrorIDs)))
+	for za0002 := range z.MirrorIDs {
+		o = msgp.AppendString(o, z.MirrorIDs[za0002])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Waiver) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.LogNumber, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LogNumber")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReaderIndexes")
+			return
+		}
+		if cap(z.ReaderIndexes) >= int(zb0002) {
+			z.ReaderIndexes = (z.ReaderIndexes)[:zb0002]
+		} else {
+			z.ReaderIndexes = make([]int, zb0002)
+		}
+		for za0001 := range z.ReaderIndexes {
+			z.ReaderIndexes[za0001], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReaderIndexes", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MirrorIDs")
+			return
+		}
+		if cap(z.MirrorIDs) >= int(zb0003) {
+			z.MirrorIDs = (z.MirrorIDs)[:zb0003]
+		} else {
+			z.MirrorIDs = make([]string, zb0003)
+		}
+		for za0002 := range z.MirrorIDs {
+			z.MirrorIDs[za0002], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MirrorIDs", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Waiver) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.ArrayHeaderSize + (len(z.ReaderIndexes) * (msgp.IntSize)) + msgp.ArrayHeaderSize
+	for za0002 := range z.MirrorIDs {
+		s += msgp.StringPrefixSize + len(z.MirrorIDs[za0002])
+	}
 	return
 }
 

@@ -5,7 +5,7 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-//msgp:vartuple ConfirmRequest ConfirmReply NextLogRequest Progress RestoreStep RestoredEntries RestoredHead PrunedEntries
+//msgp:vartuple ConfirmRequest ConfirmReply NextLogRequest Waiver HistoryStatus Progress RestoreStep RestoredEntries RestoredHead PrunedEntries
 
 // The methods that replicas call on each other, also on behalf of `mtca admin`.
 var (
@@ -19,6 +19,9 @@ var (
 	MoveToNextLog = rpc.NewMethod[NextLogRequest, rpc.Empty](223, "sequencer.MoveToNextLog", rpc.RoleSequencer)
 	// Restore commits one step of the restore of a halted sequencer. An empty step changes nothing.
 	Restore = rpc.NewMethod[RestoreStep, Progress](224, "sequencer.Restore", rpc.RoleSequencer)
+	// AwaitHistoryCheck applies a waiver, which may be empty, to the leader's history check. It then waits up to
+	// LongPollTimeout for the result of that check.
+	AwaitHistoryCheck = rpc.NewMethod[Waiver, HistoryStatus](232, "sequencer.AwaitHistoryCheck", rpc.RoleSequencer)
 )
 
 // ConfirmRequest names a tree.
@@ -38,16 +41,29 @@ type NextLogRequest struct {
 	LogNumber uint16
 	// Abandon gives up the entries that are not certified, whose orders become invalid. Without it,
 	// the sequencer first certifies them and allocates a last landmark.
-	Abandon bool
-	// IsNextLogUnused is the operator's statement that the next log was not opened before a rollback.
-	// It takes the place of the answers of silent mirrors.
-	IsNextLogUnused bool
+	Abandon         bool
+	IsNextLogUnused bool // has no effect; stored commands have the field
 	// IsSalvaged confirms that the caller has restored what it could. A halted sequencer requires it.
 	IsSalvaged bool
-	// SignedSize is the largest size of the log that the CA is known to have signed or recorded. After a halt, it becomes the last seal.
+	// SignedSize is the largest size of the log that the CA is known to have signed. After a halt, it becomes the last seal.
 	SignedSize uint64
 	// MatchesReaders means that a halted sequencer has all that the readers hold of the log.
 	MatchesReaders bool
+}
+
+// Waiver names the nodes without which the operator lets the history of the log with LogNumber be checked.
+type Waiver struct {
+	LogNumber     uint16
+	ReaderIndexes []int
+	MirrorIDs     []string
+}
+
+// HistoryStatus describes the leader's history check and its current log.
+type HistoryStatus struct {
+	LogNumber           uint16
+	Size, CertifiedSize uint64
+	// At most one of HaltReason and WaitReason is not empty. Without both, the history is checked.
+	HaltReason, WaitReason string
 }
 
 // Progress is the committed state of the current log.
@@ -58,8 +74,6 @@ type Progress struct {
 	CertifiedSize uint64
 	NextEvent     EventPosition
 	SealedSize    uint64
-	// IsLandmarkDue is false in the interval of the latest landmark, in which no other was allocated.
-	IsLandmarkDue bool
 	// HasUnmarkedEntries means that a step with MarkUnclaimed is needed.
 	HasUnmarkedEntries bool
 	// Frontier is logstore.Frontier.Hashes for Size.
@@ -67,7 +81,8 @@ type Progress struct {
 }
 
 // RestoreStep returns lost data to the current log. Its fields are applied in order, except that Resume is
-// last. Data that the sequencer has already is skipped.
+// last. Data that the sequencer has already is skipped. Only the commands of earlier releases, which could
+// continue a restored log, set Resume, HasLostLandmarks, SealRecord or CheckedSize.
 type RestoreStep struct {
 	Entries *RestoredEntries
 	Batches []BatchRecord

@@ -28,6 +28,10 @@ var (
 	FetchBatches = rpc.NewMethod[BatchesRequest, BatchList](214, "sequencer.FetchBatches", rpc.RoleSequencer, rpc.RoleReader)
 	// FetchEvents returns events.
 	FetchEvents = rpc.NewMethod[EventsRequest, EventList](215, "sequencer.FetchEvents", rpc.RoleReader, rpc.RoleSequencer)
+
+	// RepeatRevocations commits the revocations, ranges and blocked keys that a reader holds of closed logs, at new
+	// positions. One that is in effect changes nothing.
+	RepeatRevocations = rpc.NewMethod[EventList, rpc.Empty](233, "sequencer.RepeatRevocations", rpc.RoleReader)
 )
 
 // HeadRequest asks for a head other than the one with Version, for up to LongPollTimeout.
@@ -47,10 +51,9 @@ type Head struct {
 	LandmarkInterval int64  // nanoseconds
 	// The remaining fields are set only in the stored head of a reader.
 	LastEvents []Event
-	IsComplete bool // it has reached its floor, so it holds all that it ever published
-	// RecordsSeals is false only in the replies of earlier versions.
-	RecordsSeals bool
-	SealedTrees  []SealedTree // of its seal records
+	// IsComplete and RecordsSeals have no effect. The heads that readers have stored include them.
+	IsComplete, RecordsSeals bool
+	SealedTrees              []SealedTree // of its seal records
 }
 
 // LogHead is the certified part of one log.

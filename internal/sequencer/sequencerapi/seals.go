@@ -7,15 +7,10 @@ import (
 
 //msgp:vartuple SealedTree SealRecord
 
-// Readers answer these methods, also while they catch up (docs/log.md, "Seal records").
-var (
-	// RecordSeal replies once the record is durable.
-	RecordSeal = rpc.NewMethod[SealRecord, rpc.Empty](230, "sequencer.RecordSeal", rpc.RoleSequencer)
-	// FetchSealRecord returns the record of a tree in Head.SealedTrees.
-	FetchSealRecord = rpc.NewMethod[SealedTree, SealRecord](231, "sequencer.FetchSealRecord", rpc.RoleSequencer)
-)
+// RecordSeal replies once the record is durable. Readers answer it, also while they catch up (docs/log.md, "Seal records").
+var RecordSeal = rpc.NewMethod[SealRecord, rpc.Empty](230, "sequencer.RecordSeal", rpc.RoleSequencer)
 
-// SealedTree is the tree of a committed seal, or a prefix of it.
+// SealedTree is the tree of a committed seal.
 type SealedTree struct {
 	LogNumber uint16
 	Size      uint64
@@ -27,9 +22,8 @@ type SealRecord struct {
 	Tree SealedTree
 	// CertifiedSize is on a quorum of mirrors, so the records up to it are obsolete.
 	CertifiedSize uint64
-	// Entries end at Tree.Size. The record of a mirror, a slow reader or a closed log has none.
-	Entries [][]byte `msg:",zerocopy"`
-	// Deadline is the minimum of IndexRange.Deadline for Entries.
+	// Entries, which end at Tree.Size, and their Deadline are only in the files and commands of the second release.
+	Entries  [][]byte `msg:",zerocopy"`
 	Deadline int64
 	// Signature is that of a mirrorapi.SignedSeal. Only a mirror's record has one.
 	Signature []byte

@@ -246,7 +246,7 @@ func (c *Cluster) startReader(p *process) (func() error, error) {
 func (c *Cluster) startMirror(p *process) (func() error, error) {
 	config := mirror.Config{Loop: p, FS: p.node.mountDisk(), Directory: "/mirror", Signer: p.node.Signer, Logger: p.logger}
 	sources := []mirrorclient.Transport{mirrorclient.NewHTTPTransport(c.Readers[0].URL), mirrorclient.NewHTTPTransport(c.Readers[1].URL)}
-	for logNumber := uint16(1); logNumber <= 3; logNumber++ {
+	for logNumber := uint16(1); logNumber <= mtc.DefaultMaxLogNumber; logNumber++ {
 		config.Logs = append(config.Logs, mirror.LogConfig{
 			Origin: mtc.LogOrigin(c.CA.ID(), logNumber), Verifier: c.CA.Verifier(), Sources: sources, SourcePath: fmt.Sprint("/", logNumber),
 		})
@@ -383,10 +383,10 @@ func (c *Cluster) NewAdmin() *sequenceradmin.Service {
 	service := &sequenceradmin.Service{
 		Sequencer:    c.Dial(rpc.RoleSequencer, c.Replicas...),
 		ListReaders:  func() []rpc.Caller { return c.client.dial(rpc.RoleSequencer, c.Readers) },
-		MirrorQuorum: 3, CAVerifier: c.CA.Verifier(), Logger: slog.New(slog.DiscardHandler),
+		MaxLogNumber: mtc.DefaultMaxLogNumber, CAVerifier: c.CA.Verifier(), Logger: slog.New(slog.DiscardHandler),
 	}
 	for _, node := range c.Mirrors {
-		service.MirrorURLs = append(service.MirrorURLs, node.URL)
+		service.Mirrors = append(service.Mirrors, sequenceradmin.Mirror{Name: node.Name, ID: node.Signer.ID().String(), URL: node.URL})
 	}
 	return service
 }

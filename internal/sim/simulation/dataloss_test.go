@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/sim/simenv"
 	"heliotrope.example/mtca/internal/testutil"
@@ -30,7 +31,7 @@ func (s scenario) overrideDataLoss(g *group) {
 	if s.runUntil(20*time.Second, func() bool { return g.findLeader() != nil }) {
 		s.t.Fatalf("%s leads without an override", g.findLeader().Name)
 	}
-	index := slices.IndexFunc(g.nodes, func(n *node) bool { return strings.Contains(n.replica.Status().Reason, "--accept-data-loss") })
+	index := slices.IndexFunc(g.nodes, func(n *node) bool { return strings.Contains(n.replica.Status().Reason, raftgroup.OverrideAdvice) })
 	if index < 0 {
 		s.t.Fatalf("no replica asks for an override (violation: %v)\n%s", s.violation, s.describeNodes())
 	}

@@ -31,7 +31,7 @@ func serveSealRecords(p *simenv.Process, getHead func() sequencerapi.Head) {
 	readerapi.GetStoredHead.Handle(p.Mux, func(_ *rpc.Empty, reply func(*sequencerapi.Head, error)) {
 		head := getHead()
 		trees, err := seals.List()
-		head.RecordsSeals, head.SealedTrees = true, trees
+		head.SealedTrees = trees
 		reply(&head, err)
 	})
 }

@@ -30,6 +30,9 @@ type rollbackAuditor struct {
 	witnessed        map[uint16][]mtc.Hash
 	highestLogNumber uint16
 	hasAcceptedLoss  bool
+	// servedSizes holds, by log number, the largest size that a stable mirror served when a recovery began to close that log.
+	// Later entries, whose upload was in flight, are on no node that the recovery reads.
+	servedSizes map[uint16]uint64
 
 	sources    []*entrySource
 	isStopping bool
@@ -43,6 +46,7 @@ type rollbackAuditor struct {
 func startRollbackAuditor(c *cluster, selected shape) *rollbackAuditor {
 	a := &rollbackAuditor{
 		cluster: c, signedTrees: make(map[mtc.Hash][]mtc.Hash), signedLeaves: make(map[uint16][]mtc.Hash), witnessed: make(map[uint16][]mtc.Hash),
+		servedSizes: make(map[uint16]uint64),
 	}
 	c.audit.checkMessage = a.checkSignature
 	a.readerMachine = c.AddMachine(rollbackReaderName, rpc.RoleReader, a.startReader)
@@ -185,7 +189,7 @@ func (a *rollbackAuditor) revokeCertificates(process *simenv.Process, leader rpc
 func (a *rollbackAuditor) startReader(p *simenv.Process) (stop func()) {
 	serveSealRecords(p, func() sequencerapi.Head {
 		head := a.head
-		head.IsComplete, head.LastEvents = true, a.events[max(0, len(a.events)-64):]
+		head.LastEvents = a.events[max(0, len(a.events)-64):]
 		return head
 	})
 	sequencerapi.FetchEvents.Handle(p.Mux, func(request *sequencerapi.EventsRequest, reply func(*sequencerapi.EventList, error)) {
@@ -197,6 +201,13 @@ func (a *rollbackAuditor) startReader(p *simenv.Process) (stop func()) {
 		reply(&sequencerapi.BatchList{Records: slices.DeleteFunc(slices.Clone(a.batches), func(record sequencerapi.BatchRecord) bool {
 			return record.LogNumber != request.LogNumber || record.End <= request.Start || record.Start >= request.End
 		})}, nil)
+	})
+	sequencerapi.FetchEntries.Handle(p.Mux, func(_ *sequencerapi.EntriesRequest, reply func(*sequencerapi.EntriesReply, error)) {
+		if !a.hasAcceptedLoss {
+			reply(nil, rpc.ErrUnavailable) // This reader stores no entries, so they must come from a mirror.
+			return
+		}
+		reply(&sequencerapi.EntriesReply{Tiles: []sequencerapi.EntryTile{{Entries: [][]byte{mtc.NullEntry()}}}}, nil) // Like the real ones, they do not extend the log.
 	})
 	a.followSequencer(p, p.DialLeader(a.sequencers.listNames()))
 	return nil
@@ -269,15 +280,22 @@ func (a *rollbackAuditor) isIdle() bool {
 		!slices.ContainsFunc(a.mirrors, func(n *node) bool { return n.mirror.Status().Logs[status.LogNumber-1].CosignedSize != status.Size })
 }
 
+func (a *rollbackAuditor) getCosignedSize(logNumber uint16) (size uint64) {
+	for _, n := range a.mirrors[:stableMirrorCount] {
+		size = max(size, n.mirror.Status().Logs[logNumber-1].CosignedSize)
+	}
+	return size
+}
+
 // checkFinalLogs checks that each valid entry has its index, and that no entry has two.
 func (a *rollbackAuditor) checkFinalLogs() {
 	a.observeMirrors()
 	serials := make(map[mtc.Hash]mtc.Serial)
 	for i := range a.head.Logs {
 		logNumber := uint16(i + 1)
-		var cosignedSize uint64
-		for _, n := range a.mirrors[:stableMirrorCount] {
-			cosignedSize = max(cosignedSize, n.mirror.Status().Logs[i].CosignedSize)
+		cosignedSize, isRecovered := a.servedSizes[logNumber]
+		if !isRecovered {
+			cosignedSize = a.getCosignedSize(logNumber)
 		}
 		for index, leafHash := range a.witnessed[logNumber][:cosignedSize] {
 			serial := mtc.NewSerial(logNumber, uint64(index))

@@ -14,9 +14,11 @@ import (
 	"testing"
 	"time"
 
+	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer"
 	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/sim/simenv"
 	"heliotrope.example/mtca/mtc"
 )
@@ -36,7 +38,7 @@ const (
 	maxMessageDelay = 200 * time.Millisecond
 )
 
-// TestRollbackSeeds loses the whole sequencer group repeatedly, and recovers it by the runbook.
+// TestRollbackSeeds loses the whole sequencer group repeatedly, and recovers it as docs/recovery.md says.
 func TestRollbackSeeds(t *testing.T) {
 	var mutex sync.Mutex
 	counts := make(map[string]int)
@@ -62,7 +64,7 @@ func TestRollbackSeeds(t *testing.T) {
 		}
 	})
 	expectedEvents := []string{
-		"restore from one backup", "old disks everywhere", "loss of a majority", "next-log", "restore-log", "next-log --abandon", "override-floor",
+		"restore from one backup", "old disks everywhere", "loss of a majority", "next-log", "recover", "override",
 		"delayed message", "paused leader", "seal without a reader",
 	}
 	for _, event := range expectedEvents {
@@ -181,10 +183,10 @@ func (r *rollbackRun) connectOperator() {
 	r.operator = &sequenceradmin.Service{
 		Sequencer:    blockingCaller{r, process, process.DialLeader(r.sequencers.listNames())},
 		ListReaders:  func() []rpc.Caller { return []rpc.Caller{blockingCaller{r, process, process.Dial(rollbackReaderName)}} },
-		MirrorQuorum: mirrorQuorum, CAVerifier: r.ca.verifier, HTTPClient: &http.Client{Transport: r}, Logger: r.logger,
+		MaxLogNumber: mtc.DefaultMaxLogNumber, CAVerifier: r.ca.verifier, HTTPClient: &http.Client{Transport: r}, Logger: r.logger,
 	}
 	for _, n := range r.mirrors {
-		r.operator.MirrorURLs = append(r.operator.MirrorURLs, "http://"+n.Name)
+		r.operator.Mirrors = append(r.operator.Mirrors, sequenceradmin.Mirror{Name: n.Name, ID: n.key.verifier.ID().String(), URL: "http://" + n.Name})
 	}
 }
 
@@ -229,7 +231,8 @@ func (r *rollbackRun) runNormally() {
 			r.stopFor(r.mirrors[r.Random.IntN(mirrorCount)].Machine, 2*time.Second)
 		case choice == 6 && leader != nil && r.highestLogNumber < mtc.DefaultMaxLogNumber-2:
 			r.counts["next-log"]++
-			_, _ = r.operator.CloseLog(context.Background(), &sequenceradmin.NextLogRequest{LogNumber: leader.sequencer.Status().LogNumber}) // It may time out.
+			request := &sequencerapi.NextLogRequest{LogNumber: leader.sequencer.Status().LogNumber}
+			_, _ = sequencerapi.MoveToNextLog.Call(r.operator.Sequencer, request, 30*time.Second) // It may time out.
 		}
 		r.runUntilViolation(r.DrawDuration(2 * time.Second))
 		r.backups = append(r.backups, r.takeBackup())
@@ -302,7 +305,7 @@ func (r *rollbackRun) delayMessages() (release func()) {
 	}
 }
 
-// overrideDuringPause runs override-floor on the peers of leader, which resumes during or after the recovery.
+// overrideDuringPause overrides the wait of the peers of leader, which resumes during or after the recovery.
 func (r *rollbackRun) overrideDuringPause(leader *node) {
 	r.counts["paused leader"]++
 	leader.Pause()
@@ -382,10 +385,9 @@ func (r *rollbackRun) loseSequencer() {
 	}
 }
 
-// recoverSequencer follows docs/runbook.md until a leader has stayed ready for a second.
+// recoverSequencer follows docs/recovery.md until a leader has stayed ready for a second.
 func (r *rollbackRun) recoverSequencer() {
 	var history []string
-	restoredLogs := make(map[uint16]bool)
 	for deadline, readyCount := r.Elapsed()+3*recoveryTimeout, 0; readyCount < 3 && r.violation == nil; r.runUntilViolation(500 * time.Millisecond) {
 		if r.Elapsed() > deadline {
 			r.report("liveness", "no recovery after %q\n%s", history, r.describeNodes())
@@ -398,49 +400,35 @@ func (r *rollbackRun) recoverSequencer() {
 			readyCount = 0
 		}
 		for _, n := range r.sequencers.nodes {
-			if n.Process() != nil && strings.Contains(n.replica.Status().Reason, "--accept-data-loss") {
-				r.counts["override-floor"]++
+			if n.Process() != nil && strings.Contains(n.replica.Status().Reason, raftgroup.OverrideAdvice) {
+				r.counts["override"]++
 				n.Process().Post(n.replica.OverrideFloor)
 				break
 			}
 		}
 		if status.Halted {
-			history = append(history, fmt.Sprint(status.Reason, ": ", r.endHalt(status, restoredLogs)))
+			history = append(history, fmt.Sprint(status.Reason, ": ", r.endHalt(status.LogNumber)))
 		}
 	}
 }
 
-func (r *rollbackRun) endHalt(status sequencer.Status, restoredLogs map[uint16]bool) (err error) {
-	abandon := func() error {
-		r.logger.Info("next-log --abandon")
-		_, err := r.operator.CloseLog(context.Background(), &sequenceradmin.NextLogRequest{LogNumber: status.LogNumber, Abandon: true})
-		return err
+// endHalt names no node to omit: the operator waits until every node has started.
+func (r *rollbackRun) endHalt(haltedLog uint16) error {
+	for logNumber := haltedLog; logNumber <= max(haltedLog, r.highestLogNumber); logNumber++ {
+		r.servedSizes[logNumber] = r.getCosignedSize(logNumber)
 	}
-	hasLostSeal := r.hasLostSeal()
+	// A backup of an earlier history may hold a seal of which no other node knows. Only then may entries be lost.
+	r.hasAcceptedLoss = r.hasAcceptedLoss || r.hasLostSeal()
 	if r.DrawChance(0.2) { // The command is interrupted.
 		if leader := r.sequencers.findLeader(); leader != nil {
 			r.After(r.DrawDuration(30*time.Millisecond), func() { r.stopFor(leader.Machine, time.Second) })
 		}
 	}
-	if isClosed := strings.Contains(status.Reason, "but the current log is"); isClosed && restoredLogs[status.LogNumber] ||
-		len(restoredLogs) == 0 && r.highestLogNumber == 1 && r.DrawChance(0.1) {
-		return abandon()
-	}
-	r.logger.Info("restore-log")
-	_, err = r.operator.RestoreLog(context.Background())
-	switch {
-	case err == nil:
-		restoredLogs[status.LogNumber] = true
-	case r.Elapsed() <= r.absentUntil: // The operator first starts every node.
-	case strings.Contains(err.Error(), "next-log --from"):
-		return abandon()
-	case strings.Contains(err.Error(), "forked"):
-		// A backup of an earlier history may hold a seal of which no other node knows.
-		if !hasLostSeal {
-			r.report("restore", "%v", err)
-		}
-		r.hasAcceptedLoss = true
-		_, err = r.operator.CloseLog(context.Background(), &sequenceradmin.NextLogRequest{LogNumber: status.LogNumber, Abandon: true, AcceptDataLoss: true})
+	r.logger.Info("recover")
+	request := new(sequenceradmin.RecoveryRequest)
+	_, err := r.operator.PlanRecovery(context.Background(), request, false)
+	if err == nil {
+		_, err = r.operator.Recover(context.Background(), request)
 	}
 	return err
 }

@@ -32,7 +32,7 @@ func TestLeaderChangeWithASnapshotNeedsOnlyAQuorumOfMirrors(t *testing.T) {
 	}
 }
 
-func TestSnapshotAcrossAnOverrideEndsContinuity(t *testing.T) {
+func TestSnapshotAcrossAnOverrideNeedsAnotherCheck(t *testing.T) {
 	s, leader, lagging := startLaggingScenario(t)
 	state := lagging.replica.ShareState()
 	s.mirrors[0].Kill()
@@ -45,7 +45,7 @@ func TestSnapshotAcrossAnOverrideEndsContinuity(t *testing.T) {
 	}
 }
 
-func TestSnapshotAcrossAHaltEndsContinuity(t *testing.T) {
+func TestSnapshotAcrossAHaltNeedsAnotherCheck(t *testing.T) {
 	c := newCluster(1, nil)
 	t.Cleanup(c.Close)
 	var head sequencerapi.Head
@@ -60,7 +60,7 @@ func TestSnapshotAcrossAHaltEndsContinuity(t *testing.T) {
 	s.issue(2)
 	_, followers := splitRoles(s.sequencers)
 	lagging, witness := followers[0], followers[1]
-	s.waitUntil("the follower is continuous", func() bool { return lagging.sequencer.Status().Ready })
+	s.waitUntil("the follower is ready", func() bool { return lagging.sequencer.Status().Ready })
 	s.Isolate(lagging.Name)
 	s.issue(5)
 	state := lagging.replica.ShareState()

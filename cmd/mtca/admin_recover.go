@@ -1,0 +1,47 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"strings"
+
+	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
+)
+
+type recoverCommand struct {
+	nodeFlags
+	Without  []string `placeholder:"NODE" help:"On the sequencer: continue without this reader or mirror, such as reader-2, mirror-4 or a mirror's ID. May be repeated."`
+	CloseLog uint16   `placeholder:"LOG" help:"On the sequencer: close this log although the sequencer has not halted, because the mirrors refuse it for good."`
+	confirmationFlag
+}
+
+func (recoverCommand) Help() string {
+	return `A group that restarts with old or empty disks returns from its WAL archive by itself. Run this command on a replica only
+if its status asks for it, and read docs/recovery.md first. It states what will be lost, and changes nothing before your
+confirmation or if it refuses. Repeat it after an interruption.
+
+Example:
+  mtca admin recover --config /etc/mtca/sequencer-1/node.toml --without mirror-4`
+}
+
+func (c *recoverCommand) Run(ctx context.Context) error {
+	request := &nodeapi.RecoveryRequest{Sequencer: sequenceradmin.RecoveryRequest{OmittedNodes: c.Without, CloseLog: c.CloseLog}}
+	reply, err := callOperation(ctx, c.nodeFlags, nodeapi.PlanRecovery, request)
+	if err != nil {
+		return err
+	}
+	if len(reply.Sentences) > 0 {
+		if err := c.confirmAction(ctx, strings.Join(reply.Sentences, "\n")); err != nil {
+			return err
+		}
+		fmt.Fprintln(os.Stderr, "Recovering. The log of the node reports the progress.")
+		if reply, err = callOperation(ctx, c.nodeFlags, nodeapi.Recover, request); err != nil {
+			return err
+		}
+	}
+	fmt.Println(cmp.Or(strings.Join(reply.Sentences, "\n"), "The group needs no recovery. Nothing was changed."))
+	return nil
+}
