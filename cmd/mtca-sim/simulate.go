@@ -22,7 +22,8 @@ func (*simulateCommand) Help() string {
 
   mtca-sim simulate --count 100000
   mtca-sim simulate --seed 4711      # replay one seed
-  mtca-sim simulate --seed 1000000000 --count 1000   # with losses of data, and an operator`
+  mtca-sim simulate --seed 1000000000 --count 1000   # with losses of data, and an operator
+  mtca-sim simulate --seed 2000000000 --count 1000   # with a WAL archive`
 }
 
 func (c *simulateCommand) Run(ctx context.Context) error {

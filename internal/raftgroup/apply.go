@@ -31,6 +31,8 @@ func (s *session) applyEntry(entry *raftpb.Entry) (results []any, err error) {
 	defer batch.Close()
 	applied := s.applied
 	applied.Position, applied.Lineage = getPosition(entry), extendLineage(applied.Lineage, applied.Position, entry.GetTerm())
+	header, _ := splitEntry(entry.GetData())
+	applied.Checksum = header.chainChecksum(applied.Checksum)
 	startsHistory := entry.GetTerm() >= s.applied.Position.Term+historyTermGap
 	if startsHistory && !applied.Archive.IsActive {
 		applied.Archive.UnconfirmedHistory = entry.GetTerm()

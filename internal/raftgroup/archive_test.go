@@ -69,15 +69,7 @@ func (g *testGroup) checkArchiveHasEverything() {
 
 // corruptObject flips a bit in the object with the given rank among those whose names contain part.
 func (g *testGroup) corruptObject(part string, rank int) {
-	g.t.Helper()
-	store, ctx := g.archive.Store, g.t.Context()
-	name := slices.DeleteFunc(store.ListNames(), func(name string) bool { return !strings.Contains(name, part) })[rank]
-	data, getErr := store.Get(ctx, name)
-	_, incarnation, listErr := store.List(ctx, "test/", "", 1)
-	data[len(data)/2] ^= 1
-	if err := errors.Join(getErr, listErr, store.Delete(ctx, name), store.Create(ctx, incarnation, name, data)); err != nil {
-		g.t.Fatal(err)
-	}
+	g.archive.CorruptObject(slices.DeleteFunc(g.archive.Store.ListNames(), func(name string) bool { return !strings.Contains(name, part) })[rank])
 }
 
 func TestGroupReturnsFromItsArchive(t *testing.T) {
@@ -319,8 +311,8 @@ func TestCopiesOfAGroupShareOneHistory(t *testing.T) {
 	}
 }
 
-// Two copies of a running group fill one term with different entries. Here the archive gets those of the other copy.
-func TestEntriesOfTheSameTermGiveWayToTheArchive(t *testing.T) {
+// startOvertakenGroup returns a group whose archive has two further commands from a copy of its running replicas.
+func startOvertakenGroup(t *testing.T) *testGroup {
 	other := startArchivedGroup(t, 3)
 	other.commit(5)
 	g := startArchivedGroup(t, 3) // The same seed gives the same run.
@@ -330,7 +322,18 @@ func TestEntriesOfTheSameTermGiveWayToTheArchive(t *testing.T) {
 		requireErrorIs(t, other.awaitOutcome(other.propose(leader, command)), nil)
 	}
 	g.archive.Store, g.acknowledged = other.archive.Store, other.acknowledged
-	leader, _ = g.splitRoles()
+	return g
+}
+
+func TestReadOfAnOvertakenGroupFails(t *testing.T) {
+	g := startOvertakenGroup(t)
+	requireErrorIs(t, g.awaitOutcome(g.read(g.findLeader())), rpc.ErrNotLeader)
+	g.checkConvergence()
+}
+
+func TestEntriesOfTheSameTermGiveWayToTheArchive(t *testing.T) {
+	g := startOvertakenGroup(t)
+	leader := g.findLeader()
 	first := g.propose(leader, "first")
 	g.Run(50 * time.Millisecond)
 	g.propose(leader, "second")
@@ -356,5 +359,40 @@ func TestDiskFromBeforeARecoveryIsSetAsideByTheArchive(t *testing.T) {
 	g.commit(5)
 	g.awaitCompleteArchive()
 	g.restoreDisks(lostDisks...)
+	g.checkConvergence()
+}
+
+// The other replicas can elect one whose own writes are still in progress.
+func TestLeaderWithASlowDiskLinksItsEntriesToItsWholeLog(t *testing.T) {
+	g := startArchivedGroup(t, 5)
+	leader, followers := g.splitRoles()
+	followers[0].MinWorkLatency = time.Second
+	g.commit(3)
+	leader.Kill()
+	followers[0].MinWorkLatency = 0
+	g.Run(leaseTicks * tickInterval)
+	s := followers[0].replica.session
+	s.post(s.campaign)
+	g.commit(3)
+	if s = g.findLeader().replica.session; s.applied.Checksum != s.proposals.link {
+		t.Errorf("the chained checksum is %x, expected %x", s.applied.Checksum, s.proposals.link)
+	}
+	leader.Start()
+	g.checkArchiveHasEverything()
+}
+
+func TestSnapshotFromTheArchiveDiscardsNoAcknowledgedEntry(t *testing.T) {
+	g := newTestGroup(t, 3)
+	g.archive = simenv.NewArchiveServer()
+	for _, member := range g.members {
+		member.configure = func(config *Config) { config.Limits.SegmentBytes = 1 << 20 } // The state is not flushed.
+	}
+	g.startAll()
+	g.commit(60)
+	g.Run(2 * time.Second)
+	g.commit(5)
+	g.corruptObject("/log/", 0)
+	g.corruptObject("/log/", 2)
+	g.restoreDisks(g.cloneDisks()...)
 	g.checkConvergence()
 }

@@ -103,7 +103,7 @@ func (r *Replica) IsHistoryConfirmed(checkedID uint64) bool {
 	return r.session != nil && r.session.applied.Archive.IsActive && r.session.applied.Archive.UnconfirmedHistory <= checkedID
 }
 
-// startArchiver runs when the replica becomes the leader. Its own vote was durable by then, and so was its log.
+// startArchiver runs when the replica becomes the leader. Its log is durable then; see campaign.
 func (s *session) startArchiver() {
 	last := s.log.getLast().Index
 	a := &archiver{firstIndex: last + 1}

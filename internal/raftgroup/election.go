@@ -36,7 +36,8 @@ type electionState struct {
 	timeoutTicks int
 	// leaderlessTerms counts the terms since a leader was known. It lengthens the timeout, so that
 	// an election ends even if disks are slower than electionTicks.
-	leaderlessTerms int
+	leaderlessTerms  int
+	isCampaignQueued bool
 }
 
 func (s *session) startNode() {
@@ -60,6 +61,7 @@ func (s *session) startNode() {
 		return
 	}
 	s.node = node
+	s.raiseTerm(s.restart.minimumTerm)
 	s.checkFloor()
 	s.resetElectionTimer(preVoteTicks)
 	if s.replay.isNeeded = false; !s.replay.isRollback {
@@ -72,13 +74,11 @@ func (s *session) stopNode(next func()) {
 	s.node, s.leaderID = nil, raft.None
 	s.release.index, s.release.held = 0, nil
 	s.observeRole(nil)
-	s.enqueueWrite(writeRequest{done: func() {
-		s.post(func() {
-			s.last = s.log.getLast()
-			s.loadLineage()
-			next()
-		})
-	}})
+	s.afterWrites(func() {
+		s.last = s.log.getLast()
+		s.loadLineage()
+		next()
+	})
 }
 
 func (s *session) resetElectionTimer(tickCount int) {
@@ -110,10 +110,20 @@ func (s *session) tickElection() {
 	}
 }
 
+// campaign waits until the log is durable. The votes of the others can suffice, and a new leader reads its log from the store.
 func (s *session) campaign() {
-	if s.restart.atFloor && !s.replay.isRollback && (s.download == nil || s.download.complete) {
+	switch {
+	case !s.restart.atFloor || s.replay.isRollback || s.download != nil && !s.download.complete:
+	case s.last == s.log.getLast():
 		s.logIgnored(s.node.Campaign())
 		s.resetElectionTimer(preVoteTicks)
+	case !s.election.isCampaignQueued:
+		s.election.isCampaignQueued = true
+		s.afterWrites(func() {
+			if s.election.isCampaignQueued = false; s.node != nil && s.leaderID == raft.None {
+				s.campaign()
+			}
+		})
 	}
 }
 
@@ -129,6 +139,13 @@ func (s *session) stepPeerMessage(m *raftpb.Message) {
 		}
 		if s.winsTieAgainst(m) {
 			return
+		}
+		if s.node.BasicStatus().Lead == raft.None {
+			s.raiseTerm(m.GetTerm() - 1) // For maxUnseenTerms. Raft responds once that term is durable.
+		}
+	case raftpb.MsgTimeoutNow:
+		if s.last != s.log.getLast() || s.replay.isRollback {
+			return // As in campaign. The leader repeats it after the next acknowledgment.
 		}
 	case raftpb.MsgAppResp:
 		// It answers a message of an earlier term. Raft would take it for an acknowledgment of index 0, and send a snapshot.

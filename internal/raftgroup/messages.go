@@ -11,13 +11,14 @@ import (
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
 //msgp:replace Cause with:uint32
 //msgp:vartuple position address fitness envelope message wireEntry report chunkRequest chunk appliedRecord historyStart probeRequest probeReply
-//msgp:vartuple archiveRecord generationStart
+//msgp:vartuple fenceRequest archiveRecord generationStart
 
 var (
 	methodStep      = rpc.NewMethod[envelope, rpc.Empty](100, "raftgroup.Step", rpc.RoleShard, rpc.RoleSequencer)
 	methodProbe     = rpc.NewMethod[probeRequest, probeReply](104, "raftgroup.Probe", rpc.RoleShard, rpc.RoleSequencer, rpc.RoleFrontend, rpc.RoleReader)
 	methodReport    = rpc.NewMethod[address, report](101, "raftgroup.Report", rpc.RoleShard, rpc.RoleSequencer)
 	methodRejoin    = rpc.NewMethod[address, report](102, "raftgroup.Rejoin", rpc.RoleShard, rpc.RoleSequencer)
+	methodFence     = rpc.NewMethod[fenceRequest, report](105, "raftgroup.Fence", rpc.RoleShard, rpc.RoleSequencer)
 	methodReadChunk = rpc.NewMethod[chunkRequest, chunk](103, "raftgroup.ReadChunk", rpc.RoleShard, rpc.RoleSequencer)
 )
 
@@ -118,6 +119,12 @@ type report struct {
 	ReleasedIndex uint64
 }
 
+// fenceRequest asks for a report from a replica that takes part in no term below Term afterwards.
+type fenceRequest struct {
+	Address address
+	Term    uint64
+}
+
 // chunkRequest asks for a part of a snapshot. Repeating it gives the same answer.
 type chunkRequest struct {
 	Address address
@@ -163,6 +170,8 @@ type appliedRecord struct {
 	// Lineage is that of the applied entries.
 	Lineage []historyStart
 	Archive archiveRecord
+	// Checksum is the chained checksum at Position, or 0.
+	Checksum uint32
 }
 
 // archiveRecord is what the log says about the archive. Its zero value is a group that has never had one.

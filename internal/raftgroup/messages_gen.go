@@ -71,8 +71,8 @@ func (z address) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *appliedRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendString(o, z.Group)
 	// array header, size 2
 	o = append(o, 0x92)
@@ -92,6 +92,7 @@ func (z *appliedRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Archive")
 		return
 	}
+	o = msgp.AppendUint32(o, z.Checksum)
 	return
 }
 
@@ -183,6 +184,14 @@ func (z *appliedRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Checksum, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Checksum")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -201,7 +210,7 @@ func (z *appliedRecord) Msgsize() (s int) {
 	for za0001 := range z.Lineage {
 		s += z.Lineage[za0001].Msgsize()
 	}
-	s += z.Archive.Msgsize()
+	s += z.Archive.Msgsize() + msgp.Uint32Size
 	return
 }
 
@@ -677,6 +686,97 @@ func (z *envelope) Msgsize() (s int) {
 		s += z.Lineage[za0002].Msgsize()
 	}
 	s += msgp.BoolSize + msgp.IntSize + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *fenceRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Address.Group)
+	o = msgp.AppendUint64(o, z.Address.From)
+	o = msgp.AppendUint64(o, z.Address.To)
+	o = msgp.AppendUint64(o, z.Term)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *fenceRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Address")
+			return
+		}
+		for zb0002 > 0 {
+			z.Address.Group, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Address", "Group")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Address.From, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Address", "From")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Address.To, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Address", "To")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Term")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *fenceRequest) Msgsize() (s int) {
+	s = 1 + 1 + msgp.StringPrefixSize + len(z.Address.Group) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

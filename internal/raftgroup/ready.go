@@ -27,7 +27,7 @@ func (s *session) processReady() {
 			case raft.LocalAppendThread:
 				s.acceptAppend(m)
 			case raft.LocalApplyThread:
-				s.release.held = append(s.release.held, m)
+				s.release.held = append(s.release.held, m.GetEntries()...)
 			default:
 				s.send(m)
 			}
@@ -105,6 +105,11 @@ func (s *session) deliverResponses(m *raftpb.Message) {
 func (s *session) enqueueWrite(request writeRequest) {
 	s.writes.requests = append(s.writes.requests, request)
 	s.startWrite()
+}
+
+// afterWrites runs event once all queued writes are durable.
+func (s *session) afterWrites(event func()) {
+	s.enqueueWrite(writeRequest{done: func() { s.post(event) }})
 }
 
 func (s *session) startWrite() {

@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"fmt"
+	"sort"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -24,8 +25,8 @@ type releaseState struct {
 	index uint64
 	// awaitedIndex is that of the last notice that has waited for a write.
 	awaitedIndex uint64
-	// held are the MsgStorageApply messages whose entries are not all applied.
-	held        []*raftpb.Message
+	// held are the entries that Raft has handed out as committed and durable, and that are not applied.
+	held        []*raftpb.Entry
 	isScheduled bool
 }
 
@@ -96,34 +97,33 @@ func (s *session) releaseUpTo(index uint64) {
 	s.scheduleApply()
 }
 
-// scheduleApply applies one held message in a separate event, so that a long backlog does not delay
+// scheduleApply applies the released entries in a separate event, so that a long backlog does not delay
 // heartbeats. Raft hands out no more than maxMessageBytes of entries until they are applied.
 func (s *session) scheduleApply() {
-	release := &s.release
-	if release.isScheduled || len(release.held) == 0 ||
-		release.held[0].GetEntries()[0].GetIndex() > max(release.index, s.applied.Position.Index) {
-		return
+	if !s.release.isScheduled && s.countReleasedEntries() > 0 {
+		s.release.isScheduled = true
+		s.post(s.applyReleasedEntries)
 	}
-	release.isScheduled = true
-	s.post(func() {
-		if release.isScheduled = false; len(release.held) > 0 {
-			s.applyHeldEntries(release.held[0])
-			s.scheduleApply()
-		}
-	})
 }
 
-// applyHeldEntries handles the released part of a MsgStorageApply, whose entries are committed and durable in the log.
-func (s *session) applyHeldEntries(m *raftpb.Message) {
-	for ; len(m.Entries) > 0; m.Entries = m.Entries[1:] {
-		switch entry := m.Entries[0]; {
-		case entry.GetIndex() <= s.applied.Position.Index: // A snapshot has covered it.
-		case entry.GetIndex() > s.release.index || !s.applyAndComplete(entry):
+// countReleasedEntries includes the held entries that a snapshot has covered.
+func (s *session) countReleasedEntries() int {
+	lastIndex := max(s.release.index, s.applied.Position.Index)
+	return sort.Search(len(s.release.held), func(i int) bool { return s.release.held[i].GetIndex() > lastIndex })
+}
+
+func (s *session) applyReleasedEntries() {
+	release, node := &s.release, s.node
+	entries := release.held[:s.countReleasedEntries()]
+	release.isScheduled, release.held = false, release.held[len(entries):]
+	for _, entry := range entries {
+		if entry.GetIndex() > s.applied.Position.Index && (!s.applyAndComplete(entry) || s.node != node) {
 			return
 		}
 	}
-	s.release.held = s.release.held[1:]
-	s.deliverResponses(m)
+	if len(entries) > 0 {
+		s.step(&raftpb.Message{Type: new(raftpb.MsgStorageApplyResp), From: new(raft.LocalApplyThread), To: new(s.config.ID), Entries: entries})
+	}
 }
 
 // queueReleaseNotices tells each follower the last released entry that it has been sent. A notice is repeated with

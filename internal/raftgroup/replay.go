@@ -38,10 +38,12 @@ type replayState struct {
 	isNeeded bool
 	// isRollback means that the group has run on a state that the archive contradicts, so a new history must start.
 	isRollback bool
-	isLocating bool
-	waitTicks  int
-	run        *replayRun    // nil unless the replay is changing the log or the state
-	result     *replayResult // of the last comparison
+	// reportedGeneration is the highest that the replicas have reported as applied. An archive of an earlier one is old.
+	reportedGeneration uint64
+	isLocating         bool
+	waitTicks          int
+	run                *replayRun    // nil unless the replay is changing the log or the state
+	result             *replayResult // of the last comparison
 }
 
 type replayRun struct {
@@ -82,10 +84,12 @@ func (s *session) requestReplay(cause string) {
 
 // hasConsultedArchive reports whether the restart rule may take a floor although no running majority vouches for it.
 func (s *session) hasConsultedArchive(summary *roundSummary) bool {
-	if s.config.Archive == nil {
+	// An override on another replica has replayed what it could, and has given up the rest.
+	if s.config.Archive == nil || summary.highest.PendingOverride != 0 && !s.restart.overridden {
+		s.replay.isNeeded = false
 		return true
 	}
-	if !s.replay.isNeeded {
+	if s.replay.reportedGeneration = summary.generation; !s.replay.isNeeded {
 		s.replay.isNeeded = true
 		s.compareWithArchive()
 	}
@@ -146,6 +150,8 @@ func (s *session) compareWithArchive() {
 		*health = archiveHealth{highestGeneration: max(health.highestGeneration, head.Generation)}
 		switch isJoining := s.restart.hasFloor && s.node == nil; {
 		case isJoining || s.download != nil || s.leaderID != raft.None && !replay.isRollback:
+		case head.Generation != 0 && head == s.replica.supersededHead && !replay.isRollback:
+			s.recordReplayResult(head, "the archive has a history that an operator has given up")
 		case !replay.isRollback && !s.writes.busy && s.hasArchiveHead(head):
 			s.recordReplayResult(head, "")
 		default:
@@ -164,7 +170,7 @@ func (s *session) startReplay(head walarchive.Head) {
 func (s *session) hasArchiveHead(head walarchive.Head) bool {
 	record, _ := s.projectArchiveRecord(s.log.getLast().Index)
 	switch {
-	case head.Generation == 0 || head.Generation < s.applied.Archive.Generation:
+	case head.Generation == 0 || head.Generation < max(s.applied.Archive.Generation, s.replay.reportedGeneration):
 		return true
 	case head.IsDamaged:
 		return false
@@ -296,7 +302,7 @@ func (s *session) applyReplayedEntries(run *replayRun, entries []*raftpb.Entry) 
 		if len(entries) > 0 {
 			s.applyReplayedEntries(run, entries)
 		} else {
-			s.enqueueWrite(writeRequest{done: func() { s.continueReplay(run) }})
+			s.continueReplay(run)
 		}
 	})
 }
@@ -329,10 +335,22 @@ func (s *session) replaySnapshot(run *replayRun, logError error) {
 			s.resolveArchiveConflict(run)
 		case applied.Position.Index <= own.Applied.Position.Index:
 			s.finishReplay(run, incomplete)
+		case s.relateEntry(entryID{Term: applied.Position.Term, Index: applied.Position.Index, Checksum: applied.Checksum}) == relationContained:
+			s.replayOwnLog(run, applied.Position.Index) // Installing the snapshot would discard the acknowledged entries after it.
 		default:
 			s.downloadArchivedSnapshot(run, snapshot)
 		}
 	})
+}
+
+// replayOwnLog applies the entries up to lastIndex, which are known to be archived.
+func (s *session) replayOwnLog(run *replayRun, lastIndex uint64) {
+	entries, err := s.log.Entries(s.applied.Position.Index+1, lastIndex+1, maxReplayBatchBytes)
+	if err != nil {
+		s.fail(err)
+		return
+	}
+	s.applyReplayedEntries(run, entries)
 }
 
 // downloadArchivedSnapshot is a download with the archive as its source.

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/walarchive"
 )
 
 var (
@@ -58,8 +59,10 @@ type Replica struct {
 	unusable          *unusableDisk // of the last session that failed, until its recovery ends
 	// hasReplacedState means that the state is a peer's and has not been loaded yet. That peer has its external state too.
 	hasReplacedState bool
-	reopenDelay      time.Duration
-	unfitCauses      Cause
+	// supersededHead is that of an archive whose history the replica has given up for a peer's.
+	supersededHead walarchive.Head
+	reopenDelay    time.Duration
+	unfitCauses    Cause
 	// haltedReport, unless it is nil, answers restarted peers while no session is open. The replica
 	// acknowledges nothing meanwhile, so the end of its last session's log stays an upper bound.
 	haltedReport *report

@@ -17,14 +17,26 @@ import (
 //     record of its log.
 //  3. Until its log reaches the floor, it neither campaigns nor votes for a candidate below it.
 //
+// In a group of 5, step 1 may do without one replica, because each quorum has a member among the other three. That replica may
+// still hold a vote or an acknowledgment from before the restart, so those three must first have left its term; see fencePeers.
+//
+// If no running majority vouches for the reports, the replica replays the archive first.
+//
 // A disk of another history gives no floor, and nor do the reports of a group that has lost a majority; see describeLoss.
 type restartRule struct {
 	// queries holds the current round. Each round starts after the session did, so its reports
 	// cover everything that the replica acknowledged before.
-	queries  map[uint64]*peerQuery
-	hasFloor bool
-	floor    position // only decreases
-	atFloor  bool     // only becomes true
+	queries map[uint64]*peerQuery
+	// silentIDs are the replicas that did not answer the last round that gave no floor.
+	silentIDs []uint64
+	hasFloor  bool
+	floor     position // only decreases
+	atFloor   bool     // only becomes true
+	// fenceTerm, unless it is 0, is the term that each report of the current round follows.
+	fenceTerm uint64
+	// minimumTerm is the highest fenceTerm of any replica. It need not be durable, because the next session joins above it too.
+	minimumTerm uint64
+	ageTicks    int
 	// overridden makes a round complete without the peers that fail to answer.
 	overridden bool
 	// floorOverride is the latest override that was known when a round set or confirmed the floor.
@@ -37,6 +49,13 @@ type restartRule struct {
 	lossReason   string
 }
 
+const (
+	// A round does without a silent replica only after silentPeerTicks, because that deposes a leader.
+	silentPeerTicks = 10
+	// maxUnseenTerms bounds how far the term of a candidate exceeds that of each replica whose pre-vote it has counted.
+	maxUnseenTerms = 2
+)
+
 type peerQuery struct {
 	inFlight bool
 	err      error   // of the last attempt
@@ -45,6 +64,7 @@ type peerQuery struct {
 
 func (s *session) tickRestartRule() {
 	rule := &s.restart
+	rule.ageTicks++
 	if s.replica.overrideRequested && rule.hasFloor == (s.node != nil) {
 		s.replica.overrideRequested, rule.overridden, rule.queries = false, true, nil
 		if rule.hasFloor {
@@ -77,7 +97,7 @@ func (s *session) tickRestartRule() {
 
 func (s *session) queryPeer(id uint64, query *peerQuery) {
 	query.inFlight = true
-	methodReport.Go(s.config.Peers[id], new(s.replica.makeAddress(id)), callTimeout, func(answer *report, err error) {
+	methodFence.Go(s.config.Peers[id], &fenceRequest{s.replica.makeAddress(id), s.restart.fenceTerm}, callTimeout, func(answer *report, err error) {
 		s.post(func() {
 			if err != nil && query.err == nil {
 				s.config.Logger.Info("replica does not report its log", "replica", id, "error", err)
@@ -89,6 +109,9 @@ func (s *session) queryPeer(id uint64, query *peerQuery) {
 }
 
 func (s *session) listSilentPeers() []uint64 {
+	if s.restart.queries == nil {
+		return s.restart.silentIDs
+	}
 	return slices.DeleteFunc(slices.Clone(s.replica.peerIDs), func(id uint64) bool {
 		return s.restart.queries[id] != nil && s.restart.queries[id].report != nil
 	})
@@ -98,18 +121,18 @@ func (s *session) finishRound() {
 	if s.restart.queries == nil || s.replay.run != nil {
 		return
 	}
+	silentCount := len(s.listSilentPeers())
+	maySkipSilent := s.restart.overridden || s.restart.ageTicks > silentPeerTicks && 2*silentCount <= len(s.replica.peerIDs)-2
 	for _, query := range s.restart.queries {
-		if query.report == nil && (!s.restart.overridden || query.err == nil) {
+		if query.report == nil && (!maySkipSilent || query.err == nil) {
 			return
 		}
 	}
 	summary := s.summarizeRound()
-	if summary.isLossNew && len(s.listSilentPeers()) > 0 {
-		s.restart.queries = nil
-		return
-	}
-	if !s.restart.hasFloor && !s.isMajority(summary.atFloorCount) && !s.hasConsultedArchive(&summary) {
-		s.restart.queries = nil
+	if summary.isLossNew && silentCount > 0 ||
+		!s.restart.hasFloor && !s.isMajority(summary.atFloorCount) && !s.hasConsultedArchive(&summary) ||
+		silentCount > 0 && !s.restart.overridden && !s.fencePeers(&summary, silentCount) {
+		s.repeatRound()
 		return
 	}
 	reason := s.describeLoss(&summary)
@@ -122,14 +145,41 @@ func (s *session) finishRound() {
 	case s.isLossAccepted(&summary):
 		// The disk is superseded, and a leader may need this replica's vote. The next session continues an override.
 		s.replica.overrideRequested = s.replica.overrideDone != nil
+		if s.replay.result != nil {
+			s.replica.supersededHead = s.replay.result.head
+		}
 		s.failWithOtherHistory()
 		s.replica.unusable.isLossAccepted = true
 	default:
-		for _, id := range s.replica.peerIDs {
-			s.requestRejoinEntry(id, s.restart.queries[id])
-		}
-		s.restart.queries = nil
+		s.repeatRound()
 	}
+}
+
+// repeatRound discards the reports of a round that gave no floor. A leader may give one before the next round does.
+func (s *session) repeatRound() {
+	for _, id := range s.replica.peerIDs {
+		if query := s.restart.queries[id]; query.report != nil && !s.restart.hasFloor {
+			s.requestRejoinEntry(id, query)
+		}
+	}
+	s.restart.queries, s.restart.silentIDs = nil, s.listSilentPeers()
+}
+
+// fencePeers reports whether a round without silentCount replicas gives a floor. The first such round only tells which
+// terms the replica may have voted or acknowledged in: each has a quorum of pre-votes, and so is at most maxUnseenTerms
+// above a reported one. The replicas that answer a later round have left those terms, so no quorum remains in them.
+func (s *session) fencePeers(summary *roundSummary, silentCount int) (isFenced bool) {
+	rule := &s.restart
+	if !summary.hasEntries || s.isMajority(len(summary.lostIDs)+silentCount) && !s.isArchiveComplete(summary) ||
+		rule.hasFloor && summary.highest.Last.compare(rule.floor) >= 0 {
+		return false
+	}
+	if rule.fenceTerm != 0 {
+		return true
+	}
+	rule.fenceTerm = summary.highest.Term + maxUnseenTerms + 1
+	rule.minimumTerm = max(rule.minimumTerm, rule.fenceTerm)
+	return false
 }
 
 // requestRejoinEntry asks a peer that answers, in case it leads, to stand in for those that do not.

@@ -217,3 +217,68 @@ func TestIsolatedLeaderConfirmsNoRead(t *testing.T) {
 	leader.Resume()
 	requireErrorIs(t, g.awaitOutcome(g.read(leader)), rpc.ErrNotLeader)
 }
+
+func TestFourOfFiveReplicasRestartTogether(t *testing.T) {
+	for name, startGroup := range map[string]func(*testing.T, int) *testGroup{"without an archive": startTestGroup, "with an archive": startArchivedGroup} {
+		t.Run(name, func(t *testing.T) {
+			g := startGroup(t, 5)
+			g.commit(5)
+			leader, followers := g.splitRoles()
+			leader.Kill()
+			for _, member := range followers {
+				member.CutPower()
+				member.Start()
+			}
+			startTime := g.Elapsed()
+			if g.commit(1); g.Elapsed()-startTime > 4*time.Second {
+				t.Errorf("the restart took %v of virtual time", g.Elapsed()-startTime)
+			}
+			leader.Start()
+			g.checkConvergence()
+		})
+	}
+}
+
+func TestSilentReplicaCountsAsLost(t *testing.T) {
+	g := startTestGroup(t, 5)
+	g.commit(5)
+	g.members[0].Kill()
+	for i, member := range g.members[1:] {
+		member.restartWithDisk([]*simenv.Disk{member.Disk, simenv.NewDisk()}[i%2])
+	}
+	g.checkNoLeaderAmong(g.members[1:]...)
+	g.members[0].Start()
+	g.checkConvergence()
+}
+
+func TestSilentLeaderCommitsNothingWithAnAcknowledgmentFromBeforeARollback(t *testing.T) {
+	g := startTestGroup(t, 5)
+	leader, followers := g.splitRoles()
+	rolledBack, late := followers[0], followers[1]
+	backup := rolledBack.Disk.Clone()
+	var delayed []func()
+	g.Network.Intercept = func(from, to string, deliver func()) bool {
+		if from == leader.Name && to == late.Name {
+			delayed = append(delayed, deliver)
+		}
+		// The three other followers hear only the one that is rolled back, so they elect nobody.
+		return from != rolledBack.Name && to != rolledBack.Name && to != leader.Name
+	}
+	outcome := g.propose(leader, "delayed")
+	g.Run(20 * time.Millisecond)
+	leader.Pause()
+	g.Block(rolledBack.Name, leader.Name)
+	rolledBack.restartWithDisk(backup)
+	g.waitUntil(10*time.Second, "the replica has a floor", func() bool {
+		return rolledBack.replica.session != nil && rolledBack.replica.session.restart.hasFloor
+	})
+	g.Block(leader.Name, rolledBack.Name)
+	leader.Resume()
+	for _, deliver := range delayed {
+		deliver()
+	}
+	requireErrorIs(t, g.awaitOutcome(outcome), rpc.ErrUnavailable)
+	g.Network.Intercept = nil
+	g.Heal()
+	g.checkConvergence()
+}

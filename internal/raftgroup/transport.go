@@ -34,19 +34,28 @@ func (r *Replica) registerHandlers() {
 	})
 	methodProbe.Handle(r.config.Mux, r.handleProbe)
 	methodReport.Handle(r.config.Mux, func(request *address, reply func(*report, error)) {
-		r.dispatch(*request, func(s *session) { reply(s.makeReport(), nil) }, func(err error) {
-			if r.haltedReport != nil && errors.Is(err, errNotOpen) {
-				reply(r.haltedReport, nil)
-				return
-			}
-			reply(nil, err)
-		})
+		r.handleFence(&fenceRequest{Address: *request}, reply)
 	})
+	methodFence.Handle(r.config.Mux, r.handleFence)
 	methodRejoin.Handle(r.config.Mux, func(request *address, reply func(*report, error)) {
 		r.dispatch(*request, func(s *session) { s.commitRejoinEntry(reply) }, func(err error) { reply(nil, err) })
 	})
 	methodReadChunk.Handle(r.config.Mux, func(request *chunkRequest, reply func(*chunk, error)) {
 		r.dispatch(request.Address, func(s *session) { s.serveChunk(request, reply) }, func(err error) { reply(nil, err) })
+	})
+}
+
+func (r *Replica) handleFence(request *fenceRequest, reply func(*report, error)) {
+	r.dispatch(request.Address, func(s *session) {
+		s.restart.minimumTerm = max(s.restart.minimumTerm, request.Term)
+		s.raiseTerm(request.Term)
+		reply(s.makeReport(), nil)
+	}, func(err error) {
+		if r.haltedReport != nil && errors.Is(err, errNotOpen) {
+			reply(r.haltedReport, nil) // Its next session joins above every term by itself.
+			return
+		}
+		reply(nil, err)
 	})
 }
 

@@ -32,6 +32,17 @@ func (s *ArchiveServer) ReplaceStore(store *walarchive.MemoryStore) {
 	s.Store.Restart()
 }
 
+// CorruptObject flips a bit in the middle of an existing object.
+func (s *ArchiveServer) CorruptObject(name string) {
+	ctx := context.Background()
+	data, getErr := s.Store.Get(ctx, name)
+	_, incarnation, listErr := s.Store.List(ctx, "/", "", 1)
+	data[len(data)/2] ^= 1
+	if err := errors.Join(getErr, listErr, s.Store.Delete(ctx, name), s.Store.Create(ctx, incarnation, name, data)); err != nil {
+		panic(err)
+	}
+}
+
 // Open returns the archive of group as p reaches it. Its snapshots have small parts.
 func (s *ArchiveServer) Open(p *Process, group string) *walarchive.Archive {
 	archive, err := walarchive.New(walarchive.Options{

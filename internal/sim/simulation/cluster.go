@@ -18,6 +18,7 @@ import (
 	"heliotrope.example/mtca/internal/shard"
 	"heliotrope.example/mtca/internal/sim/simenv"
 	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/internal/walarchive"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -39,6 +40,8 @@ type shape struct {
 	raftLimits                        raftgroup.Limits
 	// preferredID is the preferred leader of both groups. It may name no replica.
 	preferredID uint64
+	// hasArchive gives both groups a WAL archive.
+	hasArchive bool
 	// trustsClocks leaves out the comparison of clocks, to test the rules that do not depend on it.
 	trustsClocks bool
 	// laterLogCount is the number of logs after the first that mirrors accept.
@@ -126,6 +129,8 @@ type cluster struct {
 	mirrors           []*node
 	reader            *simenv.Machine
 	recordingReaders  []*simenv.Machine
+	archive           *simenv.ArchiveServer
+	archiveBackups    []*walarchive.MemoryStore
 
 	// frontendOffset is the error of one frontend's clock. Another frontend has the true time.
 	frontendOffset time.Duration
@@ -133,7 +138,7 @@ type cluster struct {
 }
 
 func newCluster(seed uint64, logHandler slog.Handler) *cluster {
-	c := &cluster{counts: make(map[string]int), ca: newCosigner("32473.1", 0)}
+	c := &cluster{counts: make(map[string]int), ca: newCosigner("32473.1", 0), archive: simenv.NewArchiveServer()}
 	handler := &observingHandler{cluster: c, next: logHandler}
 	c.World, c.logger = simenv.NewWorld(seed, handler), slog.New(handler)
 	c.origin, c.audit = mtc.LogOrigin(c.ca.verifier.ID(), 1), newAuditor(c)
@@ -206,11 +211,15 @@ func (c *cluster) addGroup(name string, role rpc.Role, replicaCount int, start f
 
 func (c *cluster) makeRaftConfig(n *node, p *simenv.Process) raftgroup.Config {
 	id := uint64(slices.Index(n.group.nodes, n) + 1)
-	return raftgroup.Config{
+	config := raftgroup.Config{
 		Loop: p, FS: p.FS, Directory: "/data/raft", Group: n.group.name, ID: id, Preferred: id == c.shape.preferredID,
 		Peers: p.DialGroup(n.group.listNames()), Mux: p.Mux, Logger: p.Logger, Random: p.Random,
 		TunePebble: simenv.TunePebble, Limits: c.shape.raftLimits,
 	}
+	if c.shape.hasArchive {
+		config.Archive, config.Limits.ArchiveSnapshotBytes = c.archive.Open(p, n.group.name), archiveSnapshotBytes
+	}
+	return config
 }
 
 // makeStoreOptions selects the smallest segments, so that a short log seals some.

@@ -113,6 +113,7 @@ func (f *faultInjector) stop() {
 	f.stopped = true
 	f.logger.Info("faults stop")
 	f.Heal()
+	f.archive.IsDown, f.archive.IsFull, f.archive.InterceptCreate = false, false, nil
 	f.Network = simenv.NetworkConditions{Latency: f.Network.Latency}
 	for _, n := range f.listNodes() {
 		n.Disk.Intercept, n.WorkLatency = nil, time.Millisecond
@@ -279,6 +280,7 @@ func (f *faultInjector) scheduleSignatureCrash(n *node) {
 
 func (f *faultInjector) takeBackups() {
 	f.after(2*backupInterval, f.takeBackups)
+	f.archiveBackups = append(f.archiveBackups, f.archive.Store.Clone())
 	for _, n := range f.listNodes() {
 		if f.DrawChance(0.5) {
 			f.backups[n] = append(f.backups[n], n.Disk.Clone())

@@ -52,8 +52,16 @@ func listMutations() []mutation {
 		{"restart rule removed, erased replica", "raftgroup/restart.go", joinRule, joinAtOnce, ".", "TestErasedReplica", "leads without the committed entries"},
 		{"restart rule removed, paused leader", "raftgroup/restart.go", joinRule, joinAtOnce, raftTests, "TestRolledBackReplica", "error = <nil>"},
 		{
-			"floor from all but one replica", "raftgroup/restart.go", "(!s.restart.overridden || query.err == nil)",
-			"(len(s.listSilentPeers()) > 1 || !s.summarizeRound().hasEntries)", raftTests, "TestAcknowledgmentDelayed", "lacks a committed command",
+			"floor from all but one replica at once", "raftgroup/restart.go", "silentCount := len(s.listSilentPeers())",
+			`if s.restart.fenceTerm == 0 && len(s.listSilentPeers()) == 1 && s.summarizeRound().hasEntries {
+				s.setFloor(new(s.summarizeRound().highest), false)
+				return
+			}
+			silentCount := len(s.listSilentPeers())`, raftTests, "TestAcknowledgmentDelayed", "lacks a committed command",
+		},
+		{
+			"floor from all but one replica without a fence", "raftgroup/restart.go", "if rule.fenceTerm != 0 {", "if true {",
+			raftTests, "TestSilentLeaderCommitsNothing", "error = <nil>",
 		},
 		{
 			"no new term after a restart", "raftgroup/restart.go", "max(s.hardState.Term, highest.Term)+1", "max(s.hardState.Term, highest.Term)",
@@ -148,5 +156,5 @@ func listRollbackMutations() []mutation {
 }
 
 func listAllMutations() []mutation {
-	return slices.Concat(listMutations(), listTimeMutations(), listRollbackMutations(), listRecoveryMutations())
+	return slices.Concat(listMutations(), listTimeMutations(), listRollbackMutations(), listRecoveryMutations(), listArchiveMutations())
 }

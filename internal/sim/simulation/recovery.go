@@ -89,7 +89,9 @@ func (r *recovery) recoverFromLoss(g *group) {
 		r.logger.Info("loss: "+kind.name, "group", g.name)
 		g.hasLostData, g.isRecovering = true, true
 		r.putOrdersAtRisk()
-		kind.inject(r, g)
+		if kind.inject(r, g); r.shape.hasArchive {
+			r.restoreOldArchive()
+		}
 		r.After(operatorInterval, func() { r.operate(g, &stableCount) })
 	})
 	stableCount = 0 // A shard may notice its loss only once it reaches the sequencer.

@@ -37,7 +37,12 @@ func Run(seed uint64, logHandler slog.Handler) (result Result) {
 		result = Result{c.violation, c.TraceHash(), c.counts}
 		c.Close()
 	}()
-	c.build(drawShape(c.Random))
+	drawn := drawShape(c.Random)
+	drawn.hasArchive = seed >= FirstArchiveSeed
+	if c.build(drawn); drawn.hasArchive {
+		c.runArchiveSeed(seed)
+		return result
+	}
 	if seed >= FirstRecoverySeed {
 		c.runRecoveries()
 		return result

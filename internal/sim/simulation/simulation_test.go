@@ -35,6 +35,17 @@ func TestRecoverySeeds(t *testing.T) {
 	checkSeeds(t, FirstRecoverySeed, 60, expectedEvents...)
 }
 
+func TestArchiveSeeds(t *testing.T) {
+	expectedEvents := []string{
+		"fault: rollback of a group", "erasing all replicas", "copying a snapshot from the archive", "continuing without the archive",
+		"the operator overrides the restart rule",
+	}
+	for _, kind := range listArchiveFaultKinds() {
+		expectedEvents = append(expectedEvents, "fault: "+kind.name)
+	}
+	checkSeeds(t, FirstArchiveSeed, 90, expectedEvents...)
+}
+
 // checkSeeds requires that no seed fails, and that each of expectedEvents occurs in one.
 func checkSeeds(t *testing.T, firstSeed, seedCount uint64, expectedEvents ...string) {
 	summary := RunSeeds(t.Context(), firstSeed, seedCount, func(seed uint64, result Result) {

@@ -1,0 +1,131 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"heliotrope.example/mtca/internal/sim/simenv"
+	"heliotrope.example/mtca/internal/walarchive"
+)
+
+// FirstArchiveSeed is the first seed in which the groups have a WAL archive. Its remainder by 3 selects what fails: the
+// archive beside the standard faults, any number of replicas' disks, or both, from which an operator recovers.
+const FirstArchiveSeed = 2_000_000_000
+
+// archiveSnapshotBytes gives a snapshot after about 30 entries.
+const archiveSnapshotBytes = 128 << 10
+
+func listArchiveFaultKinds() []faultKind {
+	return []faultKind{
+		{"archive down", (*faultInjector).stopArchive},
+		{"archive full", (*faultInjector).fillArchive},
+		{"archive unreachable", (*faultInjector).isolateFromArchive},
+		{"old archive", func(f *faultInjector, _ *node) { f.restoreOldArchive() }},
+		{"corrupt archive", (*faultInjector).corruptArchive},
+		{"late archive writes", (*faultInjector).delayArchiveWrites},
+	}
+}
+
+// listRollbackFaultKinds leaves out slow disks, which also slow the calls to the archive and so cause a suspension.
+func listRollbackFaultKinds() []faultKind {
+	kinds := slices.DeleteFunc(listTransientFaultKinds(), func(kind faultKind) bool { return kind.name == "slow disk" })
+	return append(kinds, faultKind{"late archive writes", (*faultInjector).delayArchiveWrites})
+}
+
+func (c *cluster) runArchiveSeed(seed uint64) {
+	if seed%3 == 2 {
+		c.runRecoveries()
+		return
+	}
+	workload := startWorkload(c)
+	var faults *faultInjector
+	if seed%3 == 0 {
+		faults = startFaults(c, listFaultKinds())
+		faults.kinds = append(faults.kinds, listArchiveFaultKinds()...)
+	} else {
+		c.awaitCompleteArchives()
+		faults = startFaults(c, listRollbackFaultKinds())
+		faults.kinds = append(faults.kinds, slices.Repeat([]faultKind{{"rollback of a group", (*faultInjector).rollBackGroup}}, 1+len(faults.kinds)/4)...)
+	}
+	c.run(minFaultDuration + c.DrawDuration(maxFaultDuration-minFaultDuration))
+	faults.stop()
+	workload.stop()
+	c.checkRecovery(workload.isFinished)
+
+	c.run(3 * time.Second) // The scrubbers make a pass.
+	c.awaitCompleteArchives()
+	c.logger.Info("erasing all replicas")
+	for _, n := range slices.Concat(c.sequencers.nodes, c.shard.nodes) {
+		n.restartWithDisk(simenv.NewDisk(), false)
+	}
+	workload.stop()
+	c.checkRecovery(workload.isFinished)
+}
+
+func (c *cluster) awaitCompleteArchives() {
+	if !c.runUntil(recoveryTimeout, func() bool { return c.shard.hasCompleteArchive() && c.sequencers.hasCompleteArchive() }) {
+		c.report("liveness", "timeout until the archives are complete\n%s", c.describeNodes())
+	}
+}
+
+func (g *group) hasCompleteArchive() bool {
+	leader := g.findLeader()
+	return leader != nil && leader.replica.Status().Archive.IsComplete
+}
+
+// rollBackGroup gives all or some replicas old or empty disks. The others keep running, paused or not.
+func (f *faultInjector) rollBackGroup(target *node) {
+	if target.group == nil {
+		return
+	}
+	share := []float64{0.6, 1}[f.Random.IntN(2)]
+	for _, n := range target.group.nodes {
+		if !f.DrawChance(share) {
+			continue
+		}
+		f.crash(n, n.Kill)
+		if backups, index := f.backups[n], f.Random.IntN(len(f.backups[n])+1); index < len(backups) {
+			n.Disk = backups[index].Clone()
+		} else {
+			n.Disk = simenv.NewDisk()
+		}
+	}
+}
+
+func (f *faultInjector) stopArchive(*node) {
+	f.archive.IsDown = true
+	f.archive.Store.Restart()
+	f.after(2*maxFaultLength, func() { f.archive.IsDown = false })
+}
+
+func (f *faultInjector) fillArchive(*node) {
+	f.archive.IsFull = true
+	f.after(2*maxFaultLength, func() { f.archive.IsFull = false })
+}
+
+func (f *faultInjector) isolateFromArchive(n *node) {
+	f.Block(n.Name, simenv.ArchiveName)
+	f.after(2*maxFaultLength, f.Heal)
+}
+
+func (c *cluster) restoreOldArchive() {
+	stores := append([]*walarchive.MemoryStore{walarchive.NewMemoryStore()}, c.archiveBackups...)
+	c.archive.ReplaceStore(stores[c.Random.IntN(len(stores))])
+}
+
+func (f *faultInjector) corruptArchive(*node) {
+	if names := f.archive.Store.ListNames(); len(names) > 0 {
+		f.archive.CorruptObject(names[f.Random.IntN(len(names))])
+	}
+}
+
+// delayArchiveWrites fails some creates, which arrive later, even after the faults have stopped.
+func (f *faultInjector) delayArchiveWrites(*node) {
+	f.archive.InterceptCreate = func(_, _ string, deliver func()) bool {
+		isLate := f.DrawChance(0.15)
+		if isLate {
+			f.After(f.DrawDuration(f.drawLength()), deliver)
+		}
+		return isLate
+	}
+}

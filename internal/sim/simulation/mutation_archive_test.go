@@ -1,0 +1,36 @@
+package simulation
+
+func listArchiveMutations() []mutation {
+	const raftTests, seeds = "../../raftgroup", "TestArchiveSeeds"
+	return []mutation{
+		{
+			"entries applied before they are archived", "raftgroup/release.go", "max(suspendedIndex, s.archiver.archivedIndex)",
+			"max(suspendedIndex, s.getCommitIndex())", raftTests, seeds, "fork at|were applied",
+		},
+		{
+			"entries applied before they are archived, whole cluster", "raftgroup/release.go", "max(suspendedIndex, s.archiver.archivedIndex)",
+			"max(suspendedIndex, s.getCommitIndex())", ".", seeds, " violated",
+		},
+		{
+			"followers apply what is committed", "raftgroup/release.go", "lastIndex := max(s.release.index, s.applied.Position.Index)",
+			"lastIndex := max(s.release.index, s.applied.Position.Index)\nif s.leaderTerm == 0 { lastIndex = 1 << 62; s.release.index = s.applied.Position.Index }",
+			raftTests, "TestNothingIsAppliedBefore", "has applied",
+		},
+		{"reads without the archive", "raftgroup/proposal.go", "(!s.applied.Archive.IsActive ||", "(true ||", raftTests, "TestReadOfAnOvertakenGroup", "error = <nil>"},
+		{"no replay at the start", "raftgroup/replay.go", "if s.config.Archive == nil || summary.highest", "if true || summary.highest", raftTests, "TestGroupReturnsFromItsArchive", "timeout of"},
+		{"erased group starts without its archive", "raftgroup/replay.go", "(summary.hasEntries || s.restart.overridden)", "true", raftTests, "TestErasedGroupWaits", "lacks a committed command"},
+		{"open suspension ignored", "raftgroup/replay.go", "result.head.Last.Index >= summary.releasedIndex", "true", raftTests, "TestLostMajorityWithAnOpenSuspension", "lacks a committed command"},
+		{"checksums of entries ignored", "raftgroup/entry.go", "return a == b ||", "return true ||", raftTests, "TestEntriesOfTheSameTerm", "expected"},
+		{"no suspension", "raftgroup/archiver.go", "(hasFailed || s.config.Archive == nil)", "hasFailed && false", raftTests, "TestFailedArchiveDelays", "timeout of"},
+		{"resumption without a snapshot", "raftgroup/archiver.go", " && a.snapshots.isCurrent(a.record.Generation)", "", raftTests, "TestArchiveBecomesComplete", "timeout of"},
+		{
+			"restart during a suspension confirmed", "raftgroup/apply.go", "if startsHistory && !applied.Archive.IsActive {", "if false {",
+			raftTests, "TestRestartDuringASuspension", "began during a suspension",
+		},
+		{
+			"archived snapshot replaces the log", "raftgroup/replay.go", "s.replayOwnLog(run, applied.Position.Index)", "s.downloadArchivedSnapshot(run, snapshot)",
+			raftTests, "TestSnapshotFromTheArchiveDiscards", "timeout of|but acknowledged",
+		},
+		{"campaign before the log is durable", "raftgroup/election.go", "case s.last == s.log.getLast():", "case true:", raftTests, "TestLeaderWithASlowDiskLinks", "chained checksum"},
+	}
+}
