@@ -19,6 +19,7 @@ import (
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
 	"heliotrope.example/mtca/internal/config"
+	"heliotrope.example/mtca/internal/provision"
 	"heliotrope.example/mtca/internal/testcluster"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore"
@@ -111,10 +112,6 @@ func installFixture(t *testing.T, cluster *testcluster.Cluster, path string) (co
 	for _, node := range cluster.Nodes {
 		testutil.RequireNoError(t, os.RemoveAll(node.DataDirectory))
 	}
-	// The first two releases had no WAL archive, so mtca dev must add the node and the keys.
-	for _, path := range append(testutil.Must(filepath.Glob(cluster.Directory+"/*/wal-archive.key")), cluster.Directory+"/wal-archive-1") {
-		testutil.RequireNoError(t, os.RemoveAll(path))
-	}
 	archive, err := zstd.NewReader(strings.NewReader(readText(t, path)))
 	testutil.RequireNoError(t, err)
 	defer archive.Close()
@@ -122,6 +119,12 @@ func installFixture(t *testing.T, cluster *testcluster.Cluster, path string) (co
 	command.Stdin = archive
 	if output, err := command.CombinedOutput(); err != nil {
 		t.Fatalf("extracting %s: %v\n%s", path, err, output)
+	}
+	// The first two releases had no WAL archive, so mtca dev must add the node and the keys.
+	if !strings.Contains(readText(t, filepath.Join(cluster.Directory, provision.RecordFile)), "wal_archives") {
+		for _, path := range append(testutil.Must(filepath.Glob(cluster.Directory+"/*/wal-archive.key")), filepath.Join(cluster.Directory, archiveNodeName)) {
+			testutil.RequireNoError(t, os.RemoveAll(path))
+		}
 	}
 	testutil.RequireNoError(t, json.Unmarshal([]byte(readText(t, filepath.Join(cluster.Directory, fixtureContentsFile))), &contents))
 	return contents

@@ -47,7 +47,7 @@ func (s *session) advanceSnapshots() {
 	case !u.isLocated:
 		s.locateSnapshot()
 	case u.generation != a.generation && a.record.IsActive:
-		s.reportArchiveDamage(errors.New("the archive has lost its snapshot"))
+		s.reportArchiveDamage(errors.New("the snapshot in the archive is missing or corrupt"))
 	case u.generation != a.generation, applied.LogBytes >= u.logBytes+max(s.config.Limits.ArchiveSnapshotBytes, u.stateBytes/snapshotStateFraction):
 		s.uploadSnapshot()
 	case applied.IsActive:

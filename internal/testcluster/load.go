@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/logclient"
@@ -27,13 +28,15 @@ type Load struct {
 	mutex        sync.Mutex
 	certificates []*Certificate
 	failures     []error
+	lastDelivery time.Time
+	longestGap   time.Duration
 }
 
 // StartLoad starts subscribers that give up an order at its first failure or, with retry, repeat a request after a
 // 503 or a lost connection. It returns once certificates arrive.
 func (c *Cluster) StartLoad(t testing.TB, retry bool) *Load {
 	t.Helper()
-	load := &Load{t: t}
+	load := &Load{t: t, lastDelivery: time.Now()}
 	t.Cleanup(load.subscribers.Wait)
 	for range loadSubscriberCount {
 		subscriber := c.NewSubscriber(t)
@@ -61,6 +64,8 @@ func (l *Load) runSubscriber(ctx context.Context, subscriber *Subscriber) {
 			l.stopping.Store(true)
 		} else {
 			l.certificates = append(l.certificates, certificate)
+			l.longestGap = max(l.longestGap, time.Since(l.lastDelivery))
+			l.lastDelivery = time.Now()
 		}
 		l.mutex.Unlock()
 	}
@@ -87,6 +92,15 @@ func (l *Load) WaitForProgress() {
 		}
 		return nil
 	})
+}
+
+// TakeLongestGap returns the longest time between two certificates since the previous call, for a test to log.
+func (l *Load) TakeLongestGap() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	gap := l.longestGap
+	l.longestGap = 0
+	return gap
 }
 
 // Stop lets the orders in progress finish, fails the test if any order failed, and returns all certificates.

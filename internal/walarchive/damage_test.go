@@ -73,6 +73,16 @@ func TestOneCorruptPartEndsTheReuseOfAll(t *testing.T) {
 	requireState(t, commitSnapshot(t, archive, makeRecords(100), SnapshotInfo{Generation: 1, Index: 8}), makeRecords(100))
 }
 
+func TestCorruptUploadOfAnInterruptedSnapshotIsReplaced(t *testing.T) {
+	store := NewMemoryStore()
+	archive := newTestArchive(t, store, 1)
+	interrupted, err := archive.BeginSnapshot(t.Context())
+	requireErrorIs(t, err, nil)
+	requireErrorIs(t, interrupted.WriteState(t.Context(), openState(t, makeRecords(100))), nil)
+	store.Corrupt(listNames(store, "blob")[0])
+	requireState(t, commitSnapshot(t, archive, makeRecords(100), SnapshotInfo{Generation: 1}), makeRecords(100))
+}
+
 func TestReadLogReturnsTheIntactPrefix(t *testing.T) {
 	store := createCompleteArchive(t)
 	archive := newTestArchive(t, store, 4)

@@ -55,12 +55,13 @@ func (a *Archive) BeginSnapshot(ctx context.Context) (*SnapshotWriter, error) {
 		blobs: map[blobHash]blobID{}, parts: map[string]part{},
 	}
 	if parentSequence == 0 {
-		// An emptied store must not repeat the names that a paused pruner is about to delete. Generations only grow.
+		// An emptied store must not repeat the names that a paused pruner is about to delete. Generation numbers
+		// follow the clock, so they grow faster than sequence numbers.
 		head, _, err := a.findNewestPosition(ctx)
 		if err != nil {
 			return nil, err
 		}
-		w.sequence += head.generation << 24
+		w.sequence += head.generation
 	} else {
 		w.parent, err = a.readSnapshot(ctx, parentSequence)
 		if err != nil && !errors.Is(err, ErrDamaged) {
@@ -161,16 +162,34 @@ func (w *SnapshotWriter) storeBlob(ctx context.Context, data []byte) (blobID, er
 		return blob, nil
 	}
 	blob = blobID{w.sequence, hash}
-	if name := a.names.formatBlobName(blob); !w.uploadedNames[name] {
-		err := a.createObject(ctx, w.incarnation, name, a.cipher.encrypt(name, data))
-		if err != nil && !errors.Is(err, ErrExists) {
-			return blobID{}, err
-		}
+	if err := w.uploadBlob(ctx, a.names.formatBlobName(blob), data); err != nil {
+		return blobID{}, err
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.blobs[hash] = blob
 	return blob, nil
+}
+
+// uploadBlob keeps the blob of an interrupted writer only if it is intact, because no scrubber has read it.
+func (w *SnapshotWriter) uploadBlob(ctx context.Context, name string, data []byte) error {
+	a := w.archive
+	if w.uploadedNames[name] {
+		_, _, err := a.readObject(ctx, name)
+		if !errors.Is(err, ErrDamaged) {
+			return err
+		}
+		if !errors.Is(err, ErrNotFound) {
+			if err := a.store.Delete(ctx, name); err != nil {
+				return fmt.Errorf("deleting %s: %w", name, err)
+			}
+		}
+	}
+	err := a.createObject(ctx, w.incarnation, name, a.cipher.encrypt(name, data))
+	if errors.Is(err, ErrExists) {
+		return nil
+	}
+	return err
 }
 
 // Commit makes the snapshot the newest one, and prunes what it replaces. It returns ErrHeadChanged if another writer
