@@ -35,7 +35,11 @@ func (f *Frontend) isAccountKey(e *exchange, publicKeyInfo []byte) (bool, error)
 	if err != nil {
 		return false, err
 	}
-	_, owner, err := f.findKeyOwner(e, thumbprint)
+	claim, err := f.fetchKeyClaimOrAbsence(e, thumbprint)
+	if err != nil {
+		return false, err
+	}
+	owner, err := f.resolveKeyClaim(e, thumbprint, *claim)
 	return owner != nil, err
 }
 
@@ -78,6 +82,9 @@ func (f *Frontend) resolveKeyClaim(e *exchange, thumbprint shardapi.Thumbprint, 
 
 // claimKey reports whether request.Claim on key holds afterwards.
 func (f *Frontend) claimKey(e *exchange, key *jws.Key, request *shardapi.ClaimRequest) (bool, error) {
+	if err := f.markKey(e, request.Thumbprint); err != nil {
+		return false, err
+	}
 	request.KeyHash = shardapi.TruncateKeyHash(sha256.Sum256(key.PublicKeyInfo))
 	current, err := shardapi.ClaimKey.Call(f.getShard(f.selectKeyShard(request.Thumbprint)), request, e.getTimeout())
 	return err == nil && *current == request.Claim, err

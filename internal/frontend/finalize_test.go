@@ -14,7 +14,6 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
-	"heliotrope.example/mtca/internal/frontend/jws"
 	"heliotrope.example/mtca/internal/profile"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
@@ -202,28 +201,6 @@ func TestKeyOfAnAccountFromAnotherFrontendIsNotCertified(t *testing.T) {
 	}
 	testutil.RequireNoError(t, second.finalize(owner, order, generateKey()))
 	second.waitForOrder(order, acme.StatusValid)
-}
-
-func (n *testNode) generateKeyOnShard(shard uint16) *ecdsa.PrivateKey {
-	for {
-		key := generateKey()
-		if n.selectKeyShard(testutil.Must(testutil.Must(jws.ParsePublicKeyInfo(encodeKey(key))).ComputeThumbprint())) == shard {
-			return key
-		}
-	}
-}
-
-func TestKnownIssueFinalizationNeedsTheShardOfItsKey(t *testing.T) {
-	node, _ := startNodes(t, 2)
-	generateKeyOnShard := node.generateKeyOnShard
-	owner := node.registerAccount(generateKeyOnShard(0))
-	order := node.prepareOrder(owner, node.findName("a", 0))
-	node.changeSettings(func(settings *Settings) {
-		settings.Shards, settings.Frontends = []rpc.Caller{settings.Shards[0], unavailableCaller{}}, settings.Frontends[:1]
-	})
-	node.waitForSecondShard(true)
-	testutil.ExpectFailure(t, node.finalize(owner, order, generateKeyOnShard(1)), "unavailable")
-	testutil.RequireNoError(t, node.finalize(owner, order, generateKeyOnShard(0)))
 }
 
 func TestEntryInFlightDoesNotOutliveADeactivation(t *testing.T) {

@@ -157,6 +157,7 @@ func New(config Config, settings Settings) (*Frontend, error) {
 	f.background.Go(f.followBlockedKeys)
 	f.background.Go(func() { f.router.Monitor(f.ctx) })
 	f.background.Go(f.monitorIsolation)
+	f.background.Go(f.maintainKeyMarks)
 	f.background.Go(func() { f.gate.Run(f.ctx, config.WaitForCPU) })
 	return f, nil
 }

@@ -109,6 +109,7 @@ func (s *Shard) readOffLoop(state raftgroup.SharedState, read func(pebble.Reader
 
 func (s *Shard) registerHandlers(mux *rpc.Mux) {
 	s.registerAccountHandlers(mux)
+	s.registerKeyMarkHandlers(mux)
 	s.registerLimitHandlers(mux)
 	createOrder := newHandler(s, withLimits(s, s.proposeOrder), func(request *shardapi.CreateOrderRequest, reply func(*shardapi.OrderReply, error)) error {
 		return s.respondWithOrder(&shardapi.OrderRequest{ID: request.Order.ID}, reply)

@@ -20,6 +20,8 @@ const (
 	tableAccounts      = 'a' // account ID -> Account
 	tableKeyClaims     = 'k' // thumbprint -> KeyClaim
 	tableKeyHashes     = 'h' // claim number -> KeyHash (8 bytes)
+	tableKeyMarks      = 'w' // thumbprint of another shard's key -> nothing
+	tableKeyCursors    = 'v' // that shard's number -> KeyCursor
 	tableOrders        = 'o' // order ID, part -> see the parts below
 	tableIssuances     = 'i' // position -> Issuance
 	tableSpans         = 's' // last position -> span
@@ -57,6 +59,10 @@ func makePendingCopyKey(key []byte) []byte { return append([]byte{tablePendingCo
 
 func makeKeyHashKey(claimNumber uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{tableKeyHashes}, claimNumber)
+}
+
+func makeMarkKey(thumbprint shardapi.Thumbprint) []byte {
+	return append([]byte{tableKeyMarks}, thumbprint[:]...)
 }
 
 func makeOrderKey(id shardapi.OrderID, part byte) []byte {

@@ -89,6 +89,11 @@ func (o *Offline) ClaimKey(request *shardapi.ClaimRequest) error {
 	return o.applyCommand(commandClaimKey, request)
 }
 
+// MarkKeys stores marks as a witness.
+func (o *Offline) MarkKeys(request *shardapi.MarkKeysRequest) error {
+	return o.applyCommand(commandMarkKeys, request)
+}
+
 // AddRound makes orders valid. They are this shard's part of one round of the sequencer, in ascending order of their serial numbers.
 func (o *Offline) AddRound(orders []*OfflineOrder) error {
 	certified := certifiedCommand{ListsNullSequences: true}

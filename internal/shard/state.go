@@ -30,6 +30,7 @@ const (
 	commandRestoreAccounts   = 9
 	commandCancelReplacement = 10
 	commandApplyEvents       = 11
+	commandMarkKeys          = 12
 
 	commandHeaderSize = 1 + 8
 )
@@ -112,6 +113,8 @@ func (s *state) apply(batch *pebble.Batch, command []byte) error {
 		return applyMessage(batch, command, s.claimReplacement)
 	case commandCancelReplacement:
 		return applyMessage(batch, command, s.cancelReplacement)
+	case commandMarkKeys:
+		return applyMessage(batch, command, s.markKeys)
 	case commandApplyEvents:
 		return applyMessage(batch, command, s.applyEvents)
 	case commandRestoreAccounts:

@@ -200,5 +200,5 @@ func (s *state) recordCertified(batch *pebble.Batch, now time.Time, command *cer
 // current one from entries that a rollback lost.
 func (s *state) startEpoch(batch *pebble.Batch) error {
 	s.metadata.Streams = append(s.metadata.Streams, stream{Epoch: uint16(len(s.metadata.Streams))})
-	return s.putMetadata(batch)
+	return errors.Join(resetKeyCursors(batch), s.putMetadata(batch))
 }

@@ -2313,6 +2313,59 @@ func (z *KeyClaim) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *KeyCursor) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, (z.Next)[:])
+	o = msgp.AppendBool(o, z.IsComplete)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *KeyCursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.Next)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Next")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsComplete, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsComplete")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *KeyCursor) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (sha256.Size * (msgp.ByteSize)) + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z KeyHash) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint64(o, uint64(z))
@@ -2490,6 +2543,277 @@ func (z *KeyHashesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z KeyHashesRequest) Msgsize() (s int) {
 	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *KeyMarkReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBool(o, z.IsMarked)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, (z.Cursor.Next)[:])
+	o = msgp.AppendBool(o, z.Cursor.IsComplete)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *KeyMarkReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.IsMarked, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsMarked")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cursor")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = msgp.ReadExactBytes(bts, (z.Cursor.Next)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Cursor", "Next")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Cursor.IsComplete, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cursor", "IsComplete")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *KeyMarkReply) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + 1 + msgp.ArrayHeaderSize + (sha256.Size * (msgp.ByteSize)) + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *KeyMarkRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint16(o, z.Source)
+	o = msgp.AppendBytes(o, (z.Thumbprint)[:])
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *KeyMarkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Source, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Source")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.Thumbprint)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Thumbprint")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *KeyMarkRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.ArrayHeaderSize + (sha256.Size * (msgp.ByteSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *KeyPage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Thumbprints)))
+	for za0001 := range z.Thumbprints {
+		o = msgp.AppendBytes(o, (z.Thumbprints[za0001])[:])
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, (z.Start.Next)[:])
+	o = msgp.AppendBool(o, z.Start.IsComplete)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, (z.End.Next)[:])
+	o = msgp.AppendBool(o, z.End.IsComplete)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *KeyPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Thumbprints")
+			return
+		}
+		if cap(z.Thumbprints) >= int(zb0002) {
+			z.Thumbprints = (z.Thumbprints)[:zb0002]
+		} else {
+			z.Thumbprints = make([]Thumbprint, zb0002)
+		}
+		for za0001 := range z.Thumbprints {
+			bts, err = msgp.ReadExactBytes(bts, (z.Thumbprints[za0001])[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Thumbprints", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Start")
+			return
+		}
+		for zb0003 > 0 {
+			bts, err = msgp.ReadExactBytes(bts, (z.Start.Next)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Start", "Next")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.Start.IsComplete, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Start", "IsComplete")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "End")
+			return
+		}
+		for zb0004 > 0 {
+			bts, err = msgp.ReadExactBytes(bts, (z.End.Next)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "End", "Next")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			z.End.IsComplete, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "End", "IsComplete")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			for ; zb0004 > 0; zb0004-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *KeyPage) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Thumbprints) * (sha256.Size * (msgp.ByteSize))) + 1 + msgp.ArrayHeaderSize + (sha256.Size * (msgp.ByteSize)) + msgp.BoolSize + 1 + msgp.ArrayHeaderSize + (sha256.Size * (msgp.ByteSize)) + msgp.BoolSize
 	return
 }
 
@@ -2729,6 +3053,63 @@ func (z *ListOrdersRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListOrdersRequest) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize + (12 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *MarkKeysRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint16(o, z.Source)
+	o, err = z.Page.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Page")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *MarkKeysRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Source, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Source")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Page.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Page")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *MarkKeysRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + z.Page.Msgsize()
 	return
 }
 

@@ -167,24 +167,35 @@ func (j *Job) buildChunks(ctx context.Context, builder *requestBuilder, queues [
 
 func (j *Job) fillShard(offline *shard.Offline, number uint16, queue <-chan *chunk) error {
 	for next := range queue {
-		output, err := applyChunk(offline, number, next.rounds)
+		output, err := applyChunk(offline, number, j.Population.ShardCount, next.rounds)
 		if err != nil {
 			return fmt.Errorf("shard %d: %w", number+1, err)
 		}
 		next.outputs[number] <- output
 	}
-	return offline.AdvanceTime(time.Now())
+	err := offline.AdvanceTime(time.Now())
+	for source := range uint16(j.Population.ShardCount) {
+		if slices.Contains(shardapi.ListWitnesses(source, j.Population.ShardCount), number) {
+			page := shardapi.KeyPage{End: shardapi.KeyCursor{IsComplete: true}}
+			err = errors.Join(err, offline.MarkKeys(&shardapi.MarkKeysRequest{Source: source, Page: page}))
+		}
+	}
+	return err
 }
 
 // applyChunk applies the requests of rounds that go to the shard with number.
-func applyChunk(offline *shard.Offline, number uint16, rounds []round) (output shardOutput, err error) {
+func applyChunk(offline *shard.Offline, number uint16, shardCount int, rounds []round) (output shardOutput, err error) {
 	var orders []*shard.OfflineOrder
 	uncommittedCount := 0
 	for index, round := range rounds {
 		err = offline.AdvanceTime(round.time)
 		for _, claim := range round.claims {
-			if claim.NewAccount.ID.Shard() == number {
+			source := claim.NewAccount.ID.Shard()
+			if witnesses := shardapi.ListWitnesses(source, shardCount); source == number {
 				err = errors.Join(err, offline.ClaimKey(claim))
+			} else if len(witnesses) > 0 && witnesses[0] == number {
+				page := shardapi.KeyPage{Thumbprints: []shardapi.Thumbprint{claim.Thumbprint}}
+				err = errors.Join(err, offline.MarkKeys(&shardapi.MarkKeysRequest{Source: source, Page: page}))
 			}
 		}
 		orders = orders[:0]
