@@ -129,3 +129,34 @@ func TestRateLimitsHoldAfterACrashOfAllFrontendsAndTheShards(t *testing.T) {
 	s.post(t, owner.signer, s.directory.NewOrder, newOrderRequest("a.test")).
 		checkProblem(t, http.StatusTooManyRequests, acme.RateLimited, string(quota.OrdersPerAccount))
 }
+
+// Each replacement needs its exemption, after which only the subscriber's own revocation gives no further one.
+func TestReplacementsThatTheOperatorForcesPassEveryLimit(t *testing.T) {
+	t.Parallel()
+	s := startACMEServer(t)
+	s.reloadFrontends(t, func(cluster *config.Cluster) {
+		limit, limits := quota.Limit{Count: 1, PeriodHours: 1}, &cluster.RateLimits
+		limits.OrdersPerAccount, limits.CertificatesPerDomain, limits.CertificatesPerNameSet = limit, limit, limit
+	})
+	owner, names := s.newAccount(t), []string{"a.site.test", "b.site.test"}
+	certificate := owner.obtain(t, names...)
+	replace := func(names ...string) {
+		s.waitUntilDue(t, certificate)
+		certificate = owner.complete(t, owner.createOrder(t, newReplacement(certificate, names...)))
+	}
+	s.revoke(t, owner.signer, certificate, reasonSuperseded).decode(t, http.StatusOK, nil)
+	replace(names...)
+	runSequencerCommand(s.Cluster, "revoke", "--serial", formatSerial(certificate))
+	replace("a.site.test", "c.site.test")
+	s.revoke(t, owner.signer, certificate, reasonSuperseded).decode(t, http.StatusOK, nil)
+	replace(names...)
+	serial := formatSerial(certificate)
+	runSequencerCommand(s.Cluster, "revoke-range", "--yes", "--before-renewal", "--first", serial, "--last", serial)
+	replace(names...)
+	s.revoke(t, owner.signer, certificate, reasonSuperseded).decode(t, http.StatusOK, nil)
+	replace(names...)
+	s.revoke(t, owner.signer, certificate, reasonSuperseded).decode(t, http.StatusOK, nil)
+	s.waitUntilDue(t, certificate)
+	s.post(t, owner.signer, s.directory.NewOrder, newReplacement(certificate, names...)).
+		checkProblem(t, http.StatusTooManyRequests, acme.RateLimited, string(quota.CertificatesPerNameSet))
+}

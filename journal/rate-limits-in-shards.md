@@ -61,7 +61,8 @@ When that counter is full, the order only loses its exemption. Names of another 
 of name sets that anyone could order three times each.
 
 A revocation makes a certificate due, and a subscriber can revoke at will. Such a replacement therefore meets the limits at finalize first. If one would reject it, it passes,
-and its record says so, which ends the [loop](revocation-loop-passed-limits.md), now also with changing names.
+and its record says so, which ends the [loop](revocation-loop-passed-limits.md), now also with changing names. That alone would reject the replacement after the operator's second revocation in a row, so a
+revocation now records whether the operator made it. Such a replacement always passes.
 
 ## A dead shard
 

@@ -128,8 +128,8 @@ type commitFunc func(charges []shardapi.Demand, hasPassedLimit bool) (reply *sha
 func (f *Frontend) commitWithinLimits(e *exchange, order *shardapi.Order, commit commitFunc) (*shardapi.OrderReply, error) {
 	exemption := shardapi.ExemptionNone
 	switch {
-	case order.Exemption == shardapi.ExemptionWindow:
-		exemption = shardapi.ExemptionWindow
+	case order.Exemption == shardapi.ExemptionRequested:
+		exemption = shardapi.ExemptionRequested
 	case order.Renewal: // ExemptionRevocation is used only after a refusal, which the certificate then records.
 		exemption = shardapi.ExemptionIssuedNames
 	}

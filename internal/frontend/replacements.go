@@ -61,8 +61,8 @@ func selectReplacementExemption(record *issuanceRecord, now time.Time) shardapi.
 	switch {
 	case now.Sub(record.Issuance.Order.CreatedAt()) >= shardapi.OrderRetention:
 		return shardapi.ExemptionNone // A deleted replacement can be repeated.
-	case !now.Before(suggestRenewal(&unrevoked).SuggestedWindow.Start):
-		return shardapi.ExemptionWindow
+	case record.Status.IsRevokedByOperator || !now.Before(suggestRenewal(&unrevoked).SuggestedWindow.Start):
+		return shardapi.ExemptionRequested
 	case record.Status.Revoked && !record.Issuance.HasPassedLimit: // Its subscriber could otherwise revoke and replace without end.
 		return shardapi.ExemptionRevocation
 	}

@@ -185,9 +185,10 @@ func (r *Reader) handleGetStatus(request *readerapi.StatusRequest, reply func(*r
 func (r *Reader) getRevocationStatus(v *view, serial mtc.Serial) *readerapi.SerialStatus {
 	status := &readerapi.SerialStatus{RenewalWindow: v.events.FindRenewalWindow(serial, math.MaxInt64)}
 	if single, isRevoked := r.revocations.get(serial); isRevoked {
-		status.Revoked, status.Reason, status.RevokedAt = true, single.reason, v.events.GetRevocationTime(serial, single.revokedAt)
+		status.Revoked, status.Reason, status.RevokedAt = true, int(single.reason), v.events.GetRevocationTime(serial, single.revokedAt)
+		status.IsRevokedByOperator = single.isByOperator || v.events.FindRevokedRange(serial) != nil
 	} else if revoked := v.events.FindRevokedRange(serial); revoked != nil {
-		status.Revoked, status.RevokedAt = true, revoked.RevokedAt
+		status.Revoked, status.RevokedAt, status.IsRevokedByOperator = true, revoked.RevokedAt, true
 	}
 	if status.Revoked && r.config.Loop.CheckClock() == nil { // All clocks may have been ahead.
 		status.RevokedAt = min(status.RevokedAt, r.config.Loop.Now().Unix())

@@ -20,8 +20,9 @@ type revocationTable struct {
 }
 
 type revocation struct {
-	reason    int
-	revokedAt int64
+	revokedAt    int64
+	reason       uint8
+	isByOperator bool
 }
 
 func (t *revocationTable) put(added *sequencerapi.Revocation) {
@@ -30,7 +31,7 @@ func (t *revocationTable) put(added *sequencerapi.Revocation) {
 	if t.bySerial == nil {
 		t.bySerial = make(map[mtc.Serial]revocation)
 	}
-	t.bySerial[added.Serial] = revocation{added.Reason, added.RevokedAt}
+	t.bySerial[added.Serial] = revocation{added.RevokedAt, uint8(added.Reason), added.IsByOperator}
 }
 
 func (t *revocationTable) get(serial mtc.Serial) (revocation, bool) {

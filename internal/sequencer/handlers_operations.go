@@ -64,7 +64,7 @@ func (l *leader) revokeEntry(request *sequencerapi.RevokeRequest, entry []byte, 
 		return
 	}
 	revocation := &revocationCommand{Revocation: sequencerapi.Revocation{
-		Serial: request.Serial, Reason: request.Reason, NotAfter: notAfter, RequestID: request.RequestID,
+		Serial: request.Serial, Reason: request.Reason, NotAfter: notAfter, RequestID: request.RequestID, IsByOperator: request.IsByOperator,
 	}}
 	if request.BlockKey {
 		revocation.BlockedKey = &sequencerapi.BlockedKey{Hash: keyHash}

@@ -621,8 +621,8 @@ func (z *PublishedState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SerialStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendBool(o, z.Revoked)
 	o = msgp.AppendInt(o, z.Reason)
 	o = msgp.AppendInt64(o, z.RevokedAt)
@@ -640,6 +640,7 @@ func (z *SerialStatus) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Location")
 		return
 	}
+	o = msgp.AppendBool(o, z.IsRevokedByOperator)
 	return
 }
 
@@ -703,6 +704,14 @@ func (z *SerialStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsRevokedByOperator, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsRevokedByOperator")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -723,7 +732,7 @@ func (z *SerialStatus) Msgsize() (s int) {
 	} else {
 		s += z.RenewalWindow.Msgsize()
 	}
-	s += z.Location.Msgsize()
+	s += z.Location.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -92,11 +92,12 @@ type StatusRequest struct {
 
 // SerialStatus is what has happened to a certificate since its issuance.
 type SerialStatus struct {
-	Revoked       bool  // individually or by a range
-	Reason        int   // a CRLReason; 0 for a range
-	RevokedAt     int64 // Unix seconds
-	RenewalWindow *sequencerapi.RenewalWindow
-	Location      sequencerapi.Location // found for a certified entry until two days after its expiry
+	Revoked             bool  // individually or by a range
+	Reason              int   // a CRLReason; 0 for a range
+	RevokedAt           int64 // Unix seconds
+	RenewalWindow       *sequencerapi.RenewalWindow
+	Location            sequencerapi.Location // found for a certified entry until two days after its expiry
+	IsRevokedByOperator bool
 }
 
 // BlockedKeysRequest asks for the keys blocked at or after Start, which is 0 or a reply's Next.

@@ -82,7 +82,7 @@ func (s *Service) Register(server *admin.Server) {
 	AwaitReader.Handle(server, s.awaitReader)
 	Revoke.Handle(server, func(_ context.Context, request *RevokeRequest) (*RevokeReply, error) {
 		reply, err := sequencerapi.Revoke.Call(s.Sequencer, &sequencerapi.RevokeRequest{
-			Serial: request.Serial, Reason: request.Reason, BlockKey: request.BlockKey, RequestID: rand.Uint64(),
+			Serial: request.Serial, Reason: request.Reason, BlockKey: request.BlockKey, RequestID: rand.Uint64(), IsByOperator: true,
 		}, callTimeout)
 		if err != nil {
 			return nil, err

@@ -3953,13 +3953,14 @@ func (z *RestoredHead) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Revocation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, uint64(z.Serial))
 	o = msgp.AppendInt(o, z.Reason)
 	o = msgp.AppendInt64(o, z.RevokedAt)
 	o = msgp.AppendInt64(o, z.NotAfter)
 	o = msgp.AppendUint64(o, z.RequestID)
+	o = msgp.AppendBool(o, z.IsByOperator)
 	return
 }
 
@@ -4016,6 +4017,14 @@ func (z *Revocation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsByOperator, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsByOperator")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4030,7 +4039,7 @@ func (z *Revocation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Revocation) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -4229,12 +4238,13 @@ func (z RevokeReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RevokeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, uint64(z.Serial))
 	o = msgp.AppendInt(o, z.Reason)
 	o = msgp.AppendBool(o, z.BlockKey)
 	o = msgp.AppendUint64(o, z.RequestID)
+	o = msgp.AppendBool(o, z.IsByOperator)
 	return
 }
 
@@ -4283,6 +4293,14 @@ func (z *RevokeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsByOperator, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsByOperator")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4297,7 +4315,7 @@ func (z *RevokeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RevokeRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

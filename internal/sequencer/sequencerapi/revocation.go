@@ -42,6 +42,8 @@ type RevokeRequest struct {
 	BlockKey bool
 	// RequestID is random. It distinguishes a retransmission from a second request.
 	RequestID uint64
+	// IsByOperator is false for a request through ACME.
+	IsByOperator bool
 }
 
 // RevokeReply reports the outcome of a revocation.
@@ -56,11 +58,12 @@ type RevokeReply struct {
 
 // Revocation is the record of one revoked certificate.
 type Revocation struct {
-	Serial    mtc.Serial
-	Reason    int
-	RevokedAt int64 // Unix seconds
-	NotAfter  int64 // Unix seconds
-	RequestID uint64
+	Serial       mtc.Serial
+	Reason       int
+	RevokedAt    int64 // Unix seconds
+	NotAfter     int64 // Unix seconds
+	RequestID    uint64
+	IsByOperator bool // as in RevokeRequest
 }
 
 // RevokedRange revokes the serial numbers in [Start, End) (draft-ietf-plants-merkle-tree-certs-09,

@@ -88,10 +88,10 @@ const (
 	ExemptionIssuedNames
 	// ExemptionRenewal also waives orders_per_account.
 	ExemptionRenewal
-	// ExemptionRevocation waives every limit for the replacement of a revoked certificate.
+	// ExemptionRevocation waives every limit for the replacement of a certificate that its subscriber may have revoked.
 	ExemptionRevocation
-	// ExemptionWindow waives every limit for the replacement of a certificate whose renewal window has opened.
-	ExemptionWindow
+	// ExemptionRequested waives every limit for the replacement of a certificate whose renewal window has opened, or that the operator has revoked.
+	ExemptionRequested
 )
 
 // OrderLimits holds what the leader needs to select the exemption of a new order, and to apply the remaining limits.
@@ -102,7 +102,7 @@ type OrderLimits struct {
 	MinExemption Exemption
 	// Precedent is the highest that other shards have reported.
 	Precedent Precedent
-	// Replacement is ExemptionRevocation or ExemptionWindow if the order replaces a certificate that is due.
+	// Replacement is ExemptionRevocation or ExemptionRequested if the order replaces a certificate that is due.
 	Replacement Exemption
 	// An exempt order is charged to these counters instead, and refunded when it is finalized. They therefore bound the
 	// exempt orders that yield no certificate: for the replaced certificate, for the account's name set, and for all
