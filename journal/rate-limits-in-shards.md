@@ -37,6 +37,9 @@ have repeated the fault of the restarted frontend. A renewal's first attempt tak
 A new order goes to its shard first, which stores a renewal at once. Otherwise it replies without a write, and the frontend applies the demands on the other shards and asks
 again. Asking those first would save that call for new names, but charge and refund every renewal.
 
+The first version lost the counts of the name sets that an added shard moves. For one period after that shard's first order, such an event now applies to its earlier shard too.
+Moving the counters instead would need the names, and they are only hashes. The other counters are divided among the account shards, whose number is fixed.
+
 ## Charge first, without a second phase
 
 A demand on another shard precedes the event's own command, and is refunded if the event does not occur. A crash between the two thus counts one event too many, and never

@@ -163,3 +163,20 @@ func TestNewOrdersAvoidOrRelayAroundAnUnreachableShard(t *testing.T) {
 		first.complete(owner, first.validateOrder(owner, order))
 	}
 }
+
+func TestCountsHoldAfterAShardIsAdded(t *testing.T) {
+	node, _ := startNodes(t, 2, func(settings *Settings) {
+		settings.AccountShardCount, settings.OrderShardCount = 1, 1
+		settings.Limits.CertificatesPerNameSet = quota.Limit{Count: 2, PeriodHours: 24}
+		settings.Limits.FailedValidations = quota.Limit{Count: 1, PeriodHours: 1}
+	})
+	owner, issued, failed := node.registerAccount(generateKey()), node.findName("a", 1), node.findName("b", 1)
+	early := node.prepareOrder(owner, issued)
+	node.obtain(owner, issued)
+	node.failChallenge(owner, node.createOrder(owner, newOrderRequest(failed)))
+	node.changeSettings(func(settings *Settings) { settings.OrderShardCount = 2 })
+	node.obtain(owner, issued)
+	checkProblem(t, node.postOrder(owner, newOrderRequest(issued)), acme.RateLimited)
+	checkProblem(t, node.finalize(owner, early, generateKey()), acme.RateLimited)
+	checkProblem(t, node.postOrder(owner, newOrderRequest(failed)), acme.RateLimited)
+}

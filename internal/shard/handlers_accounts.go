@@ -75,6 +75,9 @@ func (s *Shard) respondWithAccount(request *shardapi.AccountRequest, reply func(
 	if request.WithDiversions {
 		result.Diversions = s.state.listDiversions()
 		result.HasOrdersPlacedByAccount = s.state.hasOrdersPlacedByAccount.Load()
+		if s.state.metadata.ExpiryClock != 0 {
+			result.OrderAgeSeconds = s.state.metadata.Time - s.state.metadata.FirstOrderTime
+		}
 	}
 	release := func(err error) {
 		if err != nil {

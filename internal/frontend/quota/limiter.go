@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"sync/atomic"
+	"time"
 
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
@@ -15,6 +16,8 @@ import (
 type Shard interface {
 	rpc.Caller
 	IsDown() bool
+	// GetOrderAge returns at most the time for which the shard has received orders.
+	GetOrderAge() time.Duration
 }
 
 // Settings holds what Reload replaces.

@@ -2,6 +2,7 @@ package quota
 
 import (
 	"net/netip"
+	"slices"
 	"strconv"
 	"time"
 
@@ -82,8 +83,16 @@ func (l *Limiter) NewCertificate(order *shardapi.Order, exemption shardapi.Exemp
 	return e
 }
 
+// addNameSet also adds the demand on the name set's earlier shards, for one period after a shard was added.
 func (e *Event) addNameSet(order *shardapi.Order, added demand) {
-	e.placeDemand(added, shardapi.PlaceByName(order.Identifiers[0]), e.settings.OrderShardCount, false)
+	placement, shards, firstIndex := shardapi.PlaceByName(order.Identifiers[0]), e.settings.Shards, len(e.demands)
+	e.placeDemand(added, placement, e.settings.OrderShardCount, false)
+	for count := e.settings.OrderShardCount - 1; count >= e.settings.AccountShardCount && shards[count].GetOrderAge() < added.Period; count-- {
+		added.shard = placement.SelectShard(count)
+		if !shards[added.shard].IsDown() && !slices.ContainsFunc(e.demands[firstIndex:], func(d demand) bool { return d.shard == added.shard && d.Key == added.Key }) {
+			e.demands = append(e.demands, added)
+		}
+	}
 }
 
 func (e *Event) addDomains(order *shardapi.Order, action shardapi.Action, mayBeRenewal bool) {
@@ -106,7 +115,7 @@ func (l *Limiter) NewValidation(id shardapi.AuthorizationID, accountURL string, 
 // CountFailure counts the event of NewValidation on every shard that responds in time, and so ends its hold.
 func (e *Event) CountFailure() {
 	var counts []*demand
-	for shard := range uint16(e.settings.OrderShardCount) {
+	for shard := range uint16(len(e.settings.Shards)) { // A standby will need the count.
 		if !e.settings.Shards[shard].IsDown() {
 			count := e.demands[0]
 			count.Action, count.shard = shardapi.ActionCount, shard

@@ -139,6 +139,14 @@ func (r *Route) MayHaveOrdersPlacedByAccount() bool {
 	return reply == nil || reply.HasOrdersPlacedByAccount
 }
 
+// GetOrderAge returns the shard's last AccountReply.OrderAgeSeconds, or 0 before the first.
+func (r *Route) GetOrderAge() time.Duration {
+	if reply := r.lastProbe.Load(); reply != nil {
+		return time.Duration(reply.OrderAgeSeconds) * time.Second
+	}
+	return 0
+}
+
 // isAnswering makes a cheap call that only a working destination answers.
 func (r *Route) isAnswering(destination rpc.Caller) bool {
 	var err error

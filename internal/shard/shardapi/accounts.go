@@ -57,6 +57,8 @@ type AccountReply struct {
 	Diversions [][]uint16
 	// HasOrdersPlacedByAccount means that an order without IsPlacedByName may still count for a renewal.
 	HasOrdersPlacedByAccount bool
+	// OrderAgeSeconds is the time since the shard's first order, or 0.
+	OrderAgeSeconds int64
 }
 
 // KeyRequest names a key.

@@ -198,8 +198,8 @@ func (z *AccountID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *AccountReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	if z.Account == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -217,6 +217,7 @@ func (z *AccountReply) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.HasOrdersPlacedByAccount)
+	o = msgp.AppendInt64(o, z.OrderAgeSeconds)
 	return
 }
 
@@ -290,6 +291,14 @@ func (z *AccountReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.OrderAgeSeconds, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OrderAgeSeconds")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -314,7 +323,7 @@ func (z *AccountReply) Msgsize() (s int) {
 	for za0001 := range z.Diversions {
 		s += msgp.ArrayHeaderSize + (len(z.Diversions[za0001]) * (msgp.Uint16Size))
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.Int64Size
 	return
 }
 
