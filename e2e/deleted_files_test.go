@@ -62,7 +62,7 @@ func TestRunningReplicasReplaceDeletedDirectories(t *testing.T) {
 		}
 		cluster.WaitUntilReady()
 		cluster.StopNodes(name)
-		requireStorageCheck(t, cluster, name, true, "")
+		requireStorageCheck(t, cluster, name, true, "Raft log: ends at index")
 		cluster.StartNodes(name)
 		cluster.WaitUntilReady()
 	}

@@ -54,6 +54,16 @@ func printStorageReport(report *node.StorageReport) {
 	if report.ObjectCount > 0 {
 		fmt.Printf("WAL archive: %d objects\n", report.ObjectCount)
 	}
+	switch distance := report.ArchiveDistance; {
+	case distance == nil:
+	case distance.Error != "":
+		fmt.Printf("Raft log: not compared with the WAL archive: %s\n", distance.Error)
+	case distance.LastIndex < distance.ArchiveIndex:
+		fmt.Printf("Raft log: ends at index %d, %d entries before the WAL archive; the replica catches up at its start\n",
+			distance.LastIndex, distance.ArchiveIndex-distance.LastIndex)
+	default:
+		fmt.Printf("Raft log: ends at index %d, and the WAL archive at %d\n", distance.LastIndex, distance.ArchiveIndex)
+	}
 	for _, problem := range report.Problems {
 		fmt.Println(problem)
 	}

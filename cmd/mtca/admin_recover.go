@@ -13,8 +13,9 @@ import (
 
 type recoverCommand struct {
 	nodeFlags
-	Without  []string `placeholder:"NODE" help:"On the sequencer: continue without this reader or mirror, such as reader-2, mirror-4 or a mirror's ID. May be repeated."`
-	CloseLog uint16   `placeholder:"LOG" help:"On the sequencer: close this log although the sequencer has not halted, because the mirrors refuse it for good."`
+	Without    []string `placeholder:"NODE" help:"On the sequencer: continue without this reader or mirror, such as reader-2, mirror-4 or a mirror's ID. May be repeated."`
+	CloseLog   uint16   `placeholder:"LOG" help:"On the sequencer: close this log although the sequencer has not halted, because the mirrors refuse it for good."`
+	UntilIndex uint64   `placeholder:"INDEX" help:"Discard the Raft entries after this index, because the next one halts every replica."`
 	confirmationFlag
 }
 
@@ -28,7 +29,7 @@ Example:
 }
 
 func (c *recoverCommand) Run(ctx context.Context) error {
-	request := &nodeapi.RecoveryRequest{Sequencer: sequenceradmin.RecoveryRequest{OmittedNodes: c.Without, CloseLog: c.CloseLog}}
+	request := &nodeapi.RecoveryRequest{UntilIndex: c.UntilIndex, Sequencer: sequenceradmin.RecoveryRequest{OmittedNodes: c.Without, CloseLog: c.CloseLog}}
 	reply, err := callOperation(ctx, c.nodeFlags, nodeapi.PlanRecovery, request)
 	if err != nil {
 		return err

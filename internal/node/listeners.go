@@ -176,7 +176,9 @@ func (n *node) newPublicTLSConfig() *tls.Config {
 func (n *node) newInternalTLSConfig() *tls.Config {
 	current := n.currentKeys.Load()
 	settings := current.newInternalTLSConfig()
-	settings.Time = func() time.Time { return selectValidationTime(n.loop.Now(), current.internalCertificate.Leaf) }
+	settings.Time = func() time.Time {
+		return selectValidationTime(n.membership.getTime(), current.internalCertificate.Leaf)
+	}
 	return settings
 }
 

@@ -79,8 +79,10 @@ func SeedLog(configPath, sourceDirectory string) error {
 type StorageReport struct {
 	Logs []LogReport `json:"logs"`
 	// ObjectCount is that of a wal-archive node.
-	ObjectCount int      `json:"object_count,omitzero"`
-	Problems    []string `json:"problems"`
+	ObjectCount int `json:"object_count,omitzero"`
+	// ArchiveDistance is that of a replica whose group has a WAL archive.
+	ArchiveDistance *ArchiveDistance `json:"wal_archive,omitzero"`
+	Problems        []string         `json:"problems"`
 }
 
 // LogReport describes one log of a node. Root is zero if damage prevents computing it.
@@ -109,6 +111,9 @@ func CheckStorage(ctx context.Context, configPath string, reportProgress Progres
 			return n.checkWALArchive(ctx, report)
 		}
 		targets, hasRecord := n.checkState(report)
+		if hasRecord {
+			report.ArchiveDistance = n.measureArchiveDistance(ctx)
+		}
 		for index, log := range n.listStoredLogs() {
 			var target logstore.Target
 			if index < len(targets) {

@@ -68,6 +68,11 @@ func (r *recovery) planRecovery(ctx context.Context, request *nodeapi.RecoveryRe
 			"Its group continues from the WAL archive and the replicas that respond. Acknowledged writes that they lack are lost. Make sure that all other replicas are stopped.",
 		}
 	}
+	if request.UntilIndex != 0 && isServing {
+		return nil, false, fmt.Errorf("%w: --until-index is for a group that cannot apply its log, and this one serves", rpc.ErrRejected)
+	} else if request.UntilIndex != 0 {
+		effects = append(effects, fmt.Sprintf("All replicas that respond discard the commands after index %d.", request.UntilIndex))
+	}
 	if r.sequencer != nil {
 		sequencerEffects, err := r.sequencer.PlanRecovery(ctx, &request.Sequencer, !isServing)
 		return append(effects, sequencerEffects...), !isServing, err
@@ -89,7 +94,7 @@ func (r *recovery) runRecovery(ctx context.Context, request *nodeapi.RecoveryReq
 		return nil, err
 	}
 	if needsOverride {
-		if err := r.overrideWait(ctx); err != nil {
+		if err := r.overrideWait(ctx, request.UntilIndex); err != nil {
 			return nil, err
 		}
 		results = []string{"The replica no longer waits for the lost data."}
@@ -101,7 +106,13 @@ func (r *recovery) runRecovery(ctx context.Context, request *nodeapi.RecoveryReq
 	return append(results, sequencerResults...), err
 }
 
-func (r *recovery) overrideWait(ctx context.Context) error {
+func (r *recovery) overrideWait(ctx context.Context, untilIndex uint64) error {
+	if untilIndex != 0 {
+		discardErr, err := awaitLoopResult(ctx, r.loop, func(done func(error)) { r.replica.DiscardEntriesAfter(untilIndex, done) })
+		if err = cmp.Or(err, discardErr); err != nil {
+			return fmt.Errorf("discarding the entries after index %d: %w", untilIndex, err)
+		}
+	}
 	if err := r.replica.CheckBeforeOverride(); err != nil {
 		return err
 	}

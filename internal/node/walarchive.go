@@ -1,10 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,6 +23,7 @@ const (
 	walArchiveDirectoryName = "wal-archive"
 	// walArchiveParallelism keeps the parts of a snapshot that are in transit within the queue of one connection.
 	walArchiveParallelism = 8
+	offlineArchiveTimeout = 5 * time.Second
 )
 
 func (n *node) getWALArchiveDirectory() string {
@@ -44,6 +47,34 @@ func (n *node) checkWALArchive(ctx context.Context, report *StorageReport) (err 
 		return fmt.Errorf("data_dir %s has no objects: the node has lost them, or has stored none yet", n.config.DataDirectory)
 	}
 	return err
+}
+
+// ArchiveDistance compares the end of a stopped replica's Raft log with that of its group's archive. A disk that has
+// lost its newest log files equals an older one, so nothing else shows that loss.
+type ArchiveDistance struct {
+	LastIndex    uint64 `json:"last_index"`
+	ArchiveIndex uint64 `json:"archive_index"`
+	// Error, unless it is "", says why the indexes are unknown.
+	Error string `json:"error,omitzero"`
+}
+
+// measureArchiveDistance returns nil unless the node is a replica with an archive.
+func (n *node) measureArchiveDistance(ctx context.Context) *ArchiveDistance {
+	defer n.peers.close()
+	archive, err := n.openWALArchive()
+	if err != nil {
+		return &ArchiveDistance{Error: err.Error()}
+	} else if archive == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, offlineArchiveTimeout)
+	defer cancel()
+	head, headErr := archive.FindHead(ctx)
+	lastIndex, logErr := raftgroup.ReadLastIndex(vfs.Default, n.getRaftDirectory())
+	if err := cmp.Or(logErr, headErr); err != nil {
+		return &ArchiveDistance{Error: err.Error()}
+	}
+	return &ArchiveDistance{LastIndex: lastIndex, ArchiveIndex: head.Last.Index}
 }
 
 // openWALArchive returns the archive of this replica's group, or nil if the cluster file gives it none.

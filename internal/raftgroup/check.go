@@ -56,6 +56,15 @@ func CheckDirectory(fs vfs.FS, directory string, inspectors ...StateInspector) e
 	}))
 }
 
+// ReadLastIndex returns the index at which the log of a stopped replica ends.
+func ReadLastIndex(fs vfs.FS, directory string) (uint64, error) {
+	log, err := checkLogFiles(fs, fs.PathJoin(directory, "log"))
+	if err != nil {
+		return 0, err
+	}
+	return log.getLast().Index, nil
+}
+
 // checkLogFiles returns the log that a start would find.
 func checkLogFiles(fs vfs.FS, directory string) (*logStore, error) {
 	w, log := &logWriter{fs: fs, directory: directory}, &logStore{}

@@ -33,24 +33,26 @@ func TestTornWriteIsToldFromAFlippedBit(t *testing.T) {
 	}
 }
 
-func TestKnownIssueCheckMissesALostLogFileBeyondTheFlushedState(t *testing.T) {
-	checkLossIsFound := func(isFlushed bool) error {
-		g := startTestGroup(t, 3)
+// The disk then equals an older one, so only the archive's head shows the loss.
+func TestLostLogFileBeyondTheFlushedStateShowsAsADistanceToTheArchive(t *testing.T) {
+	for _, isFlushed := range []bool{true, false} {
+		g := startArchivedGroup(t, 3)
 		leader, _ := g.splitRoles()
 		s := leader.replica.session
 		for len(s.log.segments) < 2 {
 			g.commit(1)
 		}
-		g.commit(1)
-		if isFlushed {
+		if g.commit(1); isFlushed {
 			testutil.RequireNoError(t, s.state.flush())
 		}
 		g.deletePath(s.disk.writer.getSegmentPath(s.disk.writer.active.number), leader)
-		if !errors.Is(g.checkCopyOfDisk(leader), ErrCorrupt) {
-			return errors.New("the loss of the last log file is not reported")
+		if err := g.checkCopyOfDisk(leader); errors.Is(err, ErrCorrupt) != isFlushed {
+			t.Errorf("the check returned %v with isFlushed = %v", err, isFlushed)
 		}
-		return nil
+		if index := testutil.Must(ReadLastIndex(leader.Process().FS, "/data/raft")); index >= leader.replica.Status().Archive.Index {
+			t.Errorf("the log ends at index %d, and the archive at %d", index, leader.replica.Status().Archive.Index)
+		}
+		g.restoreDisks(leader.Disk)
+		g.checkConvergence()
 	}
-	testutil.RequireNoError(t, checkLossIsFound(true))
-	testutil.ExpectFailure(t, checkLossIsFound(false), "not reported")
 }

@@ -109,6 +109,9 @@ func (s *session) isMajority(replicaCount int) bool {
 // describeLoss returns why the reports of a round give no floor, or "". A majority of empty or superseded disks
 // may have been the only quorum of a command, unless the archive has every command.
 func (s *session) describeLoss(summary *roundSummary) string {
+	if s.replica.lastKeptIndex.Load() != 0 && !s.restart.hasFloor && !s.isLossAccepted(summary) {
+		return errEntriesDiscarded.Error() + ", so " + OverrideAdvice
+	}
 	if !s.isLossAccepted(summary) && summary.hasEntries && s.isMajority(len(summary.lostIDs)) && !s.isArchiveComplete(summary) {
 		var detail string
 		if len(summary.supersededIDs) > 0 {

@@ -1,97 +1,89 @@
 package raftgroup
 
 import (
-	"errors"
 	"fmt"
-	"io"
-	"maps"
-	"math"
+	"path"
 	"slices"
+	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
 	"heliotrope.example/mtca/internal/durablefile"
 )
 
-var (
-	errStateDeleted = errors.New("the state database was deleted")
-	// errFilesDeleted, unlike errStateDeleted, permits another attempt of the write.
-	errFilesDeleted = errors.New("files in use were deleted")
-)
+// errFilesDeleted makes the replica open its disk again, which then is an old, empty or corrupt one.
+var errFilesDeleted = fmt.Errorf("%w: files in use were deleted", ErrStorage)
 
-// restoreDeletedLog must precede each acknowledgment, because writes to a deleted file succeed.
-// It returns errStateDeleted or errFilesDeleted if a start could not use the log.
-func (d *disk) restoreDeletedLog() error {
-	fs, w := d.config.FS, d.writer
-	if durablefile.IsMissing(fs, d.selectedState.path) {
-		return errStateDeleted
-	}
-	if d.selectedState.hasDeletedFiles.Swap(false) {
-		return fmt.Errorf("%w in %s", errFilesDeleted, d.selectedState.path)
-	}
-	if !durablefile.IsMissing(fs, w.getSegmentPath(w.active.number)) {
-		return nil
-	}
-	if value, err := atomicfs.ReadMarker(fs, d.config.Directory, stateMarkerName); err != nil {
-		return err
-	} else if value == "" {
-		return errStateDeleted
-	}
-	d.config.Logger.Error("replacing deleted log files", "directory", w.directory)
-	if err := w.copyDeletedSegments(); err != nil {
-		return err
-	}
-	return w.startSegment(w.last, false) // The open files are still the deleted ones.
-}
-
-// copyDeletedSegments writes each deleted segment again from its open file. A crash leaves an old disk.
-func (w *logWriter) copyDeletedSegments() error {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	err := durablefile.CreateDirectory(w.fs, w.directory, 0o700)
-	for _, number := range slices.Sorted(maps.Keys(w.readFiles)) {
-		if err == nil && durablefile.IsMissing(w.fs, w.getSegmentPath(number)) {
-			err = w.copySegment(number)
+// checkWrittenFiles must precede each acknowledgment, because writes to a deleted file succeed.
+func (d *disk) checkWrittenFiles() error {
+	for _, name := range []string{d.selectedState.path, d.writer.getSegmentPath(d.writer.active.number)} {
+		if durablefile.IsMissing(d.config.FS, name) {
+			return fmt.Errorf("%w: %s", errFilesDeleted, name)
 		}
 	}
-	if err != nil { // The active segment comes last, so the next attempt still misses it.
-		return fmt.Errorf("%w in %s, and copying them failed: %w", errFilesDeleted, w.directory, err)
-	}
-	return durablefile.SyncDirectory(w.fs, w.directory)
+	return nil
 }
 
-// copySegment creates the file of a segment from its open one. The caller holds mutex.
-func (w *logWriter) copySegment(number uint64) error {
-	temporaryPath := w.directory + ".tmp"
-	file, err := w.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+// findDeletedFile returns the name of a file that a start needs and that is missing, or "". A marker that moves
+// during the listing can be missed, so the caller looks twice.
+func (d *disk) findDeletedFile(state *stateStore) string {
+	fs := d.config.FS
+	if value, err := atomicfs.ReadMarker(fs, d.config.Directory, stateMarkerName); err == nil && value == "" {
+		return fs.PathJoin(d.config.Directory, "marker."+stateMarkerName+".*")
+	}
+	tables, _ := listTables(state.db) // scrubTable reports a failure.
+	names, err := fs.List(state.path)
 	if err != nil {
-		return err
+		return "" // checkWrittenFiles finds a deleted directory.
 	}
-	_, err = io.Copy(file, io.NewSectionReader(w.readFiles[number], 0, math.MaxInt64))
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = w.fs.Rename(temporaryPath, w.getSegmentPath(number))
+	slices.Sort(names)
+	var required []string
+	for _, prefix := range []string{"marker.format-version.", "marker.manifest."} {
+		index, _ := slices.BinarySearch(names, prefix)
+		if index == len(names) || !strings.HasPrefix(names[index], prefix) {
+			return fs.PathJoin(state.path, prefix+"*")
+		} else if manifest := strings.TrimPrefix(path.Ext(names[index]), "."); strings.HasPrefix(manifest, "MANIFEST-") {
+			required = append(required, manifest)
+		}
 	}
-	if err != nil {
-		_ = w.fs.Remove(temporaryPath) // The next attempt replaces it.
+	laterTables, _ := listTables(state.db)
+	for _, table := range tables { // A compaction may have replaced a table since the first call.
+		if slices.ContainsFunc(laterTables, func(later pebble.SSTableInfo) bool { return later.FileNum == table.FileNum }) {
+			required = append(required, formatTableName(table))
+		}
 	}
-	return err
+	for _, name := range required {
+		if _, isListed := slices.BinarySearch(names, name); !isListed {
+			return fs.PathJoin(state.path, name)
+		}
+	}
+	return ""
 }
 
-// reopenAfterDeletion ends the session once a leader has committed an entry without this replica. Until then its
-// open files may be the only copy, so it acts as if its disk were stalled, and acknowledges nothing. After
-// errFilesDeleted and callCount calls in vain, it attempts the write again.
-func (s *session) reopenAfterDeletion(callCount int) {
-	if callCount == 0 && errors.Is(s.writes.deletionError, errFilesDeleted) {
-		s.attemptWrite()
-		return
-	}
-	s.transferLeadership()
-	s.replica.callPeers(methodRejoin, func(answers map[uint64]*report) {
-		if len(answers) > 0 {
-			s.fail(fmt.Errorf("%w: %w", ErrStorage, s.writes.deletionError))
-		} else {
-			s.after(callTimeout, func() { s.reopenAfterDeletion(callCount - 1) })
+// scrubFileNames looks for deleted files that a write does not miss.
+func (s *session) scrubFileNames() {
+	state, segments := s.state, slices.Clone(s.log.segments)
+	var deletedName string
+	s.runWork(func() error {
+		_ = state.guard.run(func() error { // It fails if a snapshot has replaced the state.
+			if name := s.disk.findDeletedFile(state); name != "" {
+				deletedName = s.disk.findDeletedFile(state)
+			}
+			return nil
+		})
+		segments = slices.DeleteFunc(segments, func(listed *segment) bool {
+			return !durablefile.IsMissing(s.config.FS, s.disk.writer.getSegmentPath(listed.number))
+		})
+		return nil
+	}, func() {
+		for _, missing := range segments {
+			if slices.Contains(s.log.segments, missing) { // The others were compacted meanwhile.
+				deletedName = s.disk.writer.getSegmentPath(missing.number)
+			}
+		}
+		if deletedName != "" && s.state == state {
+			s.fail(fmt.Errorf("%w: %s", errFilesDeleted, deletedName))
 		}
 	})
 }

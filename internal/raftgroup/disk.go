@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -30,11 +31,7 @@ type disk struct {
 	writer *logWriter
 	// damagedStatePath is set by openLogOnly.
 	damagedStatePath string
-	// isWriteRepeated means that the requests of the next write are already in the open files.
-	isWriteRepeated bool
-
-	// markerMutex guards marker and changes of selectedState, which is the database that marker names.
-	markerMutex   sync.Mutex
+	// selectedState is the database that marker names.
 	selectedState *stateStore
 
 	mutex          sync.Mutex
@@ -202,7 +199,7 @@ func (d *disk) openLog(applied position) (*logStore, error) {
 	if term, err := log.Term(applied.Index); err != nil || term != applied.Term {
 		// The disk is empty, its log was cut, or a crash interrupted the installation of a snapshot.
 		if applied.Term > initialTerm {
-			d.writer.discardedDamage = fmt.Errorf("the state ends at %v, but the log at %v", applied, log.getLast())
+			d.writer.recordCut(fmt.Errorf("the state ends at %v, but the log at %v", applied, log.getLast()))
 		}
 		if err := d.writer.startSegment(applied, true); err != nil {
 			return nil, err
@@ -241,15 +238,8 @@ func (d *disk) openState(generation uint64, create bool) (*stateStore, error) {
 
 // selectState atomically makes a flushed database the current one. Before that, open deletes it
 // after a crash; afterwards, open deletes its predecessor and openLog discards a conflicting log.
-func (d *disk) selectState(state *stateStore) error {
-	d.markerMutex.Lock()
-	defer d.markerMutex.Unlock()
+func (d *disk) selectState(state *stateStore) (err error) {
 	d.selectedState = state
-	return d.moveMarker()
-}
-
-// moveMarker makes the marker name selectedState. The caller holds markerMutex.
-func (d *disk) moveMarker() (err error) {
 	defer func() {
 		if value := recover(); value != nil { // Move panics when it cannot synchronize the directory.
 			err = fmt.Errorf("%w: %v", ErrStorage, value)
@@ -265,20 +255,11 @@ func (d *disk) removeState(state *stateStore) error {
 	return errors.Join(state.close(), d.config.FS.RemoveAll(state.path))
 }
 
-// write makes requests durable with one fsync of the log. After errFilesDeleted it may be called with the same requests.
+// write makes requests durable with one fsync of the log.
 func (d *disk) write(requests []writeRequest) ([]logChange, error) {
 	w := d.writer
-	if d.isWriteRepeated {
-		requests = nil
-	}
-	// startSegment needs the directory, and a failed append would close the deleted files.
-	if w.size >= w.segmentBytes || durablefile.IsMissing(d.config.FS, w.getSegmentPath(w.active.number)) {
-		if err := d.restoreDeletedLog(); err != nil {
-			return nil, err
-		}
-	}
 	if w.size >= w.segmentBytes {
-		if err := w.startSegment(w.last, false); err != nil {
+		if err := cmp.Or(d.checkWrittenFiles(), w.startSegment(w.last, false)); err != nil {
 			return nil, err
 		}
 	}
@@ -287,7 +268,10 @@ func (d *disk) write(requests []writeRequest) ([]logChange, error) {
 			if err := d.selectState(request.install.state); err != nil {
 				return nil, err
 			}
-			if err := w.startSegment(request.install.applied.Position, true); err != nil {
+			request.reset = &request.install.applied.Position
+		}
+		if request.reset != nil {
+			if err := w.startSegment(*request.reset, true); err != nil {
 				return nil, err
 			}
 		}
@@ -298,11 +282,7 @@ func (d *disk) write(requests []writeRequest) ([]logChange, error) {
 			w.addEntry(entry)
 		}
 	}
-	err := w.sync()
-	if err == nil {
-		err = d.restoreDeletedLog()
-	}
-	if d.isWriteRepeated = err != nil; err != nil {
+	if err := cmp.Or(w.sync(), d.checkWrittenFiles()); err != nil {
 		return nil, err
 	}
 	return w.takeChanges(), nil

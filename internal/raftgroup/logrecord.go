@@ -38,11 +38,14 @@ type hardState struct {
 	Incomplete bool
 	// OverridePending means that an operator gave this replica an override that it has not applied.
 	OverridePending bool
+	// IsCut means that a start has discarded damaged records, and that the replica has not been ready since.
+	IsCut bool
 }
 
 const (
 	flagIncomplete = 1 << iota
 	flagOverridePending
+	flagCut
 )
 
 func (h *hardState) encodeRecord() logRecord {
@@ -54,6 +57,9 @@ func (h *hardState) encodeRecord() logRecord {
 	if h.OverridePending {
 		flags |= flagOverridePending
 	}
+	if h.IsCut {
+		flags |= flagCut
+	}
 	if flags != 0 {
 		record.data = []byte{flags}
 	}
@@ -64,6 +70,7 @@ func (r *logRecord) decodeHardState() hardState {
 	state := hardState{Term: r.numbers[0], Vote: r.numbers[1], Override: r.numbers[2]}
 	if len(r.data) > 0 {
 		state.Incomplete, state.OverridePending = r.data[0]&flagIncomplete != 0, r.data[0]&flagOverridePending != 0
+		state.IsCut = r.data[0]&flagCut != 0
 	}
 	return state
 }

@@ -28,7 +28,7 @@ func (w *logWriter) replay() (*logStore, error) {
 		}
 		validBytes, err := w.replaySegment(log, number, contents)
 		if validBytes < len(contents) && !isTornWrite(contents, findInvalidRecord(contents)) {
-			w.discardedDamage = fmt.Errorf("%s fails its checksum at offset %d", w.getSegmentPath(number), validBytes)
+			w.recordCut(fmt.Errorf("%s fails its checksum at offset %d", w.getSegmentPath(number), validBytes))
 		}
 		switch {
 		case err != nil:
@@ -51,6 +51,9 @@ func (w *logWriter) replay() (*logStore, error) {
 		return log, nil
 	}
 	w.active, w.last = log.segments[len(log.segments)-1], log.getLast()
+	if w.discardedDamage != nil {
+		tail = appendRecord(tail, w.hardState.encodeRecord())
+	}
 	if err := w.rewriteTail(tail); err != nil {
 		return nil, err
 	}
@@ -61,6 +64,9 @@ func (w *logWriter) replay() (*logStore, error) {
 	}
 	return log, nil
 }
+
+// recordCut makes the next hardState record say that damaged data was discarded.
+func (w *logWriter) recordCut(damage error) { w.discardedDamage, w.hardState.IsCut = damage, true }
 
 // listSegments returns the last consecutive segment numbers, and sets obsoleteNumbers to the others.
 func (w *logWriter) listSegments() (numbers []uint64, err error) {

@@ -11,7 +11,7 @@ import (
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
 //msgp:replace Cause with:uint32
 //msgp:vartuple position address fitness envelope message wireEntry report chunkRequest chunk appliedRecord historyStart probeRequest probeReply
-//msgp:vartuple fenceRequest archiveRecord generationStart
+//msgp:vartuple fenceRequest discardRequest archiveRecord generationStart
 
 var (
 	methodStep      = rpc.NewMethod[envelope, rpc.Empty](100, "raftgroup.Step", rpc.RoleShard, rpc.RoleSequencer)
@@ -19,6 +19,7 @@ var (
 	methodReport    = rpc.NewMethod[address, report](101, "raftgroup.Report", rpc.RoleShard, rpc.RoleSequencer)
 	methodRejoin    = rpc.NewMethod[address, report](102, "raftgroup.Rejoin", rpc.RoleShard, rpc.RoleSequencer)
 	methodFence     = rpc.NewMethod[fenceRequest, report](105, "raftgroup.Fence", rpc.RoleShard, rpc.RoleSequencer)
+	methodDiscard   = rpc.NewMethod[discardRequest, rpc.Empty](106, "raftgroup.Discard", rpc.RoleShard, rpc.RoleSequencer)
 	methodReadChunk = rpc.NewMethod[chunkRequest, chunk](103, "raftgroup.ReadChunk", rpc.RoleShard, rpc.RoleSequencer)
 )
 
@@ -123,6 +124,11 @@ type report struct {
 type fenceRequest struct {
 	Address address
 	Term    uint64
+}
+
+type discardRequest struct {
+	Address   address
+	LastIndex uint64
 }
 
 // chunkRequest asks for a part of a snapshot. Repeating it gives the same answer.

@@ -10,7 +10,7 @@ import (
 )
 
 // CheckBeforeOverride returns an error if the replica's data is damaged, because an override may make it the only copy.
-// It reads the whole state database, so the loop must not call it. What a start has discarded is reported only once.
+// It reads the whole state database, so the loop must not call it. What a start has discarded is reported once after each start.
 func (r *Replica) CheckBeforeOverride() error {
 	for r.Status().Reason == reasonOpening {
 		time.Sleep(tickInterval)
@@ -40,4 +40,12 @@ func (r *Replica) CheckBeforeOverride() error {
 		})
 	}
 	return makeOverrideError(err.Error())
+}
+
+// retireCut forgets discarded records once the group has replaced them.
+func (s *session) retireCut() {
+	if s.hardState.IsCut && s.replica.Status().Ready {
+		s.hardState.IsCut = false
+		s.enqueueWrite(writeRequest{hardState: new(s.hardState)})
+	}
 }

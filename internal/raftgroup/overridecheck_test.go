@@ -1,13 +1,10 @@
 package raftgroup
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
 	"time"
-
-	"heliotrope.example/mtca/internal/testutil"
 )
 
 // startCopyFromSurvivor erases two replicas, gives the overrides, and returns once one of them copies the third's snapshot.
@@ -82,7 +79,7 @@ func TestDamagedBackupFailsTheCheckBeforeAnOverride(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSecondStartForgetsTheDamageOfABackup(t *testing.T) {
+func TestSecondStartRemembersTheDamageOfABackup(t *testing.T) {
 	g := startTestGroup(t, 3)
 	g.commit(5)
 	restored := g.members[0]
@@ -94,9 +91,7 @@ func TestKnownIssueSecondStartForgetsTheDamageOfABackup(t *testing.T) {
 	}
 	restored.restartWithDisk(restored.Disk)
 	g.Run(time.Second)
-	var violation error
 	if restored.replica.CheckBeforeOverride() == nil {
-		violation = errors.New("the damaged backup passes the check")
+		t.Error("the damaged backup passes the check")
 	}
-	testutil.ExpectFailure(t, violation, "passes the check")
 }

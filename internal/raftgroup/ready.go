@@ -1,7 +1,6 @@
 package raftgroup
 
 import (
-	"errors"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -41,16 +40,15 @@ func (s *session) processReady() {
 // writeRequest is one step of the log's history. The fields take effect in this order.
 type writeRequest struct {
 	install   *download
+	reset     *position // starts an empty log after that entry
 	hardState *hardState
 	entries   []*raftpb.Entry
 	// done, unless it is nil, runs once this request and all earlier ones are durable.
 	done func()
-
-	checksFiles bool // reaches disk.write even without data
 }
 
 func (w *writeRequest) needsDisk() bool {
-	return w.checksFiles || w.install != nil || len(w.entries) > 0 || w.hardState != nil
+	return w.install != nil || w.reset != nil || len(w.entries) > 0 || w.hardState != nil
 }
 
 // writeQueue groups the requests that arrive during one fsync into the next. maxInFlightBytes and
@@ -60,8 +58,6 @@ type writeQueue struct {
 	inProgress []writeRequest // not yet in the log store
 	busy       bool
 	startTime  time.Duration
-	// deletionError, unless it is nil, is why inProgress does not complete.
-	deletionError error
 }
 
 // admitAppend drops appends while the disk is stalled. Raft's flow control does not count the empty
@@ -129,24 +125,11 @@ func (s *session) startWrite() {
 		return
 	}
 	*queue = writeQueue{inProgress: requests, busy: true, startTime: s.config.Loop.Monotonic()}
-	s.attemptWrite()
-}
-
-func (s *session) attemptWrite() {
-	queue, requests := &s.writes, s.writes.inProgress
 	var changes []logChange
-	var deletionError error
 	s.runWork(func() (err error) {
-		if changes, err = s.disk.write(requests); errors.Is(err, errStateDeleted) || errors.Is(err, errFilesDeleted) {
-			deletionError, err = err, nil
-		}
+		changes, err = s.disk.write(requests)
 		return err
 	}, func() {
-		if queue.deletionError = deletionError; deletionError != nil {
-			s.config.Logger.Error("acknowledging no more writes", "error", deletionError)
-			s.reopenAfterDeletion(2 + s.config.Random.IntN(3)) // If all replicas wait, the others resume before one of them.
-			return
-		}
 		duration := s.config.Loop.Monotonic() - queue.startTime
 		s.replica.metrics.writeSeconds.Observe(duration.Seconds())
 		s.measurements.writeCount++

@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,6 +12,7 @@ import (
 
 	"heliotrope.example/mtca/internal/durablefile"
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/walarchive"
 )
 
 const (
@@ -77,6 +79,7 @@ func (s *session) fail(cause error) {
 	if !errors.Is(cause, errOtherHistory) || !r.overrideRequested {
 		r.finishOverride(makeOverrideError(cause.Error()))
 	}
+	r.finishDiscard(cause)
 	r.setStatus(Status{Reason: "halted: " + cause.Error()})
 	s.fence.activate(cause)
 	s.detach()
@@ -171,11 +174,31 @@ func (r *Replica) handleUnhealthyGroup(unusable *unusableDisk) {
 	if unusable.unhealthyCount++; unusable.unhealthyCount%unhealthyCountPerRepair != 0 {
 		return
 	}
+	if r.haltedReport != nil && r.haltedReport.Incomplete && r.haltedReport.Last.Index == 0 && !errors.Is(r.haltCause, errOtherHistory) {
+		r.replaceDiskFromArchive(func() bool { return r.unusable == unusable })
+	}
 	if r.session != nil {
 		r.session.findStateSource()
 	} else {
 		r.retryUnreadableDisk()
 	}
+}
+
+// replaceDiskFromArchive sets aside a disk that already counts as lost and that no peer has replaced, if the archive was
+// complete and isNeeded still holds. It does so once until the replica is ready, so that a bug does not fill the disk.
+func (r *Replica) replaceDiskFromArchive(isNeeded func() bool) {
+	if r.config.Archive == nil || r.hasReplacedDisk.Load() {
+		return
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	r.config.Loop.After(callTimeout, cancel)
+	var head walarchive.Head
+	var err error
+	r.config.Loop.Go(func() { head, err = r.config.Archive.FindHead(ctx) }, func() {
+		if err == nil && head.Generation != 0 && !head.IsSuspended && !head.IsDamaged && !r.stopped && isNeeded() && !r.hasReplacedDisk.Swap(true) {
+			r.endRecovery(func() { r.renameDisk(durablefile.MakeSupersededSuffix(r.config.Loop.Now())) })
+		}
+	})
 }
 
 func (r *Replica) retryUnreadableDisk() {

@@ -1,9 +1,11 @@
 package raftgroup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -188,6 +190,8 @@ func (s *session) continueReplay(run *replayRun) {
 	switch head, applied := run.head, s.applied.Position; {
 	case s.hasArchiveHead(head):
 		s.finishReplay(run, nil)
+	case applied.Index >= s.getLastReplayedIndex():
+		s.finishReplay(run, errEntriesDiscarded)
 	case !head.IsDamaged && run.generation == head.Generation && s.relateEntry(head.Last) == relationConflicting:
 		s.resolveArchiveConflict(run)
 	case head.IsDamaged && run.generation == head.Generation && s.applied.Archive.Generation == head.Generation && applied.Index+1 >= head.FirstIndex:
@@ -195,6 +199,10 @@ func (s *session) continueReplay(run *replayRun) {
 	default:
 		s.replayLog(run)
 	}
+}
+
+func (s *session) getLastReplayedIndex() uint64 {
+	return cmp.Or(s.replica.lastKeptIndex.Load(), math.MaxUint64)
 }
 
 // finishReplay starts the Raft node again, if the replica had joined.
@@ -205,7 +213,7 @@ func (s *session) finishReplay(run *replayRun, err error) {
 	case err == nil:
 		s.config.Logger.Info("the replica has all entries of the archive", "last", s.last)
 		s.recordReplayResult(run.head, "")
-	case errors.Is(err, walarchive.ErrDamaged) || errors.Is(err, errOtherHistory):
+	case errors.Is(err, walarchive.ErrDamaged) || errors.Is(err, errOtherHistory) || errors.Is(err, errEntriesDiscarded):
 		s.config.Logger.Error("replaying the archive failed", "error", err)
 		s.recordReplayResult(run.head, replayProblemPrefix+err.Error())
 	default:
@@ -269,7 +277,7 @@ func (s *session) replayLog(run *replayRun) {
 			}
 			header, _ := splitEntry(archived.Data)
 			id = entryID{Term: archived.Term, Index: id.Index + 1, Checksum: header.chainChecksum(id.Checksum)}
-			if id.Index > applied.Index {
+			if id.Index > applied.Index && id.Index <= s.getLastReplayedIndex() {
 				entries = append(entries, makeEntry(position{id.Term, id.Index}, archived.Data))
 				if len(missing) > 0 || s.relateEntry(id) != relationContained {
 					missing = append(missing, entries[len(entries)-1])
@@ -329,6 +337,8 @@ func (s *session) replaySnapshot(run *replayRun, logError error) {
 			s.replayLog(run)
 		case snapshot.Generation < run.generation:
 			s.finishReplay(run, incomplete)
+		case snapshot.Index > s.getLastReplayedIndex():
+			s.finishReplay(run, errEntriesDiscarded)
 		case snapshot.Generation > run.generation:
 			s.finishReplay(run, walarchive.ErrHeadChanged)
 		case (&report{Applied: *applied}).supersedes(own) || applied.Position.Index > own.Applied.Position.Index && applied.Position.Term < own.Applied.Position.Term:

@@ -67,6 +67,11 @@ type Replica struct {
 	// acknowledges nothing meanwhile, so the end of its last session's log stays an upper bound.
 	haltedReport *report
 
+	// lastKeptIndex, unless it is 0, is the argument of DiscardEntriesAfter, until the replica is ready.
+	lastKeptIndex   atomic.Uint64
+	discardDone     func(error)
+	hasReplacedDisk atomic.Bool // by replaceDiskFromArchive, until the replica is ready
+
 	clients      clientSet
 	busyDeadline atomic.Int64               // the monotonic time until which the group counts as busy
 	sharedState  atomic.Pointer[stateStore] // the latest that was open
@@ -215,6 +220,8 @@ func (r *Replica) Status() Status {
 func (r *Replica) setStatus(status Status) {
 	if status.Ready {
 		r.discardedDamage.Store(nil)
+		r.hasReplacedDisk.Store(false)
+		r.lastKeptIndex.Store(0)
 	}
 	r.statusMutex.Lock()
 	defer r.statusMutex.Unlock()

@@ -25,10 +25,9 @@ const (
 // passes 0 and picks a table at random, so that frequent restarts skip none.
 func (s *session) scrubTable(previous pebble.TableNum) {
 	state, random := s.state, s.config.Random.Int()
-	segments, lacksData := slices.Clone(s.log.segments), false
+	s.scrubFileNames()
 	var table pebble.SSTableInfo
 	s.runWork(func() error {
-		lacksData = s.disk.scrubFileNames(state, segments)
 		err := state.guard.run(func() error {
 			tables, err := listTables(state.db)
 			if len(tables) == 0 {
@@ -50,12 +49,7 @@ func (s *session) scrubTable(previous pebble.TableNum) {
 		}
 		return nil
 	}, func() {
-		minDelay := minScrubInterval
-		if lacksData {
-			minDelay = deletionRetryInterval
-			s.enqueueWrite(writeRequest{checksFiles: true})
-		}
-		s.after(max(minDelay, time.Duration(table.Size/scrubBytesPerSecond)*time.Second), func() { s.scrubTable(table.FileNum) })
+		s.after(max(minScrubInterval, time.Duration(table.Size/scrubBytesPerSecond)*time.Second), func() { s.scrubTable(table.FileNum) })
 	})
 }
 

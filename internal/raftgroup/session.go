@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,11 +29,12 @@ type session struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	startTime time.Duration
-	opened    bool // disk, state and log are set
-	isLogOnly bool // the state database is damaged, so opened stays false
-	repairing bool // Load has found the external state behind the state database
-	detached  bool // no callback of the session runs any more
+	startTime        time.Duration
+	opened           bool // disk, state and log are set
+	isLogOnly        bool // the state database is damaged, so opened stays false
+	repairing        bool // Load has found the external state behind the state database
+	failedFetchCount int  // of that repair
+	detached         bool // no callback of the session runs any more
 	// guard covers all work off the loop, so that closeFiles can wait for it.
 	guard workGuard
 	fence *fence
@@ -87,8 +89,8 @@ func (r *Replica) newSession() *session {
 }
 
 func (r *Replica) openSession() {
-	if r.stopped {
-		return
+	if r.stopped || r.session != nil || r.releasing != nil {
+		return // DiscardEntriesAfter may have come before a scheduled attempt.
 	}
 	s := r.newSession()
 	var contents *diskContents
@@ -98,13 +100,14 @@ func (r *Replica) openSession() {
 	}, func() {
 		s.state, s.log, s.applied = contents.state, contents.log, contents.applied
 		r.sharedState.Store(s.state)
-		if damage := s.disk.writer.discardedDamage; damage != nil {
+		if damage := s.disk.writer.discardedDamage; contents.hardState.IsCut {
+			damage = cmp.Or(damage, errors.New("an earlier start has cut the log"))
 			r.discardedDamage.Store(&damage)
 		}
 		s.hardState, s.last = contents.hardState, contents.log.getLast()
 		s.loadLineage()
 		s.opened = true
-		s.startStateMachine()
+		s.discardEntries(s.startStateMachine)
 	})
 }
 
@@ -126,6 +129,9 @@ func (s *session) startStateMachine() {
 			s.fail(err)
 		} else if err != nil {
 			s.config.Logger.Warn("fetching external state failed; retrying", "error", err)
+			if s.failedFetchCount++; s.failedFetchCount%unhealthyCountPerRepair == 0 && !s.replica.hasReplacedState {
+				s.replica.replaceDiskFromArchive(func() bool { return !s.detached && s.repairing })
+			}
 		}
 		s.after(minReopenDelay, s.startStateMachine)
 	})
@@ -150,6 +156,7 @@ func (s *session) tick() {
 	s.tickRestartRule()
 	if s.node != nil && !s.detached {
 		s.retireOverride()
+		s.retireCut()
 		s.tickMeasurements()
 		s.tickElection()
 		s.expireExports()
@@ -231,8 +238,6 @@ func (s *session) computeStatus() Status {
 		status.Reason = "halted: " + s.replica.haltCause.Error()
 	case !s.opened:
 		status.Reason = reasonOpening
-	case s.writes.deletionError != nil:
-		status.Reason = "halted: " + s.writes.deletionError.Error()
 	case s.repairing:
 		status.Reason = "copying missing data from other replicas"
 	case s.replay.run != nil:

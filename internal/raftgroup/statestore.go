@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -25,11 +24,6 @@ type stateStore struct {
 	pacer      *compactionPacer
 	// guard covers the uses of db off the loop.
 	guard workGuard
-
-	// These are the names of Pebble's empty files as of the last listFiles.
-	formatMarker, manifestMarker string
-	// hasDeletedFiles is set by a scrub, and cleared by the next write of the log.
-	hasDeletedFiles atomic.Bool
 }
 
 func makePebbleOptions(config *Config, fence *fence) *pebble.Options {
@@ -108,9 +102,7 @@ func openStateStore(config *Config, fence *fence, path string, create bool) (*st
 		}
 		return nil, err
 	}
-	state := &stateStore{db: db, options: options, path: path, group: config.Group, fence: fence, pacer: pacer}
-	_, _ = state.listFiles() // Each scrub repeats it.
-	return state, nil
+	return &stateStore{db: db, options: options, path: path, group: config.Group, fence: fence, pacer: pacer}, nil
 }
 
 // flush makes all applied entries durable.

@@ -37,6 +37,7 @@ func (r *Replica) registerHandlers() {
 		r.handleFence(&fenceRequest{Address: *request}, reply)
 	})
 	methodFence.Handle(r.config.Mux, r.handleFence)
+	methodDiscard.Handle(r.config.Mux, r.handleDiscard)
 	methodRejoin.Handle(r.config.Mux, func(request *address, reply func(*report, error)) {
 		r.dispatch(*request, func(s *session) { s.commitRejoinEntry(reply) }, func(err error) { reply(nil, err) })
 	})

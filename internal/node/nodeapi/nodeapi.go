@@ -151,7 +151,9 @@ const (
 
 // RecoveryRequest holds the options of a recovery. A shard accepts none of sequenceradmin.RecoveryRequest.
 type RecoveryRequest struct {
-	Sequencer sequenceradmin.RecoveryRequest `json:"sequencer,omitzero"`
+	// UntilIndex, unless it is 0, is the last Raft entry to keep.
+	UntilIndex uint64                         `json:"until_index,omitzero"`
+	Sequencer  sequenceradmin.RecoveryRequest `json:"sequencer,omitzero"`
 }
 
 // RecoveryReply holds sentences for the operator. It has none if the group needs no recovery.

@@ -1,0 +1,131 @@
+package raftgroup
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"heliotrope.example/mtca/internal/rpc"
+)
+
+var errEntriesDiscarded = errors.New("the operator has discarded the later entries")
+
+// discardTimeout covers a replica's opening of its disk.
+const discardTimeout = 15 * time.Second
+
+// DiscardEntriesAfter removes the entries after lastIndex from the logs of all replicas that respond, and keeps them from
+// replaying those. It is the way past a command that halts every replica. The replicas then wait for an override. It calls
+// done on the loop, and changes nothing if a replica reports that it has applied a later entry.
+func (r *Replica) DiscardEntriesAfter(lastIndex uint64, done func(error)) {
+	r.callPeers(methodReport, func(reports map[uint64]*report) {
+		if s := r.session; s != nil && s.opened {
+			reports[r.config.ID] = s.makeReport()
+		} else {
+			reports[r.config.ID] = cmp.Or(r.haltedReport, &report{})
+		}
+		ids := slices.Sorted(maps.Keys(reports))
+		for _, id := range ids {
+			if index := reports[id].Applied.Position.Index; index > lastIndex {
+				done(fmt.Errorf("replica %d: %w", id, makeAppliedError(index, lastIndex)))
+				return
+			}
+		}
+		r.discardOnReplicas(ids, lastIndex, done)
+	})
+}
+
+func (r *Replica) discardOnReplicas(ids []uint64, lastIndex uint64, done func(error)) {
+	if len(ids) == 0 {
+		done(nil)
+		return
+	}
+	next := func(err error) {
+		if err != nil {
+			done(fmt.Errorf("replica %d: %w", ids[0], err))
+		} else {
+			r.discardOnReplicas(ids[1:], lastIndex, done)
+		}
+	}
+	if ids[0] == r.config.ID {
+		r.discardLocally(lastIndex, next)
+		return
+	}
+	methodDiscard.Go(r.config.Peers[ids[0]], &discardRequest{r.makeAddress(ids[0]), lastIndex}, discardTimeout, func(_ *rpc.Empty, err error) {
+		r.config.Loop.Post(func() { next(err) })
+	})
+}
+
+func (r *Replica) handleDiscard(request *discardRequest, reply func(*rpc.Empty, error)) {
+	if err := r.checkAddress(request.Address); err != nil {
+		reply(nil, err)
+		return
+	}
+	r.config.Loop.Post(func() { r.discardLocally(request.LastIndex, func(err error) { reply(&rpc.Empty{}, err) }) })
+}
+
+// discardLocally opens the disk again, because the failed command may have left its effects in memory.
+func (r *Replica) discardLocally(lastIndex uint64, done func(error)) {
+	s := r.session
+	switch {
+	case r.stopped || r.discardDone != nil:
+		done(errNotOpen)
+	case r.releasing != nil || s != nil && !s.opened && !s.isLogOnly:
+		r.config.Loop.After(tickInterval, func() { r.discardLocally(lastIndex, done) })
+	case s != nil && s.applied.Position.Index > lastIndex:
+		done(makeAppliedError(s.applied.Position.Index, lastIndex))
+	default:
+		r.lastKeptIndex.Store(lastIndex)
+		r.discardDone, r.haltedReport = done, nil
+		r.endRecovery(r.openSession)
+	}
+}
+
+func makeAppliedError(appliedIndex, lastIndex uint64) error {
+	return fmt.Errorf("%w: it has applied the entries up to index %d, which is after %d", rpc.ErrRejected, appliedIndex, lastIndex)
+}
+
+func (r *Replica) finishDiscard(err error) {
+	if done := r.discardDone; done != nil {
+		if r.discardDone = nil; err != nil {
+			r.lastKeptIndex.Store(0)
+		}
+		done(err)
+	}
+}
+
+// discardEntries completes discardLocally in a session that has just opened its disk, and then calls next.
+//
+// Recovery: lastKeptIndex is not stored. After a crash the replica gets the entries again, and the operator repeats the command.
+func (s *session) discardEntries(next func()) {
+	r, lastIndex := s.replica, s.replica.lastKeptIndex.Load()
+	finish := func(err error) {
+		r.finishDiscard(err)
+		next()
+	}
+	switch {
+	case r.discardDone == nil || s.last.Index <= lastIndex:
+		finish(nil)
+	case s.applied.Position.Index > lastIndex:
+		finish(makeAppliedError(s.applied.Position.Index, lastIndex))
+	default:
+		// An entry record replaces all later ones. Without one to repeat, a new segment starts at the base.
+		var request writeRequest
+		if lastIndex == s.log.base.Index {
+			request.reset = new(s.log.base)
+		} else if entries, err := s.log.Entries(lastIndex, lastIndex+1, 0); err != nil {
+			s.fail(err)
+			return
+		} else {
+			request.entries = entries
+		}
+		request.done = func() {
+			s.last = s.log.getLast()
+			s.loadLineage()
+			finish(nil)
+		}
+		s.enqueueWrite(request)
+	}
+}
