@@ -414,8 +414,8 @@ func (r *rollbackRun) recoverSequencer() {
 
 // endHalt names no node to omit: the operator waits until every node has started.
 func (r *rollbackRun) endHalt(haltedLog uint16) error {
-	for logNumber := haltedLog; logNumber <= max(haltedLog, r.highestLogNumber); logNumber++ {
-		r.servedSizes[logNumber] = r.getCosignedSize(logNumber)
+	if lastLog := max(r.highestLogNumber, 1); haltedLog <= lastLog { // The earlier logs were closed before.
+		r.servedSizes[lastLog] = r.getCosignedSize(lastLog)
 	}
 	// A backup of an earlier history may hold a seal of which no other node knows. Only then may entries be lost.
 	r.hasAcceptedLoss = r.hasAcceptedLoss || r.hasLostSeal()
