@@ -157,6 +157,17 @@ func TestFailedArchiveDelaysCommandsForTwoSeconds(t *testing.T) {
 	}
 }
 
+func TestFullArchiveIsSuspendedSooner(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	g.archive.IsFull = true
+	g.Run(5 * time.Second)
+	startTime := g.Elapsed()
+	g.commit(1)
+	if duration := g.Elapsed() - startTime; duration > 1500*time.Millisecond {
+		t.Errorf("the command took %v of virtual time", duration)
+	}
+}
+
 func TestGroupRestartsWithoutItsArchive(t *testing.T) {
 	g := startArchivedGroup(t, 3)
 	g.commit(5)

@@ -193,6 +193,11 @@ func (s *session) callArchive(call func(context.Context) error, succeed func()) 
 			a.snapshots.damage = err
 			s.recordArchiveError(err)
 		case err != nil:
+			// A store that has just shown its head but fails another append is not restarting, so that time counts twice. An idle
+			// group does not notice such a store, and an order can wait for its shard and then again for the sequencer.
+			if phase == phaseAppending && s.archiveHealth.lastError != nil && !errors.Is(err, walarchive.ErrHeadChanged) {
+				s.archiveHealth.failedTicks += a.callTicks + archiveRetryTicks
+			}
 			s.recordArchiveError(err)
 		default:
 			succeed()
