@@ -27,7 +27,8 @@ Its timestamp is 1, because a signature states that its tree was the largest at 
 opened, and anyone can then have it cosigned. So a checkpoint of size 0 now counts as none wherever one would show that a log is open.
 
 The first version signed for every origin. `TestAbandonmentAfterARestoreRevokesNoDeliveredCertificate` blocks the CA key, and hung on log numbers
-that its mirrors do not know. An empty `add-entries` now finds those first.
+that its mirrors do not know. An empty `add-entries` now finds those first. That one had `upload_end` 0 at first, so after the next restart the real
+Sunlight cosigned and published the empty checkpoints of all unopened logs. It now names a size that no log has.
 
 ## What an unsigned size may cause
 A true claim and a false one are the same bytes: tlog-mirror has no way to read a pending checkpoint. So one of two promises must go: "no second
@@ -54,4 +55,6 @@ A bucket that the public may not list answers 403 for a missing `/checkpoint`, s
 a seal to upload, after which the key exists. The status names each mirror that has not answered, with its error.
 
 ## Tests
+With five real Sunlight mirrors and the steps above, the previous release issued a certificate on the second root, and this one halted. With three Tessera mirrors
+behind a server that answers 403, the previous release was not ready after 15 s, and this one after 1 s. In CI:
 `internal/sequencer/foreignmirror_test.go`, with the scripted mirrors of `mirrortest.ForeignMirror`.

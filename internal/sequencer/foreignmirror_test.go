@@ -86,11 +86,16 @@ func TestForeignMirrorsFormTheQuorumFromTheFirstStartAndInTheNextLog(t *testing.
 			c := startForeignCluster(t, behavior)
 			c.shard.Issue(300)
 			sequencertest.StopNodes(c.Replicas...)
-			for _, mirror := range c.mirrors {
+			for _, mirror := range c.mirrors[1:] {
 				mirror.Restart()
 			}
 			sequencertest.StartNodes(c.Replicas...)
 			checkConsecutive(t, c.shard.Issue(1), mtc.NewSerial(1, 300))
+			response := httptest.NewRecorder()
+			c.mirrors[0].ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/"+mtc.OriginHash(mtc.LogOrigin(c.CA.ID(), 2))+mirrorapi.PathCheckpoint, nil))
+			if response.Code == http.StatusOK {
+				t.Errorf("the rollback check made a mirror publish a checkpoint of the unopened log 2: %.80q", response.Body)
+			}
 			testutil.RequireNoError(t, moveToNextLog(c.Cluster, 1, false))
 			checkConsecutive(t, c.shard.Issue(1), mtc.NewSerial(2, 0))
 		})

@@ -40,7 +40,10 @@ func (l *leader) examineClaim(index int, claimedSize, signedSize uint64) {
 	}
 	l.claims.withdrawnSizes[index] = claimedSize
 	l.claims.openCount++
-	closeClaim := func(error) {
+	closeClaim := func(err error) {
+		if err != nil {
+			delete(l.claims.withdrawnSizes, index) // The uploader's next attempt repeats the claim.
+		}
 		l.claims.openCount--
 		l.advance()
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 
 	"heliotrope.example/mtca/internal/eventloop"
@@ -53,9 +54,10 @@ func (r *Response) newExtensionError() error {
 //
 // The empty tree is a prefix of every history, so logSigner may sign it before a rollback is ruled out.
 func FetchPendingSize(loop eventloop.Loop, transport Transport, origin string, logSigner *mtc.Signer, done func(uint64, error)) {
-	// An empty upload finds an unknown origin without the log's key.
+	// An empty upload finds an unknown origin without the log's key. No log has its size, so the mirror cosigns nothing.
+	probe := mirrorapi.UploadHeader{Origin: origin, Start: math.MaxInt64, End: math.MaxInt64}
 	request := &Request{Path: mirrorapi.PathAddEntries, Timeout: fetchTimeout, WriteBody: func(body io.Writer) error {
-		_, err := body.Write(tilestore.AppendGzipMember(nil, (&mirrorapi.UploadHeader{Origin: origin}).Marshal()))
+		_, err := body.Write(tilestore.AppendGzipMember(nil, probe.Marshal()))
 		return err
 	}}
 	exchangeMessages(loop, transport, request, func(response *Response) (struct{}, error) {
