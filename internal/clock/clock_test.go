@@ -19,7 +19,6 @@ const day = 24 * time.Hour
 type node struct {
 	*simenv.Machine
 	host      string
-	isOlder   bool // it does not report its clock
 	clock     *clock.Clock
 	readCount int
 	reported  error // the last argument of OnChange
@@ -57,9 +56,6 @@ func newCluster(t *testing.T, hosts string) *cluster {
 }
 
 func (c *cluster) startClock(self *node, process *simenv.Process) {
-	if self.isOlder {
-		return
-	}
 	var peers []clock.Peer
 	for _, other := range c.nodes {
 		read := clock.NewReader(process.Dial(other.Name))
@@ -233,14 +229,6 @@ func TestWithoutAMajorityOnlyAnUnchangedClockIsUsed(t *testing.T) {
 	first.ClockOffset = 0
 	c.runAndCheck(5 * time.Second)
 	c.requireCause(nil, first)
-}
-
-func TestFirstUpgradedNodeTrustsItsClock(t *testing.T) {
-	c := newCluster(t, "abc")
-	c.nodes[1].isOlder, c.nodes[2].isOlder = true, true
-	c.startNodes(c.nodes...)
-	c.Run(time.Second)
-	c.requireCause(nil, c.nodes[0])
 }
 
 func TestOptionalPeersAreAwaitedButNotRequired(t *testing.T) {

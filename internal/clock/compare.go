@@ -1,7 +1,6 @@
 package clock
 
 import (
-	"errors"
 	"slices"
 	"time"
 )
@@ -23,7 +22,6 @@ type round struct {
 	pendingCount int
 	hosts        []string // that have voted
 	votes        []origin // parallel to hosts
-	hasOlderPeer bool     // a peer answered with ErrUnsupported
 }
 
 // listVoters returns the peers on other hosts. A cluster with fewer than 3 hosts cannot outvote one, so there each node
@@ -82,7 +80,6 @@ func (c *Clock) startRound(peers []Peer, isPartial bool) {
 					return
 				}
 				started.pendingCount--
-				started.hasOlderPeer = started.hasOlderPeer || errors.Is(err, ErrUnsupported)
 				// A pause of this process delays the timeout too.
 				if err == nil && roundTrip <= readTimeout && !slices.Contains(started.hosts, peer.Host) {
 					started.hosts = append(started.hosts, peer.Host)
@@ -141,7 +138,7 @@ func (c *Clock) trustsSystemClock(finished *round) bool {
 	if c.state.Load().isContradicted {
 		return false
 	}
-	return finished.hasOlderPeer || c.config.PeersAreOptional &&
+	return c.config.PeersAreOptional &&
 		(finished.hostCount == 0 || c.config.Loop.Monotonic()-c.lastAnswerTime >= optionalPeerTimeout)
 }
 

@@ -1,16 +1,10 @@
 package clock
 
 import (
-	"errors"
-	"fmt"
 	"time"
 
 	"heliotrope.example/mtca/internal/rpc"
 )
-
-// ErrUnsupported is the answer of a peer whose version does not report its clock. While only such peers answer, as at
-// the start of a rolling upgrade, a node trusts its system clock.
-var ErrUnsupported = errors.New("the peer does not report its clock")
 
 // Peer is a node with which a Clock is compared.
 type Peer struct {
@@ -34,14 +28,11 @@ func (c *Clock) Serve(mux *rpc.Mux) {
 func NewReader(caller rpc.Caller) func(time.Duration, func(time.Time, error)) {
 	return func(timeout time.Duration, done func(time.Time, error)) {
 		readMethod.Go(caller, &rpc.Empty{}, timeout, func(reply *reading, err error) {
-			switch {
-			case err == nil:
-				done(time.Unix(0, reply.UnixNanoseconds), nil)
-			case rpc.IsUnknownMethod(err):
-				done(time.Time{}, fmt.Errorf("%w: %w", ErrUnsupported, err))
-			default:
+			if err != nil {
 				done(time.Time{}, err)
+				return
 			}
+			done(time.Unix(0, reply.UnixNanoseconds), nil)
 		})
 	}
 }
