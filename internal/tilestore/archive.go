@@ -102,6 +102,7 @@ func (s *Store) loadRetention() error {
 	record := s.retention.get()
 	if record.sequence > 0 {
 		record.archivedEnd = min(record.archivedEnd, s.sealedCount)
+		record.pruning.Ages.Rewind(s.Size()) // After Truncate, other entries can get the later indexes.
 		s.retention.set(record)
 		return s.findFirstLocal(record.archivedEnd)
 	}

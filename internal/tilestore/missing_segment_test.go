@@ -42,6 +42,19 @@ func TestTornSlotOfTheRetentionFileLeavesThePreviousRecord(t *testing.T) {
 	}
 }
 
+func TestTruncatedEntriesLoseTheirAge(t *testing.T) {
+	options, _ := getArchiveOptions(vfs.NewMem())
+	store := createStore(t, options, newReferenceLog(2*testSegmentSize))
+	var state PruningState
+	state.Ages.Record(store.Size())
+	state.Ages.Advance(time.Hour)
+	testutil.RequireNoError(t, errors.Join(store.SavePruningState(state), store.Close(), Truncate(options, testSegmentSize+1)))
+	state = openStore(t, options).GetPruningState()
+	if end := state.Ages.FindAgedEnd(time.Hour); end != testSegmentSize+1 {
+		t.Errorf("the entries below index %d have an age, expected %d", end, testSegmentSize+1)
+	}
+}
+
 func FuzzRetentionSlot(f *testing.F) {
 	record := retentionRecord{sequence: 1, archivedEnd: 3, skipped: []uint64{1}}
 	record.pruning.Ages.Record(10)

@@ -23,7 +23,7 @@ const (
 
 // PruningState is what the store's maintenance keeps across restarts.
 type PruningState struct {
-	// Ages has the indexes of the published entries as its positions.
+	// Ages has the indexes of the entries as its positions.
 	Ages retention.Timeline
 	// ReleasedIndex is an index below which the durable state of the store's owner needs no entry.
 	ReleasedIndex uint64

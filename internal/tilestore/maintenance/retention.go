@@ -25,11 +25,11 @@ type segmentExpiry struct {
 	lifetime time.Duration
 }
 
-// recordAges advances the store's running time, and gives newly published segments their age. It also runs while pruning
+// recordAges advances the store's running time, and gives new segments their age. It also runs while pruning
 // is off, so that an operator can turn that on for a full disk. After a failed save, the state in memory still counts.
 func (m *logMaintainer) recordAges(ctx context.Context) (err error) {
 	m.pruning.Ages.Advance(m.readRunningTime())
-	hasChanged := m.pruning.Ages.Record(min(m.roundToSegment(m.PublishedSize), m.getSealedSize()))
+	hasChanged := m.pruning.Ages.Record(m.getSealedSize())
 	// An owner on a full disk can release nothing, so it does that ahead of the need.
 	if landmarkEnd := m.roundToSegment(m.LandmarkSize); m.ReleaseEntries != nil && landmarkEnd > m.pruning.ReleasedIndex {
 		err = m.releaseEntries(ctx)
@@ -106,7 +106,7 @@ func (m *logMaintainer) findMinimumIndex(ctx context.Context, now time.Time, siz
 }
 
 // isPastRetention reports whether the segment that ends at end has passed the retention period on both clocks. No
-// certificate expires later than its lifetime after the node first published it.
+// certificate expires later than its lifetime after the node first stored it.
 func (m *logMaintainer) isPastRetention(end uint64, now time.Time) (bool, error) {
 	if m.expiry.end != end {
 		expiry, err := readExpiry(m.Store, end)
