@@ -37,6 +37,9 @@ It always closes a log that has halted. Continuing one needed null entries for r
   closed log, without a certificate, and again in the next. It happened in 5 of the 80 rollback seeds. Failing every order from before the recovery would avoid it, at the expense of those orders.
 - **Kept:** the comparison of closed logs, which opens a log again if a backup holds a move that was never committed. Without it the leader signs that log's last seal, which may be a second root.
 
+On 4 cores the log is limited by the CPU, so removing the entries shows only as CPU time. In three alternating runs of `mtca-sim log-bench --rate 300000 --duration 5s`, the second release certified
+99,000 to 108,000 entries/s, and this one, with its archive, 100,000 to 105,000. The leader's time per entry went from 9.6–10.6 to 9.0–9.4 us, and a reader's from 2.3–2.6 to 1.9 us; the archive node takes 1.1 us.
+
 ## Readers that return
 
 A reader that was absent used to report its lost revocations until the operator typed them in, and to stay unready until it was emptied. It now sends them to the sequencer, and then copies all

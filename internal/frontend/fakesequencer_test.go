@@ -45,6 +45,5 @@ func newFakeSequencer() *rpc.Mux {
 		return readerapi.EntryReport{Entry: entries[request.Serial.LogNumber()-1][request.Serial.Index()].Entry}
 	})
 	answerWith(mux, sequencerapi.GetShardPosition, func(*sequencerapi.ShardRequest) (position sequencerapi.ShardPosition) { return position })
-	answerWith(mux, sequencerapi.StoreAccounts, func(batch *sequencerapi.AccountBatch) sequencerapi.CopyPosition { return batch.Position })
 	return mux
 }

@@ -10,6 +10,9 @@ import (
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 )
 
+// Shards of format version 2 copied their account records to the sequencer. The copy stays as it was at the upgrade, for
+// a shard that is restored from a backup of that version.
+
 // maxScannedAccountCount bounds the time for which one ListAccounts call occupies the loop.
 const maxScannedAccountCount = 4096
 
@@ -39,10 +42,6 @@ func applyAccounts(batch *pebble.Batch, accounts *sequencerapi.AccountBatch) (*s
 		}
 	}
 	return &accounts.Position, batch.Set(makeAccountsKey(accounts.Shard, partCopyPosition, nil), rpc.Encode(&accounts.Position), nil)
-}
-
-func (l *leader) handleStoreAccounts(accounts *sequencerapi.AccountBatch, reply func(*sequencerapi.CopyPosition, error)) {
-	l.propose(&command{Accounts: accounts}, replyWithResult(reply))
 }
 
 func (l *leader) handleListAccounts(request *sequencerapi.AccountsRequest, reply func(*sequencerapi.AccountPage, error)) {

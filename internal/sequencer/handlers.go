@@ -24,7 +24,6 @@ func (s *Sequencer) registerHandlers(mux *rpc.Mux) {
 	})
 	handleAsVerifiedLeader(s, mux, sequencerapi.AwaitCertified, (*leader).handleAwaitCertified)
 	handleAsVerifiedLeader(s, mux, sequencerapi.GetShardPosition, (*leader).handleGetShardPosition)
-	handleAsVerifiedLeader(s, mux, sequencerapi.StoreAccounts, (*leader).handleStoreAccounts)
 	handleAsVerifiedLeader(s, mux, sequencerapi.ListAccounts, (*leader).handleListAccounts)
 	handleAsVerifiedLeader(s, mux, sequencerapi.LocateSerial, (*leader).handleLocateSerial)
 	handleAsLeader(s, mux, sequencerapi.GetHead, (*leader).handleGetHead)

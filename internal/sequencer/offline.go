@@ -64,11 +64,6 @@ func (o *Offline) applyCommand(now time.Time, c *command) error {
 	return err
 }
 
-// StoreAccounts stores the copy of a shard's account records.
-func (o *Offline) StoreAccounts(now time.Time, accounts *sequencerapi.AccountBatch) error {
-	return o.applyCommand(now, &command{Accounts: accounts})
-}
-
 // AddRounds logs and certifies rounds, and allocates the landmarks that are due between them. It appends all runs
 // first, so that it can sign the rounds in parallel.
 func (o *Offline) AddRounds(rounds []OfflineRound) error {

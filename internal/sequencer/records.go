@@ -38,7 +38,7 @@ type command struct {
 	AddDeferredEvents bool
 	// MergedRange replaces RevokedRange, which remains for stored commands: it counts merged and expired ranges against the limit.
 	MergedRange *sequencerapi.RevokedRange
-	// Accounts stands for a field of the second group.
+	// Accounts stands for a field of the second group, in commands of format version 2.
 	Accounts *sequencerapi.AccountBatch
 	// DeletionLimit accompanies a Landmark without RunningTime. Unless it is 0, nothing is deleted that is still needed at this Unix time.
 	DeletionLimit int64

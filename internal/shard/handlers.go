@@ -184,7 +184,7 @@ func (s *Shard) proposeOrder(request *shardapi.CreateOrderRequest, done func(err
 }
 
 // proposeValidation lets only the started challenge decide its authorization (RFC 8555, Section 7.1.6). The leader
-// enforces that, and not the state machine, so that replicas of different versions apply the same commands alike.
+// enforces that, and not the state machine, so that stored commands keep their effect.
 func (s *Shard) proposeValidation(request *shardapi.ValidationRequest, done func(error)) {
 	l := s.leader
 	if l == nil || request.Validation.Stage == shardapi.ValidationDeactivated {
@@ -214,14 +214,9 @@ func (s *Shard) proposeValidation(request *shardapi.ValidationRequest, done func
 	}
 }
 
-// respondToValidation acknowledges a deactivation once the sequencer could tell its loss.
 func (s *Shard) respondToValidation(request *shardapi.ValidationRequest, reply func(*shardapi.AuthorizationReply, error)) error {
 	result, err := s.readAuthorization(&request.ID)
-	switch {
-	case err != nil:
-	case request.Validation.Stage == shardapi.ValidationDeactivated:
-		replyAfterCopy(s.leader, makeDeactivationKey(), result, reply)
-	default:
+	if err == nil {
 		reply(result, nil)
 	}
 	return err
@@ -250,11 +245,8 @@ func (s *Shard) proposeFinalization(request *shardapi.FinalizeRequest, done func
 	command.LeaseEnd = nil
 	s.proposeTimed(commandFinalizeOrder, command, done, func(l *leader) (shardapi.OrderID, error) {
 		err := l.checkIssuance(request)
-		if err == nil && !s.isHistoryChecked() {
-			err = errHistoryUnchecked
-		}
 		if err == nil {
-			err = cmp.Or(l.admitFinalization(), s.checkLease(request.LeaseEnd))
+			err = cmp.Or(s.checkHistory(), l.admitFinalization(), s.checkLease(request.LeaseEnd))
 		}
 		if err == nil {
 			err = s.reportReadError(s.state.failIfOverridden(s.replica.State(), command, s.replica.GetOverrideID()))

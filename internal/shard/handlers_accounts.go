@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"fmt"
-
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/tinylib/msgp/msgp"
 
@@ -27,8 +25,8 @@ func (s *Shard) registerAccountHandlers(mux *rpc.Mux) {
 // synchronizeAccountRead refuses a read while the accounts may be those of old disks. A follower's error names the leader.
 func synchronizeAccountRead[Request any](s *Shard) func(*Request, func(error)) {
 	return func(_ *Request, done func(error)) {
-		if s.leader != nil && !s.isHistoryChecked() {
-			done(errHistoryUnchecked)
+		if err := s.checkHistory(); err != nil {
+			done(err)
 			return
 		}
 		s.replica.Read(done)
@@ -37,41 +35,29 @@ func synchronizeAccountRead[Request any](s *Shard) func(*Request, func(error)) {
 
 func synchronizeAccountWrite[Request msgp.Marshaler](s *Shard, kind byte) func(Request, func(error)) {
 	return func(request Request, done func(error)) {
-		switch pendingCount := len(s.state.pendingCopies); {
-		case s.leader != nil && !s.isHistoryChecked():
-			done(errHistoryUnchecked)
-		case s.leader != nil && pendingCount >= maxPendingCopyCount:
-			done(fmt.Errorf("%w: %d account records await the sequencer", rpc.ErrOverloaded, pendingCount))
-		default:
-			s.propose(kind, request, done)
+		if err := s.checkHistory(); err != nil {
+			done(err)
+			return
 		}
+		s.propose(kind, request, done)
 	}
 }
 
-// respondToClaim waits for the copy of the claim, so that no account on another shard gets a key whose claim a rollback can lose.
-// A key change within this shard waits only for the copy of the account, which includes or follows that of the claim.
 func (s *Shard) respondToClaim(request *shardapi.ClaimRequest, reply func(*shardapi.KeyClaim, error)) error {
 	defer s.keyHashWaiters.Notify()
-	if request.NewAccount != nil || request.Claim.Account.Shard() != s.config.Number {
-		return s.respondWithClaim(request.Thumbprint, reply)
-	}
-	claim, err := getKeyClaim(s.replica.State(), request.Thumbprint)
+	return s.respondWithClaim(request.Thumbprint, reply)
+}
+
+func (s *Shard) respondWithClaim(thumbprint shardapi.Thumbprint, reply func(*shardapi.KeyClaim, error)) error {
+	claim, err := getKeyClaim(s.replica.State(), thumbprint)
 	if err == nil {
 		reply(claim, nil)
 	}
 	return err
 }
 
-func (s *Shard) respondWithClaim(thumbprint shardapi.Thumbprint, reply func(*shardapi.KeyClaim, error)) error {
-	claim, err := getKeyClaim(s.replica.State(), thumbprint)
-	if err == nil {
-		replyAfterCopy(s.leader, makeClaimKey(thumbprint), claim, reply)
-	}
-	return err
-}
-
 func (s *Shard) respondWithAccount(request *shardapi.AccountRequest, reply func(*shardapi.AccountReply, error)) error {
-	l, id, result := s.leader, request.ID, new(shardapi.AccountReply)
+	id, result := request.ID, new(shardapi.AccountReply)
 	if request.WithDiversions {
 		result.Diversions = s.state.listDiversions()
 		result.HasOrdersPlacedByAccount = s.state.hasOrdersPlacedByAccount.Load()
@@ -89,12 +75,6 @@ func (s *Shard) respondWithAccount(request *shardapi.AccountRequest, reply func(
 	s.queueRead(&s.accountReads, func(reader pebble.Reader) (err error) {
 		result.Account, err = getAccount(reader, id)
 		return err
-	}, func(err error) {
-		if err != nil {
-			release(err)
-			return
-		}
-		l.copier.awaitCopy(makeAccountKey(id), release)
-	})
+	}, release)
 	return nil
 }

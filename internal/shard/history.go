@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
@@ -14,28 +16,48 @@ const historyTimeout = 1500 * time.Millisecond
 
 var errHistoryUnchecked = fmt.Errorf("%w: the shard is comparing its state with the sequencer's records", rpc.ErrUnavailable)
 
-// historyCheck asks the sequencer how far it has logged this shard's entries and copied its accounts. It has only what the shard has
-// committed, so a position that the shard lacks proves a loss, which the replicas cannot tell if all their disks are old or empty.
+// historyCheck asks the sequencer, once in each history of the Raft group, how far it has logged this shard's entries. It has
+// only what the shard has committed, so a position that the shard lacks proves a loss, which the replicas cannot tell if all
+// their disks are old or empty.
+//
+// Until the result is committed the shard submits no run, so the sequencer's position does not move. It also serves no account
+// and finalizes no order, unless the WAL archive confirms the history and the sequencer has failed to respond.
 type historyCheck struct {
 	historyID uint64
+	// start is the last stream before the first finalization of this check.
+	start     stream
 	inFlight  bool
-	// unknownMethodCount is the number of replies without a handler.
-	unknownMethodCount int
-	logged             *sequencerapi.ShardPosition // nil until the sequencer has answered
+	hasFailed bool
+	logged    *sequencerapi.ShardPosition // nil until the sequencer has answered
 }
 
-// isHistoryChecked reports whether the sequence numbers of the group's current history are known to be unused,
-// and its accounts to be current.
+// isHistoryChecked reports whether the sequence numbers of the group's current history are known to be unused.
 func (s *Shard) isHistoryChecked() bool {
 	id, _ := s.replica.GetHistory()
 	return id == s.state.metadata.CheckedHistoryID
 }
 
+// isHistoryConfirmed reports whether the WAL archive vouches for all that followed a check by this format version.
+func (s *Shard) isHistoryConfirmed() bool {
+	return s.state.metadata.HasFinalCopy && s.replica.IsHistoryConfirmed(s.state.metadata.CheckedHistoryID)
+}
+
+// checkHistory returns an error while the accounts and sequence numbers of a leader may be those of old disks.
+func (s *Shard) checkHistory() error {
+	if check := s.historyCheck; s.leader == nil || s.isHistoryChecked() || check != nil && check.hasFailed && s.isHistoryConfirmed() {
+		return nil
+	}
+	return errHistoryUnchecked
+}
+
 func (s *state) getLastStream() stream { return s.metadata.Streams[len(s.metadata.Streams)-1] }
 
 // describeLoss returns what the sequencer has of the shard's current or a later epoch and the shard lacks, or "".
-func (s *Shard) describeLoss(logged *sequencerapi.ShardPosition) string {
-	switch own, accounts := s.state.getLastStream(), logged.Accounts; {
+func (s *Shard) describeLoss(check *historyCheck) string {
+	if last := s.state.getLastStream(); last.Epoch != check.start.Epoch {
+		check.start = last
+	}
+	switch own, logged, accounts := check.start, check.logged, check.logged.Accounts; {
 	case cmp.Or(cmp.Compare(logged.Epoch, own.Epoch), cmp.Compare(logged.NextSequence, own.Next)) > 0:
 		return fmt.Sprintf("the log has %d entries of this shard's epoch %d, but its replicas know only %d of epoch %d",
 			logged.NextSequence, logged.Epoch, own.Next, own.Epoch)
@@ -43,13 +65,6 @@ func (s *Shard) describeLoss(logged *sequencerapi.ShardPosition) string {
 		return fmt.Sprintf("the sequencer has this shard's accounts as of entry %d of term %d, which its replicas lack", accounts.Index, accounts.Term)
 	}
 	return ""
-}
-
-// lacksCopy reports whether the sequencer's copy at position may have changes that the state lacks.
-func (s *Shard) lacksCopy(position sequencerapi.CopyPosition) bool {
-	entry := sequencerapi.CopyPosition{Term: position.Term, Index: position.Index}
-	return s.replica.LacksEntry(position.Term, position.Index) ||
-		position.IsAfter(s.state.metadata.CopyPosition) && entry.IsAfter(s.state.metadata.CheckedEnd) && s.replica.IsTermForgotten(position.Term)
 }
 
 // isEmpty reports whether the shard has never stored a key claim or an order.
@@ -63,23 +78,23 @@ func (s *Shard) CheckServing() string {
 	}
 	id, isOverridden := s.replica.GetHistory()
 	if s.historyCheck == nil || s.historyCheck.historyID != id {
-		s.historyCheck = &historyCheck{historyID: id}
+		s.historyCheck = &historyCheck{historyID: id, start: s.state.getLastStream()}
 	}
 	switch check := s.historyCheck; {
 	case check.inFlight:
 	case check.logged == nil:
 		s.fetchLoggedPosition(check)
-	case s.describeLoss(check.logged) == "":
+	case s.describeLoss(check) == "":
 		if s.leader != nil {
-			s.leader.copier.completeHistoryCheck(id, check.logged.Accounts)
+			s.leader.completeHistoryCheck(id, check.logged.Accounts)
 		}
 		return ""
 	case isOverridden:
 		s.skipUsedEpoch(check)
 	default:
-		return s.describeLoss(check.logged) + ", so " + raftgroup.OverrideAdvice
+		return s.describeLoss(check) + ", so " + raftgroup.OverrideAdvice
 	}
-	if s.state.isEmpty() && !isOverridden {
+	if s.state.isEmpty() && !isOverridden && !s.isHistoryConfirmed() {
 		return "asking the sequencer whether this empty shard is new"
 	}
 	return ""
@@ -90,19 +105,48 @@ func (s *Shard) fetchLoggedPosition(check *historyCheck) {
 	request := &sequencerapi.ShardRequest{Shard: s.config.Number}
 	sequencerapi.GetShardPosition.Go(s.config.Sequencer, request, historyTimeout, func(logged *sequencerapi.ShardPosition, err error) {
 		s.loop.Post(func() {
-			if rpc.IsUnknownMethod(err) {
-				// The sequencer is too old to tell. A single such reply may come from a starting node.
-				if check.unknownMethodCount++; check.unknownMethodCount > 1 {
-					logged, err = new(sequencerapi.ShardPosition), nil
-				}
-			}
-			if err != nil {
+			if check.hasFailed = err != nil; check.hasFailed {
 				s.loop.After(retryDelay, func() { check.inFlight = false })
 				return
 			}
 			check.inFlight, check.logged = false, logged
 		})
 	})
+}
+
+// completeHistoryCheck commits that the history is checked. stored is the position of the sequencer's copy of the accounts.
+func (l *leader) completeHistoryCheck(historyID uint64, stored sequencerapi.CopyPosition) {
+	if l.isCompletingCheck {
+		return
+	}
+	l.isCompletingCheck = true
+	finish := func(err error) {
+		if err != nil {
+			l.after(retryDelay, func() { l.isCompletingCheck = false })
+			return
+		}
+		l.after(0, l.handleBacklogGrowth)
+	}
+	l.after(0, func() {
+		l.restoreAccounts(stored, func(err error) {
+			if err != nil || l.stopped {
+				finish(err)
+				return
+			}
+			l.propose(commandCertified, &certifiedCommand{HistoryProgress: &historyProgress{CheckedHistoryID: historyID, HasFinalCopy: true}}, finish)
+		})
+	})
+}
+
+func (s *state) recordHistoryProgress(batch *pebble.Batch, progress *historyProgress) error {
+	if progress.HasFinalCopy && !s.metadata.HasFinalCopy {
+		if err := deleteCopyTables(batch); err != nil {
+			return err
+		}
+	}
+	s.metadata.CheckedHistoryID, s.metadata.HasFinalCopy = progress.CheckedHistoryID, progress.HasFinalCopy
+	s.metadata.CopyPosition, s.metadata.CheckedEnd = progress.Position, progress.CheckedEnd
+	return s.putMetadata(batch)
 }
 
 // skipUsedEpoch starts another epoch if a lost history has used the current one.
@@ -113,7 +157,7 @@ func (s *Shard) skipUsedEpoch(check *historyCheck) {
 	check.inFlight = true
 	s.loop.Post(func() {
 		s.replica.Read(func(err error) { // A deposed leader would mistake its successor's entries for a loss.
-			if check.inFlight = false; err == nil && s.describeLoss(check.logged) != "" {
+			if check.inFlight = false; err == nil && !s.isHistoryChecked() && s.describeLoss(check) != "" {
 				s.logger.Warn("starting another epoch, because a lost history has used this one", "epoch", s.state.getLastStream().Epoch)
 				s.replica.RepeatOverride()
 			}

@@ -30,9 +30,9 @@ const (
 	tableAccountOrders = 'l' // day, partition, account ID, order ID -> nothing
 	tableReplacements  = 'r' // order ID -> a copy of partReplacement that outlasts the order
 	tableCancellations = 'x' // order ID of a replacement that may not be created -> that ID
-	tableDeactivation  = 'd' // -> the last deactivated AuthorizationID, whose copy makes the loss of any evident
 	tableCounters      = 'n' // see package counters
-	tablePendingCopies = 'p' // key of tableAccounts, tableKeyClaims or tableDeactivation -> pendingCopy
+	tableDeactivation  = 'd' // only in format version 2
+	tablePendingCopies = 'p' // only in format version 2
 )
 
 // The parts of an order are separate keys, so that no write grows with the number of names.
@@ -52,10 +52,6 @@ func makeAccountKey(id shardapi.AccountID) []byte { return append([]byte{tableAc
 func makeClaimKey(thumbprint shardapi.Thumbprint) []byte {
 	return append([]byte{tableKeyClaims}, thumbprint[:]...)
 }
-
-func makeDeactivationKey() []byte { return []byte{tableDeactivation} }
-
-func makePendingCopyKey(key []byte) []byte { return append([]byte{tablePendingCopies}, key...) }
 
 func makeKeyHashKey(claimNumber uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{tableKeyHashes}, claimNumber)

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"heliotrope.example/mtca/internal/longpoll"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 )
@@ -31,7 +30,8 @@ type leader struct {
 	*Shard
 	stopped   bool
 	submitter submitter
-	copier    copier
+	// isCompletingCheck is set from completeHistoryCheck until that fails.
+	isCompletingCheck bool
 
 	// stampTime is the time of the next command, and proposedTime that of the last time command. Outside the start of an
 	// era, stampTime is at least the shard's time.
@@ -65,13 +65,9 @@ type waiter struct {
 func startLeader(s *Shard) *leader {
 	l := &leader{Shard: s, stampTime: s.state.getTime(), proposedStarts: make(map[shardapi.AuthorizationID]shardapi.Validation)}
 	l.submitter = submitter{leader: l, maxByteCount: maxRunBytes}
-	l.copier = copier{
-		leader: l, heldReplies: longpoll.NewQueue(s.loop, historyTimeout, maxWaiterCount), requiredReplies: longpoll.NewQueue(s.loop, callTimeout, maxWaiterCount),
-	}
 	l.after(0, l.handleBacklogGrowth)
 	l.after(0, l.compareEarlierRecords)
-	l.after(0, l.copier.recordCheckedEnd)
-	l.after(0, l.copier.resume)
+	l.after(0, l.recordCheckedEnd)
 	return l
 }
 
@@ -79,7 +75,6 @@ func (l *leader) stop() {
 	l.stopped = true
 	l.metrics.backlog.Set(0)
 	l.submitter.resetOutcomeDeadline()
-	l.copier.releaseReplies()
 	for _, held := range l.waiters {
 		held.reply(nil, rpc.NotLeaderError{})
 	}

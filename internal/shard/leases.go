@@ -52,7 +52,7 @@ func (s *Shard) getLeaderTime() shardapi.LeaderTime {
 	return shardapi.LeaderTime{Term: term, Monotonic: s.loop.Monotonic()}
 }
 
-// checkLease accepts a nil end, which frontends of the first version send.
+// checkLease accepts a nil end, because a request that issues nothing needs no lease.
 func (s *Shard) checkLease(end *shardapi.LeaderTime) error {
 	if now := s.getLeaderTime(); end != nil && (end.Term != now.Term || end.Monotonic <= now.Monotonic) {
 		return errLeaseEnded

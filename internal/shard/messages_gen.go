@@ -36,12 +36,12 @@ func (z *certifiedCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0003 := range z.NullSequences {
 		o = msgp.AppendUint64(o, z.NullSequences[za0003])
 	}
-	if z.CopyProgress == nil {
+	if z.HistoryProgress == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		o, err = z.CopyProgress.MarshalMsg(o)
+		o, err = z.HistoryProgress.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "CopyProgress")
+			err = msgp.WrapError(err, "HistoryProgress")
 			return
 		}
 	}
@@ -159,14 +159,14 @@ func (z *certifiedCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if err != nil {
 				return
 			}
-			z.CopyProgress = nil
+			z.HistoryProgress = nil
 		} else {
-			if z.CopyProgress == nil {
-				z.CopyProgress = new(copyProgress)
+			if z.HistoryProgress == nil {
+				z.HistoryProgress = new(historyProgress)
 			}
-			bts, err = z.CopyProgress.UnmarshalMsg(bts)
+			bts, err = z.HistoryProgress.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "CopyProgress")
+				err = msgp.WrapError(err, "HistoryProgress")
 				return
 			}
 		}
@@ -223,10 +223,10 @@ func (z *certifiedCommand) Msgsize() (s int) {
 		s += z.Rejected[za0002].Msgsize()
 	}
 	s += msgp.BoolSize + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.NullSequences) * (msgp.Uint64Size))
-	if z.CopyProgress == nil {
+	if z.HistoryProgress == nil {
 		s += msgp.NilSize
 	} else {
-		s += z.CopyProgress.Msgsize()
+		s += z.HistoryProgress.Msgsize()
 	}
 	s += msgp.BoolSize
 	if z.Comparison == nil {
@@ -312,105 +312,6 @@ func (z *comparison) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *comparison) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.NullSequences) * (msgp.Uint64Size))
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *copyProgress) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendUint64(o, z.CheckedHistoryID)
-	o, err = z.Position.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Position")
-		return
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
-	for za0001 := range z.Keys {
-		o = msgp.AppendBytes(o, z.Keys[za0001])
-	}
-	o, err = z.CheckedEnd.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "CheckedEnd")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *copyProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.CheckedHistoryID, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "CheckedHistoryID")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Position.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Position")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Keys")
-			return
-		}
-		if cap(z.Keys) >= int(zb0002) {
-			z.Keys = (z.Keys)[:zb0002]
-		} else {
-			z.Keys = make([][]byte, zb0002)
-		}
-		for za0001 := range z.Keys {
-			z.Keys[za0001], bts, err = msgp.ReadBytesBytes(bts, z.Keys[za0001])
-			if err != nil {
-				err = msgp.WrapError(err, "Keys", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.CheckedEnd.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "CheckedEnd")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *copyProgress) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Position.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Keys {
-		s += msgp.BytesPrefixSize + len(z.Keys[za0001])
-	}
-	s += z.CheckedEnd.Msgsize()
 	return
 }
 
@@ -537,6 +438,114 @@ func (z expireCommand) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *historyProgress) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint64(o, z.CheckedHistoryID)
+	o, err = z.Position.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Position")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+	for za0001 := range z.Keys {
+		o = msgp.AppendBytes(o, z.Keys[za0001])
+	}
+	o, err = z.CheckedEnd.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "CheckedEnd")
+		return
+	}
+	o = msgp.AppendBool(o, z.HasFinalCopy)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *historyProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.CheckedHistoryID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CheckedHistoryID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Position.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys")
+			return
+		}
+		if cap(z.Keys) >= int(zb0002) {
+			z.Keys = (z.Keys)[:zb0002]
+		} else {
+			z.Keys = make([][]byte, zb0002)
+		}
+		for za0001 := range z.Keys {
+			z.Keys[za0001], bts, err = msgp.ReadBytesBytes(bts, z.Keys[za0001])
+			if err != nil {
+				err = msgp.WrapError(err, "Keys", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.CheckedEnd.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CheckedEnd")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasFinalCopy, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasFinalCopy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *historyProgress) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + z.Position.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Keys {
+		s += msgp.BytesPrefixSize + len(z.Keys[za0001])
+	}
+	s += z.CheckedEnd.Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *indexRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -649,8 +658,8 @@ func (z *indexRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint8(o, z.Version)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Streams)))
 	for za0001 := range z.Streams {
@@ -688,6 +697,7 @@ func (z *metadata) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendInt64(o, z.NamePlacementTime)
+	o = msgp.AppendBool(o, z.HasFinalCopy)
 	return
 }
 
@@ -869,6 +879,14 @@ func (z *metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasFinalCopy, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasFinalCopy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -891,69 +909,7 @@ func (z *metadata) Msgsize() (s int) {
 	for za0002 := range z.Diversions {
 		s += 1 + msgp.ArrayHeaderSize + (len(z.Diversions[za0002].WorkingShards) * (msgp.Uint16Size)) + msgp.Int64Size
 	}
-	s += z.CheckedEnd.Msgsize() + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z pendingCopy) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.WriteIndex)
-	o = msgp.AppendUint64(o, z.CopiedIndex)
-	o = msgp.AppendBool(o, z.IsRequired)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *pendingCopy) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.WriteIndex, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "WriteIndex")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.CopiedIndex, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "CopiedIndex")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsRequired, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsRequired")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z pendingCopy) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s += z.CheckedEnd.Msgsize() + msgp.Int64Size + msgp.BoolSize
 	return
 }
 

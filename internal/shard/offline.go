@@ -3,7 +3,6 @@ package shard
 import (
 	"bytes"
 	"errors"
-	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -44,8 +43,6 @@ func (m offlineMachine) Load(reader pebble.Reader) error { return m.state.load(r
 func (m offlineMachine) SetLeader(bool)                  {}
 
 func (m offlineMachine) Apply(batch *pebble.Batch, command []byte) (any, error) {
-	_, previousIndex := m.replica.GetAppliedPosition()
-	m.state.entryIndex = previousIndex + 1
 	return nil, m.state.apply(batch, command)
 }
 
@@ -115,10 +112,10 @@ func (o *Offline) AddRound(orders []*OfflineOrder) error {
 	return o.applyCommand(commandCertified, &certified)
 }
 
-// Commit ends a Raft entry, and returns what the leader sends to the sequencer for it: the new entries, and the account records.
-func (o *Offline) Commit() (*sequencerapi.Run, *sequencerapi.AccountBatch, error) {
+// Commit ends a Raft entry, and returns the run that the leader sends to the sequencer for it.
+func (o *Offline) Commit() (*sequencerapi.Run, error) {
 	if err := o.replica.CommitEntry(); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	run := &sequencerapi.Run{Shard: o.config.Number, FirstSequence: o.submittedCount}
 	o.submittedCount = o.state.getLastStream().Next
@@ -126,24 +123,9 @@ func (o *Offline) Commit() (*sequencerapi.Run, *sequencerapi.AccountBatch, error
 		run.Entries = append(run.Entries, sequencerapi.RunEntry{Entry: bytes.Clone(issuance.Entry), LeafHash: issuance.LeafHash, Deadline: issuance.Deadline})
 		return true
 	}); err != nil {
-		return nil, nil, err
-	}
-	accounts, err := o.copyAccounts()
-	return run, accounts, err
-}
-
-// copyAccounts returns the pending account records, and commits that the sequencer has them.
-func (o *Offline) copyAccounts() (_ *sequencerapi.AccountBatch, err error) {
-	batch := &sequencerapi.AccountBatch{Shard: o.config.Number}
-	batch.Position.Term, batch.Position.Index = o.replica.GetAppliedPosition()
-	if batch.Records, err = o.state.readPendingRecords(o.replica.State(), math.MaxInt); err != nil {
 		return nil, err
 	}
-	progress := &copyProgress{Position: batch.Position}
-	for _, record := range batch.Records {
-		progress.Keys = append(progress.Keys, record.Key)
-	}
-	return batch, errors.Join(o.applyCommand(commandCertified, &certifiedCommand{CopyProgress: progress}), o.replica.CommitEntry())
+	return run, nil
 }
 
 // Close makes the state durable.

@@ -10,7 +10,7 @@ import (
 )
 
 // An override may lose the finalization of any earlier order, and the deactivation of any earlier authorization. The leader
-// enforces the consequences before it proposes a command, so that replicas of all versions apply the same log alike.
+// enforces the consequences before it proposes a command, so that stored commands keep their effect.
 
 // predatesOverride reports whether order was created before the override overrideID.
 func predatesOverride(order *shardapi.Order, overrideID uint64) bool {

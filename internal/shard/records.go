@@ -10,7 +10,7 @@ import (
 
 //go:generate go tool msgp -file records.go -o messages_gen.go -io=false -tests=false -unexported
 //msgp:replace mtc.Serial with:uint64
-//msgp:vartuple metadata stream span validationRecord indexRecord certifiedCommand comparison expireCommand pendingCopy copyProgress diversion
+//msgp:vartuple metadata stream span validationRecord indexRecord certifiedCommand comparison expireCommand historyProgress diversion
 
 // formatVersion is the version of the keys and records of a shard.
 const formatVersion = 1
@@ -32,7 +32,7 @@ type metadata struct {
 	Era  uint32
 	// FirstOrderTime is the initial ExpiryClock, or 0 if an earlier version stored the first order.
 	FirstOrderTime int64
-	// CheckedHistoryID is the last history that has passed its historyCheck. No other finalizes an order or serves an account.
+	// CheckedHistoryID is the last history that has passed its historyCheck.
 	CheckedHistoryID uint64
 	// The state includes every account record that the sequencer has stored at CopyPosition or before.
 	CopyPosition sequencerapi.CopyPosition
@@ -42,6 +42,8 @@ type metadata struct {
 	CheckedEnd sequencerapi.CopyPosition
 	// NamePlacementTime is the Unix time of the first order with IsPlacedByName, or 1 if no other order preceded that.
 	NamePlacementTime int64
+	// HasFinalCopy means that the state includes all of the sequencer's copy of the accounts. CopyPosition and CheckedEnd are then zero.
+	HasFinalCopy bool
 }
 
 // diversion is a value of Order.WorkingShards, and the Unix time of the last order that had it.
@@ -90,14 +92,13 @@ type certifiedCommand struct {
 	Spans []span
 	// Rejected lists the orders whose leaf is not the entry that the shard sent, or is revoked or expired.
 	Rejected []shardapi.OrderID
-	// SetsTime makes this a time command, which sets metadata.Time and metadata.Era. It has no spans, and so no effect in
-	// versions without those fields.
+	// SetsTime makes this a time command, which sets metadata.Time and metadata.Era. It has no spans.
 	SetsTime bool
 	Era      uint32
 	// NullSequences lists the sequence numbers for which the log has a null entry.
 	NullSequences []uint64
-	// CopyProgress comes without spans too.
-	CopyProgress *copyProgress
+	// HistoryProgress comes without spans too.
+	HistoryProgress *historyProgress
 	// ListsNullSequences is false in the commands of earlier releases.
 	ListsNullSequences bool
 	// Comparison comes without spans too.
@@ -110,20 +111,13 @@ type comparison struct {
 	NullSequences      []uint64
 }
 
-// pendingCopy marks a record whose current value the sequencer is not known to have.
-type pendingCopy struct {
-	// WriteIndex is the Raft index of the last write. The sequencer has the writes up to CopiedIndex.
-	WriteIndex, CopiedIndex uint64
-	// IsRequired means that the record has a key change or a deactivation of an account, which no reply may reveal yet.
-	IsRequired bool
-}
-
-// copyProgress sets metadata.CheckedHistoryID and metadata.CopyPosition. The sequencer has the values of Keys at Position.
-type copyProgress struct {
+// historyProgress sets the fields of metadata with these names, and Position sets metadata.CopyPosition.
+type historyProgress struct {
 	CheckedHistoryID uint64
 	Position         sequencerapi.CopyPosition
-	Keys             [][]byte
+	Keys             [][]byte // has no effect; stored commands have the field
 	CheckedEnd       sequencerapi.CopyPosition
+	HasFinalCopy     bool
 }
 
 // expireCommand deletes the records that are past their retention.

@@ -94,8 +94,6 @@ func (s *Shard) Load(reader pebble.Reader) error {
 
 // Apply implements raftgroup.StateMachine.
 func (s *Shard) Apply(batch *pebble.Batch, command []byte) (any, error) {
-	_, previousIndex := s.replica.GetAppliedPosition()
-	s.state.entryIndex = previousIndex + 1
 	defer s.stopwatch.Observe(&s.state.ages, s.loop.Monotonic)
 	err := s.state.apply(batch, command)
 	return s.state.result, err

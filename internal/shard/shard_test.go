@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -40,8 +41,9 @@ type fakeSequencer struct {
 	// While withholdsOutcomes is set, AwaitCertified returns no span and outcomeError.
 	withholdsOutcomes bool
 	outcomeError      error
-	// timePerByte delays the reply to a batch of accounts.
-	timePerByte time.Duration
+	// accountCopy is what a shard of format version 2 has stored, at copyPosition.
+	accountCopy  []sequencerapi.AccountRecord
+	copyPosition sequencerapi.CopyPosition
 	// timePerRunByte delays a run and the requests behind it, until linkIdleTime.
 	timePerRunByte, linkIdleTime time.Duration
 }
@@ -89,10 +91,17 @@ func (f *fakeSequencer) register(mux *rpc.Mux, loop eventloop.Loop) {
 		f.queueRequest(loop, run.Msgsize(), func() { reply(f.appendRun(run, loop.Now())) })
 	})
 	sequencerapi.GetShardPosition.Handle(mux, func(_ *sequencerapi.ShardRequest, reply func(*sequencerapi.ShardPosition, error)) {
-		loop.Post(func() { reply(&sequencerapi.ShardPosition{NextSequence: uint64(len(f.leaves))}, nil) })
+		loop.Post(func() {
+			reply(&sequencerapi.ShardPosition{NextSequence: uint64(len(f.leaves)), Accounts: f.copyPosition}, nil)
+		})
 	})
-	sequencerapi.StoreAccounts.Handle(mux, func(batch *sequencerapi.AccountBatch, reply func(*sequencerapi.CopyPosition, error)) {
-		loop.After(time.Duration(batch.Msgsize())*f.timePerByte, func() { reply(&batch.Position, nil) })
+	sequencerapi.ListAccounts.Handle(mux, func(request *sequencerapi.AccountsRequest, reply func(*sequencerapi.AccountPage, error)) {
+		index := slices.IndexFunc(f.accountCopy, func(record sequencerapi.AccountRecord) bool { return bytes.Compare(record.Key, request.StartKey) >= 0 })
+		page := &sequencerapi.AccountPage{Records: f.accountCopy[index : index+1]}
+		if index+1 < len(f.accountCopy) {
+			page.NextKey = f.accountCopy[index+1].Key
+		}
+		loop.Post(func() { reply(page, nil) })
 	})
 	sequencerapi.AwaitCertified.Handle(mux, func(request *sequencerapi.AwaitCertifiedRequest, reply func(*sequencerapi.AwaitCertifiedReply, error)) {
 		loop.After(max(f.linkIdleTime-loop.Monotonic(), 0)+250*time.Millisecond, func() {
@@ -433,76 +442,6 @@ func TestDeactivationIsWithheldUntilLeasesExpire(t *testing.T) {
 			t.Errorf("restart %v: version %d was revealed %v before the lease ended", restart, current.Version, leaseEnd-f.world.Elapsed())
 		}
 		account = current
-	}
-}
-
-func TestPendingCopiesCrossASlowLink(t *testing.T) {
-	f := newFixture(t)
-	f.timePerByte = time.Second / 8000
-	for index := range byte(100) {
-		account := &shardapi.Account{ID: shardapi.AccountID{2: index}, ExternalBinding: make([]byte, 1000)}
-		request := &shardapi.ClaimRequest{Thumbprint: shardapi.Thumbprint{index}, Claim: shardapi.KeyClaim{Account: account.ID}, NewAccount: account}
-		shardapi.ClaimKey.Go(f.caller, request, time.Second, func(*shardapi.KeyClaim, error) {})
-	}
-	f.world.Run(2 * time.Minute)
-	if claimCount, pendingCount := f.shard.state.metadata.ClaimCount, len(f.shard.state.pendingCopies); claimCount != 100 || pendingCount != 0 {
-		t.Errorf("%d records of %d accounts are pending, expected none of 100", pendingCount, claimCount)
-	}
-}
-
-func TestRequiredCopyPrecedesABacklog(t *testing.T) {
-	s, batch := state{pendingCopies: make(map[string]pendingCopy)}, openTestDatabase(t).NewIndexedBatch()
-	defer batch.Close()
-	requiredKey := makeAccountKey(shardapi.AccountID{2: 0xff})
-	testutil.RequireNoError(t, s.putCopiedRecord(batch, makeAccountKey(testAccount), new(shardapi.Account), false))
-	testutil.RequireNoError(t, s.putCopiedRecord(batch, requiredKey, new(shardapi.Account), true))
-	if records := testutil.Must(s.readPendingRecords(batch, 1)); len(records) != 1 || !slices.Equal(records[0].Key, requiredKey) {
-		t.Errorf("the batch is %v, expected only the key %v", records, requiredKey)
-	}
-}
-
-func TestCopyOfAKeyChangeOverlapsTheLeases(t *testing.T) {
-	f := newFixture(t)
-	account, claim := &shardapi.Account{ID: testAccount, ExternalBinding: make([]byte, 1000)}, shardapi.KeyClaim{Account: testAccount}
-	call(f, shardapi.ClaimKey, &shardapi.ClaimRequest{Claim: claim, NewAccount: account})
-	f.timePerByte, account.Thumbprint = 1400*time.Microsecond, shardapi.Thumbprint{1}
-	startTime := f.world.Elapsed()
-	call(f, shardapi.ClaimKey, &shardapi.ClaimRequest{Thumbprint: account.Thumbprint, Claim: claim})
-	call(f, shardapi.UpdateAccount, account)
-	if elapsed := f.world.Elapsed() - startTime; elapsed > shardapi.WithholdTime+50*time.Millisecond || len(f.shard.state.pendingCopies) > 0 {
-		t.Errorf("the key change took %v of virtual time and left %d pending copies, expected %v and none", elapsed, len(f.shard.state.pendingCopies), shardapi.WithholdTime)
-	}
-}
-
-func TestClaimForAnotherShardWaitsForItsCopy(t *testing.T) {
-	f := newFixture(t)
-	call(f, shardapi.GetKeyClaim, new(shardapi.KeyRequest))
-	f.timePerByte = time.Second
-	request := &shardapi.ClaimRequest{Claim: shardapi.KeyClaim{Account: shardapi.NewAccountID(f.shard.config.Number + 1)}}
-	shardapi.ClaimKey.Go(f.caller, request, 2*callTimeout, func(_ *shardapi.KeyClaim, err error) {
-		if err == nil {
-			t.Error("ClaimKey succeeded before the sequencer stored the claim")
-		}
-	})
-	f.world.Run(3 * callTimeout)
-	f.timePerByte = 0
-	f.world.Run(2 * callTimeout)
-	if claim := call(f, shardapi.ClaimKey, request); *claim != request.Claim || len(f.shard.state.pendingCopies) > 0 {
-		t.Errorf("the claim is %+v with %d pending copies, expected %+v and none", claim, len(f.shard.state.pendingCopies), request.Claim)
-	}
-}
-
-func TestClaimOfAKeyChangeIsCopiedBeforeItsAccount(t *testing.T) {
-	f := newFixture(t)
-	account, claim := &shardapi.Account{ID: testAccount}, shardapi.KeyClaim{Account: testAccount}
-	call(f, shardapi.ClaimKey, &shardapi.ClaimRequest{Claim: claim, NewAccount: account})
-	f.timePerByte, account.Thumbprint = time.Second, shardapi.Thumbprint{1}
-	call(f, shardapi.ClaimKey, &shardapi.ClaimRequest{Thumbprint: account.Thumbprint, Claim: claim})
-	shardapi.UpdateAccount.Go(f.caller, account, time.Second, func(*shardapi.AccountReply, error) {})
-	f.world.Run(time.Second)
-	records := testutil.Must(f.shard.state.readPendingRecords(f.shard.replica.State(), 1))
-	if claimKey := makeClaimKey(account.Thumbprint); len(records) != 1 || !slices.Equal(records[0].Key, claimKey) {
-		t.Errorf("the batch is %v, expected only the key %v", records, claimKey)
 	}
 }
 

@@ -55,10 +55,6 @@ type state struct {
 	// lastSpan is the span that findSerial last read. Orders are released in sequence, so most share it.
 	lastSpan epochSpan
 	scratch  []byte
-	// pendingCopies equals tablePendingCopies.
-	pendingCopies map[string]pendingCopy
-	// entryIndex is the Raft index of the command that is being applied.
-	entryIndex uint64
 
 	// onAccountRestricted is called when an account's key changes or the account is deactivated.
 	onAccountRestricted func(shardapi.AccountID)
@@ -81,7 +77,7 @@ func (s *state) load(reader pebble.Reader) error {
 	}
 	s.lastSpan = epochSpan{}
 	s.updatePlacementFlag()
-	return errors.Join(s.counters.Load(reader, tableCounters, s.getTime()), s.orders.reset(reader), s.index.load(reader, s.metadata.IndexGeneration), s.loadPendingCopies(reader))
+	return errors.Join(s.counters.Load(reader, tableCounters, s.getTime()), s.orders.reset(reader), s.index.load(reader, s.metadata.IndexGeneration))
 }
 
 func (s *state) putMetadata(batch *pebble.Batch) error {
@@ -118,7 +114,7 @@ func (s *state) apply(batch *pebble.Batch, command []byte) error {
 	case commandApplyEvents:
 		return applyMessage(batch, command, s.applyEvents)
 	case commandRestoreAccounts:
-		return applyMessage(batch, command, restoreAccounts)
+		return applyMessage(batch, command, putRestoredAccounts)
 	default:
 		return fmt.Errorf("command kind %d is unknown to this version", kind)
 	}

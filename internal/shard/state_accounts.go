@@ -30,15 +30,14 @@ func (s *state) claimKey(batch *pebble.Batch, _ time.Time, request *shardapi.Cla
 		if existing, err := getAccount(batch, account.ID); err != nil || existing != nil {
 			return err
 		}
-		if err := s.putCopiedRecord(batch, makeAccountKey(account.ID), account, false); err != nil {
+		if err := s.putRecord(batch, makeAccountKey(account.ID), account); err != nil {
 			return err
 		}
 	}
 	if err := s.appendKeyHash(batch, request.KeyHash); err != nil {
 		return err
 	}
-	isKeyChange := request.NewAccount == nil
-	return s.putCopiedRecord(batch, makeClaimKey(request.Thumbprint), &request.Claim, isKeyChange)
+	return s.putRecord(batch, makeClaimKey(request.Thumbprint), &request.Claim)
 }
 
 func (s *state) updateAccount(batch *pebble.Batch, _ time.Time, account *shardapi.Account) error {
@@ -46,10 +45,9 @@ func (s *state) updateAccount(batch *pebble.Batch, _ time.Time, account *shardap
 	if err != nil || current == nil || current.Version != account.Version {
 		return err
 	}
-	isRestricted := account.Deactivated != current.Deactivated || account.Thumbprint != current.Thumbprint
-	if isRestricted {
+	if account.Deactivated != current.Deactivated || account.Thumbprint != current.Thumbprint {
 		s.onAccountRestricted(account.ID)
 	}
 	account.Version++
-	return s.putCopiedRecord(batch, makeAccountKey(account.ID), account, isRestricted)
+	return s.putRecord(batch, makeAccountKey(account.ID), account)
 }

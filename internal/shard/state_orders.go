@@ -128,9 +128,6 @@ func (s *state) recordValidation(batch *pebble.Batch, now time.Time, request *sh
 	switch status := record.Validation.Status(&stored.order, now); {
 	case next.Stage == shardapi.ValidationDeactivated && (status == acme.StatusPending || status == acme.StatusValid):
 		record.Validation.Stage = shardapi.ValidationDeactivated
-		if err := s.putCopiedRecord(batch, makeDeactivationKey(), &request.ID, false); err != nil {
-			return err
-		}
 	case status == acme.StatusPending && next.Stage > record.Validation.Stage:
 		*record = validationRecord{Validation: next, Evidence: bytes.Clone(request.Evidence)}
 	default:

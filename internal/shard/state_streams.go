@@ -164,8 +164,8 @@ func (s span) getSerial(sequence uint64) mtc.Serial {
 // recordCertified makes orders valid (I4). A command that does not start at the stream's
 // certified position is a duplicate.
 func (s *state) recordCertified(batch *pebble.Batch, now time.Time, command *certifiedCommand) error {
-	if command.CopyProgress != nil {
-		return s.recordCopyProgress(batch, command.CopyProgress)
+	if command.HistoryProgress != nil {
+		return s.recordHistoryProgress(batch, command.HistoryProgress)
 	}
 	if command.SetsTime {
 		return errors.Join(s.setTime(batch, now, command.Era), s.counters.SetTime(batch, now))

@@ -69,7 +69,7 @@ func (s *submitter) resume() {
 
 func (s *submitter) submitRun() {
 	backlog := s.state.findBacklog()
-	if s.submitting || backlog.Certified == backlog.Next {
+	if s.submitting || backlog.Certified == backlog.Next || !s.isHistoryChecked() {
 		return
 	}
 	run := &sequencerapi.Run{Shard: s.config.Number, Epoch: backlog.Epoch, FirstSequence: backlog.Certified, DecidedSequence: backlog.Certified}
@@ -138,7 +138,7 @@ func (s *submitter) fillRun(run *sequencerapi.Run, end uint64) (isFull bool, err
 
 func (s *submitter) awaitOutcome() {
 	backlog := s.state.findBacklog()
-	if s.awaiting || backlog.Certified == backlog.Next {
+	if s.awaiting || backlog.Certified == backlog.Next || !s.isHistoryChecked() {
 		return
 	}
 	s.awaiting = true

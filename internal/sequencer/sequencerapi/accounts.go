@@ -8,17 +8,12 @@ import (
 
 //msgp:vartuple CopyPosition AccountRecord AccountBatch AccountCopy AccountsRequest AccountPage
 
-// MaxAccountBatchBytes is the size of keys and values at which an AccountBatch or an AccountPage ends. It lets
+// MaxAccountBatchBytes is the size of keys and values at which an AccountPage ends. It lets
 // one cross a link of 0.2 Mbit/s within an attempt of a call.
 const MaxAccountBatchBytes = 64 << 10
 
-// The sequencer holds a copy of each shard's account records, which outlasts a rollback of that shard.
-var (
-	// StoreAccounts returns the highest position of the shard's batches. A batch below it has no effect.
-	StoreAccounts = rpc.NewMethod[AccountBatch, CopyPosition](208, "sequencer.StoreAccounts", rpc.RoleShard)
-	// ListAccounts is linearizable.
-	ListAccounts = rpc.NewMethod[AccountsRequest, AccountPage](209, "sequencer.ListAccounts", rpc.RoleShard)
-)
+// ListAccounts reads the copy of a shard's account records from format version 2. It is linearizable.
+var ListAccounts = rpc.NewMethod[AccountsRequest, AccountPage](209, "sequencer.ListAccounts", rpc.RoleShard)
 
 // CopyPosition identifies a state of a shard by its epoch and its last applied Raft entry.
 type CopyPosition struct {
@@ -38,7 +33,7 @@ type AccountRecord struct {
 	Position CopyPosition
 }
 
-// AccountBatch holds records of the state at Position.
+// AccountBatch holds records of the state at Position, in a stored command.
 type AccountBatch struct {
 	Shard    uint16
 	Position CopyPosition

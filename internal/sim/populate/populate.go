@@ -61,8 +61,7 @@ type chunk struct {
 
 // shardOutput is what a shard sends to the sequencer for one chunk.
 type shardOutput struct {
-	run      sequencerapi.Run
-	accounts []*sequencerapi.AccountBatch
+	run sequencerapi.Run
 }
 
 // listConfigFiles returns the node files of the nodes with role. Of a Raft group it lists only the first replica.
@@ -210,7 +209,7 @@ func applyChunk(offline *shard.Offline, number uint16, shardCount int, rounds []
 		if uncommittedCount += len(orders); uncommittedCount < entrySiteCount && index < len(rounds)-1 {
 			continue
 		}
-		run, accounts, err := offline.Commit()
+		run, err := offline.Commit()
 		if err != nil {
 			return output, err
 		}
@@ -222,7 +221,7 @@ func applyChunk(offline *shard.Offline, number uint16, shardCount int, rounds []
 		} else {
 			output.run.Entries = append(output.run.Entries, run.Entries...)
 		}
-		output.accounts, uncommittedCount = append(output.accounts, accounts), 0
+		uncommittedCount = 0
 	}
 	return output, nil
 }
@@ -234,11 +233,6 @@ func (j *Job) fillSequencer(ctx context.Context, offline *sequencer.Offline, que
 			select {
 			case output := <-outputs:
 				runs[number] = output.run
-				for _, accounts := range output.accounts {
-					if err := offline.StoreAccounts(next.rounds[0].time, accounts); err != nil {
-						return err
-					}
-				}
 			case <-ctx.Done():
 				return ctx.Err()
 			}

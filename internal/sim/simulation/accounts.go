@@ -2,11 +2,12 @@ package simulation
 
 import (
 	"math"
+	"slices"
 
 	"heliotrope.example/mtca/internal/shard/shardapi"
 )
 
-// runAccountChanges registers and deactivates accounts, from number on. No loss of the shard alone may undo a
+// runAccountChanges registers and deactivates accounts, from number on. Only a loss of the shard's data may undo a
 // deactivation, so it also rereads an earlier account, at any time.
 func (r *recovery) runAccountChanges(number byte) {
 	if r.stopped || number == math.MaxUint8 {
@@ -16,7 +17,7 @@ func (r *recovery) runAccountChanges(number byte) {
 		account := *created
 		account.Deactivated = true
 		callUntilAnswered(r.client, shardapi.UpdateAccount, &account, func(reply *shardapi.AccountReply) {
-			if reply.Account != nil { // A registration is acknowledged even if the sequencer is unreachable.
+			if reply.Account != nil && !r.shard.isRecovering {
 				r.checkDeactivated(reply)
 				r.deactivatedIDs = append(r.deactivatedIDs, account.ID)
 			}
@@ -30,7 +31,7 @@ func (r *recovery) runAccountChanges(number byte) {
 
 func (r *recovery) rereadAccount(id shardapi.AccountID) {
 	callUntilAnswered(r.client, shardapi.GetAccount, &shardapi.AccountRequest{ID: id}, func(reply *shardapi.AccountReply) {
-		if !r.sequencers.hasLostData {
+		if slices.Contains(r.deactivatedIDs, id) {
 			r.checkDeactivated(reply)
 		}
 	})

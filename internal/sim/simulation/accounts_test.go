@@ -2,15 +2,14 @@ package simulation
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/sim/simenv"
-	"heliotrope.example/mtca/internal/testutil"
 )
 
 func (s scenario) registerAccount(number byte) shardapi.Account {
@@ -48,27 +47,16 @@ func (s scenario) blockShardFromSequencer() {
 	}
 }
 
-// acceptShardLoss checks that the shard notices its loss, and overrides that.
-func (s scenario) acceptShardLoss() {
-	s.t.Helper()
-	s.run(10 * time.Second)
-	s.overrideDataLoss(s.shard)
+func startArchivedScenario(t *testing.T) scenario {
+	s := startShapedScenario(t, shape{sequencerCount: 3, shardReplicaCount: 3, hasArchive: true})
+	s.awaitCompleteArchives()
+	return s
 }
 
-func TestShardWithOnlyOldDisksKeepsADeactivation(t *testing.T) {
-	s := startScenario(t)
-	account, rollBack := s.registerAccount(1), s.backUpGroup(s.shard)
+func (s scenario) deactivateAndWait(account shardapi.Account) {
+	s.t.Helper()
 	s.deactivateAccount(account, func() {})
 	s.waitUntil("the account is deactivated", s.isIdle)
-	s.blockShardFromSequencer()
-	rollBack()
-	callUntilAnswered(s.client, shardapi.GetAccount, &shardapi.AccountRequest{ID: account.ID}, s.checkDeactivated)
-	if s.runUntil(10*time.Second, s.isIdle) {
-		t.Fatalf("the shard served an account before the sequencer had answered (violation: %v)", s.violation)
-	}
-	s.Heal()
-	s.acceptShardLoss()
-	s.finish()
 }
 
 // restartShardRepeatedly starts more than the 32 histories that the lineage holds.
@@ -79,66 +67,45 @@ func (s scenario) restartShardRepeatedly() {
 	}
 }
 
-func TestManyRestartsAfterAnUnrecordedCopyReportOnlyALoss(t *testing.T) {
-	for name, isRolledBack := range map[string]bool{"intact disks": false, "old disks": true} {
+// The sequencer is unreachable throughout, so no change needs it, and only the archive has them.
+func TestShardWithOnlyOldDisksKeepsADeactivation(t *testing.T) {
+	for name, injectFault := range map[string]func(s scenario, rollBackSequencer func()){
+		"shard alone":         func(scenario, func()) {},
+		"shard and sequencer": func(_ scenario, rollBackSequencer func()) { rollBackSequencer() },
+		"many restarts":       func(s scenario, _ func()) { s.restartShardRepeatedly() },
+	} {
 		t.Run(name, func(t *testing.T) {
-			s := startScenario(t)
-			account := s.registerAccount(1)
-			for _, n := range s.shard.nodes { // The sequencer stores the next batch, but its reply is lost.
-				for _, name := range s.sequencers.listNames() {
-					s.Block(name, n.Name)
-				}
-			}
-			s.registerAccount(2)
-			if rollBack := s.backUpGroup(s.shard); isRolledBack {
-				s.Heal()
-				s.deactivateAccount(account, func() {})
-				s.waitUntil("the account is deactivated", s.isIdle)
-				rollBack()
-			}
+			s := startArchivedScenario(t)
+			account, rollBackShard, rollBackSequencer := s.registerAccount(1), s.backUpGroup(s.shard), s.backUpGroup(s.sequencers)
+			order := shardapi.Order{ID: shardapi.FirstOrderID(0, s.Now()), Identifiers: []acme.Identifier{{Type: acme.IdentifierDNS, Value: "a.test"}}}
 			s.blockShardFromSequencer()
-			s.restartShardRepeatedly()
-			if s.Heal(); isRolledBack {
-				s.acceptShardLoss()
-				callUntilAnswered(s.client, shardapi.GetAccount, &shardapi.AccountRequest{ID: account.ID}, s.checkDeactivated)
-			} else {
-				s.getAccount(account.ID)
+			s.deactivateAndWait(account)
+			later := s.registerAccount(2)
+			later.Contact = []string{"mailto:a@a.test"}
+			callShard(s, shardapi.UpdateAccount, &later)
+			authorization := callShard(s, shardapi.CreateOrder, &shardapi.CreateOrderRequest{Order: order}).State.Order.AuthorizationID(0)
+			callShard(s, shardapi.RecordValidation, &shardapi.ValidationRequest{ID: authorization, Validation: shardapi.Validation{Stage: shardapi.ValidationDeactivated}})
+			rollBackShard()
+			injectFault(s, rollBackSequencer)
+
+			s.checkDeactivated(&shardapi.AccountReply{Account: s.getAccount(account.ID)})
+			if actual := s.getAccount(later.ID); actual == nil || len(actual.Contact) != 1 {
+				t.Errorf("the later account is %+v, expected one with a contact", actual)
 			}
+			if stage := callShard(s, shardapi.GetAuthorization, &authorization).Validation.Stage; stage != shardapi.ValidationDeactivated {
+				t.Errorf("the authorization has stage %v, expected a deactivated one", stage)
+			}
+			s.Heal()
+			s.issue(1)
 			s.finish()
 		})
 	}
 }
 
-func TestManyRestartsNeitherHideNorSuggestALostDeactivation(t *testing.T) {
-	s := startScenario(t)
-	account := s.registerAccount(1)
-	s.restartShardRepeatedly()
-	rollBack := s.backUpGroup(s.shard)
-	s.deactivateAccount(account, func() {})
-	s.waitUntil("the account is deactivated", s.isIdle)
-	rollBack()
-	s.restartShardRepeatedly()
-	s.acceptShardLoss()
-	callUntilAnswered(s.client, shardapi.GetAccount, &shardapi.AccountRequest{ID: account.ID}, s.checkDeactivated)
-	s.finish()
-}
-
-func TestShardWithOnlyOldDisksNoticesALostAuthorizationDeactivation(t *testing.T) {
-	s := startScenario(t)
-	order := shardapi.Order{ID: shardapi.FirstOrderID(0, s.Now()), Identifiers: []acme.Identifier{{Type: acme.IdentifierDNS, Value: "a.test"}}}
-	callShard(s, shardapi.CreateOrder, &shardapi.CreateOrderRequest{Order: order})
-	rollBack := s.backUpGroup(s.shard)
-	callShard(s, shardapi.RecordValidation, &shardapi.ValidationRequest{
-		ID: order.AuthorizationID(0), Validation: shardapi.Validation{Stage: shardapi.ValidationDeactivated},
-	})
-	rollBack()
-	s.acceptShardLoss()
-}
-
-// Each round loses several pages of records, and the shard loses its power while it fetches them.
+// The shard also loses its power while it replays the archive.
 func TestRepeatedRollbacksLoseNoAccountChange(t *testing.T) {
-	const accountsPerRound, bindingSize = 8, sequencerapi.MaxAccountBatchBytes / 3
-	s := startScenario(t)
+	const accountsPerRound, bindingSize = 8, 20 << 10
+	s := startArchivedScenario(t)
 	changed, rollBack := s.registerAccount(0), s.backUpGroup(s.shard)
 	var registered []*shardapi.ClaimRequest
 	for round := range byte(3) {
@@ -152,13 +119,10 @@ func TestRepeatedRollbacksLoseNoAccountChange(t *testing.T) {
 			registered = append(registered, request)
 		}
 		rollBack()
-		s.acceptShardLoss()
-		s.waitUntil("the shard has a leader", func() bool { return s.shard.findLeader() != nil })
-		leader := s.shard.findLeader()
-		startIndex := leader.replica.Status().Applied
-		s.waitUntil("the leader applies an entry", func() bool { return leader.replica.Status().Applied > startIndex })
-		leader.CutPower()
-		leader.Start()
+		replaying := s.shard.nodes[round]
+		s.waitUntil("a replica replays the archive", func() bool { return strings.Contains(replaying.replica.Status().Reason, "replaying") })
+		replaying.CutPower()
+		replaying.Start()
 
 		if actual := s.getAccount(changed.ID); actual.Thumbprint != changed.Thumbprint || actual.Version != changed.Version {
 			t.Fatalf("round %d: the account is %+v, expected %+v", round, actual, changed)
@@ -174,87 +138,46 @@ func TestRepeatedRollbacksLoseNoAccountChange(t *testing.T) {
 	s.finish()
 }
 
-func TestOnlyKeyChangesAndDeactivationsWaitForTheSequencer(t *testing.T) {
-	s := startScenario(t)
-	deactivated, rollBack := s.registerAccount(1), s.backUpGroup(s.shard)
-	s.blockShardFromSequencer()
-	s.deactivateAccount(deactivated, func() {})
-	updated := s.registerAccount(2)
-	updated.Contact = []string{"mailto:a@a.test"}
-	callShard(s, shardapi.UpdateAccount, &updated)
-
-	leader := s.shard.findLeader()
-	leader.CutPower()
-	s.getAccount(updated.ID)
-	leader.Start()
-	if s.runUntil(10*time.Second, s.isIdle) {
-		t.Fatal("the shard acknowledged a deactivation that the sequencer lacks")
-	}
-	restartWithDisks(s.shard.nodes, func(n *node) *simenv.Disk { return n.Disk })
-	s.Heal()
-	s.waitUntil("the account is deactivated", s.isIdle)
-
-	rollBack()
-	s.acceptShardLoss()
-	if actual := s.getAccount(updated.ID); actual == nil || len(actual.Contact) != 1 || !s.getAccount(deactivated.ID).Deactivated {
-		t.Errorf("a change from the time of the partition is lost; the new account is %+v", actual)
-	}
-}
-
-func (s scenario) storeAccounts(batch *sequencerapi.AccountBatch) {
-	s.t.Helper()
-	isStored, sender := false, s.shard.findLeader().Process()
-	sequencerapi.StoreAccounts.Go(sender.DialLeader(s.sequencers.listNames()), batch, callTimeout, func(_ *sequencerapi.CopyPosition, err error) { isStored = err == nil })
-	s.waitUntil("the batch is stored", func() bool { return isStored })
-}
-
-// During an upgrade, a replica of the first version records no copy's position, and as the leader copies no change.
-func TestOutdatedCopyDoesNotReplaceTheAccountOfABackup(t *testing.T) {
-	s := startScenario(t)
-	account := s.registerAccount(1)
-	s.deactivateAccount(account, func() {})
-	s.waitUntil("the account is deactivated", s.isIdle)
-	outdated := &sequencerapi.AccountBatch{Records: []sequencerapi.AccountRecord{{Key: append([]byte{'a'}, account.ID[:]...), Value: rpc.Encode(&account)}}}
-	outdated.Position.Term, outdated.Position.Index = s.shard.findLeader().replica.GetAppliedPosition()
-	s.storeAccounts(outdated)
+func TestRollbackOfAShardKeepsItsLaterOrders(t *testing.T) {
+	s := startArchivedScenario(t)
 	rollBack := s.backUpGroup(s.shard)
-	later := s.registerAccount(2)
+	s.issue(1)
 	rollBack()
-	s.acceptShardLoss()
-	if !s.getAccount(account.ID).Deactivated || s.getAccount(later.ID) == nil {
-		t.Error("expected the deactivation from the backup, and the later account from the sequencer")
-	}
-}
-
-// The last batch of a lost history arrives after the new history's check, and has the higher position.
-func TestShardRepeatsItsCheckIfTheSequencerIgnoresABatch(t *testing.T) {
-	s := startScenario(t)
-	s.storeAccounts(&sequencerapi.AccountBatch{Position: sequencerapi.CopyPosition{Epoch: 2}})
-	s.createAccount(1, func(account *shardapi.Account) { s.deactivateAccount(*account, func() {}) })
-	s.acceptShardLoss()
+	s.rereadOrder(s.orders[2])
+	s.issue(1)
 	s.finish()
 }
 
-func TestKnownIssueRollbackOfAShardAndTheSequencerForgetsADeactivation(t *testing.T) {
-	s := startScenario(t)
-	account, rollBackShard, rollBackSequencer := s.registerAccount(1), s.backUpGroup(s.shard), s.backUpGroup(s.sequencers)
-	s.deactivateAccount(account, func() {})
-	s.waitUntil("the account is deactivated", s.isIdle)
-	rollBackSequencer()
-	rollBackShard()
-	s.checkDeactivated(&shardapi.AccountReply{Account: s.getAccount(account.ID)})
-	testutil.ExpectFailure(t, s.violation, "after its deactivation")
+func TestShardWithoutItsArchiveServesNoAccountBeforeTheSequencerResponds(t *testing.T) {
+	s := startArchivedScenario(t)
+	account := s.registerAccount(1)
+	s.archive.IsDown = true
+	s.blockShardFromSequencer()
+	restartWithDisks(s.shard.nodes, func(n *node) *simenv.Disk { return n.Disk })
+	callUntilAnswered(s.client, shardapi.GetAccount, &shardapi.AccountRequest{ID: account.ID}, func(*shardapi.AccountReply) {})
+	if s.runUntil(20*time.Second, s.isIdle) {
+		t.Fatal("the shard served an account before the sequencer had answered")
+	}
+	s.Heal()
+	s.finish()
 }
 
-func TestKnownIssueRollbackOfAShardForgetsAnAccountThatTheSequencerLacks(t *testing.T) {
-	s := startScenario(t)
-	rollBack := s.backUpGroup(s.shard)
+// The archive confirms the old disks, and the shard then uses more sequence numbers than it has lost.
+func TestShardThatIsRolledBackWithItsArchiveNoticesTheLoss(t *testing.T) {
+	s := startArchivedScenario(t)
+	rollBack, oldStore := s.backUpGroup(s.shard), s.archive.Store.Clone()
+	s.issue(1)
+	s.forgetOrdersAfter(2)
 	s.blockShardFromSequencer()
-	account := s.registerAccount(1)
+	s.archive.ReplaceStore(oldStore)
 	rollBack()
-	s.Heal()
-	if s.getAccount(account.ID) == nil {
-		s.report("I7", "an acknowledged account is lost")
+	for range 2 {
+		var prepared *order
+		s.prepareOrder(shardapi.AccountID{}, func(o *order) { prepared = o })
+		s.waitUntil("an order is ready", s.isIdle)
+		callShard(s, shardapi.FinalizeOrder, s.makeFinalization(prepared, s.Now()))
 	}
-	testutil.ExpectFailure(t, s.violation, "account is lost")
+	s.Heal()
+	s.Run(5 * time.Second)
+	s.overrideDataLoss(s.shard)
 }

@@ -16,7 +16,7 @@ func TestBackupWithAnUncommittedMoveToTheNextLog(t *testing.T) {
 			t.Parallel()
 			c := newCluster(seed, nil)
 			defer c.Close()
-			r := startRollbackRun(c)
+			r := startRollbackRun(c, false)
 			r.runUntilViolation(5 * time.Second)
 			var leader *node
 			r.RunUntil(recoveryTimeout, func() bool { // The move would otherwise wait for a landmark.

@@ -10,7 +10,6 @@ import (
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/sim/simenv"
-	"heliotrope.example/mtca/internal/testutil"
 )
 
 func restartWithDisks(nodes []*node, getDisk func(*node) *simenv.Disk) {
@@ -96,17 +95,6 @@ func TestShardWithOnlyOldDisksWaitsForOverride(t *testing.T) {
 	s.overrideDataLoss(s.shard)
 	s.issue(4)
 	s.finish()
-}
-
-func TestKnownIssueRollbackOfAShardLosesItsLaterOrders(t *testing.T) {
-	s := startScenario(t)
-	rollBack := s.backUpGroup(s.shard)
-	s.issue(1)
-	rollBack()
-	s.acceptShardLoss()
-	s.rereadOrder(s.orders[2])
-	s.run(10 * time.Second)
-	testutil.ExpectFailure(t, s.violation, "I7 violated")
 }
 
 func TestOrderThatWouldReuseALoggedSequenceNumberNamesTheLoss(t *testing.T) {

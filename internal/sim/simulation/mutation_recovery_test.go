@@ -16,11 +16,12 @@ func listRecoveryMutations() []mutation {
 		{"shard's position unchecked", "shard/history.go", "own.Next)) > 0:", "own.Next)) > 0 && false:", ".", "TestShardWithOnlyOldDisksWaits", "leads without an override"},
 		{
 			"used epoch not skipped", "shard/history.go", "s.replica.RepeatOverride()",
-			`if check.logged.Epoch, check.logged.NextSequence = 0, 0; s.describeLoss(check.logged) != "" { s.replica.RepeatOverride() }`,
+			`if check.logged.Epoch, check.logged.NextSequence = 0, 0; s.describeLoss(check) != "" { s.replica.RepeatOverride() }`,
 			".", "TestRepeatedRestoreFromOneBackup", "I5 violated",
 		},
-		{"lost accounts not fetched", "shard/copier.go", "if !stored.IsAfter(progress.Position) ||", "if true ||", ".", seeds, "after its deactivation"},
-		{"deactivation revealed before its copy", "shard/copier.go", " && !pending.IsRequired", "", ".", "TestOnlyKeyChanges", "that the sequencer lacks"},
+		{"later finalizations hide a loss", "shard/history.go", "last.Epoch != check.start.Epoch", "true", ".", "TestShardThatIsRolledBackWithItsArchive", "leads without an override"},
+		{"unconfirmed shard serves accounts", "shard/history.go", "check.hasFailed && s.isHistoryConfirmed()", "check.hasFailed", ".", "TestShardWithoutItsArchive", "served an account"},
+		{"accounts of format version 2 not fetched", "shard/history_accounts.go", "if !stored.IsAfter(own) ||", "if true ||", "../../shard", "TestBackupOfFormatVersion2", "expected a deactivated one"},
 		{"order from before an override finalized", "shard/override.go", "return overrideID != 0 &&", "return false &&", ".", seeds, "I5 violated"},
 		{
 			"log of a damaged state given up", "raftgroup/recovery.go", "errors.Is(cause, errStateCorrupt) || pebble.IsCorruptionError(cause)", "false",

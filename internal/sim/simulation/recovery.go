@@ -41,7 +41,7 @@ func listLossKinds() []lossKind {
 type recovery struct {
 	*workload
 	backups map[*node][]*simenv.Disk // of all earlier histories
-	// deactivatedIDs holds the accounts whose deactivation was acknowledged.
+	// deactivatedIDs holds the accounts whose deactivation was acknowledged after the shard's last loss.
 	deactivatedIDs []shardapi.AccountID
 }
 
@@ -116,6 +116,9 @@ func (r *recovery) recoverFromLoss(g *group) {
 }
 
 func (r *recovery) putOrdersAtRisk() {
+	if r.shard.isRecovering {
+		r.deactivatedIDs = nil
+	}
 	for _, o := range r.orders {
 		o.isAtRisk = o.isAtRisk || r.shard.isRecovering
 	}

@@ -30,7 +30,7 @@ type rollbackAuditor struct {
 	witnessed        map[uint16][]mtc.Hash
 	highestLogNumber uint16
 	hasAcceptedLoss  bool
-	// servedSizes holds, by log number, the largest size that a stable mirror served when a recovery began to close that log.
+	// servedSizes holds, by log number, the largest size that a stable mirror served when a recovery first closed that log.
 	// Later entries, whose upload was in flight, are on no node that the recovery reads.
 	servedSizes map[uint16]uint64
 

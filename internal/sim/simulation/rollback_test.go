@@ -38,9 +38,17 @@ const (
 	maxMessageDelay = 200 * time.Millisecond
 )
 
-// TestRollbackSeeds loses the whole sequencer group repeatedly, and recovers it as docs/recovery.md says.
+// TestRollbackSeeds loses the whole sequencer group repeatedly, without a WAL archive, and recovers it as docs/recovery.md says.
 func TestRollbackSeeds(t *testing.T) {
+	runRollbackSeeds(t, false, "recover", "override")
+}
+
+// TestRollbackSeedsWithAnArchive has the same losses, from which the group returns without a halt.
+func TestRollbackSeedsWithAnArchive(t *testing.T) { runRollbackSeeds(t, true) }
+
+func runRollbackSeeds(t *testing.T, hasArchive bool, operatorEvents ...string) {
 	var mutex sync.Mutex
+	testName := t.Name()
 	counts := make(map[string]int)
 	t.Run("seed", func(t *testing.T) {
 		for offset := range *rollbackSeedCount {
@@ -51,9 +59,9 @@ func TestRollbackSeeds(t *testing.T) {
 				if *rollbackSeedCount == 1 {
 					logHandler = slog.NewTextHandler(t.Output(), nil)
 				}
-				r := runRollbacks(seed, logHandler)
+				r := runRollbacks(seed, hasArchive, logHandler)
 				if r.violation != nil {
-					t.Errorf("%v\nreplay: go test ./internal/sim/simulation -run TestRollbackSeeds -rollback-count 1 -rollback-seed %d", r.violation, seed)
+					t.Errorf("%v\nreplay: go test ./internal/sim/simulation -run '%s$' -rollback-count 1 -rollback-seed %d", r.violation, testName, seed)
 				}
 				mutex.Lock()
 				defer mutex.Unlock()
@@ -64,10 +72,10 @@ func TestRollbackSeeds(t *testing.T) {
 		}
 	})
 	expectedEvents := []string{
-		"restore from one backup", "old disks everywhere", "loss of a majority", "next-log", "recover", "override",
+		"restore from one backup", "old disks everywhere", "loss of a majority", "next-log",
 		"delayed message", "paused leader", "seal without a reader",
 	}
-	for _, event := range expectedEvents {
+	for _, event := range append(expectedEvents, operatorEvents...) {
 		if t.Logf("%s: %d", event, counts[event]); counts[event] == 0 && *rollbackSeedCount > 1 {
 			t.Errorf("no seed reached the event %q", event)
 		}
@@ -93,7 +101,7 @@ func TestSurvivorRestartsAfterAPartialSnapshot(t *testing.T) {
 func loseMajorityDuringSnapshot(t *testing.T, injectFault func(survivor *node)) {
 	for seed := range uint64(12) {
 		c := newCluster(seed, nil)
-		r := startRollbackRun(c)
+		r := startRollbackRun(c, false)
 		survivor, others := splitRoles(r.sequencers)
 		for _, peer := range others {
 			r.Block(survivor.Name, peer.Name)
@@ -129,8 +137,9 @@ type rollbackRun struct {
 	losesSealRecords bool
 }
 
-func startRollbackRun(c *cluster) *rollbackRun {
+func startRollbackRun(c *cluster, hasArchive bool) *rollbackRun {
 	selected := drawShape(c.Random)
+	selected.hasArchive = hasArchive
 	selected.shardReplicaCount, selected.trustsClocks = 0, true
 	selected.laterLogCount, selected.readerNames = mtc.DefaultMaxLogNumber-1, []string{rollbackReaderName}
 	r := &rollbackRun{rollbackAuditor: startRollbackAuditor(c, selected), startTimes: make(map[*simenv.Machine]time.Duration)}
@@ -140,13 +149,16 @@ func startRollbackRun(c *cluster) *rollbackRun {
 	return r
 }
 
-func runRollbacks(seed uint64, logHandler slog.Handler) *rollbackRun {
+func runRollbacks(seed uint64, hasArchive bool, logHandler slog.Handler) *rollbackRun {
 	c := newCluster(seed, logHandler)
 	defer c.Close()
-	r := startRollbackRun(c)
+	r := startRollbackRun(c, hasArchive)
 	r.losesSealRecords = seed%2 == 0
 	for episode := 0; episode < episodeCount && r.violation == nil && r.highestLogNumber < mtc.DefaultMaxLogNumber-1; episode++ {
 		r.runNormally()
+		if hasArchive && !r.RunUntil(recoveryTimeout, r.sequencers.hasCompleteArchive) {
+			r.report("liveness", "timeout until the archive is complete\n%s", r.describeNodes())
+		}
 		r.loseSequencer()
 		r.recoverSequencer()
 	}
@@ -363,7 +375,10 @@ func (r *rollbackRun) loseSequencer() {
 	if r.losesSealRecords {
 		r.stopFor(r.readerMachine, time.Second)
 		r.observeMirrors()
-		r.readerMachine.Disk, r.signedLeaves = simenv.NewDisk(), maps.Clone(r.witnessed)
+		r.readerMachine.Disk = simenv.NewDisk()
+		if !r.shape.hasArchive {
+			r.signedLeaves = maps.Clone(r.witnessed)
+		}
 	}
 	r.Heal()
 	for index, n := range r.mirrors {
@@ -406,7 +421,9 @@ func (r *rollbackRun) recoverSequencer() {
 				break
 			}
 		}
-		if status.Halted {
+		if status.Halted && r.shape.hasArchive {
+			r.report("I7", "the sequencer has halted despite its archive: %s", status.Reason)
+		} else if status.Halted {
 			history = append(history, fmt.Sprint(status.Reason, ": ", r.endHalt(status.LogNumber)))
 		}
 	}
@@ -428,7 +445,9 @@ func (r *rollbackRun) endHalt(haltedLog uint16) error {
 	request := new(sequenceradmin.RecoveryRequest)
 	_, err := r.operator.PlanRecovery(context.Background(), request, false)
 	if err == nil {
-		_, err = r.operator.Recover(context.Background(), request)
+		var results []string
+		results, err = r.operator.Recover(context.Background(), request)
+		r.logger.Info("the command has ended", "results", results, "error", err)
 	}
 	return err
 }

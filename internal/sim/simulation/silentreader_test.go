@@ -14,7 +14,7 @@ import (
 func TestRevocationThatOnlyASilentReaderHoldsSurvivesARollback(t *testing.T) {
 	c := newCluster(1, nil)
 	defer c.Close()
-	r := startRollbackRun(c)
+	r := startRollbackRun(c, false)
 	r.finish()
 	backup := r.takeBackup()
 	request := &sequencerapi.RevokeRequest{Serial: slices.Max(r.sources[1].serials)}

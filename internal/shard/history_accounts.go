@@ -1,0 +1,82 @@
+package shard
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+)
+
+// Shards of format version 2 copied their account records to the sequencer. That copy no longer changes, but a state of
+// that version, such as a backup, may lack some of it. So the first history check of such a state compares it with the
+// copy, and after an override fetches the missing records.
+
+// lacksCopy reports whether the sequencer's copy at position may have changes that the state lacks.
+func (s *Shard) lacksCopy(position sequencerapi.CopyPosition) bool {
+	own, entry := &s.state.metadata, sequencerapi.CopyPosition{Term: position.Term, Index: position.Index}
+	return !own.HasFinalCopy && (s.replica.LacksEntry(position.Term, position.Index) ||
+		position.IsAfter(own.CopyPosition) && entry.IsAfter(own.CheckedEnd) && s.replica.IsTermForgotten(position.Term))
+}
+
+// recordCheckedEnd commits metadata.CheckedEnd, before further restarts make the lineage forget it.
+func (l *leader) recordCheckedEnd() {
+	own := &l.state.metadata
+	var end sequencerapi.CopyPosition
+	end.Term, end.Index = l.replica.FindHistoryEnd(own.CheckedHistoryID)
+	if !own.HasFinalCopy && own.ClaimCount > 0 && end.Index != 0 && end != own.CheckedEnd {
+		progress := &historyProgress{CheckedHistoryID: own.CheckedHistoryID, Position: own.CopyPosition, CheckedEnd: end}
+		l.propose(commandCertified, &certifiedCommand{HistoryProgress: progress}, func(error) {}) // The next leader tries again.
+	}
+}
+
+// restoreAccounts commits the records that the state lacks of the copy at stored. No account changes before the history
+// is checked, so after a failure any leader may start again from the first page.
+func (l *leader) restoreAccounts(stored sequencerapi.CopyPosition, done func(error)) {
+	own := l.state.metadata.CopyPosition
+	if !stored.IsAfter(own) || !l.lacksCopy(stored) {
+		done(nil)
+		return
+	}
+	l.logger.Warn("fetching the lost changes of accounts from the sequencer", "after", own, "until", stored)
+	l.restorePages(&sequencerapi.AccountsRequest{Shard: l.config.Number, After: own}, done)
+}
+
+func (l *leader) restorePages(request *sequencerapi.AccountsRequest, done func(error)) {
+	sequencerapi.ListAccounts.Go(l.config.Sequencer, request, callTimeout, func(page *sequencerapi.AccountPage, err error) {
+		continueRestore := func(err error) {
+			if err != nil || len(page.NextKey) == 0 {
+				done(err)
+				return
+			}
+			request.StartKey = page.NextKey
+			l.restorePages(request, done)
+		}
+		l.after(0, func() {
+			if err == nil { // The state is at least as new as a copy of one of its own positions.
+				page.Records = slices.DeleteFunc(page.Records, func(record sequencerapi.AccountRecord) bool { return !l.lacksCopy(record.Position) })
+			}
+			if err != nil || len(page.Records) == 0 {
+				continueRestore(err)
+				return
+			}
+			l.propose(commandRestoreAccounts, page, continueRestore)
+		})
+	})
+}
+
+func putRestoredAccounts(batch *pebble.Batch, _ time.Time, page *sequencerapi.AccountPage) error {
+	for _, record := range page.Records {
+		if err := batch.Set(record.Key, record.Value, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// deleteCopyTables deletes what format version 2 kept about records that the sequencer lacked.
+func deleteCopyTables(batch *pebble.Batch) error {
+	return errors.Join(batch.DeleteRange([]byte{tablePendingCopies}, []byte{tablePendingCopies + 1}, nil), batch.Delete([]byte{tableDeactivation}, nil))
+}

@@ -1,0 +1,57 @@
+package shard
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"heliotrope.example/mtca/internal/raftgroup"
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+)
+
+// The fixture's state stands for a backup of format version 2. The sequencer's copy has one outdated record, and later ones.
+func TestBackupOfFormatVersion2GetsTheLaterAccountsOfItsCopy(t *testing.T) {
+	f := newFixture(t)
+	createAccount := func(number byte) *shardapi.Account {
+		account := &shardapi.Account{ID: shardapi.AccountID{2: number}}
+		call(f, shardapi.ClaimKey, &shardapi.ClaimRequest{Thumbprint: shardapi.Thumbprint{number}, Claim: shardapi.KeyClaim{Account: account.ID}, NewAccount: account})
+		return account
+	}
+	addCopy := func(account *shardapi.Account) {
+		f.accountCopy = append(f.accountCopy, sequencerapi.AccountRecord{Key: makeAccountKey(account.ID), Value: rpc.Encode(account), Position: f.copyPosition})
+	}
+	outdated := createAccount(1)
+	f.copyPosition.Term, f.copyPosition.Index = f.shard.replica.GetAppliedPosition()
+	addCopy(outdated)
+	outdated.Deactivated = true
+	call(f, shardapi.UpdateAccount, outdated)
+	later := createAccount(2)
+	later.Deactivated = true
+	f.shard.propose(commandCertified, &certifiedCommand{HistoryProgress: &historyProgress{CheckedHistoryID: f.shard.state.metadata.CheckedHistoryID}}, func(error) {})
+	f.world.Run(time.Second)
+	f.copyPosition.Index += 1000
+	addCopy(later)
+	addCopy(&shardapi.Account{ID: shardapi.AccountID{2: 3}, Deactivated: true})
+	restart := func() {
+		f.machine.Kill()
+		f.machine.Start()
+		f.world.Run(5 * time.Second)
+	}
+
+	restart()
+	if status := f.shard.replica.Status(); status.Leader || !strings.HasSuffix(status.Reason, raftgroup.OverrideAdvice) {
+		t.Fatalf("the status is %+v, expected a request for an override", status)
+	}
+	f.shard.replica.OverrideFloor()
+	for range 2 { // The copy is compared only once.
+		f.world.Run(5 * time.Second)
+		for number := range byte(3) {
+			if account := call(f, shardapi.GetAccount, &shardapi.AccountRequest{ID: shardapi.AccountID{2: number + 1}}).Account; account == nil || !account.Deactivated {
+				t.Fatalf("account %d is %+v, expected a deactivated one", number+1, account)
+			}
+		}
+		restart()
+	}
+}
