@@ -12,8 +12,8 @@ const modelFaultStart = 20 * time.Second
 
 // The errors of checkOnTimeFraction and checkRequestTime. The model's results vary slightly between runs.
 const (
-	latePattern       = `^([\d.]+) of the orders finished within 10 s, expected 0\.99$`
-	unansweredPattern = `^a request was unanswered for ([\d.]+)s, expected at most 6 s$`
+	latePattern       = `([\d.]+) of the orders finished within 10 s, expected 0\.99`
+	unansweredPattern = `a request was unanswered for ([\d.]+)s, expected at most 6 s`
 )
 
 var measuredMinute = interval{start: 15 * time.Second, end: 75 * time.Second}
@@ -113,7 +113,7 @@ func TestKnownIssueRefusalsTakeOverFifteenPercentOfTheCapacity(t *testing.T) {
 	if fraction := model.getDeliveredFraction(); fraction < 0.85 {
 		violation = fmt.Errorf("%.3f of the capacity was delivered, expected 0.85", fraction)
 	}
-	testutil.ExpectFailure(t, violation, `^([\d.]+) of the capacity was delivered, expected 0\.85$`, testutil.Severity{Min: 0.8, Max: 0.84})
+	testutil.ExpectFailure(t, violation, `([\d.]+) of the capacity was delivered, expected 0\.85`, testutil.Severity{Min: 0.8, Max: 0.84})
 }
 
 func TestKnownIssueFloodDisplacesOtherAccountsAfterALongStall(t *testing.T) {
@@ -134,7 +134,7 @@ func TestKnownIssueShortLackOfCPUAtPeakLoadRaisesTheP99(t *testing.T) {
 	if 100*model.undelayedCount < 99*model.orderCount {
 		violation = fmt.Errorf("%d of %d orders finished within 2 s, expected 99%%", model.undelayedCount, model.orderCount)
 	}
-	testutil.ExpectFailure(t, violation, `^(\d+) of 96000 orders finished within 2 s, expected 99%$`, testutil.Severity{Min: 78_000, Max: 86_000})
+	testutil.ExpectFailure(t, violation, `(\d+) of 96000 orders finished within 2 s, expected 99%`, testutil.Severity{Min: 78_000, Max: 86_000})
 }
 
 // checkOrdersBesideGreedyNetworks offers 60% of the capacity to a machine that has become 1.5 times slower. As in the scenario
@@ -159,5 +159,5 @@ func checkOrdersBesideGreedyNetworks(networkCount uint64) error {
 func TestKnownIssueManyGreedyClientsDisplaceOrdersOnASlowerMachine(t *testing.T) {
 	t.Parallel()
 	testutil.RequireNoError(t, checkOrdersBesideGreedyNetworks(1))
-	testutil.ExpectFailure(t, checkOrdersBesideGreedyNetworks(24), `^([\d.]+) of the orders were admitted, expected 0\.99$`, testutil.Severity{Min: 0.92, Max: 0.97})
+	testutil.ExpectFailure(t, checkOrdersBesideGreedyNetworks(24), `([\d.]+) of the orders were admitted, expected 0\.99`, testutil.Severity{Min: 0.92, Max: 0.97})
 }

@@ -3,7 +3,6 @@ package testutil
 import (
 	"regexp"
 	"strconv"
-	"strings"
 	"testing"
 )
 
@@ -11,8 +10,8 @@ import (
 type Severity struct{ Min, Max float64 }
 
 // ExpectFailure ends a test of a known issue, whose name must start with TestKnownIssue and occur in README.md.
-// violation is the result of checking the promise. The test passes only if the regular expression pattern, which starts
-// with ^ and ends with $, matches its whole text, and each capture group has a number within the severity of the same index.
+// violation is the result of checking the promise. The test passes only if the regular expression pattern matches
+// its whole text, and each capture group has a number within the severity of the same index.
 // It therefore fails after a fix, for any other error, and if the bug becomes more or less severe.
 func ExpectFailure(t testing.TB, violation error, pattern string, severities ...Severity) {
 	t.Helper()
@@ -20,11 +19,7 @@ func ExpectFailure(t testing.TB, violation error, pattern string, severities ...
 		t.Errorf("expected the failure %q, but the promise holds: make this an ordinary test and update README.md", pattern)
 		return
 	}
-	expression := "^(?:" + pattern + ")$"
-	if pattern != "" && !strings.HasPrefix(pattern, "^") {
-		expression = regexp.QuoteMeta(pattern)
-	}
-	match := regexp.MustCompile(expression).FindStringSubmatch(violation.Error())
+	match := regexp.MustCompile("^(?:" + pattern + ")$").FindStringSubmatch(violation.Error())
 	if match == nil {
 		t.Errorf("expected the failure %q, but got: %v", pattern, violation)
 		return

@@ -13,7 +13,7 @@ type failureRecorder struct {
 func (r *failureRecorder) Errorf(string, ...any) { r.hasFailed = true }
 
 func TestExpectFailurePassesOnlyForTheExactErrorAndSeverity(t *testing.T) {
-	const latePattern = `^([\d.]+)% finished within 10 s$`
+	const latePattern = `([\d.]+)% finished within 10 s`
 	nearlyAll := []Severity{{Min: 95, Max: 99}}
 	for _, test := range []struct {
 		violation      error
@@ -21,11 +21,12 @@ func TestExpectFailurePassesOnlyForTheExactErrorAndSeverity(t *testing.T) {
 		severities     []Severity
 		expectedToFail bool
 	}{
-		{errors.New("the order was lost"), "^the order was lost$", nil, false},
-		{nil, "^the order was lost$", nil, true},
-		{errors.New("address already in use"), "^the order was lost$", nil, true},
-		{errors.New("the order was lost\nand the log has forked"), "^the order was lost$", nil, true},
-		{errors.New("the order was lost"), "^the order|a log$", nil, true},
+		{errors.New("the order was lost"), "the order was lost", nil, false},
+		{nil, "the order was lost", nil, true},
+		{errors.New("address already in use"), "the order was lost", nil, true},
+		{errors.New("the order was lost\nand the log has forked"), "the order was lost", nil, true},
+		{errors.New("the order was lost"), "the order|a log", nil, true},
+		{errors.New("the order was lost"), "was lost", nil, true},
 		{errors.New("the order was lost"), "", nil, true},
 		{errors.New("98.2% finished within 10 s"), latePattern, nearlyAll, false},
 		{errors.New("0% finished within 10 s"), latePattern, nearlyAll, true},
