@@ -205,7 +205,6 @@ func (s *session) switchState(d *download) (ok bool) {
 		s.closeExport(id)
 	}
 	s.removeState(s.state)
-	s.isStateExtended = d.applied.Override == s.applied.Override
 	s.state, s.applied, s.download = d.state, d.applied, nil
 	s.replica.sharedState.Store(s.state)
 	s.replica.metrics.snapshots.Inc()
@@ -213,10 +212,6 @@ func (s *session) switchState(d *download) (ok bool) {
 	s.config.Logger.Info("installed a snapshot", "position", s.applied.Position)
 	return s.checkLoad(s.config.StateMachine.Load(s.state.db))
 }
-
-// IsStateExtended reports, during Load, whether the state is a snapshot that extends the previous one by commands alone:
-// the replica has not reopened its disk, and has missed no override.
-func (r *Replica) IsStateExtended() bool { return r.session.isStateExtended }
 
 func (s *session) failDownload(err error) {
 	s.config.Logger.Warn("copying a snapshot failed", "source", s.download.sourceID, "error", err)

@@ -86,8 +86,7 @@ func (p *Prober) startRound() {
 		if awaitedCount--; err == nil {
 			interval = min(interval, max(reply.Interval, ProbeInterval))
 		}
-		mayLead := err == nil && reply.Leader || rpc.IsUnknownMethod(err) // A replica of the first version cannot tell.
-		isFirstLeader := mayLead && !hasLeader
+		isFirstLeader := err == nil && reply.Leader && !hasLeader
 		hasLeader = hasLeader || isFirstLeader
 		if p.onRound != nil && (isFirstLeader || awaitedCount == 0 && !hasLeader) {
 			p.onRound(hasLeader)

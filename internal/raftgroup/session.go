@@ -48,8 +48,6 @@ type session struct {
 	last    position
 	lineage lineage // of the log up to last
 	applied appliedRecord
-	// isStateExtended is the result of Replica.IsStateExtended.
-	isStateExtended bool
 
 	restart       restartRule
 	objection     string // the last result of checkServing

@@ -1,10 +1,8 @@
 package rpc
 
 import (
-	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 )
@@ -61,20 +59,12 @@ func (m *Mux) DispatchFrom(caller Role, callerName string, method uint16, reques
 	m.mutex.RUnlock()
 	switch {
 	case !found: // The node is starting.
-		done(nil, fmt.Errorf("%w: %s %d", ErrUnavailable, unknownMethodText, method))
+		done(nil, fmt.Errorf("%w: no handler for method %d", ErrUnavailable, method))
 	case !slices.Contains(target.callers, caller):
 		done(nil, fmt.Errorf("%w: role %q may not call %s", ErrRejected, caller, target.name))
 	default:
 		target.handle(callerName, request, done)
 	}
-}
-
-// unknownMethodText is part of the protocol: it is all that distinguishes this ErrUnavailable in replies.
-const unknownMethodText = "no handler for method"
-
-// IsUnknownMethod reports whether err is the reply of a node that has no handler for the method.
-func IsUnknownMethod(err error) bool {
-	return errors.Is(err, ErrUnavailable) && strings.Contains(err.Error(), unknownMethodText)
 }
 
 // LocalCaller calls the handlers of Mux in the same process, without a timeout.
