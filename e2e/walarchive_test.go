@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -19,6 +20,7 @@ import (
 	"heliotrope.example/mtca/internal/testcluster"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/walarchive"
+	"heliotrope.example/mtca/mtc"
 )
 
 // archiveFaultRun is a cluster under load whose WAL archive fails. No order may fail.
@@ -258,4 +260,19 @@ func checkDownload(t *testing.T, certificate *testcluster.Certificate) {
 	if err != nil || !bytes.Equal(download.PEM, certificate.PEM) {
 		t.Fatalf("downloading %s again gave the error %v, or another certificate", certificate.Order.Certificate, err)
 	}
+}
+
+// The snapshot omits the generated segments, and has the one that new entries complete.
+func TestWALArchiveRestoresAPrunedInitialLog(t *testing.T) {
+	t.Parallel()
+	const size, minimumIndex = 4*segmentSize - 20, 2 * segmentSize
+	directory := filepath.Join(t.TempDir(), "log")
+	runProgram(t, ".", testcluster.BuildProgram(t, "mtca-sim"), "generate-log", "--out", directory, "--size", fmt.Sprint(size), "--keep", fmt.Sprint(size-minimumIndex))
+	cluster := testcluster.Start(t, "--shards", "1", "--initial-log", directory)
+	r := &archiveFaultRun{cluster, t, &nodeStore{t, cluster}, cluster.StartLoad(t, true)}
+	r.restoreGroups("first snapshot")
+	r.checkDataLoss("later snapshot", "is empty", func() { r.setObjects(nil) })
+	r.WaitUntilLoggedFrom(size-size%mtc.TileWidth, r.load.Stop())
+	r.StopNodes("sequencer-1")
+	requireStorageCheck(t, cluster, "sequencer-1", true, fmt.Sprintf("entries [%d, ", minimumIndex))
 }

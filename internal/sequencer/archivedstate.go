@@ -31,7 +31,7 @@ func (a raftAdapter) ImportExternal(source *walarchive.Snapshot, database pebble
 	a.cancelDownload()
 	target, err := a.machine.readState(database)
 	if err == nil {
-		err = a.prepareImport()
+		err = a.linkInitialLog()
 	}
 	if err == nil {
 		err = a.machine.recordCopiedEnd(target.getEndSerial())
@@ -51,29 +51,4 @@ func (a raftAdapter) ImportExternal(source *walarchive.Snapshot, database pebble
 		}
 		done(err)
 	})
-}
-
-// getLinkedSize returns the number of entries of log 1 that cloneInitialLog provides.
-func (s *Sequencer) getLinkedSize() uint64 {
-	if s.config.InitialLog.Directory == "" {
-		return 0
-	}
-	return s.config.InitialLog.Size
-}
-
-// prepareImport opens the store, with at least the initial log.
-func (s *Sequencer) prepareImport() error {
-	if err := s.openStore(); err != nil {
-		return err
-	}
-	first, err := s.Store().OpenLog(1)
-	if err != nil || first.Tiles.Size() >= s.getLinkedSize() {
-		return err
-	}
-	fs := s.config.Tiles.FS
-	if err := errors.Join(s.closeStore(), fs.RemoveAll(logstore.GetTileDirectory(fs, s.config.Tiles.Directory, 1))); err != nil {
-		return err
-	}
-	s.needsInitialLog = true
-	return s.openStore()
 }

@@ -61,8 +61,6 @@ type Sequencer struct {
 	repairing  bool
 	// prefersReaders alternates after a failed repair, so that silent or useless sources hide no other.
 	prefersReaders bool
-	// needsInitialLog is set if the last FetchExternal found the end of the initial log pruned.
-	needsInitialLog bool
 
 	changePosted bool
 	// confirmations wait for applied entries, and longPolls for any other change.

@@ -69,10 +69,14 @@ func (a raftAdapter) FetchExternal(_ uint64, snapshot pebble.Reader, done func(e
 	download := a.newCopier(a.peers)
 	a.download = download
 	download.Copy(target.listTargets(), func(err error) {
-		if a.download == download {
-			a.needsInitialLog = errors.Is(err, tilestore.ErrPruned) && target.getEndSerial() == mtc.NewSerial(1, a.config.InitialLog.Size)
-			done(classifyStoreError(err))
+		if a.download != download {
+			return
 		}
+		// The Raft log starts from the first state, whose entries the peers may have pruned or lost too.
+		if size := a.getLinkedSize(); err != nil && size > 0 && target.getEndSerial() == mtc.NewSerial(1, size) {
+			err = a.linkInitialLog()
+		}
+		done(classifyStoreError(err))
 	})
 }
 
@@ -108,7 +112,6 @@ func (s *Sequencer) openStore() error {
 		}
 		s.logger.Error("opening the log store again, because some of its files were deleted", "close_error", s.closeStore())
 	}
-	s.cloneInitialLog()
 	store, err := logstore.Open(logstore.Options{Tiles: s.config.Tiles, GetArchive: s.config.GetArchive, Logger: s.logger})
 	if err == nil {
 		s.machine.store = store
@@ -117,16 +120,29 @@ func (s *Sequencer) openStore() error {
 	return err
 }
 
-// cloneInitialLog fills a discarded store that no peer can bring to the first state, from which the Raft log starts.
-func (s *Sequencer) cloneInitialLog() {
-	if !s.needsInitialLog || s.config.InitialLog.Directory == "" {
-		return
+// getLinkedSize returns the number of entries of log 1 that linkInitialLog provides.
+func (s *Sequencer) getLinkedSize() uint64 {
+	if s.config.InitialLog.Directory == "" {
+		return 0
 	}
-	s.needsInitialLog = false
+	return s.config.InitialLog.Size
+}
+
+// linkInitialLog opens the store, after replacing a first log that is shorter than the initial one.
+func (s *Sequencer) linkInitialLog() error {
+	if err := s.openStore(); err != nil {
+		return err
+	}
+	first, err := s.Store().OpenLog(1)
+	if err != nil || first.Tiles.Size() >= s.getLinkedSize() {
+		return err
+	}
 	fs := s.config.Tiles.FS
-	if err := tilestore.Clone(fs, s.config.InitialLog.Directory, logstore.GetTileDirectory(fs, s.config.Tiles.Directory, 1)); err != nil {
-		s.logger.Error("linking the initial log failed", "error", err)
+	directory := logstore.GetTileDirectory(fs, s.config.Tiles.Directory, 1)
+	if err := errors.Join(s.closeStore(), fs.RemoveAll(directory)); err != nil {
+		return err
 	}
+	return errors.Join(tilestore.Clone(fs, s.config.InitialLog.Directory, directory), s.openStore())
 }
 
 // truncateStore implements machine.truncateStore.

@@ -84,6 +84,7 @@ func listScenarios() map[string]scenarioDefinition {
 			requireLatencyTargetWithReachableAccounts(), limitRequestTime(6 * time.Second),
 		}},
 		"cut-off-frontends": {writeCutOffFrontends, nil, []criterion{requireLatencyTarget(), limitRequestTime(6 * time.Second)}},
+		"archive-faults":    {writeArchiveFaults, oneShard, []criterion{limitDeliveryGap(4 * time.Second)}},
 		"sequencer-kills":   {writeSequencerKills, oneShard, failover},
 		"slow-mirror":       {writeSlowMirror, nil, []criterion{limitP99(2 * time.Second), requireFlatMemory()}},
 		"mirror-outage": {writeMirrorOutage, nil, []criterion{
@@ -160,6 +161,16 @@ func writeLeaderFaults(w *scriptWriter) {
 func writeSequencerKills(w *scriptWriter) {
 	for range chooseVersion(w, 200, 5) {
 		w.addStep("kill sequencer:leader %v", w.drawDuration(0, 2*time.Second))
+	}
+}
+
+func writeArchiveFaults(w *scriptWriter) {
+	kinds := []string{"kill", "pause", "partition", "old-disk", "empty-disk", "flip-bit"}
+	if w.Volumes {
+		kinds = append(kinds, "full-disk", "power-loss")
+	}
+	for _, kind := range kinds {
+		w.addStep("%s wal-archive %s", kind, chooseVersion(w, "8s", "3s"))
 	}
 }
 
