@@ -27,9 +27,14 @@ lose no commit latency, but is wrong: a long-running follower would take over an
 
 **A sequencer replica on a full disk** must flush its state before it prunes, and cannot. A reserve file was the plan. However, the replica that gets the space first replays and catches up,
 and can use it all before the flush; it then has no reserve left. Instead the replica flushes after each landmark that passes a segment, and stores that index beside the ages. Pruning
-then needs no space at all. The cost is one flush for each such landmark.
+then needs no space at all. The cost is one flush for each such landmark. In a trial with real processes, all 10 copies were on full tmpfs disks and the sequencer's replicas restarted there.
+A step of the wall clocks by 43 days pruned nothing. After the same step of the monotonic clocks every node pruned, and issuance resumed. The second release stayed halted.
+
+**A wrong guess.** The first version gave a segment its age when it was published. Mirrors have no checkpoint for an initial log until the first round, so theirs did not age. The age now starts when the
+segment is sealed, and `Open` removes that of truncated entries.
 
 **Consequence.** A log that has stopped is now pruned, while its batch records wait for the next landmark. The copier already accepted records without entries. `AwaitCertified` did not
 (`TestEntriesThatArePrunedBeforeTheirRecordsHaveAnOutcome`).
 
-**Tests that changed.** Those that stepped the wall clock and expected a deletion had the inputs of this bug. They now advance the monotonic clock too.
+**Tests that changed.** Those that stepped the wall clock and expected a deletion had the inputs of this bug. They now advance the monotonic clock too. The simulation's jumps of 10 days advance only the
+wall clock, so its seeds no longer reach a deletion.
