@@ -66,8 +66,10 @@ type Machine struct {
 // Shard is one Raft group of the shard role.
 type Shard struct {
 	// Standby keeps new orders away from an added shard until every frontend knows it and can serve them.
-	Standby  bool      `toml:"standby,omitempty"`
-	Replicas []Machine `toml:"replicas"`
+	Standby bool `toml:"standby,omitempty"`
+	// VoterCount is as in Sequencer.
+	VoterCount int       `toml:"voters,omitempty"`
+	Replicas   []Machine `toml:"replicas"`
 }
 
 // Mirror is one cosigning mirror.

@@ -17,7 +17,8 @@ func (c *Cluster) IsPreferredLeader(member Member) bool {
 	leaderCounts := make(map[string]int)
 	var preferred Member
 	for shardIndex := range member.ShardIndex + 1 {
-		preferred = slices.MinFunc(c.ListShardReplicas(shardIndex), func(a, b Member) int {
+		replicas := c.ListShardReplicas(shardIndex)
+		preferred = slices.MinFunc(replicas[:cmp.Or(c.Shards[shardIndex].VoterCount, len(replicas))], func(a, b Member) int {
 			return cmp.Compare(leaderCounts[getHost(a)], leaderCounts[getHost(b)])
 		})
 		leaderCounts[getHost(preferred)]++

@@ -119,12 +119,10 @@ func (c *Cluster) checkMembers(problems *checker) {
 	requireRange(problems, "number of frontends", len(c.Frontends), 1, maxListLength)
 	requireRange(problems, "number of shards", len(c.Shards), 1, maxListLength)
 	requireRange(problems, "number of readers", len(c.Readers), 1, maxListLength)
-	checkGroupSize := func(key string, size int) {
-		problems.require(size == 3 || size == 5, "number of "+key, size, "3 or 5")
+	for _, group := range c.listRaftGroups() {
+		group.check(problems)
 	}
-	checkGroupSize("sequencer.replicas", len(c.Sequencer.Replicas))
 	for index, shard := range c.Shards {
-		checkGroupSize(fmt.Sprintf("shards[%d].replicas", index+1), len(shard.Replicas))
 		problems.require(shard.Standby == (index >= max(1, c.CountOrderShards())), fmt.Sprintf("shards[%d].standby", index+1),
 			shard.Standby, "standby shards at the end of the list, after at least one other")
 	}

@@ -53,16 +53,12 @@ func (c *Cluster) checkFailureDomains(problems *checker) {
 			}
 		}
 	}
-	checkGroup := func(key string, replicas []Machine) {
+	for _, group := range c.listRaftGroups() {
 		var hosts []string
-		for _, replica := range replicas {
+		for _, replica := range group.replicas[:min(max(group.voterCount, 0), len(group.replicas))] {
 			hosts = append(hosts, replica.GetHost())
 		}
-		checkHosts(key, hosts, len(hosts)/2+1)
-	}
-	checkGroup("sequencer.replicas", c.Sequencer.Replicas)
-	for index, shard := range c.Shards {
-		checkGroup(fmt.Sprintf("shards[%d].replicas", index+1), shard.Replicas)
+		checkHosts(group.key+".replicas", hosts, len(hosts)/2+1)
 	}
 	var mirrorHosts []string
 	for _, mirror := range c.Mirrors {

@@ -11,6 +11,7 @@ type Sequencer struct {
 	LogNumber        uint16     `toml:"log_number" comment:"Number of the log that receives new entries."`
 	LandmarkInterval Duration   `toml:"landmark_interval" comment:"Time between landmarks."`
 	InitialLog       InitialLog `toml:"initial_log,omitzero,inline" comment:"Set by mtca dev --initial-log: the generated entries that start log 1."`
+	VoterCount       int        `toml:"voters,omitempty" comment:"Number of replicas, from the first, that vote. Set it to 3 before you remove the last two of 5."`
 	Replicas         []Machine  `toml:"replicas" comment:"The sequencer is one Raft group, whose replicas hold the CA key."`
 }
 

@@ -19,13 +19,9 @@ func (c *Cluster) CheckSuccessor(previous *Cluster) error {
 	requireUnchanged("ca.signature_scheme", string(c.CA.SignatureScheme), string(previous.CA.SignatureScheme))
 	requireUnchanged("ca.account_shard_count", c.CA.AccountShardCount, previous.CA.AccountShardCount)
 	requireUnchanged("sequencer.initial_log.root", c.Sequencer.InitialLog.Root, previous.Sequencer.InitialLog.Root)
-	requireUnchanged("number of sequencer.replicas", len(c.Sequencer.Replicas), len(previous.Sequencer.Replicas))
 	problems.require(len(c.Shards) >= len(previous.Shards), "number of shards", len(c.Shards),
 		fmt.Sprintf("at least %d, because each shard holds issuance records", len(previous.Shards)))
-	for index := range min(len(c.Shards), len(previous.Shards)) {
-		requireUnchanged(fmt.Sprintf("number of shards[%d].replicas", index+1),
-			len(c.Shards[index].Replicas), len(previous.Shards[index].Replicas))
-	}
+	c.checkRemovedReplicas(&problems, previous)
 	c.checkMirrorIdentities(&problems, previous)
 	if !c.Development { // The addresses of mtca dev follow --base-port.
 		c.checkReplicaAddresses(&problems, previous)

@@ -59,6 +59,7 @@ type node struct {
 	internalServer   *rpc.Server
 	shutDownPublic   func(context.Context) error // set by servePublic and serveReadOnly
 	peers            peerSet
+	sequencerCaller  *rpc.GroupCaller // set by getSequencerCaller while the role starts
 	membership       membership
 	failures         chan error
 	stopMaintenance  func() // set by startMaintenance

@@ -95,10 +95,18 @@ func (n *node) newGroupCaller(members []config.Member) *rpc.GroupCaller {
 	return rpc.NewGroupCaller(n.loop, n.getCallers(members))
 }
 
-// getRaftPeers returns the other replicas of this node's Raft group, by Raft ID.
-func (n *node) getRaftPeers(forAppends bool) map[uint64]rpc.Caller {
+// getSequencerCaller returns the node's one caller for the sequencer's leader, which follows reloads.
+func (n *node) getSequencerCaller() *rpc.GroupCaller {
+	if n.sequencerCaller == nil {
+		n.sequencerCaller = n.newGroupCaller(n.config.Cluster.ListRole(config.RoleSequencer))
+	}
+	return n.sequencerCaller
+}
+
+// getRaftPeers returns the other replicas of this node's Raft group in cluster, by Raft ID.
+func (n *node) getRaftPeers(cluster *config.Cluster, forAppends bool) map[uint64]rpc.Caller {
 	peers := make(map[uint64]rpc.Caller)
-	for _, member := range n.config.Cluster.ListRole(n.config.Role) {
+	for _, member := range cluster.ListRole(n.config.Role) {
 		if member.Group == n.config.Member.Group && member.Name != n.config.Name {
 			peers[uint64(member.Number)] = n.peers.getClient(member, forAppends)
 		}

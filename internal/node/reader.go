@@ -20,7 +20,7 @@ func (n *node) startReader() (*role, error) {
 		return nil, err
 	}
 	server, err := reader.Start(reader.Config{
-		Loop: n.loop, Mux: n.mux, Sequencer: n.newGroupCaller(n.config.Cluster.ListRole(config.RoleSequencer)),
+		Loop: n.loop, Mux: n.mux, Sequencer: n.getSequencerCaller(),
 		ListReaders: func() []rpc.Caller { return n.getCallers(n.currentConfig.Load().Cluster.ListRole(config.RoleReader)) },
 		Tiles:       n.getLogStoreOptions(), GetArchive: n.getLogArchive, CACertificate: certificate, Logger: n.logger, Registerer: n.registry,
 	})

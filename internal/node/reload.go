@@ -19,7 +19,7 @@ func (n *node) isReloadable(key string) bool {
 		return n.config.Role != config.RolePerspective
 	case "log_level", "storage.safe_to_prune_before", "files.internal_roots", "files.internal_certificate", "files.internal_key",
 		"files.public_certificate", "files.public_key",
-		"frontends", "shards", "readers", "sequencer.replicas", "generations",
+		"frontends", "shards", "readers", "sequencer.replicas", "sequencer.voters", "generations",
 		"acme.terms_of_service", "acme.website", "acme.external_account_keys_file", "acme.external_account_required":
 		return true
 	}
@@ -71,7 +71,7 @@ func (n *node) applyConfiguration() (*nodeapi.ReloadReply, error) {
 		return nil, errors.New("files.public_certificate: switching between HTTP and HTTPS needs a restart")
 	}
 	if settings.Cluster != nil {
-		if err := settings.Cluster.CheckSuccessor(n.currentConfig.Load().Cluster); err != nil {
+		if err := errors.Join(settings.Cluster.CheckSuccessor(n.currentConfig.Load().Cluster), n.checkVotersAreListed(settings.Cluster)); err != nil {
 			return nil, err
 		}
 	}
@@ -101,6 +101,7 @@ func (n *node) applyConfiguration() (*nodeapi.ReloadReply, error) {
 	n.logLevel.Set(settings.LogLevel)
 	if settings.Cluster != nil {
 		n.peers.updateAddresses(settings.Cluster)
+		n.applyReplicaLists(settings.Cluster)
 		n.closeUnauthorized()
 	}
 	reply := &nodeapi.ReloadReply{RestartKeys: restartKeys}

@@ -22,8 +22,9 @@ func (n *node) newRaftConfig() raftgroup.Config {
 	built := raftgroup.Config{
 		Loop: n.loop, FS: vfs.Default, Directory: n.getRaftDirectory(),
 		Group: n.config.Member.Group, ID: uint64(n.config.Member.Number), Preferred: n.config.Cluster.IsPreferredLeader(n.config.Member),
-		Peers: n.getRaftPeers(false), AppendPeers: n.getRaftPeers(true),
-		Mux: n.mux, Logger: n.logger, Registerer: n.registry, DiscardedDamage: n.ownerDamage,
+		Peers: n.getRaftPeers(n.config.Cluster, false), AppendPeers: n.getRaftPeers(n.config.Cluster, true),
+		VoterCount: n.config.Cluster.CountVoters(n.config.Member.Group),
+		Mux:        n.mux, Logger: n.logger, Registerer: n.registry, DiscardedDamage: n.ownerDamage,
 		TunePebble: n.tunePebble, Archive: n.walArchive,
 	}
 	if n.config.Role == config.RoleShard {
@@ -65,9 +66,11 @@ func (n *node) transferLeadership(ctx context.Context, replica *raftgroup.Replic
 
 func (n *node) newReplicaRole(replica *raftgroup.Replica, getStatus func() nodeapi.RoleStatus, closeRole func() error) *role {
 	return &role{
+		replica: replica,
 		getStatus: func() nodeapi.RoleStatus {
 			status := getStatus()
 			n.applyWALArchiveStatus(&status, replica.Status().Archive)
+			applyVoterStatus(&status, replica.Status().Voters)
 			return status
 		},
 		close: closeRole,

@@ -8,11 +8,14 @@ import (
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/node/nodeapi"
 	"heliotrope.example/mtca/internal/parallelism"
+	"heliotrope.example/mtca/internal/raftgroup"
 )
 
 // role connects a running role to its process. getStatus and close are required. No function is called on the event
 // loop, and the loop runs until close has returned.
 type role struct {
+	// replica is nil unless the node belongs to a Raft group.
+	replica *raftgroup.Replica
 	// getStatus must not wait for the disk, the network or the event loop.
 	getStatus func() nodeapi.RoleStatus
 	// estimateCPUDelay returns the wait in the role's own queue for the CPU, which the scheduler does not see.

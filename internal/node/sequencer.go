@@ -36,7 +36,7 @@ func (n *node) startSequencer() (*role, error) {
 		return logs
 	})
 	operations := &sequenceradmin.Service{
-		Sequencer: n.newGroupCaller(n.config.Cluster.ListRole(config.RoleSequencer)), ListReaders: sequencerConfig.ListReaders,
+		Sequencer: n.getSequencerCaller(), ListReaders: sequencerConfig.ListReaders,
 		LogNumber: sequencerConfig.LogNumber, MaxLogNumber: replica.GetMaxLogNumber(), CAVerifier: n.keys.signer.Verifier(), Logger: n.logger, ReaderStartTimeout: 5 * time.Second,
 	}
 	for index, mirror := range n.config.Cluster.Mirrors {

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/node/nodeapi"
 	"heliotrope.example/mtca/internal/shard"
 )
@@ -13,7 +12,7 @@ func (n *node) startShard() (*role, error) {
 		started, err = shard.Start(shard.Config{
 			Raft:              n.newRaftConfig(),
 			Number:            uint16(n.config.Member.ShardIndex),
-			Sequencer:         n.newGroupCaller(n.config.Cluster.ListRole(config.RoleSequencer)),
+			Sequencer:         n.getSequencerCaller(),
 			IssuanceRetention: n.config.Cluster.ACME.GetEvidenceRetention(),
 		})
 	})

@@ -51,6 +51,8 @@ func Update(cluster *config.Cluster, directory string, replacedNames ...string) 
 			if err = p.createMirrorKey(member); err == nil {
 				err = p.addNode(member)
 			}
+		} else if member.Role == config.RoleSequencer {
+			err = errors.Join(p.copyCAKey(member), p.addNode(member))
 		} else {
 			err = p.addNode(member)
 		}
@@ -63,6 +65,15 @@ func Update(cluster *config.Cluster, directory string, replacedNames ...string) 
 		return nil, err
 	}
 	return p.finish()
+}
+
+// copyCAKey gives an added sequencer replica the key of the first one.
+func (p *provisioner) copyCAKey(member config.Member) error {
+	key, err := secretfile.ReadPrivateKey(p.getPath(filepath.Join(p.cluster.ListRole(config.RoleSequencer)[0].Name, signingKeyFile)))
+	if err != nil {
+		return fmt.Errorf("%s needs a copy of the CA key: %w", member.Name, err)
+	}
+	return p.addKey(filepath.Join(member.Name, signingKeyFile), key)
 }
 
 // updateTrust publishes the mirror policy once every unexpired certificate satisfies it. The sequencer keeps the

@@ -18,6 +18,7 @@ func (s *session) applyAndComplete(entry *raftpb.Entry) (ok bool) {
 		s.fail(fmt.Errorf("applying entry %v: %w", getPosition(entry), err))
 		return false
 	}
+	s.adoptMembership(s.applied.Membership)
 	s.completePending(results)
 	return !s.detached
 }
@@ -44,6 +45,8 @@ func (s *session) applyEntry(entry *raftpb.Entry) (results []any, err error) {
 		results, err = s.applyCommands(batch, payload)
 	case entryOverride:
 		err = s.applyOverride(batch, payload, &applied)
+	case entryMembership:
+		applied.Membership, err = decodeMembershipEntry(applied.Position, payload)
 	case entrySuspend, entryResume, entryGeneration:
 		err = applied.applyArchiveMark(entry)
 	default:

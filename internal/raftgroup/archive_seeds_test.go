@@ -46,6 +46,9 @@ type archiveModel struct {
 	isLossPossible                bool
 	hasRecovered, isArchiveFaulty bool
 
+	// file lists 5 replicas if the voters change in this seed, and is otherwise zero.
+	file groupFile
+
 	diskBackups  [][]*simenv.Disk
 	storeBackups []*walarchive.MemoryStore
 	// lateCreates may arrive in any later episode.
@@ -101,9 +104,13 @@ func startArchiveModel(t *testing.T, seed uint64) *archiveModel {
 	replicaCount, archive := 3+2*world.Random.IntN(2), simenv.NewArchiveServer()
 	m := &archiveModel{testGroup: addTestGroup(t, world, "replica-", replicaCount), clone: addTestGroup(t, world, "clone-", replicaCount)}
 	retainedLogBytes, defersNotices := int64(1<<10)<<world.Random.IntN(6), world.DrawChance(0.5)
+	if replicaCount == 5 && world.DrawChance(0.6) {
+		m.file = groupFile{5, 3 + 2*world.Random.IntN(2)}
+	}
 	for _, g := range []*testGroup{m.testGroup, m.clone} {
 		g.archive, g.retainedLogBytes = archive, retainedLogBytes
 		for _, member := range g.members {
+			member.file = m.file
 			member.wrap = func(*simenv.Process) StateMachine { return checkedMachine{member.list, m, member} }
 			member.configure = func(config *Config) { config.DeferCommitNotices = defersNotices }
 		}
@@ -172,6 +179,9 @@ func (m *archiveModel) runFaults(inject func(*testMember)) {
 		if m.DrawChance(0.02) {
 			m.diskBackups, m.storeBackups = append(m.diskBackups, m.cloneDisks()), append(m.storeBackups, m.archive.Store.Clone())
 		}
+		if m.file.listedCount != 0 && m.DrawChance(0.02) {
+			m.changeFile()
+		}
 		if !m.DrawChance(faultProbability) {
 			continue
 		}
@@ -190,10 +200,31 @@ func (m *archiveModel) runFaults(inject func(*testMember)) {
 	m.archive.InterceptCreate, m.archive.IsDown, m.archive.IsFull = nil, false, false
 	for i, member := range m.members {
 		m.clone.members[i].Kill()
+		if m.file.listedCount != 0 {
+			m.loadFile(member, m.file)
+		}
 		member.Resume()
 		member.Start()
 	}
 	m.logFault("end", m.members[0])
+}
+
+// changeFile also starts a change before the last has ended. Each replica loads the file at another time.
+func (m *archiveModel) changeFile() {
+	m.file.voterCount = 8 - m.file.voterCount
+	m.logFault(fmt.Sprint(m.file.voterCount, " voters"), m.members[0])
+	for _, member := range m.members {
+		m.After(m.DrawDuration(500*time.Millisecond), func() { m.loadFile(member, m.file) })
+	}
+}
+
+// restoreDisk sometimes restores the other configuration too, until the next change or the end of the faults.
+func (m *archiveModel) restoreDisk(member *testMember, disk *simenv.Disk) {
+	m.logFault("old disk", member)
+	if member.file.listedCount != 0 && m.DrawChance(0.2) {
+		member.file.voterCount = 8 - member.file.voterCount
+	}
+	member.restartWithDisk(disk.Clone())
 }
 
 func (m *archiveModel) injectTransientFault(member *testMember) {
@@ -232,8 +263,7 @@ func (m *archiveModel) rollBackDisks(g *testGroup, probability float64) {
 			disks = drawElement(m, m.diskBackups)
 		}
 		if m.DrawChance(probability) {
-			m.logFault("old disk", member)
-			member.restartWithDisk(disks[i].Clone())
+			m.restoreDisk(member, disks[i])
 		}
 	}
 }
@@ -243,6 +273,9 @@ func (m *archiveModel) checkRepair() {
 	m.t.Helper()
 	m.acknowledged = nil
 	m.commit(1)
+	if m.file.listedCount != 0 {
+		m.waitForVoters(m.file.voterCount)
+	}
 	m.Run(5 * time.Second) // The scrubber has made a pass.
 	m.awaitCompleteArchive()
 	m.commit(1)
@@ -278,9 +311,8 @@ func (m *archiveModel) runArchiveFaults() {
 		if m.DrawChance(0.75) {
 			m.injectArchiveFault(member)
 		} else if old := m.oldMember; old == nil || old == member || old.Process() != nil && old.replica.Status().Ready {
-			m.logFault("old disk", member)
 			m.oldMember = member
-			member.restartWithDisk(drawElement(m, m.diskBackups)[slices.Index(m.members, member)].Clone())
+			m.restoreDisk(member, drawElement(m, m.diskBackups)[slices.Index(m.members, member)])
 		}
 	})
 	m.checkRepair()

@@ -102,8 +102,10 @@ type Config struct {
 	Group string
 	// ID is the replica number, from 1.
 	ID uint64
-	// Peers holds the other replicas by number. An entry for ID itself is ignored.
+	// Peers holds the other replicas, whose numbers leave no gap. An entry for ID itself is ignored.
 	Peers map[uint64]rpc.Caller
+	// VoterCount is the number of replicas, from the first, that should vote. 0 means all.
+	VoterCount int
 	// AppendPeers holds second connections to Peers, for log entries, so that no heartbeat or vote
 	// waits behind them. Without it, they travel through Peers.
 	AppendPeers map[uint64]rpc.Caller

@@ -17,10 +17,10 @@ func (r *report) isEmpty() bool { return r.Term <= initialTerm || r.Incomplete }
 
 // roundSummary combines the reports of one round of the restart rule, including the replica's own.
 type roundSummary struct {
-	// highest has the highest Term, the highest Last of another replica that is not superseded, and the
+	// highest has the highest Term, the highest Last of another voter that is not superseded, and the
 	// highest PendingOverride that no replica has applied.
 	highest report
-	// lostIDs holds the replicas that are empty or superseded.
+	// lostIDs holds the voters that are empty or superseded. The two counts are of voters too.
 	lostIDs, supersededIDs    []uint64
 	joinedCount, atFloorCount int
 	// hasEntries means that a replica has held an entry, so the group is not new.
@@ -48,24 +48,26 @@ func (s *session) summarizeRound() (summary roundSummary) {
 	for _, id := range ids {
 		current := reports[id]
 		highest.Term = max(highest.Term, current.Term)
-		summary.hasEntries = summary.hasEntries || current.Incomplete || current.Last.Term > initialTerm
+		summary.hasEntries = summary.hasEntries || current.Incomplete || current.Last.Term > initialTerm || current.Membership.VoterCount != 0
 		if excludesPosition(newest.Lineage, current.Applied.Position) ||
 			slices.ContainsFunc(ids, func(otherID uint64) bool { return reports[otherID].supersedes(current) }) {
-			summary.lostIDs, summary.supersededIDs = append(summary.lostIDs, id), append(summary.supersededIDs, id)
+			if summary.supersededIDs = append(summary.supersededIDs, id); s.isVoter(id) {
+				summary.lostIDs = append(summary.lostIDs, id)
+			}
 			continue
 		}
 		summary.generation = max(summary.generation, current.Applied.Archive.Generation)
 		summary.releasedIndex = max(summary.releasedIndex, current.ReleasedIndex)
-		if current.isEmpty() {
+		if current.isEmpty() && s.isVoter(id) {
 			summary.lostIDs = append(summary.lostIDs, id)
 		}
-		if !current.Waiting {
+		if !current.Waiting && s.isVoter(id) {
 			summary.joinedCount++
 			if !current.IsBelowFloor {
 				summary.atFloorCount++
 			}
 		}
-		if id != s.config.ID {
+		if id != s.config.ID && s.isVoter(id) {
 			holders = append(holders, current)
 		}
 		// The override of a replica with a damaged state was meant to continue its log, not to give it up.
@@ -102,10 +104,6 @@ func (s *session) isLossAccepted(summary *roundSummary) bool {
 	return !summary.isLossNew && (s.restart.overridden || summary.highest.PendingOverride != 0)
 }
 
-func (s *session) isMajority(replicaCount int) bool {
-	return replicaCount > (len(s.replica.peerIDs)+1)/2
-}
-
 // describeLoss returns why the reports of a round give no floor, or "". A majority of empty or superseded disks
 // may have been the only quorum of a command, unless the archive has every command.
 func (s *session) describeLoss(summary *roundSummary) string {
@@ -118,7 +116,7 @@ func (s *session) describeLoss(summary *roundSummary) string {
 			detail = fmt.Sprintf(" (another replica has a history that started later than that of %v)", summary.supersededIDs)
 		}
 		return fmt.Sprintf("replicas %v of %d have lost their data%s, and %s, so %s",
-			summary.lostIDs, len(s.replica.peerIDs)+1, detail, s.describeArchive(), OverrideAdvice)
+			summary.lostIDs, s.getVoterCount(), detail, s.describeArchive(), OverrideAdvice)
 	}
 	if slices.Contains(summary.supersededIDs, s.config.ID) {
 		return errOtherHistory.Error() + "; waiting for a leader to commit without this replica"

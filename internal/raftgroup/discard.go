@@ -49,6 +49,10 @@ func (r *Replica) discardOnReplicas(ids []uint64, lastIndex uint64, done func(er
 			r.discardOnReplicas(ids[1:], lastIndex, done)
 		}
 	}
+	if ids[0] != r.config.ID && r.config.Peers[ids[0]] == nil {
+		next(nil) // A reload has removed it.
+		return
+	}
 	if ids[0] == r.config.ID {
 		r.discardLocally(lastIndex, next)
 		return

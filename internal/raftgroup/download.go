@@ -89,8 +89,13 @@ func (s *session) startDownload(sourceID uint64) {
 }
 
 func (s *session) requestChunk(d *download, startKey []byte, attempt int) {
+	source, isListed := s.config.Peers[d.sourceID]
+	if !isListed {
+		s.failDownload(errors.New("the configuration no longer has the source"))
+		return
+	}
 	request := &chunkRequest{s.replica.makeAddress(d.sourceID), d.id, startKey}
-	methodReadChunk.Go(s.config.Peers[d.sourceID], request, chunkTimeout, func(received *chunk, err error) {
+	methodReadChunk.Go(source, request, chunkTimeout, func(received *chunk, err error) {
 		if err == nil && received.Checksum != computeChecksum(received.Batch, received.NextKey) {
 			err = errors.New("chunk fails its checksum")
 		}
@@ -208,6 +213,7 @@ func (s *session) switchState(d *download) (ok bool) {
 	s.state, s.applied, s.download = d.state, d.applied, nil
 	s.replica.sharedState.Store(s.state)
 	s.replica.metrics.snapshots.Inc()
+	s.adoptMembership(s.applied.Membership)
 	s.scheduleApply()
 	s.config.Logger.Info("installed a snapshot", "position", s.applied.Position)
 	return s.checkLoad(s.config.StateMachine.Load(s.state.db))

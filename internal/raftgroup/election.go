@@ -53,6 +53,7 @@ func (s *session) startNode() {
 		MaxInflightBytes:          maxInFlightBytes,
 		CheckQuorum:               true,
 		PreVote:                   true,
+		StepDownOnRemoval:         true,
 		DisableProposalForwarding: true,
 		Logger:                    newRaftLogger(s.config.Logger),
 	})
@@ -93,6 +94,7 @@ func (s *session) tickElection() {
 			s.transferToBestFollower(func(peer *peerLink) bool { return age > 2*peer.fitness.Latency })
 		} else {
 			s.tickHandover()
+			s.tickMembershipChange()
 		}
 		return
 	}
@@ -113,7 +115,7 @@ func (s *session) tickElection() {
 // campaign waits until the log is durable. The votes of the others can suffice, and a new leader reads its log from the store.
 func (s *session) campaign() {
 	switch {
-	case !s.restart.atFloor || s.replay.isRollback || s.download != nil && !s.download.complete:
+	case !s.restart.atFloor || !s.isVoter(s.config.ID) || s.replay.isRollback || s.download != nil && !s.download.complete:
 	case s.last == s.log.getLast():
 		s.logIgnored(s.node.Campaign())
 		s.resetElectionTimer(preVoteTicks)
@@ -196,6 +198,7 @@ func (s *session) observeRole(state *raft.SoftState) {
 		s.resetElectionTimer(electionTicks)
 		s.failPending()
 		s.setServing(false)
+		s.change = changeState{}
 		s.stopArchiver()
 		if leaderTerm != 0 {
 			s.abortDownload()
@@ -207,7 +210,8 @@ func (s *session) observeRole(state *raft.SoftState) {
 }
 
 func (s *session) updateServing() {
-	serving := s.leaderTerm != 0 && s.applied.Position.Term == s.leaderTerm && s.hardState.Override <= s.applied.Override && !s.isArchiveAwaited()
+	serving := s.leaderTerm != 0 && s.applied.Position.Term == s.leaderTerm && s.hardState.Override <= s.applied.Override &&
+		s.hardState.Membership.Position.Index != 0 && !s.isArchiveAwaited()
 	if s.objection = ""; s.leaderTerm != 0 && s.archiver.objection != "" {
 		s.objection, serving = s.archiver.objection, false
 	} else if serving {

@@ -31,6 +31,7 @@ const (
 	entrySuspend                     // no payload
 	entryResume                      // no payload
 	entryGeneration                  // a generationStart
+	entryMembership                  // a membership without its position
 )
 
 func computeChecksum(parts ...[]byte) (checksum uint32) {

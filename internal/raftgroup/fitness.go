@@ -83,7 +83,7 @@ func (f fitness) canReplace(other fitness) bool {
 // hasFitterPeer reports whether this replica is unfit, and a peer other than exceptID was less so when
 // it was last heard.
 func (s *session) hasFitterPeer(exceptID uint64) bool {
-	return slices.ContainsFunc(s.replica.peerIDs, func(id uint64) bool {
+	return slices.ContainsFunc(s.listVotingPeers(), func(id uint64) bool {
 		return id != exceptID && s.peers[id].fitness.Causes < s.replica.unfitCauses
 	})
 }

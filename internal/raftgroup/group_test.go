@@ -59,6 +59,8 @@ type testMember struct {
 	wrap func(*simenv.Process) StateMachine
 	// configure, unless it is nil, adjusts the configuration of later processes.
 	configure func(*Config)
+	// file, unless it is zero, lists other replicas than all members.
+	file groupFile
 }
 
 // testGroup is a simulated group with a short log.
@@ -98,6 +100,9 @@ func addTestGroup(t *testing.T, world *simenv.World, namePrefix string, replicaC
 				Loop: p, FS: p.FS, Directory: "/data/raft", Group: "test", ID: uint64(i + 1), Peers: p.DialGroup(names), Mux: p.Mux,
 				StateMachine: machine, Logger: p.Logger, Random: p.Random, TunePebble: simenv.TunePebble,
 				Limits: Limits{SegmentBytes: 1 << 10, RetainedLogBytes: g.retainedLogBytes, SnapshotChunkBytes: 300, ArchiveSnapshotBytes: 50 * archiveEntryOverheadBytes},
+			}
+			if member.file != (groupFile{}) {
+				config.Peers, config.VoterCount = g.dialListed(p, member.file), member.file.voterCount
 			}
 			if g.archive != nil {
 				config.Archive = g.archive.Open(p, config.Group)

@@ -80,11 +80,11 @@ func (s *session) getHandoverDelay(d deficit) time.Duration {
 // any follower is fitter.
 func (s *session) tickFitnessHandover(own fitness) (hasDeficit bool) {
 	h := &s.handover
-	for _, id := range s.replica.peerIDs {
+	for _, id := range s.listVotingPeers() {
 		peer := s.peers[id]
 		d := own.findDeficit(peer.fitness)
 		// The latencies of an idle group are out of date.
-		if peer.superiorTime += tickInterval; !s.isPeerActive(id) || d == deficitNone || d == deficitLatency && !s.replica.isBusy() {
+		if peer.superiorTime += tickInterval; !s.isPeerActive(id) || !s.canLead(id) || d == deficitNone || d == deficitLatency && !s.replica.isBusy() {
 			peer.superiorTime = 0
 		}
 		hasDeficit = hasDeficit || peer.superiorTime > 0
@@ -139,8 +139,8 @@ func (s *session) tickPreferredHandover(own fitness) {
 }
 
 func (s *session) findPreferredPeer() uint64 {
-	for _, id := range s.replica.peerIDs {
-		if s.peers[id].preferred && s.isPeerActive(id) {
+	for _, id := range s.listVotingPeers() {
+		if s.peers[id].preferred && s.canLead(id) && s.isPeerActive(id) {
 			return id
 		}
 	}
@@ -165,7 +165,7 @@ func (s *session) transferToBestFollower(isEligible func(*peerLink) bool) {
 func (s *session) findBestFollower(isEligible func(*peerLink) bool) (bestID uint64) {
 	var bestMatch uint64
 	s.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if !s.isPeerActive(id) || progress.Match == 0 || s.peers[id].fitness.Causes&causeNoQuorum != 0 || !isEligible(s.peers[id]) {
+		if !s.isPeerActive(id) || !s.canLead(id) || progress.Match == 0 || s.peers[id].fitness.Causes&causeNoQuorum != 0 || !isEligible(s.peers[id]) {
 			return
 		}
 		peer, best := s.peers[id], s.peers[bestID]

@@ -129,10 +129,14 @@ func (s *session) makeHistoryTerm(highestTerm uint64) uint64 {
 // raiseTerm makes a replica that has joined a follower in term, unless it has reached that term.
 func (s *session) raiseTerm(term uint64) {
 	if term > s.hardState.Term && s.node != nil {
-		id := new(s.config.ID) // Raft adopts the higher term of any response.
-		s.step(&raftpb.Message{Type: new(raftpb.MsgHeartbeatResp), From: id, To: id, Term: &term})
+		s.stepTerm(term)
 		s.processReady()
 	}
+}
+
+// stepTerm relies on Raft adopting the higher term of any response.
+func (s *session) stepTerm(term uint64) {
+	s.step(&raftpb.Message{Type: new(raftpb.MsgHeartbeatResp), From: new(s.config.ID), To: new(s.config.ID), Term: &term})
 }
 
 // loadLineage sets the lineage of the log from the applied record and the entries after it.

@@ -50,7 +50,7 @@ func (s *session) tickMeasurements() {
 		}
 		m.appliedIndex, m.progressTime = index, now
 	}
-	needsFollowers := len(s.replica.peerIDs) > 2 // Otherwise the leader's vote suffices for a handover.
+	needsFollowers := s.getVoterCount() > 3 // Otherwise the leader's vote suffices for a handover.
 	needsLatency := s.replica.isBusy() || s.getWriteAge() > ProbeInterval
 	if (needsFollowers || needsLatency) && now-m.probeTime >= s.replica.GetProbeInterval() {
 		m.probeTime = now
@@ -63,7 +63,7 @@ func (s *session) tickMeasurements() {
 	}
 	m.writeCount, m.writeTime = 0, 0
 	m.clientCount, m.latency = s.replica.clients.countActive(now), s.estimateLatency()
-	m.lacksQuorum = needsFollowers && 2*s.countUnreachablePeers() > len(s.replica.peerIDs)
+	m.lacksQuorum = needsFollowers && !s.isMajority(1+len(s.listVotingPeers())-s.countUnreachablePeers())
 }
 
 // getWriteAge returns how long the log write in progress has lasted, or 0.
@@ -76,7 +76,7 @@ func (s *session) getWriteAge() time.Duration {
 
 // countUnreachablePeers returns the number of peers whose last probe failed.
 func (s *session) countUnreachablePeers() (count int) {
-	for _, id := range s.replica.peerIDs {
+	for _, id := range s.listVotingPeers() {
 		if roundTrips := s.peers[id].roundTrips; len(roundTrips) > 0 && roundTrips[len(roundTrips)-1] >= callTimeout {
 			count++
 		}
@@ -87,7 +87,7 @@ func (s *session) countUnreachablePeers() (count int) {
 // probePeers measures round trips, which Raft has none of between followers.
 func (s *session) probePeers() {
 	startTime := s.config.Loop.Monotonic()
-	for _, id := range s.replica.peerIDs {
+	for _, id := range s.listVotingPeers() {
 		methodProbe.Go(s.config.Peers[id], &probeRequest{}, callTimeout, func(_ *probeReply, err error) {
 			roundTrip := s.config.Loop.Monotonic() - startTime
 			if err != nil {
@@ -102,7 +102,7 @@ func (s *session) probePeers() {
 // round trips are not known.
 func (s *session) estimateLatency() time.Duration {
 	roundTrips := append(make([]time.Duration, 0, 5), 0) // The replica is part of the quorum.
-	for _, id := range s.replica.peerIDs {
+	for _, id := range s.listVotingPeers() {
 		if len(s.peers[id].roundTrips) == 0 {
 			return 0
 		}

@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"heliotrope.example/mtca/internal/rpc"
 )
 
 // A log record is the length of its body (4 bytes), the body's CRC-32C (4) and the body: a kind
@@ -19,7 +21,7 @@ type recordKind byte
 
 const (
 	recordSegment   recordKind = iota + 1 // term and index of segment.previous, segment.reset
-	recordHardState                       // term, vote, override; a byte of flags, unless it is 0
+	recordHardState                       // term, vote, override; a byte of flags and the membership, unless they are zero
 	recordEntry                           // term, index, 0; the entry's data
 )
 
@@ -40,6 +42,8 @@ type hardState struct {
 	OverridePending bool
 	// IsCut means that a start has discarded damaged records, and that the replica has not been ready since.
 	IsCut bool
+	// Membership is the newest that any replica is known to have applied.
+	Membership membership
 }
 
 const (
@@ -60,19 +64,24 @@ func (h *hardState) encodeRecord() logRecord {
 	if h.IsCut {
 		flags |= flagCut
 	}
-	if flags != 0 {
+	if h.Membership != (membership{}) {
+		record.data = append([]byte{flags}, rpc.Encode(&h.Membership)...)
+	} else if flags != 0 {
 		record.data = []byte{flags}
 	}
 	return record
 }
 
-func (r *logRecord) decodeHardState() hardState {
-	state := hardState{Term: r.numbers[0], Vote: r.numbers[1], Override: r.numbers[2]}
+func (r *logRecord) decodeHardState() (state hardState, err error) {
+	state = hardState{Term: r.numbers[0], Vote: r.numbers[1], Override: r.numbers[2]}
 	if len(r.data) > 0 {
 		state.Incomplete, state.OverridePending = r.data[0]&flagIncomplete != 0, r.data[0]&flagOverridePending != 0
 		state.IsCut = r.data[0]&flagCut != 0
 	}
-	return state
+	if len(r.data) > 1 {
+		_, err = state.Membership.UnmarshalMsg(r.data[1:])
+	}
+	return state, err
 }
 
 // segment is one file of the log: a recordSegment, a recordHardState and any further records.

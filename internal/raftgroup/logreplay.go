@@ -108,7 +108,9 @@ func (w *logWriter) replaySegment(log *logStore, number uint64, contents []byte)
 		case size == 0:
 			return offset, nil
 		case record.kind == recordHardState:
-			w.hardState = record.decodeHardState()
+			if w.hardState, err = record.decodeHardState(); err != nil {
+				return 0, err
+			}
 		case record.kind == recordEntry && p.Index > 0 && p.Index-1 <= log.getLast().Index:
 			log.applyChange(logChange{p.Index, entryLocation{term: p.Term, segment: s, offset: int64(offset), size: size}, record.data})
 		default:

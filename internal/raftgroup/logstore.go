@@ -205,10 +205,6 @@ func (r raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 	return r.session.describeSnapshot(r.session.applied.Position), nil
 }
 
-func (s *session) makeConfState() *raftpb.ConfState {
-	return raftpb.EnsureConfState(&raftpb.ConfState{Voters: append([]uint64{s.config.ID}, s.replica.peerIDs...)})
-}
-
 func (s *session) describeSnapshot(p position) *raftpb.Snapshot {
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{ConfState: s.makeConfState(), Index: &p.Index, Term: &p.Term}}
 }

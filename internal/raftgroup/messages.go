@@ -11,7 +11,7 @@ import (
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
 //msgp:replace Cause with:uint32
 //msgp:vartuple position address fitness envelope message wireEntry report chunkRequest chunk appliedRecord historyStart probeRequest probeReply
-//msgp:vartuple fenceRequest discardRequest archiveRecord generationStart
+//msgp:vartuple membership peerStatus fenceRequest discardRequest archiveRecord generationStart
 
 var (
 	methodStep      = rpc.NewMethod[envelope, rpc.Empty](100, "raftgroup.Step", rpc.RoleShard, rpc.RoleSequencer)
@@ -49,6 +49,17 @@ type address struct {
 	Group string
 	From  uint64
 	To    uint64
+	// Membership is the sender's hardState.Membership. It is nil in an envelope for a replica that has applied it.
+	Membership *membership
+}
+
+// membership says which replicas vote. Its zero value is unknown.
+type membership struct {
+	// Position is that of the entryMembership. An override that replaces the voters uses index 0 of a new history's term.
+	Position   position
+	VoterCount int
+	// IsGrowing means that the next membership may add a voter.
+	IsGrowing bool
 }
 
 // envelope carries Raft messages, one way.
@@ -59,16 +70,23 @@ type envelope struct {
 	Messages []message
 	// Applied is the sender's applied index.
 	Applied uint64
+	// Lineage is that of the sender's whole log.
+	Lineage []historyStart
+	// Status is nil among appends unless it has changed.
+	Status *peerStatus
+}
+
+// peerStatus is what the choice of a leader and of the voters needs to know about the sender.
+type peerStatus struct {
 	// Preferred means that the sender has Config.Preferred and is ready.
 	Preferred bool
 	Fitness   fitness
-	// Lineage is that of the sender's whole log.
-	Lineage []historyStart
-	// Unready is the inverse of the sender's Status.Ready.
-	Unready bool
+	IsReady   bool
 	// BackoffCount and LatencyBackoffCount are those of the sender's handoverState.
 	BackoffCount        int
 	LatencyBackoffCount int
+	// TargetCount is the number of voters in the sender's configuration.
+	TargetCount int
 }
 
 // fitness is how well a replica would serve as the leader. The fields are in order of significance.
@@ -118,6 +136,7 @@ type report struct {
 	IsBelowFloor bool
 	// ReleasedIndex is the last entry that the replica has applied, or that a suspension in its log may have released.
 	ReleasedIndex uint64
+	Membership    membership
 }
 
 // fenceRequest asks for a report from a replica that takes part in no term below Term afterwards.
@@ -178,6 +197,8 @@ type appliedRecord struct {
 	Archive archiveRecord
 	// Checksum is the chained checksum at Position, or 0.
 	Checksum uint32
+	// Membership is that of the last applied entryMembership.
+	Membership membership
 }
 
 // archiveRecord is what the log says about the archive. Its zero value is a group that has never had one.

@@ -7,13 +7,22 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z address) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *address) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.Group)
 	o = msgp.AppendUint64(o, z.From)
 	o = msgp.AppendUint64(o, z.To)
+	if z.Membership == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Membership.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Membership")
+			return
+		}
+	}
 	return
 }
 
@@ -50,6 +59,25 @@ func (z *address) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Membership = nil
+		} else {
+			if z.Membership == nil {
+				z.Membership = new(membership)
+			}
+			bts, err = z.Membership.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Membership")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -63,16 +91,21 @@ func (z *address) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z address) Msgsize() (s int) {
+func (z *address) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Group) + msgp.Uint64Size + msgp.Uint64Size
+	if z.Membership == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Membership.Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *appliedRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendString(o, z.Group)
 	// array header, size 2
 	o = append(o, 0x92)
@@ -93,6 +126,11 @@ func (z *appliedRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint32(o, z.Checksum)
+	o, err = z.Membership.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Membership")
+		return
+	}
 	return
 }
 
@@ -192,6 +230,14 @@ func (z *appliedRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Membership.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Membership")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -210,7 +256,7 @@ func (z *appliedRecord) Msgsize() (s int) {
 	for za0001 := range z.Lineage {
 		s += z.Lineage[za0001].Msgsize()
 	}
-	s += z.Archive.Msgsize() + msgp.Uint32Size
+	s += z.Archive.Msgsize() + msgp.Uint32Size + z.Membership.Msgsize()
 	return
 }
 
@@ -379,11 +425,11 @@ func (z *chunkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendString(o, z.Address.Group)
-	o = msgp.AppendUint64(o, z.Address.From)
-	o = msgp.AppendUint64(o, z.Address.To)
+	o, err = z.Address.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Address")
+		return
+	}
 	o = msgp.AppendUint64(o, z.DownloadID)
 	o = msgp.AppendBytes(o, z.StartKey)
 	return
@@ -398,44 +444,10 @@ func (z *chunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Address.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Address")
 			return
-		}
-		for zb0002 > 0 {
-			z.Address.Group, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Address", "Group")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Address.From, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Address", "From")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Address.To, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Address", "To")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -470,7 +482,7 @@ func (z *chunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *chunkRequest) Msgsize() (s int) {
-	s = 1 + 1 + msgp.StringPrefixSize + len(z.Address.Group) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.StartKey)
+	s = 1 + z.Address.Msgsize() + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.StartKey)
 	return
 }
 
@@ -479,11 +491,11 @@ func (z *discardRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendString(o, z.Address.Group)
-	o = msgp.AppendUint64(o, z.Address.From)
-	o = msgp.AppendUint64(o, z.Address.To)
+	o, err = z.Address.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Address")
+		return
+	}
 	o = msgp.AppendUint64(o, z.LastIndex)
 	return
 }
@@ -497,44 +509,10 @@ func (z *discardRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Address.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Address")
 			return
-		}
-		for zb0002 > 0 {
-			z.Address.Group, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Address", "Group")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Address.From, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Address", "From")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Address.To, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Address", "To")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -561,20 +539,20 @@ func (z *discardRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *discardRequest) Msgsize() (s int) {
-	s = 1 + 1 + msgp.StringPrefixSize + len(z.Address.Group) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + z.Address.Msgsize() + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendString(o, z.Address.Group)
-	o = msgp.AppendUint64(o, z.Address.From)
-	o = msgp.AppendUint64(o, z.Address.To)
+	// array header, size 6
+	o = append(o, 0x96)
+	o, err = z.Address.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Address")
+		return
+	}
 	o = msgp.AppendUint64(o, z.Override)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Messages)))
 	for za0001 := range z.Messages {
@@ -585,12 +563,6 @@ func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.Applied)
-	o = msgp.AppendBool(o, z.Preferred)
-	o, err = z.Fitness.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Fitness")
-		return
-	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Lineage)))
 	for za0002 := range z.Lineage {
 		o, err = z.Lineage[za0002].MarshalMsg(o)
@@ -599,9 +571,15 @@ func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendBool(o, z.Unready)
-	o = msgp.AppendInt(o, z.BackoffCount)
-	o = msgp.AppendInt(o, z.LatencyBackoffCount)
+	if z.Status == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Status.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Status")
+			return
+		}
+	}
 	return
 }
 
@@ -614,44 +592,10 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Address.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Address")
 			return
-		}
-		for zb0002 > 0 {
-			z.Address.Group, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Address", "Group")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Address.From, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Address", "From")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Address.To, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Address", "To")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -664,16 +608,16 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Messages")
 			return
 		}
-		if cap(z.Messages) >= int(zb0003) {
-			z.Messages = (z.Messages)[:zb0003]
+		if cap(z.Messages) >= int(zb0002) {
+			z.Messages = (z.Messages)[:zb0002]
 		} else {
-			z.Messages = make([]message, zb0003)
+			z.Messages = make([]message, zb0002)
 		}
 		for za0001 := range z.Messages {
 			bts, err = z.Messages[za0001].UnmarshalMsg(bts)
@@ -693,32 +637,16 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Preferred, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Preferred")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Fitness.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Fitness")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Lineage")
 			return
 		}
-		if cap(z.Lineage) >= int(zb0004) {
-			z.Lineage = (z.Lineage)[:zb0004]
+		if cap(z.Lineage) >= int(zb0003) {
+			z.Lineage = (z.Lineage)[:zb0003]
 		} else {
-			z.Lineage = make([]historyStart, zb0004)
+			z.Lineage = make([]historyStart, zb0003)
 		}
 		for za0002 := range z.Lineage {
 			bts, err = z.Lineage[za0002].UnmarshalMsg(bts)
@@ -730,26 +658,21 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Unready, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Unready")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.BackoffCount, bts, err = msgp.ReadIntBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "BackoffCount")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.LatencyBackoffCount, bts, err = msgp.ReadIntBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "LatencyBackoffCount")
-			return
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Status = nil
+		} else {
+			if z.Status == nil {
+				z.Status = new(peerStatus)
+			}
+			bts, err = z.Status.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Status")
+				return
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -768,15 +691,19 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *envelope) Msgsize() (s int) {
-	s = 1 + 1 + msgp.StringPrefixSize + len(z.Address.Group) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 1 + z.Address.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Messages {
 		s += z.Messages[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize + z.Fitness.Msgsize() + msgp.ArrayHeaderSize
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0002 := range z.Lineage {
 		s += z.Lineage[za0002].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.IntSize + msgp.IntSize
+	if z.Status == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Status.Msgsize()
+	}
 	return
 }
 
@@ -785,11 +712,11 @@ func (z *fenceRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendString(o, z.Address.Group)
-	o = msgp.AppendUint64(o, z.Address.From)
-	o = msgp.AppendUint64(o, z.Address.To)
+	o, err = z.Address.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Address")
+		return
+	}
 	o = msgp.AppendUint64(o, z.Term)
 	return
 }
@@ -803,44 +730,10 @@ func (z *fenceRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Address.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Address")
 			return
-		}
-		for zb0002 > 0 {
-			z.Address.Group, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Address", "Group")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Address.From, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Address", "From")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Address.To, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Address", "To")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -867,7 +760,7 @@ func (z *fenceRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *fenceRequest) Msgsize() (s int) {
-	s = 1 + 1 + msgp.StringPrefixSize + len(z.Address.Group) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + z.Address.Msgsize() + msgp.Uint64Size
 	return
 }
 
@@ -1082,6 +975,97 @@ func (z *historyStart) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *membership) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Position.Term)
+	o = msgp.AppendUint64(o, z.Position.Index)
+	o = msgp.AppendInt(o, z.VoterCount)
+	o = msgp.AppendBool(o, z.IsGrowing)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *membership) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position")
+			return
+		}
+		for zb0002 > 0 {
+			z.Position.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position", "Term")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Position.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position", "Index")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.VoterCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "VoterCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsGrowing, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsGrowing")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *membership) Msgsize() (s int) {
+	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 9
@@ -1242,6 +1226,99 @@ func (z *message) Msgsize() (s int) {
 	for za0001 := range z.Entries {
 		s += 1 + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Entries[za0001].Data)
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *peerStatus) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendBool(o, z.Preferred)
+	o, err = z.Fitness.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Fitness")
+		return
+	}
+	o = msgp.AppendBool(o, z.IsReady)
+	o = msgp.AppendInt(o, z.BackoffCount)
+	o = msgp.AppendInt(o, z.LatencyBackoffCount)
+	o = msgp.AppendInt(o, z.TargetCount)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *peerStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Preferred, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Preferred")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Fitness.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fitness")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsReady, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsReady")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.BackoffCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BackoffCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LatencyBackoffCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LatencyBackoffCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.TargetCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TargetCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *peerStatus) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + z.Fitness.Msgsize() + msgp.BoolSize + msgp.IntSize + msgp.IntSize + msgp.IntSize
 	return
 }
 
@@ -1407,8 +1484,8 @@ func (z probeRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint64(o, z.Term)
 	// array header, size 2
 	o = append(o, 0x92)
@@ -1434,6 +1511,11 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IsBelowFloor)
 	o = msgp.AppendUint64(o, z.ReleasedIndex)
+	o, err = z.Membership.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Membership")
+		return
+	}
 	return
 }
 
@@ -1573,6 +1655,14 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Membership.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Membership")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1591,7 +1681,7 @@ func (z *report) Msgsize() (s int) {
 	for za0001 := range z.Lineage {
 		s += z.Lineage[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Uint64Size
+	s += msgp.BoolSize + msgp.Uint64Size + z.Membership.Msgsize()
 	return
 }
 

@@ -12,6 +12,7 @@ import (
 func (s *session) processReady() {
 	for s.node != nil && !s.detached {
 		if s.archiver != nil {
+			s.recordFirstMembership()
 			s.advanceArchiver()
 		}
 		if s.detached || s.node == nil {

@@ -132,7 +132,7 @@ func (s *session) queueReleaseNotices() {
 	s.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		peer := s.peers[id]
 		released, _ := s.log.getEntryID(min(s.release.index, progress.Next-1))
-		if peer == nil || progress.Match == 0 || released.Index <= peer.applied {
+		if peer == nil || s.config.Peers[id] == nil || progress.Match == 0 || released.Index <= peer.applied {
 			return
 		}
 		notice := message{Type: messageRelease, LogTerm: released.Term, Index: released.Index, Commit: uint64(released.Checksum)}

@@ -151,7 +151,7 @@ func (s *session) compareWithArchive() {
 		}
 		*health = archiveHealth{highestGeneration: max(health.highestGeneration, head.Generation)}
 		switch isJoining := s.restart.hasFloor && s.node == nil; {
-		case isJoining || s.download != nil || s.leaderID != raft.None && !replay.isRollback:
+		case isJoining || s.download != nil && (!s.download.complete || s.download.accepted) || s.leaderID != raft.None && !replay.isRollback:
 		case head.Generation != 0 && head == s.replica.supersededHead && !replay.isRollback:
 			s.recordReplayResult(head, "the archive has a history that an operator has given up")
 		case !replay.isRollback && !s.writes.busy && s.hasArchiveHead(head):
@@ -165,6 +165,7 @@ func (s *session) compareWithArchive() {
 func (s *session) startReplay(head walarchive.Head) {
 	run := &replayRun{head: head, generation: head.Generation}
 	s.replay.run = run
+	s.abortDownload() // A complete one waits for a leader, which may not come.
 	s.stopNode(func() { s.continueReplay(run) })
 }
 

@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,6 +38,7 @@ type Status struct {
 	HasAppliedFloor bool
 	// Archive is zero unless Raft has elected the replica.
 	Archive ArchiveStatus
+	Voters  VoterStatus
 }
 
 // Replica is one member of a group. Status, SetUnfit, GetProbeInterval, ShareState and Close may be called from any
@@ -90,7 +89,7 @@ func Start(config Config) (*Replica, error) {
 		return nil, err
 	}
 	r := &Replica{config: config.applyDefaults(), status: Status{Reason: reasonOpening}}
-	r.peerIDs = slices.DeleteFunc(slices.Sorted(maps.Keys(config.Peers)), func(id uint64) bool { return id == config.ID })
+	r.indexPeers()
 	r.metrics = newMetrics(config.Registerer, r.Status)
 	r.clients.deadlines = make(map[string]time.Duration)
 	if config.DiscardedDamage != nil {

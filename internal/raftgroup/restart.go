@@ -11,7 +11,7 @@ import (
 // restartRule keeps a replica whose disk may be old or empty from contradicting its past votes
 // and acknowledgments (I7):
 //
-//  1. It processes no Raft message until all other replicas have reported their logs, or a leader
+//  1. It processes no Raft message until all other voters have reported their logs, or a leader
 //     has committed a fresh entry without it. The highest position is its floor.
 //  2. It joins in a term above every reported one, which voids its old votes and the leader's
 //     record of its log.
@@ -102,19 +102,45 @@ func (s *session) queryPeer(id uint64, query *peerQuery) {
 			if err != nil && query.err == nil {
 				s.config.Logger.Info("replica does not report its log", "replica", id, "error", err)
 			}
-			*query = peerQuery{err: err, report: answer}
+			if *query = (peerQuery{err: err, report: answer}); err == nil {
+				s.adoptMembership(answer.Membership)
+			}
 			s.finishRound()
 		})
 	})
 }
 
-func (s *session) listSilentPeers() []uint64 {
+// listSilentPeers returns the replicas whose reports the round still needs: the voters, the one that the next membership
+// may add, and those that should vote. Without a known membership that is every listed replica.
+func (s *session) listSilentPeers() (silentIDs []uint64) {
 	if s.restart.queries == nil {
 		return s.restart.silentIDs
 	}
-	return slices.DeleteFunc(slices.Clone(s.replica.peerIDs), func(id uint64) bool {
-		return s.restart.queries[id] != nil && s.restart.queries[id].report != nil
-	})
+	known, awaitedCount := s.hardState.Membership, s.replica.getListedCount()
+	if known.IsGrowing {
+		awaitedCount = max(known.VoterCount+1, s.replica.getTargetCount())
+	} else if known.VoterCount != 0 {
+		awaitedCount = max(known.VoterCount, s.replica.getTargetCount())
+	}
+	for id := uint64(1); id <= uint64(awaitedCount); id++ {
+		if query := s.restart.queries[id]; id != s.config.ID && (query == nil || query.report == nil) {
+			silentIDs = append(silentIDs, id)
+		}
+	}
+	return silentIDs
+}
+
+// isRoundComplete reports whether each replica has reported, need not report, or has failed to and may be left out.
+func (s *session) isRoundComplete(silentIDs []uint64) bool {
+	rule := &s.restart
+	maySkipSilent := rule.overridden || rule.ageTicks > silentPeerTicks && s.isMembershipSettled() && 2*len(silentIDs) <= s.getVoterCount()-3
+	for id, query := range rule.queries {
+		// After a loss, any listed replica may have the only data, or the override.
+		if query.report == nil && query.err == nil && (rule.overridden || rule.suspectsLoss || slices.Contains(silentIDs, id)) {
+			return false
+		}
+	}
+	return len(silentIDs) == 0 || maySkipSilent
 }
 
 func (s *session) finishRound() {
@@ -122,11 +148,11 @@ func (s *session) finishRound() {
 		return
 	}
 	silentCount := len(s.listSilentPeers())
-	maySkipSilent := s.restart.overridden || s.restart.ageTicks > silentPeerTicks && 2*silentCount <= len(s.replica.peerIDs)-2
-	for _, query := range s.restart.queries {
-		if query.report == nil && (!maySkipSilent || query.err == nil) {
-			return
+	if !s.isRoundComplete(s.listSilentPeers()) {
+		if s.restart.ageTicks > silentPeerTicks && !s.restart.hasFloor && !s.isMembershipSettled() {
+			s.hasConsultedArchive(new(s.summarizeRound())) // The archive may have a membership that needs no silent replica.
 		}
+		return
 	}
 	summary := s.summarizeRound()
 	if summary.isLossNew && silentCount > 0 ||
@@ -135,11 +161,14 @@ func (s *session) finishRound() {
 		s.repeatRound()
 		return
 	}
+	if s.restart.overridden && !s.restart.hasFloor && s.overrideVoters(s.makeHistoryTerm(summary.highest.Term)) {
+		return
+	}
 	reason := s.describeLoss(&summary)
 	s.recordLoss(reason)
 	switch {
 	case reason == "":
-		s.restart.awaitsFirstJoin = !summary.hasEntries && !s.restart.overridden && summary.joinedCount <= len(s.replica.peerIDs)
+		s.restart.awaitsFirstJoin = !summary.hasEntries && !s.restart.overridden && summary.joinedCount < s.getVoterCount()
 		s.setFloor(&summary.highest, !s.isMajority(summary.atFloorCount))
 		s.restart.floorOverride = max(s.restart.floorOverride, s.findLatestOverride(&summary.highest))
 	case s.isLossAccepted(&summary):
@@ -197,6 +226,7 @@ func (s *session) requestRejoinEntry(id uint64, query *peerQuery) {
 				s.failWithOtherHistory()
 				return
 			}
+			s.adoptMembership(answer.Membership)
 			s.setFloor(answer, false)
 		})
 	})
@@ -223,6 +253,7 @@ func (s *session) setFloor(highest *report, mayBeRestored bool) {
 		return
 	}
 	rule.hasFloor, rule.floor = true, highest.Last
+	highest.Term = max(highest.Term, s.hardState.Membership.Position.Term) // That of an override is no replica's term yet.
 	s.hardState.Incomplete = s.makeReport().isEmpty() && s.last.compare(rule.floor) < 0
 	s.hardState.Override = max(s.hardState.Override, highest.PendingOverride)
 	s.hardState.Term, s.hardState.Vote = max(s.hardState.Term, highest.Term)+1, raft.None
@@ -270,12 +301,12 @@ func (s *session) makeReport() *report {
 	if s.repairing && !s.replica.hasReplacedState {
 		// A damaged replica counts as an empty one. It can supply its log to nobody, and its repair
 		// may need a leader.
-		return &report{Term: s.hardState.Term, Incomplete: true, Waiting: true}
+		return &report{Term: s.hardState.Term, Incomplete: true, Waiting: true, Membership: s.hardState.Membership}
 	}
 	own := &report{
 		Term: s.hardState.Term, Last: s.last, Incomplete: s.hardState.Incomplete, Waiting: s.node == nil,
 		KnownOverride: max(s.hardState.Override, s.applied.Override), Applied: s.applied, Lineage: s.lineage,
-		LogOnly: s.isLogOnly || s.repairing, IsBelowFloor: !s.restart.atFloor,
+		LogOnly: s.isLogOnly || s.repairing, IsBelowFloor: !s.restart.atFloor, Membership: s.hardState.Membership,
 	}
 	_, own.ReleasedIndex = s.projectArchiveRecord(s.log.getLast().Index)
 	own.ReleasedIndex = max(own.ReleasedIndex, s.applied.Position.Index)
@@ -293,6 +324,7 @@ func (s *session) commitRejoinEntry(reply func(*report, error)) {
 	committed := &report{Term: s.leaderTerm, Last: position{s.leaderTerm, s.last.Index + 1}}
 	s.proposeEntry(startEntry(nil, entryEmpty), &pendingEntry{reads: []func(error){func(err error) {
 		committed.KnownOverride, committed.Applied = s.hardState.Override, s.applied
+		committed.Membership = s.hardState.Membership
 		reply(committed, err)
 	}}})
 }

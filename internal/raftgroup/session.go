@@ -53,6 +53,7 @@ type session struct {
 	objection     string // the last result of checkServing
 	election      electionState
 	handover      handoverState
+	change        changeState
 	measurements  measurements
 	writes        writeQueue
 	proposals     proposalQueue
@@ -77,9 +78,7 @@ func (r *Replica) newSession() *session {
 		peers: make(map[uint64]*peerLink), exports: make(map[uint64]*export),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	for _, id := range r.peerIDs {
-		s.peers[id] = &peerLink{}
-	}
+	s.applyMembership()
 	s.fence = newFence(r.config.FS, func(err error) { s.post(func() { s.fail(err) }) })
 	s.disk = &disk{config: s.config, fence: s.fence}
 	r.session = s
@@ -105,6 +104,8 @@ func (r *Replica) openSession() {
 		s.hardState, s.last = contents.hardState, contents.log.getLast()
 		s.loadLineage()
 		s.opened = true
+		s.applyMembership()
+		s.adoptMembership(s.applied.Membership)
 		s.discardEntries(s.startStateMachine)
 	})
 }
@@ -230,6 +231,9 @@ func (s *session) runUnguardedWork(work, done func()) {
 func (s *session) computeStatus() Status {
 	status := Status{Leader: s.serving, LeaderID: s.leaderID, Term: s.hardState.Term, Applied: s.applied.Position.Index}
 	status.Archive = s.getArchiveStatus()
+	if s.opened {
+		status.Voters = s.getVoterStatus()
+	}
 	status.HasAppliedFloor = s.restart.atFloor && s.applied.Position.compare(s.restart.floor) >= 0
 	switch {
 	case s.isLogOnly:

@@ -30,6 +30,7 @@ func (r *Replica) openLogOnly() {
 		s.log, s.last, s.applied.Position = log, log.getLast(), log.base
 		s.hardState = s.disk.writer.hardState
 		s.hardState.Term = max(s.hardState.Term, s.last.Term)
+		s.applyMembership()
 		r.haltedReport = s.makeReport()
 		r.awaitHealthyGroup(r.unusable)
 	})

@@ -17,10 +17,12 @@ import (
 type peerLink struct {
 	appends, otherMessages []message // queued until flushOutbox
 	lastHeardTime          time.Duration
-	// applied, ready, preferred and fitness are those of its last envelope.
+	// applied, ready, preferred, fitness and targetCount are those of its last envelope.
 	applied          uint64
 	ready, preferred bool
 	fitness          fitness
+	targetCount      int
+	sentStatus       peerStatus // the last that this replica has sent
 	// superiorTime is how long it has been fitter than this replica in the current leader term.
 	superiorTime  time.Duration
 	roundTrips    samples
@@ -68,13 +70,23 @@ func (r *Replica) dispatch(source address, handle func(*session), refuse func(er
 		} else if s := r.session; s == nil || !s.opened {
 			refuse(errNotOpen)
 		} else {
+			if source.Membership != nil && *source.Membership != s.hardState.Membership {
+				s.run(func() { s.adoptMembership(*source.Membership) })
+			}
+			if s.detached {
+				refuse(errNotOpen)
+			}
 			s.run(func() { handle(s) })
 		}
 	})
 }
 
 func (r *Replica) makeAddress(to uint64) address {
-	return address{Group: r.config.Group, From: r.config.ID, To: to}
+	header := address{Group: r.config.Group, From: r.config.ID, To: to}
+	if r.session != nil {
+		header.Membership = new(r.session.hardState.Membership)
+	}
+	return header
 }
 
 func (r *Replica) checkAddress(a address) error {
@@ -90,10 +102,12 @@ func (s *session) receive(received *envelope) {
 		return // Restart rule, step 1.
 	}
 	peer := s.peers[received.Address.From]
-	peer.lastHeardTime, peer.applied, peer.preferred = s.config.Loop.Monotonic(), received.Applied, received.Preferred
-	peer.ready, peer.fitness = !received.Unready, received.Fitness
-	if received.Address.From == s.leaderID {
-		s.handover.backoffCount, s.handover.latencyBackoffCount = received.BackoffCount, received.LatencyBackoffCount
+	peer.lastHeardTime, peer.applied = s.config.Loop.Monotonic(), received.Applied
+	if status := received.Status; status != nil {
+		peer.ready, peer.preferred, peer.fitness, peer.targetCount = status.IsReady, status.Preferred, status.Fitness, status.TargetCount
+		if received.Address.From == s.leaderID {
+			s.handover.backoffCount, s.handover.latencyBackoffCount = status.BackoffCount, status.LatencyBackoffCount
+		}
 	}
 	s.adoptOverride(received.Override)
 	for i := range received.Messages {
@@ -106,7 +120,7 @@ func (s *session) receive(received *envelope) {
 			s.config.Logger.Warn("dropping a Raft message", "from", received.Address.From, "error", err)
 			continue
 		}
-		if s.admitLineage(m, received) && s.admitAppend(m) && s.admitBelowFloor(m) && s.admitDuringDownload(m) {
+		if s.admitFromSender(m) && s.admitLineage(m, received) && s.admitAppend(m) && s.admitBelowFloor(m) && s.admitDuringDownload(m) {
 			s.stepPeerMessage(m)
 			s.processReady() // Each message is evaluated by the state that the previous one left.
 		}
@@ -127,6 +141,9 @@ func (s *session) logIgnored(err error) {
 
 // send queues a message until flushOutbox.
 func (s *session) send(m *raftpb.Message) {
+	if s.config.Peers[m.GetTo()] == nil {
+		return // A voter that the configuration lacks.
+	}
 	if m.GetType() == raftpb.MsgSnap {
 		// The message only tells the follower to start a download. Reporting a failure makes Raft
 		// repeat it after each heartbeat, until the follower acknowledges the snapshot.
@@ -166,21 +183,39 @@ func (s *session) flushOutbox(isReady bool) {
 		s.queueReleaseNotices()
 	}
 	for _, id := range s.replica.peerIDs {
-		flush := func(messages *[]message, caller rpc.Caller) {
-			if len(*messages) > 0 {
-				methodStep.Notify(caller, &envelope{
-					Address: s.replica.makeAddress(id), Override: s.hardState.Override, Messages: *messages, Lineage: s.lineage,
-					Applied: s.applied.Position.Index, Preferred: s.config.Preferred && isReady && s.replica.unfitCauses == 0,
-					Fitness: s.getFitness(), Unready: !isReady,
-					BackoffCount: s.handover.backoffCount, LatencyBackoffCount: s.handover.latencyBackoffCount,
-				})
-				clear(*messages)
-				*messages = (*messages)[:0]
-			}
+		peer := s.peers[id]
+		if len(peer.appends)+len(peer.otherMessages) == 0 {
+			continue
 		}
-		flush(&s.peers[id].appends, s.config.AppendPeers[id])
-		flush(&s.peers[id].otherMessages, s.config.Peers[id])
+		status := &peerStatus{
+			Preferred: s.config.Preferred && isReady && s.replica.unfitCauses == 0, Fitness: s.getFitness(), IsReady: isReady,
+			BackoffCount: s.handover.backoffCount, LatencyBackoffCount: s.handover.latencyBackoffCount, TargetCount: s.replica.getTargetCount(),
+		}
+		changedStatus := status
+		if *status == peer.sentStatus {
+			changedStatus = nil
+		}
+		peer.sentStatus = *status
+		s.sendMessages(id, &peer.appends, s.config.AppendPeers[id], changedStatus)
+		s.sendMessages(id, &peer.otherMessages, s.config.Peers[id], status)
 	}
+}
+
+// sendMessages empties the queue messages.
+func (s *session) sendMessages(peerID uint64, messages *[]message, caller rpc.Caller, status *peerStatus) {
+	if len(*messages) == 0 {
+		return
+	}
+	sent := &envelope{
+		Address: s.replica.makeAddress(peerID), Override: s.hardState.Override, Messages: *messages, Lineage: s.lineage,
+		Applied: s.applied.Position.Index, Status: status,
+	}
+	if index := s.hardState.Membership.Position.Index; index != 0 && index <= s.peers[peerID].applied {
+		sent.Address.Membership = nil
+	}
+	methodStep.Notify(caller, sent)
+	clear(*messages)
+	*messages = (*messages)[:0]
 }
 
 func encodeMessage(m *raftpb.Message) message {

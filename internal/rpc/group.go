@@ -23,14 +23,19 @@ const (
 // requests must be idempotent. It does not support one-way requests.
 type GroupCaller struct {
 	loop      eventloop.Loop
-	members   []Caller
+	members   atomic.Pointer[[]Caller]
 	preferred atomic.Int64 // the index of the member that receives the next attempt
 }
 
 // NewGroupCaller returns a caller for members, in which replica number n has index n-1.
 func NewGroupCaller(loop eventloop.Loop, members []Caller) *GroupCaller {
-	return &GroupCaller{loop: loop, members: members}
+	g := &GroupCaller{loop: loop}
+	g.SetMembers(members)
+	return g
 }
+
+// SetMembers replaces the members, also for the later attempts of calls in progress.
+func (g *GroupCaller) SetMembers(members []Caller) { g.members.Store(&members) }
 
 type groupCall struct {
 	group        *GroupCaller
@@ -66,7 +71,8 @@ func (c *groupCall) startAttempt() {
 	c.attemptCount++
 	c.member = c.group.preferred.Load()
 	transferTime := time.Duration(len(c.request)/bytesPerExtraSecond) * time.Second
-	c.group.members[c.member].Send(c.method, c.request, min(timeout, maxAttemptTimeout+transferTime), c.finishAttempt)
+	members := *c.group.members.Load()
+	members[c.member%int64(len(members))].Send(c.method, c.request, min(timeout, maxAttemptTimeout+transferTime), c.finishAttempt)
 }
 
 func (c *groupCall) finishAttempt(reply []byte, err error) {
@@ -74,7 +80,7 @@ func (c *groupCall) finishAttempt(reply []byte, err error) {
 		c.done(reply, err)
 		return
 	}
-	memberCount := len(c.group.members)
+	memberCount := len(*c.group.members.Load())
 	next := (c.member + 1) % int64(memberCount)
 	if hint, _ := errors.AsType[NotLeaderError](err); hint.LeaderID >= 1 && hint.LeaderID <= uint64(memberCount) {
 		next = int64(hint.LeaderID - 1)

@@ -47,7 +47,8 @@ func (l *leader) commitConfirmed(tree *seal, c *command, finish func(error)) {
 // confirmRoot succeeds once another replica has computed the proposed root too (I2). If instead a
 // majority agrees on another root, this replica halts.
 func (l *leader) confirmRoot(proposed *seal, done func(error)) {
-	awaitedCount, confirmed := len(l.peers), false
+	peers := l.replica.ListPeers()
+	awaitedCount, confirmed := len(peers), false
 	otherRoots := make(map[mtc.Hash]int)
 	var failures error
 	countAnswer := func(reply *sequencerapi.ConfirmReply, err error) {
@@ -63,7 +64,7 @@ func (l *leader) confirmRoot(proposed *seal, done func(error)) {
 		}
 		if err == nil {
 			err = fmt.Errorf("another replica has the root %v for size %d, this one %v", reply.Root, proposed.Size, proposed.Root)
-			if otherRoots[reply.Root]++; otherRoots[reply.Root] > (len(l.peers)+1)/2 {
+			if otherRoots[reply.Root]++; otherRoots[reply.Root] > (len(peers)+1)/2 {
 				l.replica.Halt(fmt.Errorf("%w: a majority disagrees: %w", raftgroup.ErrCorrupt, err))
 				return
 			}
@@ -74,7 +75,7 @@ func (l *leader) confirmRoot(proposed *seal, done func(error)) {
 		}
 	}
 	request := &sequencerapi.ConfirmRequest{LogNumber: proposed.LogNumber, Size: proposed.Size}
-	for _, peer := range l.peers {
+	for _, peer := range peers {
 		sequencerapi.ConfirmRoot.Go(peer, request, 2*confirmTimeout, func(reply *sequencerapi.ConfirmReply, err error) {
 			l.post(func() { countAnswer(reply, err) })
 		})

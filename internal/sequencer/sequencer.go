@@ -11,8 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -43,7 +41,6 @@ type Sequencer struct {
 	ca          *mtc.CA
 	certificate *x509.Certificate
 	signer      *mtc.Signer
-	peers       []rpc.Caller // in order of their replica numbers
 	metrics     *metrics
 
 	replica *raftgroup.Replica
@@ -81,12 +78,7 @@ func Start(config Config) (*Sequencer, error) {
 	}
 	s.machine.truncateStore = s.truncateStore
 	s.machine.flushState = func() error { return s.replica.FlushState() }
-	for _, id := range slices.Sorted(maps.Keys(config.Raft.Peers)) {
-		if id != config.Raft.ID {
-			s.peers = append(s.peers, config.Raft.Peers[id])
-		}
-	}
-	if len(s.peers) == 0 {
+	if len(config.Raft.Peers) < 2 {
 		return nil, errors.New("the sequencer needs more than one replica, because a second one confirms every root")
 	}
 	if err := s.loadIdentity(); err != nil {

@@ -66,7 +66,7 @@ func (a raftAdapter) FetchExternal(_ uint64, snapshot pebble.Reader, done func(e
 		a.loop.Post(func() { done(err) })
 		return
 	}
-	download := a.newCopier(a.peers)
+	download := a.newCopier(a.replica.ListPeers())
 	a.download = download
 	download.Copy(target.listTargets(), func(err error) {
 		if a.download != download {
@@ -192,7 +192,7 @@ func (s *Sequencer) maintainStore() {
 	if !s.repairing && store.NeedsRepair() {
 		s.repairing = true
 		// After a restore the peers are empty, and wait for this replica's copy.
-		sources := slices.Concat(s.peers, s.config.ListReaders())
+		sources := slices.Concat(s.replica.ListPeers(), s.config.ListReaders())
 		if s.prefersReaders {
 			slices.Reverse(sources)
 		}

@@ -1,0 +1,252 @@
+package raftgroup
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"heliotrope.example/mtca/internal/rpc"
+)
+
+// The voters of a group are its replicas from 1 to a count, which entries of the log change by one at a time. Every other
+// replica of the configuration is a learner: it gets the log and has no vote.
+//
+// A replica uses the newest applied membership that it has heard of, wherever its own log ends. Every request and report
+// carries that membership, and the receiver stores it ahead of the entries that came with it. A leader proposes a membership
+// only after it has applied the previous one, so a replica whose log holds an entry knows every earlier membership but one.
+// Raft's safety argument needs that, and this package stores no commit index from which it would follow.
+// docs/replication.md#changes-of-the-voters has the argument for the restart rule.
+
+// VoterStatus describes the membership.
+type VoterStatus struct {
+	// Count is the number of voters, and TargetCount the one that the configuration asks for. Count is 0 until the disk is open.
+	Count, TargetCount int
+	// IsChanging means that the two differ, or that a change is under way.
+	IsChanging bool
+	// AwaitedID, on a leader, is a replica that keeps the next step from starting, or 0.
+	AwaitedID uint64
+}
+
+// SetPeers replaces the fields of Config with the same names. The group then changes its voters, once all that should
+// vote have the same voterCount.
+func (r *Replica) SetPeers(peers, appendPeers map[uint64]rpc.Caller, voterCount int) {
+	previousIDs, previousCount := r.peerIDs, r.getTargetCount()
+	r.config.Peers, r.config.AppendPeers, r.config.VoterCount = peers, appendPeers, voterCount
+	r.indexPeers()
+	if s := r.session; s != nil && (!slices.Equal(r.peerIDs, previousIDs) || r.getTargetCount() != previousCount) {
+		s.run(s.applyMembership)
+	}
+}
+
+func (r *Replica) indexPeers() {
+	r.peerIDs = slices.DeleteFunc(slices.Sorted(maps.Keys(r.config.Peers)), func(id uint64) bool { return id == r.config.ID })
+}
+
+// ListPeers returns the other replicas of the configuration, voters or not, in the order of their numbers.
+func (r *Replica) ListPeers() []rpc.Caller {
+	callers := make([]rpc.Caller, len(r.peerIDs))
+	for i, id := range r.peerIDs {
+		callers[i] = r.config.Peers[id]
+	}
+	return callers
+}
+
+func (r *Replica) getListedCount() int { return len(r.peerIDs) + 1 }
+
+func (r *Replica) getTargetCount() int { return cmp.Or(r.config.VoterCount, r.getListedCount()) }
+
+// getVoterCount falls back to the configuration until the group's first leader has committed a membership. The restart
+// rule then asks every listed replica, and any of them would report one.
+func (s *session) getVoterCount() int {
+	return cmp.Or(s.hardState.Membership.VoterCount, s.replica.getTargetCount())
+}
+
+func (s *session) isVoter(id uint64) bool { return id <= uint64(s.getVoterCount()) }
+
+func (s *session) isMajority(voterCount int) bool { return voterCount > s.getVoterCount()/2 }
+
+// listVotingPeers omits the voters that the configuration lacks.
+func (s *session) listVotingPeers() []uint64 {
+	count, _ := slices.BinarySearch(s.replica.peerIDs, uint64(s.getVoterCount()+1))
+	return s.replica.peerIDs[:count]
+}
+
+// canLead reports whether the peer id votes, and its configuration lets it go on voting.
+func (s *session) canLead(id uint64) bool {
+	return s.isVoter(id) && id <= uint64(s.peers[id].targetCount)
+}
+
+// isMembershipSettled reports whether the replica knows a membership, and that is the one of its configuration.
+func (s *session) isMembershipSettled() bool {
+	return s.hardState.Membership.VoterCount == s.replica.getTargetCount() && !s.hardState.Membership.IsGrowing
+}
+
+// adoptMembership switches to applied unless the replica knows a newer membership. Its write precedes that of any
+// later entry or vote. If a crash loses it, the restart rule learns it again.
+func (s *session) adoptMembership(applied membership) {
+	if applied.Position.compare(s.hardState.Membership.Position) <= 0 {
+		return
+	}
+	if s.node != nil {
+		s.resignIfSuperseded(applied.Position.Term)
+	}
+	if applied.VoterCount != s.getVoterCount() {
+		s.config.Logger.Info("the number of voters has changed", "voter_count", applied.VoterCount, "position", applied.Position)
+	}
+	s.hardState.Membership = applied
+	s.enqueueWrite(writeRequest{hardState: new(s.hardState)})
+	s.applyMembership()
+}
+
+// resignIfSuperseded ends a campaign or a leadership if another replica has led in leaderTerm, and that is no earlier than
+// its term. The votes and acknowledgments that it has collected could be a quorum of a membership several changes later.
+func (s *session) resignIfSuperseded(leaderTerm uint64) {
+	status := s.node.BasicStatus()
+	if status.RaftState == raft.StateLeader && leaderTerm > status.GetTerm() || status.RaftState == raft.StateCandidate && leaderTerm >= status.GetTerm() {
+		s.stepTerm(max(leaderTerm, status.GetTerm()+1))
+	}
+}
+
+// applyMembership follows a change of the membership or of the configuration.
+func (s *session) applyMembership() {
+	s.restart.queries = nil
+	replicaCount := uint64(max(s.getVoterCount(), s.replica.getListedCount()))
+	for id := uint64(1); id <= replicaCount; id++ {
+		if id != s.config.ID {
+			s.peers[id] = cmp.Or(s.peers[id], &peerLink{})
+		}
+	}
+	if s.node == nil {
+		return
+	}
+	current := s.node.Status().Config
+	for id := uint64(1); id <= uint64(len(s.peers)+1); id++ {
+		_, isVoter := current.Voters[0][id]
+		_, isLearner := current.Learners[id]
+		switch {
+		case s.isVoter(id) && !isVoter:
+			s.node.ApplyConfChange(&raftpb.ConfChange{Type: new(raftpb.ConfChangeAddNode), NodeId: &id})
+		case !s.isVoter(id) && id <= replicaCount && !isLearner:
+			s.node.ApplyConfChange(&raftpb.ConfChange{Type: new(raftpb.ConfChangeAddLearnerNode), NodeId: &id})
+		case id > replicaCount && (isVoter || isLearner):
+			s.node.ApplyConfChange(&raftpb.ConfChange{Type: new(raftpb.ConfChangeRemoveNode), NodeId: &id})
+		}
+	}
+}
+
+// makeConfState makes a learner of each listed replica that does not vote. Replicas need not agree on the learners.
+func (s *session) makeConfState() *raftpb.ConfState {
+	state := &raftpb.ConfState{}
+	for id := uint64(1); id <= uint64(max(s.getVoterCount(), s.replica.getListedCount())); id++ {
+		if s.isVoter(id) {
+			state.Voters = append(state.Voters, id)
+		} else {
+			state.Learners = append(state.Learners, id)
+		}
+	}
+	return raftpb.EnsureConfState(state)
+}
+
+// admitFromSender refuses a removed replica as a candidate or a leader. The restart rule does not ask such a
+// replica for its term and log, so it must not complete a quorum with what a restarted one has forgotten.
+func (s *session) admitFromSender(m *raftpb.Message) bool {
+	return raft.IsResponseMsg(m.GetType()) || s.isVoter(m.GetFrom())
+}
+
+// overrideVoters changes the voters, from term on, if the surviving disks know only a membership that cannot continue:
+// the configuration lacks one of its voters, or a replica without a vote has the newest log.
+func (s *session) overrideVoters(term uint64) (isChanged bool) {
+	newestID, newest := s.config.ID, s.last
+	for _, id := range s.replica.peerIDs {
+		if reported := s.restart.queries[id].report; reported != nil {
+			if order := reported.Last.compare(newest); order > 0 || order == 0 && id < newestID {
+				newestID, newest = id, reported.Last
+			}
+		}
+	}
+	if s.getVoterCount() <= s.replica.getListedCount() && s.isVoter(newestID) {
+		return false
+	}
+	s.config.Logger.Warn("the override replaces the voters")
+	s.adoptMembership(membership{Position: position{Term: term}, VoterCount: max(s.replica.getTargetCount(), int(newestID))})
+	return true
+}
+
+// changeState paces the changes of one leader term.
+type changeState struct {
+	// awaitedIndex was the end of the log lagTicks ago, or is 0. It is no less than the index of a proposed membership.
+	awaitedIndex uint64
+	lagTicks     int
+	awaitedID    uint64
+}
+
+func (s *session) getVoterStatus() VoterStatus {
+	return VoterStatus{
+		Count: s.getVoterCount(), TargetCount: s.replica.getTargetCount(), AwaitedID: s.change.awaitedID,
+		IsChanging: s.hardState.Membership.VoterCount != 0 && !s.isMembershipSettled() || s.applied.Position.Index < s.change.awaitedIndex,
+	}
+}
+
+// tickMembershipChange runs on a leader. It takes the next step once all replicas that should vote are ready, keep up with
+// the log and have the same target. Leaders with different cluster files thus do not undo each other's changes.
+func (s *session) tickMembershipChange() {
+	c, targetCount := &s.change, s.replica.getTargetCount()
+	if c.awaitedID = 0; !s.serving || s.isMembershipSettled() {
+		return
+	}
+	for id := uint64(targetCount); id >= 1; id-- {
+		if peer := s.peers[id]; peer != nil && (!s.isPeerActive(id) || !peer.ready || peer.targetCount != targetCount || peer.applied < c.awaitedIndex) {
+			c.awaitedID = id
+		}
+	}
+	if c.lagTicks++; c.awaitedID != 0 || s.applied.Position.Index < c.awaitedIndex {
+		return
+	}
+	if c.awaitedIndex > 0 && c.lagTicks <= maxLagTicks {
+		s.proposeNextMembership(targetCount)
+	}
+	c.awaitedIndex, c.lagTicks = s.last.Index, 0
+}
+
+// proposeNextMembership changes at most one voter, so that the quorums of successive memberships intersect. It leaves
+// the leader's own removal to its successor.
+func (s *session) proposeNextMembership(targetCount int) {
+	switch current := s.hardState.Membership; {
+	case s.config.ID > uint64(targetCount):
+		s.transferLeadership()
+	case current.VoterCount < targetCount && current.IsGrowing:
+		s.proposeMembership(membership{VoterCount: current.VoterCount + 1})
+	case current.VoterCount < targetCount:
+		s.proposeMembership(membership{VoterCount: current.VoterCount, IsGrowing: true})
+	default:
+		s.proposeMembership(membership{VoterCount: max(current.VoterCount-1, targetCount)})
+	}
+}
+
+// recordFirstMembership makes the voters of a new group, or of one from an earlier release, independent of its configuration.
+// It also records those of an override, which no entry has.
+func (s *session) recordFirstMembership() {
+	if s.hardState.Membership.Position.Index == 0 && s.change.awaitedIndex == 0 && s.applied.Position.Term == s.leaderTerm {
+		s.proposeMembership(membership{VoterCount: s.getVoterCount()})
+	}
+}
+
+func (s *session) proposeMembership(next membership) {
+	if s.proposeEntry(append(startEntry(nil, entryMembership), rpc.Encode(&next)...), &pendingEntry{}) {
+		s.change.awaitedIndex = s.last.Index
+	}
+}
+
+// decodeMembershipEntry returns the membership of the entryMembership at p.
+func decodeMembershipEntry(p position, payload []byte) (membership, error) {
+	decoded, err := rpc.Decode[membership](payload)
+	if err != nil {
+		return membership{}, fmt.Errorf("decoding a membership: %w", err)
+	}
+	decoded.Position = p
+	return *decoded, nil
+}
