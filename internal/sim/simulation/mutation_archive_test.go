@@ -31,6 +31,11 @@ func listArchiveMutations() []mutation {
 			"archived snapshot replaces the log", "raftgroup/replay.go", "s.replayOwnLog(run, applied.Position.Index)", "s.downloadArchivedSnapshot(run, snapshot)",
 			raftTests, "TestSnapshotFromTheArchiveDiscards", "timeout of|but acknowledged",
 		},
+		{
+			"voters of the cluster file", "raftgroup/membership.go", "cmp.Or(s.hardState.Membership.VoterCount, s.replica.getTargetCount())",
+			"s.replica.getTargetCount()", raftTests, "TestChangeWaitsUntilAllNewVoters", "expected 3",
+		},
+		{"removed replica gets a vote", "raftgroup/membership.go", "|| s.isVoter(m.GetFrom())", "|| true", raftTests, "TestRemovedReplicaGetsNoVote", "has voted"},
 		{"campaign before the log is durable", "raftgroup/election.go", "case s.last == s.log.getLast():", "case true:", raftTests, "TestLeaderWithASlowDiskLinks", "chained checksum"},
 	}
 }
