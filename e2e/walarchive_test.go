@@ -101,14 +101,19 @@ func (r *archiveFaultRun) restoreGroups(faultName string) {
 	r.load.WaitForProgress()
 	r.waitUntilComplete()
 	r.t.Logf("%s: deliveries stopped for at most %v", faultName, r.load.TakeLongestGap().Round(time.Millisecond))
+	r.StartNodes(r.eraseReplicas()...)
+	r.waitUntilComplete()
+	r.load.WaitForProgress()
+}
+
+// eraseReplicas kills all replicas, deletes their data, and returns their names.
+func (r *archiveFaultRun) eraseReplicas() []string {
 	replicas := r.ListNames(config.RoleSequencer, config.RoleShard)
 	r.KillNodes(replicas...)
 	for _, name := range replicas {
 		testutil.RequireNoError(r.t, os.RemoveAll(r.GetNode(name).DataDirectory))
 	}
-	r.StartNodes(replicas...)
-	r.waitUntilComplete()
-	r.load.WaitForProgress()
+	return replicas
 }
 
 // changeObjects replaces the objects while the store is down.
@@ -275,4 +280,32 @@ func TestWALArchiveRestoresAPrunedInitialLog(t *testing.T) {
 	r.WaitUntilLoggedFrom(size-size%mtc.TileWidth, r.load.Stop())
 	r.StopNodes("sequencer-1")
 	requireStorageCheck(t, cluster, "sequencer-1", true, fmt.Sprintf("entries [%d, ", minimumIndex))
+}
+
+// An operator restores all groups while the disk of the WAL archive is not mounted.
+func TestWALArchiveIsRestoredAfterAStartWithoutItsDisk(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, "--shards", "1")
+	r := &archiveFaultRun{Cluster: cluster, t: t, store: &nodeStore{t, cluster}}
+	subscriber := cluster.NewSubscriber(t)
+	before := obtainCertificate(t, subscriber, "before.test")
+	r.WaitUntilLogged([]*testcluster.Certificate{before})
+	replicas := r.eraseReplicas()
+	objects := r.store.readObjects()
+	r.setObjects(nil)
+	r.StartNodes(replicas...)
+	testutil.WaitUntil(t, testcluster.Timeout, func() error {
+		output, _ := exec.Command(r.Program, "status", "--data-dir", r.Directory).CombinedOutput()
+		if !regexp.MustCompile("not issuing:(?s:.*)sequencer.*halted").Match(output) {
+			return fmt.Errorf("expected a halted sequencer:\n%s", output)
+		}
+		return nil
+	})
+
+	r.eraseReplicas()
+	r.setObjects(objects)
+	r.StartNodes(replicas...)
+	r.waitUntilComplete()
+	checkDownload(t, before)
+	checkEqual(t, "the next serial number", obtainCertificate(t, subscriber, "after.test").Serial, before.Serial+1)
 }

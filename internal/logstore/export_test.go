@@ -7,10 +7,12 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/sim/loggen"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore"
 	"heliotrope.example/mtca/internal/tilestore/storetest"
@@ -31,7 +33,7 @@ func (s *countingStore) Create(ctx context.Context, incarnation uint64, name str
 	return s.Store.Create(ctx, incarnation, name, data)
 }
 
-func newWALArchive(t *testing.T) (*walarchive.Archive, *countingStore) {
+func newWALArchive(t testing.TB) (*walarchive.Archive, *countingStore) {
 	t.Helper()
 	store := &countingStore{Store: walarchive.NewMemoryStore()}
 	archive, err := walarchive.New(walarchive.Options{Store: store, Group: "sequencer", Key: make([]byte, walarchive.KeySize), Parallelism: 3})
@@ -39,7 +41,7 @@ func newWALArchive(t *testing.T) (*walarchive.Archive, *countingStore) {
 	return archive, store
 }
 
-func exportTargets(t *testing.T, archive *walarchive.Archive, source *Store, initialSize uint64, targets ...Target) *walarchive.Snapshot {
+func exportTargets(t testing.TB, archive *walarchive.Archive, source *Store, initialSize uint64, targets ...Target) *walarchive.Snapshot {
 	t.Helper()
 	writer, err := archive.BeginSnapshot(t.Context())
 	testutil.RequireNoError(t, err)
@@ -198,4 +200,37 @@ func TestExportReadsOffloadedSegmentsOnce(t *testing.T) {
 	}
 	destination, _ := openStore(t, vfs.NewMem())
 	testutil.RequireNoError(t, importTargets(snapshot, destination, target))
+}
+
+// BenchmarkExportAndImport uses realistic entries, and a store and disks in memory.
+func BenchmarkExportAndImport(b *testing.B) {
+	const entryCount = 1 << 20
+	entries := testutil.Must(loggen.NewEntrySource("\x01", entryCount, time.Now())).Generate(new(loggen.EntryBuffer), 0, entryCount)
+	openLog := func() (*Store, *Log) {
+		store := testutil.Must(Open(Options{Tiles: tilestore.Options{FS: vfs.NewMem(), Directory: "/logs"}, Logger: slog.New(slog.DiscardHandler)}))
+		return store, testutil.Must(store.OpenLog(1))
+	}
+	source, log := openLog()
+	testutil.RequireNoError(b, errors.Join(log.Tiles.Append(0, entries, tilestore.HashEntries(entries)), source.Sync()))
+	target := Target{Size: entryCount, Root: testutil.Must(log.Tiles.Root(entryCount))}
+	archive, _ := newWALArchive(b)
+	snapshot := exportTargets(b, archive, source, 0, target)
+	b.Logf("the snapshot has %d bytes per entry", snapshot.TotalBytes/entryCount)
+	measure := func(name string, run func()) {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				run()
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*entryCount), "ns/entry")
+		})
+	}
+	measure("import", func() {
+		destination, _ := openLog()
+		testutil.RequireNoError(b, errors.Join(importTargets(snapshot, destination, target), destination.Close()))
+	})
+	measure("first export", func() {
+		empty, _ := newWALArchive(b)
+		exportTargets(b, empty, source, 0, target)
+	})
+	measure("repeated export", func() { exportTargets(b, archive, source, 0, target) })
 }
