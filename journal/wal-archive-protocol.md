@@ -71,5 +71,7 @@ deletion on all replicas is a group with old or damaged disks, so that code is g
 deletion on a majority now loses what the flushed state lacks; that is the stated limit. A disk that is damaged on every replica is set aside, not deleted, and only once,
 because the cause may be a bug.
 
-## Not done
-A leader that alone cannot reach the store suspends, although a follower could archive.
+## A leader that alone lacks the store
+It suspends like any other, which would leave the group without a backup for as long as the partition lasts. Declaring the leader unfit at each suspension would hand
+the group around at every outage of the store. Instead, during a suspension each replica counts as lacking the archive until one of its own calls succeeds. That ranks
+below all other reachability, so no leader that clients cannot reach is chosen for it.

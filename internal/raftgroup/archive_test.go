@@ -407,3 +407,29 @@ func TestSnapshotFromTheArchiveDiscardsNoAcknowledgedEntry(t *testing.T) {
 	g.restoreDisks(g.cloneDisks()...)
 	g.checkConvergence()
 }
+
+func TestLeaderThatAloneLacksTheArchiveHandsOver(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	leader, _ := g.splitRoles()
+	g.Block(leader.Name, simenv.ArchiveName)
+	g.commit(3)
+	g.awaitCompleteArchive()
+	g.Heal()
+	g.checkArchiveHasEverything()
+}
+
+func TestOutageOfTheArchiveCausesNoHandover(t *testing.T) {
+	g := startArchivedGroup(t, 3)
+	leader, _ := g.splitRoles()
+	term := leader.replica.Status().Term
+	for seconds := range 10 {
+		g.archive.IsDown = true
+		g.commit(3)
+		g.Run(time.Duration(seconds) * 1300 * time.Millisecond)
+		g.archive.IsDown = false
+		g.awaitCompleteArchive()
+	}
+	if status := leader.replica.Status(); status.Term != term {
+		t.Errorf("the term has changed from %d to %d", term, status.Term)
+	}
+}

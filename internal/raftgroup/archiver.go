@@ -95,6 +95,8 @@ type archiveHealth struct {
 	// lastCause is that of the last suspension that has ended, which may have been too short for a status to show it.
 	lastCause         string
 	highestGeneration uint64
+	// isReachable is the result of the last attempt to find the head. A follower makes those only during a suspension.
+	isReachable bool
 }
 
 // IsHistoryConfirmed reports whether the archive has vouched for the applied state at the start of every history after
@@ -210,6 +212,7 @@ func (s *session) recordArchiveError(err error) {
 	if health.lastError == nil {
 		s.config.Logger.Warn("a call to the archive failed", "error", err)
 	}
+	health.isReachable = a.phase != phaseLocating
 	a.phase, a.waitTicks = phaseLocating, archiveRetryTicks
 	if !a.record.IsActive {
 		a.waitTicks = suspendedRetryTicks
@@ -227,6 +230,7 @@ func (s *session) locateHead() {
 		head, err = s.config.Archive.FindHead(ctx)
 		return err
 	}, func() {
+		s.archiveHealth.isReachable = true
 		s.archiveHealth.highestGeneration = max(s.archiveHealth.highestGeneration, head.Generation)
 		if s.proposeEntry(startEntry(nil, entryEmpty), &pendingEntry{}) {
 			a.phase, a.head, a.requiredIndex = phaseConfirming, head, s.last.Index

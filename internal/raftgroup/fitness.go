@@ -57,7 +57,14 @@ func (d deficit) String() string { return [...]string{"none", "latency", "reacha
 
 // compareAvailability is positive if f can serve more than other, regardless of latency.
 func (f fitness) compareAvailability(other fitness) int {
-	return cmp.Or(cmp.Compare(other.Causes, f.Causes), cmp.Compare(f.ClientCount, other.ClientCount))
+	return cmp.Or(cmp.Compare(other.Causes, f.Causes), cmp.Compare(f.ClientCount, other.ClientCount), cmp.Compare(f.countArchives(), other.countArchives()))
+}
+
+func (f fitness) countArchives() int {
+	if f.LacksArchive {
+		return 0
+	}
+	return 1
 }
 
 // findDeficit returns why a leader with f should hand over to a replica with other.
@@ -90,6 +97,7 @@ func (s *session) hasFitterPeer(exceptID uint64) bool {
 
 func (s *session) getFitness() fitness {
 	own := fitness{Causes: s.replica.unfitCauses, ClientCount: s.measurements.clientCount, Latency: s.measurements.latency}
+	own.LacksArchive = s.config.Archive != nil && !s.applied.Archive.IsActive && !s.archiveHealth.isReachable
 	if s.measurements.lacksQuorum {
 		own.Causes |= causeNoQuorum
 	}

@@ -94,6 +94,8 @@ type fitness struct {
 	Causes Cause
 	// ClientCount is the number of other nodes whose probes reach the replica.
 	ClientCount int
+	// LacksArchive means that a suspension is open, and that the replica's last look at the archive's head has not succeeded.
+	LacksArchive bool
 	// Latency estimates the duration of a commit with the replica as the leader. It is 0 if unknown.
 	Latency time.Duration
 }

@@ -765,12 +765,13 @@ func (z *fenceRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z fitness) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *fitness) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint32(o, uint32(z.Causes))
 	o = msgp.AppendInt(o, z.ClientCount)
+	o = msgp.AppendBool(o, z.LacksArchive)
 	o = msgp.AppendDuration(o, z.Latency)
 	return
 }
@@ -804,6 +805,14 @@ func (z *fitness) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LacksArchive, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LacksArchive")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.Latency, bts, err = msgp.ReadDurationBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Latency")
@@ -825,8 +834,8 @@ func (z *fitness) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z fitness) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.IntSize + msgp.DurationSize
+func (z *fitness) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.IntSize + msgp.BoolSize + msgp.DurationSize
 	return
 }
 

@@ -43,6 +43,7 @@ type replayState struct {
 	// reportedGeneration is the highest that the replicas have reported as applied. An archive of an earlier one is old.
 	reportedGeneration uint64
 	isLocating         bool
+	probeTicks         int
 	waitTicks          int
 	run                *replayRun    // nil unless the replay is changing the log or the state
 	result             *replayResult // of the last comparison
@@ -65,13 +66,23 @@ type replayResult struct {
 func (s *session) tickReplay() {
 	replay, health := &s.replay, &s.archiveHealth
 	if s.leaderID != raft.None && !replay.isRollback {
-		replay.waitTicks, *health = replayIntervalTicks, archiveHealth{highestGeneration: health.highestGeneration}
+		replay.waitTicks, health.failedTicks, health.lastError, health.cause = replayIntervalTicks, 0, nil, ""
+		s.probeArchive()
 		return
 	}
 	if replay.waitTicks--; replay.isLocating || health.lastError != nil {
 		health.failedTicks++
 	}
 	if replay.waitTicks <= 0 && (replay.isNeeded || replay.isRollback || s.node != nil) {
+		s.compareWithArchive()
+	}
+}
+
+// probeArchive lets a follower take over from a leader that alone cannot reach the archive.
+func (s *session) probeArchive() {
+	if s.applied.Archive.IsActive {
+		s.archiveHealth.isReachable = false
+	} else if s.replay.probeTicks++; s.replay.probeTicks%replayIntervalTicks == 0 {
 		s.compareWithArchive()
 	}
 }
@@ -146,10 +157,10 @@ func (s *session) compareWithArchive() {
 		return err
 	}, func(err error) {
 		if replay.isLocating, replay.waitTicks = false, archiveRetryTicks; err != nil {
-			health.lastError, health.cause = err, err.Error()
+			health.lastError, health.cause, health.isReachable = err, err.Error(), false
 			return
 		}
-		*health = archiveHealth{highestGeneration: max(health.highestGeneration, head.Generation)}
+		*health = archiveHealth{highestGeneration: max(health.highestGeneration, head.Generation), isReachable: true}
 		switch isJoining := s.restart.hasFloor && s.node == nil; {
 		case isJoining || s.download != nil && (!s.download.complete || s.download.accepted) || s.leaderID != raft.None && !replay.isRollback:
 		case head.Generation != 0 && head == s.replica.supersededHead && !replay.isRollback:
