@@ -67,7 +67,7 @@ func (f *temporaryClusterFlags) startTemporaryCluster(ctx context.Context, popul
 	if f.ServerCPUs != "" {
 		command = []string{"taskset", "--cpu-list", f.ServerCPUs, program}
 	}
-	cluster, err := devcluster.StartWrappedChild(ctx, command, directory, append(f.listDevFlags(), flags...)...)
+	cluster, err := devcluster.StartChildCommand(ctx, command, devcluster.StartTimeout, directory, append(f.listDevFlags(), flags...)...)
 	if err != nil {
 		return nil, nil, errors.Join(err, os.RemoveAll(directory))
 	}

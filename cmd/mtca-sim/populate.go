@@ -6,15 +6,15 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"syscall"
 	"time"
 
 	"heliotrope.example/mtca/internal/devcluster"
-	"heliotrope.example/mtca/internal/node/nodeapi"
 	"heliotrope.example/mtca/internal/sim/load"
 	"heliotrope.example/mtca/internal/sim/populate"
-	"heliotrope.example/mtca/internal/timeutil"
 )
+
+// maxUploadTime bounds the time per certificate that the groups take to fill the WAL archive. It is about 10 times the usual.
+const maxUploadTime = 100 * time.Microsecond
 
 type populateCommand struct {
 	Out          string `required:"" placeholder:"DIR" help:"Directory of the new cluster. It must be empty or missing."`
@@ -60,38 +60,12 @@ func (c *populateCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("%s is incomplete: %w", c.Out, err)
 	}
 	fillTime := time.Since(startTime)
-	cluster, err := devcluster.StartChild(ctx, program, directory, c.listDevFlags()...)
+	fmt.Fprintln(os.Stderr, "Starting the cluster, which fills its WAL archive")
+	cluster, err := devcluster.StartChildCommand(ctx, []string{program}, devcluster.StartTimeout+time.Duration(c.Size)*maxUploadTime, directory, c.listDevFlags()...)
 	if err != nil {
 		return err
 	}
-	err = waitUntilHealthy(ctx, cluster.Endpoints.Nodes)
-	if cluster.Stop(); err != nil {
-		return err
-	}
+	cluster.Stop()
 	fmt.Printf("Stored %d certificates in %.1f s. The first start took %.1f s.\n", c.Size, fillTime.Seconds(), (time.Since(startTime) - fillTime).Seconds())
 	return population.Write(directory)
-}
-
-// waitUntilHealthy has no timeout, because the upload to the WAL archive grows with the population. It prints what it waits for.
-func waitUntilHealthy(ctx context.Context, nodes []devcluster.Node) error {
-	const pollInterval, progressInterval = 200 * time.Millisecond, 10 * time.Second
-	for nextProgress := time.Now().Add(progressInterval); ; {
-		statuses := devcluster.CollectStatuses(ctx, nodes)
-		health := nodeapi.AssessHealth(statuses)
-		if len(health.Problems) == 0 {
-			return nil
-		}
-		for index, status := range statuses {
-			if process, err := os.FindProcess(nodes[index].PID); !status.IsReachable() && (err != nil || process.Signal(syscall.Signal(0)) != nil) {
-				return fmt.Errorf("%s has exited. The end of %s:\n%s", status.Name, nodes[index].LogFile, devcluster.ReadLogTail(nodes[index].LogFile, 3))
-			}
-		}
-		if time.Now().After(nextProgress) {
-			fmt.Fprintln(os.Stderr, "Waiting:", health.Problems[0].Text)
-			nextProgress = time.Now().Add(progressInterval)
-		}
-		if err := timeutil.Sleep(ctx, pollInterval); err != nil {
-			return err
-		}
-	}
 }

@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	startTimeout = 60 * time.Second
+	// StartTimeout is that of StartChild.
+	StartTimeout = 60 * time.Second
 	// stopTimeout exceeds the time that a node takes to drain, and that the supervisor takes to stop its nodes.
 	stopTimeout = 15 * time.Second
 )
@@ -51,11 +52,11 @@ func removeOverriddenFlags(flags []string) (kept []string) {
 // StartChild runs `program dev --data-dir directory flags...` and waits until the cluster can issue. A flag overrides
 // an earlier one of the same name, so that callers can put their defaults first.
 func StartChild(ctx context.Context, program, directory string, flags ...string) (*Child, error) {
-	return StartWrappedChild(ctx, []string{program}, directory, flags...)
+	return StartChildCommand(ctx, []string{program}, StartTimeout, directory, flags...)
 }
 
-// StartWrappedChild is StartChild for a command line that ends with the program and replaces itself by it, as taskset does.
-func StartWrappedChild(ctx context.Context, command []string, directory string, flags ...string) (*Child, error) {
+// StartChildCommand is StartChild with another timeout, and a command line that ends with the program and replaces itself by it, as taskset does.
+func StartChildCommand(ctx context.Context, command []string, timeout time.Duration, directory string, flags ...string) (*Child, error) {
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return nil, err
 	}
@@ -64,7 +65,7 @@ func StartWrappedChild(ctx context.Context, command []string, directory string, 
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for {
 		// A killed supervisor leaves its file behind.
