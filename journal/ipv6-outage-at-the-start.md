@@ -9,3 +9,5 @@
 **Not tried.** A setting that says whether the machine has IPv6.
 
 **Test.** `TestKnownIssueIPv6OutageAtTheStartFailsAChallenge`.
+
+**Later.** [Retries](validation-retries.md) replaced these rules and their tests, and closed what is open here.

@@ -13,3 +13,5 @@ report the IPv4 problem of such a site.
 **Cost.** After IPv6 is removed from a machine, challenges of sites with both records and no IPv4 service stay open until its node restarts.
 
 **Test.** `TestLostIPv6RouteIsALocalFailureIfIPv4FailsToo`.
+
+**Later.** [Retries](validation-retries.md) replaced these rules and their tests, and closed what is open here.

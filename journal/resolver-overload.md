@@ -30,3 +30,5 @@ that has never answered for the root, and answers everything with SERVFAIL, cann
 ## Tests
 `TestUnboundDropsNoQueryOfABusyClient`, `TestOverloadedUnboundIsALocalFailure`, `TestFailingRecursionDiffersFromFailingDomain`,
 `TestResolverThatStopsDuringABatchIsALocalFailure`, `TestFaultOfOneResolverIsRepeatedAtTheOther`.
+
+**Later.** [Retries](validation-retries.md) replaced these rules and their tests, and closed what is open here.

@@ -15,3 +15,5 @@ One failed recursion probe still excuses a failed lookup, because [an overloaded
 for 70 s, and 4 to 6 before this fix (`TestKnownIssueUnreachableRootServersKeepABrokenDomainOpen`). No other rule was tried.
 
 **Tests.** `TestRestartBetweenTwoRetransmissionsIsALocalFailure`, `TestSilentDomainCausesFewRecursionProbes`.
+
+**Later.** [Retries](validation-retries.md) replaced these rules and their tests, and closed what is open here.

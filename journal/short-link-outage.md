@@ -10,3 +10,5 @@ all interfaces was rejected on paper: an unrelated one that flaps would keep eve
 **Cost.** A timer for each connection. An outage beyond the machine's own link needed [another fix](uplink-outage-failed-challenges.md).
 
 **Test.** `TestLostLinkIsALocalFailure`.
+
+**Later.** [Retries](validation-retries.md) replaced these rules and their tests, and closed what is open here.

@@ -10,3 +10,5 @@ If the resolver answers the second within its own 2 s, the failure counts agains
 **No fix was tried.** The subscriber needs a new order.
 
 **Test.** `TestKnownIssueShortUplinkOutageFailsAChallenge`.
+
+**Later.** [Retries](validation-retries.md) replaced these rules and their tests, and closed what is open here.

@@ -16,3 +16,5 @@ The same run then failed no order, and a silent site still failed after 10 s.
 (`TestKnownIssuePartialNetworkOutageFailsAChallenge`). A perspective that reaches the site proves nothing either, because the site may block the frontend.
 
 **Tests.** `TestOutageBeyondTheFirstHopIsALocalFailure`, `TestResolverThatNeverRecursedIndicatesNoOutage`, `TestSingleFailedProbesAreNoLossOfTheUplink`.
+
+**Later.** [Retries](validation-retries.md) replaced these rules and their tests, and closed what is open here.

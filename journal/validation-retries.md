@@ -43,3 +43,38 @@ The tests run the validator in a simulated network with virtual time, and move e
 | The check's timer fired before that of the lookup. | A resolver without TCP was blamed on the domain. | An unfinished lookup reports that it waits for TCP. |
 | A poll at another frontend waited for its own copy of the check. | Found by reading: the client would see `invalid` after up to 21.5 s. | A held poll reads the shard every 0.5 s. |
 | Queries were retransmitted after 3.5 and 7.5 s, and SYNs after 3 and 7 s. | By calculation, a retry from 10 s would miss an outage's end after 13.5 s. | At most 2 s between queries, and a new connection every 2.5 s. |
+| The status listed only the resolvers in use, as before. | Found by reading: on a private CA, a dead resolver left the status when the DNSSEC check excluded it. | It lists all. |
+| An overloaded Unbound passed its probes before it had recovered. | See [its limits](unbound-limits.md). | A recovery time |
+
+## Measurements
+
+`mtca dev` with Unbound 1.17.1 and a router in a network namespace. Each row has 12 healthy orders of one or three names around the start of the fault, and 8 broken sites of four kinds.
+Each request goes to a random one of two frontends, and clients poll every second. One run each.
+
+| Fault | Healthy orders, 72de1a0 | Now | Slowest `invalid` of a broken site, now |
+|---|---|---|---|
+| None | 12 valid | 12 valid | 17.6 s |
+| The router drops the packets for 12 s | 8 invalid | 12 valid | 17.0 s |
+| It answers "unreachable" for 14 s | 8 invalid | 12 valid | 17.6 s |
+| Unbound is killed for 5 s | 8 got 503 | 12 valid | 17.0 s |
+| Its upstream is silent for 6 s; for 25 s | 12 valid; 12 valid | 12 valid; 12 valid | 32 s; 71 s |
+| "Unreachable" for 7 s, and a frontend is killed | 12 valid | 12 valid | 22.4 s |
+| Dropped packets for 9 s, and a frontend restarts | 3 invalid | 12 valid | 28.6 s |
+
+With systemd-resolved 252 as the resolver, a site whose AAAA lookup fails stayed `pending` with 503, and is now `valid` at once. That resolver gives
+SERVFAIL for the addresses of a name with one label, which the probe took for an outage. The probe's name now has two, and a failed lookup of one family no longer stops the other.
+
+An outage that began with Unbound's query for a zone's DNSKEY failed no check. Dropped packets for 0.2 to 14 s delayed it by about that long. Immediate errors for
+0.2 to 14 s delayed it by 61 to 67 s, for the cached failed key. The probes are at least 0.25 s apart, so they can miss a shorter burst of errors on a busy node.
+
+The successful path lost a timer for each connection and gained one for each wait on a lookup. `BenchmarkChecks`, three alternating runs, in µs of CPU:
+
+| Check | 72de1a0 | Now | Allocations |
+|---|---|---|---|
+| CAA | 74, 67, 76 | 69, 62, 63 | 20, now 26 |
+| http-01 | 145, 139, 151 | 145, 135, 132 | 70, now 63 |
+
+## What remains
+
+- A frontend's death starts a new period. Storing its start would shorten a broken site's wait, but would count the time in which nobody tried.
+- A poll at another frontend starts a second copy of the check, which runs to its own end. A client that changes frontends at every poll makes a broken site cost up to four slots.

@@ -28,6 +28,7 @@ func TestDecodeErrorNamesLineKeyAndCause(t *testing.T) {
 		"[sequencer]\nreplicas = [\n{address = ‘a:1’},\n]":      "line 3: sequencer.replicas: ‘ is a typographic quote",
 		"[[sequencer]]":                                         "line 1: sequencer: expected a table",
 		"[policy]\nallowed_suffixes = 'example.com'":            "line 2: policy.allowed_suffixes: expected an array",
+		"[validation]\nrequire_ipv6 = 'no'":                     `line 2: validation.require_ipv6: expected true or false`,
 		"[validation]\nallowed_ranges = ['10.0.0.1']":           `line 2: validation.allowed_ranges: expected an array in square brackets, each element a quoted address range`,
 		"[acme]\nexternal_account_required = 'yes'":             "line 2: acme.external_account_required: expected true or false",
 		"[[mirrors]]\nfrom = 5":                                 "line 2: mirrors.from: expected a time such as",

@@ -85,6 +85,9 @@ func (m *dependencyMonitor) probe() {
 func (m *dependencyMonitor) describeResolvers(status *nodeapi.RoleStatus) {
 	servers := m.validator.ListResolvers()
 	unresponsive, cutOff := strings.Join(servers[resolver.Unresponsive], ", "), strings.Join(servers[resolver.NoRecursion], ", ")
+	if excluded := strings.Join(servers[resolver.Excluded], ", "); excluded != "" {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("the DNS resolver at %s is not used until it validates DNSSEC", excluded))
+	}
 	switch hasNoWorking := len(servers[resolver.Working]) == 0; {
 	case hasNoWorking && cutOff == "" && unresponsive != "":
 		status.Outage = fmt.Sprintf("no DNS resolver responds (%s)", unresponsive)

@@ -83,26 +83,43 @@ func answerWithoutUpstream(writer dns.ResponseWriter, query *dns.Msg) {
 	_ = writer.WriteMsg((&dns.Msg{MsgHdr: dns.MsgHdr{RecursionAvailable: true, AuthenticatedData: true}}).SetRcode(query, responseCode))
 }
 
-func TestStatusReportsAResolverWithoutUpstream(t *testing.T) {
+func startResolver(t *testing.T, handle dns.HandlerFunc) (address string) {
 	conn := testutil.Must(net.ListenPacket("udp", "127.0.0.1:0"))
 	t.Cleanup(func() { _ = conn.Close() })
-	go func() { _ = dns.ActivateAndServe(nil, conn, dns.HandlerFunc(answerWithoutUpstream)) }()
+	go func() { _ = dns.ActivateAndServe(nil, conn, handle) }()
+	return conn.LocalAddr().String()
+}
+
+func TestStatusNamesTheFaultOfAResolver(t *testing.T) {
+	answerWithADBit := func(isSet bool) dns.HandlerFunc {
+		return func(writer dns.ResponseWriter, query *dns.Msg) {
+			_ = writer.WriteMsg((&dns.Msg{MsgHdr: dns.MsgHdr{RecursionAvailable: true, AuthenticatedData: isSet}}).SetReply(query))
+		}
+	}
+	working, withoutDNSSEC := startResolver(t, answerWithADBit(true)), startResolver(t, answerWithADBit(false))
+	cutOff, silent := startResolver(t, answerWithoutUpstream), startResolver(t, func(dns.ResponseWriter, *dns.Msg) {})
 	n, _, _ := createReadyFrontend(t)
 	n.config.Role = config.RolePerspective // Its status depends only on the resolvers.
-	validator := testutil.Must(validation.New(validation.Config{Resolvers: []string{conn.LocalAddr().String()}, RequireDNSSEC: true, Logger: n.logger}))
-	defer validator.Close()
-	monitor := &dependencyMonitor{node: n, validator: validator}
-	for _, suffixes := range [][]string{nil, {"test"}} {
-		n.config.Cluster.Policy.AllowedSuffixes = suffixes
+	for _, test := range []struct {
+		resolvers, allowedSuffixes []string
+		outage, warning            string
+	}{
+		{[]string{cutOff}, nil, "no DNS resolver reaches the root name servers (" + cutOff + ")", ""},
+		{[]string{cutOff}, []string{"test"}, "", "the DNS resolver at " + cutOff + " does not reach the root name servers"},
+		{[]string{silent}, []string{"test"}, "no DNS resolver responds (" + silent + ")", ""},
+		{[]string{working, silent}, nil, "", "no response from the DNS resolver at " + silent},
+		{[]string{working, withoutDNSSEC}, nil, "", "the DNS resolver at " + withoutDNSSEC + " is not used until it validates DNSSEC"},
+	} {
+		n.config.Cluster.Policy.AllowedSuffixes = test.allowedSuffixes
+		validator := testutil.Must(validation.New(validation.Config{
+			Resolvers: test.resolvers, RequireDNSSEC: true, AllowIsolatedResolvers: test.allowedSuffixes != nil, Logger: n.logger,
+		}))
+		t.Cleanup(validator.Close)
+		monitor := &dependencyMonitor{node: n, validator: validator}
 		testutil.WaitUntil(t, time.Minute, func() error {
 			monitor.probe()
-			status := monitor.getStatus()
-			report := strings.Join(status.Warnings, "; ")
-			if n.config.Cluster.Policy.IsPublic() {
-				report = status.Outage
-			}
-			if !strings.Contains(report, "root name servers") || !strings.Contains(report, conn.LocalAddr().String()) {
-				return fmt.Errorf("with allowed_suffixes %q, status is %+v", suffixes, status)
+			if status := monitor.getStatus(); status.Outage != test.outage || strings.Join(status.Warnings, "; ") != test.warning {
+				return fmt.Errorf("status is %+v, expected the outage %q and the warning %q", status, test.outage, test.warning)
 			}
 			return nil
 		})

@@ -1,6 +1,7 @@
 package validation
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"strings"
@@ -102,6 +103,47 @@ func TestUnboundDropsNoQueryOfABusyClient(t *testing.T) {
 				t.Fatalf("Unbound dropped a query with %d recursions in progress", index)
 			}
 		}
+	}
+}
+
+// Each zone has its own name server, which answers only when all of them have a connection.
+func TestUnboundServesManyTCPQueriesAtOnce(t *testing.T) {
+	t.Parallel()
+	const zoneCount = 100
+	settings := "do-not-query-localhost: no\nlocal-zone: \"test.\" nodefault\ntcp-auth-query-timeout: 600000\ndiscard-timeout: 600000\n"
+	var arrivedCount atomic.Int32
+	allArrived := make(chan struct{})
+	for index := range zoneCount {
+		listener := testutil.Must(net.Listen("tcp", "127.0.0.1:0"))
+		t.Cleanup(func() { _ = listener.Close() })
+		settings += fmt.Sprintf("stub-zone:\nname: site%d.test.\nstub-addr: 127.0.0.1@%d\nstub-tcp-upstream: yes\n", index, getPort(listener))
+		go func() {
+			_ = dns.ActivateAndServe(listener, nil, dns.HandlerFunc(func(writer dns.ResponseWriter, query *dns.Msg) {
+				if arrivedCount.Add(1) == zoneCount {
+					close(allArrived)
+				}
+				select {
+				case <-allArrived:
+					_ = writer.WriteMsg((&dns.Msg{MsgHdr: dns.MsgHdr{Authoritative: true}}).SetRcode(query, dns.RcodeNameError))
+				case <-t.Context().Done():
+				}
+			}))
+		}()
+	}
+	address, client := runUnbound(t, "", settings), dns.Client{Net: "tcp", Timeout: time.Minute}
+	errs := make([]error, zoneCount)
+	var queries sync.WaitGroup
+	for index := range zoneCount {
+		queries.Go(func() {
+			reply, _, err := client.Exchange(new(dns.Msg).SetQuestion(fmt.Sprintf("www.site%d.test.", index), dns.TypeCAA), address)
+			if errs[index] = err; err == nil && reply.Rcode != dns.RcodeNameError {
+				errs[index] = fmt.Errorf("response code %d", reply.Rcode)
+			}
+		})
+	}
+	queries.Wait()
+	if err := cmp.Or(errs...); err != nil {
+		t.Errorf("%d of %d queries reached their name servers: %v", arrivedCount.Load(), zoneCount, err)
 	}
 }
 

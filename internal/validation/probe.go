@@ -6,7 +6,7 @@ import (
 	"heliotrope.example/mtca/internal/validation/resolver"
 )
 
-// ListResolvers returns the addresses of the resolvers in use, by the result of their latest probe.
+// ListResolvers returns the addresses of the configured resolvers, by the result of their latest probe.
 func (v *Validator) ListResolvers() map[resolver.State][]string { return v.resolver.ListServers() }
 
 // HasQuorumWithout reports whether a check can be corroborated without the perspectives called names.

@@ -336,6 +336,22 @@ func TestServerFailureIsLocalWhileAFailedKeyMayBeCached(t *testing.T) {
 	}
 }
 
+// The resolver passes its probes again, but fails the sites' lookups for almost as long as the outage lasted.
+func TestRecoveringResolverFailsNoHealthyDomain(t *testing.T) {
+	for _, duration := range []time.Duration{20 * time.Second, 5 * time.Minute} {
+		simulate(t, func(t *testing.T) {
+			recoveryEnd := duration + min(duration, 30*time.Second) - 3*time.Second
+			n := &simulatedNetwork{faults: append(evidentFaults["silent uplink"].during(0, duration), partialFaults["dropped recursions"].during(0, recoveryEnd)...)}
+			v := n.start(t, Config{})
+			problem, _ := v.runCheck(n, MethodCAA, "a.test")
+			for IsLocalFailure(problem) && time.Since(n.origin) < time.Hour {
+				problem, _ = v.runCheck(n, MethodCAA, "a.test")
+			}
+			checkProblem(t, problem, "", "")
+		})
+	}
+}
+
 func TestTwoResolvers(t *testing.T) {
 	for _, description := range []string{"silent uplink", "unreachable uplink", "paused resolver", "refusing resolver", "stopped resolver"} {
 		for siteState, test := range map[string]struct {

@@ -18,6 +18,7 @@ const (
 	confirmationTimeout = 1500 * time.Millisecond
 	// confirmationNameCount is large enough that a few unreachable root name servers fail no majority of the names.
 	confirmationNameCount = 8
+	maxRecoveryDuration   = 30 * time.Second
 )
 
 // State is the result of the latest probe of a resolver.
@@ -29,6 +30,8 @@ const (
 	Unresponsive
 	// NoRecursion means that the resolver responds, but no longer reaches the root name servers.
 	NoRecursion
+	// Excluded means that the resolver passes its probes, but not the check of RequireDNSSEC.
+	Excluded
 )
 
 // monitor probes one resolver for the outages that a retry cannot outlast.
@@ -56,7 +59,10 @@ type health struct {
 	// does under overload. lastOutage is the latest time of such a result.
 	isInOutage bool
 	lastOutage time.Time
-	// lastUplinkLoss is the latest time at which it responded, but failed all of them.
+	// After failed confirmations since backlogStart, a resolver has a backlog of recursions and takes working name servers for slow.
+	// It counts as recovering for as long again, until recoveryEnd.
+	backlogStart, recoveryEnd time.Time
+	// lastUplinkLoss is the latest time at which it responded, but failed all names of a confirmation.
 	lastUplinkLoss time.Time
 }
 
@@ -108,6 +114,12 @@ func (m *monitor) updateHealth() {
 	m.isInOutage = m.state == Unresponsive || isConfirmation && m.hasRecursed && 2*result.answerCount < confirmationNameCount
 	if m.isInOutage {
 		m.lastOutage = time.Now()
+	}
+	if now := time.Now(); m.isInOutage && m.state != Unresponsive {
+		if now.Sub(m.recoveryEnd) > 2*(probeInterval+confirmationTimeout) {
+			m.backlogStart = now
+		}
+		m.recoveryEnd = now.Add(min(now.Sub(m.backlogStart), maxRecoveryDuration))
 	}
 	if m.state == NoRecursion && m.hasRecursed {
 		m.lastUplinkLoss = time.Now()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -21,11 +22,14 @@ var (
 	errTopLevelFailure = fmt.Errorf("%w: the resolver cannot reach the top-level domain", ErrUnavailable)
 )
 
-// ListServers returns the addresses of the resolvers in use, by their state.
+// ListServers returns the sorted addresses of the configured resolvers, by their state.
 func (c *Client) ListServers() map[State][]string {
 	servers := make(map[State][]string)
-	for _, server := range *c.servers.Load() {
+	for _, server := range slices.Sorted(maps.Keys(c.monitors)) {
 		state := c.monitors[server].getState()
+		if state == Working && !slices.Contains(*c.servers.Load(), server) {
+			state = Excluded
+		}
 		servers[state] = append(servers[state], server)
 	}
 	return servers
@@ -49,7 +53,7 @@ func (c *Client) HasLostUplink(since time.Time) (isLost bool) {
 func (c *Client) FindOutage(ctx context.Context, name string, lookupErr error, since time.Time) error {
 	var working []health
 	for _, server := range *c.servers.Load() {
-		if h := c.monitors[server].getHealth(); !h.hasOutageSince(since) {
+		if h := c.monitors[server].getHealth(); !h.hasOutageSince(since) && !h.recoveryEnd.After(since) {
 			working = append(working, h)
 		}
 	}
