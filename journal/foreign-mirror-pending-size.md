@@ -43,6 +43,10 @@ is reversible where a fork is not.
 | Believe only the first response after a restart | A delayed `add-checkpoint` can arrive at any time. |
 | **Ask once more, then halt** | One corrupt response causes no halt, and a mirror that serves `/pending-checkpoint` must show the signature. |
 
+At first the way out of a false claim was to retire the mirror and close the log. That was wrong twice. A mirror is retired only 37 days after its
+replacement. And `recover` closes logs until no halt is left, so a mirror that claims a size for every origin would have used up all five log numbers in one command.
+`recover` now stops at a second unsigned claim, and `--dismiss-claim` continues the log. It is a flag of its own, because `--without` also names a truthful mirror that has died.
+
 The claim is compared with the size that was signed when it arrived. The leader starts nothing until the second response, for at most 6 s and
 once for each claimed size. Otherwise the next seal could pass the claim, and hide it.
 

@@ -13,9 +13,10 @@ import (
 
 type recoverCommand struct {
 	nodeFlags
-	Without    []string `placeholder:"NODE" help:"On the sequencer: continue without this reader or mirror, such as reader-2, mirror-4 or a mirror's ID. May be repeated."`
-	CloseLog   uint16   `placeholder:"LOG" help:"On the sequencer: close this log although the sequencer has not halted, because the mirrors refuse it for good."`
-	UntilIndex uint64   `placeholder:"INDEX" help:"Discard the Raft entries after this index, because the next one halts every replica."`
+	Without      []string `placeholder:"NODE" help:"On the sequencer: continue without this reader or mirror, such as reader-2, mirror-4 or a mirror's ID. May be repeated."`
+	CloseLog     uint16   `placeholder:"LOG" help:"On the sequencer: close this log although the sequencer has not halted, because the mirrors refuse it for good."`
+	DismissClaim bool     `help:"On the sequencer: continue the log after a halt for a mirror's unsigned pending size, which you know to be false."`
+	UntilIndex   uint64   `placeholder:"INDEX" help:"Discard the Raft entries after this index, because the next one halts every replica."`
 	confirmationFlag
 }
 
@@ -29,7 +30,7 @@ Example:
 }
 
 func (c *recoverCommand) Run(ctx context.Context) error {
-	request := &nodeapi.RecoveryRequest{UntilIndex: c.UntilIndex, Sequencer: sequenceradmin.RecoveryRequest{OmittedNodes: c.Without, CloseLog: c.CloseLog}}
+	request := &nodeapi.RecoveryRequest{UntilIndex: c.UntilIndex, Sequencer: sequenceradmin.RecoveryRequest{OmittedNodes: c.Without, CloseLog: c.CloseLog, DismissClaim: c.DismissClaim}}
 	reply, err := callOperation(ctx, c.nodeFlags, nodeapi.PlanRecovery, request)
 	if err != nil {
 		return err

@@ -51,8 +51,8 @@ func (n *node) registerRecovery(replica *raftgroup.Replica, sequencer *sequencer
 
 // planRecovery changes nothing.
 func (r *recovery) planRecovery(ctx context.Context, request *nodeapi.RecoveryRequest) (effects []string, needsOverride bool, err error) {
-	if r.sequencer == nil && (len(request.Sequencer.OmittedNodes) > 0 || request.Sequencer.CloseLog > 0) {
-		return nil, false, fmt.Errorf("%w: --without and --close-log are for the sequencer, and this node is a shard's replica", rpc.ErrRejected)
+	if r.sequencer == nil && (len(request.Sequencer.OmittedNodes) > 0 || request.Sequencer.CloseLog > 0 || request.Sequencer.DismissClaim) {
+		return nil, false, fmt.Errorf("%w: --without, --close-log and --dismiss-claim are for the sequencer, and this node is a shard's replica", rpc.ErrRejected)
 	}
 	isServing, err := awaitLoopResult(ctx, r.loop, r.replica.ConfirmServing)
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 	"heliotrope.example/mtca/internal/mirror/mirrorclient"
 	"heliotrope.example/mtca/internal/mirror/mirrortest"
 	"heliotrope.example/mtca/internal/sequencer"
+	"heliotrope.example/mtca/internal/sequencer/sequenceradmin"
 	"heliotrope.example/mtca/internal/sequencer/sequencertest"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/mtc"
@@ -26,6 +27,7 @@ type foreignCluster struct {
 	*sequencertest.Cluster
 	shard   *sequencertest.Shard
 	mirrors []*mirrortest.ForeignMirror
+	urls    []string // parallel to mirrors
 	// intercept, if set, may respond in place of the mirror with index.
 	intercept atomic.Pointer[func(index int, writer http.ResponseWriter, request *http.Request) (hasResponded bool)]
 }
@@ -45,6 +47,7 @@ func startForeignCluster(t *testing.T, behavior mirrortest.Behavior) *foreignClu
 			}))
 			t.Cleanup(server.Close)
 			c.mirrors = append(c.mirrors, mirror)
+			c.urls = append(c.urls, server.URL)
 			mirrors = append(mirrors, sequencer.Mirror{Verifier: signer.Verifier(), Transport: mirrorclient.NewHTTPTransport(server.URL)})
 		}
 		config.Mirrors = slices.Clone(mirrors)
@@ -141,6 +144,10 @@ func TestMirrorThatGetsAheadOfARunningSequencerHaltsIt(t *testing.T) {
 	cluster.WaitForCheckpoint(1, 1, cluster.Mirrors...)
 	postCheckpoint(t, signLostCheckpoint(cluster, first), http.StatusOK, cluster.Mirrors[4])
 	waitForHalt(t, cluster, "mirror 32473.2.5 holds a checkpoint of size 2")
+	dismissal := &sequenceradmin.RecoveryRequest{DismissClaim: true}
+	requireErrorText(t, runRecovery(cluster.NewAdmin(), *dismissal), "needs a halt for a mirror's unsigned claim")
+	_, err := cluster.NewAdmin().Recover(t.Context(), dismissal)
+	requireErrorText(t, err, "has halted for another reason")
 }
 
 func TestMirrorThatReturnsWithAnotherBranchHaltsTheSequencer(t *testing.T) {
@@ -188,6 +195,49 @@ func TestPendingSizeThatTheMirrorWithdrawsCausesNoHalt(t *testing.T) {
 	c.shard.Issue(1)
 	c.waitForSizes(2, 2, c.mirrors...)
 	c.shard.Issue(1)
+}
+
+// startClusterWithFalseClaim halts the sequencer through the first mirror, which responds with statusCode and size 9 to every add-checkpoint.
+func startClusterWithFalseClaim(t *testing.T) (c *foreignCluster, statusCode *atomic.Int32) {
+	c = startForeignCluster(t, mirrortest.Tessera)
+	c.shard.Issue(1)
+	c.waitForSizes(1, 1, c.mirrors...)
+	statusCode = new(atomic.Int32)
+	statusCode.Store(http.StatusConflict)
+	c.intercept.Store(new(func(index int, writer http.ResponseWriter, request *http.Request) bool {
+		if index != 0 || request.URL.Path != mirrorapi.PathAddCheckpoint {
+			return false
+		}
+		writer.WriteHeader(int(statusCode.Load()))
+		_, _ = writer.Write(mirrorapi.MarshalSize(9))
+		return true
+	}))
+	waitForHalt(t, c.Cluster, "the claim is unsigned")
+	return c, statusCode
+}
+
+func (c *foreignCluster) newAdmin() *sequenceradmin.Service {
+	service := c.NewAdmin()
+	for index, url := range c.urls {
+		service.Mirrors[index].URL = url
+	}
+	return service
+}
+
+func TestDismissalOfAFalseClaimUsesNoLogNumber(t *testing.T) {
+	c, statusCode := startClusterWithFalseClaim(t)
+	requireErrorText(t, runRecovery(c.newAdmin(), sequenceradmin.RecoveryRequest{DismissClaim: true}), "has halted again")
+	statusCode.Store(http.StatusBadGateway)
+	testutil.RequireNoError(t, runRecovery(c.newAdmin(), sequenceradmin.RecoveryRequest{DismissClaim: true, OmittedNodes: []string{"mirror-1"}}))
+	checkConsecutive(t, c.shard.Issue(1), mtc.NewSerial(1, 1))
+}
+
+func TestFalseClaimsForEveryLogCostOneLogNumberForEachRecovery(t *testing.T) {
+	c, _ := startClusterWithFalseClaim(t)
+	requireErrorText(t, runRecovery(c.newAdmin(), sequenceradmin.RecoveryRequest{}), "has halted again")
+	if number := c.WaitForStatus("the leader has halted", func(status sequencer.Status) bool { return status.Leader && status.Halted }).Status().LogNumber; number > 2 {
+		t.Errorf("the current log is %d, expected at most 2", number)
+	}
 }
 
 func TestStatusNamesEachMirrorWhoseCheckpointIsForbidden(t *testing.T) {

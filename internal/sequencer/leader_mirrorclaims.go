@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"heliotrope.example/mtca/internal/mirror/mirrorclient"
+	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -65,8 +66,8 @@ func (l *leader) examineClaim(index int, claimedSize, signedSize uint64) {
 
 // haltForClaim commits the halt after a linearizable read, which rules out that the mirror has the checkpoint of a later leader.
 func (l *leader) haltForClaim(mirror Mirror, logNumber uint16, claimedSize, sealedSize uint64) {
-	contradiction := fmt.Sprintf("%s claims a pending checkpoint of size %d of log %d, beyond the sealed size %d; the claim is unsigned",
-		mirror.describe(), claimedSize, logNumber, sealedSize)
+	contradiction := fmt.Sprintf("%s claims a pending checkpoint of size %d of log %d, beyond the sealed size %d%s",
+		mirror.describe(), claimedSize, logNumber, sealedSize, sequencerapi.UnsignedClaimSuffix)
 	l.checkLogAnswer(logNumber, func() (string, error) { return contradiction, nil }, func(error) {})
 }
 
@@ -87,8 +88,8 @@ func (l *leader) examineInconsistency(mirror Mirror) {
 }
 
 // queryPendingSize compares a log with the pending size of a mirror that implements only tlog-mirror. A size beyond the
-// log halts the sequencer. One between the last seal and the end of the log is an error until a seal record or the
-// mirror's cosigned checkpoint supplies its root.
+// log halts the sequencer. One between the last seal and the end of the log delays the history check until a seal record or
+// the mirror's cosigned checkpoint supplies its root, and halts the sequencer too if that check has passed.
 func (l *leader) queryPendingSize(mirror Mirror, logNumber uint16, done func(error)) {
 	origin := mtc.LogOrigin(l.ca.ID, logNumber)
 	mirrorclient.FetchPendingSize(l.loop, mirror.Transport, origin, l.signer, func(size uint64, err error) {
@@ -109,7 +110,7 @@ func (l *leader) queryPendingSize(mirror Mirror, logNumber uint16, done func(err
 						switch {
 						case !l.isActive() || cosigned != nil && cosigned.Size >= size || logNumber < l.getFirstCheckedLog():
 							done(err)
-						case logNumber == l.log.Number && size <= l.machine.getCurrentLog().Size:
+						case !l.history.isVerified && logNumber == l.log.Number && size <= l.machine.getCurrentLog().Size:
 							done(fmt.Errorf("it claims pending size %d of log %d: %w", size, logNumber, errUnsealedSize))
 						default:
 							l.haltForClaim(mirror, logNumber, size, sealedSize)

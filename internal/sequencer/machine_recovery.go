@@ -80,6 +80,12 @@ func (m *machine) applyRestore(batch *pebble.Batch, step *sequencerapi.RestoreSt
 	if m.HaltReason == "" && !step.Resume {
 		return newRefusal(rpc.ErrRejected, "the sequencer has not halted, so there is nothing to restore"), nil
 	}
+	if step.DismissedHalt != "" {
+		if step.DismissedHalt != m.HaltReason || !sequencerapi.IsUnsignedClaim(m.HaltReason) {
+			return newRefusal(rpc.ErrRejected, "the sequencer has halted for another reason: %s", m.HaltReason), nil
+		}
+		m.HaltReason = "" // The halt has reset CheckedHistoryID, so the next leader repeats the history check.
+	}
 	if m.HaltReason != "" {
 		err := m.restoreData(batch, step)
 		if errors.Is(err, tilestore.ErrConflict) && !errors.Is(err, errAppendFailed) {

@@ -11,6 +11,8 @@ import (
 	"sync"
 
 	"heliotrope.example/mtca/internal/mirror/mirrorapi"
+	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/internal/tilestore/tilehttp"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -35,7 +37,7 @@ var (
 )
 
 // ForeignMirror is a scripted mirror of another operator, for all logs of one CA. It verifies every signature and proof,
-// but keeps only leaf hashes, in memory, and serves no tiles. Its methods are safe for concurrent use.
+// but keeps only leaf hashes, in memory, and serves only the tiles of level 0. Its methods are safe for concurrent use.
 type ForeignMirror struct {
 	behavior    Behavior
 	signer      *mtc.Signer
@@ -93,7 +95,8 @@ func (m *ForeignMirror) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	statusCode, response := m.behavior.MissingKeyStatus, []byte(nil)
-	originHash, isCheckpoint := strings.CutSuffix(request.URL.Path[1:], mirrorapi.PathCheckpoint)
+	originHash, path, _ := strings.Cut(request.URL.Path[1:], "/")
+	tile, isTile := tilehttp.ParsePath("/" + path)
 	switch log := m.logs[originHash]; {
 	case err != nil:
 		statusCode, response = reject(http.StatusBadRequest, err)
@@ -103,8 +106,11 @@ func (m *ForeignMirror) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 		statusCode, response = m.addEntries(bytes.NewReader(body))
 	case request.URL.Path == mirrorapi.PathSignSubtree:
 		statusCode, response = m.signSubtree(body)
-	case isCheckpoint && log != nil && log.cosigned != nil:
+	case log == nil || log.cosigned == nil:
+	case "/"+path == mirrorapi.PathCheckpoint:
 		statusCode, response = http.StatusOK, log.cosigned.Marshal()
+	case isTile && tile.Level == 0 && tilehttp.IsInTree(tile, log.cosigned.Size):
+		statusCode, response = http.StatusOK, tilestore.AppendHashes(nil, log.leafHashes[tile.Index*mtc.TileWidth:][:tile.Width])
 	}
 	writer.WriteHeader(statusCode)
 	_, _ = writer.Write(response)

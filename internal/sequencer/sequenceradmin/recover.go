@@ -29,6 +29,8 @@ type RecoveryRequest struct {
 	OmittedNodes []string `json:"omitted_nodes,omitempty"`
 	// CloseLog, unless it is 0, closes the logs up to this number even if the sequencer has not halted.
 	CloseLog uint16 `json:"close_log,omitzero"`
+	// DismissClaim ends a halt that rests only on a mirror's unsigned pending size, and continues the log.
+	DismissClaim bool `json:"dismiss_claim,omitzero"`
 }
 
 // sources holds the nodes that a recovery reads from, and waives the others.
@@ -143,6 +145,9 @@ func (s *Service) PlanRecovery(ctx context.Context, request *RecoveryRequest, ne
 		}
 		effects = append(effects, fmt.Sprintf("The sequencer has %d entries of log %d, of which %d are certified.", status.Size, status.LogNumber, status.CertifiedSize))
 	}
+	if request.DismissClaim {
+		return planDismissal(status, request)
+	}
 	held, err := s.surveySources(ctx, selected, status.LogNumber)
 	if err != nil {
 		return nil, err
@@ -171,6 +176,14 @@ func (s *Service) PlanRecovery(ctx context.Context, request *RecoveryRequest, ne
 	return append(effects, s.describeClosing(isClosing, max(lastLog, request.CloseLog))), nil
 }
 
+func planDismissal(status *sequencerapi.HistoryStatus, request *RecoveryRequest) (effects []string, err error) {
+	if !sequencerapi.IsUnsignedClaim(status.HaltReason) || request.CloseLog > 0 {
+		return nil, fmt.Errorf("%w: --dismiss-claim needs a halt for a mirror's unsigned claim, and no --close-log; the reason of the halt is %q", rpc.ErrRejected, status.HaltReason)
+	}
+	return []string{fmt.Sprintf("The sequencer continues log %d despite this: %s. If the claim is true, the CA will fork its log. "+
+		"The sequencer halts again if that mirror repeats the claim.", status.LogNumber, status.HaltReason)}, nil
+}
+
 func (s *Service) checkLogLimit(closedLogNumber uint16) error {
 	if closedLogNumber >= s.MaxLogNumber {
 		return fmt.Errorf("%w: log %d cannot be closed: the CA certificate allows no log number above %d", rpc.ErrRejected, closedLogNumber, s.MaxLogNumber)
@@ -189,8 +202,8 @@ func (s *Service) describeClosing(isCertain bool, lastLog uint16) string {
 		condition, lastLog, s.MaxLogNumber)
 }
 
-// Recover brings the sequencer to a checked history, and returns the results as sentences. It never continues a log
-// for which the sequencer has halted. After an error it may be repeated.
+// Recover brings the sequencer to a checked history, and returns the results as sentences. Without DismissClaim it
+// never continues a log for which the sequencer has halted. After an error it may be repeated.
 func (s *Service) Recover(ctx context.Context, request *RecoveryRequest) (results []string, err error) {
 	selected, err := s.selectSources(request.OmittedNodes)
 	if err != nil {
@@ -203,6 +216,14 @@ func (s *Service) Recover(ctx context.Context, request *RecoveryRequest) (result
 			return results, fmt.Errorf("the sequencer has no leader; start the other replicas, and repeat the command on each one that waits for its peers: %w", err)
 		}
 		switch {
+		case status.HaltReason != "" && len(results) > 0 && (request.DismissClaim || sequencerapi.IsUnsignedClaim(status.HaltReason)):
+			// A mirror that makes a false claim for every log would otherwise use up the log numbers in one command.
+			return results, fmt.Errorf("%s The sequencer has halted again; see docs/recovery.md before you repeat the command: %s", strings.Join(results, " "), status.HaltReason)
+		case status.HaltReason != "" && request.DismissClaim:
+			if _, err := sequencerapi.Restore.Call(s.Sequencer, &sequencerapi.RestoreStep{DismissedHalt: status.HaltReason}, callTimeout); err != nil {
+				return nil, err
+			}
+			results = append(results, "The claim is dismissed.")
 		case status.HaltReason != "":
 			result, err := s.closeHaltedLog(ctx, selected, status)
 			if err != nil {

@@ -18,6 +18,7 @@ import (
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/tilestore"
+	"heliotrope.example/mtca/internal/useragent"
 	"heliotrope.example/mtca/logclient"
 	"heliotrope.example/mtca/mtc"
 )
@@ -235,6 +236,7 @@ func (s *Service) fetchText(ctx context.Context, url string) (*mirrorclient.Resp
 	if err != nil {
 		return nil, err
 	}
+	request.Header.Set("User-Agent", useragent.Get())
 	response, err := cmp.Or(s.HTTPClient, logclient.NewHTTPClient(1)).Do(request)
 	if err != nil {
 		return nil, err

@@ -3398,8 +3398,8 @@ func (z *RenewalWindow) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RestoreStep) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	if z.Entries == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -3484,6 +3484,7 @@ func (z *RestoreStep) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.CheckedSize)
+	o = msgp.AppendString(o, z.DismissedHalt)
 	return
 }
 
@@ -3734,6 +3735,14 @@ func (z *RestoreStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DismissedHalt, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DismissedHalt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3748,7 +3757,7 @@ func (z *RestoreStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RestoreStep) Msgsize() (s int) {
-	s = 1
+	s = 3
 	if z.Entries == nil {
 		s += msgp.NilSize
 	} else {
@@ -3789,7 +3798,7 @@ func (z *RestoreStep) Msgsize() (s int) {
 	} else {
 		s += 1 + z.Pruned.Reply.Msgsize() + z.Pruned.Published.Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.StringPrefixSize + len(z.DismissedHalt)
 	return
 }
 

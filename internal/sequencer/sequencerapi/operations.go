@@ -110,6 +110,8 @@ type RestoreStep struct {
 	Pruned *PrunedEntries
 	// CheckedSize exempts the entries below it from the deadline check, because they may have been delivered.
 	CheckedSize uint64
+	// DismissedHalt, if it is the reason of the halt and IsUnsignedClaim, ends that halt. The step then does nothing else.
+	DismissedHalt string
 }
 
 // PrunedEntries is a reader's reply with segment roots, and the head against which the sequencer verifies it.
