@@ -54,9 +54,6 @@ type store struct {
 
 func (s *store) load(reader pebble.Reader, prefix byte, shardTime time.Time) error {
 	*s = store{prefix: prefix, holds: make(map[uint64]record)}
-	for i := range s.partitions {
-		s.partitions[i].records = make(map[uint64]record)
-	}
 	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: []byte{prefix}, UpperBound: []byte{prefix + 1}})
 	if err != nil {
 		return err
@@ -65,13 +62,28 @@ func (s *store) load(reader pebble.Reader, prefix byte, shardTime time.Time) err
 		s.offset = time.Duration(binary.BigEndian.Uint64(iterator.Value()))
 	}
 	s.now = s.convertTime(shardTime)
+	// Filling one map at a time keeps it in the CPU's cache.
+	var lists [partitionCount][]loadedRecord
 	for isValid := iterator.SeekGE(s.makeKey(0, 0, record{expiry: s.now})); isValid && err == nil; isValid = iterator.Next() {
-		err = s.loadRecord(iterator.Key(), iterator.Value())
+		err = s.loadRecord(&lists, iterator.Key(), iterator.Value())
+	}
+	for i := range lists {
+		p := &s.partitions[i]
+		p.records, p.sweptSize = make(map[uint64]record, len(lists[i])), len(lists[i])
+		for _, loaded := range lists[i] {
+			p.records[loaded.key] = loaded.record
+		}
+		lists[i] = nil
 	}
 	return errors.Join(err, iterator.Close())
 }
 
-func (s *store) loadRecord(key, value []byte) error {
+type loadedRecord struct {
+	key uint64
+	record
+}
+
+func (s *store) loadRecord(lists *[partitionCount][]loadedRecord, key, value []byte) error {
 	if len(key) != keySize || len(value) != valueSize {
 		return fmt.Errorf("rate limit record %x has a key of %d bytes and a value of %d, expected %d and %d", key, len(key), len(value), keySize, valueSize)
 	}
@@ -82,7 +94,7 @@ func (s *store) loadRecord(key, value []byte) error {
 	case key[keySize-9] == kindHold:
 		s.holds[id] = loaded
 	default:
-		s.partitions[id%partitionCount].records[id] = loaded
+		lists[id%partitionCount] = append(lists[id%partitionCount], loadedRecord{id, loaded})
 	}
 	return nil
 }

@@ -1,0 +1,106 @@
+package quota
+
+import (
+	"errors"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/testutil"
+)
+
+const roundTripTime = 10 * time.Millisecond
+
+// fakeShard grants every event after roundTripTime, unless it is silent.
+type fakeShard struct {
+	isSilent, isDown      atomic.Bool
+	callCount, eventCount atomic.Int64
+	lastKey               atomic.Uint64
+}
+
+func (s *fakeShard) IsDown() bool               { return s.isDown.Load() }
+func (s *fakeShard) GetOrderAge() time.Duration { return 0 }
+
+func (s *fakeShard) Send(_ uint16, encoded []byte, timeout time.Duration, done func([]byte, error)) {
+	events := testutil.Must(rpc.Decode[shardapi.EventsRequest](encoded)).Events
+	s.callCount.Add(1)
+	s.eventCount.Add(int64(len(events)))
+	s.lastKey.Store(events[0].Demands[0].Key)
+	if s.isSilent.Load() {
+		time.AfterFunc(timeout, func() { done(nil, rpc.ErrUnavailable) })
+		return
+	}
+	time.AfterFunc(roundTripTime, func() { done(rpc.Encode(&shardapi.EventsReply{Refusals: make([]*shardapi.Refusal, len(events))}), nil) })
+}
+
+// newTestLimiter returns a function that charges one address, whose counter is on the first of the returned shards.
+func newTestLimiter() (charge func(timeout time.Duration) error, own, other *fakeShard) {
+	limiter, shards := new(Limiter), []*fakeShard{{}, {}}
+	limiter.Reload(Settings{Limits: NewDefaultLimits(), Shards: []Shard{shards[0], shards[1]}, AccountShardCount: 2, OrderShardCount: 2})
+	newEvent := func() *Event {
+		return limiter.NewRegistration(netip.IPv6Loopback(), shardapi.Thumbprint{}, shardapi.KeyClaim{})
+	}
+	number := newEvent().demands[0].shard
+	return func(timeout time.Duration) error {
+		_, err := newEvent().ApplyRemote(shardapi.ExemptionNone, timeout)
+		return err
+	}, shards[number], shards[1-number]
+}
+
+func TestBusySubjectCostsOneCallPerRoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const eventCount = 5000 // in 100 ms
+		charge, own, _ := newTestLimiter()
+		var charges sync.WaitGroup
+		for range eventCount {
+			charges.Go(func() {
+				startTime := time.Now()
+				if err := charge(time.Second); err != nil || time.Since(startTime) > 2*roundTripTime {
+					t.Errorf("the charge took %v, with the error %v", time.Since(startTime), err)
+				}
+			})
+			time.Sleep(20 * time.Microsecond)
+		}
+		if charges.Wait(); own.eventCount.Load() != eventCount || own.callCount.Load() > 12 {
+			t.Errorf("%d calls have carried %d events, expected at most 12 for %d", own.callCount.Load(), own.eventCount.Load(), eventCount)
+		}
+	})
+}
+
+func TestWaitingEventMovesOnceItsShardCountsAsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		charge, own, other := newTestLimiter()
+		own.isSilent.Store(true)
+		time.AfterFunc(2*time.Second, func() { own.isDown.Store(true) })
+		startTime := time.Now()
+		if err := charge(5 * time.Second); !errors.Is(err, ErrShardDown) || time.Since(startTime) > 2*time.Second+outageCheckInterval {
+			t.Fatalf("the error is %v after %v, expected ErrShardDown after 2s", err, time.Since(startTime))
+		}
+		if err := charge(time.Second); err != nil || other.lastKey.Load() != ^own.lastKey.Load() {
+			t.Errorf("the error is %v, expected a charge to the second allowance on the other shard", err)
+		}
+		synctest.Sleep(time.Minute)
+	})
+}
+
+func TestEventIsNotSentAfterItsTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		charge, own, _ := newTestLimiter()
+		own.isSilent.Store(true)
+		go func() { _ = charge(5 * time.Second) }() // It occupies the queue.
+		synctest.Wait()
+		if err := charge(time.Second); !errors.Is(err, rpc.ErrUnavailable) {
+			t.Errorf("the error is %v, expected a timeout", err)
+		}
+		own.isSilent.Store(false)
+		synctest.Sleep(time.Minute)
+		if err := charge(time.Second); err != nil || own.eventCount.Load() != 2 {
+			t.Errorf("%d events were sent, expected the first and the last, whose error is %v", own.eventCount.Load(), err)
+		}
+	})
+}
