@@ -48,7 +48,7 @@ receipt becomes permanent, since either may rely on it. The remaining inexactnes
 To keep that rare, an event with several other shards checks all of them before it charges any.
 
 A frontend has one call in progress for each shard, and sends what arrives meanwhile in the next. A provider's account or domain therefore costs its shard one command for
-each frontend and round trip, and about a microsecond for each event.
+each frontend and round trip, and under 2 µs for each record that an event changes.
 
 ## No loop is free, and no due replacement is refused
 
@@ -82,6 +82,8 @@ copying each authorization would multiply the writes of all orders. RFC 8555 req
 A counter is 16 bytes under a key that starts with its expiry, and all unexpired ones are in memory. So no command reads the disk, writes are nearly sequential, and expiry is
 one range delete an hour. The earlier table had a fixed size and evicted the earliest expiry. In a storm that would be the failed validations, whose period is shortest.
 The size now follows the rate: a certificate leaves one counter for 4.8 hours.
+`BenchmarkTable` has the 5 million that a storm of 40 million leaves on each of 8 shards: 45 bytes each, 1.6 µs to add one, and 1.7 s to load all at a start. Loading took
+3.8 s while it inserted in the order of the keys.
 
 ## The upgrade drops the frontends' counts
 
@@ -89,3 +91,25 @@ The file `rate-limits` has only hashes of subjects, from which the shard of a na
 Dropping them is safe. An empty counter rejects nothing, so no subscriber is harmed. Each subject gains at most one burst, once, at a time that the operator chooses. That
 is what 72de1a0 gave after the loss of two frontends' disks. What must carry over is which orders are renewals, and that is in the shards. For 12 days a shard reports that it has
 orders that were placed by account, and frontends ask it about a name that its new shard does not know.
+
+## Cost
+
+`mtca-sim load --dev` for 15 s, with the generator and all nodes on 3 cores of a busy machine, before and after this change alone, in 3 alternating runs. Renewals are
+`--storm-mix --renewal-fraction 1`. Both programs had a counter of calls added. Figures are per certificate, and calls and commands are medians. At these rates fixed costs dominate.
+
+| Workload, frontends x shards | CPU before, µs | CPU after, µs | Quota calls | Shard calls | Commands |
+|---|---|---|---|---|---|
+| Renewals, 2 x 2, 300/s | 5,937, 5,716, 5,888 | 6,374, 6,437, 6,219 | 5.7 -> 0 | 11.9 -> 11.9 | 4.2 -> 4.3 |
+| The same with a fixed RPC linger of 2 ms | 5,736, 5,681, 5,459 | 5,739, 5,896, 5,741 | 5.6 -> 0 | 11.7 -> 12.0 | 4.2 -> 4.3 |
+| Renewals, 8 x 4, 200/s | 10,010, 10,537, 10,353 | 9,353, 10,328, 10,014 | 12.2 -> 0 | 12.9 -> 13.4 | 4.3 -> 4.6 |
+| Renewals, 16 x 8, 120/s | 19,597, 19,393, 21,770 | 18,553, 18,584, 21,266 | 20.4 -> 0 | 16.9 -> 17.2 | 4.4 -> 5.0 |
+| Pooled new orders, 2 x 2, 700/s | 2,191, 2,189, 2,216 | 2,252, 2,276, 2,242 | 4.8 -> 0 | 6.4 -> 7.6 | 3.0 -> 3.3 |
+
+Quota calls include those of a frontend to itself. I expected a gain at every size, and there is one only in a wide cluster, where the frontends' share fell by 21%.
+
+- At 2 x 2 all roles became dearer, even those that did not change. The RPC linger follows a process's rate of records, so removing calls made the others' frames smaller.
+  With a fixed linger, 3% remains, mostly a renewal's three further Pebble writes on each replica.
+- The added calls and commands among renewals belong to the mix's failing orders, which write to every shard. Sending a failure only to the shard of its name, and to all only
+  when the limit is reached, would remove most of them. It would lose the counts below the limit whenever that shard changes, and was not built.
+- A new name waits for up to three more commits: the account, the hold and the domain. The median of pooled new orders rose from 0.36 to 0.45 s, and their p99 from 0.52 to 0.61 s.
+  The median of renewals did not change.

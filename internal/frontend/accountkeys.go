@@ -85,7 +85,6 @@ func (f *Frontend) claimKey(e *exchange, key *jws.Key, request *shardapi.ClaimRe
 	if err := f.markKey(e, request.Thumbprint); err != nil {
 		return false, err
 	}
-	request.KeyHash = shardapi.TruncateKeyHash(sha256.Sum256(key.PublicKeyInfo))
 	current, err := shardapi.ClaimKey.Call(f.getShard(f.selectKeyShard(request.Thumbprint)), request, e.getTimeout())
 	return err == nil && *current == request.Claim, err
 }

@@ -18,8 +18,10 @@ func (s *Shard) registerAccountHandlers(mux *rpc.Mux) {
 		func(request *shardapi.KeyRequest, reply func(*shardapi.KeyClaim, error)) error {
 			return s.respondWithClaim(request.Thumbprint, reply)
 		})
-	registerHandler(s, mux, shardapi.ClaimKey, synchronizeAccountWrite[*shardapi.ClaimRequest](s, commandClaimKey), s.respondToClaim)
-	registerHandler(s, mux, shardapi.ListKeyHashes, synchronizeRead[shardapi.KeyHashesRequest](s), s.respondWithKeyHashes)
+	registerHandler(s, mux, shardapi.ClaimKey, synchronizeAccountWrite[*shardapi.ClaimRequest](s, commandClaimKey),
+		func(request *shardapi.ClaimRequest, reply func(*shardapi.KeyClaim, error)) error {
+			return s.respondWithClaim(request.Thumbprint, reply)
+		})
 }
 
 // synchronizeAccountRead refuses a read while the accounts may be those of old disks. A follower's error names the leader.
@@ -41,11 +43,6 @@ func synchronizeAccountWrite[Request msgp.Marshaler](s *Shard, kind byte) func(R
 		}
 		s.propose(kind, request, done)
 	}
-}
-
-func (s *Shard) respondToClaim(request *shardapi.ClaimRequest, reply func(*shardapi.KeyClaim, error)) error {
-	defer s.keyHashWaiters.Notify()
-	return s.respondWithClaim(request.Thumbprint, reply)
 }
 
 func (s *Shard) respondWithClaim(thumbprint shardapi.Thumbprint, reply func(*shardapi.KeyClaim, error)) error {

@@ -19,7 +19,7 @@ const (
 	tableAges          = 't' // -> retention.Timeline
 	tableAccounts      = 'a' // account ID -> Account
 	tableKeyClaims     = 'k' // thumbprint -> KeyClaim
-	tableKeyHashes     = 'h' // claim number -> KeyHash (8 bytes)
+	tableKeyHashes     = 'h' // only format versions 1 and 2 wrote it, and nothing reads it
 	tableKeyMarks      = 'w' // thumbprint of another shard's key -> nothing
 	tableKeyCursors    = 'v' // that shard's number -> KeyCursor
 	tableOrders        = 'o' // order ID, part -> see the parts below
@@ -51,10 +51,6 @@ func makeAccountKey(id shardapi.AccountID) []byte { return append([]byte{tableAc
 
 func makeClaimKey(thumbprint shardapi.Thumbprint) []byte {
 	return append([]byte{tableKeyClaims}, thumbprint[:]...)
-}
-
-func makeKeyHashKey(claimNumber uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte{tableKeyHashes}, claimNumber)
 }
 
 func makeMarkKey(thumbprint shardapi.Thumbprint) []byte {

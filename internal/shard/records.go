@@ -22,7 +22,7 @@ type metadata struct {
 	// ExpiryClock is a Unix time that starts at the first order, and follows the leader's clock no faster than the
 	// running time passes. The commands of earlier releases delete by it.
 	ExpiryClock int64
-	// ClaimCount is the number of records in tableKeyHashes.
+	// ClaimCount is the number of claims that have taken effect.
 	ClaimCount uint64
 	// IndexGeneration is the number of the last generation of the hashIndex.
 	IndexGeneration uint32

@@ -11,11 +11,9 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"heliotrope.example/mtca/internal/eventloop"
-	"heliotrope.example/mtca/internal/longpoll"
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/retention"
 	"heliotrope.example/mtca/internal/rpc"
-	"heliotrope.example/mtca/internal/shard/shardapi"
 )
 
 // Config configures one replica of a shard.
@@ -44,8 +42,6 @@ type Shard struct {
 	historyCheck *historyCheck
 	// isBacklogStalled is set while the sequencer accepts runs after submitter.outcomeDeadline.
 	isBacklogStalled atomic.Bool
-	// keyHashWaiters holds the ListKeyHashes calls that wait for the next claim.
-	keyHashWaiters *longpoll.Queue
 	// queueDelay is how long the latest request waited for the loop.
 	queueDelay time.Duration
 	// Older orders have their own queue, so that they delay no account read.
@@ -61,7 +57,6 @@ func Start(config Config) (*Shard, error) {
 	s := &Shard{config: config, loop: config.Raft.Loop, logger: config.Raft.Logger, metrics: newMetrics(config.Raft.Registerer, config.Raft.Loop.Now())}
 	s.metrics.activity.Serve(config.Raft.Mux)
 	s.leases.loop = s.loop
-	s.keyHashWaiters = longpoll.NewQueue(s.loop, shardapi.MaxWait, maxKeyHashWaiterCount)
 	s.state = state{shard: config.Number, onAccountRestricted: s.leases.withholdAccount}
 	config.Raft.StateMachine, config.Raft.DeferCommitNotices = s, true
 	var err error

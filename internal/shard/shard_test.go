@@ -316,41 +316,6 @@ func TestRenewalNeedsAFinalizedOrderForTheSameNames(t *testing.T) {
 	checkRenewal(false, "a.test", "b.test")
 }
 
-func TestKeyHashesArePagedAndAwaited(t *testing.T) {
-	f := newFixture(t)
-	claim := func(hash shardapi.KeyHash) {
-		request := &shardapi.ClaimRequest{Thumbprint: shardapi.Thumbprint{byte(hash), byte(hash >> 8)}, Claim: shardapi.KeyClaim{Account: testAccount}, KeyHash: hash}
-		shardapi.ClaimKey.Go(f.caller, request, time.Second, func(*shardapi.KeyClaim, error) {})
-	}
-	for hash := range shardapi.KeyHash(keyHashPageSize + 1) {
-		claim(hash)
-		claim(hash) // a retransmission
-	}
-	f.world.Run(time.Second)
-	f.machine.CutPower()
-	f.machine.Start()
-	first := call(f, shardapi.ListKeyHashes, &shardapi.KeyHashesRequest{})
-	second := call(f, shardapi.ListKeyHashes, &shardapi.KeyHashesRequest{Start: first.Next})
-	hashes := slices.Compact(slices.Sorted(slices.Values(append(first.Hashes, second.Hashes...))))
-	if first.Complete || !second.Complete || len(hashes) != keyHashPageSize+1 || second.Next != keyHashPageSize+1 {
-		t.Fatalf("%d distinct hashes, second page %+v", len(hashes), second)
-	}
-	if restarted := call(f, shardapi.ListKeyHashes, &shardapi.KeyHashesRequest{Epoch: 1, Start: first.Next}); restarted.Next != first.Next {
-		t.Errorf("the page for another epoch ends at %d, expected %d", restarted.Next, first.Next)
-	}
-
-	waiting := &shardapi.KeyHashesRequest{Start: second.Next, Wait: true}
-	if idle := call(f, shardapi.ListKeyHashes, waiting); len(idle.Hashes) != 0 || idle.Next != second.Next {
-		t.Errorf("page = %+v, expected an empty one", idle)
-	}
-	f.machine.Process().After(shardapi.MaxWait/4, func() { claim(9999) })
-	startTime := f.world.Elapsed()
-	page := call(f, shardapi.ListKeyHashes, waiting)
-	if elapsed := f.world.Elapsed() - startTime; !slices.Equal(page.Hashes, []shardapi.KeyHash{9999}) || elapsed > shardapi.MaxWait/2 {
-		t.Errorf("page = %+v after %v, expected the new key at its claim", page, elapsed)
-	}
-}
-
 func TestOrderFailsWhenTheLogHoldsAnotherLeaf(t *testing.T) {
 	f := newFixture(t)
 	f.advanceClock(-shardapi.ValidationLifetime - time.Minute) // The sequencer sees the deadline as passed.

@@ -34,7 +34,8 @@ func (s *state) claimKey(batch *pebble.Batch, _ time.Time, request *shardapi.Cla
 			return err
 		}
 	}
-	if err := s.appendKeyHash(batch, request.KeyHash); err != nil {
+	s.metadata.ClaimCount++
+	if err := s.putMetadata(batch); err != nil {
 		return err
 	}
 	return s.putRecord(batch, makeClaimKey(request.Thumbprint), &request.Claim)

@@ -78,6 +78,7 @@ func (s *state) expireRecords(batch *pebble.Batch, now time.Time, command *expir
 		s.index.deleteGenerations(batch, cutoff.Unix()),
 		batch.DeleteRange([]byte{tableAccountOrders}, makeNumberKey(tableAccountOrders, toDay(cutoff)), nil),
 		s.counters.DeleteExpired(batch),
+		batch.DeleteRange([]byte{tableKeyHashes}, []byte{tableKeyHashes + 1}, nil),
 		s.orders.reset(batch),
 		s.putMetadata(batch),
 	)

@@ -1,14 +1,12 @@
 package shardapi
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"time"
 
 	"heliotrope.example/mtca/internal/rpc"
 )
 
-//msgp:vartuple Account KeyClaim AccountRequest AccountReply KeyRequest ClaimRequest KeyHashesRequest KeyHashesReply
+//msgp:vartuple Account KeyClaim AccountRequest AccountReply KeyRequest ClaimRequest
 
 // AccountLease is how long a frontend may authenticate requests with an account that it read,
 // counted from the start of the read. A shard withholds a changed key or a deactivation for longer.
@@ -71,34 +69,7 @@ type ClaimRequest struct {
 	Previous   KeyClaim
 	Claim      KeyClaim
 	NewAccount *Account
-	KeyHash    KeyHash
-}
-
-// KeyHash is the first 8 bytes of the SHA-256 of a SubjectPublicKeyInfo.
-type KeyHash uint64
-
-// TruncateKeyHash returns the KeyHash of the key whose SubjectPublicKeyInfo has the SHA-256 hash.
-func TruncateKeyHash(hash [sha256.Size]byte) KeyHash {
-	return KeyHash(binary.BigEndian.Uint64(hash[:]))
-}
-
-// KeyHashesRequest asks for the keys of a shard's claims, which are numbered in order from 0.
-type KeyHashesRequest struct {
-	// Epoch and Start are those of the previous reply. A rollback starts an epoch and may reuse
-	// numbers, so a request with an earlier epoch starts at 0.
-	Epoch uint16
-	Start uint64
-	// Wait holds the reply for up to MaxWait while it would be empty.
-	Wait bool
-}
-
-// KeyHashesReply holds one page of keys. Next is the following request's Start.
-type KeyHashesReply struct {
-	Hashes []KeyHash
-	Epoch  uint16
-	Next   uint64
-	// Complete means that the page ends with the latest claim.
-	Complete bool
+	Unused     uint64 // Stored Raft logs have a hash of the key here.
 }
 
 // The account calls. All are linearizable and idempotent.
@@ -108,6 +79,5 @@ var (
 	UpdateAccount = rpc.NewMethod[Account, AccountReply](401, "shard.UpdateAccount", rpc.RoleFrontend)
 	GetKeyClaim   = rpc.NewMethod[KeyRequest, KeyClaim](402, "shard.GetKeyClaim", rpc.RoleFrontend)
 	// ClaimKey returns the claim that holds afterwards.
-	ClaimKey      = rpc.NewMethod[ClaimRequest, KeyClaim](403, "shard.ClaimKey", rpc.RoleFrontend)
-	ListKeyHashes = rpc.NewMethod[KeyHashesRequest, KeyHashesReply](404, "shard.ListKeyHashes", rpc.RoleFrontend)
+	ClaimKey = rpc.NewMethod[ClaimRequest, KeyClaim](403, "shard.ClaimKey", rpc.RoleFrontend)
 )

@@ -588,7 +588,7 @@ func (z *ClaimRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendUint64(o, uint64(z.KeyHash))
+	o = msgp.AppendUint64(o, z.Unused)
 	return
 }
 
@@ -696,14 +696,10 @@ func (z *ClaimRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		{
-			var zb0004 uint64
-			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "KeyHash")
-				return
-			}
-			z.KeyHash = KeyHash(zb0004)
+		z.Unused, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unused")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -2371,187 +2367,6 @@ func (z *KeyCursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *KeyCursor) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize + (sha256.Size * (msgp.ByteSize)) + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z KeyHash) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint64(o, uint64(z))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *KeyHash) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 uint64
-		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = KeyHash(zb0001)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z KeyHash) Msgsize() (s int) {
-	s = msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *KeyHashesReply) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Hashes)))
-	for za0001 := range z.Hashes {
-		o = msgp.AppendUint64(o, uint64(z.Hashes[za0001]))
-	}
-	o = msgp.AppendUint16(o, z.Epoch)
-	o = msgp.AppendUint64(o, z.Next)
-	o = msgp.AppendBool(o, z.Complete)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *KeyHashesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Hashes")
-			return
-		}
-		if cap(z.Hashes) >= int(zb0002) {
-			z.Hashes = (z.Hashes)[:zb0002]
-		} else {
-			z.Hashes = make([]KeyHash, zb0002)
-		}
-		for za0001 := range z.Hashes {
-			{
-				var zb0003 uint64
-				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Hashes", za0001)
-					return
-				}
-				z.Hashes[za0001] = KeyHash(zb0003)
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Epoch, bts, err = msgp.ReadUint16Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Epoch")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Next, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Next")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Complete, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Complete")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *KeyHashesReply) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Hashes) * (msgp.Uint64Size)) + msgp.Uint16Size + msgp.Uint64Size + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z KeyHashesRequest) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint16(o, z.Epoch)
-	o = msgp.AppendUint64(o, z.Start)
-	o = msgp.AppendBool(o, z.Wait)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *KeyHashesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Epoch, bts, err = msgp.ReadUint16Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Epoch")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Start, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Start")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Wait, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Wait")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z KeyHashesRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

@@ -2,7 +2,6 @@ package populate
 
 import (
 	"crypto/rand"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"time"
@@ -79,7 +78,7 @@ func (b *requestBuilder) buildClaim(accountNumber uint32, now time.Time) (*shard
 	}
 	publicKeyInfo, err := testkey.MarshalPublicKey(account.Key)
 	return &shardapi.ClaimRequest{
-		Thumbprint: account.Thumbprint, Claim: shardapi.KeyClaim{Account: account.ID}, KeyHash: shardapi.TruncateKeyHash(sha256.Sum256(publicKeyInfo)),
+		Thumbprint: account.Thumbprint, Claim: shardapi.KeyClaim{Account: account.ID},
 		NewAccount: &shardapi.Account{ID: account.ID, PublicKeyInfo: publicKeyInfo, Thumbprint: account.Thumbprint, TermsAgreed: true, CreatedAt: now.Unix()},
 	}, err
 }
