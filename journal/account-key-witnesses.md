@@ -28,3 +28,8 @@ A witness has a cursor for each of its two shards, and proves nothing until that
 advances the cursor only from its own start, so several frontends cannot leave a gap. A new cluster takes the same path with empty pages. Both witnesses get the old keys,
 although one would do after the upgrade: a witness that has lost data must recover the marks that only it had, and it cannot know which those were. Its override
 deletes its cursors, and frontends look at them every 30 s.
+
+## Result
+
+`mtca-sim chaos --scenario shard-outage --rate 150` on 3 cores, one run each, before and after this and the [counters in the shards](rate-limits-in-shards.md). Of the orders whose
+account was reachable, 76.8% finished within 10 s before, and 99.5% after. With `--short`, whose outage of 8 s is mostly the 5 s until a shard counts as down, it was 96.4% before, and 97.7 and 98.3% in two runs after.
