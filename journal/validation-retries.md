@@ -44,6 +44,7 @@ The tests run the validator in a simulated network with virtual time, and move e
 | A poll at another frontend waited for its own copy of the check. | Found by reading: the client would see `invalid` after up to 21.5 s. | A held poll reads the shard every 0.5 s. |
 | Queries were retransmitted after 3.5 and 7.5 s, and SYNs after 3 and 7 s. | By calculation, a retry from 10 s would miss an outage's end after 13.5 s. | At most 2 s between queries, and a new connection every 2.5 s. |
 | The status listed only the resolvers in use, as before. | Found by reading: on a private CA, a dead resolver left the status when the DNSSEC check excluded it. | It lists all. |
+| A second copy of a check went on after the first had passed. | Its next attempt found the response removed, which counted against `failed_validations`. | A failure reads the stored state first. |
 | An overloaded Unbound passed its probes before it had recovered. | See [its limits](unbound-limits.md). | A recovery time |
 
 ## Measurements
@@ -60,6 +61,9 @@ Each request goes to a random one of two frontends, and clients poll every secon
 | Its upstream is silent for 6 s; for 25 s | 12 valid; 12 valid | 12 valid; 12 valid | 32 s; 71 s |
 | "Unreachable" for 7 s, and a frontend is killed | 12 valid | 12 valid | 22.4 s |
 | Dropped packets for 9 s, and a frontend restarts | 3 invalid | 12 valid | 28.6 s |
+
+Nine stock clients (certbot, lego, acmez, certmagic, x/crypto/acme, dehydrated, uacme, acme-tiny and acme-client) each obtained a certificate across 13 s of SERVFAIL for the address
+and 13 s for CAA, so none gives up at the error of a `processing` challenge.
 
 With systemd-resolved 252 as the resolver, a site whose AAAA lookup fails stayed `pending` with 503, and is now `valid` at once. That resolver gives
 SERVFAIL for the addresses of a name with one label, which the probe took for an outage. The probe's name now has two, and a failed lookup of one family no longer stops the other.

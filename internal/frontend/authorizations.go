@@ -21,15 +21,19 @@ import (
 // fetchAuthorization returns the authorization that text names, which the request's account must own.
 func (f *Frontend) fetchAuthorization(e *exchange, text string) (shardapi.AuthorizationID, *shardapi.AuthorizationReply, error) {
 	id, ok := parseAuthorizationID(text)
-	shard := f.getShard(id.Order.Shard())
-	if !ok || shard == nil {
+	if !ok || f.getShard(id.Order.Shard()) == nil {
 		return id, nil, newNotFound("authorization")
 	}
-	current, err := shardapi.GetAuthorization.Call(shard, &id, e.getTimeout())
-	if err := f.recordAuthorization(id, current, err); err != nil {
+	current, err := f.readAuthorization(id, e.getTimeout())
+	if err != nil {
 		return id, nil, err
 	}
 	return id, current, e.requireOwner(current.Order.Account)
+}
+
+func (f *Frontend) readAuthorization(id shardapi.AuthorizationID, timeout time.Duration) (*shardapi.AuthorizationReply, error) {
+	current, err := shardapi.GetAuthorization.Call(f.getShard(id.Order.Shard()), &id, timeout)
+	return current, f.recordAuthorization(id, current, err)
 }
 
 // serveAuthorization reads or deactivates an authorization (RFC 8555, Sections 7.5 and 7.5.2).
@@ -122,8 +126,7 @@ func (f *Frontend) resumeValidation(e *exchange, id shardapi.AuthorizationID, cu
 	for isValidationRunning(current.Order, &current.Validation, current.GetTime()) {
 		next, err := f.newValidationJob(e.account, current.Order, id, current.Identifier, current.Validation).start(f, e)()
 		if errors.Is(err, errJobRunning) {
-			next, err = shardapi.GetAuthorization.Call(f.getShard(id.Order.Shard()), &id, e.getTimeout())
-			err = f.recordAuthorization(id, next, err)
+			next, err = f.readAuthorization(id, e.getTimeout())
 		}
 		if err != nil { // A poll is never refused; the next one resumes the validation again.
 			break
@@ -174,6 +177,10 @@ func (f *Frontend) newValidationJob(
 			f.metrics.validations.WithLabelValues(string(challengeType), string(result.Status(order, f.config.Clock.Now()))).Inc()
 			return func() (*reply, error) {
 				if result.Stage == shardapi.ValidationFailed {
+					// Another frontend may have succeeded, after which the client removes its response.
+					if stored, err := f.readAuthorization(id, attemptTimeout); err == nil && stored.Validation.Stage == shardapi.ValidationSucceeded {
+						return stored, nil
+					}
 					reservation.CountFailure() // first, so that no crash leaves a stored failure uncounted
 				}
 				current, err := f.recordValidation(id, result, evidence, commitTimeout)

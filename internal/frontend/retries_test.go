@@ -13,6 +13,7 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/frontend/quota"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/testutil"
@@ -177,4 +178,21 @@ func TestBrokenSitesOfManyClientsDelayNoHealthySite(t *testing.T) {
 			newClient(0, index).checkResponse(t, newChallengePath(acme.ChallengeDNS01), "{}", `"valid"`)
 		}
 	})
+}
+
+// The first frontend is still retrying when the second succeeds, and its next attempt finds the response removed.
+func TestLateFailureOfAValidChallengeIsNotCounted(t *testing.T) {
+	first, second := startNodes(t, 1, func(settings *Settings) { settings.Limits.FailedValidations = quota.Limit{Count: 1, PeriodHours: 1} })
+	owner := first.registerAccount(generateKey())
+	order := first.createOrder(owner, newOrderRequest("a.test"))
+	url := first.findChallenge(owner, order.Authorizations[0], acme.ChallengeHTTP01).URL
+	first.config.Validator = scriptedValidator{validate: func(validation.Request) *acme.Problem {
+		if err := second.post(owner, url, struct{}{}, nil); err != nil {
+			t.Error(err)
+		}
+		return acme.NewProblem(acme.Unauthorized, "status 404")
+	}}
+	testutil.RequireNoError(t, first.post(owner, url, struct{}{}, nil))
+	first.waitForOrder(order, acme.StatusReady)
+	first.createOrder(owner, newOrderRequest("a.test", "b.test"))
 }
