@@ -141,7 +141,27 @@ func (r *recovery) operate(g *group, stableCount *int) {
 			delay = overrideDelay
 		}
 	}
+	for _, other := range []*group{r.shard, r.sequencers} {
+		if other != g && other.hasLostData && r.overrideArchiveConflict(other) {
+			*stableCount, delay = 0, overrideDelay
+		}
+	}
 	r.After(delay, func() { r.operate(g, stableCount) })
+}
+
+// overrideArchiveConflict follows the advice of a group that shares the old store. After an earlier loss that the group
+// could not notice, that store may hold the history that it has lost.
+func (r *recovery) overrideArchiveConflict(g *group) (hasOverridden bool) {
+	for _, n := range g.nodes {
+		if p := n.Process(); p != nil && strings.HasSuffix(n.replica.Status().Archive.Problem, raftgroup.OverrideAdvice) {
+			for _, o := range r.orders {
+				o.isAtRisk = o.isAtRisk || g == r.shard
+			}
+			p.Post(n.replica.OverrideFloor)
+			return true
+		}
+	}
+	return false
 }
 
 // overrideWaits overrides on one or more replicas that ask for it, or on all that may wait for an absent one.
