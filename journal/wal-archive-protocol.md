@@ -75,3 +75,7 @@ because the cause may be a bug.
 It suspends like any other, which would leave the group without a backup for as long as the partition lasts. Declaring the leader unfit at each suspension would hand
 the group around at every outage of the store. Instead, during a suspension each replica counts as lacking the archive until one of its own calls succeeds. That ranks
 below all other reachability, so no leader that clients cannot reach is chosen for it.
+
+## The time until a suspension
+It was 2 s. A store that serves reads and hangs on writes passes the idle checks, so at low load one order waited for its shard and then for the sequencer: 4.1 s
+against a promised 4. It is now 1.8 s. A write as the idle check would close that too, but adds an object every 0.5 s to an idle group.

@@ -12,7 +12,8 @@ import (
 
 const (
 	// The leader suspends the archive once it has failed for suspensionTicks. A paused leader counts no ticks.
-	suspensionTicks = 20
+	// An order may wait that long twice, for its shard and for the sequencer, and must be delayed by at most 4 s.
+	suspensionTicks = 18
 	// A suspension ends only after a call that took less than half as long, so a slow store stays suspended.
 	resumptionTicks = suspensionTicks / 2
 	// archivePollTicks paces the checks of an idle group, so that it has suspended a failed archive before it needs it.
