@@ -126,7 +126,8 @@ func TestRestoreDiscardsUnsealedEntriesOfTheBackup(t *testing.T) {
 	cluster.WaitForCheckpoint(1, 5002, cluster.Readers...)
 
 	restoreBackup()
-	recoverFromHalt(t, cluster, "rollback detected")
+	waitForHalt(t, cluster, "rollback detected")
+	testutil.RequireNoError(t, runRecovery(newAdminWithoutReaderEntries(cluster), omitNodes()))
 	shard.Submit(uncommitted)
 	shard.AwaitCertified(shard.Orders)
 	checkConsecutive(t, uncommitted, mtc.NewSerial(2, 0))

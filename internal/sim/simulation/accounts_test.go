@@ -178,6 +178,6 @@ func TestShardThatIsRolledBackWithItsArchiveNoticesTheLoss(t *testing.T) {
 		callShard(s, shardapi.FinalizeOrder, s.makeFinalization(prepared, s.Now()))
 	}
 	s.Heal()
-	s.Run(5 * time.Second)
+	s.run(5 * time.Second)
 	s.overrideDataLoss(s.shard)
 }

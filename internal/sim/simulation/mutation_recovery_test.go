@@ -3,7 +3,7 @@ package simulation
 func listRecoveryMutations() []mutation {
 	const seeds, raftTests = "TestRecoverySeeds", "../../raftgroup"
 	return []mutation{
-		{"histories without an identity", "raftgroup/history.go", "if term < previous.Term+historyTermGap {", "if true {", ".", seeds, "I[57] violated"},
+		{"histories without an identity", "raftgroup/history.go", "if term < previous.Term+historyTermGap {", "if len(starts) > 0 || term < previous.Term+historyTermGap {", ".", "TestShardWithOnlyOldDisksWaits", "leads without an override"},
 		{"disk of another history accepted", "raftgroup/history.go", "return p.Term < start.Term &&", "return false && p.Term < start.Term &&", ".", "TestSequencerDiskFromBeforeOverride", "data kept = false"},
 		{
 			"lost majority ignored", "raftgroup/dataloss.go", "summary.hasEntries && s.isMajority(len(summary.lostIDs))", "false",

@@ -133,7 +133,7 @@ func listRollbackMutations() []mutation {
 	return []mutation{
 		{"a restored history counts as checked", history, "id != 0 && id == s.machine.CheckedHistoryID", "id != 0 && s.machine.CheckedHistoryID != 0", ".", seeds, "no fork violated"},
 		{"an override keeps the checked history", "sequencer/storage.go", "a.machine.getEndSerial(), 0", "a.machine.getEndSerial(), a.machine.CheckedHistoryID", ".", "TestSnapshotAcrossAnOverride", "no leader has ruled out"},
-		{"silent mirrors count as consent", history, "len(l.listAwaitedNodes()) == 0 &&", "l.hasReadersAndQuorum() &&", ".", seeds, "no fork violated"},
+		{"silent mirrors count as consent", history, "len(l.listAwaitedNodes()) == 0 &&", "l.hasReadersAndQuorum() &&", sequencerTests, "TestRestartedGroupWaitsForEveryMirror", "ready without an answer"},
 		{"silent readers lose a revocation", history, "range l.history.readerErrors {", "range l.history.readerErrors[:0] {", ".", "TestRevocationThatOnlyASilentReader", "events violated"},
 		{"silent readers count as consent", history, "range l.history.readerErrors {", "range l.history.readerErrors[:0] {", sequencerTests, "TestRestartedGroupWaitsForEveryReader", "ready without an answer"},
 		{"pending checkpoints ignored", "mirror/mirrorclient/pending.go", "mirrorapi.PathPendingCheckpoint, Timeout", "mirrorapi.PathStoredCheckpoint, Timeout", ".", seeds, "no fork violated"},
@@ -148,7 +148,7 @@ func listRollbackMutations() []mutation {
 		{"unconfirmed history needs only a quorum", history, "l.replica.IsHistoryConfirmed(checkedID) &&", "", sequencerTests, "TestRestartDuringASuspension", "ready without an answer"},
 		{"late seal records ignored", "sequencer/leader.go", "l.checkHeldSeals()", "", sequencerTests, "TestWaivedNodeThatReturns", "has halted"},
 		{"log closed without its events", restore, "r.restoreHead, r.restoreEvents)", "r.restoreHead)", ".", seeds, "(events|I7|I5) violated"},
-		{"uncommitted run kept", restore, "errors.Is(err, errForked) &&", "false &&", sequencerTests, "TestRestoreDiscardsUnsealed", "FAIL"},
+		{"uncommitted run kept", restore, "errors.Is(err, errForked) &&", "false &&", sequencerTests, "TestRestoreDiscardsUnsealed", "is not closed"},
 		{"restored entries never claimed", "sequencer/machine_runs.go", "m.UnclaimedCount > 0 && now < m.ClaimDeadline", "false", ".", seeds, "I5 violated"},
 		{"returned revocations not repeated", "reader/closedlogs.go", "if event.IsDeferrable(certifiedEnd) {", "if false {", sequencerTests, "TestReturnedReaderHasLost", "has the revocation"},
 		{"events of another history kept", "reader/closedlogs.go", "if !progress.lacksEvents {", "if true {", sequencerTests, "TestReturnedReaderWithoutARevocation", "ready without the revocation"},
