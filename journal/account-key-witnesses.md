@@ -33,3 +33,4 @@ deletes its cursors, and frontends look at them every 30 s.
 
 `mtca-sim chaos --scenario shard-outage --rate 150` on 3 cores, one run each, before and after this and the [counters in the shards](rate-limits-in-shards.md). Of the orders whose
 account was reachable, 76.8% finished within 10 s before, and 99.5% after. With `--short`, whose outage of 8 s is mostly the 5 s until a shard counts as down, it was 96.4% before, and 97.7 and 98.3% in two runs after.
+At 60% of the capacity it rose from 77.5% to 99.4%.
