@@ -58,6 +58,9 @@ A bucket that the public may not list answers 403 for a missing `/checkpoint`, s
 "none" would let a gateway that refuses everything pass as an empty mirror. It now counts only if `add-checkpoint` gives size 0. With any other size the leader has
 a seal to upload, after which the key exists. The status names each mirror that has not answered, with its error.
 
+`recover` reads checkpoints with its own client, and at first took that 403 for no response. It could then close an empty log only with `--without` for every such
+mirror. It now uses the same confirmation (`TestRecoveryAcceptsStatus403OnlyFromAMirrorWithoutACheckpoint`).
+
 ## Tests
 With five real Sunlight mirrors and the steps above, the previous release issued a certificate on the second root, and this one halted. With three Tessera mirrors
 behind a server that answers 403, the previous release was not ready after 15 s, and this one after 1 s. In CI:

@@ -37,11 +37,13 @@ func (n *node) startSequencer() (*role, error) {
 	})
 	operations := &sequenceradmin.Service{
 		Sequencer: n.getSequencerCaller(), ListReaders: sequencerConfig.ListReaders,
-		LogNumber: sequencerConfig.LogNumber, MaxLogNumber: replica.GetMaxLogNumber(), CAVerifier: n.keys.signer.Verifier(), Logger: n.logger, ReaderStartTimeout: 5 * time.Second,
+		LogNumber: sequencerConfig.LogNumber, MaxLogNumber: replica.GetMaxLogNumber(), CASigner: n.keys.signer, Loop: n.loop, Logger: n.logger, ReaderStartTimeout: 5 * time.Second,
 	}
 	for index, mirror := range n.config.Cluster.Mirrors {
 		if mirror.IsTrustedBy(n.keys.trust) || !mirror.IsPastOverlap(time.Now()) {
-			operations.Mirrors = append(operations.Mirrors, sequenceradmin.Mirror{Name: fmt.Sprint("mirror-", index+1), ID: mirror.ID.String(), URL: mirror.GetMonitoringURL()})
+			operations.Mirrors = append(operations.Mirrors, sequenceradmin.Mirror{
+				Name: fmt.Sprint("mirror-", index+1), ID: mirror.ID.String(), URL: mirror.GetMonitoringURL(), Transport: sequencerConfig.Mirrors[index].Transport,
+			})
 		}
 	}
 	operations.Register(n.admin)

@@ -219,7 +219,7 @@ func startClusterWithFalseClaim(t *testing.T) (c *foreignCluster, statusCode *at
 func (c *foreignCluster) newAdmin() *sequenceradmin.Service {
 	service := c.NewAdmin()
 	for index, url := range c.urls {
-		service.Mirrors[index].URL = url
+		service.Mirrors[index].URL, service.Mirrors[index].Transport = url, mirrorclient.NewHTTPTransport(url)
 	}
 	return service
 }
@@ -258,4 +258,22 @@ func TestStatusNamesEachMirrorWhoseCheckpointIsForbidden(t *testing.T) {
 	})
 	c.intercept.Store(nil)
 	c.shard.Issue(1)
+}
+
+func TestRecoveryAcceptsStatus403OnlyFromAMirrorWithoutACheckpoint(t *testing.T) {
+	c := startForeignCluster(t, mirrortest.Sunlight)
+	testutil.RequireNoError(t, runRecovery(c.newAdmin(), sequenceradmin.RecoveryRequest{CloseLog: 1}))
+	checkConsecutive(t, c.shard.Issue(1), mtc.NewSerial(2, 0))
+	c.WaitUntil("mirror-1 has a checkpoint of log 2", func() bool {
+		_, cosignedSize := c.mirrors[0].GetSizes(mtc.LogOrigin(c.CA.ID(), 2))
+		return cosignedSize == 1
+	})
+	c.intercept.Store(new(func(index int, writer http.ResponseWriter, request *http.Request) bool {
+		if index != 0 || request.Method != http.MethodGet {
+			return false
+		}
+		writer.WriteHeader(http.StatusForbidden)
+		return true
+	}))
+	requireErrorText(t, runRecovery(c.newAdmin(), sequenceradmin.RecoveryRequest{CloseLog: 2}), "status 403, although its pending size is 1")
 }

@@ -131,12 +131,7 @@ func (l *leader) fetchCosignedCheckpoint(mirror Mirror, done func(*mtc.SignedChe
 				done(cosigned, fetchErr)
 				return
 			}
-			mirrorclient.FetchPendingSize(l.loop, mirror.Transport, origin, l.signer, func(size uint64, err error) {
-				if err == nil && size > 0 {
-					err = fmt.Errorf("%w, although its pending size is %d", fetchErr, size)
-				}
-				done(nil, err)
-			})
+			mirrorclient.ConfirmEmptyLog(l.loop, mirror.Transport, origin, l.signer, func(err error) { done(nil, err) })
 		})
 }
 

@@ -74,6 +74,17 @@ func FetchPendingSize(loop eventloop.Loop, transport Transport, origin string, l
 	})
 }
 
+// ConfirmEmptyLog follows status 403 for the checkpoint of origin. It passes done nil if the mirror's pending size is 0,
+// so that the status stands for a missing key.
+func ConfirmEmptyLog(loop eventloop.Loop, transport Transport, origin string, logSigner *mtc.Signer, done func(error)) {
+	FetchPendingSize(loop, transport, origin, logSigner, func(size uint64, err error) {
+		if err == nil && size > 0 {
+			err = fmt.Errorf("/%s%s: %w, although its pending size is %d", mtc.OriginHash(origin), mirrorapi.PathCheckpoint, ErrForbidden, size)
+		}
+		done(err)
+	})
+}
+
 func submitEmptyCheckpoint(loop eventloop.Loop, transport Transport, origin string, logSigner *mtc.Signer, done func(pendingSize uint64, err error)) {
 	empty := mtc.Checkpoint{Origin: origin, Root: mtc.HashEmpty()}
 	var signature mtc.NoteSignature

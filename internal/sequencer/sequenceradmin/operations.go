@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/admin"
+	"heliotrope.example/mtca/internal/eventloop"
+	"heliotrope.example/mtca/internal/mirror/mirrorclient"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/mtc"
@@ -56,6 +58,8 @@ type Mirror struct {
 	Name string // mirror-N for the Nth of the cluster file
 	ID   string
 	URL  string // for reads
+	// Transport is the submission prefix.
+	Transport mirrorclient.Transport
 }
 
 // Service carries out the operations. Its methods block.
@@ -69,8 +73,9 @@ type Service struct {
 	Mirrors            []Mirror
 	// LogNumber is sequencer.Config.LogNumber, and MaxLogNumber the limit in the CA certificate.
 	LogNumber, MaxLogNumber uint16
-	CAVerifier              *mtc.Verifier
-	HTTPClient              *http.Client // may be nil
+	CASigner                *mtc.Signer
+	Loop                    eventloop.Loop // for the callbacks of Mirror.Transport
+	HTTPClient              *http.Client   // may be nil
 	Logger                  *slog.Logger
 }
 

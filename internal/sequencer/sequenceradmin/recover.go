@@ -99,8 +99,8 @@ func (s *Service) surveySources(ctx context.Context, selected *sources, firstLog
 	for i, mirror := range selected.mirrors {
 		group.Go(func() {
 			for logNumber := firstLog; logNumber <= s.MaxLogNumber && logNumber-firstLog < maxSurveyedLogs; logNumber++ {
-				checkpoint, err := s.fetchCheckpoint(ctx, mirror.URL, logNumber, mirrorapi.PathStoredCheckpoint)
-				if err != nil && logNumber == firstLog { // A bucket responds with an error for a later log that it lacks.
+				checkpoint, err := s.fetchCheckpoint(ctx, mirror, logNumber, mirrorapi.PathStoredCheckpoint)
+				if err != nil && logNumber == firstLog { // A mirror may reject the origin of a later log.
 					mirrorErrors[i] = fmt.Errorf("%s (%s): %w", mirror.Name, mirror.ID, err)
 					return
 				}

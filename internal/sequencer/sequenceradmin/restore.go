@@ -107,8 +107,8 @@ func (r *restore) selectMirror(ctx context.Context) error {
 	var group sync.WaitGroup
 	for i, mirror := range r.mirrors {
 		group.Go(func() {
-			if answers[i], errs[i] = r.fetchCheckpoint(ctx, mirror.URL, r.progress.LogNumber, mirrorapi.PathStoredCheckpoint); errs[i] == nil {
-				pending[i], errs[i] = r.fetchCheckpoint(ctx, mirror.URL, r.progress.LogNumber, mirrorapi.PathPendingCheckpoint)
+			if answers[i], errs[i] = r.fetchCheckpoint(ctx, mirror, r.progress.LogNumber, mirrorapi.PathStoredCheckpoint); errs[i] == nil {
+				pending[i], errs[i] = r.fetchCheckpoint(ctx, mirror, r.progress.LogNumber, mirrorapi.PathPendingCheckpoint)
 			}
 		})
 	}
@@ -207,26 +207,45 @@ func (r *restore) checkPrefix(ctx context.Context, prefix mirrorCheckpoint) erro
 
 // fetchCheckpoint returns size 0 for a mirror that has no checkpoint yet. For a mirror that does not
 // serve path, it returns the mirror checkpoint.
-func (s *Service) fetchCheckpoint(ctx context.Context, mirrorURL string, logNumber uint16, path string) (mirrorCheckpoint, error) {
-	origin := mtc.LogOrigin(s.CAVerifier.ID(), logNumber)
-	client, err := logclient.New(mirrorURL+"/"+mtc.OriginHash(origin), s.HTTPClient)
+func (s *Service) fetchCheckpoint(ctx context.Context, mirror Mirror, logNumber uint16, path string) (mirrorCheckpoint, error) {
+	origin := mtc.LogOrigin(s.CASigner.Verifier().ID(), logNumber)
+	client, err := logclient.New(mirror.URL+"/"+mtc.OriginHash(origin), s.HTTPClient)
 	if err = errors.Join(err, ctx.Err()); err != nil {
 		return mirrorCheckpoint{}, err
 	}
 	var checkpoint *mtc.SignedCheckpoint
 	response, err := s.fetchText(ctx, client.URL()+path)
 	if err == nil {
-		checkpoint, err = response.ParseCheckpoint(origin, s.CAVerifier)
+		checkpoint, err = response.ParseCheckpoint(origin, s.CASigner.Verifier())
 	}
 	if errors.Is(err, errors.ErrUnsupported) && path != mirrorapi.PathCheckpoint {
-		return s.fetchCheckpoint(ctx, mirrorURL, logNumber, mirrorapi.PathCheckpoint)
+		return s.fetchCheckpoint(ctx, mirror, logNumber, mirrorapi.PathCheckpoint)
+	} else if response != nil && response.StatusCode == http.StatusForbidden {
+		return mirrorCheckpoint{}, s.confirmEmptyMirror(ctx, mirror, origin)
 	} else if err != nil && (response == nil || response.StatusCode != http.StatusNotFound) {
 		return mirrorCheckpoint{}, fmt.Errorf("%s: %w", client.URL(), err)
 	} else if checkpoint == nil {
 		return mirrorCheckpoint{}, nil
 	}
-	signature, err := s.CAVerifier.VerifyCheckpoint(checkpoint)
+	signature, err := s.CASigner.Verifier().VerifyCheckpoint(checkpoint)
 	return mirrorCheckpoint{checkpoint.Checkpoint, signature.Timestamp(), client.URL(), client.NewTree(checkpoint.Checkpoint)}, err
+}
+
+// confirmEmptyMirror distinguishes a bucket's status 403 for a missing checkpoint from a gateway that refuses all reads.
+func (s *Service) confirmEmptyMirror(ctx context.Context, mirror Mirror, origin string) error {
+	results := make(chan error, 1)
+	s.Loop.Post(func() {
+		mirrorclient.ConfirmEmptyLog(s.Loop, mirror.Transport, origin, s.CASigner, func(err error) { results <- err })
+	})
+	select {
+	case err := <-results:
+		if err != nil {
+			return fmt.Errorf("%s: %w", mirror.URL, err)
+		}
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 func (s *Service) fetchText(ctx context.Context, url string) (*mirrorclient.Response, error) {

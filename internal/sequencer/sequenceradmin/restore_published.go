@@ -32,7 +32,7 @@ func (r *restore) selectPublishedCheckpoint(context.Context) error {
 	if err != nil {
 		return fmt.Errorf("the readers' checkpoint of size %d: %w", r.published.Size, err)
 	}
-	signature, err := r.CAVerifier.VerifyCheckpoint(checkpoint)
+	signature, err := r.CASigner.Verifier().VerifyCheckpoint(checkpoint)
 	r.mirror = mirrorCheckpoint{Checkpoint: checkpoint.Checkpoint, timestamp: signature.Timestamp()}
 	return err
 }

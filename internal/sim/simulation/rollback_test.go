@@ -195,7 +195,7 @@ func (r *rollbackRun) connectOperator() {
 	r.operator = &sequenceradmin.Service{
 		Sequencer:    blockingCaller{r, process, process.DialLeader(r.sequencers.listNames())},
 		ListReaders:  func() []rpc.Caller { return []rpc.Caller{blockingCaller{r, process, process.Dial(rollbackReaderName)}} },
-		MaxLogNumber: mtc.DefaultMaxLogNumber, CAVerifier: r.ca.verifier, HTTPClient: &http.Client{Transport: r}, Logger: r.logger,
+		MaxLogNumber: mtc.DefaultMaxLogNumber, CASigner: requireValue(mtc.NewSigner(r.ca.verifier.ID(), r.ca.key)), HTTPClient: &http.Client{Transport: r}, Logger: r.logger,
 	}
 	for _, n := range r.mirrors {
 		r.operator.Mirrors = append(r.operator.Mirrors, sequenceradmin.Mirror{Name: n.Name, ID: n.key.verifier.ID().String(), URL: "http://" + n.Name})
