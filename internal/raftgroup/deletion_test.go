@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"fmt"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -84,7 +85,7 @@ func TestReplicaWithDeletedFilesCopiesTheGroupsData(t *testing.T) {
 
 func TestFilesDeletedOnAllReplicasLoseNoCommand(t *testing.T) {
 	for _, test := range deletions {
-		for name, commandCount := range map[string]int{"short log": 30, "long log": 100} {
+		for name, commandCount := range map[string]int{"no flush": 2, "short log": 30, "long log": 100} {
 			t.Run(test.directory+"/"+test.pattern+", "+name, func(t *testing.T) {
 				g := startGroupForDeletion(t, simenv.NewArchiveServer(), commandCount)
 				g.deleteFiles(test.directory, test.pattern, g.members...)
@@ -100,6 +101,38 @@ func TestFilesDeletedOnAllReplicasLoseNoCommand(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestFilesDeletedOnAllReplicasWithoutAnArchiveAreNoSilentLoss(t *testing.T) {
+	for _, test := range deletions {
+		for _, commandCount := range []int{2, 100} {
+			t.Run(fmt.Sprintf("%s/%s, %d commands", test.directory, test.pattern, commandCount), func(t *testing.T) {
+				g := startGroupForDeletion(t, nil, commandCount)
+				leader, _ := g.splitRoles()
+				g.deleteFiles(test.directory, test.pattern, g.members...)
+				g.propose(leader, "after the deletion")
+				g.Run(time.Minute)
+				for _, member := range g.members {
+					if member.replica.Status().Ready && !slices.Contains(member.list.commands, g.acknowledged[commandCount-1]) {
+						t.Errorf("%s is ready without an acknowledged command", member.Name)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestOverrideEndsTheWaitAfterTheLogsOfAllReplicasAreDeleted(t *testing.T) {
+	g := startGroupForDeletion(t, nil, 2)
+	leader, _ := g.splitRoles()
+	g.deletePath("/data/raft/log", g.members...)
+	g.propose(leader, "after the deletion")
+	g.Run(time.Second)
+	g.checkWaitsForOperator(leader)
+	leader.replica.OverrideFloor()
+	g.acknowledged = nil
+	g.commit(1)
+	g.checkConvergence()
 }
 
 // The padding makes the state database flush while the disk is full.

@@ -36,7 +36,7 @@ type hardState struct {
 	Term, Vote uint64
 	// Override is the number of the latest known operator override, or 0.
 	Override uint64
-	// Incomplete means that the replica joined with an empty disk and has not reached its floor since.
+	// Incomplete means that the replica joined with an empty disk, or lost applied entries to a deletion, and has not reached its floor since.
 	Incomplete bool
 	// OverridePending means that an operator gave this replica an override that it has not applied.
 	OverridePending bool

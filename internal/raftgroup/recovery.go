@@ -62,6 +62,9 @@ func (s *session) fail(cause error) {
 	r.config.Logger.Error("replica halted", "error", cause)
 	r.metrics.failures.Inc()
 	r.session, r.haltCause = nil, cause
+	if errors.Is(cause, errFilesDeleted) {
+		r.appliedBeforeDeletion = s.applied.Position.Index
+	}
 	isUnusable := isCorruption(cause) || errors.Is(cause, errOtherHistory)
 	r.unusable = &unusableDisk{lossReport: report{Term: s.hardState.Term, Incomplete: true, Waiting: true, KnownOverride: s.applied.Override}}
 	isStateDamaged := errors.Is(cause, errStateCorrupt) || pebble.IsCorruptionError(cause)

@@ -70,6 +70,8 @@ type Replica struct {
 	lastKeptIndex   atomic.Uint64
 	discardDone     func(error)
 	hasReplacedDisk atomic.Bool // by replaceDiskFromArchive, until the replica is ready
+	// appliedBeforeDeletion is the applied index of a session whose files were deleted, until the next one has opened the disk.
+	appliedBeforeDeletion uint64
 
 	clients      clientSet
 	busyDeadline atomic.Int64               // the monotonic time until which the group counts as busy

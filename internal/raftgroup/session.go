@@ -102,6 +102,9 @@ func (r *Replica) openSession() {
 			r.discardedDamage.Store(&damage)
 		}
 		s.hardState, s.last = contents.hardState, contents.log.getLast()
+		// A log that is known to lack applied entries must not pass for an old one, or a majority of such logs would lose them unnoticed.
+		s.hardState.Incomplete = s.hardState.Incomplete || s.last.Index < r.appliedBeforeDeletion
+		r.appliedBeforeDeletion = 0
 		s.loadLineage()
 		s.opened = true
 		s.applyMembership()

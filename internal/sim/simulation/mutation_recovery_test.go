@@ -22,6 +22,10 @@ func listRecoveryMutations() []mutation {
 		{"later finalizations hide a loss", "shard/history.go", "last.Epoch != check.start.Epoch", "true", ".", "TestShardThatIsRolledBackWithItsArchive", "leads without an override"},
 		{"unconfirmed shard serves accounts", "shard/history.go", "check.hasFailed && s.isHistoryConfirmed()", "check.hasFailed", ".", "TestShardWithoutItsArchive", "served an account"},
 		{"accounts of format version 2 not fetched", "shard/history_accounts.go", "if !stored.IsAfter(own) ||", "if true ||", "../../shard", "TestBackupOfFormatVersion2", "expected a deactivated one"},
+		{
+			"deleted log taken for an old one", "raftgroup/session.go", "s.last.Index < r.appliedBeforeDeletion", "false",
+			"../../raftgroup", "TestFilesDeletedOnAllReplicasWithout", "ready without an acknowledged command",
+		},
 		{"order from before an override finalized", "shard/override.go", "return overrideID != 0 &&", "return false &&", ".", seeds, "I5 violated"},
 		{
 			"log of a damaged state given up", "raftgroup/recovery.go", "errors.Is(cause, errStateCorrupt) || pebble.IsCorruptionError(cause)", "false",
