@@ -69,10 +69,11 @@ test-mutations: ## Check that each of a list of deliberate bugs makes a test fai
 fixture: ## Store data directories that later versions must open, as in: make fixture FIXTURE=v3
 	$(GO) test -count=1 -tags fixture -run '^TestGenerateFixture$$' ./e2e -fixture '$(FIXTURE)'
 
-simulate: build ## Run SEEDS seeds of the deterministic simulation, with a tenth as many recovery seeds and half as many archive seeds.
+simulate: build ## Run SEEDS seeds of the deterministic simulation, with a tenth as many recovery and aging seeds, and half as many archive seeds.
 	bin/mtca-sim simulate --count $(SEEDS)
 	bin/mtca-sim simulate --seed 1000000000 --count $$(($(SEEDS) / 10))
 	bin/mtca-sim simulate --seed 2000000000 --count $$(($(SEEDS) / 2))
+	bin/mtca-sim simulate --seed 3000000000 --count $$(($(SEEDS) / 10))
 
 lint: ## Run go vet and golangci-lint.
 	$(GO) vet ./...

@@ -73,6 +73,10 @@ func TestAcknowledgmentDelayedPastRollbackIsHonored(t *testing.T) {
 	g.Block(leader.Name, rolledBack.Name)
 	g.Block(rolledBack.Name, leader.Name)
 	rolledBack.restartWithDisk(backup)
+	g.waitUntil(300*time.Millisecond, "only the leader has not reported", func() bool {
+		s := rolledBack.replica.session
+		return s != nil && (s.restart.hasFloor || len(s.listSilentPeers()) == 1)
+	})
 	g.Run(50 * time.Millisecond)
 	for _, deliver := range delayed {
 		deliver()

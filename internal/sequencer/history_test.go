@@ -168,6 +168,18 @@ func TestMirrorsRevealALostMoveToTheNextLog(t *testing.T) {
 	waitForHalt(t, cluster, "holds log 2")
 }
 
+// No upload goes to log 2, so only the history check asks for that checkpoint.
+func TestPendingCheckpointOfALaterLogHaltsTheSequencer(t *testing.T) {
+	cluster, shard := startCluster(t, sequencertest.Options{})
+	shard.Issue(1)
+	lost := mtc.Checkpoint{Origin: mtc.LogOrigin(cluster.CA.ID(), 2), Size: 1, Root: mtc.HashLeaf(mtc.NullEntry())}
+	postCheckpoint(t, &mirrorapi.AddCheckpointRequest{Checkpoint: &mtc.SignedCheckpoint{
+		Checkpoint: lost, Signatures: []mtc.NoteSignature{testutil.Must(cluster.CA.SignCheckpoint(lost, 1))},
+	}}, http.StatusOK, cluster.Mirrors[0])
+	backUp(cluster.Replicas...)
+	waitForHalt(t, cluster, "holds log 2")
+}
+
 func TestRecoveryWithEmptyReadersStatesTheLoss(t *testing.T) {
 	cluster, shard := startCluster(t, sequencertest.Options{})
 	rollBack := backUp(cluster.Replicas...)

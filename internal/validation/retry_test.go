@@ -198,6 +198,27 @@ func TestBrokenSiteFailsWithinThePeriod(t *testing.T) {
 	}
 }
 
+// Each SERVFAIL asks for a probe, which may reach the root name servers.
+func TestBrokenDomainsCauseFewProbes(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"dropped recursions", "recursions with SERVFAIL"} {
+		simulate(t, func(t *testing.T) {
+			var probeCount atomic.Int64
+			countProbe := fault{responseCode: dns.RcodeServerFailure, matchesQuestion: func(q dns.Question) bool { return isProbe(q) && probeCount.Add(1) < 0 }}
+			n := &simulatedNetwork{faults: append(countProbe.during(0, forever), partialFaults[name].during(0, forever)...)}
+			f := n.start(t, Config{})
+			var checks sync.WaitGroup
+			for index := range 100 {
+				checks.Go(func() { f.runCheck(n, MethodCAA, fmt.Sprintf("site%d.test", index)) })
+			}
+			checks.Wait()
+			if count, duration := probeCount.Load(), time.Since(n.origin); count == 0 || float64(count) > 4*duration.Seconds() {
+				t.Errorf("%s: %d probes in %v, expected at most 4 per second", name, count, duration)
+			}
+		})
+	}
+}
+
 func TestDefiniteAnswerIsNotRetried(t *testing.T) {
 	for description, test := range map[string]struct {
 		method, name string

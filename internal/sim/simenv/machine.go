@@ -133,7 +133,9 @@ func (c systemClock) Now() time.Time    { return c.machine.world.Now().Add(c.mac
 func (c systemClock) CheckClock() error { return nil }
 
 // Monotonic implements eventloop.Loop.
-func (p *Process) Monotonic() time.Duration { return p.machine.world.Elapsed() }
+func (p *Process) Monotonic() time.Duration {
+	return p.machine.world.Elapsed() + p.machine.world.skippedRunning
+}
 
 // Post implements eventloop.Loop.
 func (p *Process) Post(callback func()) { p.After(0, callback) }

@@ -36,7 +36,8 @@ type World struct {
 	machines   []*Machine
 	blocked    map[link]bool
 	trace      hash.Hash64
-	skipped    time.Duration
+	// skipped advances the wall clock, and skippedRunning the monotonic clock of each process.
+	skipped, skippedRunning time.Duration
 
 	// mutex covers the fields below, because Pebble calls back from its own goroutines while the
 	// simulation waits for it.
@@ -94,6 +95,12 @@ func (w *World) Now() time.Time {
 
 // SkipTime advances the true wall clock but no timer, as if every machine had been suspended for duration.
 func (w *World) SkipTime(duration time.Duration) { w.skipped += duration }
+
+// SkipRunningTime also advances the monotonic clocks, as if every process had run for duration and its timers were that late.
+func (w *World) SkipRunningTime(duration time.Duration) {
+	w.SkipTime(duration)
+	w.skippedRunning += duration
+}
 
 // After schedules callback outside any process.
 func (w *World) After(delay time.Duration, callback func()) { w.schedule(nil, delay, callback) }

@@ -33,19 +33,23 @@ func listRollbackFaultKinds() []faultKind {
 }
 
 func (c *cluster) runArchiveSeed(seed uint64) {
-	if seed%3 == 2 {
+	isAging := seed >= FirstAgingSeed
+	if seed%3 == 2 && !isAging {
 		c.runRecoveries()
 		return
 	}
 	workload := startWorkload(c)
 	var faults *faultInjector
-	if seed%3 == 0 {
+	if seed%3 != 1 {
 		faults = startFaults(c, listFaultKinds())
 		faults.kinds = append(faults.kinds, listArchiveFaultKinds()...)
 	} else {
 		c.awaitCompleteArchives()
 		faults = startFaults(c, listRollbackFaultKinds())
 		faults.kinds = append(faults.kinds, slices.Repeat([]faultKind{{"rollback of a group", (*faultInjector).rollBackGroup}}, 1+len(faults.kinds)/4)...)
+	}
+	if isAging {
+		faults.after(maxFaultLength, faults.advanceRunningTime)
 	}
 	c.run(minFaultDuration + c.DrawDuration(maxFaultDuration-minFaultDuration))
 	faults.stop()

@@ -135,6 +135,7 @@ type cluster struct {
 	// frontendOffset is the error of one frontend's clock. Another frontend has the true time.
 	frontendOffset time.Duration
 	outageCount    int // of those that lasted for hours
+	agingSteps     []agingStep
 }
 
 func newCluster(seed uint64, logHandler slog.Handler) *cluster {

@@ -41,6 +41,8 @@ func (m *monitor) pollHead() {
 		}
 		m.published = size
 		m.checkBacklog()
+		m.checkExpiredSize(head.Logs[0].ExpiredSize)
+		m.checkedSize = max(m.checkedSize, head.Logs[0].ExpiredSize)
 		if size > m.checkedSize {
 			m.fetchBatches(size)
 		}

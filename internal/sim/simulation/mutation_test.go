@@ -12,7 +12,7 @@ type mutation struct {
 func listMutations() []mutation {
 	const (
 		joinRule   = "\tif rule.atFloor {\n\t\treturn\n\t}\n"
-		joinAtOnce = "\tif !rule.hasFloor {\n\t\trule.hasFloor = true\n\t\ts.startNode()\n\t}\n" + joinRule
+		joinAtOnce = "if !rule.hasFloor && s.makeReport().isEmpty() { s.setFloor(new(report), true) } else if !rule.hasFloor { rule.hasFloor = true; s.startNode() }\n" + joinRule
 		raftTests  = "../../raftgroup"
 	)
 	return []mutation{
@@ -65,7 +65,7 @@ func listMutations() []mutation {
 		},
 		{
 			"no new term after a restart", "raftgroup/restart.go", "max(s.hardState.Term, highest.Term)+1", "max(s.hardState.Term, highest.Term)",
-			raftTests, "TestStaleMatchIndex", "applied its uncommitted tail",
+			raftTests, "TestStaleMatchIndex", "applied its uncommitted tail|until all replicas are ready and equal",
 		},
 		{
 			"floor never lowered", "raftgroup/restart.go", "highest.Last.compare(rule.floor) < 0", "false",
@@ -122,6 +122,7 @@ func listTimeMutations() []mutation {
 		{"no new era", shardTime, "l.stampTime.Sub(now) > maxTimeHold", "false", shardTests, "TestIssuanceResumes", "expected pending"},
 		{"stored server error as the answer", "shard/shardapi/orders.go", "cause.Status >= http.StatusInternalServerError", "cause.Status > http.StatusInternalServerError", ".", "TestSeeds", "final answer violated"},
 		{"null entries forgotten early", "sequencer/machine_landmarks.go", "<= agedEnd", "<= max(agedEnd, mtc.NewSerial(logNumber+1, 0))", sequencerTests, "TestOutcomeOfNullEntries", "expected the null entry"},
+		{"batch records deleted early", "sequencer/machine_landmarks.go", "c.Time, recordRetentionSeconds)", "c.Time, 0)", ".", "TestAgingSeeds", "retention violated"},
 		{"expired certificate delivered", "shard/submitter.go", "|| issuance.HasExpired(s.stampTime)", "", shardTests, "TestOrderFailsIfItsCertificate", "expected invalid"},
 	}
 }
@@ -133,11 +134,11 @@ func listRollbackMutations() []mutation {
 	return []mutation{
 		{"a restored history counts as checked", history, "id != 0 && id == s.machine.CheckedHistoryID", "id != 0 && s.machine.CheckedHistoryID != 0", ".", seeds, "no fork violated"},
 		{"an override keeps the checked history", "sequencer/storage.go", "a.machine.getEndSerial(), 0", "a.machine.getEndSerial(), a.machine.CheckedHistoryID", ".", "TestSnapshotAcrossAnOverride", "no leader has ruled out"},
-		{"silent mirrors count as consent", history, "len(l.listAwaitedNodes()) == 0 &&", "l.hasReadersAndQuorum() &&", sequencerTests, "TestRestartedGroupWaitsForEveryMirror", "ready without an answer"},
-		{"silent readers lose a revocation", history, "range l.history.readerErrors {", "range l.history.readerErrors[:0] {", ".", "TestRevocationThatOnlyASilentReader", "events violated"},
+		{"silent mirrors count as consent", history, "len(l.listAwaitedNodes()) == 0 &&", "l.hasReadersAndQuorum() &&", ".", "TestCheckpointThatOnlyASilentMirror", "no fork violated"},
+		{"silent readers lose a revocation", history, "range l.history.readerErrors {", "range l.history.readerErrors[:0] {", ".", "TestRevocationThatOnlyASilentReader", "ready without the revocation"},
 		{"silent readers count as consent", history, "range l.history.readerErrors {", "range l.history.readerErrors[:0] {", sequencerTests, "TestRestartedGroupWaitsForEveryReader", "ready without an answer"},
-		{"pending checkpoints ignored", "mirror/mirrorclient/pending.go", "mirrorapi.PathPendingCheckpoint, Timeout", "mirrorapi.PathStoredCheckpoint, Timeout", ".", seeds, "no fork violated"},
-		{"seals signed without a record", records, "sizes.Seal.Size <= l.getRecordedSize(log.Number)", "true", ".", seeds, "no fork violated"},
+		{"pending checkpoints ignored", "mirror/mirrorclient/pending.go", "mirrorapi.PathPendingCheckpoint, Timeout", "mirrorapi.PathStoredCheckpoint, Timeout", sequencerTests, "TestPendingCheckpointOfALaterLog", "has halted"},
+		{"seals signed without a record", records, "sizes.Seal.Size <= l.getRecordedSize(log.Number)", "true", ".", "TestCheckpointThatNoMirror", "no fork violated"},
 		{"seal records of mirrors ignored", history, "range trees {", "range trees[:0] {", sequencerTests, "TestMirrorsRecordTheSeal", "has halted"},
 		{"seal records ignored", history, "l.checkHeldSeals()", "history.seals = nil", sequencerTests, "TestCheckpointInFlight", "has halted"},
 		{"no read after the record", records, "l.replica.Read(", "func(done func(error)) { done(nil) }(", ".", "TestLeaderOfALostGroup", "without its group"},

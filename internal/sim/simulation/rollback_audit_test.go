@@ -29,10 +29,12 @@ type rollbackAuditor struct {
 	// witnessed holds, by log number, the leaves of the largest checkpoint that a stable mirror has stored.
 	witnessed        map[uint16][]mtc.Hash
 	highestLogNumber uint16
-	hasAcceptedLoss  bool
+	// hadLostSeal means that a recovery began with a seal that conflicts with a signed checkpoint.
+	hadLostSeal bool
 	// servedSizes holds, by log number, the largest size that a stable mirror served when a recovery first closed that log.
-	// Later entries, whose upload was in flight, are on no node that the recovery reads.
 	servedSizes map[uint16]uint64
+	// closedSizes holds, by log number, the smallest size with which a recovered sequencer has had that log closed.
+	closedSizes map[uint16]uint64
 
 	sources    []*entrySource
 	isStopping bool
@@ -46,7 +48,7 @@ type rollbackAuditor struct {
 func startRollbackAuditor(c *cluster, selected shape) *rollbackAuditor {
 	a := &rollbackAuditor{
 		cluster: c, signedTrees: make(map[mtc.Hash][]mtc.Hash), signedLeaves: make(map[uint16][]mtc.Hash), witnessed: make(map[uint16][]mtc.Hash),
-		servedSizes: make(map[uint16]uint64),
+		servedSizes: make(map[uint16]uint64), closedSizes: make(map[uint16]uint64),
 	}
 	c.audit.checkMessage = a.checkSignature
 	a.readerMachine = c.AddMachine(rollbackReaderName, rpc.RoleReader, a.startReader)
@@ -121,6 +123,11 @@ func (a *rollbackAuditor) hasLostSeal() bool {
 	size, _, _ := leader.GetSeal()
 	logNumber := leader.Status().LogNumber
 	return !areConsistent(requireValue(leader.Store().GetLog(logNumber).Tiles.ReadLeafHashes(0, size)), a.signedLeaves[logNumber])
+}
+
+// hasAcceptedLoss reports whether a recovery has given up entries, because they conflict with the sequencer's sealed ones.
+func (a *rollbackAuditor) hasAcceptedLoss() bool {
+	return a.counts["restoring only what the readers hold of the log"] > 0
 }
 
 // entrySource acts as a shard.
@@ -203,7 +210,7 @@ func (a *rollbackAuditor) startReader(p *simenv.Process) (stop func()) {
 		})}, nil)
 	})
 	sequencerapi.FetchEntries.Handle(p.Mux, func(_ *sequencerapi.EntriesRequest, reply func(*sequencerapi.EntriesReply, error)) {
-		if !a.hasAcceptedLoss {
+		if !a.hadLostSeal {
 			reply(nil, rpc.ErrUnavailable) // This reader stores no entries, so they must come from a mirror.
 			return
 		}
@@ -234,7 +241,7 @@ func (a *rollbackAuditor) copyLog(leader rpc.Caller, head *sequencerapi.Head, lo
 		a.head.Logs = append(a.head.Logs, sequencerapi.LogHead{Root: mtc.HashEmpty()})
 	}
 	stored, received := a.head.Logs[logNumber-1], head.Logs[logNumber-1]
-	if received.Size < stored.Size && !a.hasAcceptedLoss {
+	if received.Size < stored.Size && !a.hasAcceptedLoss() {
 		a.report("I7", "the published size of log %d fell from %d to %d", logNumber, stored.Size, received.Size)
 	}
 	if received.Size <= stored.Size {
@@ -260,7 +267,7 @@ func (a *rollbackAuditor) copyEvents(leader rpc.Caller, end sequencerapi.EventPo
 		}
 		for _, stored := range a.events {
 			isKept := slices.ContainsFunc(list.Events, func(event sequencerapi.Event) bool { return reflect.DeepEqual(event, stored) })
-			if !isKept && (stored.Landmark == nil || !a.hasAcceptedLoss) {
+			if !isKept && (stored.Landmark == nil || !a.hasAcceptedLoss()) {
 				a.report("events", "the sequencer has lost or changed the published event at position %#x", stored.Position)
 			}
 		}
@@ -287,20 +294,42 @@ func (a *rollbackAuditor) getCosignedSize(logNumber uint16) (size uint64) {
 	return size
 }
 
-// checkFinalLogs checks that each valid entry has its index, and that no entry has two.
+// wasInFlight reports whether the upload of serial reached a mirror only after a recovery had read it, and closed the log before serial.
+// The sequencer cannot know such an entry, and logs it again (docs/recovery.md).
+func (a *rollbackAuditor) wasInFlight(serial mtc.Serial) bool {
+	servedSize, isRecovered := a.servedSizes[serial.LogNumber()]
+	return isRecovered && serial.Index() >= max(servedSize, a.closedSizes[serial.LogNumber()])
+}
+
+func (a *rollbackAuditor) observeClosedLogs(leader *node) {
+	for logNumber := uint16(1); logNumber < leader.sequencer.Status().LogNumber; logNumber++ {
+		size := leader.sequencer.Store().GetLog(logNumber).Tiles.Size()
+		if earlier, isKnown := a.closedSizes[logNumber]; !isKnown || size < earlier {
+			a.closedSizes[logNumber] = size
+		}
+	}
+}
+
+// hasCertificate reports whether a source has received serial, or the reader a batch record with it.
+func (a *rollbackAuditor) hasCertificate(serial mtc.Serial) bool {
+	return slices.ContainsFunc(a.sources, func(s *entrySource) bool { return slices.Contains(s.serials, serial) }) ||
+		slices.ContainsFunc(a.batches, func(record sequencerapi.BatchRecord) bool {
+			return record.LogNumber == serial.LogNumber() && record.Start <= serial.Index() && serial.Index() < record.End
+		})
+}
+
+// checkFinalLogs checks that each valid entry has its index, and that no entry has two, unless one was in flight and has no certificate.
 func (a *rollbackAuditor) checkFinalLogs() {
 	a.observeMirrors()
 	serials := make(map[mtc.Hash]mtc.Serial)
 	for i := range a.head.Logs {
 		logNumber := uint16(i + 1)
-		cosignedSize, isRecovered := a.servedSizes[logNumber]
-		if !isRecovered {
-			cosignedSize = a.getCosignedSize(logNumber)
-		}
-		for index, leafHash := range a.witnessed[logNumber][:cosignedSize] {
+		for index, leafHash := range a.witnessed[logNumber][:a.getCosignedSize(logNumber)] {
 			serial := mtc.NewSerial(logNumber, uint64(index))
-			if other := serials[leafHash]; other != 0 && leafHash != mtc.HashLeaf(mtc.NullEntry()) && !a.hasAcceptedLoss {
-				a.report("I5", "%s and %s hold the same entry", other.Describe(), serial.Describe())
+			if other := serials[leafHash]; other != 0 && leafHash != mtc.HashLeaf(mtc.NullEntry()) && !a.hasAcceptedLoss() {
+				if !a.wasInFlight(other) || a.hasCertificate(other) {
+					a.report("I5", "%s and %s hold the same entry", other.Describe(), serial.Describe())
+				}
 			}
 			serials[leafHash] = serial
 		}

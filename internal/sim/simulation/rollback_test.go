@@ -413,6 +413,8 @@ func (r *rollbackRun) recoverSequencer() {
 		}
 		if readyCount++; !status.Ready {
 			readyCount = 0
+		} else {
+			r.observeClosedLogs(r.sequencers.findLeader())
 		}
 		for _, n := range r.sequencers.nodes {
 			if n.Process() != nil && strings.Contains(n.replica.Status().Reason, raftgroup.OverrideAdvice) {
@@ -435,7 +437,7 @@ func (r *rollbackRun) endHalt(haltedLog uint16) error {
 		r.servedSizes[lastLog] = r.getCosignedSize(lastLog)
 	}
 	// A backup of an earlier history may hold a seal of which no other node knows. Only then may entries be lost.
-	r.hasAcceptedLoss = r.hasAcceptedLoss || r.hasLostSeal()
+	r.hadLostSeal = r.hadLostSeal || r.hasLostSeal()
 	if r.DrawChance(0.2) { // The command is interrupted.
 		if leader := r.sequencers.findLeader(); leader != nil {
 			r.After(r.DrawDuration(30*time.Millisecond), func() { r.stopFor(leader.Machine, time.Second) })
@@ -448,6 +450,9 @@ func (r *rollbackRun) endHalt(haltedLog uint16) error {
 		var results []string
 		results, err = r.operator.Recover(context.Background(), request)
 		r.logger.Info("the command has ended", "results", results, "error", err)
+	}
+	if r.hasAcceptedLoss() && !r.hadLostSeal {
+		r.report("restore", "the recovery gave up entries of log %d, although no seal conflicts with them", haltedLog)
 	}
 	return err
 }

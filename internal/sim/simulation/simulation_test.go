@@ -46,6 +46,10 @@ func TestArchiveSeeds(t *testing.T) {
 	checkSeeds(t, FirstArchiveSeed, 90, expectedEvents...)
 }
 
+func TestAgingSeeds(t *testing.T) {
+	checkSeeds(t, FirstAgingSeed, 40, "expired batch records", "copying a snapshot from the archive", "installed a snapshot")
+}
+
 // checkSeeds requires that no seed fails, and that each of expectedEvents occurs in one.
 func checkSeeds(t *testing.T, firstSeed, seedCount uint64, expectedEvents ...string) {
 	summary := RunSeeds(t.Context(), firstSeed, seedCount, func(seed uint64, result Result) {
