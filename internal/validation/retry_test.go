@@ -209,7 +209,10 @@ func TestBrokenDomainsCauseFewProbes(t *testing.T) {
 			f := n.start(t, Config{})
 			var checks sync.WaitGroup
 			for index := range 100 {
-				checks.Go(func() { f.runCheck(n, MethodCAA, fmt.Sprintf("site%d.test", index)) })
+				checks.Go(func() {
+					problem, _ := f.runCheck(n, MethodCAA, fmt.Sprintf("site%d.test", index))
+					checkProblem(t, problem, acme.DNS, "")
+				})
 			}
 			checks.Wait()
 			if count, duration := probeCount.Load(), time.Since(n.origin); count == 0 || float64(count) > 4*duration.Seconds() {

@@ -29,6 +29,8 @@ func (s scenario) overrideDataLoss(g *group) {
 	s.t.Helper()
 	if s.runUntil(20*time.Second, func() bool { return g.findLeader() != nil }) {
 		s.t.Fatalf("%s leads without an override", g.findLeader().Name)
+	} else if s.violation != nil { // It has ended the wait.
+		s.t.Fatal(s.violation)
 	}
 	index := slices.IndexFunc(g.nodes, func(n *node) bool { return strings.Contains(n.replica.Status().Reason, raftgroup.OverrideAdvice) })
 	if index < 0 {

@@ -310,11 +310,11 @@ func (a *rollbackAuditor) observeClosedLogs(leader *node) {
 	}
 }
 
-// hasCertificate reports whether a source has received serial, or the reader a batch record with it.
+// hasCertificate reports whether a source has received serial, or the reader a batch record that certifies it.
 func (a *rollbackAuditor) hasCertificate(serial mtc.Serial) bool {
 	return slices.ContainsFunc(a.sources, func(s *entrySource) bool { return slices.Contains(s.serials, serial) }) ||
 		slices.ContainsFunc(a.batches, func(record sequencerapi.BatchRecord) bool {
-			return record.LogNumber == serial.LogNumber() && record.Start <= serial.Index() && serial.Index() < record.End
+			return !record.IsAbandoned && record.LogNumber == serial.LogNumber() && record.Start <= serial.Index() && serial.Index() < record.End
 		})
 }
 
