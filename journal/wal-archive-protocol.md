@@ -65,6 +65,16 @@ One report was wrong: an old disk beside an old archive may replay a history tha
 Directed tests found two more: a leader whose archive was ahead was elected again before its replay began, without end, and a follower restarted
 its node for a commit index that the new history did not exclude.
 
+## An archive that starts late
+On real processes, old disks beside an archive that started 15 s after them ended in a conflict, although the group had applied only marks and a halt.
+Its status advised `recover`, which kept the old state and spent a log number while the archive had everything.
+
+| Option | Outcome |
+|---|---|
+| Wait longer for the archive | Any bound has the same case, and a dead archive would delay each restart. Rejected on paper. |
+| The leader sets its disk aside if its history is unchecked | A livelock in all 6 directed cases, with 217 renamed disks in total: the empty replica copied the wrong history from the next leader. |
+| **It also stays halted until no peer has that history** | Chosen. Each replica renames its disk once, and the archive is complete after 6.4 to 7.2 s of virtual time. |
+
 ## Deleted files
 A replica used to copy deleted log files back from its open descriptors, and to stall until another leader had committed. With the archive, a
 deletion on all replicas is a group with old or damaged disks, so that code is gone and the replica only opens its disk again. Without an archive, a

@@ -278,6 +278,54 @@ func TestGroupThatContinuedOnOldDisksHaltsWhenItsArchiveReturns(t *testing.T) {
 	}
 }
 
+// checkingMachine has checked the history checkedID.
+type checkingMachine struct {
+	*listMachine
+	checkedID *uint64
+}
+
+func (m checkingMachine) GetCheckedHistoryID() uint64 { return *m.checkedID }
+
+// startOnOldDisksWithoutArchive returns a group that has committed entries of a new history, and the last checked history.
+func startOnOldDisksWithoutArchive(t *testing.T, replicaCount, lostCount int) (g *testGroup, checkedID *uint64) {
+	g, checkedID = startArchivedGroup(t, replicaCount), new(uint64)
+	for _, member := range g.members {
+		member.wrap = func(*simenv.Process) StateMachine { return checkingMachine{member.list, checkedID} }
+	}
+	g.commit(5)
+	*checkedID, _ = g.findLeader().replica.GetHistory()
+	disks := g.cloneDisks()
+	g.commit(lostCount)
+	g.archive.IsDown = true
+	g.restoreDisks(disks...)
+	g.commit(2)
+	g.acknowledged = g.acknowledged[:5+lostCount]
+	return g, checkedID
+}
+
+func TestUncheckedHistoryGivesWayToALateArchive(t *testing.T) {
+	for _, replicaCount := range []int{3, 5} {
+		for _, lostCount := range []int{1, 10, 200} {
+			t.Run(fmt.Sprintf("%d replicas, %d commands", replicaCount, lostCount), func(t *testing.T) {
+				g, _ := startOnOldDisksWithoutArchive(t, replicaCount, lostCount)
+				g.archive.IsDown = false
+				g.awaitCompleteArchive()
+				g.checkConvergence()
+				g.checkArchiveHasEverything()
+			})
+		}
+	}
+}
+
+func TestCheckedHistoryWaitsForOverrideBesideALateArchive(t *testing.T) {
+	g, checkedID := startOnOldDisksWithoutArchive(t, 3, 10)
+	*checkedID, _ = g.findLeader().replica.GetHistory()
+	g.restoreDisks(g.cloneDisks()...) // The next history is unchecked.
+	g.commit(1)
+	g.archive.IsDown = false
+	g.awaitArchiveProblem(OverrideAdvice)
+}
+
 // A create that was in flight at the rollback arrives after the replay, and before the new leader's first.
 func TestLateAppendOfALostLeaderReplacesCommittedEntries(t *testing.T) {
 	g := startArchivedGroup(t, 3)

@@ -76,6 +76,12 @@ type ServingChecker interface {
 	CheckServing() (objection string)
 }
 
+// HistoryChecker is a StateMachine that acknowledges nothing in a history that neither it nor the archive has verified.
+type HistoryChecker interface {
+	// GetCheckedHistoryID returns the last history that the applied state has verified; see Replica.GetHistory.
+	GetCheckedHistoryID() uint64
+}
+
 // The classes of errors from which a replica recovers without an operator.
 var (
 	// ErrCorrupt marks damaged local data. The replica discards its disk and rejoins, once the

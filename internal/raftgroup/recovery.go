@@ -23,6 +23,8 @@ const (
 	maxRejoinDelay = 16 * time.Second
 	// unhealthyCountPerRepair times minReopenDelay outlasts an election.
 	unhealthyCountPerRepair = 12
+	// maxYieldWaitCount times minReopenDelay outlasts an election for each replica. It ends the wait for peers that cannot reach the archive.
+	maxYieldWaitCount = 60
 )
 
 // errPanic marks a violated assertion. Reopening rebuilds all memory and repeats the restart rule.
@@ -118,6 +120,8 @@ type unusableDisk struct {
 	unhealthyCount int
 	// isLossAccepted means that an override, on any replica, has given up the history of the disk.
 	isLossAccepted bool
+	// archiveEnd, unless it is zero, is the last entry of an archive that has replaced the history of the disk.
+	archiveEnd position
 }
 
 // awaitHealthyGroup discards an unusable disk once a leader has committed an entry without this
@@ -129,6 +133,10 @@ func (r *Replica) awaitHealthyGroup(unusable *unusableDisk) {
 	renameDisk := func() { r.renameDisk(durablefile.MakeSupersededSuffix(r.config.Loop.Now())) }
 	if r.overrideRequested || unusable.isLossAccepted {
 		renameDisk()
+		return
+	}
+	if unusable.archiveEnd != (position{}) {
+		r.awaitYieldingPeers(unusable)
 		return
 	}
 	r.callPeers(methodRejoin, func(answers map[uint64]*report) {
@@ -147,6 +155,20 @@ func (r *Replica) awaitHealthyGroup(unusable *unusableDisk) {
 			r.haltedReport = &unusable.lossReport
 			r.endRecovery(r.discardDisk)
 		}
+	})
+}
+
+// awaitYieldingPeers keeps the replica halted while a peer has a history that excludes the archive's, because an empty
+// disk would copy that history again. Each leader of it yields, and then the replicas that are left without one.
+func (r *Replica) awaitYieldingPeers(unusable *unusableDisk) {
+	r.callPeers(methodReport, func(reports map[uint64]*report) {
+		hasOtherHistory := false
+		for _, peer := range reports {
+			hasOtherHistory = hasOtherHistory || excludesPosition(peer.Applied.Lineage, unusable.archiveEnd)
+		}
+		unusable.unhealthyCount++
+		unusable.isLossAccepted = !hasOtherHistory || unusable.unhealthyCount >= maxYieldWaitCount
+		r.config.Loop.After(minReopenDelay, func() { r.awaitHealthyGroup(unusable) })
 	})
 }
 

@@ -136,7 +136,7 @@ func (s *session) describeArchive() string {
 
 // findReplayProblem returns why a replay cannot reach head, as far as that is known, or "".
 func (s *session) findReplayProblem(head walarchive.Head) string {
-	if !head.IsDamaged && s.relateEntry(head.Last) == relationConflicting && !s.isSupersededBy(head.Generation) {
+	if !head.IsDamaged && s.relateEntry(head.Last) == relationConflicting && !s.isSupersededBy(head.Generation) && !s.isUncheckedBeyond(head) {
 		return replayProblemPrefix + s.makeConflictError(head).Error()
 	}
 	if result := s.replay.result; result != nil && result.head == head && s.config.Loop.Monotonic()-result.time < replayProblemLifetime {
@@ -249,18 +249,30 @@ func (s *session) isSupersededBy(generation uint64) bool {
 	return generation > s.applied.Archive.Generation && s.applied.Position.Term <= generation
 }
 
+// isUncheckedBeyond reports whether the group has started on old disks without its archive, and has revealed nothing since,
+// while head is that of a complete archive of the last checked history or a later one. The archive then wins a conflict.
+func (s *session) isUncheckedBeyond(head walarchive.Head) bool {
+	checker, isChecker := s.config.StateMachine.(HistoryChecker)
+	if !isChecker || head.IsDamaged || head.IsSuspended || s.applied.Archive.IsActive {
+		return false
+	}
+	historyID, _ := s.replica.GetHistory()
+	checkedID := checker.GetCheckedHistoryID()
+	return historyID != checkedID && head.Last.Term >= checkedID
+}
+
 func (s *session) makeConflictError(head walarchive.Head) error {
 	return fmt.Errorf("%w: it is applied up to %v, and the archive ends at %v", errOtherHistory, s.applied.Position, position{head.Last.Term, head.Last.Index})
 }
 
 // resolveArchiveConflict handles applied entries that the archive's history lacks.
 func (s *session) resolveArchiveConflict(run *replayRun) {
-	if !s.isSupersededBy(run.generation) {
+	if !s.isSupersededBy(run.generation) && !s.isUncheckedBeyond(run.head) {
 		s.finishReplay(run, s.makeConflictError(run.head))
 		return
 	}
 	s.failWithOtherHistory()
-	s.replica.unusable.isLossAccepted = true
+	s.replica.unusable.archiveEnd = position{run.head.Last.Term, run.head.Last.Index}
 }
 
 // replayLog stores and applies the archived entries that follow the applied one.

@@ -47,6 +47,8 @@ func (a raftAdapter) ApplyOverride(batch *pebble.Batch) error {
 
 func (a raftAdapter) SetLeader(isLeader bool) { a.setLeader(isLeader) }
 
+func (a raftAdapter) GetCheckedHistoryID() uint64 { return a.machine.CheckedHistoryID }
+
 func (a raftAdapter) SyncExternal() error {
 	if store := a.Store(); store != nil {
 		return store.Sync()

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"time"
 
@@ -21,7 +22,8 @@ var errHistoryUnchecked = fmt.Errorf("%w: the shard is comparing its state with 
 // their disks are old or empty.
 //
 // Until the result is committed the shard submits no run, so the sequencer's position does not move. It also serves no account
-// and finalizes no order, unless the WAL archive confirms the history and the sequencer has failed to respond.
+// and finalizes no order, unless the WAL archive confirms the history and the sequencer has failed to respond. With neither
+// answer it serves nothing, so that an archive which returns can replace the history.
 type historyCheck struct {
 	historyID uint64
 	// start is the last stream before the first finalization of this check.
@@ -36,6 +38,9 @@ func (s *Shard) isHistoryChecked() bool {
 	id, _ := s.replica.GetHistory()
 	return id == s.state.metadata.CheckedHistoryID
 }
+
+// GetCheckedHistoryID implements raftgroup.HistoryChecker.
+func (s *Shard) GetCheckedHistoryID() uint64 { return s.state.metadata.CheckedHistoryID }
 
 // isHistoryConfirmed reports whether the WAL archive vouches for all that followed a check by this format version.
 func (s *Shard) isHistoryConfirmed() bool {
@@ -67,9 +72,6 @@ func (s *Shard) describeLoss(check *historyCheck) string {
 	return ""
 }
 
-// isEmpty reports whether the shard has never stored a key claim or an order.
-func (s *state) isEmpty() bool { return s.metadata.ClaimCount == 0 && s.metadata.ExpiryClock == 0 }
-
 // CheckServing implements raftgroup.ServingChecker.
 func (s *Shard) CheckServing() string {
 	if s.isHistoryChecked() {
@@ -94,8 +96,8 @@ func (s *Shard) CheckServing() string {
 	default:
 		return s.describeLoss(check) + ", so " + raftgroup.OverrideAdvice
 	}
-	if s.state.isEmpty() && !isOverridden && !s.isHistoryConfirmed() {
-		return "asking the sequencer whether this empty shard is new"
+	if !isOverridden && !s.isHistoryConfirmed() {
+		return "waiting for the sequencer or the WAL archive to confirm that the shard has lost no data"
 	}
 	return ""
 }
@@ -105,7 +107,8 @@ func (s *Shard) fetchLoggedPosition(check *historyCheck) {
 	request := &sequencerapi.ShardRequest{Shard: s.config.Number}
 	sequencerapi.GetShardPosition.Go(s.config.Sequencer, request, historyTimeout, func(logged *sequencerapi.ShardPosition, err error) {
 		s.loop.Post(func() {
-			if check.hasFailed = err != nil; check.hasFailed {
+			// A halted sequencer refuses as an overloaded one does, and its archive may have been rolled back with the shard's.
+			if check.hasFailed = err != nil && !errors.Is(err, rpc.ErrOverloaded); err != nil {
 				s.loop.After(retryDelay, func() { check.inFlight = false })
 				return
 			}

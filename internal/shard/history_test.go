@@ -9,6 +9,7 @@ import (
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/sim/simenv"
 )
 
 // The fixture's state stands for a backup of format version 2. The sequencer's copy has one outdated record, and later ones.
@@ -34,13 +35,8 @@ func TestBackupOfFormatVersion2GetsTheLaterAccountsOfItsCopy(t *testing.T) {
 	f.copyPosition.Index += 1000
 	addCopy(later)
 	addCopy(&shardapi.Account{ID: shardapi.AccountID{2: 3}, Deactivated: true})
-	restart := func() {
-		f.machine.Kill()
-		f.machine.Start()
-		f.world.Run(5 * time.Second)
-	}
 
-	restart()
+	f.restartShard()
 	if status := f.shard.replica.Status(); status.Leader || !strings.HasSuffix(status.Reason, raftgroup.OverrideAdvice) {
 		t.Fatalf("the status is %+v, expected a request for an override", status)
 	}
@@ -52,6 +48,42 @@ func TestBackupOfFormatVersion2GetsTheLaterAccountsOfItsCopy(t *testing.T) {
 				t.Fatalf("account %d is %+v, expected a deactivated one", number+1, account)
 			}
 		}
-		restart()
+		f.restartShard()
+	}
+}
+
+// restartShard returns once the shard has had time to give up on its archive.
+func (f *fixture) restartShard() {
+	f.machine.Kill()
+	f.machine.Start()
+	f.world.Run(10 * time.Second)
+}
+
+func TestRestartedShardNeedsItsArchiveOrTheSequencer(t *testing.T) {
+	for name, test := range map[string]struct {
+		positionError                      error
+		isArchiveDown                      bool
+		isAccountExpected, isOrderExpected bool
+	}{
+		"archive down":     {nil, true, true, true},
+		"sequencer down":   {rpc.ErrUnavailable, false, true, true},
+		"sequencer halted": {rpc.ErrOverloaded, false, false, true},
+		"both down":        {rpc.ErrUnavailable, true, false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.archive = simenv.NewArchiveServer()
+			f.restartShard()
+			f.createOrder("a.test")
+			f.positionError, f.archive.IsDown = test.positionError, test.isArchiveDown
+			f.restartShard()
+			_, accountErr := tryCall(f, shardapi.GetAccount, &shardapi.AccountRequest{ID: testAccount})
+			_, orderErr := tryCall(f, shardapi.CreateOrder, f.newOrderRequest("b.test"))
+			if (accountErr == nil) != test.isAccountExpected || (orderErr == nil) != test.isOrderExpected {
+				t.Errorf("GetAccount and CreateOrder give the errors %v and %v, expected %+v", accountErr, orderErr, test)
+			}
+			f.positionError = nil
+			call(f, shardapi.GetAccount, &shardapi.AccountRequest{ID: testAccount})
+		})
 	}
 }

@@ -30,6 +30,8 @@ type fixture struct {
 	machine *simenv.Machine
 	shard   *Shard
 	caller  rpc.Caller
+	// archive, unless it is nil, is that of the shard's later processes.
+	archive *simenv.ArchiveServer
 	fakeSequencer
 }
 
@@ -41,6 +43,8 @@ type fakeSequencer struct {
 	// While withholdsOutcomes is set, AwaitCertified returns no span and outcomeError.
 	withholdsOutcomes bool
 	outcomeError      error
+	// positionError, unless it is nil, is the result of GetShardPosition.
+	positionError error
 	// accountCopy is what a shard of format version 2 has stored, at copyPosition.
 	accountCopy  []sequencerapi.AccountRecord
 	copyPosition sequencerapi.CopyPosition
@@ -65,14 +69,17 @@ func newFixture(t *testing.T) *fixture {
 	}).Start()
 	f.machine = f.world.AddMachine("shard", rpc.RoleShard, func(p *simenv.Process) func() {
 		var err error
-		f.shard, err = Start(Config{
+		config := Config{
 			Raft: raftgroup.Config{
 				Loop: p, FS: p.FS, Directory: "raft", Group: "shard", ID: 1, Mux: p.Mux, Logger: p.Logger,
 				Random: p.Random, TunePebble: simenv.TunePebble,
 			},
 			Sequencer: p.Dial("sequencer"), IssuanceRetention: testRetention,
-		})
-		if err != nil {
+		}
+		if f.archive != nil {
+			config.Raft.Archive = f.archive.Open(p, config.Raft.Group)
+		}
+		if f.shard, err = Start(config); err != nil {
 			t.Fatal(err)
 		}
 		return f.shard.Replica().Stop
@@ -92,7 +99,7 @@ func (f *fakeSequencer) register(mux *rpc.Mux, loop eventloop.Loop) {
 	})
 	sequencerapi.GetShardPosition.Handle(mux, func(_ *sequencerapi.ShardRequest, reply func(*sequencerapi.ShardPosition, error)) {
 		loop.Post(func() {
-			reply(&sequencerapi.ShardPosition{NextSequence: uint64(len(f.leaves)), Accounts: f.copyPosition}, nil)
+			reply(&sequencerapi.ShardPosition{NextSequence: uint64(len(f.leaves)), Accounts: f.copyPosition}, f.positionError)
 		})
 	})
 	sequencerapi.ListAccounts.Handle(mux, func(request *sequencerapi.AccountsRequest, reply func(*sequencerapi.AccountPage, error)) {
