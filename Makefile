@@ -11,7 +11,7 @@ DATA_DIR ?= dev-data
 BASE_PORT ?= 14000
 HTTP01_PORT ?= 5002
 # Settings of the benchmarks and of `make profile`. For each core, the defaults are 50 renewals/s or 150 pooled orders/s, and
-# 25,000 certificates, which take 50 MB. POPULATION_DIR keeps them for later runs.
+# 25,000 certificates, which take 110 MB. POPULATION_DIR keeps them for later runs.
 per_core = $(shell expr $(1) \* $$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN))
 RATE ?=
 POPULATION ?= $(call per_core,25000)
