@@ -160,3 +160,23 @@ func TestReplacementsThatTheOperatorForcesPassEveryLimit(t *testing.T) {
 	s.post(t, owner.signer, s.directory.NewOrder, newReplacement(certificate, names...)).
 		checkProblem(t, http.StatusTooManyRequests, acme.RateLimited, string(quota.CertificatesPerNameSet))
 }
+
+func TestReplacementPassesEveryLimitAfterTheOperatorBlocksItsKey(t *testing.T) {
+	t.Parallel()
+	s := startACMEServer(t)
+	s.reloadFrontends(t, func(cluster *config.Cluster) {
+		cluster.RateLimits.CertificatesPerNameSet = quota.Limit{Count: 1, PeriodHours: 1}
+	})
+	const name = "a.site.test"
+	owner := s.newAccount(t)
+	reported, first := owner.obtain(t, "reported.test"), owner.obtain(t, name)
+	s.revoke(t, owner.signer, first, reasonSuperseded).decode(t, http.StatusOK, nil)
+	s.waitUntilDue(t, first)
+	order := owner.createOrder(t, newReplacement(first, name))
+	testutil.RequireNoError(t, owner.Client.Finalize(t.Context(), owner.Account, order, createCSR(reported.Key, name)))
+	sameKey := s.downloadCertificate(t, owner, order.URL, name)
+
+	runSequencerCommand(s.Cluster, "revoke", "--serial", formatSerial(reported), "--reason", "keyCompromise")
+	s.waitUntilDue(t, sameKey)
+	owner.complete(t, owner.createOrder(t, newReplacement(sameKey, name)))
+}

@@ -67,7 +67,7 @@ func (l *leader) revokeEntry(request *sequencerapi.RevokeRequest, entry []byte, 
 		Serial: request.Serial, Reason: request.Reason, NotAfter: notAfter, RequestID: request.RequestID, IsByOperator: request.IsByOperator,
 	}}
 	if request.BlockKey {
-		revocation.BlockedKey = &sequencerapi.BlockedKey{Hash: keyHash}
+		revocation.BlockedKey = &sequencerapi.BlockedKey{Hash: keyHash, IsByOperator: request.IsByOperator}
 	}
 	l.proposeChecked(&command{Revocation: revocation}, func(result any, err error) {
 		if request.BlockKey && err == nil {

@@ -13,7 +13,7 @@ const keyScanChunkEntries = 2048
 // An index by key would cost every issuance a random write; a scan costs only when keys are blocked,
 // and serves all of them at once. A new leader starts an interrupted scan again.
 type keyScan struct {
-	keys     map[mtc.Hash]bool
+	keys     map[mtc.Hash]*sequencerapi.BlockedKey
 	keyCount int        // the number of blocked keys at the start
 	logs     []logState // the unscanned part of those at the start; later entries cannot have these keys
 }
@@ -25,9 +25,9 @@ func (l *leader) advanceKeyScan() {
 	}
 	l.startTask(&l.keyScanTask, "revoke certificates with blocked keys", func(finish func(error)) {
 		if l.keyScan == nil || l.keyScan.keyCount != len(blocked) {
-			l.keyScan = &keyScan{keys: make(map[mtc.Hash]bool), keyCount: len(blocked), logs: append([]logState(nil), l.machine.Logs...)}
+			l.keyScan = &keyScan{keys: make(map[mtc.Hash]*sequencerapi.BlockedKey), keyCount: len(blocked), logs: append([]logState(nil), l.machine.Logs...)}
 			for _, event := range blocked[l.machine.ScannedKeyCount:] {
-				l.keyScan.keys[event.BlockedKey.Hash] = true
+				l.keyScan.keys[event.BlockedKey.Hash] = event.BlockedKey
 			}
 		}
 		l.continueKeyScan(l.keyScan, finish)
@@ -71,9 +71,10 @@ func (l *leader) continueKeyScan(scan *keyScan, finish func(error)) {
 func (s *keyScan) findMatches(log *logstore.Log, start, end uint64) (matches []sequencerapi.Revocation, err error) {
 	entries, err := log.Tiles.ReadEntries(start, end)
 	for i, entry := range entries {
-		if notAfter, keyHash, err := mtc.SummarizeEntry(entry); err == nil && s.keys[keyHash] {
+		if notAfter, keyHash, err := mtc.SummarizeEntry(entry); err == nil && s.keys[keyHash] != nil {
 			matches = append(matches, sequencerapi.Revocation{
 				Serial: mtc.NewSerial(log.Number, start+uint64(i)), Reason: sequencerapi.ReasonKeyCompromise, NotAfter: notAfter,
+				IsByOperator: s.keys[keyHash].IsByOperator,
 			})
 		}
 	}

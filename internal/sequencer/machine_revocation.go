@@ -44,7 +44,7 @@ func (m *machine) revokeCertificate(batch *pebble.Batch, revocation sequencerapi
 		if previous.Reason == sequencerapi.ReasonKeyCompromise || revocation.Reason != sequencerapi.ReasonKeyCompromise {
 			return previous.RequestID == revocation.RequestID && revocation.RequestID != 0, nil
 		}
-		revocation.RevokedAt = previous.RevokedAt
+		revocation.RevokedAt, revocation.IsByOperator = previous.RevokedAt, revocation.IsByOperator || previous.IsByOperator
 	}
 	return true, m.addEvent(batch, sequencerapi.Event{Revocation: &revocation})
 }

@@ -248,7 +248,7 @@ func BenchmarkKeyScan(b *testing.B) {
 	if err = errors.Join(err, m.store.Sync()); err != nil {
 		b.Fatal(err)
 	}
-	scan := keyScan{keys: map[mtc.Hash]bool{keyHash: true}}
+	scan := keyScan{keys: map[mtc.Hash]*sequencerapi.BlockedKey{keyHash: {}}}
 	for b.Loop() {
 		if matches, err := scan.findMatches(m.getCurrentStore(), 0, keyScanChunkEntries); err != nil || len(matches) != 1 {
 			b.Fatalf("%d matches, error %v; expected 1", len(matches), err)

@@ -986,9 +986,10 @@ func (z *BatchesRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *BlockedKey) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendBytes(o, (z.Hash)[:])
+	o = msgp.AppendBool(o, z.IsByOperator)
 	return
 }
 
@@ -1009,6 +1010,14 @@ func (z *BlockedKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsByOperator, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsByOperator")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1023,7 +1032,7 @@ func (z *BlockedKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BlockedKey) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
+	s = 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.BoolSize
 	return
 }
 
@@ -1803,9 +1812,10 @@ func (z *Event) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.BlockedKey == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 1
-		o = append(o, 0x91)
+		// array header, size 2
+		o = append(o, 0x92)
 		o = msgp.AppendBytes(o, (z.BlockedKey.Hash)[:])
+		o = msgp.AppendBool(o, z.BlockedKey.IsByOperator)
 	}
 	if z.RevokedRange == nil {
 		o = msgp.AppendNil(o)
@@ -1907,6 +1917,14 @@ func (z *Event) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				bts, err = msgp.ReadExactBytes(bts, (z.BlockedKey.Hash)[:])
 				if err != nil {
 					err = msgp.WrapError(err, "BlockedKey", "Hash")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.BlockedKey.IsByOperator, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "BlockedKey", "IsByOperator")
 					return
 				}
 				if zb0003--; zb0003 == 0 {
@@ -2032,7 +2050,7 @@ func (z *Event) Msgsize() (s int) {
 	if z.BlockedKey == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
+		s += 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.BoolSize
 	}
 	if z.RevokedRange == nil {
 		s += msgp.NilSize

@@ -190,7 +190,8 @@ func (r *LandmarkRecord) GetDelayToNext(now int64, interval time.Duration) time.
 
 // BlockedKey is a compromised public key.
 type BlockedKey struct {
-	Hash mtc.Hash // SHA-256 of the SubjectPublicKeyInfo
+	Hash         mtc.Hash // SHA-256 of the SubjectPublicKeyInfo
+	IsByOperator bool     // as in RevokeRequest
 }
 
 // EventsRequest asks for events with positions in [Start, End).
