@@ -67,6 +67,19 @@ A revocation makes a certificate due, and a subscriber can revoke at will. Such 
 and its record says so, which ends the [loop](revocation-loop-passed-limits.md), now also with changing names. That alone would reject the replacement after the operator's second revocation in a row, so a
 revocation now records whether the operator made it. Such a replacement always passes.
 
+A later review (model-labelled) still found a loop: replace a revoked certificate with new names, renew those, and revoke the renewal, whose record has no such mark.
+On a cluster with a domain limit of 2, all 25 rounds passed. Passing the mark on to renewals would withhold the exemption from a site for good, and a second allowance for
+each domain would refuse due replacements. So names that passed by a revocation are no precedent. Their client sends `replaces`, and is exempt again in its window.
+
+The same review found four smaller faults, and each now has a test:
+
+| Fault | Cause |
+|---|---|
+| A resumed finalization failed at a limit that its own first attempt had reached | The check before charges on several shards ignored receipts |
+| After the operator blocked a key, a replacement for another certificate with that key got 429 | The key scan did not record who had asked for it |
+| After an upgrade or an added shard, replacing a revoked certificate counted against its domain | Only an order without an exemption asked the former shards for a precedent |
+| An added shard allowed 5 more failed validations | It had the failures only from its start. For one period, an account shard is now checked too. |
+
 ## A dead shard
 
 A counter has one owner, and a frontend cannot tell a dead shard from one that serves the other side of a partition. It must either refuse the events of that counter,

@@ -93,6 +93,28 @@ func TestRevocationLoopWithNewNamesEndsAtTheDomainLimit(t *testing.T) {
 	checkProblem(t, node.postOrder(owner, newReplacement(second, "a.site.test", "c.site.test")), acme.RateLimited)
 }
 
+// A renewal of those names would be a certificate whose revocation passes the limit again.
+func TestNamesThatPassedTheDomainLimitByARevocationAreNoRenewal(t *testing.T) {
+	node, _ := startNodes(t, 2, withStatus(markRevoked), withOrderLimits(5), func(settings *Settings) { settings.Limits.CertificatesPerDomain.Count = 1 })
+	owner, names := node.registerAccount(generateKey()), []string{"a.site.test", "b.site.test"}
+	first := node.obtain(owner, names[0])
+	second := node.complete(owner, node.validateOrder(owner, node.createOrder(owner, newReplacement(first, names...))))
+	checkProblem(t, node.postOrder(owner, newOrderRequest(names...)), acme.RateLimited)
+
+	node.changeSettings(withStatus(openWindow))
+	node.complete(owner, node.validateOrder(owner, node.createOrder(owner, newReplacement(second, names...))))
+	node.obtain(owner, names...)
+}
+
+func TestReplacementOfARevokedCertificateIsARenewalAfterAShardIsAdded(t *testing.T) {
+	node, _ := startNodes(t, 2, withStatus(markRevoked), withOrderLimits(2), func(settings *Settings) { settings.AccountShardCount, settings.OrderShardCount = 1, 1 })
+	owner, name := node.registerAccount(generateKey()), node.findName("a", 1)
+	revoked := node.obtain(owner, name)
+	node.changeSettings(func(settings *Settings) { settings.OrderShardCount = 2 })
+	node.complete(owner, node.validateOrder(owner, node.createOrder(owner, newReplacement(revoked, name))))
+	node.obtain(owner, "new.site.test")
+}
+
 // countUntilLimited calls send until a rate limit rejects it, at most 50 times, and returns the number of successes.
 func countUntilLimited(t *testing.T, send func() error) (count int) {
 	t.Helper()

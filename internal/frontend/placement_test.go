@@ -180,3 +180,18 @@ func TestCountsHoldAfterAShardIsAdded(t *testing.T) {
 	checkProblem(t, node.finalize(owner, early, generateKey()), acme.RateLimited)
 	checkProblem(t, node.postOrder(owner, newOrderRequest(failed)), acme.RateLimited)
 }
+
+func TestFailuresCountOnAShardThatDidNotExistYet(t *testing.T) {
+	var shards []rpc.Caller
+	node, _ := startNodes(t, 2, func(settings *Settings) {
+		shards, settings.Shards = settings.Shards, settings.Shards[:1]
+		settings.AccountShardCount, settings.OrderShardCount = 1, 1
+		settings.Limits.FailedValidations = quota.Limit{Count: 1, PeriodHours: 1}
+	})
+	owner, name := node.registerAccount(generateKey()), node.findName("a", 1)
+	url := node.findChallenge(owner, node.createOrder(owner, newOrderRequest(name)).Authorizations[0], acme.ChallengeHTTP01).URL
+	node.failChallenge(owner, node.createOrder(owner, newOrderRequest(name)))
+	node.changeSettings(func(settings *Settings) { settings.Shards, settings.OrderShardCount = shards, 2 })
+	checkProblem(t, node.postOrder(owner, newOrderRequest(name)), acme.RateLimited)
+	checkProblem(t, node.post(owner, url, struct{}{}, nil), acme.RateLimited)
+}

@@ -57,6 +57,9 @@ func exemptsRenewals(refusal *quota.Refusal) bool {
 func (f *Frontend) storeOrderWithinLimits(e *exchange, order *shardapi.Order, replaced replacedCertificate) (*shardapi.OrderReply, error) {
 	precedent, hasAskedAll := shardapi.PrecedentNone, false
 	formerShards := f.listFormerShards(order, f.settings.Load())
+	if replaced.exemption == shardapi.ExemptionRevocation { // The order is exempt without a precedent, but its finalization is charged.
+		precedent, formerShards = f.findPrecedentOn(formerShards, order), nil
+	}
 	for {
 		event, limits := f.limiter.NewOrder(order, e.account.url, replaced.order, order.IsDiverted && !hasAskedAll)
 		limits.Precedent, limits.Replacement = precedent, replaced.exemption

@@ -28,8 +28,8 @@ func (s *Shard) registerLimitHandlers(mux *rpc.Mux) {
 	registerHandler(s, mux, shardapi.CheckEvents, synchronizeTimedRead[shardapi.EventsRequest](s),
 		respondWith(func(request *shardapi.EventsRequest) (*shardapi.EventsReply, error) {
 			reply := &shardapi.EventsReply{Refusals: make([]*shardapi.Refusal, len(request.Events))}
-			for i, event := range request.Events {
-				reply.Refusals[i] = s.state.counters.Check(event.Demands, s.state.getTime())
+			for i := range request.Events {
+				reply.Refusals[i] = s.state.counters.CheckEvent(&request.Events[i], s.state.getTime())
 			}
 			return reply, nil
 		}))

@@ -13,14 +13,18 @@ import (
 // the other shards know, and whether the certificate in "replaces" is due.
 
 // recordPrecedent makes order, which is being finalized, the precedent of later orders for its identifiers.
-func (s *state) recordPrecedent(batch *pebble.Batch, now time.Time, order *shardapi.Order) error {
-	if !order.IsPlacedByName {
-		return s.putIndexRecord(batch, now.Unix(), hashIdentifiers(kindAccountNameSet, order.Account, order.Identifiers...), &indexRecord{Time: now.Unix()})
-	}
+// hasPassedLimit is as in shardapi.Issuance.
+func (s *state) recordPrecedent(batch *pebble.Batch, now time.Time, order *shardapi.Order, hasPassedLimit bool) error {
 	for _, key := range order.AttemptKeys {
 		if err := s.counters.Decrement(batch, key); err != nil {
 			return err
 		}
+	}
+	switch {
+	case hasPassedLimit && !order.Renewal: // Its subscriber could otherwise renew, revoke the renewal, and pass the limit again with other names.
+		return nil
+	case !order.IsPlacedByName:
+		return s.putIndexRecord(batch, now.Unix(), hashIdentifiers(kindAccountNameSet, order.Account, order.Identifiers...), &indexRecord{Time: now.Unix()})
 	}
 	hash := hashIdentifiers(kindNameSet, shardapi.AccountID{}, order.Identifiers...)
 	return s.putIndexRecord(batch, now.Unix(), hash, &indexRecord{Time: now.Unix(), Account: &order.Account})

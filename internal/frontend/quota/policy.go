@@ -47,7 +47,8 @@ func (l *Limiter) NewOrder(order *shardapi.Order, accountURL string, replaced *s
 	e, nameSet := l.newEvent(order.ID.GetEventID(), order.ID.Shard()), FormatNameSet(order.Identifiers)
 	e.demands = make([]demand, 0, len(order.Identifiers)+3)
 	for _, identifier := range order.Identifiers {
-		e.demands = append(e.demands, e.newDemand(FailedValidations, FormatValidation(accountURL, identifier), shardapi.ActionCheck, shardapi.ExemptionRevocation))
+		failures := e.newDemand(FailedValidations, FormatValidation(accountURL, identifier), shardapi.ActionCheck, shardapi.ExemptionRevocation)
+		e.addFailures(failures, shardapi.PlaceByName(order.Identifiers[0]))
 	}
 	e.addNameSet(order, e.newDemand(CertificatesPerNameSet, nameSet, shardapi.ActionCheck, shardapi.ExemptionRevocation))
 	perAccount := e.newDemand(OrdersPerAccount, accountURL, shardapi.ActionCharge, shardapi.ExemptionRenewal)
@@ -108,8 +109,21 @@ func (l *Limiter) NewValidation(id shardapi.AuthorizationID, accountURL string, 
 	hold := e.newDemand(FailedValidations, FormatValidation(accountURL, identifier), shardapi.ActionHold, shardapi.ExemptionNone)
 	hold.shard, _ = e.settings.SelectShard(shardapi.PlaceByName(identifier), e.settings.OrderShardCount)
 	hold.wasDown = e.settings.Shards[hold.shard].IsDown()
-	e.demands = append(e.demands, hold)
+	e.addFailures(hold, shardapi.PlaceByName(identifier))
 	return e
+}
+
+// addFailures adds a demand of FailedValidations. An added shard lacks the failures from before its start, so for one period
+// the account shard that placement selects is checked too.
+func (e *Event) addFailures(added demand, placement shardapi.Placement) {
+	e.demands = append(e.demands, added)
+	if int(added.shard) < e.settings.AccountShardCount || e.settings.Shards[added.shard].GetOrderAge() >= added.Period {
+		return
+	}
+	added.Action, added.shard, added.wasDown = shardapi.ActionCheck, placement.SelectShard(e.settings.AccountShardCount), false
+	if !e.settings.Shards[added.shard].IsDown() {
+		e.demands = append(e.demands, added)
+	}
 }
 
 // CountFailure counts the event of NewValidation on every shard that responds in time, and so ends its hold.

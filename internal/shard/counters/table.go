@@ -56,7 +56,12 @@ func (t *Table) SetTime(batch *pebble.Batch, shardTime time.Time) error {
 
 // Check returns the refusal that demands would get at shardTime, without receipts and holds, or nil.
 func (t *Table) Check(demands []shardapi.Demand, shardTime time.Time) *shardapi.Refusal {
-	return t.findRefusal(&shardapi.Event{Demands: demands}, t.convertTime(shardTime))
+	return t.CheckEvent(&shardapi.Event{Demands: demands}, shardTime)
+}
+
+// CheckEvent returns the refusal that Apply would return at shardTime, so it grants an event that a counter includes already.
+func (t *Table) CheckEvent(event *shardapi.Event, shardTime time.Time) *shardapi.Refusal {
+	return t.findRefusal(event, t.convertTime(shardTime))
 }
 
 // IsZero reports whether the counter with key has no event at shardTime.

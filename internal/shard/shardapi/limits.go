@@ -123,6 +123,6 @@ type Denial struct {
 var (
 	// ApplyEvents is idempotent for events with an ID.
 	ApplyEvents = rpc.NewMethod[EventsRequest, EventsReply](430, "shard.ApplyEvents", rpc.RoleFrontend)
-	// CheckEvents is ApplyEvents without a write, for events that have only ActionCheck.
+	// CheckEvents is ApplyEvents without a write.
 	CheckEvents = rpc.NewMethod[EventsRequest, EventsReply](431, "shard.CheckEvents", rpc.RoleFrontend)
 )
