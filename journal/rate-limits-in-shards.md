@@ -71,10 +71,11 @@ A later review (model-labelled) still found a loop: replace a revoked certificat
 On a cluster with a domain limit of 2, all 25 rounds passed. Passing the mark on to renewals would withhold the exemption from a site for good, and a second allowance for
 each domain would refuse due replacements. So names that passed by a revocation are no precedent. Their client sends `replaces`, and is exempt again in its window.
 
-The same review found four smaller faults, and each now has a test:
+The same review found five smaller faults, and each now has a test:
 
 | Fault | Cause |
 |---|---|
+| Revoking and replacing with a new domain each time was free of `orders_per_account` | The finalization met only the limits of certificates. It is now charged to the account too. |
 | A resumed finalization failed at a limit that its own first attempt had reached | The check before charges on several shards ignored receipts |
 | After the operator blocked a key, a replacement for another certificate with that key got 429 | The key scan did not record who had asked for it |
 | After an upgrade or an added shard, replacing a revoked certificate counted against its domain | Only an order without an exemption asked the former shards for a precedent |

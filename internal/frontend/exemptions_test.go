@@ -93,6 +93,16 @@ func TestRevocationLoopWithNewNamesEndsAtTheDomainLimit(t *testing.T) {
 	checkProblem(t, node.postOrder(owner, newReplacement(second, "a.site.test", "c.site.test")), acme.RateLimited)
 }
 
+func TestRevocationLoopWithNewDomainsEndsAtTheAccountLimit(t *testing.T) {
+	node, _ := startNodes(t, 2, withStatus(markRevoked), func(settings *Settings) { settings.Limits.OrdersPerAccount = quota.Limit{Count: 2, PeriodHours: 24} })
+	owner := node.registerAccount(generateKey())
+	certificate := node.obtain(owner, "a.test")
+	for _, names := range [][]string{{"a.test", "b.test"}, {"b.test", "c.test"}} { // The first is charged, and the second passes the limit.
+		certificate = node.complete(owner, node.validateOrder(owner, node.createOrder(owner, newReplacement(certificate, names...))))
+	}
+	checkProblem(t, node.postOrder(owner, newReplacement(certificate, "c.test", "d.test")), acme.RateLimited)
+}
+
 // A renewal of those names would be a certificate whose revocation passes the limit again.
 func TestNamesThatPassedTheDomainLimitByARevocationAreNoRenewal(t *testing.T) {
 	node, _ := startNodes(t, 2, withStatus(markRevoked), withOrderLimits(5), func(settings *Settings) { settings.Limits.CertificatesPerDomain.Count = 1 })

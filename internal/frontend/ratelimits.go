@@ -137,7 +137,7 @@ func (f *Frontend) commitWithinLimits(e *exchange, order *shardapi.Order, commit
 		exemption = shardapi.ExemptionIssuedNames
 	}
 	for hasSearched := false; ; {
-		event := f.limiter.NewCertificate(order, exemption, order.IsDiverted && !hasSearched)
+		event := f.limiter.NewCertificate(order, e.account.url, exemption, order.IsDiverted && !hasSearched)
 		refusal, err := event.ApplyRemote(shardapi.ExemptionNone, e.getTimeout())
 		if refusal == nil && err == nil {
 			reply, isCounted, err := commit(event.ListOwnDemands(), exemption == shardapi.ExemptionRevocation)

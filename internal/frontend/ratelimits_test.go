@@ -249,14 +249,16 @@ func TestRepeatedChargeCountsOnce(t *testing.T) {
 }
 
 func TestFinalizationPassesWithTheChargesOfItsEarlierAttempt(t *testing.T) {
-	node, _ := startNodes(t, 3, func(settings *Settings) { settings.Limits.CertificatesPerDomain = quota.Limit{Count: 1, PeriodHours: 24} })
+	node, _ := startNodes(t, 3, func(settings *Settings) {
+		settings.Limits.CertificatesPerDomain = quota.Limit{Count: 1, PeriodHours: 24}
+	})
 	var names []string
 	for index := range 12 { // Every shard counts one of these domains.
 		names = append(names, fmt.Sprint("site", index, ".test"))
 	}
 	owner := node.registerAccount(generateKey())
 	order := node.prepareOrder(owner, names...)
-	interrupted := node.limiter.NewCertificate(&shardapi.Order{ID: getOrderID(order), Identifiers: order.Identifiers}, shardapi.ExemptionNone, false)
+	interrupted := node.limiter.NewCertificate(&shardapi.Order{ID: getOrderID(order), Identifiers: order.Identifiers}, owner.URL, shardapi.ExemptionNone, false)
 	if refusal := testutil.Must(interrupted.ApplyRemote(shardapi.ExemptionNone, responseTimeout)); refusal != nil {
 		t.Fatalf("the first attempt was rejected by %s", refusal.Kind)
 	}

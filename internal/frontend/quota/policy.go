@@ -72,7 +72,7 @@ func newAttempts(key uint64, count int64, period time.Duration) shardapi.Demand 
 }
 
 // NewCertificate returns the event of the finalization of order, which has exemption. mayBeRenewal is as in NewOrder.
-func (l *Limiter) NewCertificate(order *shardapi.Order, exemption shardapi.Exemption, mayBeRenewal bool) *Event {
+func (l *Limiter) NewCertificate(order *shardapi.Order, accountURL string, exemption shardapi.Exemption, mayBeRenewal bool) *Event {
 	e, action := l.newEvent(order.ID.GetEventID(), order.ID.Shard()), shardapi.ActionCharge
 	if exemption >= shardapi.ExemptionRevocation {
 		action = shardapi.ActionCount
@@ -80,6 +80,9 @@ func (l *Limiter) NewCertificate(order *shardapi.Order, exemption shardapi.Exemp
 	e.addNameSet(order, e.newDemand(CertificatesPerNameSet, FormatNameSet(order.Identifiers), action, shardapi.ExemptionNone))
 	if exemption == shardapi.ExemptionNone {
 		e.addDomains(order, shardapi.ActionCharge, mayBeRenewal)
+		if order.Exemption == shardapi.ExemptionRevocation { // Its creation was not charged, and its subscriber can revoke at will.
+			e.addBySubject(e.newDemand(OrdersPerAccount, accountURL, shardapi.ActionCharge, shardapi.ExemptionRenewal), mayBeRenewal)
+		}
 	}
 	return e
 }

@@ -49,7 +49,7 @@ type Event struct {
 	Demands []Demand
 }
 
-// GetEventID returns the Event.ID of the order's creation and finalization, which use different counters.
+// GetEventID returns the Event.ID of the order's creation and finalization, which never charge the same counter.
 func (id OrderID) GetEventID() uint64 { return binary.BigEndian.Uint64(id[8:]) | 1<<63 }
 
 // GetEventID returns the Event.ID of the authorization's validation.
