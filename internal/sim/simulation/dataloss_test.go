@@ -101,10 +101,11 @@ func TestShardWithOnlyOldDisksWaitsForOverride(t *testing.T) {
 
 func TestOrderThatWouldReuseALoggedSequenceNumberNamesTheLoss(t *testing.T) {
 	s := startScenario(t)
-	s.restoreShardBackups()
 	var finalized *order
 	s.prepareOrder(shardapi.AccountID{}, func(o *order) { finalized = o })
 	s.waitUntil("an order is ready", s.isIdle)
+	s.run(time.Second) // Every replica has it.
+	s.restoreShardBackups()
 	var problem *acme.Problem
 	callUntilAnswered(s.client, shardapi.FinalizeOrder, s.makeFinalization(finalized, s.Now()), func(reply *shardapi.OrderReply) {
 		problem = reply.State.Finalization.Problem
