@@ -149,17 +149,27 @@ func TestRollbackOfAShardKeepsItsLaterOrders(t *testing.T) {
 }
 
 func TestShardWithoutItsArchiveServesNoAccountBeforeTheSequencerResponds(t *testing.T) {
-	s := startArchivedScenario(t)
-	account := s.registerAccount(1)
-	s.archive.IsDown = true
-	s.blockShardFromSequencer()
-	restartWithDisks(s.shard.nodes, func(n *node) *simenv.Disk { return n.Disk })
-	callUntilAnswered(s.client, shardapi.GetAccount, &shardapi.AccountRequest{ID: account.ID}, func(*shardapi.AccountReply) {})
-	if s.runUntil(20*time.Second, s.isIdle) {
-		t.Fatal("the shard served an account before the sequencer had answered")
+	for name, isOverridden := range map[string]bool{"restart": false, "override": true} {
+		t.Run(name, func(t *testing.T) {
+			s := startArchivedScenario(t)
+			account := s.registerAccount(1)
+			s.archive.IsDown = true
+			s.blockShardFromSequencer()
+			if leader, followers := splitRoles(s.shard); isOverridden {
+				restartWithDisks(followers, makeEmptyDisk)
+				restartWithDisks([]*node{leader}, func(n *node) *simenv.Disk { return n.Disk })
+				s.overrideDataLoss(s.shard)
+			} else {
+				restartWithDisks(s.shard.nodes, func(n *node) *simenv.Disk { return n.Disk })
+			}
+			callUntilAnswered(s.client, shardapi.GetAccount, &shardapi.AccountRequest{ID: account.ID}, func(*shardapi.AccountReply) {})
+			if s.runUntil(20*time.Second, s.isIdle) {
+				t.Fatal("the shard served an account before the sequencer had answered")
+			}
+			s.Heal()
+			s.finish()
+		})
 	}
-	s.Heal()
-	s.finish()
 }
 
 // The archive confirms the old disks, and the shard then uses more sequence numbers than it has lost.
