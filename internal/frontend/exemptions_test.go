@@ -171,6 +171,54 @@ func TestNoLoopOfUnfinishedOrdersIsFree(t *testing.T) {
 	}
 }
 
+// OrderLimits.ReplacementAttempts is counted on the shard of the new order, which its first name selects.
+func TestKnownIssueUnfinishedReplacementsAreBoundedForEachShard(t *testing.T) {
+	const shardCount, replacementAttemptCount = 2, 5
+	node, _ := startNodes(t, shardCount, withStatus(openWindow), withOrderLimits(1))
+	owner := node.registerAccount(generateKey())
+	certificate, count := node.obtain(owner, "z.test"), 0
+	for shard := range uint16(shardCount) {
+		request := newReplacement(certificate, node.findName("a", shard), "z.test")
+		count += countUntilLimited(t, func() error {
+			order, err := node.client.CreateOrder(t.Context(), owner, request)
+			if err != nil {
+				return err
+			}
+			return node.post(owner, order.Authorizations[0], map[string]acme.Status{"status": acme.StatusDeactivated}, nil)
+		})
+	}
+	var violation error
+	if count > replacementAttemptCount {
+		violation = fmt.Errorf("%d unfinished replacements were exempt, expected %d", count, replacementAttemptCount)
+	}
+	testutil.ExpectFailure(t, violation, `(\d+) unfinished replacements were exempt, expected 5`, testutil.Severity{Min: 10, Max: 10})
+}
+
+// The added names get a precedent although the replaced name set keeps its own, so the exempt name sets of a full domain multiply.
+func TestKnownIssueDueReplacementsMultiplyTheNameSetsOfAFullDomain(t *testing.T) {
+	node, _ := startNodes(t, 2, withStatus(openWindow), withOrderLimits(5), func(settings *Settings) { settings.Limits.CertificatesPerDomain.Count = 1 })
+	owner, count := node.registerAccount(generateKey()), 0
+	nameSets := [][]string{{"a.site.test"}}
+	for _, added := range []string{"b.site.test", "c.site.test"} {
+		certificate, names := node.obtain(owner, "a.site.test"), []string{"a.site.test", added}
+		node.complete(owner, node.validateOrder(owner, node.createOrder(owner, newReplacement(certificate, names...))))
+		nameSets = append(nameSets, names)
+	}
+	checkProblem(t, node.postOrder(owner, newOrderRequest("new.site.test")), acme.RateLimited)
+	for _, names := range nameSets {
+		if err := node.postOrder(owner, newOrderRequest(names...)); err != nil {
+			checkProblem(t, err, acme.RateLimited)
+		} else {
+			count++
+		}
+	}
+	var violation error
+	if count > 1 {
+		violation = fmt.Errorf("%d name sets are exempt as renewals, expected the 1 that was charged to the domain", count)
+	}
+	testutil.ExpectFailure(t, violation, `(\d+) name sets are exempt as renewals, expected the 1 that was charged to the domain`, testutil.Severity{Min: 3, Max: 3})
+}
+
 func TestConcurrentRenewalOrdersShareTheirExemption(t *testing.T) {
 	node, _ := startNodes(t, 2, withOrderLimits(2))
 	owner := node.registerAccount(generateKey())
