@@ -110,6 +110,21 @@ func TestMassReplacementRevokesNothingBeforeSitesCanRenew(t *testing.T) {
 	checkCommand(nil, revokeRange, 2, "0 of its 0 valid certificates")
 }
 
+func TestCertificateFromBeforeTheWindowIsNoReplacement(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, "--shards", "1")
+	subscriber := cluster.NewSubscriber(t)
+	for range 3 { // The window covers the second one too, but not the third.
+		obtainCertificate(t, subscriber, "shared.test")
+	}
+	checkCommand := newAdminCommandChecker(t, cluster)
+	const revokeRange = "revoke-range --first 1/0 --last 1/0 --yes"
+	checkCommand(nil, "set-renewal-window --first 1/0 --last 1/1 --duration 1s --allow-short", 0, "Clients that run once a day need until")
+	checkCommand(nil, revokeRange, 1, "1 of its 1 valid certificates have no replacement")
+	obtainCertificate(t, subscriber, "shared.test")
+	checkCommand(nil, revokeRange, 0, "0 of its 1 valid certificates have no replacement")
+}
+
 func TestInterruptedRevocationPrintsOneSummary(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, "--shards", "1")

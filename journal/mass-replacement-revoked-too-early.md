@@ -33,6 +33,11 @@ A window that has already ended is rejected outright: the wait counts from its e
 | One later certificate for each one in the range | Right for those servers. But a range of all valid certificates has about two for each site, because sites renew at half of the lifetime, so the count would stay above 50%. |
 | Both numbers | Chosen. The first shows the progress, and only 0 for both ends the wait early. |
 
+A later review (model-labelled) found that "later" compared only serial numbers. A second server's older certificate counted, and so did one that the same window
+asked to renew, so a range that was revoked in parts could skip the wait. The window's start cannot be the bound: the operator chooses it, and it may be in the past.
+Its last serial number misses the second server. So a window now stores the log's next serial number, and replacements start there. A moved window discards the renewals
+before the move, which can only lengthen the wait. A window from before the upgrade has only its last serial number.
+
 The leader reads the entries, as it does for the search for a compromised key, and returns 8-byte hashes of the names: 0.60 to 0.67 million entries/s on one core, against
 0.91 to 0.99 for that search. Readers would spare the leader, but a revocation must work without them. The index is in the command's process, so that no node's memory depends on the range.
 
@@ -48,4 +53,5 @@ The counter takes its certificates page by page, so a set other than a range nee
 A single revocation got the current time although a range had revoked the certificate earlier. Changing the state machine would make replicas that replay an old
 command store other events than those that applied it. So the reader and the CRLs take the earlier of the two times, which also corrects stored revocations.
 
-**Tests.** `TestMassReplacementRevokesNothingBeforeSitesCanRenew`, `TestGracePeriodEndsADayAfterTheWindow`, `TestReplacementsAreCountedByName`, `TestRevocationInsideARangeKeepsItsTime`.
+**Tests.** `TestMassReplacementRevokesNothingBeforeSitesCanRenew`, `TestGracePeriodEndsADayAfterTheWindow`, `TestReplacementsAreCountedByName`,
+`TestCertificateFromBeforeTheWindowIsNoReplacement`, `TestRevocationInsideARangeKeepsItsTime`.

@@ -27,7 +27,8 @@ func (c *revokeRangeCommand) fetchRenewalProgress(ctx context.Context, logs []se
 	}
 	lastReportTime := time.Now()
 	counter := sequenceradmin.ReplacementCounter{
-		Logs: logs,
+		Logs:             logs,
+		ReplacementStart: progress.schedule.ReplacementStart,
 		ListNames: func(ctx context.Context, serials *mtc.SerialRange) (*sequencerapi.CertificateNames, error) {
 			return callOperation(ctx, c.nodeFlags, sequenceradmin.ListCertificateNames, serials)
 		},

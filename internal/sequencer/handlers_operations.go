@@ -113,6 +113,7 @@ func (l *leader) handleSetRenewalWindow(window *sequencerapi.RenewalWindow, repl
 		reply(nil, err)
 		return
 	}
+	window.NextSerial = mtc.NewSerial(l.machine.getLogNumber(), l.machine.getCurrentLog().Size)
 	l.proposeChecked(&command{RenewalWindow: window}, replyWithResult(reply))
 }
 

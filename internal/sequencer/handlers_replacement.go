@@ -98,6 +98,7 @@ func summarizeRenewalWindows(windows []sequencerapi.RenewalWindow, serials mtc.S
 		part := mtc.SerialRange{Start: max(window.Start, serials.Start), End: min(window.End, serials.End)}
 		if part.Start < part.End && !isCovered(part) {
 			schedule.LastWindowEnd = max(schedule.LastWindowEnd, window.WindowEnd)
+			schedule.ReplacementStart = max(schedule.ReplacementStart, window.End, window.NextSerial)
 			covered = mergeSerialRanges(append(covered, part))
 		}
 	}

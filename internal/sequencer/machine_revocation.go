@@ -90,8 +90,12 @@ func (m *machine) countRenewalWindows() (count int) {
 }
 
 func (m *machine) applyRenewalWindow(batch *pebble.Batch, window *sequencerapi.RenewalWindow) error {
-	if windows := m.events.RenewalWindows; len(windows) > 0 && windows[len(windows)-1] == *window {
-		return nil
+	if windows := m.events.RenewalWindows; len(windows) > 0 {
+		last := windows[len(windows)-1]
+		last.NextSerial = window.NextSerial // The log may have grown before a retry of the request.
+		if last == *window {
+			return nil
+		}
 	}
 	return m.addEvent(batch, sequencerapi.Event{RenewalWindow: window})
 }

@@ -70,6 +70,9 @@ func TestRenewalScheduleOmitsReplacedWindows(t *testing.T) {
 		{0, 4}: {LastWindowEnd: 50, IsComplete: true}, {2, 3}: {LastWindowEnd: 20, IsComplete: true}, {3, 5}: {LastWindowEnd: 100, IsComplete: true},
 		{7, 9}: {LastWindowEnd: 100}, {8, 10}: {},
 	} {
+		if expected.LastWindowEnd != 0 {
+			expected.ReplacementStart = first + 10
+		}
 		request := &sequencerapi.RangeRequest{Start: first + offsets[0], End: first + offsets[1]}
 		if schedule := testutil.Must(sequencerapi.GetRenewalSchedule.Call(caller, request, sequencertest.Timeout)); *schedule != expected {
 			t.Errorf("the schedule of the offsets %d is %+v, expected %+v", offsets, *schedule, expected)

@@ -216,6 +216,7 @@ func TestLaterRenewalWindowApplies(t *testing.T) {
 	earlier := sequencerapi.RenewalWindow{Start: orders[0].Serial, End: orders[2].Serial, WindowStart: 100, WindowEnd: 200}
 	later := sequencerapi.RenewalWindow{Start: orders[1].Serial, End: orders[2].Serial, WindowStart: 50, WindowEnd: 60, ExplanationURL: "https://ca.test/incident"}
 	testutil.RequireNoError(t, errors.Join(setWindow(earlier), setWindow(later)))
+	earlier.NextSerial, later.NextSerial = orders[2].Serial+1, orders[2].Serial+1
 	cluster.WaitUntil("the later window applies", func() bool {
 		window := waitForStatus(cluster, orders[1].Serial, 0).RenewalWindow
 		return window != nil && *window == later
@@ -239,6 +240,7 @@ func TestIgnoredRenewalWindowLeavesTheEarlierOne(t *testing.T) {
 	for _, window := range []sequencerapi.RenewalWindow{earlier, ignored} {
 		testutil.Must(sequencerapi.SetRenewalWindow.Call(cluster.NewAdmin().Sequencer, &window, sequencertest.Timeout))
 	}
+	earlier.NextSerial = ignored.End
 	cluster.WaitUntil("the reader has both windows", func() bool { return waitForStatus(cluster, orders[1].Serial, 0).RenewalWindow != nil })
 	if window := waitForStatus(cluster, orders[0].Serial, 0).RenewalWindow; window == nil || *window != earlier {
 		t.Errorf("the window is %+v, expected %+v", window, earlier)

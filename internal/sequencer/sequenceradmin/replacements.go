@@ -37,8 +37,9 @@ const (
 
 // RenewalSchedule is described by sequencerapi.RenewalSchedule.
 type RenewalSchedule struct {
-	LastWindowEnd time.Time `json:"last_window_end,omitzero"`
-	IsComplete    bool      `json:"is_complete"`
+	LastWindowEnd    time.Time  `json:"last_window_end,omitzero"`
+	IsComplete       bool       `json:"is_complete"`
+	ReplacementStart mtc.Serial `json:"replacement_start,omitzero"`
 }
 
 func (s *Service) getRenewalSchedule(_ context.Context, serials *mtc.SerialRange) (*RenewalSchedule, error) {
@@ -46,7 +47,7 @@ func (s *Service) getRenewalSchedule(_ context.Context, serials *mtc.SerialRange
 	if err != nil {
 		return nil, err
 	}
-	schedule := &RenewalSchedule{IsComplete: reply.IsComplete}
+	schedule := &RenewalSchedule{IsComplete: reply.IsComplete, ReplacementStart: reply.ReplacementStart}
 	if reply.LastWindowEnd != 0 {
 		schedule.LastWindowEnd = time.Unix(reply.LastWindowEnd, 0).UTC()
 	}
@@ -68,7 +69,8 @@ func (s *Service) ListNames(ctx context.Context, serials *mtc.SerialRange) (*seq
 	return page, ctx.Err()
 }
 
-// ReplacementCounts classifies the unexpired and unrevoked certificates of a range. A replacement is such a certificate after the range.
+// ReplacementCounts classifies the unexpired and unrevoked certificates of a range. A replacement is such a certificate
+// after the range, and not below ReplacementCounter.ReplacementStart.
 type ReplacementCounts struct {
 	Total int
 	// Unreplaced certificates have a name that is in no replacement.
@@ -81,8 +83,10 @@ type ReplacementCounts struct {
 // ReplacementCounter compares a range with the rest of the log. It needs about 45 bytes for each name in the range, so it runs
 // in the operator's command and not on a node.
 type ReplacementCounter struct {
-	Logs      []LogSummary
-	ListNames func(context.Context, *mtc.SerialRange) (*sequencerapi.CertificateNames, error)
+	Logs []LogSummary
+	// ReplacementStart is that of the range's RenewalSchedule. An earlier certificate may be another server's, or be revoked next.
+	ReplacementStart mtc.Serial
+	ListNames        func(context.Context, *mtc.SerialRange) (*sequencerapi.CertificateNames, error)
 	// ReportProgress is called after each page, never concurrently.
 	ReportProgress func(readEntryCount, totalEntryCount uint64)
 }
@@ -95,10 +99,10 @@ type nameUse struct {
 	replacementCount uint32
 }
 
-// CountReplacements reads the entries of serials, and then all later ones. Replacements are found by name, because most
-// ACME clients do not send "replaces".
+// CountReplacements reads the entries of serials, and then all that may replace them. Replacements are found by name, because
+// most ACME clients do not send "replaces".
 func (c *ReplacementCounter) CountReplacements(ctx context.Context, serials mtc.SerialRange) (ReplacementCounts, error) {
-	pages, laterPages := c.listPages(serials), c.listPages(mtc.SerialRange{Start: serials.End, End: ^mtc.Serial(0)})
+	pages, laterPages := c.listPages(serials), c.listPages(mtc.SerialRange{Start: max(serials.End, c.ReplacementStart), End: ^mtc.Serial(0)})
 	var readEntryCount, totalEntryCount uint64
 	for _, page := range slices.Concat(pages, laterPages) {
 		totalEntryCount += uint64(page.End - page.Start)

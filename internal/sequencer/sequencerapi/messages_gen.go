@@ -3275,10 +3275,11 @@ func (z RangeRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z RenewalSchedule) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendInt64(o, z.LastWindowEnd)
 	o = msgp.AppendBool(o, z.IsComplete)
+	o = msgp.AppendUint64(o, uint64(z.ReplacementStart))
 	return
 }
 
@@ -3307,6 +3308,18 @@ func (z *RenewalSchedule) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReplacementStart")
+				return
+			}
+			z.ReplacementStart = mtc.Serial(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3321,20 +3334,21 @@ func (z *RenewalSchedule) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z RenewalSchedule) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.BoolSize
+	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *RenewalWindow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, uint64(z.Start))
 	o = msgp.AppendUint64(o, uint64(z.End))
 	o = msgp.AppendInt64(o, z.WindowStart)
 	o = msgp.AppendInt64(o, z.WindowEnd)
 	o = msgp.AppendString(o, z.ExplanationURL)
+	o = msgp.AppendUint64(o, uint64(z.NextSerial))
 	return
 }
 
@@ -3395,6 +3409,18 @@ func (z *RenewalWindow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NextSerial")
+				return
+			}
+			z.NextSerial = mtc.Serial(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3409,7 +3435,7 @@ func (z *RenewalWindow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RenewalWindow) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.ExplanationURL)
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.ExplanationURL) + msgp.Uint64Size
 	return
 }
 

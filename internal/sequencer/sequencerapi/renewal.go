@@ -37,6 +37,8 @@ type RenewalSchedule struct {
 	LastWindowEnd int64
 	// IsComplete is true if every serial number has a window.
 	IsComplete bool
+	// ReplacementStart is the first serial number that those windows neither cover nor were set after, or 0 if there is none.
+	ReplacementStart mtc.Serial
 }
 
 // ComputeRenewalLimit returns the Unix time at which a RenewalWindow is cut for a certificate, because the last sixth

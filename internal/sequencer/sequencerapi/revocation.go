@@ -79,6 +79,8 @@ type RenewalWindow struct {
 	Start, End             mtc.Serial
 	WindowStart, WindowEnd int64 // Unix seconds
 	ExplanationURL         string
+	// NextSerial is set by the leader to the first unassigned serial number. It is 0 in windows from before format version 3.
+	NextSerial mtc.Serial
 }
 
 // CRLPartitionCount is the number of CRLs that together list every revoked certificate.
