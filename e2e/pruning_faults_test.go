@@ -140,11 +140,10 @@ func TestEveryNodeRecoversFromFaultsUnderLoadWithPruning(t *testing.T) {
 		c.isBucketFailed.Store(false)
 		c.WaitUntilReady()
 		load.WaitForProgress()
-		waitForPruning(t, c.Cluster, (round+1)*segmentSize-1)
 		waitForEntry(t, c.Cluster, (round+1)*segmentSize)
-		if round < roundCount-1 {
-			c.ageCopies(faulty) // A new copy has no age, and would not be pruned in the next round.
-		}
+		// A new copy has no age. It includes the pruned segment if an old disk has supplied that before pruning it again.
+		c.ageCopies(faulty)
+		waitForPruning(t, c.Cluster, (round+1)*segmentSize-1)
 	}
 	end := c.WaitUntilLoggedFrom(roundCount*segmentSize, load.Stop()).Size
 	c.StopNodes(c.ListNames()...)
