@@ -38,3 +38,7 @@ segment is sealed, and `Open` removes that of truncated entries.
 
 **Tests that changed.** Those that stepped the wall clock and expected a deletion had the inputs of this bug. They now advance the monotonic clock too. The simulation's jumps of 10 days advance only the
 wall clock, so its seeds no longer reach a deletion.
+
+**A race in `TestEveryNodeRecoversFromFaultsUnderLoadWithPruning`.** It failed once in CI: an emptied mirror answered 200 instead of 410 for a pruned tile. It can copy that segment from a reader
+on an old disk, before the reader prunes it again, and a new copy has no age. That is the design, so the test was wrong. With the race forced, the old test failed with the same message (1 of 1). The test now ages
+the new copies before each pruning check, and passed with the forced race and without it (1 of 1 each). The logs of the CI run itself do not prove that it had this cause.
