@@ -59,3 +59,16 @@ events again if it lacks any. That gives readers the right to revoke, so it is l
 
 Shards no longer write it, so no key change waits for the sequencer. The stored copy stays, read-only: a shard's backup from the second release may need it, and so may a shard that was
 being restored at the upgrade. Each state of that format is compared with it once.
+
+## A restart with 3 mirrors can fork if the archive is rolled back too
+
+Two mirrors were stopped, and the other three cosigned a certificate. Then the groups, their archive, both readers and one of those three returned on older disks, and the two other cosigners stayed down.
+The old archive looked complete, the three mirrors that responded knew nothing, and a second certificate got the same serial number. The second release held, because it waited for every mirror.
+
+| Option | Cost |
+|---|---|
+| Wait for every mirror, as before | One dead mirror stops issuance after a restart of two replicas. |
+| Wait for 4 of 5, which include two cosigners of every quorum | It survives one rolled-back mirror. A restart with two dead mirrors needs `recover --without`. |
+| **Wait for 3** | This fork, which needs a restored archive. The manual forbids that, and states the limit. |
+
+A restart with two dead mirrors must resume without an operator, and the sequencer gets the same inputs in both cases. So no rule gives both.
