@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path"
@@ -161,6 +163,12 @@ func (d *stateDescriber) describeCluster(t *testing.T, cluster *testcluster.Clus
 // issueSites obtains the certificates of population through ACME, one in each round.
 func issueSites(t *testing.T, cluster *testcluster.Cluster, population *load.Population, issued, populated *stateDescriber) {
 	keys, subscribers := testkey.NewFactory(), map[uint32]*testcluster.Subscriber{}
+	// One listener serves all names: a process that a parallel test forks holds a closed listener's port until its exec.
+	webroot := acmeclient.WebrootSolver{Directory: t.TempDir()}
+	server := &http.Server{Handler: http.FileServer(http.Dir(webroot.Directory)), ReadTimeout: time.Minute}
+	listener := testutil.Must(net.Listen("tcp", fmt.Sprint("127.0.0.1:", cluster.HTTP01Port)))
+	go server.Serve(listener) //nolint:errcheck // A failure shows as a failed challenge.
+	defer server.Close()
 	var certificates []*testcluster.Certificate
 	for index := range population.Size {
 		site := population.DescribeSite(index)
@@ -171,7 +179,7 @@ func issueSites(t *testing.T, cluster *testcluster.Cluster, population *load.Pop
 		s := subscribers[site.Account]
 		solver := s.Solver
 		if !site.UsesDNS01 {
-			solver = acmeclient.ListenerSolver{Address: fmt.Sprint("127.0.0.1:", cluster.HTTP01Port)}
+			solver = webroot
 		}
 		order := testutil.Must(s.Client.CreateOrder(t.Context(), s.Account, acme.OrderRequest{Identifiers: identifiers}))
 		testutil.RequireNoError(t, s.Client.Authorize(t.Context(), s.Account, order, solver))
