@@ -112,17 +112,27 @@ func TestNamesThatPassedTheDomainLimitByARevocationAreNoRenewal(t *testing.T) {
 	checkProblem(t, node.postOrder(owner, newOrderRequest(names...)), acme.RateLimited)
 
 	node.changeSettings(withStatus(openWindow))
-	node.complete(owner, node.validateOrder(owner, node.createOrder(owner, newReplacement(second, names...))))
+	third := node.complete(owner, node.validateOrder(owner, node.createOrder(owner, newReplacement(second, names...))))
+	checkProblem(t, node.postOrder(owner, newOrderRequest(names...)), acme.RateLimited)
+
+	// The first replacement that the domain has room for is charged, and makes the names a renewal.
+	node.changeSettings(func(settings *Settings) { settings.Limits.CertificatesPerDomain.Count = 2 })
+	node.complete(owner, node.validateOrder(owner, node.createOrder(owner, newReplacement(third, names...))))
+	checkProblem(t, node.postOrder(owner, newOrderRequest("new.site.test")), acme.RateLimited)
 	node.obtain(owner, names...)
 }
 
-func TestReplacementOfARevokedCertificateIsARenewalAfterAShardIsAdded(t *testing.T) {
-	node, _ := startNodes(t, 2, withStatus(markRevoked), withOrderLimits(2), func(settings *Settings) { settings.AccountShardCount, settings.OrderShardCount = 1, 1 })
-	owner, name := node.registerAccount(generateKey()), node.findName("a", 1)
-	revoked := node.obtain(owner, name)
-	node.changeSettings(func(settings *Settings) { settings.OrderShardCount = 2 })
-	node.complete(owner, node.validateOrder(owner, node.createOrder(owner, newReplacement(revoked, name))))
-	node.obtain(owner, "new.site.test")
+func TestDueReplacementIsARenewalAfterAShardIsAdded(t *testing.T) {
+	for cause, makeDue := range map[string]func(*readerapi.SerialStatus){"window": openWindow, "revocation": markRevoked} {
+		t.Run(cause, func(t *testing.T) {
+			node, _ := startNodes(t, 2, withStatus(makeDue), withOrderLimits(2), func(settings *Settings) { settings.AccountShardCount, settings.OrderShardCount = 1, 1 })
+			owner, name := node.registerAccount(generateKey()), node.findName("a", 1)
+			due := node.obtain(owner, name)
+			node.changeSettings(func(settings *Settings) { settings.OrderShardCount = 2 })
+			node.complete(owner, node.validateOrder(owner, node.createOrder(owner, newReplacement(due, name))))
+			node.obtain(owner, "new.site.test")
+		})
+	}
 }
 
 // countUntilLimited calls send until a rate limit rejects it, at most 50 times, and returns the number of successes.
@@ -171,8 +181,7 @@ func TestNoLoopOfUnfinishedOrdersIsFree(t *testing.T) {
 	}
 }
 
-// OrderLimits.ReplacementAttempts is counted on the shard of the new order, which its first name selects.
-func TestKnownIssueUnfinishedReplacementsAreBoundedForEachShard(t *testing.T) {
+func TestUnfinishedReplacementsAreBoundedOverAllShards(t *testing.T) {
 	const shardCount, replacementAttemptCount = 2, 5
 	node, _ := startNodes(t, shardCount, withStatus(openWindow), withOrderLimits(1))
 	owner := node.registerAccount(generateKey())
@@ -187,15 +196,24 @@ func TestKnownIssueUnfinishedReplacementsAreBoundedForEachShard(t *testing.T) {
 			return node.post(owner, order.Authorizations[0], map[string]acme.Status{"status": acme.StatusDeactivated}, nil)
 		})
 	}
-	var violation error
-	if count > replacementAttemptCount {
-		violation = fmt.Errorf("%d unfinished replacements were exempt, expected %d", count, replacementAttemptCount)
+	if count != replacementAttemptCount {
+		t.Errorf("%d unfinished replacements were exempt, expected %d", count, replacementAttemptCount)
 	}
-	testutil.ExpectFailure(t, violation, `(\d+) unfinished replacements were exempt, expected 5`, testutil.Severity{Min: 10, Max: 10})
 }
 
-// The added names get a precedent although the replaced name set keeps its own, so the exempt name sets of a full domain multiply.
-func TestKnownIssueDueReplacementsMultiplyTheNameSetsOfAFullDomain(t *testing.T) {
+func TestRejectedReplacementOnAnotherShardUsesNoAttempt(t *testing.T) {
+	node, _ := startNodes(t, 2, withStatus(openWindow), withOrderLimits(1))
+	owner, kept := node.registerAccount(generateKey()), node.findName("z", 0)
+	request := newReplacement(node.obtain(owner, kept), node.findName("a", 1), kept)
+	first := node.createOrder(owner, request)
+	for range 10 {
+		checkProblem(t, node.postOrder(owner, request), acme.AlreadyReplaced)
+	}
+	testutil.RequireNoError(t, node.post(owner, first.Authorizations[0], map[string]acme.Status{"status": acme.StatusDeactivated}, nil))
+	node.createOrder(owner, request)
+}
+
+func TestDueReplacementsDoNotMultiplyTheNameSetsOfAFullDomain(t *testing.T) {
 	node, _ := startNodes(t, 2, withStatus(openWindow), withOrderLimits(5), func(settings *Settings) { settings.Limits.CertificatesPerDomain.Count = 1 })
 	owner, count := node.registerAccount(generateKey()), 0
 	nameSets := [][]string{{"a.site.test"}}
@@ -212,11 +230,9 @@ func TestKnownIssueDueReplacementsMultiplyTheNameSetsOfAFullDomain(t *testing.T)
 			count++
 		}
 	}
-	var violation error
-	if count > 1 {
-		violation = fmt.Errorf("%d name sets are exempt as renewals, expected the 1 that was charged to the domain", count)
+	if count != 1 {
+		t.Errorf("%d name sets are exempt as renewals, expected the 1 that was charged to the domain", count)
 	}
-	testutil.ExpectFailure(t, violation, `(\d+) name sets are exempt as renewals, expected the 1 that was charged to the domain`, testutil.Severity{Min: 3, Max: 3})
 }
 
 func TestConcurrentRenewalOrdersShareTheirExemption(t *testing.T) {

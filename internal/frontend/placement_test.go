@@ -37,7 +37,7 @@ func newReplacement(certificateID string, names ...string) acme.OrderRequest {
 // findName returns a name that starts with prefix, and whose orders go to shard if there are two.
 func (n *testNode) findName(prefix string, shard uint16) string {
 	for i := 0; ; i++ {
-		if name := fmt.Sprint(prefix, i, ".site.test"); shardapi.PlaceByName(acme.Identifier{Value: name}).SelectShard(2) == shard {
+		if name := fmt.Sprint(prefix, i, ".site.test"); shardapi.PlaceByName(acme.Identifier{Value: name}).SelectShard(max(2, int(shard)+1)) == shard {
 			return name
 		}
 	}

@@ -52,17 +52,34 @@ func exemptsRenewals(refusal *quota.Refusal) bool {
 	return refusal.Kind == quota.OrdersPerAccount || refusal.Kind == quota.CertificatesPerDomain
 }
 
-// storeOrderWithinLimits stores order unless a rate limit rejects it. Its shard is asked first, and stores an exempt order at
-// once. Only for another order does the frontend search for a precedent elsewhere, and apply the demands on other shards.
-func (f *Frontend) storeOrderWithinLimits(e *exchange, order *shardapi.Order, replaced replacedCertificate) (*shardapi.OrderReply, error) {
+// storeOrderWithinLimits stores order unless a rate limit rejects it. If it replaces a certificate that is due, it is charged
+// to that certificate's attempts, and has no exemption as a replacement once those are used up.
+func (f *Frontend) storeOrderWithinLimits(e *exchange, order *shardapi.Order, replaced replacedCertificate) (reply *shardapi.OrderReply, err error) {
+	if replaced.exemption == shardapi.ExemptionNone {
+		return f.storeOrderWithAttempts(e, order, replaced, nil)
+	}
+	attempt := f.limiter.NewReplacement(order.ID, *replaced.order)
+	refusal, err := attempt.ApplyRemote(shardapi.ExemptionNone, e.getTimeout())
+	if refusal != nil {
+		replaced.exemption = shardapi.ExemptionNone
+	}
+	if err == nil {
+		reply, err = f.storeOrderWithAttempts(e, order, replaced, attempt.ListOwnDemands())
+	}
+	if err != nil && !errors.Is(err, errOrderMayBeStored) {
+		attempt.Refund()
+	}
+	return reply, err
+}
+
+// storeOrderWithAttempts takes OrderLimits.ReplacementAttempts. The shard of order is asked first, and stores a renewal at once.
+// Only for another order does the frontend search for a precedent elsewhere, and apply the demands on other shards.
+func (f *Frontend) storeOrderWithAttempts(e *exchange, order *shardapi.Order, replaced replacedCertificate, attempts []shardapi.Demand) (*shardapi.OrderReply, error) {
 	precedent, hasAskedAll := shardapi.PrecedentNone, false
 	formerShards := f.listFormerShards(order, f.settings.Load())
-	if replaced.exemption == shardapi.ExemptionRevocation { // The order is exempt without a precedent, but its finalization is charged.
-		precedent, formerShards = f.findPrecedentOn(formerShards, order), nil
-	}
 	for {
-		event, limits := f.limiter.NewOrder(order, e.account.url, replaced.order, order.IsDiverted && !hasAskedAll)
-		limits.Precedent, limits.Replacement = precedent, replaced.exemption
+		event, limits := f.limiter.NewOrder(order, e.account.url, order.IsDiverted && !hasAskedAll)
+		limits.Precedent, limits.Replacement, limits.ReplacementAttempts = precedent, replaced.exemption, attempts
 		reply, refusal, err := f.attemptOrder(e, event, &shardapi.CreateOrderRequest{Order: *order, Limits: limits}, replaced.order, formerShards)
 		precedent, formerShards = limits.Precedent, nil
 		switch {
@@ -88,9 +105,7 @@ func (f *Frontend) attemptOrder(
 	e *exchange, event *quota.Event, request *shardapi.CreateOrderRequest, replaced *shardapi.OrderID, formerShards []uint16,
 ) (*shardapi.OrderReply, *quota.Refusal, error) {
 	limits := request.Limits
-	if len(formerShards) > 0 {
-		limits.MinExemption = max(limits.MinExemption, shardapi.ExemptionIssuedNames)
-	}
+	limits.RequiresPrecedent = len(formerShards) > 0
 	for {
 		reply, err := f.storeOrder(e, request, replaced)
 		switch {
@@ -109,8 +124,8 @@ func (f *Frontend) attemptOrder(
 			return nil, event.DescribeRefusal(reply.Denial.Refusal), nil
 		}
 		exemption := reply.Denial.Exemption
-		if len(formerShards) > 0 && exemption == shardapi.ExemptionNone {
-			limits.Precedent, formerShards = f.findPrecedentOn(formerShards, &request.Order), nil
+		if limits.RequiresPrecedent && !reply.Denial.HasPrecedent {
+			limits.Precedent, limits.RequiresPrecedent = f.findPrecedentOn(formerShards, &request.Order), false
 			if limits.Precedent != shardapi.PrecedentNone {
 				continue
 			}
@@ -128,19 +143,24 @@ type commitFunc func(charges []shardapi.Demand, hasPassedLimit bool) (reply *sha
 
 // commitWithinLimits calls commit unless a rate limit rejects the certificate of order, which may have been created long before
 // that limit was reached. Before it reports a refusal, it looks for an exemption that has arisen since.
+//
+// A due replacement with new names, or after a revocation that its subscriber may have made, is charged like any other order. It
+// uses its exemption only after a refusal, and its certificate records that. Only names that a domain was charged for thus become
+// a precedent, and each certificate that passes a limit takes over from exactly one other.
 func (f *Frontend) commitWithinLimits(e *exchange, order *shardapi.Order, commit commitFunc) (*shardapi.OrderReply, error) {
 	exemption := shardapi.ExemptionNone
 	switch {
-	case order.Exemption == shardapi.ExemptionRequested:
+	case order.Renewal && order.Exemption == shardapi.ExemptionRequested:
 		exemption = shardapi.ExemptionRequested
-	case order.Renewal: // ExemptionRevocation is used only after a refusal, which the certificate then records.
+	case order.Renewal:
 		exemption = shardapi.ExemptionIssuedNames
 	}
 	for hasSearched := false; ; {
 		event := f.limiter.NewCertificate(order, e.account.url, exemption, order.IsDiverted && !hasSearched)
 		refusal, err := event.ApplyRemote(shardapi.ExemptionNone, e.getTimeout())
 		if refusal == nil && err == nil {
-			reply, isCounted, err := commit(event.ListOwnDemands(), exemption == shardapi.ExemptionRevocation)
+			hasPassedLimit := exemption == shardapi.ExemptionRevocation || exemption == shardapi.ExemptionRequested && !order.Renewal
+			reply, isCounted, err := commit(event.ListOwnDemands(), hasPassedLimit)
 			if !isCounted {
 				event.Refund()
 			}

@@ -76,8 +76,8 @@ func (l *leader) limitOrder(command *shardapi.CreateOrderRequest, limits *sharda
 		}
 	}
 	switch refusal := l.state.counters.Check(demands, l.stampTime); {
-	case refusal != nil || order.Exemption < limits.MinExemption:
-		return deniedError{&shardapi.Denial{Exemption: order.Exemption, Refusal: refusal}}
+	case refusal != nil || order.Exemption < limits.MinExemption || limits.RequiresPrecedent && !order.Renewal:
+		return deniedError{&shardapi.Denial{Exemption: order.Exemption, Refusal: refusal, HasPrecedent: order.Renewal}}
 	case limits.IsDryRun:
 		return deniedError{}
 	}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,7 +22,7 @@ func (s *state) recordPrecedent(batch *pebble.Batch, now time.Time, order *shard
 		}
 	}
 	switch {
-	case hasPassedLimit && !order.Renewal: // Its subscriber could otherwise renew, revoke the renewal, and pass the limit again with other names.
+	case hasPassedLimit && !order.Renewal: // Otherwise each renewal of these names could be replaced by further names, and those likewise.
 		return nil
 	case !order.IsPlacedByName:
 		return s.putIndexRecord(batch, now.Unix(), hashIdentifiers(kindAccountNameSet, order.Account, order.Identifiers...), &indexRecord{Time: now.Unix()})
@@ -59,10 +60,9 @@ func (s *state) updatePlacementFlag() {
 
 // selectExemption sets the fields of order that describe its exemption, and returns the charges that the exemption costs.
 func (s *state) selectExemption(order *shardapi.Order, limits *shardapi.OrderLimits, now time.Time) (charges []shardapi.Demand) {
-	attempts := []shardapi.Demand{limits.ReplacementAttempts, limits.RenewalAttempts, limits.TransferAttempts}
-	replacementCharges, renewalCharges := attempts[:1:1], attempts[1:]
-	if limits.Precedent == shardapi.PrecedentSameAccount {
-		renewalCharges = attempts[1:2]
+	replacementCharges, renewalCharges := slices.Clip(limits.ReplacementAttempts), []shardapi.Demand{limits.RenewalAttempts}
+	if limits.Precedent != shardapi.PrecedentSameAccount {
+		renewalCharges = append(renewalCharges, limits.TransferAttempts)
 	}
 	order.Renewal, order.SkipsValidationLimit, order.AttemptKeys = limits.Precedent != shardapi.PrecedentNone, false, nil
 	switch {

@@ -41,9 +41,9 @@ func (l *Limiter) NewRegistration(address netip.Addr, thumbprint shardapi.Thumbp
 	return e
 }
 
-// NewOrder returns the event of order, and its limits without those fields that describe its history. replaced is the order of the
-// certificate that it replaces, or nil. With mayBeRenewal, the limits that exempt renewals count it separately.
-func (l *Limiter) NewOrder(order *shardapi.Order, accountURL string, replaced *shardapi.OrderID, mayBeRenewal bool) (*Event, *shardapi.OrderLimits) {
+// NewOrder returns the event of order, and its limits without those fields that describe its history.
+// With mayBeRenewal, the limits that exempt renewals count it separately.
+func (l *Limiter) NewOrder(order *shardapi.Order, accountURL string, mayBeRenewal bool) (*Event, *shardapi.OrderLimits) {
 	e, nameSet := l.newEvent(order.ID.GetEventID(), order.ID.Shard()), FormatNameSet(order.Identifiers)
 	e.demands = make([]demand, 0, len(order.Identifiers)+3)
 	for _, identifier := range order.Identifiers {
@@ -61,10 +61,16 @@ func (l *Limiter) NewOrder(order *shardapi.Order, accountURL string, replaced *s
 		// All shards together allow as many of these as the account's limit.
 		TransferAttempts: newAttempts(computeKey("transfer", accountURL), max(perAccount.Count/int64(e.settings.OrderShardCount), 1), perAccount.Period),
 	}
-	if replaced != nil {
-		limits.ReplacementAttempts = newAttempts(computeKey("replacement", string(replaced[:])), replacementAttemptCount, attemptPeriod)
-	}
 	return e, limits
+}
+
+// NewReplacement returns the event of order as an exempt replacement for the certificate of the order replaced. Its counter is
+// on the shard of replaced, because the names of order may select any shard.
+func (l *Limiter) NewReplacement(order, replaced shardapi.OrderID) *Event {
+	e := l.newEvent(order.GetEventID(), order.Shard())
+	attempts := newAttempts(computeKey("replacement", string(replaced[:])), replacementAttemptCount, attemptPeriod)
+	e.demands = []demand{{Demand: attempts, shard: replaced.Shard()}}
+	return e
 }
 
 func newAttempts(key uint64, count int64, period time.Duration) shardapi.Demand {

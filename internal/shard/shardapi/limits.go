@@ -102,12 +102,15 @@ type OrderLimits struct {
 	MinExemption Exemption
 	// Precedent is the highest that other shards have reported.
 	Precedent Precedent
+	// RequiresPrecedent denies an order without a precedent, because the frontend has yet to ask shards that may have one.
+	RequiresPrecedent bool
 	// Replacement is ExemptionRevocation or ExemptionRequested if the order replaces a certificate that is due.
 	Replacement Exemption
-	// An exempt order is charged to these counters instead, and refunded when it is finalized. They therefore bound the
-	// exempt orders that yield no certificate: for the replaced certificate, for the account's name set, and for all
-	// name sets of the account with PrecedentOtherAccount.
-	ReplacementAttempts, RenewalAttempts, TransferAttempts Demand
+	// An exempt order is charged to the following counters instead, and refunded when it is finalized. They therefore bound the
+	// exempt orders that yield no certificate. ReplacementAttempts has that of the replaced certificate, if it is on this shard.
+	ReplacementAttempts []Demand
+	// RenewalAttempts is for the account's name set, and TransferAttempts for all its name sets with PrecedentOtherAccount.
+	RenewalAttempts, TransferAttempts Demand
 	// IsDryRun only asks whether the order would be accepted.
 	IsDryRun bool
 }
@@ -116,8 +119,10 @@ type OrderLimits struct {
 type Denial struct {
 	// Exemption is the one that a new order would have.
 	Exemption Exemption
-	// Refusal is nil if Exemption is below OrderLimits.MinExemption.
+	// Refusal is nil if Exemption is below OrderLimits.MinExemption, or because of OrderLimits.RequiresPrecedent.
 	Refusal *Refusal
+	// HasPrecedent is the Order.Renewal that a new order would have.
+	HasPrecedent bool
 }
 
 var (

@@ -1111,8 +1111,8 @@ func (z *Demand) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Denial) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint8(o, uint8(z.Exemption))
 	if z.Refusal == nil {
 		o = msgp.AppendNil(o)
@@ -1122,6 +1122,7 @@ func (z *Denial) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Refusal.Key)
 		o = msgp.AppendDuration(o, z.Refusal.Wait)
 	}
+	o = msgp.AppendBool(o, z.HasPrecedent)
 	return
 }
 
@@ -1191,6 +1192,14 @@ func (z *Denial) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasPrecedent, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasPrecedent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1211,6 +1220,7 @@ func (z *Denial) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint64Size + msgp.DurationSize
 	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -3248,8 +3258,8 @@ func (z *OrderID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *OrderLimits) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Demands)))
 	for za0001 := range z.Demands {
 		o, err = z.Demands[za0001].MarshalMsg(o)
@@ -3260,11 +3270,15 @@ func (z *OrderLimits) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint8(o, uint8(z.MinExemption))
 	o = msgp.AppendUint8(o, uint8(z.Precedent))
+	o = msgp.AppendBool(o, z.RequiresPrecedent)
 	o = msgp.AppendUint8(o, uint8(z.Replacement))
-	o, err = z.ReplacementAttempts.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "ReplacementAttempts")
-		return
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ReplacementAttempts)))
+	for za0002 := range z.ReplacementAttempts {
+		o, err = z.ReplacementAttempts[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ReplacementAttempts", za0002)
+			return
+		}
 	}
 	o, err = z.RenewalAttempts.MarshalMsg(o)
 	if err != nil {
@@ -3334,6 +3348,14 @@ func (z *OrderLimits) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RequiresPrecedent, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RequiresPrecedent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		{
 			var zb0005 uint8
 			zb0005, bts, err = msgp.ReadUint8Bytes(bts)
@@ -3346,10 +3368,23 @@ func (z *OrderLimits) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.ReplacementAttempts.UnmarshalMsg(bts)
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "ReplacementAttempts")
 			return
+		}
+		if cap(z.ReplacementAttempts) >= int(zb0006) {
+			z.ReplacementAttempts = (z.ReplacementAttempts)[:zb0006]
+		} else {
+			z.ReplacementAttempts = make([]Demand, zb0006)
+		}
+		for za0002 := range z.ReplacementAttempts {
+			bts, err = z.ReplacementAttempts[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReplacementAttempts", za0002)
+				return
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -3396,7 +3431,11 @@ func (z *OrderLimits) Msgsize() (s int) {
 	for za0001 := range z.Demands {
 		s += z.Demands[za0001].Msgsize()
 	}
-	s += msgp.Uint8Size + msgp.Uint8Size + msgp.Uint8Size + z.ReplacementAttempts.Msgsize() + z.RenewalAttempts.Msgsize() + z.TransferAttempts.Msgsize() + msgp.BoolSize
+	s += msgp.Uint8Size + msgp.Uint8Size + msgp.BoolSize + msgp.Uint8Size + msgp.ArrayHeaderSize
+	for za0002 := range z.ReplacementAttempts {
+		s += z.ReplacementAttempts[za0002].Msgsize()
+	}
+	s += z.RenewalAttempts.Msgsize() + z.TransferAttempts.Msgsize() + msgp.BoolSize
 	return
 }
 
