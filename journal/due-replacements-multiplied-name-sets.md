@@ -19,6 +19,9 @@ A name set is now a renewal only after its domains were charged for it. A certif
 replacement. What remains is linear: each of the 5 daily certificates of a charged name set can be continued under other names. Those are charged to the name set, and
 preventing it would refuse a due replacement. A site that changes its names under a full domain must keep sending `replaces` until the domain has room at one of its renewals.
 
+My first version marked such a certificate like one that had passed a limit after its subscriber's revocation. That took the exemption from the next revocation, which
+`TestReplacementsThatTheOperatorForcesPassEveryLimit` noticed. The two marks are now separate.
+
 A due replacement now needs to know its precedent, so that an added shard or the upgrade does not charge it. Its shard denies it once if it has none and other shards may have one.
 
 ## Attempts were counted on each shard

@@ -138,8 +138,8 @@ func (f *Frontend) attemptOrder(
 	}
 }
 
-// commitFunc sends the entry of an order with charges. isCounted is false only if that entry is certainly not stored.
-type commitFunc func(charges []shardapi.Demand, hasPassedLimit bool) (reply *shardapi.OrderReply, isCounted bool, err error)
+// commitFunc sends the entry of an order with charges and the exemption that it uses. isCounted is false only if that entry is certainly not stored.
+type commitFunc func(charges []shardapi.Demand, exemption shardapi.Exemption) (reply *shardapi.OrderReply, isCounted bool, err error)
 
 // commitWithinLimits calls commit unless a rate limit rejects the certificate of order, which may have been created long before
 // that limit was reached. Before it reports a refusal, it looks for an exemption that has arisen since.
@@ -159,8 +159,7 @@ func (f *Frontend) commitWithinLimits(e *exchange, order *shardapi.Order, commit
 		event := f.limiter.NewCertificate(order, e.account.url, exemption, order.IsDiverted && !hasSearched)
 		refusal, err := event.ApplyRemote(shardapi.ExemptionNone, e.getTimeout())
 		if refusal == nil && err == nil {
-			hasPassedLimit := exemption == shardapi.ExemptionRevocation || exemption == shardapi.ExemptionRequested && !order.Renewal
-			reply, isCounted, err := commit(event.ListOwnDemands(), hasPassedLimit)
+			reply, isCounted, err := commit(event.ListOwnDemands(), exemption)
 			if !isCounted {
 				event.Refund()
 			}

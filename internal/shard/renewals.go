@@ -14,15 +14,15 @@ import (
 // the other shards know, and whether the certificate in "replaces" is due.
 
 // recordPrecedent makes order, which is being finalized, the precedent of later orders for its identifiers.
-// hasPassedLimit is as in shardapi.Issuance.
-func (s *state) recordPrecedent(batch *pebble.Batch, now time.Time, order *shardapi.Order, hasPassedLimit bool) error {
+// isExempt means that it has used the exemption of a due replacement.
+func (s *state) recordPrecedent(batch *pebble.Batch, now time.Time, order *shardapi.Order, isExempt bool) error {
 	for _, key := range order.AttemptKeys {
 		if err := s.counters.Decrement(batch, key); err != nil {
 			return err
 		}
 	}
 	switch {
-	case hasPassedLimit && !order.Renewal: // Otherwise each renewal of these names could be replaced by further names, and those likewise.
+	case isExempt && !order.Renewal: // Otherwise each renewal of these names could be replaced by further names, and those likewise.
 		return nil
 	case !order.IsPlacedByName:
 		return s.putIndexRecord(batch, now.Unix(), hashIdentifiers(kindAccountNameSet, order.Account, order.Identifiers...), &indexRecord{Time: now.Unix()})

@@ -180,7 +180,7 @@ func (s *state) finalizeOrder(batch *pebble.Batch, now time.Time, request *shard
 		if next.Position, err = s.appendIssuance(batch, issuance); err != nil {
 			return err
 		}
-		if err := s.recordPrecedent(batch, now, &current.Order, issuance.HasPassedLimit); err != nil {
+		if err := s.recordPrecedent(batch, now, &current.Order, issuance.HasPassedLimit || issuance.IsRequested); err != nil {
 			return err
 		}
 	}

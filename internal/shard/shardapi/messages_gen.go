@@ -1966,8 +1966,8 @@ func (z *FinalizeRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Issuance) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendBytes(o, z.Entry)
 	o = msgp.AppendBytes(o, (z.LeafHash)[:])
 	o = msgp.AppendInt64(o, z.Deadline)
@@ -1987,6 +1987,7 @@ func (z *Issuance) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsNull)
 	o = msgp.AppendBool(o, z.HasPassedLimit)
 	o = msgp.AppendBytes(o, (z.AccountKeyHash)[:])
+	o = msgp.AppendBool(o, z.IsRequested)
 	return
 }
 
@@ -2146,6 +2147,14 @@ func (z *Issuance) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsRequested, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsRequested")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2164,7 +2173,7 @@ func (z *Issuance) Msgsize() (s int) {
 	for za0004 := range z.Validations {
 		s += 1 + msgp.StringPrefixSize + len(string(z.Validations[za0004].Type)) + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Validations[za0004].Detail)
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
+	s += msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.BoolSize
 	return
 }
 

@@ -261,10 +261,12 @@ type Issuance struct {
 	Validations   []Evidence // by identifier
 	// IsNull means that the log has a null entry instead. The record stays, because runs have no gaps.
 	IsNull bool
-	// HasPassedLimit marks a replacement that a rate limit would have refused.
+	// HasPassedLimit marks a replacement that has used ExemptionRevocation, because a rate limit would have refused it.
 	HasPassedLimit bool
 	// AccountKeyHash is passed on as sequencerapi.RunEntry.AccountKeyHash.
 	AccountKeyHash mtc.Hash
+	// IsRequested marks a replacement that has used ExemptionRequested. One without a precedent does so only after a refusal.
+	IsRequested bool
 }
 
 // HasExpired reports whether the certificate has expired at now.
