@@ -76,6 +76,23 @@ func (c *pruningCluster) ageCopies(names []string) {
 	}
 }
 
+// waitForPruningOfOldCopies waits until every reader and mirror outside newCopies denies the entry at index, and returns
+// those of newCopies that serve it. A new copy has no age, and an old disk may have supplied the entry before pruning it again.
+func (c *pruningCluster) waitForPruningOfOldCopies(index uint64, newCopies []string) (unpruned []string) {
+	names := slices.Concat(c.ListNames(config.RoleReader), c.ListNames(config.RoleMirror))
+	for position, logURL := range listLogURLs(c.Cluster) {
+		if !slices.Contains(newCopies, names[position]) {
+			testutil.WaitUntil(c.t, testcluster.Timeout, func() error { return checkPruned(c.t, logURL, index) })
+		} else if checkPruned(c.t, logURL, index) != nil {
+			unpruned = append(unpruned, names[position])
+		}
+	}
+	return unpruned
+}
+
+// faultOldDisk is the only kind of damageDisk after which a node keeps its copy of the log.
+const faultOldDisk = 1
+
 // damageDisk applies the fault with number kind to the directory of a stopped node.
 func (c *pruningCluster) damageDisk(name string, kind int, backup string) {
 	directory := c.GetNode(name).DataDirectory
@@ -88,7 +105,7 @@ func (c *pruningCluster) damageDisk(name string, kind int, backup string) {
 	case 0:
 		c.t.Logf("%s gets an empty disk", name)
 		testutil.RequireNoError(c.t, os.RemoveAll(directory))
-	case 1:
+	case faultOldDisk:
 		c.t.Logf("%s gets its disk from before the pruning", name)
 		testutil.RequireNoError(c.t, os.RemoveAll(directory))
 		testutil.RequireNoError(c.t, os.Rename(backup, directory))
@@ -132,8 +149,13 @@ func TestEveryNodeRecoversFromFaultsUnderLoadWithPruning(t *testing.T) {
 
 		c.isBucketFailed.Store(round%2 == 1)
 		c.KillNodes(names...)
+		var newCopies []string
 		for index, name := range faulty {
-			c.damageDisk(name, (int(round)+index)%faultKindCount, filepath.Join(backups, name))
+			kind := (int(round) + index) % faultKindCount
+			c.damageDisk(name, kind, filepath.Join(backups, name))
+			if kind != faultOldDisk {
+				newCopies = append(newCopies, name)
+			}
 		}
 		c.StartNodes(names...)
 		c.WaitUntilReady(slices.DeleteFunc(c.ListNames(config.RoleSequencer), func(name string) bool { return name == faulty[0] })...)
@@ -141,8 +163,11 @@ func TestEveryNodeRecoversFromFaultsUnderLoadWithPruning(t *testing.T) {
 		c.WaitUntilReady()
 		load.WaitForProgress()
 		waitForEntry(t, c.Cluster, (round+1)*segmentSize)
-		// A new copy has no age. It includes the pruned segment if an old disk has supplied that before pruning it again.
-		c.ageCopies(faulty)
+		aged := c.waitForPruningOfOldCopies((round+1)*segmentSize-1, newCopies)
+		if round < roundCount-1 { // A new copy has no age, and would not be pruned in the next round.
+			aged = newCopies
+		}
+		c.ageCopies(aged)
 		waitForPruning(t, c.Cluster, (round+1)*segmentSize-1)
 	}
 	end := c.WaitUntilLoggedFrom(roundCount*segmentSize, load.Stop()).Size

@@ -56,17 +56,20 @@ func waitForEntry(t *testing.T, cluster *testcluster.Cluster, index uint64) {
 // waitForPruning waits until every reader and mirror denies the entry at index.
 func waitForPruning(t *testing.T, cluster *testcluster.Cluster, index uint64) {
 	t.Helper()
-	for _, url := range listLogURLs(cluster) {
-		url += mtc.Tile{Level: mtc.EntriesLevel, Index: index / mtc.TileWidth, Width: mtc.TileWidth}.Path()
-		testutil.WaitUntil(t, testcluster.Timeout, func() error {
-			request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
-			response, err := http.DefaultClient.Do(request)
-			if err == nil && response.Body.Close() == nil && response.StatusCode != http.StatusGone {
-				err = fmt.Errorf("%s has status %d, expected 410", url, response.StatusCode)
-			}
-			return err
-		})
+	for _, logURL := range listLogURLs(cluster) {
+		testutil.WaitUntil(t, testcluster.Timeout, func() error { return checkPruned(t, logURL, index) })
 	}
+}
+
+// checkPruned returns nil if the log at logURL denies the entry at index.
+func checkPruned(t *testing.T, logURL string, index uint64) error {
+	url := logURL + mtc.Tile{Level: mtc.EntriesLevel, Index: index / mtc.TileWidth, Width: mtc.TileWidth}.Path()
+	request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
+	response, err := http.DefaultClient.Do(request)
+	if err == nil && response.Body.Close() == nil && response.StatusCode != http.StatusGone {
+		err = fmt.Errorf("%s has status %d, expected 410", url, response.StatusCode)
+	}
+	return err
 }
 
 func listFilesWithSuffix(t *testing.T, directory, suffix string) (paths []string) {

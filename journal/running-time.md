@@ -42,3 +42,7 @@ wall clock, so its seeds no longer reach a deletion.
 **A race in `TestEveryNodeRecoversFromFaultsUnderLoadWithPruning`.** It failed once in CI: an emptied mirror answered 200 instead of 410 for a pruned tile. It can copy that segment from a reader
 on an old disk, before the reader prunes it again, and a new copy has no age. That is the design, so the test was wrong. With the race forced, the old test failed with the same message (1 of 1). The test now ages
 the new copies before each pruning check, and passed with the forced race and without it (1 of 1 each). The logs of the CI run itself do not prove that it had this cause.
+
+**That change weakened the test** (model-labelled review). It restarted and aged all faulty nodes before the check, so it no longer detected an old disk that loses its age, a node that serves pruned entries
+until a restart, or damage of the last round that a restart repairs. Now every undamaged node and every old disk must answer 410 without a restart, and an old disk is never aged. Only new copies are,
+and in the last round only those that serve the pruned segment.
