@@ -48,6 +48,7 @@ func newRecipeSite(t *testing.T) *recipeSite {
 	t.Cleanup(backend.Close)
 	s.backend = backend.Listener.Addr().String()
 	for name, script := range map[string]string{
+		"mtca": fmt.Sprintf(`exec %s "$@" --tls-root %s`, s.cluster.Program, s.cluster.TLSRoot),
 		"certbot": fmt.Sprintf(`exec %s "$@" --server "$URL" --non-interactive --no-random-sleep-on-renew `+
 			"--config-dir %[2]s --work-dir %[2]s --logs-dir %[2]s", testutil.RequireProgram(t, "certbot"), s.root+"/etc/letsencrypt"),
 		"systemctl": `kill -HUP "$(cat ` + s.root + `/$2.pid)"`, // only "reload SERVICE"
@@ -191,6 +192,13 @@ func TestServerRecipes(t *testing.T) {
 		s.renewThroughRedirect(t, blocks[1])
 		_, err := tls.Dial("tcp", s.getAddress(), mtctls.NewClientConfig(s.cluster.NewVerifier(t), recipeName))
 		checkEqual(t, "the documented error of crypto/tls", fmt.Sprint(err), "remote error: tls: handshake failure")
+	})
+	t.Run("mtca proxy", func(t *testing.T) {
+		s.startServer(t, "sh", "-c", "exec "+s.readBlocks(t, "mtca proxy")[0])
+		testutil.WaitUntil(t, testcluster.Timeout, func() error {
+			_, err := s.fetchPage(t)
+			return err
+		})
 	})
 	t.Run("nginx with TLS 1.2", func(t *testing.T) {
 		s.startServer(t, "nginx", s.getNginxArguments(t, strings.Replace(s.readBlocks(t, "nginx")[0], " TLSv1.3", "", 1))...)

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"crypto/tls"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -71,6 +72,27 @@ func TestRequestCommand(t *testing.T) {
 			return err != nil
 		})
 		testutil.Must(mtctls.LoadCredentials(filepath.Join(out, certrequest.KeyFile), filepath.Join(out, certrequest.StandaloneFile), previousPath))
+	})
+
+	t.Run("compromise of each key type", func(t *testing.T) {
+		for _, keyType := range []string{"p384", "rsa2048", "mldsa65"} {
+			out := t.TempDir()
+			keyPath, certificatePath := filepath.Join(out, certrequest.KeyFile), filepath.Join(out, certrequest.StandaloneFile)
+			request := []string{"request", "--endpoints", endpoints, "--out", out, "--key-type", keyType, keyType + ".test"}
+			cluster.RunCommand(request...)
+			refusal, _ := exec.Command(cluster.Program, "revoke", "--endpoints", endpoints, "--key", out+"/account-key.pem", certificatePath).CombinedOutput()
+			checkEqual(t, string(refusal)+" names the wrong key", strings.Contains(string(refusal), "account-key.pem is not the key of"), true)
+			for _, expected := range []string{"Revoked", "already revoked"} {
+				output := cluster.RunCommand("revoke", "--endpoints", endpoints, "--key", keyPath, "--reason", "keyCompromise", certificatePath)
+				checkEqual(t, output+" contains "+expected, strings.Contains(output, expected), true)
+			}
+			compromised := readText(t, keyPath)
+			waitForCondition(t, "the key is replaced", func() bool {
+				cluster.RunCommand(request...)
+				return readText(t, keyPath) != compromised
+			})
+			testutil.Must(tls.LoadX509KeyPair(certificatePath, keyPath))
+		}
 	})
 
 	t.Run("DNS hook", func(t *testing.T) {

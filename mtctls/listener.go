@@ -42,6 +42,9 @@ type recordingConn struct {
 	trustAnchors []byte // the extension's data, if the ClientHello has it
 }
 
+// NetConn returns the accepted connection, as tls.Conn.NetConn does.
+func (c *recordingConn) NetConn() net.Conn { return c.Conn }
+
 func (c *recordingConn) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
 	if !c.isDone && c.recordBytes(buffer[:count]) {

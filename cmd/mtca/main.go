@@ -32,20 +32,22 @@ const (
 type commandLine struct {
 	VersionFlag kong.VersionFlag `name:"version" hidden:""`
 
-	Dev           devCommand           `cmd:"" help:"Run a whole cluster on this machine, for development and tests."`
-	Init          initCommand          `cmd:"" help:"Generate the keys and configuration of every node from a cluster file."`
-	InitMirror    initMirrorCommand    `cmd:"" help:"Generate the key and configuration of a mirror for another operator's CA."`
-	Serve         serveCommand         `cmd:"" help:"Run one node of a cluster."`
-	Status        statusCommand        `cmd:"" help:"Show the state of every node."`
-	Admin         adminCommand         `cmd:"" help:"Repair, reconfigure or query a node."`
-	Request       requestCommand       `cmd:"" help:"Obtain a certificate from an ACME server."`
-	Verify        verifyCommand        `cmd:"" help:"Verify certificates offline."`
-	Snapshot      snapshotCommand      `cmd:"" help:"Create or update a landmark snapshot."`
-	BuildLandmark buildLandmarkCommand `cmd:"" help:"Build the landmark-relative form of a standalone certificate."`
-	Monitor       monitorCommand       `cmd:"" help:"Audit the log at the CA and at every mirror."`
-	Inspect       inspectCommand       `cmd:"" help:"Print a certificate, log entry or checkpoint readably."`
-	HashKeys      hashKeysCommand      `cmd:"" help:"Print the hashes of keys, for the list of blocked keys."`
-	Version       versionCommand       `cmd:"" help:"Print the version."`
+	Dev           devCommand               `cmd:"" help:"Run a whole cluster on this machine, for development and tests."`
+	Init          initCommand              `cmd:"" help:"Generate the keys and configuration of every node from a cluster file."`
+	InitMirror    initMirrorCommand        `cmd:"" help:"Generate the key and configuration of a mirror for another operator's CA."`
+	Serve         serveCommand             `cmd:"" help:"Run one node of a cluster."`
+	Status        statusCommand            `cmd:"" help:"Show the state of every node."`
+	Admin         adminCommand             `cmd:"" help:"Repair, reconfigure or query a node."`
+	Request       requestCommand           `cmd:"" help:"Obtain a certificate from an ACME server."`
+	Proxy         proxyCommand             `cmd:"" help:"Serve HTTPS in front of an HTTP server, with certificates that stay fresh."`
+	Revoke        revokeCertificateCommand `cmd:"" help:"Revoke a certificate at an ACME server."`
+	Verify        verifyCommand            `cmd:"" help:"Verify certificates offline."`
+	Snapshot      snapshotCommand          `cmd:"" help:"Create or update a landmark snapshot."`
+	BuildLandmark buildLandmarkCommand     `cmd:"" help:"Build the landmark-relative form of a standalone certificate."`
+	Monitor       monitorCommand           `cmd:"" help:"Audit the log at the CA and at every mirror."`
+	Inspect       inspectCommand           `cmd:"" help:"Print a certificate, log entry or checkpoint readably."`
+	HashKeys      hashKeysCommand          `cmd:"" help:"Print the hashes of keys, for the list of blocked keys."`
+	Version       versionCommand           `cmd:"" help:"Print the version."`
 }
 
 // usageError marks an error in the arguments of a command, which exits with exitUsage.

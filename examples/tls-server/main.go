@@ -1,4 +1,5 @@
 // Command tls-server is an HTTPS server that sends each client the smallest certificate that it can verify.
+// It reloads the files when they change, and landmark.pem may appear later.
 //
 //	go run ./examples/tls-server -key example.test/key.pem example.test/standalone.pem example.test/landmark.pem
 package main
@@ -20,12 +21,8 @@ func main() {
 	keyPath := flag.String("key", "key.pem", "private key of the certificates that the arguments name")
 	flag.Parse()
 
-	credentials, err := mtctls.LoadCredentials(*keyPath, flag.Args()...)
-	if err != nil {
-		log.Fatal(err)
-	}
-	selector, err := mtctls.NewSelector(credentials)
-	if err != nil {
+	selector := &mtctls.FileSelector{KeyPath: *keyPath, CertificatePaths: flag.Args()}
+	if err := selector.Reload(); err != nil {
 		log.Fatal(err)
 	}
 	listener, err := net.Listen("tcp", *address)

@@ -4,6 +4,7 @@ import (
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
+	"crypto/mldsa"
 	"crypto/rand"
 	"crypto/rsa"
 	"crypto/sha256"
@@ -12,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"strings"
 
 	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/crypto/cryptobyte/asn1"
@@ -29,7 +31,8 @@ type Account struct {
 	thumbprint string
 }
 
-// NewAccount returns an unregistered account for a P-256, P-384 or RSA key.
+// NewAccount returns an unregistered account for a P-256, P-384 or RSA key. With an ML-DSA key it can only
+// revoke a certificate for that key.
 func NewAccount(key crypto.Signer) (*Account, error) {
 	account := &Account{key: key, hash: crypto.SHA256}
 	encode := base64.RawURLEncoding.EncodeToString
@@ -53,8 +56,11 @@ func NewAccount(key crypto.Signer) (*Account, error) {
 	case *rsa.PublicKey:
 		account.algorithm = "RS256"
 		account.jwk = `{"e":"` + encode(big.NewInt(int64(publicKey.E)).Bytes()) + `","kty":"RSA","n":"` + encode(publicKey.N.Bytes()) + `"}`
+	case *mldsa.PublicKey:
+		account.algorithm, account.hash = publicKey.Parameters().String(), 0
+		account.jwk = `{"alg":"` + account.algorithm + `","kty":"AKP","pub":"` + encode(publicKey.Bytes()) + `"}`
 	default:
-		return nil, fmt.Errorf("account key has type %T, expected ECDSA or RSA", publicKey)
+		return nil, fmt.Errorf("account key has type %T, expected ECDSA, RSA or ML-DSA", publicKey)
 	}
 	digest := sha256.Sum256([]byte(account.jwk))
 	account.thumbprint = encode(digest[:])
@@ -97,7 +103,7 @@ func (e *jwsEncoder) encodeJWS(account *Account, url, nonce string, payload []by
 	headerLength := len(e.signingInput)
 	e.signingInput = base64.RawURLEncoding.AppendEncode(append(e.signingInput, '.'), payload)
 	signature, err := crypto.SignMessage(account.key, rand.Reader, e.signingInput, account.hash)
-	if err == nil && account.algorithm != "RS256" {
+	if err == nil && strings.HasPrefix(account.algorithm, "ES") {
 		signature, err = convertECDSASignature(signature, account.hash.Size())
 	}
 	if err != nil {

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -17,6 +16,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/exclusive"
 )
 
 // HTTP01PathPrefix precedes the token in the path of an http-01 response (RFC 8555, Section 8.3).
@@ -53,7 +53,7 @@ func (ListenerSolver) ChallengeType() acme.ChallengeType { return acme.Challenge
 
 // Present implements Solver.
 func (s ListenerSolver) Present(_ context.Context, _ acme.Identifier, token, keyAuthorization string) (func(), error) {
-	listener, err := net.Listen("tcp", s.Address)
+	listener, err := exclusive.Listen(s.Address) // A child process holds the previous challenge's socket from its fork to its exec.
 	if err != nil {
 		return nil, fmt.Errorf("answer http-01: %w", err)
 	}

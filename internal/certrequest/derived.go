@@ -24,34 +24,42 @@ func (r *requester) loadLeaf(file string) (*x509.Certificate, error) {
 	return certificates[0], nil
 }
 
+// newPlainFile returns the PlainFile for leaf.
+func newPlainFile(leaf *x509.Certificate) *durablefile.File {
+	return newPublicFile(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: leaf.Raw}))
+}
+
 // repairDerivedFiles makes the other certificate files agree with StandaloneFile, whose order is state.
 func (r *requester) repairDerivedFiles(ctx context.Context, state *orderState) error {
 	leaf, err := r.loadLeaf(StandaloneFile)
 	if err != nil {
 		return err
 	}
-	plain := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: leaf.Raw})
-	if saved, _ := os.ReadFile(r.findPath(PlainFile)); !bytes.Equal(saved, plain) {
-		if err := durablefile.Write(r.findPath(PlainFile), plain, publicMode); err != nil {
-			return err
-		}
+	files, plain := durablefile.Set{}, newPlainFile(leaf)
+	if saved, _ := os.ReadFile(r.findPath(PlainFile)); !bytes.Equal(saved, plain.Content) {
+		files[PlainFile] = plain
 	}
 	hasSameSerial := func(other *x509.Certificate) bool { return other.SerialNumber.Cmp(leaf.SerialNumber) == 0 }
 	// A server moves the renewal window of a certificate that it has revoked, or is about to revoke.
 	hasSameWindow := func(previous *x509.Certificate) bool {
-		info, err := r.fetchRenewalInfo(ctx, acmeclient.FormatCertificateID(previous.AuthorityKeyId, previous.SerialNumber))
+		info, _, err := r.fetchRenewalInfo(ctx, formatCertificateID(previous))
 		return err != nil || info.SuggestedWindow.Start.Unix() == state.PreviousWindowStart
 	}
-	return errors.Join(r.removeStaleFile(state, LandmarkFile, hasSameSerial), r.removeStaleFile(state, PreviousLandmarkFile, hasSameWindow))
-}
-
-// removeStaleFile keeps file only if it holds a certificate for the current names and key, which isCurrent accepts.
-func (r *requester) removeStaleFile(state *orderState, file string, isCurrent func(*x509.Certificate) bool) error {
-	leaf, err := r.loadLeaf(file)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && state.matchesChecksum(r.OutputDirectory, file) &&
-		acmeclient.CheckCertificate(leaf, r.Names, r.publicKeyInfo) == nil && isCurrent(leaf) {
+	r.removeStaleFile(files, state, LandmarkFile, hasSameSerial)
+	r.removeStaleFile(files, state, PreviousLandmarkFile, hasSameWindow)
+	if len(files) == 0 {
 		return nil
 	}
+	return r.saveFiles(files)
+}
+
+// removeStaleFile adds the removal of file to files, unless it holds a certificate for the current names and key, which isCurrent accepts.
+func (r *requester) removeStaleFile(files durablefile.Set, state *orderState, file string, isCurrent func(*x509.Certificate) bool) {
+	leaf, err := r.loadLeaf(file)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && state.matchesChecksum(r.OutputDirectory, file) &&
+		acmeclient.CheckCertificate(leaf, r.Names, r.key.publicKeyInfo) == nil && isCurrent(leaf) {
+		return
+	}
 	fmt.Fprintf(r.Output, "Removing %s, which is damaged, replaced or revoked.\n", r.findPath(file))
-	return os.Remove(r.findPath(file))
+	files[file] = nil
 }

@@ -1,14 +1,9 @@
 package certrequest
 
 import (
-	"cmp"
-	"crypto"
-	"crypto/ecdsa"
-	"crypto/elliptic"
-	"crypto/mldsa"
-	"crypto/rand"
-	"crypto/rsa"
+	"context"
 	"crypto/sha256"
+	"crypto/x509"
 	"encoding/json/v2"
 	"errors"
 	"fmt"
@@ -20,13 +15,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heliotrope.example/mtca/internal/durablefile"
+	"heliotrope.example/mtca/internal/exclusive"
 	"heliotrope.example/mtca/internal/inputfile"
 	"heliotrope.example/mtca/internal/secretfile"
 	"heliotrope.example/mtca/mtc"
 )
 
-// Files in the output directory. A renewal keeps the key, so that no crash can separate a
-// certificate from its key.
+// Files in the output directory. Keys and certificates change only through saveFiles, under the directory's lock.
 const (
 	KeyFile        = "key.pem"
 	StandaloneFile = "standalone.pem"
@@ -37,6 +32,8 @@ const (
 	// PreviousLandmarkFile serves clients that do not have the new certificate's landmark yet.
 	PreviousLandmarkFile = "previous-landmark.pem"
 	orderFile            = "order.json"
+	// deployPendingFile exists from a change until the deploy hook succeeds.
+	deployPendingFile = ".deploy-pending"
 
 	orderVersion = 1
 	publicMode   = 0o644
@@ -79,12 +76,9 @@ func (s *orderState) matchesChecksum(directory, file string) bool {
 	return expected == "" || actual == expected || file == StandaloneFile && actual != "" && strings.HasPrefix(expected, actual)
 }
 
-func (s *orderState) save(directory string) error {
+func (s *orderState) encodeFile() (*durablefile.File, error) {
 	encoded, err := json.Marshal(s, json.Deterministic(true))
-	if err != nil {
-		return err
-	}
-	return durablefile.Write(filepath.Join(directory, orderFile), append(encoded, '\n'), publicMode)
+	return newPublicFile(append(encoded, '\n')), err
 }
 
 // readOrderState returns the zero value if there is no file.
@@ -101,96 +95,76 @@ func readOrderState(path string) (orderState, error) {
 	return state, err
 }
 
-// saveStandaloneCertificate replaces the certificate in directory. After a crash before the second
-// write, the next run renews again or fetches LandmarkFile again; after one between the writes, the
-// serial in orderFile differs and the next run orders a new certificate.
-func saveStandaloneCertificate(directory string, certificate []byte, state orderState, keepPrevious bool) error {
-	previousPath := filepath.Join(directory, PreviousLandmarkFile)
-	err := os.Rename(filepath.Join(directory, LandmarkFile), previousPath)
-	if !keepPrevious && (err == nil || errors.Is(err, fs.ErrNotExist)) {
-		err = os.Remove(previousPath)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+func (r *requester) findPath(file string) string { return filepath.Join(r.OutputDirectory, file) }
+
+// runLocked calls action once no other run changes the output directory, and after it has recovered from a crash.
+func (r *requester) runLocked(ctx context.Context, action func() error) error {
+	if err := durablefile.CreateDirectory(vfs.Default, r.OutputDirectory, 0o755); err != nil {
 		return err
 	}
-	if err := durablefile.Write(filepath.Join(directory, StandaloneFile), certificate, publicMode); err != nil {
+	lock, err := exclusive.LockDirectory(r.OutputDirectory)
+	for errors.Is(err, exclusive.ErrLocked) && ctx.Err() == nil {
+		lock, err = exclusive.LockDirectory(r.OutputDirectory)
+	}
+	if err != nil {
 		return err
 	}
-	return state.save(directory)
+	defer lock.Close()
+	if err := durablefile.RecoverSet(r.OutputDirectory); err != nil {
+		return err
+	}
+	return action()
 }
 
-// loadOrCreateKey never replaces an existing key, even one that a concurrent run has just created.
-func loadOrCreateKey(path, keyType string) (crypto.Signer, error) {
-	key, err := secretfile.ReadPrivateKey(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		if err = createKey(path, cmp.Or(keyType, "p256")); err == nil {
-			key, err = secretfile.ReadPrivateKey(path)
+func newPublicFile(content []byte) *durablefile.File {
+	return &durablefile.File{Content: content, Mode: publicMode}
+}
+
+// saveFiles changes all files at once. A crash leaves all of the old or all of the new ones.
+func (r *requester) saveFiles(files durablefile.Set) error {
+	if r.DeployHook != "" {
+		files[deployPendingFile] = newPublicFile(nil)
+	}
+	if err := durablefile.WriteSet(r.OutputDirectory, files); err != nil {
+		return err
+	}
+	if r.OnChange != nil {
+		r.OnChange()
+	}
+	return nil
+}
+
+// saveStandaloneCertificate replaces the certificate, and KeyFile too if r.key is new.
+func (r *requester) saveStandaloneCertificate(certificate []byte, leaf *x509.Certificate, state *orderState, keepPrevious bool) (err error) {
+	files := durablefile.Set{StandaloneFile: newPublicFile(certificate), PlainFile: newPlainFile(leaf), LandmarkFile: nil}
+	if files[orderFile], err = state.encodeFile(); err != nil {
+		return err
+	}
+	if !keepPrevious || r.key.isNew {
+		files[PreviousLandmarkFile] = nil
+	} else if previous, err := os.ReadFile(r.findPath(LandmarkFile)); err == nil {
+		files[PreviousLandmarkFile] = newPublicFile(previous)
+	}
+	if r.key.isNew {
+		if err := r.addKeyFiles(files); err != nil {
+			return err
 		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	if actual := describeKey(key.Public()); keyType != "" && actual != keyType {
-		return nil, fmt.Errorf("%s has type %s, but --key-type is %s; move the file away to get a new key", path, actual, keyType)
-	}
-	return key, nil
+	return r.saveFiles(files)
 }
 
-func createKey(path, keyType string) error {
-	key, err := generateKey(keyType)
+// addKeyFiles adds r.key to files, and a copy of the key that it replaces.
+func (r *requester) addKeyFiles(files durablefile.Set) error {
+	encoded, err := secretfile.MarshalPrivateKey(r.key.Signer)
 	if err != nil {
 		return err
 	}
-	encoded, err := secretfile.MarshalPrivateKey(key)
-	if err != nil {
-		return err
+	files[KeyFile] = &durablefile.File{Content: encoded, Mode: secretfile.Mode}
+	replaced, err := os.ReadFile(r.findPath(KeyFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
 	}
-	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
-		return err
-	}
-	// The key is complete and durable before it has its name, and before anything is signed with it.
-	temporaryPath := filepath.Join(filepath.Dir(path), durablefile.TemporaryPrefix+rand.Text())
-	if err := durablefile.Write(temporaryPath, encoded, secretfile.Mode); err != nil {
-		return err
-	}
-	defer os.Remove(temporaryPath)
-	if err := os.Link(temporaryPath, path); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return durablefile.SyncDirectory(vfs.Default, filepath.Dir(path))
-}
-
-func generateKey(keyType string) (crypto.Signer, error) {
-	switch keyType {
-	case "p256":
-		return ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	case "p384":
-		return ecdsa.GenerateKey(elliptic.P384(), rand.Reader)
-	case "rsa2048":
-		return rsa.GenerateKey(rand.Reader, 2048)
-	case "rsa3072":
-		return rsa.GenerateKey(rand.Reader, 3072)
-	case "rsa4096":
-		return rsa.GenerateKey(rand.Reader, 4096)
-	case "mldsa44":
-		return mldsa.GenerateKey(mldsa.MLDSA44())
-	case "mldsa65":
-		return mldsa.GenerateKey(mldsa.MLDSA65())
-	case "mldsa87":
-		return mldsa.GenerateKey(mldsa.MLDSA87())
-	}
-	return nil, fmt.Errorf("key type is %q, expected p256, p384, rsa2048, rsa3072, rsa4096, mldsa44, mldsa65 or mldsa87", keyType)
-}
-
-// describeKey is the inverse of generateKey.
-func describeKey(publicKey crypto.PublicKey) string {
-	switch key := publicKey.(type) {
-	case *ecdsa.PublicKey:
-		return fmt.Sprint("p", key.Params().BitSize)
-	case *rsa.PublicKey:
-		return fmt.Sprint("rsa", key.N.BitLen())
-	case *mldsa.PublicKey:
-		return strings.ToLower(strings.ReplaceAll(key.Parameters().String(), "-", ""))
-	}
-	return fmt.Sprintf("%T", publicKey)
+	digest := sha256.Sum256(replaced)
+	files[fmt.Sprintf("replaced-key-%x.pem", digest[:8])] = &durablefile.File{Content: replaced, Mode: secretfile.Mode}
+	return err
 }

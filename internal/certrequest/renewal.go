@@ -13,6 +13,14 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/internal/durablefile"
+)
+
+const (
+	// minPollInterval bounds the server's Retry-After from below (RFC 9773, Section 4.3.2).
+	minPollInterval = time.Minute
+	// failedPollInterval follows a request for renewal information that failed.
+	failedPollInterval = 15 * time.Minute
 )
 
 // assessment says what becomes of the saved certificate. The zero value means that there is none.
@@ -29,31 +37,31 @@ type assessment struct {
 	windowStart int64
 	// landmarkChecksum is that of LandmarkFile, or empty.
 	landmarkChecksum string
+	renewalTime      time.Time
+	// pollInterval is the time until the renewal information should be read again.
+	pollInterval time.Duration
 }
 
-// assessSavedCertificate refuses to replace an unreadable certificate, or one for other names, without Force.
-func (r *requester) assessSavedCertificate(ctx context.Context) (result assessment, _ error) {
-	leaf, state, err := r.readSavedCertificate()
-	if err != nil {
-		if r.Force || errors.Is(err, fs.ErrNotExist) {
-			return result, nil
-		}
-		return result, fmt.Errorf("%w; pass --force to replace it, or another --out", err)
+// assessCertificate decides on the saved certificate leaf, which may be nil, and whose order is state.
+func (r *requester) assessCertificate(ctx context.Context, leaf *x509.Certificate, state orderState) (result assessment) {
+	if leaf == nil {
+		return result
 	}
-	lifetime := leaf.NotAfter.Sub(leaf.NotBefore)
-	renewalTime, now := leaf.NotBefore.Add(lifetime/2), time.Now()
-	result.isUsable = acmeclient.CheckCertificate(leaf, r.Names, r.publicKeyInfo) == nil
+	lifetime, now := leaf.NotAfter.Sub(leaf.NotBefore), time.Now()
+	result.renewalTime, result.pollInterval = leaf.NotBefore.Add(lifetime/2), failedPollInterval
+	result.isUsable = acmeclient.CheckCertificate(leaf, r.Names, r.key.publicKeyInfo) == nil
 	result.landmarkChecksum = state.Checksums[LandmarkFile]
 	isOwned := state.AccountURL == r.account.URL
 	isUnchanged := isOwned && result.isUsable && state.Profile == r.Profile &&
 		state.Serial == leaf.SerialNumber.Text(16) && state.matchesChecksum(r.OutputDirectory, StandaloneFile)
 
-	id := acmeclient.FormatCertificateID(leaf.AuthorityKeyId, leaf.SerialNumber)
-	if info, err := r.fetchRenewalInfo(ctx, id); err != nil {
+	id := formatCertificateID(leaf)
+	if info, retryAfter, err := r.fetchRenewalInfo(ctx, id); err != nil {
 		fmt.Fprintf(r.Output, "Renewal information is unavailable, so a revocation would go unnoticed: %v\n", err)
 	} else {
 		// The last sixth of the lifetime is left for retries, whatever the server suggests.
-		renewalTime = slices.MinFunc([]time.Time{info.SuggestedWindow.Start, leaf.NotAfter.Add(-lifetime / 6)}, time.Time.Compare)
+		result.pollInterval = max(retryAfter, minPollInterval)
+		result.renewalTime = slices.MinFunc([]time.Time{info.SuggestedWindow.Start, leaf.NotAfter.Add(-lifetime / 6)}, time.Time.Compare)
 		// A window in the past is how a server reports a revocation. A changed, early or explained one announces it.
 		isMoved := info.SuggestedWindow.Start.Unix() != state.WindowStart || info.ExplanationURL != "" ||
 			info.SuggestedWindow.Start.Before(leaf.NotBefore.Add(lifetime/3-time.Second))
@@ -63,11 +71,17 @@ func (r *requester) assessSavedCertificate(ctx context.Context) (result assessme
 			result.replaces, result.isChanged = id, !isUnchanged
 		}
 	}
-	if isUnchanged && !r.Force && now.Before(renewalTime) {
-		result.current = &state
-		fmt.Fprintf(r.Output, "%s is current; a run after %s renews it, and --force does so now.\n", r.findPath(StandaloneFile), renewalTime.Format(time.RFC3339))
+	if result.renewalTime.Before(r.earliestRenewal) {
+		result.renewalTime = r.earliestRenewal
 	}
-	return result, nil
+	if isUnchanged && !r.Force && now.Before(result.renewalTime) {
+		result.current = &state
+	}
+	return result
+}
+
+func formatCertificateID(leaf *x509.Certificate) string {
+	return acmeclient.FormatCertificateID(leaf.AuthorityKeyId, leaf.SerialNumber)
 }
 
 // recordWindow stores the first renewal window that the server suggests, so that later runs notice a change.
@@ -79,11 +93,29 @@ func (r *requester) recordWindow(ctx context.Context, state *orderState) error {
 	if err != nil {
 		return err
 	}
-	if info, err := r.fetchRenewalInfo(ctx, acmeclient.FormatCertificateID(leaf.AuthorityKeyId, leaf.SerialNumber)); err == nil {
-		state.WindowStart = info.SuggestedWindow.Start.Unix()
-		return state.save(r.OutputDirectory)
+	info, _, err := r.fetchRenewalInfo(ctx, formatCertificateID(leaf))
+	if err != nil {
+		return nil //nolint:nilerr // The next run asks again.
 	}
-	return nil // The next run asks again.
+	state.WindowStart = info.SuggestedWindow.Start.Unix()
+	file, err := state.encodeFile()
+	if err != nil {
+		return err
+	}
+	return durablefile.Write(r.findPath(orderFile), file.Content, file.Mode) // No server needs to be told.
+}
+
+// readReplaceableCertificate returns nil if there is no certificate. Without Force, an unreadable one, or one for other
+// names, is an error.
+func (r *requester) readReplaceableCertificate() (*x509.Certificate, orderState, error) {
+	leaf, state, err := r.readSavedCertificate()
+	switch {
+	case err == nil:
+		return leaf, state, nil
+	case r.Force || errors.Is(err, fs.ErrNotExist):
+		return nil, orderState{}, nil
+	}
+	return nil, orderState{}, fmt.Errorf("%w; pass --force to replace it, or another --out", err)
 }
 
 func (r *requester) readSavedCertificate() (*x509.Certificate, orderState, error) {
@@ -100,26 +132,29 @@ func (r *requester) readSavedCertificate() (*x509.Certificate, orderState, error
 }
 
 // fetchRenewalInfo implements RFC 9773, Section 4. It makes one attempt, because the next run asks again.
-func (r *requester) fetchRenewalInfo(ctx context.Context, id string) (*acme.RenewalInfo, error) {
+func (r *requester) fetchRenewalInfo(ctx context.Context, id string) (_ *acme.RenewalInfo, retryAfter time.Duration, _ error) {
 	return r.fetchRenewalInfoWith(ctx, id, r.client.SendRequest)
 }
 
 func (r *requester) fetchRenewalInfoWith(
 	ctx context.Context, id string, sendRequest func(context.Context, acmeclient.Request) (*acmeclient.Response, error),
-) (*acme.RenewalInfo, error) {
+) (_ *acme.RenewalInfo, retryAfter time.Duration, _ error) {
 	if r.client.Directory.RenewalInfo == "" {
-		return nil, errors.New("the server does not offer it")
+		return nil, 0, errors.New("the server does not offer it")
 	}
 	response, err := sendRequest(ctx, acmeclient.Request{Method: http.MethodGet, URL: r.client.Directory.RenewalInfo + "/" + id})
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	var info acme.RenewalInfo
 	if err := json.Unmarshal(response.Body, &info); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if window := info.SuggestedWindow; !window.End.After(window.Start) {
-		return nil, fmt.Errorf("the suggested window from %v to %v is empty", window.Start, window.End)
+		return nil, 0, fmt.Errorf("the suggested window from %v to %v is empty", window.Start, window.End)
 	}
-	return &info, nil
+	if response.RetryAfter == "" {
+		return &info, r.CheckInterval, nil
+	}
+	return &info, response.ParseRetryAfter(), nil
 }

@@ -1,0 +1,43 @@
+package certrequest
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// hookOutputTimeout bounds the wait for a hook's output, which a server that it started may keep open.
+const hookOutputTimeout = time.Second
+
+// runDeployHook runs DeployHook if it has not succeeded since the last change, in this or an earlier process.
+// The files do not change while it runs.
+func (r *requester) runDeployHook(ctx context.Context) error {
+	if _, err := os.Stat(r.findPath(deployPendingFile)); r.DeployHook == "" || errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	directory, err := filepath.Abs(r.OutputDirectory)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, r.Timeout, fmt.Errorf("it did not finish within the --timeout of %v", r.Timeout))
+	defer cancel()
+	command := exec.CommandContext(ctx, "/bin/sh", "-c", r.DeployHook)
+	command.Env = append(os.Environ(), "MTCA_DIRECTORY="+directory, "MTCA_NAMES="+strings.Join(r.Names, " "))
+	command.Stdout, command.Stderr, command.WaitDelay = r.Output, r.Output, hookOutputTimeout
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
+	return r.runLocked(ctx, func() error {
+		if err := command.Run(); err != nil && !errors.Is(err, exec.ErrWaitDelay) {
+			return fmt.Errorf("deploy hook %q: %w", r.DeployHook, cmp.Or(context.Cause(ctx), err))
+		}
+		return os.Remove(r.findPath(deployPendingFile))
+	})
+}

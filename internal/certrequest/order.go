@@ -1,0 +1,140 @@
+package certrequest
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/acmeclient"
+	"heliotrope.example/mtca/verify"
+)
+
+// acceptedMediaTypes prefers the form with trust anchor IDs, by which a TLS server selects a certificate.
+const acceptedMediaTypes = acme.MediaTypeChainWithProperties + ", " + acme.MediaTypeChain + ";q=0.5"
+
+func (r *requester) obtainCertificate(ctx context.Context, saved assessment) (*orderState, error) {
+	request := acme.OrderRequest{Profile: r.Profile}
+	if !saved.isChanged { // A replacement waits while the shard of the old certificate is down.
+		request.Replaces = saved.replaces
+	}
+	var template x509.CertificateRequest
+	for _, name := range r.Names {
+		identifier := acme.Identifier{Type: acme.IdentifierDNS, Value: name}
+		if address := net.ParseIP(name); address != nil {
+			identifier.Type, template.IPAddresses = acme.IdentifierIP, append(template.IPAddresses, address)
+		} else {
+			template.DNSNames = append(template.DNSNames, name)
+		}
+		request.Identifiers = append(request.Identifiers, identifier)
+	}
+	order, err := r.createOrder(ctx, request)
+	if isRateLimited(err) && request.Replaces != saved.replaces {
+		request.Replaces = saved.replaces
+		order, err = r.createOrder(ctx, request)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.client.Retry = true // An abandoned order would waste its validations or its certificate.
+	wasFinalized := order.Status == acme.StatusProcessing || order.Status == acme.StatusValid
+	if err := r.client.Authorize(ctx, r.account, order, r.Solver); err != nil {
+		return nil, err
+	}
+	if err = r.finalizeOrder(ctx, order, &template); isCompromiseReport(err) {
+		fmt.Fprintf(r.Output, "Replacing %s, and keeping it as replaced-key-*.pem: %v\n", r.findPath(KeyFile), err)
+		if r.key, err = generateCertificateKey(describeKey(r.key.Public())); err == nil {
+			err = r.finalizeOrder(ctx, order, &template) // RFC 8555, Section 7.4 leaves the order ready.
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	download, err := r.client.DownloadCertificate(ctx, r.account, order.Certificate, acceptedMediaTypes)
+	if err != nil {
+		return nil, err
+	}
+	leaf, err := r.checkDownload(download.PEM)
+	if wasFinalized && leaf != nil {
+		saved.replaces = formatCertificateID(leaf)
+		if isOutdated, err := r.isResumedCertificateOutdated(ctx, leaf, saved.replaces); err != nil {
+			return nil, err
+		} else if isOutdated {
+			return r.obtainCertificate(ctx, saved)
+		}
+	}
+	if err == nil && r.Verifier != nil {
+		_, err = r.Verifier.Verify(leaf.Raw, verify.Options{})
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s returned a bad certificate: %w", order.Certificate, err)
+	}
+	state := orderState{
+		Version: orderVersion, AccountURL: r.account.URL, Profile: r.Profile, Serial: leaf.SerialNumber.Text(16),
+		LandmarkURL: download.OptionalAlternateURL, PreviousWindowStart: saved.windowStart,
+		Checksums: map[string]string{StandaloneFile: computeChecksum(download.PEM), PreviousLandmarkFile: saved.landmarkChecksum},
+	}
+	if err := r.saveStandaloneCertificate(download.PEM, leaf, &state, saved.isUsable); err != nil {
+		return nil, err
+	}
+	fmt.Fprintf(r.Output, "Saved the standalone certificate (%d bytes, valid until %s) in %s; its key is in %s.\n",
+		len(leaf.Raw), leaf.NotAfter.Format(time.RFC3339), r.findPath(StandaloneFile), r.findPath(KeyFile))
+	return &state, nil
+}
+
+func (r *requester) finalizeOrder(ctx context.Context, order *acmeclient.Order, template *x509.CertificateRequest) error {
+	csr, err := x509.CreateCertificateRequest(rand.Reader, template, r.key.Signer)
+	if err != nil {
+		return fmt.Errorf("create certificate request: %w", err)
+	}
+	return r.client.Finalize(ctx, r.account, order, csr)
+}
+
+// isResumedCertificateOutdated reports whether leaf, which an earlier run ordered, is for a replaced KeyFile,
+// or its renewal window has ended, as after a revocation or its expiry. id is its RFC 9773 identifier.
+func (r *requester) isResumedCertificateOutdated(ctx context.Context, leaf *x509.Certificate, id string) (bool, error) {
+	if !bytes.Equal(leaf.RawSubjectPublicKeyInfo, r.key.publicKeyInfo) {
+		return true, nil
+	}
+	info, _, err := r.fetchRenewalInfoWith(ctx, id, r.client.SendWithRetries)
+	return err == nil && info.SuggestedWindow.End.Before(time.Now()), err
+}
+
+// createOrder omits "replaces" if the server rejects it, as when the order of a failed run holds it, or the certificate is another account's.
+// If the new order then exceeds a rate limit, the result is that earlier order, which may be exempt.
+func (r *requester) createOrder(ctx context.Context, request acme.OrderRequest) (*acmeclient.Order, error) {
+	order, err := r.client.CreateOrder(ctx, r.account, request)
+	conflict, isProblem := errors.AsType[*acme.Problem](err)
+	if !isProblem || request.Replaces == "" || isRateLimited(err) || conflict.Status >= http.StatusInternalServerError {
+		return order, err
+	}
+	request.Replaces = ""
+	order, err = r.client.CreateOrder(ctx, r.account, request)
+	if !isRateLimited(err) || conflict.Instance == "" {
+		return order, err
+	}
+	order, fetchErr := r.client.FetchMatchingOrder(ctx, r.account, conflict.Instance, request)
+	if order == nil {
+		return nil, errors.Join(err, fetchErr)
+	}
+	return order, nil
+}
+
+func isRateLimited(err error) bool {
+	problem, isProblem := errors.AsType[*acme.Problem](err)
+	return isProblem && problem.Status == http.StatusTooManyRequests
+}
+
+func (r *requester) checkDownload(body []byte) (*x509.Certificate, error) {
+	certificates, err := acmeclient.ParseCertificates(body)
+	if err != nil {
+		return nil, err
+	}
+	return certificates[0], acmeclient.CheckCertificate(certificates[0], r.Names, r.key.publicKeyInfo)
+}

@@ -1,0 +1,80 @@
+package tlsproxy
+
+import (
+	"errors"
+	"fmt"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const (
+	dialTimeout            = 10 * time.Second
+	maxIdleConnectionCount = 256
+)
+
+// ParseUpstream accepts an http or https URL that has only a host and a port.
+func ParseUpstream(text string) (*url.URL, error) {
+	upstream, err := url.Parse(strings.TrimSuffix(text, "/"))
+	if err != nil || upstream.Scheme != "http" && upstream.Scheme != "https" || upstream.Hostname() == "" ||
+		*upstream != (url.URL{Scheme: upstream.Scheme, Host: upstream.Host}) {
+		return nil, fmt.Errorf("the upstream is %q, expected http://HOST:PORT or https://HOST:PORT without a path", text)
+	}
+	if port, err := strconv.ParseUint(upstream.Port(), 10, 16); upstream.Port() != "" && (err != nil || port == 0) {
+		return nil, fmt.Errorf("the upstream's port is %s, expected 1 to 65535", upstream.Port())
+	}
+	return upstream, nil
+}
+
+func newForwarder(upstream *url.URL, timeout time.Duration, logger *log.Logger) http.Handler {
+	proxy := &httputil.ReverseProxy{
+		Rewrite: func(request *httputil.ProxyRequest) {
+			request.Out.URL.Scheme, request.Out.URL.Host = upstream.Scheme, upstream.Host
+			request.Out.URL.RawQuery = request.In.URL.RawQuery // Only the upstream interprets it.
+			for name := range request.Out.Header {
+				if isForwardingHeader(name) {
+					delete(request.Out.Header, name)
+				}
+			}
+			request.SetXForwarded()
+		},
+		Transport: &http.Transport{
+			DialContext: (&net.Dialer{Timeout: dialTimeout}).DialContext, TLSHandshakeTimeout: dialTimeout, ResponseHeaderTimeout: timeout,
+			MaxIdleConnsPerHost: maxIdleConnectionCount, IdleConnTimeout: idleTimeout, DisableCompression: true,
+		},
+		ErrorLog: logger,
+		ErrorHandler: func(writer http.ResponseWriter, request *http.Request, err error) {
+			if hasBodyTimedOut(request) {
+				http.Error(writer, "the request body is incomplete", http.StatusRequestTimeout)
+				return
+			}
+			status := http.StatusBadGateway
+			if netError, ok := errors.AsType[net.Error](err); ok && netError.Timeout() {
+				status = http.StatusGatewayTimeout
+			}
+			if request.Context().Err() == nil {
+				logger.Printf("Cannot forward a request for %.200q: %v", request.URL.Path, err)
+			}
+			http.Error(writer, http.StatusText(status), status)
+		},
+	}
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodConnect {
+			http.Error(writer, "this is no forward proxy", http.StatusMethodNotAllowed)
+			return
+		}
+		writer.Header()["Content-Type"] = nil // net/http must not guess a type that the upstream omits.
+		proxy.ServeHTTP(writer, request)
+	})
+}
+
+// isForwardingHeader reports a field that an upstream may trust as its proxy's. CGI and WSGI read _ as -.
+func isForwardingHeader(name string) bool {
+	name = strings.ReplaceAll(strings.ToLower(name), "_", "-")
+	return strings.HasPrefix(name, "x-forwarded-") || name == "forwarded" || name == "x-real-ip" || name == "proxy"
+}
