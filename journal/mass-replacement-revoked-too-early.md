@@ -48,6 +48,11 @@ The leader reads the entries, as it does for the search for a compromised key, a
 
 The counter takes its certificates page by page, so a set other than a range needs only another filter.
 
+## A window that is revoked in parts
+
+A later test (model-labelled) revoked two certificates of one name in turn, after one of their two servers had renewed. Each part counted that one replacement, and ended the wait.
+Counting over the whole window would not help after the first part, since its revoked certificates are then missing. So the count ends the wait only for a range that contains its windows.
+
 ## The time of a revocation inside a range
 
 A single revocation got the current time although a range had revoked the certificate earlier. Changing the state machine would make replicas that replay an old

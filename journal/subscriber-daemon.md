@@ -1,5 +1,3 @@
-> This entry describes the work that ended at 6414bd3 (recorded as ea7c5f9). That code is not in the product, except for fixes that other entries describe.
-
 # The renewal daemon and the proxy
 
 ## Problem
@@ -44,3 +42,14 @@ their automatic rotation, so the proxy puts the serial number into each ticket i
 The first version bounded a request body only while the forwarder read it, and a response only at the socket. `net/http` discards an unread
 body before it sends a redirect or a refusal, without a deadline, and an HTTP/2 stream without a window never reaches the socket. Both are now
 bounded around every handler. `ReadTimeout` and `WriteTimeout` were rejected, because they would end long uploads and streams.
+
+## Merged with the later fixes of `mtca request`
+The daemon was written beside twelve fixes of the single run: checksums of damaged files, moved windows, resumed orders, waiting for the lock. Those stay, and differ from the first version in three ways.
+
+| Case | First version | Now |
+|---|---|---|
+| 503 for an order with `replaces` | Repeated without it | Retried with it, because an overloaded CA would otherwise take the exemption from rate limits away. Any other refusal but 429 still drops it. |
+| The lock while a landmark is fetched | Held | Only for the write, so that a second run can renew meanwhile |
+| `landmark-plain.pem` | Written | Not written: no server can use the small form without its properties |
+
+After the merge the same test gave 1,061 and 1,030 verified handshakes, and 19 and 82 rejections of a revoked certificate (one run).

@@ -58,6 +58,9 @@ func (p renewalProgress) describe() string {
 			text += fmt.Sprintf(" %d more share a name that has fewer replacements than certificates.", p.counts.Uncertain)
 		}
 	}
+	if p.schedule.HasWiderWindow {
+		text += "\nTheir renewal window covers more than this range, so a replacement may be that of another server with the same name."
+	}
 	switch end := p.schedule.LastWindowEnd; {
 	case end.IsZero():
 		return text + "\nNo renewal window has asked their sites to renew."
@@ -71,7 +74,7 @@ func (p renewalProgress) describe() string {
 // checkGracePeriod returns an error if a site that follows its renewal window may still use a certificate of the range.
 func (p renewalProgress) checkGracePeriod(now time.Time) error {
 	graceEnd := p.schedule.LastWindowEnd.Add(sequenceradmin.RenewalGracePeriod)
-	if !now.Before(graceEnd) || p.counts != nil && p.counts.Unreplaced+p.counts.Uncertain == 0 {
+	if !now.Before(graceEnd) || !p.schedule.HasWiderWindow && p.counts != nil && p.counts.Unreplaced+p.counts.Uncertain == 0 {
 		return nil
 	}
 	return fmt.Errorf("nothing was changed: sites have until %s to renew, because clients act up to 24 hours after their window; "+

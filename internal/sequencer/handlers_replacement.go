@@ -99,6 +99,7 @@ func summarizeRenewalWindows(windows []sequencerapi.RenewalWindow, serials mtc.S
 		if part.Start < part.End && !isCovered(part) {
 			schedule.LastWindowEnd = max(schedule.LastWindowEnd, window.WindowEnd)
 			schedule.ReplacementStart = max(schedule.ReplacementStart, window.End, window.NextSerial)
+			schedule.HasWiderWindow = schedule.HasWiderWindow || window.Start < serials.Start || window.End > serials.End
 			covered = mergeSerialRanges(append(covered, part))
 		}
 	}

@@ -67,8 +67,8 @@ func TestRenewalScheduleOmitsReplacedWindows(t *testing.T) {
 		testutil.Must(sequencerapi.SetRenewalWindow.Call(caller, request, sequencertest.Timeout))
 	}
 	for offsets, expected := range map[[2]mtc.Serial]sequencerapi.RenewalSchedule{
-		{0, 4}: {LastWindowEnd: 50, IsComplete: true}, {2, 3}: {LastWindowEnd: 20, IsComplete: true}, {3, 5}: {LastWindowEnd: 100, IsComplete: true},
-		{7, 9}: {LastWindowEnd: 100}, {8, 10}: {},
+		{0, 4}: {LastWindowEnd: 50, IsComplete: true}, {2, 3}: {LastWindowEnd: 20, IsComplete: true, HasWiderWindow: true},
+		{3, 5}: {LastWindowEnd: 100, IsComplete: true, HasWiderWindow: true}, {7, 9}: {LastWindowEnd: 100, HasWiderWindow: true}, {8, 10}: {},
 	} {
 		if expected.LastWindowEnd != 0 {
 			expected.ReplacementStart = first + 10

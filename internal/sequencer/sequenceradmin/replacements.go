@@ -40,6 +40,7 @@ type RenewalSchedule struct {
 	LastWindowEnd    time.Time  `json:"last_window_end,omitzero"`
 	IsComplete       bool       `json:"is_complete"`
 	ReplacementStart mtc.Serial `json:"replacement_start,omitzero"`
+	HasWiderWindow   bool       `json:"has_wider_window"`
 }
 
 func (s *Service) getRenewalSchedule(_ context.Context, serials *mtc.SerialRange) (*RenewalSchedule, error) {
@@ -47,7 +48,7 @@ func (s *Service) getRenewalSchedule(_ context.Context, serials *mtc.SerialRange
 	if err != nil {
 		return nil, err
 	}
-	schedule := &RenewalSchedule{IsComplete: reply.IsComplete, ReplacementStart: reply.ReplacementStart}
+	schedule := &RenewalSchedule{IsComplete: reply.IsComplete, ReplacementStart: reply.ReplacementStart, HasWiderWindow: reply.HasWiderWindow}
 	if reply.LastWindowEnd != 0 {
 		schedule.LastWindowEnd = time.Unix(reply.LastWindowEnd, 0).UTC()
 	}

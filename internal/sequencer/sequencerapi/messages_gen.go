@@ -3273,13 +3273,14 @@ func (z RangeRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z RenewalSchedule) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *RenewalSchedule) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendInt64(o, z.LastWindowEnd)
 	o = msgp.AppendBool(o, z.IsComplete)
 	o = msgp.AppendUint64(o, uint64(z.ReplacementStart))
+	o = msgp.AppendBool(o, z.HasWiderWindow)
 	return
 }
 
@@ -3320,6 +3321,14 @@ func (z *RenewalSchedule) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasWiderWindow, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasWiderWindow")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3333,8 +3342,8 @@ func (z *RenewalSchedule) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z RenewalSchedule) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.Uint64Size
+func (z *RenewalSchedule) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

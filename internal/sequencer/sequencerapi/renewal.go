@@ -39,6 +39,8 @@ type RenewalSchedule struct {
 	IsComplete bool
 	// ReplacementStart is the first serial number that those windows neither cover nor were set after, or 0 if there is none.
 	ReplacementStart mtc.Serial
+	// HasWiderWindow is true if one of those windows also covers serial numbers outside the range.
+	HasWiderWindow bool
 }
 
 // ComputeRenewalLimit returns the Unix time at which a RenewalWindow is cut for a certificate, because the last sixth
