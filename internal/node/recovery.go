@@ -71,7 +71,7 @@ func (r *recovery) planRecovery(ctx context.Context, request *nodeapi.RecoveryRe
 	if request.UntilIndex != 0 && isServing {
 		return nil, false, fmt.Errorf("%w: --until-index is for a group that cannot apply its log, and this one serves", rpc.ErrRejected)
 	} else if request.UntilIndex != 0 {
-		effects = append(effects, fmt.Sprintf("All replicas that respond discard the commands after index %d.", request.UntilIndex))
+		effects = append(effects, fmt.Sprintf("All replicas discard the commands after index %d.", request.UntilIndex))
 	}
 	if r.sequencer != nil {
 		sequencerEffects, err := r.sequencer.PlanRecovery(ctx, &request.Sequencer, !isServing)

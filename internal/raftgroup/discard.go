@@ -16,11 +16,17 @@ var errEntriesDiscarded = errors.New("the operator has discarded the later entri
 // discardTimeout covers a replica's opening of its disk.
 const discardTimeout = 15 * time.Second
 
-// DiscardEntriesAfter removes the entries after lastIndex from the logs of all replicas that respond, and keeps them from
-// replaying those. It is the way past a command that halts every replica. The replicas then wait for an override. It calls
-// done on the loop, and changes nothing if a replica reports that it has applied a later entry.
+// DiscardEntriesAfter removes the entries after lastIndex from the logs of all replicas, and keeps them from replaying
+// those. It is the way past a command that halts every replica. The replicas then wait for an override. It calls done on
+// the loop. It changes nothing if a replica has applied a later entry, or does not respond: that one would keep the longest
+// log, and so win the next election.
 func (r *Replica) DiscardEntriesAfter(lastIndex uint64, done func(error)) {
 	r.callPeers(methodReport, func(reports map[uint64]*report) {
+		if missingIDs := slices.DeleteFunc(slices.Clone(r.peerIDs), func(id uint64) bool { return reports[id] != nil }); len(missingIDs) > 0 {
+			done(fmt.Errorf("%w: nothing was changed, because replicas %v do not respond and would restore those entries; start them, with empty disks if necessary",
+				rpc.ErrRejected, missingIDs))
+			return
+		}
 		if s := r.session; s != nil && s.opened {
 			reports[r.config.ID] = s.makeReport()
 		} else {
@@ -102,7 +108,8 @@ func (r *Replica) finishDiscard(err error) {
 
 // discardEntries completes discardLocally in a session that has just opened its disk, and then calls next.
 //
-// Recovery: lastKeptIndex is not stored. After a crash the replica gets the entries again, and the operator repeats the command.
+// Recovery: lastKeptIndex is not stored. After a crash before the override, the replica replays the entries again, and the
+// operator repeats the command. After the override, isOverrideUnarchived prevents that.
 func (s *session) discardEntries(next func()) {
 	r, lastIndex := s.replica, s.replica.lastKeptIndex.Load()
 	finish := func(err error) {

@@ -165,12 +165,20 @@ func (s *session) compareWithArchive() {
 		case isJoining || s.download != nil && (!s.download.complete || s.download.accepted) || s.leaderID != raft.None && !replay.isRollback:
 		case head.Generation != 0 && head == s.replica.supersededHead && !replay.isRollback:
 			s.recordReplayResult(head, "the archive has a history that an operator has given up")
+		case !replay.isRollback && s.isOverrideUnarchived(head):
+			s.recordReplayResult(head, "the archive precedes an override")
 		case !replay.isRollback && !s.writes.busy && s.hasArchiveHead(head):
 			s.recordReplayResult(head, "")
 		default:
 			s.startReplay(head)
 		}
 	})
+}
+
+// isOverrideUnarchived reports whether the replica has joined with an override that no generation of the archive follows yet.
+// The override has replayed what the group keeps, so head may only add entries that the operator has discarded.
+func (s *session) isOverrideUnarchived(head walarchive.Head) bool {
+	return s.node != nil && s.hardState.Override > s.applied.Override && max(head.Generation, head.Last.Term) < s.hardState.Override-1
 }
 
 func (s *session) startReplay(head walarchive.Head) {
