@@ -12,6 +12,7 @@ import (
 
 	"heliotrope.example/mtca/internal/devcluster"
 	"heliotrope.example/mtca/internal/mirror"
+	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/sim/chaos"
 	"heliotrope.example/mtca/internal/sim/check"
 	"heliotrope.example/mtca/internal/testcluster"
@@ -162,17 +163,28 @@ func (r *faultRun) waitForPendingSeal(sequencers, mirrors []devcluster.Node) (se
 }
 
 // waitForReason waits until one of nodes is not ready, with a reason that contains text.
-func (r *faultRun) waitForReason(nodes []devcluster.Node, text string) {
+func (r *faultRun) waitForReason(nodes []devcluster.Node, text string) (found devcluster.Node) {
 	r.t.Helper()
 	testutil.WaitUntil(r.t, testcluster.Timeout, func() error {
 		statuses := devcluster.CollectStatuses(r.t.Context(), nodes)
-		for _, status := range statuses {
+		for i, status := range statuses {
 			if !status.Ready && strings.Contains(status.Reason, text) {
+				found = nodes[i]
 				return nil
 			}
 		}
 		return fmt.Errorf("statuses are %+v, expected the reason %q", statuses, text)
 	})
+	return found
+}
+
+// acceptShardLosses waits until each shard asks for a recovery, and runs that.
+func (r *faultRun) acceptShardLosses() {
+	r.t.Helper()
+	for number := 1; len(r.listGroup(fmt.Sprint("shard-", number))) > 0; number++ {
+		replica := r.waitForReason(r.listGroup(fmt.Sprint("shard-", number)), raftgroup.OverrideAdvice)
+		runProgram(r.t, "", testcluster.BuildProgram(r.t, "mtca"), "admin", "recover", "--yes", "--config", replica.ConfigFile)
+	}
 }
 
 func (r *faultRun) listGroup(group string) []devcluster.Node {

@@ -76,6 +76,7 @@ func TestIncidentEveryCANodeRestoredDuringARound(t *testing.T) {
 			}
 			return nil
 		})
+		r.acceptShardLosses()
 		for i := 0; lostSize > 0 && i < len(kill.Nodes); i++ {
 			runProgram(t, "", program, "admin", "discard-pending", "--yes", "--origin", origin, "--config", kill.Nodes[i].ConfigFile)
 		}

@@ -130,6 +130,10 @@ func TestRecoverAfterRollbackWithTheArchive(t *testing.T) {
 			if output := runSequencerCommand(cluster, "recover", "--yes"); !strings.Contains(output, fmt.Sprint("closed with ", len(certificates), " entries")) {
 				t.Fatalf("recover printed %q, expected %d entries", output, len(certificates))
 			}
+			if slices.Contains(roles, config.RoleShard) {
+				acceptDataLoss(t, cluster, "shard-1-1", "shard-1-2", "shard-1-3")
+				acceptDataLoss(t, cluster, "shard-2-1", "shard-2-2", "shard-2-3")
+			}
 			cluster.WaitUntilReady()
 			if output := runSequencerCommand(cluster, "recover", "--yes"); !strings.Contains(output, "Nothing was changed") {
 				t.Errorf("the repeated command printed %q, expected no change", output)

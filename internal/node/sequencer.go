@@ -37,7 +37,8 @@ func (n *node) startSequencer() (*role, error) {
 	})
 	operations := &sequenceradmin.Service{
 		Sequencer: n.getSequencerCaller(), ListReaders: sequencerConfig.ListReaders,
-		LogNumber: sequencerConfig.LogNumber, MaxLogNumber: replica.GetMaxLogNumber(), CASigner: n.keys.signer, Loop: n.loop, Logger: n.logger, ReaderStartTimeout: 5 * time.Second,
+		GetShardCount: func() int { return len(n.currentConfig.Load().Cluster.Shards) },
+		LogNumber:     sequencerConfig.LogNumber, MaxLogNumber: replica.GetMaxLogNumber(), CASigner: n.keys.signer, Loop: n.loop, Logger: n.logger, ReaderStartTimeout: 5 * time.Second,
 	}
 	for index, mirror := range n.config.Cluster.Mirrors {
 		if mirror.IsTrustedBy(n.keys.trust) || !mirror.IsPastOverlap(time.Now()) {

@@ -17,6 +17,11 @@ func (l *leader) handleGetShardPosition(request *sequencerapi.ShardRequest, repl
 			return nil, markUnavailable(err)
 		}
 		position := &sequencerapi.ShardPosition{Accounts: *accounts}
+		for i := range l.machine.Logs {
+			if int(request.Shard) < l.machine.Logs[i].ShardCount {
+				position.LostLogNumber = uint16(i + 1)
+			}
+		}
 		lower, last := makeStreamKey(newStreamID(request.Shard, 0)), makeStreamKey(newStreamID(request.Shard, math.MaxUint16))
 		err = visitKeys(l.replica.State(), lower, append(last, 0), func(iterator *pebble.Iterator) error {
 			if !iterator.Last() {

@@ -42,6 +42,7 @@ func (m *machine) applyNextLog(request *sequencerapi.NextLogRequest, now int64) 
 		}
 		m.HaltReason, m.SkipDeadline, m.ClaimDeadline = "", now+recoveryPeriodSeconds, now+recoveryPeriodSeconds
 		m.getCurrentLog().IsClosedAfterHalt = true
+		m.getCurrentLog().ShardCount = request.ShardCount
 	}
 	if !m.getCurrentLog().IsClosedAfterHalt || request.MatchesReaders {
 		m.getCurrentLog().EventEnd = m.NextEvent

@@ -991,8 +991,8 @@ func (z *keyScanResult) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *logState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint64(o, z.Size)
 	o = msgp.AppendBytes(o, (z.Root)[:])
 	o, err = z.Seal.MarshalMsg(o)
@@ -1017,6 +1017,7 @@ func (z *logState) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.RetainedCount)
 	o = msgp.AppendBool(o, z.IsClosedAfterHalt)
+	o = msgp.AppendInt(o, z.ShardCount)
 	return
 }
 
@@ -1159,6 +1160,14 @@ func (z *logState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ShardCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ShardCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1173,7 +1182,7 @@ func (z *logState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *logState) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + z.Seal.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + z.EventEnd.Msgsize() + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + z.Seal.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + z.EventEnd.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.IntSize
 	return
 }
 

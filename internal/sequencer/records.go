@@ -144,6 +144,8 @@ type logState struct {
 	RetainedCount uint64
 	// IsClosedAfterHalt means that pending checkpoints and seal records may contradict the log.
 	IsClosedAfterHalt bool
+	// ShardCount is the number of shards when the log was closed after a halt, or 0.
+	ShardCount int
 }
 
 // getRevocationStart returns the index below which the revocations are deleted.

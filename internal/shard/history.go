@@ -13,7 +13,11 @@ import (
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 )
 
-const historyTimeout = 1500 * time.Millisecond
+const (
+	historyTimeout = 1500 * time.Millisecond
+	// lostLogInterval paces the queries of pollLostLog.
+	lostLogInterval = 2 * time.Second
+)
 
 var errHistoryUnchecked = fmt.Errorf("%w: the shard is comparing its state with the sequencer's records", rpc.ErrUnavailable)
 
@@ -24,6 +28,9 @@ var errHistoryUnchecked = fmt.Errorf("%w: the shard is comparing its state with 
 // Until the result is committed the shard submits no run, so the sequencer's position does not move. It also serves no account
 // and finalizes no order, unless the WAL archive confirms the history and the sequencer has failed to respond. With neither
 // answer it serves nothing, so that an archive which returns can replace the history.
+//
+// A sequencer that has lost a log may have lost the shard's position with it. So the check also fails, until an override, if
+// the state predates the closing of that log. A shard that runs throughout is not affected; see pollLostLog.
 type historyCheck struct {
 	historyID uint64
 	// start is the last stream before the first finalization of this check.
@@ -86,9 +93,12 @@ func (s *Shard) CheckServing() string {
 	case check.inFlight:
 	case check.logged == nil:
 		s.fetchLoggedPosition(check)
+	case !isOverridden && s.describeLoss(check) == "" && check.logged.LostLogNumber > s.state.metadata.LostLogNumber:
+		return fmt.Sprintf("the sequencer has lost its records of log %d and cannot confirm that this shard has all changes of its accounts, so %s",
+			check.logged.LostLogNumber, raftgroup.OverrideAdvice)
 	case s.describeLoss(check) == "":
 		if s.leader != nil {
-			s.leader.completeHistoryCheck(id, check.logged.Accounts)
+			s.leader.completeHistoryCheck(id, check.logged)
 		}
 		return ""
 	case isOverridden:
@@ -117,8 +127,33 @@ func (s *Shard) fetchLoggedPosition(check *historyCheck) {
 	})
 }
 
-// completeHistoryCheck commits that the history is checked. stored is the position of the sequencer's copy of the accounts.
-func (l *leader) completeHistoryCheck(historyID uint64, stored sequencerapi.CopyPosition) {
+// pollLostLog records each log that the sequencer loses during a checked history, so that the next check passes.
+func (l *leader) pollLostLog() {
+	historyID, _ := l.replica.GetHistory()
+	repeat := func(error) { l.after(lostLogInterval, l.pollLostLog) }
+	if !l.isHistoryChecked() {
+		repeat(nil)
+		return
+	}
+	request := &sequencerapi.ShardRequest{Shard: l.config.Number}
+	sequencerapi.GetShardPosition.Go(l.config.Sequencer, request, historyTimeout, func(logged *sequencerapi.ShardPosition, err error) {
+		l.after(0, func() {
+			if err != nil || logged.LostLogNumber <= l.state.metadata.LostLogNumber {
+				repeat(err)
+				return
+			}
+			l.proposeCheckedHistory(historyID, logged, repeat)
+		})
+	})
+}
+
+func (l *leader) proposeCheckedHistory(historyID uint64, logged *sequencerapi.ShardPosition, done func(error)) {
+	progress := &historyProgress{CheckedHistoryID: historyID, HasFinalCopy: true, LostLogNumber: logged.LostLogNumber}
+	l.propose(commandCertified, &certifiedCommand{HistoryProgress: progress}, done)
+}
+
+// completeHistoryCheck commits that the history is checked.
+func (l *leader) completeHistoryCheck(historyID uint64, logged *sequencerapi.ShardPosition) {
 	if l.isCompletingCheck {
 		return
 	}
@@ -131,12 +166,12 @@ func (l *leader) completeHistoryCheck(historyID uint64, stored sequencerapi.Copy
 		l.after(0, l.handleBacklogGrowth)
 	}
 	l.after(0, func() {
-		l.restoreAccounts(stored, func(err error) {
+		l.restoreAccounts(logged.Accounts, func(err error) {
 			if err != nil || l.stopped {
 				finish(err)
 				return
 			}
-			l.propose(commandCertified, &certifiedCommand{HistoryProgress: &historyProgress{CheckedHistoryID: historyID, HasFinalCopy: true}}, finish)
+			l.proposeCheckedHistory(historyID, logged, finish)
 		})
 	})
 }
@@ -149,6 +184,7 @@ func (s *state) recordHistoryProgress(batch *pebble.Batch, progress *historyProg
 	}
 	s.metadata.CheckedHistoryID, s.metadata.HasFinalCopy = progress.CheckedHistoryID, progress.HasFinalCopy
 	s.metadata.CopyPosition, s.metadata.CheckedEnd = progress.Position, progress.CheckedEnd
+	s.metadata.LostLogNumber = progress.LostLogNumber
 	return s.putMetadata(batch)
 }
 

@@ -87,3 +87,27 @@ func TestRestartedShardNeedsItsArchiveOrTheSequencer(t *testing.T) {
 		})
 	}
 }
+
+func TestShardThatRestartsWhileTheSequencerLosesALogWaitsForOverride(t *testing.T) {
+	f := newFixture(t)
+	f.archive = simenv.NewArchiveServer()
+	f.restartShard()
+	requireServingAfterRestart := func(isExpected bool) {
+		t.Helper()
+		f.restartShard()
+		_, err := tryCall(f, shardapi.GetAccount, &shardapi.AccountRequest{ID: testAccount})
+		if reason := f.shard.replica.Status().Reason; (err == nil) != isExpected || strings.HasSuffix(reason, raftgroup.OverrideAdvice) == isExpected {
+			t.Fatalf("after the loss of log %d, GetAccount gives the error %v, and the reason is %q", f.lostLogNumber, err, reason)
+		}
+	}
+	f.lostLogNumber = 1
+	f.world.Run(2 * lostLogInterval)
+	requireServingAfterRestart(true)
+
+	f.lostLogNumber = 2
+	requireServingAfterRestart(false)
+	requireServingAfterRestart(false)
+	f.shard.replica.OverrideFloor()
+	f.world.Run(5 * time.Second)
+	requireServingAfterRestart(true)
+}

@@ -68,6 +68,7 @@ func startLeader(s *Shard) *leader {
 	l.after(0, l.handleBacklogGrowth)
 	l.after(0, l.compareEarlierRecords)
 	l.after(0, l.recordCheckedEnd)
+	l.after(lostLogInterval, l.pollLostLog)
 	return l
 }
 

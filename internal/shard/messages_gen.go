@@ -440,8 +440,8 @@ func (z expireCommand) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *historyProgress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.CheckedHistoryID)
 	o, err = z.Position.MarshalMsg(o)
 	if err != nil {
@@ -458,6 +458,7 @@ func (z *historyProgress) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.HasFinalCopy)
+	o = msgp.AppendUint16(o, z.LostLogNumber)
 	return
 }
 
@@ -523,6 +524,14 @@ func (z *historyProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LostLogNumber, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LostLogNumber")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -541,7 +550,7 @@ func (z *historyProgress) Msgsize() (s int) {
 	for za0001 := range z.Keys {
 		s += msgp.BytesPrefixSize + len(z.Keys[za0001])
 	}
-	s += z.CheckedEnd.Msgsize() + msgp.BoolSize
+	s += z.CheckedEnd.Msgsize() + msgp.BoolSize + msgp.Uint16Size
 	return
 }
 
@@ -658,8 +667,8 @@ func (z *indexRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint8(o, z.Version)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Streams)))
 	for za0001 := range z.Streams {
@@ -698,6 +707,7 @@ func (z *metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.NamePlacementTime)
 	o = msgp.AppendBool(o, z.HasFinalCopy)
+	o = msgp.AppendUint16(o, z.LostLogNumber)
 	return
 }
 
@@ -887,6 +897,14 @@ func (z *metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LostLogNumber, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LostLogNumber")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -909,7 +927,7 @@ func (z *metadata) Msgsize() (s int) {
 	for za0002 := range z.Diversions {
 		s += 1 + msgp.ArrayHeaderSize + (len(z.Diversions[za0002].WorkingShards) * (msgp.Uint16Size)) + msgp.Int64Size
 	}
-	s += z.CheckedEnd.Msgsize() + msgp.Int64Size + msgp.BoolSize
+	s += z.CheckedEnd.Msgsize() + msgp.Int64Size + msgp.BoolSize + msgp.Uint16Size
 	return
 }
 

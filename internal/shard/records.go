@@ -44,6 +44,8 @@ type metadata struct {
 	NamePlacementTime int64
 	// HasFinalCopy means that the state includes all of the sequencer's copy of the accounts. CopyPosition and CheckedEnd are then zero.
 	HasFinalCopy bool
+	// LostLogNumber is the last sequencerapi.ShardPosition.LostLogNumber that a checked history has received.
+	LostLogNumber uint16
 }
 
 // diversion is a value of Order.WorkingShards, and the Unix time of the last order that had it.
@@ -118,6 +120,7 @@ type historyProgress struct {
 	Keys             [][]byte // has no effect; stored commands have the field
 	CheckedEnd       sequencerapi.CopyPosition
 	HasFinalCopy     bool
+	LostLogNumber    uint16
 }
 
 // expireCommand deletes the records that are past their retention.

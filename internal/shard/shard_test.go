@@ -45,6 +45,7 @@ type fakeSequencer struct {
 	outcomeError      error
 	// positionError, unless it is nil, is the result of GetShardPosition.
 	positionError error
+	lostLogNumber uint16
 	// accountCopy is what a shard of format version 2 has stored, at copyPosition.
 	accountCopy  []sequencerapi.AccountRecord
 	copyPosition sequencerapi.CopyPosition
@@ -99,7 +100,7 @@ func (f *fakeSequencer) register(mux *rpc.Mux, loop eventloop.Loop) {
 	})
 	sequencerapi.GetShardPosition.Handle(mux, func(_ *sequencerapi.ShardRequest, reply func(*sequencerapi.ShardPosition, error)) {
 		loop.Post(func() {
-			reply(&sequencerapi.ShardPosition{NextSequence: uint64(len(f.leaves)), Accounts: f.copyPosition}, f.positionError)
+			reply(&sequencerapi.ShardPosition{NextSequence: uint64(len(f.leaves)), Accounts: f.copyPosition, LostLogNumber: f.lostLogNumber}, f.positionError)
 		})
 	})
 	sequencerapi.ListAccounts.Handle(mux, func(request *sequencerapi.AccountsRequest, reply func(*sequencerapi.AccountPage, error)) {

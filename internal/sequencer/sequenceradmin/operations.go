@@ -71,6 +71,8 @@ type Service struct {
 	// ReaderStartTimeout is how long a reader that does not answer is asked again.
 	ReaderStartTimeout time.Duration
 	Mirrors            []Mirror
+	// GetShardCount returns the number of shards in the cluster file.
+	GetShardCount func() int
 	// LogNumber is sequencer.Config.LogNumber, and MaxLogNumber the limit in the CA certificate.
 	LogNumber, MaxLogNumber uint16
 	CASigner                *mtc.Signer

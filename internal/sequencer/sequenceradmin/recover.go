@@ -198,7 +198,8 @@ func (s *Service) describeClosing(isCertain bool, lastLog uint16) string {
 	}
 	return fmt.Sprintf("%s closes the logs up to %d, of the %d that the CA certificate allows, after taking back what the mirrors and readers hold. "+
 		"Issued certificates stay valid. Orders whose entries are not certified become invalid. What neither the sequencer nor a reader holds is lost: "+
-		"revocations, landmarks, and the downloads of certificates. Chrome's policy requires a public CA to report the new log as an incident.",
+		"revocations, landmarks, and the downloads of certificates. A shard that has restarted since the loss may have lost account changes too, "+
+		"so it serves nothing until you run this command on one of its replicas. Chrome's policy requires a public CA to report the new log as an incident.",
 		condition, lastLog, s.MaxLogNumber)
 }
 

@@ -60,7 +60,7 @@ type mirrorCheckpoint struct {
 // closeLog takes the entries from a mirror or else a reader, and the batch records, landmarks and revocations from the readers.
 // It gives up what conflicts with the sequencer's sealed entries. Any other error leaves the sequencer halted.
 func (r *restore) closeLog(ctx context.Context) error {
-	closing := &sequencerapi.NextLogRequest{LogNumber: r.progress.LogNumber, Abandon: true, IsSalvaged: true}
+	closing := &sequencerapi.NextLogRequest{LogNumber: r.progress.LogNumber, Abandon: true, IsSalvaged: true, ShardCount: r.GetShardCount()}
 	err := runSteps(ctx, r.selectMirror, r.selectReader, r.restoreEntries, r.restoreBatches, r.markUnclaimed, r.restoreHead, r.restoreEvents)
 	if err == nil {
 		closing.SignedSize, err = r.findSignedSize()

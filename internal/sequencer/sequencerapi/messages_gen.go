@@ -2937,14 +2937,15 @@ func (z *LogHead) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NextLogRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint16(o, z.LogNumber)
 	o = msgp.AppendBool(o, z.Abandon)
 	o = msgp.AppendBool(o, z.IsNextLogUnused)
 	o = msgp.AppendBool(o, z.IsSalvaged)
 	o = msgp.AppendUint64(o, z.SignedSize)
 	o = msgp.AppendBool(o, z.MatchesReaders)
+	o = msgp.AppendInt(o, z.ShardCount)
 	return
 }
 
@@ -3005,6 +3006,14 @@ func (z *NextLogRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ShardCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ShardCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3019,7 +3028,7 @@ func (z *NextLogRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NextLogRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.Uint16Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.IntSize
 	return
 }
 
@@ -4967,8 +4976,8 @@ func (z SerialRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ShardPosition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint16(o, z.Epoch)
 	o = msgp.AppendUint64(o, z.NextSequence)
 	// array header, size 3
@@ -4976,6 +4985,7 @@ func (z *ShardPosition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint16(o, z.Accounts.Epoch)
 	o = msgp.AppendUint64(o, z.Accounts.Term)
 	o = msgp.AppendUint64(o, z.Accounts.Index)
+	o = msgp.AppendUint16(o, z.LostLogNumber)
 	return
 }
 
@@ -5046,6 +5056,14 @@ func (z *ShardPosition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LostLogNumber, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LostLogNumber")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5060,7 +5078,7 @@ func (z *ShardPosition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ShardPosition) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint64Size + 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint16Size
 	return
 }
 

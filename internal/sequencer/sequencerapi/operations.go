@@ -49,6 +49,8 @@ type NextLogRequest struct {
 	SignedSize uint64
 	// MatchesReaders means that a halted sequencer has all that the readers hold of the log.
 	MatchesReaders bool
+	// ShardCount is the number of shards in the cluster. After a halt, they get ShardPosition.LostLogNumber.
+	ShardCount int
 }
 
 // Waiver names the nodes without which the operator lets the history of the log with LogNumber be checked.

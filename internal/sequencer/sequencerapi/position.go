@@ -19,4 +19,7 @@ type ShardPosition struct {
 	NextSequence uint64
 	// Accounts is the position of the shard's last AccountBatch, or zero.
 	Accounts CopyPosition
+	// LostLogNumber is the last log that was closed after a halt while the shard existed, or 0. Epoch and NextSequence
+	// may omit any entry of that log, so they cannot confirm a state from before its closing.
+	LostLogNumber uint16
 }

@@ -381,9 +381,10 @@ func (c *Cluster) Dial(role rpc.Role, nodes ...*Node) rpc.Caller {
 // NewAdmin returns the service behind `mtca admin`.
 func (c *Cluster) NewAdmin() *sequenceradmin.Service {
 	service := &sequenceradmin.Service{
-		Sequencer:    c.Dial(rpc.RoleSequencer, c.Replicas...),
-		ListReaders:  func() []rpc.Caller { return c.client.dial(rpc.RoleSequencer, c.Readers) },
-		MaxLogNumber: mtc.DefaultMaxLogNumber, CASigner: c.CA, Loop: c.client.process.Load(), Logger: slog.New(slog.DiscardHandler),
+		Sequencer:     c.Dial(rpc.RoleSequencer, c.Replicas...),
+		ListReaders:   func() []rpc.Caller { return c.client.dial(rpc.RoleSequencer, c.Readers) },
+		GetShardCount: func() int { return 1 },
+		MaxLogNumber:  mtc.DefaultMaxLogNumber, CASigner: c.CA, Loop: c.client.process.Load(), Logger: slog.New(slog.DiscardHandler),
 	}
 	for _, node := range c.Mirrors {
 		service.Mirrors = append(service.Mirrors, sequenceradmin.Mirror{Name: node.Name, ID: node.Signer.ID().String(), URL: node.URL, Transport: mirrorclient.NewHTTPTransport(node.URL)})

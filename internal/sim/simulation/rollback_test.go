@@ -193,9 +193,10 @@ func (r *rollbackRun) connectOperator() {
 	machine.Start()
 	process := machine.Process()
 	r.operator = &sequenceradmin.Service{
-		Sequencer:    blockingCaller{r, process, process.DialLeader(r.sequencers.listNames())},
-		ListReaders:  func() []rpc.Caller { return []rpc.Caller{blockingCaller{r, process, process.Dial(rollbackReaderName)}} },
-		MaxLogNumber: mtc.DefaultMaxLogNumber, CASigner: requireValue(mtc.NewSigner(r.ca.verifier.ID(), r.ca.key)), HTTPClient: &http.Client{Transport: r}, Logger: r.logger,
+		Sequencer:     blockingCaller{r, process, process.DialLeader(r.sequencers.listNames())},
+		ListReaders:   func() []rpc.Caller { return []rpc.Caller{blockingCaller{r, process, process.Dial(rollbackReaderName)}} },
+		GetShardCount: func() int { return len(r.sources) },
+		MaxLogNumber:  mtc.DefaultMaxLogNumber, CASigner: requireValue(mtc.NewSigner(r.ca.verifier.ID(), r.ca.key)), HTTPClient: &http.Client{Transport: r}, Logger: r.logger,
 	}
 	for _, n := range r.mirrors {
 		r.operator.Mirrors = append(r.operator.Mirrors, sequenceradmin.Mirror{Name: n.Name, ID: n.key.verifier.ID().String(), URL: "http://" + n.Name})
