@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"heliotrope.example/mtca/internal/sim/chaos"
@@ -115,6 +116,9 @@ func TestChaosScenarios(t *testing.T) {
 			t.Parallel()
 			if err := chaos.CheckClockFaults(); err != nil && name == "wrong-clocks" {
 				testutil.SkipUnlessCI(t, "%v", err)
+			}
+			if strings.HasSuffix(name, "-backlog") {
+				testutil.RequireProgram(t, "certbot")
 			}
 			runScenario(t, name)
 		})

@@ -88,6 +88,9 @@ func (c *chaosCommand) Run(ctx context.Context) error {
 		Directory: c.Directory, Source: c.Source, Workload: c.Workload, Script: scenario.Script, Output: os.Stderr,
 		DevFlags: slices.Concat(scenario.DevFlags, c.listDevFlags()), ServerCPUs: c.ServerCPUs, LogCPUs: c.LogCPUs, Demand: scenario.Demand,
 	}
+	if scenario.ChangeWorkload != nil {
+		scenario.ChangeWorkload(&config.Workload)
+	}
 	if c.NeedsOwnDNS() {
 		config.DNSListen = c.getDNSAddress()
 		config.DevFlags = append(config.DevFlags, fmt.Sprint("--resolver=", config.DNSListen))

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// maxEvictionDelay covers the Retry-After of an overload or a poll, but not that of a rate limit.
+	// maxEvictionDelay covers the Retry-After of a short overload, but not that of an outage or a rate limit.
 	maxEvictionDelay = 5 * time.Second
 
 	discardTimeout    = 500 * time.Millisecond
@@ -56,10 +56,12 @@ func (c *Connection) EndRequest() {
 	c.requestCount.Add(-1)
 }
 
-// DeferEviction starts the idle time no earlier than after delay. A client that was told to retry
-// then does so on this connection, instead of with another handshake.
+// DeferEviction starts the idle time no earlier than after delay. A client that was told to retry then does so on this
+// connection, instead of with another handshake. One that waits for longer than maxEvictionDelay must not keep a new client out.
 func (c *Connection) DeferEviction(delay time.Duration) {
-	c.idleStart.Store(max(c.idleStart.Load(), readClock()+int64(min(delay, maxEvictionDelay))))
+	if delay <= maxEvictionDelay {
+		c.idleStart.Store(max(c.idleStart.Load(), readClock()+int64(delay)))
+	}
 }
 
 // AdmitRequest delays a request that takes the CPU time cost, while the CPU is busy and the client has had its share.

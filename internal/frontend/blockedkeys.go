@@ -3,6 +3,7 @@ package frontend
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -16,8 +17,15 @@ import (
 	"heliotrope.example/mtca/mtc"
 )
 
-// maxBlockedKeyAge allows for readerapi.MaxViewAge and a change to another reader.
-const maxBlockedKeyAge = 2 * readerapi.MaxViewAge
+const (
+	// maxBlockedKeyAge allows for readerapi.MaxViewAge and a change to another reader.
+	maxBlockedKeyAge = 2 * readerapi.MaxViewAge
+	// maxOrderKeyAge applies instead to the requests that lead to a certificate, for which the sequencer repeats the check. It
+	// exceeds the outage of the sequencer during which the shards accept a storm's orders.
+	maxOrderKeyAge = 90 * time.Second
+	// anyKeyAge applies to what is public or part of a download.
+	anyKeyAge = time.Duration(math.MaxInt64)
+)
 
 // blockedKeySet holds the hashes of compromised keys. It follows the sequencer with a short delay,
 // during which the sequencer itself refuses the entries that have such a key or whose account has it.
@@ -111,9 +119,14 @@ func (f *Frontend) fetchBlockedKeys(request *readerapi.BlockedKeysRequest, timeo
 }
 
 // CheckBlockedKeys returns an error unless the frontend's copy of the blocked keys is at most maxBlockedKeyAge old.
-func (f *Frontend) CheckBlockedKeys() error {
-	if confirmed := f.blockedKeys.confirmationTime.Load(); confirmed == nil || time.Since(*confirmed) > maxBlockedKeyAge {
-		return fmt.Errorf("%w: no reader has supplied a list of blocked keys from the last %v", rpc.ErrUnavailable, maxBlockedKeyAge)
+func (f *Frontend) CheckBlockedKeys() error { return f.checkBlockedKeyAge(maxBlockedKeyAge) }
+
+func (f *Frontend) checkBlockedKeyAge(maxAge time.Duration) error {
+	switch confirmed := f.blockedKeys.confirmationTime.Load(); {
+	case confirmed == nil:
+		return fmt.Errorf("%w: no reader has supplied a list of blocked keys", rpc.ErrUnavailable)
+	case time.Since(*confirmed) > maxAge:
+		return fmt.Errorf("%w: no reader has supplied a list of blocked keys from the last %v", rpc.ErrUnavailable, maxAge)
 	}
 	return nil
 }

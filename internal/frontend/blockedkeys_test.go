@@ -72,11 +72,11 @@ func startAccountFrontend(t *testing.T, path string) (frontend *Frontend, keyHas
 	}
 }
 
-// newOutdatedReader returns a reader whose list of blocked keys has the maximum age.
-func newOutdatedReader() rpc.Caller {
+// newOutdatedReader returns a reader whose list of blocked keys has age.
+func newOutdatedReader(age time.Duration) rpc.Caller {
 	mux := rpc.NewMux()
 	readerapi.ListBlockedKeys.Handle(mux, func(_ *readerapi.BlockedKeysRequest, reply func(*readerapi.BlockedKeys, error)) {
-		time.AfterFunc(10*time.Millisecond, func() { reply(&readerapi.BlockedKeys{AgeNanoseconds: int64(maxBlockedKeyAge)}, nil) })
+		time.AfterFunc(10*time.Millisecond, func() { reply(&readerapi.BlockedKeys{AgeNanoseconds: int64(age)}, nil) })
 	})
 	return rpc.LocalCaller{Mux: mux, Role: rpc.RoleFrontend}
 }
@@ -92,7 +92,7 @@ func waitForOutdatedKeys(t *testing.T, frontend *Frontend) {
 
 func TestFrontendWithStaleBlockedKeysRefusesChanges(t *testing.T) {
 	frontend, _, post := startAccountFrontend(t, "")
-	replaceLogCallers(frontend, newOutdatedReader(), unavailableCaller{})
+	replaceLogCallers(frontend, newOutdatedReader(maxBlockedKeyAge), unavailableCaller{})
 	waitForOutdatedKeys(t, frontend)
 	if update, read := post(`{"contact":[]}`), post(""); update != http.StatusServiceUnavailable || read != http.StatusServiceUnavailable {
 		t.Errorf("an update has status %d and a POST-as-GET %d, expected 503 for both", update, read)
@@ -182,7 +182,7 @@ func TestOutdatedBlockedKeysAllowOnlyFinalizedOrders(t *testing.T) {
 	finalized, ready := node.prepareOrder(owner, "a.test"), node.prepareOrder(owner, "b.test")
 	testutil.RequireNoError(t, node.finalize(owner, finalized, generateKey()))
 	node.changeSettings(func(settings *Settings) {
-		settings.Readers, settings.Frontends = newOutdatedReader(), settings.Frontends[:1]
+		settings.Readers, settings.Frontends = newOutdatedReader(maxOrderKeyAge), settings.Frontends[:1]
 	})
 	waitForOutdatedKeys(t, node.Frontend)
 
@@ -192,6 +192,16 @@ func TestOutdatedBlockedKeysAllowOnlyFinalizedOrders(t *testing.T) {
 			t.Errorf("%s has the problem %v, expected status 503", url, problem)
 		}
 	}
+}
+
+func TestOrdersContinueWhileTheSequencerConfirmsNoBlockedKeys(t *testing.T) {
+	node, _ := startNodes(t, 1)
+	node.changeSettings(func(settings *Settings) {
+		settings.Readers, settings.Frontends = newOutdatedReader(maxBlockedKeyAge), settings.Frontends[:1]
+	})
+	waitForOutdatedKeys(t, node.Frontend)
+	owner := node.registerAccount(generateKey())
+	testutil.RequireNoError(t, node.finalize(owner, node.prepareOrder(owner, "a.test"), generateKey()))
 }
 
 // keyListReader is a reader and sequencer whose list of blocked keys a test can replace.

@@ -82,10 +82,14 @@ func (f *Frontend) serveOrder(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	if err := f.CheckBlockedKeys(); err != nil && reply.State.Finalization.Stage == shardapi.FinalizationNone { // No download depends on this order.
+	if err := f.checkBlockedKeyAge(maxOrderKeyAge); err != nil && reply.State.Finalization.Stage == shardapi.FinalizationNone { // No download depends on this order.
 		return err
 	}
-	return f.writeOrder(e, http.StatusOK, f.holdOrder(e, reply.State))
+	state := reply.State
+	if f.shouldHoldPoll(state) {
+		state = f.holdOrder(e, state)
+	}
+	return f.writeOrder(e, http.StatusOK, state)
 }
 
 // holdOrder resumes the checks that were started for an order, and waits for them and for the
@@ -153,7 +157,7 @@ func (f *Frontend) writeOrder(e *exchange, status int, state *shardapi.OrderStat
 	case acme.StatusValid:
 		object.Certificate = f.urls.formatOrder(pathCertificate, order.ID)
 	case acme.StatusProcessing:
-		e.response.RetryAfterSeconds = 1
+		e.response.RetryAfterSeconds = f.schedulePoll(state)
 	case acme.StatusInvalid:
 		object.Error = describeOrderFailure(state)
 	}

@@ -31,26 +31,25 @@ type endpoint struct {
 	signer      signer
 	hasResource bool
 	class       class
-	// allowsStaleKeys marks a resource that is served with an outdated list of blocked keys, so that certificates can be
-	// downloaded while the sequencer is down. It must be public, or part of such a download.
-	allowsStaleKeys bool
+	// maxKeyAge, if not 0, replaces maxBlockedKeyAge, so that orders and downloads continue while the sequencer is down.
+	maxKeyAge time.Duration
 }
 
 var endpoints = map[string]endpoint{
-	pathDirectory:     {handle: (*Frontend).serveDirectory, class: classStatic, allowsStaleKeys: true},
-	pathNewNonce:      {handle: (*Frontend).serveNonce, class: classStatic, allowsStaleKeys: true},
-	pathRenewalInfo:   {handle: (*Frontend).serveRenewalInfo, hasResource: true, class: classLookup, allowsStaleKeys: true},
-	pathNewAccount:    {handle: (*Frontend).createAccount, signer: signerKey},
+	pathDirectory:     {handle: (*Frontend).serveDirectory, class: classStatic, maxKeyAge: anyKeyAge},
+	pathNewNonce:      {handle: (*Frontend).serveNonce, class: classStatic, maxKeyAge: anyKeyAge},
+	pathRenewalInfo:   {handle: (*Frontend).serveRenewalInfo, hasResource: true, class: classLookup, maxKeyAge: anyKeyAge},
+	pathNewAccount:    {handle: (*Frontend).createAccount, signer: signerKey, maxKeyAge: maxOrderKeyAge},
 	pathAccount:       {handle: (*Frontend).serveAccount, signer: signerAccount, hasResource: true},
 	pathKeyChange:     {handle: (*Frontend).changeKey, signer: signerAccount | signerReplacedKey},
 	pathOrderList:     {handle: (*Frontend).listOrders, signer: signerAccount, hasResource: true},
-	pathNewOrder:      {handle: (*Frontend).createOrder, signer: signerAccount, class: classNewOrder},
-	pathOrder:         {handle: (*Frontend).serveOrder, signer: signerAccount, hasResource: true, class: classOrderStep, allowsStaleKeys: true},
-	pathAuthorization: {handle: (*Frontend).serveAuthorization, signer: signerAccount, hasResource: true, class: classAuthorizationStep},
-	pathChallenge:     {handle: (*Frontend).serveChallenge, signer: signerAccount, hasResource: true, class: classAuthorizationStep},
-	pathFinalize:      {handle: (*Frontend).finalizeOrder, signer: signerAccount, hasResource: true, class: classOrderStep},
-	pathCertificate:   {handle: (*Frontend).serveCertificate, signer: signerAccount, hasResource: true, class: classOrderStep, allowsStaleKeys: true},
-	pathLandmark:      {handle: (*Frontend).serveLandmarkCertificate, signer: signerAccount, hasResource: true, class: classLandmark, allowsStaleKeys: true},
+	pathNewOrder:      {handle: (*Frontend).createOrder, signer: signerAccount, class: classNewOrder, maxKeyAge: maxOrderKeyAge},
+	pathOrder:         {handle: (*Frontend).serveOrder, signer: signerAccount, hasResource: true, class: classOrderStep, maxKeyAge: anyKeyAge},
+	pathAuthorization: {handle: (*Frontend).serveAuthorization, signer: signerAccount, hasResource: true, class: classAuthorizationStep, maxKeyAge: maxOrderKeyAge},
+	pathChallenge:     {handle: (*Frontend).serveChallenge, signer: signerAccount, hasResource: true, class: classAuthorizationStep, maxKeyAge: maxOrderKeyAge},
+	pathFinalize:      {handle: (*Frontend).finalizeOrder, signer: signerAccount, hasResource: true, class: classOrderStep, maxKeyAge: maxOrderKeyAge},
+	pathCertificate:   {handle: (*Frontend).serveCertificate, signer: signerAccount, hasResource: true, class: classOrderStep, maxKeyAge: anyKeyAge},
+	pathLandmark:      {handle: (*Frontend).serveLandmarkCertificate, signer: signerAccount, hasResource: true, class: classLandmark, maxKeyAge: anyKeyAge},
 	pathRevoke:        {handle: (*Frontend).revokeCertificate, signer: signerAccount | signerKey, class: classRevocation},
 }
 
@@ -103,6 +102,9 @@ func describeUnreadableRequest(status int) *acme.Problem {
 func (f *Frontend) dispatch(e *exchange, target endpoint) (err error) {
 	var message *jws.Message
 	switch {
+	case e.Method == http.MethodPost && target.class == classNewOrder && f.isBacklogFull():
+		f.rejectForFullBacklog(e)
+		return nil
 	case e.Method == http.MethodPost:
 		if message, err = parseRequest(e); err != nil {
 			return err

@@ -57,6 +57,7 @@ func (s *Shard) respondWithAccount(request *shardapi.AccountRequest, reply func(
 	id, result := request.ID, new(shardapi.AccountReply)
 	if request.WithDiversions {
 		result.Diversions = s.state.listDiversions()
+		result.Backlog = s.leader.describeBacklog()
 		result.HasOrdersPlacedByAccount = s.state.hasOrdersPlacedByAccount.Load()
 		if s.state.metadata.ExpiryClock != 0 {
 			result.OrderAgeSeconds = s.state.metadata.Time - s.state.metadata.FirstOrderTime

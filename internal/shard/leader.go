@@ -9,15 +9,16 @@ import (
 	"heliotrope.example/mtca/internal/shard/shardapi"
 )
 
-// The backlog is the finalized entries that await certification. New orders are refused first, so
-// that accepted ones can still be finalized.
+// The backlog is the finalized entries that await certification. It is only on disk, and keeps growing while the sequencer or the
+// mirrors are unavailable. New orders are refused first, so that accepted ones can still be finalized.
 const (
-	// A backlog older than stallTime, which outlasts a sequencer failover, may hold stalledBacklogLimit
-	// entries. A few clients therefore wait out an outage instead of being refused.
-	stallTime           = 5 * time.Second
-	stalledBacklogLimit = 1000
-	orderBacklogLimit   = 100_000
-	backlogLimit        = 200_000
+	// orderBacklogLimit is a minute of 50,000 orders a second.
+	orderBacklogLimit = 3_000_000
+	backlogLimit      = 4_000_000
+	// Few clients wait for longer than maxBacklogAge, so a backlog that is older would mostly delay the orders after the outage.
+	// It may still hold oldBacklogLimit entries, which the log certifies in a fraction of a second.
+	maxBacklogAge   = 75 * time.Second
+	oldBacklogLimit = 10_000
 
 	// backlogMarkInterval is the resolution of the backlog's age.
 	backlogMarkInterval = 250 * time.Millisecond
@@ -40,6 +41,8 @@ type leader struct {
 
 	// backlogMarks holds, oldest first, the times at which the uncertified entries were finalized.
 	backlogMarks []backlogMark
+	// progressTime is when the backlog last shrank.
+	progressTime time.Duration
 
 	// proposedStarts holds the starts of validations that are proposed and not yet applied.
 	proposedStarts map[shardapi.AuthorizationID]shardapi.Validation
@@ -117,15 +120,31 @@ func (l *leader) handleBacklogDecrease() {
 	finalized, certified := l.state.countEntries()
 	l.metrics.backlog.Set(float64(finalized - certified))
 	l.backlogMarks = slices.DeleteFunc(l.backlogMarks, func(mark backlogMark) bool { return mark.finalizedCount <= certified })
+	l.progressTime = l.loop.Monotonic()
 	l.releaseWaiters()
 }
 
-func (l *leader) admitOrder() error {
-	if len(l.backlogMarks) > 0 && l.loop.Monotonic()-l.backlogMarks[0].time > stallTime {
-		return l.checkBacklog(stalledBacklogLimit)
+// getOrderLimit returns the size of the backlog from which new orders are refused.
+func (l *leader) getOrderLimit() uint64 {
+	if len(l.backlogMarks) > 0 && l.loop.Monotonic()-l.backlogMarks[0].time > maxBacklogAge {
+		return oldBacklogLimit
 	}
-	return l.checkBacklog(orderBacklogLimit)
+	return orderBacklogLimit
 }
+
+// describeBacklog accepts a nil l.
+func (l *leader) describeBacklog() shardapi.Backlog {
+	if l == nil || len(l.backlogMarks) == 0 {
+		return shardapi.Backlog{}
+	}
+	finalized, certified := l.state.countEntries()
+	return shardapi.Backlog{
+		StallTime: l.loop.Monotonic() - max(l.backlogMarks[0].time, l.progressTime),
+		IsFull:    finalized-certified >= l.getOrderLimit(),
+	}
+}
+
+func (l *leader) admitOrder() error { return l.checkBacklog(l.getOrderLimit()) }
 
 func (l *leader) admitFinalization() error { return l.checkBacklog(backlogLimit) }
 

@@ -354,10 +354,22 @@ func TestStalledBacklogShedsNewOrdersButNotAcceptedOnes(t *testing.T) {
 	f := newFixture(t)
 	accepted := f.createReadyOrder("a.test")
 	f.stalled = true
-	for range stalledBacklogLimit {
+	for range oldBacklogLimit {
 		f.finalize(f.createOrder("a.test"), "key")
 	}
-	f.world.Run(stallTime)
+	f.createOrder("young.test")
+	checkBacklog := func(minStallTime, maxStallTime time.Duration, isFull bool) {
+		t.Helper()
+		backlog := call(f, shardapi.GetAccount, &shardapi.AccountRequest{WithDiversions: true}).Backlog
+		if backlog.StallTime < minStallTime || backlog.StallTime > maxStallTime || backlog.IsFull != isFull {
+			t.Fatalf("backlog is %+v, expected a stall of %v to %v and IsFull %t", backlog, minStallTime, maxStallTime, isFull)
+		}
+	}
+	f.world.Run(30 * time.Second)
+	checkBacklog(30*time.Second, maxBacklogAge, false)
+	f.createOrder("stalled.test")
+	f.world.Run(maxBacklogAge)
+	checkBacklog(maxBacklogAge, time.Hour, true)
 	if _, err := tryCall(f, shardapi.CreateOrder, f.newOrderRequest("b.test")); !errors.Is(err, rpc.ErrOverloaded) {
 		t.Fatalf("error = %v, expected ErrOverloaded", err)
 	}
@@ -365,6 +377,7 @@ func TestStalledBacklogShedsNewOrdersButNotAcceptedOnes(t *testing.T) {
 	f.stalled = false
 	f.world.Run(time.Second)
 	f.checkStatus(accepted, acme.StatusValid)
+	checkBacklog(0, 0, false)
 	f.checkStatus(f.createOrder("b.test"), acme.StatusPending)
 
 	var listed []shardapi.OrderID
@@ -372,8 +385,8 @@ func TestStalledBacklogShedsNewOrdersButNotAcceptedOnes(t *testing.T) {
 		page := call(f, shardapi.ListOrders, &shardapi.ListOrdersRequest{Account: testAccount, After: *after})
 		listed, after = append(listed, page.Orders...), page.Last
 	}
-	if len(listed) != stalledBacklogLimit+2 || len(slices.Compact(listed)) != len(listed) {
-		t.Errorf("listed %d orders, expected %d distinct ones", len(listed), stalledBacklogLimit+2)
+	if len(listed) != oldBacklogLimit+4 || len(slices.Compact(listed)) != len(listed) {
+		t.Errorf("listed %d orders, expected %d distinct ones", len(listed), oldBacklogLimit+4)
 	}
 }
 

@@ -147,6 +147,14 @@ func (r *Route) GetOrderAge() time.Duration {
 	return 0
 }
 
+// GetBacklog returns the shard's last AccountReply.Backlog, or the zero value before the first.
+func (r *Route) GetBacklog() shardapi.Backlog {
+	if reply := r.lastProbe.Load(); reply != nil {
+		return reply.Backlog
+	}
+	return shardapi.Backlog{}
+}
+
 // isAnswering makes a cheap call that only a working destination answers.
 func (r *Route) isAnswering(destination rpc.Caller) bool {
 	var err error

@@ -6,7 +6,7 @@ import (
 	"heliotrope.example/mtca/internal/rpc"
 )
 
-//msgp:vartuple Account KeyClaim AccountRequest AccountReply KeyRequest ClaimRequest
+//msgp:vartuple Account KeyClaim AccountRequest AccountReply Backlog KeyRequest ClaimRequest
 
 // AccountLease is how long a frontend may authenticate requests with an account that it read,
 // counted from the start of the read. A shard withholds a changed key or a deactivation for longer.
@@ -57,6 +57,15 @@ type AccountReply struct {
 	HasOrdersPlacedByAccount bool
 	// OrderAgeSeconds is the time since the shard's first order, or 0.
 	OrderAgeSeconds int64
+	Backlog         Backlog
+}
+
+// Backlog describes the finalized entries of a shard that await certification.
+type Backlog struct {
+	// StallTime is for how long entries have waited without any being certified.
+	StallTime time.Duration
+	// IsFull means that the shard rejects new orders.
+	IsFull bool
 }
 
 // KeyRequest names a key.

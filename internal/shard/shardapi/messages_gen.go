@@ -198,8 +198,8 @@ func (z *AccountID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *AccountReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	if z.Account == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -218,6 +218,10 @@ func (z *AccountReply) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.HasOrdersPlacedByAccount)
 	o = msgp.AppendInt64(o, z.OrderAgeSeconds)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendDuration(o, z.Backlog.StallTime)
+	o = msgp.AppendBool(o, z.Backlog.IsFull)
 	return
 }
 
@@ -299,6 +303,40 @@ func (z *AccountReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Backlog")
+			return
+		}
+		for zb0004 > 0 {
+			z.Backlog.StallTime, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Backlog", "StallTime")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			z.Backlog.IsFull, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Backlog", "IsFull")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			for ; zb0004 > 0; zb0004-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -323,7 +361,7 @@ func (z *AccountReply) Msgsize() (s int) {
 	for za0001 := range z.Diversions {
 		s += msgp.ArrayHeaderSize + (len(z.Diversions[za0001]) * (msgp.Uint16Size))
 	}
-	s += msgp.BoolSize + msgp.Int64Size
+	s += msgp.BoolSize + msgp.Int64Size + 1 + msgp.DurationSize + msgp.BoolSize
 	return
 }
 
@@ -562,6 +600,59 @@ func (z *AuthorizationReply) Msgsize() (s int) {
 		s += z.Order.Msgsize()
 	}
 	s += z.Identifier.Msgsize() + z.Validation.Msgsize() + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Backlog) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendDuration(o, z.StallTime)
+	o = msgp.AppendBool(o, z.IsFull)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Backlog) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.StallTime, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StallTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsFull, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsFull")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Backlog) Msgsize() (s int) {
+	s = 1 + msgp.DurationSize + msgp.BoolSize
 	return
 }
 

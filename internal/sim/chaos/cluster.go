@@ -36,6 +36,7 @@ type cluster struct {
 	greedyPreparations sync.WaitGroup // counts the greedy faults of a step whose clients are not prepared
 	greedyMutex        sync.Mutex
 	greedyResults      []GreedyResult
+	certbotResults     []CertbotResult // also guarded by greedyMutex
 
 	clockMutex      sync.Mutex
 	unnoticedClocks []string

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"testing"
+	"time"
 
 	"heliotrope.example/mtca/internal/sim/check"
 	"heliotrope.example/mtca/internal/sim/load"
@@ -29,9 +30,7 @@ func TestEachCriterionCanFail(t *testing.T) {
 	for _, name := range []string{"leader-faults", "slow-mirror", "mirror-outage"} {
 		all.criteria = append(all.criteria, listScenarios()[name].criteria...)
 	}
-	checkError(t, all.Evaluate(newPassingResult(), true))
-
-	for expected, change := range map[string]func(*Result){
+	checkViolations(t, all, newPassingResult, map[string]func(*Result){
 		"every node recovers without an operator":   func(r *Result) { r.Incomplete = "mirror-1 is not ready" },
 		"certificates are issued and none is wrong": func(r *Result) { r.Load.WrongAnswers = 1 },
 		"no correct order fails permanently":        func(r *Result) { r.Load.Orders.Outcomes[load.OutcomeInvalid] = 1 },
@@ -44,8 +43,34 @@ func TestEachCriterionCanFail(t *testing.T) {
 		`the history tests "stored"`:                func(r *Result) { r.Promises = r.Promises[1:] },
 		`the history tests "outage"`:                func(r *Result) { r.Promises[1].Outcome = check.NotTested },
 		"no criterion, but a promise":               func(r *Result) { r.Promises[1].Outcome = check.Failed },
-	} {
+	})
+}
+
+func TestEachCriterionOfABacklogCanFail(t *testing.T) {
+	newResult := func() *Result {
 		result := newPassingResult()
+		result.Certbot = []CertbotResult{{}}
+		result.Load.Orders.Outcomes[load.OutcomeIssued] = 6000
+		for index := range result.Load.Timeline {
+			orders := load.Tally{Outcomes: map[load.Outcome]int64{load.OutcomeIssued: 100}, Latencies: load.Histogram{}}
+			orders.Latencies.AddLatency(29 * time.Second)
+			result.Load.Timeline[index].Orders = orders
+		}
+		return result
+	}
+	checkViolations(t, Scenario{criteria: listScenarios()["mirror-backlog"].criteria}, newResult, map[string]func(*Result){
+		"no order is refused":                       func(r *Result) { r.Load.Traffic.Refusals = 1 },
+		"the backlog is gone within 30s":            func(r *Result) { r.Load.Timeline[10].Orders.Latencies.AddLatency(time.Minute) },
+		"99% of the later orders finish within 10s": func(r *Result) { r.Load.Timeline[40].Orders.Late = 21 },
+		"certbot obtains its certificate":           func(r *Result) { r.Certbot[0].Error = "exit status 1" },
+	})
+}
+
+// checkViolations expects all to pass newResult, and each of changes to fail only the criterion that is its key.
+func checkViolations(t *testing.T, all Scenario, newResult func() *Result, changes map[string]func(*Result)) {
+	checkError(t, all.Evaluate(newResult(), true))
+	for expected, change := range changes {
+		result := newResult()
 		change(result)
 		if all.Evaluate(result, true) == nil {
 			t.Errorf("%q did not fail", expected)

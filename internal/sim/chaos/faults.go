@@ -50,6 +50,7 @@ type faultKind struct {
 
 func listFaultKinds() map[string]faultKind {
 	return addClockFaults(addGreedyFaults(map[string]faultKind{
+		certbotFault:         {inject: (*injection).runCertbot},
 		"kill":               {inject: func(i *injection) (func() error, error) { return i.stopAndChange(nil) }},
 		"stop":               {inject: (*injection).stopGracefully},
 		"pause":              {inject: (*injection).pauseNodes},

@@ -78,9 +78,10 @@ func (d *Demand) isOverload() bool { return d != nil && d.Ordinary+d.Flood > 1 }
 
 // Result describes a run.
 type Result struct {
-	Script string         `json:"script"`
-	Faults []FaultResult  `json:"faults"`
-	Greedy []GreedyResult `json:"greedy,omitempty"`
+	Script  string          `json:"script"`
+	Faults  []FaultResult   `json:"faults"`
+	Greedy  []GreedyResult  `json:"greedy,omitempty"`
+	Certbot []CertbotResult `json:"certbot,omitempty"`
 	// UnnoticedClocks describes the targets of clock faults that did not report them.
 	UnnoticedClocks []string `json:"unnoticed_clocks,omitempty"`
 	// Capacity, in certificates per second, is measured only for a Demand.
@@ -139,6 +140,7 @@ func Run(ctx context.Context, config Config) (_ *Result, err error) {
 		return nil, err
 	}
 	r.result.Greedy, r.result.UnnoticedClocks = r.greedyResults, r.unnoticedClocks
+	r.result.Certbot = r.certbotResults
 	if r.result.OrdersByAccountShard, err = r.countOrdersByAccountShard(); err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/sim/check"
+	"heliotrope.example/mtca/internal/sim/load"
 )
 
 // Scenario is a script with the cluster that it needs and the criteria by which it passes.
@@ -20,6 +21,8 @@ type Scenario struct {
 	Demand *Demand
 	// GreedyDivisor and FileLimit are 0 unless the scenario has greedy clients; see GreedyConfig and Config.
 	GreedyDivisor, FileLimit int
+	// ChangeWorkload, if not nil, sets the parts of the workload that the scenario fixes.
+	ChangeWorkload func(*load.Workload)
 	// criteria apply in addition to those of listCommonCriteria.
 	criteria []criterion
 }
@@ -60,9 +63,10 @@ func (w *scriptWriter) drawDuration(minimum, maximum time.Duration) time.Duratio
 }
 
 type scenarioDefinition struct {
-	writeScript func(*scriptWriter)
-	devFlags    []string
-	criteria    []criterion
+	writeScript    func(*scriptWriter)
+	devFlags       []string
+	criteria       []criterion
+	changeWorkload func(*load.Workload)
 }
 
 func listScenarios() map[string]scenarioDefinition {
@@ -72,36 +76,41 @@ func listScenarios() map[string]scenarioDefinition {
 	// On a few cores, more processes would only lower the capacity.
 	smallest := []string{"--shards=1", "--frontends=1"}
 	overload := []criterion{requireGoodput(0.85), limitRequestTime(6 * time.Second), requireOnlyRefusals()}
-	return addGreedyScenarios(map[string]scenarioDefinition{
-		"overload":                {writeNoFaults, smallest, overload},
-		"flood":                   {writeNoFaults, smallest, append(slices.Clip(overload), requireLatencyTarget())},
-		"overload-delayed-mirror": {writeDelayedMirror, smallest, append(slices.Clip(overload), requireFlatMemory())},
-		"leader-faults":           {writeLeaderFaults, oneShard, failover},
-		"impaired-leaders": {writeImpairedLeaders, oneShard, []criterion{
+	return addGreedyScenarios(addBacklogScenarios(map[string]scenarioDefinition{
+		"overload-connections": {
+			writeScript: writeNoFaults, devFlags: smallest, criteria: []criterion{requireGoodput(0.85), requirePromptRefusals()},
+			changeWorkload: func(workload *load.Workload) { _ = workload.Clients.UnmarshalText([]byte(load.ClientNewConnection)) }, // It is a valid type.
+		},
+		"overload":                {writeScript: writeNoFaults, devFlags: smallest, criteria: overload},
+		"flood":                   {writeScript: writeNoFaults, devFlags: smallest, criteria: append(slices.Clip(overload), requireLatencyTarget())},
+		"overload-delayed-mirror": {writeScript: writeDelayedMirror, devFlags: smallest, criteria: append(slices.Clip(overload), requireFlatMemory())},
+		"leader-faults":           {writeScript: writeLeaderFaults, devFlags: oneShard, criteria: failover},
+		"impaired-leaders": {writeScript: writeImpairedLeaders, devFlags: oneShard, criteria: []criterion{
 			limitHandoverTime(5 * time.Second), limitDeliveryGap(5 * time.Second), requireLatencyTarget(), limitLeaderChanges(3),
 		}},
-		"shard-outage": {writeShardOutage, []string{"--shards=4"}, []criterion{
+		"shard-outage": {writeScript: writeShardOutage, devFlags: []string{"--shards=4"}, criteria: []criterion{
 			requireLatencyTargetWithReachableAccounts(), limitRequestTime(6 * time.Second),
 		}},
-		"cut-off-frontends": {writeCutOffFrontends, nil, []criterion{requireLatencyTarget(), limitRequestTime(6 * time.Second)}},
-		"archive-faults":    {writeArchiveFaults, oneShard, []criterion{limitDeliveryGap(4 * time.Second)}},
-		"sequencer-kills":   {writeSequencerKills, oneShard, failover},
-		"slow-mirror":       {writeSlowMirror, nil, []criterion{limitP99(2 * time.Second), requireFlatMemory()}},
-		"mirror-outage": {writeMirrorOutage, nil, []criterion{
+		"cut-off-frontends": {writeScript: writeCutOffFrontends, criteria: []criterion{requireLatencyTarget(), limitRequestTime(6 * time.Second)}},
+		"archive-faults":    {writeScript: writeArchiveFaults, devFlags: oneShard, criteria: []criterion{limitDeliveryGap(4 * time.Second)}},
+		"sequencer-kills":   {writeScript: writeSequencerKills, devFlags: oneShard, criteria: failover},
+		"slow-mirror":       {writeScript: writeSlowMirror, criteria: []criterion{limitP99(2 * time.Second), requireFlatMemory()}},
+		"mirror-outage": {writeScript: writeMirrorOutage, criteria: []criterion{
 			requireTested(check.Outage), limitRequestTime(6 * time.Second), requireFlatMemory(), requireFullRateWithin(10 * time.Second),
 			limitLeaderChanges(3),
 		}},
-		"old-disks":    {func(w *scriptWriter) { writeDiskReplacements(w, "old-disk") }, nil, []criterion{requireLatencyTarget()}},
-		"empty-disks":  {func(w *scriptWriter) { writeDiskReplacements(w, "empty-disk") }, nil, []criterion{requireLatencyTarget()}},
-		"wrong-clocks": {writeWrongClocks, oneShard, failover},
-		"bad-disks":    {writeBadDisks, nil, nil},
-		"random":       {writeRandomFaults, nil, nil},
-	})
+		"old-disks":    {writeScript: func(w *scriptWriter) { writeDiskReplacements(w, "old-disk") }, criteria: []criterion{requireLatencyTarget()}},
+		"empty-disks":  {writeScript: func(w *scriptWriter) { writeDiskReplacements(w, "empty-disk") }, criteria: []criterion{requireLatencyTarget()}},
+		"wrong-clocks": {writeScript: writeWrongClocks, devFlags: oneShard, criteria: failover},
+		"bad-disks":    {writeScript: writeBadDisks},
+		"random":       {writeScript: writeRandomFaults},
+	}))
 }
 
 func listDemands() map[string]Demand {
 	return map[string]Demand{
 		"overload":                {Ordinary: 5},
+		"overload-connections":    {Ordinary: 5},
 		"flood":                   {Ordinary: 0.5, Flood: 4.5},
 		"overload-delayed-mirror": {Ordinary: 3},
 	}
@@ -119,7 +128,7 @@ func NewScenario(name string, options ScenarioOptions) (Scenario, error) {
 	writer := &scriptWriter{ScenarioOptions: options, random: rand.New(rand.NewPCG(options.Seed, 1))}
 	definition.writeScript(writer)
 	script, err := ParseScript(writer.String())
-	scenario := Scenario{Script: script, DevFlags: definition.devFlags, criteria: definition.criteria}
+	scenario := Scenario{Script: script, DevFlags: definition.devFlags, ChangeWorkload: definition.changeWorkload, criteria: definition.criteria}
 	if demand, found := listDemands()[name]; found {
 		scenario.SetDemand(demand, options.Short)
 	}
@@ -216,7 +225,7 @@ func writeBadDisks(w *scriptWriter) {
 // writeRandomFaults stays within the fault model: at any time, at most one replica of a group loses data.
 func writeRandomFaults(w *scriptWriter) {
 	// For a few seconds, a delayed link is the same as a partition. The others belong to writeImpairedLeaders.
-	omitted := []string{"delayed-link", "pairwise-partition", "outbound-delay", "limited-disk"}
+	omitted := []string{"delayed-link", "pairwise-partition", "outbound-delay", "limited-disk", certbotFault}
 	var kinds []string
 	for _, kind := range slices.Sorted(maps.Keys(listFaultKinds())) {
 		if !slices.Contains(omitted, kind) && !isGreedy(kind) && !listFaultKinds()[kind].shiftsClock && (w.Volumes || !listFaultKinds()[kind].needsVolume) {

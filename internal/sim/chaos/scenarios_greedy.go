@@ -42,8 +42,8 @@ func listFrontendClients() []string {
 // addGreedyScenarios adds a scenario for each greedy client, and some that combine them, to scenarios.
 func addGreedyScenarios(scenarios map[string]scenarioDefinition) map[string]scenarioDefinition {
 	add := func(name string, writeScript func(*scriptWriter), criteria ...criterion) {
-		scenarios[greedyPrefix+name] = scenarioDefinition{writeScript, []string{"--shards=1", "--frontends=1"},
-			append(criteria, requireGreedyTraffic(), requireLatencyTarget(), limitPeakMemory(maxGreedyMemory))}
+		scenarios[greedyPrefix+name] = scenarioDefinition{writeScript: writeScript, devFlags: []string{"--shards=1", "--frontends=1"},
+			criteria: append(criteria, requireGreedyTraffic(), requireLatencyTarget(), limitPeakMemory(maxGreedyMemory))}
 	}
 	for _, kind := range listFrontendClients() {
 		add(kind, func(w *scriptWriter) { w.addGreedyStep("frontend-1", "", kind) })

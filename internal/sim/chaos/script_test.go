@@ -56,7 +56,7 @@ func TestScenariosFollowSeedAndVolumes(t *testing.T) {
 	for _, name := range ListScenarioNames() {
 		for _, short := range []bool{false, true} {
 			var scripts []string
-			isFixed := name == "overload" || name == "flood" // They have no faults for the seed to time.
+			isFixed := name == "overload" || name == "overload-connections" || name == "flood" // They have no faults for the seed to time.
 			for _, seed := range []uint64{1, 1, 2} {
 				scenario, err := NewScenario(name, ScenarioOptions{Seed: seed, Short: short})
 				if err != nil || scenario.Script.NeedsVolumes() {

@@ -78,6 +78,10 @@ type Traffic struct {
 	// RequestTimeouts counts unanswered requests, and LongestRequestSeconds is the longest answered one.
 	RequestTimeouts       int64   `json:"request_timeouts"`
 	LongestRequestSeconds float64 `json:"longest_request_seconds"`
+	// Refusals counts the responses with status 429 or 503, other than to a GET, and Resets the connections that the server
+	// reset before the end of their handshake. Both include those after which the order succeeded.
+	Refusals int64 `json:"refusals"`
+	Resets   int64 `json:"resets"`
 	// MissingRetryAfter counts the responses with status 429 or 503 that lack Retry-After.
 	MissingRetryAfter int64 `json:"missing_retry_after"`
 }
@@ -237,6 +241,8 @@ func (r *Report) addReport(other *Report) {
 	r.Traffic.Requests += other.Traffic.Requests
 	r.Traffic.Connections += other.Traffic.Connections
 	r.Traffic.RequestTimeouts += other.Traffic.RequestTimeouts
+	r.Traffic.Refusals += other.Traffic.Refusals
+	r.Traffic.Resets += other.Traffic.Resets
 	r.Traffic.MissingRetryAfter += other.Traffic.MissingRetryAfter
 	r.Traffic.LongestRequestSeconds = max(r.Traffic.LongestRequestSeconds, other.Traffic.LongestRequestSeconds)
 	r.VerifyUnit, r.LoadedVerifyUnit = min(r.VerifyUnit, other.VerifyUnit), min(r.LoadedVerifyUnit, other.LoadedVerifyUnit)

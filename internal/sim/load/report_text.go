@@ -44,7 +44,8 @@ func (r *Report) WriteText(output io.Writer) error {
 	fmt.Fprintf(writer, "per certificate\t%.1f requests, %.2f connections, %.0f bytes sent, %.0f bytes received\n",
 		divideOrZero(float64(r.Traffic.Requests), delivered), divideOrZero(float64(r.Traffic.Connections), delivered),
 		divideOrZero(float64(r.Traffic.SentBytes), delivered), divideOrZero(float64(r.Traffic.ReceivedBytes), delivered))
-	fmt.Fprintf(writer, "requests\tlongest %.2f s; %d unanswered\n", r.Traffic.LongestRequestSeconds, r.Traffic.RequestTimeouts)
+	fmt.Fprintf(writer, "requests\tlongest %.2f s; %d unanswered; %d refused; %d new connections reset\n",
+		r.Traffic.LongestRequestSeconds, r.Traffic.RequestTimeouts, r.Traffic.Refusals, r.Traffic.Resets)
 	fmt.Fprintf(writer, "generator lag\tat most %.3f s\n", summary.Lag)
 	fmt.Fprintf(writer, "verify unit\t%.1f us (%.1f us under load)\n", r.VerifyUnit, r.LoadedVerifyUnit)
 	for _, outcome := range slices.Sorted(maps.Keys(r.Examples)) {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"syscall"
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
@@ -31,6 +32,9 @@ const (
 
 // latencyTarget is the promise: 99% of requests are issued within it.
 const latencyTarget = 10 * time.Second
+
+// refusalTarget is the promise to the other clients of an overload.
+const refusalTarget = 6 * time.Second
 
 // errWrongAnswer marks a response that a correct server never gives.
 var errWrongAnswer = errors.New("wrong answer")
@@ -62,12 +66,19 @@ func isRefusal(status int) bool {
 	return status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable
 }
 
+// isReset reports whether err shows a TCP reset. After one, Linux reports EPIPE to a write.
+func isReset(err error) bool {
+	return errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
+}
+
 // Tally counts orders by outcome, and the latencies of the issued ones.
 type Tally struct {
 	Outcomes  map[Outcome]int64 `json:"outcomes"`
 	Latencies Histogram         `json:"latency_histogram"`
 	// Late counts the issued orders that took longer than 10 s.
 	Late int64 `json:"late"`
+	// PromptRefusals counts the orders that ended with a refusal or a reset within 6 s of their arrival. Only Report.Orders has it.
+	PromptRefusals int64 `json:"prompt_refusals,omitzero"`
 }
 
 func newTally() Tally { return Tally{Outcomes: map[Outcome]int64{}, Latencies: Histogram{}} }
@@ -86,6 +97,7 @@ func (t *Tally) addTally(other Tally) {
 	addCounts(t.Outcomes, other.Outcomes)
 	addCounts(t.Latencies, other.Latencies)
 	t.Late += other.Late
+	t.PromptRefusals += other.PromptRefusals
 }
 
 // CountMisses returns the number of orders that should have been issued and were not.
@@ -163,6 +175,9 @@ func (s *statistics) recordOrder(order *plannedOrder, outcome Outcome, err error
 	switch {
 	case isOrdinary:
 		s.report.Orders.addOrder(outcome, latency)
+		if (outcome == OutcomeRefused || isReset(err)) && latency <= refusalTarget {
+			s.report.Orders.PromptRefusals++
+		}
 		s.report.WithoutPauses.addOrder(outcome, latency-order.paused)
 		s.report.findClient(order.clientType).addOrder(outcome, latency)
 	case order.flood:

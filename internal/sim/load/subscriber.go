@@ -36,6 +36,7 @@ type traffic struct {
 	sentBytes, receivedBytes atomic.Int64 // TCP payload
 	requests, connections    atomic.Int64
 	timeouts                 atomic.Int64 // requests that were unanswered after the request timeout
+	refusals, resets         atomic.Int64
 	missingRetryAfter        atomic.Int64
 	longestRequest           atomic.Int64 // time.Duration, of answered requests
 }
@@ -46,7 +47,7 @@ func (t *traffic) takeCounts() Traffic {
 		SentBytes: t.sentBytes.Swap(0), ReceivedBytes: t.receivedBytes.Swap(0),
 		Requests: t.requests.Swap(0), Connections: t.connections.Swap(0),
 		RequestTimeouts: t.timeouts.Swap(0), LongestRequestSeconds: time.Duration(t.longestRequest.Swap(0)).Seconds(),
-		MissingRetryAfter: t.missingRetryAfter.Swap(0),
+		MissingRetryAfter: t.missingRetryAfter.Swap(0), Refusals: t.refusals.Swap(0), Resets: t.resets.Swap(0),
 	}
 }
 
@@ -84,9 +85,14 @@ func (f *frontend) computeDeadline(ctx context.Context) time.Time {
 }
 
 // connect returns a connection after its handshake, with deadline set.
-func (f *frontend) connect(ctx context.Context, profile *clientProfile, deadline time.Time) (net.Conn, error) {
+func (f *frontend) connect(ctx context.Context, profile *clientProfile, deadline time.Time) (_ net.Conn, err error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
+	defer func() {
+		if isReset(err) {
+			f.traffic.resets.Add(1)
+		}
+	}()
 	plain, err := f.ports.guardDial(time.Now(), func() (net.Conn, error) { return DialFrom(ctx, drawAddress(f.sourcePrefix), f.address) })
 	if err != nil {
 		return nil, err
@@ -155,6 +161,9 @@ func (s *subscriber) RoundTrip(ctx context.Context, request acmeclient.Request) 
 			response.Nonce = "" // Most clients call newNonce even if the directory came with one.
 		}
 		raiseMaximum(&frontend.traffic.longestRequest, int64(elapsed))
+		if isRefusal(response.StatusCode) && request.Method != http.MethodGet {
+			frontend.traffic.refusals.Add(1)
+		}
 		if isRefusal(response.StatusCode) && response.RetryAfter == "" {
 			frontend.traffic.missingRetryAfter.Add(1)
 		}
