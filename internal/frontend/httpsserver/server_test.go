@@ -141,7 +141,7 @@ func TestConnectionThatWasToldToRetryIsEvictedLast(t *testing.T) {
 	t.Parallel()
 	server := startServer(t, 2, func(request *Request, response *Response) {
 		if response.Status = http.StatusOK; request.Path == "/retry" {
-			response.RetryAfterSeconds = 60
+			response.RetryAfterSeconds = 5
 		}
 	})
 	retrying, idle := server.dialHTTP1(t), server.dialHTTP1(t)
