@@ -12,6 +12,7 @@ import (
 	"heliotrope.example/mtca/internal/frontend"
 	"heliotrope.example/mtca/internal/frontend/httpsserver"
 	"heliotrope.example/mtca/internal/node/nodeapi"
+	"heliotrope.example/mtca/internal/socketloop"
 	"heliotrope.example/mtca/internal/validation"
 )
 
@@ -25,6 +26,9 @@ func (n *node) startFrontend() (*role, error) {
 	}
 	connectionCount, jobCount := divideFileDescriptors(n.config.Cluster.Validation.MaxConcurrent)
 	n.logger.Info("limits that follow from RLIMIT_NOFILE", "connections", connectionCount, "validations", jobCount)
+	if n.publicListener, err = socketloop.NewListener(n.publicListener); err != nil {
+		return nil, fmt.Errorf("listen.public: %w", err)
+	}
 	validator, err := n.newValidator()
 	if err != nil {
 		return nil, err

@@ -15,3 +15,8 @@ func Sleep(ctx context.Context, duration time.Duration) error {
 		return ctx.Err()
 	}
 }
+
+// UntilMultiple returns the time from now to the next multiple of period, in (0, period].
+func UntilMultiple(now, period time.Duration) time.Duration {
+	return period - (now%period+period)%period
+}

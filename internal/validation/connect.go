@@ -14,6 +14,7 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/ipfilter"
+	"heliotrope.example/mtca/internal/socketloop"
 	"heliotrope.example/mtca/internal/tlsclient"
 	"heliotrope.example/mtca/internal/validation/resolver"
 )
@@ -25,9 +26,6 @@ const shortDialTimeout = 2500 * time.Millisecond
 // errNoLocalPort reports that this machine has no free ephemeral port.
 var errNoLocalPort = errors.New("no local TCP port is free")
 
-// errNoRoute reports that no packet could leave this machine for the address.
-var errNoRoute = errors.New("the CA has no route to that address")
-
 var (
 	// silenceErrors result alike from an outage of the CA's network and of the site's.
 	silenceErrors = []error{
@@ -35,7 +33,7 @@ var (
 		syscall.EACCES, // ICMPv6: administratively prohibited
 	}
 	// localErrors are failures of this machine. A packet filter that drops a packet on its way out gives EPERM.
-	localErrors = []error{errNoLocalPort, errNoRoute, syscall.EMFILE, syscall.ENFILE, syscall.ENOBUFS, syscall.ENOMEM, syscall.EPERM}
+	localErrors = []error{errNoLocalPort, socketloop.ErrNoRoute, syscall.EMFILE, syscall.ENFILE, syscall.ENOBUFS, syscall.ENOMEM, syscall.EPERM}
 )
 
 // subscriberConn is a connection whose I/O ends at a timeout or when the context of its check ends.
@@ -88,7 +86,7 @@ func (c *check) dialAddress(address netip.AddrPort, hasFallback bool) (*subscrib
 		err = errNoLocalPort
 	}
 	switch {
-	case errors.Is(err, errNoRoute) && hasFallback && !c.config.RequireIPv6:
+	case errors.Is(err, socketloop.ErrNoRoute) && hasFallback && !c.config.RequireIPv6:
 		c.attempt.isInconclusive = true
 		return nil, err
 	case err != nil:
@@ -108,7 +106,7 @@ func (c *check) recordConnectionError(address netip.AddrPort, err error) {
 	if slices.ContainsFunc(silenceErrors, isCause) {
 		c.attempt.isInconclusive = true
 		if c.links != nil && !c.links.hasLink(address) {
-			err = errNoRoute
+			err = socketloop.ErrNoRoute
 		}
 	}
 	if index := slices.IndexFunc(localErrors, isCause); index >= 0 {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/socketloop"
 	"heliotrope.example/mtca/internal/testutil"
 )
 
@@ -24,7 +25,7 @@ func TestLostLinkIsALocalFailure(t *testing.T) {
 	waitForCarrier := func(expected bool) {
 		testutil.WaitUntil(t, time.Minute, func() error {
 			if (testutil.Must(net.InterfaceByName("near")).Flags&net.FlagRunning != 0) != expected {
-				return errNoRoute
+				return socketloop.ErrNoRoute
 			}
 			return nil
 		})

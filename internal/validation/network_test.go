@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/netip"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -20,7 +21,6 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
-	"golang.org/x/net/ipv4"
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/testdns"
@@ -270,29 +270,27 @@ type datagramConn struct {
 	closeOnce sync.Once
 }
 
-func (c *datagramConn) WriteBatch(messages []ipv4.Message, _ int) (int, error) {
+func (c *datagramConn) Write(query []byte) (int, error) {
 	if c.network.findFault(time.Now(), func(f *fault) bool { return f.isResolverStopped }) != nil {
-		return -1, syscall.ECONNREFUSED
+		return 0, syscall.ECONNREFUSED
 	}
-	for _, message := range messages {
-		go func() {
-			if response := c.network.answerQuery(message.Buffers[0], false); response != nil {
-				c.responses <- response
-			}
-		}()
-	}
-	return len(messages), nil
+	query = slices.Clone(query)
+	go func() {
+		if response := c.network.answerQuery(query, false); response != nil {
+			c.responses <- response
+		}
+	}()
+	return len(query), nil
 }
 
-func (c *datagramConn) ReadBatch(messages []ipv4.Message, _ int) (int, error) {
+func (c *datagramConn) Read(buffer []byte) (int, error) {
 	select {
 	case response := <-c.responses:
-		messages[0].N = copy(messages[0].Buffers[0], response)
-		return 1, nil
+		return copy(buffer, response), nil
 	case <-time.After(time.Until(c.deadline)):
-		return -1, fmt.Errorf("reading: %w", os.ErrDeadlineExceeded)
+		return 0, fmt.Errorf("reading: %w", os.ErrDeadlineExceeded)
 	case <-c.closed:
-		return -1, net.ErrClosed
+		return 0, net.ErrClosed
 	}
 }
 

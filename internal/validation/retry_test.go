@@ -18,6 +18,7 @@ import (
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/socketloop"
 	"heliotrope.example/mtca/internal/testdns"
 )
 
@@ -48,7 +49,7 @@ var partialFaults = map[string]fault{
 var evidentFaults = map[string]fault{
 	"silent uplink":            {dialErr: os.ErrDeadlineExceeded, responseCode: testdns.Drop, matchesQuestion: isRecursion},
 	"unreachable uplink":       {dialErr: syscall.EHOSTUNREACH, responseCode: dns.RcodeServerFailure, matchesQuestion: isRecursion},
-	"no route":                 {dialErr: errNoRoute},
+	"no route":                 {dialErr: socketloop.ErrNoRoute},
 	"no file descriptor":       {dialErr: syscall.EMFILE},
 	"paused resolver":          {responseCode: testdns.Drop},
 	"refusing resolver":        {responseCode: dns.RcodeRefused},
@@ -275,7 +276,7 @@ func TestIPv6OutageFailsNoChallenge(t *testing.T) {
 		}
 		return formatResponse(http.StatusOK, testKeyAuthorization)
 	}
-	noRoute := fault{dialErr: errNoRoute, matchesAddress: isIPv6}
+	noRoute := fault{dialErr: socketloop.ErrNoRoute, matchesAddress: isIPv6}
 	for description, test := range map[string]struct {
 		outage      []fault
 		requireIPv6 bool

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/socketloop"
 	"heliotrope.example/mtca/internal/validation/resolver"
 )
 
@@ -58,7 +59,7 @@ func New(config Config) (*Validator, error) {
 		caaSlots:        semaphore.NewWeighted(int64(config.MaxConcurrent)),
 	}
 	if config.Dial == nil {
-		v.config.Dial, v.links = dialTCP, new(linkChecker)
+		v.config.Dial, v.links = socketloop.Dial, new(linkChecker)
 	}
 	v.lifetime, v.cancel = context.WithCancel(context.Background())
 	go v.pauses.watchProcess(v.lifetime)

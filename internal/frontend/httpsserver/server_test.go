@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/admission"
+	"heliotrope.example/mtca/internal/socketloop"
 	"heliotrope.example/mtca/internal/testutil"
 )
 
@@ -40,7 +41,7 @@ func startConfiguredServer(t testing.TB, config Config) *testServer {
 	t.Helper()
 	certificateSource := httptest.NewTLSServer(nil) // for its certificate
 	certificateSource.Close()
-	listener := testutil.Must(net.Listen("tcp", "127.0.0.1:0"))
+	listener := testutil.Must(socketloop.NewListener(testutil.Must(net.Listen("tcp", "127.0.0.1:0")))) // as in a frontend
 	config.TLS, config.Logger = certificateSource.TLS, slog.New(slog.DiscardHandler)
 	var serving sync.WaitGroup
 	if config.Gate == nil {

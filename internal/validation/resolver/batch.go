@@ -11,8 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/net/ipv4"
-
 	"heliotrope.example/mtca/internal/timeutil"
 )
 
@@ -20,8 +18,6 @@ const (
 	// The delay doubles with each retransmission, from firstRetransmitDelay to maxRetransmitDelay.
 	firstRetransmitDelay = 500 * time.Millisecond
 	maxRetransmitDelay   = 2 * time.Second
-	receiveBufferCount   = 16
-	typicalQuerySize     = 64
 	// truncatedFlag is the TC bit in the third byte of a message.
 	truncatedFlag = 0x02
 )
@@ -121,15 +117,10 @@ func (b *batch) dialServer(network, server string) (_ net.Conn, closeConn func()
 	return conn, func() { stop(); _ = conn.Close() }, nil
 }
 
-type receiveBuffers [receiveBufferCount]ipv4.Message
+// datagramBuffer has one byte more than a response may have, which reveals a larger datagram.
+type datagramBuffer [maxUDPSize + 1]byte
 
-func newReceiveBuffers() *receiveBuffers {
-	var buffers receiveBuffers
-	for index := range buffers {
-		buffers[index].Buffers = [][]byte{make([]byte, maxUDPSize+1)} // The last byte reveals a larger datagram.
-	}
-	return &buffers
-}
+var datagramPool = sync.Pool{New: func() any { return new(datagramBuffer) }}
 
 // exchangeUDP sends the unanswered questions to server, with consecutive IDs from a random one. It retransmits them
 // and handles responses until b.ctx ends or the server proves unreachable.
@@ -139,51 +130,30 @@ func (b *batch) exchangeUDP(server string) {
 		return
 	}
 	defer closeConn()
-	datagrams, ok := conn.(DatagramConn)
-	if !ok {
-		datagrams = ipv4.NewPacketConn(conn.(*net.UDPConn))
-	}
-	buffers := b.client.buffers.Get().(*receiveBuffers)
-	defer b.client.buffers.Put(buffers)
+	buffer := datagramPool.Get().(*datagramBuffer)
+	defer datagramPool.Put(buffer)
 	firstID := uint16(rand.Uint32())
 	hasResponse := make([]bool, len(b.lookups))
 	for delay := firstRetransmitDelay; ; delay = min(2*delay, maxRetransmitDelay) {
-		for unsent := b.encodeQueries(firstID); len(unsent) > 0; {
-			sentCount, err := datagrams.WriteBatch(unsent, 0)
-			if err != nil {
+		for index, lookup := range b.lookups {
+			if lookup.finished.Load() || lookup.isContinuing.Load() {
+				continue
+			}
+			if _, err := conn.Write(appendQuery(buffer[:0], firstID+uint16(index), lookup.question)); err != nil {
 				return
 			}
-			unsent = unsent[sentCount:]
 		}
 		clear(hasResponse)
 		err := conn.SetReadDeadline(time.Now().Add(delay))
 		for err == nil && b.ctx.Err() == nil {
-			var receivedCount int
-			receivedCount, err = datagrams.ReadBatch(buffers[:], 0)
-			for _, message := range buffers[:max(receivedCount, 0)] {
-				b.handleResponse(server, message.Buffers[0][:message.N], firstID, hasResponse)
-			}
+			var size int
+			size, err = conn.Read(buffer[:])
+			b.handleResponse(server, buffer[:size], firstID, hasResponse)
 		}
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return
 		}
 	}
-}
-
-func (b *batch) encodeQueries(firstID uint16) []ipv4.Message {
-	messages := make([]ipv4.Message, 0, len(b.lookups))
-	queries := make([][]byte, len(b.lookups))
-	buffer := make([]byte, 0, typicalQuerySize*len(b.lookups))
-	for index, lookup := range b.lookups {
-		if lookup.finished.Load() || lookup.isContinuing.Load() {
-			continue
-		}
-		start := len(buffer)
-		buffer = appendQuery(buffer, firstID+uint16(index), lookup.question)
-		queries[index] = buffer[start:]
-		messages = append(messages, ipv4.Message{Buffers: queries[index : index+1]})
-	}
-	return messages
 }
 
 // handleResponse accepts one response for each transmission of a query, and marks it in hasResponse.

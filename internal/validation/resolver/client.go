@@ -8,11 +8,13 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/net/ipv4"
+	"heliotrope.example/mtca/internal/socketloop"
+	"heliotrope.example/mtca/internal/timeutil"
 )
 
 const (
@@ -31,13 +33,15 @@ var (
 	errNoTCPResponse = fmt.Errorf("%w over TCP", ErrUnavailable)
 )
 
-// DialFunc opens a connection to a resolver. One for the network "udp" is a *net.UDPConn or a DatagramConn.
+// DialFunc opens a connection to a resolver. On the network "udp", each Read and Write transfers one datagram.
 type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
 
-// DatagramConn transfers several datagrams in one call, as ipv4.PacketConn does.
-type DatagramConn interface {
-	ReadBatch(messages []ipv4.Message, flags int) (int, error)
-	WriteBatch(messages []ipv4.Message, flags int) (int, error)
+// dialSocket is the DialFunc for the operating system's sockets.
+func dialSocket(ctx context.Context, network, server string) (net.Conn, error) {
+	if address, err := netip.ParseAddrPort(server); err == nil && network == "udp" {
+		return socketloop.DialUDP(address)
+	}
+	return new(net.Dialer).DialContext(ctx, network, server)
 }
 
 // Client looks up records. It is safe for concurrent use. Callers bound the lookups in progress.
@@ -48,7 +52,6 @@ type Client struct {
 	timeout     time.Duration
 	ctx         context.Context // ends at Close
 	cancel      context.CancelFunc
-	buffers     sync.Pool // of *receiveBuffers
 	dial        DialFunc
 
 	mutex     sync.Mutex
@@ -64,7 +67,7 @@ func New(servers []string, timeout time.Duration, dial DialFunc) (*Client, error
 		return nil, errors.New("the list of resolvers is empty")
 	}
 	if dial == nil {
-		dial = new(net.Dialer).DialContext
+		dial = dialSocket
 	}
 	c := &Client{timeout: timeout, dial: dial, queued: make(map[Question]*Lookup, maxBatchSize)}
 	c.servers.Store(&servers)
@@ -73,7 +76,6 @@ func New(servers []string, timeout time.Duration, dial DialFunc) (*Client, error
 		c.monitors[server] = &monitor{client: c, server: server, requests: make(chan struct{}, 1)}
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.buffers.New = func() any { return newReceiveBuffers() }
 	c.timer = time.AfterFunc(time.Hour, c.flushQueue)
 	c.timer.Stop()
 	return c, nil
@@ -114,11 +116,19 @@ func (c *Client) Start(question Question) *Lookup {
 	c.queued[question] = lookup
 	switch len(c.queued) {
 	case 1:
-		c.timer.Reset(batchInterval - time.Since(c.lastFlush))
+		c.timer.Reset(c.getFlushDelay())
 	case maxBatchSize:
 		go c.takeBatch().run(c.ctx)
 	}
 	return lookup
+}
+
+// getFlushDelay puts the batches of a busy process on ticks of the socket loop, when a thread wakes anyway.
+func (c *Client) getFlushDelay() time.Duration {
+	if socketloop.GetTickInterval() > 0 {
+		return timeutil.UntilMultiple(time.Duration(time.Now().UnixNano()), batchInterval)
+	}
+	return batchInterval - time.Since(c.lastFlush)
 }
 
 func (c *Client) flushQueue() {

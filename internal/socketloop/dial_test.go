@@ -1,4 +1,4 @@
-package validation
+package socketloop
 
 import (
 	"context"
@@ -38,7 +38,7 @@ func TestDialWaitsForTheHandshake(t *testing.T) {
 		t.Skip("the test depends on the accept queue of Linux")
 	}
 	descriptor, address := bindLoopback(t)
-	if _, err := dialTCP(t.Context(), address, time.Minute); !errors.Is(err, syscall.ECONNREFUSED) {
+	if _, err := Dial(t.Context(), address, time.Minute); !errors.Is(err, syscall.ECONNREFUSED) {
 		t.Fatalf("dialing a closed port: %v, expected a refusal", err)
 	}
 	if err := syscall.Listen(descriptor, 0); err != nil {
@@ -49,17 +49,17 @@ func TestDialWaitsForTheHandshake(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer queued.Close()
-	if _, err := dialTCP(t.Context(), address, 100*time.Millisecond); !errors.Is(err, os.ErrDeadlineExceeded) {
+	if _, err := Dial(t.Context(), address, 100*time.Millisecond); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatalf("dialing a full queue: %v, expected a timeout", err)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()
-	if _, err := dialTCP(ctx, address, time.Hour); err == nil {
+	if _, err := Dial(ctx, address, time.Hour); err == nil {
 		t.Fatal("dialing a full queue succeeded")
 	}
 
 	time.AfterFunc(100*time.Millisecond, func() { _ = syscall.Listen(descriptor, 8) })
-	conn, err := dialTCP(t.Context(), address, time.Minute)
+	conn, err := Dial(t.Context(), address, time.Minute)
 	if err != nil {
 		t.Fatalf("the retransmitted request did not connect: %v", err)
 	}
@@ -67,23 +67,9 @@ func TestDialWaitsForTheHandshake(t *testing.T) {
 }
 
 func TestCloseSendsReset(t *testing.T) {
-	received, result := make(chan struct{}), make(chan error)
-	port := serveConnections(t, func(conn net.Conn) {
-		_, _ = conn.Read(make([]byte, 1))
-		close(received)
-		_, err := io.ReadAll(conn)
-		result <- err
-	})
-	conn, err := dialTCP(t.Context(), netip.MustParseAddrPort(fmt.Sprint("127.0.0.1:", port)), time.Minute)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if _, err := conn.Write([]byte{0}); err != nil {
-		t.Fatal(err)
-	}
-	<-received
+	conn, peer := dialPair(t)
 	_ = conn.Close()
-	if err := <-result; !errors.Is(err, syscall.ECONNRESET) {
+	if _, err := io.ReadAll(peer); !errors.Is(err, syscall.ECONNRESET) {
 		t.Fatalf("the peer saw %v, expected a reset", err)
 	}
 }

@@ -1,0 +1,35 @@
+//go:build !linux
+
+package socketloop
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"time"
+)
+
+// Dial opens a connection that closes with a reset, so that it leaves no TIME_WAIT state.
+func Dial(ctx context.Context, address netip.AddrPort, timeout time.Duration) (net.Conn, error) {
+	dialer := net.Dialer{Timeout: timeout, KeepAlive: -1}
+	conn, err := dialer.DialTCP(ctx, "tcp", netip.AddrPort{}, address)
+	if err != nil {
+		return nil, err
+	}
+	if err := conn.SetLinger(0); err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	return conn, nil
+}
+
+// DialUDP opens a connected UDP socket.
+func DialUDP(address netip.AddrPort) (net.Conn, error) {
+	return net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(address))
+}
+
+// NewListener returns inner.
+func NewListener(inner net.Listener) (net.Listener, error) { return inner, nil }
+
+// GetTickInterval returns 0, because there is no loop.
+func GetTickInterval() time.Duration { return 0 }
