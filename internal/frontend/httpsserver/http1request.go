@@ -10,22 +10,13 @@ import (
 	"strconv"
 	"sync"
 	"time"
-
-	"github.com/valyala/fasthttp"
-	"golang.org/x/net/http/httpguts"
 )
 
 // http1Parser holds the buffers for reading one request.
 type http1Parser struct {
 	reader *bufio.Reader
-	parsed fasthttp.Request
-	text   []byte
+	head   requestHead
 }
-
-// chunkedLength is fasthttp's ContentLength of a chunked body. That of a request without a body is negative too.
-const chunkedLength = -1
-
-var errChunkLine = errors.New("a chunk or its size does not end with CRLF")
 
 var parserPool = sync.Pool{New: func() any { return &http1Parser{reader: bufio.NewReaderSize(nil, MaxHeaderSize)} }}
 
@@ -41,9 +32,8 @@ func (c *http1Connection) readRequest() (keepAlive bool) {
 		c.request = Request{Address: c.address, ErrorStatus: c.selectErrorStatus(err)}
 		c.source.HasUnreadInput.Store(c.request.ErrorStatus != http.StatusRequestTimeout)
 	} else {
-		keepAlive = parser.parsed.Header.IsHTTP11() && !parser.parsed.Header.ConnectionClose()
+		keepAlive = parser.head.isHTTP11 && !parser.head.hasClose
 	}
-	parser.parsed.Reset()
 	if rest, _ := parser.reader.Peek(parser.reader.Buffered()); keepAlive && slices.ContainsFunc(rest, isRequestByte) {
 		c.pipelined = parser
 	} else {
@@ -60,30 +50,23 @@ func (c *http1Connection) parseRequest(parser *http1Parser) error {
 	if err := c.source.payDebt(); err != nil { // No read of the socket precedes a pipelined request.
 		return err
 	}
-	if err := bufferHead(parser.reader); err != nil {
+	if err := parser.head.read(parser.reader); err != nil {
 		return err
 	}
-	if err := parser.parsed.Header.Read(parser.reader); err != nil {
-		return err
-	}
-	if parser.parsed.Header.ContentLength() > MaxBodySize {
-		return fasthttp.ErrBodyTooLarge
-	}
-	if parser.parsed.MayContinue() { // RFC 9110, Section 10.1.1
+	if parser.head.expectsContinue {
 		if _, err := c.secured.Write([]byte("HTTP/1.1 100 Continue\r\n\r\n")); err != nil {
 			return err
 		}
 	}
-	parser.copyHeader(&c.request)
+	parser.head.copyTo(&c.request)
 	c.request.borrowBuffer()
-	if length := parser.parsed.Header.ContentLength(); length != chunkedLength {
-		return parser.appendBody(c, length)
+	if parser.head.isChunked {
+		return parser.readChunks(c)
 	}
-	return parser.readChunks(c)
+	return parser.appendBody(c, parser.head.contentLength)
 }
 
-// appendBody grows request.Body as length more bytes arrive. fasthttp would allocate the announced
-// length at once, so that a header alone could hold MaxBodySize on every connection.
+// appendBody grows the body as length more bytes arrive, so that a header alone cannot hold MaxBodySize on every connection.
 func (p *http1Parser) appendBody(c *http1Connection, length int) error {
 	for length > 0 {
 		if _, err := p.reader.Peek(1); err != nil {
@@ -115,13 +98,13 @@ func (p *http1Parser) readChunks(c *http1Connection) error {
 		case size == 0:
 			return p.skipTrailer()
 		case size > uint64(MaxBodySize-len(c.request.Body)):
-			return fasthttp.ErrBodyTooLarge
+			return errBodyTooLarge
 		}
 		if err := p.appendBody(c, int(size)); err != nil {
 			return err
 		}
 		if rest, err := p.readChunkLine(); err != nil || len(rest) > 0 {
-			return cmp.Or(err, errChunkLine)
+			return cmp.Or(err, errMalformed)
 		}
 	}
 }
@@ -133,8 +116,8 @@ func (p *http1Parser) skipTrailer() error {
 		if err != nil || len(line) == 0 {
 			return err
 		}
-		if name, _, ok := bytes.Cut(line, []byte(":")); !ok || !httpguts.ValidHeaderFieldName(string(name)) {
-			return errAmbiguousFraming
+		if _, _, ok := splitField(line); !ok {
+			return errMalformed
 		}
 		size += len(line)
 	}
@@ -144,17 +127,16 @@ func (p *http1Parser) skipTrailer() error {
 func (p *http1Parser) readChunkLine() ([]byte, error) {
 	line, err := p.reader.ReadSlice('\n')
 	if line = bytes.TrimSuffix(line, []byte("\r\n")); err == nil && bytes.ContainsAny(line, "\r\n") {
-		err = errChunkLine
+		err = errMalformed
 	}
 	return line, err
 }
 
 func (c *http1Connection) selectErrorStatus(err error) int {
-	_, isHeaderTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err)
 	switch {
-	case isHeaderTooLarge || errors.Is(err, bufio.ErrBufferFull):
+	case errors.Is(err, bufio.ErrBufferFull):
 		return http.StatusRequestHeaderFieldsTooLarge
-	case errors.Is(err, fasthttp.ErrBodyTooLarge):
+	case errors.Is(err, errBodyTooLarge):
 		return http.StatusRequestEntityTooLarge
 	case errors.Is(err, errOverShare):
 		return http.StatusServiceUnavailable
@@ -162,22 +144,4 @@ func (c *http1Connection) selectErrorStatus(err error) int {
 		return http.StatusRequestTimeout
 	}
 	return http.StatusBadRequest
-}
-
-// copyHeader leaves no reference to the parser in request. Its strings share one allocation.
-func (p *http1Parser) copyHeader(request *Request) {
-	header := &p.parsed.Header
-	path := header.RequestURI()
-	if !bytes.HasPrefix(path, []byte("/")) { // the absolute form of RFC 9112, Section 3.2.2
-		path = p.parsed.URI().RequestURI()
-	}
-	values := [...][]byte{header.Method(), path, header.ContentType(), header.UserAgent(), bytes.Join(header.PeekAll("Accept"), []byte(","))}
-	p.text = p.text[:0]
-	for _, value := range values {
-		p.text = append(p.text, value...)
-	}
-	text := string(p.text)
-	for index, field := range [...]*string{&request.Method, &request.Path, &request.ContentType, &request.UserAgent, &request.Accept} {
-		*field, text = text[:len(values[index])], text[len(values[index]):]
-	}
 }

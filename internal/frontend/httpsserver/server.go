@@ -1,6 +1,6 @@
-// Package httpsserver serves ACME over TLS with a bounded number of connections. It uses fasthttp's
-// parser for HTTP/1.1 and x/net's framing for HTTP/2, because with net/http the HTTP layer costs more than
-// all signature checks of an order (journal/frontend-speed.md).
+// Package httpsserver serves ACME over TLS with a bounded number of connections. It parses HTTP/1.1 itself and uses
+// x/net's framing for HTTP/2, because with net/http the HTTP layer costs more than all signature checks of an
+// order (journal/frontend-speed.md).
 package httpsserver
 
 import (
