@@ -2,7 +2,6 @@ package httpsserver
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -26,8 +25,6 @@ const (
 	// Reading pauses while maxUnsentBytes are unsent, so only the open streams can add more. Responses
 	// do not pause: a busy process runs the writer only a few times per second.
 	maxUnsentBytes = 256 << 10
-	// maxIdleBufferSize is what a connection without streams keeps for its next responses.
-	maxIdleBufferSize = 4 << 10
 
 	// maxHeaderListSize is announced to the client. Above it, the connection may fail instead of the request.
 	maxHeaderListSize = 4 * MaxHeaderSize
@@ -40,7 +37,7 @@ const (
 )
 
 // http2Connection serves RFC 9113 on x/net's framing and header compression. One goroutine reads,
-// one writes whatever has accumulated, and each request runs on its own. Requests and responses are
+// each request runs on its own, and while there is output one writes whatever has accumulated. Requests and responses are
 // whole messages, so concurrent ones share system calls.
 type http2Connection struct {
 	server  *Server
@@ -49,14 +46,13 @@ type http2Connection struct {
 	address netip.Addr
 	// framer reads without the mutex, and writes to unsent with it.
 	framer *http2.Framer
-	wake   chan struct{} // tells the writer to look at unsent
 
 	mutex sync.Mutex
 	// changed signals that unsent shrank or closed was set.
-	changed     sync.Cond
-	unsent      bytes.Buffer
-	encoder     *hpack.Encoder
-	headerBlock bytes.Buffer
+	changed sync.Cond
+	unsent  outputBuffer
+	// isWriting is set while writeFrames runs, and stays set once it has closed the socket.
+	isWriting, hasSentHeaders bool
 	// streams keeps a reset stream until its handler returns, so resets cannot multiply handlers.
 	streams      map[uint32]*http2Stream
 	lastStreamID uint32
@@ -71,15 +67,14 @@ type http2Connection struct {
 	closed                  bool // nothing more is added to unsent
 }
 
-// serveHTTP2 returns when the connection has ended.
+// serveHTTP2 returns when the input has ended. The writer closes the socket.
 func (s *Server) serveHTTP2(secured net.Conn, source *meter) {
 	c := &http2Connection{
 		server: s, secured: secured, source: source, address: getAddress(secured),
-		wake: make(chan struct{}, 1), streams: make(map[uint32]*http2Stream),
+		streams:    make(map[uint32]*http2Stream),
 		sendWindow: initialWindow, streamWindow: initialWindow,
 	}
 	c.changed.L = &c.mutex
-	c.encoder = hpack.NewEncoder(&c.headerBlock)
 	reader := bufio.NewReader(secured)
 	c.framer = http2.NewFramer(&c.unsent, reader)
 	c.framer.ReadMetaHeaders = hpack.NewDecoder(headerTableSize, nil)
@@ -94,9 +89,6 @@ func (s *Server) serveHTTP2(secured net.Conn, source *meter) {
 		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: maxHeaderListSize},
 	)
 	_ = c.framer.WriteWindowUpdate(0, receiveWindow-initialWindow)
-	var writer sync.WaitGroup
-	writer.Go(func() { s.abortOnPanic(source.Connection, c.writeFrames) })
-	defer writer.Wait()
 	defer context.AfterFunc(s.stopping, c.drain)()
 
 	code := http2.ErrCodeNo
@@ -124,27 +116,24 @@ func (c *http2Connection) unlock() {
 		c.source.HasUnreadInput.Store(true)
 		c.close()
 	}
-	c.wakeWriter()
+	c.startWriter()
 	c.mutex.Unlock()
 }
 
-// wakeWriter charges the buffers, and does nothing else without work for the writer.
-func (c *http2Connection) wakeWriter() {
+// startWriter charges the buffers, and starts writeFrames if that has work.
+func (c *http2Connection) startWriter() {
 	if !c.closed {
-		c.source.setHTTPBytes(c.heldBytes + c.unsent.Cap() + c.sendingBytes)
+		c.source.setHTTPBytes(c.heldBytes + cap(c.unsent) + c.sendingBytes)
 	}
-	if c.unsent.Len() == 0 && !c.closed {
-		return
-	}
-	select {
-	case c.wake <- struct{}{}:
-	default:
+	if !c.isWriting && (len(c.unsent) > 0 || c.closed) {
+		c.isWriting = true
+		c.server.workers.Go(c.writeFrames)
 	}
 }
 
 // waitForSignal releases the mutex until condition is signaled.
 func (c *http2Connection) waitForSignal(condition *sync.Cond) {
-	c.wakeWriter()
+	c.startWriter()
 	condition.Wait()
 	c.source.addCost(frameCost)
 }
@@ -180,36 +169,35 @@ func (c *http2Connection) drain() {
 	}
 }
 
-// writeFrames sends unsent until the connection is closed, and then closes the socket.
+// writeFrames sends unsent until that is empty. If the connection is closed, it then closes the socket.
 func (c *http2Connection) writeFrames() {
-	defer c.secured.Close()
-	var sending bytes.Buffer
-	for closed := false; !closed; sending.Reset() {
-		<-c.wake
+	c.mutex.Lock()
+	if len(c.unsent) < maxUnsentBytes {
+		c.mutex.Unlock()
+		runtime.Gosched() // Handlers that are about to respond join this write.
 		c.mutex.Lock()
-		if c.unsent.Len() < maxUnsentBytes {
-			c.mutex.Unlock()
-			runtime.Gosched() // Handlers that are about to respond join this write.
-			c.mutex.Lock()
-		}
-		sending, c.unsent, closed = c.unsent, sending, c.closed
-		c.sendingBytes = sending.Cap()
-		if sending.Len() > maxUnsentBytes {
+	}
+	for len(c.unsent) > 0 {
+		sending := c.unsent
+		c.unsent, c.sendingBytes = nil, cap(sending)
+		if len(sending) > maxUnsentBytes {
 			c.changed.Broadcast()
 		}
 		c.mutex.Unlock()
-		_, err := c.secured.Write(sending.Bytes())
+		err := net.ErrClosed
+		c.server.abortOnPanic(c.source.Connection, func() { _, err = c.secured.Write(sending) })
+		sending.release()
 		c.mutex.Lock()
-		c.sendingBytes = sending.Cap()
-		if err != nil {
+		if c.sendingBytes = 0; err != nil {
 			c.close()
-			closed = true
-		} else if isIdle := len(c.streams) == 0 && c.unsent.Len() == 0; isIdle && sending.Cap()+c.unsent.Cap() > maxIdleBufferSize {
-			sending, c.unsent, c.sendingBytes = bytes.Buffer{}, bytes.Buffer{}, 0
-		} else if sending.Cap() > 4*max(sending.Len(), maxUnsentBytes) { // The burst is over.
-			sending, c.sendingBytes = bytes.Buffer{}, 0
+			c.unsent.release()
 		}
-		c.unlock()
+	}
+	isClosed := c.closed
+	c.isWriting = isClosed
+	c.unlock()
+	if isClosed {
+		c.server.abortOnPanic(c.source.Connection, func() { _ = c.secured.Close() })
 	}
 }
 
@@ -246,7 +234,7 @@ func (c *http2Connection) readFrames(reader *bufio.Reader) error {
 func (c *http2Connection) processFrame(frame http2.Frame, err error) error {
 	c.mutex.Lock()
 	defer c.unlock()
-	for c.unsent.Len() > maxUnsentBytes && !c.closed {
+	for len(c.unsent) > maxUnsentBytes && !c.closed {
 		c.waitForSignal(&c.changed)
 	}
 	if c.closed {
@@ -289,10 +277,7 @@ func (c *http2Connection) applySetting(setting http2.Setting) error {
 	if err := setting.Valid(); err != nil {
 		return err
 	}
-	switch setting.ID {
-	case http2.SettingHeaderTableSize:
-		c.encoder.SetMaxDynamicTableSize(setting.Val)
-	case http2.SettingInitialWindowSize:
+	if setting.ID == http2.SettingInitialWindowSize {
 		c.streamWindow = int64(setting.Val)
 	}
 	return nil

@@ -124,7 +124,7 @@ func TestResponseObeysBothWindows(t *testing.T) {
 }
 
 func TestResponseThatWaitsForItsWindowDoesNotWakeTheWriter(t *testing.T) {
-	c := &http2Connection{source: new(meter), wake: make(chan struct{}, 1)}
+	c := &http2Connection{source: new(meter)}
 	c.changed.L = &c.mutex
 	c.mutex.Lock()
 	go func() {
@@ -132,7 +132,7 @@ func TestResponseThatWaitsForItsWindowDoesNotWakeTheWriter(t *testing.T) {
 		defer c.mutex.Unlock()
 		c.changed.Broadcast()
 	}()
-	if c.waitForSignal(&c.changed); len(c.wake) > 0 {
+	if c.waitForSignal(&c.changed); c.isWriting {
 		t.Error("the writer was woken without unsent bytes")
 	}
 }

@@ -249,36 +249,10 @@ func (c *http2Connection) respond(stream *http2Stream, response *Response) {
 			continue
 		}
 		c.sendWindow, stream.windowChange = c.sendWindow-size, stream.windowChange-size
-		_ = c.framer.WriteData(stream.id, size == int64(len(body)), body[:size])
+		c.writeData(stream.id, body[:size], size == int64(len(body)))
 		body = body[size:]
 	}
 	if !stream.ended && !stream.reset && !c.closed { // RFC 9113, Section 8.1
 		_ = c.framer.WriteRSTStream(stream.id, http2.ErrCodeNo)
 	}
-}
-
-func (c *http2Connection) writeHeaders(streamID uint32, response *Response, endsStream bool) {
-	_ = c.framer.WriteHeaders(http2.HeadersFrameParam{
-		StreamID: streamID, BlockFragment: c.encodeHeaders(response), EndHeaders: true, EndStream: endsStream,
-	})
-}
-
-// encodeHeaders returns a header block, which is far below frameSize and valid until the next call.
-func (c *http2Connection) encodeHeaders(response *Response) []byte {
-	c.headerBlock.Reset()
-	add := func(name, value string) {
-		// Values that never repeat would only push the others out of the compression table.
-		unique := name == "replay-nonce" || name == "location" || name == "content-length"
-		_ = c.encoder.WriteField(hpack.HeaderField{Name: name, Value: value, Sensitive: unique})
-	}
-	add(":status", strconv.Itoa(response.Status))
-	if response.Status == http.StatusContinue {
-		return c.headerBlock.Bytes()
-	}
-	response.visitHeaders(func(name headerName, value string) { add(name.lowerCase, value) })
-	if response.Status != http.StatusNoContent {
-		add("content-length", strconv.Itoa(len(response.Body)))
-	}
-	add("date", c.server.date.format(time.Now()))
-	return c.headerBlock.Bytes()
 }

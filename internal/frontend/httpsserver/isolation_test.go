@@ -63,7 +63,7 @@ func TestWindowUpdateResumesOnlyStreamsThatCanSend(t *testing.T) {
 			server: new(Server), source: &meter{Connection: new(connectionlimit.Connection)}, streams: map[uint32]*http2Stream{},
 			lastStreamID: 2 * streamCount, streamWindow: initialWindow, checkingTimeouts: true,
 		}
-		c.changed.L, c.framer, c.encoder = &c.mutex, http2.NewFramer(io.Discard, nil), hpack.NewEncoder(&c.headerBlock)
+		c.changed.L, c.framer, c.isWriting = &c.mutex, http2.NewFramer(io.Discard, nil), true
 		for id := uint32(1); id < 2*streamCount; id += 2 {
 			c.streams[id] = &http2Stream{id: id, ended: true, dispatched: true}
 		}

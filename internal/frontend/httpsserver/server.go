@@ -55,7 +55,7 @@ type Server struct {
 	config   Config
 	listener *connectionlimit.Listener
 	date     dateCache
-	workers  workerpool.Pool // for handshakes, HTTP/1.1 connections and HTTP/2 requests
+	workers  workerpool.Pool // for handshakes, HTTP/1.1 connections, and the requests and output of HTTP/2
 	// stopping ends at Shutdown.
 	stopping context.Context
 	stop     context.CancelFunc
