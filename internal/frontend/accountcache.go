@@ -37,6 +37,11 @@ type accountLease struct {
 	renewing  atomic.Bool
 }
 
+// covers reports whether l, which may be nil, is a lease on the account id that has not expired at instant.
+func (l *accountLease) covers(id shardapi.AccountID, instant time.Time) bool {
+	return l != nil && l.account.ID == id && instant.Sub(l.startTime) < shardapi.AccountLease
+}
+
 type accountCache = otter.Cache[shardapi.AccountID, *accountLease]
 
 func newAccountCache() *accountCache {
@@ -46,8 +51,11 @@ func newAccountCache() *accountCache {
 // getLeasedAccount returns a version of the account that was current at some time during the
 // request, or nil if the account does not exist.
 func (f *Frontend) getLeasedAccount(e *exchange, id shardapi.AccountID) (*account, error) {
-	lease, found := f.accounts.GetIfPresent(id)
-	if !found || e.startTime.Sub(lease.startTime) >= shardapi.AccountLease {
+	lease := e.lease
+	if !lease.covers(id, e.startTime) {
+		lease, _ = f.accounts.GetIfPresent(id)
+	}
+	if !lease.covers(id, e.startTime) {
 		e.isAccountFetched = true
 		return f.fetchAccount(id, e.getTimeout())
 	}

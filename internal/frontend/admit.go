@@ -66,7 +66,7 @@ func (f *Frontend) describeWork(e *exchange, requestClass class, message *jws.Me
 	// The claimed account only divides the share of the request's own network, and only if it exists.
 	id, isKnown := f.urls.parseAccount(header.KeyID)
 	if isKnown {
-		_, isKnown = f.accounts.GetIfPresent(id)
+		e.lease, isKnown = f.accounts.GetIfPresent(id)
 	}
 	switch {
 	case isKnown:

@@ -53,13 +53,16 @@ func (f *Frontend) serveAuthorization(e *exchange) error {
 		Expires:    current.Validation.Expiry(current.Order).UTC(),
 		Identifier: base, Wildcard: wildcard,
 	}
+	token := deriveToken(current.Order, id.Index)
+	challenges := make([]acme.Challenge, 0, 8) // on the stack
 	for _, challengeType := range validation.ChallengeTypes(current.Identifier) {
 		// A final authorization lists only the challenge that was attempted (RFC 8555, Section 7.1.4).
 		if attempted := current.Validation.Type; object.Status == acme.StatusPending || attempted == "" || attempted == challengeType {
-			object.Challenges = append(object.Challenges, f.describeChallenge(e, id, current, challengeType))
+			challenges = append(challenges, f.describeChallenge(e, id, current, challengeType, token))
 		}
 	}
-	return e.writeJSON(http.StatusOK, &object)
+	object.Challenges = challenges
+	return e.writeEncoded(http.StatusOK, object.AppendJSON(e.response.BorrowBuffer()))
 }
 
 func (f *Frontend) deactivateAuthorization(e *exchange, id shardapi.AuthorizationID) (*shardapi.AuthorizationReply, error) {
@@ -104,10 +107,10 @@ func (f *Frontend) serveChallenge(e *exchange) error {
 	if status := current.CurrentStatus(); len(e.payload) > 0 && (status == acme.StatusExpired || status == acme.StatusDeactivated) {
 		return acme.NewProblem(acme.Malformed, "authorization is %s", status)
 	}
-	object := f.describeChallenge(e, id, current, challengeType)
+	object := f.describeChallenge(e, id, current, challengeType, deriveToken(current.Order, id.Index))
 	e.response.Location = object.URL
 	e.response.Links = append(e.response.Links, formatLink(f.urls.formatAuthorization(id), "up"))
-	return e.writeJSON(http.StatusOK, &object)
+	return e.writeEncoded(http.StatusOK, object.AppendJSON(e.response.BorrowBuffer()))
 }
 
 // startValidation holds the response until the validation is final. An expired authorization stays as it is.
@@ -218,16 +221,16 @@ func deriveToken(order *shardapi.Order, index uint8) string {
 	var input [len(order.TokenSeed) + 1]byte
 	input[copy(input[:], order.TokenSeed[:])] = index
 	token := sha256.Sum256(input[:])
-	return base64.RawURLEncoding.EncodeToString(token[:])
+	return string(base64.RawURLEncoding.AppendEncode(make([]byte, 0, 2*len(token)), token[:]))
 }
 
 // describeChallenge returns a challenge object, and asks the client to poll if it is processing.
 func (f *Frontend) describeChallenge(
-	e *exchange, id shardapi.AuthorizationID, current *shardapi.AuthorizationReply, challengeType acme.ChallengeType,
+	e *exchange, id shardapi.AuthorizationID, current *shardapi.AuthorizationReply, challengeType acme.ChallengeType, token string,
 ) acme.Challenge {
 	object := acme.Challenge{
 		Type: challengeType, URL: f.urls.formatChallenge(id, challengeType),
-		Status: acme.StatusPending, Token: deriveToken(current.Order, id.Index),
+		Status: acme.StatusPending, Token: token,
 	}
 	switch result := &current.Validation; {
 	case result.Type != challengeType:

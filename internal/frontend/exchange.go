@@ -33,9 +33,11 @@ type exchange struct {
 	// The router and the authentication set these fields.
 	resource string // the path after the endpoint's name and a slash
 	payload  []byte
-	account  *account // if a "kid" signed the request
-	key      *jws.Key // the key that signed the request
-	work     admission.Work
+	// lease is that of the account that "kid" names, if that was cached when the request arrived.
+	lease   *accountLease
+	account *account // if a "kid" signed the request
+	key     *jws.Key // the key that signed the request
+	work    admission.Work
 	// isAccountFetched means that account was read during the request, and not taken from a lease.
 	isAccountFetched bool
 	// isRepeatedKeyChange means that the request is a key change that has taken effect already.
@@ -52,6 +54,9 @@ func (e *exchange) getTimeout() time.Duration { return responseTimeout - time.Si
 func (e *exchange) getHoldTime() time.Duration { return holdTimeout - time.Since(e.startTime) }
 
 func (e *exchange) decodePayload(payload any) error {
+	if string(e.payload) == "{}" { // as in each request that starts a challenge
+		return nil
+	}
 	if err := json.Unmarshal(e.payload, payload); err != nil {
 		return acme.NewProblem(acme.Malformed, "JWS payload is invalid: %.300s", err.Error())
 	}
@@ -69,12 +74,18 @@ func (e *exchange) requireEmptyPayload() error {
 	return nil
 }
 
-func (e *exchange) writeJSON(status int, object any) (err error) {
-	e.response.Status, e.response.ContentType = status, acme.MediaTypeJSON
+func (e *exchange) writeJSON(status int, object any) error {
 	body := bytes.NewBuffer(e.response.BorrowBuffer())
-	err = json.MarshalWrite(body, object)
-	e.response.Body = body.Bytes()
-	return err
+	if err := json.MarshalWrite(body, object); err != nil {
+		return err
+	}
+	return e.writeEncoded(status, body.Bytes())
+}
+
+// writeEncoded responds with the JSON text body. It returns nil, the result of a handler that succeeded.
+func (e *exchange) writeEncoded(status int, body []byte) error {
+	e.response.Status, e.response.ContentType, e.response.Body = status, acme.MediaTypeJSON, body
+	return nil
 }
 
 func newNotFound(object string) *acme.Problem {

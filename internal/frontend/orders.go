@@ -162,7 +162,7 @@ func (f *Frontend) writeOrder(e *exchange, status int, state *shardapi.OrderStat
 		object.Error = describeOrderFailure(state)
 	}
 	e.response.Location = f.urls.formatOrder(pathOrder, order.ID)
-	return e.writeJSON(status, &object)
+	return e.writeEncoded(status, object.AppendJSON(e.response.BorrowBuffer()))
 }
 
 // describeOrderFailure returns the cause of an invalid order.

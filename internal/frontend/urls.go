@@ -41,16 +41,27 @@ func (u urlSet) parseAccount(url string) (shardapi.AccountID, bool) {
 	return id, hasBase && hasPath && ok
 }
 
+// urlBuffer holds a usual URL, so that only the result is allocated.
+type urlBuffer [160]byte
+
+func (u urlSet) appendOrder(url []byte, path string, id shardapi.OrderID) []byte {
+	return id.AppendTo(append(append(append(url, u.base...), path...), '/'))
+}
+
+func (u urlSet) appendAuthorization(url []byte, path string, id shardapi.AuthorizationID) []byte {
+	return strconv.AppendUint(append(u.appendOrder(url, path, id.Order), '/'), uint64(id.Index), 10)
+}
+
 func (u urlSet) formatOrder(path string, id shardapi.OrderID) string {
-	return u.base + path + "/" + id.String()
+	return string(u.appendOrder(new(urlBuffer)[:0], path, id))
 }
 
 func (u urlSet) formatAuthorization(id shardapi.AuthorizationID) string {
-	return u.base + pathAuthorization + "/" + id.Order.String() + "/" + strconv.Itoa(int(id.Index))
+	return string(u.appendAuthorization(new(urlBuffer)[:0], pathAuthorization, id))
 }
 
 func (u urlSet) formatChallenge(id shardapi.AuthorizationID, challengeType acme.ChallengeType) string {
-	return u.base + pathChallenge + "/" + id.Order.String() + "/" + strconv.Itoa(int(id.Index)) + "/" + string(challengeType)
+	return string(append(append(u.appendAuthorization(new(urlBuffer)[:0], pathChallenge, id), '/'), challengeType...))
 }
 
 // parseAuthorizationID parses "ORDER/INDEX".

@@ -42,6 +42,8 @@ type Issuer struct {
 	next  uint64
 	// Bit c%WindowSize is set if the latest counter c that maps to it is unredeemed.
 	unredeemed []uint64
+	// block is the argument of the cipher, which would move a local variable to the heap.
+	block [aes.BlockSize]byte
 }
 
 // NewIssuer returns an issuer with a new key.
@@ -55,29 +57,31 @@ func NewIssuer(frontend uint16) (*Issuer, error) {
 // Issue returns a new nonce.
 func (i *Issuer) Issue() (n Nonce) {
 	i.mutex.Lock()
+	defer i.mutex.Unlock()
 	counter := i.next
 	i.next++
 	i.unredeemed[counter%WindowSize/64] |= 1 << (counter % 64)
-	i.mutex.Unlock()
 
+	binary.BigEndian.PutUint64(i.block[:], 0)
+	binary.BigEndian.PutUint64(i.block[8:], counter)
+	i.cipher.Encrypt(i.block[:], i.block[:])
 	binary.BigEndian.PutUint16(n[:], i.frontend)
-	binary.BigEndian.PutUint64(n[10:], counter)
-	i.cipher.Encrypt(n[2:], n[2:])
+	copy(n[2:], i.block[:])
 	return n
 }
 
 // Redeem reports whether this issuer issued n within the window and has not redeemed it before.
 func (i *Issuer) Redeem(n Nonce) bool {
-	i.cipher.Decrypt(n[2:], n[2:])
-	// A forged block decrypts to 64 zero bits and a counter in the window with probability 2^-102.
-	if n.Frontend() != i.frontend || binary.BigEndian.Uint64(n[2:]) != 0 {
-		return false
-	}
-	counter := binary.BigEndian.Uint64(n[10:])
-	word, bit := &i.unredeemed[counter%WindowSize/64], uint64(1)<<(counter%64)
-
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
+	copy(i.block[:], n[2:])
+	i.cipher.Decrypt(i.block[:], i.block[:])
+	// A forged block decrypts to 64 zero bits and a counter in the window with probability 2^-102.
+	if n.Frontend() != i.frontend || binary.BigEndian.Uint64(i.block[:]) != 0 {
+		return false
+	}
+	counter := binary.BigEndian.Uint64(i.block[8:])
+	word, bit := &i.unredeemed[counter%WindowSize/64], uint64(1)<<(counter%64)
 	if counter >= i.next || i.next-counter > WindowSize || *word&bit == 0 {
 		return false
 	}

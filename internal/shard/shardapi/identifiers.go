@@ -55,6 +55,9 @@ func (id OrderID) CreatedAt() time.Time {
 func (id AccountID) String() string { return idEncoding.EncodeToString(id[:]) }
 func (id OrderID) String() string   { return idEncoding.EncodeToString(id[:]) }
 
+// AppendTo appends the result of String.
+func (id OrderID) AppendTo(text []byte) []byte { return idEncoding.AppendEncode(text, id[:]) }
+
 // ParseAccountID reverses AccountID.String.
 func ParseAccountID(text string) (id AccountID, ok bool) {
 	ok = decodeID(id[:], text)
