@@ -25,10 +25,13 @@ RACE_PACKAGES ?= ./...
 # Setting of `make simulate`.
 SEEDS ?= 100000
 
-.PHONY: build run bench bench-endpoints bench-pooled profile test test-packages test-e2e test-short test-race test-mutations fixture simulate lint check-generated check-tidy check-vulnerabilities dist clean help
+.PHONY: build build-pkcs11 run bench bench-endpoints bench-pooled profile test test-packages test-e2e test-short test-race test-mutations fixture simulate lint check-generated check-tidy check-vulnerabilities dist clean help
 
 build: ## Write bin/mtca and bin/mtca-sim.
 	CGO_ENABLED=0 $(GO) build -buildvcs=false -pgo=cmd/mtca/cpu.pgo -ldflags='$(LDFLAGS)' -o bin/ ./cmd/...
+
+build-pkcs11: ## Write bin/mtca-pkcs11, which uses keys in a token and needs a C compiler.
+	CGO_ENABLED=1 $(GO) build -buildvcs=false -o bin/ ./cmd/mtca-pkcs11
 
 run: build ## Start a local cluster, obtain and verify a certificate, and run until Ctrl-C.
 	@exec scripts/run-demo.sh bin/mtca '$(DATA_DIR)' $(BASE_PORT) $(HTTP01_PORT)

@@ -26,6 +26,7 @@ require (
 	github.com/maypok86/otter/v2 v2.4.0
 	github.com/mholt/acmez/v3 v3.2.0
 	github.com/miekg/dns v1.1.75
+	github.com/miekg/pkcs11 v1.1.2
 	github.com/minio/minio-go/v7 v7.4.1
 	github.com/pelletier/go-toml/v2 v2.4.3
 	github.com/pires/go-proxyproto v0.16.0
@@ -108,5 +109,6 @@ require (
 tool (
 	github.com/tinylib/msgp
 	heliotrope.example/mtca/cmd/mtca
+	heliotrope.example/mtca/cmd/mtca-pkcs11
 	heliotrope.example/mtca/cmd/mtca-sim
 )

@@ -37,7 +37,7 @@ func recordFaultRunWith(t *testing.T, config chaos.Config, procedure func(*fault
 	t.Helper()
 	config.Program, config.Directory, config.Output = testcluster.BuildProgram(t, "mtca"), cmp.Or(config.Directory, t.TempDir()), t.Output()
 	basePort := testutil.ReservePorts(t)
-	config.DevFlags = []string{"--shards=1", fmt.Sprint("--base-port=", basePort), fmt.Sprint("--http01-port=", basePort+testcluster.FreePortOffset)}
+	config.DevFlags = append(config.DevFlags, "--shards=1", fmt.Sprint("--base-port=", basePort), fmt.Sprint("--http01-port=", basePort+testcluster.FreePortOffset))
 	defaults := []string{"--rate=100", "--accounts=20", "--warm-up=1s", "--retry", "--order-timeout=15s", "--fail-fraction=0.01"}
 	_, err := kong.Must(&config.Workload).Parse(slices.Concat(defaults, workloadFlags))
 	testutil.RequireNoError(t, err)

@@ -1,5 +1,3 @@
-> This entry describes the work that ended at 6414bd3 (recorded as ea7c5f9). That code is not in the product, except for fixes that other entries describe.
-
 # Keys in a PKCS #11 token
 
 ## Problem
@@ -35,3 +33,12 @@ failed subtree signature in its cache until the next checkpoint, which an idle l
 | NSS 3.118, conda-forge | The headers have the constants, but `MLDSA_NewKey` only returns an error |
 | The NSS in Firefox ESR 153, Debian 12 | Not in the list of mechanisms |
 | The NSS in Firefox 157, conda-forge | Generates, imports a seed, and signs |
+
+## The sequencer does not know about tokens
+
+The first version had the sequencer poll each key on its loop and set its own fitness. Now the node, which owns the child process, reports each change to the
+replica as it reports a wrong clock, and to the sequencer a token is a `crypto.Signer` that can fail. The leader waits for its peers' next probes before it hands over,
+since replicas that share one token are about to see the same fault.
+
+`TestTokenOutagesUnderLoad`, one run at 20 orders/s on 3 busy cores: a token that hung, signed wrongly or crashed cost one change of leader each, and no order. New entries
+followed after about 6 s for the hang, which includes the 3 s timeout, and after about 1 s otherwise.

@@ -53,3 +53,16 @@ The daemon was written beside twelve fixes of the single run: checksums of damag
 | `landmark-plain.pem` | Written | Not written: no server can use the small form without its properties |
 
 After the merge the same test gave 1,061 and 1,030 verified handshakes, and 19 and 82 rejections of a revoked certificate (one run).
+
+## Small forms for a provider
+
+`mtca build-landmark` fetched a checkpoint and a path of tiles for each certificate, in its own process.
+
+| Option | Result |
+|---|---|
+| One `Tree` for all certificates | It keeps every tile, 8 KiB for each certificate, and hashes under one lock. Not built. |
+| Download each small form over ACME | A signed request and a proof on the CA for each certificate, right after each landmark. Not built. |
+| **Sort by index, and give each batch of 1,024 its own `Tree`** | Chosen. Four batches run at once, so 32 MiB of tiles are in memory, and only the few upper tiles are fetched again. |
+
+`BenchmarkDeriveLandmarkCredentials` has one certificate in 400, so nearly each needs its own tile. With the test's server on the same 3 busy cores, 1,000 forms took 0.21 s, and
+100,000 among 40 million entries 27 s, including a new `Selector` (one run each). A selection took 7.6 to 10 µs there for 1 to 100,000 sites.

@@ -18,6 +18,7 @@ type initMirrorCommand struct {
 	Listen              string            `default:":80" placeholder:"ADDRESS" help:"Public address of the mirror. Default: ${default}."`
 	UploadListen        string            `placeholder:"ADDRESS" help:"Address that only the CA can reach, where its uploads never wait for the public."`
 	StatusListen        string            `default:"127.0.0.1:7401" placeholder:"ADDRESS" help:"Private address of /status and /metrics. Default: ${default}."`
+	KeyFile             string            `placeholder:"FILE" help:"The key of the mirror, such as a file of mtca-pkcs11. Default: a new key."`
 	Out                 string            `required:"" placeholder:"DIR" help:"The directory that receives the key and the node file."`
 }
 
@@ -29,7 +30,7 @@ Example:
 }
 
 func (c *initMirrorCommand) Run() error {
-	publicKey, err := provision.CreateMirror(c.Out, c.ID, config.Listen{Public: c.Listen, Uploads: c.UploadListen, Status: c.StatusListen}, config.MirroredCA{
+	publicKey, err := provision.CreateMirror(c.Out, c.ID, c.KeyFile, config.Listen{Public: c.Listen, Uploads: c.UploadListen, Status: c.StatusListen}, config.MirroredCA{
 		CertificateFile: c.CACertificate, URLs: c.CAURL, PeerURLs: c.PeerURL, FloorFromCheckpoint: c.FloorFromCheckpoint,
 	})
 	if err != nil {

@@ -85,6 +85,11 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} is down or not ready." }
+      - alert: TokenFailing
+        expr: mtca_node_token_failing == 1
+        for: 1m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.node }} cannot sign, because its PKCS #11 token fails." }
       - alert: ClockWrong
         expr: abs(mtca_node_clock_offset_seconds) > 5
         for: 1m

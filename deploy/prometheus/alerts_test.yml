@@ -81,6 +81,7 @@ tests:
       - { series: 'up{job="mtca"}', values: 0x180 }
       - { series: 'mtca_node_leader{group="sequencer"}', values: 0x180 }
       - { series: mtca_node_clock_offset_seconds, values: -5400x180 }
+      - { series: mtca_node_token_failing, values: 1x180 }
       - { series: mtca_node_reload_failed, values: 1x180 }
       - { series: mtca_cluster_can_issue, values: 0x180 }
       - { series: mtca_cluster_configuration_mismatch, values: 1x180 }
@@ -106,7 +107,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 3h
-        exp_samples: [{ labels: "{}", value: 20 }]
+        exp_samples: [{ labels: "{}", value: 21 }]
 
   - name: a suspended WAL archive and its filling disk raise alerts
     interval: 1m

@@ -40,6 +40,7 @@ type Cluster struct {
 type CA struct {
 	ID                ID         `toml:"id" comment:"Trust anchor ID of the CA: your private enterprise number and at least one more arc. Fixed by mtca init."`
 	SignatureScheme   mtc.Scheme `toml:"signature_scheme" comment:"ml-dsa-44, or ed25519-padded, which only mtca mirrors accept. Fixed by mtca init."`
+	KeyFile           string     `toml:"key_file,omitempty" comment:"The key that mtca init gives a new CA, such as a file of mtca-pkcs11. If empty, it generates one."`
 	MirrorQuorum      int        `toml:"mirror_quorum" comment:"Number of mirrors that must cosign before a certificate is issued: more than half of them."`
 	AccountShardCount int        `toml:"account_shard_count" comment:"Accounts are stored on the first account_shard_count shards. Fixed by mtca init, where 0 means all."`
 }
@@ -82,6 +83,8 @@ type Mirror struct {
 	UploadURL string `toml:"upload_url,omitempty"`
 	// PublicKey is empty only in the input of `mtca init`, which then generates a key.
 	PublicKey PublicKey `toml:"public_key,omitempty"`
+	// KeyFile, if set, is the key that `mtca init` gives a new mirror instead of generating one.
+	KeyFile string `toml:"key_file,omitempty"`
 	// From and Until, if set, bound the mirror's membership in the policy, for its replacement.
 	From  time.Time `toml:"from,omitempty"`
 	Until time.Time `toml:"until,omitempty"`
@@ -153,6 +156,7 @@ func (c *Cluster) checkValues(problems *checker) {
 	problems.require(c.Version == FormatVersion, "version", c.Version, fmt.Sprint(FormatVersion))
 	problems.require(c.DataRoot == "" || filepath.IsAbs(c.DataRoot), "data_root", c.DataRoot, "an absolute path")
 	checkCosigner(problems, "ca", c.CA.ID, "")
+	checkKeyFile(problems, "ca", c.CA.KeyFile)
 	if err := mtc.CheckCAID(c.CA.ID.TrustAnchorID); err != nil {
 		problems.add("ca.id: %v", err)
 	}
@@ -182,6 +186,10 @@ func (c *Cluster) checkValues(problems *checker) {
 	c.checkMirrors(problems)
 }
 
+func checkKeyFile(problems *checker, table, path string) {
+	problems.require(path == "" || filepath.IsAbs(path), table+".key_file", path, "an absolute path")
+}
+
 func (c *Cluster) checkMirrors(problems *checker) {
 	c.checkPolicies(problems)
 	ids := map[ID]bool{}
@@ -189,6 +197,8 @@ func (c *Cluster) checkMirrors(problems *checker) {
 	for index, mirror := range c.Mirrors {
 		key := fmt.Sprintf("mirrors[%d]", index+1)
 		checkCosigner(problems, key, mirror.ID, mirror.PublicKey)
+		checkKeyFile(problems, key, mirror.KeyFile)
+		problems.require(mirror.KeyFile == "" || mirror.PublicListen != "", key+".key_file", mirror.KeyFile, "none for another operator's mirror")
 		problems.require(!ids[mirror.ID], key+".id", mirror.ID, "a trust anchor ID that no other mirror has")
 		problems.require(!mirror.ID.IsInArc(c.CA.ID.TrustAnchorID),
 			key+".id", mirror.ID, "an ID outside the arc of ca.id, which is reserved for logs and landmarks") // draft, Section 5.1

@@ -17,6 +17,7 @@ func (c *Cluster) CheckSuccessor(previous *Cluster) error {
 	requireUnchanged("development", c.Development, previous.Development)
 	requireUnchanged("ca.id", c.CA.ID, previous.CA.ID)
 	requireUnchanged("ca.signature_scheme", string(c.CA.SignatureScheme), string(previous.CA.SignatureScheme))
+	checkKeyFileIsUnchanged(&problems, "ca", c.CA.KeyFile, previous.CA.KeyFile)
 	requireUnchanged("ca.account_shard_count", c.CA.AccountShardCount, previous.CA.AccountShardCount)
 	requireUnchanged("sequencer.initial_log.root", c.Sequencer.InitialLog.Root, previous.Sequencer.InitialLog.Root)
 	problems.require(len(c.Shards) >= len(previous.Shards), "number of shards", len(c.Shards),
@@ -56,6 +57,11 @@ func (l *Log) checkNamedURLs(problems *checker, urls []string, reason string) {
 	}
 }
 
+// checkKeyFileIsUnchanged rejects a key_file that would have no effect, because the key exists.
+func checkKeyFileIsUnchanged(problems *checker, table, path, previousPath string) {
+	problems.require(path == "" || path == previousPath, table+".key_file", path, "no new value, because only a new key is read from there; see docs/keys.md")
+}
+
 // checkMirrorIdentities checks that an ID keeps its key (draft, Section 5.3.3), and that the directory of one of the
 // operator's own mirrors, which is named by position and holds the key, keeps its ID.
 func (c *Cluster) checkMirrorIdentities(problems *checker, previous *Cluster) {
@@ -63,6 +69,8 @@ func (c *Cluster) checkMirrorIdentities(problems *checker, previous *Cluster) {
 		key := fmt.Sprintf("mirrors[%d]", index+1)
 		if before, found := previous.FindMirror(mirror.ID); found && mirror.PublicKey != before.PublicKey {
 			problems.add("%s.public_key: mirror %v had another key; a new key needs a new ID", key, mirror.ID)
+		} else if found {
+			checkKeyFileIsUnchanged(problems, key, mirror.KeyFile, before.KeyFile)
 		}
 		if index < len(previous.Mirrors) && mirror.PublicListen != "" && previous.Mirrors[index].PublicListen != "" {
 			problems.require(mirror.ID == previous.Mirrors[index].ID, key+".id", mirror.ID,

@@ -35,12 +35,20 @@ func (c *cosignedCheckpoint) isReference(reference *mtc.SignedCheckpoint) bool {
 	return reference.Checkpoint == c.Checkpoint && given.Name == own.Name && given.KeyID == own.KeyID && bytes.Equal(given.Signature, own.Signature)
 }
 
-// memoize returns a function that signs subtree once for all requests.
+// memoize returns a function that signs subtree once for all requests. A failure is not kept.
 func (c *cosignedCheckpoint) memoize(subtree mtc.Subtree, sign func() ([]byte, error)) func() ([]byte, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.subtreeSigners[subtree] == nil {
-		c.subtreeSigners[subtree] = sync.OnceValues(sign)
+		c.subtreeSigners[subtree] = sync.OnceValues(func() ([]byte, error) {
+			signature, err := sign()
+			if err != nil {
+				c.mutex.Lock()
+				defer c.mutex.Unlock()
+				delete(c.subtreeSigners, subtree)
+			}
+			return signature, err
+		})
 	}
 	return c.subtreeSigners[subtree]
 }
@@ -117,7 +125,7 @@ func (l *mirroredLog) cosign(checkpoint *mtc.SignedCheckpoint, previous *cosigne
 	}
 	signature, err := l.config.Signer.SignCheckpoint(checkpoint.Checkpoint, timestamp)
 	if err != nil {
-		return nil, l.recordFailure(fmt.Errorf("sign checkpoint: %w", err))
+		return nil, newStatusError(http.StatusServiceUnavailable, "sign checkpoint: %v", err)
 	}
 	return newCosignedCheckpoint(&mtc.SignedCheckpoint{
 		Checkpoint: checkpoint.Checkpoint,

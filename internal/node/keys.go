@@ -12,6 +12,7 @@ import (
 	"heliotrope.example/mtca/internal/config"
 	"heliotrope.example/mtca/internal/inputfile"
 	"heliotrope.example/mtca/internal/secretfile"
+	"heliotrope.example/mtca/internal/signingkey"
 	"heliotrope.example/mtca/internal/walarchive"
 	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
@@ -89,7 +90,7 @@ func (k *keys) loadTrust(settings *config.Node) (err error) {
 
 func (k *keys) loadSigner(settings *config.Node) error {
 	path := settings.Files.SigningKey
-	key, err := secretfile.ReadPrivateKey(path)
+	key, err := signingkey.Load(path)
 	if err != nil {
 		return err
 	}

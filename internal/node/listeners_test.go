@@ -17,7 +17,7 @@ import (
 
 func TestReplicaWithABlockedLoopIsNotReady(t *testing.T) {
 	n := &node{
-		config: &config.Node{Member: config.Member{Group: "shard-1"}}, logger: slog.New(slog.DiscardHandler),
+		config: &config.Node{Member: config.Member{Group: "shard-1"}}, keys: new(keys), logger: slog.New(slog.DiscardHandler),
 		loop: eventloop.New(), mux: rpc.NewMux(), internalListener: testutil.Must(net.Listen("tcp", "127.0.0.1:0")),
 	}
 	defer n.loop.Stop()

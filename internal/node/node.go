@@ -163,12 +163,14 @@ func (n *node) run(ctx context.Context, hangups <-chan os.Signal) error {
 		return err
 	}
 	defer n.probe.Close()
+	defer n.connectToken()()
 	started, err := n.startRole()
 	if err != nil {
 		return fmt.Errorf("starting %s: %w", n.config.Name, err)
 	}
 	n.publishRole(started)
 	n.loop.Post(n.reportClock)
+	n.loop.Post(n.reportToken)
 	stopRPC := n.serveInternal()
 	go n.closeExpiredPeers(ctx)
 	// This follows the role's start, because libraries size their tables by GOMAXPROCS.

@@ -24,6 +24,7 @@ func (n *node) getStatus() nodeapi.Status {
 	}
 	if started := n.role.Load(); started != nil {
 		status.RoleStatus = started.getStatus()
+		n.applyTokenStatus(&status.RoleStatus)
 		n.applyClockStatus(&status.RoleStatus)
 		n.applyExpiryStatus(&status.RoleStatus)
 	}

@@ -193,6 +193,14 @@ func TestChangeToHTTPSKeepsASuppliedKey(t *testing.T) {
 	}
 }
 
+func TestUpdateRejectsAKeyFileForAnExistingKey(t *testing.T) {
+	directory, cluster := createCluster(t, loadExample(t)), loadExample(t)
+	cluster.CA.KeyFile = "/root/ca.key"
+	if _, err := Update(cluster, directory); err == nil || !strings.Contains(err.Error(), "ca.key_file") {
+		t.Errorf("the error is %v, expected one about ca.key_file", err)
+	}
+}
+
 func TestUpdateRefusesAnotherDataRoot(t *testing.T) {
 	directory, cluster := createCluster(t, loadExample(t)), loadExample(t)
 	cluster.DataRoot = "/srv/mtca"

@@ -13,7 +13,6 @@ import (
 	"path/filepath"
 
 	"heliotrope.example/mtca/internal/config"
-	"heliotrope.example/mtca/mtc"
 	"heliotrope.example/mtca/verify"
 )
 
@@ -90,7 +89,7 @@ func (p *provisioner) createSigningKeys() error {
 			return err
 		}
 	}
-	caKey, err := p.createSigningKey(p.cluster.ListRole(config.RoleSequencer)...)
+	caKey, err := p.createSigningKey(p.cluster.CA.ID, p.cluster.CA.KeyFile, p.cluster.ListRole(config.RoleSequencer)...)
 	if err != nil {
 		return err
 	}
@@ -107,25 +106,23 @@ func (p *provisioner) createMirrorKey(member config.Member) error {
 		return fmt.Errorf("mirrors[%d] has both public_key and public_listen: remove public_key to generate a key, "+
 			"or public_listen if another operator runs the mirror", member.Number)
 	}
-	key, err := p.createSigningKey(member)
+	key, err := p.createSigningKey(mirror.ID, mirror.KeyFile, member)
 	if err != nil {
 		return err
 	}
-	mirror.PublicKey, err = config.NewPublicKey(key.Public())
+	mirror.PublicKey, err = config.NewPublicKey(key)
 	return err
 }
 
-func (p *provisioner) createSigningKey(holders ...config.Member) (crypto.Signer, error) {
-	key, err := mtc.GenerateKey(p.cluster.CA.SignatureScheme)
+func (p *provisioner) createSigningKey(id config.ID, keyFile string, holders ...config.Member) (crypto.PublicKey, error) {
+	content, publicKey, err := prepareSigningKey(p.cluster.CA.SignatureScheme, id.TrustAnchorID, keyFile)
 	if err != nil {
 		return nil, err
 	}
 	for _, holder := range holders {
-		if err := p.addKey(filepath.Join(holder.Name, signingKeyFile), key); err != nil {
-			return nil, err
-		}
+		p.addSecret(filepath.Join(holder.Name, signingKeyFile), content)
 	}
-	return key, nil
+	return publicKey, nil
 }
 
 func (p *provisioner) createRoots() (err error) {

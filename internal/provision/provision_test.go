@@ -162,7 +162,7 @@ func TestNewMirrorDoesNotReplaceTheKeyOfARemovedOne(t *testing.T) {
 func TestMirrorCannotTakeAnIDOfTheCA(t *testing.T) {
 	cluster := loadExample(t)
 	ca := config.MirroredCA{CertificateFile: filepath.Join(createCluster(t, cluster), CACertificateFile), URLs: []string{cluster.Log.URL}}
-	_, err := CreateMirror(t.TempDir(), cluster.CA.ID.TrustAnchorID, config.Listen{Public: ":80", Status: ":81"}, ca)
+	_, err := CreateMirror(t.TempDir(), cluster.CA.ID.TrustAnchorID, "", config.Listen{Public: ":80", Status: ":81"}, ca)
 	if err == nil || !strings.Contains(err.Error(), "in the arc of CA 32473.1") {
 		t.Errorf("the error is %v, expected one about the CA's arc", err)
 	}

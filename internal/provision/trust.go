@@ -13,10 +13,10 @@ import (
 const caLifetime = 10 * 365 * 24 * time.Hour
 
 // createTrust returns the CA certificate for caKey with the mirror policy of cluster.
-func createTrust(cluster *config.Cluster, caKey crypto.Signer) (*verify.Trust, error) {
+func createTrust(cluster *config.Cluster, caKey crypto.PublicKey) (*verify.Trust, error) {
 	now := time.Now().Truncate(time.Second)
 	certificate, err := mtc.CreateCACertificate(mtc.CA{
-		ID: cluster.CA.ID.TrustAnchorID, PublicKey: caKey.Public(), PrefixURLs: []string{cluster.Log.URL},
+		ID: cluster.CA.ID.TrustAnchorID, PublicKey: caKey, PrefixURLs: []string{cluster.Log.URL},
 		NotBefore: now.Add(-24 * time.Hour), NotAfter: now.Add(caLifetime),
 	})
 	if err != nil {

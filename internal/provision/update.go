@@ -69,11 +69,11 @@ func Update(cluster *config.Cluster, directory string, replacedNames ...string) 
 
 // copyCAKey gives an added sequencer replica the key of the first one.
 func (p *provisioner) copyCAKey(member config.Member) error {
-	key, err := secretfile.ReadPrivateKey(p.getPath(filepath.Join(p.cluster.ListRole(config.RoleSequencer)[0].Name, signingKeyFile)))
-	if err != nil {
+	source := p.getPath(filepath.Join(p.cluster.ListRole(config.RoleSequencer)[0].Name, signingKeyFile))
+	if _, err := p.createSigningKey(p.cluster.CA.ID, source, member); err != nil {
 		return fmt.Errorf("%s needs a copy of the CA key: %w", member.Name, err)
 	}
-	return p.addKey(filepath.Join(member.Name, signingKeyFile), key)
+	return nil
 }
 
 // updateTrust publishes the mirror policy once every unexpired certificate satisfies it. The sequencer keeps the

@@ -16,6 +16,8 @@ const (
 	// CauseDependency means that the replica cannot reach the nodes that a leader calls. All replicas
 	// may be about to observe the same outage, so the leader waits for their next probes.
 	CauseDependency Cause = 1 << 8
+	// CauseKey means that the replica cannot sign, because the token with its key fails. Replicas may share the token, as with CauseDependency.
+	CauseKey Cause = 1 << 12
 	// CauseClock means that the replica's wall clock is wrong. The leader hands over at once.
 	CauseClock Cause = 1 << 16
 	// causeNoQuorum means that the replica could not win an election, because too few peers answer its probes.

@@ -56,7 +56,7 @@ type Cluster struct {
 // HasHadFault reports whether the test has signaled, stopped or started a node. Any goroutine may call it.
 func (c *Cluster) HasHadFault() bool { return c.hasHadFault.Load() }
 
-// BuildProgram returns the path of "mtca" or "mtca-sim", built from the current source into Go's build cache.
+// BuildProgram returns the path of "mtca", "mtca-sim" or "mtca-pkcs11", built from the current source into Go's build cache.
 // The test must then end within testTimeout.
 func BuildProgram(t testing.TB, name string) string {
 	t.Helper()
@@ -70,7 +70,9 @@ func BuildProgram(t testing.TB, name string) string {
 }
 
 // programBuilds runs the go command once per program, because it takes a second of CPU time even if nothing changed.
-var programBuilds = map[string]func() (path string, err error){"mtca": memoizeBuild("mtca"), "mtca-sim": memoizeBuild("mtca-sim")}
+var programBuilds = map[string]func() (path string, err error){
+	"mtca": memoizeBuild("mtca"), "mtca-sim": memoizeBuild("mtca-sim"), "mtca-pkcs11": memoizeBuild("mtca-pkcs11"),
+}
 
 func memoizeBuild(name string) func() (path string, err error) {
 	return sync.OnceValues(func() (string, error) {
