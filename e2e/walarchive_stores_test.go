@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log"
 	"net/http"
 	"net/http/httptest"
@@ -19,12 +18,14 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/minio/minio-go/v7"
 
 	"heliotrope.example/mtca/internal/testcluster"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/tilestore/s3archive/s3test"
 	"heliotrope.example/mtca/internal/walarchive"
+	"heliotrope.example/mtca/internal/walarchive/archivenode"
 )
 
 const archiveNodeName = "wal-archive-1"
@@ -93,14 +94,11 @@ func (s *nodeStore) blockManifests() func() {
 
 func (s *nodeStore) readObjects() map[string][]byte {
 	objects := map[string][]byte{}
-	for _, path := range testutil.Must(filepath.Glob(s.getPath("*/*/*"))) {
-		name := testutil.Must(filepath.Rel(s.getPath(""), path))
-		data, err := os.ReadFile(path)
-		if walarchive.IsObjectName(name) && !errors.Is(err, fs.ErrNotExist) {
-			testutil.RequireNoError(s.t, err)
-			objects[name] = data
-		}
-	}
+	err := archivenode.VisitObjects(s.t.Context(), vfs.Default, s.getPath(""), func(name string, data []byte, err error) {
+		testutil.RequireNoError(s.t, err)
+		objects[name] = data
+	})
+	testutil.RequireNoError(s.t, err)
 	return objects
 }
 

@@ -2,15 +2,22 @@ package walarchive
 
 import (
 	"fmt"
-	"regexp"
 	"strconv"
 	"strings"
 )
 
-var objectNamePattern = regexp.MustCompile(`^[a-z0-9-]{1,64}/(log|manifest|blob|kept)/[0-9a-f-]{1,64}$`)
-
 // IsObjectName reports whether an archive may have an object of that name. Such a name is a safe relative path.
-func IsObjectName(name string) bool { return objectNamePattern.MatchString(name) }
+func IsObjectName(name string) bool {
+	group, rest, _ := strings.Cut(name, "/")
+	kind, fileName, _ := strings.Cut(rest, "/")
+	return isPathElement(group, "abcdefghijklmnopqrstuvwxyz0123456789-") && isPathElement(fileName, "0123456789abcdef-") &&
+		(kind == "log" || kind == "manifest" || kind == "blob" || kind == "kept")
+}
+
+func isPathElement(element, alphabet string) bool {
+	const maxLength = 64
+	return element != "" && len(element) <= maxLength && strings.TrimLeft(element, alphabet) == ""
+}
 
 // IsObjectPrefix reports whether prefix is a directory of objects, with its final slash.
 func IsObjectPrefix(prefix string) bool {
@@ -19,6 +26,9 @@ func IsObjectPrefix(prefix string) bool {
 
 // IsBlobName reports whether a name or prefix belongs to the parts of snapshots, on which no commit waits.
 func IsBlobName(name string) bool { return strings.Contains(name, "/blob/") }
+
+// IsLogName reports whether a name or prefix belongs to the log, whose newest object has the first name.
+func IsLogName(name string) bool { return strings.Contains(name, "/log/") }
 
 // objectNames contains the prefixes of one group's objects. Each number in a name has 16 hexadecimal digits.
 type objectNames struct {

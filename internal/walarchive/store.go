@@ -20,7 +20,7 @@ type Store interface {
 	// List returns, in ascending order, the first limit names that begin with prefix and follow startAfter. The prefix
 	// ends with a slash, and limit is between 1 and MaxListLimit. Each listed object is durable.
 	List(ctx context.Context, prefix, startAfter string, limit int) (names []string, incarnation uint64, err error)
-	// Delete removes the object if it exists. A crash of the store may undo it.
+	// Delete removes the object if it exists. A restart of the store may undo it.
 	Delete(ctx context.Context, name string) error
 }
 

@@ -4,9 +4,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 
-	"github.com/RaduBerinde/btreemap"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heliotrope.example/mtca/internal/walarchive"
@@ -14,24 +12,31 @@ import (
 
 // catalog lists the durable objects during one incarnation.
 type catalog struct {
+	options     DiskOptions
 	incarnation uint64
 
 	mutex       sync.Mutex
 	directories map[string]*objectDirectory // by "GROUP/KIND/"
 }
 
-func newCatalog(incarnation uint64) *catalog {
-	return &catalog{incarnation: incarnation, directories: map[string]*objectDirectory{}}
+func newCatalog(options DiskOptions, incarnation uint64) *catalog {
+	return &catalog{options: options, incarnation: incarnation, directories: map[string]*objectDirectory{}}
 }
 
 func (c *catalog) getDirectory(prefix string) *objectDirectory {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.directories[prefix] == nil {
-		const degree = 32
-		c.directories[prefix] = &objectDirectory{fileNames: btreemap.New[string, struct{}](degree, strings.Compare)}
+		c.directories[prefix] = newObjectDirectory(c.options.FS, c.options.Directory, prefix)
 	}
 	return c.directories[prefix]
+}
+
+// close must not overlap any other call.
+func (c *catalog) close() {
+	for _, directory := range c.directories {
+		directory.closeWriter()
+	}
 }
 
 func (c *catalog) countObjects() map[string]int {
@@ -43,53 +48,6 @@ func (c *catalog) countObjects() map[string]int {
 		counts[group] += directory.countObjects()
 	}
 	return counts
-}
-
-// objectDirectory lists the objects of one kind and group.
-type objectDirectory struct {
-	isCreated atomic.Bool
-	// changeMutex makes a change of a file and of fileNames one step for other changes. It is held during I/O.
-	changeMutex sync.Mutex
-
-	mutex     sync.RWMutex
-	fileNames *btreemap.BTreeMap[string, struct{}]
-}
-
-func (d *objectDirectory) contains(fileName string) bool {
-	d.mutex.RLock()
-	defer d.mutex.RUnlock()
-	return d.fileNames.Has(fileName)
-}
-
-func (d *objectDirectory) countObjects() int {
-	d.mutex.RLock()
-	defer d.mutex.RUnlock()
-	return d.fileNames.Len()
-}
-
-func (d *objectDirectory) listAfter(startAfter string, limit int) (fileNames []string) {
-	d.mutex.RLock()
-	defer d.mutex.RUnlock()
-	for fileName := range d.fileNames.Ascend(btreemap.GT(startAfter), btreemap.Max[string]()) {
-		fileNames = append(fileNames, fileName)
-		if len(fileNames) == limit {
-			break
-		}
-	}
-	return fileNames
-}
-
-func (d *objectDirectory) insert(fileName string) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.fileNames.ReplaceOrInsert(strings.Clone(fileName), struct{}{})
-}
-
-func (d *objectDirectory) remove(fileName string) (existed bool) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	_, _, existed = d.fileNames.Delete(fileName)
-	return existed
 }
 
 // visitDirectories calls visit with the sorted names in each directory GROUP/KIND/ below root. It skips other files.

@@ -5,14 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"path"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -27,7 +25,7 @@ type DiskOptions struct {
 	Logger    *slog.Logger
 }
 
-// DiskStore keeps the object GROUP/KIND/NAME in the file of that path, and the names of all objects in memory.
+// DiskStore keeps the object GROUP/KIND/NAME in the directory GROUP/KIND, and the names of all objects in memory.
 //
 // An incarnation lasts as long as the files match the names in memory. Each call checks the files that its result
 // depends on. After a mismatch, such as a deleted file or directory, or after a failed synchronization, the next call
@@ -38,8 +36,6 @@ type DiskStore struct {
 	// Each call holds a read lock, so none overlaps the start of an incarnation.
 	mutex   sync.RWMutex
 	current *catalog // nil until a load succeeds
-
-	temporaryCount atomic.Uint64
 }
 
 // errMismatch ends an incarnation.
@@ -77,6 +73,17 @@ func (s *DiskStore) discardCatalog(outdated *catalog, cause error) {
 	defer s.mutex.Unlock()
 	if outdated != nil && s.current == outdated {
 		s.options.Logger.Error("starting a new incarnation of the WAL archive", "error", cause)
+		s.current.close()
+		s.current = nil
+	}
+}
+
+// Close closes the files. A later call starts a new incarnation.
+func (s *DiskStore) Close() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.current != nil {
+		s.current.close()
 		s.current = nil
 	}
 }
@@ -90,15 +97,11 @@ func (s *DiskStore) loadCatalog() error {
 	if err := durablefile.CreateDirectory(s.options.FS, s.options.Directory, 0o700); err != nil {
 		return err
 	}
-	loaded := newCatalog(rand.Uint64())
+	loaded := newCatalog(s.options, rand.Uint64())
 	err := visitDirectories(s.options.FS, s.options.Directory, func(prefix string, fileNames []string) error {
 		directory := loaded.getDirectory(prefix)
-		for _, fileName := range fileNames {
-			if walarchive.IsObjectName(prefix + fileName) {
-				directory.insert(fileName)
-			} else if strings.HasPrefix(fileName, durablefile.TemporaryPrefix) {
-				_ = s.options.FS.Remove(s.getPath(prefix + fileName)) // It only wastes space.
-			}
+		if err := directory.loadObjects(fileNames, true); err != nil {
+			return err
 		}
 		// A process that died after a rename has left an object that is visible, but not yet durable.
 		return s.createDirectory(prefix, directory)
@@ -132,18 +135,6 @@ func (s *DiskStore) createDirectory(prefix string, directory *objectDirectory) e
 	return err
 }
 
-// checkFile returns errMismatch if the file of a listed object is missing.
-func (s *DiskStore) checkFile(directory *objectDirectory, prefix, fileName string) error {
-	_, err := s.options.FS.Stat(s.getPath(prefix + fileName))
-	if !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if directory.contains(fileName) { // Otherwise a concurrent Delete has removed it.
-		return fmt.Errorf("%w: %w", errMismatch, err)
-	}
-	return nil
-}
-
 func splitName(name string) (prefix, fileName string, err error) {
 	if !walarchive.IsObjectName(name) {
 		return "", "", fmt.Errorf("%.200q is not the name of an object", name)
@@ -153,9 +144,6 @@ func splitName(name string) (prefix, fileName string, err error) {
 }
 
 // Create implements walarchive.Store.
-//
-// Recovery: the content is durable before the file has its name, and the name before the object is listed. A crash
-// leaves a temporary file, which loadCatalog removes, or the whole object.
 func (s *DiskStore) Create(_ context.Context, incarnation uint64, name string, data []byte) error {
 	prefix, fileName, err := splitName(name)
 	if err != nil {
@@ -169,54 +157,12 @@ func (s *DiskStore) Create(_ context.Context, incarnation uint64, name string, d
 		if err := s.createDirectory(prefix, directory); err != nil {
 			return err
 		}
-		temporaryPath := s.getPath(fmt.Sprint(prefix, durablefile.TemporaryPrefix, s.temporaryCount.Add(1)))
-		err := s.writeFile(temporaryPath, data)
-		if err == nil {
-			err = s.publishFile(directory, temporaryPath, prefix, fileName)
-		}
-		if err != nil {
-			_ = s.options.FS.Remove(temporaryPath) // It may not exist.
-		}
+		err := directory.createObject(fileName, data)
 		if errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("%w: %w", errMismatch, err)
 		}
 		return err
 	})
-}
-
-func (s *DiskStore) writeFile(filePath string, data []byte) error {
-	file, err := s.options.FS.Create(filePath, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.WriteAt(data, 0)
-	if err == nil {
-		err = file.Sync()
-	}
-	return errors.Join(err, file.Close())
-}
-
-func (s *DiskStore) publishFile(directory *objectDirectory, temporaryPath, prefix, fileName string) error {
-	directory.changeMutex.Lock()
-	defer directory.changeMutex.Unlock()
-	filePath := s.getPath(prefix + fileName)
-	_, err := s.options.FS.Stat(filePath)
-	switch {
-	case err != nil && !errors.Is(err, fs.ErrNotExist):
-		return err
-	case directory.contains(fileName) != (err == nil):
-		return fmt.Errorf("%w: another program has created or deleted %s", errMismatch, filePath)
-	case err == nil:
-		return walarchive.ErrExists
-	}
-	if err := s.options.FS.Rename(temporaryPath, filePath); err != nil {
-		return err
-	}
-	if err := durablefile.SyncDirectory(s.options.FS, s.getPath(prefix)); err != nil {
-		return fmt.Errorf("%w: %w", errMismatch, err)
-	}
-	directory.insert(fileName)
-	return nil
 }
 
 // Get implements walarchive.Store. It returns an object with an unreadable block as empty, which a reader finds corrupt.
@@ -226,38 +172,14 @@ func (s *DiskStore) Get(_ context.Context, name string) (data []byte, err error)
 		return nil, err
 	}
 	err = s.runOperation(func(current *catalog) error {
-		directory := current.getDirectory(prefix)
-		if !directory.contains(fileName) {
-			return walarchive.ErrNotFound
-		}
-		data, err = readFile(s.options.FS, s.getPath(name))
-		switch {
-		case errors.Is(err, fs.ErrNotExist) && directory.contains(fileName):
-			return fmt.Errorf("%w: %w", errMismatch, err)
-		case errors.Is(err, fs.ErrNotExist):
-			return walarchive.ErrNotFound
-		case durablefile.IsUnreadable(err):
+		data, err = current.getDirectory(prefix).readObject(fileName)
+		if durablefile.IsUnreadable(err) {
 			s.options.Logger.Error("an object is unreadable", "error", err)
 			data = nil
 			return nil
 		}
 		return err
 	})
-	return data, err
-}
-
-func readFile(fileSystem vfs.FS, filePath string) ([]byte, error) {
-	file, err := fileSystem.Open(filePath)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	data := make([]byte, info.Size())
-	_, err = io.ReadFull(file, data)
 	return data, err
 }
 
@@ -274,13 +196,11 @@ func (s *DiskStore) List(_ context.Context, prefix, startAfter string, limit int
 			return nil
 		}
 		directory := current.getDirectory(prefix)
-		for _, fileName := range directory.listAfter(lastFileName, limit) {
-			if err := s.checkFile(directory, prefix, fileName); err != nil {
-				return err
-			}
+		fileNames := directory.listAfter(lastFileName, limit)
+		for _, fileName := range fileNames {
 			names = append(names, prefix+fileName)
 		}
-		return nil
+		return directory.checkFiles(fileNames)
 	})
 	return names, incarnation, err
 }
@@ -291,20 +211,7 @@ func (s *DiskStore) Delete(_ context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	return s.runOperation(func(current *catalog) error {
-		directory := current.getDirectory(prefix)
-		directory.changeMutex.Lock()
-		defer directory.changeMutex.Unlock()
-		if !directory.remove(fileName) {
-			return nil
-		}
-		err := s.options.FS.Remove(s.getPath(name))
-		if err == nil || errors.Is(err, fs.ErrNotExist) {
-			return nil
-		}
-		directory.insert(fileName)
-		return err
-	})
+	return s.runOperation(func(current *catalog) error { return current.getDirectory(prefix).deleteObject(fileName) })
 }
 
 // CheckDirectory starts a new incarnation if the store's directory has been deleted, and returns the number of objects

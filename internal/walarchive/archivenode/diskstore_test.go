@@ -70,7 +70,7 @@ func TestObjectsSurviveAnyFailureAndCrash(t *testing.T) {
 			isReached = true
 			return syscall.EIO
 		})), "/data/objects"))
-		for _, name := range []string{logPrefix + "2", logPrefix + "1"} {
+		for _, name := range []string{logPrefix + "3", logPrefix + "1", logPrefix + "2"} {
 			err := createObject(t, store, name)
 			if err != nil {
 				err = createObject(t, store, name)
@@ -100,7 +100,7 @@ func TestLostFilesStartANewIncarnation(t *testing.T) {
 		},
 		"List": func(*DiskStore, uint64) error { return nil },
 	}
-	for _, deleted := range []string{"data/objects/" + logPrefix + "1", "data/objects/" + logPrefix, "data/objects/shard-1", "data/objects", "data"} {
+	for _, deleted := range []string{"data/objects/" + logPrefix + formatSegmentName(1), "data/objects/" + logPrefix, "data/objects/shard-1", "data/objects", "data"} {
 		for callName, call := range calls {
 			t.Run(deleted+" "+callName, func(t *testing.T) {
 				root := t.TempDir()
@@ -190,15 +190,14 @@ func TestFullDiskIsNamedAndLeavesNoFile(t *testing.T) {
 	testutil.RequireNoError(t, createObject(t, client, logPrefix+"1"))
 }
 
-func BenchmarkAppendAmongAMillionObjects(b *testing.B) {
-	const objectCount = 1_000_000
+func BenchmarkAppendAmongManyObjects(b *testing.B) {
+	const objectCount = 100_000
 	directory := b.TempDir()
-	testutil.RequireNoError(b, os.MkdirAll(filepath.Join(directory, logPrefix), 0o700))
 	formatName := func(index int) string { return fmt.Sprintf("%sfffffffffffffffe-%016x", logPrefix, ^uint64(index)) }
+	filler := NewDiskStore(makeOptions(vfs.Default, directory))
 	for index := range objectCount {
-		testutil.RequireNoError(b, os.WriteFile(filepath.Join(directory, formatName(index)), nil, 0o600))
+		testutil.RequireNoError(b, createObject(b, filler, formatName(index)))
 	}
-	syscall.Sync()
 	store := NewDiskStore(makeOptions(vfs.Default, directory))
 	startTime := time.Now()
 	_, incarnation := listLog(b, store)

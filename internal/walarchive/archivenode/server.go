@@ -146,6 +146,7 @@ func (s *Server) Close() error {
 	s.mutex.Unlock()
 	s.stop()
 	s.goroutines.Wait()
+	s.store.Close()
 	return nil
 }
 
