@@ -99,7 +99,7 @@ func (n *node) openWALArchive() (*walarchive.Archive, error) {
 
 func (n *node) newWALStore(location config.WALStore) (walarchive.Store, error) {
 	if member, isNode := n.config.Cluster.FindMember(location.NodeName); isNode {
-		return &archiveapi.Client{NodeName: member.Name, Caller: n.peers.getClient(member, true), BlobCaller: n.peers.getClient(member, false)}, nil
+		return &archiveapi.Client{NodeName: member.Name, Caller: n.peers.getClient(member, true), BulkCaller: n.peers.getClient(member, false)}, nil
 	}
 	clientConfig, err := loadBucketConfig(location.Bucket, n.resolveClusterPath(location.Bucket.SecretKeyFile))
 	if err != nil {

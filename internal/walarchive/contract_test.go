@@ -29,7 +29,7 @@ func startNodeStore(t *testing.T) walarchive.Store {
 	})
 	t.Cleanup(func() { server.Close() })
 	caller := rpc.LocalCaller{Mux: mux, Role: rpc.RoleShard}
-	return &archiveapi.Client{NodeName: "wal-archive-1", Caller: caller, BlobCaller: caller}
+	return &archiveapi.Client{NodeName: "wal-archive-1", Caller: caller, BulkCaller: caller}
 }
 
 func TestStoreContract(t *testing.T) {

@@ -171,7 +171,7 @@ type blobCountingStore struct {
 }
 
 func (s *blobCountingStore) Create(ctx context.Context, incarnation uint64, name string, data []byte) error {
-	if IsBlobName(name) {
+	if strings.Contains(name, "/blob/") {
 		s.blobCount++
 	}
 	return s.Store.Create(ctx, incarnation, name, data)

@@ -81,7 +81,13 @@ func (a *Archive) listLogPositions(ctx context.Context, generation, afterIndex u
 func (a *Archive) readChain(ctx context.Context, positions []logPosition, maxBytes int) ([]*logObject, error) {
 	var chain []*logObject
 	size := 0
-	for window := range slices.Chunk(positions, a.parallelism) {
+	for len(chain) < len(positions) {
+		// Objects have from 100 bytes to 16 MiB, so the earlier ones determine how many more are needed.
+		windowLength := 2
+		if len(chain) > 0 {
+			windowLength = max(maxBytes-size, 0)/(size/len(chain)) + 1
+		}
+		window := positions[len(chain):min(len(positions), len(chain)+min(windowLength, a.parallelism))]
 		objects := make([]*logObject, len(window))
 		errs := make([]error, len(window))
 		err := a.runInParallel(ctx, len(window), func(ctx context.Context, index int) error {

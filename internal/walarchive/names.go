@@ -24,9 +24,6 @@ func IsObjectPrefix(prefix string) bool {
 	return strings.HasSuffix(prefix, "/") && IsObjectName(prefix+"0")
 }
 
-// IsBlobName reports whether a name or prefix belongs to the parts of snapshots, on which no commit waits.
-func IsBlobName(name string) bool { return strings.Contains(name, "/blob/") }
-
 // IsLogName reports whether a name or prefix belongs to the log, whose newest object has the first name.
 func IsLogName(name string) bool { return strings.Contains(name, "/log/") }
 

@@ -17,14 +17,14 @@ const callTimeout = 10 * time.Second
 type Client struct {
 	// NodeName is for errors.
 	NodeName string
-	// BlobCaller has a connection of its own, so that a snapshot delays no append.
-	Caller, BlobCaller rpc.Caller
+	// BulkCaller has a connection of its own, so that no snapshot, scrub or pruning delays an append.
+	Caller, BulkCaller rpc.Caller
 }
 
-func callMethod[Request, Reply any](ctx context.Context, c *Client, method *rpc.Method[Request, Reply], name string, request *Request) (*Reply, error) {
-	caller := c.Caller
-	if walarchive.IsBlobName(name) {
-		caller = c.BlobCaller
+func callMethod[Request, Reply any](ctx context.Context, c *Client, method *rpc.Method[Request, Reply], request *Request, isUrgent bool) (*Reply, error) {
+	caller := c.BulkCaller
+	if isUrgent {
+		caller = c.Caller
 	}
 	reply, err := method.CallContext(ctx, caller, request, callTimeout)
 	if err != nil {
@@ -41,7 +41,7 @@ func (c *Client) Create(ctx context.Context, incarnation uint64, name string, da
 
 // CreateAndList implements walarchive.ListingCreator.
 func (c *Client) CreateAndList(ctx context.Context, incarnation uint64, name string, data []byte, limit int) ([]string, uint64, error) {
-	reply, err := callMethod(ctx, c, Create, name, &CreateRequest{Incarnation: incarnation, Name: name, Data: data, ListLimit: limit})
+	reply, err := callMethod(ctx, c, Create, &CreateRequest{Incarnation: incarnation, Name: name, Data: data, ListLimit: limit}, walarchive.IsLogName(name))
 	switch {
 	case err != nil:
 		return nil, 0, err
@@ -55,7 +55,7 @@ func (c *Client) CreateAndList(ctx context.Context, incarnation uint64, name str
 
 // Get implements walarchive.Store.
 func (c *Client) Get(ctx context.Context, name string) ([]byte, error) {
-	reply, err := callMethod(ctx, c, Get, name, &NameRequest{Name: name})
+	reply, err := callMethod(ctx, c, Get, &NameRequest{Name: name}, false)
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +67,7 @@ func (c *Client) Get(ctx context.Context, name string) ([]byte, error) {
 
 // List implements walarchive.Store.
 func (c *Client) List(ctx context.Context, prefix, startAfter string, limit int) ([]string, uint64, error) {
-	reply, err := callMethod(ctx, c, List, prefix, &ListRequest{Prefix: prefix, StartAfter: startAfter, Limit: limit})
+	reply, err := callMethod(ctx, c, List, &ListRequest{Prefix: prefix, StartAfter: startAfter, Limit: limit}, walarchive.IsLogName(prefix))
 	if err != nil {
 		return nil, 0, err
 	}
@@ -76,6 +76,6 @@ func (c *Client) List(ctx context.Context, prefix, startAfter string, limit int)
 
 // Delete implements walarchive.Store.
 func (c *Client) Delete(ctx context.Context, name string) error {
-	_, err := callMethod(ctx, c, Delete, name, &NameRequest{Name: name})
+	_, err := callMethod(ctx, c, Delete, &NameRequest{Name: name}, false)
 	return err
 }

@@ -134,7 +134,7 @@ func startServer(t *testing.T, fs vfs.FS) (*Server, *rpc.Mux) {
 
 func newClient(mux *rpc.Mux, role rpc.Role, name string) *archiveapi.Client {
 	caller := rpc.LocalCaller{Mux: mux, Role: role, Name: name}
-	return &archiveapi.Client{NodeName: "wal-archive-1", Caller: caller, BlobCaller: caller}
+	return &archiveapi.Client{NodeName: "wal-archive-1", Caller: caller, BulkCaller: caller}
 }
 
 func TestReplicaReachesOnlyTheObjectsOfItsGroup(t *testing.T) {
