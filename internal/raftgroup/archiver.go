@@ -22,7 +22,7 @@ const (
 	archiveRetryTicks    = 2
 	suspendedRetryTicks  = 10
 	archiveCallTimeout   = 10 * time.Second
-	maxArchiveBatchBytes = 4 << 20
+	maxArchiveBatchBytes = 16 << 20
 )
 
 // ArchiveStatus describes the archive as the leader sees it.
