@@ -7,8 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
-
-	"heliotrope.example/mtca/internal/rpc"
 )
 
 // applyAndComplete applies an entry that is released and durable in the log, and answers the requests that waited for it.
@@ -28,8 +26,6 @@ func (s *session) applyEntry(entry *raftpb.Entry) (results []any, err error) {
 	if err != nil {
 		return nil, err
 	}
-	batch := s.state.db.NewIndexedBatch()
-	defer batch.Close()
 	applied := s.applied
 	applied.Position, applied.Lineage = getPosition(entry), extendLineage(applied.Lineage, applied.Position, entry.GetTerm())
 	header, _ := splitEntry(entry.GetData())
@@ -39,35 +35,30 @@ func (s *session) applyEntry(entry *raftpb.Entry) (results []any, err error) {
 		applied.Archive.UnconfirmedHistory = entry.GetTerm()
 	}
 	applied.Archive.LogBytes += uint64(len(entry.GetData()) + archiveEntryOverheadBytes)
-	switch kind {
-	case entryEmpty:
-	case entryCommands:
-		results, err = s.applyCommands(batch, payload)
-	case entryOverride:
-		err = s.applyOverride(batch, payload, &applied)
-	case entryMembership:
-		applied.Membership, err = decodeMembershipEntry(applied.Position, payload)
-	case entrySuspend, entryResume, entryGeneration:
-		err = applied.applyArchiveMark(entry)
-	default:
-		err = fmt.Errorf("entry kind %d needs a newer version of this program", kind)
-	}
+	err = s.state.update(&applied, func(batch *pebble.Batch) (err error) {
+		switch kind {
+		case entryEmpty:
+		case entryCommands:
+			results, err = s.applyCommands(batch, payload)
+		case entryOverride:
+			err = s.applyOverride(batch, payload, &applied)
+		case entryMembership:
+			applied.Membership, err = decodeMembershipEntry(applied.Position, payload)
+		case entrySuspend, entryResume, entryGeneration:
+			err = applied.applyArchiveMark(entry)
+		default:
+			err = fmt.Errorf("entry kind %d needs a newer version of this program", kind)
+		}
+		return err
+	})
 	if err != nil {
-		return nil, err
-	}
-	if err := batch.Set([]byte(appliedKey), rpc.Encode(&applied), nil); err != nil {
-		return nil, err
-	}
-	// The batch becomes durable with a later flush. After a crash, disk.open finds the applied
-	// record of the last flush and Raft hands out the entries after it again.
-	if err := commitSorted(s.state.db, batch); err != nil {
 		return nil, err
 	}
 	if startsHistory || applied.Override != s.applied.Override {
 		s.flushAppliedRecord()
 	}
 	s.applied = applied
-	return results, nil
+	return results, s.flushFullBuffer()
 }
 
 func (s *session) applyCommands(batch *pebble.Batch, payload []byte) (results []any, err error) {

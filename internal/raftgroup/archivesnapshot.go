@@ -130,17 +130,11 @@ func (c *Config) writeSnapshot(ctx context.Context, state *stateStore) (_ *walar
 	if err != nil {
 		return nil, err
 	}
-	view := state.db.NewSnapshot()
-	defer func() { err = errors.Join(err, view.Close()) }()
-	metadata, closer, err := view.Get([]byte(appliedKey))
-	if err != nil {
-		return nil, fmt.Errorf("reading the applied record: %w", err)
-	}
-	defer closer.Close()
-	applied, err := rpc.Decode[appliedRecord](metadata)
+	view, applied, err := state.takeSnapshot()
 	if err != nil {
 		return nil, err
 	}
+	defer func() { err = errors.Join(err, view.Close()) }()
 	if err := writer.WriteState(ctx, view); err != nil {
 		return nil, err
 	}
@@ -150,6 +144,6 @@ func (c *Config) writeSnapshot(ctx context.Context, state *stateStore) (_ *walar
 		}
 	}
 	return writer.Commit(ctx, walarchive.SnapshotInfo{
-		Generation: applied.Archive.Generation, Index: applied.Position.Index, Metadata: rpc.Encode(applied), KeepsPrevious: applied.Archive.KeepsPrevious,
+		Generation: applied.Archive.Generation, Index: applied.Position.Index, Metadata: rpc.Encode(&applied), KeepsPrevious: applied.Archive.KeepsPrevious,
 	})
 }

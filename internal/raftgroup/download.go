@@ -129,7 +129,7 @@ func (s *session) writeChunk(d *download) {
 	var applied appliedRecord
 	s.runWork(func() (err error) {
 		if err = d.state.writeBatch(received.Batch); err == nil && isLast {
-			if err = d.state.flush(); err == nil {
+			if err = d.state.flushMemtable(); err == nil {
 				applied, err = d.state.readFlushedRecord()
 			}
 		}
@@ -216,7 +216,7 @@ func (s *session) switchState(d *download) (ok bool) {
 	s.adoptMembership(s.applied.Membership)
 	s.scheduleApply()
 	s.config.Logger.Info("installed a snapshot", "position", s.applied.Position)
-	return s.checkLoad(s.config.StateMachine.Load(s.state.db))
+	return s.checkLoad(s.state.loadMachine(s.config.StateMachine))
 }
 
 func (s *session) failDownload(err error) {

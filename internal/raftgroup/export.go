@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -18,16 +19,38 @@ const exportIdleTimeout = 30 * time.Second
 // export is a snapshot that another replica is reading. It is sent as keys and values, not as
 // files, so Pebble checks every block on the way and local damage does not spread.
 type export struct {
-	downloadID   uint64
-	sourceTerm   uint64
+	downloadID uint64
+	// sourceTerm is the replica's term after the snapshot was taken, or 0 before.
+	sourceTerm uint64
+	// appliedIndex is that of the replica at the first request, and so at most that of the snapshot.
 	appliedIndex uint64
 	lastUseTime  time.Duration
-	snapshot     *pebble.Snapshot
-	guard        workGuard // covers snapshot
+
+	guard workGuard // covers the following fields
+	// takeSnapshot sets snapshot and snapshotIndex at its first call, unless it fails.
+	takeSnapshot  func() error
+	snapshot      *pebble.Snapshot
+	snapshotIndex uint64
+}
+
+func newExport(state *stateStore, downloadID, appliedIndex uint64) *export {
+	e := &export{downloadID: downloadID, appliedIndex: appliedIndex}
+	e.takeSnapshot = sync.OnceValue(func() error {
+		return state.guard.run(func() error {
+			snapshot, applied, err := state.takeSnapshot()
+			e.snapshot, e.snapshotIndex = snapshot, applied.Position.Index
+			return err
+		})
+	})
+	return e
 }
 
 func (e *export) close() {
-	e.guard.close(func() { _ = e.snapshot.Close() }) // It fails only if the database is closed.
+	e.guard.close(func() {
+		if e.snapshot != nil {
+			_ = e.snapshot.Close() // It fails only if the database is closed.
+		}
+	})
 }
 
 func (s *session) serveChunk(request *chunkRequest, reply func(*chunk, error)) {
@@ -39,22 +62,29 @@ func (s *session) serveChunk(request *chunkRequest, reply func(*chunk, error)) {
 			return
 		}
 		s.closeExport(receiverID)
-		e = &export{
-			downloadID: request.DownloadID, sourceTerm: s.hardState.Term, appliedIndex: s.applied.Position.Index,
-			snapshot: s.state.db.NewSnapshot(),
-		}
+		e = newExport(s.state, request.DownloadID, s.applied.Position.Index)
 		s.exports[receiverID] = e
 	}
 	e.lastUseTime = s.config.Loop.Monotonic()
-	result := &chunk{SourceTerm: e.sourceTerm, AppliedIndex: e.appliedIndex}
+	result := new(chunk)
 	var err error
 	// Pebble reports corruption to the fence, so an error here concerns only the receiver.
 	s.config.Loop.Go(func() {
 		err = e.guard.run(func() error { return e.fillChunk(result, request.StartKey, s.config.Limits.SnapshotChunkBytes) })
-	}, func() { reply(result, err) })
+	}, func() {
+		if e.sourceTerm == 0 {
+			e.sourceTerm = s.hardState.Term
+		}
+		result.SourceTerm = e.sourceTerm
+		reply(result, err)
+	})
 }
 
 func (e *export) fillChunk(result *chunk, startKey []byte, chunkBytes int) error {
+	if err := e.takeSnapshot(); err != nil {
+		return err
+	}
+	result.AppliedIndex = e.snapshotIndex
 	iterator, err := e.snapshot.NewIter(nil)
 	if err != nil {
 		return err

@@ -20,7 +20,7 @@ type OfflineReplica struct {
 	disk    *disk
 	state   *stateStore
 	applied appliedRecord
-	batch   *pebble.Batch // the commands of the current entry
+	batch   *pebble.Batch // the commands of the current entry, or nil for a BufferedMachine
 }
 
 // CreateOffline uses the fields FS, Directory, Group, StateMachine, Logger and TunePebble of config. It never calls SetLeader.
@@ -32,23 +32,33 @@ func CreateOffline(config Config) (*OfflineReplica, error) {
 		err = fmt.Errorf("%s has term %d, expected a replica that has never run", config.Directory, contents.hardState.Term)
 	}
 	if err == nil {
-		err = config.StateMachine.Load(contents.state.db)
+		err = contents.state.loadMachine(config.StateMachine)
 	}
 	if err != nil {
 		return nil, errors.Join(err, d.close())
 	}
 	contents.state.pacer.stop() // No request competes with compactions.
-	return &OfflineReplica{disk: d, state: contents.state, applied: contents.applied, batch: contents.state.db.NewIndexedBatch()}, nil
+	r := &OfflineReplica{disk: d, state: contents.state, applied: contents.applied}
+	if r.state.buffer == nil {
+		r.batch = r.state.db.NewIndexedBatch()
+	}
+	return r, nil
 }
 
 // Apply adds command to the current entry, and returns the state machine's result.
 func (r *OfflineReplica) Apply(command []byte) (any, error) {
-	return r.disk.config.StateMachine.Apply(r.batch, command)
+	return r.disk.config.StateMachine.Apply(r.batch, command) // No view or flush can see an incomplete entry in a buffer.
 }
 
 // CommitEntry ends the current entry.
 func (r *OfflineReplica) CommitEntry() error {
 	r.applied.Position = position{Term: offlineTerm, Index: r.applied.Position.Index + 1}
+	if buffer := r.state.buffer; buffer != nil {
+		if err := r.state.update(&r.applied, func(*pebble.Batch) error { return nil }); err != nil || buffer.Size() < int(r.state.options.MemTableSize) {
+			return err
+		}
+		return r.state.flush()
+	}
 	err := errors.Join(r.batch.Set([]byte(appliedKey), rpc.Encode(&r.applied), nil), commitSorted(r.state.db, r.batch), r.batch.Close())
 	r.batch = r.state.db.NewIndexedBatch()
 	return err
@@ -65,7 +75,7 @@ func (r *OfflineReplica) GetAppliedPosition() (term, index uint64) {
 // Close commits the current entry and makes the state durable. It waits for the compactions that are due, which each
 // copy of the directory would otherwise repeat.
 func (r *OfflineReplica) Close() error {
-	err := errors.Join(r.CommitEntry(), r.batch.Close(), r.state.flush())
+	err := errors.Join(r.CommitEntry(), r.state.flush())
 	for err == nil && r.state.db.Metrics().Compact.NumInProgress > 0 {
 		time.Sleep(tickInterval)
 		err = r.disk.fence.getError()

@@ -41,6 +41,7 @@ func paceCompactions(options *pebble.Options) *compactionPacer {
 	options.EventListener.CompactionBegin = func(pebble.CompactionInfo) { p.runningCount.Add(1) }
 	options.EventListener.CompactionEnd = func(pebble.CompactionInfo) { p.runningCount.Add(-1) }
 	options.EventListener.FlushEnd = func(pebble.FlushInfo) { p.adjustPause() }
+	options.EventListener.TableIngested = func(pebble.TableIngestInfo) { p.adjustPause() }
 	return p
 }
 

@@ -423,7 +423,7 @@ func (s *session) downloadArchivedSnapshot(run *replayRun, snapshot *walarchive.
 		if readError = snapshot.ReadState(s.ctx, state.writeBatch); readError != nil {
 			return state.fence.getError()
 		}
-		if err = state.flush(); err == nil {
+		if err = state.flushMemtable(); err == nil {
 			applied, err = state.readFlushedRecord()
 		}
 		return err

@@ -65,6 +65,7 @@ type session struct {
 	download      *download
 	exports       map[uint64]*export // by the ID of the receiving replica
 	compacting    bool
+	bufferFlush   bufferFlush
 	flushedIndex  uint64 // a lower bound of the durable applied index
 
 	leaderID   uint64
@@ -115,7 +116,7 @@ func (r *Replica) openSession() {
 
 // startStateMachine loads the state machine, after it has repaired its external state if need be.
 func (s *session) startStateMachine() {
-	err := s.config.StateMachine.Load(s.state.db)
+	err := s.state.loadMachine(s.config.StateMachine)
 	external, ok := s.config.StateMachine.(ExternalState)
 	if s.repairing = ok && errors.Is(err, ErrExternalBehind); !s.repairing {
 		if s.replica.hasReplacedState = false; s.checkLoad(err) {

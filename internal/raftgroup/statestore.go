@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/writebuffer"
 )
 
 const appliedKey = "\x01applied"
@@ -16,6 +17,7 @@ const appliedKey = "\x01applied"
 // stateStore is a state database. It has no write-ahead log, because the Raft log is one.
 type stateStore struct {
 	db         *pebble.DB
+	buffer     *writebuffer.Buffer // nil unless the state machine is a BufferedMachine
 	options    *pebble.Options
 	path       string
 	group      string
@@ -44,6 +46,12 @@ func makePebbleOptions(config *Config, fence *fence) *pebble.Options {
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.Experimental.ReadSamplingMultiplier = -1 // Reads do not trigger compactions.
 	options.Experimental.SpanPolicyFunc = splitAtFirstByte
+	if _, isBuffered := config.StateMachine.(BufferedMachine); isBuffered {
+		options.CacheSize = 128 << 20 // The buffer's two layers are outside the cache.
+		// Most files go straight to the lowest level. The others should collect above it, not be merged into it.
+		options.LBaseMaxBytes = 32 << 20
+		options.MaxOpenFiles = 16_000
+	}
 	if config.TunePebble != nil {
 		config.TunePebble(options)
 	}
@@ -102,31 +110,73 @@ func openStateStore(config *Config, fence *fence, path string, create bool) (*st
 		}
 		return nil, err
 	}
-	return &stateStore{db: db, options: options, path: path, group: config.Group, fence: fence, pacer: pacer}, nil
+	state := &stateStore{db: db, options: options, path: path, group: config.Group, fence: fence, pacer: pacer}
+	if _, isBuffered := config.StateMachine.(BufferedMachine); isBuffered {
+		state.buffer = writebuffer.New(db, options, fence.PathJoin(path, "ingest"))
+	}
+	return state, nil
 }
 
 // flush makes all applied entries durable.
 func (s *stateStore) flush() error {
+	if s.buffer == nil {
+		return s.flushMemtable()
+	}
+	return s.guard.run(s.flushBuffer)
+}
+
+// flushMemtable makes the calls of writeBatch durable.
+func (s *stateStore) flushMemtable() error {
 	return s.guard.run(func() error { return errors.Join(s.db.Flush(), s.fence.getError()) })
 }
 
+// flushBuffer gives db all applied entries. It requires the guard.
+func (s *stateStore) flushBuffer() error {
+	if s.buffer == nil {
+		return nil
+	}
+	if err := s.buffer.Flush(); err != nil {
+		s.fence.activate(fmt.Errorf("%w: %w", ErrStorage, err)) // The buffer accepts no further flush.
+	}
+	return s.fence.getError() // Behind an active fence, the files of a flush are incomplete.
+}
+
+// takeSnapshot returns a snapshot with at least the entries that were applied before the call, and its applied record.
+// It requires the guard.
+func (s *stateStore) takeSnapshot() (*pebble.Snapshot, appliedRecord, error) {
+	if err := s.flushBuffer(); err != nil {
+		return nil, appliedRecord{}, err
+	}
+	snapshot := s.db.NewSnapshot()
+	applied, err := s.readAppliedRecord(snapshot, false)
+	if err != nil {
+		return nil, applied, errors.Join(err, snapshot.Close())
+	}
+	return snapshot, applied, nil
+}
+
 // readFlushedRecord returns the applied record that a crash would leave.
-func (s *stateStore) readFlushedRecord() (appliedRecord, error) {
-	// Every replica starts from the same empty snapshot.
-	record := &appliedRecord{Group: s.group, Position: position{Term: 1, Index: 1}}
-	err := s.guard.run(func() error {
-		iterator, err := s.db.NewIter(&pebble.IterOptions{
-			LowerBound: []byte(appliedKey), UpperBound: []byte(appliedKey + "\x00"), OnlyReadGuaranteedDurable: true,
-		})
-		if err != nil {
-			return err
-		}
-		if iterator.First() {
-			record, err = rpc.Decode[appliedRecord](iterator.Value())
-		}
-		return errors.Join(err, iterator.Close(), s.fence.getError())
+func (s *stateStore) readFlushedRecord() (record appliedRecord, err error) {
+	err = s.guard.run(func() error {
+		record, err = s.readAppliedRecord(s.db, true)
+		return err
+	})
+	return record, err
+}
+
+func (s *stateStore) readAppliedRecord(reader pebble.Reader, skipsMemtables bool) (appliedRecord, error) {
+	iterator, err := reader.NewIter(&pebble.IterOptions{
+		LowerBound: []byte(appliedKey), UpperBound: []byte(appliedKey + "\x00"), OnlyReadGuaranteedDurable: skipsMemtables,
 	})
 	if err != nil {
+		return appliedRecord{}, err
+	}
+	// Every replica starts from the same empty snapshot.
+	record := &appliedRecord{Group: s.group, Position: position{Term: 1, Index: 1}}
+	if iterator.First() {
+		record, err = rpc.Decode[appliedRecord](iterator.Value())
+	}
+	if err := errors.Join(err, iterator.Close(), s.fence.getError()); err != nil {
 		return appliedRecord{}, err
 	}
 	return *record, nil

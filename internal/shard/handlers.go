@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/tinylib/msgp/msgp"
 
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/writebuffer"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -92,9 +92,9 @@ func (s *Shard) reportReadError(err error) error {
 }
 
 // readOffLoop calls read with state, and handles its error as reportReadError does.
-func (s *Shard) readOffLoop(state raftgroup.SharedState, read func(pebble.Reader) error) error {
-	return state.Read(func(reader pebble.Reader) error {
-		err := read(reader)
+func (s *Shard) readOffLoop(state raftgroup.SharedState, read func(*writebuffer.Buffer) error) error {
+	return state.ReadBuffered(func(buffer *writebuffer.Buffer) error {
+		err := read(buffer)
 		if err == nil {
 			return nil
 		}
@@ -136,11 +136,11 @@ func (s *Shard) registerHandlers(mux *rpc.Mux) {
 	shardapi.FinalizeOrder.Handle(mux, s.handleFinalization)
 	registerHandler(s, mux, shardapi.GetIssuance, synchronizeRead[shardapi.Position](s),
 		respondWith(func(position *shardapi.Position) (*shardapi.IssuanceReply, error) {
-			return s.state.readIssuanceReply(s.replica.State(), *position)
+			return s.state.readIssuanceReply(s.replica.BufferedState(), *position)
 		}))
 	registerHandler(s, mux, shardapi.FindIssuance, synchronizeRead[shardapi.SerialRequest](s),
 		respondWith(func(request *shardapi.SerialRequest) (*shardapi.IssuanceReply, error) {
-			return s.state.findIssuance(s.replica.State(), request.Serial)
+			return s.state.findIssuance(s.replica.BufferedState(), request.Serial)
 		}))
 	registerHandler(s, mux, shardapi.ListOrders, synchronizeTimedRead[shardapi.ListOrdersRequest](s), s.respondWithOrderList)
 	registerHandler(s, mux, shardapi.GetControl, synchronizeTimedRead[shardapi.ControlRequest](s), respondWith(s.readControl))
@@ -155,7 +155,8 @@ func (s *Shard) prepareOrder(request *shardapi.CreateOrderRequest) error {
 		return fmt.Errorf("%w: order for shard %d has %d identifiers", rpc.ErrRejected, order.ID.Shard(), len(order.Identifiers))
 	}
 	request.Limits = cmp.Or(request.Limits, new(shardapi.OrderLimits))
-	return s.readOffLoop(s.replica.ShareState(), func(reader pebble.Reader) error {
+	return s.readOffLoop(s.replica.ShareState(), func(buffer *writebuffer.Buffer) error {
+		reader := buffer.Latest()
 		precedent, err := s.state.findPrecedent(reader, order.Account, order.Identifiers, s.loop.Now())
 		request.Limits.Precedent = max(request.Limits.Precedent, precedent)
 		return errors.Join(err, s.state.findReusable(reader, order, s.loop.Now()))
@@ -172,10 +173,10 @@ func (s *Shard) proposeOrder(request *shardapi.CreateOrderRequest, done func(err
 			return replacement, err
 		}
 		command.Order.Era, command.Order.OverrideID, command.Order.IsPlacedByName = s.state.metadata.Era, s.replica.GetOverrideID(), true
-		err = s.state.confirmReused(s.replica.State(), &command.Order)
+		err = s.state.confirmReused(s.replica.BufferedState(), &command.Order)
 		if err == nil && request.Replaced != nil {
 			var replaced *storedOrder
-			if replaced, err = s.state.orders.get(s.replica.State(), *request.Replaced); replaced != nil {
+			if replaced, err = s.state.orders.get(s.replica.BufferedState(), *request.Replaced); replaced != nil {
 				replacement = replaced.replacement
 			}
 		}
@@ -191,7 +192,7 @@ func (s *Shard) proposeValidation(request *shardapi.ValidationRequest, done func
 		s.proposeValidationCommand(request, done)
 		return
 	}
-	stored, err := s.state.getAuthorization(s.replica.State(), request.ID)
+	stored, err := s.state.getAuthorization(s.replica.BufferedState(), request.ID)
 	if err != nil {
 		done(s.reportReadError(err))
 		return
@@ -249,7 +250,7 @@ func (s *Shard) proposeFinalization(request *shardapi.FinalizeRequest, done func
 			err = cmp.Or(s.checkHistory(), l.admitFinalization(), s.checkLease(request.LeaseEnd))
 		}
 		if err == nil {
-			err = s.reportReadError(s.state.failIfOverridden(s.replica.State(), command, s.replica.GetOverrideID()))
+			err = s.reportReadError(s.state.failIfOverridden(s.replica.BufferedState(), command, s.replica.GetOverrideID()))
 		}
 		if err == nil {
 			err = l.limitFinalization(command)
@@ -282,7 +283,7 @@ func (l *leader) checkIssuance(request *shardapi.FinalizeRequest) error {
 
 // respondWithOrder replies with the state of an order, after the wait that request asks for.
 func (s *Shard) respondWithOrder(request *shardapi.OrderRequest, reply func(*shardapi.OrderReply, error)) error {
-	reader := s.replica.State()
+	reader := s.replica.BufferedState()
 	current, err := s.state.getOrderState(reader, request.ID)
 	if err != nil {
 		return err
@@ -309,10 +310,10 @@ func mustWait(request *shardapi.OrderRequest, current *shardapi.OrderState) bool
 }
 
 func (s *Shard) readAuthorization(id *shardapi.AuthorizationID) (*shardapi.AuthorizationReply, error) {
-	return s.state.describeAuthorization(s.replica.State(), *id)
+	return s.state.describeAuthorization(s.replica.BufferedState(), *id)
 }
 
-func (s *state) describeAuthorization(reader pebble.Reader, id shardapi.AuthorizationID) (*shardapi.AuthorizationReply, error) {
+func (s *state) describeAuthorization(reader writebuffer.Reader, id shardapi.AuthorizationID) (*shardapi.AuthorizationReply, error) {
 	stored, err := s.getAuthorization(reader, id)
 	if stored == nil {
 		return &shardapi.AuthorizationReply{}, err
@@ -326,7 +327,7 @@ func (s *state) describeAuthorization(reader pebble.Reader, id shardapi.Authoriz
 }
 
 func (s *Shard) readControl(request *shardapi.ControlRequest) (*shardapi.ControlReply, error) {
-	reader, now := s.replica.State(), s.state.getTime()
+	reader, now := s.replica.BufferedState(), s.state.getTime()
 	reply := &shardapi.ControlReply{Times: make([]int64, len(request.Identifiers))}
 	for i, identifier := range request.Identifiers {
 		record, err := s.state.findRecent(reader, hashIdentifiers(kindControl, request.Account, identifier), now)

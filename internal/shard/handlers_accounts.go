@@ -1,11 +1,11 @@
 package shard
 
 import (
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/tinylib/msgp/msgp"
 
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/writebuffer"
 )
 
 func (s *Shard) registerAccountHandlers(mux *rpc.Mux) {
@@ -46,7 +46,7 @@ func synchronizeAccountWrite[Request msgp.Marshaler](s *Shard, kind byte) func(R
 }
 
 func (s *Shard) respondWithClaim(thumbprint shardapi.Thumbprint, reply func(*shardapi.KeyClaim, error)) error {
-	claim, err := getKeyClaim(s.replica.State(), thumbprint)
+	claim, err := getKeyClaim(s.replica.BufferedState(), thumbprint)
 	if err == nil {
 		reply(claim, nil)
 	}
@@ -70,7 +70,7 @@ func (s *Shard) respondWithAccount(request *shardapi.AccountRequest, reply func(
 		}
 		s.leases.release(result.Account, func() { reply(result, nil) })
 	}
-	s.queueRead(&s.accountReads, func(reader pebble.Reader) (err error) {
+	s.queueRead(&s.accountReads, func(reader writebuffer.Reader) (err error) {
 		result.Account, err = getAccount(reader, id)
 		return err
 	}, release)

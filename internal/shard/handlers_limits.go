@@ -6,10 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/writebuffer"
 )
 
 // The command of an order or a finalization carries its charges on this shard's counters, so both take effect or neither.
@@ -45,28 +44,28 @@ func (s *Shard) registerLimitHandlers(mux *rpc.Mux) {
 	})
 }
 
-func (s *state) applyEvents(batch *pebble.Batch, _ time.Time, request *shardapi.EventsRequest) (err error) {
+func (s *state) applyEvents(batch *writebuffer.Buffer, _ time.Time, request *shardapi.EventsRequest) error {
 	reply := &shardapi.EventsReply{Refusals: make([]*shardapi.Refusal, len(request.Events))}
-	for i := 0; i < len(request.Events) && err == nil; i++ {
-		reply.Refusals[i], err = s.counters.Apply(batch, &request.Events[i])
+	for i := range request.Events {
+		reply.Refusals[i] = s.counters.Apply(batch, &request.Events[i])
 	}
 	s.result = reply
-	return err
+	return nil
 }
 
 // applyCharges reports whether the counters have accepted the charges of the current command.
-func (s *state) applyCharges(batch *pebble.Batch, charges []shardapi.Demand) (bool, error) {
-	refusal, err := s.counters.Apply(batch, &shardapi.Event{Demands: charges})
+func (s *state) applyCharges(batch *writebuffer.Buffer, charges []shardapi.Demand) bool {
+	refusal := s.counters.Apply(batch, &shardapi.Event{Demands: charges})
 	if refusal != nil {
 		s.result = errChargeRefused
 	}
-	return refusal == nil && err == nil, err
+	return refusal == nil
 }
 
 // limitOrder selects the exemption of command.Order and sets command.Charges, or returns a deniedError.
 func (l *leader) limitOrder(command *shardapi.CreateOrderRequest, limits *shardapi.OrderLimits) error {
 	order := &command.Order
-	if existing, err := l.state.orders.get(l.replica.State(), order.ID); err != nil || existing != nil {
+	if existing, err := l.state.orders.get(l.replica.BufferedState(), order.ID); err != nil || existing != nil {
 		return l.reportReadError(err) // The request is a repetition.
 	}
 	demands := l.state.selectExemption(order, limits, l.stampTime)
@@ -91,7 +90,7 @@ func (l *leader) limitFinalization(request *shardapi.FinalizeRequest) error {
 	if refusal == nil || request.Stage != shardapi.FinalizationSequenced {
 		return nil
 	}
-	stored, err := l.state.orders.get(l.replica.State(), request.Issuance.Order)
+	stored, err := l.state.orders.get(l.replica.BufferedState(), request.Issuance.Order)
 	if stored == nil || stored.finalization.Stage >= shardapi.FinalizationSequenced {
 		return l.reportReadError(err)
 	}

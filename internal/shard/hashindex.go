@@ -2,13 +2,12 @@ package shard
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math/bits"
 	"slices"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
+	"heliotrope.example/mtca/internal/writebuffer"
 )
 
 const (
@@ -55,9 +54,9 @@ type hashIndex struct {
 }
 
 // load reads the filters of the closed generations, and rebuilds that of the last one from its keys.
-func (x *hashIndex) load(reader pebble.Reader, lastNumber uint32) error {
+func (x *hashIndex) load(reader writebuffer.Reader, lastNumber uint32) error {
 	var generations []*generation
-	err := scanRange(reader, []byte{tableFilters}, []byte{tableFilters + 1}, func(key, value []byte) (bool, error) {
+	err := reader.Scan([]byte{tableFilters}, []byte{tableFilters + 1}, func(key, value []byte) (bool, error) {
 		closed := newGeneration(binary.BigEndian.Uint32(key[1:]))
 		generations = append(generations, closed)
 		return true, closed.decode(value)
@@ -68,7 +67,7 @@ func (x *hashIndex) load(reader pebble.Reader, lastNumber uint32) error {
 	last := newGeneration(lastNumber)
 	x.setBitCount = 0
 	lower, upper := makeNumberKey(tableIndex, lastNumber), makeNumberKey(tableIndex, lastNumber+1)
-	err = scanRange(reader, lower, upper, func(key, _ []byte) (bool, error) {
+	err = reader.Scan(lower, upper, func(key, _ []byte) (bool, error) {
 		x.setBitCount += last.addHash(indexHash(key[len(lower):]))
 		return true, nil
 	})
@@ -107,7 +106,7 @@ func (x *hashIndex) getLast() *generation {
 }
 
 // findRecord returns the latest record for hash, or nil. It may run off the loop.
-func (x *hashIndex) findRecord(reader pebble.Reader, hash indexHash) (*indexRecord, error) {
+func (x *hashIndex) findRecord(reader writebuffer.Reader, hash indexHash) (*indexRecord, error) {
 	generations := x.generations.Load()
 	if generations == nil { // The state is not loaded yet.
 		return nil, nil
@@ -125,7 +124,7 @@ func (x *hashIndex) findRecord(reader pebble.Reader, hash indexHash) (*indexReco
 }
 
 // putIndexRecord makes record the latest one for hash. now is in Unix seconds.
-func (s *state) putIndexRecord(batch *pebble.Batch, now int64, hash indexHash, record *indexRecord) error {
+func (s *state) putIndexRecord(batch *writebuffer.Buffer, now int64, hash indexHash, record *indexRecord) error {
 	last := s.index.getLast()
 	s.index.setBitCount += last.addHash(hash)
 	if err := s.putRecord(batch, makeIndexKey(last.number, hash), record); err != nil || s.index.setBitCount < fullFilterBitCount {
@@ -135,26 +134,25 @@ func (s *state) putIndexRecord(batch *pebble.Batch, now int64, hash indexHash, r
 }
 
 // closeGeneration stores the filter of the last generation and starts another, in one batch.
-func (s *state) closeGeneration(batch *pebble.Batch, now int64) error {
+func (s *state) closeGeneration(batch *writebuffer.Buffer, now int64) error {
 	closed := s.index.getLast()
 	closed.closeTime = max(now, s.metadata.ExpiryClock)
 	s.metadata.IndexGeneration, s.index.setBitCount = closed.number+1, 0
 	s.index.generations.Store(new(append(slices.Clip(*s.index.generations.Load()), newGeneration(closed.number+1))))
-	return errors.Join(batch.Set(makeNumberKey(tableFilters, closed.number), closed.encode(), nil), s.putMetadata(batch))
+	batch.Set(makeNumberKey(tableFilters, closed.number), closed.encode())
+	return s.putMetadata(batch)
 }
 
 // deleteGenerations deletes the generations that were closed before cutoff, in Unix seconds.
-func (x *hashIndex) deleteGenerations(batch *pebble.Batch, cutoff int64) (err error) {
+func (x *hashIndex) deleteGenerations(batch *writebuffer.Buffer, cutoff int64) {
 	last := x.getLast()
 	retained := slices.DeleteFunc(slices.Clone(*x.generations.Load()), func(candidate *generation) bool {
 		if candidate == last || candidate.closeTime >= cutoff {
 			return false
 		}
-		err = errors.Join(err,
-			batch.Delete(makeNumberKey(tableFilters, candidate.number), nil),
-			batch.DeleteRange(makeNumberKey(tableIndex, candidate.number), makeNumberKey(tableIndex, candidate.number+1), nil))
+		batch.Delete(makeNumberKey(tableFilters, candidate.number))
+		batch.DeleteRange(makeNumberKey(tableIndex, candidate.number), makeNumberKey(tableIndex, candidate.number+1))
 		return true
 	})
 	x.generations.Store(&retained)
-	return err
 }

@@ -7,21 +7,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/internal/writebuffer"
+	"heliotrope.example/mtca/internal/writebuffer/buffertest"
 )
 
-func openTestDatabase(t *testing.T) *pebble.DB {
-	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
-	testutil.RequireNoError(t, err)
-	t.Cleanup(func() { testutil.RequireNoError(t, db.Close()) })
-	return db
-}
-
-func loadTestState(t *testing.T, db *pebble.DB) *state {
+func loadTestState(t *testing.T, db *writebuffer.Buffer) *state {
 	s := new(state)
 	testutil.RequireNoError(t, s.load(db))
 	return s
@@ -33,7 +27,7 @@ func hashNumber(number int) indexHash {
 }
 
 // checkIndexTime takes 0 as the time of a missing record.
-func checkIndexTime(t *testing.T, s *state, db *pebble.DB, number int, expected int64) {
+func checkIndexTime(t *testing.T, s *state, db *writebuffer.Buffer, number int, expected int64) {
 	t.Helper()
 	record, err := s.index.findRecord(db, hashNumber(number))
 	if err != nil || (record == nil) != (expected == 0) || record != nil && record.Time != expected {
@@ -43,12 +37,11 @@ func checkIndexTime(t *testing.T, s *state, db *pebble.DB, number int, expected 
 
 func TestIndexFindsTheLatestRecordAcrossGenerationsAndRestarts(t *testing.T) {
 	const recordCount, replacedCount = 140_000, 1000
-	db := openTestDatabase(t)
-	s, batch := loadTestState(t, db), db.NewBatch()
+	db := buffertest.Open(t, vfs.NewMem())
+	s, batch := loadTestState(t, db), db
 	for number := range recordCount + replacedCount {
 		testutil.RequireNoError(t, s.putIndexRecord(batch, 1, hashNumber(number%recordCount), &indexRecord{Time: int64(1 + number/recordCount)}))
 	}
-	testutil.RequireNoError(t, batch.Commit(pebble.NoSync))
 	restarted := loadTestState(t, db)
 	if count := len(*restarted.index.generations.Load()); count != 2 || restarted.index.setBitCount != s.index.setBitCount {
 		t.Fatalf("%d generations and %d set bits after a restart, expected 2 and %d", count, restarted.index.setBitCount, s.index.setBitCount)
@@ -63,30 +56,29 @@ func TestIndexFindsTheLatestRecordAcrossGenerationsAndRestarts(t *testing.T) {
 }
 
 func TestIndexOfQuietShardExpires(t *testing.T) {
-	db, now := openTestDatabase(t), time.Unix(1_800_000_000, 0)
+	db, now := buffertest.Open(t, vfs.NewMem()), time.Unix(1_800_000_000, 0)
 	s := loadTestState(t, db)
 	s.metadata.ExpiryClock = now.Unix()
-	apply := func(write func(*pebble.Batch) error) {
-		batch := db.NewIndexedBatch()
+	apply := func(write func(*writebuffer.Buffer) error) {
+		batch := db
 		testutil.RequireNoError(t, write(batch))
-		testutil.RequireNoError(t, batch.Commit(pebble.NoSync))
 	}
 	expireFor := func(duration time.Duration) {
 		for range duration / expiryStep {
 			now = now.Add(expiryStep)
-			apply(func(batch *pebble.Batch) error {
+			apply(func(batch *writebuffer.Buffer) error {
 				return errors.Join(s.setTime(batch, now, 0), s.expireRecords(batch, now, &expireCommand{RunningTime: s.ages.Now() + expiryStep}))
 			})
 		}
 	}
-	apply(func(batch *pebble.Batch) error {
+	apply(func(batch *writebuffer.Buffer) error {
 		return s.putIndexRecord(batch, now.Unix(), hashNumber(0), &indexRecord{Time: 1})
 	})
 	expireFor(shardapi.OrderRetention)
 	checkIndexTime(t, loadTestState(t, db), db, 0, 1)
 	expireFor(24*time.Hour + expiryStep)
 	checkIndexTime(t, s, db, 0, 0)
-	testutil.RequireNoError(t, scanRange(db, []byte{tableIndex}, []byte{tableFilters + 1}, func(key, _ []byte) (bool, error) {
+	testutil.RequireNoError(t, db.Scan([]byte{tableIndex}, []byte{tableFilters + 1}, func(key, _ []byte) (bool, error) {
 		t.Errorf("key %q remains", key)
 		return true, nil
 	}))

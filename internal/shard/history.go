@@ -6,11 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/writebuffer"
 )
 
 const (
@@ -176,11 +175,9 @@ func (l *leader) completeHistoryCheck(historyID uint64, logged *sequencerapi.Sha
 	})
 }
 
-func (s *state) recordHistoryProgress(batch *pebble.Batch, progress *historyProgress) error {
+func (s *state) recordHistoryProgress(batch *writebuffer.Buffer, progress *historyProgress) error {
 	if progress.HasFinalCopy && !s.metadata.HasFinalCopy {
-		if err := deleteCopyTables(batch); err != nil {
-			return err
-		}
+		deleteCopyTables(batch)
 	}
 	s.metadata.CheckedHistoryID, s.metadata.HasFinalCopy = progress.CheckedHistoryID, progress.HasFinalCopy
 	s.metadata.CopyPosition, s.metadata.CheckedEnd = progress.Position, progress.CheckedEnd

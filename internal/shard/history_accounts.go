@@ -1,13 +1,11 @@
 package shard
 
 import (
-	"errors"
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
+	"heliotrope.example/mtca/internal/writebuffer"
 )
 
 // Shards of format version 2 copied their account records to the sequencer. That copy no longer changes, but a state of
@@ -67,16 +65,15 @@ func (l *leader) restorePages(request *sequencerapi.AccountsRequest, done func(e
 	})
 }
 
-func putRestoredAccounts(batch *pebble.Batch, _ time.Time, page *sequencerapi.AccountPage) error {
+func putRestoredAccounts(batch *writebuffer.Buffer, _ time.Time, page *sequencerapi.AccountPage) error {
 	for _, record := range page.Records {
-		if err := batch.Set(record.Key, record.Value, nil); err != nil {
-			return err
-		}
+		batch.Set(record.Key, record.Value)
 	}
 	return nil
 }
 
 // deleteCopyTables deletes what format version 2 kept about records that the sequencer lacked.
-func deleteCopyTables(batch *pebble.Batch) error {
-	return errors.Join(batch.DeleteRange([]byte{tablePendingCopies}, []byte{tablePendingCopies + 1}, nil), batch.Delete([]byte{tableDeactivation}, nil))
+func deleteCopyTables(batch *writebuffer.Buffer) {
+	deleteTable(batch, tablePendingCopies)
+	deleteTable(batch, tableDeactivation)
 }

@@ -2,13 +2,11 @@ package shard
 
 import (
 	"cmp"
-	"errors"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/writebuffer"
 )
 
 // keyPageSize bounds the time for which the marks of one page occupy the loop.
@@ -19,15 +17,15 @@ func (s *Shard) registerKeyMarkHandlers(mux *rpc.Mux) {
 	registerHandler(s, mux, shardapi.GetKeyMark, synchronizeAccountRead[shardapi.KeyMarkRequest](s), respondOffLoop(s, getKeyMark))
 	registerHandler(s, mux, shardapi.MarkKeys, synchronizeAccountWrite[*shardapi.MarkKeysRequest](s, commandMarkKeys),
 		respondWith(func(request *shardapi.MarkKeysRequest) (*shardapi.KeyCursor, error) {
-			return getKeyCursor(s.replica.State(), request.Source)
+			return getKeyCursor(s.replica.BufferedState(), request.Source)
 		}))
 }
 
 // respondOffLoop is respondWith for a function that runs in the queue of account reads.
-func respondOffLoop[Request, Reply any](s *Shard, read func(pebble.Reader, *Request) (*Reply, error)) func(*Request, func(*Reply, error)) error {
+func respondOffLoop[Request, Reply any](s *Shard, read func(writebuffer.Reader, *Request) (*Reply, error)) func(*Request, func(*Reply, error)) error {
 	return func(request *Request, reply func(*Reply, error)) error {
 		var result *Reply
-		s.queueRead(&s.accountReads, func(reader pebble.Reader) (err error) {
+		s.queueRead(&s.accountReads, func(reader writebuffer.Reader) (err error) {
 			result, err = read(reader, request)
 			return err
 		}, func(err error) { reply(result, err) })
@@ -35,9 +33,9 @@ func respondOffLoop[Request, Reply any](s *Shard, read func(pebble.Reader, *Requ
 	}
 }
 
-func listKeys(reader pebble.Reader, start *shardapi.KeyCursor) (*shardapi.KeyPage, error) {
+func listKeys(reader writebuffer.Reader, start *shardapi.KeyCursor) (*shardapi.KeyPage, error) {
 	page := &shardapi.KeyPage{Start: *start, End: shardapi.KeyCursor{IsComplete: true}}
-	err := scanRange(reader, makeClaimKey(start.Next), []byte{tableKeyClaims + 1}, func(key, _ []byte) (bool, error) {
+	err := reader.Scan(makeClaimKey(start.Next), []byte{tableKeyClaims + 1}, func(key, _ []byte) (bool, error) {
 		if len(page.Thumbprints) == keyPageSize {
 			page.End = shardapi.KeyCursor{Next: shardapi.Thumbprint(key[1:])}
 			return false, nil
@@ -48,33 +46,25 @@ func listKeys(reader pebble.Reader, start *shardapi.KeyCursor) (*shardapi.KeyPag
 	return page, err
 }
 
-func getKeyCursor(reader pebble.Reader, source uint16) (*shardapi.KeyCursor, error) {
+func getKeyCursor(reader writebuffer.Reader, source uint16) (*shardapi.KeyCursor, error) {
 	cursor, err := getRecord[shardapi.KeyCursor](reader, makeNumberKey(tableKeyCursors, uint32(source)))
 	return cmp.Or(cursor, new(shardapi.KeyCursor)), err
 }
 
 // getKeyMark reads the cursor first, so that the mark is at least as new.
-func getKeyMark(reader pebble.Reader, request *shardapi.KeyMarkRequest) (*shardapi.KeyMarkReply, error) {
+func getKeyMark(reader writebuffer.Reader, request *shardapi.KeyMarkRequest) (*shardapi.KeyMarkReply, error) {
 	cursor, err := getKeyCursor(reader, request.Source)
 	if err != nil {
 		return nil, err
 	}
-	_, closer, err := reader.Get(makeMarkKey(request.Thumbprint))
-	switch {
-	case errors.Is(err, pebble.ErrNotFound):
-		return &shardapi.KeyMarkReply{Cursor: *cursor}, nil
-	case err != nil:
-		return nil, err
-	}
-	return &shardapi.KeyMarkReply{IsMarked: true, Cursor: *cursor}, closer.Close()
+	mark, err := reader.Get(makeMarkKey(request.Thumbprint))
+	return &shardapi.KeyMarkReply{IsMarked: mark != nil, Cursor: *cursor}, err
 }
 
-func (s *state) markKeys(batch *pebble.Batch, _ time.Time, request *shardapi.MarkKeysRequest) error {
+func (s *state) markKeys(batch *writebuffer.Buffer, _ time.Time, request *shardapi.MarkKeysRequest) error {
 	page := &request.Page
 	for _, thumbprint := range page.Thumbprints {
-		if err := batch.Set(makeMarkKey(thumbprint), nil, nil); err != nil {
-			return err
-		}
+		batch.Set(makeMarkKey(thumbprint), nil)
 	}
 	if page.Start == page.End {
 		return nil
@@ -87,6 +77,6 @@ func (s *state) markKeys(batch *pebble.Batch, _ time.Time, request *shardapi.Mar
 }
 
 // resetKeyCursors makes the frontends copy all keys again, after a loss of data.
-func resetKeyCursors(batch *pebble.Batch) error {
-	return batch.DeleteRange([]byte{tableKeyCursors}, []byte{tableKeyCursors + 1}, nil)
+func resetKeyCursors(batch *writebuffer.Buffer) {
+	deleteTable(batch, tableKeyCursors)
 }

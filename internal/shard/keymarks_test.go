@@ -3,8 +3,6 @@ package shard
 import (
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/testutil"
 )
@@ -27,9 +25,8 @@ func TestWitnessIsCompleteOnlyAfterEveryPageSinceItsLastLoss(t *testing.T) {
 	f.machine.Start()
 	checkPage(shardapi.KeyPage{Thumbprints: []shardapi.Thumbprint{{1}}}, end)
 
-	batch := f.shard.replica.State().(*pebble.DB).NewIndexedBatch()
-	defer batch.Close()
-	testutil.RequireNoError(t, f.shard.ApplyOverride(batch))
+	batch := f.shard.buffer
+	testutil.RequireNoError(t, f.shard.ApplyOverride(nil))
 	if reply := testutil.Must(getKeyMark(batch, &shardapi.KeyMarkRequest{Source: 1, Thumbprint: shardapi.Thumbprint{1}})); reply.Cursor.IsComplete || !reply.IsMarked {
 		t.Errorf("after an override the reply is %+v, expected the mark and an incomplete cursor", reply)
 	}

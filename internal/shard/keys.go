@@ -1,15 +1,15 @@
 package shard
 
 import (
+	"bytes"
 	"encoding/binary"
-	"errors"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/tinylib/msgp/msgp"
 
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/writebuffer"
 )
 
 // The first byte of a key selects its table. Every table that expires starts with a time or a
@@ -43,7 +43,7 @@ const (
 	partReplacement  = 3 // -> the ID of the order that renews this one
 )
 
-const orderKeySize = 1 + len(shardapi.OrderID{}) + 1
+const orderKeySize, maxKeySize = 1 + len(shardapi.OrderID{}) + 1, 64
 
 func makeMetadataKey() []byte { return []byte{tableMetadata} }
 
@@ -90,12 +90,12 @@ func makeIndexKey(generation uint32, hash indexHash) []byte {
 }
 
 // makePartitionKey returns the prefix of the keys in one partition of tableAccountOrders.
-func makePartitionKey(day, partition uint32) []byte {
-	return binary.BigEndian.AppendUint32(makeNumberKey(tableAccountOrders, day), partition)
+func makePartitionKey(p partition) []byte {
+	return binary.BigEndian.AppendUint32(makeNumberKey(tableAccountOrders, p.day), p.number)
 }
 
-func parsePartitionKey(key []byte) (day, partition uint32) {
-	return binary.BigEndian.Uint32(key[1:]), binary.BigEndian.Uint32(key[5:])
+func parsePartitionKey(key []byte) partition {
+	return partition{binary.BigEndian.Uint32(key[1:]), binary.BigEndian.Uint32(key[5:])}
 }
 
 func appendAccountOrder(prefix []byte, account shardapi.AccountID, order shardapi.OrderID) []byte {
@@ -103,39 +103,24 @@ func appendAccountOrder(prefix []byte, account shardapi.AccountID, order shardap
 }
 
 // getRecord returns the record at key, or nil.
-func getRecord[T any, P rpc.Message[T]](reader pebble.Reader, key []byte) (*T, error) {
-	value, closer, err := reader.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	}
-	if err != nil {
+func getRecord[T any, P rpc.Message[T]](reader writebuffer.Reader, key []byte) (*T, error) {
+	value, err := reader.Get(key)
+	if value == nil {
 		return nil, err
 	}
-	// Records may alias their encoding, which Pebble reuses after Close.
-	record, err := rpc.Decode[T, P](append([]byte(nil), value...))
-	return record, errors.Join(err, closer.Close())
+	return rpc.Decode[T, P](value)
 }
 
-// scanRange calls visit with the keys in [lower, upper) in order, until it returns false or an
-// error. key and value are valid only during the call.
-func scanRange(reader pebble.Reader, lower, upper []byte, visit func(key, value []byte) (bool, error)) error {
-	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-	if err != nil {
-		return err
-	}
-	for more := iterator.First(); more; more = more && err == nil && iterator.Next() {
-		var value []byte
-		if value, err = iterator.ValueAndErr(); err == nil {
-			more, err = visit(iterator.Key(), value)
-		}
-	}
-	return errors.Join(err, iterator.Close())
+// deleteTable deletes the keys that start with table.
+func deleteTable(batch *writebuffer.Buffer, table byte) {
+	batch.DeleteRange([]byte{table}, append([]byte{table}, bytes.Repeat([]byte{0xff}, maxKeySize)...))
 }
 
 // putRecord adds a write of record to batch.
-func (s *state) putRecord(batch *pebble.Batch, key []byte, record msgp.Marshaler) (err error) {
+func (s *state) putRecord(batch *writebuffer.Buffer, key []byte, record msgp.Marshaler) (err error) {
 	if s.scratch, err = record.MarshalMsg(s.scratch[:0]); err != nil {
 		return err
 	}
-	return batch.Set(key, s.scratch, nil)
+	batch.Set(key, s.scratch)
+	return nil
 }

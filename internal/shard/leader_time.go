@@ -105,7 +105,7 @@ func (l *leader) selectStamp(id shardapi.OrderID) (time.Time, error) {
 	if l.state.metadata.Era == 0 || id == (shardapi.OrderID{}) {
 		return l.stampTime, nil
 	}
-	stored, err := l.state.orders.get(l.replica.State(), id)
+	stored, err := l.state.orders.get(l.replica.BufferedState(), id)
 	if stored == nil {
 		return l.stampTime, l.reportReadError(err)
 	}

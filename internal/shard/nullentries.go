@@ -4,10 +4,9 @@ import (
 	"errors"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/writebuffer"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -71,7 +70,7 @@ func (l *leader) findNullEntries(pending stream, spans []sequencerapi.Span) (*co
 			}
 			// A restored sequencer may have given the sequence number another index since.
 			position := shardapi.Position{Epoch: pending.Epoch, Sequence: result.End + uint64(offset)}
-			serial, err := l.state.findSerial(l.replica.State(), position)
+			serial, err := l.state.findSerial(l.replica.BufferedState(), position)
 			if err != nil && !errors.Is(err, errSpanDeleted) {
 				return nil, l.reportReadError(err)
 			}
@@ -90,13 +89,13 @@ func (l *leader) findNullEntries(pending stream, spans []sequencerapi.Span) (*co
 	return result, nil
 }
 
-func (s *state) recordComparison(batch *pebble.Batch, compared *stream, result *comparison) error {
+func (s *state) recordComparison(batch *writebuffer.Buffer, compared *stream, result *comparison) error {
 	compared.ComparedEnd = max(compared.ComparedEnd, result.End)
 	compared.UnverifiedEnd = max(compared.UnverifiedEnd, result.UnverifiedEnd)
 	return errors.Join(s.markNullEntries(batch, compared.Epoch, result.NullSequences), s.putMetadata(batch))
 }
 
-func (s *state) markNullEntries(batch *pebble.Batch, epoch uint16, sequences []uint64) error {
+func (s *state) markNullEntries(batch *writebuffer.Buffer, epoch uint16, sequences []uint64) error {
 	for _, sequence := range sequences {
 		issuance, err := getIssuance(batch, shardapi.Position{Epoch: epoch, Sequence: sequence})
 		if issuance != nil {
@@ -111,7 +110,7 @@ func (s *state) markNullEntries(batch *pebble.Batch, epoch uint16, sequences []u
 }
 
 // readIssuanceReply omits the record of a null entry.
-func (s *state) readIssuanceReply(reader pebble.Reader, position shardapi.Position) (*shardapi.IssuanceReply, error) {
+func (s *state) readIssuanceReply(reader writebuffer.Reader, position shardapi.Position) (*shardapi.IssuanceReply, error) {
 	issuance, err := getIssuance(reader, position)
 	if issuance == nil || issuance.IsNull {
 		return &shardapi.IssuanceReply{}, err

@@ -11,6 +11,7 @@ import (
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/sequencer/sequencerapi"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/writebuffer"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -19,6 +20,7 @@ import (
 type Offline struct {
 	config  Config
 	state   state
+	buffer  *writebuffer.Buffer
 	replica *raftgroup.OfflineReplica
 	// now is the time of the next command, and nextExpiry that of the next expiry command.
 	now, nextExpiry time.Time
@@ -39,11 +41,12 @@ type OfflineOrder struct {
 // offlineMachine implements raftgroup.StateMachine.
 type offlineMachine struct{ *Offline }
 
-func (m offlineMachine) Load(reader pebble.Reader) error { return m.state.load(reader) }
-func (m offlineMachine) SetLeader(bool)                  {}
+func (m offlineMachine) SetBuffer(buffer *writebuffer.Buffer) { m.buffer = buffer }
+func (m offlineMachine) Load(pebble.Reader) error             { return m.state.load(m.buffer) }
+func (m offlineMachine) SetLeader(bool)                       {}
 
-func (m offlineMachine) Apply(batch *pebble.Batch, command []byte) (any, error) {
-	return nil, m.state.apply(batch, command)
+func (m offlineMachine) Apply(_ *pebble.Batch, command []byte) (any, error) {
+	return nil, m.state.apply(m.buffer, command)
 }
 
 // CreateOffline uses Number, IssuanceRetention and the part of Raft that raftgroup.CreateOffline names.
@@ -119,7 +122,7 @@ func (o *Offline) Commit() (*sequencerapi.Run, error) {
 	}
 	run := &sequencerapi.Run{Shard: o.config.Number, FirstSequence: o.submittedCount}
 	o.submittedCount = o.state.getLastStream().Next
-	if err := scanIssuances(o.replica.State(), run.Epoch, run.FirstSequence, o.submittedCount, func(issuance *shardapi.Issuance) bool {
+	if err := scanIssuances(o.buffer, run.Epoch, run.FirstSequence, o.submittedCount, func(issuance *shardapi.Issuance) bool {
 		run.Entries = append(run.Entries, sequencerapi.RunEntry{Entry: bytes.Clone(issuance.Entry), LeafHash: issuance.LeafHash, Deadline: issuance.Deadline})
 		return true
 	}); err != nil {

@@ -6,9 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/writebuffer"
 )
 
 // maxCachedIdentifiers covers several seconds of orders at a shard's highest rate.
@@ -35,16 +34,25 @@ type orderCache struct {
 }
 
 // reset empties the cache.
-func (c *orderCache) reset(reader pebble.Reader) error {
+func (c *orderCache) reset(reader writebuffer.Reader) error {
 	*c = orderCache{orders: make(map[shardapi.OrderID]*storedOrder)}
-	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: []byte{tableOrders}, UpperBound: []byte{tableOrders + 1}})
-	if err != nil {
-		return err
+	bound, err := reader.FindKeyBound(tableOrders)
+	if bound != nil {
+		c.highestUncached = shardapi.OrderID(bound[1:])
 	}
-	if iterator.Last() {
-		c.highestUncached = shardapi.OrderID(iterator.Key()[1:])
-	}
-	return iterator.Close()
+	return err
+}
+
+// evictBelow follows the deletion of the orders below first.
+func (c *orderCache) evictBelow(first shardapi.OrderID) {
+	c.queue = slices.DeleteFunc(c.queue, func(id shardapi.OrderID) bool {
+		isDeleted := bytes.Compare(id[:], first[:]) < 0
+		if isDeleted {
+			c.identifierCount -= len(c.orders[id].validations)
+			delete(c.orders, id)
+		}
+		return isDeleted
+	})
 }
 
 func (c *orderCache) insert(stored *storedOrder) {
@@ -78,7 +86,7 @@ func (c *orderCache) coversWithSources(id shardapi.OrderID) bool {
 }
 
 // get returns the order with id, or nil. The zero cache keeps nothing.
-func (c *orderCache) get(reader pebble.Reader, id shardapi.OrderID) (*storedOrder, error) {
+func (c *orderCache) get(reader writebuffer.Reader, id shardapi.OrderID) (*storedOrder, error) {
 	if c.orders == nil {
 		return readOrder(reader, id)
 	}
@@ -93,9 +101,9 @@ func (c *orderCache) get(reader pebble.Reader, id shardapi.OrderID) (*storedOrde
 }
 
 // readOrder returns the order with id from the database, or nil.
-func readOrder(reader pebble.Reader, id shardapi.OrderID) (*storedOrder, error) {
+func readOrder(reader writebuffer.Reader, id shardapi.OrderID) (*storedOrder, error) {
 	var stored storedOrder
-	err := scanRange(reader, makeOrderKey(id, partOrder), makeOrderKey(id, 0xff), func(key, value []byte) (bool, error) {
+	err := reader.Scan(makeOrderKey(id, partOrder), makeOrderKey(id, 0xff), func(key, value []byte) (bool, error) {
 		return true, stored.decodePart(key[orderKeySize-1:], value)
 	})
 	if err != nil {

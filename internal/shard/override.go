@@ -3,10 +3,9 @@ package shard
 import (
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/writebuffer"
 )
 
 // An override may lose the finalization of any earlier order, and the deactivation of any earlier authorization. The leader
@@ -18,7 +17,7 @@ func predatesOverride(order *shardapi.Order, overrideID uint64) bool {
 }
 
 // failIfOverridden makes request fail its order if that predates an override, because the log may have its leaf already (I5).
-func (s *state) failIfOverridden(reader pebble.Reader, request *shardapi.FinalizeRequest, overrideID uint64) error {
+func (s *state) failIfOverridden(reader writebuffer.Reader, request *shardapi.FinalizeRequest, overrideID uint64) error {
 	if overrideID == 0 {
 		return nil
 	}
@@ -32,7 +31,7 @@ func (s *state) failIfOverridden(reader pebble.Reader, request *shardapi.Finaliz
 
 // skipOverriddenValidations follows record, which is nil or of kindControl, to the latest unexpired validation whose
 // order does not predate the override overrideID. It returns nil if there is none.
-func (s *state) skipOverriddenValidations(reader pebble.Reader, record *indexRecord, overrideID uint64, now time.Time) (*indexRecord, error) {
+func (s *state) skipOverriddenValidations(reader writebuffer.Reader, record *indexRecord, overrideID uint64, now time.Time) (*indexRecord, error) {
 	if record == nil || overrideID == 0 {
 		return record, nil
 	}

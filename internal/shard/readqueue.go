@@ -2,14 +2,12 @@ package shard
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/writebuffer"
 )
 
 // With the batch in progress, maxQueuedOrderReads leaves half of maxQueuedCount to other requests.
@@ -18,7 +16,7 @@ const maxQueuedOrderReads = maxQueuedCount / 4
 // queuedRead belongs to a request that has passed its linearizable read or its command.
 type queuedRead struct {
 	state raftgroup.SharedState // at least as new as the request
-	read  func(pebble.Reader) error
+	read  func(*writebuffer.Buffer) error
 	done  func(error) // runs on the loop
 	err   error
 }
@@ -30,7 +28,11 @@ type readQueue struct {
 	running bool
 }
 
-func (s *Shard) queueRead(queue *readQueue, read func(pebble.Reader) error, done func(error)) {
+func (s *Shard) queueRead(queue *readQueue, read func(writebuffer.Reader) error, done func(error)) {
+	s.queueBufferRead(queue, func(buffer *writebuffer.Buffer) error { return read(buffer.Latest()) }, done)
+}
+
+func (s *Shard) queueBufferRead(queue *readQueue, read func(*writebuffer.Buffer) error, done func(error)) {
 	s.queuedCount.Add(1)
 	queue.reads = append(queue.reads, queuedRead{state: s.replica.ShareState(), read: read, done: done})
 	if !queue.running {
@@ -58,19 +60,20 @@ func (s *Shard) runReads(queue *readQueue) {
 }
 
 // queueOrderRead replies with the result of read, which runs off the loop on a snapshot and without the order cache.
-func queueOrderRead[Reply any](s *Shard, read func(*state, pebble.Reader) (*Reply, error), reply func(*Reply, error)) {
+func queueOrderRead[Reply any](s *Shard, read func(*state, writebuffer.Reader) (*Reply, error), reply func(*Reply, error)) {
 	if len(s.orderReads.reads) >= maxQueuedOrderReads {
 		reply(nil, fmt.Errorf("%w: %d reads of older orders are queued", rpc.ErrOverloaded, maxQueuedOrderReads))
 		return
 	}
 	var result *Reply
-	s.queueRead(&s.orderReads, func(reader pebble.Reader) error {
-		snapshot := reader.(*pebble.DB).NewSnapshot()
-		stored, err := getRecord[metadata](snapshot, makeMetadataKey())
-		if err == nil {
-			result, err = read(&state{metadata: *cmp.Or(stored, new(metadata))}, snapshot)
-		}
-		return errors.Join(err, snapshot.Close())
+	s.queueBufferRead(&s.orderReads, func(buffer *writebuffer.Buffer) error {
+		return buffer.ReadSnapshot(func(snapshot writebuffer.View) error {
+			stored, err := getRecord[metadata](snapshot, makeMetadataKey())
+			if err == nil {
+				result, err = read(&state{shard: s.config.Number, metadata: *cmp.Or(stored, new(metadata))}, snapshot)
+			}
+			return err
+		})
 	}, func(err error) { reply(result, err) })
 }
 
@@ -81,7 +84,7 @@ func (s *Shard) respondToOrderRead(request *shardapi.OrderRequest, reply func(*s
 		return s.respondWithOrder(request, reply)
 	}
 	leaderTime := s.getLeaderTime()
-	queueOrderRead(s, func(view *state, reader pebble.Reader) (*shardapi.OrderReply, error) {
+	queueOrderRead(s, func(view *state, reader writebuffer.Reader) (*shardapi.OrderReply, error) {
 		if request.WithIssuance {
 			if result, err := readValidOrder(reader, request.ID); result != nil || err != nil {
 				return result, err
@@ -103,15 +106,15 @@ func (s *Shard) respondToAuthorizationRead(id *shardapi.AuthorizationID, reply f
 	if s.state.orders.covers(id.Order) {
 		return respondWith(s.readAuthorization)(id, reply)
 	}
-	queueOrderRead(s, func(view *state, reader pebble.Reader) (*shardapi.AuthorizationReply, error) {
+	queueOrderRead(s, func(view *state, reader writebuffer.Reader) (*shardapi.AuthorizationReply, error) {
 		return view.describeAuthorization(reader, *id)
 	}, reply)
 	return nil
 }
 
 func (s *Shard) respondWithOrderList(request *shardapi.ListOrdersRequest, reply func(*shardapi.ListOrdersReply, error)) error {
-	queueOrderRead(s, func(view *state, reader pebble.Reader) (*shardapi.ListOrdersReply, error) {
-		return view.listOrders(reader, view.getTime(), request)
+	queueOrderRead(s, func(view *state, reader writebuffer.Reader) (*shardapi.ListOrdersReply, error) {
+		return view.listOrders(reader, s.state.partitions.getAll(), request)
 	}, reply)
 	return nil
 }

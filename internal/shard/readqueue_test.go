@@ -30,7 +30,7 @@ func TestPollsOfOlderOrdersAreNotReadOnTheLoop(t *testing.T) {
 		return append(encoded, rpc.Encode(call(f, shardapi.ListOrders, &shardapi.ListOrdersRequest{Account: testAccount}))...)
 	}
 	expected := poll()
-	f.shard.loop.Post(func() { _ = f.shard.state.orders.reset(f.shard.replica.State()) })
+	f.shard.loop.Post(func() { _ = f.shard.state.orders.reset(f.shard.replica.BufferedState()) })
 	if actual := poll(); !bytes.Equal(actual, expected) {
 		t.Errorf("without the cache the replies are %q, expected %q", actual, expected)
 	}

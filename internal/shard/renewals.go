@@ -4,10 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/writebuffer"
 )
 
 // This file alone decides whether an order is a renewal, and from which limits that exempts it. A frontend only reports what
@@ -15,11 +14,9 @@ import (
 
 // recordPrecedent makes order, which is being finalized, the precedent of later orders for its identifiers.
 // isExempt means that it has used the exemption of a due replacement.
-func (s *state) recordPrecedent(batch *pebble.Batch, now time.Time, order *shardapi.Order, isExempt bool) error {
+func (s *state) recordPrecedent(batch *writebuffer.Buffer, now time.Time, order *shardapi.Order, isExempt bool) error {
 	for _, key := range order.AttemptKeys {
-		if err := s.counters.Decrement(batch, key); err != nil {
-			return err
-		}
+		s.counters.Decrement(batch, key)
 	}
 	switch {
 	case isExempt && !order.Renewal: // Otherwise each renewal of these names could be replaced by further names, and those likewise.
@@ -32,7 +29,7 @@ func (s *state) recordPrecedent(batch *pebble.Batch, now time.Time, order *shard
 }
 
 // findPrecedent reports who has finalized an order for exactly identifiers within maxRecordAge. It may run off the loop.
-func (s *state) findPrecedent(reader pebble.Reader, account shardapi.AccountID, identifiers []acme.Identifier, now time.Time) (shardapi.Precedent, error) {
+func (s *state) findPrecedent(reader writebuffer.Reader, account shardapi.AccountID, identifiers []acme.Identifier, now time.Time) (shardapi.Precedent, error) {
 	latest, err := s.findRecent(reader, hashIdentifiers(kindNameSet, shardapi.AccountID{}, identifiers...), now)
 	switch {
 	case err != nil:

@@ -14,6 +14,7 @@ import (
 	"heliotrope.example/mtca/internal/raftgroup"
 	"heliotrope.example/mtca/internal/retention"
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/writebuffer"
 )
 
 // Config configures one replica of a shard.
@@ -35,6 +36,7 @@ type Shard struct {
 	replica *raftgroup.Replica
 	metrics *metrics
 	state   state
+	buffer  *writebuffer.Buffer // of the loaded state
 	leases  leaseTracker
 	leader  *leader // nil unless this replica leads
 	// isLeading tells other goroutines whether leader is set.
@@ -80,22 +82,25 @@ func (s *Shard) DescribeOutage() string {
 	return "the sequencer accepts runs, but the backlog has not advanced for over " + outcomeTimeout.String()
 }
 
+// SetBuffer implements raftgroup.BufferedMachine.
+func (s *Shard) SetBuffer(buffer *writebuffer.Buffer) { s.buffer = buffer }
+
 // Load implements raftgroup.StateMachine.
-func (s *Shard) Load(reader pebble.Reader) error {
+func (s *Shard) Load(pebble.Reader) error {
 	s.leases.withholdAll()
 	defer s.stopwatch.Observe(&s.state.ages, s.loop.Monotonic)
-	return s.state.load(reader)
+	return s.state.load(s.buffer)
 }
 
 // Apply implements raftgroup.StateMachine.
-func (s *Shard) Apply(batch *pebble.Batch, command []byte) (any, error) {
+func (s *Shard) Apply(_ *pebble.Batch, command []byte) (any, error) {
 	defer s.stopwatch.Observe(&s.state.ages, s.loop.Monotonic)
-	err := s.state.apply(batch, command)
+	err := s.state.apply(s.buffer, command)
 	return s.state.result, err
 }
 
 // ApplyOverride implements raftgroup.OverrideObserver.
-func (s *Shard) ApplyOverride(batch *pebble.Batch) error { return s.state.startEpoch(batch) }
+func (s *Shard) ApplyOverride(*pebble.Batch) error { return s.state.startEpoch(s.buffer) }
 
 // SetLeader implements raftgroup.StateMachine.
 func (s *Shard) SetLeader(isLeader bool) {

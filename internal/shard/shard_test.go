@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/eventloop"
@@ -18,6 +18,7 @@ import (
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/sim/simenv"
 	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/internal/writebuffer/buffertest"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -252,7 +253,7 @@ func TestUncachedDownloadEqualsTheCachedOne(t *testing.T) {
 	f.stalled = true
 	uncertified := f.createReadyOrder("d.test")
 	f.finalize(uncertified, "d.test")
-	if err := f.shard.state.orders.reset(f.shard.replica.State()); err != nil {
+	if err := f.shard.state.orders.reset(f.shard.replica.BufferedState()); err != nil {
 		t.Fatal(err)
 	}
 	if reply := f.checkStatus(uncertified, acme.StatusProcessing); reply.Issuance != nil {
@@ -453,8 +454,7 @@ func TestEntryIsAcceptedOnlyWithinItsLeaseAndTerm(t *testing.T) {
 func TestIssuanceIsFoundBesideSpansWithoutSerialNumbers(t *testing.T) {
 	serials := []mtc.Serial{mtc.NewSerial(1, 5), 0, 0, 0, mtc.NewSerial(1, 9), 0}
 	s := state{metadata: metadata{Streams: []stream{{Certified: uint64(len(serials))}}}}
-	batch := openTestDatabase(t).NewIndexedBatch()
-	defer batch.Close()
+	batch := buffertest.Open(t, vfs.NewMem())
 	for index, serial := range serials {
 		sequence := uint64(index)
 		testutil.RequireNoError(t, s.putRecord(batch, makePositionKey(tableSpans, 0, sequence), &span{FirstSequence: sequence, Count: 1, FirstSerial: serial}))
@@ -469,28 +469,32 @@ func TestIssuanceIsFoundBesideSpansWithoutSerialNumbers(t *testing.T) {
 
 // Each partition holds every third ID, so a page takes its IDs from all of them.
 func TestOrderListMergesPartitions(t *testing.T) {
-	db := openTestDatabase(t)
-	batch, startTime := db.NewBatch(), time.Unix(1_800_000_000, 0)
-	var expected []shardapi.OrderID
+	batch, startTime := buffertest.Open(t, vfs.NewMem()), time.Unix(1_800_000_000, 0)
+	s := loadTestState(t, batch)
+	var expected []listedOrder
 	for i := range 4 * listPageSize {
-		s := state{metadata: metadata{Streams: []stream{{Next: uint64(i % 3 * partitionSize)}}}}
+		s.metadata.Streams[0].Next = uint64(i % 3 * partitionSize)
 		order := shardapi.Order{ID: shardapi.NewOrderID(0, startTime.Add(time.Duration(i)*time.Minute))}
 		order.Account[11] = byte(i % 4) // The even values are the neighbors of testAccount.
+		outcome := orderOutcome(i / 6 % 3)
 		if i%2 == 1 {
 			order.Account = testAccount
-			expected = append(expected, order.ID)
+			expected = append(expected, listedOrder{order.ID, outcome})
 		}
-		testutil.RequireNoError(t, s.indexOrder(batch, &order))
+		s.indexOrder(batch, &order, outcomeOpen)
+		s.metadata.Streams[0].Next += uint64(i / 18 % 2 * partitionSize)
+		s.indexOrder(batch, &order, outcome)
 	}
-	testutil.RequireNoError(t, batch.Commit(pebble.NoSync))
-	request := &shardapi.ListOrdersRequest{Account: testAccount}
-	for _, page := range [][]shardapi.OrderID{expected[:listPageSize], expected[listPageSize:], nil} {
-		ids, err := findOrderIDs(db, toDay(request.After.CreatedAt()), request)
-		if err != nil || !slices.Equal(ids, page) {
-			t.Fatalf("the page after %v has %d IDs and error %v, expected %d others", request.After, len(ids), err, len(page))
-		}
-		if len(ids) > 0 {
-			request.After = ids[len(ids)-1]
+	for _, partitions := range [][]partition{s.partitions.getAll(), loadTestState(t, batch).partitions.getAll()} {
+		var after shardapi.OrderID
+		for _, page := range [][]listedOrder{expected[:listPageSize], expected[listPageSize:], nil} {
+			actual, err := findListedOrders(batch, partitions, testAccount, after)
+			if err != nil || !slices.Equal(actual, page) {
+				t.Fatalf("the page after %v has %d IDs and error %v, expected %d others", after, len(actual), err, len(page))
+			}
+			if len(actual) > 0 {
+				after = actual[len(actual)-1].id
+			}
 		}
 	}
 }

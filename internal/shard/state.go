@@ -7,13 +7,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/tinylib/msgp/msgp"
 
 	"heliotrope.example/mtca/internal/retention"
 	"heliotrope.example/mtca/internal/rpc"
 	"heliotrope.example/mtca/internal/shard/counters"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/writebuffer"
 )
 
 // A command is its kind, the leader's time in Unix seconds (8 bytes), and a message. Stored Raft
@@ -42,12 +42,13 @@ func appendCommand(dst []byte, kind byte, now time.Time, message msgp.Marshaler)
 // state is the deterministic state machine of a shard. Every command is idempotent, and one whose
 // precondition does not hold has no effect.
 type state struct {
-	shard    uint16
-	metadata metadata // equal to the stored record
-	orders   orderCache
-	index    hashIndex
-	ages     retention.Timeline // equal to the stored record
-	counters counters.Table
+	shard      uint16
+	metadata   metadata // equal to the stored record
+	orders     orderCache
+	index      hashIndex
+	partitions partitionList
+	ages       retention.Timeline // equal to the stored record
+	counters   counters.Table
 	// hasOrdersPlacedByAccount means that an order without IsPlacedByName may be a precedent. It is read off the loop.
 	hasOrdersPlacedByAccount atomic.Bool
 	// result is what the last command returns to its proposer, or nil.
@@ -60,7 +61,7 @@ type state struct {
 	onAccountRestricted func(shardapi.AccountID)
 }
 
-func (s *state) load(reader pebble.Reader) error {
+func (s *state) load(reader writebuffer.Reader) error {
 	stored, err := getRecord[metadata](reader, makeMetadataKey())
 	switch {
 	case err != nil:
@@ -72,20 +73,24 @@ func (s *state) load(reader pebble.Reader) error {
 	default:
 		s.metadata = *stored
 	}
-	if s.ages, err = retention.ReadTimeline(reader, []byte{tableAges}); err != nil {
+	ages, err := reader.Get([]byte{tableAges})
+	if s.ages = (retention.Timeline{}); ages != nil {
+		s.ages, err = retention.ParseTimeline(ages)
+	}
+	if err != nil {
 		return err
 	}
 	s.lastSpan = epochSpan{}
 	s.updatePlacementFlag()
-	return errors.Join(s.counters.Load(reader, tableCounters, s.getTime()), s.orders.reset(reader), s.index.load(reader, s.metadata.IndexGeneration))
+	return errors.Join(s.counters.Load(reader, tableCounters, s.getTime()), s.orders.reset(reader), s.partitions.load(reader), s.index.load(reader, s.metadata.IndexGeneration))
 }
 
-func (s *state) putMetadata(batch *pebble.Batch) error {
+func (s *state) putMetadata(batch *writebuffer.Buffer) error {
 	s.updatePlacementFlag()
 	return s.putRecord(batch, makeMetadataKey(), &s.metadata)
 }
 
-func (s *state) apply(batch *pebble.Batch, command []byte) error {
+func (s *state) apply(batch *writebuffer.Buffer, command []byte) error {
 	if len(command) < commandHeaderSize {
 		return fmt.Errorf("command has %d bytes, expected at least %d", len(command), commandHeaderSize)
 	}
@@ -121,7 +126,7 @@ func (s *state) apply(batch *pebble.Batch, command []byte) error {
 }
 
 func applyMessage[T any, P rpc.Message[T]](
-	batch *pebble.Batch, command []byte, apply func(*pebble.Batch, time.Time, *T) error,
+	batch *writebuffer.Buffer, command []byte, apply func(*writebuffer.Buffer, time.Time, *T) error,
 ) error {
 	message, err := rpc.Decode[T, P](command[commandHeaderSize:])
 	if err != nil {

@@ -3,17 +3,16 @@ package shard
 import (
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/writebuffer"
 )
 
-func getAccount(reader pebble.Reader, id shardapi.AccountID) (*shardapi.Account, error) {
+func getAccount(reader writebuffer.Reader, id shardapi.AccountID) (*shardapi.Account, error) {
 	return getRecord[shardapi.Account](reader, makeAccountKey(id))
 }
 
 // getKeyClaim returns the zero claim for an unclaimed key.
-func getKeyClaim(reader pebble.Reader, thumbprint shardapi.Thumbprint) (*shardapi.KeyClaim, error) {
+func getKeyClaim(reader writebuffer.Reader, thumbprint shardapi.Thumbprint) (*shardapi.KeyClaim, error) {
 	claim, err := getRecord[shardapi.KeyClaim](reader, makeClaimKey(thumbprint))
 	if claim == nil {
 		claim = new(shardapi.KeyClaim)
@@ -21,7 +20,7 @@ func getKeyClaim(reader pebble.Reader, thumbprint shardapi.Thumbprint) (*shardap
 	return claim, err
 }
 
-func (s *state) claimKey(batch *pebble.Batch, _ time.Time, request *shardapi.ClaimRequest) error {
+func (s *state) claimKey(batch *writebuffer.Buffer, _ time.Time, request *shardapi.ClaimRequest) error {
 	current, err := getKeyClaim(batch, request.Thumbprint)
 	if err != nil || *current != request.Previous {
 		return err
@@ -41,7 +40,7 @@ func (s *state) claimKey(batch *pebble.Batch, _ time.Time, request *shardapi.Cla
 	return s.putRecord(batch, makeClaimKey(request.Thumbprint), &request.Claim)
 }
 
-func (s *state) updateAccount(batch *pebble.Batch, _ time.Time, account *shardapi.Account) error {
+func (s *state) updateAccount(batch *writebuffer.Buffer, _ time.Time, account *shardapi.Account) error {
 	current, err := getAccount(batch, account.ID)
 	if err != nil || current == nil || current.Version != account.Version {
 		return err

@@ -3,15 +3,14 @@ package shard
 import (
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/writebuffer"
 )
 
 // forbidReuse marks the authorizations of order whose CAA records, according to problem, forbid only the
 // method of their validation. They stay valid for the orders that have them.
-func (s *state) forbidReuse(batch *pebble.Batch, order *shardapi.Order, problem *acme.Problem) error {
+func (s *state) forbidReuse(batch *writebuffer.Buffer, order *shardapi.Order, problem *acme.Problem) error {
 	for index, identifier := range order.Identifiers {
 		if problem == nil || !slices.ContainsFunc(problem.Subproblems, func(cause *acme.Problem) bool {
 			return cause != nil && cause.AllowsOtherMethod && cause.Identifier != nil && *cause.Identifier == identifier
@@ -32,7 +31,7 @@ func (s *state) forbidReuse(batch *pebble.Batch, order *shardapi.Order, problem 
 }
 
 // confirmReusable is confirmControl, but also rejects an authorization that forbidReuse has marked.
-func (s *state) confirmReusable(reader pebble.Reader, id shardapi.AuthorizationID, order *shardapi.Order, identifier acme.Identifier) (bool, error) {
+func (s *state) confirmReusable(reader writebuffer.Reader, id shardapi.AuthorizationID, order *shardapi.Order, identifier acme.Identifier) (bool, error) {
 	source, err := s.getAuthorization(reader, id)
 	if source == nil || source.validations[id.Index].IsForbidden {
 		return false, err

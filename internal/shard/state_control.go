@@ -4,10 +4,9 @@ import (
 	"crypto/sha256"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/writebuffer"
 )
 
 // The kinds of records in the index.
@@ -32,7 +31,7 @@ func hashIdentifiers(kind byte, account shardapi.AccountID, identifiers ...acme.
 }
 
 // findRecent returns the record for hash if it is at most maxRecordAge old, or nil. It may run off the loop.
-func (s *state) findRecent(reader pebble.Reader, hash indexHash, now time.Time) (*indexRecord, error) {
+func (s *state) findRecent(reader writebuffer.Reader, hash indexHash, now time.Time) (*indexRecord, error) {
 	record, err := s.index.findRecord(reader, hash)
 	if record == nil || now.Sub(time.Unix(record.Time, 0)) > maxRecordAge {
 		return nil, err
@@ -42,7 +41,7 @@ func (s *state) findRecent(reader pebble.Reader, hash indexHash, now time.Time) 
 
 // indexPrevious replaces the deactivated authorization in the index by the latest earlier one that is still valid, if any.
 // No later authorization links to those that it skips, so each is skipped once.
-func (s *state) indexPrevious(batch *pebble.Batch, now time.Time, hash indexHash, deactivated *validationRecord) error {
+func (s *state) indexPrevious(batch *writebuffer.Buffer, now time.Time, hash indexHash, deactivated *validationRecord) error {
 	next := indexRecord{Time: deactivated.Validation.Time}
 	for id := deactivated.Previous; id != nil && next.ID == nil; {
 		source, err := s.getAuthorization(batch, *id)
@@ -63,7 +62,7 @@ func (s *state) indexPrevious(batch *pebble.Batch, now time.Time, hash indexHash
 
 // confirmControl reports whether id is an authorization of account for identifier that succeeded in
 // the current era, after the override overrideID, and was not deactivated.
-func (s *state) confirmControl(reader pebble.Reader, id shardapi.AuthorizationID, account shardapi.AccountID, identifier acme.Identifier, overrideID uint64) (bool, error) {
+func (s *state) confirmControl(reader writebuffer.Reader, id shardapi.AuthorizationID, account shardapi.AccountID, identifier acme.Identifier, overrideID uint64) (bool, error) {
 	source, err := s.getAuthorization(reader, id)
 	return source != nil && source.order.Era >= s.metadata.Era && source.order.Account == account && source.order.Identifiers[id.Index] == identifier &&
 		!predatesOverride(&source.order, overrideID) && source.validations[id.Index].Validation.Stage == shardapi.ValidationSucceeded, err
@@ -77,7 +76,7 @@ func (s *state) isEstablished() bool {
 // findReusable sets order.Reused to candidates for confirmReused. The leader does
 // this before it proposes the order, so that only one replica searches the indexes. The order's status
 // follows later changes of a reused authorization, so a stale result is harmless. It runs off the loop.
-func (s *state) findReusable(reader pebble.Reader, order *shardapi.Order, now time.Time) error {
+func (s *state) findReusable(reader writebuffer.Reader, order *shardapi.Order, now time.Time) error {
 	order.Reused = nil
 	for i, identifier := range order.Identifiers {
 		record, err := s.findRecent(reader, hashIdentifiers(kindControl, order.Account, identifier), now)
@@ -95,7 +94,7 @@ func (s *state) findReusable(reader pebble.Reader, order *shardapi.Order, now ti
 }
 
 // confirmReused removes the candidates from order.Reused that confirmReusable rejects.
-func (s *state) confirmReused(reader pebble.Reader, order *shardapi.Order) error {
+func (s *state) confirmReused(reader writebuffer.Reader, order *shardapi.Order) error {
 	anyConfirmed := false
 	for i, id := range order.Reused {
 		if id == (shardapi.AuthorizationID{}) {

@@ -4,15 +4,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/writebuffer"
 )
 
 // maxDiversionCount bounds the different sets of shards that were down.
 const maxDiversionCount = 32
 
-func (s *state) recordDiversion(batch *pebble.Batch, now time.Time, workingShards []uint16) error {
+func (s *state) recordDiversion(batch *writebuffer.Buffer, now time.Time, workingShards []uint16) error {
 	if len(workingShards) == 0 {
 		return nil
 	}

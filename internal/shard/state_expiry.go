@@ -4,9 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/writebuffer"
 )
 
 const (
@@ -31,9 +30,7 @@ func (s *Shard) proposeExpiry() {
 }
 
 // putAges stores s.ages, whose positions are the Unix times that records carry.
-func (s *state) putAges(batch *pebble.Batch) error {
-	return batch.Set([]byte{tableAges}, s.ages.Marshal(), nil)
-}
+func (s *state) putAges(batch *writebuffer.Buffer) { batch.Set([]byte{tableAges}, s.ages.Marshal()) }
 
 // getOpenTime returns the earliest Unix time that a new record can carry in the current era.
 func (s *state) getOpenTime() uint64 {
@@ -41,18 +38,18 @@ func (s *state) getOpenTime() uint64 {
 }
 
 // setTime applies a time command. A new era gives new records times that old ones have had, so those lose their age.
-func (s *state) setTime(batch *pebble.Batch, now time.Time, era uint32) error {
+func (s *state) setTime(batch *writebuffer.Buffer, now time.Time, era uint32) error {
 	isSetBack := now.Unix() < s.metadata.Time
 	s.metadata.Time, s.metadata.Era = now.Unix(), era
-	if !isSetBack {
-		return s.putMetadata(batch)
+	if isSetBack {
+		s.ages.Rewind(s.getOpenTime())
+		s.putAges(batch)
 	}
-	s.ages.Rewind(s.getOpenTime())
-	return errors.Join(s.putAges(batch), s.putMetadata(batch))
+	return s.putMetadata(batch)
 }
 
 // expireRecords deletes the records that have passed their retention period on both clocks.
-func (s *state) expireRecords(batch *pebble.Batch, now time.Time, command *expireCommand) error {
+func (s *state) expireRecords(batch *writebuffer.Buffer, now time.Time, command *expireCommand) error {
 	if s.metadata.ExpiryClock == 0 || command.RunningTime == 0 && now.Unix() <= s.metadata.ExpiryClock {
 		return nil
 	}
@@ -66,22 +63,19 @@ func (s *state) expireRecords(batch *pebble.Batch, now time.Time, command *expir
 		}
 		s.ages.Advance(command.RunningTime)
 		s.ages.Record(s.getOpenTime())
-		if err := s.putAges(batch); err != nil {
-			return err
-		}
+		s.putAges(batch)
 	}
 	s.metadata.ExpiryClock = max(s.metadata.ExpiryClock, min(now.Unix(), s.metadata.ExpiryClock+int64(step.Seconds())))
 	cutoff := time.Unix(findCutoff(shardapi.OrderRetention), 0)
-	err := errors.Join(
-		batch.DeleteRange([]byte{tableOrders}, makeOrderKey(shardapi.FirstOrderID(s.shard, cutoff), partOrder), nil),
-		batch.DeleteRange([]byte{tableCancellations}, makeCancellationKey(shardapi.FirstOrderID(s.shard, cutoff)), nil),
-		s.index.deleteGenerations(batch, cutoff.Unix()),
-		batch.DeleteRange([]byte{tableAccountOrders}, makeNumberKey(tableAccountOrders, toDay(cutoff)), nil),
-		s.counters.DeleteExpired(batch),
-		batch.DeleteRange([]byte{tableKeyHashes}, []byte{tableKeyHashes + 1}, nil),
-		s.orders.reset(batch),
-		s.putMetadata(batch),
-	)
+	firstOrder := shardapi.FirstOrderID(s.shard, cutoff)
+	batch.DeleteRange([]byte{tableOrders}, makeOrderKey(firstOrder, partOrder))
+	batch.DeleteRange([]byte{tableCancellations}, makeCancellationKey(firstOrder))
+	s.orders.evictBelow(firstOrder)
+	s.index.deleteGenerations(batch, cutoff.Unix())
+	s.partitions.deleteBefore(batch, toDay(cutoff))
+	s.counters.DeleteExpired(batch)
+	deleteTable(batch, tableKeyHashes)
+	err := s.putMetadata(batch)
 	// On a quiet shard, a generation would otherwise never be full, and so never expire.
 	if s.index.setBitCount > 0 && toDay(time.Unix(s.metadata.ExpiryClock, 0)) != previousDay {
 		err = errors.Join(err, s.closeGeneration(batch, now.Unix()))
@@ -90,7 +84,7 @@ func (s *state) expireRecords(batch *pebble.Batch, now time.Time, command *expir
 	s.lastSpan = epochSpan{}
 	issuanceCutoff := min(cutoff.Unix(), findCutoff(time.Duration(command.IssuanceRetentionSeconds)*time.Second))
 	oldestOrder := shardapi.FirstOrderID(s.shard, time.Unix(issuanceCutoff, 0).Add(-shardapi.OrderLifetime))
-	err = errors.Join(err, batch.DeleteRange([]byte{tableReplacements}, makeReplacementKey(oldestOrder), nil))
+	batch.DeleteRange([]byte{tableReplacements}, makeReplacementKey(oldestOrder))
 	for _, expired := range s.metadata.Streams {
 		err = errors.Join(err, expireIssuances(batch, expired.Epoch, issuanceCutoff))
 	}
@@ -98,7 +92,7 @@ func (s *state) expireRecords(batch *pebble.Batch, now time.Time, command *expir
 }
 
 // expireIssuances deletes the issuance records of epoch that were certified before cutoff.
-func expireIssuances(batch *pebble.Batch, epoch uint16, cutoff int64) error {
+func expireIssuances(batch *writebuffer.Buffer, epoch uint16, cutoff int64) error {
 	var end uint64
 	err := scanSpans(batch, epoch, 0, func(oldest span) bool {
 		if oldest.Time < cutoff {
@@ -106,11 +100,9 @@ func expireIssuances(batch *pebble.Batch, epoch uint16, cutoff int64) error {
 		}
 		return oldest.Time < cutoff
 	})
-	if err != nil || end == 0 {
-		return err
+	if err == nil {
+		batch.DeleteRange(makePositionKey(tableIssuances, epoch, 0), makePositionKey(tableIssuances, epoch, end))
+		batch.DeleteRange(makePositionKey(tableSpans, epoch, 0), makePositionKey(tableSpans, epoch, end))
 	}
-	return errors.Join(
-		batch.DeleteRange(makePositionKey(tableIssuances, epoch, 0), makePositionKey(tableIssuances, epoch, end), nil),
-		batch.DeleteRange(makePositionKey(tableSpans, epoch, 0), makePositionKey(tableSpans, epoch, end), nil),
-	)
+	return err
 }

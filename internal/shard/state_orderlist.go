@@ -2,13 +2,13 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
-	"time"
-
-	"github.com/cockroachdb/pebble/v2"
+	"sync/atomic"
 
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/writebuffer"
 )
 
 const (
@@ -17,62 +17,150 @@ const (
 	// partitionSize is the number of finalized orders after which tableAccountOrders starts a partition.
 	// Compaction then no longer rewrites the earlier ones, and a listing needs one more seek.
 	partitionSize = 1 << 18
+	// An order is listed until maxListedAge. Neither it nor its span is deleted before then, so its outcome needs no check.
+	maxListedAge = shardapi.OrderRetention - maxTimeHold - maxTimestampLead
 )
 
-// indexOrder adds order to the list of its account.
-func (s *state) indexOrder(batch *pebble.Batch, order *shardapi.Order) error {
-	finalizedCount, _ := s.countEntries()
-	prefix := makePartitionKey(toDay(order.ID.CreatedAt()), uint32(finalizedCount/partitionSize))
-	return batch.Set(appendAccountOrder(prefix, order.Account, order.ID), nil, nil)
+// orderOutcome is the value of a key in tableAccountOrders, from which a listing knows most statuses without reading the
+// orders. It only increases. An order that is finalized in a later partition has a key in both.
+type orderOutcome byte
+
+const (
+	outcomeOpen      orderOutcome = iota // stored as an empty value; the order has the status
+	outcomeSequenced                     // processing or valid
+	outcomeFailed
+)
+
+type listedOrder struct {
+	id      shardapi.OrderID
+	outcome orderOutcome
 }
 
-// findOrderIDs returns the lowest listPageSize IDs that request asks for, from firstDay on.
-func findOrderIDs(reader pebble.Reader, firstDay uint32, request *shardapi.ListOrdersRequest) ([]shardapi.OrderID, error) {
-	iterator, err := reader.NewIter(&pebble.IterOptions{UpperBound: []byte{tableAccountOrders + 1}})
-	if err != nil {
-		return nil, err
+// partition is a range of keys in tableAccountOrders.
+type partition struct{ day, number uint32 }
+
+func comparePartitions(x, y partition) int {
+	return cmp.Or(cmp.Compare(x.day, y.day), cmp.Compare(x.number, y.number))
+}
+
+// partitionList holds the partitions that have keys, in ascending order. The slice is replaced, never modified.
+type partitionList struct{ sorted atomic.Pointer[[]partition] }
+
+func (l *partitionList) load(reader writebuffer.Reader) (err error) {
+	var found []partition
+	for next := new(partition); next != nil && err == nil; {
+		lower := makePartitionKey(*next)
+		next = nil
+		err = reader.Scan(lower, []byte{tableAccountOrders + 1}, func(key, _ []byte) (bool, error) {
+			first := parsePartitionKey(key)
+			found, next = append(found, first), &partition{first.day, first.number + 1}
+			return false, nil
+		})
 	}
-	var ids []shardapi.OrderID
-	last := shardapi.OrderID(bytes.Repeat([]byte{0xff}, len(request.After))) // No higher ID belongs to the page.
-	for next := makePartitionKey(firstDay, 0); iterator.SeekGE(next); {
-		day, partition := parsePartitionKey(iterator.Key())
-		lower := append(appendAccountOrder(makePartitionKey(day, partition), request.Account, request.After), 0)
-		upper := appendAccountOrder(makePartitionKey(day, partition), request.Account, last)
-		valid := iterator.SeekGE(lower)
-		for count := 0; valid && count < listPageSize && bytes.Compare(iterator.Key(), upper) < 0; count++ {
-			ids = append(ids, shardapi.OrderID(iterator.Key()[len(upper)-len(last):]))
-			valid = iterator.Next()
+	l.sorted.Store(&found)
+	return err
+}
+
+// getAll may run off the loop.
+func (l *partitionList) getAll() []partition { return *l.sorted.Load() }
+
+func (l *partitionList) add(added partition) {
+	if index, isFound := slices.BinarySearchFunc(l.getAll(), added, comparePartitions); !isFound {
+		l.sorted.Store(new(slices.Insert(slices.Clone(l.getAll()), index, added)))
+	}
+}
+
+func (l *partitionList) deleteBefore(batch *writebuffer.Buffer, day uint32) {
+	batch.DeleteRange([]byte{tableAccountOrders}, makeNumberKey(tableAccountOrders, day))
+	l.sorted.Store(new(slices.DeleteFunc(slices.Clone(l.getAll()), func(p partition) bool { return p.day < day })))
+}
+
+// indexOrder adds order to the list of its account.
+func (s *state) indexOrder(batch *writebuffer.Buffer, order *shardapi.Order, outcome orderOutcome) {
+	finalizedCount, _ := s.countEntries()
+	current := partition{toDay(order.ID.CreatedAt()), uint32(finalizedCount / partitionSize)}
+	s.partitions.add(current)
+	var value []byte
+	if outcome != outcomeOpen {
+		value = []byte{byte(outcome)}
+	}
+	batch.Set(appendAccountOrder(makePartitionKey(current), order.Account, order.ID), value)
+}
+
+// indexOutcome follows a change of stored.finalization.
+func (s *state) indexOutcome(batch *writebuffer.Buffer, stored *storedOrder) {
+	switch stage := stored.finalization.Stage; {
+	case !s.hasCompactLayout():
+	case stage == shardapi.FinalizationSequenced:
+		s.indexOrder(batch, &stored.order, outcomeSequenced)
+	case stage == shardapi.FinalizationFailed:
+		s.indexOrder(batch, &stored.order, outcomeFailed)
+	}
+}
+
+// findListedOrders returns the listPageSize orders of account with the lowest IDs above after.
+func findListedOrders(reader writebuffer.Reader, partitions []partition, account shardapi.AccountID, after shardapi.OrderID) ([]listedOrder, error) {
+	var page []listedOrder
+	last := shardapi.OrderID(bytes.Repeat([]byte{0xff}, len(after))) // No higher ID belongs to the page.
+	for _, searched := range partitions {
+		if searched.day < toDay(after.CreatedAt()) || len(page) == listPageSize && searched.day > toDay(last.CreatedAt()) {
+			continue
 		}
-		if iterator.Error() != nil { // The next seek would clear it.
-			break
+		lower := append(appendAccountOrder(makePartitionKey(searched), account, after), 0)
+		upper := append(appendAccountOrder(makePartitionKey(searched), account, last), 0)
+		earlierCount := len(page)
+		err := reader.Scan(lower, upper, func(key, value []byte) (bool, error) {
+			found := listedOrder{id: shardapi.OrderID(key[len(key)-len(after):])}
+			if len(value) > 0 {
+				found.outcome = orderOutcome(value[0])
+			}
+			page = append(page, found)
+			return len(page) < earlierCount+listPageSize, nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		if len(page) == earlierCount {
+			continue
 		}
 		// The partitions of a day overlap, because orders do not arrive in the order of their IDs.
-		slices.SortFunc(ids, func(x, y shardapi.OrderID) int { return bytes.Compare(x[:], y[:]) })
-		if len(ids) >= listPageSize {
-			ids, last = ids[:listPageSize], ids[listPageSize-1]
+		slices.SortFunc(page, func(x, y listedOrder) int {
+			return cmp.Or(bytes.Compare(x.id[:], y.id[:]), cmp.Compare(y.outcome, x.outcome))
+		})
+		if page = slices.CompactFunc(page, func(x, y listedOrder) bool { return x.id == y.id }); len(page) >= listPageSize {
+			page, last = page[:listPageSize], page[listPageSize-1].id
 		}
-		next = makePartitionKey(day, partition+1)
 	}
-	return ids, iterator.Close()
+	return page, nil
 }
 
-func (s *state) listOrders(reader pebble.Reader, now time.Time, request *shardapi.ListOrdersRequest) (*shardapi.ListOrdersReply, error) {
-	ids, err := findOrderIDs(reader, max(toDay(request.After.CreatedAt()), toDay(now.Add(-shardapi.OrderRetention))), request)
+func (s *state) listOrders(reader writebuffer.Reader, partitions []partition, request *shardapi.ListOrdersRequest) (*shardapi.ListOrdersReply, error) {
+	after := shardapi.FirstOrderID(s.shard, s.getTime().Add(-maxListedAge))
+	if bytes.Compare(request.After[:], after[:]) > 0 {
+		after = request.After
+	}
+	page, err := findListedOrders(reader, partitions, request.Account, after)
 	if err != nil {
 		return nil, err
 	}
 	var reply shardapi.ListOrdersReply
-	if len(ids) == listPageSize {
-		reply.Last = &ids[listPageSize-1]
+	if len(page) == listPageSize {
+		reply.Last = &page[listPageSize-1].id
 	}
-	for _, id := range ids {
-		current, err := s.getOrderState(reader, id)
-		if err != nil {
-			return nil, err
+	for _, listed := range page {
+		isListed := listed.outcome == outcomeSequenced
+		if listed.outcome == outcomeOpen {
+			current, err := s.getOrderState(reader, listed.id)
+			if err != nil {
+				return nil, err
+			}
+			isListed = current != nil && current.CurrentStatus() != acme.StatusInvalid
 		}
-		if current != nil && current.CurrentStatus() != acme.StatusInvalid {
-			reply.Orders = append(reply.Orders, id)
+		if isListed {
+			reply.Orders = append(reply.Orders, listed.id)
 		}
 	}
 	return &reply, nil
 }
+
+func (s *state) hasCompactLayout() bool { return false }

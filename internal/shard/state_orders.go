@@ -5,14 +5,13 @@ import (
 	"errors"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/writebuffer"
 )
 
 // getAuthorization returns the order that created the authorization id, or nil.
-func (s *state) getAuthorization(reader pebble.Reader, id shardapi.AuthorizationID) (*storedOrder, error) {
+func (s *state) getAuthorization(reader writebuffer.Reader, id shardapi.AuthorizationID) (*storedOrder, error) {
 	stored, err := s.orders.get(reader, id.Order)
 	if stored == nil || int(id.Index) >= len(stored.validations) || stored.order.AuthorizationID(int(id.Index)) != id {
 		return nil, err
@@ -21,7 +20,7 @@ func (s *state) getAuthorization(reader pebble.Reader, id shardapi.Authorization
 }
 
 // getValidation returns the validation, own or reused, of the identifier at index.
-func (s *state) getValidation(reader pebble.Reader, stored *storedOrder, index int) (*validationRecord, error) {
+func (s *state) getValidation(reader writebuffer.Reader, stored *storedOrder, index int) (*validationRecord, error) {
 	id := stored.order.AuthorizationID(index)
 	if id.Order == stored.order.ID {
 		return &stored.validations[index], nil
@@ -34,7 +33,7 @@ func (s *state) getValidation(reader pebble.Reader, stored *storedOrder, index i
 }
 
 // getOrderState returns the state of the order id, or nil.
-func (s *state) getOrderState(reader pebble.Reader, id shardapi.OrderID) (*shardapi.OrderState, error) {
+func (s *state) getOrderState(reader writebuffer.Reader, id shardapi.OrderID) (*shardapi.OrderState, error) {
 	stored, err := s.orders.get(reader, id)
 	if stored == nil {
 		return nil, err
@@ -61,7 +60,7 @@ func (s *state) getOrderState(reader pebble.Reader, id shardapi.OrderID) (*shard
 	return result, err
 }
 
-func (s *state) createOrder(batch *pebble.Batch, now time.Time, request *shardapi.CreateOrderRequest) error {
+func (s *state) createOrder(batch *writebuffer.Buffer, now time.Time, request *shardapi.CreateOrderRequest) error {
 	order := &request.Order
 	if existing, err := s.orders.get(batch, order.ID); err != nil || existing != nil {
 		return err
@@ -78,8 +77,8 @@ func (s *state) createOrder(batch *pebble.Batch, now time.Time, request *shardap
 			return err
 		}
 	}
-	if isAccepted, err := s.applyCharges(batch, request.Charges); !isAccepted {
-		return err
+	if !s.applyCharges(batch, request.Charges) {
+		return nil
 	}
 	if claim != nil && claim.Replaced != (shardapi.OrderID{}) {
 		if err := s.claimReplacement(batch, now, claim); err != nil {
@@ -93,11 +92,12 @@ func (s *state) createOrder(batch *pebble.Batch, now time.Time, request *shardap
 	if err := s.putRecord(batch, makeOrderKey(order.ID, partOrder), order); err != nil {
 		return err
 	}
-	return errors.Join(s.indexOrder(batch, order), s.recordDiversion(batch, now, order.WorkingShards))
+	s.indexOrder(batch, order, outcomeOpen)
+	return s.recordDiversion(batch, now, order.WorkingShards)
 }
 
 // recordFirstOrder sets the times in the metadata that order is the first to define.
-func (s *state) recordFirstOrder(batch *pebble.Batch, now time.Time, order *shardapi.Order) error {
+func (s *state) recordFirstOrder(batch *writebuffer.Buffer, now time.Time, order *shardapi.Order) error {
 	isFirst, isFirstByName := s.metadata.ExpiryClock == 0, order.IsPlacedByName && s.metadata.NamePlacementTime == 0
 	if !isFirst && !isFirstByName {
 		return nil
@@ -114,11 +114,9 @@ func (s *state) recordFirstOrder(batch *pebble.Batch, now time.Time, order *shar
 	return s.putMetadata(batch)
 }
 
-func (s *state) recordValidation(batch *pebble.Batch, now time.Time, request *shardapi.ValidationRequest) error {
+func (s *state) recordValidation(batch *writebuffer.Buffer, now time.Time, request *shardapi.ValidationRequest) error {
 	if request.Validation.Stage == shardapi.ValidationSucceeded {
-		if err := s.counters.ReleaseHold(batch, request.ID.GetEventID()); err != nil {
-			return err
-		}
+		s.counters.ReleaseHold(batch, request.ID.GetEventID())
 	}
 	stored, err := s.getAuthorization(batch, request.ID)
 	if stored == nil {
@@ -152,7 +150,7 @@ func (s *state) recordValidation(batch *pebble.Batch, now time.Time, request *sh
 	return nil
 }
 
-func (s *state) finalizeOrder(batch *pebble.Batch, now time.Time, request *shardapi.FinalizeRequest) error {
+func (s *state) finalizeOrder(batch *writebuffer.Buffer, now time.Time, request *shardapi.FinalizeRequest) error {
 	issuance := &request.Issuance
 	current, err := s.getOrderState(batch, issuance.Order)
 	if current == nil {
@@ -172,8 +170,8 @@ func (s *state) finalizeOrder(batch *pebble.Batch, now time.Time, request *shard
 			return err
 		}
 	case shardapi.FinalizationSequenced:
-		if isAccepted, err := s.applyCharges(batch, request.Charges); !isAccepted {
-			return err
+		if !s.applyCharges(batch, request.Charges) {
+			return nil
 		}
 		// The order leaves "ready" and the entry gets its position in one batch, so there is at
 		// most one entry per order (I5). After a restart the submitter resumes from the metadata.
@@ -187,18 +185,19 @@ func (s *state) finalizeOrder(batch *pebble.Batch, now time.Time, request *shard
 	return s.setFinalization(batch, issuance.Order, next)
 }
 
-func (s *state) setFinalization(batch *pebble.Batch, id shardapi.OrderID, next shardapi.Finalization) error {
+func (s *state) setFinalization(batch *writebuffer.Buffer, id shardapi.OrderID, next shardapi.Finalization) error {
 	stored, err := s.orders.get(batch, id)
 	if stored == nil {
 		return err
 	}
 	stored.finalization = next
+	s.indexOutcome(batch, stored)
 	return s.putRecord(batch, makeOrderKey(id, partFinalization), &stored.finalization)
 }
 
 // readValidOrder returns the order with id and its issuance record if it is valid, and otherwise nil.
 // It uses no cache, and leaves out the validations.
-func readValidOrder(reader pebble.Reader, id shardapi.OrderID) (*shardapi.OrderReply, error) {
+func readValidOrder(reader writebuffer.Reader, id shardapi.OrderID) (*shardapi.OrderReply, error) {
 	finalization, err := getRecord[shardapi.Finalization](reader, makeOrderKey(id, partFinalization))
 	if finalization == nil || finalization.Stage != shardapi.FinalizationSequenced {
 		return nil, err

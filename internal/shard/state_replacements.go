@@ -4,15 +4,14 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/writebuffer"
 )
 
 // prepareClaim returns the claim that makes the order replacement renew the order id, or the zero claim if that is deleted. It
 // returns nil if another order renews it that this shard does not know to be invalid (RFC 9773, Section 5).
-func (s *state) prepareClaim(reader pebble.Reader, now time.Time, id, replacement shardapi.OrderID) (*shardapi.ReplacementClaim, error) {
+func (s *state) prepareClaim(reader writebuffer.Reader, now time.Time, id, replacement shardapi.OrderID) (*shardapi.ReplacementClaim, error) {
 	stored, err := s.orders.get(reader, id)
 	if err != nil {
 		return nil, err
@@ -30,7 +29,7 @@ func (s *state) prepareClaim(reader pebble.Reader, now time.Time, id, replacemen
 }
 
 // getReplacement returns the order id, or nil if it is deleted, and the order that renews it, or the zero ID.
-func (s *state) getReplacement(reader pebble.Reader, id shardapi.OrderID) (*storedOrder, shardapi.OrderID, error) {
+func (s *state) getReplacement(reader writebuffer.Reader, id shardapi.OrderID) (*storedOrder, shardapi.OrderID, error) {
 	stored, err := s.orders.get(reader, id)
 	if stored != nil {
 		return stored, stored.replacement, nil
@@ -42,7 +41,7 @@ func (s *state) getReplacement(reader pebble.Reader, id shardapi.OrderID) (*stor
 	return nil, *cmp.Or(replacement, new(shardapi.OrderID)), err
 }
 
-func (s *state) claimReplacement(batch *pebble.Batch, _ time.Time, claim *shardapi.ReplacementClaim) error {
+func (s *state) claimReplacement(batch *writebuffer.Buffer, _ time.Time, claim *shardapi.ReplacementClaim) error {
 	stored, replacement, err := s.getReplacement(batch, claim.Replaced)
 	if err != nil || replacement != claim.Previous {
 		return err
@@ -54,7 +53,7 @@ func (s *state) claimReplacement(batch *pebble.Batch, _ time.Time, claim *sharda
 	return s.putRecord(batch, makeOrderKey(claim.Replaced, partReplacement), &stored.replacement)
 }
 
-func (s *state) cancelReplacement(batch *pebble.Batch, _ time.Time, request *shardapi.OrderRequest) error {
+func (s *state) cancelReplacement(batch *writebuffer.Buffer, _ time.Time, request *shardapi.OrderRequest) error {
 	if stored, err := s.orders.get(batch, request.ID); err != nil || stored != nil {
 		return err
 	}
@@ -62,6 +61,6 @@ func (s *state) cancelReplacement(batch *pebble.Batch, _ time.Time, request *sha
 }
 
 func (s *Shard) readReplacement(claim *shardapi.ReplacementClaim) (*shardapi.ReplacementReply, error) {
-	_, replacement, err := s.state.getReplacement(s.replica.State(), claim.Replaced)
+	_, replacement, err := s.state.getReplacement(s.replica.BufferedState(), claim.Replaced)
 	return &shardapi.ReplacementReply{ID: replacement}, err
 }

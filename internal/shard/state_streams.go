@@ -7,10 +7,9 @@ import (
 	"sort"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"heliotrope.example/mtca/internal/acme"
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/writebuffer"
 	"heliotrope.example/mtca/mtc"
 )
 
@@ -51,7 +50,7 @@ func (s *state) isCertified(position shardapi.Position) bool {
 }
 
 // appendIssuance completes issuance from its order and appends it to the current stream.
-func (s *state) appendIssuance(batch *pebble.Batch, issuance *shardapi.Issuance) (shardapi.Position, error) {
+func (s *state) appendIssuance(batch *writebuffer.Buffer, issuance *shardapi.Issuance) (shardapi.Position, error) {
 	stored, err := s.orders.get(batch, issuance.Order)
 	if err != nil {
 		return shardapi.Position{}, err
@@ -77,16 +76,16 @@ func (s *state) appendIssuance(batch *pebble.Batch, issuance *shardapi.Issuance)
 	return position, s.putMetadata(batch)
 }
 
-func getIssuance(reader pebble.Reader, position shardapi.Position) (*shardapi.Issuance, error) {
+func getIssuance(reader writebuffer.Reader, position shardapi.Position) (*shardapi.Issuance, error) {
 	return getRecord[shardapi.Issuance](reader, makePositionKey(tableIssuances, position.Epoch, position.Sequence))
 }
 
 // scanIssuances calls visit with the records of epoch in [start, end) until it returns false.
 // The record is valid only during the call.
-func scanIssuances(reader pebble.Reader, epoch uint16, start, end uint64, visit func(*shardapi.Issuance) bool) error {
+func scanIssuances(reader writebuffer.Reader, epoch uint16, start, end uint64, visit func(*shardapi.Issuance) bool) error {
 	var issuance shardapi.Issuance
 	lower, upper := makePositionKey(tableIssuances, epoch, start), makePositionKey(tableIssuances, epoch, end)
-	return scanRange(reader, lower, upper, func(_, value []byte) (bool, error) {
+	return reader.Scan(lower, upper, func(_, value []byte) (bool, error) {
 		_, err := issuance.UnmarshalMsg(value)
 		return err == nil && visit(&issuance), err
 	})
@@ -94,9 +93,9 @@ func scanIssuances(reader pebble.Reader, epoch uint16, start, end uint64, visit 
 
 // scanSpans calls visit with the spans of epoch from the one that contains start, until it
 // returns false.
-func scanSpans(reader pebble.Reader, epoch uint16, start uint64, visit func(span) bool) error {
+func scanSpans(reader writebuffer.Reader, epoch uint16, start uint64, visit func(span) bool) error {
 	lower, upper := makePositionKey(tableSpans, epoch, start), makePositionKey(tableSpans, epoch, math.MaxUint64)
-	return scanRange(reader, lower, upper, func(_, value []byte) (bool, error) {
+	return reader.Scan(lower, upper, func(_, value []byte) (bool, error) {
 		var visited span
 		_, err := visited.UnmarshalMsg(value)
 		return err == nil && visit(visited), err
@@ -107,7 +106,7 @@ func scanSpans(reader pebble.Reader, epoch uint16, start uint64, visit func(span
 var errSpanDeleted = errors.New("the span is deleted")
 
 // findSerial returns the serial number of the entry at position, or 0 before its certification.
-func (s *state) findSerial(reader pebble.Reader, position shardapi.Position) (mtc.Serial, error) {
+func (s *state) findSerial(reader writebuffer.Reader, position shardapi.Position) (mtc.Serial, error) {
 	if !s.isCertified(position) {
 		return 0, nil
 	}
@@ -122,7 +121,7 @@ func (s *state) findSerial(reader pebble.Reader, position shardapi.Position) (mt
 }
 
 // findSpan returns the span that contains position, if there is one.
-func findSpan(reader pebble.Reader, position shardapi.Position) (found span, err error) {
+func findSpan(reader writebuffer.Reader, position shardapi.Position) (found span, err error) {
 	err = scanSpans(reader, position.Epoch, position.Sequence, func(first span) bool {
 		found = first
 		return false
@@ -131,7 +130,7 @@ func findSpan(reader pebble.Reader, position shardapi.Position) (found span, err
 }
 
 // findIssuance looks for the record with serial. Within an epoch, serial numbers grow with sequence numbers.
-func (s *state) findIssuance(reader pebble.Reader, serial mtc.Serial) (reply *shardapi.IssuanceReply, err error) {
+func (s *state) findIssuance(reader writebuffer.Reader, serial mtc.Serial) (reply *shardapi.IssuanceReply, err error) {
 	for _, searched := range s.metadata.Streams {
 		var candidate span // the first that ends after serial
 		sort.Search(int(searched.Certified), func(sequence int) bool {
@@ -163,12 +162,13 @@ func (s span) getSerial(sequence uint64) mtc.Serial {
 
 // recordCertified makes orders valid (I4). A command that does not start at the stream's
 // certified position is a duplicate.
-func (s *state) recordCertified(batch *pebble.Batch, now time.Time, command *certifiedCommand) error {
+func (s *state) recordCertified(batch *writebuffer.Buffer, now time.Time, command *certifiedCommand) error {
 	if command.HistoryProgress != nil {
 		return s.recordHistoryProgress(batch, command.HistoryProgress)
 	}
 	if command.SetsTime {
-		return errors.Join(s.setTime(batch, now, command.Era), s.counters.SetTime(batch, now))
+		s.counters.SetTime(batch, now)
+		return s.setTime(batch, now, command.Era)
 	}
 	certified := s.findStream(command.Epoch)
 	if certified != nil && command.Comparison != nil {
@@ -198,7 +198,8 @@ func (s *state) recordCertified(batch *pebble.Batch, now time.Time, command *cer
 
 // startEpoch starts a new stream, because the sequencer may know later sequence numbers of the
 // current one from entries that a rollback lost.
-func (s *state) startEpoch(batch *pebble.Batch) error {
+func (s *state) startEpoch(batch *writebuffer.Buffer) error {
 	s.metadata.Streams = append(s.metadata.Streams, stream{Epoch: uint16(len(s.metadata.Streams))})
-	return errors.Join(resetKeyCursors(batch), s.putMetadata(batch))
+	resetKeyCursors(batch)
+	return s.putMetadata(batch)
 }

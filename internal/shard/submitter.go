@@ -124,7 +124,7 @@ func (s *submitter) fillRun(run *sequencerapi.Run, end uint64) (isFull bool, err
 	}
 	// A restored sequencer may ask for deleted records, which precede all others. It logs an empty entry as a null entry.
 	for next < run.DecidedSequence {
-		stored, err := getIssuance(s.replica.State(), shardapi.Position{Epoch: run.Epoch, Sequence: next})
+		stored, err := getIssuance(s.replica.BufferedState(), shardapi.Position{Epoch: run.Epoch, Sequence: next})
 		if stored != nil {
 			break
 		}
@@ -132,7 +132,7 @@ func (s *submitter) fillRun(run *sequencerapi.Run, end uint64) (isFull bool, err
 			return isFull, err
 		}
 	}
-	err = scanIssuances(s.replica.State(), run.Epoch, next, end, addEntry)
+	err = scanIssuances(s.replica.BufferedState(), run.Epoch, next, end, addEntry)
 	return isFull, err
 }
 
@@ -211,7 +211,7 @@ func (s *submitter) compareSpans(epoch uint16, spans []sequencerapi.Span) (*cert
 			return nil, nil, fmt.Errorf("span starts at sequence %d, expected %d", reported.FirstSequence, next)
 		}
 		count := uint64(len(hashes))
-		err := scanIssuances(s.replica.State(), epoch, next, next+count, func(issuance *shardapi.Issuance) bool {
+		err := scanIssuances(s.replica.BufferedState(), epoch, next, next+count, func(issuance *shardapi.Issuance) bool {
 			if issuance.LeafHash != hashes[0] || issuance.HasExpired(s.stampTime) {
 				command.Rejected = append(command.Rejected, issuance.Order)
 			} else {

@@ -152,7 +152,7 @@ func TestOrderThatOutlivesItsSpanCountsAsDeleted(t *testing.T) {
 	f.expireAfter(0)
 	f.advanceClock(shardapi.OrderRetention)
 	f.expireAfter(shardapi.OrderRetention)
-	if testutil.Must(getRecord[shardapi.Order](f.shard.replica.State(), makeOrderKey(order.ID, partOrder))) == nil {
+	if testutil.Must(getRecord[shardapi.Order](f.shard.replica.BufferedState(), makeOrderKey(order.ID, partOrder))) == nil {
 		t.Fatal("the order is deleted together with its span")
 	}
 	for range 2 { // The restart empties the caches.

@@ -1,13 +1,13 @@
 package counters
 
 import (
+	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"maps"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
+	"heliotrope.example/mtca/internal/writebuffer"
 )
 
 // A record's key is the prefix, the second of its expiry (8 bytes), its kind, and its key or event ID (8 bytes). Its value is
@@ -52,21 +52,21 @@ type store struct {
 	value [valueSize]byte
 }
 
-func (s *store) load(reader pebble.Reader, prefix byte, shardTime time.Time) error {
+func (s *store) load(reader writebuffer.Reader, prefix byte, shardTime time.Time) error {
 	*s = store{prefix: prefix, holds: make(map[uint64]record)}
-	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: []byte{prefix}, UpperBound: []byte{prefix + 1}})
+	offset, err := reader.Get([]byte{prefix})
 	if err != nil {
 		return err
 	}
-	if iterator.First() && len(iterator.Key()) == 1 && len(iterator.Value()) == 8 {
-		s.offset = time.Duration(binary.BigEndian.Uint64(iterator.Value()))
+	if len(offset) == 8 {
+		s.offset = time.Duration(binary.BigEndian.Uint64(offset))
 	}
 	s.now = s.convertTime(shardTime)
 	// Filling one map at a time keeps it in the CPU's cache.
 	var lists [partitionCount][]loadedRecord
-	for isValid := iterator.SeekGE(s.makeKey(0, 0, record{expiry: s.now})); isValid && err == nil; isValid = iterator.Next() {
-		err = s.loadRecord(&lists, iterator.Key(), iterator.Value())
-	}
+	err = reader.Scan(bytes.Clone(s.makeKey(0, 0, record{expiry: s.now})), []byte{prefix + 1}, func(key, value []byte) (bool, error) {
+		return true, s.loadRecord(&lists, key, value)
+	})
 	for i := range lists {
 		p := &s.partitions[i]
 		p.records, p.sweptSize = make(map[uint64]record, len(lists[i])), len(lists[i])
@@ -75,7 +75,7 @@ func (s *store) load(reader pebble.Reader, prefix byte, shardTime time.Time) err
 		}
 		lists[i] = nil
 	}
-	return errors.Join(err, iterator.Close())
+	return err
 }
 
 type loadedRecord struct {
@@ -103,15 +103,14 @@ func (s *store) convertTime(shardTime time.Time) time.Duration {
 	return max(time.Duration(shardTime.Unix())*time.Second+s.offset, s.now)
 }
 
-func (s *store) setTime(batch *pebble.Batch, shardTime time.Time) error {
+func (s *store) setTime(batch *writebuffer.Buffer, shardTime time.Time) {
 	s.sweepCount++
 	s.sweepPartition(&s.partitions[s.sweepCount])
 	if stepBack := s.now - (time.Duration(shardTime.Unix())*time.Second + s.offset); stepBack > 0 {
 		s.offset += stepBack
-		return batch.Set([]byte{s.prefix}, binary.BigEndian.AppendUint64(nil, uint64(s.offset)), nil)
+		batch.Set([]byte{s.prefix}, binary.BigEndian.AppendUint64(nil, uint64(s.offset)))
 	}
 	s.now = s.convertTime(shardTime)
-	return nil
 }
 
 // sweepPartition removes the expired records from memory.
@@ -124,8 +123,8 @@ func (s *store) sweepPartition(p *partition) {
 }
 
 // DeleteExpired removes the expired records from the database.
-func (s *store) DeleteExpired(batch *pebble.Batch) error {
-	return batch.DeleteRange([]byte{s.prefix, 0}, s.makeKey(0, 0, record{expiry: s.now}), nil)
+func (s *store) DeleteExpired(batch *writebuffer.Buffer) {
+	batch.DeleteRange([]byte{s.prefix, 0}, s.makeKey(0, 0, record{expiry: s.now}))
 }
 
 // Len returns the number of records in memory.
@@ -141,27 +140,33 @@ func (s *store) Len() int {
 func (s *store) getRecord(key uint64) record { return s.partitions[key%partitionCount].records[key] }
 
 // putRecord replaces the record with key by next, which may be expired.
-func (s *store) putRecord(batch *pebble.Batch, key uint64, next record) error {
+func (s *store) putRecord(batch *writebuffer.Buffer, key uint64, next record) {
 	p := &s.partitions[key%partitionCount]
-	if previous := p.records[key]; previous.expiry > s.now && (next.expiry <= s.now || previous.expiry/time.Second != next.expiry/time.Second) {
-		if err := batch.Delete(s.makeKey(kindRecord, key, previous), nil); err != nil {
-			return err
-		}
+	previous := p.records[key]
+	isSameSecond := max(previous.expiry, s.now)/time.Second == next.expiry/time.Second
+	if previous.expiry > s.now && (next.expiry <= s.now || !isSameSecond) {
+		batch.Delete(s.makeKey(kindRecord, key, previous))
 	}
 	if next.expiry <= s.now {
 		delete(p.records, key)
-		return nil
+		return
 	}
 	if p.records[key] = next; len(p.records) > max(2*p.sweptSize, minSweepSize) {
 		s.sweepPartition(p)
 	}
-	return s.writeRecord(batch, kindRecord, key, next)
+	// A record that expired at s.now exactly may still be stored under the current second.
+	s.writeRecord(batch, kindRecord, key, next, !isSameSecond && next.expiry/time.Second != s.now/time.Second)
 }
 
-func (s *store) writeRecord(batch *pebble.Batch, kind byte, id uint64, written record) error {
+// writeRecord stores written. isNew means that its key is not stored.
+func (s *store) writeRecord(batch *writebuffer.Buffer, kind byte, id uint64, written record, isNew bool) {
 	binary.BigEndian.PutUint64(s.value[:], uint64(written.expiry))
 	binary.BigEndian.PutUint64(s.value[8:], written.value)
-	return batch.Set(s.makeKey(kind, id, written), s.value[:], nil)
+	if isNew {
+		batch.Insert(s.makeKey(kind, id, written), s.value[:])
+	} else {
+		batch.Set(s.makeKey(kind, id, written), s.value[:])
+	}
 }
 
 // makeKey returns a key that is valid until the next call.

@@ -6,9 +6,8 @@ import (
 	"math"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/writebuffer"
 )
 
 const (
@@ -34,7 +33,7 @@ type Table struct {
 }
 
 // Load reads the table from the keys that start with prefix. shardTime is the last argument of SetTime.
-func (t *Table) Load(reader pebble.Reader, prefix byte, shardTime time.Time) error {
+func (t *Table) Load(reader writebuffer.Reader, prefix byte, shardTime time.Time) error {
 	err := t.load(reader, prefix, shardTime)
 	t.holdCounts = make(map[uint64]int64)
 	for _, hold := range t.holds {
@@ -44,14 +43,13 @@ func (t *Table) Load(reader pebble.Reader, prefix byte, shardTime time.Time) err
 }
 
 // SetTime sets the time of the following changes. After a step back, every record keeps its remaining lifetime.
-func (t *Table) SetTime(batch *pebble.Batch, shardTime time.Time) error {
-	err := t.setTime(batch, shardTime)
+func (t *Table) SetTime(batch *writebuffer.Buffer, shardTime time.Time) {
+	t.setTime(batch, shardTime)
 	for eventID, hold := range t.holds {
 		if hold.expiry <= t.now {
 			t.forgetHold(eventID, hold)
 		}
 	}
-	return err
 }
 
 // Check returns the refusal that demands would get at shardTime, without receipts and holds, or nil.
@@ -70,22 +68,22 @@ func (t *Table) IsZero(key uint64, shardTime time.Time) bool {
 }
 
 // Apply applies all demands of event, or returns a refusal and changes nothing.
-func (t *Table) Apply(batch *pebble.Batch, event *shardapi.Event) (refusal *shardapi.Refusal, err error) {
+func (t *Table) Apply(batch *writebuffer.Buffer, event *shardapi.Event) *shardapi.Refusal {
 	if refusal := t.findRefusal(event, t.now); refusal != nil {
-		return refusal, nil
+		return refusal
 	}
-	for i := 0; i < len(event.Demands) && err == nil; i++ {
+	for i := range event.Demands {
 		switch demand := &event.Demands[i]; demand.Action {
 		case shardapi.ActionCharge, shardapi.ActionCount:
-			err = t.countEvent(batch, event, demand)
+			t.countEvent(batch, event, demand)
 		case shardapi.ActionHold:
-			err = t.addHold(batch, event.ID, demand.Key)
+			t.addHold(batch, event.ID, demand.Key)
 		case shardapi.ActionRefund:
-			err = t.refundEvent(batch, event, demand.Key)
+			t.refundEvent(batch, event, demand.Key)
 		case shardapi.ActionCheck:
 		}
 	}
-	return nil, err
+	return nil
 }
 
 // findRefusal prefers a reached limit to an allowance that is only held, and returns the longest wait.
@@ -138,66 +136,61 @@ func computeRemaining(counter record, interval, now time.Duration) time.Duration
 func makeReceiptKey(eventID, key uint64) uint64 { return key + eventID }
 
 // countEvent raises no counter to more than two events beyond its limit.
-func (t *Table) countEvent(batch *pebble.Batch, event *shardapi.Event, demand *shardapi.Demand) error {
-	if err := t.ReleaseHold(batch, event.ID); err != nil {
-		return err
-	}
+func (t *Table) countEvent(batch *writebuffer.Buffer, event *shardapi.Event, demand *shardapi.Demand) {
+	t.ReleaseHold(batch, event.ID)
 	receiptKey := makeReceiptKey(event.ID, demand.Key)
 	if receipt := t.getRecord(receiptKey); event.ID != 0 && receipt.expiry > t.now {
-		if receipt.value == uint64(event.Job) {
-			return nil
+		if receipt.value != uint64(event.Job) {
+			t.putRecord(batch, receiptKey, record{expiry: receipt.expiry})
 		}
-		return t.putRecord(batch, receiptKey, record{expiry: receipt.expiry})
+		return
 	}
 	interval := getInterval(demand)
 	remaining := computeRemaining(t.getRecord(demand.Key), interval, t.now)
 	if remaining > demand.Period+interval {
-		return nil
+		return
 	}
 	remaining += interval
-	if err := t.putRecord(batch, demand.Key, record{t.now + remaining, uint64(interval)}); err != nil || event.ID == 0 {
-		return err
+	t.putRecord(batch, demand.Key, record{t.now + remaining, uint64(interval)})
+	if event.ID != 0 {
+		t.putRecord(batch, receiptKey, record{t.now + min(remaining, maxReceiptLifetime), uint64(event.Job)})
 	}
-	return t.putRecord(batch, receiptKey, record{t.now + min(remaining, maxReceiptLifetime), uint64(event.Job)})
 }
 
-func (t *Table) refundEvent(batch *pebble.Batch, event *shardapi.Event, key uint64) error {
+func (t *Table) refundEvent(batch *writebuffer.Buffer, event *shardapi.Event, key uint64) {
 	receiptKey := makeReceiptKey(event.ID, key)
 	if receipt := t.getRecord(receiptKey); receipt.expiry <= t.now || receipt.value != uint64(event.Job) || event.Job == 0 {
-		return t.ReleaseHold(batch, event.ID)
+		t.ReleaseHold(batch, event.ID)
+		return
 	}
-	if err := t.putRecord(batch, receiptKey, record{}); err != nil {
-		return err
-	}
-	return t.Decrement(batch, key)
+	t.putRecord(batch, receiptKey, record{})
+	t.Decrement(batch, key)
 }
 
 // Decrement removes one event from the counter with key.
-func (t *Table) Decrement(batch *pebble.Batch, key uint64) error {
+func (t *Table) Decrement(batch *writebuffer.Buffer, key uint64) {
 	counter := t.getRecord(key)
 	counter.expiry -= time.Duration(counter.value)
-	return t.putRecord(batch, key, counter)
+	t.putRecord(batch, key, counter)
 }
 
 // addHold keeps the expiry of a hold that exists.
-func (t *Table) addHold(batch *pebble.Batch, eventID, key uint64) error {
+func (t *Table) addHold(batch *writebuffer.Buffer, eventID, key uint64) {
 	if t.hasGranted(eventID, key, t.now) {
-		return nil
+		return
 	}
 	hold := record{t.now + shardapi.HoldLifetime, key}
 	t.holds[eventID] = hold
 	t.holdCounts[key]++
-	return t.writeRecord(batch, kindHold, eventID, hold)
+	t.writeRecord(batch, kindHold, eventID, hold, true)
 }
 
 // ReleaseHold ends the hold of the event with eventID, if it has one.
-func (t *Table) ReleaseHold(batch *pebble.Batch, eventID uint64) error {
-	hold, found := t.holds[eventID]
-	if !found {
-		return nil
+func (t *Table) ReleaseHold(batch *writebuffer.Buffer, eventID uint64) {
+	if hold, found := t.holds[eventID]; found {
+		t.forgetHold(eventID, hold)
+		batch.Delete(t.makeKey(kindHold, eventID, hold))
 	}
-	t.forgetHold(eventID, hold)
-	return batch.Delete(t.makeKey(kindHold, eventID, hold), nil)
 }
 
 func (t *Table) forgetHold(eventID uint64, hold record) {

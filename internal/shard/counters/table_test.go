@@ -7,51 +7,55 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/testutil"
+	"heliotrope.example/mtca/internal/writebuffer"
+	"heliotrope.example/mtca/internal/writebuffer/buffertest"
 )
 
 const testPrefix = 'n'
 
 type fixture struct {
 	testing.TB
-	db    *pebble.DB
-	table *Table
-	now   time.Time
+	buffer     *writebuffer.Buffer
+	table      *Table
+	now        time.Time
+	writeCount int
 }
 
 func newFixture(t testing.TB) *fixture {
-	f := &fixture{TB: t, db: testutil.Must(pebble.Open("", &pebble.Options{FS: vfs.NewMem()})), now: time.Unix(1_800_000_000, 0)}
-	t.Cleanup(func() { testutil.RequireNoError(t, f.db.Close()) })
+	f := &fixture{TB: t, buffer: buffertest.Open(t, vfs.NewMem()), now: time.Unix(1_800_000_000, 0)}
 	f.table = f.loadTable()
 	return f
 }
 
 func (f *fixture) loadTable() *Table {
 	table := new(Table)
-	testutil.RequireNoError(f, table.Load(f.db, testPrefix, f.now))
+	testutil.RequireNoError(f, table.Load(f.buffer, testPrefix, f.now))
 	return table
 }
 
-func (f *fixture) write(change func(*pebble.Batch) error) {
-	batch := f.db.NewBatch()
-	defer batch.Close()
-	testutil.RequireNoError(f, change(batch))
-	testutil.RequireNoError(f, batch.Commit(pebble.NoSync))
+// write flushes after a few changes, so that deletions meet both buffered and flushed records.
+func (f *fixture) write(change func(*writebuffer.Buffer)) {
+	testutil.RequireNoError(f, f.buffer.Update(func() error {
+		change(f.buffer)
+		return nil
+	}))
+	if f.writeCount++; f.writeCount%50 == 0 {
+		testutil.RequireNoError(f, f.buffer.Flush())
+	}
 }
 
 func (f *fixture) advanceTime(step time.Duration) {
 	f.now = f.now.Add(step)
-	f.write(func(batch *pebble.Batch) error { return f.table.SetTime(batch, f.now) })
+	f.write(func(batch *writebuffer.Buffer) { f.table.SetTime(batch, f.now) })
 }
 
 func (f *fixture) apply(id uint64, job shardapi.JobID, demands ...shardapi.Demand) (refusal *shardapi.Refusal) {
-	f.write(func(batch *pebble.Batch) (err error) {
-		refusal, err = f.table.Apply(batch, &shardapi.Event{ID: id, Job: job, Demands: demands})
-		return err
+	f.write(func(batch *writebuffer.Buffer) {
+		refusal = f.table.Apply(batch, &shardapi.Event{ID: id, Job: job, Demands: demands})
 	})
 	return refusal
 }
@@ -210,23 +214,21 @@ func TestEventsInProgressHoldTheAllowance(t *testing.T) {
 }
 
 func (f *fixture) countStoredRecords() (recordCount int) {
-	iterator := testutil.Must(f.db.NewIter(nil))
-	defer iterator.Close()
-	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+	testutil.RequireNoError(f, f.buffer.Scan([]byte{testPrefix}, []byte{testPrefix + 1}, func(_, _ []byte) (bool, error) {
 		recordCount++
-	}
+		return true, nil
+	}))
 	return recordCount
 }
 
 func TestExpiredRecordsLeaveMemoryAndDisk(t *testing.T) {
 	f, random := newFixture(t), rand.New(rand.NewPCG(1, 1))
 	for range 100 {
-		f.write(func(batch *pebble.Batch) error {
+		f.write(func(batch *writebuffer.Buffer) {
 			for range 2000 {
 				demand := shardapi.Demand{Key: random.Uint64(), Count: 1, Period: time.Second, Action: shardapi.ActionCharge}
-				testutil.Must(f.table.Apply(batch, &shardapi.Event{Demands: []shardapi.Demand{demand}}))
+				f.table.Apply(batch, &shardapi.Event{Demands: []shardapi.Demand{demand}})
 			}
-			return nil
 		})
 		if f.advanceTime(time.Second); f.table.Len() > partitionCount*minSweepSize {
 			t.Fatalf("%d records are in memory, although each lasts a second", f.table.Len())
@@ -271,8 +273,8 @@ func FuzzLoad(f *testing.F) {
 	f.Add([]byte{}, []byte("12345678"))
 	f.Fuzz(func(t *testing.T, key, value []byte) {
 		stored := newFixture(t)
-		testutil.RequireNoError(t, stored.db.Set(append([]byte{testPrefix}, key...), value, nil))
-		if err := stored.table.Load(stored.db, testPrefix, stored.now); err == nil && stored.table.Len() > 1 {
+		stored.buffer.Set(append([]byte{testPrefix}, key[:min(len(key), 100)]...), value)
+		if err := stored.table.Load(stored.buffer, testPrefix, stored.now); err == nil && stored.table.Len() > 1 {
 			t.Errorf("one key has yielded %d records", stored.table.Len())
 		}
 	})
@@ -282,12 +284,11 @@ func FuzzLoad(f *testing.F) {
 func BenchmarkTable(b *testing.B) {
 	const recordCount, batchSize = 5_000_000, 1000
 	f := newFixture(b)
-	addBatch := func(batch *pebble.Batch) error {
+	addBatch := func(batch *writebuffer.Buffer) {
 		for range batchSize {
 			demand := shardapi.Demand{Key: rand.Uint64(), Count: 5, Period: 24 * time.Hour, Action: shardapi.ActionCharge}
-			testutil.Must(f.table.Apply(batch, &shardapi.Event{Demands: []shardapi.Demand{demand}}))
+			f.table.Apply(batch, &shardapi.Event{Demands: []shardapi.Demand{demand}})
 		}
-		return nil
 	}
 	startTime := time.Now()
 	for index := range recordCount / batchSize {

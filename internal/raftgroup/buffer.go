@@ -1,0 +1,95 @@
+package raftgroup
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/writebuffer"
+)
+
+// BufferedMachine is a StateMachine whose writes go through a write buffer instead of Pebble's memtable, which suits
+// keys that mostly ascend. Its Apply and ApplyOverride get a nil batch, and Replica.State lacks its recent writes.
+type BufferedMachine interface {
+	// SetBuffer precedes each Load. Only Apply and ApplyOverride may write to buffer.
+	SetBuffer(buffer *writebuffer.Buffer)
+}
+
+// Applying waits for the disk while the write buffer holds this multiple of its nominal size.
+const maxBufferFactor = 4
+
+// bufferFlush schedules the flushes of a write buffer.
+type bufferFlush struct {
+	isRunning bool
+	// threshold is the size at which the next one starts, or 0 until it is selected. It is random, so that
+	// replicas do not flush at the same time.
+	threshold int
+}
+
+// BufferedState is State for a BufferedMachine.
+func (r *Replica) BufferedState() writebuffer.Reader {
+	if r.session == nil || !r.session.opened {
+		return writebuffer.View{Flushed: unavailableReader{}}
+	}
+	return r.session.state.buffer
+}
+
+// ReadBuffered is Read for a BufferedMachine. read may use only the buffer's views.
+func (s SharedState) ReadBuffered(read func(*writebuffer.Buffer) error) error {
+	return s.Read(func(pebble.Reader) error { return read(s.store.buffer) })
+}
+
+// loadMachine makes machine use this database.
+func (s *stateStore) loadMachine(machine StateMachine) error {
+	if s.buffer != nil {
+		machine.(BufferedMachine).SetBuffer(s.buffer)
+	}
+	return machine.Load(s.db)
+}
+
+// update stores what write writes, and then applied, atomically. They become durable with a later flush. After
+// a crash, disk.open finds the applied record of the last flush and Raft hands out the entries after it again.
+func (s *stateStore) update(applied *appliedRecord, write func(*pebble.Batch) error) error {
+	if s.buffer != nil {
+		return s.buffer.Update(func() error {
+			err := write(nil)
+			s.buffer.Set([]byte(appliedKey), rpc.Encode(applied))
+			return err
+		})
+	}
+	batch := s.db.NewIndexedBatch()
+	defer batch.Close()
+	if err := write(batch); err != nil {
+		return err
+	}
+	if err := batch.Set([]byte(appliedKey), rpc.Encode(applied), nil); err != nil {
+		return err
+	}
+	return commitSorted(s.db, batch)
+}
+
+// flushFullBuffer starts a flush in the background if one is due.
+func (s *session) flushFullBuffer() error {
+	state, flush := s.state, &s.bufferFlush
+	if state.buffer == nil {
+		return nil
+	}
+	size, nominalSize := state.buffer.Size(), int(state.options.MemTableSize)
+	if flush.threshold == 0 {
+		flush.threshold = nominalSize - s.config.Random.IntN(nominalSize/2)
+	}
+	switch {
+	case size >= maxBufferFactor*nominalSize:
+		return state.flush()
+	case size >= flush.threshold && !flush.isRunning:
+		flush.isRunning = true
+		s.runWork(func() error {
+			if err := state.flush(); !errors.Is(err, errNotOpen) { // A snapshot may have replaced the state.
+				return err
+			}
+			return nil
+		}, func() { *flush = bufferFlush{} })
+	}
+	return nil
+}
