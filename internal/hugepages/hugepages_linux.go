@@ -30,3 +30,15 @@ func AdviseHeap() {
 	_ = unix.Madvise(unsafe.Slice(unsafe.StringData(buffer.String()), size), unix.MADV_HUGEPAGE) // It fails on a kernel without huge pages.
 	debug.FreeOSMemory()
 }
+
+// mapMemory returns nil if the kernel rejects the mapping.
+func mapMemory(byteCount int) []byte {
+	mapping, err := unix.Mmap(-1, 0, byteCount, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		return nil
+	}
+	_ = unix.Madvise(mapping, unix.MADV_HUGEPAGE) // It fails on a kernel without huge pages.
+	return mapping
+}
+
+func unmapMemory(mapping []byte) { _ = unix.Munmap(mapping) } // It fails only for another slice than mapMemory's.

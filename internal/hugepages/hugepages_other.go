@@ -4,3 +4,7 @@ package hugepages
 
 // AdviseHeap does nothing, because only Linux has transparent huge pages.
 func AdviseHeap() {}
+
+func mapMemory(int) []byte { return nil }
+
+func unmapMemory([]byte) {}

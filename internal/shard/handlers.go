@@ -156,15 +156,21 @@ func (s *Shard) prepareOrder(request *shardapi.CreateOrderRequest) error {
 	}
 	request.Limits = cmp.Or(request.Limits, new(shardapi.OrderLimits))
 	return s.readOffLoop(s.replica.ShareState(), func(buffer *writebuffer.Buffer) error {
-		reader := buffer.Latest()
+		hasLayout, reader := s.state.indexes.Load().layout != nil, buffer.Latest()
 		precedent, err := s.state.findPrecedent(reader, order.Account, order.Identifiers, s.loop.Now())
 		request.Limits.Precedent = max(request.Limits.Precedent, precedent)
+		// Once the state has a layout, no command writes an earlier mark, so the result holds for every replica.
+		if request.LacksEarlierMark = false; err == nil && request.Replaced != nil && hasLayout {
+			var replacement shardapi.OrderID
+			replacement, err = s.state.findReplacement(reader, *request.Replaced, false)
+			request.LacksEarlierMark = replacement == shardapi.OrderID{}
+		}
 		return errors.Join(err, s.state.findReusable(reader, order, s.loop.Now()))
 	})
 }
 
 func (s *Shard) proposeOrder(request *shardapi.CreateOrderRequest, done func(error)) {
-	command := &shardapi.CreateOrderRequest{Order: request.Order, Replaced: request.Replaced}
+	command := &shardapi.CreateOrderRequest{Order: request.Order, Replaced: request.Replaced, LacksEarlierMark: request.LacksEarlierMark}
 	s.proposeTimed(commandCreateOrder, command, done, func(l *leader) (replacement shardapi.OrderID, err error) {
 		if err := cmp.Or(l.checkTimestamp("order", request.Order.ID.CreatedAt()), l.admitOrder()); err != nil {
 			return replacement, err
@@ -175,10 +181,7 @@ func (s *Shard) proposeOrder(request *shardapi.CreateOrderRequest, done func(err
 		command.Order.Era, command.Order.OverrideID, command.Order.IsPlacedByName = s.state.metadata.Era, s.replica.GetOverrideID(), true
 		err = s.state.confirmReused(s.replica.BufferedState(), &command.Order)
 		if err == nil && request.Replaced != nil {
-			var replaced *storedOrder
-			if replaced, err = s.state.orders.get(s.replica.BufferedState(), *request.Replaced); replaced != nil {
-				replacement = replaced.replacement
-			}
+			replacement, err = s.state.findReplacement(s.replica.BufferedState(), *request.Replaced, command.LacksEarlierMark)
 		}
 		return replacement, s.reportReadError(err)
 	})
@@ -330,7 +333,7 @@ func (s *Shard) readControl(request *shardapi.ControlRequest) (*shardapi.Control
 	reader, now := s.replica.BufferedState(), s.state.getTime()
 	reply := &shardapi.ControlReply{Times: make([]int64, len(request.Identifiers))}
 	for i, identifier := range request.Identifiers {
-		record, err := s.state.findRecent(reader, hashIdentifiers(kindControl, request.Account, identifier), now)
+		record, err := s.state.findControl(reader, hashIdentifiers(kindControl, request.Account, identifier), now)
 		if err == nil {
 			record, err = s.state.skipOverriddenValidations(reader, record, s.replica.GetOverrideID(), now)
 		}

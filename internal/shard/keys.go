@@ -8,6 +8,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/shard/hashindex"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/writebuffer"
 )
@@ -25,14 +26,21 @@ const (
 	tableOrders        = 'o' // order ID, part -> see the parts below
 	tableIssuances     = 'i' // position -> Issuance
 	tableSpans         = 's' // last position -> span
-	tableIndex         = 'c' // generation, indexHash -> indexRecord
-	tableFilters       = 'f' // closed generation -> close time, Bloom filter
-	tableAccountOrders = 'l' // day, partition, account ID, order ID -> nothing
-	tableReplacements  = 'r' // order ID -> a copy of partReplacement that outlasts the order
+	tableAccountOrders = 'l' // day, partition, account ID, order ID -> orderOutcome
 	tableCancellations = 'x' // order ID of a replacement that may not be created -> that ID
 	tableCounters      = 'n' // see package counters
 	tableDeactivation  = 'd' // only in format version 2
 	tablePendingCopies = 'p' // only in format version 2
+
+	// The tables of the indexes; see package hashindex.
+	tableControls, tableControlSummaries = 'C', 'D'
+	tableNameSets, tableNameSetSummaries = 'N', 'O'
+	tableMarks, tableMarkSummaries       = 'R', 'S'
+
+	// Only the commands before metadata.Layout write these.
+	tableIndex        = 'c' // generation, hash -> indexRecord
+	tableFilters      = 'f' // closed generation -> close time, Bloom filter
+	tableReplacements = 'r' // order ID -> a copy of partReplacement that outlasts the order
 )
 
 // The parts of an order are separate keys, so that no write grows with the number of names.
@@ -40,7 +48,7 @@ const (
 	partOrder        = 0 // -> Order
 	partValidation   = 1 // identifier index -> validationRecord
 	partFinalization = 2 // -> Finalization
-	partReplacement  = 3 // -> the ID of the order that renews this one
+	partReplacement  = 3 // -> the ID of the order that renews this one, before metadata.Layout
 )
 
 const orderKeySize, maxKeySize = 1 + len(shardapi.OrderID{}) + 1, 64
@@ -85,7 +93,7 @@ func makeNumberKey(table byte, number uint32) []byte {
 	return binary.BigEndian.AppendUint32(append(make([]byte, 0, 40), table), number)
 }
 
-func makeIndexKey(generation uint32, hash indexHash) []byte {
+func makeIndexKey(generation uint32, hash hashindex.Hash) []byte {
 	return append(makeNumberKey(tableIndex, generation), hash[:]...)
 }
 

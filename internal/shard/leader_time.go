@@ -55,8 +55,13 @@ func (l *leader) startEra(now time.Time) {
 }
 
 func (l *leader) proposeTime(now time.Time, era uint32, done func(error)) {
+	started, err := l.state.describeLayout(l.replica.BufferedState(), now)
+	if err != nil {
+		done(l.reportReadError(err))
+		return
+	}
 	l.proposedTime = now
-	l.proposeAt(commandCertified, now, &certifiedCommand{SetsTime: true, Era: era}, func(_ any, err error) {
+	l.proposeAt(commandCertified, now, &certifiedCommand{SetsTime: true, Era: era, Layout: started}, func(_ any, err error) {
 		if err != nil { // Raft drops proposals during a handover, after which this leader may go on.
 			l.proposedTime = time.Time{}
 		}

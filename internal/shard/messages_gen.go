@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *certifiedCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint16(o, z.Epoch)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
 	for za0001 := range z.Spans {
@@ -52,6 +52,18 @@ func (z *certifiedCommand) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Comparison.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Comparison")
+			return
+		}
+	}
+	if z.Layout == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendInt64(o, z.Layout.Time)
+		o, err = z.Layout.HighestOrder.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Layout", "HighestOrder")
 			return
 		}
 	}
@@ -200,6 +212,51 @@ func (z *certifiedCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Layout = nil
+		} else {
+			if z.Layout == nil {
+				z.Layout = new(layout)
+			}
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Layout")
+				return
+			}
+			for zb0005 > 0 {
+				z.Layout.Time, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Layout", "Time")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				bts, err = z.Layout.HighestOrder.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Layout", "HighestOrder")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -233,6 +290,11 @@ func (z *certifiedCommand) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Comparison.Msgsize()
+	}
+	if z.Layout == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Int64Size + z.Layout.HighestOrder.Msgsize()
 	}
 	return
 }
@@ -665,10 +727,67 @@ func (z *indexRecord) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *layout) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.Time)
+	o, err = z.HighestOrder.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "HighestOrder")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *layout) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.HighestOrder.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HighestOrder")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *layout) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + z.HighestOrder.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendUint8(o, z.Version)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Streams)))
 	for za0001 := range z.Streams {
@@ -708,6 +827,18 @@ func (z *metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.NamePlacementTime)
 	o = msgp.AppendBool(o, z.HasFinalCopy)
 	o = msgp.AppendUint16(o, z.LostLogNumber)
+	if z.Layout == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendInt64(o, z.Layout.Time)
+		o, err = z.Layout.HighestOrder.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Layout", "HighestOrder")
+			return
+		}
+	}
 	return
 }
 
@@ -905,6 +1036,51 @@ func (z *metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Layout = nil
+		} else {
+			if z.Layout == nil {
+				z.Layout = new(layout)
+			}
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Layout")
+				return
+			}
+			for zb0006 > 0 {
+				z.Layout.Time, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Layout", "Time")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				bts, err = z.Layout.HighestOrder.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Layout", "HighestOrder")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				for ; zb0006 > 0; zb0006-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -919,7 +1095,7 @@ func (z *metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *metadata) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize
+	s = 3 + msgp.Uint8Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Streams {
 		s += z.Streams[za0001].Msgsize()
 	}
@@ -928,6 +1104,11 @@ func (z *metadata) Msgsize() (s int) {
 		s += 1 + msgp.ArrayHeaderSize + (len(z.Diversions[za0002].WorkingShards) * (msgp.Uint16Size)) + msgp.Int64Size
 	}
 	s += z.CheckedEnd.Msgsize() + msgp.Int64Size + msgp.BoolSize + msgp.Uint16Size
+	if z.Layout == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Int64Size + z.Layout.HighestOrder.Msgsize()
+	}
 	return
 }
 

@@ -81,7 +81,11 @@ func (o *Offline) AdvanceTime(now time.Time) error {
 	if o.now = now; now.Unix() == o.state.metadata.Time {
 		return nil
 	}
-	return o.applyCommand(commandCertified, &certifiedCommand{SetsTime: true})
+	started, err := o.state.describeLayout(o.buffer, now)
+	if err != nil {
+		return err
+	}
+	return o.applyCommand(commandCertified, &certifiedCommand{SetsTime: true, Layout: started})
 }
 
 // ClaimKey stores an account.

@@ -19,7 +19,6 @@ type storedOrder struct {
 	// validations is indexed by identifier. The element of a reused authorization is unused.
 	validations  []validationRecord
 	finalization shardapi.Finalization
-	replacement  shardapi.OrderID
 }
 
 // orderCache holds recently used orders, so that an order in progress costs no database read.
@@ -127,8 +126,6 @@ func (o *storedOrder) decodePart(keySuffix, value []byte) (err error) {
 		_, err = o.validations[keySuffix[1]].UnmarshalMsg(value)
 	case partFinalization:
 		_, err = o.finalization.UnmarshalMsg(value)
-	case partReplacement:
-		_, err = o.replacement.UnmarshalMsg(value)
 	}
 	return err
 }

@@ -10,7 +10,7 @@ import (
 
 //go:generate go tool msgp -file records.go -o messages_gen.go -io=false -tests=false -unexported
 //msgp:replace mtc.Serial with:uint64
-//msgp:vartuple metadata stream span validationRecord indexRecord certifiedCommand comparison expireCommand historyProgress diversion
+//msgp:vartuple metadata stream span validationRecord indexRecord certifiedCommand comparison expireCommand historyProgress diversion layout
 
 // formatVersion is the version of the keys and records of a shard.
 const formatVersion = 1
@@ -24,7 +24,7 @@ type metadata struct {
 	ExpiryClock int64
 	// ClaimCount is the number of claims that have taken effect.
 	ClaimCount uint64
-	// IndexGeneration is the number of the last generation of the hashIndex.
+	// IndexGeneration is the number of the last generation of the bloomIndex.
 	IndexGeneration uint32
 	// Time, in Unix seconds, decides which orders and authorizations have expired. It decreases only when Era increases,
 	// which expires all those of earlier eras.
@@ -46,6 +46,15 @@ type metadata struct {
 	HasFinalCopy bool
 	// LostLogNumber is the last sequencerapi.ShardPosition.LostLogNumber that a checked history has received.
 	LostLogNumber uint16
+	// Layout is nil until a time command sets it, and then never changes.
+	Layout *layout
+}
+
+// layout describes the state at the time from which commands write to the indexes.
+type layout struct {
+	Time int64 // in Unix seconds
+	// No order above HighestOrder has partReplacement or a key in tableReplacements.
+	HighestOrder shardapi.OrderID
 }
 
 // diversion is a value of Order.WorkingShards, and the Unix time of the last order that had it.
@@ -81,7 +90,7 @@ type validationRecord struct {
 	Previous *shardapi.AuthorizationID
 }
 
-// indexRecord is a value of the hashIndex.
+// indexRecord is a value of indexes.controls or indexes.nameSets.
 type indexRecord struct {
 	Time    int64                     // of the validation or finalization, in Unix seconds
 	ID      *shardapi.AuthorizationID // in a record of kindControl
@@ -105,6 +114,8 @@ type certifiedCommand struct {
 	ListsNullSequences bool
 	// Comparison comes without spans too.
 	Comparison *comparison
+	// Layout comes with SetsTime.
+	Layout *layout
 }
 
 // comparison raises stream.ComparedEnd and stream.UnverifiedEnd.

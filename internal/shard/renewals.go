@@ -22,15 +22,15 @@ func (s *state) recordPrecedent(batch *writebuffer.Buffer, now time.Time, order 
 	case isExempt && !order.Renewal: // Otherwise each renewal of these names could be replaced by further names, and those likewise.
 		return nil
 	case !order.IsPlacedByName:
-		return s.putIndexRecord(batch, now.Unix(), hashIdentifiers(kindAccountNameSet, order.Account, order.Identifiers...), &indexRecord{Time: now.Unix()})
+		return s.putIndexRecord(batch, now, s.indexes.Load().nameSets, hashIdentifiers(kindAccountNameSet, order.Account, order.Identifiers...), &indexRecord{Time: now.Unix()})
 	}
 	hash := hashIdentifiers(kindNameSet, shardapi.AccountID{}, order.Identifiers...)
-	return s.putIndexRecord(batch, now.Unix(), hash, &indexRecord{Time: now.Unix(), Account: &order.Account})
+	return s.putIndexRecord(batch, now, s.indexes.Load().nameSets, hash, &indexRecord{Time: now.Unix(), Account: &order.Account})
 }
 
 // findPrecedent reports who has finalized an order for exactly identifiers within maxRecordAge. It may run off the loop.
 func (s *state) findPrecedent(reader writebuffer.Reader, account shardapi.AccountID, identifiers []acme.Identifier, now time.Time) (shardapi.Precedent, error) {
-	latest, err := s.findRecent(reader, hashIdentifiers(kindNameSet, shardapi.AccountID{}, identifiers...), now)
+	latest, err := s.findNameSet(reader, hashIdentifiers(kindNameSet, shardapi.AccountID{}, identifiers...), now)
 	switch {
 	case err != nil:
 		return shardapi.PrecedentNone, err
@@ -41,7 +41,7 @@ func (s *state) findPrecedent(reader writebuffer.Reader, account shardapi.Accoun
 	case !s.hasOrdersPlacedByAccount.Load():
 		return shardapi.PrecedentNone, nil
 	}
-	own, err := s.findRecent(reader, hashIdentifiers(kindAccountNameSet, account, identifiers...), now)
+	own, err := s.findNameSet(reader, hashIdentifiers(kindAccountNameSet, account, identifiers...), now)
 	if own == nil {
 		return shardapi.PrecedentNone, err
 	}

@@ -2,14 +2,15 @@ package shard
 
 import (
 	"testing"
-	"time"
 
 	"heliotrope.example/mtca/internal/shard/shardapi"
 )
 
-func TestReplacementClaimLastsAsLongAsTheIssuanceRecord(t *testing.T) {
+func TestReplacementClaimLastsAsLongAsItsOrder(t *testing.T) {
 	f := newFixture(t)
-	replaced, unclaimed, request := f.createOrder("a.test").ID, f.createOrder("b.test").ID, f.newOrderRequest("a.test")
+	replaced, unclaimed := f.createOrder("a.test").ID, f.createOrder("b.test").ID
+	f.advanceExpiry(shardapi.OrderRetention - expiryStep)
+	request := f.newOrderRequest("a.test")
 	request.Replaced = &replaced
 	call(f, shardapi.CreateOrder, request)
 	claim := func(id shardapi.OrderID) (holder shardapi.OrderID, isAccepted bool) {
@@ -17,17 +18,25 @@ func TestReplacementClaimLastsAsLongAsTheIssuanceRecord(t *testing.T) {
 		holder = call(f, shardapi.ClaimReplacement, &shardapi.ReplacementClaim{Replaced: id, Replacement: replacement}).ID
 		return holder, holder == replacement
 	}
-	f.advanceExpiry(shardapi.OrderRetention + 24*time.Hour)
-	if holder, _ := claim(replaced); holder != request.Order.ID {
-		t.Errorf("after the deletion of the order its replacement is %v, expected %v", holder, request.Order.ID)
+	isStored := func(id shardapi.OrderID) bool {
+		return call(f, shardapi.GetOrder, &shardapi.OrderRequest{ID: id}).State != nil
+	}
+	for isStored(request.Order.ID) {
+		if holder, _ := claim(replaced); holder != request.Order.ID {
+			t.Fatalf("at %v the replacement is %v, expected %v", f.getTime(), holder, request.Order.ID)
+		}
+		f.advanceExpiry(expiryStep)
+	}
+	if isStored(replaced) || isStored(unclaimed) {
+		t.Fatal("the replaced orders have outlasted the replacement")
 	}
 	for _, expected := range []bool{true, false} {
 		if _, isAccepted := claim(unclaimed); isAccepted != expected {
 			t.Errorf("a claim on a deleted order is accepted: %t, expected %t", isAccepted, expected)
 		}
 	}
-	f.advanceExpiry(testRetention - shardapi.OrderRetention + 24*time.Hour)
+	f.advanceExpiry(2 * expiryStep)
 	if _, isAccepted := claim(replaced); !isAccepted {
-		t.Error("the claim has outlasted the issuance record")
+		t.Error("the claim has outlasted its order by more than two expiry commands")
 	}
 }

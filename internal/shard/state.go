@@ -45,7 +45,8 @@ type state struct {
 	shard      uint16
 	metadata   metadata // equal to the stored record
 	orders     orderCache
-	index      hashIndex
+	bloomIndex bloomIndex
+	indexes    atomic.Pointer[indexes]
 	partitions partitionList
 	ages       retention.Timeline // equal to the stored record
 	counters   counters.Table
@@ -82,7 +83,7 @@ func (s *state) load(reader writebuffer.Reader) error {
 	}
 	s.lastSpan = epochSpan{}
 	s.updatePlacementFlag()
-	return errors.Join(s.counters.Load(reader, tableCounters, s.getTime()), s.orders.reset(reader), s.partitions.load(reader), s.index.load(reader, s.metadata.IndexGeneration))
+	return errors.Join(s.counters.Load(reader, tableCounters, s.getTime()), s.orders.reset(reader), s.partitions.load(reader), s.loadIndexes(reader))
 }
 
 func (s *state) putMetadata(batch *writebuffer.Buffer) error {

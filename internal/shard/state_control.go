@@ -5,43 +5,35 @@ import (
 	"time"
 
 	"heliotrope.example/mtca/internal/acme"
+	"heliotrope.example/mtca/internal/shard/hashindex"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/writebuffer"
 )
 
-// The kinds of records in the index.
+// The kinds of records in the indexes.
 const (
 	kindControl        = 0 // the latest successful validation of an identifier by an account
 	kindAccountNameSet = 1 // the latest finalized order of an account for exactly some identifiers, unless it has IsPlacedByName
 	kindNameSet        = 2 // the latest finalized order of any account for exactly some identifiers
 )
 
-// maxRecordAge is a day more than OrderRetention, as the last generation of the index is closed daily.
+// maxRecordAge is a day more than OrderRetention, which covers the time until a generation of an index is closed.
 const maxRecordAge = shardapi.OrderRetention + 24*time.Hour
 
 // hashIdentifiers requires identifiers in the order that the issuance policy gives them.
-func hashIdentifiers(kind byte, account shardapi.AccountID, identifiers ...acme.Identifier) indexHash {
+func hashIdentifiers(kind byte, account shardapi.AccountID, identifiers ...acme.Identifier) hashindex.Hash {
 	var buffer [280]byte
 	input := append(append(buffer[:0], kind), account[:]...)
 	for _, identifier := range identifiers {
 		input = append(append(input, identifier.Value...), ',')
 	}
 	hash := sha256.Sum256(input)
-	return indexHash(hash[:])
-}
-
-// findRecent returns the record for hash if it is at most maxRecordAge old, or nil. It may run off the loop.
-func (s *state) findRecent(reader writebuffer.Reader, hash indexHash, now time.Time) (*indexRecord, error) {
-	record, err := s.index.findRecord(reader, hash)
-	if record == nil || now.Sub(time.Unix(record.Time, 0)) > maxRecordAge {
-		return nil, err
-	}
-	return record, err
+	return hashindex.Hash(hash[:])
 }
 
 // indexPrevious replaces the deactivated authorization in the index by the latest earlier one that is still valid, if any.
 // No later authorization links to those that it skips, so each is skipped once.
-func (s *state) indexPrevious(batch *writebuffer.Buffer, now time.Time, hash indexHash, deactivated *validationRecord) error {
+func (s *state) indexPrevious(batch *writebuffer.Buffer, now time.Time, hash hashindex.Hash, deactivated *validationRecord) error {
 	next := indexRecord{Time: deactivated.Validation.Time}
 	for id := deactivated.Previous; id != nil && next.ID == nil; {
 		source, err := s.getAuthorization(batch, *id)
@@ -57,7 +49,7 @@ func (s *state) indexPrevious(batch *writebuffer.Buffer, now time.Time, hash ind
 		}
 		id = record.Previous
 	}
-	return s.putIndexRecord(batch, now.Unix(), hash, &next)
+	return s.putIndexRecord(batch, now, s.indexes.Load().controls, hash, &next)
 }
 
 // confirmControl reports whether id is an authorization of account for identifier that succeeded in
@@ -79,7 +71,7 @@ func (s *state) isEstablished() bool {
 func (s *state) findReusable(reader writebuffer.Reader, order *shardapi.Order, now time.Time) error {
 	order.Reused = nil
 	for i, identifier := range order.Identifiers {
-		record, err := s.findRecent(reader, hashIdentifiers(kindControl, order.Account, identifier), now)
+		record, err := s.findControl(reader, hashIdentifiers(kindControl, order.Account, identifier), now)
 		if err != nil {
 			return err
 		}

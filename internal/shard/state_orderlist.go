@@ -90,7 +90,7 @@ func (s *state) indexOrder(batch *writebuffer.Buffer, order *shardapi.Order, out
 // indexOutcome follows a change of stored.finalization.
 func (s *state) indexOutcome(batch *writebuffer.Buffer, stored *storedOrder) {
 	switch stage := stored.finalization.Stage; {
-	case !s.hasCompactLayout():
+	case s.metadata.Layout == nil:
 	case stage == shardapi.FinalizationSequenced:
 		s.indexOrder(batch, &stored.order, outcomeSequenced)
 	case stage == shardapi.FinalizationFailed:
@@ -162,5 +162,3 @@ func (s *state) listOrders(reader writebuffer.Reader, partitions []partition, re
 	}
 	return &reply, nil
 }
-
-func (s *state) hasCompactLayout() bool { return false }

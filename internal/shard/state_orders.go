@@ -70,18 +70,16 @@ func (s *state) createOrder(batch *writebuffer.Buffer, now time.Time, request *s
 			return err
 		}
 	}
-	var claim *shardapi.ReplacementClaim
 	if request.Replaced != nil {
-		var err error
-		if claim, err = s.prepareClaim(batch, now, *request.Replaced, order.ID); claim == nil {
+		if isReplaceable, err := s.isReplaceable(batch, now, request); !isReplaceable {
 			return err
 		}
 	}
 	if !s.applyCharges(batch, request.Charges) {
 		return nil
 	}
-	if claim != nil && claim.Replaced != (shardapi.OrderID{}) {
-		if err := s.claimReplacement(batch, now, claim); err != nil {
+	if request.Replaced != nil {
+		if err := s.markReplacement(batch, now, *request.Replaced, order.ID, false); err != nil {
 			return err
 		}
 	}
@@ -132,7 +130,7 @@ func (s *state) recordValidation(batch *writebuffer.Buffer, now time.Time, reque
 		return nil
 	}
 	hash := hashIdentifiers(kindControl, stored.order.Account, stored.order.Identifiers[request.ID.Index])
-	latest, err := s.index.findRecord(batch, hash)
+	latest, err := s.findControl(batch, hash, now)
 	if err != nil {
 		return err
 	}
@@ -143,7 +141,7 @@ func (s *state) recordValidation(batch *writebuffer.Buffer, now time.Time, reque
 	case err != nil:
 		return err
 	case next.Stage == shardapi.ValidationSucceeded:
-		return s.putIndexRecord(batch, now.Unix(), hash, &indexRecord{Time: next.Time, ID: &request.ID})
+		return s.putIndexRecord(batch, now, s.indexes.Load().controls, hash, &indexRecord{Time: next.Time, ID: &request.ID})
 	case next.Stage == shardapi.ValidationDeactivated && latest != nil && latest.ID != nil && *latest.ID == request.ID:
 		return s.indexPrevious(batch, now, hash, record)
 	}

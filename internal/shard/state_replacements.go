@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"cmp"
 	"time"
 
@@ -9,48 +10,57 @@ import (
 	"heliotrope.example/mtca/internal/writebuffer"
 )
 
-// prepareClaim returns the claim that makes the order replacement renew the order id, or the zero claim if that is deleted. It
-// returns nil if another order renews it that this shard does not know to be invalid (RFC 9773, Section 5).
-func (s *state) prepareClaim(reader writebuffer.Reader, now time.Time, id, replacement shardapi.OrderID) (*shardapi.ReplacementClaim, error) {
-	stored, err := s.orders.get(reader, id)
-	if err != nil {
-		return nil, err
-	}
-	if stored == nil {
-		return new(shardapi.ReplacementClaim), nil
-	}
-	claim := &shardapi.ReplacementClaim{Replaced: id, Previous: stored.replacement, Replacement: replacement}
-	if claim.Previous != (shardapi.OrderID{}) {
-		if previous, err := s.getOrderState(reader, claim.Previous); previous == nil || err != nil || previous.Status(now) != acme.StatusInvalid {
-			return nil, err
+// isReplaceable reports whether request.Replaced has no replacement, or one that this shard knows to be invalid (RFC 9773, Section 5).
+func (s *state) isReplaceable(reader writebuffer.Reader, now time.Time, request *shardapi.CreateOrderRequest) (bool, error) {
+	if s.metadata.Layout == nil { // These commands ignore the mark of a deleted order.
+		if stored, err := s.orders.get(reader, *request.Replaced); stored == nil {
+			return err == nil, err
 		}
 	}
-	return claim, nil
+	previous, err := s.findReplacement(reader, *request.Replaced, request.LacksEarlierMark)
+	if err != nil || previous == (shardapi.OrderID{}) {
+		return err == nil, err
+	}
+	current, err := s.getOrderState(reader, previous)
+	return current != nil && err == nil && current.Status(now) == acme.StatusInvalid, err
 }
 
-// getReplacement returns the order id, or nil if it is deleted, and the order that renews it, or the zero ID.
-func (s *state) getReplacement(reader writebuffer.Reader, id shardapi.OrderID) (*storedOrder, shardapi.OrderID, error) {
-	stored, err := s.orders.get(reader, id)
+// findReplacement returns the order that renews the order id, or the zero ID. It reads nothing unless there is one, or id
+// precedes the layout and lacksEarlierMark is not set. It may run off the loop.
+func (s *state) findReplacement(reader writebuffer.Reader, id shardapi.OrderID, lacksEarlierMark bool) (shardapi.OrderID, error) {
+	x := s.indexes.Load()
+	replacement, err := findIndexRecord[shardapi.OrderID](reader, x.replacements, hashOrderID(id))
+	if !lacksEarlierMark && (x.layout == nil || bytes.Compare(id[:], x.layout.HighestOrder[:]) <= 0) {
+		for _, key := range [][]byte{makeOrderKey(id, partReplacement), makeReplacementKey(id)} {
+			if replacement == nil && err == nil {
+				replacement, err = getRecord[shardapi.OrderID](reader, key)
+			}
+		}
+	}
+	return *cmp.Or(replacement, new(shardapi.OrderID)), err
+}
+
+// markReplacement records that replacement renews the order id. isClaim matters only before the layout, where a new
+// order marks no deleted one.
+func (s *state) markReplacement(batch *writebuffer.Buffer, now time.Time, id, replacement shardapi.OrderID, isClaim bool) error {
+	if s.metadata.Layout != nil {
+		return s.putIndexRecord(batch, now, s.indexes.Load().replacements, hashOrderID(id), &replacement)
+	}
+	stored, err := s.orders.get(batch, id)
 	if stored != nil {
-		return stored, stored.replacement, nil
+		err = s.putRecord(batch, makeOrderKey(id, partReplacement), &replacement)
 	}
-	var replacement *shardapi.OrderID
-	if err == nil {
-		replacement, err = getRecord[shardapi.OrderID](reader, makeReplacementKey(id))
+	if err != nil || stored == nil && !isClaim {
+		return err
 	}
-	return nil, *cmp.Or(replacement, new(shardapi.OrderID)), err
+	return s.putRecord(batch, makeReplacementKey(id), &replacement)
 }
 
-func (s *state) claimReplacement(batch *writebuffer.Buffer, _ time.Time, claim *shardapi.ReplacementClaim) error {
-	stored, replacement, err := s.getReplacement(batch, claim.Replaced)
-	if err != nil || replacement != claim.Previous {
+func (s *state) claimReplacement(batch *writebuffer.Buffer, now time.Time, claim *shardapi.ReplacementClaim) error {
+	if current, err := s.findReplacement(batch, claim.Replaced, false); err != nil || current != claim.Previous {
 		return err
 	}
-	if err := s.putRecord(batch, makeReplacementKey(claim.Replaced), &claim.Replacement); err != nil || stored == nil {
-		return err
-	}
-	stored.replacement = claim.Replacement
-	return s.putRecord(batch, makeOrderKey(claim.Replaced, partReplacement), &stored.replacement)
+	return s.markReplacement(batch, now, claim.Replaced, claim.Replacement, true)
 }
 
 func (s *state) cancelReplacement(batch *writebuffer.Buffer, _ time.Time, request *shardapi.OrderRequest) error {
@@ -61,6 +71,6 @@ func (s *state) cancelReplacement(batch *writebuffer.Buffer, _ time.Time, reques
 }
 
 func (s *Shard) readReplacement(claim *shardapi.ReplacementClaim) (*shardapi.ReplacementReply, error) {
-	_, replacement, err := s.state.getReplacement(s.replica.BufferedState(), claim.Replaced)
+	replacement, err := s.state.findReplacement(s.replica.BufferedState(), claim.Replaced, false)
 	return &shardapi.ReplacementReply{ID: replacement}, err
 }

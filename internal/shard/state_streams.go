@@ -167,6 +167,7 @@ func (s *state) recordCertified(batch *writebuffer.Buffer, now time.Time, comman
 		return s.recordHistoryProgress(batch, command.HistoryProgress)
 	}
 	if command.SetsTime {
+		s.startLayout(command.Layout)
 		s.counters.SetTime(batch, now)
 		return s.setTime(batch, now, command.Era)
 	}

@@ -971,8 +971,8 @@ func (z *ControlRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CreateOrderRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Order.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Order")
@@ -1000,6 +1000,7 @@ func (z *CreateOrderRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.LacksEarlierMark)
 	return
 }
 
@@ -1079,6 +1080,14 @@ func (z *CreateOrderRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LacksEarlierMark, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LacksEarlierMark")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1108,6 +1117,7 @@ func (z *CreateOrderRequest) Msgsize() (s int) {
 	for za0002 := range z.Charges {
 		s += z.Charges[za0002].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

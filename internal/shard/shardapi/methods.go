@@ -27,6 +27,8 @@ type CreateOrderRequest struct {
 	// Limits is nil for an order without rate limits. The leader derives Charges from it, and proposes only those.
 	Limits  *OrderLimits
 	Charges []Demand
+	// LacksEarlierMark is set by a leader that has found no replacement of Replaced in the data of earlier format versions.
+	LacksEarlierMark bool
 }
 
 // ReplacementClaim makes Replacement, an order on any shard, the one that renews Replaced, if Previous is that now.
@@ -134,8 +136,8 @@ type ControlRequest struct {
 
 // ControlReply holds what one shard knows about the identifiers of a ControlRequest.
 type ControlReply struct {
-	// Times holds for each identifier the time of its latest successful validation within
-	// about OrderRetention, in Unix seconds, or 0. A deactivated authorization does not count.
+	// Times holds for each identifier the time of its latest successful validation, in Unix seconds, or 0.
+	// One that is older than ValidationLifetime may be missing. A deactivated authorization does not count.
 	Times []int64
 	// Precedent is that of an order with exactly these identifiers.
 	Precedent Precedent

@@ -7,6 +7,9 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/tinylib/msgp/msgp"
+
+	"heliotrope.example/mtca/internal/shard/hashindex"
 	"heliotrope.example/mtca/internal/writebuffer"
 )
 
@@ -19,11 +22,8 @@ const (
 	fullFilterBitCount = filterBitCount * 5 / 16
 )
 
-// indexHash is the truncated SHA-256 hash by which a record of a hashIndex is found.
-type indexHash [12]byte
-
 // selectBits returns the bits that stand for h in a filter. They share a word, and so a cache line.
-func (h indexHash) selectBits() (wordIndex int, mask uint64) {
+func selectBits(h hashindex.Hash) (wordIndex int, mask uint64) {
 	source := binary.BigEndian.Uint64(h[4:])
 	for range bitsPerHash {
 		mask, source = mask|1<<(source%64), source/64
@@ -43,10 +43,9 @@ func newGeneration(number uint32) *generation {
 	return &generation{number: number, filter: new([filterWordCount]atomic.Uint64)}
 }
 
-// hashIndex maps hashes to records. In one range of random keys, compaction would rewrite every record
-// again and again. So only the last generation receives records, and filters in memory, of 2 bytes
-// per record, select the generations to read (journal/shard-state.md).
-type hashIndex struct {
+// bloomIndex is the index that commands write until the state has a metadata.Layout. Only its last generation receives
+// records, and a Bloom filter for each selects the generations to read. It is empty 11 days after the upgrade.
+type bloomIndex struct {
 	// generations is in ascending order and never empty. It is replaced, never modified.
 	generations atomic.Pointer[[]*generation]
 	// setBitCount describes the last filter. It depends only on the stored keys, so all replicas agree on it.
@@ -54,7 +53,7 @@ type hashIndex struct {
 }
 
 // load reads the filters of the closed generations, and rebuilds that of the last one from its keys.
-func (x *hashIndex) load(reader writebuffer.Reader, lastNumber uint32) error {
+func (x *bloomIndex) load(reader writebuffer.Reader, lastNumber uint32) error {
 	var generations []*generation
 	err := reader.Scan([]byte{tableFilters}, []byte{tableFilters + 1}, func(key, value []byte) (bool, error) {
 		closed := newGeneration(binary.BigEndian.Uint32(key[1:]))
@@ -68,7 +67,7 @@ func (x *hashIndex) load(reader writebuffer.Reader, lastNumber uint32) error {
 	x.setBitCount = 0
 	lower, upper := makeNumberKey(tableIndex, lastNumber), makeNumberKey(tableIndex, lastNumber+1)
 	err = reader.Scan(lower, upper, func(key, _ []byte) (bool, error) {
-		x.setBitCount += last.addHash(indexHash(key[len(lower):]))
+		x.setBitCount += last.addHash(hashindex.Hash(key[len(lower):]))
 		return true, nil
 	})
 	x.generations.Store(new(append(generations, last)))
@@ -76,8 +75,8 @@ func (x *hashIndex) load(reader writebuffer.Reader, lastNumber uint32) error {
 }
 
 // addHash returns the number of bits that it changed.
-func (g *generation) addHash(hash indexHash) int {
-	wordIndex, mask := hash.selectBits()
+func (g *generation) addHash(hash hashindex.Hash) int {
+	wordIndex, mask := selectBits(hash)
 	return bits.OnesCount64(mask &^ g.filter[wordIndex].Or(mask))
 }
 
@@ -100,18 +99,18 @@ func (g *generation) decode(encoded []byte) error {
 	return nil
 }
 
-func (x *hashIndex) getLast() *generation {
+func (x *bloomIndex) getLast() *generation {
 	generations := *x.generations.Load()
 	return generations[len(generations)-1]
 }
 
 // findRecord returns the latest record for hash, or nil. It may run off the loop.
-func (x *hashIndex) findRecord(reader writebuffer.Reader, hash indexHash) (*indexRecord, error) {
+func (x *bloomIndex) findRecord(reader writebuffer.Reader, hash hashindex.Hash) (*indexRecord, error) {
 	generations := x.generations.Load()
 	if generations == nil { // The state is not loaded yet.
 		return nil, nil
 	}
-	wordIndex, mask := hash.selectBits()
+	wordIndex, mask := selectBits(hash)
 	for _, candidate := range slices.Backward(*generations) {
 		if candidate.filter[wordIndex].Load()&mask != mask {
 			continue
@@ -123,11 +122,11 @@ func (x *hashIndex) findRecord(reader writebuffer.Reader, hash indexHash) (*inde
 	return nil, nil
 }
 
-// putIndexRecord makes record the latest one for hash. now is in Unix seconds.
-func (s *state) putIndexRecord(batch *writebuffer.Buffer, now int64, hash indexHash, record *indexRecord) error {
-	last := s.index.getLast()
-	s.index.setBitCount += last.addHash(hash)
-	if err := s.putRecord(batch, makeIndexKey(last.number, hash), record); err != nil || s.index.setBitCount < fullFilterBitCount {
+// putBloomRecord makes record the latest one for hash. now is in Unix seconds.
+func (s *state) putBloomRecord(batch *writebuffer.Buffer, now int64, hash hashindex.Hash, record msgp.Marshaler) error {
+	last := s.bloomIndex.getLast()
+	s.bloomIndex.setBitCount += last.addHash(hash)
+	if err := s.putRecord(batch, makeIndexKey(last.number, hash), record); err != nil || s.bloomIndex.setBitCount < fullFilterBitCount {
 		return err
 	}
 	return s.closeGeneration(batch, now)
@@ -135,16 +134,16 @@ func (s *state) putIndexRecord(batch *writebuffer.Buffer, now int64, hash indexH
 
 // closeGeneration stores the filter of the last generation and starts another, in one batch.
 func (s *state) closeGeneration(batch *writebuffer.Buffer, now int64) error {
-	closed := s.index.getLast()
+	closed := s.bloomIndex.getLast()
 	closed.closeTime = max(now, s.metadata.ExpiryClock)
-	s.metadata.IndexGeneration, s.index.setBitCount = closed.number+1, 0
-	s.index.generations.Store(new(append(slices.Clip(*s.index.generations.Load()), newGeneration(closed.number+1))))
+	s.metadata.IndexGeneration, s.bloomIndex.setBitCount = closed.number+1, 0
+	s.bloomIndex.generations.Store(new(append(slices.Clip(*s.bloomIndex.generations.Load()), newGeneration(closed.number+1))))
 	batch.Set(makeNumberKey(tableFilters, closed.number), closed.encode())
 	return s.putMetadata(batch)
 }
 
 // deleteGenerations deletes the generations that were closed before cutoff, in Unix seconds.
-func (x *hashIndex) deleteGenerations(batch *writebuffer.Buffer, cutoff int64) {
+func (x *bloomIndex) deleteGenerations(batch *writebuffer.Buffer, cutoff int64) {
 	last := x.getLast()
 	retained := slices.DeleteFunc(slices.Clone(*x.generations.Load()), func(candidate *generation) bool {
 		if candidate == last || candidate.closeTime >= cutoff {

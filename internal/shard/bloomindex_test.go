@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"heliotrope.example/mtca/internal/shard/hashindex"
 	"heliotrope.example/mtca/internal/shard/shardapi"
 	"heliotrope.example/mtca/internal/testutil"
 	"heliotrope.example/mtca/internal/writebuffer"
@@ -21,30 +22,30 @@ func loadTestState(t *testing.T, db *writebuffer.Buffer) *state {
 	return s
 }
 
-func hashNumber(number int) indexHash {
+func hashNumber(number int) hashindex.Hash {
 	hash := sha256.Sum256(binary.BigEndian.AppendUint64(nil, uint64(number)))
-	return indexHash(hash[:])
+	return hashindex.Hash(hash[:])
 }
 
 // checkIndexTime takes 0 as the time of a missing record.
 func checkIndexTime(t *testing.T, s *state, db *writebuffer.Buffer, number int, expected int64) {
 	t.Helper()
-	record, err := s.index.findRecord(db, hashNumber(number))
+	record, err := s.bloomIndex.findRecord(db, hashNumber(number))
 	if err != nil || (record == nil) != (expected == 0) || record != nil && record.Time != expected {
 		t.Fatalf("record %d is %+v with error %v, expected time %d", number, record, err, expected)
 	}
 }
 
-func TestIndexFindsTheLatestRecordAcrossGenerationsAndRestarts(t *testing.T) {
+func TestBloomIndexFindsTheLatestRecordAcrossGenerationsAndRestarts(t *testing.T) {
 	const recordCount, replacedCount = 140_000, 1000
 	db := buffertest.Open(t, vfs.NewMem())
 	s, batch := loadTestState(t, db), db
 	for number := range recordCount + replacedCount {
-		testutil.RequireNoError(t, s.putIndexRecord(batch, 1, hashNumber(number%recordCount), &indexRecord{Time: int64(1 + number/recordCount)}))
+		testutil.RequireNoError(t, s.putBloomRecord(batch, 1, hashNumber(number%recordCount), &indexRecord{Time: int64(1 + number/recordCount)}))
 	}
 	restarted := loadTestState(t, db)
-	if count := len(*restarted.index.generations.Load()); count != 2 || restarted.index.setBitCount != s.index.setBitCount {
-		t.Fatalf("%d generations and %d set bits after a restart, expected 2 and %d", count, restarted.index.setBitCount, s.index.setBitCount)
+	if count := len(*restarted.bloomIndex.generations.Load()); count != 2 || restarted.bloomIndex.setBitCount != s.bloomIndex.setBitCount {
+		t.Fatalf("%d generations and %d set bits after a restart, expected 2 and %d", count, restarted.bloomIndex.setBitCount, s.bloomIndex.setBitCount)
 	}
 	for _, replica := range []*state{s, restarted} {
 		for number := range replacedCount {
@@ -55,7 +56,7 @@ func TestIndexFindsTheLatestRecordAcrossGenerationsAndRestarts(t *testing.T) {
 	}
 }
 
-func TestIndexOfQuietShardExpires(t *testing.T) {
+func TestBloomIndexOfQuietShardExpires(t *testing.T) {
 	db, now := buffertest.Open(t, vfs.NewMem()), time.Unix(1_800_000_000, 0)
 	s := loadTestState(t, db)
 	s.metadata.ExpiryClock = now.Unix()
@@ -72,7 +73,7 @@ func TestIndexOfQuietShardExpires(t *testing.T) {
 		}
 	}
 	apply(func(batch *writebuffer.Buffer) error {
-		return s.putIndexRecord(batch, now.Unix(), hashNumber(0), &indexRecord{Time: 1})
+		return s.putBloomRecord(batch, now.Unix(), hashNumber(0), &indexRecord{Time: 1})
 	})
 	expireFor(shardapi.OrderRetention)
 	checkIndexTime(t, loadTestState(t, db), db, 0, 1)

@@ -1,0 +1,137 @@
+package shard
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"heliotrope.example/mtca/internal/rpc"
+	"heliotrope.example/mtca/internal/shard/hashindex"
+	"heliotrope.example/mtca/internal/shard/shardapi"
+	"heliotrope.example/mtca/internal/writebuffer"
+)
+
+// Replicas stop for an upgrade at different positions of the log, so a command of format versions 1 and 2 must write the same keys
+// as it did. The first time command of this version therefore sets metadata.Layout. Before it, commands write to the bloomIndex,
+// and mark a replacement in the replaced order. After it, they write to the indexes, and a lookup that those cannot answer
+// continues with the earlier data, until that has expired. Nothing is converted, so the upgrade is one command at any size.
+
+// controlRetention outlasts every use of a record of kindControl.
+const controlRetention = shardapi.ValidationLifetime + maxTimeHold + maxTimestampLead
+
+// indexes is replaced by each load.
+type indexes struct {
+	controls     *hashindex.Index // kindControl -> indexRecord
+	nameSets     *hashindex.Index // kindNameSet and kindAccountNameSet -> indexRecord
+	replacements *hashindex.Index // hashOrderID -> the ID of the order, on any shard, that renews that one
+	// layout is metadata.Layout, for reads off the loop.
+	layout *layout
+}
+
+func (s *state) loadIndexes(reader writebuffer.Reader) error {
+	loaded := &indexes{layout: s.metadata.Layout}
+	var errs [3]error
+	loaded.controls, errs[0] = hashindex.Load(reader, hashindex.Tables{Records: tableControls, Summaries: tableControlSummaries})
+	loaded.nameSets, errs[1] = hashindex.Load(reader, hashindex.Tables{Records: tableNameSets, Summaries: tableNameSetSummaries})
+	loaded.replacements, errs[2] = hashindex.Load(reader, hashindex.Tables{Records: tableMarks, Summaries: tableMarkSummaries})
+	if err := errors.Join(errs[:]...); err != nil {
+		return err
+	}
+	s.indexes.Store(loaded)
+	return s.bloomIndex.load(reader, s.metadata.IndexGeneration)
+}
+
+// describeLayout returns the argument of startLayout for a command at now, or nil if the state has a layout.
+func (s *state) describeLayout(reader writebuffer.Reader, now time.Time) (*layout, error) {
+	if s.metadata.Layout != nil {
+		return nil, nil
+	}
+	described := &layout{Time: max(now.Unix(), s.metadata.Time)}
+	for _, table := range []byte{tableOrders, tableReplacements} {
+		bound, err := reader.FindKeyBound(table)
+		if err != nil {
+			return nil, err
+		}
+		if bound != nil && bytes.Compare(bound[1:], described.HighestOrder[:]) > 0 {
+			described.HighestOrder = shardapi.OrderID(bound[1:])
+		}
+	}
+	return described, nil
+}
+
+// startLayout has no effect if the state has a layout, or started is nil. The caller stores the metadata.
+func (s *state) startLayout(started *layout) {
+	if s.metadata.Layout == nil && started != nil {
+		next := *s.indexes.Load()
+		s.metadata.Layout, next.layout = started, started
+		s.indexes.Store(&next)
+	}
+}
+
+// getCloseTime returns a Unix time that no record of a command at now, nor the order that it names, is later than.
+func (s *state) getCloseTime(now time.Time) int64 {
+	return max(now.Unix(), s.metadata.Time, s.metadata.ExpiryClock) + int64(maxTimestampLead.Seconds())
+}
+
+// putIndexRecord makes record the latest one for hash.
+func (s *state) putIndexRecord(batch *writebuffer.Buffer, now time.Time, index *hashindex.Index, hash hashindex.Hash, record msgp.Marshaler) (err error) {
+	if s.metadata.Layout == nil {
+		return s.putBloomRecord(batch, now.Unix(), hash, record)
+	}
+	if s.scratch, err = record.MarshalMsg(s.scratch[:0]); err == nil {
+		index.Put(batch, hash, s.scratch, s.getCloseTime(now))
+	}
+	return err
+}
+
+func findIndexRecord[T any, P rpc.Message[T]](reader writebuffer.Reader, index *hashindex.Index, hash hashindex.Hash) (*T, error) {
+	value, err := index.Find(reader, hash)
+	if value == nil {
+		return nil, err
+	}
+	return rpc.Decode[T, P](value)
+}
+
+// findControl returns the latest record for a hash of kindControl, or nil. It may omit one that is older than controlRetention
+// at now. It may run off the loop.
+func (s *state) findControl(reader writebuffer.Reader, hash hashindex.Hash, now time.Time) (*indexRecord, error) {
+	x := s.indexes.Load()
+	record, err := findIndexRecord[indexRecord](reader, x.controls, hash)
+	if record != nil || err != nil || x.layout != nil && now.Sub(time.Unix(x.layout.Time, 0)) > controlRetention {
+		return record, err
+	}
+	return s.bloomIndex.findRecord(reader, hash)
+}
+
+// findNameSet returns the record for a hash of kindNameSet or kindAccountNameSet if it is at most maxRecordAge old, or nil.
+// It may run off the loop.
+func (s *state) findNameSet(reader writebuffer.Reader, hash hashindex.Hash, now time.Time) (*indexRecord, error) {
+	record, err := findIndexRecord[indexRecord](reader, s.indexes.Load().nameSets, hash)
+	if record == nil && err == nil {
+		record, err = s.bloomIndex.findRecord(reader, hash)
+	}
+	if record == nil || now.Sub(time.Unix(record.Time, 0)) > maxRecordAge {
+		return nil, err
+	}
+	return record, err
+}
+
+func hashOrderID(id shardapi.OrderID) hashindex.Hash {
+	hash := sha256.Sum256(id[:])
+	return hashindex.Hash(hash[:])
+}
+
+// expireIndexes also closes their generations, which on a quiet shard would never be full, and so never expire.
+func (s *state) expireIndexes(batch *writebuffer.Buffer, now time.Time, findCutoff func(time.Duration) int64) {
+	expire := func(index *hashindex.Index, retention time.Duration) {
+		index.DeleteBefore(batch, findCutoff(retention))
+		index.CloseGeneration(batch, s.getCloseTime(now))
+	}
+	x := s.indexes.Load()
+	expire(x.controls, controlRetention)
+	expire(x.nameSets, shardapi.OrderRetention)
+	expire(x.replacements, shardapi.OrderRetention) // A mark counts only while the order that it names exists.
+}
