@@ -43,6 +43,9 @@ func (s SharedState) ReadBuffered(read func(*writebuffer.Buffer) error) error {
 // loadMachine makes machine use this database.
 func (s *stateStore) loadMachine(machine StateMachine) error {
 	if s.buffer != nil {
+		if err := s.buffer.LoadBounds(); err != nil {
+			return err
+		}
 		machine.(BufferedMachine).SetBuffer(s.buffer)
 	}
 	return machine.Load(s.db)

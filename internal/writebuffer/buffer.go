@@ -34,6 +34,15 @@ type Reader interface {
 type layers struct {
 	active *layer
 	frozen layerView
+	bounds *keyBounds // of the database without them; nil until LoadBounds
+}
+
+// keyBounds holds for each table a key that is not below any of its keys, or nil if it has none.
+type keyBounds [256][]byte
+
+// excludes reports whether there is no key from lower on in its table. It is false for nil bounds.
+func (b *keyBounds) excludes(lower []byte) bool {
+	return b != nil && bytes.Compare(lower, b[lower[0]]) > 0
 }
 
 // Buffer buffers all writes to one database. Its own Get and Scan include the update in progress, and
@@ -54,6 +63,21 @@ func New(db *pebble.DB, options *pebble.Options, directory string) *Buffer {
 	b := &Buffer{db: db, options: options, directory: directory}
 	b.layers.Store(&layers{active: newLayer(int(options.MemTableSize))})
 	return b
+}
+
+// LoadBounds lets reads of new keys skip the database, which only flushes may change from then on.
+func (b *Buffer) LoadBounds() (err error) {
+	b.flushMutex.Lock()
+	defer b.flushMutex.Unlock()
+	next := *b.layers.Load()
+	next.bounds = new(keyBounds)
+	for firstByte := range byte(0xff) {
+		if next.bounds[firstByte], _, err = findLastRecord(b.db, firstByte); err != nil {
+			return err
+		}
+	}
+	b.layers.Store(&next)
+	return nil
 }
 
 // Update calls write, whose writes are atomic for views and flushes. After an error
@@ -114,7 +138,7 @@ func (b *Buffer) FindKeyBound(firstByte byte) ([]byte, error) {
 func (b *Buffer) getWriterView() View { return b.layers.Load().makeView(math.MaxUint32, b.db) }
 
 func (l *layers) makeView(limit uint32, database pebble.Reader) View {
-	return View{[2]layerView{{l.active, limit}, l.frozen}, database}
+	return View{[2]layerView{{l.active, limit}, l.frozen}, l.bounds, database}
 }
 
 // Latest returns a view of at least all completed updates. Some of its keys may follow later updates.

@@ -126,8 +126,10 @@ func TestReadsMatchAModel(t *testing.T) {
 			}
 		}
 		duringFlush = runUpdates
-		for range 10 {
-			runUpdates()
+		for round := range uint64(10) {
+			if runUpdates(); round == seed%10 {
+				testutil.RequireNoError(t, buffer.LoadBounds())
+			}
 			testutil.RequireNoError(t, buffer.ReadSnapshot(func(view View) error {
 				atSnapshot := maps.Clone(current)
 				runUpdates()

@@ -38,33 +38,42 @@ func (b *Buffer) Flush() error {
 	b.updateMutex.Lock()
 	frozen := layerView{layer: b.layers.Load().active}
 	frozen.limit = frozen.getPublished()
-	b.layers.Store(&layers{active, frozen})
+	bounds := b.layers.Load().bounds
+	b.layers.Store(&layers{active, frozen, bounds})
 	b.updateMutex.Unlock()
-	if err := b.ingestLayer(frozen); err != nil {
+	writer := &tableWriter{Buffer: b, output: bufio.NewWriterSize(nil, fileBufferBytes)}
+	if err := writer.ingestLayer(frozen); err != nil {
 		return fmt.Errorf("flushing the write buffer: %w", err)
 	}
-	b.layers.Store(&layers{active: active})
+	if bounds != nil {
+		bounds = new(*bounds)
+		for firstByte, key := range &writer.lastKeys {
+			if bytes.Compare(key, bounds[firstByte]) > 0 {
+				bounds[firstByte] = bytes.Clone(key)
+			}
+		}
+	}
+	b.layers.Store(&layers{active: active, bounds: bounds})
 	return nil
 }
 
-func (b *Buffer) ingestLayer(frozen layerView) error {
+func (w *tableWriter) ingestLayer(frozen layerView) error {
 	// A crash may have left files, some of which are links to those of the database.
-	if err := errors.Join(b.options.FS.RemoveAll(b.directory), b.options.FS.MkdirAll(b.directory, 0o700)); err != nil {
+	if err := errors.Join(w.options.FS.RemoveAll(w.directory), w.options.FS.MkdirAll(w.directory, 0o700)); err != nil {
 		return err
 	}
-	writer := &tableWriter{Buffer: b, output: bufio.NewWriterSize(nil, fileBufferBytes)}
 	for firstByte := range byte(0xff) {
-		if err := writer.writeTable(frozen, firstByte); err != nil {
-			return errors.Join(err, writer.finishFile())
+		if err := w.writeTable(frozen, firstByte); err != nil {
+			return errors.Join(err, w.finishFile())
 		}
 	}
-	if len(writer.paths) == 0 {
+	if len(w.paths) == 0 {
 		return nil
 	}
 	// Pebble installs the files before it publishes their sequence numbers. A compaction that starts in between
 	// must keep the keys that they overwrite, or a snapshot taken next would mix two flushes.
-	previous := b.db.NewSnapshot()
-	return errors.Join(b.db.Ingest(context.Background(), writer.paths), previous.Close())
+	previous := w.db.NewSnapshot()
+	return errors.Join(w.db.Ingest(context.Background(), w.paths), previous.Close())
 }
 
 // tableWriter writes the files of one flush.
@@ -75,6 +84,7 @@ type tableWriter struct {
 	file   *sstable.Writer // nil between files
 	// isAppending means that the current keys are above those of their table in the database.
 	isAppending bool
+	lastKeys    keyBounds // of the files
 }
 
 // writeTable gives separate files to the keys below and above the highest flushed key of the table. Pebble puts
@@ -82,9 +92,9 @@ type tableWriter struct {
 func (w *tableWriter) writeTable(frozen layerView, firstByte byte) error {
 	tableStart, tableEnd := []byte{firstByte}, []byte{firstByte + 1}
 	records := frozen.seekRange(tableStart, tableEnd)
-	deletions := mergeDeletions(records.deletions, firstByte)
-	if len(records.addresses) == 0 && len(deletions) == 0 {
-		return nil
+	deletions, err := w.dropEmptyDeletions(mergeDeletions(records.deletions, firstByte))
+	if err != nil || len(records.addresses) == 0 && len(deletions) == 0 {
+		return err
 	}
 	w.isAppending = false
 	for _, deleted := range deletions {
@@ -119,6 +129,17 @@ func (w *tableWriter) writeTable(frozen layerView, firstByte byte) error {
 	}
 	w.isAppending = true
 	return w.writeRecords(&records, tableEnd)
+}
+
+// dropEmptyDeletions returns those of deletions whose range has a key in the database.
+func (w *tableWriter) dropEmptyDeletions(deletions []deletion) (needed []deletion, err error) {
+	for _, candidate := range deletions {
+		err = errors.Join(err, View{Flushed: w.db}.Scan(candidate.lower, candidate.upper, func(_, _ []byte) (bool, error) {
+			needed = append(needed, candidate)
+			return false, nil
+		}))
+	}
+	return needed, err
 }
 
 // mergeDeletions returns the union of the deletions in one table, as ascending disjoint ranges.
@@ -161,6 +182,7 @@ func (w *tableWriter) writeRecord(written record) error {
 	if written.kind == kindDelete {
 		return w.file.Delete(written.key)
 	}
+	w.lastKeys[written.key[0]] = written.key
 	return w.file.Set(written.key, written.value)
 }
 

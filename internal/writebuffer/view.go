@@ -10,6 +10,7 @@ import (
 // View is a Reader for one goroutine.
 type View struct {
 	layers [2]layerView // the newer first
+	bounds *keyBounds   // of Flushed, or nil
 	// Flushed lacks some of the view's writes and deletions.
 	Flushed pebble.Reader
 }
@@ -20,6 +21,9 @@ func (v View) Get(key []byte) ([]byte, error) {
 		if value, isDecided := layer.findValue(key); isDecided {
 			return value, nil
 		}
+	}
+	if v.bounds.excludes(key) {
+		return nil, nil
 	}
 	value, closer, err := v.Flushed.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
@@ -38,6 +42,9 @@ func (v View) Scan(lower, upper []byte, visit func(key, value []byte) (bool, err
 	}
 	if bytes.Compare(lower, upper) >= 0 {
 		return nil
+	}
+	if v.bounds.excludes(lower) {
+		return v.mergeLayers(nil, lower, upper, visit)
 	}
 	iterator, err := v.Flushed.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
@@ -72,16 +79,16 @@ func findLastRecord(database pebble.Reader, firstByte byte) (key, value []byte, 
 	return key, value, iterator.Close()
 }
 
-// mergeLayers visits the records of the layers and of iterator.
+// mergeLayers visits the records of the layers and of iterator, which may be nil.
 func (v View) mergeLayers(iterator *pebble.Iterator, lower, upper []byte, visit func(key, value []byte) (bool, error)) error {
 	cursors := [2]cursor{v.layers[0].seekRange(lower, upper), v.layers[1].seekRange(lower, upper)}
-	hasFlushed := iterator.First()
+	hasFlushed := iterator != nil && iterator.First()
 	for {
 		var key, value []byte
 		source := len(cursors) // the index of the newest cursor that has key
 		if hasFlushed {
 			key = iterator.Key()
-		} else if iterator.Error() != nil {
+		} else if iterator != nil && iterator.Error() != nil {
 			return iterator.Error()
 		}
 		for i := len(cursors) - 1; i >= 0; i-- {
