@@ -107,9 +107,6 @@ func (x *bloomIndex) getLast() *generation {
 // findRecord returns the latest record for hash, or nil. It may run off the loop.
 func (x *bloomIndex) findRecord(reader writebuffer.Reader, hash hashindex.Hash) (*indexRecord, error) {
 	generations := x.generations.Load()
-	if generations == nil { // The state is not loaded yet.
-		return nil, nil
-	}
 	wordIndex, mask := selectBits(hash)
 	for _, candidate := range slices.Backward(*generations) {
 		if candidate.filter[wordIndex].Load()&mask != mask {
@@ -124,9 +121,9 @@ func (x *bloomIndex) findRecord(reader writebuffer.Reader, hash hashindex.Hash) 
 
 // putBloomRecord makes record the latest one for hash. now is in Unix seconds.
 func (s *state) putBloomRecord(batch *writebuffer.Buffer, now int64, hash hashindex.Hash, record msgp.Marshaler) error {
-	last := s.bloomIndex.getLast()
-	s.bloomIndex.setBitCount += last.addHash(hash)
-	if err := s.putRecord(batch, makeIndexKey(last.number, hash), record); err != nil || s.bloomIndex.setBitCount < fullFilterBitCount {
+	last := s.indexes.Load().earlier.getLast()
+	s.indexes.Load().earlier.setBitCount += last.addHash(hash)
+	if err := s.putRecord(batch, makeIndexKey(last.number, hash), record); err != nil || s.indexes.Load().earlier.setBitCount < fullFilterBitCount {
 		return err
 	}
 	return s.closeGeneration(batch, now)
@@ -134,10 +131,10 @@ func (s *state) putBloomRecord(batch *writebuffer.Buffer, now int64, hash hashin
 
 // closeGeneration stores the filter of the last generation and starts another, in one batch.
 func (s *state) closeGeneration(batch *writebuffer.Buffer, now int64) error {
-	closed := s.bloomIndex.getLast()
+	closed := s.indexes.Load().earlier.getLast()
 	closed.closeTime = max(now, s.metadata.ExpiryClock)
-	s.metadata.IndexGeneration, s.bloomIndex.setBitCount = closed.number+1, 0
-	s.bloomIndex.generations.Store(new(append(slices.Clip(*s.bloomIndex.generations.Load()), newGeneration(closed.number+1))))
+	s.metadata.IndexGeneration, s.indexes.Load().earlier.setBitCount = closed.number+1, 0
+	s.indexes.Load().earlier.generations.Store(new(append(slices.Clip(*s.indexes.Load().earlier.generations.Load()), newGeneration(closed.number+1))))
 	batch.Set(makeNumberKey(tableFilters, closed.number), closed.encode())
 	return s.putMetadata(batch)
 }

@@ -30,7 +30,7 @@ func hashNumber(number int) hashindex.Hash {
 // checkIndexTime takes 0 as the time of a missing record.
 func checkIndexTime(t *testing.T, s *state, db *writebuffer.Buffer, number int, expected int64) {
 	t.Helper()
-	record, err := s.bloomIndex.findRecord(db, hashNumber(number))
+	record, err := s.indexes.Load().earlier.findRecord(db, hashNumber(number))
 	if err != nil || (record == nil) != (expected == 0) || record != nil && record.Time != expected {
 		t.Fatalf("record %d is %+v with error %v, expected time %d", number, record, err, expected)
 	}
@@ -44,8 +44,8 @@ func TestBloomIndexFindsTheLatestRecordAcrossGenerationsAndRestarts(t *testing.T
 		testutil.RequireNoError(t, s.putBloomRecord(batch, 1, hashNumber(number%recordCount), &indexRecord{Time: int64(1 + number/recordCount)}))
 	}
 	restarted := loadTestState(t, db)
-	if count := len(*restarted.bloomIndex.generations.Load()); count != 2 || restarted.bloomIndex.setBitCount != s.bloomIndex.setBitCount {
-		t.Fatalf("%d generations and %d set bits after a restart, expected 2 and %d", count, restarted.bloomIndex.setBitCount, s.bloomIndex.setBitCount)
+	if count := len(*restarted.indexes.Load().earlier.generations.Load()); count != 2 || restarted.indexes.Load().earlier.setBitCount != s.indexes.Load().earlier.setBitCount {
+		t.Fatalf("%d generations and %d set bits after a restart, expected 2 and %d", count, restarted.indexes.Load().earlier.setBitCount, s.indexes.Load().earlier.setBitCount)
 	}
 	for _, replica := range []*state{s, restarted} {
 		for number := range replacedCount {

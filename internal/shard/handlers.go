@@ -20,6 +20,8 @@ const congestionDelay = 100 * time.Millisecond
 
 const maxQueuedCount = 1 << 16
 
+var errNotLeading = fmt.Errorf("%w: the order arrived before this replica led", rpc.ErrUnavailable)
+
 // registerHandler serves method with the result of newHandler.
 func registerHandler[Request, Reply any](
 	s *Shard, mux *rpc.Mux, method *rpc.Method[Request, Reply],
@@ -91,81 +93,58 @@ func (s *Shard) reportReadError(err error) error {
 	return fmt.Errorf("%w: %w", rpc.ErrUnavailable, err)
 }
 
-// readOffLoop calls read with state, and handles its error as reportReadError does.
-func (s *Shard) readOffLoop(state raftgroup.SharedState, read func(*writebuffer.Buffer) error) error {
-	return state.ReadBuffered(func(buffer *writebuffer.Buffer) error {
-		err := read(buffer)
-		if err == nil {
-			return nil
-		}
-		s.loop.Post(func() {
-			if s.replica.ShareState() == state {
-				_ = s.reportReadError(err) // The caller has its error already.
-			}
-		})
-		return fmt.Errorf("%w: %w", rpc.ErrUnavailable, err)
-	})
-}
-
 func (s *Shard) registerHandlers(mux *rpc.Mux) {
 	s.registerAccountHandlers(mux)
 	s.registerKeyMarkHandlers(mux)
 	s.registerLimitHandlers(mux)
-	createOrder := newHandler(s, withLimits(s, s.proposeOrder), func(request *shardapi.CreateOrderRequest, reply func(*shardapi.OrderReply, error)) error {
+	createOrder := newHandler(s, s.prepareOrder, func(request *shardapi.CreateOrderRequest, reply func(*shardapi.OrderReply, error)) error {
 		return s.respondWithOrder(&shardapi.OrderRequest{ID: request.Order.ID}, reply)
 	})
-	refuseOrder := newHandler(s, synchronizeRead[shardapi.CreateOrderRequest](s), // A follower's error names the leader.
-		func(_ *shardapi.CreateOrderRequest, reply func(*shardapi.OrderReply, error)) error {
-			reply(nil, fmt.Errorf("%w: the order arrived before this replica led", rpc.ErrUnavailable))
-			return nil
-		})
 	shardapi.CreateOrder.Handle(mux, func(request *shardapi.CreateOrderRequest, reply func(*shardapi.OrderReply, error)) {
-		if !s.isLeading.Load() { // The indexes may be behind, even if this replica leads once the loop has the request.
-			refuseOrder(request, reply)
-			return
-		}
-		if err := s.prepareOrder(request); err != nil {
-			reply(nil, err)
-			return
-		}
 		createOrder(request, replyWithDenial(reply))
 	})
 	registerHandler(s, mux, shardapi.GetOrder, synchronizeTimedRead[shardapi.OrderRequest](s), s.respondToOrderRead)
 	registerHandler(s, mux, shardapi.GetAuthorization, synchronizeTimedRead[shardapi.AuthorizationID](s), s.respondToAuthorizationRead)
-	registerHandler(s, mux, shardapi.RecordValidation, s.proposeValidation, s.respondToValidation)
+	registerHandler(s, mux, shardapi.RecordValidation,
+		withOrder(s, func(request *shardapi.ValidationRequest) shardapi.OrderID { return request.ID.Order }, s.proposeValidation), s.respondToValidation)
 	shardapi.FinalizeOrder.Handle(mux, s.handleFinalization)
-	registerHandler(s, mux, shardapi.GetIssuance, synchronizeRead[shardapi.Position](s),
-		respondWith(func(position *shardapi.Position) (*shardapi.IssuanceReply, error) {
-			return s.state.readIssuanceReply(s.replica.BufferedState(), *position)
-		}))
-	registerHandler(s, mux, shardapi.FindIssuance, synchronizeRead[shardapi.SerialRequest](s),
-		respondWith(func(request *shardapi.SerialRequest) (*shardapi.IssuanceReply, error) {
-			return s.state.findIssuance(s.replica.BufferedState(), request.Serial)
-		}))
+	registerHandler(s, mux, shardapi.GetIssuance, synchronizeRead[shardapi.Position](s), s.respondWithIssuance)
+	registerHandler(s, mux, shardapi.FindIssuance, synchronizeRead[shardapi.SerialRequest](s), s.respondToIssuanceSearch)
 	registerHandler(s, mux, shardapi.ListOrders, synchronizeTimedRead[shardapi.ListOrdersRequest](s), s.respondWithOrderList)
-	registerHandler(s, mux, shardapi.GetControl, synchronizeTimedRead[shardapi.ControlRequest](s), respondWith(s.readControl))
+	registerHandler(s, mux, shardapi.GetControl, synchronizeTimedRead[shardapi.ControlRequest](s), s.respondWithControl)
 	registerHandler(s, mux, shardapi.ClaimReplacement, synchronizeWrite[*shardapi.ReplacementClaim](s, commandClaimReplacement), respondWith(s.readReplacement))
 	registerHandler(s, mux, shardapi.CancelReplacement, synchronizeWrite[*shardapi.OrderRequest](s, commandCancelReplacement), s.respondWithOrder)
 }
 
-// prepareOrder checks a new order and searches the indexes for it. It runs off the loop.
-func (s *Shard) prepareOrder(request *shardapi.CreateOrderRequest) error {
+// prepareOrder checks a new order, searches the indexes for it off the loop, and then proposes it.
+func (s *Shard) prepareOrder(request *shardapi.CreateOrderRequest, done func(error)) {
 	order := &request.Order
 	if order.ID.Shard() != s.config.Number || len(order.Identifiers) == 0 || len(order.Identifiers) > shardapi.MaxIdentifierCount {
-		return fmt.Errorf("%w: order for shard %d has %d identifiers", rpc.ErrRejected, order.ID.Shard(), len(order.Identifiers))
+		done(fmt.Errorf("%w: order for shard %d has %d identifiers", rpc.ErrRejected, order.ID.Shard(), len(order.Identifiers)))
+		return
 	}
-	request.Limits = cmp.Or(request.Limits, new(shardapi.OrderLimits))
-	return s.readOffLoop(s.replica.ShareState(), func(buffer *writebuffer.Buffer) error {
-		hasLayout, reader := s.state.indexes.Load().layout != nil, buffer.Latest()
-		precedent, err := s.state.findPrecedent(reader, order.Account, order.Identifiers, s.loop.Now())
+	if s.leader == nil { // The indexes may be behind. A follower's error names the leader.
+		s.replica.Read(func(err error) { done(cmp.Or(err, errNotLeading)) })
+		return
+	}
+	request.Limits, request.LacksEarlierMark = cmp.Or(request.Limits, new(shardapi.OrderLimits)), false
+	now, started := s.loop.Now(), s.state.metadata.Layout
+	s.queueRead(&s.pointReads, func(reader writebuffer.Reader) error {
+		precedent, err := s.state.findPrecedent(reader, order.Account, order.Identifiers, now)
 		request.Limits.Precedent = max(request.Limits.Precedent, precedent)
 		// Once the state has a layout, no command writes an earlier mark, so the result holds for every replica.
-		if request.LacksEarlierMark = false; err == nil && request.Replaced != nil && hasLayout {
+		if err == nil && request.Replaced != nil && started != nil {
 			var replacement shardapi.OrderID
 			replacement, err = s.state.findReplacement(reader, *request.Replaced, false)
 			request.LacksEarlierMark = replacement == shardapi.OrderID{}
 		}
-		return errors.Join(err, s.state.findReusable(reader, order, s.loop.Now()))
+		return errors.Join(err, s.state.findReusable(reader, order, now))
+	}, func(err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		s.withCachedSources(order, done, func() { withLimits(s, s.proposeOrder)(request, done) })
 	})
 }
 
@@ -229,7 +208,8 @@ func (s *Shard) respondToValidation(request *shardapi.ValidationRequest, reply f
 // handleFinalization reports a missed LeaseEnd as a reply, because a caller would repeat the same request after an error.
 func (s *Shard) handleFinalization(request *shardapi.FinalizeRequest, reply func(*shardapi.OrderReply, error)) {
 	reply = replyWithDenial(reply)
-	newHandler(s, withLimits(s, s.proposeFinalization), s.respondToFinalization)(request, func(result *shardapi.OrderReply, err error) {
+	getID := func(request *shardapi.FinalizeRequest) shardapi.OrderID { return request.Issuance.Order }
+	newHandler(s, withOrder(s, getID, withLimits(s, s.proposeFinalization)), s.respondToFinalization)(request, func(result *shardapi.OrderReply, err error) {
 		if errors.Is(err, errLeaseEnded) { // This runs on the loop.
 			result, err = &shardapi.OrderReply{LeaderTime: s.getLeaderTime(), IsLate: true}, nil
 		}
@@ -327,28 +307,4 @@ func (s *state) describeAuthorization(reader writebuffer.Reader, id shardapi.Aut
 		Validation: stored.validations[id.Index].Validation,
 		Time:       s.getOrderTime(&stored.order, s.getTime()).Unix(),
 	}, nil
-}
-
-func (s *Shard) readControl(request *shardapi.ControlRequest) (*shardapi.ControlReply, error) {
-	reader, now := s.replica.BufferedState(), s.state.getTime()
-	reply := &shardapi.ControlReply{Times: make([]int64, len(request.Identifiers))}
-	for i, identifier := range request.Identifiers {
-		record, err := s.state.findControl(reader, hashIdentifiers(kindControl, request.Account, identifier), now)
-		if err == nil {
-			record, err = s.state.skipOverriddenValidations(reader, record, s.replica.GetOverrideID(), now)
-		}
-		confirmed := false
-		if record != nil && record.ID != nil {
-			confirmed, err = s.state.confirmControl(reader, *record.ID, request.Account, identifier, s.replica.GetOverrideID())
-		}
-		if err != nil {
-			return nil, err
-		}
-		if confirmed {
-			reply.Times[i] = record.Time
-		}
-	}
-	var err error
-	reply.Precedent, err = s.state.findPrecedent(reader, request.Account, request.Identifiers, now)
-	return reply, err
 }

@@ -46,11 +46,9 @@ func synchronizeAccountWrite[Request msgp.Marshaler](s *Shard, kind byte) func(R
 }
 
 func (s *Shard) respondWithClaim(thumbprint shardapi.Thumbprint, reply func(*shardapi.KeyClaim, error)) error {
-	claim, err := getKeyClaim(s.replica.BufferedState(), thumbprint)
-	if err == nil {
-		reply(claim, nil)
-	}
-	return err
+	return respondOffLoop(s, func(reader writebuffer.Reader, thumbprint *shardapi.Thumbprint) (*shardapi.KeyClaim, error) {
+		return getKeyClaim(reader, *thumbprint)
+	})(&thumbprint, reply)
 }
 
 func (s *Shard) respondWithAccount(request *shardapi.AccountRequest, reply func(*shardapi.AccountReply, error)) error {
@@ -70,7 +68,7 @@ func (s *Shard) respondWithAccount(request *shardapi.AccountRequest, reply func(
 		}
 		s.leases.release(result.Account, func() { reply(result, nil) })
 	}
-	s.queueRead(&s.accountReads, func(reader writebuffer.Reader) (err error) {
+	s.queueRead(&s.pointReads, func(reader writebuffer.Reader) (err error) {
 		result.Account, err = getAccount(reader, id)
 		return err
 	}, release)

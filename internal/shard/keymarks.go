@@ -21,18 +21,6 @@ func (s *Shard) registerKeyMarkHandlers(mux *rpc.Mux) {
 		}))
 }
 
-// respondOffLoop is respondWith for a function that runs in the queue of account reads.
-func respondOffLoop[Request, Reply any](s *Shard, read func(writebuffer.Reader, *Request) (*Reply, error)) func(*Request, func(*Reply, error)) error {
-	return func(request *Request, reply func(*Reply, error)) error {
-		var result *Reply
-		s.queueRead(&s.accountReads, func(reader writebuffer.Reader) (err error) {
-			result, err = read(reader, request)
-			return err
-		}, func(err error) { reply(result, err) })
-		return nil
-	}
-}
-
 func listKeys(reader writebuffer.Reader, start *shardapi.KeyCursor) (*shardapi.KeyPage, error) {
 	page := &shardapi.KeyPage{Start: *start, End: shardapi.KeyCursor{IsComplete: true}}
 	err := reader.Scan(makeClaimKey(start.Next), []byte{tableKeyClaims + 1}, func(key, _ []byte) (bool, error) {

@@ -30,11 +30,14 @@ type orderCache struct {
 	identifierCount int
 	// Every stored order with an ID above highestUncached is in orders.
 	highestUncached shardapi.OrderID
+	// loadNumbers identifies the reads in progress off the loop. Each is canceled once a command may change its order.
+	loadNumbers map[shardapi.OrderID]uint64
+	loadCount   uint64
 }
 
 // reset empties the cache.
 func (c *orderCache) reset(reader writebuffer.Reader) error {
-	*c = orderCache{orders: make(map[shardapi.OrderID]*storedOrder)}
+	*c = orderCache{orders: make(map[shardapi.OrderID]*storedOrder), loadNumbers: make(map[shardapi.OrderID]uint64), loadCount: c.loadCount}
 	bound, err := reader.FindKeyBound(tableOrders)
 	if bound != nil {
 		c.highestUncached = shardapi.OrderID(bound[1:])
@@ -44,6 +47,7 @@ func (c *orderCache) reset(reader writebuffer.Reader) error {
 
 // evictBelow follows the deletion of the orders below first.
 func (c *orderCache) evictBelow(first shardapi.OrderID) {
+	clear(c.loadNumbers)
 	c.queue = slices.DeleteFunc(c.queue, func(id shardapi.OrderID) bool {
 		isDeleted := bytes.Compare(id[:], first[:]) < 0
 		if isDeleted {
@@ -77,11 +81,44 @@ func (c *orderCache) covers(id shardapi.OrderID) bool {
 // coversWithSources is covers for id and for the orders whose authorizations it reuses.
 func (c *orderCache) coversWithSources(id shardapi.OrderID) bool {
 	if stored := c.orders[id]; stored != nil {
-		return !slices.ContainsFunc(stored.order.Reused, func(reused shardapi.AuthorizationID) bool {
-			return reused != shardapi.AuthorizationID{} && !c.covers(reused.Order)
-		})
+		return len(c.listUncachedSources(&stored.order)) == 0
 	}
 	return c.covers(id)
+}
+
+// listUncachedSources returns the orders whose authorizations order reuses, and for which get needs a database read.
+func (c *orderCache) listUncachedSources(order *shardapi.Order) (ids []shardapi.OrderID) {
+	for _, reused := range order.Reused {
+		if reused != (shardapi.AuthorizationID{}) && !c.covers(reused.Order) && !slices.Contains(ids, reused.Order) {
+			ids = append(ids, reused.Order)
+		}
+	}
+	return ids
+}
+
+// orderLoad is a read of an uncached order off the loop.
+type orderLoad struct {
+	id     shardapi.OrderID
+	number uint64
+	stored *storedOrder // the result
+}
+
+func (c *orderCache) startLoad(id shardapi.OrderID) orderLoad {
+	if c.loadNumbers[id] == 0 {
+		c.loadCount++
+		c.loadNumbers[id] = c.loadCount
+	}
+	return orderLoad{id: id, number: c.loadNumbers[id]}
+}
+
+// finishLoad adds the result of load, unless that may be outdated.
+func (c *orderCache) finishLoad(load orderLoad) {
+	if c.loadNumbers[load.id] != load.number {
+		return
+	}
+	if delete(c.loadNumbers, load.id); load.stored != nil {
+		c.insert(load.stored)
+	}
 }
 
 // get returns the order with id, or nil. The zero cache keeps nothing.
@@ -92,6 +129,7 @@ func (c *orderCache) get(reader writebuffer.Reader, id shardapi.OrderID) (*store
 	if stored := c.orders[id]; stored != nil || c.covers(id) {
 		return stored, nil
 	}
+	delete(c.loadNumbers, id)
 	stored, err := readOrder(reader, id)
 	if stored != nil {
 		c.insert(stored)

@@ -1,7 +1,7 @@
 package shard
 
 import (
-	"cmp"
+	"errors"
 	"fmt"
 
 	"heliotrope.example/mtca/internal/raftgroup"
@@ -10,10 +10,19 @@ import (
 	"heliotrope.example/mtca/internal/writebuffer"
 )
 
-// With the batch in progress, maxQueuedOrderReads leaves half of maxQueuedCount to other requests.
-const maxQueuedOrderReads = maxQueuedCount / 4
+const (
+	// maxQueuedOrderReads leaves most of maxQueuedCount to other requests.
+	maxQueuedOrderReads = maxQueuedCount / 4
+	// A goroutine runs up to maxBatchReads, which take under a millisecond from the page cache. With maxRunningBatches, a
+	// disk that takes 0.2 ms for a read serves 80,000 a second.
+	maxBatchReads, maxRunningBatches = 32, 16
+	// maxPrefetchBacklog is the length of a queue from which a replica prefetches no order.
+	maxPrefetchBacklog = 1024
+)
 
-// queuedRead belongs to a request that has passed its linearizable read or its command.
+var errStateReplaced = fmt.Errorf("%w: the replica has reloaded its state", rpc.ErrUnavailable)
+
+// queuedRead belongs to a request that has passed its linearizable read or its command, or that prepares a command.
 type queuedRead struct {
 	state raftgroup.SharedState // at least as new as the request
 	read  func(*writebuffer.Buffer) error
@@ -21,13 +30,14 @@ type queuedRead struct {
 	err   error
 }
 
-// readQueue runs reads off the loop, one batch at a time, because each costs at least as much as the
-// loop's work for a command.
+// readQueue runs reads off the loop, because each may wait for the disk. They complete in any order.
 type readQueue struct {
-	reads   []queuedRead // for the next call of runReads, which is due while running is set
-	running bool
+	reads        []queuedRead
+	isScheduled  bool // a call of startReads is posted
+	runningCount int
 }
 
+// queueRead calls read with a view whose keys are at least as new as the applied state, but not of one moment.
 func (s *Shard) queueRead(queue *readQueue, read func(writebuffer.Reader) error, done func(error)) {
 	s.queueBufferRead(queue, func(buffer *writebuffer.Buffer) error { return read(buffer.Latest()) }, done)
 }
@@ -35,46 +45,155 @@ func (s *Shard) queueRead(queue *readQueue, read func(writebuffer.Reader) error,
 func (s *Shard) queueBufferRead(queue *readQueue, read func(*writebuffer.Buffer) error, done func(error)) {
 	s.queuedCount.Add(1)
 	queue.reads = append(queue.reads, queuedRead{state: s.replica.ShareState(), read: read, done: done})
-	if !queue.running {
-		queue.running = true
-		s.loop.Post(func() { s.runReads(queue) }) // This follows the other requests of the same Raft entry.
+	if !queue.isScheduled {
+		queue.isScheduled = true
+		s.loop.Post(func() { // This follows the other requests of the same frame or Raft entry.
+			queue.isScheduled = false
+			s.startReads(queue)
+		})
 	}
 }
 
-func (s *Shard) runReads(queue *readQueue) {
-	reads := queue.reads
-	if queue.reads, queue.running = nil, len(reads) > 0; !queue.running {
-		return
+func (s *Shard) startReads(queue *readQueue) {
+	for ; len(queue.reads) > 0 && queue.runningCount < maxRunningBatches; queue.runningCount++ {
+		batch := queue.reads[:min(len(queue.reads), maxBatchReads)]
+		if queue.reads = queue.reads[len(batch):]; len(queue.reads) == 0 {
+			queue.reads = nil
+		}
+		s.loop.Go(func() {
+			for i := range batch {
+				batch[i].err = batch[i].state.ReadBuffered(batch[i].read)
+			}
+		}, func() {
+			s.queuedCount.Add(-int64(len(batch)))
+			for i := range batch {
+				batch[i].done(s.checkRead(&batch[i]))
+			}
+			clear(batch)
+			queue.runningCount--
+			s.startReads(queue)
+		})
 	}
-	s.loop.Go(func() {
-		for i := range reads {
-			reads[i].err = s.readOffLoop(reads[i].state, reads[i].read)
-		}
-	}, func() {
-		s.queuedCount.Add(-int64(len(reads)))
-		for _, read := range reads {
-			read.done(read.err)
-		}
-		s.runReads(queue)
-	})
 }
 
-// queueOrderRead replies with the result of read, which runs off the loop on a snapshot and without the order cache.
+// checkRead rejects a read of an earlier database, which may have used the indexes of the current one.
+func (s *Shard) checkRead(completed *queuedRead) error {
+	switch {
+	case completed.state != s.replica.ShareState():
+		return errStateReplaced
+	case errors.Is(completed.err, rpc.ErrUnavailable): // The database is closed.
+		return completed.err
+	}
+	return s.reportReadError(completed.err)
+}
+
+// respondOffLoop is respondWith for a function that reads single keys, and needs no other state.
+func respondOffLoop[Request, Reply any](s *Shard, read func(writebuffer.Reader, *Request) (*Reply, error)) func(*Request, func(*Reply, error)) error {
+	return func(request *Request, reply func(*Reply, error)) error {
+		var result *Reply
+		s.queueRead(&s.pointReads, func(reader writebuffer.Reader) (err error) {
+			result, err = read(reader, request)
+			return err
+		}, func(err error) { replyWithResult(reply, result, err) })
+		return nil
+	}
+}
+
+func replyWithResult[Reply any](reply func(*Reply, error), result *Reply, err error) {
+	if err != nil {
+		result = nil
+	}
+	reply(result, err)
+}
+
+// queueSnapshotRead replies with the result of read, which runs off the loop on a snapshot, without the order cache and the counters.
+func queueSnapshotRead[Reply any](s *Shard, queue *readQueue, read func(*state, writebuffer.Reader) (*Reply, error), reply func(*Reply, error)) {
+	var result *Reply
+	s.queueBufferRead(queue, func(buffer *writebuffer.Buffer) error {
+		return buffer.ReadSnapshot(func(snapshot writebuffer.View) error {
+			view, err := s.state.openView(snapshot)
+			if err == nil {
+				result, err = read(view, snapshot)
+			}
+			return err
+		})
+	}, func(err error) { replyWithResult(reply, result, err) })
+}
+
+// queueOrderRead is queueSnapshotRead for the reads of older orders.
 func queueOrderRead[Reply any](s *Shard, read func(*state, writebuffer.Reader) (*Reply, error), reply func(*Reply, error)) {
 	if len(s.orderReads.reads) >= maxQueuedOrderReads {
 		reply(nil, fmt.Errorf("%w: %d reads of older orders are queued", rpc.ErrOverloaded, maxQueuedOrderReads))
 		return
 	}
-	var result *Reply
-	s.queueBufferRead(&s.orderReads, func(buffer *writebuffer.Buffer) error {
-		return buffer.ReadSnapshot(func(snapshot writebuffer.View) error {
-			stored, err := getRecord[metadata](snapshot, makeMetadataKey())
-			if err == nil {
-				result, err = read(&state{shard: s.config.Number, metadata: *cmp.Or(stored, new(metadata))}, snapshot)
+	queueSnapshotRead(s, &s.orderReads, read, reply)
+}
+
+// cacheOrders reads the orders with ids off the loop, and adds them to the order cache before it calls done.
+func (s *Shard) cacheOrders(ids []shardapi.OrderID, done func(error)) {
+	loads := make([]orderLoad, len(ids))
+	for i, id := range ids {
+		loads[i] = s.state.orders.startLoad(id)
+	}
+	s.queueRead(&s.pointReads, func(reader writebuffer.Reader) (err error) {
+		for i := 0; i < len(loads) && err == nil; i++ {
+			loads[i].stored, err = readOrder(reader, loads[i].id)
+		}
+		return err
+	}, func(err error) {
+		for _, load := range loads {
+			s.state.orders.finishLoad(load)
+		}
+		done(err)
+	})
+}
+
+// prefetchSources lets a follower finalize order without a read on the loop.
+func (s *Shard) prefetchSources(order *shardapi.Order) {
+	if ids := s.state.orders.listUncachedSources(order); len(ids) > 0 && len(s.pointReads.reads) < maxPrefetchBacklog {
+		s.cacheOrders(ids, func(error) {})
+	}
+}
+
+// withCachedSources calls next once the orders whose authorizations order reuses have been read, or else fail.
+func (s *Shard) withCachedSources(order *shardapi.Order, fail func(error), next func()) {
+	s.withCachedOrders(s.state.orders.listUncachedSources(order), fail, next)
+}
+
+func (s *Shard) withCachedOrders(ids []shardapi.OrderID, fail func(error), next func()) {
+	if len(ids) == 0 || s.leader == nil {
+		next()
+		return
+	}
+	s.cacheOrders(ids, func(err error) {
+		if err != nil {
+			fail(err)
+			return
+		}
+		next()
+	})
+}
+
+// withOrder returns a function that calls synchronize once the order that a request names, and its sources, have been read.
+func withOrder[Request any](s *Shard, getID func(*Request) shardapi.OrderID, synchronize func(*Request, func(error))) func(*Request, func(error)) {
+	return func(request *Request, done func(error)) {
+		id, cache := getID(request), &s.state.orders
+		if cache.coversWithSources(id) {
+			synchronize(request, done)
+			return
+		}
+		var ids []shardapi.OrderID
+		if !cache.covers(id) {
+			ids = append(ids, id)
+		}
+		s.withCachedOrders(ids, done, func() {
+			order := new(shardapi.Order)
+			if stored := cache.orders[id]; stored != nil {
+				order = &stored.order
 			}
-			return err
+			s.withCachedSources(order, done, func() { synchronize(request, done) })
 		})
-	}, func(err error) { reply(result, err) })
+	}
 }
 
 // respondToOrderRead reads an older order off the loop, and leaves the order cache to the orders in
@@ -94,7 +213,8 @@ func (s *Shard) respondToOrderRead(request *shardapi.OrderRequest, reply func(*s
 		return &shardapi.OrderReply{State: current, LeaderTime: leaderTime}, err
 	}, func(result *shardapi.OrderReply, err error) {
 		if err == nil && result.State != nil && mustWait(request, result.State) {
-			newHandler(s, synchronizeTimedRead[shardapi.OrderRequest](s), s.respondWithOrder)(request, reply)
+			getID := func(request *shardapi.OrderRequest) shardapi.OrderID { return request.ID }
+			newHandler(s, withOrder(s, getID, synchronizeTimedRead[shardapi.OrderRequest](s)), s.respondWithOrder)(request, reply)
 			return
 		}
 		reply(result, err)
@@ -115,6 +235,28 @@ func (s *Shard) respondToAuthorizationRead(id *shardapi.AuthorizationID, reply f
 func (s *Shard) respondWithOrderList(request *shardapi.ListOrdersRequest, reply func(*shardapi.ListOrdersReply, error)) error {
 	queueOrderRead(s, func(view *state, reader writebuffer.Reader) (*shardapi.ListOrdersReply, error) {
 		return view.listOrders(reader, s.state.partitions.getAll(), request)
+	}, reply)
+	return nil
+}
+
+func (s *Shard) respondWithIssuance(position *shardapi.Position, reply func(*shardapi.IssuanceReply, error)) error {
+	queueSnapshotRead(s, &s.pointReads, func(view *state, reader writebuffer.Reader) (*shardapi.IssuanceReply, error) {
+		return view.readIssuanceReply(reader, *position)
+	}, reply)
+	return nil
+}
+
+func (s *Shard) respondToIssuanceSearch(request *shardapi.SerialRequest, reply func(*shardapi.IssuanceReply, error)) error {
+	queueOrderRead(s, func(view *state, reader writebuffer.Reader) (*shardapi.IssuanceReply, error) {
+		return view.findIssuance(reader, request.Serial)
+	}, reply)
+	return nil
+}
+
+func (s *Shard) respondWithControl(request *shardapi.ControlRequest, reply func(*shardapi.ControlReply, error)) error {
+	overrideID := s.replica.GetOverrideID()
+	queueSnapshotRead(s, &s.pointReads, func(view *state, reader writebuffer.Reader) (*shardapi.ControlReply, error) {
+		return view.readControl(reader, request, overrideID)
 	}, reply)
 	return nil
 }

@@ -30,25 +30,23 @@ type Config struct {
 
 // Shard is one replica of a shard. Unless a method says otherwise, it must be called on the loop.
 type Shard struct {
-	config  Config
-	loop    eventloop.Loop
-	logger  *slog.Logger
-	replica *raftgroup.Replica
-	metrics *metrics
-	state   state
-	buffer  *writebuffer.Buffer // of the loaded state
-	leases  leaseTracker
-	leader  *leader // nil unless this replica leads
-	// isLeading tells other goroutines whether leader is set.
-	isLeading    atomic.Bool
+	config       Config
+	loop         eventloop.Loop
+	logger       *slog.Logger
+	replica      *raftgroup.Replica
+	metrics      *metrics
+	state        state
+	buffer       *writebuffer.Buffer // of the loaded state
+	leases       leaseTracker
+	leader       *leader // nil unless this replica leads
 	historyCheck *historyCheck
 	// isBacklogStalled is set while the sequencer accepts runs after submitter.outcomeDeadline.
 	isBacklogStalled atomic.Bool
 	// queueDelay is how long the latest request waited for the loop.
 	queueDelay time.Duration
-	// Older orders have their own queue, so that they delay no account read.
-	accountReads, orderReads readQueue
-	// queuedCount is the number of requests that wait for the loop or for an account read.
+	// Older orders have their own queue, so that they delay no step of a new one.
+	pointReads, orderReads readQueue
+	// queuedCount is the number of requests that wait for the loop or for a read.
 	queuedCount atomic.Int64
 	stopwatch   retention.Stopwatch // extends state.ages
 	command     []byte              // the buffer in which propose encodes
@@ -59,7 +57,7 @@ func Start(config Config) (*Shard, error) {
 	s := &Shard{config: config, loop: config.Raft.Loop, logger: config.Raft.Logger, metrics: newMetrics(config.Raft.Registerer, config.Raft.Loop.Now())}
 	s.metrics.activity.Serve(config.Raft.Mux)
 	s.leases.loop = s.loop
-	s.state = state{shard: config.Number, onAccountRestricted: s.leases.withholdAccount}
+	s.state = state{shard: config.Number, onAccountRestricted: s.leases.withholdAccount, onOrderCreated: s.prefetchSources}
 	config.Raft.StateMachine, config.Raft.DeferCommitNotices = s, true
 	var err error
 	if s.replica, err = raftgroup.Start(config.Raft); err != nil {
@@ -104,7 +102,6 @@ func (s *Shard) ApplyOverride(*pebble.Batch) error { return s.state.startEpoch(s
 
 // SetLeader implements raftgroup.StateMachine.
 func (s *Shard) SetLeader(isLeader bool) {
-	s.isLeading.Store(isLeader)
 	if s.leader != nil {
 		s.leader.stop()
 		s.leader = nil

@@ -45,11 +45,10 @@ type state struct {
 	shard      uint16
 	metadata   metadata // equal to the stored record
 	orders     orderCache
-	bloomIndex bloomIndex
 	indexes    atomic.Pointer[indexes]
 	partitions partitionList
 	ages       retention.Timeline // equal to the stored record
-	counters   counters.Table
+	counters   *counters.Table
 	// hasOrdersPlacedByAccount means that an order without IsPlacedByName may be a precedent. It is read off the loop.
 	hasOrdersPlacedByAccount atomic.Bool
 	// result is what the last command returns to its proposer, or nil.
@@ -60,6 +59,8 @@ type state struct {
 
 	// onAccountRestricted is called when an account's key changes or the account is deactivated.
 	onAccountRestricted func(shardapi.AccountID)
+	// onOrderCreated, unless it is nil, is called with each new order.
+	onOrderCreated func(*shardapi.Order)
 }
 
 func (s *state) load(reader writebuffer.Reader) error {
@@ -81,9 +82,21 @@ func (s *state) load(reader writebuffer.Reader) error {
 	if err != nil {
 		return err
 	}
-	s.lastSpan = epochSpan{}
+	s.lastSpan, s.counters = epochSpan{}, new(counters.Table)
 	s.updatePlacementFlag()
 	return errors.Join(s.counters.Load(reader, tableCounters, s.getTime()), s.orders.reset(reader), s.partitions.load(reader), s.loadIndexes(reader))
+}
+
+// openView returns a state that only reads, from snapshot. It has no order cache and no counters. It may run off the loop.
+func (s *state) openView(snapshot writebuffer.Reader) (*state, error) {
+	view := &state{shard: s.shard}
+	encoded, err := snapshot.Get(makeMetadataKey())
+	if encoded != nil {
+		_, err = view.metadata.UnmarshalMsg(encoded)
+	}
+	view.indexes.Store(s.indexes.Load())
+	view.updatePlacementFlag()
+	return view, err
 }
 
 func (s *state) putMetadata(batch *writebuffer.Buffer) error {

@@ -105,3 +105,27 @@ func (s *state) confirmReused(reader writebuffer.Reader, order *shardapi.Order) 
 	}
 	return nil
 }
+
+func (s *state) readControl(reader writebuffer.Reader, request *shardapi.ControlRequest, overrideID uint64) (*shardapi.ControlReply, error) {
+	now := s.getTime()
+	reply := &shardapi.ControlReply{Times: make([]int64, len(request.Identifiers))}
+	for i, identifier := range request.Identifiers {
+		record, err := s.findControl(reader, hashIdentifiers(kindControl, request.Account, identifier), now)
+		if err == nil {
+			record, err = s.skipOverriddenValidations(reader, record, overrideID, now)
+		}
+		confirmed := false
+		if record != nil && record.ID != nil {
+			confirmed, err = s.confirmControl(reader, *record.ID, request.Account, identifier, overrideID)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if confirmed {
+			reply.Times[i] = record.Time
+		}
+	}
+	var err error
+	reply.Precedent, err = s.findPrecedent(reader, request.Account, request.Identifiers, now)
+	return reply, err
+}

@@ -72,13 +72,13 @@ func (s *state) expireRecords(batch *writebuffer.Buffer, now time.Time, command 
 	batch.DeleteRange([]byte{tableCancellations}, makeCancellationKey(firstOrder))
 	s.orders.evictBelow(firstOrder)
 	s.expireIndexes(batch, now, findCutoff)
-	s.bloomIndex.deleteGenerations(batch, cutoff.Unix())
+	s.indexes.Load().earlier.deleteGenerations(batch, cutoff.Unix())
 	s.partitions.deleteBefore(batch, toDay(cutoff))
 	s.counters.DeleteExpired(batch)
 	deleteTable(batch, tableKeyHashes)
 	err := s.putMetadata(batch)
 	// On a quiet shard, a generation would otherwise never be full, and so never expire.
-	if s.bloomIndex.setBitCount > 0 && toDay(time.Unix(s.metadata.ExpiryClock, 0)) != previousDay {
+	if s.indexes.Load().earlier.setBitCount > 0 && toDay(time.Unix(s.metadata.ExpiryClock, 0)) != previousDay {
 		err = errors.Join(err, s.closeGeneration(batch, now.Unix()))
 	}
 	// A span lasts as long as the orders that it certifies.

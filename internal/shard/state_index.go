@@ -27,21 +27,23 @@ type indexes struct {
 	controls     *hashindex.Index // kindControl -> indexRecord
 	nameSets     *hashindex.Index // kindNameSet and kindAccountNameSet -> indexRecord
 	replacements *hashindex.Index // hashOrderID -> the ID of the order, on any shard, that renews that one
+	earlier      *bloomIndex
 	// layout is metadata.Layout, for reads off the loop.
 	layout *layout
 }
 
 func (s *state) loadIndexes(reader writebuffer.Reader) error {
-	loaded := &indexes{layout: s.metadata.Layout}
-	var errs [3]error
+	loaded := &indexes{earlier: new(bloomIndex), layout: s.metadata.Layout}
+	var errs [4]error
 	loaded.controls, errs[0] = hashindex.Load(reader, hashindex.Tables{Records: tableControls, Summaries: tableControlSummaries})
 	loaded.nameSets, errs[1] = hashindex.Load(reader, hashindex.Tables{Records: tableNameSets, Summaries: tableNameSetSummaries})
 	loaded.replacements, errs[2] = hashindex.Load(reader, hashindex.Tables{Records: tableMarks, Summaries: tableMarkSummaries})
+	errs[3] = loaded.earlier.load(reader, s.metadata.IndexGeneration)
 	if err := errors.Join(errs[:]...); err != nil {
 		return err
 	}
 	s.indexes.Store(loaded)
-	return s.bloomIndex.load(reader, s.metadata.IndexGeneration)
+	return nil
 }
 
 // describeLayout returns the argument of startLayout for a command at now, or nil if the state has a layout.
@@ -103,7 +105,7 @@ func (s *state) findControl(reader writebuffer.Reader, hash hashindex.Hash, now 
 	if record != nil || err != nil || x.layout != nil && now.Sub(time.Unix(x.layout.Time, 0)) > controlRetention {
 		return record, err
 	}
-	return s.bloomIndex.findRecord(reader, hash)
+	return x.earlier.findRecord(reader, hash)
 }
 
 // findNameSet returns the record for a hash of kindNameSet or kindAccountNameSet if it is at most maxRecordAge old, or nil.
@@ -111,7 +113,7 @@ func (s *state) findControl(reader writebuffer.Reader, hash hashindex.Hash, now 
 func (s *state) findNameSet(reader writebuffer.Reader, hash hashindex.Hash, now time.Time) (*indexRecord, error) {
 	record, err := findIndexRecord[indexRecord](reader, s.indexes.Load().nameSets, hash)
 	if record == nil && err == nil {
-		record, err = s.bloomIndex.findRecord(reader, hash)
+		record, err = s.indexes.Load().earlier.findRecord(reader, hash)
 	}
 	if record == nil || now.Sub(time.Unix(record.Time, 0)) > maxRecordAge {
 		return nil, err

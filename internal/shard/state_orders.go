@@ -91,6 +91,9 @@ func (s *state) createOrder(batch *writebuffer.Buffer, now time.Time, request *s
 		return err
 	}
 	s.indexOrder(batch, order, outcomeOpen)
+	if s.onOrderCreated != nil {
+		s.onOrderCreated(order)
+	}
 	return s.recordDiversion(batch, now, order.WorkingShards)
 }
 
