@@ -90,6 +90,9 @@ func (c *cluster) checkReplicasEqual(g *group) {
 }
 
 func hashState(n *node) (string, error) {
+	if err := n.replica.ShareState().Flush(); err != nil { // State lacks the write buffer of a shard.
+		return "", err
+	}
 	iterator, err := n.replica.State().NewIter(nil)
 	if err != nil {
 		return "", err
