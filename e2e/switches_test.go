@@ -87,6 +87,7 @@ func TestNoSwitchSkipsACheck(t *testing.T) {
 		"internal/raftgroup DisableWAL":         "the state database is rebuilt from the synchronized Raft log",
 		"internal/raftgroup NoSync":             "the same",
 		"internal/tlsclient InsecureSkipVerify": "the key authorization is the proof, not the subscriber's certificate",
+		"mtctls InsecureSkipVerify":             "VerifyConnection verifies the Merkle Tree Certificate instead; mtca proxy links the package",
 		"internal/clock InsecureSkipVerify":     "VerifyConnection checks all but the validity period, for reading the clock of a peer",
 	}
 	found := slices.Concat(listBooleanSettings(reflect.TypeFor[config.Cluster]()), listBooleanSettings(reflect.TypeFor[config.Node]()))

@@ -34,7 +34,7 @@ func (n *node) registerMetrics() {
 		registerFlag("mtca_node_wal_archive_incomplete", "1 while the node leads a group that runs without its WAL archive.",
 			func(s nodeapi.Status) bool { return s.HasIncompleteArchive() })
 	}
-	if n.getTokenKey() != nil {
+	if n.keys.signingKey != nil {
 		register("mtca_node_token_failing", "1 while the PKCS #11 token with the node's key does not sign.",
 			func() float64 { return convertToGauge(n.describeTokenFailure() != "") })
 	}
