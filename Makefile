@@ -83,8 +83,8 @@ lint: ## Run go vet and golangci-lint.
 	$(GOLANGCI_LINT) run ./...
 
 check-generated: ## Fail if a generated file differs from what its generator writes.
-	@before=$$(git ls-files -z '*_gen.go' | xargs -0 cksum) && $(GO) generate ./... >/dev/null && \
-	test "$$before" = "$$(git ls-files -z '*_gen.go' | xargs -0 cksum)" || \
+	@before=$$(git ls-files -z '*_gen.go' '*_gen.s' | xargs -0 cksum) && $(GO) generate ./... >/dev/null && \
+	test "$$before" = "$$(git ls-files -z '*_gen.go' '*_gen.s' | xargs -0 cksum)" || \
 	{ echo "go generate changed files; commit the result"; exit 1; }
 
 check-tidy: ## Fail if go mod tidy would change a file.

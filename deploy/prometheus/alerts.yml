@@ -95,6 +95,10 @@ groups:
         for: 1m
         labels: { severity: ticket }
         annotations: { summary: "The clock of {{ $labels.node }} differs from those of its peers by {{ $value | humanizeDuration }}." }
+      - alert: SignatureMismatch
+        expr: mtca_frontend_signature_mismatches_total > 0
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} got a wrong result from its optimized signature code, and has disabled it." }
       - alert: TLSCertificateExpiring
         expr: mtca_node_tls_expiry_timestamp_seconds - time() < 14 * 86400
         labels: { severity: ticket }

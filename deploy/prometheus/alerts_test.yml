@@ -62,6 +62,16 @@ tests:
           - { labels: '{alertname="IssuanceSlow"}', value: 1 }
           - { labels: '{alertname="IssuanceStalled"}', value: 1 }
 
+  - name: one wrong result of the optimized signature code raises an alert
+    interval: 1m
+    input_series:
+      - { series: 'mtca_frontend_signature_mismatches_total{instance="a"}', values: 0x10 }
+      - { series: 'mtca_frontend_signature_mismatches_total{instance="b"}', values: 0x5 1x4 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SignatureMismatch"})
+        eval_time: 10m
+        exp_samples: [{ labels: '{instance="b"}', value: 1 }]
+
   - name: a group whose replicas are all down has no leader
     interval: 1m
     input_series:
